@@ -24,7 +24,7 @@ type (
 
 // The starts of a subscription.
 const (
-	// StartOldest begins at the oldest change that a reachable replica has.
+	// StartOldest begins at the oldest change that a replica has. See logclient.StartOldest.
 	StartOldest = logclient.StartOldest
 	// StartLatest includes every change that is committed after Subscribe.
 	StartLatest = logclient.StartLatest

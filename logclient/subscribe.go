@@ -17,7 +17,7 @@ import (
 
 // Errors that end a subscription.
 var (
-	// ErrOffsetNotRetained means that no reachable replica can deliver the next change, or that the
+	// ErrOffsetNotRetained means that every replica has answered that it lacks the next change, or that the
 	// offset belongs to another history. The consumer has to start again from a snapshot.
 	ErrOffsetNotRetained = errors.New("the offset is not retained")
 	// ErrSnapshotInterrupted means that no replica can finish the snapshot, or that From lies inside one.
@@ -30,7 +30,8 @@ type Start int
 
 // The starts of a subscription.
 const (
-	// StartOldest begins at the oldest change that a reachable replica has.
+	// StartOldest begins at the oldest change that a replica has. It needs the answers of all replicas if each of those
+	// that answer may lack changes that are within the retention.
 	StartOldest Start = iota
 	// StartLatest begins after the last change that a reachable replica has executed, so it includes
 	// every change that is committed after Subscribe.
@@ -68,6 +69,7 @@ type SubscribeConfig struct {
 	// Subscribe then needs the answers of a majority of the replicas.
 	StopsAtEnd bool
 	// AllowsStaleEnd lets StopsAtEnd take the end from any replica. It may then miss the last changes.
+	// It also lets StartOldest take the start from any replica.
 	AllowsStaleEnd bool
 	// ConsumerName, if set, makes the replicas track this consumer's offset, also while it is stopped, and
 	// report its lag. A batch counts as processed at the next call of Receive.
@@ -133,6 +135,7 @@ func SubscribeWithDecoder[C any](
 		reader:     blockReader[C]{decodeChange: decode, spareBuffers: make(chan []C, batchQueueLength+2)},
 	}
 	s.monitor.from, s.monitor.consumerName = config.From, config.ConsumerName
+	s.monitor.allowsAnyHistory = config.AllowsStaleEnd
 	s.monitor.credentialName = changestream.GetCredentialName(ctx)
 	if err := s.resolveRange(ctx); err != nil {
 		return nil, fmt.Errorf("subscribe: %w", err)
@@ -157,6 +160,7 @@ func FetchApplication(ctx context.Context, config SubscribeConfig) (name string,
 		return "", err
 	}
 	monitor := newReplicaMonitor(access, config.ClusterID)
+	monitor.allowsAnyHistory = true
 	if err := monitor.waitForAnswer(ctx, access.RequestTimeout); err != nil {
 		return "", err
 	}
@@ -220,7 +224,9 @@ func (s *Subscription[C]) resolveRange(ctx context.Context) error {
 		monitor.requiredOp = s.endOp
 	}
 	if startsAtOldest {
-		s.resolveOldest(statuses)
+		if err := s.confirmOldest(ctx, statuses); err != nil {
+			return err
+		}
 	} else if config.Start == StartLatest {
 		s.nextOffset.Op = s.endOp + 1
 	}
@@ -283,6 +289,7 @@ func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 		if s.isAtEnd() {
 			return io.EOF
 		}
+		s.monitor.stream.nextOp.Store(s.nextOffset.Op)
 		for _, index := range s.monitor.getCandidates() {
 			wasServed, err := s.readFromReplica(ctx, index)
 			switch {
@@ -291,7 +298,7 @@ func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 			case ctx.Err() != nil:
 				return context.Cause(ctx)
 			case wasServed:
-				lastServedTime = time.Now()
+				lastServedTime, notRetaining = time.Now(), nil
 			case errors.Is(err, ErrOffsetNotRetained):
 				notRetaining = append(notRetaining, index)
 			}
@@ -305,19 +312,35 @@ func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 		if hasAdvanced {
 			continue
 		}
-		isFinal = isFinal && len(failures) == len(s.config.AdminAddresses) || s.monitor.hasOnlyOtherHistories()
+		isLost := len(notRetaining) == len(s.config.AdminAddresses) || s.monitor.hasReplacedHistory()
+		isFinal = isFinal && len(failures) == len(s.config.AdminAddresses) || isLost
 		if isFinal || time.Since(lastServedTime) > s.config.Timeout {
 			err := cmp.Or(errors.Join(append(failures, s.monitor.getFailure())...), errReplicaStalled)
 			if s.nextOffset.IsInSnapshot() {
 				return fmt.Errorf("%w: %s", ErrSnapshotInterrupted, err.Error())
 			}
-			return fmt.Errorf("no replica serves the change feed: %w", err)
+			return fmt.Errorf("no replica serves the change feed: %w", restrictNotRetained(err, isLost))
 		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(streamRetryDelay):
+		if err := waitForRetry(ctx); err != nil {
+			return err
 		}
+	}
+}
+
+// restrictNotRetained returns the joined errors of the replicas so that they match ErrOffsetNotRetained only if isLost.
+func restrictNotRetained(err error, isLost bool) error {
+	if isLost || !errors.Is(err, ErrOffsetNotRetained) {
+		return err
+	}
+	return fmt.Errorf("keep the offset, since a replica that is unavailable may have it: %s", err.Error())
+}
+
+func waitForRetry(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(streamRetryDelay):
+		return nil
 	}
 }
 
@@ -338,24 +361,30 @@ func (s *Subscription[C]) readFromReplica(ctx context.Context, index int) (wasSe
 	isSnapshot := s.nextOffset.Op == 0
 	streamContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s.monitor.isInSnapshot.Store(isSnapshot)
+	progress := &s.monitor.stream
 	s.monitor.watchStream(index, cancel)
 	path := changestream.StreamPath + "?" + changestream.FromParameter + "=" + from + "&" + s.monitor.getHistoryQuery()
+	progress.waitCount.Add(1)
 	body, err := s.monitor.openStream(streamContext, index, path)
+	progress.waitCount.Add(1)
 	if err != nil {
 		return false, err
 	}
 	defer body.Close()
+	progress.isOpen.Store(true)
+	defer progress.isOpen.Store(false)
 	s.reader.startStream(body, s.monitor.clusterID, position, isSnapshot)
 	// A snapshot never waits for a commit, so it sets wasServed only with its first batch.
 	wasServed = !isSnapshot
 	for !s.isAtEnd() {
+		progress.waitCount.Add(1)
 		batch, err := s.reader.readBatch()
+		progress.waitCount.Add(1)
 		if err != nil {
 			return wasServed, cmp.Or(context.Cause(streamContext), err)
 		}
 		s.nextOffset, s.snapshotPosition, s.startSources = batch.NextOffset, s.reader.getPosition(), nil
-		s.monitor.isInSnapshot.Store(s.nextOffset.Op == 0)
+		progress.nextOp.Store(s.nextOffset.Op)
 		wasServed = wasServed || s.snapshotPosition != position
 		select {
 		case s.batches <- batch:

@@ -54,13 +54,39 @@ func getMajority(statuses map[int]*changestream.Status) (majority int) {
 	return majority
 }
 
+// hasMajority reports whether statuses come from the current processes of a majority.
+func hasMajority(statuses map[int]*changestream.Status) bool {
+	indexes := map[int]bool{}
+	for _, status := range statuses {
+		if !isFenced(status, statuses) {
+			indexes[status.ReplicaIndex] = true
+		}
+	}
+	return len(indexes) > 0 && len(indexes) >= getMajority(statuses)
+}
+
+// isFenced reports whether one of statuses knows a later process of the replica with status. That process may have
+// acknowledged ops that status lacks.
+func isFenced(status *changestream.Status, statuses map[int]*changestream.Status) bool {
+	index := status.ReplicaIndex
+	if status.Generations == nil || index < 0 || index >= len(status.Generations) {
+		return false
+	}
+	for _, other := range statuses {
+		if other.Generations != nil && other.Generations[index] > status.Generations[index] {
+			return true
+		}
+	}
+	return false
+}
+
 // findMajorityHeadOp returns the lowest op that no log of some majority exceeds, or unknownOp. Every
 // majority includes a replica that has acknowledged the last committed op.
 func findMajorityHeadOp(statuses map[int]*changestream.Status) uint64 {
 	// Two addresses may lead to the same replica.
 	headOps := map[int]uint64{}
 	for _, status := range statuses {
-		if !status.IsRecovering {
+		if !status.IsRecovering && !isFenced(status, statuses) {
 			headOps[status.ReplicaIndex] = max(headOps[status.ReplicaIndex], status.HeadOp)
 		}
 	}

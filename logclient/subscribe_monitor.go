@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -24,8 +25,10 @@ import (
 )
 
 const (
-	statusInterval      = time.Second
+	statusInterval = time.Second
+	// The timeout of a status call grows from statusTimeout to maxStatusTimeout on a slow link.
 	statusTimeout       = time.Second
+	maxStatusTimeout    = 4 * time.Second
 	maxStatusBodySize   = 4 << 10
 	keepAliveProbeCount = 5
 )
@@ -34,6 +37,8 @@ var (
 	errAccessRefused   = errors.New("access refused")
 	errReplicaStalled  = errors.New("the replica is unreachable or has stalled")
 	errReplicaPromoted = errors.New("the replica has become the primary")
+	errReplicaCutOff   = errors.New("the replica has no contact with a primary, and no majority answers")
+	errStreamSilent    = errors.New("the connection does not deliver the changes that the replica has")
 )
 
 // replicaHealth is the result of the latest status call to one replica.
@@ -43,6 +48,18 @@ type replicaHealth struct {
 	err error
 	// isStalled says that the replica is behind another one and not catching up.
 	isStalled bool
+	// isCutOff says that a majority may commit without this replica and without answering the subscription.
+	isCutOff bool
+}
+
+func (h *replicaHealth) isHealthy() bool { return h.err == nil && !h.isStalled && !h.isCutOff }
+
+// canServe reports whether the replica has nextOp or will receive it. nextOp is 0 for a snapshot.
+func (h *replicaHealth) canServe(nextOp uint64) bool {
+	if nextOp == 0 {
+		return h.err == nil && !h.isStalled
+	}
+	return h.isHealthy() || h.err == nil && nextOp <= h.status.Op
 }
 
 // replicaMonitor polls the status of every replica. That keeps them all recording, ready for a
@@ -63,11 +80,16 @@ type replicaMonitor struct {
 	consumerOp   atomic.Uint64
 	// requiredOp, which is set before run, makes a replica that stays below it count as stalled.
 	requiredOp uint64
-	// isInSnapshot says that another replica would have to build the stream's snapshot again.
-	isInSnapshot atomic.Bool
+	// allowsAnyHistory accepts a history that only a recovering minority reports.
+	allowsAnyHistory bool
+	// callTimeout is the time.Duration of a status call's timeout, if it exceeds statusTimeout.
+	callTimeout atomic.Int64
+	stream      streamProgress
 
 	mutex    sync.Mutex
 	replicas []replicaHealth
+	// isHistoryReplaced says that the cluster has another history than historyID or from.
+	isHistoryReplaced bool
 	// cancelStream ends the current stream, which comes from the replica at streamIndex.
 	cancelStream context.CancelCauseFunc
 	streamIndex  int
@@ -138,6 +160,8 @@ func (m *replicaMonitor) openStream(ctx context.Context, index int, path string)
 		return m.sendRequest(ctx, http.MethodGet, index, path)
 	}
 	id := cryptorand.Text()
+	m.stream.requestedID.Store(&id)
+	defer m.stream.requestedID.Store(nil)
 	first, err := m.sendRequest(ctx, http.MethodGet, index, path+"&"+changestream.StreamIDParameter+"="+id)
 	if err != nil {
 		return nil, err
@@ -148,9 +172,13 @@ func (m *replicaMonitor) openStream(ctx context.Context, index int, path string)
 }
 
 func (m *replicaMonitor) fetchStatus(ctx context.Context, index int) (status changestream.Status, err error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
 	defer cancel()
-	body, err := m.sendRequest(ctx, http.MethodGet, index, changestream.StatusPath+"?"+m.getHistoryQuery())
+	path := changestream.StatusPath + "?" + m.getHistoryQuery()
+	if id := m.stream.requestedID.Load(); id != nil {
+		path += "&" + changestream.StreamIDParameter + "=" + *id
+	}
+	body, err := m.sendRequest(ctx, http.MethodGet, index, path)
 	if err != nil {
 		return status, err
 	}
@@ -167,45 +195,6 @@ func (m *replicaMonitor) getHistoryQuery() string {
 		return ""
 	}
 	return changestream.HistoryParameter + "=" + m.historyID.String()
-}
-
-// checkIdentity returns an error unless the replica with status can serve the subscription.
-func (m *replicaMonitor) checkIdentity(status *changestream.Status) error {
-	switch historyID := status.GetHistoryID(); {
-	case m.clusterID != (wire.ClusterID{}) && status.ClusterID != m.clusterID:
-		return fmt.Errorf("it belongs to cluster %s, not to cluster %s", status.ClusterID, m.clusterID)
-	case m.access.Application != "" && status.Application.String() != m.access.Application:
-		return fmt.Errorf("the subscription is for application %q, but the cluster runs %q",
-			m.access.Application, status.Application)
-	case historyID.IsZero():
-		return errors.New("it has not joined a history yet; a new cluster waits for packlog bootstrap")
-	case !m.historyID.IsZero() && historyID != m.historyID:
-		return fmt.Errorf("%w: the replica has history %s, not %s", ErrOffsetNotRetained, historyID, m.historyID)
-	case m.from != (Offset{}) && m.from.Cluster != [4]byte(historyID[:]):
-		return describeForeignOffset(m.from, status.ClusterID, historyID)
-	}
-	return nil
-}
-
-// describeForeignOffset returns the error for an offset that does not start with historyID.
-func describeForeignOffset(offset Offset, clusterID wire.ClusterID, historyID wire.HistoryID) error {
-	err := fmt.Errorf("%w: %s belongs to another cluster or history than %s, which may be a restored one",
-		ErrOffsetNotRetained, offset, historyID)
-	if offset.Cluster != [4]byte(clusterID[:]) {
-		return err
-	}
-	// The client of the first release puts the cluster ID into the offsets of any history.
-	offset.Cluster = [4]byte(historyID[:])
-	return fmt.Errorf("%w; if an older client saved it after the last bootstrap or restore, use %s", err, offset)
-}
-
-// hasOnlyOtherHistories reports whether every replica has answered the latest poll with another history.
-func (m *replicaMonitor) hasOnlyOtherHistories() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return !slices.ContainsFunc(m.replicas, func(replica replicaHealth) bool {
-		return !errors.Is(replica.err, ErrOffsetNotRetained)
-	})
 }
 
 func (m *replicaMonitor) run(ctx context.Context) {
@@ -232,55 +221,94 @@ func (m *replicaMonitor) waitForAnswer(ctx context.Context, timeout time.Duratio
 	resolver.Default.WaitForAddresses(lookupCtx, m.access.Addresses)
 	for {
 		start := time.Now()
-		if err := m.pollReplicas(ctx); err == nil || time.Since(start) < statusTimeout || ctx.Err() != nil {
+		err := m.pollReplicas(ctx)
+		isTransient := time.Since(start) >= statusTimeout || errors.Is(err, errHistoryUnconfirmed)
+		if err == nil || !isTransient || errors.Is(err, ErrOffsetNotRetained) || waitForRetry(ctx) != nil {
 			return err
 		}
 	}
 }
 
-// pollReplicas calls every replica once, and fails if none answers.
-func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
+func (m *replicaMonitor) getCallTimeout() time.Duration {
+	return min(max(time.Duration(m.callTimeout.Load()), statusTimeout), maxStatusTimeout)
+}
+
+// callReplicas returns the results of concurrent status calls by index. A round of all replicas sets the next timeout
+// to twice the duration of its slowest answer or, without a majority, to twice its own duration.
+func (m *replicaMonitor) callReplicas(ctx context.Context, isSelected func(index int) bool) []replicaHealth {
 	replicas := make([]replicaHealth, len(m.access.Addresses))
+	durations := make([]time.Duration, len(replicas))
+	startTime, isComplete := time.Now(), true
 	var calls sync.WaitGroup
 	for index := range replicas {
-		calls.Go(func() { replicas[index].status, replicas[index].err = m.fetchStatus(ctx, index) })
+		replica := &replicas[index]
+		if !isSelected(index) {
+			replica.err, isComplete = errReplicaStalled, false
+			continue
+		}
+		calls.Go(func() {
+			if replica.status, replica.err = m.fetchStatus(ctx, index); replica.err == nil {
+				durations[index], replica.err = time.Since(startTime), m.checkIdentity(&replica.status)
+			}
+		})
 	}
 	calls.Wait()
+	if isComplete {
+		duration := slices.Max(durations)
+		if !hasMajority(collectStatuses(replicas)) {
+			duration = time.Since(startTime)
+		}
+		m.callTimeout.Store(int64(2 * duration))
+	}
+	return replicas
+}
+
+// pollReplicas calls every replica once, and fails if none answers.
+func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
+	replicas := m.callReplicas(ctx, func(int) bool { return true })
 	previousHighestOp := max(m.getHighestOp(), m.requiredOp)
 
 	m.mutex.Lock()
-	hasAnswer := false
-	for index := range replicas {
-		replica, previous := &replicas[index], m.replicas[index]
-		if replica.err == nil {
-			if err := m.checkIdentity(&replica.status); err != nil {
-				*replica = replicaHealth{err: err}
-			} else if m.historyID.IsZero() {
-				m.clusterID, m.historyID = replica.status.ClusterID, replica.status.GetHistoryID()
-			}
-		}
-		replica.isStalled = replica.err == nil && replica.status.Op == previous.status.Op &&
-			replica.status.Op < previousHighestOp
-		hasAnswer = hasAnswer || replica.err == nil
+	m.excludeOtherHistories(replicas)
+	statuses := collectStatuses(replicas)
+	for index, status := range statuses {
+		isUnchanged := status.Op == m.replicas[index].status.Op
+		replicas[index].isStalled = isUnchanged && status.Op < previousHighestOp
+		replicas[index].isCutOff = status.IsIsolated && !hasMajority(statuses)
 	}
 	m.checkStreamSource(&m.replicas[m.streamIndex], &replicas[m.streamIndex])
 	m.replicas = replicas
 	m.mutex.Unlock()
-	if !hasAnswer {
-		return m.getFailure()
+	if len(statuses) == 0 {
+		return restrictNotRetained(m.getFailure(), m.hasReplacedHistory())
 	}
 	return nil
 }
 
-// checkStreamSource ends the stream if its replica has failed, or needs its bandwidth for the replies to clients.
+// checkStreamSource ends the stream if its replica or its connection has failed, or if the replica needs its bandwidth
+// for the replies to clients. A replica that was unhealthy before is the last resort, and may deliver what it has.
 func (m *replicaMonitor) checkStreamSource(previous, current *replicaHealth) {
+	nextOp, isPending := m.stream.nextOp.Load(), current.status.IsStreamPending
+	// A replay may delay the response for any time, so only the replica can tell that from a stalled connection.
+	isDataDue := m.stream.isOpen.Load() && nextOp <= previous.status.Op || isPending != nil && !*isPending
+	silence := m.stream.measureSilence(isDataDue || !current.isHealthy())
 	switch {
 	case m.cancelStream == nil:
-	case current.err != nil || current.isStalled:
+	case !current.canServe(nextOp),
+		!current.isHealthy() && (previous.isHealthy() || silence > m.access.RequestTimeout):
 		m.cancelStream(errReplicaStalled)
-	case current.status.IsPrimary && !previous.status.IsPrimary && !m.isInSnapshot.Load():
+	// Another replica would have to build a snapshot again.
+	case current.status.IsPrimary && !previous.status.IsPrimary && nextOp > 0:
 		m.cancelStream(errReplicaPromoted)
+	case isDataDue && silence > m.stream.getSilenceTimeout():
+		m.stream.timeoutCount++
+		m.cancelStream(errStreamSilent)
 	}
+}
+
+// isCutOff reports whether the only replicas that answer are cut off and have no further change.
+func (m *replicaMonitor) isCutOff() bool {
+	return len(m.getCandidates()) == 0 && errors.Is(m.getFailure(), errReplicaCutOff)
 }
 
 func (m *replicaMonitor) watchStream(index int, cancel context.CancelCauseFunc) {
@@ -302,8 +330,12 @@ func (m *replicaMonitor) getHighestOp() (highestOp uint64) {
 func (m *replicaMonitor) getStatuses() map[int]*changestream.Status {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return collectStatuses(m.replicas)
+}
+
+func collectStatuses(replicas []replicaHealth) map[int]*changestream.Status {
 	statuses := map[int]*changestream.Status{}
-	for index, replica := range m.replicas {
+	for index, replica := range replicas {
 		if replica.err == nil {
 			statuses[index] = &replica.status
 		}
@@ -316,22 +348,8 @@ func (m *replicaMonitor) getStatuses() map[int]*changestream.Status {
 func (m *replicaMonitor) fetchStatuses(
 	ctx context.Context, isSelected func(index int) bool,
 ) map[int]*changestream.Status {
-	statuses := map[int]*changestream.Status{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for index := range m.access.Addresses {
-		if !isSelected(index) {
-			continue
-		}
-		calls.Go(func() {
-			if status, err := m.fetchStatus(ctx, index); err == nil && m.checkIdentity(&status) == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				statuses[index] = &status
-			}
-		})
-	}
-	calls.Wait()
+	statuses := collectStatuses(m.callReplicas(ctx, isSelected))
+	maps.DeleteFunc(statuses, func(_ int, status *changestream.Status) bool { return m.checkHistory(status) != nil })
 	return statuses
 }
 
@@ -340,6 +358,9 @@ func (m *replicaMonitor) getFailure() (err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for index, replica := range m.replicas {
+		if replica.isCutOff {
+			replica.err = errReplicaCutOff
+		}
 		if replica.err != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", m.access.Addresses[index], replica.err))
 		}
@@ -347,19 +368,21 @@ func (m *replicaMonitor) getFailure() (err error) {
 	return err
 }
 
-// getCandidates returns the healthy replicas: the backups in random order, and then the primary.
+// getCandidates returns the healthy backups in random order, the primary, and the other replicas that have the next op.
 func (m *replicaMonitor) getCandidates() []int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var backups, primaries []int
+	var backups, primaries, unhealthy []int
 	for _, index := range rand.Perm(len(m.replicas)) {
 		switch replica := m.replicas[index]; {
-		case replica.err != nil || replica.isStalled:
+		case !replica.canServe(m.stream.nextOp.Load()):
+		case !replica.isHealthy():
+			unhealthy = append(unhealthy, index)
 		case replica.status.IsPrimary:
 			primaries = append(primaries, index)
 		default:
 			backups = append(backups, index)
 		}
 	}
-	return slices.Concat(backups, primaries)
+	return slices.Concat(backups, primaries, unhealthy)
 }

@@ -2,8 +2,10 @@ package logclient
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
@@ -17,14 +19,61 @@ func (s *Subscription[C]) resolveOldest(statuses map[int]*changestream.Status) {
 		s.nextOffset.Op = max(s.nextOffset.Op, status.Op+1)
 	}
 	for index, status := range statuses {
-		switch op := max(status.OldestOp, 1); {
-		case op > status.Op:
-		case op < s.nextOffset.Op:
-			s.nextOffset.Op, s.startSources = op, []int{index}
-		case op == s.nextOffset.Op:
-			s.startSources = append(s.startSources, index)
+		if op := max(status.OldestOp, 1); op <= status.Op {
+			s.addStartSource(index, op)
 		}
 	}
+	// A subscription crosses the gap of one replica on another.
+	for previousOp := uint64(0); previousOp != s.nextOffset.Op; {
+		previousOp = s.nextOffset.Op
+		for index, status := range statuses {
+			for _, earlier := range status.EarlierRanges {
+				if earlier[1]+1 >= s.nextOffset.Op {
+					s.addStartSource(index, max(earlier[0], 1))
+				}
+			}
+		}
+	}
+}
+
+func (s *Subscription[C]) addStartSource(index int, firstOp uint64) {
+	if firstOp < s.nextOffset.Op {
+		s.nextOffset.Op, s.startSources = firstOp, nil
+	}
+	if firstOp == s.nextOffset.Op {
+		s.startSources = append(s.startSources, index)
+	}
+}
+
+// confirmOldest calls resolveOldest until no replica that is missing from statuses can have much older changes.
+func (s *Subscription[C]) confirmOldest(ctx context.Context, statuses map[int]*changestream.Status) error {
+	deadline := time.Now().Add(s.config.Timeout)
+	for s.resolveOldest(statuses); !s.isOldestConfirmed(); s.resolveOldest(statuses) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the %d replicas that answer start at offset %s, but another may have older changes; "+
+				"list and start all replicas, start from that offset, or set AllowsStaleEnd (--allow-stale)",
+				len(statuses), s.nextOffset)
+		}
+		if err := waitForRetry(ctx); err != nil {
+			return err
+		}
+		maps.Copy(statuses, s.monitor.fetchStatuses(ctx, func(int) bool { return true }))
+	}
+	return nil
+}
+
+func (s *Subscription[C]) isOldestConfirmed() bool {
+	requiredCount := len(s.config.AdminAddresses)
+	for _, status := range s.startStatuses {
+		// An empty replica reports op 1.
+		if status.OldestOp > 1 && !status.MayLackOlderOps {
+			return true
+		}
+		if s.config.StopsAtEnd {
+			requiredCount = status.ReplicaCount
+		}
+	}
+	return s.nextOffset.Op == 1 || s.config.AllowsStaleEnd || len(s.startStatuses) >= requiredCount
 }
 
 // advanceExpiredStart resolves the start again if it has aged out before the first stream, so that all
@@ -44,7 +93,9 @@ func (s *Subscription[C]) advanceExpiredStart(ctx context.Context, notRetaining 
 			return false
 		}
 	}
-	expiredOp := s.nextOffset.Op
-	s.resolveOldest(statuses)
+	expiredOp, expiredSources := s.nextOffset.Op, s.startSources
+	if s.resolveOldest(statuses); !s.isOldestConfirmed() {
+		s.nextOffset.Op, s.startSources = expiredOp, expiredSources
+	}
 	return s.nextOffset.Op != expiredOp
 }

@@ -79,7 +79,7 @@ sold seat.`,
 		"`form` of an event log's events: text (the default; base64 if binary), hex, base64, or raw without JSON")
 	addNumberFlag(command, &flags.show, "show", "print only the changes of the show with this `ID`")
 	command.Flags().BoolVar(&flags.allowsStale, "allow-stale", false,
-		"without a majority, exit at the end that the reachable replicas know")
+		"accept the start and the end that the reachable replicas know")
 	command.Flags().StringVar(&flags.consumerName, "consumer", "", "report the offset and the lag under this `name`")
 	command.Flags().StringVar(&flags.forgottenName, "forget", "",
 		"stop tracking the consumer with this `name`, and exit")

@@ -16,7 +16,7 @@ import (
 const pipeSize = 1 << 20
 
 // writeChanges writes a subscription to output as JSON Lines, and returns the error that ends it.
-// It formats one batch while it writes the previous one.
+// Without a ConsumerName it formats one batch while it writes the previous one.
 func writeChanges[C any](
 	ctx context.Context, subscribe func(context.Context, logclient.SubscribeConfig) (*logclient.Subscription[C], error),
 	config logclient.SubscribeConfig, output io.Writer, appendBatch func([]byte, logclient.ChangeBatch[C]) []byte,
@@ -45,6 +45,13 @@ func writeChanges[C any](
 			lines = appendBatch(lines[:0], batch)
 			subscription.Release(batch)
 			formatted <- lines
+			if config.ConsumerName != "" {
+				// The next Receive reports the batch as processed, so this send waits for the end of its write.
+				formatted <- nil
+				if receiveErr = ctx.Err(); receiveErr != nil {
+					return
+				}
+			}
 		}
 	}()
 	for lines := range formatted {

@@ -54,7 +54,7 @@ export interface ChangeBatch {
   nextOffset: string | undefined;
 }
 
-type Line = Partial<Change> & { next_offset?: string; end?: true; error?: string; message?: string };
+type Line = Partial<Change> & { next_offset?: string; end?: true; waiting?: true; error?: string; message?: string };
 
 function getOffsetAfter(offset: string): string {
   return offset.replace(/\d+$/, (index) => String(Number(index) + 1));
@@ -113,7 +113,7 @@ export async function* readChanges(
         const last = lines.at(-1);
         if (last?.end) return;
         if (last?.error !== undefined) throw convertErrorBody(last);
-        firstFailureTime = undefined;
+        if (last !== undefined && (changes.length > 0 || !last.waiting)) firstFailureTime = undefined;
         denialCount = 0;
       }
     } catch (error) {

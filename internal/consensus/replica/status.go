@@ -143,6 +143,15 @@ func (r *Replica) GetRole() Role {
 // GetHeadOp returns the last op of the log, which may be uncommitted and unsynced.
 func (r *Replica) GetHeadOp() uint64 { return r.protocol.GetHead().Op }
 
+// GetGenerations returns the generation of this process, and the latest known one of each peer.
+func (r *Replica) GetGenerations() wire.RecoveryGenerations { return r.protocol.GetGenerations() }
+
+// IsIsolated reports whether the replica lacks a commit op that a serving primary had within MaxReadLag.
+func (r *Replica) IsIsolated() bool {
+	_, isCurrent := r.stateReader.getRecentCommit()
+	return !isCurrent
+}
+
 // GetPrepare returns the prepare at op if it is in memory, and otherwise nil. Its Bytes are valid until
 // the next ProcessPendingWork.
 func (r *Replica) GetPrepare(op uint64) *wire.Prepare { return r.protocol.GetPrepare(op) }

@@ -85,6 +85,9 @@ func (r *Replica) getRecordedGeneration() uint64 {
 	return max(r.getVerifiedGeneration(), r.recovery.recordedGeneration)
 }
 
+// GetGenerations returns the generation of this process, and the latest known one of each peer.
+func (r *Replica) GetGenerations() wire.RecoveryGenerations { return r.metadata.Generations }
+
 func (r *Replica) getVerifiedGeneration() uint64 {
 	return r.metadata.Generations[r.Index] - r.metadata.UnverifiedIncrement
 }

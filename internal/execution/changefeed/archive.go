@@ -45,8 +45,10 @@ type archiveListing struct {
 	historyID wire.HistoryID
 	latest    *storage.Manifest
 	err       error
-	// stallErr is set if the archive of a peer does not respond, so that an unlisted op may exist.
-	stallErr error
+	// readErr is set if the archive of a peer fails or does not respond, so that an unlisted op may exist.
+	readErr error
+	// directoryCount counts the directories that have log files.
+	directoryCount int
 }
 
 // archive reads the log from the archives of all replicas, and stores checkpoints in that of this one.
@@ -81,17 +83,17 @@ func (a *archive) addTimeouts(ctx context.Context) {
 // tryListOnce reports whether the content of the archives is known. It does not wait for a listing in progress.
 func (a *archive) tryListOnce() (isListed bool) {
 	if a.options.Archive == nil || a.listing.Load() != nil {
-		return a.getListing().stallErr == nil
+		return a.getListing().readErr == nil
 	}
 	if len(a.listSlot) > 0 {
 		return false
 	}
 	listing, err := a.list()
-	return err == nil && listing.stallErr == nil
+	return err == nil && listing.readErr == nil
 }
 
-// list replaces the listing, unless this replica's archive is stalled. An unreadable directory counts as empty, and
-// is reported in the listing's err.
+// list replaces the listing, unless this replica's archive is unreadable. A peer's directory that is missing or
+// forbidden on this machine counts as empty, since that peer serves it.
 func (a *archive) list() (*archiveListing, error) {
 	if a.options.Archive == nil {
 		return a.getListing(), nil
@@ -112,12 +114,16 @@ func (a *archive) list() (*archiveListing, error) {
 	for index, directory := range append([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
 		logs, logErr := storage.ListArchive(directory)
 		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
-		if err := errors.Join(logErr, checkpointErr); errors.Is(err, errArchiveStalled) {
-			if listing.stallErr = cmp.Or(checkpointErr, logErr); index == 0 {
-				return nil, listing.stallErr
-			}
+		err := cmp.Or(checkpointErr, logErr)
+		switch {
+		case index == 0 && (isReadFailure(err) || err != nil && (log.ArchivedOp > 0 || log.ArchiveError != "")):
+			return nil, err
+		case isReadFailure(err) && !errors.Is(err, fs.ErrPermission):
+			listing.readErr = err
+		case len(logs) > 0:
+			listing.directoryCount++
 		}
-		if err := cmp.Or(logErr, checkpointErr); !errors.Is(err, fs.ErrNotExist) {
+		if !errors.Is(err, fs.ErrNotExist) {
 			listing.err = errors.Join(listing.err, err)
 		}
 		for _, file := range logs {
@@ -155,22 +161,22 @@ func (a *archive) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 }
 
 func (l *archiveListing) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
-	failure, stallErr := l.err, l.stallErr
+	failure, readErr := l.err, l.readErr
 	for _, file := range l.logs {
 		if firstOp < file.FirstOp || file.LastOp < firstOp {
 			continue
 		}
 		prepares, err := file.Read(file.directory)
-		if errors.Is(err, errArchiveStalled) {
-			stallErr = err
+		if isReadFailure(err) {
+			readErr = err
 		}
 		if index := slices.IndexFunc(prepares, func(p *wire.Prepare) bool { return p.Op == firstOp }); index >= 0 {
 			return prepares[index:], nil
 		}
 		failure = errors.Join(failure, err)
 	}
-	if stallErr != nil {
-		return nil, stallErr
+	if readErr != nil {
+		return nil, readErr
 	}
 	return nil, errors.Join(fmt.Errorf("op %d is %w in an archive", firstOp, storage.ErrNotRetained), failure)
 }
@@ -194,7 +200,7 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 		}
 	}
 	if latest == nil || listing.historyID.IsZero() {
-		return a.lastError.set(listing.stallErr)
+		return a.lastError.set(listing.readErr)
 	}
-	return a.lastError.set(cmp.Or(a.archiveBases(ctx, latest), listing.stallErr))
+	return a.lastError.set(cmp.Or(a.archiveBases(ctx, latest), listing.readErr))
 }

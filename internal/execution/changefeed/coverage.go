@@ -8,6 +8,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 )
 
+// maxEarlierRangeCount keeps a changestream.Status within the 4 KiB that a client reads.
+const maxEarlierRangeCount = 32
+
 // opRange holds the ops from firstOp to lastOp.
 type opRange struct{ firstOp, lastOp uint64 }
 
@@ -101,4 +104,43 @@ func (f *Feed) findOldestOp() uint64 {
 		}
 	}
 	return oldestOp
+}
+
+// FindEarlierRanges returns changestream.Status.EarlierRanges for the result of GetOldestOp.
+func (f *Feed) FindEarlierRanges(oldestOp uint64) (earlier [][2]uint64) {
+	ranges := f.files.findEarlierRuns()
+	if firstOp, nextOp := f.files.getLastRun(); firstOp < nextOp {
+		ranges = append(ranges, opRange{firstOp, nextOp - 1})
+	}
+	stored := f.getLocalCoverage().join(f.archive.getListing().coverage)
+	for _, archived := range stored.ranges[:len(stored.ranges)-1] {
+		if bases := stored.findBases(archived.lastOp); len(bases) > 0 {
+			ranges = append(ranges, opRange{bases[0].op + 1, max(archived.lastOp, oldestOp-1)})
+		}
+	}
+	for _, merged := range mergeRanges(ranges) {
+		switch {
+		case merged.firstOp >= oldestOp:
+		case len(earlier) == maxEarlierRangeCount:
+			earlier[len(earlier)-1][1] = merged.lastOp
+		default:
+			earlier = append(earlier, [2]uint64{merged.firstOp, merged.lastOp})
+		}
+	}
+	return earlier
+}
+
+// HasWholeRetention reports whether the oldest op results from the start of the history, from retention_bytes, or
+// from the archives of all replicas, and not from the installation of a checkpoint. It does not block.
+func (f *Feed) HasWholeRetention() bool {
+	store, local := f.options.Source.Storage, f.getLocalCoverage()
+	for _, base := range local.findBases(local.getOldestOp()) {
+		if base.manifest == nil || store.GetHistoryID().HasOrigin(base.manifest.Head.Checksum) {
+			return true
+		}
+	}
+	if f.options.Archive != nil {
+		return f.archive.getListing().directoryCount > len(f.options.PeerArchives)
+	}
+	return store.Log.GetSpace().HasRecycled
 }

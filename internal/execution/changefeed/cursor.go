@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage"
 )
 
 const (
@@ -106,9 +107,13 @@ func (c *Cursor) Read() (blocks []byte, mustWait bool, err error) {
 		return nil, true, nil
 	}
 	f.encodePublished()
-	found := f.readRecorded(c.nextOp, &c.buffer)
+	found, recordingErr := f.readRecorded(c.nextOp, &c.buffer)
 	if len(found.data) == 0 {
-		return c.readReplayed(completedOp)
+		blocks, mustWait, err = c.readReplayed(completedOp)
+		if errors.Is(err, storage.ErrNotRetained) && isReadFailure(recordingErr) {
+			err = recordingErr
+		}
+		return blocks, mustWait, err
 	}
 	c.stopReplay()
 	c.nextOp = found.nextOp
@@ -117,12 +122,12 @@ func (c *Cursor) Read() (blocks []byte, mustWait bool, err error) {
 
 // readRecorded returns the recorded blocks from op to the end of its page, or an empty page. It may use and
 // replace buffer.
-func (f *Feed) readRecorded(op uint64, buffer *[]byte) page {
+func (f *Feed) readRecorded(op uint64, buffer *[]byte) (page, error) {
 	if f.pages.contains(op) {
 		found, _ := f.pages.copyFrom(op, *buffer)
 		*buffer = found.data
 		if found.firstOp == op {
-			return found
+			return found, nil
 		}
 	}
 	return f.files.readFrom(op)

@@ -140,7 +140,7 @@ func (f *Feed) recoverEmptyRanges(stored []emptyRange) {
 		nextOp = max(nextOp, stored[len(stored)-1].EndOp)
 	}
 	for byteCount := 0; byteCount < maxRangeRecoveryBytes; {
-		found := f.files.readFrom(nextOp)
+		found, _ := f.files.readFrom(nextOp) // A missing range skips no change.
 		if len(found.data) == 0 {
 			return
 		}

@@ -126,3 +126,18 @@ func TestRangeSurvivesAPowerLossJustAfterACheckpoint(t *testing.T) {
 		t.Errorf("op 2 skips to %d, expected 2011", endOp)
 	}
 }
+
+// The log also recycles ops between two checkpoints.
+func TestRangeSurvivesAPowerLossJustAfterAReplay(t *testing.T) {
+	f := newFixture(t, 1, 256<<10)
+	f.HasOnlyLookups = true
+	f.commitPrepares(5)
+	f.feed.RegisterConsumer()
+	f.commitPrepares(5)
+	f.writeCheckpoint()
+	f.requireStream(1)
+	f.restartAfterPowerLoss()
+	if endOp := f.feed.SkipEmptyOps(2, 0); endOp != 11 {
+		t.Errorf("op 2 skips to %d, expected 11", endOp)
+	}
+}

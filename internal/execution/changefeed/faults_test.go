@@ -133,7 +133,7 @@ func TestChangesAreWrittenAgainAfterAFailedSync(t *testing.T) {
 		f.writeCheckpoint()
 		f.restartAfterPowerLoss()
 		for op := uint64(1); op <= uint64(len(f.expected)); op++ {
-			if len(f.feed.files.readFrom(op).data) == 0 {
+			if recorded, _ := f.feed.files.readFrom(op); len(recorded.data) == 0 {
 				t.Fatalf("the files lack op %d after a flush that succeeded", op)
 			}
 		}

@@ -247,7 +247,7 @@ func TestFullDiskDelaysTheFilesButNotExecution(t *testing.T) {
 	f.FileSystem.SetCapacity(0)
 	f.writeCheckpoint()
 	f.restartAfterPowerLoss()
-	if found := f.feed.files.readFrom(1); found.nextOp != 21 {
+	if found, _ := f.feed.files.readFrom(1); found.nextOp != 21 {
 		t.Fatalf("the files end before op %d, expected 21", found.nextOp)
 	}
 }

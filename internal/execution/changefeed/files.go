@@ -156,6 +156,28 @@ func (s *fileSet) getLastRun() (firstOp, nextOp uint64) {
 	return max(last.runStartOp, s.files[0].firstOp), last.getNextOp()
 }
 
+// findEarlierRuns returns the ranges of ops before the last gap. It reads the last file of each once.
+func (s *fileSet) findEarlierRuns() (runs []opRange) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	files := slices.Clone(s.files)
+	for index := 1; index < len(files); index++ {
+		last := files[index-1]
+		if files[index].runStartOp == last.runStartOp {
+			continue
+		}
+		if !last.isIndexed {
+			s.mutex.Unlock()
+			_, _ = s.readFrom(last.firstOp) // After a failure the run ends before this file.
+			s.mutex.Lock()
+		}
+		if firstOp := max(last.runStartOp, files[0].firstOp); firstOp < last.getNextOp() {
+			runs = append(runs, opRange{firstOp, last.getNextOp() - 1})
+		}
+	}
+	return runs
+}
+
 func (s *fileSet) getTotalSize() (total int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -184,13 +206,13 @@ func (s *fileSet) getFileSize() int64 { return min(s.budget.getShareBytes()/minF
 func (s *fileSet) getGuaranteedBytes() int64 { return s.budget.getShareBytes() - s.getFileSize() }
 
 // readFrom returns the verified blocks from op to the end of its page, or an
-// empty page if op is missing or unreadable.
-func (s *fileSet) readFrom(op uint64) page {
+// empty page if op is missing, damaged or unreadable. The error is that of the file system.
+func (s *fileSet) readFrom(op uint64) (page, error) {
 	s.mutex.Lock()
 	index := sort.Search(len(s.files), func(index int) bool { return s.files[index].firstOp > op }) - 1
 	if index < 0 {
 		s.mutex.Unlock()
-		return page{}
+		return page{}, nil
 	}
 	file := s.files[index]
 	pages, isIndexed := file.pages, file.isIndexed
@@ -198,7 +220,7 @@ func (s *fileSet) readFrom(op uint64) page {
 	if !isIndexed {
 		data, err := vfs.ReadFile(s.fileSystem, file.getName(), nil)
 		if err != nil {
-			return page{}
+			return page{}, err
 		}
 		pages = s.indexPages(data, file.firstOp)
 		s.mutex.Lock()
@@ -207,11 +229,11 @@ func (s *fileSet) readFrom(op uint64) page {
 	}
 	index = sort.Search(len(pages), func(index int) bool { return pages[index].nextOp > op })
 	if index == len(pages) {
-		return page{}
+		return page{}, nil
 	}
 	data, err := vfs.ReadRange(s.fileSystem, file.getName(), pages[index].offset, pages[index].size)
 	if err != nil {
-		return page{}
+		return page{}, err
 	}
 	data = skipToOp(data, op)
 	intact := page{firstOp: op, nextOp: op, data: data[:0]}
@@ -219,7 +241,7 @@ func (s *fileSet) readFrom(op uint64) page {
 		intact.nextOp) {
 		intact.data, intact.nextOp = data[:len(intact.data)+size], intact.nextOp+1
 	}
-	return intact
+	return intact, nil
 }
 
 // skipToOp drops the blocks before op from the start of data.

@@ -3,6 +3,7 @@ package changefeed
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -66,8 +67,8 @@ func (r *replayer) loadLatestArchivedBase(op uint64) error {
 		return err
 	}
 	err = r.loadLatestBase(r.feed.getLocalCoverage().join(listing.coverage), op)
-	if errors.Is(err, storage.ErrNotRetained) && listing.stallErr != nil {
-		return listing.stallErr
+	if errors.Is(err, storage.ErrNotRetained) && listing.readErr != nil {
+		return listing.readErr
 	}
 	return err
 }
@@ -87,7 +88,7 @@ func (r *replayer) loadLatestBase(stored coverage, op uint64) error {
 			return nil
 		}
 		r.state.Close()
-		if errors.Is(err, ErrBusy) || errors.Is(err, errArchiveStalled) {
+		if isReadFailure(err) {
 			return err
 		}
 		if errors.Is(err, storage.ErrCorrupt) && base.manifest != nil {
@@ -192,7 +193,7 @@ func (f *Feed) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 	if err != nil || firstOp > committedOp && firstOp >= oldestOp {
 		return nil, err
 	}
-	err = fmt.Errorf("the log starts at op %d", oldestOp)
+	err = fmt.Errorf("op %d is %w in the log, which starts at op %d", firstOp, storage.ErrNotRetained, oldestOp)
 	if firstOp >= oldestOp {
 		var prepares []*wire.Prepare
 		if prepares, err = source.Storage.Log.Read(firstOp, committedOp, logReadSize); err == nil {
@@ -200,8 +201,18 @@ func (f *Feed) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 		}
 	}
 	prepares, archiveErr := f.archive.readPrepares(firstOp)
-	if archiveErr != nil {
-		return nil, fmt.Errorf("%w; %w", archiveErr, err)
+	switch {
+	case archiveErr == nil:
+		return prepares, nil
+	case isReadFailure(err):
+		return nil, err
 	}
-	return prepares, nil
+	return nil, fmt.Errorf("%w; %s", archiveErr, err.Error())
+}
+
+// isReadFailure reports whether err leaves it unknown if the data exists. Such an error must not be combined with
+// storage.ErrNotRetained, which makes a consumer discard its offset.
+func isReadFailure(err error) bool {
+	return err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, storage.ErrCorrupt) &&
+		!errors.Is(err, storage.ErrNotRetained)
 }

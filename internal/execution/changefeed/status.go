@@ -34,7 +34,7 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 		}
 		// Until the archive is listed, an offset that only the archive has would look lost.
 		listing := f.archive.getListing()
-		isListed := f.options.Archive == nil || !listing.time.IsZero() && listing.stallErr == nil
+		isListed := f.options.Archive == nil || !listing.time.IsZero() && listing.readErr == nil
 		if neededOp < status.OldestOp && isListed {
 			consumer.RetentionUsedPercent, consumer.IsLost = lostPercent, true
 		}
@@ -71,7 +71,8 @@ func (f *Feed) computeRetentionUsedPercent(op uint64) uint64 {
 // findTimestamp returns the calendar time of op, if the recording or the log has it.
 func (f *Feed) findTimestamp(op uint64) (timestamp int64, exists bool) {
 	var buffer []byte
-	if header, err := changestream.ParseHeader(f.readRecorded(op, &buffer).data); err == nil {
+	recorded, _ := f.readRecorded(op, &buffer) // The log is the fallback.
+	if header, err := changestream.ParseHeader(recorded.data); err == nil {
 		return header.Timestamp, true
 	}
 	prepares, err := f.options.Source.Storage.Log.Read(op, op, 0)

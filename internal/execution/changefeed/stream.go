@@ -28,7 +28,11 @@ func (f *Feed) Stream(ctx context.Context, from string, output io.Writer) error 
 		f.RegisterConsumer()
 	}
 	for ctx.Err() == nil {
+		wasReplaying := cursor.replayer != nil
 		blocks, mustWait, err := cursor.Read()
+		if wasReplaying && cursor.replayer == nil {
+			f.storeEmptyRanges(0) // A restart cannot derive the replay's ranges once the log has recycled their ops.
+		}
 		if err == nil && len(blocks) > 0 {
 			_, err = output.Write(blocks)
 		}

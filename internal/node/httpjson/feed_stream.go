@@ -34,6 +34,8 @@ type Progress struct {
 	NextOffset logclient.Offset `json:"next_offset,omitzero"`
 	// IsEnd marks the last line of a complete stream without follow.
 	IsEnd bool `json:"end,omitempty"`
+	// IsWaiting says that no replica serves the stream at present.
+	IsWaiting bool `json:"waiting,omitempty"`
 }
 
 // NewStreamSlots returns the limit of one node's streams.
@@ -112,7 +114,7 @@ func (s *FeedStream[C]) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	defer s.subscription.Close()
 	switch err := s.copyChanges(request.Context(), writer); {
 	case errors.Is(err, io.EOF):
-		s.appendProgress(true)
+		s.appendProgress(Progress{IsEnd: true})
 	case !s.hasStarted:
 		WriteResponse(writer, nil, err)
 		return
@@ -126,7 +128,7 @@ func (s *FeedStream[C]) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 func (s *FeedStream[C]) copyChanges(ctx context.Context, writer http.ResponseWriter) error {
 	progressTime := time.Now().Add(progressInterval)
 	if s.Config.Start == logclient.StartLatest {
-		s.appendProgress(false)
+		s.appendProgress(Progress{})
 	}
 	for {
 		if err := s.flushOutput(writer); err != nil {
@@ -136,7 +138,7 @@ func (s *FeedStream[C]) copyChanges(ctx context.Context, writer http.ResponseWri
 		batch, err := s.subscription.Receive(receiveContext)
 		cancel()
 		if err == nil {
-			err = s.consumeBatch(ctx, batch)
+			err = s.consumeBatch(ctx, writer, batch)
 		} else if errors.Is(err, context.DeadlineExceeded) && !time.Now().Before(progressTime) {
 			err = nil
 		}
@@ -144,14 +146,21 @@ func (s *FeedStream[C]) copyChanges(ctx context.Context, writer http.ResponseWri
 			return err
 		}
 		if now := time.Now(); !now.Before(progressTime) {
+			if s.subscription.IsCutOff() && !s.Config.StopsAtEnd {
+				return NewError(http.StatusServiceUnavailable, "unavailable",
+					"the node reaches neither a primary nor a majority of the replicas; resume on another node")
+			}
 			progressTime = now.Add(progressInterval)
-			s.appendProgress(false)
+			s.appendProgress(Progress{IsWaiting: !s.subscription.IsConnected()})
 		}
 	}
 }
 
-func (s *FeedStream[C]) consumeBatch(ctx context.Context, batch logclient.ChangeBatch[C]) error {
+func (s *FeedStream[C]) consumeBatch(
+	ctx context.Context, writer http.ResponseWriter, batch logclient.ChangeBatch[C],
+) error {
 	defer s.subscription.Release(batch)
+	defer s.startProgressWriter(writer)()
 	err := s.AppendBatch(ctx, batch)
 	if err == nil && !batch.NextOffset.IsInSnapshot() {
 		s.nextOffset = batch.NextOffset
@@ -159,8 +168,34 @@ func (s *FeedStream[C]) consumeBatch(ctx context.Context, batch logclient.Change
 	return err
 }
 
-func (s *FeedStream[C]) appendProgress(isEnd bool) {
-	s.appendNotice("progress", s.nextOffset, Progress{IsProgress: true, NextOffset: s.nextOffset, IsEnd: isEnd})
+// startProgressWriter writes progress lines while AppendBatch waits, as for labels. It owns writer until stop returns.
+func (s *FeedStream[C]) startProgressWriter(writer http.ResponseWriter) (stop func()) {
+	background := *s
+	background.Output = nil
+	stopped, finished := make(chan struct{}), make(chan struct{})
+	timer := time.AfterFunc(progressInterval, func() {
+		defer close(finished)
+		for background.appendProgress(Progress{}); background.flushOutput(writer) == nil; {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(progressInterval):
+				background.appendProgress(Progress{})
+			}
+		}
+	})
+	return func() {
+		if !timer.Stop() {
+			close(stopped)
+			<-finished
+			s.hasStarted = background.hasStarted
+		}
+	}
+}
+
+func (s *FeedStream[C]) appendProgress(progress Progress) {
+	progress.IsProgress, progress.NextOffset = true, s.nextOffset
+	s.appendNotice("progress", s.nextOffset, progress)
 }
 
 // appendNotice appends a line that is not a change.

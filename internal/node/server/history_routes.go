@@ -112,12 +112,18 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 	err := h.callCore(func(core *replica.Replica) {
 		role := core.GetRole()
 		status.IsPrimary, status.IsRecovering = role.IsPrimary, role.Status == wire.StatusRecovering
-		status.HeadOp = core.GetHeadOp()
+		status.HeadOp, status.IsIsolated = core.GetHeadOp(), core.IsIsolated()
+		status.Generations = new(core.GetGenerations())
 	})
 	if err != nil {
 		return err
 	}
 	status.Op, status.OldestOp = h.feed.RegisterConsumer(), h.feed.GetOldestOp()
+	status.EarlierRanges = h.feed.FindEarlierRanges(status.OldestOp)
+	status.MayLackOlderOps = status.OldestOp > 1 && !h.feed.HasWholeRetention()
+	if id := request.URL.Query().Get(changestream.StreamIDParameter); id != "" {
+		status.IsStreamPending = new(h.feedStripes.IsPending(id))
+	}
 	if name := request.Header.Get(changestream.ConsumerNameHeader); name != "" {
 		if err := h.reportConsumer(name, request); err != nil {
 			status.ConsumerError = err.Error()

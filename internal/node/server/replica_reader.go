@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,10 @@ const (
 	shortReadTimeout = 600 * time.Millisecond
 	// slowReadTimeout bounds every other read from one replica.
 	slowReadTimeout = 3 * time.Second
+	// A round that a replica has refused is repeated after readRetryDelay, for up to readRetryTimeout. All replicas
+	// refuse reads from a view change to the first commit of the new view.
+	readRetryDelay   = 20 * time.Millisecond
+	readRetryTimeout = time.Second
 	// concurrentReadCount bounds a node's short reads in flight, and separately its other reads.
 	concurrentReadCount = 2
 	// adminClientLifetime bounds the use of replaced addresses.
@@ -32,7 +37,7 @@ const (
 type replicaReader struct {
 	process                       *process
 	shortReadSlots, slowReadSlots *semaphore.Weighted
-	// preferredIndex is the backup that answered last, modulo the replica count.
+	// preferredIndex is the backup that answered last or follows the last failure, modulo the replica count.
 	preferredIndex atomic.Int64
 
 	mutex        sync.Mutex
@@ -84,6 +89,23 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 		return err
 	}
 
+	for deadline := time.Now().Add(readRetryTimeout); ; {
+		wasRefused, err := r.queryEachReplica(ctx, queryText, timeout, answer)
+		if !wasRefused || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(readRetryDelay):
+		}
+	}
+}
+
+// queryEachReplica returns after the first answer. wasRefused says that there is none, and that a replica sent 503.
+func (r *replicaReader) queryEachReplica(
+	ctx context.Context, queryText []byte, timeout time.Duration, answer any,
+) (wasRefused bool, _ error) {
 	var failures []error
 	isUnsupported := false
 	replicaCount, firstIndex, primaryIndex := len(r.process.Cluster.Replicas), int(r.preferredIndex.Load()), -1
@@ -92,7 +114,12 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 		err := r.callReplica(ctx, index, stateReadPath, queryText, timeout, answer)
 		if err == nil {
 			r.preferredIndex.Store(int64(index))
-			return nil
+			return false, nil
+		}
+		// Otherwise callers that cancel before the timeout would all start with the same paused replica.
+		r.preferredIndex.Store(int64(index + 1))
+		if ctx.Err() != nil {
+			return false, fmt.Errorf("no replica serves its state: %s", errors.Join(append(failures, err)...).Error())
 		}
 		failures = append(failures, err)
 		if refusal, ok := errors.AsType[*admin.RefusalError](err); ok && refusal.StatusCode == http.StatusConflict {
@@ -104,15 +131,19 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 	if primaryIndex >= 0 {
 		err := r.callReplica(ctx, primaryIndex, stateReadPath+"?"+allowsPrimaryParameter, queryText, timeout, answer)
 		if err == nil {
-			return nil
+			return false, nil
 		}
 		failures = append(failures, err)
 	}
 	if isUnsupported {
-		return fmt.Errorf("no replica serves its state: %w: %s", errors.ErrUnsupported,
+		return false, fmt.Errorf("no replica serves its state: %w: %s", errors.ErrUnsupported,
 			errors.Join(failures...).Error())
 	}
-	return fmt.Errorf("no replica serves its state: %s", errors.Join(failures...).Error())
+	wasRefused = slices.ContainsFunc(failures, func(err error) bool {
+		refusal, ok := errors.AsType[*admin.RefusalError](err)
+		return ok && refusal.StatusCode == http.StatusServiceUnavailable
+	})
+	return wasRefused, fmt.Errorf("no replica serves its state: %s", errors.Join(failures...).Error())
 }
 
 func (r *replicaReader) callReplica(

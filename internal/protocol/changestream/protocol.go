@@ -56,6 +56,11 @@ type Status struct {
 	Op uint64 `json:"op"`
 	// OldestOp is where FromOldest starts. It is later on a replica that has installed a checkpoint.
 	OldestOp uint64 `json:"oldest_op"`
+	// EarlierRanges holds the first and last op of each range before OldestOp that the replica has recorded or
+	// archived. The archived range includes its gaps, so that a reader fails at one that no replica fills.
+	EarlierRanges [][2]uint64 `json:"earlier_ranges,omitempty"`
+	// MayLackOlderOps says that another replica may retain much older ops, as after the installation of a checkpoint.
+	MayLackOlderOps bool `json:"may_lack_older_ops,omitempty"`
 
 	ReplicaIndex int `json:"replica_index"`
 	ReplicaCount int `json:"replica_count"`
@@ -63,9 +68,16 @@ type Status struct {
 	// every committed op that the replica has acknowledged.
 	HeadOp       uint64 `json:"head_op"`
 	IsRecovering bool   `json:"is_recovering"`
+	// IsIsolated says that the replica has no contact with a serving primary or, as the primary, with a majority.
+	IsIsolated bool `json:"is_isolated,omitempty"`
+	// Generations holds the latest generation of each replica that this one knows. Earlier releases omit it.
+	Generations *wire.RecoveryGenerations `json:"generations,omitempty"`
 
 	// SupportsStripes says that the replica knows StreamIDParameter.
 	SupportsStripes bool `json:"supports_stripes"`
+	// IsStreamPending answers a call with StreamIDParameter. It says that the replica has received the request for
+	// that stream and has yet to respond, as during a replay. Earlier releases omit it.
+	IsStreamPending *bool `json:"is_stream_pending,omitempty"`
 
 	// ConsumerError says why the replica does not track the consumer that the call names.
 	ConsumerError string `json:"consumer_error,omitempty"`

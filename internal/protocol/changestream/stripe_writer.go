@@ -33,11 +33,12 @@ type StripeRegistry struct {
 // stripeWriter writes frames to its stripes in turn.
 type stripeWriter struct {
 	registry *StripeRegistry
-	// stripes is guarded by registry.mutex.
-	stripes   []io.Writer
-	nextIndex int
-	frame     []byte
-	finished  chan struct{}
+	// stripes and hasWritten are guarded by registry.mutex.
+	stripes    []io.Writer
+	hasWritten bool
+	nextIndex  int
+	frame      []byte
+	finished   chan struct{}
 }
 
 // ServeStream calls writeStream with a writer that uses output, and the connections that ServeStripe adds for id.
@@ -48,6 +49,13 @@ func (r *StripeRegistry) ServeStream(id string, output io.Writer, writeStream fu
 	}
 	defer r.removeWriter(id, writer)
 	return writeStream(writer)
+}
+
+// IsPending reports whether the stream id exists and has written nothing.
+func (r *StripeRegistry) IsPending(id string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.writers[id] != nil && !r.writers[id].hasWritten
 }
 
 func (r *StripeRegistry) addWriter(id string, writer *stripeWriter) error {
@@ -105,6 +113,7 @@ func (r *StripeRegistry) addStripe(id string, output io.Writer) (*stripeWriter, 
 func (w *stripeWriter) Write(data []byte) (writtenCount int, err error) {
 	w.registry.mutex.Lock()
 	stripes := w.stripes
+	w.hasWritten = true
 	w.registry.mutex.Unlock()
 	if len(data) == 0 {
 		return stripes[0].Write(nil)

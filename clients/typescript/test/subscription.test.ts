@@ -1,0 +1,21 @@
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { createServer } from 'node:http';
+import type { AddressInfo } from 'node:net';
+import { it } from 'node:test';
+import { HttpClient } from '../src/index.js';
+
+it('fails a subscription whose node only waits for a replica', { timeout: 30_000 }, async (context) => {
+  const server = createServer((_, response) => {
+    response.write('{"progress":true,"waiting":true}\n');
+    setTimeout(() => response.end('{"error":"unavailable","message":"no replica serves the change feed"}\n'), 100);
+  }).listen(0, '127.0.0.1');
+  await once(server, 'listening');
+  const { port } = server.address() as AddressInfo;
+  const client = await HttpClient.create({ addresses: [`127.0.0.1:${String(port)}`], requestTimeoutMs: 500 });
+  context.after(() => {
+    client.close();
+    server.close();
+  });
+  await assert.rejects(client.subscribe({ signal: context.signal }).next(), { message: /no replica serves/ });
+});

@@ -1,0 +1,60 @@
+package httpjson
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/mockfeed"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/logclient"
+)
+
+// waitForStreamLine follows the feed of replica until a line contains expectedText.
+func waitForStreamLine(t *testing.T, replica *mockfeed.Replica, blocksInBatch bool, expectedText string) {
+	stream := &FeedStream[logclient.Change]{
+		Slots: NewStreamSlots(), IsAuthenticated: func() bool { return true }, Subscribe: logclient.Subscribe,
+		Config: logclient.SubscribeConfig{AdminAddresses: []string{replica.StartServer(t)}},
+		AppendBatch: func(ctx context.Context, _ logclient.ChangeBatch[logclient.Change]) error {
+			if blocksInBatch {
+				<-ctx.Done()
+			}
+			return nil
+		},
+	}
+	require.NoError(t, stream.Open(t.Context(), time.Hour))
+	server := httptest.NewServer(stream)
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
+	require.NoError(t, err)
+	response, err := server.Client().Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if strings.Contains(lines.Text(), expectedText) {
+			return
+		}
+	}
+	t.Fatalf("the stream has no line with %s", expectedText)
+}
+
+func TestStreamOfACutOffNodeEnds(t *testing.T) {
+	t.Parallel()
+	waitForStreamLine(t, &mockfeed.Replica{IsIsolated: true}, false, `"error":"unavailable"`)
+}
+
+func TestProgressLinesContinueDuringABatch(t *testing.T) {
+	t.Parallel()
+	waitForStreamLine(t, &mockfeed.Replica{}, true, `{"progress":true}`)
+}
+
+func TestProgressLineShowsThatNoReplicaServes(t *testing.T) {
+	t.Parallel()
+	waitForStreamLine(t, &mockfeed.Replica{IsBusy: true}, false, `"waiting":true`)
+}

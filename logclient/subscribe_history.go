@@ -1,0 +1,104 @@
+package logclient
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+var errHistoryUnconfirmed = errors.New("the other replicas do not confirm its history")
+
+// checkIdentity returns an error unless the replica with status has some history of the subscription's cluster.
+func (m *replicaMonitor) checkIdentity(status *changestream.Status) error {
+	switch {
+	case m.clusterID != (wire.ClusterID{}) && status.ClusterID != m.clusterID:
+		return fmt.Errorf("it belongs to cluster %s, not to cluster %s", status.ClusterID, m.clusterID)
+	case m.access.Application != "" && status.Application.String() != m.access.Application:
+		return fmt.Errorf("the subscription is for application %q, but the cluster runs %q",
+			m.access.Application, status.Application)
+	case status.GetHistoryID().IsZero():
+		return errors.New("it has not joined a history yet; a new cluster waits for packlog bootstrap")
+	}
+	return nil
+}
+
+// checkHistory returns ErrOffsetNotRetained if the subscription is in another history than the replica with status.
+func (m *replicaMonitor) checkHistory(status *changestream.Status) error {
+	switch historyID := status.GetHistoryID(); {
+	case !m.historyID.IsZero() && historyID != m.historyID:
+		return fmt.Errorf("%w: the replica has history %s, not %s", ErrOffsetNotRetained, historyID, m.historyID)
+	case m.from != (Offset{}) && m.from.Cluster != [4]byte(historyID[:]):
+		return describeForeignOffset(m.from, status.ClusterID, historyID)
+	}
+	return nil
+}
+
+// describeForeignOffset returns the error for an offset that does not start with historyID.
+func describeForeignOffset(offset Offset, clusterID wire.ClusterID, historyID wire.HistoryID) error {
+	err := fmt.Errorf("%w: %s belongs to another cluster or history than %s, which may be a restored one",
+		ErrOffsetNotRetained, offset, historyID)
+	if offset.Cluster != [4]byte(clusterID[:]) {
+		return err
+	}
+	// The client of the first release puts the cluster ID into the offsets of any history.
+	offset.Cluster = [4]byte(historyID[:])
+	return fmt.Errorf("%w; if an older client saved it after the last bootstrap or restore, use %s", err, offset)
+}
+
+// findServingHistory returns the history of most of the replicas that are in contact with a primary, or zero.
+func findServingHistory(replicas []replicaHealth) (servingID wire.HistoryID) {
+	counts := map[wire.HistoryID]int{}
+	for _, replica := range replicas {
+		if replica.err != nil || replica.status.IsRecovering || replica.status.IsIsolated {
+			continue
+		}
+		id := replica.status.GetHistoryID()
+		if counts[id]++; counts[id] > counts[servingID] {
+			servingID = id
+		}
+	}
+	return servingID
+}
+
+// canAdoptIdleHistory reports whether statuses, of which none is serving, identify the cluster's history.
+func (m *replicaMonitor) canAdoptIdleHistory(statuses map[int]*changestream.Status) bool {
+	historyIDs, isVerified := map[wire.HistoryID]bool{}, false
+	for _, status := range statuses {
+		historyIDs[status.GetHistoryID()], isVerified = true, isVerified || !status.IsRecovering
+	}
+	return len(historyIDs) == 1 && (isVerified || hasMajority(statuses) || m.allowsAnyHistory)
+}
+
+// excludeOtherHistories sets the err of each replica whose history is not that of both the subscription and the
+// cluster. The first poll that leaves a replica fixes the subscription's history. The caller holds the mutex.
+func (m *replicaMonitor) excludeOtherHistories(replicas []replicaHealth) {
+	servingID, foreignCount := findServingHistory(replicas), 0
+	acceptsIdleHistory := servingID.IsZero() &&
+		(!m.historyID.IsZero() || m.from != (Offset{}) || m.canAdoptIdleHistory(collectStatuses(replicas)))
+	m.isHistoryReplaced = false
+	for index, replica := range replicas {
+		if replica.err != nil {
+			replicas[index] = replicaHealth{err: replica.err}
+			continue
+		}
+		historyID := replica.status.GetHistoryID()
+		switch err := m.checkHistory(&replica.status); {
+		case err != nil:
+			foreignCount++
+			m.isHistoryReplaced = m.isHistoryReplaced || historyID == servingID || foreignCount == len(replicas)
+			replicas[index] = replicaHealth{err: err}
+		case historyID != servingID && !acceptsIdleHistory:
+			replicas[index] = replicaHealth{err: fmt.Errorf("%w %s", errHistoryUnconfirmed, historyID)}
+		case m.historyID.IsZero():
+			m.clusterID, m.historyID = replica.status.ClusterID, historyID
+		}
+	}
+}
+
+func (m *replicaMonitor) hasReplacedHistory() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.isHistoryReplaced
+}
