@@ -6,5 +6,5 @@
 - **Fix:** the requests of a search carry a barrier. From its first transmission until the call ends, only they leave the queue. Timeouts,
   `queue_full` and the shedding of holds apply to the waiting calls as before.
 - **Rejected:** a barrier only for several price levels. The client cannot know whether a search will exceed the work budget.
-- **Cost:** a client completes at most one search per round trip, or per two with several price levels, and later calls wait that long. Other calls are pipelined as before.
+- **Cost:** later calls wait for all round trips of a search. Journal 851 removes that wait from most searches.
 - **Test:** "a call of several requests" in `test/calls.test.ts`; both kinds failed without the fix. The first case passes.

@@ -3,7 +3,7 @@ import { ReplyHasher } from './checksum.js';
 import { loadSettings, type Settings } from './config.js';
 import { getErrorMessage, NotAppliedError, PacklogError } from './errors.js';
 import { encodeEvents } from './events.js';
-import { Operations, type SubmitFunction } from './operations.js';
+import { Operations, type Replacement, type SubmitFunction } from './operations.js';
 import { isUrgent } from './overload.js';
 import { Request, Session } from './session.js';
 import type { Statistics } from './statistics.js';
@@ -76,19 +76,28 @@ export class Client extends Operations {
   ): Promise<Outcome> {
     const barrier = Symbol();
     try {
-      return await sendRequests((events) => this.#submitRequest(events, { signal, timeoutMs }, barrier));
+      return await sendRequests((events, replacement) =>
+        this.#submitRequest(events, { signal, timeoutMs }, barrier, replacement),
+      );
     } finally {
       this.#session.releaseBarrier(barrier);
     }
   }
 
-  #submitRequest(events: readonly Event[], options: RequestOptions, barrier?: symbol): Promise<Result[]> {
+  #submitRequest(
+    events: readonly Event[],
+    options: RequestOptions,
+    barrier?: symbol,
+    replacement?: Replacement,
+  ): Promise<Result[]> {
     const session = this.#session;
     let bytes: Buffer;
+    let replacementBytes: Buffer;
     let timeoutMs: number;
     try {
       timeoutMs = this.#checkOptions(options);
       bytes = encodeEvents(events);
+      replacementBytes = replacement ? encodeEvents(replacement.events) : bytes;
       if (!session.isActiveBarrier(barrier)) this.#checkCapacity(bytes);
     } catch (error) {
       const { code, cause } =
@@ -105,6 +114,12 @@ export class Client extends Operations {
         else resolve(outcome);
       });
       request.barrier = barrier;
+      if (replacement) {
+        request.onDequeue = () => {
+          replacement.isUsed = replacement.isSufficient();
+          if (replacement.isUsed) [request.events, request.barrier] = [replacementBytes, undefined];
+        };
+      }
       session.addRequest(request);
     });
   }

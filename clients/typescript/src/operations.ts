@@ -2,6 +2,7 @@ import { isDeepStrictEqual } from 'node:util';
 import { createNameLookup, EVENT_FLAGS, SALE_STATE_CODES, TABLE_CODES, type UnknownName } from './codes.js';
 import { NotAppliedError, RejectionError } from './errors.js';
 import { copyEventFields, getSeatStateName, MAX_EVENT_COUNT } from './events.js';
+import { SearchCatalog } from './search-catalog.js';
 import type {
   Event,
   Id,
@@ -22,8 +23,15 @@ const INITIAL_RESERVATION_READ_COUNT = 8;
 const getSaleStateName = createNameLookup(SALE_STATE_CODES);
 const getTableName = createNameLookup(TABLE_CODES);
 
+/** One request that replaces all requests of a call, if it is sufficient when the call leaves the queue. */
+export interface Replacement {
+  events: readonly Event[];
+  isSufficient: () => boolean;
+  isUsed: boolean;
+}
+
 /** Sends one request of a call. */
-export type SubmitFunction = (events: readonly Event[]) => Promise<Result[]>;
+export type SubmitFunction = (events: readonly Event[], replacement?: Replacement) => Promise<Result[]>;
 
 /** Seats of one reservation. */
 export interface ReservedSeats extends Seats {
@@ -207,11 +215,40 @@ function describeSeats({ show, section, reservationId }: ReservedSeats, result: 
   return { show, section, seat, quantity, reservationId, status: status as SeatsResult['status'], state, expiresAt };
 }
 
+/** Throws if the show lacks a section. The cluster would reject only that event of a search, and try the rest. */
+function checkSections(sections: readonly number[], lookupResults: readonly Result[]): void {
+  const index = lookupResults.findIndex(({ status }) => status === 'section_not_found');
+  if (index < 0) return;
+  const error = new RejectionError('hold_best_available', 'section_not_found', index);
+  error.message += ` for section ${String(sections[index])}`;
+  throw error;
+}
+
+/** Further requests search the sections that the work budget of one request did not reach. */
+async function searchSections(events: readonly Event[], submit: SubmitFunction): Promise<Result[]> {
+  const results = await submit(events);
+  let index = selectDecisiveResult(results);
+  for (let searchedCount = 0; results[index]?.status === 'work_limit_exceeded' && index > searchedCount;) {
+    searchedCount = index;
+    results.splice(index, Infinity, ...(await submit(events.slice(index))));
+    index = selectDecisiveResult(results);
+  }
+  return results;
+}
+
+function describeSearch(events: readonly Event[], results: readonly Result[]): SeatsResult {
+  const index = selectDecisiveResult(results);
+  checkResult(events, results, index);
+  return describeSeats(events[index] as ReservedSeats, results[index] as Result);
+}
+
 /**
  * The reservation operations, built on submit. Each throws a RejectionError if the cluster rejects it.
  * Code that takes an Operations can be tested with a subclass that needs no cluster.
  */
 export abstract class Operations {
+  readonly #catalog = new SearchCatalog();
+
   /** Sends 1 to 64 events as one request, and returns one result each. */
   abstract submit(events: readonly Event[], options?: RequestOptions): Promise<Result[]>;
 
@@ -264,34 +301,34 @@ export abstract class Operations {
       const event = { ...hold, operation: 'hold_best_available', flags, section, seat: orderLine } as const;
       return priceLevels?.map((priceLevel) => ({ ...event, priceLevel })) ?? [event];
     });
+    if (events.length <= 1) return describeSearch(events, await this.submit(events, options));
+    // The cluster checks a single price level in every event.
+    const hasSeveralLevels = priceLevels !== undefined && priceLevels.length > 1;
+    const targets = hasSeveralLevels ? events : sections.map((section) => ({ show: hold.show, section }));
     return this.runSequence(async (submit) => {
-      if (sections.length > 1) await this.#checkSections(hold.show, sections, submit);
-      if (priceLevels && priceLevels.length > 1) await this.#checkPriceLevels(hold.show, priceLevels, submit);
-      return this.#searchSections(events, submit);
+      const lookups = sections.map((section): Event => ({
+        operation: 'lookup_availability',
+        show: hold.show,
+        section,
+      }));
+      const replacement: Replacement = {
+        events,
+        isUsed: false,
+        isSufficient: () => this.#catalog.fitsOneRequest(targets),
+      };
+      const results = await submit(lookups, replacement);
+      if (replacement.isUsed) {
+        if (results.some(({ status }) => status === 'work_limit_exceeded')) this.#catalog.clear();
+        return describeSearch(events, results);
+      }
+      checkSections(sections, results);
+      if (hasSeveralLevels) await this.#checkPriceLevels(hold.show, priceLevels, submit);
+      for (const target of targets) {
+        const result = results[sections.indexOf(target.section)] as Result;
+        if (isSuccess(result)) this.#catalog.recordCapacity(target, result.seat);
+      }
+      return describeSearch(events, await searchSections(events, submit));
     }, options);
-  }
-
-  async #searchSections(events: readonly Event[], submit: SubmitFunction): Promise<SeatsResult> {
-    const results = await submit(events);
-    let index = selectDecisiveResult(results);
-    // Further requests search the sections that the work budget of one request did not reach.
-    for (let searchedCount = 0; results[index]?.status === 'work_limit_exceeded' && index > searchedCount;) {
-      searchedCount = index;
-      results.splice(index, Infinity, ...(await submit(events.slice(index))));
-      index = selectDecisiveResult(results);
-    }
-    checkResult(events, results, index);
-    return describeSeats(events[index] as ReservedSeats, results[index] as Result);
-  }
-
-  /** Throws if the show lacks a section. The cluster would reject only that event of a search, and try the rest. */
-  async #checkSections(show: number, sections: readonly number[], submit: SubmitFunction): Promise<void> {
-    const results = await submit(sections.map((section) => ({ operation: 'lookup_section_label', show, section })));
-    const index = results.findIndex(({ status }) => status === 'section_not_found');
-    if (index < 0) return;
-    const error = new RejectionError('hold_best_available', 'section_not_found', index);
-    error.message += ` for section ${String(sections[index])}`;
-    throw error;
   }
 
   /** Throws if the show lacks a price level. The cluster would reject only that event of a search, and try the rest. */

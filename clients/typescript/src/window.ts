@@ -17,8 +17,10 @@ export class WindowEntry {
   startTime: number | undefined;
   /** Identifies a call of several requests, of which one is pending at a time. */
   barrier: symbol | undefined;
+  /** Runs before the first transmission, and may change events and barrier. */
+  onDequeue: (() => void) | undefined;
 
-  constructor(readonly events: Buffer) {}
+  constructor(public events: Buffer) {}
 
   /** False only if no copy was transmitted. */
   get mayBeApplied(): boolean {
@@ -106,6 +108,7 @@ export class RequestWindow<Entry extends WindowEntry> {
       const isResend = entry.mayBeApplied;
       if (!isResend) {
         if (this.activeBarrier !== undefined && entry.barrier !== this.activeBarrier) break;
+        entry.onDequeue?.();
         this.activeBarrier = entry.barrier;
         entry.sequence = this.#nextSequence++;
         this.#queued.delete(entry);

@@ -91,11 +91,11 @@ describe('a call of several requests', () => {
   const cases: Record<string, { priceLevels?: string[]; requests: [Event['operation'], ...Status[]][] }> = {
     'checks price levels': {
       priceLevels: ['0', '1'],
-      requests: [['lookup_section_label'], ['lookup_price_level'], ['hold_best_available'], ['confirm_reservation']],
+      requests: [['lookup_availability'], ['lookup_price_level'], ['hold_best_available'], ['confirm_reservation']],
     },
     'exceeds the work budget': {
       requests: [
-        ['lookup_section_label'],
+        ['lookup_availability'],
         ['hold_best_available', 'sold_out', 'work_limit_exceeded'],
         ['hold_best_available'],
         ['confirm_reservation'],
@@ -103,11 +103,11 @@ describe('a call of several requests', () => {
     },
     'fails in its first request': {
       priceLevels: ['0', '1'],
-      requests: [['lookup_section_label', 'section_not_found'], ['confirm_reservation']],
+      requests: [['lookup_availability', 'section_not_found'], ['confirm_reservation']],
     },
     'fails in the lookup of price levels': {
       priceLevels: ['0', '1'],
-      requests: [['lookup_section_label'], ['lookup_price_level', 'show_not_found'], ['confirm_reservation']],
+      requests: [['lookup_availability'], ['lookup_price_level', 'show_not_found'], ['confirm_reservation']],
     },
   };
   for (const [name, { requests, ...selection }] of Object.entries(cases)) {
@@ -130,6 +130,47 @@ describe('a call of several requests', () => {
       assert.equal((await calls)[1].status, 'fulfilled');
     });
   }
+});
+
+describe('concurrent searches', () => {
+  const search = { ...order, show: 1, sections: [0, 1], quantity: 2 };
+
+  /** Starts three searches, and completes the first one. */
+  async function startSearches(context: TestContext, capacity: number) {
+    const { connection, client } = await startClient(context);
+    const outcomes = Promise.allSettled([0, 1, 2].map(() => client.holdBestAvailableInSections(search)));
+    const lookups = await connection.readFrame('request');
+    connection.socket.write(
+      connection.createReply(lookups, 'applied', undefined, (result) => result.writeUInt32LE(capacity, 4)),
+    );
+    connection.sendReply(await connection.readFrame('request'));
+    return { connection, client, outcomes };
+  }
+
+  it('are pipelined once their sections are known to be small', async (context) => {
+    const { connection, client, outcomes } = await startSearches(context, 1000);
+    const second = await connection.readFrame('request');
+    assert.equal(second[24], OPERATION_CODES.hold_best_available);
+    connection.sendReply(await connection.readFrame('request'));
+
+    // The sections have grown. A continuation would follow the third search, so the second one fails.
+    connection.socket.write(
+      connection.createReply(second, 'applied', undefined, (result, index) => {
+        result[0] = index === 0 ? STATUS_CODES.sold_out : STATUS_CODES.work_limit_exceeded;
+      }),
+    );
+    assert.deepEqual(
+      (await outcomes).map(({ status }) => status),
+      ['fulfilled', 'rejected', 'fulfilled'],
+    );
+    void client.holdBestAvailableInSections(search).catch(() => undefined);
+    assert.equal((await connection.readFrame('request'))[24], OPERATION_CODES.lookup_availability);
+  });
+
+  it('wait for each other if one request may not cover their sections', async (context) => {
+    const { connection } = await startSearches(context, 1_000_000);
+    assert.equal((await connection.readFrame('request'))[24], OPERATION_CODES.lookup_availability);
+  });
 });
 
 it('delivers a reply that arrived while the event loop was blocked beyond the timeout', async (context) => {
