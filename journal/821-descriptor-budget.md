@@ -8,4 +8,4 @@ In a model-run test with 1,024 descriptors, connections made a replica exit.
 
 **Cost.** A replica accepts 1,600 links instead of 3,072, and fewer below 8,192 descriptors. A standalone gateway has 128 pending HTTP refusals instead of 256.
 
-**Tests.** `TestConnectionsLeaveDescriptorsForStorage` fails without the fix. It also failed with a first attempt that kept only an eighth of a small limit for files. In a rerun of the case, made with that first attempt, the replica kept running.
+**Tests.** `TestConnectionsLeaveDescriptorsForStorage` fails without the fix. It also failed with a first attempt that kept only an eighth of a small limit for files. In a rerun of the case the replica kept running.

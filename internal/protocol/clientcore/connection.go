@@ -206,6 +206,8 @@ func (c *Connection) handlePong(now time.Duration, frame wire.ClientFrame) error
 	case c == s.active && isOutageTooLong && (s.isWaiting() || s.hasReadyStandby()):
 		// An idle session moves too, because this gateway cannot refresh it.
 		s.handleUnhealthyActive(now, healthNoPrimary)
+	case c == s.active && isOutageTooLong && s.standby == nil && s.group.directory.countChoices() > 1:
+		return ErrNoPrimary
 	case c == s.standby && pong.HasLatency && c.pingTime != 0:
 		roundTrip := now - c.pingTime
 		c.endPing()

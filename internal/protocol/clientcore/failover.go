@@ -159,6 +159,10 @@ func (s *Session) handleLostConnection(now time.Duration, c *Connection, reason 
 			incrementUpTo(&d.failbackExponent, maxFailbackExponent)
 		}
 		s.scheduleCheck(now)
+		if c.gatewayIndex == d.preferredIndex && !isErrorFrame {
+			// The backoff of a missing standby must not delay the return to a recovered gateway.
+			d.checkTime = min(d.checkTime, now+s.group.drawSpreadDelay(2*s.group.config.CheckInterval))
+		}
 	case s.standby != nil:
 		s.activateConnection(now, s.standby)
 	case isRoundComplete && s.isRefusedByCluster():

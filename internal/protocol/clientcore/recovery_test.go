@@ -1,13 +1,11 @@
 package clientcore
 
 import (
-	"fmt"
 	"io"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func TestMalformedErrorOfOneGatewayMovesTheSession(t *testing.T) {
@@ -62,34 +60,30 @@ func TestFailedDialsDoNotDelayTheReturnToARecoveredGateway(t *testing.T) {
 	}
 }
 
-func TestKnownBugReturnToTheOnlyOtherGatewayTakesMinutes(t *testing.T) {
+func TestOnlyOtherGatewayIsDialedEveryMinute(t *testing.T) {
 	h := newReadyStandbyHarness(t)
 	h.session.active.OnDisconnected(h.now, io.EOF)
-	var violation error
 	for lastDialTime := h.now; h.now < time.Hour; {
 		h.runNextTimer()
 		h.receive(newLatencyPong(0))
 		if candidate := h.session.candidate; candidate != nil {
 			if h.now-lastDialTime > time.Minute {
-				violation = fmt.Errorf("two dials are %s apart", h.now-lastDialTime)
+				t.Fatalf("two dials are %s apart", h.now-lastDialTime)
 			}
 			lastDialTime = h.now
 			candidate.OnDisconnected(h.now, io.EOF)
 		}
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
-func TestKnownBugIdleSessionWithoutAStandbyStaysOnAnIsolatedGateway(t *testing.T) {
+func TestIdleSessionWithoutAStandbyLeavesAnIsolatedGateway(t *testing.T) {
 	h := newHarness(t, Config{GatewayCount: 2}, 1)
 	h.completeHandshake(15 * time.Minute)
 	for h.now < time.Hour && len(h.connections) == 1 {
 		h.runNextTimer()
 		h.receive(wire.AppendClientPong(nil, wire.ClientPong{PrimaryOutage: h.now}))
 	}
-	var violation error
 	if len(h.connections) == 1 {
-		violation = fmt.Errorf("the session has dialed no other gateway in %s without a refresh", h.now)
+		t.Fatalf("the session has dialed no other gateway in %s without a refresh", h.now)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -91,6 +91,11 @@ export class Dialer {
     }
   }
 
+  /** The backoff of a missing standby must not delay the return to a recovered gateway. */
+  limitCheckDelay(now: number): void {
+    this.#checkTime = Math.min(this.#checkTime, now + this.#policy.jitter.drawSpreadDelay(2 * CHECK_INTERVAL_MS));
+  }
+
   /** Opens the connection that the session lacks, or else pings those that it has. */
   checkConnections(now: number): void {
     const { active, jitter, hasService } = this.#policy;

@@ -7,6 +7,7 @@ import { Hedging } from './hedging.js';
 import { applyBackoff, type Jitter, PONG_TIMEOUT_MS, PRIMARY_OUTAGE_TIMEOUT_MS } from './timing.js';
 
 const MAX_OUTAGE_EXPONENT = 3;
+const NO_PRIMARY_MESSAGE = 'the gateway has no contact with a primary';
 /** The number of rounds after which refusals end a client that has been registered. */
 const REFUSED_ROUND_COUNT = 2;
 
@@ -185,6 +186,7 @@ export class ConnectionPolicy {
       // A dial without an answer says nothing about the gateway after its recovery.
       if (connection.hasServed || code !== undefined) dialer.recordDeparture(connection.entry);
       dialer.scheduleCheck(now);
+      if (connection.entry === dialer.preferred && code === undefined) dialer.limitCheckDelay(now);
     } else if (this.standby !== undefined) {
       this.activateConnection(now, this.standby);
     } else if (isRoundComplete && this.#isRefusedByCluster()) {
@@ -269,7 +271,7 @@ export class ConnectionPolicy {
     else connection.outageDeadline ??= now + this.#drawOutageTimeout(connection, outageMs);
     const isOutageTooLong = now >= (connection.outageDeadline ?? Infinity);
     if (connection === this.candidate && isOutageTooLong && this.directory.countChoices() > 1) {
-      this.handleLostConnection(now, connection, new GatewayTimeoutError('the gateway has no contact with a primary'));
+      this.handleLostConnection(now, connection, new GatewayTimeoutError(NO_PRIMARY_MESSAGE));
     } else if (connection === this.candidate) {
       // The gateway holds the hello until it has a primary and room in its queue.
       connection.pingTime = undefined;
@@ -277,6 +279,8 @@ export class ConnectionPolicy {
     } else if (connection === this.active && isOutageTooLong && (this.owner.isWaiting || this.#getReadyStandby())) {
       // An idle session moves too, because this gateway cannot refresh it.
       this.#handleUnhealthy(now, connection, 'noPrimary');
+    } else if (connection === this.active && isOutageTooLong && !this.standby && this.directory.countChoices() > 1) {
+      this.handleLostConnection(now, connection, new GatewayTimeoutError(NO_PRIMARY_MESSAGE));
     } else if (connection === this.standby && recentLatencyMs !== undefined && connection.pingTime !== undefined) {
       const roundTrip = now - connection.pingTime;
       connection.endPing();
