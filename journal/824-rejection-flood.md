@@ -8,4 +8,4 @@ In a model-run test of the clients, 288 of 800 keyed holds got 503 after a flood
 
 **Cost.** With default limits, rejected holds get 503 instead of their rejection after half as many keys.
 
-**Tests.** `TestRejectionsTakeNoKeysOfSuccessfulHolds` fails without the fix. `TestFloodOfRejectionsRefusesNoSuccessfulHold` expected the old placement. In a rerun all 800 succeeded.
+**Tests.** `TestRejectionsTakeNoKeysOfSuccessfulHolds` fails without the fix. `TestFloodOfRejectionsRefusesNoSuccessfulHold` and `TestFullTablesRefuseNoConfirmAndNoAdministrator` expected the old placement. In a rerun all 800 succeeded.

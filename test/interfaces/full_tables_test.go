@@ -76,7 +76,7 @@ func TestFullTablesRefuseNoConfirmAndNoAdministrator(t *testing.T) {
 	for index := range 4 * keyCount {
 		c.expect("seat_held", "hold", fmt.Sprint("rejected-", index), 0, reservation.NewID())
 	}
-	for index := 1; index <= keyCount/2; index++ {
+	for index := 1; index < keyCount; index++ {
 		c.expect(ok, "hold", fmt.Sprint("accepted-", index), index, cart)
 	}
 	c.expect("idempotency_key_bytes", "hold", "refused", 20, cart)
