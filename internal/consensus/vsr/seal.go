@@ -22,6 +22,10 @@ import (
 // StatusRecovering, and for those that are about to stop too, as after a signal to all replicas.
 const witnessWaitTicks = 50
 
+// silentWitnessWaitTicks bounds the wait for a peer that has acknowledged StateStopping, but is not live at the end of
+// witnessWaitTicks.
+const silentWitnessWaitTicks = 3 * witnessWaitTicks
+
 // sealedStartWaitTicks bounds the wait of a stop for the witnesses to accept a seal that the start has consumed.
 // It leaves 0.5 s of the 5 s that a server allows for its seal.
 const sealedStartWaitTicks = 450
@@ -83,6 +87,8 @@ func (r *Replica) continueStop() {
 		r.metadata.Seal = wire.StopSeal{WitnessMask: informedMask, Durable: r.log.durable.GetPosition()}
 	case !hasTimedOut:
 		return
+	case r.stop.informedMask != 0 && r.tick-r.stop.requestTick <= silentWitnessWaitTicks:
+		return
 	}
 	r.stop.isSealRequested = false
 }
@@ -90,6 +96,9 @@ func (r *Replica) continueStop() {
 // handleStopHeartbeat acknowledges a peer's stop, or takes a peer's acknowledgement. That echoes the
 // incarnation, so a delayed one for an earlier stop does not count.
 func (r *Replica) handleStopHeartbeat(message *wire.PeerMessage) {
+	if message.HasFlag(wire.StateStopping) {
+		r.stop.informedMask &^= 1 << message.Sender // It cannot be a witness, so the stop does not wait for it.
+	}
 	switch {
 	case message.Nonce == r.incarnation && !message.HasFlag(wire.StateStopping):
 		r.stop.informedMask |= 1 << message.Sender
