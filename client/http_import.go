@@ -40,10 +40,20 @@ func (c *HTTPClient) ImportManifest(
 	case statusCode == http.StatusOK && decodeError == nil:
 		return response.Report, nil
 	case statusCode == http.StatusConflict && response.Report != nil:
-		return response.Report, ErrBlockConflict
+		return response.Report, &RequestError{IsOutcomeUnknown: true, Cause: ErrBlockConflict}
 	default:
 		_, err = convertHTTPError(address, statusCode, body)
 	}
 	c.addressIndex.Store((index + 1) % int64(len(c.config.Addresses)))
-	return nil, &RequestError{IsOutcomeUnknown: response.Outcome != "not_applied", Cause: err}
+	isOutcomeUnknown := response.Outcome != "not_applied"
+	if isOutcomeUnknown && GetRejectionStatus(err) != 0 {
+		err = partialRejectionError{err}
+	}
+	return nil, &RequestError{IsOutcomeUnknown: isOutcomeUnknown, Cause: err}
 }
+
+// partialRejectionError is the rejection of one of several requests. It keeps the status for GetRejectionStatus, but
+// does not match ErrNotApplied.
+type partialRejectionError struct{ error }
+
+func (e partialRejectionError) As(target any) bool { return errors.As(e.error, target) }

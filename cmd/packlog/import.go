@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/ticketing/seatimport"
 	"github.com/palomar-seats/packlog/reservation"
@@ -106,7 +107,7 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 	}
 	report, err := f.importManifest(command.Context(), command, parsed)
 	if err != nil {
-		return err
+		return convertImportError(err)
 	}
 	err = output.printValue(report, func(table *userTable) {
 		table.title = formatImportReport(*f.show.event.Show, report)
@@ -115,6 +116,16 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 		return reportRequestError(command, convertOutputError(err))
 	}
 	return reportBlockConflicts(command, report)
+}
+
+// convertImportError gives a failure that is no rejection the outcome of the whole import.
+func convertImportError(err error) error {
+	_, isIncomplete := errors.AsType[*seatimport.IncompleteError](err)
+	_, hasOutcome := errors.AsType[*client.RequestError](err)
+	if client.GetRejectionStatus(err) == 0 && (isIncomplete || !hasOutcome && errors.Is(err, context.Canceled)) {
+		return &client.RequestError{IsOutcomeUnknown: isIncomplete, Cause: err}
+	}
+	return err
 }
 
 // reportBlockConflicts returns exitCodeRejected if a seat's state contradicts its blocked cell.

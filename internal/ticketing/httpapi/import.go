@@ -23,6 +23,8 @@ const (
 	// importTimeout bounds the upload and the requests of one import together.
 	importTimeout   = 5 * time.Minute
 	maxManifestSize = 64 << 20
+	// maxManifestSeatCount bounds the memory of an import in the node's process, at about 350 bytes per seat.
+	maxManifestSeatCount = 1 << 20
 )
 
 var importParameters = []string{
@@ -52,6 +54,7 @@ func parseImportQuery(request *http.Request) (parsed importQuery, err error) {
 	}
 	failures, options := []error{httpjson.CheckNoEmptyValue(query)}, &parsed.importOptions
 	options.Show, parsed.parseOptions.Encoding = *selector.Show, query.Get("encoding")
+	parsed.parseOptions.MaxSeatCount = maxManifestSeatCount
 	for name, target := range map[string]*bool{
 		"dry_run": &parsed.isDryRun, "paused": &options.IsPaused, "unblock": &options.Unblocks,
 		"literal_labels": &parsed.parseOptions.HasLiteralLabels,

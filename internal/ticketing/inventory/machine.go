@@ -30,6 +30,7 @@ type Machine struct {
 	idSetState
 	timeGaps              table[timeGapList]
 	tombstoneSweep        table[tombstoneSweep]
+	importFences          table[importFence]
 	limits                Limits // As configured. tableLimits has the current ones.
 	tableLimits, ceilings tableLimits
 	tableRejections       [lastTable + 1]tableRejection
@@ -115,6 +116,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 		int(m.ceilings[reservation.TableShows]), int(m.ceilings[reservation.TableSections]))
 	m.timeGaps = newTimeGapTable(store, &m.undo)
 	m.tombstoneSweep = newTombstoneSweepTable(store, &m.undo)
+	m.importFences = newImportFenceTable(store, &m.undo, &m.ceilings)
 	m.loadLimits()
 	return m
 }
@@ -317,7 +319,7 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 	case !m.isPrivileged:
 		result.Status = reservation.StatusPermissionDenied
 	default:
-		result.Status = m.executeAdministration(event)
+		result.Status = m.executeFencedAdministration(event)
 		if result.Status == reservation.StatusOK && m.isRecording {
 			m.changes = append(m.changes, *event)
 			eventview.SetChangeFields(&m.changes[len(m.changes)-1], 0, 0)

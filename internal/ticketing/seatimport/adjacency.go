@@ -15,6 +15,7 @@ type rowSeat struct {
 	Seat
 	// isGapStated says that aisle_before or a range has decided HasGapBefore.
 	isGapStated bool
+	isInRange   bool // The seat's line has several seats.
 	// A name such as "A12L" has a number between Label[:prefixEnd], which includes the row, and
 	// Label[suffixStart:]. The suffix of a name without a number is the whole name.
 	isNumbered             bool
@@ -66,9 +67,9 @@ func arrangeRow(row []rowSeat) (seats []Seat, inferredGapLines []int) {
 }
 
 // isSortedAsText reports whether row has an order such as 1, 10, 11, 2, which a sort by name produces.
-// A row with a stated gap was put in order on purpose.
+// A row with a gap before a range was put in order on purpose.
 func isSortedAsText(row []rowSeat) bool {
-	return !slices.ContainsFunc(row, func(seat rowSeat) bool { return seat.isGapStated && seat.HasGapBefore }) &&
+	return !slices.ContainsFunc(row, func(seat rowSeat) bool { return seat.isInRange && seat.HasGapBefore }) &&
 		slices.IsSortedFunc(row, func(a, b rowSeat) int { return slices.Compare(a.Label[:], b.Label[:]) })
 }
 

@@ -3,7 +3,6 @@ package seatimport
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -38,9 +37,12 @@ type sectionPlan struct {
 	exists      bool
 	oldCapacity uint32
 	newCapacity uint32
-	isLabeled   []bool   // By seat index, up to oldCapacity.
-	wasBlocked  []bool   // As isLabeled. It is false for a seat without a label.
-	seatIndexes []uint32 // By position in Seats.
+	rowLength   uint16
+	// firstStagedIndex is the index from which every seat without a label is staged: blocked by an import.
+	firstStagedIndex uint32
+	isLabeled        []bool   // By seat index, up to oldCapacity.
+	wasBlocked       []bool   // As isLabeled. It is false for a staged seat.
+	seatIndexes      []uint32 // By position in Seats.
 	// unlistedIndexes has the labeled seats that the manifest omits.
 	unlistedIndexes []uint32
 	poolParts       []*poolPartPlan
@@ -56,9 +58,11 @@ type seatReference struct {
 
 type importer struct {
 	ImportOptions
-	submitter        client.Submitter
+	submitter        *fencedSubmitter
 	operations       client.Operations
-	saleState        reservation.SaleState // During the writes.
+	saleState        reservation.SaleState              // Before the import.
+	classNames       map[column][]reservation.ClassName // Of the show, without the public allocation.
+	classUses        map[column][]firstUse              // Of the manifest.
 	plans            []*sectionPlan
 	hasLiteralLabels bool
 	sectionIDEnd     uint32 // Before the import.
@@ -68,49 +72,62 @@ type importer struct {
 // Import makes the show contain the manifest. It needs the administrator role. It reads what exists
 // before it writes, keeps the index and the state of every seat that it finds by label, and removes
 // nothing. So a failed import is completed by calling Import again. A new show is paused until
-// it is complete, and stays paused if the call that created it fails. In an open sale, a new seat
-// is blocked until it has its label and its aisle.
+// it is complete, and stays paused if the call that created it fails. A new seat is blocked until
+// it has its label, its aisle and its class. An import fails once a later one of the same show has begun.
+// A failure after the first change is an *IncompleteError.
 func Import(
 	ctx context.Context, submitter client.Submitter, manifest *Manifest, options ImportOptions,
 ) (reservation.ImportReport, error) {
+	fenced := &fencedSubmitter{target: submitter}
 	im := importer{
-		ImportOptions: options, submitter: submitter, operations: client.NewOperations(submitter),
-		hasLiteralLabels: manifest.hasLiteralLabels,
+		ImportOptions: options, submitter: fenced, operations: client.NewOperations(fenced),
+		hasLiteralLabels: manifest.hasLiteralLabels, classUses: manifest.classUses,
 	}
 	for _, section := range manifest.Sections {
-		im.plans = append(im.plans, &sectionPlan{Section: section})
+		im.plans = append(im.plans, &sectionPlan{Section: section, newCapacity: uint32(section.Capacity)})
 	}
 	for _, runStep := range []func(context.Context) error{
-		im.findShow, im.findSections, im.checkSectionSpellings, im.readCapacities, im.readPoolParts,
-		im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings, im.assignSeatIndexes, im.findBlockedSeats,
-		im.configureShow, im.writeSections, im.blockSeats, im.classifySeats, im.separateReplacedNeighbors,
-		im.labelSeats, im.labelStagedSeats, im.unblockSeats, im.openSale,
+		im.beginImport, im.findSections, im.checkSectionSpellings, im.readClassNames, im.checkClassNames,
+		im.readCapacities, im.readPoolParts, im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings,
+		im.assignSeatIndexes, im.findBlockedSeats, im.findRowLengths,
+		im.configureShow, im.writeSections, im.skipRemovedSeats, im.blockSeats, im.classifyExistingSeats,
+		im.separateReplacedNeighbors, im.updateExistingGaps, im.writeNewSeats, im.unblockSeats, im.openSale,
 	} {
 		if err := runStep(ctx); err != nil {
+			if fenced.mayHaveApplied.Load() {
+				err = &IncompleteError{err}
+			}
 			return im.report, err
 		}
 	}
 	return im.report, nil
 }
 
-// submitAll sends one event per item, in concurrent requests of consecutive items, and calls
-// handleResult for one item at a time.
+// submitAll is submitChains with one event per item.
 func submitAll[T any](ctx context.Context, im *importer, step string, items []T,
 	buildEvent func(T) reservation.Event, handleResult func(T, *reservation.Result) error,
+) error {
+	return submitChains(ctx, im, step, items,
+		func(item T) []reservation.Event { return []reservation.Event{buildEvent(item)} },
+		func(item T, _ []reservation.Event, results []reservation.Result) error {
+			return handleResult(item, &results[0])
+		})
+}
+
+// submitChains sends the events of each item, in concurrent requests of whole consecutive items, and calls
+// handleResults for one item at a time.
+func submitChains[T any](ctx context.Context, im *importer, step string, items []T,
+	buildChain func(T) []reservation.Event, handleResults func(T, []reservation.Event, []reservation.Result) error,
 ) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentRequestCount)
 	var mutex sync.Mutex
 	doneCount := 0
-	for chunk := range slices.Chunk(items, client.MaxEventCount) {
-		if groupContext.Err() != nil {
-			break
-		}
+	for remaining := items; len(remaining) > 0 && groupContext.Err() == nil; {
+		events, offsets := fillRequest(remaining, buildChain)
+		chunk := remaining[:len(offsets)-1]
+		remaining = remaining[len(chunk):]
 		group.Go(func() error {
-			events := make([]reservation.Event, len(chunk))
-			for index, item := range chunk {
-				events[index] = buildEvent(item)
-			}
 			results, err := im.submitter.Submit(groupContext, events...)
 			if err != nil {
 				return fmt.Errorf("%s: %w", step, err)
@@ -118,7 +135,8 @@ func submitAll[T any](ctx context.Context, im *importer, step string, items []T,
 			mutex.Lock()
 			defer mutex.Unlock()
 			for index, item := range chunk {
-				if err := handleResult(item, &results[index]); err != nil {
+				start, end := offsets[index], offsets[index+1]
+				if err := handleResults(item, events[start:end], results[start:end]); err != nil {
 					return err
 				}
 			}
@@ -130,6 +148,20 @@ func submitAll[T any](ctx context.Context, im *importer, step string, items []T,
 		})
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// fillRequest returns the events of the first items that fit one request. Item n has events[offsets[n]:offsets[n+1]].
+func fillRequest[T any](items []T, buildChain func(T) []reservation.Event) (events []reservation.Event, offsets []int) {
+	events, offsets = make([]reservation.Event, 0, client.MaxEventCount), []int{0}
+	for _, item := range items {
+		chain := buildChain(item)
+		if len(events)+len(chain) > client.MaxEventCount {
+			break
+		}
+		events = append(events, chain...)
+		offsets = append(offsets, len(events))
+	}
+	return events, offsets
 }
 
 // checkStatus returns nil for a success, and otherwise an error that names the section.
@@ -209,7 +241,7 @@ func (im *importer) readCapacities(ctx context.Context) error {
 			case availability.IsPool != plan.IsPool:
 				return &LineError{plan.Line,
 					fmt.Errorf("section %q cannot change between a pool and a seated section", plan.Label)}
-			case plan.IsPool && plan.Capacity < takenCount:
+			case plan.IsPool && len(plan.PoolParts) == 0 && plan.Capacity < takenCount:
 				return &LineError{plan.Line, fmt.Errorf("pool %q has capacity %d, but %d tickets are held or sold",
 					plan.Label, plan.Capacity, takenCount)}
 			case !plan.IsPool:
@@ -237,7 +269,7 @@ func (im *importer) findSeats(ctx context.Context) error {
 			case !result.Status.IsSuccess():
 				return r.checkStatus(reservation.OperationResolveSeatLabel, result)
 			case result.Seat >= r.plan.oldCapacity:
-				return errors.New("another import is changing the show: repeat this one afterwards")
+				return errSuperseded
 			}
 			r.plan.seatIndexes[r.index], r.plan.isLabeled[result.Seat] = result.Seat, true
 			im.report.ExistingSeatCount++
@@ -256,7 +288,12 @@ func (im *importer) findUnlistedSeats(ctx context.Context) error {
 			}
 		}
 	}
-	return submitAll(ctx, im, "finding unlisted seats", unmatched,
+	return im.markLabeledIndexes(ctx, unmatched)
+}
+
+// markLabeledIndexes records those of the seat indexes that have a label as unlisted.
+func (im *importer) markLabeledIndexes(ctx context.Context, indexes []seatReference) error {
+	return submitAll(ctx, im, "finding unlisted seats", indexes,
 		func(r seatReference) reservation.Event {
 			return reservation.NewLookupSeatLabel(im.Show, r.plan.id, uint32(r.index))[0]
 		},
@@ -273,6 +310,7 @@ func (im *importer) findUnlistedSeats(ctx context.Context) error {
 // assignSeatIndexes gives the new seats the lowest indexes without a label, in order. After an
 // interruption this repeats the first assignment, whichever labels were written.
 func (im *importer) assignSeatIndexes(context.Context) error {
+	im.report.CreatedSeatCount, im.report.UnlistedSeatCount = 0, 0
 	for _, plan := range im.plans {
 		var next uint32
 		for position := range plan.Seats {
@@ -286,7 +324,6 @@ func (im *importer) assignSeatIndexes(context.Context) error {
 			next++
 			im.report.CreatedSeatCount++
 		}
-		plan.newCapacity = uint32(plan.Capacity)
 		if plan.IsPool {
 			continue
 		}

@@ -12,41 +12,71 @@ import (
 // poolPartPlan is an allocation of a pool other than the public one, which has the rest.
 type poolPartPlan struct {
 	PoolPart
-	plan        *sectionPlan
 	oldCapacity int
 }
 
-// readPoolParts sets the poolParts of each plan.
+// readPoolParts sets the poolParts of each plan, and the new capacity of each existing pool.
 func (im *importer) readPoolParts(ctx context.Context) error {
-	var existingParts []*poolPartPlan
 	for _, plan := range im.plans {
 		for _, part := range plan.PoolParts {
 			if part.Allocation != reservation.PublicAllocation {
-				plan.poolParts = append(plan.poolParts, &poolPartPlan{PoolPart: part, plan: plan})
+				plan.poolParts = append(plan.poolParts, &poolPartPlan{PoolPart: part})
 			}
-		}
-		if plan.exists {
-			existingParts = append(existingParts, plan.poolParts...)
 		}
 	}
-	return submitAll(ctx, im, "reading allocations", existingParts,
-		func(part *poolPartPlan) reservation.Event {
-			lookup := reservation.NewLookupAvailability(im.Show, part.plan.id)
-			return lookup.WithClass(reservation.Class{Allocation: part.Allocation})
-		},
-		func(part *poolPartPlan, result *reservation.Result) error {
-			availability := result.GetAvailability()
-			part.oldCapacity = int(availability.Capacity)
-			switch takenCount := int(availability.Held + availability.Sold); {
-			case result.Status == reservation.StatusClassNotFound:
-				return nil
-			case part.Capacity < takenCount:
-				return &LineError{part.plan.Line,
-					fmt.Errorf("pool %q has capacity %d for %q, but %d tickets are held or sold",
-						part.plan.Label, part.Capacity, part.Allocation, takenCount)}
+	pools := im.filterPlans(func(plan *sectionPlan) bool { return plan.exists && plan.IsPool })
+	return submitChains(ctx, im, "reading allocations", pools,
+		func(plan *sectionPlan) []reservation.Event {
+			lookups := []reservation.Event{reservation.NewLookupAvailability(im.Show, plan.id)}
+			for _, name := range im.classNames[columnAllocation] {
+				lookups = append(lookups, lookups[0].WithClass(reservation.Class{Allocation: name}))
 			}
-			return part.plan.checkStatus(reservation.OperationLookupAvailability, result)
-		})
+			return lookups
+		},
+		(*sectionPlan).planPoolCapacity)
+}
+
+// planPoolCapacity takes the availability of a whole pool, then that of each allocation but the public one. An
+// allocation that the manifest omits keeps its tickets. A line without an allocation states the pool's total.
+func (plan *sectionPlan) planPoolCapacity(lookups []reservation.Event, results []reservation.Result) error {
+	for index := range results {
+		if err := plan.checkStatus(reservation.OperationLookupAvailability, &results[index]); err != nil {
+			return err
+		}
+	}
+	public := results[0].GetAvailability()
+	plan.oldCapacity = public.Capacity
+	for index := 1; index < len(results); index++ {
+		part := results[index].GetAvailability()
+		public.Capacity -= part.Capacity
+		public.Free -= part.Free
+		if err := plan.planPoolPart(lookups[index].GetClass().Allocation, part); err != nil {
+			return err
+		}
+	}
+	if usedCount := plan.oldCapacity - public.Free; len(plan.PoolParts) == 0 && plan.newCapacity < usedCount {
+		return &LineError{plan.Line, fmt.Errorf("pool %q has capacity %d, but %d tickets are held, sold or allocated",
+			plan.Label, plan.Capacity, usedCount)}
+	}
+	return plan.planPoolPart(reservation.PublicAllocation, public)
+}
+
+func (plan *sectionPlan) planPoolPart(allocation reservation.ClassName, current reservation.Availability) error {
+	index := slices.IndexFunc(plan.PoolParts, func(part PoolPart) bool { return part.Allocation == allocation })
+	switch takenCount := int(current.Capacity - current.Free); {
+	case len(plan.PoolParts) == 0:
+	case index < 0:
+		plan.newCapacity += current.Capacity
+	case plan.PoolParts[index].Capacity < takenCount:
+		return &LineError{plan.Line, fmt.Errorf("pool %q has capacity %d for %q, but %d tickets are held or sold",
+			plan.Label, plan.PoolParts[index].Capacity, allocation, takenCount)}
+	}
+	for _, part := range plan.poolParts {
+		if part.Allocation == allocation {
+			part.oldCapacity = int(current.Capacity)
+		}
+	}
+	return nil
 }
 
 // buildPoolChain returns the events that give a pool its capacity and its classes. The steps that return tickets
@@ -63,7 +93,13 @@ func (im *importer) buildPoolChain(plan *sectionPlan) (events []reservation.Even
 		seats := reservation.Seats{Show: im.Show, Section: plan.id, Quantity: 1}
 		events = append(events, reservation.NewSetSeatClass(seats, class.Class, class.SetsAccessible))
 	}
-	resize := im.buildCapacityEvents(plan, plan.exists, plan.newCapacity)
+	resize := []reservation.Event{reservation.NewSetCapacity(im.Show, plan.id, plan.newCapacity)}
+	if !plan.exists {
+		resize = []reservation.Event{
+			reservation.NewCreatePool(im.Show, plan.id, plan.newCapacity),
+			reservation.NewSetSectionLabel(im.Show, plan.id, plan.Label),
+		}
+	}
 	if !plan.exists || plan.newCapacity > plan.oldCapacity {
 		events = slices.Concat(resize, events)
 	} else if plan.newCapacity < plan.oldCapacity {
@@ -72,29 +108,16 @@ func (im *importer) buildPoolChain(plan *sectionPlan) (events []reservation.Even
 	return reservation.LinkEvents(events)
 }
 
-// classifySeats sends one event per range of consecutive seats with the same class cells.
-func (im *importer) classifySeats(ctx context.Context) error {
-	type seatRange struct {
-		seatReference
-		seats reservation.Seats
-	}
-	var ranges []*seatRange
-	var last *seatRange
-	for _, r := range im.filterSeats(func(r seatReference) bool { return r.getSeat().Class != nil }) {
-		seats := im.locateSeat(r)
-		if last != nil && last.plan == r.plan && last.getSeat().Class == r.getSeat().Class &&
-			last.seats.Seat+uint32(last.seats.Quantity) == seats.Seat && last.seats.Quantity < reservation.MaxQuantity {
-			last.seats.Quantity++
-			continue
-		}
-		last = &seatRange{r, seats}
-		ranges = append(ranges, last)
-	}
-	return submitAll(ctx, im, "writing classes", ranges,
-		func(r *seatRange) reservation.Event {
-			return reservation.NewSetSeatClass(r.seats, r.getSeat().Class.Class, r.getSeat().Class.SetsAccessible)
-		},
-		func(r *seatRange, result *reservation.Result) error {
-			return r.checkStatus(reservation.OperationSetSeatClass, result)
+// classifyExistingSeats sends one event per run of seats with the same class cells.
+func (im *importer) classifyExistingSeats(ctx context.Context) error {
+	seats := im.filterSeats(func(r seatReference) bool { return r.getSeat().Class != nil && !r.isNew() })
+	return submitAll(ctx, im, "writing classes", groupIntoRuns(seats), im.buildClassEvent,
+		func(run seatRun, result *reservation.Result) error {
+			return run.checkStatus(reservation.OperationSetSeatClass, result)
 		})
+}
+
+func (im *importer) buildClassEvent(run seatRun) reservation.Event {
+	change := run.getSeat().Class
+	return reservation.NewSetSeatClass(im.locateRun(run), change.Class, change.SetsAccessible)
 }

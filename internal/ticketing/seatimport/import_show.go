@@ -8,17 +8,25 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// findShow creates a missing show, paused until its aisles and blocked seats are set.
-func (im *importer) findShow(ctx context.Context) error {
-	show, err := im.operations.GetShow(ctx, im.Show)
-	if client.GetRejectionStatus(err) != reservation.StatusShowNotFound {
-		im.saleState = show.SaleState
+// beginImport raises the show's import generation, so that no write of an earlier import applies after the reads of
+// this one. It creates a missing show, paused until it is complete.
+func (im *importer) beginImport(ctx context.Context) error {
+	results, err := im.submitter.Submit(ctx,
+		reservation.NewLookupShow(im.Show), reservation.NewLookupSaleSettings(im.Show))
+	if err != nil {
 		return err
 	}
-	creation := reservation.NewCreateShow(im.Show, 0)
-	creation.Flags, im.saleState = reservation.FlagPaused, reservation.SalePaused
-	_, err = im.operations.ApplyAll(ctx, append([]reservation.Event{creation}, im.buildSettingEvents()...)...)
-	im.report.IsShowCreated = err == nil
+	im.saleState, im.submitter.generation = results[0].GetShow().SaleState, results[1].Seat+1
+	events := []reservation.Event{reservation.NewCreateShow(im.Show, 0)}
+	events[0].Flags = reservation.FlagPaused
+	if results[0].Status == reservation.StatusShowNotFound {
+		events = append(events, im.buildSettingEvents()...)
+	}
+	results, err = im.operations.ApplyAll(ctx, events...)
+	if client.GetRejectionStatus(err) == reservation.StatusShowConflict {
+		return nil // The show exists, and the cluster's rules have no import generations yet.
+	}
+	im.report.IsShowCreated = err == nil && results[0].Status == reservation.StatusOK
 	return err
 }
 
@@ -44,18 +52,19 @@ func (im *importer) configureShow(ctx context.Context) error {
 	if _, err := im.operations.ApplyAll(ctx, events...); err != nil {
 		return fmt.Errorf("changing the settings of show %d: %w", im.Show, err)
 	}
-	if im.IsPaused {
-		im.saleState = reservation.SalePaused
-	}
 	return nil
 }
 
-// openSale opens only a show that this import created, because an operator may have paused another.
+// openSale opens only a show that this import created, because an operator may have paused another. The cluster
+// ignores the write if the sale was closed or cancelled after the read.
 func (im *importer) openSale(ctx context.Context) error {
+	show, err := im.operations.GetShow(ctx, im.Show)
+	if err != nil || show.SaleState != reservation.SalePaused {
+		return err
+	}
 	if im.report.IsShowCreated && !im.IsPaused {
 		return im.operations.SetSaleState(ctx, im.Show, reservation.SaleOpen)
 	}
-	show, err := im.operations.GetShow(ctx, im.Show)
-	im.report.IsSalePaused = show.SaleState == reservation.SalePaused
-	return err
+	im.report.IsSalePaused = true
+	return nil
 }

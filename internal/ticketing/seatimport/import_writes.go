@@ -3,24 +3,19 @@ package seatimport
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// maxStagedSeatCount is the number of seats that one chain can block besides creating and labeling a section.
-const maxStagedSeatCount = (client.MaxEventCount - 2) * reservation.MaxQuantity
+// maxStagedSeatCount is the number of seats that one chain can block besides creating and resizing a section.
+const maxStagedSeatCount = (client.MaxEventCount - 4) * reservation.MaxQuantity
 
 // maxBatchedCapacity is the capacity up to which a full request of resizes fits the cluster's work
 // budget. A larger section is resized in a request of its own.
 const maxBatchedCapacity = 1 << 14
-
-// isStaging reports whether the new seats of plan are created blocked, because buyers could otherwise
-// hold them before their aisles and blocks are set.
-func (im *importer) isStaging(plan *sectionPlan) bool {
-	return im.saleState == reservation.SaleOpen && !plan.IsPool
-}
 
 // sectionRequest is whole chains of events, and the section of each event.
 type sectionRequest struct {
@@ -40,13 +35,19 @@ func (r *sectionRequest) hasRoomFor(plan *sectionPlan, chain []reservation.Event
 // writeSections creates and resizes the sections. It sends one request at a time, so that after an
 // interruption the next import assigns the same section IDs.
 func (im *importer) writeSections(ctx context.Context) error {
-	var request sectionRequest
 	for _, plan := range im.plans {
 		if !plan.exists {
 			im.report.CreatedSectionCount++
 		} else if plan.IsPool && plan.newCapacity != plan.oldCapacity {
 			im.report.ResizedPoolCount++
 		}
+	}
+	return im.submitSectionChains(ctx, im.plans)
+}
+
+func (im *importer) submitSectionChains(ctx context.Context, plans []*sectionPlan) error {
+	var request sectionRequest
+	for _, plan := range plans {
 		for _, chain := range im.buildSectionChains(plan) {
 			if !request.hasRoomFor(plan, chain) {
 				if err := im.submitSectionRequest(ctx, request); err != nil {
@@ -77,34 +78,107 @@ func (im *importer) submitSectionRequest(ctx context.Context, request sectionReq
 	return nil
 }
 
-// buildSectionChains returns the steps to plan's new capacity. Each is linked, so no section lacks its
-// label and no staged seat is ever free. A step that is not the last leaves no room in its request.
+func (plan *sectionPlan) isGrowing() bool {
+	return plan.exists && !plan.IsPool && plan.newCapacity > plan.oldCapacity
+}
+
+// buildSectionGuard returns a create_section, which an existing section accepts only with this capacity and row length.
+func (im *importer) buildSectionGuard(plan *sectionPlan, capacity uint32) reservation.Event {
+	guard := reservation.NewCreateSection(im.Show, plan.id, capacity)
+	guard.Quantity = plan.rowLength
+	return guard
+}
+
+// findRowLengths sets the rowLength of each growing section. It is 0 unless an operator has created the section, and
+// no lookup returns it.
+func (im *importer) findRowLengths(ctx context.Context) error {
+	var plansWithRows []*sectionPlan
+	err := submitAll(ctx, im, "reading sections", im.filterPlans((*sectionPlan).isGrowing),
+		func(plan *sectionPlan) reservation.Event { return im.buildSectionGuard(plan, plan.oldCapacity) },
+		func(plan *sectionPlan, result *reservation.Result) error {
+			if result.Status == reservation.StatusSectionConflict {
+				plansWithRows = append(plansWithRows, plan)
+				return nil
+			}
+			return plan.checkStatus(reservation.OperationCreateSection, result)
+		})
+	for ; err == nil && len(plansWithRows) > 0; plansWithRows = plansWithRows[1:] {
+		err = im.probeRowLength(ctx, plansWithRows[0])
+	}
+	return err
+}
+
+func (im *importer) probeRowLength(ctx context.Context, plan *sectionPlan) error {
+	guards := slices.Repeat([]reservation.Event{im.buildSectionGuard(plan, plan.oldCapacity)}, client.MaxEventCount)
+	for firstLength := 0; firstLength <= math.MaxUint16; firstLength += len(guards) {
+		for offset := range guards {
+			guards[offset].Quantity = uint16(firstLength + offset)
+		}
+		results, err := im.submitter.Submit(ctx, guards...)
+		if err != nil {
+			return fmt.Errorf("reading sections: %w", err)
+		}
+		for offset := range results {
+			if results[offset].Status.IsSuccess() {
+				plan.rowLength = guards[offset].Quantity
+				return nil
+			}
+		}
+	}
+	return &LineError{plan.Line, fmt.Errorf("the capacity of section %q has changed: repeat the import", plan.Label)}
+}
+
+// buildSectionChains returns the steps to plan's new capacity. Each is linked, so no section lacks its label and no
+// staged seat is ever free. Each starts with a guard of the capacity that it presumes, so a delayed step
+// neither shrinks the section nor blocks seats that are on sale.
 func (im *importer) buildSectionChains(plan *sectionPlan) (chains [][]reservation.Event) {
 	if plan.IsPool {
 		return [][]reservation.Event{im.buildPoolChain(plan)}
 	}
-	for exists, capacity := plan.exists, plan.oldCapacity; !exists || capacity != plan.newCapacity; exists = true {
-		nextCapacity := plan.newCapacity
-		var blocks []reservation.Event
-		if im.isStaging(plan) {
-			nextCapacity = min(nextCapacity, capacity+maxStagedSeatCount)
-			blocks = im.buildBlockEvents(plan, capacity, nextCapacity)
+	for capacity := plan.oldCapacity; capacity != plan.newCapacity; {
+		nextCapacity := min(plan.newCapacity, capacity+maxStagedSeatCount)
+		chain := []reservation.Event{im.buildSectionGuard(plan, capacity)}
+		if capacity == 0 {
+			chain = append(chain, reservation.NewSetSectionLabel(im.Show, plan.id, plan.Label))
+			if nextCapacity != plan.newCapacity { // Allocates the slots once. Growth in steps would double them.
+				chain = append(chain, reservation.NewSetCapacity(im.Show, plan.id, plan.newCapacity))
+			}
 		}
-		chain := append(im.buildCapacityEvents(plan, exists, nextCapacity), blocks...)
+		chain = append(chain, reservation.NewSetCapacity(im.Show, plan.id, nextCapacity))
+		chain = append(chain, im.buildBlockEvents(plan, capacity, nextCapacity)...)
 		chains, capacity = append(chains, reservation.LinkEvents(chain)), nextCapacity
 	}
 	return chains
 }
 
-func (im *importer) buildCapacityEvents(plan *sectionPlan, exists bool, capacity uint32) []reservation.Event {
-	if exists {
-		return []reservation.Event{reservation.NewSetCapacity(im.Show, plan.id, capacity)}
+// skipRemovedSeats moves new seats past the seats that a capacity reduction had removed. Those keep their labels,
+// which are readable only once the section has grown again. They stay blocked.
+func (im *importer) skipRemovedSeats(ctx context.Context) error {
+	for {
+		grownPlans := im.filterPlans((*sectionPlan).isGrowing)
+		if len(grownPlans) == 0 {
+			return nil
+		}
+		var addedIndexes []seatReference
+		for _, r := range im.filterSeats(seatReference.isNew) {
+			r.plan.seatIndexes[r.index] = unassigned
+		}
+		for _, plan := range grownPlans {
+			for ; plan.oldCapacity < plan.newCapacity; plan.oldCapacity++ {
+				addedIndexes = append(addedIndexes, seatReference{plan, int(plan.oldCapacity)})
+				plan.isLabeled, plan.wasBlocked = append(plan.isLabeled, false), append(plan.wasBlocked, false)
+			}
+		}
+		if err := im.markLabeledIndexes(ctx, addedIndexes); err != nil {
+			return err
+		}
+		if err := im.assignSeatIndexes(ctx); err != nil {
+			return err
+		}
+		if err := im.submitSectionChains(ctx, grownPlans); err != nil {
+			return err
+		}
 	}
-	creation := reservation.NewCreateSection(im.Show, plan.id, capacity)
-	if plan.IsPool {
-		creation = reservation.NewCreatePool(im.Show, plan.id, capacity)
-	}
-	return []reservation.Event{creation, reservation.NewSetSectionLabel(im.Show, plan.id, plan.Label)}
 }
 
 func (im *importer) buildBlockEvents(plan *sectionPlan, firstIndex, endIndex uint32) (events []reservation.Event) {
@@ -118,55 +192,4 @@ func (im *importer) buildBlockEvents(plan *sectionPlan, firstIndex, endIndex uin
 
 func (im *importer) locateSeat(r seatReference) reservation.Seats {
 	return reservation.Seats{Show: im.Show, Section: r.plan.id, Seat: r.plan.seatIndexes[r.index], Quantity: 1}
-}
-
-// needsUnblocking reports whether a seat is new, for sale, and possibly staged: by this import, or by
-// an interrupted one that left it without a label.
-func (im *importer) needsUnblocking(r seatReference) bool {
-	switch index := r.plan.seatIndexes[r.index]; {
-	case r.getSeat().IsBlocked:
-		return false
-	case index < r.plan.oldCapacity:
-		return !r.plan.isLabeled[index]
-	default:
-		return im.isStaging(r.plan)
-	}
-}
-
-func (im *importer) buildLabelEvent(r seatReference) reservation.Event {
-	seat, indexes := r.getSeat(), r.plan.seatIndexes
-	hasGapBefore := seat.HasGapBefore || r.index == 0 || indexes[r.index-1]+1 != indexes[r.index]
-	return reservation.NewSetSeatLabel(im.Show, r.plan.id, indexes[r.index], seat.Label, hasGapBefore)
-}
-
-// labelSeats writes existing labels too, because their aisles may have changed.
-func (im *importer) labelSeats(ctx context.Context) error {
-	seats := im.filterSeats(func(r seatReference) bool { return !im.needsUnblocking(r) })
-	return submitAll(ctx, im, "writing seats", seats, im.buildLabelEvent,
-		func(r seatReference, result *reservation.Result) error {
-			return r.checkStatus(reservation.OperationSetSeatLabel, result)
-		})
-}
-
-// labelStagedSeats links each label to its seat's unblocking, so a labeled seat is never left staged.
-// A request has an even number of events, so it never splits a pair.
-func (im *importer) labelStagedSeats(ctx context.Context) error {
-	type seatEvent struct {
-		seatReference
-		event reservation.Event
-	}
-	var items []seatEvent
-	for _, r := range im.filterSeats(im.needsUnblocking) {
-		label := im.buildLabelEvent(r)
-		label.Flags |= reservation.FlagLinked
-		items = append(items, seatEvent{r, label}, seatEvent{r, reservation.NewUnblock(im.locateSeat(r))})
-	}
-	return submitAll(ctx, im, "putting new seats on sale", items,
-		func(item seatEvent) reservation.Event { return item.event },
-		func(item seatEvent, result *reservation.Result) error {
-			if result.Status == reservation.StatusLinkedEventFailed {
-				return nil // The other event of the pair has the reason.
-			}
-			return item.checkStatus(item.event.Operation, result)
-		})
 }

@@ -15,11 +15,13 @@ import (
 
 const (
 	literalHint   = "or pass --literal-labels if it is one label"
-	rangeWords    = `(?:to|thru|through|and|bis)`
-	separators    = `\s*(?:[-‐‑–—−~:/&+;,|]|\.+|…|\s` + rangeWords + `\s|\s)\s*`
+	rangeWords    = `(?:to|thru|through|and|bis|until|till?|à|au|et|und|al|até|hasta|tot|t/m|до|至|到|から)`
+	separators    = `\s*(?:[\p{Pd}−ー~∼→:/&+;,、|]|\.+|…|\s` + rangeWords + `\s|\s)\s*`
 	tripleLetters = `(?:aaa|bbb|ccc|ddd|eee|fff|ggg|hhh|iii|jjj|kkk|lll|mmm|` +
 		`nnn|ooo|ppp|qqq|rrr|sss|ttt|uuu|vvv|www|xxx|yyy|zzz)`
 	months = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?`
+	// exactMonths does not match the sections "Deck 2" and "Marquee 1".
+	exactMonths = `(?:jan|feb|mar|apr|may|jun|jul|aug|sept?|oct|nov|dec)\.?`
 )
 
 var (
@@ -27,6 +29,7 @@ var (
 	numberListPattern = regexp.MustCompile(`(?i)` +
 		`^\pL{0,3}[0-9]+\pL?` + separators + `\pL{0,3}[0-9]` + // A1-B10
 		`|[0-9]\pL?` + separators + `#?[0-9]` + // Seats 1-10
+		`|^[0-9]+\s+\pL{1,3}\.?\s+[0-9]+$` + // 1 a 10
 		`|[0-9]\pL?\s*` + rangeWords + `(?:\s.*)?[0-9]`) // A-1 to C-10
 	// letterListPattern matches A-C, AA to CC and "Rows A,B,C (left)".
 	letterListPattern = regexp.MustCompile(`(?i)^(?:\pL{3,}[.:]?\s+)?` +
@@ -35,15 +38,24 @@ var (
 	rangeWordPattern = regexp.MustCompile(`^` + rangeWords + `$`)
 	// datePattern matches what a spreadsheet makes of 1-10, unless numberListPattern does.
 	datePattern = regexp.MustCompile(`(?i)^(?:[0-9]+[-. ]+` + months + `(?:[- ][0-9]+)?|` + months + `[- ][0-9]+)$`)
+	// groupDatePattern matches 10-Jan, Jan-10, 1/10/2027 and 2027-01-10.
+	groupDatePattern = regexp.MustCompile(`(?i)^(?:[0-9]+[-. ]+` + exactMonths + `(?:[- ][0-9]+)?|` +
+		exactMonths + `-[0-9]+|(?:[0-9]{1,2}[./]){2}[0-9]{4}|[0-9]{4}(?:-[0-9]{2}){2}(?:[ T][0-9:]+)?)$`)
+	// sectionRangePattern matches 101-105 and "Boxes 1 to 4", but not "Level 2 - 201".
+	sectionRangePattern = regexp.MustCompile(`(?i)^(?:\pL+s\s+|section\s+)?\pL?[0-9]+` +
+		`(?:\s*(?:[\p{Pd}−~/&+;,]|\.{2,}|` + rangeWords + `)\s*\pL?[0-9]+)+$`)
+	zeroFractionPattern = regexp.MustCompile(`^([0-9]+)[.,]0+$`)
 	// textMarkerPattern matches '07 and ="07", which keep a spreadsheet from converting a number.
 	textMarkerPattern = regexp.MustCompile(`^(?:'[0-9]|=)`)
 	totalPattern      = regexp.MustCompile(`^(grand |sub ?)?(totals?|sum)( seats| capacity| tickets)?:?$`)
 	subtotalPattern   = regexp.MustCompile(`^(sub ?)?totals?\b|\b(sub ?)?totals?:?$`)
 )
 
-// foldName ignores case, character width, repeated spaces, a final period and the leading zeros of a number.
+// foldName ignores case, character width, repeated spaces, a final period, and a number's leading zeros and zero
+// fraction.
 func foldName(name string) string {
 	folded := strings.Join(strings.Fields(strings.TrimRight(strings.ToLower(norm.NFKC.String(name)), ".")), " ")
+	folded = zeroFractionPattern.ReplaceAllString(folded, "$1")
 	if prefix, digits, suffix, isNumbered := splitSeatName(folded); isNumbered {
 		return prefix + strings.TrimLeft(digits[:len(digits)-1], "0") + digits[len(digits)-1:] + suffix
 	}
@@ -75,6 +87,7 @@ func checkVisible(c column, name string) error {
 }
 
 func isRangeOrList(name string) bool {
+	name = norm.NFKC.String(name)
 	return numberListPattern.MatchString(name) || letterListPattern.MatchString(name) || hasRepeatedPrefix(name)
 }
 
@@ -89,6 +102,21 @@ func hasRepeatedPrefix(name string) bool {
 		}
 	}
 	return false
+}
+
+// checkGroupName rejects a section or class cell that a spreadsheet has converted, and a range of sections. A price
+// level such as 50.00 is an amount.
+func checkGroupName(c column, name string) error {
+	switch {
+	case damagedCellPattern.MatchString(name), groupDatePattern.MatchString(name), textMarkerPattern.MatchString(name),
+		strings.HasSuffix(name, ".0") && wholeNumberPattern.MatchString(name):
+		return fmt.Errorf("%v is %q, which a spreadsheet has converted: format the column as text, %s",
+			c, name, literalHint)
+	case c == columnSection && sectionRangePattern.MatchString(norm.NFKC.String(name)):
+		return fmt.Errorf("section is %q, which is a range or a list: write the lines of each section, %s",
+			name, literalHint)
+	}
+	return nil
 }
 
 // checkSingleLabel rejects a row or seat cell that stands for several, or that is no label at all.

@@ -28,6 +28,7 @@ type Manifest struct {
 	InferredAisleLines []int
 
 	hasLiteralLabels bool
+	classUses        map[column][]firstUse // In line order, without the public allocation.
 }
 
 // Section is a seated section or a general admission pool.
@@ -53,9 +54,20 @@ type Seat struct {
 	HasGapBefore bool
 	// IsBlocked stands for blocked=yes and IsForSale for blocked=no. An empty cell sets neither.
 	IsBlocked, IsForSale bool
+	statement            gapStatement
 	// Class is nil if the line has no class cell.
 	Class *ClassChange
 }
+
+// gapStatement is what a line says about the gap before its first seat.
+type gapStatement uint8
+
+const (
+	statementNone       gapStatement = iota
+	statementRangeStart              // A range with an empty aisle_before.
+	statementAisle                   // aisle_before=yes
+	statementAdjacent                // aisle_before=no
+)
 
 func (seat *Seat) formatName() string {
 	row, name := seat.Label.SplitRowAndSeat()

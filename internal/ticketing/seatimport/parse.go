@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -21,6 +22,8 @@ type ParseOptions struct {
 	Headers map[string]string
 	// HasLiteralLabels accepts labels that look like a mistake: a seat "1-10", or the rows "a" and "A".
 	HasLiteralLabels bool
+	// MaxSeatCount limits the seats after ranges are expanded. The default is the constant MaxSeatCount.
+	MaxSeatCount int
 }
 
 // Parse reads a whole manifest. An error about the content joins one *LineError per invalid line.
@@ -40,10 +43,13 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 	if err := table.checkOverrides(options.Headers); err != nil {
 		return nil, err
 	}
-	b := builder{
-		hasLiteralLabels: options.HasLiteralLabels, checkedNames: map[string]bool{}, classParser: newClassParser(),
-		sectionsByName: map[string]*sectionBuilder{}, sectionsByFoldedName: map[string]*sectionBuilder{},
+	for index, cells := range table.titles {
+		if isDataRecord(cells) {
+			return nil, &LineError{index + 1, fmt.Errorf("seats or a pool precede the header on line %d: "+
+				"move the header to the top, or delete this line if it is a title", table.lineOffset)}
+		}
 	}
+	b := newBuilder(options)
 	var lineErrors []error
 	for len(lineErrors) < maxErrorCount {
 		cells, line, err := table.readRecord()
@@ -64,6 +70,10 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 		return nil, errors.New("the file has a header, but no seat and no pool")
 	}
 	manifest := &Manifest{IgnoredColumns: table.ignoredColumns, hasLiteralLabels: options.HasLiteralLabels}
+	manifest.classUses = map[column][]firstUse{}
+	for c, uses := range b.firstUses {
+		manifest.classUses[c] = slices.SortedFunc(maps.Values(uses), func(a, b firstUse) int { return a.line - b.line })
+	}
 	for _, section := range b.sections {
 		section.Seats = make([]Seat, 0, len(section.linesBySeat))
 		for _, row := range section.rows {
@@ -78,12 +88,28 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 	return manifest, nil
 }
 
+// isDataRecord reports whether cells are a pool or seats, unlike a title whose words or date fill the same columns.
+func isDataRecord(cells record) bool {
+	return seatNamePattern.MatchString(cmp.Or(cells[columnSeat], cells[columnFirstSeat], cells[columnCapacity])) &&
+		newBuilder(ParseOptions{HasLiteralLabels: true}).addRecord(&cells, 1) == nil
+}
+
+func newBuilder(options ParseOptions) *builder {
+	return &builder{
+		hasLiteralLabels: options.HasLiteralLabels, checkedNames: map[string]bool{}, classParser: newClassParser(),
+		sectionsByName: map[string]*sectionBuilder{}, sectionsByFoldedName: map[string]*sectionBuilder{},
+		maxSeatCount: cmp.Or(options.MaxSeatCount, MaxSeatCount),
+	}
+}
+
 type builder struct {
 	classParser
 	sections             []*sectionBuilder
 	sectionsByName       map[string]*sectionBuilder
 	sectionsByFoldedName map[string]*sectionBuilder
 	seatCount            int
+	maxSeatCount         int
+	lastGroupNames       record // The latest cells that checkGroupNames has accepted.
 	hasLiteralLabels     bool
 	// checkedNames holds the row and seat cells that checkLabels has accepted.
 	checkedNames map[string]bool
@@ -106,6 +132,7 @@ type firstUse struct {
 
 var (
 	wholeNumberPattern = regexp.MustCompile(`^([0-9]+)\.00?$`)
+	seatNamePattern    = regexp.MustCompile(`^(?:\pL{1,2}|(?:\pL{1,3}-?)?[0-9]+(?:\pL{0,2}|\.00?))$`)
 	// damagedCellPattern matches scientific notation, formula errors and missing values.
 	damagedCellPattern = regexp.MustCompile(`^([0-9.,]+[eE]\+[0-9]+|#[A-Z/0]+[!?]|#N/A|NaN|[nN]/[aA])$`)
 )
@@ -130,6 +157,9 @@ func (b *builder) addRecord(cells *record, line int) error {
 		return err
 	}
 	if err := b.checkLabels(cells); err != nil {
+		return err
+	}
+	if err := b.checkGroupNames(cells); err != nil {
 		return err
 	}
 	class, err := b.parseClass(cells, line)
@@ -164,6 +194,23 @@ func (b *builder) checkLabels(cells *record) error {
 			return err
 		}
 		b.checkedNames[name] = true
+	}
+	return nil
+}
+
+// checkGroupNames undoes the number format of the section cell, and rejects a doubtful section or class name.
+func (b *builder) checkGroupNames(cells *record) error {
+	for _, c := range []column{columnSection, columnAllocation, columnPriceLevel} {
+		if b.hasLiteralLabels || cells[c] == b.lastGroupNames[c] {
+			continue
+		}
+		if c == columnSection {
+			cells[c] = wholeNumberPattern.ReplaceAllString(cells[c], "$1")
+		}
+		if err := checkGroupName(c, cells[c]); err != nil {
+			return err
+		}
+		b.lastGroupNames[c] = cells[c]
 	}
 	return nil
 }
@@ -258,8 +305,8 @@ func (b *builder) addSeats(s *sectionBuilder, cells *record, class *ClassChange,
 	case s.hasClasses && s.Capacity+len(names) > reservation.MaxClassifiedCapacity:
 		return fmt.Errorf("section %q exceeds the limit of %d seats with classes", s.Label,
 			reservation.MaxClassifiedCapacity)
-	case b.seatCount+len(names) > MaxSeatCount:
-		return fmt.Errorf("the manifest exceeds the limit of %d seats", MaxSeatCount)
+	case b.seatCount+len(names) > b.maxSeatCount:
+		return fmt.Errorf("the manifest exceeds the limit of %d seats", b.maxSeatCount)
 	}
 	rowIndex, exists := s.rowIndexes[cells[columnRow]]
 	if !exists && !b.hasLiteralLabels {
@@ -282,11 +329,28 @@ func (b *builder) addSeats(s *sectionBuilder, cells *record, class *ClassChange,
 		}
 		s.linesBySeat[seat.Label] = seat.Line
 		isGapStated := isRange || cells[columnAisleBefore] != ""
-		s.rows[rowIndex] = append(s.rows[rowIndex], newRowSeat(seat, cells[columnRow], name, isGapStated))
+		if isGapStated && index == 0 {
+			seat.statement = getGapStatement(cells, hasGapBefore)
+		}
+		entry := newRowSeat(seat, cells[columnRow], name, isGapStated)
+		entry.isInRange = len(names) > 1
+		s.rows[rowIndex] = append(s.rows[rowIndex], entry)
 		s.Capacity++
 		b.seatCount++
 	}
 	return nil
+}
+
+// getGapStatement requires a line with a range or an aisle_before cell.
+func getGapStatement(cells *record, hasGapBefore bool) gapStatement {
+	switch {
+	case cells[columnAisleBefore] == "":
+		return statementRangeStart
+	case hasGapBefore:
+		return statementAisle
+	default:
+		return statementAdjacent
+	}
 }
 
 // listSeatNames returns the line's one seat, or the seats of its range.
@@ -346,6 +410,9 @@ func expandRange(first string, cells *record) ([]string, error) {
 	names := make([]string, count)
 	for index := range names {
 		names[index] = fmt.Sprintf("%s%0*d%s", prefix, width, firstNumber+index*increment, suffix)
+	}
+	if names[0] != first || cells[columnLastSeat] != "" && names[count-1] != last {
+		return nil, fmt.Errorf("the range is %q to %q: expected the same leading zeros at both ends", first, last)
 	}
 	return names, nil
 }

@@ -153,6 +153,7 @@ type tableReader struct {
 	header         []string
 	cellIndexes    [columnCount]int // -1 for an absent column.
 	ignoredColumns []string
+	titles         []record          // The lines above the header.
 	columns        map[string]column // By normalized header.
 }
 
@@ -161,6 +162,7 @@ type tableReader struct {
 func openTable(text []byte, columns map[string]column) (*tableReader, error) {
 	var likelyHeader []string // The first of the lines with the most cells that contain letters.
 	likelyLine, maxWordCount := 0, 1
+	var titleLines [][]byte
 	for line := 1; line <= maxHeaderLine && len(text) > 0; line++ {
 		lineText, rest, _ := bytes.Cut(text, []byte("\n"))
 		for _, delimiter := range delimiters {
@@ -169,13 +171,18 @@ func openTable(text []byte, columns map[string]column) (*tableReader, error) {
 			if isHeader(header, columns) {
 				table := &tableReader{reader: newCSVReader(rest, delimiter), lineOffset: line, header: header,
 					columns: columns}
-				return table, table.mapCells()
+				err := table.mapCells()
+				for _, titleLine := range titleLines {
+					cells, _ := newCSVReader(titleLine, delimiter).Read() // A title need not be valid CSV.
+					table.titles = append(table.titles, table.selectCells(cells))
+				}
+				return table, err
 			}
 			if wordCount := countWords(header); wordCount > maxWordCount {
 				likelyHeader, likelyLine, maxWordCount = header, line, wordCount
 			}
 		}
-		text = rest
+		text, titleLines = rest, append(titleLines, lineText)
 	}
 	const expected = "expected the columns section,row,seat or section,row,first_seat,last_seat or section,capacity"
 	if likelyHeader == nil {
@@ -282,14 +289,17 @@ func (t *tableReader) readRecord() (record, int, error) {
 					usedCount, len(t.header), t.reader.Comma)}
 		}
 		t.noteUnnamedColumns(cells[:usedCount])
-		var result record
-		for c, index := range t.cellIndexes {
-			if index >= 0 && index < len(cells) {
-				result[c] = cells[index]
-			}
-		}
-		return result, line, nil
+		return t.selectCells(cells), line, nil
 	}
+}
+
+func (t *tableReader) selectCells(cells []string) (result record) {
+	for c, index := range t.cellIndexes {
+		if index >= 0 && index < len(cells) {
+			result[c] = trimCell(cells[index])
+		}
+	}
+	return result
 }
 
 // hasNumber is a quick test that spares most records the cost of isHeader.

@@ -1,0 +1,67 @@
+package inventory
+
+import (
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+// ruleImportFencing rejects the writes of an import once a later import of the same show has begun.
+const ruleImportFencing = rule(wire.RulesVersion3)
+
+const importFenceArrayID = 245
+
+// importFence has the index of its show. It is zero until an import under ruleImportFencing begins.
+type importFence struct {
+	ShowID     uint32 // Another ID is that of a deleted show with the same index.
+	Generation uint32
+}
+
+func newImportFenceTable(store *statestore.Store, undo *undoLog, ceilings *tableLimits) table[importFence] {
+	factory := &tableFactory{store: store, undo: undo, lastID: importFenceArrayID - 1}
+	return newTable[importFence](factory, int(ceilings[reservation.TableShows])+1)
+}
+
+func (m *Machine) getImportGeneration(showID uint32) uint32 {
+	if fence := m.importFences.get(m.findShow(showID)); fence.ShowID == showID {
+		return fence.Generation
+	}
+	return 0
+}
+
+// executeFencedAdministration is executeAdministration with the preconditions of an import's writes.
+func (m *Machine) executeFencedAdministration(event *reservation.Event) reservation.Status {
+	switch generation := eventview.GetImportGeneration(event); {
+	case generation == 0 || !m.hasRule(ruleImportFencing):
+	case event.Operation == reservation.OperationCreateShow:
+		return m.beginImport(event, generation)
+	case generation < m.getImportGeneration(event.Show): // An import that began under older rules has a higher one.
+		return eventview.StatusImportSuperseded
+	case event.Operation == reservation.OperationSetSaleState && m.wouldReviveSale(event):
+		return reservation.StatusRepeated
+	}
+	return m.executeAdministration(event)
+}
+
+// beginImport raises the import generation of the event's show, which it creates if it is missing.
+func (m *Machine) beginImport(event *reservation.Event, generation uint32) reservation.Status {
+	if generation != m.getImportGeneration(event.Show)+1 {
+		return eventview.StatusImportSuperseded
+	}
+	status := reservation.StatusRepeated
+	if m.findShow(event.Show) == 0 {
+		status = m.createShow(event)
+	}
+	if status.IsSuccess() {
+		*m.importFences.mutate(m.findShow(event.Show)) = importFence{ShowID: event.Show, Generation: generation}
+	}
+	return status
+}
+
+// wouldReviveSale reports whether an OperationSetSaleState changes a cancelled sale or opens a closed one.
+func (m *Machine) wouldReviveSale(event *reservation.Event) bool {
+	state := reservation.SaleState(m.shows.entries.get(m.findShow(event.Show)).SaleState)
+	return state == reservation.SaleCancelled ||
+		state == reservation.SaleClosed && event.Value == uint32(reservation.SaleOpen)
+}
