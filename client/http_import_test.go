@@ -21,7 +21,7 @@ func TestPartlyAppliedImportMatchesOnlyOutcomeUnknown(t *testing.T) {
 			_, _ = io.WriteString(writer, body)
 		}))
 		t.Cleanup(server.Close)
-		httpClient, err := NewHTTPClient(Config{Addresses: []string{server.URL}})
+		httpClient, err := NewHTTPClient(Config{Addresses: []string{server.Listener.Addr().String()}})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -116,8 +116,7 @@ func (o Operations) ResolveSection(ctx context.Context, show uint32, name string
 	if err != nil {
 		return 0, &RequestError{Cause: err}
 	}
-	result, err := o.Apply(ctx, reservation.NewResolveSectionLabel(show, label))
-	return result.Seat, err
+	return o.resolveLabel(ctx, reservation.NewResolveSectionLabel(show, label))
 }
 
 // ResolveSeat returns the index of the seat with this row and seat name.
@@ -126,6 +125,16 @@ func (o Operations) ResolveSeat(ctx context.Context, show, section uint32, row, 
 	if err != nil {
 		return 0, &RequestError{Cause: err}
 	}
-	result, err := o.Apply(ctx, reservation.NewResolveSeatLabel(show, section, label))
-	return result.Seat, err
+	return o.resolveLabel(ctx, reservation.NewResolveSeatLabel(show, section, label))
+}
+
+func (o Operations) resolveLabel(ctx context.Context, event reservation.Event) (uint32, error) {
+	results, err := eventview.ResolveLabels(ctx, o.Read, []reservation.Event{event})
+	if err != nil {
+		return 0, err
+	}
+	if !results[0].Status.IsSuccess() {
+		return 0, NewRejectionError(event.Operation, &results[0])
+	}
+	return results[0].Seat, nil
 }

@@ -40,8 +40,8 @@ func TestPartlyAppliedImportHasAnUnknownOutcome(t *testing.T) {
 	command := &cobra.Command{}
 	command.SetErr(io.Discard)
 	for _, failure := range []error{context.Canceled, &client.RequestError{Cause: context.Canceled}} {
-		for failsFirstRequest, expected := range map[bool]error{false: exitCodeOutcomeUnknown, true: exitCodeNotApplied} {
-			submitter := &showCreatingSubmitter{isCreated: failsFirstRequest, failure: failure}
+		for failsFirst, expected := range map[bool]error{false: exitCodeOutcomeUnknown, true: exitCodeNotApplied} {
+			submitter := &showCreatingSubmitter{isCreated: failsFirst, failure: failure}
 			_, err := seatimport.Import(t.Context(), submitter, manifest, seatimport.ImportOptions{Show: 1})
 			if actual := reportRequestError(command, convertImportError(err)); !errors.Is(actual, expected) {
 				t.Errorf("%v: result = %v, expected %v", err, actual, expected)

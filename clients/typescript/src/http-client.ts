@@ -1,6 +1,6 @@
 import { loadSettings } from './config.js';
 import { HttpTransport } from './http-transport.js';
-import { type ImportParameters, type ImportResult, postManifest } from './manifest-import.js';
+import { encodeImportQuery, type ImportParameters, type ImportResult, postManifest } from './manifest-import.js';
 import { decodeSeatMap, type Layout, type SeatMap, type SeatMapBody } from './seat-map.js';
 import { type ChangeBatch, readChanges, type SubscribeOptions } from './subscription.js';
 import type { ClientConfig, Id, RequestOptions, SeatState } from './types.js';
@@ -85,9 +85,8 @@ export class HttpClient {
     parameters: ImportParameters = {},
     options?: RequestOptions,
   ): Promise<ImportResult> {
-    const query = new URLSearchParams();
-    for (const [name, value] of Object.entries(parameters)) query.set(name, String(value));
-    return postManifest(this.#transport, getShowPath(show, `manifest?${query.toString()}`), manifest, options);
+    const query = encodeImportQuery(parameters);
+    return postManifest(this.#transport, getShowPath(show, `manifest?${query}`), manifest, options);
   }
 
   /** Closes every connection. Running calls fail. */

@@ -7,7 +7,28 @@ import type { RequestOptions } from './types.js';
 const IMPORT_TIMEOUT_MS = 360_000;
 
 /** The query parameters of POST /v1/shows/{show}/manifest, such as paused. */
-export type ImportParameters = Record<string, string | number | boolean>;
+export type ImportParameters = Record<string, string | number | boolean | undefined>;
+
+const PARAMETER_NAMES = [
+  'dry_run',
+  'paused',
+  'unblock',
+  'literal_labels',
+  'customer_limit',
+  'hold_limit_seconds',
+  'encoding',
+  'columns',
+];
+
+/** Reads the known names also from a prototype. It keeps unknown own names, which the node rejects. */
+export function encodeImportQuery(parameters: ImportParameters): string {
+  const query = new URLSearchParams();
+  for (const name of new Set([...PARAMETER_NAMES, ...Object.keys(parameters)])) {
+    const value = parameters[name];
+    if (value !== undefined) query.set(name, String(value));
+  }
+  return query.toString();
+}
 
 /** The response to an import. A dry run has no report. */
 export interface ImportResult {

@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -45,6 +47,7 @@ type importQuery struct {
 	parseOptions  seatimport.ParseOptions
 	importOptions seatimport.ImportOptions
 	isDryRun      bool
+	key           importKey
 }
 
 func parseImportQuery(request *http.Request) (parsed importQuery, err error) {
@@ -92,7 +95,12 @@ func (h *handler) postManifest(_ context.Context, request *http.Request, princip
 		return nil, httpjson.NewError(http.StatusForbidden, "forbidden", "role %v may not import a manifest",
 			principal.Role)
 	}
+	key, err := httpjson.ParseIdempotencyKey(request.Header)
+	if err != nil {
+		return nil, err
+	}
 	query, err := parseImportQuery(request)
+	query.key = importKey{options: &h.options, principal: principal, key: key}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		deadline, controller := time.Now().Add(importTimeout), http.NewResponseController(writer)
 		// If these fail, the server's shorter deadlines stay.
@@ -114,7 +122,10 @@ func (h *handler) importManifest(ctx context.Context, request *http.Request, que
 		return nil, httpjson.NewError(http.StatusServiceUnavailable, "overloaded", "the node is running another import")
 	}
 	defer h.importMutex.Unlock()
-	parsed, err := seatimport.Parse(http.MaxBytesReader(nil, request.Body, maxManifestSize), query.parseOptions)
+	hash := sha256.New()
+	hash.Write([]byte(request.URL.Path + "?" + request.URL.Query().Encode() + "\n"))
+	input := io.TeeReader(http.MaxBytesReader(nil, request.Body, maxManifestSize), hash)
+	parsed, err := seatimport.Parse(input, query.parseOptions)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, httpjson.ConvertDecodeError(err)
 	}
@@ -128,6 +139,15 @@ func (h *handler) importManifest(ctx context.Context, request *http.Request, que
 	if query.isDryRun {
 		return body, nil
 	}
+	query.key.digest = [sha256.Size]byte(hash.Sum(nil))
+	isComplete, err := query.key.recordStart(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if isComplete {
+		body.Report, err = h.buildRetryReport(ctx, query.importOptions.Show, parsed)
+		return body, err
+	}
 	report, err := seatimport.Import(ctx, importSubmitter{&h.options}, parsed, query.importOptions)
 	if err != nil {
 		return nil, convertImportError(err)
@@ -136,7 +156,25 @@ func (h *handler) importManifest(ctx context.Context, request *http.Request, que
 	if report.TakenBlockedSeatCount+report.BlockConflictCount > 0 {
 		return httpjson.StatusBody{StatusCode: http.StatusConflict, Body: body}, nil
 	}
+	if err := query.key.recordCompletion(ctx); err != nil {
+		return nil, convertImportError(err)
+	}
 	return body, nil
+}
+
+// buildRetryReport returns the report of an import that has changed nothing. The first report is not stored.
+func (h *handler) buildRetryReport(
+	ctx context.Context, showID uint32, manifest *seatimport.Manifest,
+) (*reservation.ImportReport, error) {
+	results, err := importSubmitter{&h.options}.Submit(ctx, reservation.NewLookupShow(showID))
+	if err != nil {
+		return nil, convertImportError(err)
+	}
+	report := &reservation.ImportReport{IsSalePaused: results[0].GetShow().SaleState == reservation.SalePaused}
+	for _, section := range manifest.Sections {
+		report.ExistingSeatCount += len(section.Seats)
+	}
+	return report, nil
 }
 
 // convertImportError reports an unknown outcome, because the earlier requests of the import stay applied.

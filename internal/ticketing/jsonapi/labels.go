@@ -120,7 +120,7 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 		missIndexes, events = append(missIndexes, index), append(events, event)
 	}
 
-	results, err := r.readIndexes(ctx, events)
+	results, err := eventview.ResolveLabels(ctx, r.readIndexes, events)
 	if err != nil {
 		return nil, err
 	}

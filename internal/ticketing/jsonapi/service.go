@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -115,6 +116,9 @@ func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservati
 	err := s.resolveLabels(ctx, events, encoded, false)
 	if err == nil {
 		err = s.resolveLabels(ctx, events, encoded, true)
+	}
+	if err == nil {
+		err = eventview.SelectStoredClassNames(ctx, s.reads.Read, encoded)
 	}
 	if err == nil && !s.labels.isKeyLookup() {
 		err = s.checkSeatRanges(ctx, events, encoded)

@@ -34,7 +34,8 @@ func TestRangeContainsBothOfItsEnds(t *testing.T) {
 
 func TestSeatsAboveTheHeaderAreRejected(t *testing.T) {
 	for _, text := range []string{
-		"Box,A,1\nsection,row,seat\nStalls,A,1", "Box,A,1,20\n" + header + "S,A,1,2", "Lawn;50\nsection;capacity\nTop;5",
+		"Box,A,1\nsection,row,seat\nStalls,A,1", "Box,A,1,20\n" + header + "S,A,1,2",
+		"Lawn;50\nsection;capacity\nTop;5",
 	} {
 		_, err := Parse(strings.NewReader(text), ParseOptions{})
 		if err == nil || !strings.Contains(err.Error(), "line 1: seats or a pool precede the header on line 2") {

@@ -36,8 +36,8 @@ func (im *importer) readPoolParts(ctx context.Context) error {
 		(*sectionPlan).planPoolCapacity)
 }
 
-// planPoolCapacity takes the availability of a whole pool, then that of each allocation but the public one. An
-// allocation that the manifest omits keeps its tickets. A line without an allocation states the pool's total.
+// planPoolCapacity takes the availability of a whole pool, then that of each allocation but the public one. Each of
+// those that the manifest omits keeps its tickets. A line without an allocation states the pool's total.
 func (plan *sectionPlan) planPoolCapacity(lookups []reservation.Event, results []reservation.Result) error {
 	for index := range results {
 		if err := plan.checkStatus(reservation.OperationLookupAvailability, &results[index]); err != nil {
@@ -63,13 +63,17 @@ func (plan *sectionPlan) planPoolCapacity(lookups []reservation.Event, results [
 
 func (plan *sectionPlan) planPoolPart(allocation reservation.ClassName, current reservation.Availability) error {
 	index := slices.IndexFunc(plan.PoolParts, func(part PoolPart) bool { return part.Allocation == allocation })
+	capacity := 0
+	if index >= 0 {
+		capacity = plan.PoolParts[index].Capacity
+	}
 	switch takenCount := int(current.Capacity - current.Free); {
 	case len(plan.PoolParts) == 0:
-	case index < 0:
+	case index < 0 && allocation != reservation.PublicAllocation:
 		plan.newCapacity += current.Capacity
-	case plan.PoolParts[index].Capacity < takenCount:
+	case capacity < takenCount:
 		return &LineError{plan.Line, fmt.Errorf("pool %q has capacity %d for %q, but %d tickets are held or sold",
-			plan.Label, plan.PoolParts[index].Capacity, allocation, takenCount)}
+			plan.Label, capacity, allocation, takenCount)}
 	}
 	for _, part := range plan.poolParts {
 		if part.Allocation == allocation {

@@ -78,7 +78,8 @@ const poolHeader = "section,capacity,allocation\n"
 
 func TestOmittedAllocationsKeepTheirTickets(t *testing.T) {
 	for lines, expected := range map[string][2]uint32{
-		"Pit,75,public": {75, 30}, "Pit,70,public\nPit,30,fans": {70, 30}, "Pit,20,presale": {70, 20}, "Pit,90": {60, 30},
+		"Pit,75,public": {75, 30}, "Pit,70,public\nPit,30,fans": {70, 30},
+		"Pit,20,presale": {0, 20}, "Pit,90": {60, 30},
 	} {
 		local := newLocalInventory(t)
 		requireValue(local.importText(poolHeader + "Pit,70,public\nPit,30,presale\n"))
@@ -94,7 +95,7 @@ func TestTooSmallAPoolFailsBeforeAnyChange(t *testing.T) {
 	local, id := newLocalInventory(t), reservation.ID{1}
 	requireValue(local.importText(poolHeader + "Pit,70,public\nPit,30,presale\n"))
 	requireValue(local.Hold(t.Context(), reservation.Seats{Show: testShow, Quantity: 10}, id, id, 0))
-	for _, lines := range []string{"Pit,9,public\nPit,30,presale", "Pit,39"} {
+	for _, lines := range []string{"Pit,9,public\nPit,30,presale", "Pit,39", "Pit,100,presale"} {
 		if _, err := local.importText(poolHeader + "Lawn,5\n" + lines); err == nil {
 			t.Errorf("%q: no error", lines)
 		}
@@ -117,7 +118,8 @@ func TestNumberFormatCreatesNoSecondName(t *testing.T) {
 
 func TestImportFillsTheSeatLimit(t *testing.T) {
 	local := newLocalInventory(t)
-	if report := requireValue(local.importText(header + "S,A,1,33000\nT,A,1,32536\n")); report.CreatedSeatCount != 1<<16 {
+	report := requireValue(local.importText(header + "S,A,1,33000\nT,A,1,32536\n"))
+	if report.CreatedSeatCount != 1<<16 {
 		t.Errorf("report = %+v, expected 65536 new seats", report)
 	}
 }

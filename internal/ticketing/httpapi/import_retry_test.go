@@ -1,0 +1,78 @@
+package httpapi
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const (
+	importPath   = "POST /v1/shows/5/manifest"
+	lawnManifest = "section,capacity\nLawn,500\n"
+	// decomposedName has an acute accent as a combining character.
+	decomposedName     = "Cafe\u0301"
+	decomposedManifest = "section,row,seat,price_level\n" +
+		decomposedName + "," + decomposedName + ",1," + decomposedName
+)
+
+func TestKeyedImportAppliesOnce(t *testing.T) {
+	cluster := fakecluster.New(t)
+	c := newCaller(t, cluster)
+	c.expect(200, importPath+"?paused=true", "key", lawnManifest)
+	c.expect(200, "POST /v1/operations/set_capacity", "", `{"show":5,"section":"Lawn","capacity":300}`)
+	c.expect(200, "POST /v1/operations/set_sale_state", "", `{"show":5,"sale_state":"open"}`)
+	newCaller(t, cluster).expect(200, importPath+"?paused=true", "key", lawnManifest)
+	c.expect(422, importPath, "key", lawnManifest, "idempotency_key_conflict")
+	c.expect(422, importPath+"?paused=true", "key", lawnManifest+"Pit,1\n", "idempotency_key_conflict")
+	c.expect(200, "GET /v1/shows/5", "", "", `"sale_state":"open"`, `"capacity":300`)
+}
+
+func TestKnownBugKeyedImportRetryLosesTheFirstReport(t *testing.T) {
+	c := newCaller(t, fakecluster.New(t))
+	first, second := c.expect(200, importPath, "key", lawnManifest), c.expect(200, importPath, "key", lawnManifest)
+	var violation error
+	if first != second {
+		violation = fmt.Errorf("second response = %s, expected %s", second, first)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestImportLimitsTheSeatCountInANode(t *testing.T) {
+	newCaller(t, fakecluster.New(t)).expect(400, importPath+"?dry_run=true", "",
+		"section,first_seat,last_seat\nS,1,1\nT,1,1048576\n", "the manifest exceeds the limit of 1048576 seats")
+}
+
+func TestDecomposedNamesOfAManifestAreFound(t *testing.T) {
+	cluster := fakecluster.New(t)
+	c := newCaller(t, cluster)
+	c.expect(200, importPath, "", decomposedManifest)
+	c.expect(200, holdPath, "", strings.ReplaceAll(
+		`{"show":5,"section":"$","row":"$","seat":"1","price_level":"$","reservation_id":"`+orderID+`"}`,
+		"$", decomposedName))
+	operations := client.NewOperations(NewQuerySubmitter(cluster))
+	if _, err := operations.ResolveSeat(t.Context(), 5, 0, decomposedName, "1"); err != nil {
+		t.Error(err)
+	}
+
+	seat := `{"show":1,"section_id":0,"seat_index":0,"price_level":"` + decomposedName + `"`
+	c.expect(200, "POST /v1/operations/set_seat_class", "", seat+"}")
+	c.expect(200, holdPath, "", seat+`,"reservation_id":"`+nextOrderID+`"}`)
+}
+
+func TestKnownBugBinaryEventMissesADecomposedClassName(t *testing.T) {
+	cluster := fakecluster.New(t)
+	newCaller(t, cluster).expect(200, importPath, "", decomposedManifest)
+	var class reservation.Class
+	copy(class.PriceLevel[:], decomposedName)
+	lookup := reservation.NewLookupAvailability(5, 0).WithClass(class)
+	_, err := client.NewOperations(NewQuerySubmitter(cluster)).Apply(t.Context(), lookup)
+	if err != nil && client.GetRejectionStatus(err) != reservation.StatusClassNotFound {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, err)
+}
