@@ -10,10 +10,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"strings"
 	"time"
-	"unicode"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -31,7 +30,7 @@ const (
 // positions and appends nothing, and a call with other events fails.
 //
 // config.Addresses are http_address values, which it tries in turn until config.RequestTimeout has passed. It also uses
-// CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError.
+// ClusterID, CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError.
 func AppendWithKey(ctx context.Context, config logclient.Config, key string, events ...Event) ([]Position, error) {
 	request, err := newKeyedAppend(config, key, events)
 	if err != nil {
@@ -70,8 +69,8 @@ func newKeyedAppend(config logclient.Config, key string, events []Event) (*keyed
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("no address is set, expected the http_address of at least one node")
 	}
-	if key == "" || key != strings.TrimSpace(key) || strings.ContainsFunc(key, unicode.IsControl) {
-		return nil, fmt.Errorf("key is %q, expected text without control characters or surrounding white space", key)
+	if err := wire.CheckIdempotencyKey(key); err != nil {
+		return nil, err
 	}
 	inputs := make([]map[string][]byte, len(events))
 	for index := range events {
@@ -118,6 +117,9 @@ func (a *keyedAppend) sendRequest(ctx context.Context, address string, body any)
 	}
 	request.Header.Set("Authorization", "Bearer "+a.config.Token)
 	request.Header.Set("Idempotency-Key", a.key)
+	if clusterID := wire.ClusterID(a.config.ClusterID); clusterID != (wire.ClusterID{}) {
+		request.Header.Set(wire.ClusterHeader, clusterID.String())
+	}
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return a.config.Dial(ctx, address)

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/palomar-seats/packlog/eventlog"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -14,6 +15,9 @@ import (
 func appendWithKey(ctx context.Context, flags *userFlags, key string, input *eventInput, output io.Writer) error {
 	if len(flags.getAddresses()) > 0 {
 		return errors.New("--idempotency-key uses the HTTP addresses of --config, expected no gateway addresses")
+	}
+	if err := errors.Join(flags.checkTimeout(), wire.CheckIdempotencyKey(key)); err != nil {
+		return err
 	}
 	config, err := (&httpFlags{AccessFlags: flags.AccessFlags, timeout: flags.timeout}).buildClientConfig()
 	if err != nil {

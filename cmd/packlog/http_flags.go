@@ -34,6 +34,7 @@ func (f *httpFlags) buildClientConfig() (client.Config, error) {
 			config.Addresses = append(config.Addresses, node.HTTPAddress)
 		}
 	}
+	config.ClusterID = cluster.ClusterID
 	config.TLSConfig, config.Token = credential.NewTLSConfig(), credential.GetToken()
 	return config, nil
 }

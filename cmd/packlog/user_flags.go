@@ -61,9 +61,16 @@ func (f *userFlags) getAddresses() []string {
 	return f.addresses
 }
 
-func (f *userFlags) buildClientConfig() (client.Config, error) {
+func (f *userFlags) checkTimeout() error {
 	if f.timeout <= 0 {
-		return client.Config{}, fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
+		return fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
+	}
+	return nil
+}
+
+func (f *userFlags) buildClientConfig() (client.Config, error) {
+	if err := f.checkTimeout(); err != nil {
+		return client.Config{}, err
 	}
 	config := client.Config{Addresses: f.getAddresses(), RequestTimeout: f.timeout}
 	for index, address := range config.Addresses {

@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -40,7 +41,20 @@ func (a *httpAPI) authenticateCaller(request *http.Request) (packlog.Caller, err
 	if err == nil && !caller.CanSubmit && !caller.CanReadLog {
 		return caller, fmt.Errorf("%w: role %s may not use the HTTP API", packlog.ErrForbidden, caller.Role)
 	}
-	return caller, err
+	if err != nil {
+		return caller, err
+	}
+	return caller, a.checkClusterHeader(request.Header)
+}
+
+func (a *httpAPI) checkClusterHeader(header http.Header) error {
+	for _, expected := range header.Values(wire.ClusterHeader) {
+		if actual := wire.ClusterID(a.node.GetFeedEndpoints().ClusterID).String(); expected != actual {
+			return httpjson.NewError(http.StatusMisdirectedRequest, "wrong_cluster",
+				"the caller expects cluster %q, but the node belongs to cluster %s", expected, actual)
+		}
+	}
+	return nil
 }
 
 type appendResponse struct {

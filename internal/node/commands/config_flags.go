@@ -41,14 +41,14 @@ func (f *configFlags) AddFlags(command *cobra.Command) {
 func (f *configFlags) HasConfigFlag() bool { return f.pathFlag != nil && f.pathFlag.Changed }
 
 // LoadExpectedClusterID returns the ID that the nodes at explicit addresses must have, or zero for any. It is that of
-// an existing cluster file that is named at least as explicitly as the addresses.
+// a cluster file that is named at least as explicitly as the addresses. Only that of the environment may be absent.
 func (f *configFlags) LoadExpectedClusterID(hasAddressFlag bool) (clusterID [16]byte, err error) {
 	if !f.HasConfigFlag() && (hasAddressFlag || os.Getenv(configVariable) == "") {
 		return clusterID, nil
 	}
 	cluster, err := f.LoadCluster()
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist) && !f.HasConfigFlag():
 		return clusterID, nil
 	case err != nil:
 		return clusterID, err

@@ -4,10 +4,12 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // MaxKeySize bounds an idempotency key, in bytes.
-const MaxKeySize = 255
+const MaxKeySize = wire.MaxIdempotencyKeySize
 
 var (
 	// structuredStringPattern matches a String of RFC 8941, the form that the Idempotency-Key draft specifies.

@@ -72,7 +72,11 @@ func (r *Router[C]) callEndpoint(
 		}
 		return nil, err
 	}
-	responseHeader["Connection"] = responseHeader["Connection"][1:]
+	if len(responseHeader["Connection"]) == 1 { // With even an empty entry, net/http confirms no HTTP/1.0 keep-alive.
+		delete(responseHeader, "Connection")
+	} else {
+		responseHeader["Connection"] = CloseConnection
+	}
 	endpoint := byMethod[request.Method]
 	if endpoint == nil {
 		methods := strings.Join(slices.Sorted(maps.Keys(byMethod)), ", ")

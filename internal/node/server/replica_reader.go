@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -159,6 +160,11 @@ func (r *replicaReader) GetFeedEndpoints() packlog.FeedEndpoints {
 	cluster := r.process.Cluster.GetCurrent()
 	endpoints := packlog.FeedEndpoints{
 		ClusterID: cluster.ClusterID, TLSConfig: r.process.credentials.NewMonitorClient().NewTLSConfig(),
+	}
+	if endpoints.TLSConfig != nil { // A stream can outlast the certificate with which it began.
+		endpoints.TLSConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &r.process.credentials.NewMonitorClient().NewTLSConfig().Certificates[0], nil
+		}
 	}
 	for _, node := range cluster.Replicas {
 		endpoints.AdminAddresses = append(endpoints.AdminAddresses, node.AdminAddress)

@@ -1,0 +1,25 @@
+package wire
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+)
+
+const (
+	// ClusterHeader has the ClusterID of the only event log that may execute an HTTP request.
+	ClusterHeader = "Packlog-Cluster"
+	// MaxIdempotencyKeySize is in bytes.
+	MaxIdempotencyKeySize = 255
+)
+
+// CheckIdempotencyKey returns an error unless the Idempotency-Key header can carry key.
+func CheckIdempotencyKey(key string) error {
+	if key == "" || len(key) > MaxIdempotencyKeySize {
+		return fmt.Errorf("key has %d bytes, expected 1 to %d", len(key), MaxIdempotencyKeySize)
+	}
+	if key != strings.TrimSpace(key) || strings.ContainsFunc(key, unicode.IsControl) {
+		return fmt.Errorf("key is %q, expected text without control characters or surrounding white space", key)
+	}
+	return nil
+}
