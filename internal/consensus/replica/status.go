@@ -22,6 +22,8 @@ type Status struct {
 	IsVerified bool `json:"is_verified"`
 	// IsUnconfirmed marks an unverified disk that reaches its watermark. It needs a majority, not a recovery.
 	IsUnconfirmed bool `json:"is_unconfirmed"`
+	// HasLostLog marks an unverified disk that is empty or damaged.
+	HasLostLog bool `json:"has_lost_log,omitzero"`
 	// HistoryID is zero until the data directory has joined a history. NeedsBootstrap says that the
 	// connected peers are empty too.
 	HistoryID      wire.HistoryID `json:"history_id,omitzero"`
@@ -162,6 +164,7 @@ func (r *Replica) GetStatus() Status {
 	status.State, status.View, status.IsPrimary = role.Status.String(), role.View, role.IsPrimary
 	status.IsVerified = role.Status != wire.StatusRecovering
 	status.IsUnconfirmed = !status.IsVerified && r.protocol.HasWatermark()
+	status.HasLostLog = r.protocol.HasLostLog()
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.WaitingReason = r.protocol.DescribeWait()
 	if err := errors.Join(r.failure, r.writer.spaceError); err != nil {

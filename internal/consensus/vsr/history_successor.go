@@ -14,6 +14,25 @@ import (
 //  2. It records a history ID that names the present history and the head of that log, and only then is verified.
 //  3. A peer moves to that history if it has the named history and head. A disk with any other log stays behind.
 
+// isReplacementDisk reports whether the disk has never been verified, although an earlier one of this replica has.
+func (r *Replica) isReplacementDisk() bool { return !r.metadata.WasVerified && !r.metadata.IsFirstDisk }
+
+// HasLostLog reports whether the disk is empty, or has yet to regain the ops that became unreadable.
+func (r *Replica) HasLostLog() bool {
+	return r.isReplacementDisk() || r.log.durable.GetPosition().IsBefore(r.metadata.GetLostPosition())
+}
+
+// hasSurvivingDisk is false for a replacement disk with only empty peers in poll.replies. Those cannot show whether the
+// history has had ops, so mayHaveLostCommits would be false.
+func (r *Replica) hasSurvivingDisk() bool {
+	for _, reply := range r.poll.iterateReplies {
+		if !reply.HasFlag(wire.StateEmpty) || reply.Durable.Op > 0 {
+			return true
+		}
+	}
+	return !r.isReplacementDisk()
+}
+
 // mayHaveLostCommits reports whether this replica has lost its log, and forms a majority with the peers that have lost
 // theirs or have not replied. latest is the last Durable position in the replies.
 func (r *Replica) mayHaveLostCommits(latest wire.Position) bool {
@@ -27,8 +46,9 @@ func (r *Replica) mayHaveLostCommits(latest wire.Position) bool {
 // that call it concurrently begin the same history. The random bits of the generations make it unique.
 func (r *Replica) beginSuccessorHistory() {
 	head, memberCount := r.log.getHead().GetPosition(), 1
-	for _, peer := range r.iterateReachablePeers {
-		if state := &peer.state; state.Head != head || state.Durable != head ||
+	for index, peer := range r.iterateReachablePeers {
+		// mayHaveLostCommits has counted a peer without a reply as absent.
+		if state := &peer.state; r.poll.replies[index] == nil || state.Head != head || state.Durable != head ||
 			state.Generations != r.metadata.Generations {
 			return
 		}

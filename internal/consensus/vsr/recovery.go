@@ -140,7 +140,7 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 		return waitReplies
 	case r.isSealAccepted():
 		return waitNone
-	case r.isTrustEffective() || r.hasVerifiedQuorum():
+	case r.isTrustEffective() && r.hasSurvivingDisk() || r.hasVerifiedQuorum():
 	case replyCount < r.ReplicaCount-1:
 		return waitReplies
 	case r.hasMajorityLostItsLog(latest):

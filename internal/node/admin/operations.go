@@ -152,11 +152,16 @@ func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) (beginsHistory
 			"check the admin_address of the replicas that do not answer")
 	}
 	id := config.NewReplicaID(replicaIndex)
-	if status, err := c.GetStatus(ctx, id); err == nil && status.Replica != nil && status.Replica.IsUnconfirmed {
+	switch status, err := c.GetStatus(ctx, id); {
+	case err != nil || status.Replica == nil: // Call reports the failure.
+	case status.Replica.IsUnconfirmed:
 		return false, fmt.Errorf("the disk of %s is unconfirmed, and trust has no effect on it: start a majority of "+
 			"the replicas, and vouch for an unverified one if necessary", id)
+	case status.Replica.NeedsBootstrap:
+		return false, fmt.Errorf("refusing to trust a disk: %s is empty and reaches no replica with data; "+
+			"start the replicas whose disks survived first", id)
 	}
-	return clusterStatus.hasLostMajority(), c.Call(ctx, id, http.MethodPost, trustDiskPath, nil)
+	return clusterStatus.hasLostMajority(replicaIndex), c.Call(ctx, id, http.MethodPost, trustDiskPath, nil)
 }
 
 // Checkpoint identifies the replicated state at one op.

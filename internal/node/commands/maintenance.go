@@ -66,8 +66,9 @@ requests. The command refuses while the cluster has a majority.`,
 		fmt.Fprintf(output, "replica-%d now trusts its disk. If 'packlog status' still says unavailable, repeat "+
 			"this for another replica.\n", replicaIndex)
 		if beginsHistory {
-			fmt.Fprintln(output, "A majority of the disks was lost, so a new history begins and the gateways restart. "+
-				"Take a backup, and restart the consumers without their saved offsets.")
+			fmt.Fprintln(output, "A majority of the disks is lost or absent. Unless they return first, "+
+				"a new history begins and the gateways restart. "+
+				"Then take a backup, and restart the consumers without their saved offsets.")
 			client.WaitUntilHealthy(ctx, gatewayRestartTimeout)
 		}
 		return nil

@@ -3,6 +3,7 @@ package server
 import (
 	"os"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/platform/heap"
@@ -35,8 +36,20 @@ const (
 	prefaultInterval = time.Minute
 )
 
-// configureHeap sets up the garbage collector of the process, which must keep the result reachable.
-func configureHeap(isReplica bool) (ballast []byte) {
+// processHeap outlasts a restart of the node within the process. A second ballast could reuse pages, which the runtime
+// zeroes and so makes resident.
+var processHeap struct {
+	once    sync.Once
+	ballast []byte
+}
+
+// configureHeap sets up the garbage collector of the process at its first call.
+func configureHeap(isReplica bool) {
+	processHeap.once.Do(func() { processHeap.ballast = createBallast(isReplica) })
+}
+
+// createBallast also sets the collector's percentage or the huge pages that go with the result.
+func createBallast(isReplica bool) (ballast []byte) {
 	switch {
 	case isReplica && os.Getenv("GOGC") != "":
 		return make([]byte, replicaHeadroom)

@@ -123,7 +123,6 @@ type process struct {
 	stopping <-chan struct{}
 	// closers run in reverse order.
 	closers []func()
-	ballast []byte
 }
 
 func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err error) {
@@ -137,7 +136,7 @@ func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err e
 	}
 	if p.OwnsProcess {
 		eventloop.ClaimProcessors()
-		p.ballast = configureHeap(kind == config.KindReplica)
+		configureHeap(kind == config.KindReplica)
 	}
 	p.Logger = options.Logger.With("node", p.id.String())
 	if p.addresses, err = p.Cluster.GetNode(p.id); err != nil {

@@ -1,0 +1,43 @@
+package vsr
+
+import (
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+func TestTrustedEmptyDiskWaitsForTheReplyOfASurvivor(t *testing.T) {
+	c := newTestCluster(t, 3)
+	parent, surviving := c.nodes[0].GetHistoryID(), c.waitForPrimary().prepare()
+	c.nodes[2].kill()
+	c.nodes[0].reboot(testDisk{})
+	c.nodes[1].reboot(testDisk{})
+	c.nodes[0].TrustDisk()
+	c.advance(400)
+	c.shouldHold = func(m envelope) bool {
+		return m.Sender == 2 && (m.Type == wire.PeerRecoveryResponse || m.Type == wire.PeerRepairResponse)
+	}
+	c.nodes[2].reboot(c.nodes[2].disk)
+	c.advance(20)
+	c.shouldHold = nil
+	c.expectSuccessorHistory(parent)
+	c.expectCommittedSurvives(surviving)
+}
+
+// The lost disk and the absent one are 2 of 4. The start of replica 2 resets the poll of replica 0.
+func TestPeerThatStartsAfterTheTrustDoesNotCountAsAbsent(t *testing.T) {
+	c := newTestCluster(t, 4)
+	expected, acknowledged := c.nodes[0].GetHistoryID(), c.waitForPrimary().prepare()
+	c.nodes[2].kill()
+	c.nodes[3].kill()
+	c.nodes[0].disk = testDisk{}
+	for _, node := range c.nodes[:3] {
+		node.reboot(node.disk)
+		node.TrustDisk()
+		c.advance(400)
+	}
+	c.expectCommittedSurvives(acknowledged)
+	if actual := c.nodes[0].GetHistoryID(); actual != expected {
+		t.Fatalf("history is %s, expected %s", actual, expected)
+	}
+}
