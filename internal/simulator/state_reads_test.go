@@ -9,12 +9,7 @@ import (
 )
 
 // checkStateRead starts a read, and requires that it succeeds only with a committed state of at least minOp.
-func (s *simulation) checkStateRead(node *replicaNode, minOp uint64, mustSucceed bool, pendingCount *int) {
-	const maxPendingCount = 8 // Further reads of a node may time out behind a backlog of execution.
-	if mustSucceed && *pendingCount >= maxPendingCount {
-		return
-	}
-	*pendingCount++
+func (s *simulation) checkStateRead(node *replicaNode, minOp uint64, mustSucceed bool) {
 	var head wire.PrepareHeader
 	core := node.core
 	core.ReadState(func(readHead wire.PrepareHeader) {
@@ -24,7 +19,6 @@ func (s *simulation) checkStateRead(node *replicaNode, minOp uint64, mustSucceed
 			failf("%s reads at op %d after the execution of %d prepares", node.name, head.Op, count)
 		}
 	}, func(err error) {
-		*pendingCount--
 		if mustSucceed {
 			requireNoError(err, "read the state of "+node.name)
 		}
@@ -46,7 +40,7 @@ func TestStateReadsAreCommittedAndRecentWhileThePrimaryIsCutOff(t *testing.T) {
 		p.replica.SpeculativeExecution, p.replica.StagedExecutionBytes = true, stagedExecutionBytes
 		runScript(t, p, func(s *simulation) {
 			s.waitForProgress()
-			primary, pendingCounts := s.findPrimary(), make([]int, len(s.replicas))
+			primary := s.findPrimary()
 			committedOps := make([]uint64, 2*replica.MaxReadLag/interval)
 			for step := range 600 {
 				if step == 100 {
@@ -58,7 +52,7 @@ func TestStateReadsAreCommittedAndRecentWhileThePrimaryIsCutOff(t *testing.T) {
 				s.runFor(time.Duration(step%10) * interval / 10)
 				for _, node := range s.replicas {
 					mustSucceed := step >= 300 && node != primary
-					s.checkStateRead(node, committedOps[step], mustSucceed, &pendingCounts[node.index])
+					s.checkStateRead(node, committedOps[step], mustSucceed)
 				}
 				s.runFor(time.Duration(10-step%10) * interval / 10)
 				committedOps = append(committedOps, uint64(len(s.oracle.log)))

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
@@ -12,14 +13,19 @@ import (
 const (
 	// MaxReadLag bounds the age of the primary's commit that a read of a backup's state includes.
 	MaxReadLag = 500 * time.Millisecond
-	// stateReadTimeout bounds the wait of a read for its start, and separately that for the commit.
+	// stateReadTimeout bounds the wait of a read for a recent state, and separately that for the commit.
 	stateReadTimeout = 500 * time.Millisecond
-	// maxRunningReadCount bounds the reads for which a prepare may wait.
-	maxRunningReadCount = 8
+	// readQueueTimeout is the further wait of a read for the end of earlier reads.
+	readQueueTimeout = 2500 * time.Millisecond
+	// maxReadGroupDuration follows the start of a group's first read. The reads that have not started by then move
+	// to the next group, which bounds the wait of a prepare.
+	maxReadGroupDuration = 20 * time.Millisecond
 )
 
 // ErrStateNotCurrent means that the replica cannot show that its state is recent, committed and correct.
 var ErrStateNotCurrent = errors.New("this replica has no contact with a primary, or its state lags or has diverged")
+
+var errReadQueueTimeout = errors.New("earlier reads of this replica's state did not end within the timeout")
 
 type readPhase int
 
@@ -38,7 +44,12 @@ type stateReader struct {
 	comparison *stateComparison
 
 	reads            []*stateRead
-	runningReadCount int
+	isGroupSubmitted bool
+	// hasGroupStarted is set by WorkerApply, and groupDeadline is 0 before that.
+	hasGroupStarted atomic.Bool
+	groupDeadline   time.Duration
+	// isGroupExpired tells WorkerApply that groupDeadline has passed.
+	isGroupExpired atomic.Bool
 }
 
 // stateRead is a call of ReadState.
@@ -85,31 +96,64 @@ func (s *stateReader) getRecentCommit() (op uint64, isCurrent bool) {
 
 // advanceReads starts the reads in groups, so that execution.jobCount can reach 0 between two groups.
 func (s *stateReader) advanceReads() {
-	canStartGroup := s.runningReadCount == 0
+	if len(s.reads) == 0 {
+		return
+	}
+	now := s.getMonotonicTime()
+	if s.hasGroupStarted.Swap(false) {
+		s.groupDeadline = now + maxReadGroupDuration
+	}
+	if !s.isGroupSubmitted {
+		s.groupDeadline = 0
+	}
+	s.isGroupExpired.Store(s.groupDeadline != 0 && now > s.groupDeadline)
+	var group []*stateRead
 	for _, read := range s.reads {
+		isReady := read.phase == readAwaitingExecution && s.execution.submitted.Op >= read.op
 		switch {
 		case read.phase == readRunning:
 		// Only a view change discards an executed prepare.
-		case read.view != s.protocol.GetView() || s.execution.isSuspended || s.getMonotonicTime() > read.deadline:
-			read.phase = readFinished
-			read.complete(ErrStateNotCurrent)
+		case read.view != s.protocol.GetView() || s.execution.isSuspended || !s.comparison.canAnswer():
+			read.finishRead(ErrStateNotCurrent)
 		case read.phase == readAwaitingCommit && s.execution.applied.Op >= read.op:
-			read.phase = readFinished
-			read.complete(nil)
-		case read.phase == readAwaitingExecution && s.execution.submitted.Op >= read.op &&
-			canStartGroup && s.runningReadCount < maxRunningReadCount:
-			s.startStateRead(read)
+			read.finishRead(nil)
+		case !isReady && now > read.deadline:
+			read.finishRead(ErrStateNotCurrent)
+		case now > read.deadline+readQueueTimeout:
+			read.finishRead(errReadQueueTimeout)
+		case isReady && !s.isGroupSubmitted:
+			group = append(group, read)
 		}
+	}
+	if len(group) > 0 {
+		s.startReadGroup(group)
 	}
 	s.reads = slices.DeleteFunc(s.reads, func(read *stateRead) bool { return read.phase == readFinished })
 }
 
-func (s *stateReader) startStateRead(read *stateRead) {
-	head := s.execution.submitted
-	read.phase, read.op, read.deadline = readRunning, head.Op, s.getMonotonicTime()+stateReadTimeout
-	s.runningReadCount++
+func (r *stateRead) finishRead(err error) {
+	r.phase = readFinished
+	r.complete(err)
+}
+
+// startReadGroup runs group as one job.
+func (s *stateReader) startReadGroup(group []*stateRead) {
+	head, runCount := s.execution.submitted, 0
+	for _, read := range group {
+		read.phase, read.op = readRunning, head.Op
+	}
+	s.isGroupSubmitted = true
 	s.execution.submitRead(func() {
-		s.runningReadCount--
-		read.phase = readAwaitingCommit
-	}, func() { read.read(head) })
+		s.isGroupSubmitted = false
+		for _, read := range group[:runCount] {
+			read.phase, read.deadline = readAwaitingCommit, s.getMonotonicTime()+stateReadTimeout
+		}
+		for _, read := range group[runCount:] {
+			read.phase = readAwaitingExecution
+		}
+	}, func() {
+		for ; runCount < len(group) && (runCount == 0 || !s.isGroupExpired.Load()); runCount++ {
+			group[runCount].read(head)
+		}
+	})
 }
