@@ -109,6 +109,8 @@ type budgetConnection struct {
 	bearer      atomic.Pointer[bearer] // Of the last request that net/http has read.
 	aborted     <-chan struct{}
 	phase       atomic.Int32
+	// handlerStartTime is the getBootTime at which net/http passed on the last request.
+	handlerStartTime atomic.Int64
 	// requestCount counts the requests that net/http has read. The cachedRunLength of them that end with number
 	// cachedRunEnd got cached responses.
 	requestCount, cachedRunEnd, cachedRunLength int
@@ -163,6 +165,7 @@ func answerRefusedConnections(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		connection := getConnection(request.Context())
 		connection.requestCount++
+		connection.handlerStartTime.Store(int64(getBootTime()))
 		if !connection.isRefused {
 			if connection.precedesPause() {
 				writer.Header()["Connection"] = httpjson.CloseConnection

@@ -58,7 +58,8 @@ func (n *Node) Submit(ctx context.Context, request packlog.Request) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	if err := CheckRequestAge(ctx, DefaultRequestTimeout); err != nil {
+	// A route may run for any time before it submits, so only the wait in the socket counts.
+	if err := CheckRequestAge(ctx, DefaultRequestTimeout+getHandlerDuration(ctx)); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, DefaultRequestTimeout)

@@ -30,6 +30,14 @@ func CheckRequestAge(ctx context.Context, timeout time.Duration) error {
 	return nil
 }
 
+// getHandlerDuration returns the time for which the handler of the request with ctx has run, or 0 without a request.
+func getHandlerDuration(ctx context.Context) time.Duration {
+	if connection := getConnection(ctx); connection != nil {
+		return getBootTime() - time.Duration(connection.handlerStartTime.Load())
+	}
+	return 0
+}
+
 // precedesPause reports whether a pause may have delayed a request of c by more than maxPauseDuration.
 func (c *budgetConnection) precedesPause() bool {
 	return c.pauses.getPauseEndTime(getBootTime())-c.openTime > maxPauseDuration
