@@ -42,7 +42,7 @@ const (
 )
 
 // NewMap adds a map of at most capacity entries to store. K, V and id follow the rules of [NewArray], and K must
-// contain no floating-point number. V may be struct{}.
+// contain no floating-point number. V may be struct{}. An element consists of K, V and 16 more bytes.
 func NewMap[K, V any](store *Store, id uint32, capacity int) *Map[K, V] {
 	requireUnreservedID(id)
 	keyType, valueType := reflect.TypeFor[K](), reflect.TypeFor[V]()
@@ -55,6 +55,7 @@ func NewMap[K, V any](store *Store, id uint32, capacity int) *Map[K, V] {
 		panic(fmt.Sprintf("statestore: map %d: capacity is %d, expected 1 to %d", id, capacity, MaxMapCapacity))
 	}
 	nodes := arraystore.NewPaddedArray[mapNode[K, V]]((*arraystore.Store)(store), id, capacity+1)
+	nodes.FixOuterFields() // The order of the tree depends on which bytes are the key.
 	return &Map[K, V]{nodes: nodes, order: order}
 }
 

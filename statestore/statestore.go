@@ -3,7 +3,8 @@
 // replica that lags, and compares their hashes between replicas.
 //
 // An [Array] has a fixed length and starts as zeros. It is outside the Go heap and uses memory only where it was
-// written, so choose a generous length. A [Map] finds values by key, and iterates in the order of the keys.
+// written, in steps of up to 64 KiB, so choose a generous length. A [Map] finds values by key, and iterates in the
+// order of the keys.
 //
 //	type account struct {
 //		Balance int64
@@ -55,8 +56,8 @@ type Array[T any] struct{ array *arraystore.Array[T] }
 // NewArray adds an array of length elements to store. Call it only in packlog.Application.NewStateMachine.
 //
 // T consists of numbers, booleans, arrays and structs: no pointer, string, slice, map, time.Time or implicit
-// padding. id identifies the array in checkpoints. It is unique among the arrays and maps of the store, and not
-// from 100 to 129. A violation panics.
+// padding. It has at most 1 MiB. id identifies the array in checkpoints. It is unique among the arrays and maps of
+// the store, and not from 100 to 129. A violation panics.
 func NewArray[T any](store *Store, id uint32, length int) *Array[T] {
 	requireUnreservedID(id)
 	return &Array[T]{arraystore.NewArray[T]((*arraystore.Store)(store), id, length)}
@@ -94,7 +95,7 @@ func (a *Array[T]) Prefetch(index int) { a.array.Prefetch(index) }
 func (a *Array[T]) PrefetchAll(indexes []uint32) { a.array.PrefetchAll(indexes) }
 
 // Prefault makes the first length elements resident in the background, so that their first writes take no page
-// faults. It changes no state and is cheap to repeat.
+// faults, and gives them huge pages. It changes no state and is cheap to repeat.
 func (a *Array[T]) Prefault(length int) { a.array.Prefault(length) }
 
 // WriteGuard lets a hot path skip the call of Mutate. Its methods are small enough to inline.

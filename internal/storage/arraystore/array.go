@@ -14,6 +14,9 @@ const (
 	LastReservedID  = 129
 )
 
+// MaxElementSize is the limit in bytes of a checkpoint's chunk, which holds at least one element.
+const MaxElementSize = 1 << 20
+
 // IsReservedID reports whether id is in that range.
 func IsReservedID(id uint32) bool { return id >= FirstReservedID && id <= LastReservedID }
 
@@ -44,6 +47,9 @@ func NewPaddedArray[T any](store *Store, id uint32, maxLength int) *Array[T] {
 		panic(fmt.Sprintf("statestore: ID %d is already that of %s", id, store.DescribeArray(id)))
 	case elementType.Size() == 0:
 		panic(fmt.Sprintf("statestore: array %d: element type %v is empty", id, elementType))
+	case elementType.Size() > MaxElementSize:
+		panic(fmt.Sprintf("statestore: array %d: element type %v has %d bytes, expected at most %d; "+
+			"use more and smaller elements", id, elementType, elementType.Size(), MaxElementSize))
 	case maxLength < 0:
 		panic(fmt.Sprintf("statestore: array %d: length %d is negative", id, maxLength))
 	}
@@ -53,6 +59,9 @@ func NewPaddedArray[T any](store *Store, id uint32, maxLength int) *Array[T] {
 	store.regions[id] = &array.region
 	return array
 }
+
+// FixOuterFields makes Store.CheckLayouts refuse a field that moves from one field of the struct T into another.
+func (a *Array[T]) FixOuterFields() { a.hasFixedOuterFields = true }
 
 // Omit makes Store.LoadChunk and Prefault skip the array, which then takes no memory unless it is written.
 // The store must take no snapshot afterwards.

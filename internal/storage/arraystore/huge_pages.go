@@ -22,3 +22,14 @@ func selectHugePageAdvice() int {
 	}
 	return unix.MADV_HUGEPAGE
 }
+
+// LimitHugePages makes the state machine's arrays use huge pages only where Array.Prefault announces dense writes.
+// Elsewhere one written element would make a whole huge page resident.
+func (s *Store) LimitHugePages() {
+	for id, region := range s.regions {
+		if !IsReservedID(id) && region.hasHugePages() {
+			region.hasLimitedHugePages = true
+			_ = unix.Madvise(region.mapping, unix.MADV_NOHUGEPAGE) // It fails on a kernel without huge pages.
+		}
+	}
+}

@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"time"
 )
 
@@ -73,10 +77,11 @@ func (s *Store) CheckLayouts() error {
 	}
 	for _, saved := range layouts {
 		region, exists := s.regions[saved.ID]
-		if !exists || !slices.Contains(region.isUsed, true) {
-			continue // The array is all zero.
+		if !exists {
+			continue // LoadChunk has shown that the array is all zero, as after the revert of a build that added it.
 		}
-		if difference := region.buildLayout().findDifference(saved); difference != "" {
+		// An all-zero array is compared too, because the log after the checkpoint may write to it.
+		if difference := region.findDifference(saved); difference != "" {
 			return newLayoutError(s.DescribeArray(saved.ID), difference)
 		}
 	}
@@ -117,25 +122,103 @@ func appendFields(fields []savedField, valueType reflect.Type, value savedField)
 	return fields
 }
 
-// findDifference returns "" if l differs from saved only by renamed fields, and by fields that replace blank ones.
-func (l savedLayout) findDifference(saved savedLayout) string {
-	if l.Length != saved.Length || l.ElementSize != saved.ElementSize {
+// findDifference returns "" if r differs from saved only by renamed fields, by fields that replace blank ones, and
+// by blank fields that replace all-zero ones.
+func (r *region) findDifference(saved savedLayout) string {
+	if r.length != saved.Length || r.elementSize != saved.ElementSize {
 		return fmt.Sprintf("it has %d elements of %d bytes, but had %d elements of %d bytes",
-			l.Length, l.ElementSize, saved.Length, saved.ElementSize)
+			r.length, r.elementSize, saved.Length, saved.ElementSize)
 	}
+	fields := r.buildLayout().Fields
+	areBlankFieldsZero := sync.OnceValue(r.areBlankFieldsZero)
 	for _, previous := range saved.Fields {
-		isPreserved := slices.ContainsFunc(l.Fields, func(field savedField) bool {
-			return field.Offset == previous.Offset && field.Type == previous.Type
+		isPreserved := slices.ContainsFunc(fields, func(field savedField) bool {
+			return field.Offset == previous.Offset && field.Type == previous.Type &&
+				(!r.hasFixedOuterFields || field.getOuterName() == previous.getOuterName())
 		})
-		hasMoved := slices.ContainsFunc(l.Fields, func(field savedField) bool {
+		hasMoved := slices.ContainsFunc(fields, func(field savedField) bool {
 			return field.Path == previous.Path && field.Offset != previous.Offset
 		})
-		if !previous.IsBlank && (!isPreserved || hasMoved) {
+		if previous.IsBlank || isPreserved && !hasMoved {
+			continue
+		}
+		if hasMoved || !previous.isBlankIn(r.elementType) || !areBlankFieldsZero() {
 			return fmt.Sprintf("element%s is no longer the %s at byte %d", previous.Path, previous.Type,
 				previous.Offset)
 		}
 	}
 	return ""
+}
+
+// getOuterName returns the first name of f.Path.
+func (f savedField) getOuterName() string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(f.Path, "."), ".")
+	return name
+}
+
+// typeNumberPattern matches the array lengths and the size in a savedField.Type.
+var typeNumberPattern = regexp.MustCompile(`\d+`)
+
+// computeSize returns the size of f in bytes.
+func (f savedField) computeSize() uintptr {
+	size := 1
+	for _, text := range typeNumberPattern.FindAllString(f.Type, -1) {
+		factor, _ := strconv.Atoi(text) // appendFields has formatted an int.
+		size *= factor
+	}
+	switch {
+	case strings.HasSuffix(f.Type, "bytes") || strings.HasSuffix(f.Type, "bool"):
+		return uintptr(size)
+	case strings.HasSuffix(f.Type, "int") || strings.HasSuffix(f.Type, "uintptr"):
+		return uintptr(size * strconv.IntSize / 8)
+	default:
+		return uintptr(size / 8) // The name of the type ends with its number of bits.
+	}
+}
+
+// isBlankIn reports whether every byte of f belongs to a blank field of elementType.
+func (f savedField) isBlankIn(elementType reflect.Type) bool {
+	offsets := appendBlankOffsets(nil, elementType, 0)
+	start, _ := slices.BinarySearch(offsets, f.Offset)
+	end, _ := slices.BinarySearch(offsets, f.Offset+f.computeSize())
+	return uintptr(end-start) == f.computeSize()
+}
+
+// appendBlankOffsets appends, in ascending order, the offset of each byte of the blank fields of a value at offset.
+func appendBlankOffsets(offsets []uintptr, valueType reflect.Type, offset uintptr) []uintptr {
+	if valueType.Kind() == reflect.Array {
+		for index := range uintptr(valueType.Len()) {
+			offsets = appendBlankOffsets(offsets, valueType.Elem(), offset+index*valueType.Elem().Size())
+		}
+	}
+	if valueType.Kind() != reflect.Struct {
+		return offsets
+	}
+	for field := range valueType.Fields() {
+		if field.Name != "_" {
+			offsets = appendBlankOffsets(offsets, field.Type, offset+field.Offset)
+			continue
+		}
+		for index := range field.Type.Size() {
+			offsets = append(offsets, offset+field.Offset+index)
+		}
+	}
+	return offsets
+}
+
+func (r *region) areBlankFieldsZero() bool {
+	offsets := appendBlankOffsets(nil, r.elementType, 0)
+	for chunkIndex, isUsed := range r.isUsed {
+		if !isUsed {
+			continue
+		}
+		for element := range slices.Chunk(r.getChunk(chunkIndex), r.elementSize) {
+			if slices.ContainsFunc(offsets, func(offset uintptr) bool { return element[offset] != 0 }) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // CheckFlatType returns an error unless every byte of a value of valueType belongs to a number or a boolean. The

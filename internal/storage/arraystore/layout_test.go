@@ -22,7 +22,7 @@ func loadLeases[T any](t *testing.T, id uint32, length int) error {
 	NewArray[savedLease](source, 1, 10).Mutate(0).Owner = 7
 	NewArray[uint8](source, 2, 1)
 	NewArray[T](target, id, length)
-	NewArray[int64](target, 2, 5)
+	NewArray[uint8](target, 2, 1)
 	require.NoError(t, source.RecordLayouts())
 	require.NoError(t, target.RecordLayouts())
 	snapshot := source.BeginSnapshot()

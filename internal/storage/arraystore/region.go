@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 )
 
@@ -26,6 +28,10 @@ type region struct {
 	// prefaultedBitsSize is the same for savedBits.
 	prefaultedBitsSize int
 	isOmitted          bool
+	// hasFixedOuterFields is set by FixOuterFields.
+	hasFixedOuterFields bool
+	// hasLimitedHugePages is set by Store.LimitHugePages.
+	hasLimitedHugePages bool
 
 	isDirty   []bool   // Per chunk: listed in store.dirtyChunks.
 	isUsed    []bool   // Per chunk: loaded or written since the last reset.
@@ -183,6 +189,9 @@ func (r *region) prefault(size int) {
 	if r.prefaultedSize < end {
 		r.store.writerMutex.Lock()
 		defer r.store.writerMutex.Unlock()
+		if r.hasLimitedHugePages {
+			_ = unix.Madvise(r.memory[:end], selectHugePageAdvice()) // A kernel without huge pages is only slower.
+		}
 		r.store.prefaulter.submit(r.memory[r.prefaultedSize:end], priorityArray)
 		r.prefaultSavedBits((end - 1) / r.chunkSize)
 		r.store.expectedDirtySize += end - r.prefaultedSize
