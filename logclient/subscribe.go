@@ -268,7 +268,7 @@ func (s *Subscription[C]) Release(batch ChangeBatch[C]) {
 }
 
 // Close ends the subscription. No goroutine of it survives the call. A named consumer first reports its
-// offset, which takes at most a second.
+// offset, which takes at most the timeout of a status call: 1 s, or up to 4 s on a slow link.
 func (s *Subscription[C]) Close() {
 	s.cancel(ErrClosed)
 	s.goroutines.Wait()

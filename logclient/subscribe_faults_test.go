@@ -250,3 +250,23 @@ func TestRequestIsRepeatedOnlyIfTheReplicaIsNotWorkingOnIt(t *testing.T) {
 		})
 	}
 }
+
+func TestOldestWaitsForAReplicaAtOpZeroIfTheOthersMayLackOps(t *testing.T) {
+	t.Parallel()
+	replaced := mockReplica{
+		status: changestream.Status{OldestOp: 4, MayLackOlderOps: true}, serveStream: serveWholeFeed,
+	}
+	addresses := startMockReplicas(t, mockReplica{}, replaced, replaced)
+	var callCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		archiving := mockReplica{serveStream: serveWholeFeed,
+			status: changestream.Status{ClusterID: feedClusterID, ReplicaCount: 3, OldestOp: 1, IsRecovering: true}}
+		if callCount.Add(1) > 2 {
+			archiving.status.Op = feedOpCount
+		}
+		archiving.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	addresses[0] = server.Listener.Addr().String()
+	requireOpCount(t, SubscribeConfig{AdminAddresses: addresses}, feedOpCount)
+}

@@ -52,7 +52,7 @@ func (s *Subscription[C]) confirmOldest(ctx context.Context, statuses map[int]*c
 		if time.Now().After(deadline) {
 			return fmt.Errorf("the %d replicas that answer start at offset %s, but another may have older changes; "+
 				"list and start all replicas, start from that offset, or set AllowsStaleEnd (--allow-stale)",
-				len(statuses), s.nextOffset)
+				countReplicasWithOps(statuses), s.nextOffset)
 		}
 		if err := waitForRetry(ctx); err != nil {
 			return err
@@ -73,7 +73,17 @@ func (s *Subscription[C]) isOldestConfirmed() bool {
 			requiredCount = status.ReplicaCount
 		}
 	}
-	return s.nextOffset.Op == 1 || s.config.AllowsStaleEnd || len(s.startStatuses) >= requiredCount
+	return s.nextOffset.Op == 1 || s.config.AllowsStaleEnd || countReplicasWithOps(s.startStatuses) >= requiredCount
+}
+
+// countReplicasWithOps omits a replica with an empty disk, which serves its archive only after it has caught up.
+func countReplicasWithOps(statuses map[int]*changestream.Status) (replicaCount int) {
+	for _, status := range statuses {
+		if status.Op > 0 {
+			replicaCount++
+		}
+	}
+	return replicaCount
 }
 
 // advanceExpiredStart resolves the start again if it has aged out before the first stream, so that all

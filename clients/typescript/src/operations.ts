@@ -288,7 +288,7 @@ export abstract class Operations {
   /**
    * Holds the best adjacent seats in the first of 1 to 64 sections that has them. A retry returns the same
    * seats. If every section is rejected, the rejection describes all of them: it is sold_out only if each is.
-   * It may take several requests, so later calls are sent after it has ended.
+   * If it may take several requests, later calls are sent after it has ended.
    */
   async holdBestAvailableInSections(search: SearchArguments, options?: RequestOptions): Promise<SeatsResult> {
     const { orderLine = 0 } = search;

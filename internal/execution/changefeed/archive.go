@@ -49,6 +49,8 @@ type archiveListing struct {
 	readErr error
 	// directoryCount counts the directories that have log files.
 	directoryCount int
+	// firstHead is the head of the oldest checkpoint. It is zero if that is unreadable or no log follows it.
+	firstHead wire.PrepareHeader
 }
 
 // archive reads the log from the archives of all replicas, and stores checkpoints in that of this one.
@@ -143,8 +145,25 @@ func (a *archive) list() (*archiveListing, error) {
 		}
 	}
 	listing.coverage = listed.join(coverage{ranges: []opRange{newOpenRange(log.OldestOp)}})
+	listing.firstHead = listing.readFirstHead(a.getListing())
 	a.listing.Store(listing)
 	return listing, nil
+}
+
+// readFirstHead reads no file if previous has the same oldest checkpoint, or if the archived log starts at op 1.
+func (l *archiveListing) readFirstHead(previous *archiveListing) wire.PrepareHeader {
+	bases := l.findBases(l.ranges[0].lastOp)
+	switch {
+	case len(bases) == 0 || bases[0].archived == nil:
+		return wire.PrepareHeader{}
+	case bases[0].op == previous.firstHead.Op && l.historyID == previous.historyID:
+		return previous.firstHead
+	}
+	manifest, err := bases[0].archived.ReadManifest(bases[0].archived.directory)
+	if err != nil {
+		return wire.PrepareHeader{} // A replay from this checkpoint reports err.
+	}
+	return manifest.Head
 }
 
 // readPrepares returns at least one archived prepare from firstOp on, or storage.ErrNotRetained.

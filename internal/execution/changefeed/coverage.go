@@ -139,8 +139,9 @@ func (f *Feed) HasWholeRetention() bool {
 			return true
 		}
 	}
-	if f.options.Archive != nil {
-		return f.archive.getListing().directoryCount > len(f.options.PeerArchives)
+	if listing := f.archive.getListing(); f.options.Archive != nil {
+		hasOrigin := listing.firstHead.Op > 0 && listing.historyID.HasOrigin(listing.firstHead.Checksum)
+		return hasOrigin || listing.directoryCount > len(f.options.PeerArchives)
 	}
 	return store.Log.GetSpace().HasRecycled
 }

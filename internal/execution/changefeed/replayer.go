@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -46,8 +47,10 @@ func (f *Feed) startReplay(op uint64, credentialName string) (*replayer, error) 
 	}
 	r := &replayer{feed: f, credentialName: credentialName}
 	err := r.loadLatestBase(f.getLocalCoverage(), op)
-	if errors.Is(err, storage.ErrNotRetained) && f.options.Archive != nil {
-		err = r.loadLatestArchivedBase(op)
+	if err != nil && !errors.Is(err, ErrBusy) && f.options.Archive != nil {
+		if archiveErr := r.loadLatestArchivedBase(op); archiveErr == nil || !isReadFailure(err) {
+			err = archiveErr
+		}
 	}
 	if err != nil {
 		f.replaySlots.Release(credentialName)
@@ -73,8 +76,9 @@ func (r *replayer) loadLatestArchivedBase(op uint64) error {
 	return err
 }
 
-// loadLatestBase skips the bases that are damaged or have been released meanwhile.
+// loadLatestBase skips the bases that are damaged, unreadable or have been released meanwhile.
 func (r *replayer) loadLatestBase(stored coverage, op uint64) error {
+	var readErr error
 	failure := fmt.Errorf("op %d is %w: the changes start at op %d", op, storage.ErrNotRetained, r.feed.findOldestOp())
 	for _, base := range slices.Backward(stored.findBases(op)) {
 		state, err := r.feed.options.NewState()
@@ -88,15 +92,18 @@ func (r *replayer) loadLatestBase(stored coverage, op uint64) error {
 			return nil
 		}
 		r.state.Close()
-		if isReadFailure(err) {
+		if errors.Is(err, ErrBusy) || errors.Is(err, errArchiveStalled) {
 			return err
+		}
+		if isReadFailure(err) {
+			readErr = err
 		}
 		if errors.Is(err, storage.ErrCorrupt) && base.manifest != nil {
 			err = errors.Join(err, r.feed.options.Source.Storage.Checkpoints.Release(base.manifest))
 		}
 		failure = errors.Join(failure, fmt.Errorf("load the state after op %d: %w", base.op, err))
 	}
-	return failure
+	return cmp.Or(readErr, failure)
 }
 
 func (r *replayer) loadBase(base replayBase) (err error) {

@@ -34,7 +34,7 @@ type Progress struct {
 	NextOffset logclient.Offset `json:"next_offset,omitzero"`
 	// IsEnd marks the last line of a complete stream without follow.
 	IsEnd bool `json:"end,omitempty"`
-	// IsWaiting says that no replica serves the stream at present.
+	// IsWaiting says that no replica serves the stream or its labels at present.
 	IsWaiting bool `json:"waiting,omitempty"`
 }
 
@@ -147,13 +147,24 @@ func (s *FeedStream[C]) copyChanges(ctx context.Context, writer http.ResponseWri
 		}
 		if now := time.Now(); !now.Before(progressTime) {
 			if s.subscription.IsCutOff() && !s.Config.StopsAtEnd {
-				return NewError(http.StatusServiceUnavailable, "unavailable",
-					"the node reaches neither a primary nor a majority of the replicas; resume on another node")
+				return s.endCutOffStream(writer)
 			}
 			progressTime = now.Add(progressInterval)
 			s.appendProgress(Progress{IsWaiting: !s.subscription.IsConnected()})
 		}
 	}
+}
+
+// endCutOffStream first starts the response of server-sent events, since an EventSource never reconnects after 503.
+func (s *FeedStream[C]) endCutOffStream(writer http.ResponseWriter) error {
+	if s.isEventStream {
+		s.appendProgress(Progress{IsWaiting: true})
+		if err := s.flushOutput(writer); err != nil {
+			return err
+		}
+	}
+	return NewError(http.StatusServiceUnavailable, "unavailable",
+		"the node reaches neither a primary nor a majority of the replicas; resume on another node")
 }
 
 func (s *FeedStream[C]) consumeBatch(
@@ -175,12 +186,12 @@ func (s *FeedStream[C]) startProgressWriter(writer http.ResponseWriter) (stop fu
 	stopped, finished := make(chan struct{}), make(chan struct{})
 	timer := time.AfterFunc(progressInterval, func() {
 		defer close(finished)
-		for background.appendProgress(Progress{}); background.flushOutput(writer) == nil; {
+		for background.appendProgress(Progress{IsWaiting: true}); background.flushOutput(writer) == nil; {
 			select {
 			case <-stopped:
 				return
 			case <-time.After(progressInterval):
-				background.appendProgress(Progress{})
+				background.appendProgress(Progress{IsWaiting: true})
 			}
 		}
 	})

@@ -3,6 +3,7 @@ package httpjson
 import (
 	"bufio"
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -51,10 +52,35 @@ func TestStreamOfACutOffNodeEnds(t *testing.T) {
 
 func TestProgressLinesContinueDuringABatch(t *testing.T) {
 	t.Parallel()
-	waitForStreamLine(t, &mockfeed.Replica{}, true, `{"progress":true}`)
+	waitForStreamLine(t, &mockfeed.Replica{}, true, `{"progress":true,"waiting":true}`)
 }
 
 func TestProgressLineShowsThatNoReplicaServes(t *testing.T) {
 	t.Parallel()
 	waitForStreamLine(t, &mockfeed.Replica{IsBusy: true}, false, `"waiting":true`)
+}
+
+// An EventSource reconnects only after status 200.
+func TestEventStreamOfACutOffNodeEndsWithAFailureEvent(t *testing.T) {
+	t.Parallel()
+	replica := &mockfeed.Replica{IsIsolated: true}
+	stream := &FeedStream[logclient.Change]{
+		Slots: NewStreamSlots(), IsAuthenticated: func() bool { return true }, Subscribe: logclient.Subscribe,
+		isEventStream: true, Config: logclient.SubscribeConfig{
+			AdminAddresses: []string{replica.StartServer(t)}, From: logclient.Offset{Cluster: [4]byte{1}, Op: 2},
+		},
+	}
+	require.NoError(t, stream.Open(t.Context(), time.Hour))
+	server := httptest.NewServer(stream)
+	defer server.Close()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
+	require.NoError(t, err)
+	response, err := server.Client().Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	if response.StatusCode != http.StatusOK || !strings.Contains(string(body), "event: failure") {
+		t.Fatalf("the status is %d and the body %q, expected 200 and a failure event", response.StatusCode, body)
+	}
 }
