@@ -73,6 +73,7 @@ type StateQuery struct {
 type StateReader interface {
 	// ReadState calls read after the prepare head, and delays the next one until read returns. read must change
 	// no state. After an error, what it has read is not committed or not recent, and it may still be running.
+	// A panic of read becomes an error.
 	ReadState(ctx context.Context, read func(machine StateMachine, head PrepareInfo)) error
 	// GetHistoryID identifies the sequence in which ops count. A restored cluster has a new one.
 	GetHistoryID() [16]byte

@@ -44,7 +44,8 @@ const MaxTableCount = 17
 
 // TableReporter is a [StateMachine] whose bounded tables appear in the status and the metrics.
 type TableReporter interface {
-	// AppendTableUsages appends the occupancy of each table. It is called once per prepare.
+	// AppendTableUsages appends the occupancy of each table. It is called once per prepare. A name that an
+	// earlier table has, such as the log's "sessions", is reported with a suffix: "sessions_2".
 	AppendTableUsages(usages []statestore.TableUsage) []statestore.TableUsage
 }
 
@@ -124,7 +125,8 @@ type WeightHinter interface {
 
 // Restorer is a [StateMachine] that adjusts a state which the restore command has rebuilt from a backup.
 type Restorer interface {
-	// FinishRestore may change the state, deterministically, before the new cluster starts.
+	// FinishRestore may change the state, deterministically, before the new cluster starts. It follows the
+	// BeginPrepare of an op without batches, which has the time and the rules version of the last restored op.
 	FinishRestore() RestoreReport
 }
 

@@ -6,7 +6,7 @@ import "time"
 const maxUrgentSubmissionWait = 10 * time.Second
 
 func (g *Gateway) isUrgent(events []byte) bool {
-	return g.options.Admission.IsUrgent != nil && g.options.Admission.IsUrgent(events)
+	return g.options.Admission.IsUrgent != nil && len(events) > 0 && g.options.Admission.IsUrgent(events)
 }
 
 // getSubmissionSizeLimit returns the bound of Gateway.submissionSize for a new submission. Urgent ones have twice

@@ -20,7 +20,7 @@ const (
 )
 
 func computeWeight(admission *packlog.Admission, events []byte) int32 {
-	if admission.ComputeWeight == nil {
+	if admission.ComputeWeight == nil || len(events) == 0 { // A probe has no events.
 		return int32(len(events) / packlog.EventSize)
 	}
 	return min(max(admission.ComputeWeight(events), 0), maxRequestWeight)
@@ -28,7 +28,7 @@ func computeWeight(admission *packlog.Admission, events []byte) int32 {
 
 func (g *Gateway) computeRequestWeight(events []byte) int32 {
 	weight := computeWeight(&g.options.Admission, events)
-	if hint := g.uplink.weightHint.Load(); hint != 0 && g.weighWithHint != nil {
+	if hint := g.uplink.weightHint.Load(); hint != 0 && g.weighWithHint != nil && len(events) > 0 {
 		return min(max(weight, g.weighWithHint(g.now, hint, events)), maxRequestWeight)
 	}
 	return weight

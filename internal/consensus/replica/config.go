@@ -105,6 +105,11 @@ type Config struct {
 	Store    *arraystore.Store
 	Executor *executor.Executor
 
+	// EarlierResults is the last argument of RecordResults before this start. A replay must reproduce it.
+	EarlierResults executor.ResultsRecord
+	// RecordResults, if set, is called on the replica's thread before the results of a later op are published.
+	RecordResults func(executor.ResultsRecord)
+
 	// ObserveExecution, if set, is called on the replica's thread with each prepare that is executed
 	// and committed. It must not keep the prepare's Bytes.
 	ObserveExecution func(prepare *wire.Prepare)

@@ -54,6 +54,9 @@ type executionPipeline struct {
 	// changeRecorder and observeExecution are from Config, and may be nil.
 	changeRecorder   ChangeRecorder
 	observeExecution func(*wire.Prepare)
+	// earlierResults and recordResults are from Config.
+	earlierResults executor.ResultsRecord
+	recordResults  func(executor.ResultsRecord)
 	// sendResult takes each result pack of a committed prepare, and does not keep its bytes.
 	sendResult func(executor.ResultPack)
 	// requestCheckpoint is called when a replay from the last checkpoint would exceed Limits.ReplayTime.
@@ -252,7 +255,8 @@ func (e *executionPipeline) beginJob(prepare *wire.Prepare) *executionJob {
 	job := e.acquireJob()
 	job.prepare, job.isReplying = prepare, e.protocol.IsPrimary()
 	job.isCheckpointing = false
-	if e.checkpoints.isCheckpointOp(prepare) {
+	// A checkpoint before the comparison with earlierResults could store the state of a wrong replay.
+	if e.checkpoints.isCheckpointOp(prepare) && (prepare.Op >= e.earlierResults.Op || e.checkpoints.isSpaceNeeded) {
 		job.isCheckpointing = e.checkpoints.tryReserve()
 	}
 	job.size, job.submitTime = prepare.Offset-e.submitted.Offset, e.getMonotonicTime()
@@ -288,9 +292,17 @@ func (j *executionJob) complete() {
 // publishCommitted releases the outcomes of the executed prepares that are committed.
 func (e *executionPipeline) publishCommitted() {
 	e.confirmSpeculation()
-	for e.outcomes.GetLength() > 0 && e.applied.Op < e.confirmedOp {
+	for e.failure == nil && e.outcomes.GetLength() > 0 && e.applied.Op < e.confirmedOp {
 		outcome := e.outcomes.Pop()
 		header := &outcome.prepare.PrepareHeader
+		digest := outcome.statistics.ResultsDigest
+		if err := e.earlierResults.CheckReplay(header, digest); err != nil {
+			e.fail(err)
+			return
+		}
+		if e.recordResults != nil && digest != e.statistics.ResultsDigest && header.Op > e.earlierResults.Op {
+			e.recordResults(executor.ResultsRecord{Op: header.Op, Checksum: header.Checksum, Digest: digest})
+		}
 		e.applied, e.deadline, e.statistics = *header, outcome.deadline, outcome.statistics
 		if e.changeRecorder != nil {
 			e.changeRecorder.PublishChanges(header, outcome.changes)

@@ -95,6 +95,7 @@ func (r *Replica) connectComponents() {
 	r.execution = executionPipeline{
 		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader,
 		executor: r.Executor, store: r.Store, changeRecorder: r.ChangeRecorder, observeExecution: r.ObserveExecution,
+		earlierResults: r.EarlierResults, recordResults: r.RecordResults,
 		requestCheckpoint: r.builder.requestCheckpoint,
 		sendResult: func(result executor.ResultPack) {
 			r.builder.finishPack(result.ID)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -43,6 +44,8 @@ type stateComparison struct {
 	// agreement is that of the latest checkpoint that is not undecided, and agreementOp is its op.
 	agreement   stateAgreement
 	agreementOp uint64
+	// disagreementOp is agreementOp while canAnswer is false, and otherwise 0.
+	disagreementOp atomic.Uint64
 	// mismatchMask has bit i set if the hash of peer i differs at the latest checkpoint that both replicas have.
 	mismatchMask uint8
 	// matchingOps has, by peer, the last checkpoint with an equal state hash.
@@ -145,6 +148,11 @@ func evaluateAgreement(hashes []wire.Checksum, isLive []bool, ownIndex int) stat
 func (c *stateComparison) setAgreement(agreement stateAgreement, op uint64) {
 	previous, couldAnswer := c.agreement, c.canAnswer()
 	c.agreement, c.agreementOp = agreement, op
+	if c.canAnswer() {
+		c.disagreementOp.Store(0)
+	} else {
+		c.disagreementOp.Store(op)
+	}
 	switch {
 	case agreement == previous:
 	case agreement == agreementOutvoted:
@@ -162,3 +170,12 @@ func (c *stateComparison) setAgreement(agreement stateAgreement, op uint64) {
 
 // GetMatchingOps returns, by peer, the last op at which this process has seen that their state hashes are equal.
 func (r *Replica) GetMatchingOps() [wire.MaxReplicaCount]uint64 { return r.comparison.matchingOps }
+
+// CheckAgreement returns ErrDiverged while this replica must not serve results of its state machine. It may be called
+// from any goroutine.
+func (r *Replica) CheckAgreement() error {
+	if op := r.comparison.disagreementOp.Load(); op != 0 {
+		return fmt.Errorf("%w: no majority has this replica's state hash at op %d", ErrDiverged, op)
+	}
+	return nil
+}

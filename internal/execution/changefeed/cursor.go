@@ -88,7 +88,7 @@ func (c *Cursor) stopReplay() {
 	}
 	if c.replayer != nil {
 		c.replayer.close()
-		c.replayer = nil
+		c.replayer, c.changes = nil, executor.Changes{} // The records may be scratch memory of the closed store.
 	}
 }
 

@@ -44,6 +44,8 @@ type Statistics struct {
 	Tables TableUsages `json:"-"`
 	// WeightHint is wire.GatewayStatus.WeightHint.
 	WeightHint uint64 `json:"-"`
+	// ResultsDigest is Executor.GetResultsDigest.
+	ResultsDigest uint64 `json:"-"`
 }
 
 // Executor applies prepares in log order. Each stage allows one caller at a time. GetNextDeadline and
@@ -88,6 +90,9 @@ func New(store *arraystore.Store, limits session.Limits, stateMachine packlog.St
 func (e *Executor) AddResultsDigest(store *arraystore.Store) {
 	e.resultsDigest = arraystore.NewArray[uint64](store, ResultsDigestArrayID, 1)
 }
+
+// HasResultsDigest reports whether AddResultsDigest was called.
+func (e *Executor) HasResultsDigest() bool { return e.resultsDigest != nil }
 
 // OmitCachedReplies saves their memory in a state that answers no client and takes no snapshot. Their content does
 // not decide which requests are applied. It precedes the loading of a checkpoint.
@@ -208,6 +213,7 @@ func (e *Executor) GetStatistics() Statistics {
 	statistics.ReplyCacheBytes = e.appliedSessions.replyCacheBytes
 	statistics.KeyTableBytes = e.keys.GetUsedBytes()
 	statistics.HasUnsettledGap = e.machine.stepper != nil && e.machine.stepper.HasUnsettledGap()
+	statistics.ResultsDigest = e.GetResultsDigest()
 	e.collectTableUsages(statistics)
 	return *statistics
 }

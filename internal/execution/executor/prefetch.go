@@ -41,8 +41,9 @@ func (e *Executor) prefetchStart(task *Task) {
 func (e *Executor) prefetchAhead(task *Task, index, resultsOffset int) {
 	batches := task.batches
 	if index%groupBatchCount == 0 {
-		if e.machine.prefetcher != nil {
-			e.machine.prefetcher.PrefetchBatches(task.getCommands(index, index+groupBatchCount))
+		commands := task.getCommands(index, index+groupBatchCount)
+		if e.machine.prefetcher != nil && len(commands) > 0 {
+			e.machine.prefetcher.PrefetchBatches(commands)
 		}
 		prefetch.LoadSlice(batches[min(len(batches), index+2*groupBatchCount):min(len(batches),
 			index+3*groupBatchCount)])

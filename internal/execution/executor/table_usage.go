@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/palomar-seats/packlog"
@@ -20,8 +21,18 @@ type TableUsages struct {
 	entries [maxTableCount]statestore.TableUsage
 }
 
-// CopyEntries returns the tables in a new slice.
-func (u *TableUsages) CopyEntries() []statestore.TableUsage { return slices.Clone(u.entries[:u.count]) }
+// CopyEntries returns the tables in a new slice. A repeated name gets a numeric suffix, because the name
+// identifies a series of the metrics.
+func (u *TableUsages) CopyEntries() []statestore.TableUsage {
+	entries, isNameUsed := slices.Clone(u.entries[:u.count]), map[string]bool{}
+	for index, entry := range entries {
+		for suffix := 2; isNameUsed[entries[index].Name]; suffix++ {
+			entries[index].Name = fmt.Sprintf("%s_%d", entry.Name, suffix)
+		}
+		isNameUsed[entries[index].Name] = true
+	}
+	return entries
+}
 
 // collectTableUsages fills statistics.Tables from the other fields and from the state machine.
 func (e *Executor) collectTableUsages(statistics *Statistics) {

@@ -124,6 +124,7 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpi
 		switch {
 		case batch.Kind == multibatch.KindOpenSession:
 			task.openings = append(task.openings, sessionOpening{secretHash: batch.GetSecretHash()})
+		case len(batch.Events) == 0: // CompileBatch gets only requests and queries.
 		case e.machine.compiler == nil:
 			commands = append(commands, batch.Events...)
 			task.events = commands

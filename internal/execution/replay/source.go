@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -27,6 +28,8 @@ type Source struct {
 	// GetCommittedRange returns the ops of the log on disk that are known to be
 	// committed. The log may still replace its other ops.
 	GetCommittedRange func() (firstOp, lastOp uint64, err error)
+	// GetResultsRecord, if set, returns the record of the last published results.
+	GetResultsRecord func() executor.ResultsRecord
 }
 
 // ReadCommitted returns at least one prepare from firstOp on, and none after

@@ -26,6 +26,8 @@ type State struct {
 	RulesVersion uint8
 	// Head is the last prepare that Apply executed, or the head of the checkpoint.
 	Head wire.PrepareHeader
+	// EarlierResults makes Apply fail if the execution does not reproduce them.
+	EarlierResults executor.ResultsRecord
 }
 
 // NewState returns the state at op 0, or arraystore.ErrAddressSpace. The caller must Close it.
@@ -56,6 +58,7 @@ func NewCustomState(
 		state.Close()
 		return nil, fmt.Errorf("NewStateMachine of application %q: %w", application.Name, machineError)
 	}
+	state.Executor.Reload() // NewStateMachine need not build the derived fields of the empty state.
 	return state, nil
 }
 
@@ -76,6 +79,7 @@ func (s *State) addArrays(
 		return nil
 	}
 	s.Executor.AddResultsDigest(s.Store)
+	s.Store.LimitHugePages()
 	return s.Store.RecordLayouts()
 }
 
@@ -99,7 +103,20 @@ func (s *State) Apply(prepare *wire.Prepare) error {
 	}
 	s.Executor.Execute(prepare, false)
 	s.Head = prepare.PrepareHeader
-	return nil
+	return s.EarlierResults.CheckReplay(&s.Head, s.Executor.GetResultsDigest())
+}
+
+// FinishRestore calls a packlog.Restorer. head is the op without batches that a restore adds.
+func (s *State) FinishRestore(head wire.PrepareHeader) packlog.RestoreReport {
+	restorer, exists := s.Machine.(packlog.Restorer)
+	if !exists {
+		return packlog.RestoreReport{}
+	}
+	// Ticketing stores its time, and BeginPrepare would change the state hash that released builds restore.
+	if s.Executor.HasResultsDigest() {
+		s.Machine.BeginPrepare(executor.DescribePrepare(&head))
+	}
+	return restorer.FinishRestore()
 }
 
 // CheckRules returns wire.ErrUnknownRules for a prepare, or the head of a checkpoint, of a later build.

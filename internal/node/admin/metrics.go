@@ -2,6 +2,7 @@ package admin
 
 import (
 	"net/http"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -165,13 +166,16 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics, getRes
 	w.writeStageMetrics(&statistics.Stages)
 }
 
-// writeStatusCounters writes one series per status that has occurred.
+// writeStatusCounters writes one series per name of a status that has occurred.
 func (w metricWriter) writeStatusCounters(name, help string, counts []uint64, getStatusName func(uint8) string) {
+	countsByName := map[string]uint64{}
 	for status, count := range counts {
 		if count > 0 {
-			w.writeValue(prometheus.CounterValue, name, help, count,
-				prometheus.Labels{"status": getStatusName(uint8(status))})
+			countsByName[strings.ToValidUTF8(getStatusName(uint8(status)), "?")] += count
 		}
+	}
+	for statusName, count := range countsByName {
+		w.writeValue(prometheus.CounterValue, name, help, count, prometheus.Labels{"status": statusName})
 	}
 }
 

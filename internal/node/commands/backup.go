@@ -129,6 +129,8 @@ Without --index it creates every replica's directory on this machine.`,
 		"`indexes` of the replicas to create (default: all)")
 	command.Flags().StringArrayVar(&options.ArchiveDirectories, "archive", nil,
 		"archive `directory` of the backup's cluster; repeatable")
+	command.Flags().BoolVar(&options.AllowsChangedResults, "allow-changed-results", false,
+		"continue if this build replays the backup's log to other results than the acknowledged ones")
 	command.Flags().BoolVar(&options.SkipsArchive, "no-archive", false,
 		"omit every op after the backup, even if it is archived")
 	command.Flags().Func("history", "`ID` of the archived history to restore (default: that of the backup)",

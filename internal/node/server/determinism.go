@@ -33,7 +33,7 @@ const (
 	determinismPollInterval = 500 * time.Millisecond
 	// The time between two requested checkpoints doubles from determinismPollInterval to maxComparisonInterval.
 	maxComparisonInterval = 5 * time.Minute
-	// Above maxComparisonEventCount events per poll, only the regular checkpoints are compared.
+	// Above maxComparisonEventCount events per poll, a comparison waits for maxComparisonInterval.
 	maxComparisonEventCount = 5000
 )
 
@@ -155,14 +155,19 @@ type comparisonSchedule struct {
 	polledEventCount, comparedEventCount uint64
 	interval                             time.Duration
 	earliestTime                         time.Time
+	// latestTime is maxComparisonInterval after the first poll with an event that no comparison covers.
+	latestTime time.Time
 }
 
 // recordPoll reports whether a comparison is due. eventCount is the number of executed events.
 func (s *comparisonSchedule) recordPoll(now time.Time, eventCount uint64) (isDue bool) {
 	isBusy := eventCount-s.polledEventCount > maxComparisonEventCount
+	if s.polledEventCount == s.comparedEventCount {
+		s.latestTime = now.Add(maxComparisonInterval)
+	}
 	s.polledEventCount = eventCount
 	if isBusy {
-		s.earliestTime = now.Add(maxComparisonInterval) // A stall under load must not start a checkpoint.
+		s.earliestTime = s.latestTime // A stall under load must not start a checkpoint.
 	}
 	if eventCount == s.comparedEventCount || now.Before(s.earliestTime) {
 		return false

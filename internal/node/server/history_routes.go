@@ -165,12 +165,12 @@ func (h *replicaHost) checkHistoryUnchanged(startID wire.HistoryID) error {
 }
 
 func (h *replicaHost) serveFeedStream(request *http.Request, output io.Writer) error {
-	if err := h.checkHistory(request); err != nil {
+	if err := cmp.Or(h.checkHistory(request), h.core.CheckAgreement()); err != nil {
 		return err
 	}
 	query := request.URL.Query()
 	writeStream := func(output io.Writer) error {
-		return h.feed.Stream(request.Context(), query.Get(changestream.FromParameter), output)
+		return h.feed.Stream(request.Context(), query.Get(changestream.FromParameter), agreedWriter{output, h.core})
 	}
 	if id := query.Get(changestream.StreamIDParameter); id != "" {
 		return h.feedStripes.ServeStream(id, output, writeStream)
@@ -231,4 +231,17 @@ func (w *streamWriter) Write(data []byte) (int, error) {
 	}
 	byteCount, err := w.writer.Write(data)
 	return byteCount, cmp.Or(err, controller.Flush())
+}
+
+// agreedWriter fails while the state of core is known to have diverged.
+type agreedWriter struct {
+	output io.Writer
+	core   *replica.Replica
+}
+
+func (w agreedWriter) Write(data []byte) (int, error) {
+	if err := w.core.CheckAgreement(); err != nil {
+		return 0, err
+	}
+	return w.output.Write(data)
 }

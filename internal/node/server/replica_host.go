@@ -4,7 +4,9 @@ import (
 	"cmp"
 	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/config"
@@ -35,6 +38,7 @@ type replicaHost struct {
 	loop              *eventloop.Loop
 	storage           *storage.Storage
 	spoolFile         *vfs.TemporaryFile
+	resultsFile       *resultsFile
 	store             *arraystore.Store
 	core              *replica.Replica
 	history           *replay.Source
@@ -132,6 +136,11 @@ func (h *replicaHost) openCore() (err error) {
 	if err := h.openFeed(state.Executor); err != nil {
 		return err
 	}
+	resultsPath := filepath.Join(options.Cluster.GetDataDirectory(options.Index), resultsFileName)
+	if h.resultsFile, err = openResultsFile(resultsPath, options.Logger); err != nil {
+		return err
+	}
+	h.history.GetResultsRecord = h.getAgreedResults
 	if h.appender, err = storage.NewAsyncAppender(h.loop.GetWakeDescriptor()); err != nil {
 		options.Logger.Warn("log writes take a worker thread, because the kernel offers no AIO", "error", err)
 	}
@@ -148,11 +157,22 @@ func (h *replicaHost) openCore() (err error) {
 		SpoolFile:      h.spoolFile,
 		Store:          h.store,
 		Executor:       state.Executor,
+		EarlierResults: h.resultsFile.getRecord(),
+		RecordResults:  h.resultsFile.setRecord,
 		TimingReporter: h,
 		ChangeRecorder: h.feed,
 		TryStartWrite:  h.tryStartWrite,
 	}, h)
 	return err
+}
+
+// getAgreedResults returns the zero record while the state is known to have diverged, so that a corrected build can
+// restore a backup of that state.
+func (h *replicaHost) getAgreedResults() executor.ResultsRecord {
+	if h.core.CheckAgreement() != nil {
+		return executor.ResultsRecord{}
+	}
+	return h.resultsFile.getRecord()
 }
 
 func getReplicaLimits(cluster *config.Cluster, application *packlog.Application) replica.Limits {
@@ -174,6 +194,10 @@ func getReplicaLimits(cluster *config.Cluster, application *packlog.Application)
 // queued work.
 func (h *replicaHost) run() error {
 	err := cmp.Or(h.loop.Run(), h.core.GetFailure())
+	if errors.Is(err, executor.ErrResultsChanged) {
+		err = fmt.Errorf("%w; start a build that gives the earlier results, or delete %s to accept the new ones",
+			err, h.resultsFile.path)
+	}
 	if errors.Is(err, replica.ErrDiverged) {
 		err = &divergenceError{err, h.computeArrayHashes(h.storage.Checkpoints.GetLatest())}
 	}
@@ -200,6 +224,9 @@ func (h *replicaHost) close() {
 	}
 	if h.feed != nil {
 		h.feed.Close()
+	}
+	if h.resultsFile != nil {
+		h.resultsFile.closeFile()
 	}
 	if h.storage != nil {
 		if err := h.storage.Close(); err != nil {

@@ -1,10 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
+	"runtime/debug"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
@@ -35,8 +38,9 @@ func (s replicaState) ReadState(ctx context.Context, read func(packlog.StateMach
 			outcomes <- errPrimaryRead
 			return
 		}
-		readMachine := func(head wire.PrepareHeader) { read(s.host.machine, executor.DescribePrepare(&head)) }
-		core.ReadState(readMachine, func(err error) { outcomes <- err })
+		var panicError error
+		core.ReadState(func(head wire.PrepareHeader) { panicError = s.readMachine(read, head) },
+			func(err error) { outcomes <- cmp.Or(panicError, err) })
 	})
 	if err != nil {
 		return err
@@ -47,6 +51,20 @@ func (s replicaState) ReadState(ctx context.Context, read func(packlog.StateMach
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// readMachine returns a panic of read as an error. read changes no state, so the replica can continue.
+func (s replicaState) readMachine(
+	read func(packlog.StateMachine, packlog.PrepareInfo), head wire.PrepareHeader,
+) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the callback of ReadState panicked at op %d: %v", head.Op, cause)
+			s.host.options.Logger.Error("a state query failed", "error", err, "stack", string(debug.Stack()))
+		}
+	}()
+	read(s.host.machine, executor.DescribePrepare(&head))
+	return nil
 }
 
 // GetHistoryID implements packlog.StateReader.

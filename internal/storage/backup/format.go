@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -46,6 +47,8 @@ type Header struct {
 	LastOp uint64 `json:"last_op"`
 	// HasArchive reports that the cluster archived its log, so that later ops may exist.
 	HasArchive bool `json:"has_archive,omitempty"`
+	// Results is what the replica had published. It is zero for ticketing, and in a backup that does not store it.
+	Results executor.ResultsRecord `json:"results,omitzero"`
 }
 
 // Summary is the result of reading a whole backup.

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -32,6 +33,8 @@ type RestoreOptions struct {
 	ArchiveDirectories []string
 	// SkipsArchive restores only the backup, even if its cluster had an archive.
 	SkipsArchive bool
+	// AllowsChangedResults skips the comparison with Header.Results.
+	AllowsChangedResults bool
 	// HistoryID selects one of the archive's histories. If it is zero, that of the backup must be the latest.
 	HistoryID wire.HistoryID
 	StopPoint
@@ -89,17 +92,15 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)
 	}
 	result.Backup, result.Head = summary, state.Head
-	if restorer, exists := state.Machine.(packlog.Restorer); exists {
-		result.Report = restorer.FinishRestore()
-	}
+	// FinishRestore may change the state, so the new history starts with an op of its own.
+	head := newRestoreHeader(state.Head)
+	result.Report = state.FinishRestore(head)
 
 	recorder, isRecorder := state.Machine.(historyRecorder)
 	if isRecorder && state.Head.RulesVersion.GetLogPart() >= wire.RulesVersion3 {
 		recorder.RecordEarlierHistory(history.ID, state.Head.Op)
 	}
 
-	// FinishRestore may have changed the state, so the new history starts with an op of its own.
-	head := newRestoreHeader(state.Head)
 	for position, directory := range result.Directories {
 		result.StateHash, err = options.writeDirectory(ctx, directory, options.ReplicaIndexes[position], state, head)
 		if err != nil {
@@ -160,7 +161,13 @@ func (o *RestoreOptions) rebuildState(
 ) (state *replay.State, summary *Summary, err error) {
 	if history.ID == header.HistoryID {
 		if state, err = o.newState(); err == nil {
+			if !o.AllowsChangedResults {
+				state.EarlierResults = header.Results
+			}
 			summary, err = RebuildState(ctx, state, file, history.Files, o.StopPoint)
+		}
+		if errors.Is(err, executor.ErrResultsChanged) {
+			err = fmt.Errorf("%w; use a build that gives the earlier results, or --allow-changed-results", err)
 		}
 		return state, summary, err
 	}

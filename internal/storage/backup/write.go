@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -42,6 +43,10 @@ const (
 // all that the replica knows to be committed. It writes nothing before the
 // replica has reached minOp.
 func Write(ctx context.Context, source *replay.Source, minOp uint64, output io.Writer) error {
+	var results executor.ResultsRecord
+	if source.GetResultsRecord != nil {
+		results = source.GetResultsRecord() // It is read first, so that the backup includes its op.
+	}
 	lastOp, err := waitForOp(ctx, source, minOp)
 	if err != nil {
 		return err
@@ -70,6 +75,7 @@ func Write(ctx context.Context, source *replay.Source, minOp uint64, output io.W
 		Application:   wire.ApplicationName(source.Application.Name).Normalize(),
 		Limits:        source.Limits,
 		LastOp:        lastOp,
+		Results:       results,
 		HasArchive:    source.Storage.Log.GetStatus().HasArchive,
 	})
 	if err != nil {

@@ -1,0 +1,37 @@
+package executor
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// ErrResultsChanged means that a second execution of committed ops gave other results than the first.
+var ErrResultsChanged = errors.New("the log replays to other results than it gave before")
+
+// ResultsRecord identifies all results up to a committed op. The zero value matches every execution.
+type ResultsRecord struct {
+	Op uint64 `json:"op"`
+	// Checksum is that of the prepare, so the record does not apply to another history.
+	Checksum wire.Checksum `json:"checksum"`
+	Digest   uint64        `json:"digest"`
+}
+
+// CheckReplay returns ErrResultsChanged if head is the prepare of r, and digest, which follows head, differs.
+func (r ResultsRecord) CheckReplay(head *wire.PrepareHeader, digest uint64) error {
+	if head.Op != r.Op || head.Checksum != r.Checksum || digest == r.Digest {
+		return nil
+	}
+	return fmt.Errorf("%w, at or before op %d: the state machine has a changed rule or capacity under the same "+
+		"RulesVersion, keeps state that checkpoints lack, or is not deterministic", ErrResultsChanged, r.Op)
+}
+
+// GetResultsDigest returns the hash of all results so far, or 0 without AddResultsDigest. It belongs to the Apply
+// stage.
+func (e *Executor) GetResultsDigest() uint64 {
+	if e.resultsDigest == nil {
+		return 0
+	}
+	return *e.resultsDigest.Get(0)
+}

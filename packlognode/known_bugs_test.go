@@ -1,0 +1,90 @@
+package packlognode_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/logclient"
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+func describeDifference(description string, actual, expected uint8) error {
+	if actual == expected {
+		return nil
+	}
+	return fmt.Errorf("%s is %d, expected %d", description, actual, expected)
+}
+
+// restartAtCheckpoint restarts all replicas from a checkpoint that covers every event.
+func (f *fixture) restartAtCheckpoint(application *packlog.Application) {
+	f.compareStateHashes()
+	for _, replica := range f.replicas {
+		require.NoError(f.t, replica.stop())
+	}
+	for index := range f.replicas {
+		f.startReplica(index, application)
+	}
+	f.waitUntilAllVote()
+}
+
+// unstoredMachine keeps its sum outside the store.
+type unstoredMachine struct {
+	*sumMachine
+	unstoredSum uint8
+}
+
+func (m *unstoredMachine) ApplyBatch(batch packlog.Batch, results []byte) {
+	m.unstoredSum += batch.Events[0]
+	results[sumOffset] = m.unstoredSum
+}
+
+func TestKnownBugStateOutsideTheStoreIsLostWithoutAnError(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, wrapMachine(func(base *sumMachine, _ *statestore.Store) packlog.StateMachine {
+		return &unstoredMachine{sumMachine: base}
+	}))
+	client := f.bootstrapAndConnect()
+	f.submitAmount(client, 5)
+	f.restartAtCheckpoint(f.application)
+	knownbug.ExpectFailure(t, describeDifference("the sum", f.submitAmount(client, 1)[sumOffset], 6))
+}
+
+func TestKnownBugFeedReplaysWithAnUnversionedRule(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newApplication(sumMachine{}), "--set", "retention_bytes=256MiB") // It keeps op 1.
+	acknowledged := f.submitAmount(f.bootstrapAndConnect(), 1)
+	f.restartAtCheckpoint(newApplication(sumMachine{resultError: 1}))
+	settings := f.loadAccess().Subscription
+	require.NoError(t, settings.SetStart("oldest", ""))
+	subscription, err := logclient.Subscribe(t.Context(), settings)
+	require.NoError(t, err)
+	defer subscription.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	for {
+		batch, err := subscription.Receive(ctx)
+		require.NoError(t, err)
+		if len(batch.Changes) > 0 {
+			knownbug.ExpectFailure(t, describeDifference("the result in the feed",
+				batch.Changes[0].Result[errorOffset], acknowledged[errorOffset]))
+			return
+		}
+	}
+}
+
+func TestKnownBugResultIsAcknowledgedBeforeAMajorityAgrees(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newApplication(sumMachine{}))
+	for index := range f.replicas {
+		f.startReplica(index, newApplication(sumMachine{resultError: uint8(index)}))
+	}
+	var violation error
+	if results, err := f.bootstrapAndConnect().Submit(t.Context(), logclient.Event{1}); err == nil {
+		violation = fmt.Errorf("only replica %d has computed the acknowledged result", results[0][errorOffset])
+	}
+	knownbug.ExpectFailure(t, violation)
+}
