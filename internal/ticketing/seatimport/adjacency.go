@@ -67,10 +67,22 @@ func arrangeRow(row []rowSeat) (seats []Seat, inferredGapLines []int) {
 }
 
 // isSortedAsText reports whether row has an order such as 1, 10, 11, 2, which a sort by name produces.
-// A row with a gap before a range was put in order on purpose.
+// A row with a gap before a range, or with a stated gap at every jump, was put in order on purpose.
 func isSortedAsText(row []rowSeat) bool {
 	return !slices.ContainsFunc(row, func(seat rowSeat) bool { return seat.isInRange && seat.HasGapBefore }) &&
-		slices.IsSortedFunc(row, func(a, b rowSeat) int { return slices.Compare(a.Label[:], b.Label[:]) })
+		slices.IsSortedFunc(row, func(a, b rowSeat) int { return slices.Compare(a.Label[:], b.Label[:]) }) &&
+		hasJumpWithoutGap(row)
+}
+
+// hasJumpWithoutGap reports whether a seat without a stated gap follows a distant seat or a higher number.
+func hasJumpWithoutGap(row []rowSeat) bool {
+	for index := 1; index < len(row); index++ {
+		previous, seat := &row[index-1], &row[index]
+		if !seat.HasGapBefore && (areDistant(previous, seat) || seat.number < previous.number) {
+			return true
+		}
+	}
+	return false
 }
 
 // splitWhere yields the parts of row between the pairs of consecutive seats for which isBoundary is true.

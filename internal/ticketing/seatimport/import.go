@@ -46,6 +46,8 @@ type sectionPlan struct {
 	// unlistedIndexes has the labeled seats that the manifest omits.
 	unlistedIndexes []uint32
 	poolParts       []*poolPartPlan
+	// omittedAllocations has the nonempty allocations of a pool that keep their tickets without a line.
+	omittedAllocations []reservation.ClassName
 }
 
 const unassigned = ^uint32(0)
@@ -90,7 +92,8 @@ func Import(
 		im.beginImport, im.findSections, im.checkSectionSpellings, im.readClassNames, im.checkClassNames,
 		im.readCapacities, im.readPoolParts, im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings,
 		im.assignSeatIndexes, im.findBlockedSeats, im.findRowLengths,
-		im.configureShow, im.writeSections, im.skipRemovedSeats, im.blockSeats, im.classifyExistingSeats,
+		im.configureShow, im.labelOperatorSeats,
+		im.writeSections, im.skipRemovedSeats, im.blockSeats, im.classifyExistingSeats,
 		im.separateReplacedNeighbors, im.updateExistingGaps, im.writeNewSeats, im.unblockSeats, im.openSale,
 	} {
 		if err := runStep(ctx); err != nil {

@@ -58,6 +58,12 @@ func (plan *sectionPlan) planPoolCapacity(lookups []reservation.Event, results [
 		return &LineError{plan.Line, fmt.Errorf("pool %q has capacity %d, but %d tickets are held, sold or allocated",
 			plan.Label, plan.Capacity, usedCount)}
 	}
+	// The lines may already count the omitted tickets, which an operator has moved or the file has renamed.
+	if len(plan.omittedAllocations) > 0 && plan.newCapacity > plan.oldCapacity {
+		return &LineError{plan.Line, fmt.Errorf("pool %q would grow from %d to %d with the tickets of the omitted "+
+			"allocations %q: add a line for each, with capacity 0 to empty it",
+			plan.Label, plan.oldCapacity, plan.newCapacity, plan.omittedAllocations)}
+	}
 	return plan.planPoolPart(reservation.PublicAllocation, public)
 }
 
@@ -69,8 +75,9 @@ func (plan *sectionPlan) planPoolPart(allocation reservation.ClassName, current 
 	}
 	switch takenCount := int(current.Capacity - current.Free); {
 	case len(plan.PoolParts) == 0:
-	case index < 0 && allocation != reservation.PublicAllocation:
+	case index < 0 && allocation != reservation.PublicAllocation && current.Capacity > 0:
 		plan.newCapacity += current.Capacity
+		plan.omittedAllocations = append(plan.omittedAllocations, allocation)
 	case capacity < takenCount:
 		return &LineError{plan.Line, fmt.Errorf("pool %q has capacity %d for %q, but %d tickets are held or sold",
 			plan.Label, capacity, allocation, takenCount)}

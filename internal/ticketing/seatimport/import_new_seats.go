@@ -70,8 +70,20 @@ func (im *importer) buildLabelEvent(r seatReference, hasGapBefore bool) reservat
 	return reservation.NewSetSeatLabel(im.Show, r.plan.id, r.plan.seatIndexes[r.index], r.getSeat().Label, hasGapBefore)
 }
 
+// labelOperatorSeats labels the seats that an operator has added to a section before the import stages any there.
+// Otherwise findStagedSeats would attribute the staged seats of an interrupted import to the operator.
+func (im *importer) labelOperatorSeats(ctx context.Context) error {
+	return im.writeSeats(ctx, im.filterSeats(func(r seatReference) bool {
+		return r.plan.isGrowing() && r.isNew() && r.plan.seatIndexes[r.index] < r.plan.firstStagedIndex
+	}))
+}
+
 func (im *importer) writeNewSeats(ctx context.Context) error {
-	return submitChains(ctx, im, "writing seats", groupIntoRuns(im.filterSeats(seatReference.isNew)), im.buildRunChain,
+	return im.writeSeats(ctx, im.filterSeats(seatReference.isNew))
+}
+
+func (im *importer) writeSeats(ctx context.Context, seats []seatReference) error {
+	return submitChains(ctx, im, "writing seats", groupIntoRuns(seats), im.buildRunChain,
 		func(run seatRun, events []reservation.Event, results []reservation.Result) error {
 			for index := range results {
 				if results[index].Status == reservation.StatusLinkedEventFailed {

@@ -16,7 +16,7 @@ import (
 const (
 	literalHint   = "or pass --literal-labels if it is one label"
 	rangeWords    = `(?:to|thru|through|and|bis|until|till?|à|au|et|und|al|até|hasta|tot|t/m|до|至|到|から)`
-	separators    = `\s*(?:[\p{Pd}−ー~∼→:/&+;,、|]|\.+|…|\s` + rangeWords + `\s|\s)\s*`
+	separators    = `\s*(?:[\p{Pd}−~∼→:/&+;,、|]|\.+|…|\s` + rangeWords + `\s|\s)\s*`
 	tripleLetters = `(?:aaa|bbb|ccc|ddd|eee|fff|ggg|hhh|iii|jjj|kkk|lll|mmm|` +
 		`nnn|ooo|ppp|qqq|rrr|sss|ttt|uuu|vvv|www|xxx|yyy|zzz)`
 	months = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?`
@@ -45,6 +45,8 @@ var (
 	sectionRangePattern = regexp.MustCompile(`(?i)^(?:\pL+s\s+|section\s+)?\pL?[0-9]+` +
 		`(?:\s*(?:[\p{Pd}−~/&+;,]|\.{2,}|` + rangeWords + `)\s*\pL?[0-9]+)+$`)
 	zeroFractionPattern = regexp.MustCompile(`^([0-9]+)[.,]0+$`)
+	// soundMarkDashPattern matches U+30FC where it stands for a dash. After kana it is a letter.
+	soundMarkDashPattern = regexp.MustCompile(`([0-9A-Za-z]\s*)ー`)
 	// textMarkerPattern matches '07 and ="07", which keep a spreadsheet from converting a number.
 	textMarkerPattern = regexp.MustCompile(`^(?:'[0-9]|=)`)
 	totalPattern      = regexp.MustCompile(`^(grand |sub ?)?(totals?|sum)( seats| capacity| tickets)?:?$`)
@@ -87,7 +89,7 @@ func checkVisible(c column, name string) error {
 }
 
 func isRangeOrList(name string) bool {
-	name = norm.NFKC.String(name)
+	name = soundMarkDashPattern.ReplaceAllString(norm.NFKC.String(name), "$1-")
 	return numberListPattern.MatchString(name) || letterListPattern.MatchString(name) || hasRepeatedPrefix(name)
 }
 

@@ -69,6 +69,9 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 	case len(b.sections) == 0:
 		return nil, errors.New("the file has a header, but no seat and no pool")
 	}
+	if err := b.restoreDecimalNames(); err != nil {
+		return nil, err
+	}
 	manifest := &Manifest{IgnoredColumns: table.ignoredColumns, hasLiteralLabels: options.HasLiteralLabels}
 	manifest.classUses = map[column][]firstUse{}
 	for c, uses := range b.firstUses {
@@ -91,6 +94,7 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 // isDataRecord reports whether cells are a pool or seats, unlike a title whose words or date fill the same columns.
 func isDataRecord(cells record) bool {
 	return seatNamePattern.MatchString(cmp.Or(cells[columnSeat], cells[columnFirstSeat], cells[columnCapacity])) &&
+		!totalPattern.MatchString(foldName(cells[columnSection])) &&
 		newBuilder(ParseOptions{HasLiteralLabels: true}).addRecord(&cells, 1) == nil
 }
 
@@ -117,6 +121,7 @@ type builder struct {
 
 type sectionBuilder struct {
 	Section
+	originalName     string // The first section cell, with its number format.
 	rows             [][]rowSeat
 	rowIndexes       map[string]int
 	rowsByFoldedName map[string]firstUse
@@ -132,7 +137,8 @@ type firstUse struct {
 
 var (
 	wholeNumberPattern = regexp.MustCompile(`^([0-9]+)\.00?$`)
-	seatNamePattern    = regexp.MustCompile(`^(?:\pL{1,2}|(?:\pL{1,3}-?)?[0-9]+(?:\pL{0,2}|\.00?))$`)
+	decimalPattern     = regexp.MustCompile(`^[0-9]+\.[0-9]*[1-9][0-9]*$`)
+	seatNamePattern    = regexp.MustCompile(`^(?:\pL|\p{Lu}{2}|\p{Ll}{2}|(?:\pL{1,3}-?)?[0-9]+(?:\pL{0,2}|\.00?))$`)
 	// damagedCellPattern matches scientific notation, formula errors and missing values.
 	damagedCellPattern = regexp.MustCompile(`^([0-9.,]+[eE]\+[0-9]+|#[A-Z/0]+[!?]|#N/A|NaN|[nN]/[aA])$`)
 )
@@ -159,6 +165,7 @@ func (b *builder) addRecord(cells *record, line int) error {
 	if err := b.checkLabels(cells); err != nil {
 		return err
 	}
+	sectionCell := cells[columnSection]
 	if err := b.checkGroupNames(cells); err != nil {
 		return err
 	}
@@ -168,9 +175,11 @@ func (b *builder) addRecord(cells *record, line int) error {
 	}
 	isPool := cells[columnCapacity] != ""
 	section, err := b.getSection(cells[columnSection], line, isPool)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	section.originalName = cmp.Or(section.originalName, sectionCell)
+	switch {
 	case isPool:
 		return section.parsePoolLine(cells, class, line)
 	case section.IsPool:
@@ -211,6 +220,21 @@ func (b *builder) checkGroupNames(cells *record) error {
 			return err
 		}
 		b.lastGroupNames[c] = cells[c]
+	}
+	return nil
+}
+
+// restoreDecimalNames keeps the section 10.00 of a file that also has one such as 10.30: its zeros are no number
+// format.
+func (b *builder) restoreDecimalNames() (err error) {
+	hasFraction := func(section *sectionBuilder) bool { return decimalPattern.MatchString(section.originalName) }
+	if !slices.ContainsFunc(b.sections, hasFraction) {
+		return nil
+	}
+	for _, section := range b.sections {
+		if section.Label, err = reservation.NewSectionLabel(section.originalName); err != nil {
+			return &LineError{section.Line, err}
+		}
 	}
 	return nil
 }

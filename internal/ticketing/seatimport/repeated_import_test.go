@@ -78,7 +78,7 @@ const poolHeader = "section,capacity,allocation\n"
 
 func TestOmittedAllocationsKeepTheirTickets(t *testing.T) {
 	for lines, expected := range map[string][2]uint32{
-		"Pit,75,public": {75, 30}, "Pit,70,public\nPit,30,fans": {70, 30},
+		"Pit,65,public": {65, 30}, "Pit,40,public\nPit,30,fans": {40, 30},
 		"Pit,20,presale": {0, 20}, "Pit,90": {60, 30},
 	} {
 		local := newLocalInventory(t)
