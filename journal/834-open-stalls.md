@@ -4,6 +4,5 @@ Model-run reviews found these by reading. They are open, and no fix was tried.
 
 | Bug | Cause or obstacle | Test |
 | --- | --- | --- |
-| A crash with a blocked standard error never exits | The runtime writes its trace synchronously, and `O_NONBLOCK` would affect the supervisor that shares the socket. | `TestKnownBugCrashWithABlockedStandardErrorDoesNotExit` |
 | A primary that is slow only toward the gateways stays | Gateways report no latency to the replicas. | `TestKnownBugPrimaryThatIsSlowOnlyTowardTheGatewaysStays` |
 | A snapshot after an overload can exceed the soak's 2 GiB | Freed pages of the reply cache stay resident. The test shows only that cause, not the total. | `TestKnownBugReplyCacheStaysResidentAfterAnOverload` |

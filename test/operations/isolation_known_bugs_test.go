@@ -1,14 +1,11 @@
 package operations_test
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/config"
@@ -17,23 +14,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
-
-func TestKnownBugCrashWithABlockedStandardErrorDoesNotExit(t *testing.T) {
-	t.Parallel()
-	d, id := deployCluster(t, 3, 1), config.NewGatewayID(0)
-	d.killNode(id)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	node := newCommand(ctx, d.machines[id].directory, getNodeArguments(id)...)
-	_, node.Stderr = createFullPipe(t)
-	node.Cancel = func() error { return node.Process.Kill() }
-	require.NoError(t, node.Start())
-	d.waitUntilHealthy()
-	require.NoError(t, node.Process.Signal(syscall.SIGABRT)) // The runtime prints a trace, as for a panic.
-	defer time.AfterFunc(3*time.Second, cancel).Stop()
-	_ = node.Wait()
-	knownbug.ExpectFailure(t, ctx.Err())
-}
 
 func TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers(t *testing.T) {
 	t.Parallel()

@@ -74,7 +74,11 @@ func (p *Program) newNodeCommand(
 		}
 		// A closed or blocked log pipe must neither end nor delay the node, even when it logs its failure.
 		signal.Ignore(syscall.SIGPIPE)
-		options.LogQueue = logging.NewQueue(command.ErrOrStderr())
+		logOutput, err := logging.MakeNonblocking(command.ErrOrStderr())
+		if err != nil {
+			return fmt.Errorf("standard error: %w", err)
+		}
+		options.LogQueue = logging.NewQueue(logOutput)
 		defer options.LogQueue.Close()
 		if options.Logger, err = options.LogQueue.NewLogger(logFormat, logLevel); err != nil {
 			return fmt.Errorf("--log-format: %w", err)
