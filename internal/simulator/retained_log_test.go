@@ -26,8 +26,11 @@ func (s *simulation) restartAfterOutage(node *replicaNode, isErased bool) {
 	}
 	s.measureLongestWait(outageDuration)
 	node.start()
-	// An empty disk may execute the whole log, which grows with s.now, while the load continues.
-	s.loadUntil("the replica has caught up", livenessTimeout+2*s.now, node.isCurrent)
+	timeout := livenessTimeout
+	if isErased {
+		timeout += 2 * s.now // It may execute the whole log, which grows with s.now, while the load continues.
+	}
+	s.loadUntil("the replica has caught up", timeout, node.isCurrent)
 	s.waitForConvergence()
 }
 
@@ -177,8 +180,10 @@ func TestFullLogsOfAMajorityStopRequestsUntilThereIsSpace(t *testing.T) {
 			failf("the disks of a majority are full: %s", text)
 		}
 		capacities[second.index] *= 2
-		second.stop(stopKill) // Without goroutines, an idle log measures its disk only at a start.
-		second.start()
+		s.waitUntil("the log has measured its disk", func() bool {
+			s.requestCheckpoint() // Without goroutines, only a segment switch does that, so it needs prepares.
+			return !second.core.GetStatus().IsLogFull
+		})
 		s.waitForProgress()
 		s.requireLogCopies(1, len(s.replicas))
 	})

@@ -142,7 +142,7 @@ func (l *Log) mustSkipArchiving(totalBytes int64) bool {
 	return isArchiveFailing && l.diskLimitBytes != 0 && totalBytes > l.diskLimitBytes
 }
 
-// deleteExcessSegments applies the retention before the log is open. It writes nothing, because a full
+// deleteExcessSegments applies the retention before the log is open. It writes only to the archive, because a full
 // copy-on-write file system cannot even overwrite a block.
 func (s *Storage) deleteExcessSegments() error {
 	state, err := readDirectory(s.fileSystem, &s.identity, s.options.UseGoroutines, false)
@@ -157,10 +157,8 @@ func (s *Storage) deleteExcessSegments() error {
 	if state.Checkpoint != nil {
 		l.reclaimableOp = state.Checkpoint.Head.Op
 	}
-	if s.options.Archive != nil {
-		l.archiver.historyID = state.Metadata.HistoryID
-		_ = l.findArchivedOp() // After an error, no segment counts as archived.
-	}
+	s.historyID.Store(new(state.Metadata.HistoryID))
+	l.archiveOldestSegments()
 	l.retireSegments()
 	for _, number := range l.maintenance.retiredFileNumbers {
 		if err := cmp.Or(s.fileSystem.Remove(getSegmentName(number)), s.fileSystem.SyncDirectory()); err != nil {
@@ -168,4 +166,14 @@ func (s *Storage) deleteExcessSegments() error {
 		}
 	}
 	return nil
+}
+
+// archiveOldestSegments replaces the archiver of a log that lacks the space to open. It leaves the rest of the backlog
+// to that archiver, so that Open does not wait for it. After an error, the segments stay.
+func (l *Log) archiveOldestSegments() {
+	if len(l.segments) > maxSpareCount {
+		l.committedOp = min(l.committedOp, l.segments[maxSpareCount].lastOp)
+	}
+	l.archiver.nonce = drawSecret()
+	l.archiveCommitted(false)
 }

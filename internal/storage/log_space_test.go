@@ -151,3 +151,27 @@ func TestMaintenanceKeepsTheIndexOfAnOldSegmentThatIsBeingRead(t *testing.T) {
 		t.Error("the index is kept after the reader has moved on")
 	}
 }
+
+func TestOpenOnAFullDiskArchivesTheOldestSegments(t *testing.T) {
+	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 2)
+	archive.SetCapacity(1)
+	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30, Archive: archive, KeepsUnarchivedOps: true}
+	storage := openStorage(t, disk, options)
+	prepares := appendUntilFull(t, storage.Log)
+	_, err := writeCheckpoint(storage, prepares[len(prepares)/2].PrepareHeader, nil)
+	require.NoError(t, err)
+	disk.RestartProcess()
+	disk.capacity = disk.GetUsedBytes()
+	if _, err := Open(disk, testIdentity, options); !errors.Is(err, vfs.ErrNoSpace) {
+		t.Fatalf("the error of Open beside a failing archive is %v, expected %v", err, vfs.ErrNoSpace)
+	}
+	archive.SetCapacity(0)
+	log := openStorage(t, disk, options).Log
+	log.FlushArchive()
+	ranges, oldestOp := log.GetArchiveRanges(), log.GetOldestOp()
+	if len(ranges) != 1 || ranges[0].FirstOp != 1 || ranges[0].LastOp < oldestOp {
+		t.Fatalf("the archive has the ops %v, expected at least 1 to %d", ranges, oldestOp)
+	}
+	requireReadable(t, log, prepares[oldestOp-1:])
+}

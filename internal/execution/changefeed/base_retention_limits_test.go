@@ -53,6 +53,19 @@ func TestCheckpointIsRefusedIfTheOnlyBaseCannotBeRetained(t *testing.T) {
 	f.requireStream(11)
 }
 
+func TestConsumerUsesNoRetentionOfALogThatKeepsEveryOp(t *testing.T) {
+	f := newFixture(t, 1, 4<<10)
+	f.reopenKeepingUnarchivedOps()
+	f.commitCheckpoints(1)
+	require.NoError(t, f.feed.ReportConsumer("billing", 1))
+	f.commitCheckpoints(5)
+	f.reopenKeepingUnarchivedOps()
+	if consumer := f.feed.GetStatus().Consumers[0]; consumer.RetentionUsedPercent != 0 || consumer.LagOpCount == 0 {
+		t.Errorf("the status is %+v, expected a lag and RetentionUsedPercent 0", consumer)
+	}
+	f.requireStream(1)
+}
+
 func (f *fixture) reopenKeepingUnarchivedOps() {
 	require.NoError(f.t, f.Source.Storage.Close())
 	var err error

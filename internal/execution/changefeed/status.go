@@ -61,6 +61,9 @@ func (f *Feed) computeRetentionUsedPercent(op uint64) uint64 {
 	store := f.options.Source.Storage
 	retained := store.Checkpoints.GetRetained()
 	for _, base := range f.getLocalCoverage().findBases(op) {
+		if store.Log.KeepsUnarchivedOps() && f.options.Archive == nil {
+			return 0 // That log is never recycled, and keeps its oldest base.
+		}
 		if base.manifest == nil || slices.Contains(retained, base.manifest) {
 			percent = min(percent, 100*store.Log.GetBytesFrom(base.op+1)/f.bases.getMinLogBytes())
 		}

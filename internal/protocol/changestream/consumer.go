@@ -42,7 +42,7 @@ type ConsumerStatus struct {
 	LagOpCount uint64 `json:"lag_op_count"`
 	LagSeconds uint64 `json:"lag_seconds"`
 	// RetentionUsedPercent rises to 100 as the replica approaches the loss of NextOp. It is 0 if the archive
-	// keeps NextOp, and 100 only if IsLost.
+	// or a log that is never recycled keeps NextOp, and 100 only if IsLost.
 	RetentionUsedPercent uint64 `json:"retention_used_percent"`
 	IsLost               bool   `json:"is_lost"`
 }
