@@ -81,6 +81,15 @@ groups:
           summary: A full or damaged disk keeps the replica out of the quorum.
           runbook: docs/reference/runbooks.md#full-disk
 
+      - alert: PacklogLogFull
+        # The probes still succeed, so PacklogOutage does not fire.
+        expr: packlog_replica_log_full == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: The log is full of unarchived events. Appends are refused unless a majority has space.
+          runbook: docs/reference/runbooks.md#full-disk
+
       - alert: PacklogDiskAlmostFull
         # The log grows until retention_bytes, so a trend alone is no problem.
         expr: packlog_replica_disk_available_bytes < 0.1 * packlog_replica_disk_used_bytes or packlog_replica_disk_available_bytes < 2^30

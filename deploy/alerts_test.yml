@@ -241,3 +241,15 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="PacklogGatewayForwarding"}', value: 1}
+
+  - name: an event log is full while its probes succeed
+    interval: 1m
+    input_series:
+      - {series: 'up{job="packlog", instance="a"}', values: 1x9}
+      - {series: 'packlog_ready{job="packlog", instance="a"}', values: 1x9}
+      - {series: 'packlog_replica_log_full{job="packlog", instance="a"}', values: 0 1x8}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70s
+        exp_samples:
+          - {labels: '{alertname="PacklogLogFull"}', value: 1}

@@ -82,6 +82,7 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 		status.HasStateHashMismatch)
 	w.writeFlag("replica_log_maintenance_error", "1 while log segments cannot be recycled or prepared.",
 		status.LogMaintenanceError != "")
+	w.writeFlag("replica_log_full", "1 while unarchived events keep the log over its disk limit.", status.IsLogFull)
 	w.writeFlag("replica_needs_bootstrap", "1 while this replica and its peers are empty.", status.NeedsBootstrap)
 	w.writeFlag("replica_archive_error", "1 while the log cannot be archived, or after a gap in the archive.",
 		status.ArchiveError != "" || status.ArchiveGap != "")
