@@ -47,6 +47,11 @@ func (f *tailFlags) printArchivedEvents(ctx context.Context, from logclient.Offs
 		if discardErr = cmp.Or(discardErr, discardErrors[header.Op]); discardErr != nil && len(changes.Records) > 0 {
 			return discardErr
 		}
+		for _, other := range histories {
+			if other.IsRestoredTo(*header) {
+				discardErrors[header.Op+1] = newDiscardError(history, other, header.Op)
+			}
+		}
 		batch.Changes = appendEntries(batch.Changes[:0], history.ID, header, changes)
 		if header.Op == from.Op {
 			batch.Changes = batch.Changes[min(int(from.Index), len(batch.Changes)):]
@@ -84,12 +89,16 @@ func findDiscardedOps(
 	discardErrors := map[uint64]error{}
 	for _, other := range histories {
 		if op, isRestored := other.FindRestoredOp(history); isRestored && op >= from.Op {
-			discardErrors[op+1] = fmt.Errorf("a restore discarded the events after op %d; the restored log continues "+
-				"with --from %s, and the discarded events start at --from %s",
-				op, getArchiveOffset(other, other.Files[0].FirstOp), getArchiveOffset(history, op+1))
+			discardErrors[op+1] = newDiscardError(history, other, op)
 		}
 	}
 	return discardErrors
+}
+
+func newDiscardError(history, restored *backup.ArchivedHistory, restoredOp uint64) error {
+	return fmt.Errorf("a restore discarded the events after op %d; the restored log continues with --from %s, and "+
+		"the discarded events start at --from %s",
+		restoredOp, getArchiveOffset(restored, restored.Files[0].FirstOp), getArchiveOffset(history, restoredOp+1))
 }
 
 func appendEntries(

@@ -11,7 +11,7 @@ import (
 
 // ReadChanges executes the archive on a state from newState. It visits the changes of each op from firstOp on, or
 // from the oldest one that can be executed if firstOp is 0. The error is storage.ErrNotRetained if the archive starts
-// too late, and ErrArchiveGap if it lacks a later op.
+// too late or, after the visits, if it has older ops that were not pruned. It is ErrArchiveGap if it lacks a later op.
 func (h *ArchivedHistory) ReadChanges(
 	ctx context.Context, newState func() (*replay.State, error), firstOp uint64,
 	visit func(*wire.PrepareHeader, executor.Changes) error,
@@ -21,6 +21,10 @@ func (h *ArchivedHistory) ReadChanges(
 		return err
 	}
 	defer state.Close()
+	var omissionErr error
+	if oldestOp := max(h.Files[0].FirstOp, h.startOp+1); firstOp == 0 && oldestOp <= state.Head.Op {
+		omissionErr = h.newMissingBaseError(oldestOp)
+	}
 	var changes executor.Changes
 	err = readArchivedLog(h.Files, state.Head, func(prepare *wire.Prepare) error {
 		state.Executor.SetChangeRecording(prepare.Op >= firstOp)
@@ -33,7 +37,7 @@ func (h *ArchivedHistory) ReadChanges(
 	if err != nil {
 		return err
 	}
-	return h.checkEnd(false)
+	return errors.Join(omissionErr, h.checkEnd(false))
 }
 
 func (h *ArchivedHistory) loadBaseForChanges(

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -28,6 +29,8 @@ type ArchivedHistory struct {
 	hasFinalMarker bool
 	markerErrors   []error
 	directories    []vfs.FileSystem
+	// missingHistoryErr names the other histories in the listing that have archived ops, but no archive file.
+	missingHistoryErr error
 }
 
 // ListHistories returns the histories with archive files in the directories and all their subdirectories, ordered by
@@ -54,9 +57,23 @@ func repeatListing(list func() ([]*ArchivedHistory, error)) (histories []*Archiv
 			break
 		}
 	}
+	missingHistoryErr := checkEachHistoryHasFiles(histories)
+	for _, history := range histories {
+		history.missingHistoryErr = missingHistoryErr
+	}
 	histories = slices.DeleteFunc(histories, func(history *ArchivedHistory) bool { return len(history.Files) == 0 })
 	slices.SortStableFunc(histories, func(a, b *ArchivedHistory) int { return compareFirstOps(a.Files[0], b.Files[0]) })
 	return histories, nil
+}
+
+func checkEachHistoryHasFiles(histories []*ArchivedHistory) (err error) {
+	for _, history := range histories {
+		if len(history.Files) == 0 && history.endOp > history.startOp {
+			err = errors.Join(err, fmt.Errorf("history %s was archived up to op %d, but its *.archive files are "+
+				"missing; put them back or, if it is obsolete, delete %[1]s-*", history.ID, history.endOp))
+		}
+	}
+	return err
 }
 
 func findHistory(histories []*ArchivedHistory, id wire.HistoryID) *ArchivedHistory {

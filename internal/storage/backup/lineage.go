@@ -27,6 +27,12 @@ func (h *ArchivedHistory) FindRestoredOp(parent *ArchivedHistory) (op uint64, is
 	return head.Op, exists && newRestoreHeader(head).Checksum == first.Parent
 }
 
+// IsRestoredTo reports whether h began with a restore to head. Unlike FindRestoredOp it needs no first file of h, but
+// it is false for a history that release 2c04144 began, and true by chance for one head in 2^32.
+func (h *ArchivedHistory) IsRestoredTo(head wire.PrepareHeader) bool {
+	return head.Op+1 < h.Files[0].FirstOp && h.ID.HasOrigin(newRestoreHeader(head).Checksum)
+}
+
 // mayReplace reports whether h may have served after the history of a backup that ends at backupOp. That is so if it
 // is its successor, or was restored from that backup or a later op. Its first files may be pruned, and it may descend
 // from a descendant, so a later last op counts too, unless op 1 shows that the two are unrelated.
@@ -52,6 +58,9 @@ func (h *ArchivedHistory) checkIsLatest(
 	histories []*ArchivedHistory, backupOp uint64, stopPoint StopPoint,
 ) (err error) {
 	for _, other := range histories {
+		if other == h {
+			err = errors.Join(err, h.missingHistoryErr)
+		}
 		if other == h || !other.mayReplace(h, backupOp) {
 			continue
 		}

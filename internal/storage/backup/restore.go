@@ -155,10 +155,14 @@ func (o *RestoreOptions) newState() (*replay.State, error) {
 }
 
 // rebuildState executes history up to the stop point. A history other than the backup's starts from its own archived
-// checkpoint. The caller closes a state that is not nil.
+// checkpoint, as does the backup's after a gap if HistoryID selects it. The caller closes a state that is not nil.
 func (o *RestoreOptions) rebuildState(
 	ctx context.Context, file *os.File, header Header, history *ArchivedHistory,
 ) (state *replay.State, summary *Summary, err error) {
+	firstOp := cmp.Or(o.LastOp, history.getLastOp()) + 1
+	if !o.LastTime.IsZero() {
+		firstOp = 0
+	}
 	if history.ID == header.HistoryID {
 		if state, err = o.newState(); err == nil {
 			if !o.AllowsChangedResults {
@@ -169,14 +173,17 @@ func (o *RestoreOptions) rebuildState(
 		if errors.Is(err, executor.ErrResultsChanged) {
 			err = fmt.Errorf("%w; use a build that gives the earlier results, or --allow-changed-results", err)
 		}
-		return state, summary, err
+		if !errors.Is(err, ErrArchiveGap) || len(history.findBases(state.Head.Op+2, firstOp)) == 0 {
+			return state, summary, err
+		}
+		if o.HistoryID.IsZero() {
+			return state, nil, fmt.Errorf("%w\nto keep the effects of all ops, add --history %s, which starts from "+
+				"an archived checkpoint after the gap", err, history.ID)
+		}
+		state.Close()
 	}
 	if summary, err = readBackupFromStart(file, visitor{}); err != nil {
 		return nil, nil, err
-	}
-	firstOp := cmp.Or(o.LastOp, history.getLastOp()) + 1
-	if !o.LastTime.IsZero() {
-		firstOp = 0
 	}
 	if state, err = history.loadBaseForChanges(firstOp, o.newState); err != nil {
 		return nil, nil, err

@@ -102,5 +102,9 @@ func verifyDataDirectory(fileSystem vfs.FileSystem) (*Report, error) {
 		contents += fmt.Sprintf("; checkpoint at %s with state hash %s", DescribePrepare(checkpoint.Head),
 			checkpoint.StateHash)
 	}
+	if !verification.Metadata.WasVerified {
+		verification.Problems = append(verification.Problems,
+			"no restore, bootstrap or recovery has completed in it, so it counts as an empty disk")
+	}
 	return &Report{Contents: []string{contents}, Problems: verification.Problems}, nil
 }

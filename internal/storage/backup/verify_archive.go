@@ -58,6 +58,7 @@ func verifyArchive(path string) (*Report, error) {
 		report.addProblems(history.markerErrors...)
 		report.addProblems(history.checkEnd(false))
 	}
+	report.addProblems(histories[0].missingHistoryErr)
 	return report, nil
 }
 

@@ -1,0 +1,84 @@
+package operations_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestTailOmitsDiscardedEventsAfterAPruneOfTheRestoredHistory(t *testing.T) {
+	t.Parallel()
+	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
+	first := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
+	first.runCommand(0, "backup", backupPath)
+	keptOffset := first.appendTextEvent("kept")
+	first.appendTextEvent("mistake")
+	first.terminateEveryNode()
+	second := startRestoredEventLog(t, archive, backupPath, "--to-op", strings.Split(keptOffset, "-")[1])
+	second.terminateEveryNode() // Each start begins a new archive file.
+	for _, id := range second.cluster.GetNodeIDs() {
+		second.startNode(id)
+	}
+	second.waitUntilHealthy()
+	second.compareStateHashes() // It writes a checkpoint.
+	second.runCommand(0, "backup", backupPath+"2")
+	second.runCommand(0, "prune-archive", backupPath+"2", archive)
+
+	output := second.runCommand(1, "tail", "--archive", archive, "--from", keptOffset)
+	if !strings.Contains(output, "kept") || strings.Contains(output, "mistake") {
+		t.Errorf("expected only the restored event in:\n%s", output)
+	}
+}
+
+// waitForLoggedText returns the log file of replica id that holds text, and the offset of text in it.
+func (d *deployment) waitForLoggedText(id config.NodeID, text string) (path string, offset int) {
+	waitUntil(d.t, func() error {
+		paths, err := filepath.Glob(filepath.Join(d.getDataDirectory(id), "log-*"))
+		require.NoError(d.t, err)
+		for _, path = range paths {
+			content, _ := os.ReadFile(path)
+			if offset = bytes.Index(content, []byte(text)); offset >= 0 {
+				return nil
+			}
+		}
+		return fmt.Errorf("no log file of %s holds %q", id, text)
+	})
+	return path, offset
+}
+
+func TestKnownBugCorruptRecordLeavesAGapInTheArchive(t *testing.T) {
+	t.Parallel()
+	// The archive cannot be created while its parent is a file.
+	volume := filepath.Join(t.TempDir(), "volume")
+	require.NoError(t, os.WriteFile(volume, nil, 0o600))
+	d := initializeCluster(t, 3, 0, eventLogFlag, "archive_directory="+filepath.Join(volume, "archive"))
+	d.startAndBootstrap()
+	id := config.NewReplicaID(0)
+	d.appendTextEvent("corrupt record")
+	d.runAppend(0, strings.Repeat("padding to a later block\n", 1000))
+	d.appendTextEvent("last record")
+	d.waitForLoggedText(id, "last record")
+	path, offset := d.waitForLoggedText(id, "corrupt record")
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("C"), int64(offset))
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+	require.NoError(t, os.Remove(volume))
+	d.waitUntilCommitsAreArchived()
+
+	d.runCommand(0, "verify", d.cluster.ArchiveDirectory)
+	var violation error
+	if output, exitCode := runPacklog(t, d.directory, "verify", d.cluster.GetArchiveDirectory(0)); exitCode != 0 {
+		requireText(t, output, "no file holds ops")
+		violation = fmt.Errorf("the archive of %s lacks an op that its peers have:\n%s", id, output)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
