@@ -51,6 +51,10 @@ func Write(ctx context.Context, source *replay.Source, minOp uint64, output io.W
 	if err != nil {
 		return err
 	}
+	// The log after a checkpoint can be recycled during a wait. The second wait blocks only if no log is needed.
+	if err := waitUntilDataIsSaved(ctx, source, minOp, lastOp); err != nil {
+		return err
+	}
 	checkpoints := source.Storage.Checkpoints
 	manifest := checkpoints.PinLatest()
 	defer checkpoints.Unpin(manifest)
@@ -61,12 +65,8 @@ func Write(ctx context.Context, source *replay.Source, minOp uint64, output io.W
 		manifest = &storage.Manifest{}
 	}
 	lastOp = max(lastOp, manifest.Head.Op)
-	if source.Application.KeepsDataInLog {
-		// A stale backup, whose minOp is 0, may be the only way to save the ops that the archive lacks.
-		if err := waitForArchive(ctx, source, lastOp, minOp == 0); err != nil {
-			return fmt.Errorf("the events of application %s are saved by the archive, not by a backup file: %w",
-				source.Application.Name, err)
-		}
+	if err := waitUntilDataIsSaved(ctx, source, minOp, lastOp); err != nil {
+		return err
 	}
 	header, err := json.Marshal(Header{
 		FormatVersion: formatVersion,
@@ -117,6 +117,19 @@ func waitForOp(ctx context.Context, source *replay.Source, minOp uint64) (uint64
 	}
 	_, lastOp, err := source.GetCommittedRange()
 	return lastOp, err
+}
+
+// waitUntilDataIsSaved waits for the archive to reach lastOp if the application keeps its data in the log.
+func waitUntilDataIsSaved(ctx context.Context, source *replay.Source, minOp, lastOp uint64) error {
+	if !source.Application.KeepsDataInLog {
+		return nil
+	}
+	// A stale backup, whose minOp is 0, may be the only way to save the ops that the archive lacks.
+	if err := waitForArchive(ctx, source, lastOp, minOp == 0); err != nil {
+		return fmt.Errorf("the events of application %s are saved by the archive, not by a backup file: %w",
+			source.Application.Name, err)
+	}
+	return nil
 }
 
 // waitForArchive fails unless the replica has an archive, which must reach lastOp unless allowsLag is set.
