@@ -6,7 +6,8 @@
 record. A gap in one archive is normal, so no replica could judge it.
 
 **Fix.** A volume that is unmounted while the replica runs is an archive error. Each replica reports its ranges, and
-`status` names the ops that all of them lack. A corrupt record is still not fetched from a peer.
+`status` names the ops that all of them lack. A corrupt record is still not fetched from a peer:
+`TestKnownBugCorruptRecordLeavesAGapInTheArchive`.
 
 **Cost.** The mount check needs Linux 5.8. An archive with a gap is listed every 10 s.
 

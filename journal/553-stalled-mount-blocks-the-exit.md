@@ -9,5 +9,6 @@ with them running 12 of 15 did not.
 
 **Not fixed.** No signal ends such a wait. Only a separate process for all archive I/O would avoid it.
 
-**Test.** None: it needs root, FUSE and a race in the kernel. `TestStalledArchiveDoesNotBlockClose` covers the close of
-the feed.
+**Test.** The symptom needs root, FUSE and a race in the kernel. `TestKnownBugArchiveSystemCallOutlivesClose` shows the
+cause with a file lease: a thread of the replica stays in a system call on the archive after the log is closed.
+`TestStalledArchiveDoesNotBlockClose` covers the close of the feed.
