@@ -99,8 +99,8 @@ func TestFloodOfRejectionsRefusesNoSuccessfulHold(t *testing.T) {
 	f.requireSuccess(newKeyedHold("first", 0, 1))
 	_, replies := f.floodWithKeys("rejections", newHoldEvent(0, 2))
 	isUnrecorded := func(reply multibatch.Reply) bool { return reply.Status == multibatch.StatusUnrecorded }
-	if index := slices.IndexFunc(replies, isUnrecorded); index != overflowEntryCount/2 {
-		t.Fatalf("%d rejections were recorded, expected half of the overflow reserve", index)
+	if index := slices.IndexFunc(replies, isUnrecorded); index != 64/2+overflowEntryCount/2 {
+		t.Fatalf("%d rejections were recorded, expected half of KeyTableBytes and of OverflowKeyBytes", index)
 	}
 	f.requireSuccess(newKeyedHold("second", 1, 3))
 	rejectedConfirm := newKeyedEvents("confirm", reservation.NewConfirm(newSeat(0), reservation.ID{2}))

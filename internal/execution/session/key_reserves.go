@@ -62,8 +62,8 @@ func (t *KeyTable) selectRingForSuccess(results []byte, class packlog.KeyClass) 
 }
 
 // selectRingForRejection returns the ring for a request without a successful event, or nil if none has space.
-// Those of packlog.KeyClassLow fill at most half of the overflow reserve. Before wire.RulesVersion3, such requests
-// first fill half of the main rings.
+// Those of packlog.KeyClassLow fill at most half of the overflow reserve. From wire.RulesVersion3 on, such requests
+// then fill t.rejections. Before it, they first fill half of the main rings.
 func (t *KeyTable) selectRingForRejection(results []byte, class packlog.KeyClass) *keyRing {
 	if t.rulesVersion < wire.RulesVersion3 && !t.exceedsHalfLimit(results) {
 		if ring := t.findRingWithSpace(results); ring != nil {
@@ -75,10 +75,13 @@ func (t *KeyTable) selectRingForRejection(results []byte, class packlog.KeyClass
 	if class == packlog.KeyClassLow {
 		maxCellCount /= 2
 	}
-	if ring.getUsedCellCount()+getEntryCellCount(results) > maxCellCount {
-		return nil
+	if ring.getUsedCellCount()+getEntryCellCount(results) <= maxCellCount {
+		return ring
 	}
-	return ring
+	if t.rulesVersion >= wire.RulesVersion3 && t.rejections.getMissingCellCount(results) <= 0 {
+		return &t.rejections
+	}
+	return nil
 }
 
 // AppendReserveUsages appends the occupancy of each reserve.

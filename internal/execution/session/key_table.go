@@ -19,9 +19,11 @@ type KeyTable struct {
 	limits Limits // As configured.
 	raises *arraystore.Array[keyRaises]
 	// rings are the main rings: that of the configured limit, and a part of extension for each raise.
-	rings        []keyRing
-	extension    keyRing
-	reserves     [reserveCount]keyRing
+	rings     []keyRing
+	extension keyRing
+	reserves  [reserveCount]keyRing
+	// rejections takes the requests that reserveOverflow has no space for.
+	rejections   keyRing
 	window, now  int64
 	rulesVersion wire.RulesVersion
 	// refusalEndTime and refusalLimit serve HasRecentRefusal. They are not replicated.
@@ -45,17 +47,19 @@ func NewKeyTable(store *arraystore.Store, limits Limits) *KeyTable {
 	mainIDs := [3]uint32{arrayKeyHeader, arrayKeyCells, arrayKeyBuckets}
 	extensionIDs := [3]uint32{arrayExtensionKeyHeaders, arrayExtensionKeyCells, arrayExtensionKeyBuckets}
 	extensionBytes := limits.getCeilings().KeyTableBytes - limits.KeyTableBytes/keyCellSize*keyCellSize
+	rejectionIDs := [3]uint32{arrayRejectionKeyHeader, arrayRejectionKeyCells, arrayRejectionKeyBuckets}
 	return &KeyTable{
-		limits:    limits,
-		raises:    arraystore.NewArray[keyRaises](store, arrayKeyRaises, 1),
-		window:    int64(limits.KeyWindow),
-		rings:     []keyRing{newKeyRing(store, mainIDs, limits.KeyTableBytes, 1)},
-		extension: newKeyRing(store, extensionIDs, extensionBytes, maxKeyRaiseCount),
-		reserves:  newKeyReserves(store, limits),
+		limits:     limits,
+		raises:     arraystore.NewArray[keyRaises](store, arrayKeyRaises, 1),
+		window:     int64(limits.KeyWindow),
+		rings:      []keyRing{newKeyRing(store, mainIDs, limits.KeyTableBytes, 1)},
+		extension:  newKeyRing(store, extensionIDs, extensionBytes, maxKeyRaiseCount),
+		reserves:   newKeyReserves(store, limits),
+		rejections: newKeyRing(store, rejectionIDs, limits.KeyTableBytes/2, 1),
 	}
 }
 
-// iterateRings yields the main rings and the reserves that have entries.
+// iterateRings yields the rings of all kinds that have entries.
 func (t *KeyTable) iterateRings(yield func(*keyRing) bool) {
 	for _, rings := range [][]keyRing{t.rings, t.reserves[:]} {
 		for index := range rings {
@@ -63,6 +67,9 @@ func (t *KeyTable) iterateRings(yield func(*keyRing) bool) {
 				return
 			}
 		}
+	}
+	if t.rejections.getUsedCellCount() > 0 {
+		yield(&t.rejections)
 	}
 }
 

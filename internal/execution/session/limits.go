@@ -72,6 +72,13 @@ const (
 	arrayReserveKeyBuckets
 )
 
+// These arrays are written only from wire.RulesVersion3 on.
+const (
+	arrayRejectionKeyHeader uint32 = iota + 115
+	arrayRejectionKeyCells
+	arrayRejectionKeyBuckets
+)
+
 // Limits affect execution results, so every replica needs the same values.
 type Limits struct {
 	// MaxSessionCount is the number of sessions that are never evicted.
