@@ -19,6 +19,16 @@ const (
 	minEvictionDelay = 20 * time.Millisecond
 )
 
+// computeEvictionDelay covers the TLS handshake, which begins only at Accept.
+func computeEvictionDelay(roundTrip time.Duration) time.Duration {
+	return min(minEvictionDelay+2*roundTrip, minEvictionAge)
+}
+
+func (c *budgetConnection) getEvictionTime(acceptTime time.Duration) time.Duration {
+	roundTrip := time.Duration(readTCPInfo(c.Conn).Rtt) * time.Microsecond
+	return max(c.openTime+minEvictionAge, acceptTime+computeEvictionDelay(roundTrip))
+}
+
 // anonymousConnections lists the open connections that have sent no authenticated request, oldest first.
 type anonymousConnections struct {
 	mutex       sync.Mutex
@@ -29,7 +39,7 @@ func (a *anonymousConnections) addConnection(connection *budgetConnection) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	element := a.connections.PushBack(connection)
-	connection.evictionTime = max(connection.openTime+minEvictionAge, getBootTime()+minEvictionDelay)
+	connection.evictionTime = connection.getEvictionTime(getBootTime())
 	connection.endAnonymity = sync.OnceFunc(func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
