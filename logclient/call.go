@@ -191,8 +191,9 @@ func (call *Call) cancel(reason error) {
 	} else if !call.isDone() {
 		call.fail(false, reason)
 		// A removal takes linear time, so it waits until half of the queue is done.
-		if c.queue.GetLength() > 2*(len(c.pendingSlots)+len(c.urgentSlots)) {
+		if c.cancelledCount++; 2*c.cancelledCount > c.queue.GetLength() {
 			c.queue.RemoveIf((*Call).isDone)
+			c.cancelledCount = 0
 		}
 	}
 }
@@ -210,6 +211,7 @@ func (call *Call) isDone() bool {
 func (c *Client) hasQueuedCall() bool {
 	for c.queue.GetLength() > 0 && c.queue.GetItems()[0].isDone() {
 		c.queue.Pop()
+		c.cancelledCount--
 	}
 	return c.queue.GetLength() > 0
 }

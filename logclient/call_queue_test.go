@@ -66,3 +66,23 @@ func TestConnectGivesUpOnlyAfterEveryAddressHasFailed(t *testing.T) {
 	}
 	<-client.unreachable
 }
+
+func TestPendingCountExcludesCancelledCalls(t *testing.T) {
+	const callCount = 200
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err := New(Config{Addresses: []string{listener.Addr().String()}})
+	require.NoError(t, err)
+	var calls [callCount]*Call
+	for index := range calls {
+		calls[index] = client.SubmitAsync(t.Context(), Event{})
+	}
+	for index := callCount - 1; index >= 0; index-- {
+		calls[index].cancel(context.Canceled)
+		if count := client.GetStatistics().PendingCount; count != index {
+			t.Fatalf("PendingCount is %d, expected %d", count, index)
+		}
+	}
+	require.NoError(t, client.Close())
+}

@@ -41,6 +41,8 @@ type Client struct {
 	session    *clientcore.Session
 	connection *connection       // It is the last active one, or nil.
 	queue      fifo.Queue[*Call] // The calls that wait for space in the session's window, or were cancelled.
+	// cancelledCount is the number of cancelled calls in queue.
+	cancelledCount int
 	// inFlight holds the calls that the session has accepted, by sequence modulo its length.
 	inFlight [wire.ClientMaxInFlight]*Call
 	// untransmitted collects the calls that outlive an expired session.

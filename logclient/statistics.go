@@ -76,7 +76,7 @@ func (c *Client) GetStatistics() Statistics {
 		HasStandby: c.session.HasStandby(), Latency: c.latency, FailedCount: c.failedCallCount.Load(),
 		MoveCount: counts.MoveCount, ResendCount: counts.ResendCount,
 		PingCount: counts.PingCount, DialCount: counts.DialCount,
-		PendingCount: c.queue.GetLength() + c.session.GetPendingCount(),
+		PendingCount: c.queue.GetLength() - c.cancelledCount + c.session.GetPendingCount(),
 	}
 	if c.session.GetState() == clientcore.StateReady {
 		statistics.Gateway, statistics.Transport = c.connection.address, TransportTCP

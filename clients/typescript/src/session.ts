@@ -220,7 +220,7 @@ export class Session implements PolicyOwner {
     if (this.#failureCount < CONNECT_ROUND_COUNT * this.#settings.addresses.length) return;
     if (this.#policy.directory.entries.some((entry) => !entry.isLearned && !this.#failedEntries.has(entry))) return;
     const hint = this.#settings.secureContext ? '' : ' (a cluster with TLS needs credentialFile)';
-    const message = `every address failed twice${hint}; last failure: ${this.#lastFailure}`;
+    const message = `every address failed${hint}; last failure: ${this.#lastFailure}`;
     this.onConnect?.(new PacklogError('unreachable', message, { cause: reason }));
   }
 

@@ -136,3 +136,33 @@ it('makes every decision of the Go client in the policy vectors', () => {
     }
   }
 });
+
+/** Returns a replay at 60 s whose connection 0 is active, and whose connection 1 waits for its welcome. */
+function startStandbyDial(): TraceReplay {
+  const replay = new TraceReplay({ addresses: ['g0:1', 'g1:1'], listed: ['g0:1/', 'g1:1/'], steps: [] }, 0);
+  applyInputs(replay, 0, 'start', '0 connected', '0 welcome topology 0 1');
+  applyInputs(replay, 60_000, 'tick', '1 connected');
+  return replay;
+}
+
+/** Returns the last output. */
+function applyInputs(replay: TraceReplay, now: number, ...inputs: string[]): string | undefined {
+  for (const input of inputs) replay.applyInput(now, input);
+  return replay.outputs.at(-1);
+}
+
+it('moves to the standby after a malformed error, and while idle in an outage', () => {
+  for (const input of ['0 error 1', '0 pong 60000 0']) {
+    assert.equal(applyInputs(startStandbyDial(), 60_000, '1 welcome topology 1 1', input), 'activate 1');
+  }
+});
+
+it('keeps an idle connection in an outage until another gateway reports a primary', () => {
+  const replay = startStandbyDial();
+  applyInputs(replay, 60_000, '1 lost', '0 pong 60000 0');
+  assert.equal(
+    applyInputs(replay, 62_000, 'tick', '2 connected', '2 welcome topology 1 1', '2 pong 0 0'),
+    'activate 2',
+  );
+  assert.ok(!replay.outputs.includes('close 0'));
+});

@@ -40,13 +40,6 @@ func (q *Queue[T]) Pop() T {
 	return item
 }
 
-// RemoveAt removes the item at an index of GetItems. Its cost is proportional to index.
-func (q *Queue[T]) RemoveAt(index int) {
-	items := q.GetItems()
-	copy(items[1:], items[:index])
-	q.Pop()
-}
-
 // RemoveIf removes the items for which shouldRemove is true and keeps the order of the others.
 func (q *Queue[T]) RemoveIf(shouldRemove func(T) bool) {
 	q.items = q.items[:q.headIndex+len(slices.DeleteFunc(q.GetItems(), shouldRemove))]

@@ -203,11 +203,9 @@ func (c *Connection) handlePong(now time.Duration, frame wire.ClientFrame) error
 	case c == s.candidate:
 		// The gateway holds the hello until it has a primary and room in its queue.
 		c.pingTime, c.deadline = 0, now+s.getConnectTimeout()
-	case c == s.active && isOutageTooLong && (s.isWaiting() || s.hasReadyStandby()):
+	case c == s.active && isOutageTooLong && (s.isWaiting() || s.canLeaveWhileIdle()):
 		// An idle session moves too, because this gateway cannot refresh it.
 		s.handleUnhealthyActive(now, healthNoPrimary)
-	case c == s.active && isOutageTooLong && s.standby == nil && s.group.directory.countChoices() > 1:
-		return ErrNoPrimary
 	case c == s.standby && pong.HasLatency && c.pingTime != 0:
 		roundTrip := now - c.pingTime
 		c.endPing()

@@ -120,11 +120,13 @@ func (s *Session) checkConnections(now time.Duration) {
 	shouldReturn := !isAtPreferred && group.drawOneIn(1<<(max(d.failbackExponent, 1)-1))
 	switch {
 	case s.needsStandby(now):
-		s.dialBestGateway(now)
+		if s.dialBestGateway(now); s.candidate != nil {
+			return
+		}
 	case shouldReturn && s.standby != nil && s.standby.gatewayIndex != d.preferredIndex:
 		s.dialGateway(now, d.preferredIndex)
 	}
-	if s.candidate == nil && s.hedging.recheckTime == NoDeadline {
+	if s.hedging.recheckTime == NoDeadline {
 		s.sendProbe(now, probeCause{latency: s.hedging.smoothedLatency, isRoutine: true, shouldReturn: shouldReturn})
 	}
 }

@@ -113,6 +113,10 @@ func (s *Session) hasReadyStandby() bool {
 	return s.standby != nil && s.standby.pingTime == 0 && s.standby.outageDeadline == 0
 }
 
+func (s *Session) canLeaveWhileIdle() bool {
+	return s.hasReadyStandby() || s.standby == nil && s.group.directory.countChoices() > 1
+}
+
 // recordActiveFailure resets the backoff, unless the gateway has accepted the connection only to fail it.
 func (s *Session) recordActiveFailure() {
 	if s.active.hasServed {

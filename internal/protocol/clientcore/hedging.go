@@ -191,7 +191,7 @@ func (s *Session) compareGateways(now, roundTrip time.Duration, pong wire.Client
 		// A random holdOffTime keeps the clients that leave one gateway together from moving again together.
 		h.holdOffTime = now + s.group.drawDelay(s.group.getRefillInterval())
 		s.moveToStandby(now)
-	case canMove && canReturn:
+	case canMove && (canReturn || s.active.health == healthNoPrimary && !s.isWaiting()):
 		s.moveToStandby(now)
 	case isLate:
 		// pong.RecentLatency estimates the remaining duration of the stall, and delays nextProbeTime.

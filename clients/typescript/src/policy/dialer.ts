@@ -116,9 +116,10 @@ export class Dialer {
     if (isAtPreferred) this.#departureCount = Math.max(this.#departureCount - 1, 0);
     this.#checkTime = now + policy.jitter.drawSpreadDelay(CHECK_INTERVAL_MS);
     const shouldReturn = !isAtPreferred && policy.jitter.drawOneIn(2 ** Math.max(this.#departureCount - 1, 0));
-    if (policy.needsStandby(now)) this.#dialBestGateway(now);
+    const needsStandby = policy.needsStandby(now);
+    if (needsStandby) this.#dialBestGateway(now);
     else if (shouldReturn && policy.standby?.entry !== this.preferred) policy.dialGateway(now, this.preferred);
-    if (policy.candidate === undefined) policy.hedging.sendRoutineProbe(now, shouldReturn);
+    if (!needsStandby || policy.candidate === undefined) policy.hedging.sendRoutineProbe(now, shouldReturn);
   }
 
   #dialBestGateway(now: number): void {

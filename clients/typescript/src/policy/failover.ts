@@ -7,7 +7,6 @@ import { Hedging } from './hedging.js';
 import { applyBackoff, type Jitter, PONG_TIMEOUT_MS, PRIMARY_OUTAGE_TIMEOUT_MS } from './timing.js';
 
 const MAX_OUTAGE_EXPONENT = 3;
-const NO_PRIMARY_MESSAGE = 'the gateway has no contact with a primary';
 /** The number of rounds after which refusals end a client that has been registered. */
 const REFUSED_ROUND_COUNT = 2;
 
@@ -271,16 +270,14 @@ export class ConnectionPolicy {
     else connection.outageDeadline ??= now + this.#drawOutageTimeout(connection, outageMs);
     const isOutageTooLong = now >= (connection.outageDeadline ?? Infinity);
     if (connection === this.candidate && isOutageTooLong && this.directory.countChoices() > 1) {
-      this.handleLostConnection(now, connection, new GatewayTimeoutError(NO_PRIMARY_MESSAGE));
+      this.handleLostConnection(now, connection, new GatewayTimeoutError('the gateway has no contact with a primary'));
     } else if (connection === this.candidate) {
       // The gateway holds the hello until it has a primary and room in its queue.
       connection.pingTime = undefined;
       connection.deadline = now + this.dialer.connectTimeout;
-    } else if (connection === this.active && isOutageTooLong && (this.owner.isWaiting || this.#getReadyStandby())) {
+    } else if (connection === this.active && isOutageTooLong && (this.owner.isWaiting || this.#canLeaveWhileIdle())) {
       // An idle session moves too, because this gateway cannot refresh it.
       this.#handleUnhealthy(now, connection, 'noPrimary');
-    } else if (connection === this.active && isOutageTooLong && !this.standby && this.directory.countChoices() > 1) {
-      this.handleLostConnection(now, connection, new GatewayTimeoutError(NO_PRIMARY_MESSAGE));
     } else if (connection === this.standby && recentLatencyMs !== undefined && connection.pingTime !== undefined) {
       const roundTrip = now - connection.pingTime;
       connection.endPing();
@@ -314,6 +311,10 @@ export class ConnectionPolicy {
   #getReadyStandby(): Connection | undefined {
     const { standby } = this;
     return standby?.pingTime === undefined && standby?.outageDeadline === undefined ? standby : undefined;
+  }
+
+  #canLeaveWhileIdle(): boolean {
+    return this.standby === undefined ? this.directory.countChoices() > 1 : this.#getReadyStandby() !== undefined;
   }
 
   /** Resets the backoff, unless the gateway has accepted the connection only to fail it. */

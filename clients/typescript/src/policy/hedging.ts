@@ -122,11 +122,12 @@ export class Hedging {
     const canMove = outage === 0 && active !== undefined && standby !== undefined && !owner.isCloseSent;
     const isFaster = activeLatency > 1.5 * standbyLatency + MIN_LATENCY_GAIN_MS;
     const isSlower = standbyLatency >= 2 * (this.#smoothedLatency || standbyLatency) + MIN_PROBE_MARGIN_MS;
+    const canReturn = shouldReturn && standby?.entry === dialer.preferred && !isLate && !isSlower;
     if (canMove && (isFaster || active.health === 'silent')) {
       // All clients of a slow gateway move together, and may overload the next. They must not move on together.
       this.#holdOffTime = now + jitter.drawDelay(REFILL_INTERVAL_MS);
       this.#moveToStandby(now, active, standby);
-    } else if (canMove && shouldReturn && standby.entry === dialer.preferred && !isLate && !isSlower) {
+    } else if (canMove && (canReturn || (active.health === 'noPrimary' && !owner.isWaiting))) {
       this.#moveToStandby(now, active, standby);
     } else if (isLate) {
       // A stall is expected to last as long again.
