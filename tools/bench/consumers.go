@@ -60,26 +60,33 @@ func (c *coordinator) startConsumers(ctx context.Context, layout venue.Layout) e
 }
 
 // readSnapshot reads a snapshot of the change feed at consumers.snapshot_at_s after origin, unless drained is closed
-// before. An empty snapshot measures nothing, so it is read again while the load lasts. A failure aborts the run.
+// before. A failure aborts the run.
 func (c *coordinator) readSnapshot(ctx context.Context, origin time.Duration, drained <-chan struct{}) {
 	delay := workload.ConvertSeconds(c.workload.Consumers.SnapshotAtS)
 	if delay == 0 || c.options.IsNullServer || !sleepUntil(ctx, origin+delay, drained) {
 		return
 	}
-	const retryDelay = 50 * time.Millisecond
-	for {
-		startTime := eventloop.ReadClock()
-		changeCount, err := consumer.ReadSnapshot(ctx, c.cluster.feedAddresses, c.cluster.credentialPath)
-		if err != nil {
-			c.abortRun(fmt.Errorf("read a snapshot of the change feed: %w", err))
-			return
-		}
-		endTime := eventloop.ReadClock()
-		c.printProgress("Read a snapshot of %d changes in %.1f s", changeCount, (endTime - startTime).Seconds())
-		if changeCount > 0 || !sleepUntil(ctx, endTime+retryDelay, drained) {
-			return
-		}
+	startTime := eventloop.ReadClock()
+	changeCount, err := consumer.ReadSnapshot(ctx, c.cluster.feedAddresses, c.cluster.credentialPath)
+	if err != nil {
+		c.abortRun(fmt.Errorf("read a snapshot of the change feed: %w", err))
+		return
 	}
+	c.printProgress("Read a snapshot of %d changes in %.1f s", changeCount,
+		(eventloop.ReadClock() - startTime).Seconds())
+}
+
+// waitForInitialSales waits until every local replica has executed the sales of inventory.initial_sold_fraction, if a
+// snapshot is due. The snapshot of a lagging replica would omit them.
+func (c *coordinator) waitForInitialSales(ctx context.Context) error {
+	if c.workload.Consumers.SnapshotAtS == 0 || c.workload.Inventory.InitialSoldFraction == 0 ||
+		c.cluster.local == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
+	defer cancel()
+	_, err := c.cluster.local.CompareStateHashes(ctx)
+	return err
 }
 
 // waitForConsumers returns when they have the changes of all acknowledged writes, or after deliveryTimeout.

@@ -257,7 +257,10 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 	if err := c.venue.CreateShows(ctx); err != nil {
 		return err
 	}
-	return c.venue.SellSeats(ctx, c.workload.Inventory.InitialSoldFraction, c.workload.Seed)
+	if err := c.venue.SellSeats(ctx, c.workload.Inventory.InitialSoldFraction, c.workload.Seed); err != nil {
+		return err
+	}
+	return c.waitForInitialSales(ctx)
 }
 
 func (c *coordinator) connectClients(ctx context.Context, layout venue.Layout) error {
