@@ -73,9 +73,21 @@ func (im *importer) buildLabelEvent(r seatReference, hasGapBefore bool) reservat
 // labelOperatorSeats labels the seats that an operator has added to a section before the import stages any there.
 // Otherwise findStagedSeats would attribute the staged seats of an interrupted import to the operator.
 func (im *importer) labelOperatorSeats(ctx context.Context) error {
-	return im.writeSeats(ctx, im.filterSeats(func(r seatReference) bool {
+	seats := im.filterSeats(func(r seatReference) bool {
 		return r.plan.isGrowing() && r.isNew() && r.plan.seatIndexes[r.index] < r.plan.firstStagedIndex
-	}))
+	})
+	if len(seats) == 0 {
+		return nil
+	}
+	// The gaps that a new seat implies precede its label, because isNew is false for it in a repeated import.
+	if err := im.separateReplacedNeighbors(ctx); err != nil {
+		return err
+	}
+	im.report.SeparatedNeighborCount = 0 // Import counts them again with the final indexes.
+	if err := im.updateExistingGaps(ctx); err != nil {
+		return err
+	}
+	return im.writeSeats(ctx, seats)
 }
 
 func (im *importer) writeNewSeats(ctx context.Context) error {
