@@ -18,7 +18,8 @@ type ReplicaMetadata struct {
 	// UnverifiedIncrement is what claims have added to the replica's own generation since its last verification.
 	UnverifiedIncrement uint64
 	// IsFirstDisk says, until the first verification, that no peer knew a generation of this replica when the
-	// directory joined their history. So no earlier disk of the replica has acknowledged an op.
+	// directory joined their history, or that the directory has entered a successor history. So no earlier disk of the
+	// replica has acknowledged an op of HistoryID.
 	IsFirstDisk bool
 }
 
