@@ -303,6 +303,8 @@ func (m *replicaMonitor) checkStreamSource(previous, current *replicaHealth) {
 	case isDataDue && silence > m.stream.getSilenceTimeout():
 		m.stream.timeoutCount++
 		m.cancelStream(errStreamSilent)
+	case m.stream.isOpen.Load() && previous.isHealthy() && !isDataDue:
+		m.stream.timeoutCount = 0
 	}
 }
 
