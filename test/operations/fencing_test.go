@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -196,6 +197,13 @@ func TestAnyMajorityResumesAfterStopsInTurnThatKeepTheWatermark(t *testing.T) {
 	}
 	d.startNode(ids[0])
 	d.startNode(ids[1])
-	d.waitForPrimary() // A command fails at once if no node listens yet.
+	// A command fails at once if no node listens yet. Its own timeout bounds the resumption.
+	waitUntil(t, func() error {
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", d.cluster.Replicas[0].ClientAddress)
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	})
 	d.holdSeat(1)
 }

@@ -222,7 +222,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		httpServer.Close()
 		return err
 	}
-	p.Logger.Info("stopping")
+	p.Logger.Info("stopping", "cause", context.Cause(ctx))
 	p.announceStop()
 	p.transferPrimary()
 	var httpDrain sync.WaitGroup
