@@ -6,6 +6,5 @@ Model-run reviews found these by reading. They are open, and no fix was tried.
 | --- | --- | --- |
 | A datagram reset needs no key | A restarted gateway has no key. Ignoring its resets would delay each failover, and a reset token changes the protocol. | `TestKnownBugResetNeedsNoKey` |
 | A revoked node key poses as a server to HTTP callers | They check only the authority. | `TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers` |
-| The benchmark's control port accepts any worker | It needs a shared secret and its flag. | `TestKnownBugCoordinatorAcceptsAWorkerWithoutACredential` |
 | A sales credential changes any reservation of its channel | A reservation records only the channel. | `TestKnownBugSalesCredentialChangesAnyReservationOfItsChannel` |
 | A revocation needs its files copied | The registry is not replicated. | `TestKnownBugRevocationNeedsItsFilesCopied` |

@@ -101,6 +101,8 @@ func newBenchCommand() *cobra.Command {
 		"the running cluster has no other client, so check that it executed nothing else")
 	flags.StringVar(&f.listenAddress, "listen", "",
 		"accept --workers remote workers at this `host:port` instead of starting local ones")
+	flags.StringVar(&options.WorkerSecretPath, "worker-secret", "",
+		"`file` with a secret that each remote worker must have; required for a cluster with TLS")
 	flags.DurationVar(&options.WorkerTimeout, "worker-timeout", 5*time.Minute,
 		"how long to wait for the next remote worker")
 	flags.StringVar(&f.jsonPath, "json", "", "write the report to this `file` as JSON")

@@ -30,6 +30,8 @@ func newBenchWorkerCommand() *cobra.Command {
 	flags.IntVar(&options.ThreadCount, "threads", 1,
 		"number of event loops; a worker's share of the clients is proportional to it")
 	flags.StringVar(&options.CredentialPath, "credential", "", "client credential `file` of a cluster with TLS")
+	flags.StringVar(&options.SecretPath, "worker-secret", "",
+		"`file` with the coordinator's --worker-secret; required for a cluster with TLS")
 	flags.DurationVar(&dialTimeout, "timeout", 5*time.Minute, "how long to wait for the coordinator to start")
 	flags.StringVar(&options.CPUProfilePath, "cpu-profile", "", "write a CPU profile of the load to this `file`")
 	return command

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"runtime"
@@ -201,6 +202,13 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 func (c *coordinator) startWorkers(ctx context.Context, p plan) error {
 	c.workers = newWorkerPool(measure.RoleGenerator, p.workerCount, c.samples, c.abortRun)
 	if listener := c.options.WorkerListener; listener != nil {
+		tlsConfig, err := control.LoadTLSConfig(c.options.WorkerSecretPath, c.cluster.credentialPath != "")
+		if err != nil {
+			return err
+		}
+		if tlsConfig != nil {
+			listener = tls.NewListener(listener, tlsConfig)
+		}
 		c.printProgress("Waiting for %d workers at %s", p.workerCount, listener.Addr())
 		c.workers.acceptRemoteWorkers(listener)
 	} else {

@@ -65,6 +65,8 @@ type Options struct {
 	// WorkerListener, if not nil, accepts WorkerCount remote workers, and no local one is started.
 	// Run closes it.
 	WorkerListener net.Listener
+	// WorkerSecretPath is the file with the secret that remote workers must have. A cluster with TLS requires it.
+	WorkerSecretPath string
 	// WorkerTimeout bounds the wait for the next remote worker.
 	WorkerTimeout time.Duration
 	// WorkerCount and ThreadCount (of all local workers together) are derived from the workload if 0.
@@ -98,6 +100,8 @@ func (options *Options) validate() error {
 		return fmt.Errorf("gateway count is %d, expected 0 to %d", *options.GatewayCount, workload.MaxGatewayCount)
 	case options.WorkerListener != nil && (options.WorkerCount == 0 || !options.hasRunningCluster()):
 		return errors.New("remote workers need a worker count and the addresses of a running cluster")
+	case options.WorkerListener == nil && options.WorkerSecretPath != "":
+		return errors.New("a worker secret applies only to remote workers")
 	case options.hasRunningCluster() &&
 		(options.GatewayCount != nil || len(options.Overrides) > 0 || options.HasRandomFaults):
 		return errors.New("a gateway count, configuration overrides and random faults apply only to a local cluster, " +

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -116,6 +117,10 @@ func (pool *workerPool) serveConnection(netConn net.Conn, isLocal bool) {
 		return
 	}
 	handle, err := pool.registerWorker(conn)
+	if plaintext, isRecordError := errors.AsType[tls.RecordHeaderError](err); isRecordError && plaintext.Conn != nil {
+		_ = control.NewConn(plaintext.Conn).Send(control.Message{Error: "this run requires --worker-secret"})
+		return
+	}
 	if err != nil {
 		// A stray connection to the listener is told why it is refused and does not affect the run.
 		_ = conn.Send(control.Message{Error: err.Error()})

@@ -3,6 +3,7 @@ package worker
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -50,6 +51,8 @@ type Options struct {
 	ThreadCount int
 	// CredentialPath is the client credential file, or empty for a cluster without TLS.
 	CredentialPath string
+	// SecretPath is the file with the secret of a remote coordinator. RunRemote requires it with CredentialPath.
+	SecretPath string
 	// CPUProfilePath, if set, receives a CPU profile of the load.
 	CPUProfilePath string
 	// IsLocal means that the coordinator runs on the same machine.
@@ -69,11 +72,15 @@ func RunRemote(ctx context.Context, address string, dialTimeout time.Duration, o
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return fmt.Errorf("coordinator address %q: expected host:port", address)
 	}
+	tlsConfig, err := control.LoadTLSConfig(options.SecretPath, options.CredentialPath != "")
+	if err != nil {
+		return err
+	}
 	dialer := net.Dialer{Deadline: time.Now().Add(dialTimeout)}
 	for {
 		conn, err := dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
-			return Run(ctx, conn, options)
+			return authenticateAndRun(ctx, conn, tlsConfig, options)
 		}
 		if time.Until(dialer.Deadline) < dialRetryInterval {
 			return fmt.Errorf("no coordinator answered within %v: %w", dialTimeout, err)
@@ -84,6 +91,21 @@ func RunRemote(ctx context.Context, address string, dialTimeout time.Duration, o
 		case <-time.After(dialRetryInterval):
 		}
 	}
+}
+
+// authenticateAndRun calls Run, after a TLS handshake unless tlsConfig is nil.
+func authenticateAndRun(ctx context.Context, conn net.Conn, tlsConfig *tls.Config, options Options) error {
+	if tlsConfig == nil {
+		return Run(ctx, conn, options)
+	}
+	handshakeContext, cancel := context.WithTimeout(ctx, SilenceTimeout)
+	defer cancel()
+	tlsConn := tls.Client(conn, tlsConfig)
+	if err := tlsConn.HandshakeContext(handshakeContext); err != nil {
+		_ = conn.Close()
+		return fmt.Errorf("the coordinator did not prove that it has the same --worker-secret: %w", err)
+	}
+	return Run(ctx, tlsConn, options)
 }
 
 type worker struct {
