@@ -254,6 +254,7 @@ func (c *cluster) restoreLinks() {
 		for index := range source.links {
 			source.links[index].isCut.Store(false)
 			source.links[index].delay.Store(0)
+			source.links[index].dropsRepair.Store(false)
 		}
 	}
 }

@@ -35,8 +35,8 @@ func (g *generator) drawDenseHold(seats reservation.Seats) reservation.Event {
 	return hold
 }
 
-// catchUpThroughSpool slows the repair of a lagging backup until it spools live prepares. The second time, the
-// primary is killed at that moment.
+// catchUpThroughSpool withholds the repair responses to a lagging backup until it spools live prepares, so its gap
+// stays open at any rate of the flood. The second time, the primary is killed at that moment.
 func (f *injector) catchUpThroughSpool() {
 	for _, killsPrimary := range []bool{false, true} {
 		primary := f.waitUntilHealthy()
@@ -46,6 +46,7 @@ func (f *injector) catchUpThroughSpool() {
 			f.requireSustainedService()
 			for index := range f.replicaCount {
 				f.nodes[backup].links[index].delay.Store(int64(500 * time.Millisecond))
+				f.nodes[index].links[backup].dropsRepair.Store(true)
 			}
 			f.startNodes(backup)
 			f.setError(waitUntil(f.ctx, fmt.Sprintf("replica-%d spools prepares", backup), func() bool {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,8 @@ import (
 type link struct {
 	isCut atomic.Bool
 	delay atomic.Int64 // Nanoseconds before each write, which also limits the bandwidth.
+	// dropsRepair discards the peer messages on repair links. It has no effect with TLS.
+	dropsRepair atomic.Bool
 }
 
 // proxy carries the connections that one node dials to one replica. A cut link delivers nothing,
@@ -54,7 +57,7 @@ func (p *proxy) serveConnection(ctx context.Context, source net.Conn, targetAddr
 	defer target.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() { defer cancel(); p.outbound.copyStream(ctx, target, source) }()
+	go func() { defer cancel(); p.outbound.copyStream(ctx, target, p.outbound.filterRepair(source)) }()
 	go func() { defer cancel(); p.inbound.copyStream(ctx, source, target) }()
 	<-ctx.Done()
 }
@@ -68,7 +71,7 @@ func (l *link) waitUntilRestored(ctx context.Context) bool {
 	return true
 }
 
-func (l *link) copyStream(ctx context.Context, destination, source net.Conn) {
+func (l *link) copyStream(ctx context.Context, destination net.Conn, source io.Reader) {
 	buffer := make([]byte, 64<<10)
 	for {
 		byteCount, err := source.Read(buffer)
