@@ -22,6 +22,8 @@ type firewall struct {
 	isBlocked   atomic.Bool
 	// dropsLargePackets ends each flow at its first TLS record above maxSmallPacketSize.
 	dropsLargePackets atomic.Bool
+	// packetDelay is the number of nanoseconds between each read and its write.
+	packetDelay atomic.Int64
 
 	mutex sync.Mutex
 	// flows holds the connections that the dialer has not closed.
@@ -111,6 +113,7 @@ func (f *firewall) copyPackets(current *flow, source, destination net.Conn) {
 			current.isForgotten.Store(true)
 		}
 		if !current.isForgotten.Load() {
+			time.Sleep(time.Duration(f.packetDelay.Load()))
 			if _, writeErr := destination.Write(buffer[:size]); errors.Join(readErr, writeErr) != nil {
 				_ = destination.Close()
 			}

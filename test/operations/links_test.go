@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -149,7 +147,17 @@ func TestPrimaryThatLosesLargePacketsIsReportedAndReplaced(t *testing.T) {
 
 func TestFailureTimeoutAboveTwoSecondsIsHonored(t *testing.T) {
 	t.Parallel()
-	d := deployCluster(t, 3, 1, "replica.failure_timeout=30s")
+	d := initializeCluster(t, 3, 1, "replica.failure_timeout=30s")
+	// A primary with twice the latency of a backup transfers its role, whatever failure_timeout is. A common delay
+	// between the replicas keeps the scheduling delays of a busy machine below that ratio.
+	for id, firewalls := range d.installFirewalls(time.Hour) {
+		for _, f := range firewalls {
+			if id.Kind == config.KindReplica {
+				f.packetDelay.Store(int64(100 * time.Millisecond))
+			}
+		}
+	}
+	d.startAllNodes()
 	load := d.startLoad()
 	ids, view := d.waitForPrimary(), d.getStatus().View
 	// Each pause exceeds the timeouts of the links at the default failure_timeout.
@@ -164,24 +172,8 @@ func TestFailureTimeoutAboveTwoSecondsIsHonored(t *testing.T) {
 		}
 		load.waitForProgress()
 	}
-	// On a busy machine a slow primary transfers its role, whatever failure_timeout is. No other view may begin.
-	views, isTransferView := []uint64{d.getStatus().View}, map[uint64]bool{}
-	viewChangePattern := regexp.MustCompile(`(?s)(.*?)"changing the view" \S+ view=(\d+) reason="([^"]*)"`)
-	for _, id := range ids {
-		for _, match := range viewChangePattern.FindAllStringSubmatch(d.machines[id].readLog(), -1) {
-			precedingLines, reason := match[1], match[3]
-			loggedView, err := strconv.ParseUint(match[2], 10, 64)
-			require.NoError(t, err)
-			views = append(views, loggedView)
-			if strings.Contains(precedingLines, "to a faster replica") && strings.Contains(reason, "has handed over") {
-				isTransferView[loggedView] = true
-			}
-		}
-	}
-	for _, actual := range views {
-		if actual > view && !isTransferView[actual] {
-			t.Errorf("view %d began after view %d without a transfer by a slow primary", actual, view)
-		}
+	if actual := d.getStatus().View; actual != view {
+		t.Errorf("the view is %d, expected %d", actual, view)
 	}
 	load.stopAndVerify()
 }
