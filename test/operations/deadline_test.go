@@ -3,6 +3,8 @@ package operations_test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -29,6 +31,10 @@ func TestWritesThatWaitedForPausedNodesDoNotApply(t *testing.T) {
 	}
 
 	var delayedWrites []func() error
+	var sentCount atomic.Int64
+	tracedContext := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
+		WroteRequest: func(httptrace.WroteRequestInfo) { sentCount.Add(1) },
+	})
 	for _, address := range addresses {
 		for _, key := range []string{"", address} {
 			caller, seats := d.newHTTPCaller(), reservation.Seats{Show: 1, Seat: uint32(len(delayedWrites))}
@@ -38,7 +44,7 @@ func TestWritesThatWaitedForPausedNodesDoNotApply(t *testing.T) {
 			requireText(t, body, `"status":"ok"`)
 			seats.Section = 1
 			delayedWrites = append(delayedWrites, func() error {
-				code, body, err := caller.postOperation(t.Context(), address, "hold", key, formatSeatBody(seats))
+				code, body, err := caller.postOperation(tracedContext, address, "hold", key, formatSeatBody(seats))
 				if err == nil && code != http.StatusGatewayTimeout {
 					return fmt.Errorf("the write with key %q to %s got %d %s, expected 504", key, address, code, body)
 				}
@@ -60,6 +66,12 @@ func TestWritesThatWaitedForPausedNodesDoNotApply(t *testing.T) {
 	for _, write := range delayedWrites {
 		group.Go(write)
 	}
+	waitUntil(t, func() error {
+		if count := int(sentCount.Load()); count < len(delayedWrites) {
+			return fmt.Errorf("%d writes are sent, expected %d", count, len(delayedWrites))
+		}
+		return nil
+	})
 	time.Sleep(multibatch.MaxWriteAge + time.Second)
 	for _, id := range pausedIDs {
 		require.NoError(t, d.machines[id].process.Process.Signal(syscall.SIGCONT))

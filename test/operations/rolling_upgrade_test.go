@@ -1,8 +1,10 @@
 package operations_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -56,21 +58,43 @@ func (u rollingUpgrade) replaceDisk(id config.NodeID) {
 	}
 }
 
+const maxRotationTransferCount = 12
+
 // rotatePrimary makes each replica the primary, and compares the state hashes each time.
 func (u rollingUpgrade) rotatePrimary() {
-	const maxTransferCount = 12
-	primaries := map[config.NodeID]bool{}
-	for range maxTransferCount {
+	primaries, ids := map[config.NodeID]bool{}, u.cluster.GetNodeIDs()[:len(u.cluster.Replicas)]
+	for range maxRotationTransferCount {
 		primaries[u.waitForPrimary()[0]] = true
 		u.waitForProgress()
 		u.compareStateHashes()
-		if len(primaries) == len(u.cluster.Replicas) {
+		if len(primaries) == len(ids) {
 			return
 		}
 		u.runCommand(0, "transfer-primary")
 		u.waitUntilHealthy()
 	}
-	u.t.Fatalf("the primaries of %d transfers were %v, expected every replica", maxTransferCount, primaries)
+	// A transfer skips a backup that is clearly slower than another, so that other one must be down.
+	for _, id := range ids {
+		if primaries[id] {
+			continue
+		}
+		backups := slices.DeleteFunc(u.waitForPrimary()[1:], func(other config.NodeID) bool { return other == id })
+		u.restartNode(backups[0], func(*testing.T, string) { u.transferPrimaryTo(id) })
+		u.compareStateHashes()
+	}
+}
+
+// transferPrimaryTo requires that only id and one other replica run.
+func (u rollingUpgrade) transferPrimaryTo(id config.NodeID) {
+	for range maxRotationTransferCount {
+		isPrimary := u.waitForPrimary()[0] == id
+		u.waitForProgress()
+		if isPrimary {
+			return
+		}
+		u.runCommand(0, "transfer-primary")
+	}
+	u.t.Fatalf("%s is not the primary after %d transfers between two replicas", id, maxRotationTransferCount)
 }
 
 func (d *deployment) waitForRulesVersion(expected wire.RulesVersion) {
@@ -148,6 +172,34 @@ func TestKilledClusterOfTheThirdReleaseUpgradesAndRestores(t *testing.T) {
 	testUpgradeAfterKill(t, thirdReleaseCommit)
 }
 
+// createReleaseBackup runs the backup command of commit. That of releaseCommit does not wait through a view change, so
+// it is repeated if it fails while the view changes. Any other failure ends the test.
+func (d *deployment) createReleaseBackup(commit, path string) {
+	getServingView := func() (view uint64) {
+		waitUntil(d.t, func() error {
+			status := d.getStatus()
+			if view = status.View; status.Primary == nil {
+				return fmt.Errorf("no primary: %q", status.Problems)
+			}
+			return nil
+		})
+		return view
+	}
+	waitUntil(d.t, func() error {
+		view := getServingView()
+		output, exitCode := runPacklog(d.t, d.directory, "backup", path)
+		if exitCode == 0 {
+			return nil
+		}
+		err := fmt.Errorf("packlog backup exited with %d, starting in view %d:\n%s", exitCode, view, output)
+		if commit != releaseCommit || getServingView() == view {
+			d.t.Fatal(err)
+		}
+		d.t.Log(err)
+		return err
+	})
+}
+
 func testUpgradeAfterKill(t *testing.T, commit string) {
 	for name, killReplica := range map[string]func(*deployment, config.NodeID){
 		"same boot": (*deployment).killNode, "after a reboot": (*deployment).powerOffMachine,
@@ -157,7 +209,7 @@ func testUpgradeAfterKill(t *testing.T, commit string) {
 			d := deployReleasedCluster(t, commit, 3, 0, frequentCheckpoints, "archive_directory="+archiveDirectory)
 			stopReleaseClient, load, httpLoad := d.startReleaseClient(commit), d.startLoad(), d.startHTTPLoad()
 			d.compareStateHashes()
-			d.runCommand(0, "backup", backupPath)
+			d.createReleaseBackup(commit, backupPath)
 			httpLoad.stopAndVerify()
 
 			for _, id := range d.cluster.GetNodeIDs() {

@@ -8,7 +8,21 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/samplevenue"
+	"github.com/palomar-seats/packlog/reservation"
 )
+
+// holdOrReuseSeat is holdSeat until most of the section is held. It then holds and releases seat 0.
+func (f *fixture) holdOrReuseSeat() {
+	const maxHeldCount = 500
+	if f.heldCount < maxHeldCount {
+		f.holdSeat()
+		return
+	}
+	id, seats := reservation.NewID(), reservation.Seats{Show: samplevenue.Show, Quantity: 1}
+	_, err := f.session.ApplyAll(f.ctx, reservation.NewHold(seats, id, id, 0), reservation.NewRelease(seats, id))
+	require.NoError(f.t, err)
+}
 
 func TestSlowPrimaryLosesItsRole(t *testing.T) {
 	t.Parallel()
@@ -27,7 +41,7 @@ func TestSlowPrimaryLosesItsRole(t *testing.T) {
 			slowID := config.NewReplicaID(f.waitForPrimary())
 			require.NoError(t, slowDown(f.Cluster, slowID))
 			require.NoError(t, admin.RetryUntilSuccess(f.ctx, func() error {
-				f.holdSeat()
+				f.holdOrReuseSeat()
 				if f.waitForPrimary() == slowID.Index {
 					return fmt.Errorf("%s is still the primary", slowID)
 				}
