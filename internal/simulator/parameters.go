@@ -145,7 +145,7 @@ func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {
 		ReconnectDelay:       10 * millisecond,
 		MaxReconnectDelay:    100 * millisecond,
 		PingDelay:            drawOneOf(random, 50*millisecond, 200*millisecond),
-		PongTimeout:          600 * millisecond,
+		PongTimeout:          drawOneOf(random, 600*millisecond, 1500*millisecond),
 		PrimaryOutageTimeout: drawOneOf(random, 50*millisecond, 300*millisecond),
 		RetryTimeout:         drawOneOf(random, 100*millisecond, 500*millisecond),
 	}
