@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,7 +101,7 @@ func CheckLinearizability(
 ) (LinearizabilityResult, error) {
 	const seatsPerTask = 256
 	operations, offsets := groupOperationsBySeat(shape.SeatCount, chunks)
-	specification, isSearched := newSeatSpecification(shape.HasExpiry), findUnknownSearchSections(shape, chunks)
+	specification, searches := newSeatSpecification(shape.HasExpiry), groupUnknownSearches(shape, chunks)
 	var (
 		result   LinearizabilityResult
 		mutex    sync.Mutex
@@ -118,9 +119,13 @@ func CheckLinearizability(
 					if offsets[seat] == offsets[seat+1] {
 						continue
 					}
-					outcome := checkSeat(specification, operations[offsets[seat]:offsets[seat+1]], seatTimeout)
-					if outcome == porcupine.Illegal && len(isSearched) > 0 && isSearched[seat/shape.SeatsPerSection] {
-						outcome = porcupine.Unknown
+					seatOperations := operations[offsets[seat]:offsets[seat+1]]
+					outcome := checkSeat(specification, seatOperations, seatTimeout)
+					if outcome == porcupine.Illegal && len(searches) > 0 {
+						seatOperations = slices.Concat(seatOperations, searches[seat/shape.SeatsPerSection])
+						if checkSeat(specification, seatOperations, seatTimeout) != porcupine.Illegal {
+							outcome = porcupine.Unknown
+						}
 					}
 					mutex.Lock()
 					result.addOutcome(uint32(seat), outcome)
@@ -144,16 +149,25 @@ func (result *LinearizabilityResult) addOutcome(seat uint32, outcome porcupine.C
 	}
 }
 
-func findUnknownSearchSections(shape history.Shape, chunks []*history.Chunk) map[int]bool {
-	sections := map[int]bool{}
+// groupUnknownSearches returns, by section, the best available holds with unknown outcome as holds of any one seat.
+func groupUnknownSearches(shape history.Shape, chunks []*history.Chunk) map[int][]seatOperation {
+	searches := map[int][]seatOperation{}
 	for _, chunk := range chunks {
 		for request, events := range chunk.IterateRequests() {
-			if request.Quantity != 0 && request.Outcome != history.OutcomeAcknowledged {
-				sections[int(events[0].Seat)/shape.SeatsPerSection] = true
+			if request.Quantity == 0 || request.Outcome == history.OutcomeAcknowledged ||
+				request.Outcome == history.OutcomeNotApplied {
+				continue
+			}
+			for _, event := range events {
+				section := int(event.Seat) / shape.SeatsPerSection
+				searches[section] = append(searches[section], seatOperation{
+					earliest: request.Sent - chunk.ClockError, latest: math.MaxInt64, event: event,
+					operation: reservation.OperationHold, timeoutSeconds: request.TimeoutSeconds,
+				})
 			}
 		}
 	}
-	return sections
+	return searches
 }
 
 func checkSeat(specification porcupine.Model, operations []seatOperation, timeout time.Duration) porcupine.CheckResult {
