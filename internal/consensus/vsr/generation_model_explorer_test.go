@@ -103,6 +103,10 @@ func (e *modelExplorer) verifyProcesses(s *modelState) {
 		if isRecovery && e.model.needsPrimaryReply() {
 			s.recordRecovery(index)
 		}
+		active := &s.replicas[index].active
+		if e.model.checksTrustedStarts && active.status == modelDeferred && active.isSuperseded {
+			e.reportViolation(violationStart)
+		}
 		violation := s.verifyProcess(index, isRecovery)
 		if violation != "" {
 			e.reportViolation(violation)

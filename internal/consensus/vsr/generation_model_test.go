@@ -95,6 +95,8 @@ type generationModel struct {
 	isUnreduced bool
 	// checksOnlyStarts disables violationMajority.
 	checksOnlyStarts bool
+	// checksTrustedStarts extends violationStart to a trusted process that was paused while it counted peers.
+	checksTrustedStarts bool
 
 	modelWeakenings
 }
