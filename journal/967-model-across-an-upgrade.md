@@ -1,0 +1,13 @@
+# 967: No model checked the state of earlier rules
+
+A model-written audit found that the simulator stops comparing with the reference model after one request under earlier rules.
+That remains, because the model has only the latest rules.
+
+`TestUpgradedMachineMatchesModel` covers a part. It creates a venue, holds and sales under rules version 1 or 2, upgrades, and compares 200
+random requests with the model. It avoids two intended differences: the operation tombstones of version 2, and the whole
+confirmation without an operation ID after a sale of version 1. Refunds, transfers and expiry before the upgrade are not covered.
+
+**Open:** of 2,000 seeds for each version, one differed: seed 825 of version 1, beyond the test's 100. The retry of a hold got `reservation_conflict`
+instead of `repeated`. That also happens if the reservation held the adjacent seat by another event in the same second, which
+`TestKnownBugRetryOfAnAdjacentHoldOfRulesVersion1Conflicts` shows. By reading, those tickets equal the ones of a single larger hold of version 0, and
+`mayBeAnotherHold` cannot tell them apart. No fix was attempted.
