@@ -12,13 +12,28 @@ func TestKnownBugSupersededTrustedProcessCompletesItsVerification(t *testing.T) 
 	model := generationModel{replicaCount: 4, faultCount: 3, disturbedCount: 1}
 	model.requireNoViolation(t)
 	model.checksTrustedStarts = true
+	model.expectViolation(t, violationStart)
+}
+
+// Two copies of a sealed disk claim generations. One is outranked, makes a higher claim that reaches no peer, and is
+// trusted and paused. The other recovers with its earlier claim, and the trusted one then resumes.
+func TestKnownBugTrustedProcessOutranksTheRecoveryOfAnEarlierClaim(t *testing.T) {
+	faults := []modelFault{
+		{faultTrust, 0}, {faultSealAndCopy, 1}, {faultResume, 1}, {faultTrust, 1}, {faultResume, 1}, {faultResume, 1},
+	}
+	model := generationModel{replicaCount: 3, faultCount: len(faults), disturbedCount: 2, faults: faults}
+	model.expectViolation(t, violationMajority)
+}
+
+func (m *generationModel) expectViolation(t *testing.T, expected string) {
+	t.Helper()
 	var violation error
-	switch text, _ := model.findViolation(); text {
+	switch text, _ := m.findViolation(); text {
 	case "":
-	case violationStart:
+	case expected:
 		violation = errors.New(text)
 	default:
-		t.Fatalf("the search reports %q, expected %q", text, violationStart)
+		t.Fatalf("the search reports %q, expected %q", text, expected)
 	}
 	knownbug.ExpectFailure(t, violation)
 }
