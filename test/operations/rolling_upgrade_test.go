@@ -102,6 +102,26 @@ func (d *deployment) waitForRulesVersion(expected wire.RulesVersion) {
 	d.waitForReplicaStatuses(func(status *replica.Status) bool { return status.RulesVersion == expected })
 }
 
+// waitForTwoLogCopies runs the load until two replicas have filled their retention. After two calls of replaceDisk with
+// the release's state transfer only one has the whole retained log, for which an upgraded cluster is degraded.
+func (u rollingUpgrade) waitForTwoLogCopies() {
+	const maxRoundCount = 1000
+	for round := range maxRoundCount {
+		copyCount := 0
+		for _, report := range u.getStatus().Replicas {
+			if report.Status != nil && report.Status.Replica.HasRecycledLog {
+				copyCount++
+			}
+		}
+		if copyCount >= 2 {
+			u.t.Logf("two replicas have recycled their logs after %d rounds", round)
+			return
+		}
+		u.waitForProgress()
+	}
+	u.t.Fatalf("fewer than two replicas have recycled their logs after %d rounds of the load", maxRoundCount)
+}
+
 // upgradeReplica also tests the mixed cluster. upgradedCount includes this replica.
 func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, lastID config.NodeID) {
 	u.restartNode(id, uninstallRelease)
@@ -116,6 +136,7 @@ func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, last
 		u.replaceDisk(lastID) // Both donors run this build.
 		u.rotatePrimary()
 		u.waitForRulesVersion(u.rulesVersion)
+		u.waitForTwoLogCopies()
 	default:
 		u.waitForRulesVersion(wire.LatestRulesVersion)
 	}
