@@ -105,6 +105,10 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 	if c.err == nil {
 		c.startStoppedNodes()
 		c.runCommand(c.binaryPath, "bootstrap", "--config", c.getPath("cluster.toml"))
+		if c.err != nil {
+			logText, readError := os.ReadFile(c.getPath("replica-0.log"))
+			c.err = errors.Join(c.err, readError, fmt.Errorf("log of replica-0:\n%s", logText))
+		}
 		c.waitUntilHealthy()
 	}
 	return c
