@@ -19,9 +19,9 @@ func TestKnownBugSupersededTrustedProcessCompletesItsVerification(t *testing.T) 
 // trusted and paused. The other recovers with its earlier claim, and the trusted one then resumes.
 func TestKnownBugTrustedProcessOutranksTheRecoveryOfAnEarlierClaim(t *testing.T) {
 	faults := []modelFault{
-		{faultTrust, 0}, {faultSealAndCopy, 1}, {faultResume, 1}, {faultTrust, 1}, {faultResume, 1}, {faultResume, 1},
+		{faultSealAndCopy, 0}, {faultResume, 0}, {faultTrust, 0}, {faultResume, 0}, {faultResume, 0},
 	}
-	model := generationModel{replicaCount: 3, faultCount: len(faults), disturbedCount: 2, faults: faults}
+	model := generationModel{replicaCount: 3, faultCount: len(faults), disturbedCount: 1, faults: faults}
 	model.expectViolation(t, violationMajority)
 }
 
