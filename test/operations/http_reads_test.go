@@ -97,7 +97,9 @@ func TestManifestListsAndFeedOverHTTP(t *testing.T) {
 		t.Fatalf("the events of show 1 are\n%s", events)
 	}
 	events = d.callHTTP(200, "consumer", eventsPath, "", "Accept", "text/event-stream", "Last-Event-ID", matches[0][1])
-	if !strings.HasPrefix(events, matches[1][0]) {
+	// A start that takes over a second reports the resumed offset first.
+	waitPattern := regexp.MustCompile(`^(event: progress\nid: ` + matches[0][1] + `\ndata: .*"waiting":true}\n\n)*`)
+	if !strings.HasPrefix(waitPattern.ReplaceAllString(events, ""), matches[1][0]) {
 		t.Fatalf("the resumed events are\n%s\nexpected a start of %q", events, matches[1][0])
 	}
 

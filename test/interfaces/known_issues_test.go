@@ -1,0 +1,41 @@
+package interfaces
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestReadmeListsExactlyTheTestsOfKnownBugs(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	require.NoError(t, err)
+	listedNames := regexp.MustCompile(`TestKnownBug\w+`).FindAllString(string(readme), -1)
+	declarationPattern := regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
+	var declaredNames []string
+	require.NoError(t, filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		for _, match := range declarationPattern.FindAllStringSubmatch(string(source), -1) {
+			declaredNames = append(declaredNames, match[1])
+		}
+		return err
+	}))
+	for _, name := range declaredNames {
+		if !slices.Contains(listedNames, name) {
+			t.Errorf("the README's known issues lack %s", name)
+		}
+	}
+	for _, name := range listedNames {
+		if !slices.Contains(declaredNames, name) {
+			t.Errorf("the README lists %s, which does not exist", name)
+		}
+	}
+}
