@@ -57,6 +57,9 @@ type executionPipeline struct {
 	// earlierResults and recordResults are from Config.
 	earlierResults executor.ResultsRecord
 	recordResults  func(executor.ResultsRecord)
+	// minCheckpointOp is earlierResults.Op, because an earlier checkpoint could store the state of a wrong replay.
+	// It is at most the log's last op at the start, because the later ops may be lost.
+	minCheckpointOp uint64
 	// sendResult takes each result pack of a committed prepare, and does not keep its bytes.
 	sendResult func(executor.ResultPack)
 	// requestCheckpoint is called when a replay from the last checkpoint would exceed Limits.ReplayTime.
@@ -255,8 +258,7 @@ func (e *executionPipeline) beginJob(prepare *wire.Prepare) *executionJob {
 	job := e.acquireJob()
 	job.prepare, job.isReplying = prepare, e.protocol.IsPrimary()
 	job.isCheckpointing = false
-	// A checkpoint before the comparison with earlierResults could store the state of a wrong replay.
-	if e.checkpoints.isCheckpointOp(prepare) && (prepare.Op >= e.earlierResults.Op || e.checkpoints.isSpaceNeeded) {
+	if e.checkpoints.isCheckpointOp(prepare) && (prepare.Op >= e.minCheckpointOp || e.checkpoints.isSpaceNeeded) {
 		job.isCheckpointing = e.checkpoints.tryReserve()
 	}
 	job.size, job.submitTime = prepare.Offset-e.submitted.Offset, e.getMonotonicTime()

@@ -96,6 +96,7 @@ func (r *Replica) connectComponents() {
 		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader,
 		executor: r.Executor, store: r.Store, changeRecorder: r.ChangeRecorder, observeExecution: r.ObserveExecution,
 		earlierResults: r.EarlierResults, recordResults: r.RecordResults,
+		minCheckpointOp:   min(r.EarlierResults.Op, protocol.GetHead().Op),
 		requestCheckpoint: r.builder.requestCheckpoint,
 		sendResult: func(result executor.ResultPack) {
 			r.builder.finishPack(result.ID)

@@ -152,6 +152,7 @@ func (s *stateReader) startReadGroup(group []*stateRead) {
 			read.phase = readAwaitingExecution
 		}
 	}, func() {
+		s.hasGroupStarted.Store(true)
 		for ; runCount < len(group) && (runCount == 0 || !s.isGroupExpired.Load()); runCount++ {
 			group[runCount].read(head)
 		}

@@ -93,6 +93,9 @@ type Feed struct {
 	goroutines sync.WaitGroup
 
 	streamSlots, replaySlots *changestream.Slots
+
+	// hasInvalidChanges belongs to the goroutine that calls Close.
+	hasInvalidChanges bool
 }
 
 // Open resumes recording if the data directory holds recorded changes.
@@ -129,13 +132,20 @@ func (f *Feed) Start() {
 	f.goroutines.Go(f.runArchiver)
 }
 
+// InvalidateChanges makes Close remove the changes that were recorded since Open, instead of storing them.
+func (f *Feed) InvalidateChanges() { f.hasInvalidChanges = true }
+
 // Close ends the streams and writes the remaining changes. Execution must have stopped.
 func (f *Feed) Close() {
 	f.cancel()
 	f.goroutines.Wait()
-	f.logFailure("writing the change feed", f.writePages(true))
+	if f.hasInvalidChanges {
+		f.logFailure("removing recorded changes", f.files.removeNewFiles())
+	} else {
+		f.logFailure("writing the change feed", f.writePages(true))
+		f.storeEmptyRanges(0)
+	}
 	f.logFailure("storing the consumers' offsets", f.consumers.store(0))
-	f.storeEmptyRanges(0)
 	f.files.closeOutput()
 	f.logFailure("archiving a checkpoint", f.archive.archiveBasesAtClose())
 }

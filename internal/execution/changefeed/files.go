@@ -30,6 +30,8 @@ type changeFile struct {
 	// pages is built on first use for the files of an earlier process.
 	pages     []pageLocation
 	isIndexed bool
+	// isNew reports that this process started the file. A process appends to no other file.
+	isNew bool
 }
 
 type pageLocation struct {
@@ -283,7 +285,7 @@ func (s *fileSet) startFile(firstOp uint64, fileSize int64) error {
 		return err
 	}
 	s.closeOutput()
-	file := &changeFile{firstOp: firstOp, runStartOp: firstOp, isIndexed: true}
+	file := &changeFile{firstOp: firstOp, runStartOp: firstOp, isIndexed: true, isNew: true}
 	if runStartOp, nextOp := s.getLastRun(); nextOp == firstOp {
 		file.runStartOp = runStartOp
 	}
@@ -363,4 +365,16 @@ func (s *fileSet) removeAll() (err error) {
 		err = errors.Join(err, s.fileSystem.Remove(oldest.getName()))
 	}
 	return err
+}
+
+// removeNewFiles deletes the files that this process has written.
+func (s *fileSet) removeNewFiles() (err error) {
+	s.closeOutput()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for last := len(s.files) - 1; last >= 0 && s.files[last].isNew; last-- {
+		err = errors.Join(err, s.fileSystem.Remove(s.files[last].getName()))
+		s.files = s.files[:last]
+	}
+	return errors.Join(err, s.fileSystem.SyncDirectory())
 }

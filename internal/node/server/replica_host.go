@@ -137,9 +137,7 @@ func (h *replicaHost) openCore() (err error) {
 		return err
 	}
 	resultsPath := filepath.Join(options.Cluster.GetDataDirectory(options.Index), resultsFileName)
-	if h.resultsFile, err = openResultsFile(resultsPath, options.Logger); err != nil {
-		return err
-	}
+	h.resultsFile = openResultsFile(resultsPath, options.Logger)
 	h.history.GetResultsRecord = h.getAgreedResults
 	if h.appender, err = storage.NewAsyncAppender(h.loop.GetWakeDescriptor()); err != nil {
 		options.Logger.Warn("log writes take a worker thread, because the kernel offers no AIO", "error", err)
@@ -195,6 +193,7 @@ func getReplicaLimits(cluster *config.Cluster, application *packlog.Application)
 func (h *replicaHost) run() error {
 	err := cmp.Or(h.loop.Run(), h.core.GetFailure())
 	if errors.Is(err, executor.ErrResultsChanged) {
+		h.feed.InvalidateChanges()
 		err = fmt.Errorf("%w; start a build that gives the earlier results, or delete %s to accept the new ones",
 			err, h.resultsFile.path)
 	}

@@ -33,11 +33,11 @@ type resultsFile struct {
 }
 
 // openResultsFile reads the record at path, if there is one. The caller must call closeFile.
-func openResultsFile(path string, logger *slog.Logger) (*resultsFile, error) {
+func openResultsFile(path string, logger *slog.Logger) *resultsFile {
 	f := &resultsFile{path: path, logger: logger, updates: make(chan struct{}, 1)}
 	content, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		logger.Warn("the results of the replay are not checked, because a file is unreadable", "error", err)
 	}
 	_, err = binary.Decode(content, binary.LittleEndian, &f.record)
 	if len(content) > 0 && (err != nil || string(encodeResultsRecord(f.record)) != string(content)) {
@@ -45,7 +45,7 @@ func openResultsFile(path string, logger *slog.Logger) (*resultsFile, error) {
 		f.record = executor.ResultsRecord{}
 	}
 	f.writer.Go(f.writeUpdates)
-	return f, nil
+	return f
 }
 
 func encodeResultsRecord(record executor.ResultsRecord) []byte {
