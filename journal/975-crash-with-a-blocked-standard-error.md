@@ -8,7 +8,8 @@
 still waits for the reader and tears no line. A pipe is reopened through `/proc`, so its other writers keep their mode.
 
 **Cost.** A trace loses what the reader's buffer does not take. A socket, or a pipe of another user, cannot be reopened, so other
-writers of the same description get `EAGAIN` while it is full. A file on a stalled disk and a suspended terminal still block the exit.
+writers of the same description got `EAGAIN` while it was full, until [entry 977](977-nonblocking-socket-lost-output.md).
+A file on a stalled disk and a suspended terminal still block the exit.
 
 **Test.** `TestCrashWithABlockedStandardErrorExits` aborts a real gateway. Without the fix it hung with a pipe and with a socket.
 `TestCrashTraceReachesTheReaderOfStandardError` and `TestNonblockingPipeLosesNoBytesAndKeepsTheModeOfOtherWriters` check that a

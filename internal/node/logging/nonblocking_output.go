@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MakeNonblocking makes direct writes to the descriptor of output fail instead of block, if it is a pipe or a socket.
+// MakeNonblocking keeps direct writes to the descriptor of output from blocking on a full pipe or socket.
 // The runtime writes the trace of a crash to standard error with all goroutines stopped, so a blocked reader would
 // otherwise prevent the exit. The result has the same destination as output, and waits for the reader.
 func MakeNonblocking(output io.Writer) (io.Writer, error) {
@@ -22,23 +22,22 @@ func MakeNonblocking(output io.Writer) (io.Writer, error) {
 		return output, err
 	}
 	descriptor := int(file.Fd())
-	if err := setNonblocking(descriptor); err != nil {
+	// O_NONBLOCK needs a new open file description, so that other writers keep their mode.
+	path := "/proc/self/fd/" + strconv.Itoa(descriptor)
+	if reopened, err := unix.Open(path, unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
+		// NewFile polls a descriptor that has O_NONBLOCK.
+		return os.NewFile(uintptr(reopened), file.Name()), unix.Dup3(reopened, descriptor, 0)
+	}
+	// A socket, or a pipe of another user, cannot be reopened.
+	nullDevice, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	if err != nil {
 		return nil, err
 	}
 	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, nullDevice.Close())
 	}
-	return os.NewFile(uintptr(duplicate), file.Name()), nil // NewFile polls a descriptor that has O_NONBLOCK.
-}
-
-// setNonblocking sets O_NONBLOCK in a new open file description, so that other writers keep their mode. A socket, or
-// a pipe of another user, cannot be reopened, and gets the flag in the inherited description.
-func setNonblocking(descriptor int) error {
-	path := "/proc/self/fd/" + strconv.Itoa(descriptor)
-	reopened, err := unix.Open(path, unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return unix.SetNonblock(descriptor, true)
-	}
-	return errors.Join(unix.Dup3(reopened, descriptor, 0), unix.Close(reopened))
+	return &sharedOutput{
+		file: os.NewFile(uintptr(duplicate), file.Name()), nullDevice: nullDevice, descriptor: descriptor,
+	}, nil
 }
