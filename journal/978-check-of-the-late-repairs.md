@@ -17,4 +17,3 @@ slowly growing archive left no gap. Entries 882, 901 and 902 were only read.
 | --- | --- |
 | `TestCrashWithABlockedStandardErrorExits` | Accepted. Nothing reads the output, so a hang also exceeds the longer timeout. It adds a socket. |
 | The two tests that replace `TestKnownBugCoordinatorAcceptsAWorkerWithoutACredential` | Accepted: they use the real listener. Without TLS and without a secret, any worker is still accepted. |
-| The rolling upgrade tests, which erase one more disk | Accepted: no check, limit or load changed. With `retention_bytes=1GiB`, 8 of 8 subtests pass. The step runs before the last replica's upgrade, and the changelog's after it. |
