@@ -29,9 +29,13 @@ type repairFilter struct {
 // filterRepair returns the stream of dialer, through a repairFilter if it begins with the hello of a repair link.
 func (l *link) filterRepair(dialer io.Reader) io.Reader {
 	source := bufio.NewReader(dialer)
+	// A client's request for UDP has only the size of a frame header.
+	header, err := source.Peek(linkFrameHeaderSize)
+	if err != nil || header[0] == tlsHandshakeRecord || header[linkFrameTypeOffset] != linkFrameHello {
+		return source
+	}
 	hello, err := source.Peek(helloKindOffset + 1)
-	if err != nil || hello[0] == tlsHandshakeRecord || hello[linkFrameTypeOffset] != linkFrameHello ||
-		hello[helloKindOffset] < firstRepairLinkKind {
+	if err != nil || hello[helloKindOffset] < firstRepairLinkKind {
 		return source
 	}
 	return &repairFilter{link: l, source: source}
