@@ -1,6 +1,6 @@
 # 714: A rerun of the first cases at 36b069f
 
-The 167 scripts that showed bugs of 2c04144 ran once each on real processes, and 155 passed. One pass proves little for a race.
+The 180 scripts that showed bugs of 2c04144 ran once each on real processes, and 168 passed. One pass proves little for a race.
 
 Eight still show a bug, and the README lists each:
 
@@ -23,3 +23,6 @@ adapted reruns, which were not repeated at this commit.
 At load averages of 240 to 450 on 32 cores, `go test ./...` failed twice. Most failures were timeouts, in `packlognode`, `test/operations`
 and `TestFiveReplicasWithTLS`. These were not traced: a missing `delete_show` in `TestBenchmarkDeletesOnlyItsOwnShows`, an `EOF` in
 `TestStreamsOfOneCredentialLeaveStreamsToAnother`, and the stage delays of `TestDelaysReachTheClients`. All passed at a lower load.
+
+`lossy_datagrams` failed at that commit because of the test's proxy. Its new filter of repair links waited for 41 bytes, and a request for
+UDP has 8. The filter now decides on the frame header first.

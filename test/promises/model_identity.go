@@ -27,7 +27,11 @@ func (m *model) describeOperation(event reservation.Event) appliedOperation {
 	described := appliedOperation{event: selectArguments(event)}
 	for _, other := range m.chain {
 		if other.OperationID.IsZero() {
-			described.otherEvents = append(described.otherEvents, selectArguments(other))
+			arguments := selectArguments(other)
+			if other.Operation.IsHold() || other.Operation == reservation.OperationTransfer {
+				arguments.CustomerID, arguments.UserData = other.CustomerID, other.UserData
+			}
+			described.otherEvents = append(described.otherEvents, arguments)
 		}
 	}
 	return described

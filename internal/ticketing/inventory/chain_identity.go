@@ -47,7 +47,12 @@ func (m *Machine) checkChainIdentities(events []reservation.Event) (usedIndex in
 func hashChainContext(events []reservation.Event) (hash uint64) {
 	for index := range events {
 		if event := normalizeOrderEvent(&events[index]); !hasOperationID(&event) && !event.Operation.IsReadOnly() {
-			data := binary.LittleEndian.AppendUint64(make([]byte, 0, 32), hashArguments(&event))
+			data := binary.LittleEndian.AppendUint64(make([]byte, 0, 80), hashArguments(&event))
+			if takesSeats(&event) {
+				data = append(append(data, event.CustomerID[:]...), event.UserData[:]...)
+			} else if event.Operation.IsPrivileged() {
+				data = append(binary.LittleEndian.AppendUint32(data, event.Value), event.UserData[:]...)
+			}
 			digest := computeDigest(append(append(data, event.ReservationID[:]...), byte(event.Operation)))
 			hash += binary.LittleEndian.Uint64(digest[:])
 		}

@@ -36,6 +36,9 @@ type arguments struct {
 	userData                [32]byte
 	timeoutSeconds          uint32
 	class                   reservation.Class
+	// These are set only for the other writes of a chain.
+	customerID reservation.ID
+	value      uint32
 }
 
 func getArguments(event reservation.Event) arguments {
@@ -75,7 +78,13 @@ func (m *Model) countChainContext() map[arguments]int {
 	counts := map[arguments]int{}
 	for _, event := range m.chain {
 		if !hasOperationID(event) && !event.Operation.IsReadOnly() {
-			counts[getArguments(event)]++
+			a := getArguments(event)
+			if event.Operation.IsHold() || event.Operation == reservation.OperationTransfer {
+				a.customerID, a.userData = event.CustomerID, event.UserData
+			} else if event.Operation.IsPrivileged() {
+				a.value, a.userData = event.Value, event.UserData
+			}
+			counts[a]++
 		}
 	}
 	return counts
