@@ -98,7 +98,8 @@ func TestManifestListsAndFeedOverHTTP(t *testing.T) {
 	}
 	events = d.callHTTP(200, "consumer", eventsPath, "", "Accept", "text/event-stream", "Last-Event-ID", matches[0][1])
 	// A start that takes over a second reports the resumed offset first.
-	waitPattern := regexp.MustCompile(`^(event: progress\nid: ` + matches[0][1] + `\ndata: {"progress":.*\n\n)*`)
+	waitPattern := regexp.MustCompile(`^(event: progress\nid: ` + matches[0][1] +
+		`\ndata: {"progress":true,"next_offset":"[^"]*"(,"waiting":true)?}\n\n)*`)
 	if !strings.HasPrefix(waitPattern.ReplaceAllString(events, ""), matches[1][0]) {
 		t.Fatalf("the resumed events are\n%s\nexpected a start of %q", events, matches[1][0])
 	}

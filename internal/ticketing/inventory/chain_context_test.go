@@ -52,3 +52,28 @@ func TestKnownBugRedeliveryIsDeniedAfterAnotherChannelReusesTheReservationID(t *
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestKnownBugOperationIDIgnoresSomeFields(t *testing.T) {
+	seats := selectSeats(seatedSection, 0, 1)
+	buildChain := func() []reservation.Event {
+		return reservation.LinkEvents([]reservation.Event{
+			reservation.NewTransfer(seats, alice, bob, bob).WithOperationID(carol), reservation.NewCreateShow(9, 0),
+		})
+	}
+	for name, changeChain := range map[string]func([]reservation.Event){
+		"recipient":  func(chain []reservation.Event) { chain[0].CustomerID = carol },
+		"user data":  func(chain []reservation.Event) { chain[0].UserData[0] = 1 },
+		"hold limit": func(chain []reservation.Event) { chain[1].TimeoutSeconds = 60 },
+		"flag":       func(chain []reservation.Event) { chain[1].Flags |= reservation.FlagPaused },
+	} {
+		h, chain := newVenue(t, 10), buildChain()
+		h.sellSeats(seats, alice)
+		h.expectChainStatus(reservation.StatusOK, buildChain()...)
+		changeChain(chain)
+		var violation error
+		if status := h.executeRequest(chain, true)[0].Status; status == reservation.StatusAlreadyApplied {
+			violation = fmt.Errorf("a chain with another %s has status %v, expected a conflict", name, status)
+		}
+		knownbug.ExpectFailure(t, violation)
+	}
+}
