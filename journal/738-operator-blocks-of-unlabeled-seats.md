@@ -4,11 +4,14 @@ Found by a model-written code review. Seats that were blocked by index went on s
 
 Cause: Every blocked seat without a label counted as one that an interrupted import had staged.
 
-Fix: An import blocks every seat that it adds. So if a section has an unblocked seat without a label, its blocks are
-kept and counted in the report.
+Fix: From rules version 3 the state records that an import has blocked a seat without a label, in the seat's unused
+label index. Any other block removes the mark. An import unblocks only marked seats.
 
-Open: if the operator has blocked all unlabeled seats of a section, its state equals that after an interrupted import,
-and they go on sale (`TestKnownBugImportUnblocksWhollyBlockedUnlabeledSeats`). A complete fix must store the origin of
-each block.
+Failed attempt: Inferring the origin from the section's other seats. A section that an operator had blocked wholly then
+looked staged, and an enlarged one did not (747).
 
-Tests that fail without the fix: `TestImportKeepsOperatorBlocksOfUnlabeledSeats`. It was not run on real processes.
+Cost: Seats that an import staged before rules version 3 have no mark, so they stay blocked if it is repeated after the
+upgrade. The report counts them.
+
+Tests that fail without the fix: `TestImportKeepsOperatorBlocksOfUnlabeledSeats`,
+`TestImportKeepsAWhollyBlockedOperatorSection`.

@@ -1,9 +1,10 @@
-# A capacity increase keeps staged seats blocked
+# A capacity increase kept staged seats blocked
 
-Found by a model-written review of the import fixes. If `set-capacity` enlarges a section between an interrupted import
-and its repetition, the staged seats stay blocked. The report counts them.
+Found by a model-written review of the import fixes. If `set-capacity` enlarged a section between an interrupted import
+and its repetition, the staged seats stayed blocked.
 
-Cause: That state equals one in which an operator has blocked unlabeled seats, which entry 738 keeps.
+Cause: The first fix of entry 738 took that state for one in which an operator had blocked unlabeled seats.
 
-Open: a fix must store the origin of each block. `TestKnownBugCapacityIncreaseKeepsStagedSeatsBlocked` shows it. It was
-not run on real processes.
+Fix: The state records the origin of the block (738).
+
+Test that fails without the fix: `TestRepeatedImportUnblocksOnlyStagedSeats`.

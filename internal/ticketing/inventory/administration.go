@@ -248,6 +248,7 @@ func (m *Machine) blockSeats(event *reservation.Event) reservation.Status {
 	m.expireSlots(firstSlot, uint32(event.Quantity))
 	status = reservation.StatusRepeated
 	for offset, seatSlot := range seatSlots {
+		m.recordBlockOrigin(event, firstSlot+uint32(offset))
 		if seatSlot.Expiry != expiryBlocked {
 			m.setSlot(s, event.Seat+uint32(offset), slot{Expiry: expiryBlocked})
 			m.sections.mutate(m.lastSection).BlockedCount++

@@ -229,7 +229,7 @@ func (m *Machine) reclaimLastSectionIndex(deleted *show) (stepCount int) {
 func (m *Machine) reclaimLastSeats(sectionIndex uint32) (stepCount int) {
 	s := m.sections.mutate(sectionIndex)
 	for _, labelIndex := range m.slotLabels.getRange(s.FirstSlot+s.SlotCount-groupSize, groupSize) {
-		if labelIndex != 0 {
+		if labelIndex != 0 && labelIndex != stagedLabelIndex {
 			m.labels.remove(labelIndex)
 			stepCount += stepsPerRemoval
 		}

@@ -30,10 +30,14 @@ func (m *Machine) getImportGeneration(showID uint32) uint32 {
 	return 0
 }
 
+func (m *Machine) isImportEvent(event *reservation.Event) bool {
+	return eventview.GetImportGeneration(event) != 0 && m.hasRule(ruleImportFencing)
+}
+
 // executeFencedAdministration is executeAdministration with the preconditions of an import's writes.
 func (m *Machine) executeFencedAdministration(event *reservation.Event) reservation.Status {
 	switch generation := eventview.GetImportGeneration(event); {
-	case generation == 0 || !m.hasRule(ruleImportFencing):
+	case !m.isImportEvent(event):
 	case event.Operation == reservation.OperationCreateShow:
 		return m.beginImport(event, generation)
 	case generation < m.getImportGeneration(event.Show): // An import that began under older rules has a higher one.

@@ -59,7 +59,7 @@ func (m *Machine) setSeatLabel(event *reservation.Event) reservation.Status {
 		return status
 	}
 	slotIndex := s.FirstSlot + event.Seat
-	index, status := m.bindLabel(event, m.lastSection, event.Seat, *m.slotLabels.get(slotIndex))
+	index, status := m.bindLabel(event, m.lastSection, event.Seat, m.getSlotLabel(slotIndex))
 	if !status.IsSuccess() {
 		return status
 	}
@@ -93,7 +93,10 @@ func (m *Machine) lookUpLabel(event *reservation.Event, result *reservation.Resu
 			return status
 		}
 		slotIndex := s.FirstSlot + event.Seat
-		index = *m.slotLabels.get(slotIndex)
+		index = m.getSlotLabel(slotIndex)
+		if m.isImportEvent(event) && m.hasOperatorBlockWithoutLabel(slotIndex) {
+			result.State = reservation.SeatBlocked
+		}
 		if index != 0 && m.hasRule(ruleGapLookups) {
 			result.Quantity = uint16(m.slotGroups.get(slotIndex/groupSize).GapBefore >> (slotIndex % groupSize) & 1)
 		}

@@ -1,12 +1,9 @@
 package seatimport
 
 import (
-	"errors"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -56,20 +53,26 @@ func TestInterruptedImportOfAnOperatorSectionIsCompleted(t *testing.T) {
 	}
 }
 
-func TestKnownBugCapacityIncreaseKeepsStagedSeatsBlocked(t *testing.T) {
-	const text = header + "S,A,1,2\n"
-	var violation error
+func TestRepeatedImportUnblocksOnlyStagedSeats(t *testing.T) {
+	const text = header + "S,A,1,3\n"
+	stagedCount := 0
 	for number, isIntercepted := 1, true; isIntercepted; number++ {
 		local := newLocalInventory(t)
 		isIntercepted, _ = local.importIntercepted(text, false, number,
 			func([]reservation.Event) error { return errInjected })
-		local.execute(reservation.NewSetCapacity(testShow, 0, 3))
-		requireValue(local.importText(text))
-		if slices.Contains(local.listSeats(), "A1:blocked") {
-			violation = errors.New("the repeated import has left a seat blocked that the interrupted one had staged")
+		if section, _ := local.GetAvailability(t.Context(), testShow, 0); section.Blocked != 3 {
+			continue
 		}
+		stagedCount++
+		local.execute(reservation.NewSetCapacity(testShow, 0, 200),
+			reservation.NewBlock(reservation.Seats{Show: testShow, Seat: 1, Quantity: 1}))
+		requireValue(local.importText(text))
+		local.execute(reservation.NewSetCapacity(testShow, 0, 3))
+		local.expectSeats("[S 3] A1:free A2:blocked A3:free")
 	}
-	knownbug.ExpectFailure(t, violation)
+	if stagedCount == 0 {
+		t.Error("no interruption has left staged seats")
+	}
 }
 
 func TestDecimalSectionNamesAreKept(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -38,11 +39,10 @@ type sectionPlan struct {
 	oldCapacity uint32
 	newCapacity uint32
 	rowLength   uint16
-	// firstStagedIndex is the index from which every seat without a label is staged: blocked by an import.
-	firstStagedIndex uint32
-	isLabeled        []bool   // By seat index, up to oldCapacity.
-	wasBlocked       []bool   // As isLabeled. It is false for a staged seat.
-	seatIndexes      []uint32 // By position in Seats.
+	isLabeled   []bool   // By seat index, up to oldCapacity.
+	isStaged    []bool   // As isLabeled. A staged seat has no label, and only an import has blocked it.
+	wasBlocked  []bool   // As isLabeled. It is false for a staged seat.
+	seatIndexes []uint32 // By position in Seats.
 	// unlistedIndexes has the labeled seats that the manifest omits.
 	unlistedIndexes []uint32
 	poolParts       []*poolPartPlan
@@ -92,8 +92,7 @@ func Import(
 		im.beginImport, im.findSections, im.checkSectionSpellings, im.readClassNames, im.checkClassNames,
 		im.readCapacities, im.readPoolParts, im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings,
 		im.assignSeatIndexes, im.findBlockedSeats, im.findRowLengths,
-		im.configureShow, im.labelOperatorSeats,
-		im.writeSections, im.skipRemovedSeats, im.blockSeats, im.classifyExistingSeats,
+		im.configureShow, im.writeSections, im.skipRemovedSeats, im.blockSeats, im.classifyExistingSeats,
 		im.separateReplacedNeighbors, im.updateExistingGaps, im.writeNewSeats, im.unblockSeats, im.openSale,
 	} {
 		if err := runStep(ctx); err != nil {
@@ -248,7 +247,7 @@ func (im *importer) readCapacities(ctx context.Context) error {
 				return &LineError{plan.Line, fmt.Errorf("pool %q has capacity %d, but %d tickets are held or sold",
 					plan.Label, plan.Capacity, takenCount)}
 			case !plan.IsPool:
-				plan.isLabeled = make([]bool, plan.oldCapacity)
+				plan.isLabeled, plan.isStaged = make([]bool, plan.oldCapacity), make([]bool, plan.oldCapacity)
 			}
 			return nil
 		})
@@ -298,10 +297,13 @@ func (im *importer) findUnlistedSeats(ctx context.Context) error {
 func (im *importer) markLabeledIndexes(ctx context.Context, indexes []seatReference) error {
 	return submitAll(ctx, im, "finding unlisted seats", indexes,
 		func(r seatReference) reservation.Event {
-			return reservation.NewLookupSeatLabel(im.Show, r.plan.id, uint32(r.index))[0]
+			lookup := reservation.NewLookupSeatLabel(im.Show, r.plan.id, uint32(r.index))[0]
+			eventview.SetImportGeneration(&lookup, im.submitter.generation) // The result then reports an operator's block.
+			return lookup
 		},
 		func(r seatReference, result *reservation.Result) error {
 			if result.Status == reservation.StatusLabelNotFound {
+				r.plan.isStaged[r.index] = result.State != reservation.SeatBlocked
 				return nil
 			}
 			r.plan.isLabeled[r.index] = true

@@ -19,7 +19,7 @@ func (im *importer) blockSeats(ctx context.Context) error {
 		})
 }
 
-// findBlockedSeats sets wasBlocked and firstStagedIndex of each plan.
+// findBlockedSeats sets wasBlocked of each plan.
 func (im *importer) findBlockedSeats(ctx context.Context) error {
 	var scanStarts []seatReference
 	for _, plan := range im.plans {
@@ -29,7 +29,7 @@ func (im *importer) findBlockedSeats(ctx context.Context) error {
 		}
 	}
 	getQuantity := func(r seatReference) int { return min(reservation.MaxQuantity, len(r.plan.wasBlocked)-r.index) }
-	err := submitAll(ctx, im, "finding blocked seats", scanStarts,
+	return submitAll(ctx, im, "finding blocked seats", scanStarts,
 		func(r seatReference) reservation.Event {
 			return reservation.NewScanSeats(reservation.Seats{
 				Show: im.Show, Section: r.plan.id, Seat: uint32(r.index), Quantity: uint16(getQuantity(r)),
@@ -37,28 +37,12 @@ func (im *importer) findBlockedSeats(ctx context.Context) error {
 		},
 		func(r seatReference, result *reservation.Result) error {
 			for offset := range getQuantity(r) {
-				r.plan.wasBlocked[r.index+offset] = result.GetScannedState(offset) == reservation.SeatBlocked
+				index, isBlocked := r.index+offset, result.GetScannedState(offset) == reservation.SeatBlocked
+				r.plan.isStaged[index] = isBlocked && r.plan.isStaged[index]
+				r.plan.wasBlocked[index] = isBlocked && !r.plan.isStaged[index]
 			}
 			return r.plan.checkStatus(reservation.OperationScanSeats, result)
 		})
-	for _, plan := range im.plans {
-		plan.findStagedSeats()
-	}
-	return err
-}
-
-// findStagedSeats tells the blocks of an interrupted import from those of an operator. An import blocks every seat
-// that it adds, so a section with an unblocked seat without a label was sized by an operator.
-func (plan *sectionPlan) findStagedSeats() {
-	for index, isLabeled := range plan.isLabeled {
-		if !isLabeled && !plan.wasBlocked[index] {
-			plan.firstStagedIndex = plan.oldCapacity
-			return
-		}
-	}
-	for index, isLabeled := range plan.isLabeled {
-		plan.wasBlocked[index] = plan.wasBlocked[index] && isLabeled
-	}
 }
 
 // unblockSeats unblocks or counts the existing seats that the cluster blocks and the manifest does not.

@@ -24,7 +24,8 @@ func (r seatReference) isNew() bool {
 
 // needsUnblocking reports whether a seat is staged and for sale.
 func (r seatReference) needsUnblocking() bool {
-	return r.isNew() && !r.getSeat().IsBlocked && r.plan.seatIndexes[r.index] >= r.plan.firstStagedIndex
+	index := r.plan.seatIndexes[r.index]
+	return !r.getSeat().IsBlocked && (index >= uint32(len(r.plan.isStaged)) || r.plan.isStaged[index])
 }
 
 func groupIntoRuns(seats []seatReference) (runs []seatRun) {
@@ -70,32 +71,9 @@ func (im *importer) buildLabelEvent(r seatReference, hasGapBefore bool) reservat
 	return reservation.NewSetSeatLabel(im.Show, r.plan.id, r.plan.seatIndexes[r.index], r.getSeat().Label, hasGapBefore)
 }
 
-// labelOperatorSeats labels the seats that an operator has added to a section before the import stages any there.
-// Otherwise findStagedSeats would attribute the staged seats of an interrupted import to the operator.
-func (im *importer) labelOperatorSeats(ctx context.Context) error {
-	seats := im.filterSeats(func(r seatReference) bool {
-		return r.plan.isGrowing() && r.isNew() && r.plan.seatIndexes[r.index] < r.plan.firstStagedIndex
-	})
-	if len(seats) == 0 {
-		return nil
-	}
-	// The gaps that a new seat implies precede its label, because isNew is false for it in a repeated import.
-	if err := im.separateReplacedNeighbors(ctx); err != nil {
-		return err
-	}
-	im.report.SeparatedNeighborCount = 0 // Import counts them again with the final indexes.
-	if err := im.updateExistingGaps(ctx); err != nil {
-		return err
-	}
-	return im.writeSeats(ctx, seats)
-}
-
 func (im *importer) writeNewSeats(ctx context.Context) error {
-	return im.writeSeats(ctx, im.filterSeats(seatReference.isNew))
-}
-
-func (im *importer) writeSeats(ctx context.Context, seats []seatReference) error {
-	return submitChains(ctx, im, "writing seats", groupIntoRuns(seats), im.buildRunChain,
+	runs := groupIntoRuns(im.filterSeats(seatReference.isNew))
+	return submitChains(ctx, im, "writing seats", runs, im.buildRunChain,
 		func(run seatRun, events []reservation.Event, results []reservation.Result) error {
 			for index := range results {
 				if results[index].Status == reservation.StatusLinkedEventFailed {

@@ -167,6 +167,7 @@ func (im *importer) skipRemovedSeats(ctx context.Context) error {
 			for ; plan.oldCapacity < plan.newCapacity; plan.oldCapacity++ {
 				addedIndexes = append(addedIndexes, seatReference{plan, int(plan.oldCapacity)})
 				plan.isLabeled, plan.wasBlocked = append(plan.isLabeled, false), append(plan.wasBlocked, false)
+				plan.isStaged = append(plan.isStaged, false)
 			}
 		}
 		if err := im.markLabeledIndexes(ctx, addedIndexes); err != nil {

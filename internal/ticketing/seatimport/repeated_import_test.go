@@ -1,12 +1,9 @@
 package seatimport
 
 import (
-	"errors"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -140,12 +137,8 @@ func TestImportKeepsOperatorBlocksOfUnlabeledSeats(t *testing.T) {
 	local.expectSeats("[S 3] A1:blocked A2:free A3:free")
 }
 
-func TestKnownBugImportUnblocksWhollyBlockedUnlabeledSeats(t *testing.T) {
+func TestImportKeepsAWhollyBlockedOperatorSection(t *testing.T) {
 	local := newOperatorSection(t, 2)
 	requireValue(local.importText(header + "S,A,1,2\n"))
-	var violation error
-	if slices.Contains(local.listSeats(), "A1:free") {
-		violation = errors.New("the import has unblocked a seat that an operator had blocked")
-	}
-	knownbug.ExpectFailure(t, violation)
+	local.expectSeats("[S 2] A1:blocked A2:blocked")
 }
