@@ -27,23 +27,16 @@ func (m *model) describeOperation(event reservation.Event) appliedOperation {
 	described := appliedOperation{event: selectArguments(event)}
 	for _, other := range m.chain {
 		if other.OperationID.IsZero() {
-			arguments := selectArguments(other)
-			if other.Operation.IsHold() || other.Operation == reservation.OperationTransfer {
-				arguments.CustomerID, arguments.UserData = other.CustomerID, other.UserData
-			}
-			described.otherEvents = append(described.otherEvents, arguments)
+			described.otherEvents = append(described.otherEvents, selectArguments(other))
 		}
 	}
 	return described
 }
 
-// selectArguments returns the fields in which two events of one reservation can differ.
+// selectArguments returns the event without its link. The workload sets no field that an operation ignores.
 func selectArguments(event reservation.Event) reservation.Event {
-	arguments := reservation.Event{Operation: event.Operation, TargetReservationID: event.TargetReservationID}
-	if event.Operation.GetSeatOperation() == reservation.OperationExtend {
-		arguments.TimeoutSeconds = event.TimeoutSeconds
-	}
-	return arguments
+	event.Flags &^= reservation.FlagLinked
+	return event
 }
 
 // findUsedOperationID returns the index of the current chain's first event with a used ID, or -1, and its status.

@@ -1,10 +1,8 @@
 package inventory
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -38,22 +36,7 @@ func TestOperationIDCoversTheCustomersAndValuesOfItsChain(t *testing.T) {
 	expectConfirmStatus(reservation.StatusAlreadyApplied, buildChain())
 }
 
-func TestKnownBugRedeliveryIsDeniedAfterAnotherChannelReusesTheReservationID(t *testing.T) {
-	h, refund := newVenue(t, 10), newSeatRefunds(0)[0]
-	h.sellSeats(selectSeats(seatedSection, 0, 1), alice)
-	h.expectOK(refund)
-	h.expectOK(reservation.NewCreateShow(9, 0), reservation.NewCreateSection(9, 0, 1))
-	h.executeInChannel(3, newHold(reservation.Seats{Show: 9, Quantity: 1}, alice))
-	h.expectChannel(3, alice)
-	var violation error
-	status := h.executeInChannel(0, refund).Status
-	if status != reservation.StatusAlreadyApplied {
-		violation = fmt.Errorf("the redelivered refund has status %v, expected already_applied", status)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugOperationIDIgnoresSomeFields(t *testing.T) {
+func TestOperationIDCoversRecipientsHoldLimitsAndFlags(t *testing.T) {
 	seats := selectSeats(seatedSection, 0, 1)
 	buildChain := func() []reservation.Event {
 		return reservation.LinkEvents([]reservation.Event{
@@ -70,10 +53,8 @@ func TestKnownBugOperationIDIgnoresSomeFields(t *testing.T) {
 		h.sellSeats(seats, alice)
 		h.expectChainStatus(reservation.StatusOK, buildChain()...)
 		changeChain(chain)
-		var violation error
-		if status := h.executeRequest(chain, true)[0].Status; status == reservation.StatusAlreadyApplied {
-			violation = fmt.Errorf("a chain with another %s has status %v, expected a conflict", name, status)
+		if status := h.executeRequest(chain, true)[0].Status; status != reservation.StatusOperationIDConflict {
+			t.Errorf("a chain with another %s has status %v, expected a conflict", name, status)
 		}
-		knownbug.ExpectFailure(t, violation)
 	}
 }

@@ -1,34 +1,35 @@
 package inventory
 
 import (
-	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
 
 // With ruleChainIdentities, a linked chain is one request: its operation IDs are looked up before any of its events
-// runs, and it is a redelivery only if all of it has applied before.
+// runs, and it is a redelivery only if all of it has applied before. An unlinked event is a chain of one.
 
 // checkChainIdentities returns StatusOK if no operation ID of the chain is used. Otherwise it returns the index of the
-// first event with a used one, and that event's status. It sets m.chainContextHash.
+// first event with a used one, and that event's status. It sets m.chainContext.
 func (m *Machine) checkChainIdentities(events []reservation.Event) (usedIndex int, status reservation.Status) {
 	isIdentified := func(event reservation.Event) bool { return hasOperationID(&event) }
 	if !m.hasRule(ruleChainIdentities) || !slices.ContainsFunc(events, isIdentified) {
 		return 0, reservation.StatusOK
 	}
-	m.chainContextHash = hashChainContext(events)
+	m.chainContext = hashChainContext(events)
 	usedIndex, status = len(events), reservation.StatusAlreadyApplied
 	for index := range events {
 		if !hasOperationID(&events[index]) {
 			continue
 		}
 		event := normalizeOrderEvent(&events[index])
-		if m.checkEncoding(&event) != reservation.StatusOK || m.namesOtherChannel(&event) {
-			status = reservation.StatusOperationIDConflict
-			break // No later event can run.
-		}
 		eventStatus := m.checkOperationUnused(&event)
+		if m.checkEncoding(&event) != reservation.StatusOK ||
+			eventStatus == reservation.StatusOperationIDConflict && m.namesOtherChannel(&event) {
+			status = reservation.StatusOperationIDConflict
+			break // executeEvent rejects this event, so no later one can run.
+		}
 		if eventStatus != reservation.StatusOK {
 			usedIndex = min(usedIndex, index)
 		}
@@ -42,39 +43,39 @@ func (m *Machine) checkChainIdentities(events []reservation.Event) (usedIndex in
 	return usedIndex, status
 }
 
-// hashChainContext returns a hash of the chain's writes that have no operation ID, in any order, or 0 if there is
-// none. It omits the timeouts of holds, which a caller may compute again for each delivery.
-func hashChainContext(events []reservation.Event) (hash uint64) {
-	for index := range events {
-		if event := normalizeOrderEvent(&events[index]); !hasOperationID(&event) && !event.Operation.IsReadOnly() {
-			data := binary.LittleEndian.AppendUint64(make([]byte, 0, 80), hashArguments(&event))
-			if takesSeats(&event) {
-				data = append(append(data, event.CustomerID[:]...), event.UserData[:]...)
-			} else if event.Operation.IsPrivileged() {
-				data = append(binary.LittleEndian.AppendUint32(data, event.Value), event.UserData[:]...)
-			}
-			digest := computeDigest(append(append(data, event.ReservationID[:]...), byte(event.Operation)))
-			hash += binary.LittleEndian.Uint64(digest[:])
-		}
-	}
-	return hash
-}
+// The elements of tombstoneKinds.UnusedBits of an operation tombstone. Both are 0 in one of wire.RulesVersion2.
+const (
+	chainContextWord = iota // chainContext.getStoredHash.
+	eventHashWord           // hashWrite of the event, with the reservation's channel in the bits of channelMask.
+)
 
-// saveChainContext completes a new operation tombstone.
-func (m *Machine) saveChainContext(tombstoneIndex uint32) {
-	if m.hasRule(ruleChainIdentities) {
-		m.tombstoneKinds.mutate(tombstoneIndex).UnusedBits[0] = m.chainContextHash | 1
+const channelMask = math.MaxUint8
+
+// saveFullIdentity completes the new operation tombstone of an event whose reservation belongs to channel.
+func (m *Machine) saveFullIdentity(tombstoneIndex uint32, event *reservation.Event, channel uint8) {
+	if !m.hasRule(ruleChainIdentities) {
+		return
+	}
+	words := &m.tombstoneKinds.mutate(tombstoneIndex).UnusedBits
+	words[chainContextWord] = m.chainContext.getStoredHash()
+	if !event.OperationID.IsZero() {
+		words[eventHashWord] = hashWrite(event, 0)&^channelMask | uint64(channel)
 	}
 }
 
-// getChainContext returns what saveChainContext has stored, or 0 for a tombstone of wire.RulesVersion2.
+// getChainContext returns 0 only for an operation tombstone of wire.RulesVersion2.
 func (m *Machine) getChainContext(tombstoneIndex uint32) uint64 {
-	return m.tombstoneKinds.get(tombstoneIndex).UnusedBits[0]
+	return m.tombstoneKinds.get(tombstoneIndex).UnusedBits[chainContextWord]
 }
 
-// matchesChainContext reports whether the current chain's writes without an operation ID, if it has any, may be those
-// that applied with the event of an operation tombstone.
-func (m *Machine) matchesChainContext(tombstoneIndex uint32) bool {
-	savedHash := m.getChainContext(tombstoneIndex)
-	return m.chainContextHash == 0 || savedHash == 0 || savedHash == m.chainContextHash|1
+// matchesFullIdentity reports whether the event, the sender's channel and the current chain's writes without an
+// operation ID, if it has any, may be those of an operation tombstone.
+func (m *Machine) matchesFullIdentity(tombstoneIndex uint32, event *reservation.Event) bool {
+	savedContext := m.getChainContext(tombstoneIndex)
+	if savedContext == 0 {
+		return true
+	}
+	savedHash := m.tombstoneKinds.get(tombstoneIndex).UnusedBits[eventHashWord]
+	return m.chainContext.matchesStoredHash(savedContext) &&
+		(m.isPrivileged || uint8(savedHash) == m.channel) && (savedHash^hashWrite(event, 0))&^channelMask == 0
 }

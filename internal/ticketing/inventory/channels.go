@@ -12,6 +12,14 @@ func (m *Machine) getChannel(reservationIndex uint32) uint8 {
 	return *m.reservationChannels.get(reservationIndex)
 }
 
+// findEventChannel returns the channel of the reservation of an event that namesOtherChannel accepts.
+func (m *Machine) findEventChannel(event *reservation.Event) uint8 {
+	if !m.isPrivileged {
+		return m.channel
+	}
+	return m.getChannel(m.findReservation(&event.ReservationID))
+}
+
 // saveChainChannels precedes a linked chain, which without ruleAtomicChains may remove a reservation with its last
 // ticket and create it again. Only a privileged sender can have another channel than that reservation.
 func (m *Machine) saveChainChannels(events []reservation.Event) {

@@ -29,6 +29,7 @@ func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reserv
 		event.Operation == reservation.OperationExtend && showIndex != 0 && m.exceedsRepetitionQuota(showIndex) {
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
+	channel := m.findEventChannel(event) // executeSale may remove the reservation.
 	status := m.executeSale(event, result)
 	if !status.IsSuccess() {
 		return status
@@ -37,7 +38,7 @@ func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reserv
 		*result = reservation.Result{}
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
-	m.addOperationTombstones(event, showIndex)
+	m.addOperationTombstones(event, channel, showIndex)
 	return status
 }
 
@@ -45,7 +46,7 @@ func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reserv
 // identity of event unused.
 func (m *Machine) isIdentityChecked(event *reservation.Event) bool {
 	if m.hasRule(ruleChainIdentities) {
-		return m.chain != nil
+		return true
 	}
 	return m.chain != nil && slices.ContainsFunc(m.chain[:m.chainIndex], func(earlier reservation.Event) bool {
 		return earlier.OperationID == event.OperationID && earlier.ReservationID == event.ReservationID &&
@@ -62,7 +63,7 @@ func computeOperationDigest(event *reservation.Event) reservation.ID {
 	return computeDigest(append(data, byte(event.Operation)))
 }
 
-// hashArguments distinguishes a redelivery of event from another event with its operation ID.
+// hashArguments covers the fields of event that wire.RulesVersion2 compares. See hashWrite for the others.
 func hashArguments(event *reservation.Event) uint64 {
 	data := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), makeKey(event.Show, event.Section))
 	data = binary.LittleEndian.AppendUint64(data, makeKey(event.Seat, uint32(event.Quantity)))
@@ -71,14 +72,6 @@ func hashArguments(event *reservation.Event) uint64 {
 		data = append(data, event.TargetReservationID[:]...)
 	case reservation.OperationConfirm, reservation.OperationConfirmReservation:
 		data = append(data, event.UserData[:]...)
-	case reservation.OperationReleaseReservation:
-		data = append(data, byte(event.Flags&reservation.FlagExpiredOnly))
-	case reservation.OperationExtend, reservation.OperationExtendReservation:
-		data = binary.LittleEndian.AppendUint32(data, event.TimeoutSeconds)
-	case reservation.OperationHold, reservation.OperationHoldBestAvailable:
-		class := event.GetClass()
-		data = append(append(data, class.Allocation[:]...), class.PriceLevel[:]...)
-		data = append(data, byte(toBit(class.IsAccessible)))
 	default:
 	}
 	digest := computeDigest(data)
@@ -117,7 +110,7 @@ func (m *Machine) compareWithTombstones(event *reservation.Event) reservation.St
 			if status == reservation.StatusOK {
 				argumentHash = hashArguments(event)
 			}
-			if entry.Bits == argumentHash && (event.OperationID.IsZero() || m.matchesChainContext(index)) {
+			if entry.Bits == argumentHash && (event.OperationID.IsZero() || m.matchesFullIdentity(index, event)) {
 				return reservation.StatusAlreadyApplied
 			}
 			status = reservation.StatusOperationIDConflict
@@ -127,7 +120,7 @@ func (m *Machine) compareWithTombstones(event *reservation.Event) reservation.St
 }
 
 // addOperationTombstones hashes the tombstones without their shows, so that an operation ID is unique in all shows.
-func (m *Machine) addOperationTombstones(event *reservation.Event, showIndexes ...uint32) {
+func (m *Machine) addOperationTombstones(event *reservation.Event, channel uint8, showIndexes ...uint32) {
 	entry := tombstone{ID: computeOperationDigest(event), Bits: hashArguments(event), Key: keyOperations + m.getDay()}
 	namesNoShow := event.Operation.IsWholeReservation() && event.Flags&reservation.FlagOneShow == 0
 	if namesNoShow && m.hasRule(rulePermanentIdentity) {
@@ -135,7 +128,7 @@ func (m *Machine) addOperationTombstones(event *reservation.Event, showIndexes .
 	}
 	for _, showIndex := range showIndexes {
 		entry.Show = showIndex
-		m.saveChainContext(m.insertTombstone(entry, hashID(m.getCurrentSeed(), &entry.ID)))
+		m.saveFullIdentity(m.insertTombstone(entry, hashID(m.getCurrentSeed(), &entry.ID)), event, channel)
 	}
 }
 

@@ -57,7 +57,7 @@ type Machine struct {
 	// These belong to the current linked chain.
 	chainChannels       map[reservation.ID]uint8 // See saveChainChannels.
 	emptiedReservations []uint32                 // See removeEmptiedReservations.
-	chainContextHash    uint64                   // See hashChainContext.
+	chainContext        chainContext
 
 	// The latest lookups. Each use compares the entry's key, so none needs invalidation.
 	lastSection     uint32
@@ -228,7 +228,7 @@ func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 
 func (m *Machine) executeEvents(events []reservation.Event, results []reservation.Result) {
 	for index := 0; index < len(events); {
-		if events[index].Flags&reservation.FlagLinked == 0 {
+		if events[index].Flags&reservation.FlagLinked == 0 && !hasOperationID(&events[index]) {
 			m.executeEvent(&events[index], &results[index])
 			index++
 		} else {
@@ -237,7 +237,7 @@ func (m *Machine) executeEvents(events []reservation.Event, results []reservatio
 	}
 }
 
-// executeChain executes the linked chain at the start of events and returns its length.
+// executeChain executes the linked chain or the unlinked event at the start of events and returns its length.
 func (m *Machine) executeChain(events []reservation.Event, results []reservation.Result) int {
 	length := 1
 	for events[length-1].Flags&reservation.FlagLinked != 0 {
@@ -247,12 +247,15 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 		}
 		length++
 	}
-	if index, status := m.checkChainIdentities(events[:length]); status != reservation.StatusOK {
+	switch index, status := m.checkChainIdentities(events[:length]); {
+	case status != reservation.StatusOK:
 		m.rejectChain(results[:length], index, status)
-	} else {
+	case length == 1:
+		m.executeEvent(&events[0], &results[0])
+	default:
 		m.applyChain(events[:length], results[:length])
 	}
-	m.chainContextHash = 0
+	m.chainContext = chainContext{}
 	return length
 }
 

@@ -245,7 +245,7 @@ func (m *Machine) recordOrderIdentity(event *reservation.Event, tickets []uint32
 	if !m.hasTombstoneRoom(uint64(len(showIndexes))) {
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
-	m.addOperationTombstones(event, showIndexes...)
+	m.addOperationTombstones(event, m.findEventChannel(event), showIndexes...)
 	return reservation.StatusOK
 }
 

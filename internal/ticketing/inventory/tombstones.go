@@ -35,7 +35,7 @@ const (
 // tombstoneKinds extends the element of state.tombstones that has the same index.
 type tombstoneKinds struct {
 	// UnusedBits[kind] has the bits of tombstone.Bits for which no loss of that kind is recorded. It is zero
-	// without ruleSaleIdentities, so those losses match every kind. For an operation, see saveChainContext.
+	// without ruleSaleIdentities, so those losses match every kind. For an operation, see saveFullIdentity.
 	UnusedBits [lossAny]uint64
 }
 

@@ -24,7 +24,7 @@ func newHarnessBeforeUpgrade(t *testing.T, limits Limits, version wire.RulesVers
 // executeUnderEarlierRules gives event to the reference model, which has only the latest rules, if it succeeds.
 func (h *harness) executeUnderEarlierRules(event reservation.Event) reservation.Result {
 	event.Flags &^= reservation.FlagLinked
-	// The model has no operation tombstones of wire.RulesVersion2; see matchesChainContext and outlastsItsShow.
+	// The model has no operation tombstones of wire.RulesVersion2; see matchesFullIdentity and outlastsItsShow.
 	event.OperationID = reservation.ID{}
 	reference, events := h.reference, []reservation.Event{event}
 	h.reference = nil

@@ -26,39 +26,35 @@ func hasSameIdentity(first, second reservation.Event) bool {
 		first.Operation.GetSeatOperation() == second.Operation.GetSeatOperation()
 }
 
-// arguments are the fields in which a redelivery equals its event.
-type arguments struct {
-	seatKey
-	operation               reservation.Operation
-	quantity                uint16
-	reservationID, targetID reservation.ID
-	isExpiredOnly           bool
-	userData                [32]byte
-	timeoutSeconds          uint32
-	class                   reservation.Class
-	// These are set only for the other writes of a chain.
-	customerID reservation.ID
-	value      uint32
-}
-
-func getArguments(event reservation.Event) arguments {
+// getArguments returns the fields in which a redelivery equals its event: all that its operation uses.
+func getArguments(event reservation.Event) reservation.Event {
 	event = normalizeOrderEvent(event)
-	a := arguments{
-		seatKey: seatKey{getSectionKey(event), event.Seat}, operation: event.Operation, quantity: event.Quantity,
-		reservationID: event.ReservationID, isExpiredOnly: event.Flags&reservation.FlagExpiredOnly != 0,
+	if event.Operation.IsPrivileged() {
+		event.Flags &^= reservation.FlagLinked
+		return event
+	}
+	used := reservation.Event{
+		Operation: event.Operation, Show: event.Show, Section: event.Section, Seat: event.Seat,
+		Quantity: event.Quantity, ReservationID: event.ReservationID, CustomerID: event.CustomerID,
+		OperationID: event.OperationID, Reserved: event.Reserved, Flags: event.Flags & reservation.FlagExpiredOnly,
 	}
 	switch event.Operation.GetSeatOperation() {
 	case reservation.OperationTransfer:
-		a.targetID = event.TargetReservationID
+		used.TargetReservationID, used.UserData = event.TargetReservationID, event.UserData
 	case reservation.OperationConfirm:
-		a.userData = event.UserData
+		used.UserData = event.UserData
 	case reservation.OperationExtend:
-		a.timeoutSeconds = event.TimeoutSeconds
-	case reservation.OperationHold, reservation.OperationHoldBestAvailable:
-		a.class = event.GetClass()
+		used.TimeoutSeconds = event.TimeoutSeconds
+	case reservation.OperationHoldBestAvailable:
+		used.Flags |= event.Flags & reservation.FlagExclusiveLine
+		fallthrough
+	case reservation.OperationHold:
+		used.Flags |= event.Flags & (reservation.FlagClass | reservation.FlagAccessible)
+		used.TimeoutSeconds, used.UserData = event.TimeoutSeconds, event.UserData
+		used.TargetReservationID = event.TargetReservationID // The allocation.
 	default:
 	}
-	return a
+	return used
 }
 
 // appliedOperation is an event whose identity a show has recorded.
@@ -66,28 +62,53 @@ type appliedOperation struct {
 	show      uint32
 	event     reservation.Event
 	appliedAt uint32
-	context   map[arguments]int // See countChainContext.
+	channel   uint8 // Of the reservation.
+	// comparesTimeouts says that its chain has left a hold unconfirmed.
+	comparesTimeouts bool
+	context          map[int]reservation.Event // See getChainContext.
 }
 
 func (m *Model) recordOperation(show uint32, event reservation.Event) {
-	m.operations = append(m.operations, appliedOperation{show, event, m.now, m.countChainContext()})
-}
-
-// countChainContext counts the writes of the current chain that have no operation ID.
-func (m *Model) countChainContext() map[arguments]int {
-	counts := map[arguments]int{}
-	for _, event := range m.chain {
-		if !hasOperationID(event) && !event.Operation.IsReadOnly() {
-			a := getArguments(event)
-			if event.Operation.IsHold() || event.Operation == reservation.OperationTransfer {
-				a.customerID, a.userData = event.CustomerID, event.UserData
-			} else if event.Operation.IsPrivileged() {
-				a.value, a.userData = event.Value, event.UserData
-			}
-			counts[a]++
+	applied := appliedOperation{show: show, event: event, appliedAt: m.now, channel: m.eventChannel}
+	for index, hold := range m.chain {
+		if hold.Operation.IsHold() && !confirmsHold(m.chain[index+1:], hold) {
+			applied.comparesTimeouts = true
 		}
 	}
-	return counts
+	applied.context = m.getChainContext(applied.comparesTimeouts)
+	m.operations = append(m.operations, applied)
+}
+
+// getChainContext returns the writes of the current chain that have no operation ID, by their index among its writes.
+func (m *Model) getChainContext(includesTimeouts bool) map[int]reservation.Event {
+	isLookup := func(event reservation.Event) bool { return event.Operation.IsReadOnly() }
+	writes, context := slices.DeleteFunc(slices.Clone(m.chain), isLookup), map[int]reservation.Event{}
+	for index, event := range writes {
+		if event.Operation.IsHold() && !includesTimeouts {
+			event.TimeoutSeconds = 0
+		}
+		if !hasOperationID(event) {
+			context[index] = getArguments(event)
+		}
+	}
+	return context
+}
+
+// confirmsHold reports whether one of events confirms all seats of hold, before any release of its reservation.
+func confirmsHold(events []reservation.Event, hold reservation.Event) bool {
+	index := slices.IndexFunc(events, func(event reservation.Event) bool {
+		if event.ReservationID != hold.ReservationID {
+			return false
+		}
+		if event.Operation == reservation.OperationConfirmReservation {
+			return event.Flags&reservation.FlagOneShow == 0 || event.Show == hold.Show
+		}
+		return event.Operation == reservation.OperationConfirm && hold.Operation == reservation.OperationHold &&
+			getSectionKey(event) == getSectionKey(hold) && event.Seat <= hold.Seat &&
+			int64(hold.Seat-event.Seat) <= int64(event.Quantity)-int64(hold.Quantity)
+	})
+	return index >= 0 && !containsOperation(events[:index], hold.ReservationID, reservation.OperationRelease,
+		reservation.OperationReleaseReservation)
 }
 
 // forgetOperations deletes the operations that name a deleted show at the end of their last day of retention.
@@ -109,17 +130,23 @@ func (m *Model) checkOperationIDs() (int, reservation.Status) {
 		if !hasOperationID(event) {
 			continue
 		}
-		if m.checkAccess(event) != reservation.StatusOK {
+		var isUsed, isApplied bool
+		for _, other := range m.operations {
+			if hasSameIdentity(event, other.event) {
+				context := m.getChainContext(other.comparesTimeouts)
+				isUsed = true
+				isApplied = isApplied || getArguments(event) == getArguments(other.event) &&
+					(m.isPrivileged || other.channel == m.channel) &&
+					(len(context) == 0 || maps.Equal(context, other.context))
+			}
+		}
+		if status := m.checkAccess(event); status != reservation.StatusOK &&
+			(status != reservation.StatusChannelMismatch || isUsed && !isApplied) {
 			isRedelivery = false
 			break
 		}
-		isApplied, context := false, m.countChainContext()
-		for _, other := range m.operations {
-			if hasSameIdentity(event, other.event) {
-				usedIndexes = append(usedIndexes, index)
-				isApplied = isApplied || getArguments(event) == getArguments(other.event) &&
-					(len(context) == 0 || maps.Equal(context, other.context))
-			}
+		if isUsed {
+			usedIndexes = append(usedIndexes, index)
 		}
 		isRedelivery = isRedelivery && isApplied
 	}

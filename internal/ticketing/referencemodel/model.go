@@ -96,6 +96,7 @@ type Model struct {
 	eventCount       uint32
 	chain            []reservation.Event
 	chainIndex       int
+	eventChannel     uint8 // Of the current event's reservation, before the event.
 	channel          uint8
 
 	// chainTickets has each ticket that has existed before an event of the current chain.
@@ -250,6 +251,7 @@ func (m *Model) checkAccess(event reservation.Event) reservation.Status {
 
 // executeEvent changes nothing if it rejects the event.
 func (m *Model) executeEvent(event reservation.Event) reservation.Result {
+	m.eventChannel = m.findChannel(event.ReservationID, m.channel)
 	switch status := m.checkAccess(event); {
 	case status != reservation.StatusOK:
 		return newResult(status)

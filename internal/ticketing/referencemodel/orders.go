@@ -66,6 +66,7 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 func (m *Model) mayRepeatConfirmation(event reservation.Event) bool {
 	return event.Operation == reservation.OperationConfirmReservation && event.OperationID.IsZero() &&
 		slices.ContainsFunc(m.operations, func(other appliedOperation) bool {
+			other.event.CustomerID = event.CustomerID // It is only an optional precondition.
 			return hasSameIdentity(event, other.event) && getArguments(event) == getArguments(other.event)
 		})
 }

@@ -1,0 +1,110 @@
+package inventory
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// With ruleChainIdentities, every byte of a write belongs to its identity unless this file clears it. A missing
+// exception therefore causes a conflict, never a false StatusAlreadyApplied.
+
+// clearIgnoredFields returns a write without FlagLinked and without the fields that cannot affect its outcome. The
+// change feed reports administration events whole.
+func clearIgnoredFields(original *reservation.Event) reservation.Event {
+	event := normalizeOrderEvent(original)
+	event.Flags &^= reservation.FlagLinked
+	operation := event.Operation.GetSeatOperation()
+	if operation.IsPrivileged() {
+		return event
+	}
+	event.Value = 0
+	// normalizeOrderEvent has encoded FlagOneShow in Quantity.
+	event.Flags &^= reservation.FlagPaused | reservation.FlagGapBefore | reservation.FlagOneShow
+	if operation != reservation.OperationHoldBestAvailable {
+		event.Flags &^= reservation.FlagExclusiveLine
+	}
+	if operation.IsHold() {
+		return event
+	}
+	event.Flags &^= reservation.FlagAccessible | reservation.FlagClass
+	if operation != reservation.OperationExtend {
+		event.TimeoutSeconds = 0
+	}
+	if operation != reservation.OperationTransfer {
+		event.TargetReservationID = reservation.ID{}
+		if operation != reservation.OperationConfirm {
+			event.UserData = userData{}
+		}
+	}
+	return event
+}
+
+// hashWrite returns a hash of the identity of event and of its position among the writes of a chain.
+func hashWrite(event *reservation.Event, position int) uint64 {
+	data := binary.LittleEndian.AppendUint32(make([]byte, 0, 4+reservation.EventSize), uint32(position))
+	digest := computeDigest(append(data, eventview.ViewEventBytes([]reservation.Event{clearIgnoredFields(event)})...))
+	return binary.LittleEndian.Uint64(digest[:])
+}
+
+// chainContext has hashes of a chain's writes that have no operation ID. It is zero if there is none.
+type chainContext struct {
+	hash, hashWithoutTimeouts uint64
+	hasUnconfirmedHold        bool
+}
+
+// getStoredHash omits the timeouts if the chain confirms all of its holds, because they then have no effect.
+func (c *chainContext) getStoredHash() uint64 {
+	if c.hasUnconfirmedHold {
+		return c.hash | 1
+	}
+	return c.hashWithoutTimeouts | 1
+}
+
+func (c *chainContext) matchesStoredHash(storedHash uint64) bool {
+	return c.hash == 0 || storedHash == c.hash|1 || storedHash == c.hashWithoutTimeouts|1
+}
+
+func hashChainContext(events []reservation.Event) (context chainContext) {
+	writeCount := 0
+	for index, event := range events {
+		if event.Operation.IsReadOnly() {
+			continue
+		}
+		writeCount++
+		if hasOperationID(&event) {
+			continue
+		}
+		hash := hashWrite(&event, writeCount)
+		context.hash += hash
+		if event.Operation.IsHold() {
+			context.hasUnconfirmedHold = context.hasUnconfirmedHold || !isConfirmedHold(events, index)
+			event.TimeoutSeconds = math.MaxUint32 // No valid hold has this timeout.
+			hash = hashWrite(&event, writeCount)
+		}
+		context.hashWithoutTimeouts += hash
+	}
+	return context
+}
+
+// isConfirmedHold reports whether one later event confirms all seats of the hold chain[index].
+func isConfirmedHold(chain []reservation.Event, index int) bool {
+	hold := &chain[index]
+	for _, later := range chain[index+1:] {
+		switch {
+		case later.ReservationID != hold.ReservationID:
+		case later.Operation.GetSeatOperation() == reservation.OperationRelease:
+			return false
+		case later.Operation == reservation.OperationConfirmReservation &&
+			(later.Flags&reservation.FlagOneShow == 0 || later.Show == hold.Show):
+			return true
+		case later.Operation == reservation.OperationConfirm && hold.Operation == reservation.OperationHold &&
+			later.Show == hold.Show && later.Section == hold.Section && later.Seat <= hold.Seat &&
+			uint64(hold.Seat)+uint64(hold.Quantity) <= uint64(later.Seat)+uint64(later.Quantity):
+			return true
+		}
+	}
+	return false
+}
