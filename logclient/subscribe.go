@@ -135,7 +135,7 @@ func SubscribeWithDecoder[C any](
 		reader:     blockReader[C]{decodeChange: decode, spareBuffers: make(chan []C, batchQueueLength+2)},
 	}
 	s.monitor.from, s.monitor.consumerName = config.From, config.ConsumerName
-	s.monitor.allowsAnyHistory = config.AllowsStaleEnd
+	s.monitor.allowsAnyHistory, s.reader.findOffsetPrefix = config.AllowsStaleEnd, s.monitor.findOffsetPrefix
 	s.monitor.credentialName = changestream.GetCredentialName(ctx)
 	if err := s.resolveRange(ctx); err != nil {
 		return nil, fmt.Errorf("subscribe: %w", err)
@@ -219,7 +219,10 @@ func (s *Subscription[C]) resolveRange(ctx context.Context) error {
 			return err
 		}
 	}
-	s.endOp, s.nextOffset.Cluster = findHighestOp(statuses), [4]byte(monitor.historyID[:])
+	s.endOp = findHighestOp(statuses)
+	for monitor.getLineage().IsRestoreOp(s.nextOffset.Op) { // That op has no changes, and would need the archive.
+		s.nextOffset.Op, s.nextOffset.Index = s.nextOffset.Op+1, 0
+	}
 	if config.StopsAtEnd {
 		monitor.requiredOp = s.endOp
 	}
@@ -230,6 +233,7 @@ func (s *Subscription[C]) resolveRange(ctx context.Context) error {
 	} else if config.Start == StartLatest {
 		s.nextOffset.Op = s.endOp + 1
 	}
+	s.nextOffset.Cluster = monitor.findOffsetPrefix(s.nextOffset.Op)
 	if config.ConsumerName == "" {
 		return nil
 	}
@@ -351,6 +355,8 @@ func (s *Subscription[C]) getStreamStart() (from string, position Offset) {
 		return changestream.FromSnapshotAtPrefix + strconv.FormatUint(s.snapshotPosition.Op, 10), s.snapshotPosition
 	case s.nextOffset.Op == 0:
 		return changestream.FromSnapshot, s.nextOffset
+	case s.nextOffset.Op <= s.monitor.getLineage().GetLastRestoreOp():
+		return changestream.FromLineagePrefix + strconv.FormatUint(s.nextOffset.Op, 10), s.nextOffset
 	}
 	return strconv.FormatUint(s.nextOffset.Op, 10), s.nextOffset
 }

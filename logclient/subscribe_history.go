@@ -3,6 +3,7 @@ package logclient
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -29,10 +30,54 @@ func (m *replicaMonitor) checkHistory(status *changestream.Status) error {
 	switch historyID := status.GetHistoryID(); {
 	case !m.historyID.IsZero() && historyID != m.historyID:
 		return fmt.Errorf("%w: the replica has history %s, not %s", ErrOffsetNotRetained, historyID, m.historyID)
-	case m.from != (Offset{}) && m.from.Cluster != [4]byte(historyID[:]):
+	case m.from != (Offset{}) && m.from.Cluster != [4]byte(historyID[:]) &&
+		!isOffsetRestored(m.from, status.Lineage) && !isOffsetRestored(m.from, m.getLineage()):
 		return describeForeignOffset(m.from, status.ClusterID, historyID)
 	}
 	return nil
+}
+
+// isOffsetRestored reports whether offset is in a history of lineage, and follows no op that a restore has omitted.
+func isOffsetRestored(offset Offset, lineage changestream.Lineage) bool {
+	return slices.ContainsFunc(lineage, func(history changestream.EarlierHistory) bool {
+		return offset.Cluster == [4]byte(history.ID[:]) &&
+			(offset.Op <= history.LastOp || offset.Op == history.GetRestoreOp() && offset.Index == 0)
+	})
+}
+
+func (m *replicaMonitor) getLineage() changestream.Lineage {
+	if lineage := m.lineage.Load(); lineage != nil {
+		return *lineage
+	}
+	return nil
+}
+
+// findOffsetPrefix returns the Offset.Cluster of op, which is 0 for a snapshot.
+func (m *replicaMonitor) findOffsetPrefix(op uint64) [4]byte {
+	historyID := m.historyID
+	if op > 0 {
+		historyID = m.getLineage().FindHistoryID(op, historyID)
+	}
+	return [4]byte(historyID[:])
+}
+
+// recordLineage takes the status of any replica.
+func (m *replicaMonitor) recordLineage(status *changestream.Status) {
+	if len(status.Lineage) > 0 && status.GetHistoryID() == m.historyID {
+		m.lineage.Store(new(status.Lineage))
+	}
+}
+
+// shareLineages completes the status of each replica that has joined a history, but has yet to load its state.
+func shareLineages(replicas []replicaHealth) {
+	statuses := collectStatuses(replicas)
+	for _, source := range statuses {
+		for index, status := range statuses {
+			if len(source.Lineage) > 0 && status.GetHistoryID() == source.GetHistoryID() {
+				replicas[index].status.Lineage = source.Lineage
+			}
+		}
+	}
 }
 
 // describeForeignOffset returns the error for an offset that does not start with historyID.
@@ -78,6 +123,7 @@ func (m *replicaMonitor) excludeOtherHistories(replicas []replicaHealth) {
 	acceptsIdleHistory := servingID.IsZero() &&
 		(!m.historyID.IsZero() || m.from != (Offset{}) || m.canAdoptIdleHistory(collectStatuses(replicas)))
 	m.isHistoryReplaced = false
+	shareLineages(replicas)
 	for index, replica := range replicas {
 		if replica.err != nil {
 			replicas[index] = replicaHealth{err: replica.err}
@@ -94,6 +140,7 @@ func (m *replicaMonitor) excludeOtherHistories(replicas []replicaHealth) {
 		case m.historyID.IsZero():
 			m.clusterID, m.historyID = replica.status.ClusterID, historyID
 		}
+		m.recordLineage(&replica.status)
 	}
 }
 

@@ -29,7 +29,7 @@ const (
 	// The timeout of a status call grows from statusTimeout to maxStatusTimeout on a slow link.
 	statusTimeout       = time.Second
 	maxStatusTimeout    = 4 * time.Second
-	maxStatusBodySize   = 4 << 10
+	maxStatusBodySize   = 32 << 10
 	keepAliveProbeCount = 5
 )
 
@@ -73,6 +73,8 @@ type replicaMonitor struct {
 	// clusterID and historyID are constant after the first successful poll.
 	clusterID wire.ClusterID
 	historyID wire.HistoryID
+	// lineage is that of historyID. It is nil until a replica has reported one.
+	lineage atomic.Pointer[changestream.Lineage]
 	// from, if not zero, restricts the first poll to the replicas with its history.
 	from Offset
 	// consumerName, if not empty, is reported with consumerOp once that is positive.
@@ -174,7 +176,7 @@ func (m *replicaMonitor) openStream(ctx context.Context, index int, path string)
 func (m *replicaMonitor) fetchStatus(ctx context.Context, index int) (status changestream.Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
 	defer cancel()
-	path := changestream.StatusPath + "?" + m.getHistoryQuery()
+	path := changestream.StatusPath + "?" + changestream.LineageParameter + "=true&" + m.getHistoryQuery()
 	if id := m.stream.requestedID.Load(); id != nil {
 		path += "&" + changestream.StreamIDParameter + "=" + *id
 	}
@@ -352,6 +354,9 @@ func (m *replicaMonitor) fetchStatuses(
 ) map[int]*changestream.Status {
 	statuses := collectStatuses(m.callReplicas(ctx, isSelected))
 	maps.DeleteFunc(statuses, func(_ int, status *changestream.Status) bool { return m.checkHistory(status) != nil })
+	for _, status := range statuses {
+		m.recordLineage(status)
+	}
 	return statuses
 }
 

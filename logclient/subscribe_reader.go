@@ -23,6 +23,8 @@ var zeroResults [changestream.MaxChangeCount]Result
 // blockReader turns one stream into batches, and checks that it has no gap.
 type blockReader[C any] struct {
 	decodeChange ChangeDecoder[C]
+	// findOffsetPrefix returns the Offset.Cluster of an op.
+	findOffsetPrefix func(op uint64) [4]byte
 
 	input     *bufio.Reader
 	decoder   changestream.Decoder
@@ -39,7 +41,7 @@ type blockReader[C any] struct {
 func (r *blockReader[C]) startStream(input io.Reader, clusterID wire.ClusterID, from Offset, startsWithSnapshot bool) {
 	r.input, r.clusterID, r.from, r.isInSnapshot = bufio.NewReaderSize(input, streamBufferSize), clusterID, from,
 		startsWithSnapshot
-	r.expected = Offset{Cluster: from.Cluster, Op: from.Op}
+	r.expected = Offset{Cluster: r.findOffsetPrefix(from.Op), Op: from.Op}
 }
 
 // readBatch waits for one block, and adds those that have already arrived.
@@ -144,6 +146,7 @@ func (r *blockReader[C]) readBlock(changes []C) ([]C, error) {
 	r.expected.Index += uint32(header.ChangeCount)
 	if header.IsLast {
 		r.expected.Op, r.expected.Index, r.isInSnapshot = header.Op+1, 0, false
+		r.expected.Cluster = r.findOffsetPrefix(r.expected.Op)
 	}
 	return changes, nil
 }

@@ -20,7 +20,7 @@ func (s *Subscription[C]) skipEmptyOps(ctx context.Context, replicaIndexes []int
 		if err != nil || op <= s.nextOffset.Op {
 			continue // A replica of an earlier release answers 404.
 		}
-		s.nextOffset = Offset{Cluster: s.nextOffset.Cluster, Op: op}
+		s.nextOffset = Offset{Cluster: s.monitor.findOffsetPrefix(op), Op: op}
 		select {
 		case s.batches <- ChangeBatch[C]{NextOffset: s.nextOffset}:
 		case <-ctx.Done():

@@ -168,7 +168,7 @@ func FuzzChangeStream(f *testing.F) {
 		if again, _ := ParseOffset(offset.String()); err == nil && again != offset {
 			t.Fatalf("offset %q changes in a round trip", offsetText)
 		}
-		reader := blockReader[Change]{decodeChange: copyChange}
+		reader := blockReader[Change]{decodeChange: copyChange, findOffsetPrefix: new(replicaMonitor).findOffsetPrefix}
 		reader.startStream(bytes.NewReader(data), feedClusterID, offset, false)
 		for err = nil; err == nil; {
 			_, err = reader.readBatch()

@@ -35,7 +35,7 @@ func (f *tailFlags) printArchivedEvents(ctx context.Context, from logclient.Offs
 	if err != nil {
 		return fmt.Errorf("%q %w", f.archiveDirectories, err)
 	}
-	if err := history.CheckConfiguration(cluster.ComputeConfigurationHash()); err != nil {
+	if err := history.CheckCluster(ctx, cluster, eventlogapp.NewApplication(), from.Op); err != nil {
 		return err
 	}
 	newState := func() (*replay.State, error) { return replay.NewState(eventlogapp.NewApplication(), cluster.Limits) }

@@ -2,10 +2,12 @@
 package eventlogapp
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/eventlog"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -26,6 +28,8 @@ type stateMachine struct {
 	eventCount *statestore.Array[uint64]
 	// earlierHistories starts with the latest, and is all zero before the first restore.
 	earlierHistories *statestore.Array[earlierHistory]
+	// loadedLineage is the content of earlierHistories for other goroutines.
+	loadedLineage atomic.Pointer[changestream.Lineage]
 	// op and nextIndex are the offset of the next event of the current prepare.
 	op        uint64
 	nextIndex uint32
@@ -52,4 +56,4 @@ func (m *stateMachine) ApplyBatch(batch packlog.Batch, results []byte) {
 
 func (m *stateMachine) GetNextDeadline() (time.Time, bool) { return time.Time{}, false }
 
-func (m *stateMachine) ReloadState() {}
+func (m *stateMachine) ReloadState() { m.publishLineage() }

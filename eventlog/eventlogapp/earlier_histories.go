@@ -5,15 +5,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
 const (
 	earlierHistoryArrayID = 2
-	// maxEarlierHistoryCount is the number of restores that an idempotency key's result survives with its offset.
+	// maxEarlierHistoryCount is the number of restores that an event or a key's result survives with its offset.
 	maxEarlierHistoryCount = 256
 )
 
@@ -28,6 +28,31 @@ func (m *stateMachine) RecordEarlierHistory(id [16]byte, lastOp uint64) {
 	histories := m.earlierHistories.MutateRange(0, maxEarlierHistoryCount)
 	copy(histories[1:], histories)
 	histories[0] = earlierHistory{id, lastOp}
+	m.publishLineage()
+}
+
+// publishLineage ignores the empty state, through which a replica passes when it reloads its checkpoint.
+func (m *stateMachine) publishLineage() {
+	if loaded := convertLineage(m.earlierHistories.GetRange(0, maxEarlierHistoryCount)); len(loaded) > 0 {
+		m.loadedLineage.Store(&loaded)
+	}
+}
+
+// GetLineage is called by the change feed.
+func (m *stateMachine) GetLineage() changestream.Lineage {
+	if loaded := m.loadedLineage.Load(); loaded != nil {
+		return *loaded
+	}
+	return nil
+}
+
+func convertLineage(histories []earlierHistory) (converted changestream.Lineage) {
+	for _, history := range histories {
+		if history.LastOp > 0 {
+			converted = append(converted, changestream.EarlierHistory{ID: history.ID, LastOp: history.LastOp})
+		}
+	}
+	return converted
 }
 
 // lineage is constant within the history ID.
@@ -39,12 +64,7 @@ type lineage struct {
 
 // findHistoryID returns the history in which op was committed.
 func (l *lineage) findHistoryID(op uint64) [16]byte {
-	for _, history := range slices.Backward(l.Earlier) {
-		if op <= history.LastOp {
-			return history.ID
-		}
-	}
-	return l.ID
+	return convertLineage(l.Earlier).FindHistoryID(op, l.ID)
 }
 
 func answerLineageQuery(ctx context.Context, reader packlog.StateReader, _ json.RawMessage) (any, error) {

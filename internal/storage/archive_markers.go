@@ -118,7 +118,12 @@ func ParseStartMarkerName(name string) (marker StartMarker, isValid bool) {
 
 // CreateFile durably creates the marker.
 func (m StartMarker) CreateFile(archive vfs.FileSystem) error {
-	file, err := archive.Open(m.GetName(), true)
+	return CreateEmptyFile(archive, m.GetName())
+}
+
+// CreateEmptyFile durably creates a marker whose name is its content.
+func CreateEmptyFile(archive vfs.FileSystem, name string) error {
+	file, err := archive.Open(name, true)
 	if err != nil {
 		return err
 	}

@@ -123,7 +123,8 @@ func (w *fixtureWriter) writeExpectedState(session uint64) {
 		Session: session, HeadChecksum: w.state.Head.Checksum, PausedStateHashes: map[uint64]wire.Checksum{},
 	}
 	for _, archiveDirectories := range [][]string{nil, {w.cluster.ArchiveDirectory}} {
-		_, result := restoreFixture(w.t, w.directory, w.cluster, archiveDirectories...)
+		application := getApplicationWithoutLineage(w.cluster)
+		_, result := restoreFixture(w.t, application, w.directory, w.cluster, archiveDirectories...)
 		expected.PausedStateHashes[result.Head.Op] = result.StateHash
 	}
 	// The last checkpoint goes to a copy, so that the fixture keeps a log after its checkpoint.

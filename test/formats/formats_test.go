@@ -24,6 +24,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/statestore"
 	"github.com/palomar-seats/packlog/ticketing"
 )
 
@@ -65,6 +66,18 @@ func getApplication(cluster *config.Cluster) *packlog.Application {
 		return eventlogapp.NewApplication()
 	}
 	return ticketing.NewApplication()
+}
+
+// getApplicationWithoutLineage restores the state hash of a release: its restore does not add the earlier history.
+func getApplicationWithoutLineage(cluster *config.Cluster) *packlog.Application {
+	application := getApplication(cluster)
+	if newStateMachine := application.NewStateMachine; cluster.Application == eventlog.ApplicationName {
+		application.NewStateMachine = func(s *statestore.Store, l packlog.Limits) (packlog.StateMachine, error) {
+			machine, err := newStateMachine(s, l)
+			return struct{ packlog.StateMachine }{machine}, err
+		}
+	}
+	return application
 }
 
 // replica is an open data directory and the state at the head of its log.
@@ -208,12 +221,13 @@ func testLogExecutesAsItDid(t *testing.T, source string) {
 }
 
 func restoreFixture(
-	t *testing.T, directory string, cluster *config.Cluster, archiveDirectories ...string,
+	t *testing.T, application *packlog.Application, directory string, cluster *config.Cluster,
+	archiveDirectories ...string,
 ) (*config.Cluster, *backup.RestoreResult) {
 	restored := *cluster
 	restored.ClusterID, restored.DataDirectory = wire.ClusterID{2}, t.TempDir()
 	result, err := backup.Restore(t.Context(), backup.RestoreOptions{
-		Application: getApplication(cluster),
+		Application: application,
 		Cluster:     &restored, ReplicaIndexes: []int{0}, BackupPath: filepath.Join(directory, backupName),
 		ArchiveDirectories: archiveDirectories,
 		SkipsArchive:       len(archiveDirectories) == 0,
@@ -233,11 +247,12 @@ func verifyRestores(t *testing.T, source string, verifyState func(r *replica, se
 	archiveOp := slices.Max(slices.Collect(maps.Keys(expected.PausedStateHashes)))
 	for expectedOp, archiveDirectories := range map[uint64][]string{backupOp: nil,
 		archiveOp: {cluster.ArchiveDirectory}} {
-		restored, result := restoreFixture(t, directory, cluster, archiveDirectories...)
+		_, result := restoreFixture(t, getApplicationWithoutLineage(cluster), directory, cluster, archiveDirectories...)
 		if result.Head.Op != expectedOp || result.StateHash != expected.PausedStateHashes[expectedOp] {
 			t.Fatalf("restored op %d with state hash %s, expected op %d with %s", result.Head.Op, result.StateHash,
 				expectedOp, expected.PausedStateHashes[expectedOp])
 		}
+		restored, _ := restoreFixture(t, getApplication(cluster), directory, cluster, archiveDirectories...)
 		verifyState(openReplica(t, restored, storage.Options{}), expected.Session, expectedOp)
 	}
 }

@@ -1,7 +1,6 @@
 package operations_test
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -126,7 +124,7 @@ func TestStopFailsIfCommittedOpsAreNotArchived(t *testing.T) {
 	requireText(t, primary.readLog(), "committed ops are not archived")
 }
 
-func TestKnownBugRestoredEventLogServesNoEarlierEvent(t *testing.T) {
+func TestRestoredEventLogServesEarlierEvents(t *testing.T) {
 	t.Parallel()
 	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
 	first := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
@@ -135,9 +133,7 @@ func TestKnownBugRestoredEventLogServesNoEarlierEvent(t *testing.T) {
 	first.terminateEveryNode()
 	second := startRestoredEventLog(t, archive, backupPath)
 	second.appendTextEvent("later")
-	var violation error
 	if output := second.runCommand(0, "tail"); !strings.Contains(output, "earlier") {
-		violation = fmt.Errorf("tail omits the event from before the restore:\n%s", output)
+		t.Errorf("tail omits the event from before the restore:\n%s", output)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

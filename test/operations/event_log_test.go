@@ -229,7 +229,10 @@ func TestEventLogIsReadFromItsArchiveAndRestored(t *testing.T) {
 	if positions[0].Sequence != uint64(len(entries)) {
 		t.Errorf("the first sequence after the restore is %d, expected %d", positions[0].Sequence, len(entries))
 	}
-	_, err = restored.subscribeToEvents(logclient.SubscribeConfig{From: entries[len(entries)-1].Offset})
+	subscription, err := restored.subscribeToEvents(logclient.SubscribeConfig{From: entries[len(entries)-1].Offset})
+	require.NoError(t, err)
+	defer subscription.Close()
+	_, err = subscription.Receive(t.Context()) // The restored cluster has no archive_directory.
 	if !errors.Is(err, logclient.ErrOffsetNotRetained) {
 		t.Errorf("the error for an offset of the original is %v, expected ErrOffsetNotRetained", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -26,6 +27,8 @@ const (
 type archivedLog struct {
 	storage.ArchiveFile
 	directory vfs.FileSystem
+	// lastKeptOp is below LastOp if a restore has omitted the ops after it.
+	lastKeptOp uint64
 }
 
 type archivedCheckpoint struct {
@@ -40,9 +43,10 @@ type archiveListing struct {
 	own  coverage
 	logs []archivedLog
 	time time.Time
-	// openCount, historyID and latest, the replica's checkpoint, are those before the listing.
+	// openCount, historyID, lineage and latest, the replica's checkpoint, are those before the listing.
 	openCount uint64
 	historyID wire.HistoryID
+	lineage   changestream.Lineage
 	latest    *storage.Manifest
 	err       error
 	// readErr is set if the archive of a peer fails or does not respond, so that an unlisted op may exist.
@@ -84,7 +88,7 @@ func (a *archive) addTimeouts(ctx context.Context) {
 
 // tryListOnce reports whether the content of the archives is known. It does not wait for a listing in progress.
 func (a *archive) tryListOnce() (isListed bool) {
-	if a.options.Archive == nil || a.listing.Load() != nil {
+	if a.options.Archive == nil || a.listing.Load() != nil && a.isLineageListed() {
 		return a.getListing().readErr == nil
 	}
 	if len(a.listSlot) > 0 {
@@ -92,6 +96,11 @@ func (a *archive) tryListOnce() (isListed bool) {
 	}
 	listing, err := a.list()
 	return err == nil && listing.readErr == nil
+}
+
+// isLineageListed is false after a replica with an empty disk has installed the checkpoint of a restored log.
+func (a *archive) isLineageListed() bool {
+	return slices.Equal(a.getListing().lineage, a.options.Executor.GetLineage())
 }
 
 // list replaces the listing, unless this replica's archive is unreadable. A peer's directory that is missing or
@@ -105,7 +114,7 @@ func (a *archive) list() (*archiveListing, error) {
 	store := a.options.Source.Storage
 	listing := &archiveListing{
 		time: a.options.GetTime(), historyID: store.GetHistoryID(), latest: store.Checkpoints.GetLatest(),
-		openCount: store.Log.GetArchiveOpenCount(),
+		openCount: store.Log.GetArchiveOpenCount(), lineage: a.options.Executor.GetLineage(),
 	}
 	if listing.latest != nil && store.Log.GetHead().Op < listing.latest.Head.Op {
 		listing.latest = nil // The log may be about to skip to a peer's checkpoint, so maintain lists again.
@@ -113,6 +122,10 @@ func (a *archive) list() (*archiveListing, error) {
 	// The log recycles only archived ops, so every op from GetOldestOp on stays in the log or in the archive.
 	log := store.Log.GetStatus()
 	listed := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(max(log.OldestOp, log.ArchivedOp+1))}}
+	var earlier coverage
+	for _, history := range listing.lineage {
+		earlier.ranges = append(earlier.ranges, opRange{history.GetRestoreOp(), history.GetRestoreOp()})
+	}
 	for index, directory := range append([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
 		logs, logErr := storage.ListArchive(directory)
 		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
@@ -130,7 +143,7 @@ func (a *archive) list() (*archiveListing, error) {
 		}
 		for _, file := range logs {
 			if file.HistoryID == listing.historyID {
-				listing.logs = append(listing.logs, archivedLog{file, directory})
+				listing.logs = append(listing.logs, archivedLog{file, directory, file.LastOp})
 				listed.ranges = append(listed.ranges, opRange{file.FirstOp, file.LastOp})
 			}
 		}
@@ -140,14 +153,36 @@ func (a *archive) list() (*archiveListing, error) {
 				listed.bases = append(listed.bases, base)
 			}
 		}
+		listing.addEarlierFiles(&earlier, directory, logs, checkpoints)
 		if index == 0 {
 			listing.own = listed.join(coverage{})
 		}
 	}
-	listing.coverage = listed.join(coverage{ranges: []opRange{newOpenRange(log.OldestOp)}})
+	listing.coverage = listed.join(coverage{ranges: []opRange{newOpenRange(log.OldestOp)}}).join(earlier)
 	listing.firstHead = listing.readFirstHead(a.getListing())
 	a.listing.Store(listing)
 	return listing, nil
+}
+
+// addEarlierFiles adds the files of the histories in l.lineage to earlier, without the ops that a restore has omitted.
+func (l *archiveListing) addEarlierFiles(
+	earlier *coverage, directory vfs.FileSystem, logs []storage.ArchiveFile, checkpoints []storage.ArchivedCheckpoint,
+) {
+	for _, history := range l.lineage {
+		for _, file := range logs {
+			if file.HistoryID == history.ID && file.FirstOp <= history.LastOp {
+				lastOp := min(file.LastOp, history.LastOp)
+				l.logs = append(l.logs, archivedLog{file, directory, lastOp})
+				earlier.ranges = append(earlier.ranges, opRange{file.FirstOp, lastOp})
+			}
+		}
+		for _, file := range checkpoints {
+			if file.HistoryID == history.ID && file.Op <= history.LastOp {
+				base := replayBase{op: file.Op, archived: &archivedCheckpoint{file, directory}}
+				earlier.bases = append(earlier.bases, base)
+			}
+		}
+	}
 }
 
 // readFirstHead reads no file if previous has the same oldest checkpoint, or if the archived log starts at op 1.
@@ -182,7 +217,7 @@ func (a *archive) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 func (l *archiveListing) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 	failure, readErr := l.err, l.readErr
 	for _, file := range l.logs {
-		if firstOp < file.FirstOp || file.LastOp < firstOp {
+		if firstOp < file.FirstOp || file.lastKeptOp < firstOp {
 			continue
 		}
 		prepares, err := file.Read(file.directory)
@@ -190,7 +225,7 @@ func (l *archiveListing) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 			readErr = err
 		}
 		if index := slices.IndexFunc(prepares, func(p *wire.Prepare) bool { return p.Op == firstOp }); index >= 0 {
-			return prepares[index:], nil
+			return prepares[index:min(len(prepares), int(file.lastKeptOp+1-file.FirstOp))], nil
 		}
 		failure = errors.Join(failure, err)
 	}
@@ -210,7 +245,7 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 	defer store.Checkpoints.Unpin(latest)
 	isOld := a.options.GetTime().Sub(listing.time) >= archiveListingInterval
 	isOutdated := listing.time.IsZero() || listing.latest != latest || listing.historyID != store.GetHistoryID() ||
-		listing.openCount != store.Log.GetArchiveOpenCount()
+		listing.openCount != store.Log.GetArchiveOpenCount() || !a.isLineageListed()
 	if isOutdated || isOld && (isListingUsed || listing.err != nil) {
 		var err error
 		listing, err = a.list()

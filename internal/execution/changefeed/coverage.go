@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage"
 )
 
@@ -86,14 +87,18 @@ func (c coverage) getOldestOp() uint64 {
 
 // GetOldestOp returns the first op from which every later one is available. The first call may list the archive.
 // Until that has succeeded the result is 1, so that no consumer starts after ops that the archive has.
+// It follows the last restore; FindEarlierRanges has the ops before that.
 func (f *Feed) GetOldestOp() uint64 {
 	isListed := f.archive.tryListOnce()
 	if !isListed {
 		return 1
 	}
 	f.encodePublished()
-	return f.findOldestOp()
+	return max(f.findOldestOp(), f.GetLineage().GetLastRestoreOp()+1)
 }
+
+// GetLineage returns changestream.Status.Lineage.
+func (f *Feed) GetLineage() changestream.Lineage { return f.options.Executor.GetLineage() }
 
 // findOldestOp does not block.
 func (f *Feed) findOldestOp() uint64 {
@@ -112,11 +117,17 @@ func (f *Feed) FindEarlierRanges(oldestOp uint64) (earlier [][2]uint64) {
 	if firstOp, nextOp := f.files.getLastRun(); firstOp < nextOp {
 		ranges = append(ranges, opRange{firstOp, nextOp - 1})
 	}
-	stored := f.getLocalCoverage().join(f.archive.getListing().coverage)
+	stored, recordedCount := f.getLocalCoverage().join(f.archive.getListing().coverage), len(ranges)
 	for _, archived := range stored.ranges[:len(stored.ranges)-1] {
-		if bases := stored.findBases(archived.lastOp); len(bases) > 0 {
+		if f.GetLineage().IsRestoreOp(archived.lastOp) {
+			// The oldest files of the next history were deleted, which moves the start as it does without a restore.
+			ranges = ranges[:recordedCount]
+		} else if bases := stored.findBases(archived.lastOp); len(bases) > 0 {
 			ranges = append(ranges, opRange{bases[0].op + 1, max(archived.lastOp, oldestOp-1)})
 		}
+	}
+	if firstOp := stored.getOldestOp(); firstOp < oldestOp && len(f.GetLineage()) > 0 {
+		ranges = append(ranges, opRange{firstOp, oldestOp - 1})
 	}
 	for _, merged := range mergeRanges(ranges) {
 		switch {
@@ -134,6 +145,9 @@ func (f *Feed) FindEarlierRanges(oldestOp uint64) (earlier [][2]uint64) {
 // from the archives of all replicas, and not from the installation of a checkpoint. It does not block.
 func (f *Feed) HasWholeRetention() bool {
 	store, local := f.options.Source.Storage, f.getLocalCoverage()
+	if listing := f.archive.getListing(); len(listing.lineage) > 0 {
+		return listing.directoryCount > len(f.options.PeerArchives) // Any archive may have the earlier histories.
+	}
 	for _, base := range local.findBases(local.getOldestOp()) {
 		if base.manifest == nil || store.GetHistoryID().HasOrigin(base.manifest.Head.Checksum) {
 			return true

@@ -36,6 +36,8 @@ type Cursor struct {
 	// isSnapshotDue is set until the snapshot before nextOp is complete. With isSnapshotOpFixed the
 	// consumer has chosen that op.
 	isSnapshotDue, isSnapshotOpFixed bool
+	// knowsLineage says that the consumer can compute the offsets of the ops before a restore.
+	knowsLineage bool
 	// readSnapshot and stopSnapshot are set while the snapshot is being read.
 	readSnapshot func() ([]byte, bool)
 	stopSnapshot func()
@@ -52,6 +54,9 @@ type Cursor struct {
 func (f *Feed) OpenCursor(from, credentialName string) (*Cursor, error) {
 	c := &Cursor{feed: f, credentialName: credentialName}
 	opText, isSnapshotOpFixed := strings.CutPrefix(from, changestream.FromSnapshotAtPrefix)
+	if !isSnapshotOpFixed {
+		opText, c.knowsLineage = strings.CutPrefix(from, changestream.FromLineagePrefix)
+	}
 	op, err := strconv.ParseUint(opText, 10, 63)
 	switch {
 	case (from == changestream.FromSnapshot || isSnapshotOpFixed) && !f.options.Executor.CanListState():
@@ -135,6 +140,10 @@ func (f *Feed) readRecorded(op uint64, buffer *[]byte) (page, error) {
 
 // advanceReplay moves the replay's state towards the op before nextOp, and reports whether it is there.
 func (c *Cursor) advanceReplay() (hasArrived, mustWait bool, err error) {
+	if restoreOp := c.feed.GetLineage().GetLastRestoreOp(); c.nextOp <= restoreOp && !c.knowsLineage {
+		return false, false, fmt.Errorf("op %d is %w in this history, which starts at op %d", c.nextOp,
+			storage.ErrNotRetained, restoreOp+1)
+	}
 	if c.replayer == nil {
 		if c.replayer, err = c.feed.startReplay(c.nextOp, c.credentialName); err != nil {
 			return false, false, err

@@ -180,6 +180,10 @@ func (r *replayer) checkMemory(stateBytes int64) error {
 // applyNext executes the prepare after state.Head. It returns false if that is not committed on disk yet.
 func (r *replayer) applyNext(isRecording bool) (isApplied bool, err error) {
 	if len(r.unapplied) == 0 {
+		if lineage := r.feed.GetLineage(); lineage.IsRestoreOp(r.state.Head.Op + 1) {
+			r.state.ApplyRestore(lineage.FindHistoryID(r.state.Head.Op, wire.HistoryID{}))
+			return true, nil
+		}
 		if r.unapplied, err = r.feed.readPrepares(r.state.Head.Op + 1); len(r.unapplied) == 0 {
 			return false, err
 		}

@@ -106,19 +106,6 @@ func (s *State) Apply(prepare *wire.Prepare) error {
 	return s.EarlierResults.CheckReplay(&s.Head, s.Executor.GetResultsDigest())
 }
 
-// FinishRestore calls a packlog.Restorer. head is the op without batches that a restore adds.
-func (s *State) FinishRestore(head wire.PrepareHeader) packlog.RestoreReport {
-	restorer, exists := s.Machine.(packlog.Restorer)
-	if !exists {
-		return packlog.RestoreReport{}
-	}
-	// Ticketing stores its time, and BeginPrepare would change the state hash that released builds restore.
-	if s.Executor.HasResultsDigest() {
-		s.Machine.BeginPrepare(executor.DescribePrepare(&head))
-	}
-	return restorer.FinishRestore()
-}
-
 // CheckRules returns wire.ErrUnknownRules for a prepare, or the head of a checkpoint, of a later build.
 func (s *State) CheckRules(header wire.PrepareHeader) error {
 	versions := wire.RulesVersionRange{Max: wire.LatestRulesVersion.SetApplicationPart(s.RulesVersion)}

@@ -121,6 +121,9 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 	status.Op, status.OldestOp = h.feed.RegisterConsumer(), h.feed.GetOldestOp()
 	status.EarlierRanges = h.feed.FindEarlierRanges(status.OldestOp)
 	status.MayLackOlderOps = status.OldestOp > 1 && !h.feed.HasWholeRetention()
+	if request.URL.Query().Has(changestream.LineageParameter) {
+		status.Lineage = h.feed.GetLineage()
+	}
 	if id := request.URL.Query().Get(changestream.StreamIDParameter); id != "" {
 		status.IsStreamPending = new(h.feedStripes.IsPending(id))
 	}

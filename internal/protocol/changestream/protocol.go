@@ -29,6 +29,9 @@ const (
 	FromParameter = "from"
 	// HistoryParameter, if present, makes a replica with another history answer 410 Gone.
 	HistoryParameter = "history_id"
+	// LineageParameter, if present, makes a Status include its Lineage, which can exceed the 4 KiB that the clients of
+	// earlier releases read.
+	LineageParameter = "lineage"
 	// StreamIDParameter, if present, is a random text that selects the frames of a striped stream.
 	StreamIDParameter = "stream_id"
 	// FromOldest starts at the oldest op that the replica can serve.
@@ -38,6 +41,9 @@ const (
 	// FromSnapshotAtPrefix, followed by an op, starts with the snapshot after that op, which is the same on
 	// every replica.
 	FromSnapshotAtPrefix = "snapshot-"
+	// FromLineagePrefix, followed by an op, starts at that op even if it precedes a restore. The consumer needs
+	// Status.Lineage for the offsets of such ops.
+	FromLineagePrefix = "lineage-"
 )
 
 // FormatTarget names the node that a caller means to reach.
@@ -61,6 +67,8 @@ type Status struct {
 	EarlierRanges [][2]uint64 `json:"earlier_ranges,omitempty"`
 	// MayLackOlderOps says that another replica may retain much older ops, as after the installation of a checkpoint.
 	MayLackOlderOps bool `json:"may_lack_older_ops,omitempty"`
+	// Lineage is empty unless the replica has loaded the state of a restored event log.
+	Lineage Lineage `json:"lineage,omitempty"`
 
 	ReplicaIndex int `json:"replica_index"`
 	ReplicaCount int `json:"replica_count"`

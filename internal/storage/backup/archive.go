@@ -27,7 +27,7 @@ type ArchiveFile struct {
 func compareFirstOps(a, b ArchiveFile) int { return cmp.Compare(a.FirstOp, b.FirstOp) }
 
 func listHistoriesOnce(directories []string) ([]*ArchivedHistory, error) {
-	lister := archiveLister{isVisited: map[string]bool{}}
+	lister := archiveLister{isVisited: map[string]bool{}, originMarkerNames: map[string]bool{}}
 	for _, directory := range directories {
 		if err := lister.addDirectory(directory); err != nil {
 			return nil, fmt.Errorf("archive: %w", err)
@@ -43,14 +43,15 @@ func listHistoriesOnce(directories []string) ([]*ArchivedHistory, error) {
 type archiveLister struct {
 	histories []*ArchivedHistory
 	// isVisited holds absolute paths without symbolic links.
-	isVisited map[string]bool
+	isVisited         map[string]bool
+	originMarkerNames map[string]bool
 }
 
 // addHistory returns the history of a file in directory.
 func (l *archiveLister) addHistory(id wire.HistoryID, directory vfs.FileSystem) *ArchivedHistory {
 	history := findHistory(l.histories, id)
 	if history == nil {
-		history = &ArchivedHistory{ID: id, hasEndMarker: map[int]bool{}}
+		history = &ArchivedHistory{ID: id, hasEndMarker: map[int]bool{}, originMarkerNames: l.originMarkerNames}
 		l.histories = append(l.histories, history)
 	}
 	if !slices.Contains(history.directories, directory) {
@@ -68,6 +69,8 @@ func (l *archiveLister) addAuxiliaryFile(name string, directory vfs.FileSystem) 
 		history := l.addHistory(marker.HistoryID, directory)
 		history.startOp = max(history.startOp, marker.Op)
 		history.startMarkers = append(history.startMarkers, ObsoleteFile{directory, name})
+	} else if strings.HasSuffix(name, originSuffix) {
+		l.originMarkerNames[name] = true
 	} else if marker, isValid := storage.ParseEndMarkerName(name); isValid {
 		history := l.addHistory(marker.HistoryID, directory)
 		if end, err := marker.ReadEnd(directory); err != nil {

@@ -16,7 +16,7 @@ func (h *ArchivedHistory) ReadChanges(
 	ctx context.Context, newState func() (*replay.State, error), firstOp uint64,
 	visit func(*wire.PrepareHeader, executor.Changes) error,
 ) error {
-	state, err := h.loadBaseForChanges(firstOp, newState)
+	state, err := h.loadBaseOrOrigin(ctx, firstOp, newState)
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,8 @@ type ArchivedHistory struct {
 	// startOp is the highest storage.StartMarker, and endOp the highest storage.EndMarker.
 	startOp, endOp uint64
 	startMarkers   []ObsoleteFile
+	// originMarkerNames holds those of all listed histories.
+	originMarkerNames map[string]bool
 	// hasEndMarker holds the indexes of the replicas with an intact end marker.
 	hasEndMarker map[int]bool
 	// hasFinalMarker reports that one of them lacks storage.ArchiveEnd.IsContinued.
@@ -31,6 +33,8 @@ type ArchivedHistory struct {
 	directories    []vfs.FileSystem
 	// missingHistoryErr names the other histories in the listing that have archived ops, but no archive file.
 	missingHistoryErr error
+	// listedHistories is the result of ListHistories that includes this one.
+	listedHistories []*ArchivedHistory
 }
 
 // ListHistories returns the histories with archive files in the directories and all their subdirectories, ordered by
@@ -58,11 +62,11 @@ func repeatListing(list func() ([]*ArchivedHistory, error)) (histories []*Archiv
 		}
 	}
 	missingHistoryErr := checkEachHistoryHasFiles(histories)
-	for _, history := range histories {
-		history.missingHistoryErr = missingHistoryErr
-	}
 	histories = slices.DeleteFunc(histories, func(history *ArchivedHistory) bool { return len(history.Files) == 0 })
 	slices.SortStableFunc(histories, func(a, b *ArchivedHistory) int { return compareFirstOps(a.Files[0], b.Files[0]) })
+	for _, history := range histories {
+		history.missingHistoryErr, history.listedHistories = missingHistoryErr, histories
+	}
 	return histories, nil
 }
 
@@ -134,8 +138,7 @@ func (h *ArchivedHistory) readOrigins() map[int]storage.ArchiveOrigin {
 func (h *ArchivedHistory) CheckConfiguration(expectedHashes ...uint64) error {
 	for _, origin := range h.readOrigins() {
 		if origin.ReplicaCount > 0 && !slices.Contains(expectedHashes, origin.ConfigurationHash) {
-			return fmt.Errorf("%w: the archive of history %s is of another application, or has other [limits], "+
-				"than the cluster file", storage.ErrIncompatible, h.ID)
+			return h.newConfigurationError()
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
@@ -281,7 +282,7 @@ func TestKnownBugArchiveOfAnEarlierReleaseNamesNoApplication(t *testing.T) {
 	cluster := replaytest.NewCluster(wire.ClusterID{2})
 	cluster.SetApplication("eventlog", nil)
 	var violation error
-	if histories[0].CheckConfiguration(cluster.ComputeConfigurationHash()) == nil {
+	if histories[0].CheckCluster(t.Context(), cluster, eventlogapp.NewApplication(), 0) == nil {
 		violation = errors.New("a ticketing archive is accepted as that of an event log")
 	}
 	knownbug.ExpectFailure(t, violation)
@@ -294,7 +295,7 @@ type recordingMachine struct {
 
 func (m recordingMachine) RecordEarlierHistory(_ [16]byte, lastOp uint64) { *m.recordedOp = lastOp }
 
-func TestKnownBugRestoreUnderEarlierRulesRecordsNoHistory(t *testing.T) {
+func TestRestoreUnderEarlierRulesRecordsItsHistory(t *testing.T) {
 	options := createRestoreOptions(t)
 	var recordedOp uint64
 	newStateMachine := options.Application.NewStateMachine
@@ -304,9 +305,7 @@ func TestKnownBugRestoreUnderEarlierRulesRecordsNoHistory(t *testing.T) {
 	}
 	result, err := restoreNewCluster(t, options)
 	require.NoError(t, err)
-	var violation error
 	if recordedOp != result.Head.Op {
-		violation = errors.New("the restored state lacks the history of its ops, which the offsets of its keys need")
+		t.Fatal("the restored state lacks the history of its ops, which the offsets of its keys need")
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -74,7 +75,8 @@ func TestVerifyReportsTheDirectoryOfAnInterruptedRestore(t *testing.T) {
 	options, directory := RestoreOptions{Cluster: replaytest.NewCluster(wire.ClusterID{2})}, t.TempDir()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := options.writeDirectory(ctx, directory, 0, replica.State, newRestoreHeader(replica.State.Head))
+	head := replay.NewRestoreHeader(replica.State.Head, false)
+	_, err := options.writeDirectory(ctx, directory, 0, replica.State, head)
 	require.ErrorIs(t, err, context.Canceled, "")
 	requireProblem(t, "counts as an empty disk", directory)
 }

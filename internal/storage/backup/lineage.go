@@ -3,18 +3,15 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// newRestoreHeader returns the op with which a history that is restored to head begins.
-func newRestoreHeader(head wire.PrepareHeader) wire.PrepareHeader {
-	return wire.NewPrepare(wire.PrepareHeader{
-		Parent: head.Checksum, Op: head.Op + 1, Commit: head.Op,
-		Timestamp: head.Timestamp + 1, Offset: head.Offset + wire.PrepareHeaderSize,
-		RulesVersion: head.RulesVersion,
-		PrepareClock: wire.PrepareClock{CalendarOffset: head.CalendarOffset, WallClockLead: head.WallClockLead},
-	}, nil).PrepareHeader
+// computeOriginChecksums returns those of the ops with which a history that is restored to head can begin.
+func computeOriginChecksums(head wire.PrepareHeader) []wire.Checksum {
+	return []wire.Checksum{replay.NewRestoreHeader(head, false).Checksum, replay.NewRestoreHeader(head, true).Checksum}
 }
 
 // FindRestoredOp returns the op of parent to which h was restored, if the archive proves that.
@@ -24,13 +21,13 @@ func (h *ArchivedHistory) FindRestoredOp(parent *ArchivedHistory) (op uint64, is
 		return 0, false
 	}
 	head, exists := parent.readHeader(first.Op - 2)
-	return head.Op, exists && newRestoreHeader(head).Checksum == first.Parent
+	return head.Op, exists && slices.Contains(computeOriginChecksums(head), first.Parent)
 }
 
 // IsRestoredTo reports whether h began with a restore to head. Unlike FindRestoredOp it needs no first file of h, but
-// it is false for a history that release 2c04144 began, and true by chance for one head in 2^32.
+// it is false for a history that release 2c04144 began and pruned, and true by chance for one head in 2^32.
 func (h *ArchivedHistory) IsRestoredTo(head wire.PrepareHeader) bool {
-	return head.Op+1 < h.Files[0].FirstOp && h.ID.HasOrigin(newRestoreHeader(head).Checksum)
+	return head.Op+1 < h.Files[0].FirstOp && slices.ContainsFunc(computeOriginChecksums(head), h.hasOrigin)
 }
 
 // mayReplace reports whether h may have served after the history of a backup that ends at backupOp. That is so if it

@@ -83,6 +83,9 @@ func (p *PrunePlan) DeleteFiles() error {
 	} else if err != nil {
 		return err
 	}
+	if err := history.createOriginMarkers(); err != nil {
+		return err
+	}
 	files := p.Files
 	if startOp > history.startOp {
 		for _, directory := range history.directories {

@@ -97,6 +97,12 @@ func (p StopPoint) applyLog(
 	return nil
 }
 
+func (p StopPoint) applyArchivedLog(ctx context.Context, state *replay.State, history *ArchivedHistory) error {
+	return p.applyLog(ctx, state, func(visit func(*wire.Prepare) error) error {
+		return readArchivedLog(history.Files, state.Head, visit)
+	})
+}
+
 func readBackupFromStart(input io.ReadSeeker, visit visitor) (*Summary, error) {
 	if _, err := input.Seek(0, io.SeekStart); err != nil {
 		return nil, err

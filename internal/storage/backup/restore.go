@@ -52,11 +52,6 @@ type RestoreResult struct {
 	Directories []string
 }
 
-// historyRecorder is a state machine whose stored results name ops, which belong to a history.
-type historyRecorder interface {
-	RecordEarlierHistory(id [16]byte, lastOp uint64)
-}
-
 // Restore creates the data directories of a new cluster from a backup and the
 // archived log after it. It changes no existing data.
 func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
@@ -92,15 +87,11 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)
 	}
 	result.Backup, result.Head = summary, state.Head
-	// FinishRestore may change the state, so the new history starts with an op of its own.
-	head := newRestoreHeader(state.Head)
-	result.Report = state.FinishRestore(head)
-
-	recorder, isRecorder := state.Machine.(historyRecorder)
-	if isRecorder && state.Head.RulesVersion.GetLogPart() >= wire.RulesVersion3 {
-		recorder.RecordEarlierHistory(history.ID, state.Head.Op)
+	result.Report = state.ApplyRestore(history.ID)
+	if err := options.copyEarlierHistories(ctx, state.Executor.GetLineage(), history.listedHistories); err != nil {
+		return nil, fmt.Errorf("copy the archived events to %s: %w", options.Cluster.ArchiveDirectory, err)
 	}
-
+	head := state.Head
 	for position, directory := range result.Directories {
 		result.StateHash, err = options.writeDirectory(ctx, directory, options.ReplicaIndexes[position], state, head)
 		if err != nil {
@@ -185,11 +176,25 @@ func (o *RestoreOptions) rebuildState(
 	if summary, err = readBackupFromStart(file, visitor{}); err != nil {
 		return nil, nil, err
 	}
-	if state, err = history.loadBaseForChanges(firstOp, o.newState); err != nil {
-		return nil, nil, err
+	if state, err = history.loadBaseOrOrigin(ctx, firstOp, o.newState); err != nil {
+		var originErr error
+		if state, originErr = o.rebuildOriginFromBackup(ctx, file, header, history); originErr != nil {
+			return nil, nil, errors.Join(err, originErr)
+		}
 	}
-	return state, summary, o.applyLog(ctx, state, func(visit func(*wire.Prepare) error) error {
-		return readArchivedLog(history.Files, state.Head, visit)
+	return state, summary, o.applyArchivedLog(ctx, state, history)
+}
+
+// rebuildOriginFromBackup serves a history whose ancestors have no archived base, or no archive.
+func (o *RestoreOptions) rebuildOriginFromBackup(
+	ctx context.Context, file *os.File, header Header, history *ArchivedHistory,
+) (*replay.State, error) {
+	parent := cmp.Or(history.findParent(), &ArchivedHistory{ID: header.HistoryID})
+	return history.rebuildOrigin(parent.ID, func(lastOp uint64) (*replay.State, error) {
+		parentOptions := *o
+		parentOptions.StopPoint = StopPoint{LastOp: lastOp}
+		state, _, err := parentOptions.rebuildState(ctx, file, header, parent)
+		return state, err
 	})
 }
 

@@ -21,7 +21,8 @@ func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
 		if err != nil {
 			return nil, err
 		}
-		if findHistory(histories, historyID) == nil {
+		// The origin of historyID may need the ops of the backup's history.
+		if findHistory(histories, historyID) == nil && findHistory(histories, header.HistoryID) == nil {
 			return nil, fmt.Errorf("%s has no archive file of history %s%s", directory, historyID,
 				describeAlternatives(histories))
 		}

@@ -90,7 +90,9 @@ func (h *ArchivedHistory) verifyBases(report *Report) {
 		report.addProblems(h.verifyBase(checkpoint))
 	}
 	bases, err := h.findOldestBases()
-	report.addProblems(err)
+	if err != nil && !h.canRebuildOrigin() {
+		report.addProblems(err)
+	}
 	if err == nil && bases[0].Op >= h.getKeptFiles()[0].FirstOp {
 		report.Contents[len(report.Contents)-1] += fmt.Sprintf("; its changes start at op %d", bases[0].Op+1)
 	}
