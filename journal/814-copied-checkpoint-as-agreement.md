@@ -1,12 +1,17 @@
-# 814: A copied checkpoint counts as agreement (open)
+# 814: A copied checkpoint counted as agreement
 
-**Found.** A model-run review of the journal (480). A test now shows it: three replicas have three states, one is erased
-and installs a peer's checkpoint, and the third exits as outvoted, with the advice to erase it.
+**Found.** A model-run review of the journal (480). Three replicas have three states, one is erased and installs a peer's
+checkpoint, and the third exited as outvoted, with the advice to erase it.
 
-**Cause.** A replica reports an installed state hash like one that it has computed.
+**Cause.** A replica reported an installed state hash like one that it had computed.
 
-**Not attempted.** Ignoring the installed hash only moves the vote to the next checkpoint, which derives from the copy.
-Installing only a checkpoint that a majority has confirmed would block the repair of one of three replicas while another
-is down, and the runbook's recovery in place. A fix needs the origin of each state in the protocol and the checkpoint.
+**Fix.** An installed checkpoint is marked as an unconfirmed copy, in the stored manifest and in a spare byte of each peer
+message. Later checkpoints inherit the mark until the replica has seen a majority with its hash. A marked hash counts only
+if every replica has reported that hash or a copy. So a copy outvotes no computed state, a repair with another replica
+down still serves, and the recovery in place still ends.
 
-**Test.** `TestKnownBugCopiedCheckpointCountsAsAgreement`.
+**Cost.** If a replica is repaired while the third is down, and the third returns with another state, the cluster stops
+until an operator chooses. Before, the third exited. Release 2c04144 ignores the mark and sets none.
+
+**Tests.** `TestCopiedCheckpointOutvotesNoReplica` is the first case, with a restart of the copy.
+`TestAgreementOfReplica0WithCopies` has the other combinations. There was no script on separate processes.

@@ -31,6 +31,7 @@ func (c *Checkpoints) BeginInstall(encodedManifest []byte) (*Installer, error) {
 		return nil, err
 	}
 	manifest.offsets = slices.Repeat([]int64{missingOffset}, len(manifest.Chunks))
+	manifest.isUnconfirmedCopy = true
 	shared := &Manifest{}
 	var sharedIndexes []int
 	for index, chunk := range manifest.Chunks {

@@ -27,6 +27,8 @@ type CheckpointWriter struct {
 	RewrittenIDs []uint64
 	// IsRewriteOnly makes WriteChunk ignore the other chunks, and return ErrChunkChanged for other data.
 	IsRewriteOnly bool
+	// IsUnconfirmedCopy is wire.CheckpointSummary.IsUnconfirmedCopy.
+	IsUnconfirmedCopy bool
 
 	writer *chunkWriter
 	head   wire.PrepareHeader
@@ -121,7 +123,9 @@ func (w *CheckpointWriter) Commit() (*Manifest, error) {
 	for index, located := range merged {
 		chunks[index], offsets[index] = located.Chunk, located.offset
 	}
-	return w.writer.commit(newManifest(w.writer.checkpoints.clusterID, w.head, chunks, offsets))
+	manifest := newManifest(w.writer.checkpoints.clusterID, w.head, chunks, offsets)
+	manifest.isUnconfirmedCopy = w.IsUnconfirmedCopy
+	return w.writer.commit(manifest)
 }
 
 // Abort abandons the checkpoint. It does nothing after Commit.

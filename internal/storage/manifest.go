@@ -38,7 +38,12 @@ type Manifest struct {
 
 	// offsets holds each chunk's offset in this replica's chunk file.
 	offsets []int64
+	// isUnconfirmedCopy is local to this replica, like offsets.
+	isUnconfirmedCopy bool
 }
+
+// IsUnconfirmedCopy reports whether the checkpoint was installed, or written with CheckpointWriter.IsUnconfirmedCopy.
+func (m *Manifest) IsUnconfirmedCopy() bool { return m.isUnconfirmedCopy }
 
 func newManifest(clusterID wire.ClusterID, head wire.PrepareHeader, chunks []Chunk, offsets []int64) *Manifest {
 	hashed := slices.DeleteFunc(slices.Clone(chunks), Chunk.IsLayout)
@@ -81,12 +86,17 @@ func parseManifestPrefix(data []byte) (manifest *Manifest, rest []byte, err erro
 	return newManifest(parsed.clusterID, head, chunks, nil), data[envelopeHeaderSize+len(parsed.payload):], nil
 }
 
-// encodeStoredManifest adds the local chunk offsets. It returns no bytes if manifest is nil.
+// encodeStoredManifest adds the local chunk offsets, and one byte for isUnconfirmedCopy, which released builds ignore.
+// It returns no bytes if manifest is nil.
 func encodeStoredManifest(manifest *Manifest) []byte {
 	if manifest == nil {
 		return nil
 	}
-	return appendStruct(manifest.Encode(), manifest.offsets)
+	encoded := appendStruct(manifest.Encode(), manifest.offsets)
+	if manifest.isUnconfirmedCopy {
+		encoded = append(encoded, 1)
+	}
+	return encoded
 }
 
 func parseStoredManifest(data []byte) (*Manifest, error) {
@@ -98,7 +108,8 @@ func parseStoredManifest(data []byte) (*Manifest, error) {
 		return nil, err
 	}
 	manifest.offsets = make([]int64, len(manifest.Chunks))
-	_, err = parseStruct(rest, manifest.offsets)
+	rest, err = parseStruct(rest, manifest.offsets)
+	manifest.isUnconfirmedCopy = len(rest) > 0 && rest[0] == 1
 	return manifest, err
 }
 

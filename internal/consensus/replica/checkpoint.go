@@ -68,7 +68,7 @@ func (c *checkpointManager) writeCheckpoint(head wire.PrepareHeader, snapshot *a
 }
 
 func (c *checkpointManager) startJob(job *checkpointJob) {
-	job.startTime = c.getMonotonicTime()
+	job.startTime, job.isUnconfirmedCopy = c.getMonotonicTime(), c.latest.IsUnconfirmedCopy
 	if c.isRegularCheckpoint(job.head) {
 		job.delay = c.schedule.computeDelay(job.startTime, c.index, c.replicaCount)
 	}
@@ -123,9 +123,10 @@ func (c *checkpointManager) isRegularCheckpoint(head wire.PrepareHeader) bool {
 type checkpointJob struct {
 	head     wire.PrepareHeader
 	snapshot *arraystore.Snapshot
-	// rewrittenIDs and isRewriteOnly are the fields of storage.CheckpointWriter.
+	// rewrittenIDs, isRewriteOnly and isUnconfirmedCopy are the fields of storage.CheckpointWriter.
 	rewrittenIDs        []uint64
 	isRewriteOnly       bool
+	isUnconfirmedCopy   bool
 	startTime           time.Duration
 	delay, elapsedDelay time.Duration
 	writer              *storage.CheckpointWriter
@@ -138,6 +139,7 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 		return err
 	}
 	job.writer, writer.RewrittenIDs, writer.IsRewriteOnly = writer, job.rewrittenIDs, job.isRewriteOnly
+	writer.IsUnconfirmedCopy = job.isUnconfirmedCopy
 	snapshot.PauseCopy = func() {
 		if !c.isExecutionBehind.Load() {
 			writer.Pause(snapshotCopyPause)
@@ -217,6 +219,6 @@ func (c *checkpointManager) updateSpaceNeed(isLogOverRetention bool) {
 func (c *checkpointManager) setLatest(manifest *storage.Manifest) {
 	if manifest != nil {
 		c.latest = wire.CheckpointSummary{Op: manifest.Head.Op, Offset: manifest.Head.Offset,
-			StateHash: manifest.StateHash}
+			StateHash: manifest.StateHash, IsUnconfirmedCopy: manifest.IsUnconfirmedCopy()}
 	}
 }

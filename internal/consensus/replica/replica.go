@@ -123,6 +123,9 @@ func (r *Replica) Tick() {
 	r.transfer.renewLease()
 	r.transfer.expireRequests()
 	r.comparison.compareStateHashes(r.checkpoints.latest)
+	if r.comparison.isConfirmedAt(r.checkpoints.latest.Op) {
+		r.checkpoints.latest.IsUnconfirmedCopy = false
+	}
 	r.monitor.logHistoryWait()
 	r.monitor.logCommitConflicts()
 }

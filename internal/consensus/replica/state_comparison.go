@@ -32,6 +32,8 @@ const (
 type checkpointHashes struct {
 	op     uint64
 	hashes [wire.MaxReplicaCount]wire.Checksum
+	// isCopy holds the wire.CheckpointSummary.IsUnconfirmedCopy of each hash.
+	isCopy [wire.MaxReplicaCount]bool
 }
 
 // stateComparison decides from the state hashes of checkpoints whether this replica may answer clients.
@@ -55,6 +57,11 @@ type stateComparison struct {
 // canAnswer reports whether this replica may create prepares and serve reads of its state.
 func (c *stateComparison) canAnswer() bool { return c.agreement <= agreementConfirmed }
 
+// isConfirmedAt reports whether a majority has this replica's hash at the checkpoint op.
+func (c *stateComparison) isConfirmedAt(op uint64) bool {
+	return c.agreement == agreementConfirmed && c.agreementOp == op
+}
+
 // compareStateHashes records own and the peers' latest checkpoints, and updates agreement.
 func (c *stateComparison) compareStateHashes(own wire.CheckpointSummary) {
 	var isLive [wire.MaxReplicaCount]bool
@@ -72,7 +79,7 @@ func (c *stateComparison) compareStateHashes(own wire.CheckpointSummary) {
 		c.compareWithPeer(index)
 	}
 	for _, checkpoint := range c.checkpoints {
-		agreement := evaluateAgreement(checkpoint.hashes[:c.replicaCount], isLive[:], c.index)
+		agreement := evaluateAgreement(checkpoint.hashes[:c.replicaCount], checkpoint.isCopy[:], isLive[:], c.index)
 		if agreement == agreementOutvoted && votingPeerCount <= c.replicaCount/2 {
 			agreement = agreementOutnumbered // The peers need this replica's log to recover or to commit.
 		}
@@ -94,6 +101,7 @@ func (c *stateComparison) recordHash(index int, summary wire.CheckpointSummary) 
 		c.checkpoints = slices.Insert(c.checkpoints, position, checkpointHashes{op: summary.Op})
 	}
 	c.checkpoints[position].hashes[index] = summary.StateHash
+	c.checkpoints[position].isCopy[index] = summary.IsUnconfirmedCopy
 	c.checkpoints = c.checkpoints[:min(len(c.checkpoints), maxComparedCheckpointCount)]
 }
 
@@ -116,27 +124,46 @@ func (c *stateComparison) compareWithPeer(index int) {
 	}
 }
 
-// evaluateAgreement takes the hashes of one checkpoint, by replica index.
-func evaluateAgreement(hashes []wire.Checksum, isLive []bool, ownIndex int) stateAgreement {
+// isUncontested reports whether each replica has reported either hash or a copy.
+func isUncontested(hash wire.Checksum, hashes []wire.Checksum, isCopy []bool) bool {
+	for index, other := range hashes {
+		if other != hash && !isCopy[index] {
+			return false
+		}
+	}
+	return true
+}
+
+// evaluateAgreement takes the hashes of one checkpoint, by replica index. A copy is no evidence that its source is
+// correct, so it counts only if no replica can have computed another hash.
+func evaluateAgreement(hashes []wire.Checksum, isCopy, isLive []bool, ownIndex int) stateAgreement {
 	// counts has the number of replicas with each hash, at the first index of that hash.
 	var counts [wire.MaxReplicaCount]int
-	pendingCount := 0
+	pendingCount, distinctCount := 0, 0
 	for index, hash := range hashes {
-		if hash != (wire.Checksum{}) {
-			counts[slices.Index(hashes, hash)]++
-		} else if isLive[index] {
-			pendingCount++
+		if hash == (wire.Checksum{}) {
+			if isLive[index] {
+				pendingCount++
+			}
+			continue
+		}
+		firstIndex := slices.Index(hashes, hash)
+		if firstIndex == index {
+			distinctCount++
+		}
+		if !isCopy[index] || isUncontested(hash, hashes, isCopy) {
+			counts[firstIndex]++
 		}
 	}
 	ownCount := counts[slices.Index(hashes, hashes[ownIndex])]
 	slices.Sort(counts[:])
-	maxCount, hasMismatch := counts[len(counts)-1], counts[len(counts)-2] > 0
+	maxCount, hasMismatch := counts[len(counts)-1], distinctCount > 1
 	switch majority := len(hashes)/2 + 1; {
 	case ownCount >= majority:
 		return agreementConfirmed
 	case hasMismatch && maxCount+pendingCount < majority:
 		return agreementImpossible
-	case ownCount == 0 || ownCount == maxCount:
+	case hashes[ownIndex] == wire.Checksum{} || ownCount == maxCount:
 		return agreementUndecided
 	case maxCount >= majority:
 		return agreementOutvoted

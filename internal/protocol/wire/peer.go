@@ -107,6 +107,9 @@ type CheckpointSummary struct {
 	// Offset is the PrepareHeader.Offset of Op.
 	Offset    uint64
 	StateHash Checksum
+	// IsUnconfirmedCopy says that the state derives from a peer's checkpoint, and that the replica has not yet seen a
+	// majority with its hash. Release 2c04144 neither sets nor reads it.
+	IsUnconfirmedCopy bool
 }
 
 // Echo describes the last message that a replica has received from a peer.
@@ -183,6 +186,9 @@ type PeerMessage struct {
 	Body        []byte
 }
 
+// unconfirmedCopyFlag encodes CheckpointSummary.IsUnconfirmedCopy.
+const unconfirmedCopyFlag = 1 << 7
+
 const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 2*2 + 2*8 + 3*8 +
 	MaxReplicaCount*16 + 8
 
@@ -195,7 +201,11 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 	}
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
 	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.LivePeerMask)
-	buffer = append(buffer, m.SealWitnessMask, 0, m.PrimaryPathLength)
+	var checkpointFlags byte
+	if m.Checkpoint.IsUnconfirmedCopy {
+		checkpointFlags = unconfirmedCopyFlag
+	}
+	buffer = append(buffer, m.SealWitnessMask, checkpointFlags, m.PrimaryPathLength)
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset,
 		uint64(m.Clock), uint64(m.TimeEstimate))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
@@ -251,7 +261,7 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 			Durable:         input.readPosition(),
 			Lost:            input.readPosition(),
 			Checkpoint: CheckpointSummary{Op: input.readUint64(), Offset: input.readUint64(),
-				StateHash: input.readChecksum()},
+				StateHash: input.readChecksum(), IsUnconfirmedCopy: prefix[6]&unconfirmedCopyFlag != 0},
 			Generations:    input.readGenerations(),
 			HistoryID:      HistoryID(input.readChecksum()),
 			CommitView:     input.readUint64(),
