@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -61,7 +62,9 @@ func (o Operations) checkClassNames(
 			switch result := &results[index]; result.Status {
 			case reservation.StatusOK:
 				found := reservation.ClassName(*result.GetPayload())
-				names = slices.DeleteFunc(names, func(name reservation.ClassName) bool { return name == found })
+				names = slices.DeleteFunc(names, func(name reservation.ClassName) bool {
+					return name == found || eventview.ComposeName(name[:]) && name == found
+				})
 			case reservation.StatusShowNotFound:
 				return nil // The search reports it, unless it repeats an idempotency key.
 			default:

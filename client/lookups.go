@@ -129,7 +129,7 @@ func (o Operations) ResolveSeat(ctx context.Context, show, section uint32, row, 
 }
 
 func (o Operations) resolveLabel(ctx context.Context, event reservation.Event) (uint32, error) {
-	results, err := eventview.ResolveLabels(ctx, o.Read, []reservation.Event{event})
+	results, err := o.Read(ctx, []reservation.Event{event})
 	if err != nil {
 		return 0, err
 	}

@@ -5,12 +5,9 @@ second allocation with the same visible name.
 
 Cause: Only the import normalized names to NFC.
 
-Fix: The HTTP API, the commands, and Go's `ResolveSection` and `ResolveSeat` use the composed form if the show lacks the
-given one, so stored decomposed names are still found. The state machine must not normalize, because Unicode tables
-differ between builds.
+Fix: From rules version 3 the state machine tries the composed form if the show lacks the given one, so stored
+decomposed names are still found. It composes only characters of Unicode 15, whose normal forms no later version changes.
 
-Open: other binary events of the Go and TypeScript clients still compare bytes
-(`TestKnownBugBinaryEventMissesADecomposedClassName`).
+Failed attempt: Composing in the HTTP API, the commands and Go's `ResolveSeat`. That missed all other binary events.
 
-Tests that fail without the fix: `TestDecomposedNamesOfAManifestAreFound`. The original case, rerun on real processes,
-no longer shows the bug.
+Tests that fail without the fix: `TestDecomposedNamesOfAManifestAreFound`, `TestBinaryEventsFindDecomposedNames`.

@@ -16,8 +16,8 @@ const (
 	MaxLimitGroup = 1<<31 - 1
 )
 
-// ClassName is the name of an allocation or a price level, as UTF-8 padded with zero bytes. Names are
-// compared byte by byte, and belong to one show.
+// ClassName is the name of an allocation or a price level, as UTF-8 padded with zero bytes. Names belong
+// to one show. An event selects the name with the given bytes, or else with their Unicode normalization form C.
 type ClassName [PayloadSize]byte
 
 // PublicAllocation is the initial allocation of every seat.

@@ -18,8 +18,8 @@ const (
 )
 
 // Label is the name of a section, or the row and seat names of a seat separated by the byte
-// 0x1f, as UTF-8 padded with zero bytes. Labels are compared byte by byte. In an event a label
-// occupies UserData and TargetReservationID.
+// 0x1f, as UTF-8 padded with zero bytes. A lookup tries the given bytes, then their Unicode normalization form C.
+// In an event a label occupies UserData and TargetReservationID.
 type Label [LabelSize]byte
 
 // NewSectionLabel returns the label of the section with this name.

@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -64,15 +65,21 @@ func TestDecomposedNamesOfAManifestAreFound(t *testing.T) {
 	c.expect(200, holdPath, "", seat+`,"reservation_id":"`+nextOrderID+`"}`)
 }
 
-func TestKnownBugBinaryEventMissesADecomposedClassName(t *testing.T) {
+func TestBinaryEventsFindDecomposedNames(t *testing.T) {
 	cluster := fakecluster.New(t)
-	newCaller(t, cluster).expect(200, importPath, "", decomposedManifest)
+	newCaller(t, cluster).expect(200, importPath, "", decomposedManifest+"\nS,A,1,Gold")
 	var class reservation.Class
+	var label reservation.Label
 	copy(class.PriceLevel[:], decomposedName)
-	lookup := reservation.NewLookupAvailability(5, 0).WithClass(class)
-	_, err := client.NewOperations(NewQuerySubmitter(cluster)).Apply(t.Context(), lookup)
-	if err != nil && client.GetRejectionStatus(err) != reservation.StatusClassNotFound {
-		t.Fatal(err)
-	}
-	knownbug.ExpectFailure(t, err)
+	copy(label[:], decomposedName)
+	operations := client.NewOperations(NewQuerySubmitter(cluster))
+	_, err := operations.ReadAll(t.Context(), []reservation.Event{
+		reservation.NewLookupAvailability(5, 0).WithClass(class), reservation.NewResolveSectionLabel(5, label),
+	})
+	require.NoError(t, err)
+
+	search := reservation.NewHoldBestAvailable(5, 0, 1, reservation.ID{1}, reservation.ID{1}, 0)
+	gold := reservation.Class{PriceLevel: reservation.ClassName{'G', 'o', 'l', 'd'}}
+	searches := []reservation.Event{search.WithClass(class), search.WithClass(gold)}
+	require.NoError(t, operations.CheckSearchClasses(t.Context(), searches))
 }

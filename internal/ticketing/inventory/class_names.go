@@ -1,6 +1,9 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 // This file has what a show knows of classes: their names, and the sale state of each allocation.
 
@@ -28,6 +31,9 @@ func (m *Machine) findNameNumber(showIndex uint32, kind nameKind, name reservati
 		if m.classNames.entries.get(m.findNameEntry(showIndex, kind, number)).Name == name {
 			return number, true
 		}
+	}
+	if m.hasRule(ruleComposedNames) && eventview.ComposeName(name[:]) {
+		return m.findNameNumber(showIndex, kind, name)
 	}
 	return 0, false
 }

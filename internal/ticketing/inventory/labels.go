@@ -3,6 +3,8 @@ package inventory
 import (
 	"github.com/zeebo/xxh3"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -17,6 +19,19 @@ func (m *Machine) findLabel(scope uint32, label *reservation.Label) uint32 {
 		if entry := m.labels.entries.get(index); entry.Scope == scope && entry.Label == *label {
 			break
 		}
+	}
+	return index
+}
+
+// ruleComposedNames finds a label or a class name by its composed form, if it does not exist as given.
+const ruleComposedNames = rule(wire.RulesVersion3)
+
+// findEventLabel is findLabel for the label of an event, with ruleComposedNames.
+func (m *Machine) findEventLabel(scope uint32, event *reservation.Event) uint32 {
+	label := event.GetLabel()
+	index := m.findLabel(scope, &label)
+	if index == 0 && m.hasRule(ruleComposedNames) && eventview.ComposeName(label[:]) {
+		return m.findLabel(scope, &label)
 	}
 	return index
 }
@@ -123,8 +138,7 @@ func (m *Machine) resolveLabel(event *reservation.Event, result *reservation.Res
 		}
 		scope, targetEnd = m.lastSection, s.Capacity
 	}
-	label := event.GetLabel()
-	index := m.findLabel(scope, &label)
+	index := m.findEventLabel(scope, event)
 	switch {
 	case index == 0:
 		return reservation.StatusLabelNotFound

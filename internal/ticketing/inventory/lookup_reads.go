@@ -34,7 +34,7 @@ func (m *Machine) readSeatIndex(event *reservation.Event, result *reservation.Re
 	if s, status := m.findSection(event); s == nil {
 		return status
 	}
-	index := m.findLabel(m.lastSection, new(event.GetLabel()))
+	index := m.findEventLabel(m.lastSection, event)
 	if index == 0 {
 		return reservation.StatusLabelNotFound
 	}

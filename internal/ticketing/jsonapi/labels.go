@@ -120,7 +120,7 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 		missIndexes, events = append(missIndexes, index), append(events, event)
 	}
 
-	results, err := eventview.ResolveLabels(ctx, r.readIndexes, events)
+	results, err := r.readIndexes(ctx, events)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,9 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 				&client.RejectionError{Operation: events[position].Operation, Status: result.Status})
 		}
 		locations[index] = key.newLocation(result.Seat)
-		r.cache.addLabel(incarnations[index], locations[index], key.label)
+		if !eventview.ComposeName(key.label[:]) { // Otherwise the stored label may have either form.
+			r.cache.addLabel(incarnations[index], locations[index], key.label)
+		}
 	}
 	return locations, nil
 }

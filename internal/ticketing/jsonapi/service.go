@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -116,9 +115,6 @@ func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservati
 	err := s.resolveLabels(ctx, events, encoded, false)
 	if err == nil {
 		err = s.resolveLabels(ctx, events, encoded, true)
-	}
-	if err == nil {
-		err = eventview.SelectStoredClassNames(ctx, s.reads.Read, encoded)
 	}
 	if err == nil && !s.labels.isKeyLookup() {
 		err = s.checkSeatRanges(ctx, events, encoded)

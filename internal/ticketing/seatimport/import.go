@@ -298,7 +298,7 @@ func (im *importer) markLabeledIndexes(ctx context.Context, indexes []seatRefere
 	return submitAll(ctx, im, "finding unlisted seats", indexes,
 		func(r seatReference) reservation.Event {
 			lookup := reservation.NewLookupSeatLabel(im.Show, r.plan.id, uint32(r.index))[0]
-			eventview.SetImportGeneration(&lookup, im.submitter.generation) // The result then reports an operator's block.
+			eventview.SetImportGeneration(&lookup, im.submitter.generation) // State then reports an operator's block.
 			return lookup
 		},
 		func(r seatReference, result *reservation.Result) error {
