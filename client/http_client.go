@@ -50,6 +50,15 @@ func NewHTTPClient(config Config) (*HTTPClient, error) {
 // Close closes the idle connections.
 func (c *HTTPClient) Close() { c.httpClient.CloseIdleConnections() }
 
+// GetShowJSON returns the body of GET /v1/shows/{show}: the settings and the counts of all sections, from one state.
+func (c *HTTPClient) GetShowJSON(ctx context.Context, show uint32) (json.RawMessage, error) {
+	body, err := fetchJSON[json.RawMessage](ctx, c, fmt.Sprint("/v1/shows/", show))
+	if err != nil {
+		return nil, err
+	}
+	return *body, nil
+}
+
 // fetchJSON decodes the response to a GET of path. It tries each address once, within RequestTimeout.
 func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout)

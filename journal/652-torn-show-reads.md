@@ -8,12 +8,17 @@ client histories. A show with one moving ticket had 0 or 2, and most pages of se
 **Fix.** `readConsistently` repeats a read until one state answers all its lookups: one request, or above 64 lookups a
 replica's state after a logged lookup. While only replicas of 2c04144 answer, a large read stays as it was.
 
-**Open.** `packlog lookup` has only the binary protocol, so above 64 lookups it still reads in parts. Repeating until
-two reads agree would never end during a sale.
+`packlog lookup` reads a large show over HTTP if it has a cluster file. Otherwise, and for `--all-seats`, it repeats its
+requests until their `Sequence` values show that nothing ran between them, or until 32 reads agree. The second condition
+is no proof: it accepts changes that are undone in step with 32 reads.
+
+**Failed attempt.** Only the first condition. With 100,000 requests/s for other shows, it never held for 300 sections or
+30,000 seats with classes, because a gateway limits what one connection has in flight.
 
 **Cost.** Up to three more commits per read. A large read needs a replica's admin address, and shares the slots of the
-lists.
+lists. Without HTTP, the command fails for a large show during its sale.
 
 **Test.** `TestShowIsReadFromOneState`, `TestSeatPageIsReadFromOneState`, and for the command
-`TestKnownBugLookupCommandReadsALargeShowInParts`. Reruns on real processes found no wrong answer in 1,709 reads of a
+`TestLargeLookupShowsAMovingHoldOnce` and `TestLargeLookupShowsNoPartOfAnExpiry`.
+Reruns on real processes found no wrong answer in 1,709 reads of a
 show and as many pages.

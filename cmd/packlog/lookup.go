@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -50,6 +52,7 @@ func newLookupCommand() *cobra.Command {
 		return nil
 	}
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		session.service.SetStateReader(jsonapi.NewConsecutiveRequestReader(session.client, session.flags.timeout))
 		switch {
 		case reservationID != nil:
 			return session.printReservation(ctx, *reservationID)
@@ -90,12 +93,7 @@ func (s *userSession) printSeats(ctx context.Context, selectors []jsonapi.Event)
 }
 
 func (s *userSession) printSeatMap(ctx context.Context, selector jsonapi.Event) error {
-	all, err := s.service.GetSeatPage(ctx, selector, 0, jsonapi.MaxSeatPageSize)
-	for err == nil && all.NextSeatIndex != 0 {
-		var page jsonapi.SeatPage
-		page, err = s.service.GetSeatPage(ctx, selector, all.NextSeatIndex, jsonapi.MaxSeatPageSize)
-		all.Seats, all.NextSeatIndex = append(all.Seats, page.Seats...), page.NextSeatIndex
-	}
+	all, err := s.service.GetSeatRange(ctx, selector, 0, reservation.MaxSectionCapacity)
 	if err != nil {
 		return err
 	}
@@ -119,8 +117,35 @@ func (s *userSession) printSection(ctx context.Context, selector jsonapi.Event) 
 	return s.printValue(section, func(table *userTable) { table.addSections(section) })
 }
 
+// readShow prefers the HTTP API for a show whose lookups may exceed one request, because a sale does not disturb it.
+func (s *userSession) readShow(ctx context.Context, showID uint32) (jsonapi.Show, error) {
+	settings, err := s.service.GetShowSettings(ctx, showID)
+	if err != nil {
+		return jsonapi.Show{}, err
+	}
+	if settings.SectionCount > client.MaxEventCount/4 && len(s.flags.getAddresses()) == 0 {
+		if show, err := s.fetchShow(ctx, showID); err == nil {
+			return show, nil
+		}
+	}
+	return s.service.GetShow(ctx, showID)
+}
+
+func (s *userSession) fetchShow(ctx context.Context, showID uint32) (show jsonapi.Show, err error) {
+	reader, err := (&httpFlags{AccessFlags: s.flags.AccessFlags, timeout: s.flags.timeout}).newClient()
+	if err != nil {
+		return show, err
+	}
+	defer reader.Close()
+	body, err := reader.GetShowJSON(ctx, showID)
+	if err == nil {
+		err = json.Unmarshal(body, &show)
+	}
+	return show, err
+}
+
 func (s *userSession) printShow(ctx context.Context, showID uint32) error {
-	show, err := s.service.GetShow(ctx, showID)
+	show, err := s.readShow(ctx, showID)
 	if err != nil {
 		return err
 	}

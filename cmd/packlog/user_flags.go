@@ -97,6 +97,7 @@ type userSession struct {
 	command *cobra.Command
 	client  *client.Client
 	service *jsonapi.Service
+	flags   *userFlags
 	isJSON  bool
 	// operation is that of the command's write, or 0.
 	operation  reservation.Operation
@@ -122,7 +123,7 @@ func addUserAction(command *cobra.Command, action func(context.Context, *userSes
 		// A session that is not deleted expires by itself, so the error of Close changes nothing.
 		defer connection.Close()
 		session := &userSession{command: command, client: connection, service: jsonapi.NewService(connection),
-			isJSON: flags.isJSON}
+			flags: &flags, isJSON: flags.isJSON}
 		return session.reportError(action(command.Context(), session))
 	}
 	return command

@@ -11,7 +11,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
@@ -80,13 +79,3 @@ func TestSeatPageIsReadFromOneState(t *testing.T) {
 }
 
 // The service of a command has only the binary protocol.
-func TestKnownBugLookupCommandReadsALargeShowInParts(t *testing.T) {
-	service := jsonapi.NewService(NewQuerySubmitter(newMovingHoldBackend(t, fakecluster.New(t), 100)))
-	var violation error
-	for attempt := 0; attempt < 20 && violation == nil; attempt++ {
-		show, err := service.GetShow(t.Context(), 2)
-		require.NoError(t, err)
-		violation = checkMovingHold(show)
-	}
-	knownbug.ExpectFailure(t, violation)
-}

@@ -71,6 +71,11 @@ type Reservation struct {
 	Seats         []LocatedSeat  `json:"seats"`
 }
 
+// GetShowSettings reads a show without its sections.
+func (s *Service) GetShowSettings(ctx context.Context, showID uint32) (reservation.Show, error) {
+	return s.reads.GetShow(ctx, showID)
+}
+
 // GetShow reads a show and all its sections.
 func (s *Service) GetShow(ctx context.Context, showID uint32) (show Show, err error) {
 	for isComplete := false; !isComplete; {
@@ -164,6 +169,11 @@ func (s *Service) GetSeatPage(ctx context.Context, selector Event, firstIndex, l
 	if err := CheckPageSize(limit, MaxSeatPageSize); err != nil {
 		return SeatPage{}, err
 	}
+	return s.GetSeatRange(ctx, selector, firstIndex, limit)
+}
+
+// GetSeatRange is GetSeatPage for a limit of up to reservation.MaxSectionCapacity.
+func (s *Service) GetSeatRange(ctx context.Context, selector Event, firstIndex, limit uint32) (SeatPage, error) {
 	selector.Operation = reservation.OperationLookupAvailability
 	events, err := s.EncodeEvents(ctx, []Event{selector})
 	if err != nil {

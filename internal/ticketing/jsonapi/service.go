@@ -53,10 +53,14 @@ type readSubmitter struct {
 
 func (s readSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
 	results, err := s.Submitter.Submit(ctx, events...)
+	return results, convertReadError(events[0].Operation, err)
+}
+
+func convertReadError(operation reservation.Operation, err error) error {
 	if requestError, ok := errors.AsType[*client.RequestError](err); ok {
-		err = &client.RequestError{Cause: fmt.Errorf("%v: %w", events[0].Operation, requestError.Cause)}
+		return &client.RequestError{Cause: fmt.Errorf("%v: %w", operation, requestError.Cause)}
 	}
-	return results, err
+	return err
 }
 
 // Result is the outcome of one Event.

@@ -1,0 +1,71 @@
+package jsonapi
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// stableReadCount is the number of equal reads in succession after which a show counts as unchanged. Two would accept a
+// torn read of a hold that moves back and forth.
+const stableReadCount = 32
+
+// NewConsecutiveRequestReader returns the StateReader of a caller that has only the binary protocol. It repeats its
+// requests until the cluster executes nothing between them, or until their results are stable. It fails if they
+// still change after timeout.
+func NewConsecutiveRequestReader(connection *client.Client, timeout time.Duration) StateReader {
+	return func(ctx context.Context, _ uint32, events []reservation.Event) ([]reservation.Result, error) {
+		var previous []reservation.Result
+		for deadline, equalCount := time.Now().Add(timeout), 0; equalCount != 1 || time.Now().Before(deadline); {
+			results, isOneState, err := readConsecutively(ctx, connection, events)
+			if !slices.Equal(results, previous) {
+				previous, equalCount = results, 0
+			}
+			if equalCount++; err != nil || isOneState || equalCount == stableReadCount {
+				return results, err
+			}
+		}
+		return nil, &client.RequestError{Cause: fmt.Errorf(
+			"the show changed during every read for %v: use seat-map, or a cluster file with an http_address", timeout)}
+	}
+}
+
+// readConsecutively returns results without their Sequence. Holds expire without a request, so it makes the lookups
+// that show holds twice.
+func readConsecutively(
+	ctx context.Context, connection *client.Client, events []reservation.Event,
+) (results []reservation.Result, isOneState bool, err error) {
+	var repeatedIndexes []int
+	allEvents := slices.Clone(events)
+	for index, event := range events {
+		if event.Operation == reservation.OperationLookupAvailability ||
+			event.Operation == reservation.OperationScanSeats {
+			repeatedIndexes, allEvents = append(repeatedIndexes, index), append(allEvents, event)
+		}
+	}
+	var calls []*client.Call
+	for request := range slices.Chunk(allEvents, client.MaxEventCount) {
+		calls = append(calls, connection.SubmitAsync(ctx, request...))
+	}
+	for _, call := range calls {
+		requestResults, err := call.Wait()
+		if err != nil {
+			return nil, false, convertReadError(events[0].Operation, err)
+		}
+		results = append(results, requestResults...)
+	}
+	firstSequence, isOneState := results[0].Sequence, true
+	for index := range results {
+		isOneState = isOneState && results[index].Sequence == firstSequence+uint32(index-index%client.MaxEventCount) &&
+			results[index].Status != reservation.StatusWorkLimitExceeded
+		results[index].Sequence = 0
+	}
+	for position, index := range repeatedIndexes {
+		isOneState = isOneState && results[index] == results[len(events)+position]
+	}
+	return results[:len(events)], isOneState, nil
+}
