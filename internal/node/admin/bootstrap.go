@@ -156,7 +156,7 @@ func (s *ClusterStatus) explainHistoryProblem() string {
 	case emptyCount > 0 && emptyCount == answerCount:
 		return "The cluster waits for 'packlog bootstrap': every running replica has an empty data directory. " +
 			"Run it only if the cluster is new. If it had data, " +
-			"mount the volumes or correct data_directory, and restart the replicas."
+			"stop the replicas, mount the volumes or correct data_directory, and start them."
 	case len(historyIDs) > 1:
 		return fmt.Sprintf("The replicas have %d different histories and refuse each other. The reasons follow.",
 			len(historyIDs))

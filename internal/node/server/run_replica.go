@@ -98,10 +98,33 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 	recordWriter.Go(p.replica.writeJoinRecord)
 	p.closers = append(p.closers, recordWriter.Wait)
 	p.superviseNode(p.replica)
+	if directory, isOSDirectory := nodeOptions.FileSystem.(*vfs.OSFileSystem); isOSDirectory {
+		p.superviseDataDirectory(directory)
+	}
 	p.writeApplicationFile()
 	p.startDeterminismMonitor()
 	p.measureDisk = admin.NewDiskMeter(p.Cluster.GetDataDirectory(p.Index))
 	return nil
+}
+
+// superviseDataDirectory ends the process once the next start would not find the files that it writes to.
+func (p *process) superviseDataDirectory(directory *vfs.OSFileSystem) {
+	ctx, cancel := context.WithCancel(context.Background())
+	p.closers = append(p.closers, cancel)
+	go func() {
+		var err error
+		for ticks := time.Tick(reloadInterval); err == nil; err = directory.CheckDirectory() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case p.failures <- err:
+		}
+	}()
 }
 
 // checkListenAddresses finds an unusable address before the data directory is opened, and perhaps converted.

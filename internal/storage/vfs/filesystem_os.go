@@ -18,8 +18,10 @@ const osBlockSize = 4096
 // OSFileSystem is a directory of the operating system. It uses direct I/O
 // where the file system supports it, and the page cache elsewhere.
 type OSFileSystem struct {
-	directory  string
-	isBuffered atomic.Bool
+	directory string
+	// lockedDirectory identifies directory at the last Lock, if any.
+	lockedDirectory atomic.Pointer[fs.FileInfo]
+	isBuffered      atomic.Bool
 	// readerCount counts the calls of File.Read in progress.
 	readerCount atomic.Int32
 }
@@ -110,11 +112,32 @@ func (f *OSFileSystem) Lock() (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("lock %s: %w", f.directory, err)
 	}
+	info, err := directory.Stat()
+	if err != nil {
+		CloseFile(directory)
+		return nil, err
+	}
+	f.lockedDirectory.Store(&info)
 	return directory, nil
+}
+
+// CheckDirectory fails if the path names another directory than the locked one, whose files must stay untouched.
+func (f *OSFileSystem) CheckDirectory() error {
+	locked := f.lockedDirectory.Load()
+	if locked == nil {
+		return nil
+	}
+	if current, err := os.Stat(f.directory); err == nil && !os.SameFile(*locked, current) {
+		return fmt.Errorf("%s was replaced or mounted over while it was in use", f.directory)
+	}
+	return nil // The next access reports an error of Stat.
 }
 
 // List implements FileSystem.
 func (f *OSFileSystem) List() ([]string, error) {
+	if err := f.CheckDirectory(); err != nil {
+		return nil, err
+	}
 	entries, err := os.ReadDir(f.directory)
 	if err != nil {
 		return nil, err
@@ -130,6 +153,9 @@ func (f *OSFileSystem) List() ([]string, error) {
 
 // Open implements FileSystem.
 func (f *OSFileSystem) Open(name string, create bool) (File, error) {
+	if err := f.CheckDirectory(); err != nil {
+		return nil, err
+	}
 	path := filepath.Join(f.directory, name)
 	flags := os.O_RDWR
 	if create {
@@ -165,11 +191,17 @@ func (f *OSFileSystem) openPath(path string, flags int) (File, error) {
 
 // Rename implements FileSystem.
 func (f *OSFileSystem) Rename(oldName, newName string) error {
+	if err := f.CheckDirectory(); err != nil {
+		return err
+	}
 	return ConvertError(os.Rename(filepath.Join(f.directory, oldName), filepath.Join(f.directory, newName)))
 }
 
 // Remove implements FileSystem.
 func (f *OSFileSystem) Remove(name string) error {
+	if err := f.CheckDirectory(); err != nil {
+		return err
+	}
 	return ConvertError(os.Remove(filepath.Join(f.directory, name)))
 }
 

@@ -34,3 +34,27 @@ func TestFileWithoutWritePermissionIsReadable(t *testing.T) {
 		t.Fatalf("content %q and error %v, expected %q", actual, err, expected)
 	}
 }
+
+func TestReplacedDirectoryStaysUntouched(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "data")
+	fileSystem, err := NewOSFileSystem(directory)
+	require.NoError(t, err)
+	lock, err := fileSystem.Lock()
+	require.NoError(t, err)
+	defer lock.Close()
+	require.NoError(t, fileSystem.CheckDirectory())
+
+	require.NoError(t, os.Rename(directory, directory+".hidden"))
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "metadata"), nil, 0o600))
+	_, openError := fileSystem.Open("log", true)
+	_, listError := fileSystem.List()
+	for operation, err := range map[string]error{
+		"Open": openError, "List": listError,
+		"Rename": fileSystem.Rename("metadata", "metadata"), "Remove": fileSystem.Remove("metadata"),
+	} {
+		if err == nil {
+			t.Errorf("%s succeeded in a directory that has replaced the locked one", operation)
+		}
+	}
+}
