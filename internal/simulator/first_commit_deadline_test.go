@@ -8,14 +8,19 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // A primary reports no logged time before it has committed an op of wire.RulesVersion2 or later. No backup receives a
 // prepare here, so the primary of a new cluster stays in that state.
-func TestKnownBugWriteBeforeTheFirstCommitHasNoDeadline(t *testing.T) {
-	s := newSimulation(newScriptedParameters(3, 1), rand.New(rand.NewPCG(1, 0)), nil)
+func TestWriteBeforeTheFirstCommitHasADeadline(t *testing.T) {
+	for seed := range uint64(20) {
+		verifyDeadlineOfFirstWrite(t, seed)
+	}
+}
+
+func verifyDeadlineOfFirstWrite(t *testing.T, seed uint64) {
+	s := newSimulation(newScriptedParameters(3, 1), rand.New(rand.NewPCG(seed, 0)), nil)
 	var violation error
 	var isWriteLogged bool
 	inspectPrepare := func(prepare *wire.Prepare) {
@@ -49,5 +54,5 @@ func TestKnownBugWriteBeforeTheFirstCommitHasNoDeadline(t *testing.T) {
 		dropsPrepares = false
 		s.waitUntil("the write is logged", func() bool { return isWriteLogged })
 	}))
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }

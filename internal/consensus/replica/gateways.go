@@ -82,7 +82,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 	return wire.GatewayStatus{
 		View:        r.protocol.GetView(),
 		WindowBytes: uint32(max(r.Limits.WindowBytes/max(len(r.gateways.ids), 1), r.Limits.MinWindowBytes)),
-		IsPrimary:   r.protocol.IsServing(),
+		IsPrimary:   r.offersPrimaryRoute(),
 		IsLogFull:   r.isLogFull(),
 		CanForward:  r.offersForwarding(),
 		FanOut:      r.Limits.FanOut,
@@ -96,7 +96,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 // announceRole sends the status at once if View, IsPrimary or CanForward has changed, or LoggedTime is no longer 0.
 func (r *Replica) announceRole() {
 	sent := &r.gateways.lastSentStatus
-	if sent.View != r.protocol.GetView() || sent.IsPrimary != r.protocol.IsServing() ||
+	if sent.View != r.protocol.GetView() || sent.IsPrimary != r.offersPrimaryRoute() ||
 		sent.CanForward != r.offersForwarding() || sent.LoggedTime == 0 && r.getDeadlineBaseTime() != 0 {
 		r.gateways.broadcastStatus(r.getGatewayStatus())
 	}

@@ -38,15 +38,28 @@ func (r *Replica) getDeadlineBaseTime() int64 {
 	return max(r.protocol.GetLoggedTime(), r.protocol.GetHead().Timestamp)
 }
 
-// offersForwarding returns wire.GatewayStatus.CanForward. A backup that has not yet committed the rules of its peers
-// has no getDeadlineBaseTime, so a new gateway would send it packs without a deadline.
-func (r *Replica) offersForwarding() bool {
-	if r.getDeadlineBaseTime() == 0 {
-		for index := range r.replicaCount {
-			if state, _ := r.protocol.GetPeerState(index); state.HeadRulesVersion >= wire.RulesVersion2 {
-				return false
-			}
+// awaitsDeadlineRules reports whether a log has or is about to get rules with deadlines, but this replica has no
+// getDeadlineBaseTime yet. It then offers no route, because a gateway would send it packs without a deadline.
+func (r *Replica) awaitsDeadlineRules() bool {
+	if r.protocol.GetCommittedHeader().RulesVersion >= wire.RulesVersion2 {
+		return false
+	}
+	for index := range r.replicaCount {
+		// A primary would wait for ever for a peer's uncommitted rules that its view has discarded.
+		state, _ := r.protocol.GetPeerState(index)
+		if state.HeadRulesVersion >= wire.RulesVersion2 && !r.protocol.IsPrimary() {
+			return true
 		}
 	}
-	return r.forwarder.canForward()
+	return r.protocol.GetHead().RulesVersion >= wire.RulesVersion2 || r.protocol.IsRulesChangeDue()
+}
+
+// offersPrimaryRoute returns wire.GatewayStatus.IsPrimary.
+func (r *Replica) offersPrimaryRoute() bool {
+	return r.protocol.IsServing() && !r.awaitsDeadlineRules()
+}
+
+// offersForwarding returns wire.GatewayStatus.CanForward.
+func (r *Replica) offersForwarding() bool {
+	return r.forwarder.canForward() && !r.awaitsDeadlineRules()
 }
