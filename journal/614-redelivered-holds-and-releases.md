@@ -7,13 +7,18 @@ hold of that seat.
 
 **Fix.** A release and an extension take an operation ID, in the protocol, both clients, HTTP and the CLI.
 
-The rest is open. After a hold and its release, a redelivery of either has the same bytes, and meets the same state, as a
-buyer who takes the seat again or drops it again, which 2c04144 documents as valid. No rule can accept one and refuse the
-other. Refusing both would break those programs, and would add tombstones at the rate of holds. A hold cannot take an ID,
-because those bytes carry its price level. The HTTP page promised more, and is corrected.
+A hold cannot take an ID, because those bytes carry its price level. Linked to an extension that has one, it applies once
+(`TestHoldInAChainWithAnOperationIDAppliesOnce`). The HTTP page promised more, and is corrected.
 
 **Cost.** It needs rules version 3. Each such ID takes a tombstone.
 
 **Evidence.** `TestReleaseAndExtensionWithAnOperationIDApplyOnce` failed before.
 `TestKnownBugHoldUpdatesWithoutAnIDApplyAgain` shows the rest. On three replicas the original case, which has no ID, still
 frees the second hold.
+
+## Why it stays open
+
+No fix is possible for events without an identity. In one run a buyer holds a seat, releases it, and a queue redelivers the hold
+from a new session. In the other the buyer takes the seat again from a new session, which 2c04144 documents as valid. The cluster
+receives the same bytes at the same times, but must refuse the first and accept the second. The same holds for a release or an
+extension that follows that second hold. Refusing both would break valid programs.

@@ -1,10 +1,14 @@
 # 765: A consumer of 2d8a5a7 resumes in a second history (open)
 
 Found by a model-run check (entry 191). After a second bootstrap under one cluster ID, that client skips the changes
-before the op of its old offset.
+before the op of its old offset. `TestKnownBugConsumerOfTheFirstReleaseResumesInASecondHistory` sends its request.
 
-Its request has only an op, so it equals that of a valid consumer of the second history. The only fix on a replica is to
-refuse every stream without `history_id`. That would break those valid consumers and the documented protocol, in which
-the parameter is optional, so it was not made. Upgrade the client, or use a new cluster ID.
+## Why it stays open
 
-`TestKnownBugConsumerOfTheFirstReleaseResumesInASecondHistory` sends that request.
+That client builds its offsets from the cluster ID and an op, and sends only the op. In one run it read the first history up
+to op 100. In the other it read the second up to op 100, and resumes there. The second history gets the same request in both,
+and must refuse one and serve the other. Refusing every stream without `history_id` would break the valid consumer and the
+documented protocol, in which the parameter is optional.
+
+This holds while every history begins at op 1. One fix is left, and was not tried: a bootstrap could derive its first op from
+the wall clock, so that histories share no op. It would change the offsets of every new cluster, and depend on that clock.

@@ -9,5 +9,11 @@ confirmation without an operation ID after a sale of version 1. Refunds, transfe
 
 **Open:** of 2,000 seeds for each version, one differed: seed 825 of version 1, beyond the test's 100. The retry of a hold got `reservation_conflict`
 instead of `repeated`. That also happens if the reservation held the adjacent seat by another event in the same second, which
-`TestKnownBugRetryOfAnAdjacentHoldOfRulesVersion1Conflicts` shows. By reading, those tickets equal the ones of a single larger hold of version 0, and
-`mayBeAnotherHold` cannot tell them apart. No fix was attempted.
+`TestKnownBugRetryOfAnAdjacentHoldOfRulesVersion1Conflicts` shows.
+
+## Why it stays open
+
+Two holds of one seat each under version 1 leave the same checkpoint, byte for byte, as one hold of both seats under version 0
+(`TestRunsOfUnrecognizedRedeliveriesHaveEqualStates`). A hold of the first seat is a retry in one run, and must get `repeated`. In the other
+it has another quantity, and must conflict (`TestPartOfAHoldOfRulesVersion0IsNotARetry`). The state does not record whether or when version 0
+ran, so no rule can answer both. Only tickets that are still held are affected, so the case ends with the last hold of 2924e55.

@@ -40,6 +40,9 @@ func (m *Machine) checkChainIdentities(events []reservation.Event) (usedIndex in
 	if usedIndex == len(events) {
 		return 0, reservation.StatusOK
 	}
+	if status == reservation.StatusAlreadyApplied && m.chainContext.isUnrecorded && !m.mayHaveAppliedChain(events) {
+		status = reservation.StatusOperationIDConflict
+	}
 	return usedIndex, status
 }
 
@@ -73,6 +76,7 @@ func (m *Machine) getChainContext(tombstoneIndex uint32) uint64 {
 func (m *Machine) matchesFullIdentity(tombstoneIndex uint32, event *reservation.Event) bool {
 	savedContext := m.getChainContext(tombstoneIndex)
 	if savedContext == 0 {
+		m.chainContext.isUnrecorded = true
 		return true
 	}
 	savedHash := m.tombstoneKinds.get(tombstoneIndex).UnusedBits[eventHashWord]

@@ -49,10 +49,12 @@ func hashWrite(event *reservation.Event, position int) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-// chainContext has hashes of a chain's writes that have no operation ID. It is zero if there is none.
+// chainContext has hashes of a chain's writes that have no operation ID. They are 0 if there is none.
 type chainContext struct {
 	hash, hashWithoutTimeouts uint64
 	hasUnconfirmedHold        bool
+	// isUnrecorded is set once an event of the chain has matched a tombstone of wire.RulesVersion2.
+	isUnrecorded bool
 }
 
 // getStoredHash omits the timeouts if the chain confirms all of its holds, because they then have no effect.

@@ -91,27 +91,27 @@ func TestKnownBugPoolsOfSeveralShowsUseUpTheTickets(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-func TestKnownBugRefundOfRulesVersion1AppliesInAnotherShow(t *testing.T) {
+func TestKnownBugRefundOfRulesVersion1InADeletedShowAppliesAgain(t *testing.T) {
 	h, seats := newVenueWithRules(t, wire.RulesVersion1), selectSeats(seatedSection, 0, 1)
 	h.sellSeats(seats, alice)
 	// Under these rules, the command that refunds a whole reservation names its seats.
 	h.expectOK(reservation.NewRefund(seats, alice))
+	h.closeAndDeleteShow(0)
+	h.finishReclamation()
 	h.upgradeRules()
 	h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 10))
 	h.sellSeats(otherShowSeats, alice)
 	knownbug.ExpectFailure(t, h.checkNotApplied(reservation.NewRefundReservation(alice)))
 }
 
-func TestKnownBugExchangeOfRulesVersion2MatchesOtherNewSeats(t *testing.T) {
-	h, seats := newVenueWithRules(t, wire.RulesVersion2), selectSeats(seatedSection, 0, 1)
-	h.sellSeats(seats, alice)
-	exchange := identifyExchange(newExchange(seats, selectSeats(seatedSection, 1, 1), alice), 1)
-	h.expectChain(reservation.StatusOK, exchange...)
+func TestKnownBugOperationIDOfRulesVersion2IgnoresUnrecordedFields(t *testing.T) {
+	h := newVenueWithRules(t, wire.RulesVersion2)
+	transfer := h.transferAndRefundSeat(bob)
 	h.upgradeRules()
-	exchange[1].Seat, exchange[2].Seat = 2, 2
+	transfer.CustomerID = carol
 	var violation error
-	if h.executeRequest(reservation.LinkEvents(exchange), false)[0].Status == reservation.StatusAlreadyApplied {
-		violation = fmt.Errorf("the exchange for seat %d is already_applied, but that seat is free", exchange[1].Seat)
+	if h.executeRequest([]reservation.Event{transfer}, false)[0].Status == reservation.StatusAlreadyApplied {
+		violation = fmt.Errorf("the transfer to customer %v is already_applied, but went to %v", carol, bob)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -153,6 +153,9 @@ func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 		m.indexIDs()
 		m.countPoolTickets()
 	}
+	if m.hasRule(ruleVersion1Orders) && *m.hasIndexedLosses.get(0) == 0 {
+		m.indexVersion1Losses()
+	}
 	m.repayWorkDebt(timestamp)
 	m.reclaimDeleted()
 	m.sweepDetachedTombstones()

@@ -41,6 +41,18 @@ func (m *Machine) recordLossByBothKinds(index uint32, bit uint64) {
 	}
 }
 
+// indexVersion1Losses runs in the first prepare with ruleVersion1Orders. It gives each reservation that
+// hasVersion1Tombstone in any show a permanent tombstone of show index 0, which an event that names no show finds.
+func (m *Machine) indexVersion1Losses() {
+	*m.hasIndexedLosses.mutate(0) = 1
+	for index := m.tombstones.header.get(0).EntryEnd; index != 0 && m.hasTombstoneRoom(1); index-- {
+		entry := m.tombstones.entries.get(index)
+		if entry.Key >= keyFlagFirst && entry.Key < keyFlagFirst+keyDigest && m.getBitsLostByBothKinds(index) != 0 {
+			m.ensureTombstone(&entry.ID, 0, keyDigest)
+		}
+	}
+}
+
 // mayRepeatVersion1Order reports whether the event, which has no operation ID and addresses the tickets, may repeat a
 // command of wire.RulesVersion1. Those named all seats of the reservation, and so left no tombstone of the zero ID.
 func (m *Machine) mayRepeatVersion1Order(event *reservation.Event, tickets []uint32) bool {
@@ -50,7 +62,8 @@ func (m *Machine) mayRepeatVersion1Order(event *reservation.Event, tickets []uin
 	}
 	hasEarlierLoss := func(showIndex uint32) bool { return m.hasVersion1Tombstone(&event.ReservationID, showIndex) }
 	return event.Operation == reservation.OperationConfirmReservation && slices.ContainsFunc(tickets, isEarlierSale) ||
-		slices.ContainsFunc(m.listOrderShows(event, tickets), hasEarlierLoss)
+		slices.ContainsFunc(m.listOrderShows(event, tickets), hasEarlierLoss) ||
+		event.Flags&reservation.FlagOneShow == 0 && m.hasTombstone(&event.ReservationID, 0)
 }
 
 // addressesTombstone reports whether a hold names a seat or an order line that its reservation has lost.
