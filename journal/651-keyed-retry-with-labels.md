@@ -7,16 +7,21 @@ rejected.
 **Cause.** Labels and ranges were checked against the current state before the key was looked up.
 
 **Fix.** After such a rejection the node looks the key up, with a pack whose deadline has passed, which applies and
-records nothing. If the key is in use, the node encodes the events without the range check, resolves removed seats in a
-replica's state and a deleted show's labels in its cache, and lets the key table compare them.
+records nothing. If the key is in use, the node encodes the events without the range check, resolves the labels of removed
+seats and deleted shows in a replica's state, and lets the key table compare them. That state keeps the last 262,144
+labels that deletions have freed.
 
-**Open.** A node that has not cached a deleted show's labels cannot rebuild the events, and answers 410 with the outcome
-`unknown`. Returning the stored results without a comparison would acknowledge another request under a reused key.
-Storing each resolution under the key would triple the space for keys.
-
-**Cost.** A keyed write with a rejected label takes one more commit, in a pack of its own.
+**Cost.** A keyed write with a rejected label takes one more commit, in a pack of its own. The kept labels need rules
+version 3, five more arrays in a checkpoint, and up to 32 MiB that no deletion frees.
 
 **Test.** `TestKeyedRetryReturnsItsFirstResultAfterItsSeatsHaveChanged`,
-`TestKeyedRetryInADeletedShowIsNeverReportedAsNotApplied`, and for the rest
-`TestKnownBugKeyedRetryInADeletedShowLosesItsResultOnAnotherNode`. In reruns on real processes, three of the four cases
-got their first result, and the deleted show through another node got 410.
+`TestKeyedRetryInADeletedShowIsNeverReportedAsNotApplied` and
+`TestKeyedRetryInADeletedShowReturnsItsFirstResultOnAnotherNode` failed before their parts of the fix.
+
+## Why it stays open
+
+A retry still gets 410 with the outcome `unknown` if more labels than that are freed within its key window
+(`TestKnownBugLaterDeletionsEvictTheLabelsOfAKeyedRetry`), or if 2c04144 freed its label. Without the label, a retry and
+another request under a reused key look alike, so returning the stored results could acknowledge the wrong one. One fix
+is left, and was not tried: storing each resolution under the key. It would triple the space of every keyed write with
+labels, so that a third of today's rate would fill the key table.

@@ -1,17 +1,15 @@
 package httpapi
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-func TestKnownBugKeyedRetryOmitsTheLabelsOfRemovedSeats(t *testing.T) {
+func TestKeyedRetryHasTheLabelsOfRemovedSeats(t *testing.T) {
 	cluster := fakecluster.New(t)
 	applyAsAdmin(t, cluster, reservation.NewSetCapacity(1, 0, 202))
 	for offset, seat := range []string{"3", "4"} {
@@ -24,9 +22,7 @@ func TestKnownBugKeyedRetryOmitsTheLabelsOfRemovedSeats(t *testing.T) {
 	c.expect(200, "POST /v1/operations/release", "", body)
 	newNodeCaller(t, cluster, cluster).expect(200, holdPath, "key", body, first)
 	applyAsAdmin(t, cluster, reservation.NewSetCapacity(1, 0, 201))
-	var violation error
 	if retry := newNodeCaller(t, cluster, cluster).expect(200, holdPath, "key", body); retry != first {
-		violation = fmt.Errorf("the retry got %s, expected %s", retry, first)
+		t.Errorf("the retry got %s, expected %s", retry, first)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -3,14 +3,12 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 	"github.com/palomar-seats/packlog/reservation"
@@ -89,13 +87,19 @@ func TestKeyedRetryInADeletedShowIsNeverReportedAsNotApplied(t *testing.T) {
 	}
 }
 
-func TestKnownBugKeyedRetryInADeletedShowLosesItsResultOnAnotherNode(t *testing.T) {
-	cluster := fakecluster.New(t)
-	newNodeCaller(t, cluster, cluster).expect(200, holdPath, "key", seatsBody)
-	deleteSampleShow(t, cluster)
-	var violation error
-	if response := newNodeCaller(t, cluster, cluster).send(holdPath, "key", seatsBody); response.Code != 200 {
-		violation = fmt.Errorf("the retry got %d %s, expected its first result", response.Code, response.Body)
+func TestKeyedRetryInADeletedShowReturnsItsFirstResultOnAnotherNode(t *testing.T) {
+	const searchBody = `{"show":1,"section":"Stalls","quantity":2,"reservation_id":"` + orderID + `"}`
+	for path, body := range map[string]string{
+		holdPath: seatsBody, "POST /v1/operations/hold_best_available": searchBody,
+	} {
+		cluster := fakecluster.New(t)
+		first := newNodeCaller(t, cluster, cluster).expect(200, path, "key", body)
+		deleteSampleShow(t, cluster)
+		other := newNodeCaller(t, cluster, cluster)
+		other.expect(200, path, "key", body, first)
+		other.expect(422, holdPath, "key", strings.Replace(seatsBody, `"B"`, `"A"`, 1))
+		other.expect(404, path, "new key", body, "show_not_found", "not_applied")
+		// This node cannot read a replica's state, so it finds no label.
+		newCaller(t, cluster).expect(410, path, "key", body, "first_result_unavailable", `"outcome":"unknown"`)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -102,6 +102,9 @@ func (h *handler) execute(
 		return nil, err
 	}
 	if slices.ContainsFunc(events, func(event jsonapi.Event) bool { return event.Section != "" || event.Seat != "" }) {
+		if key != "" { // The results may be those of an earlier attempt.
+			service.IncludeRemovedLabels()
+		}
 		service.AddLabels(ctx, results)
 	}
 	return results, nil

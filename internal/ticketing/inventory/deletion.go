@@ -230,7 +230,7 @@ func (m *Machine) reclaimLastSeats(sectionIndex uint32) (stepCount int) {
 	s := m.sections.mutate(sectionIndex)
 	for _, labelIndex := range m.slotLabels.getRange(s.FirstSlot+s.SlotCount-groupSize, groupSize) {
 		if labelIndex != 0 && labelIndex != stagedLabelIndex {
-			m.labels.remove(labelIndex)
+			m.reclaimLabel(s, labelIndex)
 			stepCount += stepsPerRemoval
 		}
 	}
@@ -245,7 +245,7 @@ func (m *Machine) reclaimLastSeats(sectionIndex uint32) (stepCount int) {
 func (m *Machine) reclaimSection(sectionIndex uint32) {
 	s := m.sections.get(sectionIndex)
 	if s.Label != 0 {
-		m.labels.remove(s.Label)
+		m.reclaimLabel(s, s.Label)
 	}
 	m.removeID(getSectionIDs(s.Show), uint32(s.Key))
 	for allocation := range iterateAllocations(m.sections.get(sectionIndex).AllocationMask) {

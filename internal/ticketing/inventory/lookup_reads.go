@@ -7,7 +7,7 @@ import (
 )
 
 // ReadLookup answers a lookup of a show, its sections or their seat states between two prepares, like the reads of
-// seat_map.go. Unlike the event, it also resolves the label of a seat that a capacity reduction has removed.
+// seat_map.go. It finds more labels than the event does; see readLabel.
 func (m *Machine) ReadLookup(event *reservation.Event) (result reservation.Result) {
 	if m.rulesVersion < getFirstRulesVersion(event.Operation) {
 		return reservation.Result{Status: reservation.StatusInvalidOperation}
@@ -20,36 +20,13 @@ func (m *Machine) ReadLookup(event *reservation.Event) (result reservation.Resul
 		status = m.executeLookup(event, &result)
 	case reservation.OperationLookupAvailability:
 		status = m.readAvailability(event, &result)
-	case reservation.OperationResolveSeatLabel:
-		status = m.readSeatIndex(event, &result)
-	case reservation.OperationLookupSeatLabel:
-		status = m.readGap(event, &result)
+	case reservation.OperationResolveSectionLabel, reservation.OperationResolveSeatLabel,
+		reservation.OperationLookupSectionLabel, reservation.OperationLookupSeatLabel:
+		status = m.readLabel(event, &result)
 	default:
 	}
 	result.Status = status
 	return result
-}
-
-func (m *Machine) readSeatIndex(event *reservation.Event, result *reservation.Result) reservation.Status {
-	if s, status := m.findSection(event); s == nil {
-		return status
-	}
-	index := m.findEventLabel(m.lastSection, event)
-	if index == 0 {
-		return reservation.StatusLabelNotFound
-	}
-	result.Seat = m.labels.entries.get(index).Target
-	return reservation.StatusOK
-}
-
-// readGap sets only Result.HasGapBefore, under all rules.
-func (m *Machine) readGap(event *reservation.Event, result *reservation.Result) reservation.Status {
-	s, status := m.findSeats(event, 1)
-	if s != nil {
-		slotIndex := s.FirstSlot + event.Seat
-		result.Quantity = uint16(m.slotGroups.get(slotIndex/groupSize).GapBefore >> (slotIndex % groupSize) & 1)
-	}
-	return status
 }
 
 // readAvailability counts the seats of every class.

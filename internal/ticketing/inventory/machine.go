@@ -28,6 +28,7 @@ type Machine struct {
 	capacityState
 	classState
 	idSetState
+	deletedLabelState
 	timeGaps              table[timeGapList]
 	tombstoneSweep        table[tombstoneSweep]
 	importFences          table[importFence]
@@ -114,6 +115,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.classState = newClassState(store, &m.undo, &m.state, &m.ceilings)
 	m.idSetState = newIDSetState(&tableFactory{store: store, undo: &m.undo, lastID: firstIDSetArrayID - 1},
 		int(m.ceilings[reservation.TableShows]), int(m.ceilings[reservation.TableSections]))
+	m.deletedLabelState = newDeletedLabelState(store, &m.undo, &m.ceilings)
 	m.timeGaps = newTimeGapTable(store, &m.undo)
 	m.tombstoneSweep = newTombstoneSweepTable(store, &m.undo)
 	m.importFences = newImportFenceTable(store, &m.undo, &m.ceilings)

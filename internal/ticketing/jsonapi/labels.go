@@ -53,14 +53,13 @@ func (k labelKey) String() string {
 type labelReader struct {
 	reads client.Operations
 	cache *labelCache
-	// readRemovedSeats is set only by Service.BeginKeyLookup.
-	readRemovedSeats StateReader
+	// readRemoved, unless it is nil, reads the labels of removed seats and of deleted shows.
+	readRemoved StateReader
+	isKeyLookup bool // See Service.BeginKeyLookup.
 
 	mutex        sync.Mutex
 	incarnations map[uint32]incarnation // By show.
 }
-
-func (r *labelReader) isKeyLookup() bool { return r.readRemovedSeats != nil }
 
 // readIncarnations returns the incarnation of the show of each of count items. It reads those that it
 // has not read before, so no label of a deleted show is used.
@@ -87,7 +86,7 @@ func (r *labelReader) readIncarnations(
 		r.incarnations[events[index].Show] = missingShow
 		if results[index].Status.IsSuccess() {
 			r.incarnations[events[index].Show] = incarnation(results[index].GetShow().Incarnation)
-		} else if r.isKeyLookup() {
+		} else if r.isKeyLookup {
 			r.incarnations[events[index].Show] = r.cache.findLastIncarnation(events[index].Show)
 		}
 	}
@@ -120,7 +119,7 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 		missIndexes, events = append(missIndexes, index), append(events, event)
 	}
 
-	results, err := r.readIndexes(ctx, events)
+	results, err := r.readLabels(ctx, events)
 	if err != nil {
 		return nil, err
 	}
@@ -138,16 +137,26 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 	return locations, nil
 }
 
-// readIndexes executes events that resolve labels.
-func (r *labelReader) readIndexes(ctx context.Context, events []reservation.Event) ([]reservation.Result, error) {
+// readLabels executes events that resolve or look up labels. If only readRemoved fails, it also returns results.
+func (r *labelReader) readLabels(ctx context.Context, events []reservation.Event) ([]reservation.Result, error) {
 	results, err := r.reads.Read(ctx, events)
-	isRemoved := func(result reservation.Result) bool { return result.Status == reservation.StatusSeatNotFound }
-	if r.isKeyLookup() && slices.ContainsFunc(results, isRemoved) {
-		if all, err := r.readRemovedSeats(ctx, results[0].Sequence, events); !errors.Is(err, errors.ErrUnsupported) {
-			return all, err
-		}
+	if err != nil {
+		return nil, err
 	}
-	return results, err
+	isRemoved := func(result reservation.Result) bool {
+		return result.Status == reservation.StatusSeatNotFound || result.Status == reservation.StatusShowNotFound
+	}
+	if r.readRemoved == nil || !slices.ContainsFunc(results, isRemoved) {
+		return results, nil
+	}
+	switch all, err := r.readRemoved(ctx, results[0].Sequence, events); {
+	case err == nil:
+		return all, nil
+	case errors.Is(err, errors.ErrUnsupported):
+		return results, nil
+	default:
+		return results, err
+	}
 }
 
 // getLabels returns the label of each location, or the zero label if it has none.
@@ -175,8 +184,8 @@ func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]re
 		missIndexes, events = append(missIndexes, index), append(events, parts[:]...)
 	}
 
-	results, err := r.reads.Read(ctx, events)
-	if err != nil {
+	results, err := r.readLabels(ctx, events)
+	if results == nil {
 		return labels, err
 	}
 	for position, index := range missIndexes {
@@ -193,5 +202,5 @@ func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]re
 		default: // The location has no label.
 		}
 	}
-	return labels, nil
+	return labels, err
 }

@@ -38,12 +38,16 @@ func (s *Service) BeginRequest() *Service {
 }
 
 // BeginKeyLookup is BeginRequest for events that are compared with an earlier request, and never executed. Its
-// EncodeEvents checks no range, and also resolves removed seats and the cached labels of a deleted show.
+// EncodeEvents checks no range, and also resolves removed seats and the labels of a deleted show.
 func (s *Service) BeginKeyLookup() *Service {
 	next := s.BeginRequest()
-	next.labels.readRemovedSeats = s.readState
+	next.labels.isKeyLookup = true
+	next.IncludeRemovedLabels()
 	return next
 }
+
+// IncludeRemovedLabels makes the later calls of this request find the labels of removed seats and of deleted shows.
+func (s *Service) IncludeRemovedLabels() { s.labels.readRemoved = s.readState }
 
 // readSubmitter reports every failure as not applied: a lookup has no effect, and a write that
 // depends on it is not sent.
@@ -120,7 +124,7 @@ func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservati
 	if err == nil {
 		err = s.resolveLabels(ctx, events, encoded, true)
 	}
-	if err == nil && !s.labels.isKeyLookup() {
+	if err == nil && !s.labels.isKeyLookup {
 		err = s.checkSeatRanges(ctx, events, encoded)
 	}
 	if err != nil {
