@@ -12,7 +12,7 @@ The metadata has 8 more bytes for that, which earlier releases ignore.
 
 **Test.** `TestTrustDropsAClaimThatNoPeerHasRecorded` lost a committed op before. The case passes on real processes.
 
-**Open.** With more than three replicas, one peer can record the claim and be down while the replacement recovers. The claim
-cannot be dropped, because that peer would fence the trusted process.
-`TestKnownBugTrustedClaimThatOnePeerRecordedOutranksTheReplacement` shows it. The claim is dropped 1 s after the command, because
-dropping it at once ended the trust in simulator seeds whose peers had yet to report it. A process that hangs within that second keeps it.
+**Two further cases.** With more than three replicas, one peer could record the claim and be down while the replacement recovered. And the
+claim was dropped only 1 s after the command, so a process that hung within that second kept it. [Entry 968](968-six-faults.md) fixes both.
+`TestTrustedClaimThatOnePeerRecordedDoesNotOutrankTheReplacement` and `TestProcessThatPausesDirectlyAfterTheTrustDoesNotOutrankItsReplacement`
+lost a committed op before. They were not run on real processes.

@@ -1,23 +1,28 @@
-# 968: The fencing model fails from five faults on (open)
+# 968: A trusted process outranked a later recovery
 
-A model-run search of the bounds that `.ci/run` omits, on a busy machine:
+**Found by** a model-run search of the bounds that `.ci/run` omitted. `3,5,3`, `3,6,2` and `3,6,3` reported a majority with a superseded process:
 
-| Bounds | Result | States | CPU time | Peak memory |
-| --- | --- | --- | --- | --- |
-| `5,4,2` | Passes | 292,764,859 | 59 min | 11.8 GiB |
-| `3,6,3` | A majority counts a superseded process | 236,063,655 until then | 45 min | 8.7 GiB |
-| `3,6,2` | The same | 4.2 million until then | 35 s | 0.2 GiB |
-| `3,5,3` | The same | 97,929,813 until then | 18 min | 3.1 GiB |
+1. A process claims a generation and pauses.
+2. Another process of the replica learns that claim, makes a higher one that reaches no peer, is trusted, and pauses.
+3. The first recovers and acknowledges ops. The trusted one resumes, and outranks it without them.
 
-The traces of `3,6,2` and `3,5,3` share these five faults of one replica:
+**Cause.** Trust is a statement about one instant, but it verified a claim that no later recovery had to learn. The open cases of
+[entry 504](504-trusted-claim-with-a-fast-clock.md) and a trusted empty disk had the same cause.
 
-1. Two copies of its sealed disk each claim a generation. The one with the higher claim is paused, and the other is verified.
-2. The verified one learns the higher claim, and makes a still higher one, which reaches no peer. Its disk is trusted, and it is paused.
-3. The first process resumes. Its claim is the latest that the peers know, so it recovers and votes.
-4. The trusted process resumes, and outranks it without its acknowledgements.
+**Fix.** Trust verifies only a claim that is adjacent to the last verified generation, or one that a majority had recorded before the
+call. With any other claim it is pending, and `recover --trust-disk` repeats the call for up to 5 s. Safety no longer depends on wall
+clocks, and the model has lost its assumption that they order the claims.
 
-[Entry 252](252-claim-of-a-trusted-process.md) orders only the claims that follow the trust. This one precedes it. The trace needs
-`--trust-disk` while another process of that replica exists, and while the peers are a working majority.
+| Attempt | Verdict |
+| --- | --- |
+| Count every peer that has recorded the claim | Fails in the model with six faults: the peer may be a duplicate process. It is now a weakening. |
+| End the trust if a peer reports an earlier claim of the same disk | A simulator seed waited forever. The trust becomes pending instead. |
 
-`TestKnownBugTrustedProcessOutranksTheRecoveryOfAnEarlierClaim` shows it in the model. It was not run on the real code, and no fix was
-attempted. A search stops at its first violation, so these bounds may have others.
+**Cost.** The command returns when the replica is verified, after 1 to 5 s. If the peers are unverified too, an empty disk or one with an
+unfinished recovery must be trusted again after them, which the command says. Three scripted tests and the simulator's operator now repeat
+a pending trust. An unfinished claim that 2c04144 wrote cannot be told from a verified generation.
+
+**Tests.** `TestTrustedProcessDoesNotOutrankTheRecoveryOfAnEarlierClaim` is the model's trace. `TestTrustedProcessDoesNotOutrankAPausedClaimant`
+runs it on the protocol's code, and lost a committed op before. It was not run on real processes.
+
+What remains, a process from *before* the trust, is in [entry 505](505-trusted-seal-is-accepted-again.md).

@@ -264,6 +264,9 @@ func (n *replicaNode) flush() {
 	} else {
 		n.observeWatermark()
 		n.observeRole()
+		if n.isTrustRepeated && n.core != nil && n.core.IsTrustPending() {
+			n.trustDisk(n)
+		}
 	}
 }
 

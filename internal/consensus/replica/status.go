@@ -24,6 +24,8 @@ type Status struct {
 	IsUnconfirmed bool `json:"is_unconfirmed"`
 	// HasLostLog marks an unverified disk that is empty or damaged.
 	HasLostLog bool `json:"has_lost_log,omitzero"`
+	// IsTrustPending says that the trust in an unverified disk takes effect only if it is repeated.
+	IsTrustPending bool `json:"is_trust_pending,omitzero"`
 	// HistoryID is zero until the data directory has joined a history. NeedsBootstrap says that the
 	// connected peers are empty too.
 	HistoryID      wire.HistoryID `json:"history_id,omitzero"`
@@ -164,7 +166,7 @@ func (r *Replica) GetStatus() Status {
 	status.State, status.View, status.IsPrimary = role.Status.String(), role.View, role.IsPrimary
 	status.IsVerified = role.Status != wire.StatusRecovering
 	status.IsUnconfirmed = !status.IsVerified && r.protocol.HasWatermark()
-	status.HasLostLog = r.protocol.HasLostLog()
+	status.HasLostLog, status.IsTrustPending = r.protocol.HasLostLog(), r.IsTrustPending()
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.WaitingReason = r.protocol.DescribeWait()
 	if err := errors.Join(r.failure, r.writer.spaceError); err != nil {

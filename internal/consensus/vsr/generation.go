@@ -25,8 +25,6 @@ import (
 const (
 	// A recovery generation is a counter followed by generationRandomBits, which distinguish concurrent claims.
 	generationRandomBits = 32
-	// maxTrustedIncrement bounds what a trusted process adds to its generation.
-	maxTrustedIncrement = 1 << 16
 	// The counter is at least the wall clock in units of generationTimeUnit, up to maxTimeCounter.
 	generationTimeUnit = 2 * time.Second
 	maxTimeCounter     = 1 << 31
@@ -56,17 +54,10 @@ func (r *Replica) isClaimPending() bool {
 	return r.recovery.supersedingGeneration > r.durableMetadata.Generations[r.Index] && r.canClaimGeneration()
 }
 
-// claimGeneration starts a generation above every known one, which has no watermark yet.
-//
-// With recovery.isTrusted the process is verified even if no peer records its claim. It keeps the counter of
-// getRecordedGeneration, so that the claim of a later replacement is higher with any wall clocks.
-func (r *Replica) claimGeneration() {
-	latest, randomBits := r.getLatestOwnGeneration(), uint64(r.Random.Uint32())
-	verified := r.getVerifiedGeneration()
-	if r.isTrustEffective() {
-		// The peers have had RepairTicks to report what they have recorded.
-		r.recovery.droppedClaim, latest = max(r.recovery.droppedClaim, latest), r.getRecordedGeneration()
-	}
+// claimGeneration starts a generation above latest, which has no watermark yet. With recovery.isTrusted it keeps the
+// counter of latest (trust.go).
+func (r *Replica) claimGeneration(latest uint64) {
+	verified, randomBits := r.getVerifiedGeneration(), uint64(r.Random.Uint32())
 	if r.recovery.isTrusted {
 		r.metadata.Generations[r.Index] = latest + 1 + randomBits%maxTrustedIncrement
 	} else {
@@ -80,22 +71,11 @@ func (r *Replica) claimGeneration() {
 	r.poll = poll{} // Its peers have recorded only an earlier claim.
 }
 
-// getRecordedGeneration returns the latest generation of this replica that was verified, or that a peer has recorded.
-func (r *Replica) getRecordedGeneration() uint64 {
-	return max(r.getVerifiedGeneration(), r.recovery.recordedGeneration)
-}
-
 // GetGenerations returns the generation of this process, and the latest known one of each peer.
 func (r *Replica) GetGenerations() wire.RecoveryGenerations { return r.metadata.Generations }
 
 func (r *Replica) getVerifiedGeneration() uint64 {
 	return r.metadata.Generations[r.Index] - r.metadata.UnverifiedIncrement
-}
-
-// hasUnrecordedClaim reports whether the claim has a counter that no peer is known to have recorded. TrustDisk must not
-// verify it: a replacement could claim a lower one, and this process would then outrank it.
-func (r *Replica) hasUnrecordedClaim() bool {
-	return r.metadata.Generations[r.Index] > r.getRecordedGeneration()+maxTrustedIncrement
 }
 
 func (r *Replica) getLatestOwnGeneration() uint64 {
@@ -135,7 +115,9 @@ func (r *Replica) recordPeerGeneration(index int, generation uint64) {
 // abandonGeneration makes the replica recover, because another process of it has claimed generation.
 // That claim may never have finished, but the replica cannot tell.
 func (r *Replica) abandonGeneration(generation uint64) {
-	if r.metadata.WasVerified && generation != r.recovery.droppedClaim {
+	// The disk may have made that claim itself. The trust then becomes pending.
+	mayBeOwnClaim := generation <= r.recovery.droppedClaim && !r.isAdjacentGeneration(generation)
+	if r.metadata.WasVerified && !mayBeOwnClaim {
 		// An earlier TrustDisk did not take generation into account.
 		r.recovery.isTrusted = false
 	}

@@ -42,6 +42,29 @@ func (m *generationModel) clearDeadFields(s *modelState) {
 			s.replicas[index].former.overlappingGeneration = 0
 		}
 		m.clearDeadPreviousGenerations(s, index)
+		m.clearDeadTrustFields(s, index)
+	}
+}
+
+// clearDeadTrustFields clears what only a later faultTrust reads. A former process is faulty once it is activated, and
+// a faulty one cannot be trusted before its next verification.
+func (m *generationModel) clearDeadTrustFields(s *modelState, index int) {
+	owner := &s.replicas[index]
+	canBeTrusted := s.remainingFaultCount > 0 && !owner.isFaulty
+	owner.former.trustBase = modelTrustBase{}
+	if !canBeTrusted {
+		owner.active.trustBase = modelTrustBase{}
+	}
+	if s.remainingFaultCount == 0 {
+		owner.active.isTrustPending = false
+	}
+	for peer := range m.replicaCount {
+		if role := &s.replicas[peer].formerRelations[index].role; *role == roleVouchedReply {
+			*role = roleUnverifiedReply
+		}
+		if role := &s.replicas[peer].relations[index].role; *role == roleVouchedReply && !canBeTrusted {
+			*role = roleUnverifiedReply
+		}
 	}
 }
 
@@ -90,6 +113,7 @@ func (m *generationModel) clearDeadPollFields(s *modelState, index int) {
 		return
 	}
 	// A witness can no longer accept the seal, so only the quorum of a recovery verifies the process.
+	process.trustBase = process.getTrustBase(index)
 	process.status, process.sealedGeneration, process.isSuperseded = modelRecovering, 0, false
 	for peer := range m.replicaCount {
 		relation := &s.replicas[peer].relations[index]
@@ -118,6 +142,8 @@ func (m *generationModel) renumberGenerations(s *modelState) {
 			}
 		}
 		renumber(&owner.active.sealedGeneration, &owner.active.overlappingGeneration,
+			&owner.active.trustBase.verifiedGeneration, &owner.active.trustBase.sealedGeneration,
+			&owner.former.trustBase.verifiedGeneration, &owner.former.trustBase.sealedGeneration,
 			&owner.former.sealedGeneration, &owner.former.overlappingGeneration, &owner.recoveredGeneration)
 		for index := range replicas {
 			active, former := &replicas[index].active, &replicas[index].former
@@ -128,7 +154,8 @@ func (m *generationModel) renumberGenerations(s *modelState) {
 }
 
 func (p *modelProcess) getOwnGenerationMask() uint64 {
-	return 1<<p.sealedGeneration | 1<<p.overlappingGeneration
+	return 1<<p.sealedGeneration | 1<<p.overlappingGeneration |
+		1<<p.trustBase.verifiedGeneration | 1<<p.trustBase.sealedGeneration
 }
 
 func (p *modelProcess) getGenerationMask(column uint8) uint64 {

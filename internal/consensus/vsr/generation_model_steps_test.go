@@ -17,7 +17,7 @@ const (
 	faultReturn                            // The same, but that process restarts.
 	faultSeal                              // It stops gracefully with any witnesses, and starts.
 	faultSealAndCopy                       // The same, and a copy of the sealed disk replaces the former machine.
-	faultTrust                             // Its machine reboots, and the operator rightly vouches for its disk.
+	faultTrust                             // The operator rightly vouches for its disk, with or without a reboot.
 )
 
 type modelFault struct {
@@ -27,6 +27,20 @@ type modelFault struct {
 
 func (p *modelProcess) isVerified() bool {
 	return p.status == modelVerified || p.status == modelDeferred
+}
+
+// getTrustBase takes the index of the process's replica.
+func (p *modelProcess) getTrustBase(index int) modelTrustBase {
+	switch p.status {
+	case modelRecovering:
+		return p.trustBase
+	case modelUnsealing:
+		return modelTrustBase{p.sealedGeneration, p.sealedGeneration}
+	case modelDeferred:
+		return modelTrustBase{p.generations[index], p.sealedGeneration}
+	default:
+		return modelTrustBase{p.generations[index], p.generations[index]}
+	}
 }
 
 func (s *modelState) resetRelations(index int) {
@@ -43,6 +57,7 @@ func (s *modelState) beginRecovery(index int, previous uint8) {
 	claim := s.getLowestClaim(index, previous)
 	*active = modelProcess{
 		generations: active.generations, previousGenerations: active.previousGenerations, status: modelRecovering,
+		trustBase: active.getTrustBase(index),
 	}
 	active.generations[index] = claim
 	s.resetRelations(index)
@@ -71,6 +86,8 @@ func (m *generationModel) deliverMessage(s *modelState, from, to int) {
 			if !m.countsSupersededPeers &&
 				(*role >= roleVerifiedReply || *role > rolePolled && receiver.status == modelUnconfirmed) {
 				*role = roleNone
+			} else if *role == roleVouchedReply {
+				*role = roleUnverifiedReply
 			}
 		case receiver.status == modelVerified && m.staysVerifiedIfSuperseded:
 			receiver.generations[to] = generation + 1
@@ -173,6 +190,8 @@ func (m *generationModel) recordReply(s *modelState, index, peer int) {
 		*role = roleAcceptingReply
 	case replier.isVerified():
 		*role = roleVerifiedReply
+	case process.status != modelUnconfirmed && (replier.status == modelUnconfirmed || replier.isTrustPending):
+		*role = roleVouchedReply
 	case process.status != modelUnconfirmed || replier.status == modelUnconfirmed:
 		*role = roleUnverifiedReply
 	case replier.status == modelSealed:
@@ -203,7 +222,7 @@ func (m *generationModel) hasQuorum(s *modelState, index int) (hasQuorum, isReco
 			(!relation.isSealWitness || relation.role == roleAcceptingReply)
 	}
 	verifiedCount := counts[roleVerifiedReply] + counts[roleAcceptingReply]
-	replyCount := verifiedCount + counts[roleUnverifiedReply]
+	replyCount := verifiedCount + counts[roleVouchedReply] + counts[roleUnverifiedReply]
 	switch s.replicas[index].active.status {
 	case modelUnconfirmed:
 		if m.isOneConfirmationShort ||
@@ -307,8 +326,8 @@ func (m *generationModel) visitFaults(state modelState, index int, visit func(mo
 	m.visitTrust(&state, index, visitIfPermitted)
 }
 
-// visitTrust verifies a claim that no peer has recorded. The operator vouches only for the latest disk, and
-// only if no process on the former machine is as recent.
+// visitTrust is TrustDisk. The operator vouches only for the latest disk, and only if no process on the former
+// machine is as recent.
 func (m *generationModel) visitTrust(state *modelState, index int, visit func(modelState, modelFaultKind)) {
 	s := *state
 	replica := &s.replicas[index]
@@ -318,22 +337,42 @@ func (m *generationModel) visitTrust(state *modelState, index int, visit func(mo
 	if !replica.former.isSuperseded {
 		s.discardFormerProcess(index)
 	}
-	s.beginRecovery(index, replica.active.generations[index])
-	replica.active.status = modelDeferred
-	switch previous := &state.replicas[index].active; {
+	if replica.active.status == modelRecovering || replica.active.status == modelUnsealing {
+		visit(m.trustClaim(s, index), faultTrust)
+	}
+	// After a reboot no peer has reported a generation, so the process replaces any unfinished claim.
+	base := replica.active.getTrustBase(index)
+	s.beginRecovery(index, base.verifiedGeneration)
+	replica.active.status, replica.active.trustBase = modelDeferred, modelTrustBase{}
+	switch {
 	case m.defersNoWatermark:
 		replica.active.status = modelVerified
 	case m.trustRaisesTheCounter:
 		replica.active.sealedGeneration = replica.active.generations[index]
-	case previous.status == modelDeferred:
-		replica.active.sealedGeneration = previous.sealedGeneration
-	case previous.status == modelRecovering || previous.status == modelUnsealing:
-		// The disk has an unfinished claim. The model assumes that the wall clocks order all later claims after it.
 	default:
-		replica.active.sealedGeneration = previous.generations[index]
+		replica.active.sealedGeneration = base.sealedGeneration
 	}
 	replica.active.previousGenerations = replica.active.generations
 	visit(s, faultTrust)
+}
+
+// trustClaim returns the state after a TrustDisk that keeps the claim of the process at index.
+func (m *generationModel) trustClaim(s modelState, index int) modelState {
+	count := 1
+	for peer := range m.replicaCount {
+		role := s.replicas[peer].relations[index].role
+		if role >= roleVouchedReply || role == roleUnverifiedReply && m.trustCountsAnyReply {
+			count++
+		}
+	}
+	active := &s.replicas[index].active
+	if count < m.getMajority() && !m.trustsUnrecordedClaim {
+		active.isTrustPending = true
+		return s
+	}
+	s.verifyProcess(index, true)
+	active.status, active.sealedGeneration = modelDeferred, active.generations[index]
+	return s
 }
 
 func (m *generationModel) visitMoves(state *modelState, index int, visit func(modelState, modelFaultKind)) {

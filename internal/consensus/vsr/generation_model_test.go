@@ -12,7 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-// This is an exhaustive model of generation.go and seal.go. A process or a disk is superseded once its
+// This is an exhaustive model of generation.go, seal.go and trust.go. A process or a disk is superseded once its
 // replica has been verified elsewhere. Journal entries 166 and 266 list what the model omits.
 
 const (
@@ -47,7 +47,14 @@ type modelProcess struct {
 	overlappingGeneration uint8
 	// laterPrimaryMask has the replicas that knew this process's claim when they recovered. See hasPrimaryReply.
 	laterPrimaryMask uint8
+	// trustBase is set only in modelRecovering. See getTrustBase.
+	trustBase modelTrustBase
+	// isTrustPending is recoveryState.isTrustPending.
+	isTrustPending bool
 }
+
+// modelTrustBase has the last verified generation of a disk, and the sealedGeneration that a trust in it gives.
+type modelTrustBase struct{ verifiedGeneration, sealedGeneration uint8 }
 
 // modelRole is the part of a peer in one process's poll.
 type modelRole uint8
@@ -57,6 +64,7 @@ const (
 	rolePolled           // Its present incarnation may reply.
 	roleSealedReply
 	roleUnverifiedReply
+	roleVouchedReply // unverified, but it has a watermark or isTrustPending
 	roleVerifiedReply
 	roleAcceptingReply // verified, and it accepts the seal
 )
@@ -106,6 +114,7 @@ type modelWeakenings struct {
 	isOneConfirmationShort, countsSupersededPeers, pollsAllPeers, staysVerifiedIfSuperseded bool
 	acceptsAnyWitness, acceptsUnverifiedWitness, ignoresPreviousGeneration                  bool
 	keepsWatermarkAtSeal, countsSealWithoutWitnesses, defersNoWatermark                     bool
+	trustsUnrecordedClaim, trustCountsAnyReply                                              bool
 }
 
 func (m *generationModel) getMajority() int { return m.replicaCount/2 + 1 }
@@ -199,6 +208,7 @@ func (s *modelState) verifyProcess(index int, isRecovery bool) string {
 	}
 	active.status, active.sealedGeneration, active.overlappingGeneration = modelVerified, 0, 0
 	active.isSuperseded, replica.isFaulty, active.laterPrimaryMask = isEarlier, isEarlier, 0
+	active.trustBase, active.isTrustPending = modelTrustBase{}, false
 	s.resetRelations(index)
 	return ""
 }
@@ -254,6 +264,11 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			[]modelFault{{faultTrust, 0}, {faultMoveEmpty, 0}, {faultReturn, 0}}},
 		"trust raises the counter": {3, modelWeakenings{trustRaisesTheCounter: true},
 			[]modelFault{{faultTrust, 0}, {faultMoveEmpty, 0}, {faultResume, 0}}},
+		"trust verifies an unrecorded claim": {3, modelWeakenings{trustsUnrecordedClaim: true},
+			[]modelFault{{faultMove, 0}, {faultTrust, 0}, {faultMoveEmpty, 0}, {faultResume, 0}}},
+		"trust counts the reply of a duplicate process": {3, modelWeakenings{trustCountsAnyReply: true}, []modelFault{
+			{faultMove, 0}, {faultMove, 1}, {faultTrust, 0}, {faultReturn, 1}, {faultMoveEmpty, 0}, {faultResume, 0},
+		}},
 		"recovery without the primary": {6, modelWeakenings{recoversWithoutPrimary: true},
 			[]modelFault{{faultMove, 0}, {faultMoveEmpty, 1}, {faultResume, 0}}},
 		"any peers are witnesses": {3, modelWeakenings{acceptsAnyWitness: true},
@@ -273,7 +288,7 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			t.Parallel()
 			model := generationModel{replicaCount: test.replicaCount, faultCount: len(test.faults), disturbedCount: 2}
 			model.faults = test.faults
-			if !test.weakenings.pollsAllPeers {
+			if w := test.weakenings; !w.pollsAllPeers && !w.trustsUnrecordedClaim && !w.trustCountsAnyReply {
 				model.sequentialFaultCount = max(2, len(test.faults)-1)
 			}
 			model.requireNoViolation(t)

@@ -17,11 +17,21 @@ func TestKnownBugSupersededTrustedProcessCompletesItsVerification(t *testing.T) 
 
 // Two copies of a sealed disk claim generations. One is outranked, makes a higher claim that reaches no peer, and is
 // trusted and paused. The other recovers with its earlier claim, and the trusted one then resumes.
-func TestKnownBugTrustedProcessOutranksTheRecoveryOfAnEarlierClaim(t *testing.T) {
+func TestTrustedProcessDoesNotOutrankTheRecoveryOfAnEarlierClaim(t *testing.T) {
 	faults := []modelFault{
 		{faultSealAndCopy, 0}, {faultResume, 0}, {faultTrust, 0}, {faultResume, 0}, {faultResume, 0},
 	}
 	model := generationModel{replicaCount: 3, faultCount: len(faults), disturbedCount: 1, faults: faults}
+	model.requireNoViolation(t)
+}
+
+// A copy of a sealed disk is paused in its recovery. The other copy is trusted with a higher claim that two peers have
+// recorded. The first resumes beside the other two peers.
+func TestKnownBugProcessFromBeforeATrustServesWithUninformedPeers(t *testing.T) {
+	faults := []modelFault{
+		{faultSealAndCopy, 0}, {faultResume, 0}, {faultResume, 0}, {faultTrust, 0}, {faultResume, 0},
+	}
+	model := generationModel{replicaCount: 5, faultCount: len(faults), disturbedCount: 1, faults: faults}
 	model.expectViolation(t, violationMajority)
 }
 

@@ -127,7 +127,7 @@ func TestDiskWithAbandonedOpsIsRefusedByTheSuccessorHistory(t *testing.T) {
 	clear(c.committed)
 	c.nodes[0].reboot(testDisk{})
 	c.nodes[2].start()
-	c.nodes[0].TrustDisk()
+	c.nodes[0].runTrustCommand()
 	c.expectSuccessorHistory(parent)
 
 	c.nodes[1].start()

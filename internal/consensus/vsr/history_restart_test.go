@@ -20,6 +20,9 @@ func TestRestartBeforeVerificationBeginsNoSecondSuccessor(t *testing.T) {
 				if tick == 1000 {
 					t.Fatalf("history is %s, expected a successor of %s", node.disk.metadata.HistoryID, parent)
 				}
+				if node.IsTrustPending() {
+					node.TrustDisk()
+				}
 				if c.advance(1); len(node.diskQueue) > 0 {
 					completeWrite := node.diskQueue[0]
 					node.diskQueue = node.diskQueue[1:]
@@ -27,7 +30,7 @@ func TestRestartBeforeVerificationBeginsNoSecondSuccessor(t *testing.T) {
 				}
 			}
 			node.reboot(node.disk)
-			node.TrustDisk()
+			node.runTrustCommand()
 			c.expectSuccessorHistory(parent)
 			c.expectCommittedSurvives(surviving)
 		})

@@ -34,7 +34,11 @@ func TestPeerThatStartsAfterTheTrustDoesNotCountAsAbsent(t *testing.T) {
 	for _, node := range c.nodes[:3] {
 		node.reboot(node.disk)
 		node.TrustDisk()
-		c.advance(400)
+		for range 400 {
+			if c.advance(1); c.nodes[0].IsTrustPending() {
+				c.nodes[0].TrustDisk()
+			}
+		}
 	}
 	c.expectCommittedSurvives(acknowledged)
 	if actual := c.nodes[0].GetHistoryID(); actual != expected {

@@ -138,22 +138,6 @@ func TestKnownBugRecordedClaimOfADeadProcessFencesItsSuccessor(t *testing.T) {
 	knownbug.ExpectFailure(t, c.findOutage())
 }
 
-func TestKnownBugTrustedClaimThatOnePeerRecordedOutranksTheReplacement(t *testing.T) {
-	c := recordClaimOnOnePeer(t)
-	c.nodes[4].TrustDisk()
-	c.waitForVerification(4)
-	c.shouldHold = nil
-	paused := c.replacePausedNode(4)
-	c.nodes[0].kill()
-	acknowledged := c.commitAndForget()
-	c.nodes[1].kill()
-	c.nodes[2].kill()
-	c.nodes[4], paused.isDiverged = paused, true
-	c.nodes[0].start()
-	c.nodes[3].start()
-	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
-}
-
 func TestKnownBugRunningMajorityWaits(t *testing.T) {
 	for name, restartMajority := range map[string]func(c *testCluster){
 		"stop in turn": func(c *testCluster) {

@@ -29,33 +29,21 @@ type recoveryState struct {
 	supersedingGeneration uint64
 	// recordedGeneration is the highest generation of this replica in any message from a peer.
 	recordedGeneration uint64
-	// droppedClaim is the highest claim that claimGeneration has replaced after TrustDisk. A peer may still report it.
+	// droppedClaim is the claim that TrustDisk has replaced with an adjacent one, or 0. A peer may still report it.
 	droppedClaim uint64
+	// trustedClaim is the claim that a majority had recorded at a call of TrustDisk, or 0.
+	trustedClaim uint64
 	seal         startSeal
 	// hasEnteredSuccessor says that this process has seen its history begin, so the disk has lost nothing of it.
 	hasEnteredSuccessor bool
-}
-
-// TrustDisk records that the operator vouches for this replica's disk. An unverified replica then
-// recovers from whichever peers answer, and empty peers may recover from a verified one.
-func (r *Replica) TrustDisk() {
-	if !r.recovery.isTrusted {
-		r.recovery.isTrusted, r.recovery.trustTick = true, r.tick
-	}
-}
-
-// isTrustEffective gives the peers RepairTicks to offer a later log.
-func (r *Replica) isTrustEffective() bool {
-	return r.recovery.isTrusted && r.tick-r.recovery.trustTick > r.Limits.RepairTicks
 }
 
 func (r *Replica) continueRecovery() {
 	if r.status != wire.StatusRecovering || r.GetHistoryID().IsZero() {
 		return
 	}
-	needsClaim := !r.recovery.hasClaimed || r.isTrustEffective() && r.hasUnrecordedClaim()
-	if !r.hasWatermark && needsClaim && r.canClaimGeneration() {
-		r.claimGeneration()
+	if !r.hasWatermark && !r.recovery.hasClaimed && r.canClaimGeneration() {
+		r.claimGeneration(r.getLatestOwnGeneration())
 	}
 	var incarnations incarnationSet
 	for index, peer := range r.iterateReachablePeers {
@@ -235,6 +223,9 @@ func (r *Replica) describeRecovery() string {
 		return fmt.Sprintf("the disk reaches its watermark, and needs %d of the peers, verified or reaching theirs, "+
 			"to confirm that this replica has not run on another machine since", r.getMajority()-1)
 	case waitReplies:
+		if r.IsTrustPending() {
+			return PendingTrustReason
+		}
 		var silent []int
 		for index := range r.iteratePeers {
 			if r.poll.replies[index] == nil && (r.recovery.hasClaimed || !r.detector.IsLive(index)) {

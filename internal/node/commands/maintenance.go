@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 )
 
@@ -45,7 +46,8 @@ func newRecoverCommand() *cobra.Command {
 disk is not an old copy. If those peers are gone for good, the cluster stays
 unavailable. This command makes one running replica trust its own disk. Repeat
 it for one replica after another until 'packlog status' no longer says
-unavailable, which can take a majority of them.
+unavailable, which can take a majority of them. If it reports that the trust
+has no effect yet, repeat it for that replica after the others.
 
 Use it only if that disk was never restored from a snapshot, replaced or erased,
 the replica has not run on another machine since it last used that disk, and the
@@ -59,13 +61,17 @@ requests. The command refuses while the cluster has a majority.`,
 		}
 		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
 		defer cancel()
-		beginsHistory, err := client.TrustDisk(ctx, replicaIndex)
+		result, err := client.TrustDisk(ctx, replicaIndex)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "replica-%d now trusts its disk. If 'packlog status' still says unavailable, repeat "+
-			"this for another replica.\n", replicaIndex)
-		if beginsHistory {
+		if result.IsPending {
+			fmt.Fprintf(output, "replica-%d: %s.\n", replicaIndex, vsr.PendingTrustReason)
+		} else {
+			fmt.Fprintf(output, "replica-%d now trusts its disk. If 'packlog status' still says unavailable, repeat "+
+				"this for another replica.\n", replicaIndex)
+		}
+		if result.BeginsHistory {
 			fmt.Fprintln(output, "A majority of the disks is lost or absent. Unless they return first, "+
 				"a new history begins and the gateways restart. "+
 				"Then take a backup, and restart the consumers without their saved offsets.")
