@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -142,6 +143,10 @@ func (f *fixture) startNodes() {
 		}
 	}
 	f.startNode(func(ctx context.Context) error { return packlognode.RunGateway(ctx, f.application, f.getOptions(0)) })
+	waitUntil(f.t, "the gateway listens", func() bool {
+		connection, err := new(net.Dialer).DialContext(f.t.Context(), "tcp", f.cluster.Gateways[0].ClientAddress)
+		return err == nil && connection.Close() == nil
+	})
 }
 
 func (f *fixture) bootstrapAndConnect() *logclient.Client {

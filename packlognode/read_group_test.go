@@ -49,6 +49,8 @@ func TestPreparesExecuteBetweenSlowStateReads(t *testing.T) {
 	node := <-nodes
 	waitUntil(t, "concurrent reads run at 6 or more distinct ops", func() bool {
 		var opCount int
-		return node.QueryState(t.Context(), packlog.StateQuery{}, &opCount) == nil && opCount >= 6
+		err := node.QueryState(t.Context(), packlog.StateQuery{}, &opCount)
+		t.Logf("the query has %d distinct ops and error %v", opCount, err)
+		return err == nil && opCount >= 6
 	})
 }

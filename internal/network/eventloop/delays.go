@@ -80,11 +80,13 @@ func (m *delayMeter) sampleCPUWait(now time.Duration) {
 		return
 	}
 	m.nextSampleTime = now + cpuWaitSampleInterval
-	threadID := unix.Gettid()
-	isSameThread := threadID == m.threadID
-	if !isSameThread {
+	if threadID := unix.Gettid(); threadID != m.threadID {
 		m.close()
-		m.threadID = threadID
+		m.threadID, m.scheduleFD = threadID, 0
+		return // A loop that shares its processor moves too often to open a file for each thread.
+	}
+	isFirstSample := m.scheduleFD == 0
+	if isFirstSample {
 		m.scheduleFD, _ = unix.Open("/proc/thread-self/schedstat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	}
 	// The file holds the run time, the wait time and the number of time slices.
@@ -92,7 +94,7 @@ func (m *delayMeter) sampleCPUWait(now time.Duration) {
 	_, fields, _ := bytes.Cut(buffer[:readStart(m.scheduleFD, buffer[:])], []byte{' '})
 	field, _, _ := bytes.Cut(fields, []byte{' '})
 	if nanoseconds, err := strconv.ParseInt(string(field), 10, 64); err == nil {
-		if isSameThread {
+		if !isFirstSample {
 			m.cpuWait.Add(nanoseconds - int64(m.threadWait))
 		}
 		m.threadWait = time.Duration(nanoseconds)

@@ -223,6 +223,8 @@ func (l *Loop) runUntilStop() error {
 	if hasClaimedProcessors.Load() {
 		l.poller.keepsProcessor = true
 		defer reserveProcessor()()
+	} else if err := l.poller.registerWithRuntime(); err != nil {
+		return err
 	}
 
 	deadline := l.now
@@ -272,7 +274,7 @@ func (l *Loop) Close() {
 	l.pin.Release()
 	l.delays.close()
 	closeDescriptor(l.wakeFD)
-	closeDescriptor(l.poller.epollFD)
+	l.poller.closeEpoll()
 }
 
 func (l *Loop) pollEvents(deadline time.Duration) error {

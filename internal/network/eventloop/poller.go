@@ -19,8 +19,8 @@ const (
 // poller waits for epoll events with microsecond deadlines and without Go timers.
 //
 // A wait through the Go runtime lets the system monitor take the processor away, which wakes other
-// threads on both edges of every wait. A loop therefore keeps its processor and waits in a raw
-// system call, which the runtime can still interrupt with its preemption signal
+// threads on both edges of every wait. After ClaimProcessors a loop therefore keeps its processor and waits in a
+// raw system call, which the runtime can still interrupt with its preemption signal
 // (journal/050-event-loop.md).
 type poller struct {
 	epollFD            int
@@ -33,6 +33,8 @@ type poller struct {
 	hasMillisecondTimeout bool
 	// keepsProcessor hides the waits from the Go scheduler. See ClaimProcessors.
 	keepsProcessor bool
+	// runtimePoller is set in a running loop without keepsProcessor.
+	runtimePoller *runtimePoller
 
 	isSaturated      bool
 	shouldCoalesce   bool
@@ -92,7 +94,11 @@ func (p *poller) waitForEvents(startTime, timeout time.Duration) (int, unix.Errn
 		// The kernel may have placed a thread that this loop has woken on the same CPU.
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	}
-	return p.callEpollWait(max(startTime+timeout-now, 0))
+	timeout = max(startTime+timeout-now, 0)
+	if p.runtimePoller != nil && timeout >= minRuntimeTimeout {
+		return p.runtimePoller.waitForEvents(timeout)
+	}
+	return p.callEpollWait(timeout)
 }
 
 // measureLoad enables coalescing while an interval is expected to gather at least two events.

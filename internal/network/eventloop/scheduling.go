@@ -58,9 +58,10 @@ func reserveProcessor() (release func()) {
 //go:linkname yieldLocally runtime.goyield
 func yieldLocally()
 
-// avoidPreemption is called once per iteration.
+// avoidPreemption is called once per iteration. A loop that shares its processor stays preemptible, because only every
+// 61st yieldLocally runs a goroutine of the global queue.
 func (l *Loop) avoidPreemption() {
-	if l.now-l.yieldTime >= yieldInterval {
+	if l.poller.keepsProcessor && l.now-l.yieldTime >= yieldInterval {
 		l.yieldTime = l.now
 		yieldLocally()
 	}
