@@ -66,6 +66,14 @@ func TestSaturatedServerLowersThePacketRate(t *testing.T) {
 	})
 }
 
+func TestThreefoldOverloadMeetsItsLatencyBound(t *testing.T) {
+	runFleets(t, fleetModel{cpu: newBusyCPU()}, func(t *testing.T, m *fleetModel) {
+		expectAtMost(t, "p99", m.runPhase(4*time.Second, 3*fleetRate).getP99(), 500*time.Millisecond)
+		m.runPhase(time.Second, fleetRate)
+		expectAtMost(t, "p99 after 1 s", m.runPhase(time.Second, fleetRate).getP99(), 10*time.Millisecond)
+	})
+}
+
 func TestPausedServerGetsFewerPacketsAndRecovers(t *testing.T) {
 	const pause = 500 * time.Millisecond
 	runFleets(t, fleetModel{cpu: newBusyCPU()}, func(t *testing.T, m *fleetModel) {

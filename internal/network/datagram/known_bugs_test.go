@@ -16,12 +16,6 @@ func checkP99(p99, limit time.Duration) error {
 	return nil
 }
 
-func TestKnownBugThreefoldOverloadExceedsItsLatencyBound(t *testing.T) {
-	runFleets(t, fleetModel{cpu: newBusyCPU()}, func(t *testing.T, m *fleetModel) {
-		knownbug.ExpectFailure(t, checkP99(m.runPhase(4*time.Second, 3*fleetRate).getP99(), 500*time.Millisecond))
-	})
-}
-
 func TestKnownBugRandomLossCostsMoreThanOneRoundTrip(t *testing.T) {
 	runFleets(t, fleetModel{cpu: newBusyCPU(), lossProbability: 0.01}, func(t *testing.T, m *fleetModel) {
 		p99 := m.runPhase(5*time.Second, fleetRate).getP99()

@@ -17,7 +17,7 @@ const (
 
 // roundTripEstimator smooths the time from output to its acknowledgement (RFC 9002, section 5.3).
 type roundTripEstimator struct {
-	smoothed, deviation time.Duration
+	smoothed, deviation, minimum time.Duration
 	// While isSampling, the output before sampleOffset has been in flight since sampleTime.
 	sampleTime   time.Duration
 	sampleOffset uint32
@@ -26,7 +26,7 @@ type roundTripEstimator struct {
 }
 
 func (e *roundTripEstimator) setInitialValue(roundTrip time.Duration) {
-	e.smoothed, e.deviation = roundTrip, roundTrip/2
+	e.smoothed, e.deviation, e.minimum = roundTrip, roundTrip/2, roundTrip
 }
 
 func (e *roundTripEstimator) startSample(now time.Duration, offset uint32) {
@@ -43,6 +43,7 @@ func (e *roundTripEstimator) handleAcknowledgement(now time.Duration, offset uin
 	if e.hasSample {
 		e.deviation += ((e.smoothed - sample).Abs() - e.deviation) / 4
 		e.smoothed += (sample - e.smoothed) / 8
+		e.minimum = min(e.minimum, sample)
 	} else {
 		e.setInitialValue(sample)
 	}
@@ -71,6 +72,9 @@ func (s *Stream) getProbeTimeout() time.Duration {
 // GetProbeDeadline returns the time at which a client calls CheckTimeout at the latest, or false
 // if the timer is not running. Write and HandlePacket can start it or move it forward.
 func (s *Stream) GetProbeDeadline() (time.Duration, bool) {
+	if s.isAwaitingCoalescingDeadline() {
+		return s.getCoalescingDeadline(), true
+	}
 	return s.timerStartTime + s.getProbeTimeout(), s.isTimerRunning
 }
 
@@ -87,6 +91,10 @@ func (s *Stream) StopIdleTimer(isAwaitingInput bool) {
 func (s *Stream) CheckTimeout(now time.Duration, isAwaitingInput bool) error {
 	s.StopIdleTimer(isAwaitingInput)
 	if deadline, isRunning := s.GetProbeDeadline(); !isRunning || now < deadline {
+		return nil
+	}
+	if s.isAwaitingCoalescingDeadline() {
+		s.eventTime, s.timerStartTime = now, now
 		return nil
 	}
 	if s.getProbeTimeout() < maxAcknowledgementDelay {

@@ -52,8 +52,10 @@ type Stream struct {
 	timerStartTime time.Duration
 	// eventTime is that of the last write or packet, which is when the packets that are due became so.
 	eventTime time.Duration
-	roundTrip roundTripEstimator
-	rateLimit rateLimit
+	// payloadTime is when the last packet with payload was sent.
+	payloadTime time.Duration
+	roundTrip   roundTripEstimator
+	rateLimit   rateLimit
 }
 
 // NewStream returns one end of connection connectionID. A nil aead disables encryption.
@@ -118,7 +120,8 @@ func (s *Stream) IsWriteBlocked() bool {
 func (s *Stream) isCoalescing() bool {
 	isServerSlow := s.serverFlags&flagSaturated != 0 || s.isOutputProbed
 	isUrgent := s.sender.hasLargeWrite || s.sender.isRetransmitting() || s.pendingFlags&(flagClose|flagProbe) != 0
-	return s.codec.isClient && isServerSlow && s.sender.hasBytesInFlight() && !isUrgent
+	return s.codec.isClient && isServerSlow && !isUrgent &&
+		(s.sender.hasBytesInFlight() || s.isAwaitingCoalescingDeadline())
 }
 
 // getPayloadSize returns the number of stream bytes in the next packet.
@@ -165,6 +168,7 @@ func (s *Stream) takePayload() []byte {
 	isRetransmission := s.sender.isRetransmitting()
 	payload := s.sender.takePayload(s.getPayloadSize())
 	if s.codec.isClient && len(payload) > 0 && !isRetransmission {
+		s.payloadTime = s.eventTime
 		s.roundTrip.startSample(s.eventTime, s.sender.highestOffset)
 		// The packet postpones the second probe (RFC 9002, section 6.2.1). Later timeouts are long enough.
 		if s.isOutputProbed && s.probeCount == 1 {
