@@ -15,7 +15,8 @@ const (
 	pauseInFlightLimit
 	pauseWriteBlocked
 	pauseDraining
-	pauseLogFull // the connection is closed after the replies to its admitted requests
+	pauseLogFull    // the connection is closed after the replies to its admitted requests
+	pauseScanBudget // the client is in Gateway.scanWaiters
 )
 
 // evictionAgeDivisor gives the fraction of HelloTimeout for which a new connection is protected
@@ -30,6 +31,8 @@ const evictionAgeDivisor = 3
 func (g *Gateway) admitFrame(client *Client, frame wire.ClientFrame) bool {
 	// The bound covers a request, and the one event that a hello or a ping may add.
 	size := max(len(frame), multibatch.EventSize+multibatch.BatchEntrySize) + multibatch.PackHeaderSize
+	hasScanTurn := client.hasScanTurn
+	client.hasScanTurn = false
 	switch {
 	case client.pauseReasons != 0:
 	case frame.GetType() == wire.ClientFrameRequest && g.uplink.isLogFull.Load():
@@ -44,6 +47,9 @@ func (g *Gateway) admitFrame(client *Client, frame wire.ClientFrame) bool {
 		g.pauseClient(client, pauseQueueFull)
 		g.waiting.Push(client)
 		g.statistics.PauseCount++
+	case !g.admitScans(client, frame, hasScanTurn):
+		g.pauseClient(client, pauseScanBudget)
+		g.scanWaiters.Push(client)
 	default:
 		client.grantedSize = max(client.grantedSize-int32(size), 0)
 		return true

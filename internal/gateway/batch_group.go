@@ -27,7 +27,7 @@ type route struct {
 	client     *Client
 	submission *submission // set instead of client
 	sequence   uint64
-	weight     int32 // of a client's request
+	weight     requestWeight // of a client's request
 	kind       multibatch.Kind
 }
 

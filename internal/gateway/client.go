@@ -31,6 +31,11 @@ type Client struct {
 	silenceTime    time.Duration
 	inFlightCount  int32
 	inFlightWeight int32 // See computeWeight.
+	scanWeight     int32 // The used part of scanAllowance.
+	// nextWeight belongs to the first unconsumed request, while hasNextWeight.
+	nextWeight    requestWeight
+	hasNextWeight bool
+	hasScanTurn   bool
 	// grantedSize is what remains of the client's turn while other clients wait.
 	grantedSize  int32
 	state        clientState
@@ -180,23 +185,25 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 }
 
 func (g *Gateway) addClientBatch(client *Client, batch multibatch.Batch) {
-	var weight int32
+	var weight requestWeight
 	if batch.Kind == multibatch.KindRequest {
-		weight = g.computeRequestWeight(batch.Events)
+		weight, client.hasNextWeight = client.nextWeight, false
 	}
 	client.inFlightCount++
-	client.inFlightWeight += weight
+	client.inFlightWeight += weight.total
+	g.addScanWeight(client, weight, 1)
 	g.addBatch(batch, route{client: client, sequence: batch.Sequence, weight: weight, kind: batch.Kind})
 }
 
 // routeReply sends the committed reply for one batch to the client that sent it.
 func (g *Gateway) routeReply(route *route, reply *multibatch.Reply) {
 	client := route.client
+	g.addScanWeight(client, route.weight, -1)
 	if client.state == clientClosed {
 		return
 	}
 	client.inFlightCount--
-	client.inFlightWeight -= route.weight
+	client.inFlightWeight -= route.weight.total
 	switch route.kind {
 	case multibatch.KindOpenSession:
 		g.handleOpenSessionReply(client, reply)

@@ -63,6 +63,8 @@ type Gateway struct {
 	unauthenticated      fifo.Queue[*Client] // in order of arrival; may hold clients that have moved on
 	unauthenticatedCount int
 	waiting              fifo.Queue[*Client] // paused until the queue has room
+	scanWaiters          fifo.Queue[*Client] // paused until scanBudget has room
+	scanWeight           int32               // the used part of scanBudget
 	submissionSize       int
 	pool                 sessionPool
 	heavySubmissions     fifo.Queue[*submission] // not yet packed
@@ -123,7 +125,7 @@ func (g *Gateway) Poll(now time.Duration) (deadline time.Duration) {
 	g.admitHeavySubmissions()
 	g.finishGroup()
 	deadline = min(g.inbox.requestWake(now), g.nextMaintenanceTime)
-	if g.admitWaitingClients() {
+	if hasAdmitted := g.admitScanWaiters(); g.admitWaitingClients() || hasAdmitted {
 		return now
 	}
 	return deadline

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -44,8 +45,13 @@ func (g *Gateway) sweepClients() {
 		prefetch.LoadValue(g.clients[max(g.sweepIndex-sweepLookahead, 0)])
 		g.checkClient(g.clients[g.sweepIndex], generation)
 	}
-	if g.waiting.GetLength() > 2*len(g.clients) {
-		g.waiting.RemoveIf(func(client *Client) bool { return client.state == clientClosed })
+	g.removeClosedClients(&g.waiting)
+	g.removeClosedClients(&g.scanWaiters)
+}
+
+func (g *Gateway) removeClosedClients(queue *fifo.Queue[*Client]) {
+	if queue.GetLength() > 2*len(g.clients) {
+		queue.RemoveIf(func(client *Client) bool { return client.state == clientClosed })
 	}
 }
 

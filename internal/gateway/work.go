@@ -23,16 +23,26 @@ func computeWeight(admission *packlog.Admission, events []byte) int32 {
 	if admission.ComputeWeight == nil || len(events) == 0 { // A probe has no events.
 		return int32(len(events) / packlog.EventSize)
 	}
-	return min(max(admission.ComputeWeight(events), 0), maxRequestWeight)
+	return clampWeight(admission.ComputeWeight(events))
 }
 
-func (g *Gateway) computeRequestWeight(events []byte) int32 {
-	weight := computeWeight(&g.options.Admission, events)
-	if hint := g.uplink.weightHint.Load(); hint != 0 && g.weighWithHint != nil && len(events) > 0 {
-		return min(max(weight, g.weighWithHint(g.now, hint, events)), maxRequestWeight)
+func (g *Gateway) computeRequestWeight(events []byte) requestWeight {
+	if len(events) == 0 {
+		return requestWeight{}
 	}
-	return weight
+	var hintWeight, scanWeight int32
+	if hint := g.uplink.weightHint.Load(); hint != 0 && g.weighWithHint != nil {
+		hintWeight = clampWeight(g.weighWithHint(g.now, hint, events))
+	}
+	if computeScanWeight := g.options.Admission.ComputeScanWeight; computeScanWeight != nil {
+		scanWeight = clampWeight(computeScanWeight(events))
+	}
+	return requestWeight{
+		total: max(computeWeight(&g.options.Admission, events), hintWeight), scan: max(scanWeight, hintWeight),
+	}
 }
+
+func clampWeight(weight int32) int32 { return min(max(weight, 0), maxRequestWeight) }
 
 // IsLightSubmission reports whether Submit packs these events at once, unless the weight hint makes them heavy.
 func IsLightSubmission(admission *packlog.Admission, events []byte) bool {
@@ -41,7 +51,7 @@ func IsLightSubmission(admission *packlog.Admission, events []byte) bool {
 
 // admitSubmission packs a light submission, and queues a heavy one.
 func (g *Gateway) admitSubmission(submission *submission) {
-	weight := g.computeRequestWeight(submission.batch.Events)
+	weight := g.computeRequestWeight(submission.batch.Events).total
 	if weight <= maxLightSubmissionWeight {
 		g.packSubmission(submission)
 		return

@@ -13,7 +13,24 @@ const (
 	maxRecentScanCount = 4096
 	// repeatedScanWeight allows a connection 36 scans in flight. A filtered scan takes up to 0.12 ms.
 	repeatedScanWeight = packlog.MaxInFlightWeight / 36
+	// unhintedScanWeight covers a filtered scan of the largest section that is not in the weight hint.
+	unhintedScanWeight = 32
 )
+
+func isScan(event *reservation.Event) bool {
+	return event.Operation == reservation.OperationHoldBestAvailable ||
+		event.Operation == reservation.OperationLookupAvailability
+}
+
+func computeScanWeight(eventBytes []byte) (weight int32) {
+	events := eventview.ViewEvents(eventBytes)
+	for index := range events {
+		if isScan(&events[index]) {
+			weight += unhintedScanWeight
+		}
+	}
+	return weight
+}
 
 // sectionScan identifies work that the state machine does at most once per second: a count of a section,
 // or a search of it for quantity seats.
@@ -41,10 +58,8 @@ func (w *scanWeigher) weighScans(now time.Duration, largeSectionMask uint64, eve
 		scan := sectionScan{show: event.Show, section: event.Section}
 		if event.Operation == reservation.OperationHoldBestAvailable {
 			scan.quantity = event.Quantity
-		} else if event.Operation != reservation.OperationLookupAvailability {
-			continue
 		}
-		if largeSectionMask>>GetSectionBitIndex(event.Show, event.Section)&1 == 0 {
+		if !isScan(event) || largeSectionMask>>GetSectionBitIndex(event.Show, event.Section)&1 == 0 {
 			continue
 		}
 		if !w.recentScans[scan] {

@@ -23,9 +23,10 @@ const (
 // New returns the rules by which gateways admit ticket requests.
 func New() packlog.Admission {
 	return packlog.Admission{
-		ComputeWeight:  computeWeight,
-		IsUrgent:       func(events []byte) bool { return eventview.IsUrgent(eventview.ViewEvents(events)) },
-		NewHintWeigher: func() packlog.HintWeigher { return new(scanWeigher).weighScans },
+		ComputeWeight:     computeWeight,
+		ComputeScanWeight: computeScanWeight,
+		IsUrgent:          func(events []byte) bool { return eventview.IsUrgent(eventview.ViewEvents(events)) },
+		NewHintWeigher:    func() packlog.HintWeigher { return new(scanWeigher).weighScans },
 	}
 }
 

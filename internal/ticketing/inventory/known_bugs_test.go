@@ -6,7 +6,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
-	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -54,20 +53,6 @@ func TestKnownBugWindowOfOneSessionExceedsTheScanBound(t *testing.T) {
 			violation = fmt.Errorf("seed %d: scan work = %d, expected at most %d", seed, work, maxBurstScanWork)
 			break
 		}
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugFilteredSearchesOfASmallSectionHaveNoScanWeight(t *testing.T) {
-	computeWeight := func(capacity uint32) int32 {
-		h, requests := newFilteredSearches(t, capacity)
-		h.executeRequest(requests[0], false)
-		return h.newWeigher()(requests[0])
-	}
-	var violation error
-	if weight := computeWeight(admission.LargeClassifiedSectionSeatCount); weight == computeWeight(groupSize) {
-		violation = fmt.Errorf("searches of %d seats and of %d seats both weigh %d",
-			admission.LargeClassifiedSectionSeatCount, groupSize, weight)
 	}
 	knownbug.ExpectFailure(t, violation)
 }
