@@ -3,6 +3,7 @@ package inventory
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,21 +41,60 @@ func (h *harness) executeUnderEarlierRules(event reservation.Event) reservation.
 
 // The earlier rules create the venue, holds and sales. Every result after the upgrade is compared with the model.
 func TestUpgradedMachineMatchesModel(t *testing.T) {
-	for _, version := range []wire.RulesVersion{wire.RulesVersion1, wire.RulesVersion2} {
-		saleCount := 0
+	workload := earlierWorkload{operations: []reservation.Operation{
+		reservation.OperationHold, reservation.OperationConfirm,
+	}}
+	workload.compareSeeds(t, wire.RulesVersion1, wire.RulesVersion2)
+}
+
+func TestUpgradedMachineMatchesModelAfterRefundsTransfersAndExpiry(t *testing.T) {
+	commonOperations := []reservation.Operation{
+		reservation.OperationHold, reservation.OperationConfirm, reservation.OperationRelease,
+		reservation.OperationExtend, reservation.OperationBlock, reservation.OperationUnblock,
+	}
+	losses := []reservation.Operation{reservation.OperationRefund, reservation.OperationTransfer}
+	searches := []reservation.Operation{reservation.OperationHoldBestAvailable}
+	t.Run("searches", func(t *testing.T) {
+		// For a lost best available seat, wire.RulesVersion1 has recorded only the order line.
+		earlierWorkload{operations: slices.Concat(commonOperations, searches)}.compareSeeds(t, wire.RulesVersion1)
+		workload := earlierWorkload{operations: slices.Concat(commonOperations, searches, losses)}
+		workload.compareSeeds(t, wire.RulesVersion2)
+	})
+	// After an expiry, the searches of earlier rules select other seats than the model; see ruleAvoidedSeats.
+	t.Run("expiry", func(t *testing.T) {
+		workload := earlierWorkload{operations: slices.Concat(commonOperations, losses), advancesTime: true}
+		workload.compareSeeds(t, wire.RulesVersion2)
+		// Unlike the model, wire.RulesVersion1 accepts a hold for a reservation with only lost and expired seats.
+		earlierWorkload{operations: commonOperations, advancesTime: true}.compareSeeds(t, wire.RulesVersion1)
+	})
+	t.Run("losses", func(t *testing.T) {
+		earlierWorkload{operations: slices.Concat(commonOperations, losses)}.compareSeeds(t, wire.RulesVersion1)
+	})
+}
+
+// earlierWorkload selects what happens before the upgrade.
+type earlierWorkload struct {
+	operations   []reservation.Operation
+	advancesTime bool
+}
+
+func (w earlierWorkload) compareSeeds(t *testing.T, versions ...wire.RulesVersion) {
+	for _, version := range versions {
+		appliedCounts := map[reservation.Operation]int{}
 		for seed := range uint64(100) {
 			t.Run(fmt.Sprintf("version=%d/seed=%d", version, seed), func(t *testing.T) {
-				saleCount += compareAcrossUpgrade(t, version, rand.New(rand.NewPCG(seed, 0)))
+				w.compareAcrossUpgrade(t, version, rand.New(rand.NewPCG(seed, 0)), appliedCounts)
 			})
 		}
-		t.Logf("%d sales under rules version %d", saleCount, version)
-		if saleCount == 0 {
-			t.Error("expected at least one sale")
+		if len(appliedCounts) != len(w.operations) {
+			t.Errorf("rules version %d has applied %v, expected each of %v", version, appliedCounts, w.operations)
 		}
 	}
 }
 
-func compareAcrossUpgrade(t *testing.T, version wire.RulesVersion, random *rand.Rand) (saleCount int) {
+func (w earlierWorkload) compareAcrossUpgrade(
+	t *testing.T, version wire.RulesVersion, random *rand.Rand, appliedCounts map[reservation.Operation]int,
+) {
 	generator := referencemodel.NewGenerator(random, referencemodel.NewRandomGeneratorOptions(random))
 	limits := Limits{MaxSeatCount: 8192, ExpiredRetentionSeconds: 1 + random.IntN(6), SweepBudget: 1 + random.IntN(8)}
 	h := newHarnessBeforeUpgrade(t, limits, version)
@@ -62,35 +102,48 @@ func compareAcrossUpgrade(t *testing.T, version wire.RulesVersion, random *rand.
 		h.executeUnderEarlierRules(event)
 	}
 	for range 60 {
+		if w.advancesTime {
+			h.advanceRandomTime(random)
+		}
 		for _, event := range generator.GenerateRequest() {
-			if event.Operation != reservation.OperationHold && event.Operation != reservation.OperationConfirm {
+			if !slices.Contains(w.operations, event.Operation) {
 				continue
 			}
 			result := h.executeUnderEarlierRules(event)
 			generator.ObserveResults([]reservation.Event{event}, []reservation.Result{result})
-			if event.Operation == reservation.OperationConfirm && result.Status == reservation.StatusOK {
-				saleCount++
+			if result.Status == reservation.StatusOK {
+				appliedCounts[event.Operation]++
 			}
 		}
 	}
 	h.rulesVersion = wire.LatestRulesVersion
 	h.restartMachine()
 	for requestIndex := range 200 {
-		if random.IntN(8) == 0 {
-			h.advanceTime(time.Duration(random.IntN(8)) * time.Second / 4)
-		}
+		h.advanceRandomTime(random)
 		events := generator.GenerateRequest()
 		for index, event := range events {
 			// The model has no equivalent of mayRepeatVersion1Order.
-			if version == wire.RulesVersion1 && event.Operation == reservation.OperationConfirmReservation &&
-				event.OperationID.IsZero() {
+			if version == wire.RulesVersion1 && w.needsOperationID(event.Operation) && event.OperationID.IsZero() {
 				events[index].OperationID = reservation.ID{byte(requestIndex), byte(index), 1}
 			}
 		}
 		generator.ObserveResults(events, h.executeRequest(events, random.IntN(10) != 0))
 	}
 	h.verifyChanges()
-	return saleCount
+}
+
+// needsOperationID reports whether what w did under wire.RulesVersion1 can make operation require an operation ID.
+func (w earlierWorkload) needsOperationID(operation reservation.Operation) bool {
+	return operation == reservation.OperationConfirmReservation ||
+		slices.Contains(w.operations, reservation.OperationRefund) &&
+			(operation == reservation.OperationConfirm || operation == reservation.OperationRefund ||
+				operation == reservation.OperationRefundReservation)
+}
+
+func (h *harness) advanceRandomTime(random *rand.Rand) {
+	if random.IntN(8) == 0 {
+		h.advanceTime(time.Duration(random.IntN(8)) * time.Second / 4)
+	}
 }
 
 // The two tickets equal those of one hold of wire.RulesVersion0, of which the retry would name only a part.
