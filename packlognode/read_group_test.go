@@ -43,7 +43,9 @@ func TestPreparesExecuteBetweenSlowStateReads(t *testing.T) {
 	t.Cleanup(writer.Wait)
 	writer.Go(func() {
 		for ticks := time.Tick(10 * time.Millisecond); t.Context().Err() == nil; <-ticks {
-			_, _ = client.Submit(t.Context(), logclient.Event{1}) // Only the ops matter.
+			if _, err := client.Submit(t.Context(), logclient.Event{1}); err != nil && t.Context().Err() == nil {
+				t.Logf("a write has failed: %v", err) // Only the ops matter.
+			}
 		}
 	})
 	node := <-nodes

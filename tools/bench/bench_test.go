@@ -127,8 +127,11 @@ func TestDelaysReachTheClients(t *testing.T) {
 			}
 			result := requirePass(t, Options{Workload: w})
 			requireEveryCheck(t, result)
-			if sync := result.Stages[metrics.StageSync]; sync.Over16MsCount == 0 {
-				t.Errorf("the stages are %+v, expected slow requests under %s", result.Stages, sync.Name)
+			// A request that has waited for a CPU for half of its latency counts there, whatever its longest stage.
+			sync, cpuWait := result.Stages[metrics.StageSync], result.Stages[metrics.StageCPUWait]
+			if sync.MeanMs <= 16 || sync.Over16MsCount+cpuWait.Over16MsCount == 0 {
+				t.Errorf("the stages are %+v, expected a mean above 16 ms in %s, and slow requests there or in %s",
+					result.Stages, sync.Name, cpuWait.Name)
 			}
 		})
 	}
