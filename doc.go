@@ -58,7 +58,9 @@
 //
 // # Determinism errors
 //
-// Replicas compare hashes of their arrays and of all their results: about a second after the first events, then at
+// A result is acknowledged only once a majority of the replicas has computed it.
+//
+// Replicas also compare hashes of their arrays: about a second after the first events, then at
 // intervals that double up to 5 minutes, and under heavy load at each regular checkpoint. After a difference their
 // logs and the status command name the range of ops, and the arrays or the results that differ. A replica that a
 // majority outvotes exits. If no majority can agree, the cluster answers no request and keeps its log: fix the state

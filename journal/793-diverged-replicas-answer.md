@@ -12,7 +12,15 @@ resolved.
 **Test.** `TestDivergedReplicasServeNoChanges`.
 In the rerun all feeds answer 503, but the diverged primary still gave out 7 of 1,287 values twice.
 
-**Open.** A result is acknowledged before any comparison. Backups execute only after the commit, so a check needs their
-digests in the protocol and a second round trip for each request. It was not attempted.
-`TestKnownBugResultIsAcknowledgedBeforeAMajorityAgrees`. That a checkpoint copied by a state transfer counts as
-agreement (480) was neither reproduced nor changed.
+## A result was acknowledged before any comparison
+
+**Fix.** Each heartbeat has the sender's last executed op and its digest of all results, and a replica sends one at once
+when that digest changes. Results, state reads and changes wait until a majority has reported this replica's digest. After
+a difference the primary requests a checkpoint, whose comparison outvotes the minority. The check starts with rules version
+3, because 2c04144 sends no digest.
+
+**Cost.** A request waits for a second round trip and for the execution on a majority, so a backup that the majority needs
+must have caught up with its execution. Each group of prepares adds up to one heartbeat from each replica to each other
+one, and one more from the primary.
+
+**Tests.** `TestNoResultIsAcknowledgedBeforeAMajorityAgrees`, `TestClientGetsTheResultOfTheMajority`.

@@ -75,16 +75,3 @@ func TestKnownBugFeedReplaysWithAnUnversionedRule(t *testing.T) {
 		}
 	}
 }
-
-func TestKnownBugResultIsAcknowledgedBeforeAMajorityAgrees(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, newApplication(sumMachine{}))
-	for index := range f.replicas {
-		f.startReplica(index, newApplication(sumMachine{resultError: uint8(index)}))
-	}
-	var violation error
-	if results, err := f.bootstrapAndConnect().Submit(t.Context(), logclient.Event{1}); err == nil {
-		violation = fmt.Errorf("only replica %d has computed the acknowledged result", results[0][errorOffset])
-	}
-	knownbug.ExpectFailure(t, violation)
-}

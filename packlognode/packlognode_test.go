@@ -148,7 +148,7 @@ func startDisagreeingCluster(t *testing.T) *fixture {
 	for index := range f.replicas {
 		f.startReplica(index, newApplication(sumMachine{resultError: uint8(index + 1)}))
 	}
-	f.submitAmount(f.bootstrapAndConnect(), 1)
+	f.bootstrapAndConnect().SubmitAsync(t.Context(), logclient.Event{1})
 	f.waitUntilStatusMatches(`Application "sum" is not deterministic.* op \d+ and op \d+.* differ in the results`)
 	f.waitUntilStatusMatches(disagreementPattern)
 	return f

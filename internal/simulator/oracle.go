@@ -82,8 +82,8 @@ func clonePrepare(prepare *wire.Prepare) *wire.Prepare {
 	return &wire.Prepare{PrepareHeader: prepare.PrepareHeader, Bytes: slices.Clone(prepare.Bytes)}
 }
 
-// checkExecution checks a prepare that node has executed, and the result packs that it sent for it.
-func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare, sentResults [][]byte) {
+// checkExecution checks a prepare that node has executed.
+func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare) {
 	if prepare.Op == uint64(len(o.log))+1 {
 		prepare = clonePrepare(prepare)
 		if len(o.log) > 0 && prepare.Parent != o.log[len(o.log)-1].prepare.Checksum {
@@ -95,10 +95,13 @@ func (o *oracle) checkExecution(node *replicaNode, prepare *wire.Prepare, sentRe
 		failf("P2: %s executes op %d of view %d, which differs from the log of %d committed ops", node.name, prepare.Op,
 			prepare.View, len(o.log))
 	}
+}
+
+// checkResults checks the result packs that node has sent for op, which it has executed.
+func (o *oracle) checkResults(node *replicaNode, op uint64, sentResults [][]byte) {
 	isEqual := func(actual []byte, expected executor.ResultPack) bool { return bytes.Equal(actual, expected.Bytes) }
-	if len(sentResults) > 0 && !slices.EqualFunc(sentResults, o.log[prepare.Op-1].results, isEqual) {
-		failf("P3: the results of op %d from %s differ from those of an executor that never restarted", prepare.Op,
-			node.name)
+	if !slices.EqualFunc(sentResults, o.log[op-1].results, isEqual) {
+		failf("P3: the results of op %d from %s differ from those of an executor that never restarted", op, node.name)
 	}
 }
 

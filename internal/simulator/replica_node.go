@@ -132,6 +132,7 @@ func (n *replicaNode) openCore() (err error) {
 		return err
 	}
 	config.Store, config.Executor, config.ChangeRecorder = state.Store, state.Executor, n.feed
+	config.ObserveResults = n.observeResults
 	n.gatewayLinks = map[uint64]*endpoint{}
 	n.core, err = replica.Open(config, n)
 	return err
@@ -322,6 +323,10 @@ func (n *replicaNode) observeExecution(prepare *wire.Prepare) {
 	if n.trace != nil {
 		n.tracef("%s executes op %d of view %d", n.name, prepare.Op, prepare.View)
 	}
-	n.oracle.checkExecution(n, prepare, n.sentResults)
+	n.oracle.checkExecution(n, prepare)
+}
+
+func (n *replicaNode) observeResults(op uint64) {
+	n.oracle.checkResults(n, op, n.sentResults)
 	n.sentResults = n.sentResults[:0]
 }

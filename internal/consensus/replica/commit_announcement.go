@@ -2,21 +2,28 @@ package replica
 
 import "github.com/palomar-seats/packlog/internal/protocol/wire"
 
-// announceCommit tells the backups of a commit that no prepare is about to carry, so that their change feeds
-// need not wait for the next heartbeat. A cluster without consumers saves these messages.
-func (r *Replica) announceCommit() {
-	commit := r.protocol.GetCommit()
-	if commit == r.announcedCommit || commit < r.protocol.GetHead().Op || !r.protocol.IsPrimary() {
+// announceProgress sends a heartbeat at once if the peers wait for this replica's commit or for its digest.
+func (r *Replica) announceProgress() {
+	isCommitDue, isReportDue := r.takeCommitAnnouncementDue(), r.publisher.takeReportDue()
+	if !isCommitDue && !isReportDue || r.failure != nil {
 		return
 	}
-	r.announcedCommit = commit
-	if r.ChangeRecorder == nil || !r.ChangeRecorder.HasActiveConsumer() {
-		return
-	}
-	message := r.protocol.NewMessage(wire.PeerHeartbeat)
+	message := r.publisher.attachReport(r.protocol.NewMessage(wire.PeerHeartbeat))
 	for index := range r.ReplicaCount {
 		if index != r.Index {
 			r.environment.SendToPeer(index, message)
 		}
 	}
+}
+
+// takeCommitAnnouncementDue reports a new commit of the primary if results wait for its execution by the backups, or
+// if their change feeds do and no prepare is about to carry it. Ticketing without consumers saves these messages.
+func (r *Replica) takeCommitAnnouncementDue() (isDue bool) {
+	commit := r.protocol.GetCommit()
+	if commit == r.announcedCommit || !r.protocol.IsPrimary() ||
+		commit < r.protocol.GetHead().Op && !r.publisher.hasDigest {
+		return false
+	}
+	r.announcedCommit = commit
+	return r.publisher.hasDigest || r.ChangeRecorder != nil && r.ChangeRecorder.HasActiveConsumer()
 }

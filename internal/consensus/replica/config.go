@@ -113,6 +113,8 @@ type Config struct {
 	// ObserveExecution, if set, is called on the replica's thread with each prepare that is executed
 	// and committed. It must not keep the prepare's Bytes.
 	ObserveExecution func(prepare *wire.Prepare)
+	// ObserveResults, if set, is called on the replica's thread after the result packs of op have been sent.
+	ObserveResults func(op uint64)
 	// TryStartWrite, if set, may start one write to the log without a worker. If it returns true, the
 	// result is later passed to Replica.CompleteWrite.
 	TryStartWrite func(write *storage.LogWrite) bool
@@ -130,6 +132,9 @@ type ChangeRecorder interface {
 	FinishApply(header *wire.PrepareHeader) (changes any)
 	// PublishChanges takes those changes back, on the replica's thread, once the prepare is committed.
 	PublishChanges(header *wire.PrepareHeader, changes any)
+	// LimitChanges withholds the changes after head from consumers. digest is that of the results up to head. It is
+	// called on the replica's thread, from Open on, and only if the Executor has a digest.
+	LimitChanges(head *wire.PrepareHeader, digest uint64)
 	// FlushChanges blocks until the changes so far are durable. It precedes the commit of each
 	// checkpoint, after which a restart no longer executes them again. Its error cancels that checkpoint.
 	FlushChanges() error

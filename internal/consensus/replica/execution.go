@@ -49,19 +49,17 @@ type executionPipeline struct {
 	protocol    *vsr.Replica
 	checkpoints *checkpointManager
 	reader      *diskReader
+	publisher   *resultPublisher
 	executor    *executor.Executor
 	store       *arraystore.Store
 	// changeRecorder and observeExecution are from Config, and may be nil.
 	changeRecorder   ChangeRecorder
 	observeExecution func(*wire.Prepare)
-	// earlierResults and recordResults are from Config.
+	// earlierResults is from Config.
 	earlierResults executor.ResultsRecord
-	recordResults  func(executor.ResultsRecord)
 	// minCheckpointOp is earlierResults.Op, because an earlier checkpoint could store the state of a wrong replay.
 	// It is at most the log's last op at the start, because the later ops may be lost.
 	minCheckpointOp uint64
-	// sendResult takes each result pack of a committed prepare, and does not keep its bytes.
-	sendResult func(executor.ResultPack)
 	// requestCheckpoint is called when a replay from the last checkpoint would exceed Limits.ReplayTime.
 	requestCheckpoint func() bool
 
@@ -297,27 +295,20 @@ func (e *executionPipeline) publishCommitted() {
 	for e.failure == nil && e.outcomes.GetLength() > 0 && e.applied.Op < e.confirmedOp {
 		outcome := e.outcomes.Pop()
 		header := &outcome.prepare.PrepareHeader
-		digest := outcome.statistics.ResultsDigest
-		if err := e.earlierResults.CheckReplay(header, digest); err != nil {
+		if err := e.earlierResults.CheckReplay(header, outcome.statistics.ResultsDigest); err != nil {
 			e.fail(err)
 			return
-		}
-		if e.recordResults != nil && digest != e.statistics.ResultsDigest && header.Op > e.earlierResults.Op {
-			e.recordResults(executor.ResultsRecord{Op: header.Op, Checksum: header.Checksum, Digest: digest})
 		}
 		e.applied, e.deadline, e.statistics = *header, outcome.deadline, outcome.statistics
 		if e.changeRecorder != nil {
 			e.changeRecorder.PublishChanges(header, outcome.changes)
 		}
-		for _, result := range outcome.results {
-			e.sendResult(result)
-		}
-		e.buffers.Release(outcome.resultBuffer)
-		if outcome.snapshot != nil {
-			e.checkpoints.writeCheckpoint(*header, outcome.snapshot)
-		}
 		if e.observeExecution != nil {
 			e.observeExecution(outcome.prepare)
+		}
+		e.publisher.addOutcome(&outcome)
+		if outcome.snapshot != nil {
+			e.checkpoints.writeCheckpoint(*header, outcome.snapshot)
 		}
 	}
 }

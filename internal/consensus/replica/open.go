@@ -83,7 +83,7 @@ func (r *Replica) connectComponents() {
 	r.checkpoints = checkpointManager{coreContext: core, files: r.Storage.Checkpoints, changeRecorder: r.ChangeRecorder}
 	r.gateways = gatewayTable{environment: r.environment, receivedPackCounts: map[uint64]uint64{}}
 	r.builder = prepareBuilder{
-		coreContext: core, protocol: protocol,
+		coreContext: core, protocol: protocol, publisher: &r.publisher,
 		progress: &r.execution.executionProgress, checkpoints: &r.checkpoints, timingReporter: r.TimingReporter,
 	}
 	r.forwarder = packForwarder{
@@ -95,9 +95,14 @@ func (r *Replica) connectComponents() {
 	r.execution = executionPipeline{
 		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader,
 		executor: r.Executor, store: r.Store, changeRecorder: r.ChangeRecorder, observeExecution: r.ObserveExecution,
-		earlierResults: r.EarlierResults, recordResults: r.RecordResults,
+		earlierResults: r.EarlierResults, publisher: &r.publisher,
 		minCheckpointOp:   min(r.EarlierResults.Op, protocol.GetHead().Op),
 		requestCheckpoint: r.builder.requestCheckpoint,
+	}
+	r.publisher = resultPublisher{
+		coreContext: core, protocol: protocol, comparison: &r.comparison, hasDigest: r.Executor.HasResultsDigest(),
+		changeRecorder: r.ChangeRecorder, recordResults: r.RecordResults, observeResults: r.ObserveResults,
+		recorded: r.EarlierResults, replayCheckOp: r.execution.minCheckpointOp,
 		sendResult: func(result executor.ResultPack) {
 			r.builder.finishPack(result.ID)
 			r.forwarder.sendResult(result.ID.Gateway, result.Bytes, 0)

@@ -14,9 +14,10 @@ import (
 type prepareBuilder struct {
 	*coreContext
 	protocol *vsr.Replica
-	// progress and checkpoints are only read.
+	// progress, checkpoints and publisher are only read.
 	progress    *executionProgress
 	checkpoints *checkpointManager
+	publisher   *resultPublisher
 	// timingReporter may be nil.
 	timingReporter TimingReporter
 
@@ -68,7 +69,7 @@ func (b *prepareBuilder) queuePack(header multibatch.PackHeader, message wire.Pa
 	queue := &b.queue
 	// Only gateways that are many or exceed their windows fill the queue. They resend after a timeout.
 	_, isDuplicate := queue.unanswered[header.ID]
-	if isDuplicate || queue.rawSize > 2*b.limits.WindowBytes {
+	if isDuplicate || queue.rawSize > 2*b.limits.WindowBytes || b.publisher.isFull() {
 		return
 	}
 	queue.unanswered[header.ID] = b.newUnansweredPack()

@@ -16,7 +16,7 @@ func (h protocolHost) Send(index int, message *wire.PeerMessage) {
 	case wire.PeerPrepare:
 		h.sender.sendPrepare(index, message, h.builder.fanOutMasks)
 	case wire.PeerHeartbeat:
-		h.environment.SendToPeer(index, h.forwarder.links[index].addDeliveryProgress(message))
+		h.environment.SendToPeer(index, h.forwarder.links[index].addDeliveryProgress(h.publisher.attachReport(message)))
 	default:
 		h.environment.SendToPeer(index, message)
 	}

@@ -42,6 +42,7 @@ type Replica struct {
 	writer         diskWriter
 	reader         diskReader
 	execution      executionPipeline
+	publisher      resultPublisher
 	stateReader    stateReader
 	checkpoints    checkpointManager
 	transfer       stateTransfer
@@ -49,7 +50,7 @@ type Replica struct {
 
 	// primaryTransferView is the last view that this replica has decided to end as its primary.
 	primaryTransferView uint64
-	// announcedCommit is the last commit that announceCommit has handled.
+	// announcedCommit is the last commit that takeCommitAnnouncementDue has handled.
 	announcedCommit uint64
 }
 
@@ -84,6 +85,7 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 		r.forwarder.handleForwardedMessage(message)
 	case wire.PeerHeartbeat:
 		r.forwarder.handleDeliveryProgress(message)
+		r.publisher.handleHeartbeat(message)
 	default:
 	}
 	r.assembler.assemblePrepares()
@@ -126,6 +128,9 @@ func (r *Replica) Tick() {
 	if r.comparison.isConfirmedAt(r.checkpoints.latest.Op) {
 		r.checkpoints.latest.IsUnconfirmedCopy = false
 	}
+	if r.publisher.isComparisonDue() {
+		r.builder.requestCheckpoint()
+	}
 	r.monitor.logHistoryWait()
 	r.monitor.logCommitConflicts()
 }
@@ -141,15 +146,16 @@ func (r *Replica) ProcessPendingWork() {
 	r.assembler.assemblePrepares()
 	r.spool.processBatches(r.writer.spaceError != nil)
 	r.execution.publishCommitted()
+	r.publisher.publishAgreed()
 	r.continuePrimaryTransfer()
 	if r.comparison.canAnswer() {
 		r.builder.preparePacks()
 	}
 	r.protocol.ProcessPendingWork()
 	r.monitor.logViewChange()
-	r.announceCommit()
 	r.announceRole()
 	r.execution.executePrepares()
+	r.announceProgress()
 	r.checkpoints.isExecutionBehind.Store(r.execution.isPipelined())
 	r.stateReader.advanceReads()
 	r.continueCheckpoint()

@@ -115,7 +115,7 @@ func (s *stateReader) advanceReads() {
 		// Only a view change discards an executed prepare.
 		case read.view != s.protocol.GetView() || s.execution.isSuspended || !s.comparison.canAnswer():
 			read.finishRead(ErrStateNotCurrent)
-		case read.phase == readAwaitingCommit && s.execution.applied.Op >= read.op:
+		case read.phase == readAwaitingCommit && s.execution.publisher.getAgreedOp() >= read.op:
 			read.finishRead(nil)
 		case !isReady && now > read.deadline:
 			read.finishRead(ErrStateNotCurrent)

@@ -63,4 +63,5 @@ func (e *executionPipeline) adoptLoadedState(manifest *storage.Manifest) {
 	e.outcomes = fifo.Queue[executionOutcome]{}
 	e.replayed, e.isSuspended = nil, false
 	e.deadline, e.statistics = e.executor.GetNextDeadline(), e.executor.GetStatistics()
+	e.publisher.resetToCheckpoint(&head, e.statistics.ResultsDigest)
 }

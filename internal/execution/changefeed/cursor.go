@@ -121,6 +121,9 @@ func (c *Cursor) Read() (blocks []byte, mustWait bool, err error) {
 		return blocks, mustWait, err
 	}
 	c.stopReplay()
+	if err := found.truncateAfter(f.getCompletedOp()); err != nil {
+		return nil, false, err
+	}
 	c.nextOp = found.nextOp
 	return found.data, c.nextOp > completedOp, nil
 }

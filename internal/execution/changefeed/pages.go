@@ -3,6 +3,8 @@ package changefeed
 import (
 	"sort"
 	"sync"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
 // maxCachedPageCount times the page size bounds the pages in memory. If the disk falls further behind, the
@@ -13,6 +15,21 @@ const maxCachedPageCount = 256
 type page struct {
 	firstOp, nextOp uint64
 	data            []byte
+}
+
+// truncateAfter removes the blocks of the ops after lastOp.
+func (p *page) truncateAfter(lastOp uint64) error {
+	for offset := 0; p.nextOp > lastOp+1; {
+		header, err := changestream.ParseHeader(p.data[offset:])
+		if err != nil {
+			return err
+		}
+		if header.Op > lastOp {
+			p.data, p.nextOp = p.data[:offset], lastOp+1
+		}
+		offset += header.Size
+	}
+	return nil
 }
 
 type cachedPage struct {

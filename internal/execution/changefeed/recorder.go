@@ -54,7 +54,11 @@ type recorder struct {
 	unrecordedOp uint64
 	// completed is the latest prepare that is executed and committed. A rollback does not lower it.
 	completed wire.PrepareHeader
-	// progress, if not nil, is closed by the next PublishChanges.
+	// limit and limitDigest are the highest arguments of LimitChanges, if hasLimit.
+	limit       wire.PrepareHeader
+	limitDigest uint64
+	hasLimit    bool
+	// progress, if not nil, is closed by the next PublishChanges or LimitChanges.
 	progress    chan struct{}
 	isRecording bool
 	// recordedOp is the last recorded op. A restart or a rollback executes some ops again.
@@ -147,6 +151,20 @@ func (r *recorder) PublishChanges(header *wire.PrepareHeader, changes any) {
 	}
 }
 
+// LimitChanges implements replica.ChangeRecorder.
+func (r *recorder) LimitChanges(head *wire.PrepareHeader, digest uint64) {
+	r.mutex.Lock()
+	if head.Op >= r.limit.Op {
+		r.limit, r.limitDigest, r.hasLimit = *head, digest, true
+	}
+	progress := r.progress
+	r.progress = nil
+	r.mutex.Unlock()
+	if progress != nil {
+		close(progress)
+	}
+}
+
 // encodePublished returns when pages holds every prepare that was recorded and published before the call.
 func (r *recorder) encodePublished() {
 	r.encoderMutex.Lock()
@@ -217,16 +235,24 @@ func (r *recorder) tryStopRecording(byteCount int64) (hasStopped bool) {
 	return hasStopped
 }
 
-// getCompleted returns the last prepare that is executed and committed. The checkpoint covers the ops that a
-// restart or a state transfer has skipped.
+// getCompleted returns the last prepare that is executed, committed and within limit. The checkpoint covers the ops
+// that a restart or a state transfer has skipped.
 func (r *recorder) getCompleted() wire.PrepareHeader {
 	manifest := r.options.Source.Storage.Checkpoints.GetLatest()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if manifest != nil && manifest.Head.Op > r.completed.Op {
-		return manifest.Head
+		return *r.applyLimit(&manifest.Head)
 	}
-	return r.completed
+	return *r.applyLimit(&r.completed)
+}
+
+// applyLimit returns the earlier of head and limit. It requires mutex.
+func (r *recorder) applyLimit(head *wire.PrepareHeader) *wire.PrepareHeader {
+	if r.hasLimit && r.limit.Op < head.Op {
+		return &r.limit
+	}
+	return head
 }
 
 func (r *recorder) getCompletedOp() uint64 { return r.getCompleted().Op }
@@ -238,7 +264,7 @@ func (r *recorder) getProgressChannel(op uint64) <-chan struct{} {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if op <= r.completed.Op {
+	if op <= r.applyLimit(&r.completed).Op {
 		return nil
 	}
 	if r.progress == nil {

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"math/bits"
+	"sort"
+
+	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/platform/fifo"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// A digest covers all earlier results, so the entries beyond these bounds can be dropped.
+const (
+	maxPendingDigestCount = 8192
+	maxEarlyReportCount   = 1024
+)
+
+// digestRange describes consecutive ops after which the results have the same digest.
+type digestRange struct {
+	first executor.ResultsRecord
+	last  wire.PrepareHeader
+}
+
+// peerReports is what one peer has reported of its results.
+type peerReports struct {
+	// early holds, in ascending order, the reports of ops that this replica has yet to execute.
+	early fifo.Queue[wire.ResultsReport]
+	// matchingOp is that of the last report with this replica's digest.
+	matchingOp uint64
+}
+
+// resultAgreement finds the last op up to which a majority has computed the same results as this replica.
+type resultAgreement struct {
+	*coreContext
+	getPeerState func(index int) (state *wire.ReplicaState, isLive bool)
+
+	agreed digestRange
+	// pending holds the executed and committed ops after agreed.
+	pending fifo.Queue[digestRange]
+	peers   [wire.MaxReplicaCount]peerReports
+	// mismatchMask has bit i set if peer i has another digest for an op of pending.
+	mismatchMask uint8
+}
+
+// getLatestRange returns the range of the last executed and committed op.
+func (a *resultAgreement) getLatestRange() *digestRange {
+	if pending := a.pending.GetItems(); len(pending) > 0 {
+		return &pending[len(pending)-1]
+	}
+	return &a.agreed
+}
+
+// addOp takes the digest after the next op.
+func (a *resultAgreement) addOp(header *wire.PrepareHeader, digest uint64) {
+	if latest := a.getLatestRange(); latest.first.Digest == digest {
+		latest.last = *header
+		return
+	}
+	if a.pending.GetLength() == maxPendingDigestCount {
+		a.pending.Pop()
+	}
+	first := executor.ResultsRecord{Op: header.Op, Checksum: header.Checksum, Digest: digest}
+	a.pending.Push(digestRange{first: first, last: *header})
+}
+
+// acceptPending moves all ranges to agreed.
+func (a *resultAgreement) acceptPending() {
+	for a.pending.GetLength() > 0 {
+		a.agreed = a.pending.Pop()
+	}
+}
+
+// addReport keeps a report for the next call of advanceAgreement.
+func (a *resultAgreement) addReport(sender int, report wire.ResultsReport) {
+	early := &a.peers[sender].early
+	if count := early.GetLength(); count > 0 {
+		// A peer repeats its last report in each heartbeat, and reports earlier ops again after a restart.
+		if lastOp := early.GetItems()[count-1].Op; lastOp >= report.Op || count == maxEarlyReportCount {
+			early.RemoveIf(func(other wire.ResultsReport) bool { return other.Op >= min(report.Op, lastOp) })
+		}
+	}
+	early.Push(report)
+}
+
+// advanceAgreement moves the ranges that a majority has computed from pending to agreed. Before wire.RulesVersion3 a
+// peer may run release 2c04144, which sends no report.
+func (a *resultAgreement) advanceAgreement() {
+	executedOp := a.getLatestRange().last.Op
+	for index := range a.replicaCount {
+		for early := &a.peers[index].early; early.GetLength() > 0 && early.GetItems()[0].Op <= executedOp; {
+			a.compareReport(index, early.Pop())
+		}
+	}
+	for a.pending.GetLength() > 0 {
+		next := &a.pending.GetItems()[0]
+		if next.last.RulesVersion.GetLogPart() >= wire.RulesVersion3 && !a.hasMajority(next.first.Op) {
+			return
+		}
+		a.agreed = a.pending.Pop()
+	}
+	a.mismatchMask = 0
+}
+
+func (a *resultAgreement) compareReport(sender int, report wire.ResultsReport) {
+	pending := a.pending.GetItems()
+	position := sort.Search(len(pending), func(index int) bool { return pending[index].first.Op > report.Op }) - 1
+	switch {
+	case position < 0:
+	case pending[position].first.Digest == report.Digest:
+		a.peers[sender].matchingOp = max(a.peers[sender].matchingOp, report.Op)
+		a.mismatchMask &^= 1 << sender
+	default:
+		a.mismatchMask |= 1 << sender
+	}
+}
+
+// hasMajority counts an unconfirmed copy of a state only while no peer has other results, as evaluateAgreement does.
+func (a *resultAgreement) hasMajority(op uint64) bool {
+	mask := uint8(1) << a.index
+	for index := range a.replicaCount {
+		state, _ := a.getPeerState(index)
+		if a.peers[index].matchingOp >= op && (a.mismatchMask == 0 || !state.Checkpoint.IsUnconfirmedCopy) {
+			mask |= 1 << index
+		}
+	}
+	return bits.OnesCount8(mask) > a.replicaCount/2
+}

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/platform/fifo"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// mismatchCheckpointTicks is the interval of the checkpoints that locate a difference between the results.
+const mismatchCheckpointTicks = 20
+
+// prepareResults are the result packs of one committed prepare.
+type prepareResults struct {
+	op, offset uint64
+	packs      []executor.ResultPack
+	// buffer is executionOutcome.resultBuffer.
+	buffer []byte
+}
+
+// resultPublisher withholds the results and the changes of committed prepares until resultAgreement covers them.
+// Without a digest of the results it withholds nothing. See journal/793-diverged-replicas-answer.md.
+type resultPublisher struct {
+	*coreContext
+	protocol   *vsr.Replica
+	comparison *stateComparison
+	// hasDigest is executor.Executor.HasResultsDigest.
+	hasDigest bool
+	// changeRecorder, recordResults and observeResults are from Config, and may be nil.
+	changeRecorder ChangeRecorder
+	recordResults  func(executor.ResultsRecord)
+	observeResults func(op uint64)
+	// sendResult takes each result pack, and does not keep its bytes.
+	sendResult func(executor.ResultPack)
+	// recorded is the last argument of recordResults, and at first Config.EarlierResults.
+	recorded executor.ResultsRecord
+	// replayCheckOp is executionPipeline.minCheckpointOp. Before it, all replicas may agree on a changed rule.
+	replayCheckOp uint64
+
+	agreement resultAgreement
+	withheld  fifo.Queue[prepareResults]
+	// reportedDigest is that of the last call of takeReportDue, and limitOp that of the last call of LimitChanges.
+	reportedDigest, limitOp uint64
+}
+
+// getAgreedOp returns the last op whose results and state may leave this replica.
+func (p *resultPublisher) getAgreedOp() uint64 { return p.agreement.agreed.last.Op }
+
+// resetToCheckpoint follows the loading of the state after head. A checkpoint can include results that no majority
+// has computed, so only those up to recorded count as agreed.
+func (p *resultPublisher) resetToCheckpoint(head *wire.PrepareHeader, digest uint64) {
+	p.withheld = fifo.Queue[prepareResults]{}
+	agreed := digestRange{first: executor.ResultsRecord{Op: head.Op, Checksum: head.Checksum, Digest: digest}}
+	if p.hasDigest && p.recorded.Op < head.Op {
+		agreed = digestRange{first: p.recorded, last: wire.PrepareHeader{Op: p.recorded.Op}}
+	}
+	p.agreement = resultAgreement{coreContext: p.coreContext, getPeerState: p.protocol.GetPeerState, agreed: agreed}
+	p.agreement.addOp(head, digest)
+	p.limitChanges()
+}
+
+// addOutcome takes the next executed and committed prepare.
+func (p *resultPublisher) addOutcome(outcome *executionOutcome) {
+	header := &outcome.prepare.PrepareHeader
+	p.agreement.addOp(header, outcome.statistics.ResultsDigest)
+	if p.agreement.getLatestRange().first == p.recorded {
+		p.agreement.acceptPending() // A majority had computed these results before the replay.
+	}
+	// The gateways resend the packs of earlier views, so a long replay need not accumulate their results.
+	if len(outcome.results) > 0 && (header.Op <= p.getAgreedOp() || header.View == p.protocol.GetView()) {
+		p.withheld.Push(prepareResults{header.Op, header.Offset, outcome.results, outcome.resultBuffer})
+	} else {
+		p.buffers.Release(outcome.resultBuffer)
+	}
+	p.publishAgreed()
+}
+
+// isFull reports whether the primary must accept no more packs. Only gateways that exceed their windows cause that.
+func (p *resultPublisher) isFull() bool {
+	withheld := p.withheld.GetItems()
+	return len(withheld) > 0 && withheld[len(withheld)-1].offset-withheld[0].offset > 2*uint64(p.limits.WindowBytes)
+}
+
+// publishAgreed sends the results on which a majority has agreed.
+func (p *resultPublisher) publishAgreed() {
+	if p.hasDigest && p.comparison.canAnswer() &&
+		p.agreement.getLatestRange().last.Op >= min(p.replayCheckOp, p.protocol.GetHead().Op) {
+		p.agreement.advanceAgreement()
+	}
+	if record := p.agreement.agreed.first; record.Op > p.recorded.Op && record.Digest != p.recorded.Digest {
+		p.recorded = record
+		if p.recordResults != nil {
+			p.recordResults(record)
+		}
+	}
+	if p.limitOp != p.getAgreedOp() {
+		p.limitChanges()
+	}
+	for p.withheld.GetLength() > 0 && p.withheld.GetItems()[0].op <= p.getAgreedOp() {
+		results := p.withheld.Pop()
+		for _, pack := range results.packs {
+			p.sendResult(pack)
+		}
+		p.buffers.Release(results.buffer)
+		if p.observeResults != nil {
+			p.observeResults(results.op)
+		}
+	}
+}
+
+func (p *resultPublisher) limitChanges() {
+	p.limitOp = p.getAgreedOp()
+	if p.hasDigest && p.changeRecorder != nil {
+		p.changeRecorder.LimitChanges(&p.agreement.agreed.last, p.agreement.agreed.first.Digest)
+	}
+}
+
+// takeReportDue reports whether the digest has changed since its last call.
+func (p *resultPublisher) takeReportDue() (isDue bool) {
+	digest := p.agreement.getLatestRange().first.Digest
+	isDue, p.reportedDigest = digest != p.reportedDigest, digest
+	return isDue
+}
+
+// attachReport returns heartbeat with this replica's wire.ResultsReport.
+func (p *resultPublisher) attachReport(heartbeat *wire.PeerMessage) *wire.PeerMessage {
+	if !p.hasDigest {
+		return heartbeat
+	}
+	message, latest := *heartbeat, p.agreement.getLatestRange()
+	message.Body = wire.ResultsReport{Op: latest.last.Op, Digest: latest.first.Digest}.Encode()
+	return &message
+}
+
+func (p *resultPublisher) handleHeartbeat(heartbeat *wire.PeerMessage) {
+	if report, exists := wire.ParseResultsReport(heartbeat.Body); exists {
+		p.agreement.addReport(int(heartbeat.Sender), report)
+	}
+}
+
+// isComparisonDue reports whether a reachable peer has other results, and no checkpoint shows that yet.
+func (p *resultPublisher) isComparisonDue() bool {
+	mask := p.agreement.mismatchMask &^ p.comparison.mismatchMask
+	for index := range p.replicaCount {
+		if mask&(1<<index) != 0 && p.protocol.IsPeerReachable(index) {
+			return p.tick%mismatchCheckpointTicks == 0
+		}
+	}
+	return false
+}
