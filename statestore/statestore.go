@@ -76,9 +76,10 @@ func (a *Array[T]) GetLength() int { return a.array.GetMaxLength() }
 // Get returns a copy of an element.
 func (a *Array[T]) Get(index int) T { return *a.array.Get(index) }
 
-// GetRange returns count elements from firstIndex without a copy. They are read-only: a write would be missing
-// from checkpoints, and so be lost at a restart.
-func (a *Array[T]) GetRange(firstIndex, count int) []T { return a.array.GetRange(firstIndex, count) }
+// GetRange returns count elements from firstIndex without a copy. Write to them only as a [WriteGuard] allows.
+// A checkpoint saves any other write too: after the first call, execution pauses at each checkpoint while the used part
+// of the array is hashed and its modified part is copied.
+func (a *Array[T]) GetRange(firstIndex, count int) []T { return a.array.ExposeRange(firstIndex, count) }
 
 // Mutate returns an element for writing. The pointer may be written through until the end of the current prepare.
 func (a *Array[T]) Mutate(index int) *T { return a.array.Mutate(index) }

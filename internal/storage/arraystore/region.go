@@ -39,6 +39,11 @@ type region struct {
 	undoHeads []uint64 // Per pending chunk: the offset of its newest undo entry, or 0.
 	savedBits []byte   // Per element: it has an undo entry. Valid only in chunks that have one.
 
+	// isExposed is 1 after ExposeRange, and is accessed atomically.
+	isExposed uint32
+	// chunkHashes is nil without Store.SaveUntrackedWrites. Per chunk: the hash at the last load or snapshot, or 0.
+	chunkHashes []uint64
+
 	snapshotChunkCount int // Only the snapshot reader uses it.
 }
 
@@ -88,6 +93,7 @@ func (r *region) reset() {
 		zeroMemory(r.mapping)
 	}
 	clear(r.isUsed)
+	clear(r.chunkHashes)
 	clear(r.isWritable)
 	clear(r.isDirty)
 	r.prefaultedSize, r.prefaultedBitsSize = 0, 0

@@ -16,19 +16,20 @@ type Snapshot struct {
 	// PauseCopy, if set, interrupts the copies that precede one visit of ForEachDirtyChunk, unless IsUrgent.
 	PauseCopy func()
 
-	store       *Store
-	chunks      []chunkReference
-	copiedCount int
-	isReading   atomic.Bool
-	readDone    chan struct{} // Closed when every chunk is released.
-	isCommitted bool
-	isFinished  atomic.Bool
+	store         *Store
+	chunks        []chunkReference
+	exposedCopies map[uint64][]byte // The result of copyExposedChunks.
+	copiedCount   int
+	isReading     atomic.Bool
+	readDone      chan struct{} // Closed when every chunk is released.
+	isCommitted   bool
+	isFinished    atomic.Bool
 }
 
 // IsSnapshotActive reports whether a snapshot has begun and not finished.
 func (s *Store) IsSnapshotActive() bool { return s.snapshot != nil && !s.snapshot.isFinished.Load() }
 
-// BeginSnapshot starts a snapshot of the current state. It copies no data and takes
+// BeginSnapshot starts a snapshot of the current state. Except for exposed arrays it copies no data and takes
 // a few nanoseconds per dirty chunk. The previous snapshot must be finished.
 func (s *Store) BeginSnapshot() *Snapshot {
 	s.requireNoSnapshot("BeginSnapshot")
@@ -38,6 +39,7 @@ func (s *Store) BeginSnapshot() *Snapshot {
 		}
 	}
 	s.writeLayouts()
+	exposedCopies := s.copyExposedChunks()
 	s.reserveSnapshotBuffers()
 	s.undoLog.reset()
 	for _, chunk := range s.dirtyChunks {
@@ -47,7 +49,7 @@ func (s *Store) BeginSnapshot() *Snapshot {
 		chunk.region.undoHeads[chunk.index] = 0
 	}
 	s.hasPendingChunks.Store(true)
-	s.snapshot = &Snapshot{store: s, chunks: s.dirtyChunks, readDone: make(chan struct{})}
+	s.snapshot = &Snapshot{store: s, chunks: s.dirtyChunks, exposedCopies: exposedCopies, readDone: make(chan struct{})}
 	s.dirtyChunks = make([]chunkReference, 0, len(s.dirtyChunks))
 	return s.snapshot
 }
@@ -95,6 +97,7 @@ func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) e
 		if s.copiedCount == len(s.chunks) {
 			s.releaseChunks()
 		}
+		copy(getSlot(index), s.exposedCopies[chunk.getID()])
 		if err := visit(chunk.getID(), getSlot(index)); err != nil {
 			return err
 		}
@@ -145,6 +148,6 @@ func (s *Snapshot) Finish(committed bool) {
 	log := &s.store.undoLog
 	log.peakSize.Store(max(log.peakSize.Load(), log.highestOffset))
 	log.overflowSegments.Clear()
-	s.isCommitted = committed
+	s.isCommitted, s.exposedCopies = committed, nil
 	s.isFinished.Store(true)
 }

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -122,7 +124,15 @@ func (s *Store) LoadChunk(id uint64, data []byte) error {
 	}
 	copy(region.getChunk(index), data)
 	region.isUsed[index] = true
+	if region.chunkHashes != nil {
+		region.chunkHashes[index] = xxh3.Hash(data)
+	}
 	return nil
+}
+
+// GetChunk returns the memory of a chunk, which is read-only.
+func (s *Store) GetChunk(id uint64) []byte {
+	return s.regions[uint32(id>>32)].getChunk(int(uint32(id)))
 }
 
 // DescribeArray returns the ID and the element type of an array, for an error message.
