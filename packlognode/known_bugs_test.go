@@ -1,14 +1,12 @@
 package packlognode_test
 
 import (
-	"context"
 	"fmt"
 	"testing"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
-	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -51,27 +49,4 @@ func TestKnownBugStateOutsideTheStoreIsLostWithoutAnError(t *testing.T) {
 	f.submitAmount(client, 5)
 	f.restartAtCheckpoint(f.application)
 	knownbug.ExpectFailure(t, describeDifference("the sum", f.submitAmount(client, 1)[sumOffset], 6))
-}
-
-func TestKnownBugFeedReplaysWithAnUnversionedRule(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, newApplication(sumMachine{}), "--set", "retention_bytes=256MiB") // It keeps op 1.
-	acknowledged := f.submitAmount(f.bootstrapAndConnect(), 1)
-	f.restartAtCheckpoint(newApplication(sumMachine{resultError: 1}))
-	settings := f.loadAccess().Subscription
-	require.NoError(t, settings.SetStart("oldest", ""))
-	subscription, err := logclient.Subscribe(t.Context(), settings)
-	require.NoError(t, err)
-	defer subscription.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	for {
-		batch, err := subscription.Receive(ctx)
-		require.NoError(t, err)
-		if len(batch.Changes) > 0 {
-			knownbug.ExpectFailure(t, describeDifference("the result in the feed",
-				batch.Changes[0].Result[errorOffset], acknowledged[errorOffset]))
-			return
-		}
-	}
 }

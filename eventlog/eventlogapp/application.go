@@ -57,3 +57,6 @@ func (m *stateMachine) ApplyBatch(batch packlog.Batch, results []byte) {
 func (m *stateMachine) GetNextDeadline() (time.Time, bool) { return time.Time{}, false }
 
 func (m *stateMachine) ReloadState() { m.publishLineage() }
+
+// DeclareFixedResults saves each read of earlier events a trial replay.
+func (m *stateMachine) DeclareFixedResults() {}

@@ -113,6 +113,16 @@ func parseStoredManifest(data []byte) (*Manifest, error) {
 	return manifest, err
 }
 
+// HasChunk reports whether data is the content of the chunk id.
+func (m *Manifest) HasChunk(id uint64, data []byte) bool {
+	stored := removeZeroRuns(data, make([]byte, getEncodingBound(len(data))))
+	index := slices.IndexFunc(m.Chunks, func(chunk Chunk) bool { return chunk.ID == id })
+	if index < 0 {
+		return len(stored) == 0
+	}
+	return m.Chunks[index].VerifyStored(stored) == nil
+}
+
 // VerifyStored returns ErrCorrupt unless stored is the stored form of the chunk.
 func (c Chunk) VerifyStored(stored []byte) error {
 	if len(stored) != int(c.StoredSize) || wire.ComputeChecksum(stored) != c.Checksum {

@@ -83,7 +83,7 @@ func (r *Replica) connectComponents() {
 	r.checkpoints = checkpointManager{coreContext: core, files: r.Storage.Checkpoints, changeRecorder: r.ChangeRecorder}
 	r.gateways = gatewayTable{environment: r.environment, receivedPackCounts: map[uint64]uint64{}}
 	r.builder = prepareBuilder{
-		coreContext: core, protocol: protocol, publisher: &r.publisher,
+		coreContext: core, protocol: protocol, publisher: &r.publisher, logsResults: r.Executor.NeedsReplayCheck(),
 		progress: &r.execution.executionProgress, checkpoints: &r.checkpoints, timingReporter: r.TimingReporter,
 	}
 	r.forwarder = packForwarder{

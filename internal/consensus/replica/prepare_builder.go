@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
@@ -20,6 +21,8 @@ type prepareBuilder struct {
 	publisher   *resultPublisher
 	// timingReporter may be nil.
 	timingReporter TimingReporter
+	// logsResults is executor.Executor.NeedsReplayCheck.
+	logsResults bool
 
 	queue packQueue
 	// fanOutMasks holds the wire.PackMessage.FanOutMask of each pack of the prepare that is being sent.
@@ -124,7 +127,7 @@ func (b *prepareBuilder) isPrepareDue(now time.Duration) bool {
 	queue := &b.queue
 	if len(queue.packs) == 0 {
 		return b.isCheckpointDue() || b.isExpiryDue() || b.protocol.IsRulesChangeDue() ||
-			b.protocol.IsTimeCorrectionDue()
+			b.protocol.IsTimeCorrectionDue() || b.isLoggedResultsDue()
 	}
 	depth := len(queue.prepareTimes)
 	return depth < b.limits.PipelineDepth ||
@@ -146,6 +149,25 @@ func (b *prepareBuilder) isExpiryDue() bool {
 	head, deadline := b.protocol.GetHead(), b.progress.deadline
 	return deadline != 0 && head.Op == b.progress.applied.Op &&
 		max(b.protocol.GetLoggedTime(), head.Timestamp) >= min(deadline, head.Timestamp+int64(maxIdleInterval))
+}
+
+// getLoggedResults returns the wire.PrepareHeader.Results of the next prepare.
+func (b *prepareBuilder) getLoggedResults() wire.LoggedResults {
+	head, agreed := b.protocol.GetHead(), &b.publisher.agreement.agreed
+	if !b.logsResults || head.RulesVersion.GetLogPart() < wire.RulesVersion3 ||
+		agreed.last.Op > head.Op || head.Op-agreed.last.Op >= math.MaxUint8 {
+		return wire.LoggedResults{}
+	}
+	return wire.LoggedResults{Digest: uint32(agreed.first.Digest), Distance: uint8(head.Op + 1 - agreed.last.Op)}
+}
+
+// loggedResultsDelay is the idle time after which an empty prepare logs the digest of the last results.
+const loggedResultsDelay = 100 * time.Millisecond
+
+func (b *prepareBuilder) isLoggedResultsDue() bool {
+	head, next := b.protocol.GetHead(), b.getLoggedResults()
+	return next.Distance == 1 && next.Digest != head.Results.Digest &&
+		b.protocol.GetLoggedTime() >= head.Timestamp+int64(loggedResultsDelay)
 }
 
 // prepareNext prepares as many queued packs as fit.
@@ -176,7 +198,7 @@ func (b *prepareBuilder) prepareNext(now time.Duration) {
 	if b.isCheckpointDue() {
 		flags, queue.isCheckpointRequested = wire.PrepareCheckpoint, false
 	}
-	b.protocol.Prepare(packs, rawSize, flags)
+	b.protocol.Prepare(packs, rawSize, flags, b.getLoggedResults())
 	for _, pack := range packs {
 		b.buffers.Release(pack)
 	}

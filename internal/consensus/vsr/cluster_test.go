@@ -155,7 +155,7 @@ func (n *testNode) hasSynced(prepare *wire.PrepareHeader) bool {
 
 // prepare has the node, a primary, prepare an op, and settles the cluster.
 func (n *testNode) prepare() *wire.PrepareHeader {
-	n.Prepare(nil, 0, 0)
+	n.Prepare(nil, 0, 0, wire.LoggedResults{})
 	header := n.GetHead()
 	n.cluster.runUntilIdle()
 	return header

@@ -36,7 +36,7 @@ func (r *Replica) CanPrepare() bool {
 
 // Prepare appends packs, whose decoded size is rawSize, to the log as one prepare. The primary
 // replicates it while it writes it.
-func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags) {
+func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags, results wire.LoggedResults) {
 	if !r.IsPrimary() {
 		panic(fmt.Sprintf("replica %d prepares in view %d with status %s", r.Index, r.view, r.status))
 	}
@@ -56,6 +56,7 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags) 
 		Offset:       offset,
 		Flags:        flags,
 		RulesVersion: r.selectRulesVersion(),
+		Results:      results,
 	}
 	r.clock.StampPrepare(&header, parent)
 	prepare := r.Buffers.NewPrepare(header, packs)

@@ -146,7 +146,7 @@ func (r *Replica) collectDoViewChanges() {
 	r.enterNormalStatus()
 	r.primary = primaryState{progressTick: r.tick, suppression: r.newTransferSuppression()}
 	r.repair = newRepairState(r.log.getHead().Op)
-	r.Prepare(nil, 0, 0)
+	r.Prepare(nil, 0, 0, wire.LoggedResults{})
 }
 
 // hasLatestLogOfMajority accepts any majority, so a later log that cannot be fetched blocks nothing.

@@ -34,7 +34,7 @@ type Cursor struct {
 	credentialName string
 	nextOp         uint64
 	// isSnapshotDue is set until the snapshot before nextOp is complete. With isSnapshotOpFixed the
-	// consumer has chosen that op.
+	// consumer or a trial replay has chosen that op.
 	isSnapshotDue, isSnapshotOpFixed bool
 	// knowsLineage says that the consumer can compute the offsets of the ops before a restore.
 	knowsLineage bool
@@ -43,6 +43,9 @@ type Cursor struct {
 	stopSnapshot func()
 	// replayer is nil while the recording has the changes.
 	replayer *replayer
+	// checkedOp is the end of the last trial replay. trialEnd is set while replayer runs one.
+	checkedOp uint64
+	trialEnd  *knownResults
 	// replayedRange follows the last replayed change.
 	replayedRange emptyRange
 	encoder       changestream.Encoder
@@ -87,6 +90,7 @@ func (c *Cursor) Close() {
 }
 
 func (c *Cursor) stopReplay() {
+	c.trialEnd = nil
 	if c.stopSnapshot != nil {
 		c.stopSnapshot()
 		c.readSnapshot, c.stopSnapshot = nil, nil
@@ -141,19 +145,24 @@ func (f *Feed) readRecorded(op uint64, buffer *[]byte) (page, error) {
 	return f.files.readFrom(op)
 }
 
-// advanceReplay moves the replay's state towards the op before nextOp, and reports whether it is there.
-func (c *Cursor) advanceReplay() (hasArrived, mustWait bool, err error) {
+func (c *Cursor) ensureReplay() (err error) {
 	if restoreOp := c.feed.GetLineage().GetLastRestoreOp(); c.nextOp <= restoreOp && !c.knowsLineage {
-		return false, false, fmt.Errorf("op %d is %w in this history, which starts at op %d", c.nextOp,
+		return fmt.Errorf("op %d is %w in this history, which starts at op %d", c.nextOp,
 			storage.ErrNotRetained, restoreOp+1)
 	}
 	if c.replayer == nil {
-		if c.replayer, err = c.feed.startReplay(c.nextOp, c.credentialName); err != nil {
-			return false, false, err
-		}
+		c.replayer, err = c.feed.startReplay(c.nextOp, c.credentialName)
+	}
+	return err
+}
+
+// advanceReplay moves the replay's state towards op, and reports whether it is there.
+func (c *Cursor) advanceReplay(op uint64) (hasArrived, mustWait bool, err error) {
+	if err := c.ensureReplay(); err != nil {
+		return false, false, err
 	}
 	for range maxReplayStepOpCount {
-		if c.replayer.state.Head.Op+1 == c.nextOp {
+		if c.replayer.state.Head.Op == op {
 			return true, false, nil
 		}
 		if isApplied, err := c.replayer.applyNext(false); !isApplied || err != nil {
@@ -165,12 +174,16 @@ func (c *Cursor) advanceReplay() (hasArrived, mustWait bool, err error) {
 
 // readReplayed executes about one page of changes again, up to completedOp.
 func (c *Cursor) readReplayed(completedOp uint64) (blocks []byte, mustWait bool, err error) {
-	if hasArrived, mustWait, err := c.advanceReplay(); !hasArrived {
+	if !c.isChecked(c.nextOp) {
+		mustWait, err = c.advanceTrial(c.nextOp)
+		return nil, mustWait, err
+	}
+	if hasArrived, mustWait, err := c.advanceReplay(c.nextOp - 1); !hasArrived {
 		return nil, mustWait, err
 	}
 	state, options := c.replayer.state, &c.feed.options
 	c.buffer = c.buffer[:0]
-	for len(c.buffer) < options.PageSize && c.nextOp <= completedOp {
+	for len(c.buffer) < options.PageSize && c.nextOp <= completedOp && c.isChecked(c.nextOp) {
 		if isApplied, err := c.replayer.applyNext(true); !isApplied || err != nil {
 			return nil, true, err
 		}
@@ -194,8 +207,13 @@ func (c *Cursor) readSnapshotBlocks(completedOp uint64) (blocks []byte, mustWait
 	if c.nextOp > completedOp+1 {
 		return nil, true, nil
 	}
+	if !c.isChecked(c.nextOp - 1) {
+		mustWait, err = c.advanceTrial(c.nextOp - 1)
+		c.isSnapshotOpFixed = true // The end of the trial may stop the replay.
+		return nil, mustWait, err
+	}
 	if c.readSnapshot == nil {
-		if hasArrived, mustWait, err := c.advanceReplay(); !hasArrived {
+		if hasArrived, mustWait, err := c.advanceReplay(c.nextOp - 1); !hasArrived {
 			return nil, mustWait, err
 		}
 		c.readSnapshot, c.stopSnapshot = iter.Pull(c.encodeSnapshot)

@@ -23,8 +23,13 @@ func (r ResultsRecord) CheckReplay(head *wire.PrepareHeader, digest uint64) erro
 	if head.Op != r.Op || head.Checksum != r.Checksum || digest == r.Digest {
 		return nil
 	}
+	return NewResultsChangedError(r.Op)
+}
+
+// NewResultsChangedError returns ErrResultsChanged for a digest that differs after op.
+func NewResultsChangedError(op uint64) error {
 	return fmt.Errorf("%w, at or before op %d: the state machine has a changed rule or capacity under the same "+
-		"RulesVersion, keeps state that checkpoints lack, or is not deterministic", ErrResultsChanged, r.Op)
+		"RulesVersion, keeps state that checkpoints lack, or is not deterministic", ErrResultsChanged, op)
 }
 
 // GetResultsDigest returns the hash of all results so far, or 0 without AddResultsDigest. It belongs to the Apply
@@ -34,4 +39,14 @@ func (e *Executor) GetResultsDigest() uint64 {
 		return 0
 	}
 	return *e.resultsDigest.Get(0)
+}
+
+// fixedResultsMachine is a state machine of this module whose results follow from the positions of the events alone.
+type fixedResultsMachine interface{ DeclareFixedResults() }
+
+// NeedsReplayCheck reports whether the state has a digest, and the application can make a replay give other results.
+// It may be called from any goroutine.
+func (e *Executor) NeedsReplayCheck() bool {
+	_, hasFixedResults := e.machine.StateMachine.(fixedResultsMachine)
+	return e.HasResultsDigest() && !hasFixedResults
 }

@@ -28,6 +28,10 @@ type State struct {
 	Head wire.PrepareHeader
 	// EarlierResults makes Apply fail if the execution does not reproduce them.
 	EarlierResults executor.ResultsRecord
+	// AllowsChangedResults turns CheckLoggedResults off.
+	AllowsChangedResults bool
+
+	recentDigests recentDigests
 }
 
 // NewState returns the state at op 0, or arraystore.ErrAddressSpace. The caller must Close it.
@@ -41,7 +45,11 @@ func NewState(application *packlog.Application, limits config.Limits) (*State, e
 		IsRaisable:      true,
 	}
 	applicationLimits := limits.GetApplicationLimits(application.DefaultLimits)
-	return NewCustomState(application, applicationLimits, sessionLimits, arraystore.Options{})
+	state, err := NewCustomState(application, applicationLimits, sessionLimits, arraystore.Options{})
+	if err == nil && application.Name != wire.DefaultApplication { // Ticketing guards every write.
+		state.Store.SaveUntrackedWrites()
+	}
+	return state, err
 }
 
 // NewCustomState is NewState with settings that a cluster file cannot express.
@@ -99,6 +107,9 @@ func (s *State) Apply(prepare *wire.Prepare) error {
 		return err
 	}
 	if err := s.CheckRules(prepare.PrepareHeader); err != nil {
+		return err
+	}
+	if err := s.CheckLoggedResults(&prepare.PrepareHeader); err != nil {
 		return err
 	}
 	s.Executor.Execute(prepare, false)

@@ -47,6 +47,15 @@ type PrepareHeader struct {
 	// RulesVersion selects the rules by which every replica, and every later replay, executes the prepare.
 	RulesVersion RulesVersion
 	PrepareClock
+	Results LoggedResults
+}
+
+// LoggedResults lets a replay compare its results with those on which a majority has agreed. It is zero before
+// RulesVersion3, and in a prepare that has none.
+type LoggedResults struct {
+	// Digest is the low half of the digest of all results up to the op that precedes the prepare by Distance.
+	Digest   uint32
+	Distance uint8
 }
 
 // GetPosition returns the position of a log that ends with this prepare.
@@ -56,7 +65,6 @@ func (h *PrepareHeader) GetPosition() Position {
 
 // AppendPrepareHeader appends the PrepareHeaderSize bytes that encode header.
 func AppendPrepareHeader(buffer []byte, header *PrepareHeader) []byte {
-	end := len(buffer) + PrepareHeaderSize
 	buffer = append(buffer, header.Checksum[:]...)
 	buffer = append(buffer, header.Parent[:]...)
 	buffer = appendUint64s(buffer, header.View, header.Op, header.Commit, uint64(header.Timestamp), header.Offset)
@@ -65,7 +73,7 @@ func AppendPrepareHeader(buffer []byte, header *PrepareHeader) []byte {
 	buffer = binary.LittleEndian.AppendUint16(buffer, prepareFormatVersion)
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(header.RulesVersion))
 	buffer = appendPrepareClock(buffer, &header.PrepareClock)
-	return append(buffer, make([]byte, end-len(buffer))...)
+	return append(binary.LittleEndian.AppendUint32(buffer, header.Results.Digest), header.Results.Distance)
 }
 
 // ParsePrepareHeader decodes the header at the start of data. It cannot verify the checksum, which
@@ -91,6 +99,7 @@ func ParsePrepareHeader(data []byte) (PrepareHeader, error) {
 	}
 	header.RulesVersion = RulesVersion(input.readUint16())
 	header.PrepareClock = input.readPrepareClock()
+	header.Results = LoggedResults{Digest: input.readUint32(), Distance: input.readUint8()}
 	if header.Op != 0 && (header.Size < PrepareHeaderSize || header.Size > MaxPrepareSize) {
 		return PrepareHeader{},
 			fmt.Errorf("prepare size %d is outside %d to %d", header.Size, PrepareHeaderSize, MaxPrepareSize)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -62,17 +63,22 @@ func (p StopPoint) applyLog(
 		switch {
 		case p.isExcluded(prepare.PrepareHeader):
 			firstExcluded = cmp.Or(firstExcluded, prepare.PrepareHeader)
+			if err := state.CheckLoggedResults(&prepare.PrepareHeader); err != nil {
+				return err
+			}
 		case firstExcluded.Op > 0:
 			lastIncluded = prepare.PrepareHeader
 		default:
 			return errors.Join(ctx.Err(), state.Apply(prepare))
 		}
-		if p.LastOp != 0 && prepare.Op > p.LastOp {
+		if p.LastOp != 0 && prepare.Op > p.LastOp && prepare.Op-uint64(prepare.Results.Distance) >= p.LastOp {
 			return errStopPoint
 		}
 		return ctx.Err()
 	})
 	switch requestedTime := p.LastTime.UTC().Format(time.RFC3339Nano); {
+	case errors.Is(err, executor.ErrResultsChanged):
+		return err
 	case lastIncluded.Op > 0:
 		return fmt.Errorf("%w: both %s and %s are the last op before it; select one with --to-op",
 			errAmbiguousTime, DescribePrepare(state.Head), DescribePrepare(lastIncluded))

@@ -33,7 +33,7 @@ type RestoreOptions struct {
 	ArchiveDirectories []string
 	// SkipsArchive restores only the backup, even if its cluster had an archive.
 	SkipsArchive bool
-	// AllowsChangedResults skips the comparison with Header.Results.
+	// AllowsChangedResults skips the comparison with Header.Results and with the digests in the log.
 	AllowsChangedResults bool
 	// HistoryID selects one of the archive's histories. If it is zero, that of the backup must be the latest.
 	HistoryID wire.HistoryID
@@ -82,6 +82,9 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	state, summary, err := options.rebuildState(ctx, file, header, history)
 	if state != nil {
 		defer state.Close()
+	}
+	if errors.Is(err, executor.ErrResultsChanged) {
+		err = fmt.Errorf("%w; use a build that gives the earlier results, or --allow-changed-results", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)
@@ -142,7 +145,11 @@ func (o *RestoreOptions) selectDirectories(result *RestoreResult) error {
 }
 
 func (o *RestoreOptions) newState() (*replay.State, error) {
-	return replay.NewState(o.Application, o.Cluster.Limits)
+	state, err := replay.NewState(o.Application, o.Cluster.Limits)
+	if err == nil {
+		state.AllowsChangedResults = o.AllowsChangedResults
+	}
+	return state, err
 }
 
 // rebuildState executes history up to the stop point. A history other than the backup's starts from its own archived
@@ -160,9 +167,6 @@ func (o *RestoreOptions) rebuildState(
 				state.EarlierResults = header.Results
 			}
 			summary, err = RebuildState(ctx, state, file, history.Files, o.StopPoint)
-		}
-		if errors.Is(err, executor.ErrResultsChanged) {
-			err = fmt.Errorf("%w; use a build that gives the earlier results, or --allow-changed-results", err)
 		}
 		if !errors.Is(err, ErrArchiveGap) || len(history.findBases(state.Head.Op+2, firstOp)) == 0 {
 			return state, summary, err

@@ -1,0 +1,76 @@
+package packlognode_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/logclient"
+)
+
+// receiveOldestChange returns the first change of the feed. timeout is logclient.SubscribeConfig.Timeout.
+func (f *fixture) receiveOldestChange(timeout time.Duration) (change logclient.Change, err error) {
+	settings := f.loadAccess().Subscription
+	settings.Timeout = timeout
+	require.NoError(f.t, settings.SetStart("oldest", ""))
+	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
+	defer cancel()
+	subscription, err := logclient.Subscribe(ctx, settings)
+	if err != nil {
+		return change, err
+	}
+	defer subscription.Close()
+	for {
+		batch, err := subscription.Receive(ctx)
+		if err != nil {
+			return change, err
+		}
+		if len(batch.Changes) > 0 {
+			return batch.Changes[0], nil
+		}
+	}
+}
+
+func TestFeedRefusesAReplayWithAnUnversionedRule(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newApplication(sumMachine{}), "--set", "retention_bytes=256MiB") // It keeps op 1.
+	acknowledged := f.submitAmount(f.bootstrapAndConnect(), 1)
+	f.restartAtCheckpoint(newApplication(sumMachine{resultError: 1}))
+	_, err := f.receiveOldestChange(10 * time.Second)
+	requireErrorText(t, err, changedResultsText)
+
+	f.restartAtCheckpoint(f.application)
+	change, err := f.receiveOldestChange(waitTimeout)
+	require.NoError(t, err)
+	requireEqual(t, "the result in the feed", change.Result, acknowledged)
+}
+
+func TestRestoreRefusesArchivedOpsWithOtherResults(t *testing.T) {
+	t.Parallel()
+	archiveDirectory, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "backup")
+	f := newFixture(t, newApplication(sumMachine{}), "--set", "archive_directory="+archiveDirectory)
+	client := f.bootstrapAndConnect()
+	_, err := f.runCommand("backup", backupPath)
+	require.NoError(t, err)
+	f.submitAmount(client, 1)
+	change, err := f.receiveOldestChange(waitTimeout)
+	require.NoError(t, err)
+	f.waitForAllReplicas("an op after the event is archived", func(status *replica.Status) bool {
+		return status.ArchivedOp > change.Offset.Op
+	})
+	arguments := []string{"restore", backupPath, "--archive", archiveDirectory}
+	_, err = newFixture(t, f.application).runCommand(arguments...)
+	require.NoError(t, err)
+
+	restored := newFixture(t, newApplication(sumMachine{resultError: 1}))
+	_, err = restored.runCommand(arguments...)
+	requireErrorText(t, err, changedResultsText)
+	_, err = restored.runCommand(append(arguments, fmt.Sprint("--to-op=", change.Offset.Op))...)
+	requireErrorText(t, err, changedResultsText)
+	_, err = restored.runCommand(append(arguments, "--allow-changed-results")...)
+	require.NoError(t, err)
+}
