@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -34,36 +33,46 @@ func (o Operations) ReadAll(ctx context.Context, events []reservation.Event) ([]
 	return results, err
 }
 
-// GetSaleSettings reads the allocations, the price levels and the limit scope of a show.
+// GetSaleSettings reads the allocations, the price levels and the limit scope of a show, from one state.
 func (o Operations) GetSaleSettings(ctx context.Context, show uint32) (SaleSettings, error) {
-	results, err := o.ReadAll(ctx, []reservation.Event{
-		reservation.NewLookupSaleSettings(show), reservation.NewLookupAllocation(show, 0),
-	})
+	results, err := o.readAllocations(ctx, show)
 	if err != nil {
 		return SaleSettings{}, err
 	}
 	counts := results[0].GetSaleSettings()
 	var events []reservation.Event
-	for number := uint32(1); number < counts.AllocationCount; number++ {
-		events = append(events, reservation.NewLookupAllocation(show, number))
-	}
 	for number := uint32(1); number <= counts.PriceLevelCount; number++ {
 		events = append(events, reservation.NewLookupPriceLevel(show, number))
 	}
-	names, err := o.ReadAll(ctx, events)
+	names, err := o.ReadAll(ctx, events) // The name of a price level never changes.
 	if err != nil {
 		return SaleSettings{}, err
 	}
 	settings := SaleSettings{LimitScope: counts.LimitScope}
-	for index, result := range slices.Concat(results[1:], names) {
-		if name := reservation.ClassName(*result.GetPayload()); index < int(counts.AllocationCount) {
-			allocation := Allocation{Name: name, SaleState: reservation.SaleState(result.Quantity)}
-			settings.Allocations = append(settings.Allocations, allocation)
-		} else {
-			settings.PriceLevels = append(settings.PriceLevels, name)
-		}
+	for _, result := range results[1:] {
+		settings.Allocations = append(settings.Allocations, Allocation{
+			Name: reservation.ClassName(*result.GetPayload()), SaleState: reservation.SaleState(result.Quantity),
+		})
+	}
+	for _, result := range names {
+		settings.PriceLevels = append(settings.PriceLevels, reservation.ClassName(*result.GetPayload()))
 	}
 	return settings, nil
+}
+
+// readAllocations returns the results of one request: the sale settings of show, followed by all its allocations.
+func (o Operations) readAllocations(ctx context.Context, show uint32) ([]reservation.Result, error) {
+	for requestedCount := uint32(1); ; {
+		events := []reservation.Event{reservation.NewLookupSaleSettings(show)}
+		for number := range requestedCount {
+			events = append(events, reservation.NewLookupAllocation(show, number))
+		}
+		results, err := o.ReadAll(ctx, events)
+		if err != nil || results[0].GetSaleSettings().AllocationCount <= requestedCount {
+			return results, err
+		}
+		requestedCount = results[0].GetSaleSettings().AllocationCount
+	}
 }
 
 // GetSeatClasses reads the classes of seatCount seats from firstSeat. In a show without classes each is the

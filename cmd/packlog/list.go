@@ -23,13 +23,14 @@ func newListCommand() *cobra.Command {
 func newListShowsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "shows", Short: "List every show by ID", Example: "  packlog list shows"}
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
-		shows, err := session.client.ListShows(ctx, 0, math.MaxInt)
+		session.service.SetStateReader(jsonapi.NewConsecutiveRequestReader(session.client, session.flags.timeout))
+		page, err := session.service.ListShows(ctx, 0, math.MaxUint32)
 		if err != nil {
 			return err
 		}
-		return session.printValue(jsonapi.ShowPage{Shows: shows}, func(table *userTable) {
+		return session.printValue(page, func(table *userTable) {
 			table.headers = []string{"SHOW", "SALE", "SECTIONS", "CUSTOMER LIMIT", "HOLD LIMIT"}
-			for _, show := range shows {
+			for _, show := range page.Shows {
 				holdLimit := time.Duration(show.HoldLimitSeconds) * time.Second
 				table.rows = append(table.rows, []string{
 					fmt.Sprint(show.ID), show.SaleState.String(), fmt.Sprint(show.SectionCount),

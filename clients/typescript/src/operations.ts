@@ -484,28 +484,34 @@ export abstract class Operations {
     });
   }
 
-  /** Reads the allocations, the price levels and the limit scope of a show. */
+  /** Reads the allocations, the price levels and the limit scope of a show, from one state. */
   async getSaleSettings(show: number, options?: RequestOptions): Promise<SaleSettings> {
     checkTypes('number', { show });
-    const result = await this.apply({ operation: 'lookup_sale_settings', show }, options);
-    const [allocationCount, priceLevelCount, limitGroup] = decodeWords(result);
-    const readNames = async (operation: Event['operation'], firstNumber: number, length: number) => {
-      const events = Array.from({ length }, (_, index) => ({ operation, show, value: firstNumber + index }));
-      return length === 0 ? [] : this.#submitChecked(events, options);
-    };
-    const [allocations, priceLevels] = await Promise.all([
-      readNames('lookup_allocation', 0, allocationCount),
-      readNames('lookup_price_level', 1, priceLevelCount),
-    ]);
-    return {
-      allocations: allocations.map((entry) => ({
-        allocation: decodeName(entry),
-        saleState: getSaleStateName(entry.quantity),
-      })),
-      priceLevels: priceLevels.map(decodeName),
-      limitGroup,
-      countsTransfers: result.quantity === 1,
-    };
+    const createLookups = (operation: Event['operation'], firstNumber: number, length: number) =>
+      Array.from({ length }, (_, index) => ({ operation, show, value: firstNumber + index }));
+    for (let requestedCount = 1; ;) {
+      const [result, ...allocations] = (await this.#submitChecked(
+        [{ operation: 'lookup_sale_settings', show }, ...createLookups('lookup_allocation', 0, requestedCount)],
+        options,
+      )) as [Result, ...Result[]];
+      const [allocationCount, priceLevelCount, limitGroup] = decodeWords(result);
+      if (allocationCount > requestedCount) {
+        requestedCount = allocationCount;
+        continue;
+      }
+      // The name of a price level never changes.
+      const nameLookups = createLookups('lookup_price_level', 1, priceLevelCount);
+      const priceLevels = priceLevelCount === 0 ? [] : await this.#submitChecked(nameLookups, options);
+      return {
+        allocations: allocations.map((entry) => ({
+          allocation: decodeName(entry),
+          saleState: getSaleStateName(entry.quantity),
+        })),
+        priceLevels: priceLevels.map(decodeName),
+        limitGroup,
+        countsTransfers: result.quantity === 1,
+      };
+    }
   }
 
   /** Reads the seat counts of a section, or of the seats that a class selects in it. */

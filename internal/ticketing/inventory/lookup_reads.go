@@ -16,7 +16,7 @@ func (m *Machine) ReadLookup(event *reservation.Event) (result reservation.Resul
 	switch event.Operation {
 	case reservation.OperationLookupShow, reservation.OperationListSections, reservation.OperationLookupSaleSettings,
 		reservation.OperationLookupAllocation, reservation.OperationLookupPriceLevel, reservation.OperationScanSeats,
-		reservation.OperationScanClasses:
+		reservation.OperationScanClasses, reservation.OperationListShows:
 		status = m.executeLookup(event, &result)
 	case reservation.OperationLookupAvailability:
 		status = m.readAvailability(event, &result)

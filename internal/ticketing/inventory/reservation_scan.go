@@ -10,7 +10,7 @@ import (
 
 // The costs of a scan, in the work units of work.go.
 const (
-	scanStepBudget            = 250_000
+	scanStepBudget            = requestScanBudget // A step is a whole page of a list.
 	workPerScannedReservation = 4
 	workPerScannedTicket      = 32
 	workPerListedTicket       = 400

@@ -29,9 +29,17 @@ func CheckPageSize(limit, maxLimit uint32) error {
 	return nil
 }
 
-// ListShows reads up to limit shows with an ID of at least cursor.
+// ListShows reads up to limit shows with an ID of at least cursor, from one state.
 func (s *Service) ListShows(ctx context.Context, cursor, limit uint32) (ShowPage, error) {
-	shows, err := s.reads.ListShows(ctx, cursor, int(limit)+1)
+	events := make([]reservation.Event, min(limit, reservation.MaxListPosition)+1)
+	for position := range events {
+		events[position] = reservation.NewListShows(cursor, uint32(position))
+	}
+	var shows []reservation.ListedShow
+	err := s.readConsistently(ctx, s.readState, events, func(reads client.Operations) (err error) {
+		shows, err = reads.ListShows(ctx, cursor, int(limit)+1)
+		return err
+	})
 	if len(shows) > int(limit) {
 		return ShowPage{Shows: shows[:limit], NextCursor: shows[limit].ID}, err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
@@ -52,27 +51,14 @@ func (s Source) ReadLookups(
 }
 
 func readLookups(ctx context.Context, state replicaState, query Query, answer *Answer) error {
-	for {
-		var results []reservation.Result
-		err := state.readInventory(ctx, func(machine *inventory.Machine, head packlog.PrepareInfo) {
-			if !query.acceptsState(machine, head) {
-				return
-			}
-			results = make([]reservation.Result, len(query.Lookups))
-			for index, lookup := range query.Lookups {
-				event := reservation.NewResolveSeatLabel(lookup.Show, lookup.Section, lookup.Label)
-				event.Operation = reservation.Operation(lookup.Operation)
-				event.Seat, event.Quantity, event.Value = lookup.Seat, lookup.Quantity, lookup.Value
-				results[index] = machine.ReadLookup(&event)
-			}
-		})
-		if err != nil {
-			return err
+	return state.readAcceptedState(ctx, &query, func(machine *inventory.Machine, _ packlog.PrepareInfo) {
+		results := make([]reservation.Result, len(query.Lookups))
+		for index, lookup := range query.Lookups {
+			event := reservation.NewResolveSeatLabel(lookup.Show, lookup.Section, lookup.Label)
+			event.Operation = reservation.Operation(lookup.Operation)
+			event.Seat, event.Quantity, event.Value = lookup.Seat, lookup.Quantity, lookup.Value
+			results[index] = machine.ReadLookup(&event)
 		}
-		if results != nil {
-			answer.Results = eventview.ViewResultBytes(results)
-			return nil
-		}
-		time.Sleep(commitPollInterval)
-	}
+		answer.Results = eventview.ViewResultBytes(results)
+	})
 }

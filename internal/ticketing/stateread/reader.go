@@ -17,10 +17,6 @@ import (
 const (
 	// layoutStepSeatCount bounds the labels that one step of a layout reads between two prepares.
 	layoutStepSeatCount = 2048
-	// maxScanDuration ends a page of a list before it is full.
-	maxScanDuration = 200 * time.Millisecond
-	// maxPageTicketCount ends a page of large reservations.
-	maxPageTicketCount = 10_000
 	// commitPollInterval separates the attempts of a read that needs a commit which a backup does not know yet.
 	commitPollInterval = time.Millisecond
 )
@@ -175,32 +171,31 @@ func (c *layoutCursor) readStep(machine *inventory.Machine) reservation.Status {
 	return reservation.StatusOK
 }
 
-func readPage(ctx context.Context, state replicaState, query Query, answer *Answer) error {
-	answer.Page = &reservation.Page{Reservations: []reservation.ListedReservation{}}
-	for deadline, ticketCount := time.Now().Add(maxScanDuration), 0; ; {
-		var found []reservation.ListedReservation
-		var isCurrent, isAtEnd bool
-		err := state.readInventory(ctx, func(machine *inventory.Machine, head packlog.PrepareInfo) {
-			isCurrent = query.acceptsState(machine, head)
-			if isCurrent {
-				found, isAtEnd = machine.AdvanceScan(&query.Scan, inventory.GetCalendarOffset(head))
+// readAcceptedState calls read once, with the first state that query accepts.
+func (s replicaState) readAcceptedState(
+	ctx context.Context, query *Query, read func(*inventory.Machine, packlog.PrepareInfo),
+) error {
+	for {
+		var isAccepted bool
+		err := s.readInventory(ctx, func(machine *inventory.Machine, head packlog.PrepareInfo) {
+			if isAccepted = query.acceptsState(machine, head); isAccepted {
+				read(machine, head)
 			}
 		})
-		if err != nil {
+		if err != nil || isAccepted {
 			return err
 		}
-		answer.Page.Reservations = append(answer.Page.Reservations, found...)
-		for _, listed := range found {
-			ticketCount += len(listed.Tickets)
-		}
-		switch {
-		case isAtEnd:
-			return nil
-		case !isCurrent:
-			time.Sleep(commitPollInterval)
-		case query.Scan.Limit <= 0 || ticketCount >= maxPageTicketCount || time.Now().After(deadline):
-			answer.Page.NextCursor = fmt.Sprint(query.Scan.Cursor)
-			return nil
-		}
+		time.Sleep(commitPollInterval)
 	}
+}
+
+// readPage does one step of the scan, because a ticket can move to another reservation between two steps.
+func readPage(ctx context.Context, state replicaState, query Query, answer *Answer) error {
+	return state.readAcceptedState(ctx, &query, func(machine *inventory.Machine, head packlog.PrepareInfo) {
+		found, isAtEnd := machine.AdvanceScan(&query.Scan, inventory.GetCalendarOffset(head))
+		answer.Page = &reservation.Page{Reservations: append([]reservation.ListedReservation{}, found...)}
+		if !isAtEnd {
+			answer.Page.NextCursor = fmt.Sprint(query.Scan.Cursor)
+		}
+	})
 }
