@@ -16,7 +16,8 @@ version 3, five more arrays in a checkpoint, and up to 32 MiB that no deletion f
 
 **Test.** `TestKeyedRetryReturnsItsFirstResultAfterItsSeatsHaveChanged`,
 `TestKeyedRetryInADeletedShowIsNeverReportedAsNotApplied` and
-`TestKeyedRetryInADeletedShowReturnsItsFirstResultOnAnotherNode` failed before their parts of the fix.
+`TestKeyedRetryInADeletedShowReturnsItsFirstResultOnAnotherNode` failed before their parts of the fix. All
+original cases get their first result on real processes.
 
 ## Why it stays open
 

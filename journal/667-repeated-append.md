@@ -8,12 +8,19 @@ nor the command took a key.
 **Fix.** `eventlog.AppendWithKey` and `append --idempotency-key` take the HTTP API's key. The page and the message
 advise a repetition only with one.
 
-**Open.** Without a key nothing can detect a repetition, because equal events are legal. Bounded memory must forget a
-key, so a retry after its window is new. Two HTTP requests share no session, so nothing orders a timed-out write before
-its caller's next one; its deadline bounds the delay.
-
 **Cost.** None.
 
 **Test.** `TestKeyedAppendIsRepeatedWithoutADuplicate`, and on real processes
-`TestRepeatedAppendCommandWithAKeyAppendsOnce`. The rest has `TestKnownBugRepeatedAppendWithoutAKeyIsDuplicated`,
-`TestKnownBugRetryAfterTheKeyWindowAppliesAgain` and `TestKnownBugTimedOutWriteAppliesAfterTheNextOne`.
+`TestRepeatedAppendCommandWithAKeyAppendsOnce`.
+
+## Why it stays open
+
+Each remaining case has two runs in which the cluster receives the same bytes at the same times.
+
+- `TestKnownBugRepeatedAppendWithoutAKeyIsDuplicated`: a caller loses a response and repeats its append, or it receives
+  the response and appends an equal event, which is legal. The first needs one event, the second two.
+- `TestKnownBugRetryAfterTheKeyWindowAppliesAgain`: a proxy delays a retry beyond the window, or the caller uses the key
+  for a new request after it, which the manual of 2c04144 allows. The first must not apply, the second must. Forbidding
+  the second would need every key for ever, which bounded memory cannot keep.
+
+Entry 1000 covers the order of a write that has timed out.

@@ -10,4 +10,5 @@ gateway, a retried refund had its first status and indexes, but `{}` for its sec
 
 **Cost.** One state read for a keyed write whose result names a seat or a show that does not exist.
 
-**Test.** `TestKeyedRetryHasTheLabelsOfRemovedSeats` failed before.
+**Test.** `TestKeyedRetryHasTheLabelsOfRemovedSeats` failed before. The original case returns its first result on real
+processes.

@@ -45,6 +45,8 @@ type batchGroup struct {
 	hasProbe   bool
 	// hasKeyLookups is the multibatch.Batch.IsKeyLookup of every batch.
 	hasKeyLookups bool
+	// deadlineReduction is the computeDeadlineReduction of every route.
+	deadlineReduction time.Duration
 
 	// The uplink sets these fields.
 	replies       []multibatch.Reply
@@ -92,7 +94,10 @@ func (g *Gateway) getQueueSize() int {
 
 // addBatch adds a valid batch to the open group, and finishes groups at their limits.
 func (g *Gateway) addBatch(batch multibatch.Batch, route route) {
-	if batch.IsKeyLookup != g.openGroup.hasKeyLookups || !g.openGroup.builder.TryAdd(batch) {
+	loggedTime := g.uplink.loggedTime.Load() // It is read first, so that a pause here makes the deadline earlier.
+	deadlineReduction := computeDeadlineReduction(&route)
+	if batch.IsKeyLookup != g.openGroup.hasKeyLookups || deadlineReduction != g.openGroup.deadlineReduction ||
+		!g.openGroup.builder.TryAdd(batch) {
 		g.finishGroup()
 		if !g.openGroup.builder.TryAdd(batch) {
 			panic("gateway: a validated batch does not fit into an empty group")
@@ -100,8 +105,8 @@ func (g *Gateway) addBatch(batch multibatch.Batch, route route) {
 	}
 	group := g.openGroup
 	if len(group.routes) == 0 {
-		group.openTime, group.loggedTime = g.now, g.uplink.loggedTime.Load()
-		group.hasKeyLookups = batch.IsKeyLookup
+		group.openTime, group.loggedTime = g.now, loggedTime
+		group.hasKeyLookups, group.deadlineReduction = batch.IsKeyLookup, deadlineReduction
 	}
 	group.routes = append(group.routes, route)
 	g.observeArrival(group)

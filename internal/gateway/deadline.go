@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
@@ -15,15 +16,24 @@ import (
 // ErrNoKeyLookup refuses a batch with IsKeyLookup while the cluster takes no deadlines.
 var ErrNoKeyLookup = errors.New("the lookup of a key needs rules version 2, which no replica has reported")
 
+// computeDeadlineReduction returns by how much less than multibatch.MaxWriteAge the sender of a batch waits. It is in
+// whole seconds, so that concurrent batches share a pack.
+func computeDeadlineReduction(route *route) time.Duration {
+	if route.submission == nil || route.submission.batch.GetRemainingTime == nil {
+		return 0
+	}
+	return max(multibatch.MaxWriteAge-route.submission.batch.GetRemainingTime().Truncate(time.Second), 0)
+}
+
 func (u *Uplink) computeGroupDeadline(group *batchGroup) multibatch.Deadline {
 	if group.hasKeyLookups {
 		return multibatch.ExpiredDeadline
 	}
 	if group.loggedTime != 0 {
-		return multibatch.ComputeDeadline(group.loggedTime)
+		return multibatch.ComputeDeadline(group.loggedTime - int64(group.deadlineReduction))
 	}
 	if loggedTime := u.loggedTime.Load(); loggedTime != 0 {
-		return multibatch.ComputeDeadline(loggedTime - int64(max(u.now-group.openTime, 0)))
+		return multibatch.ComputeDeadline(loggedTime - int64(max(u.now-group.openTime, 0)+group.deadlineReduction))
 	}
 	return 0
 }
@@ -41,13 +51,15 @@ func (u *Uplink) updateLoggedTime(loggedTime int64) {
 	u.finishPack()
 	for _, pack := range u.packer.packs.GetItems() {
 		if pack.data != nil && pack.sendCount == 0 {
-			multibatch.SetPackDeadline(pack.data, u.computeGroupDeadline(findOldestGroup(pack.groups)))
+			multibatch.SetPackDeadline(pack.data, u.findEarliestDeadline(pack.groups))
 		}
 	}
 }
 
-func findOldestGroup(groups []*batchGroup) *batchGroup {
-	return slices.MinFunc(groups, func(a, b *batchGroup) int { return cmp.Compare(a.openTime, b.openTime) })
+func (u *Uplink) findEarliestDeadline(groups []*batchGroup) multibatch.Deadline {
+	return u.computeGroupDeadline(slices.MinFunc(groups, func(a, b *batchGroup) int {
+		return cmp.Compare(u.computeGroupDeadline(a), u.computeGroupDeadline(b))
+	}))
 }
 
 // getClientStatus makes a client resend an expired request if it still waits for the reply.

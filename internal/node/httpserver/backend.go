@@ -15,6 +15,10 @@ import (
 // ErrKeyNotFound is the cause of the error for a batch with IsKeyLookup whose key no request has used.
 var ErrKeyNotFound = errors.New("the idempotency key is not in use")
 
+// MinWriteTimeout is the shortest timeout of SubmitBatch after which a write can no longer apply. The deadline of a
+// pack is up to 2 s earlier than the timeout, so a shorter one could leave no time for a commit.
+const MinWriteTimeout = 3 * time.Second
+
 // Backend is the gateway: it packs a batch together with those of all other clients.
 type Backend interface {
 	// Submit calls complete exactly once, with the committed reply or an error. Only an error that
@@ -55,6 +59,10 @@ func awaitReply(ctx context.Context, backend Backend, batch multibatch.Batch) (m
 func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) ([]byte, error) {
 	if err := checkBearer(ctx); err != nil {
 		return nil, &logclient.RequestError{Cause: err}
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		deadline = deadline.Add(max(MinWriteTimeout-time.Until(deadline), 0))
+		batch.GetRemainingTime = func() time.Duration { return time.Until(deadline) }
 	}
 	reply, err := awaitReply(ctx, backend, batch)
 	switch {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"time"
 )
 
 const (
@@ -63,6 +64,9 @@ type Batch struct {
 	// IsKeyLookup asks a gateway to send a KindKeyedRequest with ExpiredDeadline, so that it applies and records
 	// nothing. Its status is then StatusExpired unless the key is known. The field is not encoded.
 	IsKeyLookup bool
+	// GetRemainingTime, unless it is nil, returns for how much longer the sender waits for the reply. A gateway then
+	// sets a deadline within that time. The field is not encoded.
+	GetRemainingTime func() time.Duration
 	// Events holds a whole number of events.
 	Events []byte
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func (c caller) checkNoSeatIsHeld(description string) error {
@@ -29,16 +30,29 @@ func TestKnownBugRetryAfterTheKeyWindowAppliesAgain(t *testing.T) {
 	knownbug.ExpectFailure(t, c.checkNoSeatIsHeld("the delayed retry of a keyed hold applied again"))
 }
 
-func TestKnownBugTimedOutWriteAppliesAfterTheNextOne(t *testing.T) {
+// The node cannot recall a pack that it has transmitted.
+func TestKnownBugAbandonedWriteAppliesAfterTheNextOne(t *testing.T) {
 	const body = `{"show":1,"section_id":0,"seat_index":0,"reservation_id":"` + orderID + `"}`
 	cluster := fakecluster.New(t)
-	var delayed multibatch.Batch
-	synctest.Test(t, func(t *testing.T) {
-		stalled := backendFunc(func(batch multibatch.Batch, _ func(multibatch.Reply, error)) { delayed = batch })
-		newCaller(t, stalled).expect(504, holdPath, "hold", body)
-	})
 	c := newCaller(t, cluster)
-	c.expect(404, "POST /v1/operations/release", "release", body)
-	cluster.Execute(delayed)
-	knownbug.ExpectFailure(t, c.checkNoSeatIsHeld("a hold that had timed out applied after its caller's release"))
+	delayed := backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+		// The caller's own timeout ends here, before that of the node.
+		c.expect(404, "POST /v1/operations/release", "release", body)
+		cluster.Submit(batch, complete)
+	})
+	newCaller(t, delayed).send(holdPath, "hold", body)
+	knownbug.ExpectFailure(t, c.checkNoSeatIsHeld("an abandoned hold applied after its caller's release"))
+}
+
+func TestWriteIsNotSentShortlyBeforeItsTimeout(t *testing.T) {
+	cluster := fakecluster.New(t)
+	synctest.Test(t, func(t *testing.T) {
+		resumeTime := time.Now().Add(8 * time.Second)
+		stalled := backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+			time.Sleep(time.Until(resumeTime))
+			cluster.Submit(batch, complete)
+		})
+		newCaller(t, stalled).expect(504, holdPath, "", seatsBody, "not_applied")
+	})
+	require.NoError(t, newCaller(t, cluster).checkNoSeatIsHeld("the refused hold applied"))
 }

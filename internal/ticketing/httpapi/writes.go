@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -138,6 +139,12 @@ func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Even
 	setSender(&batch, s.principal)
 	if err := httpserver.CheckRequestAge(ctx, s.handler.options.RequestTimeout); err != nil {
 		return nil, err
+	}
+	if deadline, _ := ctx.Deadline(); batch.Kind != multibatch.KindQuery && !batch.IsKeyLookup &&
+		time.Until(deadline) < httpserver.MinWriteTimeout &&
+		httpserver.MinWriteTimeout < s.handler.options.RequestTimeout {
+		return nil, &client.RequestError{Cause: fmt.Errorf("the lookups have left less than %v for the write: %w",
+			httpserver.MinWriteTimeout, context.DeadlineExceeded)}
 	}
 	return submitBatch(ctx, s.handler.options.Backend, batch)
 }
