@@ -16,5 +16,4 @@ have the same disks, memory and messages as in a run in which serving loses a sa
 | Replica 0 reboots while 2 is down. | 0 and 2 have sold a seat that 1 missed, and 0 returns with an earlier snapshot. |
 | All lose power, and 2 stays down. | The same, with a reboot of 1. |
 
-**Not built:** merging logs that are damaged at different ops. It is possible, but storage would have to keep records after a
-hole, and recovery would have to serve them. `TestKnownBugLogsThatAreDamagedAtDifferentOpsAreNotMerged` shows it.
+Logs that are damaged at different ops are the subject of entry 1042.

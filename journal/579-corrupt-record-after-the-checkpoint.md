@@ -13,3 +13,10 @@ starting the third replica ends it.
 
 **Test.** `TestMajorityPassesACorruptRecordAfterTheCheckpoint` fails without the fix.
 `TestKnownBugCorruptRecordStopsAMajorityWithUncommittedOps` shows the rest. On real, idle processes the majority serves.
+
+## Why it stays open
+
+The two running replicas hold the effect of the corrupt op only in the primary's memory, mixed with uncommitted ops, so no
+committed state after it can be computed. A fix is left to try, and was not attempted: transfer that state as a tentative checkpoint
+whose installation in the same view is the backup's acknowledgement. It changes the view change and recovery, which assume that
+every checkpoint is committed. No data is lost while the cluster waits.

@@ -16,3 +16,7 @@ because an event log now keeps the ops for repair. With `delete_unarchived_event
 
 The first version of that rewrite marked all dirty chunks as stored, so the next checkpoint lacked them and had a wrong state hash.
 Event log seed 540129 of the simulator found it. The test now also compares the next checkpoint, and fails with that version.
+
+## Why it stays open
+
+The only intact copy of the chunk includes uncommitted ops. The fix that is left to try is that of entry 579; it was not attempted.

@@ -1,14 +1,29 @@
-# 585: An unreadable sector prevents the start, and a corrupt old record stays (open)
+# 585: An unreadable sector prevented the start, and a corrupt old record stayed (partly open)
 
-Found by a model-run review of the code. If a sector of the log after the checkpoint returns `EIO`, every start fails. A corrupt
-record before the checkpoint is never rewritten. Neither loses data while another replica has the op, and the runbook "Damaged disk"
-ends both.
+Found by a model-run review of the code. If a sector of the log after the checkpoint returned `EIO`, every start failed. A corrupt
+record before the checkpoint was never rewritten.
 
-**Cause.** The start returns any read error, and records are never rewritten.
+**Cause.** The start returned any read error, and nothing fetched an op that the log already counted as its own.
 
-**Not fixed.** Treating an unreadable block as a corrupt one would truncate the log there for good. An error that passes, on storage
-that a majority shares, could then destroy acknowledged ops, whereas the failed start keeps them. An old record needs a replacement
-of its whole segment file from a peer. Neither was implemented.
+**Fix.** A failed read marks its segment. The replica requests the op with the existing repair message, checks it against the
+checksums around it, and replaces the file by a patched copy, since a write in place could tear the neighbors. Up to 16 blocks of
+a file count as corrupt if they keep failing between successful reads of that file. Any other error still fails the start: one
+that passes, on storage that a majority shares, must not truncate their logs.
 
-**Test.** `TestKnownBugUnreadableSectorPreventsTheStart` and `TestKnownBugCorruptRecordBeforeTheCheckpointIsNotRepaired` show them.
-`TestEmptyDiskFetchesALogThatEachPeerHasWithAnotherCorruptRecord` checks the runbook's remedy. They were not run on real processes.
+A model-run test of this fix found that the feed answered 410 for a corrupt record, so a consumer lost its offset if each replica had
+one at another op. It now answers 503 until the repair. `TestTailWaitsForTheRepairOfCorruptRecords` failed before that.
+The first version no longer told a cursor that the op was missing, which simulator seed 22154 refused.
+
+**Cost.** A repair writes one segment, and ends the newest one early if the record is there. Nothing scrubs the log, so a record is
+repaired only once the archiver, the feed, a backup or a peer has read it.
+
+**Test.** `TestUnreadableSectorCountsAsDamage` and `TestCorruptRecordBeforeTheCheckpointIsRepaired` showed the two bugs before, as
+tests of known bugs. `TestRepairRestoresAnyCorruptRange`, `TestRepairRefusesAPrepareOfAnotherLog` and
+`TestTransientReadErrorVoidsNoOp` check the limits. `TestCorruptRecordLeavesNoGapInTheArchive` fails on real processes without the repair;
+`EIO` was not run on them.
+
+## Why it stays open
+
+The start still fails if the unreadable block is the first of a file without another record, or if more than 16 are unreadable:
+`TestKnownBugUnreadableOnlyRecordOfAFilePreventsTheStart`. Such a file may be a spare, or the newest segment. A fix is left to try:
+set the file aside, and recover as from an unverified disk.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
@@ -305,9 +304,8 @@ func TestKnownBugCorruptOnlyCheckpointStopsAMajorityWithUncommittedOps(t *testin
 	knownbug.ExpectFailure(t, findStallAfterCorruptChunk(t, 0, false))
 }
 
-func TestKnownBugCorruptRecordBeforeTheCheckpointIsNotRepaired(t *testing.T) {
+func TestCorruptRecordBeforeTheCheckpointIsRepaired(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runScript(t, newRetentionParameters(), func(s *simulation) {
 		node := s.getBackup(s.findPrimary(), 1)
 		op := node.core.GetHeadOp()
@@ -316,11 +314,9 @@ func TestKnownBugCorruptRecordBeforeTheCheckpointIsNotRepaired(t *testing.T) {
 		_, _ = node.storage.Log.Read(op, op, 0) // Lets the replica detect the corruption.
 		s.runFor(livenessTimeout)
 		s.waitForConvergence()
-		if _, violation = node.storage.Log.Read(op, op, 0); !errors.Is(violation, storage.ErrCorrupt) {
-			requireNoError(violation, "read the record")
-		}
+		_, err := node.storage.Log.Read(op, op, 0)
+		requireNoError(err, "read the record")
 	})
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestEmptyDiskFetchesALogThatEachPeerHasWithAnotherCorruptRecord(t *testing.T) {

@@ -65,8 +65,20 @@ func (n *replicaNode) corruptStoredPrepare(prepare *wire.Prepare) {
 	}
 }
 
-func TestKnownBugLogsThatAreDamagedAtDifferentOpsAreNotMerged(t *testing.T) {
+func TestLogsThatAreDamagedAtDifferentOpsAreMerged(t *testing.T) {
 	t.Parallel()
+	if err := findStallAfterDamageAtDifferentOps(t, false); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestKnownBugRestartBeforeTheMergeOfDamagedLogsLosesTheirEnds(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, findStallAfterDamageAtDifferentOps(t, true))
+}
+
+func findStallAfterDamageAtDifferentOps(t *testing.T, isStartedTwice bool) (violation error) {
+	t.Helper()
 	runScript(t, newScriptedParameters(3, 2), func(s *simulation) {
 		startOp := len(s.oracle.log)
 		for range 10 {
@@ -76,15 +88,21 @@ func TestKnownBugLogsThatAreDamagedAtDifferentOpsAreNotMerged(t *testing.T) {
 			node.stop(stopKill)
 			node.disk.damageCount++
 			node.corruptStoredPrepare(s.oracle.log[startOp+1+node.index].prepare)
+			if isStartedTwice {
+				node.start()
+				node.stop(stopKill)
+			}
 		}
 		s.startServers()
 		s.runFor(5 * time.Second)
-		var violation error
 		if s.findPrimary() == nil {
 			violation = errors.New("every op is intact on two disks, and no replica serves:\n" + s.describeNodes())
+			return
 		}
-		knownbug.ExpectFailure(t, violation)
+		s.waitForProgress()
+		s.waitForConvergence()
 	})
+	return violation
 }
 
 // The time oracle fails if the idle time counts as a part of the outage, which logged time then omits.

@@ -116,6 +116,17 @@ func ParseStartMarkerName(name string) (marker StartMarker, isValid bool) {
 	return marker, isParsed && marker.GetName() == name
 }
 
+// FindStartOp returns the Op of the highest StartMarker of historyID, or 0.
+func FindStartOp(archive vfs.FileSystem, historyID wire.HistoryID) (op uint64, err error) {
+	names, err := archive.List()
+	for _, name := range names {
+		if marker, isValid := ParseStartMarkerName(name); isValid && marker.HistoryID == historyID {
+			op = max(op, marker.Op)
+		}
+	}
+	return op, err
+}
+
 // CreateFile durably creates the marker.
 func (m StartMarker) CreateFile(archive vfs.FileSystem) error {
 	return CreateEmptyFile(archive, m.GetName())

@@ -75,7 +75,10 @@ func (l *Log) listArchivedRanges() (archivedOp uint64, err error) {
 // refreshArchivedRanges lists an archive that has a gap again, when that is due.
 func (l *Log) refreshArchivedRanges() (err error) {
 	a := &l.archiver
-	if a.passCount++; len(a.ranges) > 1 && a.passCount%rangeRefreshPassCount == 0 {
+	l.mutex.Lock()
+	a.passCount++
+	l.mutex.Unlock()
+	if len(a.ranges) > 1 && a.passCount%rangeRefreshPassCount == 0 {
 		_, err = l.listArchivedRanges()
 	}
 	return err
@@ -85,5 +88,5 @@ func (l *Log) recordArchivedFile(file ArchiveFile) {
 	l.mutex.Lock()
 	l.archiver.ranges = MergeOpRanges(append(l.archiver.ranges, OpRange{file.FirstOp, file.LastOp}))
 	l.mutex.Unlock()
-	l.setArchivedOp(file.LastOp)
+	l.setArchivedOp(max(l.archiver.archivedOp, file.LastOp))
 }

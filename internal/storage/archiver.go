@@ -44,6 +44,9 @@ type archiver struct {
 	// completePassTime is the start of the last pass that archived all ops that were committed then.
 	completePassTime time.Time
 	isAbandoned      bool
+	passCount        uint64
+	// mountPoint is that of the archive's volume, or "".
+	mountPoint string
 	// gapFirstOp and gapLastOp enclose the ops that were recycled without being archived, or are 0.
 	gapFirstOp, gapLastOp uint64
 
@@ -53,14 +56,13 @@ type archiver struct {
 	directoryID [2]uint64
 	// expectedFirstOp is the first op of the directory that this one has replaced, or 0.
 	expectedFirstOp uint64
-	// mountPoint is that of the archive's volume, or "".
-	mountPoint string
+	// storedMountPoint is that in the file archiveVolumeFileName.
+	storedMountPoint string
 	// nonce distinguishes the temporary files of this Log. It is constant.
 	nonce uint64
 	// markedEnd is the content of this replica's EndMarker.
 	markedEnd   ArchiveEnd
 	isContinued atomic.Bool
-	passCount   uint64
 	// isListed reports that archivedOp was derived from the archive after the last failure.
 	isListed bool
 	// shortFile is the last file if it is below minArchiveFileSize, and otherwise zero.
@@ -158,6 +160,7 @@ func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
 			return fmt.Errorf("open archive directory %s: %w", l.options.Archive, err)
 		}
 	}
+	l.storeArchiveVolume()
 	if err := l.refreshArchivedRanges(); err != nil {
 		return err
 	}
@@ -169,7 +172,7 @@ func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
 		firstOp, lastOp, isSegmentEnd := l.findUnarchivedRange()
 		l.mutex.Unlock()
 		if firstOp == 0 || firstOp > targetOp || !isSegmentEnd && !isPartialAllowed {
-			return errors.Join(l.archiveFinalPrepares(finalPrepares), l.advanceEndMarker())
+			return errors.Join(l.archiveFinalPrepares(finalPrepares), l.advanceEndMarker(), l.fillArchiveGaps())
 		}
 		if err := l.archiveRange(firstOp, lastOp, isSegmentEnd); err != nil {
 			return fmt.Errorf("archive ops %d to %d in %s: %w", firstOp, lastOp, l.options.Archive, err)
@@ -180,14 +183,17 @@ func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
 // openArchive precedes the first write to the archive, and the first after a failure.
 func (l *Log) openArchive() error {
 	a := &l.archiver
-	if a.mountPoint != "" && !vfs.IsMountPoint(a.mountPoint) {
-		return fmt.Errorf("its volume is no longer available at %s", a.mountPoint)
+	if err := l.CheckArchiveVolume(); err != nil {
+		return err
 	}
 	if err := l.findArchivedOp(); err != nil {
 		return err
 	}
 	a.directoryID = cmp.Or(a.directoryID, vfs.GetDirectoryID(l.options.Archive)) // The directory may be new.
-	a.mountPoint = vfs.FindMountPoint(l.options.Archive)
+	mountPoint := vfs.FindMountPoint(l.options.Archive)
+	l.mutex.Lock()
+	a.mountPoint = mountPoint
+	l.mutex.Unlock()
 	if a.passCount == 0 {
 		l.removeForeignPartialFiles()
 	}
@@ -239,8 +245,7 @@ func (l *Log) findUnarchivedRange() (firstOp, lastOp uint64, isSegmentEnd bool) 
 	return 0, 0, false
 }
 
-// archiveRange writes one file. It skips a corrupt record, which the other replicas archive,
-// because waiting for it would fill the disk.
+// archiveRange writes one file. It skips a corrupt record, because no peer may have that op any more.
 func (l *Log) archiveRange(firstOp, lastOp uint64, isSegmentEnd bool) error {
 	a := &l.archiver
 	replaced := a.shortFile
@@ -254,7 +259,7 @@ func (l *Log) archiveRange(firstOp, lastOp uint64, isSegmentEnd bool) error {
 	case errors.Is(err, ErrCorrupt) && startOp < firstOp:
 		return nil // replaced stays, and the next file starts at firstOp.
 	case errors.Is(err, ErrCorrupt):
-		l.setArchivedOp(firstOp)
+		l.skipCorruptRecord(firstOp)
 		return nil
 	case err != nil:
 		return err

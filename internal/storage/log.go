@@ -26,6 +26,8 @@ type Log struct {
 	options    Options
 	// getHistoryID is Storage.GetHistoryID.
 	getHistoryID func() wire.HistoryID
+	// checkpoints is nil in a log that is not opened.
+	checkpoints *Checkpoints
 
 	buffers writeBufferPool
 	// syncs is nil without Options.UseGoroutines.
@@ -111,9 +113,10 @@ func (s *Storage) newLog(scan *logScan) *Log {
 
 // openLog continues a scanned log in a new segment, which voids everything
 // after the recovered head for good.
-func (s *Storage) openLog(scan *logScan) (*Log, error) {
+func (s *Storage) openLog(scan *logScan, checkpoints *Checkpoints) (*Log, error) {
 	fileSystem, options := s.fileSystem, s.options
 	l := s.newLog(scan)
+	l.checkpoints = checkpoints
 	l.options.selectSegmentSize(l.getRetentionBytes(), fileSystem.GetBlockSize())
 	if options.UseGoroutines {
 		l.syncs = &syncMeter{}

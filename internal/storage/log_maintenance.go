@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -50,6 +51,8 @@ type logMaintenance struct {
 	recordedExtent logExtent
 	// storedGap is the content of the file archiveGapFileName.
 	storedGap archiveGap
+	// repairPrepares is the latest argument of RepairRecords, until repairSegment takes it.
+	repairPrepares []*wire.Prepare
 	// releaseTime is when the maintenance last deleted or shortened a file. It is zero without Options.UseGoroutines.
 	releaseTime time.Time
 
@@ -63,7 +66,7 @@ func (l *Log) initializeMaintenance(scan *logScan) (err error) {
 		return err
 	}
 	l.maintenance.extentFile.clusterID = l.identity.ClusterID
-	if err := l.loadArchiveGap(); err != nil {
+	if err := errors.Join(l.loadArchiveGap(), l.loadArchiveVolume(), l.removeRepairFile()); err != nil {
 		return err
 	}
 	if l.options.UseGoroutines {
@@ -143,6 +146,7 @@ func (l *Log) wakeMaintenance() {
 // and only lets the log grow, so it is reported in the status.
 func (l *Log) runMaintenance() {
 	var err, recordErr error
+	repairErr := l.repairSegment()
 	for hasProgressed, hasErased := true, false; hasProgressed && !l.isStopping(); {
 		// A retired file counts neither as log nor as free space, so a measurement would retire further segments.
 		if !hasErased && !l.isSpaceReleasePending() {
@@ -162,7 +166,7 @@ func (l *Log) runMaintenance() {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.maintenance.lastError = errors.Join(err, recordErr)
+	l.maintenance.lastError = errors.Join(err, recordErr, repairErr)
 }
 
 // isSpaceReleasePending reports whether the file system may not count the last freed blocks as available yet.

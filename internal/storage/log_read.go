@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"syscall"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -91,6 +92,9 @@ func (l *Log) readRecords(firstOp, lastOp uint64, maxBytes int) ([]*wire.Prepare
 		}
 		l.mutex.Lock()
 		isCurrent := l.findSegment(firstOp) == segment
+		if errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) {
+			segment.recordCorruption(firstOp)
+		}
 		l.mutex.Unlock()
 		if isCurrent {
 			return nil, fmt.Errorf("read op %d from %s: %w", firstOp, getSegmentName(segment.fileNumber), err)
@@ -142,14 +146,16 @@ func (l *Log) selectEntries(segment *segment, firstOp, lastOp uint64, maxBytes i
 	defer l.mutex.Unlock()
 	if !segment.isIndexed {
 		l.mutex.Unlock()
-		data, err := vfs.ReadFile(l.fileSystem, getSegmentName(segment.fileNumber), nil)
+		data, err := readSegmentFile(l.fileSystem, segment.fileNumber, nil)
 		content := parseSegment(data, segment.segmentDescriptor)
 		l.mutex.Lock()
 		if err != nil {
 			return nil, err
 		}
 		l.indexLoadCount++
-		segment.index, segment.isIndexed = content.index, true
+		if !segment.isIndexed { // A concurrent repair has a later index.
+			segment.index, segment.isIndexed = content.index, true
+		}
 		segment.indexExpiry = l.indexLoadCount + maxLoadedIndexCount
 	}
 	entries := segment.index[min(firstOp-segment.firstOp, uint64(len(segment.index))):]

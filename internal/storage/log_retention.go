@@ -90,6 +90,21 @@ func (l *Log) hasUnarchivedOps(s *segment) bool {
 	return s.lastOp >= max(s.firstOp, l.archiver.archivedOp+1)
 }
 
+// isAwaitingArchive reports whether Options.KeepsUnarchivedOps keeps the oldest segment. A replaced replica and a
+// replay reach the unarchived ops only from a checkpoint before them, so the ops after that one stay too. The caller
+// holds mutex.
+func (l *Log) isAwaitingArchive() bool {
+	oldest, archivedOp := l.segments[0], l.archiver.archivedOp
+	if !l.options.KeepsUnarchivedOps || l.hasUnarchivedOps(oldest) {
+		return l.options.KeepsUnarchivedOps
+	}
+	if l.checkpoints == nil || archivedOp >= l.committedOp || l.checkpoints.FindOldest(archivedOp+1) == nil {
+		return false
+	}
+	base := l.checkpoints.FindOldest(oldest.lastOp)
+	return oldest.firstOp <= oldest.lastOp && (base == nil || base.Head.Op > archivedOp)
+}
+
 // shouldRetireOldest reports whether a log of segmentBytes exceeds its retention, and may lose its oldest segment
 // once a checkpoint covers that. The caller holds mutex.
 func (l *Log) shouldRetireOldest(segmentBytes int64) bool {
@@ -97,11 +112,15 @@ func (l *Log) shouldRetireOldest(segmentBytes int64) bool {
 	if l.options.UseGoroutines {
 		totalBytes += maxSpareCount * int64(l.options.SegmentSize)
 	}
-	if totalBytes <= l.getRetentionBytes() {
+	awaitsRepair := l.archiver.passCount < l.segments[0].repairEndPassCount &&
+		(l.diskLimitBytes == 0 || totalBytes <= l.diskLimitBytes || l.options.KeepsUnarchivedOps)
+	if totalBytes <= l.getRetentionBytes() || awaitsRepair {
 		return false
 	}
-	return !l.hasUnarchivedOps(l.segments[0]) ||
-		!l.options.KeepsUnarchivedOps && (l.options.Archive == nil || l.mustSkipArchiving(totalBytes))
+	if l.options.KeepsUnarchivedOps {
+		return !l.isAwaitingArchive()
+	}
+	return !l.hasUnarchivedOps(l.segments[0]) || l.options.Archive == nil || l.mustSkipArchiving(totalBytes)
 }
 
 // retireSegments removes the oldest segments from the log while it exceeds the retention.
@@ -125,7 +144,7 @@ func (l *Log) retireSegments() {
 		l.updateOldestReadable()
 	}
 	l.space.IsOverDiskLimit = l.diskLimitBytes != 0 && total > l.diskLimitBytes
-	awaitsArchive := l.options.KeepsUnarchivedOps && l.hasUnarchivedOps(l.segments[0])
+	awaitsArchive := l.isAwaitingArchive()
 	l.space.IsNearDiskLimit = l.diskLimitBytes != 0 && total > l.diskLimitBytes/4*3 && !awaitsArchive
 	l.space.IsFull = l.space.IsOverDiskLimit && awaitsArchive
 	for _, segment := range l.segments[:max(0, len(l.segments)-maxIndexedSegmentCount)] {
@@ -158,8 +177,13 @@ func (s *Storage) deleteExcessSegments() error {
 		l.reclaimableOp = state.Checkpoint.Head.Op
 	}
 	s.historyID.Store(new(state.Metadata.HistoryID))
-	l.archiveOldestSegments()
-	l.retireSegments()
+	if err := l.loadArchiveVolume(); err != nil {
+		return err
+	}
+	if len(l.segments) > 0 {
+		l.archiveOldestSegments()
+		l.retireSegments()
+	}
 	for _, number := range l.maintenance.retiredFileNumbers {
 		if err := cmp.Or(s.fileSystem.Remove(getSegmentName(number)), s.fileSystem.SyncDirectory()); err != nil {
 			return err

@@ -2,8 +2,10 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -115,7 +117,7 @@ func (s *logScan) correctStaleStarts(segments []*segment) error {
 // readNewestSegment returns the segment with the highest sequence among all
 // records of a file. The sequence is 0 if there is no record.
 func (s *logScan) readNewestSegment(fileNumber uint32) (_ *segment, err error) {
-	if s.buffer, err = vfs.ReadSyncedFile(s.fileSystem, getSegmentName(fileNumber), s.buffer); err != nil {
+	if s.buffer, err = readSyncedSegmentFile(s.fileSystem, fileNumber, s.buffer); err != nil {
 		return nil, err
 	}
 	var newest segmentDescriptor
@@ -143,6 +145,12 @@ func (s *logScan) readFirstRecord(fileNumber uint32, clusterID wire.ClusterID) (
 	defer vfs.CloseFile(file)
 	buffer := vfs.AllocateBuffer(recordHeaderSize, s.fileSystem.GetBlockSize())
 	byteCount, err := file.Read(buffer, 0)
+	if errors.Is(err, syscall.EIO) {
+		// Only another record can identify the file. Without one it must not count as unused, which erases it.
+		if newest, readErr := s.readNewestSegment(fileNumber); readErr == nil && newest.sequence > 0 {
+			return nil, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -262,7 +270,7 @@ func readSegments(fileSystem vfs.FileSystem, segments []*segment, useGoroutines 
 		var buffer []byte
 		return func(index int) (err error) {
 			descriptor := segments[index].segmentDescriptor
-			if buffer, err = vfs.ReadSyncedFile(fileSystem, getSegmentName(descriptor.fileNumber), buffer); err == nil {
+			if buffer, err = readSyncedSegmentFile(fileSystem, descriptor.fileNumber, buffer); err == nil {
 				contents[index] = parseSegment(buffer, descriptor)
 			}
 			return err

@@ -27,6 +27,10 @@ type segment struct {
 	isIndexed bool
 	// indexExpiry is the value of Log.indexLoadCount from which the index of an old segment may be dropped.
 	indexExpiry uint64
+	// corruptOp is where the next repair starts, or 0.
+	corruptOp uint64
+	// repairEndPassCount is the archiver.passCount at which the archive stops waiting for a repair, or 0.
+	repairEndPassCount uint64
 }
 
 // indexEntry locates one record. A size of 0 means that its header is unreadable.

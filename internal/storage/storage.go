@@ -98,6 +98,8 @@ type Recovered struct {
 	// Damage is nil unless this Open found some. Damage from an earlier Open
 	// remains in Metadata until the replica clears it.
 	Damage *Damage
+	// Salvaged holds, in order, intact prepares that Damage has separated from Headers. They are not durable.
+	Salvaged []*wire.Prepare
 }
 
 // Damage describes data that was provably synced but is unreadable.
@@ -166,6 +168,9 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 	if err != nil {
 		return err
 	}
+	if state.Salvaged, err = state.log.salvagePrepares(); err != nil {
+		return err
+	}
 	s.metadataFile, s.secret = state.metadataFile, cmp.Or(state.secret, s.options.Secret, drawSecret())
 	s.historyID.Store(new(state.Metadata.HistoryID))
 	if state.Damage != nil || !state.metadataFile.areCopiesEqual {
@@ -178,7 +183,7 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 	if err != nil {
 		return err
 	}
-	log, err := s.openLog(state.log)
+	log, err := s.openLog(state.log, checkpoints)
 	if err != nil {
 		checkpoints.close()
 		return err

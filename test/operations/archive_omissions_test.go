@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -54,7 +53,15 @@ func (d *deployment) waitForLoggedText(id config.NodeID, text string) (path stri
 	return path, offset
 }
 
-func TestKnownBugCorruptRecordLeavesAGapInTheArchive(t *testing.T) {
+func (d *deployment) corruptLoggedText(id config.NodeID, text string) {
+	path, offset := d.waitForLoggedText(id, text)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(d.t, err)
+	_, err = file.WriteAt([]byte{^text[0]}, int64(offset))
+	require.NoError(d.t, errors.Join(err, file.Sync(), file.Close()))
+}
+
+func TestCorruptRecordLeavesNoGapInTheArchive(t *testing.T) {
 	t.Parallel()
 	// The archive cannot be created while its parent is a file.
 	volume := filepath.Join(t.TempDir(), "volume")
@@ -66,19 +73,17 @@ func TestKnownBugCorruptRecordLeavesAGapInTheArchive(t *testing.T) {
 	d.runAppend(0, strings.Repeat("padding to a later block\n", 1000))
 	d.appendTextEvent("last record")
 	d.waitForLoggedText(id, "last record")
-	path, offset := d.waitForLoggedText(id, "corrupt record")
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	require.NoError(t, err)
-	_, err = file.WriteAt([]byte("C"), int64(offset))
-	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+	d.corruptLoggedText(id, "corrupt record")
 	require.NoError(t, os.Remove(volume))
 	d.waitUntilCommitsAreArchived()
 
 	d.runCommand(0, "verify", d.cluster.ArchiveDirectory)
-	var violation error
-	if output, exitCode := runPacklog(t, d.directory, "verify", d.cluster.GetArchiveDirectory(0)); exitCode != 0 {
-		requireText(t, output, "no file holds ops")
-		violation = fmt.Errorf("the archive of %s lacks an op that its peers have:\n%s", id, output)
-	}
-	knownbug.ExpectFailure(t, violation)
+	waitUntil(t, func() error {
+		if output, exitCode := runPacklog(t, d.directory, "verify", d.cluster.GetArchiveDirectory(0)); exitCode != 0 {
+			return fmt.Errorf("the archive of %s lacks an op that its peers have:\n%s", id, output)
+		}
+		return nil
+	})
+	d.terminateNode(id)
+	d.runCommand(0, "verify", d.getDataDirectory(id))
 }

@@ -109,7 +109,8 @@ func TestRestoredHistoryNeedsNoArchivedCheckpoint(t *testing.T) {
 
 func TestRestoredEventLogServesEarlierEventsFromItsNewArchive(t *testing.T) {
 	t.Parallel()
-	oldArchive, newArchive, backupPath := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
+	oldArchive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
+	newArchive := filepath.Join(filepath.Dir(backupPath), "archive")
 	first := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+oldArchive)
 	first.runCommand(0, "backup", backupPath)
 	expectedLine := first.runCommand(0, "tail", "--from", first.appendTextEvent("earlier"))

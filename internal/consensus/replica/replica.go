@@ -68,6 +68,8 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 	switch message.Type {
 	case wire.PeerCompactPrepare:
 		r.assembler.handleCompactPrepare(message)
+	case wire.PeerRepairResponse:
+		r.repairCorruptRecords(message)
 	case wire.PeerRequestPacks:
 		r.sender.handleRequestPacks(message)
 	case wire.PeerPacks:
@@ -122,6 +124,8 @@ func (r *Replica) Tick() {
 	r.Storage.Log.SetExpectedBytes(int64(r.execution.statistics.SessionCount) * expectedBytesPerSession)
 	r.Storage.Log.MarkCommitted(r.protocol.GetCommittedHeader().GetPosition())
 	r.checkpointForSpace()
+	r.requestCorruptRecord()
+	r.appendSalvagedPrepares()
 	r.transfer.renewLease()
 	r.transfer.expireRequests()
 	r.comparison.compareStateHashes(r.checkpoints.latest)

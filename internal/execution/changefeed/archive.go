@@ -40,9 +40,11 @@ type archivedCheckpoint struct {
 type archiveListing struct {
 	coverage
 	// own describes this replica's archive alone, with the ops that it has yet to receive from the log.
-	own  coverage
-	logs []archivedLog
-	time time.Time
+	own coverage
+	// startOp is the highest storage.StartMarker in this replica's archive.
+	startOp uint64
+	logs    []archivedLog
+	time    time.Time
 	// openCount, historyID, lineage and latest, the replica's checkpoint, are those before the listing.
 	openCount uint64
 	historyID wire.HistoryID
@@ -130,6 +132,12 @@ func (a *archive) list() (*archiveListing, error) {
 		logs, logErr := storage.ListArchive(directory)
 		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
 		err := cmp.Or(checkpointErr, logErr)
+		if index == 0 && err == nil { // A prune creates its marker before it deletes a checkpoint.
+			listing.startOp, err = storage.FindStartOp(directory, listing.historyID)
+		}
+		if index == 0 && !isReadFailure(err) { // The check has no timeout, so it follows a call that has one.
+			err = cmp.Or(store.Log.CheckArchiveVolume(), err)
+		}
 		switch {
 		case index == 0 && (isReadFailure(err) || err != nil && (log.ArchivedOp > 0 || log.ArchiveError != "")):
 			return nil, err

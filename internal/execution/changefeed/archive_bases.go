@@ -21,7 +21,7 @@ func (a *archive) findUnarchivedBases() (manifests []*storage.Manifest) {
 		own.ranges = []opRange{newOpenRange(1)}
 	}
 	for _, manifest := range append(checkpoints.GetRetained(), checkpoints.GetLatest()) {
-		if manifest == nil || len(own.findBases(manifest.Head.Op+1)) > 0 {
+		if manifest == nil || manifest.Head.Op < a.getListing().startOp || len(own.findBases(manifest.Head.Op+1)) > 0 {
 			continue
 		}
 		extended := own.join(coverage{bases: []replayBase{{op: manifest.Head.Op}}})

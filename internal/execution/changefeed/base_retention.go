@@ -61,7 +61,9 @@ func (b *baseRetention) retainLatestIfDue() error {
 	_, storedSize := latest.SumChunkSizes()
 	baseCount := min(max(b.budget.getShareBytes()/max(storedSize, 1), minBaseCount), maxBaseCount)
 	distanceBytes := log.GetBytesFrom(previousOp + 1)
-	if previousOp+1 >= log.GetOldestOp() && distanceBytes < b.getMinLogBytes()/baseCount {
+	// Such a log may be recycled up to latest before the next checkpoint is committed, and the archive may then fail.
+	mayBecomeRequired := log.KeepsUnarchivedOps() && b.archive.options.Archive != nil
+	if !mayBecomeRequired && previousOp+1 >= log.GetOldestOp() && distanceBytes < b.getMinLogBytes()/baseCount {
 		return nil
 	}
 	if len(retained) >= 2*maxBaseCount && previousOp != latest.Head.Op {

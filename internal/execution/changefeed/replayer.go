@@ -28,6 +28,9 @@ const (
 	memoryCheckBytes = 1 << 20
 )
 
+// ErrAwaitingRepair accompanies storage.ErrNotRetained if a peer may still supply the missing op.
+var ErrAwaitingRepair = errors.New("a corrupt log record awaits its repair")
+
 // replayer executes committed prepares on a second copy of the state.
 type replayer struct {
 	feed           *Feed
@@ -217,6 +220,8 @@ func (f *Feed) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 		return prepares, nil
 	case isReadFailure(err):
 		return nil, err
+	case errors.Is(err, storage.ErrCorrupt):
+		archiveErr = fmt.Errorf("%w: %w", ErrAwaitingRepair, archiveErr)
 	}
 	return nil, fmt.Errorf("%w; %s", archiveErr, err.Error())
 }

@@ -205,7 +205,7 @@ func (h *replicaHost) forgetConsumer(request *http.Request, output io.Writer) er
 func getHistoryStatusCode(err error) int {
 	_, isNumberError := errors.AsType[*strconv.NumError](err)
 	switch {
-	case errors.Is(err, storage.ErrNotRetained):
+	case errors.Is(err, storage.ErrNotRetained) && !errors.Is(err, changefeed.ErrAwaitingRepair):
 		return http.StatusGone
 	case errors.Is(err, changefeed.ErrInvalidStart) || isNumberError:
 		return http.StatusBadRequest

@@ -68,22 +68,19 @@ func (h *ArchivedHistory) findFilesBefore(op uint64) (files []ObsoleteFile) {
 	return files
 }
 
-// DeleteFiles first gives the kept ops a base: the backup's checkpoint or, on a full volume, an earlier one, for
-// which it reduces Files. It then records the new start, so that a lagging replica does not archive the deleted ops.
+// DeleteFiles first gives the kept ops a base, which may reduce Files. It then records the new start, so that a
+// lagging replica does not archive the deleted ops.
 func (p *PrunePlan) DeleteFiles() error {
-	if len(p.Files) == 0 {
+	history := p.history
+	firstOp, nextOp := history.Files[0].FirstOp, p.checkpoint.Op+1
+	if len(p.Files) == 0 && (firstOp > nextOp || len(history.findBases(firstOp, nextOp)) > 0) {
 		return nil
 	}
-	history, startOp := p.history, p.checkpoint.Op
-	if err := p.archiveCheckpoint(); errors.Is(err, vfs.ErrNoSpace) {
-		startOp = history.findCommonBaseOp(startOp)
-		if p.Files = history.findFilesBefore(startOp); len(p.Files) == 0 {
-			return err
-		}
-	} else if err != nil {
+	if err := history.createOriginMarkers(); err != nil {
 		return err
 	}
-	if err := history.createOriginMarkers(); err != nil {
+	startOp, err := p.provideBase()
+	if err != nil {
 		return err
 	}
 	files := p.Files
@@ -96,6 +93,28 @@ func (p *PrunePlan) DeleteFiles() error {
 		}
 		files = slices.Concat(files, history.startMarkers)
 	}
+	return removeFiles(files)
+}
+
+// provideBase returns the op of the backup's checkpoint, which it archives, or on a full volume that of an earlier
+// base. If there is none, it frees the space first: the backup holds the base meanwhile.
+func (p *PrunePlan) provideBase() (op uint64, err error) {
+	if err := p.archiveCheckpoint(); !errors.Is(err, vfs.ErrNoSpace) {
+		return p.checkpoint.Op, err
+	}
+	op = p.history.findCommonBaseOp(p.checkpoint.Op)
+	if files := p.history.findFilesBefore(op); len(files) > 0 {
+		p.Files = files
+		return op, nil
+	}
+	if err := errors.Join(removeFiles(p.Files), p.archiveCheckpoint()); err != nil {
+		return 0, fmt.Errorf("%w; keep the backup, free space and repeat the prune, which makes the changes after "+
+			"op %d readable again", err, p.checkpoint.Op)
+	}
+	return p.checkpoint.Op, nil
+}
+
+func removeFiles(files []ObsoleteFile) error {
 	for _, file := range files {
 		if err := file.Directory.Remove(file.Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // findArchive returns the archive of the history to restore, which has no files if the backup suffices. It fails if
@@ -49,7 +53,8 @@ func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
 			history.checkIsComplete(histories, 0, o.StopPoint))
 	case o.LastOp != 0 && o.LastOp <= header.LastOp: // An op within the backup needs no archive.
 	case hasFiles && history.getLastOp() >= header.LastOp:
-		return history, history.checkIsComplete(histories, header.LastOp, o.StopPoint)
+		return history, cmp.Or(history.checkIsComplete(histories, header.LastOp, o.StopPoint),
+			o.checkArchiveIsMounted(historyID))
 	case hasFiles:
 		return nil, fmt.Errorf("%w; %s", newOutdatedArchiveError(header), hint)
 	case configured != "":
@@ -62,6 +67,25 @@ func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
 			header.ClusterID, hint)
 	}
 	return history, nil
+}
+
+// checkArchiveIsMounted fails if archive_directory may hide later ops. A cluster that leaves a failed archive for it
+// cannot record that in the end markers of the failed one.
+func (o *RestoreOptions) checkArchiveIsMounted(historyID wire.HistoryID) error {
+	if o.Cluster.ArchiveDirectory == "" || o.LastOp != 0 || !o.HistoryID.IsZero() {
+		return nil
+	}
+	path := o.Cluster.ArchiveDirectory
+	entries, err := os.ReadDir(path)
+	for errors.Is(err, fs.ErrNotExist) && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+		entries, err = os.ReadDir(path)
+	}
+	if err == nil && len(entries) == 0 && !vfs.IsMountPoint(path) {
+		return fmt.Errorf("archive_directory may be on a volume that is not mounted, since %s is empty; mount it or, "+
+			"if the old cluster never archived there, pass --history %s", path, historyID)
+	}
+	return nil
 }
 
 func newOutdatedArchiveError(header Header) error {

@@ -92,15 +92,20 @@ func AlignUp[T int | int64](value T, blockSize int) T {
 // ReadSyncedFile is ReadFile for recovery. It syncs first, because a killed
 // process may have left writes that are visible but not durable.
 func ReadSyncedFile(fileSystem FileSystem, name string, buffer []byte) ([]byte, error) {
-	file, err := fileSystem.Open(name, false)
-	if err != nil {
-		return nil, err
-	}
-	defer CloseFile(file)
-	if err := file.Sync(); err != nil {
+	if err := SyncFile(fileSystem, name); err != nil {
 		return nil, err
 	}
 	return ReadFile(fileSystem, name, buffer)
+}
+
+// SyncFile makes all earlier writes to a file durable.
+func SyncFile(fileSystem FileSystem, name string) error {
+	file, err := fileSystem.Open(name, false)
+	if err != nil {
+		return err
+	}
+	defer CloseFile(file)
+	return file.Sync()
 }
 
 // ReadFile returns the content of a file in buffer, or in a new buffer if

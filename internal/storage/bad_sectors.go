@@ -1,0 +1,94 @@
+package storage
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
+
+const (
+	// maxBadBlockCount bounds the unreadable blocks of one file that count as corruption.
+	maxBadBlockCount = 16
+	// badBlockRetryCount is the number of rounds in which each of them must fail again.
+	badBlockRetryCount = 8
+)
+
+// readSegmentFile is vfs.ReadFile with zeros in place of bad sectors, which makes their records corrupt. A start voids
+// the log after such a record, so an error that may pass, or that affects the whole device, is returned instead.
+func readSegmentFile(fileSystem vfs.FileSystem, fileNumber uint32, buffer []byte) ([]byte, error) {
+	data, err := vfs.ReadFile(fileSystem, getSegmentName(fileNumber), buffer)
+	if !errors.Is(err, syscall.EIO) {
+		return data, err
+	}
+	file, openErr := fileSystem.Open(getSegmentName(fileNumber), false)
+	if openErr != nil {
+		return nil, err
+	}
+	defer vfs.CloseFile(file)
+	size, sizeErr := file.GetSize()
+	if sizeErr != nil || size == 0 {
+		return nil, err
+	}
+	reader := sectorReader{file: file, blockSize: fileSystem.GetBlockSize(), intactOffset: -1}
+	data = vfs.GrowBuffer(data, int(size), reader.blockSize)
+	if !reader.tryReadRange(data, 0) || !reader.confirmBadBlocks() {
+		return nil, err
+	}
+	return data[:size], nil
+}
+
+// readSyncedSegmentFile is readSegmentFile for recovery, as vfs.ReadSyncedFile is. A failed sync is never corruption.
+func readSyncedSegmentFile(fileSystem vfs.FileSystem, fileNumber uint32, buffer []byte) ([]byte, error) {
+	if err := vfs.SyncFile(fileSystem, getSegmentName(fileNumber)); err != nil {
+		return nil, err
+	}
+	return readSegmentFile(fileSystem, fileNumber, buffer)
+}
+
+// sectorReader finds the unreadable blocks of a file.
+type sectorReader struct {
+	file       vfs.File
+	blockSize  int
+	badOffsets []int64
+	// intactOffset is that of a readable block, or -1.
+	intactOffset int64
+}
+
+// tryReadRange bisects a range that fails with EIO. It reports false after another error or maxBadBlockCount.
+func (r *sectorReader) tryReadRange(buffer []byte, offset int64) (isRead bool) {
+	switch _, err := r.file.Read(buffer, offset); {
+	case err == nil:
+		r.intactOffset = offset
+		return true
+	case !errors.Is(err, syscall.EIO):
+		return false
+	case len(buffer) == r.blockSize:
+		clear(buffer)
+		r.badOffsets = append(r.badOffsets, offset)
+		return len(r.badOffsets) <= maxBadBlockCount
+	}
+	middle := vfs.AlignUp(len(buffer)/2, r.blockSize)
+	return r.tryReadRange(buffer[:middle], offset) && r.tryReadRange(buffer[middle:], offset+int64(middle))
+}
+
+// confirmBadBlocks reports whether there are badOffsets, and they keep failing between successful reads of the file.
+func (r *sectorReader) confirmBadBlocks() bool {
+	if len(r.badOffsets) == 0 || r.intactOffset < 0 {
+		return false
+	}
+	block := vfs.AllocateBuffer(r.blockSize, r.blockSize)
+	for round := range badBlockRetryCount {
+		for _, offset := range r.badOffsets {
+			if _, err := r.file.Read(block, offset); err == nil {
+				return false
+			}
+		}
+		for range 1 + round { // No periodic fault matches this sequence.
+			if _, err := r.file.Read(block, r.intactOffset); err != nil {
+				return false
+			}
+		}
+	}
+	return true
+}

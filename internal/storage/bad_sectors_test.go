@@ -1,0 +1,108 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// badSectorDisk fails each read of the file name that includes offset.
+type badSectorDisk struct {
+	vfs.FileSystem
+	name   string
+	offset int64
+}
+
+type badSectorFile struct {
+	vfs.File
+	offset int64
+}
+
+func (d badSectorDisk) Open(name string, create bool) (vfs.File, error) {
+	file, err := d.FileSystem.Open(name, create)
+	if err != nil || name != d.name {
+		return file, err
+	}
+	return badSectorFile{file, d.offset}, nil
+}
+
+func (f badSectorFile) Read(buffer []byte, offset int64) (int, error) {
+	if offset <= f.offset && f.offset < offset+int64(len(buffer)) {
+		return 0, syscall.EIO
+	}
+	return f.File.Read(buffer, offset)
+}
+
+func TestUnreadableSectorCountsAsDamage(t *testing.T) {
+	for op := uint64(40); op <= 60; op++ {
+		fileSystem, storage, prepares := createLog(t, 1, 100)
+		name := getSegmentName(storage.Log.findSegment(op).fileNumber)
+		disk := badSectorDisk{fileSystem, name, int64(storage.Log.findEntry(op).offset)}
+		require.NoError(t, storage.Close())
+		storage = openStorage(t, disk, testOptions)
+		requireRecovered(t, storage, prepares[:op-1], true)
+		if salvaged := storage.Recovered.Salvaged; !slices.Equal(getHeaders(salvaged), getHeaders(prepares[op:])) {
+			t.Fatalf("salvaged %d prepares, expected those after op %d", len(salvaged), op)
+		}
+	}
+}
+
+// unreliableDisk fails the reads of the file name that isFailing selects.
+type unreliableDisk struct {
+	vfs.FileSystem
+	name      string
+	isFailing func() bool
+}
+
+type unreliableFile struct {
+	vfs.File
+	isFailing func() bool
+}
+
+func (d unreliableDisk) Open(name string, create bool) (vfs.File, error) {
+	file, err := d.FileSystem.Open(name, create)
+	if err != nil || name != d.name {
+		return file, err
+	}
+	return unreliableFile{file, d.isFailing}, nil
+}
+
+func (f unreliableFile) Read(buffer []byte, offset int64) (int, error) {
+	if f.isFailing() {
+		return 0, syscall.EIO
+	}
+	return f.File.Read(buffer, offset)
+}
+
+func TestTransientReadErrorVoidsNoOp(t *testing.T) {
+	for seed := range uint64(300) {
+		fileSystem, storage, prepares := createLog(t, 1, 100)
+		name := getSegmentName(storage.Log.findSegment(50).fileNumber)
+		require.NoError(t, storage.Close())
+		random, readCount := newRandom(seed), uint64(0)
+		isFailing := func() bool {
+			readCount++
+			return []bool{random.IntN(2) == 0, readCount%2 == 0, readCount > seed%2 && readCount <= seed/3}[seed%3]
+		}
+		if storage, err := Open(unreliableDisk{fileSystem, name, isFailing}, testIdentity, testOptions); err == nil {
+			require.NoError(t, storage.Close())
+		}
+		requireRecovered(t, openStorage(t, fileSystem, testOptions), prepares, false)
+	}
+}
+
+func TestKnownBugUnreadableOnlyRecordOfAFilePreventsTheStart(t *testing.T) {
+	fileSystem, _, _ := createLog(t, 1, 10)
+	name := getSegmentName(reopenAfterPowerLoss(t, fileSystem).Log.getNewestDescriptor().fileNumber)
+	fileSystem.LosePower()
+	_, err := Open(badSectorDisk{fileSystem, name, 0}, testIdentity, testOptions)
+	if !errors.Is(err, syscall.EIO) {
+		require.NoError(t, err)
+	}
+	knownbug.ExpectFailure(t, err)
+}
