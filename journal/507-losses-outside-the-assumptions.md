@@ -1,12 +1,30 @@
-# 507: Three losses that the assumptions exclude (open)
+# 507: Three losses that the assumptions exclude (partly open)
 
-**Found by** a model-run review of the guarantees. Each is now shown by a scripted test of the protocol.
+**Found by** a model-run review of the guarantees. Each is shown by a scripted test of the protocol.
 
-| Case | Why it stays | Test |
+## Fixed: a state transfer replaced a diverged log
+
+After trust in an old disk, the only replica with the lost ops returned. Its peers had recycled the conflicting op, so it installed their checkpoint.
+
+**Cause.** Only a prepare could show a conflict with a peer that was ahead, and a state transfer fetches none.
+
+**Fix.** Each replica keeps the first op of 64 views in its metadata: those that follow a trust, and the latest. They determine which prepares
+of a view are committed. Heartbeats carry them, and a replica whose commit contradicts one exits as a diverged replica, with its log intact.
+
+**Cost.** 2,560 bytes of metadata, which earlier releases ignore, and one more write of it per view change. A heartbeat to a lagging peer has up
+to 120 more bytes, and one every 5 s has all entries. A replica of 2c04144 neither sends nor reads them.
+
+**Test.** `TestStateTransferDoesNotReplaceADivergedLog`. Its first case was the expected failure.
+
+## Why it stays open
+
+In each row the running majority has the same disks, memory and messages in both runs, and must serve in the first.
+
+| Harmless run | Run that loses an op | Test |
 | --- | --- | --- |
-| A machine is restored with its memory | The process and a lagging peer see what they see after a pause, from which they must resume. It also repeats nonces; fresh ones would not prevent the loss. | `TestKnownBugMachineRestoredWithItsMemoryForgetsAnOp` |
-| An old process resumes beside another old disk | The two are a majority, and nothing of the later run has reached either. | `TestKnownBugResumedProcessBesideAnOldDiskForgetsAnOp` |
-| After trust in an old disk, a state transfer replaces the only log with the lost ops | The peers have recycled the conflicting op. Detection needs the last op of every view in the replicated state, which was not built. | `TestKnownBugStateTransferReplacesADivergedLog` |
+| Replica 0 is killed or paused, and returns beside 2 while 1 is down. | In between, 0 has committed an op with 1, and its machine was restored with its memory. Fresh nonces would not help: 2 has seen nothing. | `TestKnownBugMachineRestoredWithItsMemoryForgetsAnOp` |
+| Replica 0 pauses and 1 is killed. They return while 2 is down. | In between, copies of both have recovered with 2, as after a reboot of two machines, and committed an op. | `TestKnownBugResumedProcessBesideAnOldDiskForgetsAnOp` |
 
-The third no longer follows the loss of a majority of the disks, since the returning disk has another history
-([entry 502](502-history-after-a-lost-majority.md)).
+After such a loss no trust marks the view at which the logs diverge. If the replica with the lost ops returns over 64 view changes later, a state
+transfer still replaces its log: `TestKnownBugStateTransferReplacesALogAfterARollbackAndManyViews`. The majority cannot know which view matters,
+so any bounded list has such a run. A fix is left to try: a file with the start of every view, which grows without a limit.

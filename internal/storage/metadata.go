@@ -48,7 +48,7 @@ func encodeMetadata(stored storedMetadata) []byte {
 func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error) {
 	var layout metadataLayout
 	hasHistoryField := len(data) != sizeWithoutHistory
-	if !hasHistoryField || len(data) == sizeWithoutIncrement {
+	if !hasHistoryField || len(data) >= sizeWithoutIncrement && len(data) < binary.Size(layout) {
 		data = slices.Concat(data, make([]byte, binary.Size(layout)-len(data)))
 	}
 	_, err := parseStruct(data, &layout)

@@ -57,5 +57,5 @@ func (r *Replica) hasCommitConflict(message *wire.PeerMessage) bool {
 			return prepare.Parent != own.Checksum
 		}
 	}
-	return false
+	return r.hasViewStartConflict(message)
 }

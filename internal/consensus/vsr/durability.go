@@ -77,6 +77,7 @@ func (r *Replica) InstallCheckpoint(head wire.PrepareHeader) {
 	if !r.log.contains(head.Op, head.Checksum) {
 		r.log.reset(head)
 		r.host.ResetLog(head)
+		clear(r.metadata.ViewStarts[:]) // They may describe another log than that of head.
 		r.storeWatermark()
 		r.repair.matchOp = head.Op
 	}

@@ -78,6 +78,7 @@ func (r *Replica) enterSuccessorHistory(id wire.HistoryID) {
 	r.metadata.HistoryID, r.recovery.hasEnteredSuccessor = id, true
 	// The disk has lost no op of id, so a restart before its verification must not begin another successor.
 	r.metadata.IsFirstDisk, r.metadata.LostView, r.metadata.LostOp = !r.metadata.WasVerified, 0, 0
+	clear(r.metadata.ViewStarts[:]) // A damaged disk may have those of lost ops.
 	r.poll, r.repair = poll{}, newRepairState(r.log.getHead().Op)
 	r.StepDown() // A primary may have queued the packs of sessions of the earlier history.
 }

@@ -80,41 +80,6 @@ func TestKnownBugResumedProcessBesideAnOldDiskForgetsAnOp(t *testing.T) {
 	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
 }
 
-// transferRecorder is the Host of a node that may request a state transfer.
-type transferRecorder struct {
-	*testNode
-	requestCount int
-}
-
-func (h *transferRecorder) RequestStateTransfer(StateTransfer) { h.requestCount++ }
-
-func TestKnownBugStateTransferReplacesADivergedLog(t *testing.T) {
-	c, _ := newBareMajority(t, 3)
-	oldDisk, diverged := c.nodes[0].disk.clone(), c.nodes[1]
-	c.commitAndForget()
-	c.isolate(1)
-	c.nodes[0].reboot(oldDisk)
-	c.nodes[0].TrustDisk()
-	c.nodes[2].start()
-	c.advance(500)
-	for range 10 {
-		c.waitForPrimary().prepare()
-	}
-	recorder := &transferRecorder{testNode: diverged}
-	diverged.host = recorder
-	c.shouldHold = func(m envelope) bool {
-		// The peers have recycled the conflicting op.
-		m.OldestOp, m.Checkpoint.Op = m.Commit, m.Commit
-		return false
-	}
-	c.advance(100)
-	var violation error
-	if recorder.requestCount > 0 {
-		violation = errors.New("the only replica with a committed op replaces its log with a checkpoint")
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
 // recordClaimOnOnePeer reboots replica 4 of 5 with a fast clock, and lets only replica 3 receive its claim.
 func recordClaimOnOnePeer(t *testing.T) *testCluster {
 	c := newTestCluster(t, 5)

@@ -83,9 +83,13 @@ func (r *Replica) observePeer(index int, state *wire.ReplicaState) {
 		return
 	}
 	now, _ := r.host.GetTime()
+	hasReturned := !isSameIncarnation || !r.detector.IsLive(index)
 	peer.state = *state
 	r.detector.ObserveMessage(index, state, now, r.view)
 	r.clock.ObserveMessage(index, state, now, r.IsPrimary())
+	if hasReturned && len(r.selectViewStarts(index)) > 0 {
+		r.sendHeartbeat(index) // Any other message could make the peer begin a state transfer first.
+	}
 }
 
 // GetPeerState returns the latest state of a peer, and whether the peer is live.

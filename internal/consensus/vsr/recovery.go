@@ -20,6 +20,8 @@ const LostMajorityReason = "a majority of the disks is empty or damaged, so ackn
 type recoveryState struct {
 	// verifiedView is the view in which the replica was verified. It leads only later views.
 	verifiedView uint64
+	// isVerifiedByTrust is the value of isTrusted at that verification.
+	isVerifiedByTrust bool
 	// isTrusted is set by TrustDisk at trustTick, and cleared in StatusNormal.
 	isTrusted bool
 	trustTick int
@@ -98,7 +100,7 @@ func (r *Replica) becomeVerified() {
 	}
 	r.recovery.seal = startSeal{}
 	r.status = wire.StatusViewChange
-	r.recovery.verifiedView = r.view
+	r.recovery.verifiedView, r.recovery.isVerifiedByTrust = r.view, r.recovery.isTrusted
 	r.viewChange = viewChangeState{startTick: r.tick}
 	r.poll = poll{}
 	r.storeWatermark()

@@ -36,6 +36,8 @@ type Replica struct {
 	commit uint64
 	log    logSuffix
 	peers  []peer
+	// viewStartsOp is the last op that recordViewStarts has read.
+	viewStartsOp uint64
 
 	detector        *failuredetector.Detector
 	clock           *clock.Clock
@@ -175,6 +177,7 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 	switch message.Type {
 	case wire.PeerHeartbeat:
 		r.handleStopHeartbeat(message)
+		r.mergeViewStarts(message)
 	case wire.PeerPrepare:
 		r.receivePrepares(message)
 	case wire.PeerRequestDoViewChange, wire.PeerRecovery:
@@ -183,6 +186,8 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 		r.poll.recordReply(message)
 	case wire.PeerRequestPrepares:
 		r.handleRequestPrepares(message)
+	case wire.PeerRequestManifest:
+		r.sendHeartbeat(sender) // A diverged sender must halt before it installs the checkpoint.
 	case wire.PeerRepairResponse:
 		r.handleRepairResponse(message)
 	default:
@@ -200,7 +205,9 @@ func (r *Replica) Tick() {
 		r.finishSamplePeriod(now)
 	}
 	if r.tick%r.Limits.HeartbeatTicks == 0 {
-		r.broadcast(wire.PeerHeartbeat)
+		for index := range r.iteratePeers {
+			r.sendHeartbeat(index)
+		}
 	}
 	if r.tick%r.Limits.RetryTicks == 0 && (!r.hasRecoveryTarget() || r.tick%(slowPollFactor*r.Limits.RetryTicks) == 0) {
 		r.resendPoll()
@@ -223,6 +230,7 @@ func (r *Replica) ProcessPendingWork() {
 	r.createDeferredWatermark()
 	r.continueViewChange()
 	r.answerPollRequests()
+	r.recordViewStarts()
 	r.writeMetadata()
 	r.writeLog()
 	r.log.evict(r.commit, r.Limits.CacheBytes, r.host)

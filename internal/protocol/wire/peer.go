@@ -12,7 +12,7 @@ const MaxReplicaCount = 6
 type PeerMessageType uint8
 
 // The messages between replicas. The comments name the fields that each one uses. First and Last of a heartbeat
-// are the Sequence of the last forwarded pack or result to its receiver and from it, or 0.
+// are the Sequence of the last forwarded pack or result to its receiver and from it, or 0. Its Body has view starts.
 const (
 	PeerHeartbeat           PeerMessageType = iota + 1 // Nonce: 0, or the Incarnation of a stopping receiver
 	PeerPrepareOK                                      // Durable is the acknowledgement

@@ -21,6 +21,8 @@ type ReplicaMetadata struct {
 	// directory joined their history, or that the directory has entered a successor history. So no earlier disk of the
 	// replica has acknowledged an op of HistoryID.
 	IsFirstDisk bool
+	// ViewStarts holds those of HistoryID in ascending order, followed by zeros.
+	ViewStarts [MaxViewStartCount]ViewStart
 }
 
 // GetLostPosition returns LostView and LostOp.

@@ -1,0 +1,136 @@
+package vsr
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// A state transfer fetches no prepare that could be compared with the local log. But one primary creates all prepares
+// of a view, so the start of a view and that of the next determine which of them are committed. Each replica keeps the
+// latest starts in its metadata, and its heartbeats carry those that the receiver needs for detectDivergence.
+
+// viewStartSyncTicks is the interval at which a heartbeat has all view starts, for peers whose logs never had them.
+const viewStartSyncTicks = 500
+
+func (r *Replica) getViewStarts() []wire.ViewStart {
+	starts := r.metadata.ViewStarts[:]
+	if count := slices.Index(starts, wire.ViewStart{}); count >= 0 {
+		return starts[:count]
+	}
+	return starts
+}
+
+// searchViewStarts returns the index of the first entry from view on.
+func searchViewStarts(starts []wire.ViewStart, view uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(starts, view, func(start wire.ViewStart, view uint64) int {
+		return cmp.Compare(start.View, view)
+	})
+}
+
+// addViewStart keeps metadata.ViewStarts sorted. Beyond wire.MaxViewStartCount it drops the oldest entry without a
+// TrustedMask, because logs diverge at a trust.
+func (r *Replica) addViewStart(start wire.ViewStart) {
+	starts := r.getViewStarts()
+	index, isFound := searchViewStarts(starts, start.View)
+	if isFound {
+		starts[index].TrustedMask |= start.TrustedMask
+		return
+	}
+	starts = slices.Insert(slices.Clone(starts), index, start)
+	if len(starts) > wire.MaxViewStartCount {
+		isUntrusted := func(other wire.ViewStart) bool { return other.TrustedMask == 0 }
+		index = max(slices.IndexFunc(starts[:wire.MaxViewStartCount], isUntrusted), 0)
+		starts = slices.Delete(starts, index, index+1)
+	}
+	copy(r.metadata.ViewStarts[:], starts)
+}
+
+// recordViewStarts adds the views that have begun between viewStartsOp and the commit. After a restart the commit can
+// be before an entry, so it also deletes those that these ops contradict.
+func (r *Replica) recordViewStarts() {
+	for op := max(r.viewStartsOp, r.log.base.Op) + 1; op <= r.commit; op++ {
+		header, parent := r.log.getHeader(op), r.log.getHeader(op-1)
+		if header.View <= parent.View {
+			continue
+		}
+		start := wire.ViewStart{
+			View: header.View, Op: op, ParentView: parent.View,
+			ChecksumPrefix: binary.LittleEndian.Uint64(header.Checksum[:]),
+		}
+		if view := r.recovery.verifiedView; r.recovery.isVerifiedByTrust && parent.View <= view && view < header.View {
+			start.TrustedMask = 1 << r.Index
+		}
+		// DeleteFunc zeroes the freed entries.
+		_ = slices.DeleteFunc(r.getViewStarts(), func(other wire.ViewStart) bool { return areInConflict(other, start) })
+		r.addViewStart(start)
+	}
+	r.viewStartsOp = r.commit
+}
+
+// excludesPrepare reports whether no log can have both start and a prepare of view at op.
+func excludesPrepare(start wire.ViewStart, view, op uint64) bool {
+	if op < start.Op {
+		return view > start.ParentView
+	}
+	return view < start.View
+}
+
+// areInConflict reports whether no log can have both first and second.
+func areInConflict(first, second wire.ViewStart) bool {
+	if first.View == second.View {
+		return first.ChecksumPrefix != second.ChecksumPrefix
+	}
+	return excludesPrepare(first, second.View, second.Op) || excludesPrepare(second, first.View, first.Op)
+}
+
+// hasViewStartConflict reports whether the view starts in message conflict with the local committed log.
+func (r *Replica) hasViewStartConflict(message *wire.PeerMessage) bool {
+	for start := range message.IterateViewStarts {
+		isInConflict := func(own wire.ViewStart) bool { return areInConflict(own, start) }
+		if excludesPrepare(start, r.GetCommittedHeader().View, r.commit) ||
+			slices.ContainsFunc(r.getCommittedViewStarts(), isInConflict) {
+			return true
+		}
+	}
+	return false
+}
+
+// getCommittedViewStarts omits the entries that recordViewStarts has not reached.
+func (r *Replica) getCommittedViewStarts() []wire.ViewStart {
+	starts := r.getViewStarts()
+	count, _ := searchViewStarts(starts, r.log.getHeader(max(r.viewStartsOp, r.log.base.Op)).View+1)
+	return starts[:count]
+}
+
+// mergeViewStarts adds the view starts of a peer whose commit is in the local log.
+func (r *Replica) mergeViewStarts(message *wire.PeerMessage) {
+	if message.Commit < r.log.base.Op || !r.log.contains(message.Commit, message.CommitChecksum) {
+		return
+	}
+	for start := range message.IterateViewStarts {
+		r.addViewStart(start)
+	}
+}
+
+// selectViewStarts returns the committed view starts for the next heartbeat to the peer at index: those around its
+// CommitView.
+func (r *Replica) selectViewStarts(index int) []wire.ViewStart {
+	starts, state := r.getCommittedViewStarts(), &r.peers[index].state
+	switch {
+	case r.tick%viewStartSyncTicks < r.Limits.HeartbeatTicks:
+		return starts
+	case state.Commit == 0 || state.Commit >= r.commit:
+		return nil
+	}
+	first, _ := searchViewStarts(starts, state.CommitView)
+	return starts[max(first-1, 0):min(first+2, len(starts))]
+}
+
+func (r *Replica) sendHeartbeat(index int) {
+	message := r.NewMessage(wire.PeerHeartbeat)
+	message.Body = wire.AppendViewStarts(nil, r.selectViewStarts(index))
+	r.host.Send(index, message)
+}

@@ -1,0 +1,112 @@
+package vsr
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// transferRecorder is the Host of a node that may request a state transfer.
+type transferRecorder struct {
+	*testNode
+	requestCount int
+}
+
+func (h *transferRecorder) RequestStateTransfer(StateTransfer) { h.requestCount++ }
+
+// newDivergedCluster leaves replica 1 isolated with a committed op that the others have lost by trust in an old disk.
+func newDivergedCluster(t *testing.T, lostViewCount, newViewCount int) *testCluster {
+	c, _ := newBareMajority(t, 3)
+	oldDisk := c.nodes[0].disk.clone()
+	c.changeViews(lostViewCount)
+	c.commitAndForget()
+	c.advance(5)
+	c.isolate(1)
+	c.nodes[0].reboot(oldDisk)
+	c.nodes[0].TrustDisk()
+	c.nodes[2].start()
+	c.advance(500)
+	c.changeViews(newViewCount)
+	for range 10 {
+		c.waitForPrimary().prepare()
+	}
+	return c
+}
+
+// reconnectAfterRecycling ends the isolation of replica 1, whose peers then retain only their last op.
+func (c *testCluster) reconnectAfterRecycling() (isTransferRequested bool) {
+	recorder := &transferRecorder{testNode: c.nodes[1]}
+	c.nodes[1].host = recorder
+	c.shouldHold = func(m envelope) bool {
+		m.OldestOp, m.Checkpoint.Op = m.Commit, m.Commit
+		return false
+	}
+	c.advance(100)
+	return recorder.requestCount > 0
+}
+
+func (c *testCluster) findOverwrittenLog() error {
+	if isTransferRequested := c.reconnectAfterRecycling(); isTransferRequested {
+		return errors.New("the only replica with a committed op replaces its log with a checkpoint")
+	}
+	if c.nodes[1].GetDivergence() == nil || c.nodes[0].isHalted || c.nodes[2].isHalted {
+		c.t.Fatal("expected only replica 1 to halt")
+	}
+	return nil
+}
+
+// Some of the cases use one view number in both logs.
+func TestStateTransferDoesNotReplaceADivergedLog(t *testing.T) {
+	for lostViewCount := range 4 {
+		for _, newViewCount := range []int{0, 1, 2, 3, wire.MaxViewStartCount + 10} {
+			t.Run(fmt.Sprintf("%d lost and %d new views", lostViewCount, newViewCount), func(t *testing.T) {
+				require.NoError(t, newDivergedCluster(t, lostViewCount, newViewCount).findOverwrittenLog())
+			})
+		}
+	}
+}
+
+func TestLaggingReplicaRequestsAStateTransferAfterViewChanges(t *testing.T) {
+	for _, viewCount := range []int{0, 1, 2, wire.MaxViewStartCount + 1} {
+		c := newTestCluster(t, 3)
+		c.isolate(1)
+		c.nodes[1].prepare()
+		c.advance(500)
+		c.changeViews(viewCount)
+		for range 10 {
+			c.waitForPrimary().prepare()
+		}
+		if isTransferRequested := c.reconnectAfterRecycling(); !isTransferRequested || c.nodes[1].isHalted {
+			t.Fatalf("%d views: divergence is %v, expected a state transfer", viewCount, c.nodes[1].GetDivergence())
+		}
+	}
+}
+
+func TestReplicaLearnsTheViewStartsBeforeItsLog(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.changeViews(3)
+	clear(c.nodes[0].metadata.ViewStarts[:]) // As InstallCheckpoint does.
+	c.advance(viewStartSyncTicks)
+	actual, expected := c.nodes[0].disk.metadata.ViewStarts, c.nodes[2].disk.metadata.ViewStarts
+	if actual != expected || expected[3].Op == 0 {
+		t.Fatalf("view starts are %v, expected the 4 of %v", actual[:4], expected[:4])
+	}
+}
+
+// No trust marks the view start at which the logs diverge.
+func TestKnownBugStateTransferReplacesALogAfterARollbackAndManyViews(t *testing.T) {
+	c, _ := newBareMajority(t, 3)
+	snapshot := c.nodes[0].disk.clone()
+	c.commitAndForget()
+	c.isolate(1)
+	c.nodes[0].disk = snapshot // The watermark is restored with it.
+	c.nodes[0].start()
+	c.nodes[2].start()
+	c.advance(500)
+	c.changeViews(wire.MaxViewStartCount)
+	knownbug.ExpectFailure(t, c.findOverwrittenLog())
+}
