@@ -10,5 +10,11 @@ restore. Any one such file refuses a bootstrap. `restore` writes the operator's 
 
 **Test.** `TestSecondBootstrapIsRefusedByTheRecordOfAReplica` failed before. Both cases pass on real processes.
 
-**Open.** If every machine is replaced and the operator's record is gone too, all inputs equal those of a new cluster, so no
-rule can refuse the bootstrap: `TestKnownBugBootstrapWithoutAnyTraceBeginsASecondHistory`.
+## Why it stays open
+
+| Run | Required outcome |
+| --- | --- |
+| `init` writes a cluster file. Copies of it start empty replicas on new machines, and `bootstrap` runs beside another copy. | A history begins. |
+| The same, but in between other copies have run a cluster whose machines, archives and gateways are all gone. | It is refused. |
+
+The copies predate the first history, so every input is the same in both runs. `TestKnownBugBootstrapWithoutAnyTraceBeginsASecondHistory` shows it.

@@ -9,6 +9,11 @@ failed with a first bound of 4 s.
 
 **Open: a kill, or a slower witness.** `TestKnownBugKillBetweenWatermarkAndSealStopsABareMajority` shows both windows.
 
+## Why it stays open
+
+If the machine's memory is lost too, the start equals one from a snapshot that was taken in the same window, which must wait. Otherwise a fix is
+left to try: the last row, with the seal kept beside the watermark from the stop until the witnesses accept it.
+
 | Option | Verdict |
 | --- | --- |
 | Delete the watermark after the seal is synced | A kill would leave both. A copy could serve with the witness, while the watermark verifies a snapshot from just before the seal. |

@@ -32,6 +32,8 @@ type Config struct {
 type Clock struct {
 	config Config
 	tick   int
+	// continuousTime is the monotonic time of StartView, or of the last Tick before HasJumped.
+	continuousTime time.Duration
 	estimate
 	peers [wire.MaxReplicaCount]peerClocks
 }
@@ -68,7 +70,8 @@ func New(config Config) *Clock { return &Clock{config: config} }
 // Tick is called every TickInterval. isPrimary says that the replica is the primary in normal status.
 func (c *Clock) Tick(isPrimary bool) {
 	c.tick++
-	if isPrimary {
+	if monotonic, _ := c.config.GetTime(); isPrimary && !c.HasJumped(monotonic) {
+		c.continuousTime = monotonic
 		c.slewTowardWallClocks()
 	}
 }
@@ -82,6 +85,9 @@ func (c *Clock) GetLoggedTime() int64 {
 // StampPrepare sets the time fields of the primary's next prepare, whose RulesVersion is set already.
 func (c *Clock) StampPrepare(header, parent *wire.PrepareHeader) {
 	monotonic, _ := c.config.GetTime()
+	if c.HasJumped(monotonic) {
+		monotonic = c.continuousTime
+	}
 	header.Timestamp = max(c.offset+int64(monotonic), parent.Timestamp+1)
 	header.PrepareClock = wire.PrepareClock{
 		CalendarOffset: c.calendarOffset,

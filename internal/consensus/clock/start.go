@@ -78,7 +78,7 @@ func (c *Clock) StartView(view uint64, head *wire.PrepareHeader, commitView uint
 		next.omitsGap = true
 	}
 	next.offset = startTime - int64(monotonic)
-	c.estimate = next
+	c.estimate, c.continuousTime = next, monotonic
 	c.updateWallClockLead()
 }
 

@@ -148,12 +148,6 @@ func TestKnownBugClockFaultShortensTimeouts(t *testing.T) {
 			node.clockOffset = clockError
 			node.reboot(node.disk)
 		},
-		"the primary's monotonic clock jumps": func(node *testNode) {
-			if node.IsPrimary() {
-				node.monotonicOffset += clockError
-				node.prepare()
-			}
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 3)

@@ -10,6 +10,11 @@ import (
 // GetLoggedTime returns the present logged time. On a backup it is an estimate.
 func (r *Replica) GetLoggedTime() int64 { return r.clock.GetLoggedTime() }
 
+// hasClockJumped reports whether the replica is a primary whose logged time is unconfirmed at the monotonic time now.
+func (r *Replica) hasClockJumped(now time.Duration) bool {
+	return r.IsPrimary() && r.clock.HasJumped(now)
+}
+
 // ExportTimeEstimate returns what the owner keeps in the machine's memory after each Tick.
 func (r *Replica) ExportTimeEstimate() wire.TimeEstimate {
 	estimate := r.clock.ExportEstimate(r.GetCommittedHeader().View)

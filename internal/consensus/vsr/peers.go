@@ -50,7 +50,11 @@ func (r *Replica) iterateResponsivePeers(yield func(int, *peer) bool) {
 	r.visitPeers(failuredetector.Responsive, yield)
 }
 
+// hasLiveMajority is false while hasClockJumped, because no tick has counted the peers' silence in that interval.
 func (r *Replica) hasLiveMajority() bool {
+	if now, _ := r.host.GetTime(); r.hasClockJumped(now) {
+		return false
+	}
 	liveCount := 1
 	for range r.iterateLivePeers {
 		liveCount++

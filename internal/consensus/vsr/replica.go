@@ -264,6 +264,9 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 	message.CommitView, message.CommitChecksum = committed.View, committed.Checksum
 	message.HeadRulesVersion, message.MaxRulesVersion = r.log.getHead().RulesVersion, r.Limits.RulesVersions.Max
 	r.clock.DescribeState(&message.ReplicaState)
+	if r.hasClockJumped(message.Monotonic) {
+		message.TimeView = 0 // The backups keep their own estimates.
+	}
 	r.detector.DescribeState(&message.ReplicaState)
 	r.host.DescribeState(&message.ReplicaState)
 	return message

@@ -28,6 +28,7 @@ const (
 	reasonNoMajority       = "this primary reaches no majority"
 	reasonCommitStall      = "this primary's prepares are not committed in time"
 	reasonDiskLag          = "the disk of this primary is behind the commit"
+	reasonClockJump        = "this primary has paused, or its monotonic clock has jumped"
 )
 
 // GetViewChangeCause describes the change to the current view. It is zero before the first one.
@@ -58,7 +59,7 @@ func (r *Replica) findViewFailure() string {
 
 // findStepDownReason returns why this replica, the primary of the view, cannot or should not lead it, or "".
 func (r *Replica) findStepDownReason() string {
-	switch {
+	switch now, _ := r.host.GetTime(); {
 	case r.viewChange.hasSteppedDown:
 		return reasonStepDown
 	case r.view <= r.recovery.verifiedView:
@@ -69,6 +70,8 @@ func (r *Replica) findStepDownReason() string {
 			return reasonExecutionLag
 		}
 		return ""
+	case r.hasClockJumped(now):
+		return reasonClockJump
 	case r.countReachableVoters() < r.getMajority():
 		return reasonNoMajority
 	case r.commit < r.log.getHead().Op && r.tick-r.primary.progressTick > r.Limits.StallTicks:

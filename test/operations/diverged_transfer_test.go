@@ -1,0 +1,44 @@
+package operations_test
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+)
+
+func TestDivergedReplicaStopsAfterItsPeersHaveRecycledTheConflictingOp(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, "retention_bytes=1MiB")
+	ids := d.waitForPrimary()
+	survivor, rolledBack, lagging := ids[0], ids[1], ids[2]
+	d.killNode(rolledBack)
+	oldCopy := d.copyDataDirectory(rolledBack)
+	d.startNode(rolledBack)
+	d.waitUntilHealthy()
+	d.killNode(lagging)
+	d.startLoad().stopAndVerify()
+	lostOp := d.getStatus().Replicas[survivor.Index].Status.Replica.HeadOp
+	d.killNode(survivor)
+	d.killNode(rolledBack)
+
+	d.replaceDataDirectory(rolledBack, oldCopy)
+	d.startNode(rolledBack)
+	d.startNode(lagging)
+	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s cannot be verified without %s", rolledBack, survivor))
+	d.runCommand(0, "recover", "--trust-disk", "--index", strconv.Itoa(rolledBack.Index))
+	d.waitForPrimary()
+	d.newSeatCycler().cycleUntil(func() bool {
+		for index, report := range d.getStatus().Replicas {
+			if index != survivor.Index && (report.Status == nil || report.Status.Replica.OldestOp <= lostOp+1) {
+				return false
+			}
+		}
+		return true
+	})
+
+	// The second start shows that the first has left the log in place.
+	for range 2 {
+		output, _ := runPacklog(t, d.machines[survivor].directory, getNodeArguments(survivor)...)
+		requireText(t, output, "conflicts with the log that replica")
+	}
+}
