@@ -3,6 +3,7 @@ package simulator
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,13 +39,13 @@ func runSlowNodeScript(t *testing.T, script func(s *simulation)) {
 
 // measureLongestWait keeps one request of each client in flight for duration, and returns the longest latency.
 func (s *simulation) measureLongestWait(duration time.Duration) (longest time.Duration) {
-	submitTimes := make([]time.Duration, len(s.clients))
+	submitTimes := slices.Repeat([]time.Duration{s.now}, len(s.clients)) // A pending request counts from now.
 	for endTime := s.now + duration; s.now < endTime; s.runFor(5 * time.Millisecond) {
 		for index, client := range s.clients {
 			if client.session.GetPendingCount() == 0 {
 				client.submit(s.workload.GenerateRequest(), 0)
 				submitTimes[index] = s.now
-			} else if submitTimes[index] != 0 {
+			} else {
 				longest = max(longest, s.now-submitTimes[index])
 			}
 		}
