@@ -148,6 +148,12 @@ func TestKnownBugClockFaultShortensTimeouts(t *testing.T) {
 			node.clockOffset = clockError
 			node.reboot(node.disk)
 		},
+		"the primary's monotonic clock makes two short jumps": func(node *testNode) {
+			for count := 0; count < 2 && node.IsPrimary(); count++ {
+				node.monotonicOffset += 900 * time.Millisecond
+				node.cluster.advance(10)
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 3)
