@@ -60,6 +60,25 @@ func TestSmallSeatLimitDoesNotBoundTheExpiredHolds(t *testing.T) {
 	h.verifyNoLeak()
 }
 
+func TestExpiredHoldsBeyondTheirLimitCountAsTickets(t *testing.T) {
+	h := newHarness(t, Limits{MaxSeatCount: 64, MaxTicketCount: 4, MaxExpiredTicketCount: 1})
+	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, seatedSection, 64))
+	h.expectOK(newHold(selectSeats(seatedSection, 0, 1), carol))
+	h.advanceTime(time.Minute)
+	h.expectOK(newHold(selectSeats(seatedSection, 1, 1), alice), newHold(selectSeats(seatedSection, 2, 2), bob))
+	h.expectOK(reservation.NewConfirm(selectSeats(seatedSection, 2, 1), bob))
+	h.advanceTime(time.Minute)
+
+	h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirm(selectSeats(seatedSection, 1, 1), alice))
+	h.expectOK(newHold(selectSeats(seatedSection, 4, 1), alice))
+	h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirmReservation(alice))
+	h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirmReservation(bob))
+	h.expectFull(reservation.TableTickets, newHold(selectSeats(seatedSection, 5, 1), makeID(99)))
+	h.advanceTime(time.Minute + time.Hour)
+	h.expectOK(newHold(selectSeats(seatedSection, 5, 4), makeID(99)))
+	h.verifyNoLeak()
+}
+
 func TestBestAvailableAvoidsLostSeatsInEachSlotGroup(t *testing.T) {
 	h, lostSeats := newVenue(t, 200), selectSeats(seatedSection, 62, 4)
 	h.sellSeats(selectSeats(seatedSection, 0, 60), bob)

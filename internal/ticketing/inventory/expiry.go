@@ -108,7 +108,8 @@ func (m *Machine) expireIfDue(index uint32) bool {
 	if t.State == reservation.SeatHeld {
 		m.recordChange(0, index, reservation.SeatExpired)
 		m.returnInventory(owner.section, index, t)
-		if m.isWithinRetention(t) && uint64(owner.header.ExpiredCount) < m.getExpiredTicketLimit() {
+		if m.isWithinRetention(t) &&
+			(m.hasRule(ruleExpiredRetention) || uint64(owner.header.ExpiredCount) < m.getExpiredTicketLimit()) {
 			owner.markExpired(t)
 			return true
 		}
@@ -122,7 +123,7 @@ func (m *Machine) expireIfDue(index uint32) bool {
 	return true
 }
 
-// getExpiredTicketLimit returns the number of expired holds that are remembered for the retention time.
+// getExpiredTicketLimit returns the number of expired holds that do not count as tickets.
 func (m *Machine) getExpiredTicketLimit() uint64 {
 	limit := uint64(m.limits.MaxExpiredTicketCount)
 	if !m.hasRule(ruleExpiredRetention) {

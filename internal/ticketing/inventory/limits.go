@@ -22,9 +22,9 @@ type Limits struct {
 	MaxSectionCount int
 	// MaxTicketCount bounds the held and sold seats, in pools too. The default is MaxSeatCount.
 	MaxTicketCount int
-	// MaxExpiredTicketCount bounds the remembered expired holds. Beyond it a hold is forgotten
-	// when it expires. The default is MaxTicketCount, at most 2^21. From wire.RulesVersion3, a SeatCountCeiling
-	// raises it to 2^21.
+	// MaxExpiredTicketCount is the number of expired holds that do not count as tickets. The default is
+	// MaxTicketCount, at most 2^21. Before wire.RulesVersion3, further holds are forgotten when they expire. From it
+	// on, a SeatCountCeiling raises the number to 2^21.
 	MaxExpiredTicketCount int
 	// ExpiredRetentionSeconds is how long an expired hold is remembered. The default is 3600.
 	ExpiredRetentionSeconds int

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/statestore"
@@ -22,7 +23,14 @@ func (h *harness) expectFull(table reservation.Table, event reservation.Event) {
 }
 
 func TestClusterLimitsRejectWithoutEffect(t *testing.T) {
+	checkClusterLimits(t, wire.RulesVersion2, time.Minute, 1)
+	checkClusterLimits(t, wire.LatestRulesVersion, time.Minute+time.Hour, 0)
+}
+
+// checkClusterLimits waits for roundDuration after each hold, and expects expiredCount expired tickets at the end.
+func checkClusterLimits(t *testing.T, rulesVersion wire.RulesVersion, roundDuration time.Duration, expiredCount int) {
 	h := newLargeHarness(t, Limits{MaxSeatCount: 100, MaxSectionCount: 2, MaxTicketCount: 3, MaxExpiredTicketCount: 1})
+	h.rulesVersion = rulesVersion
 	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateShow(1, 0))
 	h.expectFull(reservation.TableShows, reservation.NewCreateShow(2, 0))
 	h.expectFull(reservation.TableSeats, reservation.NewCreateSection(0, seatedSection, 101))
@@ -34,10 +42,11 @@ func TestClusterLimitsRejectWithoutEffect(t *testing.T) {
 		h.expectOK(newHold(selectSeats(seatedSection, 0, 3), makeID(round)))
 		h.expectFull(reservation.TableTickets, newHold(selectSeats(seatedSection, 3, 1), makeID(99)))
 		h.expectCounts(seatedSection, 97, 3, 0)
-		h.advanceTime(time.Minute)
+		h.advanceTime(roundDuration)
 	}
-	if statistics := h.machine.GetStatistics(); statistics.ExpiredTicketCount != 1 || statistics.TicketCount != 0 {
-		t.Fatalf("statistics = %+v, expected 1 expired ticket and no other", statistics)
+	statistics := h.machine.GetStatistics()
+	if statistics.ExpiredTicketCount != expiredCount || statistics.TicketCount != 0 {
+		t.Fatalf("statistics = %+v, expected %d expired tickets and no other", statistics, expiredCount)
 	}
 	h.verifyNoLeak()
 }
