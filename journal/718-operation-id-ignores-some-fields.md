@@ -7,8 +7,10 @@
   and the timeout of a hold that stays held.
 - **Fix:** `hashWrite` covers all 128 bytes, less those that `clearIgnoredFields` clears, so an oversight now gives a conflict. A tombstone
   keeps the hash of 2c04144, and has the new one in a word that it did not use. Entry 606 covers the tombstones of that release.
-- **Failed attempt:** omitting a timeout if the *current* chain confirms its hold made `TestThreeReplicas` fail: an applied exchange,
-  repeated without its confirmation, conflicted. The first chain now decides.
+- **Failed attempts:** omitting a timeout if the *current* chain confirms its hold made `TestThreeReplicas` fail: an applied exchange,
+  repeated without its confirmation, conflicted. The first chain now decides. Hashing each write's index refused a redelivery whose holds
+  were shuffled, in a run across an upgrade from 2c04144. Only the order of writes that may share a seat counts now
+  (`TestRedeliveryMayReorderTheWritesOfDifferentSeats`).
 - **Cost:** it needs rules version 3, and one more SHA-256 per event with an ID. A redelivery that adds or omits the optional customer, or
   computes the timeout of an unconfirmed hold again, now conflicts.
 - **Test:** `TestOperationIDCoversEveryFieldThatAffectsTheOutcome` mutates each byte and flag of each kind of write, and accepts

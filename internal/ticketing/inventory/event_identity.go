@@ -42,9 +42,9 @@ func clearIgnoredFields(original *reservation.Event) reservation.Event {
 	return event
 }
 
-// hashWrite returns a hash of the identity of event and of its position among the writes of a chain.
-func hashWrite(event *reservation.Event, position int) uint64 {
-	data := binary.LittleEndian.AppendUint32(make([]byte, 0, 4+reservation.EventSize), uint32(position))
+// hashWrite returns a hash of the identity of event and of its countPredecessors.
+func hashWrite(event *reservation.Event, predecessorCount int) uint64 {
+	data := binary.LittleEndian.AppendUint32(make([]byte, 0, 4+reservation.EventSize), uint32(predecessorCount))
 	digest := computeDigest(append(data, eventview.ViewEventBytes([]reservation.Event{clearIgnoredFields(event)})...))
 	return binary.LittleEndian.Uint64(digest[:])
 }
@@ -70,25 +70,41 @@ func (c *chainContext) matchesStoredHash(storedHash uint64) bool {
 }
 
 func hashChainContext(events []reservation.Event) (context chainContext) {
-	writeCount := 0
 	for index, event := range events {
-		if event.Operation.IsReadOnly() {
+		if event.Operation.IsReadOnly() || hasOperationID(&event) {
 			continue
 		}
-		writeCount++
-		if hasOperationID(&event) {
-			continue
-		}
-		hash := hashWrite(&event, writeCount)
+		predecessorCount := countPredecessors(events, index)
+		hash := hashWrite(&event, predecessorCount)
 		context.hash += hash
 		if event.Operation.IsHold() {
 			context.hasUnconfirmedHold = context.hasUnconfirmedHold || !isConfirmedHold(events, index)
 			event.TimeoutSeconds = math.MaxUint32 // No valid hold has this timeout.
-			hash = hashWrite(&event, writeCount)
+			hash = hashWrite(&event, predecessorCount)
 		}
 		context.hashWithoutTimeouts += hash
 	}
 	return context
+}
+
+// countPredecessors counts the earlier writes whose order relative to chain[index] can affect the outcome. Two orders
+// of a chain give each write the same count only if they agree on all such pairs.
+func countPredecessors(chain []reservation.Event, index int) (count int) {
+	for earlierIndex := range index {
+		if earlier := &chain[earlierIndex]; !earlier.Operation.IsReadOnly() && !areCommutative(earlier, &chain[index]) {
+			count++
+		}
+	}
+	return count
+}
+
+// areCommutative reports whether both writes name all the seats that they change, and have none in common. A transfer
+// does not qualify, because in a pool it chooses the ticket numbers of its target.
+func areCommutative(first, second *reservation.Event) bool {
+	return max(first.Operation, second.Operation) < reservation.OperationTransfer &&
+		(first.Show != second.Show || first.Section != second.Section ||
+			uint64(first.Seat)+uint64(first.Quantity) <= uint64(second.Seat) ||
+			uint64(second.Seat)+uint64(second.Quantity) <= uint64(first.Seat))
 }
 
 // isConfirmedHold reports whether one later event confirms all seats of the hold chain[index].

@@ -131,3 +131,20 @@ func TestOperationIDCoversTheOrderOfTheOtherWrites(t *testing.T) {
 	h.expectChainStatus(reservation.StatusOperationIDConflict, refund, second, first)
 	h.expectChainStatus(reservation.StatusAlreadyApplied, refund, reservation.NewLookupShow(0), first, second)
 }
+
+func TestRedeliveryMayReorderTheWritesOfDifferentSeats(t *testing.T) {
+	buildExchange := func(newSeats ...uint32) []reservation.Event {
+		events := newSeatRefunds(0)
+		for _, seat := range newSeats {
+			seats := selectSeats(seatedSection, seat, 1)
+			events = append(events, newHold(seats, alice), reservation.NewConfirm(seats, alice))
+		}
+		return events
+	}
+	h := newVenueForEveryWrite(t)
+	h.expectChain(reservation.StatusOK, buildExchange(6, 7)...)
+	h.expectChain(reservation.StatusAlreadyApplied, buildExchange(7, 6)...)
+	reordered := buildExchange(6, 7)
+	slices.Reverse(reordered[1:])
+	h.expectChain(reservation.StatusOperationIDConflict, reordered...)
+}

@@ -65,7 +65,7 @@ type appliedOperation struct {
 	channel   uint8 // Of the reservation.
 	// comparesTimeouts says that its chain has left a hold unconfirmed.
 	comparesTimeouts bool
-	context          map[int]reservation.Event // See getChainContext.
+	context          map[orderedWrite]int // See getChainContext.
 }
 
 func (m *Model) recordOperation(show uint32, event reservation.Event) {
@@ -79,19 +79,36 @@ func (m *Model) recordOperation(show uint32, event reservation.Event) {
 	m.operations = append(m.operations, applied)
 }
 
-// getChainContext returns the writes of the current chain that have no operation ID, by their index among its writes.
-func (m *Model) getChainContext(includesTimeouts bool) map[int]reservation.Event {
-	isLookup := func(event reservation.Event) bool { return event.Operation.IsReadOnly() }
-	writes, context := slices.DeleteFunc(slices.Clone(m.chain), isLookup), map[int]reservation.Event{}
-	for index, event := range writes {
+// orderedWrite is a write with the number of earlier ones in its chain that it depends on.
+type orderedWrite struct {
+	arguments       reservation.Event
+	dependencyCount int
+}
+
+// getChainContext counts the writes of the current chain that have no operation ID.
+func (m *Model) getChainContext(includesTimeouts bool) map[orderedWrite]int {
+	context := map[orderedWrite]int{}
+	for index, event := range m.chain {
+		if hasOperationID(event) || event.Operation.IsReadOnly() {
+			continue
+		}
 		if event.Operation.IsHold() && !includesTimeouts {
 			event.TimeoutSeconds = 0
 		}
-		if !hasOperationID(event) {
-			context[index] = getArguments(event)
-		}
+		dependencies := slices.DeleteFunc(slices.Clone(m.chain[:index]), func(earlier reservation.Event) bool {
+			return earlier.Operation.IsReadOnly() || !mayShareSeats(earlier, event)
+		})
+		context[orderedWrite{getArguments(event), len(dependencies)}]++
 	}
 	return context
+}
+
+// mayShareSeats is false for two holds, confirmations, releases, extensions or refunds that name different seats.
+func mayShareSeats(first, second reservation.Event) bool {
+	distance := int64(second.Seat) - int64(first.Seat)
+	return first.Operation > reservation.OperationRefund || second.Operation > reservation.OperationRefund ||
+		getSectionKey(first) == getSectionKey(second) && distance < int64(first.Quantity) &&
+			-distance < int64(second.Quantity)
 }
 
 // confirmsHold reports whether one of events confirms all seats of hold, before any release of its reservation.
