@@ -77,7 +77,7 @@ func (l *archiveLister) addAuxiliaryFile(name string, directory vfs.FileSystem) 
 			history.markerErrors = append(history.markerErrors, err)
 		} else {
 			history.endOp, history.hasEndMarker[marker.ReplicaIndex] = max(history.endOp, end.LastOp), true
-			history.hasFinalMarker = history.hasFinalMarker || !end.IsContinued
+			history.markedEnds = append(history.markedEnds, end)
 		}
 	}
 }

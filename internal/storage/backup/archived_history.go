@@ -27,10 +27,10 @@ type ArchivedHistory struct {
 	originMarkerNames map[string]bool
 	// hasEndMarker holds the indexes of the replicas with an intact end marker.
 	hasEndMarker map[int]bool
-	// hasFinalMarker reports that one of them lacks storage.ArchiveEnd.IsContinued.
-	hasFinalMarker bool
-	markerErrors   []error
-	directories    []vfs.FileSystem
+	// markedEnds holds the contents of those markers.
+	markedEnds   []storage.ArchiveEnd
+	markerErrors []error
+	directories  []vfs.FileSystem
 	// missingHistoryErr names the other histories in the listing that have archived ops, but no archive file.
 	missingHistoryErr error
 	// listedHistories is the result of ListHistories that includes this one.
@@ -165,11 +165,22 @@ func (h *ArchivedHistory) checkEnd(needsMajority bool) error {
 		return fmt.Errorf("history %s may continue after op %d: the archive has intact end markers (*.end) of %d "+
 			"replicas, expected %d", h.ID, lastOp, markerCount, requiredCount)
 	}
-	if needsMajority && markerCount == len(h.hasEndMarker) && !h.hasFinalMarker {
-		return fmt.Errorf("history %s continues after op %d in another archive directory: each replica left this one "+
-			"while the others served", h.ID, lastOp)
+	if needsMajority && markerCount == len(h.hasEndMarker) && h.isContinuedElsewhere() {
+		return fmt.Errorf("history %s continues after op %d in another archive directory: each replica with that op "+
+			"left this one while the others served", h.ID, lastOp)
 	}
 	return nil
+}
+
+// isContinuedElsewhere reports whether all end markers, or all that reach the last op, have IsContinued. An earlier
+// one without it may be that of a killed replica.
+func (h *ArchivedHistory) isContinuedElsewhere() bool {
+	ends, lastOp := h.markedEnds, h.getLastOp()
+	isEarlier := func(end storage.ArchiveEnd) bool { return end.LastOp < lastOp }
+	if latestEnds := slices.DeleteFunc(slices.Clone(ends), isEarlier); len(latestEnds) > 0 {
+		ends = latestEnds
+	}
+	return !slices.ContainsFunc(ends, func(end storage.ArchiveEnd) bool { return !end.IsContinued })
 }
 
 // checkHasOneBranch compares the last op of each replica with the other copies of that op. In release 2c04144, a
