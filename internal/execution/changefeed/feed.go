@@ -46,7 +46,8 @@ type Options struct {
 
 	// Archive, if not nil, is this replica's archive.
 	Archive vfs.FileSystem
-	// PeerArchives are those of the other replicas. They need not exist on this machine.
+	// PeerArchives are those of the other replicas. They need not exist on this machine. Open adds the earlier
+	// archives of this replica.
 	PeerArchives []vfs.FileSystem
 	// ArchiveBytesPerSecond paces the copy of a checkpoint to Archive by sleeping. 0 is unlimited.
 	ArchiveBytesPerSecond int64
@@ -101,6 +102,9 @@ type Feed struct {
 // Open resumes recording if the data directory holds recorded changes.
 func Open(options Options) (*Feed, error) {
 	options.applyDefaults()
+	if err := options.addEarlierArchives(); err != nil {
+		return nil, err
+	}
 	budget := newDiskBudget(options.RetentionBytes)
 	files, err := openFileSet(options.FileSystem, options.Source.ClusterID, budget)
 	if err != nil {
