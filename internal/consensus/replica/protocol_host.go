@@ -27,7 +27,7 @@ func (h protocolHost) GetTime() (time.Duration, int64) { return h.environment.Ge
 func (h protocolHost) DescribeState(state *wire.ReplicaState) {
 	state.OldestOp = h.reader.getOldestRepairableOp()
 	space := h.Storage.Log.GetSpace()
-	if space.HasRecycled {
+	if space.HasRecycled && state.OldestOp <= h.Storage.Log.GetOldestOp() {
 		state.Flags |= wire.StateLogRecycled
 	}
 	if space.IsFull {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/palomar-seats/packlog/internal/node/metrics"
@@ -58,6 +59,8 @@ type Status struct {
 	// IsLogFull is storage.LogSpace.IsFull, and HasRecycledLog is storage.LogSpace.HasRecycled.
 	IsLogFull      bool `json:"is_log_full"`
 	HasRecycledLog bool `json:"has_recycled_log"`
+	// KeepsUnarchivedOps is storage.Options.KeepsUnarchivedOps.
+	KeepsUnarchivedOps bool `json:"keeps_unarchived_ops,omitzero"`
 	// OldestReplayableOp is the first op of the log that follows a checkpoint in the data directory, or 1.
 	OldestReplayableOp uint64 `json:"oldest_replayable_op"`
 	// ReadError is the current failure to read an op or a checkpoint chunk that a peer needs.
@@ -168,7 +171,7 @@ func (r *Replica) GetStatus() Status {
 	status.IsUnconfirmed = !status.IsVerified && r.protocol.HasWatermark()
 	status.HasLostLog, status.IsTrustPending = r.protocol.HasLostLog(), r.IsTrustPending()
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
-	status.WaitingReason = r.protocol.DescribeWait()
+	status.WaitingReason = cmp.Or(r.protocol.DescribeLogWait(), r.protocol.DescribeWait())
 	if err := errors.Join(r.failure, r.writer.spaceError); err != nil {
 		status.StorageError = err.Error()
 	}
@@ -189,6 +192,7 @@ func (r *Replica) GetStatus() Status {
 	status.ArchiveError, status.ArchiveLagSeconds = log.ArchiveError, log.ArchiveLag.Seconds()
 	status.ArchiveRanges = r.Storage.Log.GetArchiveRanges()
 	status.RetentionBytes = log.RetentionBytes
+	status.KeepsUnarchivedOps = r.Storage.Log.KeepsUnarchivedOps()
 	space := r.Storage.Log.GetSpace()
 	status.IsLogFull, status.HasRecycledLog = space.IsFull, space.HasRecycled
 	status.OldestReplayableOp, status.ReadError = r.findOldestReplayableOp(), r.reader.describeRecentError()

@@ -2,14 +2,17 @@ package vsr
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 
+	"github.com/palomar-seats/packlog/internal/consensus/failuredetector"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // A state transfer discards the local log, which the change feed replays. So a replica takes a peer's latest checkpoint
 // only if isLogRedundant. Otherwise it repairs the log or, if no peer has the next op, takes the oldest checkpoint of
-// the peer with the longest log and repairs from there.
+// the peer with the longest log and repairs from there. With Limits.KeepsDataInLog it skips only ops that were recycled
+// or that no replica can serve.
 
 const (
 	// stateTransferIntervalCount is the lag, in checkpoint intervals, beyond which a peer's
@@ -19,6 +22,9 @@ const (
 	minLogCopyCount = 2
 	// maxOldestCheckpointAttemptCount bounds the failed attempts to fetch the oldest checkpoint of one peer.
 	maxOldestCheckpointAttemptCount = 3
+	// damageWaitFactor times Limits.RepairTicks outlasts the time for which a peer omits a damaged op, and the intact
+	// ones before it, from wire.ReplicaState.OldestOp.
+	damageWaitFactor = 8
 )
 
 // StateTransfer names the checkpoint to fetch.
@@ -49,7 +55,7 @@ func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bo
 	}
 	isRedundant := r.isLogRedundant()
 	// A second transfer means that the peers recycle their logs faster than this replica fetches them.
-	needsOldest := !isRedundant && !history.hasInstalled
+	needsOldest := r.Limits.KeepsDataInLog || !isRedundant && !history.hasInstalled
 	source := r.selectStateTransferSource(nextOp, needsOldest)
 	if source < 0 || isRetained && (history.failureCounts[source] > 0 || !r.isCheckpointCheaper(source)) {
 		return false
@@ -62,8 +68,12 @@ func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bo
 	if !isRetained && isPeerAwaited && r.tick-r.repair.progressTick <= r.Limits.RepairTicks {
 		return true
 	}
+	if r.mayLackUnarchivedOps(source) && nextOp > 1 &&
+		r.tick-r.repair.progressTick <= damageWaitFactor*r.Limits.RepairTicks {
+		return true
+	}
 	transfer := StateTransfer{Source: source}
-	if needsOldest && history.failureCounts[source] < maxOldestCheckpointAttemptCount {
+	if r.Limits.KeepsDataInLog || needsOldest && history.failureCounts[source] < maxOldestCheckpointAttemptCount {
 		transfer.MinOp = nextOp
 	}
 	r.host.RequestStateTransfer(transfer)
@@ -74,11 +84,48 @@ func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bo
 func (r *Replica) selectStateTransferSource(nextOp uint64, needsOldest bool) int {
 	source := -1
 	for index, peer := range r.iterateResponsivePeers {
-		if peer.state.Checkpoint.Op >= nextOp && (source < 0 || r.isBetterSource(index, source, needsOldest)) {
+		if peer.state.Checkpoint.Op >= nextOp && r.findLongerLog(index, nextOp) < 0 &&
+			(source < 0 || r.isBetterSource(index, source, needsOldest)) {
 			source = index
 		}
 	}
 	return source
+}
+
+// mayLackUnarchivedOps reports whether a transfer or damage has determined the oldest op of source, in a log that
+// holds the application's data.
+func (r *Replica) mayLackUnarchivedOps(source int) bool {
+	return r.Limits.KeepsDataInLog && !r.peers[source].state.HasFlag(wire.StateLogRecycled)
+}
+
+// findLongerLog returns a peer that may have unarchived ops from nextOp on that source lacks, or -1.
+func (r *Replica) findLongerLog(source int, nextOp uint64) int {
+	if !r.mayLackUnarchivedOps(source) {
+		return -1
+	}
+	for index, peer := range r.iteratePeers {
+		isStateOutdated := r.detector.GetHealth(index) != failuredetector.Responsive
+		if max(peer.state.OldestOp, nextOp) < r.peers[source].state.OldestOp &&
+			(isStateOutdated || peer.state.Checkpoint.Op >= nextOp) {
+			return index
+		}
+	}
+	return -1
+}
+
+// DescribeLogWait names the unreachable peer without which the log cannot grow, or returns "".
+func (r *Replica) DescribeLogWait() string {
+	nextOp := r.repair.matchOp + 1
+	if r.selectStateTransferSource(nextOp, true) >= 0 {
+		return ""
+	}
+	for source := range r.iterateResponsivePeers {
+		if index := r.findLongerLog(source, nextOp); index >= 0 && !r.IsPeerReachable(index) {
+			return fmt.Sprintf("replica %d may have the only intact copy of ops from %d on; start it, with an empty "+
+				"data directory if its disk is lost", index, nextOp)
+		}
+	}
+	return ""
 }
 
 func (r *Replica) isBetterSource(index, otherIndex int, needsOldest bool) bool {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"math"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
@@ -16,28 +17,39 @@ func (s *ClusterStatus) checkLog(id config.NodeID, status *replica.Status) {
 		s.addProblem("%s cannot read what a peer needs to catch up. Check its disk, and start every other replica: %s",
 			id, status.ReadError)
 	}
-	if holders := s.findLogHolders(); len(holders) == 1 && holders[0] == id {
+	holders := s.findLogHolders()
+	if status.KeepsUnarchivedOps && len(holders) > 1 && !slices.Contains(holders, id) {
+		s.addProblem("%s lacks unarchived events before op %d, so keep the data directories of the other replicas. "+
+			"To fetch those events, stop it, erase its data directory and start it.", id, status.OldestReplayableOp)
+	}
+	if len(holders) == 1 && holders[0] == id {
 		s.addProblem("Only %s has the retained log from op %d on, so keep its data directory. To make a second "+
 			"copy, stop another replica, erase its data directory and start it.", id, status.OldestReplayableOp)
 	}
 }
 
-// findLogHolders returns the replicas that have the whole retained log, or nil if that is unknown or archived.
+// findLogHolders returns the replicas that have the unarchived part of the retained log, or nil if that is unknown.
 func (s *ClusterStatus) findLogHolders() (holders []config.NodeID) {
-	oldestOp := uint64(math.MaxUint64)
+	oldestOp, firstRequiredOp := uint64(math.MaxUint64), uint64(0)
 	for _, report := range s.Replicas {
 		if report.Status == nil {
 			return nil
 		}
-		// An earlier release reports no OldestReplayableOp. A replica keeps its ops until they are archived.
+		// An earlier release reports no OldestReplayableOp.
 		status := report.Status.Replica
-		if status.OldestReplayableOp == 0 || !status.IsVerified || status.ArchivedOp != 0 {
+		if status.OldestReplayableOp == 0 || !status.IsVerified ||
+			status.ArchivedOp != 0 && !status.KeepsUnarchivedOps {
 			return nil
 		}
 		oldestOp = min(oldestOp, status.OldestReplayableOp)
+		firstRequiredOp = max(firstRequiredOp, status.ArchivedOp+1)
+		if status.KeepsUnarchivedOps && status.HasRecycledLog { // A replaced disk may copy any such log.
+			firstRequiredOp = max(firstRequiredOp, status.OldestReplayableOp)
+		}
 	}
 	for _, report := range s.Replicas {
-		if status := report.Status.Replica; status.HasRecycledLog || status.OldestReplayableOp == oldestOp {
+		status := report.Status.Replica
+		if status.HasRecycledLog || status.OldestReplayableOp <= max(oldestOp, firstRequiredOp) {
 			holders = append(holders, report.Node)
 		}
 	}

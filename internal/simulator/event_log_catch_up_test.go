@@ -1,0 +1,112 @@
+package simulator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+func newEventLogCatchUpParameters() parameters {
+	p, defaults := newRetentionParameters(), replica.GetDefaultLimits()
+	p.replica.Protocol.KeepsDataInLog = true
+	p.replica.TransferTicks, p.replica.Protocol.RepairTicks = defaults.TransferTicks, defaults.Protocol.RepairTicks
+	return p
+}
+
+func TestEventLogWaitsForTheAbsentPeerWithTheIntactRecord(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct{ isErased, isRecycled bool }{{}, {isErased: true}, {isRecycled: true}} {
+		p := newEventLogCatchUpParameters()
+		if testCase.isRecycled {
+			p.storage.RetentionBytes = 4 << 20
+		}
+		runScript(t, p, func(s *simulation) {
+			if testCase.isRecycled {
+				s.loadUntilRecycled(1)
+			}
+			primary := s.findPrimary()
+			lagging, intact := s.getBackup(primary, 1), s.getBackup(primary, 2)
+			corruptOp := primary.core.GetHeadOp() + 200
+			lagging.stop(stopKill)
+			if testCase.isErased {
+				s.eraseDisk(lagging)
+			}
+			s.measureLongestWait(outageDuration)
+			primary.corruptRecord(corruptOp)
+			s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+				return 0, int(message.Sender) == intact.index && message.Type == wire.PeerRepairResponse
+			}}
+			lagging.start()
+			s.waitUntil("the replica has joined the history", func() bool { return lagging.core.GetHeadOp() > 0 })
+			intact.stop(stopKill)
+			s.runFor(15 * time.Second)
+			if status := lagging.core.GetStatus(); !strings.Contains(status.WaitingReason, "may have the only") {
+				failf("the replica does not wait for the absent peer\n%s", s.describeNodes())
+			}
+			s.network.filters = nil
+			intact.start()
+			s.waitUntil("the replica has caught up", lagging.isCurrent)
+			s.requireLogCopies(corruptOp, len(s.replicas))
+		})
+	}
+}
+
+func TestEventLogOutlastsTheDamageReportsOfBothPeers(t *testing.T) {
+	t.Parallel()
+	runScript(t, newEventLogCatchUpParameters(), func(s *simulation) {
+		s.measureLongestWait(outageDuration)
+		s.waitForConvergence()
+		primary := s.findPrimary()
+		node, other := s.getBackup(primary, 1), s.getBackup(primary, 2)
+		corruptOps := map[int]uint64{primary.index: 100, other.index: 140}
+		primary.corruptRecord(corruptOps[primary.index])
+		other.corruptRecord(corruptOps[other.index])
+		// Each peer reads its corrupt record before the replica has the ops that precede it.
+		s.network.filters = []messageFilter{func(index int, message *wire.PeerMessage) (time.Duration, bool) {
+			if message.OldestOp > 1 {
+				delete(corruptOps, int(message.Sender))
+			}
+			if op := corruptOps[index]; op != 0 && message.Type == wire.PeerRequestPrepares && message.Head.Op > 0 {
+				message.First, message.Last = op, op
+			}
+			return 0, false
+		}}
+		node.stop(stopKill)
+		s.eraseDisk(node)
+		node.start()
+		s.runFor(20 * time.Second)
+		s.waitUntil("the replica has caught up", node.isCurrent)
+		s.requireLogCopies(1, len(s.replicas))
+	})
+}
+
+func TestEventLogFetchesTheOldestCheckpointAfterFailedTransfers(t *testing.T) {
+	t.Parallel()
+	p := newEventLogCatchUpParameters()
+	p.storage.RetentionBytes = 4 << 20
+	runScript(t, p, func(s *simulation) {
+		primary := s.findPrimary()
+		node := s.getBackup(primary, 1)
+		node.stop(stopKill)
+		s.loadUntilRecycled(primary.core.GetHeadOp() + 1)
+		s.getBackup(primary, 2).stop(stopKill)
+		s.runFor(time.Second)
+		oldestOp := primary.core.GetStatus().OldestReplayableOp
+		failureCount := 0
+		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+			if message.Type == wire.PeerManifest && failureCount < 5 {
+				message.Body = nil
+				failureCount++
+			}
+			return 0, false
+		}}
+		node.start()
+		s.waitUntil("the replica has caught up", node.isCurrent)
+		if actualOp := node.core.GetStatus().OldestOp; actualOp > oldestOp {
+			failf("the log starts at op %d, expected %d", actualOp, oldestOp)
+		}
+	})
+}
