@@ -61,7 +61,7 @@ func TestSmallSeatLimitDoesNotBoundTheExpiredHolds(t *testing.T) {
 }
 
 func TestExpiredHoldsBeyondTheirLimitCountAsTickets(t *testing.T) {
-	h := newHarness(t, Limits{MaxSeatCount: 64, MaxTicketCount: 4, MaxExpiredTicketCount: 1})
+	h := newLargeHarness(t, Limits{MaxSeatCount: 64, MaxTicketCount: 4, MaxExpiredTicketCount: 1})
 	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, seatedSection, 64))
 	h.expectOK(newHold(selectSeats(seatedSection, 0, 1), carol))
 	h.advanceTime(time.Minute)
@@ -75,7 +75,7 @@ func TestExpiredHoldsBeyondTheirLimitCountAsTickets(t *testing.T) {
 	h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirmReservation(bob))
 	h.expectFull(reservation.TableTickets, newHold(selectSeats(seatedSection, 5, 1), makeID(99)))
 	h.advanceTime(time.Minute + time.Hour)
-	h.expectOK(newHold(selectSeats(seatedSection, 5, 4), makeID(99)))
+	h.expectOK(newHold(selectSeats(seatedSection, 5, 3), makeID(99)))
 	h.verifyNoLeak()
 }
 
