@@ -94,7 +94,10 @@ var commonCorruptions = []corruption{
 		sent.Start, sent.End = c.Outages[0].Start, c.Outages[0].End
 	}},
 	{"change without a majority", checkFeedCommit, func(c corrupter) {
-		c.Ranges[len(c.Ranges)-1].End = c.Outages[0].End
+		// The last recorded range may be that of a lagging replica, or of a failed read.
+		served := slices.MaxFunc(c.Ranges, func(a, b feedRange) int { return compareOffsets(a.Next, b.Next) })
+		served.End = c.Outages[0].End
+		c.Ranges = append(c.Ranges, served)
 	}},
 	{"logged time behind", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(2 * clockTolerance) }},
 	{"logged time ahead", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(-2 * clockTolerance) }},
