@@ -7,6 +7,8 @@ append, and it replied only with its log synced. The metadata, which is overwrit
 after 1 s with what it has synced. That equals a run in which the other prepares were lost in the network.
 `TestPeerWithAFullDiskVerifiesARebootedReplica` failed before in the simulator. It was not run on real processes.
 
+## Why it stays open
+
 **No safe fix exists** for the cases of `TestKnownBugRunningMajorityWaits`. Replicas 0 and 1 run, and 2 is down. In each, they
 have the same disks, memory and messages as in a run in which serving loses a sale:
 
