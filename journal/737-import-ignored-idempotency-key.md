@@ -7,7 +7,7 @@ Cause: The route never read the header.
 
 Fix: The start and the success of an import are recorded as keyed requests with a digest of its path, parameters and
 body. Another digest gets 422, and a retry after a success changes nothing. A retry after an error or a 409 runs the
-import again, as does one in a cluster that has no key lookups yet.
+import again.
 
 Open: the first report is not stored, so the retry's report counts no change
 (`TestKnownBugKeyedImportRetryLosesTheFirstReport`).

@@ -13,6 +13,9 @@ const StatusImportSuperseded = reservation.StatusOperationIDConflict
 // importTag precedes the generation in Event.CustomerID, which administration events otherwise ignore.
 const importTag = "\xffimport-gen\xff"
 
+// FirstImportGeneration is that of an import which creates its show, or begins before rules version 3.
+const FirstImportGeneration = 1
+
 // SetImportGeneration marks an administration event as a write of the import with this generation.
 func SetImportGeneration(event *reservation.Event, generation uint32) {
 	binary.LittleEndian.PutUint32(event.CustomerID[copy(event.CustomerID[:], importTag):], generation)

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"net/http"
 
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
@@ -31,11 +33,21 @@ func (k *importKey) recordStart(ctx context.Context) (isComplete bool, err error
 	if k.key == "" {
 		return false, nil
 	}
-	if err := k.submitMarker(ctx, k.key, false); err != nil {
+	precedingResults, err := importSubmitter{k.options}.Submit(ctx, reservation.NewLookupShow(0))
+	if err != nil {
 		return false, err
 	}
-	err = k.submitMarker(ctx, k.key+completionKeySuffix, true)
-	if errors.Is(err, httpserver.ErrKeyNotFound) || errors.Is(err, gateway.ErrNoKeyLookup) {
+	startResults, err := k.submitMarker(ctx, k.key, false)
+	if err != nil {
+		return false, err
+	}
+	_, err = k.submitMarker(ctx, k.key+completionKeySuffix, true)
+	isRetry := int32(startResults[0].Sequence-precedingResults[0].Sequence) < 0
+	switch lacksLookup := errors.Is(err, gateway.ErrNoKeyLookup); {
+	case lacksLookup && isRetry:
+		return false, markOutcomeUnknown(httpjson.NewError(http.StatusServiceUnavailable, "unavailable",
+			"an import with this key may have succeeded: finish the upgrade, or use a new key to run it again"))
+	case lacksLookup || errors.Is(err, httpserver.ErrKeyNotFound):
 		return false, nil
 	}
 	return err == nil, err
@@ -45,16 +57,16 @@ func (k *importKey) recordCompletion(ctx context.Context) error {
 	if k.key == "" {
 		return nil
 	}
-	return k.submitMarker(ctx, k.key+completionKeySuffix, false)
+	_, err := k.submitMarker(ctx, k.key+completionKeySuffix, false)
+	return err
 }
 
-func (k *importKey) submitMarker(ctx context.Context, key string, isLookup bool) error {
+func (k *importKey) submitMarker(ctx context.Context, key string, isLookup bool) ([]reservation.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, k.options.RequestTimeout)
 	defer cancel()
 	events := []reservation.Event{{Operation: reservation.OperationLookupShow, UserData: k.digest}}
 	batch := multibatch.NewKeyedBatch(k.principal.Name, key, eventview.ViewEventBytes(events))
 	batch.IsKeyLookup = isLookup
 	setSender(&batch, k.principal)
-	_, err := submitBatch(ctx, k.options.Backend, batch)
-	return err
+	return submitBatch(ctx, k.options.Backend, batch)
 }

@@ -128,7 +128,9 @@ func (m *Machine) lookUpSaleSettings(event *reservation.Event, result *reservati
 			PriceLevelCount: uint32(settings.NameCounts[nameKindPriceLevel]),
 			LimitScope:      settings.getLimitScope(), ClassifiedSectionCount: settings.ClassifiedSectionCount,
 		}.EncodeResult()
-		result.Seat = m.getImportGeneration(event.Show)
+		if m.isImportEvent(event) {
+			result.Seat = m.getImportGeneration(event.Show)
+		}
 		return reservation.StatusOK
 	case event.Value > uint32(settings.NameCounts[kind]) || event.Value == 0 && kind == nameKindPriceLevel:
 		return reservation.StatusClassNotFound

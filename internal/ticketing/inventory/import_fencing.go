@@ -23,11 +23,16 @@ func newImportFenceTable(store *statestore.Store, undo *undoLog, ceilings *table
 	return newTable[importFence](factory, int(ceilings[reservation.TableShows])+1)
 }
 
+// getImportGeneration presumes that every show has an import which began, unrecorded, under older rules.
 func (m *Machine) getImportGeneration(showID uint32) uint32 {
-	if fence := m.importFences.get(m.findShow(showID)); fence.ShowID == showID {
+	showIndex := m.findShow(showID)
+	if showIndex == 0 {
+		return 0
+	}
+	if fence := m.importFences.get(showIndex); fence.ShowID == showID && fence.Generation != 0 {
 		return fence.Generation
 	}
-	return 0
+	return eventview.FirstImportGeneration
 }
 
 func (m *Machine) isImportEvent(event *reservation.Event) bool {
@@ -40,7 +45,7 @@ func (m *Machine) executeFencedAdministration(event *reservation.Event) reservat
 	case !m.isImportEvent(event):
 	case event.Operation == reservation.OperationCreateShow:
 		return m.beginImport(event, generation)
-	case generation < m.getImportGeneration(event.Show): // An import that began under older rules has a higher one.
+	case generation < m.getImportGeneration(event.Show):
 		return eventview.StatusImportSuperseded
 	case event.Operation == reservation.OperationSetSaleState && m.wouldReviveSale(event):
 		return reservation.StatusRepeated

@@ -2,17 +2,28 @@ package seatimport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
 // beginImport raises the show's import generation, so that no write of an earlier import applies after the reads of
 // this one. It creates a missing show, paused until it is complete.
 func (im *importer) beginImport(ctx context.Context) error {
-	results, err := im.submitter.Submit(ctx,
-		reservation.NewLookupShow(im.Show), reservation.NewLookupSaleSettings(im.Show))
+	err := im.raiseGeneration(ctx)
+	if errors.Is(err, errSuperseded) && im.submitter.generation == eventview.FirstImportGeneration {
+		return im.raiseGeneration(ctx) // The show was created, or the rules were raised, after the lookup.
+	}
+	return err
+}
+
+func (im *importer) raiseGeneration(ctx context.Context) error {
+	lookup := reservation.NewLookupSaleSettings(im.Show)
+	eventview.SetImportGeneration(&lookup, eventview.FirstImportGeneration) // Seat then reports the show's generation.
+	results, err := im.submitter.Submit(ctx, reservation.NewLookupShow(im.Show), lookup)
 	if err != nil {
 		return err
 	}
