@@ -58,6 +58,7 @@ type FeedStream[C any] struct {
 	Config logclient.SubscribeConfig
 
 	subscription  *logclient.Subscription[C]
+	openError     error // Replaces subscription.
 	isEventStream bool
 	nextOffset    logclient.Offset
 	hasStarted    bool // The response's header is sent.
@@ -100,25 +101,41 @@ func (s *FeedStream[C]) Open(ctx context.Context, timeout time.Duration) (err er
 	}
 	s.Config.Timeout = timeout
 	s.subscription, err = s.Subscribe(changestream.WithCredentialName(ctx, s.CredentialName), s.Config)
-	if err != nil {
+	switch {
+	case err == nil:
+		s.nextOffset = s.subscription.GetStartOffset()
+	case s.expectsReconnection(err):
+		s.nextOffset, s.openError = s.Config.From, err
+	default:
 		s.Slots.Release(s.CredentialName)
 		return err
 	}
-	s.nextOffset = s.subscription.GetStartOffset()
 	return nil
+}
+
+// expectsReconnection reports whether err needs status 200, since an EventSource never reconnects after another.
+func (s *FeedStream[C]) expectsReconnection(err error) bool {
+	return s.isEventStream && !s.Config.StopsAtEnd && ConvertError(err).statusCode >= http.StatusServiceUnavailable
 }
 
 // ServeHTTP implements http.Handler. It closes the stream.
 func (s *FeedStream[C]) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer s.Slots.Release(s.CredentialName)
-	defer s.subscription.Close()
-	switch err := s.copyChanges(request.Context(), writer); {
+	err := s.openError
+	if err == nil {
+		defer s.subscription.Close()
+		err = s.copyChanges(request.Context(), writer)
+	}
+	switch {
 	case errors.Is(err, io.EOF):
 		s.appendProgress(Progress{IsEnd: true})
-	case !s.hasStarted:
+	case !s.hasStarted && !s.expectsReconnection(err):
 		WriteResponse(writer, nil, err)
 		return
 	default:
+		if !s.hasStarted {
+			s.appendProgress(Progress{IsWaiting: true}) // Its ID resumes the stream.
+		}
 		s.appendNotice("failure", logclient.Offset{}, ConvertError(err))
 	}
 	_ = s.flushOutput(writer) // A write fails only if the caller has disconnected.
@@ -147,24 +164,13 @@ func (s *FeedStream[C]) copyChanges(ctx context.Context, writer http.ResponseWri
 		}
 		if now := time.Now(); !now.Before(progressTime) {
 			if s.subscription.IsCutOff() && !s.Config.StopsAtEnd {
-				return s.endCutOffStream(writer)
+				return NewError(http.StatusServiceUnavailable, "unavailable",
+					"the node reaches neither a primary nor a majority of the replicas; resume on another node")
 			}
 			progressTime = now.Add(progressInterval)
 			s.appendProgress(Progress{IsWaiting: !s.subscription.IsConnected()})
 		}
 	}
-}
-
-// endCutOffStream first starts the response of server-sent events, since an EventSource never reconnects after 503.
-func (s *FeedStream[C]) endCutOffStream(writer http.ResponseWriter) error {
-	if s.isEventStream {
-		s.appendProgress(Progress{IsWaiting: true})
-		if err := s.flushOutput(writer); err != nil {
-			return err
-		}
-	}
-	return NewError(http.StatusServiceUnavailable, "unavailable",
-		"the node reaches neither a primary nor a majority of the replicas; resume on another node")
 }
 
 func (s *FeedStream[C]) consumeBatch(
