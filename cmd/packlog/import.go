@@ -107,7 +107,7 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 	}
 	report, err := f.importManifest(command.Context(), command, parsed)
 	if err != nil {
-		return convertImportError(err)
+		return output.reportError(convertImportError(err))
 	}
 	err = output.printValue(report, func(table *userTable) {
 		table.title = formatImportReport(*f.show.event.Show, report)

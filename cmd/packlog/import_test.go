@@ -76,3 +76,10 @@ func TestImportWithBlockedNo(t *testing.T) {
 	s.expect(0, "lookup --show 2", "S 0 seated 80 76 1 0 3")
 	s.expect(0, command)
 }
+
+func TestRejectedImportPrintsJSON(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	s.expect(0, "hold --show 1 --section Stalls")
+	s.expect(exitCodeRejected, "import --json --show 1 --customer-limit 4 "+
+		writeManifest(t, "section,capacity\nPit,10\n"), `"error":"show_in_use"`)
+}
