@@ -26,3 +26,13 @@ export function subscribeToAbort(signal: AbortSignal, callback: () => void): () 
     }
   };
 }
+
+/**
+ * Aborts controller when signal aborts, until the returned function is called. AbortSignal.any would leave an entry in
+ * a long-lived signal for each call.
+ */
+export function forwardAbort(signal: AbortSignal | undefined, controller: AbortController): () => void {
+  if (signal === undefined) return () => undefined;
+  if (signal.aborted) controller.abort(signal.reason);
+  return subscribeToAbort(signal, () => controller.abort(signal.reason));
+}

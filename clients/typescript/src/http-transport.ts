@@ -3,6 +3,7 @@ import { Agent as TlsAgent, request as requestHttps } from 'node:https';
 import { pipeline } from 'node:stream';
 import { json } from 'node:stream/consumers';
 import { createGunzip } from 'node:zlib';
+import { forwardAbort } from './abort.js';
 import { STATUS_CODES } from './codes.js';
 import type { Settings } from './config.js';
 import { type ErrorCode, getErrorMessage, NotAppliedError, PacklogError, RejectionError } from './errors.js';
@@ -86,11 +87,9 @@ export class HttpTransport {
       );
       const controller = new AbortController();
       const timer = setTimeout(() => controller.abort(), Math.ceil(attemptMs) + 1);
+      const unsubscribe = forwardAbort(signal, controller);
       try {
-        const response = await this.openResponse(
-          path,
-          signal ? AbortSignal.any([signal, controller.signal]) : controller.signal,
-        );
+        const response = await this.openResponse(path, controller.signal);
         const isCompressed = response.headers['content-encoding'] === 'gzip';
         return await json(isCompressed ? pipeline(response, createGunzip(), () => undefined) : response);
       } catch (error) {
@@ -100,6 +99,7 @@ export class HttpTransport {
         if (attemptCount === addresses.length) throw failure;
       } finally {
         clearTimeout(timer);
+        unsubscribe();
       }
     }
   }

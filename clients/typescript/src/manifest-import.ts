@@ -1,4 +1,5 @@
 import { json } from 'node:stream/consumers';
+import { forwardAbort } from './abort.js';
 import { getErrorMessage, OutcomeUnknownError, PacklogError } from './errors.js';
 import { convertErrorBody, type HttpTransport } from './http-transport.js';
 import type { RequestOptions } from './types.js';
@@ -47,9 +48,11 @@ export async function postManifest(
   { signal, timeoutMs = IMPORT_TIMEOUT_MS }: RequestOptions = {},
 ): Promise<ImportResult> {
   const index = transport.addressIndex;
+  const controller = new AbortController();
   const timeout = AbortSignal.timeout(timeoutMs);
+  const subscriptions = [signal, timeout].map((source) => forwardAbort(source, controller));
   try {
-    const response = await transport.sendRequest(path, signal ? AbortSignal.any([signal, timeout]) : timeout, manifest);
+    const response = await transport.sendRequest(path, controller.signal, manifest);
     const body = (await json(response)) as ImportBody;
     if (response.statusCode === 200) return body;
     if (body.outcome === 'not_applied') throw convertErrorBody(body);
@@ -62,5 +65,7 @@ export async function postManifest(
     if (error instanceof PacklogError) throw error;
     const code = timeout.aborted ? 'timeout' : 'unreachable';
     throw new OutcomeUnknownError(signal?.aborted ? 'aborted' : code, getErrorMessage(error), { cause: error });
+  } finally {
+    for (const unsubscribe of subscriptions) unsubscribe();
   }
 }

@@ -1,4 +1,5 @@
 import { setTimeout as sleep } from 'node:timers/promises';
+import { forwardAbort } from './abort.js';
 import { NotAppliedError } from './errors.js';
 import { convertErrorBody, type HttpTransport, requireNodeFailure } from './http-transport.js';
 import type { Id, Operation, SeatState } from './types.js';
@@ -65,11 +66,9 @@ async function* readLines(transport: HttpTransport, path: string, signal?: Abort
   const controller = new AbortController();
   const startTimer = () => setTimeout(() => controller.abort(), SILENCE_TIMEOUT_MS);
   let timer = startTimer();
+  const unsubscribe = forwardAbort(signal, controller);
   try {
-    const response = await transport.openResponse(
-      path,
-      AbortSignal.any([controller.signal, signal ?? controller.signal]),
-    );
+    const response = await transport.openResponse(path, controller.signal);
     let partialLine = '';
     for await (const chunk of response.setEncoding('utf8')) {
       clearTimeout(timer);
@@ -81,6 +80,7 @@ async function* readLines(transport: HttpTransport, path: string, signal?: Abort
     throw new Error('the node has closed the stream');
   } finally {
     clearTimeout(timer);
+    unsubscribe();
   }
 }
 
