@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -29,7 +30,7 @@ type HTTPClient struct {
 }
 
 // NewHTTPClient returns a client for the nodes whose http_address values are config.Addresses. It also uses
-// CredentialFile, TLSConfig, Token, RequestTimeout and Dial.
+// ClusterID, CredentialFile, TLSConfig, Token, RequestTimeout and Dial.
 func NewHTTPClient(config Config) (*HTTPClient, error) {
 	if err := config.Normalize(); err != nil {
 		return nil, err
@@ -108,6 +109,9 @@ func (c *HTTPClient) sendRequest(
 		return 0, nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.config.Token)
+	if clusterID := wire.ClusterID(c.config.ClusterID); clusterID != (wire.ClusterID{}) {
+		request.Header.Set(wire.ClusterHeader, clusterID.String())
+	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return 0, nil, err

@@ -6,8 +6,7 @@ Found by a model-run test of requests, commands and reads. With the variable nam
 **Cause.** The variable was the default of `--addresses`, and with addresses no cluster file was read.
 
 **Fix.** A flag overrides the environment. If the file and the addresses are named alike (two flags, or two variables),
-the nodes must have the file's cluster ID. `tail --admin-addresses` checks it too. `--http-addresses` does not, because
-HTTP carries no cluster ID; those commands only read.
+the nodes must have the file's cluster ID. `tail --admin-addresses` checks it too.
 
 **Cost.** None.
 

@@ -22,8 +22,9 @@ type httpFlags struct {
 func (f *httpFlags) buildClientConfig() (client.Config, error) {
 	config := client.Config{Addresses: f.addresses, RequestTimeout: f.timeout}
 	if len(f.addresses) > 0 {
-		config.CredentialFile = f.CredentialPath
-		return config, nil
+		clusterID, err := f.LoadExpectedClusterID(true)
+		config.ClusterID, config.CredentialFile = clusterID, f.CredentialPath
+		return config, err
 	}
 	cluster, credential, err := f.LoadAccess()
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -55,8 +54,8 @@ func (f *userFlags) connect(ctx context.Context) (*client.Client, error) {
 
 // getAddresses returns those that replace the addresses of the cluster file, if any.
 func (f *userFlags) getAddresses() []string {
-	if list := os.Getenv("PACKLOG_ADDRESSES"); list != "" && len(f.addresses) == 0 && !f.HasConfigFlag() {
-		return strings.Split(list, ",")
+	if len(f.addresses) == 0 {
+		return f.GetEnvironmentAddresses()
 	}
 	return f.addresses
 }

@@ -23,10 +23,11 @@ type httpAPI struct {
 	node        packlog.Node
 	streamSlots *changestream.Slots
 	lineages    lineageCache
+	clusterID   wire.ClusterID
 }
 
 func newHTTPHandler(node packlog.Node) http.Handler {
-	api := &httpAPI{node: node, streamSlots: httpjson.NewStreamSlots()}
+	api := &httpAPI{node: node, streamSlots: httpjson.NewStreamSlots(), clusterID: node.GetFeedEndpoints().ClusterID}
 	router := &httpjson.Router[packlog.Caller]{
 		Authenticate: api.authenticateCaller, RequestTimeout: httpserver.DefaultRequestTimeout,
 	}
@@ -44,17 +45,7 @@ func (a *httpAPI) authenticateCaller(request *http.Request) (packlog.Caller, err
 	if err != nil {
 		return caller, err
 	}
-	return caller, a.checkClusterHeader(request.Header)
-}
-
-func (a *httpAPI) checkClusterHeader(header http.Header) error {
-	for _, expected := range header.Values(wire.ClusterHeader) {
-		if actual := wire.ClusterID(a.node.GetFeedEndpoints().ClusterID).String(); expected != actual {
-			return httpjson.NewError(http.StatusMisdirectedRequest, "wrong_cluster",
-				"the caller expects cluster %q, but the node belongs to cluster %s", expected, actual)
-		}
-	}
-	return nil
+	return caller, httpjson.CheckClusterHeader(request.Header, a.clusterID)
 }
 
 type appendResponse struct {

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -25,7 +27,10 @@ type configFlags struct {
 	pathFlag  *pflag.Flag // It is nil before AddFlags.
 }
 
-const configVariable = "PACKLOG_CONFIG"
+const (
+	configVariable    = "PACKLOG_CONFIG"
+	addressesVariable = "PACKLOG_ADDRESSES"
+)
 
 func getDefaultConfigPath() string {
 	return cmp.Or(os.Getenv(configVariable), filepath.Join(defaultClusterDirectory, config.FileName))
@@ -39,6 +44,29 @@ func (f *configFlags) AddFlags(command *cobra.Command) {
 
 // HasConfigFlag reports whether the command line has --config, which overrides the environment.
 func (f *configFlags) HasConfigFlag() bool { return f.pathFlag != nil && f.pathFlag.Changed }
+
+// GetEnvironmentAddresses returns the elements of $PACKLOG_ADDRESSES for a command without --config.
+func (f *configFlags) GetEnvironmentAddresses() []string {
+	if list := os.Getenv(addressesVariable); list != "" && f.pathFlag != nil && !f.HasConfigFlag() {
+		return strings.Split(list, ",")
+	}
+	return nil
+}
+
+// checkDefaultCluster fails if cluster is that of the default file, and $PACKLOG_ADDRESSES may name another.
+func (f *configFlags) checkDefaultCluster(cluster *config.Cluster) error {
+	if os.Getenv(configVariable) != "" {
+		return nil
+	}
+	for _, address := range f.GetEnvironmentAddresses() {
+		hasAddress := func(node config.Node) bool { return node.ClientAddress == strings.TrimSpace(address) }
+		if !slices.ContainsFunc(slices.Concat(cluster.Gateways, cluster.Replicas), hasAddress) {
+			return fmt.Errorf("this command needs a cluster file, and the default %s lacks the address %q of %s; "+
+				"pass --config", f.path, address, addressesVariable)
+		}
+	}
+	return nil
+}
 
 // LoadExpectedClusterID returns the ID that the nodes at explicit addresses must have, or zero for any. It is that of
 // a cluster file that is named at least as explicitly as the addresses. Only that of the environment may be absent.
@@ -97,6 +125,9 @@ func (f *AccessFlags) AddFlags(command *cobra.Command) {
 // cluster has no TLS.
 func (f *AccessFlags) LoadAccess() (*config.Cluster, *credentials.Client, error) {
 	cluster, err := f.LoadCluster()
+	if err == nil {
+		err = f.checkDefaultCluster(cluster)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

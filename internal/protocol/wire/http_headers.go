@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// ClusterHeader has the ClusterID of the only event log that may execute an HTTP request.
+	// ClusterHeader has the ClusterID of the only cluster that may execute an HTTP request.
 	ClusterHeader = "Packlog-Cluster"
 	// MaxIdempotencyKeySize is in bytes.
 	MaxIdempotencyKeySize = 255

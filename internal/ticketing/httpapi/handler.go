@@ -28,6 +28,8 @@ var openAPIDocument []byte
 // Options configures the API.
 type Options struct {
 	Backend httpserver.Backend
+	// ClusterID is compared with the wire.ClusterHeader of a request.
+	ClusterID [16]byte
 	// ReadState serves seat maps and lists of reservations.
 	ReadState stateread.Source
 	// Subscribe is client.Subscribe with the addresses of the replicas and the credential of the node.
@@ -121,5 +123,5 @@ func (h *handler) authenticateCaller(request *http.Request) (credentials.Princip
 		return principal, httpjson.NewError(http.StatusForbidden, "forbidden",
 			"credential %q has role %s, which may not use the HTTP API", principal.Name, principal.Role)
 	}
-	return principal, nil
+	return principal, httpjson.CheckClusterHeader(request.Header, h.options.ClusterID)
 }

@@ -20,7 +20,7 @@ func NewNodeHandler(node packlog.Node) http.Handler {
 	}
 	parts := node.(*httpserver.Node)
 	return NewHandler(Options{
-		Backend: parts.Backend, Credentials: parts.Credentials,
+		Backend: parts.Backend, Credentials: parts.Credentials, ClusterID: parts.ClusterID,
 		ReadState: stateread.NewRemoteSource(node.QueryState), Subscribe: subscribe,
 		KeyWindow: parts.KeyWindow,
 		MayHaveFirstReleaseHistory: func() bool {
