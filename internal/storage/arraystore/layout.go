@@ -84,8 +84,34 @@ func (s *Store) CheckLayouts() error {
 		if difference := region.findDifference(saved); difference != "" {
 			return newLayoutError(s.DescribeArray(saved.ID), difference)
 		}
+		if id, hasMoved := s.findMovedArray(saved, layouts); hasMoved {
+			return newLayoutError(s.DescribeArray(saved.ID), "its fields are now those of "+s.DescribeArray(id))
+		}
 	}
 	return nil
+}
+
+// findMovedArray returns an array that has gained the field names which the array saved.ID has lost.
+func (s *Store) findMovedArray(saved savedLayout, layouts []savedLayout) (id uint32, hasMoved bool) {
+	if s.regions[saved.ID].buildLayout().hasFieldsOf(saved) {
+		return 0, false
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.regions)) {
+		hadFields := slices.ContainsFunc(layouts, func(other savedLayout) bool {
+			return other.ID == id && other.hasFieldsOf(saved)
+		})
+		if !IsReservedID(id) && !hadFields && s.regions[id].buildLayout().hasFieldsOf(saved) {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// hasFieldsOf reports whether l has the sizes of other, and each of its named fields.
+func (l savedLayout) hasFieldsOf(other savedLayout) bool {
+	isMissing := func(field savedField) bool { return !field.IsBlank && !slices.Contains(l.Fields, field) }
+	return l.Length == other.Length && l.ElementSize == other.ElementSize &&
+		!slices.ContainsFunc(other.Fields, isMissing)
 }
 
 func newLayoutError(array, difference string) error {
