@@ -22,6 +22,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/logging"
 	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -45,7 +46,7 @@ type Options struct {
 	Overrides []string
 	// IsInsecure permits listeners beyond loopback in a cluster without TLS and credentials.
 	IsInsecure bool
-	// Logger defaults to slog.Default().
+	// Logger defaults to slog.Default(). The node never waits for it, and drops the records beyond a queue of 1 MiB.
 	Logger *slog.Logger
 }
 
@@ -57,6 +58,7 @@ func RunReplica(ctx context.Context, application *packlog.Application, options O
 	if err != nil {
 		return err
 	}
+	defer processOptions.LogQueue.Close()
 	return server.RunReplica(ctx, server.ReplicaOptions{ProcessOptions: processOptions})
 }
 
@@ -66,15 +68,21 @@ func RunGateway(ctx context.Context, application *packlog.Application, options O
 	if err != nil {
 		return err
 	}
+	defer processOptions.LogQueue.Close()
 	return server.RunGateway(ctx, server.GatewayOptions{ProcessOptions: processOptions})
 }
 
+// load starts LogQueue, which the caller must close.
 func (o Options) load(application *packlog.Application) (server.ProcessOptions, error) {
 	cluster, err := config.Load(o.ConfigPath, o.Overrides...)
+	if err != nil {
+		return server.ProcessOptions{}, err
+	}
+	queue := logging.NewQueue(nil)
 	return server.ProcessOptions{
 		Application: application, Cluster: cluster, Index: o.Index, IsInsecure: o.IsInsecure,
-		Logger: cmp.Or(o.Logger, slog.Default()),
-	}, err
+		Logger: queue.WrapLogger(cmp.Or(o.Logger, slog.Default())), LogQueue: queue,
+	}, nil
 }
 
 // Access holds the settings with which package logclient reaches a cluster.

@@ -27,9 +27,14 @@ type Queue struct {
 
 	mutex      sync.Mutex
 	hasWork    sync.Cond
-	lines      []string
+	lines      []queuedLine
 	queueBytes int
 	isClosed   bool
+}
+
+type queuedLine struct {
+	size  int
+	write func() error
 }
 
 // NewQueue starts a queue, which the caller must Close. A process whose output is standard error must
@@ -56,16 +61,24 @@ func (q *Queue) NewLogger(format string, level slog.Level) (*slog.Logger, error)
 
 // Write implements io.Writer.
 func (q *Queue) Write(line []byte) (int, error) {
+	text := string(line)
+	q.addLine(queuedLine{len(text), func() error {
+		_, err := io.WriteString(q.output, text)
+		return err
+	}})
+	return len(line), nil
+}
+
+func (q *Queue) addLine(line queuedLine) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isClosed || q.queueBytes+len(line) > maxQueueBytes {
+	if q.isClosed || q.queueBytes+line.size > maxQueueBytes {
 		q.droppedLineCount.Add(1)
-		return len(line), nil
+		return
 	}
-	q.lines = append(q.lines, string(line))
-	q.queueBytes += len(line)
+	q.lines = append(q.lines, line)
+	q.queueBytes += line.size
 	q.hasWork.Signal()
-	return len(line), nil
 }
 
 // GetDroppedLineCount returns the number of lines that did not reach the output. It is 0 if q is nil.
@@ -95,23 +108,23 @@ func (q *Queue) writeLines() {
 		if !exists {
 			return
 		}
-		if _, err := io.WriteString(q.output, line); err != nil {
+		if err := line.write(); err != nil {
 			q.droppedLineCount.Add(1)
 		}
 	}
 }
 
 // takeLine waits for the oldest line. exists is false once the queue is closed and empty.
-func (q *Queue) takeLine() (line string, exists bool) {
+func (q *Queue) takeLine() (line queuedLine, exists bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.lines) == 0 {
 		if q.isClosed {
-			return "", false
+			return line, false
 		}
 		q.hasWork.Wait()
 	}
 	line, q.lines = q.lines[0], q.lines[1:]
-	q.queueBytes -= len(line)
+	q.queueBytes -= line.size
 	return line, true
 }
