@@ -29,7 +29,7 @@ The feed delivered a replayed op before any stored digest was reached, and the a
 
 **Cost.** A consumer of unrecorded ops costs two replays, and waits for the first. The event log, whose results are
 positions, skips both checks. A restore cannot check the archived ops of 2c04144, or those that no later op follows,
-because nothing has recorded their results. The digest omits the records of a `ChangeRecorder`.
+because nothing has recorded their results.
 
 **Tests.** `TestFeedRefusesAReplayWithAnUnversionedRule`, `TestRestoreRefusesArchivedOpsWithOtherResults`.
 
@@ -39,7 +39,8 @@ It marked no chunk. A snapshot now hashes the used chunks of each array on which
 modified ones at once, so the write is saved. Execution pauses for that at each checkpoint, and the copies take heap
 memory until it is written. Ticketing guards each write and skips this.
 
-**Tests.** `TestWriteThroughGetRangeSurvivesARestart`, `TestSnapshotsHaveExactlyTheEarlierWritesToAnExposedArray`.
+**Tests.** `TestWriteThroughGetRangeSurvivesARestart`, `TestSnapshotsHaveExactlyTheEarlierWritesToAnExposedArray`. In the
+rerun that variant keeps its counter.
 
 ## Why it stays open
 

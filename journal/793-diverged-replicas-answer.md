@@ -24,3 +24,17 @@ must have caught up with its execution. Each group of prepares adds up to one he
 one, and one more from the primary.
 
 **Tests.** `TestNoResultIsAcknowledgedBeforeAMajorityAgrees`, `TestClientGetsTheResultOfTheMajority`.
+In the rerun no value of 112 was given out twice, and replicas with random results acknowledged no write.
+
+## Why it stays open
+
+Ticketing has no digest, so a primary with damaged memory still answers until the next checkpoint
+(`TestKnownBugTicketingResultIsAcknowledgedBeforeAMajorityAgrees`).
+
+An attempt gave it the same digest from rules version 3. `on_sale` had no violation, and in the one pair of runs that was
+not overloaded p50 rose from 2.98 to 3.32 ms, with p99 at 7.15 and 6.86 ms. But the fault test
+`TestFailoverSkipsABackupWhoseExecutionLagsByFewBytes` failed: with the primary dead and one backup's execution stalled for
+20 s, it requires a result within 200 ms. Only one replica can have computed that result, so no check by a majority can
+pass that test, and the attempt was not kept.
+
+Left to try: wait for a backup's digest only while a majority executes promptly. That covers damage without a second fault.

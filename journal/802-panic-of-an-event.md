@@ -4,9 +4,16 @@
 
 **Cause.** Every replica executes the event, and nothing undoes a request's writes.
 
-**Not attempted.** The store keeps old values only during a snapshot. `WriteGuard` permits writes that it never sees,
+**Test.** `TestKnownBugPanicOfAnEventIsNotConfinedToItsRequest`.
+
+## Why it stays open
+
+No code was written. The store keeps old values only during a snapshot. `WriteGuard` permits writes that it never sees,
 and a pointer from `Mutate` stays valid for later requests of the prepare, so an undo per request would break both
 contracts. A panic may also be local to one replica. The replica therefore still stops, and a corrected build continues
 at that op.
 
-**Test.** `TestKnownBugPanicOfAnEventIsNotConfinedToItsRequest`.
+A fix is left to try: reload the checkpoint and replay without that request, which undoes its writes and derived state. The
+decision to skip it must be a committed op, on which a majority has reported the same panic. Otherwise a corrected build
+would replay the request to an effect that its client was denied. It also needs a reply status that released clients lack,
+and it ends the documented behavior that a corrected build applies the event.
