@@ -27,8 +27,8 @@ type Application struct {
 	// the results that it gave. So to change what an event does, raise RulesVersion, and keep the previous behavior
 	// for prepares with a lower version. A cluster starts to use a version once all its replicas run a build that
 	// has it. From then on it refuses older builds. The status command shows it after the log's own version: "2.1"
-	// for 1, and "2" for 0. Test each build with packlogtest.CheckRecordedLog, because a replica notices
-	// changed rules only in the ops after its checkpoint.
+	// for 1, and "2" for 0. Test each build with packlogtest.CheckRecordedLog, because a cluster notices
+	// changed rules only when it replays an op.
 	RulesVersion uint8
 
 	// DefaultLimits declares the keys of the [limits.application] table of the cluster file. The init command

@@ -22,6 +22,9 @@ type Prefetcher interface {
 
 // ChangeRecorder is a [StateMachine] that defines the records of its change feed. The feed of any other
 // StateMachine has each applied event with its result.
+//
+// The records are rules of the application. A build that adds a ChangeRecorder raises [Application.RulesVersion], and
+// the feed has its records from that version on. A later build must give the same records for the earlier versions.
 type ChangeRecorder interface {
 	// SetChangeRecording starts or stops the recording, between two prepares. It is off at first, and while the
 	// feed has no consumer. It must affect neither the state nor the results.

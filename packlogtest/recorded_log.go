@@ -51,14 +51,18 @@ type recordedPrepare struct {
 	Events       []string       `json:"events"`
 	Results      []string       `json:"results"`
 	StateHash    uint64         `json:"state_hash,string"`
+	// RecordsHash is 0 in a line that was recorded without a packlog.ChangeRecorder, or by release 2c04144.
+	RecordsHash uint64 `json:"records_hash,string,omitempty"`
 }
 
 // CheckRecordedLog fails the test if application has changed what an event does under an existing
 // [packlog.Application.RulesVersion]. Such a build would replay a cluster's log to other results than its clients got.
 //
-// It replays a log from a file, and compares the results and a hash of the arrays after each prepare. It also fails
-// if the file lacks the current RulesVersion, until "go test -packlog.record" appends that. Commit the file. Delete
-// the lines of a version only if no cluster has run it.
+// It replays a log from a file, and compares the results, the arrays and the records of a [packlog.ChangeRecorder]
+// after each prepare.
+//
+// It also fails if the file lacks the current RulesVersion, until "go test -packlog.record" appends that. Commit
+// the file. Delete the lines of a version only if no cluster has run it.
 func CheckRecordedLog(t testing.TB, application *packlog.Application, options RecordingOptions) {
 	t.Helper()
 	if err := checkRecordedLog(application, options, *recordFlag); err != nil {
@@ -118,6 +122,7 @@ func recordPrepares(replayer *replayer, options RecordingOptions) (prepares []re
 		}
 		prepare.Events = encodeItems(events, packlog.EventSize)
 		prepare.Results, prepare.StateHash = replayer.applyPrepare(prepare, events)
+		prepare.RecordsHash = replayer.hashRecords()
 		prepares = append(prepares, prepare)
 	}
 	return prepares

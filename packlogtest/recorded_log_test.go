@@ -58,3 +58,27 @@ func TestRecordedLogAllowsOnlyVersionedChanges(t *testing.T) {
 		}
 	}
 }
+
+// constantRecorder has one record for each prepare, which starts with firstByte.
+type constantRecorder struct {
+	*adder
+	firstByte byte
+}
+
+func (constantRecorder) SetChangeRecording(bool) {}
+
+func (m constantRecorder) SwapChanges([]byte) []byte {
+	return (&[packlog.EventSize]byte{m.firstByte})[:]
+}
+
+func TestRecordedLogRefusesChangedRecords(t *testing.T) {
+	options := RecordingOptions{GenerateEvent: generateEvent, PrepareCount: 3, Path: filepath.Join(t.TempDir(), "log")}
+	for index, expected := range []string{"<nil>", "<nil>", "the records of the change feed are not"} {
+		application := newApplication((*adder).getSum, func(m *adder) packlog.StateMachine {
+			return constantRecorder{m, byte(index / 2)}
+		})
+		if err := checkRecordedLog(application, options, true); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Fatalf("step %d: the error is %v, expected %q in it", index, err, expected)
+		}
+	}
+}

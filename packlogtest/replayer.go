@@ -34,6 +34,9 @@ func newReplayer(application *packlog.Application) (*replayer, error) {
 		return nil, fmt.Errorf("NewStateMachine: %w", err)
 	}
 	machine.ReloadState()
+	if recorder, isRecorder := machine.(packlog.ChangeRecorder); isRecorder {
+		recorder.SetChangeRecording(true)
+	}
 	head := packlog.PrepareInfo{
 		Time: time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC), LogRulesVersion: uint8(wire.RulesVersion2),
 	}
@@ -63,7 +66,18 @@ func (r *replayer) verifyPrepare(prepare recordedPrepare) error {
 	if stateHash != prepare.StateHash {
 		return fmt.Errorf("the results are as recorded, but the arrays are not\n%s", advice)
 	}
+	if hash := r.hashRecords(); prepare.RecordsHash != 0 && hash != prepare.RecordsHash {
+		return fmt.Errorf("the results are as recorded, but the records of the change feed are not\n%s", advice)
+	}
 	return nil
+}
+
+// hashRecords takes the records of the last prepare. It returns 0 unless machine is a packlog.ChangeRecorder.
+func (r *replayer) hashRecords() uint64 {
+	if recorder, isRecorder := r.machine.(packlog.ChangeRecorder); isRecorder {
+		return xxh3.Hash(recorder.SwapChanges(nil))
+	}
+	return 0
 }
 
 func (r *replayer) applyPrepare(prepare recordedPrepare, events []byte) (encodedResults []string, stateHash uint64) {

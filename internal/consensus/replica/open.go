@@ -45,6 +45,7 @@ func Open(config Config, environment Environment) (*Replica, error) {
 		r.Watermark.Delete()
 	}
 	recovered.Headers = nil
+	r.Limits.Protocol.MarksEventChanges = r.Executor.MayGainChangeRecorder()
 	r.protocol = vsr.NewReplica(vsr.Config{
 		Index:        r.Index,
 		ReplicaCount: r.ReplicaCount,

@@ -48,6 +48,8 @@ type Limits struct {
 	RepairBufferBytes int
 	// KeepsDataInLog makes the replica fetch every op that a peer can serve, however long that takes.
 	KeepsDataInLog bool
+	// MarksEventChanges makes a primary set wire.PrepareEventChanges.
+	MarksEventChanges bool
 
 	// RulesVersions are those of the build. Tests set them to run a rolling upgrade.
 	RulesVersions wire.RulesVersionRange

@@ -58,6 +58,9 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags, 
 		RulesVersion: r.selectRulesVersion(),
 		Results:      results,
 	}
+	if r.hasEventChanges(header.RulesVersion, parent) {
+		header.Flags |= wire.PrepareEventChanges
+	}
 	r.clock.StampPrepare(&header, parent)
 	prepare := r.Buffers.NewPrepare(header, packs)
 	r.log.append(prepare)
@@ -65,6 +68,13 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags, 
 	message := r.NewMessage(wire.PeerPrepare)
 	message.Prepares = []*wire.Prepare{prepare}
 	r.sendToPeers(message)
+}
+
+// hasEventChanges decides wire.PrepareEventChanges, which lasts until the application's next rules version.
+func (r *Replica) hasEventChanges(version wire.RulesVersion, parent *wire.PrepareHeader) bool {
+	isInherited := parent.Flags&wire.PrepareEventChanges != 0 &&
+		parent.RulesVersion.GetApplicationPart() == version.GetApplicationPart()
+	return isInherited || r.Limits.MarksEventChanges && version.GetLogPart() >= wire.RulesVersion3
 }
 
 // acknowledgeDurablePrepares runs after each sync of the log.

@@ -24,9 +24,8 @@ func (c *Changes) truncate() { c.Records, c.Results = c.Records[:0], c.Results[:
 func (e *Executor) SetChangeRecording(isRecording bool) {
 	if e.machine.recorder != nil {
 		e.machine.recorder.SetChangeRecording(isRecording)
-	} else {
-		e.isRecordingEvents = isRecording
 	}
+	e.isRecording = isRecording
 }
 
 // SwapChanges returns the changes of the last prepare, and reuses the memory of spare, which is zero or an earlier
@@ -38,11 +37,19 @@ func (e *Executor) SwapChanges(spare Changes) (changes Changes) {
 			panic(fmt.Sprintf("SwapChanges of %T returned %d bytes, expected a multiple of %d",
 				e.machine.StateMachine, len(records), packlog.EventSize))
 		}
-		return Changes{Records: records}
+		if !e.isRecordingEvents {
+			return Changes{Records: records}
+		}
+		spare.Records = records
 	}
 	spare.truncate()
 	changes, e.changes = e.changes, spare
 	return changes
+}
+
+// MayGainChangeRecorder reports whether a later build of the application can add a packlog.ChangeRecorder.
+func (e *Executor) MayGainChangeRecorder() bool {
+	return e.NeedsReplayCheck() && e.machine.recorder == nil
 }
 
 // CanListState reports whether the state machine is a packlog.StateLister.

@@ -62,7 +62,8 @@ type Executor struct {
 	_                 cpu.CacheLinePad
 	statistics        Statistics
 	appliedSessions   sessionSummary
-	isRecordingEvents bool
+	isRecording       bool
+	isRecordingEvents bool                      // isRecording and Task.hasEventChanges, for the current prepare.
 	changes           Changes                   // Of the current prepare, while isRecordingEvents.
 	resultsDigest     *arraystore.Array[uint64] // nil without AddResultsDigest.
 	_                 cpu.CacheLinePad
@@ -113,6 +114,7 @@ func (e *Executor) Apply(task *Task) {
 	e.prefetchStart(task)
 	e.keys.BeginPrepare(task.timestamp, task.rulesVersion)
 	e.changes.truncate()
+	e.isRecordingEvents = e.isRecording && task.hasEventChanges
 	if e.machine.checksumReceiver != nil {
 		e.machine.checksumReceiver.SetPrepareChecksum(task.checksum)
 	}

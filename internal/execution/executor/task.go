@@ -27,11 +27,12 @@ type Task struct {
 	calendarStep        wire.CalendarStep
 	rulesVersion        wire.RulesVersion // The log's part.
 	hasReplies          bool
+	hasEventChanges     bool // The changes are the events with their results.
 	packs               []decodedPack
 	malformedBatchCount int
 	batches             []decodedBatch      // Of the well-formed packs.
 	commands            []byte              // The compiled events of all batches.
-	events              []byte              // The original ones, unless the state machine records its own changes.
+	events              []byte              // The original ones, if hasEventChanges.
 	openings            []sessionOpening    // One per batch of multibatch.KindOpenSession.
 	raises              map[int]*limitRaise // By index in batches. It is nil in nearly every task.
 	sessions            sessionSummary
@@ -84,7 +85,8 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 		rulesVersion: prepare.RulesVersion.GetLogPart(), hasReplies: hasReplies,
 		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
 		openings: task.openings[:0], results: task.results[:0], events: task.events[:0],
-		calendarStep: prepare.CalendarStep,
+		calendarStep:    prepare.CalendarStep,
+		hasEventChanges: e.machine.recorder == nil || prepare.Flags&wire.PrepareEventChanges != 0,
 	}
 	resultsSize := multibatch.MaxEventCount * multibatch.ResultSize
 	for header, pack := range prepare.Packs() {
@@ -130,7 +132,7 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpi
 			task.events = commands
 		default:
 			commands = e.machine.compiler.CompileBatch(commands, batch.Events)
-			if e.machine.recorder == nil {
+			if task.hasEventChanges {
 				task.events = append(task.events, batch.Events...)
 			}
 		}

@@ -25,6 +25,10 @@ type PrepareFlags uint16
 // PrepareCheckpoint makes each replica checkpoint its state after it has executed the prepare.
 const PrepareCheckpoint PrepareFlags = 1
 
+// PrepareEventChanges makes the changes of the prepare its events with their results, even in a build with a
+// packlog.ChangeRecorder. It is not set before RulesVersion3.
+const PrepareEventChanges PrepareFlags = 2
+
 // PrepareHeader describes one entry of the log. The zero value is op 0, the parent of the first
 // prepare.
 type PrepareHeader struct {
