@@ -13,5 +13,5 @@ archived op. It retains every checkpoint at first, and thins them as before.
 
 **Test.** `TestEventLogKeepsTheOpsFromTheBaseOfItsUnarchivedOnes` failed before. The three original cases pass.
 
-Not examined: a start on a full disk still recycles up to the archived op, and a state transfer that has failed three times
-takes the latest checkpoint.
+A start on a full disk had the same mistake (`TestOpenOnAFullDiskKeepsTheBaseOfUnarchivedOps` failed before). It now archives up
+to a checkpoint first, which takes longer. [Entry 1140](1140-catch-up-skipped-unarchived-events.md) covers the state transfer.

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
@@ -98,7 +99,7 @@ func (l *Log) isAwaitingArchive() bool {
 	if !l.options.KeepsUnarchivedOps || l.hasUnarchivedOps(oldest) {
 		return l.options.KeepsUnarchivedOps
 	}
-	if l.checkpoints == nil || archivedOp >= l.committedOp || l.checkpoints.FindOldest(archivedOp+1) == nil {
+	if archivedOp >= l.committedOp || l.checkpoints.FindOldest(archivedOp+1) == nil {
 		return false
 	}
 	base := l.checkpoints.FindOldest(oldest.lastOp)
@@ -177,7 +178,8 @@ func (s *Storage) deleteExcessSegments() error {
 		l.reclaimableOp = state.Checkpoint.Head.Op
 	}
 	s.historyID.Store(new(state.Metadata.HistoryID))
-	if err := l.loadArchiveVolume(); err != nil {
+	l.checkpoints = &Checkpoints{fileSystem: s.fileSystem, clusterID: s.identity.ClusterID, latest: state.Checkpoint}
+	if err := errors.Join(l.checkpoints.loadRetained(), l.loadArchiveVolume()); err != nil {
 		return err
 	}
 	if len(l.segments) > 0 {
@@ -195,9 +197,15 @@ func (s *Storage) deleteExcessSegments() error {
 // archiveOldestSegments replaces the archiver of a log that lacks the space to open. It leaves the rest of the backlog
 // to that archiver, so that Open does not wait for it. After an error, the segments stay.
 func (l *Log) archiveOldestSegments() {
+	committedOp := l.committedOp
 	if len(l.segments) > maxSpareCount {
-		l.committedOp = min(l.committedOp, l.segments[maxSpareCount].lastOp)
+		lastOp := l.segments[maxSpareCount].lastOp
+		if base := l.checkpoints.FindOldest(min(lastOp, l.reclaimableOp)); base != nil && l.options.KeepsUnarchivedOps {
+			lastOp = max(lastOp, base.Head.Op) // See isAwaitingArchive.
+		}
+		l.committedOp = min(committedOp, lastOp)
 	}
 	l.archiver.nonce = drawSecret()
-	l.archiveCommitted(false)
+	l.archiveCommitted(l.options.KeepsUnarchivedOps)
+	l.committedOp = committedOp
 }

@@ -32,3 +32,23 @@ func TestEventLogKeepsTheOpsFromTheBaseOfItsUnarchivedOnes(t *testing.T) {
 		t.Fatalf("the oldest op is %d with a current archive, expected more than 61", storage.Log.GetOldestOp())
 	}
 }
+
+func TestOpenOnAFullDiskKeepsTheBaseOfUnarchivedOps(t *testing.T) {
+	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 1 << 30}
+	archive := &struct{ vfs.FileSystem }{vfs.NewMemoryFileSystem(testBlockSize, 2)}
+	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30, Archive: archive, KeepsUnarchivedOps: true}
+	storage := openStorage(t, disk, options)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 90)
+	commitAndArchive(t, storage, prepares[:60])
+	_, err := writeCheckpoint(storage, prepares[29].PrepareHeader, nil)
+	require.NoError(t, errors.Join(err, storage.Checkpoints.RetainLatest()))
+	archive.FileSystem = uncreatableDisk{archive.FileSystem}
+	commitAndArchive(t, storage, prepares[60:])
+	_, err = writeCheckpoint(storage, prepares[89].PrepareHeader, nil)
+	require.NoError(t, err)
+	disk.RestartProcess()
+	disk.capacity, options.RetentionBytes = disk.GetUsedBytes(), 0
+	if oldestOp := openStorage(t, disk, options).Log.GetOldestOp(); oldestOp == 1 || oldestOp > 31 {
+		t.Fatalf("the oldest op is %d, expected 2 to 31", oldestOp)
+	}
+}
