@@ -6,6 +6,5 @@ Model-run reviews found these by reading. They are open, and no fix was tried.
 | --- | --- | --- |
 | Keys: holds of one credential fill the main ring | The log has only a hash of the credential and the key, so a quota needs a new field in each batch. | `TestKnownBugOneCredentialUsesUpTheKeys` |
 | Sessions: beyond `max_session_count`, a flood evicts later clients | A registration names no credential either. | `TestKnownBugFloodOfSessionsEvictsALaterClient` |
-| Consumer names: one credential takes all 64 | A quota would take names from the usual cluster, which has one consumer credential. | `TestKnownBugOneCredentialUsesUpTheConsumerNames` |
 | An event log cannot raise a limit | Its events are opaque, so a raise needs a new kind of batch. | `TestKnownBugEventLogCannotRaiseALimit` |
 | A flood of keyed confirms fills their reserve, and the next gets 503 | Evicting a key would let a retry apply twice. A confirm without a key still works. | `TestKnownBugFloodOfKeyedConfirmsRefusesAnotherConfirm` |

@@ -107,7 +107,7 @@ func (c *consumer) pollReplicas() {
 	for _, node := range c.replicas {
 		if node.core != nil && !node.isPaused && c.drawChance(0.8) {
 			node.feed.ProlongRecording()
-			requireNoError(node.feed.ReportConsumer(c.name, c.checker.nextOp), "report a consumer")
+			requireNoError(node.feed.ReportConsumer("", c.name, c.checker.nextOp), "report a consumer")
 		}
 	}
 	c.oracle.checkEndOfFeed()

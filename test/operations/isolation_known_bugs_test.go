@@ -3,13 +3,10 @@ package operations_test
 import (
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
@@ -55,21 +52,6 @@ func TestKnownBugSalesCredentialChangesAnyReservationOfItsChannel(t *testing.T) 
 	var violation error
 	if _, err := d.connectClient("kiosk").Apply(t.Context(), reservation.NewRelease(seats, order)); err == nil {
 		violation = errors.New("credential kiosk has released a hold of credential sales")
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugOneCredentialUsesUpTheConsumerNames(t *testing.T) {
-	t.Parallel()
-	d := deployCluster(t, 3, 0)
-	for index := range changestream.MaxConsumerCount {
-		d.runCommand(0, "tail", "--credential", d.getCredentialPath("consumer"), "--consumer", fmt.Sprint("c", index))
-	}
-	output, _ := runPacklog(t, d.directory, "tail", "--consumer", "billing")
-	var violation error
-	if status, _ := runPacklog(t, d.directory, "status"); !strings.Contains(status, "\nbilling ") {
-		requireText(t, status, "\nc0 ")
-		violation = fmt.Errorf("status does not list the consumer of another credential: %s", output)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -57,7 +57,7 @@ func TestConsumerUsesNoRetentionOfALogThatKeepsEveryOp(t *testing.T) {
 	f := newFixture(t, 1, 4<<10)
 	f.reopenKeepingUnarchivedOps()
 	f.commitCheckpoints(1)
-	require.NoError(t, f.feed.ReportConsumer("billing", 1))
+	require.NoError(t, f.feed.ReportConsumer("", "billing", 1))
 	f.commitCheckpoints(5)
 	f.reopenKeepingUnarchivedOps()
 	if consumer := f.feed.GetStatus().Consumers[0]; consumer.RetentionUsedPercent != 0 || consumer.LagOpCount == 0 {

@@ -31,6 +31,8 @@ type consumerRecord struct {
 	// It is 0 while that is unknown.
 	Timestamp   int64  `json:"timestamp"`
 	TimestampOp uint64 `json:"timestamp_op"`
+	// CredentialName is that of the first report. The record counts toward its limit.
+	CredentialName string `json:"credential_name,omitempty"`
 }
 
 // consumerTable holds the named consumers. Each reports to every replica, so the table is not replicated.
@@ -70,6 +72,21 @@ func (t *consumerTable) findRecord(name string) (index int, exists bool) {
 	})
 }
 
+// checkLimits returns an error unless the credential may add a record. It requires mutex.
+func (t *consumerTable) checkLimits(credentialName string) error {
+	credentialRecordCount := 0
+	for _, record := range t.records {
+		if record.CredentialName == credentialName {
+			credentialRecordCount++
+		}
+	}
+	if credentialRecordCount >= changestream.MaxConsumerCount || len(t.records) >= changestream.MaxTotalConsumerCount {
+		return fmt.Errorf("%w of %d named consumers per credential or %d in total; remove one with "+
+			"packlog tail --forget NAME", ErrBusy, changestream.MaxConsumerCount, changestream.MaxTotalConsumerCount)
+	}
+	return nil
+}
+
 func (t *consumerTable) list() []consumerRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -77,7 +94,7 @@ func (t *consumerTable) list() []consumerRecord {
 }
 
 // ReportConsumer records that the consumer called name has processed the changes before nextOp.
-func (f *Feed) ReportConsumer(name string, nextOp uint64) error {
+func (f *Feed) ReportConsumer(credentialName, name string, nextOp uint64) error {
 	if err := changestream.CheckConsumerName(name); err != nil {
 		return err
 	}
@@ -86,11 +103,11 @@ func (f *Feed) ReportConsumer(name string, nextOp uint64) error {
 	defer t.mutex.Unlock()
 	index, exists := t.findRecord(name)
 	if !exists {
-		if len(t.records) >= changestream.MaxConsumerCount {
-			return fmt.Errorf("%w of %d named consumers; remove one with packlog tail --forget NAME",
-				ErrBusy, changestream.MaxConsumerCount)
+		if err := t.checkLimits(credentialName); err != nil {
+			return err
 		}
-		t.records, t.storeTime = slices.Insert(t.records, index, consumerRecord{Name: name}), time.Time{}
+		t.records = slices.Insert(t.records, index, consumerRecord{Name: name, CredentialName: credentialName})
+		t.storeTime = time.Time{}
 	}
 	record := &t.records[index]
 	t.isDirty = t.isDirty || record.NextOp != nextOp

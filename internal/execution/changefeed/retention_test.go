@@ -191,7 +191,7 @@ func TestStoppedConsumerIsReportedBeforeItsOffsetIsLost(t *testing.T) {
 			f.commitCheckpoints(1)
 		}
 		nextOp := f.State.Head.Op + 1
-		require.NoError(t, f.feed.ReportConsumer("billing", nextOp))
+		require.NoError(t, f.feed.ReportConsumer("", "billing", nextOp))
 		f.feed.Maintain()
 		f.restartAfterPowerLoss()
 		var percents []uint64
@@ -220,10 +220,10 @@ func TestStoppedConsumerIsReportedBeforeItsOffsetIsLost(t *testing.T) {
 func TestNamedConsumersAreLimitedAndForgotten(t *testing.T) {
 	f := newFixture(t, 1, 1<<30)
 	for index := range changestream.MaxConsumerCount {
-		require.NoError(t, f.feed.ReportConsumer(fmt.Sprint("consumer-", index), 1))
+		require.NoError(t, f.feed.ReportConsumer("", fmt.Sprint("consumer-", index), 1))
 	}
 	for _, name := range []string{"another", "", "a/b", "..", strings.Repeat("a", 65)} {
-		if err := f.feed.ReportConsumer(name, 1); err == nil {
+		if err := f.feed.ReportConsumer("", name, 1); err == nil {
 			t.Errorf("consumer %q is accepted", name)
 		}
 	}
@@ -233,5 +233,5 @@ func TestNamedConsumersAreLimitedAndForgotten(t *testing.T) {
 		}
 		f.restartAfterPowerLoss()
 	}
-	require.NoError(t, f.feed.ReportConsumer("another", 1))
+	require.NoError(t, f.feed.ReportConsumer("", "another", 1))
 }

@@ -144,7 +144,7 @@ func (h *replicaHost) reportConsumer(name string, request *http.Request) error {
 	if err != nil || nextOp == 0 {
 		return fmt.Errorf("%s is %.30q, expected a positive op", changestream.ConsumerOpHeader, text)
 	}
-	return h.feed.ReportConsumer(name, nextOp)
+	return h.feed.ReportConsumer(changestream.GetCredentialName(request.Context()), name, nextOp)
 }
 
 // checkHistory refuses a request whose ops count in another history than this replica's.

@@ -8,8 +8,11 @@ import (
 	"time"
 )
 
-// MaxConsumerCount bounds the named consumers that a replica tracks.
-const MaxConsumerCount = 64
+// A replica tracks up to MaxConsumerCount named consumers of one credential, and MaxTotalConsumerCount of all.
+const (
+	MaxConsumerCount      = 64
+	MaxTotalConsumerCount = 4 * MaxConsumerCount
+)
 
 var consumerNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
