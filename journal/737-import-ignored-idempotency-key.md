@@ -9,8 +9,9 @@ Fix: The start and the success of an import are recorded as keyed requests with 
 body. Another digest gets 422, and a retry after a success changes nothing. A retry after an error or a 409 runs the
 import again.
 
-Open: the first report is not stored, so the retry's report counts no change
-(`TestKnownBugKeyedImportRetryLosesTheFirstReport`).
+The report passes through the show's state into the results of the second keyed request, so a retry repeats it. That
+needs rules version 3, and costs 48 bytes per imported show.
 
-Tests that fail without the fix: `TestKeyedImportAppliesOnce`. The original case, rerun on real processes, no longer
+Tests that fail without the fix: `TestKeyedImportAppliesOnce`, `TestKeyedImportRetryRepeatsTheFirstReport`,
+`TestKeyedImportKeepsItsReportBesideAnotherImport`. The original case, rerun on real processes, no longer
 shows the bug.

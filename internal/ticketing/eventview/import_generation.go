@@ -2,6 +2,7 @@ package eventview
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -9,6 +10,10 @@ import (
 // StatusImportSuperseded rejects an administration event whose import generation is stale. Administration events have
 // no operation ID, so the status has no other meaning for them.
 const StatusImportSuperseded = reservation.StatusOperationIDConflict
+
+// ImportReportSection is no valid section ID. For the events of an import, its label is the report of the show's last
+// keyed import, which a keyed lookup then copies to the record of an idempotency key.
+const ImportReportSection = math.MaxUint32
 
 // importTag precedes the generation in Event.CustomerID, which administration events otherwise ignore.
 const importTag = "\xffimport-gen\xff"

@@ -100,7 +100,7 @@ func (h *handler) postManifest(_ context.Context, request *http.Request, princip
 		return nil, err
 	}
 	query, err := parseImportQuery(request)
-	query.key = importKey{options: &h.options, principal: principal, key: key}
+	query.key = importKey{options: &h.options, principal: principal, show: query.importOptions.Show, key: key}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		deadline, controller := time.Now().Add(importTimeout), http.NewResponseController(writer)
 		// If these fail, the server's shorter deadlines stay.
@@ -140,12 +140,14 @@ func (h *handler) importManifest(ctx context.Context, request *http.Request, que
 		return body, nil
 	}
 	query.key.digest = [sha256.Size]byte(hash.Sum(nil))
-	isComplete, err := query.key.recordStart(ctx)
+	completion, err := query.key.recordStart(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if isComplete {
-		body.Report, err = h.buildRetryReport(ctx, query.importOptions.Show, parsed)
+	if completion != nil {
+		if body.Report = query.key.decodeReport(completion); body.Report == nil {
+			body.Report, err = h.buildRetryReport(ctx, query.importOptions.Show, parsed)
+		}
 		return body, err
 	}
 	report, err := seatimport.Import(ctx, importSubmitter{&h.options}, parsed, query.importOptions)
@@ -156,13 +158,13 @@ func (h *handler) importManifest(ctx context.Context, request *http.Request, que
 	if report.TakenBlockedSeatCount+report.BlockConflictCount > 0 {
 		return httpjson.StatusBody{StatusCode: http.StatusConflict, Body: body}, nil
 	}
-	if err := query.key.recordCompletion(ctx); err != nil {
+	if err := query.key.recordCompletion(ctx, &report); err != nil {
 		return nil, convertImportError(err)
 	}
 	return body, nil
 }
 
-// buildRetryReport returns the report of an import that has changed nothing. The first report is not stored.
+// buildRetryReport returns the report of an import that has changed nothing.
 func (h *handler) buildRetryReport(
 	ctx context.Context, showID uint32, manifest *seatimport.Manifest,
 ) (*reservation.ImportReport, error) {

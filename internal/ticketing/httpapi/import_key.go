@@ -19,52 +19,83 @@ import (
 const completionKeySuffix = "\x00imported"
 
 // importKey is the Idempotency-Key of an import. An import is many requests, so its start and its end are recorded
-// as keyed requests of one event that has no effect.
+// as keyed lookups. The results of the second are its report.
 type importKey struct {
 	options   *Options
 	principal credentials.Principal
+	show      uint32
 	key       string            // Empty if the request has none.
 	digest    [sha256.Size]byte // Of the path, the parameters and the body.
 }
 
-// recordStart reports whether an import with the key is complete. It fails with packlog.ErrKeyConflict if another
-// request has used the key.
-func (k *importKey) recordStart(ctx context.Context) (isComplete bool, err error) {
+// recordStart returns the results of submitCompletion if an import with the key is complete. It fails with
+// packlog.ErrKeyConflict if another request has used the key.
+func (k *importKey) recordStart(ctx context.Context) ([]reservation.Result, error) {
 	if k.key == "" {
-		return false, nil
+		return nil, nil
 	}
 	precedingResults, err := importSubmitter{k.options}.Submit(ctx, reservation.NewLookupShow(0))
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	startResults, err := k.submitMarker(ctx, k.key, false)
+	start := reservation.Event{Operation: reservation.OperationLookupShow, UserData: k.digest}
+	startResults, err := k.submitMarker(ctx, k.key, false, start)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	_, err = k.submitMarker(ctx, k.key+completionKeySuffix, true)
+	completion, err := k.submitCompletion(ctx, nil)
 	isRetry := int32(startResults[0].Sequence-precedingResults[0].Sequence) < 0
 	switch lacksLookup := errors.Is(err, gateway.ErrNoKeyLookup); {
 	case lacksLookup && isRetry:
-		return false, markOutcomeUnknown(httpjson.NewError(http.StatusServiceUnavailable, "unavailable",
+		return nil, markOutcomeUnknown(httpjson.NewError(http.StatusServiceUnavailable, "unavailable",
 			"an import with this key may have succeeded: finish the upgrade, or use a new key to run it again"))
 	case lacksLookup || errors.Is(err, httpserver.ErrKeyNotFound):
-		return false, nil
+		return nil, nil
 	}
-	return err == nil, err
+	return completion, err
 }
 
-func (k *importKey) recordCompletion(ctx context.Context) error {
+func (k *importKey) recordCompletion(ctx context.Context, report *reservation.ImportReport) error {
 	if k.key == "" {
 		return nil
 	}
-	_, err := k.submitMarker(ctx, k.key+completionKeySuffix, false)
+	_, err := k.submitCompletion(ctx, report)
 	return err
 }
 
-func (k *importKey) submitMarker(ctx context.Context, key string, isLookup bool) ([]reservation.Result, error) {
+// submitCompletion records report, or looks the record up if report is nil. If another import of the show has replaced
+// the stored report before its keyed lookup, the next derived key is used.
+func (k *importKey) submitCompletion(
+	ctx context.Context, report *reservation.ImportReport,
+) ([]reservation.Result, error) {
+	for key := k.key + completionKeySuffix; ; key += completionKeySuffix {
+		if report != nil {
+			write := reservation.NewSetSectionLabel(k.show, eventview.ImportReportSection, k.encodeReport(report))
+			eventview.SetImportGeneration(&write, eventview.FirstImportGeneration)
+			if _, err := (importSubmitter{k.options}).Submit(ctx, write); err != nil {
+				return nil, err
+			}
+		}
+		results, err := k.submitMarker(ctx, key, report == nil, k.buildReportLookups()...)
+		if err != nil || !results[0].Status.IsSuccess() || k.decodeReport(results) != nil {
+			return results, err
+		}
+	}
+}
+
+func (k *importKey) buildReportLookups() []reservation.Event {
+	lookups := reservation.NewLookupSectionLabel(k.show, eventview.ImportReportSection)
+	for index := range lookups {
+		eventview.SetImportGeneration(&lookups[index], eventview.FirstImportGeneration)
+	}
+	return lookups[:]
+}
+
+func (k *importKey) submitMarker(
+	ctx context.Context, key string, isLookup bool, events ...reservation.Event,
+) ([]reservation.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, k.options.RequestTimeout)
 	defer cancel()
-	events := []reservation.Event{{Operation: reservation.OperationLookupShow, UserData: k.digest}}
 	batch := multibatch.NewKeyedBatch(k.principal.Name, key, eventview.ViewEventBytes(events))
 	batch.IsKeyLookup = isLookup
 	setSender(&batch, k.principal)

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -33,14 +33,35 @@ func TestKeyedImportAppliesOnce(t *testing.T) {
 	c.expect(200, "GET /v1/shows/5", "", "", `"sale_state":"open"`, `"capacity":300`)
 }
 
-func TestKnownBugKeyedImportRetryLosesTheFirstReport(t *testing.T) {
-	c := newCaller(t, fakecluster.New(t))
-	first, second := c.expect(200, importPath, "key", lawnManifest), c.expect(200, importPath, "key", lawnManifest)
-	var violation error
-	if first != second {
-		violation = fmt.Errorf("second response = %s, expected %s", second, first)
+func TestKeyedImportRetryRepeatsTheFirstReport(t *testing.T) {
+	cluster, responses := fakecluster.New(t), map[string]string{}
+	const header = "section,first_seat,last_seat,capacity,blocked\n"
+	for range 2 {
+		for index, lines := range []string{"S,1,3,,yes\nLawn,,,5,", "S,2,7,,\nLawn,,,6,", "T,1,70000,,"} {
+			path, key := fmt.Sprint(importPath, "?paused=", index == 1), fmt.Sprint("key", index)
+			response := newCaller(t, cluster).expect(200, path, key, header+lines)
+			if first, isRetry := responses[key]; isRetry && response != first {
+				t.Errorf("second response = %s, expected %s", response, first)
+			}
+			responses[key] = response
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKeyedImportKeepsItsReportBesideAnotherImport(t *testing.T) {
+	cluster, hasInterfered := fakecluster.New(t), false
+	c := newNodeCaller(t, cluster, backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+		readsReport := batch.Kind == multibatch.KindKeyedRequest && !batch.IsKeyLookup && batch.GetEventCount() > 1
+		if readsReport && !hasInterfered {
+			hasInterfered = true
+			newCaller(t, cluster).expect(200, importPath, "other", lawnManifest)
+		}
+		cluster.Submit(batch, complete)
+	}))
+	c.expect(200, importPath, "key", lawnManifest, c.expect(200, importPath, "key", lawnManifest))
+	if !hasInterfered {
+		t.Error("the import has made no keyed lookup of its report")
+	}
 }
 
 func TestImportLimitsTheSeatCountInANode(t *testing.T) {

@@ -16,6 +16,7 @@ const importFenceArrayID = 245
 type importFence struct {
 	ShowID     uint32 // Another ID is that of a deleted show with the same index.
 	Generation uint32
+	Report     reservation.Label // Of eventview.ImportReportSection.
 }
 
 func newImportFenceTable(store *statestore.Store, undo *undoLog, ceilings *tableLimits) table[importFence] {
@@ -39,10 +40,17 @@ func (m *Machine) isImportEvent(event *reservation.Event) bool {
 	return eventview.GetImportGeneration(event) != 0 && m.hasRule(ruleImportFencing)
 }
 
+func (m *Machine) namesImportReport(event *reservation.Event) bool {
+	return event.Section == eventview.ImportReportSection && m.isImportEvent(event) && m.findShow(event.Show) != 0
+}
+
 // executeFencedAdministration is executeAdministration with the preconditions of an import's writes.
 func (m *Machine) executeFencedAdministration(event *reservation.Event) reservation.Status {
 	switch generation := eventview.GetImportGeneration(event); {
 	case !m.isImportEvent(event):
+	case event.Operation == reservation.OperationSetSectionLabel && m.namesImportReport(event):
+		m.importFences.mutate(m.findShow(event.Show)).Report = event.GetLabel()
+		return reservation.StatusRepeated // The change feed omits it.
 	case event.Operation == reservation.OperationCreateShow:
 		return m.beginImport(event, generation)
 	case generation < m.getImportGeneration(event.Show):
@@ -63,7 +71,8 @@ func (m *Machine) beginImport(event *reservation.Event, generation uint32) reser
 		status = m.createShow(event)
 	}
 	if status.IsSuccess() {
-		*m.importFences.mutate(m.findShow(event.Show)) = importFence{ShowID: event.Show, Generation: generation}
+		fence := m.importFences.mutate(m.findShow(event.Show))
+		fence.ShowID, fence.Generation = event.Show, generation
 	}
 	return status
 }

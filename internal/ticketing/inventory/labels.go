@@ -95,6 +95,11 @@ func (m *Machine) lookUpLabel(event *reservation.Event, result *reservation.Resu
 	if event.Value >= uint32(reservation.LabelPartCount) {
 		return reservation.StatusInvalidValue
 	}
+	if m.namesImportReport(event) && m.isPrivileged {
+		report := &m.importFences.get(m.findShow(event.Show)).Report
+		copy(result.GetPayload()[:], report[int(event.Value)*reservation.PayloadSize:])
+		return reservation.StatusOK
+	}
 	var index uint32
 	if event.Operation == reservation.OperationLookupSectionLabel {
 		s, status := m.findSection(event)
