@@ -26,8 +26,8 @@ type Prefetcher interface {
 // The records are rules of the application. A build that adds a ChangeRecorder raises [Application.RulesVersion], and
 // the feed has its records from that version on. A later build must give the same records for the earlier versions.
 type ChangeRecorder interface {
-	// SetChangeRecording starts or stops the recording, between two prepares. It is off at first, and while the
-	// feed has no consumer. It must affect neither the state nor the results.
+	// SetChangeRecording starts or stops the recording, between two prepares. It is off at first, and may be off
+	// while the feed has no consumer. It must affect neither the state nor the results.
 	SetChangeRecording(isRecording bool)
 	// SwapChanges returns the records since the start of the last BeginPrepare, of [EventSize] bytes each. They
 	// must be deterministic. The caller owns them, and the recorder continues in spare[:0]. spare is nil or an

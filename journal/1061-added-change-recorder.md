@@ -1,4 +1,4 @@
-# 1061: An added `ChangeRecorder` renumbered earlier changes (partly open)
+# 1061: An added `ChangeRecorder` renumbered earlier changes
 
 **Found.** A model-run test of the library. A build raised `RulesVersion` and added a recorder. A consumer that resumed
 inside an earlier op got 1 of its 3 deposits, without an error. No recorder could have returned the earlier results.
@@ -14,11 +14,8 @@ inherit it until the application's version changes. The changes of such an op ar
 **Tests.** `TestAddedRecorderStartsWithItsRulesVersion`, `TestRecordedLogRefusesChangedRecords`. Both variants of the rerun
 deliver the three deposits with their results.
 
-## Why it stays open
+## Changed records
 
-A build that changes or removes the records of an earlier version, with equal results, still replays to other changes
-(`TestKnownBugFeedReplaysWithUnversionedRecords`). While a cluster has no consumer, recording is off, so nothing exists to
-compare a replay with.
-
-A fix is left to try: always record, and add the records to the digest. It was not attempted. It ends the documented
-behavior of `SetChangeRecording`.
+A build that changed the records of an earlier version, with equal results, also replayed to other changes. From the log's
+rules version 3 the digest of the results therefore covers the records (792). The cost is that a recorder runs even
+without a consumer, and that it cannot be removed. `TestFeedRefusesAReplayWithUnversionedRecords` shows it.

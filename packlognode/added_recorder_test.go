@@ -2,9 +2,9 @@ package packlognode_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/statestore"
@@ -46,7 +46,7 @@ func TestAddedRecorderStartsWithItsRulesVersion(t *testing.T) {
 	acknowledged := f.submitAmount(client, 1)
 	f.restartAtCheckpoint(upgraded)
 	waitUntil(t, "rules version 1 applies", func() bool { return f.submitAmount(client, 0)[rulesVersionOffset] == 1 })
-	change, err := f.receiveOldestChange(waitTimeout)
+	change, err := f.receiveFirstChange("oldest", waitTimeout)
 	require.NoError(t, err)
 	requireEqual(t, "the first record", change.Record, logclient.Event{1})
 	requireEqual(t, "the first result", change.Result, acknowledged)
@@ -65,12 +65,16 @@ func TestAddedRecorderStartsWithItsRulesVersion(t *testing.T) {
 	}
 }
 
-func TestKnownBugFeedReplaysWithUnversionedRecords(t *testing.T) {
+func TestFeedRefusesAReplayWithUnversionedRecords(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newMarkerApplication(1), "--set", "retention_bytes=256MiB") // It keeps op 1.
 	f.submitAmount(f.bootstrapAndConnect(), 1)
 	f.restartAtCheckpoint(newMarkerApplication(2))
-	change, err := f.receiveOldestChange(waitTimeout)
+	_, err := f.receiveFirstChange("oldest", 10*time.Second)
+	requireErrorText(t, err, changedResultsText)
+
+	f.restartAtCheckpoint(f.application)
+	change, err := f.receiveFirstChange("oldest", waitTimeout)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, describeDifference("the marker in the feed", change.Record[0], 1))
+	requireEqual(t, "the marker in the feed", change.Record[0], 1)
 }

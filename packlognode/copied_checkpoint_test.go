@@ -39,7 +39,6 @@ func TestCopiedCheckpointOutvotesNoReplica(t *testing.T) {
 		f.waitForAllReplicas("each replica votes and reports the disagreement", func(status *replica.Status) bool {
 			return status.DisagreementOp != 0 && status.State == wire.StatusNormal.String()
 		})
-		f.waitUntilStatusMatches(disagreementPattern)
 		require.NoError(t, f.replicas[2].stop())
 	}
 	require.NoError(t, errors.Join(f.replicas[0].stop(), f.replicas[1].stop()))

@@ -4,19 +4,22 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
+	"github.com/palomar-seats/packlog/statestore"
 )
 
-// receiveOldestChange returns the first change of the feed. timeout is logclient.SubscribeConfig.Timeout.
-func (f *fixture) receiveOldestChange(timeout time.Duration) (change logclient.Change, err error) {
+// receiveFirstChange returns the first change from start. timeout is logclient.SubscribeConfig.Timeout.
+func (f *fixture) receiveFirstChange(start string, timeout time.Duration) (change logclient.Change, err error) {
 	settings := f.loadAccess().Subscription
 	settings.Timeout = timeout
-	require.NoError(f.t, settings.SetStart("oldest", ""))
+	require.NoError(f.t, settings.SetStart(start, ""))
 	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
 	defer cancel()
 	subscription, err := logclient.Subscribe(ctx, settings)
@@ -40,11 +43,11 @@ func TestFeedRefusesAReplayWithAnUnversionedRule(t *testing.T) {
 	f := newFixture(t, newApplication(sumMachine{}), "--set", "retention_bytes=256MiB") // It keeps op 1.
 	acknowledged := f.submitAmount(f.bootstrapAndConnect(), 1)
 	f.restartAtCheckpoint(newApplication(sumMachine{resultError: 1}))
-	_, err := f.receiveOldestChange(10 * time.Second)
+	_, err := f.receiveFirstChange("oldest", 10*time.Second)
 	requireErrorText(t, err, changedResultsText)
 
 	f.restartAtCheckpoint(f.application)
-	change, err := f.receiveOldestChange(waitTimeout)
+	change, err := f.receiveFirstChange("oldest", waitTimeout)
 	require.NoError(t, err)
 	requireEqual(t, "the result in the feed", change.Result, acknowledged)
 }
@@ -57,7 +60,7 @@ func TestRestoreRefusesArchivedOpsWithOtherResults(t *testing.T) {
 	_, err := f.runCommand("backup", backupPath)
 	require.NoError(t, err)
 	f.submitAmount(client, 1)
-	change, err := f.receiveOldestChange(waitTimeout)
+	change, err := f.receiveFirstChange("oldest", waitTimeout)
 	require.NoError(t, err)
 	f.waitForAllReplicas("an op after the event is archived", func(status *replica.Status) bool {
 		return status.ArchivedOp > change.Offset.Op
@@ -73,4 +76,32 @@ func TestRestoreRefusesArchivedOpsWithOtherResults(t *testing.T) {
 	requireErrorText(t, err, changedResultsText)
 	_, err = restored.runCommand(append(arguments, "--allow-changed-results")...)
 	require.NoError(t, err)
+}
+
+// sumLister lists its sum as one record.
+type sumLister struct{ *sumMachine }
+
+func (m sumLister) ListState(_ packlog.PrepareInfo, visit func(record []byte)) {
+	visit((&logclient.Event{uint8(m.sum.Get(0))})[:])
+}
+
+func TestSnapshotPassesItsTrialReplayUnderLoad(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, wrapMachine(func(base *sumMachine, _ *statestore.Store) packlog.StateMachine {
+		return sumLister{base}
+	}), "--set", "retention_bytes=256MiB")
+	client := f.bootstrapAndConnect()
+	f.submitAmount(client, 7)
+	var load sync.WaitGroup
+	defer load.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	load.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = client.Submit(ctx, logclient.Event{}) // It changes only the digest.
+		}
+	})
+	change, err := f.receiveFirstChange("snapshot", waitTimeout)
+	require.NoError(t, err)
+	requireEqual(t, "the sum in the snapshot", change.Record[0], 7)
 }

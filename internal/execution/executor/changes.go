@@ -5,6 +5,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // Changes holds one prepare's part of the change feed.
@@ -23,24 +24,52 @@ func (c *Changes) truncate() { c.Records, c.Results = c.Records[:0], c.Results[:
 // SetChangeRecording starts or stops the recording of changes. It belongs to the Apply stage.
 func (e *Executor) SetChangeRecording(isRecording bool) {
 	if e.machine.recorder != nil {
-		e.machine.recorder.SetChangeRecording(isRecording)
+		e.machine.recorder.SetChangeRecording(isRecording || e.isDigestingRecords)
 	}
 	e.isRecording = isRecording
+}
+
+// AddRecordsToDigest makes the digest of the results cover the records of a packlog.ChangeRecorder, which then records
+// every prepare from wire.RulesVersion3 on. It follows AddResultsDigest.
+func (e *Executor) AddRecordsToDigest() { e.digestsRecords = true }
+
+// beginChanges precedes the state machine's BeginPrepare.
+func (e *Executor) beginChanges(task *Task) {
+	e.changes.truncate()
+	e.isRecordingEvents = e.isRecording && task.hasEventChanges
+	isDigesting := e.digestsRecords && !task.hasEventChanges && task.rulesVersion >= wire.RulesVersion3
+	if isDigesting != e.isDigestingRecords {
+		e.isDigestingRecords = isDigesting
+		e.SetChangeRecording(e.isRecording)
+	}
+}
+
+// finishChanges follows the last batch of a prepare.
+func (e *Executor) finishChanges() {
+	if !e.isDigestingRecords {
+		return
+	}
+	if e.changes.Records = e.swapRecords(e.changes.Records); len(e.changes.Records) > 0 {
+		e.addToDigest(e.changes.Records)
+	}
+}
+
+func (e *Executor) swapRecords(spare []byte) []byte {
+	records := e.machine.recorder.SwapChanges(spare)
+	if len(records)%packlog.EventSize != 0 {
+		panic(fmt.Sprintf("SwapChanges of %T returned %d bytes, expected a multiple of %d",
+			e.machine.StateMachine, len(records), packlog.EventSize))
+	}
+	return records
 }
 
 // SwapChanges returns the changes of the last prepare, and reuses the memory of spare, which is zero or an earlier
 // result. It belongs to the Apply stage.
 func (e *Executor) SwapChanges(spare Changes) (changes Changes) {
-	if e.machine.recorder != nil {
-		records := e.machine.recorder.SwapChanges(spare.Records)
-		if len(records)%packlog.EventSize != 0 {
-			panic(fmt.Sprintf("SwapChanges of %T returned %d bytes, expected a multiple of %d",
-				e.machine.StateMachine, len(records), packlog.EventSize))
+	if e.machine.recorder != nil && !e.isDigestingRecords {
+		if spare.Records = e.swapRecords(spare.Records); !e.isRecordingEvents {
+			return Changes{Records: spare.Records}
 		}
-		if !e.isRecordingEvents {
-			return Changes{Records: records}
-		}
-		spare.Records = records
 	}
 	spare.truncate()
 	changes, e.changes = e.changes, spare

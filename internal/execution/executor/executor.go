@@ -58,16 +58,18 @@ type Executor struct {
 	task     Task // For Execute.
 
 	// Each stage has its own cache lines. Its buffers hold one pack, so they stay in the CPU cache.
-	decoder           multibatch.PackDecoder
-	_                 cpu.CacheLinePad
-	statistics        Statistics
-	appliedSessions   sessionSummary
-	isRecording       bool
-	isRecordingEvents bool                      // isRecording and Task.hasEventChanges, for the current prepare.
-	changes           Changes                   // Of the current prepare, while isRecordingEvents.
-	resultsDigest     *arraystore.Array[uint64] // nil without AddResultsDigest.
-	_                 cpu.CacheLinePad
-	builder           multibatch.ResultBuilder
+	decoder            multibatch.PackDecoder
+	_                  cpu.CacheLinePad
+	statistics         Statistics
+	appliedSessions    sessionSummary
+	isRecording        bool
+	isRecordingEvents  bool                      // isRecording and Task.hasEventChanges, for the current prepare.
+	changes            Changes                   // Of the current prepare.
+	resultsDigest      *arraystore.Array[uint64] // nil without AddResultsDigest.
+	digestsRecords     bool                      // Set by AddRecordsToDigest.
+	isDigestingRecords bool                      // For the current prepare.
+	_                  cpu.CacheLinePad
+	builder            multibatch.ResultBuilder
 }
 
 // New adds the session tables to store. It panics unless limits.Validate accepts the limits.
@@ -113,8 +115,7 @@ func (e *Executor) Apply(task *Task) {
 	defer e.machine.annotatePanic(task.info.Op)
 	e.prefetchStart(task)
 	e.keys.BeginPrepare(task.timestamp, task.rulesVersion)
-	e.changes.truncate()
-	e.isRecordingEvents = e.isRecording && task.hasEventChanges
+	e.beginChanges(task)
 	if e.machine.checksumReceiver != nil {
 		e.machine.checksumReceiver.SetPrepareChecksum(task.checksum)
 	}
@@ -146,6 +147,7 @@ func (e *Executor) Apply(task *Task) {
 		e.statistics.StatusCounts[batch.status]++
 	}
 
+	e.finishChanges()
 	e.appliedSessions = task.sessions
 	e.statistics.PrepareCount++
 	e.statistics.PackCount += uint64(len(task.packs))
@@ -183,10 +185,14 @@ func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte
 	}
 	e.machine.ApplyBatch(batch.describe(commands), results)
 	if e.resultsDigest != nil {
-		digest := e.resultsDigest.Mutate(0)
-		*digest = *digest*digestMultiplier + xxh3.Hash(results)
+		e.addToDigest(results)
 	}
 	e.statistics.EventCount += uint64(batch.eventCount)
+}
+
+func (e *Executor) addToDigest(data []byte) {
+	digest := e.resultsDigest.Mutate(0)
+	*digest = *digest*digestMultiplier + xxh3.Hash(data)
 }
 
 // GetNextDeadline returns the logged time, in Unix nanoseconds, from which a prepare

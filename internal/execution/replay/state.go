@@ -46,8 +46,9 @@ func NewState(application *packlog.Application, limits config.Limits) (*State, e
 	}
 	applicationLimits := limits.GetApplicationLimits(application.DefaultLimits)
 	state, err := NewCustomState(application, applicationLimits, sessionLimits, arraystore.Options{})
-	if err == nil && application.Name != wire.DefaultApplication { // Ticketing guards every write.
+	if err == nil && application.Name != wire.DefaultApplication { // Ticketing guards every write, and has no digest.
 		state.Store.SaveUntrackedWrites()
+		state.Executor.AddRecordsToDigest()
 	}
 	return state, err
 }
