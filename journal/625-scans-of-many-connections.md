@@ -11,6 +11,7 @@ lower threshold for the hint was rejected on paper: an ordinary venue would set 
 
 **Cost.** Beyond those allowances a loop has at most 2,250 searches in flight, or 288 of large sections, or 8 that are the first of their
 section, quantity and second. That lowers the peak rate of searches if commits are slow. `Admission` has a new optional function.
+In three runs of `stadium` each, the peak's p99 was 6.5 to 37 ms before and 7.7 to 12 ms after, against its bound of 6.
 
 **Tests.** Without the fix, `TestConnectionsShareOneScanBudget` has 40,128 searches in flight instead of 2,304.
 `TestScanWeightCoversFilteredSearchesOfEverySectionSize` replaces the expected failure that required different weights for 64 and 8,192

@@ -18,3 +18,4 @@ that had shown a fault of the product. The limit is removed.
 **Reruns** with the race detector and 32 parallel tests, on 22 cores. Before the fix, 5 tests had passed at a timeout of 70 s. After it, at load
 averages of 90 to 160, the package ended in 43 to 82 s, and two of four runs passed. In one, a client connected before the gateway listened, so
 the fixture now waits for that. In the other, `backup` missed a replica's answer for 2 s, while the process got less than four cores.
+The final code passed 3 of 3 such runs, of about 115 s each at a load average of 150, and 6 of 6 without the race detector.
