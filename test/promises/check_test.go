@@ -94,10 +94,8 @@ var commonCorruptions = []corruption{
 		sent.Start, sent.End = c.Outages[0].Start, c.Outages[0].End
 	}},
 	{"change without a majority", checkFeedCommit, func(c corrupter) {
-		// The last recorded range may be that of a lagging replica, or of a failed read.
-		served := slices.MaxFunc(c.Ranges, func(a, b feedRange) int { return compareOffsets(a.Next, b.Next) })
-		served.End = c.Outages[0].End
-		c.Ranges = append(c.Ranges, served)
+		// The run can end before a range after the outage is recorded, but not before FeedEnd has passed it.
+		c.Ranges = append(c.Ranges, feedRange{From: c.FeedEnd, Next: c.FeedEnd, End: c.Outages[0].End})
 	}},
 	{"logged time behind", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(2 * clockTolerance) }},
 	{"logged time ahead", checkLoggedTime, func(c corrupter) { c.StartTime = c.StartTime.Add(-2 * clockTolerance) }},
