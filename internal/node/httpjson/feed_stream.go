@@ -94,22 +94,27 @@ func (s *FeedStream[C]) ParseRequest(request *http.Request, furtherParameterName
 }
 
 // Open takes one of Slots and subscribes. Unless it fails, the caller must call ServeHTTP.
-func (s *FeedStream[C]) Open(ctx context.Context, timeout time.Duration) (err error) {
+func (s *FeedStream[C]) Open(ctx context.Context, timeout time.Duration) error {
+	s.Config.Timeout = timeout
+	err := s.openSubscription(ctx)
+	if err != nil && s.expectsReconnection(err) {
+		s.nextOffset, s.openError = s.Config.From, err
+		return nil
+	}
+	return err
+}
+
+// openSubscription holds one of Slots if it succeeds.
+func (s *FeedStream[C]) openSubscription(ctx context.Context) (err error) {
 	if err := s.Slots.TryAcquire(s.CredentialName); err != nil {
 		return NewError(http.StatusServiceUnavailable, "overloaded",
 			"the node is at its limit of streams of changes: %v", err)
 	}
-	s.Config.Timeout = timeout
-	s.subscription, err = s.Subscribe(changestream.WithCredentialName(ctx, s.CredentialName), s.Config)
-	switch {
-	case err == nil:
-		s.nextOffset = s.subscription.GetStartOffset()
-	case s.expectsReconnection(err):
-		s.nextOffset, s.openError = s.Config.From, err
-	default:
+	if s.subscription, err = s.Subscribe(changestream.WithCredentialName(ctx, s.CredentialName), s.Config); err != nil {
 		s.Slots.Release(s.CredentialName)
 		return err
 	}
+	s.nextOffset = s.subscription.GetStartOffset()
 	return nil
 }
 
@@ -120,9 +125,9 @@ func (s *FeedStream[C]) expectsReconnection(err error) bool {
 
 // ServeHTTP implements http.Handler. It closes the stream.
 func (s *FeedStream[C]) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	defer s.Slots.Release(s.CredentialName)
 	err := s.openError
 	if err == nil {
+		defer s.Slots.Release(s.CredentialName)
 		defer s.subscription.Close()
 		err = s.copyChanges(request.Context(), writer)
 	}

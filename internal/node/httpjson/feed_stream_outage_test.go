@@ -18,16 +18,23 @@ func TestEventStreamReportsOnlyATemporaryFailureAsAnEvent(t *testing.T) {
 	outage := NewError(http.StatusServiceUnavailable, "unavailable", "no replica answers")
 	for _, test := range []struct {
 		mediaType      string
-		failure        error
+		failure        error // Nil if the node is at its limit of streams.
 		expectedStatus int
 		expectedText   string
 	}{
 		{EventStreamType, outage, http.StatusOK, "event: failure"},
 		{EventStreamType, outage, http.StatusOK, "id: 01000000-2-0\n"},
 		{EventStreamType, logclient.ErrOffsetNotRetained, http.StatusGone, "offset_not_retained"},
+		{EventStreamType, nil, http.StatusOK, "event: failure"},
+		{"*/*", nil, http.StatusServiceUnavailable, "overloaded"},
 		{"*/*", outage, http.StatusServiceUnavailable, "unavailable"},
 	} {
 		stream := &FeedStream[logclient.Change]{Slots: NewStreamSlots(), IsAuthenticated: func() bool { return true }}
+		if test.failure == nil {
+			for range MaxStreamCount / 2 {
+				require.NoError(t, stream.Slots.TryAcquire(""))
+			}
+		}
 		stream.Subscribe = func(
 			context.Context, logclient.SubscribeConfig,
 		) (*logclient.Subscription[logclient.Change], error) {
