@@ -23,6 +23,11 @@ original cases get their first result on real processes.
 
 A retry still gets 410 with the outcome `unknown` if more labels than that are freed within its key window
 (`TestKnownBugLaterDeletionsEvictTheLabelsOfAKeyedRetry`), or if 2c04144 freed its label. Without the label, a retry and
-another request under a reused key look alike, so returning the stored results could acknowledge the wrong one. One fix
-is left, and was not tried: storing each resolution under the key. It would triple the space of every keyed write with
+another request under a reused key look alike, so returning the stored results could acknowledge the wrong one.
+
+An attempt paused the reclamation instead of evicting a label that is younger than the key window. The labels stayed readable, but
+deletions no longer freed space: with the limits of that test, the sixth show got `state_full` although the other five were deleted.
+Deleting shows is the remedy for a full table, so the attempt was undone.
+
+One fix is left, and was not tried: storing each resolution under the key. It would triple the space of every keyed write with
 labels, so that a third of today's rate would fill the key table.

@@ -13,6 +13,8 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
+const maxListAttemptCount = 16
+
 func init() { registerCommand(groupUse, newListCommand) }
 
 func newListCommand() *cobra.Command {
@@ -71,18 +73,33 @@ func newListTicketsCommand() *cobra.Command {
 	})
 }
 
+// joinPages returns all pages of a list as one. It starts again after a transfer between two pages.
+func joinPages(readPage func(cursor string) (*reservation.Page, error)) (*reservation.Page, error) {
+	for range maxListAttemptCount {
+		page, err := readPage("")
+		if err != nil {
+			return nil, err
+		}
+		all, version := &reservation.Page{Reservations: page.Reservations}, page.Version
+		for page.TransferVersion <= version || version == 0 { // A node of release 2c04144 reports no version.
+			if page.NextCursor == "" {
+				return all, nil
+			}
+			if page, err = readPage(page.NextCursor); err != nil {
+				return nil, err
+			}
+			all.Reservations = append(all.Reservations, page.Reservations...)
+		}
+	}
+	return nil, fmt.Errorf("seats were transferred during each of %d attempts to read the list; repeat the command, "+
+		"or use 'packlog tail --from snapshot'", maxListAttemptCount)
+}
+
 // printPages prints all pages of a list as one.
 func (s *userSession) printPages(readPage func(cursor string) (*reservation.Page, error)) error {
-	all, err := readPage("")
+	all, err := joinPages(readPage)
 	if err != nil {
 		return err
-	}
-	for all.NextCursor != "" {
-		page, err := readPage(all.NextCursor)
-		if err != nil {
-			return err
-		}
-		all.Reservations, all.NextCursor = append(all.Reservations, page.Reservations...), page.NextCursor
 	}
 	return s.printValue(all, func(table *userTable) {
 		table.headers = []string{

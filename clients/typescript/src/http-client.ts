@@ -1,4 +1,5 @@
 import { loadSettings } from './config.js';
+import { NotAppliedError } from './errors.js';
 import { HttpTransport } from './http-transport.js';
 import { encodeImportQuery, type ImportParameters, type ImportResult, postManifest } from './manifest-import.js';
 import { decodeSeatMap, type Layout, type SeatMap, type SeatMapBody } from './seat-map.js';
@@ -8,6 +9,14 @@ import type { ClientConfig, Id, RequestOptions, SeatState } from './types.js';
 export type { ImportParameters, ImportResult };
 
 const PAGE_SIZE = 1000;
+const MAX_LIST_ATTEMPT_COUNT = 16;
+
+interface PageBody {
+  reservations: ListedReservation[];
+  next_cursor?: string;
+  version?: number;
+  transfer_version?: number;
+}
 
 /** A held or sold seat of a listed reservation. */
 export interface ListedTicket {
@@ -94,13 +103,24 @@ export class HttpClient {
     this.#transport.close();
   }
 
+  /** Reads all pages before it yields, and starts again after a transfer between two pages. */
   async *#readPages(path: string, options: RequestOptions | undefined): AsyncGenerator<ListedReservation> {
-    for (let cursor: string | undefined = ''; cursor !== undefined;) {
-      const body = await this.#transport.fetchJson(`${path}?limit=${PAGE_SIZE}&cursor=${cursor}`, options);
-      const page = body as { reservations: ListedReservation[]; next_cursor?: string };
-      yield* page.reservations;
-      cursor = page.next_cursor;
+    const readPage = async (cursor: string): Promise<PageBody> =>
+      (await this.#transport.fetchJson(`${path}?limit=${PAGE_SIZE}&cursor=${cursor}`, options)) as PageBody;
+    for (let attempt = 0; attempt < MAX_LIST_ATTEMPT_COUNT; attempt++) {
+      let page = await readPage('');
+      const { reservations, version = Infinity } = page; // A node of release 2c04144 reports no version.
+      while ((page.transfer_version ?? 0) <= version) {
+        if (page.next_cursor === undefined) {
+          yield* reservations;
+          return;
+        }
+        page = await readPage(page.next_cursor);
+        reservations.push(...page.reservations);
+      }
     }
+    const message = `seats were transferred during each of ${MAX_LIST_ATTEMPT_COUNT} attempts to read ${path}`;
+    throw new NotAppliedError('snapshot_interrupted', message);
   }
 }
 

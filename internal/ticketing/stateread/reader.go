@@ -192,10 +192,16 @@ func (s replicaState) readAcceptedState(
 // readPage does one step of the scan, because a ticket can move to another reservation between two steps.
 func readPage(ctx context.Context, state replicaState, query Query, answer *Answer) error {
 	return state.readAcceptedState(ctx, &query, func(machine *inventory.Machine, head packlog.PrepareInfo) {
+		isFirst := query.Scan.Cursor == 0
 		found, isAtEnd := machine.AdvanceScan(&query.Scan, inventory.GetCalendarOffset(head))
 		answer.Page = &reservation.Page{Reservations: append([]reservation.ListedReservation{}, found...)}
 		if !isAtEnd {
 			answer.Page.NextCursor = fmt.Sprint(query.Scan.Cursor)
+		}
+		if version, transferVersion := machine.GetScanVersions(&query.Scan); !isFirst {
+			answer.Page.TransferVersion = transferVersion
+		} else if !isAtEnd {
+			answer.Page.Version = version
 		}
 	})
 }
