@@ -16,9 +16,15 @@ releases have different heads.
 `TestRestoreUnderEarlierRulesRecordsItsHistory` with the first version. The case passes on real processes. A new gateway
 also served keyed appends in front of replicas of 2c04144.
 
+**Restores by 2c04144** recorded nothing, so after the upgrade the log served no earlier event, and an earlier key had the new
+prefix. Each replica now derives those histories from the checksums in its archives. In the first version, a client that had read
+the list before a replica had listed its archives gave events the wrong prefix, so a stream now says how many histories its client
+knows. `TestEventLogThatTheReleaseRestoredKeepsItsEventsAndOffsets` runs that release, and failed without either part. As a cost,
+while an archive is unreadable, the retry of a key that is older than the local log has an unknown outcome, unless this build has
+bootstrapped the oldest history.
+
 ## Why it stays open
 
-A restore that 2c04144 itself ran has recorded nothing. After the upgrade that log serves no earlier event, and within
-the key window an earlier key has the new prefix: `TestKnownBugRestoreByAnEarlierReleaseRecordsNoHistory`. Without the
-old archive no fix exists, since equal backups of two histories restore to the same state. With it, a fix is left to try:
-each replica could derive the list from the archive, as `tail --archive` does.
+The bug remains if no replica's archive has both the restored op and the first op after the restore:
+`TestKnownBugRestoreByAnEarlierReleaseRecordsNoHistory`. Then no fix exists. Equal backups of two histories restore to the same
+state, and need different prefixes.

@@ -356,7 +356,7 @@ func (s *Subscription[C]) getStreamStart() (from string, position Offset) {
 	case s.nextOffset.Op == 0:
 		return changestream.FromSnapshot, s.nextOffset
 	case s.nextOffset.Op <= s.monitor.getLineage().GetLastRestoreOp():
-		return changestream.FromLineagePrefix + strconv.FormatUint(s.nextOffset.Op, 10), s.nextOffset
+		return fmt.Sprintf(changestream.FromLineageFormat, len(s.monitor.getLineage()), s.nextOffset.Op), s.nextOffset
 	}
 	return strconv.FormatUint(s.nextOffset.Op, 10), s.nextOffset
 }

@@ -63,7 +63,7 @@ func (m *replicaMonitor) findOffsetPrefix(op uint64) [4]byte {
 
 // recordLineage takes the status of any replica.
 func (m *replicaMonitor) recordLineage(status *changestream.Status) {
-	if len(status.Lineage) > 0 && status.GetHistoryID() == m.historyID {
+	if len(status.Lineage) > len(m.getLineage()) && status.GetHistoryID() == m.historyID {
 		m.lineage.Store(new(status.Lineage))
 	}
 }
@@ -73,7 +73,8 @@ func shareLineages(replicas []replicaHealth) {
 	statuses := collectStatuses(replicas)
 	for _, source := range statuses {
 		for index, status := range statuses {
-			if len(source.Lineage) > 0 && status.GetHistoryID() == source.GetHistoryID() {
+			if len(source.Lineage) > len(replicas[index].status.Lineage) &&
+				status.GetHistoryID() == source.GetHistoryID() {
 				replicas[index].status.Lineage = source.Lineage
 			}
 		}

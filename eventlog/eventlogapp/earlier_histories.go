@@ -55,11 +55,18 @@ func convertLineage(histories []earlierHistory) (converted changestream.Lineage)
 	return converted
 }
 
-// lineage is constant within the history ID.
+// lineage is constant within the history ID, once FirstKnownOp is 0.
 type lineage struct {
 	ID [16]byte `json:"id"`
 	// Earlier starts with the latest.
 	Earlier []earlierHistory `json:"earlier"`
+	// FirstKnownOp is not 0 if Earlier may lack the histories of the ops before it.
+	FirstKnownOp uint64 `json:"first_known_op,omitempty"`
+}
+
+// lineageSource is a packlog.StateReader that also knows the restores which only an archive proves.
+type lineageSource interface {
+	GetLineageRange() (lineage changestream.Lineage, firstKnownOp uint64)
 }
 
 // findHistoryID returns the history in which op was committed.
@@ -69,22 +76,29 @@ func (l *lineage) findHistoryID(op uint64) [16]byte {
 
 func answerLineageQuery(ctx context.Context, reader packlog.StateReader, _ json.RawMessage) (any, error) {
 	answer := &lineage{ID: reader.GetHistoryID()}
-	return answer, reader.ReadState(ctx, func(machine packlog.StateMachine, _ packlog.PrepareInfo) {
-		for _, history := range machine.(*stateMachine).earlierHistories.GetRange(0, maxEarlierHistoryCount) {
-			if history.LastOp > 0 {
-				answer.Earlier = append(answer.Earlier, history)
-			}
-		}
+	var histories changestream.Lineage
+	err := reader.ReadState(ctx, func(machine packlog.StateMachine, _ packlog.PrepareInfo) {
+		histories = convertLineage(machine.(*stateMachine).earlierHistories.GetRange(0, maxEarlierHistoryCount))
 	})
+	if err != nil {
+		return nil, err
+	}
+	if source, exists := reader.(lineageSource); exists {
+		histories, answer.FirstKnownOp = source.GetLineageRange()
+	}
+	for _, history := range histories {
+		answer.Earlier = append(answer.Earlier, earlierHistory{history.ID, history.LastOp})
+	}
+	return answer, nil
 }
 
 // lineageCache reads the lineage from a replica until that has succeeded once.
 type lineageCache struct{ latest atomic.Pointer[lineage] }
 
-// getLineage follows a successful Submit.
-func (c *lineageCache) getLineage(ctx context.Context, node packlog.Node) (*lineage, error) {
+// getLineage follows a successful Submit, whose results have op.
+func (c *lineageCache) getLineage(ctx context.Context, node packlog.Node, op uint64) (*lineage, error) {
 	historyID := node.GetHistoryID()
-	if cached := c.latest.Load(); cached != nil && cached.ID == historyID {
+	if cached := c.latest.Load(); cached != nil && cached.ID == historyID && op >= cached.FirstKnownOp {
 		return cached, nil
 	}
 	answer := &lineage{ID: historyID}
@@ -95,6 +109,9 @@ func (c *lineageCache) getLineage(ctx context.Context, node packlog.Node) (*line
 	}
 	if answer.ID != historyID {
 		return nil, fmt.Errorf("a replica answers for history %x, expected %x", answer.ID, historyID)
+	}
+	if op < answer.FirstKnownOp {
+		return nil, fmt.Errorf("the history of op %d is unknown until the replica has read its archives", op)
 	}
 	c.latest.Store(answer)
 	return answer, nil

@@ -45,12 +45,14 @@ type archiveListing struct {
 	startOp uint64
 	logs    []archivedLog
 	time    time.Time
-	// openCount, historyID, lineage and latest, the replica's checkpoint, are those before the listing.
-	openCount uint64
-	historyID wire.HistoryID
-	lineage   changestream.Lineage
-	latest    *storage.Manifest
-	err       error
+	// openCount, historyID, recordedLineage and latest, the replica's checkpoint, are those before the listing.
+	openCount       uint64
+	historyID       wire.HistoryID
+	recordedLineage changestream.Lineage
+	latest          *storage.Manifest
+	// lineage is the result of lineageSearch.extendLineage.
+	lineage changestream.Lineage
+	err     error
 	// readErr is set if the archive of a peer fails or does not respond, so that an unlisted op may exist.
 	readErr error
 	// directoryCount counts the directories that have log files.
@@ -66,6 +68,8 @@ type archive struct {
 	// listSlot is a semaphore of capacity 1.
 	listSlot  chan struct{}
 	lastError sharedError
+	// originHeaders is lineageSearch.headers. listSlot guards it.
+	originHeaders map[historyOp]wire.PrepareHeader
 }
 
 // getListing returns the latest listing, which is empty before the first. It does not block.
@@ -102,7 +106,7 @@ func (a *archive) tryListOnce() (isListed bool) {
 
 // isLineageListed is false after a replica with an empty disk has installed the checkpoint of a restored log.
 func (a *archive) isLineageListed() bool {
-	return slices.Equal(a.getListing().lineage, a.options.Executor.GetLineage())
+	return slices.Equal(a.getListing().recordedLineage, a.options.Executor.GetLineage())
 }
 
 // list replaces the listing, unless this replica's archive is unreadable. A peer's directory that is missing or
@@ -116,7 +120,7 @@ func (a *archive) list() (*archiveListing, error) {
 	store := a.options.Source.Storage
 	listing := &archiveListing{
 		time: a.options.GetTime(), historyID: store.GetHistoryID(), latest: store.Checkpoints.GetLatest(),
-		openCount: store.Log.GetArchiveOpenCount(), lineage: a.options.Executor.GetLineage(),
+		openCount: store.Log.GetArchiveOpenCount(), recordedLineage: a.options.Executor.GetLineage(),
 	}
 	if listing.latest != nil && store.Log.GetHead().Op < listing.latest.Head.Op {
 		listing.latest = nil // The log may be about to skip to a peer's checkpoint, so maintain lists again.
@@ -124,10 +128,7 @@ func (a *archive) list() (*archiveListing, error) {
 	// The log recycles only archived ops, so every op from GetOldestOp on stays in the log or in the archive.
 	log := store.Log.GetStatus()
 	listed := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(max(log.OldestOp, log.ArchivedOp+1))}}
-	var earlier coverage
-	for _, history := range listing.lineage {
-		earlier.ranges = append(earlier.ranges, opRange{history.GetRestoreOp(), history.GetRestoreOp()})
-	}
+	allLogs, allBases := map[wire.HistoryID][]archivedLog{}, map[wire.HistoryID][]replayBase{}
 	for index, directory := range append([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
 		logs, logErr := storage.ListArchive(directory)
 		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
@@ -150,47 +151,51 @@ func (a *archive) list() (*archiveListing, error) {
 			listing.err = errors.Join(listing.err, err)
 		}
 		for _, file := range logs {
+			allLogs[file.HistoryID] = append(allLogs[file.HistoryID], archivedLog{file, directory, file.LastOp})
 			if file.HistoryID == listing.historyID {
-				listing.logs = append(listing.logs, archivedLog{file, directory, file.LastOp})
 				listed.ranges = append(listed.ranges, opRange{file.FirstOp, file.LastOp})
 			}
 		}
 		for _, file := range checkpoints {
+			base := replayBase{op: file.Op, archived: &archivedCheckpoint{file, directory}}
+			allBases[file.HistoryID] = append(allBases[file.HistoryID], base)
 			if file.HistoryID == listing.historyID {
-				base := replayBase{op: file.Op, archived: &archivedCheckpoint{file, directory}}
 				listed.bases = append(listed.bases, base)
 			}
 		}
-		listing.addEarlierFiles(&earlier, directory, logs, checkpoints)
 		if index == 0 {
 			listing.own = listed.join(coverage{})
 		}
 	}
+	listing.logs = allLogs[listing.historyID]
+	a.deriveLineage(listing, allLogs)
+	earlier := listing.addEarlierFiles(allLogs, allBases)
 	listing.coverage = listed.join(coverage{ranges: []opRange{newOpenRange(log.OldestOp)}}).join(earlier)
 	listing.firstHead = listing.readFirstHead(a.getListing())
 	a.listing.Store(listing)
 	return listing, nil
 }
 
-// addEarlierFiles adds the files of the histories in l.lineage to earlier, without the ops that a restore has omitted.
+// addEarlierFiles adds the files of the histories in l.lineage, without the ops that a restore has omitted.
 func (l *archiveListing) addEarlierFiles(
-	earlier *coverage, directory vfs.FileSystem, logs []storage.ArchiveFile, checkpoints []storage.ArchivedCheckpoint,
-) {
+	logs map[wire.HistoryID][]archivedLog, bases map[wire.HistoryID][]replayBase,
+) (earlier coverage) {
 	for _, history := range l.lineage {
-		for _, file := range logs {
-			if file.HistoryID == history.ID && file.FirstOp <= history.LastOp {
-				lastOp := min(file.LastOp, history.LastOp)
-				l.logs = append(l.logs, archivedLog{file, directory, lastOp})
-				earlier.ranges = append(earlier.ranges, opRange{file.FirstOp, lastOp})
+		earlier.ranges = append(earlier.ranges, opRange{history.GetRestoreOp(), history.GetRestoreOp()})
+		for _, file := range logs[history.ID] {
+			if file.FirstOp <= history.LastOp {
+				file.lastKeptOp = min(file.LastOp, history.LastOp)
+				l.logs = append(l.logs, file)
+				earlier.ranges = append(earlier.ranges, opRange{file.FirstOp, file.lastKeptOp})
 			}
 		}
-		for _, file := range checkpoints {
-			if file.HistoryID == history.ID && file.Op <= history.LastOp {
-				base := replayBase{op: file.Op, archived: &archivedCheckpoint{file, directory}}
+		for _, base := range bases[history.ID] {
+			if base.op <= history.LastOp {
 				earlier.bases = append(earlier.bases, base)
 			}
 		}
 	}
+	return earlier
 }
 
 // readFirstHead reads no file if previous has the same oldest checkpoint, or if the archived log starts at op 1.

@@ -98,7 +98,10 @@ func (f *Feed) GetOldestOp() uint64 {
 }
 
 // GetLineage returns changestream.Status.Lineage.
-func (f *Feed) GetLineage() changestream.Lineage { return f.options.Executor.GetLineage() }
+func (f *Feed) GetLineage() changestream.Lineage {
+	lineage, _ := f.GetLineageRange()
+	return lineage
+}
 
 // findOldestOp does not block.
 func (f *Feed) findOldestOp() uint64 {

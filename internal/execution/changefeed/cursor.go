@@ -36,8 +36,8 @@ type Cursor struct {
 	// isSnapshotDue is set until the snapshot before nextOp is complete. With isSnapshotOpFixed the
 	// consumer or a trial replay has chosen that op.
 	isSnapshotDue, isSnapshotOpFixed bool
-	// knowsLineage says that the consumer can compute the offsets of the ops before a restore.
-	knowsLineage bool
+	// knownHistoryCount is the number of earlier histories for whose ops the consumer can compute offsets.
+	knownHistoryCount int
 	// readSnapshot and stopSnapshot are set while the snapshot is being read.
 	readSnapshot func() ([]byte, bool)
 	stopSnapshot func()
@@ -57,9 +57,8 @@ type Cursor struct {
 func (f *Feed) OpenCursor(from, credentialName string) (*Cursor, error) {
 	c := &Cursor{feed: f, credentialName: credentialName}
 	opText, isSnapshotOpFixed := strings.CutPrefix(from, changestream.FromSnapshotAtPrefix)
-	if !isSnapshotOpFixed {
-		opText, c.knowsLineage = strings.CutPrefix(from, changestream.FromLineagePrefix)
-	}
+	// Any other start leaves both values unchanged.
+	_, _ = fmt.Sscanf(from, changestream.FromLineageFormat, &c.knownHistoryCount, &opText)
 	op, err := strconv.ParseUint(opText, 10, 63)
 	switch {
 	case (from == changestream.FromSnapshot || isSnapshotOpFixed) && !f.options.Executor.CanListState():
@@ -146,14 +145,28 @@ func (f *Feed) readRecorded(op uint64, buffer *[]byte) (page, error) {
 }
 
 func (c *Cursor) ensureReplay() (err error) {
-	if restoreOp := c.feed.GetLineage().GetLastRestoreOp(); c.nextOp <= restoreOp && !c.knowsLineage {
+	if err := c.checkHistoryIsKnown(); err != nil || c.replayer != nil {
+		return err
+	}
+	if c.replayer, err = c.feed.startReplay(c.nextOp, c.credentialName); err != nil {
+		return err
+	}
+	return c.checkHistoryIsKnown() // startReplay may have listed further histories.
+}
+
+// checkHistoryIsKnown fails if the consumer would attribute nextOp to another history than its own.
+func (c *Cursor) checkHistoryIsKnown() error {
+	lineage := c.feed.GetLineage()
+	switch restoreOp := lineage[min(max(c.knownHistoryCount, 0), len(lineage)):].GetLastRestoreOp(); {
+	case c.nextOp > restoreOp:
+		return nil
+	case c.knownHistoryCount > 0:
+		return fmt.Errorf("op %d precedes the %d earlier histories that the consumer knows; read the lineage again",
+			c.nextOp, c.knownHistoryCount)
+	default:
 		return fmt.Errorf("op %d is %w in this history, which starts at op %d", c.nextOp,
 			storage.ErrNotRetained, restoreOp+1)
 	}
-	if c.replayer == nil {
-		c.replayer, err = c.feed.startReplay(c.nextOp, c.credentialName)
-	}
-	return err
 }
 
 // advanceReplay moves the replay's state towards op, and reports whether it is there.

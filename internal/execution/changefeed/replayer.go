@@ -183,8 +183,12 @@ func (r *replayer) checkMemory(stateBytes int64) error {
 // applyNext executes the prepare after state.Head. It returns false if that is not committed on disk yet.
 func (r *replayer) applyNext(isRecording bool) (isApplied bool, err error) {
 	if len(r.unapplied) == 0 {
-		if lineage := r.feed.GetLineage(); lineage.IsRestoreOp(r.state.Head.Op + 1) {
+		if lineage := r.feed.options.Executor.GetLineage(); lineage.IsRestoreOp(r.state.Head.Op + 1) {
 			r.state.ApplyRestore(lineage.FindHistoryID(r.state.Head.Op, wire.HistoryID{}))
+			return true, nil
+		}
+		if r.feed.GetLineage().IsRestoreOp(r.state.Head.Op + 1) { // This restore has changed no state.
+			r.state.Head = replay.NewRestoreHeader(r.state.Head, false)
 			return true, nil
 		}
 		if r.unapplied, err = r.feed.readPrepares(r.state.Head.Op + 1); len(r.unapplied) == 0 {

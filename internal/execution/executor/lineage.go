@@ -11,6 +11,12 @@ type LineageRecorder interface {
 // lineageReader returns what a LineageRecorder has recorded. It is safe for concurrent use.
 type lineageReader interface{ GetLineage() changestream.Lineage }
 
+// RecordsLineage reports whether the state machine is a LineageRecorder. Any goroutine may call it.
+func (e *Executor) RecordsLineage() bool {
+	_, isRecorder := e.machine.StateMachine.(LineageRecorder)
+	return isRecorder
+}
+
 // GetLineage returns the histories that the change feed continues. Any goroutine may call it.
 func (e *Executor) GetLineage() changestream.Lineage {
 	if reader, exists := e.machine.StateMachine.(lineageReader); exists {

@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -69,6 +70,11 @@ func (s replicaState) readMachine(
 
 // GetHistoryID implements packlog.StateReader.
 func (s replicaState) GetHistoryID() [16]byte { return s.host.storage.GetHistoryID() }
+
+// GetLineageRange is changefeed.Feed.GetLineageRange, for the event log.
+func (s replicaState) GetLineageRange() (lineage changestream.Lineage, firstKnownOp uint64) {
+	return s.host.feed.GetLineageRange()
+}
 
 func (p *process) serveStateRead(writer http.ResponseWriter, request *http.Request) {
 	// Any number of gateways must leave admin connections for operators and consumers.

@@ -41,9 +41,9 @@ const (
 	// FromSnapshotAtPrefix, followed by an op, starts with the snapshot after that op, which is the same on
 	// every replica.
 	FromSnapshotAtPrefix = "snapshot-"
-	// FromLineagePrefix, followed by an op, starts at that op even if it precedes a restore. The consumer needs
-	// Status.Lineage for the offsets of such ops.
-	FromLineagePrefix = "lineage-"
+	// FromLineageFormat takes the length of the consumer's Status.Lineage and an op. It starts at that op even if it
+	// precedes one of those restores.
+	FromLineageFormat = "lineage-%d-%v"
 )
 
 // FormatTarget names the node that a caller means to reach.
