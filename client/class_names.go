@@ -33,6 +33,29 @@ func (o Operations) CheckSearchClasses(ctx context.Context, events []reservation
 	if err == nil && len(allocations) > 1 {
 		err = o.checkClassNames(ctx, "allocation", allocations, reservation.NewLookupAllocation(events[0].Show, 0))
 	}
+	if err == nil && max(len(priceLevels), len(allocations)) > 1 {
+		err = o.checkDecomposedNames(ctx, events)
+	}
+	return err
+}
+
+func isDecomposed(name reservation.ClassName) bool { return eventview.ComposeName(name[:]) }
+
+// checkDecomposedNames has the cluster resolve these names, because only rules version 3 tries their composed form.
+func (o Operations) checkDecomposedNames(ctx context.Context, events []reservation.Event) error {
+	var lookups []reservation.Event
+	for _, event := range events {
+		if class := event.GetClass(); isDecomposed(class.PriceLevel) || isDecomposed(class.Allocation) {
+			lookups = append(lookups, reservation.NewLookupAvailability(event.Show, event.Section).WithClass(class))
+		}
+	}
+	results, err := o.Read(ctx, lookups)
+	for index := range results {
+		if class := lookups[index].GetClass(); results[index].Status == reservation.StatusClassNotFound {
+			return fmt.Errorf("allocation %q or price level %q: %w", class.Allocation, class.PriceLevel,
+				NewRejectionError(reservation.OperationHoldBestAvailable, &results[index]))
+		}
+	}
 	return err
 }
 
@@ -47,7 +70,7 @@ func appendUniqueName(names []reservation.ClassName, name reservation.ClassName)
 func (o Operations) checkClassNames(
 	ctx context.Context, kind string, names []reservation.ClassName, lookup reservation.Event,
 ) error {
-	names = slices.DeleteFunc(names, reservation.ClassName.IsZero)
+	names = slices.DeleteFunc(slices.DeleteFunc(names, reservation.ClassName.IsZero), isDecomposed)
 	for len(names) > 0 && lookup.Value <= reservation.MaxPriceLevelCount {
 		lookups := make([]reservation.Event, namesPerRequest)
 		for index := range lookups {
@@ -62,9 +85,7 @@ func (o Operations) checkClassNames(
 			switch result := &results[index]; result.Status {
 			case reservation.StatusOK:
 				found := reservation.ClassName(*result.GetPayload())
-				names = slices.DeleteFunc(names, func(name reservation.ClassName) bool {
-					return name == found || eventview.ComposeName(name[:]) && name == found
-				})
+				names = slices.DeleteFunc(names, func(name reservation.ClassName) bool { return name == found })
 			case reservation.StatusShowNotFound:
 				return nil // The search reports it, unless it repeats an idempotency key.
 			default:

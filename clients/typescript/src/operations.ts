@@ -322,7 +322,7 @@ export abstract class Operations {
         return describeSearch(events, results);
       }
       checkSections(sections, results);
-      if (hasSeveralLevels) await this.#checkPriceLevels(hold.show, priceLevels, submit);
+      if (hasSeveralLevels) await this.#checkPriceLevels(hold.show, sections[0] as number, priceLevels, submit);
       for (const target of targets) {
         const result = results[sections.indexOf(target.section)] as Result;
         if (isSuccess(result)) this.#catalog.recordCapacity(target, result.seat);
@@ -332,8 +332,18 @@ export abstract class Operations {
   }
 
   /** Throws if the show lacks a price level. The cluster would reject only that event of a search, and try the rest. */
-  async #checkPriceLevels(show: number, priceLevels: readonly string[], submit: SubmitFunction): Promise<void> {
+  async #checkPriceLevels(
+    show: number,
+    section: number,
+    priceLevels: readonly string[],
+    submit: SubmitFunction,
+  ): Promise<void> {
     const missingNames = new Set(priceLevels);
+    // The cluster resolves a decomposed name, because only rules version 3 tries its composed form.
+    for (const priceLevel of priceLevels.filter((name) => name !== name.normalize())) {
+      const results = await submit([{ operation: 'lookup_availability', show, section, priceLevel }]);
+      if (results.every(isSuccess)) missingNames.delete(priceLevel);
+    }
     for (let firstNumber = 1; firstNumber <= MAX_PRICE_LEVEL_COUNT; firstNumber += PRICE_LEVELS_PER_REQUEST) {
       const lookups = Array.from({ length: PRICE_LEVELS_PER_REQUEST }, (_, index): Event => {
         return { operation: 'lookup_price_level', show, value: firstNumber + index };
