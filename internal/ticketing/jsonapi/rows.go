@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -17,6 +19,11 @@ func (l SeatLabel) HasNumberAfter(previous SeatLabel) bool {
 	previousPrefix, previousNumber, isPreviousNumbered := splitFinalNumber(previous.Seat)
 	return isNumbered && isPreviousNumbered && l.Row == previous.Row && prefix == previousPrefix &&
 		number == previousNumber+1
+}
+
+// composeNames returns l in Unicode normalization form C, because a request may name a seat in another form.
+func (l SeatLabel) composeNames() SeatLabel {
+	return SeatLabel{Row: norm.NFC.String(l.Row), Seat: norm.NFC.String(l.Seat)}
 }
 
 func splitFinalNumber(name string) (prefix string, number int, isNumbered bool) {
@@ -62,13 +69,13 @@ func (s *Service) checkSeatRanges(ctx context.Context, events []Event, encoded [
 	var gapLookups []reservation.Event
 	for index, at := range locations {
 		seat := &seats[index]
-		seat.label = newSeatLabel(labels[index])
-		seat.previous = SeatLabel{Row: seat.event.Row, Seat: seat.event.Seat}
+		seat.label = newSeatLabel(labels[index]).composeNames()
+		seat.previous = SeatLabel{Row: seat.event.Row, Seat: seat.event.Seat}.composeNames()
 		if seat.offset > 1 {
 			seat.previous = seats[index-1].label
 		}
 		switch {
-		case seat.label.Seat == "" || seat.label.Row != seat.event.Row:
+		case seat.label.Seat == "" || seat.label.Row != seat.previous.Row:
 			return seat.newRangeError(fmt.Sprintf("to the end of row %q", seat.event.Row),
 				"; name seats that a later import has added one by one")
 		case !seat.label.HasNumberAfter(seat.previous):
