@@ -22,11 +22,25 @@ func newListCommand() *cobra.Command {
 		newListShowsCommand(), newListReservationsCommand(), newListTicketsCommand())
 }
 
+// listAllShows repeats the read until one page has all shows. It starts no repetition after timeout.
+func listAllShows(ctx context.Context, service *jsonapi.Service, timeout time.Duration) (jsonapi.ShowPage, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		page, err := service.ListShows(ctx, 0, math.MaxUint32)
+		if err != nil || page.NextCursor == 0 {
+			return page, err
+		}
+		if !time.Now().Before(deadline) {
+			return jsonapi.ShowPage{}, &client.RequestError{Cause: fmt.Errorf(
+				"shows were created or deleted during every read for %v: use GET /v1/shows", timeout)}
+		}
+	}
+}
+
 func newListShowsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "shows", Short: "List every show by ID", Example: "  packlog list shows"}
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
 		session.service.SetStateReader(jsonapi.NewConsecutiveRequestReader(session.client, session.flags.timeout))
-		page, err := session.service.ListShows(ctx, 0, math.MaxUint32)
+		page, err := listAllShows(ctx, session.service, session.flags.timeout)
 		if err != nil {
 			return err
 		}

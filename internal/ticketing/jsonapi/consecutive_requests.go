@@ -30,7 +30,7 @@ func NewConsecutiveRequestReader(connection *client.Client, timeout time.Duratio
 			}
 		}
 		return nil, &client.RequestError{Cause: fmt.Errorf(
-			"the show changed during every read for %v: use seat-map, or a cluster file with an http_address", timeout)}
+			"a show changed during every read for %v: use seat-map or the HTTP API", timeout)}
 	}
 }
 

@@ -12,6 +12,8 @@ const (
 	MaxListPageSize = 1000
 	// maxProbedIDsPerSection bounds the lookups of unused section IDs that save a round trip.
 	maxProbedIDsPerSection = 2
+	// maxShowPageAttemptCount bounds the reads of a full page of shows.
+	maxShowPageAttemptCount = 3
 )
 
 // ShowPage is a range of the shows, by ID.
@@ -29,14 +31,19 @@ func CheckPageSize(limit, maxLimit uint32) error {
 	return nil
 }
 
-// ListShows reads up to limit shows with an ID of at least cursor, from one state.
+// ListShows reads up to limit shows with an ID of at least cursor, from one state. The lookups after the first request
+// depend on the IDs before them, so while shows are created or deleted, the page may have only those of one request.
 func (s *Service) ListShows(ctx context.Context, cursor, limit uint32) (ShowPage, error) {
 	events := make([]reservation.Event, min(limit, reservation.MaxListPosition)+1)
 	for position := range events {
 		events[position] = reservation.NewListShows(cursor, uint32(position))
 	}
 	var shows []reservation.ListedShow
+	attemptCount := 0
 	err := s.readConsistently(ctx, s.readState, events, func(reads client.Operations) (err error) {
+		if attemptCount++; attemptCount > maxShowPageAttemptCount {
+			limit = min(limit, reservation.MaxListPosition)
+		}
 		shows, err = reads.ListShows(ctx, cursor, int(limit)+1)
 		return err
 	})
