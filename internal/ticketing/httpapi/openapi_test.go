@@ -53,6 +53,7 @@ func (b documentBuilder) addReads() {
 func (b documentBuilder) addTextRoutes() {
 	text := object{"schema": object{"type": "string"}}
 	call := b.addRoute("POST /v1/shows/{show}/manifest", "importManifest", apiImport{}, importParameters...)
+	call["parameters"] = append(call["parameters"].([]object), b.describeParameter("Idempotency-Key", "header"))
 	call["requestBody"] = object{"required": true, "content": object{"text/csv": text}}
 	call = b.addRoute("GET /v1/changes", "getChanges", "", "from", "after", "follow", "show", "labels", "consumer")
 	call["responses"].(object)["200"] = object{
@@ -150,7 +151,8 @@ func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
 	expected := formatDocument(t, object{
 		"openapi": "3.1.0",
 		"info": object{"title": "packlog HTTP API", "version": "1",
-			"description": "See docs/reference/http-api.md."},
+			"description": "See docs/reference/http-api.md. A request may have the header Packlog-Cluster with a " +
+				"cluster ID. A node of another cluster answers it with status 421 and the error wrong_cluster."},
 		"security": []object{{"bearer": []string{}}},
 		"paths":    b.paths,
 		"components": object{
