@@ -22,3 +22,9 @@ lists. Without HTTP, the command fails for a large show during its sale.
 `TestLargeLookupShowsAMovingHoldOnce` and `TestLargeLookupShowsNoPartOfAnExpiry`.
 Reruns on real processes found no wrong answer in 1,709 reads of a
 show and as many pages.
+
+## Why it stays open
+
+`TestKnownBugLargeLookupAcceptsChangesThatRepeatWithEachRead` moves a hold before each request, and the command prints it twice.
+On real processes, 150 lookups beside a moving hold were all right. A fix that is left to try is to read every large result over
+HTTP, and otherwise to accept only the first condition.

@@ -77,5 +77,3 @@ func TestSeatPageIsReadFromOneState(t *testing.T) {
 		}
 	}
 }
-
-// The service of a command has only the binary protocol.
