@@ -11,8 +11,9 @@ After trust in an old disk, the only replica with the lost ops returned. Its pee
 **Fix.** Each replica keeps the first op of 64 views in its metadata: those that follow a trust, and the latest. They determine which prepares
 of a view are committed. Heartbeats carry them, and a replica whose commit contradicts one exits as a diverged replica, with its log intact.
 
-**Cost.** 2,560 bytes of metadata, which earlier releases ignore, and one more write of it per view change. A heartbeat to a lagging peer has up
-to 120 more bytes, and one every 5 s has all entries. A replica of 2c04144 neither sends nor reads them.
+**Cost.** 2,048 bytes of metadata, which earlier releases ignore, and one more write of it per view change. A heartbeat to a lagging peer has up
+to 96 more bytes, and one every 5 s has all entries. A replica of 2c04144 neither sends nor reads them.
+Entries of 40 bytes exceeded the bound of `TestRetentionBoundsTheDiskAndKeepsUnreclaimableOps`, so they have 32.
 
 **Test.** `TestStateTransferDoesNotReplaceADivergedLog`. Its first case was the expected failure.
 

@@ -58,7 +58,7 @@ func (r *Replica) recordViewStarts() {
 		}
 		start := wire.ViewStart{
 			View: header.View, Op: op, ParentView: parent.View,
-			ChecksumPrefix: binary.LittleEndian.Uint64(header.Checksum[:]),
+			ChecksumPrefix: binary.LittleEndian.Uint32(header.Checksum[:]),
 		}
 		if view := r.recovery.verifiedView; r.recovery.isVerifiedByTrust && parent.View <= view && view < header.View {
 			start.TrustedMask = 1 << r.Index

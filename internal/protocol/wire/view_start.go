@@ -1,25 +1,29 @@
 package wire
 
+import "encoding/binary"
+
 // MaxViewStartCount is the number of views whose ViewStart a replica keeps.
 const MaxViewStartCount = 64
 
-const viewStartSize = 5 * 8
+const viewStartSize = 3*8 + 2*4
 
 // ViewStart describes the first committed prepare of a view. It outlives that prepare's log segment.
 type ViewStart struct {
 	View, Op uint64
 	// ParentView is the view of the prepare at Op-1.
 	ParentView uint64
-	// ChecksumPrefix is the first 8 bytes of the prepare's checksum.
-	ChecksumPrefix uint64
+	// ChecksumPrefix is the first 4 bytes of the prepare's checksum.
+	ChecksumPrefix uint32
 	// TrustedMask has bit i set if replica i is known to have been verified by trust between ParentView and View.
-	TrustedMask uint64
+	TrustedMask uint32
 }
 
 // AppendViewStarts appends the Body of a PeerHeartbeat.
 func AppendViewStarts(buffer []byte, starts []ViewStart) []byte {
 	for _, start := range starts {
-		buffer = appendUint64s(buffer, start.View, start.Op, start.ParentView, start.ChecksumPrefix, start.TrustedMask)
+		buffer = appendUint64s(buffer, start.View, start.Op, start.ParentView)
+		buffer = binary.LittleEndian.AppendUint32(buffer, start.ChecksumPrefix)
+		buffer = binary.LittleEndian.AppendUint32(buffer, start.TrustedMask)
 	}
 	return buffer
 }
@@ -29,7 +33,7 @@ func (m *PeerMessage) IterateViewStarts(yield func(ViewStart) bool) {
 	for input := cursor(m.Body); m.Type == PeerHeartbeat && len(input) >= viewStartSize; {
 		start := ViewStart{
 			View: input.readUint64(), Op: input.readUint64(),
-			ParentView: input.readUint64(), ChecksumPrefix: input.readUint64(), TrustedMask: input.readUint64(),
+			ParentView: input.readUint64(), ChecksumPrefix: input.readUint32(), TrustedMask: input.readUint32(),
 		}
 		if !yield(start) {
 			return
