@@ -25,4 +25,12 @@ a pending trust. An unfinished claim that 2c04144 wrote cannot be told from a ve
 **Tests.** `TestTrustedProcessDoesNotOutrankTheRecoveryOfAnEarlierClaim` is the model's trace. `TestTrustedProcessDoesNotOutrankAPausedClaimant`
 runs it on the protocol's code, and lost a committed op before. It was not run on real processes.
 
+| Bounds | Result | States | CPU time | Peak memory |
+| --- | --- | --- | --- | --- |
+| `3,4,3 4,4,2 5,3,3 5,4,1 6,3,3` | Pass | 30,337,791 | 7 min | 0.6 GiB |
+| `3,6,2` | Passes | 80,284,573 | 7 min | 2.8 GiB |
+| `3,5,3` | Passes | 192,801,810 | 28 min | 5.7 GiB |
+| `5,4,2` | Passes | 297,601,809 | 44 min | 11.7 GiB |
+| `3,6,3` | Unfinished: no violation before the limit on states | 395,473,155 | 67 min | 11.7 GiB |
+
 What remains, a process from *before* the trust, is in [entry 505](505-trusted-seal-is-accepted-again.md).
