@@ -10,7 +10,8 @@ one ID. A refund of seats 1 and 3, after one of 1 and 2, got `already_applied`.
 it did not use. The existing hashes stay, so a redelivery across the upgrade is recognized.
 
 Release 2c04144 stored nothing about those writes. A chain that matches one of its tombstones is therefore compared with the
-state: each seat that it sells must be sold to its reservation or lost by it, and each that it refunds or transfers must be lost.
+state: each seat that it sells must be sold to its reservation or lost by it, and each that it refunds or transfers must be lost
+in that way (entry 1162, which also covers unconfirmed holds).
 
 **Cost.** It needs rules version 3. An unused ID costs one more SHA-256, and each other write of its chain two.
 

@@ -19,4 +19,5 @@ processes.
 ## Why it stays open
 
 If the first show was deleted before the upgrade, no record remains, and [618](618-no-record-in-earlier-releases.md) shows that
-no fix is possible. `TestKnownBugRefundOfRulesVersion1InADeletedShowAppliesAgain` shows it.
+no fix is possible. `TestKnownBugRefundOfRulesVersion1InADeletedShowAppliesAgain` shows it. Entry 1161 covers a confirmation
+whose seats were refunded later.

@@ -22,7 +22,8 @@ func (m *Machine) mayHaveAppliedChain(chain []reservation.Event) bool {
 	return true
 }
 
-// hasRecordOfSeats reports whether the reservation has lost each seat of the event, or, for a sale, still has it.
+// hasRecordOfSeats reports whether the reservation has lost each seat as the event would take it. For a sale, it may
+// have lost the seat in any way, or still have it.
 func (m *Machine) hasRecordOfSeats(event reservation.Event, s *section) bool {
 	switch {
 	case event.Quantity == 0 || event.Quantity > reservation.MaxQuantity:
@@ -33,8 +34,14 @@ func (m *Machine) hasRecordOfSeats(event reservation.Event, s *section) bool {
 		}
 		tickets, _ := m.selectOrderLine(&event)
 		return tickets != nil || m.hasLostLine(&event, s.Show)
-	case event.Operation == reservation.OperationRefund || event.Operation == reservation.OperationTransfer:
-		return s.areSeatsBelow(&event, s.SlotCount) && m.mayHaveLostSeats(&event, s, lossAny, 1<<event.Quantity-1)
+	case !s.areSeatsBelow(&event, s.SlotCount):
+		return false
+	case event.Operation == reservation.OperationTransfer:
+		return m.countTransferredSeats(&event, s.Show) == event.Quantity
+	case event.Operation == reservation.OperationRefund:
+		seatBits := uint64(1)<<event.Quantity - 1
+		return m.mayHaveLostSeats(&event, s, lossRefund, seatBits) ||
+			m.mayHaveLostSeats(&event, s, lossExchange, seatBits)
 	}
 	event.UserData = userData{} // A later event may have replaced it.
 	return m.mayHaveConfirmed(&event, s)

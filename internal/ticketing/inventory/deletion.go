@@ -85,6 +85,7 @@ func (m *Machine) reclaimTicket(index uint32) {
 	t := m.tickets.mutate(index)
 	var owner ticketOwner
 	m.openOwner(&owner, t.Section, t.Reservation)
+	m.preserveVersion1Sale(&owner, t)
 	if t.State != reservation.SeatExpired {
 		m.returnInventory(owner.section, index, t)
 	}

@@ -119,6 +119,21 @@ func TestRunsOfUnrecognizedRedeliveriesHaveEqualStates(t *testing.T) {
 			h.beginVersion0Prepare(0)
 			h.expectOK(newHold(selectSeats(seatedSection, 0, 2), alice), reservation.NewLookupShow(0))
 		}},
+		"unconfirmed exchange": {wire.RulesVersion2, func(h *harness, runIndex uint32) {
+			h.exchangeWithoutConfirmation(1 + runIndex)
+			h.expectOK(reservation.NewReleaseReservation(alice))
+		}},
+		"refunded confirmation": {wire.RulesVersion1, func(h *harness, runIndex uint32) {
+			for index, version := range []wire.RulesVersion{wire.RulesVersion1, wire.RulesVersion2} {
+				h.rulesVersion = version
+				h.advanceTime(0)
+				if uint32(index) == runIndex {
+					h.sellSeats(seats, alice)
+				}
+			}
+			h.advanceTime(0) // It resets header.NewHoldCount.
+			h.expectOK(reservation.NewRefund(seats, alice))
+		}},
 		"recipient": {wire.RulesVersion2, func(h *harness, runIndex uint32) { h.transferAndRefundSeat(ids[runIndex]) }},
 	} {
 		var states [2]map[uint64][]byte

@@ -158,7 +158,7 @@ func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 		m.indexIDs()
 		m.countPoolTickets()
 	}
-	if m.hasRule(ruleVersion1Orders) && *m.hasIndexedLosses.get(0) == 0 {
+	if m.hasRule(ruleVersion1Orders) && m.version1Markers.get(0).HasIndexedLosses == 0 {
 		m.indexVersion1Losses()
 	}
 	m.repayWorkDebt(timestamp)

@@ -206,7 +206,7 @@ type state struct {
 	reservationChannels table[uint8]  // By reservation index.
 	poolTicketCounts    table[uint32] // By show index: the sum of HeldCount and SoldCount over its pools.
 	secretSeed          table[uint64] // One element. See hash_seeds.go.
-	hasIndexedLosses    table[uint64] // One element. 1 once indexVersion1Losses has run.
+	version1Markers     table[version1Markers]
 	gapExtensions       hashTable[gapExtension]
 }
 
@@ -259,7 +259,7 @@ func newState(store *statestore.Store, undo *undoLog, limits Limits, ceilings *t
 		reservationChannels: newTable[uint8](version2Factory, reservationCount+1),
 		poolTicketCounts:    newTable[uint32](version2Factory, int(ceilings[reservation.TableShows])+1),
 		secretSeed:          newTable[uint64](version2Factory, 1),
-		hasIndexedLosses:    newTable[uint64](version2Factory, 1),
+		version1Markers:     newTable[version1Markers](version2Factory, 1),
 		gapExtensions:       newHashTable[gapExtension](gapFactory, min(ticketTableLength, maxGapExtensionCount)),
 	}
 }

@@ -22,7 +22,7 @@ func (m *Machine) getUsedCount(table reservation.Table) uint64 {
 	case reservation.TableLabels:
 		return uint64(m.labels.getEntryCount())
 	default:
-		return uint64(m.tombstones.getEntryCount())
+		return uint64(m.tombstones.getEntryCount()) - uint64(m.version1Markers.get(0).Count)
 	}
 }
 

@@ -135,11 +135,11 @@ const (
 // tombstones reduce the table's size for this purpose. With ruleTombstoneOverdraft, a show has its part even if
 // other shows have exceeded the table's limit.
 func (m *Machine) fitsTombstoneQuota(showIndex uint32, quotaDivisor, count uint64) bool {
-	limit, totalCount := m.tableLimits[reservation.TableTombstones], uint64(m.tombstones.getEntryCount())
+	limit, totalCount := m.tableLimits[reservation.TableTombstones], m.getUsedCount(reservation.TableTombstones)
 	if !m.hasTombstoneRoom(count) {
 		return false
 	}
-	detachedCount := uint64(m.getDetachedTombstoneCount())
+	detachedCount := uint64(m.getDetachedTombstoneCount() - m.version1Markers.get(0).Count)
 	limit, totalCount = limit-min(limit, detachedCount), totalCount-detachedCount
 	weightedCount := uint64(*m.tombstoneCounts.get(showIndex)) * quotaDivisor
 	return 2*(weightedCount+totalCount) < limit || 2*weightedCount*uint64(m.shows.getEntryCount()) < limit ||
@@ -167,6 +167,7 @@ func (m *Machine) recordLoss(owner *ticketOwner, t *ticket, kind lossKind) {
 	if !m.hasRule(ruleTombstones) {
 		return
 	}
+	m.preserveVersion1Sale(owner, t)
 	line := uint32(t.getLine())
 	if line != 0 {
 		m.addLostBit(owner, makeLineKey(line-1), line-1, lossAny)

@@ -41,29 +41,59 @@ func (m *Machine) recordLossByBothKinds(index uint32, bit uint64) {
 	}
 }
 
-// indexVersion1Losses runs in the first prepare with ruleVersion1Orders. It gives each reservation that
-// hasVersion1Tombstone in any show a permanent tombstone of show index 0, which an event that names no show finds.
+// version1Markers describes the markers, and is part of the checkpoint format. A marker is a permanent tombstone of
+// show index 0 for a reservation that may have been confirmed under wire.RulesVersion1. Markers do not count against
+// the limit of reservation.TableTombstones, because an upgrade must not reduce a show's quota.
+type version1Markers struct {
+	HasIndexedLosses uint32 // 1 once indexVersion1Losses has run.
+	Count            uint32
+}
+
+// markerHasLoss is set in the marker of a reservation that hasVersion1Tombstone in any show.
+const markerHasLoss = 1
+
+func (m *Machine) ensureVersion1Marker(id *reservation.ID, bits uint64) {
+	if !m.hasTombstone(id, 0) && m.hasTombstoneRoom(1) {
+		m.setTombstoneBits(id, 0, keyDigest, bits)
+		m.version1Markers.mutate(0).Count++
+	}
+}
+
+// indexVersion1Losses runs in the first prepare with ruleVersion1Orders.
 func (m *Machine) indexVersion1Losses() {
-	*m.hasIndexedLosses.mutate(0) = 1
-	for index := m.tombstones.header.get(0).EntryEnd; index != 0 && m.hasTombstoneRoom(1); index-- {
+	m.version1Markers.mutate(0).HasIndexedLosses = 1
+	for index := m.tombstones.header.get(0).EntryEnd; index != 0; index-- {
 		entry := m.tombstones.entries.get(index)
 		if entry.Key >= keyFlagFirst && entry.Key < keyFlagFirst+keyDigest && m.getBitsLostByBothKinds(index) != 0 {
-			m.ensureTombstone(&entry.ID, 0, keyDigest)
+			m.ensureVersion1Marker(&entry.ID, markerHasLoss)
 		}
+	}
+}
+
+func (t *ticket) isVersion1Sale() bool {
+	return t.State == reservation.SeatSold && t.Origin&(originTransfer|originHasJoins|originHasExactUserData) == 0
+}
+
+// preserveVersion1Sale precedes the removal of t from its reservation. t may be the only record of its confirmation.
+func (m *Machine) preserveVersion1Sale(owner *ticketOwner, t *ticket) {
+	if t.isVersion1Sale() && m.hasRule(ruleVersion1Orders) {
+		m.ensureVersion1Marker(&owner.entry.ID, 0)
 	}
 }
 
 // mayRepeatVersion1Order reports whether the event, which has no operation ID and addresses the tickets, may repeat a
 // command of wire.RulesVersion1. Those named all seats of the reservation, and so left no tombstone of the zero ID.
 func (m *Machine) mayRepeatVersion1Order(event *reservation.Event, tickets []uint32) bool {
-	isEarlierSale := func(index uint32) bool {
-		t := m.tickets.get(index)
-		return t.State == reservation.SeatSold && t.Origin&(originTransfer|originHasJoins|originHasExactUserData) == 0
+	id, isConfirmation := &event.ReservationID, event.Operation == reservation.OperationConfirmReservation
+	isMarkedConfirmation := isConfirmation && m.hasTombstone(id, 0)
+	isEarlierSale := func(index uint32) bool { return m.tickets.get(index).isVersion1Sale() }
+	hasEarlierLoss := func(showIndex uint32) bool {
+		return m.hasVersion1Tombstone(id, showIndex) || isMarkedConfirmation && m.hasTombstone(id, showIndex)
 	}
-	hasEarlierLoss := func(showIndex uint32) bool { return m.hasVersion1Tombstone(&event.ReservationID, showIndex) }
-	return event.Operation == reservation.OperationConfirmReservation && slices.ContainsFunc(tickets, isEarlierSale) ||
+	return isConfirmation && slices.ContainsFunc(tickets, isEarlierSale) ||
 		slices.ContainsFunc(m.listOrderShows(event, tickets), hasEarlierLoss) ||
-		event.Flags&reservation.FlagOneShow == 0 && m.hasTombstone(&event.ReservationID, 0)
+		event.Flags&reservation.FlagOneShow == 0 &&
+			(isMarkedConfirmation || m.getTombstoneBits(id, 0, keyDigest)&markerHasLoss != 0)
 }
 
 // addressesTombstone reports whether a hold names a seat or an order line that its reservation has lost.

@@ -33,16 +33,20 @@ func (m *Machine) transferSeats(event *reservation.Event, result *reservation.Re
 	return m.moveTickets(event, result, selected, targetSeat)
 }
 
+// countTransferredSeats counts the event's seats that its source has ever transferred to its target.
+func (m *Machine) countTransferredSeats(event *reservation.Event, showIndex uint32) (count uint16) {
+	for offset := range uint32(event.Quantity) {
+		if _, wasTransferred := m.findTransferredSeat(event, showIndex, event.Seat+offset); wasTransferred {
+			count++
+		}
+	}
+	return count
+}
+
 // checkTransferIsNew returns StatusOK unless the event may be the redelivery of a transfer whose seats have
 // returned to the source.
 func (m *Machine) checkTransferIsNew(event *reservation.Event, showIndex uint32) reservation.Status {
-	var transferredCount uint16
-	for offset := range uint32(event.Quantity) {
-		if _, wasTransferred := m.findTransferredSeat(event, showIndex, event.Seat+offset); wasTransferred {
-			transferredCount++
-		}
-	}
-	switch {
+	switch transferredCount := m.countTransferredSeats(event, showIndex); {
 	case !m.hasRule(ruleSaleIdentities) && transferredCount != 0:
 		return reservation.StatusReservationEnded
 	case transferredCount == event.Quantity && m.mayBeRedelivered(event, showIndex):
