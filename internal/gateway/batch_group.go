@@ -176,6 +176,7 @@ func (g *Gateway) routeReplies(group *batchGroup) {
 		route, reply := &group.routes[index], &group.replies[index]
 		g.statistics.countReply(route.kind, reply)
 		if route.client != nil {
+			g.adjustScanBudget(route.weight, &group.primaryTiming)
 			g.routeReply(route, reply)
 		} else {
 			g.routeSubmissionReply(route, reply, group.sendCount)

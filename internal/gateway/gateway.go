@@ -64,7 +64,8 @@ type Gateway struct {
 	unauthenticatedCount int
 	waiting              fifo.Queue[*Client] // paused until the queue has room
 	scanWaiters          fifo.Queue[*Client] // paused until scanBudget has room
-	scanWeight           int32               // the used part of scanBudget
+	scanWeight           int32               // the used part of getScanBudget
+	scanBudgetExtension  int32
 	submissionSize       int
 	pool                 sessionPool
 	heavySubmissions     fifo.Queue[*submission] // not yet packed
@@ -121,6 +122,7 @@ func (g *Gateway) Poll(now time.Duration) (deadline time.Duration) {
 		g.nextMaintenanceTime = now + g.options.MaintenanceInterval
 		g.sweepClients()
 		g.closeIdleSessions()
+		g.scanBudgetExtension -= g.scanBudgetExtension / scanExtensionDecayDivisor
 	}
 	g.admitHeavySubmissions()
 	g.finishGroup()

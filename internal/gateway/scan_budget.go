@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -11,6 +13,15 @@ const (
 	scanAllowance = maxLightSubmissionWeight
 	// scanBudget is about 35 ms of execution.
 	scanBudget = 8 * packlog.MaxInFlightWeight
+
+	// Weights are upper bounds, and a request is also in flight during its commit. So the budget has an extension,
+	// which grows below lowExecutionDelay and shrinks above highExecutionDelay
+	// (journal/1220-scan-budget-starved-searches.md).
+	lowExecutionDelay      = 10 * time.Millisecond
+	highExecutionDelay     = 35 * time.Millisecond
+	maxScanBudgetExtension = 1 << 29
+	// scanExtensionDecayDivisor gives a half-life of about 90 times Options.MaintenanceInterval.
+	scanExtensionDecayDivisor = 128
 )
 
 type requestWeight struct {
@@ -33,7 +44,21 @@ func (g *Gateway) admitScans(client *Client, frame wire.ClientFrame, hasTurn boo
 	}
 	weight := &client.nextWeight
 	weight.usesBudget = client.scanWeight+weight.scan > scanAllowance
-	return !weight.usesBudget || hasTurn || g.scanWeight < scanBudget && g.scanWaiters.GetLength() == 0
+	return !weight.usesBudget || hasTurn || g.scanWeight < g.getScanBudget() && g.scanWaiters.GetLength() == 0
+}
+
+func (g *Gateway) getScanBudget() int32 { return scanBudget + g.scanBudgetExtension }
+
+// adjustScanBudget follows the reply to a request of weight. The budget at most doubles per round trip. timing is zero
+// unless the primary has reported it.
+func (g *Gateway) adjustScanBudget(weight requestWeight, timing *wire.PackTiming) {
+	switch {
+	case !weight.usesBudget || timing.GetTotal() == 0:
+	case timing.Execution > highExecutionDelay:
+		g.scanBudgetExtension = max(g.scanBudgetExtension-weight.scan, 0)
+	case timing.Execution < lowExecutionDelay && g.scanWaiters.GetLength() > 0:
+		g.scanBudgetExtension = min(g.scanBudgetExtension+weight.scan, maxScanBudgetExtension)
+	}
 }
 
 // addScanWeight counts an admitted request if sign is 1, and an answered one if it is -1.
@@ -47,7 +72,7 @@ func (g *Gateway) addScanWeight(client *Client, weight requestWeight, sign int32
 
 // admitScanWaiters gives turns of one request while scanBudget has room, and reports whether it gave any.
 func (g *Gateway) admitScanWaiters() (hasAdmitted bool) {
-	for weight := g.scanWeight; weight < scanBudget && g.scanWaiters.GetLength() > 0; {
+	for weight := g.scanWeight; weight < g.getScanBudget() && g.scanWaiters.GetLength() > 0; {
 		if client := g.scanWaiters.Pop(); client.state != clientClosed {
 			weight += client.nextWeight.scan
 			client.hasScanTurn, hasAdmitted = true, true

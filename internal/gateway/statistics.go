@@ -15,7 +15,7 @@ type Statistics struct {
 	IsForwarding bool `json:"is_forwarding"`
 
 	ConnectionCount int `json:"connection_count"`
-	// WaitingClientCount clients are paused until the queue has room.
+	// WaitingClientCount clients are paused until the queue or the scan budget has room.
 	WaitingClientCount int `json:"waiting_client_count"`
 	// QueueBytes wait for their first transmission; InFlightBytes are sent and unanswered.
 	QueueBytes    int `json:"queue_bytes"`
@@ -58,7 +58,8 @@ type Statistics struct {
 func (g *Gateway) GetStatistics() Statistics {
 	statistics := g.statistics
 	statistics.HasPrimary = g.getPrimaryOutage() == 0
-	statistics.ConnectionCount, statistics.WaitingClientCount = len(g.clients), g.waiting.GetLength()
+	statistics.ConnectionCount = len(g.clients)
+	statistics.WaitingClientCount = g.waiting.GetLength() + g.scanWaiters.GetLength()
 	statistics.QueueBytes = g.getQueueSize()
 	if g.index == 0 {
 		statistics.Add(g.uplink.getStatistics())

@@ -132,7 +132,7 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics, getRes
 	w.writeFlag("gateway_forwarding", "1 while the gateway reaches the primary only through a backup.",
 		statistics.IsForwarding)
 	w.writeGauge("gateway_connections", "Open client connections.", uint64(statistics.ConnectionCount))
-	w.writeGauge("gateway_waiting_clients", "Clients that are paused until the queue has room.",
+	w.writeGauge("gateway_waiting_clients", "Clients that are paused until the queue or the scan budget has room.",
 		uint64(statistics.WaitingClientCount))
 	w.writeGauge("gateway_queue_bytes", "Requests that wait for their first transmission.",
 		uint64(statistics.QueueBytes))
