@@ -13,7 +13,8 @@
   per round trip, which stops growing once the socket is full. The socket then dropped packets, and clients waited for their probes.
 - **Fix:** while the server reports saturation, a client spaces its partial packets by 8 times the queueing delay, up to 200 ms. Factors of 2
   and 4, and a limit of 100 ms, missed the bound. These values were chosen on the model that the test runs.
-- **Cost:** at a saturated gateway a request can wait up to 200 ms longer, even if no other joins its packet. The format is unchanged.
+- **Cost:** at a saturated gateway a request can wait up to 200 ms longer, if its client pipelines
+  ([1221](1221-packet-spacing-throttled-sequential-clients.md)). The format is unchanged.
   In three runs of `overload` each, the worst second had 0.84 to 1.08 million requests before and 1.04 to 1.12 million after. The threefold case
   was not run on real processes.
 

@@ -8,11 +8,13 @@ import "time"
 const (
 	coalescingDelayFactor = 8
 	maxCoalescingDelay    = saturationDuration
+	// A client without a pipelined write for pipeliningTimeout awaits each reply, so no request would join a held one.
+	pipeliningTimeout = time.Second
 )
 
 // getCoalescingDeadline returns the time before which a client sends no partial packet.
 func (s *Stream) getCoalescingDeadline() time.Duration {
-	if s.serverFlags&flagSaturated == 0 {
+	if s.serverFlags&flagSaturated == 0 || s.payloadTime >= s.pipeliningEndTime {
 		return 0
 	}
 	queueingDelay := s.roundTrip.smoothed - s.roundTrip.minimum - lagDelay

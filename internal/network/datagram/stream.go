@@ -54,8 +54,10 @@ type Stream struct {
 	eventTime time.Duration
 	// payloadTime is when the last packet with payload was sent.
 	payloadTime time.Duration
-	roundTrip   roundTripEstimator
-	rateLimit   rateLimit
+	// pipeliningEndTime is pipeliningTimeout after the last write that followed unacknowledged output.
+	pipeliningEndTime time.Duration
+	roundTrip         roundTripEstimator
+	rateLimit         rateLimit
 }
 
 // NewStream returns one end of connection connectionID. A nil aead disables encryption.
@@ -78,9 +80,13 @@ func (s *Stream) GetReceivedNumber() uint32 { return s.replayWindow.highestNumbe
 
 // Write queues a copy of data. The caller bounds it with GetUnsentByteCount.
 func (s *Stream) Write(now time.Duration, data []byte) {
+	isPipelined := !s.sender.isEmpty()
 	s.sender.appendOutput(data)
 	if !s.codec.isClient {
 		return
+	}
+	if isPipelined {
+		s.pipeliningEndTime = now + pipeliningTimeout
 	}
 	if !s.isTimerRunning || s.isIdle {
 		s.isTimerRunning, s.isIdle, s.timerStartTime = true, false, now
