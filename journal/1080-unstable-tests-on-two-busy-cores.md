@@ -17,9 +17,10 @@ machine with other load. The table has failures and runs, before any change to t
 ## Changed
 
 - **`TestDelaysReachTheClients`** required a slow request under `sync`. The product counts a request under `cpu_wait` if that is half of its
-  latency. The test now accepts either, and also requires a mean above 16 ms in `sync`. It then passed 8 of 8 runs beside 30 busy loops.
+  latency. Accepting either was weaker, and is undone ([1223](1223-check-of-scheduling-scan-and-packet-fixes.md)). The test now also requires a
+  mean above 16 ms in `sync`.
 - **`TestBenchmarkDeletesOnlyItsOwnShows`:** the failed run's output ends while the benchmark reads 10,000,000 seats, the default for 32 cores.
-  The test kills a command after a minute, and ignored that. It now has the same 100 shows with 100,000 seats, and reports a killed command.
+  The test kills a command after a minute, and ignored that. It now reports a killed command. A smaller inventory is undone too.
 
 ## Not changed
 
@@ -28,5 +29,5 @@ machine with other load. The table has failures and runs, before any change to t
 - **`TestStreamsOfOneCredentialLeaveStreamsToAnother`:** the replica's log shows that the `EOF` was its timeout of 5 s for a TLS handshake, at a
   load average above 240.
 - **`TestFiveReplicasWithTLS`** passed one more run. [970](970-replicas-did-not-start.md) stays untraced.
-- **`TestPreparesExecuteBetweenSlowStateReads`** timed out once with its whole package, at a load average of about 160, and is not traced. It
-  needs five commits within a second. It then passed 240 of 240 runs alone, and now logs each query and failed write.
+
+`TestPreparesExecuteBetweenSlowStateReads` timed out once. [1222](1222-state-read-test-queried-the-primary.md) has a cause.

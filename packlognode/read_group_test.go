@@ -3,6 +3,7 @@ package packlognode_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,11 +18,11 @@ import (
 // the duration of a group.
 func countOpsOfConcurrentReads(ctx context.Context, state packlog.StateReader, _ json.RawMessage) (any, error) {
 	var readers sync.WaitGroup
-	ops := make([]uint64, 16)
+	ops, readErrors := make([]uint64, 16), make([]error, 16)
 	for index := range ops {
 		readers.Go(func() {
 			var op atomic.Uint64 // It stays 0 if the read does not start.
-			_ = state.ReadState(ctx, func(_ packlog.StateMachine, head packlog.PrepareInfo) {
+			readErrors[index] = state.ReadState(ctx, func(_ packlog.StateMachine, head packlog.PrepareInfo) {
 				op.Store(head.Op)
 				time.Sleep(60 * time.Millisecond)
 			})
@@ -29,6 +30,9 @@ func countOpsOfConcurrentReads(ctx context.Context, state packlog.StateReader, _
 		})
 	}
 	readers.Wait()
+	if slices.Max(ops) == 0 { // Only an error makes QueryState try another replica.
+		return nil, errors.Join(readErrors...)
+	}
 	slices.Sort(ops)
 	return len(slices.Compact(ops)), nil
 }
@@ -48,11 +52,13 @@ func TestPreparesExecuteBetweenSlowStateReads(t *testing.T) {
 			}
 		}
 	})
-	node := <-nodes
-	waitUntil(t, "concurrent reads run at 6 or more distinct ops", func() bool {
-		var opCount int
-		err := node.QueryState(t.Context(), packlog.StateQuery{}, &opCount)
-		t.Logf("the query has %d distinct ops and error %v", opCount, err)
-		return err == nil && opCount >= 6
-	})
+	for range cap(nodes) { // The primary's node sends its first query to itself.
+		node := <-nodes
+		waitUntil(t, "concurrent reads run at 6 or more distinct ops", func() bool {
+			var opCount int
+			err := node.QueryState(t.Context(), packlog.StateQuery{}, &opCount)
+			t.Logf("the query has %d distinct ops and error %v", opCount, err)
+			return err == nil && opCount >= 6
+		})
+	}
 }

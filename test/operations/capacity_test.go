@@ -1,7 +1,6 @@
 package operations_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/statestore"
-	"github.com/palomar-seats/packlog/tools/bench/workload"
 )
 
 const exitCodeRejected = 2
@@ -81,16 +79,8 @@ func TestBenchmarkDeletesOnlyItsOwnShows(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 0)
 	d.runCommand(0, "inventory", "create-show", "--show", "1")
-	// The default workload has up to 10,000,000 seats, all of which the benchmark reads before the deletion.
-	w, err := workload.Load("../../workloads/trickle.json", workload.ProfileSingleMachine)
-	require.NoError(t, err)
-	w.Inventory.ShowCount, w.Inventory.SectionsPerShow = 100, 2
-	content, err := json.Marshal(w)
-	require.NoError(t, err)
-	workloadPath := filepath.Join(t.TempDir(), "workload.json")
-	require.NoError(t, os.WriteFile(workloadPath, content, 0o600))
-	output, exitCode := runPacklog(t, d.directory, "bench", "--config", d.getConfigPath(), "--workload", workloadPath,
-		"--rate", "100", "--clients", "10", "--duration", "1s")
+	output, exitCode := runPacklog(t, d.directory,
+		"bench", "--config", d.getConfigPath(), "--rate", "100", "--clients", "10", "--duration", "1s")
 	if exitCode < 0 { // Other exit codes depend on the latency.
 		t.Fatalf("a signal has ended the benchmark:\n%s", output)
 	}

@@ -127,11 +127,9 @@ func TestDelaysReachTheClients(t *testing.T) {
 			}
 			result := requirePass(t, Options{Workload: w})
 			requireEveryCheck(t, result)
-			// A request that has waited for a CPU for half of its latency counts there, whatever its longest stage.
-			sync, cpuWait := result.Stages[metrics.StageSync], result.Stages[metrics.StageCPUWait]
-			if sync.MeanMs <= 16 || sync.Over16MsCount+cpuWait.Over16MsCount == 0 {
-				t.Errorf("the stages are %+v, expected a mean above 16 ms in %s, and slow requests there or in %s",
-					result.Stages, sync.Name, cpuWait.Name)
+			if sync := result.Stages[metrics.StageSync]; sync.Over16MsCount == 0 || sync.MeanMs <= 16 {
+				t.Errorf("the stages are %+v, expected slow requests and a mean above 16 ms under %s",
+					result.Stages, sync.Name)
 			}
 		})
 	}

@@ -9,7 +9,8 @@ import (
 )
 
 func TestScanWeightCoversFilteredSearchesOfEverySectionSize(t *testing.T) {
-	const maxWorkPerWeight = 1000
+	// A repeated search of the largest section has this ratio, and no smaller section may have a higher one.
+	const maxWorkPerWeight = 771
 	for _, capacity := range []uint32{groupSize, 1000, admission.LargeClassifiedSectionSeatCount,
 		admission.LargeClassifiedSectionSeatCount + 1, reservation.MaxClassifiedCapacity} {
 		h, requests := newFilteredSearches(t, capacity)
