@@ -8,6 +8,6 @@
 adds a backup after the move, which the old archive does not reach. If the cluster file does not name the new directory,
 the old one is an old copy as in entry 535.
 
-**Cost.** A restore into an empty directory that is not a mount point needs that flag too.
+**Cost.** A restore into an empty directory that is not the root of a volume needs that flag too.
 
 **Test.** `TestRestoreRefusesAnArchiveDirectoryThatMayBeUnmounted` failed before. The original case passes.

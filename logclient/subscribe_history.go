@@ -32,6 +32,10 @@ func (m *replicaMonitor) checkHistory(status *changestream.Status) error {
 		return fmt.Errorf("%w: the replica has history %s, not %s", ErrOffsetNotRetained, historyID, m.historyID)
 	case m.from != (Offset{}) && m.from.Cluster != [4]byte(historyID[:]) &&
 		!isOffsetRestored(m.from, status.Lineage) && !isOffsetRestored(m.from, m.getLineage()):
+		// Only the state names the earlier histories. Ticketing, whose Application is empty, has none.
+		if status.Op == 0 && status.IsRecovering && status.Application != "" && len(status.Lineage) == 0 {
+			return fmt.Errorf("it has yet to load the state, and %w %s", errHistoryUnconfirmed, historyID)
+		}
 		return describeForeignOffset(m.from, status.ClusterID, historyID)
 	}
 	return nil
@@ -132,6 +136,8 @@ func (m *replicaMonitor) excludeOtherHistories(replicas []replicaHealth) {
 		}
 		historyID := replica.status.GetHistoryID()
 		switch err := m.checkHistory(&replica.status); {
+		case errors.Is(err, errHistoryUnconfirmed):
+			replicas[index] = replicaHealth{err: err}
 		case err != nil:
 			foreignCount++
 			m.isHistoryReplaced = m.isHistoryReplaced || historyID == servingID || foreignCount == len(replicas)

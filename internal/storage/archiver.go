@@ -45,8 +45,8 @@ type archiver struct {
 	completePassTime time.Time
 	isAbandoned      bool
 	passCount        uint64
-	// mountPoint is that of the archive's volume, or "".
-	mountPoint string
+	// mountPoint is that of the archive's volume, or "". mountRoot is its vfs.FindMountRoot.
+	mountPoint, mountRoot string
 	// gapFirstOp and gapLastOp enclose the ops that were recycled without being archived, or are 0.
 	gapFirstOp, gapLastOp uint64
 
@@ -56,8 +56,8 @@ type archiver struct {
 	directoryID [2]uint64
 	// expectedFirstOp is the first op of the directory that this one has replaced, or 0.
 	expectedFirstOp uint64
-	// storedMountPoint is that in the file archiveVolumeFileName.
-	storedMountPoint string
+	// storedMountPoint and storedMountRoot are those in the file archiveVolumeFileName.
+	storedMountPoint, storedMountRoot string
 	// nonce distinguishes the temporary files of this Log. It is constant.
 	nonce uint64
 	// markedEnd is the content of this replica's EndMarker.
@@ -191,8 +191,9 @@ func (l *Log) openArchive() error {
 	}
 	a.directoryID = cmp.Or(a.directoryID, vfs.GetDirectoryID(l.options.Archive)) // The directory may be new.
 	mountPoint := vfs.FindMountPoint(l.options.Archive)
+	mountRoot := l.findMountRoot(mountPoint)
 	l.mutex.Lock()
-	a.mountPoint = mountPoint
+	a.mountPoint, a.mountRoot = mountPoint, mountRoot
 	l.mutex.Unlock()
 	if a.passCount == 0 {
 		l.removeForeignPartialFiles()

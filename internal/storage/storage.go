@@ -66,6 +66,9 @@ type Options struct {
 	// Secret, if not 0, replaces the random secret of a new directory. Whether a
 	// torn record is intact can depend on it, so a simulation must set it.
 	Secret uint64
+
+	// findMountRoot, if not nil, replaces vfs.FindMountRoot in a test.
+	findMountRoot func(path string) string
 }
 
 func (o *Options) validate() error {

@@ -27,6 +27,7 @@ func (s *State) ApplyRestore(earlierID wire.HistoryID) (report packlog.RestoreRe
 	if recordsLineage {
 		recorder.RecordEarlierHistory(earlierID, s.Head.Op)
 	}
+	s.releasedRestoreHead = new(NewRestoreHeader(s.Head, false))
 	s.Head = NewRestoreHeader(s.Head, recordsLineage)
 	restorer, exists := s.Machine.(packlog.Restorer)
 	if !exists {

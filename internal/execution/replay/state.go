@@ -32,6 +32,8 @@ type State struct {
 	AllowsChangedResults bool
 
 	recentDigests recentDigests
+	// releasedRestoreHead is the op of the last ApplyRestore as release 2c04144 writes it, or nil.
+	releasedRestoreHead *wire.PrepareHeader
 }
 
 // NewState returns the state at op 0, or arraystore.ErrAddressSpace. The caller must Close it.
@@ -104,6 +106,9 @@ func (s *State) FinishLoading(head wire.PrepareHeader) error {
 
 // Apply executes the committed prepare that follows Head.
 func (s *State) Apply(prepare *wire.Prepare) error {
+	if head := s.releasedRestoreHead; head != nil && head.Op == s.Head.Op && head.Checksum == prepare.Parent {
+		s.Head = *head
+	}
 	if err := CheckSuccessor(s.Head, prepare.PrepareHeader); err != nil {
 		return err
 	}

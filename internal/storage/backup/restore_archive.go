@@ -81,7 +81,7 @@ func (o *RestoreOptions) checkArchiveIsMounted(historyID wire.HistoryID) error {
 		path = filepath.Dir(path)
 		entries, err = os.ReadDir(path)
 	}
-	if err == nil && len(entries) == 0 && !vfs.IsMountPoint(path) {
+	if err == nil && len(entries) == 0 && vfs.FindMountRoot(path) != "/" {
 		return fmt.Errorf("archive_directory may be on a volume that is not mounted, since %s is empty; mount it or, "+
 			"if the old cluster never archived there, pass --history %s", path, historyID)
 	}

@@ -3,6 +3,7 @@ package vfs
 import (
 	"path/filepath"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -17,15 +18,26 @@ func FindMountPoint(fileSystem FileSystem) string {
 		path, err = filepath.EvalSymlinks(path)
 	}
 	for ; err == nil && path != "/"; path = filepath.Dir(path) {
-		if IsMountPoint(path) {
+		if FindMountRoot(path) != "" {
 			return path
 		}
 	}
 	return ""
 }
 
-// IsMountPoint reports whether a volume is mounted at path. It is always false before Linux 5.8.
-func IsMountPoint(path string) bool {
+// FindMountRoot returns the directory that is mounted at path, as a path within its file system. That is "/" except
+// for a bind mount or a subvolume, and also without /proc. It is "" if path is no mount point, and before Linux 5.8.
+func FindMountRoot(path string) string {
 	var status unix.Statx_t
-	return unix.Statx(unix.AT_FDCWD, path, 0, 0, &status) == nil && status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &status)
+	if err != nil || status.Attributes&unix.STATX_ATTR_MOUNT_ROOT == 0 {
+		return ""
+	}
+	mounts, _ := procfs.GetMounts()
+	for _, mount := range mounts {
+		if uint64(mount.MountID) == status.Mnt_id {
+			return mount.Root
+		}
+	}
+	return "/"
 }
