@@ -5,18 +5,19 @@ it.
 
 **Cause.** Nothing wrote such a checkpoint without a commit.
 
-**Fix.** The replica writes one by itself. That needs a committed state, so the stall stays if the primary has executed
-uncommitted ops: it has no undo data for them, and a transfer of uncommitted state is unsafe. `status` names the error, and
-starting the third replica ends it.
+**Fix.** The replica writes one by itself. That needs a committed state. A primary that has executed uncommitted ops instead
+offers a tentative checkpoint, which ends with a synced op of its view. With a majority of two, a backup commits that op by
+installing it in the same view. So every checkpoint on disk is still committed.
 
-**Cost.** The peer discards its own log for that checkpoint.
+**Cost.** The peer discards its own log for that checkpoint. It ignores its peers while it syncs a tentative one. Peer messages
+have one more flag. The simulator's oracle now counts such an installation as a vote.
 
 **Test.** `TestMajorityPassesACorruptRecordAfterTheCheckpoint` fails without the fix.
-`TestKnownBugCorruptRecordStopsAMajorityWithUncommittedOps` shows the rest. On real, idle processes the majority serves.
+So does `TestMajorityPassesACorruptRecordWithUncommittedOps`. `TestTentativeCheckpointSurvivesAFaultAtEachStep` fails without the
+check of the view, and without its lock. On real, idle processes the majority serves; the tentative checkpoint ran only in the simulator.
 
 ## Why it stays open
 
-The two running replicas hold the effect of the corrupt op only in the primary's memory, mixed with uncommitted ops, so no
-committed state after it can be computed. A fix is left to try, and was not attempted: transfer that state as a tentative checkpoint
-whose installation in the same view is the backup's acknowledgement. It changes the view change and recovery, which assume that
-every checkpoint is committed. No data is lost while the cluster waits.
+With more than 3 replicas, one installation is no majority: `TestKnownBugCorruptRecordStopsAMajorityOfFiveReplicas`. Every running
+backup must then lack the corrupt op. A fix is left to try, and was not attempted: backups would store the checkpoint beside their
+log until its commit. No data is lost while the cluster waits.

@@ -104,7 +104,21 @@ func (w *CheckpointWriter) Pause(duration time.Duration) {
 
 // Commit makes the checkpoint durable and the latest. After an error a restart
 // finds this checkpoint or the previous one. Only ErrNoSpace allows another Begin.
-func (w *CheckpointWriter) Commit() (*Manifest, error) {
+func (w *CheckpointWriter) Commit() (*Manifest, error) { return w.writer.commit(w.buildManifest()) }
+
+// PinTentative makes the chunks readable until Unpin, without a commit.
+func (w *CheckpointWriter) PinTentative() (*Manifest, error) {
+	if w.writer.flush(); w.writer.err != nil {
+		return nil, w.writer.err
+	}
+	c, manifest := w.writer.checkpoints, w.buildManifest()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pinned = append(c.pinned, manifest)
+	return manifest, nil
+}
+
+func (w *CheckpointWriter) buildManifest() *Manifest {
 	var merged []locatedChunk
 	if base := w.writer.base; base != nil {
 		for index, chunk := range base.Chunks {
@@ -125,7 +139,7 @@ func (w *CheckpointWriter) Commit() (*Manifest, error) {
 	}
 	manifest := newManifest(w.writer.checkpoints.clusterID, w.head, chunks, offsets)
 	manifest.isUnconfirmedCopy = w.IsUnconfirmedCopy
-	return w.writer.commit(manifest)
+	return manifest
 }
 
 // Abort abandons the checkpoint. It does nothing after Commit.

@@ -93,6 +93,10 @@ type executionPipeline struct {
 	isReading      bool
 	replayEstimate replayEstimate
 
+	// stallOp is applied.Op at stallTick, from which isStalled counts.
+	stallOp   uint64
+	stallTick int
+
 	rollbackCount uint64
 	jobLatency    metrics.Histogram
 }
@@ -256,7 +260,8 @@ func (e *executionPipeline) beginJob(prepare *wire.Prepare) *executionJob {
 	job := e.acquireJob()
 	job.prepare, job.isReplying = prepare, e.protocol.IsPrimary()
 	job.isCheckpointing = false
-	if e.checkpoints.isCheckpointOp(prepare) && (prepare.Op >= e.minCheckpointOp || e.checkpoints.isSpaceNeeded) {
+	if prepare.Op <= e.protocol.GetCommit() && e.checkpoints.isCheckpointOp(prepare) &&
+		(prepare.Op >= e.minCheckpointOp || e.checkpoints.isSpaceNeeded) {
 		job.isCheckpointing = e.checkpoints.tryReserve()
 	}
 	job.size, job.submitTime = prepare.Offset-e.submitted.Offset, e.getMonotonicTime()
