@@ -14,7 +14,8 @@ have one more flag. The simulator's oracle now counts such an installation as a 
 
 **Test.** `TestMajorityPassesACorruptRecordAfterTheCheckpoint` fails without the fix.
 So does `TestMajorityPassesACorruptRecordWithUncommittedOps`. `TestTentativeCheckpointSurvivesAFaultAtEachStep` fails without the
-check of the view, and without its lock. On real, idle processes the majority serves; the tentative checkpoint ran only in the simulator.
+check of the view, and without its lock. The original case is an event log, which waits for the replica with the intact events
+(entry 1140), with or without the tentative checkpoint. Entry 580 has a run on real processes.
 
 ## Why it stays open
 

@@ -12,7 +12,7 @@ checkpoint of entry 579.
 
 **Test.** `TestUnchangedCorruptChunkIsRestoredBesideUncommittedOps` and `TestRetainedCheckpointReplacesACorruptLatestOne` fail
 without the fix. So does `TestMajorityPassesACorruptOnlyCheckpointWithUncommittedOps`. The original case passes,
-because an event log now keeps the ops for repair. Its variant with `delete_unarchived_events` was not rerun.
+because an event log now keeps the ops for repair. Its variant with `delete_unarchived_events` passes through a tentative checkpoint.
 
 The first version of that rewrite marked all dirty chunks as stored, so the next checkpoint lacked them and had a wrong state hash.
 Event log seed 540129 of the simulator found it. The test now also compares the next checkpoint, and fails with that version.
