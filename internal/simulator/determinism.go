@@ -94,8 +94,11 @@ func (o *oracle) listExperiments(reloadInterval uint64) []experiment {
 		condition:   "after a rollback to a checkpoint",
 		likelyCause: "a derived field or cache that ReloadState does not reset",
 		beforePrepare: func(replay *execution, entry *logEntry) {
-			if entry.prepare.Op%reloadInterval == 0 {
-				replay.applyPrepare(entry.prepare)
+			// The rollback spans the interval, so that it covers every op.
+			if index := entry.prepare.Op - 1; index%reloadInterval == 0 {
+				for _, discarded := range o.log[index:min(index+reloadInterval, uint64(len(o.log)))] {
+					replay.applyPrepare(discarded.prepare)
+				}
 				replay.loadChunks(replay.chunks)
 			}
 		},
