@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -245,6 +246,13 @@ func (r *recorder) getCompleted() wire.PrepareHeader {
 		return *r.applyLimit(&manifest.Head)
 	}
 	return *r.applyLimit(&r.completed)
+}
+
+// getLimitOp returns the last op that LimitChanges does not withhold.
+func (r *recorder) getLimitOp() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.applyLimit(&wire.PrepareHeader{Op: math.MaxInt64}).Op
 }
 
 // applyLimit returns the earlier of head and limit. It requires mutex.

@@ -43,7 +43,7 @@ func (f *Feed) FlushChanges() error {
 }
 
 // writePages writes the complete pages that are not in the files yet. With shouldSync it makes all published
-// changes durable.
+// changes durable. It omits those that LimitChanges withholds: they may be wrong, and a restart would keep them.
 func (f *Feed) writePages(shouldSync bool) error {
 	writer := &f.writer
 	writer.mutex.Lock()
@@ -52,7 +52,7 @@ func (f *Feed) writePages(shouldSync bool) error {
 	if shouldSync {
 		f.encodePublished()
 	}
-	err := f.copyPagesToFiles(shouldSync)
+	err := f.copyPagesToFiles(shouldSync, f.getLimitOp())
 	if err == nil && shouldSync {
 		err = f.files.syncOutput()
 	}
@@ -65,12 +65,16 @@ func (f *Feed) writePages(shouldSync bool) error {
 	return writer.lastError.set(err)
 }
 
-// copyPagesToFiles ends at the ops that are cached when it begins, however fast later ones arrive.
-func (f *Feed) copyPagesToFiles(includesOpenPage bool) error {
+// copyPagesToFiles ends at lastOp, or at the ops that are cached when it begins, however fast later ones arrive.
+func (f *Feed) copyPagesToFiles(includesOpenPage bool, lastOp uint64) error {
 	_, endOp := f.pages.getLastRun()
 	for nextOp := f.files.getNextOp(); nextOp < endOp; nextOp = f.files.getNextOp() {
 		next, isComplete := f.pages.copyFrom(nextOp, f.writer.buffer)
 		f.writer.buffer = next.data
+		isComplete = isComplete && next.nextOp <= lastOp+1
+		if err := next.truncateAfter(lastOp); err != nil {
+			return err
+		}
 		if len(next.data) == 0 || !isComplete && !includesOpenPage {
 			return nil
 		}
