@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math/bits"
 	"sort"
 
@@ -11,8 +12,9 @@ import (
 
 // A digest covers all earlier results, so the entries beyond these bounds can be dropped.
 const (
-	maxPendingDigestCount = 8192
-	maxEarlyReportCount   = 1024
+	maxPendingDigestCount  = 8192
+	maxAcceptedDigestCount = 1024
+	maxEarlyReportCount    = 1024
 )
 
 // digestRange describes consecutive ops after which the results have the same digest.
@@ -27,6 +29,8 @@ type peerReports struct {
 	early fifo.Queue[wire.ResultsReport]
 	// matchingOp is that of the last report with this replica's digest.
 	matchingOp uint64
+	// mismatchOp is that of the first later report with another digest, or 0.
+	mismatchOp uint64
 }
 
 // resultAgreement finds the last op up to which a majority has computed the same results as this replica.
@@ -37,8 +41,10 @@ type resultAgreement struct {
 	agreed digestRange
 	// pending holds the executed and committed ops after agreed.
 	pending fifo.Queue[digestRange]
-	peers   [wire.MaxReplicaCount]peerReports
-	// mismatchMask has bit i set if peer i has another digest for an op of pending.
+	// accepted holds the last values of agreed, for the reports of the peers outside the first majority.
+	accepted fifo.Queue[digestRange]
+	peers    [wire.MaxReplicaCount]peerReports
+	// mismatchMask has bit i set if peer i has reported another digest since pending was last empty.
 	mismatchMask uint8
 }
 
@@ -63,10 +69,19 @@ func (a *resultAgreement) addOp(header *wire.PrepareHeader, digest uint64) {
 	a.pending.Push(digestRange{first: first, last: *header})
 }
 
+// acceptNextRange moves the first range of pending to agreed.
+func (a *resultAgreement) acceptNextRange() {
+	if a.accepted.GetLength() == maxAcceptedDigestCount {
+		a.accepted.Pop()
+	}
+	a.agreed = a.pending.Pop()
+	a.accepted.Push(a.agreed)
+}
+
 // acceptPending moves all ranges to agreed.
 func (a *resultAgreement) acceptPending() {
 	for a.pending.GetLength() > 0 {
-		a.agreed = a.pending.Pop()
+		a.acceptNextRange()
 	}
 }
 
@@ -96,20 +111,32 @@ func (a *resultAgreement) advanceAgreement() {
 		if next.last.RulesVersion.GetLogPart() >= wire.RulesVersion3 && !a.hasMajority(next.first.Op) {
 			return
 		}
-		a.agreed = a.pending.Pop()
+		a.acceptNextRange()
 	}
 	a.mismatchMask = 0
 }
 
+// findDigest returns the digest after op, which is at most the last op of ranges.
+func findDigest(ranges []digestRange, op uint64) (digest uint64, exists bool) {
+	position := sort.Search(len(ranges), func(index int) bool { return ranges[index].first.Op > op }) - 1
+	if position < 0 {
+		return 0, false
+	}
+	return ranges[position].first.Digest, true
+}
+
 func (a *resultAgreement) compareReport(sender int, report wire.ResultsReport) {
-	pending := a.pending.GetItems()
-	position := sort.Search(len(pending), func(index int) bool { return pending[index].first.Op > report.Op }) - 1
-	switch {
-	case position < 0:
-	case pending[position].first.Digest == report.Digest:
-		a.peers[sender].matchingOp = max(a.peers[sender].matchingOp, report.Op)
+	digest, exists := findDigest(a.pending.GetItems(), report.Op)
+	if !exists {
+		digest, exists = findDigest(a.accepted.GetItems(), report.Op)
+	}
+	switch peer := &a.peers[sender]; {
+	case !exists:
+	case digest == report.Digest:
+		peer.matchingOp, peer.mismatchOp = max(peer.matchingOp, report.Op), 0
 		a.mismatchMask &^= 1 << sender
 	default:
+		peer.mismatchOp = cmp.Or(peer.mismatchOp, report.Op)
 		a.mismatchMask |= 1 << sender
 	}
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/platform/fifo"
@@ -128,7 +130,8 @@ func (p *resultPublisher) attachReport(heartbeat *wire.PeerMessage) *wire.PeerMe
 		return heartbeat
 	}
 	message, latest := *heartbeat, p.agreement.getLatestRange()
-	message.Body = wire.ResultsReport{Op: latest.last.Op, Digest: latest.first.Digest}.Encode()
+	report := wire.ResultsReport{Op: latest.last.Op, Digest: latest.first.Digest}
+	message.Body = wire.AppendResultsReport(slices.Clip(heartbeat.Body), report)
 	return &message
 }
 
@@ -138,11 +141,13 @@ func (p *resultPublisher) handleHeartbeat(heartbeat *wire.PeerMessage) {
 	}
 }
 
-// isComparisonDue reports whether a reachable peer has other results, and no checkpoint shows that yet.
+// isComparisonDue reports whether a reachable peer has other results, and no checkpoint shows that yet. Only a
+// mismatch that withholds results repeats the checkpoint.
 func (p *resultPublisher) isComparisonDue() bool {
 	mask := p.agreement.mismatchMask &^ p.comparison.mismatchMask
 	for index := range p.replicaCount {
-		if mask&(1<<index) != 0 && p.protocol.IsPeerReachable(index) {
+		isUncovered := p.agreement.peers[index].mismatchOp > p.comparison.getLatestOp()
+		if (mask&(1<<index) != 0 || isUncovered) && p.protocol.IsPeerReachable(index) {
 			return p.tick%mismatchCheckpointTicks == 0
 		}
 	}

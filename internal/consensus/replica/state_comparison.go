@@ -57,6 +57,14 @@ type stateComparison struct {
 // canAnswer reports whether this replica may create prepares and serve reads of its state.
 func (c *stateComparison) canAnswer() bool { return c.agreement <= agreementConfirmed }
 
+// getLatestOp returns that of the latest checkpoint of any replica, or 0.
+func (c *stateComparison) getLatestOp() uint64 {
+	if len(c.checkpoints) == 0 {
+		return 0
+	}
+	return c.checkpoints[0].op
+}
+
 // isConfirmedAt reports whether a majority has this replica's hash at the checkpoint op.
 func (c *stateComparison) isConfirmedAt(op uint64) bool {
 	return c.agreement == agreementConfirmed && c.agreementOp == op

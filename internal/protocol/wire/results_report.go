@@ -1,24 +1,25 @@
 package wire
 
+// resultsReportSize is below viewStartSize, so the length of a Body shows whether it has a report.
 const resultsReportSize = 16
 
-// ResultsReport is the Body of a PeerHeartbeat from a replica that has a digest of its results. Release 2c04144
-// ignores it.
+// ResultsReport follows the view starts in the Body of a PeerHeartbeat from a replica that has a digest of its
+// results. Release 2c04144 ignores it.
 type ResultsReport struct {
 	// Op is executed and committed, and Digest covers all results up to it.
 	Op, Digest uint64
 }
 
-// Encode returns the input of ParseResultsReport.
-func (r ResultsReport) Encode() []byte {
-	return appendUint64s(make([]byte, 0, resultsReportSize), r.Op, r.Digest)
+// AppendResultsReport appends report to the result of AppendViewStarts.
+func AppendResultsReport(body []byte, report ResultsReport) []byte {
+	return appendUint64s(body, report.Op, report.Digest)
 }
 
-// ParseResultsReport decodes the start of body.
+// ParseResultsReport decodes the end of body.
 func ParseResultsReport(body []byte) (report ResultsReport, exists bool) {
-	if len(body) < resultsReportSize {
+	if len(body)%viewStartSize != resultsReportSize {
 		return report, false
 	}
-	input := cursor(body)
+	input := cursor(body[len(body)-resultsReportSize:])
 	return ResultsReport{Op: input.readUint64(), Digest: input.readUint64()}, true
 }
