@@ -23,6 +23,9 @@ func (r *Replica) detectDivergence(message *wire.PeerMessage) {
 	r.detector.MarkDisconnected(int(message.Sender))
 	if message.Status != wire.StatusNormal || message.View < r.view || message.CommitView != message.View ||
 		message.HasFlag(wire.StateViewFailed) {
+		if r.IsPrimary() && message.CommitView == r.view && r.isExcluded(message) {
+			r.StepDown() // Both logs have used this view, so the sender may see the conflict only in the next.
+		}
 		return
 	}
 	r.divergence = fmt.Errorf("the log is committed up to op %d of view %d, and conflicts with the log "+

@@ -14,6 +14,8 @@ type divergenceCase struct {
 	lostCount, lostViewCount int
 	// newCount ops and newViewCount view changes are only on the other two.
 	newCount, newViewCount int
+	// isEvicted restarts only the diverged replica, without its committed ops in memory, as after a checkpoint.
+	isEvicted bool
 }
 
 func (c *testCluster) changeViews(count int) {
@@ -46,9 +48,14 @@ func (d divergenceCase) run(t *testing.T) {
 
 	commits[0], commits[2] = c.nodes[0].commit, c.nodes[2].commit
 	for index, node := range c.nodes {
-		node.start()
+		if node == diverged || !d.isEvicted {
+			node.start()
+		}
 		node.advanceCommit(commits[index])
 		node.executedOffset = commits[index] * node.Limits.MaxPrimaryLagBytes
+	}
+	if d.isEvicted {
+		diverged.log.evict(diverged.commit, 0, diverged)
 	}
 	c.advance(100)
 	if c.findPrimary() == nil || diverged.GetDivergence() == nil {
@@ -66,9 +73,19 @@ func TestDivergedReplicaHaltsAtARestartOfAllReplicas(t *testing.T) {
 	for lostViewCount := range 4 {
 		for newViewCount := range 3 {
 			for _, counts := range [][2]int{{30, 1}, {2, 30}} {
-				testCase := divergenceCase{counts[0], lostViewCount, counts[1], newViewCount}
+				testCase := divergenceCase{counts[0], lostViewCount, counts[1], newViewCount, false}
 				t.Run(fmt.Sprintf("%+v", testCase), testCase.run)
 			}
+		}
+	}
+}
+
+// Some of the cases use one view number in both logs.
+func TestDivergedReplicaHaltsWithACheckpointAfterTheCommitOfItsPeers(t *testing.T) {
+	for lostViewCount := range 5 {
+		for newViewCount := range 5 {
+			d := divergenceCase{20, lostViewCount, 1, newViewCount, true}
+			t.Run(fmt.Sprintf("%+v", d), d.run)
 		}
 	}
 }
