@@ -5,20 +5,21 @@ it.
 
 **Cause.** Nothing wrote such a checkpoint without a commit.
 
-**Fix.** The replica writes one by itself. That needs a committed state. A primary that has executed uncommitted ops instead
-offers a tentative checkpoint, which ends with a synced op of its view. With a majority of two, a backup commits that op by
-installing it in the same view. So every checkpoint on disk is still committed.
+**Fix.** The replica writes one by itself. That needs a committed state, so the stall stays if the primary has executed
+uncommitted ops: it has no undo data for them, and a transfer of uncommitted state is unsafe. `status` names the error, and
+starting the third replica ends it.
 
-**Cost.** The peer discards its own log for that checkpoint. It ignores its peers while it syncs a tentative one. Peer messages
-have one more flag. The simulator's oracle now counts such an installation as a vote.
+**Cost.** The peer discards its own log for that checkpoint.
 
 **Test.** `TestMajorityPassesACorruptRecordAfterTheCheckpoint` fails without the fix.
-So does `TestMajorityPassesACorruptRecordWithUncommittedOps`. `TestTentativeCheckpointSurvivesAFaultAtEachStep` fails without the
-check of the view, and without its lock. The original case is an event log, which waits for the replica with the intact events
-(entry 1140), with or without the tentative checkpoint. Entry 580 has a run on real processes.
+`TestKnownBugCorruptRecordStopsAMajorityWithUncommittedOps` shows the rest. The original case is an event log, and still stalls,
+even if idle: `TestKnownBugCorruptRecordStopsAMajorityOfAnEventLog`.
 
 ## Why it stays open
 
-With more than 3 replicas, one installation is no majority: `TestKnownBugCorruptRecordStopsAMajorityOfFiveReplicas`. Every running
-backup must then lack the corrupt op. A fix is left to try, and was not attempted: backups would store the checkpoint beside their
-log until its commit. No data is lost while the cluster waits.
+The two running replicas hold the effect of the corrupt op only in the primary's memory, mixed with uncommitted ops, so no
+committed state after it can be computed. An attempt transferred that state anyway. It lost acknowledged events, and was undone
+(entry 1250). A fix is left to try: the backup would log the uncommitted ops, and keep that state apart until they commit.
+
+An event log waits because only the stopped replica has the corrupt op's events, and a checkpoint would skip them (entry 1140).
+Serving meanwhile needs a log whose gap can be filled later; that was not attempted. No data is lost while the cluster waits.

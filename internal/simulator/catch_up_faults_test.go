@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 // readFault fails the reads of node from the files whose names have namePrefix. Its zero value fails none.
@@ -237,13 +238,15 @@ func (s *simulation) findStall(node *replicaNode) error {
 	return errors.New("a verified majority commits nothing")
 }
 
-func TestMajorityPassesACorruptRecordWithUncommittedOps(t *testing.T) {
+func TestKnownBugCorruptRecordStopsAMajorityWithUncommittedOps(t *testing.T) {
 	t.Parallel()
+	var violation error
 	runScript(t, newRepairParameters(), func(s *simulation) {
 		primary, lagging, missedOp := s.leavePrimaryAlone(true)
 		primary.corruptRecord(missedOp)
-		requireNoError(s.findStall(lagging), "resume with a majority")
+		violation = s.findStall(lagging)
 	})
+	knownbug.ExpectFailure(t, violation)
 }
 
 // findStallAfterCorruptChunk corrupts the latest checkpoint of a primary with an uncommitted op. isChunkStatic
@@ -296,11 +299,9 @@ func TestUnchangedCorruptChunkIsRestoredBesideUncommittedOps(t *testing.T) {
 	}
 }
 
-func TestMajorityPassesACorruptOnlyCheckpointWithUncommittedOps(t *testing.T) {
+func TestKnownBugCorruptOnlyCheckpointStopsAMajorityWithUncommittedOps(t *testing.T) {
 	t.Parallel()
-	if err := findStallAfterCorruptChunk(t, 0, false); err != nil {
-		t.Fatal(err)
-	}
+	knownbug.ExpectFailure(t, findStallAfterCorruptChunk(t, 0, false))
 }
 
 func TestCorruptRecordBeforeTheCheckpointIsRepaired(t *testing.T) {

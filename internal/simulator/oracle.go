@@ -142,9 +142,6 @@ func (o *oracle) checkDurability() {
 // checkCheckpoint requires a committed head, and the same state hash wherever the op is the same.
 func (o *oracle) checkCheckpoint(node *replicaNode, manifest *storage.Manifest) {
 	op := manifest.Head.Op
-	if uint64(node.index) != manifest.Head.View%uint64(len(o.replicas)) {
-		o.commitThrough(o.prepares[manifest.Head.Checksum])
-	}
 	if op > uint64(len(o.log)) || manifest.Head != o.log[op-1].prepare.PrepareHeader {
 		failf("P2: the checkpoint of %s ends with op %d of view %d, which is not committed", node.name, op,
 			manifest.Head.View)
@@ -153,12 +150,4 @@ func (o *oracle) checkCheckpoint(node *replicaNode, manifest *storage.Manifest) 
 		failf("P2: %s has state hash %s at op %d, expected %s", node.name, manifest.StateHash, op, expected)
 	}
 	o.stateHashes[op] = manifest.StateHash
-}
-
-// commitThrough takes the head of a backup's checkpoint, whose installation may be the vote that commits it.
-func (o *oracle) commitThrough(prepare *wire.Prepare) {
-	if prepare != nil && prepare.Op > uint64(len(o.log)) {
-		o.commitThrough(o.prepares[prepare.Parent])
-		o.checkExecution(o.replicas[prepare.View%uint64(len(o.replicas))], prepare)
-	}
 }

@@ -104,21 +104,7 @@ func (w *CheckpointWriter) Pause(duration time.Duration) {
 
 // Commit makes the checkpoint durable and the latest. After an error a restart
 // finds this checkpoint or the previous one. Only ErrNoSpace allows another Begin.
-func (w *CheckpointWriter) Commit() (*Manifest, error) { return w.writer.commit(w.buildManifest()) }
-
-// PinTentative makes the chunks readable until Unpin, without a commit.
-func (w *CheckpointWriter) PinTentative() (*Manifest, error) {
-	if w.writer.flush(); w.writer.err != nil {
-		return nil, w.writer.err
-	}
-	c, manifest := w.writer.checkpoints, w.buildManifest()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.pinned = append(c.pinned, manifest)
-	return manifest, nil
-}
-
-func (w *CheckpointWriter) buildManifest() *Manifest {
+func (w *CheckpointWriter) Commit() (*Manifest, error) {
 	var merged []locatedChunk
 	if base := w.writer.base; base != nil {
 		for index, chunk := range base.Chunks {
@@ -139,7 +125,7 @@ func (w *CheckpointWriter) buildManifest() *Manifest {
 	}
 	manifest := newManifest(w.writer.checkpoints.clusterID, w.head, chunks, offsets)
 	manifest.isUnconfirmedCopy = w.IsUnconfirmedCopy
-	return manifest
+	return w.writer.commit(manifest)
 }
 
 // Abort abandons the checkpoint. It does nothing after Commit.

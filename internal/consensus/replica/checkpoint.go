@@ -31,8 +31,6 @@ type checkpointManager struct {
 	isBusy bool
 	// uncommittedJob, if not nil, has written its chunks and waits for finishCheckpoint.
 	uncommittedJob *checkpointJob
-	// isWritingTentative is set until a job with isTentative becomes uncommittedJob.
-	isWritingTentative bool
 	// damagedChunkIDs are the chunks of the latest checkpoint that could not be read for a peer.
 	damagedChunkIDs []uint64
 	isCanceled      atomic.Bool
@@ -74,10 +72,9 @@ func (c *checkpointManager) startJob(job *checkpointJob) {
 	if c.isRegularCheckpoint(job.head) {
 		job.delay = c.schedule.computeDelay(job.startTime, c.index, c.replicaCount)
 	}
-	c.isWritingTentative = job.isTentative
 	var err error
 	c.submit(func() {
-		c.uncommittedJob, c.isWritingTentative = job, false
+		c.uncommittedJob = job
 		if err != nil {
 			c.finishCheckpoint(err)
 		}
@@ -88,7 +85,6 @@ func (c *checkpointManager) startJob(job *checkpointJob) {
 func (c *checkpointManager) finishCheckpoint(err error) {
 	job := c.uncommittedJob
 	c.uncommittedJob = nil
-	c.files.Unpin(job.tentative)
 	var manifest *storage.Manifest
 	c.submit(func() {
 		c.isBusy = false
@@ -134,9 +130,6 @@ type checkpointJob struct {
 	startTime           time.Duration
 	delay, elapsedDelay time.Duration
 	writer              *storage.CheckpointWriter
-	// isTentative makes the job pin tentative, and end without a commit.
-	isTentative bool
-	tentative   *storage.Manifest
 }
 
 func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
@@ -164,10 +157,6 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 		return writer.WriteChunk(id, data)
 	})
 	if err != nil {
-		return err
-	}
-	if job.isTentative {
-		job.tentative, err = writer.PinTentative()
 		return err
 	}
 	if c.changeRecorder != nil && !job.isRewriteOnly {

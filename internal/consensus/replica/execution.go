@@ -93,10 +93,6 @@ type executionPipeline struct {
 	isReading      bool
 	replayEstimate replayEstimate
 
-	// stallOp is applied.Op at stallTick, from which isStalled counts.
-	stallOp   uint64
-	stallTick int
-
 	rollbackCount uint64
 	jobLatency    metrics.Histogram
 }
@@ -260,8 +256,7 @@ func (e *executionPipeline) beginJob(prepare *wire.Prepare) *executionJob {
 	job := e.acquireJob()
 	job.prepare, job.isReplying = prepare, e.protocol.IsPrimary()
 	job.isCheckpointing = false
-	if prepare.Op <= e.protocol.GetCommit() && e.checkpoints.isCheckpointOp(prepare) &&
-		(prepare.Op >= e.minCheckpointOp || e.checkpoints.isSpaceNeeded) {
+	if e.checkpoints.isCheckpointOp(prepare) && (prepare.Op >= e.minCheckpointOp || e.checkpoints.isSpaceNeeded) {
 		job.isCheckpointing = e.checkpoints.tryReserve()
 	}
 	job.size, job.submitTime = prepare.Offset-e.submitted.Offset, e.getMonotonicTime()

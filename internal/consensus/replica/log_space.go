@@ -37,10 +37,6 @@ func (r *Replica) continueCheckpoint() {
 	job := r.checkpoints.uncommittedJob
 	switch {
 	case job == nil:
-	case job.isTentative:
-		if !r.protocol.CanCommitWithOneBackup(&job.head) {
-			r.checkpoints.finishCheckpoint(errCheckpointCanceled)
-		}
 	case r.protocol.GetDurableOp() >= job.head.Op, r.isLogAwaitingCheckpoint(job.head.Op):
 		r.checkpoints.finishCheckpoint(nil)
 	case r.writer.spaceError == nil:

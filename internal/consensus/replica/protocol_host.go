@@ -36,7 +36,6 @@ func (h protocolHost) DescribeState(state *wire.ReplicaState) {
 	state.ExecutedOffset = h.execution.getExecutedOffset()
 	state.PrimaryPathLength = h.forwarder.getPrimaryPathLength()
 	state.Checkpoint = h.checkpoints.latest
-	state.HasTentativeCheckpoint = h.checkpoints.getTentative() != nil
 }
 
 func (h protocolHost) AppendLog(prepares []*wire.Prepare, done func()) {

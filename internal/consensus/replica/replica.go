@@ -124,7 +124,6 @@ func (r *Replica) Tick() {
 	r.Storage.Log.SetExpectedBytes(int64(r.execution.statistics.SessionCount) * expectedBytesPerSession)
 	r.Storage.Log.MarkCommitted(r.protocol.GetCommittedHeader().GetPosition())
 	r.checkpointForSpace()
-	r.offerTentativeCheckpoint()
 	r.requestCorruptRecord()
 	r.appendSalvagedPrepares()
 	r.transfer.renewLease()

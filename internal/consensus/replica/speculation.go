@@ -10,9 +10,6 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 // too likely to fail, and rewriteDamagedChunks needs a committed state.
 func (e *executionPipeline) canSpeculate() bool {
 	view := e.protocol.GetView()
-	if e.isStalled() {
-		return e.protocol.IsServing() && e.submitted.View != view // A tentative checkpoint needs an op of view.
-	}
 	return e.limits.SpeculativeExecution && e.protocol.IsServing() && view != e.nonSpeculativeView &&
 		e.protocol.GetCommittedHeader().View == view && len(e.checkpoints.damagedChunkIDs) == 0
 }
@@ -25,9 +22,6 @@ func (e *executionPipeline) stopSpeculation() { e.nonSpeculativeView = e.protoco
 // which this primary may have been replaced.
 func (e *executionPipeline) findNextSpeculative() *wire.Prepare {
 	prepare := e.protocol.GetPrepare(e.submitted.Op + 1)
-	if e.isStalled() {
-		return prepare
-	}
 	if e.checkpoints.isCheckpointOp(prepare) || len(prepare.Bytes) == wire.PrepareHeaderSize ||
 		!e.protocol.IsViewCurrent() {
 		return nil

@@ -64,8 +64,6 @@ type transferAttempt struct {
 	hasResent bool
 	// isEnding is set once the transfer is being committed or aborted.
 	isEnding bool
-	// isTentative says that the source had not committed head.
-	isTentative bool
 }
 
 type transferRequest struct {
@@ -167,7 +165,7 @@ func (t *stateTransfer) handleManifest(response *wire.PeerMessage) {
 		manifest, err = storage.ParseManifest(response.Body)
 		return err
 	}, func() {
-		attempt.head, attempt.isTentative = manifest.Head, manifest.Head.Op > response.Commit
+		attempt.head = manifest.Head
 		t.beginInstall(response.Body)
 	})
 }
@@ -295,19 +293,10 @@ func (t *stateTransfer) endAttempt() {
 // commitAttempt makes the checkpoint durable, lets repair continue after it, and then loads it.
 func (t *stateTransfer) commitAttempt() {
 	attempt := t.attempt
-	if attempt.isTentative && !t.protocol.TryLockView(attempt.head.View) {
-		t.abortAttempt(errTransferObsolete)
-		return
-	}
 	attempt.isEnding = true
 	var manifest *storage.Manifest
 	var err error
 	t.submit(func() {
-		if err != nil && attempt.isTentative { // Only a start can tell whether the disk has the checkpoint.
-			t.fail(fmt.Errorf("%w: install a tentative checkpoint: %w", ErrReopen, err))
-			return
-		}
-		t.protocol.UnlockView()
 		if err != nil {
 			t.abortAttempt(err)
 			return

@@ -32,7 +32,7 @@ type checkpointLease struct {
 }
 
 func (s *stateTransferSource) handleRequestManifest(request *wire.PeerMessage) {
-	manifest := s.pinUsableCheckpoint(request)
+	manifest := s.pinCheckpoint(request)
 	if manifest == nil {
 		return
 	}
@@ -68,9 +68,6 @@ func (s *stateTransferSource) handleRequestChunks(request *wire.PeerMessage) {
 	}
 	if len(indexes) > 0 || !s.reader.log.GetSpace().IsOverDiskLimit {
 		lease.useTick = s.tick
-	}
-	if manifest == s.checkpoints.getTentative() {
-		s.protocol.ReportTransferProgress()
 	}
 	if len(indexes) == 0 {
 		return

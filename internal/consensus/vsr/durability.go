@@ -19,7 +19,7 @@ func (r *Replica) storeWatermark() {
 }
 
 func (r *Replica) writeMetadata() {
-	if r.isWritingMetadata || r.isViewLocked || r.metadata == r.durableMetadata {
+	if r.isWritingMetadata || r.metadata == r.durableMetadata {
 		return
 	}
 	r.isWritingMetadata = true

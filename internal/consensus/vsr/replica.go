@@ -46,7 +46,6 @@ type Replica struct {
 	// metadata is what the disk should hold, and durableMetadata what it does hold.
 	metadata, durableMetadata wire.ReplicaMetadata
 	isWritingMetadata         bool
-	isViewLocked              bool // See TryLockView.
 	// hasWatermark says that the watermark follows the disk. In StatusRecovering it awaits confirmation.
 	hasWatermark bool
 	// isHalted is final: the replica handles no message, and writes only its metadata.
@@ -145,9 +144,6 @@ func (r *Replica) getMajority() int { return r.ReplicaCount/2 + 1 }
 // any type, and ignores the rest of those that belong to the Host. If it returns false, the Host must
 // ignore the message too.
 func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
-	if r.isViewLocked {
-		return false
-	}
 	sender := int(message.Sender)
 	if sender >= r.ReplicaCount || sender == r.Index || r.isHalted {
 		return false

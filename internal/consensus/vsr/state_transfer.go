@@ -84,8 +84,7 @@ func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bo
 func (r *Replica) selectStateTransferSource(nextOp uint64, needsOldest bool) int {
 	source := -1
 	for index, peer := range r.iterateResponsivePeers {
-		isOffered := peer.state.HasTentativeCheckpoint && r.status == wire.StatusNormal
-		if (peer.state.Checkpoint.Op >= nextOp || isOffered) && r.findLongerLog(index, nextOp) < 0 &&
+		if peer.state.Checkpoint.Op >= nextOp && r.findLongerLog(index, nextOp) < 0 &&
 			(source < 0 || r.isBetterSource(index, source, needsOldest)) {
 			source = index
 		}

@@ -123,8 +123,6 @@ type Echo struct {
 type ReplicaState struct {
 	Status ReplicaStatus
 	Flags  StateFlags
-	// HasTentativeCheckpoint says that the sender, a primary, offers a checkpoint with uncommitted ops.
-	HasTentativeCheckpoint bool
 	// LivePeerMask has bit i set if the sender has recently received a message from replica i.
 	LivePeerMask uint8
 	// SealWitnessMask is the StopSeal.WitnessMask of a sender that has not consumed its seal yet, or 0.
@@ -191,9 +189,6 @@ type PeerMessage struct {
 // unconfirmedCopyFlag encodes CheckpointSummary.IsUnconfirmedCopy.
 const unconfirmedCopyFlag = 1 << 7
 
-// tentativeCheckpointFlag encodes ReplicaState.HasTentativeCheckpoint.
-const tentativeCheckpointFlag = 1 << 6
-
 const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 2*2 + 2*8 + 3*8 +
 	MaxReplicaCount*16 + 8
 
@@ -209,9 +204,6 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 	var checkpointFlags byte
 	if m.Checkpoint.IsUnconfirmedCopy {
 		checkpointFlags = unconfirmedCopyFlag
-	}
-	if m.HasTentativeCheckpoint {
-		checkpointFlags |= tentativeCheckpointFlag
 	}
 	buffer = append(buffer, m.SealWitnessMask, checkpointFlags, m.PrimaryPathLength)
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset,
@@ -253,22 +245,21 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 		Type:   PeerMessageType(prefix[0]),
 		Sender: prefix[1],
 		ReplicaState: ReplicaState{
-			Status:                 ReplicaStatus(prefix[2]),
-			Flags:                  StateFlags(prefix[3]),
-			HasTentativeCheckpoint: prefix[6]&tentativeCheckpointFlag != 0,
-			LivePeerMask:           prefix[4],
-			SealWitnessMask:        prefix[5],
-			Incarnation:            input.readUint64(),
-			Sequence:               input.readUint64(),
-			View:                   input.readUint64(),
-			Commit:                 input.readUint64(),
-			OldestOp:               input.readUint64(),
-			ExecutedOffset:         input.readUint64(),
-			Clock:                  int64(input.readUint64()),
-			TimeEstimate:           int64(input.readUint64()),
-			Head:                   input.readPosition(),
-			Durable:                input.readPosition(),
-			Lost:                   input.readPosition(),
+			Status:          ReplicaStatus(prefix[2]),
+			Flags:           StateFlags(prefix[3]),
+			LivePeerMask:    prefix[4],
+			SealWitnessMask: prefix[5],
+			Incarnation:     input.readUint64(),
+			Sequence:        input.readUint64(),
+			View:            input.readUint64(),
+			Commit:          input.readUint64(),
+			OldestOp:        input.readUint64(),
+			ExecutedOffset:  input.readUint64(),
+			Clock:           int64(input.readUint64()),
+			TimeEstimate:    int64(input.readUint64()),
+			Head:            input.readPosition(),
+			Durable:         input.readPosition(),
+			Lost:            input.readPosition(),
 			Checkpoint: CheckpointSummary{Op: input.readUint64(), Offset: input.readUint64(),
 				StateHash: input.readChecksum(), IsUnconfirmedCopy: prefix[6]&unconfirmedCopyFlag != 0},
 			Generations:    input.readGenerations(),

@@ -1,0 +1,101 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+)
+
+// corruptPrimaryWithUncommittedOp stops both backups. Only primary has its last executed op, and lagging needs a
+// record that is corrupt on primary.
+func (s *simulation) corruptPrimaryWithUncommittedOp() (primary, lagging, other *replicaNode) {
+	primary = s.findPrimary()
+	lagging, other = s.getBackup(primary, 2), s.getBackup(primary, 1)
+	missedOp := lagging.core.GetHeadOp() + 10
+	lagging.stop(stopKill)
+	s.measureLongestWait(outageDuration)
+	s.waitForProgress()
+	other.pause()
+	s.clients[0].submit(s.workload.GenerateRequest(), 0)
+	s.runFor(time.Second)
+	other.stop(stopKill)
+	primary.corruptRecord(missedOp)
+	return primary, lagging, other
+}
+
+// A checkpoint holds no prepare, so the change feed and the archive cannot get a committed op from it.
+func TestOpCommitsOnlyInTheLogsOfAMajority(t *testing.T) {
+	t.Parallel()
+	runScript(t, newRepairParameters(), func(s *simulation) {
+		primary, lagging, _ := s.corruptPrimaryWithUncommittedOp()
+		op := primary.core.GetHeadOp()
+		if op <= uint64(len(s.oracle.log)) {
+			failf("op %d is committed, expected an uncommitted head", op)
+		}
+		lagging.start()
+		s.runFor(livenessTimeout)
+		if _, err := lagging.storage.Log.Read(op, op, 0); err != nil && op <= uint64(len(s.oracle.log)) {
+			failf("op %d is committed, and only the log of %s has it: %v", op, primary.name, err)
+		}
+	})
+}
+
+// A view change discards the uncommitted op while the primary's read of any requested manifest is delayed. The oracle
+// fails if the lagging backup then installs the state after that op.
+func TestStateTransferInstallsNoOpThatAViewChangeDiscards(t *testing.T) {
+	t.Parallel()
+	p := newRepairParameters()
+	p.replica.TransferChunkCount, p.replica.TransferTicks = 128, replica.GetDefaultLimits().TransferTicks
+	runScript(t, p, func(s *simulation) {
+		primary, lagging, other := s.corruptPrimaryWithUncommittedOp()
+		requestCount := 0
+		s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+			if message.Type != wire.PeerRequestManifest {
+				return 0, requestCount > 0 && receiver == lagging.index && message.Type == wire.PeerRepairResponse
+			}
+			if requestCount++; requestCount == 1 {
+				primary.completionTimes[replica.WorkerRead] = s.now + 1500*time.Millisecond
+			}
+			return 0, requestCount > 1
+		}}
+		lagging.start()
+		for deadline := s.now + livenessTimeout; requestCount == 0 && s.now < deadline; {
+			s.runFor(10 * time.Millisecond)
+		}
+		s.runFor(10 * time.Millisecond)
+		primary.completionTimes[replica.WorkerApply] = s.now + 10*time.Second // Its rollback would read the record.
+		s.isolateReplica(primary)
+		other.start()
+		s.waitUntil("the backups have a new view", func() bool { return other.core.GetStatus().IsPrimary })
+		s.network.unblockAll()
+		s.clients[1].submit(s.workload.GenerateRequest(), 0)
+		s.runFor(3 * time.Second)
+
+		s.network.filters = nil
+		primary.stop(stopKill)
+		s.eraseDisk(primary)
+		primary.start()
+		s.waitForProgress()
+		s.waitForConvergence()
+	})
+}
+
+func TestKnownBugCorruptRecordStopsAMajorityOfAnEventLog(t *testing.T) {
+	t.Parallel()
+	p := newRepairParameters()
+	p.replica.Protocol.KeepsDataInLog = true
+	var violation error
+	runScript(t, p, func(s *simulation) {
+		primary, lagging, missedOp := s.leavePrimaryAlone(false)
+		primary.corruptRecord(missedOp)
+		violation = s.findStall(lagging)
+		s.startServers()
+		s.waitForProgress()
+		s.waitForConvergence()
+		s.requireLogCopies(missedOp, len(s.replicas))
+	})
+	knownbug.ExpectFailure(t, violation)
+}
