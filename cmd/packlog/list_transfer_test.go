@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
@@ -15,8 +16,24 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// listDuringTransfers reads pages of one reservation. Seat 0 moves after each of the first transferCount pages.
+// listDuringTransfers moves seat 0 after each of the first transferCount pages.
 func listDuringTransfers(t *testing.T, scan inventory.ReservationScan, transferCount byte) (*reservation.Page, error) {
+	source, target := reservation.ID{1}, reservation.ID{2}
+	return listDuringEvents(t, scan, func() (events []reservation.Event) {
+		if transferCount > 0 {
+			seat := reservation.Seats{Show: 2, Quantity: 1}
+			transfer := reservation.NewTransfer(seat, source, target, reservation.ID{9})
+			events = append(events, transfer.WithOperationID(reservation.ID{transferCount}))
+			source, target, transferCount = target, source, transferCount-1
+		}
+		return events
+	})
+}
+
+// listDuringEvents reads pages of one reservation, and applies the result of buildEvents after each.
+func listDuringEvents(
+	t *testing.T, scan inventory.ReservationScan, buildEvents func() []reservation.Event,
+) (*reservation.Page, error) {
 	cluster := fakecluster.New(t)
 	applyEvents := func(events ...reservation.Event) {
 		replies := make(chan multibatch.Reply, 1)
@@ -41,13 +58,24 @@ func listDuringTransfers(t *testing.T, scan inventory.ReservationScan, transferC
 		require.NoError(t, err)
 		answer, err := stateread.AnswerQuery(t.Context(), cluster, query)
 		require.NoError(t, err)
-		if transferCount > 0 {
-			transfer := reservation.NewTransfer(reservation.Seats{Show: 2, Quantity: 1}, source, target, customerID)
-			applyEvents(transfer.WithOperationID(reservation.ID{transferCount}))
-			source, target, transferCount = target, source, transferCount-1
+		if events := buildEvents(); len(events) > 0 {
+			applyEvents(events...)
 		}
 		return answer.(*stateread.Answer).Page, nil
 	})
+}
+
+func checkListedSeats(list *reservation.Page) error {
+	var seatIndexes []uint32
+	for _, listed := range list.Reservations {
+		for _, ticket := range listed.Tickets {
+			seatIndexes = append(seatIndexes, ticket.SeatIndex)
+		}
+	}
+	if slices.Sort(seatIndexes); !slices.Equal(seatIndexes, []uint32{0, 1, 2}) {
+		return fmt.Errorf("seat indexes = %v, expected 0, 1 and 2", seatIndexes)
+	}
+	return nil
 }
 
 func TestListRepeatsAfterATransferBetweenTwoPages(t *testing.T) {
@@ -55,17 +83,33 @@ func TestListRepeatsAfterATransferBetweenTwoPages(t *testing.T) {
 		for transferCount := range byte(4) {
 			list, err := listDuringTransfers(t, scan, transferCount)
 			require.NoError(t, err)
-			var seatIndexes []uint32
-			for _, listed := range list.Reservations {
-				for _, ticket := range listed.Tickets {
-					seatIndexes = append(seatIndexes, ticket.SeatIndex)
-				}
-			}
-			if slices.Sort(seatIndexes); !slices.Equal(seatIndexes, []uint32{0, 1, 2}) {
-				t.Errorf("%d transfers: seat indexes = %v, expected 0, 1 and 2", transferCount, seatIndexes)
+			if err := checkListedSeats(list); err != nil {
+				t.Errorf("%d transfers: %v", transferCount, err)
 			}
 		}
 		_, err := listDuringTransfers(t, scan, 2*maxListAttemptCount)
 		require.ErrorText(t, err, "seats were transferred")
 	}
+}
+
+func TestKnownBugListFailsDuringSteadyTransfers(t *testing.T) {
+	_, err := listDuringTransfers(t, inventory.ReservationScan{Show: new(uint32(2))}, 255)
+	if err != nil {
+		require.ErrorText(t, err, "seats were transferred")
+	}
+	knownbug.ExpectFailure(t, err)
+}
+
+func TestKnownBugListRepeatsASeatThatIsHeldAgainBetweenTwoPages(t *testing.T) {
+	seat := reservation.Seats{Show: 2, Quantity: 1}
+	pendingEvents := []reservation.Event{
+		reservation.NewRefund(seat, reservation.ID{1}),
+		reservation.NewHold(seat, reservation.ID{3}, reservation.ID{8}, 0),
+	}
+	list, err := listDuringEvents(t, inventory.ReservationScan{Show: &seat.Show}, func() (events []reservation.Event) {
+		events, pendingEvents = pendingEvents, nil
+		return events
+	})
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, checkListedSeats(list))
 }
