@@ -11,7 +11,7 @@ The next primary selects between the estimates by the wall clocks of a majority,
 
 **Cost.** Such a pause now causes a view change also if all replicas paused together. `CanPrepare` reads the clock.
 
-**Test.** `TestJumpOfThePrimarysMonotonicClockShortensNoTimeout` logged 200 s too much before. It was not run on real processes.
+**Test.** `TestJumpOfThePrimarysMonotonicClockShortensNoTimeout` logged 200 s too much before. Runs on real processes led to [entry 1240](1240-fast-wall-clock-confirms-a-jump.md).
 
 ## Why it stays open
 

@@ -46,6 +46,9 @@ type estimate struct {
 	view uint64
 	// omitsGap says that this replica has started view with a wire.StepUncountedGap.
 	omitsGap bool
+	// isJumpRecorded says that recordJump has set unconfirmedInterval, the part of the estimate that may be a jump.
+	isJumpRecorded      bool
+	unconfirmedInterval int64
 	// calendarOffset, calendarStep and wallClockLead go into the primary's next prepare.
 	calendarOffset wire.CalendarOffset
 	calendarStep   wire.CalendarStep
@@ -70,7 +73,9 @@ func New(config Config) *Clock { return &Clock{config: config} }
 // Tick is called every TickInterval. isPrimary says that the replica is the primary in normal status.
 func (c *Clock) Tick(isPrimary bool) {
 	c.tick++
-	if monotonic, _ := c.config.GetTime(); isPrimary && !c.HasJumped(monotonic) {
+	monotonic, _ := c.config.GetTime()
+	c.recordJump(monotonic, isPrimary)
+	if isPrimary && !c.HasJumped(monotonic) {
 		c.continuousTime = monotonic
 		c.slewTowardWallClocks()
 	}
@@ -128,6 +133,8 @@ func (c *Clock) ObserveMessage(index int, state *wire.ReplicaState, now time.Dur
 	peer.roundTrip = roundTrip
 	peer.hasShortRoundTrip = echo != (wire.Echo{}) && echo.SendTime <= now &&
 		roundTrip <= int64(c.config.FailureTicks)*int64(TickInterval)/2
+	c.recordJump(now, isPrimary)
+	c.confirmInterval(peer)
 	if !peer.hasShortRoundTrip || state.TimeView != state.View || state.TimeView < max(c.view, 1) {
 		return
 	}

@@ -7,8 +7,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// GetLoggedTime returns the present logged time. On a backup it is an estimate.
-func (r *Replica) GetLoggedTime() int64 { return r.clock.GetLoggedTime() }
+// GetLoggedTime returns the present logged time. On a backup it is an estimate. After a long pause of the primary it
+// omits that pause until a peer confirms it.
+func (r *Replica) GetLoggedTime() int64 { return r.clock.GetConfirmedTime(r.IsPrimary()) }
 
 // hasClockJumped reports whether the replica is a primary whose logged time is unconfirmed at the monotonic time now.
 func (r *Replica) hasClockJumped(now time.Duration) bool {
