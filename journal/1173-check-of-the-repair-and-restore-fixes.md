@@ -10,7 +10,7 @@ A model that had not written them tested entries 539, 547, 549, 554, 585 and 104
 - An event log of 2c04144 across two restores into new archives: concurrent restores, keys, a client of 2c04144, replaced
   disks and prunes. Consumers during 20 full restarts of a restored log.
 
-**Seen and left.** For up to 10 s after a prune, a read from `oldest` can print an earlier history and then exit with 2. If
+**Seen and left.** A read from `oldest` failed after a prune, which entry 1270 has since fixed. If
 all replicas have the same record corrupt, the feed answers 503 for ever, and `status` names the op.
 
 **Only read.** Unreadable sectors, the prune of a full volume, and entries 1043, 1045, 1046 and 1048.

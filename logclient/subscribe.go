@@ -389,6 +389,9 @@ func (s *Subscription[C]) readFromReplica(ctx context.Context, index int) (wasSe
 		if err != nil {
 			return wasServed, cmp.Or(context.Cause(streamContext), err)
 		}
+		if s.isStartPruned(ctx, index) {
+			return false, fmt.Errorf("%w: the ops after its history were pruned", ErrOffsetNotRetained)
+		}
 		s.nextOffset, s.snapshotPosition, s.startSources = batch.NextOffset, s.reader.getPosition(), nil
 		progress.nextOp.Store(s.nextOffset.Op)
 		wasServed = wasServed || s.snapshotPosition != position

@@ -87,6 +87,18 @@ func countReplicasWithOps(statuses map[int]*changestream.Status) (replicaCount i
 	return replicaCount
 }
 
+// isStartPruned reports whether StartOldest has chosen an op of an earlier history that replica index still streams,
+// but no longer reports. It must follow the stream's first batch, whose replay has listed the archive again.
+func (s *Subscription[C]) isStartPruned(ctx context.Context, index int) bool {
+	op := s.nextOffset.Op
+	if len(s.startSources) == 0 || op > s.monitor.getLineage().GetLastRestoreOp() {
+		return false
+	}
+	status := s.monitor.fetchStatuses(ctx, func(otherIndex int) bool { return otherIndex == index })[index]
+	containsOp := func(earlier [2]uint64) bool { return earlier[0] <= op && op <= earlier[1] }
+	return status != nil && op < status.OldestOp && !slices.ContainsFunc(status.EarlierRanges, containsOp)
+}
+
 // advanceExpiredStart resolves the start again if it has aged out before the first stream, so that all
 // startSources are in notRetaining. It reports whether the start has moved. It does not wait for a
 // replica that was silent then and is now, since the new start would age out meanwhile.
