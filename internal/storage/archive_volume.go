@@ -57,7 +57,9 @@ func (l *Log) CheckArchiveVolume() error {
 	}
 	// systemd and container runtimes bind-mount the path even without its volume. The root is then a directory of the
 	// parent file system. Conversely, a volume that is mounted late shortens the root.
-	if root := l.findMountRoot(mountPoint); root == "/" || root != "" && strings.HasSuffix(expectedRoot, root) {
+	root := l.findMountRoot(mountPoint)
+	isUnknown := root == vfs.UnknownMountRoot || expectedRoot == vfs.UnknownMountRoot
+	if root == "/" || root != "" && (isUnknown || strings.HasSuffix(expectedRoot, root)) {
 		return nil
 	}
 	return fmt.Errorf("the archive's volume is no longer available at %s; mount it or, if the archive has left it "+

@@ -27,6 +27,22 @@ func TestRestoreRefusesAnArchiveDirectoryThatMayBeUnmounted(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestRestoreRefusesAnEmptyBindMountAndAcceptsAnEmptyVolume(t *testing.T) {
+	options, mountPoint := createRestoreOptions(t), t.TempDir()
+	options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
+	for root, isRefused := range map[string]bool{"/mnt/archive": true, "/": false, vfs.UnknownMountRoot: false} {
+		// A real mount would need privileges.
+		options.findMountRoot = func(path string) string { return map[string]string{mountPoint: root}[path] }
+		for _, options.Cluster.ArchiveDirectory = range []string{mountPoint, filepath.Join(mountPoint, "archive")} {
+			if _, err := restoreNewCluster(t, options); isRefused {
+				require.ErrorText(t, err, "--history "+wire.HistoryID{1}.String())
+			} else {
+				require.NoError(t, err)
+			}
+		}
+	}
+}
+
 func TestPruneOfAFullVolumeWithoutABaseFreesSpace(t *testing.T) {
 	options := createRestoreOptions(t)
 	plan, err := PlanPrune(options.BackupPath, options.ArchiveDirectories[0])

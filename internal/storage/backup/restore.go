@@ -38,6 +38,9 @@ type RestoreOptions struct {
 	// HistoryID selects one of the archive's histories. If it is zero, that of the backup must be the latest.
 	HistoryID wire.HistoryID
 	StopPoint
+
+	// findMountRoot, if not nil, replaces vfs.FindMountRoot in a test.
+	findMountRoot func(path string) string
 }
 
 // RestoreResult describes the restored state. It depends only on the backup's

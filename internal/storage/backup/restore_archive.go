@@ -81,11 +81,21 @@ func (o *RestoreOptions) checkArchiveIsMounted(historyID wire.HistoryID) error {
 		path = filepath.Dir(path)
 		entries, err = os.ReadDir(path)
 	}
-	if err == nil && len(entries) == 0 && vfs.FindMountRoot(path) != "/" {
+	if err == nil && len(entries) == 0 && !o.isVolumeRoot(path) {
 		return fmt.Errorf("archive_directory may be on a volume that is not mounted, since %s is empty; mount it or, "+
 			"if the old cluster never archived there, pass --history %s", path, historyID)
 	}
 	return nil
+}
+
+// isVolumeRoot reports whether path is a mount point that is not known to be the bind mount of a subdirectory.
+func (o *RestoreOptions) isVolumeRoot(path string) bool {
+	findMountRoot := vfs.FindMountRoot
+	if o.findMountRoot != nil {
+		findMountRoot = o.findMountRoot
+	}
+	root := findMountRoot(path)
+	return root == "/" || root == vfs.UnknownMountRoot
 }
 
 func newOutdatedArchiveError(header Header) error {

@@ -25,8 +25,11 @@ func FindMountPoint(fileSystem FileSystem) string {
 	return ""
 }
 
+// UnknownMountRoot is the result of FindMountRoot for a mount point if /proc/self/mountinfo is unreadable or omits it.
+const UnknownMountRoot = "?"
+
 // FindMountRoot returns the directory that is mounted at path, as a path within its file system. That is "/" except
-// for a bind mount or a subvolume, and also without /proc. It is "" if path is no mount point, and before Linux 5.8.
+// for a bind mount or a subvolume. It is "" if path is no mount point, and before Linux 5.8.
 func FindMountRoot(path string) string {
 	var status unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &status)
@@ -39,5 +42,5 @@ func FindMountRoot(path string) string {
 			return mount.Root
 		}
 	}
-	return "/"
+	return UnknownMountRoot
 }
