@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -85,6 +88,19 @@ func TestKeyedAppendKeepsItsOffsetAcrossRestores(t *testing.T) {
 	}
 }
 
+func readHighestEndOp(t *testing.T, archive string) (op uint64) {
+	paths, err := filepath.Glob(filepath.Join(archive, "*", "*.end"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		if marker, isValid := storage.ParseEndMarkerName(filepath.Base(path)); isValid {
+			end, err := marker.ReadEnd(vfs.NewArchiveFileSystem(filepath.Dir(path)))
+			require.NoError(t, err)
+			op = max(op, end.LastOp)
+		}
+	}
+	return op
+}
+
 func TestRestoreRefusesAnArchiveThatTheClusterHasLeft(t *testing.T) {
 	t.Parallel()
 	archive, backupPath := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "sale.packlog")
@@ -98,6 +114,12 @@ func TestRestoreRefusesAnArchiveThatTheClusterHasLeft(t *testing.T) {
 	}
 	restored := initializeCluster(t, 3, 0)
 	requireText(t, restored.runCommand(1, "restore", backupPath, "--archive", oldArchive), "another archive directory")
+	waitUntil(t, func() error { // A running replica archives once per second.
+		if endOp, oldEndOp := readHighestEndOp(t, archive), readHighestEndOp(t, oldArchive); endOp < oldEndOp {
+			return fmt.Errorf("the new archive ends at op %d, expected at least op %d", endOp, oldEndOp)
+		}
+		return nil
+	})
 	restored.runCommand(0, "restore", backupPath, "--archive", oldArchive, "--archive", archive)
 }
 
