@@ -46,6 +46,8 @@ type resultAgreement struct {
 	peers    [wire.MaxReplicaCount]peerReports
 	// mismatchMask has bit i set if peer i has reported another digest since pending was last empty.
 	mismatchMask uint8
+	// isOwnStateCopied is this replica's wire.CheckpointSummary.IsUnconfirmedCopy.
+	isOwnStateCopied bool
 }
 
 // getLatestRange returns the range of the last executed and committed op.
@@ -141,9 +143,23 @@ func (a *resultAgreement) compareReport(sender int, report wire.ResultsReport) {
 	}
 }
 
+// hasUncomparedPeer reports whether a live peer has no matching report. It may have other results for an op before
+// this replica's checkpoint, which compareReport cannot detect.
+func (a *resultAgreement) hasUncomparedPeer() bool {
+	for index := range a.replicaCount {
+		if _, isLive := a.getPeerState(index); isLive && index != a.index && a.peers[index].matchingOp == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // hasMajority counts an unconfirmed copy of a state only while no peer has other results, as evaluateAgreement does.
 func (a *resultAgreement) hasMajority(op uint64) bool {
-	mask := uint8(1) << a.index
+	var mask uint8
+	if !a.isOwnStateCopied || a.mismatchMask == 0 && !a.hasUncomparedPeer() {
+		mask = 1 << a.index
+	}
 	for index := range a.replicaCount {
 		state, _ := a.getPeerState(index)
 		if a.peers[index].matchingOp >= op && (a.mismatchMask == 0 || !state.Checkpoint.IsUnconfirmedCopy) {

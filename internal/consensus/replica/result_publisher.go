@@ -24,8 +24,9 @@ type prepareResults struct {
 // Without a digest of the results it withholds nothing. See journal/793-diverged-replicas-answer.md.
 type resultPublisher struct {
 	*coreContext
-	protocol   *vsr.Replica
-	comparison *stateComparison
+	protocol    *vsr.Replica
+	comparison  *stateComparison
+	checkpoints *checkpointManager
 	// hasDigest is executor.Executor.HasResultsDigest.
 	hasDigest bool
 	// changeRecorder, recordResults and observeResults are from Config, and may be nil.
@@ -87,6 +88,7 @@ func (p *resultPublisher) isFull() bool {
 func (p *resultPublisher) publishAgreed() {
 	if p.hasDigest && p.comparison.canAnswer() &&
 		p.agreement.getLatestRange().last.Op >= min(p.replayCheckOp, p.protocol.GetHead().Op) {
+		p.agreement.isOwnStateCopied = p.checkpoints.latest.IsUnconfirmedCopy
 		p.agreement.advanceAgreement()
 	}
 	if record := p.agreement.agreed.first; record.Op > p.recorded.Op && record.Digest != p.recorded.Digest {
