@@ -63,5 +63,13 @@ func (e *executionPipeline) adoptLoadedState(manifest *storage.Manifest) {
 	e.outcomes = fifo.Queue[executionOutcome]{}
 	e.replayed, e.isSuspended = nil, false
 	e.deadline, e.statistics = e.executor.GetNextDeadline(), e.executor.GetStatistics()
+	// A later agreement proves nothing about the changes of the execution that manifest replaces.
+	switch {
+	case e.changeRecorder == nil:
+	case manifest != nil && manifest.IsUnconfirmedCopy():
+		e.changeRecorder.DiscardWithheldChanges(0)
+	default:
+		e.changeRecorder.DiscardWithheldChanges(head.Op)
+	}
 	e.publisher.resetToCheckpoint(&head, e.statistics.ResultsDigest)
 }

@@ -65,6 +65,8 @@ type archiveListing struct {
 type archive struct {
 	options *Options
 	listing atomic.Pointer[archiveListing]
+	// getLimitOp is recorder.getLimitOp.
+	getLimitOp func() uint64
 	// listSlot is a semaphore of capacity 1.
 	listSlot  chan struct{}
 	lastError sharedError

@@ -44,7 +44,8 @@ func (a *archive) archiveBases(ctx context.Context, latest *storage.Manifest) er
 		return log.OldestOp > manifest.Head.Op && log.HeadOp <= manifest.Head.Op
 	})
 	for _, manifest := range manifests {
-		if !store.Checkpoints.Pin(manifest) {
+		// A state that no majority has computed may be wrong, and the peers and restore also read this archive.
+		if manifest.Head.Op > a.getLimitOp() || !store.Checkpoints.Pin(manifest) {
 			continue
 		}
 		err := store.ArchiveCheckpoint(ctx, manifest, a.options.Archive, a.options.ArchiveBytesPerSecond)

@@ -68,6 +68,13 @@ func (t *emptyRangeTable) insertRange(added emptyRange) {
 	t.ranges = slices.Replace(t.ranges, start, end, added)
 }
 
+// removeFrom is truncate for a caller that does not hold mutex.
+func (t *emptyRangeTable) removeFrom(op uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.truncate(op)
+}
+
 // truncate removes op and the later ops, which a restarted replica records again. It requires mutex.
 func (t *emptyRangeTable) truncate(op uint64) {
 	for len(t.ranges) > 0 {

@@ -118,7 +118,7 @@ func Open(options Options) (*Feed, error) {
 		replaySlots: changestream.NewSlots(maxTotalReplayCount, maxReplayCount),
 	}
 	f.recorder = newRecorder(&f.options, files.getNextOp())
-	f.archive = &archive{options: &f.options, listSlot: make(chan struct{}, 1)}
+	f.archive = &archive{options: &f.options, listSlot: make(chan struct{}, 1), getLimitOp: f.getLimitOp}
 	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget, archive: f.archive}
 	f.consumers = loadConsumerTable(&f.options)
 	f.emptyRangeFile = loadEmptyRangeFile(&f.options)

@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"slices"
 	"sort"
 	"sync"
 
@@ -119,6 +120,21 @@ func (c *pageCache) contains(op uint64) bool {
 	defer c.mutex.Unlock()
 	index := sort.Search(len(c.pages), func(index int) bool { return c.pages[index].nextOp > op })
 	return index < len(c.pages) && c.pages[index].firstOp <= op
+}
+
+// removeFrom removes op and the later ops.
+func (c *pageCache) removeFrom(op uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := len(c.pages) - 1; index >= 0 && c.pages[index].nextOp > op; index-- {
+		if last := &c.pages[index]; last.firstOp < op {
+			keptCount := op - last.firstOp
+			last.data, last.offsets, last.nextOp = last.data[:last.offsets[keptCount]], last.offsets[:keptCount], op
+		} else {
+			c.byteCount -= cap(last.data)
+			c.pages = slices.Delete(c.pages, index, index+1)
+		}
+	}
 }
 
 func (c *pageCache) removeAll() {

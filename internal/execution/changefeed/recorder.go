@@ -166,6 +166,19 @@ func (r *recorder) LimitChanges(head *wire.PrepareHeader, digest uint64) {
 	}
 }
 
+// removeChangesFrom removes firstOp and the later ops from memory, so that their next execution is recorded.
+func (r *recorder) removeChangesFrom(firstOp uint64) {
+	r.mutex.Lock()
+	isRecorded := r.recordedOp >= firstOp
+	r.recordedOp = min(r.recordedOp, firstOp-1)
+	r.mutex.Unlock()
+	if isRecorded {
+		r.encodePublished()
+		r.pages.removeFrom(firstOp)
+		r.emptyRanges.removeFrom(firstOp)
+	}
+}
+
 // encodePublished returns when pages holds every prepare that was recorded and published before the call.
 func (r *recorder) encodePublished() {
 	r.encoderMutex.Lock()
