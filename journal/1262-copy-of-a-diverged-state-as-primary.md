@@ -7,9 +7,10 @@ stalled before its next checkpoint, and the third fetched the checkpoint of the 
 **Cause.** `hasMajority` always counted the replica itself, so one execution had two votes.
 
 **Fix.** A replica counts its own unconfirmed copy only while each live peer has reported a matching digest, and none a different one.
+A recovering peer need not match.
 
-**Failed attempt.** Excluding the copy only after a mismatch left the bug in the rerun. The report of the correct replica preceded
-the installed checkpoint, so there was no digest to compare it with.
+**Failed attempts.** Excluding the copy only after a mismatch left the bug in the rerun. The report of the correct replica preceded
+the installed checkpoint, so there was no digest to compare it with. Waiting for a recovering peer too stalled event log seed 10000040.
 
 **Cost.** If the majority needs such a replica, it withholds its results and changes until each live peer has reached its checkpoint.
 

@@ -144,10 +144,12 @@ func (a *resultAgreement) compareReport(sender int, report wire.ResultsReport) {
 }
 
 // hasUncomparedPeer reports whether a live peer has no matching report. It may have other results for an op before
-// this replica's checkpoint, which compareReport cannot detect.
+// this replica's checkpoint, which compareReport cannot detect. A recovering peer is exempt, because it may wait
+// for an operator.
 func (a *resultAgreement) hasUncomparedPeer() bool {
 	for index := range a.replicaCount {
-		if _, isLive := a.getPeerState(index); isLive && index != a.index && a.peers[index].matchingOp == 0 {
+		state, isLive := a.getPeerState(index)
+		if isLive && index != a.index && state.Status != wire.StatusRecovering && a.peers[index].matchingOp == 0 {
 			return true
 		}
 	}
