@@ -20,3 +20,4 @@ failed before. On real processes, the four cases (corrupt primary or backup, lag
 
 A replica whose records at and after its checkpoint are both corrupt still drops its earlier log at the start, since nothing
 connects that log to the checkpoint. `status` now names it, no peer copies the short log, and that case read every event too.
+`TestKnownBugCorruptRecordsAtTheCheckpointDropTheEarlierLog` shows it. Fetching those two records first is left to try.

@@ -10,3 +10,5 @@ op, which `restore` refuses since entry 1142. The refusal is right, because the 
 assertions are unchanged.
 
 **Test.** It then passed 20 of 20 runs.
+
+A model that had not written the change read it, and found it as strict as before.

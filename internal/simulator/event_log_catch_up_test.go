@@ -1,12 +1,14 @@
 package simulator
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func newEventLogCatchUpParameters() parameters {
@@ -109,4 +111,32 @@ func TestEventLogFetchesTheOldestCheckpointAfterFailedTransfers(t *testing.T) {
 			failf("the log starts at op %d, expected %d", actualOp, oldestOp)
 		}
 	})
+}
+
+// These replicas recycle their logs, so they need not keep the awaited ops.
+func TestKnownBugMajorityOfReplacedEventLogReplicasWaits(t *testing.T) {
+	t.Parallel()
+	p := newEventLogCatchUpParameters()
+	p.replicaCount, p.storage.RetentionBytes = 5, 4<<20
+	var violation error
+	runScript(t, p, func(s *simulation) {
+		lagging := s.replicas[4]
+		lagging.stop(stopKill)
+		s.runFor(5 * time.Second)
+		s.loadUntilRecycled(s.findPrimary().core.GetHeadOp() + 1)
+		for _, node := range s.replicas[2:4] {
+			node.stop(stopKill)
+			s.eraseDisk(node)
+			node.start()
+			s.waitUntil("the replica has caught up", node.isCurrent)
+		}
+		s.replicas[0].stop(stopKill)
+		s.replicas[1].stop(stopKill)
+		lagging.start()
+		s.runFor(15 * time.Second)
+		if reason := lagging.core.GetStatus().WaitingReason; strings.Contains(reason, "may have the only") {
+			violation = fmt.Errorf("a majority with the whole retained log waits: %s", reason)
+		}
+	})
+	knownbug.ExpectFailure(t, violation)
 }

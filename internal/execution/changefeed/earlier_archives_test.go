@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -49,4 +50,15 @@ func TestUnreadableEarlierArchiveFailsTheStreamUntilItIsForgotten(t *testing.T) 
 	require.NoError(t, f.FileSystem.SyncDirectory())
 	f.restartAfterPowerLoss()
 	f.requireStream(f.feed.GetOldestOp())
+}
+
+func TestKnownBugMissingEarlierArchiveCountsAsDeleted(t *testing.T) {
+	f, earlierPath := newFixtureWithMovedArchive(t)
+	require.NoError(t, os.Rename(earlierPath, t.TempDir()+"/unmounted"))
+	f.restartAfterPowerLoss()
+	var violation error
+	if _, err := f.readToEnd("oldest"); err == nil && f.feed.GetOldestOp() > 1 {
+		violation = errors.New("a read from oldest succeeds without the ops of an archive that is only unmounted")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
