@@ -88,6 +88,16 @@ func (b *prepareBuilder) requestCheckpoint() bool {
 	return b.queue.isCheckpointRequested
 }
 
+// prepareCheckpoint logs wire.PrepareCheckpoint without a pack, for a primary that must execute no request.
+func (b *prepareBuilder) prepareCheckpoint() {
+	if b.requestCheckpoint() && b.isCheckpointDue() && b.protocol.CanPrepare() {
+		packs := b.queue.packs
+		b.queue.packs = nil
+		b.prepareNext(b.getMonotonicTime())
+		b.queue.packs = packs
+	}
+}
+
 func (b *prepareBuilder) resetQueueOfOldView() {
 	if view := b.protocol.GetView(); b.queue.view != view || b.queue.unanswered == nil {
 		b.queue = packQueue{view: view, unanswered: map[multibatch.PackID]unansweredPack{}}

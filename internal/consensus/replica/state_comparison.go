@@ -70,6 +70,25 @@ func (c *stateComparison) isConfirmedAt(op uint64) bool {
 	return c.agreement == agreementConfirmed && c.agreementOp == op
 }
 
+// isDisagreementOutdated reports whether canAnswer is false at a checkpoint that a live peer no longer has. A rebuilt
+// peer can skip that checkpoint in its replay, so only a new one can replace its hash. It waits until the peer has
+// executed headOffset, and gives up before undecided checkpoints displace the disagreement from c.checkpoints.
+func (c *stateComparison) isDisagreementOutdated(headOffset uint64) bool {
+	for _, checkpoint := range c.checkpoints[:min(len(c.checkpoints), maxComparedCheckpointCount/2)] {
+		if c.canAnswer() || checkpoint.op != c.agreementOp {
+			continue
+		}
+		for index, hash := range checkpoint.hashes[:c.replicaCount] {
+			state, isLive := c.getPeerState(index)
+			if isLive && index != c.index && hash != (wire.Checksum{}) &&
+				state.Checkpoint.Op < checkpoint.op && state.ExecutedOffset >= headOffset {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // compareStateHashes records own and the peers' latest checkpoints, and updates agreement.
 func (c *stateComparison) compareStateHashes(own wire.CheckpointSummary) {
 	var isLive [wire.MaxReplicaCount]bool

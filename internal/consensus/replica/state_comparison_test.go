@@ -87,3 +87,24 @@ func TestDisagreementLastsUntilAMajorityAgrees(t *testing.T) {
 		}
 	}
 }
+
+func TestRebuiltPeerOutdatesADisagreement(t *testing.T) {
+	c := newStateComparison(0, 3)
+	for _, step := range []struct {
+		op         uint64
+		hashes     string
+		isOutdated bool
+	}{
+		{13, "abc", false},
+		{13, "a-c", false},
+		{13, "a?c", true},
+		{5, "ddd", true},
+		{16, "eee", false},
+	} {
+		c.reportHashes(step.op, step.hashes)
+		if c.isDisagreementOutdated(0) != step.isOutdated || c.isDisagreementOutdated(1) ||
+			c.canAnswer() != (step.op == 16) {
+			t.Fatalf("%+v: agreement is %d, outdated is %v", step, c.agreement, c.isDisagreementOutdated(0))
+		}
+	}
+}
