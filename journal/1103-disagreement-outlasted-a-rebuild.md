@@ -8,4 +8,7 @@ their old hashes stayed, and a primary without a majority logged no new checkpoi
 Fix: It logs a checkpoint without any request once such a peer has executed the log. It tries 7 times, and forgets no hash.
 
 Tests: `TestRebuiltPeerOutdatesADisagreement` covers the condition. Of 130 concurrent runs of the first test under the race
-detector, 13 did not pass before the fix, and none after it.
+detector, 13 stalled before the fix, and none after it.
+
+One run after it failed earlier, at a load average near 480: `status` did not name the arrays that differ. That is not traced. By
+reading, each replica asks its peers only for its own latest checkpoint, which they may have skipped.

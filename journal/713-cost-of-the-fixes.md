@@ -1,32 +1,24 @@
 # 713: The cost of the fixes since 2c04144
 
-Both commits ran alternately, three times each, on a virtual machine with 32 AMD EPYC vCPUs: 400,000 requests/s from 60,000 clients.
-**No run had a violation.** The host was too noisy to show a cost in latency, or to exclude one. Each cell lists the runs in order.
+2c04144 and bbed6f7 ran alternately, three times each, on a virtual machine with 32 AMD EPYC vCPUs: 400,000 requests/s from 60,000
+clients. **No run had a violation, and every request was acknowledged.** Each cell lists the runs in order; the last pair was the quietest.
 
-## `on_sale` at 2e92c24
-
-That commit has the fixes of the ticket rules, the retention and the gateway, but not the later repairs.
-
-| | 2c04144 | 2e92c24 |
+| | 2c04144 | bbed6f7 |
 | --- | --- | --- |
-| p99, ms | 92; 438; 5.1 | 41; 387; 5.7 |
-| p99 of the worst second, ms | 377; 1,057; 8.3 | 89; 537; 22 |
-| CPU time of the whole run, s | 855; 841; 806 | 843; 838; 790 |
-| Wait for the host's CPUs, s | 129; 25; 1.4 | 39; 4.0; 0.5 |
+| `on_sale` p50, ms | 2.86; 2.65; 2.37 | 2.62; 2.48; 2.49 |
+| `on_sale` p99, ms | 9.5; 10.7; 4.7 | 6.8; 6.0; 5.8 |
+| `on_sale` as an event log, p50, ms | 3.00; 2.59; 2.42 | 3.71; 3.16; 2.96 |
+| `on_sale` as an event log, p99, ms | 8.1; 4.8; 4.4 | 9.6; 7.1; 7.0 |
+| `failover` stall after the kill, ms | 67; 64; 65 | 85; 75; 74 |
+| `failover` stall after the pause, ms | 65; 59; 73 | 79; 74; 74 |
+| `failover` catch-up, s | 7.2; 5.5; 5.0 | 6.4; 6.0; 5.5 |
+| `failover` criteria met, of 12 | 11; 10; 10 | 7; 10; 10 |
+| CPU time of all three, s | 2,733; 2,665; 2,547 | 2,753; 2,655; 2,591 |
+| Wait for the host's CPUs, s | 68; 4.0; 1.5 | 15; 1.8; 1.4 |
 
-Every request was acknowledged. Only the last pair was quiet.
+- Ticketing's latency and the CPU time are equal within the noise. Only one run, of 2c04144, met the p99 bound of 5 ms.
+- The event log's p50 is about 0.6 ms higher, and it met that bound in no run, against two before. It now waits for a majority's results (793).
+- A failover takes about 10 ms longer.
 
-## `on_sale` and `failover` at b24bf61
-
-The host withheld 620 to 1,700 CPU-seconds from each run, so both commits were overloaded.
-
-| | 2c04144 | b24bf61 |
-| --- | --- | --- |
-| `on_sale` p99, ms | over 1% unanswered; 2,478; 406 | 3,017; 699; 536 |
-| `on_sale` acknowledged | 89%; all; all | 99.9998%; all; all |
-| `failover` stall after the kill, ms | 13; 17; 6.6 | 4.6; 72; 70 |
-| `failover` stall after the pause, ms | 1,340; 579; 2,127 | 1,669; 4.2; 81 |
-| `failover` acknowledged | 84%; 99%; 99.998% | 94%; all; all |
-| CPU time of both workloads, s | 1,769; 1,692; 1,762 | 1,660; 1,789; 1,816 |
-
-In no run did the killed replica catch up within the 8 s of its criterion. So the cost of fetching the retained log at peak load is unknown.
+In the same comparison at 78083dd, the event log's p99 was 53, 5.7 and 476 ms, against 25, 16 and 25 ms. The worst run had a stall of
+227 ms, whose cause is unknown.
