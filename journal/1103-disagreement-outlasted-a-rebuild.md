@@ -12,3 +12,9 @@ detector, 13 stalled before the fix, and none after it.
 
 One run after it failed earlier, at a load average near 480: `status` did not name the arrays that differ. That is not traced. By
 reading, each replica asks its peers only for its own latest checkpoint, which they may have skipped.
+
+## Why it stays open
+
+A model-run check found no wrong answer, but the fix is incomplete. With 320 MiB of state, the rebuilt peers were still writing an earlier
+checkpoint during all 7 tries, in 3 of 3 runs (`TestKnownBugDisagreementOutlastsASlowCheckpointOfRebuiltPeers`). A fix is left to try:
+an exponential backoff passed 2 of 2 runs, but had no other test.

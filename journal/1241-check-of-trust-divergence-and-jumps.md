@@ -21,3 +21,5 @@ No machine was suspended.
 
 The proofs of entries 503, 505, 507, 510, 514 and 966 hold. That of 505 rests on two promises of availability: a seal needs only its witnesses, and a
 trust needs no absent peer. Entries 507, 510, 512 and 518 name the parts that have a fix left to try.
+
+Another model checked the repaired `TestPeerThatStartsAfterTheTrustDoesNotCountAsAbsent`: it caught all three of its mutations.

@@ -54,7 +54,7 @@ type stateComparison struct {
 	matchingOps [wire.MaxReplicaCount]uint64
 }
 
-// canAnswer reports whether this replica may create prepares and serve reads of its state.
+// canAnswer reports whether this replica may prepare requests and serve reads of its state.
 func (c *stateComparison) canAnswer() bool { return c.agreement <= agreementConfirmed }
 
 // getLatestOp returns that of the latest checkpoint of any replica, or 0.

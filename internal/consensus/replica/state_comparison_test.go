@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func newStateComparison(index, replicaCount int) *stateComparison {
@@ -107,4 +108,20 @@ func TestRebuiltPeerOutdatesADisagreement(t *testing.T) {
 			t.Fatalf("%+v: agreement is %d, outdated is %v", step, c.agreement, c.isDisagreementOutdated(0))
 		}
 	}
+}
+
+// The rebuilt peers skip each new checkpoint, because they are still writing that of op 5.
+func TestKnownBugDisagreementOutlastsASlowCheckpointOfRebuiltPeers(t *testing.T) {
+	c := newStateComparison(0, 3)
+	c.reportHashes(13, "abc")
+	c.reportHashes(13, "a??")
+	for op := uint64(14); op < 100 && c.isDisagreementOutdated(0); op++ {
+		c.reportHashes(op, "a??")
+	}
+	c.reportHashes(5, "ddd")
+	var violation error
+	if !c.canAnswer() && !c.isDisagreementOutdated(0) {
+		violation = errors.New("the primary neither answers nor requests another checkpoint")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
