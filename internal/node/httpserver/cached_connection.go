@@ -36,7 +36,13 @@ func ServeCachedRequests(writer http.ResponseWriter, request *http.Request, cach
 	}
 	stop := context.AfterFunc(accepted.listenerCtx, func() { _ = connection.Close() })
 	defer stop()
-	if err := answerFromCache(connection, reader, request.Host, cache); err != nil {
+	getResponse := func(request SimpleRequest) []byte {
+		if accepted.isDraining.Load() {
+			return nil // Only net/http adds "Connection: close".
+		}
+		return cache(request)
+	}
+	if err := answerFromCache(connection, reader, request.Host, getResponse); err != nil {
 		_ = connection.Close()
 		return
 	}

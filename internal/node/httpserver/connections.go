@@ -34,6 +34,8 @@ type budgetListener struct {
 	pauses       *pauseDetector
 	aborted      chan struct{} // It is closed when Server.Drain ends the waits for the cluster.
 	connections  sync.Map      // Its keys are the admitted, open *budgetConnection values.
+	closeSocket  func() error  // It closes Listener once, and does not end ctx.
+	isDraining   atomic.Bool
 
 	anonymousAdmitted, anonymousRefused anonymousConnections
 }
@@ -43,6 +45,7 @@ func newBudgetListener(listener net.Listener, budget ConnectionBudget) *budgetLi
 	return &budgetListener{
 		Listener: listener, budget: budget, refusalSlots: make(chan struct{}, MaxRefusedConnectionCount),
 		ctx: ctx, cancel: cancel, pauses: startPauseDetector(ctx), aborted: make(chan struct{}),
+		closeSocket: sync.OnceValue(listener.Close),
 	}
 }
 
@@ -50,6 +53,9 @@ func newBudgetListener(listener net.Listener, budget ConnectionBudget) *budgetLi
 func (l *budgetListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
 	if err != nil {
+		if l.isDraining.Load() {
+			<-l.ctx.Done() // An earlier error would make http.Server.Serve call Close.
+		}
 		return nil, err
 	}
 	isRefused, err := l.acquireSlot()
@@ -64,6 +70,7 @@ func (l *budgetListener) Accept() (net.Conn, error) {
 		return connection, nil
 	}
 	connection.listenerCtx, connection.aborted, connection.pauses = l.ctx, l.aborted, l.pauses
+	connection.isDraining = &l.isDraining
 	connection.release = sync.OnceFunc(func() {
 		l.connections.Delete(connection)
 		l.budget.Release()
@@ -96,7 +103,7 @@ func (l *budgetListener) acquireSlot() (isRefused bool, err error) {
 // Close implements net.Listener.
 func (l *budgetListener) Close() error {
 	l.cancel()
-	return l.Listener.Close()
+	return l.closeSocket()
 }
 
 type budgetConnection struct {
@@ -108,6 +115,7 @@ type budgetConnection struct {
 	openTime    time.Duration          // Of getBootTime.
 	bearer      atomic.Pointer[bearer] // Of the last request that net/http has read.
 	aborted     <-chan struct{}
+	isDraining  *atomic.Bool
 	phase       atomic.Int32
 	// handlerStartTime is the getBootTime at which net/http passed on the last request.
 	handlerStartTime atomic.Int64
@@ -167,7 +175,7 @@ func answerRefusedConnections(handler http.Handler) http.Handler {
 		connection.requestCount++
 		connection.handlerStartTime.Store(int64(getBootTime()))
 		if !connection.isRefused {
-			if connection.precedesPause() {
+			if connection.precedesPause() || connection.isDraining.Load() {
 				writer.Header()["Connection"] = httpjson.CloseConnection
 			}
 			connection.serveRequest(handler, writer, request)

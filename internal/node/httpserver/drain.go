@@ -9,7 +9,9 @@ import (
 const (
 	// drainTimeout and the final shutdownTimeout together bound Server.Drain.
 	drainTimeout = 7 * time.Second
-	// drainCommitTimeout bounds each wait for the cluster once the listener is closed.
+	// keepAliveDrainTimeout bounds the wait for a last request on each persistent connection.
+	keepAliveDrainTimeout = time.Second
+	// drainCommitTimeout bounds each wait for the cluster after keepAliveDrainTimeout.
 	drainCommitTimeout = 3 * time.Second
 	drainPollInterval  = 10 * time.Millisecond
 )
@@ -29,6 +31,7 @@ func (s *Server) Drain() {
 		return
 	}
 	deadline := time.Now().Add(drainTimeout)
+	s.listener.drainPersistentConnections()
 	if s.awaitShutdown() != nil && s.listener.hasUnansweredRequest() {
 		for s.listener.hasUnansweredRequest() && time.Now().Before(deadline) {
 			time.Sleep(drainPollInterval)
@@ -37,6 +40,24 @@ func (s *Server) Drain() {
 		_ = s.awaitShutdown() // A stream or a stalled upload remains.
 	}
 	s.closeConnections()
+}
+
+// drainPersistentConnections refuses new connections, and lets the next response end each open one. Shutdown alone
+// would close a connection whose next request is in transit.
+func (l *budgetListener) drainPersistentConnections() {
+	l.isDraining.Store(true)
+	_ = l.closeSocket() // Close returns the same error.
+	deadline := time.Now().Add(keepAliveDrainTimeout)
+	for l.hasConnection() && time.Now().Before(deadline) {
+		time.Sleep(drainPollInterval)
+	}
+}
+
+func (l *budgetListener) hasConnection() bool {
+	for range l.connections.Range {
+		return true
+	}
+	return false
 }
 
 func (l *budgetListener) hasUnansweredRequest() bool {

@@ -7,39 +7,80 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-// sendEmptyPost returns an error unless a POST on connection gets a response.
-func sendEmptyPost(connection net.Conn) error {
-	if _, err := io.WriteString(connection, "POST / HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"); err != nil {
-		return fmt.Errorf("write the POST request: %w", err)
+// sendEmptyRequest reports whether the response ends connection.
+func sendEmptyRequest(connection net.Conn, method string) (isLast bool, err error) {
+	if _, err := io.WriteString(connection, method+" / HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"); err != nil {
+		return false, fmt.Errorf("write the %s request: %w", method, err)
 	}
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 	if err != nil {
-		return fmt.Errorf("read the response to the POST request: %w", err)
+		return false, fmt.Errorf("read the response to the %s request: %w", method, err)
 	}
-	return response.Body.Close()
+	return response.Close, response.Body.Close()
 }
 
-func TestKnownBugDrainFailsARequestOnAPersistentConnection(t *testing.T) {
-	listener, dial := listenAndDial(t)
-	handler := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
+// closeNotifyingListener closes the channel closed with its socket.
+type closeNotifyingListener struct {
+	net.Listener
+	closed chan struct{}
+}
+
+func (l closeNotifyingListener) Close() error {
+	defer close(l.closed)
+	return l.Listener.Close()
+}
+
+// openPersistentConnection returns a connection that has served enough requests to use the cache, if method is GET.
+func openPersistentConnection(t *testing.T, method string) (*Server, net.Conn, <-chan struct{}) {
+	socket, dial := listenAndDial(t)
+	listener := closeNotifyingListener{socket, make(chan struct{})}
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Length", "0")
+		if request.Method == http.MethodGet {
+			ServeCachedRequests(writer, request, func(SimpleRequest) []byte {
+				return []byte("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+			})
+		}
+	})
 	server := StartServer(listener, Options{Handler: handler}, unlimitedBudget{}, slog.New(slog.DiscardHandler))
 	t.Cleanup(server.Close)
 	connection := dial()
-	require.NoError(t, sendEmptyPost(connection))
-	require.NoError(t, sendEmptyPost(connection)) // The connection is persistent.
+	for index := range MinCachedRunLength + 1 {
+		if isLast, err := sendEmptyRequest(connection, method); err != nil || isLast {
+			t.Fatalf("request %d has isLast %v and error %v, expected a persistent connection", index, isLast, err)
+		}
+	}
+	return server, connection, listener.closed
+}
 
-	// The request arrives just after the listener has closed. No response has had "Connection: close".
-	violation := make(chan error, 1)
-	go func() {
-		<-server.listener.ctx.Done()
-		violation <- sendEmptyPost(connection)
-	}()
+func TestDrainAnswersARequestOnAPersistentConnection(t *testing.T) {
+	for _, method := range []string{http.MethodPost, http.MethodGet} {
+		t.Run(method, func(t *testing.T) {
+			server, connection, listenerClosed := openPersistentConnection(t, method)
+			var drain sync.WaitGroup
+			drain.Go(server.Drain)
+			defer drain.Wait()
+			<-listenerClosed
+			isLast, err := sendEmptyRequest(connection, method)
+			require.NoError(t, err)
+			if !isLast {
+				t.Error(`the response lacks "Connection: close"`)
+			}
+		})
+	}
+}
+
+// The caller has not yet read the FIN of the node, as if that were in transit.
+func TestKnownBugDrainFailsARequestThatCrossesTheCloseOfAnIdleConnection(t *testing.T) {
+	server, connection, _ := openPersistentConnection(t, http.MethodPost)
 	server.Drain()
-	knownbug.ExpectFailure(t, <-violation)
+	_, err := sendEmptyRequest(connection, http.MethodPost)
+	knownbug.ExpectFailure(t, err)
 }
