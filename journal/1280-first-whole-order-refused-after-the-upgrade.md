@@ -1,19 +1,31 @@
-# A first whole refund or confirm is refused after the upgrade (open)
+# 1280: A first whole refund or confirm was refused after the upgrade
 
 **Found by** a model-run check of clients' requests against the promises.
 
 **Symptom.** Under 2c04144 a reservation exchanges a ticket in place and then refunds it. After the upgrade, its first
-`refund_reservation` or `confirm_reservation` without an operation ID gets `operation_id_required`. That is a wrong
-answer and a regression: 2c04144 answers `ok`. Nothing is lost or applied twice, but the unconfirmed hold can expire.
+`refund_reservation` or `confirm_reservation` without an operation ID got `operation_id_required`, where 2c04144 answers `ok`.
 
-**Cause.** `hasVersion1Tombstone` and `indexVersion1Losses` take a seat that was both refunded and exchanged for a loss
-under rules version 1. `recordLossByBothKinds` distinguishes the two, but does not run under rules version 2.
+**Cause.** That seat's tombstone equals that of a loss under rules version 1, after which such an event may be a redelivery
+([628](628-whole-order-across-an-upgrade.md)). No release recorded which rules versions have run.
 
-**Test.** `TestKnownBugExchangeAndRefundOfRulesVersion2RejectTheFirstWholeOrder` shows both rejections.
+**Fix.** `indexVersion1Losses` decides once, at the upgrade, and only a marked reservation needs an ID. A tombstone is certainly
+of version 2 if its show was created after a deletion under that version, or if it follows another tombstone of version 2 and no
+show was ever deleted. If the state has no ticket and no deletion of version 1, it is also enough that it follows such a
+tombstone, or that the reservation has only tickets that it held in that show under version 2.
+
+**Cost.** If those last two cases arise, the upgrade reads the tickets once, within one prepare. That was not timed.
+
+**Tests.** `TestExchangeAndRefundOfRulesVersion2AdmitTheFirstWholeOrder` and `TestUpgradeDistinguishesLossesOfRulesVersions1And2`
+failed before. On real processes that were upgraded from 2c04144, both events got the rejection before and `ok` after.
 
 ## Why it stays open
 
-No fix was attempted, for lack of time, and nothing shows that none is possible. Left to try: skip both checks where the
-state shows that the reservation was created after rules version 1, or that this version never ran. By reading, the two
-tombstones are identical, so the evidence must come from elsewhere, such as the `Origin` of the remaining tickets.
-Removing the checks is unsafe: a redelivered refund of rules version 1 would apply again.
+No rule can be right in every state. `TestRunsOfUnrecognizedRedeliveriesHaveEqualStates` has two pairs of runs with equal checkpoints,
+"first loss" and "replaced seat". In each pair one run has a refund of version 1, and the other never ran that version.
+`TestKnownBugLossesOfRulesVersions1And2HaveEqualStates` shows the run of each pair that gets the wrong result.
+
+- **The rejection remains** where the state is undecided. In a cluster that never ran version 1, that takes a tombstone with the
+  lowest indexes, of a reservation that at the upgrade has no ticket, a transferred one, or one of another show. In a cluster that has
+  tickets of version 1 and has deleted a show, it also affects the shows from before the first deletion under version 2.
+- **A command of 2924e55 can apply again**, as it does under 2c04144, if no ticket of version 1 is left in the whole cluster at the
+  upgrade, and either its reservation kept a hold until it got another in that show, or a deletion freed an earlier tombstone.

@@ -134,6 +134,19 @@ func TestRunsOfUnrecognizedRedeliveriesHaveEqualStates(t *testing.T) {
 			h.advanceTime(0) // It resets header.NewHoldCount.
 			h.expectOK(reservation.NewRefund(seats, alice))
 		}},
+		"first loss": {wire.RulesVersion1, func(h *harness, runIndex uint32) {
+			if runIndex == 1 {
+				h.startRulesVersion2()
+			}
+			h.sellAndRefundSeat(seats, alice, runIndex == 1)
+			h.startRulesVersion2()
+		}},
+		"replaced seat": {wire.RulesVersion1, func(h *harness, runIndex uint32) {
+			if runIndex == 1 {
+				h.startRulesVersion2()
+			}
+			h.replaceRefundedSeat(runIndex == 1)
+		}},
 		"recipient": {wire.RulesVersion2, func(h *harness, runIndex uint32) { h.transferAndRefundSeat(ids[runIndex]) }},
 	} {
 		var states [2]map[uint64][]byte

@@ -22,10 +22,14 @@ func (m *Machine) hasVersion1LineTombstone(id *reservation.ID, showIndex uint32)
 
 // hasVersion1Tombstone reports whether reservation id has lost a seat of the show under wire.RulesVersion1. Its first
 // tombstone then has a bit that matches every kind. So does a seat that was both refunded and exchanged later, which
-// recordLossByBothKinds distinguishes.
+// indexVersion1Losses and recordLossByBothKinds distinguish.
 func (m *Machine) hasVersion1Tombstone(id *reservation.ID, showIndex uint32) bool {
 	lostBits := m.getBitsLostByBothKinds(m.findTombstoneByHashedKey(id, showIndex, keyFlagFirst))
-	return lostBits != 0 && lostBits&^m.getTombstoneBits(id, showIndex, keyLostByBothKinds) != 0
+	return lostBits != 0 && lostBits&^m.getTombstoneBits(id, showIndex, keyLostByBothKinds) != 0 && m.hasMarkedLoss(id)
+}
+
+func (m *Machine) hasMarkedLoss(id *reservation.ID) bool {
+	return m.getTombstoneBits(id, 0, keyDigest)&markerHasLoss != 0
 }
 
 func (m *Machine) getBitsLostByBothKinds(index uint32) uint64 {
@@ -49,24 +53,13 @@ type version1Markers struct {
 	Count            uint32
 }
 
-// markerHasLoss is set in the marker of a reservation that hasVersion1Tombstone in any show.
+// markerHasLoss is set in the marker of a reservation that has lost a seat of any show under wire.RulesVersion1.
 const markerHasLoss = 1
 
 func (m *Machine) ensureVersion1Marker(id *reservation.ID, bits uint64) {
 	if !m.hasTombstone(id, 0) && m.hasTombstoneRoom(1) {
 		m.setTombstoneBits(id, 0, keyDigest, bits)
 		m.version1Markers.mutate(0).Count++
-	}
-}
-
-// indexVersion1Losses runs in the first prepare with ruleVersion1Orders.
-func (m *Machine) indexVersion1Losses() {
-	m.version1Markers.mutate(0).HasIndexedLosses = 1
-	for index := m.tombstones.header.get(0).EntryEnd; index != 0; index-- {
-		entry := m.tombstones.entries.get(index)
-		if entry.Key >= keyFlagFirst && entry.Key < keyFlagFirst+keyDigest && m.getBitsLostByBothKinds(index) != 0 {
-			m.ensureVersion1Marker(&entry.ID, markerHasLoss)
-		}
 	}
 }
 
@@ -92,8 +85,7 @@ func (m *Machine) mayRepeatVersion1Order(event *reservation.Event, tickets []uin
 	}
 	return isConfirmation && slices.ContainsFunc(tickets, isEarlierSale) ||
 		slices.ContainsFunc(m.listOrderShows(event, tickets), hasEarlierLoss) ||
-		event.Flags&reservation.FlagOneShow == 0 &&
-			(isMarkedConfirmation || m.getTombstoneBits(id, 0, keyDigest)&markerHasLoss != 0)
+		event.Flags&reservation.FlagOneShow == 0 && (isMarkedConfirmation || m.hasMarkedLoss(id))
 }
 
 // addressesTombstone reports whether a hold names a seat or an order line that its reservation has lost.
