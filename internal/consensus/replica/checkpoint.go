@@ -16,6 +16,9 @@ import (
 // checkpointRetryTicks is the delay of a checkpoint for space after one that found the disk full.
 const checkpointRetryTicks = 10 * spaceRetryTicks
 
+// recentManifestCount bounds checkpointManager.recentManifests.
+const recentManifestCount = 4
+
 var errCheckpointCanceled = errors.New("checkpoint canceled")
 
 // checkpointManager writes this replica's checkpoints, and lets one write, state transfer or reload run at a time.
@@ -26,6 +29,8 @@ type checkpointManager struct {
 	changeRecorder ChangeRecorder
 
 	latest wire.CheckpointSummary
+	// recentManifests descends by op. It lets a peer compare a checkpoint that this replica has already replaced.
+	recentManifests []*storage.Manifest
 	// isBusy is set while a checkpoint is being written, installed or loaded. A replica skips the checkpoints
 	// that fall into that time, so a slow disk delays no execution.
 	isBusy bool
@@ -220,5 +225,10 @@ func (c *checkpointManager) setLatest(manifest *storage.Manifest) {
 	if manifest != nil {
 		c.latest = wire.CheckpointSummary{Op: manifest.Head.Op, Offset: manifest.Head.Offset,
 			StateHash: manifest.StateHash, IsUnconfirmedCopy: manifest.IsUnconfirmedCopy()}
+		earlier := c.recentManifests[:min(len(c.recentManifests), recentManifestCount-1)]
+		c.recentManifests = append([]*storage.Manifest{manifest}, earlier...)
 	}
 }
+
+// GetRecentManifests returns those of the last checkpoints, the latest first. Their chunks may be overwritten.
+func (r *Replica) GetRecentManifests() []*storage.Manifest { return r.checkpoints.recentManifests }

@@ -89,13 +89,15 @@ func (b *prepareBuilder) requestCheckpoint() bool {
 }
 
 // prepareCheckpoint logs wire.PrepareCheckpoint without a pack, for a primary that must execute no request.
-func (b *prepareBuilder) prepareCheckpoint() {
-	if b.requestCheckpoint() && b.isCheckpointDue() && b.protocol.CanPrepare() {
-		packs := b.queue.packs
-		b.queue.packs = nil
-		b.prepareNext(b.getMonotonicTime())
-		b.queue.packs = packs
+func (b *prepareBuilder) prepareCheckpoint() (isLogged bool) {
+	if !b.requestCheckpoint() || !b.isCheckpointDue() || !b.protocol.CanPrepare() {
+		return false
 	}
+	packs := b.queue.packs
+	b.queue.packs = nil
+	b.prepareNext(b.getMonotonicTime())
+	b.queue.packs = packs
+	return true
 }
 
 func (b *prepareBuilder) resetQueueOfOldView() {

@@ -135,8 +135,8 @@ func (r *Replica) Tick() {
 	if r.publisher.isComparisonDue() {
 		r.builder.requestCheckpoint()
 	}
-	if r.tick%mismatchCheckpointTicks == 0 && r.comparison.isDisagreementOutdated(r.protocol.GetHead().Offset) {
-		r.builder.prepareCheckpoint()
+	if r.tick%mismatchCheckpointTicks == 0 {
+		r.comparison.retryComparison(r.protocol.GetHead().Offset, r.builder.prepareCheckpoint)
 	}
 	r.monitor.logHistoryWait()
 	r.monitor.logCommitConflicts()

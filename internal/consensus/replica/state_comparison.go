@@ -52,6 +52,9 @@ type stateComparison struct {
 	mismatchMask uint8
 	// matchingOps has, by peer, the last checkpoint with an equal state hash.
 	matchingOps [wire.MaxReplicaCount]uint64
+	// retryTick is the first tick for the next repeated comparison since agreementOp has changed, and retryTicks the
+	// interval after the last one.
+	retryTick, retryTicks int
 }
 
 // canAnswer reports whether this replica may prepare requests and serve reads of its state.
@@ -70,23 +73,39 @@ func (c *stateComparison) isConfirmedAt(op uint64) bool {
 	return c.agreement == agreementConfirmed && c.agreementOp == op
 }
 
-// isDisagreementOutdated reports whether canAnswer is false at a checkpoint that a live peer no longer has. A rebuilt
-// peer can skip that checkpoint in its replay, so only a new one can replace its hash. It waits until the peer has
-// executed headOffset, and gives up before undecided checkpoints displace the disagreement from c.checkpoints.
+// isDisagreementOutdated reports whether canAnswer is false because of the hash of a live peer that has executed
+// headOffset and lacks the latest checkpoint. A rebuilt peer skips checkpoints while it writes an earlier one, so only
+// a new one can replace its hash.
 func (c *stateComparison) isDisagreementOutdated(headOffset uint64) bool {
-	for _, checkpoint := range c.checkpoints[:min(len(c.checkpoints), maxComparedCheckpointCount/2)] {
-		if c.canAnswer() || checkpoint.op != c.agreementOp {
-			continue
-		}
-		for index, hash := range checkpoint.hashes[:c.replicaCount] {
-			state, isLive := c.getPeerState(index)
-			if isLive && index != c.index && hash != (wire.Checksum{}) &&
-				state.Checkpoint.Op < checkpoint.op && state.ExecutedOffset >= headOffset {
-				return true
-			}
+	position := c.findDisagreement()
+	if position < 0 {
+		return false
+	}
+	for index, hash := range c.checkpoints[position].hashes[:c.replicaCount] {
+		state, isLive := c.getPeerState(index)
+		if isLive && index != c.index && hash != (wire.Checksum{}) &&
+			state.Checkpoint.Op < c.getLatestOp() && state.ExecutedOffset >= headOffset {
+			return true
 		}
 	}
 	return false
+}
+
+// findDisagreement returns the index in c.checkpoints that makes canAnswer false, or -1.
+func (c *stateComparison) findDisagreement() int {
+	if c.canAnswer() {
+		return -1
+	}
+	return slices.IndexFunc(c.checkpoints, func(hashes checkpointHashes) bool { return hashes.op == c.agreementOp })
+}
+
+// retryComparison calls logCheckpoint while isDisagreementOutdated. The interval doubles without a bound, so it comes
+// to exceed the duration of any checkpoint, and a full disk causes few attempts.
+func (c *stateComparison) retryComparison(headOffset uint64, logCheckpoint func() (isLogged bool)) {
+	if c.tick >= c.retryTick && c.isDisagreementOutdated(headOffset) && logCheckpoint() {
+		c.retryTicks = max(2*c.retryTicks, mismatchCheckpointTicks)
+		c.retryTick = c.tick + c.retryTicks
+	}
 }
 
 // compareStateHashes records own and the peers' latest checkpoints, and updates agreement.
@@ -129,6 +148,9 @@ func (c *stateComparison) recordHash(index int, summary wire.CheckpointSummary) 
 	}
 	c.checkpoints[position].hashes[index] = summary.StateHash
 	c.checkpoints[position].isCopy[index] = summary.IsUnconfirmedCopy
+	if c.findDisagreement() == maxComparedCheckpointCount { // Undecided checkpoints must not end a disagreement.
+		c.checkpoints[maxComparedCheckpointCount-1] = c.checkpoints[maxComparedCheckpointCount]
+	}
 	c.checkpoints = c.checkpoints[:min(len(c.checkpoints), maxComparedCheckpointCount)]
 }
 
@@ -201,6 +223,9 @@ func evaluateAgreement(hashes []wire.Checksum, isCopy, isLive []bool, ownIndex i
 
 func (c *stateComparison) setAgreement(agreement stateAgreement, op uint64) {
 	previous, couldAnswer := c.agreement, c.canAnswer()
+	if op != c.agreementOp {
+		c.retryTick, c.retryTicks = 0, 0
+	}
 	c.agreement, c.agreementOp = agreement, op
 	if c.canAnswer() {
 		c.disagreementOp.Store(0)

@@ -3,11 +3,11 @@ package replica
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func newStateComparison(index, replicaCount int) *stateComparison {
@@ -111,7 +111,7 @@ func TestRebuiltPeerOutdatesADisagreement(t *testing.T) {
 }
 
 // The rebuilt peers skip each new checkpoint, because they are still writing that of op 5.
-func TestKnownBugDisagreementOutlastsASlowCheckpointOfRebuiltPeers(t *testing.T) {
+func TestComparisonIsRepeatedAfterASlowCheckpointOfRebuiltPeers(t *testing.T) {
 	c := newStateComparison(0, 3)
 	c.reportHashes(13, "abc")
 	c.reportHashes(13, "a??")
@@ -119,9 +119,39 @@ func TestKnownBugDisagreementOutlastsASlowCheckpointOfRebuiltPeers(t *testing.T)
 		c.reportHashes(op, "a??")
 	}
 	c.reportHashes(5, "ddd")
-	var violation error
-	if !c.canAnswer() && !c.isDisagreementOutdated(0) {
-		violation = errors.New("the primary neither answers nor requests another checkpoint")
+	if c.canAnswer() || !c.isDisagreementOutdated(0) {
+		t.Fatalf("agreement is %d, expected a disagreement and a request for another checkpoint", c.agreement)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestComparisonIsRepeatedIfRebuiltPeersSkipDifferentCheckpoints(t *testing.T) {
+	c := newStateComparison(0, 3)
+	c.reportHashes(13, "abc")
+	c.reportHashes(14, "a?d")
+	c.reportHashes(15, "ad?")
+	c.getPeerState = func(index int) (*wire.ReplicaState, bool) {
+		return &wire.ReplicaState{Checkpoint: wire.CheckpointSummary{Op: []uint64{15, 15, 14}[index]}}, true
+	}
+	if !c.isDisagreementOutdated(0) {
+		t.Fatal("the replicas share no checkpoint after op 13, expected a request for another one")
+	}
+}
+
+// No replica writes the logged checkpoints, as on full disks.
+func TestIntervalOfTheRepeatedComparisonDoubles(t *testing.T) {
+	c := newStateComparison(0, 3)
+	for _, op := range []uint64{13, 30} {
+		c.reportHashes(op, "abc")
+		c.reportHashes(op, "a??")
+		var ticks []int
+		for startTick := c.tick; c.tick < startTick+1000; c.tick++ {
+			c.retryComparison(0, func() bool {
+				ticks = append(ticks, c.tick-startTick)
+				return true
+			})
+		}
+		if expected := []int{0, 20, 60, 140, 300, 620}; !slices.Equal(ticks, expected) {
+			t.Fatalf("op %d: checkpoints are logged at ticks %v, expected %v", op, ticks, expected)
+		}
+	}
 }

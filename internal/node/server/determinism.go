@@ -16,6 +16,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -27,8 +28,6 @@ import (
 const (
 	arrayHashesPath    = "/v1/array-hashes/" // The op of a checkpoint follows.
 	arrayHashesTimeout = 10 * time.Second
-	// recentManifestCount lets a peer compare a checkpoint that this replica has already replaced.
-	recentManifestCount = 4
 
 	determinismPollInterval = 500 * time.Millisecond
 	// The time between two requested checkpoints doubles from determinismPollInterval to maxComparisonInterval.
@@ -49,9 +48,6 @@ type arrayHashes struct {
 // computeArrayHashes runs on the replica's thread.
 func (h *replicaHost) computeArrayHashes(manifest *storage.Manifest) arrayHashes {
 	result := arrayHashes{Hashes: map[string]uint64{}, matchingOps: h.core.GetMatchingOps()}
-	if manifest == nil {
-		return result
-	}
 	hashesByID := map[uint32]uint64{}
 	for _, chunk := range manifest.Chunks {
 		if !chunk.IsLayout() {
@@ -72,19 +68,12 @@ func (a *arrayHashes) listDifferences(other *arrayHashes) []string {
 	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return a.Hashes[key] == other.Hashes[key] })
 }
 
-// recordLatestManifest adds the latest checkpoint to recentManifests, and returns those.
-func (n *ReplicaNode) recordLatestManifest() [recentManifestCount]*storage.Manifest {
-	var latest *storage.Manifest
-	if host, err := n.getHost(); err == nil {
-		latest = host.storage.Checkpoints.GetLatest()
+// computeRecentHashes runs on the replica's thread. The latest checkpoint is first.
+func (h *replicaHost) computeRecentHashes() (recent []arrayHashes) {
+	for _, manifest := range h.core.GetRecentManifests() {
+		recent = append(recent, h.computeArrayHashes(manifest))
 	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if latest != nil && latest != n.recentManifests[0] {
-		copy(n.recentManifests[1:], n.recentManifests[:])
-		n.recentManifests[0] = latest
-	}
-	return n.recentManifests
+	return recent
 }
 
 func (n *ReplicaNode) getArrayHashes(op uint64) (hashes arrayHashes, err error) {
@@ -92,13 +81,17 @@ func (n *ReplicaNode) getArrayHashes(op uint64) (hashes arrayHashes, err error) 
 	if err != nil {
 		return hashes, err
 	}
-	for _, manifest := range n.recordLatestManifest() {
-		if manifest != nil && manifest.Head.Op == op {
-			err = host.callCore(func(*replica.Replica) { hashes = host.computeArrayHashes(manifest) })
-			return hashes, err
+	err = host.callCore(func(core *replica.Replica) {
+		for _, manifest := range core.GetRecentManifests() {
+			if manifest.Head.Op == op {
+				hashes = host.computeArrayHashes(manifest)
+			}
 		}
+	})
+	if err == nil && hashes.Hashes == nil {
+		err = fmt.Errorf("this replica has no recent checkpoint at op %d", op)
 	}
-	return hashes, fmt.Errorf("this replica has no recent checkpoint at op %d", op)
+	return hashes, err
 }
 
 func (n *ReplicaNode) serveArrayHashes(writer http.ResponseWriter, request *http.Request) {
@@ -114,7 +107,7 @@ func (n *ReplicaNode) serveArrayHashes(writer http.ResponseWriter, request *http
 // divergenceError is a replica.ErrDiverged with the hashes that the closed replica had.
 type divergenceError struct {
 	error
-	hashes arrayHashes
+	hashes []arrayHashes
 }
 
 func (e *divergenceError) Unwrap() error { return e.error }
@@ -122,26 +115,41 @@ func (e *divergenceError) Unwrap() error { return e.error }
 // explainFailure adds the arrays that differ to the failure of a replica that its peers have outvoted.
 func (p *process) explainFailure(err error) error {
 	if failure, hasDiverged := errors.AsType[*divergenceError](err); hasDiverged {
-		if text := p.describeDivergence(context.Background(), &failure.hashes); text != "" {
+		if text := p.describeDivergence(context.Background(), failure.hashes); text != "" {
 			return fmt.Errorf("%w. %s", err, text)
 		}
 	}
 	return err
 }
 
-// describeDivergence returns "" unless a peer has a checkpoint at own.Op that differs.
-func (p *process) describeDivergence(ctx context.Context, own *arrayHashes) string {
+// describeDivergence returns "" unless a peer has a checkpoint that differs from one of recent. Each replica may have
+// skipped the latest checkpoint of the other.
+func (p *process) describeDivergence(ctx context.Context, recent []arrayHashes) string {
 	for index := range p.Cluster.Replicas {
-		other, err := p.fetchArrayHashes(ctx, index, own.Op)
-		differences := own.listDifferences(&other)
-		if err != nil || other.Op != own.Op || len(differences) == 0 {
-			continue
+		for _, own := range recent {
+			other, err := p.fetchArrayHashes(ctx, index, own.Op)
+			if _, hasAnswered := errors.AsType[*admin.RefusalError](err); err != nil && !hasAnswered {
+				break
+			}
+			differences := own.listDifferences(&other)
+			if err != nil || other.Op != own.Op || len(differences) == 0 || own.Op <= own.matchingOps[index] {
+				continue
+			}
+			return fmt.Sprintf("Application %q is not deterministic, or memory is damaged: between op %d and op %d, "+
+				"%s and %s came to differ in %s.", p.Application.Name, own.matchingOps[index]+1, own.Op,
+				p.id, config.NewReplicaID(index), strings.Join(differences, ", "))
 		}
-		return fmt.Sprintf("Application %q is not deterministic, or memory is damaged: between op %d and op %d, "+
-			"%s and %s came to differ in %s.", p.Application.Name, own.matchingOps[index]+1, own.Op,
-			p.id, config.NewReplicaID(index), strings.Join(differences, ", "))
 	}
 	return ""
+}
+
+// describeCurrentDivergence is describeDivergence for the running replica.
+func (p *process) describeCurrentDivergence(ctx context.Context) string {
+	var recent []arrayHashes
+	if host, err := p.replica.getHost(); err == nil {
+		_ = host.callCore(func(*replica.Replica) { recent = host.computeRecentHashes() }) // After an error it is empty.
+	}
+	return p.describeDivergence(ctx, recent)
 }
 
 func (p *process) fetchArrayHashes(ctx context.Context, replicaIndex int, op uint64) (hashes arrayHashes, err error) {
@@ -206,7 +214,6 @@ func (p *process) monitorDeterminism(ctx context.Context) {
 				dueOp = 0
 			}
 		}
-		p.replica.recordLatestManifest()
 		if !status.HasStateHashMismatch {
 			p.divergence.Store(nil)
 			continue
@@ -214,8 +221,7 @@ func (p *process) monitorDeterminism(ctx context.Context) {
 		if p.divergence.Load() != nil {
 			continue
 		}
-		own, _ := p.replica.getArrayHashes(status.CheckpointOp) // After an error own differs from no peer.
-		if text := p.describeDivergence(ctx, &own); text != "" {
+		if text := p.describeCurrentDivergence(ctx); text != "" {
 			p.divergence.Store(&text)
 			p.Logger.Error("determinism error", "description", text)
 		}

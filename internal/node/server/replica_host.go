@@ -198,7 +198,7 @@ func (h *replicaHost) run() error {
 			err, h.resultsFile.path)
 	}
 	if errors.Is(err, replica.ErrDiverged) {
-		err = &divergenceError{err, h.computeArrayHashes(h.storage.Checkpoints.GetLatest())}
+		err = &divergenceError{err, h.computeRecentHashes()}
 	}
 	h.close()
 	return err

@@ -60,9 +60,8 @@ type ReplicaNode struct {
 
 	mutex sync.Mutex
 	// host is nil while the data directory is closed because of closeReason.
-	host            *replicaHost
-	closeReason     error
-	recentManifests [recentManifestCount]*storage.Manifest // The latest is first.
+	host        *replicaHost
+	closeReason error
 }
 
 // StartReplicaNode loads the data directory, listens on the peer port and returns. It waits in the
