@@ -212,7 +212,7 @@ var errTransferObsolete = errors.New("the checkpoint is unavailable or no longer
 
 func (t *stateTransfer) continueAttempt() {
 	attempt := t.attempt
-	if attempt.head.Op <= t.protocol.GetCommit() {
+	if attempt.head.Op <= t.protocol.GetCommit() || t.protocol.IsCommitUnverifiable() {
 		t.abortAttempt(errTransferObsolete)
 		return
 	}

@@ -83,5 +83,5 @@ func (r *Replica) InstallCheckpoint(head wire.PrepareHeader) {
 	}
 	r.advanceCommit(head.Op)
 	r.repair.discardBuffered(func(op uint64) bool { return op <= head.Op })
-	r.repair.requests, r.repair.transfers = nil, transferHistory{hasInstalled: true}
+	r.repair.requests, r.repair.transfers = nil, transferHistory{hasInstalled: true, isCommitVerified: true}
 }

@@ -178,6 +178,7 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 	case wire.PeerHeartbeat:
 		r.handleStopHeartbeat(message)
 		r.mergeViewStarts(message)
+		r.recordViewStartCoverage(message)
 	case wire.PeerPrepare:
 		r.receivePrepares(message)
 	case wire.PeerRequestDoViewChange, wire.PeerRecovery:

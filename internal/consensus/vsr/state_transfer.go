@@ -40,6 +40,8 @@ type transferHistory struct {
 	startTick     int
 	failureCounts [wire.MaxReplicaCount]int
 	hasInstalled  bool
+	// isCommitVerified says that the local commit is in a later log. isViewStartEvicted says that a peer cannot tell.
+	isCommitVerified, isViewStartEvicted bool
 }
 
 // HandleStateTransferFailure reports that the transfer from source has ended without a checkpoint.
@@ -47,6 +49,9 @@ func (r *Replica) HandleStateTransferFailure(source int) { r.repair.transfers.fa
 
 // continueStateTransfer requests a checkpoint if that replaces the repair towards latest.
 func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bool) {
+	if r.IsCommitUnverifiable() {
+		return false
+	}
 	history, nextOp := &r.repair.transfers, r.repair.matchOp+1
 	isRetained, responsiveCount := false, 0
 	for _, peer := range r.iterateResponsivePeers {
@@ -113,8 +118,13 @@ func (r *Replica) findLongerLog(source int, nextOp uint64) int {
 	return -1
 }
 
-// DescribeLogWait names the unreachable peer without which the log cannot grow, or returns "".
+// DescribeLogWait says why the log cannot grow without an operator, or returns "".
 func (r *Replica) DescribeLogWait() string {
+	if r.IsCommitUnverifiable() && r.tick-r.repair.progressTick > r.Limits.RepairTicks {
+		return fmt.Sprintf("its committed log ends at op %d of view %d, which is too old to compare with the peers' "+
+			"logs; move its data directory away and keep it, and start it with an empty one",
+			r.commit, r.GetCommittedHeader().View)
+	}
 	nextOp := r.repair.matchOp + 1
 	if r.selectStateTransferSource(nextOp, true) >= 0 {
 		return ""

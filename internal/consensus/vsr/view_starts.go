@@ -10,7 +10,8 @@ import (
 
 // A state transfer fetches no prepare that could be compared with the local log. But one primary creates all prepares
 // of a view, so the start of a view and that of the next determine which of them are committed. Each replica keeps the
-// latest starts in its metadata, and its heartbeats carry those that the receiver needs for detectDivergence.
+// latest starts in its metadata, and its heartbeats carry those that the receiver needs for detectDivergence. If the
+// peers have evicted those, the receiver keeps its log (IsCommitUnverifiable).
 
 // viewStartSyncTicks is the interval at which a heartbeat has all view starts, for peers whose logs never had them.
 const viewStartSyncTicks = 500
@@ -30,22 +31,56 @@ func searchViewStarts(starts []wire.ViewStart, view uint64) (index int, isFound 
 	})
 }
 
-// addViewStart keeps metadata.ViewStarts sorted. Beyond wire.MaxViewStartCount it drops the oldest entry without a
-// TrustedMask, because logs diverge at a trust.
+// addViewStart keeps metadata.ViewStarts sorted, and within wire.MaxViewStartCount.
 func (r *Replica) addViewStart(start wire.ViewStart) {
 	starts := r.getViewStarts()
 	index, isFound := searchViewStarts(starts, start.View)
 	if isFound {
 		starts[index].TrustedMask |= start.TrustedMask
+		starts[index].CommittedMask |= start.CommittedMask
 		return
 	}
 	starts = slices.Insert(slices.Clone(starts), index, start)
 	if len(starts) > wire.MaxViewStartCount {
-		isUntrusted := func(other wire.ViewStart) bool { return other.TrustedMask == 0 }
-		index = max(slices.IndexFunc(starts[:wire.MaxViewStartCount], isUntrusted), 0)
+		index = r.selectEvictedViewStart(starts)
 		starts = slices.Delete(starts, index, index+1)
 	}
 	copy(r.metadata.ViewStarts[:], starts)
+}
+
+// selectEvictedViewStart returns the index of the oldest entry that no replica needs for its last known commit. It
+// prefers one without a TrustedMask, because logs diverge at a trust.
+func (r *Replica) selectEvictedViewStart(starts []wire.ViewStart) int {
+	var isNeeded [wire.MaxViewStartCount + 1]bool
+	for replica := range r.ReplicaCount {
+		last := len(starts) - 1
+		for last >= 0 && starts[last].CommittedMask&(1<<replica) == 0 {
+			last--
+		}
+		// A replica needs the starts of its commit view and of the next, and CommittedMask can lag by one view.
+		for index := max(last, 0); index < min(last+3, len(starts)); index++ {
+			isNeeded[index] = true
+		}
+	}
+	for index, start := range starts[:wire.MaxViewStartCount] {
+		if !isNeeded[index] && start.TrustedMask == 0 {
+			return index
+		}
+	}
+	return slices.Index(isNeeded[:], false)
+}
+
+// updateCommittedMasks runs only at a view start and every viewStartSyncTicks, to bound the writes of the metadata.
+func (r *Replica) updateCommittedMasks() {
+	starts := r.getCommittedViewStarts()
+	for index := range starts {
+		starts[index].CommittedMask |= 1 << r.Index
+		for replica, peer := range r.iteratePeers {
+			if peer.state.CommitView >= starts[index].View {
+				starts[index].CommittedMask |= 1 << replica
+			}
+		}
+	}
 }
 
 // recordViewStarts adds the views that have begun between viewStartsOp and the commit. After a restart the commit can
@@ -65,9 +100,13 @@ func (r *Replica) recordViewStarts() {
 		}
 		// DeleteFunc zeroes the freed entries.
 		_ = slices.DeleteFunc(r.getViewStarts(), func(other wire.ViewStart) bool { return areInConflict(other, start) })
+		r.updateCommittedMasks()
 		r.addViewStart(start)
 	}
 	r.viewStartsOp = r.commit
+	if r.tick%viewStartSyncTicks == 0 {
+		r.updateCommittedMasks()
+	}
 }
 
 // excludesPrepare reports whether no log can have both start and a prepare of view at op.
@@ -115,8 +154,36 @@ func (r *Replica) mergeViewStarts(message *wire.PeerMessage) {
 	}
 }
 
+// containsViewEnd reports whether starts shows at which op the committed prepares of view end, or that there are none.
+func containsViewEnd(starts []wire.ViewStart, view uint64) bool {
+	next, _ := searchViewStarts(starts, view+1)
+	return next < len(starts) && starts[next].ParentView <= view
+}
+
+// recordViewStartCoverage takes a heartbeat in which detectDivergence has found no conflict.
+func (r *Replica) recordViewStartCoverage(message *wire.PeerMessage) {
+	view := r.GetCommittedHeader().View
+	if r.commit == 0 || message.CommitView <= view {
+		return
+	}
+	starts := slices.Collect(message.IterateViewStarts)
+	_, hasOwnStart := searchViewStarts(r.getCommittedViewStarts(), view)
+	_, hasPeerStart := searchViewStarts(starts, view)
+	if containsViewEnd(starts, view) && (hasPeerStart || !hasOwnStart) {
+		r.repair.transfers.isCommitVerified = true
+	} else if len(starts) == wire.MaxViewStartCount {
+		r.repair.transfers.isViewStartEvicted = true
+	}
+}
+
+// IsCommitUnverifiable reports whether the peers have evicted the view starts that would show a divergence of the
+// committed log. A state transfer must not replace that log, which may have the only copy of acknowledged ops.
+func (r *Replica) IsCommitUnverifiable() bool {
+	return r.repair.transfers.isViewStartEvicted && !r.repair.transfers.isCommitVerified
+}
+
 // selectViewStarts returns the committed view starts for the next heartbeat to the peer at index: those around its
-// CommitView.
+// CommitView, or all if those may have been evicted.
 func (r *Replica) selectViewStarts(index int) []wire.ViewStart {
 	starts, state := r.getCommittedViewStarts(), &r.peers[index].state
 	switch {
@@ -125,7 +192,11 @@ func (r *Replica) selectViewStarts(index int) []wire.ViewStart {
 	case state.Commit == 0 || state.Commit >= r.commit:
 		return nil
 	}
-	first, _ := searchViewStarts(starts, state.CommitView)
+	first, hasStart := searchViewStarts(starts, state.CommitView)
+	isCovered := hasStart && (first == len(starts)-1 || containsViewEnd(starts, state.CommitView))
+	if !isCovered && len(starts) == wire.MaxViewStartCount {
+		return starts
+	}
 	return starts[max(first-1, 0):min(first+2, len(starts))]
 }
 

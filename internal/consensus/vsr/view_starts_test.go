@@ -3,10 +3,10 @@ package vsr
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -98,7 +98,7 @@ func TestReplicaLearnsTheViewStartsBeforeItsLog(t *testing.T) {
 }
 
 // No trust marks the view start at which the logs diverge.
-func TestKnownBugStateTransferReplacesALogAfterARollbackAndManyViews(t *testing.T) {
+func TestStateTransferReplacesNoLogAfterARollbackAndManyViews(t *testing.T) {
 	c, _ := newBareMajority(t, 3)
 	snapshot := c.nodes[0].disk.clone()
 	c.commitAndForget()
@@ -108,5 +108,55 @@ func TestKnownBugStateTransferReplacesALogAfterARollbackAndManyViews(t *testing.
 	c.nodes[2].start()
 	c.advance(500)
 	c.changeViews(wire.MaxViewStartCount)
-	knownbug.ExpectFailure(t, c.findOverwrittenLog())
+	require.NoError(t, c.findOverwrittenLog())
+}
+
+// Replicas 0 and 2 are rolled back to disks on which replica 1 lags, so they keep the view starts of the wrong commit.
+func TestLogThatTheViewStartsDoNotCoverIsKept(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.isolate(1)
+	c.advance(500)
+	c.changeViews(5)
+	snapshots := map[int]testDisk{0: c.nodes[0].disk.clone(), 2: c.nodes[2].disk.clone()}
+	c.expectConvergence()
+	acknowledged := c.commitAndForget()
+	c.advance(5)
+	c.isolate(1)
+	for _, index := range []int{0, 2} {
+		c.nodes[index].disk = snapshots[index]
+		c.nodes[index].start()
+	}
+	c.changeViews(2 * wire.MaxViewStartCount)
+	if isTransferRequested := c.reconnectAfterRecycling(); isTransferRequested || !c.nodes[1].hasSynced(acknowledged) {
+		t.Fatal("the only replica with a committed op replaces its log with a checkpoint")
+	}
+	c.advance(GetDefaultLimits().RepairTicks)
+	if reason := c.nodes[1].DescribeLogWait(); !strings.Contains(reason, "too old to compare") {
+		t.Fatalf("DescribeLogWait is %q, expected it to name the old log", reason)
+	}
+	require.NoError(t, c.findOutage())
+}
+
+// The restarts erase the peers' knowledge of the absent replicas' commits, except for CommittedMask.
+func TestAbsentReplicasRequestAStateTransferAfterRestartsAndManyViews(t *testing.T) {
+	for _, initialViewCount := range []int{0, 3, wire.MaxViewStartCount + 1} {
+		c := newTestCluster(t, 5)
+		c.changeViews(initialViewCount)
+		c.nodes[4].kill()
+		c.changeViews(5)
+		c.isolate(1)
+		for range 2 {
+			for _, index := range []int{0, 2, 3} {
+				c.nodes[index].start()
+			}
+			c.changeViews(wire.MaxViewStartCount)
+		}
+		c.nodes[4].start()
+		recorder := &transferRecorder{testNode: c.nodes[4]}
+		c.nodes[4].host = recorder
+		if !c.reconnectAfterRecycling() || recorder.requestCount == 0 ||
+			c.nodes[1].IsCommitUnverifiable() || c.nodes[4].IsCommitUnverifiable() {
+			t.Fatalf("initialViewCount %d: expected state transfers to replicas 1 and 4", initialViewCount)
+		}
+	}
 }

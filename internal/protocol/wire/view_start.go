@@ -5,7 +5,7 @@ import "encoding/binary"
 // MaxViewStartCount is the number of views whose ViewStart a replica keeps.
 const MaxViewStartCount = 64
 
-const viewStartSize = 3*8 + 2*4
+const viewStartSize = 3*8 + 4 + 2*2
 
 // ViewStart describes the first committed prepare of a view. It outlives that prepare's log segment.
 type ViewStart struct {
@@ -15,7 +15,9 @@ type ViewStart struct {
 	// ChecksumPrefix is the first 4 bytes of the prepare's checksum.
 	ChecksumPrefix uint32
 	// TrustedMask has bit i set if replica i is known to have been verified by trust between ParentView and View.
-	TrustedMask uint32
+	TrustedMask uint16
+	// CommittedMask has bit i set if replica i is known to have committed an op of View or a later view.
+	CommittedMask uint16
 }
 
 // AppendViewStarts appends the Body of a PeerHeartbeat.
@@ -23,7 +25,8 @@ func AppendViewStarts(buffer []byte, starts []ViewStart) []byte {
 	for _, start := range starts {
 		buffer = appendUint64s(buffer, start.View, start.Op, start.ParentView)
 		buffer = binary.LittleEndian.AppendUint32(buffer, start.ChecksumPrefix)
-		buffer = binary.LittleEndian.AppendUint32(buffer, start.TrustedMask)
+		buffer = binary.LittleEndian.AppendUint16(buffer, start.TrustedMask)
+		buffer = binary.LittleEndian.AppendUint16(buffer, start.CommittedMask)
 	}
 	return buffer
 }
@@ -33,7 +36,8 @@ func (m *PeerMessage) IterateViewStarts(yield func(ViewStart) bool) {
 	for input := cursor(m.Body); m.Type == PeerHeartbeat && len(input) >= viewStartSize; {
 		start := ViewStart{
 			View: input.readUint64(), Op: input.readUint64(),
-			ParentView: input.readUint64(), ChecksumPrefix: input.readUint32(), TrustedMask: input.readUint32(),
+			ParentView: input.readUint64(), ChecksumPrefix: input.readUint32(),
+			TrustedMask: input.readUint16(), CommittedMask: input.readUint16(),
 		}
 		if !yield(start) {
 			return
