@@ -34,6 +34,8 @@ type Clock struct {
 	tick   int
 	// continuousTime is the monotonic time of StartView, or of the last Tick before HasJumped.
 	continuousTime time.Duration
+	// readTime is the latest monotonic time that StartView or recordJump has seen.
+	readTime time.Duration
 	estimate
 	peers [wire.MaxReplicaCount]peerClocks
 }
@@ -46,9 +48,12 @@ type estimate struct {
 	view uint64
 	// omitsGap says that this replica has started view with a wire.StepUncountedGap.
 	omitsGap bool
-	// isJumpRecorded says that recordJump has set unconfirmedInterval, the part of the estimate that may be a jump.
-	isJumpRecorded      bool
-	unconfirmedInterval int64
+	// unconfirmedInterval is the part of the estimate that may be a jump, and ends at intervalEndTime. It counts from
+	// confirmationDeadlineTick on unless isJumpRecorded, which says that recordJump has seen HasJumped.
+	unconfirmedInterval      int64
+	intervalEndTime          time.Duration
+	confirmationDeadlineTick int
+	isJumpRecorded           bool
 	// calendarOffset, calendarStep and wallClockLead go into the primary's next prepare.
 	calendarOffset wire.CalendarOffset
 	calendarStep   wire.CalendarStep
@@ -74,6 +79,7 @@ func New(config Config) *Clock { return &Clock{config: config} }
 func (c *Clock) Tick(isPrimary bool) {
 	c.tick++
 	monotonic, _ := c.config.GetTime()
+	c.expireConfirmation()
 	c.recordJump(monotonic, isPrimary)
 	if isPrimary && !c.HasJumped(monotonic) {
 		c.continuousTime = monotonic
@@ -90,9 +96,8 @@ func (c *Clock) GetLoggedTime() int64 {
 // StampPrepare sets the time fields of the primary's next prepare, whose RulesVersion is set already.
 func (c *Clock) StampPrepare(header, parent *wire.PrepareHeader) {
 	monotonic, _ := c.config.GetTime()
-	if c.HasJumped(monotonic) {
-		monotonic = c.continuousTime
-	}
+	c.recordJump(monotonic, true)
+	monotonic -= time.Duration(c.unconfirmedInterval)
 	header.Timestamp = max(c.offset+int64(monotonic), parent.Timestamp+1)
 	header.PrepareClock = wire.PrepareClock{
 		CalendarOffset: c.calendarOffset,
@@ -134,7 +139,7 @@ func (c *Clock) ObserveMessage(index int, state *wire.ReplicaState, now time.Dur
 	peer.hasShortRoundTrip = echo != (wire.Echo{}) && echo.SendTime <= now &&
 		roundTrip <= int64(c.config.FailureTicks)*int64(TickInterval)/2
 	c.recordJump(now, isPrimary)
-	c.confirmInterval(peer)
+	c.confirmInterval(peer, echo.SendTime)
 	if !peer.hasShortRoundTrip || state.TimeView != state.View || state.TimeView < max(c.view, 1) {
 		return
 	}

@@ -4,9 +4,14 @@ import "time"
 
 // A primary cannot tell a jump of its monotonic clock from a pause. So after a long interval without a Tick it neither
 // logs nor announces its time, and hands over. The interval counts as far as the estimate of a peer confirms it.
+// After a shorter interval it keeps its role, and only waits for that estimate.
 
-// minJump is the lower bound of the interval that HasJumped reports.
-const minJump = time.Second
+const (
+	// minJump is the lower bound of the interval that HasJumped reports.
+	minJump = time.Second
+	// maxUncheckedInterval is the longest interval between two clock readings that counts without a confirmation.
+	maxUncheckedInterval = 5 * TickInterval
+)
 
 // HasJumped reports whether, between StartView and monotonic, an interval without a Tick has exceeded both minJump and
 // Config.FailureTicks. It has a meaning only on the primary.
@@ -22,16 +27,41 @@ func (c *Clock) GetConfirmedTime(isPrimary bool) int64 {
 	return c.offset + int64(monotonic) - c.unconfirmedInterval
 }
 
+// CheckPrimaryTime reports whether the primary may log and announce its time at monotonic.
+func (c *Clock) CheckPrimaryTime(monotonic time.Duration) (isConfirmed bool) {
+	c.recordJump(monotonic, true)
+	return !c.isJumpRecorded && c.unconfirmedInterval == 0
+}
+
 func (c *Clock) recordJump(monotonic time.Duration, isPrimary bool) {
-	if isPrimary && !c.isJumpRecorded && c.HasJumped(monotonic) {
-		c.isJumpRecorded, c.unconfirmedInterval = true, int64(monotonic-c.continuousTime)
+	interval := monotonic - c.readTime
+	c.readTime = max(c.readTime, monotonic)
+	if !isPrimary || c.isJumpRecorded {
+		return
+	}
+	c.isJumpRecorded = c.HasJumped(monotonic)
+	if c.isJumpRecorded || interval > maxUncheckedInterval && c.config.ReplicaCount > 1 {
+		if c.unconfirmedInterval == 0 {
+			c.confirmationDeadlineTick = c.tick + c.config.FailureTicks
+		}
+		c.unconfirmedInterval += int64(max(interval, 0))
+		c.intervalEndTime = monotonic
+	}
+}
+
+// expireConfirmation counts a short interval after Config.FailureTicks, because peers on slow links have no estimate.
+func (c *Clock) expireConfirmation() {
+	if !c.isJumpRecorded && c.tick >= c.confirmationDeadlineTick {
+		c.unconfirmedInterval = 0
 	}
 }
 
 // confirmInterval removes from offset the part of unconfirmedInterval that the estimate of peer lacks. Otherwise
 // StartView would let the wall clocks decide, and a wall clock jumps with its machine's monotonic clock.
-func (c *Clock) confirmInterval(peer *peerClocks) {
-	if peer.hasShortRoundTrip && peer.timeView >= c.view {
+func (c *Clock) confirmInterval(peer *peerClocks, echoSendTime time.Duration) {
+	// A round trip that spans a jump includes it, and would confirm it.
+	excludesJump := echoSendTime >= c.intervalEndTime || peer.roundTrip < c.unconfirmedInterval/2
+	if peer.hasShortRoundTrip && excludesJump && peer.timeView >= c.view {
 		c.offset = clamp(peer.estimateOffset+peer.roundTrip, c.offset-c.unconfirmedInterval, c.offset)
 		c.unconfirmedInterval = 0
 	}

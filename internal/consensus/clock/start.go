@@ -78,7 +78,7 @@ func (c *Clock) StartView(view uint64, head *wire.PrepareHeader, commitView uint
 		next.omitsGap = true
 	}
 	next.offset = startTime - int64(monotonic)
-	c.estimate, c.continuousTime = next, monotonic
+	c.estimate, c.continuousTime, c.readTime = next, monotonic, monotonic
 	c.updateWallClockLead()
 }
 

@@ -36,6 +36,59 @@ func TestJumpOfThePrimarysMonotonicClockShortensNoTimeout(t *testing.T) {
 	}
 }
 
+func TestShortJumpsOfThePrimarysMonotonicClockShortenNoTimeout(t *testing.T) {
+	for _, jump := range []time.Duration{60 * time.Millisecond, 120 * time.Millisecond, 900 * time.Millisecond} {
+		for _, isBareMajority := range []bool{false, true} {
+			c := newTestCluster(t, 3)
+			if isBareMajority {
+				c.nodes[2].kill()
+			}
+			c.advance(10)
+			primary := c.nodes[1]
+			before, startTime, view := primary.prepare(), c.now, primary.view
+			for range 2 {
+				primary.monotonicOffset += jump
+				if primary.CanPrepare() {
+					t.Errorf("CanPrepare is true after a jump of %v, expected false", jump)
+				}
+				c.advance(10)
+			}
+			if !primary.CanPrepare() || primary.view != view {
+				t.Fatalf("jump %v: view is %d, expected the primary to prepare in view %d", jump, primary.view, view)
+			}
+			logged := time.Duration(primary.prepare().Timestamp - before.Timestamp)
+			if elapsed := c.now - startTime; logged > elapsed || logged < elapsed-5*TickInterval {
+				t.Errorf("jump %v: logged time has advanced by %v, expected %v", jump, logged, elapsed)
+			}
+		}
+	}
+}
+
+func TestShortPauseCountsAfterOneMessageOrTheFailureTimeout(t *testing.T) {
+	for _, hasEstimates := range []bool{true, false} {
+		c := newTestCluster(t, 3)
+		c.advance(10)
+		primary, tickCount := c.nodes[1], 1
+		before, startTime := primary.prepare(), c.now
+		if !hasEstimates {
+			tickCount += primary.Limits.FailureTicks
+			c.shouldHold = func(m envelope) bool {
+				m.TimeView = 0
+				return false
+			}
+		}
+		c.now += 900 * time.Millisecond
+		c.advance(tickCount)
+		if !primary.CanPrepare() {
+			t.Fatalf("CanPrepare is false %d ticks after the pause, expected true", tickCount)
+		}
+		logged := time.Duration(primary.prepare().Timestamp - before.Timestamp)
+		if elapsed := c.now - startTime; (logged - elapsed).Abs() > TickInterval {
+			t.Errorf("logged time has advanced by %v, expected %v", logged, elapsed)
+		}
+	}
+}
+
 // The wall clock of the primary follows its monotonic clock, so a majority of the wall clocks is then ahead.
 func TestFastWallClockOfABackupDoesNotConfirmAJump(t *testing.T) {
 	const jump = 200 * time.Second

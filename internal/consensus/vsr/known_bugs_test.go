@@ -148,10 +148,10 @@ func TestKnownBugClockFaultShortensTimeouts(t *testing.T) {
 			node.clockOffset = clockError
 			node.reboot(node.disk)
 		},
-		"the primary's monotonic clock makes two short jumps": func(node *testNode) {
-			for count := 0; count < 2 && node.IsPrimary(); count++ {
-				node.monotonicOffset += 900 * time.Millisecond
-				node.cluster.advance(10)
+		"the primary's monotonic clock makes 100 jumps of 40 ms": func(node *testNode) {
+			for count := 0; count < 100 && node.IsPrimary(); count++ {
+				node.monotonicOffset += 40 * time.Millisecond
+				node.cluster.advance(3)
 			}
 		},
 	} {

@@ -7,11 +7,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// GetLoggedTime returns the present logged time. On a backup it is an estimate. After a long pause of the primary it
+// GetLoggedTime returns the present logged time. On a backup it is an estimate. After a pause of the primary it
 // omits that pause until a peer confirms it.
 func (r *Replica) GetLoggedTime() int64 { return r.clock.GetConfirmedTime(r.IsPrimary()) }
 
-// hasClockJumped reports whether the replica is a primary whose logged time is unconfirmed at the monotonic time now.
+// hasClockJumped reports whether the replica is a primary that must hand over for its clock at the monotonic time now.
 func (r *Replica) hasClockJumped(now time.Duration) bool {
 	return r.IsPrimary() && r.clock.HasJumped(now)
 }

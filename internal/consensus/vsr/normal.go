@@ -31,7 +31,11 @@ func (r *Replica) IsServing() bool { return r.IsPrimary() && !r.viewChange.isVot
 
 // CanPrepare reports whether Prepare may be called.
 func (r *Replica) CanPrepare() bool {
-	return r.IsServing() && r.log.getUnsyncedBytes() < r.Limits.UnsyncedBytes && r.hasLiveMajority()
+	if !r.IsServing() || r.log.getUnsyncedBytes() >= r.Limits.UnsyncedBytes || !r.hasLiveMajority() {
+		return false
+	}
+	now, _ := r.host.GetTime()
+	return r.clock.CheckPrimaryTime(now)
 }
 
 // Prepare appends packs, whose decoded size is rawSize, to the log as one prepare. The primary

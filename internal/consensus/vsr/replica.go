@@ -265,7 +265,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 	message.CommitView, message.CommitChecksum = committed.View, committed.Checksum
 	message.HeadRulesVersion, message.MaxRulesVersion = r.log.getHead().RulesVersion, r.Limits.RulesVersions.Max
 	r.clock.DescribeState(&message.ReplicaState)
-	if r.hasClockJumped(message.Monotonic) {
+	if r.IsPrimary() && !r.clock.CheckPrimaryTime(message.Monotonic) {
 		message.TimeView = 0 // The backups keep their own estimates.
 	}
 	r.detector.DescribeState(&message.ReplicaState)
