@@ -203,17 +203,20 @@ func TestPlannedViewChangeCausesNoRollback(t *testing.T) {
 	})
 }
 
-// The resumed primary reads the packs that have waited for it before it learns of the new view.
+// The resumed primary reads the packs that have waited for it before it learns of the new view. It prepares them only
+// if a waiting heartbeat of its own view confirms the pause.
 func TestResumedPrimaryDoesNotRollBack(t *testing.T) {
-	runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
-		primary := s.findPrimary()
-		primary.pause()
-		s.measureLongestWait(time.Second)
-		primary.resume()
-		s.waitForConvergence()
-		if status := primary.core.GetStatus(); status.TruncationCount != 1 || status.RollbackCount != 0 {
-			failf("%s made %d truncations and %d rollbacks, expected 1 and 0",
-				primary.name, status.TruncationCount, status.RollbackCount)
-		}
-	})
+	for pause, expectedCount := range map[time.Duration]uint64{90 * time.Millisecond: 1, time.Second: 0} {
+		runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+			primary := s.findPrimary()
+			primary.pause()
+			s.measureLongestWait(pause)
+			primary.resume()
+			s.waitForConvergence()
+			if status := primary.core.GetStatus(); status.TruncationCount != expectedCount || status.RollbackCount != 0 {
+				failf("%s made %d truncations and %d rollbacks after a pause of %v, expected %d and 0",
+					primary.name, status.TruncationCount, status.RollbackCount, pause, expectedCount)
+			}
+		})
+	}
 }

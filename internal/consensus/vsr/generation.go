@@ -149,12 +149,14 @@ func (r *Replica) isDelayedClaim(message *wire.PeerMessage) bool {
 		return false
 	}
 	current := &r.peers[sender].state
+	if current.Incarnation == message.Incarnation {
+		return message.Sequence < current.Sequence // TrustDisk has replaced that claim with a lower one.
+	}
 	now, _ := r.host.GetTime()
 	if current.Echoes[r.Index].SendTime > now {
 		return false // The echo is from an earlier boot of this machine, so no replacement could exceed it.
 	}
 	return r.detector.IsLive(sender) && current.Status != wire.StatusRecovering &&
-		current.Incarnation != message.Incarnation &&
 		message.Echoes[r.Index].SendTime < current.Echoes[r.Index].SendTime
 }
 

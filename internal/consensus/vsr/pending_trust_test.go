@@ -101,3 +101,16 @@ func TestPendingTrustTakesEffectWhenItIsRepeatedBesideATrustedPeer(t *testing.T)
 	c.nodes[0].runTrustCommand()
 	c.expectCommittedSurvives(acknowledged)
 }
+
+func TestDelayedClaimThatTheTrustHasReplacedFencesNobody(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.shouldHold = func(m envelope) bool { return m.from == 2 }
+	c.nodes[2].reboot(c.nodes[2].disk)
+	c.advance(200)
+	c.nodes[1].kill()
+	c.shouldHold = nil
+	c.nodes[2].runTrustCommand()
+	c.waitForPrimary()
+	c.release(func(m envelope) bool { return m.Generations[2] > c.nodes[2].GetGenerations()[2] })
+	require.NoError(t, c.findOutage())
+}
