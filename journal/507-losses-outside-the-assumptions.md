@@ -17,6 +17,20 @@ Entries of 40 bytes exceeded the bound of `TestRetentionBoundsTheDiskAndKeepsUnr
 
 **Test.** `TestStateTransferDoesNotReplaceADivergedLog`. Its first case was the expected failure.
 
+## Fixed: the same without a trust, after over 64 view changes
+
+**Cause.** No trust marked the view at which the logs diverged, so the peers evicted its entry, and no conflict counted as agreement.
+
+**Fix.** Each entry records which replicas have committed in its view, and the three entries at each replica's last known commit are never evicted.
+A rollback can make that knowledge wrong. So a replica also takes no state transfer if a peer's full list does not cover its commit. It repairs its
+log if it can, which compares the prepares, and otherwise waits for the operator.
+
+**Cost.** A copy of a disk whose entries were evicted must be erased once the peers have recycled its next op. The metadata is written once
+more within 5 s of a view change.
+
+**Tests.** `TestStateTransferReplacesNoLogAfterARollbackAndManyViews` was the expected failure, and `TestLogThatTheViewStartsDoNotCoverIsKept`
+failed before. On real processes, with a restored watermark and 75 view changes, the replica fetched a checkpoint before, and now exits with its log.
+
 ## Why it stays open
 
 In each row the running majority has the same disks, memory and messages in both runs, and must serve in the first.
@@ -26,6 +40,4 @@ In each row the running majority has the same disks, memory and messages in both
 | Replica 0 is killed or paused, and returns beside 2 while 1 is down. | In between, 0 has committed an op with 1, and its machine was restored with its memory. Fresh nonces would not help: 2 has seen nothing. | `TestKnownBugMachineRestoredWithItsMemoryForgetsAnOp` |
 | Replica 0 pauses and 1 is killed. They return while 2 is down. | In between, copies of both have recovered with 2, as after a reboot of two machines, and committed an op. | `TestKnownBugResumedProcessBesideAnOldDiskForgetsAnOp` |
 
-After such a loss no trust marks the view at which the logs diverge. If the replica with the lost ops returns over 64 view changes later, a state
-transfer still replaces its log: `TestKnownBugStateTransferReplacesALogAfterARollbackAndManyViews`. The majority cannot know which view matters,
-so any bounded list has such a run. A fix is left to try: a file with the start of every view, which grows without a limit.
+View starts cannot tell two logs apart that a primary with restored memory has created in one view.

@@ -13,14 +13,27 @@ The next primary selects between the estimates by the wall clocks of a majority,
 
 **Test.** `TestJumpOfThePrimarysMonotonicClockShortensNoTimeout` logged 200 s too much before. Runs on real processes led to [entry 1240](1240-fast-wall-clock-confirms-a-jump.md).
 
+## Fixed: jumps between 50 ms and 1 s
+
+**Cause.** They were below the threshold of the handover, and added up.
+
+**Fix.** After such an interval the primary keeps its role, but prepares nothing and announces no time until a peer's estimate bounds its own. A round
+trip that may span the jump does not count. Without such an estimate the interval counts after `failure_timeout`.
+
+**Cost.** After a pause of more than 50 ms, the next prepare waits for a recent heartbeat, or for one round trip. A jump prolongs timeouts by 20 ms.
+
+**Tests.** `TestShortJumpsOfThePrimarysMonotonicClockShortenNoTimeout` failed before. On real processes, ten jumps of 0.8 s in 7.0 s logged 14.8 s
+before, and 6.8 s now. `TestResumedPrimaryDoesNotRollBack` expected a discarded prepare after a pause of 1 s, and that primary now creates none.
+It has a second pause of 90 ms with the former expectation, which fails without `IsViewCurrent`.
+
 ## Why it stays open
 
-`TestKnownBugClockFaultShortensTimeouts` shows both cases.
+`TestKnownBugClockFaultShortensTimeouts` shows these two cases.
 
 | Fault | Run with the same inputs, in which the time must count |
 | --- | --- |
 | All wall clocks are up to 4 minutes ahead at a reboot of all machines | A longer outage with right clocks |
 | All monotonic clocks jump forward | A pause of all machines. If the wall clocks do not jump, they are set back during that pause, which must prolong no timeout (`TestPauseOfAllReplicasCountsAlthoughTheirWallClocksStepBack`). |
 
-A jump of the primary's clock below the threshold still counts. A fix is left to try: a round trip to a majority before the next prepare after
-every short pause. A handover there would break the promise that a short pause causes no view change.
+Its third case is a series of jumps of the primary's clock of at most 50 ms each, of which the rate correction removes 20 ms. Ordinary scheduling
+delays are as long, so a lower threshold would put a round trip before most prepares of a busy machine.
