@@ -213,7 +213,8 @@ func TestResumedPrimaryDoesNotRollBack(t *testing.T) {
 			s.measureLongestWait(pause)
 			primary.resume()
 			s.waitForConvergence()
-			if status := primary.core.GetStatus(); status.TruncationCount != expectedCount || status.RollbackCount != 0 {
+			status := primary.core.GetStatus()
+			if status.TruncationCount != expectedCount || status.RollbackCount != 0 {
 				failf("%s made %d truncations and %d rollbacks after a pause of %v, expected %d and 0",
 					primary.name, status.TruncationCount, status.RollbackCount, pause, expectedCount)
 			}
