@@ -69,7 +69,9 @@ func (b fixedBudget) Release()         { b.slots.Release(1) }
 func LimitConnections(listener net.Listener, maxCount int) net.Listener {
 	ctx, cancel := context.WithCancel(context.Background())
 	budget := fixedBudget{semaphore.NewWeighted(int64(maxCount))}
-	return &budgetListener{Listener: listener, budget: budget, ctx: ctx, cancel: cancel}
+	return &budgetListener{
+		Listener: listener, budget: budget, ctx: ctx, cancel: cancel, closeSocket: sync.OnceValue(listener.Close),
+	}
 }
 
 type anonymityKey struct{}
