@@ -178,7 +178,7 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 		}
 	}
 	faults := maps.Clone(randomFaults)
-	avoidsEmbeddedGateways := false
+	var avoidsEmbeddedGateways, needsPriority bool
 	for _, name := range settings.faultNames {
 		if selected, exists := scenarios[name]; exists {
 			faults[name] = selected.inject
@@ -186,6 +186,14 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 			settings.usesVolumes = settings.usesVolumes || selected.needsVolumes
 			settings.usesTLS = settings.usesTLS || selected.needsTLS
 			avoidsEmbeddedGateways = avoidsEmbeddedGateways || selected.avoidsEmbeddedGateways
+			needsPriority = needsPriority || selected.needsPriority
+		}
+	}
+	if needsPriority {
+		if restorePriority, err := raisePriority(); err != nil {
+			log.Printf("other load on this machine can cause a view change: %v", err)
+		} else {
+			defer restorePriority()
 		}
 	}
 	nodes := startCluster(ctx, settings, directory)

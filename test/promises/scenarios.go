@@ -29,6 +29,9 @@ type scenario struct {
 	needsTLS     bool
 	// avoidsEmbeddedGateways connects all clients to the standalone gateways.
 	avoidsEmbeddedGateways bool
+	// needsPriority is for a scenario that forbids a view change. A primary that other processes starve of CPU time
+	// rightly loses its role, so the nodes and their proxies get the highest scheduling priority if permitted.
+	needsPriority bool
 }
 
 const (
@@ -50,9 +53,10 @@ var scenarios = map[string]scenario{
 	"diverged_primary":    {inject: (*injector).rejoinDivergedPrimary, settings: []string{"retention_bytes=32MiB"}},
 	"restart_at_peak":     {inject: (*injector).restartBackupAtPeak, settings: []string{"retention_bytes=32MiB"}},
 	"gateway_cannot_send": {inject: (*injector).cutGatewayOutput},
-	"unreachable_primary": {inject: (*injector).cutGatewaysFromPrimary, avoidsEmbeddedGateways: true},
-	"new_addresses":       {inject: (*injector).changeAddresses},
-	"slow_disks":          {inject: (*injector).throttleDisks, needsVolumes: true},
+	"unreachable_primary": {inject: (*injector).cutGatewaysFromPrimary, avoidsEmbeddedGateways: true,
+		needsPriority: true},
+	"new_addresses": {inject: (*injector).changeAddresses},
+	"slow_disks":    {inject: (*injector).throttleDisks, needsVolumes: true},
 	"stalled_disk": {inject: (*injector).stallPrimaryDisk, needsVolumes: true,
 		settings: []string{"limits.session_idle_timeout=" + sessionTimeout.String()}},
 	"full_disk": {inject: (*injector).fillDisks, needsVolumes: true,
