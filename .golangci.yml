@@ -66,6 +66,7 @@ linters:
             - "!$test"
             - "!${config-path}/test/**"
             - "!${config-path}/internal/simulator/**"
+            - "!${config-path}/internal/testsupport/seccomptest/**"
             - "!${config-path}/packlogtest/**"
             - "!${config-path}/internal/execution/replay/replaytest/**"
           deny:
@@ -73,6 +74,7 @@ linters:
             - pkg: github.com/palomar-seats/packlog/internal/ticketing/referencemodel
             - pkg: github.com/palomar-seats/packlog/internal/execution/replay/replaytest
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/require
+            - pkg: github.com/palomar-seats/packlog/internal/testsupport/seccomptest
             - pkg: github.com/palomar-seats/packlog/internal/simulator
         cores-do-no-io:
           list-mode: lax

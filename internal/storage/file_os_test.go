@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
@@ -17,9 +18,7 @@ import (
 // newUnlistedFileSystem returns a directory on tmpfs, which like FUSE is neither ext4 nor XFS.
 func newUnlistedFileSystem(t *testing.T) *vfs.OSFileSystem {
 	directory, err := os.MkdirTemp(DefaultWatermarkDirectory, "packlog-test-")
-	if err != nil {
-		t.Skipf("no writable tmpfs: %v", err)
-	}
+	require.Prerequisite(t, "a writable tmpfs", err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	fileSystem, err := vfs.NewOSFileSystem(directory)
 	require.NoError(t, err)
@@ -44,7 +43,7 @@ func TestAppendNeedsNoSecondCallOnExt4AndXFS(t *testing.T) {
 	var status unix.Statfs_t
 	require.NoError(t, unix.Statfs(directory, &status))
 	if magic := uint32(status.Type); magic != unix.EXT4_SUPER_MAGIC && magic != unix.XFS_SUPER_MAGIC {
-		t.Skipf("the temporary directory has file system type %#x", magic)
+		require.Prerequisite(t, "a temporary directory on ext4 or XFS", fmt.Errorf("file system type %#x", magic))
 	}
 	fileSystem, err := vfs.NewOSFileSystem(directory)
 	require.NoError(t, err)

@@ -21,10 +21,11 @@ func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
 	storage := openStorage(t, fileSystem, options)
 	defer func() { vfs.CloseFile(storage) }()
 	appender, err := NewAsyncAppender(eventFD)
-	if err != nil || fileSystem.IsBuffered() {
-		t.Skipf("no AIO or no direct I/O: %v", err)
-	}
+	require.Prerequisite(t, "AIO", err)
 	defer appender.Close()
+	if fileSystem.IsBuffered() {
+		require.Prerequisite(t, "direct I/O in the temporary directory", unix.EINVAL)
+	}
 	waitUntil(t, "a spare file is prefilled", storage.Log.shouldSwitchToPrefilledFile)
 
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200)

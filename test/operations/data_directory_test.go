@@ -70,7 +70,7 @@ func TestDataDirectoryOnAnOverlayOverTmpfsIsRefused(t *testing.T) {
 		t.TempDir(), d.getDataDirectory(id))
 	probe := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-c", script)
 	if output, err := probe.CombinedOutput(); err != nil {
-		t.Skipf("an overlay needs a mount namespace: %v: %s", err, output)
+		require.Prerequisite(t, "an overlay in a mount namespace", fmt.Errorf("%w: %s", err, output))
 	}
 	// A replica that accepts the directory fails later, at this limit.
 	shell := d.newShellCommand(id, fmt.Sprint(script, " && ulimit -v ", 16<<20))

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -45,9 +46,7 @@ func (d *deployment) startDev() (stopDev func()) {
 
 func TestDevAnswersOnlyItsOwnUser(t *testing.T) {
 	t.Parallel()
-	if os.Geteuid() != 0 {
-		t.Skip("running a client as another user needs root")
-	}
+	require.RootUser(t)
 	curl := require.FindProgram(t, "curl")
 	d := startDevCluster(t)
 	// Each listener answers an HTTP request of a permitted user, if only with an error frame.
@@ -58,7 +57,7 @@ func TestDevAnswersOnlyItsOwnUser(t *testing.T) {
 		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: userID, Gid: userID}}
 		answer, err := command.Output()
 		if _, hasExited := errors.AsType[*exec.ExitError](err); err != nil && !hasExited {
-			t.Skipf("curl does not start as user %d: %v", userID, err)
+			require.Prerequisite(t, fmt.Sprint("curl as user ", userID), err)
 		}
 		return len(answer) > 0
 	}

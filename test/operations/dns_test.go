@@ -30,13 +30,11 @@ type nameServer struct {
 
 func startNameServer(t *testing.T, records map[string][]string) *nameServer {
 	if output, err := exec.Command("unshare", "--mount", "true").CombinedOutput(); err != nil {
-		t.Skipf("a private /etc/resolv.conf needs a mount namespace: %v: %s", err, output)
+		require.Prerequisite(t, "a mount namespace", fmt.Errorf("%w: %s", err, output))
 	}
 	host := allocateHost()
 	socket, err := net.ListenPacket("udp", host+":53")
-	if err != nil {
-		t.Skip(err)
-	}
+	require.Prerequisite(t, "UDP port 53", err)
 	t.Cleanup(func() { _ = socket.Close() })
 	s := &nameServer{socket: socket, records: records, configurationPath: filepath.Join(t.TempDir(), "resolv.conf")}
 	require.NoError(t, os.WriteFile(s.configurationPath, []byte("nameserver "+host+"\noptions timeout:15\n"), 0o600))

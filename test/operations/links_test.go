@@ -200,9 +200,7 @@ func TestIPv6AddressesWithAnIPv4WildcardListenHost(t *testing.T) {
 		for _, address := range []*string{&node.PeerAddress, &node.ClientAddress, &node.AdminAddress,
 			&node.HTTPAddress} {
 			listener, err := listenOutsideEphemeralRange("::1")
-			if err != nil {
-				t.Skipf("this machine has no IPv6 loopback address: %v", err)
-			}
+			require.Prerequisite(t, "an IPv6 loopback address", err)
 			*address, reservations = listener.Addr().String(), append(reservations, listener)
 		}
 	}

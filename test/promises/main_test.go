@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 var runsScenarios = flag.Bool("scenarios", false,
@@ -126,8 +128,8 @@ func TestScenarios(t *testing.T) {
 	requireScenarios(t)
 	for _, name := range slices.Sorted(maps.Keys(scenarios)) {
 		t.Run(name, func(t *testing.T) {
-			if scenarios[name].needsVolumes && os.Geteuid() != 0 {
-				t.Skip("mounting a file system needs root")
+			if scenarios[name].needsVolumes {
+				require.RootUser(t)
 			}
 			runAndCheck(t, newTestOptions(1, 3, name))
 		})

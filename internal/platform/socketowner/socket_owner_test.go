@@ -12,9 +12,7 @@ func TestOnlyAnOpenSocketOfThisUserIsAccepted(t *testing.T) {
 	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
 		t.Run(address, func(t *testing.T) {
 			listener, err := net.Listen("tcp", address)
-			if err != nil {
-				t.Skip(err)
-			}
+			require.Prerequisite(t, "the address "+address, err)
 			defer listener.Close()
 			connection, err := net.Dial("tcp", listener.Addr().String())
 			require.NoError(t, err)

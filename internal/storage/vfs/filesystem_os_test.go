@@ -27,9 +27,8 @@ func TestFileWithoutWritePermissionIsReadable(t *testing.T) {
 		require.NoError(t, unix.Setfsuid(unprivilegedUserID))
 		defer func() { require.NoError(t, unix.Setfsuid(0)) }()
 	}
-	if _, err := os.ReadDir(directory); err != nil {
-		t.Skipf("the temporary directory is private to root: %v", err)
-	}
+	_, err = os.ReadDir(directory)
+	require.Prerequisite(t, "a temporary directory that is not private to root", err)
 	if actual, err := ReadSyncedFile(fileSystem, "file", nil); err != nil || !bytes.Equal(actual, expected) {
 		t.Fatalf("content %q and error %v, expected %q", actual, err, expected)
 	}

@@ -18,8 +18,8 @@ func NoError(t testing.TB, err error) {
 	}
 }
 
-// Prerequisite takes the error of the check for something installable that the test needs. That error fails the
-// test if the environment variable CI is set, and otherwise skips it.
+// Prerequisite takes the error of the check for a program, privilege or facility that the test needs. That error
+// fails the test if the environment variable CI is set, and otherwise skips it.
 func Prerequisite(t testing.TB, name string, err error) {
 	t.Helper()
 	if err == nil {
@@ -30,6 +30,14 @@ func Prerequisite(t testing.TB, name string, err error) {
 		endTest = t.Fatalf
 	}
 	endTest("the test needs %s: %v", name, err)
+}
+
+// RootUser makes the effective user ID 0 a Prerequisite.
+func RootUser(t testing.TB) {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		Prerequisite(t, "root privileges", os.ErrPermission)
+	}
 }
 
 // FindProgram returns the path of a program that is a Prerequisite.

@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // RefuseSystemCalls makes the system calls with the given numbers return errno in the calling
@@ -23,11 +25,9 @@ func RefuseSystemCalls(t testing.TB, errno unix.Errno, numbers ...uint32) {
 	}
 	filter = append(filter, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW})
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		t.Skipf("PR_SET_NO_NEW_PRIVS is unavailable: %v", err)
-	}
+	require.Prerequisite(t, "PR_SET_NO_NEW_PRIVS", unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
 	_, _, failure := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&program)))
 	if failure != 0 {
-		t.Skipf("seccomp is unavailable: %v", failure)
+		require.Prerequisite(t, "seccomp", failure)
 	}
 }
