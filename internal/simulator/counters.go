@@ -57,7 +57,7 @@ const (
 	CounterSnapshot
 	CounterResumedSnapshot
 	CounterLostOffset
-	CounterUnmodeledRequest
+	CounterRequestUnderEarlierRules
 	counterCount
 )
 
@@ -70,7 +70,7 @@ var counterNames = [counterCount]string{
 	"crash_in_storage_call", "failed_sync", "overlapping_write", "old_disk", "empty_disk", "former_machine",
 	"resumed_old_process", "fenced_old_process", "sealed_start",
 	"detected_damage", "reopen", "archived_prepare", "restore", "trusted_disk", "majority_only",
-	"delivered_change", "snapshot", "resumed_snapshot", "lost_offset", "unmodeled_request",
+	"delivered_change", "snapshot", "resumed_snapshot", "lost_offset", "request_under_earlier_rules",
 }
 
 // String returns the name of the counter in snake case.

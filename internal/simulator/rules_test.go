@@ -106,7 +106,7 @@ func TestUpgradeFromTheFirstRulesUnderFaults(t *testing.T) {
 		if err := s.catchFailure(s.runPhases); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		hasUsedFirstRules = hasUsedFirstRules || s.counters[CounterUnmodeledRequest] > 0
+		hasUsedFirstRules = hasUsedFirstRules || s.counters[CounterRequestUnderEarlierRules] > 0
 	}
 	if !hasUsedFirstRules {
 		t.Fatal("no seed has executed a request under rules version 1")

@@ -68,12 +68,12 @@ func TestFixedSeeds(t *testing.T) {
 	counters := runSeeds(t, "ticketing", 1, fixedSeedCount)
 	t.Logf("%d seeds:\n%s", fixedSeedCount, &counters)
 	for counter, count := range counters {
-		if count == 0 && Counter(counter) != CounterUnmodeledRequest {
+		if count == 0 && Counter(counter) != CounterRequestUnderEarlierRules {
 			t.Errorf("no seed reached %s", Counter(counter))
 		}
 	}
-	if count := counters[CounterUnmodeledRequest]; count > 0 {
-		t.Errorf("%d requests were not compared with the reference model, expected 0", count)
+	if count := counters[CounterRequestUnderEarlierRules]; count > 0 {
+		t.Errorf("%d requests have executed under earlier rules, whose rejections are not modeled; expected 0", count)
 	}
 }
 

@@ -30,10 +30,8 @@ type ticketingWorkload struct {
 	counters  *Counters
 
 	// prepare is the one that is being checked.
-	prepare *wire.PrepareHeader
-	// hasEarlierRules is set once a request has executed under rules that the model does not implement.
-	hasEarlierRules bool
-	eventCount      uint32
+	prepare    *wire.PrepareHeader
+	eventCount uint32
 	// changes[op-1] holds the changes of op.
 	changes [][]inventory.Change
 }
@@ -73,6 +71,7 @@ func (w *ticketingWorkload) ObserveResults(events, results []byte) {
 
 func (w *ticketingWorkload) BeginPrepare(prepare *wire.PrepareHeader) {
 	w.prepare = prepare
+	w.model.SetRulesVersion(prepare.RulesVersion)
 	w.model.SetTime(prepare.Timestamp)
 	w.auditor.BeginPrepare(prepare.Op, prepare.Timestamp, prepare.RulesVersion)
 	switch step := prepare.CalendarStep; step.Cause {
@@ -116,16 +115,8 @@ func (w *ticketingWorkload) computeResults(
 		results[index].Sequence = w.eventCount
 	}
 	w.eventCount += uint32(len(events))
-	w.hasEarlierRules = w.hasEarlierRules || w.prepare.RulesVersion < wire.LatestRulesVersion
-	if w.hasEarlierRules {
-		w.counters[CounterUnmodeledRequest]++
-		return results, nil
+	if w.prepare.RulesVersion < wire.LatestRulesVersion {
+		w.counters[CounterRequestUnderEarlierRules]++
 	}
-	for index, expected := range w.model.Execute(events, isPrivileged) {
-		if results[index] != expected {
-			return nil, fmt.Errorf("the audited result of event %d is %+v, but the model gives %+v",
-				index, results[index], expected)
-		}
-	}
-	return results, nil
+	return results, w.model.CheckRequest(events, results, isPrivileged)
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -69,7 +70,7 @@ func (m *Model) createShow(event reservation.Event) reservation.Status {
 	if slices.Contains(m.deletedShows, event.Show) {
 		return reservation.StatusShowDeleted
 	}
-	show.Incarnation = uint32(len(m.deletedShows))
+	show.Incarnation = m.deletionCount
 	m.shows[event.Show] = show
 	return reservation.StatusOK
 }
@@ -84,18 +85,24 @@ func (m *Model) deleteShow(event reservation.Event) reservation.Status {
 		return reservation.StatusInvalidValue
 	case !exists:
 		return reservation.StatusShowNotFound
-	case show.SaleState == reservation.SaleOpen || show.SaleState == reservation.SalePaused:
+	case (show.SaleState == reservation.SaleOpen || show.SaleState == reservation.SalePaused) &&
+		m.rulesVersion > wire.RulesVersion1:
 		return reservation.StatusSaleNotClosed
 	case event.Value == 0 && m.isShowInUse(event.Show):
 		return reservation.StatusShowInUse
 	}
-	m.deletedShows = append(m.deletedShows, event.Show)
+	if m.deletionCount++; m.rulesVersion > wire.RulesVersion1 {
+		m.deletedShows = append(m.deletedShows, event.Show)
+	}
 	delete(m.shows, event.Show)
 	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool {
-		return t.show == event.Show && t.state == reservation.SeatSold
+		return t.show == event.Show && (t.state == reservation.SeatSold || m.rulesVersion == wire.RulesVersion1)
 	})
 	for _, t := range m.findTickets(func(t *ticket) bool { return t.show == event.Show }) {
 		t.state, t.isDetached = reservation.SeatExpired, true
+		if m.hasEarlierRules() {
+			t.expiresAt = 0 // Only a hold of its reservation retains it.
+		}
 	}
 	m.lostTickets = slices.DeleteFunc(m.lostTickets, func(t ticket) bool { return t.show == event.Show })
 	m.forgetOperations()

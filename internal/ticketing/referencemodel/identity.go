@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -15,6 +16,7 @@ const (
 	lossOther lossKind = iota // A transfer, or the refund of a whole reservation.
 	lossRefund
 	lossExchange
+	lossOfRulesVersion1 // It may be any of the others.
 )
 
 func hasOperationID(event reservation.Event) bool {
@@ -64,12 +66,14 @@ type appliedOperation struct {
 	appliedAt uint32
 	channel   uint8 // Of the reservation.
 	// comparesTimeouts says that its chain has left a hold unconfirmed.
-	comparesTimeouts bool
-	context          map[orderedWrite]int // See getChainContext.
+	comparesTimeouts  bool
+	context           map[orderedWrite]int // See getChainContext.
+	isOfRulesVersion2 bool
 }
 
 func (m *Model) recordOperation(show uint32, event reservation.Event) {
 	applied := appliedOperation{show: show, event: event, appliedAt: m.now, channel: m.eventChannel}
+	applied.isOfRulesVersion2 = m.rulesVersion == wire.RulesVersion2
 	for index, hold := range m.chain {
 		if hold.Operation.IsHold() && !confirmsHold(m.chain[index+1:], hold) {
 			applied.comparesTimeouts = true
@@ -152,9 +156,10 @@ func (m *Model) checkOperationIDs() (int, reservation.Status) {
 			if hasSameIdentity(event, other.event) {
 				context := m.getChainContext(other.comparesTimeouts)
 				isUsed = true
-				isApplied = isApplied || getArguments(event) == getArguments(other.event) &&
-					(m.isPrivileged || other.channel == m.channel) &&
-					(len(context) == 0 || maps.Equal(context, other.context))
+				isApplied = isApplied || m.isTakenForEarlierOperation(event, other) ||
+					getArguments(event) == getArguments(other.event) &&
+						(m.isPrivileged || other.channel == m.channel) &&
+						(len(context) == 0 || maps.Equal(context, other.context))
 			}
 		}
 		if status := m.checkAccess(event); status != reservation.StatusOK &&
@@ -182,7 +187,8 @@ func (m *Model) recognizeEndedSale(event reservation.Event, status reservation.S
 		sold := m.findTickets(func(t *ticket) bool {
 			return t.seatKey == seat && t.reservationID == event.ReservationID && t.state == reservation.SeatSold
 		})
-		return (len(sold) == 0 || hasOtherSale(event, sold)) && !m.hasLostAnySeat(event, seat)
+		return (len(sold) == 0 || hasOtherSale(event, sold)) && !m.hasLostAnySeat(event, seat) &&
+			!m.hasLostUnrecordedSeat(event)
 	}
 	switch operation := event.Operation; {
 	case status == reservation.StatusCustomerMismatch, status == reservation.StatusReservationConflict,
@@ -214,7 +220,7 @@ func (m *Model) followsRefund(event reservation.Event) bool {
 
 func (m *Model) isKnownToBeNew(event reservation.Event) bool {
 	hasDerivedID := event.Operation == reservation.OperationTransfer && eventview.HasDerivedTransferID(&event)
-	return !event.OperationID.IsZero() && !hasDerivedID || m.followsRefund(event)
+	return !event.OperationID.IsZero() && !hasDerivedID || m.followsRefund(event) || m.hasEarlierRules()
 }
 
 func (m *Model) getRefundKind(event reservation.Event) lossKind {
@@ -238,7 +244,7 @@ func (m *Model) hasLostAnySeat(event reservation.Event, seats ...seatKey) bool {
 
 func (m *Model) isAmbiguousConfirmation(event reservation.Event, owned []*ticket) bool {
 	isFirstSale := func(t *ticket) bool {
-		return t.state == reservation.SeatHeld && !m.hasLostAnySeat(event, t.seatKey)
+		return t.state == reservation.SeatHeld && !m.hasLostAnySeat(event, t.seatKey) && !m.hasLostUnrecordedSeat(event)
 	}
 	return containsState(owned, reservation.SeatHeld) && !slices.ContainsFunc(owned, isFirstSale) &&
 		!m.isKnownToBeNew(event)
@@ -246,7 +252,9 @@ func (m *Model) isAmbiguousConfirmation(event reservation.Event, owned []*ticket
 
 func (m *Model) isAmbiguousRefund(event reservation.Event) bool {
 	isFirstRefund := func(seat seatKey) bool {
-		return !m.hasLost(event, func(t ticket) bool { return t.seatKey == seat && t.lostBy == m.getRefundKind(event) })
+		return !m.hasLostUnrecordedSeat(event) && !m.hasLost(event, func(t ticket) bool {
+			return t.seatKey == seat && (t.lostBy == m.getRefundKind(event) || t.lostBy == lossOfRulesVersion1)
+		})
 	}
 	return !slices.ContainsFunc(listSeats(event), isFirstRefund) && !m.isKnownToBeNew(event)
 }
@@ -259,7 +267,7 @@ func (m *Model) isEnded(event reservation.Event, line int) bool {
 	})) == 0
 	isLost := m.hasLostAnySeat(event, listSeats(event)...) ||
 		m.hasLost(event, func(t ticket) bool { return isEmpty || line != noLine && t.line == line })
-	return isLost && !m.followsRefund(event)
+	return isLost && !m.followsRefund(event) && !m.hasEarlierRules()
 }
 
 // listAvoidedSeats returns the seats of its section that a best available hold of line avoids.

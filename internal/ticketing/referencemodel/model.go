@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -53,6 +54,7 @@ type ticket struct {
 	channel                uint8
 	hasDefaultTimeout      bool
 	isDetached             bool // Its show is deleted.
+	isOfRulesVersion1      bool // Those rules have executed its hold.
 }
 
 // transferKey is the transfer of one seat.
@@ -73,7 +75,8 @@ type state struct {
 	lostTickets   []ticket               // Refunded or transferred, as they were before.
 	transfers     map[transferKey]uint32 // The seat's index in the target.
 	operations    []appliedOperation
-	deletedShows  []uint32
+	deletedShows  []uint32 // Without those of wire.RulesVersion1, whose IDs can be used again.
+	deletionCount uint32
 }
 
 func (s state) clone() state {
@@ -82,6 +85,7 @@ func (s state) clone() state {
 		maps.Clone(s.shows), maps.Clone(s.sections), slices.Clone(s.tickets), maps.Clone(s.isBlocked),
 		maps.Clone(s.hasGapBefore), maps.Clone(s.sectionLabels), maps.Clone(s.seatLabels),
 		slices.Clone(s.lostTickets), maps.Clone(s.transfers), slices.Clone(s.operations), slices.Clone(s.deletedShows),
+		s.deletionCount,
 	}
 }
 
@@ -102,12 +106,19 @@ type Model struct {
 	// chainTickets has each ticket that has existed before an event of the current chain.
 	chainTickets []ticket
 	isPrivileged bool
+
+	rulesVersion wire.RulesVersion
+	// reportedResults are the machine's results of the current chain during CheckRequest, and otherwise nil.
+	reportedResults []reservation.Result
+	// hasUnidentifiedOrder has the reservations to which isRejectedAsEarlierOrder applies.
+	hasUnidentifiedOrder map[reservation.ID]bool
 }
 
 // New returns an empty inventory that remembers an expired hold for expiredRetentionSeconds.
 func New(expiredRetentionSeconds int) *Model {
 	return &Model{
 		retentionSeconds: uint32(expiredRetentionSeconds),
+		rulesVersion:     wire.LatestRulesVersion, hasUnidentifiedOrder: map[reservation.ID]bool{},
 		state: state{
 			classState: newClassState(),
 			shows:      map[uint32]reservation.Show{}, sections: map[sectionKey]section{},
@@ -154,18 +165,25 @@ func (m *Model) forgetExpiredTickets() {
 func (m *Model) Execute(events []reservation.Event, isPrivileged bool) []reservation.Result {
 	var results []reservation.Result
 	m.isPrivileged = isPrivileged
-	chainStart := 0
-	for index, event := range events {
-		if event.Flags&reservation.FlagLinked == 0 || index == len(events)-1 {
-			results = append(results, m.executeChain(events[chainStart:index+1])...)
-			chainStart = index + 1
-		}
+	for _, chain := range splitChains(events) {
+		results = append(results, m.executeChain(chain)...)
 	}
 	for index := range results {
 		results[index].Sequence = m.eventCount
 	}
 	m.eventCount += uint32(len(events))
 	return results
+}
+
+func splitChains(events []reservation.Event) (chains [][]reservation.Event) {
+	chainStart := 0
+	for index, event := range events {
+		if event.Flags&reservation.FlagLinked == 0 || index == len(events)-1 {
+			chains = append(chains, events[chainStart:index+1])
+			chainStart = index + 1
+		}
+	}
+	return chains
 }
 
 // executeChain applies all of the events or none. An unlinked event is a chain of one.
@@ -177,12 +195,16 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 	}
 	before := m.state
 	m.chain, m.chainTickets = chain, nil
-	if index, status := m.checkOperationIDs(); status != reservation.StatusOK {
+	if index, status := m.checkOperationIDs(); status != reservation.StatusOK && !m.hasEarlierRules() {
 		rejections[index].Status = status
 		return rejections
 	}
 	if len(chain) > 1 {
 		before = m.clone()
+	}
+	executeEvent := m.executeEvent
+	if m.hasEarlierRules() {
+		executeEvent = m.followEarlierEvent
 	}
 	var results []reservation.Result
 	for index, event := range chain {
@@ -191,7 +213,7 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 				m.chainTickets = append(m.chainTickets, *t)
 			}
 		}
-		result := m.executeEvent(event)
+		result := executeEvent(event)
 		if !result.Status.IsSuccess() {
 			m.state = before
 			rejections[index] = result

@@ -92,14 +92,14 @@ func (m *Model) updateOrder(event reservation.Event, tickets []*ticket) reservat
 			m.recordOrderIdentity(event, tickets)
 		}
 		return status
-	case wasApplied && !m.isKnownToBeNew(event):
+	case wasApplied && !m.isKnownToBeNew(event), m.isRejectedAsEarlierOrder(event):
 		return reservation.StatusOperationIDRequired
 	case hasOperationID(event), !wasApplied && event.Operation != reservation.OperationReleaseReservation:
 		m.recordOrderIdentity(event, tickets)
 	}
 	for _, t := range tickets {
 		if event.Operation == reservation.OperationRefundReservation {
-			m.lostTickets = append(m.lostTickets, *t)
+			m.recordLoss(*t, lossOther)
 		}
 		t.state, t.expiresAt = state, 0
 		t.replaceUserData(event)

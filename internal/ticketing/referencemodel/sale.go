@@ -3,6 +3,7 @@ package referencemodel
 import (
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -192,8 +193,7 @@ func (m *Model) freeTickets(event reservation.Event, owned []*ticket) reservatio
 	}
 	for _, t := range owned {
 		if t.state == reservation.SeatSold {
-			t.lostBy = m.getRefundKind(event)
-			m.lostTickets = append(m.lostTickets, *t)
+			m.recordLoss(*t, m.getRefundKind(event))
 		}
 	}
 	m.deleteTickets(event, event.ReservationID)
@@ -238,7 +238,7 @@ func (m *Model) checkRecipient(event reservation.Event, id reservation.ID, added
 	})
 	limit := int(m.shows[event.Show].CustomerLimit)
 	switch {
-	case existing != nil && existing.customerID != event.CustomerID:
+	case existing != nil && existing.customerID != event.CustomerID && !m.hasEarlierRules():
 		return reservation.StatusCustomerMismatch
 	case len(kept)+len(seats) > reservation.MaxReservationSeatCount:
 		return reservation.StatusReservationFull
@@ -303,7 +303,7 @@ func (m *Model) answerRepeatedHold(event reservation.Event, owned []*ticket) res
 	switch {
 	case first.customerID != event.CustomerID:
 		return newResult(reservation.StatusCustomerMismatch)
-	case !isWhole || isDifferent:
+	case !isWhole || isDifferent || m.isTakenForPartOfAHold(first, last):
 		return newResult(reservation.StatusReservationConflict)
 	}
 	return describeTickets(reservation.StatusRepeated, first, event.Quantity)
@@ -338,6 +338,7 @@ func (m *Model) createHolds(event reservation.Event, line int) reservation.Resul
 			userData: event.UserData, heldAt: m.nowCeiling, expiresAt: m.computeExpiry(event), line: line,
 			holdSeat: event.Seat, holdQuantity: uint32(event.Quantity), holdUserData: event.UserData,
 			class: m.getTicketClass(event, seat), isCounted: m.shows[event.Show].CustomerLimit != 0, channel: channel,
+			isOfRulesVersion1: m.rulesVersion == wire.RulesVersion1,
 		})
 	}
 	return describeTickets(reservation.StatusOK, &m.tickets[len(m.tickets)-int(event.Quantity)], event.Quantity)
@@ -362,6 +363,8 @@ func (m *Model) holdBestAvailable(event reservation.Event) reservation.Result {
 		return newResult(reservation.StatusInvalidTimeout)
 	case status != reservation.StatusOK:
 		return newResult(status)
+	case m.hasEarlierRules():
+		return m.holdReportedSeats(event, line)
 	}
 	var isFound bool
 	event.Seat, isFound = m.findAdjacentSeats(event, nil)

@@ -89,6 +89,7 @@ func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 		copied := *t
 		copied.reservationID, copied.customerID = event.TargetReservationID, event.CustomerID
 		copied.seat, copied.line, copied.holdQuantity = renumbered.Seat+uint32(offset), noLine, 0
+		copied.isOfRulesVersion1 = false
 		copied.replaceUserData(event)
 		copied.transfer = transferKey{t.seatKey, event.ReservationID, event.TargetReservationID}
 		copied.channel = m.findChannel(event.TargetReservationID, t.channel)
@@ -97,7 +98,7 @@ func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 		if scope := m.limitScopes[event.Show]; scope.CountsTransfers && addedCount != 0 {
 			m.countedTransfers = append(m.countedTransfers, countedTransfer{*t, scope.Group})
 		}
-		m.lostTickets = append(m.lostTickets, *t)
+		m.recordLoss(*t, lossOther)
 		m.transfers[copied.transfer] = copied.seat
 	}
 	m.deleteTickets(event, event.ReservationID)
