@@ -47,9 +47,6 @@ func (l *Loop) GetInputHorizon() time.Duration {
 	return l.poller.lastPollTime
 }
 
-// HasUnreadInput reports whether the last poll has left input for a later iteration.
-func (l *Loop) HasUnreadInput() bool { return l.poller.isSaturated }
-
 // observePoll follows a poll that returned at now and has waited for events for waitDuration.
 func (m *delayMeter) observePoll(
 	now, waitDuration time.Duration, wasInputDrained bool, previousPollTime time.Duration,

@@ -99,13 +99,8 @@ func (s *stream) scheduleRequests() {
 		run.initialRequestCount--
 		s.clients[run.initialRequestCount%len(s.clients)].scheduleRequest(run.phaseStart)
 	}
-	// Replies and arrivals are handled in the order of their times. Otherwise a saturated stream would leave replies
-	// unread for over a second, which no real client does (journal/421-stalls.md).
-	dueTime := s.now
-	if s.loop.HasUnreadInput() {
-		dueTime = s.loop.GetInputHorizon()
-	}
-	for ; budget > 0 && run.requests.next <= dueTime; budget-- {
+	// Arrivals do not wait for unread replies, which would reduce the burst after a stall.
+	for ; budget > 0 && run.requests.next <= s.now; budget-- {
 		s.takeNextSender().scheduleRequest(run.requests.next)
 		run.requests.advance()
 	}
