@@ -1,7 +1,7 @@
 # 967: No model checked the state of earlier rules
 
 A model-written audit found that the simulator stops comparing with the reference model after one request under earlier rules.
-That remains, because the model has only the latest rules.
+[Entry 1380](1380-model-follows-earlier-rules.md) ends that.
 
 `TestUpgradedMachineMatchesModel` covers a part. It creates a venue, holds and sales under rules version 1 or 2, upgrades, and compares 200
 random requests with the model. It avoids two intended differences: the operation tombstones of version 2, and the whole

@@ -9,7 +9,8 @@ still waits for the reader and tears no line. A pipe is reopened through `/proc`
 
 **Cost.** A trace loses what the reader's buffer does not take. A socket, or a pipe of another user, cannot be reopened, so other
 writers of the same description got `EAGAIN` while it was full, until [entry 977](977-nonblocking-socket-lost-output.md).
-A file on a stalled disk and a suspended terminal still block the exit.
+A file on a stalled disk and a suspended terminal still block the exit. `TestKnownBugCrashTraceToASuspendedTerminalBlocks` shows
+the second with a real crash. Reopening the terminal like a pipe ends that wait, but by reading it would truncate traces for a working one.
 
 **Test.** `TestCrashWithABlockedStandardErrorExits` aborts a real gateway. Without the fix it hung with a pipe and with a socket.
 `TestCrashTraceReachesTheReaderOfStandardError` and `TestNonblockingPipeLosesNoBytesAndKeepsTheModeOfOtherWriters` check that a

@@ -22,7 +22,7 @@ func newHarnessBeforeUpgrade(t *testing.T, limits Limits, version wire.RulesVers
 	return h
 }
 
-// executeUnderEarlierRules gives event to the reference model, which has only the latest rules, if it succeeds.
+// executeUnderEarlierRules gives event to the reference model, which applies the latest rules, if it succeeds.
 func (h *harness) executeUnderEarlierRules(event reservation.Event) reservation.Result {
 	event.Flags &^= reservation.FlagLinked
 	// The model has no operation tombstones of wire.RulesVersion2; see matchesFullIdentity and outlastsItsShow.
