@@ -21,11 +21,11 @@ func TestPendingTrustIsReportedAndTakesEffectWhenRepeated(t *testing.T) {
 	d.startNode(emptyID)
 	d.startNode(survivorID)
 	d.waitForStatusText(exitCodeUnavailable, "the disk has no history")
-	trustDisk := func(id config.NodeID) string {
-		return d.runCommand(0, "recover", "--trust-disk", "--index", strconv.Itoa(id.Index))
+	trustDisk := func(exitCode int, id config.NodeID) string {
+		return d.runCommand(exitCode, "recover", "--trust-disk", "--index", strconv.Itoa(id.Index))
 	}
-	requireText(t, trustDisk(emptyID), "the trust has no effect yet")
-	requireText(t, trustDisk(survivorID), "now trusts its disk")
-	requireText(t, trustDisk(emptyID), "now trusts its disk")
+	requireText(t, trustDisk(3, emptyID), "the trust has no effect yet")
+	requireText(t, trustDisk(0, survivorID), "now trusts its disk")
+	requireText(t, trustDisk(0, emptyID), "now trusts its disk")
 	d.waitForPrimary()
 }

@@ -25,5 +25,5 @@ func TestTrustInAnEmptyDiskNeedsASurvivorAndReportsTheNewHistory(t *testing.T) {
 
 	d.startNode(survivorID)
 	d.waitForStatusText(exitCodeUnavailable, "the disk has no history")
-	requireText(t, d.runCommand(0, arguments...), "a new history begins")
+	requireText(t, d.runCommand(3, arguments...), "a new history begins")
 }

@@ -50,13 +50,13 @@ func (m *generationModel) clearDeadFields(s *modelState) {
 // a faulty one cannot be trusted before its next verification.
 func (m *generationModel) clearDeadTrustFields(s *modelState, index int) {
 	owner := &s.replicas[index]
-	canBeTrusted := s.remainingFaultCount > 0 && !owner.isFaulty
+	canBeTrusted := s.remainingFaultCount > 0 && (!owner.isFaulty || owner.isEmpty)
 	owner.former.trustBase = modelTrustBase{}
 	if !canBeTrusted {
 		owner.active.trustBase = modelTrustBase{}
 	}
 	if s.remainingFaultCount == 0 {
-		owner.active.isTrustPending = false
+		owner.active.isTrustPending, owner.isEmpty = false, false
 	}
 	for peer := range m.replicaCount {
 		if role := &s.replicas[peer].formerRelations[index].role; *role == roleVouchedReply {

@@ -331,7 +331,7 @@ func (m *generationModel) visitFaults(state modelState, index int, visit func(mo
 func (m *generationModel) visitTrust(state *modelState, index int, visit func(modelState, modelFaultKind)) {
 	s := *state
 	replica := &s.replicas[index]
-	if replica.isFaulty {
+	if replica.isFaulty && !replica.isEmpty {
 		return
 	}
 	if !replica.former.isSuperseded {
@@ -339,6 +339,9 @@ func (m *generationModel) visitTrust(state *modelState, index int, visit func(mo
 	}
 	if replica.active.status == modelRecovering || replica.active.status == modelUnsealing {
 		visit(m.trustClaim(s, index), faultTrust)
+	}
+	if replica.isEmpty {
+		return // It has no verified generation to which a claim could be adjacent.
 	}
 	// After a reboot no peer has reported a generation, so the process replaces any unfinished claim.
 	base := replica.active.getTrustBase(index)
@@ -358,15 +361,20 @@ func (m *generationModel) visitTrust(state *modelState, index int, visit func(mo
 
 // trustClaim returns the state after a TrustDisk that keeps the claim of the process at index.
 func (m *generationModel) trustClaim(s modelState, index int) modelState {
-	count := 1
+	count, absentCount := 1, -1
 	for peer := range m.replicaCount {
 		role := s.replicas[peer].relations[index].role
+		if role <= rolePolled {
+			absentCount++
+		}
 		if role >= roleVouchedReply || role == roleUnverifiedReply && m.trustCountsAnyReply {
 			count++
 		}
 	}
 	active := &s.replicas[index].active
-	if count < m.getMajority() && !m.trustsUnrecordedClaim {
+	// With mayHaveLostCommits the process would begin a successor history, in which no earlier process counts.
+	beginsHistory := s.replicas[index].isEmpty && 1+absentCount >= m.getMajority() && !m.emptyDiskKeepsHistory
+	if count < m.getMajority() && !m.trustsUnrecordedClaim || beginsHistory {
 		active.isTrustPending = true
 		return s
 	}
@@ -386,7 +394,7 @@ func (m *generationModel) visitMoves(state *modelState, index int, visit func(mo
 			s.copyToFormerMachine(index)
 		}
 		if kind == faultMoveEmpty {
-			replica.active, replica.isFaulty = modelProcess{}, true
+			replica.active, replica.isFaulty, replica.isEmpty = modelProcess{}, true, m.trustsEmptyDisks
 		}
 		s.restartProcess(index, false)
 		visit(s, kind)
@@ -394,7 +402,7 @@ func (m *generationModel) visitMoves(state *modelState, index int, visit func(mo
 	s = *state
 	if replica.former.status != modelAbsent {
 		s.swapProcesses(index)
-		replica.isFaulty = true
+		replica.isFaulty, replica.isEmpty = true, false
 		visit(s, faultResume)
 		s.restartProcess(index, true)
 		visit(s, faultReturn)

@@ -79,6 +79,8 @@ type modelReplica struct {
 	// former is paused on another machine. It can resume, or be restarted there.
 	active, former modelProcess
 	isFaulty       bool
+	// isEmpty says that the active process began with an empty disk. It needs generationModel.trustsEmptyDisks.
+	isEmpty bool
 	// recoveredGeneration is the claim of the latest recovery. It stays 0 unless the model needsPrimaryReply.
 	recoveredGeneration uint8
 	// relations[i] and formerRelations[i] are what this replica is to the processes of replica i.
@@ -105,6 +107,8 @@ type generationModel struct {
 	checksOnlyStarts bool
 	// checksTrustedStarts extends violationStart to a trusted process that was paused while it counted peers.
 	checksTrustedStarts bool
+	// trustsEmptyDisks extends faultTrust to an empty disk that stays in its history.
+	trustsEmptyDisks bool
 
 	modelWeakenings
 }
@@ -114,7 +118,7 @@ type modelWeakenings struct {
 	isOneConfirmationShort, countsSupersededPeers, pollsAllPeers, staysVerifiedIfSuperseded bool
 	acceptsAnyWitness, acceptsUnverifiedWitness, ignoresPreviousGeneration                  bool
 	keepsWatermarkAtSeal, countsSealWithoutWitnesses, defersNoWatermark                     bool
-	trustsUnrecordedClaim, trustCountsAnyReply                                              bool
+	trustsUnrecordedClaim, trustCountsAnyReply, emptyDiskKeepsHistory                       bool
 }
 
 func (m *generationModel) getMajority() int { return m.replicaCount/2 + 1 }
@@ -209,6 +213,7 @@ func (s *modelState) verifyProcess(index int, isRecovery bool) string {
 	active.status, active.sealedGeneration, active.overlappingGeneration = modelVerified, 0, 0
 	active.isSuperseded, replica.isFaulty, active.laterPrimaryMask = isEarlier, isEarlier, 0
 	active.trustBase, active.isTrustPending = modelTrustBase{}, false
+	replica.isEmpty = false
 	s.resetRelations(index)
 	return ""
 }

@@ -2,6 +2,7 @@ package vsr
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
@@ -44,6 +45,46 @@ func (m *generationModel) expectViolation(t *testing.T, expected string) {
 		violation = errors.New(text)
 	default:
 		t.Fatalf("the search reports %q, expected %q", text, expected)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestGenerationModelWithTrustInEmptyDisks(t *testing.T) {
+	for _, bounds := range [][3]int{{3, 4, 2}, {4, 3, 3}, {5, 4, 1}} {
+		model := generationModel{replicaCount: bounds[0], faultCount: bounds[1], disturbedCount: bounds[2]}
+		model.trustsEmptyDisks = true
+		model.requireNoViolation(t)
+	}
+	model := generationModel{
+		replicaCount: 5, faultCount: 4, disturbedCount: 2, sequentialFaultCount: 2, trustsEmptyDisks: true,
+		faults: []modelFault{{faultMove, 0}, {faultMoveEmpty, 1}, {faultResume, 0}, {faultTrust, 1}},
+	}
+	model.requireNoViolation(t)
+	model.emptyDiskKeepsHistory = true
+	if violation, _ := model.findViolation(); violation != violationMajority {
+		t.Errorf("the result with emptyDiskKeepsHistory is %q, expected %q", violation, violationMajority)
+	}
+}
+
+// The model finds this trace with six replicas. Replicas 4 and 5 miss the replacement of replica 2.
+func TestKnownBugTrustedEmptyDiskServesWithAResumedProcess(t *testing.T) {
+	c := newTestCluster(t, 6)
+	historyID, lagging := c.nodes[0].GetHistoryID(), slices.Clone(c.nodes[4:])
+	c.nodes[4], c.nodes[5] = &testNode{}, &testNode{}
+	paused := c.replacePausedNode(2)
+	acknowledged := c.commitAndForget()
+	c.nodes[1].kill()
+	c.nodes[3].kill()
+	c.nodes[2], c.nodes[4], c.nodes[5] = paused, lagging[0], lagging[1]
+	for _, node := range c.nodes {
+		node.isDiverged = true
+	}
+	c.nodes[0].reboot(testDisk{})
+	c.advance(500)
+	c.nodes[0].runTrustCommand()
+	violation := c.findLostOp(acknowledged)
+	if c.nodes[0].GetHistoryID() != historyID {
+		violation = nil
 	}
 	knownbug.ExpectFailure(t, violation)
 }

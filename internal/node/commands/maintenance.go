@@ -18,6 +18,9 @@ const maintenanceTimeout = 15 * time.Second
 // gatewayRestartTimeout bounds the wait of the recover command for the gateways of a new history.
 const gatewayRestartTimeout = 5 * time.Second
 
+// exitCodeTrustPending says that recover --trust-disk has verified nothing and must be repeated.
+const exitCodeTrustPending ExitCodeError = 3
+
 func newTransferPrimaryCommand() *cobra.Command {
 	return newAdminCommand(&cobra.Command{
 		Use:   "transfer-primary",
@@ -47,7 +50,7 @@ disk is not an old copy. If those peers are gone for good, the cluster stays
 unavailable. This command makes one running replica trust its own disk. Repeat
 it for one replica after another until 'packlog status' no longer says
 unavailable, which can take a majority of them. If it reports that the trust
-has no effect yet, repeat it for that replica after the others.
+has no effect yet, it exits with 3: repeat it for that replica after the others.
 
 Use it only if that disk was never restored from a snapshot, replaced or erased,
 the replica has not run on another machine since it last used that disk, and the
@@ -75,6 +78,11 @@ requests. The command refuses while the cluster has a majority.`,
 			fmt.Fprintln(output, "A majority of the disks is lost or absent. Unless they return first, "+
 				"a new history begins and the gateways restart. "+
 				"Then take a backup, and restart the consumers without their saved offsets.")
+		}
+		if result.IsPending {
+			return exitCodeTrustPending
+		}
+		if result.BeginsHistory {
 			client.WaitUntilHealthy(ctx, gatewayRestartTimeout)
 		}
 		return nil
