@@ -2,11 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
+
+// ErrSnapshotUnsupported means that a node of release 2c04144 has refused the cursor of a list's snapshot.
+var ErrSnapshotUnsupported = errors.New("the node has no snapshots of lists")
 
 // GetSeatMap reads the state of every seat of a show. It may lack the writes of the last SeatMap.MaxStalenessMs.
 func (c *HTTPClient) GetSeatMap(ctx context.Context, show uint32) (*reservation.SeatMap, error) {
@@ -29,8 +34,8 @@ func (c *HTTPClient) GetLayout(ctx context.Context, show uint32) (*reservation.L
 	return fetchJSON[reservation.Layout](ctx, c, fmt.Sprintf("/v1/shows/%d/layout", show))
 }
 
-// ListReservations reads up to limit reservations with their tickets in a show. cursor is empty or a
-// Page.NextCursor. It needs the consumer or admin role.
+// ListReservations reads up to limit reservations with their tickets in a show. cursor is empty,
+// reservation.SnapshotCursor or a Page.NextCursor. It needs the consumer or admin role.
 func (c *HTTPClient) ListReservations(
 	ctx context.Context, show uint32, cursor string, limit int,
 ) (*reservation.Page, error) {
@@ -46,5 +51,10 @@ func (c *HTTPClient) ListTickets(
 
 func (c *HTTPClient) fetchPage(ctx context.Context, path, cursor string, limit int) (*reservation.Page, error) {
 	path = fmt.Sprintf("%s?cursor=%s&limit=%d", path, url.QueryEscape(cursor), limit)
-	return fetchJSON[reservation.Page](ctx, c, path)
+	page, err := fetchJSON[reservation.Page](ctx, c, path)
+	if err != nil && strings.HasPrefix(cursor, reservation.SnapshotCursor) &&
+		strings.Contains(err.Error(), fmt.Sprintf("cursor is %q, expected an integer", cursor)) {
+		err = fmt.Errorf("%w: %w", ErrSnapshotUnsupported, err)
+	}
+	return page, err
 }

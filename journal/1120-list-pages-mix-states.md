@@ -15,14 +15,11 @@ state read.
 **Tests.** `TestReservationPageIsReadFromOneState`, `TestShowPageIsReadFromOneState` and `TestListOfShowsIsReadFromOneState` failed
 before the fix. On real processes, the original cases had no wrong answer in 577 and 330 responses.
 
-**Joined pages.** A transfer between two pages omitted or repeated its seat in `packlog list` and the TypeScript iterators. Each replica
-now keeps, in memory only, the latest transfer per show and customer, in 1,024 buckets each. Pages report it, and those clients start
-again. `TestListRepeatsAfterATransferBetweenTwoPages` failed without the versions; this case was not rerun on real processes. As a cost,
-the iterators hold the whole list, and a list fails if transfers interrupt 16 attempts. Other writes cause no repetition, since a list
-would then never end during a sale. So a seat that is released and held again between two pages can still appear in both.
+**Joined pages.** A transfer between two pages omitted or repeated its seat in `packlog list` and the TypeScript iterators. They now
+read a snapshot ([1251](1251-list-fails-during-steady-transfers.md)).
 
 ## Why it stays open
 
-A caller that reads the pages itself and ignores `transfer_version` still misses the seat
-(`TestKnownBugTransferBetweenTwoPagesOmitsASeat`). Page 1 returns reservation A, and a transfer from B to A is then acknowledged.
-Page 2 must reflect that write, so B lacks the seat, and it must not list A again. No page keeps both promises and has the seat.
+A caller that starts with the empty cursor still misses the seat (`TestKnownBugTransferBetweenTwoPagesOmitsASeat`), and no fix is
+possible. Page 1 returns reservation A, and a transfer from B to A is then acknowledged. Page 2 must reflect that write, so B lacks
+the seat, and it must not list A again. No page keeps both promises and has the seat.

@@ -9,22 +9,17 @@ client histories. A show with one moving ticket had 0 or 2, and most pages of se
 replica's state after a logged lookup. While only replicas of 2c04144 answer, a large read stays as it was.
 
 `packlog lookup` reads a large show over HTTP if it has a cluster file. Otherwise, and for `--all-seats`, it repeats its
-requests until their `Sequence` values show that nothing ran between them, or until 32 reads agree. The second condition
-is no proof: it accepts changes that are undone in step with 32 reads.
+requests until their `Sequence` values show that nothing ran between them, or until 32 reads agree. Each read has a new
+random order. If no state had the results, then at each position of a read at least one lookup would differ from them. At most half of
+all orders avoid those lookups, so 31 further reads agree with a probability of at most 2^-31.
 
-**Failed attempt.** Only the first condition. With 100,000 requests/s for other shows, it never held for 300 sections or
-30,000 seats with classes, because a gateway limits what one connection has in flight.
+**Failed attempts.** Reads in one order accepted changes that were undone in step with them. The first condition alone never held for
+300 sections or 30,000 seats with classes, beside 100,000 requests/s for other shows: a gateway limits what one connection has in flight.
 
 **Cost.** Up to three more commits per read. A large read needs a replica's admin address, and shares the slots of the
 lists. Without HTTP, the command fails for a large show during its sale.
 
 **Test.** `TestShowIsReadFromOneState`, `TestSeatPageIsReadFromOneState`, and for the command
-`TestLargeLookupShowsAMovingHoldOnce` and `TestLargeLookupShowsNoPartOfAnExpiry`.
+`TestLargeLookupShowsAMovingHoldOnce`, `TestLargeLookupRefusesChangesThatRepeatWithEachRead` and `TestLargeLookupShowsNoPartOfAnExpiry`.
 Reruns on real processes found no wrong answer in 1,709 reads of a
 show and as many pages.
-
-## Why it stays open
-
-`TestKnownBugLargeLookupAcceptsChangesThatRepeatWithEachRead` moves a hold before each request, and the command prints it twice.
-On real processes, 150 lookups beside a moving hold were all right. A fix that is left to try is to read every large result over
-HTTP, and otherwise to accept only the first condition.

@@ -2,16 +2,15 @@ package reservation
 
 import "time"
 
+// SnapshotCursor is the cursor of the first page of a list whose pages all show one state. With the empty cursor, each
+// page shows the state at its own request.
+const SnapshotCursor = "snapshot"
+
 // Page is a part of a list of reservations.
 type Page struct {
 	Reservations []ListedReservation `json:"reservations"`
 	// NextCursor is where the next page starts. It is empty on the last page.
 	NextCursor string `json:"next_cursor,omitempty"`
-	// Version identifies the state of a first page that has a NextCursor.
-	Version uint64 `json:"version,omitempty"`
-	// TransferVersion of a later page exceeds that Version if a seat may have moved between reservations since. The
-	// pages may then omit or repeat that seat, so start again.
-	TransferVersion uint64 `json:"transfer_version,omitempty"`
 }
 
 // ListedReservation is a reservation with the held and sold tickets that a list selects, oldest first.

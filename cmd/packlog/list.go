@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-const maxListAttemptCount = 16
+const maxListAttemptCount = 3
 
 func init() { registerCommand(groupUse, newListCommand) }
 
@@ -87,26 +88,25 @@ func newListTicketsCommand() *cobra.Command {
 	})
 }
 
-// joinPages returns all pages of a list as one. It starts again after a transfer between two pages.
+// joinPages returns all pages of a list's snapshot as one. It starts again if a later page fails, as it does when the
+// replica with the snapshot stops.
 func joinPages(readPage func(cursor string) (*reservation.Page, error)) (*reservation.Page, error) {
-	for range maxListAttemptCount {
-		page, err := readPage("")
-		if err != nil {
-			return nil, err
-		}
-		all, version := &reservation.Page{Reservations: page.Reservations}, page.Version
-		for page.TransferVersion <= version || version == 0 { // A node of release 2c04144 reports no version.
-			if page.NextCursor == "" {
+	firstCursor := reservation.SnapshotCursor
+	for attemptCount := 1; ; attemptCount++ {
+		page, err := readPage(firstCursor)
+		all, hasFirstPage := &reservation.Page{Reservations: []reservation.ListedReservation{}}, err == nil
+		for ; err == nil; page, err = readPage(page.NextCursor) {
+			if all.Reservations = append(all.Reservations, page.Reservations...); page.NextCursor == "" {
 				return all, nil
 			}
-			if page, err = readPage(page.NextCursor); err != nil {
-				return nil, err
-			}
-			all.Reservations = append(all.Reservations, page.Reservations...)
+		}
+		switch {
+		case errors.Is(err, client.ErrSnapshotUnsupported) && firstCursor != "":
+			firstCursor = ""
+		case !hasFirstPage || attemptCount >= maxListAttemptCount:
+			return nil, err
 		}
 	}
-	return nil, fmt.Errorf("seats were transferred during each of %d attempts to read the list; repeat the command, "+
-		"or use 'packlog tail --from snapshot'", maxListAttemptCount)
 }
 
 // printPages prints all pages of a list as one.

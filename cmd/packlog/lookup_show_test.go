@@ -117,3 +117,14 @@ func TestLargeLookupShowsNoPartOfAnExpiry(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeLookupRefusesChangesThatRepeatWithEachRead(t *testing.T) {
+	show, lookup, id := newLargeShow(t), largeLookups[0], reservation.ID{1}
+	output, err := show.runLookup(t, lookup.arguments+" --timeout 1s", func(requestCount int) {
+		show.applyEvents(reservation.NewRelease(lookup.seats[requestCount%2], id),
+			reservation.NewHold(lookup.seats[1-requestCount%2], id, id, 0))
+	})
+	if holdCount := strings.Count(output, lookup.holdText); err == nil && holdCount != 1 {
+		t.Errorf("lookup has printed %d holds, expected 1 or an error", holdCount)
+	}
+}

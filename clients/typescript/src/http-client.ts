@@ -1,5 +1,5 @@
 import { loadSettings } from './config.js';
-import { NotAppliedError } from './errors.js';
+import { PacklogError } from './errors.js';
 import { HttpTransport } from './http-transport.js';
 import { encodeImportQuery, type ImportParameters, type ImportResult, postManifest } from './manifest-import.js';
 import { decodeSeatMap, type Layout, type SeatMap, type SeatMapBody } from './seat-map.js';
@@ -9,13 +9,11 @@ import type { ClientConfig, Id, RequestOptions, SeatState } from './types.js';
 export type { ImportParameters, ImportResult };
 
 const PAGE_SIZE = 1000;
-const MAX_LIST_ATTEMPT_COUNT = 16;
+const MAX_LIST_ATTEMPT_COUNT = 3;
 
 interface PageBody {
   reservations: ListedReservation[];
   next_cursor?: string;
-  version?: number;
-  transfer_version?: number;
 }
 
 /** A held or sold seat of a listed reservation. */
@@ -103,24 +101,27 @@ export class HttpClient {
     this.#transport.close();
   }
 
-  /** Reads all pages before it yields, and starts again after a transfer between two pages. */
+  /** Reads all pages of a snapshot before it yields, because it starts again if a later page fails. */
   async *#readPages(path: string, options: RequestOptions | undefined): AsyncGenerator<ListedReservation> {
-    const readPage = async (cursor: string): Promise<PageBody> =>
-      (await this.#transport.fetchJson(`${path}?limit=${PAGE_SIZE}&cursor=${cursor}`, options)) as PageBody;
-    for (let attempt = 0; attempt < MAX_LIST_ATTEMPT_COUNT; attempt++) {
-      let page = await readPage('');
-      const { reservations, version = Infinity } = page; // A node of release 2c04144 reports no version.
-      while ((page.transfer_version ?? 0) <= version) {
-        if (page.next_cursor === undefined) {
-          yield* reservations;
-          return;
+    let firstCursor = 'snapshot';
+    for (let attemptCount = 1; ; attemptCount++) {
+      const pages: ListedReservation[][] = [];
+      try {
+        for (let cursor: string | undefined = firstCursor; cursor !== undefined;) {
+          const query = `?limit=${PAGE_SIZE}&cursor=${cursor}`;
+          const page = (await this.#transport.fetchJson(path + query, options)) as PageBody;
+          pages.push(page.reservations);
+          cursor = page.next_cursor;
         }
-        page = await readPage(page.next_cursor);
-        reservations.push(...page.reservations);
+      } catch (error) {
+        // A node of release 2c04144 refuses the cursor of a snapshot.
+        if (error instanceof PacklogError && error.code === 'invalid_request' && firstCursor !== '') firstCursor = '';
+        else if (pages.length === 0 || attemptCount >= MAX_LIST_ATTEMPT_COUNT) throw error;
+        continue;
       }
+      for (const page of pages) yield* page;
+      return;
     }
-    const message = `seats were transferred during each of ${MAX_LIST_ATTEMPT_COUNT} attempts to read ${path}`;
-    throw new NotAppliedError('snapshot_interrupted', message);
   }
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -16,19 +17,23 @@ import (
 
 const defaultListPageSize = 100
 
-// parsePage reads the query of a list.
-func parsePage(request *http.Request) (cursor, limit uint32, err error) {
+// parsePage reads the query of a list. If allowsSnapshot is set, it returns the cursor of a snapshot as snapshotCursor.
+func parsePage(request *http.Request, allowsSnapshot bool) (cursor, limit uint32, snapshotCursor string, err error) {
 	query, err := httpjson.ParseQuery(request, "cursor", "limit")
-	parsedCursor, cursorError := parseNumber("cursor", query.Get("cursor"), new(uint32(0)))
+	cursorText := query.Get("cursor")
+	if prefix, _, _ := strings.Cut(cursorText, "."); allowsSnapshot && prefix == reservation.SnapshotCursor {
+		snapshotCursor, cursorText = cursorText, ""
+	}
+	parsedCursor, cursorError := parseNumber("cursor", cursorText, new(uint32(0)))
 	parsedLimit, limitError := parseNumber("limit", query.Get("limit"), new(uint32(defaultListPageSize)))
 	if err := errors.Join(err, cursorError, limitError); err != nil {
-		return 0, 0, err
+		return 0, 0, "", err
 	}
-	return *parsedCursor, *parsedLimit, jsonapi.CheckPageSize(*parsedLimit, jsonapi.MaxListPageSize)
+	return *parsedCursor, *parsedLimit, snapshotCursor, jsonapi.CheckPageSize(*parsedLimit, jsonapi.MaxListPageSize)
 }
 
 func (h *handler) listShows(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
-	cursor, limit, err := parsePage(request)
+	cursor, limit, _, err := parsePage(request, false)
 	if err != nil {
 		return nil, err
 	}
@@ -66,15 +71,20 @@ func (h *handler) listTickets(
 	return h.scanReservations(ctx, request, scan)
 }
 
-// scanReservations reads a state that includes a new lookup, and so every write that was acknowledged before.
+// scanReservations reads a state that includes a new lookup, and so every write that was acknowledged before. A later
+// page of a snapshot has the state of its first.
 func (h *handler) scanReservations(
 	ctx context.Context, request *http.Request, scan inventory.ReservationScan,
 ) (any, error) {
-	cursor, limit, err := parsePage(request)
+	cursor, limit, snapshotCursor, err := parsePage(request, true)
 	if err != nil {
 		return nil, err
 	}
 	scan.Cursor, scan.Limit = cursor, int(limit)
+	query := stateread.Query{Kind: stateread.KindSnapshotPage, Scan: scan, Cursor: snapshotCursor}
+	if snapshotCursor != "" && snapshotCursor != reservation.SnapshotCursor {
+		return h.options.ReadState.ReadSnapshotPage(ctx, query)
+	}
 	lookup := reservation.NewLookupShow(0)
 	if scan.Show != nil {
 		lookup.Show = *scan.Show
@@ -83,7 +93,10 @@ func (h *handler) scanReservations(
 	if err != nil && (scan.Show != nil || result.Status == 0) {
 		return nil, err
 	}
-	query := stateread.Query{Kind: stateread.KindReservations, Scan: scan, Sequence: &result.Sequence}
+	if query.Sequence = &result.Sequence; snapshotCursor != "" {
+		return h.options.ReadState.ReadSnapshotPage(ctx, query)
+	}
+	query.Kind = stateread.KindReservations
 	answer, err := h.options.ReadState(ctx, query)
 	return answer.Page, err
 }

@@ -83,8 +83,6 @@ type Machine struct {
 	expiredSeatBits map[uint32]uint64                           // See findOtherExpiredSeats.
 	orderTickets    [reservation.MaxReservationSeatCount]uint32 // See selectOrderTickets.
 	orderShows      [reservation.MaxReservationSeatCount]uint32 // See recordOrderIdentity.
-
-	transferVersions transferVersions
 }
 
 var _ interface {
@@ -131,7 +129,6 @@ func (m *Machine) ReloadState() {
 	m.changes = m.changes[:0]
 	m.lastSection = 0 // In another state it may be a section of a deleted show.
 	m.loadLimits()
-	m.transferVersions.observeState(m.header.get(0).EventCount)
 }
 
 // BeginPrepare implements packlog.StateMachine.
@@ -229,7 +226,6 @@ func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 		commands, eventCount = commands[len(command):], eventCount+len(commandResults)
 	}
 	m.header.mutate(0).EventCount += uint64(eventCount)
-	m.transferVersions.executed = m.header.get(0).EventCount
 	if m.work.scanWork > requestScanAllowance {
 		m.chargeWorkDebt()
 	}

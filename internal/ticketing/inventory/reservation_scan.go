@@ -16,6 +16,8 @@ const (
 	workPerListedTicket       = 400
 )
 
+const maxPageTicketCount = scanStepBudget / workPerListedTicket
+
 // ReservationScan selects reservations. The sales path maintains no index for it, so it reads the whole
 // table, in steps. A reservation keeps its index, which is the same on every replica.
 type ReservationScan struct {
@@ -39,51 +41,115 @@ func (m *Machine) HasExecuted(sequence uint32) bool {
 func (m *Machine) AdvanceScan(
 	scan *ReservationScan, calendarOffset wire.CalendarOffset,
 ) (found []reservation.ListedReservation, isAtEnd bool) {
-	endIndex := m.reservations.header.get(0).EntryEnd
-	isAnyCustomer := scan.CustomerID.IsZero()
-	for work := 0; work < scanStepBudget && scan.Limit > 0 && scan.Cursor < endIndex; {
-		scan.Cursor++
-		work += workPerScannedReservation
-		entry := m.reservations.entries.get(scan.Cursor)
-		if !isAnyCustomer && entry.CustomerID != scan.CustomerID ||
-			scan.Channel != nil && m.getChannel(scan.Cursor) != *scan.Channel {
-			continue
-		}
-		tickets := m.listTickets(entry, scan.Show, calendarOffset)
-		work += int(entry.TicketCount)*workPerScannedTicket + len(tickets)*workPerListedTicket
-		if len(tickets) > 0 {
+	page := newScanPage()
+	for work := 0; work < scanStepBudget && scan.Limit > 0 && !m.isScanAtEnd(scan); {
+		previousCount := len(page.tickets)
+		work += m.copyNextReservation(scan, &page, calendarOffset)
+		if len(page.tickets) > previousCount {
 			scan.Limit--
-			found = append(found, reservation.ListedReservation{
-				ReservationID: entry.ID, CustomerID: entry.CustomerID, Tickets: tickets,
-			})
 		}
 	}
-	return found, scan.Cursor >= endIndex
+	return page.FormatReservations(), m.isScanAtEnd(scan)
 }
 
-// listTickets returns the held and sold tickets of a reservation in one show, or in all if showID is nil.
-func (m *Machine) listTickets(
-	entry *reservationEntry, showID *uint32, calendarOffset wire.CalendarOffset,
-) (tickets []reservation.Ticket) {
+// CopyScanPages returns all pages of a scan, and at least one. Each has up to scan.Limit reservations. Unless
+// allowsSeveralPages is set, it returns nil instead of more than one.
+func (m *Machine) CopyScanPages(
+	scan ReservationScan, calendarOffset wire.CalendarOffset, allowsSeveralPages bool,
+) (pages []ScanPage) {
+	page, reservationCount := newScanPage(), 0
+	for !m.isScanAtEnd(&scan) {
+		previousCount := len(page.tickets)
+		if m.copyNextReservation(&scan, &page, calendarOffset); len(page.tickets) == previousCount {
+			continue
+		}
+		if reservationCount == scan.Limit || len(page.tickets) > maxPageTicketCount {
+			if !allowsSeveralPages {
+				return nil
+			}
+			pages = append(pages, ScanPage{slices.Clone(page.tickets[:previousCount]), page.sectionLabels})
+			page.tickets, reservationCount = slices.Delete(page.tickets, 0, previousCount), 0
+		}
+		reservationCount++
+	}
+	return append(pages, page)
+}
+
+func (m *Machine) isScanAtEnd(scan *ReservationScan) bool {
+	return scan.Cursor >= m.reservations.header.get(0).EntryEnd
+}
+
+// copyNextReservation advances scan.Cursor, and adds that reservation's selected held and sold tickets to page.
+func (m *Machine) copyNextReservation(
+	scan *ReservationScan, page *ScanPage, calendarOffset wire.CalendarOffset,
+) (work int) {
+	scan.Cursor++
+	entry := m.reservations.entries.get(scan.Cursor)
+	if !scan.CustomerID.IsZero() && entry.CustomerID != scan.CustomerID ||
+		scan.Channel != nil && m.getChannel(scan.Cursor) != *scan.Channel {
+		return workPerScannedReservation
+	}
+	previousCount := len(page.tickets)
 	for index := entry.FirstTicket; index != 0; index = m.tickets.get(index).Links.Next {
 		t := m.tickets.get(index)
 		s := m.sections.get(t.Section)
-		if showID != nil && uint32(s.Key>>32) != *showID || t.Expiry <= m.now || m.isTicketDeleted(t) {
+		if scan.Show != nil && uint32(s.Key>>32) != *scan.Show || t.Expiry <= m.now || m.isTicketDeleted(t) {
 			continue
 		}
-		var result reservation.Result
-		m.describeTicket(&result, index, 1)
-		result.ExpiresAt = calendarOffset.ConvertExpiry(result.ExpiresAt)
-		listed := reservation.Ticket{
-			Show: uint32(s.Key >> 32), SectionID: uint32(s.Key), Section: m.labels.entries.get(s.Label).Label.String(),
-			SeatIndex: t.Seat, State: t.State, ExpiresAt: result.GetExpiryTime(),
+		if _, exists := page.sectionLabels[s.Key]; !exists {
+			page.sectionLabels[s.Key] = m.labels.entries.get(s.Label).Label.String()
 		}
-		listed.Row, listed.Seat = m.getSeatLabel(s, t.Seat)
-		if t.UserData != (userData{}) {
-			listed.UserData = hex.EncodeToString(t.UserData[:])
-		}
-		tickets = append(tickets, listed)
+		page.tickets = append(page.tickets, scannedTicket{
+			reservationID: entry.ID, customerID: entry.CustomerID, sectionKey: s.Key, seat: t.Seat, state: t.State,
+			expiresAt: calendarOffset.ConvertExpiry(m.getHoldExpiry(index)), userData: t.UserData,
+			label: m.getEncodedSeatLabel(s, t.Seat),
+		})
 	}
-	slices.Reverse(tickets)
-	return tickets
+	slices.Reverse(page.tickets[previousCount:])
+	return workPerScannedReservation + int(entry.TicketCount)*workPerScannedTicket +
+		(len(page.tickets)-previousCount)*workPerListedTicket
+}
+
+// ScanPage is a copy of the tickets of one page. It does not refer to the state.
+type ScanPage struct {
+	tickets       []scannedTicket
+	sectionLabels map[uint64]string // By section.Key.
+}
+
+// scannedTicket has no pointer, so a copy of millions needs few allocations.
+type scannedTicket struct {
+	reservationID, customerID reservation.ID
+	sectionKey                uint64
+	seat, expiresAt           uint32
+	state                     reservation.SeatState
+	userData                  userData
+	label                     reservation.Label
+}
+
+func newScanPage() ScanPage { return ScanPage{sectionLabels: map[uint64]string{}} }
+
+// GetTicketCount returns the number of tickets.
+func (p ScanPage) GetTicketCount() int { return len(p.tickets) }
+
+// FormatReservations returns the reservations of the page, as a slice that is not nil.
+func (p ScanPage) FormatReservations() []reservation.ListedReservation {
+	found := []reservation.ListedReservation{}
+	for index := range p.tickets {
+		t := &p.tickets[index]
+		if index == 0 || t.reservationID != p.tickets[index-1].reservationID {
+			found = append(found,
+				reservation.ListedReservation{ReservationID: t.reservationID, CustomerID: t.customerID})
+		}
+		listed := reservation.Ticket{
+			Show: uint32(t.sectionKey >> 32), SectionID: uint32(t.sectionKey), Section: p.sectionLabels[t.sectionKey],
+			SeatIndex: t.seat, State: t.state, ExpiresAt: (&reservation.Result{ExpiresAt: t.expiresAt}).GetExpiryTime(),
+		}
+		listed.Row, listed.Seat = t.label.SplitRowAndSeat()
+		if t.userData != (userData{}) {
+			listed.UserData = hex.EncodeToString(t.userData[:])
+		}
+		last := &found[len(found)-1]
+		last.Tickets = append(last.Tickets, listed)
+	}
+	return found
 }

@@ -115,8 +115,12 @@ func (m *Machine) ReadLabels(showID, sectionID, seat uint32) (sectionName, row, 
 
 // getSeatLabel returns empty names for a seat without a label, and for a ticket of a pool.
 func (m *Machine) getSeatLabel(s *section, seat uint32) (row, name string) {
-	if seat >= s.SlotCount || m.getSlotLabel(s.FirstSlot+seat) == 0 {
-		return "", ""
+	return m.getEncodedSeatLabel(s, seat).SplitRowAndSeat()
+}
+
+func (m *Machine) getEncodedSeatLabel(s *section, seat uint32) reservation.Label {
+	if seat >= s.SlotCount {
+		return reservation.Label{}
 	}
-	return m.labels.entries.get(m.getSlotLabel(s.FirstSlot + seat)).Label.SplitRowAndSeat()
+	return m.labels.entries.get(m.getSlotLabel(s.FirstSlot + seat)).Label
 }

@@ -189,7 +189,6 @@ func (m *Machine) moveTickets(
 		targetIndex = m.createReservation(
 			&event.TargetReservationID, &event.CustomerID, m.getChannel(source.reservationIndex))
 	}
-	m.updateTransferVersions(event, &source.entry.CustomerID)
 	m.openOwner(&target, m.lastSection, targetIndex)
 	for offset, index := range selected {
 		m.moveTicket(event, &source, &target, index, targetSeat+uint32(offset))

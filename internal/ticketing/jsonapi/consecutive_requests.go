@@ -3,6 +3,7 @@ package jsonapi
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,8 +11,9 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// stableReadCount is the number of equal reads in succession after which a show counts as unchanged. Two would accept a
-// torn read of a hold that moves back and forth.
+// stableReadCount is the number of equal reads in succession whose results count as one state. If no state had them,
+// then at any time one lookup has another result. Each read has a random order, and so finds such a lookup with a
+// probability of at least 1/2, however the changes are timed.
 const stableReadCount = 32
 
 // NewConsecutiveRequestReader returns the StateReader of a caller that has only the binary protocol. It repeats its
@@ -21,7 +23,7 @@ func NewConsecutiveRequestReader(connection *client.Client, timeout time.Duratio
 	return func(ctx context.Context, _ uint32, events []reservation.Event) ([]reservation.Result, error) {
 		var previous []reservation.Result
 		for deadline, equalCount := time.Now().Add(timeout), 0; equalCount != 1 || time.Now().Before(deadline); {
-			results, isOneState, err := readConsecutively(ctx, connection, events)
+			results, isOneState, err := readInRandomOrder(ctx, connection, events)
 			if !slices.Equal(results, previous) {
 				previous, equalCount = results, 0
 			}
@@ -32,6 +34,24 @@ func NewConsecutiveRequestReader(connection *client.Client, timeout time.Duratio
 		return nil, &client.RequestError{Cause: fmt.Errorf(
 			"a show changed during every read for %v: use seat-map or the HTTP API", timeout)}
 	}
+}
+
+// readInRandomOrder is readConsecutively with a random permutation of events. results has the order of events.
+func readInRandomOrder(
+	ctx context.Context, connection *client.Client, events []reservation.Event,
+) (results []reservation.Result, isOneState bool, err error) {
+	positions, shuffled := rand.Perm(len(events)), make([]reservation.Event, len(events))
+	for index, position := range positions {
+		shuffled[position] = events[index]
+	}
+	shuffledResults, isOneState, err := readConsecutively(ctx, connection, shuffled)
+	if err != nil {
+		return nil, false, err
+	}
+	for _, position := range positions {
+		results = append(results, shuffledResults[position])
+	}
+	return results, isOneState, nil
 }
 
 // readConsecutively returns results without their Sequence. Holds expire without a request, so it makes the lookups

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
@@ -38,7 +37,7 @@ func (s Source) ReadLookups(
 	}
 	answer, err := s(ctx, query)
 	if err != nil {
-		if strings.Contains(err.Error(), newUnknownKindError(KindLookups).Error()) {
+		if isUnknownKindError(err, KindLookups) {
 			err = errors.ErrUnsupported
 		}
 		return nil, err

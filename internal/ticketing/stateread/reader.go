@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/palomar-seats/packlog"
@@ -30,6 +31,7 @@ const (
 	KindSectionCounts Kind = "section_counts"
 	KindLayout        Kind = "layout"
 	KindReservations  Kind = "reservations"
+	KindSnapshotPage  Kind = "snapshot_page"
 	KindLabels        Kind = "labels"
 	KindLookups       Kind = "lookups"
 )
@@ -38,10 +40,11 @@ const (
 type Query struct {
 	Kind    Kind                      `json:"kind"`
 	Show    uint32                    `json:"show,omitempty"`
-	Scan    inventory.ReservationScan `json:"scan,omitzero"`     // Of KindReservations.
+	Scan    inventory.ReservationScan `json:"scan,omitzero"`     // Of KindReservations and KindSnapshotPage.
+	Cursor  string                    `json:"cursor,omitempty"`  // Of KindSnapshotPage.
 	Seats   []SeatAddress             `json:"seats,omitempty"`   // Of KindLabels.
 	Lookups []Lookup                  `json:"lookups,omitempty"` // Of KindLookups.
-	// For those three kinds, the state includes MinOp and the request whose results have Sequence.
+	// For those kinds, the state includes MinOp and the request whose results have Sequence.
 	MinOp    uint64  `json:"min_op,omitempty"`
 	Sequence *uint32 `json:"sequence,omitempty"`
 }
@@ -84,11 +87,15 @@ func (s replicaState) readInventory(ctx context.Context, read func(*inventory.Ma
 
 var readersByKind = map[Kind]func(context.Context, replicaState, Query, *Answer) error{
 	KindSeatMap: readSeatMap, KindSectionCounts: readSeatMap, KindLayout: readLayout, KindReservations: readPage,
-	KindLabels: readLabels, KindLookups: readLookups,
+	KindLabels: readLabels, KindLookups: readLookups, KindSnapshotPage: readSnapshotPage,
 }
 
-// newUnknownKindError has the text by which Source.ReadLookups recognizes a released replica.
+// newUnknownKindError has the text by which isUnknownKindError recognizes a released replica.
 func newUnknownKindError(kind Kind) error { return fmt.Errorf("query kind %q is unknown", kind) }
+
+func isUnknownKindError(err error, kind Kind) bool {
+	return err != nil && strings.Contains(err.Error(), newUnknownKindError(kind).Error())
+}
 
 // AnswerQuery is packlog.Application.AnswerQuery. It takes a Query and returns an *Answer.
 func AnswerQuery(ctx context.Context, state packlog.StateReader, queryText json.RawMessage) (any, error) {
@@ -192,16 +199,10 @@ func (s replicaState) readAcceptedState(
 // readPage does one step of the scan, because a ticket can move to another reservation between two steps.
 func readPage(ctx context.Context, state replicaState, query Query, answer *Answer) error {
 	return state.readAcceptedState(ctx, &query, func(machine *inventory.Machine, head packlog.PrepareInfo) {
-		isFirst := query.Scan.Cursor == 0
 		found, isAtEnd := machine.AdvanceScan(&query.Scan, inventory.GetCalendarOffset(head))
-		answer.Page = &reservation.Page{Reservations: append([]reservation.ListedReservation{}, found...)}
+		answer.Page = &reservation.Page{Reservations: found}
 		if !isAtEnd {
 			answer.Page.NextCursor = fmt.Sprint(query.Scan.Cursor)
-		}
-		if version, transferVersion := machine.GetScanVersions(&query.Scan); !isFirst {
-			answer.Page.TransferVersion = transferVersion
-		} else if !isAtEnd {
-			answer.Page.Version = version
 		}
 	})
 }
