@@ -48,6 +48,10 @@ type stateComparison struct {
 	agreementOp uint64
 	// disagreementOp is agreementOp while canAnswer is false, and otherwise 0.
 	disagreementOp atomic.Uint64
+	// confirmedOp is the last agreementOp with agreementConfirmed.
+	confirmedOp atomic.Uint64
+	// isContested is set while a peer has another hash at a checkpoint after confirmedOp.
+	isContested atomic.Bool
 	// mismatchMask has bit i set if the hash of peer i differs at the latest checkpoint that both replicas have.
 	mismatchMask uint8
 	// matchingOps has, by peer, the last checkpoint with an equal state hash.
@@ -121,11 +125,20 @@ func (c *stateComparison) compareStateHashes(own wire.CheckpointSummary) {
 		}
 	}
 	c.recordHash(c.index, own)
+	var mismatchOp uint64
 	for index := range c.replicaCount {
-		c.compareWithPeer(index)
+		mismatchOp = max(mismatchOp, c.compareWithPeer(index))
 	}
+	c.updateAgreement(isLive[:], votingPeerCount)
+	if c.agreement == agreementConfirmed {
+		c.confirmedOp.Store(c.agreementOp)
+	}
+	c.isContested.Store(mismatchOp > c.confirmedOp.Load())
+}
+
+func (c *stateComparison) updateAgreement(isLive []bool, votingPeerCount int) {
 	for _, checkpoint := range c.checkpoints {
-		agreement := evaluateAgreement(checkpoint.hashes[:c.replicaCount], checkpoint.isCopy[:], isLive[:], c.index)
+		agreement := evaluateAgreement(checkpoint.hashes[:c.replicaCount], checkpoint.isCopy[:], isLive, c.index)
 		if agreement == agreementOutvoted && votingPeerCount <= c.replicaCount/2 {
 			agreement = agreementOutnumbered // The peers need this replica's log to recover or to commit.
 		}
@@ -154,8 +167,9 @@ func (c *stateComparison) recordHash(index int, summary wire.CheckpointSummary) 
 	c.checkpoints = c.checkpoints[:min(len(c.checkpoints), maxComparedCheckpointCount)]
 }
 
-// compareWithPeer updates mismatchMask and matchingOps, and logs a new mismatch.
-func (c *stateComparison) compareWithPeer(index int) {
+// compareWithPeer updates mismatchMask and matchingOps, and logs a new mismatch. It returns the op of the latest shared
+// checkpoint if that differs, and otherwise 0.
+func (c *stateComparison) compareWithPeer(index int) (mismatchOp uint64) {
 	for _, checkpoint := range c.checkpoints {
 		own, other := checkpoint.hashes[c.index], checkpoint.hashes[index]
 		switch {
@@ -164,13 +178,15 @@ func (c *stateComparison) compareWithPeer(index int) {
 		case own == other:
 			c.matchingOps[index] = checkpoint.op
 			c.mismatchMask &^= 1 << index
+			return 0
 		case c.mismatchMask&(1<<index) == 0:
 			c.mismatchMask |= 1 << index
 			c.logger.Error("state hash mismatch", "op", checkpoint.op, "state_hash", own, "peer", index,
 				"peer_state_hash", other)
 		}
-		return
+		return checkpoint.op
 	}
+	return 0
 }
 
 // isUncontested reports whether each replica has reported either hash or a copy.
@@ -249,6 +265,12 @@ func (c *stateComparison) setAgreement(agreement stateAgreement, op uint64) {
 
 // GetMatchingOps returns, by peer, the last op at which this process has seen that their state hashes are equal.
 func (r *Replica) GetMatchingOps() [wire.MaxReplicaCount]uint64 { return r.comparison.matchingOps }
+
+// GetStateComparison returns the last checkpoint at which this process has seen a majority with its state hash, and
+// whether a peer has another hash at a later one. It may be called from any goroutine.
+func (r *Replica) GetStateComparison() (confirmedOp uint64, isContested bool) {
+	return r.comparison.confirmedOp.Load(), r.comparison.isContested.Load()
+}
 
 // CheckAgreement returns ErrDiverged while this replica must not serve results of its state machine. It may be called
 // from any goroutine.

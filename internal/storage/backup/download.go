@@ -39,10 +39,14 @@ type DownloadResult struct {
 	// IsCurrent reports that a primary with a majority existed, so the backup
 	// includes every request that was acknowledged before Download began.
 	IsCurrent bool
+	// IsUnconfirmed reports that no replica delivered a checkpoint whose state hash a majority has reported. It is
+	// false unless IsCurrent.
+	IsUnconfirmed bool
 }
 
 // Download saves a backup of a running cluster. It prefers the backup replica
-// with the longest committed log, and tries the others if that one fails.
+// with the longest committed log, and tries the others if that one fails. A
+// checkpoint that may have diverged is the last choice.
 func Download(ctx context.Context, options DownloadOptions) (*DownloadResult, error) {
 	if err := checkNewPath(options.Path); err != nil {
 		return nil, err
@@ -63,8 +67,18 @@ func Download(ctx context.Context, options DownloadOptions) (*DownloadResult, er
 		}
 	}
 	var failures []error
-	for _, source := range options.rankSources(plan.sources) {
-		if result.Summary, err = options.downloadFrom(ctx, source.Node.Index, plan); err == nil {
+	sources := options.rankSources(plan.sources)
+	for position, sourceCount := 0, len(sources); position < len(sources); position++ {
+		source := sources[position]
+		result.IsUnconfirmed = position >= sourceCount
+		needsConfirmation := result.IsCurrent && !result.IsUnconfirmed
+		result.Summary, err = options.downloadFrom(ctx, source.Node.Index, plan, needsConfirmation)
+		if refusal, ok := errors.AsType[*admin.RefusalError](err); ok && needsConfirmation &&
+			refusal.StatusCode == http.StatusPreconditionFailed {
+			sources = append(sources, source)
+			continue
+		}
+		if err == nil {
 			result.ReplicaIndex = source.Node.Index
 			if result.IsCurrent {
 				options.waitForArchives(ctx, plan.sources, result.LastOp)
@@ -103,14 +117,20 @@ func (o *DownloadOptions) waitForArchives(ctx context.Context, replicas []*admin
 	}
 }
 
-func (o *DownloadOptions) downloadFrom(ctx context.Context, replicaIndex int, plan *downloadPlan) (*Summary, error) {
+func (o *DownloadOptions) downloadFrom(
+	ctx context.Context, replicaIndex int, plan *downloadPlan, needsConfirmation bool,
+) (*Summary, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// A paused or unreachable replica would otherwise block the download for ever.
 	watchdog := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("no data arrived for %v", stallTimeout)) })
 	defer watchdog.Stop()
 	id := config.NewReplicaID(replicaIndex)
-	body, err := o.Admin.OpenStream(ctx, id, http.MethodGet, fmt.Sprintf("%s?%s=%d", Path, MinOpParameter, plan.minOp))
+	path := fmt.Sprintf("%s?%s=%d", Path, MinOpParameter, plan.minOp)
+	if needsConfirmation {
+		path += "&" + ConfirmedParameter
+	}
+	body, err := o.Admin.OpenStream(ctx, id, http.MethodGet, path)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +150,7 @@ func (o *DownloadOptions) downloadFrom(ctx context.Context, replicaIndex int, pl
 	return summary, nil
 }
 
-const stallTimeout = catchUpTimeout + archiveTimeout + 5*time.Second
+const stallTimeout = catchUpTimeout + archiveTimeout + confirmationTimeout + 5*time.Second
 
 // watchedReader restarts a timer at each read.
 type watchedReader struct {
