@@ -44,6 +44,8 @@ const (
 const (
 	// streamRetryDelay separates two rounds of attempts on all replicas.
 	streamRetryDelay = 100 * time.Millisecond
+	// minServedStreamDuration is the time after which a stream without a change counts as waiting for a commit.
+	minServedStreamDuration = time.Second
 	// batchQueueLength bounds how far the subscription reads ahead of its consumer.
 	batchQueueLength = 2
 )
@@ -380,14 +382,14 @@ func (s *Subscription[C]) readFromReplica(ctx context.Context, index int) (wasSe
 	progress.isOpen.Store(true)
 	defer progress.isOpen.Store(false)
 	s.reader.startStream(body, s.monitor.clusterID, position, isSnapshot)
-	// A snapshot never waits for a commit, so it sets wasServed only with its first batch.
-	wasServed = !isSnapshot
-	for !s.isAtEnd() {
+	for openTime := time.Now(); !s.isAtEnd(); {
 		progress.waitCount.Add(1)
 		batch, err := s.reader.readBatch()
 		progress.waitCount.Add(1)
 		if err != nil {
-			return wasServed, cmp.Or(context.Cause(streamContext), err)
+			// A snapshot never waits for a commit.
+			wasWaiting := !isSnapshot && (streamContext.Err() != nil || time.Since(openTime) >= minServedStreamDuration)
+			return wasServed || wasWaiting, cmp.Or(context.Cause(streamContext), err)
 		}
 		if s.isStartPruned(ctx, index) {
 			return false, fmt.Errorf("%w: the ops after its history were pruned", ErrOffsetNotRetained)

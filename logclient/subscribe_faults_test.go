@@ -270,3 +270,31 @@ func TestOldestWaitsForAReplicaAtOpZeroIfTheOthersMayLackOps(t *testing.T) {
 	addresses[0] = server.Listener.Addr().String()
 	requireOpCount(t, SubscribeConfig{AdminAddresses: addresses}, feedOpCount)
 }
+
+func TestSubscriptionFailsIfEveryStreamEndsWithoutAChange(t *testing.T) {
+	for name, data := range map[string][]byte{
+		"malformed": make([]byte, changestream.HeaderSize), "another op": encodeFeed(2, false), "empty": nil,
+	} {
+		replica := mockReplica{serveStream: func(writer http.ResponseWriter, _ uint64) { _, _ = writer.Write(data) }}
+		config := SubscribeConfig{AdminAddresses: startMockReplicas(t, replica), Timeout: time.Second}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, err := countChanges(t, config)
+			require.ErrorText(t, err, "no replica serves the change feed")
+		})
+	}
+}
+
+func TestIdleStreamThatEndsRestartsTheTimeout(t *testing.T) {
+	var streamCount atomic.Int32
+	replica := mockReplica{serveStream: func(writer http.ResponseWriter, firstOp uint64) {
+		if streamCount.Add(1) > 1 {
+			serveWholeFeed(writer, firstOp)
+			return
+		}
+		_ = http.NewResponseController(writer).Flush()
+		time.Sleep(2 * minServedStreamDuration)
+	}}
+	config := SubscribeConfig{AdminAddresses: startMockReplicas(t, replica), Timeout: minServedStreamDuration}
+	requireOpCount(t, config, feedOpCount)
+}
