@@ -8,7 +8,7 @@ systemd's `ReadWritePaths` and container runtimes create it. After a restart wit
 
 **Fix.** The data directory also stores the mounted directory's path within its file system. Another path counts as a
 missing volume, unless it is the end of the stored one, as after a late mount. `restore` no longer takes an empty bind
-mount for a volume (`TestRestoreRefusesAnEmptyBindMountAndAcceptsAnEmptyVolume`). Entry 1272 has an open part.
+mount for a volume (`TestRestoreRefusesAnEmptyBindMountAndAcceptsAnEmptyVolume`). Entry 1272 covers equal paths.
 
 **Cost.** A read of `/proc/self/mountinfo` per listing. To bind another directory, or to run a replica without its earlier
 bind mount, the operator deletes `archive-volume`.

@@ -2,17 +2,20 @@ package storage
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // restartWithMountRoots archives an op with each root, and returns the result of CheckArchiveIsComplete.
-func restartWithMountRoots(t *testing.T, firstRoot, secondRoot string) (mountPoint string, err error) {
+// replaceFiles, if not nil, runs between the two.
+func restartWithMountRoots(
+	t *testing.T, firstRoot, secondRoot string, replaceFiles func(*Log),
+) (mountPoint string, err error) {
 	mountPoint, fileSystem, root := t.TempDir(), vfs.NewMemoryFileSystem(testBlockSize, 1), firstRoot
 	options := Options{
 		SegmentSize: 4096, Archive: vfs.NewArchiveFileSystem(filepath.Join(mountPoint, "replica-1")),
@@ -22,9 +25,12 @@ func restartWithMountRoots(t *testing.T, firstRoot, secondRoot string) (mountPoi
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 2)
 	commitAndArchive(t, storage, prepares[:1])
 	storage.Log.archiver.mountPoint = mountPoint
+	storage.Log.FlushArchive()
 	require.NoError(t, storage.Close())
 
-	root = secondRoot
+	if root = secondRoot; replaceFiles != nil {
+		replaceFiles(storage.Log)
+	}
 	storage = openStorage(t, fileSystem, options)
 	commitAndArchive(t, storage, prepares[1:])
 	require.NoError(t, storage.Close())
@@ -47,7 +53,7 @@ func TestBindMountOfAnEmptyMountPointIsNotTheArchiveVolume(t *testing.T) {
 		{"unknown and then no mount point", vfs.UnknownMountRoot, "", true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			if mountPoint, err := restartWithMountRoots(t, test.firstRoot, test.secondRoot); test.isMissing {
+			if mountPoint, err := restartWithMountRoots(t, test.firstRoot, test.secondRoot, nil); test.isMissing {
 				require.ErrorIs(t, err, ErrUnarchived, "no longer available at "+mountPoint)
 			} else {
 				require.NoError(t, err)
@@ -56,10 +62,16 @@ func TestBindMountOfAnEmptyMountPointIsNotTheArchiveVolume(t *testing.T) {
 	}
 }
 
-func TestKnownBugMissingVolumeIsUndetectedIfItsBoundDirectoryEndsWithTheMountPoint(t *testing.T) {
-	var violation error
-	if _, err := restartWithMountRoots(t, "/packlog/archive", "/archive"); err == nil {
-		violation = errors.New("the archive counts as complete on the parent file system")
+func TestMissingVolumeIsDetectedIfItsBoundDirectoryEndsWithTheMountPoint(t *testing.T) {
+	for _, firstRoot := range []string{"/packlog/archive", "/archive", vfs.UnknownMountRoot} {
+		for _, hasOldCopy := range []bool{false, true} {
+			mountPoint, err := restartWithMountRoots(t, firstRoot, "/archive", func(log *Log) {
+				require.NoError(t, os.RemoveAll(log.options.Archive.String())) // The volume has held these files.
+				if hasOldCopy {
+					require.NoError(t, errors.Join(log.options.Archive.SyncDirectory(), log.writeEndMarker(ArchiveEnd{})))
+				}
+			})
+			require.ErrorIs(t, err, ErrUnarchived, "no longer available at "+mountPoint)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
 }

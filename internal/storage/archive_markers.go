@@ -68,6 +68,7 @@ func (l *Log) loadEndMarker() (err error) {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
 		return l.writeEndMarker(ArchiveEnd{LastOp: l.archiver.archivedOp})
 	}
+	l.archiver.writtenEndOp = l.archiver.markedEnd.LastOp
 	return err
 }
 
@@ -96,7 +97,7 @@ func (l *Log) writeEndMarker(end ArchiveEnd) error {
 	if err != nil {
 		return fmt.Errorf("write the end marker in %s: %w", l.options.Archive, err)
 	}
-	a.markedEnd = end
+	a.markedEnd, a.writtenEndOp = end, end.LastOp
 	return nil
 }
 

@@ -47,6 +47,9 @@ type archiver struct {
 	passCount        uint64
 	// mountPoint is that of the archive's volume, or "". mountRoot is its vfs.FindMountRoot.
 	mountPoint, mountRoot string
+	// storedMarker and storedEndOp are those in the file archiveVolumeFileName.
+	storedMarker EndMarker
+	storedEndOp  uint64
 	// gapFirstOp and gapLastOp enclose the ops that were recycled without being archived, or are 0.
 	gapFirstOp, gapLastOp uint64
 
@@ -63,6 +66,8 @@ type archiver struct {
 	// markedEnd is the content of this replica's EndMarker.
 	markedEnd   ArchiveEnd
 	isContinued atomic.Bool
+	// writtenEndOp is below markedEnd.LastOp if the archive forbids replacing the marker.
+	writtenEndOp uint64
 	// isListed reports that archivedOp was derived from the archive after the last failure.
 	isListed bool
 	// shortFile is the last file if it is below minArchiveFileSize, and otherwise zero.
