@@ -18,6 +18,5 @@ the archive has those ops. A replica whose replay is slower than the load no lon
 **Test.** The three tests of `event_log_catch_up_test.go` and `TestStatusReportsEachReplicaThatLacksUnarchivedEvents`
 failed before. On real processes, the four cases (corrupt primary or backup, lagging or replaced replica) read every event.
 
-A replica whose records at and after its checkpoint are both corrupt still drops its earlier log at the start, since nothing
-connects that log to the checkpoint. `status` now names it, no peer copies the short log, and that case read every event too.
-`TestKnownBugCorruptRecordsAtTheCheckpointDropTheEarlierLog` shows it. Fetching those two records first is left to try.
+A replica whose records at and after its checkpoint were both corrupt also dropped its earlier log: see entry 1300. Entry 1181
+shortens the wait.

@@ -125,6 +125,7 @@ func (w *CheckpointWriter) Commit() (*Manifest, error) {
 	}
 	manifest := newManifest(w.writer.checkpoints.clusterID, w.head, chunks, offsets)
 	manifest.isUnconfirmedCopy = w.IsUnconfirmedCopy
+	manifest.segmentSequence = w.writer.checkpoints.log.findSegmentSequence(w.head.GetPosition())
 	return w.writer.commit(manifest)
 }
 

@@ -29,6 +29,8 @@ type Checkpoints struct {
 	options      Options
 	file         vfs.File
 	manifestFile *mirroredFile
+	// log is set by openLog.
+	log *Log
 
 	mutex  sync.Mutex
 	latest *Manifest

@@ -35,13 +35,14 @@ func readDirectory(
 	var reasons []string
 	var highest wire.Position
 	var checkpointHead wire.PrepareHeader
+	var headSequence uint64
 	if state.Checkpoint != nil {
-		checkpointHead = state.Checkpoint.Head
+		checkpointHead, headSequence = state.Checkpoint.Head, state.Checkpoint.segmentSequence
 		highest = checkpointHead.GetPosition()
 	}
 	if isCheckpointCorrupt || state.manifestFile.isLost {
 		reasons = append(reasons, "the checkpoint is unreadable")
-		state.Checkpoint, checkpointHead = nil, wire.PrepareHeader{}
+		state.Checkpoint, checkpointHead, headSequence = nil, wire.PrepareHeader{}, 0
 		state.manifestFile.isLost = true
 	}
 
@@ -49,7 +50,7 @@ func readDirectory(
 	if err != nil {
 		return nil, err
 	}
-	if err := scan.followChain(checkpointHead, useGoroutines); err != nil {
+	if err := scan.followChain(checkpointHead, headSequence, useGoroutines); err != nil {
 		return nil, err
 	}
 	state.log, state.Headers, state.secret = scan, scan.headers, scan.secret

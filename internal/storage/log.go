@@ -116,7 +116,7 @@ func (s *Storage) newLog(scan *logScan) *Log {
 func (s *Storage) openLog(scan *logScan, checkpoints *Checkpoints) (*Log, error) {
 	fileSystem, options := s.fileSystem, s.options
 	l := s.newLog(scan)
-	l.checkpoints = checkpoints
+	l.checkpoints, checkpoints.log = checkpoints, l
 	l.options.selectSegmentSize(l.getRetentionBytes(), fileSystem.GetBlockSize())
 	if options.UseGoroutines {
 		l.syncs = &syncMeter{}

@@ -49,6 +49,16 @@ func (l *Log) getView(op uint64) uint64 {
 	return l.findEntry(op).view
 }
 
+// findSegmentSequence returns the sequence of the segment in which the prepare at position is durable, or 0.
+func (l *Log) findSegmentSequence(position wire.Position) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if entry := l.findEntry(position.Op); entry.size == 0 || entry.view != position.View {
+		return 0
+	}
+	return l.findSegment(position.Op).sequence
+}
+
 // findEntry returns the index entry of op, or the zero value. The caller holds mutex.
 func (l *Log) findEntry(op uint64) indexEntry {
 	if segment := l.findSegment(op); segment != nil && op-segment.firstOp < uint64(len(segment.index)) {

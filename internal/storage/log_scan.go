@@ -170,8 +170,8 @@ func (s *logScan) readFirstRecord(fileNumber uint32, clusterID wire.ClusterID) (
 }
 
 // followChain reads the segments from the checkpoint on and follows the chain
-// of parent checksums from checkpointHead as far as it is intact.
-func (s *logScan) followChain(checkpointHead wire.PrepareHeader, useGoroutines bool) error {
+// of parent checksums from checkpointHead as far as it is intact. headSequence is Manifest.segmentSequence.
+func (s *logScan) followChain(checkpointHead wire.PrepareHeader, headSequence uint64, useGoroutines bool) error {
 	if err := s.discardErasedSegments(checkpointHead.Op); err != nil {
 		return err
 	}
@@ -216,6 +216,17 @@ func (s *logScan) followChain(checkpointHead wire.PrepareHeader, useGoroutines b
 				s.headers = append(s.headers, header)
 				s.head = header.GetPosition()
 			}
+		}
+	}
+	// Without the records at and after checkpointHead, the manifest or a later Commit proves that the log has held it.
+	// The log then keeps its earlier ops, and the peers repair the corrupt ones.
+	if len(segments) > 0 && !isDiverged && segments[0].firstOp <= checkpointHead.Op {
+		if segments[0].sequence == headSequence {
+			s.isConnected, syncedOp = true, max(syncedOp, checkpointHead.Op)
+		}
+		s.isConnected = s.isConnected || s.committedOp >= checkpointHead.Op
+		if op := contents[0].findMissingOp(segments[0].firstOp); s.isConnected && op <= checkpointHead.Op {
+			segments[0].recordCorruption(op)
 		}
 	}
 	s.isDamaged = syncedOp > s.head.Op && !isDiverged

@@ -40,6 +40,8 @@ type Manifest struct {
 	offsets []int64
 	// isUnconfirmedCopy is local to this replica, like offsets.
 	isUnconfirmedCopy bool
+	// segmentSequence names the local log segment in which Head was durable before the checkpoint was, or is 0.
+	segmentSequence uint64
 }
 
 // IsUnconfirmedCopy reports whether the checkpoint was installed, or written with CheckpointWriter.IsUnconfirmedCopy.
@@ -86,17 +88,19 @@ func parseManifestPrefix(data []byte) (manifest *Manifest, rest []byte, err erro
 	return newManifest(parsed.clusterID, head, chunks, nil), data[envelopeHeaderSize+len(parsed.payload):], nil
 }
 
-// encodeStoredManifest adds the local chunk offsets, and one byte for isUnconfirmedCopy, which released builds ignore.
+type manifestTrailer struct {
+	IsUnconfirmedCopy bool
+	SegmentSequence   uint64
+}
+
+// encodeStoredManifest adds the local chunk offsets, and a manifestTrailer, which released builds ignore.
 // It returns no bytes if manifest is nil.
 func encodeStoredManifest(manifest *Manifest) []byte {
 	if manifest == nil {
 		return nil
 	}
 	encoded := appendStruct(manifest.Encode(), manifest.offsets)
-	if manifest.isUnconfirmedCopy {
-		encoded = append(encoded, 1)
-	}
-	return encoded
+	return appendStruct(encoded, manifestTrailer{manifest.isUnconfirmedCopy, manifest.segmentSequence})
 }
 
 func parseStoredManifest(data []byte) (*Manifest, error) {
@@ -109,7 +113,9 @@ func parseStoredManifest(data []byte) (*Manifest, error) {
 	}
 	manifest.offsets = make([]int64, len(manifest.Chunks))
 	rest, err = parseStruct(rest, manifest.offsets)
-	manifest.isUnconfirmedCopy = len(rest) > 0 && rest[0] == 1
+	var trailer manifestTrailer
+	_, _ = parseStruct(rest, &trailer) // Released builds write none.
+	manifest.isUnconfirmedCopy, manifest.segmentSequence = trailer.IsUnconfirmedCopy, trailer.SegmentSequence
 	return manifest, err
 }
 

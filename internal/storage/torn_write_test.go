@@ -25,9 +25,9 @@ func checkTornWriteBelowCheckpoint(t *testing.T, tornOp, checkpointOp uint64) {
 	storage := openStorage(t, fileSystem, Options{RetentionBytes: 1 << 30})
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 10)
 	appendEach(t, storage, prepares[:3])
-	require.NoError(t, storage.Log.Append(prepares[3:7]))
 	_, err := writeCheckpoint(storage, prepares[checkpointOp-1].PrepareHeader, nil)
 	require.NoError(t, err)
+	require.NoError(t, storage.Log.Append(prepares[3:7])) // A write that is complete before the checkpoint cannot tear.
 	clear(getRecordBytes(fileSystem, storage.Log, tornOp)[recordHeaderSize:])
 
 	storage = reopenAfterPowerLoss(t, fileSystem)
