@@ -10,7 +10,6 @@ later one has made obsolete. One that fails to list fails the streams that need 
 
 **Cost.** A new file. After a move from a stalled volume, `status` is degraded until the operator removes that line.
 
-**Not covered.** An earlier directory that is missing, unmounted or forbidden counts as deleted. A replaced disk knows no
-earlier directory, and neither does one whose archive was moved under 2c04144. Copying the files covers these.
+**Not covered.** A missing earlier directory and a replaced disk: see entry 1180.
 
 **Test.** The two tests of `earlier_archives_test.go` failed before. On real processes, `tail` now prints all 700,000 events.

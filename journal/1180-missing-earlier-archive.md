@@ -1,13 +1,20 @@
-# A missing earlier archive directory counts as deleted (open)
+# 1180: A missing earlier archive directory counted as deleted
 
-Found by a model-run check of entry 1141. With the earlier directory renamed, `tail` printed 208,810 of 600,010 events and
+**Found by** a model-run check of entry 1141. With the earlier directory renamed, `tail` printed 208,810 of 600,010 events and
 exited with 0, and `status` was healthy. After its return `tail` printed all.
 
-Cause: The feed treats a missing or forbidden directory as one without files.
+**Cause.** The feed treated a missing or forbidden directory as one without files. A replaced disk knew no earlier directory.
 
-Test: `TestKnownBugMissingEarlierArchiveCountsAsDeleted`.
+**Fix.** The data directory records the listed ranges of ops. If an earlier directory is missing, empty or forbidden, and no other
+directory or prune covers those ranges, the streams that need them fail and `status` reports it. Failing for every missing
+directory would also fail after its files were moved. The current archive holds a copy of the list of earlier directories,
+which a replaced disk imports.
 
-## Why it stays open
+**Cost.** Two small files. After deleting an earlier directory with its ops, the operator removes its line from
+`archive-directories`.
 
-A first fix passed its unit test, but time ran out before its check, so it is not included. Failing for every missing
-directory would also fail after its files were moved into the new one. A fix is left to try: record the ops of each directory, and fail only if no directory has them and no prune covers them.
+**Not covered.** A replica that loses both its disk and its current archive, or whose directory was changed under 2c04144, knows
+no earlier one.
+
+**Tests.** `TestMissingEarlierArchiveFailsTheStreamUntilItReturns` and `TestReplacedDiskLearnsTheEarlierArchiveFromTheCurrentOne`
+failed before. `TestEarlierArchiveMayBeDeletedAfterItsFilesAreMoved` shows that a move is no error.

@@ -57,6 +57,8 @@ type archiveListing struct {
 	readErr error
 	// directoryCount counts the directories that have log files.
 	directoryCount int
+	// earlierCount counts the earlier directories of this replica.
+	earlierCount int
 	// firstHead is the head of the oldest checkpoint. It is zero if that is unreadable or no log follows it.
 	firstHead wire.PrepareHeader
 }
@@ -70,6 +72,7 @@ type archive struct {
 	// listSlot is a semaphore of capacity 1.
 	listSlot  chan struct{}
 	lastError sharedError
+	earlier   *earlierArchiveSet
 	// originHeaders is lineageSearch.headers. listSlot guards it.
 	originHeaders map[historyOp]wire.PrepareHeader
 }
@@ -92,6 +95,8 @@ func (a *archive) addTimeouts(ctx context.Context) {
 	for index, directory := range options.PeerArchives {
 		options.PeerArchives[index] = &timeoutFileSystem{FileSystem: directory, ctx: ctx}
 	}
+	a.earlier.ctx = ctx
+	a.earlier.setPaths(a.earlier.paths)
 }
 
 // tryListOnce reports whether the content of the archives is known. It does not wait for a listing in progress.
@@ -131,7 +136,11 @@ func (a *archive) list() (*archiveListing, error) {
 	log := store.Log.GetStatus()
 	listed := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(max(log.OldestOp, log.ArchivedOp+1))}}
 	allLogs, allBases := map[wire.HistoryID][]archivedLog{}, map[wire.HistoryID][]replayBase{}
-	for index, directory := range append([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives...) {
+	listing.readErr = a.earlier.importPaths()
+	listing.earlierCount = len(a.earlier.directories)
+	missingErrors := map[string]error{}
+	directories := slices.Concat([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives, a.earlier.directories)
+	for index, directory := range directories {
 		logs, logErr := storage.ListArchive(directory)
 		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
 		err := cmp.Or(checkpointErr, logErr)
@@ -146,6 +155,8 @@ func (a *archive) list() (*archiveListing, error) {
 			return nil, err
 		case isReadFailure(err) && !errors.Is(err, fs.ErrPermission):
 			listing.readErr = err
+		case err != nil && index > len(a.options.PeerArchives):
+			missingErrors[directory.String()] = err
 		case len(logs) > 0:
 			listing.directoryCount++
 		}
@@ -173,6 +184,7 @@ func (a *archive) list() (*archiveListing, error) {
 	a.deriveLineage(listing, allLogs)
 	earlier := listing.addEarlierFiles(allLogs, allBases)
 	listing.coverage = listed.join(coverage{ranges: []opRange{newOpenRange(log.OldestOp)}}).join(earlier)
+	listing.readErr = cmp.Or(a.earlier.checkMissingDirectories(listing, missingErrors), listing.readErr)
 	listing.firstHead = listing.readFirstHead(a.getListing())
 	a.listing.Store(listing)
 	return listing, nil
@@ -261,15 +273,25 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 	isOld := a.options.GetTime().Sub(listing.time) >= archiveListingInterval
 	isOutdated := listing.time.IsZero() || listing.latest != latest || listing.historyID != store.GetHistoryID() ||
 		listing.openCount != store.Log.GetArchiveOpenCount() || !a.isLineageListed()
-	if isOutdated || isOld && (isListingUsed || listing.err != nil) {
+	if isOutdated || isOld && (isListingUsed || listing.err != nil || listing.readErr != nil) {
 		var err error
 		listing, err = a.list()
 		if err != nil {
 			return a.lastError.set(err)
 		}
+		a.storeEarlierArchives()
 	}
 	if latest == nil || listing.historyID.IsZero() {
 		return a.lastError.set(listing.readErr)
 	}
 	return a.lastError.set(cmp.Or(a.archiveBases(ctx, latest), listing.readErr))
+}
+
+// storeEarlierArchives leaves a failed write to the next listing.
+func (a *archive) storeEarlierArchives() {
+	a.listSlot <- struct{}{}
+	defer func() { <-a.listSlot }()
+	if err := a.earlier.storeFiles(); err != nil {
+		a.options.Logger.Warn("recording the archive directories failed", "error", err)
+	}
 }

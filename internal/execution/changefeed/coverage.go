@@ -149,7 +149,7 @@ func (f *Feed) FindEarlierRanges(oldestOp uint64) (earlier [][2]uint64) {
 func (f *Feed) HasWholeRetention() bool {
 	store, local := f.options.Source.Storage, f.getLocalCoverage()
 	if listing := f.archive.getListing(); len(listing.lineage) > 0 {
-		return listing.directoryCount > len(f.options.PeerArchives) // Any archive may have the earlier histories.
+		return f.hasLogsInEachDirectory(listing) // Any archive may have the earlier histories.
 	}
 	for _, base := range local.findBases(local.getOldestOp()) {
 		if base.manifest == nil || store.GetHistoryID().HasOrigin(base.manifest.Head.Checksum) {
@@ -158,7 +158,11 @@ func (f *Feed) HasWholeRetention() bool {
 	}
 	if listing := f.archive.getListing(); f.options.Archive != nil {
 		hasOrigin := listing.firstHead.Op > 0 && listing.historyID.HasOrigin(listing.firstHead.Checksum)
-		return hasOrigin || listing.directoryCount > len(f.options.PeerArchives)
+		return hasOrigin || f.hasLogsInEachDirectory(listing)
 	}
 	return store.Log.GetSpace().HasRecycled
+}
+
+func (f *Feed) hasLogsInEachDirectory(listing *archiveListing) bool {
+	return listing.directoryCount > len(f.options.PeerArchives)+listing.earlierCount
 }

@@ -1,6 +1,9 @@
 package changefeed
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,36 +17,163 @@ import (
 
 const (
 	// archivePathsFileName has one line per directory to which this data directory has archived, the current one last.
-	archivePathsFileName   = "archive-directories"
+	archivePathsFileName = "archive-directories"
+	// exportedPathsFileName lists the earlier directories in the current one, from which a replaced disk learns them.
+	exportedPathsFileName  = "earlier-directories"
+	archiveRecordFileName  = "archive-ranges.json"
 	maxEarlierArchiveCount = 16
 )
 
-// addEarlierArchives records the path of Archive, and adds the directories that it has replaced to PeerArchives.
-func (o *Options) addEarlierArchives() error {
-	if o.Archive == nil {
-		return nil
-	}
-	data, err := vfs.ReadFile(o.FileSystem, archivePathsFileName, nil)
+// archiveRecord is the content of archiveRecordFileName.
+type archiveRecord struct {
+	// Ranges are the ops of the last listing of HistoryID that lacked none. MissingPaths were missing from it.
+	HistoryID    wire.HistoryID    `json:"history_id"`
+	Ranges       []storage.OpRange `json:"ranges"`
+	MissingPaths []string          `json:"missing_paths"`
+	// ExportedPaths is the last known content of exportedPathsFileName.
+	ExportedPaths []string `json:"exported_paths"`
+}
+
+// earlierArchiveSet holds the directories that Options.Archive has replaced. archive.listSlot guards it.
+type earlierArchiveSet struct {
+	options *Options
+	// ctx is nil until archive.addTimeouts.
+	ctx context.Context
+	// paths has the newest last, and directories the newest first.
+	paths       []string
+	directories []vfs.FileSystem
+	record      archiveRecord
+	// storedPaths and storedRecord are the contents of the two files in the data directory.
+	storedPaths  []string
+	storedRecord []byte
+}
+
+// readPathsFile returns no paths if the file does not exist.
+func readPathsFile(fileSystem vfs.FileSystem, name string) ([]string, error) {
+	data, err := vfs.ReadFile(fileSystem, name, nil)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' || r == '\r' || r == 0 }), nil
+}
+
+func writePathsFile(fileSystem vfs.FileSystem, name string, paths []string) error {
+	return storage.ReplaceFile(fileSystem, name, []byte(strings.Join(paths, "\n")+"\n"))
+}
+
+// excludePaths returns a copy of paths without those in excluded.
+func excludePaths(paths []string, excluded ...string) []string {
+	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return slices.Contains(excluded, path) })
+}
+
+// loadEarlierArchives also records the path of Archive.
+func loadEarlierArchives(options *Options) (_ *earlierArchiveSet, err error) {
+	s := &earlierArchiveSet{options: options}
+	if options.Archive == nil {
+		return s, nil
+	}
+	if s.storedPaths, err = readPathsFile(options.FileSystem, archivePathsFileName); err != nil {
+		return nil, err
+	}
+	s.setPaths(s.storedPaths)
+	data, _ := vfs.ReadFile(options.FileSystem, archiveRecordFileName, nil) // Without it, every op is expected.
+	if s.storedRecord = bytes.TrimRight(data, "\x00"); json.Unmarshal(s.storedRecord, &s.record) != nil {
+		s.record = archiveRecord{}
+	}
+	if err := s.storePaths(); err != nil { // A replica with a full disk must still start. storeFiles repeats the write.
+		options.Logger.Warn("recording the archive directory failed", "error", err)
+	}
+	return s, nil
+}
+
+func (s *earlierArchiveSet) setPaths(paths []string) {
+	paths = excludePaths(paths, s.options.Archive.String())
+	s.paths, s.directories = paths[max(len(paths)-maxEarlierArchiveCount, 0):], nil
+	successors := []vfs.FileSystem{s.options.Archive}
+	for _, path := range slices.Backward(s.paths) {
+		directory := vfs.NewArchiveFileSystem(path)
+		var earlier vfs.FileSystem = &earlierArchive{directory, successors}
+		if s.ctx != nil {
+			earlier = &timeoutFileSystem{FileSystem: earlier, ctx: s.ctx}
+		}
+		s.directories, successors = append(s.directories, earlier), append(successors, directory)
+	}
+}
+
+// importPaths adds the directories that an earlier disk of this replica has exported.
+func (s *earlierArchiveSet) importPaths() error {
+	exported, err := readPathsFile(s.options.Archive, exportedPathsFileName)
+	if err != nil {
 		return err
 	}
-	storedPaths := strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' || r == '\r' || r == 0 })
-	paths := slices.DeleteFunc(slices.Clone(storedPaths), func(path string) bool { return path == o.Archive.String() })
-	paths = paths[max(len(paths)-maxEarlierArchiveCount, 0):]
-	successors := []vfs.FileSystem{o.Archive}
-	for _, path := range slices.Backward(paths) {
-		directory := vfs.NewArchiveFileSystem(path)
-		o.PeerArchives = append(o.PeerArchives, &earlierArchive{directory, successors})
-		successors = append(successors, directory)
+	if added := excludePaths(exported, slices.Concat(s.record.ExportedPaths, s.paths)...); len(added) > 0 {
+		s.setPaths(append(added, s.paths...))
 	}
-	if paths = append(paths, o.Archive.String()); !slices.Equal(paths, storedPaths) {
-		// A replica with a full disk must still start. The next start repeats the write.
-		content := []byte(strings.Join(paths, "\n") + "\n")
-		if err := storage.ReplaceFile(o.FileSystem, archivePathsFileName, content); err != nil {
-			o.Logger.Warn("recording the archive directory failed", "error", err)
+	s.record.ExportedPaths = exported
+	return nil
+}
+
+// checkMissingDirectories fails if listing lacks ops that the directories in missingErrors, by path, may have held.
+// Otherwise it records listing, after which the deletion of further files is no error.
+func (s *earlierArchiveSet) checkMissingDirectories(listing *archiveListing, missingErrors map[string]error) error {
+	expected, tolerated := s.record.Ranges, s.record.MissingPaths
+	if s.record.HistoryID != listing.historyID || len(expected) == 0 {
+		expected, tolerated = []storage.OpRange{{FirstOp: 1, LastOp: newOpenRange(1).lastOp}}, nil
+	}
+	lacksOps := slices.ContainsFunc(expected, func(r storage.OpRange) bool {
+		firstOp := max(r.FirstOp, listing.startOp+1)
+		return firstOp <= r.LastOp && !slices.ContainsFunc(listing.ranges, func(listed opRange) bool {
+			return listed.firstOp <= firstOp && r.LastOp <= listed.lastOp
+		})
+	})
+	var missingPaths []string
+	for _, path := range s.paths {
+		if err := missingErrors[path]; err != nil {
+			if lacksOps && !slices.Contains(tolerated, path) {
+				return errors.New(err.Error()) // isReadFailure must not match fs.ErrNotExist.
+			}
+			missingPaths = append(missingPaths, path)
+		}
+	}
+	// The range of a log without a checkpoint starts at op 1, also if a state transfer is about to skip ops.
+	if listing.readErr == nil && listing.latest != nil {
+		s.record.HistoryID, s.record.MissingPaths, s.record.Ranges = listing.historyID, missingPaths, nil
+		for _, listed := range listing.ranges {
+			s.record.Ranges = append(s.record.Ranges, storage.OpRange{FirstOp: listed.firstOp, LastOp: listed.lastOp})
 		}
 	}
 	return nil
+}
+
+func (s *earlierArchiveSet) storePaths() error {
+	paths := append(slices.Clone(s.paths), s.options.Archive.String())
+	if slices.Equal(paths, s.storedPaths) {
+		return nil
+	}
+	err := writePathsFile(s.options.FileSystem, archivePathsFileName, paths)
+	if err == nil {
+		s.storedPaths = paths
+	}
+	return err
+}
+
+// storeFiles writes the files whose content has changed.
+func (s *earlierArchiveSet) storeFiles() (exportErr error) {
+	if err := s.storePaths(); err != nil {
+		return err
+	}
+	if paths := excludePaths(s.paths, s.record.MissingPaths...); !slices.Equal(paths, s.record.ExportedPaths) {
+		if exportErr = writePathsFile(s.options.Archive, exportedPathsFileName, paths); exportErr == nil {
+			s.record.ExportedPaths = paths
+		}
+	}
+	data, err := json.Marshal(s.record)
+	if err == nil && !bytes.Equal(data, s.storedRecord) {
+		if err = storage.ReplaceFile(s.options.FileSystem, archiveRecordFileName, data); err == nil {
+			s.storedRecord = data
+		}
+	}
+	return errors.Join(exportErr, err)
 }
 
 // earlierArchive is a directory that successors have replaced as this replica's archive.
@@ -64,6 +194,9 @@ func (a *earlierArchive) List() ([]string, error) {
 		}
 	}
 	names, err := a.FileSystem.List()
+	if err == nil && len(names) == 0 { // It may be a mount point without its volume.
+		err = fmt.Errorf("%s is empty: %w", a.FileSystem, fs.ErrNotExist)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; if this earlier archive is obsolete, remove it from the file %s in the data "+
 			"directory and restart the replica", err, archivePathsFileName)

@@ -3,11 +3,11 @@ package changefeed
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -52,13 +52,58 @@ func TestUnreadableEarlierArchiveFailsTheStreamUntilItIsForgotten(t *testing.T) 
 	f.requireStream(f.feed.GetOldestOp())
 }
 
-func TestKnownBugMissingEarlierArchiveCountsAsDeleted(t *testing.T) {
-	f, earlierPath := newFixtureWithMovedArchive(t)
-	require.NoError(t, os.Rename(earlierPath, t.TempDir()+"/unmounted"))
-	f.restartAfterPowerLoss()
-	var violation error
-	if _, err := f.readToEnd("oldest"); err == nil && f.feed.GetOldestOp() > 1 {
-		violation = errors.New("a read from oldest succeeds without the ops of an archive that is only unmounted")
+func TestMissingEarlierArchiveFailsTheStreamUntilItReturns(t *testing.T) {
+	for _, leavesMountPoint := range []bool{false, true} {
+		f, earlierPath := newFixtureWithMovedArchive(t)
+		unmountedPath := t.TempDir() + "/unmounted"
+		require.NoError(t, os.Rename(earlierPath, unmountedPath))
+		if leavesMountPoint {
+			require.NoError(t, os.Mkdir(earlierPath, 0o700))
+		}
+		for range 2 {
+			f.restartAfterPowerLoss()
+			_, err := f.readToEnd("oldest")
+			require.ErrorText(t, err, "archive-directories")
+			f.feed.MaintainArchive()
+		}
+		require.NoError(t, errors.Join(os.RemoveAll(earlierPath), os.Rename(unmountedPath, earlierPath)))
+		f.now = f.now.Add(archiveListingInterval)
+		f.feed.MaintainArchive()
+		if status := f.feed.GetStatus(); status.Error != "" || status.OldestOp != 1 {
+			t.Errorf("the status is %+v after the directory has returned, expected op 1 and no error", status)
+		}
+		f.requireStream(1)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestEarlierArchiveMayBeDeletedAfterItsFilesAreMoved(t *testing.T) {
+	f, earlierPath := newFixtureWithMovedArchive(t)
+	files, err := storage.ListArchive(vfs.NewArchiveFileSystem(earlierPath))
+	require.NoError(t, err)
+	for _, file := range files {
+		require.NoError(t, os.Rename(filepath.Join(earlierPath, file.GetName()),
+			filepath.Join(f.archive.String(), file.GetName())))
+	}
+	require.NoError(t, os.RemoveAll(earlierPath))
+	f.restartAfterPowerLoss()
+	f.feed.MaintainArchive()
+	f.requireStream(1)
+
+	require.NoError(t, f.archive.Remove(files[0].GetName()))
+	f.restartAfterPowerLoss()
+	if oldestOp := f.feed.GetOldestOp(); oldestOp <= files[0].LastOp {
+		t.Fatalf("the oldest op is %d, expected one after the deleted op %d", oldestOp, files[0].LastOp)
+	}
+	f.requireStream(f.feed.GetOldestOp())
+}
+
+func TestReplacedDiskLearnsTheEarlierArchiveFromTheCurrentOne(t *testing.T) {
+	f, _ := newFixtureWithMovedArchive(t)
+	require.NoError(t, errors.Join(f.FileSystem.Remove(archivePathsFileName),
+		f.FileSystem.Remove(archiveRecordFileName), f.FileSystem.SyncDirectory()))
+	for range 2 {
+		f.restartAfterPowerLoss()
+		f.requireStream(1)
+		f.feed.MaintainArchive()
+	}
 }

@@ -32,6 +32,8 @@ type emptyRangeFile struct {
 	options   *Options
 	stored    []emptyRange
 	storeTime time.Time
+	// loaded is the value of stored at Open.
+	loaded []emptyRange
 }
 
 // loadEmptyRangeFile ignores a file that is unreadable, corrupt or of another history. A missing range can only
@@ -44,7 +46,7 @@ func loadEmptyRangeFile(options *Options) *emptyRangeFile {
 		err = json.Unmarshal(bytes.TrimRight(data, "\x00"), &content)
 	}
 	if err == nil && content.Checksum == file.computeChecksum(content.Ranges) {
-		file.stored = content.Ranges
+		file.stored, file.loaded = content.Ranges, content.Ranges
 	}
 	return file
 }
@@ -57,6 +59,13 @@ func (f *Feed) storeEmptyRanges(minInterval time.Duration) {
 	f.emptyRangeFile.mutex.Lock()
 	defer f.emptyRangeFile.mutex.Unlock()
 	f.logFailure("storing the empty ranges", f.emptyRangeFile.store(f.pruneEmptyRanges(), minInterval))
+}
+
+// revertEmptyRanges removes the ranges that were stored since Open.
+func (f *Feed) revertEmptyRanges() {
+	f.emptyRangeFile.mutex.Lock()
+	defer f.emptyRangeFile.mutex.Unlock()
+	f.logFailure("removing empty ranges", f.emptyRangeFile.store(f.emptyRangeFile.loaded, 0))
 }
 
 // store writes ranges if they have changed, unless the last write is younger than minInterval.

@@ -46,8 +46,7 @@ type Options struct {
 
 	// Archive, if not nil, is this replica's archive.
 	Archive vfs.FileSystem
-	// PeerArchives are those of the other replicas. They need not exist on this machine. Open adds the earlier
-	// archives of this replica.
+	// PeerArchives are those of the other replicas. They need not exist on this machine.
 	PeerArchives []vfs.FileSystem
 	// ArchiveBytesPerSecond paces the copy of a checkpoint to Archive by sleeping. 0 is unlimited.
 	ArchiveBytesPerSecond int64
@@ -102,9 +101,6 @@ type Feed struct {
 // Open resumes recording if the data directory holds recorded changes.
 func Open(options Options) (*Feed, error) {
 	options.applyDefaults()
-	if err := options.addEarlierArchives(); err != nil {
-		return nil, err
-	}
 	budget := newDiskBudget(options.RetentionBytes)
 	files, err := openFileSet(options.FileSystem, options.Source.ClusterID, budget)
 	if err != nil {
@@ -119,6 +115,9 @@ func Open(options Options) (*Feed, error) {
 	}
 	f.recorder = newRecorder(&f.options, files.getNextOp())
 	f.archive = &archive{options: &f.options, listSlot: make(chan struct{}, 1), getLimitOp: f.getLimitOp}
+	if f.archive.earlier, err = loadEarlierArchives(&f.options); err != nil {
+		return nil, err
+	}
 	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget, archive: f.archive}
 	f.consumers = loadConsumerTable(&f.options)
 	f.emptyRangeFile = loadEmptyRangeFile(&f.options)
@@ -145,6 +144,7 @@ func (f *Feed) Close() {
 	f.goroutines.Wait()
 	if f.hasInvalidChanges {
 		f.logFailure("removing recorded changes", f.files.removeNewFiles())
+		f.revertEmptyRanges()
 	} else {
 		f.logFailure("writing the change feed", f.writePages(true))
 		f.storeEmptyRanges(0)
