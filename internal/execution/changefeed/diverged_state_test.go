@@ -63,3 +63,37 @@ func TestCheckpointIsArchivedOnlyAfterAMajorityAgrees(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyRangesOfADivergedExecutionSkipNoChange(t *testing.T) {
+	const agreedOp, lastOp = 10, 30
+	for _, isWithheld := range []bool{true, false} {
+		f := newFixture(t, 1, 1<<30)
+		requireNoSkip := func() {
+			t.Helper()
+			if endOp := f.feed.SkipEmptyOps(agreedOp+1, 0); endOp != agreedOp+1 {
+				t.Errorf("isWithheld %t: a consumer skips to op %d, expected %d", isWithheld, endOp, agreedOp+1)
+			}
+		}
+		f.commitPrepares(lastOp)
+		f.Restart()
+		f.openFeed()
+		f.feed.ProlongRecording()
+		for _, prepare := range f.Prepares[:agreedOp] {
+			f.applyPrepare(prepare)
+		}
+		for _, prepare := range f.Prepares[agreedOp:] { // The diverged execution has no changes.
+			f.feed.PublishChanges(&prepare.PrepareHeader, &recordedPrepare{header: prepare.PrepareHeader})
+		}
+		if isWithheld {
+			f.feed.LimitChanges(&f.Prepares[agreedOp-1].PrepareHeader, 0)
+			requireNoSkip()
+		} else {
+			f.flushChanges()
+			f.feed.InvalidateChanges()
+		}
+		f.feed.Close()
+		f.Restart()
+		f.openFeed()
+		requireNoSkip()
+	}
+}

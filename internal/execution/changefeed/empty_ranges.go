@@ -123,20 +123,27 @@ func (t *emptyRangeTable) prune(startOps []uint64, undecidedOp uint64) (needed [
 // SkipEmptyOps returns a later op if it is known that no change lies between index of op and the start of that
 // op. Otherwise it returns op.
 func (f *Feed) SkipEmptyOps(op, index uint64) uint64 {
+	withheldOp := f.getFirstWithheldOp()
 	f.encodePublished()
-	return f.emptyRanges.findEndOp(op, index)
+	return max(op, min(f.emptyRanges.findEndOp(op, index), withheldOp))
 }
 
+// getFirstWithheldOp returns the first op whose recording may be wrong. A majority has computed all ops in the files.
+func (f *Feed) getFirstWithheldOp() uint64 { return max(f.getLimitOp()+1, f.files.getNextOp()) }
+
 // pruneEmptyRanges returns the ranges that lead to an op which can become the oldest one: the first of a page or
-// a file, or the one after a checkpoint. Such ops are still added after the latest checkpoint.
+// a file, or the one after a checkpoint. Such ops are still added after the latest checkpoint. It omits the
+// withheld ops, since a restart would keep their ranges.
 func (f *Feed) pruneEmptyRanges() []emptyRange {
-	local := f.getLocalCoverage()
-	startOps := slices.Concat(f.pages.listFirstOps(), f.files.listFirstOps())
+	local, withheldOp := f.getLocalCoverage(), f.getFirstWithheldOp()
+	startOps := slices.Concat(f.pages.listFirstOps(), f.files.listFirstOps(), []uint64{withheldOp})
 	for _, base := range slices.Concat(local.bases, f.archive.getListing().bases) {
 		startOps = append(startOps, base.op+1)
 	}
 	slices.Sort(startOps)
-	return f.emptyRanges.prune(startOps, local.bases[len(local.bases)-1].op)
+	needed := emptyRangeTable{ranges: f.emptyRanges.prune(startOps, local.bases[len(local.bases)-1].op)}
+	needed.removeFrom(withheldOp)
+	return needed.ranges
 }
 
 // recoverEmptyRanges adds the recorded ops that follow the stored ranges.
