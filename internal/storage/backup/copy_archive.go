@@ -1,17 +1,23 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -23,6 +29,8 @@ type archiveCopier struct {
 	targetDirectory string
 	// isPresent holds the file names in the archive directories of the cluster's replicas.
 	isPresent map[string]bool
+	// readErrors holds, by name, the files of the current history that were unreadable.
+	readErrors map[string]error
 }
 
 // copyEarlierHistories makes the archive files of lineage readable for the new cluster, which serves their changes.
@@ -32,7 +40,9 @@ func (o *RestoreOptions) copyEarlierHistories(
 	if o.Cluster.ArchiveDirectory == "" || len(lineage) == 0 {
 		return nil
 	}
-	copier := archiveCopier{o.Cluster.GetArchiveDirectory(o.ReplicaIndexes[0]), map[string]bool{}}
+	copier := archiveCopier{
+		targetDirectory: o.Cluster.GetArchiveDirectory(o.ReplicaIndexes[0]), isPresent: map[string]bool{},
+	}
 	for index := range o.Cluster.Replicas {
 		entries, _ := os.ReadDir(o.Cluster.GetArchiveDirectory(index)) // An unreadable directory supplies no file.
 		for _, entry := range entries {
@@ -50,6 +60,7 @@ func (o *RestoreOptions) copyEarlierHistories(
 }
 
 func (c archiveCopier) copyHistory(ctx context.Context, history *ArchivedHistory) (err error) {
+	c.readErrors = map[string]error{}
 	for _, suffix := range copiedSuffixes {
 		for _, directory := range history.directories {
 			// A running replica replaces its newest file.
@@ -63,7 +74,39 @@ func (c archiveCopier) copyHistory(ctx context.Context, history *ArchivedHistory
 			}
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(c.readErrors)) {
+		if !c.isRedundant(name, history.ID) {
+			return fmt.Errorf("no other file replaces %s; repair it, or move it away to omit its events: %w", name,
+				c.readErrors[name])
+		}
+	}
 	return nil
+}
+
+// isRedundant reports whether the present files make the file name of historyID unnecessary for the change feed.
+func (c archiveCopier) isRedundant(name string, historyID wire.HistoryID) bool {
+	var files []ArchiveFile
+	baseOps := []uint64{0}
+	for presentName := range c.isPresent {
+		if file, isValid := storage.ParseArchiveName(presentName); isValid && file.HistoryID == historyID {
+			files = append(files, ArchiveFile{ArchiveFile: file})
+		} else if base, isValid := storage.ParseArchivedCheckpointName(presentName); isValid &&
+			base.HistoryID == historyID {
+			baseOps = append(baseOps, base.Op)
+		}
+	}
+	hasOps := func(firstOp, lastOp uint64) bool {
+		found := findRange(files, lastOp)
+		return firstOp > lastOp || found.LastOp >= lastOp && found.FirstOp <= firstOp
+	}
+	if file, isValid := storage.ParseArchiveName(name); isValid {
+		return hasOps(file.FirstOp, file.LastOp)
+	}
+	if base, isValid := storage.ParseArchivedCheckpointName(name); isValid {
+		return slices.ContainsFunc(baseOps, func(op uint64) bool { return op <= base.Op && hasOps(op+1, base.Op) })
+	}
+	_, isEndMarker := storage.ParseEndMarkerName(name) // A restore reports it if too few of them remain.
+	return isEndMarker || c.isPresent[name]
 }
 
 func (c archiveCopier) copyFiles(ctx context.Context, source vfs.FileSystem, prefix, suffix string) error {
@@ -72,10 +115,14 @@ func (c archiveCopier) copyFiles(ctx context.Context, source vfs.FileSystem, pre
 		if c.isPresent[name] || !strings.HasPrefix(name, prefix) || !strings.HasSuffix(name, suffix) {
 			continue
 		}
-		if err := errors.Join(ctx.Err(), c.linkOrCopyFile(filepath.Join(source.String(), name))); err != nil {
+		switch err := cmp.Or(ctx.Err(), c.linkOrCopyFile(filepath.Join(source.String(), name))); {
+		case errors.Is(err, errUnreadableSource):
+			c.readErrors[name] = err
+		case err != nil:
 			return err
+		default:
+			c.isPresent[name] = true
 		}
-		c.isPresent[name] = true
 	}
 	return err
 }
@@ -98,16 +145,34 @@ func (c archiveCopier) linkOrCopyFile(sourcePath string) error {
 func copyFileAtomically(sourcePath, targetPath string) error {
 	source, err := os.Open(sourcePath)
 	if err != nil {
-		return err
+		return wrapSourceError(err)
 	}
 	defer source.Close()
 	temporary, err := os.CreateTemp(filepath.Dir(targetPath), "restore-*.partial")
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(temporary, source)
+	_, err = io.Copy(temporary, sourceReader{source})
 	if err := errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
 		return errors.Join(err, os.Remove(temporary.Name()))
 	}
 	return os.Rename(temporary.Name(), targetPath)
+}
+
+var errUnreadableSource = errors.New("the file is unreadable")
+
+// wrapSourceError leaves io.EOF, and the error of a file that a running replica has replaced, unchanged.
+func wrapSourceError(err error) error {
+	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errUnreadableSource, err)
+}
+
+// sourceReader distinguishes the read errors of io.Copy from its write errors.
+type sourceReader struct{ file *os.File }
+
+func (r sourceReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.file.Read(buffer)
+	return byteCount, wrapSourceError(err)
 }
