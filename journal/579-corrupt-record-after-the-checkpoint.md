@@ -12,8 +12,8 @@ starting the third replica ends it.
 **Cost.** The peer discards its own log for that checkpoint.
 
 **Test.** `TestMajorityPassesACorruptRecordAfterTheCheckpoint` fails without the fix.
-`TestKnownBugCorruptRecordStopsAMajorityWithUncommittedOps` shows the rest. The original case is an event log, and still stalls,
-even if idle: `TestKnownBugCorruptRecordStopsAMajorityOfAnEventLog`.
+`TestKnownBugCorruptRecordStopsAMajorityWithUncommittedOps` shows the rest. The original case is an event log, and still stalls
+unless the primary has archived that op (entry 1181), even if idle: `TestKnownBugCorruptRecordStopsAMajorityOfAnEventLog`.
 
 ## Why it stays open
 

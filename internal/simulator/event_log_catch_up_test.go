@@ -1,14 +1,13 @@
 package simulator
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 func newEventLogCatchUpParameters() parameters {
@@ -114,29 +113,51 @@ func TestEventLogFetchesTheOldestCheckpointAfterFailedTransfers(t *testing.T) {
 }
 
 // These replicas recycle their logs, so they need not keep the awaited ops.
-func TestKnownBugMajorityOfReplacedEventLogReplicasWaits(t *testing.T) {
+func TestMajorityOfReplacedEventLogReplicasResumes(t *testing.T) {
 	t.Parallel()
-	p := newEventLogCatchUpParameters()
-	p.replicaCount, p.storage.RetentionBytes = 5, 4<<20
-	var violation error
+	for _, isRestarted := range []bool{false, true} {
+		p := newEventLogCatchUpParameters()
+		p.replicaCount, p.storage.RetentionBytes = 5, 4<<20
+		runScript(t, p, func(s *simulation) {
+			lagging := s.replicas[4]
+			lagging.stop(stopKill)
+			s.runFor(5 * time.Second)
+			s.loadUntilRecycled(s.findPrimary().core.GetHeadOp() + 1)
+			for _, node := range s.replicas[2:4] {
+				node.stop(stopKill)
+				s.eraseDisk(node)
+				node.start()
+				s.waitUntil("the replica has caught up", node.isCurrent)
+				if isRestarted {
+					node.stop(stopKill)
+					node.start()
+					s.waitUntil("the replica has caught up", node.isCurrent)
+				}
+			}
+			s.replicas[0].stop(stopKill)
+			s.replicas[1].stop(stopKill)
+			lagging.start()
+			s.runFor(15 * time.Second)
+			if reason := lagging.core.GetStatus().WaitingReason; strings.Contains(reason, "may have the only") {
+				failf("a majority with the whole retained log waits: %s", reason)
+			}
+			s.waitForProgress()
+		})
+	}
+}
+
+func TestEventLogMajorityPassesACorruptRecordThatIsArchived(t *testing.T) {
+	t.Parallel()
+	p := newRepairParameters()
+	p.replica.Protocol.KeepsDataInLog, p.storage.KeepsUnarchivedOps = true, true
+	p.storage.Archive = vfs.NewMemoryFileSystem(32, 0)
 	runScript(t, p, func(s *simulation) {
-		lagging := s.replicas[4]
-		lagging.stop(stopKill)
-		s.runFor(5 * time.Second)
-		s.loadUntilRecycled(s.findPrimary().core.GetHeadOp() + 1)
-		for _, node := range s.replicas[2:4] {
-			node.stop(stopKill)
-			s.eraseDisk(node)
-			node.start()
-			s.waitUntil("the replica has caught up", node.isCurrent)
-		}
-		s.replicas[0].stop(stopKill)
-		s.replicas[1].stop(stopKill)
-		lagging.start()
-		s.runFor(15 * time.Second)
-		if reason := lagging.core.GetStatus().WaitingReason; strings.Contains(reason, "may have the only") {
-			violation = fmt.Errorf("a majority with the whole retained log waits: %s", reason)
-		}
+		primary, lagging, missedOp := s.leavePrimaryAlone(false)
+		primary.storage.Log.FlushArchive()
+		primary.corruptRecord(missedOp)
+		requireNoError(s.findStall(lagging), "resume with an archive")
+		s.startServers()
+		s.waitForConvergence()
+		s.requireLogCopies(missedOp, len(s.replicas))
 	})
-	knownbug.ExpectFailure(t, violation)
 }

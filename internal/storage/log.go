@@ -61,6 +61,8 @@ type Log struct {
 	// oldestReadable is the first segment after the last gap.
 	oldestReadable *segment
 	space          LogSpace
+	// recycledPrefixOp is the last argument of RecordRecycledPrefix, or 0.
+	recycledPrefixOp uint64
 	// indexLoadCount counts the indexes that reads have built.
 	indexLoadCount uint64
 	maintenance    logMaintenance
@@ -117,6 +119,7 @@ func (s *Storage) openLog(scan *logScan, checkpoints *Checkpoints) (*Log, error)
 	fileSystem, options := s.fileSystem, s.options
 	l := s.newLog(scan)
 	l.checkpoints, checkpoints.log = checkpoints, l
+	l.loadRecycledPrefix()
 	l.options.selectSegmentSize(l.getRetentionBytes(), fileSystem.GetBlockSize())
 	if options.UseGoroutines {
 		l.syncs = &syncMeter{}

@@ -27,7 +27,8 @@ func (h protocolHost) GetTime() (time.Duration, int64) { return h.environment.Ge
 func (h protocolHost) DescribeState(state *wire.ReplicaState) {
 	state.OldestOp = h.reader.getOldestRepairableOp()
 	space := h.Storage.Log.GetSpace()
-	if space.HasRecycled && state.OldestOp <= h.Storage.Log.GetOldestOp() {
+	if space.HasRecycled && state.OldestOp <= h.Storage.Log.GetOldestOp() ||
+		h.Limits.Protocol.KeepsDataInLog && h.Storage.Log.IsPrefixRecyclable(state.OldestOp) {
 		state.Flags |= wire.StateLogRecycled
 	}
 	if space.IsFull {

@@ -95,7 +95,8 @@ const (
 	StateWatermark
 	// StateStopping says that the sender has begun a graceful stop.
 	StateStopping
-	// StateLogRecycled says that the sender lacks only the ops that its retention has recycled.
+	// StateLogRecycled says that the sender lacks only the ops that its retention has recycled. In an event log, it
+	// may also lack those that the source of its state transfer had recycled, or that its archive holds.
 	StateLogRecycled
 	// StateLogFull says that the sender's log has reached the limit of its disk, and may recycle nothing.
 	StateLogFull
