@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -68,7 +67,8 @@ func TestMissingVolumeIsDetectedIfItsBoundDirectoryEndsWithTheMountPoint(t *test
 			mountPoint, err := restartWithMountRoots(t, firstRoot, "/archive", func(log *Log) {
 				require.NoError(t, os.RemoveAll(log.options.Archive.String())) // The volume has held these files.
 				if hasOldCopy {
-					require.NoError(t, errors.Join(log.options.Archive.SyncDirectory(), log.writeEndMarker(ArchiveEnd{})))
+					require.NoError(t, log.options.Archive.SyncDirectory())
+					require.NoError(t, log.writeEndMarker(ArchiveEnd{}))
 				}
 			})
 			require.ErrorIs(t, err, ErrUnarchived, "no longer available at "+mountPoint)

@@ -13,8 +13,8 @@ import (
 
 func TestArchiveCopyOmitsOnlyAnUnreadableFileThatOthersReplace(t *testing.T) {
 	id := wire.HistoryID{1}
-	formatLogName := func(firstOp, lastOp uint64, replicaIndex int) string {
-		return storage.ArchiveFile{HistoryID: id, FirstOp: firstOp, LastOp: lastOp, ReplicaIndex: replicaIndex}.GetName()
+	formatLogName := func(firstOp, lastOp uint64, index int) string {
+		return storage.ArchiveFile{HistoryID: id, FirstOp: firstOp, LastOp: lastOp, ReplicaIndex: index}.GetName()
 	}
 	formatBaseName := func(op uint64) string { return storage.ArchivedCheckpoint{HistoryID: id, Op: op}.GetName() }
 	readableNames := []string{formatLogName(11, 20, 1), formatLogName(21, 30, 2), formatBaseName(15)}
