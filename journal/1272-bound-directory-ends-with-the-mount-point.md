@@ -13,7 +13,9 @@ passes. The marker already identifies the archive, so no random ID is needed. Th
 **Cost.** One small write per minute if the archive is below a mount point. An operator who empties a bind-mounted archive,
 including its `*.end` files, while the replica is stopped must delete `archive-volume`.
 
-**Not covered.** An empty data directory has no record, and cannot tell a missing volume from the new archive of a new machine.
+**Open.** An empty data directory has no record (`TestKnownBugReplacedDiskAcceptsAMissingArchiveVolume`). Its files, mounts and
+settings equal those of a new machine with a new local archive, which must work, and a peer's mounts say nothing about this
+machine. So no check can tell the two apart without a new setting that names the volume.
 
 **Test.** `TestMissingVolumeIsDetectedIfItsBoundDirectoryEndsWithTheMountPoint` failed before. Unlike the test of the open
 bug, it removes the volume's files: with them in place, its setup was that of a late mount, which must pass.

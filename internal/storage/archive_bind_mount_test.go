@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -74,4 +76,16 @@ func TestMissingVolumeIsDetectedIfItsBoundDirectoryEndsWithTheMountPoint(t *test
 			require.ErrorIs(t, err, ErrUnarchived, "no longer available at "+mountPoint)
 		}
 	}
+}
+
+func TestKnownBugReplacedDiskAcceptsAMissingArchiveVolume(t *testing.T) {
+	_, err := restartWithMountRoots(t, "/", "", func(log *Log) {
+		require.NoError(t, os.RemoveAll(log.options.Archive.String()))
+		require.NoError(t, log.fileSystem.Remove(archiveVolumeFileName)) // A new disk lacks this file.
+	})
+	var violation error
+	if err == nil {
+		violation = errors.New("the archive counts as complete on the parent file system")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
