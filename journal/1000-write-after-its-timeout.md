@@ -10,12 +10,16 @@
 - **Test:** on real processes `TestWriteDoesNotApplyAfterItsTimeoutResponse` failed before, with both holds applied.
   `TestDeadlineOfASubmittedWriteIsWithinItsTimeout` and `TestWriteIsNotSentShortlyBeforeItsTimeout` cover the parts.
 
+## After the 503 of a stopping node
+
+- **Cause:** a stopping node gave up a write after 3 s, while its transmitted pack could apply for 10 s.
+- **Fix:** the node withholds that 503 until the write's deadline. A write that it submits during the stop has a timeout of 4 s.
+- **Cost:** a stop during an outage lasts until 10 s after the last write, about 7 s longer. The seal and the archive precede that wait.
+- **Test:** on real processes `TestWriteDoesNotApplyAfterTheResponseOfAStoppingNode` failed before, with both holds applied.
+
 ## Why it stays open
 
-A caller can move on before the node's timeout: after its own timeout, a lost connection, or the 503 of a stopping node
+No fix is possible for a caller that moves on without a response, after its own timeout or a lost connection
 (`TestKnownBugAbandonedWriteAppliesAfterTheNextOne`). In one run a caller's hold is delayed, it gives up, its FIN is lost, and it sends a
 release to another node. In the other it still waits, and a second process with the same credential sends that release. The cluster receives
 the same bytes at the same times. It must drop the hold in the first run, and apply it in the second, because HTTP requests share no session.
-
-That proof does not cover the 503 of a stopping node. One fix is left there, and was not tried: the node could withhold it until the
-write's deadline has passed, which would lengthen a stop during an outage to 10 s.

@@ -60,8 +60,13 @@ func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 	if err := checkBearer(ctx); err != nil {
 		return nil, &logclient.RequestError{Cause: err}
 	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+	connection := getConnection(ctx)
+	deadline, hasDeadline := ctx.Deadline()
+	if hasDeadline {
 		deadline = deadline.Add(max(MinWriteTimeout-time.Until(deadline), 0))
+		if connection != nil && connection.isDraining.Load() && time.Until(deadline) > drainWriteTimeout {
+			deadline = time.Now().Add(drainWriteTimeout)
+		}
 		batch.GetRemainingTime = func() time.Duration { return time.Until(deadline) }
 	}
 	reply, err := awaitReply(ctx, backend, batch)
@@ -83,6 +88,10 @@ func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 	// A full table leaves the outcome unknown: another logged copy of a resent pack may have been applied.
 	isNotApplied := batch.Kind == multibatch.KindQuery || batch.IsKeyLookup ||
 		errors.Is(err, gateway.ErrNotAccepted) || errors.Is(err, packlog.ErrKeyConflict)
+	isStopped := errors.Is(err, errStopping) || errors.Is(err, gateway.ErrAborted)
+	if isStopped && !isNotApplied && connection != nil {
+		connection.withholdResponse(ctx, deadline)
+	}
 	return nil, &logclient.RequestError{IsOutcomeUnknown: !isNotApplied, Cause: err}
 }
 

@@ -1,8 +1,10 @@
 package httpserver
 
 import (
+	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -13,7 +15,9 @@ const (
 	keepAliveDrainTimeout = time.Second
 	// drainCommitTimeout bounds each wait for the cluster after keepAliveDrainTimeout.
 	drainCommitTimeout = 3 * time.Second
-	drainPollInterval  = 10 * time.Millisecond
+	// drainWriteTimeout is the longest timeout of a write that is submitted during Server.Drain.
+	drainWriteTimeout = keepAliveDrainTimeout + drainCommitTimeout
+	drainPollInterval = 10 * time.Millisecond
 )
 
 var errStopping = errors.New("the node is stopping")
@@ -23,9 +27,11 @@ const (
 	phaseAnswered = iota
 	phaseUnansweredRead
 	phaseUnansweredWrite
+	phaseWithheld // See withholdResponse.
 )
 
 // Drain is Close, but first waits for the response to each accepted request. It does not wait for the end of a stream.
+// It leaves the connections open if a response is withheld, so FinishDrain follows.
 func (s *Server) Drain() {
 	if s == nil {
 		return
@@ -39,7 +45,33 @@ func (s *Server) Drain() {
 		close(s.listener.aborted)
 		_ = s.awaitShutdown() // A stream or a stalled upload remains.
 	}
-	s.closeConnections()
+	if !s.listener.hasPhase(phaseWithheld) {
+		s.closeConnections()
+	}
+}
+
+// FinishDrain waits for the withheld responses. They need no other part of the node, so it may be the last step.
+func (s *Server) FinishDrain() {
+	if s == nil {
+		return
+	}
+	deadline := time.Now().Add(DefaultRequestTimeout)
+	for s.listener.hasPhase(phaseWithheld) && time.Now().Before(deadline) {
+		time.Sleep(drainPollInterval)
+	}
+	s.Close()
+}
+
+// withholdResponse waits for the deadline of a write whose result the node no longer awaits. A transmitted pack can
+// apply until then, and so after the next write of a caller that has a response.
+func (c *budgetConnection) withholdResponse(ctx context.Context, deadline time.Time) {
+	if time.Now().Before(deadline) {
+		c.phase.Store(phaseWithheld)
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Until(deadline)):
+		}
+	}
 }
 
 // drainPersistentConnections refuses new connections, and lets the next response end each open one. Shutdown alone
@@ -61,8 +93,12 @@ func (l *budgetListener) hasConnection() bool {
 }
 
 func (l *budgetListener) hasUnansweredRequest() bool {
+	return l.hasPhase(phaseUnansweredRead, phaseUnansweredWrite)
+}
+
+func (l *budgetListener) hasPhase(phases ...int32) bool {
 	for key := range l.connections.Range {
-		if key.(*budgetConnection).phase.Load() != phaseAnswered {
+		if slices.Contains(phases, key.(*budgetConnection).phase.Load()) {
 			return true
 		}
 	}

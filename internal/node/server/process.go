@@ -225,6 +225,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	p.Logger.Info("stopping", "cause", context.Cause(ctx))
 	p.announceStop()
 	p.transferPrimary()
+	p.closers = slices.Insert(p.closers, 0, httpServer.FinishDrain) // It must not delay the seal or the archive.
 	var httpDrain sync.WaitGroup
 	httpDrain.Go(httpServer.Drain)
 	p.gateway.ShedClients()
