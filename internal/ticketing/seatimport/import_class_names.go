@@ -32,19 +32,23 @@ func (im *importer) readClassNames(ctx context.Context) error {
 	return err
 }
 
-// checkClassNames rejects a new name that is another spelling of one of the show, or that exceeds the show's limit.
+// checkClassNames rejects a new name that is another spelling of an omitted one, or that exceeds the show's limit.
 func (im *importer) checkClassNames(context.Context) error {
 	for _, c := range []column{columnAllocation, columnPriceLevel} {
 		names := im.classNames[c]
 		nameCount := len(names)
+		omittedNames := map[string]reservation.ClassName{}
+		for _, name := range names {
+			if !slices.ContainsFunc(im.classUses[c], func(use firstUse) bool { return use.name == name.String() }) {
+				omittedNames[foldSavedName(name.String())] = name
+			}
+		}
 		for _, use := range im.classUses[c] {
 			if slices.ContainsFunc(names, func(name reservation.ClassName) bool { return name.String() == use.name }) {
 				continue
 			}
-			for _, name := range names {
-				if foldName(name.String()) == foldName(use.name) && !im.hasLiteralLabels {
-					return newSpellingError(use.line, fmt.Sprintf("%v %q", c, use.name), fmt.Sprintf("%q", name))
-				}
+			if name, isOmitted := omittedNames[foldSavedName(use.name)]; isOmitted && !im.hasLiteralLabels {
+				return newSpellingError(use.line, fmt.Sprintf("%v %q", c, use.name), fmt.Sprintf("%q", name))
 			}
 			if nameCount++; nameCount > maxClassNameCounts[c] {
 				return &LineError{use.line, fmt.Errorf("%v %q: %w", c, use.name, &client.RejectionError{
