@@ -45,18 +45,19 @@ func (o Operations) ApplyFirst(ctx context.Context, events ...reservation.Event)
 	return 0, reservation.Result{}, err
 }
 
-// checkSearchSections reads a part of each section's label, which is the cheapest lookup that needs the section.
+// checkSearchSections reads seat 0 of each section, which is the cheapest lookup that needs a seated section.
 func (o Operations) checkSearchSections(ctx context.Context, events []reservation.Event) error {
 	var lookups []reservation.Event
 	for index := range events {
-		lookups = append(lookups, reservation.NewLookupSectionLabel(events[index].Show, events[index].Section)[0])
+		lookups = append(lookups, reservation.NewLookup(events[index].Show, events[index].Section, 0))
 	}
 	if lookups = slices.Compact(lookups); len(lookups) < 2 || len(lookups) > MaxEventCount {
 		return nil
 	}
 	results, err := o.Read(ctx, lookups)
 	for index := range results {
-		if results[index].Status == reservation.StatusSectionNotFound {
+		if status := results[index].Status; status == reservation.StatusSectionNotFound ||
+			status == reservation.StatusWrongSectionKind {
 			return fmt.Errorf("section %d: %w", lookups[index].Section,
 				NewRejectionError(reservation.OperationHoldBestAvailable, &results[index]))
 		}

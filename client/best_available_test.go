@@ -18,8 +18,8 @@ func (s sectionStatuses) Submit(_ context.Context, events ...reservation.Event) 
 		if index >= 2 {
 			results[index].Status = reservation.StatusWorkLimitExceeded
 		}
-		if event.Operation == reservation.OperationLookupSectionLabel {
-			results[index].Status = reservation.StatusLabelNotFound
+		if event.Operation == reservation.OperationLookup {
+			results[index].Status = reservation.StatusOK
 		}
 	}
 	return results, nil

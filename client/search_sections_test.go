@@ -8,15 +8,19 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// twoSectionShow has the sections 0 and 1, and counts the writes that it receives.
+const poolSection = 2
+
+// twoSectionShow has the seated sections 0 and 1 and poolSection, and counts the writes that it receives.
 type twoSectionShow struct{ writeCount int }
 
 func (s *twoSectionShow) Submit(_ context.Context, events ...reservation.Event) ([]reservation.Result, error) {
 	results := make([]reservation.Result, len(events))
 	for index, event := range events {
 		results[index].Status = reservation.StatusOK
-		if event.Section > 1 {
+		if event.Section > poolSection {
 			results[index].Status = reservation.StatusSectionNotFound
+		} else if event.Section == poolSection && event.Operation != reservation.OperationLookupSectionLabel {
+			results[index].Status = reservation.StatusWrongSectionKind
 		}
 		if !event.Operation.IsReadOnly() {
 			s.writeCount++
@@ -31,6 +35,17 @@ func TestSearchWithAMissingSectionHoldsNothing(t *testing.T) {
 		_, _, err := client.NewOperations(show).HoldBestAvailableInSections(t.Context(), 1, sections, 2, id, id, 0)
 		if client.GetRejectionStatus(err) != reservation.StatusSectionNotFound || show.writeCount != 0 {
 			t.Errorf("sections %v: error %v after %d writes, expected section_not_found and no write",
+				sections, err, show.writeCount)
+		}
+	}
+}
+
+func TestSearchWithAPoolHoldsNothing(t *testing.T) {
+	for _, sections := range [][]uint32{{poolSection, 1}, {0, 1, poolSection}} {
+		show, id := &twoSectionShow{}, reservation.ID{1}
+		_, _, err := client.NewOperations(show).HoldBestAvailableInSections(t.Context(), 1, sections, 2, id, id, 0)
+		if client.GetRejectionStatus(err) != reservation.StatusWrongSectionKind || show.writeCount != 0 {
+			t.Errorf("sections %v: error %v after %d writes, expected wrong_section_kind and no write",
 				sections, err, show.writeCount)
 		}
 	}

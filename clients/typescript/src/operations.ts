@@ -215,13 +215,15 @@ function describeSeats({ show, section, reservationId }: ReservedSeats, result: 
   return { show, section, seat, quantity, reservationId, status: status as SeatsResult['status'], state, expiresAt };
 }
 
-/** Throws if the show lacks a section. The cluster would reject only that event of a search, and try the rest. */
+/** Throws for a missing section or a pool. The cluster would reject only that event of a search, and try the rest. */
 function checkSections(sections: readonly number[], lookupResults: readonly Result[]): void {
-  const index = lookupResults.findIndex(({ status }) => status === 'section_not_found');
-  if (index < 0) return;
-  const error = new RejectionError('hold_best_available', 'section_not_found', index);
-  error.message += ` for section ${String(sections[index])}`;
-  throw error;
+  for (const [index, result] of lookupResults.entries()) {
+    const isPool = isSuccess(result) && result.quantity === 1;
+    if (!isPool && result.status !== 'section_not_found') continue;
+    const error = new RejectionError('hold_best_available', isPool ? 'wrong_section_kind' : result.status, index);
+    error.message += ` for section ${String(sections[index])}`;
+    throw error;
+  }
 }
 
 /** Further requests search the sections that the work budget of one request did not reach. */

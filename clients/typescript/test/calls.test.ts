@@ -16,8 +16,17 @@ class EventRecorder extends Operations {
 
   submit(events: readonly Event[]): Promise<Result[]> {
     this.requests.push(encodeEvents(events));
-    const result = { status: 'ok', state: 'held', quantity: 1, seat: 0, sequence: 0, expiresAt: 0 } as const;
-    return Promise.resolve(events.map(() => ({ ...result, payload: '0'.repeat(32) })));
+    const result = {
+      status: 'ok',
+      state: 'held',
+      seat: 0,
+      sequence: 0,
+      expiresAt: 0,
+      payload: '0'.repeat(32),
+    } as const;
+    // The quantity 1 would make each section a pool.
+    const getQuantity = ({ operation }: Event) => (operation === 'lookup_availability' ? 0 : 1);
+    return Promise.resolve(events.map((event) => ({ ...result, quantity: getQuantity(event) })));
   }
 }
 

@@ -293,6 +293,19 @@ for (const usesTls of [false, true]) {
       );
     });
 
+    it('rejects a search that lists a pool', async (context) => {
+      const client = await connectClient(context, cluster.getClientConfig());
+      const show = 61;
+      await client.applyAll([
+        { operation: 'create_show', show },
+        { operation: 'create_pool', show, section: 0, value: 10 },
+        { operation: 'create_section', show, section: 1, value: 10 },
+      ]);
+      const search = client.holdBestAvailableInSections({ show, sections: [0, 1], ...createOrder(), quantity: 2 });
+      await assert.rejects(search, { status: 'wrong_section_kind' });
+      assert.equal((await client.getAvailability({ show, section: 1 })).held, 0);
+    });
+
     it('numbers the tickets of a pool within each reservation', async (context) => {
       const client = await connectClient(context, cluster.getClientConfig());
       const pool = { show: 2, section: 0 };

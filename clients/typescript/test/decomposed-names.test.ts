@@ -15,7 +15,8 @@ class ShowWithPriceLevels extends Operations {
         const name = operation === 'lookup_price_level' ? (STORED_NAMES[value - 1] ?? '') : requestedName;
         const status = STORED_NAMES.includes(name) ? 'ok' : 'class_not_found';
         const payload = Buffer.from(name).toString('hex').padEnd(32, '0');
-        return { status, state: 'held', quantity: 1, seat: 1, sequence: 0, expiresAt: 0, payload };
+        const quantity = operation === 'lookup_availability' ? 0 : 1; // The section is not a pool.
+        return { status, state: 'held', quantity, seat: 1, sequence: 0, expiresAt: 0, payload };
       }),
     );
   }

@@ -124,10 +124,11 @@ type requestSubmitter struct {
 func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
 	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(events)}
 	switch {
-	case s.isKeyLookup && events[0].Operation == reservation.OperationLookupSectionLabel:
-		// A key lookup applies nothing, so each section passes the check of ApplyFirst.
-		return slices.Repeat([]reservation.Result{{Status: reservation.StatusLabelNotFound}}, len(events)), nil
 	case !slices.ContainsFunc(events, func(event reservation.Event) bool { return !event.Operation.IsReadOnly() }):
+		if s.isKeyLookup && events[0].Operation == reservation.OperationLookup {
+			// A key lookup applies nothing, so each section passes the check of ApplyFirst.
+			return slices.Repeat([]reservation.Result{{Status: reservation.StatusOK}}, len(events)), nil
+		}
 	case s.key != "" && len(events) < s.eventCount: // No header contains a zero byte.
 		batch = multibatch.NewKeyedBatch(s.principal.Name, fmt.Sprintf("%s\x00%d", s.key, len(events)), batch.Events)
 	case s.key != "":
