@@ -29,5 +29,10 @@ An attempt paused the reclamation instead of evicting a label that is younger th
 deletions no longer freed space: with the limits of that test, the sixth show got `state_full` although the other five were deleted.
 Deleting shows is the remedy for a full table, so the attempt was undone.
 
-One fix is left, and was not tried: storing each resolution under the key. It would triple the space of every keyed write with
-labels, so that a third of today's rate would fill the key table.
+A second attempt kept as many labels as the label table's ceiling. On real processes, a replica then needed 41 GiB more address space,
+and each import and deletion of a million labels added 220 to 250 MB that nothing frees, against 7 to 22 MB. The test still failed, because
+its deletions exceed that ceiling too. It was undone.
+
+No store of labels can be complete: imports and deletions within one key window have no bound, so it must evict or refuse them. That
+leaves a record per key, which was not built. A digest of the labels would not suffice, because the first response has the section ID and
+the label of every seat: up to 3 KiB per event, where the key table has 32 bytes. For labels that 2c04144 freed, no fix is possible.

@@ -34,3 +34,18 @@ func TestReleaseOfAReservationPrintsExpiredHolds(t *testing.T) {
 	s.expect(0, "inventory delete-show --show 2 --force")
 	s.expect(0, "release ORDER", "A-1 free", "#0 expired")
 }
+
+func TestRedeliveredCommandWithLabelsReportsItsOperationID(t *testing.T) {
+	shell := newUserShell(t, fakecluster.GatewayOptions{})
+	const seats = " ORDER --show 2 --section S --row A --seat 1 --quantity 2"
+	shell.expect(0, "import --show 2 "+writeManifest(t, "section,row,seat,aisle_before\nS,A,1,\nS,A,3,no\n"))
+	shell.expect(0, "hold"+seats)
+	shell.expect(0, "confirm --operation-id GIFT"+seats)
+	shell.expect(0, "refund --operation-id GIFT"+seats)
+	shell.expect(0, "import --show 2 "+writeManifest(t, "section,row,seat,aisle_before\nS,A,1,\nS,A,3,yes\n"))
+	shell.expect(exitCodeRejected, "confirm --operation-id GIFT"+seats, "already_applied")
+	shell.expect(0, "sale close --show 2")
+	shell.expect(0, "inventory delete-show --show 2")
+	shell.expect(exitCodeOutcomeUnknown, "refund --operation-id GIFT"+seats, "this operation ID was applied")
+	shell.expect(exitCodeRejected, "release --operation-id GIFT"+seats, "show")
+}

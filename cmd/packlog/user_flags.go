@@ -156,7 +156,7 @@ func (s *userSession) applyEvents(ctx context.Context, events ...jsonapi.Event) 
 
 func (s *userSession) submitChain(ctx context.Context, events []jsonapi.Event) ([]jsonapi.Result, error) {
 	s.operation = events[0].Operation
-	encoded, err := s.service.EncodeEvents(ctx, events)
+	encoded, err := s.service.EncodeWrites(ctx, s.client, events)
 	if err != nil {
 		return nil, err
 	}

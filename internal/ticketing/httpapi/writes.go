@@ -90,7 +90,7 @@ func (h *handler) execute(
 		return nil, err
 	}
 	service := h.service.BeginRequest()
-	encoded, err := service.EncodeEvents(ctx, events)
+	encoded, err := service.EncodeWrites(ctx, requestSubmitter{handler: h, principal: principal}, events)
 	var results []jsonapi.Result
 	if err == nil {
 		results, err = submitter.submitAlternatives(ctx, service, alternatives, encoded)

@@ -35,6 +35,7 @@ func splitFinalNumber(name string) (prefix string, number int, isNumbered bool) 
 // rangeSeat is the seat at offset within the index range of event.
 type rangeSeat struct {
 	event           *Event
+	encoded         *reservation.Event
 	offset          uint32
 	previous, label SeatLabel
 }
@@ -58,7 +59,7 @@ func (s *Service) checkSeatRanges(ctx context.Context, events []Event, encoded [
 		}
 		for offset := uint32(1); offset < uint32(event.Quantity); offset++ {
 			locations = append(locations, location{event.Show, event.Section, event.Seat + offset, true})
-			seats = append(seats, rangeSeat{event: &events[index], offset: offset})
+			seats = append(seats, rangeSeat{event: &events[index], encoded: &encoded[index], offset: offset})
 		}
 	}
 	labels, err := s.labels.getLabels(ctx, locations)
@@ -87,6 +88,7 @@ func (s *Service) checkSeatRanges(ctx context.Context, events []Event, encoded [
 }
 
 // checkGaps rejects the first of seats whose lookup shows a gap. Gaps are not cached, because an import changes them.
+// For the same reason it accepts an event that is in place, which may be the retry of one from before the gap.
 func (s *Service) checkGaps(ctx context.Context, seats []*rangeSeat, lookups []reservation.Event) error {
 	if len(lookups) == 0 {
 		return nil
@@ -103,8 +105,16 @@ func (s *Service) checkGaps(ctx context.Context, seats []*rangeSeat, lookups []r
 	if err != nil {
 		return err
 	}
+	var eventInPlace *reservation.Event
 	for index, seat := range seats {
-		if results[index].HasGapBefore() {
+		if !results[index].HasGapBefore() || seat.encoded == eventInPlace {
+			continue
+		}
+		isInPlace, err := s.isInPlace(ctx, seat.encoded)
+		if err != nil {
+			return err
+		}
+		if eventInPlace = seat.encoded; !isInPlace {
 			return seat.newRangeError(fmt.Sprintf("in row %q", seat.event.Row), fmt.Sprintf(
 				"; at the next index, seat %q is not next to seat %q, so name the seats one by one",
 				seat.label.Seat, seat.previous.Seat))

@@ -37,7 +37,7 @@ func (s *Service) BeginRequest() *Service {
 	return &next
 }
 
-// BeginKeyLookup is BeginRequest for events that are compared with an earlier request, and never executed. Its
+// BeginKeyLookup is BeginRequest for events that are compared with an earlier request, and never applied. Its
 // EncodeEvents checks no range, and also resolves removed seats and the labels of a deleted show.
 func (s *Service) BeginKeyLookup() *Service {
 	next := s.BeginRequest()

@@ -1,0 +1,127 @@
+package jsonapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// EncodeWrites is EncodeEvents, except that it does not check a chain with a used operation ID against the current
+// labels and aisles. The cluster applies no such chain, and reports whether it is a redelivery. writer takes events
+// without an idempotency key.
+func (s *Service) EncodeWrites(
+	ctx context.Context, writer client.Submitter, events []Event,
+) ([]reservation.Event, error) {
+	encoded, rejection := s.EncodeEvents(ctx, events)
+	if client.GetRejectionStatus(rejection) == 0 {
+		return encoded, rejection
+	}
+	isUsed, err := findUsedChains(ctx, readSubmitter{writer}, events)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(isUsed, true) {
+		return nil, rejection
+	}
+	encoded = make([]reservation.Event, len(events))
+	err = s.BeginKeyLookup().encodeSubset(ctx, events, encoded, func(index int) bool { return isUsed[index] })
+	if status := client.GetRejectionStatus(err); status != 0 && status != reservation.StatusLabelNotFound {
+		return nil, newUnavailableLabelError(err) // A show keeps its labels, so label_not_found is no redelivery.
+	}
+	if err == nil {
+		err = s.encodeSubset(ctx, events, encoded, func(index int) bool { return !isUsed[index] })
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.IncludeRemovedLabels()
+	return encoded, nil
+}
+
+func newUnavailableLabelError(rejection error) error {
+	cause := httpjson.NewError(http.StatusGone, "first_result_unavailable",
+		"an event with this operation ID was applied, but cannot be compared with this one: %v; name seat indexes",
+		rejection)
+	cause.Outcome = httpjson.OutcomeUnknown
+	return &client.RequestError{IsOutcomeUnknown: true, Cause: cause}
+}
+
+// encodeSubset sets the elements of encoded whose indexes isSelected accepts.
+func (s *Service) encodeSubset(
+	ctx context.Context, events []Event, encoded []reservation.Event, isSelected func(index int) bool,
+) error {
+	var indexes []int
+	var selected []Event
+	for index := range events {
+		if isSelected(index) {
+			indexes, selected = append(indexes, index), append(selected, events[index])
+		}
+	}
+	if len(selected) == 0 {
+		return nil
+	}
+	subset, err := s.EncodeEvents(ctx, selected)
+	for position, event := range subset {
+		encoded[indexes[position]] = event
+	}
+	return err
+}
+
+// findUsedChains reports for each event whether its chain has a used operation ID. It submits each ID in an event of
+// quantity 0, which conflicts with a used ID and is otherwise invalid.
+func findUsedChains(ctx context.Context, writer client.Submitter, events []Event) ([]bool, error) {
+	var probes []reservation.Event
+	var probeChains []int
+	chainStarts := make([]int, len(events))
+	for index := range events {
+		if chainStarts[index] = index; index > 0 && events[index-1].IsLinked {
+			chainStarts[index] = chainStarts[index-1]
+		}
+		if event := events[index].encode(); event.Operation.TakesOperationID() && !event.OperationID.IsZero() {
+			probeChains = append(probeChains, chainStarts[index])
+			probes = append(probes, reservation.Event{
+				Operation: event.Operation.GetSeatOperation(), ReservationID: event.ReservationID,
+				OperationID: event.OperationID,
+			})
+		}
+	}
+	if len(probes) == 0 {
+		return nil, nil
+	}
+	results, err := writer.Submit(ctx, probes...)
+	isUsed := make([]bool, len(events))
+	for position, result := range results {
+		if result.Status == reservation.StatusOperationIDConflict {
+			isUsed[probeChains[position]] = true
+		}
+	}
+	for index, start := range chainStarts {
+		isUsed[index] = isUsed[start]
+	}
+	return isUsed, err
+}
+
+// isInPlace reports whether event is a hold, a confirmation or a transfer whose seats already have its outcome.
+func (s *Service) isInPlace(ctx context.Context, event *reservation.Event) (bool, error) {
+	ownerID := event.ReservationID
+	switch event.Operation {
+	case reservation.OperationHold, reservation.OperationConfirm:
+	case reservation.OperationTransfer:
+		ownerID = event.TargetReservationID
+	default:
+		return false, nil
+	}
+	lookups := make([]reservation.Event, event.Quantity)
+	for offset := range lookups {
+		lookups[offset] = reservation.NewLookup(event.Show, event.Section, event.Seat+uint32(offset))
+	}
+	results, err := s.reads.Read(ctx, lookups)
+	return err == nil && !slices.ContainsFunc(results, func(result reservation.Result) bool {
+		return result.ReservationID != ownerID || result.State != reservation.SeatSold &&
+			(result.State != reservation.SeatHeld || event.Operation != reservation.OperationHold)
+	}), err
+}
