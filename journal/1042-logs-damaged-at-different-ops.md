@@ -13,8 +13,15 @@ and the rules of recovery are unchanged.
 **Test.** `TestLogsThatAreDamagedAtDifferentOpsAreMerged` showed the wait in the simulator before.
 `TestClusterMergesLogsThatAreDamagedAtDifferentOps` fails on real processes without the fix.
 
+## Fixed: a restart before the merge
+
+The copy was only in memory. The start now writes it to `salvaged-prepares` before it voids the log, and later starts add that file's prepares while
+the metadata has a lost position. That costs up to 256 MiB of disk space until the verification; a full disk keeps no file.
+
+`TestRestartBeforeTheMergeOfDamagedLogsKeepsTheirEnds` was the expected failure. `TestClusterMergesDamagedLogsAfterASecondStart` fails on real
+processes without the file.
+
 ## Why it stays open
 
-The copy is not durable, and is bounded. If every replica restarts again before the merge, or more than 256 MiB follow
-the damage, the cluster still waits: `TestKnownBugRestartBeforeTheMergeOfDamagedLogsLosesTheirEnds`. A fix is left to
-try: keep the voided segments until the replica is verified, and read them on demand.
+If more than 256 MiB follow the damage, the cluster still waits: `TestKnownBugSalvageOmitsTheEndOfALongLog`. Reading the voided segments on demand
+would remove that bound. It was not built: they would have to outlive the marker that voids them, outside the retention.

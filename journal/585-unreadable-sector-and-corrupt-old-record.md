@@ -22,8 +22,17 @@ tests of known bugs. `TestRepairRestoresAnyCorruptRange`, `TestRepairRefusesAPre
 `TestTransientReadErrorVoidsNoOp` check the limits. `TestCorruptRecordLeavesNoGapInTheArchive` fails on real processes without the repair;
 `EIO` was not run on them.
 
+## Fixed: an unreadable first block in a file without another record
+
+Such a file may be a spare, or the newest segment. If the block keeps failing between successful reads of the metadata, the start records a loss of
+more ops than a segment holds, renames the file, and recovers. So a majority of such disks waits for the operator instead of serving a shorter log.
+
+**Cost.** The renamed file keeps its space until the next one replaces it. A bad spare costs a recovery.
+
+**Tests.** `TestUnreadableOnlyRecordOfAFileDoesNotPreventTheStart` was the expected failure. `TestUnreadableOnlyRecordCountsAsALossOfUnknownOps` and
+`TestReadErrorOfTheWholeDeviceMovesNoFile` check the limits. It was not run on real processes.
+
 ## Why it stays open
 
-The start still fails if the unreadable block is the first of a file without another record, or if more than 16 are unreadable:
-`TestKnownBugUnreadableOnlyRecordOfAFilePreventsTheStart`. Such a file may be a spare, or the newest segment. A fix is left to try:
-set the file aside, and recover as from an unverified disk.
+The start still fails with a second such file, or with more than 16 unreadable blocks in one: `TestKnownBugManyUnreadableBlocksOfAFilePreventTheStart`.
+Those look like a failure of the device, which may pass and may affect a majority. Voiding their logs would turn that outage into a loss.

@@ -9,7 +9,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/consensus/clock"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 // The time oracle fails if logged time follows the step.
@@ -72,9 +71,11 @@ func TestLogsThatAreDamagedAtDifferentOpsAreMerged(t *testing.T) {
 	}
 }
 
-func TestKnownBugRestartBeforeTheMergeOfDamagedLogsLosesTheirEnds(t *testing.T) {
+func TestRestartBeforeTheMergeOfDamagedLogsKeepsTheirEnds(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, findStallAfterDamageAtDifferentOps(t, true))
+	if err := findStallAfterDamageAtDifferentOps(t, true); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func findStallAfterDamageAtDifferentOps(t *testing.T, isStartedTwice bool) (violation error) {

@@ -197,7 +197,9 @@ func (w *sequentialWriter) finish() error {
 		_, _ = w.hasher.Write(buffer[:byteCount])
 	}
 	if w.hasher.Sum64() != expectedHash {
-		return fmt.Errorf("the %d bytes that were read back differ from those that were written", w.offset)
+		return fmt.Errorf("the %d bytes %w", w.offset, errReadBackMismatch)
 	}
 	return nil
 }
+
+var errReadBackMismatch = errors.New("that were read back differ from those that were written")

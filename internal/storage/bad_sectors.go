@@ -12,7 +12,38 @@ const (
 	maxBadBlockCount = 16
 	// badBlockRetryCount is the number of rounds in which each of them must fail again.
 	badBlockRetryCount = 8
+	// unreadableFileName is the last log file that had errBadFirstBlock. It keeps that sector out of use.
+	unreadableFileName = "unreadable-log"
 )
+
+var errBadFirstBlock = errors.New("the first block is unreadable, and the file has no other record")
+
+// confirmBadFirstBlock reports whether the first block of file keeps failing between successful reads of the metadata,
+// and no other block is unread. isRestRead says that readSegmentFile has succeeded.
+func confirmBadFirstBlock(fileSystem vfs.FileSystem, file vfs.File, isRestRead bool) bool {
+	blockSize := fileSystem.GetBlockSize()
+	if size, err := file.GetSize(); err != nil || size > int64(blockSize) && !isRestRead {
+		return false
+	}
+	metadataFile, err := fileSystem.Open(getCopyName(metadataFileName, 0), false)
+	if err != nil {
+		return false
+	}
+	defer vfs.CloseFile(metadataFile)
+	reader := sectorReader{file: file, intactFile: metadataFile, blockSize: blockSize, badOffsets: []int64{0}}
+	return reader.confirmBadBlocks()
+}
+
+// moveUnreadableFile follows the write of the metadata that records the damage.
+func (s *logScan) moveUnreadableFile() error {
+	if s.unreadableName == "" {
+		return nil
+	}
+	if err := s.fileSystem.Rename(s.unreadableName, unreadableFileName); err != nil {
+		return err
+	}
+	return s.fileSystem.SyncDirectory()
+}
 
 // readSegmentFile is vfs.ReadFile with zeros in place of bad sectors, which makes their records corrupt. A start voids
 // the log after such a record, so an error that may pass, or that affects the whole device, is returned instead.
@@ -30,7 +61,7 @@ func readSegmentFile(fileSystem vfs.FileSystem, fileNumber uint32, buffer []byte
 	if sizeErr != nil || size == 0 {
 		return nil, err
 	}
-	reader := sectorReader{file: file, blockSize: fileSystem.GetBlockSize(), intactOffset: -1}
+	reader := sectorReader{file: file, intactFile: file, blockSize: fileSystem.GetBlockSize(), intactOffset: -1}
 	data = vfs.GrowBuffer(data, int(size), reader.blockSize)
 	if !reader.tryReadRange(data, 0) || !reader.confirmBadBlocks() {
 		return nil, err
@@ -51,7 +82,8 @@ type sectorReader struct {
 	file       vfs.File
 	blockSize  int
 	badOffsets []int64
-	// intactOffset is that of a readable block, or -1.
+	// intactOffset is that of a readable block of intactFile, or -1.
+	intactFile   vfs.File
 	intactOffset int64
 }
 
@@ -72,7 +104,7 @@ func (r *sectorReader) tryReadRange(buffer []byte, offset int64) (isRead bool) {
 	return r.tryReadRange(buffer[:middle], offset) && r.tryReadRange(buffer[middle:], offset+int64(middle))
 }
 
-// confirmBadBlocks reports whether there are badOffsets, and they keep failing between successful reads of the file.
+// confirmBadBlocks reports whether there are badOffsets, and they keep failing between reads of intactFile.
 func (r *sectorReader) confirmBadBlocks() bool {
 	if len(r.badOffsets) == 0 || r.intactOffset < 0 {
 		return false
@@ -85,7 +117,7 @@ func (r *sectorReader) confirmBadBlocks() bool {
 			}
 		}
 		for range 1 + round { // No periodic fault matches this sequence.
-			if _, err := r.file.Read(block, r.intactOffset); err != nil {
+			if _, err := r.intactFile.Read(block, r.intactOffset); err != nil {
 				return false
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -96,11 +97,62 @@ func TestTransientReadErrorVoidsNoOp(t *testing.T) {
 	}
 }
 
-func TestKnownBugUnreadableOnlyRecordOfAFilePreventsTheStart(t *testing.T) {
+func TestUnreadableOnlyRecordOfAFileDoesNotPreventTheStart(t *testing.T) {
 	fileSystem, _, _ := createLog(t, 1, 10)
 	name := getSegmentName(reopenAfterPowerLoss(t, fileSystem).Log.getNewestDescriptor().fileNumber)
 	fileSystem.LosePower()
 	_, err := Open(badSectorDisk{fileSystem, name, 0}, testIdentity, testOptions)
+	require.NoError(t, err)
+}
+
+// With the larger blockSize, the file has a single block.
+func TestUnreadableOnlyRecordCountsAsALossOfUnknownOps(t *testing.T) {
+	for _, blockSize := range []int{testBlockSize, 4096} {
+		fileSystem := vfs.NewMemoryFileSystem(blockSize, 1)
+		storage := openStorage(t, fileSystem, testOptions)
+		require.NoError(t, storage.WriteMetadata(Metadata{View: 3, WasVerified: true}))
+		prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 10)
+		appendEach(t, storage, prepares)
+		name := getSegmentName(reopenAfterPowerLoss(t, fileSystem).Log.getNewestDescriptor().fileNumber)
+		fileSystem.LosePower()
+		requireRecovered(t, openStorage(t, badSectorDisk{fileSystem, name, 0}, testOptions), prepares, true)
+		storage = reopenAfterPowerLoss(t, fileSystem)
+		requireRecovered(t, storage, prepares, false)
+		names, err := fileSystem.List()
+		require.NoError(t, err)
+		lost := storage.Recovered.Metadata.GetLostPosition()
+		if lost.View != 3 || lost.Op <= 10 || !slices.Contains(names, unreadableFileName) {
+			t.Fatalf("lost position is %+v with files %v, expected view 3 after op 10 and %s", lost, names,
+				unreadableFileName)
+		}
+	}
+}
+
+func TestReadErrorOfTheWholeDeviceMovesNoFile(t *testing.T) {
+	fileSystem := vfs.NewMemoryFileSystem(4096, 1)
+	name := getSegmentName(openStorage(t, fileSystem, testOptions).Log.getNewestDescriptor().fileNumber)
+	fileSystem.LosePower()
+	hasFailed := false
+	disk := unreliableDisk{fileSystem, name, func() bool {
+		hasFailed = true
+		return true
+	}}
+	disk = unreliableDisk{disk, getCopyName(metadataFileName, 0), func() bool { return hasFailed }}
+	if _, err := Open(disk, testIdentity, testOptions); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Open returns %v, expected EIO", err)
+	}
+	requireRecovered(t, openStorage(t, fileSystem, testOptions), nil, false)
+}
+
+func TestKnownBugManyUnreadableBlocksOfAFilePreventTheStart(t *testing.T) {
+	fileSystem, storage, _ := createLog(t, 1, 100)
+	name := getSegmentName(storage.Log.findSegment(50).fileNumber)
+	require.NoError(t, storage.Close())
+	var disk vfs.FileSystem = fileSystem
+	for block := range int64(maxBadBlockCount + 1) {
+		disk = badSectorDisk{disk, name, (10 + block) * testBlockSize}
+	}
+	_, err := Open(disk, testIdentity, testOptions)
 	if !errors.Is(err, syscall.EIO) {
 		require.NoError(t, err)
 	}

@@ -18,6 +18,8 @@ type directoryState struct {
 	metadataFile *mirroredFile
 	manifestFile *mirroredFile
 	log          *logScan
+	// hasEarlierDamage says that the stored metadata has a LostOp.
+	hasEarlierDamage bool
 }
 
 // readDirectory reads the metadata, the manifest and the log after the
@@ -32,6 +34,7 @@ func readDirectory(
 	if err := state.readManifest(fileSystem); err != nil {
 		return nil, err
 	}
+	state.hasEarlierDamage = state.Metadata.LostOp != 0
 	var reasons []string
 	var highest wire.Position
 	var checkpointHead wire.PrepareHeader
@@ -64,6 +67,15 @@ func readDirectory(
 		(len(scan.segments) > 0 || state.metadataFile.isLost || state.manifestFile.hasValue) {
 		reasons = append(reasons, "both copies of the metadata are unreadable")
 		state.Metadata = Metadata{View: highest.View, WasVerified: highest.Op > 0}
+	}
+	if scan.unreadableName != "" {
+		reasons = append(reasons, fmt.Sprintf("the first block of %s is unreadable", scan.unreadableName))
+		if state.Metadata.WasVerified {
+			// The file may be the newest segment, so only a later view is sure to have its committed ops.
+			highest = wire.Position{
+				View: max(highest.View, state.Metadata.View), Op: highest.Op + maxSegmentSize/recordHeaderSize,
+			}
+		}
 	}
 	if len(reasons) > 0 {
 		state.Damage = &Damage{Reason: strings.Join(reasons, "; "), View: highest.View, Op: highest.Op}

@@ -26,6 +26,8 @@ type logScan struct {
 	lastSequence      uint64
 	// hasInvalidStart holds the file numbers of segments without an intact first record.
 	hasInvalidStart map[uint32]bool
+	// unreadableName is the file, if any, with a bad first block and no record. It may have been any segment.
+	unreadableName string
 
 	// The remaining fields are the result of followChain.
 	headers []wire.PrepareHeader
@@ -56,6 +58,8 @@ func listSegments(fileSystem vfs.FileSystem, clusterID wire.ClusterID, secret ui
 		scan.lastFileNumber = max(scan.lastFileNumber, fileNumber)
 		next, err := scan.readFirstRecord(fileNumber, clusterID)
 		switch {
+		case errors.Is(err, errBadFirstBlock) && scan.unreadableName == "":
+			scan.unreadableName = name
 		case err != nil:
 			return nil, fmt.Errorf("%s: %w", name, err)
 		case next == nil:
@@ -147,8 +151,12 @@ func (s *logScan) readFirstRecord(fileNumber uint32, clusterID wire.ClusterID) (
 	byteCount, err := file.Read(buffer, 0)
 	if errors.Is(err, syscall.EIO) {
 		// Only another record can identify the file. Without one it must not count as unused, which erases it.
-		if newest, readErr := s.readNewestSegment(fileNumber); readErr == nil && newest.sequence > 0 {
+		newest, readErr := s.readNewestSegment(fileNumber)
+		if readErr == nil && newest.sequence > 0 {
 			return nil, nil
+		}
+		if s.secret != 0 && confirmBadFirstBlock(s.fileSystem, file, readErr == nil) {
+			err = fmt.Errorf("%w: %w", errBadFirstBlock, err)
 		}
 	}
 	if err != nil {

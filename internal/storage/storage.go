@@ -101,7 +101,7 @@ type Recovered struct {
 	// Damage is nil unless this Open found some. Damage from an earlier Open
 	// remains in Metadata until the replica clears it.
 	Damage *Damage
-	// Salvaged holds, in order, intact prepares that Damage has separated from Headers. They are not durable.
+	// Salvaged holds, in order, intact prepares that this or an earlier damage has separated from Headers.
 	Salvaged []*wire.Prepare
 }
 
@@ -129,6 +129,10 @@ type Storage struct {
 	metadataMutex sync.Mutex
 	metadataFile  *mirroredFile
 	historyID     atomic.Pointer[wire.HistoryID]
+	// hasSalvageFile says that salvageFileName may exist. After Open, metadataMutex guards it.
+	hasSalvageFile bool
+	// isDiskFull says that Open has had ErrNoSpace, and keeps no salvageFileName.
+	isDiskFull bool
 	// secret is random and never leaves the directory, so that client bytes
 	// inside a log record cannot pass for a record header.
 	secret uint64
@@ -149,6 +153,7 @@ func Open(fileSystem vfs.FileSystem, identity Identity, options Options) (*Stora
 	s := &Storage{fileSystem: fileSystem, identity: identity, options: options, lock: lock}
 	err = s.recoverDirectory(false)
 	if errors.Is(err, vfs.ErrNoSpace) {
+		s.isDiskFull = true
 		err = s.deleteExcessSegments()
 		if err == nil {
 			err = s.recoverDirectory(false)
@@ -171,7 +176,7 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 	if err != nil {
 		return err
 	}
-	if state.Salvaged, err = state.log.salvagePrepares(); err != nil {
+	if err := s.recoverSalvage(state); err != nil {
 		return err
 	}
 	s.metadataFile, s.secret = state.metadataFile, cmp.Or(state.secret, s.options.Secret, drawSecret())
@@ -180,6 +185,9 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 		if err := s.WriteMetadata(state.Metadata); err != nil {
 			return err
 		}
+	}
+	if err := state.log.moveUnreadableFile(); err != nil {
+		return err
 	}
 	checkpoints, err := openCheckpoints(s.fileSystem, s.identity.ClusterID, s.options, state.manifestFile,
 		state.Checkpoint)
@@ -212,6 +220,10 @@ func (s *Storage) WriteMetadata(metadata Metadata) error {
 		return fmt.Errorf("write metadata: %w", err)
 	}
 	s.historyID.Store(&metadata.HistoryID)
+	if s.hasSalvageFile && metadata.LostOp == 0 {
+		s.hasSalvageFile = false
+		_ = s.fileSystem.Remove(salvageFileName) // The next Open repeats it.
+	}
 	return nil
 }
 

@@ -30,6 +30,15 @@ func (d *deployment) findLoggedPrepare(id config.NodeID, op uint64) []byte {
 
 func TestClusterMergesLogsThatAreDamagedAtDifferentOps(t *testing.T) {
 	t.Parallel()
+	requireMergeOfDamagedLogs(t, false)
+}
+
+func TestClusterMergesDamagedLogsAfterASecondStart(t *testing.T) {
+	t.Parallel()
+	requireMergeOfDamagedLogs(t, true)
+}
+
+func requireMergeOfDamagedLogs(t *testing.T, isStartedTwice bool) {
 	d := deployCluster(t, 3, 0)
 	load := d.startLoad()
 	for _, id := range d.cluster.GetNodeIDs() {
@@ -40,6 +49,13 @@ func TestClusterMergesLogsThatAreDamagedAtDifferentOps(t *testing.T) {
 	d.killAllNodes()
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.corruptLoggedText(id, string(d.findLoggedPrepare(id, uint64(2+id.Index))))
+		if isStartedTwice {
+			d.startNode(id)
+			d.waitForLogText(id, "the data directory is damaged")
+			d.killNode(id)
+		}
+	}
+	for _, id := range d.cluster.GetNodeIDs() {
 		d.startNode(id)
 	}
 	d.waitUntilHealthy()
