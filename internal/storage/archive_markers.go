@@ -39,6 +39,9 @@ type ArchiveEnd struct {
 	LastOp uint64
 	// IsContinued says that the replica has stopped while a majority went on serving.
 	IsContinued bool
+	// StopHeadOp is the highest op that the replica's log had at a graceful stop. It may have acknowledged the ops
+	// after LastOp without learning of their commit.
+	StopHeadOp uint64
 }
 
 // ReadEnd returns the content of the marker.
@@ -75,7 +78,10 @@ func (l *Log) loadEndMarker() (err error) {
 // advanceEndMarker raises the marker to archivedOp. It never lowers it.
 func (l *Log) advanceEndMarker() error {
 	a := &l.archiver
-	end := ArchiveEnd{max(a.archivedOp, a.markedEnd.LastOp), a.isContinued.Load()}
+	end := ArchiveEnd{max(a.archivedOp, a.markedEnd.LastOp), a.isContinued.Load(), a.markedEnd.StopHeadOp}
+	if headOp := a.stopHeadOp.Load(); headOp > end.LastOp {
+		end.StopHeadOp = max(end.StopHeadOp, headOp)
+	}
 	if end == a.markedEnd {
 		return nil
 	}

@@ -5,8 +5,12 @@ import (
 	"slices"
 )
 
-// rangeRefreshPassCount is the number of passes after which the status notices that a gap was pruned or filled.
-const rangeRefreshPassCount = 10
+const (
+	// rangeRefreshPassCount is the number of passes after which the status notices that a gap was pruned or filled.
+	rangeRefreshPassCount = 10
+	// gapDetectionPassCount is the number of passes after which it notices deleted files.
+	gapDetectionPassCount = 6 * rangeRefreshPassCount
+)
 
 // OpRange holds the ops from FirstOp to LastOp.
 type OpRange struct {
@@ -72,13 +76,13 @@ func (l *Log) listArchivedRanges() (archivedOp uint64, err error) {
 	return archivedOp, nil
 }
 
-// refreshArchivedRanges lists an archive that has a gap again, when that is due.
+// refreshArchivedRanges lists the archive again, when that is due.
 func (l *Log) refreshArchivedRanges() (err error) {
 	a := &l.archiver
 	l.mutex.Lock()
 	a.passCount++
 	l.mutex.Unlock()
-	if len(a.ranges) > 1 && a.passCount%rangeRefreshPassCount == 0 {
+	if len(a.ranges) > 1 && a.passCount%rangeRefreshPassCount == 0 || a.passCount%gapDetectionPassCount == 0 {
 		_, err = l.listArchivedRanges()
 	}
 	return err

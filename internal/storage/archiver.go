@@ -66,6 +66,7 @@ type archiver struct {
 	// markedEnd is the content of this replica's EndMarker.
 	markedEnd   ArchiveEnd
 	isContinued atomic.Bool
+	stopHeadOp  atomic.Uint64
 	// writtenEndOp is below markedEnd.LastOp if the archive forbids replacing the marker.
 	writtenEndOp uint64
 	// isListed reports that archivedOp was derived from the archive after the last failure.

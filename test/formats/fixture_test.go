@@ -113,12 +113,13 @@ func (w *fixtureWriter) writeOp(batches ...multibatch.Batch) {
 // writeExpectedState closes the data directory and writes expected.json.
 func (w *fixtureWriter) writeExpectedState(session uint64) {
 	require.NoError(w.t, w.Storage.Close())
-	// A restore needs the end markers of a majority.
+	// The last op is not known to be committed, so a restore needs the end markers of all replicas.
 	getMarkerPath := func(replicaIndex int) string {
 		marker := storage.EndMarker{HistoryID: w.Storage.GetHistoryID(), ReplicaIndex: replicaIndex}
 		return filepath.Join(w.cluster.GetArchiveDirectory(0), marker.GetName())
 	}
 	require.NoError(w.t, os.Link(getMarkerPath(0), getMarkerPath(1)))
+	require.NoError(w.t, os.Link(getMarkerPath(0), getMarkerPath(2)))
 	expected := expectedState{
 		Session: session, HeadChecksum: w.state.Head.Checksum, PausedStateHashes: map[uint64]wire.Checksum{},
 	}

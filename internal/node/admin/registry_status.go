@@ -13,6 +13,10 @@ func (s *ClusterStatus) compareRegistries() {
 			newest, owner = registry, report.Node.String()
 		}
 	}
+	if local := s.localRegistry; local != nil && local.Checksum != newest.Checksum {
+		s.addProblem("The registry.toml of this machine (revision %d) is older than that of %s (revision %d). Copy "+
+			"that one here, and repeat any revocation that you made here.", local.Revision, owner, newest.Revision)
+	}
 	for _, report := range reports {
 		if registry := report.Status.Registry; registry.Checksum != newest.Checksum {
 			s.addProblem("%s may accept revoked credentials: its registry.toml (revision %d) differs from that of %s "+

@@ -145,27 +145,38 @@ func (h *ArchivedHistory) CheckConfiguration(expectedHashes ...uint64) error {
 }
 
 // checkEnd fails unless the files reach the end markers. With needsMajority it requires those of a majority of the
-// replicas, since the others may have been down while the cluster served.
+// replicas, since the others may have been down while the cluster served, and those of all if one stopped with later
+// ops.
 func (h *ArchivedHistory) checkEnd(needsMajority bool) error {
 	lastOp := h.getLastOp()
 	if lastOp < h.endOp {
 		return fmt.Errorf("%w %d of history %s: the files of ops %[2]d to %[4]d were archived, but are missing",
 			ErrArchiveGap, lastOp+1, h.ID, h.endOp)
 	}
-	markerCount, requiredCount := len(h.hasEndMarker), 1
+	markerCount, requiredCount, newestFiles := len(h.hasEndMarker), 1, h.findNewestFiles()
+	hasUnmarkedEnd := false
+	hasUnarchivedOps := slices.ContainsFunc(h.markedEnds, func(end storage.ArchiveEnd) bool {
+		return end.StopHeadOp > lastOp
+	})
 	for index, origin := range h.readOrigins() {
-		if origin.ReplicaCount == 0 && !h.hasEndMarker[index] {
-			markerCount++ // Its release writes no marker.
+		if origin.ReplicaCount == 0 { // Its release writes no marker, and leaves that of a reverted upgrade.
+			hasUnmarkedEnd = hasUnmarkedEnd || !h.hasEndMarker[index] || newestFiles[index].LastOp > h.endOp
+			if !h.hasEndMarker[index] {
+				markerCount++
+			}
 		}
 		if needsMajority {
 			requiredCount = max(requiredCount, int(origin.ReplicaCount)/2+1)
+			if hasUnarchivedOps { // Any other replica may have committed them.
+				requiredCount = max(requiredCount, int(origin.ReplicaCount))
+			}
 		}
 	}
 	if markerCount < requiredCount {
 		return fmt.Errorf("history %s may continue after op %d: the archive has intact end markers (*.end) of %d "+
 			"replicas, expected %d", h.ID, lastOp, markerCount, requiredCount)
 	}
-	if needsMajority && markerCount == len(h.hasEndMarker) && h.isContinuedElsewhere() {
+	if needsMajority && !hasUnmarkedEnd && h.isContinuedElsewhere() {
 		return fmt.Errorf("history %s continues after op %d in another archive directory: each replica with that op "+
 			"left this one while the others served", h.ID, lastOp)
 	}

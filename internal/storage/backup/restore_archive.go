@@ -51,7 +51,9 @@ func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
 		backupHash := header.Limits.ComputeHash() + header.Application.ComputeHash()
 		return history, cmp.Or(history.CheckConfiguration(backupHash, o.Cluster.ComputeConfigurationHash()),
 			history.checkIsComplete(histories, 0, o.StopPoint))
-	case o.LastOp != 0 && o.LastOp <= header.LastOp: // An op within the backup needs no archive.
+	case o.LastOp != 0 && o.LastOp <= header.LastOp &&
+		(!o.Application.KeepsDataInLog || history.getLastOp() >= o.LastOp):
+		// The backup has the state at that op, but only the archive has the earlier log.
 	case hasFiles && history.getLastOp() >= header.LastOp:
 		return history, cmp.Or(history.checkIsComplete(histories, header.LastOp, o.StopPoint),
 			o.checkArchiveIsMounted(historyID))
