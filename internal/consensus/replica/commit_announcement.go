@@ -21,9 +21,9 @@ func (r *Replica) announceProgress() {
 func (r *Replica) takeCommitAnnouncementDue() (isDue bool) {
 	commit := r.protocol.GetCommit()
 	if commit == r.announcedCommit || !r.protocol.IsPrimary() ||
-		commit < r.protocol.GetHead().Op && !r.publisher.hasDigest {
+		commit < r.protocol.GetHead().Op && !r.publisher.comparesDigests() {
 		return false
 	}
 	r.announcedCommit = commit
-	return r.publisher.hasDigest || r.ChangeRecorder != nil && r.ChangeRecorder.HasActiveConsumer()
+	return r.publisher.comparesDigests() || r.ChangeRecorder != nil && r.ChangeRecorder.HasActiveConsumer()
 }

@@ -132,6 +132,7 @@ func (r *Replica) Tick() {
 	if r.comparison.isConfirmedAt(r.checkpoints.latest.Op) {
 		r.checkpoints.latest.IsUnconfirmedCopy = false
 	}
+	r.publisher.agreement.recordTick()
 	if r.publisher.isComparisonDue() {
 		r.builder.requestCheckpoint()
 	}

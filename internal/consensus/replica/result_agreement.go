@@ -17,6 +17,9 @@ const (
 	maxEarlyReportCount    = 1024
 )
 
+// reportTimeoutTicks is the longest wait for an optional report.
+const reportTimeoutTicks = 10
+
 // digestRange describes consecutive ops after which the results have the same digest.
 type digestRange struct {
 	first executor.ResultsRecord
@@ -48,6 +51,10 @@ type resultAgreement struct {
 	mismatchMask uint8
 	// isOwnStateCopied is this replica's wire.CheckpointSummary.IsUnconfirmedCopy.
 	isOwnStateCopied bool
+	// isOptional accepts results without a majority while isMajorityLate.
+	isOptional bool
+	// opsByTick holds the first op of the latest range at each recent tick, by tick modulo its length.
+	opsByTick [reportTimeoutTicks + 1]uint64
 }
 
 // getLatestRange returns the range of the last executed and committed op.
@@ -110,12 +117,34 @@ func (a *resultAgreement) advanceAgreement() {
 	}
 	for a.pending.GetLength() > 0 {
 		next := &a.pending.GetItems()[0]
-		if next.last.RulesVersion.GetLogPart() >= wire.RulesVersion3 && !a.hasMajority(next.first.Op) {
+		if next.last.RulesVersion.GetLogPart() >= wire.RulesVersion3 && !a.hasMajority(next.first.Op) &&
+			!(a.isOptional && a.isMajorityLate()) {
 			return
 		}
 		a.acceptNextRange()
 	}
 	a.mismatchMask = 0
+}
+
+// recordTick is called once per tick.
+func (a *resultAgreement) recordTick() {
+	a.opsByTick[a.tick%len(a.opsByTick)] = a.getLatestRange().first.Op
+}
+
+// isMajorityLate reports whether no live peer has other results, and no live majority has reported those that this
+// replica had computed reportTimeoutTicks ago.
+func (a *resultAgreement) isMajorityLate() bool {
+	dueOp, punctualCount := a.opsByTick[(a.tick+1)%len(a.opsByTick)], 1
+	for index := range a.replicaCount {
+		switch _, isLive := a.getPeerState(index); {
+		case !isLive || index == a.index:
+		case a.peers[index].mismatchOp != 0:
+			return false
+		case a.peers[index].matchingOp >= dueOp:
+			punctualCount++
+		}
+	}
+	return punctualCount <= a.replicaCount/2
 }
 
 // findDigest returns the digest after op, which is at most the last op of ranges.

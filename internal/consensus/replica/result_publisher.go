@@ -29,6 +29,8 @@ type resultPublisher struct {
 	checkpoints *checkpointManager
 	// hasDigest is executor.Executor.HasResultsDigest.
 	hasDigest bool
+	// isDigestOptional is executor.Executor.HasOptionalResultsDigest. Only results and state reads then wait.
+	isDigestOptional bool
 	// changeRecorder, recordResults and observeResults are from Config, and may be nil.
 	changeRecorder ChangeRecorder
 	recordResults  func(executor.ResultsRecord)
@@ -46,6 +48,9 @@ type resultPublisher struct {
 	reportedDigest, limitOp uint64
 }
 
+// comparesDigests reports whether the replicas exchange wire.ResultsReport.
+func (p *resultPublisher) comparesDigests() bool { return p.hasDigest || p.isDigestOptional }
+
 // getAgreedOp returns the last op whose results and state may leave this replica.
 func (p *resultPublisher) getAgreedOp() uint64 { return p.agreement.agreed.last.Op }
 
@@ -59,6 +64,10 @@ func (p *resultPublisher) resetToCheckpoint(head *wire.PrepareHeader, digest uin
 	}
 	p.agreement = resultAgreement{coreContext: p.coreContext, getPeerState: p.protocol.GetPeerState, agreed: agreed}
 	p.agreement.addOp(head, digest)
+	if p.isDigestOptional {
+		p.agreement.isOptional = true
+		p.agreement.accepted.Push(p.agreement.agreed)
+	}
 	p.limitChanges()
 }
 
@@ -86,12 +95,13 @@ func (p *resultPublisher) isFull() bool {
 
 // publishAgreed sends the results on which a majority has agreed.
 func (p *resultPublisher) publishAgreed() {
-	if p.hasDigest && p.comparison.canAnswer() &&
+	if p.comparesDigests() && p.comparison.canAnswer() &&
 		p.agreement.getLatestRange().last.Op >= min(p.replayCheckOp, p.protocol.GetHead().Op) {
-		p.agreement.isOwnStateCopied = p.checkpoints.latest.IsUnconfirmedCopy
+		p.agreement.isOwnStateCopied = p.hasDigest && p.checkpoints.latest.IsUnconfirmedCopy
 		p.agreement.advanceAgreement()
 	}
-	if record := p.agreement.agreed.first; record.Op > p.recorded.Op && record.Digest != p.recorded.Digest {
+	if record := p.agreement.agreed.first; p.hasDigest &&
+		record.Op > p.recorded.Op && record.Digest != p.recorded.Digest {
 		p.recorded = record
 		if p.recordResults != nil {
 			p.recordResults(record)
@@ -128,7 +138,7 @@ func (p *resultPublisher) takeReportDue() (isDue bool) {
 
 // attachReport returns heartbeat with this replica's wire.ResultsReport.
 func (p *resultPublisher) attachReport(heartbeat *wire.PeerMessage) *wire.PeerMessage {
-	if !p.hasDigest {
+	if !p.comparesDigests() {
 		return heartbeat
 	}
 	message, latest := *heartbeat, p.agreement.getLatestRange()

@@ -66,6 +66,8 @@ type Executor struct {
 	isRecordingEvents  bool                      // isRecording and Task.hasEventChanges, for the current prepare.
 	changes            Changes                   // Of the current prepare.
 	resultsDigest      *arraystore.Array[uint64] // nil without AddResultsDigest.
+	isDigestOptional   bool                      // Set by AddOptionalResultsDigest.
+	isDigestingResults bool                      // For the current prepare.
 	digestsRecords     bool                      // Set by AddRecordsToDigest.
 	isDigestingRecords bool                      // For the current prepare.
 	_                  cpu.CacheLinePad
@@ -95,7 +97,17 @@ func (e *Executor) AddResultsDigest(store *arraystore.Store) {
 }
 
 // HasResultsDigest reports whether AddResultsDigest was called.
-func (e *Executor) HasResultsDigest() bool { return e.resultsDigest != nil }
+func (e *Executor) HasResultsDigest() bool { return e.resultsDigest != nil && !e.isDigestOptional }
+
+// AddOptionalResultsDigest replaces AddResultsDigest for an application whose released checkpoints have no digest. It
+// covers the results from wire.RulesVersion3 on, and serves only the comparison with peers that report it in time.
+func (e *Executor) AddOptionalResultsDigest(store *arraystore.Store) {
+	e.AddResultsDigest(store)
+	e.isDigestOptional = true
+}
+
+// HasOptionalResultsDigest reports whether AddOptionalResultsDigest was called.
+func (e *Executor) HasOptionalResultsDigest() bool { return e.isDigestOptional }
 
 // OmitCachedReplies saves their memory in a state that answers no client and takes no snapshot. Their content does
 // not decide which requests are applied. It precedes the loading of a checkpoint.
@@ -115,6 +127,7 @@ func (e *Executor) Apply(task *Task) {
 	defer e.machine.annotatePanic(task.info.Op)
 	e.prefetchStart(task)
 	e.keys.BeginPrepare(task.timestamp, task.rulesVersion)
+	e.isDigestingResults = e.HasResultsDigest() || e.isDigestOptional && task.rulesVersion >= wire.RulesVersion3
 	e.beginChanges(task)
 	if e.machine.checksumReceiver != nil {
 		e.machine.checksumReceiver.SetPrepareChecksum(task.checksum)
@@ -184,7 +197,7 @@ func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte
 		clear(results)
 	}
 	e.machine.ApplyBatch(batch.describe(commands), results)
-	if e.resultsDigest != nil {
+	if e.isDigestingResults {
 		e.addToDigest(results)
 	}
 	e.statistics.EventCount += uint64(batch.eventCount)

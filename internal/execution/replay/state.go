@@ -48,7 +48,7 @@ func NewState(application *packlog.Application, limits config.Limits) (*State, e
 	}
 	applicationLimits := limits.GetApplicationLimits(application.DefaultLimits)
 	state, err := NewCustomState(application, applicationLimits, sessionLimits, arraystore.Options{})
-	if err == nil && application.Name != wire.DefaultApplication { // Ticketing guards every write, and has no digest.
+	if err == nil && application.Name != wire.DefaultApplication { // Ticketing guards every write.
 		state.Store.SaveUntrackedWrites()
 		state.Executor.AddRecordsToDigest()
 	}
@@ -87,6 +87,7 @@ func (s *State) addArrays(
 	}
 	s.Executor = executor.New(s.Store, sessionLimits, s.Machine)
 	if application.Name == wire.DefaultApplication { // Released builds must be able to load its checkpoints.
+		s.Executor.AddOptionalResultsDigest(s.Store)
 		return nil
 	}
 	s.Executor.AddResultsDigest(s.Store)

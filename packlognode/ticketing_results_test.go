@@ -1,17 +1,15 @@
 package packlognode_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
-// The name selects the execution without a digest, and resultError stands for damaged memory.
-func TestKnownBugTicketingResultIsAcknowledgedBeforeAMajorityAgrees(t *testing.T) {
+// The name selects the optional digest, and resultError stands for damaged memory.
+func TestDifferentTicketingResultsCauseAComparison(t *testing.T) {
 	t.Parallel()
 	newDamagedApplication := func(resultError int) *packlog.Application {
 		application := newApplication(sumMachine{resultError: uint8(resultError)})
@@ -22,9 +20,8 @@ func TestKnownBugTicketingResultIsAcknowledgedBeforeAMajorityAgrees(t *testing.T
 	for index := range f.replicas {
 		f.startReplica(index, newDamagedApplication(index))
 	}
-	var violation error
-	if results, err := f.bootstrapAndConnect().Submit(t.Context(), logclient.Event{1}); err == nil {
-		violation = fmt.Errorf("only replica %d has computed the acknowledged result", results[0][errorOffset])
-	}
-	knownbug.ExpectFailure(t, violation)
+	client := f.bootstrapAndConnect()
+	f.waitUntilStatusMatches(`(?s)(replica-\d +\S+ +\S+ +[3-9] +[3-9]\s+){3}`) // Rules version 3 applies.
+	client.SubmitAsync(t.Context(), logclient.Event{1})
+	f.waitUntilStatusMatches(`differ in the results`)
 }
