@@ -29,6 +29,8 @@ type CheckpointWriter struct {
 	IsRewriteOnly bool
 	// IsUnconfirmedCopy is wire.CheckpointSummary.IsUnconfirmedCopy.
 	IsUnconfirmedCopy bool
+	// HasUnagreedResults says that no majority is known to have computed the results up to the head.
+	HasUnagreedResults bool
 
 	writer *chunkWriter
 	head   wire.PrepareHeader
@@ -124,7 +126,7 @@ func (w *CheckpointWriter) Commit() (*Manifest, error) {
 		chunks[index], offsets[index] = located.Chunk, located.offset
 	}
 	manifest := newManifest(w.writer.checkpoints.clusterID, w.head, chunks, offsets)
-	manifest.isUnconfirmedCopy = w.IsUnconfirmedCopy
+	manifest.isUnconfirmedCopy, manifest.hasUnagreedResults = w.IsUnconfirmedCopy, w.HasUnagreedResults
 	manifest.segmentSequence = w.writer.checkpoints.log.findSegmentSequence(w.head.GetPosition())
 	return w.writer.commit(manifest)
 }

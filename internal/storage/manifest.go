@@ -38,11 +38,14 @@ type Manifest struct {
 
 	// offsets holds each chunk's offset in this replica's chunk file.
 	offsets []int64
-	// isUnconfirmedCopy is local to this replica, like offsets.
-	isUnconfirmedCopy bool
+	// isUnconfirmedCopy and hasUnagreedResults are local to this replica, like offsets.
+	isUnconfirmedCopy, hasUnagreedResults bool
 	// segmentSequence names the local log segment in which Head was durable before the checkpoint was, or is 0.
 	segmentSequence uint64
 }
+
+// HasUnagreedResults reports whether the checkpoint was written with CheckpointWriter.HasUnagreedResults.
+func (m *Manifest) HasUnagreedResults() bool { return m.hasUnagreedResults }
 
 // IsUnconfirmedCopy reports whether the checkpoint was installed, or written with CheckpointWriter.IsUnconfirmedCopy.
 func (m *Manifest) IsUnconfirmedCopy() bool { return m.isUnconfirmedCopy }
@@ -89,8 +92,9 @@ func parseManifestPrefix(data []byte) (manifest *Manifest, rest []byte, err erro
 }
 
 type manifestTrailer struct {
-	IsUnconfirmedCopy bool
-	SegmentSequence   uint64
+	IsUnconfirmedCopy  bool
+	SegmentSequence    uint64
+	HasUnagreedResults bool
 }
 
 // encodeStoredManifest adds the local chunk offsets, and a manifestTrailer, which released builds ignore.
@@ -100,7 +104,8 @@ func encodeStoredManifest(manifest *Manifest) []byte {
 		return nil
 	}
 	encoded := appendStruct(manifest.Encode(), manifest.offsets)
-	return appendStruct(encoded, manifestTrailer{manifest.isUnconfirmedCopy, manifest.segmentSequence})
+	return appendStruct(encoded,
+		manifestTrailer{manifest.isUnconfirmedCopy, manifest.segmentSequence, manifest.hasUnagreedResults})
 }
 
 func parseStoredManifest(data []byte) (*Manifest, error) {
@@ -116,6 +121,7 @@ func parseStoredManifest(data []byte) (*Manifest, error) {
 	var trailer manifestTrailer
 	_, _ = parseStruct(rest, &trailer) // Released builds write none.
 	manifest.isUnconfirmedCopy, manifest.segmentSequence = trailer.IsUnconfirmedCopy, trailer.SegmentSequence
+	manifest.hasUnagreedResults = trailer.HasUnagreedResults
 	return manifest, err
 }
 

@@ -35,8 +35,16 @@ func (r *Replica) isLogAwaitingCheckpoint(op uint64) bool {
 // checkpoint, and so has little before the previous one.
 func (r *Replica) continueCheckpoint() {
 	job := r.checkpoints.uncommittedJob
+	if job == nil {
+		return
+	}
+	job.writer.HasUnagreedResults = !r.publisher.isAgreed(job.head.Op) &&
+		(!job.isRewriteOnly || r.Storage.Checkpoints.GetLatest().HasUnagreedResults())
 	switch {
-	case job == nil:
+	case r.mustAwaitAgreement(job):
+		if r.checkpoints.isAwaited.Load() {
+			r.checkpoints.finishCheckpoint(fmt.Errorf("%w: no majority has computed its results", errCheckpointCanceled))
+		}
 	case r.protocol.GetDurableOp() >= job.head.Op, r.isLogAwaitingCheckpoint(job.head.Op):
 		r.checkpoints.finishCheckpoint(nil)
 	case r.writer.spaceError == nil:
@@ -45,6 +53,14 @@ func (r *Replica) continueCheckpoint() {
 	default:
 		r.checkpoints.finishCheckpoint(fmt.Errorf("%w: %w", errCheckpointCanceled, r.writer.spaceError))
 	}
+}
+
+// mustAwaitAgreement keeps the previous checkpoint and its log for a lagging peer, which could not check a copy of job.
+// The comparison of differing results and a full disk need the commit.
+// See journal/1262-copy-of-a-diverged-state-as-primary.md.
+func (r *Replica) mustAwaitAgreement(job *checkpointJob) bool {
+	return job.writer.HasUnagreedResults && !job.isRewriteOnly && r.publisher.agreement.mismatchMask == 0 &&
+		r.comparison.canAnswer() && r.writer.spaceError == nil && !r.isLogAwaitingCheckpoint(job.head.Op)
 }
 
 // isLogFull reports whether every majority of the live replicas includes one whose log is full.

@@ -118,7 +118,7 @@ func (r *Replica) connectComponents() {
 		checkpoints: &r.checkpoints, random: r.Random, requestReload: r.execution.suspendExecution,
 	}
 	r.transferSource = stateTransferSource{
-		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader,
+		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader, publisher: &r.publisher,
 	}
 }
 

@@ -54,6 +54,9 @@ func (p *resultPublisher) comparesDigests() bool { return p.hasDigest || p.isDig
 // getAgreedOp returns the last op whose results and state may leave this replica.
 func (p *resultPublisher) getAgreedOp() uint64 { return p.agreement.agreed.last.Op }
 
+// isAgreed reports whether a majority has computed the results up to op, or the application does not require that.
+func (p *resultPublisher) isAgreed(op uint64) bool { return !p.hasDigest || op <= p.getAgreedOp() }
+
 // resetToCheckpoint follows the loading of the state after head. A checkpoint can include results that no majority
 // has computed, so only those up to recorded count as agreed.
 func (p *resultPublisher) resetToCheckpoint(head *wire.PrepareHeader, digest uint64) {

@@ -20,6 +20,7 @@ type stateTransferSource struct {
 	protocol    *vsr.Replica
 	checkpoints *checkpointManager
 	reader      *diskReader
+	publisher   *resultPublisher
 
 	// leases holds, for each peer, the checkpoint that it is fetching.
 	leases [wire.MaxReplicaCount]checkpointLease
@@ -36,9 +37,21 @@ func (s *stateTransferSource) handleRequestManifest(request *wire.PeerMessage) {
 	if manifest == nil {
 		return
 	}
+	if s.isWithheld(manifest) {
+		s.checkpoints.files.Unpin(manifest)
+		return
+	}
 	s.endLease(int(request.Sender))
 	s.leases[request.Sender] = checkpointLease{manifest: manifest, useTick: s.tick}
 	s.readForPeer(request, wire.PeerManifest, manifest.Encode, func() {})
+}
+
+// isWithheld reports whether a copy of manifest would repeat results that only this replica may have computed. After a
+// state hash mismatch the recovery in place needs such a copy, and evaluateAgreement does not count it.
+func (s *stateTransferSource) isWithheld(manifest *storage.Manifest) bool {
+	comparison := s.publisher.comparison
+	return manifest.HasUnagreedResults() && !s.publisher.isAgreed(manifest.Head.Op) &&
+		comparison.canAnswer() && comparison.mismatchMask == 0
 }
 
 // pinCheckpoint returns the checkpoint that vsr.StateTransfer.MinOp selects, or nil if there is none. An earlier one
