@@ -26,15 +26,27 @@ one, and one more from the primary.
 **Tests.** `TestNoResultIsAcknowledgedBeforeAMajorityAgrees`, `TestClientGetsTheResultOfTheMajority`.
 In the rerun no value of 112 was given out twice, and replicas with random results acknowledged no write.
 
+## Ticketing
+
+Ticketing had no digest, so a primary with damaged memory answered until the next checkpoint.
+
+**Failed attempt.** The same rule as above. `TestFailoverSkipsABackupWhoseExecutionLagsByFewBytes` failed: with the primary dead and
+one backup's execution stalled for 20 s, it requires a result within 200 ms. Only one replica can have computed that result, so no
+check by a majority can pass that test.
+
+**Fix.** From rules version 3 its state has the digest, and results and state reads wait for a majority's. They do not wait while no
+live majority has reported the results of 100 ms ago, unless a live peer has reported others. A difference starts a comparison at once.
+
+**Cost.** The second round trip, the execution on a backup, and one stall of 100 ms when a majority falls behind. `on_sale` at 100,000
+requests/s had no violation in 2 pairs of runs. Replica messages doubled, and their CPU time per request rose by 18% and 31%. That
+machine was too busy to measure latency; the failed attempt had raised p50 from 2.98 to 3.32 ms, with p99 at 7.15 and 6.86 ms.
+
+**Tests.** `TestTicketingResultWaitsForTheExecutionOfAMajority`, `TestOptionalReportIsAwaitedWhileAMajorityIsPunctual`,
+`TestOptionalReportWithAnotherDigestHasNoTimeout`, `TestDifferentTicketingResultsCauseAComparison`. On separate processes, a
+counter under the name `ticketing` answered 13 although its primary had computed 1013, and that replica exited.
+
 ## Why it stays open
 
-Ticketing has no digest, so a primary with damaged memory still answers until the next checkpoint
-(`TestKnownBugTicketingResultIsAcknowledgedBeforeAMajorityAgrees`).
-
-An attempt gave it the same digest from rules version 3. `on_sale` had no violation, and in the one pair of runs that was
-not overloaded p50 rose from 2.98 to 3.32 ms, with p99 at 7.15 and 6.86 ms. But the fault test
-`TestFailoverSkipsABackupWhoseExecutionLagsByFewBytes` failed: with the primary dead and one backup's execution stalled for
-20 s, it requires a result within 200 ms. Only one replica can have computed that result, so no check by a majority can
-pass that test, and the attempt was not kept.
-
-Left to try: wait for a backup's digest only while a majority executes promptly. That covers damage without a second fault.
+A damaged ticketing primary still answers while a majority is 100 ms late
+(`TestKnownBugTicketingResultIsAcknowledgedWhileAMajorityIsLate`), which the fault test above requires. The feed of a damaged
+ticketing replica does not wait either, and is wrong until the comparison.

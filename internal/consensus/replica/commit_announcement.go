@@ -16,14 +16,12 @@ func (r *Replica) announceProgress() {
 	}
 }
 
-// takeCommitAnnouncementDue reports a new commit of the primary if results wait for its execution by the backups, or
-// if their change feeds do and no prepare is about to carry it. Ticketing without consumers saves these messages.
+// takeCommitAnnouncementDue reports a new commit of the primary, because results wait for its execution by the backups.
 func (r *Replica) takeCommitAnnouncementDue() (isDue bool) {
 	commit := r.protocol.GetCommit()
-	if commit == r.announcedCommit || !r.protocol.IsPrimary() ||
-		commit < r.protocol.GetHead().Op && !r.publisher.comparesDigests() {
+	if commit == r.announcedCommit || !r.protocol.IsPrimary() {
 		return false
 	}
 	r.announcedCommit = commit
-	return r.publisher.comparesDigests() || r.ChangeRecorder != nil && r.ChangeRecorder.HasActiveConsumer()
+	return true
 }

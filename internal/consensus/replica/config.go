@@ -140,8 +140,6 @@ type ChangeRecorder interface {
 	// FlushChanges blocks until the changes that are not withheld are durable. It precedes the commit of each
 	// checkpoint, after which a restart no longer executes them again. Its error cancels that checkpoint.
 	FlushChanges() error
-	// HasActiveConsumer reports whether a consumer may be waiting for changes. It does not block.
-	HasActiveConsumer() bool
 }
 
 // Worker is a worker that runs the stages given to it one at a time, in order.

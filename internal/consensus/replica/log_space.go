@@ -43,7 +43,7 @@ func (r *Replica) continueCheckpoint() {
 	switch {
 	case r.mustAwaitAgreement(job):
 		if r.checkpoints.isAwaited.Load() {
-			r.checkpoints.finishCheckpoint(fmt.Errorf("%w: no majority has computed its results", errCheckpointCanceled))
+			r.checkpoints.finishCheckpoint(fmt.Errorf("%w: no majority has its results", errCheckpointCanceled))
 		}
 	case r.protocol.GetDurableOp() >= job.head.Op, r.isLogAwaitingCheckpoint(job.head.Op):
 		r.checkpoints.finishCheckpoint(nil)

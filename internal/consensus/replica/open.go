@@ -102,8 +102,7 @@ func (r *Replica) connectComponents() {
 	}
 	r.publisher = resultPublisher{
 		coreContext: core, protocol: protocol, comparison: &r.comparison, hasDigest: r.Executor.HasResultsDigest(),
-		isDigestOptional: r.Executor.HasOptionalResultsDigest(),
-		changeRecorder:   r.ChangeRecorder, recordResults: r.RecordResults, observeResults: r.ObserveResults,
+		changeRecorder: r.ChangeRecorder, recordResults: r.RecordResults, observeResults: r.ObserveResults,
 		recorded: r.EarlierResults, replayCheckOp: r.execution.minCheckpointOp, checkpoints: &r.checkpoints,
 		sendResult: func(result executor.ResultPack) {
 			r.builder.finishPack(result.ID)

@@ -118,7 +118,7 @@ func (a *resultAgreement) advanceAgreement() {
 	for a.pending.GetLength() > 0 {
 		next := &a.pending.GetItems()[0]
 		if next.last.RulesVersion.GetLogPart() >= wire.RulesVersion3 && !a.hasMajority(next.first.Op) &&
-			!(a.isOptional && a.isMajorityLate()) {
+			(!a.isOptional || !a.isMajorityLate()) {
 			return
 		}
 		a.acceptNextRange()

@@ -21,16 +21,14 @@ type prepareResults struct {
 }
 
 // resultPublisher withholds the results and the changes of committed prepares until resultAgreement covers them.
-// Without a digest of the results it withholds nothing. See journal/793-diverged-replicas-answer.md.
+// See journal/793-diverged-replicas-answer.md.
 type resultPublisher struct {
 	*coreContext
 	protocol    *vsr.Replica
 	comparison  *stateComparison
 	checkpoints *checkpointManager
-	// hasDigest is executor.Executor.HasResultsDigest.
+	// hasDigest is executor.Executor.HasResultsDigest. Otherwise the digest is optional, and no changes wait for it.
 	hasDigest bool
-	// isDigestOptional is executor.Executor.HasOptionalResultsDigest. Only results and state reads then wait.
-	isDigestOptional bool
 	// changeRecorder, recordResults and observeResults are from Config, and may be nil.
 	changeRecorder ChangeRecorder
 	recordResults  func(executor.ResultsRecord)
@@ -48,9 +46,6 @@ type resultPublisher struct {
 	reportedDigest, limitOp uint64
 }
 
-// comparesDigests reports whether the replicas exchange wire.ResultsReport.
-func (p *resultPublisher) comparesDigests() bool { return p.hasDigest || p.isDigestOptional }
-
 // getAgreedOp returns the last op whose results and state may leave this replica.
 func (p *resultPublisher) getAgreedOp() uint64 { return p.agreement.agreed.last.Op }
 
@@ -67,7 +62,7 @@ func (p *resultPublisher) resetToCheckpoint(head *wire.PrepareHeader, digest uin
 	}
 	p.agreement = resultAgreement{coreContext: p.coreContext, getPeerState: p.protocol.GetPeerState, agreed: agreed}
 	p.agreement.addOp(head, digest)
-	if p.isDigestOptional {
+	if !p.hasDigest {
 		p.agreement.isOptional = true
 		p.agreement.accepted.Push(p.agreement.agreed)
 	}
@@ -98,7 +93,7 @@ func (p *resultPublisher) isFull() bool {
 
 // publishAgreed sends the results on which a majority has agreed.
 func (p *resultPublisher) publishAgreed() {
-	if p.comparesDigests() && p.comparison.canAnswer() &&
+	if p.comparison.canAnswer() &&
 		p.agreement.getLatestRange().last.Op >= min(p.replayCheckOp, p.protocol.GetHead().Op) {
 		p.agreement.isOwnStateCopied = p.hasDigest && p.checkpoints.latest.IsUnconfirmedCopy
 		p.agreement.advanceAgreement()
@@ -141,9 +136,6 @@ func (p *resultPublisher) takeReportDue() (isDue bool) {
 
 // attachReport returns heartbeat with this replica's wire.ResultsReport.
 func (p *resultPublisher) attachReport(heartbeat *wire.PeerMessage) *wire.PeerMessage {
-	if !p.comparesDigests() {
-		return heartbeat
-	}
 	message, latest := *heartbeat, p.agreement.getLatestRange()
 	report := wire.ResultsReport{Op: latest.last.Op, Digest: latest.first.Digest}
 	message.Body = wire.AppendResultsReport(slices.Clip(heartbeat.Body), report)

@@ -10,7 +10,8 @@ import (
 )
 
 func TestUnagreedCheckpointIsWithheldFromPeersAfterARestart(t *testing.T) {
-	fileSystem, identity := vfs.NewMemoryFileSystem(512, 1), storage.Identity{ClusterID: wire.ClusterID{1}, ReplicaCount: 3}
+	fileSystem := vfs.NewMemoryFileSystem(512, 1)
+	identity := storage.Identity{ClusterID: wire.ClusterID{1}, ReplicaCount: 3}
 	options := storage.Options{RetentionBytes: 1 << 20}
 	store, err := storage.Open(fileSystem, identity, options)
 	require.NoError(t, err)

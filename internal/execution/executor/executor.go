@@ -106,9 +106,6 @@ func (e *Executor) AddOptionalResultsDigest(store *arraystore.Store) {
 	e.isDigestOptional = true
 }
 
-// HasOptionalResultsDigest reports whether AddOptionalResultsDigest was called.
-func (e *Executor) HasOptionalResultsDigest() bool { return e.isDigestOptional }
-
 // OmitCachedReplies saves their memory in a state that answers no client and takes no snapshot. Their content does
 // not decide which requests are applied. It precedes the loading of a checkpoint.
 func (e *Executor) OmitCachedReplies() { e.replies.Omit() }

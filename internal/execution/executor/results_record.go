@@ -32,8 +32,7 @@ func NewResultsChangedError(op uint64) error {
 		"RulesVersion, keeps state that checkpoints lack, or is not deterministic", ErrResultsChanged, op)
 }
 
-// GetResultsDigest returns the hash of all results so far, or 0 without AddResultsDigest. It belongs to the Apply
-// stage.
+// GetResultsDigest returns the hash of all results so far, or 0 without a digest. It belongs to the Apply stage.
 func (e *Executor) GetResultsDigest() uint64 {
 	if e.resultsDigest == nil {
 		return 0
