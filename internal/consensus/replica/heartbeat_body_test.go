@@ -14,12 +14,15 @@ func TestHeartbeatHasBothViewStartsAndResultsReport(t *testing.T) {
 		publisher.agreement.executeUntil(7, wire.RulesVersion3)
 		for count := range len(starts) + 1 {
 			body := wire.AppendViewStarts(nil, starts[:count])
+			if _, exists := wire.ParseResultsReport(body); exists {
+				t.Errorf("%d view starts alone parse as a report", count)
+			}
 			message := publisher.attachReport(&wire.PeerMessage{Type: wire.PeerHeartbeat, Body: body})
 			if actual := slices.Collect(message.IterateViewStarts); !slices.Equal(actual, starts[:count]) {
 				t.Errorf("hasDigest %t: the view starts are %v, expected %v", hasDigest, actual, starts[:count])
 			}
 			report, exists := wire.ParseResultsReport(message.Body)
-			if exists != hasDigest || exists && report != (wire.ResultsReport{Op: 7, Digest: 7}) {
+			if !exists || report != (wire.ResultsReport{Op: 7, Digest: 7}) {
 				t.Errorf("hasDigest %t, %d view starts: report %v, exists %t", hasDigest, count, report, exists)
 			}
 		}
