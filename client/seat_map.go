@@ -29,6 +29,13 @@ func (c *HTTPClient) RefreshSeatMap(ctx context.Context, previous *reservation.S
 	return previous.ApplyChanges(seatMap)
 }
 
+// GetSectionSeats reads the state and the class of every seat of a seated section.
+// Unlike GetSeatMap, it reflects every acknowledged write.
+func (c *HTTPClient) GetSectionSeats(ctx context.Context, show, section uint32) (*reservation.SectionSeats, error) {
+	path := fmt.Sprintf("/v1/shows/%d/section-ids/%d/seat-map", show, section)
+	return fetchJSON[reservation.SectionSeats](ctx, c, path)
+}
+
 // GetLayout reads the rows, aisles and labels of a show. It may lack the writes of the last 10 seconds.
 func (c *HTTPClient) GetLayout(ctx context.Context, show uint32) (*reservation.Layout, error) {
 	return fetchJSON[reservation.Layout](ctx, c, fmt.Sprintf("/v1/shows/%d/layout", show))

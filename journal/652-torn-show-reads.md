@@ -8,7 +8,7 @@ client histories. A show with one moving ticket had 0 or 2, and most pages of se
 **Fix.** `readConsistently` repeats a read until one state answers all its lookups: one request, or above 64 lookups a
 replica's state after a logged lookup. While only replicas of 2c04144 answer, a large read stays as it was.
 
-`packlog lookup` reads a large show over HTTP if it has a cluster file. Otherwise, and for `--all-seats`, it repeats its
+`packlog lookup` reads a large show or section over HTTP if it has a cluster file; a section has its own route for that. Otherwise it repeats its
 requests until their `Sequence` values show that nothing ran between them, or until 32 reads agree. Each read has a new
 random order. If no state had the results, then at each position of a read at least one lookup would differ from them. At most half of
 all orders avoid those lookups, so 31 further reads agree with a probability of at most 2^-31.
@@ -17,9 +17,12 @@ all orders avoid those lookups, so 31 further reads agree with a probability of 
 300 sections or 30,000 seats with classes, beside 100,000 requests/s for other shows: a gateway limits what one connection has in flight.
 
 **Cost.** Up to three more commits per read. A large read needs a replica's admin address, and shares the slots of the
-lists. Without HTTP, the command fails for a large show during its sale.
+lists. Without HTTP, the command fails for a large show or section during its sale.
 
 **Test.** `TestShowIsReadFromOneState`, `TestSeatPageIsReadFromOneState`, and for the command
 `TestLargeLookupShowsAMovingHoldOnce`, `TestLargeLookupRefusesChangesThatRepeatWithEachRead` and `TestLargeLookupShowsNoPartOfAnExpiry`.
 Reruns on real processes found no wrong answer in 1,709 reads of a
 show and as many pages.
+
+`TestLookupOfAllSeatsEndsDuringTheirSale` failed before a section had its route. On real processes, with four moving holds in a section
+of a million seats, both lookups failed before, and all four had the four holds after.

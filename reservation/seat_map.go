@@ -32,6 +32,14 @@ type SectionMap struct {
 	Changes []SeatRun `json:"changes,omitempty"`
 }
 
+// SectionSeats is the state and the class of every seat of a seated section, from one state.
+type SectionSeats struct {
+	SectionMap
+	// HasClasses says that the show has classes. Classes is as in SectionLayout.
+	HasClasses bool       `json:"has_classes,omitempty"`
+	Classes    []ClassRun `json:"classes,omitempty"`
+}
+
 // Allocation is a part of a show's seats with its own sale state.
 type Allocation struct {
 	Name      ClassName `json:"allocation"`

@@ -92,8 +92,35 @@ func (s *userSession) printSeats(ctx context.Context, selectors []jsonapi.Event)
 	})
 }
 
+// readAllSeats prefers the HTTP API for a large section, as readShow does.
+func (s *userSession) readAllSeats(ctx context.Context, selector jsonapi.Event) (jsonapi.SeatPage, error) {
+	section, err := s.service.GetSection(ctx, selector)
+	if err != nil {
+		return jsonapi.SeatPage{}, err
+	}
+	if !section.IsPool && section.Capacity > jsonapi.MaxSeatPageSize && len(s.flags.getAddresses()) == 0 {
+		if all, err := s.fetchSectionSeats(ctx, *selector.Show, section.SectionID); err == nil {
+			return s.service.ExpandSectionSeats(ctx, *selector.Show, all)
+		}
+	}
+	return s.service.GetSeatRange(ctx, selector, 0, reservation.MaxSectionCapacity)
+}
+
+func (s *userSession) newHTTPClient() (*client.HTTPClient, error) {
+	return (&httpFlags{AccessFlags: s.flags.AccessFlags, timeout: s.flags.timeout}).newClient()
+}
+
+func (s *userSession) fetchSectionSeats(ctx context.Context, show, section uint32) (*reservation.SectionSeats, error) {
+	reader, err := s.newHTTPClient()
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return reader.GetSectionSeats(ctx, show, section)
+}
+
 func (s *userSession) printSeatMap(ctx context.Context, selector jsonapi.Event) error {
-	all, err := s.service.GetSeatRange(ctx, selector, 0, reservation.MaxSectionCapacity)
+	all, err := s.readAllSeats(ctx, selector)
 	if err != nil {
 		return err
 	}
@@ -132,7 +159,7 @@ func (s *userSession) readShow(ctx context.Context, showID uint32) (jsonapi.Show
 }
 
 func (s *userSession) fetchShow(ctx context.Context, showID uint32) (show jsonapi.Show, err error) {
-	reader, err := (&httpFlags{AccessFlags: s.flags.AccessFlags, timeout: s.flags.timeout}).newClient()
+	reader, err := s.newHTTPClient()
 	if err != nil {
 		return show, err
 	}

@@ -82,6 +82,7 @@ func (h *handler) getRoutes() []route {
 		{http.MethodGet, sectionByID, h.getSection},
 		{http.MethodGet, sectionByID + "/seats", h.getSeatPage},
 		{http.MethodGet, sectionByID + "/seat", h.getSeat},
+		{http.MethodGet, sectionByID + "/seat-map", h.getSectionSeats},
 	}
 }
 

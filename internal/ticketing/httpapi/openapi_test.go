@@ -41,6 +41,7 @@ func (b documentBuilder) addReads() {
 	b.addRoute("GET "+show+"/layout", "getLayout", reservation.Layout{})
 	b.addRoute("GET "+show+"/reservations", "listReservations", reservation.Page{}, "cursor", "limit")
 	b.addRoute("GET /v1/customers/{customer_id}/tickets", "listTickets", reservation.Page{}, "cursor", "limit")
+	b.addRoute("GET "+show+"/section-ids/{section_id}/seat-map", "getSectionSeats", reservation.SectionSeats{})
 	for suffix, section := range map[string]string{"": "/sections/{section}", "ByID": "/section-ids/{section_id}"} {
 		prefix := "GET " + show + section
 		b.addRoute(prefix, "getSection"+suffix, jsonapi.Section{}, "allocation", "price_level", "accessible")

@@ -8,9 +8,11 @@ import (
 	"net/url"
 	"strconv"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -67,6 +69,26 @@ func (h *handler) getSeatPage(ctx context.Context, request *http.Request, _ cred
 		return nil, err
 	}
 	return h.service.BeginRequest().GetSeatPage(ctx, selector, *firstIndex, *limit)
+}
+
+// getSectionSeats reads a state that includes a new lookup, and so every write that was acknowledged before.
+func (h *handler) getSectionSeats(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	selector, _, err := parseSelector(request)
+	if err != nil {
+		return nil, err
+	}
+	lookup := reservation.NewLookupAvailability(*selector.Show, *selector.SectionID)
+	result, err := client.NewOperations(NewQuerySubmitter(h.options.Backend)).Apply(ctx, lookup)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := h.options.ReadState(ctx, stateread.Query{
+		Kind: stateread.KindSectionSeats, Show: lookup.Show, Section: lookup.Section, Sequence: &result.Sequence,
+	})
+	if err == nil && answer.Status != reservation.StatusOK {
+		err = &client.RejectionError{Operation: reservation.OperationScanSeats, Status: answer.Status}
+	}
+	return answer.Seats, err
 }
 
 func (h *handler) getSeat(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {

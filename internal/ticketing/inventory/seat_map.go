@@ -51,6 +51,28 @@ func (m *Machine) readSections(showID uint32, hasStates bool) (*reservation.Seat
 	}, reservation.StatusOK
 }
 
+// ReadSectionSeats returns the seats of a seated section, without its label.
+func (m *Machine) ReadSectionSeats(showID, sectionID uint32) (*reservation.SectionSeats, reservation.Status) {
+	s, status := m.findSection(&reservation.Event{Show: showID, Section: sectionID})
+	if s == nil {
+		return nil, status
+	}
+	if s.IsPool {
+		return nil, reservation.StatusWrongSectionKind
+	}
+	seats := &reservation.SectionSeats{
+		SectionMap: reservation.SectionMap{SectionID: sectionID, Availability: m.countSelectedSeats(s, classFilter{})},
+		HasClasses: m.saleSettings.get(s.Show).ClassifiedSectionCount != 0,
+	}
+	m.readSeatStates(s, &seats.SectionMap)
+	var layout reservation.SectionLayout
+	for seat := uint32(0); seat < s.Capacity && s.HasClasses; seat++ {
+		m.appendClassRun(&layout, s, seat, 1)
+	}
+	seats.Classes = layout.Classes
+	return seats, reservation.StatusOK
+}
+
 // readSeatStates sets the states of a seated section, and corrects its counts for the holds that have expired.
 func (m *Machine) readSeatStates(s *section, sectionMap *reservation.SectionMap) {
 	const seatsPerWord, lowBits = 32, 0x5555555555555555

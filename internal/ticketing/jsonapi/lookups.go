@@ -188,6 +188,30 @@ func (s *Service) GetSeatRange(ctx context.Context, selector Event, firstIndex, 
 	if err != nil {
 		return SeatPage{}, err
 	}
+	return s.addPageLabels(ctx, section, page)
+}
+
+// ExpandSectionSeats returns the result of GetSeatRange for all seats of a section of show.
+func (s *Service) ExpandSectionSeats(
+	ctx context.Context, show uint32, all *reservation.SectionSeats,
+) (SeatPage, error) {
+	page := SeatPage{
+		Section: Section{SectionID: all.SectionID, Availability: all.Availability}, Seats: make([]Seat, all.Capacity),
+	}
+	for index := range all.Capacity {
+		if page.Seats[index] = (Seat{SeatIndex: index, State: all.GetState(index)}); all.HasClasses {
+			page.Seats[index].Allocation = reservation.PublicAllocation
+		}
+	}
+	for _, run := range all.Classes {
+		for offset := range run.SeatCount {
+			page.Seats[run.SeatIndex+offset].Class = run.Class
+		}
+	}
+	return s.addPageLabels(ctx, location{show: show, section: all.SectionID}, page)
+}
+
+func (s *Service) addPageLabels(ctx context.Context, section location, page SeatPage) (SeatPage, error) {
 	labels, err := s.labels.getLabels(ctx, []location{section})
 	if page.Section.Section = labels[0].String(); page.Section.Section == "" {
 		return page, err // An import labels a section before its seats.

@@ -32,6 +32,7 @@ const (
 	KindLayout        Kind = "layout"
 	KindReservations  Kind = "reservations"
 	KindSnapshotPage  Kind = "snapshot_page"
+	KindSectionSeats  Kind = "section_seats"
 	KindLabels        Kind = "labels"
 	KindLookups       Kind = "lookups"
 )
@@ -44,6 +45,7 @@ type Query struct {
 	Cursor  string                    `json:"cursor,omitempty"`  // Of KindSnapshotPage.
 	Seats   []SeatAddress             `json:"seats,omitempty"`   // Of KindLabels.
 	Lookups []Lookup                  `json:"lookups,omitempty"` // Of KindLookups.
+	Section uint32                    `json:"section,omitempty"` // Of KindSectionSeats.
 	// For those kinds, the state includes MinOp and the request whose results have Sequence.
 	MinOp    uint64  `json:"min_op,omitempty"`
 	Sequence *uint32 `json:"sequence,omitempty"`
@@ -55,12 +57,13 @@ func (q *Query) acceptsState(machine *inventory.Machine, head packlog.PrepareInf
 
 // Answer has the field of its query's kind, unless Status is a rejection.
 type Answer struct {
-	Status  reservation.Status   `json:"status"`
-	SeatMap *reservation.SeatMap `json:"seat_map,omitempty"`
-	Layout  *reservation.Layout  `json:"layout,omitempty"`
-	Page    *reservation.Page    `json:"page,omitempty"`
-	Labels  []string             `json:"labels,omitempty"`
-	Results []byte               `json:"results,omitempty"`
+	Status  reservation.Status        `json:"status"`
+	SeatMap *reservation.SeatMap      `json:"seat_map,omitempty"`
+	Layout  *reservation.Layout       `json:"layout,omitempty"`
+	Page    *reservation.Page         `json:"page,omitempty"`
+	Seats   *reservation.SectionSeats `json:"seats,omitempty"`
+	Labels  []string                  `json:"labels,omitempty"`
+	Results []byte                    `json:"results,omitempty"`
 }
 
 // Source answers queries. It is safe for concurrent use.
@@ -88,6 +91,7 @@ func (s replicaState) readInventory(ctx context.Context, read func(*inventory.Ma
 var readersByKind = map[Kind]func(context.Context, replicaState, Query, *Answer) error{
 	KindSeatMap: readSeatMap, KindSectionCounts: readSeatMap, KindLayout: readLayout, KindReservations: readPage,
 	KindLabels: readLabels, KindLookups: readLookups, KindSnapshotPage: readSnapshotPage,
+	KindSectionSeats: readSectionSeats,
 }
 
 // newUnknownKindError has the text by which isUnknownKindError recognizes a released replica.
@@ -125,6 +129,12 @@ func readSeatMap(ctx context.Context, state replicaState, query Query, answer *A
 		if answer.SeatMap != nil {
 			answer.SeatMap.Offset = client.Offset{Cluster: [4]byte(historyID[:]), Op: head.Op + 1}.String()
 		}
+	})
+}
+
+func readSectionSeats(ctx context.Context, state replicaState, query Query, answer *Answer) error {
+	return state.readAcceptedState(ctx, &query, func(machine *inventory.Machine, _ packlog.PrepareInfo) {
+		answer.Seats, answer.Status = machine.ReadSectionSeats(query.Show, query.Section)
 	})
 }
 
