@@ -225,8 +225,13 @@ func (s *Subscription[C]) resolveRange(ctx context.Context) error {
 	for monitor.getLineage().IsRestoreOp(s.nextOffset.Op) { // That op has no changes, and would need the archive.
 		s.nextOffset.Op, s.nextOffset.Index = s.nextOffset.Op+1, 0
 	}
-	if config.StopsAtEnd {
+	if config.StopsAtEnd || config.Start == StartSnapshot {
 		monitor.requiredOp = s.endOp
+	}
+	if config.Start == StartSnapshot {
+		if err := monitor.findLaggingReplicas(ctx); err != nil {
+			return err
+		}
 	}
 	if startsAtOldest {
 		if err := s.confirmOldest(ctx, statuses); err != nil {

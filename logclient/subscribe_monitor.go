@@ -46,7 +46,9 @@ type replicaHealth struct {
 	status changestream.Status
 	// err is the failure of that call.
 	err error
-	// isStalled says that the replica is behind another one and not catching up.
+	// isLagging says that the replica lacks an op that another one had at the previous poll.
+	isLagging bool
+	// isStalled says that it is also not catching up.
 	isStalled bool
 	// isCutOff says that a majority may commit without this replica and without answering the subscription.
 	isCutOff bool
@@ -54,12 +56,13 @@ type replicaHealth struct {
 
 func (h *replicaHealth) isHealthy() bool { return h.err == nil && !h.isStalled && !h.isCutOff }
 
-// canServe reports whether the replica has nextOp or will receive it. nextOp is 0 for a snapshot.
+// canServe reports whether the replica has nextOp or will soon receive it. nextOp is 0 for a snapshot.
 func (h *replicaHealth) canServe(nextOp uint64) bool {
 	if nextOp == 0 {
 		return h.err == nil && !h.isStalled
 	}
-	return h.isHealthy() || h.err == nil && nextOp <= h.status.Op
+	isDistant := h.isLagging && nextOp > h.status.Op+1
+	return h.isHealthy() && !isDistant || h.err == nil && nextOp <= h.status.Op
 }
 
 // replicaMonitor polls the status of every replica. That keeps them all recording, ready for a
@@ -231,6 +234,20 @@ func (m *replicaMonitor) waitForAnswer(ctx context.Context, timeout time.Duratio
 	}
 }
 
+// findLaggingReplicas repeats the poll if a replica lacks requiredOp. Under load every backup lacks it for a moment.
+func (m *replicaMonitor) findLaggingReplicas(ctx context.Context) error {
+	for _, status := range m.getStatuses() {
+		if status.Op < m.requiredOp {
+			if err := waitForRetry(ctx); err != nil {
+				return err
+			}
+			_ = m.pollReplicas(ctx) // getFailure reports it if it lasts.
+			break
+		}
+	}
+	return nil
+}
+
 func (m *replicaMonitor) getCallTimeout() time.Duration {
 	return min(max(time.Duration(m.callTimeout.Load()), statusTimeout), maxStatusTimeout)
 }
@@ -274,8 +291,8 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 	m.excludeOtherHistories(replicas)
 	statuses := collectStatuses(replicas)
 	for index, status := range statuses {
-		isUnchanged := status.Op == m.replicas[index].status.Op
-		replicas[index].isStalled = isUnchanged && status.Op < previousHighestOp
+		replicas[index].isLagging = status.Op < previousHighestOp
+		replicas[index].isStalled = replicas[index].isLagging && status.Op == m.replicas[index].status.Op
 		replicas[index].isCutOff = status.IsIsolated && !hasMajority(statuses)
 	}
 	m.checkStreamSource(&m.replicas[m.streamIndex], &replicas[m.streamIndex])
@@ -380,9 +397,11 @@ func (m *replicaMonitor) getCandidates() []int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var backups, primaries, unhealthy []int
+	nextOp := m.stream.nextOp.Load()
 	for _, index := range rand.Perm(len(m.replicas)) {
 		switch replica := m.replicas[index]; {
-		case !replica.canServe(m.stream.nextOp.Load()):
+		case !replica.canServe(nextOp):
+		case nextOp == 0 && replica.isLagging: // Its snapshot may be empty, and precede the log that it will keep.
 		case !replica.isHealthy():
 			unhealthy = append(unhealthy, index)
 		case replica.status.IsPrimary:
