@@ -14,7 +14,12 @@ In one run the claimant is dead, and 1 and 2 are down. In the other it has resum
 Replicas 0, 3 and the successor have the same inputs in both, and must not serve in the second.
 
 If replica 3 has answered no poll, the runs differ. A fix for that part is left to try: each replica would sync that it has answered, and only
-such a claim would fence. It changes the messages and the model.
+such a claim would fence. It changes the messages and the model, and was not built.
+
+An attempt without a new message let a process claim only beside enough peers that had echoed its messages. With `IsPeerReachable` the test still
+showed the bug. With `HasRecentEcho` its claim was never made, but neither were two that a recovery needs:
+`TestEchoOfAnEarlierBootDoesNotBlockAReplacement` and `TestRecoveryKeepsItsPollWhenAPeerBecomesUnreachable` failed. A link that fails just after the
+echo would also leave the same claim.
 
 | Option | Verdict |
 | --- | --- |

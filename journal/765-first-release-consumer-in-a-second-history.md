@@ -9,7 +9,7 @@ That client builds its offsets from the cluster ID and an op, and sends only the
 to op 100. In the other it read the second up to op 100, and resumes there. The second history gets the same request in both,
 and must refuse one and serve the other.
 
-Two attempts made the test pass, and were undone.
+Three attempts made the test pass, and were undone.
 
 1. A newly bootstrapped history refused a stream after op 1 without `history_id`. On a cluster with a single bootstrap, `tail` of
    2d8a5a7 could then not resume, and reported its valid offset as lost. That parameter is optional in the released protocol, so the
@@ -18,6 +18,10 @@ Two attempts made the test pass, and were undone.
    With the other disks empty, no cluster served. Once a disk counted as verified after installing that checkpoint, clusters served,
    but erased disks gained a vote in the same way. `TestMajorityOfEmptyDisksNeedsConfirmation` found a lost majority healthy, and
    `TestClusterWithoutItsVolumesStartsNoSecondHistory` ended with conflicting committed logs.
+3. For requests without `history_id`, the feed added a base from the history ID to every op, in the status, the blocks and `from`, and refused
+   other ops. Histories then share no op for that client, without a change of the log. `tail` of 2d8a5a7 read a new cluster. But the documented
+   `GET /v1/changes?from=1` got 410, and `tail` of 2c04144, whose first status request names no history, printed nothing within 25 s.
 
-A variant of the second is left to try: each replica would write that checkpoint only during the bootstrap itself. That needs a new
-exchange between the replicas, changes the offsets of every new cluster, and depends on the wall clock.
+The two runs differ only if the histories share no op. The released protocol lets a program without `history_id` read a new history from op 1, so
+any such numbering breaks it, including a checkpoint that each replica writes during the bootstrap. Nor does a record of the delivered ops help:
+another consumer with the same credential may have read them.
