@@ -104,7 +104,7 @@ func (s *simulation) runWithRecreatedContainers() {
 // checkSealedStart requires that the replica has not been verified since it wrote the seal.
 func (o *oracle) checkSealedStart(node *replicaNode) {
 	o.counters[CounterSealedStart]++
-	generation, expected := node.storage.Recovered.Metadata.Generations[node.index], node.commitments.startGeneration
+	generation, expected := node.sealedGeneration, node.commitments.startGeneration
 	if generation != expected {
 		failf("%s is verified by the seal of generation %#x, but has been verified in generation %#x since",
 			node.name, generation, expected)

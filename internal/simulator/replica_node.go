@@ -54,6 +54,8 @@ type incarnation struct {
 	recoveryCount                uint64
 	// hasWatermark is the last observed state. isWatermarkExpected says that no peer can refute it.
 	hasWatermark, isWatermarkExpected bool
+	// sealedGeneration is that of the disk at the start, or the one before it if that continues a sealed start.
+	sealedGeneration uint64
 	// sentResults holds the result packs of the prepare whose execution is being completed.
 	sentResults [][]byte
 }
@@ -86,6 +88,10 @@ func (n *replicaNode) start() {
 		}
 	}
 	n.recordSyncedState()
+	n.sealedGeneration = n.storage.Recovered.Metadata.Generations[n.index]
+	if seal, exists := n.watermark.LoadSeal(); exists && seal.Claim == n.sealedGeneration {
+		n.sealedGeneration = seal.Generations[n.index]
+	}
 	n.commitments.startView, n.commitments.startGeneration = n.oracle.highestView, n.commitments.lastVerifiedGeneration
 	n.observeRole()
 	if n.isTrustRepeated {

@@ -44,6 +44,9 @@ type WatermarkStore interface {
 	Load() (Watermark, bool)
 	Store(Watermark)
 	Delete()
+	// LoadSeal returns the argument of StoreSeal, unless Store or Delete has followed. Until then Load returns nothing.
+	LoadSeal() (SealedWatermark, bool)
+	StoreSeal(SealedWatermark)
 	// LoadTimeEstimate returns the last argument of StoreTimeEstimate since Delete, or zero.
 	LoadTimeEstimate() wire.TimeEstimate
 	StoreTimeEstimate(wire.TimeEstimate)
@@ -53,6 +56,7 @@ type WatermarkStore interface {
 type MemoryWatermarkStore struct {
 	watermark    Watermark
 	isPresent    bool
+	seal         SealedWatermark
 	timeEstimate wire.TimeEstimate
 }
 
@@ -60,7 +64,9 @@ type MemoryWatermarkStore struct {
 func (s *MemoryWatermarkStore) Load() (Watermark, bool) { return s.watermark, s.isPresent }
 
 // Store implements WatermarkStore.
-func (s *MemoryWatermarkStore) Store(watermark Watermark) { s.watermark, s.isPresent = watermark, true }
+func (s *MemoryWatermarkStore) Store(watermark Watermark) {
+	s.watermark, s.isPresent, s.seal = watermark, true, SealedWatermark{}
+}
 
 // Delete implements WatermarkStore.
 func (s *MemoryWatermarkStore) Delete() { *s = MemoryWatermarkStore{} }
@@ -68,6 +74,7 @@ func (s *MemoryWatermarkStore) Delete() { *s = MemoryWatermarkStore{} }
 // The file has three slots. The first starts with the number of the valid slot,
 // 1 or 2, or with 0. Store fills the other slot and then switches that number
 // atomically, so a process that is killed at any instruction leaves a whole value.
+// StoreSeal adds sealSelectorIncrement to the number, which earlier releases take for no watermark.
 const (
 	watermarkSlotSize       = 128
 	watermarkFileSize       = 3 * watermarkSlotSize
@@ -208,8 +215,9 @@ func (s *MappedWatermarkStore) encodeSlot(slot []byte, watermark Watermark) {
 }
 
 // Load implements WatermarkStore. A corrupt or foreign value counts as absent.
-func (s *MappedWatermarkStore) Load() (Watermark, bool) {
-	slotNumber := s.getSelector().Load()
+func (s *MappedWatermarkStore) Load() (Watermark, bool) { return s.loadSlot(s.getSelector().Load()) }
+
+func (s *MappedWatermarkStore) loadSlot(slotNumber uint32) (Watermark, bool) {
 	if slotNumber != 1 && slotNumber != 2 {
 		return Watermark{}, false
 	}
@@ -226,11 +234,15 @@ func (s *MappedWatermarkStore) Load() (Watermark, bool) {
 
 // Store implements WatermarkStore without a system call.
 func (s *MappedWatermarkStore) Store(watermark Watermark) {
-	slotNumber := s.getSelector().Load()%2 + 1
+	s.getSelector().Store(s.fillFreeSlot(watermark))
+}
+
+func (s *MappedWatermarkStore) fillFreeSlot(watermark Watermark) (slotNumber uint32) {
+	slotNumber = s.getSelector().Load()%2 + 1
 	slot := s.memory[slotNumber*watermarkSlotSize:][:watermarkSlotSize]
 	clear(slot)
 	s.encodeSlot(slot, watermark)
-	s.getSelector().Store(slotNumber)
+	return slotNumber
 }
 
 // Delete implements WatermarkStore.

@@ -41,7 +41,10 @@ func Open(config Config, environment Environment) (*Replica, error) {
 		disk.WatermarkView = watermark.View
 	}
 	timeEstimate := r.Watermark.LoadTimeEstimate()
-	if !disk.HasWatermark {
+	if !isSealed {
+		disk.StoredSeal = findStoredSeal(r.Watermark, recovered, r.Index)
+	}
+	if !disk.HasWatermark && disk.StoredSeal.WitnessMask == 0 {
 		r.Watermark.Delete()
 	}
 	recovered.Headers = nil

@@ -47,6 +47,8 @@ type testNode struct {
 	diskQueue         []func()
 	isDiskPaused      bool
 	isWatermarkStored bool
+	storedSeal        StoredSeal
+	storedClaim       uint64
 	// isDiverged exempts the node from checkCommitted.
 	isDiverged     bool
 	executedOffset uint64
@@ -85,6 +87,10 @@ func (n *testNode) start() {
 		Metadata: n.disk.metadata, Suffix: slices.Clone(n.disk.log),
 		HasWatermark: n.isWatermarkStored && !isSealed, HasSeal: isSealed,
 	}
+	generation := n.disk.metadata.Generations[n.index]
+	if !isSealed && (generation == n.storedSeal.Generation || generation == n.storedClaim) {
+		disk.StoredSeal = n.storedSeal
+	}
 	if n.isWatermarkStored {
 		disk.WatermarkView = n.disk.metadata.View
 	}
@@ -101,7 +107,8 @@ func (n *testNode) kill() { n.Replica = nil }
 
 // reboot restarts the node from disk, without its watermark.
 func (n *testNode) reboot(disk testDisk) {
-	n.disk, n.isWatermarkStored = disk.clone(), false
+	n.disk = disk.clone()
+	n.DeleteWatermark()
 	n.bootCount++
 	n.start()
 }
@@ -141,10 +148,17 @@ func (n *testNode) ReadLog(first, last uint64, _ int, done func([]*wire.Prepare)
 	n.diskQueue = append(n.diskQueue, func() { done(n.disk.log[first-1 : last]) })
 }
 
-func (n *testNode) StoreWatermark(*wire.ReplicaMetadata, wire.Position) { n.isWatermarkStored = true }
-func (n *testNode) DeleteWatermark()                                    { n.isWatermarkStored = false }
-func (n *testNode) ResetLog(wire.PrepareHeader)                         { n.cluster.t.Fatal("unexpected log reset") }
-func (n *testNode) ReleasePrepare(*wire.Prepare)                        {}
+func (n *testNode) StoreWatermark(*wire.ReplicaMetadata, wire.Position) {
+	n.isWatermarkStored, n.storedSeal = true, StoredSeal{}
+}
+
+func (n *testNode) StoreSeal(metadata *wire.ReplicaMetadata, seal wire.StopSeal, claim uint64) {
+	n.isWatermarkStored, n.storedSeal, n.storedClaim = false, StoredSeal{seal, metadata.Generations[n.index]}, claim
+}
+
+func (n *testNode) DeleteWatermark()             { n.isWatermarkStored, n.storedSeal = false, StoredSeal{} }
+func (n *testNode) ResetLog(wire.PrepareHeader)  { n.cluster.t.Fatal("unexpected log reset") }
+func (n *testNode) ReleasePrepare(*wire.Prepare) {}
 func (n *testNode) RequestStateTransfer(StateTransfer) {
 	n.cluster.t.Fatal("unexpected state transfer")
 }

@@ -102,6 +102,15 @@ type DiskState struct {
 	WatermarkView uint64
 	// HasSeal says that the disk is sealed and reaches Metadata.Seal. It excludes HasWatermark.
 	HasSeal bool
+	// StoredSeal is set if the disk has neither, but reaches the last Host.StoreSeal.
+	StoredSeal StoredSeal
+}
+
+// StoredSeal is a seal that a kill has left only in the machine's memory.
+type StoredSeal struct {
+	wire.StopSeal
+	// Generation is the sealed one. If the disk has another, that is the claim of the start from this seal.
+	Generation uint64
 }
 
 // Host provides the network, the clocks and the disk of a Replica. No method calls the Replica before it returns. Disk
@@ -130,6 +139,9 @@ type Host interface {
 	WriteMetadata(metadata wire.ReplicaMetadata, done func())
 	// StoreWatermark records, outside the disk, what the disk must still hold after a restart.
 	StoreWatermark(metadata *wire.ReplicaMetadata, durable wire.Position)
+	// StoreSeal replaces the watermark with seal, the sealed metadata, and the claim of a start from it or 0.
+	// StoreWatermark and DeleteWatermark discard them.
+	StoreSeal(metadata *wire.ReplicaMetadata, seal wire.StopSeal, claim uint64)
 	// DeleteWatermark makes the next start a recovery.
 	DeleteWatermark()
 	// RequestStateTransfer asks for a checkpoint, unless a transfer is under way. It ends with a call of

@@ -67,6 +67,9 @@ func (r *Replica) claimGeneration(latest uint64) {
 		r.metadata.Generations[r.Index] = counter<<generationRandomBits | randomBits
 	}
 	r.metadata.UnverifiedIncrement = r.metadata.Generations[r.Index] - verified
+	if r.metadata.Seal.WitnessMask != 0 && !r.recovery.isTrusted {
+		r.host.StoreSeal(&r.durableMetadata, r.metadata.Seal, r.metadata.Generations[r.Index])
+	}
 	r.metadata.Seal, r.recovery.hasClaimed = wire.StopSeal{}, true
 	r.poll = poll{} // Its peers have recorded only an earlier claim.
 }
@@ -126,14 +129,16 @@ func (r *Replica) abandonGeneration(generation uint64) {
 		r.revokeVerification()
 	}
 	r.recovery.supersedingGeneration, r.recovery.hasClaimed = generation, false
-	r.recovery.seal, r.metadata.Seal = startSeal{}, wire.StopSeal{}
+	r.discardSeal()
 }
 
 // revokeVerification ends all voting and acknowledging, and deletes the watermark.
 func (r *Replica) revokeVerification() {
 	r.status, r.viewChange, r.poll = wire.StatusRecovering, viewChangeState{}, poll{}
 	r.hasWatermark = false
-	r.host.DeleteWatermark()
+	if r.metadata.Seal.WitnessMask == 0 { // Otherwise StoreSeal has replaced it, or the start has found none.
+		r.host.DeleteWatermark()
+	}
 	for index, peer := range r.iteratePeers {
 		// The replica's other process may have recorded a generation in between.
 		peer.previousGeneration = r.metadata.Generations[index]

@@ -275,6 +275,11 @@ func (s *modelState) restartProcess(index int, keepsWatermark bool) {
 	active.previousGenerations, active.overlappingGeneration = active.generations, 0
 	switch {
 	case active.status == modelSealed:
+	case keepsWatermark && active.status == modelUnsealing: // Host.StoreSeal has kept the seal and the claim.
+		active.isPolling = false
+		for peer := range s.replicas {
+			s.replicas[peer].relations[index].role = roleNone
+		}
 	case keepsWatermark && (active.status == modelVerified || active.status == modelUnconfirmed):
 		active.status = modelUnconfirmed
 		s.resetRelations(index)

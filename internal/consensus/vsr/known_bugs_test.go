@@ -171,21 +171,3 @@ func TestKnownBugClockFaultShortensTimeouts(t *testing.T) {
 		})
 	}
 }
-
-func TestKnownBugKillBetweenWatermarkAndSealStopsABareMajority(t *testing.T) {
-	t.Run("during the stop", func(t *testing.T) {
-		c, _ := newBareMajority(t, 3)
-		node := c.nodes[0]
-		node.isDiskPaused = true
-		node.FinishStop()
-		c.waitUntil("the write of the seal", func() bool { return len(node.diskQueue) > 0 })
-		node.start()
-		knownbug.ExpectFailure(t, c.findOutage())
-	})
-	t.Run("during the start", func(t *testing.T) {
-		c := newUnacceptedSealedStart(t)
-		c.nodes[0].start()
-		c.nodes[1].isDiskPaused = false
-		knownbug.ExpectFailure(t, c.findOutage())
-	})
-}

@@ -98,7 +98,7 @@ func (r *Replica) becomeVerified() {
 		replyCount, _ := r.poll.summarizeReplies()
 		r.hasWatermark = replyCount == r.ReplicaCount-1 || r.hasVerifiedQuorum()
 	}
-	r.recovery.seal = startSeal{}
+	r.discardSeal()
 	r.status = wire.StatusViewChange
 	r.recovery.verifiedView, r.recovery.isVerifiedByTrust = r.view, r.recovery.isTrusted
 	r.viewChange = viewChangeState{startTick: r.tick}

@@ -92,12 +92,7 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 	for index, peer := range r.iteratePeers {
 		peer.previousGeneration = disk.Metadata.Generations[index]
 	}
-	if disk.HasSeal {
-		r.recovery.seal = startSeal{witnessMask: r.metadata.Seal.WitnessMask,
-			generation: r.metadata.Generations[r.Index]}
-	} else {
-		r.metadata.Seal = wire.StopSeal{}
-	}
+	r.restoreSeal(&disk)
 	r.storeWatermark()
 	return r
 }

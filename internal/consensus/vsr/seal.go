@@ -17,6 +17,9 @@ import (
 //     claim. Every other start from that seal has told the same witnesses, and every recovery one of them.
 //
 // A majority without the witnesses would not know of such a start, so the seal replaces the watermark.
+//
+// The disk lacks the seal until its write is synced, and again from the claim until the verification. For those
+// intervals the machine's memory has it. A restart there continues with the same claim, as a paused process would.
 
 // witnessWaitTicks is the wait before a seal: for peers that have not acknowledged StateStopping or are in
 // StatusRecovering, and for those that are about to stop too, as after a signal to all replicas.
@@ -43,6 +46,27 @@ type stopState struct {
 type startSeal struct {
 	witnessMask uint8
 	generation  uint64
+}
+
+// restoreSeal sets recovery.seal from the disk or from the machine's memory.
+func (r *Replica) restoreSeal(disk *DiskState) {
+	seal, generation := disk.StoredSeal, r.metadata.Generations[r.Index]
+	if disk.HasSeal {
+		seal = StoredSeal{StopSeal: r.metadata.Seal, Generation: generation}
+	}
+	r.recovery.seal = startSeal{witnessMask: seal.WitnessMask, generation: seal.Generation}
+	r.metadata.Seal = seal.StopSeal
+	if seal.WitnessMask != 0 && seal.Generation != generation {
+		r.metadata.Seal, r.recovery.hasClaimed = wire.StopSeal{}, true
+	}
+}
+
+// discardSeal ends the start from a seal, also for a later process.
+func (r *Replica) discardSeal() {
+	if r.recovery.seal.witnessMask != 0 && !r.hasWatermark {
+		r.host.DeleteWatermark()
+	}
+	r.recovery.seal, r.metadata.Seal = startSeal{}, wire.StopSeal{}
 }
 
 // BeginStop announces a graceful stop. The replica keeps serving until FinishStop.
@@ -79,12 +103,13 @@ func (r *Replica) continueStop() {
 	hasTimedOut := r.tick-r.stop.requestTick > witnessWaitTicks
 	switch {
 	case r.recovery.seal.witnessMask != 0 && r.recovery.hasClaimed && r.tick-r.stop.requestTick <= sealedStartWaitTicks:
-		return // The disk has neither a seal nor a watermark until it is verified.
+		return // Only the machine's memory has the seal until the disk is verified.
 	case r.status == wire.StatusRecovering || !r.hasWatermark:
 	case informedCount > witnessCount: // The peers are a majority, from which the next start can recover.
 	case informedCount == witnessCount && hasTimedOut:
-		r.halt()
 		r.metadata.Seal = wire.StopSeal{WitnessMask: informedMask, Durable: r.log.durable.GetPosition()}
+		r.host.StoreSeal(&r.durableMetadata, r.metadata.Seal, 0)
+		r.halt()
 	case !hasTimedOut:
 		return
 	case r.stop.informedMask != 0 && r.tick-r.stop.requestTick <= silentWitnessWaitTicks:

@@ -1,0 +1,53 @@
+package storage
+
+import "encoding/binary"
+
+// SealedWatermark is the watermark at a graceful stop. It verifies a disk only as the seal on that disk would.
+type SealedWatermark struct {
+	Watermark
+	WitnessMask uint8
+	// Claim is the generation of the start from that seal, or 0.
+	Claim uint64
+}
+
+// Claim, WitnessMask and its complement follow the time estimate in the first slot, once for each other slot.
+const (
+	sealSelectorIncrement = 2
+	sealFieldsOffset      = timeEstimateOffset + timeEstimateSize + 8
+	sealFieldsSize        = 16
+)
+
+// LoadSeal implements WatermarkStore.
+func (s *MemoryWatermarkStore) LoadSeal() (SealedWatermark, bool) {
+	return s.seal, s.seal.WitnessMask != 0
+}
+
+// StoreSeal implements WatermarkStore.
+func (s *MemoryWatermarkStore) StoreSeal(seal SealedWatermark) {
+	s.watermark, s.isPresent, s.seal = Watermark{}, false, seal
+}
+
+func (s *MappedWatermarkStore) getSealFields(slotNumber uint32) []byte {
+	return s.memory[sealFieldsOffset+(slotNumber-1)*sealFieldsSize:][:sealFieldsSize]
+}
+
+// LoadSeal implements WatermarkStore.
+func (s *MappedWatermarkStore) LoadSeal() (SealedWatermark, bool) {
+	slotNumber := s.getSelector().Load() - sealSelectorIncrement
+	watermark, exists := s.loadSlot(slotNumber)
+	if !exists {
+		return SealedWatermark{}, false
+	}
+	fields := s.getSealFields(slotNumber)
+	seal := SealedWatermark{Watermark: watermark, WitnessMask: fields[8], Claim: binary.LittleEndian.Uint64(fields)}
+	return seal, seal.WitnessMask != 0 && fields[9] == ^seal.WitnessMask
+}
+
+// StoreSeal implements WatermarkStore. It is atomic, as Store is.
+func (s *MappedWatermarkStore) StoreSeal(seal SealedWatermark) {
+	slotNumber := s.fillFreeSlot(seal.Watermark)
+	fields := s.getSealFields(slotNumber)
+	binary.LittleEndian.PutUint64(fields, seal.Claim)
+	fields[8], fields[9] = seal.WitnessMask, ^seal.WitnessMask
+	s.getSelector().Store(slotNumber + sealSelectorIncrement)
+}
