@@ -124,7 +124,8 @@ export class Session implements PolicyOwner {
   addRequest(request: Request): void {
     if (this.pendingCount === 0) {
       this.#progressTime = this.#getTime();
-      this.#policy.startWaiting(this.#progressTime);
+      // The silence of a gateway that has not answered an abandoned request continues.
+      if (this.lowestStartTime === undefined) this.#policy.startWaiting(this.#progressTime);
     }
     this.#window.addEntry(request);
     this.#scheduleFlush();
@@ -144,6 +145,7 @@ export class Session implements PolicyOwner {
   /** Abandons a pending request, and settles it with its outcome and reason. */
   failRequest(request: Request, { code, message, cause }: PacklogError): void {
     this.counts.failedCount++;
+    this.#window.recordAbandonment(request);
     this.#settleRequest(
       request,
       request.mayBeApplied
@@ -239,6 +241,8 @@ export class Session implements PolicyOwner {
     // While the gateway answers earlier copies, a resend or a refresh would only lengthen its queue.
     const now = this.#getTime();
     this.#progressTime = this.#policy.refreshTime = now;
+    const startTime = this.#window.takeAbandonedStartTime(sequence);
+    if (startTime !== undefined && results.length > 0) this.#policy.hedging.observeLatency(now, now - startTime);
     const request = this.#window.recordReply(sequence);
     if (request === undefined) return;
     switch (status) {

@@ -47,6 +47,11 @@ export class RequestWindow<Entry extends WindowEntry> {
   /** The next sequence at the last resend timeout. Only results from it on reset the backoff. */
   #backoffEndSequence = 0;
   #isLowestResendDue = false;
+  /**
+   * The first abandoned request whose reply is still expected on this connection. It is timed like a pending one,
+   * because otherwise no request with a short timeout would ever be late.
+   */
+  #abandoned: { sequence: number; startTime: number } | undefined;
 
   /** counts receives the number of copies beyond the first of each request. */
   constructor(readonly counts = { resendCount: 0 }) {}
@@ -61,9 +66,10 @@ export class RequestWindow<Entry extends WindowEntry> {
     return this.#queued.size + this.#inFlight.size;
   }
 
-  /** The startTime of the lowest unanswered request. */
+  /** The startTime of the oldest pending or abandoned request without a reply. */
   get lowestStartTime(): number | undefined {
-    return this.#inFlight.get(this.#lowestUnanswered)?.startTime;
+    const startTime = this.#inFlight.get(this.#lowestUnanswered)?.startTime;
+    return this.#abandoned === undefined ? startTime : Math.min(this.#abandoned.startTime, startTime ?? Infinity);
   }
 
   /** Returns all pending requests in the order of submission. */
@@ -81,6 +87,19 @@ export class RequestWindow<Entry extends WindowEntry> {
   /** Returns the queued requests that must fail, because an urgent one has waited for too long behind them. */
   selectEntriesToShed(): Entry[] {
     return this.#shedder.selectEntriesToShed(this.#queued);
+  }
+
+  /** Precedes removeEntry for a request that ends without results. */
+  recordAbandonment({ sequence, startTime, unansweredCopyCount }: Entry): void {
+    if (startTime !== undefined && unansweredCopyCount > 0) this.#abandoned ??= { sequence, startTime };
+  }
+
+  /** Ends the timing of an abandoned request up to sequence, which has a reply. Returns the startTime of sequence. */
+  takeAbandonedStartTime(sequence: number): number | undefined {
+    const abandoned = this.#abandoned;
+    if (abandoned === undefined || sequence < abandoned.sequence) return undefined;
+    this.#abandoned = undefined;
+    return sequence === abandoned.sequence ? abandoned.startTime : undefined;
   }
 
   /** Removes a request that is answered or abandoned. */
@@ -176,6 +195,7 @@ export class RequestWindow<Entry extends WindowEntry> {
       entry.unansweredCopyCount = 0;
       entry.startTime = undefined;
     }
+    this.#abandoned = undefined;
     this.#resendTimeoutMs = MIN_RESEND_TIMEOUT_MS;
     this.rewindCursor();
   }

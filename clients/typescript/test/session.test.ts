@@ -67,6 +67,19 @@ describe('a client of scripted gateways', { concurrency: true }, () => {
     });
   }
 
+  it('leaves a silent gateway although each request times out before a ping is due', async (context) => {
+    const { gateways, connection, client } = await startClient(context);
+    connection.outageMs = undefined;
+    const controller = new AbortController();
+    const submitRequests = async () => {
+      while (!controller.signal.aborted) await client.submit(EVENTS, { timeoutMs: 20 }).catch(() => undefined);
+    };
+    const submissions = submitRequests();
+    const next = await gateways.acceptConnection().finally(() => controller.abort());
+    await submissions;
+    assert.notEqual(next.socket.localPort, connection.socket.localPort);
+  });
+
   it('resends on the same connection when a live gateway does not reply', async (context) => {
     const { connection, client } = await startClient(context);
     const request = client.submit(EVENTS);

@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
+import { EVENT_SIZE } from '../src/events.js';
 import type { Transmission } from '../src/frames.js';
 import { RequestWindow, WINDOW_SIZE, WindowEntry } from '../src/window.js';
 import { createRandom } from './support/helpers.js';
@@ -171,4 +172,24 @@ it('transmits one request at a time after a busy reply that causes no rewind its
   window.rewindCursor();
   assert.equal(window.requestResend(entries[1] as WindowEntry, true), false);
   assert.deepEqual(takeSequences(), [1]);
+});
+
+it('times an abandoned request until it or a later one has a reply, or the connection changes', () => {
+  const window = new RequestWindow<WindowEntry>();
+  const abandonRequest = (now: number) => {
+    const entry = new WindowEntry(Buffer.alloc(EVENT_SIZE));
+    window.addEntry(entry);
+    window.takeTransmissions(now);
+    window.recordAbandonment(entry);
+    window.removeEntry(entry);
+  };
+  [10, 20].forEach(abandonRequest);
+  assert.equal(window.lowestStartTime, 10);
+  assert.equal(window.takeAbandonedStartTime(1), 10);
+  [30, 40].forEach(abandonRequest);
+  assert.deepEqual([window.takeAbandonedStartTime(2), window.lowestStartTime], [undefined, 30]);
+  assert.deepEqual([window.takeAbandonedStartTime(4), window.lowestStartTime], [undefined, undefined]);
+  abandonRequest(50);
+  window.recordDisconnect();
+  assert.equal(window.lowestStartTime, undefined);
 });

@@ -80,9 +80,11 @@ type fleet struct {
 	// Nothing commits from stallStart to stallEnd.
 	stallStart, stallEnd time.Duration
 	extraCommitDelay     time.Duration
-	gateways             []*fleetGateway
-	clients              []*fleetClient
-	requests             []fleetRequest
+	// requestTimeout is 0 for requests without a deadline.
+	requestTimeout time.Duration
+	gateways       []*fleetGateway
+	clients        []*fleetClient
+	requests       []fleetRequest
 	// packetCount counts the frames that clients have sent.
 	packetCount, handshakeCount int
 }
@@ -196,8 +198,11 @@ func (c *fleetClient) scheduleRequest(earliestTime time.Duration) {
 	f := c.fleet
 	f.scheduleAt(earliestTime+time.Duration(f.random.ExpFloat64()*float64(requestInterval)), func() {
 		f.requests = append(f.requests, fleetRequest{f.now, NoDeadline})
-		// A request that the session refuses stays unanswered.
-		_, _ = c.session.Submit(f.now, Request{Events: newEvents(c.session.window.next), Tag: uint64(len(f.requests))})
+		request := Request{Events: newEvents(c.session.window.next), Tag: uint64(len(f.requests))}
+		if f.requestTimeout != 0 {
+			request.Deadline = f.now + f.requestTimeout
+		}
+		_, _ = c.session.Submit(f.now, request) // A request that the session refuses stays unanswered.
 		c.armTimer()
 		c.scheduleRequest(f.now)
 	})

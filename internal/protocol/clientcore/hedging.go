@@ -65,12 +65,12 @@ func (s *Session) hasSpareBudget(now time.Duration) bool {
 	return s.hedging.refillTime-now < s.group.getRefillInterval()
 }
 
-// getLateTime returns when the lowest unanswered request becomes late, or NoDeadline without one.
+// getLateTime returns when the oldest request without a reply becomes late, or NoDeadline without one.
 func (s *Session) getLateTime() time.Duration {
-	if s.window.pendingCount == 0 {
+	h, startTime := &s.hedging, s.window.getOldestStartTime()
+	if startTime == NoDeadline {
 		return NoDeadline
 	}
-	h, startTime := &s.hedging, s.window.lowestStartTime
 	margin := h.probeMargin
 	if !s.hasSpareBudget(startTime) {
 		margin <<= min((h.refillTime-startTime)/s.group.getRefillInterval(), budgetTokenCount-1)
@@ -178,9 +178,10 @@ func (s *Session) compareGateways(now, roundTrip time.Duration, pong wire.Client
 		activeLatency = 0 // An idle gateway has no latency to compare.
 	}
 	// isLate uses the age of the oldest request when the ping was sent, at now-roundTrip.
-	isLate := s.window.pendingCount > 0 && now-roundTrip-s.window.lowestStartTime >= 2*h.smoothedLatency+h.probeMargin/2
+	startTime := s.window.getOldestStartTime()
+	isLate := startTime != NoDeadline && now-roundTrip-startTime >= 2*h.smoothedLatency+h.probeMargin/2
 	if isLate {
-		activeLatency = max(activeLatency, now-s.window.lowestStartTime)
+		activeLatency = max(activeLatency, now-startTime)
 	}
 	canMove := pong.PrimaryOutage == 0 && s.active != nil && !s.isCloseSent
 	isFaster := activeLatency > standbyLatency+standbyLatency/2+minLatencyGain

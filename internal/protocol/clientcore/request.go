@@ -146,6 +146,12 @@ func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
 	// While the gateway works through earlier copies, a resend would only lengthen its queue. So
 	// would a refresh: every logged copy restarts the session's idle timeout.
 	s.progressTime, s.refreshTime = now, now
+	if w := &s.window; w.abandonedSequence != 0 && reply.Sequence >= w.abandonedSequence {
+		if reply.Sequence == w.abandonedSequence && multibatch.Status(reply.Status).HasResults() {
+			s.observeLatency(now, now-w.abandonedStartTime)
+		}
+		w.abandonedSequence = 0
+	}
 	if !s.window.isPending(reply.Sequence) {
 		s.driver.OnExtraReply(reply)
 		return

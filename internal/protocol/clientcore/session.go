@@ -250,13 +250,14 @@ func (s *Session) finish(reason error) {
 // isWaiting reports whether the session expects a reply or a close frame.
 func (s *Session) isWaiting() bool { return s.window.pendingCount > 0 || s.isClosing }
 
-// startWaiting starts the silence and retry timers unless they are running.
+// startWaiting starts the silence and retry timers unless they are running. The silence of a gateway that has not
+// answered an abandoned request continues.
 func (s *Session) startWaiting(now time.Duration) {
 	if s.isWaiting() {
 		return
 	}
 	s.progressTime = now
-	if s.active != nil {
+	if s.active != nil && s.window.abandonedSequence == 0 {
 		s.active.silenceTime = now
 	}
 }

@@ -41,7 +41,11 @@ type window struct {
 	earliestDeadline time.Duration
 	// lowestStartTime is the startTime of lowest, so that timers need not load its entry.
 	lowestStartTime time.Duration
-	pendingCount    int32
+	// abandonedSequence is 0, or the first abandoned request whose reply is still expected on this connection. It is
+	// timed like a pending one, because otherwise no request with a short deadline would ever be late.
+	abandonedSequence  uint64
+	abandonedStartTime time.Duration
+	pendingCount       int32
 }
 
 func newWindow() window {
@@ -85,7 +89,11 @@ func (w *window) grow() {
 
 // remove ends a pending request and advances lowest past every ended request.
 func (w *window) remove(sequence uint64, state entryState) {
-	*w.getEntry(sequence) = entry{state: state}
+	request := w.getEntry(sequence)
+	if state == entryAbandoned && request.unansweredCopyCount > 0 && w.abandonedSequence == 0 {
+		w.abandonedSequence, w.abandonedStartTime = sequence, request.startTime
+	}
+	*request = entry{state: state}
 	for w.lowest < w.next && w.getEntry(w.lowest).state != entryPending {
 		w.lowest++
 	}
@@ -98,9 +106,21 @@ func (w *window) remove(sequence uint64, state entryState) {
 	}
 }
 
+// getOldestStartTime returns the startTime of the oldest pending or abandoned request without a reply, or NoDeadline.
+func (w *window) getOldestStartTime() time.Duration {
+	startTime := NoDeadline
+	if w.pendingCount > 0 {
+		startTime = w.lowestStartTime
+	}
+	if w.abandonedSequence != 0 {
+		startTime = min(startTime, w.abandonedStartTime)
+	}
+	return startTime
+}
+
 // restart prepares the pending requests for their transmission on another connection.
 func (w *window) restart(now time.Duration) {
-	w.cursor, w.lowestStartTime = w.lowest, now
+	w.cursor, w.lowestStartTime, w.abandonedSequence = w.lowest, now, 0
 	for sequence := w.lowest; sequence < w.next; sequence++ {
 		request := w.getEntry(sequence)
 		request.startTime, request.unansweredCopyCount = now, 0

@@ -31,7 +31,7 @@ export interface PolicyOwner {
   /** Whether a reply or a close frame is expected. */
   readonly isWaiting: boolean;
   readonly isCloseSent: boolean;
-  /** When the lowest unanswered request was first transmitted on the active connection. */
+  /** When the oldest request without a reply, even if abandoned, was first transmitted on the active connection. */
   readonly lowestStartTime: number | undefined;
   /** Starts to connect. handleConnected or handleLostConnection follows. */
   dial(connection: Connection, isOptional: boolean): Link;
