@@ -15,7 +15,7 @@ func TestConsumerLimitsOfCredentialsSurviveARestart(t *testing.T) {
 		for index := range changestream.MaxConsumerCount {
 			require.NoError(t, f.feed.ReportConsumer(credentialName, fmt.Sprint(credentialName, "-", index), 1))
 		}
-		require.NoError(t, f.feed.consumers.store(0))
+		require.NoError(t, f.feed.consumers.store())
 		f.restartAfterPowerLoss()
 		require.ErrorIs(t, f.feed.ReportConsumer(credentialName, "extra", 1), ErrBusy, "per credential")
 	}

@@ -16,11 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
-const (
-	consumerFileName = "consumers.json"
-	// consumerStoreInterval bounds the age of a stored offset. An old one only overstates the lag.
-	consumerStoreInterval = 10 * time.Second
-)
+const consumerFileName = "consumers.json"
 
 // consumerRecord is the last report of a named consumer.
 type consumerRecord struct {
@@ -46,9 +42,7 @@ type consumerTable struct {
 	mutex sync.Mutex
 	// records is ordered by name.
 	records []consumerRecord
-	// storeTime is that of the last write, or zero if a name has been added or removed since.
-	storeTime time.Time
-	isDirty   bool
+	isDirty bool
 }
 
 // loadConsumerTable starts with no consumers if the file is unreadable; the other replicas still know them.
@@ -107,7 +101,6 @@ func (f *Feed) ReportConsumer(credentialName, name string, nextOp uint64) error 
 			return err
 		}
 		t.records = slices.Insert(t.records, index, consumerRecord{Name: name, CredentialName: credentialName})
-		t.storeTime = time.Time{}
 	}
 	record := &t.records[index]
 	t.isDirty = t.isDirty || record.NextOp != nextOp
@@ -124,22 +117,19 @@ func (f *Feed) ForgetConsumer(name string) (existed bool, err error) {
 	t.mutex.Lock()
 	index, existed := t.findRecord(name)
 	if existed {
-		t.records, t.storeTime, t.isDirty = slices.Delete(t.records, index, index+1), time.Time{}, true
+		t.records, t.isDirty = slices.Delete(t.records, index, index+1), true
 	}
 	t.mutex.Unlock()
-	return existed, t.store(0)
+	return existed, t.store()
 }
 
-// store writes the table if it has changed, unless the last write is younger than minInterval.
-func (t *consumerTable) store(minInterval time.Duration) error {
+// store writes the table if it has changed.
+func (t *consumerTable) store() error {
 	t.fileMutex.Lock()
 	defer t.fileMutex.Unlock()
-	now := t.options.GetTime()
 	t.mutex.Lock()
-	isDue := t.isDirty && now.Sub(t.storeTime) >= minInterval
-	if isDue {
-		t.isDirty, t.storeTime = false, now
-	}
+	isDue := t.isDirty
+	t.isDirty = false
 	t.mutex.Unlock()
 	if !isDue {
 		return nil

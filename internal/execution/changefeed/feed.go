@@ -149,7 +149,7 @@ func (f *Feed) Close() {
 		f.logFailure("writing the change feed", f.writePages(true))
 		f.storeEmptyRanges(0)
 	}
-	f.logFailure("storing the consumers' offsets", f.consumers.store(0))
+	f.logFailure("storing the consumers' offsets", f.consumers.store())
 	f.files.closeOutput()
 	f.logFailure("archiving a checkpoint", f.archive.archiveBasesAtClose())
 }
@@ -206,7 +206,7 @@ func (f *Feed) Maintain() {
 	f.logFailure("releasing a checkpoint", f.bases.releaseExcess())
 	f.shareRetention()
 	f.consumers.resolveTimestamps(f.findTimestamp)
-	f.logFailure("storing the consumers' offsets", f.consumers.store(consumerStoreInterval))
+	f.logFailure("storing the consumers' offsets", f.consumers.store())
 	f.storeEmptyRanges(emptyRangeStoreInterval)
 }
 

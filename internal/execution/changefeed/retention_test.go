@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -196,7 +197,7 @@ func TestStoppedConsumerIsReportedBeforeItsOffsetIsLost(t *testing.T) {
 		f.restartAfterPowerLoss()
 		var percents []uint64
 		for {
-			f.now = f.now.Add(consumerStoreInterval)
+			f.now = f.now.Add(10 * time.Second)
 			consumer := f.feed.GetStatus().Consumers[0]
 			if consumer.IsLost {
 				break
