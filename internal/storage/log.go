@@ -129,7 +129,9 @@ func (s *Storage) openLog(scan *logScan, checkpoints *Checkpoints) (*Log, error)
 		return nil, err
 	}
 	truncateOp := scan.head.Op
-	if !scan.isConnected {
+	// The new segment replaces an empty one, and with it the evidence of a loss.
+	isEmptyAfterLoss := len(l.segments) > 0 && l.segments[0].followsLostSegment && l.segments[0].firstOp > truncateOp
+	if !scan.isConnected || isEmptyAfterLoss {
 		truncateOp = l.getResetTruncateOp(scan.head.Op)
 	}
 	if err := l.writeMarkerSegment(scan.head, truncateOp); err != nil {

@@ -16,12 +16,35 @@ type logExtent struct {
 	ClosedHeadOp uint64
 }
 
+// loadExtent also sets segment.followsLostSegment.
+func (l *Log) loadExtent() error {
+	file, err := readMirroredFile(l.fileSystem, extentFileName, kindExtent)
+	if err != nil {
+		return err
+	}
+	file.clusterID, l.maintenance.extentFile = l.identity.ClusterID, file
+	var extent logExtent
+	_, parseErr := parseStruct(file.value, &extent)
+	for index, segment := range l.segments {
+		lacksPrevious := parseErr == nil
+		if index > 0 {
+			previous := l.segments[index-1]
+			lacksPrevious = previous.sequence != segment.previousSequence && previous.lastOp < segment.truncateOp
+		}
+		segment.followsLostSegment = lacksPrevious && segment.previousSequence >= max(extent.OldestSequence, 1)
+	}
+	return nil
+}
+
 // recordExtent stores the logExtent if it has changed. It runs in the background after each segment switch, and before
 // retired segments are erased.
 func (l *Log) recordExtent(isClosed bool) error {
 	m := &l.maintenance
 	l.mutex.Lock()
 	extent := logExtent{OldestSequence: l.segments[0].sequence, NewestSequence: l.segments[len(l.segments)-1].sequence}
+	if oldest := l.segments[0]; oldest.followsLostSegment {
+		extent.OldestSequence = oldest.previousSequence // The next start must detect the loss too.
+	}
 	if isClosed {
 		extent.ClosedHeadOp = l.head.Op
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -67,5 +68,46 @@ func TestVerifyFindsShortenedLastFile(t *testing.T) {
 	fileSystem.SetContent(name, fileSystem.GetContent(name)[:segment.index[len(segment.index)-1].offset])
 	if problems := getProblems(t, fileSystem); len(problems) != 1 {
 		t.Fatalf("problems are %q, expected the missing op 5", problems)
+	}
+}
+
+func TestLogWithALostFileDoesNotCountAsRecycled(t *testing.T) {
+	for _, opCount := range []int{2, 80} {
+		fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
+		options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30}
+		storage := openStorage(t, fileSystem, options)
+		prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200)
+		appendEach(t, storage, prepares[:opCount])
+		_, err := writeCheckpoint(storage, prepares[opCount-1].PrepareHeader, nil)
+		require.NoError(t, errors.Join(err, storage.Close()))
+		storage = openStorage(t, fileSystem, options)
+		require.NoError(t, storage.Close())
+		for _, lost := range storage.Log.segments[:len(storage.Log.segments)-1] {
+			clone := fileSystem.Clone()
+			require.NoError(t, clone.Remove(getSegmentName(lost.fileNumber)))
+			for restartCount := range 3 {
+				damaged := openStorage(t, clone, options)
+				if log := damaged.Log; log.GetSpace().HasRecycled || log.IsPrefixRecyclable(log.GetOldestOp()) {
+					t.Fatalf("the log counts as recycled without ops %d to %d, after %d restarts", lost.firstOp,
+						lost.lastOp, restartCount)
+				}
+				require.NoError(t, damaged.Close())
+			}
+			requireRecycledAcrossRestart(t, clone, prepares[opCount:])
+		}
+	}
+}
+
+func requireRecycledAcrossRestart(t *testing.T, fileSystem *vfs.MemoryFileSystem, prepares []*wire.Prepare) {
+	t.Helper()
+	storage := openStorage(t, fileSystem, Options{SegmentSize: 4096, RetentionBytes: 12 << 10})
+	last := prepares[len(prepares)-1]
+	appendEach(t, storage, prepares)
+	_, err := writeCheckpoint(storage, last.PrepareHeader, nil)
+	require.NoError(t, err)
+	storage.Log.SetReclaimableOp(last.Op)
+	storage.Log.runMaintenance()
+	if !storage.Log.GetSpace().HasRecycled || !reopenAfterPowerLoss(t, fileSystem).Log.GetSpace().HasRecycled {
+		t.Fatal("the log does not count as recycled after its retention has passed the lost file")
 	}
 }

@@ -62,11 +62,7 @@ type logMaintenance struct {
 
 func (l *Log) initializeMaintenance(scan *logScan) (err error) {
 	l.maintenance = logMaintenance{retiredFileNumbers: scan.unusedFileNumbers, lastFileNumber: scan.lastFileNumber}
-	if l.maintenance.extentFile, err = readMirroredFile(l.fileSystem, extentFileName, kindExtent); err != nil {
-		return err
-	}
-	l.maintenance.extentFile.clusterID = l.identity.ClusterID
-	if err := errors.Join(l.loadArchiveGap(), l.loadArchiveVolume(), l.removeRepairFile()); err != nil {
+	if err := errors.Join(l.loadExtent(), l.loadArchiveGap(), l.loadArchiveVolume(), l.removeRepairFile()); err != nil {
 		return err
 	}
 	if l.options.UseGoroutines {

@@ -30,7 +30,8 @@ func (l *Log) updateOldestReadable() {
 	}
 	l.oldestReadable = l.segments[index]
 	// Reset leaves a gap between truncateOp and firstOp.
-	l.space.HasRecycled = l.oldestReadable.truncateOp > 0 && l.oldestReadable.truncateOp+1 == l.oldestReadable.firstOp
+	oldest := l.oldestReadable
+	l.space.HasRecycled = oldest.truncateOp > 0 && oldest.truncateOp+1 == oldest.firstOp && !oldest.followsLostSegment
 }
 
 // findSegment returns the segment whose range holds op, or nil. The caller holds mutex.

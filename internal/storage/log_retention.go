@@ -179,7 +179,7 @@ func (s *Storage) deleteExcessSegments() error {
 	}
 	s.historyID.Store(new(state.Metadata.HistoryID))
 	l.checkpoints = &Checkpoints{fileSystem: s.fileSystem, clusterID: s.identity.ClusterID, latest: state.Checkpoint}
-	if err := errors.Join(l.checkpoints.loadRetained(), l.loadArchiveVolume()); err != nil {
+	if err := errors.Join(l.checkpoints.loadRetained(), l.loadExtent(), l.loadArchiveVolume()); err != nil {
 		return err
 	}
 	if len(l.segments) > 0 {
@@ -190,6 +190,9 @@ func (s *Storage) deleteExcessSegments() error {
 		if err := cmp.Or(s.fileSystem.Remove(getSegmentName(number)), s.fileSystem.SyncDirectory()); err != nil {
 			return err
 		}
+	}
+	if len(l.segments) > 0 {
+		_ = l.recordExtent(false) // After an error, the deleted segments count as lost until the next one is recycled.
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ type segment struct {
 	isIndexed bool
 	// indexExpiry is the value of Log.indexLoadCount from which the index of an old segment may be dropped.
 	indexExpiry uint64
+	// followsLostSegment reports that the ops before firstOp are missing, although no retention has recycled them.
+	followsLostSegment bool
 	// corruptOp is where the next repair starts, or 0.
 	corruptOp uint64
 	// repairEndPassCount is the archiver.passCount at which the archive stops waiting for a repair, or 0.
