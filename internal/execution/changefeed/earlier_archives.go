@@ -70,7 +70,7 @@ func excludePaths(paths []string, excluded ...string) []string {
 func loadEarlierArchives(options *Options) (_ *earlierArchiveSet, err error) {
 	s := &earlierArchiveSet{options: options}
 	if options.Archive == nil {
-		return s, nil
+		return s, checkRemovedArchive(options)
 	}
 	if s.storedPaths, err = readPathsFile(options.FileSystem, archivePathsFileName); err != nil {
 		return nil, err
@@ -84,6 +84,21 @@ func loadEarlierArchives(options *Options) (_ *earlierArchiveSet, err error) {
 		options.Logger.Warn("recording the archive directory failed", "error", err)
 	}
 	return s, nil
+}
+
+// checkRemovedArchive fails if a log that must keep every op may have some only in an archive that is no longer set.
+func checkRemovedArchive(options *Options) error {
+	log := options.Source.Storage.Log
+	if !log.KeepsUnarchivedOps() || log.GetOldestOp() == 1 {
+		return nil
+	}
+	paths, err := readPathsFile(options.FileSystem, archivePathsFileName)
+	if err != nil || len(paths) == 0 {
+		return err
+	}
+	return fmt.Errorf("archive_directory is not set, but the events before op %d are archived in %s; set it again or, "+
+		"to give up those events, delete %s in %s", log.GetOldestOp(), paths[len(paths)-1], archivePathsFileName,
+		options.FileSystem)
 }
 
 func (s *earlierArchiveSet) setPaths(paths []string) {

@@ -107,3 +107,24 @@ func TestReplacedDiskLearnsTheEarlierArchiveFromTheCurrentOne(t *testing.T) {
 		f.feed.MaintainArchive()
 	}
 }
+
+func TestLogThatKeepsItsOpsNeedsTheArchiveOfItsRecycledOps(t *testing.T) {
+	f := newArchivingFixture(t, 1, 64<<10, vfs.NewArchiveFileSystem(t.TempDir()))
+	openWithoutArchive := func() error {
+		options := f.feed.options
+		options.Archive = nil
+		_, err := Open(options)
+		return err
+	}
+	f.commitPrepares(10)
+	f.reopenKeepingUnarchivedOps()
+	require.NoError(t, openWithoutArchive())
+
+	f = newArchivingFixture(t, 1, 64<<10, vfs.NewArchiveFileSystem(t.TempDir()))
+	f.recycleOp(1, true)
+	require.NoError(t, openWithoutArchive())
+	f.reopenKeepingUnarchivedOps()
+	require.ErrorText(t, openWithoutArchive(), "archive_directory is not set")
+	require.NoError(t, f.FileSystem.Remove(archivePathsFileName))
+	require.NoError(t, openWithoutArchive())
+}
