@@ -8,7 +8,8 @@ exited with 0, and `status` was healthy. After its return `tail` printed all.
 **Fix.** The data directory records the listed ranges of ops. If an earlier directory is missing, empty or forbidden, and no other
 directory or prune covers those ranges, the streams that need them fail and `status` reports it. Failing for every missing
 directory would also fail after its files were moved. The current archive holds a copy of the list of earlier directories,
-which a replaced disk imports.
+which a replaced disk imports. Each line has a checksum: without one, the simulator's misdirected write invented a missing
+directory (`TestCorruptListOfArchivesIsRecoveredFromItsCopy`).
 
 **Cost.** Two small files. After deleting an earlier directory with its ops, the operator removes its line from
 `archive-directories`.

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -48,17 +50,30 @@ type earlierArchiveSet struct {
 	storedRecord []byte
 }
 
-// readPathsFile returns no paths if the file does not exist.
-func readPathsFile(fileSystem vfs.FileSystem, name string) ([]string, error) {
+// formatPathLine starts with a checksum, so that an operator can remove a line, and damage cannot invent a path.
+func formatPathLine(path string) string { return fmt.Sprintf("%016x %s", xxh3.HashString(path), path) }
+
+// readPathsFile returns the paths of the intact lines, and none if the file does not exist.
+func readPathsFile(fileSystem vfs.FileSystem, name string) (paths []string, isCorrupt bool, err error) {
 	data, err := vfs.ReadFile(fileSystem, name, nil)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
 	}
-	return strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' || r == '\r' || r == 0 }), nil
+	lines := strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' || r == '\r' || r == 0 })
+	for _, line := range lines {
+		if _, path, _ := strings.Cut(line, " "); line == formatPathLine(path) {
+			paths = append(paths, path)
+		}
+	}
+	return paths, len(paths) < len(lines) || len(paths) == 0 && bytes.IndexByte(data, 0) == 0, err
 }
 
 func writePathsFile(fileSystem vfs.FileSystem, name string, paths []string) error {
-	return storage.ReplaceFile(fileSystem, name, []byte(strings.Join(paths, "\n")+"\n"))
+	var content []byte
+	for _, path := range paths {
+		content = fmt.Appendln(content, formatPathLine(path))
+	}
+	return storage.ReplaceFile(fileSystem, name, content)
 }
 
 // excludePaths returns a copy of paths without those in excluded.
@@ -72,7 +87,8 @@ func loadEarlierArchives(options *Options) (_ *earlierArchiveSet, err error) {
 	if options.Archive == nil {
 		return s, checkRemovedArchive(options)
 	}
-	if s.storedPaths, err = readPathsFile(options.FileSystem, archivePathsFileName); err != nil {
+	var isCorrupt bool
+	if s.storedPaths, isCorrupt, err = readPathsFile(options.FileSystem, archivePathsFileName); err != nil {
 		return nil, err
 	}
 	s.setPaths(s.storedPaths)
@@ -80,7 +96,9 @@ func loadEarlierArchives(options *Options) (_ *earlierArchiveSet, err error) {
 	if s.storedRecord = bytes.TrimRight(data, "\x00"); json.Unmarshal(s.storedRecord, &s.record) != nil {
 		s.record = archiveRecord{}
 	}
-	if err := s.storePaths(); err != nil { // A replica with a full disk must still start. storeFiles repeats the write.
+	if isCorrupt { // The file stays until importPaths has recovered its paths.
+		s.record.ExportedPaths, s.storedPaths = nil, nil
+	} else if err := s.storePaths(); err != nil { // A replica with a full disk must still start.
 		options.Logger.Warn("recording the archive directory failed", "error", err)
 	}
 	return s, nil
@@ -92,7 +110,7 @@ func checkRemovedArchive(options *Options) error {
 	if !log.KeepsUnarchivedOps() || log.GetOldestOp() == 1 {
 		return nil
 	}
-	paths, err := readPathsFile(options.FileSystem, archivePathsFileName)
+	paths, _, err := readPathsFile(options.FileSystem, archivePathsFileName)
 	if err != nil || len(paths) == 0 {
 		return err
 	}
@@ -117,7 +135,7 @@ func (s *earlierArchiveSet) setPaths(paths []string) {
 
 // importPaths adds the directories that an earlier disk of this replica has exported.
 func (s *earlierArchiveSet) importPaths() error {
-	exported, err := readPathsFile(s.options.Archive, exportedPathsFileName)
+	exported, _, err := readPathsFile(s.options.Archive, exportedPathsFileName)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -127,4 +128,19 @@ func TestLogThatKeepsItsOpsNeedsTheArchiveOfItsRecycledOps(t *testing.T) {
 	require.ErrorText(t, openWithoutArchive(), "archive_directory is not set")
 	require.NoError(t, f.FileSystem.Remove(archivePathsFileName))
 	require.NoError(t, openWithoutArchive())
+}
+
+func TestCorruptListOfArchivesIsRecoveredFromItsCopy(t *testing.T) {
+	for _, content := range []string{"\x0f\xbbPLOGMETA\n", "\x00"} {
+		f, earlierPath := newFixtureWithMovedArchive(t)
+		require.NoError(t, storage.ReplaceFile(f.FileSystem, archivePathsFileName, []byte(content)))
+		for range 2 {
+			f.restartAfterPowerLoss()
+			f.feed.MaintainArchive()
+			if paths := f.feed.archive.earlier.paths; !slices.Equal(paths, []string{earlierPath}) {
+				t.Fatalf("the earlier paths are %q, expected %q", paths, earlierPath)
+			}
+			f.requireStream(1)
+		}
+	}
 }
