@@ -51,3 +51,12 @@ func TestRowWithAnAisleIsSortedByNumber(t *testing.T) {
 		t.Errorf("manifest = %s, expected %s", actual, expected)
 	}
 }
+
+func TestSumInAnotherLanguageIsNotAPool(t *testing.T) {
+	for _, name := range []string{"Gesamt", "Summe:", "Gesamtergebnis", "Total général", "Totale", "ИТОГО", "合計"} {
+		_, err := Parse(strings.NewReader("section,row,seat,capacity\nS,A,1\n"+name+",,,1"), ParseOptions{})
+		if err == nil || !strings.Contains(err.Error(), "is a sum") {
+			t.Errorf("%s: error = %v, expected one about a sum", name, err)
+		}
+	}
+}

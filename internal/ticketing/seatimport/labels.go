@@ -20,6 +20,9 @@ const (
 	tripleLetters = `(?:aaa|bbb|ccc|ddd|eee|fff|ggg|hhh|iii|jjj|kkk|lll|mmm|` +
 		`nnn|ooo|ppp|qqq|rrr|sss|ttt|uuu|vvv|www|xxx|yyy|zzz)`
 	months = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?`
+	// translatedTotals are the labels that spreadsheets in other languages give a sum.
+	translatedTotals = `gesamt(summe|ergebnis)?|insgesamt|summe|somme|total (général|general|geral)|suma|soma|` +
+		`totale( complessivo)?|(eind)?totaal|summa|razem|celkem|итого|всего|合計|合计|総計|总计|總計|합계`
 	// exactMonths does not match the sections "Deck 2" and "Marquee 1".
 	exactMonths = `(?:jan|feb|mar|apr|may|jun|jul|aug|sept?|oct|nov|dec)\.?`
 )
@@ -49,8 +52,9 @@ var (
 	soundMarkDashPattern = regexp.MustCompile(`([0-9A-Za-z]\s*)ー`)
 	// textMarkerPattern matches '07 and ="07", which keep a spreadsheet from converting a number.
 	textMarkerPattern = regexp.MustCompile(`^(?:'[0-9]|=)`)
-	totalPattern      = regexp.MustCompile(`^(grand |sub ?)?(totals?|sum)( seats| capacity| tickets)?:?$`)
-	subtotalPattern   = regexp.MustCompile(`^(sub ?)?totals?\b|\b(sub ?)?totals?:?$`)
+	totalPattern      = regexp.MustCompile(`^((grand |sub ?)?(totals?|sum)( seats| capacity| tickets)?|` +
+		translatedTotals + `) ?:?$`)
+	subtotalPattern = regexp.MustCompile(`^(sub ?)?totals?\b|\b(sub ?)?totals?:?$`)
 )
 
 // foldName ignores case, character width, repeated spaces, a final period, and a number's leading zeros and zero
