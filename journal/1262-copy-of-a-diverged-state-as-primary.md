@@ -13,6 +13,7 @@ A recovering peer need not match.
 the installed checkpoint, so there was no digest to compare it with. Waiting for a recovering peer too stalled event log seed 10000040.
 
 **Cost.** If the majority needs such a replica, it withholds its results and changes until each live peer has reached its checkpoint.
+1341 limits that to a copy of results without an agreement.
 
 **Test.** `TestOwnCopiedStateCountsOnlyIfEachLivePeerMatches`. None of 4 reruns acknowledged 1013; 3 had fetched the diverged checkpoint.
 

@@ -2,12 +2,14 @@
 
 **Found.** A lead of 1263, run on separate processes with a counter under the name `ticketing`, which has no digest. One backup had a
 wrong array, and wrote its checkpoint before its slower peers. `backup` chose it, and the restored counter was 1013 instead of 13.
-With the third replica down, both of two differing replicas archived their checkpoints.
+With the third replica down, both of two differing replicas archived their checkpoints. A model-run test of the operator's tools found
+the same with a flipped bit in ticketing: a restore, a prune and the feed of correct replicas then used that checkpoint.
 
 **Cause.** Neither path asked whether a majority had the checkpoint's state hash. The digest of 1261 covers only results.
 
 **Fix.** `backup` first asks each replica for a checkpoint with the hash of a majority. A periodic checkpoint is archived only with
-that hash. A checkpoint that the archive needs as a base is withheld while a peer is known to differ.
+that hash. A checkpoint that the archive needs as a base is withheld while a peer is known to differ. A backup of such a
+state says so in its header, and `prune-archive`, which would archive its checkpoint, refuses it.
 
 **Cost.** `backup` waits 2 s for each replica without such a checkpoint. A bare majority with an unconfirmed copy (814) archives no
 periodic checkpoint, so replays from the archive get longer.

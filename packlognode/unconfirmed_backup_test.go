@@ -13,15 +13,15 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-// downloadBackup takes a backup of replica 1.
-func (f *fixture) downloadBackup() *backup.DownloadResult {
+// downloadBackup saves a backup of replica 1 at path.
+func (f *fixture) downloadBackup(path string) *backup.DownloadResult {
 	_, credential, err := commands.NewAccessFlags(f.configPath, "").LoadAccess()
 	require.NoError(f.t, err)
 	client := admin.NewClient(f.cluster, credential)
 	defer client.Close()
 	result, err := backup.Download(f.t.Context(), backup.DownloadOptions{
 		Admin: client, ReplicaCount: len(f.replicas), ReplicaIndexes: []int{1},
-		Path: filepath.Join(f.t.TempDir(), "backup"),
+		Path: path,
 	})
 	require.NoError(f.t, err)
 	return result
@@ -32,7 +32,8 @@ func TestReplicaOffersACheckpointWithTheHashOfAMajority(t *testing.T) {
 	f := newFixture(t, newApplication(sumMachine{}))
 	f.submitAmount(f.bootstrapAndConnect(), 1)
 	f.compareStateHashes()
-	requireEqual(t, "IsUnconfirmed", f.downloadBackup().IsUnconfirmed, false)
+	result := f.downloadBackup(filepath.Join(t.TempDir(), "backup"))
+	requireEqual(t, "IsUnconfirmed or IsContested", result.IsUnconfirmed || result.IsContested, false)
 }
 
 func TestKnownBugBackupTakesAnUnconfirmedCheckpointAsTheLastChoice(t *testing.T) {
@@ -45,8 +46,12 @@ func TestKnownBugBackupTakesAnUnconfirmedCheckpointAsTheLastChoice(t *testing.T)
 	f.waitForAllReplicas("each replica reports the disagreement", func(status *replica.Status) bool {
 		return status.DisagreementOp != 0
 	})
+	path := filepath.Join(t.TempDir(), "backup")
+	result := f.downloadBackup(path)
+	_, err := backup.PlanPrune(path, t.TempDir())
+	requireErrorText(t, err, "taken during a state hash mismatch")
 	var violation error
-	if f.downloadBackup().IsUnconfirmed {
+	if result.IsUnconfirmed {
 		violation = errors.New("the backup has a state that only replica 1 has computed")
 	}
 	knownbug.ExpectFailure(t, violation)

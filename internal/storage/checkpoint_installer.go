@@ -59,6 +59,9 @@ func (c *Checkpoints) BeginInstall(encodedManifest []byte) (*Installer, error) {
 // GetManifest returns the checkpoint that is being installed.
 func (i *Installer) GetManifest() *Manifest { return i.manifest }
 
+// MarkUnagreedResults sets Manifest.HasUnagreedResults. It precedes Commit.
+func (i *Installer) MarkUnagreedResults() { i.manifest.hasUnagreedResults = true }
+
 // GetMissing returns the ascending indexes of the chunks that are still needed.
 func (i *Installer) GetMissing() []int {
 	var indexes []int

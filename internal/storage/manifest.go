@@ -44,7 +44,7 @@ type Manifest struct {
 	segmentSequence uint64
 }
 
-// HasUnagreedResults reports whether the checkpoint was written with CheckpointWriter.HasUnagreedResults.
+// HasUnagreedResults returns CheckpointWriter.HasUnagreedResults, or true after Installer.MarkUnagreedResults.
 func (m *Manifest) HasUnagreedResults() bool { return m.hasUnagreedResults }
 
 // IsUnconfirmedCopy reports whether the checkpoint was installed, or written with CheckpointWriter.IsUnconfirmedCopy.

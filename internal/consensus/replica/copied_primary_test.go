@@ -40,3 +40,14 @@ func TestKnownBugCopyOfADivergedStateCompletesABareMajority(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// Replica 2 is live, but its execution has stopped before the checkpoint.
+func TestCopyOfAgreedResultsCountsBesideAStalledPeer(t *testing.T) {
+	a := newAgreementOfCopiedState()
+	a.isLoadedStateAgreed = true
+	a.requireAgreedOp(t, 5)
+	a.executeUntil(6, wire.RulesVersion3)
+	a.addReport(1, wire.ResultsReport{Op: 6, Digest: 6})
+	a.addReport(2, wire.ResultsReport{Op: 6, Digest: 60})
+	a.requireAgreedOp(t, 5)
+}

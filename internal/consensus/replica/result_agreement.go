@@ -51,6 +51,8 @@ type resultAgreement struct {
 	mismatchMask uint8
 	// isOwnStateCopied is this replica's wire.CheckpointSummary.IsUnconfirmedCopy.
 	isOwnStateCopied bool
+	// isLoadedStateAgreed says that a majority has computed the results up to the checkpoint that was loaded.
+	isLoadedStateAgreed bool
 	// isOptional accepts results without a majority while isMajorityLate.
 	isOptional bool
 	// opsByTick holds the first op of the latest range at each recent tick, by tick modulo its length.
@@ -188,7 +190,7 @@ func (a *resultAgreement) hasUncomparedPeer() bool {
 // hasMajority counts an unconfirmed copy of a state only while no peer has other results, as evaluateAgreement does.
 func (a *resultAgreement) hasMajority(op uint64) bool {
 	var mask uint8
-	if !a.isOwnStateCopied || a.mismatchMask == 0 && !a.hasUncomparedPeer() {
+	if !a.isOwnStateCopied || a.mismatchMask == 0 && (a.isLoadedStateAgreed || !a.hasUncomparedPeer()) {
 		mask = 1 << a.index
 	}
 	for index := range a.replicaCount {

@@ -72,4 +72,5 @@ func (e *executionPipeline) adoptLoadedState(manifest *storage.Manifest) {
 		e.changeRecorder.DiscardWithheldChanges(head.Op)
 	}
 	e.publisher.resetToCheckpoint(&head, e.statistics.ResultsDigest)
+	e.publisher.agreement.isLoadedStateAgreed = manifest == nil || !manifest.HasUnagreedResults()
 }

@@ -169,19 +169,22 @@ func (t *stateTransfer) handleManifest(response *wire.PeerMessage) {
 		return err
 	}, func() {
 		attempt.head = manifest.Head
-		t.beginInstall(response.Body)
+		t.beginInstall(response.Body, response.First != 0)
 	})
 }
 
 // beginInstall verifies the local chunks that the checkpoint shares, which can outlast a lease. So it follows the
 // assignment of attempt.head, with which renewLease names the checkpoint.
-func (t *stateTransfer) beginInstall(encodedManifest []byte) {
+func (t *stateTransfer) beginInstall(encodedManifest []byte, hasUnagreedResults bool) {
 	attempt := t.attempt
 	var missing []int
 	t.runJob(func() (err error) {
 		attempt.installer, err = t.checkpoints.files.BeginInstall(encodedManifest)
 		if err == nil {
 			missing = attempt.installer.GetMissing()
+			if hasUnagreedResults {
+				attempt.installer.MarkUnagreedResults()
+			}
 		}
 		return err
 	}, func() {

@@ -43,15 +43,22 @@ func (s *stateTransferSource) handleRequestManifest(request *wire.PeerMessage) {
 	}
 	s.endLease(int(request.Sender))
 	s.leases[request.Sender] = checkpointLease{manifest: manifest, useTick: s.tick}
-	s.readForPeer(request, wire.PeerManifest, manifest.Encode, func() {})
+	s.readForPeer(request, wire.PeerManifest, manifest.Encode, func(response *wire.PeerMessage) {
+		if s.hasUnagreedResults(manifest) {
+			response.First = 1
+		}
+	})
+}
+
+func (s *stateTransferSource) hasUnagreedResults(manifest *storage.Manifest) bool {
+	return manifest.HasUnagreedResults() && !s.publisher.isAgreed(manifest.Head.Op)
 }
 
 // isWithheld reports whether a copy of manifest would repeat results that only this replica may have computed. After a
 // state hash mismatch the recovery in place needs such a copy, and evaluateAgreement does not count it.
 func (s *stateTransferSource) isWithheld(manifest *storage.Manifest) bool {
 	comparison := s.publisher.comparison
-	return manifest.HasUnagreedResults() && !s.publisher.isAgreed(manifest.Head.Op) &&
-		comparison.canAnswer() && comparison.mismatchMask == 0
+	return s.hasUnagreedResults(manifest) && comparison.canAnswer() && comparison.mismatchMask == 0
 }
 
 // pinCheckpoint returns the checkpoint that vsr.StateTransfer.MinOp selects, or nil if there is none. An earlier one
@@ -100,7 +107,7 @@ func (s *stateTransferSource) handleRequestChunks(request *wire.PeerMessage) {
 			body = wire.AppendChunk(body, stored)
 		}
 		return body
-	}, func() {
+	}, func(*wire.PeerMessage) {
 		if readErr != nil && !errors.Is(readErr, storage.ErrNotRetained) {
 			s.reader.recordError(fmt.Errorf("read the checkpoint at op %d: %w", manifest.Head.Op, readErr))
 			s.checkpoints.recordDamagedChunk(manifest.Head.Op, damagedChunkID)
@@ -108,15 +115,15 @@ func (s *stateTransferSource) handleRequestChunks(request *wire.PeerMessage) {
 	})
 }
 
-// readForPeer answers request with the result of read, which runs on WorkerRead, and then calls done.
+// readForPeer answers request with the result of read, which runs on WorkerRead, and calls done before it sends.
 func (s *stateTransferSource) readForPeer(
-	request *wire.PeerMessage, responseType wire.PeerMessageType, read func() []byte, done func(),
+	request *wire.PeerMessage, responseType wire.PeerMessageType, read func() []byte, done func(*wire.PeerMessage),
 ) {
 	var body []byte
 	s.reader.submitPeerRead(func() {
-		done()
 		response := s.protocol.NewMessage(responseType)
 		response.Nonce, response.Body = request.Nonce, body
+		done(response)
 		s.environment.SendToPeer(int(request.Sender), response)
 	}, func() { body = read() })
 }

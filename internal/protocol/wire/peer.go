@@ -31,7 +31,7 @@ const (
 	PeerCompactPrepare  // Body: a prepare whose packs may be references
 	PeerPacks           // op in First, whole packs in Body
 	PeerRepairResponse  // Nonce, Prepares
-	PeerManifest        // Nonce, Body
+	PeerManifest        // Nonce, Body, First: 1 if no majority has computed its results
 	PeerChunks          // Nonce, Body
 	PeerForwardedPack   // hop count in Last, one pack in Body
 	// gateway ID in First, hop count in Last, one result pack in Body

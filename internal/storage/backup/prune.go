@@ -39,6 +39,10 @@ func PlanPrune(backupPath, archiveDirectory string) (*PrunePlan, error) {
 	if report.backup == nil {
 		return nil, fmt.Errorf("%s is corrupt: %s", backupPath, report.Problems[0])
 	}
+	if report.backup.IsContested {
+		return nil, fmt.Errorf("%s was taken during a state hash mismatch, so its checkpoint must not replace the "+
+			"archived log; prune with another backup", backupPath)
+	}
 	histories, err := ListHistories([]string{archiveDirectory})
 	if err != nil {
 		return nil, err

@@ -108,6 +108,7 @@ func writeStream(
 	if err := waitUntilDataIsSaved(ctx, source, minOp, lastOp); err != nil {
 		return err
 	}
+	_, isContested := source.CompareCheckpoint(manifest.Head.Op)
 	header, err := json.Marshal(Header{
 		FormatVersion: formatVersion,
 		ClusterID:     source.ClusterID,
@@ -116,6 +117,7 @@ func writeStream(
 		Limits:        source.Limits,
 		LastOp:        lastOp,
 		Results:       results,
+		IsContested:   isContested,
 		HasArchive:    source.Storage.Log.GetStatus().HasArchive,
 	})
 	if err != nil {
