@@ -16,7 +16,7 @@
 - **Cost:** at a saturated gateway a request can wait up to 200 ms longer, if its client pipelines
   ([1221](1221-packet-spacing-throttled-sequential-clients.md)). The format is unchanged.
   In three runs of `overload` each, the worst second had 0.84 to 1.08 million requests before and 1.04 to 1.12 million after. The threefold case
-  was not run on real processes.
+  is undecided on real processes ([1385](1385-threefold-overload-on-real-processes.md)).
 
 ## Why it stays open
 
