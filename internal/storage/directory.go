@@ -68,23 +68,54 @@ func readDirectory(
 		reasons = append(reasons, "both copies of the metadata are unreadable")
 		state.Metadata = Metadata{View: highest.View, WasVerified: highest.Op > 0}
 	}
-	if scan.unreadableName != "" {
-		reasons = append(reasons, fmt.Sprintf("the first block of %s is unreadable", scan.unreadableName))
+	endReason, err := state.findUnknownLogEnd(fileSystem)
+	if err != nil {
+		return nil, err
+	}
+	lost := highest
+	// Verify, which passes no expected identity, reports missing files itself.
+	if endReason != "" && (expected != nil || scan.unreadableName != "") {
+		reasons = append(reasons, endReason)
 		if state.Metadata.WasVerified {
-			// The file may be the newest segment, so only a later view is sure to have its committed ops.
-			highest = wire.Position{
-				View: max(highest.View, state.Metadata.View), Op: highest.Op + maxSegmentSize/recordHeaderSize,
-			}
+			// Only a later view is sure to have the committed ops of that end.
+			lost = wire.Position{View: max(highest.View, state.Metadata.View), Op: highest.Op + unknownLostOpCount}
 		}
 	}
 	if len(reasons) > 0 {
 		state.Damage = &Damage{Reason: strings.Join(reasons, "; "), View: highest.View, Op: highest.Op}
-		if (wire.Position{View: state.Metadata.LostView, Op: state.Metadata.LostOp}).IsBefore(highest) {
-			state.Metadata.LostView, state.Metadata.LostOp = highest.View, highest.Op
+		if state.Metadata.GetLostPosition().IsBefore(lost) {
+			state.Metadata.LostView, state.Metadata.LostOp = lost.View, lost.Op
 		}
 	}
 	state.IsEmpty = !state.Metadata.WasVerified
 	return state, nil
+}
+
+// unknownLostOpCount is added to the last known op if the end of the log is lost. No peer's log reaches the sum.
+const unknownLostOpCount = 1 << 40
+
+// findUnknownLogEnd says why the log may have continued after its last record, or returns "".
+func (d *directoryState) findUnknownLogEnd(fileSystem vfs.FileSystem) (reason string, err error) {
+	file, err := readMirroredFile(fileSystem, extentFileName, kindExtent)
+	if err != nil {
+		return "", err
+	}
+	var extent logExtent
+	if _, err := parseStruct(file.value, &extent); err != nil {
+		extent = logExtent{}
+	}
+	scan, lastOp := d.log, max(d.log.head.Op, d.log.highest.Op)
+	switch {
+	case scan.unreadableName != "":
+		return fmt.Sprintf("the first block of %s is unreadable", scan.unreadableName), nil
+	case len(scan.segments) == 0 && d.Metadata.WasVerified:
+		return "no log file remains", nil
+	case scan.lastSequence < extent.NewestSequence:
+		return "the last log file is missing or has no intact record", nil
+	case scan.lastSequence == extent.NewestSequence && lastOp < extent.ClosedHeadOp:
+		return fmt.Sprintf("the last log file lacks the ops up to %d", extent.ClosedHeadOp), nil
+	}
+	return "", nil
 }
 
 func (d *directoryState) readMetadata(fileSystem vfs.FileSystem, expected *Identity) error {
