@@ -49,11 +49,11 @@ func (l *Log) GetArchiveRanges() []OpRange {
 	return MergeOpRanges(ranges)
 }
 
-// listArchivedRanges sets archiver.ranges, and returns the last op that this replica has archived or need not archive.
-func (l *Log) listArchivedRanges() (archivedOp uint64, err error) {
+// listArchivedRanges sets archiver.ranges, and returns the last op of this replica's files and the highest StartMarker.
+func (l *Log) listArchivedRanges() (archivedOp, startOp uint64, err error) {
 	names, err := l.options.Archive.List()
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	a := &l.archiver
 	var ranges []OpRange
@@ -66,14 +66,14 @@ func (l *Log) listArchivedRanges() (archivedOp uint64, err error) {
 				ranges, archivedOp = append(ranges, OpRange{file.FirstOp, file.LastOp}), max(archivedOp, file.LastOp)
 			}
 		} else if marker, isValid := ParseStartMarkerName(name); isValid && marker.HistoryID == a.historyID {
-			ranges, archivedOp = append(ranges, OpRange{1, marker.Op}), max(archivedOp, marker.Op)
+			ranges, startOp = append(ranges, OpRange{1, marker.Op}), max(startOp, marker.Op)
 		}
 	}
 	ranges = MergeOpRanges(ranges)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	a.ranges, a.hasRanges = ranges, true
-	return archivedOp, nil
+	return archivedOp, startOp, nil
 }
 
 // refreshArchivedRanges lists the archive again, when that is due.
@@ -83,7 +83,7 @@ func (l *Log) refreshArchivedRanges() (err error) {
 	a.passCount++
 	l.mutex.Unlock()
 	if len(a.ranges) > 1 && a.passCount%rangeRefreshPassCount == 0 || a.passCount%gapDetectionPassCount == 0 {
-		_, err = l.listArchivedRanges()
+		_, _, err = l.listArchivedRanges()
 	}
 	return err
 }

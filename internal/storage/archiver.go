@@ -69,6 +69,8 @@ type archiver struct {
 	stopHeadOp  atomic.Uint64
 	// writtenEndOp is below markedEnd.LastOp if the archive forbids replacing the marker.
 	writtenEndOp uint64
+	// isAheadOfLog says that this replica's files have ops after archivedOp, which the log has yet to commit.
+	isAheadOfLog bool
 	// isListed reports that archivedOp was derived from the archive after the last failure.
 	isListed bool
 	// shortFile is the last file if it is below minArchiveFileSize, and otherwise zero.
@@ -173,11 +175,16 @@ func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
 	l.mutex.Lock()
 	targetOp, finalPrepares := l.committedOp, a.finalPrepares
 	l.mutex.Unlock()
+	if a.isAheadOfLog && a.archivedOp < targetOp {
+		if err := l.findArchivedOp(); err != nil {
+			return err
+		}
+	}
 	for {
 		l.mutex.Lock()
 		firstOp, lastOp, isSegmentEnd := l.findUnarchivedRange()
 		l.mutex.Unlock()
-		if firstOp == 0 || firstOp > targetOp || !isSegmentEnd && !isPartialAllowed {
+		if firstOp == 0 || firstOp > targetOp || a.isAheadOfLog || !isSegmentEnd && !isPartialAllowed {
 			return errors.Join(l.archiveFinalPrepares(finalPrepares), l.advanceEndMarker(), l.fillArchiveGaps())
 		}
 		if err := l.archiveRange(firstOp, lastOp, isSegmentEnd); err != nil {
@@ -220,15 +227,21 @@ func (l *Log) GetArchiveOpenCount() uint64 {
 	return l.archiver.openCount
 }
 
-// findArchivedOp sets archivedOp to the last op that this replica has archived.
+// findArchivedOp sets archivedOp to the last op of the log that this replica has archived.
 func (l *Log) findArchivedOp() error {
 	if err := l.options.Archive.SyncDirectory(); err != nil {
 		return err
 	}
-	archivedOp, err := l.listArchivedRanges()
+	branch := l.GetCommittedBranch()
+	if err := l.excludeAbandonedFiles(branch); err != nil {
+		return err
+	}
+	listedOp, startOp, err := l.listArchivedRanges()
 	if err != nil {
 		return err
 	}
+	archivedOp := max(min(listedOp, branch.committedOp), startOp)
+	l.archiver.isAheadOfLog = listedOp > archivedOp
 	l.setArchivedOp(archivedOp)
 	return nil
 }

@@ -67,16 +67,22 @@ func (l *Log) archiveFinalPrepares(prepares []*wire.Prepare) error {
 	if len(prepares) == 0 {
 		return nil
 	}
+	file, err := l.archivePrepares(prepares)
+	if err == nil {
+		l.recordArchivedFile(file)
+	}
+	return err
+}
+
+// archivePrepares creates the file of prepares, which is not empty.
+func (l *Log) archivePrepares(prepares []*wire.Prepare) (ArchiveFile, error) {
 	file, _, err := l.createArchiveFile(prepares[0].Op, func(writer *sequentialWriter) (lastOp uint64, _ error) {
 		for _, prepare := range prepares {
 			writer.write(prepare.Bytes)
 		}
 		return prepares[len(prepares)-1].Op, nil
 	})
-	if err == nil {
-		l.recordArchivedFile(file)
-	}
-	return err
+	return file, err
 }
 
 // CheckArchiveIsComplete follows Storage.Close. It returns nil or ErrUnarchived.

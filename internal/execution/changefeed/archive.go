@@ -24,12 +24,8 @@ const (
 	archiveListingInterval = 10 * time.Second
 )
 
-type archivedLog struct {
-	storage.ArchiveFile
-	directory vfs.FileSystem
-	// lastKeptOp is below LastOp if a restore has omitted the ops after it.
-	lastKeptOp uint64
-}
+// archivedLog has a LastKeptOp below LastOp if a restore or a trust has omitted the ops after it.
+type archivedLog = storage.LocatedFile
 
 type archivedCheckpoint struct {
 	storage.ArchivedCheckpoint
@@ -43,8 +39,10 @@ type archiveListing struct {
 	own coverage
 	// startOp is the highest storage.StartMarker in this replica's archive.
 	startOp uint64
-	logs    []archivedLog
-	time    time.Time
+	// logFirstOp is the oldest op of the log. logs may have an abandoned branch from there on.
+	logFirstOp uint64
+	logs       []archivedLog
+	time       time.Time
 	// openCount, historyID, recordedLineage and latest, the replica's checkpoint, are those before the listing.
 	openCount       uint64
 	historyID       wire.HistoryID
@@ -52,7 +50,9 @@ type archiveListing struct {
 	latest          *storage.Manifest
 	// lineage is the result of lineageSearch.extendLineage.
 	lineage changestream.Lineage
-	err     error
+	// comparisons is reused by the next listing.
+	comparisons map[fileRunKey]runComparison
+	err         error
 	// readErr is set if the archive of a peer fails or does not respond, so that an unlisted op may exist.
 	readErr error
 	// directoryCount counts the directories that have log files.
@@ -134,7 +134,8 @@ func (a *archive) list() (*archiveListing, error) {
 	}
 	// The log recycles only archived ops, so every op from GetOldestOp on stays in the log or in the archive.
 	log := store.Log.GetStatus()
-	listed := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(max(log.OldestOp, log.ArchivedOp+1))}}
+	listing.logFirstOp = log.OldestOp
+	pending := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(max(log.OldestOp, log.ArchivedOp+1))}}
 	allLogs, allBases := map[wire.HistoryID][]archivedLog{}, map[wire.HistoryID][]replayBase{}
 	listing.readErr = a.earlier.importPaths()
 	listing.earlierCount = len(a.earlier.directories)
@@ -164,30 +165,37 @@ func (a *archive) list() (*archiveListing, error) {
 			listing.err = errors.Join(listing.err, err)
 		}
 		for _, file := range logs {
-			allLogs[file.HistoryID] = append(allLogs[file.HistoryID], archivedLog{file, directory, file.LastOp})
-			if file.HistoryID == listing.historyID {
-				listed.ranges = append(listed.ranges, opRange{file.FirstOp, file.LastOp})
-			}
+			located := archivedLog{ArchiveFile: file, Directory: directory, LastKeptOp: file.LastOp}
+			allLogs[file.HistoryID] = append(allLogs[file.HistoryID], located)
 		}
 		for _, file := range checkpoints {
 			base := replayBase{op: file.Op, archived: &archivedCheckpoint{file, directory}}
 			allBases[file.HistoryID] = append(allBases[file.HistoryID], base)
-			if file.HistoryID == listing.historyID {
-				listed.bases = append(listed.bases, base)
-			}
 		}
 		if index == 0 {
-			listing.own = listed.join(coverage{})
+			listing.own = pending.join(newCoverage(allLogs[listing.historyID], allBases[listing.historyID]))
 		}
 	}
-	listing.logs = allLogs[listing.historyID]
+	selector := a.newBranchSelector(listing, allLogs, allBases)
+	selector.selectPresentFiles(store.Log.GetCommittedBranch())
+	listing.logs = slices.Clip(allLogs[listing.historyID])
+	listed := newCoverage(listing.logs, allBases[listing.historyID]).join(pending)
 	a.deriveLineage(listing, allLogs)
+	selector.selectRestoredFiles()
 	earlier := listing.addEarlierFiles(allLogs, allBases)
 	listing.coverage = listed.join(coverage{ranges: []opRange{newOpenRange(log.OldestOp)}}).join(earlier)
 	listing.readErr = cmp.Or(a.earlier.checkMissingDirectories(listing, missingErrors), listing.readErr)
 	listing.firstHead = listing.readFirstHead(a.getListing())
 	a.listing.Store(listing)
 	return listing, nil
+}
+
+func newCoverage(logs []archivedLog, bases []replayBase) coverage {
+	listed := coverage{bases: bases}
+	for _, file := range logs {
+		listed.ranges = append(listed.ranges, opRange{file.FirstOp, file.LastKeptOp})
+	}
+	return listed
 }
 
 // addEarlierFiles adds the files of the histories in l.lineage, without the ops that a restore has omitted.
@@ -198,9 +206,9 @@ func (l *archiveListing) addEarlierFiles(
 		earlier.ranges = append(earlier.ranges, opRange{history.GetRestoreOp(), history.GetRestoreOp()})
 		for _, file := range logs[history.ID] {
 			if file.FirstOp <= history.LastOp {
-				file.lastKeptOp = min(file.LastOp, history.LastOp)
+				file.LastKeptOp = min(file.LastKeptOp, history.LastOp)
 				l.logs = append(l.logs, file)
-				earlier.ranges = append(earlier.ranges, opRange{file.FirstOp, file.lastKeptOp})
+				earlier.ranges = append(earlier.ranges, opRange{file.FirstOp, file.LastKeptOp})
 			}
 		}
 		for _, base := range bases[history.ID] {
@@ -230,9 +238,10 @@ func (l *archiveListing) readFirstHead(previous *archiveListing) wire.PrepareHea
 
 // readPrepares returns at least one archived prepare from firstOp on, or storage.ErrNotRetained.
 func (a *archive) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
-	prepares, _ := a.getListing().readPrepares(firstOp)
-	if len(prepares) > 0 {
-		return prepares, nil
+	if listing := a.getListing(); firstOp < listing.logFirstOp {
+		if prepares, _ := listing.readPrepares(firstOp); len(prepares) > 0 {
+			return prepares, nil
+		}
 	}
 	listing, err := a.list()
 	if err != nil {
@@ -244,15 +253,15 @@ func (a *archive) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 func (l *archiveListing) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 	failure, readErr := l.err, l.readErr
 	for _, file := range l.logs {
-		if firstOp < file.FirstOp || file.lastKeptOp < firstOp {
+		if firstOp < file.FirstOp || file.LastKeptOp < firstOp {
 			continue
 		}
-		prepares, err := file.Read(file.directory)
+		prepares, err := file.Read(file.Directory)
 		if isReadFailure(err) {
 			readErr = err
 		}
 		if index := slices.IndexFunc(prepares, func(p *wire.Prepare) bool { return p.Op == firstOp }); index >= 0 {
-			return prepares[index:min(len(prepares), int(file.lastKeptOp+1-file.FirstOp))], nil
+			return prepares[index:min(len(prepares), int(file.LastKeptOp+1-file.FirstOp))], nil
 		}
 		failure = errors.Join(failure, err)
 	}

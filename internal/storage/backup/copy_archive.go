@@ -33,7 +33,8 @@ type archiveCopier struct {
 	readErrors map[string]error
 }
 
-// copyEarlierHistories makes the archive files of lineage readable for the new cluster, which serves their changes.
+// copyEarlierHistories makes the archive files of lineage, and of the predecessors of its histories, readable for the
+// new cluster, which serves their changes.
 func (o *RestoreOptions) copyEarlierHistories(
 	ctx context.Context, lineage changestream.Lineage, histories []*ArchivedHistory,
 ) error {
@@ -49,10 +50,16 @@ func (o *RestoreOptions) copyEarlierHistories(
 			copier.isPresent[entry.Name()] = true
 		}
 	}
+	var historyIDs []wire.HistoryID
+	for _, history := range histories {
+		historyIDs = append(historyIDs, history.ID)
+	}
 	for _, earlier := range lineage {
-		if history := findHistory(histories, earlier.ID); history != nil {
-			if err := copier.copyHistory(ctx, history); err != nil {
-				return err
+		for _, id := range append(storage.FindPredecessors(earlier.ID, historyIDs), earlier.ID) {
+			if history := findHistory(histories, id); history != nil {
+				if err := copier.copyHistory(ctx, history); err != nil {
+					return err
+				}
 			}
 		}
 	}

@@ -1,0 +1,155 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"sort"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
+
+// A trust in an old disk rolls the log back, and the cluster uses the op numbers again. The archive keeps the abandoned
+// branch, so only checksums show whether a file belongs to the present log.
+
+// LocatedFile is the part of an ArchiveFile in Directory that ends with LastKeptOp.
+type LocatedFile struct {
+	ArchiveFile
+	Directory  vfs.FileSystem
+	LastKeptOp uint64
+}
+
+// Branch supplies the checksums of one sequence of committed ops, from a log and from archive files.
+type Branch struct {
+	// log, if not nil, has committed the ops up to committedOp.
+	log         *Log
+	committedOp uint64
+	files       []LocatedFile
+	// ranges start one op before each segment and each file, since a prepare has the checksum of its parent.
+	ranges []OpRange
+	// loadedFile and loadedPrepares cache the last read of files.
+	loadedFile     ArchiveFile
+	loadedPrepares []*wire.Prepare
+	readErr        error
+}
+
+// BranchComparison is the result of Branch.CompareFiles. A field is 0 if there is no such op.
+type BranchComparison struct {
+	// CommonOp is the last op that is known to be equal, and ConflictOp the first that is known to differ.
+	CommonOp, ConflictOp uint64
+}
+
+// GetCommittedBranch returns the ops of the log that are committed now.
+func (l *Log) GetCommittedBranch() *Branch {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	b := &Branch{log: l, committedOp: l.committedOp}
+	if l.oldestReadable != nil { // The log of deleteExcessSegments has none.
+		b.committedOp = max(b.committedOp, l.findOldestOp()-1)
+	}
+	for _, segment := range l.segments {
+		if ops := (OpRange{segment.firstOp - 1, min(segment.lastOp, b.committedOp)}); ops.FirstOp <= ops.LastOp {
+			b.ranges = append(b.ranges, ops)
+		}
+	}
+	b.ranges = MergeOpRanges(b.ranges)
+	return b
+}
+
+// AddFiles takes files that belong to b.
+func (b *Branch) AddFiles(files []LocatedFile) {
+	for _, file := range files {
+		b.ranges = append(b.ranges, OpRange{file.FirstOp - 1, file.LastKeptOp})
+	}
+	b.files, b.ranges = append(b.files, files...), MergeOpRanges(b.ranges)
+}
+
+func (b *Branch) hasAnyOp(firstOp, lastOp uint64) bool {
+	return slices.ContainsFunc(b.ranges, func(r OpRange) bool { return r.FirstOp <= lastOp && firstOp <= r.LastOp })
+}
+
+// GetReadError returns the last failure to read a file that is neither missing nor corrupt.
+func (b *Branch) GetReadError() error { return b.readErr }
+
+// CompareFiles takes files of one branch, ordered by first op. It reads them from the newest one that overlaps b back
+// to the last common op, and skips unreadable ops.
+func (b *Branch) CompareFiles(files []LocatedFile) (result BranchComparison) {
+	for _, file := range slices.Backward(files) {
+		if !b.hasAnyOp(file.FirstOp, file.LastOp) {
+			continue
+		}
+		prepares := slices.DeleteFunc(b.readFile(file), func(prepare *wire.Prepare) bool {
+			return !b.hasAnyOp(prepare.Op, prepare.Op)
+		})
+		isDifferent := func(index int) bool {
+			checksum, exists := b.findChecksum(prepares[index].Op)
+			return exists && checksum != prepares[index].Checksum
+		}
+		count := len(prepares)
+		if count > 0 && isDifferent(count-1) {
+			count = sort.Search(count-1, isDifferent)
+			result.ConflictOp = prepares[count].Op
+		}
+		if count == 0 {
+			continue
+		}
+		if checksum, _ := b.findChecksum(prepares[count-1].Op); checksum == prepares[count-1].Checksum {
+			result.CommonOp = prepares[count-1].Op
+			break
+		}
+	}
+	return result
+}
+
+func (b *Branch) readFile(file LocatedFile) []*wire.Prepare {
+	prepares, err := file.Read(file.Directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrCorrupt) {
+		b.readErr = err
+	}
+	return prepares
+}
+
+func (b *Branch) findChecksum(op uint64) (checksum wire.Checksum, exists bool) {
+	if b.log != nil && op <= b.committedOp {
+		if head := b.log.GetHead(); head.Op == op {
+			return head.Checksum, true
+		}
+		if prepares, err := b.log.readRecords(op, op, 0); err == nil {
+			return prepares[0].Checksum, true
+		}
+		if prepares, err := b.log.readRecords(op+1, op+1, 0); err == nil {
+			return prepares[0].Parent, true
+		}
+	}
+	for _, file := range b.files {
+		if op+1 < file.FirstOp || file.LastKeptOp < op {
+			continue
+		}
+		if file.ArchiveFile != b.loadedFile || len(b.loadedPrepares) == 0 {
+			b.loadedFile, b.loadedPrepares = file.ArchiveFile, b.readFile(file)
+		}
+		switch count := op + 1 - file.FirstOp; {
+		case max(count, 1) > uint64(len(b.loadedPrepares)):
+		case count == 0:
+			return b.loadedPrepares[0].Parent, true
+		default:
+			return b.loadedPrepares[count-1].Checksum, true
+		}
+	}
+	return checksum, false
+}
+
+// FindPredecessors returns those of candidates whose log id has continued after the loss of a majority of the disks,
+// the latest first.
+func FindPredecessors(id wire.HistoryID, candidates []wire.HistoryID) (predecessors []wire.HistoryID) {
+	for range candidates {
+		index := slices.IndexFunc(candidates, id.IsSuccessorOf)
+		if index < 0 {
+			break
+		}
+		id = candidates[index]
+		predecessors = append(predecessors, id)
+	}
+	return predecessors
+}

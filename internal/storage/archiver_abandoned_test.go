@@ -1,0 +1,58 @@
+package storage
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestRolledBackLogReplacesItsAbandonedArchiveFiles(t *testing.T) {
+	for _, newCount := range []int{1, 10, 20} {
+		for _, archivesEachOp := range []bool{false, true} {
+			archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+			abandoned := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 15)
+			commitAndArchive(t, openArchivedStorage(t, archive, false), abandoned)
+			expected := slices.Concat(abandoned[:5], buildChain(newRandom(2), abandoned[4].PrepareHeader, 2, newCount))
+			rolledBack, lastIndex := openArchivedStorage(t, archive, false), len(expected)-1
+			if archivesEachOp {
+				commitAndArchive(t, rolledBack, expected[:lastIndex])
+			} else {
+				appendEach(t, rolledBack, expected[:lastIndex])
+			}
+			commitAndArchive(t, rolledBack, expected[lastIndex:])
+
+			var actual []*wire.Prepare
+			for _, file := range listArchive(t, archive) {
+				prepares, err := file.Read(archive)
+				require.NoError(t, err)
+				actual = append(actual, prepares...)
+			}
+			end, err := rolledBack.Log.getEndMarker().ReadEnd(archive)
+			require.NoError(t, err)
+			if !slices.Equal(getHeaders(actual), getHeaders(expected)) || end.LastOp != uint64(len(expected)) {
+				t.Errorf("the archive has %d ops and the end marker %d, expected the %d ops of the log", len(actual),
+					end.LastOp, len(expected))
+			}
+			names, err := archive.List()
+			require.NoError(t, err)
+			if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".abandoned") }) {
+				t.Errorf("the archive has %v, expected an abandoned file", names)
+			}
+		}
+	}
+}
+
+func TestReplacedDiskKeepsTheArchiveFilesThatItsLogConfirms(t *testing.T) {
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 16)
+	commitAndArchive(t, openArchivedStorage(t, archive, false), prepares[:15])
+	commitAndArchive(t, openArchivedStorage(t, archive, false), prepares)
+	expected := []ArchiveFile{{testHistoryID, 1, 15, 1}, {testHistoryID, 16, 16, 1}}
+	if files := listArchive(t, archive); !slices.Equal(files, expected) {
+		t.Fatalf("archive is %+v, expected %+v", files, expected)
+	}
+}
