@@ -44,10 +44,7 @@ type BranchComparison struct {
 func (l *Log) GetCommittedBranch() *Branch {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	b := &Branch{log: l, committedOp: l.committedOp}
-	if l.oldestReadable != nil { // The log of deleteExcessSegments has none.
-		b.committedOp = max(b.committedOp, l.findOldestOp()-1)
-	}
+	b := &Branch{log: l, committedOp: max(l.committedOp, l.findOldestOp()-1)}
 	for _, segment := range l.segments {
 		if ops := (OpRange{segment.firstOp - 1, min(segment.lastOp, b.committedOp)}); ops.FirstOp <= ops.LastOp {
 			b.ranges = append(b.ranges, ops)

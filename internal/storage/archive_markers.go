@@ -11,9 +11,10 @@ import (
 
 // Release 2c04144 refuses an archive with an unknown name that contains ".archive".
 const (
-	endMarkerNameFormat   = "%32s-replica-%d.end"
-	startMarkerNameFormat = "%32s-%020d.start"
-	kindEndMarker         = envelopeKind("PLOGAEND")
+	endMarkerNameFormat          = "%32s-replica-%d.end"
+	startMarkerNameFormat        = "%32s-%020d.start"
+	continuationMarkerNameFormat = "%32s-%020d.continued"
+	kindEndMarker                = envelopeKind("PLOGAEND")
 )
 
 // EndMarker is a file in an archive that holds the last op that one replica has archived. It precedes the
@@ -137,6 +138,24 @@ func FindStartOp(archive vfs.FileSystem, historyID wire.HistoryID) (op uint64, e
 // CreateFile durably creates the marker.
 func (m StartMarker) CreateFile(archive vfs.FileSystem) error {
 	return CreateEmptyFile(archive, m.GetName())
+}
+
+// ContinuationMarker is an empty file in an archive that a replica has left. Its name says that the history has
+// committed Op, which that archive lacked.
+type ContinuationMarker struct {
+	HistoryID wire.HistoryID
+	Op        uint64
+}
+
+// GetName returns the file name.
+func (m ContinuationMarker) GetName() string {
+	return fmt.Sprintf(continuationMarkerNameFormat, m.HistoryID, m.Op)
+}
+
+// ParseContinuationMarkerName is the inverse of GetName.
+func ParseContinuationMarkerName(name string) (marker ContinuationMarker, isValid bool) {
+	isParsed := parseHistoryName(name, continuationMarkerNameFormat, &marker.HistoryID, &marker.Op)
+	return marker, isParsed && marker.GetName() == name
 }
 
 // CreateEmptyFile durably creates a marker whose name is its content.

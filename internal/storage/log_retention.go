@@ -183,6 +183,7 @@ func (s *Storage) deleteExcessSegments() error {
 		return err
 	}
 	if len(l.segments) > 0 {
+		l.updateOldestReadable()
 		l.archiveOldestSegments()
 		l.retireSegments()
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -86,4 +87,43 @@ func TestCorruptRecordLeavesNoGapInTheArchive(t *testing.T) {
 	})
 	d.terminateNode(id)
 	d.runCommand(0, "verify", d.getDataDirectory(id))
+}
+
+// verifyLeftArchive changes archive_directory during a full stop, appends an event, and verifies an earlier backup
+// with only the first directory. Without isMounted, no replica can reach that directory after the change.
+func verifyLeftArchive(t *testing.T, isMounted bool) (output string, exitCode int) {
+	first, backupPath := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "events.packlog")
+	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+first)
+	d.runCommand(0, "backup", backupPath)
+	d.terminateEveryNode()
+	if !isMounted {
+		require.NoError(t, os.Rename(first, first+"-unmounted"))
+		first += "-unmounted"
+	}
+	d.cluster.ArchiveDirectory = t.TempDir()
+	require.NoError(t, d.cluster.Save(d.getConfigPath()))
+	d.copyFiles(d.cluster.GetNodeIDs()...)
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	d.waitUntilHealthy()
+	d.appendTextEvent("later")
+	d.terminateEveryNode()
+	d.runCommand(0, "verify", backupPath, first, d.cluster.ArchiveDirectory)
+	return runPacklog(t, d.directory, "verify", backupPath, first)
+}
+
+func TestVerifyRefusesAnArchiveThatTheClusterLeftDuringAFullStop(t *testing.T) {
+	t.Parallel()
+	output, _ := verifyLeftArchive(t, true)
+	requireText(t, output, "in another archive directory, or without an archive")
+}
+
+func TestKnownBugArchiveThatNoReplicaCanMarkSeemsComplete(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if _, exitCode := verifyLeftArchive(t, false); exitCode == 0 {
+		violation = errors.New("verify accepts an archive that lacks an acknowledged event")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

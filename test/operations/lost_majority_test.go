@@ -65,6 +65,40 @@ func TestTrustAfterALostMajorityEndsTheOffsetsAndStreamsOfTheHistory(t *testing.
 	}
 }
 
+func TestArchivedEventsSurviveATrustAfterALostMajorityAndARestore(t *testing.T) {
+	t.Parallel()
+	const maxEventCount = 1_000_000
+	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
+	d := deployCluster(t, 3, 0, eventLogFlag, "retention_bytes=1MiB", "archive_directory="+archive)
+	ids, load := d.waitForPrimary(), d.startAppendLoad()
+	for oldestLogOp := uint64(0); oldestLogOp <= 1; _, oldestLogOp = d.getFeedStatuses() {
+		if load.waitForProgress(); load.getEventCount() > maxEventCount {
+			t.Fatalf("the log starts at op 1 after %d events", maxEventCount)
+		}
+	}
+	load.stopClients()
+	d.waitUntilCommitsAreArchived()
+	for _, id := range ids[:2] {
+		d.powerOffMachine(id)
+		require.NoError(t, os.RemoveAll(d.getDataDirectory(id)))
+	}
+	d.startNode(ids[0])
+	d.startNode(ids[1])
+	d.waitForStatusText(exitCodeUnavailable, "a majority of the disks is empty")
+	d.runCommand(0, "recover", "--trust-disk", "--index", strconv.Itoa(ids[2].Index))
+	d.waitUntilHealthy()
+	expectedCount := load.getEventCount()
+	requireAllEvents := func(d *deployment) {
+		if entries := d.readEventLog(logclient.Offset{}); len(entries) != expectedCount {
+			t.Fatalf("the log has %d events, expected %d", len(entries), expectedCount)
+		}
+	}
+	requireAllEvents(d)
+	d.runCommand(0, "backup", backupPath)
+	d.terminateEveryNode()
+	requireAllEvents(startRestoredEventLog(t, filepath.Join(filepath.Dir(backupPath), "archive"), backupPath, "--archive", archive))
+}
+
 func TestTrustIsRefusedWhileTestWritesSucceed(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 0)

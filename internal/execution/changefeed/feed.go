@@ -133,6 +133,9 @@ func (f *Feed) Start() {
 	f.goroutines.Go(f.runEncoder)
 	f.goroutines.Go(f.runWriter)
 	f.goroutines.Go(f.runArchiver)
+	for _, writer := range f.newContinuationWriters() {
+		f.goroutines.Go(func() { f.runContinuationWriter(writer) })
+	}
 }
 
 // InvalidateChanges makes Close remove the changes that were recorded since Open, instead of storing them.

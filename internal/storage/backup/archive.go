@@ -69,6 +69,9 @@ func (l *archiveLister) addAuxiliaryFile(name string, directory vfs.FileSystem) 
 		history := l.addHistory(marker.HistoryID, directory)
 		history.startOp = max(history.startOp, marker.Op)
 		history.startMarkers = append(history.startMarkers, ObsoleteFile{directory, name})
+	} else if marker, isValid := storage.ParseContinuationMarkerName(name); isValid {
+		history := l.addHistory(marker.HistoryID, directory)
+		history.continuedOp = max(history.continuedOp, marker.Op)
 	} else if strings.HasSuffix(name, originSuffix) {
 		l.originMarkerNames[name] = true
 	} else if marker, isValid := storage.ParseEndMarkerName(name); isValid {

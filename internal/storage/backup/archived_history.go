@@ -23,6 +23,8 @@ type ArchivedHistory struct {
 	// startOp is the highest storage.StartMarker, and endOp the highest storage.EndMarker.
 	startOp, endOp uint64
 	startMarkers   []ObsoleteFile
+	// continuedOp is the highest storage.ContinuationMarker.
+	continuedOp uint64
 	// originMarkerNames holds those of all listed histories.
 	originMarkerNames map[string]bool
 	// hasEndMarker holds the indexes of the replicas with an intact end marker.
@@ -175,6 +177,10 @@ func (h *ArchivedHistory) checkEnd(needsMajority bool) error {
 	if markerCount < requiredCount {
 		return fmt.Errorf("history %s may continue after op %d: the archive has intact end markers (*.end) of %d "+
 			"replicas, expected %d", h.ID, lastOp, markerCount, requiredCount)
+	}
+	if needsMajority && lastOp < h.continuedOp {
+		return fmt.Errorf("history %s continues after op %d in another archive directory, or without an archive: it "+
+			"has committed op %d", h.ID, lastOp, h.continuedOp)
 	}
 	if needsMajority && !hasUnmarkedEnd && h.isContinuedElsewhere() {
 		return fmt.Errorf("history %s continues after op %d in another archive directory: each replica with that op "+
