@@ -24,8 +24,8 @@ that no peer knew an earlier disk of the replica, and such a disk begins no succ
 
 A session that the surviving log contains continues: its secret is checked again at the reconnection, and its ID is not reissued.
 
-**Cost.** Offsets and backups end even if the surviving disk had every op, which no replica can know. Events that only the
-earlier history's archive has are read with `tail --archive`. All replicas need this build before such a trust.
+**Cost.** Offsets and backups end even if the surviving disk had every op, which no replica can know. Lost events that the
+earlier history's archive has are read with `tail --archive` (see journal 1422 for the others). All replicas need this build before such a trust.
 
 **Tests.** `TestTrustAfterTheLossOfAMajorityBeginsASuccessorHistory` and `TestDiskWithAbandonedOpsIsRefusedByTheSuccessorHistory`
 failed before. `TestTrustAfterALostMajorityEndsTheOffsetsAndStreamsOfTheHistory` runs real processes. The four original

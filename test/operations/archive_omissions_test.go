@@ -92,7 +92,8 @@ func TestCorruptRecordLeavesNoGapInTheArchive(t *testing.T) {
 // verifyLeftArchive changes archive_directory during a full stop, appends an event, and verifies an earlier backup
 // with only the first directory. Without isMounted, no replica can reach that directory after the change.
 func verifyLeftArchive(t *testing.T, isMounted bool) (output string, exitCode int) {
-	first, backupPath := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "events.packlog")
+	first, second := filepath.Join(t.TempDir(), "archive"), t.TempDir()
+	backupPath := filepath.Join(t.TempDir(), "events.packlog")
 	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+first)
 	d.runCommand(0, "backup", backupPath)
 	d.terminateEveryNode()
@@ -100,8 +101,10 @@ func verifyLeftArchive(t *testing.T, isMounted bool) (output string, exitCode in
 		require.NoError(t, os.Rename(first, first+"-unmounted"))
 		first += "-unmounted"
 	}
-	d.cluster.ArchiveDirectory = t.TempDir()
-	require.NoError(t, d.cluster.Save(d.getConfigPath()))
+	content, err := os.ReadFile(d.getConfigPath())
+	require.NoError(t, err)
+	content = bytes.Replace(content, []byte(d.cluster.ArchiveDirectory), []byte(second), 1)
+	require.NoError(t, os.WriteFile(d.getConfigPath(), content, 0o600))
 	d.copyFiles(d.cluster.GetNodeIDs()...)
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.startNode(id)
@@ -109,7 +112,7 @@ func verifyLeftArchive(t *testing.T, isMounted bool) (output string, exitCode in
 	d.waitUntilHealthy()
 	d.appendTextEvent("later")
 	d.terminateEveryNode()
-	d.runCommand(0, "verify", backupPath, first, d.cluster.ArchiveDirectory)
+	d.runCommand(0, "verify", backupPath, first, second)
 	return runPacklog(t, d.directory, "verify", backupPath, first)
 }
 

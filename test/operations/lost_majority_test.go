@@ -96,7 +96,8 @@ func TestArchivedEventsSurviveATrustAfterALostMajorityAndARestore(t *testing.T) 
 	requireAllEvents(d)
 	d.runCommand(0, "backup", backupPath)
 	d.terminateEveryNode()
-	requireAllEvents(startRestoredEventLog(t, filepath.Join(filepath.Dir(backupPath), "archive"), backupPath, "--archive", archive))
+	newArchive := filepath.Join(filepath.Dir(backupPath), "archive")
+	requireAllEvents(startRestoredEventLog(t, newArchive, backupPath, "--archive", archive))
 }
 
 func TestTrustIsRefusedWhileTestWritesSucceed(t *testing.T) {

@@ -55,7 +55,9 @@ func findFileRuns(files []archivedLog) (runs []*fileRun) {
 }
 
 func sortLatestFirst(runs []*fileRun) []*fileRun {
-	return slices.SortedStableFunc(slices.Values(runs), func(a, b *fileRun) int { return cmp.Compare(b.lastOp, a.lastOp) })
+	return slices.SortedStableFunc(slices.Values(runs), func(a, b *fileRun) int {
+		return cmp.Compare(b.lastOp, a.lastOp)
+	})
 }
 
 // branchSelector changes the entries of logs and bases to the files that belong to the log of each history.
@@ -116,7 +118,9 @@ func (s *branchSelector) addPredecessors(id wire.HistoryID, branch *storage.Bran
 
 // compareHistory removes the ops that contradict branch from the entries of id, and adds the common ones to branch.
 // It returns the last common op. A run that overlaps neither branch nor a run that belongs to it stays unchanged.
-func (s *branchSelector) compareHistory(id wire.HistoryID, branch *storage.Branch, requiredOp uint64) (commonOp uint64) {
+func (s *branchSelector) compareHistory(
+	id wire.HistoryID, branch *storage.Branch, requiredOp uint64,
+) (commonOp uint64) {
 	runs := findFileRuns(s.logs[id])
 	for _, run := range sortLatestFirst(runs) {
 		result := s.compareRun(run, branch, requiredOp)
@@ -128,7 +132,8 @@ func (s *branchSelector) compareHistory(id wire.HistoryID, branch *storage.Branc
 		}
 		run.files = commonFiles
 		s.bases[id] = slices.DeleteFunc(s.bases[id], func(base replayBase) bool {
-			return base.archived.ReplicaIndex == run.replicaIndex && base.archived.directory.String() == run.directory &&
+			file := base.archived
+			return file.ReplicaIndex == run.replicaIndex && file.directory.String() == run.directory &&
 				base.op > result.CommonOp && base.op >= run.firstOp-1 && base.op < run.nextFirstOp-1
 		})
 	}

@@ -1,6 +1,8 @@
 package changefeed
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -25,12 +28,12 @@ func archiveAbandonedBranch(t *testing.T, commonOp uint64) vfs.FileSystem {
 	return f.archive
 }
 
-func TestFeedOmitsAnAbandonedBranchOfItsHistory(t *testing.T) {
-	const commonOp = 13
+// newFixtureWithAbandonedBranch returns a replica that has archived an abandoned branch after commonOp, and has
+// continued after a state transfer. The archive at peerPath has the whole log.
+func newFixtureWithAbandonedBranch(t *testing.T, commonOp uint64) (_ *fixture, peerPath string) {
 	f := newArchivingFixture(t, 1, 64<<10, vfs.NewArchiveFileSystem(t.TempDir()))
 	f.recycleOp(100, true)
-	// This replica has archived the abandoned branch, and has continued after a state transfer.
-	peerPath := t.TempDir()
+	peerPath = t.TempDir()
 	require.NoError(t, os.CopyFS(peerPath, os.DirFS(f.archive.String())))
 	files, err := storage.ListArchive(f.archive)
 	require.NoError(t, err)
@@ -45,6 +48,22 @@ func TestFeedOmitsAnAbandonedBranchOfItsHistory(t *testing.T) {
 		require.NoError(t, os.Rename(path, filepath.Join(f.archive.String(), filepath.Base(path))))
 	}
 	f.restartAfterPowerLoss()
+	return f, peerPath
+}
+
+func TestKnownBugAbandonedBranchBeforeAGapIsServedWithoutAPeerArchive(t *testing.T) {
+	const commonOp = 13
+	f, _ := newFixtureWithAbandonedBranch(t, commonOp)
+	var violation error
+	if actual, _ := f.readToEnd("1"); len(actual) > len(bytes.Join(f.expected[:commonOp], nil)) {
+		violation = fmt.Errorf("the stream has abandoned changes after op %d", commonOp)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestFeedOmitsAnAbandonedBranchOfItsHistory(t *testing.T) {
+	const commonOp = 13
+	f, peerPath := newFixtureWithAbandonedBranch(t, commonOp)
 	f.feed.options.PeerArchives = []vfs.FileSystem{vfs.NewArchiveFileSystem(peerPath)}
 	for _, firstOp := range []uint64{commonOp + 1, 1, commonOp + 7, commonOp + 11} {
 		f.requireStream(firstOp)
