@@ -6,8 +6,12 @@ first name got `class_mismatch`.
 
 **Cause.** The comparison with the show's names ignored only case, width, leading zeros and a zero fraction.
 
-**Fix.** For names that the file omits, it also compares decimals and times by value, and reverses the decoding of UTF-8 as
+**Fix.** For names that the file omits, it also compares decimals and times by value, and considers UTF-8 that was decoded as
 windows-1250, -1251, -1252 or Mac Roman. Names within one file keep the narrower comparison, because `2.1` and `2.10` may both exist.
+
+**Failed attempt.** The first fix had one folded form per name, and reversed the decoding. A model-run check showed that it accepted
+`10:30` after `１０：３０`, which 2c04144 refused, and missed `Città`, whose last decoded character the parser trims. Each name now has
+several keys, one of which is the earlier form.
 
 **Cost.** A partial file that adds `2.10` to a show with `2.1` must list both, or needs `--literal-labels`.
 

@@ -37,17 +37,17 @@ func (im *importer) checkClassNames(context.Context) error {
 	for _, c := range []column{columnAllocation, columnPriceLevel} {
 		names := im.classNames[c]
 		nameCount := len(names)
-		omittedNames := map[string]reservation.ClassName{}
+		omittedNames := spellingIndex[reservation.ClassName]{}
 		for _, name := range names {
 			if !slices.ContainsFunc(im.classUses[c], func(use firstUse) bool { return use.name == name.String() }) {
-				omittedNames[foldSavedName(name.String())] = name
+				omittedNames.addName(&name, name.String())
 			}
 		}
 		for _, use := range im.classUses[c] {
 			if slices.ContainsFunc(names, func(name reservation.ClassName) bool { return name.String() == use.name }) {
 				continue
 			}
-			if name, isOmitted := omittedNames[foldSavedName(use.name)]; isOmitted && !im.hasLiteralLabels {
+			if name := omittedNames.findName(use.name); name != nil && !im.hasLiteralLabels {
 				return newSpellingError(use.line, fmt.Sprintf("%v %q", c, use.name), fmt.Sprintf("%q", name))
 			}
 			if nameCount++; nameCount > maxClassNameCounts[c] {

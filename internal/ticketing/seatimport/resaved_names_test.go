@@ -9,10 +9,12 @@ import (
 func TestNameThatASpreadsheetHasSavedAgainIsRejected(t *testing.T) {
 	for _, names := range [][2]string{
 		{"2.10", "2.1"}, {"49.50", "49.5"}, {"€49.50", "49,5 €"}, {"€49.5", "€49.50"}, {"0.50", ".5"},
+		{"１０：３０", "10:30"}, {"１.５０", "1.50"}, {"10:30.", "10:30"}, {"Ві", "ві"}, {"Città", "CittÃ\u00a0"},
+		{"50,00 €", "50 €"}, {"7 PM", "7:00 PM"},
 		{"09:30", "9:30"}, {"10:30", "10:30:00"}, {"7:30pm", "07:30:00 PM"}, {"19:30", "7:30 PM"},
 		{"Balcón", "BalcÃ³n"}, {"BalcÃ³n", "Balcón"}, {"Balcón", "Balc√≥n"}, {"Зал", "Р—Р°Р»"},
 	} {
-		for _, format := range []string{"section,seat\n%q,1", "section,seat,price_level\nS,1,%q"} {
+		for _, format := range []string{"section,seat\n\"%s\",1", "section,seat,price_level\nS,1,\"%s\""} {
 			local := newLocalInventory(t)
 			original, resaved := fmt.Sprintf(format, names[0]), fmt.Sprintf(format, names[1])
 			requireValue(local.importText(original))

@@ -1,0 +1,78 @@
+package seatimport
+
+import (
+	"cmp"
+	"regexp"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/unicode/norm"
+)
+
+var (
+	// amountPattern matches 50, 49.50 and €49,50. Its third group omits the trailing zeros.
+	amountPattern = regexp.MustCompile(`^(\p{Sc}?)0*([0-9]*)(?:[.,]([0-9]*?)0*)?(\p{Sc}?)$`)
+	timeLayouts   = []string{"15:04", "15:04:05", "3pm", "3:04pm", "3:04:05pm"}
+	// spreadsheetEncodings are those in which a spreadsheet opens a UTF-8 file without a byte order mark.
+	spreadsheetEncodings = []*charmap.Charmap{
+		charmap.Windows1252, charmap.Windows1250, charmap.Windows1251, charmap.Macintosh,
+	}
+)
+
+// spellingIndex finds a name by another spelling. Besides foldName it ignores the format of an amount or a time, and
+// UTF-8 that was decoded as another encoding. It is not for the names of one file, where 2.1 and 2.10 may both exist.
+// A name has one or more cells.
+type spellingIndex[T any] map[string]*T
+
+func (index spellingIndex[T]) addName(value *T, cells ...string) {
+	for _, key := range listSpellingKeys(cells, "added", "searched") {
+		index[key] = value
+	}
+}
+
+// findName returns nil if no added name is a spelling of cells.
+func (index spellingIndex[T]) findName(cells ...string) (value *T) {
+	for _, key := range listSpellingKeys(cells, "searched", "added") {
+		value = cmp.Or(value, index[key])
+	}
+	return value
+}
+
+// listSpellingKeys tags the keys so that a wrongly decoded name matches only an unchanged one, since decoding can
+// make different names equal.
+func listSpellingKeys(cells []string, ownTag, otherTag string) []string {
+	joinCells := func(tag string, convert func(string) string) string {
+		for _, cell := range cells {
+			tag += "\x00" + convert(cell)
+		}
+		return tag
+	}
+	keys := []string{joinCells("folded", foldName), joinCells("value", foldValue)}
+	if text := strings.Join(cells, ""); len(text) == utf8.RuneCountInString(text) {
+		return keys // Each encoding includes ASCII.
+	}
+	keys = append(keys, joinCells(ownTag, trimCell))
+	for _, encoding := range spreadsheetEncodings {
+		keys = append(keys, joinCells(otherTag, func(cell string) string {
+			decoded, _ := encoding.NewDecoder().String(cell) // It replaces an undefined byte.
+			return trimCell(decoded)
+		}))
+	}
+	return keys
+}
+
+// foldValue returns one text for all formats of an amount or a time, and otherwise foldName.
+func foldValue(name string) string {
+	compact := strings.ToLower(strings.ReplaceAll(norm.NFKC.String(name), " ", ""))
+	if groups := amountPattern.FindStringSubmatch(compact); groups != nil && strings.ContainsFunc(compact, isDigit) {
+		return groups[1] + groups[4] + groups[2] + "." + groups[3]
+	}
+	for _, layout := range timeLayouts {
+		if parsed, err := time.Parse(layout, compact); err == nil {
+			return parsed.Format(time.TimeOnly)
+		}
+	}
+	return foldName(name)
+}
