@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,6 +29,17 @@ func (d *deployment) findLoggedPrepare(id config.NodeID, op uint64) []byte {
 	return nil
 }
 
+// deleteCheckpoints leaves the directory of a killed replica whose first checkpoint was not complete.
+func (d *deployment) deleteCheckpoints(id config.NodeID) {
+	paths, err := filepath.Glob(filepath.Join(d.getDataDirectory(id), "checkpoint-*"))
+	require.NoError(d.t, err)
+	for _, path := range paths {
+		if filepath.Base(path) != "checkpoint-chunks" {
+			require.NoError(d.t, os.Remove(path))
+		}
+	}
+}
+
 func TestClusterMergesLogsThatAreDamagedAtDifferentOps(t *testing.T) {
 	t.Parallel()
 	requireMergeOfDamagedLogs(t, false)
@@ -48,6 +60,8 @@ func requireMergeOfDamagedLogs(t *testing.T, isStartedTwice bool) {
 	}
 	d.killAllNodes()
 	for _, id := range d.cluster.GetNodeIDs() {
+		// A slow execution causes a checkpoint, and a start reads no op before its checkpoint.
+		d.deleteCheckpoints(id)
 		d.corruptLoggedText(id, string(d.findLoggedPrepare(id, uint64(2+id.Index))))
 		if isStartedTwice {
 			d.startNode(id)
@@ -59,6 +73,9 @@ func requireMergeOfDamagedLogs(t *testing.T, isStartedTwice bool) {
 		d.startNode(id)
 	}
 	d.waitUntilHealthy()
+	for _, id := range d.cluster.GetNodeIDs() {
+		requireText(t, d.machines[id].readLog(), fmt.Sprintf("op %d of the log is unreadable", 2+id.Index))
+	}
 	load.waitForProgress()
 	load.stopAndVerify()
 }

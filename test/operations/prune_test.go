@@ -4,17 +4,43 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/reservation"
 )
+
+// archiveRandomRequests logs over 1 MiB of random IDs, and waits until that is archived. It exceeds the size at which
+// an archive file is complete, and two checkpoint intervals of a retention of 1 MiB.
+func (d *deployment) archiveRandomRequests() {
+	const randomBytesPerEvent = 2 * len(reservation.ID{})
+	events := make([]reservation.Event, 1<<20/randomBytesPerEvent+1)
+	for index := range events {
+		events[index] = reservation.NewHold(
+			reservation.Seats{Show: loadShow + 1, Quantity: 1}, reservation.NewID(), reservation.NewID(), 0)
+	}
+	session := d.connectClient("sales")
+	var calls []*client.Call
+	for request := range slices.Chunk(events, client.MaxEventCount) {
+		calls = append(calls, session.SubmitAsync(d.t.Context(), request...))
+	}
+	for _, call := range calls {
+		_, err := call.Wait()
+		require.NoError(d.t, err)
+	}
+	d.waitUntilCommitsAreArchived()
+}
 
 func TestPrunedArchiveStillRestoresItsBackup(t *testing.T) {
 	t.Parallel()
 	archive := t.TempDir()
 	d := deployCluster(t, 3, 0, "retention_bytes=1MiB", "archive_directory="+archive)
 	backupPath, load := filepath.Join(d.directory, "sale.packlog"), d.startLoad()
+	d.archiveRandomRequests() // It completes a file.
+	d.archiveRandomRequests() // It causes a checkpoint after that file.
 	waitUntil(t, func() error {
 		load.waitForProgress()
 		require.NoError(t, os.RemoveAll(backupPath))
