@@ -13,8 +13,10 @@ import (
 
 var (
 	// amountPattern matches 50, 49.50 and €49,50. Its third group omits the trailing zeros.
-	amountPattern = regexp.MustCompile(`^(\p{Sc}?)0*([0-9]*)(?:[.,]([0-9]*?)0*)?(\p{Sc}?)$`)
-	timeLayouts   = []string{"15:04", "15:04:05", "3pm", "3:04pm", "3:04:05pm"}
+	amountPattern = regexp.MustCompile(`^(\p{Sc}?)0*([0-9]*)(?:[.,]([0-9]*?)0*)?([\p{Sc}%]?)$`)
+	// groupedAmountPattern matches $1,000.50.
+	groupedAmountPattern = regexp.MustCompile(`^\p{Sc}?[1-9][0-9]{0,2}(?:,[0-9]{3})+(?:\.[0-9]+)?$`)
+	timeLayouts          = []string{"15:04", "15:04:05", "3pm", "3:04pm", "3:04:05pm"}
 	// spreadsheetEncodings are those in which a spreadsheet opens a UTF-8 file without a byte order mark.
 	spreadsheetEncodings = []*charmap.Charmap{
 		charmap.Windows1252, charmap.Windows1250, charmap.Windows1251, charmap.Macintosh,
@@ -66,6 +68,9 @@ func listSpellingKeys(cells []string, ownTag, otherTag string) []string {
 // foldValue returns one text for all formats of an amount or a time, and otherwise foldName.
 func foldValue(name string) string {
 	compact := strings.ToLower(strings.ReplaceAll(norm.NFKC.String(name), " ", ""))
+	if groupedAmountPattern.MatchString(compact) {
+		compact = strings.ReplaceAll(compact, ",", "")
+	}
 	if groups := amountPattern.FindStringSubmatch(compact); groups != nil && strings.ContainsFunc(compact, isDigit) {
 		return groups[1] + groups[4] + groups[2] + "." + groups[3]
 	}
