@@ -124,3 +124,17 @@ func (r *sectorReader) confirmBadBlocks() bool {
 	}
 	return true
 }
+
+// readEntries returns the records of entries, which are consecutive. After EIO it returns those of a prefix, so that
+// only a first record that is itself unreadable causes an error.
+func readEntries(fileSystem vfs.FileSystem, fileNumber uint32, entries []indexEntry) ([]byte, []indexEntry, error) {
+	for {
+		start, last := entries[0].offset, entries[len(entries)-1]
+		data, err := vfs.ReadRange(fileSystem, getSegmentName(fileNumber), int64(start),
+			int(last.offset+last.size-start))
+		if !errors.Is(err, syscall.EIO) || len(entries) == 1 {
+			return data, entries, err
+		}
+		entries = entries[:len(entries)/2]
+	}
+}

@@ -53,6 +53,33 @@ func TestUnreadableSectorCountsAsDamage(t *testing.T) {
 	}
 }
 
+func TestReaderPassesTheIntactOpsBeforeAnUnreadableSector(t *testing.T) {
+	fileSystem, storage, prepares := createLog(t, 1, 100)
+	target := storage.Log.findSegment(50)
+	disk := badSectorDisk{fileSystem, getSegmentName(target.fileNumber),
+		int64(storage.Log.findEntry(target.lastOp).offset)}
+	storage.Log.fileSystem = disk
+	op := target.firstOp
+	for {
+		read, err := storage.Log.Read(op, 100, 1<<20)
+		if err != nil {
+			require.ErrorIs(t, err, syscall.EIO, "read")
+			break
+		}
+		op += uint64(len(read))
+	}
+	// A peer's response may end at any op, so the repair must start at a record that shares the sector.
+	corruptOps, entry := storage.Log.GetCorruptOps(), storage.Log.findEntry(op)
+	if !slices.Equal(corruptOps, []uint64{op}) || int64(entry.offset+entry.size) <= disk.offset-testBlockSize {
+		t.Fatalf("the read fails at op %d with the corrupt ops %v, expected near op %d", op, corruptOps, target.lastOp)
+	}
+	require.NoError(t, storage.Log.RepairRecords(prepares[op-1:]))
+	storage.Log.fileSystem = fileSystem
+	if corruptOps := storage.Log.GetCorruptOps(); len(corruptOps) != 0 {
+		t.Fatalf("the corrupt ops are %v after the repair", corruptOps)
+	}
+}
+
 // unreliableDisk fails the reads of the file name that isFailing selects.
 type unreliableDisk struct {
 	vfs.FileSystem

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // GetOldestOp returns the first op that Read can return. It is the head's op
@@ -122,9 +121,8 @@ func (l *Log) readFromSegment(segment *segment, firstOp, lastOp uint64, maxBytes
 	if len(entries) == 0 {
 		return nil, fmt.Errorf("%w: its record header is missing", ErrCorrupt)
 	}
-	start, last := entries[0].offset, entries[len(entries)-1]
-	data, err := vfs.ReadRange(l.fileSystem, getSegmentName(segment.fileNumber), int64(start),
-		int(last.offset+last.size-start))
+	start := entries[0].offset
+	data, entries, err := readEntries(l.fileSystem, segment.fileNumber, entries)
 	if err != nil {
 		return nil, err
 	}
