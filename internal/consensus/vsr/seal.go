@@ -40,6 +40,9 @@ type stopState struct {
 	requestTick     int
 	// informedMask has bit i set if replica i has acknowledged the stop since requestTick.
 	informedMask uint8
+	// syncedMask has bit i set if replica i has since been seen with a durable log, or beyond durablePositions[i].
+	syncedMask       uint8
+	durablePositions [wire.MaxReplicaCount]wire.Position
 }
 
 // startSeal is the seal that the replica found on its disk, or zero.
@@ -78,6 +81,9 @@ func (r *Replica) BeginStop() {
 // FinishStop seals the disk if the next start may need that. The owner runs the replica until IsStopComplete.
 func (r *Replica) FinishStop() {
 	r.stop = stopState{isSealRequested: true, requestTick: r.tick}
+	for index, peer := range r.iteratePeers {
+		r.stop.durablePositions[index] = peer.state.Durable
+	}
 	r.BeginStop()
 }
 
@@ -97,10 +103,18 @@ func (r *Replica) continueStop() {
 		if peer.state.Status != wire.StatusRecovering && !peer.state.HasFlag(wire.StateStopping) {
 			candidateMask |= 1 << index
 		}
+		durable := peer.state.Durable
+		if durable.Op >= peer.state.Head.Op || durable != r.stop.durablePositions[index] {
+			r.stop.syncedMask |= r.stop.informedMask & (1 << index)
+		}
 	}
-	informedMask := candidateMask & r.stop.informedMask
-	informedCount, witnessCount := bits.OnesCount8(informedMask), r.getMajority()-1
+	informedMask, witnessCount := candidateMask&r.stop.informedMask, r.getMajority()-1
 	hasTimedOut := r.tick-r.stop.requestTick > witnessWaitTicks
+	// A peer with a stalled disk cannot sync the claim of the next start, so it counts only as the last choice.
+	if syncedMask := informedMask & r.stop.syncedMask; !hasTimedOut || bits.OnesCount8(syncedMask) >= witnessCount {
+		informedMask = syncedMask
+	}
+	informedCount := bits.OnesCount8(informedMask)
 	switch {
 	case r.recovery.seal.witnessMask != 0 && r.recovery.hasClaimed && r.tick-r.stop.requestTick <= sealedStartWaitTicks:
 		return // Only the machine's memory has the seal until the disk is verified.
