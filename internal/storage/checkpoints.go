@@ -69,6 +69,9 @@ func openCheckpoints(
 		c.close()
 		return nil, err
 	}
+	if !c.tracksLostBases() {
+		c.removeObsoleteLostBases()
+	}
 	return c, nil
 }
 

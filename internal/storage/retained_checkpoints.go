@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,12 +26,17 @@ type retainedCheckpoints struct {
 	fileMutex sync.Mutex
 	// manifests is ordered by op. Checkpoints.mutex guards it.
 	manifests []*Manifest
+	// lostOps has the op of each unreadable file (lost_bases.go). Checkpoints.mutex guards it.
+	lostOps []uint64
 	// spaceFailureCount counts the consecutive checkpoints that failed with ErrNoSpace.
 	spaceFailureCount atomic.Int64
 }
 
-func getRetainedFileName(manifest *Manifest) string {
-	return fmt.Sprintf("%s%020d", retainedFilePrefix, manifest.Head.Op)
+func getRetainedFileName(op uint64) string { return fmt.Sprintf("%s%020d", retainedFilePrefix, op) }
+
+func parseRetainedFileName(name string) (op uint64, isRetained bool) {
+	op, err := strconv.ParseUint(strings.TrimPrefix(name, retainedFilePrefix), 10, 64)
+	return op, err == nil && name == getRetainedFileName(op)
 }
 
 // loadRetained pins the retained checkpoints of an earlier process. It precedes every write of a chunk.
@@ -43,9 +49,14 @@ func (c *Checkpoints) loadRetained() error {
 		if !strings.HasPrefix(name, retainedFilePrefix) {
 			continue
 		}
+		op, isRetained := parseRetainedFileName(name)
+		if !isRetained {
+			_ = c.fileSystem.Remove(name) // The next Open tries again.
+			continue
+		}
 		manifest, err := c.readRetainedFile(name)
 		if err != nil {
-			_ = c.fileSystem.Remove(name) // The next Open tries again.
+			c.retained.lostOps = append(c.retained.lostOps, op)
 			continue
 		}
 		c.retained.manifests, c.pinned = append(c.retained.manifests, manifest), append(c.pinned, manifest)
@@ -63,7 +74,7 @@ func (c *Checkpoints) readRetainedFile(name string) (*Manifest, error) {
 		return nil, err
 	}
 	manifest, err := parseStoredManifest(parsed.payload)
-	if err != nil || manifest == nil || getRetainedFileName(manifest) != name {
+	if err != nil || manifest == nil || getRetainedFileName(manifest.Head.Op) != name {
 		return nil, cmp.Or(err, ErrCorrupt)
 	}
 	return manifest, checkClusterID(manifest.ClusterID, c.clusterID)
@@ -81,6 +92,7 @@ func (c *Checkpoints) GetRetained() []*Manifest {
 func (c *Checkpoints) RetainLatest() error {
 	c.retained.fileMutex.Lock()
 	defer c.retained.fileMutex.Unlock()
+	c.removeObsoleteLostBases()
 	manifest := c.PinLatest()
 	if manifest == nil {
 		return nil
@@ -93,10 +105,11 @@ func (c *Checkpoints) RetainLatest() error {
 		return nil
 	}
 	content := encodeEnvelope(kindRetained, c.clusterID, encodeStoredManifest(manifest))
-	if err := ReplaceFile(c.fileSystem, getRetainedFileName(manifest), content); err != nil {
+	if err := ReplaceFile(c.fileSystem, getRetainedFileName(manifest.Head.Op), content); err != nil {
 		c.Unpin(manifest)
 		return fmt.Errorf("retain the checkpoint at op %d: %w", manifest.Head.Op, err)
 	}
+	c.forgetLostBase(manifest.Head.Op)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.retained.manifests = slices.Insert(c.retained.manifests, index, manifest)
@@ -112,11 +125,19 @@ func (c *Checkpoints) Release(manifest *Manifest) error {
 	if index < 0 {
 		return nil
 	}
+	name := getRetainedFileName(manifest.Head.Op)
+	isLost := c.tracksLostBases() && c.isOldestBase(manifest)
 	c.mutex.Lock()
 	c.retained.manifests = slices.Delete(c.retained.manifests, index, index+1)
+	if isLost {
+		c.retained.lostOps = append(c.retained.lostOps, manifest.Head.Op)
+	}
 	c.mutex.Unlock()
 	defer c.Unpin(manifest)
-	if err := c.fileSystem.Remove(getRetainedFileName(manifest)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if isLost {
+		return ReplaceFile(c.fileSystem, name, []byte{0})
+	}
+	if err := c.fileSystem.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return c.fileSystem.SyncDirectory()

@@ -84,17 +84,59 @@ func (v *Verification) verifyChunks(fileSystem vfs.FileSystem) error {
 		return nil
 	}
 	defer vfs.CloseFile(file)
-	checkpoints := &Checkpoints{fileSystem: fileSystem, file: file, options: Options{UseGoroutines: true}}
-	isCorrupt := make([]bool, len(v.Checkpoint.Chunks))
-	err = checkpoints.readChunks(v.Checkpoint, func() func(int, []byte) error {
+	checkpoints := &Checkpoints{fileSystem: fileSystem, clusterID: v.Identity.ClusterID, file: file,
+		options: Options{UseGoroutines: true}}
+	retained, err := v.readRetained(checkpoints)
+	if err != nil {
+		return err
+	}
+	type storedChunk struct {
+		chunk  Chunk
+		offset int64
+	}
+	isRead := map[storedChunk]bool{} // Checkpoints share their unchanged chunks.
+	for _, manifest := range append([]*Manifest{v.Checkpoint}, retained...) {
+		unread := &Manifest{Head: manifest.Head}
+		for index, chunk := range manifest.Chunks {
+			if key := (storedChunk{chunk, manifest.offsets[index]}); !isRead[key] {
+				isRead[key] = true
+				unread.Chunks, unread.offsets = append(unread.Chunks, chunk), append(unread.offsets, key.offset)
+			}
+		}
+		if err := v.verifyManifestChunks(checkpoints, unread); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readRetained returns the retained checkpoints whose files are intact.
+func (v *Verification) readRetained(checkpoints *Checkpoints) (manifests []*Manifest, err error) {
+	names, err := checkpoints.fileSystem.List()
+	for _, name := range names {
+		if _, isRetained := parseRetainedFileName(name); !isRetained {
+			continue
+		}
+		if manifest, err := checkpoints.readRetainedFile(name); err != nil {
+			v.addProblem("%s is unreadable: %v", name, err)
+		} else {
+			manifests = append(manifests, manifest)
+		}
+	}
+	return manifests, err
+}
+
+func (v *Verification) verifyManifestChunks(checkpoints *Checkpoints, manifest *Manifest) error {
+	isCorrupt := make([]bool, len(manifest.Chunks))
+	err := checkpoints.readChunks(manifest, func() func(int, []byte) error {
 		return func(index int, stored []byte) error {
-			isCorrupt[index] = v.Checkpoint.Chunks[index].VerifyStored(stored) != nil
+			isCorrupt[index] = manifest.Chunks[index].VerifyStored(stored) != nil
 			return nil
 		}
 	})
-	for index, chunk := range v.Checkpoint.Chunks {
+	for index, chunk := range manifest.Chunks {
 		if isCorrupt[index] {
-			v.addProblem("chunk %#x of the checkpoint at op %d is corrupt", chunk.ID, v.Checkpoint.Head.Op)
+			v.addProblem("chunk %#x of the checkpoint at op %d is corrupt", chunk.ID, manifest.Head.Op)
 		}
 	}
 	return err

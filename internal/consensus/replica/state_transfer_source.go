@@ -68,13 +68,20 @@ func (s *stateTransferSource) pinCheckpoint(request *wire.PeerMessage) *storage.
 	if len(s.checkpoints.damagedChunkIDs) > 0 {
 		minOp = max(minOp, request.Commit+1)
 	}
-	if minOp != 0 {
-		manifest := files.FindOldest(max(minOp, s.reader.getOldestRepairableOp()-1))
-		if isPinned := files.Pin(manifest); isPinned {
-			return manifest
-		}
+	if minOp == 0 {
+		return files.PinLatest()
 	}
-	return files.PinLatest()
+	minOp = max(minOp, s.reader.getOldestRepairableOp()-1)
+	manifest := files.FindOldest(minOp)
+	if isPinned := files.Pin(manifest); !isPinned {
+		manifest = files.PinLatest()
+	}
+	if err := files.CheckReplacesNoLostBase(manifest, minOp); err != nil {
+		s.reader.recordError(err)
+		files.Unpin(manifest)
+		return nil
+	}
+	return manifest
 }
 
 // handleRequestChunks answers with the requested chunks up to the first that is unavailable. A request without
