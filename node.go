@@ -64,9 +64,14 @@ type Request struct {
 type StateQuery struct {
 	// Body has a JSON encoding of at most 4 MiB.
 	Body any
+	// PrimaryBody, unless it is nil, replaces Body for the primary. It can bound a read that delays all writes.
+	PrimaryBody any
 	// IsShort gives each replica 600 ms instead of 3 s to answer. A node runs two short queries and two others at
 	// a time.
 	IsShort bool
+	// IsStateless declares that [Application.AnswerQuery] does not call [StateReader.ReadState], so each replica is
+	// asked only once. A node runs two such queries beside the others.
+	IsStateless bool
 }
 
 // StateReader gives [Application.AnswerQuery] the state of one replica.

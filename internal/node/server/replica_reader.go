@@ -28,7 +28,7 @@ const (
 	// refuse reads from a view change to the first commit of the new view.
 	readRetryDelay   = 20 * time.Millisecond
 	readRetryTimeout = time.Second
-	// concurrentReadCount bounds a node's short reads in flight, and separately its other reads.
+	// concurrentReadCount bounds a node's short reads in flight, and separately its stateless and its other reads.
 	concurrentReadCount = 2
 	// adminClientLifetime bounds the use of replaced addresses.
 	adminClientLifetime = 10 * time.Second
@@ -38,6 +38,7 @@ const (
 type replicaReader struct {
 	process                       *process
 	shortReadSlots, slowReadSlots *semaphore.Weighted
+	statelessReadSlots            *semaphore.Weighted
 	// preferredIndex is the backup that answered last or follows the last failure, modulo the replica count.
 	preferredIndex atomic.Int64
 
@@ -49,9 +50,10 @@ type replicaReader struct {
 
 func newReplicaReader(p *process) *replicaReader {
 	reader := &replicaReader{
-		process:        p,
-		shortReadSlots: semaphore.NewWeighted(concurrentReadCount),
-		slowReadSlots:  semaphore.NewWeighted(concurrentReadCount),
+		process:            p,
+		shortReadSlots:     semaphore.NewWeighted(concurrentReadCount),
+		statelessReadSlots: semaphore.NewWeighted(concurrentReadCount),
+		slowReadSlots:      semaphore.NewWeighted(concurrentReadCount),
 	}
 	reader.preferredIndex.Store(int64(p.Index))
 	p.closers = append(p.closers, func() { reader.getClient().Close() })
@@ -81,18 +83,22 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 	if query.IsShort {
 		slots, timeout = r.shortReadSlots, shortReadTimeout
 	}
-	if err := slots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer slots.Release(1)
-	queryText, err := json.Marshal(query.Body)
-	if err != nil {
-		return err
+	if query.IsStateless {
+		slots = r.statelessReadSlots
 	}
 
-	for deadline := time.Now().Add(readRetryTimeout); ; {
-		wasRefused, err := r.queryEachReplica(ctx, queryText, timeout, answer)
-		if !wasRefused || time.Now().After(deadline) {
+	for deadline := (time.Time{}); ; {
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(readRetryTimeout)
+		}
+		wasRefused, err := func() (bool, error) {
+			defer slots.Release(1) // Other reads run between two rounds.
+			return r.queryEachReplica(ctx, query, timeout, answer)
+		}()
+		if !wasRefused || query.IsStateless || time.Now().After(deadline) {
 			return err
 		}
 		select {
@@ -105,8 +111,12 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 
 // queryEachReplica returns after the first answer. wasRefused says that there is none, and that a replica sent 503.
 func (r *replicaReader) queryEachReplica(
-	ctx context.Context, queryText []byte, timeout time.Duration, answer any,
+	ctx context.Context, query packlog.StateQuery, timeout time.Duration, answer any,
 ) (wasRefused bool, _ error) {
+	queryText, err := json.Marshal(query.Body)
+	if err != nil {
+		return false, err
+	}
 	var failures []error
 	isUnsupported := false
 	replicaCount, firstIndex, primaryIndex := len(r.process.Cluster.Replicas), int(r.preferredIndex.Load()), -1
@@ -130,6 +140,11 @@ func (r *replicaReader) queryEachReplica(
 		}
 	}
 	if primaryIndex >= 0 {
+		if query.PrimaryBody != nil {
+			if queryText, err = json.Marshal(query.PrimaryBody); err != nil {
+				return false, err
+			}
+		}
 		err := r.callReplica(ctx, primaryIndex, stateReadPath+"?"+allowsPrimaryParameter, queryText, timeout, answer)
 		if err == nil {
 			return false, nil

@@ -52,10 +52,10 @@ func (m *Machine) AdvanceScan(
 	return page.FormatReservations(), m.isScanAtEnd(scan)
 }
 
-// CopyScanPages returns all pages of a scan, and at least one. Each has up to scan.Limit reservations. Unless
-// allowsSeveralPages is set, it returns nil instead of more than one.
+// CopyScanPages returns all pages of a scan, and at least one. Each has up to scan.Limit reservations. It returns
+// nil instead of several pages that have more than maxTicketCount tickets in total.
 func (m *Machine) CopyScanPages(
-	scan ReservationScan, calendarOffset wire.CalendarOffset, allowsSeveralPages bool,
+	scan ReservationScan, calendarOffset wire.CalendarOffset, maxTicketCount int,
 ) (pages []ScanPage) {
 	page, reservationCount := newScanPage(), 0
 	for !m.isScanAtEnd(&scan) {
@@ -64,13 +64,13 @@ func (m *Machine) CopyScanPages(
 			continue
 		}
 		if reservationCount == scan.Limit || len(page.tickets) > maxPageTicketCount {
-			if !allowsSeveralPages {
-				return nil
-			}
+			maxTicketCount -= previousCount
 			pages = append(pages, ScanPage{slices.Clone(page.tickets[:previousCount]), page.sectionLabels})
 			page.tickets, reservationCount = slices.Delete(page.tickets, 0, previousCount), 0
 		}
-		reservationCount++
+		if reservationCount++; len(pages) > 0 && len(page.tickets) > maxTicketCount {
+			return nil
+		}
 	}
 	return append(pages, page)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"strconv"
 	"strings"
@@ -26,11 +27,15 @@ const (
 	snapshotIdleTimeout = 30 * time.Second
 	// maxSnapshotTicketCount is the number of kept tickets from which a process keeps no further snapshot.
 	maxSnapshotTicketCount = 1 << 22
+	// maxPrimarySnapshotTicketCount bounds a copy on the primary, because the copy delays all writes.
+	maxPrimarySnapshotTicketCount = 1 << 15
 )
 
 var (
-	errUnknownSnapshot = errors.New("this replica has no list snapshot for the cursor")
-	errSnapshotLimit   = fmt.Errorf("this replica keeps %d or more tickets of lists", maxSnapshotTicketCount)
+	errUnknownSnapshot      = errors.New("this replica has no list snapshot for the cursor")
+	errSnapshotLimit        = fmt.Errorf("this replica keeps %d or more tickets of lists", maxSnapshotTicketCount)
+	errPrimarySnapshotLimit = fmt.Errorf("only a backup copies a list of more than %d tickets",
+		maxPrimarySnapshotTicketCount)
 )
 
 // ReadSnapshotPage answers a query of KindSnapshotPage. If only replicas of release 2c04144 or earlier answer that of a
@@ -80,8 +85,15 @@ func newSnapshotTable(maxTicketCount int) *snapshotTable {
 func (t *snapshotTable) readFirstPage(ctx context.Context, state replicaState, query Query) (*reservation.Page, error) {
 	id := rand.Text()
 	var pages []inventory.ScanPage
+	var limitError error
 	err := state.readAcceptedState(ctx, &query, func(machine *inventory.Machine, head packlog.PrepareInfo) {
-		pages = machine.CopyScanPages(query.Scan, inventory.GetCalendarOffset(head), t.hasRoom())
+		maxTicketCount := math.MaxInt
+		if !t.hasRoom() {
+			maxTicketCount, limitError = 0, errSnapshotLimit
+		} else if query.IsForPrimary {
+			maxTicketCount, limitError = maxPrimarySnapshotTicketCount, errPrimarySnapshotLimit
+		}
+		pages = machine.CopyScanPages(query.Scan, inventory.GetCalendarOffset(head), maxTicketCount)
 		if len(pages) > 1 { // Here, so that the next read of the same group counts it.
 			t.addSnapshot(id, &listSnapshot{scan: query.Scan, pages: pages})
 		}
@@ -91,7 +103,7 @@ func (t *snapshotTable) readFirstPage(ctx context.Context, state replicaState, q
 		return nil, err
 	}
 	if pages == nil {
-		return nil, errSnapshotLimit
+		return nil, limitError
 	}
 	return formatSnapshotPage(id, pages, 0), nil
 }

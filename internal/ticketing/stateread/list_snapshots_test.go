@@ -1,6 +1,8 @@
 package stateread
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"reflect"
 	"strconv"
@@ -8,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -19,9 +22,10 @@ import (
 // newListedState has reservationCount reservations of 60 seats in show 2.
 func newListedState(t *testing.T, reservationCount uint32) replicaState {
 	cluster := fakecluster.New(t)
-	events := []reservation.Event{reservation.NewCreateShow(2, 0), reservation.NewCreateSection(2, 0, 10_000)}
+	events := []reservation.Event{reservation.NewCreateShow(2, 0), reservation.NewCreateSection(2, 0, 40_000)}
 	for index := range reservationCount {
-		id, seats := reservation.ID{1, byte(index)}, reservation.Seats{Show: 2, Seat: 60 * index, Quantity: 60}
+		id := reservation.ID{1, byte(index), byte(index >> 8)}
+		seats := reservation.Seats{Show: 2, Seat: 60 * index, Quantity: 60}
 		events = append(events, reservation.NewHold(seats, id, id, 0))
 	}
 	for index := range events {
@@ -98,4 +102,36 @@ func TestAbandonedSnapshotLimitsOnlyLongListsUntilItsTimeout(t *testing.T) {
 		_, err = table.readFirstPage(t.Context(), state, query)
 		require.NoError(t, err)
 	})
+}
+
+func TestPrimaryCopiesOnlyAShortList(t *testing.T) {
+	const maxReservationCount = maxPrimarySnapshotTicketCount / 60
+	for _, reservationCount := range []uint32{maxReservationCount, maxReservationCount + 1} {
+		state, query := newListedState(t, reservationCount), newShowQuery(100)
+		query.Kind, query.Cursor = KindSnapshotPage, reservation.SnapshotCursor
+		var primaryError error
+		source := NewRemoteSource(func(ctx context.Context, stateQuery packlog.StateQuery, _ any) error {
+			if stateQuery.IsStateless != (query.Cursor != reservation.SnapshotCursor) {
+				t.Errorf("IsStateless = %t for cursor %q", stateQuery.IsStateless, query.Cursor)
+			}
+			primaryText, err := json.Marshal(stateQuery.PrimaryBody)
+			require.NoError(t, err)
+			_, primaryError = AnswerQuery(ctx, state, primaryText)
+			backupText, err := json.Marshal(stateQuery.Body)
+			require.NoError(t, err)
+			_, err = AnswerQuery(ctx, state, backupText)
+			return err
+		})
+		_, err := source(t.Context(), query)
+		require.NoError(t, err)
+		if reservationCount == maxReservationCount {
+			require.NoError(t, primaryError)
+		} else if !errors.Is(primaryError, errPrimarySnapshotLimit) {
+			t.Errorf("error of the primary = %v, expected errPrimarySnapshotLimit", primaryError)
+		}
+		query.Cursor += ".unknown.1"
+		if _, err := source(t.Context(), query); !errors.Is(err, errUnknownSnapshot) {
+			t.Errorf("error = %v, expected errUnknownSnapshot", err)
+		}
+	}
 }

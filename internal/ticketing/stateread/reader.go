@@ -46,6 +46,8 @@ type Query struct {
 	Seats   []SeatAddress             `json:"seats,omitempty"`   // Of KindLabels.
 	Lookups []Lookup                  `json:"lookups,omitempty"` // Of KindLookups.
 	Section uint32                    `json:"section,omitempty"` // Of KindSectionSeats.
+	// IsForPrimary limits a first page of KindSnapshotPage to a list of maxPrimarySnapshotTicketCount tickets.
+	IsForPrimary bool `json:"is_for_primary,omitempty"`
 	// For those kinds, the state includes MinOp and the request whose results have Sequence.
 	MinOp    uint64  `json:"min_op,omitempty"`
 	Sequence *uint32 `json:"sequence,omitempty"`
@@ -74,7 +76,12 @@ func NewRemoteSource(queryState func(context.Context, packlog.StateQuery, any) e
 	return func(ctx context.Context, query Query) (answer Answer, err error) {
 		// A second replica can then answer before the HTTP API's cached map is too old to serve.
 		isShort := query.Kind == KindSeatMap || query.Kind == KindSectionCounts
-		err = queryState(ctx, packlog.StateQuery{Body: query, IsShort: isShort}, &answer)
+		stateQuery := packlog.StateQuery{Body: query, IsShort: isShort}
+		if query.Kind == KindSnapshotPage {
+			query.IsForPrimary = true
+			stateQuery.PrimaryBody, stateQuery.IsStateless = query, query.Cursor != reservation.SnapshotCursor
+		}
+		err = queryState(ctx, stateQuery, &answer)
 		return answer, err
 	}
 }
