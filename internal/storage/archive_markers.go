@@ -124,15 +124,16 @@ func ParseStartMarkerName(name string) (marker StartMarker, isValid bool) {
 	return marker, isParsed && marker.GetName() == name
 }
 
-// FindStartOp returns the Op of the highest StartMarker of historyID, or 0.
-func FindStartOp(archive vfs.FileSystem, historyID wire.HistoryID) (op uint64, err error) {
+// FindStartOps returns the Op of the highest StartMarker of each history.
+func FindStartOps(archive vfs.FileSystem) (map[wire.HistoryID]uint64, error) {
 	names, err := archive.List()
+	ops := map[wire.HistoryID]uint64{}
 	for _, name := range names {
-		if marker, isValid := ParseStartMarkerName(name); isValid && marker.HistoryID == historyID {
-			op = max(op, marker.Op)
+		if marker, isValid := ParseStartMarkerName(name); isValid {
+			ops[marker.HistoryID] = max(ops[marker.HistoryID], marker.Op)
 		}
 	}
-	return op, err
+	return ops, err
 }
 
 // CreateFile durably creates the marker.

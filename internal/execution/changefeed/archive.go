@@ -37,8 +37,10 @@ type archiveListing struct {
 	coverage
 	// own describes this replica's archive alone, with the ops that it has yet to receive from the log.
 	own coverage
-	// startOp is the highest storage.StartMarker in this replica's archive.
-	startOp uint64
+	// startOps holds the highest storage.StartMarker of each history in this replica's archive, and startOp that of
+	// historyID.
+	startOps map[wire.HistoryID]uint64
+	startOp  uint64
 	// logFirstOp is the oldest op of the log. logs may have an abandoned branch from there on.
 	logFirstOp uint64
 	logs       []archivedLog
@@ -146,7 +148,8 @@ func (a *archive) list() (*archiveListing, error) {
 		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
 		err := cmp.Or(checkpointErr, logErr)
 		if index == 0 && err == nil { // A prune creates its marker before it deletes a checkpoint.
-			listing.startOp, err = storage.FindStartOp(directory, listing.historyID)
+			listing.startOps, err = storage.FindStartOps(directory)
+			listing.startOp = listing.startOps[listing.historyID]
 		}
 		if index == 0 && !isReadFailure(err) { // The check has no timeout, so it follows a call that has one.
 			err = cmp.Or(store.Log.CheckArchiveVolume(), err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -32,6 +33,8 @@ type archiveRecord struct {
 	HistoryID    wire.HistoryID    `json:"history_id"`
 	Ranges       []storage.OpRange `json:"ranges"`
 	MissingPaths []string          `json:"missing_paths"`
+	// Lineage is that of the listing. A missing directory may be the only proof of its oldest histories.
+	Lineage changestream.Lineage `json:"lineage"`
 	// ExportedPaths is the last known content of exportedPathsFileName.
 	ExportedPaths []string `json:"exported_paths"`
 }
@@ -149,12 +152,14 @@ func (s *earlierArchiveSet) importPaths() error {
 // checkMissingDirectories fails if listing lacks ops that the directories in missingErrors, by path, may have held.
 // Otherwise it records listing, after which the deletion of further files is no error.
 func (s *earlierArchiveSet) checkMissingDirectories(listing *archiveListing, missingErrors map[string]error) error {
-	expected, tolerated := s.record.Ranges, s.record.MissingPaths
-	if s.record.HistoryID != listing.historyID || len(expected) == 0 {
+	expected, tolerated, lineage := s.record.Ranges, s.record.MissingPaths, s.record.Lineage
+	if s.record.HistoryID != listing.historyID || len(expected) == 0 || len(lineage) < len(listing.recordedLineage) {
 		expected, tolerated = []storage.OpRange{{FirstOp: 1, LastOp: newOpenRange(1).lastOp}}, nil
+		lineage = listing.lineage
 	}
+	prunedOp := listing.findPrunedOp(lineage)
 	lacksOps := slices.ContainsFunc(expected, func(r storage.OpRange) bool {
-		firstOp := max(r.FirstOp, listing.startOp+1)
+		firstOp := max(r.FirstOp, prunedOp+1)
 		return firstOp <= r.LastOp && !slices.ContainsFunc(listing.ranges, func(listed opRange) bool {
 			return listed.firstOp <= firstOp && r.LastOp <= listed.lastOp
 		})
@@ -171,11 +176,25 @@ func (s *earlierArchiveSet) checkMissingDirectories(listing *archiveListing, mis
 	// The range of a log without a checkpoint starts at op 1, also if a state transfer is about to skip ops.
 	if listing.readErr == nil && listing.latest != nil {
 		s.record.HistoryID, s.record.MissingPaths, s.record.Ranges = listing.historyID, missingPaths, nil
+		s.record.Lineage = listing.lineage
 		for _, listed := range listing.ranges {
 			s.record.Ranges = append(s.record.Ranges, storage.OpRange{FirstOp: listed.firstOp, LastOp: listed.lastOp})
 		}
 	}
 	return nil
+}
+
+// findPrunedOp returns the op up to which a prune has ended the changes, or 0. The storage.StartMarker of a restore
+// in lineage does not count, since the earlier history has the ops before it.
+func (l *archiveListing) findPrunedOp(lineage changestream.Lineage) uint64 {
+	startOp := l.startOp
+	for _, history := range lineage {
+		if startOp > history.GetRestoreOp() {
+			break
+		}
+		startOp = min(l.startOps[history.ID], history.LastOp)
+	}
+	return startOp
 }
 
 func (s *earlierArchiveSet) storePaths() error {
@@ -219,11 +238,9 @@ type earlierArchive struct {
 func (a *earlierArchive) List() ([]string, error) {
 	startOps := map[wire.HistoryID]uint64{}
 	for _, successor := range a.successors {
-		names, _ := successor.List() // The listing of successor itself reports the error.
-		for _, name := range names {
-			if marker, isValid := storage.ParseStartMarkerName(name); isValid {
-				startOps[marker.HistoryID] = max(startOps[marker.HistoryID], marker.Op)
-			}
+		ops, _ := storage.FindStartOps(successor) // The listing of successor itself reports the error.
+		for historyID, op := range ops {
+			startOps[historyID] = max(startOps[historyID], op)
 		}
 	}
 	names, err := a.FileSystem.List()
