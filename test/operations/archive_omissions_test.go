@@ -89,6 +89,19 @@ func TestCorruptRecordLeavesNoGapInTheArchive(t *testing.T) {
 	d.runCommand(0, "verify", d.getDataDirectory(id))
 }
 
+// startWithArchiveDirectory replaces the initial archive_directory of a stopped cluster.
+func (d *deployment) startWithArchiveDirectory(archive string) {
+	content, err := os.ReadFile(d.getConfigPath())
+	require.NoError(d.t, err)
+	content = bytes.Replace(content, []byte(d.cluster.ArchiveDirectory), []byte(archive), 1)
+	require.NoError(d.t, os.WriteFile(d.getConfigPath(), content, 0o600))
+	d.copyFiles(d.cluster.GetNodeIDs()...)
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	d.waitUntilHealthy()
+}
+
 // verifyLeftArchive changes archive_directory during a full stop, appends an event, and verifies an earlier backup
 // with only the first directory. Without isMounted, no replica can reach that directory after the change.
 func verifyLeftArchive(t *testing.T, isMounted bool) (output string, exitCode int) {
@@ -101,15 +114,7 @@ func verifyLeftArchive(t *testing.T, isMounted bool) (output string, exitCode in
 		require.NoError(t, os.Rename(first, first+"-unmounted"))
 		first += "-unmounted"
 	}
-	content, err := os.ReadFile(d.getConfigPath())
-	require.NoError(t, err)
-	content = bytes.Replace(content, []byte(d.cluster.ArchiveDirectory), []byte(second), 1)
-	require.NoError(t, os.WriteFile(d.getConfigPath(), content, 0o600))
-	d.copyFiles(d.cluster.GetNodeIDs()...)
-	for _, id := range d.cluster.GetNodeIDs() {
-		d.startNode(id)
-	}
-	d.waitUntilHealthy()
+	d.startWithArchiveDirectory(second)
 	d.appendTextEvent("later")
 	d.terminateEveryNode()
 	d.runCommand(0, "verify", backupPath, first, second)

@@ -28,7 +28,7 @@ type continuationWriter struct {
 
 // newContinuationWriters also covers the last directory of a replica that no longer has an archive.
 func (f *Feed) newContinuationWriters() (writers []*continuationWriter) {
-	paths, _, err := readPathsFile(f.options.FileSystem, archivePathsFileName)
+	paths, _, err := storage.ReadPathsFile(f.options.FileSystem, archivePathsFileName)
 	f.logFailure("reading the earlier archive directories", err)
 	if f.options.Archive != nil {
 		paths = excludePaths(paths, f.options.Archive.String())

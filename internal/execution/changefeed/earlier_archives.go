@@ -8,9 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -20,9 +17,7 @@ import (
 
 const (
 	// archivePathsFileName has one line per directory to which this data directory has archived, the current one last.
-	archivePathsFileName = "archive-directories"
-	// exportedPathsFileName lists the earlier directories in the current one, from which a replaced disk learns them.
-	exportedPathsFileName  = "earlier-directories"
+	archivePathsFileName   = "archive-directories"
 	archiveRecordFileName  = "archive-ranges.json"
 	maxEarlierArchiveCount = 16
 )
@@ -35,7 +30,7 @@ type archiveRecord struct {
 	MissingPaths []string          `json:"missing_paths"`
 	// Lineage is that of the listing. A missing directory may be the only proof of its oldest histories.
 	Lineage changestream.Lineage `json:"lineage"`
-	// ExportedPaths is the last known content of exportedPathsFileName.
+	// ExportedPaths is the last known content of storage.EarlierPathsFileName.
 	ExportedPaths []string `json:"exported_paths"`
 }
 
@@ -53,32 +48,6 @@ type earlierArchiveSet struct {
 	storedRecord []byte
 }
 
-// formatPathLine starts with a checksum, so that an operator can remove a line, and damage cannot invent a path.
-func formatPathLine(path string) string { return fmt.Sprintf("%016x %s", xxh3.HashString(path), path) }
-
-// readPathsFile returns the paths of the intact lines, and none if the file does not exist.
-func readPathsFile(fileSystem vfs.FileSystem, name string) (paths []string, isCorrupt bool, err error) {
-	data, err := vfs.ReadFile(fileSystem, name, nil)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, false, nil
-	}
-	lines := strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' || r == '\r' || r == 0 })
-	for _, line := range lines {
-		if _, path, _ := strings.Cut(line, " "); line == formatPathLine(path) {
-			paths = append(paths, path)
-		}
-	}
-	return paths, len(paths) < len(lines) || len(paths) == 0 && bytes.IndexByte(data, 0) == 0, err
-}
-
-func writePathsFile(fileSystem vfs.FileSystem, name string, paths []string) error {
-	var content []byte
-	for _, path := range paths {
-		content = fmt.Appendln(content, formatPathLine(path))
-	}
-	return storage.ReplaceFile(fileSystem, name, content)
-}
-
 // excludePaths returns a copy of paths without those in excluded.
 func excludePaths(paths []string, excluded ...string) []string {
 	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return slices.Contains(excluded, path) })
@@ -91,7 +60,7 @@ func loadEarlierArchives(options *Options) (_ *earlierArchiveSet, err error) {
 		return s, checkRemovedArchive(options)
 	}
 	var isCorrupt bool
-	if s.storedPaths, isCorrupt, err = readPathsFile(options.FileSystem, archivePathsFileName); err != nil {
+	if s.storedPaths, isCorrupt, err = storage.ReadPathsFile(options.FileSystem, archivePathsFileName); err != nil {
 		return nil, err
 	}
 	s.setPaths(s.storedPaths)
@@ -113,7 +82,7 @@ func checkRemovedArchive(options *Options) error {
 	if !log.KeepsUnarchivedOps() || log.GetOldestOp() == 1 {
 		return nil
 	}
-	paths, _, err := readPathsFile(options.FileSystem, archivePathsFileName)
+	paths, _, err := storage.ReadPathsFile(options.FileSystem, archivePathsFileName)
 	if err != nil || len(paths) == 0 {
 		return err
 	}
@@ -138,7 +107,7 @@ func (s *earlierArchiveSet) setPaths(paths []string) {
 
 // importPaths adds the directories that an earlier disk of this replica has exported.
 func (s *earlierArchiveSet) importPaths() error {
-	exported, _, err := readPathsFile(s.options.Archive, exportedPathsFileName)
+	exported, _, err := storage.ReadPathsFile(s.options.Archive, storage.EarlierPathsFileName)
 	if err != nil {
 		return err
 	}
@@ -202,7 +171,7 @@ func (s *earlierArchiveSet) storePaths() error {
 	if slices.Equal(paths, s.storedPaths) {
 		return nil
 	}
-	err := writePathsFile(s.options.FileSystem, archivePathsFileName, paths)
+	err := storage.WritePathsFile(s.options.FileSystem, archivePathsFileName, paths)
 	if err == nil {
 		s.storedPaths = paths
 	}
@@ -215,7 +184,8 @@ func (s *earlierArchiveSet) storeFiles() (exportErr error) {
 		return err
 	}
 	if paths := excludePaths(s.paths, s.record.MissingPaths...); !slices.Equal(paths, s.record.ExportedPaths) {
-		if exportErr = writePathsFile(s.options.Archive, exportedPathsFileName, paths); exportErr == nil {
+		exportErr = storage.WritePathsFile(s.options.Archive, storage.EarlierPathsFileName, paths)
+		if exportErr == nil {
 			s.record.ExportedPaths = paths
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -141,6 +143,20 @@ func TestCorruptListOfArchivesIsRecoveredFromItsCopy(t *testing.T) {
 				t.Fatalf("the earlier paths are %q, expected %q", paths, earlierPath)
 			}
 			f.requireStream(1)
+		}
+	}
+}
+
+func TestStartMarkerOfARestoreIsNoPrune(t *testing.T) {
+	lineage := changestream.Lineage{{ID: wire.HistoryID{2}, LastOp: 89}, {ID: wire.HistoryID{1}, LastOp: 49}}
+	for startOps, expectedOp := range map[[3]uint64]uint64{
+		{90, 50, 0}: 0, {0, 0, 0}: 0, {95, 50, 0}: 95, {90, 60, 20}: 60, {90, 50, 20}: 20, {90, 99, 0}: 89,
+	} {
+		listing := archiveListing{startOp: startOps[0], startOps: map[wire.HistoryID]uint64{
+			{2}: startOps[1], {1}: startOps[2],
+		}}
+		if op := listing.findPrunedOp(lineage); op != expectedOp {
+			t.Errorf("the pruned op is %d for the start markers %v, expected %d", op, startOps, expectedOp)
 		}
 	}
 }

@@ -148,7 +148,7 @@ Without --index it creates every replica's directory on this machine.`,
 	return command
 }
 
-func newVerifyCommand() *cobra.Command {
+func (p *Program) newVerifyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify PATH...",
 		Short: "Check a backup, a stopped replica's data directory or an archive",
@@ -173,7 +173,7 @@ The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
 				}
 				reports = append(reports, report)
 			}
-			backup.CheckContinuity(reports)
+			backup.CheckContinuity(reports, p.Applications...)
 			for _, report := range reports {
 				verdict := "intact"
 				if len(report.Problems) > 0 {

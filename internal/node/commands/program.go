@@ -67,9 +67,9 @@ func (p *Program) NewRootCommand(furtherCommands ...*cobra.Command) *cobra.Comma
 		addGroup(GroupUse, "Use a cluster:", furtherCommands...)
 	}
 	addGroup(GroupOperate, "Operate a cluster:",
-		p.newStatusCommand(), p.newBackupCommand(), p.newRestoreCommand(), newVerifyCommand(), newPruneArchiveCommand(),
-		newCredentialsCommand(), newTransferPrimaryCommand(), newRecoverCommand(), newCorrectTimeCommand(),
-		newVersionCommand())
+		p.newStatusCommand(), p.newBackupCommand(), p.newRestoreCommand(), p.newVerifyCommand(),
+		newPruneArchiveCommand(), newCredentialsCommand(), newTransferPrimaryCommand(), newRecoverCommand(),
+		newCorrectTimeCommand(), newVersionCommand())
 	return root
 }
 

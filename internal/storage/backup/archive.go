@@ -27,13 +27,16 @@ type ArchiveFile struct {
 func compareFirstOps(a, b ArchiveFile) int { return cmp.Compare(a.FirstOp, b.FirstOp) }
 
 func listHistoriesOnce(directories []string) ([]*ArchivedHistory, error) {
-	lister := archiveLister{isVisited: map[string]bool{}, originMarkerNames: map[string]bool{}}
+	lister := archiveLister{
+		isVisited: map[string]bool{}, hasFiles: map[string]bool{}, originMarkerNames: map[string]bool{},
+	}
 	for _, directory := range directories {
 		if err := lister.addDirectory(directory); err != nil {
 			return nil, fmt.Errorf("archive: %w", err)
 		}
 	}
 	for _, history := range lister.histories {
+		history.listedPaths = lister.hasFiles
 		slices.SortStableFunc(history.Files, compareFirstOps)
 		slices.SortStableFunc(history.checkpoints, func(a, b archivedBase) int { return cmp.Compare(a.Op, b.Op) })
 	}
@@ -42,9 +45,9 @@ func listHistoriesOnce(directories []string) ([]*ArchivedHistory, error) {
 
 type archiveLister struct {
 	histories []*ArchivedHistory
-	// isVisited holds absolute paths without symbolic links.
-	isVisited         map[string]bool
-	originMarkerNames map[string]bool
+	// isVisited and hasFiles hold results of resolvePath.
+	isVisited, hasFiles map[string]bool
+	originMarkerNames   map[string]bool
 }
 
 // addHistory returns the history of a file in directory.
@@ -85,11 +88,17 @@ func (l *archiveLister) addAuxiliaryFile(name string, directory vfs.FileSystem) 
 	}
 }
 
-func (l *archiveLister) addDirectory(path string) error {
-	resolvedPath, err := filepath.Abs(path)
-	if err == nil {
-		resolvedPath, err = filepath.EvalSymlinks(resolvedPath)
+// resolvePath returns an absolute path without symbolic links.
+func resolvePath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
 	}
+	return filepath.EvalSymlinks(path)
+}
+
+func (l *archiveLister) addDirectory(path string) error {
+	resolvedPath, err := resolvePath(path)
 	if err != nil || l.isVisited[resolvedPath] {
 		return err
 	}
@@ -117,6 +126,7 @@ func (l *archiveLister) addDirectory(path string) error {
 			}
 		}
 	}
+	l.hasFiles[resolvedPath] = len(fileNames) > 0
 	return l.addFiles(path, fileNames)
 }
 

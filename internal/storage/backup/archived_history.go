@@ -33,6 +33,8 @@ type ArchivedHistory struct {
 	markedEnds   []storage.ArchiveEnd
 	markerErrors []error
 	directories  []vfs.FileSystem
+	// listedPaths is archiveLister.hasFiles.
+	listedPaths map[string]bool
 	// missingHistoryErr names the other histories in the listing that have archived ops, but no archive file.
 	missingHistoryErr error
 	// listedHistories is the result of ListHistories that includes this one.

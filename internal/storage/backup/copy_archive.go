@@ -41,6 +41,10 @@ func (o *RestoreOptions) copyEarlierHistories(
 	if o.Cluster.ArchiveDirectory == "" || len(lineage) == 0 {
 		return nil
 	}
+	histories, err := addEarlierDirectories(lineage, histories)
+	if err != nil {
+		return err
+	}
 	copier := archiveCopier{
 		targetDirectory: o.Cluster.GetArchiveDirectory(o.ReplicaIndexes[0]), isPresent: map[string]bool{},
 	}
@@ -50,20 +54,28 @@ func (o *RestoreOptions) copyEarlierHistories(
 			copier.isPresent[entry.Name()] = true
 		}
 	}
-	var historyIDs []wire.HistoryID
-	for _, history := range histories {
-		historyIDs = append(historyIDs, history.ID)
-	}
 	for _, earlier := range lineage {
-		for _, id := range append(storage.FindPredecessors(earlier.ID, historyIDs), earlier.ID) {
-			if history := findHistory(histories, id); history != nil {
-				if err := copier.copyHistory(ctx, history); err != nil {
-					return err
-				}
+		for _, history := range findHistoryWithPredecessors(histories, earlier.ID) {
+			if err := copier.copyHistory(ctx, history); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// findHistoryWithPredecessors omits those that are not among histories. The history id is the last.
+func findHistoryWithPredecessors(histories []*ArchivedHistory, id wire.HistoryID) (found []*ArchivedHistory) {
+	var historyIDs []wire.HistoryID
+	for _, history := range histories {
+		historyIDs = append(historyIDs, history.ID)
+	}
+	for _, id := range append(storage.FindPredecessors(id, historyIDs), id) {
+		if history := findHistory(histories, id); history != nil {
+			found = append(found, history)
+		}
+	}
+	return found
 }
 
 func (c archiveCopier) copyHistory(ctx context.Context, history *ArchivedHistory) (err error) {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -100,7 +102,8 @@ func (h *ArchivedHistory) verifyBases(report *Report) {
 
 // CheckContinuity adds a problem to the report of each backup that the archives among reports, if any, do not
 // continue to the end of the latest history. An archive alone cannot show that its oldest files are missing.
-func CheckContinuity(reports []*Report) {
+// The backup of one of applications with KeepsDataInLog also needs the earlier archive directories.
+func CheckContinuity(reports []*Report, applications ...*packlog.Application) {
 	var directories []string
 	for _, report := range reports {
 		if report.isArchive {
@@ -109,8 +112,16 @@ func CheckContinuity(reports []*Report) {
 	}
 	histories, err := ListHistories(directories)
 	for _, report := range reports {
-		if report.backup != nil && len(directories) > 0 {
-			report.addProblems(cmp.Or(err, checkBackupIsContinued(report.backup.Header, histories)))
+		if report.backup == nil || len(directories) == 0 {
+			continue
+		}
+		header := report.backup.Header
+		report.addProblems(cmp.Or(err, checkBackupIsContinued(header, histories)))
+		keepsDataInLog := slices.ContainsFunc(applications, func(application *packlog.Application) bool {
+			return application.Name == header.Application.String() && application.KeepsDataInLog
+		})
+		if history := findHistory(histories, header.HistoryID); history != nil && keepsDataInLog {
+			report.addProblems(checkEarlierDirectories(history.deriveLineage(), histories))
 		}
 	}
 }

@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+// After a change of archive_directory, the oldest events of a log are in the directories that the later archive names.
+
+// lacksUnprunedOps reports whether histories lack an op of lineage that no prune has deleted.
+func lacksUnprunedOps(lineage changestream.Lineage, histories []*ArchivedHistory) bool {
+	for index, earlier := range lineage {
+		var files []ArchiveFile
+		restoreOp, startOp := lineage[index+1:].GetLastRestoreOp(), uint64(0)
+		for _, history := range findHistoryWithPredecessors(histories, earlier.ID) {
+			files, startOp = append(files, history.Files...), max(startOp, history.startOp)
+		}
+		firstOp, found := max(restoreOp, startOp)+1, findRange(files, earlier.LastOp)
+		if firstOp <= earlier.LastOp && (found.LastOp == 0 || found.FirstOp > firstOp) {
+			return true
+		}
+		if startOp > restoreOp { // A prune also ends the changes of the older histories.
+			break
+		}
+	}
+	return false
+}
+
+// findUnlistedPaths returns the earlier directories that histories name but do not include, unless they have all ops.
+func findUnlistedPaths(lineage changestream.Lineage, histories []*ArchivedHistory) (unlisted []string, err error) {
+	if !lacksUnprunedOps(lineage, histories) {
+		return nil, nil
+	}
+	for _, history := range histories {
+		for _, directory := range history.directories {
+			paths, isCorrupt, readErr := storage.ReadPathsFile(directory, storage.EarlierPathsFileName)
+			if readErr == nil && isCorrupt {
+				readErr = fmt.Errorf("%s in %s is %w", storage.EarlierPathsFileName, directory, storage.ErrCorrupt)
+			}
+			if err == nil {
+				err = readErr
+			}
+			for _, path := range paths {
+				if resolvedPath, _ := resolvePath(path); !history.listedPaths[resolvedPath] {
+					unlisted = append(unlisted, path)
+				}
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(unlisted))), err
+}
+
+// checkEarlierDirectories fails if histories lack ops of lineage that an earlier directory may have.
+func checkEarlierDirectories(lineage changestream.Lineage, histories []*ArchivedHistory) error {
+	paths, err := findUnlistedPaths(lineage, histories)
+	if len(paths) > 0 {
+		err = errors.Join(err, fmt.Errorf("the earlier archive directories %q are missing, empty or not given", paths))
+	}
+	if err != nil {
+		return fmt.Errorf("the archive lacks events: %w; add the earlier archive or, to give up those events, delete "+
+			"each file %s of the archive", err, storage.EarlierPathsFileName)
+	}
+	return nil
+}
+
+// addEarlierDirectories repeats the listing of histories with the earlier directories, if lineage needs them.
+func addEarlierDirectories(lineage changestream.Lineage, histories []*ArchivedHistory) ([]*ArchivedHistory, error) {
+	var addedPaths []string
+	for {
+		paths, _ := findUnlistedPaths(lineage, histories) // checkEarlierDirectories reports the errors.
+		paths = slices.DeleteFunc(paths, func(path string) bool {
+			entries, _ := os.ReadDir(path)
+			return len(entries) == 0 || slices.Contains(addedPaths, path)
+		})
+		if len(paths) == 0 {
+			return histories, checkEarlierDirectories(lineage, histories)
+		}
+		addedPaths = append(addedPaths, paths...)
+		var err error
+		directories := slices.Sorted(maps.Keys(histories[0].listedPaths))
+		if histories, err = ListHistories(append(directories, paths...)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// deriveLineage returns the lineage of a restore of h, as far as the archive shows it. The last entry has no ID if the
+// archive lacks the history from which the oldest one was restored.
+func (h *ArchivedHistory) deriveLineage() changestream.Lineage {
+	lineage := changestream.Lineage{{ID: h.ID, LastOp: h.getLastOp()}}
+	for {
+		oldest := slices.MinFunc(findHistoryWithPredecessors(h.listedHistories, h.ID), func(a, b *ArchivedHistory) int {
+			return compareFirstOps(a.Files[0], b.Files[0])
+		})
+		first, _ := oldest.readHeader(oldest.Files[0].FirstOp)
+		if h = oldest.findParent(); h != nil && first.Op-2 < lineage[len(lineage)-1].LastOp {
+			lineage = append(lineage, changestream.EarlierHistory{ID: h.ID, LastOp: first.Op - 2})
+			continue
+		}
+		if first.Op > 2 && oldest.hasOrigin(first.Parent) {
+			lineage = append(lineage, changestream.EarlierHistory{LastOp: first.Op - 2})
+		}
+		return lineage
+	}
+}

@@ -1,0 +1,69 @@
+package operations_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// deployMovedEventLog returns a restored cluster that archives to second. Its event "earlier" is only in first.
+func deployMovedEventLog(t *testing.T) (d *deployment, first, second string) {
+	first, second = filepath.Join(t.TempDir(), "archive"), t.TempDir()
+	backupPath := filepath.Join(t.TempDir(), "events.packlog")
+	d = deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+first)
+	d.appendTextEvent("earlier")
+	d.runCommand(0, "backup", backupPath)
+	d.terminateEveryNode()
+	d = startRestoredEventLog(t, first, backupPath)
+	d.terminateEveryNode()
+	d.startWithArchiveDirectory(second)
+	d.appendTextEvent("later")
+	for _, id := range d.cluster.GetNodeIDs() {
+		waitUntil(t, func() error {
+			_, err := os.Stat(filepath.Join(second, id.String(), storage.EarlierPathsFileName))
+			return err
+		})
+	}
+	return d, first, second
+}
+
+func TestRestoredEventLogReportsAMissingEarlierArchive(t *testing.T) {
+	t.Parallel()
+	d, first, _ := deployMovedEventLog(t)
+	expectedLines := d.runCommand(0, "tail")
+	requireText(t, expectedLines, "earlier")
+	d.terminateEveryNode()
+	require.NoError(t, os.Rename(first, first+"-unmounted"))
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	d.waitForStatusText(2, "archive-directories")
+	d.runCommand(1, "tail", "--timeout", "2s")
+	require.NoError(t, os.Rename(first+"-unmounted", first))
+	requireSameOutput(t, d.runCommand(0, "tail"), expectedLines)
+}
+
+func TestRestoreNeedsTheEventsOfAnEarlierArchive(t *testing.T) {
+	t.Parallel()
+	d, first, second := deployMovedEventLog(t)
+	backupPath, expectedLines := filepath.Join(t.TempDir(), "events.packlog"), d.runCommand(0, "tail")
+	d.runCommand(0, "backup", backupPath)
+	d.terminateEveryNode()
+	third := filepath.Join(filepath.Dir(backupPath), "archive")
+	restored := startRestoredEventLog(t, third, backupPath, "--archive", second)
+	requireText(t, d.runCommand(exitCodeCorrupt, "verify", backupPath, second), first)
+
+	require.NoError(t, os.Rename(first, first+"-unmounted"))
+	requireSameOutput(t, restored.runCommand(0, "tail"), expectedLines)
+	restored.terminateEveryNode()
+	d.runCommand(0, "verify", backupPath, second, first+"-unmounted")
+	refused := initializeCluster(t, 3, 0, eventLogFlag, "archive_directory="+second)
+	requireText(t, refused.runCommand(1, "restore", backupPath), first)
+	for _, id := range d.cluster.GetNodeIDs() {
+		require.NoError(t, os.Remove(filepath.Join(second, id.String(), storage.EarlierPathsFileName)))
+	}
+	refused.runCommand(0, "restore", backupPath)
+}
