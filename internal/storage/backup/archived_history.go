@@ -37,6 +37,8 @@ type ArchivedHistory struct {
 	listedPaths map[string]bool
 	// missingHistoryErr names the other histories in the listing that have archived ops, but no archive file.
 	missingHistoryErr error
+	// markedHistoryIDs are those with a storage.ContinuationMarker in the listing, but no archive file.
+	markedHistoryIDs []wire.HistoryID
 	// listedHistories is the result of ListHistories that includes this one.
 	listedHistories []*ArchivedHistory
 }
@@ -66,10 +68,17 @@ func repeatListing(list func() ([]*ArchivedHistory, error)) (histories []*Archiv
 		}
 	}
 	missingHistoryErr := checkEachHistoryHasFiles(histories)
+	var markedHistoryIDs []wire.HistoryID
+	for _, history := range histories {
+		if len(history.Files) == 0 && history.continuedOp > 0 {
+			markedHistoryIDs = append(markedHistoryIDs, history.ID)
+		}
+	}
 	histories = slices.DeleteFunc(histories, func(history *ArchivedHistory) bool { return len(history.Files) == 0 })
 	slices.SortStableFunc(histories, func(a, b *ArchivedHistory) int { return compareFirstOps(a.Files[0], b.Files[0]) })
 	for _, history := range histories {
 		history.missingHistoryErr, history.listedHistories = missingHistoryErr, histories
+		history.markedHistoryIDs = markedHistoryIDs
 	}
 	return histories, nil
 }

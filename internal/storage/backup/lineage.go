@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
 )
 
 // computeOriginChecksums returns those of the ops with which a history that is restored to head can begin.
@@ -56,13 +57,25 @@ func (h *ArchivedHistory) checkIsLatest(
 ) (err error) {
 	for _, other := range histories {
 		if other == h {
-			err = errors.Join(err, h.missingHistoryErr)
+			err = errors.Join(err, h.missingHistoryErr, h.checkMarkedHistories())
 		}
 		if other == h || !other.mayReplace(h, backupOp) {
 			continue
 		}
 		if first, _ := other.readHeader(other.Files[0].FirstOp); !stopPoint.isExcluded(first) {
 			err = errors.Join(err, fmt.Errorf("history %s is followed by %s", h.ID, other.describeForRestore()))
+		}
+	}
+	return err
+}
+
+// checkMarkedHistories fails if a history that may follow h has left a listed directory without archiving an op there.
+func (h *ArchivedHistory) checkMarkedHistories() (err error) {
+	predecessorIDs := storage.FindPredecessors(h.ID, h.markedHistoryIDs)
+	for _, id := range h.markedHistoryIDs {
+		if !slices.Contains(predecessorIDs, id) {
+			err = errors.Join(err, fmt.Errorf("history %s has committed ops in another archive directory, or without "+
+				"an archive; add that directory or, if history %s served last, pass it as --history", id, h.ID))
 		}
 	}
 	return err
