@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
@@ -107,8 +108,8 @@ func (r *Replica) connectComponents() {
 		coreContext: core, protocol: protocol, comparison: &r.comparison, hasDigest: r.Executor.HasResultsDigest(),
 		changeRecorder: r.ChangeRecorder, recordResults: r.RecordResults, observeResults: r.ObserveResults,
 		recorded: r.EarlierResults, replayCheckOp: r.execution.minCheckpointOp, checkpoints: &r.checkpoints,
-		sendResult: func(result executor.ResultPack) {
-			r.builder.finishPack(result.ID)
+		sendResult: func(result executor.ResultPack, readyTime time.Duration) {
+			r.builder.finishPack(result.ID, readyTime)
 			r.forwarder.sendResult(result.ID.Gateway, result.Bytes, 0)
 		},
 	}

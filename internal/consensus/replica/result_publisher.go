@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
@@ -18,6 +19,8 @@ type prepareResults struct {
 	packs      []executor.ResultPack
 	// buffer is executionOutcome.resultBuffer.
 	buffer []byte
+	// readyTime is when the prepare was both committed and executed.
+	readyTime time.Duration
 }
 
 // resultPublisher withholds the results and the changes of committed prepares until resultAgreement covers them.
@@ -33,8 +36,8 @@ type resultPublisher struct {
 	changeRecorder ChangeRecorder
 	recordResults  func(executor.ResultsRecord)
 	observeResults func(op uint64)
-	// sendResult takes each result pack, and does not keep its bytes.
-	sendResult func(executor.ResultPack)
+	// sendResult takes each result pack and its readyTime, and does not keep its bytes.
+	sendResult func(executor.ResultPack, time.Duration)
 	// recorded is the last argument of recordResults, and at first Config.EarlierResults.
 	recorded executor.ResultsRecord
 	// replayCheckOp is executionPipeline.minCheckpointOp. Before it, all replicas may agree on a changed rule.
@@ -78,7 +81,8 @@ func (p *resultPublisher) addOutcome(outcome *executionOutcome) {
 	}
 	// The gateways resend the packs of earlier views, so a long replay need not accumulate their results.
 	if len(outcome.results) > 0 && (header.Op <= p.getAgreedOp() || header.View == p.protocol.GetView()) {
-		p.withheld.Push(prepareResults{header.Op, header.Offset, outcome.results, outcome.resultBuffer})
+		p.withheld.Push(
+			prepareResults{header.Op, header.Offset, outcome.results, outcome.resultBuffer, p.getMonotonicTime()})
 	} else {
 		p.buffers.Release(outcome.resultBuffer)
 	}
@@ -111,7 +115,7 @@ func (p *resultPublisher) publishAgreed() {
 	for p.withheld.GetLength() > 0 && p.withheld.GetItems()[0].op <= p.getAgreedOp() {
 		results := p.withheld.Pop()
 		for _, pack := range results.packs {
-			p.sendResult(pack)
+			p.sendResult(pack, results.readyTime)
 		}
 		p.buffers.Release(results.buffer)
 		if p.observeResults != nil {

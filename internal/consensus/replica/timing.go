@@ -38,18 +38,19 @@ func (b *prepareBuilder) newUnansweredPack() unansweredPack {
 }
 
 // finishPack removes a pack whose result is about to be sent. It reports the timing if this primary prepared it.
-func (b *prepareBuilder) finishPack(id multibatch.PackID) {
+// The wait for the backups' results, after readyTime, counts as Sync: a gateway takes Execution for a backlog.
+func (b *prepareBuilder) finishPack(id multibatch.PackID, readyTime time.Duration) {
 	pack := b.queue.unanswered[id]
 	delete(b.queue.unanswered, id)
 	if b.timingReporter == nil || pack.prepare == nil {
 		return
 	}
 	now := b.getMonotonicTime()
-	commitTime := cmp.Or(pack.prepare.commitTime, now)
+	executionDelay := max(readyTime-cmp.Or(pack.prepare.commitTime, now), 0)
 	b.timingReporter.SendTiming(id.Gateway, wire.PackTiming{
 		PrepareWait: pack.prepare.creationTime - pack.arrivalTime,
-		Sync:        commitTime - pack.prepare.creationTime,
-		Execution:   now - commitTime,
+		Sync:        now - pack.prepare.creationTime - executionDelay,
+		Execution:   executionDelay,
 		CPUWait:     b.timingReporter.GetCPUWait() - pack.cpuWaitAtArrival,
 	})
 }
