@@ -75,8 +75,8 @@ func TestFullTableIsRelievedByADeletionOrARaise(t *testing.T) {
 	restored.runCommand(0, "import", manifestPath, "--show", "3")
 }
 
+// It is not parallel, because the default inventory is sized for all cores of the machine.
 func TestBenchmarkDeletesOnlyItsOwnShows(t *testing.T) {
-	t.Parallel()
 	d := deployCluster(t, 3, 0)
 	d.runCommand(0, "inventory", "create-show", "--show", "1")
 	output, exitCode := runPacklog(t, d.directory,

@@ -20,6 +20,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/testsupport/priority"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -190,7 +191,7 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 		}
 	}
 	if needsPriority {
-		if restorePriority, err := raisePriority(); err != nil {
+		if restorePriority, err := priority.RaisePriority(); err != nil {
 			log.Printf("other load on this machine can cause a view change: %v", err)
 		} else {
 			defer restorePriority()

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/internal/node/metrics"
+	"github.com/palomar-seats/packlog/internal/testsupport/priority"
 	"github.com/palomar-seats/packlog/ticketing"
 	"github.com/palomar-seats/packlog/tools/bench/measure"
 	"github.com/palomar-seats/packlog/tools/bench/report"
@@ -117,6 +118,12 @@ func TestSlowNodesLeaveACorrectHistory(t *testing.T) {
 // The fault precedes the load and affects every node that could answer, so it bounds every latency from below.
 func TestDelaysReachTheClients(t *testing.T) {
 	const delayMs = 30
+	// The requests of a starved cluster count under cpu_wait instead of sync.
+	if restorePriority, err := priority.RaisePriority(); err != nil {
+		t.Logf("other load on this machine can fail this test: %v", err)
+	} else {
+		t.Cleanup(restorePriority)
+	}
 	for _, action := range []workload.Action{workload.ActionDelay, workload.ActionSlowDisk} {
 		t.Run(string(action), func(t *testing.T) {
 			t.Parallel()

@@ -1,4 +1,5 @@
-package main
+// Package priority keeps other processes from starving a test whose assertion needs CPU time.
+package priority
 
 import (
 	"errors"
@@ -15,9 +16,9 @@ const (
 	priorityOffset = 20
 )
 
-// raisePriority gives this process, and those that it starts afterwards, the highest scheduling priority. It needs
+// RaisePriority gives this process, and those that it starts afterwards, the highest scheduling priority. It needs
 // CAP_SYS_NICE. restorePriority applies only to this process.
-func raisePriority() (restorePriority func(), err error) {
+func RaisePriority() (restorePriority func(), err error) {
 	priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
 	if err != nil {
 		return nil, fmt.Errorf("get the scheduling priority: %w", err)
