@@ -34,7 +34,7 @@ func TestWaitForTheResultsOfBackupsIsNoExecutionDelay(t *testing.T) {
 	builder.queue.unanswered = map[multibatch.PackID]unansweredPack{
 		{}: {prepare: &prepareTimes{creationTime: ms, commitTime: 61 * ms}},
 	}
-	p.sendResult = func(result executor.ResultPack, readyTime time.Duration) { builder.finishPack(result.ID, readyTime) }
+	p.sendResult = func(pack executor.ResultPack, readyTime time.Duration) { builder.finishPack(pack.ID, readyTime) }
 
 	recorder.now = 63 * ms
 	p.addOutcome(&executionOutcome{
