@@ -21,7 +21,7 @@ Entries of 40 bytes exceeded the bound of `TestRetentionBoundsTheDiskAndKeepsUnr
 
 **Cause.** No trust marked the view at which the logs diverged, so the peers evicted its entry, and no conflict counted as agreement.
 
-**Fix.** Each entry records which replicas have committed in its view, and the three entries at each replica's last known commit are never evicted.
+**Fix.** Each entry records which replicas have committed in its view, and the four entries at each replica's last known commit are never evicted.
 A rollback can make that knowledge wrong. So a replica also takes no state transfer if a peer's full list does not cover its commit. It repairs its
 log if it can, which compares the prepares, and otherwise waits for the operator.
 

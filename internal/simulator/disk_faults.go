@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
@@ -75,6 +76,18 @@ func (s *simulation) eraseDisk(node *replicaNode) {
 	if s.reserveDiskFault(node) {
 		s.counters[CounterEmptyDisk]++
 		s.replaceDisk(node, s.newFileSystem())
+	}
+}
+
+// eraseUnverifiableDisks is an operator who follows the runbook for a log that is too old to compare. An intact disk
+// must rejoin without that.
+func (s *simulation) eraseUnverifiableDisks() {
+	for _, node := range s.replicas {
+		if node.core != nil && node.disk.isFaulty() &&
+			strings.Contains(node.core.GetStatus().WaitingReason, "too old to compare") {
+			s.eraseDisk(node)
+			node.start()
+		}
 	}
 }
 

@@ -299,6 +299,7 @@ func (s *simulation) waitForConvergence() {
 		if s.now >= nextRequestTime {
 			nextRequestTime = s.now + 10*pollInterval
 			s.requestCheckpoint()
+			s.eraseUnverifiableDisks()
 		}
 		first := s.replicas[0]
 		return first.disk.checkpointOp > startOp && !slices.ContainsFunc(s.replicas, func(node *replicaNode) bool {

@@ -57,8 +57,9 @@ func (r *Replica) selectEvictedViewStart(starts []wire.ViewStart) int {
 		for last >= 0 && starts[last].CommittedMask&(1<<replica) == 0 {
 			last--
 		}
-		// A replica needs the starts of its commit view and of the next, and CommittedMask can lag by one view.
-		for index := max(last, 0); index < min(last+3, len(starts)); index++ {
+		// A replica needs the starts of its commit view and of the next. CommittedMask can lag by one view, or lead
+		// by one if the replica has committed a view start that it has not synced.
+		for index := max(last-1, 0); index < min(last+3, len(starts)); index++ {
 			isNeeded[index] = true
 		}
 	}
@@ -92,8 +93,7 @@ func (r *Replica) recordViewStarts() {
 			continue
 		}
 		start := wire.ViewStart{
-			View: header.View, Op: op, ParentView: parent.View,
-			ChecksumPrefix: binary.LittleEndian.Uint32(header.Checksum[:]),
+			View: header.View, Op: op, ParentView: parent.View, ChecksumPrefix: getChecksumPrefix(header),
 		}
 		if view := r.recovery.verifiedView; r.recovery.isVerifiedByTrust && parent.View <= view && view < header.View {
 			start.TrustedMask = 1 << r.Index
@@ -107,6 +107,10 @@ func (r *Replica) recordViewStarts() {
 	if r.tick%viewStartSyncTicks == 0 {
 		r.updateCommittedMasks()
 	}
+}
+
+func getChecksumPrefix(header *wire.PrepareHeader) uint32 {
+	return binary.LittleEndian.Uint32(header.Checksum[:])
 }
 
 // excludesPrepare reports whether no log can have both start and a prepare of view at op.
@@ -160,6 +164,16 @@ func containsViewEnd(starts []wire.ViewStart, view uint64) bool {
 	return next < len(starts) && starts[next].ParentView <= view
 }
 
+// hasUncommittedViewStart reports whether the prepare of start is in the log, and a descendant of the commit.
+// A restart takes the commit from the headers, so it can be any number of views before the one in CommittedMask.
+func (r *Replica) hasUncommittedViewStart(start wire.ViewStart) bool {
+	if start.Op <= r.commit || start.Op > r.log.getHead().Op {
+		return false
+	}
+	header := r.log.getHeader(start.Op)
+	return header.View == start.View && getChecksumPrefix(header) == start.ChecksumPrefix
+}
+
 // recordViewStartCoverage takes a heartbeat in which detectDivergence has found no conflict.
 func (r *Replica) recordViewStartCoverage(message *wire.PeerMessage) {
 	view := r.GetCommittedHeader().View
@@ -169,7 +183,8 @@ func (r *Replica) recordViewStartCoverage(message *wire.PeerMessage) {
 	starts := slices.Collect(message.IterateViewStarts)
 	_, hasOwnStart := searchViewStarts(r.getCommittedViewStarts(), view)
 	_, hasPeerStart := searchViewStarts(starts, view)
-	if containsViewEnd(starts, view) && (hasPeerStart || !hasOwnStart) {
+	if containsViewEnd(starts, view) && (hasPeerStart || !hasOwnStart) ||
+		slices.ContainsFunc(starts, r.hasUncommittedViewStart) {
 		r.repair.transfers.isCommitVerified = true
 	} else if len(starts) == wire.MaxViewStartCount {
 		r.repair.transfers.isViewStartEvicted = true

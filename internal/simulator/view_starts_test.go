@@ -1,0 +1,96 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+)
+
+func newViewStartParameters() parameters {
+	p := newScriptedParameters(3, 1)
+	p.storage = storage.Options{SegmentSize: 1 << 10}
+	return p
+}
+
+// changeView restarts the primary, and returns once a later view has a primary.
+func (s *simulation) changeView() {
+	previous := s.findPrimary()
+	view := previous.role.View
+	previous.stop(stopKill)
+	previous.start()
+	s.waitUntil("a later view has a primary", func() bool {
+		primary := s.findPrimary()
+		return primary != nil && primary.role.View > view
+	})
+}
+
+// evictViewStarts makes the running replicas recycle their logs, and evict every view start that they do not reserve.
+func (s *simulation) evictViewStarts() {
+	for range wire.MaxViewStartCount + 5 {
+		s.changeView()
+		s.waitForProgress()
+		s.requestCheckpoint()
+	}
+}
+
+// A restart takes the commit from the synced headers, so it can precede the commit that the peers have recorded.
+func TestReplicaWithAnIntactDiskRejoinsAfterManyViews(t *testing.T) {
+	for name, prepareStop := range map[string]func(s *simulation) *replicaNode{
+		"commit after the last header": func(s *simulation) *replicaNode {
+			s.changeView()
+			return s.getBackup(s.findPrimary(), 1)
+		},
+		"view start committed before its sync": func(s *simulation) *replicaNode {
+			node := s.getBackup(s.findPrimary(), 2)
+			node.workerTimes[replica.WorkerLog] = s.now + time.Hour
+			s.changeView()
+			return node
+		},
+		"several views without a commit": func(s *simulation) *replicaNode {
+			s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+				return 0, message.Type == wire.PeerPrepareOK
+			}}
+			for range 4 {
+				s.changeView()
+			}
+			s.network.filters = nil
+			return s.getBackup(s.findPrimary(), 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScript(t, newViewStartParameters(), func(s *simulation) {
+				absent := prepareStop(s)
+				s.runFor(100 * time.Millisecond)
+				absent.stop(stopPowerLoss)
+				s.evictViewStarts()
+				absent.start()
+				s.waitForConvergence()
+			})
+		})
+	}
+}
+
+// The peers reserve no view starts for an old copy, so it cannot be told from a diverged log.
+func TestOldDiskFromBeforeManyViewsIsKeptUntilTheOperatorErasesIt(t *testing.T) {
+	t.Parallel()
+	runScript(t, newViewStartParameters(), func(s *simulation) {
+		node := s.replicas[0]
+		node.disk.images = append(node.disk.images, node.disk.Clone())
+		s.evictViewStarts()
+		s.restoreOldDisk(node)
+		node.start()
+		expectedOp := node.core.GetHeadOp()
+		s.runFor(5 * time.Second)
+		if headOp := node.core.GetHeadOp(); headOp != expectedOp {
+			failf("the head of %s is op %d, expected %d", node.name, headOp, expectedOp)
+		}
+		s.waitForConvergence()
+		if count := s.counters[CounterEmptyDisk]; count != 1 {
+			failf("the operator has erased %d disks, expected 1", count)
+		}
+	})
+}

@@ -1,0 +1,20 @@
+# 1520: An intact replica was "too old to compare" after 64 view changes
+
+**Found by** a review of event log seed 1442247, which failed its liveness check. That seed has an old copy of a disk, but
+scripted runs showed the same wait on an intact one: a replica stopped just after a view change, and returned after 64 more.
+
+**Cause.** The peers kept the view starts from the replica's last known commit on ([507](507-losses-outside-the-assumptions.md)).
+A restart takes the commit from the synced headers, which can be one or several views earlier.
+
+**Fix.** A view start that matches an uncommitted prepare of the local log verifies the commit, through the checksum chain. The peers also
+keep the entry before the last known commit, for a view start that was committed but not synced.
+
+**The seed.** An old copy still waits. With the entries evicted, it sees the same messages as a diverged log, and a transfer could destroy the
+only copy of acknowledged ops. A later generation or commit of that replica proves only that it has had another disk. So the simulator's
+operator follows the runbook, for faulty disks only.
+
+**Cost.** One more reserved entry per replica. An intact replica still waits if it committed in two or more views without any peer
+hearing of it, or without syncing them, and then missed about 64.
+
+**Tests.** All three cases of `TestReplicaWithAnIntactDiskRejoinsAfterManyViews` failed before.
+`TestOldDiskFromBeforeManyViewsIsKeptUntilTheOperatorErasesIt` has the case of the seed.
