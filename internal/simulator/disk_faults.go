@@ -49,6 +49,7 @@ func (s *simulation) scheduleDamageDetection(node *replicaNode) {
 
 func (s *simulation) flipBits(node *replicaNode) {
 	if s.reserveDiskFault(node) {
+		s.hasCorruptedDisk = true
 		for range drawOneOf(s.random, 1, 4, 30) {
 			s.tracef("bit flip in %s", node.disk.FlipRandomBit())
 		}
@@ -58,6 +59,7 @@ func (s *simulation) flipBits(node *replicaNode) {
 
 func (s *simulation) misdirectWrite(node *replicaNode) {
 	if s.reserveDiskFault(node) {
+		s.hasCorruptedDisk = true
 		node.disk.MisdirectNextWrite()
 		s.scheduleDamageDetection(node)
 	}
@@ -83,12 +85,15 @@ func (s *simulation) eraseDisk(node *replicaNode) {
 // must rejoin without that.
 func (s *simulation) eraseUnverifiableDisks() {
 	for _, node := range s.replicas {
-		if node.core != nil && node.disk.isFaulty() &&
-			strings.Contains(node.core.GetStatus().WaitingReason, "too old to compare") {
+		if node.disk.isFaulty() && node.hasWaitingReason("too old to compare") {
 			s.eraseDisk(node)
 			node.start()
 		}
 	}
+}
+
+func (n *replicaNode) hasWaitingReason(substring string) bool {
+	return n.core != nil && strings.Contains(n.core.GetStatus().WaitingReason, substring)
 }
 
 // forgetAcknowledgement lets node alone acknowledge a prepare, and then replaces its disk. The node

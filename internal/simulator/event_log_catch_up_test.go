@@ -55,6 +55,25 @@ func TestEventLogWaitsForTheAbsentPeerWithTheIntactRecord(t *testing.T) {
 	}
 }
 
+func TestEventLogMajorityResumesOnceTheOperatorStartsTheAwaitedPeer(t *testing.T) {
+	t.Parallel()
+	p := newRepairParameters()
+	p.replica.Protocol.KeepsDataInLog = true
+	runScript(t, p, func(s *simulation) {
+		primary, lagging, missedOp := s.leavePrimaryAlone(false)
+		primary.corruptRecord(missedOp)
+		s.hasCorruptedDisk = true
+		lagging.start()
+		startTime := s.now
+		s.waitForMajorityProgress([]*replicaNode{primary, lagging})
+		if duration := s.now - startTime; duration < livenessTimeout/2 {
+			failf("the majority has resumed after %v, without the only intact copy of op %d", duration, missedOp)
+		}
+		s.waitForConvergence()
+		s.requireLogCopies(missedOp, len(s.replicas))
+	})
+}
+
 func TestEventLogOutlastsTheDamageReportsOfBothPeers(t *testing.T) {
 	t.Parallel()
 	runScript(t, newEventLogCatchUpParameters(), func(s *simulation) {

@@ -82,6 +82,8 @@ type simulation struct {
 	keyedBatches []multibatch.Batch
 	plan         faultPlan
 	isInjecting  bool
+	// hasCorruptedDisk is set by the first bit flip or misdirected write.
+	hasCorruptedDisk bool
 	// commonClockOffset is an error of all wall clocks.
 	commonClockOffset time.Duration
 
@@ -249,8 +251,24 @@ func (s *simulation) runWithMajorityOnly() {
 		node.isTrustRepeated = true
 		s.trustDisk(node)
 	}
-	s.waitForProgress()
+	s.waitForMajorityProgress(majority)
 	s.stopFaults()
+}
+
+// waitForMajorityProgress is waitForProgress with an operator. A verified disk may still lack old events that a
+// corruption has destroyed, so an event log can wait for the replica with their only copy. The operator then heals the
+// other replicas, after half of livenessTimeout.
+func (s *simulation) waitForMajorityProgress(majority []*replicaNode) {
+	isWaiting := true
+	s.schedule(livenessTimeout/2, func() {
+		isAwaitingCopy := func(node *replicaNode) bool { return node.hasWaitingReason("may have the only intact copy") }
+		if isWaiting && s.hasCorruptedDisk && slices.ContainsFunc(majority, isAwaitingCopy) {
+			s.stopFaults()
+			s.startServers()
+		}
+	})
+	s.waitForProgress()
+	isWaiting = false
 }
 
 // injectLastingFault stops node, or blocks random directions of its links, until stopFaults.
