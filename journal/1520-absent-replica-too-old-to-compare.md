@@ -9,12 +9,17 @@ A restart takes the commit from the synced headers, which can be one or several 
 **Fix.** A view start that matches an uncommitted prepare of the local log verifies the commit, through the checksum chain. The peers also
 keep the entry before the last known commit, for a view start that was committed but not synced.
 
+A model-run test suspected the same wait in a replaced replica: it had repaired ops of evicted views, restarted, and then needed a transfer.
+A disk that was never verified has acknowledged nothing, so it no longer waits.
+
 **The seed.** An old copy still waits. With the entries evicted, it sees the same messages as a diverged log, and a transfer could destroy the
 only copy of acknowledged ops. A later generation or commit of that replica proves only that it has had another disk. So the simulator's
 operator follows the runbook, for faulty disks only.
 
 **Cost.** One more reserved entry per replica. An intact replica still waits if it committed in two or more views without any peer
-hearing of it, or without syncing them, and then missed about 64.
+hearing of it, or without syncing them, and then missed about 64. So does one that missed that many, repairs a part of them,
+restarts or loses all peers, and then needs a transfer.
 
-**Tests.** All three cases of `TestReplicaWithAnIntactDiskRejoinsAfterManyViews` failed before.
+**Tests.** All three cases of `TestReplicaWithAnIntactDiskRejoinsAfterManyViews` failed before, as did
+`TestReplacedReplicaResumesAnInterruptedCatchUpAfterManyViews`.
 `TestOldDiskFromBeforeManyViewsIsKeptUntilTheOperatorErasesIt` has the case of the seed.

@@ -94,3 +94,28 @@ func TestOldDiskFromBeforeManyViewsIsKeptUntilTheOperatorErasesIt(t *testing.T) 
 		}
 	})
 }
+
+// The replica repairs ops of views whose starts the peers have evicted, and they then recycle its next op.
+func TestReplacedReplicaResumesAnInterruptedCatchUpAfterManyViews(t *testing.T) {
+	t.Parallel()
+	p := newViewStartParameters()
+	p.storage.RetentionBytes, p.replica.Protocol.KeepsDataInLog = 256<<10, true
+	p.replica.Protocol.RepairResponseBytes = 1 << 10
+	runScript(t, p, func(s *simulation) {
+		s.evictViewStarts()
+		replaced := s.getBackup(s.findPrimary(), 1)
+		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+			return 0, message.Type == wire.PeerRequestPrepares && message.Commit > 0
+		}}
+		s.eraseDisk(replaced)
+		replaced.start()
+		s.waitUntil("the replica has committed an op", func() bool { return replaced.core.GetStatus().CommitOp > 0 })
+		s.runFor(100 * time.Millisecond)
+		nextOp := replaced.core.GetHeadOp() + 1
+		replaced.stop(stopKill)
+		s.network.filters = nil
+		s.loadUntilRecycled(nextOp)
+		replaced.start()
+		s.waitUntil("the replica has caught up", replaced.isCurrent)
+	})
+}

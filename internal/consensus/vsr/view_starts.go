@@ -192,9 +192,10 @@ func (r *Replica) recordViewStartCoverage(message *wire.PeerMessage) {
 }
 
 // IsCommitUnverifiable reports whether the peers have evicted the view starts that would show a divergence of the
-// committed log. A state transfer must not replace that log, which may have the only copy of acknowledged ops.
+// committed log. A state transfer must not replace that log, which may have the only copy of acknowledged ops. A disk
+// that was never verified has acknowledged none.
 func (r *Replica) IsCommitUnverifiable() bool {
-	return r.repair.transfers.isViewStartEvicted && !r.repair.transfers.isCommitVerified
+	return r.metadata.WasVerified && r.repair.transfers.isViewStartEvicted && !r.repair.transfers.isCommitVerified
 }
 
 // selectViewStarts returns the committed view starts for the next heartbeat to the peer at index: those around its
