@@ -104,6 +104,15 @@ func (c *Cursor) stopReplay() {
 // more are available before the replica makes progress. An error is final; it is storage.ErrNotRetained if
 // the next op is no longer available.
 func (c *Cursor) Read() (blocks []byte, mustWait bool, err error) {
+	blocks, mustWait, err = c.readBlocks()
+	if errors.Is(err, storage.ErrNotRetained) && c.replayer != nil && c.replayer.isNextOpRecycled() {
+		c.stopReplay() // A later base may lead to nextOp. Otherwise the next Read fails.
+		return nil, false, nil
+	}
+	return blocks, mustWait, err
+}
+
+func (c *Cursor) readBlocks() (blocks []byte, mustWait bool, err error) {
 	f := c.feed
 	f.ProlongRecording()
 	completedOp := f.getCompletedOp()

@@ -36,6 +36,8 @@ type replayer struct {
 	feed           *Feed
 	credentialName string
 	state          *replay.State
+	// oldestLogOp is the first op of the log at the selection of the base.
+	oldestLogOp uint64
 	// unapplied holds prepares that follow state.Head.
 	unapplied []*wire.Prepare
 	// inputBytes counts the loaded chunks and the executed prepares.
@@ -48,7 +50,7 @@ func (f *Feed) startReplay(op uint64, credentialName string) (*replayer, error) 
 	if err := f.replaySlots.TryAcquire(credentialName); err != nil {
 		return nil, fmt.Errorf("%w of replays: %w", ErrBusy, err)
 	}
-	r := &replayer{feed: f, credentialName: credentialName}
+	r := &replayer{feed: f, credentialName: credentialName, oldestLogOp: f.options.Source.Storage.Log.GetOldestOp()}
 	err := r.loadLatestBase(f.getLocalCoverage(), op)
 	if err != nil && !errors.Is(err, ErrBusy) && f.options.Archive != nil {
 		if archiveErr := r.loadLatestArchivedBase(op); archiveErr == nil || !isReadFailure(err) {
@@ -65,6 +67,12 @@ func (f *Feed) startReplay(op uint64, credentialName string) (*replayer, error) 
 func (r *replayer) close() {
 	r.state.Close()
 	r.feed.replaySlots.Release(r.credentialName)
+}
+
+// isNextOpRecycled reports whether the log has dropped the op after state.Head since the start of the replay.
+func (r *replayer) isNextOpRecycled() bool {
+	nextOp := r.state.Head.Op + 1
+	return r.oldestLogOp <= nextOp && nextOp < r.feed.options.Source.Storage.Log.GetOldestOp()
 }
 
 func (r *replayer) loadLatestArchivedBase(op uint64) error {
