@@ -14,8 +14,8 @@ directory (`TestCorruptListOfArchivesIsRecoveredFromItsCopy`).
 **Cost.** Two small files. After deleting an earlier directory with its ops, the operator removes its line from
 `archive-directories`.
 
-**Not covered.** A replica that loses both its disk and its current archive, or whose directory was changed under 2c04144, knows
-no earlier one.
+**Not covered.** A replica whose directory was changed under 2c04144 knows no earlier one. Entry 1504 has the loss of both the disk
+and the current archive.
 
 **Tests.** `TestMissingEarlierArchiveFailsTheStreamUntilItReturns` and `TestReplacedDiskLearnsTheEarlierArchiveFromTheCurrentOne`
 failed before. `TestEarlierArchiveMayBeDeletedAfterItsFilesAreMoved` shows that a move is no error.

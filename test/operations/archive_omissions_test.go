@@ -89,13 +89,17 @@ func TestCorruptRecordLeavesNoGapInTheArchive(t *testing.T) {
 	d.runCommand(0, "verify", d.getDataDirectory(id))
 }
 
-// startWithArchiveDirectory replaces the initial archive_directory of a stopped cluster.
-func (d *deployment) startWithArchiveDirectory(archive string) {
+// setArchiveDirectory replaces the initial archive_directory in each cluster file.
+func (d *deployment) setArchiveDirectory(archive string) {
 	content, err := os.ReadFile(d.getConfigPath())
 	require.NoError(d.t, err)
 	content = bytes.Replace(content, []byte(d.cluster.ArchiveDirectory), []byte(archive), 1)
 	require.NoError(d.t, os.WriteFile(d.getConfigPath(), content, 0o600))
 	d.copyFiles(d.cluster.GetNodeIDs()...)
+}
+
+func (d *deployment) startWithArchiveDirectory(archive string) {
+	d.setArchiveDirectory(archive)
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.startNode(id)
 	}

@@ -67,3 +67,43 @@ func TestRestoreNeedsTheEventsOfAnEarlierArchive(t *testing.T) {
 	}
 	refused.runCommand(0, "restore", backupPath)
 }
+
+func TestRestoreAcceptsTheArchiveOfAnEarlierHistoryButNoUnrelatedOne(t *testing.T) {
+	t.Parallel()
+	first, unrelated := t.TempDir(), t.TempDir()
+	deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+unrelated).terminateEveryNode()
+	backupPath := filepath.Join(t.TempDir(), "events.packlog")
+	second := filepath.Join(filepath.Dir(backupPath), "archive")
+	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+first)
+	d.runCommand(0, "backup", backupPath)
+	d.terminateEveryNode()
+	d = startRestoredEventLog(t, second, backupPath, "--archive", first)
+	d.runCommand(0, "backup", backupPath+"2")
+	d.terminateEveryNode()
+	d = initializeCluster(t, 3, 0, eventLogFlag, "archive_directory="+second)
+	requireText(t, d.runCommand(1, "restore", backupPath+"2", "--archive", unrelated), "has no archive file of history")
+	d.runCommand(0, "restore", backupPath+"2", "--archive", first)
+}
+
+func TestNewDiskWithANewArchiveLearnsTheEarlierOneFromItsPeers(t *testing.T) {
+	t.Parallel()
+	first, second := t.TempDir(), t.TempDir()
+	backupPath := filepath.Join(t.TempDir(), "events.packlog")
+	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+first)
+	expectedLine := d.runCommand(0, "tail", "--from", d.appendTextEvent("earlier"))
+	d.runCommand(0, "backup", backupPath)
+	d.terminateEveryNode()
+	d = startRestoredEventLog(t, first, backupPath) // No log has the event now.
+	d.setArchiveDirectory(second)
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.terminateNode(id)
+		require.NoError(t, os.RemoveAll(d.getDataDirectory(id)))
+		d.startNode(id)
+		d.waitUntilHealthy()
+		waitUntil(t, func() error {
+			_, err := os.Stat(filepath.Join(second, id.String(), storage.EarlierPathsFileName))
+			return err
+		})
+	}
+	requireSameOutput(t, d.runCommand(0, "tail"), expectedLine)
+}

@@ -61,6 +61,8 @@ type archiveListing struct {
 	directoryCount int
 	// earlierCount counts the earlier directories of this replica.
 	earlierCount int
+	// peerPaths is the result of Options.GetPeerArchivePaths before the listing.
+	peerPaths []string
 	// firstHead is the head of the oldest checkpoint. It is zero if that is unreadable or no log follows it.
 	firstHead wire.PrepareHeader
 }
@@ -140,6 +142,8 @@ func (a *archive) list() (*archiveListing, error) {
 	pending := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(max(log.OldestOp, log.ArchivedOp+1))}}
 	allLogs, allBases := map[wire.HistoryID][]archivedLog{}, map[wire.HistoryID][]replayBase{}
 	listing.readErr = a.earlier.importPaths()
+	listing.peerPaths = a.options.GetPeerArchivePaths()
+	a.earlier.importPeerPaths(listing)
 	listing.earlierCount = len(a.earlier.directories)
 	missingErrors := map[string]error{}
 	directories := slices.Concat([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives, a.earlier.directories)
@@ -284,7 +288,8 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 	defer store.Checkpoints.Unpin(latest)
 	isOld := a.options.GetTime().Sub(listing.time) >= archiveListingInterval
 	isOutdated := listing.time.IsZero() || listing.latest != latest || listing.historyID != store.GetHistoryID() ||
-		listing.openCount != store.Log.GetArchiveOpenCount() || !a.isLineageListed()
+		listing.openCount != store.Log.GetArchiveOpenCount() || !a.isLineageListed() ||
+		!slices.Equal(listing.peerPaths, a.options.GetPeerArchivePaths())
 	if isOutdated || isOld && (isListingUsed || listing.err != nil || listing.readErr != nil) {
 		var err error
 		listing, err = a.list()

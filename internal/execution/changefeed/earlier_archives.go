@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -30,6 +31,8 @@ type archiveRecord struct {
 	MissingPaths []string          `json:"missing_paths"`
 	// Lineage is that of the listing. A missing directory may be the only proof of its oldest histories.
 	Lineage changestream.Lineage `json:"lineage"`
+	// PeerPaths are the results of findPeerPaths that were in the list, so that the removal of their lines is final.
+	PeerPaths []string `json:"peer_paths"`
 	// ExportedPaths is the last known content of storage.EarlierPathsFileName.
 	ExportedPaths []string `json:"exported_paths"`
 }
@@ -43,6 +46,10 @@ type earlierArchiveSet struct {
 	paths       []string
 	directories []vfs.FileSystem
 	record      archiveRecord
+	// publishedPaths is paths and the current one, for any goroutine.
+	publishedPaths atomic.Pointer[[]string]
+	// peerDirectories holds the directories of findPeerPaths by path, so that a stalled one delays only one listing.
+	peerDirectories map[string]vfs.FileSystem
 	// storedPaths and storedRecord are the contents of the two files in the data directory.
 	storedPaths  []string
 	storedRecord []byte
@@ -94,6 +101,7 @@ func checkRemovedArchive(options *Options) error {
 func (s *earlierArchiveSet) setPaths(paths []string) {
 	paths = excludePaths(paths, s.options.Archive.String())
 	s.paths, s.directories = paths[max(len(paths)-maxEarlierArchiveCount, 0):], nil
+	s.publishedPaths.Store(new(append(slices.Clone(s.paths), s.options.Archive.String())))
 	successors := []vfs.FileSystem{s.options.Archive}
 	for _, path := range slices.Backward(s.paths) {
 		directory := vfs.NewArchiveFileSystem(path)
@@ -122,7 +130,8 @@ func (s *earlierArchiveSet) importPaths() error {
 // Otherwise it records listing, after which the deletion of further files is no error.
 func (s *earlierArchiveSet) checkMissingDirectories(listing *archiveListing, missingErrors map[string]error) error {
 	expected, tolerated, lineage := s.record.Ranges, s.record.MissingPaths, s.record.Lineage
-	if s.record.HistoryID != listing.historyID || len(expected) == 0 || len(lineage) < len(listing.recordedLineage) {
+	isSameLog := listing.historyID == s.record.HistoryID || listing.historyID.IsSuccessorOf(s.record.HistoryID)
+	if !isSameLog || len(expected) == 0 || len(lineage) < len(listing.recordedLineage) {
 		expected, tolerated = []storage.OpRange{{FirstOp: 1, LastOp: newOpenRange(1).lastOp}}, nil
 		lineage = listing.lineage
 	}

@@ -160,3 +160,37 @@ func TestStartMarkerOfARestoreIsNoPrune(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletedEarlierArchiveStaysToleratedInASuccessorHistory(t *testing.T) {
+	f, earlierPath := newFixtureWithMovedArchive(t)
+	store := f.Source.Storage
+	marker := storage.StartMarker{HistoryID: store.GetHistoryID(), Op: f.State.Head.Op}
+	require.NoError(t, errors.Join(marker.CreateFile(f.archive), os.RemoveAll(earlierPath)))
+	f.recycleOp(marker.Op, true)
+	successorID := wire.NewHistoryID(1, marker.HistoryID, f.State.Head.Checksum)
+	require.NoError(t, store.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: successorID}))
+	f.restartAfterPowerLoss()
+	f.feed.MaintainArchive()
+	if status := f.feed.GetStatus(); status.Error != "" {
+		t.Fatalf("the feed has error %q, expected none", status.Error)
+	}
+	f.requireStream(marker.Op + 1)
+}
+
+func TestPathOfAPeerIsImportedOnceAndOnlyWithOpsOfThisLog(t *testing.T) {
+	f, earlierPath := newFixtureWithMovedArchive(t)
+	importedPath := filepath.Join(t.TempDir(), filepath.Base(f.archive.String()))
+	require.NoError(t, errors.Join(os.Rename(earlierPath, importedPath), f.FileSystem.Remove(archiveRecordFileName),
+		f.archive.Remove(storage.EarlierPathsFileName)))
+	peerPaths := []string{filepath.Join(t.TempDir(), "peer"), filepath.Join(filepath.Dir(importedPath), "peer")}
+	for _, expectedPaths := range [][]string{{importedPath, f.archive.String()}, {f.archive.String()}} {
+		require.NoError(t, errors.Join(f.FileSystem.Remove(archivePathsFileName), f.FileSystem.SyncDirectory()))
+		f.restartAfterPowerLoss()
+		f.feed.MaintainArchive()
+		f.feed.options.GetPeerArchivePaths = func() []string { return peerPaths }
+		f.feed.MaintainArchive()
+		if paths := f.feed.GetStatus().ArchivePaths; !slices.Equal(paths, expectedPaths) {
+			t.Fatalf("the paths are %q, expected %q", paths, expectedPaths)
+		}
+	}
+}

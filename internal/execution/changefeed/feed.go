@@ -48,6 +48,9 @@ type Options struct {
 	Archive vfs.FileSystem
 	// PeerArchives are those of the other replicas. They need not exist on this machine.
 	PeerArchives []vfs.FileSystem
+	// GetPeerArchivePaths, if not nil, returns the changestream.FeedStatus.ArchivePaths that the peers have reported so
+	// far. It does not block.
+	GetPeerArchivePaths func() []string
 	// ArchiveBytesPerSecond paces the copy of a checkpoint to Archive by sleeping. 0 is unlimited.
 	ArchiveBytesPerSecond int64
 
@@ -64,6 +67,9 @@ func (o *Options) applyDefaults() {
 	}
 	if source := o.Source; o.NewState == nil {
 		o.NewState = func() (*replay.State, error) { return replay.NewState(source.Application, source.Limits) }
+	}
+	if o.GetPeerArchivePaths == nil {
+		o.GetPeerArchivePaths = func() []string { return nil }
 	}
 	if o.GetTime == nil {
 		o.GetTime = time.Now

@@ -16,6 +16,9 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 	completed := f.getCompleted()
 	f.encodePublished()
 	status := changestream.FeedStatus{OldestOp: f.findOldestOp()}
+	if paths := f.archive.earlier.publishedPaths.Load(); paths != nil {
+		status.ArchivePaths = *paths
+	}
 	err := errors.Join(f.writer.lastError.get(), f.archive.lastError.get(), f.consumers.lastError.get())
 	if err != nil {
 		status.Error = err.Error()

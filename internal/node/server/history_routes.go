@@ -55,6 +55,7 @@ func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
 		Source: h.history, FileSystem: h.options.FileSystem, RetentionBytes: int64(cluster.RetentionBytes),
 		Executor: stateExecutor, Logger: h.options.Logger,
 		Archive: h.options.ArchiveFileSystem, ArchiveBytesPerSecond: archivedCheckpointBytesPerSecond,
+		GetPeerArchivePaths: h.options.GetPeerArchivePaths,
 	}
 	for index := range cluster.Replicas {
 		if directory := cluster.GetArchiveDirectory(index); directory != "" && index != h.options.Index {

@@ -35,7 +35,9 @@ type ReplicaNodeOptions struct {
 	FileSystem  vfs.FileSystem
 	// ArchiveFileSystem, if set, receives each log segment before it is recycled.
 	ArchiveFileSystem vfs.FileSystem
-	Watermark         storage.WatermarkStore
+	// GetPeerArchivePaths is that of changefeed.Options.
+	GetPeerArchivePaths func() []string
+	Watermark           storage.WatermarkStore
 	// HasEarlierWatermark says that an earlier process has stored a value in Watermark.
 	HasEarlierWatermark bool
 	// Credentials, if nil, disables TLS and authentication.

@@ -78,6 +78,7 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 	}
 	if directory := p.Cluster.GetArchiveDirectory(p.Index); directory != "" {
 		nodeOptions.ArchiveFileSystem = vfs.NewArchiveFileSystem(directory)
+		nodeOptions.GetPeerArchivePaths = p.startFetchingPeerArchivePaths()
 	}
 	if nodeOptions.Watermark, err = p.openWatermark(); err != nil {
 		return err

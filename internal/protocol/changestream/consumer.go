@@ -31,6 +31,8 @@ type FeedStatus struct {
 	OldestOp uint64 `json:"oldest_op"`
 	// Error is the current failure to store changes, a checkpoint for replays or the consumers' offsets.
 	Error string `json:"error,omitempty"`
+	// ArchivePaths are the replica's archive directories, the current one last.
+	ArchivePaths []string `json:"archive_paths,omitempty"`
 	// Consumers is ordered by name.
 	Consumers []ConsumerStatus `json:"consumers,omitempty"`
 }

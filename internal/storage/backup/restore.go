@@ -39,6 +39,8 @@ type RestoreOptions struct {
 	HistoryID wire.HistoryID
 	StopPoint
 
+	// otherArchives is set by findArchive.
+	otherArchives []otherArchive
 	// findMountRoot, if not nil, replaces vfs.FindMountRoot in a test.
 	findMountRoot func(path string) string
 }
@@ -94,6 +96,9 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	}
 	result.Backup, result.Head = summary, state.Head
 	result.Report = state.ApplyRestore(history.ID)
+	if err := options.checkOtherArchives(state.Executor.GetLineage(), history.listedHistories); err != nil {
+		return nil, err
+	}
 	if err := options.copyEarlierHistories(ctx, state.Executor.GetLineage(), history.listedHistories); err != nil {
 		return nil, fmt.Errorf("copy the archived events to %s: %w", options.Cluster.ArchiveDirectory, err)
 	}

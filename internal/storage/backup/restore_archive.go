@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
@@ -26,10 +27,15 @@ func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
 			return nil, err
 		}
 		// The origin of historyID may need the ops of the backup's history.
-		if findHistory(histories, historyID) == nil && findHistory(histories, header.HistoryID) == nil {
-			return nil, fmt.Errorf("%s has no archive file of history %s%s", directory, historyID,
-				describeAlternatives(histories))
+		if findHistory(histories, historyID) != nil || findHistory(histories, header.HistoryID) != nil {
+			continue
 		}
+		other := otherArchive{histories, fmt.Errorf("%s has no archive file of history %s%s", directory, historyID,
+			describeAlternatives(histories))}
+		if !o.Application.KeepsDataInLog || len(histories) == 0 {
+			return nil, other.err
+		}
+		o.otherArchives = append(o.otherArchives, other)
 	}
 	directories, configured := o.ArchiveDirectories, o.Cluster.ArchiveDirectory
 	if _, err := os.Lstat(configured); !errors.Is(err, fs.ErrNotExist) {
@@ -69,6 +75,28 @@ func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
 			header.ClusterID, hint)
 	}
 	return history, nil
+}
+
+// otherArchive is one of ArchiveDirectories that has only other histories than the one to restore.
+type otherArchive struct {
+	histories []*ArchivedHistory
+	// err applies unless the restored log continues one of them.
+	err error
+}
+
+// checkOtherArchives fails if one of them has no events of lineage. histories are those of all directories.
+func (o *RestoreOptions) checkOtherArchives(lineage changestream.Lineage, histories []*ArchivedHistory) error {
+	var needed []*ArchivedHistory
+	for _, earlier := range lineage {
+		needed = append(needed, findHistoryWithPredecessors(histories, earlier.ID)...)
+	}
+	isNeeded := func(history *ArchivedHistory) bool { return findHistory(needed, history.ID) != nil }
+	for _, other := range o.otherArchives {
+		if !slices.ContainsFunc(other.histories, isNeeded) {
+			return other.err
+		}
+	}
+	return nil
 }
 
 // checkArchiveIsMounted fails if archive_directory may hide later ops. A cluster that leaves a failed archive for it
