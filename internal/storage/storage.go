@@ -131,7 +131,7 @@ type Storage struct {
 	historyID     atomic.Pointer[wire.HistoryID]
 	// hasSalvageFile says that salvageFileName may exist. After Open, metadataMutex guards it.
 	hasSalvageFile bool
-	// isDiskFull says that Open has had ErrNoSpace, and keeps no salvageFileName.
+	// isDiskFull says that recoverDirectory has had ErrNoSpace, and keeps no salvageFileName.
 	isDiskFull bool
 	// secret is random and never leaves the directory, so that client bytes
 	// inside a log record cannot pass for a record header.
@@ -209,7 +209,12 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 // is still retained, and is damage otherwise. No other call may be in progress.
 func (s *Storage) DiscardCheckpoint() error {
 	s.closeParts()
-	return s.recoverDirectory(true)
+	err := s.recoverDirectory(true)
+	if errors.Is(err, vfs.ErrNoSpace) {
+		s.isDiskFull = true
+		err = s.recoverDirectory(true)
+	}
+	return err
 }
 
 // WriteMetadata replaces the metadata atomically and durably.
