@@ -24,19 +24,21 @@ The copy and its source still acknowledged 1013, because a checkpoint could hold
 **Fix.** A checkpoint is committed only once a majority has computed its results, so a lagging peer gets the previous one and executes
 the rest itself. Differing results and a full disk need the commit earlier. That checkpoint is marked in its manifest, and no peer gets
 it until a majority agrees or the state hashes are known to differ. It no longer matters which of the two becomes the primary.
+1561 also sends it if no live replica can report its results.
 
 **Failed attempt.** The mark without the delay stalled a bare majority in event log seeds 308 and 454 of 500.
 
 **Cost.** A replica skips a checkpoint that has no agreement when the next is due, as in a long replay. A bare majority waits if one
-member needs a marked checkpoint of the other, or one that passes a corrupt record and has no agreement.
+member needs a checkpoint that passes a corrupt record and has no agreement.
 
 **Tests.** `TestCheckpointWaitsUntilAMajorityHasComputedItsResults`, `TestUnagreedCheckpointIsWithheldFromPeersAfterARestart`. On
 separate processes the answer was 1013 before the fix. With it the third replica computed 13, and the two stopped answering.
 
 ## Why it stays open
 
-A copy still completes a bare majority (`TestKnownBugCopyOfADivergedStateCompletesABareMajority`) in two cases:
+A copy still completes a bare majority (`TestKnownBugCopyOfADivergedStateCompletesABareMajority`) in three cases:
 
 - The source's state differs, but its results up to the checkpoint do not. Only a majority's state hash shows that, and the third
   replica may have stopped before it wrote one. The same two replicas must serve if the source is correct.
 - The copy is made after a known mismatch, which the recovery in place needs, and has never received the other hash.
+- The source had a full disk, and the correct replica is down or lacks the op of the marked checkpoint (1561).

@@ -47,6 +47,18 @@ func TestOptionalReportWithAnotherDigestHasNoTimeout(t *testing.T) {
 	a.requireAgreedOp(t, 1)
 }
 
+func TestOtherDigestOfAStoppedPeerCountsUntilAMajorityAgrees(t *testing.T) {
+	a := newOptionalAgreement()
+	a.addReport(1, wire.ResultsReport{Op: 1, Digest: 10})
+	a.getPeerState = func(index int) (*wire.ReplicaState, bool) { return &wire.ReplicaState{}, index != 1 }
+	a.advanceTicks(3 * reportTimeoutTicks)
+	a.requireAgreedOp(t, 0)
+	a.addReport(2, wire.ResultsReport{Op: 1, Digest: 1})
+	a.executeUntil(2, wire.RulesVersion3)
+	a.advanceTicks(3 * reportTimeoutTicks)
+	a.requireAgreedOp(t, 2)
+}
+
 func TestKnownBugTicketingResultIsAcknowledgedWhileAMajorityIsLate(t *testing.T) {
 	a := newOptionalAgreement()
 	a.advanceTicks(3 * reportTimeoutTicks)

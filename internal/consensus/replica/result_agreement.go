@@ -134,14 +134,14 @@ func (a *resultAgreement) recordTick() {
 }
 
 // isMajorityLate reports whether no live peer has other results, and no live majority has reported those that this
-// replica had computed reportTimeoutTicks ago.
+// replica had computed reportTimeoutTicks ago. The other results of a stopped peer count until they are outvoted.
 func (a *resultAgreement) isMajorityLate() bool {
 	dueOp, punctualCount := a.opsByTick[(a.tick+1)%len(a.opsByTick)], 1
 	for index := range a.replicaCount {
 		switch _, isLive := a.getPeerState(index); {
-		case !isLive || index == a.index:
-		case a.peers[index].mismatchOp != 0:
+		case a.peers[index].mismatchOp != 0 && (isLive || !a.hasMajority(a.peers[index].mismatchOp)):
 			return false
+		case !isLive || index == a.index:
 		case a.peers[index].matchingOp >= dueOp:
 			punctualCount++
 		}
@@ -181,6 +181,19 @@ func (a *resultAgreement) hasUncomparedPeer() bool {
 	for index := range a.replicaCount {
 		state, isLive := a.getPeerState(index)
 		if isLive && index != a.index && state.Status != wire.StatusRecovering && a.peers[index].matchingOp == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// hasOutstandingReport reports whether a live peer other than excludedIndex has committed op in its own log, and has
+// yet to report matching results for it.
+func (a *resultAgreement) hasOutstandingReport(op uint64, excludedIndex int) bool {
+	for index := range a.replicaCount {
+		state, isLive := a.getPeerState(index)
+		if isLive && index != a.index && index != excludedIndex && state.Status != wire.StatusRecovering &&
+			min(state.Head.Op, state.Commit) >= op && a.peers[index].matchingOp < op {
 			return true
 		}
 	}

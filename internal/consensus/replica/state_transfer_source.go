@@ -37,7 +37,7 @@ func (s *stateTransferSource) handleRequestManifest(request *wire.PeerMessage) {
 	if manifest == nil {
 		return
 	}
-	if s.isWithheld(manifest) {
+	if s.isWithheld(manifest, int(request.Sender)) {
 		s.checkpoints.files.Unpin(manifest)
 		return
 	}
@@ -55,10 +55,12 @@ func (s *stateTransferSource) hasUnagreedResults(manifest *storage.Manifest) boo
 }
 
 // isWithheld reports whether a copy of manifest would repeat results that only this replica may have computed. After a
-// state hash mismatch the recovery in place needs such a copy, and evaluateAgreement does not count it.
-func (s *stateTransferSource) isWithheld(manifest *storage.Manifest) bool {
-	comparison := s.publisher.comparison
-	return s.hasUnagreedResults(manifest) && comparison.canAnswer() && comparison.mismatchMask == 0
+// state hash mismatch the recovery in place needs such a copy, and evaluateAgreement does not count it. Without other
+// results or an outstanding report, only the copy on requester can complete a majority.
+func (s *stateTransferSource) isWithheld(manifest *storage.Manifest, requester int) bool {
+	comparison, agreement := s.publisher.comparison, &s.publisher.agreement
+	return s.hasUnagreedResults(manifest) && comparison.canAnswer() && comparison.mismatchMask == 0 &&
+		(agreement.mismatchMask != 0 || agreement.hasOutstandingReport(manifest.Head.Op, requester))
 }
 
 // pinCheckpoint returns the checkpoint that vsr.StateTransfer.MinOp selects, or nil if there is none. An earlier one

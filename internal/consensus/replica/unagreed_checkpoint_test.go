@@ -25,16 +25,41 @@ func TestUnagreedCheckpointIsWithheldFromPeersAfterARestart(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 
+	// Replica 1 requests the checkpoint. The other fields describe replica 2.
 	for _, test := range []struct {
-		agreedOp   uint64
-		hashes     string
-		isWithheld bool
-	}{{4, "a??", true}, {5, "a??", false}, {4, "ab?", false}} {
+		agreedOp, peerHeadOp, matchingOp                 uint64
+		hashes                                           string
+		isDown, isRecovering, hasOtherDigest, isWithheld bool
+	}{
+		{agreedOp: 4, hashes: "a??", peerHeadOp: 5, isWithheld: true},
+		{agreedOp: 5, hashes: "a??", peerHeadOp: 5},
+		{agreedOp: 4, hashes: "ab?", peerHeadOp: 5},
+		{agreedOp: 4, hashes: "a?-", peerHeadOp: 5, isDown: true},
+		{agreedOp: 4, hashes: "a?-", peerHeadOp: 5, isDown: true, hasOtherDigest: true, isWithheld: true},
+		{agreedOp: 4, hashes: "a??", peerHeadOp: 5, isRecovering: true},
+		{agreedOp: 4, hashes: "a??", peerHeadOp: 5, matchingOp: 5},
+		{agreedOp: 4, hashes: "a??", peerHeadOp: 4},
+	} {
 		publisher := &resultPublisher{hasDigest: true, comparison: newStateComparison(0, 3)}
+		publisher.agreement.coreContext = publisher.comparison.coreContext
+		publisher.agreement.getPeerState = func(index int) (*wire.ReplicaState, bool) {
+			state := wire.ReplicaState{Status: wire.StatusNormal, Commit: 5, Head: wire.Position{Op: 5}}
+			if index != 2 {
+				return &state, true
+			}
+			if state.Head.Op = test.peerHeadOp; test.isRecovering {
+				state.Status = wire.StatusRecovering
+			}
+			return &state, !test.isDown
+		}
+		publisher.agreement.peers[2].matchingOp = test.matchingOp
+		if test.hasOtherDigest {
+			publisher.agreement.mismatchMask = 1 << 2
+		}
 		publisher.agreement.agreed.last.Op = test.agreedOp
 		publisher.comparison.reportHashes(5, test.hashes)
 		source := stateTransferSource{publisher: publisher}
-		if source.isWithheld(store.Checkpoints.GetLatest()) != test.isWithheld {
+		if source.isWithheld(store.Checkpoints.GetLatest(), 1) != test.isWithheld {
 			t.Errorf("%+v: isWithheld is %t", test, !test.isWithheld)
 		}
 	}
