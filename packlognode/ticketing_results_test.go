@@ -1,9 +1,12 @@
 package packlognode_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -24,4 +27,14 @@ func TestDifferentTicketingResultsCauseAComparison(t *testing.T) {
 	f.waitUntilStatusMatches(`(?s)(replica-\d +\S+ +\S+ +[3-9] +[3-9]\s+){3}`) // Rules version 3 applies.
 	client.SubmitAsync(t.Context(), logclient.Event{1})
 	f.waitUntilStatusMatches(`differ in the results`)
+
+	// The first result may be acknowledged if both backups are late. After the comparison, none may be.
+	f.waitForAllReplicas("each replica reports the disagreement", func(status *replica.Status) bool {
+		return status.DisagreementOp != 0
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if results, err := client.Submit(ctx, logclient.Event{1}); err == nil {
+		t.Errorf("only replica %d has computed the acknowledged result", results[0][errorOffset])
+	}
 }
