@@ -124,7 +124,9 @@ func TestLargeLookupRefusesChangesThatRepeatWithEachRead(t *testing.T) {
 		show.applyEvents(reservation.NewRelease(lookup.seats[requestCount%2], id),
 			reservation.NewHold(lookup.seats[1-requestCount%2], id, id, 0))
 	})
-	if holdCount := strings.Count(output, lookup.holdText); err == nil && holdCount != 1 {
+	if err != nil {
+		require.ErrorIs(t, err, exitCodeNotApplied, "")
+	} else if holdCount := strings.Count(output, lookup.holdText); holdCount != 1 {
 		t.Errorf("lookup has printed %d holds, expected 1 or an error", holdCount)
 	}
 }

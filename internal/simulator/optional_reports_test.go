@@ -1,8 +1,11 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 func TestTicketingResultWaitsForTheExecutionOfAMajority(t *testing.T) {
@@ -14,6 +17,28 @@ func TestTicketingResultWaitsForTheExecutionOfAMajority(t *testing.T) {
 		s.expectProgressWithoutViewChange(primary.role.View)
 		if duration := s.now - startTime; duration < executionTime {
 			failf("the request took %v, so no backup had computed its results", duration)
+		}
+	})
+}
+
+// Each backup reports another digest for the request, as if the memory of two replicas were damaged.
+func TestTicketingResultThatNoBackupConfirmsIsNotAcknowledged(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 1), func(s *simulation) {
+		primary, client := s.findPrimary(), s.clients[0]
+		previousOp := primary.core.GetHeadOp()
+		s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+			report, exists := wire.ParseResultsReport(message.Body)
+			if message.Type == wire.PeerHeartbeat && exists && receiver == primary.index && report.Op > previousOp {
+				report.Digest += 1 + uint64(message.Sender)
+				viewStarts := wire.AppendViewStarts(nil, slices.Collect(message.IterateViewStarts))
+				message.Body = wire.AppendResultsReport(viewStarts, report)
+			}
+			return 0, false
+		}}
+		client.submit(s.workload.GenerateRequest(), 0)
+		s.runFor(2 * time.Second)
+		if primary.core.GetStatus().CommitOp == previousOp || client.session.GetPendingCount() != 1 {
+			failf("expected a committed request without an acknowledgement\n%s", s.describeNodes())
 		}
 	})
 }

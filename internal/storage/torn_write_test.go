@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -42,4 +43,30 @@ func checkTornWriteBelowCheckpoint(t *testing.T, tornOp, checkpointOp uint64) {
 		}
 	}
 	requireRecovered(t, reopenAfterPowerLoss(t, fileSystem), prepares[checkpointOp:], false)
+}
+
+// The write of ops 4 to 7 is complete before the checkpoint, so the log keeps it and a peer supplies corruptOp.
+func TestCorruptLastWriteBelowTheCheckpointIsRepairable(t *testing.T) {
+	for corruptOp := uint64(4); corruptOp <= 7; corruptOp++ {
+		for checkpointOp := corruptOp; checkpointOp <= 7; checkpointOp++ {
+			fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
+			storage := openStorage(t, fileSystem, Options{RetentionBytes: 1 << 30})
+			prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 10)
+			appendEach(t, storage, prepares[:3])
+			require.NoError(t, storage.Log.Append(prepares[3:7]))
+			_, err := writeCheckpoint(storage, prepares[checkpointOp-1].PrepareHeader, nil)
+			require.NoError(t, err)
+			clear(getRecordBytes(fileSystem, storage.Log, corruptOp)[recordHeaderSize:])
+
+			storage = reopenAfterPowerLoss(t, fileSystem)
+			requireRecovered(t, storage, prepares[checkpointOp:7], false)
+			if ops := storage.Log.GetCorruptOps(); !slices.Equal(ops, []uint64{corruptOp}) {
+				t.Fatalf("checkpointOp %d: the corrupt ops are %v, expected %d", checkpointOp, ops, corruptOp)
+			}
+			require.NoError(t, storage.Log.Append(prepares[7:]))
+			require.NoError(t, storage.Log.RepairRecords(prepares[corruptOp-1:]))
+			requireReadable(t, storage.Log, prepares)
+			requireRecovered(t, reopenAfterPowerLoss(t, fileSystem), prepares[checkpointOp:], false)
+		}
+	}
 }
