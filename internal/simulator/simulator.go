@@ -261,7 +261,10 @@ func (s *simulation) runWithMajorityOnly() {
 func (s *simulation) waitForMajorityProgress(majority []*replicaNode) {
 	isWaiting := true
 	s.schedule(livenessTimeout/2, func() {
-		isAwaitingCopy := func(node *replicaNode) bool { return node.hasWaitingReason("may have the only intact copy") }
+		isAwaitingCopy := func(node *replicaNode) bool {
+			return node.hasWaitingReason("may have the only intact copy") &&
+				s.hasOpWithoutCopy(majority, node.core.GetStatus().CommitOp+1)
+		}
 		if isWaiting && s.hasCorruptedDisk && slices.ContainsFunc(majority, isAwaitingCopy) {
 			s.stopFaults()
 			s.startServers()
@@ -269,6 +272,23 @@ func (s *simulation) waitForMajorityProgress(majority []*replicaNode) {
 	})
 	s.waitForProgress()
 	isWaiting = false
+}
+
+// hasOpWithoutCopy reports whether a committed op from firstOp on is readable in the log of none of nodes.
+func (s *simulation) hasOpWithoutCopy(nodes []*replicaNode, firstOp uint64) bool {
+	for op := firstOp; op <= uint64(len(s.oracle.log)); op++ {
+		hasCopy := func(node *replicaNode) bool {
+			if node.core == nil {
+				return false
+			}
+			_, err := node.storage.Log.Read(op, op, 0)
+			return err == nil
+		}
+		if !slices.ContainsFunc(nodes, hasCopy) {
+			return true
+		}
+	}
+	return false
 }
 
 // injectLastingFault stops node, or blocks random directions of its links, until stopFaults.

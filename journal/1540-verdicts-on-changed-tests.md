@@ -1,0 +1,47 @@
+# 1540: Verdicts on the tests that changed since 5aaf253
+
+A model that had written none of these edits read every changed or deleted test, helper, model, oracle and CI step. A mutation is a change of
+the product that was run against the test. The verdicts of [1383](1383-verdicts-on-changed-tests.md) stand, except as noted.
+
+## Weaker, and restored
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| The replacement of `TestKnownBugTicketingResultIsAcknowledgedBeforeAMajorityAgrees` | It checked only `status`, and passed if a primary acknowledged despite other digests. | `TestTicketingResultThatNoBackupConfirmsIsNotAcknowledged` fails with that mutation. The original setup showed no acknowledgement in 8 runs. |
+| `TestLargeLookupRefusesChangesThatRepeatWithEachRead` | It accepted any error. | It requires exit code 3. It fails with a fixed order of reads. |
+| `TestTornWriteBelowTheCheckpointLeavesNoUnreadableOp` | Its new order is right, and it fails without `discardTornWrite`. No test had the former order, whose result has changed. | `TestCorruptLastWriteBelowTheCheckpointIsRepairable` has it. |
+| The simulator's phase with only a majority ([1521](1521-simulated-majority-lacked-events.md)) | After any corruption it believed a replica's claim that an absent peer had the only copy. | It also requires a committed op that no member can read. |
+
+## Weaker, and not restorable without a change of the product
+
+The simulator's convergence erases a faulty disk whose log is "too old to compare" ([1520](1520-absent-replica-too-old-to-compare.md)). At 5aaf253
+such a replica had to rejoin by itself. An intact disk still must, and no check of safety has changed.
+
+## The same assertions in an easier environment
+
+`unreachable_primary` and `TestDelaysReachTheClients` run at the nice value -20, and `TestBenchmarkDeletesOnlyItsOwnShows` runs alone. Their limits,
+workloads and seeds are unchanged. They are accepted, because none promises anything about a starved process, but they no longer meet one by chance.
+`TestDelaysReachTheClients` can take CPU time from the packages that run beside it.
+
+## As strict or stricter
+
+| Test | Reason |
+| --- | --- |
+| Prerequisites in CI (6194450a) | Each changed skip is now a failure. `.ci/run` has only another comment. |
+| The benchmark's arrivals (4cad67c8) | The burst after a stall is no longer reduced. |
+| The reference model (41a14fc6) | Its three allowances need a record of earlier rules, so runs under the latest rules are compared as before. Runs with an upgrade were not compared at all. |
+| `checkSealedStart` | It still compares with the oracle's own generation. It fails if the stored seal outlasts a verification. The fixed seeds miss a witness that accepts a seal twice, as at 5aaf253; two tests of `vsr` find that. |
+| The fencing model | A restart during a sealed start follows the product. A move still loses that claim, and no invariant has changed. |
+| `TestResumedPrimaryDoesNotRollBack` | Its pause of 90 ms fails without `IsViewCurrent`. |
+| `TestKnownBugClockFaultShortensTimeouts` | The two jumps of 900 ms are in an ordinary test, which forbids any gain of time. |
+| The former tests of known bugs of lists, damaged logs, archives, seals and replaced replicas | Each requires the behavior whose absence it had shown. The tests of `TransferVersion` went with that field. |
+| The prune and merge tests ([1460](1460-two-operations-tests-depended-on-speed.md)) | The first has more load. The second also requires each report of a corrupt op. |
+| `TestRestoreRefusesAnArchiveThatTheClusterHasLeft` | It makes a documented step for a bind mount, and passes without it on a plain directory. |
+| The writer of format fixtures | It adds a third end marker, which a restore now needs. No stored fixture has changed. |
+| The tests of redeliveries by label, heartbeats and exit codes | Each expects one exact new answer. A hold of another reservation still gets `seat_not_found`. |
+| The clients' mocks, the fleet model, and the tests of consumers and of timed-out writes | Their existing cases have the same values. |
+
+## The new tests of 352c941c and 71a8bf1e
+
+Each fails without its rule: `mustAwaitAgreement`, `isWithheld`, `isLoadedStateAgreed` in `hasMajority`, and the refusal of a prune. They pass
+if `handleRequestManifest` ignores `isWithheld` and `adoptLoadedState` never sets `isLoadedStateAgreed`, so they do not cover those two calls.
