@@ -45,3 +45,5 @@ workloads and seeds are unchanged. They are accepted, because none promises anyt
 
 Each fails without its rule: `mustAwaitAgreement`, `isWithheld`, `isLoadedStateAgreed` in `hasMajority`, and the refusal of a prune. They pass
 if `handleRequestManifest` ignores `isWithheld` and `adoptLoadedState` never sets `isLoadedStateAgreed`, so they do not cover those two calls.
+Since a1fb0a5e, the three cases of `TestUnagreedCheckpointIsWithheldFromPeersAfterARestart` need a live third replica, because the rule is narrower.
+Five more cases fix its new bounds.
