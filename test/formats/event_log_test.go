@@ -2,6 +2,7 @@ package formats_test
 
 import (
 	"bytes"
+	"path/filepath"
 	"testing"
 
 	"github.com/palomar-seats/packlog"
@@ -12,8 +13,12 @@ import (
 	"github.com/palomar-seats/packlog/logclient"
 )
 
-// Op 1 of this fixture opens a session and appends one event with a key. Each later op appends two in the session.
-const eventLogFixtureDirectory = "testdata/v3-eventlog"
+// Op 1 of these fixtures opens a session and appends one event with a key. Each later op appends two in the session.
+func runWithEachEventLogFixture(t *testing.T, test func(t *testing.T, source string)) {
+	for _, source := range []string{"testdata/v3-eventlog", "testdata/v4-eventlog"} {
+		t.Run(filepath.Base(source), func(t *testing.T) { test(t, source) })
+	}
+}
 
 func newKeyedAppendBatch() multibatch.Batch {
 	return multibatch.NewKeyedBatch("sales", "key", bytes.Repeat([]byte{1}, packlog.EventSize))
@@ -56,13 +61,17 @@ func (r *replica) verifyAppends(session, op uint64) {
 	}
 }
 
-func TestEventLogFilesAreIntact(t *testing.T) { testEveryFileIsIntact(t, eventLogFixtureDirectory) }
+func TestEventLogFilesAreIntact(t *testing.T) { runWithEachEventLogFixture(t, testEveryFileIsIntact) }
 
 // The state hash of an event log covers all results.
-func TestEventLogExecutesAsItDid(t *testing.T) { testLogExecutesAsItDid(t, eventLogFixtureDirectory) }
+func TestEventLogExecutesAsItDid(t *testing.T) { runWithEachEventLogFixture(t, testLogExecutesAsItDid) }
 
 func TestEventLogDirectoryOpensWhole(t *testing.T) {
-	_, cluster, expected := copyFixture(t, eventLogFixtureDirectory)
+	runWithEachEventLogFixture(t, testEventLogDirectoryOpensWhole)
+}
+
+func testEventLogDirectoryOpensWhole(t *testing.T, source string) {
+	_, cluster, expected := copyFixture(t, source)
 	r := openReplica(t, cluster, storage.Options{})
 	if stateHash := r.writeCheckpoint(); r.state.Head.Op != headOp || stateHash != expected.StateHash {
 		t.Fatalf("op %d has state hash %s, expected op %d with %s", r.state.Head.Op, stateHash, headOp,
@@ -72,5 +81,7 @@ func TestEventLogDirectoryOpensWhole(t *testing.T) {
 }
 
 func TestEventLogBackupAndArchiveRestoreWhole(t *testing.T) {
-	verifyRestores(t, eventLogFixtureDirectory, (*replica).verifyAppends)
+	runWithEachEventLogFixture(t, func(t *testing.T, source string) {
+		verifyRestores(t, source, (*replica).verifyAppends)
+	})
 }

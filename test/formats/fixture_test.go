@@ -138,7 +138,7 @@ func (w *fixtureWriter) writeExpectedState(session uint64) {
 
 // TestWriteFixture writes the ticketing fixture of a new format version:
 //
-//	go test ./test/formats -run WriteFixture -output-directory testdata/v4
+//	go test ./test/formats -run WriteFixture -output-directory testdata/v5
 func TestWriteFixture(t *testing.T) {
 	r := newFixtureWriter(t, wire.DefaultApplication)
 	session := r.commitSale()

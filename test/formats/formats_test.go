@@ -32,10 +32,13 @@ const (
 	fixtureDirectory       = "testdata/v1" // Release 2d8a5a7.
 	secondFixtureDirectory = "testdata/v2" // Release 2924e55.
 	thirdFixtureDirectory  = "testdata/v3" // The first release with rules version 2.
+	fourthFixtureDirectory = "testdata/v4" // The first release with rules version 3.
 )
 
 func runWithEachFixture(t *testing.T, test func(t *testing.T, source string)) {
-	for _, source := range []string{fixtureDirectory, secondFixtureDirectory, thirdFixtureDirectory} {
+	for _, source := range []string{
+		fixtureDirectory, secondFixtureDirectory, thirdFixtureDirectory, fourthFixtureDirectory,
+	} {
 		t.Run(filepath.Base(source), func(t *testing.T) { test(t, source) })
 	}
 }

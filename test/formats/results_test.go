@@ -50,7 +50,7 @@ func describeReply(batch multibatch.Batch, reply multibatch.Reply) string {
 }
 
 func TestLogReplaysToTheResultsThatItGave(t *testing.T) {
-	for _, source := range []string{secondFixtureDirectory, thirdFixtureDirectory} {
+	for _, source := range []string{secondFixtureDirectory, thirdFixtureDirectory, fourthFixtureDirectory} {
 		t.Run(filepath.Base(source), func(t *testing.T) { testLogReplaysToItsResults(t, source) })
 	}
 }
