@@ -221,7 +221,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The primary changes repeatedly. Check the network and the disks.
-          runbook: docs/reference/runbooks.md#overload
+          runbook: docs/reference/runbooks.md#view-changes-without-a-failure
 
       - alert: PacklogCertificateExpiring
         expr: packlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400

@@ -11,7 +11,8 @@ windows-1250, -1251, -1252 or Mac Roman. Names within one file keep the narrower
 
 **Failed attempt.** The first fix had one folded form per name, and reversed the decoding. A model-run check showed that it accepted
 `10:30` after `１０：３０`, which 2c04144 refused, and missed `Città`, whose last decoded character the parser trims. Each name now has
-several keys, one of which is the earlier form.
+several keys, one of which is the earlier form. A second check found that those missed `Р‘,1` after `Б,01`, so an ASCII cell is
+folded in every key.
 
 **Cost.** A partial file that adds `2.10` to a show with `2.1` must list both, or needs `--literal-labels`.
 

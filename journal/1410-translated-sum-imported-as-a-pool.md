@@ -4,6 +4,7 @@
 
 **Cause.** Only English words marked a sum.
 
-**Fix.** The common labels of a sum in other languages are refused too. A pool with any other name cannot be told from a sum.
+**Fix.** The common labels of a sum in other languages are refused too, but only for a pool: a model-run check showed that
+the first fix refused a seated section named SoMa. A pool with any other name cannot be told from a sum.
 
 **Test.** `TestSumInAnotherLanguageIsNotAPool` fails without the fix.

@@ -60,3 +60,7 @@ func TestSumInAnotherLanguageIsNotAPool(t *testing.T) {
 		}
 	}
 }
+
+func TestSeatedSectionMayHaveTheNameOfASumInAnotherLanguage(t *testing.T) {
+	mustParse(t, "section,row,seat\nSoMa,A,1\nSomme,A,1", ParseOptions{})
+}

@@ -51,10 +51,10 @@ var (
 	// soundMarkDashPattern matches U+30FC where it stands for a dash. After kana it is a letter.
 	soundMarkDashPattern = regexp.MustCompile(`([0-9A-Za-z]\s*)ー`)
 	// textMarkerPattern matches '07 and ="07", which keep a spreadsheet from converting a number.
-	textMarkerPattern = regexp.MustCompile(`^(?:'[0-9]|=)`)
-	totalPattern      = regexp.MustCompile(`^((grand |sub ?)?(totals?|sum)( seats| capacity| tickets)?|` +
-		translatedTotals + `) ?:?$`)
-	subtotalPattern = regexp.MustCompile(`^(sub ?)?totals?\b|\b(sub ?)?totals?:?$`)
+	textMarkerPattern      = regexp.MustCompile(`^(?:'[0-9]|=)`)
+	totalPattern           = regexp.MustCompile(`^(grand |sub ?)?(totals?|sum)( seats| capacity| tickets)?:?$`)
+	translatedTotalPattern = regexp.MustCompile(`^(` + translatedTotals + `) ?:?$`)
+	subtotalPattern        = regexp.MustCompile(`^(sub ?)?totals?\b|\b(sub ?)?totals?:?$`)
 )
 
 // foldName ignores case, character width, repeated spaces, a final period, and a number's leading zeros and zero

@@ -251,7 +251,7 @@ func (b *builder) getSection(name string, line int, isPool bool) (*sectionBuilde
 		return nil, err
 	}
 	foldedName := foldName(name)
-	if !b.hasLiteralLabels && b.isSum(foldedName) {
+	if !b.hasLiteralLabels && (b.isSum(foldedName) || isPool && translatedTotalPattern.MatchString(foldedName)) {
 		return nil, fmt.Errorf("section %q is a sum, not a section: delete the line, %s", name, literalHint)
 	}
 	if similar, exists := b.sectionsByFoldedName[foldedName]; exists && !b.hasLiteralLabels {

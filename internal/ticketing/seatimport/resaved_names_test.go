@@ -33,3 +33,12 @@ func TestSimilarNamesOfOneFileAreDistinct(t *testing.T) {
 	requireValue(local.importText(firstLines + "2.10,1,2.10"))
 	requireValue(local.importText("section,seat,price_level\n100,1,100\n1,1,1\n7:30 PM,1,7:30 PM"))
 }
+
+func TestSeatWithAWronglyDecodedRowAndAConvertedNumberIsRejected(t *testing.T) {
+	local := newLocalInventory(t)
+	requireValue(local.importText("section,row,seat\nS,Б,01"))
+	_, err := local.importText("section,row,seat\nS,Р‘,1")
+	if err == nil || !strings.Contains(err.Error(), "which the file omits") {
+		t.Errorf("error = %v, expected the omitted spelling", err)
+	}
+}

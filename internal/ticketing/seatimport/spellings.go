@@ -52,18 +52,27 @@ func listSpellingKeys(cells []string, ownTag, otherTag string) []string {
 		return tag
 	}
 	keys := []string{joinCells("folded", foldName), joinCells("value", foldValue)}
-	if text := strings.Join(cells, ""); len(text) == utf8.RuneCountInString(text) {
-		return keys // Each encoding includes ASCII.
+	if isASCII(strings.Join(cells, "")) {
+		return keys
 	}
-	keys = append(keys, joinCells(ownTag, trimCell))
+	// Each encoding includes ASCII, but a spreadsheet may have converted the number in such a cell too.
+	foldASCII := func(cell string) string {
+		if isASCII(cell) {
+			return foldName(cell)
+		}
+		return trimCell(cell)
+	}
+	keys = append(keys, joinCells(ownTag, foldASCII))
 	for _, encoding := range spreadsheetEncodings {
 		keys = append(keys, joinCells(otherTag, func(cell string) string {
 			decoded, _ := encoding.NewDecoder().String(cell) // It replaces an undefined byte.
-			return trimCell(decoded)
+			return foldASCII(decoded)
 		}))
 	}
 	return keys
 }
+
+func isASCII(text string) bool { return len(text) == utf8.RuneCountInString(text) }
 
 // foldValue returns one text for all formats of an amount or a time, and otherwise foldName.
 func foldValue(name string) string {
