@@ -13,3 +13,7 @@ segment that began just before a crash is not detected, nor is a shortened file 
 
 **Test.** `TestMissingEndOfTheLogCountsAsALossOfUnknownOps` failed before. On real processes the original case now waits, and it serves without a loss
 if the third disk is intact.
+`TestKnownBugLogEndThatIsRemovedAfterACrashIsNotDetected` shows the two undetected cases.
+
+**Left to try.** Write `segment-range` before the first append to a new segment returns, which adds its syncs to each segment switch. For a shortened
+file, record the allocated size of the newest segment there too.

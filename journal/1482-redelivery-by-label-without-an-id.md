@@ -20,3 +20,7 @@ an aisle or names a removed seat, and is neither exempt nor in place.
 
 **Tests.** `TestEndedSaleByLabelIsRecognizedWithoutAnOperationID`, `TestExtensionAndBlockByLabelAreRepeatedAfterANewAisle` and the
 deletion in `TestRedeliveryByLabelIsRecognizedAfterItsSeatsHaveChanged`.
+`TestKnownBugRetryByLabelIsDeniedAfterANewAisle` shows the three remaining cases.
+
+**Left to try.** Answer with the outcome `unknown` instead of `not_applied` if a range fails only at an aisle or a removed seat, and its
+write could have applied earlier. Probe a chain of 64 events in two parts, and reject a chain in its own results instead of the whole request.

@@ -23,3 +23,8 @@ restarts or loses all peers, and then needs a transfer.
 **Tests.** All three cases of `TestReplicaWithAnIntactDiskRejoinsAfterManyViews` failed before, as did
 `TestReplacedReplicaResumesAnInterruptedCatchUpAfterManyViews`.
 `TestOldDiskFromBeforeManyViewsIsKeptUntilTheOperatorErasesIt` has the case of the seed.
+`TestKnownBugReplicaIsTooOldToCompareAfterManyViews` shows the wait of an old copy, and that after unreported or unsynced commits.
+`TestKnownBugInterruptedCatchUpIsTooOldToCompare` shows that after a partial repair.
+
+**Left to try.** Keep every view start, in a file of its own, and send a replica those around its commit view. That would cover all cases.
+For the partial repair alone, store `isCommitVerified` in the metadata.

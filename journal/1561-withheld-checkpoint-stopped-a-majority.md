@@ -12,3 +12,7 @@ to report it. The copy keeps the mark of 1341.
 bug of 1262. The bare majority still waits beside a live replica whose execution has stalled, until that one resumes or is stopped.
 
 **Test.** `TestUnagreedCheckpointIsWithheldFromPeersAfterARestart`.
+`TestKnownBugUnagreedCheckpointWaitsForAStalledReplica` shows the remaining wait at the source (`isWithheld`), and at a replica that has the copy (`hasMajority`).
+
+**Left to try.** Let a replica whose execution makes no progress for a timeout say so in its heartbeats, and count it as stopped in `hasOutstandingReport` and
+`hasUncomparedPeer`. That widens the open bug of 1262. Keeping the previous checkpoint and its log on a full disk would not, but needs reserved space.
