@@ -15,7 +15,8 @@ directory (`TestCorruptListOfArchivesIsRecoveredFromItsCopy`).
 `archive-directories`.
 
 **Not covered.** A replica whose directory was changed under 2c04144 knows no earlier one. Entry 1504 has the loss of both the disk
-and the current archive.
+and the current archive. `TestKnownBugFeedOmitsAnArchiveThatOnlyAnEarlierReleaseUsed` shows the former, and entry 1504 has the fix that
+is left to try.
 
 **Tests.** `TestMissingEarlierArchiveFailsTheStreamUntilItReturns` and `TestReplacedDiskLearnsTheEarlierArchiveFromTheCurrentOne`
 failed before. `TestEarlierArchiveMayBeDeletedAfterItsFilesAreMoved` shows that a move is no error.

@@ -13,5 +13,8 @@ The log does not count as recycled while it begins after a lost file, and `segme
 `segment-range` had failed before a restart.
 
 **Not covered.** A first file that is lost together with both copies of `segment-range`, or under 2c04144.
+`TestKnownBugLogFileLostWithoutASegmentRangeCountsAsRecycled` shows the former. The latter leaves the same state: no record of the file.
+
+**Left to try.** Record in each segment's header the oldest segment that the retention keeps. That does not help with files of 2c04144.
 
 **Test.** `TestLogWithALostFileDoesNotCountAsRecycled` failed before.

@@ -11,7 +11,12 @@ it has not checked that one. Ticketing needs no op before its backup, and is unc
 
 **Cost.** The restore also links or copies those files. To give up a lost directory, the operator deletes `earlier-directories`.
 
-**Not covered.** A directory that was changed under 2c04144 is named nowhere. `tail --archive` reads only the given directories.
+**Not covered.** A directory that was changed under 2c04144 is named nowhere
+(`TestKnownBugRestoreOmitsAnArchiveThatOnlyAnEarlierReleaseUsed`). `tail --archive` reads only the given directories
+(`TestKnownBugArchivedChangesOmitAnEarlierDirectory`). On real processes it exited with 0 after 22,469 of 151,000 events if the disks were
+replaced at the change, and with 2 after a rolling restart, since that archive had ops before its first checkpoint.
+
+**Left to try.** Call `addEarlierDirectories` for `tail --archive`. Let `restore` ask for a confirmation whenever `lacksUnprunedOps` holds.
 
 **Tests.** `TestRestoreNeedsTheEventsOfAnEarlierArchive` fails without the fix. `TestOnlyAPruneMakesTheOldestOpsUnnecessary` has the
 prunes. The original case passes on real processes.

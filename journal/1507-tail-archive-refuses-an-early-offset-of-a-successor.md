@@ -5,4 +5,7 @@
 
 **Cause.** Only the replica's feed adds the files of predecessors; the offline reader does not.
 
-**Open.** No fix was attempted, and no test shows it yet.
+**Open.** No fix was attempted. `TestKnownBugArchivedChangesOfASuccessorOmitItsPredecessor` shows it.
+
+**Left to try.** Let `ReadChanges` add the files and checkpoints of `findHistoryWithPredecessors`, up to the last op whose checksum the
+successor confirms.
