@@ -24,7 +24,7 @@ restarts or loses all peers, and then needs a transfer.
 `TestReplacedReplicaResumesAnInterruptedCatchUpAfterManyViews`.
 `TestOldDiskFromBeforeManyViewsIsKeptUntilTheOperatorErasesIt` has the case of the seed.
 `TestKnownBugReplicaIsTooOldToCompareAfterManyViews` shows the wait of an old copy, and that after unreported or unsynced commits.
-`TestKnownBugInterruptedCatchUpIsTooOldToCompare` shows that after a partial repair.
+`TestKnownBugInterruptedCatchUpIsTooOldToCompare` shows that after a partial repair, with a restart or a loss of all peers.
 
 **Left to try.** Keep every view start, in a file of its own, and send a replica those around its commit view. That would cover all cases.
-For the partial repair alone, store `isCommitVerified` in the metadata.
+For the partial repair alone, store `isCommitVerified` in the metadata, and keep it when `continueRepair` finds no peer.

@@ -10,9 +10,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
-// findUnverifiableLog starts node, and returns an error if it waits for the operator instead of catching up.
+// findUnverifiableLog returns an error if node waits for the operator instead of catching up.
 func (s *simulation) findUnverifiableLog(node *replicaNode) error {
-	node.start()
 	s.runFor(5 * time.Second)
 	if node.hasWaitingReason("too old to compare") {
 		return fmt.Errorf("%s does not rejoin: %s", node.name, node.core.GetStatus().WaitingReason)
@@ -63,20 +62,43 @@ func TestKnownBugReplicaIsTooOldToCompareAfterManyViews(t *testing.T) {
 			t.Parallel()
 			var violation error
 			runScript(t, newViewStartParameters(), func(s *simulation) {
-				violation = s.findUnverifiableLog(stopReplica(s))
+				node := stopReplica(s)
+				node.start()
+				violation = s.findUnverifiableLog(node)
 			})
 			knownbug.ExpectFailure(t, violation)
 		})
 	}
 }
 
-// The replica repairs ops of views whose starts the peers have evicted, restarts, and then needs a state transfer.
+// The replica repairs ops of views whose starts the peers have evicted, is interrupted, and then needs a transfer.
 func TestKnownBugInterruptedCatchUpIsTooOldToCompare(t *testing.T) {
 	t.Parallel()
+	for name, interruptRepair := range map[string]func(s *simulation, node *replicaNode){
+		"restart": func(s *simulation, node *replicaNode) {
+			node.stop(stopKill)
+			node.start()
+		},
+		"loss of all peers": func(s *simulation, node *replicaNode) {
+			filters := s.network.filters
+			s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+				return 0, receiver == node.index || int(message.Sender) == node.index
+			}}
+			s.runFor(5 * time.Second)
+			s.network.filters = filters
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.ExpectFailure(t, findWaitAfterPartialRepair(t, interruptRepair))
+		})
+	}
+}
+
+func findWaitAfterPartialRepair(t *testing.T, interruptRepair func(*simulation, *replicaNode)) (violation error) {
 	p := newViewStartParameters()
 	p.storage.RetentionBytes, p.replica.Protocol.KeepsDataInLog = 256<<10, true
 	p.replica.Protocol.RepairResponseBytes = 1 << 10
-	var violation error
 	runScript(t, p, func(s *simulation) {
 		node := s.getBackup(s.findPrimary(), 1)
 		node.stop(stopKill)
@@ -88,7 +110,8 @@ func TestKnownBugInterruptedCatchUpIsTooOldToCompare(t *testing.T) {
 		s.evictViewStarts()
 		s.evictViewStarts()
 		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
-			return 0, message.Type == wire.PeerRequestPrepares && message.Commit >= repairedOp
+			return 0, message.Type == wire.PeerRequestPrepares && message.Commit >= repairedOp ||
+				message.Type == wire.PeerRequestManifest
 		}}
 		node.start()
 		s.waitUntil("the replica has repaired six views", func() bool {
@@ -96,10 +119,14 @@ func TestKnownBugInterruptedCatchUpIsTooOldToCompare(t *testing.T) {
 		})
 		s.runFor(100 * time.Millisecond)
 		nextOp := node.core.GetHeadOp() + 1
-		node.stop(stopKill)
+		interruptRepair(s, node)
+		for _, peer := range []*replicaNode{s.getBackup(node, 1), s.getBackup(node, 2)} {
+			s.loadUntil("the log is recycled", time.Minute, func() bool {
+				return peer.storage.Log.GetOldestOp() > nextOp
+			})
+		}
 		s.network.filters = nil
-		s.loadUntilRecycled(nextOp)
 		violation = s.findUnverifiableLog(node)
 	})
-	knownbug.ExpectFailure(t, violation)
+	return violation
 }

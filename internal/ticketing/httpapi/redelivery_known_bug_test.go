@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 func TestKnownBugRetryByLabelIsDeniedAfterANewAisle(t *testing.T) {
@@ -37,17 +38,21 @@ func TestKnownBugRetryByLabelIsDeniedAfterANewAisle(t *testing.T) {
 			return requestsPath, body
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			cluster, c := newRowZCluster(t)
-			path, body := applyWrite(c)
-			applyAsAdmin(t, cluster, newRowZLabel(t, 201, "5", true))
-			var violation error
-			response := c.send(path, "", body)
-			if text := response.Body.String(); response.Code == http.StatusNotFound &&
-				strings.Contains(text, "seat_not_found") && strings.Contains(text, "not_applied") {
-				violation = fmt.Errorf("the retry of an applied write got 404 %s", text)
-			}
-			knownbug.ExpectFailure(t, violation)
-		})
+		for changeName, change := range map[string]reservation.Event{
+			"aisle": newRowZLabel(t, 201, "5", true), "removed seat": reservation.NewSetCapacity(1, 0, 201),
+		} {
+			t.Run(name+", "+changeName, func(t *testing.T) {
+				cluster, c := newRowZCluster(t)
+				path, body := applyWrite(c)
+				applyAsAdmin(t, cluster, change)
+				var violation error
+				response := c.send(path, "", body)
+				if text := response.Body.String(); response.Code == http.StatusNotFound &&
+					strings.Contains(text, "seat_not_found") && strings.Contains(text, "not_applied") {
+					violation = fmt.Errorf("the retry of an applied write got 404 %s", text)
+				}
+				knownbug.ExpectFailure(t, violation)
+			})
+		}
 	}
 }
