@@ -47,3 +47,14 @@ Each fails without its rule: `mustAwaitAgreement`, `isWithheld`, `isLoadedStateA
 if `handleRequestManifest` ignores `isWithheld` and `adoptLoadedState` never sets `isLoadedStateAgreed`, so they do not cover those two calls.
 Since a1fb0a5e, the three cases of `TestUnagreedCheckpointIsWithheldFromPeersAfterARestart` need a live third replica, because the rule is narrower.
 Five more cases fix its new bounds.
+
+## The edits of bbcfb576 and bfdea1df
+
+A second model, which had written neither commit, compared each edit with its parent. All four are as strict or stricter.
+
+| Test | Verdict |
+| --- | --- |
+| `TestLargeLookupRefusesChangesThatRepeatWithEachRead` | Stricter: an error must have exit code 3, and the check of a success is unchanged. |
+| `TestTicketingResultThatNoBackupConfirmsIsNotAcknowledged` | New. It requires a commit, so it cannot pass idle, and it fails if `compareReport` accepts any digest. |
+| `TestCorruptLastWriteBelowTheCheckpointIsRepairable` | New. It requires the exact corrupt op, its repair and a readable log. No mutation was run. |
+| `waitForMajorityProgress` | Stricter: the operator's help has one more condition, and no timeout has changed. `hasOpWithoutCopy` reads through `Log.Read`, which can reveal a corrupt record to a replica. That happens only where the former code healed every fault. |
