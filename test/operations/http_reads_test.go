@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -260,6 +261,13 @@ func TestStreamsOfOneCredentialLeaveStreamsToAnother(t *testing.T) {
 	}
 	requireText(t, d.callHTTP(503, "consumer", streamPath, ""), "this credential has 16 of its 16")
 	d.callHTTP(200, "admin", "GET /v1/changes", "")
+
+	// A running gateway moves its streams after a view change, which would free slots during the count.
+	gateway := d.machines[config.NewGatewayID(0)].process.Process
+	require.NoError(t, gateway.Signal(syscall.SIGSTOP))
+	defer func() { require.NoError(t, gateway.Signal(syscall.SIGCONT)) }()
+	_, err := syscall.Wait4(gateway.Pid, nil, syscall.WUNTRACED, nil)
+	require.NoError(t, err)
 
 	// The replicas count the streams over HTTP as the credential's, and ignore its claim to be another.
 	const replicaStreamCount = 32
