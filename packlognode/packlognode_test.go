@@ -118,10 +118,31 @@ func TestGatewayOfOtherApplicationIsRefused(t *testing.T) {
 
 func (f *fixture) waitUntilStatusMatches(pattern string) {
 	f.t.Helper()
+	var output string
+	expression := regexp.MustCompile(pattern)
+	defer func() {
+		if !expression.MatchString(output) {
+			f.t.Logf("the last status is\n%s", output)
+			f.logExitedReplicas()
+		}
+	}()
 	waitUntil(f.t, "the status matches "+pattern, func() bool {
-		output, _ := f.runCommand("status") // The error is the health.
-		return regexp.MustCompile(pattern).MatchString(output)
+		output, _ = f.runCommand("status") // The error is the health.
+		return expression.MatchString(output)
 	})
+}
+
+func (f *fixture) logExitedReplicas() {
+	for index, node := range f.replicas {
+		if node == nil {
+			continue
+		}
+		select {
+		case <-node.done:
+			f.t.Logf("replica %d has exited: %v", index, node.err)
+		default:
+		}
+	}
 }
 
 func (f *fixture) waitUntilAllVote() { f.waitUntilStatusMatches("3 of 3 replicas vote") }
