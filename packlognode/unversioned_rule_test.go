@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/statestore"
@@ -52,6 +54,27 @@ func TestFeedRefusesAReplayWithAnUnversionedRule(t *testing.T) {
 	requireEqual(t, "the result in the feed", change.Result, acknowledged)
 }
 
+// findOpWithLoggedDigest returns the first op from minOp on whose digest an archived prepare has, or 0. That is minOp
+// unless another op was prepared before a majority had agreed on minOp.
+func findOpWithLoggedDigest(archiveDirectory string, minOp uint64) uint64 {
+	histories, _ := backup.ListHistories([]string{archiveDirectory}) // The replicas replace their newest files.
+	for _, history := range histories {
+		var loggedOps []uint64
+		for _, file := range history.Files {
+			prepares, _ := file.Read(file.Directory)
+			for _, prepare := range prepares {
+				if op := prepare.Op - uint64(prepare.Results.Distance); op >= minOp && op < prepare.Op {
+					loggedOps = append(loggedOps, op)
+				}
+			}
+		}
+		if len(loggedOps) > 0 {
+			return slices.Min(loggedOps)
+		}
+	}
+	return 0
+}
+
 func TestRestoreRefusesArchivedOpsWithOtherResults(t *testing.T) {
 	t.Parallel()
 	archiveDirectory, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "backup")
@@ -62,8 +85,13 @@ func TestRestoreRefusesArchivedOpsWithOtherResults(t *testing.T) {
 	f.submitAmount(client, 1)
 	change, err := f.receiveFirstChange("oldest", waitTimeout)
 	require.NoError(t, err)
+	var loggedOp uint64
+	waitUntil(t, "the archive has a digest that includes the event", func() bool {
+		loggedOp = findOpWithLoggedDigest(archiveDirectory, change.Offset.Op)
+		return loggedOp > 0
+	})
 	f.waitForAllReplicas("an op after the event is archived", func(status *replica.Status) bool {
-		return status.ArchivedOp > change.Offset.Op
+		return status.ArchivedOp > loggedOp
 	})
 	arguments := []string{"restore", backupPath, "--archive", archiveDirectory}
 	_, err = newFixture(t, f.application).runCommand(arguments...)
@@ -72,7 +100,7 @@ func TestRestoreRefusesArchivedOpsWithOtherResults(t *testing.T) {
 	restored := newFixture(t, newApplication(sumMachine{resultError: 1}))
 	_, err = restored.runCommand(arguments...)
 	requireErrorText(t, err, changedResultsText)
-	_, err = restored.runCommand(append(arguments, fmt.Sprint("--to-op=", change.Offset.Op))...)
+	_, err = restored.runCommand(append(arguments, fmt.Sprint("--to-op=", loggedOp))...)
 	requireErrorText(t, err, changedResultsText)
 	_, err = restored.runCommand(append(arguments, "--allow-changed-results")...)
 	require.NoError(t, err)
