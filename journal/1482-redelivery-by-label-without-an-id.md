@@ -8,19 +8,20 @@
 
 **Cause.** Only a used operation ID, or seats with the outcome of three operations, exempted an event from the checks of its labels.
 
-**Fix.** After such a rejection, `EncodeWrites` submits the other chains, each linked to an invalid event. It exempts one that gets
-`operation_id_required` or `reservation_ended`, and beside an exempt chain one that gets `show_not_found`. An extension and a block
-count as in place too. Checking aisles only for holds would have let a refund take a seat that its caller did not mean.
+**Fix.** An extension and a block count as in place too. Checking aisles only for holds would have let a refund take a seat that its
+caller did not mean.
 
-**Cost.** A write that gets `seat_not_found` by label resolves its labels again, and takes up to three more commits.
+**Failed attempt.** e94030f2 also probed each chain, linked to an invalid event, and exempted one that got `operation_id_required` or
+`reservation_ended`. A model-run check showed that a hold in another show revives the reservation. The unchecked hold then took
+a seat across an aisle, in 28 and 38 of 100 concurrent attempts. That is worse than a 404, so the probe was removed.
 
-**Remaining.** The retry of an unblock across a new aisle gets 404: accepting free seats reported success for a mistaken range.
-A chain of 64 events has no room for the invalid event. A request still gets 404 as a whole if one of its chains crosses
-an aisle or names a removed seat, and is neither exempt nor in place.
+**Tests.** `TestExtensionAndBlockByLabelAreRepeatedAfterANewAisle`. `TestHoldByLabelOfAnEndedReservationCrossesNoAisle` fails with the probe.
 
-**Tests.** `TestEndedSaleByLabelIsRecognizedWithoutAnOperationID`, `TestExtensionAndBlockByLabelAreRepeatedAfterANewAisle` and the
-deletion in `TestRedeliveryByLabelIsRecognizedAfterItsSeatsHaveChanged`.
-`TestKnownBugRetryByLabelIsDeniedAfterANewAisle` shows the three remaining cases.
+## Why it stays open
 
-**Left to try.** Answer with the outcome `unknown` instead of `not_applied` if a range fails only at an aisle or a removed seat, and its
-write could have applied earlier. Probe a chain of 64 events in two parts, and reject a chain in its own results instead of the whole request.
+A refunded sale without an ID still gets 404. So does an unblock: accepting free seats reported success for a mistaken range. A request
+gets 404 as a whole if one of its chains crosses an aisle or names a removed seat or show, and is neither exempt nor in place.
+`TestKnownBugRetryByLabelIsDeniedAfterANewAisle` shows these.
+
+Left to try: return the probe's status without submitting the chain again, or answer with the outcome `unknown` if a range fails only at
+an aisle or a removed seat.

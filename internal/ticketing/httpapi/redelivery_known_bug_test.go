@@ -22,6 +22,11 @@ func TestKnownBugRetryByLabelIsDeniedAfterANewAisle(t *testing.T) {
 			c.expect(200, operationsPath+"unblock", "", body, `"status":"ok"`)
 			return operationsPath + "unblock", body
 		},
+		"refunded confirm": func(c caller) (string, string) {
+			c.expect(200, operationsPath+"confirm", "", rowZBody)
+			c.expect(200, operationsPath+"refund", "", rowZBody)
+			return operationsPath + "confirm", rowZBody
+		},
 		"refunded chain of the maximum length": func(c caller) (string, string) {
 			holds := strings.Repeat(addFields(rowZBody, `"operation":"hold","linked":true`)+",", client.MaxEventCount-1)
 			body := `{"events":[` + holds + addFields(rowZBody, `"operation":"confirm"`) + "]}"

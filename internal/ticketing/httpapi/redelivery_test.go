@@ -61,14 +61,9 @@ func TestRedeliveryByLabelIsRecognizedAfterItsSeatsHaveChanged(t *testing.T) {
 				node.expect(409, operationsPath+"refund", "new key", addOperationID(rowZBody, 3), "already_applied")
 				node.expect(404, operationsPath+"refund", "", addOperationID(rowZBody, 4), "not_applied")
 				node.expect(404, "POST /v1/requests", "", strings.Replace(exchange, `02","linked`, `04","linked`, 1))
-				mixed := fmt.Sprintf(`{"events":[%s,%s]}`,
+				node.expect(404, "POST /v1/requests", "", fmt.Sprintf(`{"events":[%s,%s]}`,
 					addFields(addOperationID(rowZBody, 3), `"operation":"refund"`),
-					addFields(strings.Replace(rowZBody, orderID, nextOrderID, 1), `"operation":"hold"`))
-				if name == "deletion" {
-					node.expect(200, "POST /v1/requests", "", mixed, "already_applied", "show_not_found")
-				} else {
-					node.expect(404, "POST /v1/requests", "", mixed)
-				}
+					addFields(strings.Replace(rowZBody, orderID, nextOrderID, 1), `"operation":"hold"`)))
 			}
 		})
 	}
@@ -97,36 +92,19 @@ func TestRetryByLabelIsRepeatedAfterANewAisle(t *testing.T) {
 		applyAsAdmin(t, cluster, newRowZLabel(t, 201, "5", true))
 		c.expect(200, operationsPath+step.operation, "", step.body, `"status":"repeated"`)
 	}
-	c.expect(409, holdPath, "", rowZBody, "reservation_ended")
-	c.expect(404, holdPath, "", strings.Replace(rowZBody, orderID, fmt.Sprintf("%032x", 1), 1), "seat_not_found")
+	c.expect(404, holdPath, "", rowZBody, "seat_not_found")
 }
 
-func TestEndedSaleByLabelIsRecognizedWithoutAnOperationID(t *testing.T) {
-	for name, change := range map[string]reservation.Event{
-		"aisle":    newRowZLabel(t, 201, "5", true),
-		"one seat": reservation.NewSetCapacity(1, 0, 201), "both seats": reservation.NewSetCapacity(1, 0, 200),
-	} {
-		t.Run(name, func(t *testing.T) {
-			cluster, c := newRowZCluster(t)
-			c.expect(200, operationsPath+"confirm", "", rowZBody)
-			c.expect(200, operationsPath+"refund", "", rowZBody)
-			applyAsAdmin(t, cluster, change)
-			confirm := addFields(rowZBody, `"operation":"confirm"`)
-			purchase := addFields(rowZBody, `"operation":"hold","linked":true`) + "," + confirm
-			for _, node := range []caller{c, newNodeCaller(t, cluster, cluster)} {
-				node.expect(409, operationsPath+"confirm", "", rowZBody, "operation_id_required")
-				node.expect(409, holdPath, "", rowZBody, "reservation_ended")
-				// The probes of 63 events need two requests.
-				node.expect(200, "POST /v1/requests", "", `{"events":[`+strings.Repeat(purchase+",", 31)+confirm+"]}",
-					"reservation_ended", "operation_id_required")
-				node.expect(404, holdPath, "", strings.Replace(rowZBody, orderID, nextOrderID, 1), "seat_not_found")
-			}
-			if name == "aisle" { // The probe of the rejected hold has left its seats free.
-				applyAsAdmin(t, cluster, newRowZLabel(t, 201, "5", false))
-				c.expect(200, holdPath, "", strings.Replace(rowZBody, orderID, nextOrderID, 1), `"status":"ok"`)
-			}
-		})
-	}
+// A hold in another show revives the reservation, so reservation_ended does not exempt a range from its check.
+func TestHoldByLabelOfAnEndedReservationCrossesNoAisle(t *testing.T) {
+	cluster, c := newRowZCluster(t)
+	c.expect(200, operationsPath+"confirm", "", rowZBody)
+	c.expect(200, operationsPath+"refund", "", rowZBody)
+	applyAsAdmin(t, cluster, newRowZLabel(t, 201, "5", true), reservation.NewCreateShow(77, 0),
+		reservation.NewCreateSection(77, 0, 10))
+	otherHold := `{"operation":"hold","show":77,"section_id":0,"seat_index":0,"reservation_id":"` + orderID + `"}`
+	c.expect(404, "POST /v1/requests", "",
+		`{"events":[`+otherHold+","+addFields(rowZBody, `"operation":"hold"`)+"]}", "seat_not_found")
 }
 
 func TestExtensionAndBlockByLabelAreRepeatedAfterANewAisle(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// EncodeWrites is EncodeEvents, except that it does not check a chain with a used operation ID, or that of an
-// ended sale, against the current labels and aisles. The cluster applies no such chain, and reports whether it is a
-// redelivery. writer takes events without an idempotency key.
+// EncodeWrites is EncodeEvents, except that it does not check a chain with a used operation ID against the current
+// labels and aisles. The cluster applies no such chain, and reports whether it is a redelivery. writer takes events
+// without an idempotency key.
 func (s *Service) EncodeWrites(
 	ctx context.Context, writer client.Submitter, events []Event,
 ) ([]reservation.Event, error) {
@@ -23,11 +23,6 @@ func (s *Service) EncodeWrites(
 	isUsed, err := findUsedChains(ctx, readSubmitter{writer}, events)
 	if err != nil {
 		return nil, err
-	}
-	if slices.Contains(isUsed, true) || client.GetRejectionStatus(rejection) == reservation.StatusSeatNotFound {
-		if err := s.markEndedChains(ctx, readSubmitter{writer}, events, isUsed); err != nil {
-			return nil, err
-		}
 	}
 	if !slices.Contains(isUsed, true) {
 		return nil, rejection
@@ -94,11 +89,11 @@ func findUsedChains(ctx context.Context, writer client.Submitter, events []Event
 			})
 		}
 	}
-	isUsed := make([]bool, len(events))
 	if len(probes) == 0 {
-		return isUsed, nil
+		return nil, nil
 	}
 	results, err := writer.Submit(ctx, probes...)
+	isUsed := make([]bool, len(events))
 	for position, result := range results {
 		if result.Status == reservation.StatusOperationIDConflict {
 			isUsed[probeChains[position]] = true
@@ -108,77 +103,6 @@ func findUsedChains(ctx context.Context, writer client.Submitter, events []Event
 		isUsed[index] = isUsed[start]
 	}
 	return isUsed, err
-}
-
-// markEndedChains sets isUsed for each other chain of sales events that a tombstone rejects. If that leaves a used
-// chain, it also marks those of deleted shows, so that their rejection does not replace the results of the request.
-func (s *Service) markEndedChains(ctx context.Context, writer client.Submitter, events []Event, isUsed []bool) error {
-	encoded := make([]reservation.Event, len(events))
-	err := s.BeginKeyLookup().encodeSubset(ctx, events, encoded, func(index int) bool { return !isUsed[index] })
-	if client.GetRejectionStatus(err) != 0 {
-		return nil // The caller reports the label.
-	}
-	if err != nil {
-		return err
-	}
-	statuses, err := findChainRejections(ctx, writer, encoded, isUsed)
-	for index, status := range statuses {
-		if status == reservation.StatusOperationIDRequired || status == reservation.StatusReservationEnded {
-			isUsed[index] = true
-		}
-	}
-	if slices.Contains(isUsed, true) {
-		for index, status := range statuses {
-			isUsed[index] = isUsed[index] || status == reservation.StatusShowNotFound
-		}
-	}
-	return err
-}
-
-// findChainRejections returns for each event the status that rejects its chain, or 0. It links each chain to an invalid
-// event, so none applies. It omits a chain that is skipped, has no write, is privileged or has the maximum length.
-func findChainRejections(
-	ctx context.Context, writer client.Submitter, events []reservation.Event, isSkipped []bool,
-) ([]reservation.Status, error) {
-	type chainRange struct{ start, end int }
-	var chains []chainRange
-	for start, end := 0, 1; end <= len(events); end++ {
-		if events[end-1].Flags&reservation.FlagLinked != 0 {
-			continue
-		}
-		chain := events[start:end]
-		if !isSkipped[start] && len(chain) < client.MaxEventCount &&
-			slices.ContainsFunc(chain, func(event reservation.Event) bool { return !event.Operation.IsReadOnly() }) &&
-			!slices.ContainsFunc(chain, func(event reservation.Event) bool { return event.Operation.IsPrivileged() }) {
-			chains = append(chains, chainRange{start, end})
-		}
-		start = end
-	}
-	statuses := make([]reservation.Status, len(events))
-	for len(chains) > 0 {
-		var probes []reservation.Event
-		var probedChains []chainRange // For each element of probes.
-		for len(chains) > 0 && len(probes)+chains[0].end-chains[0].start < client.MaxEventCount {
-			chain := chains[0]
-			probes = append(probes, events[chain.start:chain.end]...)
-			probes[len(probes)-1].Flags |= reservation.FlagLinked
-			probes = append(probes, reservation.Event{Operation: reservation.OperationRelease}) // Of quantity 0.
-			probedChains = append(probedChains, slices.Repeat(chains[:1], chain.end-chain.start)...)
-			probedChains, chains = append(probedChains, chainRange{}), chains[1:]
-		}
-		results, err := writer.Submit(ctx, probes...)
-		if err != nil {
-			return nil, err
-		}
-		for position, chain := range probedChains {
-			if status := results[position].Status; status != reservation.StatusLinkedEventFailed {
-				for index := chain.start; index < chain.end; index++ {
-					statuses[index] = status
-				}
-			}
-		}
-	}
-	return statuses, nil
 }
 
 // isInPlace reports whether the seats of event already have the owner and the state that it would leave. Free
