@@ -22,3 +22,26 @@ clients. **No run had a violation, and every request was acknowledged.** Each ce
 
 In the same comparison at 78083dd, the event log's p99 was 53, 5.7 and 476 ms, against 25, 16 and 25 ms. The worst run had a stall of
 227 ms, whose cause is unknown.
+
+## With the comparison of ticketing results
+
+Since 1d8c982a ticketing waits for a majority's results too (793). Two more comparisons with 2c04144 ran on contended hosts, so they do not
+measure its cost. No run had a violation.
+
+| | 2c04144 | 71a8bf1e |
+| --- | --- | --- |
+| `on_sale` p99, ms | 62; 349; 29 | 506; 2,077; 29 |
+| Wait for the host's CPUs, s | 678; 27; 137 | 222; 315; 121 |
+
+| | 2c04144 | baa94664 |
+| --- | --- | --- |
+| `on_sale` p50, ms | 6,021; 6.0; 3.7 | 5,452; 195; 86 |
+| `on_sale` p99, ms | Unanswered; 156; 210 | Unanswered; 716; 600 |
+| `on_sale`, acknowledged fraction | 0.71; 1; 1 | 0.85; 1; 1 |
+| `failover` stall after the kill, ms | 14; 85; 56 | 39; 101; 78 |
+| `failover` criteria met, of 12 | 1; 5; 1 | 2; 3; 3 |
+| CPU time of both, s | 1,669; 1,780; 1,774 | 1,771; 1,839; 1,878 |
+| Wait for the host's CPUs, s | 2,811; 400; 405 | 1,845; 575; 354 |
+
+**On a contended host the new code was clearly slower in 4 of 6 pairs of `on_sale`.** A backup that lacks CPU time now delays the results,
+which is the likely cause. The generator also differs ([1384](1384-arrivals-waited-for-unread-replies.md)). A quiet comparison is missing.

@@ -34,3 +34,6 @@ runs it on the protocol's code, and lost a committed op before. It was not run o
 | `3,6,3` | Unfinished: no violation before the limit on states | 395,473,155 | 67 min | 11.7 GiB |
 
 What remains, a process from *before* the trust, is in [entry 505](505-trusted-seal-is-accepted-again.md).
+
+At 01de8a59, after the later changes to seals and trust, `3,6,2`, `3,5,3` and `5,4,2` passed again, with 80,290,581, 192,534,150 and
+298,100,145 states. An earlier, longer search of `3,6,3` found no violation in 2.19 billion states, and ended at 74 GB.
