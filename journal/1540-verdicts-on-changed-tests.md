@@ -58,3 +58,18 @@ A second model, which had written neither commit, compared each edit with its pa
 | `TestTicketingResultThatNoBackupConfirmsIsNotAcknowledged` | New. It requires a commit, so it cannot pass idle, and it fails if `compareReport` accepts any digest. |
 | `TestCorruptLastWriteBelowTheCheckpointIsRepairable` | New. It requires the exact corrupt op, its repair and a readable log. No mutation was run. |
 | `waitForMajorityProgress` | Stricter: the operator's help has one more condition, and no timeout has changed. `hasOpWithoutCopy` reads through `Log.Read`, which can reveal a corrupt record to a replica. That happens only where the former code healed every fault. |
+
+## The edits of abcd9342, 85792401, 9aae8a33, 16642804 and 47db8f4c
+
+A model that had written none of them compared each edit with its parent. Two are weaker, each because of an open bug. No mutation was run.
+
+| Edit | Verdict |
+| --- | --- |
+| abcd9342, the format tests | Stricter: the same assertions also run on the v4 samples. No earlier sample has changed. |
+| 85792401, `TestStreamsOfOneCredentialLeaveStreamsToAnother` | As strict: the limits and the exact count are unchanged. The gateway is paused only after its own checks. |
+| 9aae8a33, `waitUntilStatusMatches` | As strict: the same pattern and timeout. It only logs more after a failure. |
+| 16642804, `TestRestoreRefusesArchivedOpsWithOtherResults` | Weaker: if the event's op has no logged digest, `--to-op` names a later op. The former test was right to fail there, and the product is not fixed ([1580](1580-stop-point-without-a-logged-digest.md)). An expected failure shows that case, on constructed prepares and without the command. |
+| 47db8f4c, the tests of redeliveries by label | Weaker than its parent, whose fix it removes, and as strict as before e94030f2, with two more tests. A refunded confirm is now an expected failure. The retry of a refunded hold and the request with a deleted show have none: ordinary tests expect their 404 again. |
+
+After 47db8f4c, `jsonapi/redelivery.go` differs from the parent of e94030f2 only in `isInPlace`. In one run on real processes, all 100 holds across
+a row end, each concurrent with a hold in another show, got 404.
