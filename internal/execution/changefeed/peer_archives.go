@@ -25,7 +25,8 @@ func (s *earlierArchiveSet) findPeerPaths(listing *archiveListing) (paths []stri
 // importPeerPaths adds those results of findPeerPaths that have ops of this log. A missing one is no error, since
 // archive_directory may differ between the machines.
 func (s *earlierArchiveSet) importPeerPaths(listing *archiveListing) {
-	for _, path := range excludePaths(s.findPeerPaths(listing), s.record.PeerPaths...) {
+	// The peer's paths are oldest first, and each one is prepended.
+	for _, path := range slices.Backward(excludePaths(s.findPeerPaths(listing), s.record.PeerPaths...)) {
 		if !slices.Contains(s.paths, path) {
 			if !s.hasOpsOfLog(path, listing) {
 				continue

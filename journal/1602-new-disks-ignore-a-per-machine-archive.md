@@ -1,0 +1,10 @@
+# 1602: New disks ignore an earlier archive whose path differs between the machines
+
+**Found by** a model-run check of entry 1504. Each replica had its own `archive_directory`, and got an empty disk and a new one.
+`status` was healthy, and `tail` exited with 0 after 21,580 of 61,000 events.
+
+**Cause.** `findPeerPaths` looks for the replica's subdirectory in the archives of its peers. No peer knows the replica's own archive.
+
+**Open.** No fix was attempted. Left to try: let `status` name a replica whose feed starts after a peer's without a prune.
+
+**Test.** `TestKnownBugNewDiskIgnoresAnEarlierPerMachineArchive`.
