@@ -119,7 +119,7 @@ func (r *Replica) recordPeerGeneration(index int, generation uint64) {
 // That claim may never have finished, but the replica cannot tell.
 func (r *Replica) abandonGeneration(generation uint64) {
 	// The disk may have made that claim itself. The trust then becomes pending.
-	mayBeOwnClaim := generation <= r.recovery.droppedClaim && !r.isAdjacentGeneration(generation)
+	mayBeOwnClaim := generation <= r.metadata.DroppedClaim && !r.isAdjacentGeneration(generation)
 	if r.metadata.WasVerified && !mayBeOwnClaim {
 		// An earlier TrustDisk did not take generation into account.
 		r.recovery.isTrusted = false

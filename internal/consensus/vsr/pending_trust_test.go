@@ -114,3 +114,27 @@ func TestDelayedClaimThatTheTrustHasReplacedFencesNobody(t *testing.T) {
 	c.release(func(m envelope) bool { return m.Generations[2] > c.nodes[2].GetGenerations()[2] })
 	require.NoError(t, c.findOutage())
 }
+
+// Replica 2 claims a generation that only replica 0 records, and is trusted while replica 0 is down.
+func TestOwnDroppedClaimDoesNotDiscardTheTrustAfterARestart(t *testing.T) {
+	c := newTestCluster(t, 3)
+	acknowledged := c.nodes[1].prepare()
+	trusted := c.nodes[2]
+	c.shouldHold = func(m envelope) bool { return m.from != 1 && m.to == 1 || m.Type == wire.PeerRecoveryResponse }
+	trusted.reboot(trusted.disk)
+	c.advance(200)
+	c.nodes[0].kill()
+	c.nodes[1].kill()
+	trusted.reboot(trusted.disk)
+	trusted.TrustDisk()
+	c.advance(2)
+	if recorded, own := c.nodes[0].disk.metadata.Generations[2], trusted.disk.metadata.Generations[2]; recorded <= own {
+		t.Fatalf("replica 0 has recorded generation %x, expected one above %x", recorded, own)
+	}
+	c.shouldHold = nil
+	trusted.reboot(trusted.disk)
+	c.nodes[0].start()
+	trusted.runTrustCommand()
+	require.NoError(t, c.findOutage())
+	c.expectCommittedSurvives(acknowledged)
+}

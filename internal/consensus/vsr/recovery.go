@@ -31,8 +31,6 @@ type recoveryState struct {
 	supersedingGeneration uint64
 	// recordedGeneration is the highest generation of this replica in any message from a peer.
 	recordedGeneration uint64
-	// droppedClaim is the claim that TrustDisk has replaced with an adjacent one, or 0. A peer may still report it.
-	droppedClaim uint64
 	// trustedClaim is the claim that a majority had recorded at a call of TrustDisk, or 0.
 	trustedClaim uint64
 	seal         startSeal

@@ -34,7 +34,7 @@ func (r *Replica) TrustDisk() {
 	case r.isClaimRecordedByMajority():
 		r.recovery.trustedClaim = r.metadata.Generations[r.Index]
 	case r.isAdjacentGeneration(r.recovery.recordedGeneration):
-		r.recovery.droppedClaim = r.metadata.Generations[r.Index]
+		r.metadata.DroppedClaim = max(r.metadata.DroppedClaim, r.metadata.Generations[r.Index])
 		r.claimGeneration(max(r.getVerifiedGeneration(), r.recovery.recordedGeneration))
 	}
 }

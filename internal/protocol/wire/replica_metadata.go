@@ -23,6 +23,9 @@ type ReplicaMetadata struct {
 	IsFirstDisk bool
 	// ViewStarts holds those of HistoryID in ascending order, followed by zeros.
 	ViewStarts [MaxViewStartCount]ViewStart
+	// DroppedClaim is the highest claim of this disk that a trust has replaced with a lower one, or 0. A peer may still
+	// report it.
+	DroppedClaim uint64
 }
 
 // GetLostPosition returns LostView and LostOp.
