@@ -35,7 +35,7 @@ otherwise idle machine, and the runs alternated.
 | `MADV_POPULATE_WRITE` | 6 | 57, and a view change | 95 | 74 |
 | Writes in user mode | 5 | 4 | 4 | 5 |
 
-Before Linux 6.4 every fault takes the mmap lock, so the pause remains there.
+Before Linux 6.4 every fault takes the mmap lock, so the state has no huge pages there ([1681](1681-huge-page-faults-before-linux-6-4.md)).
 
 ## After a restart
 

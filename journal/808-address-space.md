@@ -5,5 +5,5 @@
 **Cause.** Arrays never move, so each reserves the size to which its limit can be raised. No fix was attempted. The
 start fails with a message and changes nothing.
 
-**Test.** `TestKnownBugReplicaNeedsMoreThan64GiBOfAddressSpace`. The view change at a large venue before Linux 6.4 (450)
-has no test, because it needs such a kernel.
+**Test.** `TestKnownBugReplicaNeedsMoreThan64GiBOfAddressSpace`. Entry 1681 has the view change at a large venue before
+Linux 6.4.

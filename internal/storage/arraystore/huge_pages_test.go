@@ -29,18 +29,32 @@ func readMappingFlags(t *testing.T, memory []byte) []string {
 	return nil
 }
 
-func TestHugePagesAboveTwoMiBAreDisabled(t *testing.T) {
+// expectMappingFlag checks the VmFlags of a large array under a simulated kernel.
+func expectMappingFlag(t *testing.T, pageSize int, release, expectedFlag string) {
+	t.Helper()
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("the kernel has no transparent huge pages")
 	}
-	defer func(pageSize int) { basePageSize = pageSize }(basePageSize)
+	defer func() { basePageSize, kernelRelease = os.Getpagesize(), readKernelRelease() }()
+	basePageSize, kernelRelease = pageSize, release
+	store := New(Options{})
+	defer store.Close()
+	array := NewArray[uint64](store, 1, 1<<27)
+	if flags := readMappingFlags(t, array.mapping); !slices.Contains(flags, expectedFlag) {
+		t.Errorf("page size %d, release %q: VmFlags = %v, expected %q", pageSize, release, flags, expectedFlag)
+	}
+}
+
+func TestHugePagesAboveTwoMiBAreDisabled(t *testing.T) {
 	for pageSize, expectedFlag := range map[int]string{4 << 10: "hg", 16 << 10: "nh", 64 << 10: "nh"} {
-		basePageSize = pageSize
-		store := New(Options{})
-		array := NewArray[uint64](store, 1, 1<<27)
-		if flags := readMappingFlags(t, array.mapping); !slices.Contains(flags, expectedFlag) {
-			t.Errorf("page size %d: VmFlags = %v, expected %q", pageSize, flags, expectedFlag)
-		}
-		store.Close()
+		expectMappingFlag(t, pageSize, "6.4.0", expectedFlag)
+	}
+}
+
+func TestHugePagesAreDisabledIfFaultsHoldTheMmapLock(t *testing.T) {
+	for release, expectedFlag := range map[string]string{
+		"5.15.0-91-generic": "nh", "6.3.13": "nh", "6.4-rc1": "hg", "6.12.48+deb13": "hg", "7.0.1": "hg", "": "hg",
+	} {
+		expectMappingFlag(t, 4<<10, release, expectedFlag)
 	}
 }
