@@ -136,8 +136,9 @@ func (r *Replica) Tick() {
 	if r.publisher.isComparisonDue() {
 		r.builder.requestCheckpoint()
 	}
-	if r.tick%mismatchCheckpointTicks == 0 {
-		r.comparison.retryComparison(r.protocol.GetHead().Offset, r.builder.prepareCheckpoint)
+	if r.tick%mismatchCheckpointTicks == 0 && !r.checkpoints.isBusy {
+		r.comparison.retryComparison(r.protocol.GetHead().Offset, r.publisher.agreement.hasLiveMismatch(),
+			r.builder.prepareCheckpoint)
 	}
 	r.monitor.logHistoryWait()
 	r.monitor.logCommitConflicts()

@@ -174,6 +174,16 @@ func (a *resultAgreement) compareReport(sender int, report wire.ResultsReport) {
 	}
 }
 
+// hasLiveMismatch reports whether the last compared report of a live peer has another digest.
+func (a *resultAgreement) hasLiveMismatch() bool {
+	for index := range a.replicaCount {
+		if _, isLive := a.getPeerState(index); isLive && a.peers[index].mismatchOp != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // hasUncomparedPeer reports whether a live peer has no matching report. It may have other results for an op before
 // this replica's checkpoint, which compareReport cannot detect. A recovering peer is exempt, because it may wait
 // for an operator.

@@ -152,8 +152,8 @@ func (p *resultPublisher) handleHeartbeat(heartbeat *wire.PeerMessage) {
 	}
 }
 
-// isComparisonDue reports whether a reachable peer has other results, and no checkpoint shows that yet. Only a
-// mismatch that withholds results repeats the checkpoint.
+// isComparisonDue reports whether a reachable peer has other results, and no checkpoint shows that yet. Here only a
+// mismatch that withholds results repeats the checkpoint; stateComparison.retryComparison covers the others.
 func (p *resultPublisher) isComparisonDue() bool {
 	mask := p.agreement.mismatchMask &^ p.comparison.mismatchMask
 	for index := range p.replicaCount {

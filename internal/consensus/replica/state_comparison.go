@@ -56,8 +56,8 @@ type stateComparison struct {
 	mismatchMask uint8
 	// matchingOps has, by peer, the last checkpoint with an equal state hash.
 	matchingOps [wire.MaxReplicaCount]uint64
-	// retryTick is the first tick for the next repeated comparison since agreementOp has changed, and retryTicks the
-	// interval after the last one.
+	// retryTick is the first tick for the next repeated comparison since the disagreement has changed, and retryTicks
+	// the interval after the last one.
 	retryTick, retryTicks int
 }
 
@@ -103,10 +103,28 @@ func (c *stateComparison) findDisagreement() int {
 	return slices.IndexFunc(c.checkpoints, func(hashes checkpointHashes) bool { return hashes.op == c.agreementOp })
 }
 
-// retryComparison calls logCheckpoint while isDisagreementOutdated. The interval doubles without a bound, so it comes
-// to exceed the duration of any checkpoint, and a full disk causes few attempts.
-func (c *stateComparison) retryComparison(headOffset uint64, logCheckpoint func() (isLogged bool)) {
-	if c.tick >= c.retryTick && c.isDisagreementOutdated(headOffset) && logCheckpoint() {
+// isLatestCheckpointMissing reports whether this replica lacks the latest checkpoint or, while canAnswer, a live peer
+// that has executed headOffset does. Only that checkpoint's hashes are sure to reach each replica.
+func (c *stateComparison) isLatestCheckpointMissing(headOffset uint64) bool {
+	for index := range c.replicaCount {
+		state, isLive := c.getPeerState(index)
+		if c.canAnswer() && isLive && index != c.index &&
+			state.Checkpoint.Op < c.getLatestOp() && state.ExecutedOffset >= headOffset {
+			return true
+		}
+	}
+	return len(c.checkpoints) > 0 && c.checkpoints[0].hashes[c.index] == wire.Checksum{}
+}
+
+// retryComparison calls logCheckpoint while isDisagreementOutdated, or while a live peer hasOtherResults and
+// isLatestCheckpointMissing. The interval doubles without a bound, so it comes to exceed the duration of any
+// checkpoint, and a full disk causes few attempts.
+func (c *stateComparison) retryComparison(headOffset uint64, hasOtherResults bool, logCheckpoint func() (isLogged bool)) {
+	if c.canAnswer() && !hasOtherResults {
+		c.retryTick, c.retryTicks = 0, 0
+	}
+	isDue := c.isDisagreementOutdated(headOffset) || hasOtherResults && c.isLatestCheckpointMissing(headOffset)
+	if isDue && c.tick >= c.retryTick && logCheckpoint() {
 		c.retryTicks = max(2*c.retryTicks, mismatchCheckpointTicks)
 		c.retryTick = c.tick + c.retryTicks
 	}
@@ -239,7 +257,7 @@ func evaluateAgreement(hashes []wire.Checksum, isCopy, isLive []bool, ownIndex i
 
 func (c *stateComparison) setAgreement(agreement stateAgreement, op uint64) {
 	previous, couldAnswer := c.agreement, c.canAnswer()
-	if op != c.agreementOp {
+	if op != c.agreementOp && agreement > agreementConfirmed {
 		c.retryTick, c.retryTicks = 0, 0
 	}
 	c.agreement, c.agreementOp = agreement, op

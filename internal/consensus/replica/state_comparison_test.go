@@ -145,7 +145,7 @@ func TestIntervalOfTheRepeatedComparisonDoubles(t *testing.T) {
 		c.reportHashes(op, "a??")
 		var ticks []int
 		for startTick := c.tick; c.tick < startTick+1000; c.tick++ {
-			c.retryComparison(0, func() bool {
+			c.retryComparison(0, false, func() bool {
 				ticks = append(ticks, c.tick-startTick)
 				return true
 			})
@@ -153,5 +153,41 @@ func TestIntervalOfTheRepeatedComparisonDoubles(t *testing.T) {
 		if expected := []int{0, 20, 60, 140, 300, 620}; !slices.Equal(ticks, expected) {
 			t.Fatalf("op %d: checkpoints are logged at ticks %v, expected %v", op, ticks, expected)
 		}
+	}
+}
+
+// Each string of hashes is the report of the next checkpoint.
+func TestComparisonOfOtherResultsIsRepeatedUntilAllHaveOneCheckpoint(t *testing.T) {
+	for reports, expected := range map[string]bool{
+		"a?? ab?": true, "a?c ab?": true, "aa?": true, "?bc": true, "abc ?bc": true, "abc": false, "aab": false, "aa-": false,
+	} {
+		for _, hasOtherResults := range []bool{false, true} {
+			c, isLogged := newStateComparison(0, 3), false
+			for index, hashes := range strings.Fields(reports) {
+				c.reportHashes(uint64(13+index), hashes)
+			}
+			c.retryComparison(0, hasOtherResults, func() bool {
+				isLogged = true
+				return true
+			})
+			if isLogged != (expected && hasOtherResults) {
+				t.Errorf("reports %q, hasOtherResults %v: isLogged is %v", reports, hasOtherResults, isLogged)
+			}
+		}
+	}
+}
+
+// Replica 2 has other results and writes no checkpoint, while the majority confirms each new one.
+func TestConfirmedCheckpointsKeepTheIntervalOfTheRepeatedComparison(t *testing.T) {
+	c, op := newStateComparison(0, 3), uint64(13)
+	for ; c.tick < 1000; c.tick++ {
+		c.reportHashes(op, "aa?")
+		c.retryComparison(0, true, func() bool {
+			op++
+			return true
+		})
+	}
+	if checkpointCount := op - 13; checkpointCount != 6 {
+		t.Fatalf("%d checkpoints are logged in 1000 ticks, expected 6", checkpointCount)
 	}
 }
