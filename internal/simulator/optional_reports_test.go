@@ -62,7 +62,7 @@ func TestComparisonIsRepeatedForABackupThatSkippedItsCheckpoint(t *testing.T) {
 		s.runFor(10 * time.Second)
 		expectedOp, actualOp := primary.core.GetStatus().CheckpointOp, slowBackup.core.GetStatus().CheckpointOp
 		if expectedOp <= previousOp || actualOp != expectedOp {
-			failf("the checkpoints are at ops %d and %d, expected the same op after %d", expectedOp, actualOp, previousOp)
+			failf("the checkpoints are at ops %d and %d, expected one op after %d", expectedOp, actualOp, previousOp)
 		}
 	})
 }

@@ -119,7 +119,9 @@ func (c *stateComparison) isLatestCheckpointMissing(headOffset uint64) bool {
 // retryComparison calls logCheckpoint while isDisagreementOutdated, or while a live peer hasOtherResults and
 // isLatestCheckpointMissing. The interval doubles without a bound, so it comes to exceed the duration of any
 // checkpoint, and a full disk causes few attempts.
-func (c *stateComparison) retryComparison(headOffset uint64, hasOtherResults bool, logCheckpoint func() (isLogged bool)) {
+func (c *stateComparison) retryComparison(
+	headOffset uint64, hasOtherResults bool, logCheckpoint func() (isLogged bool),
+) {
 	if c.canAnswer() && !hasOtherResults {
 		c.retryTick, c.retryTicks = 0, 0
 	}

@@ -159,7 +159,8 @@ func TestIntervalOfTheRepeatedComparisonDoubles(t *testing.T) {
 // Each string of hashes is the report of the next checkpoint.
 func TestComparisonOfOtherResultsIsRepeatedUntilAllHaveOneCheckpoint(t *testing.T) {
 	for reports, expected := range map[string]bool{
-		"a?? ab?": true, "a?c ab?": true, "aa?": true, "?bc": true, "abc ?bc": true, "abc": false, "aab": false, "aa-": false,
+		"a?? ab?": true, "a?c ab?": true, "aa?": true, "?bc": true, "abc ?bc": true,
+		"abc": false, "aab": false, "aa-": false,
 	} {
 		for _, hasOtherResults := range []bool{false, true} {
 			c, isLogged := newStateComparison(0, 3), false
