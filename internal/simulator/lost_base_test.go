@@ -44,9 +44,22 @@ func (n *replicaNode) corruptOldestBase(isManifest bool) {
 	}
 }
 
+// deleteOldestBase deletes the manifest file of the checkpoint from which the log can be replayed.
+func (n *replicaNode) deleteOldestBase() {
+	base := n.storage.Checkpoints.FindOldest(n.storage.Log.GetOldestOp() - 1)
+	n.stop(stopKill)
+	requireNoError(n.disk.Remove(fmt.Sprintf("checkpoint-retained-%020d", base.Head.Op)), "delete the base")
+	n.start()
+	if n.core.GetStatus().HasRecycledLog {
+		failf("HasRecycledLog is true without the base at op %d", base.Head.Op)
+	}
+}
+
 func TestReplacedEventLogReplicaSkipsNoUnarchivedOpAfterACorruptBase(t *testing.T) {
 	t.Parallel()
-	for _, testCase := range []struct{ isManifest, isArchiveRepaired bool }{{}, {true, true}} {
+	for _, testCase := range []struct{ isManifest, isArchiveRepaired, isDeleted bool }{
+		{}, {true, true, false}, {isDeleted: true},
+	} {
 		p, isFailing := newEventLogCatchUpParameters(), false
 		p.replica.TransferTicks = 25 // The longest backoff stays below livenessTimeout.
 		p.storage.RetentionBytes, p.storage.KeepsUnarchivedOps = 2<<20, true
@@ -62,7 +75,11 @@ func TestReplacedEventLogReplicaSkipsNoUnarchivedOpAfterACorruptBase(t *testing.
 				next := primary.storage.Checkpoints.FindOldest(base.Head.Op + 1)
 				return next != nil && next.Head.Op > unarchivedOp
 			})
-			primary.corruptOldestBase(testCase.isManifest)
+			if testCase.isDeleted {
+				primary.deleteOldestBase()
+			} else {
+				primary.corruptOldestBase(testCase.isManifest)
+			}
 			s.waitForConvergence()
 			// The intact replica confirms the history, but sends no checkpoint yet.
 			s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {

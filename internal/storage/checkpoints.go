@@ -72,6 +72,7 @@ func openCheckpoints(
 	if !c.tracksLostBases() {
 		c.removeObsoleteLostBases()
 	}
+	_ = c.createBaseMarkers() // A full disk must not fail the start, and RetainLatest repeats the call.
 	return c, nil
 }
 

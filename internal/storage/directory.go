@@ -100,10 +100,7 @@ func (d *directoryState) findUnknownLogEnd(fileSystem vfs.FileSystem) (reason st
 	if err != nil {
 		return "", err
 	}
-	var extent logExtent
-	if _, err := parseStruct(file.value, &extent); err != nil {
-		extent = logExtent{}
-	}
+	extent, _ := parseExtent(file)
 	scan, lastOp := d.log, max(d.log.head.Op, d.log.highest.Op)
 	switch {
 	case scan.unreadableName != "":
@@ -114,6 +111,8 @@ func (d *directoryState) findUnknownLogEnd(fileSystem vfs.FileSystem) (reason st
 		return "the last log file is missing or has no intact record", nil
 	case scan.lastSequence == extent.NewestSequence && lastOp < extent.ClosedHeadOp:
 		return fmt.Sprintf("the last log file lacks the ops up to %d", extent.ClosedHeadOp), nil
+	case extent.isNewestShortened(scan):
+		return fmt.Sprintf("the last log file is shorter than %d bytes", extent.NewestSize), nil
 	}
 	return "", nil
 }

@@ -36,7 +36,7 @@ type Log struct {
 	// The appending goroutine owns these fields. While a LogWrite is unfinished, mutex guards them.
 	file        vfs.File
 	writeOffset int
-	// writtenSize is the size of file before the segment started.
+	// writtenSize is the size of file, without a trailing hole, before the segment started.
 	writtenSize  int64
 	lastSequence uint64
 	// needsNewSegment is set while the end of the newest segment holds a failed write.
@@ -256,6 +256,10 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 		}
 		l.startFile = &spare
 	}
+	// A shortened file is detectable only if its size does not depend on its records.
+	if err := vfs.ExtendFile(l.startFile.file, int64(l.options.SegmentSize)); err != nil {
+		return l.recordFailure(err)
+	}
 	next := newSegment(l.buildDescriptor(parent.Op+1, truncateOp), int64(l.options.SegmentSize))
 	next.isIndexed = true
 	data := l.encodeRecords(newRecordHeader(next.segmentDescriptor, 0, parent), prepares)
@@ -282,6 +286,10 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 	l.publishRecords(prepares, len(data))
 	l.mutex.Unlock()
 	l.requestMaintenance()
+	// No op of the segment is acknowledged before its loss is detectable.
+	if err := l.recordExtent(false); err != nil {
+		return l.recordFailure(err)
+	}
 	return nil
 }
 
@@ -461,7 +469,9 @@ func (l *Log) close() {
 	if l.file != nil && l.failure == nil && !l.needsNewSegment && len(l.pendingWrites) == 0 {
 		// The marker only proves that the last write was synced, so its failure loses nothing.
 		_ = l.extendSegment(nil)
-		_ = l.recordExtent(true) // After an error, the previously recorded extent stays valid.
+		if l.recordExtent(true) == nil { // After an error, the previously recorded extent stays valid.
+			_ = l.file.Truncate(max(l.writtenSize, int64(l.writeOffset))) // This only removes the trailing hole.
+		}
 	}
 	vfs.CloseFile(l.file)
 	if l.startFile != nil {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
@@ -14,6 +15,21 @@ type logExtent struct {
 	OldestSequence, NewestSequence uint64
 	// ClosedHeadOp is the head if the log was closed in the newest segment, and otherwise 0.
 	ClosedHeadOp uint64
+	// NewestSize is the minimum file size of the newest segment. It is 0 in a closed log and before this field existed.
+	NewestSize int64
+}
+
+// parseExtent returns the zero logExtent and false if file has no value.
+func parseExtent(file *mirroredFile) (extent logExtent, isRecorded bool) {
+	const newestSizeLength = 8 // The value of release 2c04144 ends before NewestSize.
+	_, err := parseStruct(slices.Concat(file.value, make([]byte, newestSizeLength)), &extent)
+	return extent, err == nil
+}
+
+// isNewestShortened reports whether the newest file of scan is smaller than it has been.
+func (e logExtent) isNewestShortened(scan *logScan) bool {
+	count := len(scan.segments)
+	return count > 0 && scan.lastSequence == e.NewestSequence && scan.segments[count-1].size < e.NewestSize
 }
 
 // loadExtent also sets segment.followsLostSegment.
@@ -23,10 +39,10 @@ func (l *Log) loadExtent() error {
 		return err
 	}
 	file.clusterID, l.maintenance.extentFile = l.identity.ClusterID, file
-	var extent logExtent
-	_, parseErr := parseStruct(file.value, &extent)
+	extent, isRecorded := parseExtent(file)
 	for index, segment := range l.segments {
-		lacksPrevious := parseErr == nil
+		// Only release 2d8a5a7 has recycled segments without recording an extent.
+		lacksPrevious := isRecorded || !segment.hasMinFormatVersion
 		if index > 0 {
 			previous := l.segments[index-1]
 			lacksPrevious = previous.sequence != segment.previousSequence && previous.lastOp < segment.truncateOp
@@ -36,17 +52,20 @@ func (l *Log) loadExtent() error {
 	return nil
 }
 
-// recordExtent stores the logExtent if it has changed. It runs in the background after each segment switch, and before
-// retired segments are erased.
+// recordExtent stores the logExtent if it has changed. It is part of each segment switch, and runs before retired
+// segments are erased.
 func (l *Log) recordExtent(isClosed bool) error {
 	m := &l.maintenance
+	m.extentMutex.Lock()
+	defer m.extentMutex.Unlock()
 	l.mutex.Lock()
-	extent := logExtent{OldestSequence: l.segments[0].sequence, NewestSequence: l.segments[len(l.segments)-1].sequence}
+	newest := l.segments[len(l.segments)-1]
+	extent := logExtent{OldestSequence: l.segments[0].sequence, NewestSequence: newest.sequence, NewestSize: newest.size}
 	if oldest := l.segments[0]; oldest.followsLostSegment {
 		extent.OldestSequence = oldest.previousSequence // The next start must detect the loss too.
 	}
 	if isClosed {
-		extent.ClosedHeadOp = l.head.Op
+		extent.ClosedHeadOp, extent.NewestSize = l.head.Op, 0
 	}
 	l.mutex.Unlock()
 	if extent == m.recordedExtent {
@@ -66,12 +85,8 @@ func (v *Verification) verifyExtent(fileSystem vfs.FileSystem, scan *logScan) er
 	if err != nil {
 		return err
 	}
-	var extent logExtent
-	if file.hasValue {
-		if _, err := parseStruct(file.value, &extent); err != nil {
-			return fmt.Errorf("%s: %w", extentFileName, err)
-		}
-	} else if file.isLost {
+	extent, isRecorded := parseExtent(file)
+	if !isRecorded && (file.hasValue || file.isLost) {
 		v.addProblem("both copies of %s are unreadable", extentFileName)
 	}
 	if len(scan.segments) == 0 {
@@ -94,6 +109,8 @@ func (v *Verification) verifyExtent(fileSystem vfs.FileSystem, scan *logScan) er
 		v.addProblem("the newest log file is missing; the remaining ones end at op %d", scan.head.Op)
 	case scan.lastSequence == extent.NewestSequence && scan.head.Op < extent.ClosedHeadOp:
 		v.addProblem("the log ends at op %d, but was closed at op %d", scan.head.Op, extent.ClosedHeadOp)
+	case extent.isNewestShortened(scan):
+		v.addProblem("the newest log file is shorter than %d bytes; the log ends at op %d", extent.NewestSize, scan.head.Op)
 	}
 	return nil
 }

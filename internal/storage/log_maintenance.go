@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -46,7 +47,8 @@ type logMaintenance struct {
 	lastFileNumber     uint32
 	lastError          error
 	reserve            logReserve
-	// extentFile holds recordedExtent. Only the maintenance uses them.
+	// extentFile holds recordedExtent. extentMutex guards both, and is locked before Log.mutex.
+	extentMutex    sync.Mutex
 	extentFile     *mirroredFile
 	recordedExtent logExtent
 	// storedGap is the content of the file archiveGapFileName.
@@ -220,7 +222,7 @@ func (l *Log) eraseRetiredFile() (bool, error) {
 	file, err := l.fileSystem.Open(name, false)
 	var size int64
 	if err == nil {
-		size, err = file.GetSize()
+		size, err = vfs.GetWrittenSize(file)
 	}
 	// A file from a larger retention is surplus, because it counts as one segment and occupies more than two.
 	isSurplus = isSurplus || size > 2*int64(max(l.options.SegmentSize, minDefaultSegmentSize))

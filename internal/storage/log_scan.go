@@ -174,7 +174,9 @@ func (s *logScan) readFirstRecord(fileNumber uint32, clusterID wire.ClusterID) (
 		return nil, fmt.Errorf("%w: it was copied from another data directory", ErrIncompatible)
 	}
 	size, err := file.GetSize()
-	return newSegment(record.segmentDescriptor, size), err
+	first := newSegment(record.segmentDescriptor, size)
+	first.hasMinFormatVersion = record.version == minFormatVersion
+	return first, err
 }
 
 // followChain reads the segments from the checkpoint on and follows the chain
@@ -249,10 +251,9 @@ func (s *logScan) discardErasedSegments(checkpointOp uint64) error {
 	if err != nil {
 		return err
 	}
-	var extent logExtent
-	_, parseErr := parseStruct(file.value, &extent)
+	extent, isRecorded := parseExtent(file)
 	for len(s.segments) > 0 && s.hasInvalidStart[s.segments[0].fileNumber] && s.segments[0].lastOp <= checkpointOp &&
-		(parseErr != nil || s.segments[0].sequence < extent.OldestSequence) {
+		(!isRecorded || s.segments[0].sequence < extent.OldestSequence) {
 		s.unusedFileNumbers = append(s.unusedFileNumbers, s.segments[0].fileNumber)
 		s.segments = s.segments[1:]
 	}

@@ -5,11 +5,75 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
-// A lost base is a retained checkpoint that is corrupt or had to be released, in a log that must keep its unarchived
-// ops. Its unreadable file stays until the archive has the ops up to the next checkpoint, because a peer that starts
-// from that one would never fetch them.
+// A lost base is a retained checkpoint that is corrupt, deleted or had to be released, in a log that must keep its
+// unarchived ops. Its unreadable file or its marker stays until the archive has the ops up to the next checkpoint,
+// because a peer that starts from that one would never fetch them.
+
+// baseMarkerPrefix names an empty file that is created after a retained checkpoint's file, and removed before it.
+// A marker without that file therefore proves a deletion, whenever a crash has occurred.
+const baseMarkerPrefix = "base-marker-"
+
+func getBaseMarkerName(op uint64) string { return fmt.Sprintf("%s%020d", baseMarkerPrefix, op) }
+
+// findDeletedBases returns the op of each marker among names whose retained checkpoint is not among them.
+func findDeletedBases(names []string) (ops []uint64) {
+	for _, name := range names {
+		op, err := strconv.ParseUint(strings.TrimPrefix(name, baseMarkerPrefix), 10, 64)
+		if err == nil && name == getBaseMarkerName(op) && !slices.Contains(names, getRetainedFileName(op)) {
+			ops = append(ops, op)
+		}
+	}
+	return ops
+}
+
+func (v *Verification) verifyBaseMarkers(fileSystem vfs.FileSystem) error {
+	names, err := fileSystem.List()
+	for _, op := range findDeletedBases(names) {
+		v.addProblem("%s is missing", getRetainedFileName(op))
+	}
+	return err
+}
+
+// createBaseMarkers gives each retained checkpoint and lost base a marker. It requires retained.fileMutex, or no
+// concurrent call.
+func (c *Checkpoints) createBaseMarkers() error {
+	ops := c.getLostBaseOps()
+	for _, manifest := range c.GetRetained() {
+		ops = append(ops, manifest.Head.Op)
+	}
+	if !c.tracksLostBases() || len(ops) == 0 {
+		return nil
+	}
+	for _, op := range ops {
+		file, err := c.fileSystem.Open(getBaseMarkerName(op), true)
+		if err != nil {
+			return err
+		}
+		vfs.CloseFile(file)
+	}
+	return c.fileSystem.SyncDirectory()
+}
+
+// removeRetainedFile removes the marker of op durably, and then its checkpoint's file. Either may be missing.
+func (c *Checkpoints) removeRetainedFile(op uint64) error {
+	err := c.fileSystem.Remove(getBaseMarkerName(op))
+	if err == nil || errors.Is(err, fs.ErrNotExist) && c.tracksLostBases() { // An earlier sync may have failed.
+		err = c.fileSystem.SyncDirectory()
+	}
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = c.fileSystem.Remove(getRetainedFileName(op))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
 
 func (c *Checkpoints) tracksLostBases() bool {
 	return c.options.KeepsUnarchivedOps && c.options.Archive != nil
@@ -48,6 +112,12 @@ func (c *Checkpoints) CheckReplacesNoLostBase(manifest *Manifest, minOp uint64) 
 	return nil
 }
 
+// HasLostBase reports whether a lost base prevents the replay of ops that the archive lacks. It does not block.
+func (c *Checkpoints) HasLostBase() bool {
+	minOp := c.log.GetOldestOp() - 1
+	return minOp > 0 && c.CheckReplacesNoLostBase(c.FindOldest(minOp), minOp) != nil
+}
+
 // removeObsoleteLostBases requires retained.fileMutex, or no concurrent call.
 func (c *Checkpoints) removeObsoleteLostBases() {
 	for _, op := range c.getLostBaseOps() {
@@ -57,7 +127,7 @@ func (c *Checkpoints) removeObsoleteLostBases() {
 			}
 		}
 		// After an error, the next call tries again.
-		if err := c.fileSystem.Remove(getRetainedFileName(op)); err == nil || errors.Is(err, fs.ErrNotExist) {
+		if c.removeRetainedFile(op) == nil {
 			c.forgetLostBase(op)
 		}
 	}

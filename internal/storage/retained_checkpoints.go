@@ -2,9 +2,7 @@ package storage
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,7 +24,7 @@ type retainedCheckpoints struct {
 	fileMutex sync.Mutex
 	// manifests is ordered by op. Checkpoints.mutex guards it.
 	manifests []*Manifest
-	// lostOps has the op of each unreadable file (lost_bases.go). Checkpoints.mutex guards it.
+	// lostOps has the op of each unreadable or deleted file (lost_bases.go). Checkpoints.mutex guards it.
 	lostOps []uint64
 	// spaceFailureCount counts the consecutive checkpoints that failed with ErrNoSpace.
 	spaceFailureCount atomic.Int64
@@ -45,6 +43,7 @@ func (c *Checkpoints) loadRetained() error {
 	if err != nil {
 		return err
 	}
+	c.retained.lostOps = findDeletedBases(names)
 	for _, name := range names {
 		if !strings.HasPrefix(name, retainedFilePrefix) {
 			continue
@@ -102,7 +101,7 @@ func (c *Checkpoints) RetainLatest() error {
 	})
 	if exists {
 		c.Unpin(manifest)
-		return nil
+		return c.createBaseMarkers()
 	}
 	content := encodeEnvelope(kindRetained, c.clusterID, encodeStoredManifest(manifest))
 	if err := ReplaceFile(c.fileSystem, getRetainedFileName(manifest.Head.Op), content); err != nil {
@@ -111,9 +110,9 @@ func (c *Checkpoints) RetainLatest() error {
 	}
 	c.forgetLostBase(manifest.Head.Op)
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.retained.manifests = slices.Insert(c.retained.manifests, index, manifest)
-	return nil
+	c.mutex.Unlock()
+	return c.createBaseMarkers()
 }
 
 // Release ends the retention of a checkpoint, even if it returns an error. A file that it fails to remove
@@ -137,7 +136,7 @@ func (c *Checkpoints) Release(manifest *Manifest) error {
 	if isLost {
 		return ReplaceFile(c.fileSystem, name, []byte{0})
 	}
-	if err := c.fileSystem.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := c.removeRetainedFile(manifest.Head.Op); err != nil {
 		return err
 	}
 	return c.fileSystem.SyncDirectory()

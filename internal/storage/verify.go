@@ -48,9 +48,15 @@ func Verify(fileSystem vfs.FileSystem) (*Verification, error) {
 	}
 	if state.Damage != nil {
 		v.addProblem("%s (the directory held ops up to %d)", state.Damage.Reason, state.Damage.Op)
+	} else if state.Metadata.LostOp >= unknownLostOpCount {
+		v.addProblem("an earlier start found that the end of the log was lost, and an unknown number of ops " +
+			"have not been recovered from peers")
 	} else if state.Metadata.LostOp > 0 {
 		v.addProblem("an earlier start found corruption, and ops up to %d have not been recovered from peers",
 			state.Metadata.LostOp)
+	}
+	if err := v.verifyBaseMarkers(fileSystem); err != nil {
+		return nil, err
 	}
 	if state.Checkpoint == nil {
 		if _, err := vfs.GetFileSize(fileSystem, chunkFileName); err != nil { // Every Open creates it.

@@ -56,7 +56,7 @@ type Status struct {
 	ArchiveLagSeconds float64 `json:"archive_lag_seconds"`
 	// RetentionBytes is the log's share of retention_bytes, lowered to fit this replica's disk.
 	RetentionBytes int64 `json:"retention_bytes"`
-	// IsLogFull is storage.LogSpace.IsFull, and HasRecycledLog is storage.LogSpace.HasRecycled.
+	// IsLogFull is storage.LogSpace.IsFull, and HasRecycledLog is storage.LogSpace.HasRecycled without a lost base.
 	IsLogFull      bool `json:"is_log_full"`
 	HasRecycledLog bool `json:"has_recycled_log"`
 	// KeepsUnarchivedOps is storage.Options.KeepsUnarchivedOps.
@@ -194,7 +194,7 @@ func (r *Replica) GetStatus() Status {
 	status.RetentionBytes = log.RetentionBytes
 	status.KeepsUnarchivedOps = r.Storage.Log.KeepsUnarchivedOps()
 	space := r.Storage.Log.GetSpace()
-	status.IsLogFull, status.HasRecycledLog = space.IsFull, space.HasRecycled
+	status.IsLogFull, status.HasRecycledLog = space.IsFull, space.HasRecycled && !r.Storage.Checkpoints.HasLostBase()
 	status.OldestReplayableOp, status.ReadError = r.findOldestReplayableOp(), r.reader.describeRecentError()
 	status.OldestOp, status.HeadOp = log.OldestOp, r.protocol.GetHead().Op
 	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op

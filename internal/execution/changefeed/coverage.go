@@ -31,6 +31,19 @@ func mergeRanges(ranges []opRange) (merged []opRange) {
 	return merged
 }
 
+// subtractRange returns ranges without the ops of removed.
+func subtractRange(ranges []opRange, removed opRange) (remaining []opRange) {
+	for _, r := range ranges {
+		if r.firstOp < removed.firstOp {
+			remaining = append(remaining, opRange{r.firstOp, min(r.lastOp, removed.firstOp-1)})
+		}
+		if r.lastOp > removed.lastOp {
+			remaining = append(remaining, opRange{max(r.firstOp, removed.lastOp+1), r.lastOp})
+		}
+	}
+	return remaining
+}
+
 // replayBase is a stored state from which a replay can start. With neither manifest nor archived, it is
 // the empty state of op 0.
 type replayBase struct {
@@ -106,12 +119,19 @@ func (f *Feed) GetLineage() changestream.Lineage {
 // findOldestOp does not block.
 func (f *Feed) findOldestOp() uint64 {
 	oldestOp := f.getLocalCoverage().join(f.archive.getListing().coverage).getOldestOp()
-	for _, getLastRun := range []func() (uint64, uint64){f.pages.getLastRun, f.files.getLastRun} {
-		if firstOp, nextOp := getLastRun(); nextOp >= oldestOp {
-			oldestOp = min(firstOp, oldestOp)
+	if firstOp, nextOp := f.pages.getLastRun(); nextOp >= oldestOp {
+		oldestOp = min(firstOp, oldestOp)
+	}
+	firstOp, nextOp := f.files.getLastRun()
+	if nextOp < oldestOp {
+		return oldestOp
+	}
+	for _, damage := range f.files.getDamagedRanges() {
+		if damage.firstOp < oldestOp { // Another source has the later ops.
+			firstOp = max(firstOp, damage.lastOp+1)
 		}
 	}
-	return oldestOp
+	return min(firstOp, oldestOp)
 }
 
 // FindEarlierRanges returns changestream.Status.EarlierRanges for the result of GetOldestOp.
@@ -119,6 +139,9 @@ func (f *Feed) FindEarlierRanges(oldestOp uint64) (earlier [][2]uint64) {
 	ranges := f.files.findEarlierRuns()
 	if firstOp, nextOp := f.files.getLastRun(); firstOp < nextOp {
 		ranges = append(ranges, opRange{firstOp, nextOp - 1})
+	}
+	for _, damage := range f.files.getDamagedRanges() {
+		ranges = subtractRange(ranges, damage)
 	}
 	stored, recordedCount := f.getLocalCoverage().join(f.archive.getListing().coverage), len(ranges)
 	for _, archived := range stored.ranges[:len(stored.ranges)-1] {

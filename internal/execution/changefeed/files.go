@@ -32,6 +32,8 @@ type changeFile struct {
 	isIndexed bool
 	// isNew reports that this process started the file. A process appends to no other file.
 	isNew bool
+	// damage covers the ops that reads have found corrupt or missing. Its lastOp is 0 if there are none.
+	damage opRange
 }
 
 type pageLocation struct {
@@ -209,7 +211,7 @@ func (s *fileSet) getGuaranteedBytes() int64 { return s.budget.getShareBytes() -
 
 // readFrom returns the verified blocks from op to the end of its page, or an
 // empty page if op is missing, damaged or unreadable. The error is that of the file system.
-func (s *fileSet) readFrom(op uint64) (page, error) {
+func (s *fileSet) readFrom(op uint64) (found page, err error) {
 	s.mutex.Lock()
 	index := sort.Search(len(s.files), func(index int) bool { return s.files[index].firstOp > op }) - 1
 	if index < 0 {
@@ -217,8 +219,13 @@ func (s *fileSet) readFrom(op uint64) (page, error) {
 		return page{}, nil
 	}
 	file := s.files[index]
-	pages, isIndexed := file.pages, file.isIndexed
+	pages, isIndexed, endOp := file.pages, file.isIndexed, s.getExpectedEndOp(index)
 	s.mutex.Unlock()
+	defer func() {
+		if len(found.data) == 0 && op < endOp && !isReadFailure(err) {
+			s.recordDamage(file, opRange{op, endOp - 1})
+		}
+	}()
 	if !isIndexed {
 		data, err := vfs.ReadFile(s.fileSystem, file.getName(), nil)
 		if err != nil {
@@ -237,6 +244,7 @@ func (s *fileSet) readFrom(op uint64) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
+	endOp = pages[index].nextOp // The later pages may be intact.
 	data = skipToOp(data, op)
 	intact := page{firstOp: op, nextOp: op, data: data[:0]}
 	for size := measureOp(data, s.clusterID, op); size > 0; size = measureOp(data[len(intact.data):], s.clusterID,

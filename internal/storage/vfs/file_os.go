@@ -157,6 +157,10 @@ func (f *OSFile) GetSize() (int64, error) {
 	return info.Size(), nil
 }
 
+func (f *OSFile) findFirstHole() (int64, error) {
+	return unix.Seek(f.GetDescriptor(), 0, unix.SEEK_HOLE)
+}
+
 // Truncate implements File.
 func (f *OSFile) Truncate(size int64) error { return ConvertError(f.file.Truncate(size)) }
 

@@ -61,7 +61,7 @@ type File interface {
 	Sync() error
 	// GetSize returns the file size in bytes.
 	GetSize() (int64, error)
-	// Truncate shortens the file to size, which is durable only after Sync.
+	// Truncate shortens the file to size, or extends it by a hole. The size is durable only after Sync.
 	Truncate(size int64) error
 	io.Closer
 }
@@ -163,6 +163,29 @@ func TruncateFile(fileSystem FileSystem, name string, size int64) error {
 		return err
 	}
 	return file.Sync()
+}
+
+// ExtendFile durably gives file at least size bytes. It adds a hole, which takes no space.
+func ExtendFile(file File, size int64) error {
+	currentSize, err := file.GetSize()
+	if err == nil && currentSize < size {
+		err = file.Truncate(size)
+	}
+	if err != nil {
+		return err
+	}
+	return file.Sync() // A killed process may have left currentSize unsynced.
+}
+
+// GetWrittenSize returns the offset of the first hole of file, or its size if it has none or cannot report it.
+func GetWrittenSize(file File) (int64, error) {
+	size, err := file.GetSize()
+	if finder, canFind := file.(interface{ findFirstHole() (int64, error) }); canFind && err == nil {
+		if offset, findErr := finder.findFirstHole(); findErr == nil {
+			return offset, nil
+		}
+	}
+	return size, err
 }
 
 // CloseFile closes a file whose writes were synced or abandoned, so that a

@@ -177,7 +177,7 @@ func (n *memoryInode) dropUnsyncedWrites(random *rand.Rand, blockSize int) {
 	if unsyncedBlockCount := (len(n.data) - n.durableSize) / blockSize; random.IntN(2) == 0 {
 		n.data = n.data[:n.durableSize+random.IntN(unsyncedBlockCount+1)*blockSize]
 	}
-	n.durableSize, n.durableBlocks = len(n.data), nil
+	n.durableSize, n.durableBlocks, n.holeEnd = len(n.data), nil, n.durableHoleEnd
 }
 
 // FlipRandomBit inverts one bit, drawn uniformly from a random non-empty file,
@@ -207,21 +207,31 @@ func (m *MemoryFileSystem) TruncateRandomFile() {
 	defer m.mutex.Unlock()
 	inode := m.files[m.drawFileName()]
 	inode.data = inode.data[:m.random.IntN(len(inode.data)/m.blockSize)*m.blockSize]
-	inode.durableSize = len(inode.data)
+	inode.durableSize, inode.holeEnd, inode.durableHoleEnd = len(inode.data), 0, 0
 }
 
-// GetContent returns the bytes of an existing file, not a copy. Changing them corrupts the file.
+// GetContent returns the bytes of an existing file before its trailing hole, not a copy.
+// Changing them corrupts the file.
 func (m *MemoryFileSystem) GetContent(name string) []byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.files[name].data
 }
 
-// SetContent durably replaces the bytes of an existing file.
+// SetContent durably replaces the bytes that GetContent returns.
 func (m *MemoryFileSystem) SetContent(name string, content []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	*m.files[name] = memoryInode{data: content, durableSize: len(content)}
+	*m.files[name] = *m.files[name].cloneWithContent(content)
+}
+
+// cloneWithContent returns a durable inode with content, followed by the trailing hole of n.
+func (n *memoryInode) cloneWithContent(content []byte) *memoryInode {
+	clone := &memoryInode{data: content, durableSize: len(content)}
+	if n.holeEnd > len(n.data) {
+		clone.holeEnd, clone.durableHoleEnd = n.holeEnd, n.holeEnd
+	}
+	return clone
 }
 
 func (m *MemoryFileSystem) drawFileName() string {
@@ -246,7 +256,7 @@ func (m *MemoryFileSystem) Clone() *MemoryFileSystem {
 	defer m.mutex.Unlock()
 	clone := NewMemoryFileSystem(m.blockSize, m.random.Uint64())
 	for name, inode := range m.files {
-		clone.files[name] = &memoryInode{data: slices.Clone(inode.data), durableSize: len(inode.data)}
+		clone.files[name] = inode.cloneWithContent(slices.Clone(inode.data))
 	}
 	clone.durableFiles = maps.Clone(clone.files)
 	return clone

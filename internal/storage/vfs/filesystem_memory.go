@@ -41,7 +41,11 @@ type memoryInode struct {
 	durableSize int
 	// durableBlocks maps the offset of each unsynced block to its durable content.
 	durableBlocks map[int][]byte
+	// holeEnd, if it exceeds len(data), is the size of a file that ends with a hole.
+	holeEnd, durableHoleEnd int
 }
+
+func (n *memoryInode) getSize() int { return max(len(n.data), n.holeEnd) }
 
 // NewMemoryFileSystem returns an empty file system. blockSize is a power of
 // two. All random choices derive from seed.
@@ -166,7 +170,7 @@ func (m *MemoryFileSystem) GetBlockSize() int { return m.blockSize }
 // String implements FileSystem.
 func (m *MemoryFileSystem) String() string { return "in-memory directory" }
 
-// GetUsedBytes returns the total size of all files.
+// GetUsedBytes returns the total size of all files, without trailing holes.
 func (m *MemoryFileSystem) GetUsedBytes() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -204,7 +208,9 @@ func (f *memoryFile) Read(buffer []byte, offset int64) (int, error) {
 	if err := f.checkAccess(len(buffer), offset); err != nil {
 		return 0, err
 	}
-	return copy(buffer, f.inode.data[min(int(offset), len(f.inode.data)):]), nil
+	buffer = buffer[:min(len(buffer), max(f.inode.getSize()-int(offset), 0))]
+	clear(buffer[copy(buffer, f.inode.data[min(int(offset), len(f.inode.data)):]):])
+	return len(buffer), nil
 }
 
 func (f *memoryFile) Write(data []byte, offset int64) error {
@@ -274,7 +280,11 @@ func (f *memoryFile) Sync() error {
 	if err := f.checkAccess(0, 0); err != nil {
 		return err
 	}
-	return f.syncRangeLocked(0, len(f.inode.data))
+	err := f.syncRangeLocked(0, len(f.inode.data))
+	if err == nil {
+		f.inode.durableHoleEnd = f.inode.holeEnd
+	}
+	return err
 }
 
 func (f *memoryFile) syncRangeLocked(start, end int) error {
@@ -295,7 +305,13 @@ func (f *memoryFile) syncRangeLocked(start, end int) error {
 func (f *memoryFile) GetSize() (int64, error) {
 	f.fileSystem.mutex.Lock()
 	defer f.fileSystem.mutex.Unlock()
-	return int64(len(f.inode.data)), f.checkAccess(0, 0)
+	return int64(f.inode.getSize()), f.checkAccess(0, 0)
+}
+
+func (f *memoryFile) findFirstHole() (int64, error) {
+	f.fileSystem.mutex.Lock()
+	defer f.fileSystem.mutex.Unlock()
+	return int64(len(f.inode.data)), nil
 }
 
 func (f *memoryFile) Truncate(size int64) error {
@@ -309,6 +325,7 @@ func (f *memoryFile) Truncate(size int64) error {
 	}
 	inode, end := f.inode, min(int(size), len(f.inode.data))
 	inode.data, inode.durableSize = inode.data[:end:end], min(inode.durableSize, end)
+	inode.holeEnd, inode.durableHoleEnd = int(size), min(inode.durableHoleEnd, int(size))
 	maps.DeleteFunc(inode.durableBlocks, func(offset int, _ []byte) bool { return offset >= end })
 	return nil
 }
