@@ -8,12 +8,17 @@ reboot of all machines the cluster served the same history without a trust, and 
 **Fix.** A start records the loss of an unknown number of ops if the newest recorded segment is missing, if a closed log has become shorter, or if a
 verified disk has no segment. A majority of such or empty disks then waits for `--trust-disk`, which begins a new history.
 
-**Cost.** A newest segment whose only record is corrupt now counts as damage too. `segment-range` is written in the background, so the deletion of a
-segment that began just before a crash is not detected, nor is a shortened file after a crash.
+A segment switch writes `segment-range` before its append returns, with the size of the new file. A file that is smaller than a segment is
+first extended by a hole and synced, because a file that grows with its records, cut at a write boundary, equals its own earlier state.
+A smaller file is then a loss too. A clean stop records the head instead, and removes the hole.
 
-**Test.** `TestMissingEndOfTheLogCountsAsALossOfUnknownOps` failed before. On real processes the original case now waits, and it serves without a loss
-if the third disk is intact.
-`TestKnownBugLogEndThatIsRemovedAfterACrashIsNotDetected` shows the two undetected cases.
+**Cost.** A newest segment whose only record is corrupt now counts as damage too, as does one that has lost only unused space after a crash.
+The append that switches segments, one per 4 to 128 MiB, waits for three more syncs. A failed write of `segment-range` there counts as a failed
+write of the log. The record has 8 more bytes, which 2c04144 ignores.
 
-**Left to try.** Write `segment-range` before the first append to a new segment returns, which adds its syncs to each segment switch. For a shortened
-file, record the allocated size of the newest segment there too.
+**Test.** `TestMissingEndOfTheLogCountsAsALossOfUnknownOps` and `TestLogEndThatIsRemovedAfterACrashIsDetected` failed before.
+`TestInterruptedSegmentSwitchIsNoLoss` crashes at each call and fills the disk. On real processes the original case now waits, and it serves
+without a loss if the third disk is intact. A file that is shortened after SIGKILL fails `verify`, and the replica recovers from its peers.
+
+**Impossible.** After a crash of 2c04144 or earlier, no file has the size of the newest segment, or the sequence of one that had just begun. The
+damaged directory equals one that an earlier crash leaves. `TestKnownBugLogEndThatIsRemovedAfterACrashOfAnEarlierReleaseIsNotDetected` shows it.
