@@ -25,9 +25,12 @@ const (
 	maxKeyedAppendDuration = 5 * time.Minute
 )
 
+// ErrKeyConflict means that an earlier call of [AppendWithKey] had the same key and other events.
+var ErrKeyConflict = errors.New("idempotency key conflict")
+
 // AppendWithKey is Client.Append with an idempotency key of the HTTP API, so it can be repeated after an unknown
 // outcome, also by another process. While the cluster remembers key for this credential, a repetition returns the first
-// positions and appends nothing, and a call with other events fails.
+// positions and appends nothing, and a call with other events fails with [ErrKeyConflict].
 //
 // config.Addresses are http_address values, which it tries in turn until config.RequestTimeout has passed. It also uses
 // ClusterID, CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError.
@@ -99,8 +102,11 @@ func (a *keyedAppend) callNode(ctx context.Context, address string) (positions [
 		return body.Results, false, err
 	}
 	err = fmt.Errorf("%s answered with status %d: %s", address, statusCode, body.Message)
-	if statusCode == http.StatusUnauthorized || statusCode == http.StatusForbidden {
+	switch statusCode {
+	case http.StatusUnauthorized, http.StatusForbidden:
 		err = fmt.Errorf("%w: %w", logclient.ErrAccessDenied, err)
+	case http.StatusUnprocessableEntity:
+		err = fmt.Errorf("%w: %w", ErrKeyConflict, err)
 	}
 	return nil, statusCode < http.StatusInternalServerError, err
 }

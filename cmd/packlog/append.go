@@ -35,8 +35,9 @@ The command prints each event's offset once a majority has synced it.
 An invalid argument appends nothing. An invalid line ends the command after the
 lines before it have been appended.
 
-Exit codes: 0 success, 1 invalid usage or input, 3 the events without a printed
-offset are not appended, 4 the events that the error names may be appended.`,
+Exit codes: 0 success, 1 invalid usage or input, 2 the idempotency key was used
+with other events, 3 the events without a printed offset are not appended, 4 the
+events that the error names may be appended.`,
 		Example: `  packlog append "order 17 paid" "order 17 shipped"
   packlog append --encoding hex 00ff10
   tail -f orders.txt | packlog append
@@ -48,6 +49,10 @@ offset are not appended, 4 the events that the error names may be appended.`,
 			}
 			if key != "" {
 				err := appendWithKey(command.Context(), &flags, key, input, command.OutOrStdout())
+				if errors.Is(err, eventlog.ErrKeyConflict) && errors.Is(err, logclient.ErrNotApplied) {
+					command.PrintErrln("packlog:", err)
+					return exitCodeRejected
+				}
 				return reportRequestError(command, err)
 			}
 			config, err := flags.buildClientConfig()

@@ -9,12 +9,13 @@ import (
 
 	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/packlogtest"
 )
 
 // initializeOtherClusterFile writes a default cluster file whose first HTTP address belongs to another event log.
-func initializeOtherClusterFile(t *testing.T) {
+func initializeOtherClusterFile(t *testing.T) *packlogtest.Cluster {
 	running := packlogtest.StartCluster(t, eventlogapp.NewApplication(), packlogtest.ClusterOptions{})
 	t.Chdir(t.TempDir())
 	require.NoError(t, executeArguments(t, io.Discard, io.Discard, "init", "--no-tls", "--application", "eventlog"))
@@ -26,6 +27,7 @@ func initializeOtherClusterFile(t *testing.T) {
 	address := strings.TrimPrefix(running.GetHTTPURL(0), "http://")
 	text := strings.Replace(string(content), cluster.Replicas[0].HTTPAddress, address, 1)
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return running
 }
 
 func TestKeyedAppendRefusesAnotherCluster(t *testing.T) {
@@ -36,6 +38,26 @@ func TestKeyedAppendRefusesAnotherCluster(t *testing.T) {
 	if !strings.Contains(message.String(), "belongs to cluster") {
 		t.Errorf("the message is %q, expected one about another cluster", &message)
 	}
+}
+
+func TestKeyedAppendWithAConflictingKeyIsRejected(t *testing.T) {
+	running := initializeOtherClusterFile(t)
+	const path = "packlog-data/cluster.toml"
+	cluster, err := config.Load(path)
+	require.NoError(t, err)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	runningID := wire.ClusterID(running.GetClientConfig().ClusterID)
+	text := strings.Replace(string(content), cluster.ClusterID.String(), runningID.String(), 1)
+	for index, replica := range cluster.Replicas {
+		text = strings.Replace(text, replica.HTTPAddress, strings.TrimPrefix(running.GetHTTPURL(index), "http://"), 1)
+	}
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	appendEvent := func(event string) error {
+		return executeArguments(t, io.Discard, io.Discard, "append", event, "--idempotency-key", "k", "--timeout", "5m")
+	}
+	require.NoError(t, appendEvent("a"))
+	require.ErrorIs(t, appendEvent("b"), exitCodeRejected, "")
 }
 
 func TestKeyedAppendReportsInvalidFlagsWithoutAnOutcome(t *testing.T) {
