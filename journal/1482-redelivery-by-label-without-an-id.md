@@ -17,11 +17,17 @@ a seat across an aisle, in 28 and 38 of 100 concurrent attempts. That is worse t
 
 **Tests.** `TestExtensionAndBlockByLabelAreRepeatedAfterANewAisle`. `TestHoldByLabelOfAnEndedReservationCrossesNoAisle` fails with the probe.
 
-## Why it stays open
+## The outcome of the remaining rejections
 
-A refunded sale without an ID still gets 404. So does an unblock: accepting free seats reported success for a mistaken range. A request
-gets 404 as a whole if one of its chains crosses an aisle or names a removed seat or show, and is neither exempt nor in place.
-`TestKnownBugRetryByLabelIsDeniedAfterANewAisle` shows these.
+A refunded sale without an ID, an unblock, and a request with a further unlinked write still got 404 `not_applied`. A released hold and an
+unblock leave no record, so nothing distinguishes their retry from a mistaken range, and accepting free seats reported success for one.
 
-Left to try: return the probe's status without submitting the chain again, or answer with the outcome `unknown` if a range fails only at
-an aisle or a removed seat.
+**Fix.** The write is still rejected, but `seat_not_found` and `show_not_found` from the check of its labels have the outcome `unknown`
+unless there is proof: an unused key, an unused operation ID in each chain, or a range into another row, since labels never change. The
+commands exit with 2 as before, which claims no outcome.
+
+**Cost.** A first attempt without a key or an ID also gets `unknown` if it crosses an aisle, passes the last labeled seat, or names a show
+that never existed. The status code and `error` are unchanged, and no request is added.
+
+**Tests.** `TestRetryByLabelIsNeverReportedAsNotApplied`, the former expected failure, now also has a refunded hold, a released hold and a
+deleted show. `TestRejectionByLabelIsNotAppliedOnlyWithProof` has each proof. Both fail without the fix.

@@ -45,8 +45,9 @@ var annotations = map[string]object{
 	"next_cursor":        {"description": "cursor of the next page. Absent on the last page."},
 	"error":              {"description": "A code of docs/reference/http-api.md, or the Status of a rejected lookup."},
 	"outcome": {
-		"description": "Outcome of this attempt. After unknown, repeat the request with the same Idempotency-Key.",
-		"enum":        []string{httpjson.OutcomeNotApplied, httpjson.OutcomeUnknown},
+		"description": "Outcome of this attempt. After unknown with a 5xx status, repeat the request with the same " +
+			"Idempotency-Key. With a 4xx status, an earlier delivery may have been applied.",
+		"enum": []string{httpjson.OutcomeNotApplied, httpjson.OutcomeUnknown},
 	},
 	"Idempotency-Key": {
 		"description": "A retry with the same key and credential returns the first result.",

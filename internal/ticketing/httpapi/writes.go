@@ -98,6 +98,9 @@ func (h *handler) execute(
 	if key != "" && client.GetRejectionStatus(err) != 0 {
 		service = h.service.BeginKeyLookup()
 		results, err = submitter.findFirstResults(ctx, service, alternatives, err)
+	} else if isWrite && jsonapi.MayFollowAppliedDelivery(err) {
+		err = markOutcomeUnknown(convertRejection(fmt.Errorf("%w; this delivery applied nothing, but an earlier one "+
+			"without an Idempotency-Key may have been applied before the seats changed", err)))
 	}
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package jsonapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -25,6 +26,9 @@ func (s *Service) EncodeWrites(
 		return nil, err
 	}
 	if !slices.Contains(isUsed, true) {
+		if hasOperationIDInEachWriteChain(events) {
+			rejection = neverAppliedError{rejection}
+		}
 		return nil, rejection
 	}
 	encoded = make([]reservation.Event, len(events))
@@ -40,6 +44,39 @@ func (s *Service) EncodeWrites(
 	}
 	s.IncludeRemovedLabels()
 	return encoded, nil
+}
+
+// neverAppliedError wraps a rejection with proof that no earlier delivery of the request was applied.
+type neverAppliedError struct{ error }
+
+func (e neverAppliedError) Unwrap() error { return e.error }
+
+// MayFollowAppliedDelivery reports whether err, of the checks before a write, is a rejection that the redelivery of an
+// applied request can get: after a new aisle, a capacity reduction or the deletion of a show.
+func MayFollowAppliedDelivery(err error) bool {
+	_, isNeverApplied := errors.AsType[neverAppliedError](err)
+	status := client.GetRejectionStatus(err)
+	return !isNeverApplied && (status == reservation.StatusSeatNotFound || status == reservation.StatusShowNotFound)
+}
+
+func hasOperationID(event reservation.Event) bool {
+	return event.Operation.TakesOperationID() && !event.OperationID.IsZero()
+}
+
+func hasOperationIDInEachWriteChain(events []Event) bool {
+	var hasWrite, hasID bool
+	for index := range events {
+		event := events[index].encode()
+		hasWrite, hasID = hasWrite || !event.Operation.IsReadOnly(), hasID || hasOperationID(event)
+		if events[index].IsLinked && index+1 < len(events) {
+			continue
+		}
+		if hasWrite && !hasID {
+			return false
+		}
+		hasWrite, hasID = false, false
+	}
+	return true
 }
 
 func newUnavailableLabelError(rejection error) error {
@@ -81,7 +118,7 @@ func findUsedChains(ctx context.Context, writer client.Submitter, events []Event
 		if chainStarts[index] = index; index > 0 && events[index-1].IsLinked {
 			chainStarts[index] = chainStarts[index-1]
 		}
-		if event := events[index].encode(); event.Operation.TakesOperationID() && !event.OperationID.IsZero() {
+		if event := events[index].encode(); hasOperationID(event) {
 			probeChains = append(probeChains, chainStarts[index])
 			probes = append(probes, reservation.Event{
 				Operation: event.Operation.GetSeatOperation(), ReservationID: event.ReservationID,

@@ -77,8 +77,12 @@ func (s *Service) checkSeatRanges(ctx context.Context, events []Event, encoded [
 		}
 		switch {
 		case seat.label.Seat == "" || seat.label.Row != seat.previous.Row:
-			return seat.newRangeError(fmt.Sprintf("to the end of row %q", seat.event.Row),
+			err := seat.newRangeError(fmt.Sprintf("to the end of row %q", seat.event.Row),
 				"; name seats that a later import has added one by one")
+			if seat.label.Seat != "" { // A seat keeps its label, but one without a label may have been removed.
+				return neverAppliedError{err}
+			}
+			return err
 		case !seat.label.HasNumberAfter(seat.previous):
 			doubtfulSeats = append(doubtfulSeats, seat)
 			gapLookups = append(gapLookups, reservation.NewLookupSeatLabel(at.show, at.section, at.seat)[0])
