@@ -100,7 +100,7 @@ func TestRestoreRefusesArchivedOpsWithOtherResults(t *testing.T) {
 	restored := newFixture(t, newApplication(sumMachine{resultError: 1}))
 	_, err = restored.runCommand(arguments...)
 	requireErrorText(t, err, changedResultsText)
-	_, err = restored.runCommand(append(arguments, fmt.Sprint("--to-op=", loggedOp))...)
+	_, err = restored.runCommand(append(arguments, fmt.Sprint("--to-op=", change.Offset.Op))...)
 	requireErrorText(t, err, changedResultsText)
 	_, err = restored.runCommand(append(arguments, "--allow-changed-results")...)
 	require.NoError(t, err)

@@ -7,8 +7,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
+// opDigest is the digest of all results up to op.
+type opDigest struct{ op, digest uint64 }
+
 // recentDigests holds the digests of the ops that a wire.LoggedResults can refer to, by op modulo its length.
-type recentDigests [math.MaxUint8 + 1]struct{ op, digest uint64 }
+type recentDigests [math.MaxUint8 + 1]opDigest
 
 // CheckLoggedResults returns executor.ErrResultsChanged if later, a prepare after Head, has another digest for an op
 // that this state has reached.
@@ -19,8 +22,27 @@ func (s *State) CheckLoggedResults(later *wire.PrepareHeader) error {
 	latest := &s.recentDigests[uint8(s.Head.Op)]
 	latest.op, latest.digest = s.Head.Op, s.Executor.GetResultsDigest()
 	op := later.Op - uint64(later.Results.Distance)
-	if own := s.recentDigests[uint8(op)]; own.op == op && uint32(own.digest) != later.Results.Digest {
+	own := s.recentDigests[uint8(op)]
+	if own.op != op {
+		return nil
+	}
+	if uint32(own.digest) != later.Results.Digest {
 		return executor.NewResultsChangedError(op)
 	}
+	if op > s.checked.op {
+		s.checked = own
+	}
 	return nil
+}
+
+// markHeadChecked follows a comparison of the digest at Head, or the load of a checkpoint, which stores it.
+func (s *State) markHeadChecked() { s.checked = opDigest{s.Head.Op, s.Executor.GetResultsDigest()} }
+
+// GetCheckedOp returns the last op whose results are known to equal those of the first execution. That is Head.Op if
+// they need no check.
+func (s *State) GetCheckedOp() uint64 {
+	if s.AllowsChangedResults || !s.Executor.NeedsReplayCheck() || s.Executor.GetResultsDigest() == s.checked.digest {
+		return s.Head.Op
+	}
+	return s.checked.op
 }

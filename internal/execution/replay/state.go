@@ -32,6 +32,8 @@ type State struct {
 	AllowsChangedResults bool
 
 	recentDigests recentDigests
+	// checked is the last digest that has matched one of the first execution.
+	checked opDigest
 	// releasedRestoreHead is the op of the last ApplyRestore as release 2c04144 writes it, or nil.
 	releasedRestoreHead *wire.PrepareHeader
 }
@@ -102,6 +104,7 @@ func (s *State) FinishLoading(head wire.PrepareHeader) error {
 	}
 	s.Head = head
 	s.Executor.Reload()
+	s.markHeadChecked()
 	return nil
 }
 
@@ -121,7 +124,11 @@ func (s *State) Apply(prepare *wire.Prepare) error {
 	}
 	s.Executor.Execute(prepare, false)
 	s.Head = prepare.PrepareHeader
-	return s.EarlierResults.CheckReplay(&s.Head, s.Executor.GetResultsDigest())
+	err := s.EarlierResults.CheckReplay(&s.Head, s.Executor.GetResultsDigest())
+	if err == nil && s.EarlierResults.Checksum == s.Head.Checksum {
+		s.markHeadChecked()
+	}
+	return err
 }
 
 // CheckRules returns wire.ErrUnknownRules for a prepare, or the head of a checkpoint, of a later build.

@@ -117,6 +117,10 @@ Without --index it creates every replica's directory on this machine.`,
 			}
 			fmt.Fprintf(output, "Restored %s up to %s as cluster %s.\nState hash: %s\n",
 				source, backup.DescribePrepare(result.Head), options.Cluster.ClusterID, result.StateHash)
+			if result.CheckedOp < result.Head.Op {
+				fmt.Fprintf(output, "The results of ops %d to %d are unchecked: no available digest covers them.\n",
+					result.CheckedOp+1, result.Head.Op)
+			}
 			for _, directory := range result.Directories {
 				fmt.Fprintln(output, "Created", directory)
 			}

@@ -12,6 +12,7 @@ import (
 // ReadChanges executes the archive on a state from newState. It visits the changes of each op from firstOp on, or
 // from the oldest one that can be executed if firstOp is 0. The error is storage.ErrNotRetained if the archive starts
 // too late or, after the visits, if it has older ops that were not pruned. It is ErrArchiveGap if it lacks a later op.
+// It fails before an op on which the files may disagree.
 func (h *ArchivedHistory) ReadChanges(
 	ctx context.Context, newState func() (*replay.State, error), firstOp uint64,
 	visit func(*wire.PrepareHeader, executor.Changes) error,
@@ -25,8 +26,12 @@ func (h *ArchivedHistory) ReadChanges(
 	if oldestOp := max(h.Files[0].FirstOp, h.startOp+1); firstOp == 0 && oldestOp <= state.Head.Op {
 		omissionErr = h.newMissingBaseError(oldestOp)
 	}
+	fork := h.findFork(ctx, max(firstOp, state.Head.Op+1))
 	var changes executor.Changes
 	err = readArchivedLog(h.Files, state.Head, func(prepare *wire.Prepare) error {
+		if fork.err != nil && prepare.Op >= fork.op {
+			return fork.err
+		}
 		state.Executor.SetChangeRecording(prepare.Op >= firstOp)
 		if err := errors.Join(ctx.Err(), state.Apply(prepare)); err != nil || prepare.Op < firstOp {
 			return err

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -214,16 +215,7 @@ func (h *ArchivedHistory) isContinuedElsewhere() bool {
 // checkHasOneBranch compares the last op of each replica with the other copies of that op. In release 2c04144, a
 // history kept its ID when the loss of a majority of the disks rolled its log back.
 func (h *ArchivedHistory) checkHasOneBranch() error {
-	for _, newest := range h.findNewestFiles() {
-		expected, isIntact := newest.readHeader(newest.LastOp)
-		for _, file := range h.Files {
-			if actual, exists := file.readHeader(newest.LastOp); isIntact && exists && actual != expected {
-				return fmt.Errorf("op %d in %s contradicts %s; move the files of the abandoned branch away",
-					newest.LastOp, newest.GetName(), file.GetName())
-			}
-		}
-	}
-	return nil
+	return h.findFork(context.Background(), h.getLastOp()).err
 }
 
 func (f ArchiveFile) readHeader(op uint64) (header wire.PrepareHeader, exists bool) {

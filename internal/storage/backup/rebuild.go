@@ -39,20 +39,26 @@ func RebuildState(
 	if err != nil {
 		return nil, err
 	}
-	return summary, stopPoint.applyLog(ctx, state, func(visit func(*wire.Prepare) error) error {
+	return summary, stopPoint.applyLog(ctx, state, newBackupLogReader(input, summary, archiveFiles))
+}
+
+// logReader visits consecutive prepares.
+type logReader func(visit func(*wire.Prepare) error) error
+
+// newBackupLogReader visits the log of the backup, and then that of archiveFiles.
+func newBackupLogReader(input io.ReadSeeker, summary *Summary, archiveFiles []ArchiveFile) logReader {
+	return func(visit func(*wire.Prepare) error) error {
 		if _, err := readBackupFromStart(input, visitor{visitPrepare: visit}); err != nil {
 			return err
 		}
 		return readArchivedLog(archiveFiles, summary.Head, visit)
-	})
+	}
 }
 
 var errAmbiguousTime = errors.New("the cluster's time was set back, so the requested time selects no single op")
 
 // applyLog executes the prepares that readLog visits, which follow state.Head, up to p.
-func (p StopPoint) applyLog(
-	ctx context.Context, state *replay.State, readLog func(visit func(*wire.Prepare) error) error,
-) error {
+func (p StopPoint) applyLog(ctx context.Context, state *replay.State, readLog logReader) error {
 	if p.isExcluded(state.Head) {
 		return fmt.Errorf("the backup cannot restore a point before its checkpoint, %s; use an older backup",
 			DescribePrepare(state.Head))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -50,7 +51,9 @@ type RestoreOptions struct {
 type RestoreResult struct {
 	Backup *Summary
 	// Head is the last restored op.
-	Head      wire.PrepareHeader
+	Head wire.PrepareHeader
+	// CheckedOp is less than Head.Op if no digest in the backup or the archive covers the results of the later ops.
+	CheckedOp uint64
 	StateHash wire.Checksum
 	// Report is zero unless the state machine is a packlog.Restorer.
 	Report      packlog.RestoreReport
@@ -84,7 +87,7 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err != nil {
 		return nil, err
 	}
-	state, summary, err := options.rebuildState(ctx, file, header, history)
+	state, err := options.rebuildCheckedState(ctx, file, header, history, result)
 	if state != nil {
 		defer state.Close()
 	}
@@ -94,7 +97,7 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err != nil {
 		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)
 	}
-	result.Backup, result.Head = summary, state.Head
+	result.Head = state.Head
 	result.Report = state.ApplyRestore(history.ID)
 	if err := options.checkOtherArchives(state.Executor.GetLineage(), history.listedHistories); err != nil {
 		return nil, err
@@ -163,7 +166,7 @@ func (o *RestoreOptions) newState() (*replay.State, error) {
 // rebuildState executes history up to the stop point. A history other than the backup's starts from its own archived
 // checkpoint, as does the backup's after a gap if HistoryID selects it. The caller closes a state that is not nil.
 func (o *RestoreOptions) rebuildState(
-	ctx context.Context, file *os.File, header Header, history *ArchivedHistory,
+	ctx context.Context, file io.ReadSeeker, header Header, history *ArchivedHistory,
 ) (state *replay.State, summary *Summary, err error) {
 	firstOp := cmp.Or(o.LastOp, history.getLastOp()) + 1
 	if !o.LastTime.IsZero() {
@@ -199,7 +202,7 @@ func (o *RestoreOptions) rebuildState(
 
 // rebuildOriginFromBackup serves a history whose ancestors have no archived base, or no archive.
 func (o *RestoreOptions) rebuildOriginFromBackup(
-	ctx context.Context, file *os.File, header Header, history *ArchivedHistory,
+	ctx context.Context, file io.ReadSeeker, header Header, history *ArchivedHistory,
 ) (*replay.State, error) {
 	parent := cmp.Or(history.findParent(), &ArchivedHistory{ID: header.HistoryID})
 	return history.rebuildOrigin(parent.ID, func(lastOp uint64) (*replay.State, error) {
