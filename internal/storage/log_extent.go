@@ -60,7 +60,9 @@ func (l *Log) recordExtent(isClosed bool) error {
 	defer m.extentMutex.Unlock()
 	l.mutex.Lock()
 	newest := l.segments[len(l.segments)-1]
-	extent := logExtent{OldestSequence: l.segments[0].sequence, NewestSequence: newest.sequence, NewestSize: newest.size}
+	extent := logExtent{
+		OldestSequence: l.segments[0].sequence, NewestSequence: newest.sequence, NewestSize: newest.size,
+	}
 	if oldest := l.segments[0]; oldest.followsLostSegment {
 		extent.OldestSequence = oldest.previousSequence // The next start must detect the loss too.
 	}
@@ -110,7 +112,8 @@ func (v *Verification) verifyExtent(fileSystem vfs.FileSystem, scan *logScan) er
 	case scan.lastSequence == extent.NewestSequence && scan.head.Op < extent.ClosedHeadOp:
 		v.addProblem("the log ends at op %d, but was closed at op %d", scan.head.Op, extent.ClosedHeadOp)
 	case extent.isNewestShortened(scan):
-		v.addProblem("the newest log file is shorter than %d bytes; the log ends at op %d", extent.NewestSize, scan.head.Op)
+		v.addProblem("the newest log file is shorter than %d bytes; the log ends at op %d",
+			extent.NewestSize, scan.head.Op)
 	}
 	return nil
 }

@@ -61,7 +61,9 @@ func TestInterruptedRetentionOrReleaseLosesNoBase(t *testing.T) {
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 10)
 	for index, hasCrashed := 0, true; hasCrashed; index++ {
 		fileSystem := vfs.NewMemoryFileSystem(testBlockSize, uint64(index))
-		options := Options{SegmentSize: 4096, Archive: vfs.NewMemoryFileSystem(testBlockSize, 2), KeepsUnarchivedOps: true}
+		options := Options{
+			SegmentSize: 4096, Archive: vfs.NewMemoryFileSystem(testBlockSize, 2), KeepsUnarchivedOps: true,
+		}
 		storage := openStorage(t, fileSystem, options)
 		appendEach(t, storage, prepares)
 		base, err := writeCheckpoint(storage, prepares[9].PrepareHeader, nil)
@@ -83,8 +85,8 @@ func TestInterruptedRetentionOrReleaseLosesNoBase(t *testing.T) {
 	}
 }
 
-// checkLostFirstLogFile deletes the first log file and calls changeDirectory. It returns an error if the log then counts
-// as recycled.
+// checkLostFirstLogFile deletes the first log file and calls changeDirectory. It returns an error if the log then
+// counts as recycled.
 func checkLostFirstLogFile(t *testing.T, changeDirectory func(*testing.T, vfs.FileSystem)) error {
 	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30}

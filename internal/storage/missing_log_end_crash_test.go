@@ -41,7 +41,8 @@ func TestLogEndThatIsRemovedAfterACrashIsDetected(t *testing.T) {
 		random := newRandom(2)
 		prepares := buildChain(random, wire.PrepareHeader{}, 1, 100)
 		appendEach(t, storage, prepares)
-		for number := storage.Log.getNewestDescriptor().fileNumber; storage.Log.getNewestDescriptor().fileNumber == number; {
+		number := storage.Log.getNewestDescriptor().fileNumber
+		for storage.Log.getNewestDescriptor().fileNumber == number {
 			prepares = append(prepares, buildChain(random, prepares[len(prepares)-1].PrepareHeader, 1, 1)...)
 			appendEach(t, storage, prepares[len(prepares)-1:])
 		}
@@ -119,7 +120,8 @@ func TestInterruptedSegmentSwitchIsNoLoss(t *testing.T) {
 		fileSystem.CancelFaults()
 		if recovered := openStorage(t, fileSystem, options).Recovered; recovered.Damage != nil ||
 			len(recovered.Headers) < syncedCount {
-			t.Fatalf("case %d: %d of %d ops with damage %v", index, len(recovered.Headers), syncedCount, recovered.Damage)
+			t.Fatalf("case %d: %d of %d ops with damage %v",
+				index, len(recovered.Headers), syncedCount, recovered.Damage)
 		}
 	}
 }
