@@ -9,14 +9,10 @@ directory exited with 0, and the restored log had about 23,000 of 151,000 events
 files name. It fails if ops are still missing and one of them is unavailable. `verify` reports each that is not among its paths, since
 it has not checked that one. Ticketing needs no op before its backup, and is unchanged.
 
-**Cost.** The restore also links or copies those files. To give up a lost directory, the operator deletes `earlier-directories`.
+Any other missing op fails the restore too, unless `--allow-missing-events` gives it up, and `tail --archive` without an offset then
+exits with 2 (entry 1620).
 
-**Not covered.** A directory that was changed under 2c04144 is named nowhere
-(`TestKnownBugRestoreOmitsAnArchiveThatOnlyAnEarlierReleaseUsed`). `tail --archive` reads only the given directories
-(`TestKnownBugArchivedChangesOmitAnEarlierDirectory`). On real processes it exited with 0 after 22,469 of 151,000 events if the disks were
-replaced at the change, and with 2 after a rolling restart, since that archive had ops before its first checkpoint.
+**Cost.** The restore also links or copies those files. `verify` reports only the directories that the archive names.
 
-**Left to try.** Call `addEarlierDirectories` for `tail --archive`. Let `restore` ask for a confirmation whenever `lacksUnprunedOps` holds.
-
-**Tests.** `TestRestoreNeedsTheEventsOfAnEarlierArchive` fails without the fix. `TestOnlyAPruneMakesTheOldestOpsUnnecessary` has the
-prunes. The original case passes on real processes.
+**Tests.** `TestRestoreNeedsTheEventsOfAnEarlierArchive`, `TestRestoreDoesNotOmitAnArchiveThatOnlyAnEarlierReleaseUsed` and
+`TestArchivedChangesDoNotOmitAnEarlierDirectory` fail without the fix. `TestOnlyAPruneMakesTheOldestOpsUnnecessary` has the prunes.

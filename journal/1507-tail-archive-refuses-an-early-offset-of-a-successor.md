@@ -5,7 +5,9 @@
 
 **Cause.** Only the replica's feed adds the files of predecessors; the offline reader does not.
 
-**Open.** No fix was attempted. `TestKnownBugArchivedChangesOfASuccessorOmitItsPredecessor` shows it.
+**Fix.** If the history has no checkpoint before the offset, `ReadChanges` adds the files and checkpoints of its predecessors. It takes
+only their ops before the successor's first, and only if that op has the last of them as its parent.
 
-**Left to try.** Let `ReadChanges` add the files and checkpoints of `findHistoryWithPredecessors`, up to the last op whose checksum the
-successor confirms.
+**Cost.** None for an offset that was served before.
+
+**Test.** `TestArchivedChangesOfASuccessorIncludeItsPredecessor` fails without the fix. It also has a predecessor of another branch.

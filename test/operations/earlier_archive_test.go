@@ -65,7 +65,9 @@ func TestRestoreNeedsTheEventsOfAnEarlierArchive(t *testing.T) {
 	for _, id := range d.cluster.GetNodeIDs() {
 		require.NoError(t, os.Remove(filepath.Join(second, id.String(), storage.EarlierPathsFileName)))
 	}
-	refused.runCommand(0, "restore", backupPath)
+	requireText(t, refused.runCommand(1, "restore", backupPath), "--allow-missing-events")
+	restored = startRestoredEventLog(t, second, backupPath, "--allow-missing-events")
+	restored.runCommand(0, "tail")
 }
 
 func TestRestoreAcceptsTheArchiveOfAnEarlierHistoryButNoUnrelatedOne(t *testing.T) {

@@ -22,6 +22,8 @@ const archiveSuffix = ".archive"
 type ArchiveFile struct {
 	storage.ArchiveFile
 	Directory vfs.FileSystem
+	// storedLastOp is the LastOp in the file's name if addPredecessorFiles has lowered that field, and otherwise 0.
+	storedLastOp uint64
 }
 
 func compareFirstOps(a, b ArchiveFile) int { return cmp.Compare(a.FirstOp, b.FirstOp) }
@@ -136,7 +138,7 @@ func (l *archiveLister) addFiles(path string, names []string) error {
 	for _, name := range names {
 		if file, isValid := storage.ParseArchiveName(name); isValid {
 			history := l.addHistory(file.HistoryID, directory)
-			history.Files = append(history.Files, ArchiveFile{file, directory})
+			history.Files = append(history.Files, ArchiveFile{ArchiveFile: file, Directory: directory})
 			continue
 		}
 		l.addAuxiliaryFile(name, directory)

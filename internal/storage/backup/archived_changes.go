@@ -11,13 +11,17 @@ import (
 
 // ReadChanges executes the archive on a state from newState. It visits the changes of each op from firstOp on, or
 // from the oldest one that can be executed if firstOp is 0. The error is storage.ErrNotRetained if the archive starts
-// too late or, after the visits, if it has older ops that were not pruned. It is ErrArchiveGap if it lacks a later op.
+// too late or, after the visits, if older ops were not pruned. It is ErrArchiveGap if it lacks a later op.
 // It fails before an op on which the files may disagree.
 func (h *ArchivedHistory) ReadChanges(
 	ctx context.Context, newState func() (*replay.State, error), firstOp uint64,
 	visit func(*wire.PrepareHeader, executor.Changes) error,
 ) error {
-	state, err := h.loadBaseOrOrigin(ctx, firstOp, newState)
+	source := h
+	if firstOp > 0 && len(h.findBases(h.Files[0].FirstOp, firstOp)) == 0 {
+		source = h.addPredecessorFiles()
+	}
+	state, err := source.loadBaseOrOrigin(ctx, firstOp, newState)
 	if err != nil {
 		return err
 	}
@@ -25,10 +29,12 @@ func (h *ArchivedHistory) ReadChanges(
 	var omissionErr error
 	if oldestOp := max(h.Files[0].FirstOp, h.startOp+1); firstOp == 0 && oldestOp <= state.Head.Op {
 		omissionErr = h.newMissingBaseError(oldestOp)
+	} else if firstOp == 0 {
+		omissionErr = h.checkHasOldestOps()
 	}
-	fork := h.findFork(ctx, max(firstOp, state.Head.Op+1))
+	fork := source.findFork(ctx, max(firstOp, state.Head.Op+1))
 	var changes executor.Changes
-	err = readArchivedLog(h.Files, state.Head, func(prepare *wire.Prepare) error {
+	err = readArchivedLog(source.Files, state.Head, func(prepare *wire.Prepare) error {
 		if fork.err != nil && prepare.Op >= fork.op {
 			return fork.err
 		}

@@ -41,7 +41,7 @@ func (o *RestoreOptions) copyEarlierHistories(
 	if o.Cluster.ArchiveDirectory == "" || len(lineage) == 0 {
 		return nil
 	}
-	histories, err := addEarlierDirectories(lineage, histories)
+	histories, err := o.findEventHistories(lineage, histories)
 	if err != nil {
 		return err
 	}

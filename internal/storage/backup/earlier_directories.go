@@ -56,30 +56,68 @@ func findUnlistedPaths(lineage changestream.Lineage, histories []*ArchivedHistor
 	return slices.Compact(slices.Sorted(slices.Values(unlisted))), err
 }
 
+// newUnlistedPathsError takes the results of findUnlistedPaths, and returns nil if they are empty.
+func newUnlistedPathsError(paths []string, err error) error {
+	if len(paths) == 0 {
+		return err
+	}
+	return errors.Join(err, fmt.Errorf("the earlier archive directories %q are missing, empty or not given", paths))
+}
+
 // checkEarlierDirectories fails if histories lack ops of lineage that an earlier directory may have.
 func checkEarlierDirectories(lineage changestream.Lineage, histories []*ArchivedHistory) error {
-	paths, err := findUnlistedPaths(lineage, histories)
-	if len(paths) > 0 {
-		err = errors.Join(err, fmt.Errorf("the earlier archive directories %q are missing, empty or not given", paths))
-	}
-	if err != nil {
+	if err := newUnlistedPathsError(findUnlistedPaths(lineage, histories)); err != nil {
 		return fmt.Errorf("the archive lacks events: %w; add the earlier archive or, to give up those events, delete "+
 			"each file %s of the archive", err, storage.EarlierPathsFileName)
 	}
 	return nil
 }
 
-// addEarlierDirectories repeats the listing of histories with the earlier directories, if lineage needs them.
+// checkHasOldestOps fails with storage.ErrNotRetained unless the listed files reach op 1 or the marker of a prune.
+func (h *ArchivedHistory) checkHasOldestOps() error {
+	lineage := h.deriveLineage()
+	if !lacksUnprunedOps(lineage, h.listedHistories) {
+		return nil
+	}
+	cause := "they may be in an earlier archive_directory"
+	if paths, _ := findUnlistedPaths(lineage, h.listedHistories); len(paths) > 0 {
+		cause = fmt.Sprintf("the archive names the earlier directories %q", paths)
+	}
+	return fmt.Errorf("the events before op %d are %w and were not pruned; %s: give --archive once per directory or, "+
+		"to omit those events, start from an offset", h.getKeptFiles()[0].FirstOp, storage.ErrNotRetained, cause)
+}
+
+// findEventHistories is addEarlierDirectories, but fails if an op of lineage is missing that the operator has not given
+// up.
+func (o *RestoreOptions) findEventHistories(
+	lineage changestream.Lineage, histories []*ArchivedHistory,
+) ([]*ArchivedHistory, error) {
+	histories, err := addEarlierDirectories(lineage, histories)
+	if err != nil || o.AllowsMissingEvents || o.SkipsArchive {
+		return histories, err
+	}
+	err = newUnlistedPathsError(findUnlistedPaths(lineage, histories))
+	if err == nil && !o.Cluster.DeleteUnarchivedEvents && lacksUnprunedOps(lineage, histories) {
+		err = errors.New("they may be in an earlier archive_directory")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the archive lacks events that were not pruned: %w; add the earlier archive with "+
+			"--archive or, to give up those events, pass --allow-missing-events", err)
+	}
+	return histories, nil
+}
+
+// addEarlierDirectories repeats the listing of histories with the available earlier directories, if lineage needs them.
 func addEarlierDirectories(lineage changestream.Lineage, histories []*ArchivedHistory) ([]*ArchivedHistory, error) {
 	var addedPaths []string
 	for {
-		paths, _ := findUnlistedPaths(lineage, histories) // checkEarlierDirectories reports the errors.
+		paths, _ := findUnlistedPaths(lineage, histories) // The caller reports the errors.
 		paths = slices.DeleteFunc(paths, func(path string) bool {
 			entries, _ := os.ReadDir(path)
 			return len(entries) == 0 || slices.Contains(addedPaths, path)
 		})
 		if len(paths) == 0 {
-			return histories, checkEarlierDirectories(lineage, histories)
+			return histories, nil
 		}
 		addedPaths = append(addedPaths, paths...)
 		var err error

@@ -11,7 +11,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -50,7 +49,7 @@ func createMovedArchive(t *testing.T) (_ RestoreOptions, earlierPath string) {
 	return RestoreOptions{Application: replica.Source.Application, ArchiveDirectories: []string{root}}, earlierPath
 }
 
-func TestKnownBugArchivedChangesOmitAnEarlierDirectory(t *testing.T) {
+func TestArchivedChangesDoNotOmitAnEarlierDirectory(t *testing.T) {
 	options, earlierPath := createMovedArchive(t)
 	var violation error
 	if ops, err := readChangedOps(t, options, 0); err == nil && ops[0] != 1 {
@@ -58,14 +57,15 @@ func TestKnownBugArchivedChangesOmitAnEarlierDirectory(t *testing.T) {
 	}
 	options.ArchiveDirectories = append(options.ArchiveDirectories, earlierPath)
 	requireFirstChangedOp(t, options, 0, 1)
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }
 
 // checkRestoredFiles returns an error if a restore of an event log accepts the archive of options without op 1.
 func checkRestoredFiles(t *testing.T, options RestoreOptions) error {
 	histories, err := ListHistories(options.ArchiveDirectories)
 	require.NoError(t, err)
-	histories, err = addEarlierDirectories(histories[0].deriveLineage(), histories)
+	options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
+	histories, err = options.findEventHistories(histories[0].deriveLineage(), histories)
 	if err == nil && histories[0].Files[0].FirstOp != 1 {
 		return fmt.Errorf("the restore copies the ops from %d on, expected 1", histories[0].Files[0].FirstOp)
 	}
@@ -73,14 +73,16 @@ func checkRestoredFiles(t *testing.T, options RestoreOptions) error {
 }
 
 // Release 2c04144 writes no storage.EarlierPathsFileName.
-func TestKnownBugRestoreOmitsAnArchiveThatOnlyAnEarlierReleaseUsed(t *testing.T) {
+func TestRestoreDoesNotOmitAnArchiveThatOnlyAnEarlierReleaseUsed(t *testing.T) {
 	options, _ := createMovedArchive(t)
 	require.NoError(t, checkRestoredFiles(t, options))
 	require.NoError(t, os.Remove(findPaths(t, options.ArchiveDirectories[0], storage.EarlierPathsFileName)[0]))
-	knownbug.ExpectFailure(t, checkRestoredFiles(t, options))
+	require.NoError(t, checkRestoredFiles(t, options))
+	options.AllowsMissingEvents = true
+	require.ErrorText(t, checkRestoredFiles(t, options), "the restore copies the ops from")
 }
 
-func TestKnownBugArchivedChangesOfASuccessorOmitItsPredecessor(t *testing.T) {
+func TestArchivedChangesOfASuccessorIncludeItsPredecessor(t *testing.T) {
 	const firstOp = 1
 	root := t.TempDir()
 	archive := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
@@ -94,13 +96,29 @@ func TestKnownBugArchivedChangesOfASuccessorOmitItsPredecessor(t *testing.T) {
 	require.NoError(t, err)
 	options := RestoreOptions{Application: replica.Source.Application, Cluster: replica.Cluster}
 	readChanges := func(id wire.HistoryID) error {
-		return findHistory(histories, id).ReadChanges(t.Context(), options.newState, firstOp,
-			func(*wire.PrepareHeader, executor.Changes) error { return nil })
+		history, nextOp := findHistory(histories, id), uint64(firstOp)
+		err := history.ReadChanges(t.Context(), options.newState, firstOp,
+			func(header *wire.PrepareHeader, _ executor.Changes) error {
+				if nextOp++; *header != replica.Prepares[nextOp-2].PrepareHeader {
+					return fmt.Errorf("op %d is not op %d of the log", header.Op, nextOp-1)
+				}
+				return nil
+			})
+		if err == nil && nextOp != history.getLastOp()+1 {
+			return fmt.Errorf("the changes end before op %d, expected op %d as the last", nextOp, history.getLastOp())
+		}
+		return err
 	}
 	require.NoError(t, readChanges(predecessorID))
-	violation := readChanges(successorID)
-	if violation != nil {
-		require.ErrorIs(t, violation, storage.ErrNotRetained, "op 1 is")
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, readChanges(successorID))
+
+	// The successor does not continue the ops of another branch.
+	otherArchive := vfs.NewArchiveFileSystem(t.TempDir())
+	other := replaytest.NewReplica(t, 2, storage.Options{Archive: otherArchive})
+	executePrepares(t, other, len(replica.Prepares))
+	other.Source.Storage.Log.FlushArchive()
+	otherHistories, err := ListHistories([]string{otherArchive.String()})
+	require.NoError(t, err)
+	findHistory(histories, predecessorID).Files = otherHistories[0].Files
+	require.ErrorIs(t, readChanges(successorID), storage.ErrNotRetained, "op 1 is")
 }

@@ -36,6 +36,8 @@ type RestoreOptions struct {
 	SkipsArchive bool
 	// AllowsChangedResults skips the comparison with Header.Results and with the digests in the log.
 	AllowsChangedResults bool
+	// AllowsMissingEvents accepts an archive of an event log that lacks ops which no prune has deleted.
+	AllowsMissingEvents bool
 	// HistoryID selects one of the archive's histories. If it is zero, that of the backup must be the latest.
 	HistoryID wire.HistoryID
 	StopPoint
@@ -256,6 +258,11 @@ func (o *RestoreOptions) writeDirectory(
 	}
 	if err := target.Log.Reset(head); err != nil {
 		return wire.Checksum{}, err
+	}
+	if o.Application.KeepsDataInLog && (o.AllowsMissingEvents || o.SkipsArchive || o.Cluster.ArchiveDirectory == "") {
+		if err := storage.CreateEmptyFile(fileSystem, storage.FirstOpMarkerName); err != nil {
+			return wire.Checksum{}, err
+		}
 	}
 	// The replicas draw the history ID at their first start, once they have compared their heads.
 	return manifest.StateHash, target.WriteMetadata(storage.Metadata{WasVerified: true})

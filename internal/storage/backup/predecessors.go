@@ -1,0 +1,43 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
+
+// addPredecessorFiles returns a copy of h that begins with the ops and checkpoints of its predecessors. It takes those
+// before the first op so far, and only if that op has their last one as its parent.
+func (h *ArchivedHistory) addPredecessorFiles() *ArchivedHistory {
+	extended := *h
+	for _, predecessor := range findHistoryWithPredecessors(h.listedHistories, h.ID) {
+		first, hasFirst := extended.readHeader(extended.Files[0].FirstOp)
+		last, hasLast := predecessor.readHeader(first.Op - 1)
+		if !hasFirst || !hasLast || last.Checksum != first.Parent {
+			continue
+		}
+		var files []ArchiveFile
+		for _, file := range predecessor.Files {
+			if file.FirstOp <= last.Op {
+				file.storedLastOp, file.LastOp = file.LastOp, min(file.LastOp, last.Op)
+				files = append(files, file)
+			}
+		}
+		bases := slices.DeleteFunc(slices.Clone(predecessor.checkpoints), func(base archivedBase) bool {
+			return base.Op > last.Op
+		})
+		extended.Files, extended.checkpoints = append(files, extended.Files...), append(bases, extended.checkpoints...)
+		slices.SortStableFunc(extended.checkpoints, func(a, b archivedBase) int { return cmp.Compare(a.Op, b.Op) })
+	}
+	return &extended
+}
+
+// Read returns the intact prepares of f up to LastOp.
+func (f ArchiveFile) Read(directory vfs.FileSystem) ([]*wire.Prepare, error) {
+	stored := f.ArchiveFile
+	stored.LastOp = max(f.LastOp, f.storedLastOp)
+	prepares, err := stored.Read(directory)
+	return prepares[:min(uint64(len(prepares)), f.LastOp+1-f.FirstOp)], err
+}
