@@ -10,10 +10,7 @@ recorded directories instead would lose them with the next disk, since no archiv
 
 **Cost.** To leave an archive and its events for good, the operator deletes `archive-directories`.
 
-**Not covered.** A setting that was removed under 2c04144 or at the upgrade, or an empty data directory: neither has that file.
-`TestKnownBugRemovedArchiveSettingIsAcceptedWithoutARecord` shows it.
-
-**Left to try.** Refuse every such start whose log does not begin at op 1, unless an explicit marker gives up the earlier events. With an
-empty data directory, the check must run when a peer's checkpoint arrives.
+**Open.** A setting that was removed under 2c04144 or at the upgrade leaves no such file. Entry 1620 has the attempt, and the fix for
+empty data directories. `TestKnownBugRemovedArchiveSettingIsAcceptedWithoutARecord` shows it.
 
 **Test.** `TestLogThatKeepsItsOpsNeedsTheArchiveOfItsRecycledOps` failed before.

@@ -17,10 +17,7 @@ subdirectory of each such archive to its earlier directories, if that has ops of
 in `archive-ranges.json`, `peer_paths`.
 
 **Not covered.** A new machine on which the earlier archive is not mounted does not learn it, and nor does one whose peers all run 2c04144.
-`TestKnownBugNewMachineIgnoresAnUnmountedEarlierArchive` and `TestKnownBugFeedOmitsAnArchiveThatOnlyAnEarlierReleaseUsed` show these.
-
-**Left to try.** Record the op of each prune in the replicated state, and fail a read from `oldest` that begins after it. That needs no
-path, but a deletion of files by hand, or a prune by 2c04144, would then need a confirmation.
+In an event log, the read from `oldest` then fails. Entry 1620 has that fix and the open cases.
 
 **Tests.** `TestNewDiskWithANewArchiveLearnsTheEarlierOneFromItsPeers` fails without the fix.
 `TestPathOfAPeerIsImportedOnceAndOnlyWithOpsOfThisLog` has the limits. Both original cases pass.

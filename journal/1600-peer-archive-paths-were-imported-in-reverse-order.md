@@ -7,6 +7,7 @@
 
 **Fix.** It iterates backward. That has no cost.
 
-**Not covered.** The differing lists of two peers are not merged, and a path that a later listing imports becomes the oldest.
+The lists of two peers could still give a wrong order. So the start marker of any earlier directory now applies to all of them, and the
+order has no effect on the events.
 
-**Test.** `TestPathsOfAPeerAreImportedInItsOrder` fails without the fix.
+**Tests.** `TestPathsOfAPeerAreImportedInItsOrder` and `TestPruneAppliesToEachEarlierDirectoryInAnyOrder` fail without the fixes.

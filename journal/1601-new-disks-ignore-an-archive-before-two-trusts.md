@@ -5,6 +5,8 @@
 
 **Cause.** `hasOpsOfLog` accepts only the present history and its direct predecessor.
 
-**Open.** No fix was attempted. Left to try: `storage.FindPredecessors` over the history IDs of all candidate directories.
+**Fix.** It accepts each result of `storage.FindPredecessors` over the histories in the replica's directories and in the candidates.
 
-**Test.** `TestKnownBugNewDiskIgnoresAnArchiveBeforeTwoTrusts`.
+**Cost.** While a path of a peer is not imported, each listing reads those directories once more.
+
+**Test.** `TestNewDiskImportsAnArchiveBeforeTwoTrusts` fails without the fix.

@@ -5,6 +5,6 @@
 
 **Cause.** `findPeerPaths` looks for the replica's subdirectory in the archives of its peers. No peer knows the replica's own archive.
 
-**Open.** No fix was attempted. Left to try: let `status` name a replica whose feed starts after a peer's without a prune.
+**Fix.** In an event log, the read from `oldest` fails and `status` names the remedy (entry 1620, which also has what stays open).
 
-**Test.** `TestKnownBugNewDiskIgnoresAnEarlierPerMachineArchive`.
+**Test.** `TestEventLogDoesNotOmitAnEarlierPerMachineArchive` fails without the fix.

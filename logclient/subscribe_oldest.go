@@ -51,6 +51,10 @@ func (s *Subscription[C]) confirmOldest(ctx context.Context, statuses map[int]*c
 	for s.resolveOldest(statuses); !s.isOldestConfirmed(); s.resolveOldest(statuses) {
 		if time.Now().After(deadline) {
 			s.nextOffset.Cluster = s.monitor.findOffsetPrefix(s.nextOffset.Op)
+			if s.isFirstOpUnconfirmed() {
+				return fmt.Errorf("the %d replicas that answer start at offset %s, but %s",
+					countReplicasWithOps(statuses), s.nextOffset, changestream.UnconfirmedFirstOpAdvice)
+			}
 			return fmt.Errorf("the %d replicas that answer start at offset %s, but another may have older changes; "+
 				"list and start all replicas, start from that offset, or set AllowsStaleEnd (--allow-stale)",
 				countReplicasWithOps(statuses), s.nextOffset)
@@ -63,7 +67,22 @@ func (s *Subscription[C]) confirmOldest(ctx context.Context, statuses map[int]*c
 	return nil
 }
 
+// isFirstOpUnconfirmed reports whether an event log starts after op 1, and none of the replicas that can serve it knows
+// that the earlier ops are given up.
+func (s *Subscription[C]) isFirstOpUnconfirmed() (isUnconfirmed bool) {
+	for _, status := range s.startStatuses {
+		if !status.IsFirstOpUnconfirmed && status.Op > 0 && status.OldestOp <= status.Op+1 {
+			return false
+		}
+		isUnconfirmed = isUnconfirmed || status.IsFirstOpUnconfirmed
+	}
+	return isUnconfirmed && s.nextOffset.Op > 1 && !s.config.AllowsStaleEnd
+}
+
 func (s *Subscription[C]) isOldestConfirmed() bool {
+	if s.isFirstOpUnconfirmed() {
+		return false
+	}
 	requiredCount := len(s.config.AdminAddresses)
 	for _, status := range s.startStatuses {
 		// An empty replica reports op 1.

@@ -32,6 +32,9 @@ func (e logExtent) isNewestShortened(scan *logScan) bool {
 	return count > 0 && scan.lastSequence == e.NewestSequence && scan.segments[count-1].size < e.NewestSize
 }
 
+// IsUpgraded reports whether release 2c04144 or 2924e55 was the last to open the log before this Open.
+func (l *Log) IsUpgraded() bool { return l.maintenance.isUpgraded }
+
 // loadExtent also sets segment.followsLostSegment.
 func (l *Log) loadExtent() error {
 	file, err := readMirroredFile(l.fileSystem, extentFileName, kindExtent)
@@ -40,6 +43,7 @@ func (l *Log) loadExtent() error {
 	}
 	file.clusterID, l.maintenance.extentFile = l.identity.ClusterID, file
 	extent, isRecorded := parseExtent(file)
+	l.maintenance.isUpgraded = isRecorded && len(file.value) < len(appendStruct(nil, extent))
 	for index, segment := range l.segments {
 		// Only release 2d8a5a7 has recycled segments without recording an extent.
 		lacksPrevious := isRecorded || !segment.hasMinFormatVersion

@@ -60,6 +60,8 @@ type logMaintenance struct {
 
 	// The channels are nil unless a goroutine runs the maintenance.
 	wake, stop, done chan struct{}
+	// isUpgraded is the result of Log.IsUpgraded. It is constant after Open.
+	isUpgraded bool
 }
 
 func (l *Log) initializeMaintenance(scan *logScan) (err error) {

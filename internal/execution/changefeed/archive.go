@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -37,8 +38,8 @@ type archiveListing struct {
 	coverage
 	// own describes this replica's archive alone, with the ops that it has yet to receive from the log.
 	own coverage
-	// startOps holds the highest storage.StartMarker of each history in this replica's archive, and startOp that of
-	// historyID.
+	// startOps holds the highest storage.StartMarker of each history or its predecessors in any directory, and startOp
+	// that of historyID in this replica's archive.
 	startOps map[wire.HistoryID]uint64
 	startOp  uint64
 	// logFirstOp is the oldest op of the log. logs may have an abandoned branch from there on.
@@ -147,13 +148,18 @@ func (a *archive) list() (*archiveListing, error) {
 	listing.earlierCount = len(a.earlier.directories)
 	missingErrors := map[string]error{}
 	directories := slices.Concat([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives, a.earlier.directories)
+	ownStartOps := findStartOps(append([]vfs.FileSystem{a.options.Archive}, a.earlier.directories...)...)
 	for index, directory := range directories {
 		logs, logErr := storage.ListArchive(directory)
 		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
+		if index > len(a.options.PeerArchives) { // A gap would follow the files that a later prune has made obsolete.
+			logs, checkpoints = omitPrunedFiles(logs, checkpoints, ownStartOps)
+		}
 		err := cmp.Or(checkpointErr, logErr)
 		if index == 0 && err == nil { // A prune creates its marker before it deletes a checkpoint.
-			listing.startOps, err = storage.FindStartOps(directory)
-			listing.startOp = listing.startOps[listing.historyID]
+			var startOps map[wire.HistoryID]uint64
+			startOps, err = storage.FindStartOps(directory)
+			listing.startOp = startOps[listing.historyID]
 		}
 		if index == 0 && !isReadFailure(err) { // The check has no timeout, so it follows a call that has one.
 			err = cmp.Or(store.Log.CheckArchiveVolume(), err)
@@ -183,6 +189,8 @@ func (a *archive) list() (*archiveListing, error) {
 			listing.own = pending.join(newCoverage(allLogs[listing.historyID], allBases[listing.historyID]))
 		}
 	}
+	listing.startOps = findStartOps(directories...)
+	listing.inheritStartOps(slices.Collect(maps.Keys(allLogs)))
 	selector := a.newBranchSelector(listing, allLogs, allBases)
 	selector.selectPresentFiles(store.Log.GetCommittedBranch())
 	listing.logs = slices.Clip(allLogs[listing.historyID])
@@ -195,6 +203,14 @@ func (a *archive) list() (*archiveListing, error) {
 	listing.firstHead = listing.readFirstHead(a.getListing())
 	a.listing.Store(listing)
 	return listing, nil
+}
+
+func omitPrunedFiles(
+	logs []storage.ArchiveFile, checkpoints []storage.ArchivedCheckpoint, startOps map[wire.HistoryID]uint64,
+) ([]storage.ArchiveFile, []storage.ArchivedCheckpoint) {
+	isPrunedLog := func(file storage.ArchiveFile) bool { return file.LastOp < startOps[file.HistoryID] }
+	isPrunedCheckpoint := func(file storage.ArchivedCheckpoint) bool { return file.Op < startOps[file.HistoryID] }
+	return slices.DeleteFunc(logs, isPrunedLog), slices.DeleteFunc(checkpoints, isPrunedCheckpoint)
 }
 
 func newCoverage(logs []archivedLog, bases []replayBase) coverage {

@@ -65,7 +65,9 @@ func (f *Feed) OpenCursor(from, credentialName string) (*Cursor, error) {
 		return nil, fmt.Errorf("%w: the application has no snapshots; start from %q or from an offset",
 			ErrInvalidStart, changestream.FromOldest)
 	case from == changestream.FromOldest:
-		c.nextOp = f.GetOldestOp()
+		if c.nextOp, err = f.findOldestStart(); err != nil {
+			return nil, err
+		}
 	case from == changestream.FromSnapshot:
 		c.isSnapshotDue = true
 	case err == nil && isSnapshotOpFixed:

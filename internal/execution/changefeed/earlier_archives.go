@@ -70,6 +70,12 @@ func loadEarlierArchives(options *Options) (_ *earlierArchiveSet, err error) {
 	if s.storedPaths, isCorrupt, err = storage.ReadPathsFile(options.FileSystem, archivePathsFileName); err != nil {
 		return nil, err
 	}
+	// The first op may be only in a peer's directory of the earlier archive, which this replica no longer reads.
+	if count := len(s.storedPaths); count > 0 && !isCorrupt && s.storedPaths[count-1] != options.Archive.String() {
+		if err := removeFirstOpMarker(options.FileSystem); err != nil {
+			return nil, err
+		}
+	}
 	s.setPaths(s.storedPaths)
 	data, _ := vfs.ReadFile(options.FileSystem, archiveRecordFileName, nil) // Without it, every op is expected.
 	if s.storedRecord = bytes.TrimRight(data, "\x00"); json.Unmarshal(s.storedRecord, &s.record) != nil {
@@ -102,14 +108,12 @@ func (s *earlierArchiveSet) setPaths(paths []string) {
 	paths = excludePaths(paths, s.options.Archive.String())
 	s.paths, s.directories = paths[max(len(paths)-maxEarlierArchiveCount, 0):], nil
 	s.publishedPaths.Store(new(append(slices.Clone(s.paths), s.options.Archive.String())))
-	successors := []vfs.FileSystem{s.options.Archive}
 	for _, path := range slices.Backward(s.paths) {
-		directory := vfs.NewArchiveFileSystem(path)
-		var earlier vfs.FileSystem = &earlierArchive{directory, successors}
+		var earlier vfs.FileSystem = &earlierArchive{vfs.NewArchiveFileSystem(path)}
 		if s.ctx != nil {
 			earlier = &timeoutFileSystem{FileSystem: earlier, ctx: s.ctx}
 		}
-		s.directories, successors = append(s.directories, earlier), append(successors, directory)
+		s.directories = append(s.directories, earlier)
 	}
 }
 
@@ -165,7 +169,7 @@ func (s *earlierArchiveSet) checkMissingDirectories(listing *archiveListing, mis
 // findPrunedOp returns the op up to which a prune has ended the changes, or 0. The storage.StartMarker of a restore
 // in lineage does not count, since the earlier history has the ops before it.
 func (l *archiveListing) findPrunedOp(lineage changestream.Lineage) uint64 {
-	startOp := l.startOp
+	startOp := max(l.startOp, l.startOps[l.historyID])
 	for _, history := range lineage {
 		if startOp > history.GetRestoreOp() {
 			break
@@ -207,21 +211,11 @@ func (s *earlierArchiveSet) storeFiles() (exportErr error) {
 	return errors.Join(exportErr, err)
 }
 
-// earlierArchive is a directory that successors have replaced as this replica's archive.
-type earlierArchive struct {
-	vfs.FileSystem
-	successors []vfs.FileSystem
-}
+// earlierArchive is a directory that another has replaced as this replica's archive.
+type earlierArchive struct{ vfs.FileSystem }
 
-// List omits the files that a prune of a successor has made obsolete, since a gap would follow them.
+// List fails with the remedy if the directory is missing or empty.
 func (a *earlierArchive) List() ([]string, error) {
-	startOps := map[wire.HistoryID]uint64{}
-	for _, successor := range a.successors {
-		ops, _ := storage.FindStartOps(successor) // The listing of successor itself reports the error.
-		for historyID, op := range ops {
-			startOps[historyID] = max(startOps[historyID], op)
-		}
-	}
 	names, err := a.FileSystem.List()
 	if err == nil && len(names) == 0 { // It may be a mount point without its volume.
 		err = fmt.Errorf("%s is empty: %w", a.FileSystem, fs.ErrNotExist)
@@ -230,10 +224,26 @@ func (a *earlierArchive) List() ([]string, error) {
 		return nil, fmt.Errorf("%w; if this earlier archive is obsolete, remove it from the file %s in the data "+
 			"directory and restart the replica", err, archivePathsFileName)
 	}
-	return slices.DeleteFunc(names, func(name string) bool {
-		file, isLog := storage.ParseArchiveName(name)
-		checkpoint, isCheckpoint := storage.ParseArchivedCheckpointName(name)
-		return isLog && file.LastOp < startOps[file.HistoryID] ||
-			isCheckpoint && checkpoint.Op < startOps[checkpoint.HistoryID]
-	}), nil
+	return names, nil
+}
+
+// findStartOps returns the highest storage.StartMarker of each history in directories.
+func findStartOps(directories ...vfs.FileSystem) map[wire.HistoryID]uint64 {
+	startOps := map[wire.HistoryID]uint64{}
+	for _, directory := range directories {
+		ops, _ := storage.FindStartOps(directory) // The listing of its files reports the error.
+		for historyID, op := range ops {
+			startOps[historyID] = max(startOps[historyID], op)
+		}
+	}
+	return startOps
+}
+
+// inheritStartOps raises each entry of l.startOps to those of the history's predecessors among historyIDs.
+func (l *archiveListing) inheritStartOps(historyIDs []wire.HistoryID) {
+	for _, id := range append(slices.Clip(historyIDs), l.historyID) {
+		for _, predecessorID := range storage.FindPredecessors(id, historyIDs) {
+			l.startOps[id] = max(l.startOps[id], l.startOps[predecessorID])
+		}
+	}
 }

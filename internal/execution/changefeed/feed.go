@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/execution/executor"
@@ -51,6 +52,10 @@ type Options struct {
 	// GetPeerArchivePaths, if not nil, returns the changestream.FeedStatus.ArchivePaths that the peers have reported so
 	// far. It does not block.
 	GetPeerArchivePaths func() []string
+	// GetPeerFirstOp, if not nil, returns the highest changestream.FeedStatus.ConfirmedFirstOp of those reports.
+	GetPeerFirstOp func() uint64
+	// KeepsDataInLog is that of the packlog.Application.
+	KeepsDataInLog bool
 	// ArchiveBytesPerSecond paces the copy of a checkpoint to Archive by sleeping. 0 is unlimited.
 	ArchiveBytesPerSecond int64
 
@@ -70,6 +75,9 @@ func (o *Options) applyDefaults() {
 	}
 	if o.GetPeerArchivePaths == nil {
 		o.GetPeerArchivePaths = func() []string { return nil }
+	}
+	if o.GetPeerFirstOp == nil {
+		o.GetPeerFirstOp = func() uint64 { return 0 }
 	}
 	if o.GetTime == nil {
 		o.GetTime = time.Now
@@ -92,6 +100,8 @@ type Feed struct {
 	consumers *consumerTable
 	// emptyRangeFile belongs to storeEmptyRanges.
 	emptyRangeFile *emptyRangeFile
+	// hasFirstOpMarker is set by Open and Maintain.
+	hasFirstOpMarker atomic.Bool
 
 	// ctx ends at Close.
 	ctx        context.Context
@@ -124,6 +134,10 @@ func Open(options Options) (*Feed, error) {
 	if f.archive.earlier, err = loadEarlierArchives(&f.options); err != nil {
 		return nil, err
 	}
+	if err := f.loadFirstOpMarker(); err != nil {
+		return nil, err
+	}
+	f.confirmFirstOpOfUpgrade()
 	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget, archive: f.archive}
 	f.consumers = loadConsumerTable(&f.options)
 	f.emptyRangeFile = loadEmptyRangeFile(&f.options)
@@ -217,11 +231,12 @@ func (f *Feed) Maintain() {
 	f.consumers.resolveTimestamps(f.findTimestamp)
 	f.logFailure("storing the consumers' offsets", f.consumers.store())
 	f.storeEmptyRanges(emptyRangeStoreInterval)
+	f.logFailure("confirming the first op", f.confirmFirstOp())
 }
 
 // MaintainArchive does the periodic work on the archive.
 func (f *Feed) MaintainArchive() {
-	isListingUsed := f.HasActiveConsumer() || len(f.consumers.list()) > 0
+	isListingUsed := f.HasActiveConsumer() || len(f.consumers.list()) > 0 || !f.IsFirstOpConfirmed()
 	if err := f.archive.maintain(f.ctx, isListingUsed); f.ctx.Err() == nil {
 		f.logFailure("archiving a checkpoint", err)
 	}

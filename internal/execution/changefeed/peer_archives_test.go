@@ -8,7 +8,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -61,13 +61,14 @@ func checkImportAfterTrusts(t *testing.T, trustCount uint64) error {
 	return f.checkOldestChanges()
 }
 
-func TestKnownBugNewDiskIgnoresAnArchiveBeforeTwoTrusts(t *testing.T) {
+func TestNewDiskImportsAnArchiveBeforeTwoTrusts(t *testing.T) {
 	require.NoError(t, checkImportAfterTrusts(t, 1))
-	knownbug.ExpectFailure(t, checkImportAfterTrusts(t, 2))
+	require.NoError(t, checkImportAfterTrusts(t, 2))
 }
 
-func TestKnownBugNewDiskIgnoresAnEarlierPerMachineArchive(t *testing.T) {
+func TestEventLogDoesNotOmitAnEarlierPerMachineArchive(t *testing.T) {
 	f, earlierPath := newFixtureWithUnknownArchive(t)
+	f.reopenKeepingUnarchivedOps()
 	ownDirectory, peerDirectory := t.TempDir(), t.TempDir()
 	require.NoError(t, os.CopyFS(filepath.Join(peerDirectory, "peer"), os.DirFS(earlierPath)))
 	require.NoError(t, os.Rename(earlierPath, f.getReplicaPath(ownDirectory)))
@@ -76,5 +77,21 @@ func TestKnownBugNewDiskIgnoresAnEarlierPerMachineArchive(t *testing.T) {
 
 	f.reportPeerArchives(ownDirectory)
 	f.requireStream(1)
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, violation)
+}
+
+// The newer of two earlier directories becomes the older in the list if a second peer reports it later.
+func TestPruneAppliesToEachEarlierDirectoryInAnyOrder(t *testing.T) {
+	f, earlierPath := newFixtureWithUnknownArchive(t)
+	first, second := t.TempDir(), t.TempDir()
+	require.NoError(t, os.Rename(earlierPath, f.getReplicaPath(first)))
+	require.NoError(t, os.CopyFS(f.getReplicaPath(second), os.DirFS(f.archive.String())))
+	marker := storage.StartMarker{HistoryID: f.Source.Storage.GetHistoryID(), Op: f.State.Head.Op}
+	require.NoError(t, marker.CreateFile(vfs.NewArchiveFileSystem(f.getReplicaPath(second))))
+	f.reportPeerArchives(first)
+	f.requireStream(1)
+	f.reportPeerArchives(first, second)
+	if oldestOp := f.feed.GetOldestOp(); oldestOp == 1 {
+		t.Fatalf("the oldest op is 1 after a prune up to op %d", marker.Op)
+	}
 }

@@ -16,6 +16,7 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 	completed := f.getCompleted()
 	f.encodePublished()
 	status := changestream.FeedStatus{OldestOp: f.findOldestOp()}
+	f.describeFirstOp(&status)
 	if paths := f.archive.earlier.publishedPaths.Load(); paths != nil {
 		status.ArchivePaths = *paths
 	}

@@ -17,6 +17,7 @@ import (
 
 // checkOldestChanges returns an error if the stream from the oldest op omits changes and does not fail.
 func (f *fixture) checkOldestChanges() error {
+	f.feed.Maintain()
 	actual, err := f.readToEnd(changestream.FromOldest)
 	if err == nil && !bytes.Equal(actual, bytes.Join(f.expected, nil)) {
 		return fmt.Errorf("the stream starts at op %d without an error, expected op 1", f.feed.GetOldestOp())
@@ -41,21 +42,22 @@ func newFixtureWithUnknownArchive(t *testing.T) (_ *fixture, earlierPath string)
 	return f, earlierPath
 }
 
-func TestKnownBugNewMachineIgnoresAnUnmountedEarlierArchive(t *testing.T) {
+func TestEventLogDoesNotOmitAnUnmountedEarlierArchive(t *testing.T) {
 	f, earlierPath := newFixtureWithUnknownArchive(t)
+	f.reopenKeepingUnarchivedOps()
 	mountPoint := t.TempDir()
 	f.feed.options.GetPeerArchivePaths = func() []string { return []string{filepath.Join(mountPoint, "peer")} }
 	f.feed.MaintainArchive()
 	violation := f.checkOldestChanges()
 
 	require.NoError(t, os.Rename(earlierPath, filepath.Join(mountPoint, filepath.Base(f.archive.String()))))
-	f.recycleOp(f.State.Head.Op, true)
+	f.now = f.now.Add(archiveListingInterval)
+	f.feed.MaintainArchive()
 	f.requireStream(1)
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }
 
-// Release 2c04144 neither records a change of archive_directory nor reports its archive paths to a peer.
-func TestKnownBugFeedOmitsAnArchiveThatOnlyAnEarlierReleaseUsed(t *testing.T) {
+func TestKnownBugLogThatMayRecycleItsOpsOmitsAnUnknownArchive(t *testing.T) {
 	f, _ := newFixtureWithUnknownArchive(t)
 	f.feed.MaintainArchive()
 	knownbug.ExpectFailure(t, f.checkOldestChanges())

@@ -212,6 +212,7 @@ func (s *ClusterStatus) evaluate() {
 	s.compareStateHashes(statuses)
 	s.evaluateTables(statuses)
 	s.evaluateConsumers(statuses)
+	s.checkFirstOp(statuses)
 	s.compareRegistries()
 	s.checkArchiveGaps()
 	for _, reports := range [][]NodeReport{s.Replicas, s.Gateways} {

@@ -53,9 +53,9 @@ func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
 	}
 	options := changefeed.Options{
 		Source: h.history, FileSystem: h.options.FileSystem, RetentionBytes: int64(cluster.RetentionBytes),
-		Executor: stateExecutor, Logger: h.options.Logger,
+		Executor: stateExecutor, Logger: h.options.Logger, KeepsDataInLog: h.options.Application.KeepsDataInLog,
 		Archive: h.options.ArchiveFileSystem, ArchiveBytesPerSecond: archivedCheckpointBytesPerSecond,
-		GetPeerArchivePaths: h.options.GetPeerArchivePaths,
+		GetPeerArchivePaths: h.options.GetPeerArchivePaths, GetPeerFirstOp: h.options.GetPeerFirstOp,
 	}
 	for index := range cluster.Replicas {
 		if directory := cluster.GetArchiveDirectory(index); directory != "" && index != h.options.Index {
@@ -128,11 +128,15 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 	if err != nil {
 		return err
 	}
+	status.IsFirstOpUnconfirmed = !h.feed.IsFirstOpConfirmed()
 	status.Op, status.OldestOp = h.feed.RegisterConsumer(), h.feed.GetOldestOp()
 	status.EarlierRanges = h.feed.FindEarlierRanges(status.OldestOp)
 	status.MayLackOlderOps = status.OldestOp > 1 && !h.feed.HasWholeRetention()
 	if request.URL.Query().Has(changestream.LineageParameter) {
 		status.Lineage = h.feed.GetLineage()
+	} else if status.IsFirstOpUnconfirmed && !h.feed.HasConfirmedPeer() {
+		// The client of an earlier release ignores that field. It fails if any replica reports an op that none retains.
+		status.OldestOp, status.EarlierRanges = h.feed.GetLineage().GetLastRestoreOp()+1, nil
 	}
 	if id := request.URL.Query().Get(changestream.StreamIDParameter); id != "" {
 		status.IsStreamPending = new(h.feedStripes.IsPending(id))

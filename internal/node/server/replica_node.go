@@ -35,8 +35,9 @@ type ReplicaNodeOptions struct {
 	FileSystem  vfs.FileSystem
 	// ArchiveFileSystem, if set, receives each log segment before it is recycled.
 	ArchiveFileSystem vfs.FileSystem
-	// GetPeerArchivePaths is that of changefeed.Options.
+	// GetPeerArchivePaths and GetPeerFirstOp are those of changefeed.Options.
 	GetPeerArchivePaths func() []string
+	GetPeerFirstOp      func() uint64
 	Watermark           storage.WatermarkStore
 	// HasEarlierWatermark says that an earlier process has stored a value in Watermark.
 	HasEarlierWatermark bool

@@ -33,6 +33,10 @@ type FeedStatus struct {
 	Error string `json:"error,omitempty"`
 	// ArchivePaths are the replica's archive directories, the current one last.
 	ArchivePaths []string `json:"archive_paths,omitempty"`
+	// ConfirmedFirstOp is the first op that a replica of an event log can replay, if the earlier ones are given up.
+	// Otherwise UnconfirmedFirstOp is that op. Both are 0 while it is unknown.
+	ConfirmedFirstOp   uint64 `json:"confirmed_first_op,omitempty"`
+	UnconfirmedFirstOp uint64 `json:"unconfirmed_first_op,omitempty"`
 	// Consumers is ordered by name.
 	Consumers []ConsumerStatus `json:"consumers,omitempty"`
 }

@@ -46,6 +46,11 @@ const (
 	FromLineageFormat = "lineage-%d-%v"
 )
 
+// UnconfirmedFirstOpAdvice has the cause of Status.IsFirstOpUnconfirmed, and its remedies.
+const UnconfirmedFirstOpAdvice = "no prune accounts for the earlier events, which may be in an earlier or unmounted " +
+	"archive_directory; mount it or copy its files into the current one or, to give up those events, create the " +
+	"empty file first-op-confirmed in each data directory"
+
 // FormatTarget names the node that a caller means to reach.
 func FormatTarget(clusterID wire.ClusterID, nodeName string) string {
 	return clusterID.String() + "/" + nodeName
@@ -67,6 +72,8 @@ type Status struct {
 	EarlierRanges [][2]uint64 `json:"earlier_ranges,omitempty"`
 	// MayLackOlderOps says that another replica may retain much older ops, as after the installation of a checkpoint.
 	MayLackOlderOps bool `json:"may_lack_older_ops,omitempty"`
+	// IsFirstOpUnconfirmed says that an archive which the replica cannot read may have earlier ops of an event log.
+	IsFirstOpUnconfirmed bool `json:"is_first_op_unconfirmed,omitempty"`
 	// Lineage is empty unless the replica has loaded the state of a restored event log.
 	Lineage Lineage `json:"lineage,omitempty"`
 
