@@ -140,7 +140,7 @@ Without --index it creates every replica's directory on this machine.`,
 	command.Flags().BoolVar(&options.AllowsChangedResults, "allow-changed-results", false,
 		"continue if this build replays the backup's log to other results than the acknowledged ones")
 	command.Flags().BoolVar(&options.AllowsMissingEvents, "allow-missing-events", false,
-		"continue if the archive of an event log lacks earlier events that were not pruned")
+		"continue if the restored event log would lack earlier events that were not pruned")
 	command.Flags().BoolVar(&options.SkipsArchive, "no-archive", false,
 		"omit every op after the backup, even if it is archived")
 	command.Flags().Func("history", "`ID` of the archived history to restore (default: that of the backup)",

@@ -24,17 +24,21 @@ import (
 // copiedSuffixes has the end markers first, since a running replica advances them after its files.
 var copiedSuffixes = []string{".end", ".start", originSuffix, ".checkpoint", archiveSuffix}
 
-// archiveCopier adds files to the archive of a restored cluster.
+// archiveCopier adds files to the archive directory of one restored replica.
 type archiveCopier struct {
 	targetDirectory string
-	// isPresent holds the file names in the archive directories of the cluster's replicas.
+	// isTargetUnreadable makes all peerPaths redundant, so that the failed volume of one replica prevents no restore.
+	isTargetUnreadable bool
+	// isPresent holds the file names in targetDirectory, and those from skipRedundantPeerFiles.
 	isPresent map[string]bool
+	// peerPaths holds, by name, the files in the archive directories of the other replicas.
+	peerPaths map[string]string
 	// readErrors holds, by name, the files of the current history that were unreadable.
 	readErrors map[string]error
 }
 
-// copyEarlierHistories makes the archive files of lineage, and of the predecessors of its histories, readable for the
-// new cluster, which serves their changes.
+// copyEarlierHistories makes the archive files of lineage, and of the predecessors of its histories, readable for each
+// restored replica in its own directory, so that the loss of one directory loses no event.
 func (o *RestoreOptions) copyEarlierHistories(
 	ctx context.Context, lineage changestream.Lineage, histories []*ArchivedHistory,
 ) error {
@@ -45,23 +49,65 @@ func (o *RestoreOptions) copyEarlierHistories(
 	if err != nil {
 		return err
 	}
-	copier := archiveCopier{
-		targetDirectory: o.Cluster.GetArchiveDirectory(o.ReplicaIndexes[0]), isPresent: map[string]bool{},
-	}
-	for index := range o.Cluster.Replicas {
-		entries, _ := os.ReadDir(o.Cluster.GetArchiveDirectory(index)) // An unreadable directory supplies no file.
-		for _, entry := range entries {
-			copier.isPresent[entry.Name()] = true
-		}
-	}
-	for _, earlier := range lineage {
-		for _, history := range findHistoryWithPredecessors(histories, earlier.ID) {
-			if err := copier.copyHistory(ctx, history); err != nil {
-				return err
+	for _, index := range o.ReplicaIndexes {
+		copier := o.newArchiveCopier(index)
+		for _, earlier := range lineage {
+			for _, history := range findHistoryWithPredecessors(histories, earlier.ID) {
+				copier.skipRedundantPeerFiles(history)
+				if err := copier.copyHistory(ctx, history); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	return nil
+}
+
+func (o *RestoreOptions) newArchiveCopier(replicaIndex int) archiveCopier {
+	copier := archiveCopier{
+		targetDirectory: o.Cluster.GetArchiveDirectory(replicaIndex),
+		isPresent:       map[string]bool{}, peerPaths: map[string]string{},
+	}
+	for index := range o.Cluster.Replicas {
+		directory := o.Cluster.GetArchiveDirectory(index)
+		entries, err := os.ReadDir(directory) // An unreadable directory supplies no file.
+		if index == replicaIndex {
+			copier.isTargetUnreadable = err != nil && !errors.Is(err, fs.ErrNotExist)
+		}
+		for _, entry := range entries {
+			if index == replicaIndex {
+				copier.isPresent[entry.Name()] = true
+			} else {
+				copier.peerPaths[entry.Name()] = filepath.Join(directory, entry.Name())
+			}
+		}
+	}
+	return copier
+}
+
+// skipRedundantPeerFiles adds to isPresent the files of history in peerPaths that targetDirectory does not need.
+func (c archiveCopier) skipRedundantPeerFiles(history *ArchivedHistory) {
+	var ranges []storage.OpRange
+	for name := range c.isPresent {
+		if file, isValid := storage.ParseArchiveName(name); isValid && file.HistoryID == history.ID {
+			ranges = append(ranges, storage.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp})
+		}
+	}
+	ranges = storage.MergeOpRanges(ranges)
+	hasOps := func(firstOp, lastOp uint64) bool {
+		return slices.ContainsFunc(ranges, func(found storage.OpRange) bool {
+			return found.FirstOp <= firstOp && lastOp <= found.LastOp
+		})
+	}
+	// A directory with the first op has its own markers and checkpoints.
+	hasFirstOp := len(history.Files) > 0 && hasOps(history.Files[0].FirstOp, history.Files[0].FirstOp)
+	for name := range c.peerPaths {
+		file, isLog := storage.ParseArchiveName(name)
+		if strings.HasPrefix(name, history.ID.String()) &&
+			(c.isTargetUnreadable || isLog && hasOps(file.FirstOp, file.LastOp) || !isLog && hasFirstOp) {
+			c.isPresent[name] = true
+		}
+	}
 }
 
 // findHistoryWithPredecessors omits those that are not among histories. The history id is the last.
@@ -153,7 +199,10 @@ func (c archiveCopier) linkOrCopyFile(sourcePath string) error {
 		return err
 	}
 	targetPath := filepath.Join(c.targetDirectory, filepath.Base(sourcePath))
-	if unix.Linkat(unix.AT_FDCWD, sourcePath, unix.AT_FDCWD, targetPath, unix.AT_SYMLINK_FOLLOW) != nil {
+	tryLink := func(path string) bool {
+		return path != "" && unix.Linkat(unix.AT_FDCWD, path, unix.AT_FDCWD, targetPath, unix.AT_SYMLINK_FOLLOW) == nil
+	}
+	if !tryLink(sourcePath) && !tryLink(c.peerPaths[filepath.Base(sourcePath)]) {
 		if err := copyFileAtomically(sourcePath, targetPath); err != nil {
 			return err
 		}

@@ -3,8 +3,11 @@ package backup
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -39,6 +42,32 @@ func TestArchiveCopyOmitsOnlyAnUnreadableFileThatOthersReplace(t *testing.T) {
 		for _, name := range readableNames {
 			_, err := os.Stat(filepath.Join(target, name))
 			require.NoError(t, err)
+		}
+	}
+}
+
+func TestArchiveCopyTakesOnlyTheMissingOpsFromAPeerDirectory(t *testing.T) {
+	options := RestoreOptions{Cluster: replaytest.NewCluster(wire.ClusterID{2}), ReplicaIndexes: []int{0}}
+	options.Cluster.ArchiveDirectory = t.TempDir()
+	options.Cluster.Replicas = slices.Repeat(options.Cluster.Replicas[:1], 2)
+	id := wire.HistoryID{1}
+	isExpected := map[storage.ArchiveFile]bool{
+		{HistoryID: id, FirstOp: 1, LastOp: 10}:                   true,
+		{HistoryID: id, FirstOp: 1, LastOp: 10, ReplicaIndex: 1}:  false,
+		{HistoryID: id, FirstOp: 11, LastOp: 20, ReplicaIndex: 1}: true,
+	}
+	for file := range isExpected {
+		directory := options.Cluster.GetArchiveDirectory(file.ReplicaIndex)
+		require.NoError(t, os.MkdirAll(directory, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, file.GetName()), nil, 0o600))
+	}
+	histories, err := ListHistories([]string{options.Cluster.ArchiveDirectory})
+	require.NoError(t, err)
+	require.NoError(t, options.copyEarlierHistories(t.Context(), changestream.Lineage{{ID: id, LastOp: 20}}, histories))
+	for file, expected := range isExpected {
+		_, err := os.Stat(filepath.Join(options.Cluster.GetArchiveDirectory(0), file.GetName()))
+		if actual := err == nil; actual != expected {
+			t.Errorf("the directory of replica 0 has %s: %t, expected %t", file.GetName(), actual, expected)
 		}
 	}
 }

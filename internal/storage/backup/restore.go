@@ -36,7 +36,7 @@ type RestoreOptions struct {
 	SkipsArchive bool
 	// AllowsChangedResults skips the comparison with Header.Results and with the digests in the log.
 	AllowsChangedResults bool
-	// AllowsMissingEvents accepts an archive of an event log that lacks ops which no prune has deleted.
+	// AllowsMissingEvents accepts a restored event log that lacks ops which no prune has deleted.
 	AllowsMissingEvents bool
 	// HistoryID selects one of the archive's histories. If it is zero, that of the backup must be the latest.
 	HistoryID wire.HistoryID
@@ -88,6 +88,11 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	history, err := options.findArchive(header)
 	if err != nil {
 		return nil, err
+	}
+	if application.KeepsDataInLog && options.Cluster.ArchiveDirectory == "" && len(history.Files) > 0 &&
+		!options.AllowsMissingEvents {
+		return nil, errors.New("the cluster file has no archive_directory, from which a restored event log serves " +
+			"its earlier events; set it or, to give up those events, pass --allow-missing-events")
 	}
 	state, err := options.rebuildCheckedState(ctx, file, header, history, result)
 	if state != nil {
