@@ -9,7 +9,7 @@ directory exited with 0, and the restored log had about 23,000 of 151,000 events
 files name. It fails if ops are still missing and one of them is unavailable. `verify` reports each that is not among its paths, since
 it has not checked that one. Ticketing needs no op before its backup, and is unchanged.
 
-Any other missing op fails the restore too, unless `--allow-missing-events` gives it up, and `tail --archive` without an offset then
+A missing first op fails the restore too, unless `--allow-missing-events` gives it up, and `tail --archive` without an offset then
 exits with 2 (entry 1620).
 
 **Cost.** The restore also links or copies those files. `verify` reports only the directories that the archive names.

@@ -100,8 +100,8 @@ type Feed struct {
 	consumers *consumerTable
 	// emptyRangeFile belongs to storeEmptyRanges.
 	emptyRangeFile *emptyRangeFile
-	// hasFirstOpMarker is set by Open and Maintain.
-	hasFirstOpMarker atomic.Bool
+	// hasFirstOpMarker is set by Open and Maintain, and isFirstOpMarkerDue by checkFirstOp.
+	hasFirstOpMarker, isFirstOpMarkerDue atomic.Bool
 
 	// ctx ends at Close.
 	ctx        context.Context

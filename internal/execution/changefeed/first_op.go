@@ -18,7 +18,15 @@ import (
 
 // IsFirstOpConfirmed reports whether the operator has given up each op before the first that the replica can replay.
 func (f *Feed) IsFirstOpConfirmed() bool {
-	return !f.options.Source.Storage.Log.KeepsUnarchivedOps() || f.hasFirstOpMarker.Load()
+	return !f.options.Source.Storage.Log.KeepsUnarchivedOps() || f.hasFirstOpMarker.Load() || f.checkFirstOp()
+}
+
+// checkFirstOp reports whether isGivenUpBefore holds, or has held at an earlier call. It does not block.
+func (f *Feed) checkFirstOp() bool {
+	if firstOp, prunedOp := f.findFirstOp(); firstOp > 0 && f.isGivenUpBefore(firstOp, prunedOp) {
+		f.isFirstOpMarkerDue.Store(true)
+	}
+	return f.isFirstOpMarkerDue.Load()
 }
 
 // findFirstOp returns the first op that can be replayed, which a gap may follow, and the result of findPrunedOp.
@@ -70,7 +78,7 @@ func (f *Feed) confirmFirstOp() error {
 	if err := f.loadFirstOpMarker(); err != nil || f.hasFirstOpMarker.Load() {
 		return err
 	}
-	if firstOp, prunedOp := f.findFirstOp(); firstOp == 0 || !f.isGivenUpBefore(firstOp, prunedOp) {
+	if !f.checkFirstOp() {
 		return nil
 	}
 	f.hasFirstOpMarker.Store(true) // After a failed write, the next start repeats the check.
@@ -112,7 +120,7 @@ func (f *Feed) describeFirstOp(status *changestream.FeedStatus) {
 	if !f.options.Source.Storage.Log.KeepsUnarchivedOps() && !f.hasFirstOpMarker.Load() {
 		return
 	}
-	if firstOp, prunedOp := f.findFirstOp(); f.IsFirstOpConfirmed() || f.isGivenUpBefore(firstOp, prunedOp) {
+	if firstOp, _ := f.findFirstOp(); f.IsFirstOpConfirmed() {
 		status.ConfirmedFirstOp = firstOp
 	} else {
 		status.UnconfirmedFirstOp = firstOp

@@ -79,6 +79,17 @@ func TestOperatorMayDeleteTheFilesThatAReplicaHasListed(t *testing.T) {
 	}
 }
 
+func TestFirstOpIsConfirmedBeforeTheNextMaintenance(t *testing.T) {
+	f := newArchivingFixture(t, 1, 64<<10, vfs.NewArchiveFileSystem(t.TempDir()))
+	f.recycleOp(1, true)
+	f.reopenKeepingUnarchivedOps()
+	_, err := f.feed.archive.list()
+	require.NoError(t, err)
+	if !f.feed.IsFirstOpConfirmed() {
+		t.Fatal("the first op is unconfirmed after a listing that has op 1")
+	}
+}
+
 func TestPruneOfAPredecessorConfirmsTheFirstOp(t *testing.T) {
 	f, _ := newFixtureWithUnknownArchive(t)
 	store := f.Source.Storage

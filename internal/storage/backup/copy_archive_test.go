@@ -71,3 +71,18 @@ func TestArchiveCopyTakesOnlyTheMissingOpsFromAPeerDirectory(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreOfAnEventLogAcceptsAGapButNoMissingStart(t *testing.T) {
+	options := RestoreOptions{Cluster: replaytest.NewCluster(wire.ClusterID{2})}
+	id, directory := wire.HistoryID{1}, t.TempDir()
+	checkWithFile := func(firstOp, lastOp uint64) error {
+		name := storage.ArchiveFile{HistoryID: id, FirstOp: firstOp, LastOp: lastOp}.GetName()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+		histories, err := ListHistories([]string{directory})
+		require.NoError(t, err)
+		_, err = options.findEventHistories(changestream.Lineage{{ID: id, LastOp: 30}}, histories)
+		return err
+	}
+	require.ErrorText(t, checkWithFile(21, 30), "--allow-missing-events")
+	require.NoError(t, checkWithFile(1, 10))
+}

@@ -32,6 +32,20 @@ func lacksUnprunedOps(lineage changestream.Lineage, histories []*ArchivedHistory
 	return false
 }
 
+// lacksFirstOp reports whether histories have neither op 1 of lineage nor the marker of a prune. A later gap does not
+// count: the archive of a single replica has gaps, and a read fails there.
+func lacksFirstOp(lineage changestream.Lineage, histories []*ArchivedHistory) bool {
+	for index, earlier := range lineage {
+		restoreOp := lineage[index+1:].GetLastRestoreOp()
+		for _, history := range findHistoryWithPredecessors(histories, earlier.ID) {
+			if history.startOp > restoreOp || findRange(history.Files, 1).FirstOp == 1 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // findUnlistedPaths returns the earlier directories that histories name but do not include, unless they have all ops.
 func findUnlistedPaths(lineage changestream.Lineage, histories []*ArchivedHistory) (unlisted []string, err error) {
 	if !lacksUnprunedOps(lineage, histories) {
@@ -87,8 +101,8 @@ func (h *ArchivedHistory) checkHasOldestOps() error {
 		"to omit those events, start from an offset", h.getKeptFiles()[0].FirstOp, storage.ErrNotRetained, cause)
 }
 
-// findEventHistories is addEarlierDirectories, but fails if an op of lineage is missing that the operator has not given
-// up.
+// findEventHistories is addEarlierDirectories, but fails if one of them or the first op of lineage is missing, unless
+// the operator has given those events up.
 func (o *RestoreOptions) findEventHistories(
 	lineage changestream.Lineage, histories []*ArchivedHistory,
 ) ([]*ArchivedHistory, error) {
@@ -97,7 +111,7 @@ func (o *RestoreOptions) findEventHistories(
 		return histories, err
 	}
 	err = newUnlistedPathsError(findUnlistedPaths(lineage, histories))
-	if err == nil && !o.Cluster.DeleteUnarchivedEvents && lacksUnprunedOps(lineage, histories) {
+	if err == nil && !o.Cluster.DeleteUnarchivedEvents && lacksFirstOp(lineage, histories) {
 		err = errors.New("they may be in an earlier archive_directory")
 	}
 	if err != nil {
