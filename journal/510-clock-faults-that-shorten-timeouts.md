@@ -37,3 +37,7 @@ It has a second pause of 90 ms with the former expectation, which fails without 
 
 Its third case is a series of jumps of the primary's clock of at most 50 ms each, of which the rate correction removes 20 ms. Ordinary scheduling
 delays are as long, so a lower threshold would put a round trip before most prepares of a busy machine.
+
+An attempt let the rate correction remove up to 150 ms per sample, and discarded the samples after a confirmed jump. It passed that case, except behind
+slow links, and the tests of the clock, the protocol and the simulator. Two of 3,000 further seeds failed, which they also do without it (entry 1682).
+Time ran out before a run on real processes, so it was not kept. It has not failed, and is left to try.
