@@ -11,7 +11,7 @@ earlier results. The search also ends at a prepare without a digest, such as tha
 
 **Fix.** If the last ops are unchecked, `restore` looks for the next digest, in the log or in the backup's header, executes up to its op
 and compares there. It then rebuilds the state at the stop point, which must have the digest of the first run. An op that no digest covers
-is not executed, so a stop before an op that panics still works. If no digest follows, as at the end of an archive or in a log of 2c04144,
+is not executed; [entry 1721](1721-restore-panicked-in-an-excluded-op.md) has a panic in the others. If no digest follows, as at the end of an archive or in a log of 2c04144,
 nothing has recorded those results. The restore then succeeds, and prints the range of unchecked ops.
 
 **Cost.** Such a restore of a library application takes twice as long, with the same memory. A difference may come from the excluded ops

@@ -44,4 +44,19 @@ measure its cost. No run had a violation.
 | Wait for the host's CPUs, s | 2,811; 400; 405 | 1,845; 575; 354 |
 
 **On a contended host the new code was clearly slower in 4 of 6 pairs of `on_sale`.** A backup that lacks CPU time now delays the results,
-which is the likely cause. The generator also differs ([1384](1384-arrivals-waited-for-unread-replies.md)). A quiet comparison is missing.
+which is the likely cause. The generator also differs ([1384](1384-arrivals-waited-for-unread-replies.md)).
+
+A quieter host gave these figures. No run had a violation.
+
+| | 2c04144 | 953c6add |
+| --- | --- | --- |
+| `on_sale` p99, ms | 24; 5.7; 5.7 | 54; 7.3; 6.6 |
+| `on_sale` as an event log, p99, ms | 5.7; 5.7; 5.5 | 7.9; 7.5; 6.8 |
+| `failover` stall after the kill, ms | 65; 73; 65 | 76; 85; 84 |
+| `failover` stall after the pause, ms | 63; 59; 72 | 75; 79; 78 |
+| `failover` stall from 26 to 32 s, ms | 12; 7; 7.6 | 8.8; 59; 7.2 |
+| `failover` catch-up, s | 6.6; 5.5; 5.3 | 6.0; 5.4; 5.8 |
+| CPU time of all three, s | 2,743; 2,708; 2,634 | 2,747; 2,722; 2,639 |
+| Wait for the host's CPUs, s | 43; 12; 3.5 | 36; 6.0; 1.8 |
+
+In the two quieter pairs the fixes add 1 to 2 ms to the p99. A failover takes 6 to 20 ms longer, and the CPU time is equal.

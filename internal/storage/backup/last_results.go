@@ -22,8 +22,7 @@ func checkLastResults(ctx context.Context, state *replay.State, readLog logReade
 	if checkedOp == stopOp {
 		return checkedOp, nil
 	}
-	// An op that no digest covers is not executed, since it may be one that panics. A log that is unreadable after
-	// the stop point, or has later rules, leaves the results unchecked.
+	// After the stop point, an unreadable log, later rules or a panic leave the results unchecked.
 	witness := findLoggedDigest(ctx, readLog, stopOp)
 	digestOp := witness.Op - uint64(witness.Results.Distance)
 	if op := state.EarlierResults.Op; op > stopOp && (witness.Op == 0 || op < digestOp) {
@@ -37,7 +36,7 @@ func checkLastResults(ctx context.Context, state *replay.State, readLog logReade
 			case prepare.Op > digestOp:
 				return errStopPoint
 			}
-			return errors.Join(ctx.Err(), state.Apply(prepare))
+			return errors.Join(ctx.Err(), applyExcludedOp(state, prepare))
 		})
 	}
 	if witness.Op > 0 && state.Head.Op == digestOp && !errors.Is(err, executor.ErrResultsChanged) {
@@ -48,6 +47,16 @@ func checkLastResults(ctx context.Context, state *replay.State, readLog logReade
 			"ops %d to %d from the excluded ones", err, checkedOp, checkedOp+1, stopOp)
 	}
 	return min(state.GetCheckedOp(), stopOp), ctx.Err()
+}
+
+// applyExcludedOp returns a panic as an error. It then clears state.Head, since the state is partly changed.
+func applyExcludedOp(state *replay.State, prepare *wire.Prepare) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			state.Head, err = wire.PrepareHeader{}, fmt.Errorf("op %d panics: %v", prepare.Op, cause)
+		}
+	}()
+	return state.Apply(prepare)
 }
 
 // findLoggedDigest returns the first prepare with the digest of minOp or a later op, or zero.

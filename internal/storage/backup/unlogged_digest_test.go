@@ -78,11 +78,13 @@ func TestRestoreToAnOpWithoutALoggedDigestRefusesOtherResults(t *testing.T) {
 type changedMachine struct {
 	constantMachine
 	firstChangedOp, panicOp uint64
+	lastOp                  *statestore.Array[uint64]
 }
 
 func (m *changedMachine) BeginPrepare(info packlog.PrepareInfo) {
+	*m.lastOp.Mutate(0) = info.Op
 	if m.panicOp > 0 && info.Op == m.panicOp {
-		panic("an op without a digest was executed after the stop point")
+		panic("panicOp was executed")
 	}
 	if m.constantMachine = 1; m.firstChangedOp > 0 && info.Op >= m.firstChangedOp {
 		m.constantMachine = 2
@@ -91,8 +93,10 @@ func (m *changedMachine) BeginPrepare(info packlog.PrepareInfo) {
 
 func newChangedApplication(machine changedMachine) *packlog.Application {
 	return &packlog.Application{Name: "changed",
-		NewStateMachine: func(*statestore.Store, packlog.Limits) (packlog.StateMachine, error) {
-			return new(machine), nil
+		NewStateMachine: func(store *statestore.Store, _ packlog.Limits) (packlog.StateMachine, error) {
+			instance := machine
+			instance.lastOp = statestore.NewArray[uint64](store, 16, 1)
+			return &instance, nil
 		}}
 }
 
@@ -165,4 +169,25 @@ func TestRestoreChecksEachStopPointWithALaterDigest(t *testing.T) {
 	require.NoError(t, err)
 	_, err = restore(changedMachine{firstChangedOp: 11}, StopPoint{LastOp: 10}, false)
 	require.NoError(t, err)
+}
+
+// The next digest after op 10 is that of op 13.
+func TestRestoreStopsBeforeAPanicThatPrecedesTheNextDigest(t *testing.T) {
+	options := createSparseDigestArchive(t)
+	options.StopPoint = StopPoint{LastOp: 11}
+	restore := func(machine changedMachine) *RestoreResult {
+		options.Application, options.Cluster = newChangedApplication(machine), replaytest.NewCluster(wire.ClusterID{2})
+		options.Cluster.Application = "changed"
+		result, err := restoreNewCluster(t, options)
+		require.NoError(t, err)
+		return result
+	}
+	expected := restore(changedMachine{})
+	for _, panicOp := range []uint64{12, 13} {
+		actual := restore(changedMachine{panicOp: panicOp})
+		if actual.Head.Op != 11 || actual.CheckedOp != 10 || actual.StateHash != expected.StateHash {
+			t.Errorf("panicOp %d gives %+v, expected op 11, checked op 10 and state hash %s",
+				panicOp, actual, expected.StateHash)
+		}
+	}
 }
