@@ -20,6 +20,8 @@ type directoryState struct {
 	log          *logScan
 	// hasEarlierDamage says that the stored metadata has a LostOp.
 	hasEarlierDamage bool
+	// hasExtent is storedMetadata.hasExtent.
+	hasExtent bool
 }
 
 // readDirectory reads the metadata, the manifest and the log after the
@@ -100,13 +102,15 @@ func (d *directoryState) findUnknownLogEnd(fileSystem vfs.FileSystem) (reason st
 	if err != nil {
 		return "", err
 	}
-	extent, _ := parseExtent(file)
+	extent, isRecorded := parseExtent(file)
 	scan, lastOp := d.log, max(d.log.head.Op, d.log.highest.Op)
 	switch {
 	case scan.unreadableName != "":
 		return fmt.Sprintf("the first block of %s is unreadable", scan.unreadableName), nil
 	case len(scan.segments) == 0 && d.Metadata.WasVerified:
 		return "no log file remains", nil
+	case d.hasExtent && !isRecorded:
+		return fmt.Sprintf("both copies of %s are missing or unreadable", extentFileName), nil
 	case scan.lastSequence < extent.NewestSequence:
 		return "the last log file is missing or has no intact record", nil
 	case scan.lastSequence == extent.NewestSequence && lastOp < extent.ClosedHeadOp:
@@ -134,7 +138,7 @@ func (d *directoryState) readMetadata(fileSystem vfs.FileSystem, expected *Ident
 	if err != nil {
 		return err
 	}
-	d.identity, d.secret, d.Metadata = stored.identity, stored.secret, stored.metadata
+	d.identity, d.secret, d.Metadata, d.hasExtent = stored.identity, stored.secret, stored.metadata, stored.hasExtent
 	if expected == nil {
 		return nil
 	}

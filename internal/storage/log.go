@@ -287,7 +287,7 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 	l.mutex.Unlock()
 	l.requestMaintenance()
 	// No op of the segment is acknowledged before its loss is detectable.
-	if err := l.recordExtent(false); err != nil {
+	if err := l.recordExtentWithRetry(); err != nil {
 		return l.recordFailure(err)
 	}
 	return nil

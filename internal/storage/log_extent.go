@@ -1,13 +1,21 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
-const extentFileName = "segment-range"
+const (
+	extentFileName = "segment-range"
+	// A segment switch waits up to descriptorTimeout for a free file descriptor.
+	descriptorTimeout    = 10 * time.Second
+	descriptorRetryDelay = 10 * time.Millisecond
+)
 
 // logExtent names the segments that the directory must hold. The log cannot prove that by itself:
 // without its first or last segment it is a valid shorter log.
@@ -26,6 +34,12 @@ func parseExtent(file *mirroredFile) (extent logExtent, isRecorded bool) {
 	return extent, err == nil
 }
 
+// isExtentOfEarlierRelease reports whether release 2c04144 or 2924e55 has written the value of file.
+func isExtentOfEarlierRelease(file *mirroredFile) bool {
+	extent, isRecorded := parseExtent(file)
+	return isRecorded && len(file.value) < len(appendStruct(nil, extent))
+}
+
 // isNewestShortened reports whether the newest file of scan is smaller than it has been.
 func (e logExtent) isNewestShortened(scan *logScan) bool {
 	count := len(scan.segments)
@@ -35,7 +49,7 @@ func (e logExtent) isNewestShortened(scan *logScan) bool {
 // IsUpgraded reports whether release 2c04144 or 2924e55 was the last to open the log before this Open.
 func (l *Log) IsUpgraded() bool { return l.maintenance.isUpgraded }
 
-// loadExtent also sets segment.followsLostSegment.
+// loadExtent also sets segment.followsLostSegment, and renames the base markers that an earlier release has left.
 func (l *Log) loadExtent() error {
 	file, err := readMirroredFile(l.fileSystem, extentFileName, kindExtent)
 	if err != nil {
@@ -43,7 +57,12 @@ func (l *Log) loadExtent() error {
 	}
 	file.clusterID, l.maintenance.extentFile = l.identity.ClusterID, file
 	extent, isRecorded := parseExtent(file)
-	l.maintenance.isUpgraded = isRecorded && len(file.value) < len(appendStruct(nil, extent))
+	l.maintenance.isUpgraded = isExtentOfEarlierRelease(file)
+	if l.maintenance.isUpgraded { // The next recordExtent removes this evidence.
+		if err := renameReleasedBaseMarkers(l.fileSystem); err != nil {
+			return err
+		}
+	}
 	for index, segment := range l.segments {
 		// Only release 2d8a5a7 has recycled segments without recording an extent.
 		lacksPrevious := isRecorded || !segment.hasMinFormatVersion
@@ -85,8 +104,19 @@ func (l *Log) recordExtent(isClosed bool) error {
 	return nil
 }
 
+// recordExtentWithRetry repeats recordExtent while no file descriptor is free, which is no failure of the disk.
+func (l *Log) recordExtentWithRetry() error {
+	for delay := time.Duration(0); ; delay += descriptorRetryDelay {
+		err := l.recordExtent(false)
+		if delay >= descriptorTimeout || !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+			return err
+		}
+		time.Sleep(descriptorRetryDelay)
+	}
+}
+
 // verifyExtent reports deleted and shortened segment files.
-func (v *Verification) verifyExtent(fileSystem vfs.FileSystem, scan *logScan) error {
+func (v *Verification) verifyExtent(fileSystem vfs.FileSystem, scan *logScan, hasExtent bool) error {
 	file, err := readMirroredFile(fileSystem, extentFileName, kindExtent)
 	if err != nil {
 		return err
@@ -94,6 +124,8 @@ func (v *Verification) verifyExtent(fileSystem vfs.FileSystem, scan *logScan) er
 	extent, isRecorded := parseExtent(file)
 	if !isRecorded && (file.hasValue || file.isLost) {
 		v.addProblem("both copies of %s are unreadable", extentFileName)
+	} else if !isRecorded && hasExtent {
+		v.addProblem("both copies of %s are missing or unreadable", extentFileName)
 	}
 	if len(scan.segments) == 0 {
 		if v.Metadata.WasVerified || file.hasValue {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -16,32 +15,66 @@ import (
 // because a peer that starts from that one would never fetch them.
 
 // baseMarkerPrefix names an empty file that is created after a retained checkpoint's file, and removed before it.
-// A marker without that file therefore proves a deletion, whenever a crash has occurred.
+// A marker without that file therefore proves a deletion, whenever a crash has occurred, unless an earlier release
+// has opened the directory since.
 const baseMarkerPrefix = "base-marker-"
 
 func getBaseMarkerName(op uint64) string { return fmt.Sprintf("%s%020d", baseMarkerPrefix, op) }
 
-// findDeletedBases returns the op of each marker among names whose retained checkpoint is not among them.
-func findDeletedBases(names []string) (ops []uint64) {
+// releasedPrefix replaces baseMarkerPrefix if an earlier release, which removes no marker, may have released the
+// checkpoint. That is a lost base too, but no damage.
+const releasedPrefix = "base-released-"
+
+func getReleasedMarkerName(op uint64) string { return fmt.Sprintf("%s%020d", releasedPrefix, op) }
+
+// findDeletedBases returns the op of each marker with prefix among names whose retained checkpoint is not among them.
+func findDeletedBases(names []string, prefix string) (ops []uint64) {
 	for _, name := range names {
-		op, err := strconv.ParseUint(strings.TrimPrefix(name, baseMarkerPrefix), 10, 64)
-		if err == nil && name == getBaseMarkerName(op) && !slices.Contains(names, getRetainedFileName(op)) {
+		suffix, hasPrefix := strings.CutPrefix(name, prefix)
+		op, isValid := parseRetainedFileName(retainedFilePrefix + suffix)
+		if hasPrefix && isValid && !slices.Contains(names, getRetainedFileName(op)) {
 			ops = append(ops, op)
 		}
 	}
 	return ops
 }
 
-func (v *Verification) verifyBaseMarkers(fileSystem vfs.FileSystem) error {
+// renameReleasedBaseMarkers durably gives releasedPrefix to each marker without a retained checkpoint.
+func renameReleasedBaseMarkers(fileSystem vfs.FileSystem) error {
 	names, err := fileSystem.List()
-	for _, op := range findDeletedBases(names) {
-		v.addProblem("%s is missing", getRetainedFileName(op))
+	ops := findDeletedBases(names, baseMarkerPrefix)
+	if err != nil || len(ops) == 0 {
+		return err
+	}
+	for _, op := range ops {
+		err := fileSystem.Rename(getBaseMarkerName(op), getReleasedMarkerName(op))
+		if errors.Is(err, vfs.ErrNoSpace) { // A full disk must not fail the start.
+			err = fileSystem.Remove(getBaseMarkerName(op))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return fileSystem.SyncDirectory()
+}
+
+// verifyBaseMarkers reports each deleted checkpoint from which segments could be replayed.
+func (v *Verification) verifyBaseMarkers(fileSystem vfs.FileSystem, segments []*segment) error {
+	extentFile, err := readMirroredFile(fileSystem, extentFileName, kindExtent)
+	if err != nil || isExtentOfEarlierRelease(extentFile) {
+		return err
+	}
+	names, err := fileSystem.List()
+	for _, op := range findDeletedBases(names, baseMarkerPrefix) {
+		if len(segments) == 0 || op+1 >= segments[0].firstOp {
+			v.addProblem("%s is missing", getRetainedFileName(op))
+		}
 	}
 	return err
 }
 
-// createBaseMarkers gives each retained checkpoint and lost base a marker. It requires retained.fileMutex, or no
-// concurrent call.
+// createBaseMarkers gives the file of each retained checkpoint and lost base a marker. It requires
+// retained.fileMutex, or no concurrent call.
 func (c *Checkpoints) createBaseMarkers() error {
 	ops := c.getLostBaseOps()
 	for _, manifest := range c.GetRetained() {
@@ -50,7 +83,14 @@ func (c *Checkpoints) createBaseMarkers() error {
 	if !c.tracksLostBases() || len(ops) == 0 {
 		return nil
 	}
+	names, err := c.fileSystem.List()
+	if err != nil {
+		return err
+	}
 	for _, op := range ops {
+		if !slices.Contains(names, getRetainedFileName(op)) {
+			continue // A new marker would report a released checkpoint as deleted.
+		}
 		file, err := c.fileSystem.Open(getBaseMarkerName(op), true)
 		if err != nil {
 			return err
@@ -127,7 +167,8 @@ func (c *Checkpoints) removeObsoleteLostBases() {
 			}
 		}
 		// After an error, the next call tries again.
-		if c.removeRetainedFile(op) == nil {
+		err := c.fileSystem.Remove(getReleasedMarkerName(op))
+		if (err == nil || errors.Is(err, fs.ErrNotExist)) && c.removeRetainedFile(op) == nil {
 			c.forgetLostBase(op)
 		}
 	}

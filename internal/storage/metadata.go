@@ -24,6 +24,8 @@ type storedMetadata struct {
 	identity Identity
 	secret   uint64
 	metadata Metadata
+	// hasExtent reports that extentFileName was durable before this write. Earlier releases store no such field.
+	hasExtent bool
 }
 
 // metadataLayout is the encoding of storedMetadata. The envelope has the cluster ID.
@@ -33,6 +35,7 @@ type metadataLayout struct {
 	ConfigurationHash uint64
 	Secret            uint64
 	Metadata          Metadata
+	HasExtent         bool
 }
 
 func encodeMetadata(stored storedMetadata) []byte {
@@ -42,6 +45,7 @@ func encodeMetadata(stored storedMetadata) []byte {
 		ConfigurationHash: stored.identity.ConfigurationHash,
 		Secret:            stored.secret,
 		Metadata:          stored.metadata,
+		HasExtent:         stored.hasExtent,
 	})
 }
 
@@ -61,7 +65,7 @@ func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error
 		ReplicaCount:      int(layout.ReplicaCount),
 		ConfigurationHash: layout.ConfigurationHash,
 	}
-	return storedMetadata{identity, layout.Secret, layout.Metadata}, err
+	return storedMetadata{identity, layout.Secret, layout.Metadata, layout.HasExtent}, err
 }
 
 func checkIdentity(actual, expected Identity) error {

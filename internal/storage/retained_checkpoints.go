@@ -43,7 +43,7 @@ func (c *Checkpoints) loadRetained() error {
 	if err != nil {
 		return err
 	}
-	c.retained.lostOps = findDeletedBases(names)
+	c.retained.lostOps = append(findDeletedBases(names, baseMarkerPrefix), findDeletedBases(names, releasedPrefix)...)
 	for _, name := range names {
 		if !strings.HasPrefix(name, retainedFilePrefix) {
 			continue

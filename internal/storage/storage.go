@@ -136,6 +136,8 @@ type Storage struct {
 	// secret is random and never leaves the directory, so that client bytes
 	// inside a log record cannot pass for a record header.
 	secret uint64
+	// hasExtent is storedMetadata.hasExtent for the next WriteMetadata.
+	hasExtent bool
 }
 
 // Open locks the directory, initializes it if it is empty, and recovers the
@@ -181,6 +183,7 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 	}
 	s.metadataFile, s.secret = state.metadataFile, cmp.Or(state.secret, s.options.Secret, drawSecret())
 	s.historyID.Store(new(state.Metadata.HistoryID))
+	s.hasExtent = state.hasExtent
 	if state.Damage != nil || !state.metadataFile.areCopiesEqual {
 		if err := s.WriteMetadata(state.Metadata); err != nil {
 			return err
@@ -200,6 +203,7 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 		return err
 	}
 	s.Log, s.Checkpoints, s.Recovered = log, checkpoints, state.Recovered
+	s.hasExtent = true // openLog has recorded it.
 	return nil
 }
 
@@ -221,7 +225,8 @@ func (s *Storage) DiscardCheckpoint() error {
 func (s *Storage) WriteMetadata(metadata Metadata) error {
 	s.metadataMutex.Lock()
 	defer s.metadataMutex.Unlock()
-	if err := s.metadataFile.write(encodeMetadata(storedMetadata{s.identity, s.secret, metadata})); err != nil {
+	stored := storedMetadata{s.identity, s.secret, metadata, s.hasExtent}
+	if err := s.metadataFile.write(encodeMetadata(stored)); err != nil {
 		return fmt.Errorf("write metadata: %w", err)
 	}
 	s.historyID.Store(&metadata.HistoryID)

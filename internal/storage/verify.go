@@ -43,7 +43,7 @@ func Verify(fileSystem vfs.FileSystem) (*Verification, error) {
 			v.addProblem("%s is missing", file.missingNames[0])
 		}
 	}
-	if err := v.verifyExtent(fileSystem, state.log); err != nil {
+	if err := v.verifyExtent(fileSystem, state.log, state.hasExtent); err != nil {
 		return nil, err
 	}
 	if state.Damage != nil {
@@ -55,7 +55,7 @@ func Verify(fileSystem vfs.FileSystem) (*Verification, error) {
 		v.addProblem("an earlier start found corruption, and ops up to %d have not been recovered from peers",
 			state.Metadata.LostOp)
 	}
-	if err := v.verifyBaseMarkers(fileSystem); err != nil {
+	if err := v.verifyBaseMarkers(fileSystem, state.log.segments); err != nil {
 		return nil, err
 	}
 	if state.Checkpoint == nil {
