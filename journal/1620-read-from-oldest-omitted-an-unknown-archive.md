@@ -23,6 +23,7 @@ replica without a confirmed peer reports the first op of its history, so that th
 | Fail if any replica is unconfirmed | One new machine with its own archive would fail the reads of a pruned log. |
 | Refuse a restore at any gap | The documented restore from the archive of one replica failed. A read fails at a gap anyway. |
 | Confirm only in the periodic maintenance | A deletion of old files right after a read from op 1 left every replica unconfirmed. |
+| Ask each peer once | A replaced disk stayed unconfirmed if its peers confirmed just after that call. |
 | A setting with the first op | 2c04144 refuses unknown keys, so it could not be set before the upgrade. |
 
 **Cost.** An archive that 2c04144 pruned or began late equals one that it moved, so its restore needs the flag. A log whose first

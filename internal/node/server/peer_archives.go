@@ -18,7 +18,7 @@ const (
 	maxPeerStatusDelay = 8 * time.Second
 )
 
-// startFetchingPeerFeeds calls each other replica until it has answered once. The results are
+// startFetchingPeerFeeds calls each other replica as pollFeedStatus does. The results are
 // ReplicaNodeOptions.GetPeerArchivePaths and GetPeerFirstOp.
 func (p *process) startFetchingPeerFeeds() (getPaths func() []string, getFirstOp func() uint64) {
 	var mutex sync.Mutex
@@ -35,11 +35,15 @@ func (p *process) startFetchingPeerFeeds() (getPaths func() []string, getFirstOp
 			continue
 		}
 		fetchers.Go(func() {
-			fetched := p.fetchFeedStatus(ctx, config.NewReplicaID(index))
-			mutex.Lock()
-			defer mutex.Unlock()
-			paths = slices.Concat(paths, fetched.ArchivePaths)
-			firstOp.Store(max(firstOp.Load(), fetched.ConfirmedFirstOp))
+			hasPaths := false
+			p.pollFeedStatus(ctx, config.NewReplicaID(index), func(fetched changestream.FeedStatus) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if !hasPaths {
+					paths, hasPaths = slices.Concat(paths, fetched.ArchivePaths), true
+				}
+				firstOp.Store(max(firstOp.Load(), fetched.ConfirmedFirstOp))
+			})
 		})
 	}
 	return func() []string {
@@ -49,19 +53,22 @@ func (p *process) startFetchingPeerFeeds() (getPaths func() []string, getFirstOp
 	}, firstOp.Load
 }
 
-// fetchFeedStatus returns zero if ctx ends.
-func (p *process) fetchFeedStatus(ctx context.Context, id config.NodeID) changestream.FeedStatus {
+// pollFeedStatus visits the first answer of replica id. In an event log it continues until one has a ConfirmedFirstOp.
+func (p *process) pollFeedStatus(ctx context.Context, id config.NodeID, visit func(changestream.FeedStatus)) {
 	for delay := minPeerStatusDelay; ; delay = min(2*delay, maxPeerStatusDelay) {
 		client := admin.NewClient(p.Cluster.GetCurrent(), p.credentials.NewMonitorClient())
 		status, err := client.GetStatus(ctx, id)
 		client.Close()
 		// The feed of a replica with a closed data directory has no oldest op.
 		if err == nil && status.Replica != nil && status.Replica.Feed.OldestOp > 0 {
-			return status.Replica.Feed
+			visit(status.Replica.Feed)
+			if !status.Replica.KeepsUnarchivedOps || status.Replica.Feed.ConfirmedFirstOp > 0 {
+				return
+			}
 		}
 		select {
 		case <-ctx.Done():
-			return changestream.FeedStatus{}
+			return
 		case <-time.After(delay):
 		}
 	}
