@@ -45,10 +45,11 @@ func (o *RestoreOptions) copyEarlierHistories(
 	if o.Cluster.ArchiveDirectory == "" || len(lineage) == 0 {
 		return nil
 	}
-	histories, err := o.findEventHistories(lineage, histories)
+	histories, err := o.findEventHistories(extendLineage(lineage, histories), histories)
 	if err != nil {
 		return err
 	}
+	lineage = extendLineage(lineage, histories) // An earlier directory may have added a history.
 	for _, index := range o.ReplicaIndexes {
 		copier := o.newArchiveCopier(index)
 		for _, earlier := range lineage {
@@ -130,7 +131,7 @@ func (c archiveCopier) copyHistory(ctx context.Context, history *ArchivedHistory
 		for _, directory := range history.directories {
 			// A running replica replaces its newest file.
 			for range maxListingCount {
-				if err = c.copyFiles(ctx, directory, history.ID.String(), suffix); !errors.Is(err, fs.ErrNotExist) {
+				if err = c.copyFiles(ctx, directory, history, suffix); !errors.Is(err, fs.ErrNotExist) {
 					break
 				}
 			}
@@ -174,10 +175,13 @@ func (c archiveCopier) isRedundant(name string, historyID wire.HistoryID) bool {
 	return isEndMarker || c.isPresent[name]
 }
 
-func (c archiveCopier) copyFiles(ctx context.Context, source vfs.FileSystem, prefix, suffix string) error {
+func (c archiveCopier) copyFiles(
+	ctx context.Context, source vfs.FileSystem, history *ArchivedHistory, suffix string,
+) error {
 	names, err := source.List()
 	for _, name := range names {
-		if c.isPresent[name] || !strings.HasPrefix(name, prefix) || !strings.HasSuffix(name, suffix) {
+		if c.isPresent[name] || !strings.HasPrefix(name, history.ID.String()) || !strings.HasSuffix(name, suffix) ||
+			history.isIntactOnlyElsewhere(source, name) {
 			continue
 		}
 		switch err := cmp.Or(ctx.Err(), c.linkOrCopyFile(filepath.Join(source.String(), name))); {
@@ -190,6 +194,27 @@ func (c archiveCopier) copyFiles(ctx context.Context, source vfs.FileSystem, pre
 		}
 	}
 	return err
+}
+
+// isIntactOnlyElsewhere reports whether the log file or checkpoint name is corrupt in source, and intact in another
+// directory of h. It reads no file whose name is unique.
+func (h *ArchivedHistory) isIntactOnlyElsewhere(source vfs.FileSystem, name string) bool {
+	var isIntact func(directory vfs.FileSystem) bool
+	if file, isValid := storage.ParseArchiveName(name); isValid {
+		isIntact = func(directory vfs.FileSystem) bool {
+			_, err := file.Read(directory)
+			return err == nil
+		}
+	} else if base, isValid := storage.ParseArchivedCheckpointName(name); isValid {
+		isIntact = func(directory vfs.FileSystem) bool { return h.verifyBase(archivedBase{base, directory}) == nil }
+	} else {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(h.directories), func(directory vfs.FileSystem) bool {
+		_, err := os.Stat(filepath.Join(directory.String(), name))
+		return directory == source || err != nil
+	})
+	return len(others) > 0 && !isIntact(source) && slices.ContainsFunc(others, isIntact)
 }
 
 // linkOrCopyFile can use a hard link, because no file of an archive is changed in place.

@@ -142,6 +142,23 @@ func addEarlierDirectories(lineage changestream.Lineage, histories []*ArchivedHi
 	}
 }
 
+// extendLineage appends the older histories that the archive proves. A restore by release 2c04144 records none.
+func extendLineage(lineage changestream.Lineage, histories []*ArchivedHistory) changestream.Lineage {
+	if len(lineage) == 0 {
+		return lineage
+	}
+	oldest := findHistory(histories, lineage[len(lineage)-1].ID)
+	if oldest == nil {
+		return lineage
+	}
+	for _, earlier := range oldest.deriveLineage()[1:] {
+		if !earlier.ID.IsZero() {
+			lineage = append(slices.Clip(lineage), earlier)
+		}
+	}
+	return lineage
+}
+
 // deriveLineage returns the lineage of a restore of h, as far as the archive shows it. The last entry has no ID if the
 // archive lacks the history from which the oldest one was restored.
 func (h *ArchivedHistory) deriveLineage() changestream.Lineage {

@@ -87,7 +87,7 @@ type otherArchive struct {
 // checkOtherArchives fails if one of them has no events of lineage. histories are those of all directories.
 func (o *RestoreOptions) checkOtherArchives(lineage changestream.Lineage, histories []*ArchivedHistory) error {
 	var needed []*ArchivedHistory
-	for _, earlier := range lineage {
+	for _, earlier := range extendLineage(lineage, histories) {
 		needed = append(needed, findHistoryWithPredecessors(histories, earlier.ID)...)
 	}
 	isNeeded := func(history *ArchivedHistory) bool { return findHistory(needed, history.ID) != nil }
