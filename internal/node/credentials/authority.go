@@ -97,16 +97,41 @@ func writeAuthority(cluster *config.Cluster, furtherHosts []string, oldCertifica
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if err := config.WriteFileAtomically(getAuthorityKeyPath(directory), key, secretFileMode); err != nil {
+	keyPath := getAuthorityKeyPath(directory)
+	oldKeys, err := os.ReadFile(keyPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// The file keeps oldKeys until the certificate is replaced, so that it has the matching key after an interruption.
+	if err := config.WriteFileAtomically(keyPath, slices.Concat(key, oldKeys), secretFileMode); err != nil {
 		return err
 	}
 	certificates := append(certificate, oldCertificates...)
-	return config.WriteFileAtomically(GetAuthorityCertificatePath(directory), certificates, publicFileMode)
+	err = config.WriteFileAtomically(GetAuthorityCertificatePath(directory), certificates, publicFileMode)
+	if err != nil || len(oldKeys) == 0 {
+		return err
+	}
+	return config.WriteFileAtomically(keyPath, key, secretFileMode)
+}
+
+// loadMatchingKeyPair is tls.LoadX509KeyPair, but tries each key in keyPath.
+func loadMatchingKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificates, certificateErr := os.ReadFile(certificatePath)
+	keys, keyErr := os.ReadFile(keyPath)
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	for block, rest := pem.Decode(keys); block != nil; block, rest = pem.Decode(rest) {
+		if pair, err := tls.X509KeyPair(certificates, pem.EncodeToMemory(block)); err == nil {
+			return pair, nil
+		}
+	}
+	return tls.X509KeyPair(certificates, keys)
 }
 
 // loadAuthority returns the newest authority with its key.
 func loadAuthority(directory string) (tls.Certificate, error) {
-	authority, err := tls.LoadX509KeyPair(GetAuthorityCertificatePath(directory), getAuthorityKeyPath(directory))
+	authority, err := loadMatchingKeyPair(GetAuthorityCertificatePath(directory), getAuthorityKeyPath(directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return authority, fmt.Errorf("load the certificate authority: %w; %s", err, operatorMachineHint)
 	} else if err != nil {
