@@ -53,6 +53,9 @@ func newSetClassCommand() *cobra.Command {
 		if section.IsPool {
 			section.Capacity = 1
 		}
+		if section.Capacity == 0 {
+			return &client.RejectionError{Operation: session.operation, Status: reservation.StatusSeatNotFound}
+		}
 		var events []jsonapi.Event
 		for seat := uint32(0); seat < section.Capacity; seat += reservation.MaxQuantity {
 			event := flags.event
@@ -82,6 +85,9 @@ func newMoveAllocationCommand() *cobra.Command {
 		show, err := session.service.GetShow(ctx, *flags.event.Show)
 		if err != nil {
 			return err
+		}
+		if len(show.Sections) == 0 {
+			return &client.RejectionError{Operation: session.operation, Status: reservation.StatusSectionNotFound}
 		}
 		events := slices.Repeat([]jsonapi.Event{flags.event}, len(show.Sections))
 		for index := range events {

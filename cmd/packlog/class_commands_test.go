@@ -73,3 +73,13 @@ func TestCommandOfSeveralRequestsPrintsOneJSONValue(t *testing.T) {
 	s.expect(0, setClass+" --json", `{"results":[{"operation":"set_seat_class","status":"ok","show":1,"section_id":5},`+
 		`{"operation":"set_seat_class","status":"repeated","show":1,"section_id":5}]}`)
 }
+
+func TestClassCommandWithoutSeatsIsRejected(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	s.expect(0, "inventory create-show --show 2")
+	s.expect(exitCodeRejected, "inventory move-allocation --show 2 --from missing --to public --json",
+		`"move_allocation","status":"section_not_found"`)
+	s.expect(0, "inventory create-section --show 2 --section-id 0 --capacity 0")
+	s.expect(exitCodeRejected, "inventory set-class --show 2 --section-id 0 --price-level Gold --json",
+		`"set_seat_class","status":"seat_not_found"`)
+}

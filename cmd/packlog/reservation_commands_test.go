@@ -1,9 +1,12 @@
 package main
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func TestRepeatedTransferOfAReservationLeavesLaterSeats(t *testing.T) {
@@ -48,4 +51,26 @@ func TestRedeliveredCommandWithLabelsReportsItsOperationID(t *testing.T) {
 	shell.expect(0, "inventory delete-show --show 2")
 	shell.expect(exitCodeOutcomeUnknown, "refund --operation-id GIFT"+seats, "this operation ID was applied")
 	shell.expect(exitCodeRejected, "release --operation-id GIFT"+seats, "show")
+}
+
+// The command selects its seats from the current state, so the repetition has other events than the first request.
+func TestKnownBugRepeatedTransferOfAReservationConflicts(t *testing.T) {
+	s := newUserShell(t, fakecluster.GatewayOptions{})
+	id := strings.Repeat("7", 32)
+	transfer := fmt.Sprintf("transfer %s --to-reservation %[2]s --to-customer %[2]s --operation-id %[2]s",
+		exampleReservationFlag, id)
+	s.expect(0, "hold ORDER --show 1 --section Stalls --row A --seat 1,6")
+	s.expect(0, "confirm ORDER --show 1 --section Stalls --row A --seat 1")
+	s.expect(0, transfer, "A-1 sold")
+	s.expect(exitCodeRejected, transfer)
+	var output strings.Builder
+	root := newRootCommand()
+	root.SetOut(&output)
+	root.SetErr(&output)
+	root.SetArgs(append(strings.Fields(transfer), "--addresses", s.address))
+	var violation error
+	if err := root.ExecuteContext(t.Context()); !strings.Contains(output.String(), "already_applied") {
+		violation = fmt.Errorf("the output is %q, expected already_applied: %w", &output, err)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

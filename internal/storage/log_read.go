@@ -18,6 +18,16 @@ func (l *Log) GetOldestOp() uint64 {
 	return l.findOldestOp()
 }
 
+// GetLastLostOp returns the op before GetOldestOp if a missing segment file had that op, and otherwise 0.
+func (l *Log) GetLastLostOp() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.oldestReadable.followsLostSegment {
+		return 0
+	}
+	return l.findOldestOp() - 1
+}
+
 // findOldestOp returns the first op after the last gap. The caller holds mutex.
 func (l *Log) findOldestOp() uint64 { return l.oldestReadable.firstOp }
 

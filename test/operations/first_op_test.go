@@ -19,6 +19,10 @@ func (d *deployment) restartWithEmptyDisk(id config.NodeID, otherDirectories ...
 	for _, directory := range append(otherDirectories, d.getDataDirectory(id)) {
 		require.NoError(d.t, os.RemoveAll(directory))
 	}
+	d.startAndWaitUntilVerified(id)
+}
+
+func (d *deployment) startAndWaitUntilVerified(id config.NodeID) {
 	d.startNode(id)
 	waitUntil(d.t, func() error {
 		status := d.getStatus()

@@ -138,6 +138,9 @@ func Open(options Options) (*Feed, error) {
 		return nil, err
 	}
 	f.confirmFirstOpOfUpgrade()
+	if err := f.revokeFirstOpAfterLoss(); err != nil {
+		return nil, err
+	}
 	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget, archive: f.archive}
 	f.consumers = loadConsumerTable(&f.options)
 	f.emptyRangeFile = loadEmptyRangeFile(&f.options)

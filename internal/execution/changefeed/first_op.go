@@ -5,12 +5,17 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
+
+// lossRecordPrefix and the result of Log.GetLastLostOp name an empty file in the data directory. It says that a
+// storage.FirstOpMarkerName beside it was created after that loss.
+const lossRecordPrefix = "ops-lost-up-to-"
 
 // An event log keeps every op, so changes that start after op 1 may indicate an archive that the replica does not know.
 // Its first op counts as confirmed once it has seen that the earlier ones were given up. From then on, and until
@@ -95,6 +100,39 @@ func (f *Feed) confirmFirstOpOfUpgrade() {
 	if err := storage.CreateEmptyFile(f.options.FileSystem, storage.FirstOpMarkerName); err != nil {
 		f.options.Logger.Warn("confirming the first op failed", "error", err)
 	}
+}
+
+// revokeFirstOpAfterLoss removes a storage.FirstOpMarkerName that precedes the loss of a log file.
+func (f *Feed) revokeFirstOpAfterLoss() error {
+	log, fileSystem := f.options.Source.Storage.Log, f.options.FileSystem
+	if !log.KeepsUnarchivedOps() {
+		return nil
+	}
+	names, err := fileSystem.List()
+	if err != nil {
+		return err
+	}
+	lastLostOp := log.GetLastLostOp()
+	recordName := fmt.Sprint(lossRecordPrefix, lastLostOp)
+	for _, name := range names {
+		if strings.HasPrefix(name, lossRecordPrefix) && name != recordName {
+			if err := fileSystem.Remove(name); err != nil {
+				return err
+			}
+		}
+	}
+	if lastLostOp == 0 || slices.Contains(names, recordName) {
+		return nil
+	}
+	f.hasFirstOpMarker.Store(false)
+	if err := removeFirstOpMarker(fileSystem); err != nil {
+		return err
+	}
+	// A replica with a full disk must still start. Without the record, the next start repeats the removal.
+	if err := storage.CreateEmptyFile(fileSystem, recordName); err != nil {
+		f.options.Logger.Warn("recording the loss of a log file failed", "error", err)
+	}
+	return nil
 }
 
 // HasConfirmedPeer reports whether a peer has reported a changestream.FeedStatus.ConfirmedFirstOp.

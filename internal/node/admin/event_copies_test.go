@@ -32,3 +32,20 @@ func TestStatusReportsEachReplicaThatLacksUnarchivedEvents(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusAdvisesNoErasureIfEveryLogIsIncomplete(t *testing.T) {
+	for _, oldestOps := range [][3]uint64{{949, 949, 1875}, {500, 949, 1875}} {
+		var cluster ClusterStatus
+		for index, oldestOp := range oldestOps {
+			node := newHealthyNodeStatus(index)
+			node.Replica.OldestReplayableOp, node.Replica.Feed.UnconfirmedFirstOp = oldestOp, oldestOp
+			node.Replica.KeepsUnarchivedOps = true
+			cluster.Replicas = append(cluster.Replicas, NodeReport{Node: node.Node, Status: node})
+		}
+		cluster.evaluate()
+		problems := strings.Join(cluster.Problems, "\n")
+		if strings.Contains(problems, "erase") || !strings.Contains(problems, "Keep every data directory") {
+			t.Errorf("oldest ops %v: the problems are %q, expected advice to keep every directory", oldestOps, problems)
+		}
+	}
+}

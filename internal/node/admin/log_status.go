@@ -19,6 +19,16 @@ func (s *ClusterStatus) checkLog(id config.NodeID, status *replica.Status) {
 			id, status.ReadError)
 	}
 	holders := s.findLogHolders()
+	if len(holders) > 0 && !slices.ContainsFunc(s.Replicas, func(report NodeReport) bool {
+		return slices.Contains(holders, report.Node) && report.Status.Replica.Feed.UnconfirmedFirstOp == 0
+	}) {
+		// The longest log is incomplete too, and a shorter one may have earlier ops before a lost file.
+		if !slices.Contains(holders, id) {
+			s.addProblem("%s cannot replay the events before op %d, and no replica has the whole log. Keep every "+
+				"data directory, because each may have the only copy of some events.", id, status.OldestReplayableOp)
+		}
+		return
+	}
 	if status.KeepsUnarchivedOps && len(holders) > 1 && !slices.Contains(holders, id) {
 		s.addProblem("%s lacks unarchived events before op %d, so keep the data directories of the other replicas. "+
 			"To fetch those events, stop it, erase its data directory and start it.", id, status.OldestReplayableOp)

@@ -47,9 +47,9 @@ const (
 )
 
 // UnconfirmedFirstOpAdvice has the cause of Status.IsFirstOpUnconfirmed, and its remedies.
-const UnconfirmedFirstOpAdvice = "no prune accounts for the earlier events, which may be in an earlier or unmounted " +
-	"archive_directory; mount it or copy its files into the current one or, to give up those events, create the " +
-	"empty file first-op-confirmed in each data directory"
+const UnconfirmedFirstOpAdvice = "no prune accounts for the earlier events, which may be in a lost log file or in an " +
+	"earlier or unmounted archive_directory; put the file back, mount the archive or copy its files into the " +
+	"current one or, to give up those events, create the empty file first-op-confirmed in each data directory"
 
 // FormatTarget names the node that a caller means to reach.
 func FormatTarget(clusterID wire.ClusterID, nodeName string) string {
