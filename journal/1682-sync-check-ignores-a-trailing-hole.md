@@ -4,3 +4,5 @@
 
 **Cause.** In the check. In both seeds the file had the first 120 of the prepare's 128 bytes, all synced. The last 8 are zero, and lay in the
 synced hole that a segment has since entry 1363. `containsSynced` searches only the bytes before that hole. Nothing was lost.
+
+**Fix.** It also searches the zeros of a synced hole. Both seeds pass.

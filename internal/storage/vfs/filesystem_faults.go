@@ -124,6 +124,10 @@ func (m *MemoryFileSystem) ContainsSynced(data []byte) bool {
 
 func (n *memoryInode) containsSynced(data []byte, blockSize int) bool {
 	start := bytes.Index(n.data[:n.durableSize], data)
+	if holeSize := n.durableHoleEnd - len(n.data); start < 0 && holeSize > 0 && n.durableSize == len(n.data) {
+		// The trailing zeros of data may lie in the synced hole.
+		start = bytes.Index(slices.Concat(n.data, make([]byte, min(holeSize, len(data)))), data)
+	}
 	for offset := start &^ (blockSize - 1); start >= 0 && offset < start+len(data); offset += blockSize {
 		if _, isUnsynced := n.durableBlocks[offset]; isUnsynced {
 			return false
