@@ -49,7 +49,8 @@ func TestArchiveCopyPrefersTheIntactFileOfOneName(t *testing.T) {
 		expected, err := os.Stat(path)
 		require.NoError(t, err)
 		require.NoError(t, os.Truncate(path, expected.Size()/2))
-		actual, err := os.Stat(findPaths(t, copyLatestHistory(t, corruptDirectory, intactDirectory), expected.Name())[0])
+		copied := copyLatestHistory(t, corruptDirectory, intactDirectory)
+		actual, err := os.Stat(findPaths(t, copied, expected.Name())[0])
 		require.NoError(t, err)
 		if actual.Size() != expected.Size() {
 			t.Errorf("the copy of %s has %d bytes, expected %d", expected.Name(), actual.Size(), expected.Size())
