@@ -21,6 +21,8 @@ The other eight:
 - The case of `verify` with a missing checkpoint fails because `tail --archive` now finds two histories. With `--from` it passes.
 - The cases of K12 and of a new cluster's rules failed in their setup, and passed when repeated. Neither failure was traced.
 
+At 631bbaa0 all 180 ran again, and 168 passed. The same six showed their bugs, and of the other eight only the last two passed.
+
 ## Tests on an overloaded machine
 
 At load averages of 240 to 450 on 32 cores, `go test ./...` failed twice. Most failures were timeouts, in `packlognode`, `test/operations`
@@ -29,3 +31,7 @@ and `TestFiveReplicasWithTLS`. These were not traced: a missing `delete_show` in
 
 `lossy_datagrams` failed at 36b069f because of the test's proxy. Its new filter of repair links waited for 41 bytes, and a request for
 UDP has 8. The filter now decides on the frame header first.
+
+At 15f8c7f2, 5,381 runs of top-level tests passed on 8 busy CPUs, plain and with the race detector. At load averages of 180 to 360, seven runs
+ended in timeouts that were not traced: `TestFiveReplicasWithTLS` three times, `TestThreeReplicas`, `TestExternalCluster`,
+`TestExternalEventLog` and `TestSearchReportsItsBestStep`. The run of `TestThreeReplicas` also had three violations of `logged_time`.
