@@ -27,4 +27,6 @@ while the third is down. Their only state cannot be told from a diverged one, an
   takes the longest log.
 - A base is archived unless a peer has already reported another hash (`TestKnownBugFirstBaseIsArchivedBeforeAnyComparison`). An attempt
   that always waited passed 400 simulator seeds and the archive tests. It was not kept, because in the third case a new archive would
-  have no base, and so no readable op, for as long as the third replica is down.
+  have no base, and so no readable op, for as long as the third replica is down. On separate processes, such a pair got an archive, acknowledged
+  100 events and stopped with exit code 0. With the attempt the archive had no checkpoint, and `tail --archive` read none of the events.
+  Without it, or with three replicas, it read all 100. So the attempt has failed: a loss of the data directories would lose those events.

@@ -40,4 +40,5 @@ delays are as long, so a lower threshold would put a round trip before most prep
 
 An attempt let the rate correction remove up to 150 ms per sample, and discarded the samples after a confirmed jump. It passed that case, except behind
 slow links, and the tests of the clock, the protocol and the simulator. Two of 3,000 further seeds failed, which they also do without it (entry 1682).
-Time ran out before a run on real processes, so it was not kept. It has not failed, and is left to try.
+It also set logged time back by 150 ms when a backup with a slow clock became part of a bare majority. A version without that defect passed on real
+processes, but too late to be kept. It has not failed, and is left to try.
