@@ -11,6 +11,9 @@ Each check was model-run, on real processes, by a run that had not written the f
 | 1482, 1660 | 112 retries, 11 keyed appends | No find |
 | 1720 | 9 divergences; not known to reach the repetition | No find |
 | 1620 and the restores after it | About 25 sequences of prunes, restores, moves and upgrades | Found that each peer was asked only once |
+| 1642, 1643, 1721, the polling of peers | The first cases, 174 stops under load, full ext4 and XFS disks; no new scenario. 1644 was only read. | Found 1723 |
+
+At f71b413f, seeds 9100000 to 9199999 passed: 70,000 for ticketing and 30,000 for the event log.
 
 **Changed tests.** The checks judged each existing test that these fixes changed to be as strict or stricter.
 `TestRestoreRefusesArchivedOpsWithOtherResults` can pass without the fix of 1580; the two other tests of that entry cannot.

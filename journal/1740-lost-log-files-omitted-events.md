@@ -19,3 +19,5 @@ stays. `status` advises no erasure while the first op of each longest log is unc
 
 **Tests.** `TestReadFromOldestFailsUntilALostLogFileIsBack`, `TestEventsOfLostLogFilesStayGivenUpAfterARestart` and
 `TestStatusAdvisesNoErasureIfEveryLogIsIncomplete`.
+
+`TestKnownBugReplacedResetSegmentConfirmsTheFirstOp` shows that cause of the second open case. Time ran out before a fix was tried.

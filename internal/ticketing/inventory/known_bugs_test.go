@@ -100,3 +100,34 @@ func TestKnownBugOperationIDOfRulesVersion2IgnoresUnrecordedFields(t *testing.T)
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestKnownBugHoldRetryOfRulesVersion2ConflictsAfterAHigherHoldLimit(t *testing.T) {
+	h := newVenueWithRules(t, wire.RulesVersion2)
+	hold := newHold(selectSeats(seatedSection, 0, 2), alice)
+	hold.TimeoutSeconds = 0
+	h.expectOK(reservation.NewSetHoldLimit(0, 600), hold)
+	h.upgradeRules()
+	h.expectStatus(reservation.StatusRepeated, hold)
+	h.expectOK(reservation.NewSetHoldLimit(0, 1200))
+	var violation error
+	if status := h.executeRequest([]reservation.Event{hold}, false)[0].Status; status != reservation.StatusRepeated {
+		h.expectStatus(reservation.StatusReservationConflict, hold)
+		violation = fmt.Errorf("the retry of a hold has status %v, expected repeated", status)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugSaleOfRulesVersion2MatchesCollidingUserData(t *testing.T) {
+	h, seats := newVenueWithRules(t, wire.RulesVersion2), selectSeats(seatedSection, 0, 1)
+	hold, otherHold := newHold(seats, alice), newHold(seats, alice)
+	hold.UserData, otherHold.UserData = h.findCollidingUserData()
+	h.expectOK(hold, setUserData(reservation.NewConfirm(seats, alice), "payment"))
+	h.upgradeRules()
+	h.expectStatus(reservation.StatusRepeated, hold)
+	h.expectStatus(reservation.StatusReservationConflict, setUserData(hold, "no collision"))
+	var violation error
+	if h.executeRequest([]reservation.Event{otherHold}, false)[0].Status == reservation.StatusRepeated {
+		violation = fmt.Errorf("a hold with user data %x is repeated, but had %x", otherHold.UserData, hold.UserData)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
