@@ -20,4 +20,4 @@ stays. `status` advises no erasure while the first op of each longest log is unc
 **Tests.** `TestReadFromOldestFailsUntilALostLogFileIsBack`, `TestEventsOfLostLogFilesStayGivenUpAfterARestart` and
 `TestStatusAdvisesNoErasureIfEveryLogIsIncomplete`.
 
-`TestKnownBugReplacedResetSegmentConfirmsTheFirstOp` shows that cause of the second open case. Time ran out before a fix was tried.
+The second open case has no test. Two unit tests with a `Reset` and a restart did not show it, so its cause is unconfirmed.
