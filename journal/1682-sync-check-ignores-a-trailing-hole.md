@@ -6,3 +6,5 @@
 synced hole that a segment has since entry 1363. `containsSynced` searches only the bytes before that hole. Nothing was lost.
 
 **Fix.** It also searches the zeros of a synced hole. Both seeds pass.
+
+**Test.** An independent check wrote `TestContainsSyncedRequiresTheDataAndItsTrailingHoleToBeSynced`: unsynced data or holes still fail the search.
