@@ -2,7 +2,8 @@
 //
 // Clients send requests of 1 to 64 events of 128 bytes. A cluster of 3 to 6 replicas orders them, syncs them on a
 // majority of disks, applies them on every replica, and returns one result of 32 bytes per event. A request that a
-// client retries is applied once. The cluster keeps serving while a minority of its replicas is down.
+// client retries is applied once. The cluster keeps serving while a minority of its replicas is down,
+// except after the restarts that "When service resumes" in docs/reference/guarantees.md lists.
 //
 // # Writing an application
 //

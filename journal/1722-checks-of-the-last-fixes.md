@@ -25,3 +25,6 @@ At f71b413f, seeds 9100000 to 9199999 passed: 70,000 for ticketing and 30,000 fo
 - `restore` accepts an archive that lacks the first file of a later history. Reads then fail, with a message about an earlier directory.
 - `set-capacity` that shrinks a section and grows it again seems to return its blocked seats as free.
 - A corrupt old record stayed in `status` after both peers were replaced.
+
+**Promise check of f71b413f.** 14 runs with 3 to 6 replicas and 820,197 acknowledged requests, under process, network and disk faults, had no
+violation. They covered the core, the event log, the feed and some ticketing rules, but not clocks, backups, upgrades, imports or security.

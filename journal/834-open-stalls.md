@@ -1,6 +1,6 @@
 # 834: Open stalls, and memory after an overload
 
-Model-run reviews found these by reading. They are open, and no fix was tried.
+Model-run reviews found these by reading. They are open, and no fix was tried, because the round's time ran out.
 
 | Bug | Cause or obstacle | Test |
 | --- | --- | --- |
