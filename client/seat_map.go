@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"strings"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// ErrSnapshotUnsupported means that a node of release 2c04144 has refused the cursor of a list's snapshot.
+// ErrSnapshotUnsupported is never returned.
+//
+// Deprecated: Every node of version 0.4 or later has snapshots of lists.
 var ErrSnapshotUnsupported = errors.New("the node has no snapshots of lists")
 
 // GetSeatMap reads the state of every seat of a show. It may lack the writes of the last SeatMap.MaxStalenessMs.
@@ -58,10 +59,5 @@ func (c *HTTPClient) ListTickets(
 
 func (c *HTTPClient) fetchPage(ctx context.Context, path, cursor string, limit int) (*reservation.Page, error) {
 	path = fmt.Sprintf("%s?cursor=%s&limit=%d", path, url.QueryEscape(cursor), limit)
-	page, err := fetchJSON[reservation.Page](ctx, c, path)
-	if err != nil && strings.HasPrefix(cursor, reservation.SnapshotCursor) &&
-		strings.Contains(err.Error(), fmt.Sprintf("cursor is %q, expected an integer", cursor)) {
-		err = fmt.Errorf("%w: %w", ErrSnapshotUnsupported, err)
-	}
-	return page, err
+	return fetchJSON[reservation.Page](ctx, c, path)
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -91,19 +90,15 @@ func newListTicketsCommand() *cobra.Command {
 // joinPages returns all pages of a list's snapshot as one. It starts again if a later page fails, as it does when the
 // replica with the snapshot stops.
 func joinPages(readPage func(cursor string) (*reservation.Page, error)) (*reservation.Page, error) {
-	firstCursor := reservation.SnapshotCursor
 	for attemptCount := 1; ; attemptCount++ {
-		page, err := readPage(firstCursor)
+		page, err := readPage(reservation.SnapshotCursor)
 		all, hasFirstPage := &reservation.Page{Reservations: []reservation.ListedReservation{}}, err == nil
 		for ; err == nil; page, err = readPage(page.NextCursor) {
 			if all.Reservations = append(all.Reservations, page.Reservations...); page.NextCursor == "" {
 				return all, nil
 			}
 		}
-		switch {
-		case errors.Is(err, client.ErrSnapshotUnsupported) && firstCursor != "":
-			firstCursor = ""
-		case !hasFirstPage || attemptCount >= maxListAttemptCount:
+		if !hasFirstPage || attemptCount >= maxListAttemptCount {
 			return nil, err
 		}
 	}

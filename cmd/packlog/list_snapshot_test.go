@@ -5,10 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -28,9 +26,8 @@ type listFixture struct {
 	t       *testing.T
 	cluster *fakecluster.Cluster
 	reader  *client.HTTPClient
-	// failQuery, if set, returns the error of all replicas. refuseRequest, if set, reports whether it has responded.
-	failQuery     func(stateread.Query) error
-	refuseRequest func(http.ResponseWriter, *http.Request) bool
+	// failQuery, if set, returns the error of all replicas.
+	failQuery func(stateread.Query) error
 }
 
 var listedCustomerID = reservation.ID{9}
@@ -45,11 +42,7 @@ func newListFixture(t *testing.T) *listFixture {
 	handler := httpapi.NewHandler(httpapi.Options{
 		Backend: f.cluster, ReadState: stateread.NewRemoteSource(f.queryState),
 	})
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if f.refuseRequest == nil || !f.refuseRequest(writer, request) {
-			handler.ServeHTTP(writer, request)
-		}
-	}))
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	var err error
 	f.reader, err = client.NewHTTPClient(client.Config{Addresses: []string{server.Listener.Addr().String()}})
@@ -151,31 +144,5 @@ func TestListStartsAgainAfterTheLossOfItsSnapshot(t *testing.T) {
 		} else {
 			require.ErrorText(t, err, "status 410")
 		}
-	}
-}
-
-func TestListReadsOrdinaryPagesFromRelease2c04144(t *testing.T) {
-	oldReplicas := newListFixture(t)
-	oldReplicas.failQuery = func(query stateread.Query) error {
-		if query.Kind == stateread.KindReservations {
-			return nil
-		}
-		return fmt.Errorf("query kind %q is unknown", query.Kind)
-	}
-	require.NoError(t, oldReplicas.checkList(false, func() {}))
-
-	// Behind a load balancer, the first page may come from an upgraded node.
-	for _, refusedPrefix := range []string{"snapshot", "snapshot."} {
-		oldNode := newListFixture(t)
-		oldNode.refuseRequest = func(writer http.ResponseWriter, request *http.Request) bool {
-			cursor := request.URL.Query().Get("cursor")
-			if !strings.HasPrefix(cursor, refusedPrefix) {
-				return false
-			}
-			http.Error(writer, fmt.Sprintf(`{"message":"cursor is \"%s\", expected an integer from 0 to 4294967295"}`,
-				cursor), http.StatusBadRequest)
-			return true
-		}
-		require.NoError(t, oldNode.checkList(false, func() {}))
 	}
 }

@@ -3,7 +3,6 @@ package eventlogapp
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -102,9 +101,7 @@ func (c *lineageCache) getLineage(ctx context.Context, node packlog.Node, op uin
 		return cached, nil
 	}
 	answer := &lineage{ID: historyID}
-	// A cluster with a replica that lacks the query has rules under which a restore records nothing.
-	if err := node.QueryState(ctx, packlog.StateQuery{IsShort: true}, answer); err != nil &&
-		!errors.Is(err, errors.ErrUnsupported) {
+	if err := node.QueryState(ctx, packlog.StateQuery{IsShort: true}, answer); err != nil {
 		return nil, err
 	}
 	if answer.ID != historyID {

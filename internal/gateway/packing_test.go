@@ -235,9 +235,6 @@ func TestFanOutSkipsLaggingSilentAndBackloggedBackups(t *testing.T) {
 		h.answerAllPacks(0)
 	}
 	requireFanOutMask(0b110)
-	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, FanOut: true, LaggingMask: 0b100, WindowBytes: 1 << 20})
-	requireFanOutMask(0b010)
-	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, FanOut: true, WindowBytes: 1 << 20})
 	h.replicas[1].bufferedCount = 2 << 20
 	requireFanOutMask(0b100)
 	h.replicas[2].isSilent = true

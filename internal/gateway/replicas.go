@@ -147,7 +147,7 @@ func (u *Uplink) transmitPack(data []byte, isFirstTransmission bool) {
 			backup := &u.replicas[index]
 			if backup != primary && backup.hasStatus &&
 				u.now-backup.lastReceiveTime < u.options.ReplicaSilenceTimeout &&
-				primary.status.LaggingMask&(1<<index) == 0 && backup.link.GetBufferedByteCount() <= u.getWindowSize() {
+				backup.link.GetBufferedByteCount() <= u.getWindowSize() {
 				fanOutMask |= 1 << index
 				u.writePackMessage(backup, wire.PackMessage{IsFanOut: true, Pack: data})
 			}

@@ -103,20 +103,17 @@ export class HttpClient {
 
   /** Reads all pages of a snapshot before it yields, because it starts again if a later page fails. */
   async *#readPages(path: string, options: RequestOptions | undefined): AsyncGenerator<ListedReservation> {
-    let firstCursor = 'snapshot';
     for (let attemptCount = 1; ; attemptCount++) {
       const pages: ListedReservation[][] = [];
       try {
-        for (let cursor: string | undefined = firstCursor; cursor !== undefined;) {
+        for (let cursor: string | undefined = 'snapshot'; cursor !== undefined;) {
           const query = `?limit=${PAGE_SIZE}&cursor=${cursor}`;
           const page = (await this.#transport.fetchJson(path + query, options)) as PageBody;
           pages.push(page.reservations);
           cursor = page.next_cursor;
         }
       } catch (error) {
-        // A node of release 2c04144 refuses the cursor of a snapshot.
-        if (error instanceof PacklogError && error.code === 'invalid_request' && firstCursor !== '') firstCursor = '';
-        else if (pages.length === 0 || attemptCount >= MAX_LIST_ATTEMPT_COUNT) throw error;
+        if (pages.length === 0 || attemptCount >= MAX_LIST_ATTEMPT_COUNT) throw error;
         continue;
       }
       for (const page of pages) yield* page;

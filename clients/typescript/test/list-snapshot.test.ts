@@ -38,11 +38,3 @@ it('reads a list from one snapshot, and starts again after its loss', async (con
   assert.deepEqual(await listAfterLosses(2), ['first of 3', 'last']);
   await assert.rejects(listAfterLosses(3), { code: 'snapshot_interrupted' });
 });
-
-it('reads ordinary pages from a node of release 2c04144', async (context) => {
-  const ids = await listIds(context, (cursor) => {
-    if (cursor === 'snapshot') return [400, { error: 'invalid_request' }];
-    return cursor === '' ? buildPage('first', '1') : buildPage('last');
-  });
-  assert.deepEqual(ids, ['first', 'last']);
-});

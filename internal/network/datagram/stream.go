@@ -153,7 +153,7 @@ func (s *Stream) BuildPacket(buffer []byte) []byte {
 	var payload []byte
 	switch {
 	case s.pendingFlags&flagPathProbe != 0:
-		// The offset marks the padding as a duplicate, which a server of release 2d8a5a7 acknowledges too.
+		// The offset marks the padding as a duplicate.
 		h.flags, h.offset, payload = flagPathProbe, s.sender.acknowledgedOffset-maxPayloadSize, padding[:]
 	case s.receiver.isGapReportDue():
 		h.flags, h.offset = flagGap|flagGapEnd, s.receiver.takeGapEnd()
@@ -215,7 +215,7 @@ func (s *Stream) HandlePacket(now time.Duration, packet []byte) (input []byte, e
 	}
 	hasProgress := s.sender.handleAcknowledgement(h.acknowledged)
 	s.isOutputProbed = s.isOutputProbed && !hasProgress
-	s.detectLoss(now, &h, len(payload) > 0)
+	s.detectLoss(now, &h)
 	if s.codec.isClient && (hasProgress || len(input) > 0) {
 		s.roundTrip.handleAcknowledgement(now, h.acknowledged)
 		s.recordProgress(now, len(input) > 0)
@@ -251,13 +251,11 @@ func (s *Stream) recordPacket(h *header) {
 }
 
 // detectLoss starts the retransmission that a packet asks for.
-func (s *Stream) detectLoss(now time.Duration, h *header, hasPayload bool) {
+func (s *Stream) detectLoss(now time.Duration, h *header) {
 	// A server answers a probe with its unacknowledged replies, which take no more packets than a report would.
 	isProbeForReplies := h.flags&flagProbe != 0 && !s.codec.isClient
-	// A server of release 2924e55 or earlier answers a probe without a gap report.
-	isRepeatedAcknowledgement := s.isOutputProbed && !hasPayload
 	isCurrent := h.acknowledged == s.sender.acknowledgedOffset
-	if !isCurrent || h.flags&flagGap == 0 && !isProbeForReplies && !isRepeatedAcknowledgement {
+	if !isCurrent || h.flags&flagGap == 0 && !isProbeForReplies {
 		return
 	}
 	end := s.sender.highestOffset

@@ -208,19 +208,6 @@ func TestOnlyTheLostPacketIsRetransmitted(t *testing.T) {
 	}
 }
 
-func TestProbeAnswerWithoutGapReportCausesARetransmission(t *testing.T) {
-	client, server := newStreamPair(t, true)
-	client.Write(0, []byte("lost"))
-	collectPackets(client)
-	_ = client.CheckTimeout(time.Second, true)
-	collectPackets(client)
-	server.receiver.isAcknowledgementDue = true // The reaction of release 2924e55 to the probe.
-	transferPackets(t, client, collectPackets(server)...)
-	if input := transferPackets(t, server, collectPackets(client)...); string(input) != "lost" {
-		t.Fatalf("the server received %q, expected the lost payload", input)
-	}
-}
-
 func TestReplayWindowAcceptsEachRecentNumberOnce(t *testing.T) {
 	random, isSeen := rand.New(rand.NewPCG(1, 0)), map[uint32]bool{0: true}
 	var window replayWindow

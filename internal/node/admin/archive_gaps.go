@@ -13,7 +13,7 @@ func (s *ClusterStatus) checkArchiveGaps() {
 		status := report.Status.Replica
 		hasArchive := status.ArchivedOp > 0 || status.ArchiveLagSeconds > 0
 		if hasArchive && status.ArchiveRanges == nil {
-			return // It has an earlier release, or has yet to list its archive.
+			return // It has yet to list its archive.
 		}
 		ranges = append(ranges, status.ArchiveRanges...)
 	}

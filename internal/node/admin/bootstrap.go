@@ -88,7 +88,7 @@ func (h *Handler) addBootstrapRoutes(replica ReplicaControl) {
 		writeJSON(writer, replica.FindHistoryTraces())
 	})
 	h.addOperation(bootstrapPath, func(context.Context) error {
-		// The bootstrap command of earlier releases skips checkHistoryTraces, so the replica runs it too.
+		// The replica does not rely on the caller to have run checkHistoryTraces.
 		refusal := checkHistoryTraces(replica.FindHistoryTraces())
 		if refusal != nil && h.options.GetStatus().Replica.HistoryID.IsZero() {
 			return refusal

@@ -67,18 +67,12 @@ func (c *Client) findHistoryTraces(ctx context.Context) (traces []string, err er
 	for index := range c.cluster.Replicas {
 		var replicaTraces []string
 		err := c.Call(ctx, config.NewReplicaID(index), http.MethodGet, bootstrapPath, &replicaTraces)
-		if err != nil && !isUnknownRoute(err) {
+		if err != nil {
 			return nil, err
 		}
 		traces = append(traces, replicaTraces...)
 	}
 	return append(traces, c.findGatewayTraces(ctx)...), nil
-}
-
-// isUnknownRoute recognizes the answer of an earlier release.
-func isUnknownRoute(err error) bool {
-	refusal, isRefusal := errors.AsType[*RefusalError](err)
-	return isRefusal && (refusal.StatusCode == http.StatusNotFound || refusal.StatusCode == http.StatusMethodNotAllowed)
 }
 
 // findGatewayTraces names the first running standalone gateway that has known a primary.

@@ -82,9 +82,6 @@ type NodeReport struct {
 }
 
 func (r NodeReport) hasProgress() bool {
-	if r.Status != nil && r.Status.Probe == nil && r.Status.LinkVersions == (wire.LinkVersionRange{}) {
-		return r.Status.Gateway.HasPrimary // Release 2d8a5a7 has no probe.
-	}
 	return r.Status != nil && r.Status.Probe != nil && r.Status.Probe.HasProgress
 }
 

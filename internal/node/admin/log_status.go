@@ -61,7 +61,6 @@ func (s *ClusterStatus) findLogHolders() (holders []config.NodeID) {
 		if report.Status == nil {
 			return nil
 		}
-		// An earlier release reports no OldestReplayableOp.
 		status := report.Status.Replica
 		if status.OldestReplayableOp == 0 || !status.IsVerified ||
 			status.ArchivedOp != 0 && !status.KeepsUnarchivedOps {

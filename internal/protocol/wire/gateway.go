@@ -54,15 +54,12 @@ type GatewayStatus struct {
 	// unanswered packs whenever a replica starts to claim this or claims it for a new view.
 	IsPrimary bool
 	// IsLogFull asks the gateway to refuse writes, because no majority has disk space for them. It needs IsPrimary or
-	// CanForward, and is the second bit of their bytes, which earlier releases ignore.
+	// CanForward, and is the second bit of their bytes.
 	IsLogFull bool
 	// CanForward says that the sender has a path to the primary of View: see PackMessage.ShouldForward.
 	CanForward bool
 	// FanOut, from the primary, asks the gateway to send a copy of each pack to the backups.
 	FanOut bool
-	// LaggingMask, from a primary of release 2924e55, has bit i set if it sends replica i no compact prepares. Later
-	// releases send 0. It shares a byte with FanOut, above that bit.
-	LaggingMask uint8
 	// HistoryID is the sender's history, or zero. Session IDs have a meaning only within one.
 	HistoryID HistoryID
 	// LoggedTime is the sender's logged time in Unix nanoseconds, from which the gateway derives the deadlines
@@ -89,7 +86,7 @@ func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, status.WindowBytes)
 	buffer = append(buffer, status.HistoryID[:]...)
 	routeBits := 1 | encodeBool(status.IsLogFull)<<1
-	buffer = append(buffer, encodeBool(status.IsPrimary)*routeBits, encodeBool(status.FanOut)|status.LaggingMask<<1,
+	buffer = append(buffer, encodeBool(status.IsPrimary)*routeBits, encodeBool(status.FanOut),
 		encodeBool(status.CanForward)*routeBits)
 	if status.LoggedTime != 0 {
 		buffer = appendUint64s(buffer, uint64(status.LoggedTime), status.WeightHint)
@@ -111,7 +108,7 @@ func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
 		HistoryID:         HistoryID(input.readChecksum()),
 	}
 	primaryBits, fanOutBits, forwardBits := input.readUint8(), input.readUint8(), input.readUint8()
-	status.FanOut, status.LaggingMask = fanOutBits&1 != 0, fanOutBits>>1
+	status.FanOut = fanOutBits != 0
 	status.IsPrimary, status.CanForward = primaryBits != 0, forwardBits != 0
 	status.IsLogFull = (primaryBits|forwardBits)&2 != 0
 	if len(input) > 0 {

@@ -38,15 +38,10 @@ var (
 		maxPrimarySnapshotTicketCount)
 )
 
-// ReadSnapshotPage answers a query of KindSnapshotPage. If only replicas of release 2c04144 or earlier answer that of a
-// first page, it returns an ordinary first page.
+// ReadSnapshotPage answers a query of KindSnapshotPage.
 func (s Source) ReadSnapshotPage(ctx context.Context, query Query) (*reservation.Page, error) {
 	answer, err := s(ctx, query)
-	switch {
-	case query.Cursor == reservation.SnapshotCursor && isUnknownKindError(err, KindSnapshotPage):
-		query.Kind = KindReservations
-		answer, err = s(ctx, query)
-	case err != nil && strings.Contains(err.Error(), errUnknownSnapshot.Error()):
+	if err != nil && strings.Contains(err.Error(), errUnknownSnapshot.Error()) {
 		err = fmt.Errorf("%w: %s", client.ErrSnapshotInterrupted, err.Error())
 	}
 	return answer.Page, err

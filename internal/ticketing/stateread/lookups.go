@@ -2,7 +2,6 @@ package stateread
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/palomar-seats/packlog"
@@ -24,7 +23,7 @@ type Lookup struct {
 }
 
 // ReadLookups returns the results of inventory.Machine.ReadLookup in one state, which includes the request whose
-// results have sequence. The error is errors.ErrUnsupported if only replicas of release 2c04144 or earlier answer.
+// results have sequence.
 func (s Source) ReadLookups(
 	ctx context.Context, sequence uint32, events []reservation.Event,
 ) ([]reservation.Result, error) {
@@ -37,9 +36,6 @@ func (s Source) ReadLookups(
 	}
 	answer, err := s(ctx, query)
 	if err != nil {
-		if isUnknownKindError(err, KindLookups) {
-			err = errors.ErrUnsupported
-		}
 		return nil, err
 	}
 	results := make([]reservation.Result, len(events))

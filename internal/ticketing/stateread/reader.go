@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/palomar-seats/packlog"
@@ -101,13 +100,6 @@ var readersByKind = map[Kind]func(context.Context, replicaState, Query, *Answer)
 	KindSectionSeats: readSectionSeats,
 }
 
-// newUnknownKindError has the text by which isUnknownKindError recognizes a released replica.
-func newUnknownKindError(kind Kind) error { return fmt.Errorf("query kind %q is unknown", kind) }
-
-func isUnknownKindError(err error, kind Kind) bool {
-	return err != nil && strings.Contains(err.Error(), newUnknownKindError(kind).Error())
-}
-
 // AnswerQuery is packlog.Application.AnswerQuery. It takes a Query and returns an *Answer.
 func AnswerQuery(ctx context.Context, state packlog.StateReader, queryText json.RawMessage) (any, error) {
 	var query Query
@@ -116,7 +108,7 @@ func AnswerQuery(ctx context.Context, state packlog.StateReader, queryText json.
 	}
 	read, exists := readersByKind[query.Kind]
 	if !exists {
-		return nil, newUnknownKindError(query.Kind)
+		return nil, fmt.Errorf("query kind %q is unknown", query.Kind)
 	}
 	answer := &Answer{Status: reservation.StatusOK}
 	if err := read(ctx, replicaState{state}, query, answer); err != nil {

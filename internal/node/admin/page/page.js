@@ -102,8 +102,8 @@ function computeSample(cluster, previous) {
     status.gateway.latency.counts.forEach((count, bucket) => {
       latencyCounts[bucket] = (latencyCounts[bucket] ?? 0) + count - before.gateway.latency.counts[bucket];
     });
-    // The nodes answer at different times. Release 2924e55 reports no uptime.
-    const elapsedSeconds = status.uptime_seconds - before.uptime_seconds || (time - Date.parse(previous.time)) / 1000;
+    // The nodes answer at different times.
+    const elapsedSeconds = status.uptime_seconds - before.uptime_seconds;
     // Replies exclude the probes of this page and the replay of the log.
     sample.rate += (computeSum(status.gateway.reply_counts) - computeSum(before.gateway.reply_counts)) / elapsedSeconds;
     if (node === cluster.primary) {
