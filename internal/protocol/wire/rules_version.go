@@ -22,9 +22,11 @@ const (
 	RulesVersion2
 	// RulesVersion3 corrects the results of retries and of linked chains.
 	RulesVersion3
+	// RulesVersion4 has system ops and system state, and remembers ended holds.
+	RulesVersion4
 
 	// LatestRulesVersion is the highest version that this build can execute.
-	LatestRulesVersion = RulesVersion3
+	LatestRulesVersion = RulesVersion4
 )
 
 // GetLogPart returns v without the application's version.
