@@ -19,8 +19,8 @@ import (
 	"github.com/palomar-seats/packlog/statestore"
 )
 
-// releaseDigests were computed by releases 2d8a5a7, 2924e55 and 2c04144 from this file. They never change, and neither
-// does frozenGenerator: a difference means that a log of that release no longer replays as it did.
+// releaseDigests were computed by versions 0.1 to 0.4 from this file. They never change, and neither does
+// frozenGenerator: a difference means that a log of that release no longer replays as it did.
 var releaseDigests = map[wire.RulesVersion]map[string]string{
 	wire.RulesVersion0: {
 		"results": "a597d2f31086cb10f375800eeaa149ae42c54580ec20b3de702699bd02e39422",
@@ -36,6 +36,11 @@ var releaseDigests = map[wire.RulesVersion]map[string]string{
 		"results": "4d8b6c9582e1cc9941f492e98fcf2e22064131171332a6581d95a9cce1e1bbc7",
 		"changes": "0b1720f8c0e03530915dbec7b1d87b54b77140fe4ce62a82b9f0700c8c93478e",
 		"state":   "c6c7c67abf1bd6f90a9d44ffa3876e7ddb7b0ccd72a285a5008f6e203ee32801",
+	},
+	wire.RulesVersion3: {
+		"results": "c7acecb3c53d8e8340fdfb558e118ec459fda60cd72d1857a6b4a6730ba52623",
+		"changes": "670dfdb9ff1e8c39c7bc96e657793866c81d6575656402dddd4f9e0f5f74d3c0",
+		"state":   "776f8dbc58fd5700cc4449ab633a7d582b9cb897ee070fe30e2cfc4ae9ff161a",
 	},
 }
 
@@ -229,6 +234,8 @@ func TestRulesVersion0EqualsTheRelease(t *testing.T) { verifyReleaseDigests(t, w
 func TestRulesVersion1EqualsTheRelease(t *testing.T) { verifyReleaseDigests(t, wire.RulesVersion1) }
 
 func TestRulesVersion2EqualsTheRelease(t *testing.T) { verifyReleaseDigests(t, wire.RulesVersion2) }
+
+func TestRulesVersion3EqualsTheRelease(t *testing.T) { verifyReleaseDigests(t, wire.RulesVersion3) }
 
 func verifyReleaseDigests(t *testing.T, rulesVersion wire.RulesVersion) {
 	digests := map[string]hash.Hash{"results": sha256.New(), "changes": sha256.New(), "state": sha256.New()}
