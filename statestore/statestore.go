@@ -57,7 +57,7 @@ type Array[T any] struct{ array *arraystore.Array[T] }
 //
 // T consists of numbers, booleans, arrays and structs: no pointer, string, slice, map, time.Time or implicit
 // padding. It has at most 1 MiB. id identifies the array in checkpoints. It is unique among the arrays and maps of
-// the store, and not from 100 to 129. A violation panics.
+// the store, and neither from 100 to 129 nor from 0xffffff00 to 0xffffff7f. A violation panics.
 func NewArray[T any](store *Store, id uint32, length int) *Array[T] {
 	requireUnreservedID(id)
 	return &Array[T]{arraystore.NewArray[T]((*arraystore.Store)(store), id, length)}
@@ -65,8 +65,8 @@ func NewArray[T any](store *Store, id uint32, length int) *Array[T] {
 
 func requireUnreservedID(id uint32) {
 	if arraystore.IsReservedID(id) {
-		panic(fmt.Sprintf("statestore: ID %d is reserved, like all from %d to %d",
-			id, arraystore.FirstReservedID, arraystore.LastReservedID))
+		panic(fmt.Sprintf("statestore: ID %d is reserved, like all from %d to %d and from %#x to %#x", id,
+			arraystore.FirstReservedID, arraystore.LastReservedID, arraystore.FirstSystemID, arraystore.LastSystemID))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/defaults"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -113,6 +114,8 @@ type Config struct {
 	// ObserveExecution, if set, is called on the replica's thread with each prepare that is executed
 	// and committed. It must not keep the prepare's Bytes.
 	ObserveExecution func(prepare *wire.Prepare)
+	// ObserveSystemState, if set, is called by Open, and on the replica's thread whenever GetSystemState changes.
+	ObserveSystemState func(*system.State)
 	// ObserveResults, if set, is called on the replica's thread after the result packs of op have been sent.
 	ObserveResults func(op uint64)
 	// TryStartWrite, if set, may start one write to the log without a worker. If it returns true, the

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/metrics"
 	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -50,6 +51,7 @@ type executionPipeline struct {
 	checkpoints *checkpointManager
 	reader      *diskReader
 	publisher   *resultPublisher
+	systemOps   *systemOpQueue
 	executor    *executor.Executor
 	store       *arraystore.Store
 	// changeRecorder and observeExecution are from Config, and may be nil.
@@ -119,6 +121,9 @@ type executionOutcome struct {
 	snapshot     *arraystore.Snapshot
 	deadline     int64
 	statistics   executor.Statistics
+	systemState  *system.State
+	// systemOpError is executor.Task.GetSystemOpError.
+	systemOpError error
 }
 
 // executionJob carries one prepare through the workers.
@@ -151,6 +156,7 @@ func (j *executionJob) apply() {
 		j.changes = e.changeRecorder.FinishApply(&j.prepare.PrepareHeader)
 	}
 	j.deadline, j.statistics = e.executor.GetNextDeadline(), e.executor.GetStatistics()
+	j.systemState, j.systemOpError = e.executor.GetSystemState(), j.task.GetSystemOpError()
 	if j.isCheckpointing {
 		j.snapshot = e.store.BeginSnapshot()
 	}
@@ -300,6 +306,8 @@ func (e *executionPipeline) publishCommitted() {
 			return
 		}
 		e.applied, e.deadline, e.statistics = *header, outcome.deadline, outcome.statistics
+		e.systemOps.setState(outcome.systemState)
+		e.systemOps.completeProposal(header, outcome.systemOpError)
 		if e.changeRecorder != nil {
 			e.changeRecorder.PublishChanges(header, outcome.changes)
 		}

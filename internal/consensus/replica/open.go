@@ -87,9 +87,11 @@ func (r *Replica) connectComponents() {
 	r.reader = diskReader{coreContext: core, protocol: protocol, log: r.Storage.Log}
 	r.checkpoints = checkpointManager{coreContext: core, files: r.Storage.Checkpoints, changeRecorder: r.ChangeRecorder}
 	r.gateways = gatewayTable{environment: r.environment, receivedPackCounts: map[uint64]uint64{}}
+	r.systemOps = systemOpQueue{protocol: protocol, observeState: r.ObserveSystemState}
 	r.builder = prepareBuilder{
 		coreContext: core, protocol: protocol, publisher: &r.publisher, logsResults: r.Executor.NeedsReplayCheck(),
 		progress: &r.execution.executionProgress, checkpoints: &r.checkpoints, timingReporter: r.TimingReporter,
+		systemOps: &r.systemOps,
 	}
 	r.forwarder = packForwarder{
 		coreContext: core, protocol: protocol, queuePack: r.builder.queuePack, routes: map[uint64]gatewayRoute{},
@@ -100,7 +102,7 @@ func (r *Replica) connectComponents() {
 	r.execution = executionPipeline{
 		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader,
 		executor: r.Executor, store: r.Store, changeRecorder: r.ChangeRecorder, observeExecution: r.ObserveExecution,
-		earlierResults: r.EarlierResults, publisher: &r.publisher,
+		earlierResults: r.EarlierResults, publisher: &r.publisher, systemOps: &r.systemOps,
 		minCheckpointOp:   min(r.EarlierResults.Op, protocol.GetHead().Op),
 		requestCheckpoint: r.builder.requestCheckpoint,
 	}

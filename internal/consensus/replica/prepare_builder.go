@@ -14,7 +14,8 @@ import (
 // prepareBuilder queues the packs that the primary accepts, and decides when they become a prepare.
 type prepareBuilder struct {
 	*coreContext
-	protocol *vsr.Replica
+	protocol  *vsr.Replica
+	systemOps *systemOpQueue
 	// progress, checkpoints and publisher are only read.
 	progress    *executionProgress
 	checkpoints *checkpointManager
@@ -115,8 +116,18 @@ func (b *prepareBuilder) preparePacks() {
 	}
 	now := b.getMonotonicTime()
 	b.observeCommitLatency(now)
+	b.prepareSystemOps(now)
 	for b.protocol.CanPrepare() && !b.isPipelineFull() && b.isPrepareDue(now) {
 		b.prepareNext(now)
+	}
+}
+
+// prepareSystemOps gives each proposal a prepare of its own. Their number is bounded, so a full pipeline delays none.
+func (b *prepareBuilder) prepareSystemOps(now time.Duration) {
+	for body := b.systemOps.getNextBody(); body != nil && b.protocol.CanPrepare(); body = b.systemOps.getNextBody() {
+		b.queue.prepareTimes = append(b.queue.prepareTimes, &prepareTimes{creationTime: now})
+		b.protocol.Prepare([][]byte{body}, len(body), wire.PrepareSystemOp, b.getLoggedResults())
+		b.systemOps.markPrepared()
 	}
 }
 

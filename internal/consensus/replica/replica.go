@@ -35,6 +35,7 @@ type Replica struct {
 	gateways  gatewayTable
 	forwarder packForwarder
 	builder   prepareBuilder
+	systemOps systemOpQueue
 	sender    prepareSender
 	assembler prepareAssembler
 	spool     prepareSpool
@@ -157,6 +158,7 @@ func (r *Replica) ProcessPendingWork() {
 	r.execution.publishCommitted()
 	r.publisher.publishAgreed()
 	r.continuePrimaryTransfer()
+	r.systemOps.failProposalsOfOldView()
 	if r.comparison.canAnswer() {
 		r.builder.preparePacks()
 	}

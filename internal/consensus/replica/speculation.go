@@ -18,12 +18,11 @@ func (e *executionPipeline) canSpeculate() bool {
 func (e *executionPipeline) stopSpeculation() { e.nonSpeculativeView = e.protocol.GetView() }
 
 // findNextSpeculative returns the uncommitted prepare after submitted, or nil if that must commit first: a checkpoint
-// holds only committed state, and no client waits for an empty prepare. IsViewCurrent is false after a pause, during
-// which this primary may have been replaced.
+// holds only committed state, and no client waits for a prepare without packs. IsViewCurrent is false after a pause,
+// during which this primary may have been replaced.
 func (e *executionPipeline) findNextSpeculative() *wire.Prepare {
 	prepare := e.protocol.GetPrepare(e.submitted.Op + 1)
-	if e.checkpoints.isCheckpointOp(prepare) || len(prepare.Bytes) == wire.PrepareHeaderSize ||
-		!e.protocol.IsViewCurrent() {
+	if e.checkpoints.isCheckpointOp(prepare) || !prepare.HasPacks() || !e.protocol.IsViewCurrent() {
 		return nil
 	}
 	return prepare

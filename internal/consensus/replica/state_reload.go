@@ -63,6 +63,7 @@ func (e *executionPipeline) adoptLoadedState(manifest *storage.Manifest) {
 	e.outcomes = fifo.Queue[executionOutcome]{}
 	e.replayed, e.isSuspended = nil, false
 	e.deadline, e.statistics = e.executor.GetNextDeadline(), e.executor.GetStatistics()
+	e.systemOps.setState(e.executor.GetSystemState())
 	// A later agreement proves nothing about the changes of the execution that manifest replaces.
 	switch {
 	case e.changeRecorder == nil:

@@ -25,7 +25,7 @@ func (e *Executor) AdmitBatches(task *Task) {
 	for index := range min(len(batches), sessionPrefetchDistance) {
 		e.sessions.PrefetchSession(batches[index].Session)
 	}
-	e.sessions.BeginPrepare(task.timestamp, task.rulesVersion)
+	e.sessions.BeginPrepare(task.header.Timestamp, task.rulesVersion)
 	for index := range batches {
 		if ahead := index + sessionPrefetchDistance; ahead < len(batches) {
 			e.sessions.PrefetchSession(batches[ahead].Session)

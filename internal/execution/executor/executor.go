@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
@@ -54,6 +55,7 @@ type Executor struct {
 	sessions *session.Table
 	replies  session.Replies
 	keys     *session.KeyTable
+	system   *system.Table
 	machine  machine
 	task     Task // For Execute.
 
@@ -74,7 +76,7 @@ type Executor struct {
 	builder            multibatch.ResultBuilder
 }
 
-// New adds the session tables to store. It panics unless limits.Validate accepts the limits.
+// New adds the session tables and the system state to store. It panics unless limits.Validate accepts the limits.
 func New(store *arraystore.Store, limits session.Limits, stateMachine packlog.StateMachine) *Executor {
 	if err := limits.Validate(); err != nil {
 		panic(fmt.Sprintf("executor: invalid session limits: %v", err))
@@ -84,6 +86,7 @@ func New(store *arraystore.Store, limits session.Limits, stateMachine packlog.St
 		sessions: sessions,
 		replies:  sessions.GetReplies(),
 		keys:     session.NewKeyTable(store, limits),
+		system:   system.NewTable(store),
 		machine:  newMachine(stateMachine),
 	}
 	e.appliedSessions = e.summarizeSessions()
@@ -123,14 +126,15 @@ func (e *Executor) Execute(prepare *wire.Prepare, hasReplies bool) []ResultPack 
 func (e *Executor) Apply(task *Task) {
 	defer e.machine.annotatePanic(task.info.Op)
 	e.prefetchStart(task)
-	e.keys.BeginPrepare(task.timestamp, task.rulesVersion)
+	e.applySystemPart(task)
+	e.keys.BeginPrepare(task.header.Timestamp, task.rulesVersion)
 	e.isDigestingResults = e.HasResultsDigest() || e.isDigestOptional && task.rulesVersion >= wire.RulesVersion3
 	e.beginChanges(task)
 	if e.machine.checksumReceiver != nil {
-		e.machine.checksumReceiver.SetPrepareChecksum(task.checksum)
+		e.machine.checksumReceiver.SetPrepareChecksum(task.header.Checksum)
 	}
 	e.machine.BeginPrepare(task.info)
-	e.machine.applyCalendarStep(task.calendarStep)
+	e.machine.applyCalendarStep(task.header.CalendarStep)
 
 	commandsStart, resultsOffset, openings, events := uint32(0), 0, task.openings, task.events
 	for index := range task.batches {
@@ -221,6 +225,7 @@ func (e *Executor) GetNextDeadline() (earliest int64) {
 func (e *Executor) Reload() {
 	e.appliedSessions = e.summarizeSessions()
 	e.keys.Reload()
+	e.system.Reload()
 	e.machine.ReloadState()
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
@@ -90,6 +91,8 @@ func DescribeArray(store *arraystore.Store, id uint32) string {
 	switch {
 	case id == ResultsDigestArrayID:
 		return "the results"
+	case id == system.ArrayID:
+		return "the system state"
 	case arraystore.IsReservedID(id):
 		return "the sessions with their cached results"
 	default:

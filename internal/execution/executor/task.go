@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -22,9 +23,9 @@ type ResultPack struct {
 // value is ready to use. Reuse it: its buffers grow to about the prepare size.
 type Task struct {
 	info                packlog.PrepareInfo
-	checksum            wire.Checksum
-	timestamp           int64
-	calendarStep        wire.CalendarStep
+	header              wire.PrepareHeader
+	systemOp            system.Op
+	systemOpError       error
 	rulesVersion        wire.RulesVersion // The log's part.
 	hasReplies          bool
 	hasEventChanges     bool // The changes are the events with their results.
@@ -81,13 +82,13 @@ func (b *decodedBatch) getResultsSize() int { return int(b.eventCount) * multiba
 func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 	defer e.machine.annotatePanic(prepare.Op)
 	*task = Task{
-		info: DescribePrepare(&prepare.PrepareHeader), checksum: prepare.Checksum, timestamp: prepare.Timestamp,
+		info: DescribePrepare(&prepare.PrepareHeader), header: prepare.PrepareHeader,
 		rulesVersion: prepare.RulesVersion.GetLogPart(), hasReplies: hasReplies,
 		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
 		openings: task.openings[:0], results: task.results[:0], events: task.events[:0],
-		calendarStep:    prepare.CalendarStep,
 		hasEventChanges: e.machine.recorder == nil || prepare.Flags&wire.PrepareEventChanges != 0,
 	}
+	task.decodeSystemOp(prepare)
 	resultsSize := multibatch.MaxEventCount * multibatch.ResultSize
 	for header, pack := range prepare.Packs() {
 		_, batches, err := e.decoder.Decode(pack)

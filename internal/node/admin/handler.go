@@ -9,6 +9,7 @@ import (
 	"net/http/pprof"
 	"strings"
 
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
@@ -37,6 +38,7 @@ type ReplicaControl interface {
 	TransferPrimary(ctx context.Context) error
 	TrustDisk() error
 	CorrectTime() error
+	ProposeSystemOp(ctx context.Context, op system.Op) (*system.State, error)
 	Bootstrap() error
 	FindHistoryTraces() []string
 }
@@ -96,6 +98,7 @@ func NewHandler(options HandlerOptions) *Handler {
 		h.addOperation(transferPrimaryPath, replica.TransferPrimary)
 		h.addOperation(trustDiskPath, func(context.Context) error { return replica.TrustDisk() })
 		h.addOperation(correctTimePath, func(context.Context) error { return replica.CorrectTime() })
+		h.AddRoute("POST "+systemOpsPath, isAdmin, h.serveSystemOp)
 		h.addBootstrapRoutes(replica)
 	}
 	if options.HasProfiler {

@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
@@ -31,6 +32,9 @@ const checkpointBytesPerSecond = 256 << 20
 // replicaHost runs one incarnation of a replica core on an event loop. It is the core's
 // replica.Environment.
 type replicaHost struct {
+	// systemState is replica.Replica.GetSystemState, for other goroutines.
+	systemState atomic.Pointer[system.State]
+
 	*workerPool
 	options           ReplicaNodeOptions
 	configurationHash uint64
@@ -160,6 +164,8 @@ func (h *replicaHost) openCore() (err error) {
 		TimingReporter: h,
 		ChangeRecorder: h.feed,
 		TryStartWrite:  h.tryStartWrite,
+
+		ObserveSystemState: h.systemState.Store,
 	}, h)
 	return err
 }

@@ -25,7 +25,7 @@ const (
 )
 
 // ErrNotPrimary is the result of a call that only the primary accepts.
-var ErrNotPrimary = errors.New("this replica is not the primary")
+var ErrNotPrimary = replica.ErrNotPrimary
 
 // ReplicaNodeOptions configures StartReplicaNode.
 type ReplicaNodeOptions struct {

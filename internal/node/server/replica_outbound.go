@@ -79,7 +79,7 @@ func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
 	if !link.isAccepted() || conn.GetBufferedByteCount() > maxLinkBacklogBytes || h.shouldDrop(h.options.Index, index) {
 		return
 	}
-	h.scratch = wire.AppendPeerMessageHeader(h.scratch[:0], message)
+	h.scratch = wire.AppendPeerMessageHeader(h.scratch[:0], message, link.acceptance.Version)
 	conn.Write(h.scratch)
 	for payload := range message.GetPayloads {
 		conn.WriteImmutable(payload)

@@ -15,6 +15,9 @@ type LinkVersion uint8
 // LinkVersion3 extends version 2, which is that of release 2924e55.
 const LinkVersion3 LinkVersion = 3
 
+// LinkVersion4 adds the extension of peer messages.
+const LinkVersion4 LinkVersion = 4
+
 // LinkVersionRange holds the link versions from Min to Max.
 type LinkVersionRange struct {
 	Min LinkVersion `json:"min"`
@@ -22,7 +25,7 @@ type LinkVersionRange struct {
 }
 
 // GetSupportedLinkVersions returns the link versions of this build.
-func GetSupportedLinkVersions() LinkVersionRange { return LinkVersionRange{Min: 2, Max: LinkVersion3} }
+func GetSupportedLinkVersions() LinkVersionRange { return LinkVersionRange{Min: 2, Max: LinkVersion4} }
 
 // String returns a text such as "2" or "2-3".
 func (r LinkVersionRange) String() string {

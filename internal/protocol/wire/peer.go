@@ -166,6 +166,8 @@ type ReplicaState struct {
 	CommitChecksum Checksum
 	// HeadRulesVersion is that of the prepare at Head, and MaxRulesVersion the highest that the sender executes.
 	HeadRulesVersion, MaxRulesVersion RulesVersion
+	// MembershipEpoch is reserved for the number of changes of the replica set, and is 0.
+	MembershipEpoch uint64
 }
 
 // GetCommitPosition returns the end of the log that the sender knows to be committed.
@@ -195,18 +197,20 @@ const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 2*2 +
 
 // AppendPeerMessageHeader appends the frame up to the slices of GetPayloads, which the caller
 // writes next.
-func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
-	size := peerHeaderSize + len(m.Body)
+func AppendPeerMessageHeader(buffer []byte, m *PeerMessage, version LinkVersion) []byte {
+	size, headerFlags := peerHeaderSize+len(m.Body), byte(0)
+	if version >= LinkVersion4 {
+		size, headerFlags = size+peerExtensionSize, peerExtensionFlag
+	}
 	for _, prepare := range m.Prepares {
 		size += len(prepare.Bytes)
 	}
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
 	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.LivePeerMask)
-	var checkpointFlags byte
 	if m.Checkpoint.IsUnconfirmedCopy {
-		checkpointFlags = unconfirmedCopyFlag
+		headerFlags |= unconfirmedCopyFlag
 	}
-	buffer = append(buffer, m.SealWitnessMask, checkpointFlags, m.PrimaryPathLength)
+	buffer = append(buffer, m.SealWitnessMask, headerFlags, m.PrimaryPathLength)
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset,
 		uint64(m.Clock), uint64(m.TimeEstimate))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
@@ -220,7 +224,11 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage) []byte {
 	for _, echo := range m.Echoes {
 		buffer = appendUint64s(buffer, uint64(echo.SendTime), uint64(echo.HoldTime))
 	}
-	return appendUint64s(buffer, uint64(m.LatencyEstimate))
+	buffer = appendUint64s(buffer, uint64(m.LatencyEstimate))
+	if version >= LinkVersion4 {
+		buffer = appendPeerExtension(buffer, &m.ReplicaState)
+	}
+	return buffer
 }
 
 // GetPayloads iterates over the immutable slices that follow the header.
@@ -282,6 +290,11 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 		m.Echoes[index] = Echo{SendTime: time.Duration(input.readUint64()), HoldTime: time.Duration(input.readUint64())}
 	}
 	m.LatencyEstimate = time.Duration(input.readUint64())
+	if prefix[6]&peerExtensionFlag != 0 {
+		if err := input.readPeerExtension(&m.ReplicaState); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case m.Type < PeerHeartbeat || m.Type > PeerForwardedResult:
 		return nil, fmt.Errorf("peer message has unknown type %d", m.Type)

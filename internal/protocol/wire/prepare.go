@@ -20,7 +20,7 @@ const (
 )
 
 // PrepareFlags are instructions from the primary to every replica that executes a prepare.
-type PrepareFlags uint16
+type PrepareFlags uint8
 
 // PrepareCheckpoint makes each replica checkpoint its state after it has executed the prepare.
 const PrepareCheckpoint PrepareFlags = 1
@@ -28,6 +28,9 @@ const PrepareCheckpoint PrepareFlags = 1
 // PrepareEventChanges makes the changes of the prepare its events with their results, even in a build with a
 // packlog.ChangeRecorder. It is not set before RulesVersion3.
 const PrepareEventChanges PrepareFlags = 2
+
+// PrepareSystemOp says that the body is one system op instead of packs. It is not set before RulesVersion4.
+const PrepareSystemOp PrepareFlags = 4
 
 // PrepareHeader describes one entry of the log. The zero value is op 0, the parent of the first
 // prepare.
@@ -48,6 +51,8 @@ type PrepareHeader struct {
 	// Size is the stored size, header included.
 	Size  uint32
 	Flags PrepareFlags
+	// MembershipEpoch is the low byte of the primary's ReplicaState.MembershipEpoch.
+	MembershipEpoch uint8
 	// RulesVersion selects the rules by which every replica, and every later replay, executes the prepare.
 	RulesVersion RulesVersion
 	PrepareClock
@@ -73,7 +78,7 @@ func AppendPrepareHeader(buffer []byte, header *PrepareHeader) []byte {
 	buffer = append(buffer, header.Parent[:]...)
 	buffer = appendUint64s(buffer, header.View, header.Op, header.Commit, uint64(header.Timestamp), header.Offset)
 	buffer = binary.LittleEndian.AppendUint32(buffer, header.Size)
-	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(header.Flags))
+	buffer = append(buffer, byte(header.Flags), header.MembershipEpoch)
 	buffer = binary.LittleEndian.AppendUint16(buffer, prepareFormatVersion)
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(header.RulesVersion))
 	buffer = appendPrepareClock(buffer, &header.PrepareClock)
@@ -96,8 +101,9 @@ func ParsePrepareHeader(data []byte) (PrepareHeader, error) {
 		Timestamp: int64(input.readUint64()),
 		Offset:    input.readUint64(),
 		Size:      input.readUint32(),
-		Flags:     PrepareFlags(input.readUint16()),
+		Flags:     PrepareFlags(input.readUint8()),
 	}
+	header.MembershipEpoch = input.readUint8()
 	if version := input.readUint16(); version != prepareFormatVersion {
 		return PrepareHeader{}, fmt.Errorf("prepare has format version %d, expected %d", version, prepareFormatVersion)
 	}
@@ -111,8 +117,8 @@ func ParsePrepareHeader(data []byte) (PrepareHeader, error) {
 	return header, nil
 }
 
-// Prepare is an immutable log entry: a header followed by whole packs. One from a BufferPool is valid
-// until BufferPool.ReleasePrepare.
+// Prepare is an immutable log entry: a header followed by whole packs or one system op. One from a BufferPool is
+// valid until BufferPool.ReleasePrepare.
 type Prepare struct {
 	PrepareHeader
 	// Bytes is the encoded prepare, header included.
@@ -168,7 +174,21 @@ func ParsePrepare(data []byte) (*Prepare, error) {
 // Packs iterates over the packs of the prepare. The primary admits only packs with a valid header,
 // so the iteration ends at the end of the body.
 func (p *Prepare) Packs() iter.Seq2[multibatch.PackHeader, []byte] {
-	return IteratePacks(p.Bytes[PrepareHeaderSize:])
+	return IteratePacks(p.Bytes[PrepareHeaderSize+len(p.GetSystemOp()):])
+}
+
+// HasPacks reports whether the prepare has requests.
+func (p *Prepare) HasPacks() bool { return len(p.Bytes) > PrepareHeaderSize && !p.HasSystemOp() }
+
+// HasSystemOp reports whether PrepareSystemOp is set.
+func (h *PrepareHeader) HasSystemOp() bool { return h.Flags&PrepareSystemOp != 0 }
+
+// GetSystemOp returns the encoded system op of the prepare, or nil.
+func (p *Prepare) GetSystemOp() []byte {
+	if !p.HasSystemOp() {
+		return nil
+	}
+	return p.Bytes[PrepareHeaderSize:]
 }
 
 // IteratePacks iterates over concatenated packs, up to the first malformed or incomplete one.

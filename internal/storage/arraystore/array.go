@@ -8,17 +8,22 @@ import (
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 )
 
-// The log's own tables have the array IDs in this range, and the state machine the others.
+// The log's own tables have the array IDs in these two ranges, and the state machine the others.
 const (
 	FirstReservedID = 100
 	LastReservedID  = 129
+	// The arrays of the second range are written only from rules version 4 on.
+	FirstSystemID uint32 = 0xffffff00
+	LastSystemID  uint32 = 0xffffff7f
 )
 
 // MaxElementSize is the limit in bytes of a checkpoint's chunk, which holds at least one element.
 const MaxElementSize = 1 << 20
 
-// IsReservedID reports whether id is in that range.
-func IsReservedID(id uint32) bool { return id >= FirstReservedID && id <= LastReservedID }
+// IsReservedID reports whether id is in one of those ranges.
+func IsReservedID(id uint32) bool {
+	return id >= FirstReservedID && id <= LastReservedID || id >= FirstSystemID && id <= LastSystemID
+}
 
 // Array is a fixed-capacity array of a Store. Its elements start as zero and use
 // memory only where they were touched. An index out of range panics.

@@ -1,0 +1,28 @@
+package system
+
+import (
+	"errors"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// State is what the log has recorded about itself. A State that a Table has returned is immutable.
+type State struct {
+	// FormatOp is the first op with wire.RulesVersion4, or 0 before it. It is 1 in a log that began with those rules.
+	FormatOp uint64 `json:"format_op"`
+}
+
+// startFormat runs the migrations, before anything else in the first prepare with wire.RulesVersion4.
+func (s *State) startFormat(header *wire.PrepareHeader) {
+	s.FormatOp = header.Op
+}
+
+// apply executes the op of the prepare with header. After an error the caller discards s.
+func (s *State) apply(op Op, _ *wire.PrepareHeader) error {
+	switch {
+	case op.Barrier != nil:
+		return nil
+	default:
+		return errors.New("the system op has no rule")
+	}
+}
