@@ -97,7 +97,7 @@ func (c *checkpointManager) finishCheckpoint(err error) {
 		c.schedule = checkpointSchedule{startTime: job.startTime, workDuration: workDuration}
 		switch {
 		case errors.Is(err, vfs.ErrNoSpace) || errors.Is(err, errCheckpointCanceled) ||
-			errors.Is(err, storage.ErrChunkChanged):
+			errors.Is(err, storage.ErrChunkChanged) || errors.Is(err, arraystore.ErrSnapshotAbandoned):
 			c.logger.Warn("skipping a checkpoint", "op", job.head.Op, "error", err)
 			c.spaceRetryTick = c.tick + checkpointRetryTicks
 		case err != nil:
@@ -157,7 +157,7 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 			return errCheckpointCanceled
 		}
 		if snapshot.IsUrgent() {
-			writer.DisablePacing() // Otherwise execution would soon wait for this checkpoint.
+			writer.DisablePacing() // Otherwise the snapshot would soon be abandoned.
 		}
 		return writer.WriteChunk(id, data)
 	})

@@ -36,7 +36,7 @@ func BenchmarkSnapshotOfOneGiB(b *testing.B) {
 	}
 	statistics := store.GetStatistics()
 	b.ReportMetric(float64(statistics.UndoLogPeakBytes)/(1<<20), "undo-MiB")
-	b.ReportMetric(float64(statistics.UndoLogWaitCount), "waits")
+	b.ReportMetric(float64(statistics.AbandonedSnapshotCount), "abandoned")
 	b.ReportMetric(float64(longestBurst.Microseconds()), "longest-burst-µs")
 }
 

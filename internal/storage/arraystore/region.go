@@ -154,7 +154,9 @@ func (r *region) prepareWrite(index int) {
 	}
 	*savedByte |= savedBit
 	log := &r.store.undoLog
-	if int(log.size.Load()) >= r.store.options.UndoLogLimit && r.store.waitForReader() {
+	if log.size.Load() >= log.limit {
+		r.store.abandonSnapshot()
+		r.isWritable[chunkIndex] = true
 		return
 	}
 	entry := log.appendEntry(head, indexInChunk*r.elementSize, r.memory[index*r.elementSize:][:r.elementSize])

@@ -2,12 +2,16 @@ package arraystore
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
 )
 
 // CopyBurstSize is the number of copied bytes between two calls of Snapshot.PauseCopy.
 const CopyBurstSize = 256 << 10
+
+// ErrSnapshotAbandoned is returned by ForEachDirtyChunk if the undo log has reached its limit.
+var ErrSnapshotAbandoned = errors.New("the undo log reached its limit before the snapshot's chunks were written")
 
 // Snapshot is the content, as of BeginSnapshot, of the chunks that were modified
 // since the last committed snapshot. One goroutine at a time may use it,
@@ -21,7 +25,7 @@ type Snapshot struct {
 	exposedCopies map[uint64][]byte // The result of copyExposedChunks.
 	copiedCount   int
 	isReading     atomic.Bool
-	readDone      chan struct{} // Closed when every chunk is released.
+	isAbandoned   atomic.Bool // Set before the first write to a pending chunk that has no undo entry.
 	isCommitted   bool
 	isFinished    atomic.Bool
 }
@@ -41,7 +45,7 @@ func (s *Store) BeginSnapshot() *Snapshot {
 	s.writeLayouts()
 	exposedCopies := s.copyExposedChunks()
 	s.reserveSnapshotBuffers()
-	s.undoLog.reset()
+	s.undoLog.reset(s.options.UndoLogLimit)
 	for _, chunk := range s.dirtyChunks {
 		chunk.region.isDirty[chunk.index] = false
 		chunk.region.isWritable[chunk.index] = false
@@ -49,20 +53,16 @@ func (s *Store) BeginSnapshot() *Snapshot {
 		chunk.region.undoHeads[chunk.index] = 0
 	}
 	s.hasPendingChunks.Store(true)
-	s.snapshot = &Snapshot{store: s, chunks: s.dirtyChunks, exposedCopies: exposedCopies, readDone: make(chan struct{})}
+	s.snapshot = &Snapshot{store: s, chunks: s.dirtyChunks, exposedCopies: exposedCopies}
 	s.dirtyChunks = make([]chunkReference, 0, len(s.dirtyChunks))
 	return s.snapshot
 }
 
-// waitForReader waits until a running ForEachDirtyChunk has released every chunk.
-// It returns false at once if none has started.
-func (s *Store) waitForReader() bool {
-	if !s.snapshot.isReading.Load() {
-		return false
+// abandonSnapshot lets the writers modify pending chunks without undo entries.
+func (s *Store) abandonSnapshot() {
+	if !s.snapshot.isAbandoned.Swap(true) {
+		s.abandonedSnapshotCount.Add(1)
 	}
-	s.undoLogWaitCount.Add(1)
-	<-s.snapshot.readDone
-	return true
 }
 
 // GetChunkCount returns the number of chunks that ForEachDirtyChunk visits.
@@ -71,7 +71,8 @@ func (s *Snapshot) GetChunkCount() int { return len(s.chunks) }
 // ForEachDirtyChunk calls visit for each chunk, in a deterministic order, and stops
 // at the first error, which it returns. data is valid only during that call and may
 // be all zero. It may be called once per snapshot, and should be called promptly:
-// it first copies as many chunks as Options.CopyBufferLimit allows.
+// it first copies as many chunks as Options.CopyBufferLimit allows. The writer never waits for it.
+// If it falls too far behind, it returns ErrSnapshotAbandoned, and the caller must call Finish(false).
 func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) error {
 	if s.isReading.Swap(true) {
 		panic("arraystore: ForEachDirtyChunk called twice or after Finish")
@@ -93,6 +94,9 @@ func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) e
 			burstSize += next.region.chunkSize
 			next.region.readChunk(next.index, getSlot(s.copiedCount))
 			s.store.prefaultBuffer(&log.snapshotBuffer, int(log.highestOffset)+undoPrefaultDistance)
+		}
+		if s.isAbandoned.Load() {
+			return ErrSnapshotAbandoned
 		}
 		if s.copiedCount == len(s.chunks) {
 			s.releaseChunks()
@@ -136,7 +140,6 @@ func (s *Snapshot) releaseChunks() {
 		atomic.StoreUint32(&chunk.region.isPending[chunk.index], 0)
 	}
 	s.store.hasPendingChunks.Store(false)
-	close(s.readDone)
 }
 
 // Finish ends the snapshot; any goroutine may call it, once. If committed is false,

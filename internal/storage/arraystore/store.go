@@ -36,9 +36,8 @@ type Options struct {
 	// chunks ahead of its caller. Writes to a copied chunk run at full speed again.
 	CopyBufferLimit int
 	// UndoLogLimit bounds the memory, in bytes, that holds the old values of elements
-	// modified during a snapshot. At the limit the writer waits until a running
-	// ForEachDirtyChunk has copied its last chunk. If none is running the log grows
-	// beyond the limit, by at most one entry per element.
+	// modified during a snapshot. At the limit the snapshot is abandoned. The limit
+	// grows to twice what the previous snapshot used, up to maxUndoLogGrowth times this value.
 	UndoLogLimit int
 	// UseHeap takes all memory from the Go heap, so that New, Reset and Close make no system call.
 	// It is off because that memory is resident in full. Turn it on for tiny stores that are created
@@ -69,16 +68,16 @@ type Store struct {
 	encodedLayouts []byte
 	layoutArray    *Array[byte]
 
-	hasPendingChunks atomic.Bool
-	undoLogWaitCount atomic.Uint64
+	hasPendingChunks       atomic.Bool
+	abandonedSnapshotCount atomic.Uint64
 }
 
 // Statistics describes the memory use of snapshots.
 type Statistics struct {
 	// UndoLogPeakBytes is the largest size that the undo log had when a snapshot finished.
 	UndoLogPeakBytes uint64 `json:"undo_log_peak_bytes"`
-	// UndoLogWaitCount counts the times that the writer waited at Options.UndoLogLimit.
-	UndoLogWaitCount uint64 `json:"undo_log_wait_count"`
+	// AbandonedSnapshotCount counts the snapshots whose undo log reached its limit.
+	AbandonedSnapshotCount uint64 `json:"abandoned_snapshot_count"`
 }
 
 // New returns a store without arrays. The caller must Close it: the garbage
@@ -92,7 +91,9 @@ func New(options Options) *Store {
 
 // GetStatistics may be called from any goroutine.
 func (s *Store) GetStatistics() Statistics {
-	return Statistics{UndoLogPeakBytes: s.undoLog.peakSize.Load(), UndoLogWaitCount: s.undoLogWaitCount.Load()}
+	return Statistics{
+		UndoLogPeakBytes: s.undoLog.peakSize.Load(), AbandonedSnapshotCount: s.abandonedSnapshotCount.Load(),
+	}
 }
 
 // Reset sets every array to zero and clean, as before LoadChunk calls. No snapshot may be active.

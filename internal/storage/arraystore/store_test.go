@@ -50,6 +50,29 @@ func (c checkpoint) storeChunk(id uint64, data []byte) error {
 	return nil
 }
 
+// storeSnapshot compares each chunk with expected, the result of copyContent, even if snapshot is abandoned later.
+func (c checkpoint) storeSnapshot(t *testing.T, snapshot *Snapshot, expected []byte) {
+	snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+		arrayOffset := int(id>>32-1) * len(snapshot.store.regions[1].memory)
+		if !bytes.HasPrefix(expected[arrayOffset+int(uint32(id))*len(data):], data) {
+			t.Errorf("chunk %#x differs from its content at BeginSnapshot", id)
+		}
+		return c.storeChunk(id, data)
+	}))
+}
+
+// retryIfAbandoned takes the content of the last snapshot of state, and returns that of the last committed one.
+func (c checkpoint) retryIfAbandoned(t *testing.T, state *testState, content []byte) []byte {
+	if log := &state.store.undoLog; !state.store.snapshot.isCommitted {
+		if log.size.Load() < int64(state.store.options.UndoLogLimit) {
+			t.Fatalf("the snapshot was abandoned at %d bytes of undo log, below UndoLogLimit", log.size.Load())
+		}
+		content = state.copyContent()
+		c.storeSnapshot(t, state.store.BeginSnapshot(), content)
+	}
+	return content
+}
+
 func (c checkpoint) requireContent(t *testing.T, target *testState, expected []byte) {
 	t.Helper()
 	target.store.Reset()
@@ -76,12 +99,12 @@ func TestSnapshotIsUnaffectedByConcurrentWrites(t *testing.T) {
 			for range 100 {
 				state.mutateRandomly(random, 500)
 				expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
-				go func() { snapshot.Finish(snapshot.ForEachDirtyChunk(chunks.storeChunk) == nil) }()
+				go chunks.storeSnapshot(t, snapshot, expected)
 				for state.store.IsSnapshotActive() {
 					state.mutateRandomly(random, 50)
 					runtime.Gosched()
 				}
-				chunks.requireContent(t, restored, expected)
+				chunks.requireContent(t, restored, chunks.retryIfAbandoned(t, state, expected))
 			}
 		})
 	}
@@ -93,7 +116,7 @@ func TestArraysMayHaveConcurrentWriters(t *testing.T) {
 	for range 100 {
 		expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
 		var group sync.WaitGroup
-		group.Go(func() { snapshot.Finish(snapshot.ForEachDirtyChunk(chunks.storeChunk) == nil) })
+		group.Go(func() { chunks.storeSnapshot(t, snapshot, expected) })
 		group.Go(func() {
 			for index := range state.small.GetMaxLength() {
 				*state.small.Mutate(index)++
@@ -103,7 +126,7 @@ func TestArraysMayHaveConcurrentWriters(t *testing.T) {
 			state.large.Mutate(index).values[0]++
 		}
 		group.Wait()
-		chunks.requireContent(t, restored, expected)
+		chunks.requireContent(t, restored, chunks.retryIfAbandoned(t, state, expected))
 	}
 }
 
@@ -164,23 +187,6 @@ func TestSnapshotVisitsOnlyModifiedChunksInOrder(t *testing.T) {
 	}
 }
 
-func TestUndoLogOverflowsIntoTheHeapUntilTheReaderStarts(t *testing.T) {
-	const length = 100_000
-	options := Options{UndoLogLimit: 1000}
-	state, restored, chunks := newTestState(t, options, length), newTestState(t, options, length), checkpoint{}
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 2 {
-		state.mutateRandomly(random, 2*length)
-		expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
-		state.mutateRandomly(random, 4*length)
-		if log := &state.store.undoLog; log.size.Load() < int64(len(log.memory))+2*undoSegmentSize {
-			t.Fatalf("the undo log has %d bytes, expected two segments above %d", log.size.Load(), len(log.memory))
-		}
-		snapshot.Finish(snapshot.ForEachDirtyChunk(chunks.storeChunk) == nil)
-		chunks.requireContent(t, restored, expected)
-	}
-}
-
 func TestUndoLogHoldsOneEntryPerElement(t *testing.T) {
 	state := newTestState(t, Options{}, 100)
 	state.large.Mutate(5)
@@ -192,36 +198,6 @@ func TestUndoLogHoldsOneEntryPerElement(t *testing.T) {
 	if size, expected := int(state.store.undoLog.size.Load()), firstUndoOffset+getUndoEntrySize(24); size != expected {
 		t.Fatalf("undo log has %d bytes, expected %d", size, expected)
 	}
-}
-
-func TestWriterWaitsAtTheUndoLogLimit(t *testing.T) {
-	const limit = 1000
-	options := Options{ChunkSize: 100, CopyBufferLimit: 1, UndoLogLimit: limit}
-	state, chunks := newTestState(t, options, 1000), checkpoint{}
-	state.large.mutateRange(0, 1000)
-	expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
-	readerStarted, readerDone := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(readerDone)
-		snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
-			if len(chunks) == 0 {
-				close(readerStarted)
-			}
-			for state.store.GetStatistics().UndoLogWaitCount == 0 {
-				runtime.Gosched()
-			}
-			return chunks.storeChunk(id, data)
-		}))
-	}()
-	<-readerStarted
-	for index := range 1000 {
-		state.large.Mutate(index).values[1] = 1
-	}
-	<-readerDone
-	if size := int(state.store.undoLog.size.Load()); size > limit+getUndoEntrySize(24) {
-		t.Fatalf("undo log has %d bytes with a limit of %d", size, limit)
-	}
-	chunks.requireContent(t, newTestState(t, options, 1000), expected)
 }
 
 func TestSnapshotBecomesUrgentAtHalfTheUndoLogLimit(t *testing.T) {

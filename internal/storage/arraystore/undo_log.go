@@ -13,8 +13,10 @@ const (
 	undoAlignment  = 8
 	// firstUndoOffset keeps entry offsets distinct from 0, which ends a list.
 	firstUndoOffset = undoAlignment
-	// maxUndoLogSize is the largest offset that an entry can refer to.
-	maxUndoLogSize = undoAlignment << 32
+	// maxUndoLogLimit is half of the largest offset that an entry can refer to.
+	maxUndoLogLimit = undoAlignment << 31
+	// maxUndoLogGrowth bounds undoLog.limit, as a multiple of Options.UndoLogLimit.
+	maxUndoLogGrowth = 8
 	// undoSegmentSize is the range of entry offsets that one overflow segment holds.
 	undoSegmentSize = 1 << 20
 	// undoPrefaultDistance is how far the reader keeps the log resident ahead of the writer.
@@ -25,7 +27,8 @@ const (
 // linked per chunk.
 type undoLog struct {
 	snapshotBuffer
-	size atomic.Int64 // Only the writers access it.
+	size  atomic.Int64 // Only the writers access it.
+	limit int64        // The size at which the active snapshot is abandoned.
 
 	_ [64]byte // Keeps the reader's fields out of the writers' cache line.
 
@@ -33,7 +36,7 @@ type undoLog struct {
 	peakSize      atomic.Uint64
 
 	// overflowSegments holds, by index, the heap memory of the entries that do not fit memory. There are such
-	// entries only if the reader starts late.
+	// entries only if limit has grown.
 	overflowSegments sync.Map
 	maxEntrySize     int
 }
@@ -47,9 +50,6 @@ func (l *undoLog) getEntry(offset uint64, elementSize int) []byte {
 }
 
 func (l *undoLog) getOverflowEntry(offset uint64) []byte {
-	if offset >= maxUndoLogSize {
-		panic("arraystore: the undo log has reached maxUndoLogSize before ForEachDirtyChunk was called")
-	}
 	index := offset / undoSegmentSize
 	segment, exists := l.overflowSegments.Load(index)
 	if !exists {
@@ -62,7 +62,9 @@ func getUndoEntrySize(elementSize int) int {
 	return undoHeaderSize + roundUp(elementSize, undoAlignment)
 }
 
-func (l *undoLog) reset() {
+// reset allows the next snapshot twice the size of the last, so that one completes on a slow disk too.
+func (l *undoLog) reset(minLimit int) {
+	l.limit = min(max(2*l.size.Load(), int64(minLimit)), maxUndoLogGrowth*int64(minLimit), maxUndoLogLimit)
 	l.size.Store(firstUndoOffset)
 	l.highestOffset = 0
 }
