@@ -64,6 +64,8 @@ type Batch struct {
 	// IsKeyLookup asks a gateway to send a KindKeyedRequest with ExpiredDeadline, so that it applies and records
 	// nothing. Its status is then StatusExpired unless the key is known. The field is not encoded.
 	IsKeyLookup bool
+	// Actor identifies the credential of the sender, or is 0. Only a PackBuilder after IncludeActors encodes it.
+	Actor uint32
 	// GetRemainingTime, unless it is nil, returns for how much longer the sender waits for the reply. A gateway then
 	// sets a deadline within that time. The field is not encoded.
 	GetRemainingTime func() time.Duration

@@ -65,6 +65,7 @@ func (b *builder) finish(f *format, buffer []byte, id PackID, compress bool) []b
 // PackBuilder builds packs. Its buffers grow on demand and are reused.
 type PackBuilder struct {
 	builder
+	format     *format
 	maxRawSize int
 }
 
@@ -72,11 +73,15 @@ type PackBuilder struct {
 // min(maxRawSize, MaxPackSize). Below MinPackSizeLimit, a large batch does not
 // fit even into an empty pack.
 func NewPackBuilder(maxRawSize int) *PackBuilder {
-	return &PackBuilder{maxRawSize: min(maxRawSize, MaxPackSize)}
+	return &PackBuilder{format: &packFormat, maxRawSize: min(maxRawSize, MaxPackSize)}
 }
 
+// IncludeActors makes an empty builder encode each Batch.Actor. Such packs may be sent only to a cluster that has
+// committed wire.RulesVersion4.
+func (b *PackBuilder) IncludeActors() { b.format = &actorPackFormat }
+
 // GetBatchCount returns the number of batches added since the last Finish or Reset.
-func (b *PackBuilder) GetBatchCount() int { return len(b.trailer) / BatchEntrySize }
+func (b *PackBuilder) GetBatchCount() int { return len(b.trailer) / b.format.entrySize }
 
 // GetDeadline returns the deadline that Finish writes.
 func (b *PackBuilder) GetDeadline() Deadline { return b.deadline }
@@ -91,7 +96,7 @@ func (b *PackBuilder) TryAdd(batch Batch) bool {
 	if err := batch.Validate(); err != nil {
 		panic("multibatch: TryAdd: " + err.Error())
 	}
-	if b.GetRawSize()+len(batch.Events)+BatchEntrySize > b.maxRawSize {
+	if b.GetRawSize()+len(batch.Events)+b.format.entrySize > b.maxRawSize {
 		return false
 	}
 	flags, distance := batch.Channel<<channelShift, byte(0)
@@ -104,7 +109,11 @@ func (b *PackBuilder) TryAdd(batch Batch) bool {
 	b.elements = append(b.elements, batch.Events...)
 	trailer := binary.LittleEndian.AppendUint64(b.trailer, batch.Session)
 	trailer = binary.LittleEndian.AppendUint64(trailer, batch.Sequence)
-	b.trailer = append(trailer, distance, byte(batch.Kind), flags, byte(batch.GetEventCount()))
+	trailer = append(trailer, distance, byte(batch.Kind), flags)
+	if b.format == &actorPackFormat {
+		trailer = binary.LittleEndian.AppendUint32(trailer, batch.Actor)
+	}
+	b.trailer = append(trailer, byte(batch.GetEventCount()))
 	return true
 }
 
@@ -113,7 +122,7 @@ func (b *PackBuilder) HasRoomFor(other *PackBuilder) bool {
 	return b.GetRawSize()+other.GetRawSize()-PackHeaderSize <= b.maxRawSize
 }
 
-// AddAll copies the batches of other, for which HasRoomFor must hold, into the pack.
+// AddAll copies the batches of other into the pack. other has the same format, and HasRoomFor accepts it.
 func (b *PackBuilder) AddAll(other *PackBuilder) {
 	b.elements = append(b.elements, other.elements...)
 	b.trailer = append(b.trailer, other.trailer...)
@@ -127,7 +136,7 @@ func (b *PackBuilder) Finish(id PackID, compress bool) []byte {
 
 // FinishInto is Finish, but overwrites the array of buffer if the pack fits.
 func (b *PackBuilder) FinishInto(buffer []byte, id PackID, compress bool) []byte {
-	return b.finish(&packFormat, buffer, id, compress)
+	return b.finish(b.format, buffer, id, compress)
 }
 
 // ResultBuilder builds result packs. The zero value is ready to use.

@@ -67,28 +67,31 @@ type PackDecoder struct {
 // buffers, and are valid until the next Decode. Every returned batch is valid. On an
 // error the returned header is zero unless the header itself is valid.
 func (d *PackDecoder) Decode(pack []byte) (PackHeader, []Batch, error) {
-	header, err := d.splitter.load(&packFormat, pack)
+	header, err := d.splitter.load(selectPackFormat(pack), pack)
 	if err != nil {
 		return header, nil, err
 	}
 	d.batches = slices.Grow(d.batches[:0], header.BatchCount)[:header.BatchCount]
 	for index := range d.batches {
 		entry, events := d.splitter.takeEntry()
-		if err := d.batches[index].parseEntry((*[BatchEntrySize]byte)(entry), events); err != nil {
+		if err := d.batches[index].parseEntry(entry, events); err != nil {
 			return header, nil, fmt.Errorf("pack batch %d: %w", index, err)
 		}
 	}
 	return header, d.batches, nil
 }
 
-func (b *Batch) parseEntry(entry *[BatchEntrySize]byte, events []byte) error {
-	distance, flags := entry[16], entry[18]
+func (b *Batch) parseEntry(entry, events []byte) error {
+	flags, distance := entry[18], entry[16]
 	b.Session = binary.LittleEndian.Uint64(entry[0:])
 	b.Sequence = binary.LittleEndian.Uint64(entry[8:])
 	b.LowestUnanswered = b.Sequence - uint64(distance)
 	b.Kind = Kind(entry[17])
 	b.Privileged, b.Channel = flags&flagPrivileged != 0, flags>>channelShift
-	b.Events = events
+	b.Events, b.Actor = events, 0
+	if len(entry) == ActorBatchEntrySize {
+		b.Actor = binary.LittleEndian.Uint32(entry[19:])
+	}
 	if (b.Privileged && b.Channel != 0) || (distance != 0 && b.Kind != KindRequest) {
 		return fmt.Errorf("flags %#x or sequence distance %d is invalid for kind %d", flags, distance, b.Kind)
 	}

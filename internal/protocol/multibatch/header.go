@@ -12,6 +12,8 @@ const (
 	PackHeaderSize = 48
 	// BatchEntrySize is the size of one batch's entry in the trailer of a pack.
 	BatchEntrySize = 20
+	// ActorBatchEntrySize replaces BatchEntrySize in a pack with actors.
+	ActorBatchEntrySize = BatchEntrySize + 4
 	// ReplyEntrySize is the size of one reply's entry in the trailer of a result pack.
 	ReplyEntrySize = 10
 	// MaxPackSize bounds RawSize. A result pack is never larger than the RawSize of its pack.
@@ -20,7 +22,7 @@ const (
 	// the smallest size limit under which every valid batch can be packed.
 	MinPackSizeLimit = PackHeaderSize + MaxEventCount*EventSize + BatchEntrySize
 
-	formatVersion  = 1
+	versionOffset  = 41
 	checksumSize   = 8
 	deadlineOffset = 44
 )
@@ -53,23 +55,36 @@ type PackHeader struct {
 
 // format holds what distinguishes a pack from a result pack.
 type format struct {
-	name        string
-	tag         byte
-	elementSize int
-	entrySize   int // The last byte of an entry is its element count.
+	name         string
+	tag, version byte
+	elementSize  int
+	entrySize    int // The last byte of an entry is its element count.
 }
 
 var (
-	packFormat   = format{name: "pack", tag: 'P', elementSize: EventSize, entrySize: BatchEntrySize}
-	resultFormat = format{name: "result pack", tag: 'R', elementSize: ResultSize, entrySize: ReplyEntrySize}
+	packFormat      = format{name: "pack", tag: 'P', version: 1, elementSize: EventSize, entrySize: BatchEntrySize}
+	actorPackFormat = format{name: "pack", tag: 'P', version: 2, elementSize: EventSize, entrySize: ActorBatchEntrySize}
+	resultFormat    = format{
+		name: "result pack", tag: 'R', version: 1, elementSize: ResultSize, entrySize: ReplyEntrySize,
+	}
 )
+
+// selectPackFormat returns the format that the header at the start of data names.
+func selectPackFormat(data []byte) *format {
+	if len(data) > versionOffset && data[versionOffset] == actorPackFormat.version {
+		return &actorPackFormat
+	}
+	return &packFormat
+}
 
 // ParsePackHeader parses the first PackHeaderSize bytes of data and checks that
 // the sizes and counts are consistent. It reads nothing beyond the header.
-func ParsePackHeader(data []byte) (PackHeader, error) { return packFormat.parseHeader(data) }
+func ParsePackHeader(data []byte) (PackHeader, error) {
+	return selectPackFormat(data).parseHeader(data)
+}
 
 // VerifyPack checks the header, the length and the checksum of exactly one pack.
-func VerifyPack(pack []byte) error { return packFormat.verifyChecksum(pack) }
+func VerifyPack(pack []byte) error { return selectPackFormat(pack).verifyChecksum(pack) }
 
 func (f *format) parseHeader(data []byte) (PackHeader, error) {
 	if len(data) < PackHeaderSize {
@@ -77,7 +92,7 @@ func (f *format) parseHeader(data []byte) (PackHeader, error) {
 	}
 	if typeWord := binary.LittleEndian.Uint32(data[40:]); typeWord != f.getTypeWord() {
 		return PackHeader{}, fmt.Errorf("%s has tag, version and reserved bytes %#x, expected %#x (format version %d)",
-			f.name, typeWord, f.getTypeWord(), formatVersion)
+			f.name, typeWord, f.getTypeWord(), f.version)
 	}
 	size := int64(binary.LittleEndian.Uint32(data[8:]))
 	rawSize := int64(binary.LittleEndian.Uint32(data[12:]))
@@ -122,7 +137,7 @@ func (f *format) verifyChecksum(data []byte) error {
 	return nil
 }
 
-func (f *format) getTypeWord() uint32 { return uint32(f.tag) | formatVersion<<8 }
+func (f *format) getTypeWord() uint32 { return uint32(f.tag) | uint32(f.version)<<8 }
 
 // writeHeader fills in the header of data, whose body and trailer are complete.
 // It derives Size and Checksum from data.
