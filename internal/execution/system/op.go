@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 // MaxOpSize bounds an encoded Op in bytes. It fits the smallest prepare.
@@ -23,7 +25,8 @@ var (
 // Op is one change of the State. Exactly one field is set. A proposer repeats an op after a view change, so a second
 // application must change nothing.
 type Op struct {
-	Barrier *Barrier `json:"barrier,omitzero"`
+	Barrier     *Barrier      `json:"barrier,omitzero"`
+	EditCatalog *catalog.Edit `json:"edit_catalog,omitzero"`
 }
 
 // Barrier changes nothing. The state after it includes every op that was committed before its proposal.

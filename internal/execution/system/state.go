@@ -4,24 +4,37 @@ import (
 	"errors"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 // State is what the log has recorded about itself. A State that a Table has returned is immutable.
 type State struct {
 	// FormatOp is the first op with wire.RulesVersion4, or 0 before it. It is 1 in a log that began with those rules.
-	FormatOp uint64 `json:"format_op"`
+	FormatOp uint64          `json:"format_op"`
+	Catalog  catalog.Catalog `json:"catalog,omitzero"`
+}
+
+// GetCatalog returns Catalog, or before wire.RulesVersion4 one that has not started.
+func (s *State) GetCatalog() *catalog.Catalog {
+	if s.FormatOp == 0 {
+		return catalog.GetUnstarted()
+	}
+	return &s.Catalog
 }
 
 // startFormat runs the migrations, before anything else in the first prepare with wire.RulesVersion4.
 func (s *State) startFormat(header *wire.PrepareHeader) {
 	s.FormatOp = header.Op
+	s.Catalog.UncataloguedOp = header.Op - 1
 }
 
 // apply executes the op of the prepare with header. After an error the caller discards s.
-func (s *State) apply(op Op, _ *wire.PrepareHeader) error {
+func (s *State) apply(op Op, header *wire.PrepareHeader) error {
 	switch {
 	case op.Barrier != nil:
 		return nil
+	case op.EditCatalog != nil:
+		return s.Catalog.Apply(*op.EditCatalog, header.Op)
 	default:
 		return errors.New("the system op has no rule")
 	}

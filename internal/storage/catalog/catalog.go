@@ -51,6 +51,14 @@ type History struct {
 	IsRestored bool `json:"is_restored,omitzero"`
 }
 
+var unstarted = Catalog{UncataloguedOp: MaxOp}
+
+// GetUnstarted returns the immutable catalog of a log whose rules have none yet.
+func GetUnstarted() *Catalog { return &unstarted }
+
+// HasStarted reports whether the log accepts an Edit.
+func (c *Catalog) HasStarted() bool { return c.UncataloguedOp != MaxOp }
+
 // GetFirstOp returns the first op that has not been pruned.
 func (c *Catalog) GetFirstOp() uint64 { return max(c.FirstOp, 1) }
 
