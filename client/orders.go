@@ -27,3 +27,10 @@ func (o Operations) ExtendReservation(
 func (o Operations) RefundReservation(ctx context.Context, reservationID reservation.ID) (reservation.Result, error) {
 	return o.Apply(ctx, reservation.NewRefundReservation(reservationID))
 }
+
+// TransferReservation moves all sold seats of a reservation to another reservation and customer, or none.
+func (o Operations) TransferReservation(
+	ctx context.Context, reservationID, targetReservationID, targetCustomerID reservation.ID,
+) (reservation.Result, error) {
+	return o.Apply(ctx, reservation.NewTransferReservation(reservationID, targetReservationID, targetCustomerID))
+}

@@ -106,6 +106,7 @@ const (
 	OperationReleaseReservation
 	OperationExtendReservation
 	OperationRefundReservation
+	OperationTransferReservation
 )
 
 // Read-only operations.

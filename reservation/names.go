@@ -74,6 +74,7 @@ var operationNames = nameTable{
 	OperationReleaseReservation:    "release_reservation",
 	OperationExtendReservation:     "extend_reservation",
 	OperationRefundReservation:     "refund_reservation",
+	OperationTransferReservation:   "transfer_reservation",
 }
 
 // OperationExpire is the operation of an expiry in the change feed. It is not valid in a request.

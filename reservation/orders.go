@@ -5,7 +5,7 @@ package reservation
 
 // IsWholeReservation reports whether the operation addresses a reservation instead of seats.
 func (operation Operation) IsWholeReservation() bool {
-	return operation >= OperationConfirmReservation && operation <= OperationRefundReservation
+	return operation >= OperationConfirmReservation && operation <= OperationTransferReservation
 }
 
 // GetSeatOperation returns what an operation on a whole reservation does to each seat, and otherwise operation.
@@ -36,6 +36,15 @@ func NewExtendReservation(reservationID ID, timeoutSeconds uint32) Event {
 // NewRefundReservation frees the sold seats of a reservation. A second refund needs an operation ID.
 func NewRefundReservation(reservationID ID) Event {
 	return Event{Operation: OperationRefundReservation, ReservationID: reservationID}
+}
+
+// NewTransferReservation moves the sold seats of a reservation to the reservation targetReservationID of
+// targetCustomerID. A second transfer to the same target needs an operation ID.
+func NewTransferReservation(reservationID, targetReservationID, targetCustomerID ID) Event {
+	return Event{
+		Operation: OperationTransferReservation, ReservationID: reservationID,
+		TargetReservationID: targetReservationID, CustomerID: targetCustomerID,
+	}
 }
 
 // WithShow restricts an operation on a whole reservation to the seats of one show.

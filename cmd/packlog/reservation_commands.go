@@ -105,8 +105,6 @@ the command addresses the whole reservation; --show or the seat flags select a p
 			return errors.New("--expired excludes the show, section and seat flags")
 		case hasLocation:
 			return session.applyEvents(ctx, flags.getEvents()...)
-		case operation == reservation.OperationTransfer:
-			return session.transferReservation(ctx, flags.event)
 		case isExpiredOnly:
 			return session.releaseExpiredHolds(ctx, flags.event)
 		}
@@ -115,10 +113,11 @@ the command addresses the whole reservation; --show or the seat flags select a p
 }
 
 var wholeReservationOperations = map[reservation.Operation]reservation.Operation{
-	reservation.OperationConfirm: reservation.OperationConfirmReservation,
-	reservation.OperationRelease: reservation.OperationReleaseReservation,
-	reservation.OperationExtend:  reservation.OperationExtendReservation,
-	reservation.OperationRefund:  reservation.OperationRefundReservation,
+	reservation.OperationConfirm:  reservation.OperationConfirmReservation,
+	reservation.OperationRelease:  reservation.OperationReleaseReservation,
+	reservation.OperationExtend:   reservation.OperationExtendReservation,
+	reservation.OperationRefund:   reservation.OperationRefundReservation,
+	reservation.OperationTransfer: reservation.OperationTransferReservation,
 }
 
 // releaseExpiredHolds lets the cluster select the expired holds, because a seat may be held again after a lookup.
@@ -166,9 +165,15 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 	if !binaryResults[0].Status.IsSuccess() {
 		applyError = client.NewRejectionError(event.Operation, &binaryResults[0])
 	}
-	if binaryResults[0].Status == reservation.StatusInvalidOperation && !isExpiredOnly { // Rules version 1.
+	if binaryResults[0].Status == reservation.StatusInvalidOperation && !isExpiredOnly {
+		// Until all replicas are upgraded, the cluster lacks the operation, and the events must name the seats.
 		if lookupError != nil {
 			return lookupError
+		}
+		if event.Operation == reservation.OperationTransferReservation && event.OperationID == nil {
+			for index := range ranges {
+				ranges[index].OperationID = new(eventview.DeriveOrderTransferID(&encoded[0]))
+			}
 		}
 		return s.applyEvents(ctx, ranges...)
 	}
@@ -211,30 +216,4 @@ func describeRange(total jsonapi.Result, earlierSeat reservation.ReservedSeat) j
 		total.ExpiresAt = time.Unix(int64(earlierSeat.ExpiresAt), 0).UTC()
 	}
 	return total
-}
-
-// transferReservation transfers the sold seats of a whole reservation. A repeated command could find other seats,
-// so its default operation ID is derived from the target and the show.
-func (s *userSession) transferReservation(ctx context.Context, event jsonapi.Event) error {
-	hasDefaultID := false
-	if event.OperationID == nil {
-		_, err := s.client.ListShows(ctx, 0, 1)
-		hasDefaultID = err == nil // Rules version 1 has neither this list nor operation IDs.
-		if err != nil && client.GetRejectionStatus(err) != reservation.StatusInvalidOperation {
-			return err
-		}
-	}
-	if hasDefaultID {
-		event.OperationID = new(eventview.DeriveTransferID(event.TargetReservationID, event.Show))
-	}
-	events, err := s.service.ExpandReservation(ctx, event)
-	if err != nil {
-		return err
-	}
-	err = s.applyEvents(ctx, events...)
-	status := client.GetRejectionStatus(err)
-	if hasDefaultID && (status == reservation.StatusAlreadyApplied || status == reservation.StatusOperationIDConflict) {
-		return fmt.Errorf("%w; a second transfer of the whole reservation to this target needs --operation-id", err)
-	}
-	return err
 }

@@ -1,12 +1,9 @@
 package main
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func TestRepeatedTransferOfAReservationLeavesLaterSeats(t *testing.T) {
@@ -46,31 +43,21 @@ func TestRedeliveredCommandWithLabelsReportsItsOperationID(t *testing.T) {
 	shell.expect(0, "confirm --operation-id GIFT"+seats)
 	shell.expect(0, "refund --operation-id GIFT"+seats)
 	shell.expect(0, "import --show 2 "+writeManifest(t, "section,row,seat,aisle_before\nS,A,1,\nS,A,3,yes\n"))
-	shell.expect(exitCodeRejected, "confirm --operation-id GIFT"+seats, "already_applied")
+	shell.expect(0, "confirm --operation-id GIFT"+seats, "already_applied")
 	shell.expect(0, "sale close --show 2")
 	shell.expect(0, "inventory delete-show --show 2")
 	shell.expect(exitCodeOutcomeUnknown, "refund --operation-id GIFT"+seats, "this operation ID was applied")
 	shell.expect(exitCodeRejected, "release --operation-id GIFT"+seats, "show")
 }
 
-// The command selects its seats from the current state, so the repetition has other events than the first request.
-func TestKnownBugRepeatedTransferOfAReservationConflicts(t *testing.T) {
+func TestRepeatedTransferOfAReservationIsAlreadyApplied(t *testing.T) {
 	s := newUserShell(t, fakecluster.GatewayOptions{})
-	id := strings.Repeat("7", 32)
-	transfer := fmt.Sprintf("transfer %s --to-reservation %[2]s --to-customer %[2]s --operation-id %[2]s",
-		exampleReservationFlag, id)
+	const transfer = "transfer ORDER --to-reservation GIFT --to-customer GIFT --operation-id GIFT"
 	s.expect(0, "hold ORDER --show 1 --section Stalls --row A --seat 1,6")
 	s.expect(0, "confirm ORDER --show 1 --section Stalls --row A --seat 1")
 	s.expect(0, transfer, "A-1 sold")
-	s.expect(exitCodeRejected, transfer)
-	var output strings.Builder
-	root := newRootCommand()
-	root.SetOut(&output)
-	root.SetErr(&output)
-	root.SetArgs(append(strings.Fields(transfer), "--addresses", s.address))
-	var violation error
-	if err := root.ExecuteContext(t.Context()); !strings.Contains(output.String(), "already_applied") {
-		violation = fmt.Errorf("the output is %q, expected already_applied: %w", &output, err)
-	}
-	knownbug.ExpectFailure(t, violation)
+	s.expect(0, transfer, "already_applied")
+	s.expect(0, "release ORDER")
+	s.expect(0, transfer, "already_applied")
+	s.expect(exitCodeRejected, transfer+" --user-data 01", "operation_id_conflict")
 }

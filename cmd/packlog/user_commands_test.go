@@ -73,7 +73,7 @@ func TestUserCommandsRunASale(t *testing.T) {
 	giveBack := "transfer --reservation " + strings.Repeat("8", 32) + " --to-reservation GIFT --to-customer GIFT" +
 		" --operation-id GIFT"
 	s.expect(0, giveBack)
-	s.expect(exitCodeRejected, giveBack+" --show 1 --section Stalls --row B --seat 3 --quantity 2", "already_applied")
+	s.expect(0, giveBack, "already_applied")
 	s.expect(0, "refund --reservation GIFT", "B-3 to B-4 free")
 }
 

@@ -168,8 +168,11 @@ func (s *userSession) submitChain(ctx context.Context, events []jsonapi.Event) (
 func (s *userSession) printResults(ctx context.Context, results []jsonapi.Result, applyError error) error {
 	s.service.AddLabels(ctx, results)
 	printError := s.printValue(map[string]any{"results": results}, func(table *userTable) { table.addResults(results) })
-	if applyError == nil {
+	switch status := client.GetRejectionStatus(applyError); {
+	case applyError == nil, status == reservation.StatusAlreadyApplied:
 		return convertOutputError(printError)
+	case status == reservation.StatusOperationIDRequired:
+		applyError = fmt.Errorf("%w with --operation-id", applyError)
 	}
 	return errors.Join(applyError, printError)
 }

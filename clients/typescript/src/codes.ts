@@ -11,6 +11,7 @@ export const OPERATION_CODES = {
   release_reservation: 9,
   extend_reservation: 10,
   refund_reservation: 11,
+  transfer_reservation: 12,
   lookup: 32,
   lookup_reservation: 33,
   lookup_availability: 34,

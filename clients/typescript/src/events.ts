@@ -26,6 +26,7 @@ const WHOLE_RESERVATION_OPERATIONS = new Set([
   'release_reservation',
   'extend_reservation',
   'refund_reservation',
+  'transfer_reservation',
 ]);
 const MAX_U32 = 0xffff_ffff;
 const ZERO_PAYLOAD = '0'.repeat(32);

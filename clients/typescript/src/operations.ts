@@ -418,6 +418,15 @@ export abstract class Operations {
     return this.#changeReservation('refund_reservation', order, options);
   }
 
+  /** Moves all sold seats of a reservation, or none. A second transfer to the same target needs operationId. */
+  async transferReservation(
+    transfer: ReservationArguments & Pick<TransferArguments, 'targetReservationId' | 'customerId' | 'userData'>,
+    options?: RequestOptions,
+  ): Promise<ReservationResult> {
+    checkTypes('string', { targetReservationId: transfer.targetReservationId, customerId: transfer.customerId });
+    return this.#changeReservation('transfer_reservation', transfer, options);
+  }
+
   /** Opens, pauses, closes or cancels a sale. It needs the admin role. */
   async setSaleState(show: number, state: SaleState, options?: RequestOptions): Promise<void> {
     checkTypes('number', { show });

@@ -75,6 +75,7 @@ describe('the arguments of a call', () => {
     'releaseReservation',
     'extendReservation',
     'refundReservation',
+    'transferReservation',
     'applyAll',
   ] as const) {
     const call = (operations: Operations, values: typeof fields) =>

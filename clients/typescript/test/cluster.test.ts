@@ -273,6 +273,11 @@ for (const usesTls of [false, true]) {
         (await client.getReservation(order.reservationId)).map(({ show }) => show),
         [41, 41],
       );
+      const { reservationId: targetReservationId, customerId } = createOrder();
+      const transfer = { reservationId: order.reservationId, targetReservationId, customerId };
+      assert.equal((await client.transferReservation(transfer)).quantity, 2);
+      await assert.rejects(client.transferReservation(transfer), { status: 'operation_id_required' });
+      assert.equal((await client.getReservation(targetReservationId)).length, 2);
     });
 
     it('restricts an event on a whole reservation to the show that it names', async (context) => {

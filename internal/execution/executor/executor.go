@@ -189,6 +189,9 @@ func (e *Executor) applyKeyedBatch(batch *decodedBatch, commands, results []byte
 	if status != multibatch.StatusApplied {
 		return status
 	}
+	if e.machine.keyObserver != nil {
+		e.machine.keyObserver.ObserveKeyedBatch(batch.describe(commands), e.keys.GetNewKeyExpiry())
+	}
 	e.executeCommands(batch, commands, results)
 	return e.keys.Record(&batch.Request, results, class, e.machine.classifier.HasSuccess(results))
 }

@@ -22,6 +22,12 @@ type machine struct {
 	tableReporter    packlog.TableReporter
 	hinter           packlog.WeightHinter
 	checksumReceiver checksumReceiver
+	keyObserver      keyObserver
+}
+
+// keyObserver is a state machine that keeps what a node needs to rebuild the events of a keyed retry.
+type keyObserver interface {
+	ObserveKeyedBatch(batch packlog.Batch, expirySeconds uint32)
 }
 
 // checksumReceiver is a state machine that derives a secret from the log. The interface is not public, because no
@@ -40,6 +46,7 @@ func newMachine(stateMachine packlog.StateMachine) machine {
 	m.tableReporter, _ = stateMachine.(packlog.TableReporter)
 	m.hinter, _ = stateMachine.(packlog.WeightHinter)
 	m.checksumReceiver, _ = stateMachine.(checksumReceiver)
+	m.keyObserver, _ = stateMachine.(keyObserver)
 	if classifier, exists := stateMachine.(packlog.KeyClassifier); exists {
 		m.classifier = classifier
 	}

@@ -149,8 +149,13 @@ func (t *KeyTable) Record(request *Request, results []byte, class packlog.KeyCla
 		t.recordRefusal()
 		return multibatch.StatusUnrecorded
 	}
-	ring.appendEntry(request, results, computeExpirySeconds(t.now+t.window+int64(KeyRetentionMargin)))
+	ring.appendEntry(request, results, t.GetNewKeyExpiry())
 	return multibatch.StatusApplied
+}
+
+// GetNewKeyExpiry returns the Unix second at which a key of the current prepare is forgotten.
+func (t *KeyTable) GetNewKeyExpiry() uint32 {
+	return computeExpirySeconds(t.now + t.window + int64(KeyRetentionMargin))
 }
 
 func computeExpirySeconds(lastTime int64) uint32 { return uint32(lastTime/int64(time.Second) + 1) }

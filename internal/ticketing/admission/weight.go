@@ -49,11 +49,11 @@ func computeWeight(eventBytes []byte) (weight int32) {
 
 // computeSeatWeight doubles the seats of a linked event, because each write is saved and may be undone.
 func computeSeatWeight(event *reservation.Event) int32 {
-	if event.Operation.IsWholeReservation() {
-		return reservation.MaxQuantity // The state machine meters a larger reservation.
-	}
 	weight := int32(min(event.Quantity, reservation.MaxQuantity)) << (event.Flags & reservation.FlagLinked)
-	if event.Operation == reservation.OperationTransfer {
+	if event.Operation.IsWholeReservation() {
+		weight = reservation.MaxQuantity // The state machine meters a larger reservation.
+	}
+	if event.Operation.GetSeatOperation() == reservation.OperationTransfer {
 		return weight * transferWeightFactor
 	}
 	return weight

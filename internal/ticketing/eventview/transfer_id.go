@@ -21,6 +21,14 @@ func DeriveTransferID(targetID *reservation.ID, show *uint32) reservation.ID {
 	return reservation.ID(digest[:])
 }
 
+// DeriveOrderTransferID is DeriveTransferID for a reservation.OperationTransferReservation.
+func DeriveOrderTransferID(event *reservation.Event) reservation.ID {
+	if event.Flags&reservation.FlagOneShow == 0 {
+		return DeriveTransferID(&event.TargetReservationID, nil)
+	}
+	return DeriveTransferID(&event.TargetReservationID, &event.Show)
+}
+
 // HasDerivedTransferID reports whether the operation ID of a transfer comes from DeriveTransferID.
 func HasDerivedTransferID(event *reservation.Event) bool {
 	return event.OperationID == DeriveTransferID(&event.TargetReservationID, nil) ||

@@ -111,7 +111,7 @@ func TestOperationIDAppliesOnce(t *testing.T) {
 	c.expect(200, holdPath, "1", seatsBody)
 	c.expect(200, "POST /v1/operations/confirm", "2", body)
 	c.expect(200, "POST /v1/operations/refund", "3", body)
-	c.expect(409, "POST /v1/operations/refund", "4", body, "already_applied")
+	c.expect(200, "POST /v1/operations/refund", "4", body, "already_applied")
 	c.expect(400, holdPath, "5", body, "hold does not take operation_id")
 }
 

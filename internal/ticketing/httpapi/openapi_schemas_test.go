@@ -20,7 +20,7 @@ type object = map[string]any
 var annotations = map[string]object{
 	"ID":                 {"description": "32 hexadecimal digits. Input may contain hyphens, as a UUID does."},
 	"UserData":           {"description": "Up to 32 bytes, padded with zeros.", "pattern": "^([0-9a-fA-F]{2}){0,32}$"},
-	"Status":             {"description": "ok and repeated are successes."},
+	"Status":             {"description": "ok, repeated and already_applied are successes."},
 	"ClassName":          {"description": "An allocation or a price level: 1 to 16 bytes of UTF-8."},
 	"price_levels":       {"description": "In the order of preference, within each section."},
 	"linked":             {"description": "Joins this event and the next into an all-or-nothing chain."},

@@ -56,9 +56,9 @@ func TestRedeliveryByLabelIsRecognizedAfterItsSeatsHaveChanged(t *testing.T) {
 			applyAsAdmin(t, cluster, changes...)
 
 			for _, node := range []caller{c, newNodeCaller(t, cluster, cluster)} {
-				node.expect(409, operationsPath+"confirm", "", addOperationID(rowZBody, 1), "already_applied")
+				node.expect(200, operationsPath+"confirm", "", addOperationID(rowZBody, 1), "already_applied")
 				node.expect(200, "POST /v1/requests", "", exchange, "already_applied")
-				node.expect(409, operationsPath+"refund", "new key", addOperationID(rowZBody, 3), "already_applied")
+				node.expect(200, operationsPath+"refund", "new key", addOperationID(rowZBody, 3), "already_applied")
 				node.expect(404, operationsPath+"refund", "", addOperationID(rowZBody, 4), "not_applied")
 				node.expect(404, "POST /v1/requests", "", strings.Replace(exchange, `02","linked`, `04","linked`, 1))
 				node.expect(404, "POST /v1/requests", "", fmt.Sprintf(`{"events":[%s,%s]}`,

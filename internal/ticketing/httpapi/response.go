@@ -11,7 +11,7 @@ import (
 // getStatusCode maps the status of an event to an HTTP status code.
 func getStatusCode(status reservation.Status) int {
 	switch {
-	case status.IsSuccess():
+	case status.IsSuccess(), status == reservation.StatusAlreadyApplied:
 		return http.StatusOK
 	case status == reservation.StatusShowNotFound, status == reservation.StatusSectionNotFound,
 		status == reservation.StatusSeatNotFound, status == reservation.StatusLabelNotFound,

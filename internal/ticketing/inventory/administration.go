@@ -194,7 +194,7 @@ func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
 	case capacity == s.Capacity:
 		return reservation.StatusRepeated
 	}
-	isReserved := m.reserveAdministrationWork(m.estimateRefreshWork(s) + estimateResizeWork(s, capacity))
+	isReserved := m.reserveAdministrationWork(m.estimateRefreshWork(s) + m.estimateResizeWork(s, capacity))
 	if !isReserved {
 		return reservation.StatusWorkLimitExceeded
 	}
@@ -219,14 +219,18 @@ func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
 }
 
 // shrinkSection removes the seats from capacity onwards from the mutable seated section s. Expired holds
-// of those seats stay in their slots until the sweep visits them, and their labels stay too.
+// of those seats stay in their slots until the sweep visits them, and their labels and blocks stay too.
 func (m *Machine) shrinkSection(s *section, capacity uint32) reservation.Status {
 	for _, seatSlot := range m.slots.getRange(s.FirstSlot+capacity, s.Capacity-capacity) {
 		if seatSlot.Ticket != 0 && seatSlot.Expiry > m.now {
 			return reservation.StatusCapacityInUse
 		}
 	}
-	m.unblockRange(s, capacity, s.Capacity-capacity)
+	if m.hasRule(ruleRemovedBlocks) {
+		s.BlockedCount -= m.countBlockedSlots(s, capacity, s.Capacity)
+	} else {
+		m.unblockRange(s, capacity, s.Capacity-capacity)
+	}
 	if m.hasRule(ruleTableLimits) {
 		m.changeSeatCount(s.Show, s.Capacity, capacity)
 	}

@@ -15,6 +15,7 @@ const ruleDeletedLabels = rule(wire.RulesVersion3)
 const (
 	firstDeletedLabelArrayID = 250
 	maxDeletedLabelCount     = 1 << 18
+	entriesPerDeletedLabel   = 2
 )
 
 // labelBinding is a label with the IDs of what it names. It is part of the checkpoint format.
@@ -47,7 +48,9 @@ type deletedLabelState struct {
 func newDeletedLabelState(store *statestore.Store, undo *undoLog, ceilings *tableLimits) deletedLabelState {
 	factory := &tableFactory{store: store, undo: undo, lastID: firstDeletedLabelArrayID - 1}
 	labelCount := int(min(ceilings[reservation.TableLabels], maxDeletedLabelCount))
-	return deletedLabelState{newHashTable[labelBinding](factory, 2*labelCount), newTable[uint32](factory, 1)}
+	return deletedLabelState{
+		newHashTable[labelBinding](factory, entriesPerDeletedLabel*labelCount), newTable[uint32](factory, 1),
+	}
 }
 
 func (m *Machine) hashBindingKey(key *labelBinding) uint32 {
@@ -63,7 +66,8 @@ func (m *Machine) reclaimLabel(s *section, labelIndex uint32) {
 		binding.Seat, binding.IsSeat = entry.Target, 1
 	}
 	m.labels.remove(labelIndex)
-	if m.hasRule(ruleDeletedLabels) && m.containsID(deletedShowIDs, binding.Show) {
+	if m.hasRule(ruleDeletedLabels) && m.containsID(deletedShowIDs, binding.Show) && m.hasDeletedLabelRoom(1) {
+		m.updateLabelPins(s.Show)
 		m.addDeletedLabel(binding.selectKey(true), &binding)
 		m.addDeletedLabel(binding.selectKey(false), &binding)
 	}

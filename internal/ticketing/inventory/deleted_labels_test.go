@@ -3,8 +3,9 @@ package inventory
 import (
 	"fmt"
 	"testing"
+	"time"
 
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
@@ -17,17 +18,16 @@ func makeNumberedLabel(show, number uint32) (label reservation.Label) {
 	return label
 }
 
-func (h *harness) createAndDeleteLabeledShow(show uint32) {
+func (h *harness) createLabeledShow(show uint32) {
 	h.expectOK(reservation.NewCreateShow(show, 0),
 		reservation.NewCreateSection(show, labeledSectionID, labeledSeatCount),
 		reservation.NewSetSectionLabel(show, labeledSectionID, makeNumberedLabel(show, labeledSectionID)))
 	for seat := range uint32(labeledSeatCount) {
 		h.expectOK(reservation.NewSetSeatLabel(show, labeledSectionID, seat, makeNumberedLabel(show, seat), false))
 	}
-	h.closeAndDeleteShow(show)
 }
 
-// checkLabelReads reads every label of createAndDeleteLabeledShow in both directions.
+// checkLabelReads reads every label of createLabeledShow in both directions.
 func (h *harness) checkLabelReads(show uint32) error {
 	type labelLookups = [reservation.LabelPartCount]reservation.Event
 	checkLabel := func(target uint32, resolution reservation.Event, parts labelLookups) error {
@@ -56,7 +56,8 @@ func (h *harness) checkLabelReads(show uint32) error {
 func TestLabelsOfADeletedShowAreReadDuringAndAfterItsReclamation(t *testing.T) {
 	h := newHarness(t, Limits{MaxSeatCount: 512, SweepBudget: 1})
 	for show := range uint32(10) {
-		h.createAndDeleteLabeledShow(show)
+		h.createLabeledShow(show)
+		h.closeAndDeleteShow(show)
 		for h.machine.isReclamationDue() {
 			require.NoError(t, h.checkLabelReads(show))
 			h.advanceTime(0)
@@ -67,12 +68,32 @@ func TestLabelsOfADeletedShowAreReadDuringAndAfterItsReclamation(t *testing.T) {
 	}
 }
 
-// A keyed retry that names such a label cannot be compared with its first attempt.
-func TestKnownBugLaterDeletionsEvictTheLabelsOfAKeyedRetry(t *testing.T) {
-	h := newHarness(t, Limits{MaxSeatCount: 512})
-	for show := range uint32(3) {
-		h.createAndDeleteLabeledShow(show)
+// The table of deleted labels has space for those of five shows. Every second show has a keyed request.
+func TestLaterDeletionsKeepTheLabelsOfAKeyedRetry(t *testing.T) {
+	const showCount, keyLifetime = 8, 11 * time.Minute
+	h := newHarness(t, Limits{MaxSeatCount: 512, MaxSectionCount: 500})
+	for show := range uint32(showCount) {
+		h.createLabeledShow(show)
+		if show%2 == 0 {
+			hold := newHold(reservation.Seats{Show: show, Section: labeledSectionID, Quantity: uint16(1 + show%4)}, alice)
+			commands := h.machine.CompileBatch(nil, eventview.ViewEventBytes([]reservation.Event{hold}))
+			h.machine.ObserveKeyedBatch(packlog.Batch{Events: commands}, uint32((h.now+keyLifetime)/time.Second))
+		}
+		h.closeAndDeleteShow(show)
 		h.finishReclamation()
+		h.advanceTime(time.Minute)
 	}
-	knownbug.ExpectFailure(t, h.checkLabelReads(0))
+	h.restartMachine()
+	if h.getUsage(reservation.TableLabels).Used == 0 || h.machine.getNextSweepTime() == 0 {
+		t.Fatal("no reclamation is deferred until a deadline")
+	}
+	h.advanceTime(keyLifetime - showCount*time.Minute - time.Second)
+	for firstShow := uint32(0); firstShow < showCount; firstShow += 2 {
+		h.finishReclamation()
+		for show := firstShow; show < showCount; show += 2 {
+			require.NoError(t, h.checkLabelReads(show))
+		}
+		h.advanceTime(2 * time.Minute)
+	}
+	h.verifyDeletionFreesEverything()
 }

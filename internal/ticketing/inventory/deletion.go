@@ -65,14 +65,14 @@ func (m *Machine) isShowDeleted(showIndex uint32) bool {
 	return m.shows.entries.get(showIndex).SaleState == 0
 }
 
-// hasDeletedShows reports whether a record of a deleted show may exist.
+// hasDeletedShows reports whether a ticket or a tombstone of a deleted show may exist.
 func (m *Machine) hasDeletedShows() bool {
 	pass := &m.capacity.get(0).Reclamation
 	return pass.WaitingShow|pass.CurrentShow != 0
 }
 
 func (m *Machine) isReclamationDue() bool {
-	return m.hasDeletedShows() || m.capacity.get(0).RetiredRangeCount != 0
+	return m.hasDeletedShows() || m.capacity.get(0).RetiredRangeCount != 0 || m.isDeferredShowDue()
 }
 
 // isTicketDeleted reports whether the ticket belongs to a deleted show and is neither free nor detached.
@@ -131,6 +131,9 @@ func (m *Machine) advanceReclamation(capacity *capacityHeader) (stepCount int) {
 	switch pass := &capacity.Reclamation; {
 	case capacity.RetiredRangeCount != 0:
 		return m.reclaimRetiredGroup(capacity)
+	case pass.CurrentShow == 0 && m.isDeferredShowDue():
+		m.resumeDeferredShows(pass)
+		return 1
 	case pass.CurrentShow == 0:
 		*pass = reclamation{
 			CurrentShow:   pass.WaitingShow,
@@ -142,6 +145,9 @@ func (m *Machine) advanceReclamation(capacity *capacityHeader) (stepCount int) {
 		return m.reclaimLastTickets(pass)
 	case pass.LastTombstone != 0:
 		return m.reclaimLastTombstone(pass)
+	case m.hasPinnedLabels(pass.CurrentShow) && !m.hasDeletedLabelRoom(groupSize):
+		m.deferCurrentShow(pass)
+		return stepsPerRemoval
 	default:
 		return m.reclaimFromShow(pass)
 	}
@@ -205,6 +211,7 @@ func (m *Machine) reclaimFromShow(pass *reclamation) (stepCount int) {
 	default:
 		pass.CurrentShow = extension.NextDeleted
 		*extension = showExtension{}
+		clearElement(&m.keyExpiries, showIndex)
 		m.releaseSectionIndexes(deleted)
 		m.shows.remove(showIndex)
 		return stepsPerRemoval + m.reclaimSaleSettings(showIndex)

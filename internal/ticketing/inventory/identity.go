@@ -68,7 +68,7 @@ func hashArguments(event *reservation.Event) uint64 {
 	data := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), makeKey(event.Show, event.Section))
 	data = binary.LittleEndian.AppendUint64(data, makeKey(event.Seat, uint32(event.Quantity)))
 	switch event.Operation {
-	case reservation.OperationTransfer:
+	case reservation.OperationTransfer, reservation.OperationTransferReservation:
 		data = append(data, event.TargetReservationID[:]...)
 	case reservation.OperationConfirm, reservation.OperationConfirmReservation:
 		data = append(data, event.UserData[:]...)
@@ -82,8 +82,7 @@ func hashArguments(event *reservation.Event) uint64 {
 // and the same one on a whole reservation share their operation IDs.
 func (m *Machine) checkOperationUnused(event *reservation.Event) reservation.Status {
 	status := m.compareWithTombstones(event)
-	if status != reservation.StatusOK || !m.hasRule(ruleChainIdentities) || event.OperationID.IsZero() ||
-		event.Operation == reservation.OperationTransfer {
+	if status != reservation.StatusOK || !m.hasRule(ruleChainIdentities) || event.OperationID.IsZero() {
 		return status
 	}
 	sibling := *event

@@ -33,6 +33,7 @@ func listEveryWrite() []reservation.Event {
 		reservation.NewRefund(sold, alice), reservation.NewTransfer(sold, alice, makeID(70), makeID(70)),
 		reservation.NewConfirmReservation(alice), reservation.NewReleaseReservation(alice),
 		reservation.NewExtendReservation(alice, 120), reservation.NewRefundReservation(alice).WithShow(0),
+		reservation.NewTransferReservation(alice, makeID(70), makeID(70)),
 		reservation.NewCreateShow(8, 0), reservation.NewCreateSection(0, 8, 10), reservation.NewCreatePool(0, 8, 10),
 		reservation.NewSetCapacity(0, poolSection, 30), reservation.NewSetSaleState(0, reservation.SalePaused),
 		reservation.NewSetCustomerLimit(2, 4), reservation.NewSetHoldLimit(0, 600), reservation.NewBlock(free),

@@ -82,7 +82,7 @@ func (m *Machine) findUnreclaimedShow(id uint32) uint32 {
 		return m.findShow(id)
 	}
 	pass := &m.capacity.get(0).Reclamation
-	for _, index := range [...]uint32{pass.CurrentShow, pass.WaitingShow} {
+	for _, index := range [...]uint32{pass.CurrentShow, pass.WaitingShow, m.labelPins.get(0).DeferredShow} {
 		for ; index != 0; index = m.showExtensions.get(index).NextDeleted {
 			if m.shows.entries.get(index).ID == id {
 				return index

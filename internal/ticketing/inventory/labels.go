@@ -74,6 +74,9 @@ func (m *Machine) setSeatLabel(event *reservation.Event) reservation.Status {
 		return status
 	}
 	slotIndex := s.FirstSlot + event.Seat
+	if m.wouldRemoveOperatorBlock(event, slotIndex) {
+		return reservation.StatusSeatBlocked
+	}
 	index, status := m.bindLabel(event, m.lastSection, event.Seat, m.getSlotLabel(slotIndex))
 	if !status.IsSuccess() {
 		return status

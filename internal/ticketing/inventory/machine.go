@@ -29,6 +29,7 @@ type Machine struct {
 	classState
 	idSetState
 	deletedLabelState
+	pinnedLabelState
 	timeGaps              table[timeGapList]
 	tombstoneSweep        table[tombstoneSweep]
 	importFences          table[importFence]
@@ -116,6 +117,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.idSetState = newIDSetState(&tableFactory{store: store, undo: &m.undo, lastID: firstIDSetArrayID - 1},
 		int(m.ceilings[reservation.TableShows]), int(m.ceilings[reservation.TableSections]))
 	m.deletedLabelState = newDeletedLabelState(store, &m.undo, &m.ceilings)
+	m.pinnedLabelState = newPinnedLabelState(store, &m.undo, &m.ceilings)
 	m.timeGaps = newTimeGapTable(store, &m.undo)
 	m.tombstoneSweep = newTombstoneSweepTable(store, &m.undo)
 	m.importFences = newImportFenceTable(store, &m.undo, &m.ceilings)
@@ -191,11 +193,17 @@ func (m *Machine) getNextSweepTime() int64 {
 	if m.isReclamationDue() || m.timeGaps.get(0).NextTicket != 0 {
 		return 1
 	}
-	expiryTime, sweepTime := int64(m.deadlines.getEarliest())*int64(time.Second), m.getTombstoneSweepTime()
-	if expiryTime == 0 || sweepTime == 0 {
-		return max(expiryTime, sweepTime)
+	var earliest int64
+	for _, deadline := range [...]int64{
+		int64(m.deadlines.getEarliest()) * int64(time.Second),
+		int64(m.labelPins.get(0).ResumeTime) * int64(time.Second),
+		m.getTombstoneSweepTime(),
+	} {
+		if deadline != 0 && (earliest == 0 || deadline < earliest) {
+			earliest = deadline
+		}
 	}
-	return min(expiryTime, sweepTime)
+	return earliest
 }
 
 // ApplyBatch implements packlog.StateMachine. It is Execute in the sender's channel, with results in calendar time.
@@ -252,6 +260,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 		}
 		length++
 	}
+	events = m.maskOrderTransfers(events[:length])
 	switch index, status := m.checkChainIdentities(events[:length]); {
 	case status != reservation.StatusOK:
 		m.rejectChain(results[:length], index, status)

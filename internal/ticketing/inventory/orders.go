@@ -34,6 +34,9 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 			return status
 		}
 	}
+	if event.Operation == reservation.OperationTransferReservation {
+		return m.transferOrder(event, result)
+	}
 	tickets, status := m.selectOrderTickets(&event)
 	if status == reservation.StatusReservationNotFound && m.hasRule(ruleRetriesBeforeState) &&
 		m.mayRepeatConfirmation(&event) {
@@ -66,7 +69,8 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 // selectOrderTickets returns the tickets that the event addresses, oldest first.
 func (m *Machine) selectOrderTickets(event *reservation.Event) ([]uint32, reservation.Status) {
 	reservationIndex := m.findRefreshedReservation(&event.ReservationID)
-	isRefund := event.Operation == reservation.OperationRefundReservation
+	needsSale := event.Operation == reservation.OperationRefundReservation ||
+		event.Operation == reservation.OperationTransferReservation
 	tickets, hasTicket := m.orderTickets[:0], false
 	for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
 		t := m.tickets.get(index)
@@ -75,7 +79,7 @@ func (m *Machine) selectOrderTickets(event *reservation.Event) ([]uint32, reserv
 			continue
 		}
 		hasTicket = true
-		if event.Operation == reservation.OperationConfirmReservation || (t.State == reservation.SeatSold) == isRefund {
+		if event.Operation == reservation.OperationConfirmReservation || (t.State == reservation.SeatSold) == needsSale {
 			tickets = append(tickets, index)
 		}
 	}
@@ -84,7 +88,7 @@ func (m *Machine) selectOrderTickets(event *reservation.Event) ([]uint32, reserv
 		return nil, reservation.StatusReservationNotFound
 	case m.namesOtherCustomer(event, reservationIndex):
 		return nil, reservation.StatusCustomerMismatch
-	case len(tickets) == 0 && isRefund:
+	case len(tickets) == 0 && needsSale:
 		return nil, reservation.StatusNotConfirmed
 	case len(tickets) == 0:
 		return nil, reservation.StatusAlreadyConfirmed

@@ -66,7 +66,7 @@ func getFirstRulesVersion(operation reservation.Operation) wire.RulesVersion {
 		operation.IsPrivileged() && operation <= reservation.OperationSetLimitScope:
 		return wire.RulesVersion2
 	default:
-		return wire.RulesVersion3
+		return wire.RulesVersion4
 	}
 }
 

@@ -163,6 +163,7 @@ func (m *Machine) growSection(s *section, capacity uint32) reservation.Status {
 	if !m.hasRoom(reservation.TableSeats, capacity-s.Capacity) {
 		return m.rejectAsFull(reservation.TableSeats)
 	}
+	restoredBlockCount := m.countBlockedSlots(s, s.Capacity, min(capacity, s.SlotCount))
 	if capacity > s.SlotCount {
 		isMoved := m.moveSlots(s, computeSlotCount(s, capacity))
 		if !isMoved {
@@ -171,6 +172,7 @@ func (m *Machine) growSection(s *section, capacity uint32) reservation.Status {
 	}
 	m.changeSeatCount(s.Show, s.Capacity, capacity)
 	s.Capacity = capacity
+	s.BlockedCount += restoredBlockCount
 	return reservation.StatusOK
 }
 

@@ -2,7 +2,9 @@ package inventory
 
 import (
 	"math"
+	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -32,4 +34,18 @@ func (m *Machine) recordBlockOrigin(event *reservation.Event, slotIndex uint32) 
 	case !isImport && index == stagedLabelIndex:
 		*m.slotLabels.mutate(slotIndex) = 0
 	}
+}
+
+// ruleStagingPrecondition rejects an import's chain that labels and unblocks a seat which is no longer staged.
+const ruleStagingPrecondition = rule(wire.RulesVersion4)
+
+// wouldRemoveOperatorBlock reports whether ruleStagingPrecondition rejects event, which labels the slot.
+func (m *Machine) wouldRemoveOperatorBlock(event *reservation.Event, slotIndex uint32) bool {
+	if !m.hasRule(ruleStagingPrecondition) || !m.hasOperatorBlockWithoutLabel(slotIndex) || !m.isImportEvent(event) {
+		return false
+	}
+	return slices.ContainsFunc(m.chain, func(other reservation.Event) bool {
+		return other.Operation == reservation.OperationUnblock && other.Show == event.Show &&
+			other.Section == event.Section && event.Seat-other.Seat < uint32(other.Quantity)
+	})
 }

@@ -122,6 +122,7 @@ func (m *Machine) fitsScanAllowance(event *reservation.Event) bool {
 
 // estimateScanWork returns the scan work that a sales event or a lookup may cause.
 func (m *Machine) estimateScanWork(event *reservation.Event) (work int64) {
+	work = m.estimateOrderTransferWork(event)
 	for _, id := range listReservationIDs(event) {
 		if id != nil {
 			work += m.estimateWalkWork(m.findReservation(id))
@@ -181,7 +182,7 @@ func (m *Machine) estimateRefreshWork(s *section) int64 {
 }
 
 // estimateResizeWork returns the work of changing the capacity of section s.
-func estimateResizeWork(s *section, capacity uint32) int64 {
+func (m *Machine) estimateResizeWork(s *section, capacity uint32) int64 {
 	switch {
 	case s.IsPool:
 		return 0
@@ -189,6 +190,8 @@ func estimateResizeWork(s *section, capacity uint32) int64 {
 		return int64(s.Capacity-capacity) * workPerResizedSeat
 	case capacity > s.SlotCount:
 		return int64(s.SlotCount+computeSlotCount(s, capacity)/groupSize) * workPerResizedSeat
+	case m.hasRule(ruleRemovedBlocks):
+		return int64(capacity-s.Capacity) * workPerScannedSeat
 	default:
 		return 0
 	}
@@ -242,7 +245,7 @@ func listReservationIDs(event *reservation.Event) (ids [2]*reservation.ID) {
 	if readsReservation && !event.ReservationID.IsZero() {
 		ids[0] = &event.ReservationID
 	}
-	if event.Operation == reservation.OperationTransfer && !event.TargetReservationID.IsZero() {
+	if event.Operation.GetSeatOperation() == reservation.OperationTransfer && !event.TargetReservationID.IsZero() {
 		ids[1] = &event.TargetReservationID
 	}
 	return ids

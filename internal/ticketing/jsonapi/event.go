@@ -167,6 +167,8 @@ var operationFields = [256]struct{ required, optional fieldSet }{
 	reservation.OperationReleaseReservation: {fieldReservationID, fieldsOfOrder},
 	reservation.OperationExtendReservation:  {fieldReservationID | fieldTimeout, fieldsOfOrder},
 	reservation.OperationRefundReservation:  {fieldReservationID, fieldsOfOrder},
+	reservation.OperationTransferReservation: {fieldReservationID | fieldTargetReservationID | fieldCustomerID,
+		fieldsOfOrder | fieldUserData},
 }
 
 // IsSupported reports whether an operation has a JSON form.

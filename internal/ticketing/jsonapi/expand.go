@@ -19,15 +19,6 @@ var addressedStates = map[reservation.Operation][]reservation.SeatState{
 	reservation.OperationTransfer: {reservation.SeatSold},
 }
 
-// ExpandReservation returns template once per range of the seats of SelectAddressedSeats.
-func (s *Service) ExpandReservation(ctx context.Context, template Event) ([]Event, error) {
-	seats, err := s.ReadReservedSeats(ctx, *template.ReservationID)
-	if err == nil {
-		seats, err = SelectAddressedSeats(template, seats)
-	}
-	return BuildRangeEvents(template, seats), err
-}
-
 // ReadReservedSeats returns no seats and no error for a reservation that does not exist.
 func (s *Service) ReadReservedSeats(ctx context.Context, id reservation.ID) ([]reservation.ReservedSeat, error) {
 	seats, err := s.reads.GetReservation(ctx, id)

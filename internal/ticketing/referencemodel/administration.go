@@ -223,7 +223,7 @@ func (m *Model) setCapacity(event reservation.Event) reservation.Status {
 	}
 	m.sections[key] = s
 	maps.DeleteFunc(m.isBlocked, func(seat seatKey, _ bool) bool {
-		return seat.sectionKey == key && seat.seat >= s.capacity
+		return seat.sectionKey == key && seat.seat >= s.capacity && m.rulesVersion < wire.RulesVersion4
 	})
 	return getChangeStatus(s != before)
 }

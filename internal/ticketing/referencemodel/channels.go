@@ -16,7 +16,7 @@ func (m *Model) namesOtherChannel(event reservation.Event) bool {
 		return t != nil && m.isOtherChannel(t)
 	}
 	return isOther(event.ReservationID) ||
-		event.Operation == reservation.OperationTransfer && isOther(event.TargetReservationID)
+		event.Operation.GetSeatOperation() == reservation.OperationTransfer && isOther(event.TargetReservationID)
 }
 
 // findChannel returns the channel of reservation id, or defaultChannel if it is new.

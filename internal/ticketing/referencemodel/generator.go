@@ -22,6 +22,8 @@ type GeneratorOptions struct {
 	MaxEventCount     int // Per request.
 	// HasClasses makes operations on classes frequent. Without it only their lookups occur.
 	HasClasses bool
+	// HasOrderTransfers makes a part of the transfers address whole reservations.
+	HasOrderTransfers bool
 }
 
 // NewRandomGeneratorOptions draws the options of a tiny inventory. It has at most 2 shows of
@@ -244,7 +246,8 @@ var operationPool = func() (pool []reservation.Operation) {
 	}
 	for value, weight := range weights {
 		for range max(weight, 1) {
-			if operation := reservation.Operation(value); operation.IsValid() {
+			if operation := reservation.Operation(value); operation.IsValid() &&
+				operation != reservation.OperationTransferReservation {
 				pool = append(pool, operation)
 			}
 		}
@@ -256,6 +259,9 @@ func (g *Generator) generateEvent() reservation.Event {
 	operation := operationPool[g.drawBelow(len(operationPool))]
 	if g.options.HasClasses && g.drawChance(10) {
 		operation = classOperations[g.drawBelow(len(classOperations))]
+	}
+	if operation == reservation.OperationTransfer && g.options.HasOrderTransfers && g.drawChance(50) {
+		operation = reservation.OperationTransferReservation
 	}
 	event := g.drawAddress()
 	if len(g.holds) > 0 && (g.drawChance(10) || !operation.IsHold() && g.drawChance(85)) {
@@ -310,7 +316,7 @@ func (g *Generator) drawArguments(event *reservation.Event) {
 		event.Seat, event.Flags = g.drawBelow(2), reservation.FlagExclusiveLine*reservation.Flags(g.drawBelow(2))
 	case reservation.OperationReleaseReservation:
 		event.Flags = reservation.FlagExpiredOnly * reservation.Flags(g.drawBelow(2))
-	case reservation.OperationTransfer:
+	case reservation.OperationTransfer, reservation.OperationTransferReservation:
 		if event.TargetReservationID.IsZero() { // Otherwise a transfer has brought the seats, and they return.
 			event.TargetReservationID, event.CustomerID = g.drawOwner()
 		}

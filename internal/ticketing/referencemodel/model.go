@@ -199,7 +199,7 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 		rejections[index].Status = status
 		return rejections
 	}
-	if len(chain) > 1 {
+	if len(chain) > 1 || chain[0].Operation == reservation.OperationTransferReservation {
 		before = m.clone()
 	}
 	executeEvent := m.executeEvent
@@ -271,12 +271,14 @@ func (m *Model) checkAccess(event reservation.Event) reservation.Status {
 	return reservation.StatusOK
 }
 
-// executeEvent changes nothing if it rejects the event.
+// executeEvent changes nothing if it rejects the event, except in transferOrder.
 func (m *Model) executeEvent(event reservation.Event) reservation.Result {
 	m.eventChannel = m.findChannel(event.ReservationID, m.channel)
 	switch status := m.checkAccess(event); {
 	case status != reservation.StatusOK:
 		return newResult(status)
+	case event.Operation == reservation.OperationTransferReservation:
+		return m.transferOrder(normalizeOrderEvent(event))
 	case event.Operation.IsWholeReservation():
 		return m.executeOrder(event)
 	case event.Operation.IsPrivileged() && !m.isPrivileged:
@@ -383,7 +385,7 @@ func (m *Model) getAvailability(key sectionKey) reservation.Availability {
 		}
 	}
 	for seat := range m.isBlocked {
-		if seat.sectionKey == key {
+		if seat.sectionKey == key && seat.seat < availability.Capacity {
 			availability.Blocked++
 		}
 	}

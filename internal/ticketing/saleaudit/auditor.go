@@ -4,8 +4,8 @@
 //  2. No sequence of retries takes more seats than one attempt.
 //
 // It never predicts a status, so it finds the errors that internal/ticketing/inventory and
-// internal/ticketing/referencemodel share. It knows only the events, their results, and what lookups and the feed's
-// snapshot show.
+// internal/ticketing/referencemodel share. It knows only the events, their results, and what lookups and the feed
+// show.
 package saleaudit
 
 import (
@@ -64,14 +64,17 @@ type Auditor struct {
 	nowSeconds uint32
 	tickets    map[ticketKey]*ticketRecord
 	// attempts is keyed by the bytes of a chain. An unlinked event is a chain of one.
-	attempts   map[string]*attempt
-	violations []Violation
-	commands   []byte
-	channel    uint8
+	attempts map[string]*attempt
+	// orderTransfers has the successful transfers of whole reservations.
+	orderTransfers []reservation.Event
+	violations     []Violation
+	commands       []byte
+	channel        uint8
 }
 
 // New returns an auditor of an empty machine, which nothing else may use.
 func New(machine *inventory.Machine) *Auditor {
+	machine.SetChangeRecording(true)
 	return &Auditor{machine: machine, tickets: map[ticketKey]*ticketRecord{}, attempts: map[string]*attempt{}}
 }
 
@@ -99,6 +102,7 @@ func (a *Auditor) Execute(events []reservation.Event, isPrivileged bool) ([]rese
 			continue
 		}
 		chain := events[len(results) : index+1]
+		a.machine.SwapChanges(nil)
 		chainResults := a.executeEvents(isPrivileged, chain...)
 		if chainResults[0].Status.IsSuccess() {
 			a.auditChain(chain, chainResults)
@@ -121,6 +125,7 @@ func (a *Auditor) executeEvents(isPrivileged bool, events ...reservation.Event) 
 
 func (a *Auditor) auditChain(chain []reservation.Event, results []reservation.Result) {
 	var taken []*ticketRecord
+	transfers := a.listTransferChanges()
 	for index, event := range chain {
 		if event.Operation.IsReadOnly() {
 			continue
@@ -129,6 +134,13 @@ func (a *Auditor) auditChain(chain []reservation.Event, results []reservation.Re
 		reason := a.checkProvenance(event, result)
 		if reason == "" && !isOverridden(event, chain[index+1:]) {
 			reason = a.checkState(event, result, chain[index+1:])
+		}
+		if event.Operation.GetSeatOperation() == reservation.OperationTransfer && result.Status == reservation.StatusOK {
+			changes := transfers[:min(len(transfers), int(result.Quantity))]
+			transfers = transfers[len(changes):]
+			if event.Operation.IsWholeReservation() {
+				reason += a.auditOrderTransfer(event, result, changes, chain[index+1:])
+			}
 		}
 		if reason != "" {
 			a.violations = append(a.violations, Violation{PropertyEffect, event, result, reason})

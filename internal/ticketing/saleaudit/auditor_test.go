@@ -15,12 +15,14 @@ import (
 	"github.com/palomar-seats/packlog/statestore"
 )
 
-var seedCount = flag.Uint64("seed-count", 300, "number of seeds of TestRandomTrafficHasNoViolation")
+var seedCount = flag.Uint64("seed-count", 400, "number of seeds of TestRandomTrafficHasNoViolation")
 
 // auditRandomTraffic executes the generator's requests, and redelivers earlier ones of any age.
 func auditRandomTraffic(seed uint64, rulesVersion wire.RulesVersion) (violations []Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	generator := referencemodel.NewGenerator(random, referencemodel.NewRandomGeneratorOptions(random))
+	options := referencemodel.NewRandomGeneratorOptions(random)
+	options.HasOrderTransfers = seed >= 300
+	generator := referencemodel.NewGenerator(random, options)
 	store := arraystore.New(arraystore.Options{ChunkSize: 1024})
 	defer store.Close()
 	auditor := New(inventory.New((*statestore.Store)(store), inventory.Limits{

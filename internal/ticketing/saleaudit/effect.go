@@ -22,7 +22,8 @@ func isOverridden(event reservation.Event, laterEvents []reservation.Event) bool
 			return false
 		}
 		return slices.Contains(ids, later.ReservationID) ||
-			later.Operation == reservation.OperationTransfer && slices.Contains(ids, later.TargetReservationID)
+			later.Operation.GetSeatOperation() == reservation.OperationTransfer &&
+				slices.Contains(ids, later.TargetReservationID)
 	})
 }
 
