@@ -25,6 +25,7 @@ func (s *showCreatingSubmitter) Submit(_ context.Context, events ...reservation.
 		return nil, s.failure
 	}
 	results := make([]reservation.Result, len(events))
+	results[len(events)-1].Status = reservation.StatusInvalidReservationID // The probe of the rules version.
 	results[0].Status = reservation.StatusShowNotFound
 	if events[0].Operation == reservation.OperationCreateShow {
 		s.isCreated, results[0].Status = true, reservation.StatusOK

@@ -178,6 +178,9 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 		return s.applyEvents(ctx, ranges...)
 	}
 	total := jsonapi.DecodeResults(encoded, binaryResults)[0]
+	if total.Operation == reservation.OperationTransferReservation {
+		total.Operation = reservation.OperationTransfer // Scripts for version 0.4 expect this name in every result.
+	}
 	var results []jsonapi.Result
 	var seatCount uint16
 	for _, seats := range ranges {

@@ -153,3 +153,10 @@ func NewCredentials(t testing.TB) (directory string, node *credentials.Node) {
 	}
 	return cluster.CredentialsDirectory, node
 }
+
+// UpgradeRules starts the latest rules with the next prepare.
+func (c *Cluster) UpgradeRules() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.header.RulesVersion = wire.LatestRulesVersion
+}

@@ -168,6 +168,7 @@ func TestLabelsOfADeletedShowAreNotReused(t *testing.T) {
 	c.expect(200, "POST /v1/operations/delete_show", "", `{"show":1,"force":true}`)
 	c.expect(404, holdPath, "", seatsBody, "show_not_found")
 
+	cluster.UpgradeRules()
 	venue, err := seatimport.Parse(strings.NewReader("section,row,seat,last_seat\nBox,B,1,30\nStalls,B,3,4\n"),
 		seatimport.ParseOptions{})
 	require.NoError(t, err)

@@ -148,20 +148,28 @@ func (h *handler) importManifest(ctx context.Context, request *http.Request, que
 		if body.Report = query.key.decodeReport(completion); body.Report == nil {
 			body.Report, err = h.buildRetryReport(ctx, query.importOptions.Show, parsed)
 		}
-		return body, err
+		if err != nil {
+			return nil, err
+		}
+		return body.addStatusCode(), nil
 	}
 	report, err := seatimport.Import(ctx, importSubmitter{&h.options}, parsed, query.importOptions)
 	if err != nil {
 		return nil, convertImportError(err)
 	}
 	body.Report = &report
-	if report.TakenBlockedSeatCount+report.BlockConflictCount > 0 {
-		return httpjson.StatusBody{StatusCode: http.StatusConflict, Body: body}, nil
-	}
 	if err := query.key.recordCompletion(ctx, &report); err != nil {
 		return nil, convertImportError(err)
 	}
-	return body, nil
+	return body.addStatusCode(), nil
+}
+
+// addStatusCode returns the response to a complete import.
+func (body apiImport) addStatusCode() httpjson.StatusBody {
+	if hasBlockConflict(body.Report) {
+		return httpjson.StatusBody{StatusCode: http.StatusConflict, Body: body}
+	}
+	return httpjson.StatusBody{StatusCode: http.StatusOK, Body: body}
 }
 
 // buildRetryReport returns the report of an import that has changed nothing.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestKeyedImportAppliesOnceWithoutKeyLookups(t *testing.T) {
-	cluster := fakecluster.NewWithRules(t, wire.RulesVersion1)
+	cluster := fakecluster.NewWithRules(t, wire.RulesVersion3)
 	c := newCaller(t, backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
 		if batch.IsKeyLookup {
 			complete(multibatch.Reply{}, gateway.ErrNoKeyLookup)

@@ -3,38 +3,60 @@ package httpapi
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// An encoded report has a tag of its import, 4 bytes for each count and 1 for each flag.
-
-const reportTagSize = 14
-
-// listReportFields omits the fields that are zero after a success.
-func listReportFields(report *reservation.ImportReport) (counts []*int, flags []*bool) {
-	return []*int{
-		&report.CreatedSectionCount, &report.ResizedPoolCount, &report.CreatedSeatCount, &report.ExistingSeatCount,
-		&report.UnlistedSeatCount, &report.UnblockedSeatCount, &report.KeptBlockedSeatCount,
-		&report.SeparatedNeighborCount,
-	}, []*bool{&report.IsShowCreated, &report.IsSalePaused}
+// reportLayout describes a report in a label: a tag, the little-endian counts, and a byte for each flag.
+type reportLayout struct {
+	tag    []byte // Identifies the import and the layout.
+	counts []reportCount
+	flags  []*bool
 }
 
-func (k *importKey) computeReportTag() []byte {
+type reportCount struct {
+	value *int
+	size  int // In bytes.
+}
+
+// maxManifestSeatCount must fit a count of 3 bytes.
+const _ uint = 1<<24 - 1 - maxManifestSeatCount
+
+func hasBlockConflict(report *reservation.ImportReport) bool {
+	return report.TakenBlockedSeatCount+report.BlockConflictCount > 0
+}
+
+// getReportLayout returns one of two layouts. Version 0.4 reads and writes the one without a conflict.
+func (k *importKey) getReportLayout(report *reservation.ImportReport, hasConflict bool) reportLayout {
 	hash := sha256.Sum256([]byte(string(k.digest[:]) + k.principal.Name + "\x00" + k.key))
-	return hash[:reportTagSize]
+	layout, size := reportLayout{tag: hash[:14], flags: []*bool{&report.IsShowCreated, &report.IsSalePaused}}, 4
+	if hasConflict {
+		layout.tag, size = hash[14:25], 3
+		layout.counts = []reportCount{
+			{&report.TakenBlockedSeatCount, size}, {&report.BlockConflictCount, size},
+			{&report.FirstBlockConflictLine, 4},
+		}
+	}
+	layout.counts = append(layout.counts, []reportCount{
+		{&report.CreatedSectionCount, size}, {&report.ResizedPoolCount, size}, {&report.CreatedSeatCount, size},
+		{&report.ExistingSeatCount, size}, {&report.UnlistedSeatCount, 4}, {&report.UnblockedSeatCount, size},
+		{&report.KeptBlockedSeatCount, size}, {&report.SeparatedNeighborCount, size},
+	}...)
+	return layout
 }
 
 func (k *importKey) encodeReport(report *reservation.ImportReport) (label reservation.Label) {
-	encoded := append(label[:0], k.computeReportTag()...)
-	counts, flags := listReportFields(report)
-	for _, count := range counts {
-		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(*count))
+	layout := k.getReportLayout(report, hasBlockConflict(report))
+	remaining := label[copy(label[:], layout.tag):]
+	for _, count := range layout.counts {
+		for index := range count.size {
+			remaining[index] = byte(*count.value >> (8 * index))
+		}
+		remaining = remaining[count.size:]
 	}
-	for index, flag := range flags {
+	for index, flag := range layout.flags {
 		if *flag {
-			label[len(encoded)+index] = 1
+			remaining[index] = 1
 		}
 	}
 	return label
@@ -43,16 +65,22 @@ func (k *importKey) encodeReport(report *reservation.ImportReport) (label reserv
 // decodeReport returns nil if the results lack the report, as they do before rules version 3.
 func (k *importKey) decodeReport(results []reservation.Result) *reservation.ImportReport {
 	label, report := reservation.JoinLabel(results), &reservation.ImportReport{}
-	encoded, hasTag := bytes.CutPrefix(label[:], k.computeReportTag())
-	if !hasTag {
-		return nil
+	for _, hasConflict := range []bool{false, true} {
+		layout := k.getReportLayout(report, hasConflict)
+		remaining, hasTag := bytes.CutPrefix(label[:], layout.tag)
+		if !hasTag {
+			continue
+		}
+		for _, count := range layout.counts {
+			for index := range count.size {
+				*count.value |= int(remaining[index]) << (8 * index)
+			}
+			remaining = remaining[count.size:]
+		}
+		for index, flag := range layout.flags {
+			*flag = remaining[index] == 1
+		}
+		return report
 	}
-	counts, flags := listReportFields(report)
-	for _, count := range counts {
-		*count, encoded = int(binary.LittleEndian.Uint32(encoded)), encoded[4:]
-	}
-	for index, flag := range flags {
-		*flag = encoded[index] == 1
-	}
-	return report
+	return nil
 }

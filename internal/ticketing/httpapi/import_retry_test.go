@@ -33,6 +33,20 @@ func TestKeyedImportAppliesOnce(t *testing.T) {
 	c.expect(200, "GET /v1/shows/5", "", "", `"sale_state":"open"`, `"capacity":300`)
 }
 
+func TestKeyedImportWithABlockConflictAppliesOnce(t *testing.T) {
+	const header = "section,first_seat,last_seat,capacity,blocked\n"
+	const manifest = header + "S,1,1,,yes\nS,2,400,,no\nLawn,,,500,\n"
+	cluster := fakecluster.New(t)
+	c := newCaller(t, cluster)
+	c.expect(200, importPath, "", header+"S,1,1,,\nS,2,400,,yes\n")
+	c.expect(200, holdPath, "", `{"show":5,"section":"S","seat":"1","reservation_id":"`+orderID+`"}`)
+	response := c.expect(409, importPath+"?paused=true", "key", manifest, `"taken_blocked_seat_count":1`,
+		`"block_conflict_count":399`)
+	c.expect(200, "POST /v1/operations/set_capacity", "", `{"show":5,"section":"Lawn","capacity":300}`)
+	newCaller(t, cluster).expect(409, importPath+"?paused=true", "key", manifest, response)
+	c.expect(200, "GET /v1/shows/5", "", "", `"capacity":300`)
+}
+
 func TestKeyedImportRetryRepeatsTheFirstReport(t *testing.T) {
 	cluster, responses := fakecluster.New(t), map[string]string{}
 	const header = "section,first_seat,last_seat,capacity,blocked\n"

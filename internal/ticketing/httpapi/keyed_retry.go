@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/palomar-seats/packlog"
@@ -41,6 +42,17 @@ func (s requestSubmitter) findFirstResults(
 		return nil, markOutcomeUnknown(convertRejection(rejection))
 	}
 	return results, err
+}
+
+// answerUnkeyedRetry is findFirstResults for a write without a key.
+func (s requestSubmitter) answerUnkeyedRetry(
+	ctx context.Context, service *jsonapi.Service, events []jsonapi.Event, rejection error,
+) ([]jsonapi.Result, error) {
+	if results := service.FindEndedChainResults(ctx, s, events); results != nil {
+		return results, nil
+	}
+	return nil, markOutcomeUnknown(convertRejection(fmt.Errorf("%w; this delivery applied nothing, but an earlier one "+
+		"without an Idempotency-Key may have been applied before the seats changed", rejection)))
 }
 
 // probeKey fails with packlog.ErrKeyConflict if s.key is in use, and httpserver.ErrKeyNotFound if not.

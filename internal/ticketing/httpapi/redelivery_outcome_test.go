@@ -11,6 +11,9 @@ import (
 
 func TestRetryByLabelIsNeverReportedAsNotApplied(t *testing.T) {
 	const requestsPath = "POST /v1/requests"
+	recognizedStatuses := map[string]string{
+		"refunded confirm": "operation_id_required", "refunded hold": "reservation_ended",
+	}
 	// Each function applies a write to row Z, and returns its path and body.
 	for name, applyWrite := range map[string]func(c caller) (path, body string){
 		"unblock": func(c caller) (string, string) {
@@ -62,7 +65,11 @@ func TestRetryByLabelIsNeverReportedAsNotApplied(t *testing.T) {
 				path, body := applyWrite(c)
 				applyAsAdmin(t, cluster, changes...)
 				for _, node := range []caller{c, newNodeCaller(t, cluster, cluster)} { // Only c has cached labels.
-					node.expect(404, path, "", body, "_not_found", `"outcome":"unknown"`)
+					if status, isRecognized := recognizedStatuses[name]; isRecognized && changeName != "deleted show" {
+						node.expect(409, path, "", body, status)
+					} else {
+						node.expect(404, path, "", body, "_not_found", `"outcome":"unknown"`)
+					}
 				}
 			})
 		}

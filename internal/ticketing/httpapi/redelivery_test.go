@@ -92,7 +92,7 @@ func TestRetryByLabelIsRepeatedAfterANewAisle(t *testing.T) {
 		applyAsAdmin(t, cluster, newRowZLabel(t, 201, "5", true))
 		c.expect(200, operationsPath+step.operation, "", step.body, `"status":"repeated"`)
 	}
-	c.expect(404, holdPath, "", rowZBody, "seat_not_found")
+	c.expect(409, holdPath, "", rowZBody, "reservation_ended")
 }
 
 // A hold in another show revives the reservation, so reservation_ended does not exempt a range from its check.

@@ -99,8 +99,7 @@ func (h *handler) execute(
 		service = h.service.BeginKeyLookup()
 		results, err = submitter.findFirstResults(ctx, service, alternatives, err)
 	} else if isWrite && jsonapi.MayFollowAppliedDelivery(err) {
-		err = markOutcomeUnknown(convertRejection(fmt.Errorf("%w; this delivery applied nothing, but an earlier one "+
-			"without an Idempotency-Key may have been applied before the seats changed", err)))
+		results, err = submitter.answerUnkeyedRetry(ctx, service, events, err)
 	}
 	if err != nil {
 		return nil, err

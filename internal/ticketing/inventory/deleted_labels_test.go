@@ -75,7 +75,8 @@ func TestLaterDeletionsKeepTheLabelsOfAKeyedRetry(t *testing.T) {
 	for show := range uint32(showCount) {
 		h.createLabeledShow(show)
 		if show%2 == 0 {
-			hold := newHold(reservation.Seats{Show: show, Section: labeledSectionID, Quantity: uint16(1 + show%4)}, alice)
+			seats := reservation.Seats{Show: show, Section: labeledSectionID, Quantity: uint16(1 + show%4)}
+			hold := newHold(seats, alice)
 			commands := h.machine.CompileBatch(nil, eventview.ViewEventBytes([]reservation.Event{hold}))
 			h.machine.ObserveKeyedBatch(packlog.Batch{Events: commands}, uint32((h.now+keyLifetime)/time.Second))
 		}

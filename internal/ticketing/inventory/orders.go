@@ -79,7 +79,8 @@ func (m *Machine) selectOrderTickets(event *reservation.Event) ([]uint32, reserv
 			continue
 		}
 		hasTicket = true
-		if event.Operation == reservation.OperationConfirmReservation || (t.State == reservation.SeatSold) == needsSale {
+		if event.Operation == reservation.OperationConfirmReservation ||
+			(t.State == reservation.SeatSold) == needsSale {
 			tickets = append(tickets, index)
 		}
 	}

@@ -9,7 +9,7 @@ const ruleRemovedBlocks = rule(wire.RulesVersion4)
 // countBlockedSlots counts the blocked slots of section s from firstSeat below endSeat.
 func (m *Machine) countBlockedSlots(s *section, firstSeat, endSeat uint32) (blockedCount uint32) {
 	for _, seatSlot := range m.slots.getRange(s.FirstSlot+firstSeat, endSeat-firstSeat) {
-		blockedCount += uint32(toBit(seatSlot.Expiry == expiryBlocked))
+		blockedCount += toBit(seatSlot.Expiry == expiryBlocked)
 	}
 	return blockedCount
 }

@@ -41,7 +41,9 @@ const ruleStagingPrecondition = rule(wire.RulesVersion4)
 
 // wouldRemoveOperatorBlock reports whether ruleStagingPrecondition rejects event, which labels the slot.
 func (m *Machine) wouldRemoveOperatorBlock(event *reservation.Event, slotIndex uint32) bool {
-	if !m.hasRule(ruleStagingPrecondition) || !m.hasOperatorBlockWithoutLabel(slotIndex) || !m.isImportEvent(event) {
+	// An importer older than version 0.4 sets no generation, and links each label to the unblocking of its seat.
+	isImport := m.isImportEvent(event) || len(m.chain) == 2
+	if !isImport || !m.hasRule(ruleStagingPrecondition) || !m.hasOperatorBlockWithoutLabel(slotIndex) {
 		return false
 	}
 	return slices.ContainsFunc(m.chain, func(other reservation.Event) bool {

@@ -166,3 +166,26 @@ func (s *Service) isInPlace(ctx context.Context, event *reservation.Event) (bool
 		return result.ReservationID != ownerID || !slices.Contains(states, result.State)
 	}), err
 }
+
+// FindEndedChainResults answers one chain whose labels were rejected with an error of MayFollowAppliedDelivery. It
+// executes the chain before an invalid linked event, so that nothing applies. It returns the results only if the
+// cluster rejects the chain because of its reservation's history, as it did before the seats changed.
+func (s *Service) FindEndedChainResults(ctx context.Context, writer client.Submitter, chain []Event) []Result {
+	isUnlinked := func(event Event) bool { return !event.IsLinked }
+	if len(chain) == client.MaxEventCount || slices.IndexFunc(chain, isUnlinked) != len(chain)-1 {
+		return nil
+	}
+	encoded, err := s.BeginKeyLookup().EncodeEvents(ctx, chain)
+	if err != nil {
+		return nil
+	}
+	results, err := writer.Submit(ctx, reservation.LinkEvents(slices.Concat(encoded, []reservation.Event{{}}))...)
+	if err != nil || !slices.ContainsFunc(results, func(result reservation.Result) bool {
+		return result.Status == reservation.StatusReservationEnded ||
+			result.Status == reservation.StatusOperationIDRequired
+	}) {
+		return nil
+	}
+	s.IncludeRemovedLabels()
+	return DecodeResults(encoded, results[:len(encoded)])
+}

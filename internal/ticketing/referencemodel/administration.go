@@ -283,6 +283,9 @@ func (m *Model) setSeatLabel(event reservation.Event) reservation.Status {
 		return status
 	}
 	seat := seatKey{getSectionKey(event), event.Seat}
+	if m.isUnblockedByOldImporter(seat) {
+		return reservation.StatusSeatBlocked
+	}
 	status := bindLabel(m.seatLabels, seat, event.GetLabel(), func(key seatKey) bool {
 		return key.sectionKey == seat.sectionKey
 	})
@@ -291,4 +294,12 @@ func (m *Model) setSeatLabel(event reservation.Event) reservation.Status {
 		return reservation.StatusOK
 	}
 	return status
+}
+
+// isUnblockedByOldImporter reports whether the current chain is only the first label and the unblocking of seat.
+func (m *Model) isUnblockedByOldImporter(seat seatKey) bool {
+	_, hasLabel := m.seatLabels[seat]
+	last := m.chain[len(m.chain)-1]
+	return m.rulesVersion >= wire.RulesVersion4 && len(m.chain) == 2 && m.isBlocked[seat] && !hasLabel &&
+		last.Operation == reservation.OperationUnblock && slices.Contains(listSeats(last), seat)
 }

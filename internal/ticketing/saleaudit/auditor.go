@@ -135,7 +135,8 @@ func (a *Auditor) auditChain(chain []reservation.Event, results []reservation.Re
 		if reason == "" && !isOverridden(event, chain[index+1:]) {
 			reason = a.checkState(event, result, chain[index+1:])
 		}
-		if event.Operation.GetSeatOperation() == reservation.OperationTransfer && result.Status == reservation.StatusOK {
+		if event.Operation.GetSeatOperation() == reservation.OperationTransfer &&
+			result.Status == reservation.StatusOK {
 			changes := transfers[:min(len(transfers), int(result.Quantity))]
 			transfers = transfers[len(changes):]
 			if event.Operation.IsWholeReservation() {

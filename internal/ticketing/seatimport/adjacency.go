@@ -50,13 +50,14 @@ func arrangeRow(row []rowSeat) (seats []Seat, inferredGapLines []int) {
 		}
 	}
 	seats = make([]Seat, 0, len(row))
+	blocks := summarizeNumberBlocks(row)
 	for run := range splitWhere(row, areDistant) {
 		for index, isAdjacent := range findAdjacentSeats(run) {
 			seat := run[index].Seat
 			switch {
 			case len(seats) == 0:
 				seat.HasGapBefore = true
-			case !isAdjacent && !run[index].isGapStated:
+			case !run[index].isGapStated && (!isAdjacent || blocks.isBetweenWings(row, len(seats))):
 				seat.HasGapBefore = true
 				inferredGapLines = append(inferredGapLines, int(seat.Line))
 			}

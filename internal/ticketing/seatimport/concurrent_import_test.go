@@ -59,7 +59,7 @@ func TestDelayedWriteLeavesTheNextImportIntact(t *testing.T) {
 		version       wire.RulesVersion
 		first, second string
 	}{
-		{wire.RulesVersion2, large, large},
+		{wire.RulesVersion4, large, large},
 		{wire.RulesVersion3, large, large},
 		{wire.RulesVersion3, classHeader + "S,A,1,4,,Bronze,yes\n", classHeader + "S,A,1,4,,Gold\n"},
 	} {

@@ -13,8 +13,9 @@ func TestSearchAcceptsADecomposedPriceLevelOnlyIfTheClusterFindsIt(t *testing.T)
 	for version, expected := range map[wire.RulesVersion]reservation.Status{
 		wire.RulesVersion2: reservation.StatusClassNotFound, wire.RulesVersion3: 0,
 	} {
-		local := newLocalInventoryWithRules(t, version)
+		local := newLocalInventory(t)
 		requireValue(local.importText(classHeader + "S,A,1,2,," + name + "\nS,B,1,2,,Gold\n"))
+		local.machine.AdvanceTime(2, version)
 		var searches []reservation.Event
 		for _, priceLevel := range []string{name, "Gold"} {
 			var class reservation.Class

@@ -303,7 +303,7 @@ func (im *importer) markLabeledIndexes(ctx context.Context, indexes []seatRefere
 		},
 		func(r seatReference, result *reservation.Result) error {
 			if result.Status == reservation.StatusLabelNotFound {
-				r.plan.isStaged[r.index] = r.plan.isStaged[r.index] || result.State != reservation.SeatBlocked
+				r.plan.isStaged[r.index] = result.State != reservation.SeatBlocked
 				return nil
 			}
 			r.plan.isLabeled[r.index] = true

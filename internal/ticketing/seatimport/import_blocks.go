@@ -3,7 +3,6 @@ package seatimport
 import (
 	"context"
 
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -30,7 +29,7 @@ func (im *importer) findBlockedSeats(ctx context.Context) error {
 		}
 	}
 	getQuantity := func(r seatReference) int { return min(reservation.MaxQuantity, len(r.plan.wasBlocked)-r.index) }
-	err := submitAll(ctx, im, "finding blocked seats", scanStarts,
+	return submitAll(ctx, im, "finding blocked seats", scanStarts,
 		func(r seatReference) reservation.Event {
 			return reservation.NewScanSeats(reservation.Seats{
 				Show: im.Show, Section: r.plan.id, Seat: uint32(r.index), Quantity: uint16(getQuantity(r)),
@@ -44,26 +43,6 @@ func (im *importer) findBlockedSeats(ctx context.Context) error {
 			}
 			return r.plan.checkStatus(reservation.OperationScanSeats, result)
 		})
-	if im.submitter.generation == eventview.FirstImportGeneration {
-		for _, plan := range im.plans {
-			plan.inferOperatorBlocks()
-		}
-	}
-	return err
-}
-
-// inferOperatorBlocks replaces the origins of blocks, which rules before version 3 do not record. An import blocks
-// every seat that it adds, so a section with an unblocked seat without a label was sized by an operator.
-func (plan *sectionPlan) inferOperatorBlocks() {
-	isSizedByOperator := false
-	for index, isLabeled := range plan.isLabeled {
-		isSizedByOperator = isSizedByOperator || !isLabeled && !plan.isStaged[index]
-	}
-	for index, isStaged := range plan.isStaged {
-		if isStaged && isSizedByOperator {
-			plan.isStaged[index], plan.wasBlocked[index] = false, true
-		}
-	}
 }
 
 // unblockSeats unblocks or counts the existing seats that the cluster blocks and the manifest does not.
@@ -90,6 +69,5 @@ func (im *importer) unblockSeats(ctx context.Context) error {
 }
 
 func (r seatReference) isBlockedOnlyInCluster() bool {
-	index := r.plan.seatIndexes[r.index]
-	return index < r.plan.oldCapacity && r.plan.wasBlocked[index] && !r.getSeat().IsBlocked
+	return r.plan.wasBlocked[r.plan.seatIndexes[r.index]] && !r.getSeat().IsBlocked
 }

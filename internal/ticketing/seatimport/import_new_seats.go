@@ -2,6 +2,7 @@ package seatimport
 
 import (
 	"context"
+	"slices"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
@@ -24,8 +25,7 @@ func (r seatReference) isNew() bool {
 
 // needsUnblocking reports whether a seat is staged and for sale.
 func (r seatReference) needsUnblocking() bool {
-	index := r.plan.seatIndexes[r.index]
-	return !r.getSeat().IsBlocked && (index >= uint32(len(r.plan.isStaged)) || r.plan.isStaged[index])
+	return !r.getSeat().IsBlocked && r.plan.isStaged[r.plan.seatIndexes[r.index]]
 }
 
 func groupIntoRuns(seats []seatReference) (runs []seatRun) {
@@ -71,19 +71,34 @@ func (im *importer) buildLabelEvent(r seatReference, hasGapBefore bool) reservat
 	return reservation.NewSetSeatLabel(im.Show, r.plan.id, r.plan.seatIndexes[r.index], r.getSeat().Label, hasGapBefore)
 }
 
+// writeNewSeats repeats a run without the unblocking of each seat that an operator has blocked since it was staged.
 func (im *importer) writeNewSeats(ctx context.Context) error {
-	runs := groupIntoRuns(im.filterSeats(seatReference.isNew))
-	return submitChains(ctx, im, "writing seats", runs, im.buildRunChain,
-		func(run seatRun, events []reservation.Event, results []reservation.Result) error {
-			for index := range results {
-				if results[index].Status == reservation.StatusLinkedEventFailed {
-					continue
-				}
+	for _, plan := range im.filterPlans(func(plan *sectionPlan) bool { return !plan.exists && !plan.IsPool }) {
+		plan.isStaged = slices.Repeat([]bool{true}, int(plan.newCapacity))
+		plan.wasBlocked = make([]bool, plan.newCapacity)
+	}
+	for seats := im.filterSeats(seatReference.isNew); len(seats) > 0; {
+		runs := groupIntoRuns(seats)
+		seats = nil
+		err := submitChains(ctx, im, "writing seats", runs, im.buildRunChain,
+			func(run seatRun, events []reservation.Event, results []reservation.Result) error {
+				index := slices.IndexFunc(results, func(result reservation.Result) bool {
+					return result.Status != reservation.StatusLinkedEventFailed
+				})
 				r := seatReference{run.plan, run.index + min(index, run.seatCount-1)}
-				if err := r.checkStatus(events[index].Operation, &results[index]); err != nil {
-					return err
+				if results[index].Status != reservation.StatusSeatBlocked || !r.needsUnblocking() {
+					return r.checkStatus(events[index].Operation, &results[index])
 				}
-			}
-			return nil
-		})
+				seatIndex := r.plan.seatIndexes[r.index]
+				r.plan.isStaged[seatIndex], r.plan.wasBlocked[seatIndex] = false, true
+				for offset := range run.seatCount {
+					seats = append(seats, seatReference{run.plan, run.index + offset})
+				}
+				return nil
+			})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

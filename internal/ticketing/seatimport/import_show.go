@@ -10,12 +10,14 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
+var errUpgradeRequired = errors.New("an import needs rules version 3: upgrade all replicas to version 0.4 or later")
+
 // beginImport raises the show's import generation, so that no write of an earlier import applies after the reads of
 // this one. It creates a missing show, paused until it is complete.
 func (im *importer) beginImport(ctx context.Context) error {
 	err := im.raiseGeneration(ctx)
 	if errors.Is(err, errSuperseded) && im.submitter.generation == eventview.FirstImportGeneration {
-		return im.raiseGeneration(ctx) // The show was created, or the rules were raised, after the lookup.
+		return im.raiseGeneration(ctx) // The show was created after the lookup.
 	}
 	return err
 }
@@ -23,9 +25,15 @@ func (im *importer) beginImport(ctx context.Context) error {
 func (im *importer) raiseGeneration(ctx context.Context) error {
 	lookup := reservation.NewLookupSaleSettings(im.Show)
 	eventview.SetImportGeneration(&lookup, eventview.FirstImportGeneration) // Seat then reports the show's generation.
-	results, err := im.submitter.Submit(ctx, reservation.NewLookupShow(im.Show), lookup)
+	// This event is always invalid, but only rules with import generations accept its flag and check its zero ID.
+	rulesProbe := reservation.NewReleaseReservation(reservation.ID{})
+	rulesProbe.Flags = reservation.FlagExpiredOnly
+	results, err := im.submitter.Submit(ctx, reservation.NewLookupShow(im.Show), lookup, rulesProbe)
 	if err != nil {
 		return err
+	}
+	if results[2].Status != reservation.StatusInvalidReservationID {
+		return &client.RequestError{Cause: errUpgradeRequired}
 	}
 	im.saleState, im.submitter.generation = results[0].GetShow().SaleState, results[1].Seat+1
 	events := []reservation.Event{reservation.NewCreateShow(im.Show, 0)}
@@ -34,9 +42,6 @@ func (im *importer) raiseGeneration(ctx context.Context) error {
 		events = append(events, im.buildSettingEvents()...)
 	}
 	results, err = im.operations.ApplyAll(ctx, events...)
-	if client.GetRejectionStatus(err) == reservation.StatusShowConflict {
-		return nil // The show exists, and the cluster's rules have no import generations yet.
-	}
 	im.report.IsShowCreated = err == nil && results[0].Status == reservation.StatusOK
 	return err
 }

@@ -248,8 +248,9 @@ func BenchmarkParse(b *testing.B) {
 // The result of a lookup in a session is part of the replicated state.
 func TestLabelLookupShowsAGapOnlyFromRulesVersion2(t *testing.T) {
 	for version, expectedQuantity := range map[wire.RulesVersion]uint16{wire.RulesVersion1: 0, wire.RulesVersion2: 1} {
-		local := newLocalInventoryWithRules(t, version)
+		local := newLocalInventory(t)
 		requireValue(local.importText(header + "Stalls,A,1,2\nStalls,A,3,4\n"))
+		local.machine.AdvanceTime(2, version)
 		results := local.execute(
 			reservation.NewLookupSeatLabel(testShow, 0, 1)[0], reservation.NewLookupSeatLabel(testShow, 0, 2)[0])
 		if results[0].Quantity != 0 || results[1].Quantity != expectedQuantity {

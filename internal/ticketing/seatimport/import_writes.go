@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -155,8 +154,6 @@ func (im *importer) buildSectionChains(plan *sectionPlan) (chains [][]reservatio
 // skipRemovedSeats moves new seats past the seats that a capacity reduction had removed. Those keep their labels,
 // which are readable only once the section has grown again. They stay blocked.
 func (im *importer) skipRemovedSeats(ctx context.Context) error {
-	// Rules version 3 reports the blocks that this import has written under older rules as an operator's.
-	presumesStaged := im.submitter.generation == eventview.FirstImportGeneration
 	for {
 		grownPlans := im.filterPlans((*sectionPlan).isGrowing)
 		if len(grownPlans) == 0 {
@@ -170,11 +167,14 @@ func (im *importer) skipRemovedSeats(ctx context.Context) error {
 			for ; plan.oldCapacity < plan.newCapacity; plan.oldCapacity++ {
 				addedIndexes = append(addedIndexes, seatReference{plan, int(plan.oldCapacity)})
 				plan.isLabeled, plan.wasBlocked = append(plan.isLabeled, false), append(plan.wasBlocked, false)
-				plan.isStaged = append(plan.isStaged, presumesStaged)
+				plan.isStaged = append(plan.isStaged, false)
 			}
 		}
 		if err := im.markLabeledIndexes(ctx, addedIndexes); err != nil {
 			return err
+		}
+		for _, r := range addedIndexes {
+			r.plan.wasBlocked[r.index] = !r.plan.isStaged[r.index]
 		}
 		if err := im.assignSeatIndexes(ctx); err != nil {
 			return err
