@@ -29,15 +29,16 @@ import (
 )
 
 const (
-	fixtureDirectory       = "testdata/v1" // Release 2d8a5a7.
-	secondFixtureDirectory = "testdata/v2" // Release 2924e55.
-	thirdFixtureDirectory  = "testdata/v3" // The first release with rules version 2.
-	fourthFixtureDirectory = "testdata/v4" // The first release with rules version 3.
+	fixtureDirectory       = "testdata/v1"       // Version 0.1.
+	secondFixtureDirectory = "testdata/v2"       // Version 0.2.
+	thirdFixtureDirectory  = "testdata/v3"       // Version 0.3.
+	fourthFixtureDirectory = "testdata/v4"       // A build shortly before version 0.4.
+	fourthFinalDirectory   = "testdata/v4-final" // Version 0.4.
 )
 
 func runWithEachFixture(t *testing.T, test func(t *testing.T, source string)) {
 	for _, source := range []string{
-		fixtureDirectory, secondFixtureDirectory, thirdFixtureDirectory, fourthFixtureDirectory,
+		fixtureDirectory, secondFixtureDirectory, thirdFixtureDirectory, fourthFixtureDirectory, fourthFinalDirectory,
 	} {
 		t.Run(filepath.Base(source), func(t *testing.T) { test(t, source) })
 	}
