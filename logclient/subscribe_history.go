@@ -92,7 +92,7 @@ func describeForeignOffset(offset Offset, clusterID wire.ClusterID, historyID wi
 	if offset.Cluster != [4]byte(clusterID[:]) {
 		return err
 	}
-	// The client of the first release puts the cluster ID into the offsets of any history.
+	// An offset that a client of version 0.1 has saved starts with the cluster ID, in any history.
 	offset.Cluster = [4]byte(historyID[:])
 	return fmt.Errorf("%w; if an older client saved it after the last bootstrap or restore, use %s", err, offset)
 }

@@ -18,7 +18,7 @@ func (s *Subscription[C]) skipEmptyOps(ctx context.Context, replicaIndexes []int
 	for _, index := range replicaIndexes {
 		op, err := s.monitor.fetchSkipOp(ctx, index, s.nextOffset)
 		if err != nil || op <= s.nextOffset.Op {
-			continue // A replica of an earlier release answers 404.
+			continue
 		}
 		s.nextOffset = Offset{Cluster: s.monitor.findOffsetPrefix(op), Op: op}
 		select {

@@ -9,12 +9,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
-	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-// The client of 2d8a5a7 sends only the op of its offset.
-func TestKnownBugConsumerOfTheFirstReleaseResumesInASecondHistory(t *testing.T) {
+// The client of version 0.1 sends only the op of its offset, so it would skip the changes of a second history.
+func TestConsumerThatNamesNoHistoryCannotResume(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 0)
 	d.eraseHistory()
@@ -22,14 +20,16 @@ func TestKnownBugConsumerOfTheFirstReleaseResumesInASecondHistory(t *testing.T) 
 	d.waitUntilHealthy()
 	adminClient := admin.NewClient(d.cluster, d.loadCredential(credentials.AdminClientName))
 	defer adminClient.Close()
-	path := changestream.StreamPath + "?" + changestream.FromParameter + "=2"
-	stream, err := adminClient.OpenStream(t.Context(), config.NewReplicaID(0), http.MethodGet, path)
-	var violation error
-	if refusal, isRefusal := errors.AsType[*admin.RefusalError](err); !isRefusal ||
-		refusal.StatusCode != http.StatusGone {
-		require.NoError(t, err)
-		require.NoError(t, stream.Close())
-		violation = errors.New("the second history serves an offset of the first")
+	for _, from := range []string{"2", changestream.FromSnapshotAtPrefix + "1"} {
+		path := changestream.StreamPath + "?" + changestream.FromParameter + "=" + from
+		_, err := adminClient.OpenStream(t.Context(), config.NewReplicaID(0), http.MethodGet, path)
+		if refusal, isRefusal := errors.AsType[*admin.RefusalError](err); !isRefusal ||
+			refusal.StatusCode != http.StatusBadRequest {
+			t.Fatalf("%s gets error %v, expected status 400", path, err)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
+	requireReleaseBuild(t, firstReleaseCommit)
+	installRelease(t, d.directory, firstReleaseCommit)
+	offset := d.cluster.ClusterID.String()[:8] + "-2-0"
+	requireText(t, d.runCommand(1, "tail", "--from", offset, "--follow", "--timeout", "2s"), "upgrade the consumer")
 }

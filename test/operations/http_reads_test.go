@@ -271,11 +271,13 @@ func TestStreamsOfOneCredentialLeaveStreamsToAnother(t *testing.T) {
 
 	// The replicas count the streams over HTTP as the credential's, and ignore its claim to be another.
 	const replicaStreamCount = 32
+	historyID := d.getStatus().Replicas[0].Status.Replica.HistoryID
 	credential, directCount := d.loadCredential("consumer"), 0
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credential.NewTLSConfig()}}
 	for _, replica := range d.cluster.Replicas {
 		for range replicaStreamCount + 1 {
-			url := "https://" + replica.AdminAddress + changestream.StreamPath + "?from=1000000"
+			url := "https://" + replica.AdminAddress + changestream.StreamPath + "?from=1000000&history_id=" +
+				historyID.String()
 			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
 			require.NoError(t, err)
 			request.Header.Set("Authorization", "Bearer "+credential.Token)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync"
 	"time"
@@ -34,6 +35,7 @@ const archivedCheckpointBytesPerSecond = 64 << 20
 var (
 	errBackupInProgress = errors.New("this replica is already sending a backup")
 	errNoHistory        = errors.New("this replica has not joined a history yet")
+	errConsumerTooOld   = errors.New("upgrade the consumer to packlog 0.4 or later")
 )
 
 func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
@@ -135,8 +137,8 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 	if request.URL.Query().Has(changestream.LineageParameter) {
 		status.Lineage = h.feed.GetLineage()
 	} else if status.IsFirstOpUnconfirmed && !h.feed.HasConfirmedPeer() {
-		// The client of an earlier release ignores that field. It fails if any replica reports an op that none retains.
-		status.OldestOp, status.EarlierRanges = h.feed.GetLineage().GetLastRestoreOp()+1, nil
+		return fmt.Errorf("%w: it would not notice that ops before %d may be missing", errConsumerTooOld,
+			status.OldestOp)
 	}
 	if id := request.URL.Query().Get(changestream.StreamIDParameter); id != "" {
 		status.IsStreamPending = new(h.feedStripes.IsPending(id))
@@ -173,6 +175,19 @@ func (h *replicaHost) checkHistory(request *http.Request) error {
 	return nil
 }
 
+// checkStreamStart refuses to resume at an op of an unnamed history, as the consumer of version 0.1 would.
+func checkStreamStart(query url.Values) error {
+	switch from := query.Get(changestream.FromParameter); from {
+	case "1", changestream.FromOldest, changestream.FromSnapshot:
+	default:
+		if query.Get(changestream.HistoryParameter) == "" {
+			return fmt.Errorf("%s=%.40s needs the parameter %s: add it, or %w", changestream.FromParameter, from,
+				changestream.HistoryParameter, errConsumerTooOld)
+		}
+	}
+	return nil
+}
+
 // checkHistoryUnchanged ends a stream or a link that began in the history startID, once a successor has replaced that.
 func (h *replicaHost) checkHistoryUnchanged(startID wire.HistoryID) error {
 	if own := h.storage.GetHistoryID(); own != startID && !startID.IsZero() {
@@ -182,10 +197,10 @@ func (h *replicaHost) checkHistoryUnchanged(startID wire.HistoryID) error {
 }
 
 func (h *replicaHost) serveFeedStream(request *http.Request, output io.Writer) error {
-	if err := cmp.Or(h.checkHistory(request), h.core.CheckAgreement()); err != nil {
+	query := request.URL.Query()
+	if err := cmp.Or(checkStreamStart(query), h.checkHistory(request), h.core.CheckAgreement()); err != nil {
 		return err
 	}
-	query := request.URL.Query()
 	writeStream := func(output io.Writer) error {
 		return h.feed.Stream(request.Context(), query.Get(changestream.FromParameter), agreedWriter{output, h.core})
 	}
@@ -221,7 +236,7 @@ func getHistoryStatusCode(err error) int {
 	switch {
 	case errors.Is(err, storage.ErrNotRetained) && !errors.Is(err, changefeed.ErrAwaitingRepair):
 		return http.StatusGone
-	case errors.Is(err, changefeed.ErrInvalidStart) || isNumberError:
+	case errors.Is(err, changefeed.ErrInvalidStart) || errors.Is(err, errConsumerTooOld) || isNumberError:
 		return http.StatusBadRequest
 	case errors.Is(err, backup.ErrUnconfirmed):
 		return http.StatusPreconditionFailed

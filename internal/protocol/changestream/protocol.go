@@ -27,10 +27,9 @@ const (
 
 	// FromParameter selects the start of a stream: an op, FromOldest or FromSnapshot.
 	FromParameter = "from"
-	// HistoryParameter, if present, makes a replica with another history answer 410 Gone.
+	// HistoryParameter makes a replica with another history answer 410 Gone. A stream that resumes requires it.
 	HistoryParameter = "history_id"
-	// LineageParameter, if present, makes a Status include its Lineage, which can exceed the 4 KiB that the clients of
-	// earlier releases read.
+	// LineageParameter, if present, makes a Status include its Lineage.
 	LineageParameter = "lineage"
 	// StreamIDParameter, if present, is a random text that selects the frames of a striped stream.
 	StreamIDParameter = "stream_id"
@@ -85,13 +84,13 @@ type Status struct {
 	IsRecovering bool   `json:"is_recovering"`
 	// IsIsolated says that the replica has no contact with a serving primary or, as the primary, with a majority.
 	IsIsolated bool `json:"is_isolated,omitempty"`
-	// Generations holds the latest generation of each replica that this one knows. Earlier releases omit it.
+	// Generations holds the latest generation of each replica that this one knows.
 	Generations *wire.RecoveryGenerations `json:"generations,omitempty"`
 
 	// SupportsStripes says that the replica knows StreamIDParameter.
 	SupportsStripes bool `json:"supports_stripes"`
 	// IsStreamPending answers a call with StreamIDParameter. It says that the replica has received the request for
-	// that stream and has yet to respond, as during a replay. Earlier releases omit it.
+	// that stream and has yet to respond, as during a replay.
 	IsStreamPending *bool `json:"is_stream_pending,omitempty"`
 
 	// ConsumerError says why the replica does not track the consumer that the call names.
