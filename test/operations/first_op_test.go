@@ -82,12 +82,8 @@ func upgradeWithoutFirstEvent(t *testing.T) (d *deployment, laterLine string) {
 	for _, path := range findHistoryFiles(t, archive, earlierOffset, "") {
 		require.NoError(t, os.Rename(path, filepath.Join(filepath.Dir(backupPath), filepath.Base(path))))
 	}
-	for id, m := range d.machines {
-		d.terminateNode(id)
-		uninstallRelease(t, m.directory)
-		d.startNode(id)
-	}
-	uninstallRelease(t, d.directory)
+	d.terminateEveryNode()
+	d.upgradeStoppedCluster()
 	d.waitForPrimary()
 	return d, laterLine
 }

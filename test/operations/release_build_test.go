@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// firstReleaseCommit is the release whose nodes no longer link with this build, but whose clients work.
-	firstReleaseCommit = "2d8a5a7"
-	// releaseCommit and thirdReleaseCommit are the releases from which a cluster must upgrade by rolling.
-	releaseCommit      = "2924e55"
-	thirdReleaseCommit = "2c04144"
+	// These are versions 0.1 to 0.4. Only the last upgrades by rolling.
+	firstReleaseCommit  = "2d8a5a7"
+	secondReleaseCommit = "2924e55"
+	thirdReleaseCommit  = "2c04144"
+	fourthReleaseCommit = "c11c07fd"
 	// releaseLinkName is a link to a release's binary. Commands in a directory with this link run it.
 	releaseLinkName = "packlog-release"
 )
@@ -35,9 +35,10 @@ func getReleaseBuildPath(commit, name string) string {
 }
 
 var releaseBuilders = map[string]func() error{
-	firstReleaseCommit: sync.OnceValue(func() error { return buildRelease(firstReleaseCommit) }),
-	releaseCommit:      sync.OnceValue(func() error { return buildRelease(releaseCommit) }),
-	thirdReleaseCommit: sync.OnceValue(func() error { return buildRelease(thirdReleaseCommit) }),
+	firstReleaseCommit:  sync.OnceValue(func() error { return buildRelease(firstReleaseCommit) }),
+	secondReleaseCommit: sync.OnceValue(func() error { return buildRelease(secondReleaseCommit) }),
+	thirdReleaseCommit:  sync.OnceValue(func() error { return buildRelease(thirdReleaseCommit) }),
+	fourthReleaseCommit: sync.OnceValue(func() error { return buildRelease(fourthReleaseCommit) }),
 }
 
 func requireReleaseBuild(t *testing.T, commit string) {
@@ -53,7 +54,7 @@ func buildRelease(commit string) error {
 	if err != nil {
 		return err
 	}
-	if commit == thirdReleaseCommit {
+	if commit == thirdReleaseCommit || commit == fourthReleaseCommit {
 		source = bytes.ReplaceAll(source, []byte("internal/credentials"), []byte("internal/node/credentials"))
 	}
 	err = os.CopyFS(filepath.Join(sourceDirectory, "cmd/release-client"), fstest.MapFS{"main.go": {Data: source}})
@@ -97,4 +98,13 @@ func deployReleasedCluster(
 	}
 	d.startAllNodes()
 	return d
+}
+
+// upgradeStoppedCluster starts every node with this build.
+func (d *deployment) upgradeStoppedCluster() {
+	uninstallRelease(d.t, d.directory)
+	for _, id := range d.cluster.GetNodeIDs() {
+		uninstallRelease(d.t, d.machines[id].directory)
+		d.startNode(id)
+	}
 }

@@ -54,13 +54,9 @@ func TestEventLogThatTheReleaseRestoredKeepsItsEventsAndOffsets(t *testing.T) {
 		expectedLines += d.runCommand(0, "tail")
 		d = restoreEventLogWithRelease(t, archive, stopWithBackup())
 	}
-	uninstallRelease(t, d.directory)
-	for id, m := range d.machines {
-		d.terminateNode(id)
-		uninstallRelease(t, m.directory)
-		d.startNode(id)
-		d.waitUntilHealthy()
-	}
+	d.terminateEveryNode()
+	d.upgradeStoppedCluster()
+	d.waitUntilHealthy()
 	checkOffsets()
 	d = startRestoredEventLog(t, archive, stopWithBackup())
 	checkOffsets()

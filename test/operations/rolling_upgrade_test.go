@@ -1,31 +1,31 @@
 package operations_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
+	"strings"
 	"testing"
 
+	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/logclient"
 )
 
 // frequentCheckpoints gives a checkpoint at least every 256 ops.
 const frequentCheckpoints = "replica.checkpoint_interval_bytes=1MiB"
 
-// rollingUpgrade is a cluster under load whose nodes run this build or the release.
+// rollingUpgrade is a cluster under load whose nodes run this build or the previous release.
 type rollingUpgrade struct {
 	*deployment
 	load     *load
 	httpLoad *httpLoad
-	// commit and rulesVersion are those of the release.
-	commit       string
-	rulesVersion wire.RulesVersion
 }
 
 // restartNode calls whileStopped between the node's graceful stop and its start.
@@ -130,29 +130,20 @@ func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, last
 		u.replaceDisk(id) // Both donors run the release.
 		u.rotatePrimary()
 		// The release must open what this build has written.
-		u.restartNode(id, func(t *testing.T, directory string) { installRelease(t, directory, u.commit) })
+		u.restartNode(id, func(t *testing.T, directory string) { installRelease(t, directory, fourthReleaseCommit) })
 		u.restartNode(id, uninstallRelease)
 	case 2:
 		u.replaceDisk(lastID) // Both donors run this build.
 		u.rotatePrimary()
-		u.waitForRulesVersion(u.rulesVersion)
+		u.waitForRulesVersion(wire.RulesVersion3)
 		u.waitForTwoLogCopies()
 	default:
-		u.waitForRulesVersion(wire.LatestRulesVersion)
+		u.waitForRulesVersion(wire.RulesVersion4)
 	}
 }
 
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	testRollingUpgrade(t, releaseCommit, wire.RulesVersion1)
-}
-
-func TestRollingUpgradeOfTheThirdReleaseFailsNoRequest(t *testing.T) {
-	t.Parallel()
-	testRollingUpgrade(t, thirdReleaseCommit, wire.RulesVersion2)
-}
-
-func testRollingUpgrade(t *testing.T, commit string, rulesVersion wire.RulesVersion) {
 	r, g := config.NewReplicaID, config.NewGatewayID
 	for replication, order := range map[string][]config.NodeID{
 		"star":    {r(0), r(1), r(2), g(0), g(1)},
@@ -160,9 +151,10 @@ func testRollingUpgrade(t *testing.T, commit string, rulesVersion wire.RulesVers
 	} {
 		t.Run(replication, func(t *testing.T) {
 			t.Parallel()
-			d := deployReleasedCluster(t, commit, 3, 2, frequentCheckpoints, "replica.replication="+replication)
-			waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(commit)
-			u := rollingUpgrade{d, d.startLoad(), d.startHTTPLoad(), commit, rulesVersion}
+			d := deployReleasedCluster(t, fourthReleaseCommit, 3, 2, frequentCheckpoints,
+				"replica.replication="+replication)
+			waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(fourthReleaseCommit)
+			u := rollingUpgrade{d, d.startLoad(), d.startHTTPLoad()}
 			upgradedCount := 0
 			for index, id := range order {
 				if index == 1 {
@@ -183,84 +175,70 @@ func testRollingUpgrade(t *testing.T, commit string, rulesVersion wire.RulesVers
 	}
 }
 
-func TestKilledClusterOfTheSecondReleaseUpgradesAndRestores(t *testing.T) {
+func TestRollingUpgradeKeepsTheBackupAndTheArchive(t *testing.T) {
 	t.Parallel()
-	testUpgradeAfterKill(t, releaseCommit)
-}
-
-func TestKilledClusterOfTheThirdReleaseUpgradesAndRestores(t *testing.T) {
-	t.Parallel()
-	testUpgradeAfterKill(t, thirdReleaseCommit)
-}
-
-// createReleaseBackup runs the backup command of commit. That of releaseCommit does not wait through a view change, so
-// it is repeated if it fails while the view changes. Any other failure ends the test.
-func (d *deployment) createReleaseBackup(commit, path string) {
-	getServingView := func() (view uint64) {
-		waitUntil(d.t, func() error {
-			status := d.getStatus()
-			if view = status.View; status.Primary == nil {
-				return fmt.Errorf("no primary: %q", status.Problems)
-			}
-			return nil
-		})
-		return view
+	backupPath := filepath.Join(t.TempDir(), "backup.packlog")
+	d := deployReleasedCluster(t, fourthReleaseCommit, 3, 0, frequentCheckpoints, "archive_directory="+t.TempDir())
+	waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(fourthReleaseCommit)
+	u := rollingUpgrade{d, d.startLoad(), d.startHTTPLoad()}
+	u.waitForProgress()
+	d.runCommand(0, "backup", backupPath)
+	for _, id := range d.cluster.GetNodeIDs() {
+		u.restartNode(id, uninstallRelease)
 	}
-	waitUntil(d.t, func() error {
-		view := getServingView()
-		output, exitCode := runPacklog(d.t, d.directory, "backup", path)
-		if exitCode == 0 {
-			return nil
+	uninstallRelease(t, d.directory)
+	d.waitForRulesVersion(wire.RulesVersion4)
+	stopReleaseClient()
+	u.httpLoad.stopAndVerify()
+	u.load.stopAndVerify()
+	waitForSales(u.httpLoad.soldCount.Load())
+	d.requireRestoredSales(backupPath, u.load, u.httpLoad)
+}
+
+func TestRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T) {
+	t.Parallel()
+	d := deployReleasedCluster(t, fourthReleaseCommit, 3, 0, eventLogFlag, "retention_bytes=1MiB",
+		"archive_directory="+t.TempDir())
+	readFollowerOutput, load := d.startTail(), d.startAppendLoad()
+	// The operator's machine keeps the release, so its client appends and consumes throughout.
+	appendWithBothVersions := func(text string) {
+		positions := make([]eventlog.Position, 1)
+		require.NoError(t, json.Unmarshal([]byte(d.runCommand(0, "append", "--json", text)), &positions[0]))
+		events := make([]eventlog.Event, 1)
+		copy(events[0][:], text)
+		load.recordAppend(events, positions)
+		load.waitForProgress()
+	}
+	for oldestLogOp := uint64(0); oldestLogOp <= 10; _, oldestLogOp = d.getFeedStatuses() {
+		load.waitForProgress() // Until only the release's archive has the first events.
+	}
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.terminateNode(id)
+		appendWithBothVersions("without " + id.String())
+		uninstallRelease(t, d.machines[id].directory)
+		d.startNode(id)
+		d.waitUntilHealthy()
+		appendWithBothVersions("with " + id.String())
+	}
+	d.waitForRulesVersion(wire.RulesVersion4)
+	appendWithBothVersions("with rules version 4")
+	load.stopClients()
+
+	entries := d.readEventLog(logclient.Offset{})
+	load.requireWholeLog(entries)
+	expectedOutput := d.runCommand(0, "tail")
+	if lineCount := strings.Count(expectedOutput, "\n"); lineCount != len(entries) {
+		t.Fatalf("the release's tail prints %d events, expected %d", lineCount, len(entries))
+	}
+	waitUntil(t, func() error {
+		if output := readFollowerOutput(); output != expectedOutput {
+			return fmt.Errorf("the follower's %d bytes differ from the expected %d; they end with %s", len(output),
+				len(expectedOutput), output[max(len(output)-500, 0):])
 		}
-		err := fmt.Errorf("packlog backup exited with %d, starting in view %d:\n%s", exitCode, view, output)
-		if commit != releaseCommit || getServingView() == view {
-			d.t.Fatal(err)
-		}
-		d.t.Log(err)
-		return err
+		return nil
 	})
-}
-
-func testUpgradeAfterKill(t *testing.T, commit string) {
-	for name, killReplica := range map[string]func(*deployment, config.NodeID){
-		"same boot": (*deployment).killNode, "after a reboot": (*deployment).powerOffMachine,
-	} {
-		t.Run(name, func(t *testing.T) {
-			archiveDirectory, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "backup.packlog")
-			d := deployReleasedCluster(t, commit, 3, 0, frequentCheckpoints, "archive_directory="+archiveDirectory)
-			stopReleaseClient, load, httpLoad := d.startReleaseClient(commit), d.startLoad(), d.startHTTPLoad()
-			d.compareStateHashes()
-			d.createReleaseBackup(commit, backupPath)
-			httpLoad.stopAndVerify()
-
-			for _, id := range d.cluster.GetNodeIDs() {
-				killReplica(d, id)
-			}
-			uninstallRelease(t, d.directory)
-			for _, id := range d.cluster.GetNodeIDs() {
-				uninstallRelease(t, d.machines[id].directory)
-				d.startNode(id)
-			}
-			d.waitUntilHealthy()
-			d.waitForRulesVersion(wire.LatestRulesVersion)
-			stopReleaseClient()
-			load.stopAndVerify()
-			require.NoError(t, httpLoad.buyNextSeat(t.Context()))
-			d.waitForReplicaStatuses(isFullyArchived)
-			d.killAllNodes()
-
-			// The backup is the release's, and the archive has files of both versions.
-			d.runCommand(0, "verify", backupPath, archiveDirectory)
-			restored := initializeCluster(t, 3, 0, "archive_directory="+archiveDirectory)
-			for _, id := range restored.cluster.GetNodeIDs() {
-				restored.runCommand(0, "restore", backupPath, "--index", strconv.Itoa(id.Index),
-					"--config", filepath.Join(restored.machines[id].directory, config.FileName))
-				restored.startNode(id)
-			}
-			restored.waitUntilHealthy()
-			restored.requireSeatCounts(httpLoadShow, 0, httpLoad.soldCount.Load())
-			load.deployment = restored
-			load.verifySeats()
-		})
-	}
+	uninstallRelease(t, d.directory)
+	d.waitUntilHealthy()
+	requireSameOutput(t, d.runCommand(0, "tail"), expectedOutput)
+	d.compareStateHashes()
 }

@@ -60,8 +60,8 @@ func (d *deployment) startReleaseClient(commit string) (stopAndVerify func()) {
 	}
 }
 
-// startFeedConsumer runs "packlog tail". The returned function waits until it has printed exactly that many sales.
-func (d *deployment) startFeedConsumer() (waitForSales func(expectedCount uint32)) {
+// startTail runs "packlog tail --follow".
+func (d *deployment) startTail() (readOutput func() string) {
 	output, err := os.Create(filepath.Join(d.t.TempDir(), "changes"))
 	require.NoError(d.t, err)
 	defer output.Close()
@@ -69,14 +69,24 @@ func (d *deployment) startFeedConsumer() (waitForSales func(expectedCount uint32
 	command.Stdout, command.Stderr = output, output
 	require.NoError(d.t, command.Start())
 	d.t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
+	return func() string {
+		content, err := os.ReadFile(output.Name())
+		require.NoError(d.t, err)
+		return string(content)
+	}
+}
+
+// startFeedConsumer runs startTail. The returned function waits until it has printed exactly that many sales.
+func (d *deployment) startFeedConsumer() (waitForSales func(expectedCount uint32)) {
+	readOutput := d.startTail()
 	return func(expectedCount uint32) {
 		waitUntil(d.t, func() error {
-			content, err := os.ReadFile(output.Name())
-			if count := bytes.Count(content, []byte(`"state":"sold"`)); err == nil && count != int(expectedCount) {
+			output := readOutput()
+			if count := strings.Count(output, `"state":"sold"`); count != int(expectedCount) {
 				return fmt.Errorf("the feed has %d sales, expected %d; it ends with %s",
-					count, expectedCount, content[max(len(content)-500, 0):])
+					count, expectedCount, output[max(len(output)-500, 0):])
 			}
-			return err
+			return nil
 		})
 	}
 }

@@ -294,16 +294,16 @@ func TestBackupAndArchiveOfTheFirstReleaseRestore(t *testing.T) {
 	restored.compareStateHashes()
 }
 
-func TestClientsOfTheFirstReleaseWorkThroughAFailover(t *testing.T) {
+func TestClientsOfThePreviousReleaseWorkThroughAFailover(t *testing.T) {
 	t.Parallel()
-	requireReleaseBuild(t, firstReleaseCommit)
+	requireReleaseBuild(t, fourthReleaseCommit)
 	d := deployCluster(t, 3, 0)
 	// The consumer is that release's "packlog tail".
 	linkPath := filepath.Join(d.directory, releaseLinkName)
-	require.NoError(t, os.Symlink(getReleaseBuildPath(firstReleaseCommit, "packlog"), linkPath))
+	require.NoError(t, os.Symlink(getReleaseBuildPath(fourthReleaseCommit, "packlog"), linkPath))
 	waitForSales := d.startFeedConsumer()
 	uninstallRelease(t, d.directory)
-	stopReleaseClient, httpLoad := d.startReleaseClient(firstReleaseCommit), d.startHTTPLoad()
+	stopReleaseClient, httpLoad := d.startReleaseClient(fourthReleaseCommit), d.startHTTPLoad()
 	httpLoad.waitForProgress()
 
 	primary := d.waitForPrimary()[0]

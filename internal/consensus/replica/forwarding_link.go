@@ -52,8 +52,7 @@ func (f *packForwarder) checkForwardingLinks() {
 		if link.incarnation != state.Incarnation {
 			*link = forwardingLink{incarnation: state.Incarnation}
 		}
-		// The heartbeats of builds before rules version 2 report no progress.
-		isExpected := isSameView && f.protocol.IsPeerReachable(index) && state.MaxRulesVersion >= wire.RulesVersion2
+		isExpected := isSameView && f.protocol.IsPeerReachable(index)
 		link.outbound.countStall(isExpected, f.getDeliveryTimeoutTicks())
 		link.inbound.countStall(isExpected, f.getDeliveryTimeoutTicks())
 	}

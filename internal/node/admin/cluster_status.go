@@ -195,7 +195,7 @@ func (s *ClusterStatus) evaluate() {
 	default:
 		s.addProblem("%s", s.explainUnavailability())
 	}
-	s.checkLinkVersions()
+	s.checkReleases()
 	hasProgress, disagreementOp := s.hasProgress(), findDisagreementOp(statuses)
 	if disagreementOp != 0 {
 		s.addProblem("No majority of the replicas agrees on the state at op %d, so they answer no request. The log is "+

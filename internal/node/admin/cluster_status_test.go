@@ -15,6 +15,7 @@ import (
 func newHealthyNodeStatus(index int) *NodeStatus {
 	return &NodeStatus{
 		Node:    config.NewReplicaID(index),
+		Release: Release,
 		Gateway: gateway.Statistics{HasPrimary: true},
 		Probe:   &ProbeResult{HasProgress: true},
 		Disk:    &DiskUsage{AvailableBytes: 1 << 40},

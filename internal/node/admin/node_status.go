@@ -23,7 +23,8 @@ type NodeStatus struct {
 	StartTime   time.Time      `json:"start_time"`
 	// UptimeSeconds is the time at which the counters were read.
 	UptimeSeconds float64 `json:"uptime_seconds"`
-	// LinkVersions is read through GetLinkVersions.
+	// Release is read through GetRelease.
+	Release      string                `json:"release,omitempty"`
 	LinkVersions wire.LinkVersionRange `json:"link_versions"`
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`

@@ -1,31 +1,38 @@
 package admin
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// GetLinkVersions returns the link versions of the node, which release 2d8a5a7 does not report.
-func (s *NodeStatus) GetLinkVersions() wire.LinkVersionRange {
-	return cmp.Or(s.LinkVersions, wire.LinkVersionRange{Min: 1, Max: 1})
+// GetRelease returns the version number of the node, and whether it works beside this build. Nodes before 0.5 report
+// only the versions of their formats, which are equal for the gateways of 0.3 and 0.4.
+func (s *NodeStatus) GetRelease() (release string, isSupported bool) {
+	switch {
+	case s.Release != "":
+		return s.Release, true
+	case s.LinkVersions.Max == 0:
+		return "0.1", false
+	case s.LinkVersions.Max < wire.LinkVersion3:
+		return "0.2", false
+	case s.Replica == nil:
+		return "0.3-0.4", true
+	case s.Replica.MaxRulesVersion.GetLogPart() < wire.RulesVersion3:
+		return "0.3", false
+	}
+	return "0.4", true
 }
 
-// checkLinkVersions names each node that is too old for a link with another node.
-func (s *ClusterStatus) checkLinkVersions() {
-	reports := slices.DeleteFunc(slices.Concat(s.Replicas, s.Gateways), func(report NodeReport) bool {
-		return report.Status == nil
-	})
-	for _, report := range reports {
-		versions := report.Status.GetLinkVersions()
-		index := slices.IndexFunc(reports, func(other NodeReport) bool {
-			return other.Status.GetLinkVersions().Min > versions.Max
-		})
-		if index >= 0 {
-			s.addProblem("%s has link version %s and %s has %s, so they refuse each other. Upgrade %[1]s: see "+
-				"CHANGELOG.md.",
-				report.Node, versions, reports[index].Node, reports[index].Status.GetLinkVersions())
+// checkReleases names each node that is too old for this build.
+func (s *ClusterStatus) checkReleases() {
+	for _, report := range slices.Concat(s.Replicas, s.Gateways) {
+		if report.Status == nil {
+			continue
+		}
+		if release, isSupported := report.Status.GetRelease(); !isSupported {
+			s.addProblem("%s runs packlog %s, which does not work with %s. Upgrade all nodes at once: see "+
+				"docs/guide/upgrade.md.", report.Node, release, Release)
 		}
 	}
 }

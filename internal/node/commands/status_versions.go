@@ -17,13 +17,14 @@ func printVersions(table io.Writer, status *admin.ClusterStatus) {
 		}
 		if !hasHeader {
 			hasHeader = true
-			fmt.Fprintln(table, "\nNODE\tBUILD\tLINK VERSION\tRULES VERSION\tMAX RULES VERSION")
+			fmt.Fprintln(table, "\nNODE\tVERSION\tBUILD\tLINK VERSION\tRULES VERSION\tMAX RULES VERSION")
 		}
 		rulesColumns := "-\t-"
 		if replica := report.Status.Replica; replica != nil {
 			rulesColumns = fmt.Sprintf("%v\t%v", replica.RulesVersion, replica.MaxRulesVersion)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n",
-			report.Node, report.Status.Version, report.Status.GetLinkVersions(), rulesColumns)
+		release, _ := report.Status.GetRelease()
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n",
+			report.Node, release, report.Status.Version, report.Status.LinkVersions, rulesColumns)
 	}
 }

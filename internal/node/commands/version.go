@@ -16,8 +16,8 @@ func newVersionCommand() *cobra.Command {
 		Example: "  packlog version",
 		Args:    cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
-			fmt.Fprintf(command.OutOrStdout(), "%s %s %s %s/%s\n", command.Root().Name(), admin.GetVersion(),
-				runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			fmt.Fprintf(command.OutOrStdout(), "packlog %s (%s %s %s %s/%s)\n", admin.Release, command.Root().Name(),
+				admin.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	}
 }

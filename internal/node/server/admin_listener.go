@@ -88,6 +88,7 @@ func (p *process) getStatus() *admin.NodeStatus {
 	status := &admin.NodeStatus{
 		Node: p.id, ClusterID: p.Cluster.ClusterID, Version: admin.GetVersion(), StartTime: p.startTime,
 		Application:         p.Application.Name,
+		Release:             admin.Release,
 		LinkVersions:        wire.GetSupportedLinkVersions(),
 		Gateway:             p.gateway.GetStatistics(),
 		UptimeSeconds:       time.Since(p.startTime).Seconds(),

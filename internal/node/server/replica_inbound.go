@@ -131,6 +131,9 @@ func (l *inboundLink) handlePeerMessage(payload []byte) error {
 	if int(message.Sender) != sender {
 		return fmt.Errorf("message from replica %d on the link of replica %d", message.Sender, sender)
 	}
+	if message.MaxRulesVersion.GetLogPart() < wire.RulesVersion3 { // Version 0.3 has the link version of 0.4.
+		return fmt.Errorf("replica %d runs packlog 0.3 or earlier: upgrade it (see docs/guide/upgrade.md)", sender)
+	}
 	if message.Type == wire.PeerPrepare {
 		h.loop.ExpectInput()
 	}
@@ -290,9 +293,6 @@ func (h *replicaHost) SendResult(gateway uint64, resultPack []byte) {
 // SendStatus implements replica.Environment.
 func (h *replicaHost) SendStatus(gateway uint64, status wire.GatewayStatus) {
 	if conn := h.getGatewayConn(gateway); conn != nil {
-		if h.links[linkKey{kind: wire.LinkGateway, sender: gateway}].version < wire.LinkVersion3 {
-			status.LoggedTime = 0
-		}
 		h.scratch = wire.AppendGatewayStatus(h.scratch[:0], status)
 		conn.Write(h.scratch)
 	}

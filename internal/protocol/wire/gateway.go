@@ -63,7 +63,7 @@ type GatewayStatus struct {
 	// HistoryID is the sender's history, or zero. Session IDs have a meaning only within one.
 	HistoryID HistoryID
 	// LoggedTime is the sender's logged time in Unix nanoseconds, from which the gateway derives the deadlines
-	// of its packs. It is 0, and not encoded, below LinkVersion3 and below RulesVersion2.
+	// of its packs. It is 0, and not encoded, below RulesVersion2.
 	LoggedTime int64
 	// WeightHint is that of the state machine, if that is a packlog.WeightHinter. It is
 	// encoded only with LoggedTime.

@@ -12,7 +12,7 @@ import (
 // LinkVersion identifies the frames and messages that follow the handshake.
 type LinkVersion uint8
 
-// LinkVersion3 extends version 2, which is that of release 2924e55.
+// LinkVersion3 is that of versions 0.3 and 0.4.
 const LinkVersion3 LinkVersion = 3
 
 // LinkVersion4 adds the extension of peer messages.
@@ -25,7 +25,9 @@ type LinkVersionRange struct {
 }
 
 // GetSupportedLinkVersions returns the link versions of this build.
-func GetSupportedLinkVersions() LinkVersionRange { return LinkVersionRange{Min: 2, Max: LinkVersion4} }
+func GetSupportedLinkVersions() LinkVersionRange {
+	return LinkVersionRange{Min: LinkVersion3, Max: LinkVersion4}
+}
 
 // String returns a text such as "2" or "2-3".
 func (r LinkVersionRange) String() string {
@@ -46,7 +48,8 @@ func NegotiateLinkVersion(dialer, replica LinkVersionRange) (LinkVersion, error)
 		olderEnd = "replica"
 	}
 	return 0, fmt.Errorf("the dialer has link version %s and the replica has link version %s: "+
-		"the %s runs an older release of packlog and must be upgraded (see CHANGELOG.md)", dialer, replica, olderEnd)
+		"the %s runs an older release of packlog and must be upgraded (see docs/guide/upgrade.md)",
+		dialer, replica, olderEnd)
 }
 
 // LinkHello opens a link.

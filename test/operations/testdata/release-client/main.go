@@ -1,5 +1,6 @@
 // Command release-client is built in the source tree of an earlier release, and so uses that release's Go client. It
 // holds the seats of section 0 of a show in order until its standard input ends, and prints their number.
+// Another reservation first holds and releases some of them.
 //
 // Usage: release-client CREDENTIAL_FILE SHOW ADDRESS...
 package main
@@ -44,12 +45,19 @@ func main() {
 	seats := reservation.Seats{Show: uint32(show), Quantity: 1}
 	for ticks := time.Tick(5 * time.Millisecond); !isStopping.Load(); seats.Seat++ {
 		<-ticks
-		id := reservation.NewID()
-		result, err := session.Hold(ctx, seats, id, id, 3600)
-		exitOnError(err)
-		if result.Status != reservation.StatusOK {
-			log.Fatalf("the hold of seat %d has status %v, expected ok", seats.Seat, result.Status)
+		requireOK := func(result reservation.Result, err error) {
+			if err != nil || result.Status != reservation.StatusOK {
+				log.Panicf("seat %d has status %v and error %v, expected ok", seats.Seat, result.Status, err)
+			}
 		}
+		if seats.Seat%8 == 0 {
+			releasedID := reservation.NewID()
+			requireOK(session.Hold(ctx, seats, releasedID, releasedID, 1800))
+			requireOK(session.Extend(ctx, seats, releasedID, 2400))
+			requireOK(session.Release(ctx, seats, releasedID))
+		}
+		id := reservation.NewID()
+		requireOK(session.Hold(ctx, seats, id, id, 3600))
 	}
 	fmt.Print(seats.Seat)
 }
