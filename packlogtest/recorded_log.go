@@ -51,7 +51,7 @@ type recordedPrepare struct {
 	Events       []string       `json:"events"`
 	Results      []string       `json:"results"`
 	StateHash    uint64         `json:"state_hash,string"`
-	// RecordsHash is 0 in a line that was recorded without a packlog.ChangeRecorder, or by release 2c04144.
+	// RecordsHash is 0 in a line that was recorded without a packlog.ChangeRecorder, or by release 0.3.
 	RecordsHash uint64 `json:"records_hash,string,omitempty"`
 }
 

@@ -119,7 +119,7 @@ type Show struct {
 	SectionCount     uint32    `json:"section_count"`
 	// SectionIDEnd is one more than the highest section ID, or 0 if there is no section.
 	SectionIDEnd uint32 `json:"section_id_end"`
-	// Incarnation differs from that of every deleted show with the same ID. Only the IDs that release 2924e55
+	// Incarnation differs from that of every deleted show with the same ID. Only the IDs that release 0.2
 	// deleted can be used again.
 	Incarnation uint32 `json:"incarnation"`
 }

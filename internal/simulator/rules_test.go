@@ -141,7 +141,7 @@ func TestUncommittedRulesChangeEnablesNoSalesChannel(t *testing.T) {
 	}))
 }
 
-// A pack with a sales channel is malformed under rules version 1, and release 2924e55 refuses one with a deadline.
+// A pack with a sales channel is malformed under rules version 1, and release 0.2 refuses one with a deadline.
 func TestGatewaysIgnoreRulesThatAViewChangeDiscards(t *testing.T) {
 	s := newSimulation(newScriptedParameters(3, 1), rand.New(rand.NewPCG(1, 0)), nil)
 	require.NoError(t, s.catchFailure(func() {

@@ -46,7 +46,7 @@ func parseHistoryName(name, format string, historyID *wire.HistoryID, fields ...
 }
 
 // ArchiveOrigin describes the cluster that wrote an archive file. It is the payload of the file's envelope, and is
-// zero in the files of release 2c04144 and earlier, which have no EndMarker.
+// zero in the files of release 0.3 and earlier, which have no EndMarker.
 type ArchiveOrigin struct {
 	// ConfigurationHash is that of Identity.
 	ConfigurationHash uint64

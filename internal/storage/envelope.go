@@ -9,9 +9,9 @@ import (
 
 const (
 	// formatVersion marks everything that this package writes to a data directory or an archive. Release
-	// 2d8a5a7 refuses it, and would otherwise execute a log without regard to its wire.RulesVersion.
+	// 0.1 refuses it, and would otherwise execute a log without regard to its wire.RulesVersion.
 	formatVersion = 2
-	// minFormatVersion is that of release 2d8a5a7, whose files stay readable.
+	// minFormatVersion is that of release 0.1, whose files stay readable.
 	minFormatVersion = 1
 )
 

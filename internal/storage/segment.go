@@ -29,7 +29,7 @@ type segment struct {
 	indexExpiry uint64
 	// followsLostSegment reports that the ops before firstOp are missing, although no retention has recycled them.
 	followsLostSegment bool
-	// hasMinFormatVersion reports that release 2d8a5a7 has written the first record.
+	// hasMinFormatVersion reports that release 0.1 has written the first record.
 	hasMinFormatVersion bool
 	// corruptOp is where the next repair starts, or 0.
 	corruptOp uint64

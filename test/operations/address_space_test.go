@@ -10,7 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-// releaseAddressSpaceKiB is the size of a replica of release 2924e55 with the default limits, after a checkpoint.
+// releaseAddressSpaceKiB is the size of a replica of release 0.2 with the default limits, after a checkpoint.
 const releaseAddressSpaceKiB = 172_514 << 10
 
 func TestReplicaRunsInTheAddressSpaceOfTheEarlierRelease(t *testing.T) {

@@ -70,7 +70,7 @@ func TestReadFromOldestFailsWithoutAnEarlierArchiveThatNoReplicaKnows(t *testing
 }
 
 // upgradeWithoutFirstEvent returns an upgraded event log. Its event "earlier" was moved to another directory while
-// it ran release 2c04144, so its archive equals a pruned one.
+// it ran release 0.3, so its archive equals a pruned one.
 func upgradeWithoutFirstEvent(t *testing.T) (d *deployment, laterLine string) {
 	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
 	d = deployReleasedCluster(t, thirdReleaseCommit, 3, 0, eventLogFlag, "archive_directory="+archive)
@@ -98,7 +98,7 @@ func TestUpgradedEventLogServesTheRestOfAPrunedArchive(t *testing.T) {
 	requireSameOutput(t, d.runCommand(0, "tail"), laterLine)
 }
 
-// Release 2c04144 records neither a change of archive_directory nor a prune.
+// Release 0.3 records neither a change of archive_directory nor a prune.
 func TestKnownBugFeedOmitsAnArchiveThatOnlyAnEarlierReleaseUsed(t *testing.T) {
 	t.Parallel()
 	d, laterLine := upgradeWithoutFirstEvent(t)

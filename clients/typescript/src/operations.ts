@@ -131,7 +131,7 @@ export interface Show {
   sectionCount: number;
   /** The highest section ID plus 1. */
   sectionIdLimit: number;
-  /** Differs from that of every deleted show with the same ID. Only release 2924e55 left such IDs reusable. */
+  /** Differs from that of every deleted show with the same ID. Only release 0.2 left such IDs reusable. */
   incarnation: number;
 }
 

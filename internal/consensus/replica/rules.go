@@ -30,7 +30,7 @@ func (r *Replica) checkPeerRules(message *wire.PeerMessage) error {
 }
 
 // getDeadlineBaseTime returns wire.GatewayStatus.LoggedTime. Before wire.RulesVersion2 a replica may run
-// release 2924e55, which cannot parse a pack with a deadline. A view change can discard uncommitted rules.
+// release 0.2, which cannot parse a pack with a deadline. A view change can discard uncommitted rules.
 func (r *Replica) getDeadlineBaseTime() int64 {
 	if r.protocol.GetCommittedHeader().RulesVersion < wire.RulesVersion2 {
 		return 0

@@ -8,7 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// A restore by release 2c04144 records no earlier history in the state. The checksums of the archived ops identify it.
+// A restore by release 0.3 records no earlier history in the state. The checksums of the archived ops identify it.
 
 type historyOp struct {
 	historyID wire.HistoryID

@@ -70,7 +70,7 @@ func (f *Feed) findFirstOp() (firstOp, prunedOp uint64) {
 // isGivenUpBefore takes the results of findFirstOp.
 func (f *Feed) isGivenUpBefore(firstOp, prunedOp uint64) bool {
 	log := f.options.Source.Storage.Log
-	// Without an archive, a log recycles only under release 2c04144 or with delete_unarchived_events.
+	// Without an archive, a log recycles only under release 0.3 or with delete_unarchived_events.
 	isRecycled := f.options.Archive == nil && log.GetSpace().HasRecycled
 	return !log.KeepsUnarchivedOps() || isRecycled || firstOp <= max(prunedOp+1, f.options.GetPeerFirstOp())
 }
@@ -90,7 +90,7 @@ func (f *Feed) confirmFirstOp() error {
 	return storage.CreateEmptyFile(f.options.FileSystem, storage.FirstOpMarkerName)
 }
 
-// confirmFirstOpOfUpgrade accepts the first op of release 2c04144, whose prunes leave no storage.StartMarker.
+// confirmFirstOpOfUpgrade accepts the first op of release 0.3, whose prunes leave no storage.StartMarker.
 func (f *Feed) confirmFirstOpOfUpgrade() {
 	if !f.options.KeepsDataInLog || !f.options.Source.Storage.Log.IsUpgraded() {
 		return

@@ -25,7 +25,7 @@ func (f *fixture) checkOldestChanges() error {
 	return nil
 }
 
-// removeArchiveRecords leaves the data directory like an empty one, or one of release 2c04144: it names no archive.
+// removeArchiveRecords leaves the data directory like an empty one, or one of release 0.3: it names no archive.
 func (f *fixture) removeArchiveRecords() {
 	require.NoError(f.t, errors.Join(f.FileSystem.Remove(archivePathsFileName),
 		f.FileSystem.Remove(archiveRecordFileName), f.FileSystem.SyncDirectory()))

@@ -13,7 +13,7 @@ func TestChannelIsMalformedUnderRulesVersion1(t *testing.T) {
 	f.rulesVersion = wire.RulesVersion1
 	status := f.executePacks(buildPacks([]multibatch.Batch{batch}, 1))[0].Status
 	if status != multibatch.StatusMalformed {
-		t.Fatalf("status = %v, expected malformed, as on release 2924e55", status)
+		t.Fatalf("status = %v, expected malformed, as on release 0.2", status)
 	}
 	f.rulesVersion = wire.RulesVersion2
 	f.requireStatus(batch, multibatch.StatusApplied)

@@ -93,7 +93,7 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 	for header, pack := range prepare.Packs() {
 		_, batches, err := e.decoder.Decode(pack)
 		if prepare.RulesVersion < wire.RulesVersion2 && slices.ContainsFunc(batches, hasChannel) {
-			err = errors.ErrUnsupported // The decoder of release 2924e55 rejects this pack.
+			err = errors.ErrUnsupported // The decoder of release 0.2 rejects this pack.
 		}
 		task.packs = append(task.packs,
 			decodedPack{id: header.ID, batchCount: header.BatchCount, isMalformed: err != nil})

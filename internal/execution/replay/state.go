@@ -34,7 +34,7 @@ type State struct {
 	recentDigests recentDigests
 	// checked is the last digest that has matched one of the first execution.
 	checked opDigest
-	// releasedRestoreHead is the op of the last ApplyRestore as release 2c04144 writes it, or nil.
+	// releasedRestoreHead is the op of the last ApplyRestore as release 0.3 writes it, or nil.
 	releasedRestoreHead *wire.PrepareHeader
 }
 

@@ -30,7 +30,7 @@ type Client struct {
 	Authority string `json:"authority"`
 	// RevokedCertificates has the serial numbers of the node certificates to which Token must not be sent.
 	RevokedCertificates []string `json:"revoked_certificates,omitempty"`
-	// RevokedRanges has the other revocations, which a TypeScript client of 2924e55 refuses in RevokedCertificates.
+	// RevokedRanges has the revocations that are ranges.
 	RevokedRanges []string `json:"revoked_ranges,omitempty"`
 
 	authorities     *x509.CertPool

@@ -56,7 +56,7 @@ type RegistryEntry struct {
 	TokenHash string `toml:"token_sha256"`
 }
 
-// String omits channel 0, so that RegistryVersion.Checksum equals that of release 2924e55.
+// String omits channel 0, so that RegistryVersion.Checksum equals that of release 0.4.
 func (e RegistryEntry) String() string {
 	if e.Channel == 0 {
 		return fmt.Sprintf("{%s %v %s}", e.Name, e.Role, e.TokenHash)

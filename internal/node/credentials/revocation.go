@@ -9,8 +9,7 @@ import (
 )
 
 // A revocation is a serial number, or a range such as "replica-0 before 2027-01-07T03:41:00Z", which stands for
-// all certificates of that node with an earlier NotBefore. The registry has both in one list, because release
-// 2924e55 refuses an unknown key, but ignores an entry that matches no serial number.
+// all certificates of that node with an earlier NotBefore. The registry has both in one list.
 const rangeSeparator = " before "
 
 func formatSerialNumber(certificate *x509.Certificate) string {

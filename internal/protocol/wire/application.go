@@ -9,7 +9,7 @@ import (
 // ApplicationName is packlog.Application.Name. Files and messages that have none belong to DefaultApplication.
 type ApplicationName string
 
-// DefaultApplication is the only application of the releases up to 2924e55.
+// DefaultApplication is the only application of the releases up to 0.2.
 const DefaultApplication = "ticketing"
 
 // MaxApplicationNameSize bounds an ApplicationName in bytes.

@@ -6,7 +6,7 @@ import (
 )
 
 // PrepareClock relates the logged time of a prepare to other clocks. Logged time measures elapsed time, and
-// decides every timeout. Calendar time is what users see. The prepares of release 2d8a5a7 have the zero value.
+// decides every timeout. Calendar time is what users see. The prepares of release 0.1 have the zero value.
 type PrepareClock struct {
 	// CalendarOffset is calendar time minus logged time, in seconds.
 	CalendarOffset CalendarOffset

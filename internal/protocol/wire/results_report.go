@@ -4,7 +4,7 @@ package wire
 const resultsReportSize = 16
 
 // ResultsReport follows the view starts in the Body of a PeerHeartbeat from a replica that has a digest of its
-// results. Release 2c04144 ignores it.
+// results. Release 0.3 ignores it.
 type ResultsReport struct {
 	// Op is executed and committed, and Digest covers all results up to it.
 	Op, Digest uint64

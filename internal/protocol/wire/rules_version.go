@@ -12,12 +12,12 @@ import (
 type RulesVersion uint16
 
 const (
-	// RulesVersion0 is that of release 2d8a5a7, whose prepares have zeros in place of the field.
+	// RulesVersion0 is that of release 0.1, whose prepares have zeros in place of the field.
 	RulesVersion0 RulesVersion = iota
-	// RulesVersion1 is that of release 2924e55. It reports a success only for an effect that is in the state,
+	// RulesVersion1 is that of release 0.2. It reports a success only for an effect that is in the state,
 	// and bounds each request's cost.
 	RulesVersion1
-	// RulesVersion2 is that of release 2c04144. It recognizes a repeated write by its identity, and never reuses
+	// RulesVersion2 is that of release 0.3. It recognizes a repeated write by its identity, and never reuses
 	// the ID of a show.
 	RulesVersion2
 	// RulesVersion3 corrects the results of retries and of linked chains.

@@ -38,7 +38,7 @@ type Options struct {
 	Credentials *credentials.Node
 	// RequestTimeout bounds the wait for the cluster. 0 selects httpserver.DefaultRequestTimeout.
 	RequestTimeout time.Duration
-	// MayHaveFirstReleaseHistory, if set, reports whether release 2d8a5a7 began the history, or that is not known yet.
+	// MayHaveFirstReleaseHistory, if set, reports whether release 0.1 began the history, or that is not known yet.
 	MayHaveFirstReleaseHistory func() bool
 	// KeyWindow is limits.idempotency_key_window.
 	KeyWindow time.Duration
@@ -52,7 +52,7 @@ type handler struct {
 
 	streamSlots *changestream.Slots
 	importMutex sync.Mutex
-	// quotedKeyEndTime is a time at which every key of release 2d8a5a7 has expired, once one is known.
+	// quotedKeyEndTime is a time at which every key of release 0.1 has expired, once one is known.
 	quotedKeyEndTime atomic.Pointer[time.Time]
 }
 

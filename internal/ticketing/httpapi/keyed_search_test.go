@@ -11,7 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// A node of release 2c04144 submits a search without checking its sections.
+// A node of release 0.3 submits a search without checking its sections.
 func TestKeyedSearchWithAMissingSectionReturnsItsFirstResult(t *testing.T) {
 	id, err := reservation.ParseID(orderID)
 	require.NoError(t, err)

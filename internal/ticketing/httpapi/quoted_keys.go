@@ -12,7 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// selectKeyForm returns s.key, or headerValue if release 2d8a5a7, which kept the quotes of a key, has used that.
+// selectKeyForm returns s.key, or headerValue if release 0.1, which kept the quotes of a key, has used that.
 func (s requestSubmitter) selectKeyForm(ctx context.Context, headerValue string) (string, error) {
 	options, endTime := &s.handler.options, s.handler.quotedKeyEndTime.Load()
 	if s.key == "" || s.key == headerValue || endTime != nil && time.Now().After(*endTime) ||

@@ -307,7 +307,7 @@ func TestExclusiveLineTakesSeatsInOneSection(t *testing.T) {
 	h.expectOK(reservation.NewHoldBestAvailable(0, seatedSection, 2, alice, alice, 60))
 }
 
-// beginVersion0Prepare replaces the current prepare by one of release 2d8a5a7, which the model cannot follow.
+// beginVersion0Prepare replaces the current prepare by one of release 0.1, which the model cannot follow.
 func (h *harness) beginVersion0Prepare(duration time.Duration) {
 	h.applyChanges()
 	h.reference = nil

@@ -17,7 +17,7 @@ func TestDerivedIDDoesNotRepeatATransferOfRulesVersion1(t *testing.T) {
 		h.sellSeats(seats, alice)
 		h.expectOK(transfer, reservation.NewTransfer(seats, bob, alice, alice))
 		h.upgradeRules()
-		// This is how the transfer command of release 2c04144 derives its ID.
+		// This is how the transfer command of release 0.3 derives its ID.
 		identity, err := json.Marshal([]any{bob, show})
 		require.NoError(t, err)
 		digest := sha256.Sum256(identity)

@@ -53,7 +53,7 @@ func TestRandomTrafficHasNoViolation(t *testing.T) {
 	}
 }
 
-// The rules of release 2d8a5a7 show that the checks can fail.
+// The rules of release 0.1 show that the checks can fail.
 func TestRulesVersion0HasEachKindOfViolation(t *testing.T) {
 	counts := map[string]int{}
 	for seed := range uint64(100) {

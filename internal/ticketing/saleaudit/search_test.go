@@ -241,7 +241,7 @@ func TestNoStepAppliesTwice(t *testing.T) {
 	}
 }
 
-// The rules of release 2924e55 show that the search can fail.
+// The rules of release 0.2 show that the search can fail.
 func TestSearchFindsTheViolationsOfRulesVersion1(t *testing.T) {
 	t.Parallel()
 	violations := runSearch(t, buildAlphabet(seatedSection), wire.RulesVersion1, wire.RulesVersion1, 4)
