@@ -94,15 +94,16 @@ func TestRestoreRefusesArchivedOpsWithOtherResults(t *testing.T) {
 		return status.ArchivedOp > loggedOp
 	})
 	arguments := []string{"restore", backupPath, "--archive", archiveDirectory}
-	_, err = newFixture(t, f.application).runCommand(arguments...)
+	expectedEnd := fmt.Sprint("--expect-through=", loggedOp)
+	_, err = newFixture(t, f.application).runCommand(append(arguments, expectedEnd)...)
 	require.NoError(t, err)
 
 	restored := newFixture(t, newApplication(sumMachine{resultError: 1}))
-	_, err = restored.runCommand(arguments...)
+	_, err = restored.runCommand(append(arguments, expectedEnd)...)
 	requireErrorText(t, err, changedResultsText)
 	_, err = restored.runCommand(append(arguments, fmt.Sprint("--to-op=", change.Offset.Op))...)
 	requireErrorText(t, err, changedResultsText)
-	_, err = restored.runCommand(append(arguments, "--allow-changed-results")...)
+	_, err = restored.runCommand(append(arguments, expectedEnd, "--allow-changed-results")...)
 	require.NoError(t, err)
 }
 

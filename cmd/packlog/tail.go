@@ -20,8 +20,8 @@ const exitCodeNotRetained commands.ExitCodeError = 2
 
 type tailFlags struct {
 	commands.AccessFlags
+	archiveFlags
 	adminAddresses              []string
-	archiveDirectories          []string
 	from, after                 string
 	consumerName, forgottenName string
 	follows, allowsStale        bool
@@ -83,11 +83,7 @@ sold seat.`,
 	command.Flags().StringVar(&flags.consumerName, "consumer", "", "report the offset and the lag under this `name`")
 	command.Flags().StringVar(&flags.forgottenName, "forget", "",
 		"stop tracking the consumer with this `name`, and exit")
-	command.Flags().StringArrayVar(&flags.archiveDirectories, "archive", nil,
-		"read an event log from this archive `directory` instead of a running cluster; repeatable")
-	for _, name := range []string{"follow", "consumer", "forget", "admin-addresses", "show"} {
-		command.MarkFlagsMutuallyExclusive("archive", name)
-	}
+	flags.addArchiveFlags(command)
 	for _, name := range []string{"from", "after", "follow", "consumer"} {
 		command.MarkFlagsMutuallyExclusive("forget", name)
 	}
@@ -109,7 +105,9 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 	case len(f.archiveDirectories) > 0 && config.Start != logclient.StartOldest:
 		return fmt.Errorf("--from is %s, expected oldest or an offset with --archive", f.from)
 	case len(f.archiveDirectories) > 0:
-		return f.printArchivedEvents(ctx, config.From, output)
+		return f.printArchivedEvents(command, config.From)
+	case f.lastOp > 0 || !f.expectedEnd.IsZero() || f.trustsClusterFile:
+		return errors.New("--to-op, --expect-through and --trust-cluster-file need --archive")
 	}
 	if err := f.setAccess(&config); err != nil {
 		return err

@@ -3,23 +3,52 @@ package main
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
 
 	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/node/commands"
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
+// archiveFlags are those of tail --archive.
+type archiveFlags struct {
+	archiveDirectories []string
+	lastOp             uint64
+	expectedEnd        backup.ExpectedEnd
+	trustsClusterFile  bool
+}
+
+func (f *archiveFlags) addArchiveFlags(command *cobra.Command) {
+	command.Flags().StringArrayVar(&f.archiveDirectories, "archive", nil,
+		"read an event log from this archive `directory` instead of a running cluster; repeatable")
+	command.Flags().Func("to-op", "last `op` to read from the archive", func(text string) (err error) {
+		if f.lastOp, err = strconv.ParseUint(text, 10, 64); err != nil || f.lastOp == 0 {
+			return errors.New("expected an op of at least 1")
+		}
+		return nil
+	})
+	commands.AddExpectedEndFlag(command, &f.expectedEnd)
+	command.Flags().BoolVar(&f.trustsClusterFile, "trust-cluster-file", false,
+		"confirm that an archive of version 0.3 has the application and the limits of the cluster file")
+	command.MarkFlagsMutuallyExclusive("to-op", "expect-through")
+	for _, name := range []string{"follow", "consumer", "forget", "admin-addresses", "show"} {
+		command.MarkFlagsMutuallyExclusive("archive", name)
+	}
+}
+
 // printArchivedEvents prints an event log from its archive, starting at from unless that is zero.
-func (f *tailFlags) printArchivedEvents(ctx context.Context, from logclient.Offset, output io.Writer) error {
+func (f *tailFlags) printArchivedEvents(command *cobra.Command, from logclient.Offset) error {
 	cluster, err := f.LoadCluster()
 	if err != nil {
 		return err
@@ -31,25 +60,61 @@ func (f *tailFlags) printArchivedEvents(ctx context.Context, from logclient.Offs
 	if err != nil {
 		return err
 	}
-	history, err := selectArchivedHistory(histories, from)
+	selected, err := selectArchivedHistories(histories, from)
 	if err != nil {
 		return fmt.Errorf("%q %w", f.archiveDirectories, err)
 	}
-	if err := history.CheckCluster(ctx, cluster, eventlogapp.NewApplication(), from.Op); err != nil {
+	if err := f.checkClusterFile(cluster, selected); err != nil {
 		return err
 	}
-	newState := func() (*replay.State, error) { return replay.NewState(eventlogapp.NewApplication(), cluster.Limits) }
-	discardErrors := findDiscardedOps(history, histories, from)
-	writer, appendBatch := bufio.NewWriterSize(output, pipeSize), selectEventFormat(f.encoding)
-	var batch logclient.ChangeBatch[eventlog.Entry]
-	var discardErr error
-	printOp := func(header *wire.PrepareHeader, changes executor.Changes) error {
-		if discardErr = cmp.Or(discardErr, discardErrors[header.Op]); discardErr != nil && len(changes.Records) > 0 {
-			return discardErr
+	for len(selected) > 1 && f.lastOp > 0 && f.lastOp+1 < selected[len(selected)-1].Files[0].FirstOp {
+		selected = selected[:len(selected)-1]
+	}
+	for _, history := range selected {
+		if err := f.printHistory(command, cluster, history, from); err != nil {
+			return err
 		}
-		for _, other := range histories {
-			if other.IsRestoredTo(*header) {
-				discardErrors[header.Op+1] = newDiscardError(history, other, header.Op)
+	}
+	last, expectedEnd := selected[len(selected)-1], cmp.Or(f.expectedEnd, backup.ExpectedEnd{Op: f.lastOp})
+	if expectedEnd.IsZero() {
+		command.PrintErrf("These directories have history %s up to %s. The log may continue elsewhere; "+
+			"--expect-through checks that.\n", last.ID, last.DescribeEnd())
+	}
+	return last.CheckExpectedEnd(expectedEnd)
+}
+
+// checkClusterFile takes a chain of restores, which cannot change the application or the limits.
+func (f *archiveFlags) checkClusterFile(cluster *config.Cluster, histories []*backup.ArchivedHistory) error {
+	isConfirmed := f.trustsClusterFile
+	for _, history := range histories {
+		isRecorded, err := history.CheckConfiguration(cluster.ComputeConfigurationHash())
+		if err != nil {
+			return err
+		}
+		isConfirmed = isConfirmed || isRecorded
+	}
+	if !isConfirmed {
+		return errors.New("an archive of version 0.3 or earlier names neither its application nor its [limits], and " +
+			"others would give wrong events; pass --trust-cluster-file if the cluster file has those of the " +
+			"archived cluster")
+	}
+	return nil
+}
+
+func (f *tailFlags) printHistory(
+	command *cobra.Command, cluster *config.Cluster, history *backup.ArchivedHistory, from logclient.Offset,
+) error {
+	points, err := history.FindRestorePoints(command.Context())
+	if err != nil && f.lastOp == 0 {
+		return fmt.Errorf("%w; pass the restored op as --to-op", err)
+	}
+	newState := func() (*replay.State, error) { return replay.NewState(eventlogapp.NewApplication(), cluster.Limits) }
+	writer, appendBatch := bufio.NewWriterSize(command.OutOrStdout(), pipeSize), selectEventFormat(f.encoding)
+	var batch logclient.ChangeBatch[eventlog.Entry]
+	printOp := func(header *wire.PrepareHeader, changes executor.Changes) error {
+		for _, point := range points {
+			if from.Op <= point.LastOp && point.LastOp < header.Op && len(changes.Records) > 0 {
+				return newDiscardError(history, point.History, point.LastOp)
 			}
 		}
 		batch.Changes = appendEntries(batch.Changes[:0], history.ID, header, changes)
@@ -59,40 +124,32 @@ func (f *tailFlags) printArchivedEvents(ctx context.Context, from logclient.Offs
 		_, err := writer.Write(appendBatch(writer.AvailableBuffer(), batch))
 		return err
 	}
-	return errors.Join(history.ReadChanges(ctx, newState, from.Op, printOp), writer.Flush())
+	return errors.Join(history.ReadChanges(command.Context(), newState, from.Op, f.lastOp, printOp), writer.Flush())
 }
 
 func getArchiveOffset(history *backup.ArchivedHistory, op uint64) logclient.Offset {
 	return logclient.Offset{Cluster: [4]byte(history.ID[:]), Op: op}
 }
 
-// selectArchivedHistory returns the history of from or, if from is zero, the only history.
-func selectArchivedHistory(
+// selectArchivedHistories returns the history of from or, if from is zero, the only chain of restores.
+func selectArchivedHistories(
 	histories []*backup.ArchivedHistory, from logclient.Offset,
-) (*backup.ArchivedHistory, error) {
+) ([]*backup.ArchivedHistory, error) {
+	if from == (logclient.Offset{}) {
+		if chain := backup.FindRestoreChain(histories); len(chain) > 0 {
+			return chain, nil
+		}
+	}
 	var starts []logclient.Offset
-	for _, history := range histories {
+	for index, history := range histories {
 		start := getArchiveOffset(history, history.Files[0].FirstOp)
-		if start.Cluster == from.Cluster || from == (logclient.Offset{}) && len(histories) == 1 {
-			return history, nil
+		if start.Cluster == from.Cluster {
+			return histories[index : index+1], nil
 		}
 		starts = append(starts, start)
 	}
 	return nil, fmt.Errorf("has %d histories, which start at %v; expected one, or --from with an offset of one",
 		len(starts), starts)
-}
-
-// findDiscardedOps returns an error for each op after from that is the first which a restore of history has omitted.
-func findDiscardedOps(
-	history *backup.ArchivedHistory, histories []*backup.ArchivedHistory, from logclient.Offset,
-) map[uint64]error {
-	discardErrors := map[uint64]error{}
-	for _, other := range histories {
-		if op, isRestored := other.FindRestoredOp(history); isRestored && op >= from.Op {
-			discardErrors[op+1] = newDiscardError(history, other, op)
-		}
-	}
-	return discardErrors
 }
 
 func newDiscardError(history, restored *backup.ArchivedHistory, restoredOp uint64) error {

@@ -234,6 +234,7 @@ func restoreFixture(
 		Application: application,
 		Cluster:     &restored, ReplicaIndexes: []int{0}, BackupPath: filepath.Join(directory, backupName),
 		ArchiveDirectories: archiveDirectories,
+		ExpectedEnd:        backup.ExpectedEnd{Op: 1},
 		SkipsArchive:       len(archiveDirectories) == 0,
 	})
 	require.NoError(t, err)

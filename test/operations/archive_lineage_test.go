@@ -1,7 +1,6 @@
 package operations_test
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,10 +9,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -32,7 +30,7 @@ func startRestoredEventLog(t *testing.T, archiveDirectory string, restoreArgumen
 	d := initializeCluster(t, 3, 0, eventLogFlag, "archive_directory="+archiveDirectory)
 	for _, id := range d.cluster.GetNodeIDs() {
 		arguments := append([]string{"restore", "--config", config.FileName, "--index", strconv.Itoa(id.Index)},
-			restoreArguments...)
+			addExpectedEnd(restoreArguments)...)
 		if output, exitCode := runPacklog(t, d.machines[id].directory, arguments...); exitCode != 0 {
 			t.Fatalf("restore exited with %d, expected 0:\n%s", exitCode, output)
 		}
@@ -59,8 +57,12 @@ func TestSecondRestoreKeepsTheEventsOfTheRestoredCluster(t *testing.T) {
 		t.Errorf("expected only the restored event in:\n%s", output)
 	}
 	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", discardedOffset), "mistake")
+	requireSameOutput(t, second.runCommand(1, "tail", "--archive", archive), output)
+	keptLine := strings.SplitAfter(output, "\n")[0]
+	requireSameOutput(t,
+		second.runCommand(0, "tail", "--archive", archive, "--to-op", strings.Split(keptOffset, "-")[1]), keptLine)
 
-	requireText(t, second.runCommand(exitCodeCorrupt, "verify", backupPath, archive), "is followed by")
+	requireText(t, second.runCommand(exitCodeCorrupt, "verify", expectAnyOpFlag, backupPath, archive), "is followed by")
 	output = initializeCluster(t, 3, 0, eventLogFlag).runCommand(1, "restore", backupPath, "--archive", archive)
 	requireText(t, output, "is followed by")
 	historyID := regexp.MustCompile("--history ([0-9a-f]{32})").FindStringSubmatch(output)[1]
@@ -88,19 +90,6 @@ func TestKeyedAppendKeepsItsOffsetAcrossRestores(t *testing.T) {
 	}
 }
 
-func readHighestEndOp(t *testing.T, archive string) (op uint64) {
-	paths, err := filepath.Glob(filepath.Join(archive, "*", "*.end"))
-	require.NoError(t, err)
-	for _, path := range paths {
-		if marker, isValid := storage.ParseEndMarkerName(filepath.Base(path)); isValid {
-			end, err := marker.ReadEnd(vfs.NewArchiveFileSystem(filepath.Dir(path)))
-			require.NoError(t, err)
-			op = max(op, end.LastOp)
-		}
-	}
-	return op
-}
-
 func TestRestoreRefusesAnArchiveThatTheClusterHasLeft(t *testing.T) {
 	t.Parallel()
 	archive, backupPath := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "sale.packlog")
@@ -113,15 +102,14 @@ func TestRestoreRefusesAnArchiveThatTheClusterHasLeft(t *testing.T) {
 		d.startNode(id)
 		d.waitUntilHealthy()
 	}
+	expectedEnd := "--expect-through=" + time.Now().Format(time.RFC3339Nano)
+	d.compareStateHashes() // It logs an op.
+	d.terminateEveryNode()
 	restored := initializeCluster(t, 3, 0)
-	requireText(t, restored.runCommand(1, "restore", backupPath, "--archive", oldArchive), "another archive directory")
-	waitUntil(t, func() error { // A running replica archives once per second.
-		if endOp, oldEndOp := readHighestEndOp(t, archive), readHighestEndOp(t, oldArchive); endOp < oldEndOp {
-			return fmt.Errorf("the new archive ends at op %d, expected at least op %d", endOp, oldEndOp)
-		}
-		return nil
-	})
-	restored.runCommand(0, "restore", backupPath, "--archive", oldArchive, "--archive", archive)
+	requireText(t, restored.runCommand(1, "restore", backupPath, "--archive", oldArchive), "pass --expect-through")
+	requireText(t, restored.runCommand(1, "restore", backupPath, expectedEnd, "--archive", oldArchive),
+		"before the expected time")
+	restored.runCommand(0, "restore", backupPath, expectedEnd, "--archive", oldArchive, "--archive", archive)
 }
 
 func TestTailRefusesTheArchiveOfAnotherApplication(t *testing.T) {
@@ -155,8 +143,27 @@ func TestRestoredEventLogServesEarlierEvents(t *testing.T) {
 	first.runCommand(0, "backup", backupPath)
 	first.terminateEveryNode()
 	second := startRestoredEventLog(t, archive, backupPath)
-	second.appendTextEvent("later")
-	if output := second.runCommand(0, "tail"); !strings.Contains(output, "earlier") {
+	lastOp := strings.Split(second.appendTextEvent("later"), "-")[1]
+	output := second.runCommand(0, "tail")
+	if !strings.Contains(output, "earlier") {
 		t.Errorf("tail omits the event from before the restore:\n%s", output)
+	}
+	second.terminateEveryNode()
+	requireSameOutput(t, second.runCommand(0, "tail", "--archive", archive, "--expect-through", lastOp), output)
+	requireText(t, second.runCommand(0, "tail", "--archive", archive), "may continue elsewhere")
+	requireText(t, second.runCommand(1, "tail", "--archive", archive, "--expect-through", "1000000"), "ends before")
+}
+
+func TestTailNeedsAConfirmationForAnArchiveThatNamesNoApplication(t *testing.T) {
+	t.Parallel()
+	const fixture = "../formats/testdata/v3-eventlog"
+	arguments := []string{"tail", "--config", config.FileName, "--archive"}
+	output, exitCode := runPacklog(t, fixture, append(arguments, "../v3/archive")...) // It is of ticketing.
+	if exitCode != 1 || strings.Contains(output, "sequence") || !strings.Contains(output, "--trust-cluster-file") {
+		t.Errorf("tail exited with %d, expected a refusal:\n%s", exitCode, output)
+	}
+	output, exitCode = runPacklog(t, fixture, append(arguments, "archive", "--trust-cluster-file")...)
+	if exitCode != 0 || !strings.Contains(output, `"sequence":0`) {
+		t.Errorf("tail exited with %d, expected the events:\n%s", exitCode, output)
 	}
 }

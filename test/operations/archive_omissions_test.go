@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -106,36 +105,19 @@ func (d *deployment) startWithArchiveDirectory(archive string) {
 	d.waitUntilHealthy()
 }
 
-// verifyLeftArchive changes archive_directory during a full stop, appends an event, and verifies an earlier backup
-// with only the first directory. Without isMounted, no replica can reach that directory after the change.
-func verifyLeftArchive(t *testing.T, isMounted bool) (output string, exitCode int) {
+func TestVerifyRefusesAnArchiveThatTheClusterLeftDuringAFullStop(t *testing.T) {
+	t.Parallel()
 	first, second := filepath.Join(t.TempDir(), "archive"), t.TempDir()
 	backupPath := filepath.Join(t.TempDir(), "events.packlog")
 	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+first)
 	d.runCommand(0, "backup", backupPath)
 	d.terminateEveryNode()
-	if !isMounted {
-		require.NoError(t, os.Rename(first, first+"-unmounted"))
-		first += "-unmounted"
-	}
+	require.NoError(t, os.Rename(first, first+"-unmounted")) // No replica can record there that it has left.
+	first += "-unmounted"
 	d.startWithArchiveDirectory(second)
-	d.appendTextEvent("later")
+	expectedEnd := "--expect-through=" + strings.Split(d.appendTextEvent("later"), "-")[1]
 	d.terminateEveryNode()
-	d.runCommand(0, "verify", backupPath, first, second)
-	return runPacklog(t, d.directory, "verify", backupPath, first)
-}
-
-func TestVerifyRefusesAnArchiveThatTheClusterLeftDuringAFullStop(t *testing.T) {
-	t.Parallel()
-	output, _ := verifyLeftArchive(t, true)
-	requireText(t, output, "in another archive directory, or without an archive")
-}
-
-func TestKnownBugArchiveThatNoReplicaCanMarkSeemsComplete(t *testing.T) {
-	t.Parallel()
-	var violation error
-	if _, exitCode := verifyLeftArchive(t, false); exitCode == 0 {
-		violation = errors.New("verify accepts an archive that lacks an acknowledged event")
-	}
-	knownbug.ExpectFailure(t, violation)
+	d.runCommand(0, "verify", expectedEnd, backupPath, first, second)
+	requireText(t, d.runCommand(exitCodeCorrupt, "verify", expectedEnd, backupPath, first), "before the expected op")
+	requireText(t, d.runCommand(1, "verify", backupPath, first), "pass --expect-through")
 }

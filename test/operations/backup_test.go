@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -14,6 +15,18 @@ import (
 )
 
 const exitCodeCorrupt = 2
+
+// expectAnyOpFlag is for tests that check the restored data themselves.
+const expectAnyOpFlag = "--expect-through=1"
+
+func addExpectedEnd(restoreArguments []string) []string {
+	for _, name := range []string{"--to-op", "--to-time", "--expect-through"} {
+		if slices.Contains(restoreArguments, name) {
+			return restoreArguments
+		}
+	}
+	return append(slices.Clip(restoreArguments), expectAnyOpFlag)
+}
 
 func (l *load) getAcknowledgedCounts() (counts [loadClientCount]uint32) {
 	for section := range counts {
@@ -28,7 +41,7 @@ func restoreCluster(t *testing.T, restoreArguments ...string) *deployment {
 	var stateHashes []string
 	for _, id := range d.cluster.GetNodeIDs() {
 		arguments := append([]string{"restore", "--config", config.FileName, "--index", strconv.Itoa(id.Index)},
-			restoreArguments...)
+			addExpectedEnd(restoreArguments)...)
 		output, exitCode := runPacklog(t, d.machines[id].directory, arguments...)
 		stateHashes = append(stateHashes, regexp.MustCompile("State hash: .*").FindString(output))
 		if exitCode != 0 || stateHashes[id.Index] != stateHashes[0] {
@@ -86,8 +99,8 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	requireText(t, d.runCommand(1, "backup", backupPath+"2"), "--allow-stale")
 	requireText(t, d.runCommand(0, "backup", backupPath+"2", "--allow-stale"), "may be missing")
 	d.terminateNode(replica)
-	requireText(t, d.runCommand(0, "verify", backupPath, archiveDirectory, d.getDataDirectory(replica)),
-		"archive of history")
+	requireText(t, d.runCommand(0, "verify", expectAnyOpFlag, backupPath, archiveDirectory,
+		d.getDataDirectory(replica)), "archive of history")
 	requireText(t, d.runCommand(1, "restore", backupPath), "create a new cluster")
 
 	restoreCluster(t, backupPath, "--no-archive").requireRestoredSale(countsBeforeBackup)

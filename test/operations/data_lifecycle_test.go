@@ -135,7 +135,7 @@ func (l *lifecycle) takeBackup(id config.NodeID) {
 	l.backupPath = filepath.Join(l.t.TempDir(), "backup.packlog")
 	l.runCommand(0, "backup", l.backupPath, "--index", strconv.Itoa(id.Index))
 	l.waitUntilCommitsAreArchived()
-	l.runCommand(0, "verify", l.backupPath, l.archiveDirectory)
+	l.runCommand(0, "verify", expectAnyOpFlag, l.backupPath, l.archiveDirectory)
 }
 
 // pruneArchive prunes with new backups from replica id until that deletes a file.
@@ -145,7 +145,7 @@ func (l *lifecycle) pruneArchive(id config.NodeID) {
 		l.workload.requireAcknowledgedData(l.deployment)
 		output := l.runCommand(0, "prune-archive", l.backupPath, l.archiveDirectory)
 		isPruned = !strings.Contains(output, "Deleted files: 0")
-		output = l.runCommand(0, "verify", l.backupPath, l.archiveDirectory)
+		output = l.runCommand(0, "verify", expectAnyOpFlag, l.backupPath, l.archiveDirectory)
 		checkpointOp, err := strconv.ParseUint(requireSubmatch(l.t, output, `with a checkpoint at op (\d+)`), 10, 64)
 		require.NoError(l.t, err)
 		l.workload.recordPrune(checkpointOp)
@@ -186,7 +186,7 @@ func (l *lifecycle) restoreFromOneArchive() {
 	l.killAllNodes()
 	l.setArchiveAvailability(false, l.cluster.GetNodeIDs()...)
 	l.setArchiveAvailability(true, survivor)
-	l.restoreNextCluster("--history", "--to-op")
+	l.restoreNextCluster("--history", "--allow-missing-events")
 }
 
 // waitForArchivedBase waits for a checkpoint from which the newest ops in the archive of id can be executed.
@@ -211,7 +211,7 @@ func (l *lifecycle) waitForArchivedBase(id config.NodeID) {
 // restoreNextCluster follows docs/guide/backup.md. It adds each of allowedFlags only when an error names it.
 func (l *lifecycle) restoreNextCluster(allowedFlags ...string) {
 	l.deployment = initializeCluster(l.t, 3, 0, l.settings...)
-	arguments := []string{"restore", l.backupPath, "--config", config.FileName}
+	arguments := []string{"restore", expectAnyOpFlag, l.backupPath, "--config", config.FileName}
 	for _, id := range l.cluster.GetNodeIDs() {
 		for {
 			output, exitCode := runPacklog(l.t, l.machines[id].directory,
@@ -225,8 +225,9 @@ func (l *lifecycle) restoreNextCluster(allowedFlags ...string) {
 			if index < 0 || id.Index > 0 {
 				l.t.Fatalf("%q exited with %d on %s, expected 0:\n%s", arguments, exitCode, id, output)
 			}
-			name := allowedFlags[index]
-			arguments = append(arguments, name, requireSubmatch(l.t, output, name+` ([0-9a-f]+)`))
+			if arguments = append(arguments, allowedFlags[index]); allowedFlags[index] == "--history" {
+				arguments = append(arguments, requireSubmatch(l.t, output, `--history ([0-9a-f]+)`))
+			}
 		}
 	}
 	l.t.Logf("restored with %q", arguments)

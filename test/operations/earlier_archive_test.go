@@ -54,18 +54,18 @@ func TestRestoreNeedsTheEventsOfAnEarlierArchive(t *testing.T) {
 	d.terminateEveryNode()
 	third := filepath.Join(filepath.Dir(backupPath), "archive")
 	restored := startRestoredEventLog(t, third, backupPath, "--archive", second)
-	requireText(t, d.runCommand(exitCodeCorrupt, "verify", backupPath, second), first)
+	requireText(t, d.runCommand(exitCodeCorrupt, "verify", expectAnyOpFlag, backupPath, second), first)
 
 	require.NoError(t, os.Rename(first, first+"-unmounted"))
 	requireSameOutput(t, restored.runCommand(0, "tail"), expectedLines)
 	restored.terminateEveryNode()
-	d.runCommand(0, "verify", backupPath, second, first+"-unmounted")
+	d.runCommand(0, "verify", expectAnyOpFlag, backupPath, second, first+"-unmounted")
 	refused := initializeCluster(t, 3, 0, eventLogFlag, "archive_directory="+second)
-	requireText(t, refused.runCommand(1, "restore", backupPath), first)
+	requireText(t, refused.runCommand(1, "restore", expectAnyOpFlag, backupPath), first)
 	for _, id := range d.cluster.GetNodeIDs() {
 		require.NoError(t, os.Remove(filepath.Join(second, id.String(), storage.EarlierPathsFileName)))
 	}
-	requireText(t, refused.runCommand(1, "restore", backupPath), "--allow-missing-events")
+	requireText(t, refused.runCommand(1, "restore", expectAnyOpFlag, backupPath), "--allow-missing-events")
 	restored = startRestoredEventLog(t, second, backupPath, "--allow-missing-events")
 	restored.runCommand(0, "tail")
 }
@@ -83,8 +83,9 @@ func TestRestoreAcceptsTheArchiveOfAnEarlierHistoryButNoUnrelatedOne(t *testing.
 	d.runCommand(0, "backup", backupPath+"2")
 	d.terminateEveryNode()
 	d = initializeCluster(t, 3, 0, eventLogFlag, "archive_directory="+second)
-	requireText(t, d.runCommand(1, "restore", backupPath+"2", "--archive", unrelated), "has no archive file of history")
-	d.runCommand(0, "restore", backupPath+"2", "--archive", first)
+	requireText(t, d.runCommand(1, "restore", expectAnyOpFlag, backupPath+"2", "--archive", unrelated),
+		"has no archive file of history")
+	d.runCommand(0, "restore", expectAnyOpFlag, backupPath+"2", "--archive", first)
 }
 
 func TestNewDiskWithANewArchiveLearnsTheEarlierOneFromItsPeers(t *testing.T) {

@@ -217,7 +217,7 @@ func TestEventLogIsReadFromItsArchiveAndRestored(t *testing.T) {
 	restored := initializeCluster(t, 3, 0, eventLogFlag)
 	for _, id := range restored.cluster.GetNodeIDs() {
 		output, exitCode := runPacklog(t, restored.machines[id].directory, "restore", backupPath,
-			"--allow-missing-events",
+			"--allow-missing-events", fmt.Sprint("--expect-through=", entries[len(entries)-1].Offset.Op),
 			"--archive", archiveDirectory, "--config", config.FileName, "--index", strconv.Itoa(id.Index))
 		if exitCode != 0 {
 			t.Fatalf("restore exited with %d, expected 0:\n%s", exitCode, output)
@@ -245,7 +245,7 @@ func (d *deployment) requireArchivedLines(archiveDirectory string, entries []eve
 	for from, firstIndex := range map[string]int{
 		"oldest": 0, entries[1].Offset.String(): 1, entries[len(entries)-2].Offset.String(): len(entries) - 2,
 	} {
-		output := d.runCommand(0, "tail", "--archive", archiveDirectory, "--from", from)
+		output := d.runCommand(0, "tail", expectAnyOpFlag, "--archive", archiveDirectory, "--from", from)
 		if output != strings.Join(lines[firstIndex:], "") {
 			d.t.Errorf("the archived events from %s differ from those of the cluster:\n%.1000s", from, output)
 		}

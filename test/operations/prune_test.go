@@ -60,6 +60,6 @@ func TestPrunedArchiveStillRestoresItsBackup(t *testing.T) {
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.terminateNode(id)
 	}
-	d.runCommand(0, "verify", backupPath, archive)
-	initializeCluster(t, 3, 0).runCommand(0, "restore", backupPath, "--archive", archive)
+	d.runCommand(0, "verify", expectAnyOpFlag, backupPath, archive)
+	initializeCluster(t, 3, 0).runCommand(0, "restore", expectAnyOpFlag, backupPath, "--archive", archive)
 }

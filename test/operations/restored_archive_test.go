@@ -36,7 +36,8 @@ func TestRestoreOfAnEventLogNeedsAnArchiveDirectory(t *testing.T) {
 	t.Parallel()
 	backupPath, archive, _ := backUpEventLog(t)
 	d := initializeCluster(t, 3, 0, eventLogFlag)
-	requireText(t, d.runCommand(1, "restore", backupPath, "--archive", archive), "has no archive_directory")
+	requireText(t, d.runCommand(1, "restore", expectAnyOpFlag, backupPath, "--archive", archive),
+		"has no archive_directory")
 	d = startRestoredEventLog(t, "", backupPath, "--archive", archive, "--allow-missing-events")
 	laterLine := d.runCommand(0, "tail", "--from", d.appendTextEvent("later"))
 	requireSameOutput(t, d.runCommand(0, "tail"), laterLine)

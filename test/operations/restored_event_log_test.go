@@ -101,7 +101,7 @@ func TestRestoredHistoryNeedsNoArchivedCheckpoint(t *testing.T) {
 		}
 		file, _ := storage.ParseArchiveName(filepath.Base(findHistoryFiles(t, archive, offset, ".archive")[0]))
 		d = startRestoredEventLog(t, archive, backupPath, "--history", file.HistoryID.String())
-		requireSameOutput(t, d.runCommand(0, "tail", "--archive", archive, "--from", offset), line)
+		requireSameOutput(t, d.runCommand(0, "tail", expectAnyOpFlag, "--archive", archive, "--from", offset), line)
 	}
 	requireSameOutput(t, d.runCommand(0, "tail"), expectedLines)
 	d.runCommand(0, "verify", archive)

@@ -81,10 +81,10 @@ func (d *deployment) requireRestoredSales(backupPath string, load *load, httpLoa
 	archiveDirectory := d.cluster.ArchiveDirectory
 	d.waitForReplicaStatuses(isFullyArchived)
 	d.killAllNodes()
-	d.runCommand(0, "verify", backupPath, archiveDirectory)
+	d.runCommand(0, "verify", expectAnyOpFlag, backupPath, archiveDirectory)
 	restored := initializeCluster(d.t, 3, 0, "archive_directory="+archiveDirectory)
 	for _, id := range restored.cluster.GetNodeIDs() {
-		restored.runCommand(0, "restore", backupPath, "--index", strconv.Itoa(id.Index),
+		restored.runCommand(0, "restore", expectAnyOpFlag, backupPath, "--index", strconv.Itoa(id.Index),
 			"--config", filepath.Join(restored.machines[id].directory, config.FileName))
 		restored.startNode(id)
 	}

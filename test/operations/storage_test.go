@@ -90,7 +90,7 @@ func TestRestoreHasTheLastSaleOfAnIdleClusterAndNamesThePausedSales(t *testing.T
 	restored := initializeCluster(t, 3, 0, archiveSetting)
 	var output string
 	for _, id := range restored.cluster.GetNodeIDs() {
-		output = restored.runCommand(0, "restore", backupPath, "--index", strconv.Itoa(id.Index),
+		output = restored.runCommand(0, "restore", expectAnyOpFlag, backupPath, "--index", strconv.Itoa(id.Index),
 			"--config", filepath.Join(restored.machines[id].directory, config.FileName))
 		restored.startNode(id)
 	}

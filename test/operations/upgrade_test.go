@@ -232,7 +232,7 @@ func (d *deployment) requireRestoredHash(expected opAndHash, arguments ...string
 	output := d.runCommand(0, append([]string{
 		"restore", d.getReleasePath("backup.packlog"), "--index", "0",
 		"--set", "cluster_id=" + strings.Repeat("ab", 16), "--set", "data_directory=" + d.t.TempDir(),
-	}, arguments...)...)
+	}, addExpectedEnd(arguments)...)...)
 	requireText(d.t, output, fmt.Sprintf("up to op %d (", expected.Op))
 	requireText(d.t, output, "State hash: "+expected.StateHash)
 	requireText(d.t, output, "sale open --show 1,2\n")
@@ -240,7 +240,7 @@ func (d *deployment) requireRestoredHash(expected opAndHash, arguments ...string
 
 func (d *deployment) verifyReleaseFiles() {
 	d.t.Helper()
-	d.runCommand(0, "verify", d.getReleasePath("backup.packlog"), d.cluster.ArchiveDirectory,
+	d.runCommand(0, "verify", expectAnyOpFlag, d.getReleasePath("backup.packlog"), d.cluster.ArchiveDirectory,
 		d.cluster.GetDataDirectory(0), d.cluster.GetDataDirectory(1), d.cluster.GetDataDirectory(2))
 }
 
@@ -285,7 +285,8 @@ func TestBackupAndArchiveOfTheFirstReleaseRestore(t *testing.T) {
 	}
 	restored := initializeCluster(t, 3, 0, arguments...)
 	for _, id := range restored.cluster.GetNodeIDs() {
-		restored.runCommand(0, "restore", d.getReleasePath("backup.packlog"), "--index", strconv.Itoa(id.Index),
+		restored.runCommand(0, "restore", expectAnyOpFlag,
+			d.getReleasePath("backup.packlog"), "--index", strconv.Itoa(id.Index),
 			"--config", filepath.Join(restored.machines[id].directory, config.FileName))
 		restored.startNode(id)
 	}

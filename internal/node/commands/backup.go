@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/server"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
 )
 
@@ -29,6 +30,10 @@ arrives. A backup replica serves it, so the clients are not delayed.`,
 		Example: "  packlog backup /mnt/backups/2027-01-06.packlog",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if arguments[0] == "-" {
+				return errors.New("FILE is -, expected a path: a backup is verified and synced as a file, and is " +
+					"not written to standard output")
+			}
 			cluster, credential, err := flags.LoadAccess()
 			if err != nil {
 				return err
@@ -87,11 +92,14 @@ func (p *Program) newRestoreCommand() *cobra.Command {
 after it, which is read from the cluster file's archive_directory and from each
 --archive. Ticketing pauses every open sale, and the command names those shows.
 
+An archive cannot show that it is complete, so say where the log must end: with
+--expect-through to restore all of it, or with --to-op or --to-time to stop there.
+
 First create the new cluster with 'packlog init' and the same [limits], and do
 not start it. Then run this command on each replica's machine with its --index
 and otherwise the same arguments, and check that all print the same state hash.
 Without --index it creates every replica's directory on this machine.`,
-		Example: `  packlog restore 2027-01-06.packlog --config new/cluster.toml
+		Example: `  packlog restore 2027-01-06.packlog --config new/cluster.toml --expect-through 2027-01-06T09:45:00Z
   packlog restore 2027-01-06.packlog --index 0 --archive /mnt/archive --to-time 2027-01-06T09:30:00Z`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
@@ -143,30 +151,49 @@ Without --index it creates every replica's directory on this machine.`,
 		"continue if the restored event log would lack earlier events that were not pruned")
 	command.Flags().BoolVar(&options.SkipsArchive, "no-archive", false,
 		"omit every op after the backup, even if it is archived")
-	command.Flags().Func("history", "`ID` of the archived history to restore (default: that of the backup)",
-		func(text string) error { return options.HistoryID.UnmarshalText([]byte(text)) })
+	addHistoryFlag(command, &options.HistoryID)
+	AddExpectedEndFlag(command, &options.ExpectedEnd)
 	command.MarkFlagsMutuallyExclusive("archive", "no-archive")
 	command.MarkFlagsMutuallyExclusive("history", "no-archive")
-	command.Flags().Uint64Var(&options.LastOp, "to-op", 0, "last `op` to restore (default: the last available)")
+	command.Flags().Uint64Var(&options.LastOp, "to-op", 0, "last `op` to restore")
 	command.Flags().TimeVar(&options.LastTime, "to-time", time.Time{}, []string{time.RFC3339Nano},
 		"last `time` to restore, as tail shows it: 2027-01-06T09:30:00Z")
+	command.MarkFlagsMutuallyExclusive("expect-through", "to-op")
+	command.MarkFlagsMutuallyExclusive("expect-through", "to-time")
 	RejectAmbiguousFlags(command)
 	return command
 }
 
+func addHistoryFlag(command *cobra.Command, historyID *wire.HistoryID) {
+	command.Flags().Func("history", "`ID` of the archived history (default: that of the backup)",
+		func(text string) error { return historyID.UnmarshalText([]byte(text)) })
+}
+
+// AddExpectedEndFlag adds --expect-through.
+func AddExpectedEndFlag(command *cobra.Command, expectedEnd *backup.ExpectedEnd) {
+	command.Flags().Func("expect-through", "fail unless the log reaches this `op or time`: 1042, 2027-01-06T09:30:00Z",
+		func(text string) (err error) {
+			*expectedEnd, err = backup.ParseExpectedEnd(text)
+			return err
+		})
+}
+
 func (p *Program) newVerifyCommand() *cobra.Command {
-	return &cobra.Command{
+	var options backup.ContinuityOptions
+	command := &cobra.Command{
 		Use:   "verify PATH...",
 		Short: "Check a backup, a stopped replica's data directory or an archive",
 		Long: `Read all of a backup file, of a stopped replica's data directory or of an archive
 directory, and check every checksum. It needs no cluster and changes nothing.
-Given a backup and an archive, it also checks that the archive continues it to
-the end of the latest history.
+Given a backup and an archive, it also checks that the archive continues it
+through --expect-through, which is then required.
 
 The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
 1 if the command failed.`,
-		Example: "  packlog verify /mnt/backups/2027-01-06.packlog\n  packlog verify packlog-data/data/replica-0",
-		Args:    cobra.MinimumNArgs(1),
+		Example: `  packlog verify /mnt/backups/2027-01-06.packlog
+  packlog verify /mnt/backups/2027-01-06.packlog /mnt/archive --expect-through 2027-01-06T09:45:00Z
+  packlog verify packlog-data/data/replica-0`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (result error) {
 			output := command.OutOrStdout()
 			var failures []error
@@ -179,7 +206,8 @@ The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
 				}
 				reports = append(reports, report)
 			}
-			backup.CheckContinuity(reports, p.Applications...)
+			options.Applications = p.Applications
+			continuityErr := backup.CheckContinuity(reports, options)
 			for _, report := range reports {
 				verdict := "intact"
 				if len(report.Problems) > 0 {
@@ -190,7 +218,11 @@ The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
 					fmt.Fprintln(output, " ", line)
 				}
 			}
-			return cmp.Or(errors.Join(failures...), result)
+			return cmp.Or(errors.Join(failures...), result, continuityErr)
 		},
 	}
+	addHistoryFlag(command, &options.HistoryID)
+	AddExpectedEndFlag(command, &options.ExpectedEnd)
+	RejectAmbiguousFlags(command)
+	return command
 }

@@ -28,9 +28,15 @@ type ArchiveFile struct {
 
 func compareFirstOps(a, b ArchiveFile) int { return cmp.Compare(a.FirstOp, b.FirstOp) }
 
-func listHistoriesOnce(directories []string) ([]*ArchivedHistory, error) {
+// isArchiveSubdirectory excludes the hidden directories in which file systems keep their snapshots.
+func isArchiveSubdirectory(name string) bool {
+	return !strings.HasPrefix(name, ".") && name != "lost+found"
+}
+
+func listHistoriesOnce(directories []string, isIncluded func(subdirectory string) bool) ([]*ArchivedHistory, error) {
 	lister := archiveLister{
 		isVisited: map[string]bool{}, hasFiles: map[string]bool{}, originMarkerNames: map[string]bool{},
+		isIncluded: isIncluded,
 	}
 	for _, directory := range directories {
 		if err := lister.addDirectory(directory); err != nil {
@@ -46,7 +52,8 @@ func listHistoriesOnce(directories []string) ([]*ArchivedHistory, error) {
 }
 
 type archiveLister struct {
-	histories []*ArchivedHistory
+	histories  []*ArchivedHistory
+	isIncluded func(subdirectory string) bool
 	// isVisited and hasFiles hold results of resolvePath.
 	isVisited, hasFiles map[string]bool
 	originMarkerNames   map[string]bool
@@ -74,9 +81,6 @@ func (l *archiveLister) addAuxiliaryFile(name string, directory vfs.FileSystem) 
 		history := l.addHistory(marker.HistoryID, directory)
 		history.startOp = max(history.startOp, marker.Op)
 		history.startMarkers = append(history.startMarkers, ObsoleteFile{directory, name})
-	} else if marker, isValid := storage.ParseContinuationMarkerName(name); isValid {
-		history := l.addHistory(marker.HistoryID, directory)
-		history.continuedOp = max(history.continuedOp, marker.Op)
 	} else if strings.HasSuffix(name, originSuffix) {
 		l.originMarkerNames[name] = true
 	} else if marker, isValid := storage.ParseEndMarkerName(name); isValid {
@@ -85,7 +89,6 @@ func (l *archiveLister) addAuxiliaryFile(name string, directory vfs.FileSystem) 
 			history.markerErrors = append(history.markerErrors, err)
 		} else {
 			history.endOp, history.hasEndMarker[marker.ReplicaIndex] = max(history.endOp, end.LastOp), true
-			history.markedEnds = append(history.markedEnds, end)
 		}
 	}
 }
@@ -122,7 +125,7 @@ func (l *archiveLister) addDirectory(path string) error {
 		}
 		if !isDirectory {
 			fileNames = append(fileNames, entry.Name())
-		} else if entry.Name() != "lost+found" {
+		} else if l.isIncluded(entry.Name()) {
 			if err := l.addDirectory(entryPath); err != nil {
 				return err
 			}
@@ -182,8 +185,8 @@ func readArchivedLog(files []ArchiveFile, head wire.PrepareHeader, visit func(*w
 		}
 	}
 	if head.Op < lastOp {
-		gapErr := fmt.Errorf("%w %d but continues to op %d; add the other replicas' archives, or stop at op %d",
-			ErrArchiveGap, head.Op+1, lastOp, head.Op)
+		gapErr := fmt.Errorf("%w %d but continues after it; add the other replicas' archives", ErrArchiveGap,
+			head.Op+1)
 		return errors.Join(gapErr, readErr)
 	}
 	return nil

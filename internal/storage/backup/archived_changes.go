@@ -12,9 +12,9 @@ import (
 // ReadChanges executes the archive on a state from newState. It visits the changes of each op from firstOp on, or
 // from the oldest one that can be executed if firstOp is 0. The error is storage.ErrNotRetained if the archive starts
 // too late or, after the visits, if older ops were not pruned. It is ErrArchiveGap if it lacks a later op.
-// It fails before an op on which the files may disagree.
+// It fails before an op on which the files may disagree. It ends after lastOp, unless that is 0.
 func (h *ArchivedHistory) ReadChanges(
-	ctx context.Context, newState func() (*replay.State, error), firstOp uint64,
+	ctx context.Context, newState func() (*replay.State, error), firstOp, lastOp uint64,
 	visit func(*wire.PrepareHeader, executor.Changes) error,
 ) error {
 	source := h
@@ -35,6 +35,9 @@ func (h *ArchivedHistory) ReadChanges(
 	fork := source.findFork(ctx, max(firstOp, state.Head.Op+1))
 	var changes executor.Changes
 	err = readArchivedLog(source.Files, state.Head, func(prepare *wire.Prepare) error {
+		if lastOp > 0 && prepare.Op > lastOp {
+			return errStopPoint
+		}
 		if fork.err != nil && prepare.Op >= fork.op {
 			return fork.err
 		}
@@ -43,12 +46,18 @@ func (h *ArchivedHistory) ReadChanges(
 			return err
 		}
 		changes = state.Executor.SwapChanges(changes)
-		return visit(&prepare.PrepareHeader, changes)
+		if err := visit(&prepare.PrepareHeader, changes); err != nil || prepare.Op != lastOp {
+			return err
+		}
+		return errStopPoint
 	})
+	if errors.Is(err, errStopPoint) {
+		return omissionErr
+	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(omissionErr, h.checkEnd(false))
+	return errors.Join(omissionErr, h.checkEndMarkers())
 }
 
 func (h *ArchivedHistory) loadBaseForChanges(

@@ -3,31 +3,22 @@ package backup
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog"
-	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/statestore"
 )
-
-// addPeerEndMarker makes the archive of replica 0 that of a majority.
-func addPeerEndMarker(t *testing.T, directory string, id wire.HistoryID) {
-	require.NoError(t, os.Link(filepath.Join(directory, storage.EndMarker{HistoryID: id}.GetName()),
-		filepath.Join(directory, storage.EndMarker{HistoryID: id, ReplicaIndex: 1}.GetName())))
-}
 
 func findPaths(t *testing.T, root, pattern string) []string {
 	t.Helper()
@@ -44,7 +35,7 @@ func TestMissingNewestFileIsDetected(t *testing.T) {
 	last := files[len(files)-1]
 	require.NoError(t, os.Remove(getPath(last)))
 	_, err := restoreNewCluster(t, options)
-	require.ErrorIs(t, err, ErrArchiveGap, fmt.Sprintf("--to-op %d,", last.FirstOp-1))
+	require.ErrorIs(t, err, ErrArchiveGap, "are missing")
 	requireProblem(t, "are missing", root)
 	_, err = readChangedOps(t, options, 0)
 	require.ErrorIs(t, err, ErrArchiveGap, "are missing")
@@ -52,28 +43,16 @@ func TestMissingNewestFileIsDetected(t *testing.T) {
 	requireRestoredOp(t, options, options.LastOp)
 }
 
-func TestRestoreNeedsTheEndMarkersOfAMajority(t *testing.T) {
-	options := createRestoreOptions(t)
-	root := options.ArchiveDirectories[0]
-	for _, path := range findPaths(t, root, "*.end") {
-		require.NoError(t, os.Remove(path))
-		_, err := restoreNewCluster(t, options)
-		require.ErrorText(t, err, "may continue after op")
-		requireProblem(t, "may continue after op", options.BackupPath, root)
-	}
-	requireProblem(t, "may continue after op", root)
-}
-
 func TestListingThatMissesTheNewestFileIsRepeated(t *testing.T) {
 	options, listingCount := createRestoreOptions(t), 0
 	histories, err := repeatListing(func() ([]*ArchivedHistory, error) {
-		histories, err := listHistoriesOnce(options.ArchiveDirectories)
+		histories, err := listHistoriesOnce(options.ArchiveDirectories, isArchiveSubdirectory)
 		if listingCount++; listingCount <= 2 {
 			histories[0].Files = histories[0].Files[:len(histories[0].Files)-1]
 		}
 		return histories, err
 	})
-	require.NoError(t, errors.Join(err, histories[0].checkEnd(true)))
+	require.NoError(t, errors.Join(err, histories[0].checkEndMarkers()))
 }
 
 // createPrunableArchive returns an archive with checkpoints at ops 30 and 90, and a backup with one at op 60.
@@ -100,7 +79,7 @@ func readChangedOps(t *testing.T, options RestoreOptions, firstOp uint64) (ops [
 	histories, err := ListHistories(options.ArchiveDirectories)
 	require.NoError(t, err)
 	options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
-	err = histories[0].ReadChanges(t.Context(), options.newState, firstOp,
+	err = histories[0].ReadChanges(t.Context(), options.newState, firstOp, 0,
 		func(header *wire.PrepareHeader, _ executor.Changes) error {
 			ops = append(ops, header.Op)
 			return nil
@@ -253,39 +232,6 @@ func TestVerifyFindsDeletedCheckpointFilesBesideAWholeLog(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 	requireProblem(t, "is unreadable", fileSystem.String())
-}
-
-func TestKnownBugRestoreAcceptsAnOldCopyOfTheArchive(t *testing.T) {
-	directory, oldCopy := t.TempDir(), t.TempDir()
-	replica := replaytest.NewReplica(t, 1, storage.Options{Archive: vfs.NewArchiveFileSystem(directory)})
-	options := RestoreOptions{Application: replica.Source.Application,
-		BackupPath: filepath.Join(t.TempDir(), "backup"), ArchiveDirectories: []string{oldCopy}}
-	_, err := Save(bytes.NewReader(writeBackup(t, replica)), options.BackupPath, 0)
-	require.NoError(t, err)
-	log := replica.Source.Storage.Log
-	executePrepares(t, replica, 5)
-	log.FlushArchive()
-	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(directory)))
-	addPeerEndMarker(t, oldCopy, wire.HistoryID{1})
-	executePrepares(t, replica, 5)
-	log.FlushArchive()
-	var violation error
-	if result, err := restoreNewCluster(t, options); err == nil && result.Head.Op < log.GetStatus().ArchivedOp {
-		violation = fmt.Errorf("the restore ends at op %d of %d", result.Head.Op, log.GetStatus().ArchivedOp)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugArchiveOfAnEarlierReleaseNamesNoApplication(t *testing.T) {
-	histories, err := ListHistories([]string{"../../../test/formats/testdata/v3/archive"})
-	require.NoError(t, err)
-	cluster := replaytest.NewCluster(wire.ClusterID{2})
-	cluster.SetApplication("eventlog", nil)
-	var violation error
-	if histories[0].CheckCluster(t.Context(), cluster, eventlogapp.NewApplication(), 0) == nil {
-		violation = errors.New("a ticketing archive is accepted as that of an event log")
-	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 type recordingMachine struct {

@@ -2,11 +2,13 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -53,11 +55,12 @@ func createRestoreOptions(t *testing.T) RestoreOptions {
 	_, err = Save(bytes.NewReader(writeBackup(t, replica)), options.BackupPath, 0)
 	require.NoError(t, err)
 	executePrepares(t, replica, 90)
-	addPeerEndMarker(t, archive.String(), wire.HistoryID{1})
 	return options
 }
 
+// restoreNewCluster expects at least op 1, unless options expect more.
 func restoreNewCluster(t *testing.T, options RestoreOptions) (*RestoreResult, error) {
+	options.ExpectedEnd = cmp.Or(options.ExpectedEnd, ExpectedEnd{Op: 1})
 	if options.Cluster == nil {
 		options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
 	}
@@ -189,4 +192,12 @@ func FuzzVerify(f *testing.F) {
 			t.Fatalf("accepted %d of %d bytes", summary.Size, len(data))
 		}
 	})
+}
+
+func TestSaveLeavesNoFileAfterAFailedDirectorySync(t *testing.T) {
+	data, path := createSmallBackup(t), filepath.Join(t.TempDir(), "backup")
+	_, err := saveAndSync(bytes.NewReader(data), path, 0, func(string) error { return syscall.EIO })
+	require.ErrorIs(t, err, syscall.EIO, "")
+	_, err = saveAndSync(bytes.NewReader(data), path, 0, func(string) error { return syscall.EINVAL })
+	require.NoError(t, err)
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
@@ -21,8 +22,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
+const startSuffix = ".start"
+
 // copiedSuffixes has the end markers first, since a running replica advances them after its files.
-var copiedSuffixes = []string{".end", ".start", originSuffix, ".checkpoint", archiveSuffix}
+var copiedSuffixes = []string{".end", startSuffix, originSuffix, ".checkpoint", archiveSuffix}
 
 // archiveCopier adds files to the archive directory of one restored replica.
 type archiveCopier struct {
@@ -45,11 +48,11 @@ func (o *RestoreOptions) copyEarlierHistories(
 	if o.Cluster.ArchiveDirectory == "" || len(lineage) == 0 {
 		return nil
 	}
-	histories, err := o.findEventHistories(extendLineage(lineage, histories), histories)
+	histories, err := o.findEventHistories(lineage, histories)
 	if err != nil {
 		return err
 	}
-	lineage = extendLineage(lineage, histories) // An earlier directory may have added a history.
+	lineage = extendLineage(lineage, histories)
 	for _, index := range o.ReplicaIndexes {
 		copier := o.newArchiveCopier(index)
 		for _, earlier := range lineage {
@@ -179,9 +182,16 @@ func (c archiveCopier) copyFiles(
 	ctx context.Context, source vfs.FileSystem, history *ArchivedHistory, suffix string,
 ) error {
 	names, err := source.List()
+	isTarget := isSameFile(source.String(), c.targetDirectory)
 	for _, name := range names {
-		if c.isPresent[name] || !strings.HasPrefix(name, history.ID.String()) || !strings.HasSuffix(name, suffix) ||
-			history.isIntactOnlyElsewhere(source, name) {
+		if !strings.HasPrefix(name, history.ID.String()) || !strings.HasSuffix(name, suffix) {
+			continue
+		}
+		if isTarget && history.isIntactOnlyElsewhere(source, name) {
+			return fmt.Errorf("%s is corrupt, and another archive has an intact copy; move it away",
+				filepath.Join(c.targetDirectory, name))
+		}
+		if c.isPresent[name] || history.isIntactOnlyElsewhere(source, name) {
 			continue
 		}
 		switch err := cmp.Or(ctx.Err(), c.linkOrCopyFile(filepath.Join(source.String(), name))); {
@@ -211,8 +221,9 @@ func (h *ArchivedHistory) isIntactOnlyElsewhere(source vfs.FileSystem, name stri
 		return false
 	}
 	others := slices.DeleteFunc(slices.Clone(h.directories), func(directory vfs.FileSystem) bool {
-		_, err := os.Stat(filepath.Join(directory.String(), name))
-		return directory == source || err != nil
+		path := filepath.Join(directory.String(), name)
+		_, err := os.Stat(path)
+		return err != nil || isSameFile(path, filepath.Join(source.String(), name))
 	})
 	return len(others) > 0 && !isIntact(source) && slices.ContainsFunc(others, isIntact)
 }
@@ -223,16 +234,48 @@ func (c archiveCopier) linkOrCopyFile(sourcePath string) error {
 	if err := target.SyncDirectory(); err != nil { // It creates the directory.
 		return err
 	}
+	if extension := filepath.Ext(sourcePath); extension == startSuffix || extension == originSuffix {
+		return storage.CreateEmptyFile(target, filepath.Base(sourcePath)) // Its name is its content.
+	}
 	targetPath := filepath.Join(c.targetDirectory, filepath.Base(sourcePath))
 	tryLink := func(path string) bool {
-		return path != "" && unix.Linkat(unix.AT_FDCWD, path, unix.AT_FDCWD, targetPath, unix.AT_SYMLINK_FOLLOW) == nil
+		return unix.Linkat(unix.AT_FDCWD, path, unix.AT_FDCWD, targetPath, unix.AT_SYMLINK_FOLLOW) == nil
 	}
-	if !tryLink(sourcePath) && !tryLink(c.peerPaths[filepath.Base(sourcePath)]) {
+	peerPath := c.peerPaths[filepath.Base(sourcePath)]
+	isLinked := tryLink(sourcePath) || hasEqualContent(peerPath, sourcePath) && tryLink(peerPath)
+	if !isLinked {
 		if err := copyFileAtomically(sourcePath, targetPath); err != nil {
 			return err
 		}
 	}
 	return target.SyncDirectory()
+}
+
+func isSameFile(path, otherPath string) bool {
+	info, err := os.Stat(path)
+	otherInfo, otherErr := os.Stat(otherPath)
+	return err == nil && otherErr == nil && os.SameFile(info, otherInfo)
+}
+
+// hasEqualContent is false if a file is unreadable.
+func hasEqualContent(path, otherPath string) bool {
+	hash, err := hashFile(path)
+	if err != nil {
+		return false
+	}
+	otherHash, err := hashFile(otherPath)
+	return err == nil && hash == otherHash
+}
+
+func hashFile(path string) (xxh3.Uint128, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return xxh3.Uint128{}, err
+	}
+	defer file.Close()
+	hasher := xxh3.New()
+	_, err = io.Copy(hasher, file)
+	return hasher.Sum128(), err
 }
 
 func copyFileAtomically(sourcePath, targetPath string) error {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -56,4 +57,37 @@ func TestArchiveCopyPrefersTheIntactFileOfOneName(t *testing.T) {
 			t.Errorf("the copy of %s has %d bytes, expected %d", expected.Name(), actual.Size(), expected.Size())
 		}
 	}
+}
+
+func TestArchiveCopyLinksOnlyAnEqualFileOfAPeer(t *testing.T) {
+	const sourcePath = "/proc/version" // A file of another file system cannot be linked.
+	expected, err := os.ReadFile(sourcePath)
+	require.NoError(t, err)
+	for _, peerContent := range [][]byte{expected, expected[1:]} {
+		peerPath := filepath.Join(t.TempDir(), "version")
+		require.NoError(t, os.WriteFile(peerPath, peerContent, 0o600))
+		copier := archiveCopier{targetDirectory: t.TempDir(), peerPaths: map[string]string{"version": peerPath}}
+		require.NoError(t, copier.linkOrCopyFile(sourcePath))
+		targetPath := filepath.Join(copier.targetDirectory, "version")
+		actual, err := os.ReadFile(targetPath)
+		require.NoError(t, err)
+		isLinked := isSameFile(targetPath, peerPath)
+		if !bytes.Equal(actual, expected) || isLinked != bytes.Equal(peerContent, expected) {
+			t.Errorf("the copy has %q with isLinked=%t, expected %q", actual, isLinked, expected)
+		}
+	}
+}
+
+func TestArchiveCopyRefusesACorruptFileInItsTarget(t *testing.T) {
+	options := createRestoreOptions(t)
+	source, target := options.ArchiveDirectories[0], t.TempDir()
+	require.NoError(t, os.CopyFS(target, os.DirFS(source)))
+	corruptPath := findPaths(t, target, "*.archive")[0]
+	require.NoError(t, os.Truncate(corruptPath, 100))
+	histories, err := ListHistories([]string{source, target})
+	require.NoError(t, err)
+	options.Cluster, options.ReplicaIndexes = replaytest.NewCluster(wire.ClusterID{4}), []int{0}
+	options.Cluster.ArchiveDirectory = target
+	lineage := changestream.Lineage{{ID: histories[0].ID, LastOp: histories[0].getLastOp()}}
+	require.ErrorText(t, options.copyEarlierHistories(t.Context(), lineage, histories), corruptPath)
 }

@@ -24,7 +24,7 @@ func TestArchiveCopyOmitsOnlyAnUnreadableFileThatOthersReplace(t *testing.T) {
 	for unreadableName, isRedundant := range map[string]bool{
 		formatLogName(11, 30, 0): true, formatLogName(10, 30, 0): false, formatLogName(11, 31, 0): false,
 		formatBaseName(25): true, formatBaseName(10): false,
-		storage.EndMarker{HistoryID: id}.GetName(): true, storage.StartMarker{HistoryID: id, Op: 10}.GetName(): false,
+		storage.EndMarker{HistoryID: id}.GetName(): true, storage.StartMarker{HistoryID: id, Op: 10}.GetName(): true,
 	} {
 		source, target := t.TempDir(), t.TempDir()
 		// A directory can be neither hard-linked nor read.
@@ -39,6 +39,10 @@ func TestArchiveCopyOmitsOnlyAnUnreadableFileThatOthersReplace(t *testing.T) {
 			continue
 		}
 		require.NoError(t, err)
+		if filepath.Ext(unreadableName) == startSuffix {
+			_, err := os.Stat(filepath.Join(target, unreadableName))
+			require.NoError(t, err)
+		}
 		for _, name := range readableNames {
 			_, err := os.Stat(filepath.Join(target, name))
 			require.NoError(t, err)
@@ -72,7 +76,7 @@ func TestArchiveCopyTakesOnlyTheMissingOpsFromAPeerDirectory(t *testing.T) {
 	}
 }
 
-func TestRestoreOfAnEventLogAcceptsAGapButNoMissingStart(t *testing.T) {
+func TestRestoreOfAnEventLogRefusesAGapAndAMissingStart(t *testing.T) {
 	options := RestoreOptions{Cluster: replaytest.NewCluster(wire.ClusterID{2})}
 	id, directory := wire.HistoryID{1}, t.TempDir()
 	checkWithFile := func(firstOp, lastOp uint64) error {
@@ -84,5 +88,6 @@ func TestRestoreOfAnEventLogAcceptsAGapButNoMissingStart(t *testing.T) {
 		return err
 	}
 	require.ErrorText(t, checkWithFile(21, 30), "--allow-missing-events")
-	require.NoError(t, checkWithFile(1, 10))
+	require.ErrorText(t, checkWithFile(1, 10), "--allow-missing-events")
+	require.NoError(t, checkWithFile(11, 20))
 }

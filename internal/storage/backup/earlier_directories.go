@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 )
 
@@ -30,20 +31,6 @@ func lacksUnprunedOps(lineage changestream.Lineage, histories []*ArchivedHistory
 		}
 	}
 	return false
-}
-
-// lacksFirstOp reports whether histories have neither op 1 of lineage nor the marker of a prune. A later gap does not
-// count: the archive of a single replica has gaps, and a read fails there.
-func lacksFirstOp(lineage changestream.Lineage, histories []*ArchivedHistory) bool {
-	for index, earlier := range lineage {
-		restoreOp := lineage[index+1:].GetLastRestoreOp()
-		for _, history := range findHistoryWithPredecessors(histories, earlier.ID) {
-			if history.startOp > restoreOp || findRange(history.Files, 1).FirstOp == 1 {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // findUnlistedPaths returns the earlier directories that histories name but do not include, unless they have all ops.
@@ -70,21 +57,17 @@ func findUnlistedPaths(lineage changestream.Lineage, histories []*ArchivedHistor
 	return slices.Compact(slices.Sorted(slices.Values(unlisted))), err
 }
 
-// newUnlistedPathsError takes the results of findUnlistedPaths, and returns nil if they are empty.
-func newUnlistedPathsError(paths []string, err error) error {
-	if len(paths) == 0 {
-		return err
+// checkHasEvents fails if histories lack an op of lineage that no prune has deleted.
+func checkHasEvents(lineage changestream.Lineage, histories []*ArchivedHistory) error {
+	if !lacksUnprunedOps(lineage, histories) {
+		return nil
 	}
-	return errors.Join(err, fmt.Errorf("the earlier archive directories %q are missing, empty or not given", paths))
-}
-
-// checkEarlierDirectories fails if histories lack ops of lineage that an earlier directory may have.
-func checkEarlierDirectories(lineage changestream.Lineage, histories []*ArchivedHistory) error {
-	if err := newUnlistedPathsError(findUnlistedPaths(lineage, histories)); err != nil {
-		return fmt.Errorf("the archive lacks events: %w; add the earlier archive or, to give up those events, delete "+
-			"each file %s of the archive", err, storage.EarlierPathsFileName)
+	cause := "files are missing, or are in an earlier archive_directory"
+	paths, err := findUnlistedPaths(lineage, histories)
+	if len(paths) > 0 {
+		cause = fmt.Sprintf("the earlier archive directories %q are missing, empty or not given", paths)
 	}
-	return nil
+	return errors.Join(err, fmt.Errorf("the archive lacks events that were not pruned: %s", cause))
 }
 
 // checkHasOldestOps fails with storage.ErrNotRetained unless the listed files reach op 1 or the marker of a prune.
@@ -101,7 +84,7 @@ func (h *ArchivedHistory) checkHasOldestOps() error {
 		"to omit those events, start from an offset", h.getKeptFiles()[0].FirstOp, storage.ErrNotRetained, cause)
 }
 
-// findEventHistories is addEarlierDirectories, but fails if one of them or the first op of lineage is missing, unless
+// findEventHistories is addEarlierDirectories, but fails if an op of lineage is missing, unless
 // the operator has given those events up.
 func (o *RestoreOptions) findEventHistories(
 	lineage changestream.Lineage, histories []*ArchivedHistory,
@@ -110,13 +93,13 @@ func (o *RestoreOptions) findEventHistories(
 	if err != nil || o.AllowsMissingEvents || o.SkipsArchive {
 		return histories, err
 	}
-	err = newUnlistedPathsError(findUnlistedPaths(lineage, histories))
-	if err == nil && !o.Cluster.DeleteUnarchivedEvents && lacksFirstOp(lineage, histories) {
-		err = errors.New("they may be in an earlier archive_directory")
+	lineage = extendLineage(lineage, histories)
+	if paths, err := findUnlistedPaths(lineage, histories); o.Cluster.DeleteUnarchivedEvents && len(paths) == 0 {
+		return histories, err
 	}
-	if err != nil {
-		return nil, fmt.Errorf("the archive lacks events that were not pruned: %w; add the earlier archive with "+
-			"--archive or, to give up those events, pass --allow-missing-events", err)
+	if err := checkHasEvents(lineage, histories); err != nil {
+		return nil, fmt.Errorf("%w; add them with --archive or, to give up those events, pass "+
+			"--allow-missing-events", err)
 	}
 	return histories, nil
 }
@@ -125,7 +108,7 @@ func (o *RestoreOptions) findEventHistories(
 func addEarlierDirectories(lineage changestream.Lineage, histories []*ArchivedHistory) ([]*ArchivedHistory, error) {
 	var addedPaths []string
 	for {
-		paths, _ := findUnlistedPaths(lineage, histories) // The caller reports the errors.
+		paths, _ := findUnlistedPaths(extendLineage(lineage, histories), histories) // The caller reports the errors.
 		paths = slices.DeleteFunc(paths, func(path string) bool {
 			entries, _ := os.ReadDir(path)
 			return len(entries) == 0 || slices.Contains(addedPaths, path)
@@ -142,7 +125,7 @@ func addEarlierDirectories(lineage changestream.Lineage, histories []*ArchivedHi
 	}
 }
 
-// extendLineage appends the older histories that the archive proves. A restore by release 2c04144 records none.
+// extendLineage appends the older histories of deriveLineage. A restore by version 0.3 records none.
 func extendLineage(lineage changestream.Lineage, histories []*ArchivedHistory) changestream.Lineage {
 	if len(lineage) == 0 {
 		return lineage
@@ -151,12 +134,7 @@ func extendLineage(lineage changestream.Lineage, histories []*ArchivedHistory) c
 	if oldest == nil {
 		return lineage
 	}
-	for _, earlier := range oldest.deriveLineage()[1:] {
-		if !earlier.ID.IsZero() {
-			lineage = append(slices.Clip(lineage), earlier)
-		}
-	}
-	return lineage
+	return append(slices.Clip(lineage), oldest.deriveLineage()[1:]...)
 }
 
 // deriveLineage returns the lineage of a restore of h, as far as the archive shows it. The last entry has no ID if the
@@ -172,9 +150,22 @@ func (h *ArchivedHistory) deriveLineage() changestream.Lineage {
 			lineage = append(lineage, changestream.EarlierHistory{ID: h.ID, LastOp: first.Op - 2})
 			continue
 		}
-		if first.Op > 2 && oldest.hasOrigin(first.Parent) {
+		if first.Op > 2 && (oldest.hasOrigin(first.Parent) || oldest.hasRestoredCheckpoint(first.Op-1)) {
 			lineage = append(lineage, changestream.EarlierHistory{LastOp: first.Op - 2})
 		}
 		return lineage
 	}
+}
+
+// hasRestoredCheckpoint reports whether h has a checkpoint at op that a restore has written. Its start marker looks
+// like that of a prune.
+func (h *ArchivedHistory) hasRestoredCheckpoint(op uint64) bool {
+	return slices.ContainsFunc(h.checkpoints, func(base archivedBase) bool {
+		if base.Op != op {
+			return false
+		}
+		// Only a restore writes an op without requests in view 0.
+		manifest, err := base.ReadManifest(base.directory)
+		return err == nil && manifest.Head.View == 0 && manifest.Head.Size == wire.PrepareHeaderSize
+	})
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -24,31 +23,6 @@ func loadReleasedEventLogCluster(t *testing.T) *config.Cluster {
 	cluster, err := config.Load(filepath.Join(releaseFixtureRoot, "v3-eventlog", config.FileName))
 	require.NoError(t, err)
 	return cluster
-}
-
-// checkReleasedArchive checks the archive of a fixture as that of the event log with the file cluster.
-func checkReleasedArchive(t *testing.T, fixtureName string, hasCheckpoint bool, cluster *config.Cluster) error {
-	root, fixture := t.TempDir(), filepath.Join(releaseFixtureRoot, fixtureName)
-	require.NoError(t, os.CopyFS(root, os.DirFS(filepath.Join(fixture, "archive"))))
-	if hasCheckpoint {
-		plan, err := PlanPrune(filepath.Join(fixture, "backup.packlog"), root)
-		require.NoError(t, err)
-		require.NoError(t, plan.archiveCheckpoint())
-	}
-	histories, err := ListHistories([]string{root})
-	require.NoError(t, err)
-	return histories[0].CheckCluster(t.Context(), cluster, eventlogapp.NewApplication(), 0)
-}
-
-func TestArchiveOfAnEarlierReleaseIsCheckedByItsContent(t *testing.T) {
-	cluster := loadReleasedEventLogCluster(t)
-	require.NoError(t, checkReleasedArchive(t, "v3-eventlog", false, cluster))
-	require.NoError(t, checkReleasedArchive(t, "v3-eventlog", true, cluster))
-	for fixtureName, hasCheckpoint := range map[string]bool{"v1": false, "v2": false, "v3": true} {
-		require.ErrorText(t, checkReleasedArchive(t, fixtureName, hasCheckpoint, cluster), "another application")
-	}
-	cluster.Limits.SessionIdleTimeout = config.Duration(1e9)
-	require.ErrorText(t, checkReleasedArchive(t, "v3-eventlog", true, cluster), "other [limits]")
 }
 
 func TestKnownBugRestoreByAnEarlierReleaseRecordsNoHistory(t *testing.T) {

@@ -36,7 +36,7 @@ func TestRestoreResumesFromACheckpointAfterAGap(t *testing.T) {
 	}
 	options.LastOp = 89
 	_, err = restoreNewCluster(t, options)
-	require.ErrorIs(t, err, ErrArchiveGap, "stop at op")
+	require.ErrorIs(t, err, ErrArchiveGap, "but continues after it")
 }
 
 func TestHistoryWithOnlyEndMarkersIsReported(t *testing.T) {
@@ -79,18 +79,4 @@ func TestVerifyReportsTheDirectoryOfAnInterruptedRestore(t *testing.T) {
 	_, err := options.writeDirectory(ctx, directory, 0, replica.State, head)
 	require.ErrorIs(t, err, context.Canceled, "")
 	requireProblem(t, "counts as an empty disk", directory)
-}
-
-func TestHistoryWithOnlyAContinuationMarkerIsReported(t *testing.T) {
-	options := createRestoreOptions(t)
-	root, successorID := options.ArchiveDirectories[0], wire.NewHistoryID(7, wire.HistoryID{1}, wire.Checksum{})
-	marker := storage.ContinuationMarker{HistoryID: successorID, Op: 200}
-	require.NoError(t, os.WriteFile(filepath.Join(root, "replica-0", marker.GetName()), nil, 0o600))
-
-	_, err := restoreNewCluster(t, options)
-	require.ErrorText(t, err, successorID.String())
-	requireProblem(t, successorID.String(), options.BackupPath, root)
-	options.HistoryID = wire.HistoryID{1}
-	_, err = restoreNewCluster(t, options)
-	require.NoError(t, err)
 }

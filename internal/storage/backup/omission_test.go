@@ -43,7 +43,11 @@ func requireProblem(t *testing.T, expectedText string, paths ...string) {
 		require.NoError(t, err)
 		reports = append(reports, report)
 	}
-	CheckContinuity(reports)
+	var options ContinuityOptions
+	if len(paths) > 1 {
+		options.ExpectedEnd.Op = 1
+	}
+	require.NoError(t, CheckContinuity(reports, options))
 	if problems := strings.Join(reports[0].Problems, "\n"); !strings.Contains(problems, expectedText) {
 		t.Fatalf("problems are %q, expected %q", problems, expectedText)
 	}

@@ -97,7 +97,7 @@ func TestArchivedChangesOfASuccessorIncludeItsPredecessor(t *testing.T) {
 	options := RestoreOptions{Application: replica.Source.Application, Cluster: replica.Cluster}
 	readChanges := func(id wire.HistoryID) error {
 		history, nextOp := findHistory(histories, id), uint64(firstOp)
-		err := history.ReadChanges(t.Context(), options.newState, firstOp,
+		err := history.ReadChanges(t.Context(), options.newState, firstOp, 0,
 			func(header *wire.PrepareHeader, _ executor.Changes) error {
 				if nextOp++; *header != replica.Prepares[nextOp-2].PrepareHeader {
 					return fmt.Errorf("op %d is not op %d of the log", header.Op, nextOp-1)

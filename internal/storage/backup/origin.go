@@ -47,7 +47,7 @@ func (h *ArchivedHistory) createOriginMarkers() error {
 // findParent returns the listed history from which h was restored, or nil.
 func (h *ArchivedHistory) findParent() *ArchivedHistory {
 	for _, other := range h.listedHistories {
-		if _, isRestored := h.FindRestoredOp(other); isRestored {
+		if _, isRestored := h.findRestoredOp(other); isRestored {
 			return other
 		}
 	}

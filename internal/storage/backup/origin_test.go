@@ -2,17 +2,17 @@ package backup
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -41,7 +41,7 @@ func archiveRestoredHistory(t *testing.T, options RestoreOptions, root string) (
 	defer state.Close()
 	for range 3 {
 		header := replay.NewRestoreHeader(state.Head, false)
-		header.View = 1
+		header.View, header.Timestamp = 1, header.Timestamp+int64(200*time.Second)
 		prepare := wire.NewPrepare(header, nil)
 		require.NoError(t, errors.Join(store.Log.Append([]*wire.Prepare{prepare}), state.Apply(prepare)))
 		store.Log.MarkCommitted(prepare.GetPosition())
@@ -50,7 +50,6 @@ func archiveRestoredHistory(t *testing.T, options RestoreOptions, root string) (
 		require.NoError(t, err)
 	}
 	defer store.Close()
-	addPeerEndMarker(t, archive.String(), restoredHistoryID)
 	_, err = WriteCheckpoint(t.Context(), store, state, state.Head)
 	require.NoError(t, err)
 	file, err := os.Create(filepath.Join(t.TempDir(), "backup"))
@@ -82,30 +81,83 @@ func TestRestoreRebuildsAnUnarchivedOrigin(t *testing.T) {
 	}
 }
 
-// checkPrunedOrigin returns an error unless the restored op of a history is known after a prune. Release 2c04144
-// prunes without an origin marker.
-func checkPrunedOrigin(t *testing.T, hasOriginMarker bool) error {
+// findPrunedRestorePoints prunes a history that was restored to op 50. Version 0.3 prunes without an origin marker.
+func findPrunedRestorePoints(t *testing.T, hasOriginMarker bool) ([]RestorePoint, error) {
 	options := createRestoreOptions(t)
 	options.LastOp = 50
 	root := options.ArchiveDirectories[0]
-	var restoredHead wire.PrepareHeader
-	restoredHead, options.BackupPath = archiveRestoredHistory(t, options, root)
+	_, options.BackupPath = archiveRestoredHistory(t, options, root)
 	pruneArchive(t, options)
 	if !hasOriginMarker {
 		require.NoError(t, os.Remove(findPaths(t, root, "*.origin")[0]))
 	}
 	histories, err := ListHistories(options.ArchiveDirectories)
 	require.NoError(t, err)
-	if !findHistory(histories, restoredHistoryID).IsRestoredTo(restoredHead) {
-		return fmt.Errorf("the archive does not show that the ops after %d were discarded", restoredHead.Op)
-	}
-	return nil
+	return findHistory(histories, wire.HistoryID{1}).FindRestorePoints(t.Context())
 }
 
 func TestPruneKeepsTheOriginOfARestoreByAnEarlierRelease(t *testing.T) {
-	require.NoError(t, checkPrunedOrigin(t, true))
+	points, err := findPrunedRestorePoints(t, true)
+	require.NoError(t, err)
+	if len(points) != 1 || points[0].LastOp != 50 {
+		t.Fatalf("the restore points are %v, expected one at op 50", points)
+	}
 }
 
-func TestKnownBugPruneByAnEarlierReleaseLosesTheRestoredOp(t *testing.T) {
-	knownbug.ExpectFailure(t, checkPrunedOrigin(t, false))
+func TestRestoreThatAnEarlierReleasePrunedIsReported(t *testing.T) {
+	_, err := findPrunedRestorePoints(t, false)
+	require.ErrorText(t, err, "may be a restore that discarded events")
+}
+
+func TestStopPointThatTwoHistoriesHaveIsRefused(t *testing.T) {
+	for _, restoredOp := range []uint64{25, 50} { // The backup ends at op 30.
+		options := createRestoreOptions(t)
+		options.LastOp = restoredOp
+		archiveRestoredHistory(t, options, options.ArchiveDirectories[0])
+		requireRestoredOp(t, options, restoredOp)
+		options.LastOp += 3
+		_, err := restoreNewCluster(t, options)
+		require.ErrorText(t, err, "--history "+restoredHistoryID.String())
+		for _, options.HistoryID = range []wire.HistoryID{{1}, restoredHistoryID} {
+			requireRestoredOp(t, options, options.LastOp)
+		}
+	}
+}
+
+func TestRestoreNeedsTheParentOfARestoreByAnEarlierRelease(t *testing.T) {
+	options, root := createRestoreOptions(t), t.TempDir()
+	options.LastOp = 50
+	head, _ := archiveRestoredHistory(t, options, root)
+	// An upgraded replica archives the restored checkpoint, with a start marker.
+	replica := replaytest.NewReplica(t, 1, storage.Options{})
+	store := replica.Source.Storage
+	require.NoError(t, store.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: restoredHistoryID}))
+	manifest, err := WriteCheckpoint(t.Context(), store, replica.State, replay.NewRestoreHeader(head, false))
+	require.NoError(t, err)
+	archive := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
+	require.NoError(t, store.ArchiveCheckpoint(t.Context(), manifest, archive, 0))
+
+	options.Cluster = replaytest.NewCluster(wire.ClusterID{4})
+	checkDirectories := func(directories ...string) error {
+		histories, err := ListHistories(directories)
+		require.NoError(t, err)
+		_, err = options.findEventHistories(changestream.Lineage{{ID: restoredHistoryID, LastOp: 54}}, histories)
+		return err
+	}
+	require.ErrorText(t, checkDirectories(root), "--allow-missing-events")
+	require.NoError(t, checkDirectories(root, options.ArchiveDirectories[0]))
+}
+
+func TestRestoreNeedsTheFirstFileOfALaterHistory(t *testing.T) {
+	options := createRestoreOptions(t)
+	options.LastOp = 50
+	root := options.ArchiveDirectories[0]
+	archiveRestoredHistory(t, options, root)
+	require.NoError(t, os.Remove(findPaths(t, root, restoredHistoryID.String()+"*.archive")[0]))
+	histories, err := ListHistories([]string{root})
+	require.NoError(t, err)
+	options.Cluster = replaytest.NewCluster(wire.ClusterID{4})
+	_, err = options.findEventHistories(
+		changestream.Lineage{{ID: restoredHistoryID, LastOp: 54}, {ID: wire.HistoryID{1}, LastOp: 50}}, histories)
+	require.ErrorText(t, err, "--allow-missing-events")
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -29,8 +30,11 @@ type PrunePlan struct {
 	history    *ArchivedHistory
 }
 
-// PlanPrune verifies a backup and selects the files of its history, below archiveDirectory, that neither it nor a
-// later backup needs.
+// replicaDirectoryPattern matches the subdirectories that replicas write. Any other may be a snapshot or a copy.
+var replicaDirectoryPattern = regexp.MustCompile(`^replica-[0-9]+$`)
+
+// PlanPrune verifies a backup and selects the files of its history, in archiveDirectory and its replicas'
+// subdirectories, that neither it nor a later backup needs.
 func PlanPrune(backupPath, archiveDirectory string) (*PrunePlan, error) {
 	report, err := verifyBackupFile(backupPath)
 	if err != nil {
@@ -43,13 +47,15 @@ func PlanPrune(backupPath, archiveDirectory string) (*PrunePlan, error) {
 		return nil, fmt.Errorf("%s was taken during a state hash mismatch, so its checkpoint must not replace the "+
 			"archived log; prune with another backup", backupPath)
 	}
-	histories, err := ListHistories([]string{archiveDirectory})
+	histories, err := repeatListing(func() ([]*ArchivedHistory, error) {
+		return listHistoriesOnce([]string{archiveDirectory}, replicaDirectoryPattern.MatchString)
+	})
 	if err != nil {
 		return nil, err
 	}
 	history, keptOp := findHistory(histories, report.backup.HistoryID), report.backup.Checkpoint.Op
 	if history == nil || history.getLastOp() < keptOp {
-		return nil, fmt.Errorf("no file in %s reaches op %d of history %s, the checkpoint of the backup",
+		return nil, fmt.Errorf("no file in %s or its replica-N reaches op %d of history %s, the backup's checkpoint",
 			archiveDirectory, keptOp, report.backup.HistoryID)
 	}
 	return &PrunePlan{history.findFilesBefore(keptOp), backupPath, report.backup.Checkpoint, history}, nil

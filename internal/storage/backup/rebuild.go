@@ -99,12 +99,11 @@ func (p StopPoint) applyLog(ctx context.Context, state *replay.State, readLog lo
 	case err != nil:
 		return err
 	case p.LastOp != 0:
-		return fmt.Errorf("the backup and the archive end at op %d, before the requested op %d",
-			state.Head.Op, p.LastOp)
+		return fmt.Errorf("the backup and the archive end before the requested op %d; add the archive that has the "+
+			"later ops", p.LastOp)
 	case !p.LastTime.IsZero():
-		return fmt.Errorf("the backup and the archive end at %s, before the requested time %s; "+
-			"add the archive that has the later ops, or omit --to-time if there were none",
-			DescribePrepare(state.Head), requestedTime)
+		return fmt.Errorf("the backup and the archive end %s before the requested time %s; add the archive that has "+
+			"the later ops", describeShortfall(p.LastTime.Sub(GetLoggedTime(state.Head))), requestedTime)
 	}
 	return nil
 }

@@ -41,11 +41,11 @@ type RestoreOptions struct {
 	// HistoryID selects one of the archive's histories. If it is zero, that of the backup must be the latest.
 	HistoryID wire.HistoryID
 	StopPoint
+	// ExpectedEnd is required for a restore to the end of an archive.
+	ExpectedEnd ExpectedEnd
 
 	// otherArchives is set by findArchive.
 	otherArchives []otherArchive
-	// findMountRoot, if not nil, replaces vfs.FindMountRoot in a test.
-	findMountRoot func(path string) string
 }
 
 // RestoreResult describes the restored state. It depends only on the backup's
@@ -97,6 +97,9 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	state, err := options.rebuildCheckedState(ctx, file, header, history, result)
 	if state != nil {
 		defer state.Close()
+	}
+	if err == nil {
+		err = options.ExpectedEnd.checkHead(state.Head)
 	}
 	if errors.Is(err, executor.ErrResultsChanged) {
 		err = fmt.Errorf("%w; use a build that gives the earlier results, or --allow-changed-results", err)

@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // findArchive returns the archive of the history to restore, which has no files if the backup suffices. It fails if
@@ -46,23 +43,21 @@ func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
 		return nil, err
 	}
 	history := cmp.Or(findHistory(histories, historyID), &ArchivedHistory{ID: historyID})
-	if !o.HistoryID.IsZero() && len(history.Files) > 0 {
-		histories = nil // The operator has chosen among them.
-	}
 	const hint = "name its archive with --archive, or pass --no-archive to omit every op after the backup"
 	switch hasFiles := len(history.Files) > 0; {
 	case historyID != header.HistoryID && !hasFiles:
 		return nil, fmt.Errorf("no archive has a file of history %s%s", historyID, describeAlternatives(histories))
 	case historyID != header.HistoryID:
 		backupHash := header.Limits.ComputeHash() + header.Application.ComputeHash()
-		return history, cmp.Or(history.CheckConfiguration(backupHash, o.Cluster.ComputeConfigurationHash()),
-			history.checkIsComplete(histories, 0, o.StopPoint))
+		_, err := history.CheckConfiguration(backupHash, o.Cluster.ComputeConfigurationHash())
+		return history, cmp.Or(err, o.checkEnd(history, header))
 	case o.LastOp != 0 && o.LastOp <= header.LastOp &&
 		(!o.Application.KeepsDataInLog || history.getLastOp() >= o.LastOp):
 		// The backup has the state at that op, but only the archive has the earlier log.
+		history.listedHistories = histories
+		return history, o.checkEnd(history, header)
 	case hasFiles && history.getLastOp() >= header.LastOp:
-		return history, cmp.Or(history.checkIsComplete(histories, header.LastOp, o.StopPoint),
-			o.checkArchiveIsMounted(historyID))
+		return history, o.checkEnd(history, header)
 	case hasFiles:
 		return nil, fmt.Errorf("%w; %s", newOutdatedArchiveError(header), hint)
 	case configured != "":
@@ -99,35 +94,6 @@ func (o *RestoreOptions) checkOtherArchives(lineage changestream.Lineage, histor
 	return nil
 }
 
-// checkArchiveIsMounted fails if archive_directory may hide later ops. A cluster that leaves a failed archive for it
-// cannot record that in the end markers of the failed one.
-func (o *RestoreOptions) checkArchiveIsMounted(historyID wire.HistoryID) error {
-	if o.Cluster.ArchiveDirectory == "" || o.LastOp != 0 || !o.HistoryID.IsZero() {
-		return nil
-	}
-	path := o.Cluster.ArchiveDirectory
-	entries, err := os.ReadDir(path)
-	for errors.Is(err, fs.ErrNotExist) && path != filepath.Dir(path) {
-		path = filepath.Dir(path)
-		entries, err = os.ReadDir(path)
-	}
-	if err == nil && len(entries) == 0 && !o.isVolumeRoot(path) {
-		return fmt.Errorf("archive_directory may be on a volume that is not mounted, since %s is empty; mount it or, "+
-			"if the old cluster never archived there, pass --history %s", path, historyID)
-	}
-	return nil
-}
-
-// isVolumeRoot reports whether path is a mount point that is not known to be the bind mount of a subdirectory.
-func (o *RestoreOptions) isVolumeRoot(path string) bool {
-	findMountRoot := vfs.FindMountRoot
-	if o.findMountRoot != nil {
-		findMountRoot = o.findMountRoot
-	}
-	root := findMountRoot(path)
-	return root == "/" || root == vfs.UnknownMountRoot
-}
-
 func newOutdatedArchiveError(header Header) error {
 	return fmt.Errorf("the archive ends before the backup's op %d, so it is an old copy or had failed", header.LastOp)
 }
@@ -139,22 +105,21 @@ func describeAlternatives(histories []*ArchivedHistory) (text string) {
 	return text
 }
 
-// checkIsComplete fails if acknowledged ops before stopPoint may lie beyond the files of h, in h or in another of
-// histories. An op as stopPoint is the operator's choice, and needs no check.
-func (h *ArchivedHistory) checkIsComplete(histories []*ArchivedHistory, backupOp uint64, stopPoint StopPoint) error {
-	if stopPoint.LastOp != 0 {
-		return nil
+// checkEnd fails unless the options select one last op in history, which reaches the end that they expect.
+func (o *RestoreOptions) checkEnd(history *ArchivedHistory, header Header) error {
+	if o.HistoryID.IsZero() {
+		if err := history.checkIsUnambiguous(header.LastOp, o.StopPoint); err != nil {
+			return err
+		}
 	}
-	if err := h.checkHasOneBranch(); err != nil {
+	if o.StopPoint != (StopPoint{}) {
+		return nil // The replay must reach it.
+	}
+	if err := cmp.Or(history.checkHasOneBranch(), history.checkEndMarkers()); err != nil {
 		return err
 	}
-	err := h.checkIsLatest(histories, backupOp, stopPoint)
-	if stopPoint.LastTime.IsZero() {
-		err = errors.Join(h.checkEnd(true), err)
+	if o.ExpectedEnd.IsZero() {
+		return errNoExpectedEnd
 	}
-	if err != nil {
-		return fmt.Errorf("%w\nto accept the loss of any later op, restore with --to-op %d, the last available op "+
-			"of history %s", err, h.getLastOp(), h.ID)
-	}
-	return nil
+	return history.CheckExpectedEnd(o.ExpectedEnd)
 }

@@ -133,7 +133,6 @@ func createSparseDigestArchive(t *testing.T) RestoreOptions {
 	}
 	source.Storage.Log.MarkCommitted(state.Head.GetPosition())
 	source.Storage.Log.FlushArchive()
-	addPeerEndMarker(t, archive.String(), wire.HistoryID{1})
 	return options
 }
 

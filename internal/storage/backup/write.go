@@ -195,6 +195,12 @@ func waitForArchive(ctx context.Context, source *replay.Source, lastOp uint64, a
 // unlimited), and verifies it on the way. The file appears only when it is
 // complete and durable. Save never overwrites a file.
 func Save(input io.Reader, path string, bytesPerSecond int64) (*Summary, error) {
+	return saveAndSync(input, path, bytesPerSecond, vfs.SyncDirectory)
+}
+
+func saveAndSync(
+	input io.Reader, path string, bytesPerSecond int64, syncDirectory func(path string) error,
+) (*Summary, error) {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
 		return nil, err
@@ -212,7 +218,11 @@ func Save(input io.Reader, path string, bytesPerSecond int64) (*Summary, error) 
 	if err := renameExclusively(file.Name(), path); err != nil {
 		return nil, err
 	}
-	return summary, vfs.SyncDirectory(filepath.Dir(path))
+	// EINVAL means that the file system has no such operation, as some SMB mounts do.
+	if err := syncDirectory(filepath.Dir(path)); err != nil && !errors.Is(err, unix.EINVAL) {
+		return nil, errors.Join(err, os.Remove(path))
+	}
+	return summary, nil
 }
 
 // renameExclusively fails with fs.ErrExist if newPath exists. oldPath may remain as a second link.

@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// An old copy of an archive, or one that the cluster has left, looks like a complete one. So only the operator can say
+// where the log must end. No error names the archive's own end, because a value that is copied from it checks nothing.
+
+// errNoExpectedEnd is the refusal of an archive for which the operator has given neither an ExpectedEnd nor a
+// StopPoint.
+var errNoExpectedEnd = errors.New("an archive cannot show that it is complete: pass --expect-through with the last " +
+	"op or time that the cluster is known to have served, from your monitoring or a consumer's offset")
+
+// ExpectedEnd is an op or a time that a log must reach. The zero value expects nothing.
+type ExpectedEnd struct {
+	Op   uint64
+	Time time.Time
+}
+
+// IsZero reports whether e expects nothing.
+func (e ExpectedEnd) IsZero() bool { return e.Op == 0 && e.Time.IsZero() }
+
+// ParseExpectedEnd parses a positive op or a time in RFC 3339.
+func ParseExpectedEnd(text string) (ExpectedEnd, error) {
+	if op, err := strconv.ParseUint(text, 10, 64); err == nil && op > 0 {
+		return ExpectedEnd{Op: op}, nil
+	}
+	if parsed, err := time.Parse(time.RFC3339Nano, text); err == nil && !parsed.IsZero() {
+		return ExpectedEnd{Time: parsed}, nil
+	}
+	return ExpectedEnd{}, errors.New("expected an op of at least 1, or a time such as 2027-01-06T09:30:00Z")
+}
+
+// checkHead fails unless the log up to head has every op that was logged through e.
+func (e ExpectedEnd) checkHead(head wire.PrepareHeader) error {
+	const remedy = "add the archive directories that have the later ops or, to accept their loss, lower " +
+		"--expect-through"
+	if head.Op < e.Op {
+		return fmt.Errorf("the log ends before the expected op %d; %s", e.Op, remedy)
+	}
+	if headTime := GetLoggedTime(head); headTime.Before(e.Time) {
+		return fmt.Errorf("the log ends %s before the expected time %s; %s", describeShortfall(e.Time.Sub(headTime)),
+			e.Time.UTC().Format(time.RFC3339Nano), remedy)
+	}
+	return nil
+}
+
+// describeShortfall gives only the magnitude, which distinguishes the archive's normal lag from an old copy.
+func describeShortfall(shortfall time.Duration) string {
+	switch {
+	case shortfall < time.Minute:
+		return "less than a minute"
+	case shortfall < time.Hour:
+		return "between a minute and an hour"
+	}
+	return "an hour or more"
+}
+
+// CheckExpectedEnd fails unless the files of h reach expected.
+func (h *ArchivedHistory) CheckExpectedEnd(expected ExpectedEnd) error {
+	if expected.IsZero() {
+		return nil
+	}
+	head, exists := h.readHeader(h.getLastOp())
+	if !exists {
+		return fmt.Errorf("%w %d of history %s: no copy is intact", ErrArchiveGap, h.getLastOp(), h.ID)
+	}
+	return expected.checkHead(head)
+}

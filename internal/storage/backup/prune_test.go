@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestPruneOfAFullVolumeWithoutABaseFreesSpace(t *testing.T) {
+	options := createRestoreOptions(t)
+	plan, err := PlanPrune(options.BackupPath, options.ArchiveDirectories[0])
+	require.NoError(t, err)
+	for index, file := range plan.history.Files {
+		plan.history.Files[index].Directory = fullFileSystem{file.Directory}
+	}
+	require.ErrorIs(t, plan.DeleteFiles(), vfs.ErrNoSpace, "repeat")
+	if listFiles(t, options)[0].FirstOp == 1 {
+		t.Fatal("the prune has deleted no file")
+	}
+	pruneArchive(t, options)
+	requireFirstChangedOp(t, options, 0, 21)
+}
+
+func TestPruneChangesOnlyTheDirectoriesOfReplicas(t *testing.T) {
+	for _, subdirectory := range []string{".snapshots/1", "copy", "replica-0.old", "replica-0/.snapshot"} {
+		options := createPrunableArchive(t)
+		root, temporary, fileCount := options.ArchiveDirectories[0], t.TempDir(), len(listFiles(t, options))
+		snapshot := filepath.Join(root, subdirectory)
+		require.NoError(t, errors.Join(os.CopyFS(temporary, os.DirFS(root)), os.CopyFS(snapshot, os.DirFS(temporary))))
+		expectedPaths := findPaths(t, snapshot, "*")
+		pruneArchive(t, options)
+		if paths := findPaths(t, snapshot, "*"); !slices.Equal(paths, expectedPaths) {
+			t.Errorf("%s has the files %v, expected %v", subdirectory, paths, expectedPaths)
+		}
+		if len(findPaths(t, root, "*.archive")) == fileCount {
+			t.Errorf("the prune beside %s has deleted no file", subdirectory)
+		}
+	}
+}
+
+func TestListingSkipsAHiddenSubdirectory(t *testing.T) {
+	options := createRestoreOptions(t)
+	root := options.ArchiveDirectories[0]
+	snapshot := filepath.Join(root, ".snapshot")
+	require.NoError(t, os.Rename(filepath.Join(root, "replica-0"), snapshot))
+	_, err := restoreNewCluster(t, options)
+	require.ErrorText(t, err, "has no archive file")
+	options.ArchiveDirectories = []string{snapshot}
+	_, err = restoreNewCluster(t, options)
+	require.NoError(t, err)
+}

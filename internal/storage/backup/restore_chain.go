@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// FindRestoreChain orders histories so that each was restored from the one before it, and omits those before a prune.
+// It returns nil unless all of them form one such chain.
+func FindRestoreChain(histories []*ArchivedHistory) []*ArchivedHistory {
+	// A restored history begins after the first op of its parent, and histories is ordered by first op.
+	firstIndex := 0
+	for index := 1; index < len(histories); index++ {
+		op, isRestored := histories[index].findRestoredOp(histories[index-1])
+		if !isRestored {
+			return nil
+		}
+		if histories[index].startOp > op+1 {
+			firstIndex = index
+		}
+	}
+	return histories[firstIndex:]
+}
+
+// RestorePoint says that a restore has continued the ops of a history up to LastOp as History.
+type RestorePoint struct {
+	History *ArchivedHistory
+	LastOp  uint64
+}
+
+// FindRestorePoints returns the listed restores of h. It also returns an error if a history may be one, but the
+// archive does not show to which op. That is so if version 0.3 has both restored and pruned it.
+func (h *ArchivedHistory) FindRestorePoints(ctx context.Context) (points []RestorePoint, err error) {
+	for _, other := range h.listedHistories {
+		if other == h {
+			continue
+		}
+		op, isRestored := other.findRestoredOp(h)
+		mayBeRestored := !isRestored && other.mayHavePrunedRestore(h)
+		if mayBeRestored {
+			op, isRestored = other.searchRestoredOp(ctx, h)
+		}
+		if isRestored {
+			points = append(points, RestorePoint{other, op})
+			continue
+		}
+		isOtherParent := func(parent *ArchivedHistory) (isParent bool) {
+			if parent != h && parent != other {
+				_, isParent = other.searchRestoredOp(ctx, parent)
+			}
+			return isParent
+		}
+		if mayBeRestored && !slices.ContainsFunc(h.listedHistories, isOtherParent) {
+			err = fmt.Errorf("history %s may be a restore that discarded events of history %s, and the archive does "+
+				"not show its op", other.ID, h.ID)
+		}
+	}
+	return points, err
+}
+
+// mayHavePrunedRestore reports whether h is younger than parent, and nothing else explains its beginning.
+func (h *ArchivedHistory) mayHavePrunedRestore(parent *ArchivedHistory) bool {
+	isBootstrapped := h.Files[0].FirstOp == 1 || h.ID.HasOrigin(wire.Checksum{})
+	if isBootstrapped || h.findParent() != nil || len(findHistoryWithPredecessors(h.listedHistories, h.ID)) > 1 {
+		return false
+	}
+	first, hasFirst := h.readHeader(h.Files[0].FirstOp)
+	parentFirst, _ := parent.readHeader(parent.Files[0].FirstOp)
+	return !hasFirst || first.GetCalendarTime() > parentFirst.GetCalendarTime()
+}
+
+// searchRestoredOp is findRestoredOp without the first file of h. It reads all of parent, and matches one op in 2^31 by
+// chance.
+func (h *ArchivedHistory) searchRestoredOp(ctx context.Context, parent *ArchivedHistory) (op uint64, isFound bool) {
+	for _, file := range parent.Files {
+		if file.LastOp <= op || file.FirstOp >= h.Files[0].FirstOp || ctx.Err() != nil {
+			continue
+		}
+		prepares, _ := file.Read(file.Directory) // Another file may have the corrupt ops.
+		for _, prepare := range prepares {
+			if prepare.Op+1 < h.Files[0].FirstOp &&
+				slices.ContainsFunc(computeOriginChecksums(prepare.PrepareHeader), h.hasOrigin) {
+				return prepare.Op, true
+			}
+			op = max(op, prepare.Op)
+		}
+	}
+	return 0, false
+}
