@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -27,6 +28,7 @@ func startScriptedReplica(t *testing.T, index int, statuses ...changestream.Stat
 		case request.URL.Path == changestream.StatusPath:
 			status := statuses[min(int(callCount.Add(1)), len(statuses))-1]
 			status.ClusterID, status.ReplicaIndex, status.ReplicaCount, status.OldestOp = feedClusterID, index, 3, 1
+			status.HistoryID = cmp.Or(status.HistoryID, &feedHistoryID)
 			lastOp.Store(status.Op)
 			_ = json.NewEncoder(writer).Encode(status)
 		default:

@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -54,6 +55,7 @@ func startMockReplicas(t *testing.T, replicas ...mockReplica) (addresses []strin
 	for index, replica := range replicas {
 		status := &replica.status
 		status.ClusterID, status.ReplicaIndex, status.ReplicaCount = feedClusterID, index, len(replicas)
+		status.HistoryID = cmp.Or(status.HistoryID, &feedHistoryID)
 		if status.Op == 0 {
 			status.Op = feedOpCount
 		}
@@ -260,7 +262,8 @@ func TestOldestWaitsForAReplicaAtOpZeroIfTheOthersMayLackOps(t *testing.T) {
 	var callCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		archiving := mockReplica{serveStream: serveWholeFeed,
-			status: changestream.Status{ClusterID: feedClusterID, ReplicaCount: 3, OldestOp: 1, IsRecovering: true}}
+			status: changestream.Status{ClusterID: feedClusterID, HistoryID: &feedHistoryID,
+				ReplicaCount: 3, OldestOp: 1, IsRecovering: true}}
 		if callCount.Add(1) > 2 {
 			archiving.status.Op = feedOpCount
 		}

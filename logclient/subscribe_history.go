@@ -19,6 +19,8 @@ func (m *replicaMonitor) checkIdentity(status *changestream.Status) error {
 	case m.access.Application != "" && status.Application.String() != m.access.Application:
 		return fmt.Errorf("the subscription is for application %q, but the cluster runs %q",
 			m.access.Application, status.Application)
+	case status.HistoryID == nil:
+		return errors.New("it runs packlog 0.1, whose offsets name no history: upgrade it")
 	case status.GetHistoryID().IsZero():
 		return errors.New("it has not joined a history yet; a new cluster waits for packlog bootstrap")
 	}

@@ -23,7 +23,8 @@ func startAdvancingReplica(t *testing.T, isPrimary bool, firstOp uint64, serveSt
 			return
 		}
 		_ = json.NewEncoder(writer).Encode(changestream.Status{
-			ClusterID: feedClusterID, IsPrimary: isPrimary, Op: firstOp + callCount.Add(1) - 1,
+			ClusterID: feedClusterID, HistoryID: &feedHistoryID,
+			IsPrimary: isPrimary, Op: firstOp + callCount.Add(1) - 1,
 		})
 	}))
 	t.Cleanup(server.Close)

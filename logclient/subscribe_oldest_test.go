@@ -33,7 +33,8 @@ type partialReplica struct {
 func (r partialReplica) startServer(t *testing.T, isPrimary bool) string {
 	var statusCount, streamCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		status := changestream.Status{ClusterID: feedClusterID, IsPrimary: isPrimary, Op: feedOpCount - r.lagOpCount,
+		status := changestream.Status{ClusterID: feedClusterID, HistoryID: &feedHistoryID,
+			IsPrimary: isPrimary, Op: feedOpCount - r.lagOpCount,
 			OldestOp: r.oldestOp}
 		if r.isAtOpZero {
 			status.Op = 0

@@ -17,7 +17,8 @@ func TestSubscriptionLeavesAReplicaThatBecomesThePrimary(t *testing.T) {
 	promoted := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == changestream.StatusPath {
 			_ = json.NewEncoder(writer).Encode(changestream.Status{
-				ClusterID: feedClusterID, Op: feedOpCount, OldestOp: 1, IsPrimary: isPrimary.Load(),
+				ClusterID: feedClusterID, HistoryID: &feedHistoryID,
+				Op: feedOpCount, OldestOp: 1, IsPrimary: isPrimary.Load(),
 			})
 			return
 		}

@@ -24,7 +24,8 @@ func startRestoredReplica(t *testing.T, index int, isPruned bool) string {
 	mux := http.NewServeMux()
 	mux.HandleFunc(changestream.StatusPath, func(writer http.ResponseWriter, _ *http.Request) {
 		status := changestream.Status{
-			ClusterID: feedClusterID, ReplicaIndex: index, ReplicaCount: 3, Op: feedOpCount, HeadOp: feedOpCount,
+			ClusterID: feedClusterID, HistoryID: &feedHistoryID,
+			ReplicaIndex: index, ReplicaCount: 3, Op: feedOpCount, HeadOp: feedOpCount,
 			OldestOp: 3, EarlierRanges: [][2]uint64{{1, 2}},
 			Lineage: changestream.Lineage{{ID: wire.HistoryID{0xE1}, LastOp: 1}},
 		}

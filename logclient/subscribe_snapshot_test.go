@@ -23,7 +23,8 @@ func startSnapshotReplica(t *testing.T, isPrimary bool, from string, blockCount 
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch {
 		case request.URL.Path == changestream.StatusPath:
-			status := changestream.Status{ClusterID: feedClusterID, IsPrimary: isPrimary, Op: feedOpCount}
+			status := changestream.Status{ClusterID: feedClusterID, HistoryID: &feedHistoryID,
+				IsPrimary: isPrimary, Op: feedOpCount}
 			_ = json.NewEncoder(writer).Encode(status)
 		case request.URL.Query().Get(changestream.FromParameter) == from:
 			_, _ = writer.Write(snapshot[:size])

@@ -17,6 +17,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 const (
@@ -24,7 +25,10 @@ const (
 	feedChangesPerOp = 2*changestream.MaxChangeCount + 10
 )
 
-var feedClusterID = wire.ClusterID{1, 2, 3, 4, 5}
+var (
+	feedClusterID = wire.ClusterID{1, 2, 3, 4, 5}
+	feedHistoryID = wire.HistoryID(feedClusterID)
+)
 
 // encodeFeed returns the blocks from firstOp on. The seats count the changes.
 func encodeFeed(firstOp uint64, isSnapshot bool) (data []byte) {
@@ -46,8 +50,9 @@ func startFeedReplica(
 ) string {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == changestream.StatusPath {
-			_ = json.NewEncoder(writer).Encode(changestream.Status{ClusterID: feedClusterID, IsPrimary: isPrimary,
-				Op: feedOpCount})
+			_ = json.NewEncoder(writer).Encode(changestream.Status{ClusterID: feedClusterID, HistoryID: &feedHistoryID,
+				IsPrimary: isPrimary,
+				Op:        feedOpCount})
 			return
 		}
 		firstOp, _ := strconv.ParseUint(request.URL.Query().Get(changestream.FromParameter), 10, 64)
@@ -152,13 +157,23 @@ func TestSubscribeRepeatsAStatusCallThatTimesOut(t *testing.T) {
 		if !wasCalled.Swap(true) {
 			<-request.Context().Done()
 		}
-		_ = json.NewEncoder(writer).Encode(changestream.Status{ClusterID: feedClusterID})
+		_ = json.NewEncoder(writer).Encode(changestream.Status{ClusterID: feedClusterID, HistoryID: &feedHistoryID})
 	}))
 	defer server.Close()
 	_, err := receiveSeats(t, SubscribeConfig{AdminAddresses: []string{server.Listener.Addr().String()}})
 	if !errors.Is(err, io.EOF) {
 		t.Fatalf("error is %v, expected io.EOF", err)
 	}
+}
+
+func TestSubscriptionRefusesAReplicaThatNamesNoHistory(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(changestream.Status{ClusterID: feedClusterID})
+	}))
+	defer server.Close()
+	_, err := receiveSeats(t,
+		SubscribeConfig{AdminAddresses: []string{server.Listener.Addr().String()}, Timeout: 2 * time.Second})
+	require.ErrorText(t, err, "upgrade it")
 }
 
 func FuzzChangeStream(f *testing.F) {

@@ -59,7 +59,7 @@ func FormatTarget(clusterID wire.ClusterID, nodeName string) string {
 type Status struct {
 	Application wire.ApplicationName `json:"application,omitempty"`
 	ClusterID   wire.ClusterID       `json:"cluster_id"`
-	// HistoryID is zero until the replica has joined a history. The first release omits it.
+	// HistoryID is zero until the replica has joined a history. Only release 0.1 omits it.
 	HistoryID *wire.HistoryID `json:"history_id,omitempty"`
 	IsPrimary bool            `json:"is_primary"`
 	// Op is the last op that the replica has executed and knows to be committed.
@@ -97,10 +97,10 @@ type Status struct {
 	ConsumerError string `json:"consumer_error,omitempty"`
 }
 
-// GetHistoryID returns HistoryID or, without it, the cluster ID, which names a history that such a release began.
+// GetHistoryID returns HistoryID or, without it, zero.
 func (s *Status) GetHistoryID() wire.HistoryID {
 	if s.HistoryID == nil {
-		return wire.HistoryID(s.ClusterID)
+		return wire.HistoryID{}
 	}
 	return *s.HistoryID
 }

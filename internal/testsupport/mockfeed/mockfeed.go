@@ -38,7 +38,8 @@ func (r *Replica) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			r.ConsumerOp.Store(op)
 		}
 		_ = json.NewEncoder(writer).Encode(changestream.Status{
-			ClusterID: clusterID, ReplicaCount: 3, Op: 1, OldestOp: 1, IsIsolated: r.IsIsolated,
+			ClusterID: clusterID, HistoryID: new(wire.HistoryID(clusterID)),
+			ReplicaCount: 3, Op: 1, OldestOp: 1, IsIsolated: r.IsIsolated,
 		})
 		return
 	case r.IsBusy:
