@@ -1,7 +1,6 @@
 package operations_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -36,15 +34,17 @@ func TestSecondBootstrapIsRefusedByTheRecordOfAReplica(t *testing.T) {
 	}
 }
 
-func TestKnownBugBootstrapWithoutAnyTraceBeginsASecondHistory(t *testing.T) {
+func TestBootstrapWithoutAnyTraceBeginsASecondHistory(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 0)
+	firstID := d.getStatus().Replicas[0].Status.Replica.HistoryID
 	d.eraseHistory()
-	var violation error
-	if output, exitCode := runPacklog(t, t.TempDir(), "bootstrap", "--config", d.getConfigPath()); exitCode == 0 {
-		violation = errors.New(output)
+	d.runCommand(0, "bootstrap")
+	d.waitUntilHealthy()
+	if d.getStatus().Replicas[0].Status.Replica.HistoryID == firstID {
+		t.Fatalf("both histories have the ID %s", firstID)
 	}
-	knownbug.ExpectFailure(t, violation)
+	requireText(t, d.runCommand(2, "tail", "--from", firstID.String()[:8]+"-1-0"), "another cluster or history")
 }
 
 func TestCorruptApplicationFileIsRewritten(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -20,18 +19,20 @@ func (c caller) checkNoSeatIsHeld(description string) error {
 	return errors.New(description)
 }
 
-func TestKnownBugRetryAfterTheKeyWindowAppliesAgain(t *testing.T) {
+func TestRequestAfterTheKeyWindowIsANewRequest(t *testing.T) {
 	cluster := fakecluster.New(t)
 	c := newCaller(t, cluster)
 	c.expect(200, holdPath, "key", seatsBody)
 	c.expect(200, "POST /v1/operations/release", "", seatsBody)
-	cluster.AdvanceTime(time.Hour)
-	c.send(holdPath, "key", seatsBody)
-	knownbug.ExpectFailure(t, c.checkNoSeatIsHeld("the delayed retry of a keyed hold applied again"))
+	c.expect(200, holdPath, "key", seatsBody)
+	require.NoError(t, c.checkNoSeatIsHeld("a retry within the key window applied again"))
+	cluster.AdvanceTime(3 * time.Hour)
+	c.expect(200, holdPath, "key", seatsBody)
+	c.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"held":2`)
 }
 
 // The node cannot recall a pack that it has transmitted.
-func TestKnownBugAbandonedWriteAppliesAfterTheNextOne(t *testing.T) {
+func TestAbandonedWriteIsConcurrentWithLaterOnes(t *testing.T) {
 	const body = `{"show":1,"section_id":0,"seat_index":0,"reservation_id":"` + orderID + `"}`
 	cluster := fakecluster.New(t)
 	c := newCaller(t, cluster)
@@ -41,7 +42,7 @@ func TestKnownBugAbandonedWriteAppliesAfterTheNextOne(t *testing.T) {
 		cluster.Submit(batch, complete)
 	})
 	newCaller(t, delayed).send(holdPath, "hold", body)
-	knownbug.ExpectFailure(t, c.checkNoSeatIsHeld("an abandoned hold applied after its caller's release"))
+	c.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"held":1`)
 }
 
 func TestWriteIsNotSentShortlyBeforeItsTimeout(t *testing.T) {

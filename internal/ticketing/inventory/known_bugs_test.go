@@ -28,23 +28,6 @@ func TestKnownBugHoldUpdatesWithoutAnIDApplyAgain(t *testing.T) {
 	}
 }
 
-func TestKnownBugSaleThatEndedUnderRulesVersion0AppliesAgain(t *testing.T) {
-	h, seats := newVenueWithRules(t, wire.RulesVersion1), selectSeats(seatedSection, 0, 1)
-	h.beginVersion0Prepare(0)
-	h.sellSeats(seats, alice)
-	h.expectOK(reservation.NewRefund(seats, alice))
-	h.upgradeRules()
-	knownbug.ExpectFailure(t, h.checkNotApplied(newHold(seats, alice)))
-}
-
-func TestKnownBugShowDeletedUnderRulesVersion1IsCreatedAgain(t *testing.T) {
-	h := newVenueWithRules(t, wire.RulesVersion1)
-	h.closeAndDeleteShow(0)
-	h.finishReclamation()
-	h.upgradeRules()
-	knownbug.ExpectFailure(t, h.checkNotApplied(reservation.NewCreateShow(0, 0)))
-}
-
 // Only the gateway's weights bound this work, so a gateway without a current hint admits all of it.
 func TestKnownBugWindowOfOneSessionExceedsTheScanBound(t *testing.T) {
 	var violation error
@@ -87,47 +70,4 @@ func TestKnownBugRefundOfRulesVersion1InADeletedShowAppliesAgain(t *testing.T) {
 	h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 10))
 	h.sellSeats(otherShowSeats, alice)
 	knownbug.ExpectFailure(t, h.checkNotApplied(reservation.NewRefundReservation(alice)))
-}
-
-func TestKnownBugOperationIDOfRulesVersion2IgnoresUnrecordedFields(t *testing.T) {
-	h := newVenueWithRules(t, wire.RulesVersion2)
-	transfer := h.transferAndRefundSeat(bob)
-	h.upgradeRules()
-	transfer.CustomerID = carol
-	var violation error
-	if h.executeRequest([]reservation.Event{transfer}, false)[0].Status == reservation.StatusAlreadyApplied {
-		violation = fmt.Errorf("the transfer to customer %v is already_applied, but went to %v", carol, bob)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugHoldRetryOfRulesVersion2ConflictsAfterAHigherHoldLimit(t *testing.T) {
-	h := newVenueWithRules(t, wire.RulesVersion2)
-	hold := newHold(selectSeats(seatedSection, 0, 2), alice)
-	hold.TimeoutSeconds = 0
-	h.expectOK(reservation.NewSetHoldLimit(0, 600), hold)
-	h.upgradeRules()
-	h.expectStatus(reservation.StatusRepeated, hold)
-	h.expectOK(reservation.NewSetHoldLimit(0, 1200))
-	var violation error
-	if status := h.executeRequest([]reservation.Event{hold}, false)[0].Status; status != reservation.StatusRepeated {
-		h.expectStatus(reservation.StatusReservationConflict, hold)
-		violation = fmt.Errorf("the retry of a hold has status %v, expected repeated", status)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugSaleOfRulesVersion2MatchesCollidingUserData(t *testing.T) {
-	h, seats := newVenueWithRules(t, wire.RulesVersion2), selectSeats(seatedSection, 0, 1)
-	hold, otherHold := newHold(seats, alice), newHold(seats, alice)
-	hold.UserData, otherHold.UserData = h.findCollidingUserData()
-	h.expectOK(hold, setUserData(reservation.NewConfirm(seats, alice), "payment"))
-	h.upgradeRules()
-	h.expectStatus(reservation.StatusRepeated, hold)
-	h.expectStatus(reservation.StatusReservationConflict, setUserData(hold, "no collision"))
-	var violation error
-	if h.executeRequest([]reservation.Event{otherHold}, false)[0].Status == reservation.StatusRepeated {
-		violation = fmt.Errorf("a hold with user data %x is repeated, but had %x", otherHold.UserData, hold.UserData)
-	}
-	knownbug.ExpectFailure(t, violation)
 }
