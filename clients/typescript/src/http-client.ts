@@ -1,5 +1,4 @@
 import { loadSettings } from './config.js';
-import { PacklogError } from './errors.js';
 import { HttpTransport } from './http-transport.js';
 import { encodeImportQuery, type ImportParameters, type ImportResult, postManifest } from './manifest-import.js';
 import { decodeSeatMap, type Layout, type SeatMap, type SeatMapBody } from './seat-map.js';
