@@ -81,6 +81,7 @@ func getApplicationWithoutLineage(cluster *config.Cluster) *packlog.Application 
 			return struct{ packlog.StateMachine }{machine}, err
 		}
 	}
+	application.KeepsDataInLog = false // Nor does it record a gap.
 	return application
 }
 

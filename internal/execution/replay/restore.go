@@ -1,9 +1,14 @@
 package replay
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 // NewRestoreHeader returns the op with which a history that is restored to head begins. recordsLineage raises its
@@ -20,14 +25,38 @@ func NewRestoreHeader(head wire.PrepareHeader, recordsLineage bool) wire.Prepare
 	}, nil).PrepareHeader
 }
 
+// newGapRestoreHeader is NewRestoreHeader for a restore that accepts the absence of the earlier ops. Its checksum
+// differs, so that replicas which were restored with and without that gap refuse each other, and a replay finds it.
+func newGapRestoreHeader(head wire.PrepareHeader) wire.PrepareHeader {
+	header := NewRestoreHeader(head, false)
+	header.RulesVersion = header.RulesVersion.SelectHigherParts(wire.RulesVersion4)
+	header.Flags |= wire.PrepareSystemOp
+	return wire.NewPrepare(header, nil).PrepareHeader
+}
+
+// ComputeRestoreChecksums returns those of all ops with which a history that is restored to head can begin.
+func ComputeRestoreChecksums(head wire.PrepareHeader) []wire.Checksum {
+	return []wire.Checksum{
+		NewRestoreHeader(head, false).Checksum, NewRestoreHeader(head, true).Checksum,
+		newGapRestoreHeader(head).Checksum,
+	}
+}
+
+// pendingRestore is a restore that the catalog lacks so far.
+type pendingRestore struct {
+	earlierID      wire.HistoryID
+	earlierHead    wire.PrepareHeader
+	recordsLineage bool
+}
+
 // ApplyRestore executes the op with which a restore ends the history earlierID at Head. A packlog.Restorer and an
-// executor.LineageRecorder may change the state in it.
+// executor.LineageRecorder may change the state in it. RecordRestore or ResumeRestore completes it.
 func (s *State) ApplyRestore(earlierID wire.HistoryID) (report packlog.RestoreReport) {
 	recorder, recordsLineage := s.Machine.(executor.LineageRecorder)
 	if recordsLineage {
 		recorder.RecordEarlierHistory(earlierID, s.Head.Op)
 	}
-	s.releasedRestoreHead = new(NewRestoreHeader(s.Head, false))
+	s.pendingRestore = &pendingRestore{earlierID, s.Head, recordsLineage}
 	s.Head = NewRestoreHeader(s.Head, recordsLineage)
 	restorer, exists := s.Machine.(packlog.Restorer)
 	if !exists {
@@ -38,4 +67,48 @@ func (s *State) ApplyRestore(earlierID wire.HistoryID) (report packlog.RestoreRe
 		s.Machine.BeginPrepare(executor.DescribePrepare(&s.Head))
 	}
 	return restorer.FinishRestore()
+}
+
+// RecordRestore follows ApplyRestore, and ends the earlier history in the catalog. acceptsGap makes its ops a gap,
+// which starts wire.RulesVersion4 if necessary. Otherwise a log with earlier rules stays as version 0.4 restores it.
+func (s *State) RecordRestore(acceptsGap bool) error {
+	restore := s.pendingRestore
+	s.pendingRestore = nil
+	head := restore.earlierHead
+	edits := []catalog.Edit{{BeginHistory: &catalog.BeginHistory{
+		Earlier: catalog.History{
+			ID: restore.earlierID, LastOp: head.Op, LastChecksum: head.Checksum, IsRestored: true,
+		},
+		PrunesEarlierOps: !restore.recordsLineage,
+	}}}
+	if acceptsGap && head.Op > 0 {
+		s.Head = newGapRestoreHeader(head)
+		gap := catalog.RecordGap{OpRange: catalog.OpRange{FirstOp: 1, LastOp: head.Op}}
+		edits = append(edits, catalog.Edit{RecordGap: &gap})
+	}
+	if s.Head.RulesVersion.GetLogPart() < wire.RulesVersion4 {
+		return nil
+	}
+	for _, edit := range edits {
+		if err := s.Executor.ApplySystemOp(system.Op{EditCatalog: &edit}, &s.Head); err != nil {
+			return fmt.Errorf("record the restore at op %d in the catalog: %w", s.Head.Op, err)
+		}
+	}
+	return nil
+}
+
+// ResumeRestore completes a pending ApplyRestore as the restore did whose op has checksum. Apply calls it.
+func (s *State) ResumeRestore(checksum wire.Checksum) error {
+	if s.pendingRestore == nil {
+		return nil
+	}
+	head := s.pendingRestore.earlierHead
+	if s.Head.Op != head.Op+1 || !slices.Contains(ComputeRestoreChecksums(head), checksum) {
+		return nil
+	}
+	// Version 0.3 keeps the rules of an event log, which changes no later result.
+	if legacyHeader := NewRestoreHeader(head, false); legacyHeader.Checksum == checksum {
+		s.Head = legacyHeader
+	}
+	return s.RecordRestore(newGapRestoreHeader(head).Checksum == checksum)
 }

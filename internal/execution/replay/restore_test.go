@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
@@ -24,5 +25,37 @@ func TestReplayContinuesAfterTheRestoreOfEitherRelease(t *testing.T) {
 		foreign.Parent[0] ^= 1
 		require.ErrorText(t, state.Apply(wire.NewPrepare(foreign, nil)), "does not follow")
 		require.NoError(t, state.Apply(wire.NewPrepare(next, nil)))
+	}
+}
+
+func TestReplayRepeatsTheCatalogEditsOfARestore(t *testing.T) {
+	for _, testCase := range []struct {
+		rules                wire.RulesVersion
+		acceptsGap           bool
+		expectedHistoryCount int
+	}{
+		{wire.RulesVersion3, false, 0}, {wire.RulesVersion3, true, 1},
+		{wire.RulesVersion4, false, 1}, {wire.RulesVersion4, true, 1},
+	} {
+		beginRestore := func() *replay.State {
+			state, err := replay.NewState(eventlogapp.NewApplication(), replaytest.NewCluster(wire.ClusterID{1}).Limits)
+			require.NoError(t, err)
+			t.Cleanup(state.Close)
+			header := wire.PrepareHeader{Op: 1, Timestamp: 1, RulesVersion: testCase.rules}
+			require.NoError(t, state.Apply(wire.NewPrepare(header, nil)))
+			state.ApplyRestore(wire.HistoryID{1})
+			return state
+		}
+		restored, replayed := beginRestore(), beginRestore()
+		require.NoError(t, restored.RecordRestore(testCase.acceptsGap))
+		require.NoError(t, replayed.Apply(wire.NewPrepare(replay.NewRestoreHeader(restored.Head, false), nil)))
+		expected := restored.Executor.GetSystemState()
+		if len(expected.Catalog.Histories) != testCase.expectedHistoryCount ||
+			len(expected.Catalog.Gaps) > 0 != testCase.acceptsGap {
+			t.Errorf("%+v gives the catalog %+v", testCase, expected.Catalog)
+		}
+		if actual := replayed.Executor.GetSystemState(); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%+v replays to %+v, expected %+v", testCase, actual, expected)
+		}
 	}
 }

@@ -34,8 +34,8 @@ type State struct {
 	recentDigests recentDigests
 	// checked is the last digest that has matched one of the first execution.
 	checked opDigest
-	// releasedRestoreHead is the op of the last ApplyRestore as release 0.3 writes it, or nil.
-	releasedRestoreHead *wire.PrepareHeader
+	// pendingRestore is set from ApplyRestore until RecordRestore or ResumeRestore.
+	pendingRestore *pendingRestore
 }
 
 // NewState returns the state at op 0, or arraystore.ErrAddressSpace. The caller must Close it.
@@ -102,7 +102,7 @@ func (s *State) FinishLoading(head wire.PrepareHeader) error {
 	if err := s.Store.CheckLayouts(); err != nil {
 		return err
 	}
-	s.Head = head
+	s.Head, s.pendingRestore = head, nil
 	s.Executor.Reload()
 	s.markHeadChecked()
 	return nil
@@ -110,8 +110,8 @@ func (s *State) FinishLoading(head wire.PrepareHeader) error {
 
 // Apply executes the committed prepare that follows Head.
 func (s *State) Apply(prepare *wire.Prepare) error {
-	if head := s.releasedRestoreHead; head != nil && head.Op == s.Head.Op && head.Checksum == prepare.Parent {
-		s.Head = *head
+	if err := s.ResumeRestore(prepare.Parent); err != nil {
+		return err
 	}
 	if err := CheckSuccessor(s.Head, prepare.PrepareHeader); err != nil {
 		return err

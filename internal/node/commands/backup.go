@@ -207,7 +207,7 @@ The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
 				reports = append(reports, report)
 			}
 			options.Applications = p.Applications
-			continuityErr := backup.CheckContinuity(reports, options)
+			continuityErr := backup.CheckContinuity(command.Context(), reports, options)
 			for _, report := range reports {
 				verdict := "intact"
 				if len(report.Problems) > 0 {

@@ -3,10 +3,12 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 // ReadChanges executes the archive on a state from newState. It visits the changes of each op from firstOp on, or
@@ -26,12 +28,7 @@ func (h *ArchivedHistory) ReadChanges(
 		return err
 	}
 	defer state.Close()
-	var omissionErr error
-	if oldestOp := max(h.Files[0].FirstOp, h.startOp+1); firstOp == 0 && oldestOp <= state.Head.Op {
-		omissionErr = h.newMissingBaseError(oldestOp)
-	} else if firstOp == 0 {
-		omissionErr = h.checkHasOldestOps()
-	}
+	baseOp := state.Head.Op
 	fork := source.findFork(ctx, max(firstOp, state.Head.Op+1))
 	var changes executor.Changes
 	err = readArchivedLog(source.Files, state.Head, func(prepare *wire.Prepare) error {
@@ -51,13 +48,28 @@ func (h *ArchivedHistory) ReadChanges(
 		}
 		return errStopPoint
 	})
-	if errors.Is(err, errStopPoint) {
-		return omissionErr
+	if err == nil {
+		err = h.checkEndMarkers()
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errStopPoint) {
 		return err
 	}
-	return errors.Join(omissionErr, h.checkEndMarkers())
+	if firstOp > 0 {
+		return nil
+	}
+	return h.checkOldestBase(baseOp, state.Executor.GetSystemState().GetCatalog())
+}
+
+// checkOldestBase fails with storage.ErrNotRetained if the changes after baseOp omit an op that the log should have.
+func (h *ArchivedHistory) checkOldestBase(baseOp uint64, lastCatalog *catalog.Catalog) error {
+	oldestOp := max(h.Files[0].FirstOp, h.startOp+1, lastCatalog.GetRequiredRanges()[0].FirstOp)
+	if oldestOp <= baseOp {
+		return h.newMissingBaseError(oldestOp)
+	}
+	if err := (logExtent{h.deriveLineage(), lastCatalog}).checkHasEvents(h.listedHistories); err != nil {
+		return fmt.Errorf("%w; give --archive once per directory or, to omit those events, start from an offset", err)
+	}
+	return nil
 }
 
 func (h *ArchivedHistory) loadBaseForChanges(

@@ -59,7 +59,8 @@ func TestExpectedEndAppliesToABackupOrAnArchiveAlone(t *testing.T) {
 		for expectedCount, op := range []uint64{lastOp, lastOp + 1} {
 			report, err := VerifyPath(path)
 			require.NoError(t, err)
-			require.NoError(t, CheckContinuity([]*Report{report}, ContinuityOptions{ExpectedEnd: ExpectedEnd{Op: op}}))
+			require.NoError(t, CheckContinuity(t.Context(), []*Report{report},
+				ContinuityOptions{ExpectedEnd: ExpectedEnd{Op: op}}))
 			if len(report.Problems) != expectedCount {
 				t.Errorf("%s has the problems %q through op %d, expected %d", path, report.Problems, op, expectedCount)
 			}

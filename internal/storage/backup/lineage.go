@@ -6,13 +6,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
-
-// computeOriginChecksums returns those of the ops with which a history that is restored to head can begin.
-func computeOriginChecksums(head wire.PrepareHeader) []wire.Checksum {
-	return []wire.Checksum{replay.NewRestoreHeader(head, false).Checksum, replay.NewRestoreHeader(head, true).Checksum}
-}
 
 // findRestoredOp returns the op of parent to which h was restored, if the archive proves that.
 func (h *ArchivedHistory) findRestoredOp(parent *ArchivedHistory) (op uint64, isRestored bool) {
@@ -21,7 +15,7 @@ func (h *ArchivedHistory) findRestoredOp(parent *ArchivedHistory) (op uint64, is
 		return 0, false
 	}
 	head, exists := parent.readHeader(first.Op - 2)
-	return head.Op, exists && slices.Contains(computeOriginChecksums(head), first.Parent)
+	return head.Op, exists && slices.Contains(replay.ComputeRestoreChecksums(head), first.Parent)
 }
 
 // mayReplace reports whether h may have served instead of earlier, after a backup of that which ends at backupOp.

@@ -47,7 +47,7 @@ func requireProblem(t *testing.T, expectedText string, paths ...string) {
 	if len(paths) > 1 {
 		options.ExpectedEnd.Op = 1
 	}
-	require.NoError(t, CheckContinuity(reports, options))
+	require.NoError(t, CheckContinuity(t.Context(), reports, options))
 	if problems := strings.Join(reports[0].Problems, "\n"); !strings.Contains(problems, expectedText) {
 		t.Fatalf("problems are %q, expected %q", problems, expectedText)
 	}

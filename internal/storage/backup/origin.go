@@ -77,8 +77,12 @@ func (h *ArchivedHistory) rebuildOrigin(
 		return nil, errNoOrigin
 	}
 	state, err := rebuildParent(first.Op - 2)
-	if err == nil && !slices.Contains(computeOriginChecksums(state.Head), first.Parent) {
+	if err == nil && !slices.Contains(replay.ComputeRestoreChecksums(state.Head), first.Parent) {
 		err = errNoOrigin
+	}
+	if err == nil {
+		state.ApplyRestore(parentID)
+		err = state.ResumeRestore(first.Parent)
 	}
 	if err != nil {
 		if state != nil {
@@ -86,8 +90,6 @@ func (h *ArchivedHistory) rebuildOrigin(
 		}
 		return nil, err
 	}
-	state.ApplyRestore(parentID)
-	state.Head.Checksum = first.Parent // Release 2c04144 gives that op other rules, which changes no later result.
 	state.Executor.Reload()
 	return state, nil
 }

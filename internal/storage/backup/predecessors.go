@@ -41,3 +41,9 @@ func (f ArchiveFile) Read(directory vfs.FileSystem) ([]*wire.Prepare, error) {
 	prepares, err := stored.Read(directory)
 	return prepares[:min(uint64(len(prepares)), f.LastOp+1-f.FirstOp)], err
 }
+
+// isForkAfter reports whether a forced quorum has begun h with a log that had all ops of backup.
+func (h *ArchivedHistory) isForkAfter(backup *Summary) bool {
+	next, exists := h.readHeader(backup.Head.Op + 1)
+	return exists && next.Parent == backup.Head.Checksum && (backup.Head.Op > 0 || h.ID.IsSuccessorOf(backup.HistoryID))
+}

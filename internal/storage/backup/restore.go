@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -46,6 +47,8 @@ type RestoreOptions struct {
 
 	// otherArchives is set by findArchive.
 	otherArchives []otherArchive
+	// earlierCatalog is that of the state at the restored op.
+	earlierCatalog catalog.Catalog
 }
 
 // RestoreResult describes the restored state. It depends only on the backup's
@@ -108,7 +111,12 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)
 	}
 	result.Head = state.Head
+	options.earlierCatalog = *state.Executor.GetSystemState().GetCatalog()
 	result.Report = state.ApplyRestore(history.ID)
+	omitsEvents := options.AllowsMissingEvents || options.SkipsArchive || options.Cluster.ArchiveDirectory == ""
+	if err := state.RecordRestore(application.KeepsDataInLog && omitsEvents); err != nil {
+		return nil, err
+	}
 	if err := options.checkOtherArchives(state.Executor.GetLineage(), history.listedHistories); err != nil {
 		return nil, err
 	}
@@ -201,7 +209,11 @@ func (o *RestoreOptions) rebuildState(
 	if summary, err = readBackupFromStart(file, visitor{}); err != nil {
 		return nil, nil, err
 	}
-	if state, err = history.loadBaseOrOrigin(ctx, firstOp, o.newState); err != nil {
+	history = history.addPredecessorFiles()
+	if state, err = history.loadBaseOrOrigin(ctx, firstOp, o.newState); err != nil && history.isForkAfter(summary) {
+		header.HistoryID, history.checkpoints = history.ID, nil // The backup is the only usable base.
+		return o.rebuildState(ctx, file, header, history)
+	} else if err != nil {
 		var originErr error
 		if state, originErr = o.rebuildOriginFromBackup(ctx, file, header, history); originErr != nil {
 			return nil, nil, errors.Join(err, originErr)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -82,7 +83,7 @@ func (h *ArchivedHistory) searchRestoredOp(ctx context.Context, parent *Archived
 		prepares, _ := file.Read(file.Directory) // Another file may have the corrupt ops.
 		for _, prepare := range prepares {
 			if prepare.Op+1 < h.Files[0].FirstOp &&
-				slices.ContainsFunc(computeOriginChecksums(prepare.PrepareHeader), h.hasOrigin) {
+				slices.ContainsFunc(replay.ComputeRestoreChecksums(prepare.PrepareHeader), h.hasOrigin) {
 				return prepare.Op, true
 			}
 			op = max(op, prepare.Op)

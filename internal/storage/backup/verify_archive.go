@@ -1,13 +1,10 @@
 package backup
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
-	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -98,94 +95,4 @@ func (h *ArchivedHistory) verifyBases(report *Report) {
 	if err == nil && bases[0].Op >= h.getKeptFiles()[0].FirstOp {
 		report.Contents[len(report.Contents)-1] += fmt.Sprintf("; its changes start at op %d", bases[0].Op+1)
 	}
-}
-
-// ContinuityOptions configures CheckContinuity. HistoryID and ExpectedEnd are as in RestoreOptions.
-type ContinuityOptions struct {
-	Applications []*packlog.Application
-	HistoryID    wire.HistoryID
-	ExpectedEnd  ExpectedEnd
-}
-
-// CheckContinuity adds a problem to the report of each backup that the archives among reports, if any, do not
-// continue to the expected end. Without a backup it checks the end of the archives, and without an archive that of each
-// backup. It fails if the options leave the end or the history open.
-func CheckContinuity(reports []*Report, options ContinuityOptions) (failure error) {
-	var directories []string
-	var archiveReport *Report
-	for _, report := range reports {
-		if report.isArchive {
-			directories, archiveReport = append(directories, report.Path), report
-		}
-	}
-	histories, err := ListHistories(directories)
-	if err != nil {
-		return err
-	}
-	hasBackup := false
-	for _, report := range reports {
-		if report.backup == nil {
-			continue
-		}
-		if hasBackup = true; archiveReport == nil {
-			report.addProblems(options.ExpectedEnd.checkHead(report.backup.Head))
-		} else if err := options.checkBackup(report.backup.Header, histories); errors.Is(err, errNoExpectedEnd) {
-			failure = err
-		} else {
-			report.addProblems(err)
-		}
-	}
-	if hasBackup || options.ExpectedEnd.IsZero() {
-		return failure
-	}
-	history := findHistory(histories, options.HistoryID)
-	if options.HistoryID.IsZero() && len(histories) == 1 {
-		history = histories[0]
-	}
-	if history == nil {
-		return fmt.Errorf("--expect-through needs an intact backup, an archive with one history, or --history%s",
-			describeAlternatives(histories))
-	}
-	archiveReport.addProblems(history.CheckExpectedEnd(options.ExpectedEnd))
-	return nil
-}
-
-func (o ContinuityOptions) checkBackup(header Header, histories []*ArchivedHistory) error {
-	historyID := cmp.Or(o.HistoryID, header.HistoryID)
-	history := findHistory(histories, historyID)
-	if history == nil {
-		return fmt.Errorf("no archive has a file of history %s", historyID)
-	}
-	if historyID == header.HistoryID {
-		if err := history.checkContinues(header); err != nil {
-			return err
-		}
-	} else if bases := history.findBases(findRange(history.Files, history.getLastOp()).FirstOp,
-		history.getLastOp()+1); len(bases) == 0 && !history.canRebuildOrigin() {
-		return history.newMissingBaseError(history.getLastOp())
-	}
-	keepsDataInLog := slices.ContainsFunc(o.Applications, func(application *packlog.Application) bool {
-		return application.Name == header.Application.String() && application.KeepsDataInLog
-	})
-	if keepsDataInLog {
-		if err := checkHasEvents(history.deriveLineage(), histories); err != nil {
-			return err
-		}
-	}
-	return (&RestoreOptions{HistoryID: o.HistoryID, ExpectedEnd: o.ExpectedEnd}).checkEnd(history, header)
-}
-
-// checkContinues fails unless the files of h have each op after the backup with header.
-func (h *ArchivedHistory) checkContinues(header Header) error {
-	if h.getLastOp() < header.LastOp {
-		return newOutdatedArchiveError(header)
-	}
-	for nextOp := header.LastOp + 1; nextOp <= h.getLastOp(); {
-		next := findRange(h.Files, nextOp)
-		if next.FirstOp > nextOp {
-			return fmt.Errorf("no archive file holds ops %d to %d, which follow this backup", nextOp, next.FirstOp-1)
-		}
-		nextOp = next.LastOp + 1
-	}
-	return nil
 }

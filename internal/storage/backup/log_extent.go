@@ -1,0 +1,158 @@
+package backup
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+// logExtent says which ops an archive must have.
+type logExtent struct {
+	// lineage is as the state records it. Its first entry is the history that is read.
+	lineage changestream.Lineage
+	catalog *catalog.Catalog
+}
+
+// findMissingRanges returns the ops that histories lack, and that neither a prune nor an accepted gap explains.
+func (e logExtent) findMissingRanges(histories []*ArchivedHistory) []catalog.OpRange {
+	lineage := extendLineage(e.lineage, histories)
+	var explained []catalog.OpRange
+	addRange := func(firstOp, lastOp uint64) {
+		if firstOp <= lastOp {
+			explained = append(explained, catalog.OpRange{FirstOp: firstOp, LastOp: lastOp})
+		}
+	}
+	for index, earlier := range lineage {
+		restoreOp := lineage[index+1:].GetLastRestoreOp()
+		addRange(max(restoreOp, 1), restoreOp)
+		for _, history := range findHistoryWithPredecessors(histories, earlier.ID) {
+			lastOp := earlier.LastOp
+			if ended, exists := e.catalog.FindHistory(history.ID); exists {
+				lastOp = min(lastOp, ended.LastOp)
+			}
+			for _, file := range history.Files {
+				addRange(file.FirstOp, min(file.LastOp, lastOp))
+			}
+			if history.startOp > restoreOp { // The prune may be later than the catalog.
+				addRange(1, min(history.startOp, lastOp))
+			}
+		}
+	}
+	return e.catalog.FindMissingRanges(explained, lineage[0].LastOp)
+}
+
+// findUnlistedPaths returns the stores that histories do not include. Version 0.4 names them in a file of the archive.
+func (e logExtent) findUnlistedPaths(histories []*ArchivedHistory) (paths []string) {
+	for _, store := range e.catalog.Stores {
+		paths = append(paths, store.URL)
+	}
+	for _, history := range histories {
+		for _, directory := range history.directories {
+			namedPaths, _, _ := storage.ReadPathsFile(directory, storage.EarlierPathsFileName) // They are only hints.
+			paths = append(paths, namedPaths...)
+		}
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(paths))), func(path string) bool {
+		resolvedPath, _ := resolvePath(path)
+		return len(histories) > 0 && histories[0].listedPaths[resolvedPath]
+	})
+}
+
+// checkHasEvents fails with storage.ErrNotRetained unless findMissingRanges is empty.
+func (e logExtent) checkHasEvents(histories []*ArchivedHistory) error {
+	missing := e.findMissingRanges(histories)
+	if len(missing) == 0 {
+		return nil
+	}
+	cause := "files are missing, or are in another replica's or an earlier archive directory"
+	if paths := e.findUnlistedPaths(histories); len(paths) > 0 {
+		cause = fmt.Sprintf("the archive directories %q are missing, empty or not given", paths)
+	}
+	return fmt.Errorf("the events of ops %d to %d are %w, and were not pruned: %s", missing[0].FirstOp,
+		missing[0].LastOp, storage.ErrNotRetained, cause)
+}
+
+// addUnlistedPaths repeats the listing of histories with the available stores, as long as it lacks ops.
+func (e logExtent) addUnlistedPaths(histories []*ArchivedHistory) (_ []*ArchivedHistory, err error) {
+	var addedPaths []string
+	for err == nil && len(histories) > 0 && len(e.findMissingRanges(histories)) > 0 {
+		paths := slices.DeleteFunc(e.findUnlistedPaths(histories), func(path string) bool {
+			entries, _ := os.ReadDir(path)
+			return len(entries) == 0 || slices.Contains(addedPaths, path)
+		})
+		if len(paths) == 0 {
+			break
+		}
+		addedPaths = append(addedPaths, paths...)
+		histories, err = ListHistories(append(slices.Sorted(maps.Keys(histories[0].listedPaths)), paths...))
+	}
+	return histories, err
+}
+
+// findEventHistories is addUnlistedPaths, but fails if an op of lineage is missing, unless the operator has given those
+// events up.
+func (o *RestoreOptions) findEventHistories(
+	lineage changestream.Lineage, histories []*ArchivedHistory,
+) ([]*ArchivedHistory, error) {
+	extent := logExtent{lineage, &o.earlierCatalog}
+	histories, err := extent.addUnlistedPaths(histories)
+	if err != nil || o.AllowsMissingEvents || o.SkipsArchive {
+		return histories, err
+	}
+	if err := extent.checkHasEvents(histories); err != nil {
+		return nil, fmt.Errorf("%w; add them with --archive or, to give up those events, pass "+
+			"--allow-missing-events on every machine", err)
+	}
+	return histories, nil
+}
+
+// extendLineage appends the older histories of deriveLineage. A restore by version 0.3 records none.
+func extendLineage(lineage changestream.Lineage, histories []*ArchivedHistory) changestream.Lineage {
+	if len(lineage) == 0 {
+		return lineage
+	}
+	oldest := findHistory(histories, lineage[len(lineage)-1].ID)
+	if oldest == nil {
+		return lineage
+	}
+	return append(slices.Clip(lineage), oldest.deriveLineage()[1:]...)
+}
+
+// deriveLineage returns the lineage of a restore of h, as far as the archive shows it. The last entry has no ID if the
+// archive lacks the history from which the oldest one was restored.
+func (h *ArchivedHistory) deriveLineage() changestream.Lineage {
+	lineage := changestream.Lineage{{ID: h.ID, LastOp: h.getLastOp()}}
+	for {
+		oldest := slices.MinFunc(findHistoryWithPredecessors(h.listedHistories, h.ID), func(a, b *ArchivedHistory) int {
+			return compareFirstOps(a.Files[0], b.Files[0])
+		})
+		first, _ := oldest.readHeader(oldest.Files[0].FirstOp)
+		if h = oldest.findParent(); h != nil && first.Op-2 < lineage[len(lineage)-1].LastOp {
+			lineage = append(lineage, changestream.EarlierHistory{ID: h.ID, LastOp: first.Op - 2})
+			continue
+		}
+		if first.Op > 2 && (oldest.hasOrigin(first.Parent) || oldest.hasRestoredCheckpoint(first.Op-1)) {
+			lineage = append(lineage, changestream.EarlierHistory{LastOp: first.Op - 2})
+		}
+		return lineage
+	}
+}
+
+// hasRestoredCheckpoint reports whether h has a checkpoint at op that a restore has written. Its start marker looks
+// like that of a prune.
+func (h *ArchivedHistory) hasRestoredCheckpoint(op uint64) bool {
+	return slices.ContainsFunc(h.checkpoints, func(base archivedBase) bool {
+		if base.Op != op {
+			return false
+		}
+		// Only a restore writes an op without requests in view 0.
+		manifest, err := base.ReadManifest(base.directory)
+		return err == nil && manifest.Head.View == 0 && manifest.Head.Size == wire.PrepareHeaderSize
+	})
+}

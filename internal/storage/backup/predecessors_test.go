@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestBackupFromBeforeAForcedQuorumRestoresTheFork(t *testing.T) {
+	for _, forkOp := range []int{25, 40} { // The backup ends at op 30.
+		options := createRestoreOptions(t)
+		root, forkID := options.ArchiveDirectories[0], wire.NewHistoryID(2, wire.HistoryID{1}, wire.Checksum{1})
+		archive := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-1"))
+		fork := replaytest.NewReplica(t, 1, storage.Options{SegmentSize: 8 << 10, Archive: archive})
+		require.NoError(t, fork.Source.Storage.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: forkID}))
+		executePrepares(t, fork, forkOp)
+		fork.HasOnlyLookups = true
+		executePrepares(t, fork, 61-forkOp)
+		fork.Source.Storage.Log.FlushArchive()
+		for _, path := range findPaths(t, root, fmt.Sprintf("*-%020d-*.archive", 1)) { // No history has a base.
+			require.NoError(t, os.Remove(path))
+		}
+
+		_, err := restoreNewCluster(t, options)
+		require.ErrorText(t, err, "--history "+forkID.String())
+		options.HistoryID = forkID
+		result, err := restoreNewCluster(t, options)
+		report, verifyErr := VerifyPath(options.BackupPath)
+		require.NoError(t, verifyErr)
+		require.NoError(t, CheckContinuity(t.Context(), []*Report{report, {Path: root, isArchive: true}},
+			ContinuityOptions{HistoryID: forkID, ExpectedEnd: ExpectedEnd{Op: 60}}))
+		if len(report.Problems) > 0 != (err != nil) {
+			t.Errorf("verify reports %q, but restore returns %v", report.Problems, err)
+		}
+		if forkOp < 30 {
+			require.ErrorIs(t, err, storage.ErrNotRetained, "")
+			continue
+		}
+		require.NoError(t, err)
+		if expected := fork.Prepares[59].PrepareHeader; result.Head != expected {
+			t.Errorf("the restore ends with %+v, expected %+v", result.Head, expected)
+		}
+	}
+}

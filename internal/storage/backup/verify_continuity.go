@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+// ContinuityOptions configures CheckContinuity. HistoryID and ExpectedEnd are as in RestoreOptions.
+type ContinuityOptions struct {
+	Applications []*packlog.Application
+	HistoryID    wire.HistoryID
+	ExpectedEnd  ExpectedEnd
+}
+
+// CheckContinuity adds a problem to the report of each backup that the archives among reports, if any, do not
+// continue to the expected end. Without a backup it checks the end of the archives, and without an archive that of each
+// backup. It fails if the options leave the end or the history open.
+func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityOptions) (failure error) {
+	var directories []string
+	var archiveReport *Report
+	for _, report := range reports {
+		if report.isArchive {
+			directories, archiveReport = append(directories, report.Path), report
+		}
+	}
+	histories, err := ListHistories(directories)
+	if err != nil {
+		return err
+	}
+	hasBackup := false
+	for _, report := range reports {
+		if report.backup == nil {
+			continue
+		}
+		if hasBackup = true; archiveReport == nil {
+			report.addProblems(options.ExpectedEnd.checkHead(report.backup.Head))
+		} else if err := options.checkBackup(ctx, report, histories); errors.Is(err, errNoExpectedEnd) {
+			failure = err
+		} else {
+			report.addProblems(err)
+		}
+	}
+	if hasBackup || options.ExpectedEnd.IsZero() {
+		return failure
+	}
+	history := findHistory(histories, options.HistoryID)
+	if options.HistoryID.IsZero() && len(histories) == 1 {
+		history = histories[0]
+	}
+	if history == nil {
+		return fmt.Errorf("--expect-through needs an intact backup, an archive with one history, or --history%s",
+			describeAlternatives(histories))
+	}
+	archiveReport.addProblems(history.CheckExpectedEnd(options.ExpectedEnd))
+	return nil
+}
+
+func (o ContinuityOptions) checkBackup(ctx context.Context, report *Report, histories []*ArchivedHistory) error {
+	header := report.backup.Header
+	historyID := cmp.Or(o.HistoryID, header.HistoryID)
+	history := findHistory(histories, historyID)
+	if history == nil {
+		return fmt.Errorf("no archive has a file of history %s", historyID)
+	}
+	if extended := history.addPredecessorFiles(); historyID == header.HistoryID || extended.isForkAfter(report.backup) {
+		if err := extended.checkContinues(header); err != nil {
+			return err
+		}
+	} else if bases := history.findBases(findRange(history.Files, history.getLastOp()).FirstOp,
+		history.getLastOp()+1); len(bases) == 0 && !history.canRebuildOrigin() {
+		return history.newMissingBaseError(history.getLastOp())
+	}
+	for _, application := range o.Applications {
+		if application.Name == header.Application.String() && application.KeepsDataInLog {
+			if err := history.checkHasEventsOfBackup(ctx, application, report); err != nil {
+				return err
+			}
+		}
+	}
+	return (&RestoreOptions{HistoryID: o.HistoryID, ExpectedEnd: o.ExpectedEnd}).checkEnd(history, header)
+}
+
+// checkContinues fails unless the files of h have each op after the backup with header.
+func (h *ArchivedHistory) checkContinues(header Header) error {
+	if h.getLastOp() < header.LastOp {
+		return newOutdatedArchiveError(header)
+	}
+	for nextOp := header.LastOp + 1; nextOp <= h.getLastOp(); {
+		next := findRange(h.Files, nextOp)
+		if next.FirstOp > nextOp {
+			return fmt.Errorf("no archive file holds ops %d to %d, which follow this backup", nextOp, next.FirstOp-1)
+		}
+		nextOp = next.LastOp + 1
+	}
+	return nil
+}
+
+// checkHasEventsOfBackup executes the backup of report only if its catalog must explain missing ops.
+func (h *ArchivedHistory) checkHasEventsOfBackup(
+	ctx context.Context, application *packlog.Application, report *Report,
+) error {
+	extent := logExtent{h.deriveLineage(), catalog.GetUnstarted()}
+	if len(extent.findMissingRanges(h.listedHistories)) == 0 {
+		return nil
+	}
+	file, err := os.Open(report.Path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	state, err := replay.NewState(application, report.backup.Limits)
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	if _, err := RebuildState(ctx, state, file, nil, StopPoint{}); err != nil {
+		return err
+	}
+	extent.catalog = state.Executor.GetSystemState().GetCatalog()
+	return extent.checkHasEvents(h.listedHistories)
+}
