@@ -49,8 +49,9 @@ func TrimPadding(event *Event) []byte {
 
 // Position locates an event in the log.
 type Position struct {
-	// Offset is the logclient.SubscribeConfig.From that reads the event first.
-	Offset logclient.Offset `json:"offset"`
+	// Offset is the logclient.SubscribeConfig.From that reads the event first. It is zero for a repeated key whose
+	// event is not retained and may precede a restore by version 0.3.
+	Offset logclient.Offset `json:"offset,omitzero"`
 	// Sequence is the number of earlier events in the log.
 	Sequence uint64 `json:"sequence"`
 }

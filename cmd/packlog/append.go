@@ -157,7 +157,12 @@ func (a *appender) bufferCompletedAppends() error {
 }
 
 func (a *appender) formatPosition(line []byte, position eventlog.Position) []byte {
-	if !a.isJSON {
+	switch hasOffset := position.Offset != (logclient.Offset{}); {
+	case !hasOffset && a.isJSON:
+		return fmt.Appendf(line, "{\"sequence\":%d}\n", position.Sequence)
+	case !hasOffset:
+		return append(line, "unknown\n"...)
+	case !a.isJSON:
 		line, _ = position.Offset.AppendText(line) // It cannot fail.
 		return append(line, '\n')
 	}

@@ -54,18 +54,21 @@ func convertLineage(histories []earlierHistory) (converted changestream.Lineage)
 	return converted
 }
 
-// lineage is constant within the history ID, once FirstKnownOp is 0.
+// lineage is constant within the history ID, once FirstKnownOp and FirstProvenOp are 0.
 type lineage struct {
 	ID [16]byte `json:"id"`
 	// Earlier starts with the latest.
 	Earlier []earlierHistory `json:"earlier"`
 	// FirstKnownOp is not 0 if Earlier may lack the histories of the ops before it.
 	FirstKnownOp uint64 `json:"first_known_op,omitempty"`
+	// FirstProvenOp is like FirstKnownOp, but remains after the replica has read its archives.
+	FirstProvenOp uint64 `json:"first_proven_op,omitempty"`
 }
 
 // lineageSource is a packlog.StateReader that also knows the restores which only an archive proves.
 type lineageSource interface {
 	GetLineageRange() (lineage changestream.Lineage, firstKnownOp uint64)
+	FindFirstProvenOp() uint64
 }
 
 // findHistoryID returns the history in which op was committed.
@@ -83,6 +86,7 @@ func answerLineageQuery(ctx context.Context, reader packlog.StateReader, _ json.
 		return nil, err
 	}
 	if source, exists := reader.(lineageSource); exists {
+		answer.FirstProvenOp = source.FindFirstProvenOp() // It is read first, since a new listing can lower it.
 		histories, answer.FirstKnownOp = source.GetLineageRange()
 	}
 	for _, history := range histories {
@@ -97,7 +101,8 @@ type lineageCache struct{ latest atomic.Pointer[lineage] }
 // getLineage follows a successful Submit, whose results have op.
 func (c *lineageCache) getLineage(ctx context.Context, node packlog.Node, op uint64) (*lineage, error) {
 	historyID := node.GetHistoryID()
-	if cached := c.latest.Load(); cached != nil && cached.ID == historyID && op >= cached.FirstKnownOp {
+	cached := c.latest.Load()
+	if cached != nil && cached.ID == historyID && op >= max(cached.FirstKnownOp, cached.FirstProvenOp) {
 		return cached, nil
 	}
 	answer := &lineage{ID: historyID}

@@ -78,9 +78,12 @@ func (a *httpAPI) appendEvents(ctx context.Context, request *http.Request, calle
 	positions := make([]eventlog.Position, len(results)/packlog.ResultSize)
 	for index := range positions {
 		result := eventlog.DecodeResult((*logclient.Result)(packlog.GetResult(results, index)))
+		positions[index].Sequence = result.Sequence
+		if result.Op < histories.FirstProvenOp {
+			continue
+		}
 		historyID := histories.findHistoryID(result.Op)
 		positions[index].Offset = logclient.Offset{Cluster: [4]byte(historyID[:]), Op: result.Op, Index: result.Index}
-		positions[index].Sequence = result.Sequence
 	}
 	return appendResponse{positions}, nil
 }

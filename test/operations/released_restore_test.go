@@ -2,11 +2,14 @@ package operations_test
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // restoreEventLogWithRelease returns a running cluster of thirdReleaseCommit.
@@ -60,4 +63,32 @@ func TestEventLogThatTheReleaseRestoredKeepsItsEventsAndOffsets(t *testing.T) {
 	checkOffsets()
 	d = startRestoredEventLog(t, archive, stopWithBackup())
 	checkOffsets()
+}
+
+func TestKeyFromBeforeAnUntracedRestoreReturnsNoOffset(t *testing.T) {
+	t.Parallel()
+	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
+	d := deployReleasedCluster(t, thirdReleaseCommit, 3, 0, eventLogFlag, "archive_directory="+archive)
+	appendWithKey := func(key string) string {
+		return d.callEvents(http.StatusOK,
+			eventsRequest{credentialName: "admin", key: key, body: `{"events":[{"text":"paid"}]}`})
+	}
+	historyPrefix := requireSubmatch(t, appendWithKey("earlier"), `"offset":"([0-9a-f]+)-`)
+	d.runCommand(0, "backup", backupPath)
+	d.terminateEveryNode()
+	d = restoreEventLogWithRelease(t, archive, backupPath)
+	expected := appendWithKey("later")
+	d.terminateEveryNode()
+	paths, err := filepath.Glob(filepath.Join(archive, "*", historyPrefix+"*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	d.upgradeStoppedCluster()
+	d.waitForRulesVersion(wire.RulesVersion4)
+	requireSameOutput(t, d.runCommand(0, "append", "--idempotency-key=earlier", "--json", "paid"),
+		`{"sequence":0}`+"\n")
+	requireSameOutput(t, d.runCommand(0, "append", "--idempotency-key=earlier", "paid"), "unknown\n")
+	requireText(t, appendWithKey("earlier"), `[{"sequence":0}]`)
+	requireSameOutput(t, appendWithKey("later"), expected)
 }

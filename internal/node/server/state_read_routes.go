@@ -76,6 +76,12 @@ func (s replicaState) GetLineageRange() (lineage changestream.Lineage, firstKnow
 	return s.host.feed.GetLineageRange()
 }
 
+// FindFirstProvenOp is changefeed.Feed.FindFirstProvenOp. Version 0.3 cannot restore an op of rules version 4.
+func (s replicaState) FindFirstProvenOp() uint64 {
+	op := s.host.feed.FindFirstProvenOp()
+	return min(op, cmp.Or(s.host.systemState.Load().FormatOp, op))
+}
+
 func (p *process) serveStateRead(writer http.ResponseWriter, request *http.Request) {
 	// Any number of gateways must leave admin connections for operators and consumers.
 	if int(p.adminConnectionCount.Load()) > p.descriptors.adminCount*3/4 {
