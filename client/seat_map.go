@@ -43,7 +43,7 @@ func (c *HTTPClient) GetLayout(ctx context.Context, show uint32) (*reservation.L
 }
 
 // ListReservations reads up to limit reservations with their tickets in a show. cursor is empty,
-// reservation.SnapshotCursor or a Page.NextCursor. It needs the consumer or admin role.
+// reservation.LiveCursor or a Page.NextCursor. It needs the consumer or admin role.
 func (c *HTTPClient) ListReservations(
 	ctx context.Context, show uint32, cursor string, limit int,
 ) (*reservation.Page, error) {

@@ -2,9 +2,14 @@ package reservation
 
 import "time"
 
-// SnapshotCursor is the cursor of the first page of a list whose pages all show one state. With the empty cursor, each
-// page shows the state at its own request.
-const SnapshotCursor = "snapshot"
+// The cursors of the first page of a list.
+const (
+	// SnapshotCursor, like the empty cursor, starts a list whose pages all show one state.
+	SnapshotCursor = "snapshot"
+	// LiveCursor starts a list whose pages each show the state at their own request. A seat that changes its
+	// reservation between two pages can appear in both or in neither.
+	LiveCursor = "live"
+)
 
 // Page is a part of a list of reservations.
 type Page struct {

@@ -13,7 +13,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
@@ -45,12 +44,16 @@ func newTransferringState(t *testing.T, otherReservationCount int) *transferring
 }
 
 func (s *transferringState) ReadState(ctx context.Context, read func(packlog.StateMachine, packlog.PrepareInfo)) error {
+	s.transferSeat()
+	return s.Cluster.ReadState(ctx, read)
+}
+
+func (s *transferringState) transferSeat() {
 	s.transferCount++
 	source, target := reservation.ID{byte(2 - s.transferCount%2)}, reservation.ID{byte(1 + s.transferCount%2)}
 	newCaller(s.t, s.Cluster).expect(200, "POST /v1/operations/transfer", "", fmt.Sprintf(
 		`{"show":2,"section_id":0,"seat_index":0,"reservation_id":"%v","target_reservation_id":"%v",`+
 			`"customer_id":"%[2]v","operation_id":"%032x"}`, source, target, s.transferCount))
-	return s.Cluster.ReadState(ctx, read)
 }
 
 // checkListedSeats reads all pages of show 2, and returns an error unless they have each of its seats once.
@@ -87,8 +90,22 @@ func TestReservationPageIsReadFromOneState(t *testing.T) {
 	}
 }
 
-func TestKnownBugTransferBetweenTwoPagesOmitsASeat(t *testing.T) {
-	knownbug.ExpectFailure(t, newTransferringState(t, 0).checkListedSeats(1))
+func TestTransferBetweenTwoPagesAffectsOnlyALiveList(t *testing.T) {
+	for firstCursor, expectedSeatCount := range map[string]int{"": 3, reservation.LiveCursor: 2} {
+		state, seatCount := newTransferringState(t, 0), 0
+		node := newNodeCaller(t, state.Cluster, state.Cluster)
+		for cursor, hasNextPage := firstCursor, true; hasNextPage; {
+			state.transferSeat()
+			response := node.expect(200, "GET /v1/shows/2/reservations?limit=1&cursor="+cursor, "", "")
+			var page reservation.Page
+			require.NoError(t, json.Unmarshal([]byte(response), &page))
+			seatCount += strings.Count(response, "seat_index")
+			cursor, hasNextPage = page.NextCursor, page.NextCursor != ""
+		}
+		if seatCount != expectedSeatCount {
+			t.Errorf("cursor %q: the list has %d seats, expected %d", firstCursor, seatCount, expectedSeatCount)
+		}
+	}
 }
 
 // newTogglingBackend applies the events of buildEvents before each batch, with an alternating sale state.

@@ -21,8 +21,14 @@ const defaultListPageSize = 100
 func parsePage(request *http.Request, allowsSnapshot bool) (cursor, limit uint32, snapshotCursor string, err error) {
 	query, err := httpjson.ParseQuery(request, "cursor", "limit")
 	cursorText := query.Get("cursor")
-	if prefix, _, _ := strings.Cut(cursorText, "."); allowsSnapshot && prefix == reservation.SnapshotCursor {
+	switch prefix, _, _ := strings.Cut(cursorText, "."); {
+	case !allowsSnapshot:
+	case cursorText == "":
+		snapshotCursor = reservation.SnapshotCursor
+	case prefix == reservation.SnapshotCursor:
 		snapshotCursor, cursorText = cursorText, ""
+	case cursorText == reservation.LiveCursor:
+		cursorText = ""
 	}
 	parsedCursor, cursorError := parseNumber("cursor", cursorText, new(uint32(0)))
 	parsedLimit, limitError := parseNumber("limit", query.Get("limit"), new(uint32(defaultListPageSize)))

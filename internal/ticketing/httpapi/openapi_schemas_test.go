@@ -41,7 +41,7 @@ var annotations = map[string]object{
 	"next_seat_index":    {"description": "first_seat_index of the next page. Absent on the last page."},
 	"states":             {"description": "Two bits per seat, lowest first: 0 free, 1 held, 2 sold, 3 blocked."},
 	"since":              {"description": "The offset of an earlier map, to which the changed sections apply."},
-	"cursor":             {"description": "A next_cursor. snapshot starts a list of reservations from one state."},
+	"cursor":             {"description": "A next_cursor. live starts a list of reservations without a snapshot."},
 	"next_cursor":        {"description": "cursor of the next page. Absent on the last page."},
 	"error":              {"description": "A code of docs/reference/http-api.md, or the Status of a rejected lookup."},
 	"outcome": {

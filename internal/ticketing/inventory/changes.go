@@ -26,7 +26,9 @@ type Change struct {
 // SetChangeRecording starts or stops the recording of changes. It does not affect the state.
 // Recording is off by default, because it copies a Change for each changed seat; a replica turns
 // it on to serve a change feed. See journal/020-inventory-layout.md for the cost.
-func (m *Machine) SetChangeRecording(isRecording bool) { m.isRecording = isRecording }
+func (m *Machine) SetChangeRecording(isRecording bool) {
+	m.isRecordingRequested, m.isRecording = isRecording, isRecording || len(m.listCopies) > 0
+}
 
 // GetChanges returns a copy of the changes recorded since the start of the latest prepare, in logged time.
 func (m *Machine) GetChanges() []Change {
@@ -67,6 +69,7 @@ func (m *Machine) recordChange(operation reservation.Operation, ticketIndex uint
 }
 
 func (m *Machine) appendChange(operation reservation.Operation, ticketIndex uint32, state reservation.SeatState) {
+	m.markListedTicket(ticketIndex)
 	m.changes = append(m.changes, reservation.Event{})
 	event := &m.changes[len(m.changes)-1]
 	eventview.SetChangeFields(event, state, m.describeChange(event, operation, ticketIndex, state))

@@ -83,6 +83,7 @@ func (m *Machine) setSeatLabel(event *reservation.Event) reservation.Status {
 	}
 	if status == reservation.StatusOK {
 		*m.slotLabels.mutate(slotIndex) = index
+		m.markListedTicket(m.slots.get(slotIndex).Ticket)
 	}
 	bit := uint64(1) << (slotIndex % groupSize)
 	hasGap := m.slotGroups.get(slotIndex/groupSize).GapBefore&bit != 0

@@ -80,6 +80,10 @@ type Machine struct {
 	changes     []reservation.Event // See eventview.SetChangeFields. Expiry times are in logged time.
 	isRecording bool
 
+	// Either of these sets isRecording.
+	isRecordingRequested bool
+	listCopies           []*ListCopy // The unfinished ones.
+
 	filteredGroups  []slotGroup                                 // See findBlockAmong.
 	expiredSeatBits map[uint32]uint64                           // See findOtherExpiredSeats.
 	orderTickets    [reservation.MaxReservationSeatCount]uint32 // See selectOrderTickets.
@@ -127,6 +131,11 @@ func New(store *statestore.Store, limits Limits) *Machine {
 
 // ReloadState discards derived state after the store was reset or loaded.
 func (m *Machine) ReloadState() {
+	m.setListCopies(nil) // Their next steps start again.
+	m.resetDerivedState()
+}
+
+func (m *Machine) resetDerivedState() {
 	m.hashSeed = m.header.get(0).HashSeed
 	m.changes = m.changes[:0]
 	m.lastSection = 0 // In another state it may be a section of a deleted show.
@@ -149,7 +158,8 @@ func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	if m.header.get(0).HashSeed == 0 {
 		m.header.mutate(0).HashSeed = uint64(timestamp+1)*0x9e3779b97f4a7c15 | 1
 	}
-	m.ReloadState()
+	m.resetDerivedState()
+	m.removeClosedListCopies()
 	if m.hasRule(ruleTableLimits) && m.capacity.get(0).HasSeatCounts == 0 {
 		m.countSeats()
 	}

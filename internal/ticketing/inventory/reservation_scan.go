@@ -16,7 +16,8 @@ const (
 	workPerListedTicket       = 400
 )
 
-const maxPageTicketCount = scanStepBudget / workPerListedTicket
+// MaxPageTicketCount bounds the tickets of a snapshot's page.
+const MaxPageTicketCount = scanStepBudget / workPerListedTicket
 
 // ReservationScan selects reservations. The sales path maintains no index for it, so it reads the whole
 // table, in steps. A reservation keeps its index, which is the same on every replica.
@@ -44,51 +45,32 @@ func (m *Machine) AdvanceScan(
 	page := newScanPage()
 	for work := 0; work < scanStepBudget && scan.Limit > 0 && !m.isScanAtEnd(scan); {
 		previousCount := len(page.tickets)
-		work += m.copyNextReservation(scan, &page, calendarOffset)
+		scan.Cursor++
+		work += m.copyReservation(scan, scan.Cursor, &page, calendarOffset)
 		if len(page.tickets) > previousCount {
 			scan.Limit--
 		}
 	}
-	return page.FormatReservations(), m.isScanAtEnd(scan)
-}
-
-// CopyScanPages returns all pages of a scan, and at least one. Each has up to scan.Limit reservations. It returns
-// nil instead of several pages that have more than maxTicketCount tickets in total.
-func (m *Machine) CopyScanPages(
-	scan ReservationScan, calendarOffset wire.CalendarOffset, maxTicketCount int,
-) (pages []ScanPage) {
-	page, reservationCount := newScanPage(), 0
-	for !m.isScanAtEnd(&scan) {
-		previousCount := len(page.tickets)
-		if m.copyNextReservation(&scan, &page, calendarOffset); len(page.tickets) == previousCount {
-			continue
-		}
-		if reservationCount == scan.Limit || len(page.tickets) > maxPageTicketCount {
-			maxTicketCount -= previousCount
-			pages = append(pages, ScanPage{slices.Clone(page.tickets[:previousCount]), page.sectionLabels})
-			page.tickets, reservationCount = slices.Delete(page.tickets, 0, previousCount), 0
-		}
-		if reservationCount++; len(pages) > 0 && len(page.tickets) > maxTicketCount {
-			return nil
-		}
-	}
-	return append(pages, page)
+	return page.formatReservations(), m.isScanAtEnd(scan)
 }
 
 func (m *Machine) isScanAtEnd(scan *ReservationScan) bool {
 	return scan.Cursor >= m.reservations.header.get(0).EntryEnd
 }
 
-// copyNextReservation advances scan.Cursor, and adds that reservation's selected held and sold tickets to page.
-func (m *Machine) copyNextReservation(
-	scan *ReservationScan, page *ScanPage, calendarOffset wire.CalendarOffset,
+func (m *Machine) isReservationSelected(scan *ReservationScan, reservationIndex uint32) bool {
+	return (scan.CustomerID.IsZero() || m.reservations.entries.get(reservationIndex).CustomerID == scan.CustomerID) &&
+		(scan.Channel == nil || m.getChannel(reservationIndex) == *scan.Channel)
+}
+
+// copyReservation adds a reservation's selected held and sold tickets to page.
+func (m *Machine) copyReservation(
+	scan *ReservationScan, reservationIndex uint32, page *scanPage, calendarOffset wire.CalendarOffset,
 ) (work int) {
-	scan.Cursor++
-	entry := m.reservations.entries.get(scan.Cursor)
-	if !scan.CustomerID.IsZero() && entry.CustomerID != scan.CustomerID ||
-		scan.Channel != nil && m.getChannel(scan.Cursor) != *scan.Channel {
+	if !m.isReservationSelected(scan, reservationIndex) {
 		return workPerScannedReservation
 	}
+	entry := m.reservations.entries.get(reservationIndex)
 	previousCount := len(page.tickets)
 	for index := entry.FirstTicket; index != 0; index = m.tickets.get(index).Links.Next {
 		t := m.tickets.get(index)
@@ -102,7 +84,7 @@ func (m *Machine) copyNextReservation(
 		page.tickets = append(page.tickets, scannedTicket{
 			reservationID: entry.ID, customerID: entry.CustomerID, sectionKey: s.Key, seat: t.Seat, state: t.State,
 			expiresAt: calendarOffset.ConvertExpiry(m.getHoldExpiry(index)), userData: t.UserData,
-			label: m.getEncodedSeatLabel(s, t.Seat),
+			label: m.getEncodedSeatLabel(s, t.Seat), loggedExpiry: t.Expiry,
 		})
 	}
 	slices.Reverse(page.tickets[previousCount:])
@@ -110,8 +92,8 @@ func (m *Machine) copyNextReservation(
 		(len(page.tickets)-previousCount)*workPerListedTicket
 }
 
-// ScanPage is a copy of the tickets of one page. It does not refer to the state.
-type ScanPage struct {
+// scanPage is a copy of the tickets of one page. It does not refer to the state.
+type scanPage struct {
 	tickets       []scannedTicket
 	sectionLabels map[uint64]string // By section.Key.
 }
@@ -121,18 +103,16 @@ type scannedTicket struct {
 	reservationID, customerID reservation.ID
 	sectionKey                uint64
 	seat, expiresAt           uint32
+	loggedExpiry              uint32 // ticket.Expiry.
 	state                     reservation.SeatState
 	userData                  userData
 	label                     reservation.Label
 }
 
-func newScanPage() ScanPage { return ScanPage{sectionLabels: map[uint64]string{}} }
+func newScanPage() scanPage { return scanPage{sectionLabels: map[uint64]string{}} }
 
-// GetTicketCount returns the number of tickets.
-func (p ScanPage) GetTicketCount() int { return len(p.tickets) }
-
-// FormatReservations returns the reservations of the page, as a slice that is not nil.
-func (p ScanPage) FormatReservations() []reservation.ListedReservation {
+// formatReservations returns the reservations of the page, as a slice that is not nil.
+func (p scanPage) formatReservations() []reservation.ListedReservation {
 	found := []reservation.ListedReservation{}
 	for index := range p.tickets {
 		t := &p.tickets[index]

@@ -201,6 +201,7 @@ func (m *Machine) moveTickets(
 func (m *Machine) moveTicket(event *reservation.Event, source, target *ticketOwner, index, targetSeat uint32) {
 	t, showIndex := m.tickets.mutate(index), source.section.Show
 	sourceSeat, origin := t.Seat, uint16(0)
+	m.markListedTicket(index) // recordTransfer marks only the target.
 	m.deleteUserDataDigest(index, t)
 	if m.hasRule(ruleTombstones) {
 		m.recordLoss(source, t, lossAny)

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math"
 	"reflect"
 	"strconv"
 	"strings"
@@ -27,15 +26,14 @@ const (
 	snapshotIdleTimeout = 30 * time.Second
 	// maxSnapshotTicketCount is the number of kept tickets from which a process keeps no further snapshot.
 	maxSnapshotTicketCount = 1 << 22
-	// maxPrimarySnapshotTicketCount bounds a copy on the primary, because the copy delays all writes.
-	maxPrimarySnapshotTicketCount = 1 << 15
+	// unreadSnapshotTimeout replaces snapshotIdleTimeout in a full table, until the second page is requested.
+	unreadSnapshotTimeout = 2 * time.Second
 )
 
 var (
-	errUnknownSnapshot      = errors.New("this replica has no list snapshot for the cursor")
-	errSnapshotLimit        = fmt.Errorf("this replica keeps %d or more tickets of lists", maxSnapshotTicketCount)
-	errPrimarySnapshotLimit = fmt.Errorf("only a backup copies a list of more than %d tickets",
-		maxPrimarySnapshotTicketCount)
+	errUnknownSnapshot = errors.New("this replica has no list snapshot for the cursor")
+	errSnapshotLimit   = fmt.Errorf("this replica keeps %d or more tickets of lists; retry, or use cursor=live",
+		maxSnapshotTicketCount)
 )
 
 // ReadSnapshotPage answers a query of KindSnapshotPage.
@@ -58,9 +56,11 @@ func readSnapshotPage(ctx context.Context, state replicaState, query Query, answ
 
 type listSnapshot struct {
 	scan        inventory.ReservationScan
-	pages       []inventory.ScanPage
+	pages       []inventory.ListPage
 	ticketCount int
 	idleTimer   *time.Timer
+	// evictionTime is the end of unreadSnapshotTimeout. It is zero once a later page is requested.
+	evictionTime time.Time
 }
 
 type snapshotTable struct {
@@ -68,7 +68,7 @@ type snapshotTable struct {
 
 	mutex       sync.Mutex
 	snapshots   map[string]*listSnapshot // By ID.
-	ticketCount int
+	ticketCount int                      // Includes the unfinished copies.
 }
 
 var listSnapshots = newSnapshotTable(maxSnapshotTicketCount)
@@ -78,27 +78,28 @@ func newSnapshotTable(maxTicketCount int) *snapshotTable {
 }
 
 func (t *snapshotTable) readFirstPage(ctx context.Context, state replicaState, query Query) (*reservation.Page, error) {
-	id := rand.Text()
-	var pages []inventory.ScanPage
-	var limitError error
-	err := state.readAcceptedState(ctx, &query, func(machine *inventory.Machine, head packlog.PrepareInfo) {
-		maxTicketCount := math.MaxInt
-		if !t.hasRoom() {
-			maxTicketCount, limitError = 0, errSnapshotLimit
-		} else if query.IsForPrimary {
-			maxTicketCount, limitError = maxPrimarySnapshotTicketCount, errPrimarySnapshotLimit
+	listCopy, reservedCount := inventory.NewListCopy(query.Scan), 0
+	defer listCopy.Close()
+	defer t.reserveTickets(&reservedCount, 0)
+	for isFinished := false; !isFinished; {
+		if count := listCopy.GetTicketCount(); count > inventory.MaxPageTicketCount &&
+			!t.reserveTickets(&reservedCount, count) {
+			return nil, errSnapshotLimit
 		}
-		pages = machine.CopyScanPages(query.Scan, inventory.GetCalendarOffset(head), maxTicketCount)
-		if len(pages) > 1 { // Here, so that the next read of the same group counts it.
-			t.addSnapshot(id, &listSnapshot{scan: query.Scan, pages: pages})
+		err := state.readAcceptedState(ctx, &query, func(machine *inventory.Machine, head packlog.PrepareInfo) {
+			isFinished = machine.AdvanceListCopy(listCopy, inventory.GetCalendarOffset(head))
+		})
+		if err != nil {
+			return nil, err
 		}
-	})
-	if err != nil {
-		t.deleteSnapshot(id)
-		return nil, err
 	}
-	if pages == nil {
-		return nil, limitError
+	id, pages := rand.Text(), listCopy.BuildPages()
+	if len(pages) > 1 {
+		if !t.reserveTickets(&reservedCount, listCopy.GetTicketCount()) {
+			return nil, errSnapshotLimit
+		}
+		t.addSnapshot(id, &listSnapshot{scan: query.Scan, pages: pages, ticketCount: reservedCount})
+		reservedCount = 0
 	}
 	return formatSnapshotPage(id, pages, 0), nil
 }
@@ -116,7 +117,7 @@ func (t *snapshotTable) readLaterPage(query Query) (*reservation.Page, error) {
 	return formatSnapshotPage(id, pages, index), nil
 }
 
-func formatSnapshotPage(id string, pages []inventory.ScanPage, index int) *reservation.Page {
+func formatSnapshotPage(id string, pages []inventory.ListPage, index int) *reservation.Page {
 	page := &reservation.Page{Reservations: pages[index].FormatReservations()}
 	if index+1 < len(pages) {
 		page.NextCursor = fmt.Sprintf("%s.%s.%d", reservation.SnapshotCursor, id, index+1)
@@ -124,25 +125,39 @@ func formatSnapshotPage(id string, pages []inventory.ScanPage, index int) *reser
 	return page
 }
 
-func (t *snapshotTable) hasRoom() bool {
+// reserveTickets changes *reservedCount, the part of t.ticketCount that one copy has, to ticketCount. If other lists
+// fill the table, it changes it to 0 and reports false.
+func (t *snapshotTable) reserveTickets(reservedCount *int, ticketCount int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.ticketCount < t.maxTicketCount
+	t.ticketCount, *reservedCount = t.ticketCount-*reservedCount, 0
+	for id, snapshot := range t.snapshots {
+		if t.ticketCount < t.maxTicketCount || ticketCount == 0 {
+			break
+		}
+		if !snapshot.evictionTime.IsZero() && time.Now().After(snapshot.evictionTime) {
+			t.deleteSnapshotLocked(id)
+		}
+	}
+	if t.ticketCount >= t.maxTicketCount {
+		return false
+	}
+	t.ticketCount, *reservedCount = t.ticketCount+ticketCount, ticketCount
+	return true
 }
 
+// addSnapshot takes over a reservation of snapshot.ticketCount tickets.
 func (t *snapshotTable) addSnapshot(id string, snapshot *listSnapshot) {
-	for _, page := range snapshot.pages {
-		snapshot.ticketCount += page.GetTicketCount()
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	snapshot.idleTimer = time.AfterFunc(snapshotIdleTimeout, func() { t.deleteSnapshot(id) })
-	t.snapshots[id], t.ticketCount = snapshot, t.ticketCount+snapshot.ticketCount
+	snapshot.evictionTime = time.Now().Add(unreadSnapshotTimeout)
+	t.snapshots[id] = snapshot
 }
 
 // findPages returns nil unless snapshot id has the show, the customer and the channel of scan, which the node has
 // authorized.
-func (t *snapshotTable) findPages(id string, scan inventory.ReservationScan) []inventory.ScanPage {
+func (t *snapshotTable) findPages(id string, scan inventory.ReservationScan) []inventory.ListPage {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	snapshot := t.snapshots[id]
@@ -153,12 +168,17 @@ func (t *snapshotTable) findPages(id string, scan inventory.ReservationScan) []i
 		return nil
 	}
 	snapshot.idleTimer.Reset(snapshotIdleTimeout)
+	snapshot.evictionTime = time.Time{}
 	return snapshot.pages
 }
 
 func (t *snapshotTable) deleteSnapshot(id string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.deleteSnapshotLocked(id)
+}
+
+func (t *snapshotTable) deleteSnapshotLocked(id string) {
 	if snapshot := t.snapshots[id]; snapshot != nil {
 		snapshot.idleTimer.Stop()
 		t.ticketCount -= snapshot.ticketCount

@@ -104,34 +104,48 @@ func TestAbandonedSnapshotLimitsOnlyLongListsUntilItsTimeout(t *testing.T) {
 	})
 }
 
-func TestPrimaryCopiesOnlyAShortList(t *testing.T) {
-	const maxReservationCount = maxPrimarySnapshotTicketCount / 60
-	for _, reservationCount := range []uint32{maxReservationCount, maxReservationCount + 1} {
-		state, query := newListedState(t, reservationCount), newShowQuery(100)
-		query.Kind, query.Cursor = KindSnapshotPage, reservation.SnapshotCursor
-		var primaryError error
-		source := NewRemoteSource(func(ctx context.Context, stateQuery packlog.StateQuery, _ any) error {
-			if stateQuery.IsStateless != (query.Cursor != reservation.SnapshotCursor) {
-				t.Errorf("IsStateless = %t for cursor %q", stateQuery.IsStateless, query.Cursor)
-			}
-			primaryText, err := json.Marshal(stateQuery.PrimaryBody)
+func TestUnreadSnapshotIsEvictedFromAFullTable(t *testing.T) {
+	state := newListedState(t, 3)
+	synctest.Test(t, func(t *testing.T) {
+		table := newSnapshotTable(1)
+		for range 2 {
+			_, err := table.readFirstPage(t.Context(), state, newShowQuery(1))
 			require.NoError(t, err)
-			_, primaryError = AnswerQuery(ctx, state, primaryText)
-			backupText, err := json.Marshal(stateQuery.Body)
-			require.NoError(t, err)
-			_, err = AnswerQuery(ctx, state, backupText)
-			return err
-		})
-		_, err := source(t.Context(), query)
+			time.Sleep(unreadSnapshotTimeout + time.Second)
+		}
+	})
+}
+
+type countingReader struct {
+	packlog.StateReader
+	readCount int
+}
+
+func (r *countingReader) ReadState(ctx context.Context, read func(packlog.StateMachine, packlog.PrepareInfo)) error {
+	r.readCount++
+	return r.StateReader.ReadState(ctx, read)
+}
+
+func TestPrimaryCopiesALongListInSteps(t *testing.T) {
+	const reservationCount, maxStepTicketCount = 600, 12_000
+	state, query := &countingReader{StateReader: newListedState(t, reservationCount)}, newShowQuery(100)
+	query.Kind, query.Cursor = KindSnapshotPage, reservation.SnapshotCursor
+	source := NewRemoteSource(func(ctx context.Context, stateQuery packlog.StateQuery, _ any) error {
+		if stateQuery.IsStateless != (query.Cursor != reservation.SnapshotCursor) {
+			t.Errorf("IsStateless = %t for cursor %q", stateQuery.IsStateless, query.Cursor)
+		}
+		primaryText, err := json.Marshal(stateQuery.PrimaryBody)
 		require.NoError(t, err)
-		if reservationCount == maxReservationCount {
-			require.NoError(t, primaryError)
-		} else if !errors.Is(primaryError, errPrimarySnapshotLimit) {
-			t.Errorf("error of the primary = %v, expected errPrimarySnapshotLimit", primaryError)
-		}
-		query.Cursor += ".unknown.1"
-		if _, err := source(t.Context(), query); !errors.Is(err, errUnknownSnapshot) {
-			t.Errorf("error = %v, expected errUnknownSnapshot", err)
-		}
+		_, err = AnswerQuery(ctx, state, primaryText)
+		return err
+	})
+	_, err := source(t.Context(), query)
+	require.NoError(t, err)
+	if minCount := 60 * reservationCount / maxStepTicketCount; state.readCount < minCount {
+		t.Errorf("the copy took %d steps, expected at least %d", state.readCount, minCount)
+	}
+	query.Cursor += ".unknown.1"
+	if _, err := source(t.Context(), query); !errors.Is(err, errUnknownSnapshot) {
+		t.Errorf("error = %v, expected errUnknownSnapshot", err)
 	}
 }

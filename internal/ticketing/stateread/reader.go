@@ -45,7 +45,7 @@ type Query struct {
 	Seats   []SeatAddress             `json:"seats,omitempty"`   // Of KindLabels.
 	Lookups []Lookup                  `json:"lookups,omitempty"` // Of KindLookups.
 	Section uint32                    `json:"section,omitempty"` // Of KindSectionSeats.
-	// IsForPrimary limits a first page of KindSnapshotPage to a list of maxPrimarySnapshotTicketCount tickets.
+	// IsForPrimary makes a replica of version 0.4, which copies a list in one step, refuse a long one.
 	IsForPrimary bool `json:"is_for_primary,omitempty"`
 	// For those kinds, the state includes MinOp and the request whose results have Sequence.
 	MinOp    uint64  `json:"min_op,omitempty"`
