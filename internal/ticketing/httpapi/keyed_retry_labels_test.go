@@ -26,3 +26,18 @@ func TestKeyedRetryHasTheLabelsOfRemovedSeats(t *testing.T) {
 		t.Errorf("the retry got %s, expected %s", retry, first)
 	}
 }
+
+func TestKeyedRetryOutlastsTheDeletionOfALargeShow(t *testing.T) {
+	cluster := fakecluster.New(t)
+	c := newNodeCaller(t, cluster, cluster)
+	first := c.expect(200, holdPath, "key", seatsBody)
+	c.expect(200, importPath, "", "section,first_seat,last_seat\nS,1,262144\n")
+	for _, show := range []uint32{1, 5} {
+		applyAsAdmin(t, cluster, reservation.NewSetSaleState(show, reservation.SaleClosed),
+			reservation.NewDeleteShow(show, true))
+		for range 1000 { // Each prepare frees about 1,000 labels.
+			applyAsAdmin(t, cluster, reservation.NewCreateShow(9, 0))
+		}
+	}
+	newNodeCaller(t, cluster, cluster).expect(200, holdPath, "key", seatsBody, first)
+}

@@ -10,7 +10,13 @@ import (
 // ruleImportFencing rejects the writes of an import once a later import of the same show has begun.
 const ruleImportFencing = rule(wire.RulesVersion3)
 
-const importFenceArrayID = 245
+// ruleOperatorPauses keeps an import from opening a sale that an operator has paused since the import began.
+const ruleOperatorPauses = rule(wire.RulesVersion4)
+
+const (
+	importFenceArrayID   = 245
+	operatorPauseArrayID = 262
+)
 
 // importFence has the index of its show. It is zero until an import under ruleImportFencing begins.
 type importFence struct {
@@ -22,6 +28,12 @@ type importFence struct {
 func newImportFenceTable(store *statestore.Store, undo *undoLog, ceilings *tableLimits) table[importFence] {
 	factory := &tableFactory{store: store, undo: undo, lastID: importFenceArrayID - 1}
 	return newTable[importFence](factory, int(ceilings[reservation.TableShows])+1)
+}
+
+// newOperatorPauseTable returns, by show index, whether an operator has paused the sale since its last import began.
+func newOperatorPauseTable(store *statestore.Store, undo *undoLog, ceilings *tableLimits) table[bool] {
+	factory := &tableFactory{store: store, undo: undo, lastID: operatorPauseArrayID - 1}
+	return newTable[bool](factory, int(ceilings[reservation.TableShows])+1)
 }
 
 // getImportGeneration presumes that every show has an import which began, unrecorded, under older rules.
@@ -48,6 +60,7 @@ func (m *Machine) namesImportReport(event *reservation.Event) bool {
 func (m *Machine) executeFencedAdministration(event *reservation.Event) reservation.Status {
 	switch generation := eventview.GetImportGeneration(event); {
 	case !m.isImportEvent(event):
+		m.recordOperatorPause(event)
 	case event.Operation == reservation.OperationSetSectionLabel && m.namesImportReport(event):
 		m.importFences.mutate(m.findShow(event.Show)).Report = event.GetLabel()
 		return reservation.StatusRepeated // The change feed omits it.
@@ -73,13 +86,23 @@ func (m *Machine) beginImport(event *reservation.Event, generation uint32) reser
 	if status.IsSuccess() {
 		fence := m.importFences.mutate(m.findShow(event.Show))
 		fence.ShowID, fence.Generation = event.Show, generation
+		clearElement(&m.operatorPauses, m.findShow(event.Show))
 	}
 	return status
 }
 
-// wouldReviveSale reports whether an OperationSetSaleState changes a cancelled sale or opens a closed one.
+func (m *Machine) recordOperatorPause(event *reservation.Event) {
+	if event.Operation == reservation.OperationSetSaleState && event.Value == uint32(reservation.SalePaused) &&
+		m.hasRule(ruleOperatorPauses) && m.findShow(event.Show) != 0 {
+		*m.operatorPauses.mutate(m.findShow(event.Show)) = true
+	}
+}
+
+// wouldReviveSale reports whether an OperationSetSaleState changes a cancelled sale, or opens one that an operator has
+// closed or paused.
 func (m *Machine) wouldReviveSale(event *reservation.Event) bool {
-	state := reservation.SaleState(m.shows.entries.get(m.findShow(event.Show)).SaleState)
-	return state == reservation.SaleCancelled ||
-		state == reservation.SaleClosed && event.Value == uint32(reservation.SaleOpen)
+	showIndex := m.findShow(event.Show)
+	state := reservation.SaleState(m.shows.entries.get(showIndex).SaleState)
+	isStopped := state == reservation.SaleClosed || *m.operatorPauses.get(showIndex) && state == reservation.SalePaused
+	return state == reservation.SaleCancelled || isStopped && event.Value == uint32(reservation.SaleOpen)
 }

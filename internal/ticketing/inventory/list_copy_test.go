@@ -50,6 +50,32 @@ func TestListCopyEqualsTheStateAtItsLastStep(t *testing.T) {
 	}
 }
 
+func TestListCopyFollowsEachChangeOfACopiedReservation(t *testing.T) {
+	seat := selectSeats(seatedSection, 0, 1)
+	for _, events := range [][]reservation.Event{
+		{reservation.NewTransfer(seat, alice, bob, bob)},
+		{reservation.NewTransferReservation(alice, carol, carol)},
+		{reservation.NewRefund(seat, alice)},
+		{reservation.NewSetSeatLabel(0, seatedSection, 0, reservation.Label{'1'}, false)},
+		{reservation.NewSetSectionLabel(0, seatedSection, reservation.Label{'S'})},
+		{reservation.NewSetSaleState(0, reservation.SaleClosed), reservation.NewDeleteShow(0, true)},
+	} {
+		h, scan := newVenue(t, 10), ReservationScan{Limit: math.MaxInt}
+		h.sellSeats(seat, alice)
+		h.sellSeats(selectSeats(seatedSection, 1, 1), bob)
+		listCopy := NewListCopy(scan)
+		listCopy.stepBudget = 1
+		isFinished := h.machine.AdvanceListCopy(listCopy, 0)
+		for h.expectOK(events...); !isFinished; {
+			isFinished = h.machine.AdvanceListCopy(listCopy, 0)
+		}
+		expected, _ := h.machine.AdvanceScan(&scan, 0)
+		if actual := listCopy.BuildPages()[0].FormatReservations(); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("list after %v = %+v, expected %+v", events[0].Operation, actual, expected)
+		}
+	}
+}
+
 func TestClosedListCopyStopsTheRecording(t *testing.T) {
 	h := newVenue(t, 10)
 	h.expectOK(newHold(selectSeats(seatedSection, 0, 1), alice), newHold(selectSeats(seatedSection, 1, 1), bob))

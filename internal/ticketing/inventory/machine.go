@@ -33,6 +33,7 @@ type Machine struct {
 	timeGaps              table[timeGapList]
 	tombstoneSweep        table[tombstoneSweep]
 	importFences          table[importFence]
+	operatorPauses        table[bool]
 	limits                Limits // As configured. tableLimits has the current ones.
 	tableLimits, ceilings tableLimits
 	tableRejections       [lastTable + 1]tableRejection
@@ -124,6 +125,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.pinnedLabelState = newPinnedLabelState(store, &m.undo, &m.ceilings)
 	m.timeGaps = newTimeGapTable(store, &m.undo)
 	m.tombstoneSweep = newTombstoneSweepTable(store, &m.undo)
+	m.operatorPauses = newOperatorPauseTable(store, &m.undo, &m.ceilings)
 	m.importFences = newImportFenceTable(store, &m.undo, &m.ceilings)
 	m.loadLimits()
 	return m

@@ -72,15 +72,21 @@ func (im *importer) configureShow(ctx context.Context) error {
 }
 
 // openSale opens only a show that this import created, because an operator may have paused another. The cluster
-// ignores the write if the sale was closed or cancelled after the read.
+// ignores the write if an operator has paused, closed or cancelled the sale during the import.
 func (im *importer) openSale(ctx context.Context) error {
 	show, err := im.operations.GetShow(ctx, im.Show)
 	if err != nil || show.SaleState != reservation.SalePaused {
 		return err
 	}
 	if im.report.IsShowCreated && !im.IsPaused {
-		return im.operations.SetSaleState(ctx, im.Show, reservation.SaleOpen)
+		result, err := im.operations.Apply(ctx, reservation.NewSetSaleState(im.Show, reservation.SaleOpen))
+		if err != nil || result.Status == reservation.StatusOK {
+			return err
+		}
+		if show, err = im.operations.GetShow(ctx, im.Show); err != nil {
+			return err
+		}
 	}
-	im.report.IsSalePaused = true
+	im.report.IsSalePaused = show.SaleState == reservation.SalePaused
 	return nil
 }

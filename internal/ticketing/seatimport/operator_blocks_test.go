@@ -70,3 +70,17 @@ func TestOldImporterCannotRemoveAnOperatorBlock(t *testing.T) {
 		t.Errorf("error = %v, expected seat_blocked", err)
 	}
 }
+
+func TestRunningImportKeepsAnOperatorPause(t *testing.T) {
+	const firstRequestAfterCreation = 3
+	local := newLocalInventory(t)
+	submitter := &interceptingSubmitter{local: local, remainingCount: firstRequestAfterCreation}
+	submitter.intercept = func([]reservation.Event) error {
+		return local.SetSaleState(t.Context(), testShow, reservation.SalePaused)
+	}
+	manifest := mustParse(t, header+"S,A,1,4\n", ParseOptions{})
+	report := requireValue(Import(t.Context(), submitter, manifest, ImportOptions{Show: testShow}))
+	if state := local.getSaleState(); state != reservation.SalePaused || !report.IsSalePaused {
+		t.Errorf("sale state = %v and report = %+v, expected a paused sale in both", state, report)
+	}
+}
