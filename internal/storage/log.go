@@ -271,6 +271,7 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 	previousEnd := int64(l.writeOffset)
 	l.file, l.writtenSize, l.writeOffset = l.startFile.file, l.startFile.size, 0
 	l.startFile, l.needsNewSegment = nil, false
+	vfs.SetActiveFile(l.file)
 
 	l.mutex.Lock()
 	l.pendingWrites = nil

@@ -116,7 +116,7 @@ func (p *process) superviseDataDirectory(directory *vfs.OSFileSystem) {
 	p.closers = append(p.closers, cancel)
 	go func() {
 		var err error
-		for ticks := time.Tick(reloadInterval); err == nil; err = directory.CheckDirectory() {
+		for ticks := time.Tick(reloadInterval); err == nil; err = directory.CheckPaths() {
 			select {
 			case <-ctx.Done():
 				return

@@ -27,13 +27,18 @@ func (f blockingFileSystem) List() ([]string, error) {
 	return f.FileSystem.List()
 }
 
-func TestLivenessCheckSucceedsWhileTheDataDirectoryLoads(t *testing.T) {
+func newLoopbackCluster(t *testing.T) *config.Cluster {
 	cluster := config.NewDefault()
 	cluster.ClusterID, cluster.DataDirectory, cluster.AllowVolatileDataDirectory = wire.NewClusterID(), t.TempDir(),
 		true
 	// The host depends on the process ID, so that concurrent runs can use the same ports.
 	host := fmt.Sprintf("127.255.%d.%d", os.Getpid()>>8&255, os.Getpid()&255)
 	cluster.AddNodes([]string{host, host, host}, nil, config.DefaultBasePort)
+	return cluster
+}
+
+func TestLivenessCheckSucceedsWhileTheDataDirectoryLoads(t *testing.T) {
+	cluster := newLoopbackCluster(t)
 	directory, err := vfs.NewOSFileSystem(cluster.GetDataDirectory(0))
 	require.NoError(t, err)
 	fileSystem := blockingFileSystem{directory, make(chan struct{})}

@@ -21,7 +21,9 @@ type OSFileSystem struct {
 	directory string
 	// lockedDirectory identifies directory at the last Lock, if any.
 	lockedDirectory atomic.Pointer[fs.FileInfo]
-	isBuffered      atomic.Bool
+	// activeFile is the last argument of SetActiveFile, if any.
+	activeFile atomic.Pointer[OSFile]
+	isBuffered atomic.Bool
 	// readerCount counts the calls of File.Read in progress.
 	readerCount atomic.Int32
 }
@@ -121,21 +123,53 @@ func (f *OSFileSystem) Lock() (io.Closer, error) {
 	return directory, nil
 }
 
-// CheckDirectory fails if the path names another directory than the locked one, whose files must stay untouched.
-func (f *OSFileSystem) CheckDirectory() error {
-	locked := f.lockedDirectory.Load()
-	if locked == nil {
-		return nil
+// checkDirectory fails if the path no longer names the locked directory. Another one's files must stay untouched.
+func (f *OSFileSystem) checkDirectory() error {
+	if locked := f.lockedDirectory.Load(); locked != nil {
+		return checkPath(f.directory, *locked)
 	}
-	if current, err := os.Stat(f.directory); err == nil && !os.SameFile(*locked, current) {
-		return fmt.Errorf("%s was replaced or mounted over while it was in use", f.directory)
+	return nil
+}
+
+// checkPath fails if path no longer names the file or directory that expected describes.
+func checkPath(path string, expected fs.FileInfo) error {
+	switch current, err := os.Stat(path); {
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR):
+		return fmt.Errorf("%s was deleted, moved or unmounted while it was in use: %w", path, fs.ErrNotExist)
+	case err == nil && !os.SameFile(expected, current):
+		return fmt.Errorf("%s was replaced or mounted over while it was in use", path)
 	}
-	return nil // The next access reports an error of Stat.
+	return nil // The next access reports any other error of Stat.
+}
+
+// SetActiveFile makes OSFileSystem.CheckPaths check file, instead of the previous one, until it is closed.
+// It does nothing on another FileSystem.
+func SetActiveFile(file File) {
+	if file, isOSFile := file.(*OSFile); isOSFile {
+		file.fileSystem.activeFile.Store(file)
+	}
+}
+
+// CheckPaths fails if the next process would not find the locked directory, or the file of SetActiveFile.
+// Writes to an open file succeed even then. Any goroutine may call it.
+func (f *OSFileSystem) CheckPaths() error {
+	active := f.activeFile.Load()
+	if err := f.checkDirectory(); err != nil || active == nil {
+		return err
+	}
+	var pathError error
+	if info, err := active.file.Stat(); err == nil {
+		pathError = checkPath(active.file.Name(), info)
+	}
+	if _, err := active.file.Stat(); errors.Is(err, fs.ErrClosed) {
+		return nil // Its owner may have removed it meanwhile.
+	}
+	return pathError
 }
 
 // List implements FileSystem.
 func (f *OSFileSystem) List() ([]string, error) {
-	if err := f.CheckDirectory(); err != nil {
+	if err := f.checkDirectory(); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(f.directory)
@@ -153,7 +187,7 @@ func (f *OSFileSystem) List() ([]string, error) {
 
 // Open implements FileSystem.
 func (f *OSFileSystem) Open(name string, create bool) (File, error) {
-	if err := f.CheckDirectory(); err != nil {
+	if err := f.checkDirectory(); err != nil {
 		return nil, err
 	}
 	path := filepath.Join(f.directory, name)
@@ -191,7 +225,7 @@ func (f *OSFileSystem) openPath(path string, flags int) (File, error) {
 
 // Rename implements FileSystem.
 func (f *OSFileSystem) Rename(oldName, newName string) error {
-	if err := f.CheckDirectory(); err != nil {
+	if err := f.checkDirectory(); err != nil {
 		return err
 	}
 	return ConvertError(os.Rename(filepath.Join(f.directory, oldName), filepath.Join(f.directory, newName)))
@@ -199,7 +233,7 @@ func (f *OSFileSystem) Rename(oldName, newName string) error {
 
 // Remove implements FileSystem.
 func (f *OSFileSystem) Remove(name string) error {
-	if err := f.CheckDirectory(); err != nil {
+	if err := f.checkDirectory(); err != nil {
 		return err
 	}
 	return ConvertError(os.Remove(filepath.Join(f.directory, name)))

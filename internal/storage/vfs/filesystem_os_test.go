@@ -41,7 +41,7 @@ func TestReplacedDirectoryStaysUntouched(t *testing.T) {
 	lock, err := fileSystem.Lock()
 	require.NoError(t, err)
 	defer lock.Close()
-	require.NoError(t, fileSystem.CheckDirectory())
+	require.NoError(t, fileSystem.CheckPaths())
 
 	require.NoError(t, os.Rename(directory, directory+".hidden"))
 	require.NoError(t, os.Mkdir(directory, 0o700))
