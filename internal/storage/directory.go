@@ -27,7 +27,7 @@ type directoryState struct {
 // readDirectory reads the metadata, the manifest and the log after the
 // checkpoint. If expected is nil, the identity comes from the metadata.
 func readDirectory(
-	fileSystem vfs.FileSystem, expected *Identity, useGoroutines, isCheckpointCorrupt bool,
+	fileSystem vfs.FileSystem, expected *Identity, options Options, isCheckpointCorrupt bool,
 ) (*directoryState, error) {
 	state := &directoryState{}
 	if err := state.readMetadata(fileSystem, expected); err != nil {
@@ -55,7 +55,7 @@ func readDirectory(
 	if err != nil {
 		return nil, err
 	}
-	if err := scan.followChain(checkpointHead, headSequence, useGoroutines); err != nil {
+	if err := scan.followChain(checkpointHead, headSequence, options.UseGoroutines); err != nil {
 		return nil, err
 	}
 	state.log, state.Headers, state.secret = scan, scan.headers, scan.secret
@@ -70,17 +70,20 @@ func readDirectory(
 		reasons = append(reasons, "both copies of the metadata are unreadable")
 		state.Metadata = Metadata{View: highest.View, WasVerified: highest.Op > 0}
 	}
-	endReason, err := state.findUnknownLogEnd(fileSystem)
+	endReason, err := state.findUnknownLogEnd(fileSystem, options.Watermark)
 	if err != nil {
 		return nil, err
 	}
-	lost := highest
+	lost, isEndUnknown := highest, state.Metadata.LostOp == wire.UnprovenLogEndOp
 	// Verify, which passes no expected identity, reports missing files itself.
 	if endReason != "" && (expected != nil || scan.unreadableName != "") {
-		reasons = append(reasons, endReason)
-		if state.Metadata.WasVerified {
-			// Only a later view is sure to have the committed ops of that end.
-			lost = wire.Position{View: max(highest.View, state.Metadata.View), Op: highest.Op + unknownLostOpCount}
+		reasons, isEndUnknown = append(reasons, endReason), state.Metadata.WasVerified
+	}
+	if isEndUnknown {
+		// Only a later view is sure to have the committed ops of that end.
+		lost = wire.Position{View: max(highest.View, state.Metadata.View), Op: highest.Op + unknownLostOpCount}
+		if state.isLogEndOnlyUnproven(reasons) {
+			lost.Op = wire.UnprovenLogEndOp
 		}
 	}
 	if len(reasons) > 0 {
@@ -97,7 +100,7 @@ func readDirectory(
 const unknownLostOpCount = 1 << 40
 
 // findUnknownLogEnd says why the log may have continued after its last record, or returns "".
-func (d *directoryState) findUnknownLogEnd(fileSystem vfs.FileSystem) (reason string, err error) {
+func (d *directoryState) findUnknownLogEnd(fileSystem vfs.FileSystem, watermarks WatermarkStore) (string, error) {
 	file, err := readMirroredFile(fileSystem, extentFileName, kindExtent)
 	if err != nil {
 		return "", err
@@ -118,7 +121,7 @@ func (d *directoryState) findUnknownLogEnd(fileSystem vfs.FileSystem) (reason st
 	case extent.isNewestShortened(scan):
 		return fmt.Sprintf("the last log file is shorter than %d bytes", extent.NewestSize), nil
 	}
-	return "", nil
+	return d.findUnknownLegacyLogEnd(file, watermarks), nil
 }
 
 func (d *directoryState) readMetadata(fileSystem vfs.FileSystem, expected *Identity) error {

@@ -165,7 +165,7 @@ func (l *Log) mustSkipArchiving(totalBytes int64) bool {
 // deleteExcessSegments applies the retention before the log is open. It writes only to the archive, because a full
 // copy-on-write file system cannot even overwrite a block.
 func (s *Storage) deleteExcessSegments() error {
-	state, err := readDirectory(s.fileSystem, &s.identity, s.options.UseGoroutines, false)
+	state, err := readDirectory(s.fileSystem, &s.identity, s.options, false)
 	if err != nil {
 		return err
 	}

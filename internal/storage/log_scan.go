@@ -35,6 +35,8 @@ type logScan struct {
 	// isConnected reports that the log is known to contain the checkpoint's head.
 	isConnected bool
 	isDamaged   bool
+	// hasCloseMarker reports that no op, and no segment of release 0.1, follows the last marker of Log.close.
+	hasCloseMarker bool
 	// highest is the highest position of any record after the checkpoint.
 	highest     wire.Position
 	committedOp uint64
@@ -205,6 +207,8 @@ func (s *logScan) followChain(checkpointHead wire.PrepareHeader, headSequence ui
 		for recordIndex, record := range content.records {
 			segment.usedSize = int64(record.offset) + recordHeaderSize + int64(record.prepareSize)
 			syncedOp = max(syncedOp, min(record.syncedOp, segment.lastOp))
+			s.hasCloseMarker = record.isMarker() &&
+				(record.offset > 0 || s.hasCloseMarker && !segment.hasMinFormatVersion)
 			if record.position.Op > segment.lastOp {
 				continue
 			}

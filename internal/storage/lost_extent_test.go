@@ -90,7 +90,8 @@ func TestInterruptedUpgradeWithoutASegmentRangeIsNoDamage(t *testing.T) {
 	require.NoError(t, file.write(file.value[:sizeWithoutIncrement]))
 	// With one copy, Open rewrites the metadata before it records the extent.
 	require.NoError(t, errors.Join(fileSystem.Remove(getCopyName(metadataFileName, 1)), fileSystem.SyncDirectory()))
-	requireInterruptedOpenIsNoDamage(t, fileSystem, testOptions, func(storage *Storage) {
+	options := createWatermarkOptions(Watermark{LogView: 1, Op: uint64(opCount)})
+	requireInterruptedOpenIsNoDamage(t, fileSystem, options, func(storage *Storage) {
 		if count := len(storage.Recovered.Headers); count != opCount {
 			t.Fatalf("the log has %d ops, expected %d", count, opCount)
 		}

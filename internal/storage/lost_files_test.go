@@ -119,7 +119,7 @@ func TestLogFileLostWithoutASegmentRangeDoesNotCountAsRecycled(t *testing.T) {
 func TestRecycledLogOfTheFirstReleaseNeedsNoSegmentRange(t *testing.T) {
 	err := checkLostFirstLogFile(t, func(t *testing.T, fileSystem vfs.FileSystem) {
 		removeExtent(t, fileSystem)
-		state, err := readDirectory(fileSystem, nil, false, false)
+		state, err := readDirectory(fileSystem, nil, Options{}, false)
 		require.NoError(t, err)
 		number := state.log.segments[0].fileNumber
 		content := fileSystem.(*vfs.MemoryFileSystem).GetContent(getSegmentName(number))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -68,18 +67,53 @@ func TestLogEndThatIsRemovedAfterACrashIsDetected(t *testing.T) {
 // rewriteExtentAs2c04144 stores what that release records for the log in fileSystem.
 func rewriteExtentAs2c04144(t *testing.T, fileSystem vfs.FileSystem) {
 	t.Helper()
-	state, err := readDirectory(fileSystem, nil, false, false)
+	state, err := readDirectory(fileSystem, nil, Options{}, false)
 	require.NoError(t, err)
 	file, err := readMirroredFile(fileSystem, extentFileName, kindExtent)
 	require.NoError(t, err)
 	require.NoError(t, file.write(appendStruct(nil, [3]uint64{state.log.segments[0].sequence, state.log.lastSequence})))
 }
 
-func TestKnownBugLogEndThatIsRemovedAfterACrashOfAnEarlierReleaseIsNotDetected(t *testing.T) {
+func TestLogEndThatIsRemovedAfterACrashOfAnEarlierReleaseIsDetected(t *testing.T) {
 	fileSystem, newestName, opCount := crashLog(t)
 	rewriteExtentAs2c04144(t, fileSystem)
 	require.NoError(t, vfs.TruncateFile(fileSystem, newestName, 3*testBlockSize))
-	knownbug.ExpectFailure(t, findUndetectedLoss(t, fileSystem, opCount))
+	require.NoError(t, findUndetectedLoss(t, fileSystem, opCount))
+}
+
+func createWatermarkOptions(watermark Watermark) Options {
+	options := testOptions
+	options.Watermark = &MemoryWatermarkStore{}
+	options.Watermark.Store(watermark)
+	return options
+}
+
+func TestOnlyItsWatermarkProvesTheEndOfAnUnclosedLogOfAnEarlierRelease(t *testing.T) {
+	fileSystem, _, opCount := crashLog(t)
+	rewriteExtentAs2c04144(t, fileSystem)
+	headOp := uint64(opCount)
+	for watermark, expectedLostOp := range map[Watermark]uint64{
+		{LogView: 1, Op: headOp}:     0,
+		{LogView: 1, Op: headOp + 1}: headOp + unknownLostOpCount,
+		{LogView: 1, Op: headOp, Generations: wire.RecoveryGenerations{1, 1, 1}}: wire.UnprovenLogEndOp,
+	} {
+		recovered := openStorage(t, fileSystem.Clone(), createWatermarkOptions(watermark)).Recovered
+		if len(recovered.Headers) != opCount || recovered.Metadata.LostOp != expectedLostOp {
+			t.Errorf("watermark %+v: the log has %d of %d ops and LostOp %d, expected %d",
+				watermark, len(recovered.Headers), opCount, recovered.Metadata.LostOp, expectedLostOp)
+		}
+	}
+}
+
+func TestDamageAfterAnUnprovenLogEndIsALossOfUnknownOps(t *testing.T) {
+	fileSystem, _, _ := crashLog(t)
+	rewriteExtentAs2c04144(t, fileSystem)
+	storage := openStorage(t, fileSystem, testOptions)
+	firstLostOp := storage.Recovered.Metadata.LostOp
+	require.NoError(t, storage.DiscardCheckpoint())
+	if op := storage.Recovered.Metadata.LostOp; firstLostOp != wire.UnprovenLogEndOp || op < unknownLostOpCount {
+		t.Fatalf("LostOp is %d and then %d, expected UnprovenLogEndOp and then unknownLostOpCount", firstLostOp, op)
+	}
 }
 
 func TestVerifyNamesNoOpAfterALossOfUnknownOps(t *testing.T) {

@@ -66,6 +66,8 @@ type Options struct {
 	// Secret, if not 0, replaces the random secret of a new directory. Whether a
 	// torn record is intact can depend on it, so a simulation must set it.
 	Secret uint64
+	// Watermark, if not nil, can prove the end of a log that a release before 0.4 did not close.
+	Watermark WatermarkStore
 
 	// findMountRoot, if not nil, replaces vfs.FindMountRoot in a test.
 	findMountRoot func(path string) string
@@ -174,7 +176,7 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 	if err := s.fileSystem.SyncDirectory(); err != nil {
 		return err
 	}
-	state, err := readDirectory(s.fileSystem, &s.identity, s.options.UseGoroutines, isCheckpointCorrupt)
+	state, err := readDirectory(s.fileSystem, &s.identity, s.options, isCheckpointCorrupt)
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ func Verify(fileSystem vfs.FileSystem) (*Verification, error) {
 		return nil, err
 	}
 	defer vfs.CloseFile(lock)
-	state, err := readDirectory(fileSystem, nil, true, false)
+	state, err := readDirectory(fileSystem, nil, Options{UseGoroutines: true}, false)
 	if err != nil {
 		return nil, fmt.Errorf("read data directory %s: %w", fileSystem, err)
 	}
@@ -48,6 +48,8 @@ func Verify(fileSystem vfs.FileSystem) (*Verification, error) {
 	}
 	if state.Damage != nil {
 		v.addProblem("%s (the directory held ops up to %d)", state.Damage.Reason, state.Damage.Op)
+	} else if state.Metadata.LostOp == wire.UnprovenLogEndOp {
+		v.addProblem("%s; the peers have yet to verify it", unprovenLogEndReason)
 	} else if state.Metadata.LostOp >= unknownLostOpCount {
 		v.addProblem("an earlier start found that the end of the log was lost, and an unknown number of ops " +
 			"have not been recovered from peers")

@@ -192,7 +192,7 @@ func (r *Replica) countLostLogs(latest wire.Position) (lostCount int, isOwnLogLo
 	for _, reply := range r.poll.iterateReplies {
 		countDisk(reply.HasFlag(wire.StateEmpty), reply.Lost)
 	}
-	if !isUsed {
+	if !isUsed || r.areLogEndsOnlyUnproven() {
 		return 0, false
 	}
 	return lostCount, isOwnLogLost

@@ -131,6 +131,7 @@ func (h *replicaHost) openCore() (err error) {
 			KeepsUnarchivedOps:       options.Application.KeepsDataInLog && !options.Cluster.DeleteUnarchivedEvents,
 			UseGoroutines:            true,
 			CheckpointBytesPerSecond: checkpointBytesPerSecond,
+			Watermark:                options.Watermark,
 		})
 	if err != nil {
 		return err
