@@ -7,7 +7,6 @@ its message. So with a bare majority, the new primary takes the delayed estimate
 and the slew returns only 0.5 ms per second. In the test cluster, 12 view changes with a delay of 130 ms lose 1.55 s, although no message from a primary
 is delayed. That the starved run had this cause is not proven.
 
-**Open.** No fix was attempted, because no time was left to test one. Whether pauses and delays can also shorten a timeout, or lose time in
-`confirmInterval` or `followPrimary`, was not tested.
+**Fix.** A peer's estimate is a range of one round trip. The new primary departs from its own estimate only as far as that range demands.
 
-**Test.** `TestKnownBugDelayOfABackupProlongsTimeoutsAtEachViewChange`. Its control without the delay stays within 50 ms.
+**Test.** `TestDelayOfABackupProlongsNoTimeoutAtAViewChange` lost 1.55 s before, and stays within 50 ms now.

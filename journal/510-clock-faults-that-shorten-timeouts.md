@@ -1,4 +1,4 @@
-# 510: Clock faults that end timeouts early (partly open)
+# 510: Clock faults that end timeouts early
 
 **Found by** a model-run review of entries 114 and 250.
 
@@ -26,19 +26,19 @@ trip that may span the jump does not count. Without such an estimate the interva
 before, and 6.8 s now. `TestResumedPrimaryDoesNotRollBack` expected a discarded prepare after a pause of 1 s, and that primary now creates none.
 It has a second pause of 90 ms with the former expectation, which fails without `IsViewCurrent`.
 
-## Why it stays open
+## What remains an assumption
 
-`TestKnownBugClockFaultShortensTimeouts` shows these two cases.
+`TestCommonErrorOfAllClocksCountsAsElapsedTime` shows these two cases.
 
 | Fault | Run with the same inputs, in which the time must count |
 | --- | --- |
 | All wall clocks are up to 4 minutes ahead at a reboot of all machines | A longer outage with right clocks |
 | All monotonic clocks jump forward | A pause of all machines. If the wall clocks do not jump, they are set back during that pause, which must prolong no timeout (`TestPauseOfAllReplicasCountsAlthoughTheirWallClocksStepBack`). |
 
-Its third case is a series of jumps of the primary's clock of at most 50 ms each, of which the rate correction removes 20 ms. Ordinary scheduling
+A third case was a series of jumps of the primary's clock of at most 50 ms each, of which the rate correction removes 20 ms. Ordinary scheduling
 delays are as long, so a lower threshold would put a round trip before most prepares of a busy machine.
 
 An attempt let the rate correction remove up to 150 ms per sample, and discarded the samples after a confirmed jump. It passed that case, except behind
 slow links, and the tests of the clock, the protocol and the simulator. Two of 3,000 further seeds failed, which they also do without it (entry 1682).
 It also set logged time back by 150 ms when a backup with a slow clock became part of a bare majority. A version without that defect passed on real
-processes, but too late to be kept. It has not failed, and is left to try.
+processes, but too late to be kept. [Entry 2070](2070-every-replica-checks-its-clock.md) has the fix.

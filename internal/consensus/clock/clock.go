@@ -2,7 +2,7 @@
 //
 // Logged time advances with the monotonic clock of the primary, so no step of a wall clock ends or
 // prolongs a timeout. Backups follow the primary's time, and the next primary continues from their
-// estimates (start.go). The monotonic clocks of a majority correct the primary's rate (rate.go).
+// estimates (start.go). The monotonic clocks of a majority correct each replica's rate and jumps (rate.go, jump.go).
 // The wall clocks only remove small errors slowly, and determine calendar time (calendar.go).
 package clock
 
@@ -14,6 +14,9 @@ import (
 
 // TickInterval is the time between two calls of Clock.Tick.
 const TickInterval = 10 * time.Millisecond
+
+// withheldEstimate is the TimeEstimate of a replica whose estimate may include a jump. Its TimeView is then 0.
+const withheldEstimate = -1
 
 // Config is everything that a Clock depends on.
 type Config struct {
@@ -34,10 +37,11 @@ type Clock struct {
 	tick   int
 	// continuousTime is the monotonic time of StartView, or of the last Tick before HasJumped.
 	continuousTime time.Duration
-	// readTime is the latest monotonic time that StartView or recordJump has seen.
+	// readTime is the latest monotonic time that New or recordJump has seen.
 	readTime time.Duration
 	estimate
-	peers [wire.MaxReplicaCount]peerClocks
+	peers        [wire.MaxReplicaCount]peerClocks
+	sampleBuffer [wire.MaxReplicaCount]*rateSample
 }
 
 // estimate is replaced as a whole when the replica starts a view or follows a primary.
@@ -48,12 +52,11 @@ type estimate struct {
 	view uint64
 	// omitsGap says that this replica has started view with a wire.StepUncountedGap.
 	omitsGap bool
-	// unconfirmedInterval is the part of the estimate that may be a jump, and ends at intervalEndTime. It counts from
-	// confirmationDeadlineTick on unless isJumpRecorded, which says that recordJump has seen HasJumped.
-	unconfirmedInterval      int64
-	intervalEndTime          time.Duration
-	confirmationDeadlineTick int
-	isJumpRecorded           bool
+	// unconfirmedInterval is the part of the estimate that may be a jump, and ends at intervalEndTime.
+	unconfirmedInterval int64
+	intervalEndTime     time.Duration
+	// isJumpRecorded says that recordJump has seen HasJumped.
+	isJumpRecorded bool
 	// calendarOffset, calendarStep and wallClockLead go into the primary's next prepare.
 	calendarOffset wire.CalendarOffset
 	calendarStep   wire.CalendarStep
@@ -66,24 +69,30 @@ type peerClocks struct {
 	// wallOffset and estimateOffset are the peer's clocks minus the local monotonic time. They are too low by the
 	// delay of the message.
 	wallOffset, estimateOffset int64
-	// hasShortRoundTrip says that the round trip was at most FailureTicks/2. Only then is estimateOffset used.
-	hasShortRoundTrip bool
-	roundTrip         int64
-	rate              rateSample
+	// roundTrip bounds that delay if hasRoundTrip.
+	roundTrip    int64
+	hasRoundTrip bool
+	// isEstimateWithheld says that the peer has an estimate with an unconfirmedInterval.
+	isEstimateWithheld bool
+	rate               rateSample
 }
 
 // New returns a Clock without an estimate.
-func New(config Config) *Clock { return &Clock{config: config} }
+func New(config Config) *Clock {
+	monotonic, _ := config.GetTime()
+	return &Clock{config: config, readTime: monotonic}
+}
 
 // Tick is called every TickInterval. isPrimary says that the replica is the primary in normal status.
 func (c *Clock) Tick(isPrimary bool) {
 	c.tick++
 	monotonic, _ := c.config.GetTime()
-	c.expireConfirmation()
 	c.recordJump(monotonic, isPrimary)
 	if isPrimary && !c.HasJumped(monotonic) {
 		c.continuousTime = monotonic
-		c.slewTowardWallClocks()
+		if c.unconfirmedInterval == 0 {
+			c.slewTowardWallClocks()
+		}
 	}
 }
 
@@ -124,31 +133,43 @@ func (c *Clock) getTimeView(commitView uint64) uint64 {
 func (c *Clock) DescribeState(state *wire.ReplicaState) {
 	state.Monotonic, state.Clock = c.config.GetTime()
 	state.TimeEstimate, state.TimeView = c.offset+int64(state.Monotonic), c.getTimeView(state.CommitView)
+	if c.recordJump(state.Monotonic, false); c.unconfirmedInterval > 0 && state.TimeView != 0 {
+		state.TimeEstimate, state.TimeView = withheldEstimate, 0
+	}
 }
 
 // ObserveMessage takes the latest state of the peer at index, which arrived at the monotonic time now. isPrimary
 // says that this replica is still the primary of the view that it has passed to StartView.
 func (c *Clock) ObserveMessage(index int, state *wire.ReplicaState, now time.Duration, isPrimary bool) {
+	c.recordJump(now, isPrimary)
 	peer := &c.peers[index]
 	peer.incarnation, peer.timeView = state.Incarnation, state.TimeView
+	peer.isEstimateWithheld = state.TimeEstimate == withheldEstimate
 	peer.wallOffset, peer.estimateOffset = state.Clock-int64(now), state.TimeEstimate-int64(now)
 	// The delay of the message is between 0 and roundTrip, so each offset is known within that interval.
 	echo := state.Echoes[c.config.Index]
-	roundTrip := int64(max(now-echo.SendTime-echo.HoldTime, 0))
-	peer.roundTrip = roundTrip
-	peer.hasShortRoundTrip = echo != (wire.Echo{}) && echo.SendTime <= now &&
-		roundTrip <= int64(c.config.FailureTicks)*int64(TickInterval)/2
-	c.recordJump(now, isPrimary)
-	c.confirmInterval(peer, echo.SendTime)
-	if !peer.hasShortRoundTrip || state.TimeView != state.View || state.TimeView < max(c.view, 1) {
-		return
+	peer.roundTrip = int64(max(now-echo.SendTime-echo.HoldTime, 0))
+	peer.hasRoundTrip = echo != (wire.Echo{}) && echo.SendTime <= now
+	if peer.hasRoundTrip && (peer.rate.tick != c.tick || c.unconfirmedInterval > 0) {
+		c.sampleRate(peer, int64(state.Monotonic-now), echo.SendTime)
+		c.correctRate(now)
+		c.confirmInterval()
 	}
-	if state.Status == wire.StatusNormal && c.isPrimaryOfView(index, state.View) {
-		c.followPrimary(state.View, peer.estimateOffset, peer.estimateOffset+roundTrip)
-	} else if isPrimary && state.TimeView == c.view && peer.rate.tick != c.tick {
-		minOffset := int64(state.Monotonic - now)
-		c.sampleRate(peer, minOffset, minOffset+roundTrip)
-		c.correctRate()
+	if state.Status == wire.StatusNormal && c.isPrimaryOfView(index, state.View) && c.hasShortRoundTrip(peer) &&
+		state.TimeView == state.View && state.TimeView >= max(c.view, 1) {
+		c.followPrimary(state.View, peer.estimateOffset, peer.estimateOffset+peer.roundTrip)
+	}
+}
+
+// hasShortRoundTrip reports whether the estimateOffset of peer is precise enough to continue from.
+func (c *Clock) hasShortRoundTrip(peer *peerClocks) bool {
+	return peer.hasRoundTrip && peer.roundTrip <= int64(c.config.FailureTicks)*int64(TickInterval)/2
+}
+
+func (c *Clock) replaceEstimate(next estimate) {
+	c.estimate = next
+	for index := range c.config.ReplicaCount {
+		c.peers[index].rate.isForCurrentEstimate = false
 	}
 }
 
@@ -159,7 +180,7 @@ func (c *Clock) followPrimary(view uint64, minOffset, maxOffset int64) {
 	if c.view == 0 || c.view != view && offset != c.offset {
 		offset = minOffset
 	}
-	c.estimate = estimate{offset: offset, view: view}
+	c.replaceEstimate(estimate{offset: offset, view: view})
 }
 
 func (c *Clock) iterateLivePeers(yield func(*peerClocks) bool) {

@@ -2,9 +2,9 @@ package clock
 
 import "time"
 
-// A primary cannot tell a jump of its monotonic clock from a pause. So after a long interval without a Tick it neither
-// logs nor announces its time, and hands over. The interval counts as far as the estimate of a peer confirms it.
-// After a shorter interval it keeps its role, and only waits for that estimate.
+// A replica cannot tell a jump of its monotonic clock from a pause. So after a long interval between two readings it
+// neither logs nor announces its time, until the clocks of a majority have confirmed the interval or correctRate has
+// removed it. A primary also hands over if HasJumped.
 
 const (
 	// minJump is the lower bound of the interval that HasJumped reports.
@@ -34,35 +34,33 @@ func (c *Clock) CheckPrimaryTime(monotonic time.Duration) (isConfirmed bool) {
 }
 
 func (c *Clock) recordJump(monotonic time.Duration, isPrimary bool) {
-	interval := monotonic - c.readTime
+	interval := int64(monotonic - c.readTime)
 	c.readTime = max(c.readTime, monotonic)
-	if !isPrimary || c.isJumpRecorded {
+	c.isJumpRecorded = c.isJumpRecorded || isPrimary && c.HasJumped(monotonic)
+	if interval <= int64(maxUncheckedInterval) || c.config.ReplicaCount == 1 {
 		return
 	}
-	c.isJumpRecorded = c.HasJumped(monotonic)
-	if c.isJumpRecorded || interval > maxUncheckedInterval && c.config.ReplicaCount > 1 {
-		if c.unconfirmedInterval == 0 {
-			c.confirmationDeadlineTick = c.tick + c.config.FailureTicks
+	c.unconfirmedInterval += interval
+	c.intervalEndTime = monotonic
+	for index := range c.peers { // Widen the bounds of each peer's clocks, which may not have advanced at all.
+		peer := &c.peers[index]
+		peer.wallOffset, peer.estimateOffset = peer.wallOffset-interval, peer.estimateOffset-interval
+		peer.roundTrip += interval
+		peer.rate.uncertainty += interval
+	}
+}
+
+// confirmInterval clears unconfirmedInterval if the clocks of a majority have advanced through it.
+func (c *Clock) confirmInterval() {
+	confirmationCount := 1
+	for peer := range c.iterateLivePeers {
+		// A round trip that spans a jump includes it, and would confirm it.
+		excludesJump := peer.rate.echoTime >= c.intervalEndTime || peer.rate.uncertainty < c.unconfirmedInterval/2
+		if c.hasRateSample(peer) && excludesJump && peer.rate.lead >= -maxRateLead {
+			confirmationCount++
 		}
-		c.unconfirmedInterval += int64(max(interval, 0))
-		c.intervalEndTime = monotonic
 	}
-}
-
-// expireConfirmation counts a short interval after Config.FailureTicks, because peers on slow links have no estimate.
-func (c *Clock) expireConfirmation() {
-	if !c.isJumpRecorded && c.tick >= c.confirmationDeadlineTick {
-		c.unconfirmedInterval = 0
-	}
-}
-
-// confirmInterval removes from offset the part of unconfirmedInterval that the estimate of peer lacks. Otherwise
-// StartView would let the wall clocks decide, and a wall clock jumps with its machine's monotonic clock.
-func (c *Clock) confirmInterval(peer *peerClocks, echoSendTime time.Duration) {
-	// A round trip that spans a jump includes it, and would confirm it.
-	excludesJump := echoSendTime >= c.intervalEndTime || peer.roundTrip < c.unconfirmedInterval/2
-	if peer.hasShortRoundTrip && excludesJump && peer.timeView >= c.view {
-		c.offset = clamp(peer.estimateOffset+peer.roundTrip, c.offset-c.unconfirmedInterval, c.offset)
+	if confirmationCount >= c.getMajority() {
 		c.unconfirmedInterval = 0
 	}
 }

@@ -2,58 +2,113 @@ package clock
 
 import (
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// maxRateLead bounds rateSample.lead, and so the step of logged time when the majority of the clocks changes.
+// maxRateLead bounds what rateSample.lead keeps of a minority's drift, and so the step of logged time when the
+// majority of the clocks changes.
 const maxRateLead = int64(2 * TickInterval)
 
-// rateSample is the primary's comparison of a backup's monotonic clock with its own.
+// rateSample is the comparison of a peer's monotonic clock with the local one.
 type rateSample struct {
-	view, incarnation uint64
-	tick              int
-	// minOffset and maxOffset bound the backup's clock minus the primary's.
-	minOffset, maxOffset int64
-	// lead is how much further the backup's clock has advanced than logged time.
-	lead int64
+	exists      bool
+	incarnation uint64
+	// echoTime is the send time of the last local message that the peer had, and tick is when it last changed.
+	echoTime time.Duration
+	tick     int
+	// isForCurrentEstimate is cleared when the estimate is replaced, which makes lead obsolete.
+	isForCurrentEstimate bool
+	// minOffset and maxOffset bound the peer's clock minus the local one. wallOffset is that of peerClocks.
+	minOffset, maxOffset, wallOffset int64
+	// lead is how much further the peer's clock has advanced than logged time. It is too high by at most uncertainty.
+	lead, uncertainty int64
+	// excessLead is the part of lead that was beyond maxRateLead at the monotonic time excessTime.
+	excessLead int64
+	excessTime time.Duration
 }
 
 func (c *Clock) hasRateSample(peer *peerClocks) bool {
-	sample := &peer.rate
-	return sample.view == c.view && sample.incarnation == peer.incarnation &&
-		c.tick-sample.tick <= c.config.FailureTicks
+	return peer.rate.isForCurrentEstimate && peer.rate.incarnation == peer.incarnation &&
+		c.tick-peer.rate.tick <= c.config.FailureTicks
 }
 
-// sampleRate takes the bounds that one message gives. The bounds of two clocks with the same rate always overlap,
-// whatever the delays, so only the distance between them counts as drift.
-func (c *Clock) sampleRate(peer *peerClocks, minOffset, maxOffset int64) {
-	sample := &peer.rate
-	if !c.hasRateSample(peer) {
-		*sample = rateSample{view: c.view, incarnation: peer.incarnation}
+// sampleRate takes the lower bound that the peer's last message gives. The bounds of two clocks with the same rate
+// always overlap, whatever the delays, so only the distance between them counts as drift.
+func (c *Clock) sampleRate(peer *peerClocks, minOffset int64, echoTime time.Duration) {
+	sample, maxOffset, isContinued := &peer.rate, minOffset+peer.roundTrip, c.hasRateSample(peer)
+	drift := max(minOffset-sample.maxOffset, 0) + min(maxOffset-sample.minOffset, 0)
+	switch {
+	case !sample.exists:
+		drift, sample.minOffset, sample.maxOffset = 0, minOffset, maxOffset
+	case sample.incarnation != peer.incarnation: // After a reboot, only the peer's wall clock continues.
+		drift = max(min(drift, -drift), peer.wallOffset+peer.roundTrip-sample.wallOffset)
 		sample.minOffset, sample.maxOffset = minOffset, maxOffset
 	}
-	drift := max(minOffset-sample.maxOffset, 0) + min(maxOffset-sample.minOffset, 0)
-	sample.tick, sample.lead = c.tick, clamp(sample.lead+drift, -maxRateLead, maxRateLead)
+	if isContinued {
+		// A long step forward would shorten the timeouts that began while the local clock stood still.
+		sample.lead = min(sample.lead+drift, max(sample.lead, maxRateLead))
+	} else { // A peer that returns can only refute a jump.
+		sample.lead, sample.excessLead = clamp(sample.lead+drift, -c.unconfirmedInterval, 0), 0
+	}
+	if echoTime != sample.echoTime {
+		sample.echoTime, sample.tick = echoTime, c.tick
+	}
+	sample.exists, sample.isForCurrentEstimate, sample.incarnation = true, true, peer.incarnation
 	sample.minOffset = clamp(sample.minOffset, minOffset, maxOffset)
 	sample.maxOffset = clamp(sample.maxOffset, minOffset, maxOffset)
+	sample.wallOffset, sample.uncertainty = peer.wallOffset, sample.minOffset-minOffset
+}
+
+// appendRateSamples appends those with a short round trip if they complete a majority, and otherwise all.
+// A sample shows a fault of the local clock only after its round trip.
+func (c *Clock) appendRateSamples(samples []*rateSample) []*rateSample {
+	for _, hasShortRoundTrip := range [...]bool{true, false} {
+		for peer := range c.iterateLivePeers {
+			if c.hasRateSample(peer) && c.hasShortRoundTrip(peer) == hasShortRoundTrip {
+				samples = append(samples, &peer.rate)
+			}
+		}
+		if 1+len(samples) >= c.getMajority() {
+			break
+		}
+	}
+	return samples
 }
 
 // correctRate makes logged time advance as far as the monotonic clocks of a majority have.
-func (c *Clock) correctRate() {
-	leads := make([]int64, 1, wire.MaxReplicaCount)
-	for index := range c.peers {
-		if peer := &c.peers[index]; c.hasRateSample(peer) {
-			leads = append(leads, peer.rate.lead)
-		}
-	}
-	if len(leads) < c.getMajority() {
+func (c *Clock) correctRate(now time.Duration) {
+	samples := c.appendRateSamples(c.sampleBuffer[:0])
+	if 1+len(samples) < c.getMajority() {
 		return
+	}
+	leads := make([]int64, 1, wire.MaxReplicaCount)
+	for _, sample := range samples {
+		leads = append(leads, sample.lead)
 	}
 	slices.Sort(leads)
 	correction := leads[len(leads)-c.getMajority()]
 	c.offset += correction
+	c.unconfirmedInterval = clamp(c.unconfirmedInterval+correction, 0, c.unconfirmedInterval)
 	for index := range c.peers {
 		c.peers[index].rate.lead -= correction
+	}
+	c.discardExcessLeads(samples, now)
+}
+
+// discardExcessLeads removes each excessLead that has outlasted a round trip to its peer and to those of samples, and so
+// belongs to a minority. Removing it sooner would keep a jump that the other samples have yet to show.
+func (c *Clock) discardExcessLeads(samples []*rateSample, now time.Duration) {
+	minEchoTime := now
+	for _, sample := range samples {
+		minEchoTime = min(minEchoTime, sample.echoTime)
+	}
+	for peer := range c.iterateLivePeers {
+		if sample := &peer.rate; c.hasRateSample(peer) && min(minEchoTime, sample.echoTime) >= sample.excessTime {
+			excess := sample.lead - clamp(sample.lead, -maxRateLead, maxRateLead)
+			discarded := clamp(sample.excessLead, min(excess, 0), max(excess, 0))
+			sample.lead, sample.excessLead, sample.excessTime = sample.lead-discarded, excess-discarded, now
+		}
 	}
 }

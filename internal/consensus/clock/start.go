@@ -42,21 +42,27 @@ func (c *Clock) ImportEstimate(stored wire.TimeEstimate) {
 	}
 }
 
-// HasPreciseStart reports whether StartView would lose no more than a short round trip of logged time: this replica
-// has an estimate from the view of head or later, or a majority has short round trips.
+// HasPreciseStart reports whether StartView would lose no more than a short round trip of logged time. The local clock
+// must have no unconfirmed interval. Either this replica has an estimate from the view of head or later, or a majority
+// has short round trips and no peer withholds its estimate.
 func (c *Clock) HasPreciseStart(head *wire.PrepareHeader, commitView uint64) bool {
-	preciseCount := 1
+	monotonic, _ := c.config.GetTime()
+	c.recordJump(monotonic, false)
+	preciseCount, isEstimateWithheld := 1, false
 	for peer := range c.iterateLivePeers {
-		if peer.hasShortRoundTrip {
+		isEstimateWithheld = isEstimateWithheld || peer.isEstimateWithheld
+		if c.hasShortRoundTrip(peer) {
 			preciseCount++
 		}
 	}
-	return preciseCount >= c.getMajority() || c.getTimeView(commitView) >= max(head.View, 1)
+	hasOwnEstimate := c.getTimeView(commitView) >= max(head.View, 1)
+	return c.unconfirmedInterval == 0 && (hasOwnEstimate || preciseCount >= c.getMajority() && !isEstimateWithheld)
 }
 
 // StartView sets the time of a new primary, which has the latest log and a live majority.
 func (c *Clock) StartView(view uint64, head *wire.PrepareHeader, commitView uint64) {
 	monotonic, wall := c.config.GetTime()
+	c.recordJump(monotonic, false)
 	bounds, _ := c.getWallBounds(monotonic, wall)
 	startTime, next := head.Timestamp, estimate{view: view, calendarOffset: head.CalendarOffset}
 	estimates, gap := c.collectEstimates(monotonic, max(head.View, 1), commitView), measureGap(head, bounds)
@@ -78,18 +84,24 @@ func (c *Clock) StartView(view uint64, head *wire.PrepareHeader, commitView uint
 		next.omitsGap = true
 	}
 	next.offset = startTime - int64(monotonic)
-	c.estimate, c.continuousTime, c.readTime = next, monotonic, monotonic
+	c.replaceEstimate(next)
+	c.continuousTime = monotonic
 	c.updateWallClockLead()
 }
 
 // collectEstimates omits those from before minView, the view of the last op, which may have left a gap uncounted.
 func (c *Clock) collectEstimates(monotonic time.Duration, minView, commitView uint64) (estimates []int64) {
-	if c.getTimeView(commitView) >= minView {
-		estimates = append(estimates, c.offset+int64(monotonic))
+	hasOwnEstimate, ownOffset := c.getTimeView(commitView) >= minView, c.offset-c.unconfirmedInterval
+	if hasOwnEstimate {
+		estimates = append(estimates, ownOffset+int64(monotonic), c.offset+int64(monotonic))
 	}
 	for peer := range c.iterateLivePeers {
-		if peer.hasShortRoundTrip && peer.timeView >= minView {
-			estimates = append(estimates, peer.estimateOffset+int64(monotonic))
+		switch earliest := peer.estimateOffset + int64(monotonic); {
+		case peer.timeView < minView || !peer.hasRoundTrip:
+		case hasOwnEstimate: // The delay of a message is no reason to depart from it.
+			estimates = append(estimates, clamp(estimates[0], earliest, earliest+peer.roundTrip))
+		case c.hasShortRoundTrip(peer):
+			estimates = append(estimates, earliest)
 		}
 	}
 	return estimates

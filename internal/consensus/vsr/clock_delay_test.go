@@ -1,11 +1,8 @@
 package vsr
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 // replacePausedPrimary pauses the primary of 3 replicas until the next one serves. Meanwhile the messages from the
@@ -30,7 +27,7 @@ func (c *testCluster) replacePausedPrimary(delay time.Duration) {
 }
 
 // The shortest delay of a message from each primary is 0, so no view change may lose logged time.
-func TestKnownBugDelayOfABackupProlongsTimeoutsAtEachViewChange(t *testing.T) {
+func TestDelayOfABackupProlongsNoTimeoutAtAViewChange(t *testing.T) {
 	const viewChangeCount, tolerance = 12, 5 * TickInterval
 	measureLoss := func(delay time.Duration) time.Duration {
 		c := newTestCluster(t, 3)
@@ -45,11 +42,9 @@ func TestKnownBugDelayOfABackupProlongsTimeoutsAtEachViewChange(t *testing.T) {
 	if loss := measureLoss(0); loss.Abs() > tolerance {
 		t.Fatalf("logged time loses %v without a delay, expected at most %v", loss, tolerance)
 	}
-	var violation error
 	delay := time.Duration(GetDefaultLimits().FailureTicks/2-1) * TickInterval
 	if loss := measureLoss(delay); loss > tolerance {
-		violation = fmt.Errorf("logged time loses %v in %d view changes with a delay of %v, expected at most %v",
+		t.Errorf("logged time loses %v in %d view changes with a delay of %v, expected at most %v",
 			loss, viewChangeCount, delay, tolerance)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

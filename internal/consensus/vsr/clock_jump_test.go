@@ -150,3 +150,28 @@ func TestJumpOfThePrimarysMonotonicClockProlongsNoDeadline(t *testing.T) {
 	c.advance(20)
 	expectElapsedTime("in the next view")
 }
+
+// The guarantees assume that this does not happen: a pause, or a longer outage, gives every replica the same inputs.
+func TestCommonErrorOfAllClocksCountsAsElapsedTime(t *testing.T) {
+	const clockError = 200 * time.Second
+	for name, injectFault := range map[string]func(node *testNode){
+		"all monotonic clocks jump": func(node *testNode) { node.monotonicOffset += clockError },
+		"all wall clocks are wrong at a reboot": func(node *testNode) {
+			node.clockOffset = clockError
+			node.reboot(node.disk)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 3)
+			c.advance(10)
+			logged, elapsed := c.measureLoggedTime(func() {
+				for _, node := range c.nodes {
+					injectFault(node)
+				}
+			})
+			if (logged - elapsed - clockError).Abs() > time.Second {
+				t.Errorf("logged time has advanced by %v, expected %v", logged, elapsed+clockError)
+			}
+		})
+	}
+}

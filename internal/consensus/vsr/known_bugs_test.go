@@ -139,35 +139,3 @@ func TestKnownBugRunningMajorityWaits(t *testing.T) {
 		})
 	}
 }
-
-func TestKnownBugClockFaultShortensTimeouts(t *testing.T) {
-	const clockError = 200 * time.Second
-	for name, injectFault := range map[string]func(node *testNode){
-		"all monotonic clocks jump": func(node *testNode) { node.monotonicOffset += clockError },
-		"all wall clocks are wrong at a reboot": func(node *testNode) {
-			node.clockOffset = clockError
-			node.reboot(node.disk)
-		},
-		"the primary's monotonic clock makes 100 jumps of 40 ms": func(node *testNode) {
-			for count := 0; count < 100 && node.IsPrimary(); count++ {
-				node.monotonicOffset += 40 * time.Millisecond
-				node.cluster.advance(3)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, 3)
-			c.advance(10)
-			before, startTime := c.nodes[1].prepare(), c.now
-			for _, node := range c.nodes {
-				injectFault(node)
-			}
-			logged := time.Duration(c.waitForPrimary().prepare().Timestamp - before.Timestamp)
-			var violation error
-			if elapsed := c.now - startTime; logged > elapsed+time.Second {
-				violation = fmt.Errorf("logged time has advanced by %v in %v", logged, elapsed)
-			}
-			knownbug.ExpectFailure(t, violation)
-		})
-	}
-}
