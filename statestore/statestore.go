@@ -26,6 +26,10 @@
 // refuses to start. A build may rename types and fields, replace blank fields such as "_ [16]byte" with named ones,
 // and add arrays and maps. It must write to new ones only under a new packlog.Application.RulesVersion. For any
 // other change, add an array with another ID, and move the elements there under that version.
+//
+// A checkpoint also records which field of the state machine holds each array and map, and refuses a build that gives
+// that field another ID. So keep those with the same length and element in fields, directly or in structs, slices and
+// maps. A closure hides them, and the replica then refuses to start.
 package statestore
 
 import (

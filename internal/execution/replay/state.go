@@ -94,6 +94,9 @@ func (s *State) addArrays(
 	}
 	s.Executor.AddResultsDigest(s.Store)
 	s.Store.LimitHugePages()
+	if err := arraystore.NameArrays(s.Store, s.Machine); err != nil {
+		return err
+	}
 	return s.Store.RecordLayouts()
 }
 

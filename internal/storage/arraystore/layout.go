@@ -27,6 +27,8 @@ type savedLayout struct {
 	Length      int          `json:"length"`
 	ElementSize int          `json:"element_size"`
 	Fields      []savedField `json:"fields"`
+	// Name is "" if NameArrays has not found the array, and in a checkpoint of version 0.4.
+	Name string `json:"name,omitempty"`
 }
 
 // savedField is a number, a boolean or an array in an element. Path is a selector such as ".Owner.ID".
@@ -87,6 +89,10 @@ func (s *Store) CheckLayouts() error {
 		if id, hasMoved := s.findMovedArray(saved, layouts); hasMoved {
 			return newLayoutError(s.DescribeArray(saved.ID), "its fields are now those of "+s.DescribeArray(id))
 		}
+		if id, exists := s.findArrayWithName(saved); exists {
+			return newLayoutError(s.DescribeArray(saved.ID),
+				fmt.Sprintf("machine%s held it, and now holds array %d", saved.Name, id))
+		}
 	}
 	return nil
 }
@@ -120,7 +126,7 @@ func newLayoutError(array, difference string) error {
 }
 
 func (r *region) buildLayout() savedLayout {
-	return savedLayout{r.id, r.length, r.elementSize, appendFields(nil, r.elementType, savedField{})}
+	return savedLayout{r.id, r.length, r.elementSize, appendFields(nil, r.elementType, savedField{}), r.name}
 }
 
 // appendFields appends the fields of a value of valueType at the Path and Offset of value. An array of structs

@@ -18,6 +18,7 @@ type region struct {
 
 	store          *Store
 	id             uint32
+	name           string // Set by NameArrays.
 	length         int
 	elementType    reflect.Type
 	elementSize    int

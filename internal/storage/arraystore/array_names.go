@@ -1,0 +1,135 @@
+package arraystore
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Only their use tells two arrays with the same layout apart. So the layout of an array includes its name: the path of
+// the field that holds it, such as ".accounts.balances". See journal/2072-array-names.md.
+
+// libraryTypePattern matches the types whose private fields are no part of a name.
+var libraryTypePattern = regexp.MustCompile(`^(statestore|arraystore)\.(Array|Map)\[`)
+
+// namedValue is a part of a state machine, and its path from there.
+type namedValue struct {
+	name string
+	reflect.Value
+}
+
+// NameArrays gives each array of store the shortest path to it from machine, before Store.RecordLayouts. It enters only
+// values whose type can hold an array or is assignable to Machine, so it reads nothing of a logger or a metric.
+// It fails if two arrays that it does not find could exchange their IDs unnoticed.
+func NameArrays[Machine any](store *Store, machine Machine) error {
+	unnamed := map[uintptr]*region{}
+	for id, region := range store.regions {
+		if !IsReservedID(id) {
+			unnamed[reflect.ValueOf(region).Pointer()] = region
+		}
+	}
+	isVisited := map[[2]any]bool{}
+	for queue := []namedValue{{"", reflect.ValueOf(machine)}}; len(queue) > 0 && len(unnamed) > 0; queue = queue[1:] {
+		value := queue[0]
+		if value.Type() == reflect.TypeFor[region]() {
+			if value.CanAddr() && unnamed[value.UnsafeAddr()] != nil {
+				unnamed[value.UnsafeAddr()].name = value.name
+				delete(unnamed, value.UnsafeAddr())
+			}
+			continue
+		}
+		kind, isMachine := value.Kind(), value.Type().AssignableTo(reflect.TypeFor[Machine]())
+		if kind != reflect.Struct && kind != reflect.Interface && !isMachine &&
+			!canHoldArray(value.Type(), map[reflect.Type]bool{}) {
+			continue
+		}
+		if kind == reflect.Pointer || kind == reflect.Map || kind == reflect.Slice {
+			key := [2]any{value.Type(), value.Pointer()}
+			if isVisited[key] {
+				continue
+			}
+			isVisited[key] = true
+		}
+		queue = value.appendParts(queue)
+	}
+	return checkDistinguishable(unnamed)
+}
+
+// canHoldArray follows no interface, and no Store.
+func canHoldArray(valueType reflect.Type, isVisited map[reflect.Type]bool) bool {
+	if isVisited[valueType] || valueType.ConvertibleTo(reflect.TypeFor[Store]()) {
+		return false
+	}
+	isVisited[valueType] = true
+	switch valueType.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+		return canHoldArray(valueType.Elem(), isVisited)
+	case reflect.Struct:
+		for field := range valueType.Fields() {
+			if canHoldArray(field.Type, isVisited) {
+				return true
+			}
+		}
+	}
+	return valueType == reflect.TypeFor[region]()
+}
+
+// appendParts appends the fields, the elements or the target of v, in a deterministic order.
+func (v namedValue) appendParts(parts []namedValue) []namedValue {
+	switch v.Kind() {
+	case reflect.Pointer, reflect.Interface:
+		if !v.IsNil() {
+			parts = append(parts, namedValue{v.name, v.Elem()})
+		}
+	case reflect.Slice, reflect.Array:
+		for index := range v.Len() {
+			parts = append(parts, namedValue{fmt.Sprintf("%s[%d]", v.name, index), v.Index(index)})
+		}
+	case reflect.Map:
+		for key, element := range v.Seq2() {
+			parts = append(parts, namedValue{fmt.Sprintf("%s[%#v]", v.name, key), element})
+		}
+		elements := parts[len(parts)-v.Len():]
+		slices.SortFunc(elements, func(a, b namedValue) int { return strings.Compare(a.name, b.name) })
+	case reflect.Struct:
+		isLibraryType := libraryTypePattern.MatchString(v.Type().String())
+		for index := range v.NumField() {
+			part := namedValue{v.name, v.Field(index)}
+			if !isLibraryType {
+				part.name += "." + v.Type().Field(index).Name
+			}
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+func checkDistinguishable(regions map[uintptr]*region) error {
+	var unnamed []savedLayout
+	for _, region := range regions {
+		unnamed = append(unnamed, region.buildLayout())
+	}
+	slices.SortFunc(unnamed, func(a, b savedLayout) int { return cmp.Compare(a.ID, b.ID) })
+	for index, layout := range unnamed {
+		if otherIndex := slices.IndexFunc(unnamed[:index], layout.hasFieldsOf); otherIndex >= 0 {
+			return fmt.Errorf("arrays %d and %d have the same length and fields, and no field of the state machine "+
+				"holds them; add one for each, so that a checkpoint can record which is which",
+				unnamed[otherIndex].ID, layout.ID)
+		}
+	}
+	return nil
+}
+
+// findArrayWithName returns another array that has the name and the sizes of saved. One with other sizes or field types
+// is the successor in a migration.
+func (s *Store) findArrayWithName(saved savedLayout) (id uint32, exists bool) {
+	for id, region := range s.regions {
+		if saved.Name != "" && region.name == saved.Name && id != saved.ID && region.findDifference(saved) == "" {
+			return id, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,43 @@
+package arraystore
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+type ledger struct {
+	store            *Store
+	self             *ledger
+	balances, counts *Array[uint64]
+	points           *Array[uint32]
+	shards           []*Array[uint64]
+	tables           map[string]struct{ rows *Array[uint64] }
+	extension        any
+}
+
+func (*ledger) String() string { return "ledger" }
+
+type ledgerWrapper struct{ fmt.Stringer }
+
+func TestNameArraysFindsTheFieldOfEachArray(t *testing.T) {
+	store := New(Options{})
+	defer store.Close()
+	addArray := func(id uint32) *Array[uint64] { return NewArray[uint64](store, id, 1) }
+	machine := &ledger{
+		store: store, balances: addArray(0), counts: addArray(1), points: NewArray[uint32](store, 2, 1),
+		shards: []*Array[uint64]{nil, addArray(3)}, extension: addArray(4),
+		tables: map[string]struct{ rows *Array[uint64] }{"users": {addArray(5)}},
+	}
+	machine.self = machine
+	addArray(6)
+	require.NoError(t, NameArrays[fmt.Stringer](store, &ledgerWrapper{&ledgerWrapper{machine}}))
+	for id, name := range []string{"balances", "counts", "points", "shards[1]", "extension", `tables["users"].rows`} {
+		if actual, expected := store.regions[uint32(id)].name, ".Stringer.Stringer."+name; actual != expected {
+			t.Errorf("array %d has the name %q, expected %q", id, actual, expected)
+		}
+	}
+	addArray(7)
+	require.ErrorText(t, NameArrays(store, machine), "arrays 6 and 7 have the same length and fields")
+}
