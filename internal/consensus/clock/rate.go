@@ -97,8 +97,8 @@ func (c *Clock) correctRate(now time.Duration) {
 	c.discardExcessLeads(samples, now)
 }
 
-// discardExcessLeads removes each excessLead that has outlasted a round trip to its peer and to those of samples, and so
-// belongs to a minority. Removing it sooner would keep a jump that the other samples have yet to show.
+// discardExcessLeads removes each excessLead that has outlasted a round trip to its peer and to those of samples:
+// it belongs to a minority. Removing it sooner would keep a jump that the other samples have yet to show.
 func (c *Clock) discardExcessLeads(samples []*rateSample, now time.Duration) {
 	minEchoTime := now
 	for _, sample := range samples {
