@@ -29,7 +29,7 @@ func (s *reorderingSubmitter) executeEvents(events ...reservation.Event) []reser
 
 func (s *reorderingSubmitter) renewHold(firstSeat uint32) {
 	seats := reservation.Seats{Show: fakecluster.Show, Seat: firstSeat, Quantity: 64}
-	s.executeEvents(reservation.NewRelease(seats, s.id), reservation.NewHold(seats, s.id, s.id, 0))
+	s.executeEvents(fakecluster.BuildHoldMove(s.id, seats, seats)...)
 }
 
 func (s *reorderingSubmitter) Submit(_ context.Context, events ...reservation.Event) ([]reservation.Result, error) {

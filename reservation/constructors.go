@@ -19,6 +19,7 @@ func newSeatsEvent(operation Operation, seats Seats, reservationID ID) Event {
 // NewHold holds seats for timeoutSeconds (0 selects DefaultTimeoutSeconds, or the show's hold
 // limit if that is shorter). If the reservation already has the seats from a hold with the same
 // customer, quantity and user data, and at least this timeout, the status is StatusRepeated and nothing changes.
+// After a release or an expiry it is StatusReservationEnded; see [Event.WithAttempt].
 func NewHold(seats Seats, reservationID, customerID ID, timeoutSeconds uint32) Event {
 	event := newSeatsEvent(OperationHold, seats, reservationID)
 	event.CustomerID = customerID
@@ -64,7 +65,7 @@ func NewRelease(seats Seats, reservationID ID) Event {
 }
 
 // NewExtend makes held seats expire timeoutSeconds from now, within the show's hold limit.
-// It never shortens a hold.
+// It never shortens a hold. A second extension with the same arguments needs an operation ID.
 func NewExtend(seats Seats, reservationID ID, timeoutSeconds uint32) Event {
 	event := newSeatsEvent(OperationExtend, seats, reservationID)
 	event.TimeoutSeconds = timeoutSeconds

@@ -39,7 +39,7 @@ type Event struct {
 
 // OperationRetentionDays is the minimum time for which the cluster keeps an operation ID, or the identity of an
 // operation on a whole reservation. It keeps them longer while their show exists, and for ever if the event names
-// no show.
+// no show. That of a release or an extension lasts until an hour after the end of its hold.
 const OperationRetentionDays = 30
 
 // WithOperationID returns the event with its OperationID set to id.
@@ -47,6 +47,16 @@ func (event Event) WithOperationID(id ID) Event {
 	event.OperationID = id
 	return event
 }
+
+// WithAttempt returns a hold with the attempt number (Event.Value), which is 0 by default. A hold that was released or
+// has expired gets StatusReservationEnded. To hold its seats or its order line again, use a new number.
+func (event Event) WithAttempt(attempt uint32) Event {
+	event.Value = attempt
+	return event
+}
+
+// GetAttempt returns the attempt number of a hold; see [Event.WithAttempt].
+func (event *Event) GetAttempt() uint32 { return event.Value }
 
 // Flags modify an event.
 type Flags uint8

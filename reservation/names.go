@@ -159,6 +159,7 @@ var statusNames = nameTable{
 	StatusClassMismatch:          "class_mismatch",
 	StatusShowCancelled:          "show_cancelled",
 	StatusChannelMismatch:        "channel_mismatch",
+	StatusReservationIDTooOld:    "reservation_id_too_old",
 }
 
 // String returns the snake_case name of the status, or its number if it is undefined.

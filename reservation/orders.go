@@ -22,13 +22,16 @@ func NewConfirmReservation(reservationID ID) Event {
 	return Event{Operation: OperationConfirmReservation, ReservationID: reservationID}
 }
 
-// NewReleaseReservation frees the held seats of a reservation, and removes its expired holds.
+// NewReleaseReservation frees the held seats of a reservation, and removes its expired holds. With an operation ID it
+// also ends the reservation, even one that does not exist yet, unless its chain holds seats for that reservation.
+// Without one, it applies once.
 func NewReleaseReservation(reservationID ID) Event {
 	return Event{Operation: OperationReleaseReservation, ReservationID: reservationID}
 }
 
 // NewExtendReservation makes the held seats of a reservation expire timeoutSeconds from now. It fails if one of
-// its holds has expired. Result.ExpiresAt is the earliest expiry time.
+// its holds has expired. Result.ExpiresAt is the earliest expiry time. A second extension with the same timeout needs
+// an operation ID.
 func NewExtendReservation(reservationID ID, timeoutSeconds uint32) Event {
 	return Event{Operation: OperationExtendReservation, ReservationID: reservationID, TimeoutSeconds: timeoutSeconds}
 }

@@ -79,6 +79,7 @@ const (
 	StatusClassMismatch
 	StatusShowCancelled
 	StatusChannelMismatch
+	StatusReservationIDTooOld
 )
 
 // StatusHoldSuspended means that a long outage of the cluster may have ended the hold. It can only be released,
@@ -144,7 +145,8 @@ var statusDescriptions = [256]string{
 	StatusLabelConflict:          "the label names something else, or the section or seat has another label",
 	StatusShowInUse:              "held or sold seats prevent a first customer limit, or a deletion without force",
 	StatusStateFull:              "a table of the cluster has reached its limit",
-	StatusReservationEnded:       "a refund or a transfer has taken these seats, or all seats, from the reservation",
+	StatusReservationEnded:       "this hold, or the whole reservation, has ended",
+	StatusReservationIDTooOld:    "the reservation may have ended; start it again with a new ID",
 	StatusAlreadyApplied:         "an earlier request has applied this event with its operation ID",
 	StatusOperationIDRequired:    "the reservation has done this before; to do it again, set an operation ID",
 	StatusOperationIDConflict:    "the reservation has used the operation ID with other arguments",

@@ -27,6 +27,8 @@ const (
 	TableSessions
 	TableReplyCacheBytes
 	TableIdempotencyKeyBytes
+	// TableEndedHolds counts the records of ended holds, releases and extensions.
+	TableEndedHolds
 )
 
 var tableNames = nameTable{
@@ -37,6 +39,7 @@ var tableNames = nameTable{
 	TableTickets:    "tickets",
 	TableLabels:     "labels",
 	TableTombstones: "tombstones",
+	TableEndedHolds: "ended_holds",
 
 	TableSessions:            "sessions",
 	TableReplyCacheBytes:     "reply_cache_bytes",
@@ -59,7 +62,7 @@ func (table *Table) UnmarshalText(text []byte) error {
 
 // NewRaiseLimit raises the limit of a table (Event.Value) to limit (the first 8 bytes of
 // Event.UserData). A limit below the current one, or above the table's ceiling, is rejected with
-// StatusLimitOutOfRange. For TableSessions and the later tables it must be the only event of its request.
+// StatusLimitOutOfRange. For the three tables of sessions it must be the only event of its request.
 func NewRaiseLimit(table Table, limit uint64) Event {
 	event := Event{Operation: OperationRaiseLimit, Value: uint32(table)}
 	binary.LittleEndian.PutUint64(event.UserData[:], limit)

@@ -20,7 +20,8 @@ func newHoldCommand() *cobra.Command {
 		Short: "Hold seats for a reservation",
 		Long: `Hold all the named seats or none. Without --seat and --seat-index, hold the best
 available adjacent seats of the section, or tickets of a pool. Repeating the
-same command with the same --reservation takes nothing twice.`,
+same command with the same --reservation takes nothing twice, and does not
+renew a hold that was released or has expired. To hold again, set --attempt.`,
 		Example: `  packlog hold --show 1 --section Stalls --row A --seat 1,2 \
     --reservation 0b5e0c7a9d2f4e51a3c86f1d2b7e4a90
   packlog hold --show 1 --section Stalls --quantity 4 --hold-timeout 5m
@@ -39,7 +40,7 @@ same command with the same --reservation takes nothing twice.`,
 		func(list string) error { return setPriceLevels(event, list) })
 	addAccessibleFlag(command, event, "take accessible seats only")
 	addTextFlag(command, &event.ReservationID, "reservation",
-		"reservation `ID`: 32 hexadecimal digits or a UUID (default: random)")
+		"reservation `ID`: 32 hexadecimal digits or a UUID (default: a new UUIDv7)")
 	addTextFlag(command, &event.CustomerID, "customer",
 		"customer `ID`, to which the show's limit applies (default: a customer of its own)")
 	addSecondsFlag(command, &event.TimeoutSeconds, "hold-timeout",
@@ -47,6 +48,7 @@ same command with the same --reservation takes nothing twice.`,
 	addTextFlag(command, &event.UserData, "user-data", "up to 32 bytes in `hex`, stored with each seat")
 	addNumberFlag(command, &event.LineIndex, "line-index",
 		"`number` that tells apart several best-available groups of one reservation in one section")
+	addNumberFlag(command, &event.Attempt, "attempt", "new `number` that holds released or expired seats again")
 	command.Flags().BoolVar(&event.IsExclusiveLine, "exclusive-line", false,
 		"fail if the reservation has this line in another section; use it to try one section after another")
 

@@ -82,6 +82,5 @@ func TestLookupOfAllSeatsEndsDuringTheirSale(t *testing.T) {
 
 // moveHold moves the hold of reservation 1 from seats[position] to the other element.
 func (s *largeShow) moveHold(seats [2]reservation.Seats, position int) {
-	id := reservation.ID{1}
-	s.applyEvents(reservation.NewRelease(seats[position], id), reservation.NewHold(seats[1-position], id, id, 0))
+	s.applyEvents(fakecluster.BuildHoldMove(reservation.ID{1}, seats[position], seats[1-position])...)
 }

@@ -73,9 +73,9 @@ func TestLargeLookupShowsAMovingHoldOnce(t *testing.T) {
 	for _, lookup := range largeLookups {
 		show, seats := newLargeShow(t), lookup.seats[0]
 		moveHold := func() {
-			release := reservation.NewRelease(seats, id)
+			oldSeats := seats
 			seats = lookup.seats[random.IntN(2)]
-			show.applyEvents(release, reservation.NewHold(seats, id, id, 0))
+			show.applyEvents(fakecluster.BuildHoldMove(id, oldSeats, seats)...)
 		}
 		for range 10 {
 			output, err := show.runLookup(t, lookup.arguments, func(requestCount int) {
@@ -119,10 +119,9 @@ func TestLargeLookupShowsNoPartOfAnExpiry(t *testing.T) {
 }
 
 func TestLargeLookupRefusesChangesThatRepeatWithEachRead(t *testing.T) {
-	show, lookup, id := newLargeShow(t), largeLookups[0], reservation.ID{1}
+	show, lookup := newLargeShow(t), largeLookups[0]
 	output, err := show.runLookup(t, lookup.arguments+" --timeout 1s", func(requestCount int) {
-		show.applyEvents(reservation.NewRelease(lookup.seats[requestCount%2], id),
-			reservation.NewHold(lookup.seats[1-requestCount%2], id, id, 0))
+		show.moveHold(lookup.seats, requestCount%2)
 	})
 	if err != nil {
 		require.ErrorIs(t, err, exitCodeNotApplied, "")

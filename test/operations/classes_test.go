@@ -51,7 +51,7 @@ func TestGoClientSellsAnOrderInAPresale(t *testing.T) {
 		t.Fatalf("got classes %v and error %v, expected %v", heldClasses, err, lastClass)
 	}
 	expectTwoSeats(sales.ReleaseReservation(ctx, order))
-	expectTwoSeats(sales.Apply(ctx, search[1]))
+	expectTwoSeats(sales.Apply(ctx, search[1].WithAttempt(1)))
 	expectTwoSeats(sales.ExtendReservation(ctx, order, 900))
 	expectTwoSeats(sales.ConfirmReservation(ctx, order))
 	expectTwoSeats(sales.RefundReservation(ctx, order))

@@ -96,7 +96,7 @@ func (g *generator) drawEvent() reservation.Event {
 	case seats.Seat >= seatCount*3/4: // These holds are left to expire.
 		return reservation.NewLookup(g.show, seatedSection, seats.Seat)
 	case choice < 55:
-		return reservation.NewHold(seats, *owner, customerID, timeoutSeconds)
+		return reservation.NewHold(seats, *owner, customerID, timeoutSeconds).WithAttempt(uint32(choice % 3))
 	case choice < 67:
 		return reservation.NewConfirm(seats, *owner)
 	case choice < 76:

@@ -55,6 +55,9 @@ func encodeEvents(events []reservation.Event) []byte {
 		if !event.Operation.IsReadOnly() {
 			object["quantity"], object["reservation_id"] = event.Quantity, event.ReservationID
 		}
+		if event.Operation.IsHold() && event.GetAttempt() != 0 {
+			object["attempt"] = event.GetAttempt()
+		}
 		if event.TimeoutSeconds != 0 {
 			object["timeout_seconds"] = event.TimeoutSeconds
 		}

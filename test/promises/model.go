@@ -54,11 +54,14 @@ type model struct {
 	// chainHistories holds the changes of the current chain until it succeeds.
 	chainHistories map[reservation.ID]reservationHistory
 	chainRefunds   map[reservation.ID]bool
+	chainReleases  map[reservation.ID]bool
 	chain          []reservation.Event
 	// operations has each used identity, and chainOperations those of the current chain.
 	operations, chainOperations map[operationKey]appliedOperation
 	// isWholeReservation is set during an event that names no seats, and so has no identity by seats.
 	isWholeReservation bool
+	// mayBeRedelivery is the result of useImplicitIdentity for the current event.
+	mayBeRedelivery bool
 }
 
 // reservationHistory is what earlier events of a reservation still determine.
@@ -69,6 +72,8 @@ type reservationHistory struct {
 	isReceived bool   // Its tickets come from a transfer.
 	// Whether it has had a refund outside an exchange, and one in an exchange.
 	wasRefunded, wasExchanged bool
+	// Whether a hold was released or replaced, and whether a whole release with an operation ID has ended it.
+	hasEndedHold, isCancelled bool
 }
 
 const expiredRetentionSeconds = 3600
@@ -121,11 +126,11 @@ func (m *model) executeRequest(events []reservation.Event) []expectation {
 
 func (m *model) executeChain(events []reservation.Event) []expectation {
 	previousTickets := m.tickets
-	if len(events) > 1 || events[0].Operation.IsWholeReservation() {
+	if len(events) > 1 || events[0].Operation.IsWholeReservation() || m.mayRollBack(events[0]) {
 		m.tickets = maps.Clone(m.tickets)
 	}
 	m.chainHistories, m.chainRefunds = map[reservation.ID]reservationHistory{}, map[reservation.ID]bool{}
-	m.chain, m.chainOperations = events, map[operationKey]appliedOperation{}
+	m.chain, m.chainOperations, m.chainReleases = events, map[operationKey]appliedOperation{}, map[reservation.ID]bool{}
 	if index, status := m.findUsedOperationID(); index >= 0 {
 		return m.rejectChain(index, expectRejection(status))
 	}
@@ -185,7 +190,7 @@ func (m *model) executeEvent(event reservation.Event) expectation {
 
 func (m *model) executeHold(event reservation.Event) expectation {
 	history := m.getHistory(event.ReservationID)
-	if history.isEnded && !m.chainRefunds[event.ReservationID] {
+	if m.hasHoldEnded(event) {
 		return expectRejection(reservation.StatusReservationEnded)
 	}
 	var statuses []reservation.Status
@@ -210,6 +215,7 @@ func (m *model) executeHold(event reservation.Event) expectation {
 		return expectRejection(statuses...)
 	}
 	expiry := m.getExpiry(event)
+	history.hasEndedHold = history.hasEndedHold || history.expiredAt != 0
 	history.heldAt, history.expiredAt = expiry-event.TimeoutSeconds, 0
 	m.chainHistories[event.ReservationID] = history
 	return m.setTickets(event, ticket{reservation.SeatHeld, event.ReservationID, expiry})

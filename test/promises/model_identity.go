@@ -51,18 +51,31 @@ func (m *model) findUsedOperationID() (usedIndex int, status reservation.Status)
 			usedIndex = index
 		}
 		if current := m.describeOperation(event); current.event != applied.event ||
-			len(current.otherEvents) > 0 && !slices.Equal(current.otherEvents, applied.otherEvents) {
+			!slices.Equal(current.otherEvents, applied.otherEvents) {
 			status = reservation.StatusOperationIDConflict
 		}
 	}
 	return usedIndex, status
 }
 
-// executeOnce records the event's operation ID, which is unused.
+// executeOnce records the identity of an event whose operation ID, if any, is unused.
 func (m *model) executeOnce(event reservation.Event) expectation {
-	if !event.OperationID.IsZero() {
+	operation := event.Operation.GetSeatOperation()
+	switch m.mayBeRedelivery = false; {
+	case !event.OperationID.IsZero():
 		m.chainOperations[makeOperationKey(event)] = m.describeOperation(event)
+	case operation == reservation.OperationExtend, event.Operation.IsWholeReservation():
+		m.mayBeRedelivery = m.useImplicitIdentity(event, event.TimeoutSeconds)
+	case operation == reservation.OperationHold && event.GetAttempt() != 0:
+		m.mayBeRedelivery = m.useImplicitIdentity(event, event.GetAttempt())
 	}
+	if operation == reservation.OperationRelease || operation == reservation.OperationExtend {
+		return m.executeHoldUpdate(event)
+	}
+	return m.executeSeatsOrReservation(event)
+}
+
+func (m *model) executeSeatsOrReservation(event reservation.Event) expectation {
 	if event.Operation.IsWholeReservation() {
 		return m.executeWholeReservation(event)
 	}
@@ -71,16 +84,8 @@ func (m *model) executeOnce(event reservation.Event) expectation {
 
 // executeWholeReservation executes the seat operation of event on the seats that its reservation ID encodes.
 func (m *model) executeWholeReservation(event reservation.Event) expectation {
-	id := event.ReservationID
-	key := operationKey{reservationID: id, operation: event.Operation}
-	_, isUsedBefore := m.operations[key]
-	_, isUsedInChain := m.chainOperations[key]
 	isConfirmation := event.Operation == reservation.OperationConfirmReservation
-	usesZeroID := (isConfirmation || event.Operation == reservation.OperationRefundReservation) &&
-		event.OperationID.IsZero()
-	mayBeRedelivery := usesZeroID && (isUsedBefore || isUsedInChain) && !m.chainRefunds[id]
-
-	seats := decodeSeats(id)
+	seats := decodeSeats(event.ReservationID)
 	event.Operation = event.Operation.GetSeatOperation()
 	event.Section, event.Seat, event.Quantity = seats.Section, seats.Seat, seats.Quantity
 	m.isWholeReservation = true
@@ -90,11 +95,8 @@ func (m *model) executeWholeReservation(event reservation.Event) expectation {
 	if status == reservation.StatusHoldExpired && event.Operation == reservation.OperationRefund {
 		return expectRejection(reservation.StatusNotConfirmed)
 	}
-	if mayBeRedelivery && (status == reservation.StatusOK || isConfirmation && !status.IsSuccess()) {
+	if m.mayBeRedelivery && (status == reservation.StatusOK || isConfirmation && !status.IsSuccess()) {
 		return expectRejection(reservation.StatusOperationIDRequired)
-	}
-	if usesZeroID {
-		m.chainOperations[key] = appliedOperation{}
 	}
 	expected.result.Seat = 0
 	if expected.result.State == reservation.SeatExpired {

@@ -101,6 +101,7 @@ export const STATUS_CODES = {
   class_mismatch: 92,
   show_cancelled: 93,
   channel_mismatch: 94,
+  reservation_id_too_old: 95,
   work_limit_exceeded: 100,
   show_conflict: 101,
   sale_not_closed: 102,
@@ -119,6 +120,7 @@ export const TABLE_CODES = {
   sessions: 8,
   reply_cache_bytes: 9,
   idempotency_key_bytes: 10,
+  ended_holds: 11,
 } as const;
 
 /** The code of each status of a whole request. */

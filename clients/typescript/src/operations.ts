@@ -43,6 +43,8 @@ export interface HoldArguments extends ReservedSeats, SeatClass {
   customerId: Id;
   /** The lifetime of the hold. The default is 15 minutes, or the show's hold limit if that is shorter. */
   timeoutSeconds?: number;
+  /** A hold that was released or has expired throws reservation_ended. A new number holds again. The default is 0. */
+  attempt?: number;
   /** At most 32 bytes. */
   userData?: Uint8Array;
 }

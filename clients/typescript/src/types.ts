@@ -44,6 +44,8 @@ export interface Event extends Partial<Seats>, SeatClass {
   flags?: number;
   timeoutSeconds?: number;
   value?: number;
+  /** The attempt number of a hold. It replaces value. */
+  attempt?: number;
   reservationId?: Id;
   customerId?: Id;
   /** At most 32 bytes, padded with zero bytes. */

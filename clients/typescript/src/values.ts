@@ -10,9 +10,16 @@ export const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 const HEXADECIMAL_ID_PATTERN = /^[0-9a-f]{32}$/i;
 const UUID_PATTERN = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 
-/** Returns a random ID for a reservation or a customer. */
+/**
+ * Returns a UUIDv7 without hyphens: the current time and 74 random bits. Draw a reservation's ID shortly before its
+ * first hold.
+ */
 export function createId(): Id {
-  return randomBytes(ID_SIZE).toString('hex');
+  const bytes = randomBytes(ID_SIZE);
+  bytes.writeUIntBE(Date.now(), 0, 6);
+  bytes[6] = 0x70 | (bytes.readUInt8(6) & 0x0f);
+  bytes[8] = 0x80 | (bytes.readUInt8(8) & 0x3f);
+  return bytes.toString('hex');
 }
 
 /** Returns an error that names a parameter, its value and the expected values. */

@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -20,6 +21,8 @@ const (
 	preparesPerRound      = 48
 )
 
+var usesRandomIDs = flag.Bool("random-ids", false, "benchmark with the random reservation IDs of version 0.4")
+
 // stageTimer executes on-sale traffic and times each stage, AdmitBatches as part of Decode. One benchmark iteration
 // is a round: it generates prepares, executes them back to back, and checks the replies.
 type stageTimer struct {
@@ -36,6 +39,9 @@ func newStageTimer(f *fixture, sessionCount int, inFlightCount uint64, taskCount
 	s := &stageTimer{fixture: f, traffic: newTraffic(benchmarkSectionCount, sessionCount, f),
 		tasks: make([]executor.Task, taskCount)}
 	s.traffic.inFlightCount = inFlightCount
+	if !*usesRandomIDs {
+		s.traffic.getTime = func() time.Time { return time.Unix(0, f.now) }
+	}
 	for range max(500_000, 6*sessionCount) / (requestsPerPrepare * preparesPerRound) {
 		s.executeRound(nil)
 	}

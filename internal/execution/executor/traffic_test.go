@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
@@ -43,6 +44,8 @@ type traffic struct {
 	sectionByRank   []int
 	inFlightCount   uint64
 	invalidFraction float64
+	// getTime dates the reservation IDs, which are random if it is nil.
+	getTime         func() time.Time
 	clientBySession map[uint64]*trafficClient
 }
 
@@ -82,6 +85,13 @@ func (g *traffic) drawID() (id reservation.ID) {
 	return id
 }
 
+func (g *traffic) drawReservationID() reservation.ID {
+	if g.getTime == nil {
+		return g.drawID()
+	}
+	return g.drawID().WithUnixMilliseconds(g.getTime().UnixMilli())
+}
+
 func (g *traffic) drawSeats(eventCount int) reservation.Seats {
 	rank := 0
 	if g.random.Float64() >= 0.05 {
@@ -96,7 +106,7 @@ func (g *traffic) drawSeats(eventCount int) reservation.Seats {
 
 func (g *traffic) drawEvents(client *trafficClient) []reservation.Event {
 	events := make([]reservation.Event, 1+g.random.IntN(8))
-	choice, seats, id := g.random.Float64(), g.drawSeats(len(events)), g.drawID()
+	choice, seats, id := g.random.Float64(), g.drawSeats(len(events)), g.drawReservationID()
 	consumesHolds := choice < 0.45 && len(client.holds) >= len(events)
 	for index := range events {
 		event := &events[index]

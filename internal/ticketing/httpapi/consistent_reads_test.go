@@ -30,10 +30,10 @@ func newMovingHoldBackend(t *testing.T, cluster *fakecluster.Cluster, sectionCou
 	return backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		release := reservation.NewRelease(seats, id)
+		oldSeats := seats
 		seats.Section = random.Uint32N(sectionCount)
-		applyAsAdmin(t, cluster, release, reservation.NewHold(seats, id, id, 0),
-			reservation.NewSetHoldLimit(2, 1000+seats.Section))
+		applyAsAdmin(t, cluster, append(fakecluster.BuildHoldMove(id, oldSeats, seats),
+			reservation.NewSetHoldLimit(2, 1000+seats.Section))...)
 		cluster.Submit(batch, complete)
 	})
 }

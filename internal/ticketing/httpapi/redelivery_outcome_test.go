@@ -67,6 +67,8 @@ func TestRetryByLabelIsNeverReportedAsNotApplied(t *testing.T) {
 				for _, node := range []caller{c, newNodeCaller(t, cluster, cluster)} { // Only c has cached labels.
 					if status, isRecognized := recognizedStatuses[name]; isRecognized && changeName != "deleted show" {
 						node.expect(409, path, "", body, status)
+					} else if name == "released hold" && changeName == "aisle" {
+						node.expect(409, path, "", body, "reservation_ended")
 					} else {
 						node.expect(404, path, "", body, "_not_found", `"outcome":"unknown"`)
 					}

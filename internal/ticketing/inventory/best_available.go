@@ -26,6 +26,9 @@ func (m *Machine) holdBestAvailable(
 	if tickets, exists := m.selectOrderLine(event); exists {
 		return m.answerRepeatedHold(event, result, tickets, filter)
 	}
+	if status := m.admitNewHold(event); status != reservation.StatusOK {
+		return status
+	}
 	if event.TimeoutSeconds > show.HoldLimitSeconds {
 		return reservation.StatusInvalidTimeout
 	}

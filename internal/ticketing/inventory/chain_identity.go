@@ -60,7 +60,7 @@ func (m *Machine) saveFullIdentity(tombstoneIndex uint32, event *reservation.Eve
 		return
 	}
 	words := &m.tombstoneKinds.mutate(tombstoneIndex).UnusedBits
-	words[chainContextWord] = m.chainContext.getStoredHash()
+	words[chainContextWord] = m.chainContext.getStoredHash(m.hasRule(ruleEndedHolds))
 	if !event.OperationID.IsZero() {
 		words[eventHashWord] = hashWrite(event, 0)&^channelMask | uint64(channel)
 	}
@@ -72,7 +72,7 @@ func (m *Machine) getChainContext(tombstoneIndex uint32) uint64 {
 }
 
 // matchesFullIdentity reports whether the event, the sender's channel and the current chain's writes without an
-// operation ID, if it has any, may be those of an operation tombstone.
+// operation ID may be those of an operation tombstone.
 func (m *Machine) matchesFullIdentity(tombstoneIndex uint32, event *reservation.Event) bool {
 	savedContext := m.getChainContext(tombstoneIndex)
 	if savedContext == 0 {
@@ -80,6 +80,7 @@ func (m *Machine) matchesFullIdentity(tombstoneIndex uint32, event *reservation.
 		return true
 	}
 	savedHash := m.tombstoneKinds.get(tombstoneIndex).UnusedBits[eventHashWord]
-	return m.chainContext.matchesStoredHash(savedContext) &&
+	omitsContext := m.chainContext.hash == 0 && !m.hasRule(ruleWholeChains)
+	return (omitsContext || m.chainContext.matchesStoredHash(savedContext)) &&
 		(m.isPrivileged || uint8(savedHash) == m.channel) && (savedHash^hashWrite(event, 0))&^channelMask == 0
 }

@@ -41,5 +41,9 @@ func TestOperationOfAnotherChannelIsNoRedelivery(t *testing.T) {
 	h.expectChainInChannel(3, reservation.StatusOperationIDConflict, confirmation)
 	h.expectChainInChannel(2, reservation.StatusAlreadyApplied, newSeatRefunds(0)...)
 	h.expectChainInChannel(0, reservation.StatusChannelMismatch, newSeatRefunds(0)...)
-	h.expectStatus(reservation.StatusAlreadyApplied, confirmation)
+	purchase := []reservation.Event{newHold(selectSeats(seatedSection, 0, 1), alice), confirmation}
+	status := h.executeRequest(reservation.LinkEvents(purchase), true)[1].Status
+	if status != reservation.StatusAlreadyApplied {
+		t.Errorf("status of the administrator's redelivery = %v, expected already_applied", status)
+	}
 }

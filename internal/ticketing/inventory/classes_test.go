@@ -34,7 +34,7 @@ func TestSeatsReturnToTheirAllocation(t *testing.T) {
 		h.expectStatus(reservation.StatusRepeated, assignment)
 		h.expectStatus(reservation.StatusSalePaused, newHold(seats, alice).WithClass(presale))
 		h.expectOK(reservation.NewSetAllocationState(0, presale.Allocation, reservation.SaleOpen))
-		for _, freeSeats := range []func(){
+		for attempt, freeSeats := range []func(){
 			func() { h.expectOK(reservation.NewRelease(seats, alice)) },
 			func() { h.advanceTime(time.Minute) },
 			func() {
@@ -42,7 +42,7 @@ func TestSeatsReturnToTheirAllocation(t *testing.T) {
 					reservation.NewRefund(seats, carol))
 			},
 		} {
-			h.expectOK(newHold(seats, alice).WithClass(presale))
+			h.expectOK(newHold(seats, alice).WithClass(presale).WithAttempt(uint32(attempt)))
 			freeSeats()
 			h.restartMachine()
 			h.expectStatus(publicStatus, newHold(selectSeats(section, 0, 1), bob))

@@ -47,7 +47,7 @@ func (h *harness) verifyDeletionFreesEverything() {
 		if usage.Name == reservation.TableTombstones.String() {
 			usage.Used -= uint64(m.getDetachedTombstoneCount())
 		}
-		if usage.Used != 0 {
+		if usage.Used != 0 && usage.Name != reservation.TableEndedHolds.String() { // Those expire by time.
 			h.Fatalf("table %s has %d entries after the deletion of every show", usage.Name, usage.Used)
 		}
 	}
@@ -79,6 +79,7 @@ func (h *harness) verifyDetachedTicketsExpire() {
 	for m.isSweepDue() {
 		h.advanceTime(0)
 	}
+	h.verifyEndedHoldsExpire()
 	h.verifyChanges()
 	header := m.header.get(0)
 	counts := []int{int(header.TicketCount), int(header.ExpiredCount), m.reservations.getEntryCount()}
@@ -88,7 +89,7 @@ func (h *harness) verifyDetachedTicketsExpire() {
 }
 
 func (h *harness) getUsage(table reservation.Table) statestore.TableUsage {
-	return h.machine.AppendTableUsages(nil)[table-reservation.TableShows]
+	return h.machine.AppendTableUsages(nil)[slices.Index(inventoryTables, table)]
 }
 
 func TestDeletionNeedsForceWhileSeatsAreHeldOrSold(t *testing.T) {

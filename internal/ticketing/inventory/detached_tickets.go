@@ -60,6 +60,9 @@ func (m *Machine) releaseDetachedTickets(event *reservation.Event, result *reser
 	if m.namesOtherCustomer(event, reservationIndex) {
 		return reservation.StatusCustomerMismatch
 	}
+	if status := m.admitRelease(event, selected); status != reservation.StatusOK {
+		return status
+	}
 	var owner ticketOwner
 	m.openOwner(&owner, 0, reservationIndex)
 	for _, index := range selected {

@@ -63,7 +63,7 @@ func TestIdentityBeyondTheRetentionTimeLastsAsLongAsItsShow(t *testing.T) {
 			newHold(selectSeats(seatedSection, 5, 1), alice),
 		},
 	} {
-		h, identifiedEvent := newOrderOfTwoShows(t), chain[0]
+		h := newOrderOfTwoShows(t)
 		h.expectOK(reservation.NewConfirm(otherShowSeats, alice))
 		results := h.executeRequest(reservation.LinkEvents(chain), false)
 		if results[0].Status != reservation.StatusOK {
@@ -72,7 +72,7 @@ func TestIdentityBeyondTheRetentionTimeLastsAsLongAsItsShow(t *testing.T) {
 		h.closeAndDeleteShow(1)
 		h.advanceIdleTime(0)
 		h.advanceIdleTime(2 * operationRetention)
-		h.expectStatus(reservation.StatusAlreadyApplied, identifiedEvent)
+		h.expectChain(reservation.StatusAlreadyApplied, chain...)
 		h.closeAndDeleteShow(0)
 		h.finishReclamation()
 		if usage := h.getUsage(reservation.TableTombstones); usage.Used != 0 {

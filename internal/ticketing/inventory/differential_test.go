@@ -178,6 +178,7 @@ func (h *harness) verifyNoLeak() {
 	}
 	h.advanceTime(2 * reservation.MaxTimeoutSeconds * time.Second)
 	h.advanceIdleTime(0)
+	h.verifyEndedHoldsExpire()
 	m := h.machine
 	if actual, expected := m.getNextSweepTime(), m.getTombstoneSweepTime(); actual != expected {
 		h.Fatalf("deadline = %d, expected %d, that of the detached tombstones", actual, expected)
@@ -241,7 +242,7 @@ func TestMachineMatchesModel(t *testing.T) {
 		status := reservation.Status(value)
 		if status.GetDescription() != "" && statusCounts[status] == 0 &&
 			status != reservation.StatusStateFull && status != reservation.StatusWorkLimitExceeded &&
-			status != reservation.StatusClassLimitExceeded {
+			status != reservation.StatusClassLimitExceeded && status != reservation.StatusReservationIDTooOld {
 			t.Errorf("no event had status %v", status)
 		}
 	}

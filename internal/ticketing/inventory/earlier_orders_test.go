@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -51,14 +50,4 @@ func TestWholeConfirmationOfRulesVersion1DoesNotApplyAgainInItsShow(t *testing.T
 	h.upgradeRules()
 	h.expectOK(newHold(selectSeats(seatedSection, 1, 1), alice), reservation.NewRefund(seats, alice))
 	h.expectStatus(reservation.StatusOperationIDRequired, reservation.NewConfirmReservation(alice).WithShow(0))
-}
-
-func TestKnownBugConfirmationOfRulesVersion1AppliesAgainAfterARefundOfRulesVersion2(t *testing.T) {
-	h, seats := newVenueWithRules(t, wire.RulesVersion1), selectSeats(seatedSection, 0, 1)
-	h.sellSeats(seats, alice)
-	h.rulesVersion = wire.RulesVersion2
-	h.advanceTime(0)
-	h.expectOK(newHold(selectSeats(seatedSection, 1, 1), alice), reservation.NewRefund(seats, alice))
-	h.upgradeRules()
-	knownbug.ExpectFailure(t, h.checkNotApplied(reservation.NewConfirmReservation(alice)))
 }

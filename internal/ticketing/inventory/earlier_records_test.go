@@ -28,7 +28,9 @@ func TestWholeOrderOfRulesVersion1DoesNotApplyInAnotherShow(t *testing.T) {
 		h.expectStatus(reservation.StatusOperationIDRequired, event)
 		h.expectOK(event.WithShow(1))
 	}
-	h.expectOK(newHold(otherShowSeats, bob), reservation.NewConfirmReservation(bob))
+	// The refund of bob may have removed a sale of wire.RulesVersion1.
+	h.expectOK(newHold(otherShowSeats, bob), newHold(otherShowSeats, carol), reservation.NewConfirmReservation(carol))
+	h.expectStatus(reservation.StatusOperationIDRequired, reservation.NewConfirmReservation(bob))
 }
 
 func TestChainOfRulesVersion2ConflictsWithSeatsThatItDidNotSell(t *testing.T) {
@@ -94,7 +96,7 @@ func TestRunsOfUnrecognizedRedeliveriesHaveEqualStates(t *testing.T) {
 		rulesVersion wire.RulesVersion
 		executeRun   func(h *harness, runIndex uint32)
 	}{
-		"released hold": {wire.LatestRulesVersion, func(h *harness, runIndex uint32) {
+		"released hold": {wire.RulesVersion3, func(h *harness, runIndex uint32) {
 			h.expectOK(newHold(seats, ids[runIndex]), reservation.NewExtend(seats, ids[runIndex], 120),
 				reservation.NewRelease(seats, ids[runIndex]))
 		}},

@@ -52,21 +52,29 @@ func hashWrite(event *reservation.Event, predecessorCount int) uint64 {
 // chainContext has hashes of a chain's writes that have no operation ID. They are 0 if there is none.
 type chainContext struct {
 	hash, hashWithoutTimeouts uint64
+	attemptHash               uint64
 	hasUnconfirmedHold        bool
 	// isUnrecorded is set once an event of the chain has matched a tombstone of wire.RulesVersion2.
 	isUnrecorded bool
 }
 
 // getStoredHash omits the timeouts if the chain confirms all of its holds, because they then have no effect.
-func (c *chainContext) getStoredHash() uint64 {
-	if c.hasUnconfirmedHold {
-		return c.hash | 1
+func (c *chainContext) getStoredHash(hasAttempts bool) uint64 {
+	return c.listStoredHashes(hasAttempts)[toBit(!c.hasUnconfirmedHold)]
+}
+
+// listStoredHashes returns the hashes with and without the timeouts. They are odd if they lack the attempts, as before
+// ruleEndedHolds, and never 0.
+func (c *chainContext) listStoredHashes(hasAttempts bool) [2]uint64 {
+	if !hasAttempts {
+		return [2]uint64{c.hash | 1, c.hashWithoutTimeouts | 1}
 	}
-	return c.hashWithoutTimeouts | 1
+	return [2]uint64{(c.hash+c.attemptHash)<<2 | 2, (c.hashWithoutTimeouts+c.attemptHash)<<2 | 2}
 }
 
 func (c *chainContext) matchesStoredHash(storedHash uint64) bool {
-	return c.hash == 0 || storedHash == c.hash|1 || storedHash == c.hashWithoutTimeouts|1
+	hashes := c.listStoredHashes(storedHash%2 == 0)
+	return storedHash == hashes[0] || storedHash == hashes[1]
 }
 
 func hashChainContext(events []reservation.Event) (context chainContext) {
@@ -81,6 +89,7 @@ func hashChainContext(events []reservation.Event) (context chainContext) {
 			context.hasUnconfirmedHold = context.hasUnconfirmedHold || !isConfirmedHold(events, index)
 			event.TimeoutSeconds = math.MaxUint32 // No valid hold has this timeout.
 			hash = hashWrite(&event, predecessorCount)
+			context.attemptHash += (hash | 1) * uint64(event.GetAttempt())
 		}
 		context.hashWithoutTimeouts += hash
 	}

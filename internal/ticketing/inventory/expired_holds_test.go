@@ -41,7 +41,7 @@ func TestOrderLineReplacesNoOtherExpiredHold(t *testing.T) {
 		h.expectSeat(2, newOrderLine(1, 2, alice))
 		h.expectStatus(reservation.StatusReservationConflict, newOrderLine(2, 2, alice))
 		h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirmReservation(alice))
-		h.expectSeat(0, expiredHold)
+		h.expectSeat(0, expiredHold.WithAttempt(1))
 		h.expectSeatCount(4, reservation.NewConfirmReservation(alice))
 	}
 }
@@ -60,7 +60,7 @@ func TestSmallSeatLimitDoesNotBoundTheExpiredHolds(t *testing.T) {
 	h.verifyNoLeak()
 }
 
-func TestExpiredHoldsBeyondTheirLimitCountAsTickets(t *testing.T) {
+func TestExpiredHoldsBeyondTheirLimitAreRemembered(t *testing.T) {
 	h := newLargeHarness(t, Limits{MaxSeatCount: 64, MaxTicketCount: 4, MaxExpiredTicketCount: 1})
 	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, seatedSection, 64))
 	h.expectOK(newHold(selectSeats(seatedSection, 0, 1), carol))
@@ -73,6 +73,8 @@ func TestExpiredHoldsBeyondTheirLimitCountAsTickets(t *testing.T) {
 	h.expectOK(newHold(selectSeats(seatedSection, 4, 1), alice))
 	h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirmReservation(alice))
 	h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirmReservation(bob))
+	// The abandoned hold of alice counts as no ticket. That of bob, who has bought a seat, does.
+	h.expectOK(newHold(selectSeats(seatedSection, 10, 1), makeID(98)))
 	h.expectFull(reservation.TableTickets, newHold(selectSeats(seatedSection, 5, 1), makeID(99)))
 	h.advanceTime(time.Minute + time.Hour)
 	h.expectOK(newHold(selectSeats(seatedSection, 5, 3), makeID(99)))
@@ -110,7 +112,7 @@ func TestReplacedOrderLineDoesNotFillTheReservation(t *testing.T) {
 		h.expectOK(newOrderLine(lineIndex, 60, bob))
 	}
 	h.expectStatus(reservation.StatusReservationFull, newOrderLine(4, 60, alice))
-	h.expectOK(newOrderLine(0, 60, alice))
+	h.expectOK(newOrderLine(0, 60, alice).WithAttempt(1))
 	h.expectSeatCount(240, reservation.NewLookupReservation(alice, 0))
 }
 
@@ -119,7 +121,7 @@ func TestReleaseOfExpiredHoldsFreesNoLiveHold(t *testing.T) {
 		h, renewedSeat := newVenue(t, 10), selectSeats(section, 0, 1)
 		h.expectOK(newHold(selectSeats(section, 0, 3), alice))
 		h.advanceTime(time.Minute)
-		h.expectOK(newHold(renewedSeat, alice))
+		h.expectOK(newHold(renewedSeat, alice).WithAttempt(1))
 		release := reservation.NewReleaseReservation(alice)
 		release.Flags |= reservation.FlagExpiredOnly
 		h.expectSeatCount(2, release)

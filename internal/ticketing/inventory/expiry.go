@@ -81,6 +81,7 @@ func (m *Machine) sweepExpired() {
 			if wasDue {
 				budget--
 			}
+			m.compactIfAbandoned(index)
 			t := m.tickets.get(index)
 			if t.State == 0 && t.Expiry != 0 {
 				m.tickets.mutate(index).Expiry = 0 // The deadline of leaf is about to change; see ticket.Expiry.

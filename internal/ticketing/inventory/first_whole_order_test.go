@@ -1,11 +1,9 @@
 package inventory
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -18,7 +16,7 @@ func TestExchangeAndRefundOfRulesVersion2AdmitTheFirstWholeOrder(t *testing.T) {
 			h.sellSeats(selectSeats(poolSection, 0, 2), alice)
 			h.expectChain(reservation.StatusOK, newExchange(seat, seat, alice)...)
 			h.expectOK(reservation.NewRefund(seat, alice))
-			h.upgradeRules()
+			h.startRulesVersion3()
 			if name == "confirm" {
 				h.expectOK(newHold(selectSeats(poolSection, 5, 1), alice))
 			}
@@ -30,6 +28,11 @@ func TestExchangeAndRefundOfRulesVersion2AdmitTheFirstWholeOrder(t *testing.T) {
 func (h *harness) startRulesVersion2() {
 	h.rulesVersion = wire.RulesVersion2
 	h.advanceTime(0)
+}
+
+func (h *harness) startRulesVersion3() {
+	h.rulesVersion = wire.RulesVersion3
+	h.restartMachine()
 }
 
 // sellAndRefundSeat has the event count of an exchange between the two, and makes that under wire.RulesVersion2 if
@@ -89,7 +92,7 @@ func TestUpgradeDistinguishesLossesOfRulesVersions1And2(t *testing.T) {
 			}
 			h.startRulesVersion2()
 			test.executeRun(h)
-			h.upgradeRules()
+			h.startRulesVersion3()
 			h.expectWholeConfirmation(reservation.StatusOK, alice)
 			h.expectWholeConfirmation(expected, carol)
 		})
@@ -129,26 +132,4 @@ func (h *harness) replaceRefundedSeat(isExchanged bool) {
 	h.startRulesVersion2()
 	h.sellSeats(laterSeat, alice)
 	h.expectOK(reservation.NewRelease(earlierSeat, alice))
-}
-
-// TestRunsOfUnrecognizedRedeliveriesHaveEqualStates has both runs, each with one that needs the other result.
-func TestKnownBugLossesOfRulesVersions1And2HaveEqualStates(t *testing.T) {
-	t.Run("first confirmation", func(t *testing.T) {
-		h := newVenueWithRules(t, wire.RulesVersion2)
-		h.sellAndRefundSeat(selectSeats(seatedSection, 0, 1), alice, true)
-		h.upgradeRules()
-		h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 10), newHold(otherShowSeats, alice))
-		var violation error
-		events := []reservation.Event{reservation.NewConfirmReservation(alice)}
-		if status := h.executeRequest(events, true)[0].Status; status == reservation.StatusOperationIDRequired {
-			violation = fmt.Errorf("status of the first confirmation = %v, expected ok", status)
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
-	t.Run("redelivered refund", func(t *testing.T) {
-		h := newVenueWithRules(t, wire.RulesVersion1)
-		h.replaceRefundedSeat(false)
-		h.upgradeRules()
-		knownbug.ExpectFailure(t, h.checkNotApplied(reservation.NewRefundReservation(alice)))
-	})
 }

@@ -70,6 +70,9 @@ func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result
 			return m.answerRepeatedHold(event, result, nil, filter)
 		}
 	}
+	if status := m.admitNewHold(event); status != reservation.StatusOK {
+		return status
+	}
 	if event.TimeoutSeconds > show.HoldLimitSeconds {
 		return reservation.StatusInvalidTimeout
 	}
@@ -125,9 +128,11 @@ func (m *Machine) createHolds(
 		return reservation.StatusReservationEnded
 	}
 	m.beginOrder(order, event, reservationIndex)
+	m.replaceAbandonedHolds(event, order.expiry)
 	m.createTickets(order, event, firstSeat, quantity, event.UserData[:], 0)
 	m.joinTickets(m.newTickets[:quantity])
 	m.deleteReplacedTickets(order.reservationIndex, event, firstSeat)
+	m.recordHold(event, order.expiry)
 	result.State, result.Quantity, result.Seat, result.ExpiresAt = reservation.SeatHeld, event.Quantity, firstSeat,
 		order.expiry
 	return reservation.StatusOK
@@ -223,6 +228,9 @@ func (m *Machine) checkReservation(
 	event *reservation.Event, id *reservation.ID, firstSeat uint32,
 ) (uint32, reservation.Status) {
 	reservationIndex := m.findRefreshedReservation(id)
+	if reservationIndex == 0 && m.mayBeForgotten(id) {
+		return 0, reservation.StatusReservationIDTooOld
+	}
 	if reservationIndex == 0 {
 		return 0, reservation.StatusOK
 	}
@@ -255,6 +263,9 @@ func (m *Machine) deleteReplacedTickets(reservationIndex uint32, event *reservat
 		isReplaced := t.isInRange(m.lastSection, firstSeat, uint32(event.Quantity)) ||
 			replacesLine && m.isInLine(t, event)
 		if t.State == reservation.SeatExpired && isReplaced {
+			if m.hasRule(ruleEndedHolds) {
+				m.recordEndedHold(new(m.findRecordOwner(&entry.ID)), t)
+			}
 			var owner ticketOwner
 			m.openOwner(&owner, t.Section, reservationIndex)
 			m.deleteTicket(&owner, index, m.tickets.mutate(index))

@@ -23,6 +23,9 @@ func (m *Machine) executeIdentifiedSale(event *reservation.Event, result *reserv
 			return status
 		}
 	}
+	if !m.needsTombstone(event) {
+		return m.executeSale(event, result)
+	}
 	// showIndex is 0 for the release of detached tickets, whose tombstone is detached too.
 	showIndex := m.findShow(event.Show)
 	if !m.hasTombstoneRoom(1) ||
@@ -92,6 +95,9 @@ func (m *Machine) checkOperationUnused(event *reservation.Event) reservation.Sta
 	}
 	if m.compareWithTombstones(&sibling) != reservation.StatusOK {
 		return reservation.StatusOperationIDConflict
+	}
+	if isHoldUpdate(event.Operation) && m.hasRule(ruleEndedHolds) {
+		return m.compareWithIdentities(event)
 	}
 	return reservation.StatusOK
 }
@@ -207,10 +213,8 @@ func (m *Machine) mayHaveLostSeats(event *reservation.Event, s *section, kind lo
 
 // getRefundKind returns lossExchange if the current chain holds a seat for reservation id.
 func (m *Machine) getRefundKind(id *reservation.ID) lossKind {
-	for index := range m.chain {
-		if event := &m.chain[index]; event.Operation.IsHold() && event.ReservationID == *id {
-			return lossExchange
-		}
+	if m.hasChainedHold(id) {
+		return lossExchange
 	}
 	return lossRefund
 }

@@ -9,25 +9,6 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// checkNotApplied executes an event and returns an error if it has StatusOK.
-func (h *harness) checkNotApplied(event reservation.Event) error {
-	if h.executeRequest([]reservation.Event{event}, true)[0].Status == reservation.StatusOK {
-		return fmt.Errorf("the redelivered %v has applied again", event.Operation)
-	}
-	return nil
-}
-
-func TestKnownBugHoldUpdatesWithoutAnIDApplyAgain(t *testing.T) {
-	h, seats := newVenue(t, 10), selectSeats(seatedSection, 0, 1)
-	events := []reservation.Event{
-		newHold(seats, alice), reservation.NewExtend(seats, alice, 120), reservation.NewRelease(seats, alice),
-	}
-	h.expectOK(events...)
-	for _, event := range events {
-		knownbug.ExpectFailure(t, h.checkNotApplied(event))
-	}
-}
-
 // Only the gateway's weights bound this work, so a gateway without a current hint admits all of it.
 func TestKnownBugWindowOfOneSessionExceedsTheScanBound(t *testing.T) {
 	var violation error
@@ -57,17 +38,4 @@ func TestKnownBugPoolsOfSeveralShowsUseUpTheTickets(t *testing.T) {
 		violation = fmt.Errorf("the pools of %d shows leave no ticket for the first hold of another", floodedShowCount)
 	}
 	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugRefundOfRulesVersion1InADeletedShowAppliesAgain(t *testing.T) {
-	h, seats := newVenueWithRules(t, wire.RulesVersion1), selectSeats(seatedSection, 0, 1)
-	h.sellSeats(seats, alice)
-	// Under these rules, the command that refunds a whole reservation names its seats.
-	h.expectOK(reservation.NewRefund(seats, alice))
-	h.closeAndDeleteShow(0)
-	h.finishReclamation()
-	h.upgradeRules()
-	h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 10))
-	h.sellSeats(otherShowSeats, alice)
-	knownbug.ExpectFailure(t, h.checkNotApplied(reservation.NewRefundReservation(alice)))
 }

@@ -6,7 +6,11 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-const maxExpiredTicketCount = 1 << 21
+const (
+	maxExpiredTicketCount = 1 << 21
+	defaultEndedHoldCount = 1 << 26
+	endedHoldCountCeiling = 1 << 28
+)
 
 // Limits bounds the state until a logged event raises a limit. It affects results, so all replicas of a cluster need
 // the same values. A zero field selects its default. Limits reserve address space, not memory.
@@ -26,7 +30,10 @@ type Limits struct {
 	// MaxTicketCount, at most 2^21. Before wire.RulesVersion3, further holds are forgotten when they expire. From it
 	// on, a SeatCountCeiling raises the number to 2^21.
 	MaxExpiredTicketCount int
-	// ExpiredRetentionSeconds is how long an expired hold is remembered. The default is 3600.
+	// MaxEndedHoldCount bounds the records of ended holds. The default is 2^26 with a SeatCountCeiling, and otherwise
+	// twice MaxTicketCount, between 2^13 and 2^26.
+	MaxEndedHoldCount int
+	// ExpiredRetentionSeconds is how long an ended hold is remembered. The default and largest value is 3600.
 	ExpiredRetentionSeconds int
 	// SweepBudget is the number of tickets that BeginPrepare examines for expiry, in addition to
 	// a share that is proportional to the previous prepare. The default is 2048.
@@ -40,6 +47,11 @@ func (limits Limits) ApplyDefaults() Limits {
 	limits.MaxTicketCount = cmp.Or(limits.MaxTicketCount, limits.MaxSeatCount)
 	limits.MaxExpiredTicketCount = cmp.Or(limits.MaxExpiredTicketCount,
 		min(limits.MaxTicketCount, maxExpiredTicketCount))
+	if limits.SeatCountCeiling == 0 {
+		limits.MaxEndedHoldCount = cmp.Or(limits.MaxEndedHoldCount,
+			min(max(2*limits.MaxTicketCount, 1<<13), defaultEndedHoldCount))
+	}
+	limits.MaxEndedHoldCount = cmp.Or(limits.MaxEndedHoldCount, defaultEndedHoldCount)
 	limits.ExpiredRetentionSeconds = cmp.Or(limits.ExpiredRetentionSeconds, 3600)
 	limits.SweepBudget = cmp.Or(limits.SweepBudget, 2048)
 	return limits

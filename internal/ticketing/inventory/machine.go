@@ -30,13 +30,14 @@ type Machine struct {
 	idSetState
 	deletedLabelState
 	pinnedLabelState
+	endedHoldState
 	timeGaps              table[timeGapList]
 	tombstoneSweep        table[tombstoneSweep]
 	importFences          table[importFence]
 	operatorPauses        table[bool]
 	limits                Limits // As configured. tableLimits has the current ones.
 	tableLimits, ceilings tableLimits
-	tableRejections       [lastTable + 1]tableRejection
+	tableRejections       [len(tableLimits{})]tableRejection
 	fullTable             reservation.Table    // See rejectAsFull.
 	raiseOutcome          packlog.RaiseOutcome // See ApplyLimitRaise.
 	work                  workMeter
@@ -127,6 +128,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.tombstoneSweep = newTombstoneSweepTable(store, &m.undo)
 	m.operatorPauses = newOperatorPauseTable(store, &m.undo, &m.ceilings)
 	m.importFences = newImportFenceTable(store, &m.undo, &m.ceilings)
+	m.endedHoldState = newEndedHoldState(store, &m.undo, int(getMaxRecordCount(&m.ceilings)), &limits)
 	m.loadLimits()
 	return m
 }
@@ -172,6 +174,9 @@ func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	if m.hasRule(ruleVersion1Orders) && m.version1Markers.get(0).HasIndexedLosses == 0 {
 		m.indexVersion1Losses()
 	}
+	if m.hasRule(ruleEndedHolds) {
+		m.advanceEndedHolds()
+	}
 	m.repayWorkDebt(timestamp)
 	m.reclaimDeleted()
 	m.sweepDetachedTombstones()
@@ -186,6 +191,7 @@ func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	m.tickets.prefaultAfter(m.header.get(0).TicketEnd, isLarge)
 	m.freeTickets.prefaultAfter(m.header.get(0).getFreeTicketCount(), isLarge)
 	m.reservations.prefault(isLarge)
+	m.endedHolds.prefault(isLarge)
 	m.labels.prefault(false)
 	if m.labels.getEntryCount() != 0 { // One request could otherwise fault in 64 huge pages.
 		m.slotLabels.prefaultAfter(slotEnd, false)
@@ -209,6 +215,7 @@ func (m *Machine) getNextSweepTime() int64 {
 	for _, deadline := range [...]int64{
 		int64(m.deadlines.getEarliest()) * int64(time.Second),
 		int64(m.labelPins.get(0).ResumeTime) * int64(time.Second),
+		int64(m.getEndedHoldSweepTime()) * int64(time.Second),
 		m.getTombstoneSweepTime(),
 	} {
 		if deadline != 0 && (earliest == 0 || deadline < earliest) {

@@ -42,6 +42,9 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 		m.mayRepeatConfirmation(&event) {
 		return reservation.StatusOperationIDRequired
 	}
+	if status == reservation.StatusReservationNotFound && m.hasRule(ruleEndedHolds) {
+		return m.executeEmptyOrder(&event, result)
+	}
 	if status != reservation.StatusOK {
 		return status
 	}
@@ -54,7 +57,7 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 	case reservation.OperationRefundReservation:
 		status = m.recordNewOrder(&event, tickets)
 	default:
-		status = m.recordOrderIdentity(&event, tickets)
+		status = m.releaseOrder(&event, tickets)
 	}
 	if !status.IsSuccess() {
 		return status
@@ -101,8 +104,8 @@ func (m *Machine) selectOrderTickets(event *reservation.Event) ([]uint32, reserv
 // checkHoldsValid returns StatusOK unless one of the tickets is expired or suspended.
 func (m *Machine) checkHoldsValid(tickets []uint32) reservation.Status {
 	isExpired := func(index uint32) bool { return m.tickets.get(index).State == reservation.SeatExpired }
-	switch {
-	case slices.ContainsFunc(tickets, isExpired):
+	switch entry := m.reservations.entries.get(m.tickets.get(tickets[0]).Reservation); {
+	case slices.ContainsFunc(tickets, isExpired), m.hasAbandonedHolds(&entry.ID):
 		return reservation.StatusHoldExpired
 	case m.HasUnsettledGap() && slices.ContainsFunc(tickets, m.isSuspended):
 		return reservation.StatusHoldSuspended
@@ -167,7 +170,7 @@ func (m *Machine) recordRepeatedOrder(event *reservation.Event, tickets []uint32
 
 // exceedsOrderQuota reports whether a show of the tickets lacks the quota to record the event's operation ID, if any.
 func (m *Machine) exceedsOrderQuota(event *reservation.Event, tickets []uint32) bool {
-	return !event.OperationID.IsZero() &&
+	return !event.OperationID.IsZero() && m.needsTombstone(event) &&
 		slices.ContainsFunc(m.listOrderShows(event, tickets), m.exceedsRepetitionQuota)
 }
 
@@ -188,6 +191,9 @@ func (m *Machine) extendOrder(
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
 	if status == reservation.StatusOK {
+		status = m.admitExtension(event, tickets)
+	}
+	if status == reservation.StatusOK {
 		status = m.recordOrderIdentity(event, tickets)
 	}
 	if status == reservation.StatusOK {
@@ -198,6 +204,14 @@ func (m *Machine) extendOrder(
 		}
 	}
 	return status
+}
+
+// releaseOrder records a release, but frees no ticket. Only in a chain can the second step fail after the first.
+func (m *Machine) releaseOrder(event *reservation.Event, tickets []uint32) reservation.Status {
+	if status := m.admitRelease(event, tickets); status != reservation.StatusOK {
+		return status
+	}
+	return m.recordOrderIdentity(event, tickets)
 }
 
 // checkZeroIDUnused is checkOperationUnused for an event without an operation ID, and StatusOK for any other.
@@ -238,7 +252,7 @@ func (m *Machine) recordNewOrder(event *reservation.Event, tickets []uint32) res
 // a confirmation or a refund is recorded under the zero ID.
 func (m *Machine) recordOrderIdentity(event *reservation.Event, tickets []uint32) reservation.Status {
 	switch {
-	case event.OperationID.IsZero() && isHoldUpdate(event.Operation):
+	case event.OperationID.IsZero() && isHoldUpdate(event.Operation), !m.needsTombstone(event):
 		return reservation.StatusOK
 	case m.checkZeroIDUnused(event) == reservation.StatusOK:
 	case !m.followsRefund(&event.ReservationID):
@@ -247,6 +261,9 @@ func (m *Machine) recordOrderIdentity(event *reservation.Event, tickets []uint32
 		return reservation.StatusOK // A further tombstone would only lengthen each lookup of this identity.
 	}
 	showIndexes := m.listOrderShows(event, tickets)
+	if len(showIndexes) == 0 {
+		showIndexes = append(showIndexes, m.findShow(event.Show)*uint32(event.Quantity))
+	}
 	if !m.hasTombstoneRoom(uint64(len(showIndexes))) {
 		return m.rejectAsFull(reservation.TableTombstones)
 	}

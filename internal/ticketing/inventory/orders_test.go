@@ -106,7 +106,7 @@ func TestAppliedOrderConfirmationIsNotRejectedForALaterSeat(t *testing.T) {
 	h.expectOK(confirmation, newHold(laterSeat, alice))
 	h.advanceTime(2 * time.Minute)
 	h.expectStatus(reservation.StatusOperationIDRequired, confirmation)
-	h.sellSeats(laterSeat, alice)
+	h.expectOK(newHold(laterSeat, alice).WithAttempt(1), reservation.NewConfirm(laterSeat, alice))
 	h.expectStatus(reservation.StatusOperationIDRequired, confirmation)
 	confirmation.UserData[0] = 2
 	h.expectStatus(reservation.StatusAlreadyConfirmed, confirmation)

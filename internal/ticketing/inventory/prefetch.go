@@ -16,12 +16,12 @@ const (
 
 // prefetchRun is a range of seats that consecutive events of one reservation address.
 type prefetchRun struct {
-	customerID      reservation.ID
-	reservationHash uint32
-	show, section   uint32
-	firstSeat       uint32
-	seatCount       uint32
-	isHold          bool
+	reservationID reservation.ID
+	customerID    reservation.ID
+	show, section uint32
+	firstSeat     uint32
+	seatCount     uint32
+	isHold        bool
 }
 
 // prefetcher holds indexes that are only hints: they may be wrong, but they are within their tables.
@@ -50,7 +50,7 @@ func (m *Machine) PrefetchBatches(commands []byte) {
 			m.announceEvents(eventview.ViewEvents(commands[commandHeaderSize:header.size]))
 		} else {
 			command, run := viewRunCommand(commands), m.addPrefetchRun()
-			run.customerID, run.reservationHash = command.customerID, hashID(m.getCurrentSeed(), &command.reservationID)
+			run.customerID, run.reservationID = command.customerID, command.reservationID
 			run.show, run.section, run.firstSeat = command.show, command.section, command.seat
 			run.seatCount, run.isHold = min(uint32(header.eventCount), maxSeatsPerRun),
 				header.operation == reservation.OperationHold
@@ -78,7 +78,7 @@ func (m *Machine) announceEvents(events []reservation.Event) {
 			seatCount += uint32(events[index].Quantity)
 		}
 		run := m.addPrefetchRun()
-		run.customerID, run.reservationHash = first.CustomerID, hashID(m.getCurrentSeed(), &first.ReservationID)
+		run.customerID, run.reservationID = first.CustomerID, first.ReservationID
 		run.show, run.section, run.firstSeat = first.Show, first.Section, first.Seat
 		run.seatCount, run.isHold = min(seatCount, maxSeatsPerRun), first.Operation == reservation.OperationHold
 	}
@@ -89,10 +89,7 @@ func (m *Machine) prefetchAnnounced() {
 	runs := p.runs[:p.runCount]
 	sections, chains := p.sections[:len(runs)], p.chains[:len(runs)]
 	m.prefetchSectionIndexes(runs, sections)
-	for index := range runs {
-		chains[index] = m.reservations.getBucket(runs[index].reservationHash)
-	}
-	m.reservations.buckets.prefetchAll(chains)
+	m.prefetchReservationBuckets(runs, chains)
 	tombstones := m.prefetchTombstoneBuckets(runs)
 
 	for index, position := range sections {
@@ -115,6 +112,19 @@ func (m *Machine) prefetchAnnounced() {
 		m.prefetchCustomers(runs, sections, tickets)
 	}
 	p.runCount = 0
+}
+
+// prefetchReservationBuckets sets chains to the runs' buckets in m.reservations. It also prefetches their homes in
+// m.endedHolds, whose values a new hold does not read.
+func (m *Machine) prefetchReservationBuckets(runs []prefetchRun, chains []uint32) {
+	for index := range runs {
+		owner := m.findRecordOwner(&runs[index].reservationID)
+		home := m.endedHolds.findBuckets(owner.partition, owner.hash)
+		chains[index] = m.reservations.getBucket(owner.hash)
+		m.endedHolds.keys.prefetchAll(home[:])
+		m.endedHolds.values.prefetchAll(home[:2*toBit(!runs[index].isHold)])
+	}
+	m.reservations.buckets.prefetchAll(chains)
 }
 
 // removeZeros compacts indexes in place, without a branch.
@@ -223,7 +233,8 @@ func (m *Machine) prefetchTombstoneBuckets(runs []prefetchRun) []uint32 {
 	buckets, count := &m.prefetcher.tombstones, uint32(0)
 	for index := range runs {
 		showIndex := m.findShow(runs[index].show)
-		hash := hashTombstone(m.getCurrentSeed(), runs[index].reservationHash, showIndex, keyFlagFirst)
+		hash := hashTombstone(m.getCurrentSeed(), hashID(m.getCurrentSeed(), &runs[index].reservationID),
+			showIndex, keyFlagFirst)
 		buckets[count] = m.tombstones.getBucket(hash)
 		count += toBit(runs[index].isHold) & toBit(*m.tombstoneCounts.get(showIndex) != 0)
 	}

@@ -172,9 +172,13 @@ func TestReleaseAndExtensionWithAnOperationIDApplyOnce(t *testing.T) {
 			event.OperationID = carol
 			h.expectOK(newHold(seats, alice), event)
 			h.advanceTime(2 * time.Minute)
-			h.expectOK(newHold(seats, alice))
+			holdStatus, heldCount := reservation.StatusOK, uint32(1)
+			if event.Operation == reservation.OperationReleaseReservation {
+				holdStatus, heldCount = reservation.StatusReservationEnded, 0
+			}
+			h.expectStatus(holdStatus, newHold(seats, alice).WithAttempt(1))
 			h.expectStatus(reservation.StatusAlreadyApplied, event)
-			h.expectCounts(section, 9, 1, 0)
+			h.expectCounts(section, 10-heldCount, heldCount, 0)
 			newVenueWithRules(t, wire.RulesVersion2).expectStatus(reservation.StatusInvalidReservedBytes, event)
 		}
 	})

@@ -77,6 +77,9 @@ func (m *Machine) answerRepeatedHold(
 	if tickets == nil || m.hasRule(ruleSaleIdentities) && m.mayBeAnotherHold(event, tickets) {
 		return reservation.StatusReservationConflict
 	}
+	if status := m.admitRepeatedHold(event, tickets); status != reservation.StatusOK {
+		return status
+	}
 	m.describeTicket(result, tickets[0], event.Quantity)
 	return reservation.StatusRepeated
 }

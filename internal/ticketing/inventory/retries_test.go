@@ -152,7 +152,7 @@ func TestRestOfALargerHoldIsNotPartOfARetry(t *testing.T) {
 			h := newVenue(t, 10)
 			h.expectOK(newHold(selectSeats(section, 0, 3), alice),
 				reservation.NewRelease(selectSeats(section, firstSeats.released, 2), alice),
-				newHold(selectSeats(section, 1, 1), alice))
+				newHold(selectSeats(section, 1, 1), alice).WithAttempt(1))
 			h.expectStatus(reservation.StatusReservationConflict,
 				newHold(selectSeats(section, firstSeats.retried, 2), alice))
 			h.expectStatus(reservation.StatusRepeated, newHold(selectSeats(section, 1, 1), alice))
@@ -276,7 +276,7 @@ func TestBestAvailableReplacesItsExpiredLine(t *testing.T) {
 	h, hold := newVenue(t, 10), reservation.NewHoldBestAvailable(0, seatedSection, 2, alice, alice, 60)
 	h.expectOK(hold)
 	h.advanceTime(time.Minute)
-	h.expectOK(newHold(selectSeats(seatedSection, 0, 2), bob), hold)
+	h.expectOK(newHold(selectSeats(seatedSection, 0, 2), bob), hold.WithAttempt(1))
 	h.expectStatus(reservation.StatusReservationNotFound, reservation.NewLookupReservation(alice, 2))
 }
 

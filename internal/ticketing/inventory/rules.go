@@ -49,6 +49,11 @@ const (
 // ruleReservationDigests adds an eventview.ReservationDigest to the lookups of a large reservation.
 const ruleReservationDigests = rule(wire.RulesVersion3)
 
+const (
+	ruleEndedHolds  = rule(wire.RulesVersion4) // Each hold, extension and release applies once.
+	ruleWholeChains = rule(wire.RulesVersion4) // A redelivery has all of its chain's writes without an operation ID.
+)
+
 // hasRule reports whether r applies to the current prepare.
 func (m *Machine) hasRule(r rule) bool { return m.rulesVersion >= wire.RulesVersion(r) }
 

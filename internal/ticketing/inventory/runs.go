@@ -65,7 +65,8 @@ func (m *Machine) holdRun(
 ) int {
 	show := m.shows.entries.get(s.Show)
 	if first.TimeoutSeconds > show.HoldLimitSeconds || m.getSaleStatus(s.Show, 0) != reservation.StatusOK ||
-		m.findReservation(&first.ReservationID) != 0 || m.hasTombstone(&first.ReservationID, s.Show) {
+		m.findReservation(&first.ReservationID) != 0 || m.hasTombstone(&first.ReservationID, s.Show) ||
+		!m.admitsNewReservation(first) {
 		return 0
 	}
 	if s.HasClasses && !m.areSeatsSelected(s, first.Seat, uint32(len(slots)), selectAllocation(0)) {
@@ -119,6 +120,13 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 		m.namesOtherCustomer(first, oldest.Reservation) || m.isOtherChannel(oldest.Reservation) {
 		return 0
 	}
+	records, isRecorded := m.findRecordOwner(&first.ReservationID), m.hasRule(ruleEndedHolds)
+	if isRecorded {
+		slots = slots[:m.countPlainReleases(&records, first, slots)]
+	}
+	if len(slots) == 0 {
+		return 0
+	}
 	var owner ticketOwner
 	m.openOwner(&owner, m.lastSection, oldest.Reservation)
 	next, count := oldest.Links.Next, 0
@@ -134,12 +142,32 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 		slots[count], index = slot{}, previous
 	}
 	m.unlinkFromReservation(&owner, listLinks{Next: next, Previous: index}, uint16(count))
+	if isRecorded {
+		m.recordEndedSeats(&records, s.Key, first.Seat, uint32(count))
+	}
 	owner.section.HeldCount -= uint32(count)
 	if s.HasTakenBits {
 		m.setTakenBits(s, first.Seat, uint32(count), false)
 	}
 	m.describeRun(results[:count], first.Seat, reservation.SeatFree, 0)
 	return count
+}
+
+// countPlainReleases returns the length of the prefix of a run for which admitRelease would only record the seats.
+func (m *Machine) countPlainReleases(owner *recordOwner, first *reservation.Event, slots []slot) int {
+	if !m.hasRecordRoom(owner, useCeiling) {
+		return 0
+	}
+	var endedBits uint64
+	if m.endedHolds.mayHaveRecords(owner) {
+		endedBits = m.findEndedRange(owner, makeKey(first.Show, first.Section), first.Seat, uint32(len(slots)))
+	}
+	for count, seatSlot := range slots {
+		if endedBits>>count&1 != 0 || m.tickets.get(seatSlot.Ticket).getLine() != 0 {
+			return count
+		}
+	}
+	return len(slots)
 }
 
 func (m *Machine) isHeld(seatSlot slot) bool {

@@ -133,6 +133,9 @@ func (m *Machine) selectOwnedTickets(event *reservation.Event, s *section) ([]ui
 			return nil, reservation.StatusHoldExpired
 		}
 	}
+	if m.hasAbandonedHolds(&event.ReservationID) {
+		return nil, reservation.StatusHoldExpired
+	}
 	if !s.IsPool {
 		if seatSlot := m.slots.get(s.FirstSlot + seat); seatSlot.Ticket != 0 && seatSlot.Expiry > m.now {
 			return nil, reservation.StatusNotOwner
@@ -157,6 +160,9 @@ func (m *Machine) releaseSeats(event *reservation.Event, result *reservation.Res
 	}
 	if !m.areAllInState(selected, reservation.SeatHeld) {
 		return reservation.StatusAlreadyConfirmed
+	}
+	if status := m.admitRelease(event, selected); status != reservation.StatusOK {
+		return status
 	}
 	var owner ticketOwner
 	m.openOwner(&owner, m.lastSection, m.tickets.get(selected[0]).Reservation)
@@ -205,6 +211,9 @@ func (m *Machine) releaseExpiredSeats(event *reservation.Event, result *reservat
 		return reservation.StatusCustomerMismatch
 	case hasSold:
 		return reservation.StatusAlreadyConfirmed
+	}
+	if status := m.admitRelease(event, selected); status != reservation.StatusOK {
+		return status
 	}
 	result.State, result.Quantity, result.Seat = reservation.SeatFree, event.Quantity, event.Seat
 	if m.tickets.get(selected[0]).State == reservation.SeatExpired {
@@ -293,6 +302,9 @@ func (m *Machine) extendHolds(event *reservation.Event, result *reservation.Resu
 		return reservation.StatusAlreadyConfirmed
 	}
 	status = m.checkExtension(event, selected)
+	if status == reservation.StatusOK {
+		status = m.admitExtension(event, selected)
+	}
 	if status == reservation.StatusOK {
 		status = m.extendTickets(event, selected)
 		m.describeTicket(result, selected[0], event.Quantity)

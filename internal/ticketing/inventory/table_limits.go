@@ -1,9 +1,12 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 const (
-	lastTable = reservation.TableTombstones
 	// slotsPerSeat allows for a section that has doubled its slots, and for the range that it has left.
 	slotsPerSeat = 4
 	// maxSlotCount keeps the end of every range of slots below 2^32.
@@ -11,6 +14,12 @@ const (
 	// seatsPerSectionAtCeiling derives the ceiling of sections and shows from that of seats.
 	seatsPerSectionAtCeiling = 64
 )
+
+// inventoryTables are the tables that can cause StatusStateFull. The executor owns the others.
+var inventoryTables = []reservation.Table{
+	reservation.TableShows, reservation.TableSections, reservation.TableSeats, reservation.TableSeatSlots,
+	reservation.TableTickets, reservation.TableLabels, reservation.TableTombstones, reservation.TableEndedHolds,
+}
 
 // tableLimits has one limit for each reservation.Table.
 type tableLimits [16]uint64
@@ -34,6 +43,7 @@ func deriveLimits(configured *Limits, raised *tableLimits) (limits tableLimits) 
 	set(reservation.TableSeatSlots, min(seatCount*slotsPerSeat+sectionCount*groupSize, maxSlotCount))
 	set(reservation.TableLabels, seatCount+sectionCount)
 	set(reservation.TableTombstones, ticketCount)
+	set(reservation.TableEndedHolds, uint64(configured.MaxEndedHoldCount))
 	return limits
 }
 
@@ -43,6 +53,9 @@ func computeCeilings(configured *Limits) tableLimits {
 	if configured.SeatCountCeiling > configured.MaxSeatCount {
 		raised[reservation.TableSeats] = uint64(configured.SeatCountCeiling)
 		raised[reservation.TableSections] = uint64(configured.SeatCountCeiling / seatsPerSectionAtCeiling)
+	}
+	if configured.SeatCountCeiling != 0 {
+		raised[reservation.TableEndedHolds] = endedHoldCountCeiling
 	}
 	return deriveLimits(configured, &raised)
 }
@@ -55,9 +68,9 @@ func (m *Machine) loadLimits() {
 func (m *Machine) raiseLimit(event *reservation.Event) reservation.Status {
 	table, limit := event.GetRaisedLimit()
 	switch {
-	case table == 0:
+	case table == 0, table == reservation.TableEndedHolds && !m.hasRule(ruleEndedHolds):
 		return reservation.StatusInvalidValue
-	case table > lastTable:
+	case !slices.Contains(inventoryTables, table):
 		return raiseStatuses[m.raiseOutcome]
 	case limit < m.tableLimits[table] || limit > m.ceilings[table]:
 		return reservation.StatusLimitOutOfRange

@@ -128,7 +128,7 @@ func TestEveryTableCanBeRaisedToItsCeiling(t *testing.T) {
 	h := newLargeHarness(t, Limits{MaxSeatCount: 1 << 30, SeatCountCeiling: GetSeatCountCeiling(1 << 30)})
 	h.expectOK(reservation.NewCreateShow(0, 0), newLargestSection(0, 10))
 	h = newLargeHarness(t, Limits{SeatCountCeiling: GetSeatCountCeiling(1 << 25)})
-	for table := lastTable; table >= reservation.TableShows; table-- {
+	for _, table := range slices.Backward(inventoryTables) {
 		ceiling := h.machine.ceilings[table]
 		h.executeRequest([]reservation.Event{reservation.NewRaiseLimit(table, ceiling)}, true)
 		if usage := h.getUsage(table); usage.Limit != ceiling {

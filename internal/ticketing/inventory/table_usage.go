@@ -21,6 +21,8 @@ func (m *Machine) getUsedCount(table reservation.Table) uint64 {
 		return m.countLimitedTickets()
 	case reservation.TableLabels:
 		return uint64(m.labels.getEntryCount())
+	case reservation.TableEndedHolds:
+		return uint64(m.endedHolds.header.get(0).Counts.RecordCount)
 	default:
 		return uint64(m.tombstones.getEntryCount()) - uint64(m.version1Markers.get(0).Count)
 	}
@@ -29,10 +31,15 @@ func (m *Machine) getUsedCount(table reservation.Table) uint64 {
 // countLimitedTickets includes the expired tickets beyond their own limit, which live holds retain.
 func (m *Machine) countLimitedTickets() uint64 {
 	header := m.header.get(0)
+	return uint64(header.TicketCount) - min(uint64(header.ExpiredCount), m.countUnlimitedExpiredTickets())
+}
+
+// countUnlimitedExpiredTickets returns the number of expired tickets that fit beside the limit of the tickets.
+func (m *Machine) countUnlimitedExpiredTickets() uint64 {
 	// The table has this many elements beyond its current limit.
 	spareCount := m.ceilings[reservation.TableTickets] - m.tableLimits[reservation.TableTickets] +
 		uint64(m.limits.MaxExpiredTicketCount)
-	return uint64(header.TicketCount) - min(uint64(header.ExpiredCount), m.getExpiredTicketLimit(), spareCount)
+	return min(m.getExpiredTicketLimit(), spareCount)
 }
 
 // hasRoom reports whether the table's limit allows count more entries.
@@ -73,7 +80,7 @@ func (m *Machine) describeFullTable(result *reservation.Result) {
 
 // AppendTableUsages appends the use and the limit of each table that can cause StatusStateFull.
 func (m *Machine) AppendTableUsages(usages []statestore.TableUsage) []statestore.TableUsage {
-	for table := reservation.TableShows; table <= lastTable; table++ {
+	for _, table := range inventoryTables {
 		usage := statestore.TableUsage{Name: table.String(), Used: m.getUsedCount(table), Limit: m.tableLimits[table]}
 		usage.HasRecentRejection = m.hasRecentRejection(table)
 		usages = append(usages, usage)

@@ -8,18 +8,29 @@ func (m *Machine) findReservation(id *reservation.ID) uint32 {
 		return m.lastReservation
 	}
 	var index uint32
-	for seed := m.getCurrentSeed(); seed != 0 && index == 0; seed = m.getPreviousSeed(seed) {
-		index = m.reservations.findFirst(hashID(seed, id))
-		for index != 0 && m.reservations.entries.get(index).ID != *id {
-			index = m.reservations.findNext(index)
+	secret := m.reservationSeed.get(0)
+	if secret.Seed != 0 {
+		index = m.findHashedReservation(id, secret.Seed)
+	}
+	if secret.Seed == 0 || secret.LastUnmovedReservation != 0 {
+		for seed := m.getCurrentSeed(); seed != 0 && index == 0; seed = m.getPreviousSeed(seed) {
+			index = m.findHashedReservation(id, seed)
 		}
 	}
 	m.lastReservation = index
 	return index
 }
 
+func (m *Machine) findHashedReservation(id *reservation.ID, seed uint64) uint32 {
+	index := m.reservations.findFirst(hashID(seed, id))
+	for index != 0 && m.reservations.entries.get(index).ID != *id {
+		index = m.reservations.findNext(index)
+	}
+	return index
+}
+
 func (m *Machine) createReservation(id, customerID *reservation.ID, channel uint8) uint32 {
-	index, entry := insertSalesEntry(m, &m.reservations, hashID(m.getCurrentSeed(), id))
+	index, entry := insertSalesEntry(m, &m.reservations, m.hashReservation(id))
 	entry.ID, entry.CustomerID = *id, *customerID
 	if m.chainChannels != nil {
 		if savedChannel, exists := m.chainChannels[*id]; exists {

@@ -62,8 +62,8 @@ func TestSuspendedHoldCanBeReleasedAndTakenAgain(t *testing.T) {
 	h, seats := newVenue(t, 1), selectSeats(seatedSection, 0, 1)
 	h.expectOK(newHold(seats, alice))
 	h.stepCalendar(wire.StepUncountedGap, 600)
-	h.expectOK(reservation.NewRelease(seats, alice))
-	h.sellSeats(seats, alice)
+	h.expectOK(reservation.NewRelease(seats, alice), newHold(seats, alice).WithAttempt(1),
+		reservation.NewConfirm(seats, alice))
 }
 
 func TestHoldThatOutlastsAnUncountedGapKeepsItsCalendarExpiry(t *testing.T) {

@@ -83,7 +83,7 @@ func (m *Machine) mayRepeatVersion1Order(event *reservation.Event, tickets []uin
 	hasEarlierLoss := func(showIndex uint32) bool {
 		return m.hasVersion1Tombstone(id, showIndex) || isMarkedConfirmation && m.hasTombstone(id, showIndex)
 	}
-	return isConfirmation && slices.ContainsFunc(tickets, isEarlierSale) ||
+	return m.mayRepeatOrderOfDeletedShow(event) || isConfirmation && slices.ContainsFunc(tickets, isEarlierSale) ||
 		slices.ContainsFunc(m.listOrderShows(event, tickets), hasEarlierLoss) ||
 		event.Flags&reservation.FlagOneShow == 0 && (isMarkedConfirmation || m.hasMarkedLoss(id))
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -31,6 +30,8 @@ func (h *harness) executeUnderEarlierRules(event reservation.Event) reservation.
 	h.reference = nil
 	result := h.executeRequest(events, true)[0]
 	h.reference = reference
+	reference.SetEndedHoldsIgnored(true)
+	defer reference.SetEndedHoldsIgnored(false)
 	if result.Status != reservation.StatusOK {
 		reference.Execute([]reservation.Event{{}}, true) // An invalid event only advances Result.Sequence.
 	} else if expected := reference.Execute(events, true)[0]; result != expected {
@@ -123,7 +124,7 @@ func (w earlierWorkload) compareAcrossUpgrade(
 		events := generator.GenerateRequest()
 		for index, event := range events {
 			// The model has no equivalent of mayRepeatVersion1Order.
-			if version == wire.RulesVersion1 && w.needsOperationID(event.Operation) && event.OperationID.IsZero() {
+			if w.needsOperationID(version, event.Operation) && event.OperationID.IsZero() {
 				events[index].OperationID = reservation.ID{byte(requestIndex), byte(index), 1}
 			}
 		}
@@ -132,8 +133,12 @@ func (w earlierWorkload) compareAcrossUpgrade(
 	h.verifyChanges()
 }
 
-// needsOperationID reports whether what w did under wire.RulesVersion1 can make operation require an operation ID.
-func (w earlierWorkload) needsOperationID(operation reservation.Operation) bool {
+// needsOperationID reports whether what w did under version can make operation require an operation ID.
+func (w earlierWorkload) needsOperationID(version wire.RulesVersion, operation reservation.Operation) bool {
+	if version == wire.RulesVersion2 {
+		return operation == reservation.OperationConfirmReservation &&
+			slices.Contains(w.operations, reservation.OperationRefund)
+	}
 	return operation == reservation.OperationConfirmReservation ||
 		slices.Contains(w.operations, reservation.OperationRefund) &&
 			(operation == reservation.OperationConfirm || operation == reservation.OperationRefund ||
@@ -147,7 +152,7 @@ func (h *harness) advanceRandomTime(random *rand.Rand) {
 }
 
 // The two tickets equal those of one hold of wire.RulesVersion0, of which the retry would name only a part.
-func TestKnownBugRetryOfAnAdjacentHoldOfRulesVersion1Conflicts(t *testing.T) {
+func TestRetryOfAnAdjacentHoldOfRulesVersion1Conflicts(t *testing.T) {
 	h, id := newHarnessBeforeUpgrade(t, Limits{MaxSeatCount: 8192}, wire.RulesVersion1), reservation.ID{1}
 	hold := reservation.NewHold(reservation.Seats{Show: 1, Quantity: 1}, id, id, 60)
 	for _, event := range []reservation.Event{
@@ -160,9 +165,5 @@ func TestKnownBugRetryOfAnAdjacentHoldOfRulesVersion1Conflicts(t *testing.T) {
 	}
 	h.rulesVersion, h.reference = wire.LatestRulesVersion, nil
 	h.restartMachine()
-	var violation error
-	if status := h.executeRequest([]reservation.Event{hold}, true)[0].Status; status != reservation.StatusRepeated {
-		violation = fmt.Errorf("the retry has status %v, expected repeated", status)
-	}
-	knownbug.ExpectFailure(t, violation)
+	h.expectStatus(reservation.StatusReservationConflict, hold)
 }

@@ -18,7 +18,7 @@ var upgradeSeedCount = flag.Uint64("upgrade-seed-count", 100,
 // Unlike in TestUpgradedMachineMatchesModel, the earlier rules get every request of the generator.
 func TestUnrestrictedTrafficMatchesModelAcrossUpgrades(t *testing.T) {
 	for _, earlierVersions := range [][]wire.RulesVersion{
-		{wire.RulesVersion1}, {wire.RulesVersion2}, {wire.RulesVersion1, wire.RulesVersion2},
+		{wire.RulesVersion1}, {wire.RulesVersion2}, {wire.RulesVersion1, wire.RulesVersion2}, {wire.RulesVersion3},
 	} {
 		for seed := range *upgradeSeedCount {
 			t.Run(fmt.Sprintf("versions=%v/seed=%d", earlierVersions, seed), func(t *testing.T) {

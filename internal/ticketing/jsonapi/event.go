@@ -31,6 +31,10 @@ type Event struct {
 	LineIndex *uint32 `json:"line_index,omitempty"`
 	// IsExclusiveLine makes LineIndex unique among the show's sections.
 	IsExclusiveLine bool `json:"exclusive_line,omitempty"`
+	// Attempt distinguishes a hold from an ended one of the same seats or order line.
+	Attempt *uint32 `json:"attempt,omitempty"`
+	// IsExpiredOnly restricts release_reservation to expired holds.
+	IsExpiredOnly bool `json:"expired_only,omitempty"`
 
 	Allocation       *reservation.ClassName `json:"allocation,omitempty"`
 	PriceLevel       *reservation.ClassName `json:"price_level,omitempty"`
@@ -113,12 +117,14 @@ const (
 	fieldTargetAllocation
 	fieldLimitGroup
 	fieldCountTransfers
+	fieldAttempt
+	fieldExpiredOnly
 
 	fieldsOfSection = fieldShow | fieldSection
 	fieldsOfSeat    = fieldsOfSection | fieldSeat
 	fieldsOfTicket  = fieldsOfSeat | fieldReservationID
 	fieldsOfClass   = fieldAllocation | fieldPriceLevel | fieldAccessible
-	fieldsOfHold    = fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData | fieldsOfClass
+	fieldsOfHold    = fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData | fieldsOfClass | fieldAttempt
 	fieldsOfOrder   = fieldShow | fieldCustomerID | fieldOperationID
 	// fieldsOfSale are optional in the operations on held or sold seats.
 	fieldsOfSale = fieldQuantity | fieldCustomerID | fieldOperationID
@@ -129,6 +135,7 @@ var fieldNames = [...]string{
 	"customer_id", "target_reservation_id", "timeout_seconds", "user_data", "capacity", "row_length",
 	"customer_limit", "hold_limit_seconds", "sale_state", "force", "operation_id",
 	"allocation", "price_level", "accessible", "target_allocation", "limit_group", "count_transfers",
+	"attempt", "expired_only",
 }
 
 func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(s))] }
@@ -164,7 +171,7 @@ var operationFields = [256]struct{ required, optional fieldSet }{
 	reservation.OperationSetLimitScope:         {fieldShow, fieldLimitGroup | fieldCountTransfers},
 
 	reservation.OperationConfirmReservation: {fieldReservationID, fieldsOfOrder | fieldUserData},
-	reservation.OperationReleaseReservation: {fieldReservationID, fieldsOfOrder},
+	reservation.OperationReleaseReservation: {fieldReservationID, fieldsOfOrder | fieldExpiredOnly},
 	reservation.OperationExtendReservation:  {fieldReservationID | fieldTimeout, fieldsOfOrder},
 	reservation.OperationRefundReservation:  {fieldReservationID, fieldsOfOrder},
 	reservation.OperationTransferReservation: {fieldReservationID | fieldTargetReservationID | fieldCustomerID,
@@ -184,7 +191,7 @@ func (e *Event) getFields() fieldSet {
 		e.TargetReservationID != nil, e.TimeoutSeconds != nil, e.UserData != nil, e.Capacity != nil,
 		e.RowLength != nil, e.CustomerLimit != nil, e.HoldLimitSeconds != nil, e.SaleState != 0, e.IsForced,
 		e.OperationID != nil, e.Allocation != nil, e.PriceLevel != nil, e.IsAccessible != nil,
-		e.TargetAllocation != nil, e.LimitGroup != nil, e.CountsTransfers,
+		e.TargetAllocation != nil, e.LimitGroup != nil, e.CountsTransfers, e.Attempt != nil, e.IsExpiredOnly,
 	} {
 		if isPresent {
 			fields |= 1 << bit
@@ -234,7 +241,7 @@ func (e *Event) encode() reservation.Event {
 		Seat:           getValue(e.SeatIndex) + getValue(e.LineIndex),
 		Quantity:       getValue(e.Quantity) + getValue(e.RowLength),
 		TimeoutSeconds: getValue(e.TimeoutSeconds) + getValue(e.HoldLimitSeconds),
-		Value:          getValue(e.Capacity) + getValue(e.CustomerLimit),
+		Value:          getValue(e.Capacity) + getValue(e.CustomerLimit) + getValue(e.Attempt),
 		ReservationID:  getValue(e.ReservationID), CustomerID: getValue(e.CustomerID),
 		TargetReservationID: getValue(e.TargetReservationID), UserData: getValue(e.UserData),
 		OperationID: getValue(e.OperationID),
@@ -249,6 +256,9 @@ func (e *Event) encode() reservation.Event {
 	}
 	if e.IsExclusiveLine {
 		event.Flags |= reservation.FlagExclusiveLine
+	}
+	if e.IsExpiredOnly {
+		event.Flags |= reservation.FlagExpiredOnly
 	}
 	if e.IsForced {
 		event.Value = 1

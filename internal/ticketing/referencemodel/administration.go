@@ -100,7 +100,7 @@ func (m *Model) deleteShow(event reservation.Event) reservation.Status {
 	})
 	for _, t := range m.findTickets(func(t *ticket) bool { return t.show == event.Show }) {
 		t.state, t.isDetached = reservation.SeatExpired, true
-		if m.hasEarlierRules() {
+		if m.rulesVersion < wire.RulesVersion3 {
 			t.expiresAt = 0 // Only a hold of its reservation retains it.
 		}
 	}
@@ -120,12 +120,16 @@ func (m *Model) releaseHoldsOfDeletedShow(event reservation.Event) reservation.R
 	isAddressed := func(t *ticket) bool {
 		return t.reservationID == event.ReservationID && slices.Contains(listSeats(event), t.seatKey)
 	}
-	switch tickets := m.findTickets(isAddressed); {
+	tickets := m.findTickets(isAddressed)
+	switch {
 	case len(tickets) < int(event.Quantity):
 		return newResult(reservation.StatusShowNotFound)
 	case !event.CustomerID.IsZero() && event.CustomerID != tickets[0].customerID:
 		return newResult(reservation.StatusCustomerMismatch)
+	case m.mayRepeatUpdate(event):
+		return newResult(reservation.StatusOperationIDRequired)
 	}
+	m.recordRelease(event, tickets)
 	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return isAddressed(&t) })
 	return reservation.Result{
 		Status: reservation.StatusOK, State: reservation.SeatExpired, Quantity: event.Quantity, Seat: event.Seat,
@@ -147,7 +151,8 @@ func deleteKeysOfShow[Key showKey, Value any](entries map[Key]Value, show uint32
 // raiseLimit rejects every limit, because each is below that of the model's unbounded tables. The
 // limits of the session tables belong to the executor.
 func raiseLimit(event reservation.Event) reservation.Status {
-	if table, _ := event.GetRaisedLimit(); table == 0 || table >= reservation.TableSessions {
+	table, _ := event.GetRaisedLimit()
+	if table == 0 || table >= reservation.TableSessions && table != reservation.TableEndedHolds {
 		return reservation.StatusInvalidValue
 	}
 	return reservation.StatusLimitOutOfRange

@@ -281,6 +281,9 @@ func (g *Generator) generateEvent() reservation.Event {
 	}
 	g.drawArguments(&event)
 	g.drawClassArguments(&event)
+	if attempt := uint32(event.UserData[12] % 8); operation.IsHold() && attempt <= 2 {
+		event = event.WithAttempt(attempt)
+	}
 	if operation.IsWholeReservation() && g.drawChance(30) {
 		event = event.WithShow(event.Show)
 	}

@@ -69,6 +69,9 @@ type appliedOperation struct {
 	comparesTimeouts  bool
 	context           map[orderedWrite]int // See getChainContext.
 	isOfRulesVersion2 bool
+	comparesAttempts  bool
+	// endsWithHold says that it is forgotten like an endedFact.
+	endsWithHold, isRenewable bool
 }
 
 func (m *Model) recordOperation(show uint32, event reservation.Event) {
@@ -79,7 +82,10 @@ func (m *Model) recordOperation(show uint32, event reservation.Event) {
 			applied.comparesTimeouts = true
 		}
 	}
-	applied.context = m.getChainContext(applied.comparesTimeouts)
+	applied.comparesAttempts = m.remembersEndedHolds()
+	applied.endsWithHold = m.remembersEndedHolds() && m.changesOnlyHolds()
+	applied.isRenewable = event.Operation.GetSeatOperation() == reservation.OperationExtend || m.hasChainedHold(event)
+	applied.context = m.getChainContext(applied)
 	m.operations = append(m.operations, applied)
 }
 
@@ -89,20 +95,25 @@ type orderedWrite struct {
 	dependencyCount int
 }
 
-// getChainContext counts the writes of the current chain that have no operation ID.
-func (m *Model) getChainContext(includesTimeouts bool) map[orderedWrite]int {
+// getChainContext counts the writes of the current chain that have no operation ID, with the fields that applied
+// compares.
+func (m *Model) getChainContext(applied appliedOperation) map[orderedWrite]int {
 	context := map[orderedWrite]int{}
 	for index, event := range m.chain {
 		if hasOperationID(event) || event.Operation.IsReadOnly() {
 			continue
 		}
-		if event.Operation.IsHold() && !includesTimeouts {
+		if event.Operation.IsHold() && !applied.comparesTimeouts {
 			event.TimeoutSeconds = 0
 		}
 		dependencies := slices.DeleteFunc(slices.Clone(m.chain[:index]), func(earlier reservation.Event) bool {
 			return earlier.Operation.IsReadOnly() || !mayShareSeats(earlier, event)
 		})
-		context[orderedWrite{getArguments(event), len(dependencies)}]++
+		arguments := getArguments(event)
+		if event.Operation.IsHold() && applied.comparesAttempts {
+			arguments = arguments.WithAttempt(event.GetAttempt())
+		}
+		context[orderedWrite{arguments, len(dependencies)}]++
 	}
 	return context
 }
@@ -154,12 +165,12 @@ func (m *Model) checkOperationIDs() (int, reservation.Status) {
 		var isUsed, isApplied bool
 		for _, other := range m.operations {
 			if hasSameIdentity(event, other.event) {
-				context := m.getChainContext(other.comparesTimeouts)
+				context := m.getChainContext(other)
 				isUsed = true
 				isApplied = isApplied || m.isTakenForEarlierOperation(event, other) ||
 					getArguments(event) == getArguments(other.event) &&
 						(m.isPrivileged || other.channel == m.channel) &&
-						(len(context) == 0 || maps.Equal(context, other.context))
+						(maps.Equal(context, other.context) || len(context) == 0 && m.rulesVersion < wire.RulesVersion4)
 			}
 		}
 		if status := m.checkAccess(event); status != reservation.StatusOK &&
@@ -224,8 +235,7 @@ func (m *Model) isKnownToBeNew(event reservation.Event) bool {
 }
 
 func (m *Model) getRefundKind(event reservation.Event) lossKind {
-	if containsOperation(m.chain, event.ReservationID, reservation.OperationHold,
-		reservation.OperationHoldBestAvailable) {
+	if m.hasChainedHold(event) {
 		return lossExchange
 	}
 	return lossRefund

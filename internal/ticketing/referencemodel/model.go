@@ -77,6 +77,8 @@ type state struct {
 	operations    []appliedOperation
 	deletedShows  []uint32 // Without those of wire.RulesVersion1, whose IDs can be used again.
 	deletionCount uint32
+	endedFacts    map[endedFact]uint32 // The time at which each expires, unless it is renewable.
+	renewedUntil  map[reservation.ID]uint32
 }
 
 func (s state) clone() state {
@@ -85,7 +87,7 @@ func (s state) clone() state {
 		maps.Clone(s.shows), maps.Clone(s.sections), slices.Clone(s.tickets), maps.Clone(s.isBlocked),
 		maps.Clone(s.hasGapBefore), maps.Clone(s.sectionLabels), maps.Clone(s.seatLabels),
 		slices.Clone(s.lostTickets), maps.Clone(s.transfers), slices.Clone(s.operations), slices.Clone(s.deletedShows),
-		s.deletionCount,
+		s.deletionCount, maps.Clone(s.endedFacts), maps.Clone(s.renewedUntil),
 	}
 }
 
@@ -107,11 +109,14 @@ type Model struct {
 	chainTickets []ticket
 	isPrivileged bool
 
-	rulesVersion wire.RulesVersion
+	rulesVersion      wire.RulesVersion
+	ignoresEndedHolds bool
 	// reportedResults are the machine's results of the current chain during CheckRequest, and otherwise nil.
 	reportedResults []reservation.Result
 	// hasUnidentifiedOrder has the reservations to which isRejectedAsEarlierOrder applies.
 	hasUnidentifiedOrder map[reservation.ID]bool
+	// hasUnknownOrders says that a deleted show may have had further ones.
+	hasUnknownOrders, hasRunRulesVersion1 bool
 }
 
 // New returns an empty inventory that remembers an expired hold for expiredRetentionSeconds.
@@ -124,7 +129,8 @@ func New(expiredRetentionSeconds int) *Model {
 			shows:      map[uint32]reservation.Show{}, sections: map[sectionKey]section{},
 			isBlocked: map[seatKey]bool{}, hasGapBefore: map[seatKey]bool{},
 			sectionLabels: map[sectionKey]reservation.Label{}, seatLabels: map[seatKey]reservation.Label{},
-			transfers: map[transferKey]uint32{},
+			transfers: map[transferKey]uint32{}, endedFacts: map[endedFact]uint32{},
+			renewedUntil: map[reservation.ID]uint32{},
 		},
 	}
 }
@@ -144,6 +150,7 @@ func (m *Model) SetTime(timestamp int64) {
 	}
 	m.forgetExpiredTickets()
 	m.forgetOperations()
+	m.forgetFacts()
 }
 
 // forgetExpiredTickets deletes the expired tickets beyond the retention time whose reservation holds no seat.

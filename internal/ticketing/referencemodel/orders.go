@@ -43,6 +43,8 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 		return newResult(reservation.StatusInvalidReservationID)
 	case len(owned) == 0 && m.mayRepeatConfirmation(event):
 		return newResult(reservation.StatusOperationIDRequired)
+	case len(owned) == 0 && m.endsReservation(event):
+		return m.endEmptyReservation(event)
 	case len(owned) == 0:
 		return newResult(reservation.StatusReservationNotFound)
 	case !event.CustomerID.IsZero() && event.CustomerID != owned[0].customerID:
@@ -61,6 +63,16 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 		result.ExpiresAt = slices.MinFunc(addressed, compareExpiries).getShownExpiry()
 	}
 	return result
+}
+
+func (m *Model) endEmptyReservation(event reservation.Event) reservation.Result {
+	if t := m.findAnyTicket(event.ReservationID); t != nil && !event.CustomerID.IsZero() &&
+		event.CustomerID != t.customerID {
+		return newResult(reservation.StatusCustomerMismatch)
+	}
+	m.recordRelease(event, nil)
+	m.recordOperation(event.Show, event)
+	return reservation.Result{Status: reservation.StatusOK, State: reservation.SeatFree}
 }
 
 func (m *Model) mayRepeatConfirmation(event reservation.Event) bool {
@@ -92,10 +104,13 @@ func (m *Model) updateOrder(event reservation.Event, tickets []*ticket) reservat
 			m.recordOrderIdentity(event, tickets)
 		}
 		return status
-	case wasApplied && !m.isKnownToBeNew(event), m.isRejectedAsEarlierOrder(event):
+	case wasApplied && !m.isKnownToBeNew(event), m.isRejectedAsEarlierOrder(event), m.mayRepeatUpdate(event):
 		return reservation.StatusOperationIDRequired
 	case hasOperationID(event), !wasApplied && event.Operation != reservation.OperationReleaseReservation:
 		m.recordOrderIdentity(event, tickets)
+	}
+	if event.Operation == reservation.OperationReleaseReservation {
+		m.recordRelease(event, tickets)
 	}
 	for _, t := range tickets {
 		if event.Operation == reservation.OperationRefundReservation {

@@ -21,6 +21,8 @@ func (m *Model) executeSale(event reservation.Event) reservation.Result {
 	result := m.dispatchSale(event)
 	if !result.Status.IsSuccess() {
 		result.Status = m.recognizeEndedSale(event, result.Status)
+	} else if event.Operation.IsHold() {
+		m.recordHold(event, result.Seat, result.Status == reservation.StatusRepeated)
 	}
 	return result
 }
@@ -171,6 +173,8 @@ func (m *Model) updateTickets(event reservation.Event) reservation.Result {
 		return newResult(reservation.StatusAlreadyConfirmed)
 	case operation == reservation.OperationExtend:
 		return m.extendHolds(event, owned)
+	case operation == reservation.OperationRelease && m.mayRepeatUpdate(event):
+		return newResult(reservation.StatusOperationIDRequired)
 	default:
 		return m.freeTickets(event, owned)
 	}
@@ -195,6 +199,9 @@ func (m *Model) freeTickets(event reservation.Event, owned []*ticket) reservatio
 		if t.state == reservation.SeatSold {
 			m.recordLoss(*t, m.getRefundKind(event))
 		}
+	}
+	if event.Operation == reservation.OperationRelease {
+		m.recordRelease(event, owned)
 	}
 	m.deleteTickets(event, event.ReservationID)
 	return result
@@ -221,9 +228,13 @@ func (m *Model) extendHolds(event reservation.Event, owned []*ticket) reservatio
 			return newResult(reservation.StatusExtensionLimitExceeded)
 		}
 	}
+	if len(extended) > 0 && m.mayRepeatUpdate(event) {
+		return newResult(reservation.StatusOperationIDRequired)
+	}
 	for _, t := range extended {
 		t.extendHold(getExpiry(t))
 	}
+	m.recordExtension(event, owned)
 	return describeTickets(getChangeStatus(len(extended) > 0), owned[0], event.Quantity)
 }
 
@@ -273,6 +284,8 @@ func (m *Model) holdSeats(event reservation.Event) reservation.Result {
 	switch status := m.checkSale(event, isPool); {
 	case len(owned) > 0:
 		return m.answerRepeatedHold(event, owned)
+	case m.hasHoldEnded(event):
+		return newResult(reservation.StatusReservationEnded)
 	case event.TimeoutSeconds > m.shows[event.Show].HoldLimitSeconds:
 		return newResult(reservation.StatusInvalidTimeout)
 	case slices.ContainsFunc(listSeats(event), func(seat seatKey) bool { return !m.isSeatSelected(event, seat) }):
@@ -329,8 +342,7 @@ func (m *Model) createHolds(event reservation.Event, line int) reservation.Resul
 		return newResult(reservation.StatusReservationEnded)
 	}
 	channel := m.findChannel(event.ReservationID, m.channel)
-	m.deleteTickets(event, event.ReservationID)
-	m.tickets = slices.DeleteFunc(m.tickets, func(t ticket) bool { return line != noLine && t.isInLine(event, line) })
+	m.replaceExpiredTickets(event, event.ReservationID, line)
 	for _, seat := range listSeats(event) {
 		m.tickets = append(m.tickets, ticket{
 			seatKey: seat, state: reservation.SeatHeld, reservationID: event.ReservationID,
@@ -359,6 +371,8 @@ func (m *Model) holdBestAvailable(event reservation.Event) reservation.Result {
 	switch status := m.checkSale(event, true); {
 	case len(owned) > 0:
 		return m.answerRepeatedHold(event, owned)
+	case m.hasHoldEnded(event):
+		return newResult(reservation.StatusReservationEnded)
 	case event.TimeoutSeconds > m.shows[event.Show].HoldLimitSeconds:
 		return newResult(reservation.StatusInvalidTimeout)
 	case status != reservation.StatusOK:

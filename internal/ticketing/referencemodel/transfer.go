@@ -102,7 +102,7 @@ func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 		m.transfers[copied.transfer] = copied.seat
 	}
 	m.deleteTickets(event, event.ReservationID)
-	m.deleteTickets(renumbered, event.TargetReservationID)
+	m.replaceExpiredTickets(renumbered, event.TargetReservationID, noLine)
 	m.tickets = append(m.tickets, moved...)
 	return describeTickets(reservation.StatusOK, &moved[0], event.Quantity)
 }

@@ -18,10 +18,15 @@ import (
 const unrecordedSeat = math.MaxUint32
 
 // SetRulesVersion sets the rules of the following calls, from wire.RulesVersion1 on. Only CheckRequest supports
-// earlier rules than the latest.
-func (m *Model) SetRulesVersion(version wire.RulesVersion) { m.rulesVersion = version }
+// earlier rules than wire.RulesVersion3.
+func (m *Model) SetRulesVersion(version wire.RulesVersion) {
+	if m.rulesVersion < wire.RulesVersion4 && version >= wire.RulesVersion4 {
+		m.recordUnidentifiedOrders()
+	}
+	m.rulesVersion = version
+}
 
-func (m *Model) hasEarlierRules() bool { return m.rulesVersion < wire.LatestRulesVersion }
+func (m *Model) hasEarlierRules() bool { return m.rulesVersion < wire.RulesVersion3 }
 
 // CheckRequest applies one request, and returns an error unless results are possible results of it.
 func (m *Model) CheckRequest(events []reservation.Event, results []reservation.Result, isPrivileged bool) error {
@@ -97,8 +102,8 @@ func (m *Model) hasLostUnrecordedSeat(event reservation.Event) bool {
 		m.hasLost(event, func(t ticket) bool { return t.seat == unrecordedSeat })
 }
 
-// recordUnidentifiedOrders adds to m.hasUnidentifiedOrder each reservation with a sale or a loss of wire.RulesVersion1.
-// Under wire.RulesVersion2, a seat that is both refunded and exchanged leaves the same record as such a loss.
+// recordUnidentifiedOrders adds to m.hasUnidentifiedOrder each reservation with a sale of wire.RulesVersion1, or with a
+// loss, which may have removed such a sale.
 func (m *Model) recordUnidentifiedOrders() {
 	for _, t := range m.tickets {
 		if t.state == reservation.SeatSold && t.isOfRulesVersion1 {
@@ -106,14 +111,10 @@ func (m *Model) recordUnidentifiedOrders() {
 		}
 	}
 	for _, lost := range m.lostTickets {
-		isExchangeOfSameSeat := func(t ticket) bool {
-			return t.reservationID == lost.reservationID && t.seatKey == lost.seatKey && t.lostBy == lossExchange
-		}
-		if lost.lostBy == lossOfRulesVersion1 ||
-			lost.lostBy == lossRefund && slices.ContainsFunc(m.lostTickets, isExchangeOfSameSeat) {
-			m.hasUnidentifiedOrder[lost.reservationID] = true
-		}
+		m.hasUnidentifiedOrder[lost.reservationID] = true
 	}
+	m.hasRunRulesVersion1 = m.hasRunRulesVersion1 || m.rulesVersion == wire.RulesVersion1
+	m.hasUnknownOrders = m.hasRunRulesVersion1 && m.deletionCount != 0
 }
 
 // isRejectedAsEarlierOrder reports whether the machine has, with reason, taken a whole confirmation or refund for the
@@ -121,7 +122,9 @@ func (m *Model) recordUnidentifiedOrders() {
 func (m *Model) isRejectedAsEarlierOrder(event reservation.Event) bool {
 	isSaleOrRefund := event.Operation == reservation.OperationConfirmReservation ||
 		event.Operation == reservation.OperationRefundReservation
-	return isSaleOrRefund && m.hasUnidentifiedOrder[event.ReservationID] && !m.isKnownToBeNew(event) &&
+	mayHaveOrder := m.hasUnidentifiedOrder[event.ReservationID] ||
+		m.hasUnknownOrders && event.Flags&reservation.FlagOneShow == 0
+	return isSaleOrRefund && mayHaveOrder && !m.isKnownToBeNew(event) &&
 		m.hasReportedStatus(reservation.StatusOperationIDRequired)
 }
 

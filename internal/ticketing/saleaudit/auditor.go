@@ -1,7 +1,8 @@
-// Package saleaudit checks two properties of the inventory that do not depend on its rules:
+// Package saleaudit checks three properties of the inventory that do not depend on its rules:
 //
 //  1. A success implies that the event's effect, with its customer, quantity and user data, is in the state.
 //  2. No sequence of retries takes more seats than one attempt.
+//  3. No redelivery applies within the time for which an ended hold is remembered.
 //
 // It never predicts a status, so it finds the errors that internal/ticketing/inventory and
 // internal/ticketing/referencemodel share. It knows only the events, their results, and what lookups and the feed
@@ -24,8 +25,9 @@ type Property string
 
 // The properties.
 const (
-	PropertyEffect Property = "effect"
-	PropertyRetry  Property = "retry"
+	PropertyEffect     Property = "effect"
+	PropertyRetry      Property = "retry"
+	PropertyRedelivery Property = "redelivery"
 )
 
 // Violation is a successful event that contradicts a property.
@@ -62,9 +64,12 @@ type ticketRecord struct {
 type Auditor struct {
 	machine    *inventory.Machine
 	nowSeconds uint32
-	tickets    map[ticketKey]*ticketRecord
+	// redeliveryRules is the first rules version for which PropertyRedelivery is checked.
+	rulesVersion, redeliveryRules wire.RulesVersion
+	tickets                       map[ticketKey]*ticketRecord
 	// attempts is keyed by the bytes of a chain. An unlinked event is a chain of one.
-	attempts map[string]*attempt
+	attempts     map[string]*attempt
+	appliedTimes map[chainedEvent]uint32 // In Unix seconds.
 	// orderTransfers has the successful transfers of whole reservations.
 	orderTransfers []reservation.Event
 	violations     []Violation
@@ -75,12 +80,15 @@ type Auditor struct {
 // New returns an auditor of an empty machine, which nothing else may use.
 func New(machine *inventory.Machine) *Auditor {
 	machine.SetChangeRecording(true)
-	return &Auditor{machine: machine, tickets: map[ticketKey]*ticketRecord{}, attempts: map[string]*attempt{}}
+	return &Auditor{
+		machine: machine, tickets: map[ticketKey]*ticketRecord{}, attempts: map[string]*attempt{},
+		appliedTimes: map[chainedEvent]uint32{}, redeliveryRules: wire.RulesVersion4,
+	}
 }
 
 // BeginPrepare has the arguments of inventory.Machine.BeginPrepare.
 func (a *Auditor) BeginPrepare(op uint64, timestamp int64, rulesVersion wire.RulesVersion) {
-	a.nowSeconds = uint32(timestamp / int64(time.Second))
+	a.nowSeconds, a.rulesVersion = uint32(timestamp/int64(time.Second)), rulesVersion
 	a.machine.AdvanceTime(timestamp, rulesVersion)
 }
 
@@ -149,6 +157,9 @@ func (a *Auditor) auditChain(chain []reservation.Event, results []reservation.Re
 		if result.Status == reservation.StatusOK {
 			taken = append(taken, a.recordEffect(event, result)...)
 		}
+	}
+	if a.rulesVersion >= a.redeliveryRules {
+		a.checkRedelivery(chain, results)
 	}
 	if len(taken) == 0 {
 		return

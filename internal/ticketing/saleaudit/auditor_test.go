@@ -28,6 +28,7 @@ func auditRandomTraffic(seed uint64, rulesVersion wire.RulesVersion) (violations
 	auditor := New(inventory.New((*statestore.Store)(store), inventory.Limits{
 		MaxSeatCount: 4096, ExpiredRetentionSeconds: 1 + random.IntN(6), SweepBudget: 1 + random.IntN(8),
 	}))
+	auditor.redeliveryRules = rulesVersion
 	requests, now := [][]reservation.Event{generator.GenerateSetup()}, 1_800_000_000*time.Second
 	for op := range uint64(1000) {
 		now += time.Duration(random.IntN(8)/7*random.IntN(8)) * time.Second / 4
@@ -66,6 +67,7 @@ func TestRulesVersion0HasEachKindOfViolation(t *testing.T) {
 		"effect hold", "effect hold_best_available", "effect confirm", "effect transfer", "effect release",
 		"effect refund", "effect extend", "effect create_show",
 		"retry hold", "retry hold_best_available", "retry transfer",
+		"redelivery hold", "redelivery hold_best_available", "redelivery extend", "redelivery release",
 	} {
 		if counts[kind] == 0 {
 			t.Errorf("no violation of kind %q, expected some", kind)

@@ -204,7 +204,7 @@ func (c *client) addHolds(events []reservation.Event, records []history.Event) {
 		if record.Flags&history.EventInvalid == 0 &&
 			(record.Status == reservation.StatusOK || c.stream.assignment.IsNullServer) {
 			for offset := range uint32(events[index].Quantity) {
-				c.holds.push(hold{getReservationSeed(&events[index]), record.Seat + offset})
+				c.holds.push(newHold(&events[index], record.Seat+offset))
 			}
 		}
 	}

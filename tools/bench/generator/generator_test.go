@@ -148,7 +148,7 @@ func TestRequestContent(t *testing.T) {
 				expectedHolds = expectedHolds[1:]
 			case event.Operation == reservation.OperationHold:
 				expectedHolds = append(expectedHolds, event)
-				c.holds.push(hold{getReservationSeed(&event), layout.GetSeatIndex(&event)})
+				c.holds.push(newHold(&event, layout.GetSeatIndex(&event)))
 			}
 		}
 		s.requests.release(r)
@@ -174,7 +174,7 @@ func TestIncompressibleEventsDifferInEveryFreeWord(t *testing.T) {
 			case r.invalidMask>>index&1 != 0 || event.Operation == reservation.OperationLookup:
 			case event.Operation == reservation.OperationHold:
 				customerIDs[event.ReservationID] = event.CustomerID
-				c.holds.push(hold{getReservationSeed(&event), s.assignment.Layout.GetSeatIndex(&event)})
+				c.holds.push(newHold(&event, s.assignment.Layout.GetSeatIndex(&event)))
 			case event.CustomerID != customerIDs[event.ReservationID]:
 				t.Fatalf("event %+v does not have the customer of its hold", event)
 			}

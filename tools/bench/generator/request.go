@@ -62,19 +62,32 @@ func (pool *requestPool) release(r *request) {
 
 // hold is a seat that a client holds.
 type hold struct {
-	// reservationSeed is the first half of the reservation ID; see client.setReservationID.
+	// reservationSeed is the second half of the reservation ID, and reservationDate its time in Unix seconds.
 	reservationSeed uint64
+	reservationDate uint32
 	seatIndex       uint32
 }
 
-// setReservationID writes 16 pseudorandom bytes that the client can derive again from seed.
-func (c *client) setReservationID(id *reservation.ID, seed uint64) {
-	binary.LittleEndian.PutUint64(id[:8], seed)
-	binary.LittleEndian.PutUint64(id[8:], venue.MixBits(seed^binary.LittleEndian.Uint64(c.customerID[:])))
+func newHold(event *reservation.Event, seatIndex uint32) hold {
+	milliseconds, _ := event.ReservationID.GetUnixMilliseconds()
+	return hold{getReservationSeed(event), uint32(milliseconds / 1000), seatIndex}
+}
+
+// getReservationID returns a UUIDv7, as reservation.NewID does. It ignores the variant bits of reservationSeed.
+func (h hold) getReservationID() (id reservation.ID) {
+	mixed := venue.MixBits(h.reservationSeed >> 8)
+	binary.LittleEndian.PutUint64(id[:8], mixed)
+	binary.LittleEndian.PutUint64(id[8:], h.reservationSeed)
+	return id.WithUnixMilliseconds(int64(h.reservationDate)*1000 + int64(uint32(mixed)%1000))
+}
+
+func (s *stream) drawReservationID() reservation.ID {
+	return hold{reservationSeed: s.idRandom.Uint64(), reservationDate: uint32(s.clockOrigin.Add(s.now).Unix())}.
+		getReservationID()
 }
 
 func getReservationSeed(event *reservation.Event) uint64 {
-	return binary.LittleEndian.Uint64(event.ReservationID[:])
+	return binary.LittleEndian.Uint64(event.ReservationID[8:])
 }
 
 // drawRequest draws the operation and the events of the client's next request.
@@ -127,8 +140,11 @@ func (c *client) initializeEvent(
 
 // randomizeEvent gives the event's reservation its own customer, and fills the fields that the operation ignores.
 func (c *client) randomizeEvent(event *reservation.Event) {
-	c.setReservationID(&event.CustomerID, venue.MixBits(getReservationSeed(event)))
-	if event.Operation != reservation.OperationLookup { // In a lookup, Value selects a field.
+	seed := venue.MixBits(getReservationSeed(event))
+	binary.LittleEndian.PutUint64(event.CustomerID[:8], seed)
+	binary.LittleEndian.PutUint64(event.CustomerID[8:], venue.MixBits(seed))
+	// Value selects the field of a lookup, and is the attempt of a hold.
+	if event.Operation != reservation.OperationLookup && event.Operation != reservation.OperationHold {
 		event.Value = uint32(c.stream.random.Uint64())
 	}
 	c.stream.random.Fill(event.TargetReservationID[:])
@@ -146,7 +162,7 @@ func (c *client) buildSeatRangeRequest(operation reservation.Operation, eventCou
 	var reservationID reservation.ID
 	var timeoutSeconds uint32
 	if operation == reservation.OperationHold {
-		c.setReservationID(&reservationID, s.idRandom.Uint64())
+		reservationID = s.drawReservationID()
 		timeoutSeconds = s.getHoldTimeoutSeconds()
 	}
 	r := s.requests.acquire(eventCount)
@@ -157,7 +173,7 @@ func (c *client) buildSeatRangeRequest(operation reservation.Operation, eventCou
 			show, section = layout.LocateSection(s.run.traffic.sections.drawIndex(&s.random))
 			// Descending seats are distinct, and the compression predicts ascending ones.
 			seat = firstSeat + uint32(eventCount-1-index)
-			c.setReservationID(&reservationID, s.idRandom.Uint64())
+			reservationID = s.drawReservationID()
 		}
 		if invalidMask>>index&1 != 0 {
 			seat += layout.SeatsPerSection
@@ -166,6 +182,9 @@ func (c *client) buildSeatRangeRequest(operation reservation.Operation, eventCou
 		event.ReservationID, event.TimeoutSeconds = reservationID, timeoutSeconds
 		if s.run.traffic.HasIncompressibleEvents {
 			c.randomizeEvent(event)
+			if operation == reservation.OperationHold && s.run.traffic.HoldTimeoutS == 0 {
+				event.TimeoutSeconds += uint32(index) // It shares its word with Value.
+			}
 		}
 	}
 	return r
@@ -187,7 +206,7 @@ func (c *client) buildBestAvailableRequest(quantity int, invalidMask uint64) *re
 	r.invalidMask = invalidMask
 	event := &r.events[0]
 	c.initializeEvent(event, reservation.OperationHoldBestAvailable, show, section, 0)
-	c.setReservationID(&event.ReservationID, s.idRandom.Uint64())
+	event.ReservationID = s.drawReservationID()
 	event.Quantity, event.TimeoutSeconds = uint16(min(quantity, int(layout.SeatsPerSection))), s.getHoldTimeoutSeconds()
 	return r
 }
@@ -210,7 +229,7 @@ func (c *client) buildHoldConsumingRequest(
 		}
 		event, seats := &r.events[index], layout.LocateSeat(target.seatIndex)
 		c.initializeEvent(event, operation, seats.Show, seats.Section, seats.Seat)
-		c.setReservationID(&event.ReservationID, target.reservationSeed)
+		event.ReservationID = target.getReservationID()
 		if s.run.traffic.HasIncompressibleEvents {
 			c.randomizeEvent(event)
 		}

@@ -57,7 +57,9 @@ type stream struct {
 
 	// random drives the traffic. idRandom draws IDs, which must differ between runs on one cluster.
 	random, idRandom venue.Random
-	distributions    *rand.Rand
+	// clockOrigin is the wall time at which now was 0.
+	clockOrigin   time.Time
+	distributions *rand.Rand
 
 	groups []group
 	// groupTable draws the group of a request, and requestShare is this stream's share of all requests.
@@ -96,6 +98,7 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 	s := &stream{
 		assignment: assignment, environment: environment, index: index,
 		random:       venue.NewRandom(assignment.Seed, uint64(index)),
+		clockOrigin:  time.Now().Add(-eventloop.ReadClock()),
 		idRandom:     venue.NewRandom(assignment.Seed, uint64(assignment.Layout.FirstShow)<<32|1<<31|uint64(index)),
 		queueTimeout: workload.ConvertMilliseconds(assignment.Clients.QueueTimeoutMs),
 		run:          scheduleRun{idleSince: eventloop.ReadClock()},

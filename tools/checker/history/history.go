@@ -101,10 +101,10 @@ type Event struct {
 	_      uint8
 }
 
-// GetOwner returns the part of a random reservation ID that a history keeps. The checker compares
+// GetOwner returns the hash of a reservation ID that a history keeps. The checker compares
 // owners only where equality is expected, so a collision cannot cause a false violation.
 func GetOwner(reservationID *reservation.ID) uint32 {
-	return binary.LittleEndian.Uint32(reservationID[:])
+	return binary.LittleEndian.Uint32(reservationID[:]) ^ binary.LittleEndian.Uint32(reservationID[12:])
 }
 
 // IncidentKind is the type of an Incident.

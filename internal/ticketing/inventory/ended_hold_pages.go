@@ -1,0 +1,151 @@
+package inventory
+
+import "math/bits"
+
+// This file grows and shrinks the tries of an endedHoldTable. A record keeps its bucket within the page.
+
+// maxMergedRecordCount is far enough below the size at which a page splits that the two never alternate.
+const maxMergedRecordCount = bucketsPerPage * recordsPerBucket / 2
+
+// linkPage makes page the leaf that description names.
+func (t *endedHoldTable) linkPage(page uint32, description endedHoldPage) {
+	*t.pages.mutate(page) = description
+	*t.trieNodes.mutate(t.getTrieNode(description.Partition, description.Depth, description.Prefix)) = page
+	partition := t.partitions.mutate(uint32(description.Partition))
+	partition.PageCounts[description.Depth]++
+	partition.DepthMask |= 1 << description.Depth
+	t.scheduleSweep(description.EarliestExpiry)
+}
+
+func (t *endedHoldTable) scheduleSweep(second uint32) {
+	if !isAtOrBefore(t.header.get(0).NextSweepTime, second) {
+		t.header.mutate(0).NextSweepTime = second
+	}
+}
+
+// unlinkPage is the inverse of linkPage.
+func (t *endedHoldTable) unlinkPage(page uint32) (description endedHoldPage) {
+	description = *t.pages.get(page)
+	*t.trieNodes.mutate(t.getTrieNode(description.Partition, description.Depth, description.Prefix)) = 0
+	partition := t.partitions.mutate(uint32(description.Partition))
+	if partition.PageCounts[description.Depth]--; partition.PageCounts[description.Depth] == 0 {
+		partition.DepthMask &^= 1 << description.Depth
+	}
+	return description
+}
+
+func (t *endedHoldTable) hasFreePage() bool {
+	header := t.header.get(0)
+	return header.FreePage != 0 || int(header.PageEnd)+1 < len(t.pages.elements)
+}
+
+// allocatePage returns an empty, linked page, or 0 if none is left.
+func (t *endedHoldTable) allocatePage(description endedHoldPage) uint32 {
+	if !t.hasFreePage() {
+		return 0
+	}
+	header := t.header.mutate(0)
+	page := header.FreePage
+	if page == 0 {
+		header.PageEnd++
+		page = header.PageEnd
+	}
+	header.FreePage = t.pages.get(page).NextFree
+	t.linkPage(page, description)
+	return page
+}
+
+// releasePage frees an empty, linked page.
+func (t *endedHoldTable) releasePage(page uint32) {
+	t.unlinkPage(page)
+	header := t.header.mutate(0)
+	*t.pages.mutate(page), header.FreePage = endedHoldPage{NextFree: header.FreePage}, page
+}
+
+// splitPage moves about half of the records of page to a new one. It reports false if the table cannot grow.
+func (t *endedHoldTable) splitPage(page uint32) bool {
+	if t.pages.get(page).Depth == t.maxDepth || !t.hasFreePage() {
+		return false
+	}
+	child := t.unlinkPage(page)
+	child.Depth, child.Prefix = child.Depth+1, child.Prefix<<1
+	t.linkPage(page, child)
+	child.Prefix++
+	first, siblingFirst := page*bucketsPerPage, t.allocatePage(child)*bucketsPerPage
+	// Both pages get all values, because that of a free record has no meaning.
+	copy(t.values.mutateRange(siblingFirst, bucketsPerPage), t.values.getRange(first, bucketsPerPage))
+	buckets := t.keys.mutateRange(first, bucketsPerPage)
+	siblingBuckets := t.keys.mutateRange(siblingFirst, bucketsPerPage)
+	for index := range buckets {
+		bucket, sibling := &buckets[index], &siblingBuckets[index]
+		for slot := range recordsPerBucket {
+			hash, key := bucket.ReservationHashes[slot], bucket.Keys[slot]
+			movedMask := -(getPosition(hash, key) >> ((32 - child.Depth) % 32) & 1)
+			bucket.ReservationHashes[slot], bucket.Keys[slot] = hash&^movedMask, key&^movedMask
+			sibling.ReservationHashes[slot], sibling.Keys[slot] = hash&movedMask, key&movedMask
+		}
+	}
+	return true
+}
+
+func (t *endedHoldTable) countBucketRecords(bucket uint32) int {
+	return recordsPerBucket - bits.OnesCount32(matchWords(&t.keys.get(bucket).Keys, 0))
+}
+
+// canMerge reports whether the records of two pages fit one, and are at most maxRecordCount.
+func (t *endedHoldTable) canMerge(page, sibling uint32, maxRecordCount int) bool {
+	for offset := range uint32(bucketsPerPage) {
+		count := t.countBucketRecords(page*bucketsPerPage+offset) + t.countBucketRecords(sibling*bucketsPerPage+offset)
+		if maxRecordCount -= count; count > recordsPerBucket || maxRecordCount < 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// mergeSibling moves the records of the sibling of page into it if both are sparse, and reports whether it has.
+// The caller must then recompute EarliestExpiry.
+func (t *endedHoldTable) mergeSibling(page uint32) bool {
+	description := t.pages.get(page)
+	if description.Depth == 0 {
+		return false
+	}
+	sibling := *t.trieNodes.get(t.getTrieNode(description.Partition, description.Depth, description.Prefix^1))
+	if sibling == 0 || !t.canMerge(page, sibling, maxMergedRecordCount) {
+		return false
+	}
+	for offset := range uint32(bucketsPerPage) {
+		t.moveRecords(sibling*bucketsPerPage+offset, page*bucketsPerPage+offset)
+	}
+	parent := t.unlinkPage(page)
+	parent.Depth, parent.Prefix = parent.Depth-1, parent.Prefix>>1
+	t.releasePage(sibling)
+	t.linkPage(page, parent)
+	return true
+}
+
+func (t *endedHoldTable) releaseIfEmptyRoot(page uint32) {
+	if t.pages.get(page).Depth == 0 && t.canMerge(page, 0, 0) {
+		t.releasePage(page)
+	}
+}
+
+// moveRecords empties sourceBucket.
+func (t *endedHoldTable) moveRecords(sourceBucket, targetBucket uint32) {
+	source := t.keys.get(sourceBucket)
+	for slot, key := range source.Keys {
+		if key != 0 {
+			target := t.keys.mutate(targetBucket)
+			freeSlot := bits.TrailingZeros32(matchWords(&target.Keys, 0))
+			target.ReservationHashes[freeSlot], target.Keys[freeSlot] = source.ReservationHashes[slot], key
+			t.values.mutate(targetBucket)[freeSlot] = t.values.get(sourceBucket)[slot]
+		}
+	}
+	clearElement(&t.keys, sourceBucket)
+}
+
+func (t *endedHoldTable) prefault(expectsGrowth bool) {
+	pageEnd := t.header.get(0).PageEnd
+	t.keys.prefaultAfter(pageEnd*bucketsPerPage, expectsGrowth)
+	t.values.prefaultAfter(pageEnd*bucketsPerPage, expectsGrowth)
+}

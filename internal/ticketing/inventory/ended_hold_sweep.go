@@ -1,0 +1,89 @@
+package inventory
+
+// A sweep visits the pages of Machine.endedHolds in descending order, and frees the records that have expired or
+// may be forgotten (ended_hold_dates.go). Its budget has the steps of deletion.go.
+
+const (
+	// fullSweepIntervalSeconds is the time between sweeps while the table must forget records.
+	fullSweepIntervalSeconds = 4
+	stepsPerSweptPage        = bucketsPerPage * recordsPerBucket
+	// sweepStepsPerNewHold keeps the sweep ahead of any sustained rate of holds.
+	sweepStepsPerNewHold = 2 * stepsPerRemoval
+)
+
+// getEndedHoldSweepTime returns the Unix second from which sweepEndedHolds has work, or 0.
+func (m *Machine) getEndedHoldSweepTime() uint32 {
+	switch header := m.endedHolds.header.get(0); {
+	case header.LastSweepPage != 0:
+		return 1
+	case header.NextSweepTime == 0:
+		return 0
+	case m.countExcessRecords() > 0:
+		return header.SweepStartTime + fullSweepIntervalSeconds
+	default:
+		return max(header.NextSweepTime, header.SweepStartTime+m.endedHolds.retentionSeconds/60+1)
+	}
+}
+
+// sweepEndedHolds precedes sweepExpired, which resets NewHoldCount.
+func (m *Machine) sweepEndedHolds() {
+	if !isAtOrBefore(m.getEndedHoldSweepTime(), m.now) {
+		return
+	}
+	t := &m.endedHolds
+	header := t.header.mutate(0)
+	if header.LastSweepPage == 0 {
+		header.SweepStartTime, header.LastSweepPage, header.NextSweepTime = m.now, header.PageEnd, 0
+		m.advanceForgottenDate()
+	}
+	budget := m.limits.SweepBudget*stepsPerSweepUnit + int(m.header.get(0).NewHoldCount)*sweepStepsPerNewHold
+	for ; budget > 0 && header.LastSweepPage != 0; header.LastSweepPage-- {
+		budget--
+		description := t.pages.get(header.LastSweepPage)
+		if description.EarliestExpiry == 0 {
+			continue
+		}
+		if forgets := m.isPartitionForgotten(description.Partition); forgets || description.EarliestExpiry <= m.now {
+			budget -= m.sweepEndedHoldPage(header.LastSweepPage, forgets)
+		}
+		if description.EarliestExpiry != 0 {
+			t.scheduleSweep(description.EarliestExpiry)
+		}
+	}
+}
+
+// sweepEndedHoldPage frees the expired records, and if forgets is set the forgettable ones of absent reservations.
+func (m *Machine) sweepEndedHoldPage(page uint32, forgets bool) (stepCount int) {
+	t := &m.endedHolds
+	partition, earliestExpiry := t.pages.get(page).Partition, m.now+t.retentionSeconds
+	for bucket := page * bucketsPerPage; bucket < (page+1)*bucketsPerPage; bucket++ {
+		for slot, key := range t.keys.get(bucket).Keys {
+			if key == 0 {
+				continue
+			}
+			hash, expiry := t.keys.get(bucket).ReservationHashes[slot], t.values.get(bucket)[slot].Expiry
+			if expiry == expiryOfMarker {
+				marker := t.findExact(partition, hash, spillMarkerKey)
+				key, expiry = t.getRecordKey(marker), t.getRecordValue(marker).Expiry
+			}
+			if forgets && key&keyIsForgettable != 0 {
+				stepCount += stepsPerRemoval / 2
+				expiry *= toBit(m.reservations.findFirst(hash) != 0)
+			}
+			if expiry > m.now {
+				earliestExpiry = min(earliestExpiry, expiry)
+				continue
+			}
+			keys := t.keys.mutate(bucket)
+			t.countRecord(partition, keys.Keys[slot], -1)
+			keys.ReservationHashes[slot], keys.Keys[slot] = 0, 0
+		}
+	}
+	t.pages.mutate(page).EarliestExpiry = earliestExpiry
+	if t.mergeSibling(page) {
+		stepCount += m.sweepEndedHoldPage(page, forgets)
+	} else {
+		t.releaseIfEmptyRoot(page)
+	}
+	return stepCount + stepsPerSweptPage
+}
