@@ -42,7 +42,7 @@ func newVenueWithLimits(t *testing.T, limits Limits) *harness {
 func TestEndedHoldTableMatchesAMap(t *testing.T) {
 	const retentionSeconds, reservationCount = 20, 20_000
 	type recordKey struct{ reservationNumber, number uint32 }
-	h := newVenueWithLimits(t, Limits{ExpiredRetentionSeconds: retentionSeconds})
+	h := newVenueWithLimits(t, Limits{MaxEndedHoldCount: 1 << 16, ExpiredRetentionSeconds: retentionSeconds})
 	random, expected := rand.New(rand.NewPCG(1, 0)), map[recordKey]recordValue{}
 	for second := range 4 * retentionSeconds {
 		if h.advanceTime(time.Second); second == retentionSeconds {
