@@ -152,7 +152,7 @@ func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {
 }
 
 func (p *parameters) drawReplicaLimits(random *rand.Rand) {
-	rulesVersions := wire.GetApplicationRulesVersions(p.gateway.Application, p.application.RulesVersion)
+	rulesVersions := wire.GetApplicationRulesVersions(p.application.RulesVersion)
 	retryTicks := drawOneOf(random, 2, 4)
 	failureTicks := retryTicks * drawOneOf(random, 3, 7)
 	prepareBytes := wire.PrepareHeaderSize + p.gateway.MaxPackSize*drawOneOf(random, 1, 2, 4)

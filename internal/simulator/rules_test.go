@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 const futureRulesVersion = wire.LatestRulesVersion + 1
@@ -95,79 +94,50 @@ func TestRollingUpgradeUnderFaults(t *testing.T) {
 	}
 }
 
-func TestUpgradeFromTheFirstRulesUnderFaults(t *testing.T) {
-	hasUsedFirstRules := false
+func TestUpgradeFromThePreviousRulesUnderFaults(t *testing.T) {
+	hasUsedPreviousRules := false
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		p := drawParameters(random, drawTicketingWorkload)
 		p.upgradeProbability, p.storage.Archive = 0.3, nil
 		s := newSimulation(p, random, nil)
-		s.replicas[2].maxRulesVersion = wire.RulesVersion1
+		s.replicas[2].maxRulesVersion = wire.RulesVersion3
 		if err := s.catchFailure(s.runPhases); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		hasUsedFirstRules = hasUsedFirstRules || s.counters[CounterRequestUnderEarlierRules] > 0
+		hasUsedPreviousRules = hasUsedPreviousRules || s.counters[CounterRequestUnderEarlierRules] > 0
 	}
-	if !hasUsedFirstRules {
-		t.Fatal("no seed has executed a request under rules version 1")
+	if !hasUsedPreviousRules {
+		t.Fatal("no seed has executed a request under rules version 3")
 	}
 }
 
-// A gateway that took the discarded op's rules for granted would send packs that the cluster cannot decode.
-func TestUncommittedRulesChangeEnablesNoSalesChannel(t *testing.T) {
-	s := newSimulation(newScriptedParameters(3, 1), rand.New(rand.NewPCG(1, 0)), nil)
-	require.NoError(t, s.catchFailure(func() {
-		// The last replica is upgraded between the bootstrap and the first op.
-		s.replicas[2].maxRulesVersion = wire.RulesVersion1
-		s.network.filters = []messageFilter{func(_ int, m *wire.PeerMessage) (time.Duration, bool) {
-			return 0, !m.HistoryID.IsZero()
-		}}
-		s.startServers()
-		s.waitUntil("the bootstrap", func() bool { return !s.replicas[0].storage.GetHistoryID().IsZero() })
-		s.replaceBuild(s.replicas[2], wire.LatestRulesVersion)
-		s.network.filters = []messageFilter{func(_ int, m *wire.PeerMessage) (time.Duration, bool) {
-			return 0, s.replicas[m.Sender].core.GetStatus().HeadOp > 0
-		}}
-		s.waitUntil("a replica has prepared the first op", func() bool { return len(s.oracle.prepares) > 0 })
-		s.runFor(5 * time.Millisecond)
-		s.replicas[1].stop(stopKill)
-		s.network.filters = nil
-		s.clients[0].start()
-		s.expectRulesVersion(wire.RulesVersion1)
-		for range 50 {
-			s.submitKeyedRequest()
+// All replicas of release 0.2 or 0.3 lose their power under load, and start with this build.
+func TestLogOfAnOlderReleaseContinuesUnderFaults(t *testing.T) {
+	hasUsedOldRules := false
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		p := drawParameters(random, drawTicketingWorkload)
+		p.storage.Archive = nil
+		s := newSimulation(p, random, nil)
+		versions := &s.parameters.replica.Protocol.RulesVersions
+		*versions = wire.RulesVersionRange{Min: wire.RulesVersion1, Max: wire.RulesVersion(1 + seed%2)}
+		if err := s.catchFailure(func() {
+			s.startServers()
+			s.runFor(time.Second)
+			for range 50 {
+				s.submitKeyedRequest()
+				s.runFor(2 * time.Millisecond)
+			}
+			s.stopReplicas(stopPowerLoss)
+			hasUsedOldRules = hasUsedOldRules || s.counters[CounterRequestUnderEarlierRules] > 0
+			*versions = wire.GetSupportedRulesVersions()
+			s.runPhases()
+		}); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
-		s.runFor(time.Second)
-	}))
-}
-
-// A pack with a sales channel is malformed under rules version 1, and release 0.2 refuses one with a deadline.
-func TestGatewaysIgnoreRulesThatAViewChangeDiscards(t *testing.T) {
-	s := newSimulation(newScriptedParameters(3, 1), rand.New(rand.NewPCG(1, 0)), nil)
-	require.NoError(t, s.catchFailure(func() {
-		lastUpgraded := s.replicas[2]
-		lastUpgraded.maxRulesVersion = wire.RulesVersion1
-		s.startServers()
-		s.runFor(time.Second)
-		primary, hasNewRules := s.findPrimary(), false
-		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
-			hasPrepare := len(message.Prepares) > 0 || message.Type == wire.PeerCompactPrepare
-			isDropped := hasPrepare && message.HeadRulesVersion == wire.RulesVersion2
-			hasNewRules = hasNewRules || isDropped
-			return 0, isDropped
-		}}
-		s.replaceBuild(lastUpgraded, wire.RulesVersion2)
-		s.waitUntil("the primary has a prepare of rules version 2", func() bool { return hasNewRules })
-		s.runFor(time.Second)
-		primary.stop(stopKill)
-		s.runFor(time.Second)
-		for range 100 {
-			s.submitKeyedRequest()
-			s.runFor(10 * time.Millisecond)
-		}
-		version, count := s.findPrimary().core.GetStatus().RulesVersion, s.counters[CounterKeyedRequest]
-		if version != wire.RulesVersion1 || count == 0 {
-			failf("%d keyed requests have applied under rules version %d, expected some under 1", count, version)
-		}
-	}))
+	}
+	if !hasUsedOldRules {
+		t.Fatal("no seed has executed a request under the old rules")
+	}
 }

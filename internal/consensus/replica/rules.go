@@ -29,8 +29,7 @@ func (r *Replica) checkPeerRules(message *wire.PeerMessage) error {
 	return nil
 }
 
-// getDeadlineBaseTime returns wire.GatewayStatus.LoggedTime. Before wire.RulesVersion2 a replica may run
-// release 0.2, which cannot parse a pack with a deadline. A view change can discard uncommitted rules.
+// getDeadlineBaseTime returns wire.GatewayStatus.LoggedTime. Deadlines need wire.RulesVersion2.
 func (r *Replica) getDeadlineBaseTime() int64 {
 	if r.protocol.GetCommittedHeader().RulesVersion < wire.RulesVersion2 {
 		return 0
@@ -38,20 +37,10 @@ func (r *Replica) getDeadlineBaseTime() int64 {
 	return max(r.protocol.GetLoggedTime(), r.protocol.GetHead().Timestamp)
 }
 
-// awaitsDeadlineRules reports whether a log has or is about to get rules with deadlines, but this replica has no
-// getDeadlineBaseTime yet. It then offers no route, because a gateway would send it packs without a deadline.
+// awaitsDeadlineRules reports whether the committed log is empty, or ends with the rules of release 0.3 or earlier.
+// The replica then offers no route, because a gateway might send it packs without a deadline.
 func (r *Replica) awaitsDeadlineRules() bool {
-	if r.protocol.GetCommittedHeader().RulesVersion >= wire.RulesVersion2 {
-		return false
-	}
-	for index := range r.replicaCount {
-		// A primary would wait for ever for a peer's uncommitted rules that its view has discarded.
-		state, _ := r.protocol.GetPeerState(index)
-		if state.HeadRulesVersion >= wire.RulesVersion2 && !r.protocol.IsPrimary() {
-			return true
-		}
-	}
-	return r.protocol.GetHead().RulesVersion >= wire.RulesVersion2 || r.protocol.IsRulesChangeDue()
+	return r.protocol.GetCommittedHeader().RulesVersion.GetLogPart() < r.Limits.Protocol.RulesVersions.Min
 }
 
 // offersPrimaryRoute returns wire.GatewayStatus.IsPrimary.

@@ -189,7 +189,7 @@ func getReplicaLimits(cluster *config.Cluster, application *packlog.Application)
 	limits.Protocol.StallTicks = max(limits.Protocol.StallTicks, 2*failureTicks)
 	limits.Protocol.CheckpointIntervalBytes = uint64(min(tuning.CheckpointIntervalBytes, cluster.RetentionBytes/2))
 	limits.PipelineDepth, limits.SpeculativeExecution = tuning.PipelineDepth, tuning.SpeculativeExecution
-	limits.Protocol.RulesVersions = wire.GetApplicationRulesVersions(cluster.Application, application.RulesVersion)
+	limits.Protocol.RulesVersions = wire.GetApplicationRulesVersions(application.RulesVersion)
 	limits.Protocol.KeepsDataInLog = application.KeepsDataInLog
 	limits.FanOut = cluster.GetReplication() == config.ReplicationFanOut
 	return limits

@@ -63,23 +63,20 @@ var ErrUnknownRules = errors.New("this build is too old")
 
 // RulesVersionRange holds the rules with which a build creates prepares. It executes all up to Max.
 type RulesVersionRange struct {
-	// Min is in force at once, because every build that shares a link version with this one executes it.
+	// Min is in force at once, because a replica refuses every peer that lacks it.
 	Min RulesVersion
 	Max RulesVersion
 }
 
 // GetSupportedRulesVersions returns the range of this build.
 func GetSupportedRulesVersions() RulesVersionRange {
-	return RulesVersionRange{Min: RulesVersion1, Max: LatestRulesVersion}
+	return RulesVersionRange{Min: RulesVersion3, Max: LatestRulesVersion}
 }
 
 // GetApplicationRulesVersions returns the range of this build for an application with the given version.
-func GetApplicationRulesVersions(name ApplicationName, version uint8) RulesVersionRange {
+func GetApplicationRulesVersions(version uint8) RulesVersionRange {
 	versions := GetSupportedRulesVersions()
 	versions.Max = versions.Max.SetApplicationPart(version)
-	if name.Normalize() != "" {
-		versions.Min = RulesVersion2 // No build with earlier rules has other applications.
-	}
 	return versions
 }
 
