@@ -13,7 +13,7 @@ const metadataFileName = "metadata"
 // Metadata is the content of the metadata file.
 type Metadata = wire.ReplicaMetadata
 
-// The metadataLayout of release 2d8a5a7 ends with Generations, and that of 2924e55 and 2c04144 with Seal. The latter
+// The metadataLayout of release 0.1 ends with Generations, and that of 0.2 and 0.3 with Seal. The latter
 // two ignore further bytes.
 const (
 	sizeWithoutHistory   = 97

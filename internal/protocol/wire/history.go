@@ -14,7 +14,7 @@ type HistoryID [16]byte
 
 // NewHistoryID returns nonce, followed by a hash of parent and a hash of head, of 4 bytes each. parent is the history
 // that the new one replaces after the loss of a majority of the disks, or zero. head is the checksum of the last
-// prepare before the new history's first view, or zero. The IDs of release 2c04144 are random in all 16 bytes.
+// prepare before the new history's first view, or zero. The IDs of release 0.3 are random in all 16 bytes.
 func NewHistoryID(nonce uint64, parent HistoryID, head Checksum) (id HistoryID) {
 	binary.LittleEndian.PutUint64(id[:], nonce)
 	*(*[4]byte)(id[8:]), *(*[4]byte)(id[12:]) = id.computeTag(parent), id.computeTag(head)

@@ -72,7 +72,7 @@ func checkRestoredFiles(t *testing.T, options RestoreOptions) error {
 	return nil
 }
 
-// Release 2c04144 writes no storage.EarlierPathsFileName.
+// Release 0.3 writes no storage.EarlierPathsFileName.
 func TestRestoreDoesNotOmitAnArchiveThatOnlyAnEarlierReleaseUsed(t *testing.T) {
 	options, _ := createMovedArchive(t)
 	require.NoError(t, checkRestoredFiles(t, options))

@@ -29,7 +29,7 @@ func (h *ArchivedHistory) hasOrigin(origin wire.Checksum) bool {
 }
 
 // createOriginMarkers precedes the deletion of the first files of h. They are the only record of the restore with
-// which release 2c04144 began a history.
+// which release 0.3 began a history.
 func (h *ArchivedHistory) createOriginMarkers() error {
 	first, _ := h.readHeader(h.Files[0].FirstOp)
 	if first.Op <= 2 || h.startOp >= first.Op || h.hasOrigin(first.Parent) || h.hasOrigin(wire.Checksum{}) {

@@ -16,7 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-// restoredHistoryID does not encode its origin, like the IDs of release 2c04144.
+// restoredHistoryID does not encode its origin, like the IDs of release 0.3.
 var restoredHistoryID = wire.HistoryID{2}
 
 // archiveRestoredHistory restores options, and archives 3 further ops below root in a file each, but no checkpoint.
