@@ -51,10 +51,6 @@ func (s *Subscription[C]) confirmOldest(ctx context.Context, statuses map[int]*c
 	for s.resolveOldest(statuses); !s.isOldestConfirmed(); s.resolveOldest(statuses) {
 		if time.Now().After(deadline) {
 			s.nextOffset.Cluster = s.monitor.findOffsetPrefix(s.nextOffset.Op)
-			if s.isFirstOpUnconfirmed() {
-				return fmt.Errorf("the %d replicas that answer start at offset %s, but %s",
-					countReplicasWithOps(statuses), s.nextOffset, changestream.UnconfirmedFirstOpAdvice)
-			}
 			return fmt.Errorf("the %d replicas that answer start at offset %s, but another may have older changes; "+
 				"list and start all replicas, start from that offset, or set AllowsStaleEnd (--allow-stale)",
 				countReplicasWithOps(statuses), s.nextOffset)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -21,7 +22,9 @@ func (s *simulation) checkArchive() {
 	hasLostData := slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.disk.damageCount > 0 })
 	log := s.oracle.log
 	isArchived := make([]bool, len(log)+1)
+	var archiveFiles []backup.ArchiveFile
 	for _, file := range files {
+		archiveFiles = append(archiveFiles, backup.ArchiveFile{ArchiveFile: file, Directory: archive})
 		prepares, err := file.Read(archive)
 		requireNoError(err, "read the archive")
 		for _, prepare := range prepares {
@@ -35,5 +38,5 @@ func (s *simulation) checkArchive() {
 	if index := slices.Index(isArchived[1:], false); index >= 0 && !hasLostData {
 		failf("op %d is not in the archive", index+1)
 	}
-	s.checkRestores(files, hasLostData)
+	s.checkRestores(archiveFiles, hasLostData)
 }

@@ -49,6 +49,9 @@ type parameters struct {
 	advanceWallClock func(time.Duration)
 	// wrapDisk, if set, returns the file system through which the storage of a replica uses its disk.
 	wrapDisk func(node *replicaNode) vfs.FileSystem
+	// getArchive and openStore, if set, replace storage.Archive with several archives.
+	getArchive func(node *replicaNode) vfs.FileSystem
+	openStore  func(node *replicaNode, url string) vfs.FileSystem
 	// upgradeProbability is that of a later build at each start of a replica.
 	upgradeProbability float64
 

@@ -7,6 +7,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/execution/system"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -31,7 +33,9 @@ func (n *replicaNode) openFeed(stateExecutor *executor.Executor) (err error) {
 		RetentionBytes: n.parameters.storage.RetentionBytes,
 		Executor:       stateExecutor,
 		Logger:         n.newLogger(),
-		Archive:        n.parameters.storage.Archive,
+		Archive:        n.getArchive(),
+		OpenStore:      func(url string) vfs.FileSystem { return n.parameters.openStore(n, url) },
+		KeepsDataInLog: n.parameters.replica.Protocol.KeepsDataInLog,
 		PageSize:       feedPageSize,
 		NewState:       func() (*replay.State, error) { return n.newState(), nil },
 		GetTime:        func() time.Time { return time.Unix(1, int64(n.now)) },
@@ -48,12 +52,32 @@ func (n *replicaNode) openFeed(stateExecutor *executor.Executor) (err error) {
 	return err
 }
 
+func (n *replicaNode) getArchive() vfs.FileSystem {
+	if n.parameters.getArchive != nil {
+		return n.parameters.getArchive(n)
+	}
+	return n.parameters.storage.Archive
+}
+
 // maintainFeed stands in for the goroutines of the feed.
 func (n *replicaNode) maintainFeed() {
 	n.post(n.drawDelay(meanFeedMaintenanceInterval), n.maintainFeed)
 	n.feed.Maintain()
 	n.feed.MaintainArchive()
-	n.stopIfCrashed()
+	edit, _ := n.feed.FindDueEdit() // The next maintenance repeats a failed call or a lost proposal.
+	if hasCrashed := n.stopIfCrashed(); !hasCrashed && edit != nil {
+		n.proposeEdit(edit, nil)
+	}
+}
+
+// proposeEdit stands in for a call of the primary's admin listener. done may be nil, and may never be called.
+func (s *simulation) proposeEdit(edit *catalog.Edit, done func(error)) {
+	if primary := s.findPrimary(); primary != nil {
+		primary.post(s.drawDelay(s.network.meanDelay), func() {
+			primary.core.ProposeSystemOp(system.Op{EditCatalog: edit}, done)
+			primary.finishCall()
+		})
+	}
 }
 
 // stopIfCrashed follows the storage calls of the feed.

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -111,7 +112,8 @@ func (n *replicaNode) openCore() (err error) {
 	parameters := &n.parameters
 	identity := storage.Identity{ClusterID: clusterID, ReplicaIndex: n.index, ReplicaCount: len(n.replicas)}
 	options := parameters.storage
-	options.Secret = n.random.Uint64()
+	options.Archive = n.getArchive()
+	options.Secret, options.DecodeCatalog = n.random.Uint64(), system.DecodeCatalog
 	var fileSystem vfs.FileSystem = n.disk.MemoryFileSystem
 	if parameters.wrapDisk != nil {
 		fileSystem = parameters.wrapDisk(n)

@@ -81,12 +81,7 @@ func (s *simulation) waitUntilArchived(archive *vfs.MemoryFileSystem) {
 
 // checkRestores requires that each backup and the archive restore every executed op, and the state
 // of the cluster's last checkpoint. Only lost data on a disk excuses a gap, which must be reported.
-func (s *simulation) checkRestores(files []storage.ArchiveFile, hasLostData bool) {
-	var archiveFiles []backup.ArchiveFile
-	for _, file := range files {
-		archiveFiles = append(archiveFiles,
-			backup.ArchiveFile{ArchiveFile: file, Directory: s.parameters.storage.Archive})
-	}
+func (s *simulation) checkRestores(archiveFiles []backup.ArchiveFile, hasLostData bool) {
 	expectedHead, checkpointOp := s.oracle.log[len(s.oracle.log)-1].prepare.PrepareHeader,
 		s.replicas[0].disk.checkpointOp
 	for index, content := range s.backups {

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -27,7 +28,7 @@ type Branch struct {
 	committedOp uint64
 	files       []LocatedFile
 	// ranges start one op before each segment and each file, since a prepare has the checksum of its parent.
-	ranges []OpRange
+	ranges []catalog.OpRange
 	// loadedFile and loadedPrepares cache the last read of files.
 	loadedFile     ArchiveFile
 	loadedPrepares []*wire.Prepare
@@ -46,24 +47,24 @@ func (l *Log) GetCommittedBranch() *Branch {
 	defer l.mutex.Unlock()
 	b := &Branch{log: l, committedOp: max(l.committedOp, l.findOldestOp()-1)}
 	for _, segment := range l.segments {
-		if ops := (OpRange{segment.firstOp - 1, min(segment.lastOp, b.committedOp)}); ops.FirstOp <= ops.LastOp {
+		if ops := (catalog.OpRange{FirstOp: segment.firstOp - 1, LastOp: min(segment.lastOp, b.committedOp)}); ops.FirstOp <= ops.LastOp {
 			b.ranges = append(b.ranges, ops)
 		}
 	}
-	b.ranges = MergeOpRanges(b.ranges)
+	b.ranges = catalog.MergeOpRanges(b.ranges)
 	return b
 }
 
 // AddFiles takes files that belong to b.
 func (b *Branch) AddFiles(files []LocatedFile) {
 	for _, file := range files {
-		b.ranges = append(b.ranges, OpRange{file.FirstOp - 1, file.LastKeptOp})
+		b.ranges = append(b.ranges, catalog.OpRange{FirstOp: file.FirstOp - 1, LastOp: file.LastKeptOp})
 	}
-	b.files, b.ranges = append(b.files, files...), MergeOpRanges(b.ranges)
+	b.files, b.ranges = append(b.files, files...), catalog.MergeOpRanges(b.ranges)
 }
 
 func (b *Branch) hasAnyOp(firstOp, lastOp uint64) bool {
-	return slices.ContainsFunc(b.ranges, func(r OpRange) bool { return r.FirstOp <= lastOp && firstOp <= r.LastOp })
+	return slices.ContainsFunc(b.ranges, func(r catalog.OpRange) bool { return r.FirstOp <= lastOp && firstOp <= r.LastOp })
 }
 
 // GetReadError returns the last failure to read a file that is neither missing nor corrupt.

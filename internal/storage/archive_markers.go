@@ -72,7 +72,6 @@ func (l *Log) loadEndMarker() (err error) {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
 		return l.writeEndMarker(ArchiveEnd{LastOp: l.archiver.archivedOp})
 	}
-	l.archiver.writtenEndOp = l.archiver.markedEnd.LastOp
 	return err
 }
 
@@ -104,7 +103,7 @@ func (l *Log) writeEndMarker(end ArchiveEnd) error {
 	if err != nil {
 		return fmt.Errorf("write the end marker in %s: %w", l.options.Archive, err)
 	}
-	a.markedEnd, a.writtenEndOp = end, end.LastOp
+	a.markedEnd = end
 	return nil
 }
 
@@ -139,24 +138,6 @@ func FindStartOps(archive vfs.FileSystem) (map[wire.HistoryID]uint64, error) {
 // CreateFile durably creates the marker.
 func (m StartMarker) CreateFile(archive vfs.FileSystem) error {
 	return CreateEmptyFile(archive, m.GetName())
-}
-
-// ContinuationMarker is an empty file in an archive that a replica has left. Its name says that the history has
-// committed Op, which that archive lacked.
-type ContinuationMarker struct {
-	HistoryID wire.HistoryID
-	Op        uint64
-}
-
-// GetName returns the file name.
-func (m ContinuationMarker) GetName() string {
-	return fmt.Sprintf(continuationMarkerNameFormat, m.HistoryID, m.Op)
-}
-
-// ParseContinuationMarkerName is the inverse of GetName.
-func ParseContinuationMarkerName(name string) (marker ContinuationMarker, isValid bool) {
-	isParsed := parseHistoryName(name, continuationMarkerNameFormat, &marker.HistoryID, &marker.Op)
-	return marker, isParsed && marker.GetName() == name
 }
 
 // CreateEmptyFile durably creates a marker whose name is its content.

@@ -1,53 +1,13 @@
 package storage
 
-import (
-	"cmp"
-	"slices"
-)
+import "github.com/palomar-seats/packlog/internal/storage/catalog"
 
 const (
-	// rangeRefreshPassCount is the number of passes after which the status notices that a gap was pruned or filled.
+	// rangeRefreshPassCount is the number of passes after which the archiver notices that a gap was pruned or filled.
 	rangeRefreshPassCount = 10
 	// gapDetectionPassCount is the number of passes after which it notices deleted files.
 	gapDetectionPassCount = 6 * rangeRefreshPassCount
 )
-
-// OpRange holds the ops from FirstOp to LastOp.
-type OpRange struct {
-	FirstOp uint64 `json:"first_op"`
-	LastOp  uint64 `json:"last_op"`
-}
-
-// MergeOpRanges sorts ranges, and returns a new slice that joins those that overlap or are adjacent.
-func MergeOpRanges(ranges []OpRange) (merged []OpRange) {
-	slices.SortFunc(ranges, func(a, b OpRange) int { return cmp.Compare(a.FirstOp, b.FirstOp) })
-	for _, next := range ranges {
-		if last := len(merged) - 1; last >= 0 && next.FirstOp <= merged[last].LastOp+1 {
-			merged[last].LastOp = max(merged[last].LastOp, next.LastOp)
-		} else {
-			merged = append(merged, next)
-		}
-	}
-	return merged
-}
-
-// GetArchiveRanges returns the ops that this replica's archive holds or will receive from the log. It returns nil
-// until the archive has been listed. It does not block.
-func (l *Log) GetArchiveRanges() []OpRange {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !l.archiver.hasRanges {
-		return nil
-	}
-	ranges := slices.Clone(l.archiver.ranges)
-	for _, segment := range l.segments {
-		pending := OpRange{max(segment.firstOp, l.archiver.archivedOp+1), min(segment.lastOp, l.head.Op)}
-		if pending.FirstOp <= pending.LastOp {
-			ranges = append(ranges, pending)
-		}
-	}
-	return MergeOpRanges(ranges)
-}
 
 // listArchivedRanges sets archiver.ranges, and returns the last op of this replica's files and the highest StartMarker.
 func (l *Log) listArchivedRanges() (archivedOp, startOp uint64, err error) {
@@ -56,23 +16,21 @@ func (l *Log) listArchivedRanges() (archivedOp, startOp uint64, err error) {
 		return 0, 0, err
 	}
 	a := &l.archiver
-	var ranges []OpRange
-	if a.expectedFirstOp > 0 { // This empty range makes the ops of a vanished directory a gap.
-		ranges = append(ranges, OpRange{a.expectedFirstOp, a.expectedFirstOp - 1})
-	}
+	var ranges []catalog.OpRange
 	for _, name := range names {
 		if file, isValid := ParseArchiveName(name); isValid {
 			if file.HistoryID == a.historyID && file.ReplicaIndex == l.identity.ReplicaIndex {
-				ranges, archivedOp = append(ranges, OpRange{file.FirstOp, file.LastOp}), max(archivedOp, file.LastOp)
+				ranges, archivedOp = append(ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp}), max(archivedOp, file.LastOp)
 			}
 		} else if marker, isValid := ParseStartMarkerName(name); isValid && marker.HistoryID == a.historyID {
-			ranges, startOp = append(ranges, OpRange{1, marker.Op}), max(startOp, marker.Op)
+			ranges, startOp = append(ranges, catalog.OpRange{FirstOp: 1, LastOp: marker.Op}), max(startOp, marker.Op)
 		}
 	}
-	ranges = MergeOpRanges(ranges)
+	ranges = catalog.MergeOpRanges(ranges)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	a.ranges, a.hasRanges = ranges, true
+	a.ranges = ranges
+	l.updateCoveredOp()
 	return archivedOp, startOp, nil
 }
 
@@ -90,7 +48,8 @@ func (l *Log) refreshArchivedRanges() (err error) {
 
 func (l *Log) recordArchivedFile(file ArchiveFile) {
 	l.mutex.Lock()
-	l.archiver.ranges = MergeOpRanges(append(l.archiver.ranges, OpRange{file.FirstOp, file.LastOp}))
+	l.archiver.ranges = catalog.MergeOpRanges(append(l.archiver.ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp}))
+	l.updateCoveredOp()
 	l.mutex.Unlock()
 	l.setArchivedOp(max(l.archiver.archivedOp, file.LastOp))
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -52,6 +53,12 @@ func ListArchivedCheckpoints(archive vfs.FileSystem) ([]ArchivedCheckpoint, erro
 func (s *Storage) ArchiveCheckpoint(
 	ctx context.Context, manifest *Manifest, archive vfs.FileSystem, bytesPerSecond int64,
 ) error {
+	store := catalog.Store{Location: s.Log.GetArchiveLocation(), ID: s.Log.GetArchiveID()}
+	if !store.ID.IsZero() {
+		if err := CheckStore(archive, store); err != nil {
+			return err
+		}
+	}
 	historyID, replicaIndex := s.GetHistoryID(), s.identity.ReplicaIndex
 	name := ArchivedCheckpoint{historyID, manifest.Head.Op, manifest.Head.Offset, replicaIndex}.GetName()
 	temporaryName := s.Log.getPartialName(historyID, "checkpoint")

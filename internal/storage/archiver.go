@@ -1,15 +1,13 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 const (
@@ -34,9 +32,8 @@ type archiver struct {
 	archivedOp uint64
 	lastError  error
 	logRate    logRateMeter
-	// ranges are the ops that this replica has archived or that were pruned. hasRanges is set by the first listing.
-	ranges    []OpRange
-	hasRanges bool
+	// ranges are the ops that this replica has archived or that were pruned.
+	ranges []catalog.OpRange
 	// openCount counts the successful calls of openArchive.
 	openCount uint64
 	// finalPrepares are committed, and follow the committed ops of the log.
@@ -45,52 +42,30 @@ type archiver struct {
 	completePassTime time.Time
 	isAbandoned      bool
 	passCount        uint64
-	// mountPoint is that of the archive's volume, or "". mountRoot is its vfs.FindMountRoot.
-	mountPoint, mountRoot string
-	// storedMarker and storedEndOp are those in the file archiveVolumeFileName.
-	storedMarker EndMarker
-	storedEndOp  uint64
-	// gapFirstOp and gapLastOp enclose the ops that were recycled without being archived, or are 0.
-	gapFirstOp, gapLastOp uint64
+	// storeID is the last result of identifyArchive.
+	storeID catalog.StoreID
 
 	// historyID names the files. It is zero until the directory has joined a history.
 	historyID wire.HistoryID
-	// directoryID changes if a volume is mounted over the archive, which hides the files so far.
-	directoryID [2]uint64
-	// expectedFirstOp is the first op of the directory that this one has replaced, or 0.
-	expectedFirstOp uint64
-	// storedMountPoint and storedMountRoot are those in the file archiveVolumeFileName.
-	storedMountPoint, storedMountRoot string
 	// nonce distinguishes the temporary files of this Log. It is constant.
 	nonce uint64
 	// markedEnd is the content of this replica's EndMarker.
 	markedEnd   ArchiveEnd
 	isContinued atomic.Bool
 	stopHeadOp  atomic.Uint64
-	// writtenEndOp is below markedEnd.LastOp if the archive forbids replacing the marker.
-	writtenEndOp uint64
 	// isAheadOfLog says that this replica's files have ops after archivedOp, which the log has yet to commit.
 	isAheadOfLog bool
 	// isListed reports that archivedOp was derived from the archive after the last failure.
 	isListed bool
 	// shortFile is the last file if it is below minArchiveFileSize, and otherwise zero.
 	shortFile ArchiveFile
+	// replacedFiles are the earlier versions of short files that are still kept, the oldest first.
+	replacedFiles []replacedFile
 	// refusesDeletion is set after a failure to delete a replaced file. No file is replaced from then on.
 	refusesDeletion bool
 
 	// The channels are nil unless a goroutine runs the passes.
-	stop, done chan struct{}
-}
-
-func (a *archiver) recordGap(recycled *segment) {
-	a.gapFirstOp, a.gapLastOp = cmp.Or(a.gapFirstOp, max(recycled.firstOp, a.archivedOp+1)), recycled.lastOp
-}
-
-func (a *archiver) describeGap() string {
-	if a.gapFirstOp == 0 {
-		return ""
-	}
-	return fmt.Sprintf("ops %d to %d", a.gapFirstOp, a.gapLastOp)
+	wake, stop, done chan struct{}
 }
 
 func (l *Log) startArchiver() {
@@ -99,6 +74,7 @@ func (l *Log) startArchiver() {
 		return
 	}
 	a := &l.archiver
+	a.wake = make(chan struct{}, 1)
 	a.stop, a.done, a.completePassTime = make(chan struct{}), make(chan struct{}), time.Now()
 	go func() {
 		defer close(a.done)
@@ -111,6 +87,7 @@ func (l *Log) startArchiver() {
 			}
 			select {
 			case <-ticker.C:
+			case <-a.wake:
 			case <-a.stop:
 				isLastPass = true
 			}
@@ -145,33 +122,25 @@ func (l *Log) archiveCommitted(isPartialAllowed bool) {
 		a.completePassTime = startTime
 	} else {
 		// The directory may be a different one when it works again, such as a remounted volume.
-		a.isListed, a.shortFile = false, ArchiveFile{}
+		a.isListed = false
 	}
 }
 
 func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
 	a := &l.archiver
-	historyID, directoryID := l.getHistoryID(), vfs.GetDirectoryID(l.options.Archive)
-	if historyID != a.historyID {
-		a.expectedFirstOp = 0
-	} else if directoryID != a.directoryID && len(a.ranges) > 0 {
-		a.expectedFirstOp = a.ranges[0].FirstOp
+	if historyID := l.getHistoryID(); historyID != a.historyID {
+		a.historyID, a.isListed = historyID, false
 	}
-	if historyID != a.historyID || directoryID != a.directoryID {
-		a.historyID, a.directoryID, a.isListed, a.shortFile = historyID, directoryID, false, ArchiveFile{}
-	}
-	if historyID.IsZero() {
+	if a.historyID.IsZero() {
 		return nil
 	}
-	if !a.isListed {
-		if err := l.openArchive(); err != nil {
-			return fmt.Errorf("open archive directory %s: %w", l.options.Archive, err)
-		}
+	if err := l.openArchive(); err != nil {
+		return fmt.Errorf("open archive directory %s: %w", l.options.Archive, err)
 	}
-	l.storeArchiveVolume()
 	if err := l.refreshArchivedRanges(); err != nil {
 		return err
 	}
+	l.removeExpiredReplacedFiles()
 	l.mutex.Lock()
 	targetOp, finalPrepares := l.committedOp, a.finalPrepares
 	l.mutex.Unlock()
@@ -193,21 +162,20 @@ func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
 	}
 }
 
-// openArchive precedes the first write to the archive, and the first after a failure.
+// openArchive checks the identity of the archive. It lists it before the first write, and after a failure.
 func (l *Log) openArchive() error {
 	a := &l.archiver
-	if err := l.CheckArchiveVolume(); err != nil {
+	storeID, err := l.identifyArchive()
+	l.mutex.Lock()
+	a.storeID, a.isListed = storeID, a.isListed && storeID == a.storeID
+	l.mutex.Unlock()
+	if err != nil || a.isListed {
 		return err
 	}
+	a.shortFile = ArchiveFile{}
 	if err := l.findArchivedOp(); err != nil {
 		return err
 	}
-	a.directoryID = cmp.Or(a.directoryID, vfs.GetDirectoryID(l.options.Archive)) // The directory may be new.
-	mountPoint := vfs.FindMountPoint(l.options.Archive)
-	mountRoot := l.findMountRoot(mountPoint)
-	l.mutex.Lock()
-	a.mountPoint, a.mountRoot = mountPoint, mountRoot
-	l.mutex.Unlock()
 	if a.passCount == 0 {
 		l.removeForeignPartialFiles()
 	}
@@ -216,7 +184,7 @@ func (l *Log) openArchive() error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	a.isListed, a.openCount = true, a.openCount+1
+	a.isListed, a.openCount, a.replacedFiles = true, a.openCount+1, nil
 	return nil
 }
 
@@ -290,9 +258,7 @@ func (l *Log) archiveRange(firstOp, lastOp uint64, isSegmentEnd bool) error {
 		return err
 	}
 	if startOp < firstOp {
-		// replaced is still valid if it cannot be deleted.
-		removeErr := l.options.Archive.Remove(replaced.GetName())
-		a.refusesDeletion = removeErr != nil && !errors.Is(removeErr, fs.ErrNotExist)
+		l.retireReplacedFile(replaced)
 	}
 	if size < minArchiveFileSize && !isSegmentEnd && !a.refusesDeletion {
 		a.shortFile = file

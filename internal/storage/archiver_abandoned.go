@@ -32,7 +32,6 @@ func (l *Log) excludeAbandonedFiles(branch *Branch) error {
 	if err := l.writeEndMarker(ArchiveEnd{LastOp: conflictOp - 1}); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	l.storeArchiveVolume()
 	for _, file := range slices.Backward(files) {
 		if file.LastOp < conflictOp {
 			continue

@@ -25,6 +25,7 @@ func TestRolledBackLogReplacesItsAbandonedArchiveFiles(t *testing.T) {
 			}
 			commitAndArchive(t, rolledBack, expected[lastIndex:])
 
+			expireReplacedFiles(rolledBack)
 			var actual []*wire.Prepare
 			for _, file := range listArchive(t, archive) {
 				prepares, err := file.Read(archive)
@@ -49,7 +50,9 @@ func TestRolledBackLogReplacesItsAbandonedArchiveFiles(t *testing.T) {
 func TestReplacedDiskKeepsTheArchiveFilesThatItsLogConfirms(t *testing.T) {
 	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 16)
-	commitAndArchive(t, openArchivedStorage(t, archive, false), prepares[:15])
+	first := openArchivedStorage(t, archive, false)
+	commitAndArchive(t, first, prepares[:15])
+	expireReplacedFiles(first)
 	commitAndArchive(t, openArchivedStorage(t, archive, false), prepares)
 	expected := []ArchiveFile{{testHistoryID, 1, 15, 1}, {testHistoryID, 16, 16, 1}}
 	if files := listArchive(t, archive); !slices.Equal(files, expected) {

@@ -1,6 +1,10 @@
 package storage
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
 
 // repairWaitPassCount is the number of archive passes for which a corrupt, unarchived record keeps its segment from
 // being recycled.
@@ -10,9 +14,6 @@ const repairWaitPassCount = 10
 func (l *Log) skipCorruptRecord(op uint64) {
 	a := &l.archiver
 	l.mutex.Lock()
-	if len(a.ranges) == 0 {
-		a.expectedFirstOp, a.ranges = op, []OpRange{{op, op - 1}}
-	}
 	if segment := l.findSegment(op); segment != nil && segment.repairEndPassCount == 0 {
 		segment.repairEndPassCount = a.passCount + repairWaitPassCount
 	}
@@ -20,8 +21,8 @@ func (l *Log) skipCorruptRecord(op uint64) {
 	l.setArchivedOp(max(a.archivedOp, op))
 }
 
-// fillArchiveGaps archives the skipped ops once the log has them intact. Its failed reads request their repair, also
-// after a restart.
+// fillArchiveGaps archives the skipped or deleted ops that the log has intact. Its failed reads request their repair,
+// also after a restart.
 func (l *Log) fillArchiveGaps() error {
 	for _, gap := range l.findFillableGaps() {
 		switch file, _, err := l.writeArchiveFile(gap.FirstOp, gap.FirstOp, gap.LastOp); {
@@ -36,25 +37,18 @@ func (l *Log) fillArchiveGaps() error {
 	return nil
 }
 
-// findFillableGaps returns the gaps of the archive that lie within two adjacent segments. A longer one results from
-// files that the operator has deleted.
-func (l *Log) findFillableGaps() (gaps []OpRange) {
+// findFillableGaps returns the required ops before archivedOp that the archive lacks and the log has, by segment.
+func (l *Log) findFillableGaps() (gaps []catalog.OpRange) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	a, firstOp := &l.archiver, uint64(1)
-	addGap := func(lastOp uint64) {
-		if lastOp = min(lastOp, l.committedOp); lastOp < firstOp {
-			return
-		}
-		first, last := l.findSegment(firstOp), l.findSegment(lastOp)
-		if first != nil && last != nil && last.firstOp-1 <= first.lastOp {
-			gaps = append(gaps, OpRange{firstOp, lastOp})
+	a := &l.archiver
+	for _, missing := range l.view.catalog.FindMissingRanges(a.ranges, min(a.archivedOp, l.committedOp)) {
+		for _, segment := range l.segments {
+			firstOp, lastOp := max(missing.FirstOp, segment.firstOp), min(missing.LastOp, segment.lastOp)
+			if firstOp <= lastOp {
+				gaps = append(gaps, catalog.OpRange{FirstOp: firstOp, LastOp: lastOp})
+			}
 		}
 	}
-	for _, archived := range a.ranges {
-		addGap(archived.FirstOp - 1)
-		firstOp = archived.LastOp + 1
-	}
-	addGap(a.archivedOp)
 	return gaps
 }

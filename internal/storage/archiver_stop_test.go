@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -86,39 +85,4 @@ func TestPrunedOpsAreNotArchivedAgain(t *testing.T) {
 	if files := listArchive(t, archive); !slices.Equal(files, []ArchiveFile{{testHistoryID, 4, 5, 1}}) {
 		t.Fatalf("archive is %+v, expected ops 4 to 5", files)
 	}
-}
-
-func TestRangesShowTheOpsOfAVanishedDirectory(t *testing.T) {
-	directory := filepath.Join(t.TempDir(), "replica-1")
-	options := Options{SegmentSize: 4096, Archive: vfs.NewArchiveFileSystem(directory)}
-	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
-	storage.Log.SetReclaimableOp(50)
-	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 62)
-	requireGapAfter := func(expected OpRange) {
-		t.Helper()
-		if ranges := storage.Log.GetArchiveRanges(); len(ranges) != 2 || ranges[0] != expected {
-			t.Fatalf("ranges are %v, expected a gap after %v", ranges, expected)
-		}
-	}
-	commitAndArchive(t, storage, prepares[:4])
-	require.NoError(t, os.Rename(directory, directory+"-unmounted"))
-	commitAndArchive(t, storage, prepares[4:60])
-	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+"-unmounted", directory)))
-	commitAndArchive(t, storage, prepares[60:61])
-	requireGapAfter(OpRange{1, 4})
-	require.NoError(t, os.RemoveAll(directory))
-	commitAndArchive(t, storage, prepares[61:])
-	requireGapAfter(OpRange{1, 0})
-}
-
-func TestUnmountedArchiveIsAnError(t *testing.T) {
-	mountPoint := t.TempDir()
-	directory := filepath.Join(mountPoint, "replica-1")
-	storage := openArchivedStorage(t, vfs.NewArchiveFileSystem(directory), false)
-	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 2)
-	commitAndArchive(t, storage, prepares[:1])
-	storage.Log.archiver.mountPoint = mountPoint // A real mount would need privileges.
-	require.NoError(t, os.RemoveAll(directory))
-	commitAndArchive(t, storage, prepares[1:])
-	require.ErrorText(t, errors.New(storage.Log.GetStatus().ArchiveError), "no longer available at "+mountPoint)
 }

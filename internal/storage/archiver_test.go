@@ -28,6 +28,12 @@ func commitAndArchive(t *testing.T, storage *Storage, prepares []*wire.Prepare) 
 	}
 }
 
+func expireReplacedFiles(storage *Storage) {
+	for range keptVersionLifetimePassCount {
+		storage.Log.FlushArchive()
+	}
+}
+
 func listArchive(t *testing.T, archive vfs.FileSystem) []ArchiveFile {
 	files, err := ListArchive(archive)
 	require.NoError(t, err)
@@ -60,12 +66,33 @@ func TestLightLoadExtendsOneArchiveFile(t *testing.T) {
 	commitAndArchive(t, storage, prepares[:10])
 	replaced := listArchive(t, archive)[0]
 	commitAndArchive(t, storage, prepares[10:])
+	expireReplacedFiles(storage)
 	if files := listArchive(t, archive); len(files) != 1 || files[0].FirstOp != 1 || files[0].LastOp != 50 {
 		t.Fatalf("archive is %+v, expected one file with ops 1 to 50", files)
 	}
 	actual, err := replaced.Read(archive)
 	if err != nil || !slices.Equal(getHeaders(actual), getHeaders(prepares[:10])) {
 		t.Fatalf("the replaced file has %d prepares and error %v, expected 10", len(actual), err)
+	}
+}
+
+// A write-back mount uploads only the files that stay unchanged for some time.
+func TestLightLoadLeavesAFileThatIsOldAndRecent(t *testing.T) {
+	const uploadPassCount = 60
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	storage := openArchivedStorage(t, archive, false)
+	var uploadedOp uint64
+	for _, prepare := range buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200) {
+		commitAndArchive(t, storage, []*wire.Prepare{prepare})
+		files := listArchive(t, archive)
+		for _, file := range files {
+			if file.LastOp+uploadPassCount <= prepare.Op {
+				uploadedOp = max(uploadedOp, file.LastOp)
+			}
+		}
+		if prepare.Op > uploadedOp+uploadPassCount+keptVersionPassCount || len(files) > 10 {
+			t.Fatalf("at op %d, op %d is uploaded and the archive has %d files", prepare.Op, uploadedOp, len(files))
+		}
 	}
 }
 

@@ -69,10 +69,6 @@ func openCheckpoints(
 		c.close()
 		return nil, err
 	}
-	if !c.tracksLostBases() {
-		c.removeObsoleteLostBases()
-	}
-	_ = c.createBaseMarkers() // A full disk must not fail the start, and RetainLatest repeats the call.
 	return c, nil
 }
 

@@ -38,3 +38,9 @@ func (d *directoryState) isLogEndOnlyUnproven(reasons []string) bool {
 	return slices.Equal(reasons, []string{unprovenLogEndReason}) &&
 		(d.Metadata.LostOp == 0 || d.Metadata.LostOp == wire.UnprovenLogEndOp)
 }
+
+// isExtentOfEarlierRelease reports whether version 0.2 or 0.3 has written the value of file.
+func isExtentOfEarlierRelease(file *mirroredFile) bool {
+	extent, isRecorded := parseExtent(file)
+	return isRecorded && len(file.value) == len(appendStruct(nil, extent))-addedExtentFieldsSize
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -61,12 +62,11 @@ type Log struct {
 	// oldestReadable is the first segment after the last gap.
 	oldestReadable *segment
 	space          LogSpace
-	// recycledPrefixOp is the last argument of RecordRecycledPrefix, or 0.
-	recycledPrefixOp uint64
 	// indexLoadCount counts the indexes that reads have built.
 	indexLoadCount uint64
 	maintenance    logMaintenance
 	archiver       archiver
+	view           catalogView
 }
 
 // LogStatus describes the log for monitoring.
@@ -81,8 +81,6 @@ type LogStatus struct {
 	HasArchive bool `json:"has_archive"`
 	// ArchiveError is the current failure to archive, or "".
 	ArchiveError string `json:"archive_error,omitempty"`
-	// ArchiveGap names the ops that were recycled without being archived, or is "".
-	ArchiveGap string `json:"archive_gap,omitempty"`
 	// ArchiveLag bounds the time for which a committed op has been missing from the archive.
 	// It is 0 without Options.UseGoroutines.
 	ArchiveLag time.Duration `json:"archive_lag"`
@@ -108,6 +106,7 @@ func (s *Storage) newLog(scan *logScan) *Log {
 		segments:       scan.segments,
 		head:           scan.head,
 		committedOp:    min(scan.committedOp, scan.head.Op),
+		view:           catalogView{catalog: catalog.GetUnstarted(), isCurrent: s.options.DecodeCatalog == nil},
 	}
 	l.updateDiskLimit()
 	return l
@@ -119,7 +118,6 @@ func (s *Storage) openLog(scan *logScan, checkpoints *Checkpoints) (*Log, error)
 	fileSystem, options := s.fileSystem, s.options
 	l := s.newLog(scan)
 	l.checkpoints, checkpoints.log = checkpoints, l
-	l.loadRecycledPrefix()
 	l.options.selectSegmentSize(l.getRetentionBytes(), fileSystem.GetBlockSize())
 	if options.UseGoroutines {
 		l.syncs = &syncMeter{}
@@ -440,14 +438,13 @@ func (l *Log) GetStatus() LogStatus {
 		Bytes:          l.sumSegmentSizes(),
 		ArchivedOp:     l.archiver.archivedOp,
 		HasArchive:     l.options.Archive != nil,
-		ArchiveGap:     l.archiver.describeGap(),
 		ArchiveLag:     l.getArchiveLag(),
 		DiskLimitBytes: l.diskLimitBytes,
 		RetentionBytes: l.getRetentionBytes(),
 
 		IsReserveIncomplete: l.maintenance.reserve.isIncomplete,
 	}
-	if err := l.archiver.lastError; err != nil {
+	if err := l.archiver.lastError; err != nil && !errors.Is(err, errAwaitingCatalog) {
 		status.ArchiveError = err.Error()
 	}
 	if err := l.maintenance.lastError; err != nil {

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"syscall"
 	"time"
@@ -12,6 +13,8 @@ import (
 
 const (
 	extentFileName = "segment-range"
+	// addedExtentFieldsSize is the size of the fields of logExtent from NewestSize on.
+	addedExtentFieldsSize = 16
 	// A segment switch waits up to descriptorTimeout for a free file descriptor.
 	descriptorTimeout    = 10 * time.Second
 	descriptorRetryDelay = 10 * time.Millisecond
@@ -25,19 +28,15 @@ type logExtent struct {
 	ClosedHeadOp uint64
 	// NewestSize is the minimum file size of the newest segment. It is 0 in a closed log and before this field existed.
 	NewestSize int64
+	// BaseOp is that of the oldest retained checkpoint that the log continues, or 0 without Options.KeepsUnarchivedOps.
+	BaseOp uint64
 }
 
 // parseExtent returns the zero logExtent and false if file has no value.
 func parseExtent(file *mirroredFile) (extent logExtent, isRecorded bool) {
-	const newestSizeLength = 8 // The value of release 2c04144 ends before NewestSize.
-	_, err := parseStruct(slices.Concat(file.value, make([]byte, newestSizeLength)), &extent)
+	// Earlier versions have written fewer fields.
+	_, err := parseStruct(slices.Concat(file.value, make([]byte, addedExtentFieldsSize)), &extent)
 	return extent, err == nil
-}
-
-// isExtentOfEarlierRelease reports whether release 2c04144 or 2924e55 has written the value of file.
-func isExtentOfEarlierRelease(file *mirroredFile) bool {
-	extent, isRecorded := parseExtent(file)
-	return isRecorded && len(file.value) < len(appendStruct(nil, extent))
 }
 
 // isNewestShortened reports whether the newest file of scan is smaller than it has been.
@@ -46,10 +45,7 @@ func (e logExtent) isNewestShortened(scan *logScan) bool {
 	return count > 0 && scan.lastSequence == e.NewestSequence && scan.segments[count-1].size < e.NewestSize
 }
 
-// IsUpgraded reports whether release 2c04144 or 2924e55 was the last to open the log before this Open.
-func (l *Log) IsUpgraded() bool { return l.maintenance.isUpgraded }
-
-// loadExtent also sets segment.followsLostSegment, and renames the base markers that an earlier release has left.
+// loadExtent also sets segment.followsLostSegment.
 func (l *Log) loadExtent() error {
 	file, err := readMirroredFile(l.fileSystem, extentFileName, kindExtent)
 	if err != nil {
@@ -57,12 +53,6 @@ func (l *Log) loadExtent() error {
 	}
 	file.clusterID, l.maintenance.extentFile = l.identity.ClusterID, file
 	extent, isRecorded := parseExtent(file)
-	l.maintenance.isUpgraded = isExtentOfEarlierRelease(file)
-	if l.maintenance.isUpgraded { // The next recordExtent removes this evidence.
-		if err := renameReleasedBaseMarkers(l.fileSystem); err != nil {
-			return err
-		}
-	}
 	for index, segment := range l.segments {
 		// Only release 2d8a5a7 has recycled segments without recording an extent.
 		lacksPrevious := isRecorded || !segment.hasMinFormatVersion
@@ -88,6 +78,11 @@ func (l *Log) recordExtent(isClosed bool) error {
 	}
 	if oldest := l.segments[0]; oldest.followsLostSegment {
 		extent.OldestSequence = oldest.previousSequence // The next start must detect the loss too.
+	}
+	if l.options.KeepsUnarchivedOps && l.findOldestOp() > 1 {
+		if base := l.checkpoints.FindOldest(l.findOldestOp() - 1); slices.Contains(l.checkpoints.GetRetained(), base) {
+			extent.BaseOp = base.Head.Op
+		}
 	}
 	if isClosed {
 		extent.ClosedHeadOp, extent.NewestSize = l.head.Op, 0
@@ -132,6 +127,11 @@ func (v *Verification) verifyExtent(fileSystem vfs.FileSystem, scan *logScan, ha
 			v.addProblem("every log file is missing")
 		}
 		return nil
+	}
+	if name := getRetainedFileName(extent.BaseOp); extent.BaseOp > 0 {
+		if _, err := vfs.GetFileSize(fileSystem, name); errors.Is(err, fs.ErrNotExist) {
+			v.addProblem("%s is missing", name)
+		}
 	}
 	oldest := scan.segments[0]
 	if file.hasValue && oldest.previousSequence >= extent.OldestSequence {

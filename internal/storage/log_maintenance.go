@@ -51,8 +51,6 @@ type logMaintenance struct {
 	extentMutex    sync.Mutex
 	extentFile     *mirroredFile
 	recordedExtent logExtent
-	// storedGap is the content of the file archiveGapFileName.
-	storedGap archiveGap
 	// repairPrepares is the latest argument of RepairRecords, until repairSegment takes it.
 	repairPrepares []*wire.Prepare
 	// releaseTime is when the maintenance last deleted or shortened a file. It is zero without Options.UseGoroutines.
@@ -60,13 +58,11 @@ type logMaintenance struct {
 
 	// The channels are nil unless a goroutine runs the maintenance.
 	wake, stop, done chan struct{}
-	// isUpgraded is the result of Log.IsUpgraded. It is constant after Open.
-	isUpgraded bool
 }
 
 func (l *Log) initializeMaintenance(scan *logScan) (err error) {
 	l.maintenance = logMaintenance{retiredFileNumbers: scan.unusedFileNumbers, lastFileNumber: scan.lastFileNumber}
-	if err := errors.Join(l.loadExtent(), l.loadArchiveGap(), l.loadArchiveVolume(), l.removeRepairFile()); err != nil {
+	if err := errors.Join(l.loadExtent(), l.removeRepairFile()); err != nil {
 		return err
 	}
 	if l.options.UseGoroutines {
@@ -154,7 +150,7 @@ func (l *Log) runMaintenance() {
 		}
 		truncateErr := l.truncateShortSegments()
 		l.retireSegments()
-		recordErr = errors.Join(truncateErr, l.storeArchiveGap(), l.recordExtent(false))
+		recordErr = errors.Join(truncateErr, l.recordExtent(false))
 		hasErased, err = l.eraseRetiredFile()
 		hasProgressed = hasErased
 		if !hasProgressed && err == nil && l.options.UseGoroutines {

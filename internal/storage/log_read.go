@@ -18,16 +18,6 @@ func (l *Log) GetOldestOp() uint64 {
 	return l.findOldestOp()
 }
 
-// GetLastLostOp returns the op before GetOldestOp if a missing segment file had that op, and otherwise 0.
-func (l *Log) GetLastLostOp() uint64 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !l.oldestReadable.followsLostSegment {
-		return 0
-	}
-	return l.findOldestOp() - 1
-}
-
 // findOldestOp returns the first op after the last gap. The caller holds mutex.
 func (l *Log) findOldestOp() uint64 { return l.oldestReadable.firstOp }
 
@@ -40,7 +30,8 @@ func (l *Log) updateOldestReadable() {
 	l.oldestReadable = l.segments[index]
 	// Reset leaves a gap between truncateOp and firstOp.
 	oldest := l.oldestReadable
-	l.space.HasRecycled = oldest.truncateOp > 0 && oldest.truncateOp+1 == oldest.firstOp && !oldest.followsLostSegment
+	l.space.HasRecycled = oldest.truncateOp > 0 && oldest.truncateOp+1 == oldest.firstOp && !oldest.followsLostSegment &&
+		!l.options.KeepsUnarchivedOps
 }
 
 // findSegment returns the segment whose range holds op, or nil. The caller holds mutex.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -75,8 +76,10 @@ func TestArchiveReceivesARepairedRecord(t *testing.T) {
 			storage.Log.SetReclaimableOp(40)
 			storage.Log.runMaintenance()
 			supplyRepairs(t, storage.Log, prepares)
+			storage.Log.MarkCommitted(prepares[39].GetPosition())
 			storage.Log.FlushArchive()
-			if ranges := storage.Log.GetArchiveRanges(); !slices.Equal(ranges, []OpRange{{1, 40}}) {
+			ranges := listArchivedRanges(t, storage.options.Archive)
+			if !slices.Equal(ranges, []catalog.OpRange{{FirstOp: 1, LastOp: 40}}) {
 				t.Errorf("with corrupt op %d and isRestarted %t, the archive has %v, expected ops 1 to 40", corruptOp,
 					isRestarted, ranges)
 			}

@@ -58,6 +58,7 @@ func (l *Log) NeedsCheckpoint(checkpointOp, appliedOp uint64) bool {
 // LogSpace describes the log in relation to its retention and its disk.
 type LogSpace struct {
 	// HasRecycled reports that the retention has determined the oldest op, and not Reset or the start of the history.
+	// It is derived from the files, so it is false with Options.KeepsUnarchivedOps, where only the catalog decides.
 	HasRecycled bool
 	// IsOverDiskLimit reports that the log has taken part of the space that diskReserveDivisor leaves free.
 	IsOverDiskLimit bool
@@ -133,9 +134,6 @@ func (l *Log) retireSegments() {
 	segmentCount := len(l.segments)
 	for len(l.segments) > 1 && l.segments[0].lastOp <= l.reclaimableOp && l.shouldRetireOldest(total) {
 		oldest := l.segments[0]
-		if l.options.Archive != nil && l.hasUnarchivedOps(oldest) {
-			l.archiver.recordGap(oldest)
-		}
 		total -= oldest.size
 		l.segments[0] = nil
 		l.segments = l.segments[1:]
@@ -178,8 +176,10 @@ func (s *Storage) deleteExcessSegments() error {
 		l.reclaimableOp = state.Checkpoint.Head.Op
 	}
 	s.historyID.Store(new(state.Metadata.HistoryID))
-	l.checkpoints = &Checkpoints{fileSystem: s.fileSystem, clusterID: s.identity.ClusterID, latest: state.Checkpoint}
-	if err := errors.Join(l.checkpoints.loadRetained(), l.loadExtent(), l.loadArchiveVolume()); err != nil {
+	l.checkpoints = &Checkpoints{
+		fileSystem: s.fileSystem, clusterID: s.identity.ClusterID, options: s.options, latest: state.Checkpoint,
+	}
+	if err := errors.Join(l.checkpoints.loadRetained(), l.loadExtent()); err != nil {
 		return err
 	}
 	if len(l.segments) > 0 {
@@ -201,6 +201,7 @@ func (s *Storage) deleteExcessSegments() error {
 // archiveOldestSegments replaces the archiver of a log that lacks the space to open. It leaves the rest of the backlog
 // to that archiver, so that Open does not wait for it. After an error, the segments stay.
 func (l *Log) archiveOldestSegments() {
+	l.loadCheckpointCatalog()
 	committedOp := l.committedOp
 	if len(l.segments) > maxSpareCount {
 		lastOp := l.segments[maxSpareCount].lastOp

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"io/fs"
-	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -78,8 +77,8 @@ func TestFailingArchiveLeavesAReportedGapInsteadOfAFullDisk(t *testing.T) {
 			t.Fatalf("status is %+v, expected every unarchived op while the disk has space", status)
 		}
 	}
-	if text := log.GetStatus().ArchiveGap; !strings.Contains(text, "ops 1 to ") {
-		t.Fatalf("the archive gap is %q, expected the recycled ops", text)
+	if status := log.GetStatus(); status.OldestOp == 1 || status.ArchiveError == "" {
+		t.Fatalf("status is %+v, expected recycled ops and an error", status)
 	}
 }
 

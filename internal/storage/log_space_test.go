@@ -48,28 +48,10 @@ func TestFailingArchiveFillsALogThatKeepsUnarchivedOps(t *testing.T) {
 	requireReadable(t, log, appendUntilFull(t, log))
 	archive.SetCapacity(0)
 	log.requestMaintenance()
-	if status := log.GetStatus(); log.GetSpace().IsFull || status.ArchiveGap != "" || status.Bytes > 16<<10 {
+	ranges := listArchivedRanges(t, archive)
+	hasGap := len(ranges) != 1 || ranges[0].FirstOp != 1
+	if status := log.GetStatus(); log.GetSpace().IsFull || hasGap || status.Bytes > 16<<10 {
 		t.Errorf("status is %+v, expected a log within its retention and an archive without a gap", status)
-	}
-}
-
-func TestArchiveGapIsReportedUntilItsFileIsDeleted(t *testing.T) {
-	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
-	options := Options{SegmentSize: 4096, Archive: unreadableArchive{vfs.NewMemoryFileSystem(testBlockSize, 2)}}
-	log := openStorage(t, disk, options).Log
-	for _, prepare := range buildChain(newRandom(1), wire.PrepareHeader{}, 1, 1000) {
-		require.NoError(t, log.Append([]*wire.Prepare{prepare}))
-		log.SetReclaimableOp(prepare.Op)
-	}
-	expected := log.GetStatus().ArchiveGap
-	disk.LosePower()
-	if actual := openStorage(t, disk, options).Log.GetStatus().ArchiveGap; actual != expected || actual == "" {
-		t.Fatalf("the gap after a restart is %q, expected %q", actual, expected)
-	}
-	disk.RestartProcess()
-	require.NoError(t, disk.Remove("archive-gap"))
-	if actual := openStorage(t, disk, options).Log.GetStatus().ArchiveGap; actual != "" {
-		t.Errorf("the gap without its file is %q, expected none", actual)
 	}
 }
 
@@ -169,7 +151,7 @@ func TestOpenOnAFullDiskArchivesTheOldestSegments(t *testing.T) {
 	archive.SetCapacity(0)
 	log := openStorage(t, disk, options).Log
 	log.FlushArchive()
-	ranges, oldestOp := log.GetArchiveRanges(), log.GetOldestOp()
+	ranges, oldestOp := listArchivedRanges(t, archive), log.GetOldestOp()
 	if len(ranges) != 1 || ranges[0].FirstOp != 1 || ranges[0].LastOp < oldestOp {
 		t.Fatalf("the archive has the ops %v, expected at least 1 to %d", ranges, oldestOp)
 	}

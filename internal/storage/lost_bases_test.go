@@ -28,14 +28,13 @@ func TestReleasedBaseIsLostUntilTheArchiveReachesTheNextOne(t *testing.T) {
 	storage = openStorage(t, fileSystem, options)
 	checkpoints := storage.Checkpoints
 	require.NoError(t, checkpoints.RetainLatest())
-	if checkpoints.CheckReplacesNoLostBase(checkpoints.GetLatest(), 30) == nil {
+	if checkpoints.CheckReplacesNoLostBase(checkpoints.GetLatest()) == nil {
 		t.Fatal("the checkpoint at op 90 replaces that at op 30, although the archive ends at op 60")
 	}
-	require.NoError(t, checkpoints.CheckReplacesNoLostBase(checkpoints.GetLatest(), 31))
 	archive.FileSystem = workingArchive
 	storage.Log.MarkCommitted(prepares[89].GetPosition())
 	storage.Log.FlushArchive()
-	require.NoError(t, checkpoints.CheckReplacesNoLostBase(checkpoints.GetLatest(), 30))
+	require.NoError(t, checkpoints.CheckReplacesNoLostBase(checkpoints.GetLatest()))
 	require.NoError(t, errors.Join(checkpoints.RetainLatest(), storage.Close()))
 	if problems := getProblems(t, fileSystem); len(problems) != 0 {
 		t.Fatalf("the directory has the problems %q after the repair of the archive", problems)

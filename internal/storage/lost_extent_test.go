@@ -101,27 +101,6 @@ func TestInterruptedUpgradeWithoutASegmentRangeIsNoDamage(t *testing.T) {
 	})
 }
 
-func TestBaseReleasedAfterARevertIsNoDamage(t *testing.T) {
-	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
-	archive := uncreatableDisk{vfs.NewMemoryFileSystem(testBlockSize, 2)}
-	options := Options{SegmentSize: 4096, Archive: archive, KeepsUnarchivedOps: true}
-	storage := openStorage(t, fileSystem, options)
-	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 10)
-	appendEach(t, storage, prepares)
-	_, err := writeCheckpoint(storage, prepares[4].PrepareHeader, nil)
-	require.NoError(t, errors.Join(err, storage.Checkpoints.RetainLatest()))
-	latest, err := writeCheckpoint(storage, prepares[9].PrepareHeader, nil)
-	require.NoError(t, errors.Join(err, storage.Close()))
-	rewriteExtentAs2c04144(t, fileSystem)
-	require.NoError(t, errors.Join(fileSystem.Remove(getRetainedFileName(5)), fileSystem.SyncDirectory()))
-	requireInterruptedOpenIsNoDamage(t, fileSystem, options, func(storage *Storage) {
-		require.NoError(t, storage.Checkpoints.RetainLatest())
-		if storage.Checkpoints.CheckReplacesNoLostBase(latest, 5) == nil {
-			t.Fatal("a peer gets the checkpoint at op 10, although the archive is empty")
-		}
-	})
-}
-
 // descriptorLimitDisk fails each Open of a copy of the extent for which openErrors has an entry other than nil.
 type descriptorLimitDisk struct {
 	vfs.FileSystem

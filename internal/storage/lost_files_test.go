@@ -7,13 +7,14 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // checkDamagedBase applies damageFile to the only checkpoint before the unarchived ops 61 to 90. It returns an error if
 // the replica then offers the checkpoint at op 90 to a peer that needs those ops.
-func checkDamagedBase(t *testing.T, damageFile func(fileSystem vfs.FileSystem, name string) error) error {
+func checkDamagedBase(
+	t *testing.T, damageFile func(fileSystem vfs.FileSystem, name string) error,
+) (problems []string, _ error) {
 	fileSystem, workingArchive := vfs.NewMemoryFileSystem(testBlockSize, 1), vfs.NewMemoryFileSystem(testBlockSize, 2)
 	archive := &struct{ vfs.FileSystem }{workingArchive}
 	options := Options{SegmentSize: 4096, Archive: archive, KeepsUnarchivedOps: true}
@@ -29,32 +30,34 @@ func checkDamagedBase(t *testing.T, damageFile func(fileSystem vfs.FileSystem, n
 	storage.Log.runMaintenance()
 	require.NoError(t, errors.Join(err, storage.Close(), damageFile(fileSystem, getRetainedFileName(base.Head.Op))))
 
-	problems := getProblems(t, fileSystem)
+	problems = getProblems(t, fileSystem)
 	require.NoError(t, openStorage(t, fileSystem, options).Close()) // The evidence survives a start.
 	storage = openStorage(t, fileSystem, options)
 	offered := storage.Checkpoints.FindOldest(base.Head.Op)
-	if storage.Checkpoints.CheckReplacesNoLostBase(offered, base.Head.Op) == nil {
-		return fmt.Errorf("a peer gets the checkpoint at op %d, although the archive ends at op 60", offered.Head.Op)
+	if storage.Checkpoints.CheckReplacesNoLostBase(offered) == nil {
+		return nil, fmt.Errorf("a peer gets the checkpoint at op %d, but the archive ends at op 60", offered.Head.Op)
 	}
-	if hasLostBase := storage.Checkpoints.HasLostBase(); !hasLostBase || len(problems) == 0 {
-		return fmt.Errorf("HasLostBase is %t and the problems are %q, expected a lost base", hasLostBase, problems)
+	if storage.Log.IsPrefixRecyclable(storage.Log.GetOldestOp()) || storage.Log.GetSpace().HasRecycled {
+		return nil, errors.New("the log counts as complete")
 	}
-	return nil
+	return problems, nil
 }
 
 func TestDeletedBaseLetsNoPeerSkipUnarchivedOps(t *testing.T) {
-	require.NoError(t, checkDamagedBase(t, func(fileSystem vfs.FileSystem, name string) error {
-		return ReplaceFile(fileSystem, name, []byte{0})
-	}))
-	require.NoError(t, checkDamagedBase(t, vfs.FileSystem.Remove))
+	corruptFile := func(fileSystem vfs.FileSystem, name string) error { return ReplaceFile(fileSystem, name, []byte{0}) }
+	for _, damageFile := range []func(vfs.FileSystem, string) error{corruptFile, vfs.FileSystem.Remove} {
+		if problems, err := checkDamagedBase(t, damageFile); err != nil || len(problems) == 0 {
+			t.Fatalf("the error is %v and the problems are %q, expected only a problem", err, problems)
+		}
+	}
 }
 
-func TestKnownBugBaseDeletedUnderAnEarlierReleaseIsNotDetected(t *testing.T) {
-	knownbug.ExpectFailure(t, checkDamagedBase(t, func(fileSystem vfs.FileSystem, name string) error {
-		op, _ := parseRetainedFileName(name)
-		require.NoError(t, fileSystem.Remove(getBaseMarkerName(op))) // Release 2c04144 creates no marker.
+func TestBaseDeletedUnderAnEarlierReleaseLetsNoPeerSkipUnarchivedOps(t *testing.T) {
+	_, err := checkDamagedBase(t, func(fileSystem vfs.FileSystem, name string) error {
+		rewriteExtentAs2c04144(t, fileSystem)
 		return fileSystem.Remove(name)
-	}))
+	})
+	require.NoError(t, err)
 }
 
 func TestInterruptedRetentionOrReleaseLosesNoBase(t *testing.T) {
@@ -79,17 +82,18 @@ func TestInterruptedRetentionOrReleaseLosesNoBase(t *testing.T) {
 			fileSystem.LosePower()
 		}
 		problems := getProblems(t, fileSystem)
-		if lostOps := openStorage(t, fileSystem, options).Checkpoints.getLostBaseOps(); len(lostOps)+len(problems) > 0 {
-			t.Fatalf("case %d: the lost bases are %v and the problems %q, expected none", index, lostOps, problems)
+		checkpoints := openStorage(t, fileSystem, options).Checkpoints
+		if err := checkpoints.CheckReplacesNoLostBase(checkpoints.GetLatest()); err != nil || len(problems) > 0 {
+			t.Fatalf("case %d: the error is %v and the problems %q, expected none", index, err, problems)
 		}
 	}
 }
 
 // checkLostFirstLogFile deletes the first log file and calls changeDirectory. It returns an error if the log then
 // counts as recycled.
-func checkLostFirstLogFile(t *testing.T, changeDirectory func(*testing.T, vfs.FileSystem)) error {
+func checkLostFirstLogFile(t *testing.T, isEventLog bool, changeDirectory func(*testing.T, vfs.FileSystem)) error {
 	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
-	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30}
+	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30, KeepsUnarchivedOps: isEventLog}
 	storage := openStorage(t, fileSystem, options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 80)
 	appendEach(t, storage, prepares)
@@ -99,7 +103,7 @@ func checkLostFirstLogFile(t *testing.T, changeDirectory func(*testing.T, vfs.Fi
 	changeDirectory(t, fileSystem)
 	for range 2 {
 		storage = openStorage(t, fileSystem, options)
-		if log := storage.Log; log.GetSpace().HasRecycled {
+		if log := storage.Log; log.GetSpace().HasRecycled || log.IsPrefixRecyclable(log.GetOldestOp()) {
 			return fmt.Errorf("the lost ops before op %d count as recycled", log.GetOldestOp())
 		}
 		require.NoError(t, storage.Close())
@@ -112,12 +116,12 @@ func removeExtent(t *testing.T, fileSystem vfs.FileSystem) {
 }
 
 func TestLogFileLostWithoutASegmentRangeDoesNotCountAsRecycled(t *testing.T) {
-	require.NoError(t, checkLostFirstLogFile(t, func(*testing.T, vfs.FileSystem) {}))
-	require.NoError(t, checkLostFirstLogFile(t, removeExtent))
+	require.NoError(t, checkLostFirstLogFile(t, false, func(*testing.T, vfs.FileSystem) {}))
+	require.NoError(t, checkLostFirstLogFile(t, false, removeExtent))
 }
 
 func TestRecycledLogOfTheFirstReleaseNeedsNoSegmentRange(t *testing.T) {
-	err := checkLostFirstLogFile(t, func(t *testing.T, fileSystem vfs.FileSystem) {
+	err := checkLostFirstLogFile(t, false, func(t *testing.T, fileSystem vfs.FileSystem) {
 		removeExtent(t, fileSystem)
 		state, err := readDirectory(fileSystem, nil, Options{}, false)
 		require.NoError(t, err)
@@ -132,6 +136,24 @@ func TestRecycledLogOfTheFirstReleaseNeedsNoSegmentRange(t *testing.T) {
 	}
 }
 
-func TestKnownBugLogFileLostUnderAnEarlierReleaseCountsAsRecycled(t *testing.T) {
-	knownbug.ExpectFailure(t, checkLostFirstLogFile(t, rewriteExtentAs2c04144))
+func TestLogFileOfAnEventLogLostUnderAnEarlierReleaseDoesNotCountAsRecycled(t *testing.T) {
+	require.NoError(t, checkLostFirstLogFile(t, true, rewriteExtentAs2c04144))
+}
+
+// The retention deletes the empty segment of a state transfer, which is the only trace of the skipped ops.
+func TestResetLogDoesNotCountAsRecycled(t *testing.T) {
+	options := Options{SegmentSize: 4096, KeepsUnarchivedOps: true}
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
+	log, prepares := storage.Log, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 60)
+	_, err := writeCheckpoint(storage, prepares[9].PrepareHeader, nil)
+	require.NoError(t, errors.Join(err, log.Reset(prepares[9].PrepareHeader)))
+	require.NoError(t, errors.Join(log.startSegment(log.head, 10, prepares[10:11]), log.Append(prepares[11:])))
+	log.SetReclaimableOp(10)
+	log.runMaintenance()
+	if log.segments[0].truncateOp != 10 {
+		t.Fatal("the segment of the reset is not deleted")
+	}
+	if log.GetSpace().HasRecycled || log.IsPrefixRecyclable(11) {
+		t.Fatal("the skipped ops 1 to 10 count as recycled")
+	}
 }

@@ -2,7 +2,9 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,8 +26,6 @@ type retainedCheckpoints struct {
 	fileMutex sync.Mutex
 	// manifests is ordered by op. Checkpoints.mutex guards it.
 	manifests []*Manifest
-	// lostOps has the op of each unreadable or deleted file (lost_bases.go). Checkpoints.mutex guards it.
-	lostOps []uint64
 	// spaceFailureCount counts the consecutive checkpoints that failed with ErrNoSpace.
 	spaceFailureCount atomic.Int64
 }
@@ -43,19 +43,15 @@ func (c *Checkpoints) loadRetained() error {
 	if err != nil {
 		return err
 	}
-	c.retained.lostOps = append(findDeletedBases(names, baseMarkerPrefix), findDeletedBases(names, releasedPrefix)...)
 	for _, name := range names {
 		if !strings.HasPrefix(name, retainedFilePrefix) {
 			continue
 		}
-		op, isRetained := parseRetainedFileName(name)
-		if !isRetained {
-			_ = c.fileSystem.Remove(name) // The next Open tries again.
-			continue
-		}
 		manifest, err := c.readRetainedFile(name)
+		if errors.Is(err, ErrCorrupt) || err != nil && !c.options.KeepsUnarchivedOps {
+			_ = c.fileSystem.Remove(name) // The next Open tries again.
+		}
 		if err != nil {
-			c.retained.lostOps = append(c.retained.lostOps, op)
 			continue
 		}
 		c.retained.manifests, c.pinned = append(c.retained.manifests, manifest), append(c.pinned, manifest)
@@ -91,7 +87,6 @@ func (c *Checkpoints) GetRetained() []*Manifest {
 func (c *Checkpoints) RetainLatest() error {
 	c.retained.fileMutex.Lock()
 	defer c.retained.fileMutex.Unlock()
-	c.removeObsoleteLostBases()
 	manifest := c.PinLatest()
 	if manifest == nil {
 		return nil
@@ -101,18 +96,17 @@ func (c *Checkpoints) RetainLatest() error {
 	})
 	if exists {
 		c.Unpin(manifest)
-		return c.createBaseMarkers()
+		return nil
 	}
 	content := encodeEnvelope(kindRetained, c.clusterID, encodeStoredManifest(manifest))
 	if err := ReplaceFile(c.fileSystem, getRetainedFileName(manifest.Head.Op), content); err != nil {
 		c.Unpin(manifest)
 		return fmt.Errorf("retain the checkpoint at op %d: %w", manifest.Head.Op, err)
 	}
-	c.forgetLostBase(manifest.Head.Op)
 	c.mutex.Lock()
 	c.retained.manifests = slices.Insert(c.retained.manifests, index, manifest)
 	c.mutex.Unlock()
-	return c.createBaseMarkers()
+	return nil
 }
 
 // Release ends the retention of a checkpoint, even if it returns an error. A file that it fails to remove
@@ -125,18 +119,11 @@ func (c *Checkpoints) Release(manifest *Manifest) error {
 		return nil
 	}
 	name := getRetainedFileName(manifest.Head.Op)
-	isLost := c.tracksLostBases() && c.isOldestBase(manifest)
 	c.mutex.Lock()
 	c.retained.manifests = slices.Delete(c.retained.manifests, index, index+1)
-	if isLost {
-		c.retained.lostOps = append(c.retained.lostOps, manifest.Head.Op)
-	}
 	c.mutex.Unlock()
 	defer c.Unpin(manifest)
-	if isLost {
-		return ReplaceFile(c.fileSystem, name, []byte{0})
-	}
-	if err := c.removeRetainedFile(manifest.Head.Op); err != nil {
+	if err := c.fileSystem.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return c.fileSystem.SyncDirectory()
@@ -159,10 +146,15 @@ func (c *Checkpoints) releaseRetainedOnFullDisk() {
 
 // FindOldest returns the oldest checkpoint, retained or latest, that is not before minOp, or nil. It does not block.
 func (c *Checkpoints) FindOldest(minOp uint64) *Manifest {
-	for _, manifest := range append(c.GetRetained(), c.GetLatest()) {
-		if manifest != nil && manifest.Head.Op >= minOp {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, manifest := range c.retained.manifests {
+		if manifest.Head.Op >= minOp {
 			return manifest
 		}
+	}
+	if c.latest != nil && c.latest.Head.Op >= minOp {
+		return c.latest
 	}
 	return nil
 }

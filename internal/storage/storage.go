@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -53,6 +54,9 @@ type Options struct {
 	SegmentSize int
 	// Archive, if not nil, receives every committed op before it is recycled.
 	Archive vfs.FileSystem
+	// DecodeCatalog, if not nil, returns the catalog in the arrays of a checkpoint. The caller must then call
+	// Log.SetCatalog, before which nothing is written to an unknown Archive.
+	DecodeCatalog func(readArray func(arrayID uint32) ([]byte, error)) (*catalog.Catalog, error)
 	// KeepsUnarchivedOps forbids recycling an op that Archive lacks, also if Archive is nil. The log then exceeds
 	// RetentionBytes, and reports LogSpace.IsFull at the limit of the disk.
 	KeepsUnarchivedOps bool
@@ -68,9 +72,6 @@ type Options struct {
 	Secret uint64
 	// Watermark, if not nil, can prove the end of a log that a release before 0.4 did not close.
 	Watermark WatermarkStore
-
-	// findMountRoot, if not nil, replaces vfs.FindMountRoot in a test.
-	findMountRoot func(path string) string
 }
 
 func (o *Options) validate() error {

@@ -57,9 +57,6 @@ func Verify(fileSystem vfs.FileSystem) (*Verification, error) {
 		v.addProblem("an earlier start found corruption, and ops up to %d have not been recovered from peers",
 			state.Metadata.LostOp)
 	}
-	if err := v.verifyBaseMarkers(fileSystem, state.log.segments); err != nil {
-		return nil, err
-	}
 	if state.Checkpoint == nil {
 		if _, err := vfs.GetFileSize(fileSystem, chunkFileName); err != nil { // Every Open creates it.
 			v.addProblem("%s is unreadable: %v", chunkFileName, err)

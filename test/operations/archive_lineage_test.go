@@ -98,7 +98,7 @@ func TestRestoreRefusesAnArchiveThatTheClusterHasLeft(t *testing.T) {
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.terminateNode(id)
 		require.NoError(t, os.Rename(filepath.Join(archive, id.String()), filepath.Join(oldArchive, id.String())))
-		require.NoError(t, os.RemoveAll(filepath.Join(d.getDataDirectory(id), "archive-volume"))) // For a bind mount.
+		d.runCommand(0, "archive", "remove", filepath.Join(archive, id.String()))
 		d.startNode(id)
 		d.waitUntilHealthy()
 	}

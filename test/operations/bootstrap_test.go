@@ -180,7 +180,7 @@ func TestOffsetsAndArchivesOfOneHistoryAreNotAcceptedByAnother(t *testing.T) {
 	consumer.subscription.Close()
 
 	d.eraseHistory()
-	archivePaths, err := filepath.Glob(filepath.Join(archiveDirectory, "*", "*"))
+	archivePaths, err := filepath.Glob(filepath.Join(archiveDirectory, "*", "*.*"))
 	require.NoError(t, err)
 	for _, path := range archivePaths {
 		require.NoError(t, os.Rename(path, path+".hidden"))

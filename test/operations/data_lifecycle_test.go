@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -197,7 +198,15 @@ func (l *lifecycle) waitForArchivedBase(id config.NodeID) {
 		if node == nil {
 			return fmt.Errorf("%s gives no status", id)
 		}
-		firstOp := node.Replica.ArchiveRanges[len(node.Replica.ArchiveRanges)-1].FirstOp
+		ranges := []catalog.OpRange{{FirstOp: node.Replica.OldestOp, LastOp: catalog.MaxOp}}
+		files, _ := storage.ListArchive(directory) // The next listing returns the error.
+		for _, file := range files {
+			if file.HistoryID == node.Replica.HistoryID {
+				ranges = append(ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp})
+			}
+		}
+		ranges = catalog.MergeOpRanges(ranges)
+		firstOp := ranges[len(ranges)-1].FirstOp
 		checkpoints, err := storage.ListArchivedCheckpoints(directory)
 		if firstOp > 1 && !slices.ContainsFunc(checkpoints, func(checkpoint storage.ArchivedCheckpoint) bool {
 			return checkpoint.HistoryID == node.Replica.HistoryID && checkpoint.Op+1 >= firstOp

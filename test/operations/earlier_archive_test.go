@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -21,12 +20,6 @@ func deployMovedEventLog(t *testing.T) (d *deployment, first, second string) {
 	d.terminateEveryNode()
 	d.startWithArchiveDirectory(second)
 	d.appendTextEvent("later")
-	for _, id := range d.cluster.GetNodeIDs() {
-		waitUntil(t, func() error {
-			_, err := os.Stat(filepath.Join(second, id.String(), storage.EarlierPathsFileName))
-			return err
-		})
-	}
 	return d, first, second
 }
 
@@ -40,7 +33,7 @@ func TestRestoredEventLogReportsAMissingEarlierArchive(t *testing.T) {
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.startNode(id)
 	}
-	d.waitForStatusText(2, "archive-directories")
+	d.waitForStatusText(2, "packlog archive remove")
 	d.runCommand(1, "tail", "--timeout", "2s")
 	require.NoError(t, os.Rename(first+"-unmounted", first))
 	requireSameOutput(t, d.runCommand(0, "tail"), expectedLines)
@@ -61,11 +54,9 @@ func TestRestoreNeedsTheEventsOfAnEarlierArchive(t *testing.T) {
 	restored.terminateEveryNode()
 	d.runCommand(0, "verify", expectAnyOpFlag, backupPath, second, first+"-unmounted")
 	refused := initializeCluster(t, 3, 0, eventLogFlag, "archive_directory="+second)
-	requireText(t, refused.runCommand(1, "restore", expectAnyOpFlag, backupPath), first)
-	for _, id := range d.cluster.GetNodeIDs() {
-		require.NoError(t, os.Remove(filepath.Join(second, id.String(), storage.EarlierPathsFileName)))
-	}
-	requireText(t, refused.runCommand(1, "restore", expectAnyOpFlag, backupPath), "--allow-missing-events")
+	output := refused.runCommand(1, "restore", expectAnyOpFlag, backupPath)
+	requireText(t, output, first)
+	requireText(t, output, "--allow-missing-events")
 	restored = startRestoredEventLog(t, second, backupPath, "--allow-missing-events")
 	restored.runCommand(0, "tail")
 }
@@ -103,10 +94,6 @@ func TestNewDiskWithANewArchiveLearnsTheEarlierOneFromItsPeers(t *testing.T) {
 		require.NoError(t, os.RemoveAll(d.getDataDirectory(id)))
 		d.startNode(id)
 		d.waitUntilHealthy()
-		waitUntil(t, func() error {
-			_, err := os.Stat(filepath.Join(second, id.String(), storage.EarlierPathsFileName))
-			return err
-		})
 	}
 	requireSameOutput(t, d.runCommand(0, "tail"), expectedLine)
 }

@@ -1,15 +1,12 @@
 package operations_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -33,17 +30,19 @@ func (d *deployment) startAndWaitUntilVerified(id config.NodeID) {
 	})
 }
 
+// missingOpsText is part of the problem that status reports for required ops that no replica has.
+const missingOpsText = "packlog archive --help"
+
 // giveUpEarlierEvents requires that reads from oldest fail, and then applies the remedy of the message.
 func (d *deployment) giveUpEarlierEvents() {
-	d.waitForStatusText(2, storage.FirstOpMarkerName)
-	requireText(d.t, d.runCommand(1, "tail", "--timeout", "2s"), storage.FirstOpMarkerName)
-	for _, id := range d.cluster.GetNodeIDs() {
-		require.NoError(d.t, os.WriteFile(filepath.Join(d.getDataDirectory(id), storage.FirstOpMarkerName), nil, 0o600))
-	}
-	d.waitUntilHealthy()
+	requireText(d.t, d.runCommand(2, "tail"), "not retained")
+	d.waitForStatusText(2, missingOpsText)
+	missing := requireSubmatch(d.t, d.runCommand(2, "archive", "status"), `Missing ops: (1-\d+)`)
+	requireText(d.t, d.runCommand(1, "archive", "accept-loss", missing+"0"), "are not missing")
+	d.runCommand(0, "archive", "accept-loss", missing)
 }
 
-func TestReadFromOldestFailsWithoutAnEarlierArchiveThatNoReplicaKnows(t *testing.T) {
+func TestReadFromOldestFailsUntilALostEarlierArchiveIsGivenUp(t *testing.T) {
 	t.Parallel()
 	first, second := filepath.Join(t.TempDir(), "archive"), t.TempDir()
 	backupPath := filepath.Join(t.TempDir(), "events.packlog")
@@ -58,15 +57,15 @@ func TestReadFromOldestFailsWithoutAnEarlierArchiveThatNoReplicaKnows(t *testing
 		d.restartWithEmptyDisk(id, filepath.Join(first, id.String()))
 	}
 	laterLine := d.runCommand(0, "tail", "--from", laterOffset)
+	d.waitForStatusText(2, "packlog archive remove")
+	d.runCommand(1, "tail", "--timeout", "2s")
+	d.runCommand(0, "archive", "remove", first)
 	d.giveUpEarlierEvents()
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.restartWithEmptyDisk(id)
+	}
+	d.waitUntilHealthy()
 	requireSameOutput(t, d.runCommand(0, "tail"), laterLine)
-
-	id := config.NewReplicaID(0)
-	d.restartWithEmptyDisk(id)
-	waitUntil(t, func() error { // The peers have confirmed the first op.
-		_, err := os.Stat(filepath.Join(d.getDataDirectory(id), storage.FirstOpMarkerName))
-		return err
-	})
 }
 
 // upgradeWithoutFirstEvent returns an upgraded event log. Its event "earlier" was moved to another directory while
@@ -88,24 +87,14 @@ func upgradeWithoutFirstEvent(t *testing.T) (d *deployment, laterLine string) {
 	return d, laterLine
 }
 
-func TestUpgradedEventLogServesTheRestOfAPrunedArchive(t *testing.T) {
+// Version 0.3 records neither a change of archive_directory nor a prune.
+func TestUpgradedEventLogAsksOnceAboutItsMissingFirstEvents(t *testing.T) {
 	t.Parallel()
 	d, laterLine := upgradeWithoutFirstEvent(t)
+	d.giveUpEarlierEvents()
 	d.waitUntilHealthy()
 	requireSameOutput(t, d.runCommand(0, "tail"), laterLine)
 	d.terminateEveryNode()
 	d.startWithArchiveDirectory(d.cluster.ArchiveDirectory)
 	requireSameOutput(t, d.runCommand(0, "tail"), laterLine)
-}
-
-// Release 0.3 records neither a change of archive_directory nor a prune.
-func TestKnownBugFeedOmitsAnArchiveThatOnlyAnEarlierReleaseUsed(t *testing.T) {
-	t.Parallel()
-	d, laterLine := upgradeWithoutFirstEvent(t)
-	d.waitUntilHealthy()
-	var violation error
-	if output, exitCode := runPacklog(t, d.directory, "tail"); exitCode == 0 && output == laterLine {
-		violation = errors.New(`tail exits with 0 without the event "earlier"`)
-	}
-	knownbug.ExpectFailure(t, violation)
 }

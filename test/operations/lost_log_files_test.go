@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -47,7 +46,7 @@ func deployEventLogWithLostFiles(t *testing.T) (d *deployment, restoreFile func(
 func TestReadFromOldestFailsUntilALostLogFileIsBack(t *testing.T) {
 	t.Parallel()
 	d, restoreFile := deployEventLogWithLostFiles(t)
-	requireText(t, d.runCommand(1, "tail", "--timeout", "2s"), storage.FirstOpMarkerName)
+	requireText(t, d.runCommand(2, "tail"), "not retained")
 	id := config.NewReplicaID(0)
 	d.terminateNode(id)
 	restoreFile()
@@ -61,10 +60,9 @@ func TestReadFromOldestFailsUntilALostLogFileIsBack(t *testing.T) {
 func TestEventsOfLostLogFilesStayGivenUpAfterARestart(t *testing.T) {
 	t.Parallel()
 	d, _ := deployEventLogWithLostFiles(t)
-	d.waitForStatusText(2, storage.FirstOpMarkerName)
+	d.giveUpEarlierEvents()
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.terminateNode(id)
-		require.NoError(t, os.WriteFile(filepath.Join(d.getDataDirectory(id), storage.FirstOpMarkerName), nil, 0o600))
 		d.startAndWaitUntilVerified(id)
 	}
 	d.appendTextEvent("newest")
@@ -77,7 +75,7 @@ func TestKnownBugLostLogFileIsNotFetchedFromAPeer(t *testing.T) {
 	d, _ := deployEventLogWithLostFiles(t)
 	var violation error
 	if output, exitCode := runPacklog(t, d.directory, "tail", "--timeout", "2s"); exitCode != 0 {
-		requireText(t, output, storage.FirstOpMarkerName)
+		requireText(t, output, "not retained")
 		violation = fmt.Errorf("tail exits with %d: %s", exitCode, output)
 	}
 	knownbug.ExpectFailure(t, violation)

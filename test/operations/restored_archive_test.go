@@ -28,7 +28,13 @@ func TestRestoredEventsSurviveTheLossOfOneReplicaWithItsArchive(t *testing.T) {
 	d.terminateEveryNode() // No replica keeps a listing of the removed files.
 	require.NoError(t, os.RemoveAll(d.getDataDirectory(id)))
 	require.NoError(t, os.RemoveAll(filepath.Join(second, id.String())))
-	d.startWithArchiveDirectory(second)
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	d.waitForStatusText(2, "packlog archive remove")
+	requireSameOutput(t, d.runCommand(0, "tail"), eventLine)
+	d.runCommand(0, "archive", "remove", filepath.Join(second, id.String()))
+	d.waitUntilHealthy()
 	requireSameOutput(t, d.runCommand(0, "tail"), eventLine)
 }
 

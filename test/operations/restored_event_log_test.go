@@ -52,6 +52,7 @@ func TestEventLogKeepsItsEventsAndOffsetsAcrossTwoRestores(t *testing.T) {
 	for _, path := range findHistoryFiles(t, archive, firstOffset, "") {
 		require.NoError(t, os.Remove(path))
 	}
+	third.giveUpEarlierEvents()
 	requireSameOutput(t, third.runCommand(0, "tail"), laterLines)
 	third.runCommand(2, "tail", "--from", firstOffset)
 }

@@ -63,6 +63,7 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	r.connectComponents()
 	r.checkpoints.setLatest(recovered.Checkpoint)
 	r.execution.adoptLoadedState(recovered.Checkpoint)
+	r.publishCatalog()
 	return r, nil
 }
 

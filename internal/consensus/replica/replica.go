@@ -36,6 +36,7 @@ type Replica struct {
 	forwarder packForwarder
 	builder   prepareBuilder
 	systemOps systemOpQueue
+	catalog   catalogPublisher
 	sender    prepareSender
 	assembler prepareAssembler
 	spool     prepareSpool
@@ -156,6 +157,7 @@ func (r *Replica) ProcessPendingWork() {
 	r.assembler.assemblePrepares()
 	r.spool.processBatches(r.writer.spaceError != nil)
 	r.execution.publishCommitted()
+	r.publishCatalog()
 	r.publisher.publishAgreed()
 	r.continuePrimaryTransfer()
 	r.systemOps.failProposalsOfOldView()

@@ -54,8 +54,6 @@ type transferAttempt struct {
 	// installer is nil until the manifest has arrived. It belongs to WorkerCheckpoint.
 	installer *storage.Installer
 	head      wire.PrepareHeader
-	// isSourceRecycled is wire.StateLogRecycled in the message with the manifest.
-	isSourceRecycled bool
 	// unrequested holds the indexes of the chunks that are not in a request yet.
 	unrequested []int
 	requests    []*transferRequest
@@ -162,7 +160,6 @@ func (t *stateTransfer) handleManifest(response *wire.PeerMessage) {
 		return
 	}
 	attempt := t.attempt
-	attempt.isSourceRecycled = response.HasFlag(wire.StateLogRecycled)
 	var manifest *storage.Manifest
 	t.runJob(func() (err error) {
 		manifest, err = storage.ParseManifest(response.Body)
@@ -315,11 +312,6 @@ func (t *stateTransfer) commitAttempt() {
 		t.requestReload()
 		t.endAttempt()
 	}, JobStage{WorkerCheckpoint, func() {
-		if attempt.isSourceRecycled && t.limits.Protocol.KeepsDataInLog {
-			if err := t.checkpoints.files.RecordRecycledPrefix(attempt.head.Op); err != nil {
-				t.logger.Warn("recording the recycled ops of a peer failed", "error", err)
-			}
-		}
 		manifest, err = attempt.installer.Commit()
 	}})
 }

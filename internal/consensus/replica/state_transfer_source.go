@@ -78,7 +78,7 @@ func (s *stateTransferSource) pinCheckpoint(request *wire.PeerMessage) *storage.
 	if isPinned := files.Pin(manifest); !isPinned {
 		manifest = files.PinLatest()
 	}
-	if err := files.CheckReplacesNoLostBase(manifest, minOp); err != nil {
+	if err := files.CheckReplacesNoLostBase(manifest); err != nil {
 		s.reader.recordError(err)
 		files.Unpin(manifest)
 		return nil

@@ -8,7 +8,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -48,15 +47,13 @@ type Status struct {
 	ArchivedOp uint64 `json:"archived_op"`
 	// ArchiveError is the current failure to archive. The log keeps the unarchived ops while the disk has space.
 	ArchiveError string `json:"archive_error,omitempty"`
-	// ArchiveGap is storage.LogStatus.ArchiveGap.
+	// ArchiveGap names required ops that no replica has. The server sets it.
 	ArchiveGap string `json:"archive_gap,omitempty"`
-	// ArchiveRanges is the result of storage.Log.GetArchiveRanges.
-	ArchiveRanges []storage.OpRange `json:"archive_ranges,omitempty"`
 	// ArchiveLagSeconds bounds the time for which a committed op has been missing from this replica's archive.
 	ArchiveLagSeconds float64 `json:"archive_lag_seconds"`
 	// RetentionBytes is the log's share of retention_bytes, lowered to fit this replica's disk.
 	RetentionBytes int64 `json:"retention_bytes"`
-	// IsLogFull is storage.LogSpace.IsFull, and HasRecycledLog is storage.LogSpace.HasRecycled without a lost base.
+	// IsLogFull is storage.LogSpace.IsFull. HasRecycledLog says that no op before the log is needed from it.
 	IsLogFull      bool `json:"is_log_full"`
 	HasRecycledLog bool `json:"has_recycled_log"`
 	// KeepsUnarchivedOps is storage.Options.KeepsUnarchivedOps.
@@ -188,13 +185,12 @@ func (r *Replica) GetStatus() Status {
 	log := r.Storage.Log.GetStatus()
 	status.IsReserveIncomplete = log.IsReserveIncomplete
 	status.LogMaintenanceError, status.ArchivedOp = log.MaintenanceError, log.ArchivedOp
-	status.ArchiveGap = log.ArchiveGap
 	status.ArchiveError, status.ArchiveLagSeconds = log.ArchiveError, log.ArchiveLag.Seconds()
-	status.ArchiveRanges = r.Storage.Log.GetArchiveRanges()
 	status.RetentionBytes = log.RetentionBytes
 	status.KeepsUnarchivedOps = r.Storage.Log.KeepsUnarchivedOps()
 	space := r.Storage.Log.GetSpace()
-	status.IsLogFull, status.HasRecycledLog = space.IsFull, space.HasRecycled && !r.Storage.Checkpoints.HasLostBase()
+	status.IsLogFull, status.HasRecycledLog = space.IsFull, space.HasRecycled ||
+		r.Limits.Protocol.KeepsDataInLog && r.Storage.Log.IsPrefixRecyclable(log.OldestOp)
 	status.OldestReplayableOp, status.ReadError = r.findOldestReplayableOp(), r.reader.describeRecentError()
 	status.OldestOp, status.HeadOp = log.OldestOp, r.protocol.GetHead().Op
 	status.CommitOp, status.AppliedOp = r.protocol.GetCommit(), r.execution.applied.Op

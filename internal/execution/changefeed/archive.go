@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -21,8 +21,10 @@ const (
 	// archivedCheckpointSpacing is the decoded log between two archived checkpoints, as a multiple of their
 	// size. It adds about 6% to the archive, and bounds a replay before its first change.
 	archivedCheckpointSpacing = 32
-	// archiveListingInterval is how soon the status notices deleted archive files.
+	// archiveListingInterval is how soon the status notices deleted archive files. idleListingInterval replaces it in a
+	// log without consumers.
 	archiveListingInterval = 10 * time.Second
+	idleListingInterval    = time.Minute
 )
 
 // archivedLog has a LastKeptOp below LastOp if a restore or a trust has omitted the ops after it.
@@ -36,6 +38,13 @@ type archivedCheckpoint struct {
 // archiveListing is the content of the readable archives at one time. It is immutable.
 type archiveListing struct {
 	coverage
+	// written describes the files. archived adds the ops that this replica has yet to archive from the log.
+	written, archived coverage
+	// committed is the catalog before the listing, and legacyStores the result of findLegacyStores for it.
+	committed    *catalog.Catalog
+	legacyStores []catalog.Store
+	// prunedOp is the result of findPrunedOp.
+	prunedOp uint64
 	// own describes this replica's archive alone, with the ops that it has yet to receive from the log.
 	own coverage
 	// startOps holds the highest storage.StartMarker of each history or its predecessors in any directory, and startOp
@@ -58,12 +67,8 @@ type archiveListing struct {
 	err         error
 	// readErr is set if the archive of a peer fails or does not respond, so that an unlisted op may exist.
 	readErr error
-	// directoryCount counts the directories that have log files.
-	directoryCount int
-	// earlierCount counts the earlier directories of this replica.
-	earlierCount int
-	// peerPaths is the result of Options.GetPeerArchivePaths before the listing.
-	peerPaths []string
+	// hasLogsOfEachReplica says that the current directory of each replica has log files.
+	hasLogsOfEachReplica bool
 	// firstHead is the head of the oldest checkpoint. It is zero if that is unreadable or no log follows it.
 	firstHead wire.PrepareHeader
 }
@@ -77,7 +82,8 @@ type archive struct {
 	// listSlot is a semaphore of capacity 1.
 	listSlot  chan struct{}
 	lastError sharedError
-	earlier   *earlierArchiveSet
+	// openStores holds the results of Options.OpenStore by URL. listSlot guards it.
+	openStores map[string]vfs.FileSystem
 	// originHeaders is lineageSearch.headers. listSlot guards it.
 	originHeaders map[historyOp]wire.PrepareHeader
 }
@@ -100,8 +106,10 @@ func (a *archive) addTimeouts(ctx context.Context) {
 	for index, directory := range options.PeerArchives {
 		options.PeerArchives[index] = &timeoutFileSystem{FileSystem: directory, ctx: ctx}
 	}
-	a.earlier.ctx = ctx
-	a.earlier.setPaths(a.earlier.paths)
+	openStore := options.OpenStore
+	options.OpenStore = func(url string) vfs.FileSystem {
+		return &timeoutFileSystem{FileSystem: openStore(url), ctx: ctx}
+	}
 }
 
 // tryListOnce reports whether the content of the archives is known. It does not wait for a listing in progress.
@@ -121,8 +129,7 @@ func (a *archive) isLineageListed() bool {
 	return slices.Equal(a.getListing().recordedLineage, a.options.Executor.GetLineage())
 }
 
-// list replaces the listing, unless this replica's archive is unreadable. A peer's directory that is missing or
-// forbidden on this machine counts as empty, since that peer serves it.
+// list replaces the listing, unless this replica's archive is unreadable.
 func (a *archive) list() (*archiveListing, error) {
 	if a.options.Archive == nil {
 		return a.getListing(), nil
@@ -140,83 +147,69 @@ func (a *archive) list() (*archiveListing, error) {
 	// The log recycles only archived ops, so every op from GetOldestOp on stays in the log or in the archive.
 	log := store.Log.GetStatus()
 	listing.logFirstOp = log.OldestOp
-	pending := coverage{bases: []replayBase{{}}, ranges: []opRange{newOpenRange(max(log.OldestOp, log.ArchivedOp+1))}}
-	allLogs, allBases := map[wire.HistoryID][]archivedLog{}, map[wire.HistoryID][]replayBase{}
-	listing.readErr = a.earlier.importPaths()
-	listing.peerPaths = a.options.GetPeerArchivePaths()
-	a.earlier.importPeerPaths(listing)
-	listing.earlierCount = len(a.earlier.directories)
-	missingErrors := map[string]error{}
-	directories := slices.Concat([]vfs.FileSystem{a.options.Archive}, a.options.PeerArchives, a.earlier.directories)
-	ownStartOps := findStartOps(append([]vfs.FileSystem{a.options.Archive}, a.earlier.directories...)...)
-	for index, directory := range directories {
-		logs, logErr := storage.ListArchive(directory)
-		checkpoints, checkpointErr := storage.ListArchivedCheckpoints(directory)
-		if index > len(a.options.PeerArchives) { // A gap would follow the files that a later prune has made obsolete.
-			logs, checkpoints = omitPrunedFiles(logs, checkpoints, ownStartOps)
-		}
-		err := cmp.Or(checkpointErr, logErr)
-		if index == 0 && err == nil { // A prune creates its marker before it deletes a checkpoint.
-			var startOps map[wire.HistoryID]uint64
-			startOps, err = storage.FindStartOps(directory)
-			listing.startOp = startOps[listing.historyID]
-		}
-		if index == 0 && !isReadFailure(err) { // The check has no timeout, so it follows a call that has one.
-			err = cmp.Or(store.Log.CheckArchiveVolume(), err)
-		}
-		switch {
-		case index == 0 && (isReadFailure(err) || err != nil && (log.ArchivedOp > 0 || log.ArchiveError != "")):
-			return nil, err
-		case isReadFailure(err) && !errors.Is(err, fs.ErrPermission):
-			listing.readErr = err
-		case err != nil && index > len(a.options.PeerArchives):
-			missingErrors[directory.String()] = err
-		case len(logs) > 0:
-			listing.directoryCount++
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
-			listing.err = errors.Join(listing.err, err)
-		}
-		for _, file := range logs {
-			located := archivedLog{ArchiveFile: file, Directory: directory, LastKeptOp: file.LastOp}
-			allLogs[file.HistoryID] = append(allLogs[file.HistoryID], located)
-		}
-		for _, file := range checkpoints {
-			base := replayBase{op: file.Op, archived: &archivedCheckpoint{file, directory}}
-			allBases[file.HistoryID] = append(allBases[file.HistoryID], base)
-		}
-		if index == 0 {
-			listing.own = pending.join(newCoverage(allLogs[listing.historyID], allBases[listing.historyID]))
-		}
+	pending := coverage{bases: []replayBase{{}}, ranges: []catalog.OpRange{newOpenRange(max(log.OldestOp, log.ArchivedOp+1))}}
+	listing.committed, _ = store.Log.GetCatalog()
+	files := newArchivedFiles()
+	hasLogs, err := files.addDirectory(a.getOwnDirectory(listing.committed))
+	if isReadFailure(err) || err != nil && (log.ArchivedOp > 0 || log.ArchiveError != "") {
+		return nil, err
 	}
-	listing.startOps = findStartOps(directories...)
+	listing.hasLogsOfEachReplica = hasLogs
+	allLogs, allBases := files.logs, files.bases
+	listing.own = pending.join(newCoverage(allLogs[listing.historyID], allBases[listing.historyID]))
+	listing.startOp, listing.startOps = files.startOps[listing.historyID], files.startOps
+	if listing.legacyStores, err = a.findLegacyStores(listing.committed); err != nil {
+		return nil, err
+	}
+	failures := a.listOtherDirectories(listing, files)
 	listing.inheritStartOps(slices.Collect(maps.Keys(allLogs)))
 	selector := a.newBranchSelector(listing, allLogs, allBases)
 	selector.selectPresentFiles(store.Log.GetCommittedBranch())
 	listing.logs = slices.Clip(allLogs[listing.historyID])
-	listed := newCoverage(listing.logs, allBases[listing.historyID]).join(pending)
+	listed := newCoverage(listing.logs, allBases[listing.historyID])
 	a.deriveLineage(listing, allLogs)
 	selector.selectRestoredFiles()
 	earlier := listing.addEarlierFiles(allLogs, allBases)
-	listing.coverage = listed.join(coverage{ranges: []opRange{newOpenRange(log.OldestOp)}}).join(earlier)
-	listing.readErr = cmp.Or(a.earlier.checkMissingDirectories(listing, missingErrors), listing.readErr)
+	listing.written = listed.join(earlier).join(coverage{bases: pending.bases})
+	listing.archived = listing.written.join(coverage{ranges: pending.ranges})
+	listing.coverage = listing.archived.join(coverage{ranges: []catalog.OpRange{newOpenRange(log.OldestOp)}})
+	listing.prunedOp = listing.findPrunedOp(a.options.Executor.RecordsLineage())
+	listing.readErr = cmp.Or(listing.findRelevantFailure(failures), listing.readErr)
 	listing.firstHead = listing.readFirstHead(a.getListing())
 	a.listing.Store(listing)
 	return listing, nil
 }
 
-func omitPrunedFiles(
-	logs []storage.ArchiveFile, checkpoints []storage.ArchivedCheckpoint, startOps map[wire.HistoryID]uint64,
-) ([]storage.ArchiveFile, []storage.ArchivedCheckpoint) {
-	isPrunedLog := func(file storage.ArchiveFile) bool { return file.LastOp < startOps[file.HistoryID] }
-	isPrunedCheckpoint := func(file storage.ArchivedCheckpoint) bool { return file.Op < startOps[file.HistoryID] }
-	return slices.DeleteFunc(logs, isPrunedLog), slices.DeleteFunc(checkpoints, isPrunedCheckpoint)
+// findRelevantFailure returns the error of a store that may have a required op which l lacks.
+func (l *archiveListing) findRelevantFailure(failures []storeFailure) error {
+	stored := append(slices.Clip(l.ranges), catalog.OpRange{FirstOp: 1, LastOp: l.prunedOp})
+	for _, failure := range failures {
+		if len(l.committed.FindMissingRanges(stored, failure.lastOp)) > 0 {
+			return failure.err
+		}
+	}
+	return nil
+}
+
+// isOfCatalog reports whether committed has the stores and the required ops with which l was made.
+func (l *archiveListing) isOfCatalog(committed *catalog.Catalog) bool {
+	return l.committed != nil && slices.Equal(l.committed.Stores, committed.Stores) &&
+		l.committed.FirstOp == committed.FirstOp && slices.Equal(l.committed.Gaps, committed.Gaps)
+}
+
+// inheritStartOps raises each entry of l.startOps to those of the history's predecessors among historyIDs.
+func (l *archiveListing) inheritStartOps(historyIDs []wire.HistoryID) {
+	for _, id := range append(slices.Clip(historyIDs), l.historyID) {
+		for _, predecessorID := range storage.FindPredecessors(id, historyIDs) {
+			l.startOps[id] = max(l.startOps[id], l.startOps[predecessorID])
+		}
+	}
 }
 
 func newCoverage(logs []archivedLog, bases []replayBase) coverage {
 	listed := coverage{bases: bases}
 	for _, file := range logs {
-		listed.ranges = append(listed.ranges, opRange{file.FirstOp, file.LastKeptOp})
+		listed.ranges = append(listed.ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastKeptOp})
 	}
 	return listed
 }
@@ -226,12 +219,12 @@ func (l *archiveListing) addEarlierFiles(
 	logs map[wire.HistoryID][]archivedLog, bases map[wire.HistoryID][]replayBase,
 ) (earlier coverage) {
 	for _, history := range l.lineage {
-		earlier.ranges = append(earlier.ranges, opRange{history.GetRestoreOp(), history.GetRestoreOp()})
+		earlier.ranges = append(earlier.ranges, catalog.OpRange{FirstOp: history.GetRestoreOp(), LastOp: history.GetRestoreOp()})
 		for _, file := range logs[history.ID] {
 			if file.FirstOp <= history.LastOp {
 				file.LastKeptOp = min(file.LastKeptOp, history.LastOp)
 				l.logs = append(l.logs, file)
-				earlier.ranges = append(earlier.ranges, opRange{file.FirstOp, file.LastKeptOp})
+				earlier.ranges = append(earlier.ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastKeptOp})
 			}
 		}
 		for _, base := range bases[history.ID] {
@@ -245,7 +238,7 @@ func (l *archiveListing) addEarlierFiles(
 
 // readFirstHead reads no file if previous has the same oldest checkpoint, or if the archived log starts at op 1.
 func (l *archiveListing) readFirstHead(previous *archiveListing) wire.PrepareHeader {
-	bases := l.findBases(l.ranges[0].lastOp)
+	bases := l.findBases(l.ranges[0].LastOp)
 	switch {
 	case len(bases) == 0 || bases[0].archived == nil:
 		return wire.PrepareHeader{}
@@ -302,29 +295,20 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 	store, listing := a.options.Source.Storage, a.getListing()
 	latest := store.Checkpoints.PinLatest()
 	defer store.Checkpoints.Unpin(latest)
-	isOld := a.options.GetTime().Sub(listing.time) >= archiveListingInterval
+	committed, _ := store.Log.GetCatalog()
+	age := a.options.GetTime().Sub(listing.time)
 	isOutdated := listing.time.IsZero() || listing.latest != latest || listing.historyID != store.GetHistoryID() ||
 		listing.openCount != store.Log.GetArchiveOpenCount() || !a.isLineageListed() ||
-		!slices.Equal(listing.peerPaths, a.options.GetPeerArchivePaths())
-	if isOutdated || isOld && (isListingUsed || listing.err != nil || listing.readErr != nil) {
+		!listing.isOfCatalog(committed) || age >= idleListingInterval
+	if isOutdated || age >= archiveListingInterval && (isListingUsed || listing.err != nil || listing.readErr != nil) {
 		var err error
 		listing, err = a.list()
 		if err != nil {
 			return a.lastError.set(err)
 		}
-		a.storeEarlierArchives()
 	}
-	if latest == nil || listing.historyID.IsZero() {
+	if latest == nil || listing.historyID.IsZero() || store.Log.GetArchiveID().IsZero() {
 		return a.lastError.set(listing.readErr)
 	}
 	return a.lastError.set(cmp.Or(a.archiveBases(ctx, latest), listing.readErr))
-}
-
-// storeEarlierArchives leaves a failed write to the next listing.
-func (a *archive) storeEarlierArchives() {
-	a.listSlot <- struct{}{}
-	defer func() { <-a.listSlot }()
-	if err := a.earlier.storeFiles(); err != nil {
-		a.options.Logger.Warn("recording the archive directories failed", "error", err)
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 // findUnarchivedBases returns the checkpoints of the data directory without which some ops of this replica's archive
@@ -18,7 +19,7 @@ func (a *archive) findUnarchivedBases() (manifests []*storage.Manifest) {
 	}
 	checkpoints, own := a.options.Source.Storage.Checkpoints, a.getListing().own
 	if own.ranges == nil { // Before the first listing, the archive may hold any op and no base.
-		own.ranges = []opRange{newOpenRange(1)}
+		own.ranges = []catalog.OpRange{newOpenRange(1)}
 	}
 	for _, manifest := range append(checkpoints.GetRetained(), checkpoints.GetLatest()) {
 		if manifest == nil || manifest.Head.Op < a.getListing().startOp || len(own.findBases(manifest.Head.Op+1)) > 0 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -18,7 +19,7 @@ func TestArchivedOpsBeforeAGapAreReported(t *testing.T) {
 	_, err = f.feed.archive.list()
 	require.NoError(t, err)
 	oldestOp := f.feed.GetOldestOp()
-	if ranges := f.feed.FindEarlierRanges(oldestOp); !slices.Equal(ranges, [][2]uint64{{1, oldestOp - 1}}) {
+	if ranges := f.describeOldest().EarlierRanges; !slices.Equal(ranges, [][2]uint64{{1, oldestOp - 1}}) {
 		t.Errorf("the ranges before op %d are %v, expected all ops", oldestOp, ranges)
 	}
 }
@@ -30,7 +31,8 @@ func TestRecordedOpsBeforeAGapAreReported(t *testing.T) {
 		require.NoError(t, f.feed.files.writePage(page{firstOp: op, nextOp: op + 1, data: f.expected[op-1]}))
 	}
 	for range 2 {
-		if ranges := f.feed.FindEarlierRanges(20); !slices.Equal(ranges, [][2]uint64{{3, 5}}) {
+		ranges := catalog.MergeOpRanges(f.feed.findEarlierRanges(20))
+		if !slices.Equal(ranges, []catalog.OpRange{{FirstOp: 3, LastOp: 5}, {FirstOp: 20, LastOp: 20}}) {
 			t.Errorf("the ranges before op 20 are %v, expected ops 3 to 5", ranges)
 		}
 		f.openFeed() // The new feed has yet to index the first file.

@@ -65,9 +65,7 @@ func (f *Feed) OpenCursor(from, credentialName string) (*Cursor, error) {
 		return nil, fmt.Errorf("%w: the application has no snapshots; start from %q or from an offset",
 			ErrInvalidStart, changestream.FromOldest)
 	case from == changestream.FromOldest:
-		if c.nextOp, err = f.findOldestStart(); err != nil {
-			return nil, err
-		}
+		c.nextOp = f.findOldestStart()
 	case from == changestream.FromSnapshot:
 		c.isSnapshotDue = true
 	case err == nil && isSnapshotOpFixed:
@@ -110,6 +108,9 @@ func (c *Cursor) Read() (blocks []byte, mustWait bool, err error) {
 	if errors.Is(err, storage.ErrNotRetained) && c.replayer != nil && c.replayer.isNextOpRecycled() {
 		c.stopReplay() // A later base may lead to nextOp. Otherwise the next Read fails.
 		return nil, false, nil
+	}
+	if errors.Is(err, storage.ErrNotRetained) {
+		err = c.feed.explainAbsence(c.nextOp, err)
 	}
 	return blocks, mustWait, err
 }

@@ -44,7 +44,7 @@ func TestOldestOpFollowsTheDamageThatAReadHasFound(t *testing.T) {
 		if firstOp < damaged.firstOp {
 			expected = [][2]uint64{{firstOp, damaged.firstOp - 1}}
 		}
-		if earlier := f.feed.FindEarlierRanges(oldestOp); !slices.Equal(earlier, expected) {
+		if earlier := f.describeOldest().EarlierRanges; !slices.Equal(earlier, expected) {
 			t.Fatalf("%+v: the earlier ranges are %v, expected %v", testCase, earlier, expected)
 		}
 	}

@@ -14,13 +14,13 @@ import (
 	"log/slog"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/platform/memorylimit"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -49,11 +49,8 @@ type Options struct {
 	Archive vfs.FileSystem
 	// PeerArchives are those of the other replicas. They need not exist on this machine.
 	PeerArchives []vfs.FileSystem
-	// GetPeerArchivePaths, if not nil, returns the changestream.FeedStatus.ArchivePaths that the peers have reported so
-	// far. It does not block.
-	GetPeerArchivePaths func() []string
-	// GetPeerFirstOp, if not nil, returns the highest changestream.FeedStatus.ConfirmedFirstOp of those reports.
-	GetPeerFirstOp func() uint64
+	// ProposeEdit, if not nil, logs a result of FindDueEdit and waits for its commit.
+	ProposeEdit func(context.Context, *catalog.Edit) error
 	// KeepsDataInLog is that of the packlog.Application.
 	KeepsDataInLog bool
 	// ArchiveBytesPerSecond paces the copy of a checkpoint to Archive by sleeping. 0 is unlimited.
@@ -61,6 +58,7 @@ type Options struct {
 
 	// Tests and the simulator set the remaining fields.
 	PageSize              int
+	OpenStore             func(url string) vfs.FileSystem
 	NewState              func() (*replay.State, error)
 	GetTime               func() time.Time
 	MeasureAvailableBytes func() int64
@@ -73,11 +71,8 @@ func (o *Options) applyDefaults() {
 	if source := o.Source; o.NewState == nil {
 		o.NewState = func() (*replay.State, error) { return replay.NewState(source.Application, source.Limits) }
 	}
-	if o.GetPeerArchivePaths == nil {
-		o.GetPeerArchivePaths = func() []string { return nil }
-	}
-	if o.GetPeerFirstOp == nil {
-		o.GetPeerFirstOp = func() uint64 { return 0 }
+	if o.OpenStore == nil {
+		o.OpenStore = vfs.NewArchiveFileSystem
 	}
 	if o.GetTime == nil {
 		o.GetTime = time.Now
@@ -100,8 +95,10 @@ type Feed struct {
 	consumers *consumerTable
 	// emptyRangeFile belongs to storeEmptyRanges.
 	emptyRangeFile *emptyRangeFile
-	// hasFirstOpMarker is set by Open and Maintain, and isFirstOpMarkerDue by checkFirstOp.
-	hasFirstOpMarker, isFirstOpMarkerDue atomic.Bool
+	// catalogError is the last result of proposeDueEdit.
+	catalogError sharedError
+	// hasRemovedLegacyMarkers belongs to FindDueEdit.
+	hasRemovedLegacyMarkers bool
 
 	// ctx ends at Close.
 	ctx        context.Context
@@ -131,16 +128,7 @@ func Open(options Options) (*Feed, error) {
 	}
 	f.recorder = newRecorder(&f.options, files.getNextOp())
 	f.archive = &archive{options: &f.options, listSlot: make(chan struct{}, 1), getLimitOp: f.getLimitOp}
-	if f.archive.earlier, err = loadEarlierArchives(&f.options); err != nil {
-		return nil, err
-	}
-	if err := f.loadFirstOpMarker(); err != nil {
-		return nil, err
-	}
-	f.confirmFirstOpOfUpgrade()
-	if err := f.revokeFirstOpAfterLoss(); err != nil {
-		return nil, err
-	}
+	f.archive.openStores = map[string]vfs.FileSystem{}
 	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget, archive: f.archive}
 	f.consumers = loadConsumerTable(&f.options)
 	f.emptyRangeFile = loadEmptyRangeFile(&f.options)
@@ -156,9 +144,7 @@ func (f *Feed) Start() {
 	f.goroutines.Go(f.runEncoder)
 	f.goroutines.Go(f.runWriter)
 	f.goroutines.Go(f.runArchiver)
-	for _, writer := range f.newContinuationWriters() {
-		f.goroutines.Go(func() { f.runContinuationWriter(writer) })
-	}
+	f.goroutines.Go(f.runCatalogEditor)
 }
 
 // InvalidateChanges makes Close remove the changes that were recorded since Open, instead of storing them.
@@ -234,12 +220,12 @@ func (f *Feed) Maintain() {
 	f.consumers.resolveTimestamps(f.findTimestamp)
 	f.logFailure("storing the consumers' offsets", f.consumers.store())
 	f.storeEmptyRanges(emptyRangeStoreInterval)
-	f.logFailure("confirming the first op", f.confirmFirstOp())
 }
 
 // MaintainArchive does the periodic work on the archive.
 func (f *Feed) MaintainArchive() {
-	isListingUsed := f.HasActiveConsumer() || len(f.consumers.list()) > 0 || !f.IsFirstOpConfirmed()
+	isListingUsed := f.HasActiveConsumer() || len(f.consumers.list()) > 0 || f.options.KeepsDataInLog ||
+		len(f.findMissingRanges()) > 0
 	if err := f.archive.maintain(f.ctx, isListingUsed); f.ctx.Err() == nil {
 		f.logFailure("archiving a checkpoint", err)
 	}

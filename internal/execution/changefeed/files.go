@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -33,7 +34,7 @@ type changeFile struct {
 	// isNew reports that this process started the file. A process appends to no other file.
 	isNew bool
 	// damage covers the ops that reads have found corrupt or missing. Its lastOp is 0 if there are none.
-	damage opRange
+	damage catalog.OpRange
 }
 
 type pageLocation struct {
@@ -161,7 +162,7 @@ func (s *fileSet) getLastRun() (firstOp, nextOp uint64) {
 }
 
 // findEarlierRuns returns the ranges of ops before the last gap. It reads the last file of each once.
-func (s *fileSet) findEarlierRuns() (runs []opRange) {
+func (s *fileSet) findEarlierRuns() (runs []catalog.OpRange) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	files := slices.Clone(s.files)
@@ -176,7 +177,7 @@ func (s *fileSet) findEarlierRuns() (runs []opRange) {
 			s.mutex.Lock()
 		}
 		if firstOp := max(last.runStartOp, files[0].firstOp); firstOp < last.getNextOp() {
-			runs = append(runs, opRange{firstOp, last.getNextOp() - 1})
+			runs = append(runs, catalog.OpRange{FirstOp: firstOp, LastOp: last.getNextOp() - 1})
 		}
 	}
 	return runs
@@ -223,7 +224,7 @@ func (s *fileSet) readFrom(op uint64) (found page, err error) {
 	s.mutex.Unlock()
 	defer func() {
 		if len(found.data) == 0 && op < endOp && !isReadFailure(err) {
-			s.recordDamage(file, opRange{op, endOp - 1})
+			s.recordDamage(file, catalog.OpRange{FirstOp: op, LastOp: endOp - 1})
 		}
 	}()
 	if !isIndexed {

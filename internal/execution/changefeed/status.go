@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -15,10 +16,9 @@ const lostPercent = 100
 func (f *Feed) GetStatus() changestream.FeedStatus {
 	completed := f.getCompleted()
 	f.encodePublished()
-	status := changestream.FeedStatus{OldestOp: f.findOldestOp()}
-	f.describeFirstOp(&status)
-	if paths := f.archive.earlier.publishedPaths.Load(); paths != nil {
-		status.ArchivePaths = *paths
+	status := changestream.FeedStatus{OldestOp: f.findOldestOp(), MissingRanges: f.findMissingRanges()}
+	if err := cmp.Or(f.checkArchiveIsSet(), f.catalogError.get(), f.checkArchiveIsRecorded()); err != nil {
+		status.CatalogError = err.Error()
 	}
 	err := errors.Join(f.writer.lastError.get(), f.archive.lastError.get(), f.consumers.lastError.get())
 	if err != nil {

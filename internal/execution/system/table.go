@@ -1,12 +1,14 @@
 package system
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 const (
@@ -94,4 +96,14 @@ func (t *Table) storeState(state *State) error {
 	copy(memory[sizeFieldSize:], encoded)
 	t.Reload()
 	return nil
+}
+
+// DecodeCatalog is storage.Options.DecodeCatalog.
+func DecodeCatalog(readArray func(arrayID uint32) ([]byte, error)) (*catalog.Catalog, error) {
+	state := &State{}
+	array, err := readArray(ArrayID)
+	if err == nil && len(array) > sizeFieldSize {
+		err = json.Unmarshal(bytes.TrimRight(array[sizeFieldSize:], "\x00"), state)
+	}
+	return state.GetCatalog(), err
 }

@@ -209,9 +209,8 @@ func (s *ClusterStatus) evaluate() {
 	s.compareStateHashes(statuses)
 	s.evaluateTables(statuses)
 	s.evaluateConsumers(statuses)
-	s.checkFirstOp(statuses)
+	s.checkMissingRanges(statuses)
 	s.compareRegistries()
-	s.checkArchiveGaps()
 	for _, reports := range [][]NodeReport{s.Replicas, s.Gateways} {
 		for index := range reports {
 			s.evaluateNode(&reports[index])

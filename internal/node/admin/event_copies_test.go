@@ -3,6 +3,8 @@ package admin
 import (
 	"strings"
 	"testing"
+
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 func TestStatusReportsEachReplicaThatLacksUnarchivedEvents(t *testing.T) {
@@ -38,7 +40,8 @@ func TestStatusAdvisesNoErasureIfEveryLogIsIncomplete(t *testing.T) {
 		var cluster ClusterStatus
 		for index, oldestOp := range oldestOps {
 			node := newHealthyNodeStatus(index)
-			node.Replica.OldestReplayableOp, node.Replica.Feed.UnconfirmedFirstOp = oldestOp, oldestOp
+			node.Replica.OldestReplayableOp = oldestOp
+			node.Replica.Feed.MissingRanges = []catalog.OpRange{{FirstOp: 1, LastOp: oldestOp - 1}}
 			node.Replica.KeepsUnarchivedOps = true
 			cluster.Replicas = append(cluster.Replicas, NodeReport{Node: node.Node, Status: node})
 		}

@@ -99,6 +99,7 @@ func NewHandler(options HandlerOptions) *Handler {
 		h.addOperation(trustDiskPath, func(context.Context) error { return replica.TrustDisk() })
 		h.addOperation(correctTimePath, func(context.Context) error { return replica.CorrectTime() })
 		h.AddRoute("POST "+systemOpsPath, isAdmin, h.serveSystemOp)
+		h.AddRoute("POST "+catalogEditsPath, credentials.Role.CanReadLog, h.serveCatalogEdit)
 		h.addBootstrapRoutes(replica)
 	}
 	if options.HasProfiler {

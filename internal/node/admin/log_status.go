@@ -6,7 +6,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
 func (s *ClusterStatus) checkLog(id config.NodeID, status *replica.Status) {
@@ -19,8 +18,8 @@ func (s *ClusterStatus) checkLog(id config.NodeID, status *replica.Status) {
 			id, status.ReadError)
 	}
 	holders := s.findLogHolders()
-	if len(holders) > 0 && !slices.ContainsFunc(s.Replicas, func(report NodeReport) bool {
-		return slices.Contains(holders, report.Node) && report.Status.Replica.Feed.UnconfirmedFirstOp == 0
+	if status.KeepsUnarchivedOps && len(holders) > 0 && !slices.ContainsFunc(s.Replicas, func(report NodeReport) bool {
+		return slices.Contains(holders, report.Node) && len(report.Status.Replica.Feed.MissingRanges) == 0
 	}) {
 		// The longest log is incomplete too, and a shorter one may have earlier ops before a lost file.
 		if !slices.Contains(holders, id) {
@@ -36,21 +35,6 @@ func (s *ClusterStatus) checkLog(id config.NodeID, status *replica.Status) {
 	if len(holders) == 1 && holders[0] == id {
 		s.addProblem("Only %s has the retained log from op %d on, so keep its data directory. To make a second "+
 			"copy, stop another replica, erase its data directory and start it.", id, status.OldestReplayableOp)
-	}
-}
-
-// checkFirstOp reports an event log whose reads from the oldest op fail although every replica answers.
-func (s *ClusterStatus) checkFirstOp(statuses []*replica.Status) {
-	var firstOps []uint64
-	for _, status := range statuses {
-		if status == nil || status.Feed.UnconfirmedFirstOp == 0 {
-			return
-		}
-		firstOps = append(firstOps, status.Feed.UnconfirmedFirstOp)
-	}
-	if len(firstOps) > 0 {
-		s.addProblem("Reads from oldest fail. The events start at op %d, but %s.", slices.Min(firstOps),
-			changestream.UnconfirmedFirstOpAdvice)
 	}
 }
 

@@ -65,10 +65,8 @@ func (s *ClusterStatus) checkStorage(id config.NodeID, status *NodeStatus) {
 	case lagSeconds > maxArchiveLagSeconds:
 		s.addProblem("The archive of %s is %.0f s behind. Check its archive_directory.", id, lagSeconds)
 	}
-	if gap := status.Replica.ArchiveGap; gap != "" {
-		s.addProblem("%s has recycled %s without archiving them, because its disk was nearly full. "+
-			"Repair the archive and take a new backup. Then delete the file archive-gap in its data directory, "+
-			"and restart the replica to clear this problem.", id, gap)
+	if err := status.Replica.Feed.CatalogError; err != "" {
+		s.addProblem("The cluster's record of the archive of %s is outdated: %s", id, err)
 	}
 	s.checkLog(id, status.Replica)
 	if status.Replica.LogMaintenanceError != "" {

@@ -57,7 +57,7 @@ func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
 		Source: h.history, FileSystem: h.options.FileSystem, RetentionBytes: int64(cluster.RetentionBytes),
 		Executor: stateExecutor, Logger: h.options.Logger, KeepsDataInLog: h.options.Application.KeepsDataInLog,
 		Archive: h.options.ArchiveFileSystem, ArchiveBytesPerSecond: archivedCheckpointBytesPerSecond,
-		GetPeerArchivePaths: h.options.GetPeerArchivePaths, GetPeerFirstOp: h.options.GetPeerFirstOp,
+		ProposeEdit: h.proposeCatalogEdit,
 	}
 	for index := range cluster.Replicas {
 		if directory := cluster.GetArchiveDirectory(index); directory != "" && index != h.options.Index {
@@ -130,13 +130,11 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 	if err != nil {
 		return err
 	}
-	status.IsFirstOpUnconfirmed = !h.feed.IsFirstOpConfirmed()
-	status.Op, status.OldestOp = h.feed.RegisterConsumer(), h.feed.GetOldestOp()
-	status.EarlierRanges = h.feed.FindEarlierRanges(status.OldestOp)
-	status.MayLackOlderOps = status.OldestOp > 1 && !h.feed.HasWholeRetention()
+	status.Op = h.feed.RegisterConsumer()
+	h.feed.DescribeOldest(&status)
 	if request.URL.Query().Has(changestream.LineageParameter) {
 		status.Lineage = h.feed.GetLineage()
-	} else if status.IsFirstOpUnconfirmed && !h.feed.HasConfirmedPeer() {
+	} else if len(status.EarlierRanges) > 0 && len(h.feed.GetStatus().MissingRanges) > 0 {
 		return fmt.Errorf("%w: it would not notice that ops before %d may be missing", errConsumerTooOld,
 			status.OldestOp)
 	}

@@ -128,6 +128,7 @@ func (h *replicaHost) openCore() (err error) {
 		storage.Options{
 			RetentionBytes:           int64(options.Cluster.RetentionBytes),
 			Archive:                  options.ArchiveFileSystem,
+			DecodeCatalog:            system.DecodeCatalog,
 			KeepsUnarchivedOps:       options.Application.KeepsDataInLog && !options.Cluster.DeleteUnarchivedEvents,
 			UseGoroutines:            true,
 			CheckpointBytesPerSecond: checkpointBytesPerSecond,

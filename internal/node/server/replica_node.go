@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog"
@@ -15,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -35,10 +37,7 @@ type ReplicaNodeOptions struct {
 	FileSystem  vfs.FileSystem
 	// ArchiveFileSystem, if set, receives each log segment before it is recycled.
 	ArchiveFileSystem vfs.FileSystem
-	// GetPeerArchivePaths and GetPeerFirstOp are those of changefeed.Options.
-	GetPeerArchivePaths func() []string
-	GetPeerFirstOp      func() uint64
-	Watermark           storage.WatermarkStore
+	Watermark         storage.WatermarkStore
 	// HasEarlierWatermark says that an earlier process has stored a value in Watermark.
 	HasEarlierWatermark bool
 	// Credentials, if nil, disables TLS and authentication.
@@ -60,6 +59,8 @@ type ReplicaNode struct {
 	stop    context.CancelFunc
 	done    chan struct{}
 	err     error
+	// archiveGap is the first range of required ops that no replica has, or nil.
+	archiveGap atomic.Pointer[catalog.OpRange]
 
 	mutex sync.Mutex
 	// host is nil while the data directory is closed because of closeReason.
@@ -79,7 +80,11 @@ func StartReplicaNode(options ReplicaNodeOptions) (*ReplicaNode, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	node := &ReplicaNode{options: options, stop: stop, done: make(chan struct{}), host: host, closeReason: err}
 	go func() {
+		var watcher sync.WaitGroup
+		watcher.Go(func() { node.watchArchiveGaps(ctx) })
 		node.err = node.run(ctx, host, err)
+		stop()
+		watcher.Wait()
 		close(node.done) // Not deferred: during a panic, Wait must not report a clean stop.
 	}()
 	return node, nil
@@ -170,6 +175,9 @@ func (n *ReplicaNode) GetStatus() (status replica.Status) {
 	if host, err := n.getHost(); err == nil {
 		status.Feed = host.feed.GetStatus()
 		status.ReceivedMessageCount = host.receivedMessageCount.Load()
+	}
+	if gap := n.archiveGap.Load(); gap != nil && len(status.Feed.MissingRanges) > 0 {
+		status.ArchiveGap = gap.String()
 	}
 	return status
 }

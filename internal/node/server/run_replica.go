@@ -79,9 +79,6 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 	if directory := p.Cluster.GetArchiveDirectory(p.Index); directory != "" {
 		nodeOptions.ArchiveFileSystem = vfs.NewArchiveFileSystem(directory)
 	}
-	if nodeOptions.ArchiveFileSystem != nil || p.Application.KeepsDataInLog {
-		nodeOptions.GetPeerArchivePaths, nodeOptions.GetPeerFirstOp = p.startFetchingPeerFeeds()
-	}
 	if nodeOptions.Watermark, err = p.openWatermark(); err != nil {
 		return err
 	}

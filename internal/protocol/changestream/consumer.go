@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 // A replica tracks up to MaxConsumerCount named consumers of one credential, and MaxTotalConsumerCount of all.
@@ -31,12 +33,11 @@ type FeedStatus struct {
 	OldestOp uint64 `json:"oldest_op"`
 	// Error is the current failure to store changes, a checkpoint for replays or the consumers' offsets.
 	Error string `json:"error,omitempty"`
-	// ArchivePaths are the replica's archive directories, the current one last.
-	ArchivePaths []string `json:"archive_paths,omitempty"`
-	// ConfirmedFirstOp is the first op that a replica of an event log can replay, if the earlier ones are given up.
-	// Otherwise UnconfirmedFirstOp is that op. Both are 0 while it is unknown.
-	ConfirmedFirstOp   uint64 `json:"confirmed_first_op,omitempty"`
-	UnconfirmedFirstOp uint64 `json:"unconfirmed_first_op,omitempty"`
+	// MissingRanges are the required ops that the replica cannot replay from an archive or, if it has none, from its
+	// log. Another replica may have them.
+	MissingRanges []catalog.OpRange `json:"missing_ranges,omitempty"`
+	// CatalogError says why the catalog does not describe the replica's archive.
+	CatalogError string `json:"catalog_error,omitempty"`
 	// Consumers is ordered by name.
 	Consumers []ConsumerStatus `json:"consumers,omitempty"`
 }

@@ -45,11 +45,6 @@ const (
 	FromLineageFormat = "lineage-%d-%v"
 )
 
-// UnconfirmedFirstOpAdvice has the cause of Status.IsFirstOpUnconfirmed, and its remedies.
-const UnconfirmedFirstOpAdvice = "no prune accounts for the earlier events, which may be in a lost log file or in an " +
-	"earlier or unmounted archive_directory; put the file back, mount the archive or copy its files into the " +
-	"current one or, to give up those events, create the empty file first-op-confirmed in each data directory"
-
 // FormatTarget names the node that a caller means to reach.
 func FormatTarget(clusterID wire.ClusterID, nodeName string) string {
 	return clusterID.String() + "/" + nodeName
@@ -67,11 +62,12 @@ type Status struct {
 	// OldestOp is where FromOldest starts. It is later on a replica that has installed a checkpoint.
 	OldestOp uint64 `json:"oldest_op"`
 	// EarlierRanges holds the first and last op of each range before OldestOp that the replica has recorded or
-	// archived. The archived range includes its gaps, so that a reader fails at one that no replica fills.
+	// archived, or that the catalog requires. They include gaps, so that a reader fails at one that no replica fills.
 	EarlierRanges [][2]uint64 `json:"earlier_ranges,omitempty"`
 	// MayLackOlderOps says that another replica may retain much older ops, as after the installation of a checkpoint.
 	MayLackOlderOps bool `json:"may_lack_older_ops,omitempty"`
 	// IsFirstOpUnconfirmed says that an archive which the replica cannot read may have earlier ops of an event log.
+	// Only version 0.4 sets it. Later ones include the required ops in EarlierRanges.
 	IsFirstOpUnconfirmed bool `json:"is_first_op_unconfirmed,omitempty"`
 	// Lineage is empty unless the replica has loaded the state of a restored event log.
 	Lineage Lineage `json:"lineage,omitempty"`

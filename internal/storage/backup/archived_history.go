@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -98,17 +98,17 @@ func (h *ArchivedHistory) getLastOp() (lastOp uint64) {
 }
 
 // findRange returns the first run of consecutive ops in files that reaches op, or zero.
-func findRange(files []ArchiveFile, op uint64) storage.OpRange {
-	var ranges []storage.OpRange
+func findRange(files []ArchiveFile, op uint64) catalog.OpRange {
+	var ranges []catalog.OpRange
 	for _, file := range files {
-		ranges = append(ranges, storage.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp})
+		ranges = append(ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp})
 	}
-	for _, merged := range storage.MergeOpRanges(ranges) {
+	for _, merged := range catalog.MergeOpRanges(ranges) {
 		if merged.LastOp >= op {
 			return merged
 		}
 	}
-	return storage.OpRange{}
+	return catalog.OpRange{}
 }
 
 // getKeptFiles omits the files that a gap separates from startOp, which an interrupted prune leaves behind.

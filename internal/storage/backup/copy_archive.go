@@ -19,6 +19,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -91,15 +92,15 @@ func (o *RestoreOptions) newArchiveCopier(replicaIndex int) archiveCopier {
 
 // skipRedundantPeerFiles adds to isPresent the files of history in peerPaths that targetDirectory does not need.
 func (c archiveCopier) skipRedundantPeerFiles(history *ArchivedHistory) {
-	var ranges []storage.OpRange
+	var ranges []catalog.OpRange
 	for name := range c.isPresent {
 		if file, isValid := storage.ParseArchiveName(name); isValid && file.HistoryID == history.ID {
-			ranges = append(ranges, storage.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp})
+			ranges = append(ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp})
 		}
 	}
-	ranges = storage.MergeOpRanges(ranges)
+	ranges = catalog.MergeOpRanges(ranges)
 	hasOps := func(firstOp, lastOp uint64) bool {
-		return slices.ContainsFunc(ranges, func(found storage.OpRange) bool {
+		return slices.ContainsFunc(ranges, func(found catalog.OpRange) bool {
 			return found.FirstOp <= firstOp && lastOp <= found.LastOp
 		})
 	}

@@ -279,11 +279,6 @@ func (o *RestoreOptions) writeDirectory(
 	if err := target.Log.Reset(head); err != nil {
 		return wire.Checksum{}, err
 	}
-	if o.Application.KeepsDataInLog && (o.AllowsMissingEvents || o.SkipsArchive || o.Cluster.ArchiveDirectory == "") {
-		if err := storage.CreateEmptyFile(fileSystem, storage.FirstOpMarkerName); err != nil {
-			return wire.Checksum{}, err
-		}
-	}
 	// The replicas draw the history ID at their first start, once they have compared their heads.
 	return manifest.StateHash, target.WriteMetadata(storage.Metadata{WasVerified: true})
 }

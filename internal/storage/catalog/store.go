@@ -56,3 +56,9 @@ func (c *Catalog) FindStore(location Location) (store Store, exists bool) {
 	}
 	return c.Stores[index], true
 }
+
+// HasCurrentStore reports whether the replica of location writes the store there.
+func (c *Catalog) HasCurrentStore(location Location) bool {
+	store, exists := c.FindStore(location)
+	return exists && store.IsCurrent()
+}

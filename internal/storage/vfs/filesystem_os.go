@@ -60,15 +60,6 @@ func (f archiveFileSystem) SyncDirectory() error {
 	return err
 }
 
-// GetDirectoryID returns the device and the inode of an archive directory, or zeros if they are unknown.
-func GetDirectoryID(fileSystem FileSystem) [2]uint64 {
-	var status unix.Stat_t
-	if archive, isOSDirectory := fileSystem.(archiveFileSystem); isOSDirectory {
-		_ = unix.Stat(archive.directory, &status) // The next access reports the error.
-	}
-	return [2]uint64{status.Dev, status.Ino}
-}
-
 func createDirectory(directory string) error {
 	info, err := os.Stat(directory)
 	switch {

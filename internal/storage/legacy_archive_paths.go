@@ -12,13 +12,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
-// EarlierPathsFileName lists a replica's earlier archive directories in its current one, from which a replaced disk and
-// a restore learn them.
+// EarlierPathsFileName lists a replica's earlier archive directories in its current one. Only version 0.4 wrote it.
 const EarlierPathsFileName = "earlier-directories"
-
-// FirstOpMarkerName is an empty file in the data directory of an event log. It says that the ops before the first that
-// the replica can read are given up.
-const FirstOpMarkerName = "first-op-confirmed"
 
 // formatPathLine starts with a checksum, so that an operator can remove a line, and damage cannot invent a path.
 func formatPathLine(path string) string { return fmt.Sprintf("%016x %s", xxh3.HashString(path), path) }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -19,13 +20,15 @@ func TestResetLogIsRecyclableOnlyAtTheRecordedOp(t *testing.T) {
 	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	storage := openStorage(t, fileSystem, testOptions)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 30)
-	require.NoError(t, storage.Checkpoints.RecordRecycledPrefix(10))
+	accepted := &catalog.Catalog{Gaps: []catalog.OpRange{{FirstOp: 1, LastOp: 10}}}
 	for _, op := range []uint64{10, 20} {
 		_, err := writeCheckpoint(storage, prepares[op-1].PrepareHeader, nil)
 		require.NoError(t, err)
 		require.NoError(t, storage.Log.Reset(prepares[op-1].PrepareHeader))
 		appendEach(t, storage, prepares[op:op+5])
 		storage = reopenAfterPowerLoss(t, fileSystem)
+		requirePrefixRecyclable(t, storage.Log, op+1, false)
+		storage.Log.SetCatalog(accepted, true)
 		requirePrefixRecyclable(t, storage.Log, op+1, op == 10)
 		requirePrefixRecyclable(t, storage.Log, op+2, false)
 	}

@@ -1,0 +1,134 @@
+package changefeed
+
+import (
+	"context"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+const (
+	// catalogEditInterval is how soon the catalog gets a new archive.
+	catalogEditInterval = 100 * time.Millisecond
+	// catalogEditTimeout outlasts a view change.
+	catalogEditTimeout = 10 * time.Second
+	// maxArchivedRangeCount keeps a catalog.RecordArchivedOps within the size of a system op.
+	maxArchivedRangeCount = 32
+)
+
+func (f *Feed) runCatalogEditor() {
+	// editedCatalog has yet to include the last edit, while this replica lags behind the primary.
+	var editedCatalog *catalog.Catalog
+	for f.options.ProposeEdit != nil && f.ctx.Err() == nil {
+		delay := catalogEditInterval
+		if committed, _ := f.options.Source.Storage.Log.GetCatalog(); committed != editedCatalog {
+			hasEdited, err := f.proposeDueEdit()
+			if f.catalogError.set(err) != nil {
+				delay = maintenanceInterval
+			} else if hasEdited {
+				editedCatalog = committed
+			}
+		}
+		select {
+		case <-f.ctx.Done():
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (f *Feed) proposeDueEdit() (hasEdited bool, err error) {
+	edit, err := f.FindDueEdit()
+	if edit == nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, catalogEditTimeout)
+	defer cancel()
+	return true, f.options.ProposeEdit(ctx, edit)
+}
+
+// FindDueEdit returns the next fact that this replica knows and the catalog lacks, or nil. One goroutine calls it.
+func (f *Feed) FindDueEdit() (*catalog.Edit, error) {
+	log := f.options.Source.Storage.Log
+	committed, isCurrent := log.GetCatalog()
+	if !isCurrent || !committed.HasStarted() {
+		return nil, nil
+	}
+	if f.options.Archive != nil && !committed.HasCurrentStore(log.GetArchiveLocation()) || !f.hasRemovedLegacyMarkers {
+		if edit, isComplete, err := f.findStoreEdit(committed); !isComplete {
+			return edit, err
+		}
+		f.removeLegacyMarkers()
+	}
+	switch extent, isBinding := f.getExtent(); {
+	case extent.FirstOp > committed.GetFirstOp() && isBinding && extent.FirstOp <= f.getCompletedOp()+1:
+		return &catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: extent.FirstOp}}, nil
+	case !f.options.KeepsDataInLog:
+		return nil, nil
+	case isBinding:
+		return f.findArchivedOpsEdit(committed), nil
+	default:
+		return f.findRecycledOpsEdit(committed), nil
+	}
+}
+
+// findStoreEdit reports isComplete once committed has each archive of this replica.
+func (f *Feed) findStoreEdit(committed *catalog.Catalog) (_ *catalog.Edit, isComplete bool, _ error) {
+	log := f.options.Source.Storage.Log
+	added := &catalog.AddStore{Location: log.GetArchiveLocation(), ID: log.GetArchiveID()}
+	if f.options.Archive != nil && added.ID.IsZero() {
+		return nil, false, nil // The log's status has the reason.
+	}
+	legacyStores, err := f.archive.findLegacyStores(committed)
+	if err != nil {
+		return nil, false, err
+	}
+	if len(legacyStores) > 0 {
+		added = &catalog.AddStore{Location: legacyStores[0].Location, IsEarlier: true}
+		return &catalog.Edit{AddStore: added}, false, nil
+	}
+	if f.options.Archive == nil || committed.HasCurrentStore(added.Location) {
+		return nil, true, nil
+	}
+	if !log.KeepsUnarchivedOps() && len(committed.Stores) == 0 {
+		if _, err := f.archive.list(); err != nil {
+			return nil, false, err
+		}
+		if kept := f.findKeptRanges(); len(kept) > 0 {
+			added.FirstOp = kept[0].FirstOp
+		}
+	}
+	return &catalog.Edit{AddStore: added}, false, nil
+}
+
+// findArchivedOpsEdit lets a state transfer skip the archived ops, also from a replica that cannot read their store.
+// A transfer starts at a checkpoint, so there is at most one edit per checkpoint.
+func (f *Feed) findArchivedOpsEdit(committed *catalog.Catalog) *catalog.Edit {
+	store := f.options.Source.Storage
+	recordedOp := committed.FindArchivedOp(nil)
+	base := store.Checkpoints.FindOldest(recordedOp + 1)
+	own, isRecorded := committed.FindStore(store.Log.GetArchiveLocation())
+	if !isRecorded || own.ID != store.Log.GetArchiveID() || base == nil {
+		return nil
+	}
+	listing := f.archive.getListing()
+	if !listing.isOfCatalog(committed) {
+		return nil
+	}
+	archived := catalog.SubtractOpRanges(listing.written.findReplayableRanges(), []catalog.OpRange{
+		{FirstOp: 1, LastOp: recordedOp}, newOpenRange(f.getCompletedOp() + 1),
+	})
+	archived = archived[:min(len(archived), maxArchivedRangeCount)]
+	if committed.FindArchivedOp(archived) < base.Head.Op {
+		return nil
+	}
+	return &catalog.Edit{RecordArchivedOps: &catalog.RecordArchivedOps{StoreID: own.ID, Ranges: archived}}
+}
+
+// findRecycledOpsEdit lets a state transfer skip the ops that the retention has deleted.
+func (f *Feed) findRecycledOpsEdit(committed *catalog.Catalog) *catalog.Edit {
+	recycled := catalog.OpRange{FirstOp: 1, LastOp: f.getLocalCoverage().getOldestOp() - 1}
+	if !f.options.Source.Storage.Log.GetSpace().HasRecycled || recycled.LastOp <= committed.FindArchivedOp(nil) {
+		return nil
+	}
+	return &catalog.Edit{RecordGap: &catalog.RecordGap{OpRange: recycled}}
+}

@@ -1,0 +1,171 @@
+package changefeed
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+// The catalog says which ops must exist. A read from the oldest op includes them all or fails, whatever files the
+// replica finds.
+
+// getExtent returns the catalog, with a prune that it has yet to get from the archive. isBinding is false for a log
+// that recycles its ops without an archive, and so promises no first op. It does not block.
+func (f *Feed) getExtent() (extent catalog.Catalog, isBinding bool) {
+	log := f.options.Source.Storage.Log
+	committed, _ := log.GetCatalog()
+	extent = *committed
+	extent.FirstOp = max(extent.GetFirstOp(), f.archive.getListing().prunedOp+1, f.findRestoreOp()+1)
+	mayHaveUnrecordedStore := f.options.Archive != nil && committed.UncataloguedOp >= extent.FirstOp
+	return extent, log.KeepsUnarchivedOps() || len(committed.Stores) > 0 || mayHaveUnrecordedStore
+}
+
+// isRestoreHeader relies on the fact that only a restore writes an op without a body in view 0.
+func isRestoreHeader(header *wire.PrepareHeader) bool {
+	return header.View == 0 && header.Size == wire.PrepareHeaderSize
+}
+
+// findRestoreOp returns the op of the restored checkpoint in the data directory, if the application's changes start
+// after it, or 0. The restore of a state without a catalog cannot record that.
+func (f *Feed) findRestoreOp() uint64 {
+	oldest := f.options.Source.Storage.Checkpoints.FindOldest(0)
+	if oldest == nil || !isRestoreHeader(&oldest.Head) || f.options.Executor.RecordsLineage() {
+		return 0
+	}
+	return oldest.Head.Op
+}
+
+// findPrunedOp returns the op up to which a storage.StartMarker has ended the changes, if that is beyond l.committed.
+// It is so after a prune without the cluster, or the restore of a state from before a prune.
+func (l *archiveListing) findPrunedOp(recordsLineage bool) uint64 {
+	markedOp := l.startOps[l.historyID]
+	for _, history := range l.lineage {
+		if markedOp > history.GetRestoreOp() {
+			break
+		}
+		if markedOp = l.startOps[history.ID]; markedOp > history.LastOp {
+			return history.GetRestoreOp()
+		}
+	}
+	if markedOp < l.committed.GetFirstOp() {
+		return 0
+	}
+	// A restore has a marker too, as may an abandoned branch. Only the marker's checkpoint tells them apart.
+	for _, base := range l.bases {
+		if base.op == markedOp && base.archived != nil {
+			manifest, err := base.archived.ReadManifest(base.archived.directory)
+			if err == nil && (!recordsLineage || !isRestoreHeader(&manifest.Head)) {
+				return markedOp
+			}
+		}
+	}
+	return 0
+}
+
+// findReplayableRanges returns the ops of c that follow a base.
+func (c coverage) findReplayableRanges() (replayable []catalog.OpRange) {
+	for _, stored := range c.ranges {
+		if bases := c.findBases(stored.LastOp); len(bases) > 0 {
+			replayable = append(replayable, catalog.OpRange{FirstOp: bases[0].op + 1, LastOp: stored.LastOp})
+		}
+	}
+	return replayable
+}
+
+// findKeptRanges returns the replayable ops that the readable archives hold or will receive or, without an archive,
+// those of the log. It returns nil while they are unknown. It does not block.
+func (f *Feed) findKeptRanges() []catalog.OpRange {
+	local, listing := f.getLocalCoverage(), f.archive.getListing()
+	if f.options.Archive == nil {
+		return local.findReplayableRanges()
+	}
+	if listing.historyID != f.options.Source.Storage.GetHistoryID() || !f.archive.isLineageListed() {
+		return nil
+	}
+	return listing.archived.join(coverage{bases: local.bases}).findReplayableRanges()
+}
+
+// findMissingRanges returns changestream.FeedStatus.MissingRanges. It does not block.
+func (f *Feed) findMissingRanges() []catalog.OpRange {
+	extent, isBinding := f.getExtent()
+	kept := f.findKeptRanges()
+	if !isBinding || kept == nil {
+		return nil
+	}
+	return extent.FindMissingRanges(kept, f.getCompletedOp())
+}
+
+// checkArchiveIsSet fails if the catalog has a store of this replica, but the configuration has none.
+func (f *Feed) checkArchiveIsSet() error {
+	log := f.options.Source.Storage.Log
+	committed, _ := log.GetCatalog()
+	for _, store := range slices.Backward(committed.Stores) {
+		if f.options.Archive == nil && store.ReplicaIndex == log.GetArchiveLocation().ReplicaIndex {
+			return fmt.Errorf("archive_directory is not set, but the replica has archived to %s; set it again or, to "+
+				"give that archive up, run 'packlog archive remove %[1]s'", store.URL)
+		}
+	}
+	return nil
+}
+
+// checkArchiveIsRecorded fails while a catalog that has started lacks the working archive of this replica.
+func (f *Feed) checkArchiveIsRecorded() error {
+	log := f.options.Source.Storage.Log
+	committed, _ := log.GetCatalog()
+	if f.options.Archive == nil || !committed.HasStarted() || committed.HasCurrentStore(log.GetArchiveLocation()) ||
+		log.GetStatus().ArchiveError != "" {
+		return nil
+	}
+	return fmt.Errorf("the replica has yet to add %s", f.options.Archive)
+}
+
+// DescribeOldest sets OldestOp, EarlierRanges and MayLackOlderOps. The first call may list the archive.
+func (f *Feed) DescribeOldest(status *changestream.Status) {
+	oldestOp := f.GetOldestOp()
+	extent, isBinding := f.getExtent()
+	requiredOp := extent.GetRequiredRanges()[0].FirstOp
+	status.OldestOp = max(oldestOp, extent.FirstOp)
+	if isBinding && !f.archive.tryListOnce() { // oldestOp is then 1, which may be in a gap.
+		status.OldestOp = requiredOp
+	}
+	earlier := f.findEarlierRanges(oldestOp)
+	if isBinding && requiredOp < status.OldestOp {
+		earlier = append(earlier, catalog.OpRange{FirstOp: requiredOp, LastOp: status.OldestOp - 1})
+	}
+	pruned := catalog.OpRange{FirstOp: 1, LastOp: extent.FirstOp - 1}
+	status.EarlierRanges = nil
+	for _, merged := range catalog.SubtractOpRanges(catalog.MergeOpRanges(earlier), []catalog.OpRange{pruned}) {
+		switch count := len(status.EarlierRanges); {
+		case merged.FirstOp >= status.OldestOp:
+		case count == maxEarlierRangeCount:
+			status.EarlierRanges[count-1][1] = merged.LastOp
+		default:
+			status.EarlierRanges = append(status.EarlierRanges, [2]uint64{merged.FirstOp, merged.LastOp})
+		}
+	}
+	isStartFixed := isBinding && requiredOp == extent.FirstOp
+	status.MayLackOlderOps = !isStartFixed && status.OldestOp > extent.FirstOp && !f.HasWholeRetention()
+}
+
+// findOldestStart returns the op at which changestream.FromOldest starts. It follows the last restore.
+func (f *Feed) findOldestStart() uint64 {
+	oldestOp := f.GetOldestOp()
+	extent, isBinding := f.getExtent()
+	if isBinding {
+		oldestOp = min(oldestOp, extent.GetRequiredRanges()[0].FirstOp)
+	}
+	return max(oldestOp, extent.FirstOp, f.GetLineage().GetLastRestoreOp()+1)
+}
+
+// explainAbsence takes the storage.ErrNotRetained of a read of op, and returns the error for its consumer.
+func (f *Feed) explainAbsence(op uint64, err error) error {
+	if extent, _ := f.getExtent(); op < extent.FirstOp {
+		return fmt.Errorf("op %d is %w: the changes start at op %d", op, storage.ErrNotRetained, extent.FirstOp)
+	}
+	return cmp.Or(f.checkArchiveIsSet(), err) // The consumer keeps an offset that the archive may have.
+}

@@ -1,0 +1,267 @@
+package changefeed
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func (f *fixture) describeOldest() (status changestream.Status) {
+	f.feed.DescribeOldest(&status)
+	return status
+}
+
+// catalogFixture stands in for the log of the catalog's edits.
+type catalogFixture struct {
+	*fixture
+	catalog catalog.Catalog
+	// currentArchive is fixture.archive.
+	currentArchive *struct{ vfs.FileSystem }
+}
+
+// newCatalogFixture returns a replica whose first ops are only in its archive.
+func newCatalogFixture(t *testing.T) *catalogFixture {
+	archive := &struct{ vfs.FileSystem }{vfs.NewArchiveFileSystem(t.TempDir())}
+	f := &catalogFixture{fixture: newArchivingFixture(t, 1, 64<<10, archive), currentArchive: archive}
+	f.commitDueEdits()
+	f.recycleOp(1, true)
+	return f
+}
+
+func (f *catalogFixture) commitEdit(edit catalog.Edit) {
+	require.NoError(f.t, f.catalog.Apply(edit, f.State.Head.Op+1))
+	f.commitDueEdits()
+}
+
+func (f *catalogFixture) commitDueEdits() {
+	f.Source.Storage.Log.SetCatalog(new(f.catalog), true)
+	f.Source.Storage.Log.FlushArchive()
+	f.now = f.now.Add(idleListingInterval)
+	f.feed.MaintainArchive()
+	edit, err := f.feed.FindDueEdit()
+	if require.NoError(f.t, err); edit != nil {
+		f.commitEdit(*edit)
+	}
+}
+
+func (f *catalogFixture) restartReplica() {
+	f.restartAfterPowerLoss()
+	f.commitDueEdits()
+}
+
+// moveArchive continues until the log has no op of the directory at earlierPath.
+func (f *catalogFixture) moveArchive(path string) (earlierPath string) {
+	earlierPath = f.archive.String()
+	f.currentArchive.FileSystem = vfs.NewArchiveFileSystem(path)
+	f.restartReplica()
+	f.recycleOp(f.State.Head.Op+20, true)
+	return earlierPath
+}
+
+func (f *catalogFixture) requireWholeLog(firstOp uint64) {
+	f.t.Helper()
+	actual, err := f.readToEnd(changestream.FromOldest)
+	require.NoError(f.t, err)
+	status, oldest := f.feed.GetStatus(), f.describeOldest()
+	if !bytes.Equal(actual, bytes.Join(f.expected[firstOp-1:], nil)) || oldest.OldestOp != firstOp ||
+		len(oldest.EarlierRanges)+len(status.MissingRanges) > 0 || status.Error+status.CatalogError != "" {
+		f.t.Fatalf("the statuses are %+v and %+v, expected all changes from op %d", oldest, status, firstOp)
+	}
+}
+
+// requireFirstOpsAreMissing returns the range that the status reports.
+func (f *catalogFixture) requireFirstOpsAreMissing() catalog.OpRange {
+	f.t.Helper()
+	_, err := f.readToEnd(changestream.FromOldest)
+	require.ErrorIs(f.t, err, storage.ErrNotRetained, "op 1 ")
+	missing, earlier := f.feed.GetStatus().MissingRanges, f.describeOldest().EarlierRanges
+	if len(missing) != 1 || missing[0].FirstOp != 1 || !slices.Equal(earlier, [][2]uint64{{1, missing[0].LastOp}}) {
+		f.t.Fatalf("the missing ranges are %v and the earlier ones %v, expected one from op 1", missing, earlier)
+	}
+	return missing[0]
+}
+
+func (f *catalogFixture) acceptLossOfFirstOps() {
+	f.t.Helper()
+	missing := f.requireFirstOpsAreMissing()
+	f.commitEdit(catalog.Edit{RecordGap: &catalog.RecordGap{OpRange: missing}})
+	f.requireWholeLog(missing.LastOp + 1)
+}
+
+func TestFeedReadsEachArchiveOfTheCatalog(t *testing.T) {
+	f := newCatalogFixture(t)
+	firstPath := f.moveArchive(t.TempDir())
+	f.restartReplica()
+	f.requireWholeLog(1)
+	f.moveArchive(firstPath)
+	f.restartReplica()
+	f.requireWholeLog(1)
+}
+
+func TestUnavailableEarlierArchiveFailsTheStreamUntilItReturnsOrIsGivenUp(t *testing.T) {
+	for name, replaceDirectory := range map[string]func(path string) error{
+		"missing":     func(string) error { return nil },
+		"mount point": func(path string) error { return os.Mkdir(path, 0o700) },
+		"unreadable":  func(path string) error { return os.Symlink(path, path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newCatalogFixture(t)
+			earlierPath, unmountedPath := f.moveArchive(t.TempDir()), t.TempDir()+"/unmounted"
+			unmountEarlier := func() {
+				require.NoError(t, errors.Join(os.Rename(earlierPath, unmountedPath), replaceDirectory(earlierPath)))
+				f.restartReplica()
+				_, err := f.readToEnd(changestream.FromOldest)
+				if require.ErrorText(t, err, earlierPath); errors.Is(err, storage.ErrNotRetained) {
+					t.Fatalf("error %v makes a consumer discard its offset", err)
+				}
+			}
+			unmountEarlier()
+			require.NoError(t, errors.Join(os.RemoveAll(earlierPath), os.Rename(unmountedPath, earlierPath)))
+			f.commitDueEdits()
+			f.requireWholeLog(1)
+			unmountEarlier()
+			f.commitEdit(catalog.Edit{RemoveStores: &catalog.RemoveStores{Stores: f.catalog.Stores[:1]}})
+			f.acceptLossOfFirstOps()
+		})
+	}
+}
+
+func TestEarlierArchiveMayBeDeletedAfterItsFilesAreMoved(t *testing.T) {
+	f := newCatalogFixture(t)
+	earlierPath := f.moveArchive(t.TempDir())
+	files, err := storage.ListArchive(vfs.NewArchiveFileSystem(earlierPath))
+	require.NoError(t, err)
+	for _, file := range files {
+		require.NoError(t, os.Rename(filepath.Join(earlierPath, file.GetName()),
+			filepath.Join(f.archive.String(), file.GetName())))
+	}
+	require.NoError(t, os.RemoveAll(earlierPath))
+	f.restartReplica()
+	f.requireWholeLog(1)
+}
+
+func TestDeletedArchiveFileIsAnErrorUntilItsLossIsAccepted(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.recycleOp(f.State.Head.Op, true)
+	files, err := storage.ListArchive(f.archive)
+	require.NoError(t, errors.Join(err, f.archive.Remove(files[0].GetName())))
+	f.commitDueEdits()
+	f.acceptLossOfFirstOps()
+}
+
+func TestMarkerOfAPruneBecomesTheFirstOpOnlyWithItsCheckpoint(t *testing.T) {
+	f := newCatalogFixture(t)
+	require.NoError(t, os.RemoveAll(f.moveArchive(t.TempDir())))
+	store, peerArchive := f.Source.Storage, vfs.NewArchiveFileSystem(t.TempDir())
+	f.feed.options.PeerArchives = []vfs.FileSystem{peerArchive}
+	f.commitPrepares(1)
+	f.flushChanges()
+	marker := storage.StartMarker{HistoryID: store.GetHistoryID(), Op: f.State.Head.Op}
+	require.NoError(t, marker.CreateFile(peerArchive))
+	if f.commitDueEdits(); f.catalog.FirstOp != 0 {
+		t.Fatalf("the first op is %d after a marker without a checkpoint", f.catalog.FirstOp)
+	}
+	require.NoError(t, store.ArchiveCheckpoint(t.Context(), f.WriteCheckpoint(), f.archive, 0))
+	f.commitPrepares(3)
+	if f.commitDueEdits(); f.catalog.FirstOp != marker.Op+1 || len(f.catalog.Stores) != 1 {
+		t.Fatalf("the catalog is %+v, expected first op %d and one store", f.catalog, marker.Op+1)
+	}
+	f.restartReplica() // It no longer reads peerArchive.
+	f.requireWholeLog(marker.Op + 1)
+}
+
+func TestUpgradeImportsTheEarlierArchivesAndDeletesTheMarkers(t *testing.T) {
+	for _, isDiskReplaced := range []bool{false, true} {
+		f := newCatalogFixture(t)
+		paths := []string{f.moveArchive(t.TempDir())}
+		fileSystem, name := vfs.FileSystem(f.FileSystem), storage.LegacyArchivePathsFileName
+		if isDiskReplaced {
+			fileSystem, name = f.archive, storage.EarlierPathsFileName
+		}
+		require.NoError(t, storage.WritePathsFile(fileSystem, name, paths))
+		for _, f.catalog = range []catalog.Catalog{*catalog.GetUnstarted(), {UncataloguedOp: f.State.Head.Op}} {
+			for range 2 {
+				f.restartReplica()
+				f.requireWholeLog(1)
+			}
+		}
+		require.ErrorIs(t, f.FileSystem.Remove(storage.LegacyArchivePathsFileName), fs.ErrNotExist, "")
+	}
+}
+
+func TestUpgradedLogThatMayRecycleItsOpsOmitsNoUnknownArchive(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.moveArchive(t.TempDir())
+	for _, f.catalog = range []catalog.Catalog{*catalog.GetUnstarted(), {UncataloguedOp: f.State.Head.Op}} {
+		f.restartReplica()
+		f.requireFirstOpsAreMissing()
+	}
+	f.acceptLossOfFirstOps()
+}
+
+func TestFirstArchiveOfARecycledLogNeedsNoConfirmation(t *testing.T) {
+	late, oldestOp := newFixtureWithLateArchive(t)
+	f := &catalogFixture{fixture: late}
+	f.commitDueEdits()
+	f.requireWholeLog(oldestOp)
+}
+
+func TestRemovedArchiveSettingOmitsNoEvent(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.archive = nil
+	f.reopenKeepingUnarchivedOps()
+	f.commitPrepares(1)
+	f.commitDueEdits()
+	_, err := f.readToEnd(changestream.FromOldest)
+	require.ErrorText(t, err, "archive_directory is not set")
+	require.ErrorText(t, errors.New(f.feed.GetStatus().CatalogError), "archive_directory is not set")
+	f.catalog = catalog.Catalog{UncataloguedOp: f.State.Head.Op} // The setting was removed before the upgrade.
+	f.commitDueEdits()
+	f.acceptLossOfFirstOps()
+}
+
+func TestEventLogRecordsItsArchivedOpsOncePerCheckpoint(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.feed.options.KeepsDataInLog = true
+	checkpointOp := f.State.Head.Op
+	for range 2 {
+		f.commitPrepares(2)
+		if f.commitDueEdits(); f.catalog.ArchivedOp != checkpointOp+1 {
+			t.Fatalf("the archived op is %d, expected %d", f.catalog.ArchivedOp, checkpointOp+1)
+		}
+	}
+}
+
+func TestStartMarkerOfARestoreIsNoPrune(t *testing.T) {
+	f := newCatalogFixture(t)
+	store, restoredID := f.Source.Storage, wire.HistoryID{2}
+	pruned := store.Checkpoints.GetLatest()
+	require.NoError(t, store.ArchiveCheckpoint(t.Context(), pruned, f.archive, 0))
+	f.State.Head = wire.NewPrepare(wire.PrepareHeader{Op: pruned.Head.Op + 10}, nil).PrepareHeader
+	require.NoError(t, store.ArchiveCheckpoint(t.Context(), f.WriteCheckpoint(), f.archive, 0))
+	listing, err := f.feed.archive.list()
+	require.NoError(t, err)
+	restoreOp := f.State.Head.Op
+	if listing.findPrunedOp(true) != 0 || listing.findPrunedOp(false) != restoreOp {
+		t.Error("the marker of a restore must end the changes only of an application without a lineage")
+	}
+	listing.lineage = changestream.Lineage{{ID: restoredID, LastOp: restoreOp - 1}}
+	for markedOp, expectedOp := range map[uint64]uint64{0: 0, pruned.Head.Op: pruned.Head.Op, restoreOp + 9: restoreOp} {
+		listing.startOps[restoredID] = markedOp
+		if op := listing.findPrunedOp(true); op != expectedOp {
+			t.Errorf("the pruned op is %d for a marker at op %d, expected %d", op, markedOp, expectedOp)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/execution/system"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+// catalogEditsPath accepts the edits of a replica. An operator's edits go to systemOpsPath.
+const catalogEditsPath = "/v1/catalog-edits"
+
+// ProposeReplicaEdit logs an edit with a replica's own credential, and repeats it until it is committed or ctx ends.
+func (c *Client) ProposeReplicaEdit(ctx context.Context, edit *catalog.Edit) error {
+	body, err := system.Op{EditCatalog: edit}.Encode()
+	if err != nil {
+		return err
+	}
+	var rejection error
+	err = RetryUntilSuccess(ctx, func() error {
+		primaryIndex, err := c.FindPrimary(ctx)
+		if err == nil {
+			err = c.CallWithBody(ctx, config.NewReplicaID(primaryIndex), http.MethodPost, catalogEditsPath, body, nil)
+		}
+		if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal &&
+			refusal.StatusCode == http.StatusUnprocessableEntity {
+			rejection, err = err, nil
+		}
+		return err
+	})
+	return cmp.Or(err, rejection)
+}
+
+func (h *Handler) serveCatalogEdit(writer http.ResponseWriter, request *http.Request) {
+	principal, _ := h.authenticate(request) // AddRoute has checked the error.
+	if id, _ := config.ParseNodeID(principal.Name); !principal.Role.IsPrivileged() &&
+		(!principal.IsNode() || id.Kind != config.KindReplica) {
+		http.Error(writer, fmt.Sprintf("credential %q is not that of a replica", principal.Name), http.StatusForbidden)
+		return
+	}
+	body, readErr := io.ReadAll(io.LimitReader(request.Body, system.MaxOpSize+1))
+	op, err := system.ParseOp(body)
+	edit := op.EditCatalog
+	if readErr != nil || err != nil || edit == nil || edit.RemoveStores != nil || edit.BeginHistory != nil {
+		http.Error(writer, "the body is not a catalog edit that a replica proposes", http.StatusBadRequest)
+		return
+	}
+	if _, err := h.options.Replica.ProposeSystemOp(request.Context(), op); errors.Is(err, system.ErrRejected) {
+		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+	} else if err != nil {
+		http.Error(writer, err.Error(), http.StatusConflict)
+	}
+}
+
+// FindMissingRanges returns the required ops that no replica has. It fails unless every replica answers.
+func (c *Client) FindMissingRanges(ctx context.Context) ([]catalog.OpRange, error) {
+	var statuses []*replica.Status
+	for index := range c.cluster.Replicas {
+		status, err := c.GetStatus(ctx, config.NewReplicaID(index))
+		if err != nil {
+			return nil, err
+		}
+		statuses = append(statuses, status.Replica)
+	}
+	return findMissingRanges(statuses), nil
+}
+
+// findMissingRanges returns the ops that each of statuses lacks. A gap in the archive of one replica is normal.
+func findMissingRanges(statuses []*replica.Status) (missing []catalog.OpRange) {
+	for index, status := range statuses {
+		switch {
+		case status == nil:
+			return nil
+		case index == 0:
+			missing = status.Feed.MissingRanges
+		default:
+			missing = catalog.SubtractOpRanges(missing, catalog.SubtractOpRanges(missing, status.Feed.MissingRanges))
+		}
+	}
+	return missing
+}
+
+func (s *ClusterStatus) checkMissingRanges(statuses []*replica.Status) {
+	if missing := findMissingRanges(statuses); len(missing) > 0 {
+		s.addProblem("No replica's archive or kept log holds %s, or the checkpoint before them. Put their files back "+
+			"or mount their volume. If they are gone for good, take a new backup and see 'packlog archive --help'.",
+			missing[0])
+	}
+}

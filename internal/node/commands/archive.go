@@ -1,0 +1,232 @@
+package commands
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/execution/system"
+	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+func newArchiveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "archive",
+		Short: "Show or change which ops and archives the cluster expects",
+		Long: `The cluster's log records its first op, the identity of each archive and the
+losses that you have accepted. Any other absence is an error: 'packlog status'
+reports it, and reads of those ops fail. None of these commands deletes a file.`,
+		Example: "  packlog archive status",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newArchiveStatusCommand(), newArchiveRemoveCommand(), newAcceptLossCommand(),
+		newSetFirstOpCommand())
+	return command
+}
+
+// catalogSession is the connection of one command, and the catalog at its start.
+type catalogSession struct {
+	catalog.Catalog
+	client *admin.Client
+	output io.Writer
+}
+
+func newCatalogCommand(
+	command *cobra.Command, argumentCount int, run func(context.Context, *catalogSession, []string) error,
+) *cobra.Command {
+	newAdminCommand(command, func(ctx context.Context, output io.Writer, client *admin.Client) error {
+		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
+		defer cancel()
+		state, err := client.ProposeSystemOp(ctx, system.Op{Barrier: &system.Barrier{}})
+		if err != nil {
+			return err
+		}
+		return run(ctx, &catalogSession{state.Catalog, client, output}, command.Flags().Args())
+	})
+	command.Args = cobra.ExactArgs(argumentCount)
+	return command
+}
+
+// commitEdit replaces s.Catalog.
+func (s *catalogSession) commitEdit(ctx context.Context, edit catalog.Edit) error {
+	state, err := s.client.ProposeSystemOp(ctx, system.Op{EditCatalog: &edit})
+	if err == nil {
+		s.Catalog = state.Catalog
+	}
+	return err
+}
+
+func newArchiveStatusCommand() *cobra.Command {
+	var printsJSON bool
+	command := newCatalogCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show the first op, the archives, accepted losses and missing ops",
+		Long: `Show the first op, the archives, earlier histories, accepted losses and missing
+ops. The exit status is 2 if ops are missing, or if a replica does not answer.`,
+		Example: "  packlog archive status --json",
+	}, 0, func(ctx context.Context, s *catalogSession, _ []string) error {
+		missing, err := s.client.FindMissingRanges(ctx)
+		report := archiveReport{Catalog: s.Catalog, MissingRanges: missing}
+		report.FirstOp = s.GetFirstOp()
+		if err != nil {
+			report.Error = err.Error()
+		}
+		if !printsJSON {
+			report.printText(s.output)
+		} else if err := json.NewEncoder(s.output).Encode(report); err != nil {
+			return err
+		}
+		if err != nil || len(missing) > 0 {
+			return ExitCodeError(2)
+		}
+		return nil
+	})
+	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON")
+	return command
+}
+
+type archiveReport struct {
+	catalog.Catalog
+	MissingRanges []catalog.OpRange `json:"missing_ranges,omitempty"`
+	// Error says why MissingRanges is unknown.
+	Error string `json:"error,omitempty"`
+}
+
+func (r *archiveReport) printText(output io.Writer) {
+	fmt.Fprintln(output, "First op:", r.FirstOp)
+	for _, store := range r.Stores {
+		use := "current"
+		if !store.IsCurrent() {
+			use = fmt.Sprint("left before op ", store.LastOp)
+		}
+		fmt.Fprintf(output, "Archive of replica-%d: %s (%s)\n", store.ReplicaIndex, store.URL, use)
+	}
+	for _, history := range r.Histories {
+		fmt.Fprintf(output, "Earlier history: %s up to op %d\n", history.ID, history.LastOp)
+	}
+	for _, gap := range r.Gaps {
+		fmt.Fprintf(output, "Accepted loss: %d-%d\n", gap.FirstOp, gap.LastOp)
+	}
+	for _, missing := range r.MissingRanges {
+		fmt.Fprintf(output, "Missing ops: %d-%d\n", missing.FirstOp, missing.LastOp)
+	}
+	if r.Error != "" {
+		fmt.Fprintln(output, "Missing ops: unknown:", r.Error)
+	} else if len(r.MissingRanges) == 0 {
+		fmt.Fprintln(output, "Missing ops: none")
+	}
+}
+
+func newArchiveRemoveCommand() *cobra.Command {
+	return newCatalogCommand(&cobra.Command{
+		Use:   "remove PATH",
+		Short: "Forget an archive that is gone for good",
+		Long: `Forget the archive at PATH, which is an archive_directory or one replica-N in it,
+as 'packlog archive status' shows it. A replica that still has that path then
+archives to whatever is there, so mount the new volume first. Ops that no other
+archive has are reported as missing. A log that may recycle its ops instead
+starts at its oldest remaining op once its last archive is removed.`,
+		Example: "  packlog archive remove /mnt/archive/replica-2",
+	}, 1, func(ctx context.Context, s *catalogSession, arguments []string) error {
+		path, err := filepath.Abs(arguments[0])
+		stores := slices.DeleteFunc(s.Stores, func(store catalog.Store) bool {
+			return store.URL != path && filepath.Dir(store.URL) != path
+		})
+		if err != nil || arguments[0] == "" || len(stores) == 0 {
+			return cmp.Or(err, fmt.Errorf("the cluster has no archive at %q; see 'packlog archive status'", arguments[0]))
+		}
+		if err := s.commitEdit(ctx, catalog.Edit{RemoveStores: &catalog.RemoveStores{Stores: stores}}); err != nil {
+			return err
+		}
+		for _, store := range stores {
+			fmt.Fprintf(s.output, "Removed the archive %s of replica-%d.\n", store.URL, store.ReplicaIndex)
+		}
+		return nil
+	})
+}
+
+func newAcceptLossCommand() *cobra.Command {
+	var isForced bool
+	command := newCatalogCommand(&cobra.Command{
+		Use:   "accept-loss FIRST_OP-LAST_OP",
+		Short: "Accept that missing ops are gone for good",
+		Long: `Accept the loss of ops that 'packlog archive status' shows as missing. They are no
+longer a problem, and no replica waits for them. If they are the first ops, a read
+from the oldest change starts after them. Otherwise a read still stops at them.`,
+		Example: "  packlog archive accept-loss 1-52000",
+	}, 1, func(ctx context.Context, s *catalogSession, arguments []string) error {
+		gap, err := parseOpRange(arguments[0])
+		if err == nil && !isForced {
+			err = s.checkIsMissing(ctx, gap)
+		}
+		if err == nil {
+			err = s.commitEdit(ctx, catalog.Edit{RecordGap: &catalog.RecordGap{OpRange: gap}})
+		}
+		if err == nil {
+			fmt.Fprintf(s.output, "Accepted the loss of %s.\n", gap)
+		}
+		return err
+	})
+	command.Flags().BoolVar(&isForced, "force", false, "accept ops that a replica has, or may have")
+	return command
+}
+
+func parseOpRange(text string) (catalog.OpRange, error) {
+	firstText, lastText, _ := strings.Cut(text, "-")
+	firstOp, firstErr := strconv.ParseUint(firstText, 10, 63)
+	lastOp, lastErr := strconv.ParseUint(lastText, 10, 63)
+	if firstErr != nil || lastErr != nil || firstOp == 0 || lastOp < firstOp {
+		return catalog.OpRange{}, fmt.Errorf("FIRST_OP-LAST_OP is %q, expected a range such as 1-52000", text)
+	}
+	return catalog.OpRange{FirstOp: firstOp, LastOp: lastOp}, nil
+}
+
+func (s *catalogSession) checkIsMissing(ctx context.Context, gap catalog.OpRange) error {
+	missing, err := s.client.FindMissingRanges(ctx)
+	if err != nil {
+		return fmt.Errorf("%w; it may have those ops, so start it or pass --force", err)
+	}
+	// The required ops of gap that are not missing exist.
+	existing := s.FindMissingRanges(append(missing, catalog.OpRange{FirstOp: 1, LastOp: gap.FirstOp - 1}), gap.LastOp)
+	if len(existing) > 0 {
+		return fmt.Errorf("%s are not missing; see 'packlog archive status', or pass --force", existing[0])
+	}
+	return nil
+}
+
+func newSetFirstOpCommand() *cobra.Command {
+	var isConfirmed bool
+	command := newCatalogCommand(&cobra.Command{
+		Use:   "set-first-op OP",
+		Short: "Give up all ops before OP",
+		Long: `Make OP the start of each read from the oldest change, and stop expecting earlier
+ops. This cannot be undone. Use it to pass a gap, or a record that is corrupt on
+every replica. OP must follow a checkpoint that is after that gap or record.`,
+		Example: "  packlog archive set-first-op 52001 --yes",
+	}, 1, func(ctx context.Context, s *catalogSession, arguments []string) error {
+		firstOp, err := strconv.ParseUint(arguments[0], 10, 63)
+		switch {
+		case err != nil || firstOp < s.GetFirstOp():
+			return fmt.Errorf("OP is %q, expected at least the present first op, %d", arguments[0], s.GetFirstOp())
+		case !isConfirmed:
+			return fmt.Errorf("this gives up the ops before op %d for good; pass --yes", firstOp)
+		}
+		if err := s.commitEdit(ctx, catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: firstOp}}); err != nil {
+			return err
+		}
+		fmt.Fprintln(s.output, "First op:", s.GetFirstOp())
+		return nil
+	})
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "confirm that the earlier ops are given up")
+	return command
+}

@@ -1,0 +1,136 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// recordArchive gives log a catalog with its present archive.
+func recordArchive(log *Log) *catalog.Catalog {
+	recorded := &catalog.Catalog{Stores: []catalog.Store{{Location: log.GetArchiveLocation(), ID: log.GetArchiveID()}}}
+	log.SetCatalog(recorded, true)
+	return recorded
+}
+
+// newCatalogOptions returns the options of a replica whose checkpoint has *checkpointCatalog.
+func newCatalogOptions(archive vfs.FileSystem, checkpointCatalog *catalog.Catalog) Options {
+	return Options{
+		SegmentSize: 4096, RetentionBytes: 1 << 30, Archive: archive, KeepsUnarchivedOps: true,
+		DecodeCatalog: func(func(uint32) ([]byte, error)) (*catalog.Catalog, error) { return checkpointCatalog, nil },
+	}
+}
+
+func TestOtherVolumeIsRefusedUntilItsStoreIsRemoved(t *testing.T) {
+	for _, restart := range []string{"none", "same disk", "empty disk"} {
+		for _, volume := range []string{"missing", "empty", "another store"} {
+			t.Run(restart+"/"+volume, func(t *testing.T) {
+				archive := vfs.NewArchiveFileSystem(filepath.Join(t.TempDir(), "replica-1"))
+				disk, options := vfs.NewMemoryFileSystem(testBlockSize, 1), newCatalogOptions(archive, nil)
+				storage := openStorage(t, disk, options)
+				storage.Log.SetCatalog(&catalog.Catalog{}, true)
+				prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 2)
+				commitAndArchive(t, storage, prepares[:1])
+				recorded := recordArchive(storage.Log)
+				require.NoError(t, os.RemoveAll(archive.String()))
+				switch volume {
+				case "empty":
+					require.NoError(t, archive.SyncDirectory())
+				case "another store":
+					_, err := storage.Log.createStoreID()
+					require.NoError(t, err)
+				}
+				if restart == "empty disk" {
+					disk = vfs.NewMemoryFileSystem(testBlockSize, 2)
+				}
+				if restart != "none" {
+					disk.RestartProcess()
+					storage = openStorage(t, disk, options)
+				}
+				commitAndArchive(t, storage, prepares[storage.Log.GetHead().Op:])
+				storage.Log.SetCatalog(recorded, true)
+				storage.Log.FlushArchive()
+				require.ErrorIs(t, storage.Log.CheckArchiveIsComplete(), ErrUnarchived, "packlog archive remove")
+				if files, _ := ListArchive(archive); len(files) > 0 {
+					t.Fatalf("the other volume has the files %v, expected none", files)
+				}
+				storage.Log.SetCatalog(&catalog.Catalog{}, true)
+				require.NoError(t, errors.Join(storage.Close(), storage.Log.CheckArchiveIsComplete()))
+			})
+		}
+	}
+}
+
+func TestUpgradeRefusesAMissingArchiveDirectory(t *testing.T) {
+	archive := vfs.NewArchiveFileSystem(filepath.Join(t.TempDir(), "replica-1"))
+	storage := openArchivedStorage(t, archive, false)
+	require.NoError(t, WritePathsFile(storage.fileSystem, LegacyArchivePathsFileName, []string{archive.String()}))
+	commitAndArchive(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 1))
+	require.ErrorIs(t, storage.Log.CheckArchiveIsComplete(), ErrUnarchived, "before its upgrade")
+	require.NoError(t, os.Mkdir(archive.String(), 0o700))
+	storage.Log.FlushArchive()
+	require.NoError(t, storage.Log.CheckArchiveIsComplete())
+}
+
+func TestOpenOnAFullDiskUsesANewArchiveButNoOtherVolume(t *testing.T) {
+	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
+	var checkpointCatalog catalog.Catalog
+	options := newCatalogOptions(vfs.NewMemoryFileSystem(testBlockSize, 2), &checkpointCatalog)
+	storage := openStorage(t, disk, options)
+	prepares := appendUntilFull(t, storage.Log)
+	_, err := writeCheckpoint(storage, prepares[len(prepares)/2].PrepareHeader, nil)
+	require.NoError(t, err)
+	disk.RestartProcess()
+	disk.capacity = disk.GetUsedBytes()
+	checkpointCatalog.Stores = []catalog.Store{{Location: storage.Log.GetArchiveLocation(), ID: catalog.StoreID{1}}}
+	_, err = Open(disk, testIdentity, options)
+	require.ErrorIs(t, err, vfs.ErrNoSpace, "open data directory")
+	checkpointCatalog.Stores = nil
+	openStorage(t, disk, options)
+}
+
+func TestDeletedArchiveFilesAreWrittenAgainUnlessTheirOpsAreGivenUp(t *testing.T) {
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), Options{SegmentSize: 4096, Archive: archive})
+	commitAndArchive(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 60))
+	for _, file := range listArchive(t, archive) {
+		require.NoError(t, archive.Remove(file.GetName()))
+	}
+	storage.Log.SetCatalog(&catalog.Catalog{FirstOp: 5}, true)
+	for range gapDetectionPassCount {
+		storage.Log.FlushArchive()
+	}
+	if ranges := listArchivedRanges(t, archive); !slices.Equal(ranges, []catalog.OpRange{{FirstOp: 5, LastOp: 60}}) {
+		t.Fatalf("the archive has %v, expected ops 5 to 60", ranges)
+	}
+}
+
+func listArchivedRanges(t *testing.T, archive vfs.FileSystem) (ranges []catalog.OpRange) {
+	for _, file := range listArchive(t, archive) {
+		ranges = append(ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp})
+	}
+	return catalog.MergeOpRanges(ranges)
+}
+
+// uncreatableDisk has no space for a new file.
+type uncreatableDisk struct{ vfs.FileSystem }
+
+func (d uncreatableDisk) Open(name string, create bool) (vfs.File, error) {
+	if create {
+		return nil, vfs.ErrNoSpace
+	}
+	return d.FileSystem.Open(name, false)
+}
+
+func TestEmptyEventLogReportsAFullDisk(t *testing.T) {
+	disk := uncreatableDisk{vfs.NewMemoryFileSystem(testBlockSize, 1)}
+	_, err := Open(disk, testIdentity, Options{KeepsUnarchivedOps: true})
+	require.ErrorIs(t, err, vfs.ErrNoSpace, "open data directory")
+}
