@@ -27,6 +27,8 @@ else must exist. The archive files and the per-replica archiver are unchanged.
   together with the checkpoint at its op.
 - A cluster that is stopped and moved to another path just after its first start would never record the first path. `status` is
   therefore not healthy until each replica has logged its store.
+- Seed 2144 of `TestArchiveLifecycleSeeds`: after a restart without its archive, a replica took its intact oldest checkpoint for the
+  successor of a lost one, and stalled two peers. `segment-range` now keeps the archived op of the last recycling.
 - A write-back mount (rclone, 5 s) never uploaded a file that was replaced every second. Never replacing would create 86,400 files per
   day and replica. Keeping every 15th version for 120 passes costs at most 8 MiB.
 

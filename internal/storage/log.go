@@ -62,6 +62,8 @@ type Log struct {
 	// oldestReadable is the first segment after the last gap.
 	oldestReadable *segment
 	space          LogSpace
+	// recycledArchivedOp is archiver.archivedOp when the last segment was recycled. It is known without the archive.
+	recycledArchivedOp uint64
 	// indexLoadCount counts the indexes that reads have built.
 	indexLoadCount uint64
 	maintenance    logMaintenance

@@ -91,7 +91,8 @@ func (c *Checkpoints) CheckReplacesNoLostBase(manifest *Manifest) error {
 		return nil
 	}
 	c.log.mutex.Lock()
-	oldestOp, archivedOp := c.log.findOldestOp(), max(c.log.view.coveredOp, c.log.archiver.archivedOp)
+	oldestOp := c.log.findOldestOp()
+	archivedOp := max(c.log.view.coveredOp, c.log.archiver.archivedOp, c.log.recycledArchivedOp)
 	c.log.mutex.Unlock()
 	if oldestOp == 1 || manifest.Head.Op <= max(oldestOp-1, archivedOp) || manifest != c.FindOldest(oldestOp-1) {
 		return nil

@@ -14,7 +14,7 @@ import (
 const (
 	extentFileName = "segment-range"
 	// addedExtentFieldsSize is the size of the fields of logExtent from NewestSize on.
-	addedExtentFieldsSize = 16
+	addedExtentFieldsSize = 24
 	// A segment switch waits up to descriptorTimeout for a free file descriptor.
 	descriptorTimeout    = 10 * time.Second
 	descriptorRetryDelay = 10 * time.Millisecond
@@ -30,6 +30,8 @@ type logExtent struct {
 	NewestSize int64
 	// BaseOp is that of the oldest retained checkpoint that the log continues, or 0 without Options.KeepsUnarchivedOps.
 	BaseOp uint64
+	// ArchivedOp is Log.recycledArchivedOp.
+	ArchivedOp uint64
 }
 
 // parseExtent returns the zero logExtent and false if file has no value.
@@ -53,6 +55,7 @@ func (l *Log) loadExtent() error {
 	}
 	file.clusterID, l.maintenance.extentFile = l.identity.ClusterID, file
 	extent, isRecorded := parseExtent(file)
+	l.recycledArchivedOp = min(extent.ArchivedOp, l.head.Op)
 	for index, segment := range l.segments {
 		// Only release 2d8a5a7 has recycled segments without recording an extent.
 		lacksPrevious := isRecorded || !segment.hasMinFormatVersion
@@ -75,6 +78,7 @@ func (l *Log) recordExtent(isClosed bool) error {
 	newest := l.segments[len(l.segments)-1]
 	extent := logExtent{
 		OldestSequence: l.segments[0].sequence, NewestSequence: newest.sequence, NewestSize: newest.size,
+		ArchivedOp: l.recycledArchivedOp,
 	}
 	if oldest := l.segments[0]; oldest.followsLostSegment {
 		extent.OldestSequence = oldest.previousSequence // The next start must detect the loss too.

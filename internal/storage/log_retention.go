@@ -140,6 +140,7 @@ func (l *Log) retireSegments() {
 		m.retiredFileNumbers = append(m.retiredFileNumbers, oldest.fileNumber)
 	}
 	if len(l.segments) < segmentCount {
+		l.recycledArchivedOp = max(l.recycledArchivedOp, l.archiver.archivedOp)
 		l.updateOldestReadable()
 	}
 	l.space.IsOverDiskLimit = l.diskLimitBytes != 0 && total > l.diskLimitBytes

@@ -52,6 +52,21 @@ func TestDeletedBaseLetsNoPeerSkipUnarchivedOps(t *testing.T) {
 	}
 }
 
+func TestIntactBaseIsOfferedAfterARestartWithoutTheArchive(t *testing.T) {
+	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	options := Options{SegmentSize: 4096, Archive: vfs.NewMemoryFileSystem(testBlockSize, 2), KeepsUnarchivedOps: true}
+	storage := openStorage(t, fileSystem, options)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 60)
+	commitAndArchive(t, storage, prepares)
+	_, err := writeCheckpoint(storage, prepares[59].PrepareHeader, nil)
+	storage.Log.SetReclaimableOp(60)
+	storage.Log.runMaintenance()
+	require.NoError(t, errors.Join(err, storage.Close()))
+	options.Archive = unreadableArchive{options.Archive}
+	checkpoints := openStorage(t, fileSystem, options).Checkpoints
+	require.NoError(t, checkpoints.CheckReplacesNoLostBase(checkpoints.GetLatest()))
+}
+
 func TestBaseDeletedUnderAnEarlierReleaseLetsNoPeerSkipUnarchivedOps(t *testing.T) {
 	_, err := checkDamagedBase(t, func(fileSystem vfs.FileSystem, name string) error {
 		rewriteExtentAs2c04144(t, fileSystem)
