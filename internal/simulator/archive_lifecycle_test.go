@@ -267,7 +267,8 @@ func (o *archiveOperator) checkChanges(node *replicaNode, ops catalog.OpRange) {
 	cursor, err := node.feed.OpenCursor(strconv.FormatUint(ops.FirstOp, 10), "")
 	requireNoError(err, "open a cursor")
 	defer cursor.Close()
-	for checker := (feedChecker{oracle: o.oracle, name: node.name, nextOp: ops.FirstOp}); checker.nextOp <= ops.LastOp; {
+	checker := feedChecker{oracle: o.oracle, name: node.name, nextOp: ops.FirstOp}
+	for checker.nextOp <= ops.LastOp {
 		blocks, mustWait, err := cursor.Read()
 		if errors.Is(err, storage.ErrNotRetained) && o.hasCorruptedDisk && node.disk.damageCount > 0 {
 			return

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -26,6 +27,11 @@ type ArchiveFile struct {
 // GetName returns the file name.
 func (a ArchiveFile) GetName() string {
 	return fmt.Sprintf(archiveNameFormat, a.HistoryID, a.FirstOp, a.LastOp, a.ReplicaIndex)
+}
+
+// GetOps returns the range of the file.
+func (a ArchiveFile) GetOps() catalog.OpRange {
+	return catalog.OpRange{FirstOp: a.FirstOp, LastOp: a.LastOp}
 }
 
 // ParseArchiveName is the inverse of GetName.

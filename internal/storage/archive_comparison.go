@@ -47,7 +47,8 @@ func (l *Log) GetCommittedBranch() *Branch {
 	defer l.mutex.Unlock()
 	b := &Branch{log: l, committedOp: max(l.committedOp, l.findOldestOp()-1)}
 	for _, segment := range l.segments {
-		if ops := (catalog.OpRange{FirstOp: segment.firstOp - 1, LastOp: min(segment.lastOp, b.committedOp)}); ops.FirstOp <= ops.LastOp {
+		ops := catalog.OpRange{FirstOp: segment.firstOp - 1, LastOp: min(segment.lastOp, b.committedOp)}
+		if ops.FirstOp <= ops.LastOp {
 			b.ranges = append(b.ranges, ops)
 		}
 	}
@@ -64,7 +65,9 @@ func (b *Branch) AddFiles(files []LocatedFile) {
 }
 
 func (b *Branch) hasAnyOp(firstOp, lastOp uint64) bool {
-	return slices.ContainsFunc(b.ranges, func(r catalog.OpRange) bool { return r.FirstOp <= lastOp && firstOp <= r.LastOp })
+	return slices.ContainsFunc(b.ranges, func(r catalog.OpRange) bool {
+		return r.FirstOp <= lastOp && firstOp <= r.LastOp
+	})
 }
 
 // GetReadError returns the last failure to read a file that is neither missing nor corrupt.

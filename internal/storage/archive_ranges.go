@@ -20,7 +20,7 @@ func (l *Log) listArchivedRanges() (archivedOp, startOp uint64, err error) {
 	for _, name := range names {
 		if file, isValid := ParseArchiveName(name); isValid {
 			if file.HistoryID == a.historyID && file.ReplicaIndex == l.identity.ReplicaIndex {
-				ranges, archivedOp = append(ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp}), max(archivedOp, file.LastOp)
+				ranges, archivedOp = append(ranges, file.GetOps()), max(archivedOp, file.LastOp)
 			}
 		} else if marker, isValid := ParseStartMarkerName(name); isValid && marker.HistoryID == a.historyID {
 			ranges, startOp = append(ranges, catalog.OpRange{FirstOp: 1, LastOp: marker.Op}), max(startOp, marker.Op)
@@ -48,7 +48,7 @@ func (l *Log) refreshArchivedRanges() (err error) {
 
 func (l *Log) recordArchivedFile(file ArchiveFile) {
 	l.mutex.Lock()
-	l.archiver.ranges = catalog.MergeOpRanges(append(l.archiver.ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp}))
+	l.archiver.ranges = catalog.MergeOpRanges(append(l.archiver.ranges, file.GetOps()))
 	l.updateCoveredOp()
 	l.mutex.Unlock()
 	l.setArchivedOp(max(l.archiver.archivedOp, file.LastOp))

@@ -23,7 +23,8 @@ var legacyMarkerPrefixes = []string{
 func RemoveLegacyMarkers(fileSystem vfs.FileSystem) error {
 	names, err := fileSystem.List()
 	for _, name := range names {
-		if slices.ContainsFunc(legacyMarkerPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+		isPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+		if slices.ContainsFunc(legacyMarkerPrefixes, isPrefix) {
 			err = errors.Join(err, fileSystem.Remove(name), fileSystem.SyncDirectory())
 		}
 	}

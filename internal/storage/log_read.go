@@ -30,8 +30,8 @@ func (l *Log) updateOldestReadable() {
 	l.oldestReadable = l.segments[index]
 	// Reset leaves a gap between truncateOp and firstOp.
 	oldest := l.oldestReadable
-	l.space.HasRecycled = oldest.truncateOp > 0 && oldest.truncateOp+1 == oldest.firstOp && !oldest.followsLostSegment &&
-		!l.options.KeepsUnarchivedOps
+	l.space.HasRecycled = oldest.truncateOp > 0 && oldest.truncateOp+1 == oldest.firstOp &&
+		!oldest.followsLostSegment && !l.options.KeepsUnarchivedOps
 }
 
 // findSegment returns the segment whose range holds op, or nil. The caller holds mutex.

@@ -44,7 +44,9 @@ func checkDamagedBase(
 }
 
 func TestDeletedBaseLetsNoPeerSkipUnarchivedOps(t *testing.T) {
-	corruptFile := func(fileSystem vfs.FileSystem, name string) error { return ReplaceFile(fileSystem, name, []byte{0}) }
+	corruptFile := func(fileSystem vfs.FileSystem, name string) error {
+		return ReplaceFile(fileSystem, name, []byte{0})
+	}
 	for _, damageFile := range []func(vfs.FileSystem, string) error{corruptFile, vfs.FileSystem.Remove} {
 		if problems, err := checkDamagedBase(t, damageFile); err != nil || len(problems) == 0 {
 			t.Fatalf("the error is %v and the problems are %q, expected only a problem", err, problems)

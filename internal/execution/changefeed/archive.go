@@ -147,7 +147,8 @@ func (a *archive) list() (*archiveListing, error) {
 	// The log recycles only archived ops, so every op from GetOldestOp on stays in the log or in the archive.
 	log := store.Log.GetStatus()
 	listing.logFirstOp = log.OldestOp
-	pending := coverage{bases: []replayBase{{}}, ranges: []catalog.OpRange{newOpenRange(max(log.OldestOp, log.ArchivedOp+1))}}
+	unarchived := newOpenRange(max(log.OldestOp, log.ArchivedOp+1))
+	pending := coverage{bases: []replayBase{{}}, ranges: []catalog.OpRange{unarchived}}
 	listing.committed, _ = store.Log.GetCatalog()
 	files := newArchivedFiles()
 	hasLogs, err := files.addDirectory(a.getOwnDirectory(listing.committed))
@@ -219,7 +220,8 @@ func (l *archiveListing) addEarlierFiles(
 	logs map[wire.HistoryID][]archivedLog, bases map[wire.HistoryID][]replayBase,
 ) (earlier coverage) {
 	for _, history := range l.lineage {
-		earlier.ranges = append(earlier.ranges, catalog.OpRange{FirstOp: history.GetRestoreOp(), LastOp: history.GetRestoreOp()})
+		restoreOp := history.GetRestoreOp()
+		earlier.ranges = append(earlier.ranges, catalog.OpRange{FirstOp: restoreOp, LastOp: restoreOp})
 		for _, file := range logs[history.ID] {
 			if file.FirstOp <= history.LastOp {
 				file.LastKeptOp = min(file.LastKeptOp, history.LastOp)

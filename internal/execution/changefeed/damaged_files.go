@@ -15,7 +15,7 @@ func (s *fileSet) recordDamage(file *changeFile, damage catalog.OpRange) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if previous := file.damage; previous.LastOp != 0 {
-		damage = catalog.OpRange{FirstOp: min(damage.FirstOp, previous.FirstOp), LastOp: max(damage.LastOp, previous.LastOp)}
+		damage.FirstOp, damage.LastOp = min(damage.FirstOp, previous.FirstOp), max(damage.LastOp, previous.LastOp)
 	}
 	file.damage = damage
 }
@@ -29,7 +29,8 @@ func (s *fileSet) getDamagedRanges() (ranges []catalog.OpRange) {
 			continue
 		}
 		if endOp := s.getExpectedEndOp(index); file.damage.FirstOp < endOp {
-			ranges = append(ranges, catalog.OpRange{FirstOp: file.damage.FirstOp, LastOp: min(file.damage.LastOp, endOp-1)})
+			ranges = append(ranges,
+				catalog.OpRange{FirstOp: file.damage.FirstOp, LastOp: min(file.damage.LastOp, endOp-1)})
 		}
 	}
 	return ranges

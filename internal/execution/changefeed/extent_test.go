@@ -258,7 +258,9 @@ func TestStartMarkerOfARestoreIsNoPrune(t *testing.T) {
 		t.Error("the marker of a restore must end the changes only of an application without a lineage")
 	}
 	listing.lineage = changestream.Lineage{{ID: restoredID, LastOp: restoreOp - 1}}
-	for markedOp, expectedOp := range map[uint64]uint64{0: 0, pruned.Head.Op: pruned.Head.Op, restoreOp + 9: restoreOp} {
+	for markedOp, expectedOp := range map[uint64]uint64{
+		0: 0, pruned.Head.Op: pruned.Head.Op, restoreOp + 9: restoreOp,
+	} {
 		listing.startOps[restoredID] = markedOp
 		if op := listing.findPrunedOp(true); op != expectedOp {
 			t.Errorf("the pruned op is %d for a marker at op %d, expected %d", op, markedOp, expectedOp)

@@ -143,7 +143,8 @@ starts at its oldest remaining op once its last archive is removed.`,
 			return store.URL != path && filepath.Dir(store.URL) != path
 		})
 		if err != nil || arguments[0] == "" || len(stores) == 0 {
-			return cmp.Or(err, fmt.Errorf("the cluster has no archive at %q; see 'packlog archive status'", arguments[0]))
+			return cmp.Or(err,
+				fmt.Errorf("the cluster has no archive at %q; see 'packlog archive status'", arguments[0]))
 		}
 		if err := s.commitEdit(ctx, catalog.Edit{RemoveStores: &catalog.RemoveStores{Stores: stores}}); err != nil {
 			return err
