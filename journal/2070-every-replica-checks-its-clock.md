@@ -19,6 +19,12 @@ trip, and advances its time as far as a majority has. An interval of over 50 ms 
 - A peer that has rebooted is compared by its wall clock, and can only refute the unconfirmed interval.
 - A forward correction stays limited to 20 ms, because it shortens the holds that began while the clock stood still.
 
+**What failed.** The first version passed 3,000 seeds without delays. With delays of up to 130 ms each way, 8 of 100 seeds were late by 0.9 to 9 s. The causes:
+
+- A jump was corrected twice: by the primary's time, and later by a sample whose round trip had hidden it.
+- The lead of a peer that had yet to show a corrected jump was discarded, or was outvoting the correction.
+- A new primary without an estimate ignored those behind slow links, and used a wall clock lead that the faulty primary had logged. That one was older.
+
 **Cost.** After a pause, a primary of five waits for two peers instead of one, and behind slow links for a message instead of a timeout. If the only replica that
 did not reboot was paused, and the others' wall clocks step back, that pause is lost and holds end late: it looks exactly like a jump.
 

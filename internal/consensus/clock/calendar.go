@@ -82,7 +82,7 @@ func (c *Clock) updateWallClockLead() {
 func (c *Clock) getMaxUpperBound(monotonic time.Duration, wall int64) int64 {
 	clocks := append(make([]int64, 0, wire.MaxReplicaCount), wall)
 	for peer := range c.iterateLivePeers {
-		if c.hasShortRoundTrip(peer) {
+		if peer.hasRoundTrip {
 			clocks = append(clocks, peer.wallOffset+int64(monotonic)+peer.roundTrip)
 		}
 	}

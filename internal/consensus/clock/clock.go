@@ -50,6 +50,8 @@ type estimate struct {
 	offset int64
 	// view is the last one whose primary set offset. It is 0 if the replica has no estimate.
 	view uint64
+	// adoptionTime is the monotonic time of adoptEstimate.
+	adoptionTime time.Duration
 	// omitsGap says that this replica has started view with a wire.StepUncountedGap.
 	omitsGap bool
 	// unconfirmedInterval is the part of the estimate that may be a jump, and ends at intervalEndTime.
@@ -166,13 +168,6 @@ func (c *Clock) hasShortRoundTrip(peer *peerClocks) bool {
 	return peer.hasRoundTrip && peer.roundTrip <= int64(c.config.FailureTicks)*int64(TickInterval)/2
 }
 
-func (c *Clock) replaceEstimate(next estimate) {
-	c.estimate = next
-	for index := range c.config.ReplicaCount {
-		c.peers[index].rate.isForCurrentEstimate = false
-	}
-}
-
 // followPrimary changes offset only if it is outside the bounds that a message from the primary of view gives, so a
 // delayed message does not set it back.
 func (c *Clock) followPrimary(view uint64, minOffset, maxOffset int64) {
@@ -180,7 +175,16 @@ func (c *Clock) followPrimary(view uint64, minOffset, maxOffset int64) {
 	if c.view == 0 || c.view != view && offset != c.offset {
 		offset = minOffset
 	}
-	c.replaceEstimate(estimate{offset: offset, view: view})
+	c.adoptEstimate(estimate{offset: offset, view: view})
+}
+
+// adoptEstimate counts the part of unconfirmedInterval that next lacks as a corrected jump.
+func (c *Clock) adoptEstimate(next estimate) {
+	if c.unconfirmedInterval > 0 {
+		c.subtractFromLeads(clamp(next.offset-c.offset, -c.unconfirmedInterval, 0))
+	}
+	next.adoptionTime = c.readTime
+	c.estimate = next
 }
 
 func (c *Clock) iterateLivePeers(yield func(*peerClocks) bool) {

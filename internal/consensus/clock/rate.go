@@ -18,19 +18,23 @@ type rateSample struct {
 	// echoTime is the send time of the last local message that the peer had, and tick is when it last changed.
 	echoTime time.Duration
 	tick     int
-	// isForCurrentEstimate is cleared when the estimate is replaced, which makes lead obsolete.
-	isForCurrentEstimate bool
 	// minOffset and maxOffset bound the peer's clock minus the local one. wallOffset is that of peerClocks.
 	minOffset, maxOffset, wallOffset int64
 	// lead is how much further the peer's clock has advanced than logged time. It is too high by at most uncertainty.
 	lead, uncertainty int64
-	// excessLead is the part of lead that was beyond maxRateLead at the monotonic time excessTime.
+	// excessLead is the part of lead that has been beyond maxRateLead since the monotonic time excessTime.
 	excessLead int64
 	excessTime time.Duration
 }
 
+func (s *rateSample) addLead(change int64) {
+	s.lead += change
+	s.excessLead = clamp(s.excessLead+change, min(s.excessLead, 0), max(s.excessLead, 0))
+}
+
+// hasRateSample excludes a round trip from before the estimate, which may hide a jump that the estimate lacks.
 func (c *Clock) hasRateSample(peer *peerClocks) bool {
-	return peer.rate.isForCurrentEstimate && peer.rate.incarnation == peer.incarnation &&
+	return peer.rate.exists && peer.rate.incarnation == peer.incarnation && peer.rate.echoTime >= c.adoptionTime &&
 		c.tick-peer.rate.tick <= c.config.FailureTicks
 }
 
@@ -41,21 +45,21 @@ func (c *Clock) sampleRate(peer *peerClocks, minOffset int64, echoTime time.Dura
 	drift := max(minOffset-sample.maxOffset, 0) + min(maxOffset-sample.minOffset, 0)
 	switch {
 	case !sample.exists:
-		drift, sample.minOffset, sample.maxOffset = 0, minOffset, maxOffset
+		drift, *sample = 0, rateSample{minOffset: minOffset, maxOffset: maxOffset}
 	case sample.incarnation != peer.incarnation: // After a reboot, only the peer's wall clock continues.
 		drift = max(min(drift, -drift), peer.wallOffset+peer.roundTrip-sample.wallOffset)
 		sample.minOffset, sample.maxOffset = minOffset, maxOffset
 	}
 	if isContinued {
 		// A long step forward would shorten the timeouts that began while the local clock stood still.
-		sample.lead = min(sample.lead+drift, max(sample.lead, maxRateLead))
+		sample.addLead(min(drift, max(maxRateLead-sample.lead, 0)))
 	} else { // A peer that returns can only refute a jump.
-		sample.lead, sample.excessLead = clamp(sample.lead+drift, -c.unconfirmedInterval, 0), 0
+		sample.lead, sample.excessLead = clamp(sample.lead+drift, -c.unconfirmedInterval, max(sample.lead, 0)), 0
 	}
 	if echoTime != sample.echoTime {
 		sample.echoTime, sample.tick = echoTime, c.tick
 	}
-	sample.exists, sample.isForCurrentEstimate, sample.incarnation = true, true, peer.incarnation
+	sample.exists, sample.incarnation = true, peer.incarnation
 	sample.minOffset = clamp(sample.minOffset, minOffset, maxOffset)
 	sample.maxOffset = clamp(sample.maxOffset, minOffset, maxOffset)
 	sample.wallOffset, sample.uncertainty = peer.wallOffset, sample.minOffset-minOffset
@@ -85,16 +89,24 @@ func (c *Clock) correctRate(now time.Duration) {
 	}
 	leads := make([]int64, 1, wire.MaxReplicaCount)
 	for _, sample := range samples {
-		leads = append(leads, sample.lead)
+		if sample.lead > maxRateLead { // It has yet to show a jump that was corrected, and must not undo that.
+			leads = append(leads, 0)
+		} else {
+			leads = append(leads, sample.lead)
+		}
 	}
 	slices.Sort(leads)
 	correction := leads[len(leads)-c.getMajority()]
 	c.offset += correction
 	c.unconfirmedInterval = clamp(c.unconfirmedInterval+correction, 0, c.unconfirmedInterval)
-	for index := range c.peers {
-		c.peers[index].rate.lead -= correction
-	}
+	c.subtractFromLeads(correction)
 	c.discardExcessLeads(samples, now)
+}
+
+func (c *Clock) subtractFromLeads(correction int64) {
+	for index := range c.config.ReplicaCount {
+		c.peers[index].rate.addLead(-correction)
+	}
 }
 
 // discardExcessLeads removes each excessLead that has outlasted a round trip to its peer and to those of samples:

@@ -12,6 +12,8 @@ const (
 	MaxTrustedGap = 4 * time.Minute
 	// maxGapError is the assumed error of an interval that synchronized wall clocks measure.
 	maxGapError = 100 * time.Millisecond
+	// maxEstimateDelay is the longest round trip at which a peer's estimate is preferred to the wall clocks.
+	maxEstimateDelay = 500 * time.Millisecond
 )
 
 // RestoreEstimate continues from head if this replica stamped it under the same BootID. Clones of a virtual machine
@@ -84,7 +86,7 @@ func (c *Clock) StartView(view uint64, head *wire.PrepareHeader, commitView uint
 		next.omitsGap = true
 	}
 	next.offset = startTime - int64(monotonic)
-	c.replaceEstimate(next)
+	c.adoptEstimate(next)
 	c.continuousTime = monotonic
 	c.updateWallClockLead()
 }
@@ -95,6 +97,7 @@ func (c *Clock) collectEstimates(monotonic time.Duration, minView, commitView ui
 	if hasOwnEstimate {
 		estimates = append(estimates, ownOffset+int64(monotonic), c.offset+int64(monotonic))
 	}
+	var delayedEstimates []int64
 	for peer := range c.iterateLivePeers {
 		switch earliest := peer.estimateOffset + int64(monotonic); {
 		case peer.timeView < minView || !peer.hasRoundTrip:
@@ -102,7 +105,12 @@ func (c *Clock) collectEstimates(monotonic time.Duration, minView, commitView ui
 			estimates = append(estimates, clamp(estimates[0], earliest, earliest+peer.roundTrip))
 		case c.hasShortRoundTrip(peer):
 			estimates = append(estimates, earliest)
+		case peer.roundTrip <= int64(maxEstimateDelay):
+			delayedEstimates = append(delayedEstimates, earliest)
 		}
+	}
+	if len(estimates) == 0 {
+		return delayedEstimates
 	}
 	return estimates
 }

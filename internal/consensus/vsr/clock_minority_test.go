@@ -10,22 +10,24 @@ import (
 // slowLinkDelay makes each round trip too long for an estimate of the peer's logged time.
 const slowLinkDelay = 8 * TickInterval
 
+var testJumps = []time.Duration{3 * TickInterval, 12 * TickInterval, 900 * time.Millisecond, 200 * time.Second}
+
 // jumpClocks moves both clocks of the machine, because its wall clock derives from its monotonic clock.
 func (n *testNode) jumpClocks(jump time.Duration) {
 	n.monotonicOffset, n.clockOffset = n.monotonicOffset+jump, n.clockOffset+jump
 }
 
-// slowDownLinks returns a replacement of advance under which each message takes delay.
-func (c *testCluster) slowDownLinks(delay time.Duration) (advanceTicks func(tickCount int)) {
+// slowDownLinks returns a replacement of advance under which each message takes getDelay().
+func (c *testCluster) slowDownLinks(getDelay func() time.Duration) (advanceTicks func(tickCount int)) {
 	deliveryTimes := map[envelope]time.Duration{}
 	c.shouldHold = func(m envelope) bool {
-		deliveryTimes[m] = c.now + delay
-		return delay > 0
+		deliveryTimes[m] = c.now + getDelay()
+		return deliveryTimes[m] > c.now
 	}
 	return func(tickCount int) {
 		for range tickCount {
 			c.advance(1)
-			c.release(func(m envelope) bool { return deliveryTimes[m] <= c.now })
+			c.release(func(m envelope) bool { return deliveryTimes[m] <= c.now && c.nodes[m.to].Replica != nil })
 		}
 	}
 }
@@ -42,7 +44,7 @@ func TestJumpsOfAMinorityWithThePrimaryDoNotAddUp(t *testing.T) {
 				for _, node := range c.nodes[size.runningCount:] {
 					node.kill()
 				}
-				advanceTicks := c.slowDownLinks(delay)
+				advanceTicks := c.slowDownLinks(func() time.Duration { return delay })
 				advanceTicks(300)
 				primary := c.findPrimary()
 				for range 100 {
@@ -107,7 +109,6 @@ func TestSlowClockThatJoinsABareMajorityDoesNotSetLoggedTimeBack(t *testing.T) {
 
 // The jumps fall between any two messages, also those of a view change.
 func TestRandomJumpsOfAMinorityShortenNoTimeout(t *testing.T) {
-	jumps := []time.Duration{30 * time.Millisecond, 120 * time.Millisecond, 900 * time.Millisecond, 200 * time.Second}
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 22, 42, 44, 47} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -117,7 +118,7 @@ func TestRandomJumpsOfAMinorityShortenNoTimeout(t *testing.T) {
 			faultyIndexes, nextJumpTime := random.Perm(len(c.nodes))[:(len(c.nodes)-1)/2], c.now
 			c.shouldHold = func(envelope) bool {
 				if c.now >= nextJumpTime && random.IntN(50) == 0 {
-					jump := jumps[random.IntN(len(jumps))]
+					jump := testJumps[random.IntN(len(testJumps))]
 					for _, index := range faultyIndexes[random.IntN(len(faultyIndexes)):] {
 						c.nodes[index].jumpClocks(jump)
 					}
@@ -139,5 +140,49 @@ func TestRandomJumpsOfAMinorityShortenNoTimeout(t *testing.T) {
 				c.expectConvergence()
 			}
 		})
+	}
+}
+
+// One replica at a time is paused meanwhile. A jump that is corrected twice would prolong the timeouts by its length.
+func TestClockFaultsOfAMinorityBehindJitteryLinksChangeNoTimeout(t *testing.T) {
+	for _, seed := range []uint64{26, 57, 69, 531, 541, 811, 1178, 1918} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			injectClockFaultsBehindJitteryLinks(t, seed)
+		})
+	}
+}
+
+func injectClockFaultsBehindJitteryLinks(t *testing.T, seed uint64) {
+	const maxDelayTicks, tolerance = 14, 500 * time.Millisecond
+	random := rand.New(rand.NewPCG(seed, 2))
+	c := newTestCluster(t, 3+random.IntN(3))
+	c.advance(10)
+	advanceTicks := c.slowDownLinks(func() time.Duration {
+		return time.Duration(random.IntN(maxDelayTicks)) * TickInterval
+	})
+	faultyIndexes := random.Perm(len(c.nodes))[:(len(c.nodes)-1)/2]
+	runWithFaults := func(tickCount int) {
+		for range tickCount {
+			for _, index := range faultyIndexes {
+				if c.nodes[index].jumpClocks(TickInterval / 10); random.IntN(30) == 0 {
+					c.nodes[index].jumpClocks(testJumps[random.IntN(len(testJumps))])
+				}
+			}
+			advanceTicks(1)
+			for _, node := range c.nodes {
+				if node.Replica != nil && node.CanPrepare() && node.getTimeError().Abs() > tolerance {
+					t.Fatalf("seed %d: logged time is off by %v at %v", seed, node.getTimeError(), c.now)
+				}
+			}
+		}
+	}
+	for range 25 {
+		runWithFaults(40)
+		node := c.nodes[random.IntN(len(c.nodes))]
+		paused := node.Replica
+		node.kill()
+		runWithFaults(random.IntN(150))
+		node.Replica = paused
 	}
 }
