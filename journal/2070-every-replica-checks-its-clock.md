@@ -28,7 +28,7 @@ trip, and advances its time as far as a majority has. An interval of over 50 ms 
 **Cost.** After a pause, a primary of five waits for two peers instead of one, and behind slow links for a message instead of a timeout. If the only replica that
 did not reboot was paused, and the others' wall clocks step back, that pause is lost and holds end late: it looks exactly like a jump.
 
-**What remains.** An error below the round trip looks like a change of the delay, and a jump of up to 50 ms is logged until the next sample. Neither adds up. Removing
+**What remains.** An error below the round trip looks like a change of the delay, and a jump of up to 50 ms is logged until the next sample. Neither adds up within a view, but each view change can keep one. Removing
 them would take a round trip before each prepare.
 
 **Tests.** Those of `clock_minority_test.go`. `TestRandomJumpsOfAMinorityShortenNoTimeout` failed for 18 of 300 seeds before.
