@@ -28,8 +28,8 @@
 // other change, add an array with another ID, and move the elements there under that version.
 //
 // A checkpoint also records which field of the state machine holds each array and map, and refuses a build that gives
-// that field another ID. So keep those with the same length and element in fields, directly or in structs, slices and
-// maps. A closure hides them, and the replica then refuses to start.
+// that field another ID. So keep those with the same length and element in fields, directly or in structs, slices,
+// maps and interfaces. A closure hides them, and the replica then refuses to start.
 package statestore
 
 import (

@@ -21,8 +21,7 @@ type namedValue struct {
 	reflect.Value
 }
 
-// NameArrays gives each array of store the shortest path to it from machine, before Store.RecordLayouts. It enters only
-// values whose type can hold an array or is assignable to Machine, so it reads nothing of a logger or a metric.
+// NameArrays gives each array of store the shortest path to it from machine, before Store.RecordLayouts.
 // It fails if two arrays that it does not find could exchange their IDs unnoticed.
 func NameArrays[Machine any](store *Store, machine Machine) error {
 	unnamed := map[uintptr]*region{}
@@ -31,7 +30,21 @@ func NameArrays[Machine any](store *Store, machine Machine) error {
 			unnamed[reflect.ValueOf(region).Pointer()] = region
 		}
 	}
-	isVisited := map[[2]any]bool{}
+	isRegion := func(valueType reflect.Type) bool { return valueType == reflect.TypeFor[region]() }
+	nameReachableArrays(machine, unnamed, isRegion)
+	// An interface can also lead to a logger that other goroutines use, so this search is only for a remaining pair.
+	if checkDistinguishable(unnamed) != nil {
+		nameReachableArrays(machine, unnamed, func(valueType reflect.Type) bool {
+			return isRegion(valueType) || valueType.Kind() == reflect.Interface
+		})
+	}
+	return checkDistinguishable(unnamed)
+}
+
+// nameReachableArrays removes the arrays that it names from unnamed. It enters only values whose type is assignable to
+// Machine, or can hold a type that isTarget accepts.
+func nameReachableArrays[Machine any](machine Machine, unnamed map[uintptr]*region, isTarget func(reflect.Type) bool) {
+	isVisited := map[[3]any]bool{}
 	for queue := []namedValue{{"", reflect.ValueOf(machine)}}; len(queue) > 0 && len(unnamed) > 0; queue = queue[1:] {
 		value := queue[0]
 		if value.Type() == reflect.TypeFor[region]() {
@@ -43,11 +56,14 @@ func NameArrays[Machine any](store *Store, machine Machine) error {
 		}
 		kind, isMachine := value.Kind(), value.Type().AssignableTo(reflect.TypeFor[Machine]())
 		if kind != reflect.Struct && kind != reflect.Interface && !isMachine &&
-			!canHoldArray(value.Type(), map[reflect.Type]bool{}) {
+			!canHoldType(value.Type(), isTarget, map[reflect.Type]bool{}) {
 			continue
 		}
 		if kind == reflect.Pointer || kind == reflect.Map || kind == reflect.Slice {
-			key := [2]any{value.Type(), value.Pointer()}
+			key := [3]any{value.Type(), value.Pointer()}
+			if kind == reflect.Slice {
+				key[2] = value.Len() // A prefix has the same pointer.
+			}
 			if isVisited[key] {
 				continue
 			}
@@ -55,26 +71,25 @@ func NameArrays[Machine any](store *Store, machine Machine) error {
 		}
 		queue = value.appendParts(queue)
 	}
-	return checkDistinguishable(unnamed)
 }
 
-// canHoldArray follows no interface, and no Store.
-func canHoldArray(valueType reflect.Type, isVisited map[reflect.Type]bool) bool {
+// canHoldType follows no interface, and no Store.
+func canHoldType(valueType reflect.Type, isTarget func(reflect.Type) bool, isVisited map[reflect.Type]bool) bool {
 	if isVisited[valueType] || valueType.ConvertibleTo(reflect.TypeFor[Store]()) {
 		return false
 	}
 	isVisited[valueType] = true
 	switch valueType.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
-		return canHoldArray(valueType.Elem(), isVisited)
+		return canHoldType(valueType.Elem(), isTarget, isVisited)
 	case reflect.Struct:
 		for field := range valueType.Fields() {
-			if canHoldArray(field.Type, isVisited) {
+			if canHoldType(field.Type, isTarget, isVisited) {
 				return true
 			}
 		}
 	}
-	return valueType == reflect.TypeFor[region]()
+	return isTarget(valueType)
 }
 
 // appendParts appends the fields, the elements or the target of v, in a deterministic order.

@@ -2,6 +2,7 @@ package arraystore
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -40,4 +41,27 @@ func TestNameArraysFindsTheFieldOfEachArray(t *testing.T) {
 	}
 	addArray(7)
 	require.ErrorText(t, NameArrays(store, machine), "arrays 6 and 7 have the same length and fields")
+}
+
+func TestNameArraysFindsArraysBehindInterfacesAndAfterAPrefix(t *testing.T) {
+	store := New(Options{})
+	defer store.Close()
+	addArray := func(id uint32) *Array[uint64] { return NewArray[uint64](store, id, 1) }
+	shards := []*Array[uint64]{addArray(0), addArray(1), addArray(2)}
+	require.NoError(t, NameArrays(store, &struct {
+		first, all []*Array[uint64]
+		modules    []fmt.Stringer
+		handlers   map[string]any
+		wrapper    *ledgerWrapper
+	}{
+		shards[:1], shards, []fmt.Stringer{&ledger{store: store, balances: addArray(3)}},
+		map[string]any{"add": addArray(4), "logger": slog.Default()}, &ledgerWrapper{&ledger{counts: addArray(5)}},
+	}))
+	for id, expected := range []string{
+		".first[0]", ".all[1]", ".all[2]", ".modules[0].balances", `.handlers["add"]`, ".wrapper.Stringer.counts",
+	} {
+		if actual := store.regions[uint32(id)].name; actual != expected {
+			t.Errorf("array %d has the name %q, expected %q", id, actual, expected)
+		}
+	}
 }
