@@ -171,9 +171,7 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 			return lookupError
 		}
 		if event.Operation == reservation.OperationTransferReservation && event.OperationID == nil {
-			for index := range ranges {
-				ranges[index].OperationID = new(eventview.DeriveOrderTransferID(&encoded[0]))
-			}
+			return s.transferWithDerivedID(ctx, ranges, eventview.DeriveOrderTransferID(&encoded[0]))
 		}
 		return s.applyEvents(ctx, ranges...)
 	}
@@ -193,6 +191,27 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 		results = []jsonapi.Result{total}
 	}
 	return s.printResults(ctx, results, applyError)
+}
+
+// transferWithDerivedID is applyEvents with an operation ID that the caller has not chosen. An earlier use of id
+// does not show that this command is a redelivery, so it is no success.
+func (s *userSession) transferWithDerivedID(ctx context.Context, ranges []jsonapi.Event, id reservation.ID) error {
+	for index := range ranges {
+		ranges[index].OperationID = &id
+	}
+	results, err := s.submitChain(ctx, ranges)
+	if len(results) == 0 {
+		return err
+	}
+	status := client.GetRejectionStatus(err)
+	if status == reservation.StatusAlreadyApplied || status == reservation.StatusOperationIDConflict {
+		status = reservation.StatusOperationIDRequired
+		err = &client.RejectionError{Operation: reservation.OperationTransfer, Status: status}
+		for index := range results {
+			results[index].Status, results[index].Message = status, status.Describe(0)
+		}
+	}
+	return s.printResults(ctx, results, err)
 }
 
 // matchesSeats reports whether the lookups of a reservation's first positions show that it has exactly seats.
