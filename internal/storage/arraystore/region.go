@@ -156,7 +156,9 @@ func (r *region) prepareWrite(index int) {
 	*savedByte |= savedBit
 	log := &r.store.undoLog
 	if log.size.Load() >= log.limit {
-		r.store.abandonSnapshot()
+		if !log.isWaitingAllowed || !r.waitForReader(chunkIndex) {
+			r.store.abandonSnapshot()
+		}
 		r.isWritable[chunkIndex] = true
 		return
 	}

@@ -5,10 +5,17 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 )
 
 // CopyBurstSize is the number of copied bytes between two calls of Snapshot.PauseCopy.
 const CopyBurstSize = 256 << 10
+
+const (
+	// readerStallTimeout bounds the wait of a writer for a reader that visits no further chunk.
+	readerStallTimeout = time.Second
+	readerPollInterval = time.Millisecond
+)
 
 // ErrSnapshotAbandoned is returned by ForEachDirtyChunk if the undo log has reached its limit.
 var ErrSnapshotAbandoned = errors.New("the undo log reached its limit before the snapshot's chunks were written")
@@ -24,10 +31,13 @@ type Snapshot struct {
 	chunks        []chunkReference
 	exposedCopies map[uint64][]byte // The result of copyExposedChunks.
 	copiedCount   int
+	visitCount    atomic.Int64
 	isReading     atomic.Bool
 	isAbandoned   atomic.Bool // Set before the first write to a pending chunk that has no undo entry.
 	isCommitted   bool
 	isFinished    atomic.Bool
+
+	hasWaitingWriter atomic.Bool
 }
 
 // IsSnapshotActive reports whether a snapshot has begun and not finished.
@@ -58,6 +68,22 @@ func (s *Store) BeginSnapshot() *Snapshot {
 	return s.snapshot
 }
 
+// waitForReader waits until the reader releases a chunk. It reports false if the reader has stalled or not started.
+func (r *region) waitForReader(chunkIndex int) (isReleased bool) {
+	snapshot, visitCount, stallDuration := r.store.snapshot, int64(0), time.Duration(0)
+	for ; atomic.LoadUint32(&r.isPending[chunkIndex]) != 0; stallDuration += readerPollInterval {
+		if count := snapshot.visitCount.Load(); count != visitCount {
+			visitCount, stallDuration = count, 0
+		}
+		if !snapshot.isReading.Load() || snapshot.isAbandoned.Load() || stallDuration >= readerStallTimeout {
+			return false
+		}
+		snapshot.hasWaitingWriter.Store(true)
+		time.Sleep(readerPollInterval)
+	}
+	return true
+}
+
 // abandonSnapshot lets the writers modify pending chunks without undo entries.
 func (s *Store) abandonSnapshot() {
 	if !s.snapshot.isAbandoned.Swap(true) {
@@ -71,7 +97,7 @@ func (s *Snapshot) GetChunkCount() int { return len(s.chunks) }
 // ForEachDirtyChunk calls visit for each chunk, in a deterministic order, and stops
 // at the first error, which it returns. data is valid only during that call and may
 // be all zero. It may be called once per snapshot, and should be called promptly:
-// it first copies as many chunks as Options.CopyBufferLimit allows. The writer never waits for it.
+// it first copies as many chunks as Options.CopyBufferLimit allows.
 // If it falls too far behind, it returns ErrSnapshotAbandoned, and the caller must call Finish(false).
 func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) error {
 	if s.isReading.Swap(true) {
@@ -102,6 +128,7 @@ func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) e
 			s.releaseChunks()
 		}
 		copy(getSlot(index), s.exposedCopies[chunk.getID()])
+		s.visitCount.Add(1)
 		if err := visit(chunk.getID(), getSlot(index)); err != nil {
 			return err
 		}
@@ -112,7 +139,8 @@ func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) e
 // IsUrgent reports that half of Options.UndoLogLimit is used and chunks remain to be
 // copied. The visit function calls it, and should then stop limiting its rate.
 func (s *Snapshot) IsUrgent() bool {
-	return !s.IsCopied() && s.store.undoLog.highestOffset >= uint64(s.store.options.UndoLogLimit/2)
+	return !s.IsCopied() &&
+		(s.store.undoLog.highestOffset >= uint64(s.store.options.UndoLogLimit/2) || s.hasWaitingWriter.Load())
 }
 
 // IsCopied reports to the visit function that the writer no longer needs the undo log.

@@ -37,7 +37,8 @@ type Options struct {
 	CopyBufferLimit int
 	// UndoLogLimit bounds the memory, in bytes, that holds the old values of elements
 	// modified during a snapshot. At the limit the snapshot is abandoned. The limit
-	// grows to twice what the previous snapshot used, up to maxUndoLogGrowth times this value.
+	// grows to twice what the previous snapshot used, up to maxUndoLogGrowth times this value. After a snapshot that
+	// has reached even that, the writer waits at the limit while the reader makes progress.
 	UndoLogLimit int
 	// UseHeap takes all memory from the Go heap, so that New, Reset and Close make no system call.
 	// It is off because that memory is resident in full. Turn it on for tiny stores that are created

@@ -29,6 +29,9 @@ type undoLog struct {
 	snapshotBuffer
 	size  atomic.Int64 // Only the writers access it.
 	limit int64        // The size at which the active snapshot is abandoned.
+	// isWaitingAllowed says that the previous snapshot has reached the highest limit, so that this one may complete
+	// only if the writers wait.
+	isWaitingAllowed bool
 
 	_ [64]byte // Keeps the reader's fields out of the writers' cache line.
 
@@ -64,7 +67,8 @@ func getUndoEntrySize(elementSize int) int {
 
 // reset allows the next snapshot twice the size of the last, so that one completes on a slow disk too.
 func (l *undoLog) reset(minLimit int) {
-	l.limit = min(max(2*l.size.Load(), int64(minLimit)), maxUndoLogGrowth*int64(minLimit), maxUndoLogLimit)
+	maxLimit := min(maxUndoLogGrowth*int64(minLimit), maxUndoLogLimit)
+	l.limit, l.isWaitingAllowed = min(max(2*l.size.Load(), int64(minLimit)), maxLimit), l.size.Load() >= maxLimit
 	l.size.Store(firstUndoOffset)
 	l.highestOffset = 0
 }

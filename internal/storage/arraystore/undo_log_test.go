@@ -3,6 +3,8 @@ package arraystore
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
 	"testing"
 )
 
@@ -57,6 +59,47 @@ func TestUndoLogLimitFollowsThePreviousSnapshot(t *testing.T) {
 		}
 		if step.isCommitted {
 			chunks.requireContent(t, restored, expected)
+		}
+	}
+}
+
+func TestWriterWaitsForASlowReaderOnlyAfterTheHighestLimit(t *testing.T) {
+	const length = 1000
+	options := Options{ChunkSize: 1024, CopyBufferLimit: 1, UndoLogLimit: 1000}
+	state, chunks := newTestState(t, options, length), checkpoint{}
+	incrementElements := func() {
+		for index := range length {
+			state.large.Mutate(index).values[0]++
+		}
+	}
+	incrementElements()
+	for index, step := range []struct{ isStalled, isCommitted bool }{
+		{}, {}, {}, {}, {isCommitted: true}, {isStalled: true}, {isCommitted: true},
+	} {
+		expected, snapshot := state.copyContent(), state.store.BeginSnapshot()
+		var hasWriterStarted bool
+		var hasWriterFinished atomic.Bool
+		err := snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+			if !hasWriterStarted {
+				hasWriterStarted = true
+				go func() {
+					incrementElements()
+					hasWriterFinished.Store(true)
+				}()
+			}
+			for !hasWriterFinished.Load() && (step.isStalled || !snapshot.hasWaitingWriter.Load()) {
+				runtime.Gosched()
+			}
+			return chunks.storeChunk(id, data)
+		})
+		for !hasWriterFinished.Load() {
+			runtime.Gosched()
+		}
+		if snapshot.Finish(err == nil); (err == nil) != step.isCommitted {
+			t.Fatalf("snapshot %d: the error is %v, expected isCommitted = %t", index, err, step.isCommitted)
+		}
+		if step.isCommitted {
+			chunks.requireContent(t, newTestState(t, options, length), expected)
 		}
 	}
 }
