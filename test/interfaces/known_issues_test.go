@@ -12,10 +12,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func TestReadmeListsExactlyTheTestsOfKnownBugs(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestManualListsExactlyTheTestsOfKnownBugs(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
-	listedNames := regexp.MustCompile(`TestKnownBug\w+`).FindAllString(string(readme), -1)
+	listedNames := regexp.MustCompile(`TestKnownBug\w+`).FindAllString(string(page), -1)
 	declarationPattern := regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
 	var declaredNames []string
 	require.NoError(t, filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
@@ -30,12 +30,12 @@ func TestReadmeListsExactlyTheTestsOfKnownBugs(t *testing.T) {
 	}))
 	for _, name := range declaredNames {
 		if !slices.Contains(listedNames, name) {
-			t.Errorf("the README's known issues lack %s", name)
+			t.Errorf("docs/known-issues.md lacks %s", name)
 		}
 	}
 	for _, name := range listedNames {
 		if !slices.Contains(declaredNames, name) {
-			t.Errorf("the README lists %s, which does not exist", name)
+			t.Errorf("docs/known-issues.md lists %s, which does not exist", name)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as one that shows an open bug. The name of such a test begins with
-// TestKnownBug, and the README's known issues list it.
+// TestKnownBug, and docs/known-issues.md lists it.
 package knownbug
 
 import "testing"
