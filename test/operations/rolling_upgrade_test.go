@@ -102,8 +102,8 @@ func (d *deployment) waitForRulesVersion(expected wire.RulesVersion) {
 	d.waitForReplicaStatuses(func(status *replica.Status) bool { return status.RulesVersion == expected })
 }
 
-// waitForTwoLogCopies runs the load until two replicas have filled their retention. After two calls of replaceDisk with
-// the release's state transfer only one has the whole retained log, for which an upgraded cluster is degraded.
+// waitForTwoLogCopies runs the load until two replicas have filled their retention. Until then, only one donor
+// of a second replaceDisk has op 1, so the empty replica would copy that log instead of a checkpoint.
 func (u rollingUpgrade) waitForTwoLogCopies() {
 	const maxRoundCount = 1000
 	for round := range maxRoundCount {
@@ -133,10 +133,10 @@ func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, last
 		u.restartNode(id, func(t *testing.T, directory string) { installRelease(t, directory, fourthReleaseCommit) })
 		u.restartNode(id, uninstallRelease)
 	case 2:
+		u.waitForTwoLogCopies()
 		u.replaceDisk(lastID) // Both donors run this build.
 		u.rotatePrimary()
 		u.waitForRulesVersion(wire.RulesVersion3)
-		u.waitForTwoLogCopies()
 	default:
 		u.waitForRulesVersion(wire.RulesVersion4)
 	}
