@@ -19,19 +19,24 @@ func TestCopiedCheckpointOutvotesNoReplica(t *testing.T) {
 	client := f.bootstrapAndConnect()
 	f.submitAmount(client, 1)
 	f.compareStateHashes()
+	restartReplicas := func(errorFactor int) {
+		for _, node := range f.replicas {
+			require.NoError(t, node.stop())
+		}
+		for index := range f.replicas {
+			f.startReplica(index, newApplication(sumMachine{stateError: uint8(errorFactor * (index + 1))}))
+		}
+		f.waitUntilAllVote()
+	}
 	// The restart ends the first segment, and the next checkpoint lets each replica recycle it.
-	for _, node := range f.replicas {
-		require.NoError(t, node.stop())
-	}
-	for index := range f.replicas {
-		f.startReplica(index, newApplication(sumMachine{stateError: uint8(index + 1)}))
-	}
-	f.waitUntilAllVote()
+	restartReplicas(0)
+	f.compareStateHashes()
+	f.waitForAllReplicas("no log has op 1", func(status *replica.Status) bool { return status.OldestOp > 1 })
+	restartReplicas(1)
 	f.submitAmount(client, 1)
 	f.waitUntilStatusMatches(disagreementPattern)
-	f.waitForAllReplicas("no log has op 1", func(status *replica.Status) bool { return status.OldestOp > 1 })
 
-	// Replica 2 executes no event again, so its hash confirms neither peer, also after its restart.
+	// Replica 2 gets the confirmed checkpoint, so its hash confirms neither peer, also after its restart.
 	require.NoError(t, f.replicas[2].stop())
 	require.NoError(t, os.RemoveAll(f.cluster.GetDataDirectory(2)))
 	for range 2 {

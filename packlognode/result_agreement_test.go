@@ -43,3 +43,14 @@ func TestClientGetsTheResultOfTheMajority(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartWithACorrectedBuildEndsDisagreement(t *testing.T) {
+	t.Parallel()
+	f := startDisagreeingCluster(t)
+	for index, node := range f.replicas {
+		_ = node.stop() // The restarted replicas may have outvoted it.
+		f.startReplica(index, f.application)
+	}
+	requireEqual(t, "the sum", f.submitAmount(f.connectClient(), 2)[sumOffset], 3)
+	f.waitUntilStatusMatches("(?i)healthy")
+}

@@ -11,7 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/logclient"
 )
 
-// The name selects the optional digest, and resultError stands for damaged memory.
+// The name selects the digest of ticketing, and resultError stands for damaged memory.
 func TestDifferentTicketingResultsCauseAComparison(t *testing.T) {
 	t.Parallel()
 	newDamagedApplication := func(resultError int) *packlog.Application {
@@ -24,11 +24,10 @@ func TestDifferentTicketingResultsCauseAComparison(t *testing.T) {
 		f.startReplica(index, newDamagedApplication(index))
 	}
 	client := f.bootstrapAndConnect()
-	f.waitUntilStatusMatches(`(?s)(replica-\d +\S+ +\S+ +[3-9] +[3-9]\s+){3}`) // Rules version 3 applies.
+	f.waitUntilStatusMatches(`(?s)(replica-\d +\S+ +\S+ +\S+ +[3-9] +[3-9]\s+){3}`) // Rules version 3 applies.
 	client.SubmitAsync(t.Context(), logclient.Event{1})
 	f.waitUntilStatusMatches(`differ in the results`)
 
-	// The first result may be acknowledged if both backups are late. After the comparison, none may be.
 	f.waitForAllReplicas("each replica reports the disagreement", func(status *replica.Status) bool {
 		return status.DisagreementOp != 0
 	})

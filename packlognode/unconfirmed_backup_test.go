@@ -1,7 +1,6 @@
 package packlognode_test
 
 import (
-	"errors"
 	"path/filepath"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -27,32 +25,30 @@ func (f *fixture) downloadBackup(path string) *backup.DownloadResult {
 	return result
 }
 
-func TestReplicaOffersACheckpointWithTheHashOfAMajority(t *testing.T) {
+func TestBackupHasTheConfirmedCheckpoint(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newApplication(sumMachine{}))
 	f.submitAmount(f.bootstrapAndConnect(), 1)
 	f.compareStateHashes()
 	result := f.downloadBackup(filepath.Join(t.TempDir(), "backup"))
-	requireEqual(t, "IsUnconfirmed or IsContested", result.IsUnconfirmed || result.IsContested, false)
+	requireEqual(t, "the backup has a checkpoint", result.Checkpoint.Op > 0, true)
 }
 
-func TestKnownBugBackupTakesAnUnconfirmedCheckpointAsTheLastChoice(t *testing.T) {
+func TestBackupHasNoCheckpointThatOnlyOneReplicaHasComputed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newApplication(sumMachine{}))
 	for index := range f.replicas {
 		f.startReplica(index, newApplication(sumMachine{stateError: uint8(index)}))
 	}
 	f.submitAmount(f.bootstrapAndConnect(), 1)
+	var disagreementOp uint64
 	f.waitForAllReplicas("each replica reports the disagreement", func(status *replica.Status) bool {
-		return status.DisagreementOp != 0
+		disagreementOp = status.DisagreementOp
+		return disagreementOp != 0
 	})
-	path := filepath.Join(t.TempDir(), "backup")
-	result := f.downloadBackup(path)
-	_, err := backup.PlanPrune(path, t.TempDir())
-	requireErrorText(t, err, "taken during a state hash mismatch")
-	var violation error
-	if result.IsUnconfirmed {
-		violation = errors.New("the backup has a state that only replica 1 has computed")
+	result := f.downloadBackup(filepath.Join(t.TempDir(), "backup"))
+	if result.Checkpoint.Op >= disagreementOp || result.LastOp < disagreementOp {
+		t.Fatalf("the backup has checkpoint op %d and last op %d, expected the log across op %d", result.Checkpoint.Op,
+			result.LastOp, disagreementOp)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -218,13 +218,25 @@ func (n *replicaNode) corruptRecord(op uint64) {
 	}
 }
 
-func TestMajorityPassesACorruptRecordAfterTheCheckpoint(t *testing.T) {
+// Only the primary can compute a state after the corrupt record.
+func TestMajorityPassesACorruptRecordAfterTheCheckpointOnlyByTrustState(t *testing.T) {
 	t.Parallel()
 	runScript(t, newRepairParameters(), func(s *simulation) {
 		primary, lagging, missedOp := s.leavePrimaryAlone(false)
+		if primary.core.TrustState() == nil {
+			failf("TrustState succeeds without a need")
+		}
 		primary.corruptRecord(missedOp)
 		lagging.start()
+		s.runFor(10 * time.Second)
+		s.requireMajorityWait(primary, "packlog trust-state")
+		if lagging.hasInstalledCheckpoint() {
+			failf("%s has installed a checkpoint without a confirmation", lagging.name)
+		}
+		requireNoError(primary.core.TrustState(), "trust the state")
 		s.waitForProgress()
+		s.startServers()
+		s.waitForConvergence()
 	})
 }
 

@@ -89,7 +89,7 @@ func TestGatewayThatReachesNoPrimaryCausesNoViewChange(t *testing.T) {
 }
 
 // expectLargeRequestsWithin submits a request per client whose pack and result exceed maxSmallPacketSize.
-func (s *simulation) expectLargeRequestsWithin(timeout time.Duration) {
+func (s *simulation) submitLargeRequests() {
 	for _, client := range s.clients {
 		var events []byte
 		for len(events) < packlog.MaxEventCount*packlog.EventSize {
@@ -97,6 +97,10 @@ func (s *simulation) expectLargeRequestsWithin(timeout time.Duration) {
 		}
 		client.submit(events, 0)
 	}
+}
+
+func (s *simulation) expectLargeRequestsWithin(timeout time.Duration) {
+	s.submitLargeRequests()
 	s.runFor(timeout)
 	if slices.ContainsFunc(s.clients, func(client *clientNode) bool { return client.session.GetPendingCount() > 0 }) {
 		failf("a large request has no result after %v", timeout)

@@ -50,6 +50,9 @@ func (o *oracle) checkMessage(sender *replicaNode, message *wire.PeerMessage) {
 		o.recordPrepare(sender.core.GetPrepare(message.Head.Op))
 	}
 	o.recordCommitments(sender, message)
+	if report := &message.CheckpointReport; report.Op != 0 && !sender.hasDamagedState {
+		o.checkStateHash(sender, report.Op, report.StateHash)
+	}
 	durable := message.Durable
 	if durable.Op > 0 && !sender.disk.isFaulty() && !sender.disk.hasSynced(o.prepares[durable.Checksum]) {
 		failf("P1: %s reports op %d of view %d as durable before it is synced", sender.name, durable.Op, durable.View)
@@ -146,8 +149,5 @@ func (o *oracle) checkCheckpoint(node *replicaNode, manifest *storage.Manifest) 
 		failf("P2: the checkpoint of %s ends with op %d of view %d, which is not committed", node.name, op,
 			manifest.Head.View)
 	}
-	if expected, exists := o.stateHashes[op]; exists && expected != manifest.StateHash {
-		failf("P2: %s has state hash %s at op %d, expected %s", node.name, manifest.StateHash, op, expected)
-	}
-	o.stateHashes[op] = manifest.StateHash
+	o.checkStateHash(node, op, manifest.StateHash)
 }

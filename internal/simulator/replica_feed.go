@@ -26,7 +26,6 @@ func (n *replicaNode) openFeed(stateExecutor *executor.Executor) (err error) {
 		firstOp, lastOp = n.core.GetCommittedRange()
 		return firstOp, lastOp, nil
 	}
-	source.GetStateComparison = func() (confirmedOp uint64, isContested bool) { return n.core.GetStateComparison() }
 	n.feed, err = changefeed.Open(changefeed.Options{
 		Source:         source,
 		FileSystem:     n.disk.MemoryFileSystem,

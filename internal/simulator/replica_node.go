@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/changefeed"
@@ -47,6 +48,9 @@ type incarnation struct {
 	storage *storage.Storage
 	feed    *changefeed.Feed
 	role    replica.Role
+	machine packlog.StateMachine
+	// hasDamagedState is set by damageState.
+	hasDamagedState bool
 	// workerTimes and completionTimes keep the stages and the completions of each worker in order.
 	workerTimes, completionTimes [replica.WorkerCount]time.Duration
 	gatewayLinks                 map[uint64]*endpoint
@@ -136,6 +140,7 @@ func (n *replicaNode) openCore() (err error) {
 	}
 	config.Limits.Protocol.RulesVersions.Max = n.getMaxRulesVersion()
 	state := n.newState()
+	n.machine = state.Machine
 	if err := n.openFeed(state.Executor); err != nil {
 		return err
 	}
@@ -226,6 +231,8 @@ func (n *replicaNode) handleFailure(err error) {
 	case errors.Is(err, wire.ErrUnknownRules) && n.isReplaced:
 	case errors.Is(err, replica.ErrReopen) && n.disk.isFaulty():
 		n.counters[CounterReopen]++
+	case errors.Is(err, replica.ErrDiverged) && n.hasDamagedState:
+		n.outvotedCount++
 	default:
 		failf("%s fails: %v", n.name, err)
 	}

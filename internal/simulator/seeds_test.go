@@ -22,7 +22,7 @@ import (
 var (
 	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeedRange")
 	seedCount       = flag.Uint64("seed-count", 0, "number of seeds of TestSeedRange; 1 if only -seed is given")
-	applicationName = flag.String("application", "ticketing", "application of TestSeedRange: ticketing or eventlog")
+	applicationName = flag.String("application", "ticketing", "for TestSeedRange: a key of optionsByApplication")
 	traceFile       = flag.String("trace-file", "", "file that receives the trace of -seed")
 )
 
@@ -36,6 +36,9 @@ const (
 var optionsByApplication = map[string]Options{
 	"ticketing": ticketingOptions,
 	"eventlog":  {DrawWorkload: drawEventLogWorkload},
+
+	"ticketing-diverging": {DrawWorkload: drawTicketingWorkload, DamagesMemory: true},
+	"eventlog-diverging":  {DrawWorkload: drawEventLogWorkload, DamagesMemory: true},
 }
 
 // runSeeds runs count seeds from first on, on all cores, and returns the sum of their counters.
@@ -93,6 +96,9 @@ func TestEventLogSeeds(t *testing.T) {
 
 func TestBuiltInApplicationsAreDeterministic(t *testing.T) {
 	for name, options := range optionsByApplication {
+		if options.DamagesMemory {
+			continue
+		}
 		options.AdvanceWallClock = time.Sleep
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -30,6 +30,8 @@ type Result struct {
 	// TraceHash covers the time and order of all events and the messages between replicas.
 	TraceHash uint64
 	Counters  Counters
+	// OutvotedCount counts the replicas that have exited because of Options.DamagesMemory.
+	OutvotedCount int
 }
 
 // Options configures Run.
@@ -40,6 +42,8 @@ type Options struct {
 	Trace io.Writer
 	// AdvanceWallClock, if not nil, enables the determinism check. Nothing else may change the result of time.Now.
 	AdvanceWallClock func(time.Duration)
+	// DamagesMemory adds faults that make the states of a minority of the replicas diverge.
+	DamagesMemory bool
 }
 
 // Run simulates one seed. The error describes the first violated check or panic.
@@ -54,7 +58,7 @@ func Run(seed uint64, options Options) (result Result, err error) {
 		return Result{}, fmt.Errorf("seed %d: %w", seed, err)
 	}
 	defer s.releaseResources()
-	s.hasDatagrams = seed >= firstDatagramSeed
+	s.hasDatagrams, s.damagesMemory = seed >= firstDatagramSeed, options.DamagesMemory
 	err = s.catchFailure(s.runPhases)
 	if options.AdvanceWallClock != nil {
 		// A determinism error explains any other failure.
@@ -63,7 +67,7 @@ func Run(seed uint64, options Options) (result Result, err error) {
 	if err != nil {
 		err = fmt.Errorf("seed %d: %w", seed, err)
 	}
-	return Result{TraceHash: s.traceHash, Counters: s.counters}, err
+	return Result{TraceHash: s.traceHash, Counters: s.counters, OutvotedCount: s.outvotedCount}, err
 }
 
 // simulation is one cluster with its gateways and clients.
@@ -84,6 +88,9 @@ type simulation struct {
 	isInjecting  bool
 	// hasCorruptedDisk is set by the first bit flip or misdirected write.
 	hasCorruptedDisk bool
+	// damagesMemory and outvotedCount are the fields of Options and Result.
+	damagesMemory bool
+	outvotedCount int
 	// commonClockOffset is an error of all wall clocks.
 	commonClockOffset time.Duration
 
@@ -156,6 +163,9 @@ func (s *simulation) catchFailure(run func()) (err error) {
 func (s *simulation) runPhases() {
 	s.startServers()
 	s.startFaults()
+	if s.damagesMemory {
+		s.scheduleMemoryFaults()
+	}
 	s.runArchiveTimer()
 	s.startConsumers()
 	for _, client := range s.clients {
@@ -240,6 +250,9 @@ func (s *simulation) runWithMajorityOnly() {
 	for _, index := range s.random.Perm(len(s.replicas)) {
 		if node := s.replicas[index]; !node.disk.isFaulty() && len(majority) <= len(s.replicas)/2 {
 			majority = append(majority, node)
+			if node.hasDamagedState {
+				node.stop(stopKill)
+			}
 		} else {
 			s.injectLastingFault(node)
 		}

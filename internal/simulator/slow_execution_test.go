@@ -19,13 +19,56 @@ func TestPrimaryWhoseExecutionLagsByFewBytesTransfersTheRole(t *testing.T) {
 	})
 }
 
-func TestFailoverSkipsABackupWhoseExecutionLagsByFewBytes(t *testing.T) {
-	runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+func TestFailoverOfFiveSkipsABackupWhoseExecutionLagsByFewBytes(t *testing.T) {
+	runScript(t, newScriptedParameters(5, 10), func(s *simulation) {
 		primary := s.findPrimary()
 		s.getBackup(primary, 1).stallExecution(20 * time.Second)
 		s.expectLargeRequestsWithin(500 * time.Millisecond)
 		primary.stop(stopKill)
 		s.expectLargeRequestsWithin(200 * time.Millisecond)
+	})
+}
+
+func TestFailoverOfThreeWaitsForABackupWhoseExecutionLags(t *testing.T) {
+	runScript(t, newScriptedParameters(3, 10), func(s *simulation) {
+		const stallDuration, timeout = 20 * time.Second, 200 * time.Millisecond
+		primary, endTime := s.findPrimary(), s.now+stallDuration
+		stalled, successor := s.getBackup(primary, 1), s.getBackup(primary, 2)
+		stalled.stallExecution(stallDuration)
+		s.expectLargeRequestsWithin(500 * time.Millisecond)
+		primary.stop(stopKill)
+		s.submitLargeRequests()
+		if s.runFor(timeout); s.findPrimary() != successor {
+			failf("%s is not the primary after %v\n%s", successor.name, timeout, s.describeNodes())
+		}
+		s.requireMajorityWait(successor, stalled.name)
+		s.runFor(endTime - s.now)
+		for _, client := range s.clients {
+			if client.session.GetPendingCount() == 0 {
+				failf("%s has a result that only %s has computed", client.name, successor.name)
+			}
+		}
+		s.expectLargeRequestsWithin(timeout)
+	})
+}
+
+func TestLogLeadsTheExecutionOfAMajorityByAtMostPipelineBytes(t *testing.T) {
+	p := newScriptedParameters(3, 10)
+	p.replica.PipelineBytes, p.gateway.MaxInFlightWeight = 64<<10, 1<<30
+	runScript(t, p, func(s *simulation) {
+		getOffset := func() uint64 { return s.oracle.log[len(s.oracle.log)-1].prepare.Offset }
+		primary, startOffset := s.findPrimary(), getOffset()
+		s.getBackup(primary, 1).stallExecution(2 * time.Second)
+		s.getBackup(primary, 2).stallExecution(2 * time.Second)
+		for range 10 {
+			s.submitLargeRequests()
+			s.runFor(100 * time.Millisecond)
+		}
+		const maxPrepareBytes = 90 << 10
+		if lead := getOffset() - startOffset; lead > p.replica.PipelineBytes+maxPrepareBytes {
+			failf("the log has %d bytes that no backup has executed", lead)
+		}
+		s.waitForProgress()
 	})
 }
 

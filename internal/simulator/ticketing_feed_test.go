@@ -32,14 +32,25 @@ func decodeChanges(records []byte) (changes []inventory.Change) {
 	return changes
 }
 
-// CheckState takes the changes in logged time, before SwapChanges converts them.
+// observedMachine keeps the changes of the last prepare in logged time, before SwapChanges converts them.
+type observedMachine struct {
+	*inventory.Machine
+	changes []inventory.Change
+}
+
+func (m *observedMachine) SwapChanges(spare []byte) []byte {
+	m.changes = m.GetChanges()
+	return m.Machine.SwapChanges(spare)
+}
+
 func (w *ticketingWorkload) CheckState(machine packlog.StateMachine) error {
-	w.changes = append(w.changes, machine.(*inventory.Machine).GetChanges())
+	w.machine = machine.(*observedMachine)
 	return nil
 }
 
 func (w *ticketingWorkload) CheckChanges(records []byte) error {
-	expected := w.changes[len(w.changes)-1]
+	expected := w.machine.changes
+	w.changes = append(w.changes, expected)
 	for index := range expected {
 		expected[index].ExpiresAt = w.prepare.CalendarOffset.ConvertExpiry(expected[index].ExpiresAt)
 	}

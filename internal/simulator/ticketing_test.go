@@ -34,6 +34,7 @@ type ticketingWorkload struct {
 	eventCount uint32
 	// changes[op-1] holds the changes of op.
 	changes [][]inventory.Change
+	machine *observedMachine
 }
 
 func drawTicketingWorkload(random *rand.Rand) Workload {
@@ -47,7 +48,7 @@ func drawTicketingWorkload(random *rand.Rand) Workload {
 func (w *ticketingWorkload) GetApplication() *packlog.Application {
 	application := ticketing.NewApplication()
 	application.NewStateMachine = func(store *statestore.Store, _ packlog.Limits) (packlog.StateMachine, error) {
-		return inventory.New(store, w.limits), nil
+		return &observedMachine{Machine: inventory.New(store, w.limits)}, nil
 	}
 	return application
 }

@@ -97,7 +97,7 @@ func TestKnownBugInterruptedCatchUpIsTooOldToCompare(t *testing.T) {
 
 func findWaitAfterPartialRepair(t *testing.T, interruptRepair func(*simulation, *replicaNode)) (violation error) {
 	p := newViewStartParameters()
-	p.storage.RetentionBytes, p.replica.Protocol.KeepsDataInLog = 256<<10, true
+	p.storage.RetentionBytes, p.replica.Protocol.KeepsDataInLog = 320<<10, true
 	p.replica.Protocol.RepairResponseBytes = 1 << 10
 	runScript(t, p, func(s *simulation) {
 		node := s.getBackup(s.findPrimary(), 1)

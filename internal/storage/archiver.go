@@ -85,6 +85,7 @@ func (l *Log) startArchiver() {
 			if isLastPass {
 				return
 			}
+			l.readArchivedRecords()
 			select {
 			case <-ticker.C:
 			case <-a.wake:

@@ -31,7 +31,6 @@ func (c *Checkpoints) BeginInstall(encodedManifest []byte) (*Installer, error) {
 		return nil, err
 	}
 	manifest.offsets = slices.Repeat([]int64{missingOffset}, len(manifest.Chunks))
-	manifest.isUnconfirmedCopy = true
 	shared := &Manifest{}
 	var sharedIndexes []int
 	for index, chunk := range manifest.Chunks {
@@ -58,9 +57,6 @@ func (c *Checkpoints) BeginInstall(encodedManifest []byte) (*Installer, error) {
 
 // GetManifest returns the checkpoint that is being installed.
 func (i *Installer) GetManifest() *Manifest { return i.manifest }
-
-// MarkUnagreedResults sets Manifest.HasUnagreedResults. It precedes Commit.
-func (i *Installer) MarkUnagreedResults() { i.manifest.hasUnagreedResults = true }
 
 // GetMissing returns the ascending indexes of the chunks that are still needed.
 func (i *Installer) GetMissing() []int {

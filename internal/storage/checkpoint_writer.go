@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -27,16 +28,14 @@ type CheckpointWriter struct {
 	RewrittenIDs []uint64
 	// IsRewriteOnly makes WriteChunk ignore the other chunks, and return ErrChunkChanged for other data.
 	IsRewriteOnly bool
-	// IsUnconfirmedCopy is wire.CheckpointSummary.IsUnconfirmedCopy.
-	IsUnconfirmedCopy bool
-	// HasUnagreedResults says that no majority is known to have computed the results up to the head.
-	HasUnagreedResults bool
 
 	writer *chunkWriter
 	head   wire.PrepareHeader
 	// changes holds the chunks that differ from the base; a StoredSize of 0 is all zero.
 	changes map[uint64]locatedChunk
 	buffer  []byte
+	// manifest is the result of FinishChunks.
+	manifest *Manifest
 }
 
 type locatedChunk struct {
@@ -55,13 +54,14 @@ func (c *Checkpoints) Begin(head wire.PrepareHeader) (*CheckpointWriter, error) 
 }
 
 // WriteChunk stores the data of a chunk that may have changed since the latest
-// checkpoint. data has at most MaxChunkSize bytes and is not retained.
+// checkpoint. data has at most MaxChunkSize bytes and is not retained. After
+// ErrNoSpace the chunk still counts for the state hash.
 func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 	if len(data) > MaxChunkSize {
 		return fmt.Errorf("chunk %#x has %d bytes, more than the limit of %d", id, len(data), MaxChunkSize)
 	}
 	isRewritten := slices.Contains(w.RewrittenIDs, id)
-	if w.writer.err != nil || w.IsRewriteOnly && !isRewritten {
+	if w.writer.err != nil && !errors.Is(w.writer.err, vfs.ErrNoSpace) || w.IsRewriteOnly && !isRewritten {
 		return w.writer.err
 	}
 	bound := getEncodingBound(len(data))
@@ -104,9 +104,12 @@ func (w *CheckpointWriter) Pause(duration time.Duration) {
 	}
 }
 
-// Commit makes the checkpoint durable and the latest. After an error a restart
-// finds this checkpoint or the previous one. Only ErrNoSpace allows another Begin.
-func (w *CheckpointWriter) Commit() (*Manifest, error) {
+// FinishChunks follows the last WriteChunk, and returns the manifest that Commit would store.
+func (w *CheckpointWriter) FinishChunks() *Manifest {
+	if w.manifest != nil {
+		return w.manifest
+	}
+	w.writer.flush()
 	var merged []locatedChunk
 	if base := w.writer.base; base != nil {
 		for index, chunk := range base.Chunks {
@@ -125,8 +128,14 @@ func (w *CheckpointWriter) Commit() (*Manifest, error) {
 	for index, located := range merged {
 		chunks[index], offsets[index] = located.Chunk, located.offset
 	}
-	manifest := newManifest(w.writer.checkpoints.clusterID, w.head, chunks, offsets)
-	manifest.isUnconfirmedCopy, manifest.hasUnagreedResults = w.IsUnconfirmedCopy, w.HasUnagreedResults
+	w.manifest = newManifest(w.writer.checkpoints.clusterID, w.head, chunks, offsets)
+	return w.manifest
+}
+
+// Commit makes the checkpoint durable and the latest. After an error a restart
+// finds this checkpoint or the previous one. Only ErrNoSpace allows another Begin.
+func (w *CheckpointWriter) Commit() (*Manifest, error) {
+	manifest := new(*w.FinishChunks())
 	manifest.segmentSequence = w.writer.checkpoints.log.findSegmentSequence(w.head.GetPosition())
 	return w.writer.commit(manifest)
 }

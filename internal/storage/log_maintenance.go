@@ -53,6 +53,8 @@ type logMaintenance struct {
 	recordedExtent logExtent
 	// repairPrepares is the latest argument of RepairRecords, until repairSegment takes it.
 	repairPrepares []*wire.Prepare
+	// archivedPrepares is the next result of TakeArchivedRecords.
+	archivedPrepares []*wire.Prepare
 	// releaseTime is when the maintenance last deleted or shortened a file. It is zero without Options.UseGoroutines.
 	releaseTime time.Time
 

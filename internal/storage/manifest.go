@@ -38,17 +38,9 @@ type Manifest struct {
 
 	// offsets holds each chunk's offset in this replica's chunk file.
 	offsets []int64
-	// isUnconfirmedCopy and hasUnagreedResults are local to this replica, like offsets.
-	isUnconfirmedCopy, hasUnagreedResults bool
 	// segmentSequence names the local log segment in which Head was durable before the checkpoint was, or is 0.
 	segmentSequence uint64
 }
-
-// HasUnagreedResults returns CheckpointWriter.HasUnagreedResults, or true after Installer.MarkUnagreedResults.
-func (m *Manifest) HasUnagreedResults() bool { return m.hasUnagreedResults }
-
-// IsUnconfirmedCopy reports whether the checkpoint was installed, or written with CheckpointWriter.IsUnconfirmedCopy.
-func (m *Manifest) IsUnconfirmedCopy() bool { return m.isUnconfirmedCopy }
 
 func newManifest(clusterID wire.ClusterID, head wire.PrepareHeader, chunks []Chunk, offsets []int64) *Manifest {
 	hashed := slices.DeleteFunc(slices.Clone(chunks), Chunk.IsLayout)
@@ -91,10 +83,11 @@ func parseManifestPrefix(data []byte) (manifest *Manifest, rest []byte, err erro
 	return newManifest(parsed.clusterID, head, chunks, nil), data[envelopeHeaderSize+len(parsed.payload):], nil
 }
 
+// manifestTrailer has two unused bytes, in which version 0.4 stored flags.
 type manifestTrailer struct {
-	IsUnconfirmedCopy  bool
-	SegmentSequence    uint64
-	HasUnagreedResults bool
+	_               byte
+	SegmentSequence uint64
+	_               byte
 }
 
 // encodeStoredManifest adds the local chunk offsets, and a manifestTrailer, which released builds ignore.
@@ -104,8 +97,7 @@ func encodeStoredManifest(manifest *Manifest) []byte {
 		return nil
 	}
 	encoded := appendStruct(manifest.Encode(), manifest.offsets)
-	return appendStruct(encoded,
-		manifestTrailer{manifest.isUnconfirmedCopy, manifest.segmentSequence, manifest.hasUnagreedResults})
+	return appendStruct(encoded, manifestTrailer{SegmentSequence: manifest.segmentSequence})
 }
 
 func parseStoredManifest(data []byte) (*Manifest, error) {
@@ -120,8 +112,7 @@ func parseStoredManifest(data []byte) (*Manifest, error) {
 	rest, err = parseStruct(rest, manifest.offsets)
 	var trailer manifestTrailer
 	_, _ = parseStruct(rest, &trailer) // Released builds write none.
-	manifest.isUnconfirmedCopy, manifest.segmentSequence = trailer.IsUnconfirmedCopy, trailer.SegmentSequence
-	manifest.hasUnagreedResults = trailer.HasUnagreedResults
+	manifest.segmentSequence = trailer.SegmentSequence
 	return manifest, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
@@ -22,66 +23,126 @@ const recentManifestCount = 4
 var errCheckpointCanceled = errors.New("checkpoint canceled")
 
 // checkpointManager writes this replica's checkpoints, and lets one write, state transfer or reload run at a time.
+// It commits a checkpoint only once its state hash is confirmed, so every stored checkpoint is a confirmed one.
 type checkpointManager struct {
 	*coreContext
 	files *storage.Checkpoints
 	// changeRecorder may be nil.
 	changeRecorder ChangeRecorder
 
-	latest wire.CheckpointSummary
-	// recentManifests descends by op. It lets a peer compare a checkpoint that this replica has already replaced.
+	// latest is the last stored checkpoint, and computed the last one whose state hash is known.
+	latest, computed wire.CheckpointSummary
+	// recentManifests has those of computed and its predecessors. It lets a peer find the arrays that differ.
 	recentManifests []*storage.Manifest
 	// isBusy is set while a checkpoint is being written, installed or loaded. A replica skips the checkpoints
 	// that fall into that time, so a slow disk delays no execution.
 	isBusy bool
-	// uncommittedJob, if not nil, has written its chunks and waits for finishCheckpoint.
-	uncommittedJob *checkpointJob
+	// currentJob is set from startJob until finishCheckpoint, and uncommittedJob once it has written its chunks.
+	currentJob, uncommittedJob *checkpointJob
 	// damagedChunkIDs are the chunks of the latest checkpoint that could not be read for a peer.
 	damagedChunkIDs []uint64
-	isCanceled      atomic.Bool
-	schedule        checkpointSchedule
+	// rewriteTick is the first tick for the next attempt of rewriteDamagedChunks.
+	rewriteTick int
+	isCanceled  atomic.Bool
+	schedule    checkpointSchedule
 	// isAwaited is set by a failed tryReserve, and ends the delay of the checkpoint that is being written.
 	isAwaited atomic.Bool
 	// isExecutionBehind suspends the pauses of the snapshot copy, because uncopied chunks slow execution.
 	isExecutionBehind atomic.Bool
-	// isSpaceNeeded asks for a checkpoint of this replica alone, at its next committed op.
-	isSpaceNeeded bool
-	// spaceRetryTick is the first tick at which isSpaceNeeded may be set after a skipped checkpoint.
+	// marked is the last executed prepare with wire.PrepareCheckpoint, or the head of the loaded checkpoint.
+	marked wire.PrepareHeader
+	// confirmed is the last executed confirmation. lastEventOffset is that of its prepare or of marked, if later.
+	confirmed       system.Checkpoint
+	lastEventOffset uint64
+	// isNeeded and awaitedOp are the fields of wire.CheckpointReport.
+	isNeeded  bool
+	awaitedOp uint64
+	// targetOp, if not 0, is the op that a blocked log awaits. It replaces the marked ops before it.
+	targetOp uint64
+	// spaceRetryTick is the first tick at which isNeeded may be set after a skipped checkpoint.
 	spaceRetryTick int
+	// retentionTick is when latest last changed, or the log last fitted its retention without a new checkpoint.
+	retentionTick int
 	// writtenCount is Status.CheckpointCount.
 	writtenCount uint64
 }
 
 // isCheckpointOp reports whether a checkpoint is due after prepare, which is the next one to execute.
 func (c *checkpointManager) isCheckpointOp(prepare *wire.Prepare) bool {
-	return prepare.Flags&wire.PrepareCheckpoint != 0 || c.isSpaceNeeded
+	return c.isNeededAfter(prepare) || prepare.Flags&wire.PrepareCheckpoint != 0 && prepare.Op > c.targetOp
 }
 
-// tryReserve sets isBusy, and reports false if it was set already. release or writeCheckpoint ends the reservation.
+// isNeededAfter reports whether a log needs a checkpoint after prepare, with or without a mark.
+func (c *checkpointManager) isNeededAfter(prepare *wire.Prepare) bool {
+	return prepare.Op == c.targetOp || c.isNeeded && !c.isBusy && !hasConfirmedCheckpoints(&prepare.PrepareHeader)
+}
+
+// observePrepare takes each executed and committed prepare, and the system state after it.
+func (c *checkpointManager) observePrepare(header *wire.PrepareHeader, state *system.State) {
+	if header.Flags&wire.PrepareCheckpoint != 0 {
+		c.marked, c.lastEventOffset = *header, header.Offset
+	}
+	if state.ConfirmedCheckpoint == c.confirmed {
+		return
+	}
+	c.confirmed, c.lastEventOffset = state.ConfirmedCheckpoint, header.Offset
+	if job := c.currentJob; job != nil && job.head.Op == c.confirmed.Op {
+		job.confirmedHash = c.confirmed.StateHash
+	}
+}
+
+// resetToCheckpoint follows the loading of the state after head.
+func (c *checkpointManager) resetToCheckpoint(head *wire.PrepareHeader, state *system.State) {
+	c.marked, c.confirmed, c.lastEventOffset = *head, state.ConfirmedCheckpoint, head.Offset
+}
+
+// awaitsConfirmation reports whether uncommittedJob holds the reservation, and yields it to any other use.
+func (c *checkpointManager) awaitsConfirmation() bool {
+	return c.uncommittedJob != nil && !c.uncommittedJob.isConfirmed()
+}
+
+// isOccupied reports whether tryReserve would fail.
+func (c *checkpointManager) isOccupied() bool { return c.isBusy && !c.awaitsConfirmation() }
+
+// tryReserve sets isBusy, and reports false if isOccupied. release or finishCheckpoint ends the reservation.
 func (c *checkpointManager) tryReserve() (isReserved bool) {
-	wasBusy := c.isBusy
-	c.isBusy, c.isSpaceNeeded = true, false
-	c.isAwaited.Store(wasBusy)
-	return !wasBusy
+	wasOccupied := c.isOccupied()
+	if job := c.uncommittedJob; c.awaitsConfirmation() {
+		c.logger.Info("discarding a checkpoint without a confirmation", "op", job.head.Op)
+		job.writer.Abort()
+		job.snapshot.Finish(false)
+		c.currentJob, c.uncommittedJob = nil, nil
+	}
+	c.isBusy, c.isNeeded = true, false
+	c.isAwaited.Store(wasOccupied)
+	return !wasOccupied
 }
 
 func (c *checkpointManager) release() { c.isBusy = false }
 
-// writeCheckpoint stores snapshot, the state after head, while execution continues.
-func (c *checkpointManager) writeCheckpoint(head wire.PrepareHeader, snapshot *arraystore.Snapshot) {
-	c.startJob(&checkpointJob{head: head, snapshot: snapshot})
+// tryCreateJob returns the checkpoint of the state after head, or nil if isOccupied. The caller passes it to
+// beginSnapshot and then to startJob.
+func (c *checkpointManager) tryCreateJob(head *wire.PrepareHeader) *checkpointJob {
+	if isReserved := c.tryReserve(); !isReserved {
+		return nil
+	}
+	return &checkpointJob{head: *head, rewrittenIDs: slices.Clone(c.damagedChunkIDs)}
 }
 
 func (c *checkpointManager) startJob(job *checkpointJob) {
-	job.startTime, job.isUnconfirmedCopy = c.getMonotonicTime(), c.latest.IsUnconfirmedCopy
+	c.currentJob, job.startTime = job, c.getMonotonicTime()
 	if c.isRegularCheckpoint(job.head) {
 		job.delay = c.schedule.computeDelay(job.startTime, c.index, c.replicaCount)
 	}
 	var err error
 	c.submit(func() {
 		c.uncommittedJob = job
+		workDuration := max(c.getMonotonicTime()-job.startTime-job.elapsedDelay, 0)
+		c.schedule = checkpointSchedule{startTime: job.startTime, workDuration: workDuration}
 		if err != nil {
 			c.finishCheckpoint(err)
+		} else if !job.isRewriteOnly {
+			c.setComputed(job.manifest)
 		}
 	}, JobStage{WorkerCheckpoint, func() { err = c.storeSnapshot(job) }})
 }
@@ -89,12 +150,10 @@ func (c *checkpointManager) startJob(job *checkpointJob) {
 // finishCheckpoint commits uncommittedJob if err is nil, and otherwise aborts it.
 func (c *checkpointManager) finishCheckpoint(err error) {
 	job := c.uncommittedJob
-	c.uncommittedJob = nil
+	c.currentJob, c.uncommittedJob = nil, nil
 	var manifest *storage.Manifest
 	c.submit(func() {
-		c.isBusy = false
-		workDuration := max(c.getMonotonicTime()-job.startTime-job.elapsedDelay, 0)
-		c.schedule = checkpointSchedule{startTime: job.startTime, workDuration: workDuration}
+		c.isBusy, c.isNeeded = false, false
 		switch {
 		case errors.Is(err, vfs.ErrNoSpace) || errors.Is(err, errCheckpointCanceled) ||
 			errors.Is(err, storage.ErrChunkChanged) || errors.Is(err, arraystore.ErrSnapshotAbandoned):
@@ -104,10 +163,13 @@ func (c *checkpointManager) finishCheckpoint(err error) {
 			c.fail(fmt.Errorf("write the checkpoint at op %d: %w", job.head.Op, err))
 		default:
 			c.writtenCount++
-			c.damagedChunkIDs = c.damagedChunkIDs[len(job.rewrittenIDs):]
+			c.damagedChunkIDs, c.rewriteTick = c.damagedChunkIDs[len(job.rewrittenIDs):], 0
 			c.setLatest(manifest)
 		}
 	}, JobStage{WorkerCheckpoint, func() {
+		if err == nil {
+			err = c.flushChanges(job)
+		}
 		if err == nil {
 			manifest, err = job.writer.Commit()
 		} else if job.writer != nil {
@@ -128,13 +190,33 @@ func (c *checkpointManager) isRegularCheckpoint(head wire.PrepareHeader) bool {
 type checkpointJob struct {
 	head     wire.PrepareHeader
 	snapshot *arraystore.Snapshot
-	// rewrittenIDs, isRewriteOnly and isUnconfirmedCopy are the fields of storage.CheckpointWriter.
+	// resultsDigest is that of the results up to head.
+	resultsDigest uint64
+	// rewrittenIDs and isRewriteOnly are the fields of storage.CheckpointWriter.
 	rewrittenIDs        []uint64
 	isRewriteOnly       bool
-	isUnconfirmedCopy   bool
 	startTime           time.Duration
 	delay, elapsedDelay time.Duration
 	writer              *storage.CheckpointWriter
+	// manifest is set once all chunks are written.
+	manifest *storage.Manifest
+
+	// The remaining fields always belong to the replica's thread. confirmedHash is a majority's, or zero.
+	confirmedHash wire.Checksum
+	isTrusted     bool
+}
+
+// isConfirmed takes a job whose chunks are written.
+func (j *checkpointJob) isConfirmed() bool {
+	return j.isRewriteOnly || j.isTrusted || j.confirmedHash == j.manifest.StateHash
+}
+
+// beginSnapshot runs on the thread that owns store.
+func (j *checkpointJob) beginSnapshot(store *arraystore.Store, resultsDigest uint64) {
+	for _, id := range j.rewrittenIDs {
+		store.MarkChunkDirty(id)
+	}
+	j.snapshot, j.resultsDigest = store.BeginSnapshot(), resultsDigest
 }
 
 func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
@@ -144,7 +226,6 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 		return err
 	}
 	job.writer, writer.RewrittenIDs, writer.IsRewriteOnly = writer, job.rewrittenIDs, job.isRewriteOnly
-	writer.IsUnconfirmedCopy = job.isUnconfirmedCopy
 	snapshot.PauseCopy = func() {
 		if !c.isExecutionBehind.Load() {
 			writer.Pause(snapshotCopyPause)
@@ -159,11 +240,19 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 		if snapshot.IsUrgent() {
 			writer.DisablePacing() // Otherwise the snapshot would soon be abandoned.
 		}
-		return writer.WriteChunk(id, data)
+		// The peers need the state hash also if the disk is full. Commit returns that error.
+		if err := writer.WriteChunk(id, data); !errors.Is(err, vfs.ErrNoSpace) {
+			return err
+		}
+		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		job.manifest = writer.FinishChunks()
 	}
+	return err
+}
+
+func (c *checkpointManager) flushChanges(job *checkpointJob) error {
 	if c.changeRecorder != nil && !job.isRewriteOnly {
 		if err := c.changeRecorder.FlushChanges(); err != nil {
 			return fmt.Errorf("%w: %w", errCheckpointCanceled, err)
@@ -192,41 +281,50 @@ func (c *checkpointManager) recordDamagedChunk(op, chunkID uint64) {
 	}
 }
 
-// rewriteDamagedChunks repairs the latest checkpoint from store, which no execution job may be using. If
-// isCommitted, store holds the state after head. Otherwise it has also executed uncommitted ops, and supplies only
-// chunks that have not changed since that checkpoint.
-func (c *checkpointManager) rewriteDamagedChunks(head *wire.PrepareHeader, store *arraystore.Store, isCommitted bool) {
-	if len(c.damagedChunkIDs) == 0 || c.tick%spaceRetryTicks != 0 || !isCommitted && c.tick < c.spaceRetryTick {
+// rewriteDamagedChunks repairs the latest checkpoint from store, which no execution job may be using. That fails if a
+// chunk has changed since, and then only the next checkpoint replaces it.
+func (c *checkpointManager) rewriteDamagedChunks(store *arraystore.Store) {
+	if len(c.damagedChunkIDs) == 0 || c.tick < c.rewriteTick {
 		return
 	}
-	isReserved := c.tryReserve()
-	if !isReserved {
-		return
+	if job := c.tryCreateJob(&c.files.GetLatest().Head); job != nil {
+		job.isRewriteOnly, c.rewriteTick = true, c.tick+checkpointRetryTicks
+		job.beginSnapshot(store, 0)
+		c.startJob(job)
 	}
-	for _, id := range c.damagedChunkIDs {
-		store.MarkChunkDirty(id)
-	}
-	if !isCommitted {
-		head = &c.files.GetLatest().Head
-	}
-	c.startJob(&checkpointJob{
-		head: *head, snapshot: store.BeginSnapshot(),
-		rewrittenIDs: slices.Clone(c.damagedChunkIDs), isRewriteOnly: !isCommitted,
-	})
 }
 
-// updateSpaceNeed sets isSpaceNeeded if isLogOverRetention and a checkpoint can start.
-func (c *checkpointManager) updateSpaceNeed(isLogOverRetention bool) {
-	c.isSpaceNeeded = isLogOverRetention && !c.isBusy && c.tick >= c.spaceRetryTick
+// updateNeed sets isNeeded if isUseful and a checkpoint can start.
+func (c *checkpointManager) updateNeed(isUseful bool) {
+	c.isNeeded = isUseful && !c.isOccupied() && c.tick >= c.spaceRetryTick
+}
+
+// getReport returns wire.ReplicaState.CheckpointReport.
+func (c *checkpointManager) getReport() wire.CheckpointReport {
+	return wire.CheckpointReport{
+		Op: c.computed.Op, StateHash: c.computed.StateHash, AwaitedOp: c.awaitedOp,
+		IsBusy: c.isOccupied(), IsNeeded: c.isNeeded && !c.isOccupied(),
+	}
+}
+
+func summarizeCheckpoint(manifest *storage.Manifest) wire.CheckpointSummary {
+	return wire.CheckpointSummary{Op: manifest.Head.Op, Offset: manifest.Head.Offset, StateHash: manifest.StateHash}
+}
+
+func (c *checkpointManager) setComputed(manifest *storage.Manifest) {
+	c.computed = summarizeCheckpoint(manifest)
+	earlier := c.recentManifests[:min(len(c.recentManifests), recentManifestCount-1)]
+	c.recentManifests = append([]*storage.Manifest{manifest}, earlier...)
 }
 
 // setLatest records the latest durable checkpoint. manifest is nil at op 0.
 func (c *checkpointManager) setLatest(manifest *storage.Manifest) {
-	if manifest != nil {
-		c.latest = wire.CheckpointSummary{Op: manifest.Head.Op, Offset: manifest.Head.Offset,
-			StateHash: manifest.StateHash, IsUnconfirmedCopy: manifest.IsUnconfirmedCopy()}
-		earlier := c.recentManifests[:min(len(c.recentManifests), recentManifestCount-1)]
-		c.recentManifests = append([]*storage.Manifest{manifest}, earlier...)
+	if manifest == nil {
+		return
+	}
+	c.latest, c.retentionTick = summarizeCheckpoint(manifest), c.tick
+	if c.latest.Op > c.computed.Op {
+		c.setComputed(manifest)
 	}
 }
 

@@ -26,7 +26,7 @@ type Limits struct {
 	// PipelineInterval is the age of the last prepare at which another may exceed PipelineDepth, so the depth grows
 	// with the round trip. No timer waits for it.
 	PipelineInterval time.Duration
-	// PipelineBytes bounds the prepares that the primary has created and not executed.
+	// PipelineBytes bounds the prepares that the primary has created and a majority has not executed.
 	PipelineBytes uint64
 	// UncommittedBytes is the stored size of the uncommitted prepares from which the primary creates no more. It is
 	// below the backlog at which a link drops messages, so a slow link that the majority needs loses no prepare.
@@ -136,7 +136,7 @@ type ChangeRecorder interface {
 	// PublishChanges takes those changes back, on the replica's thread, once the prepare is committed.
 	PublishChanges(header *wire.PrepareHeader, changes any)
 	// LimitChanges withholds the changes after head from consumers. digest is that of the results up to head. It is
-	// called on the replica's thread, from Open on, and only if the Executor has a digest.
+	// called on the replica's thread, from Open on.
 	LimitChanges(head *wire.PrepareHeader, digest uint64)
 	// DiscardWithheldChanges removes the withheld changes after lastKeptOp. No execution may be in flight.
 	DiscardWithheldChanges(lastKeptOp uint64)

@@ -9,7 +9,7 @@ import (
 func TestMismatchOfABackupOutlastsTheAgreementOfAMajority(t *testing.T) {
 	for name, isReportLate := range map[string]bool{"early report": false, "late report": true} {
 		t.Run(name, func(t *testing.T) {
-			a := newResultAgreement(3, -1)
+			a := newResultAgreement(3)
 			a.executeUntil(9, wire.RulesVersion3)
 			a.addReport(1, wire.ResultsReport{Op: 9, Digest: 9})
 			if isReportLate {

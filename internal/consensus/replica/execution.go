@@ -118,10 +118,11 @@ type executionOutcome struct {
 	// resultBuffer is from Config.Buffers, and holds results as far as they fit.
 	resultBuffer []byte
 	changes      any
-	snapshot     *arraystore.Snapshot
-	deadline     int64
-	statistics   executor.Statistics
-	systemState  *system.State
+	// checkpoint is nil unless one follows the prepare.
+	checkpoint  *checkpointJob
+	deadline    int64
+	statistics  executor.Statistics
+	systemState *system.State
 	// systemOpError is executor.Task.GetSystemOpError.
 	systemOpError error
 }
@@ -158,7 +159,7 @@ func (j *executionJob) apply() {
 	j.deadline, j.statistics = e.executor.GetNextDeadline(), e.executor.GetStatistics()
 	j.systemState, j.systemOpError = e.executor.GetSystemState(), j.task.GetSystemOpError()
 	if j.isCheckpointing {
-		j.snapshot = e.store.BeginSnapshot()
+		j.checkpoint.beginSnapshot(e.store, j.statistics.ResultsDigest)
 	}
 }
 
@@ -183,6 +184,9 @@ func (e *executionPipeline) executePrepares() {
 		prepare, last := e.findNextExecutable()
 		if prepare == nil {
 			return
+		}
+		if e.checkpoints.awaitsConfirmation() && e.checkpoints.isCheckpointOp(prepare) && !e.isStateCommitted() {
+			return // A job in flight may confirm the checkpoint that prepare would discard.
 		}
 		mode := e.selectExecutionMode(e.jobBytes + last.Offset - e.submitted.Offset)
 		if e.jobCount > 0 && mode != e.mode {
@@ -261,10 +265,11 @@ func (e *executionPipeline) beginJob(prepare *wire.Prepare) *executionJob {
 	}
 	job := e.acquireJob()
 	job.prepare, job.isReplying = prepare, e.protocol.IsPrimary()
-	job.isCheckpointing = false
-	if e.checkpoints.isCheckpointOp(prepare) && (prepare.Op >= e.minCheckpointOp || e.checkpoints.isSpaceNeeded) {
-		job.isCheckpointing = e.checkpoints.tryReserve()
+	if e.checkpoints.isCheckpointOp(prepare) && prepare.Op >= e.minCheckpointOp ||
+		e.checkpoints.isNeededAfter(prepare) {
+		job.checkpoint = e.checkpoints.tryCreateJob(&prepare.PrepareHeader)
 	}
+	job.isCheckpointing = job.checkpoint != nil
 	job.size, job.submitTime = prepare.Offset-e.submitted.Offset, e.getMonotonicTime()
 	if job.isReplying {
 		job.resultBuffer = e.buffers.Acquire(int(job.size) / resultSizeDivisor)
@@ -315,10 +320,21 @@ func (e *executionPipeline) publishCommitted() {
 			e.observeExecution(outcome.prepare)
 		}
 		e.publisher.addOutcome(&outcome)
-		if outcome.snapshot != nil {
-			e.checkpoints.writeCheckpoint(*header, outcome.snapshot)
+		e.checkpoints.observePrepare(header, e.systemOps.state)
+		if outcome.checkpoint != nil {
+			e.checkpoints.startJob(outcome.checkpoint)
 		}
 	}
+}
+
+// checkpointAppliedState requires isStateCommitted. It returns nil if another checkpoint is being written.
+func (e *executionPipeline) checkpointAppliedState() *checkpointJob {
+	job := e.checkpoints.tryCreateJob(&e.applied)
+	if job != nil {
+		job.beginSnapshot(e.store, e.statistics.ResultsDigest)
+		e.checkpoints.startJob(job)
+	}
+	return job
 }
 
 // findNextCommitted returns the prepare after submitted, or nil while it is being read.

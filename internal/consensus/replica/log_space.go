@@ -9,19 +9,33 @@ import (
 // releaseLog tells the log up to which op it may recycle its segments.
 func (r *Replica) releaseLog() { r.Storage.Log.SetReclaimableOp(r.transferSource.getReclaimableOp()) }
 
-// checkpointForSpace starts a checkpoint if the log cannot otherwise fit its retention, or if a peer needs one to
-// pass a damaged op. The primary's checkpoints may be too far apart for this replica's disk, and an idle cluster has
-// none.
-func (r *Replica) checkpointForSpace() {
+// updateCheckpointNeed asks for a checkpoint if the log cannot otherwise fit its retention, or if a peer needs one to
+// pass damaged data. The regular checkpoints may be too far apart for this replica's disk, and an idle cluster has
+// none. One op follows each checkpoint to confirm it, and is no reason for the next.
+func (r *Replica) updateCheckpointNeed() {
 	checkpoints, execution := &r.checkpoints, &r.execution
-	checkpointOp, appliedOp := checkpoints.latest.Op, execution.applied.Op
-	passesDamagedOp := checkpointOp < r.reader.damagedOp && r.reader.damagedOp <= appliedOp
-	checkpoints.updateSpaceNeed(!execution.isSuspended && (passesDamagedOp || r.isLogAwaitingCheckpoint(appliedOp) ||
-		r.Storage.Log.NeedsCheckpoint(checkpointOp, appliedOp)))
-	if checkpoints.isSpaceNeeded && execution.isStateCommitted() {
-		checkpoints.tryReserve() // isSpaceNeeded excludes isBusy.
-		checkpoints.writeCheckpoint(execution.applied, r.Store.BeginSnapshot())
+	checkpointOp, applied := checkpoints.latest.Op, &execution.applied
+	isIdle := checkpoints.confirmed.Op == checkpointOp && checkpointOp > 0 && applied.Op == checkpointOp+1
+	needsSpace := !isIdle && r.Storage.Log.NeedsCheckpoint(checkpointOp, applied.Op)
+	if !needsSpace {
+		checkpoints.retentionTick = r.tick
 	}
+	passesDamage := r.hasDamagedBase() && max(r.reader.damagedOp, checkpointOp+1) <= applied.Op
+	checkpoints.updateNeed(!execution.isSuspended && (needsSpace || passesDamage || r.hasLegacyCheckpoint()))
+	if checkpoints.isNeeded && !hasConfirmedCheckpoints(applied) && !checkpoints.isBusy &&
+		execution.isStateCommitted() {
+		execution.checkpointAppliedState()
+	}
+}
+
+// hasDamagedBase reports whether a read for a peer has failed in the latest checkpoint or in the log after it.
+func (r *Replica) hasDamagedBase() bool {
+	return len(r.checkpoints.damagedChunkIDs) > 0 || r.reader.damagedOp > r.checkpoints.latest.Op
+}
+
+// isLogOutOfSpace reports whether the log may be unable to take the confirmation of a checkpoint at op.
+func (r *Replica) isLogOutOfSpace(op uint64) bool {
+	return r.writer.spaceError != nil || r.isLogAwaitingCheckpoint(op)
 }
 
 // isLogAwaitingCheckpoint reports whether the disk is mostly filled by segments that a checkpoint at op would free.
@@ -30,21 +44,15 @@ func (r *Replica) isLogAwaitingCheckpoint(op uint64) bool {
 	return log.GetSpace().IsNearDiskLimit && log.NeedsCheckpoint(r.checkpoints.latest.Op, op)
 }
 
-// continueCheckpoint commits a written checkpoint once the log is durable up to its op. A restart that finds a
+// continueCheckpoint commits a confirmed checkpoint once the log is durable up to its op. A restart that finds a
 // checkpoint ahead of the log discards the log. That is accepted only if the log cannot advance without this
 // checkpoint, and so has little before the previous one.
 func (r *Replica) continueCheckpoint() {
 	job := r.checkpoints.uncommittedJob
-	if job == nil {
+	if job == nil || !r.tryConfirmCheckpoint(job) {
 		return
 	}
-	job.writer.HasUnagreedResults = !r.publisher.isAgreed(job.head.Op) &&
-		(!job.isRewriteOnly || r.Storage.Checkpoints.GetLatest().HasUnagreedResults())
 	switch {
-	case r.mustAwaitAgreement(job):
-		if r.checkpoints.isAwaited.Load() {
-			r.checkpoints.finishCheckpoint(fmt.Errorf("%w: no majority has its results", errCheckpointCanceled))
-		}
 	case r.protocol.GetDurableOp() >= job.head.Op, r.isLogAwaitingCheckpoint(job.head.Op):
 		r.checkpoints.finishCheckpoint(nil)
 	case r.writer.spaceError == nil:
@@ -55,12 +63,25 @@ func (r *Replica) continueCheckpoint() {
 	}
 }
 
-// mustAwaitAgreement keeps the previous checkpoint and its log for a lagging peer, which could not check a copy of job.
-// The comparison of differing results and a full disk need the commit.
-// See journal/1262-copy-of-a-diverged-state-as-primary.md.
-func (r *Replica) mustAwaitAgreement(job *checkpointJob) bool {
-	return job.writer.HasUnagreedResults && !job.isRewriteOnly && r.publisher.agreement.mismatchMask == 0 &&
-		r.comparison.canAnswer() && r.writer.spaceError == nil && !r.isLogAwaitingCheckpoint(job.head.Op)
+// tryConfirmCheckpoint reports whether job may be committed. A log without space cannot take the confirmation, so the
+// reports of a majority, from which the primary will log it, then suffice.
+func (r *Replica) tryConfirmCheckpoint(job *checkpointJob) (isConfirmed bool) {
+	op, hash := job.head.Op, job.manifest.StateHash
+	switch {
+	case job.isRewriteOnly:
+		return true
+	case !hasConfirmedCheckpoints(&job.head) && r.canCommitLegacyCheckpoint(op, hash):
+		job.confirmedHash = hash
+		return true
+	case r.comparison.hasMajorityAt(op, hash) && r.isLogOutOfSpace(op):
+		job.confirmedHash = hash
+	}
+	if job.isConfirmed() && r.publisher.getAgreedOp() < op {
+		// The state has the digest, and the commit flushes only the changes that are not withheld.
+		r.publisher.agreement.acceptUpTo(newOpDigest(&job.head, job.resultsDigest))
+		r.publisher.publishAgreed()
+	}
+	return job.isConfirmed()
 }
 
 // isLogFull reports whether every majority of the live replicas includes one whose log is full.

@@ -89,9 +89,13 @@ func (r *Replica) connectComponents() {
 	r.checkpoints = checkpointManager{coreContext: core, files: r.Storage.Checkpoints, changeRecorder: r.ChangeRecorder}
 	r.gateways = gatewayTable{environment: r.environment, receivedPackCounts: map[uint64]uint64{}}
 	r.systemOps = systemOpQueue{protocol: protocol, observeState: r.ObserveSystemState}
+	r.coordinator = checkpointCoordinator{
+		coreContext: core, protocol: protocol, systemOps: &r.systemOps,
+		progress: &r.execution.executionProgress, checkpoints: &r.checkpoints, comparison: &r.comparison,
+	}
 	r.builder = prepareBuilder{
 		coreContext: core, protocol: protocol, publisher: &r.publisher, logsResults: r.Executor.NeedsReplayCheck(),
-		progress: &r.execution.executionProgress, checkpoints: &r.checkpoints, timingReporter: r.TimingReporter,
+		progress: &r.execution.executionProgress, coordinator: &r.coordinator, timingReporter: r.TimingReporter,
 		systemOps: &r.systemOps,
 	}
 	r.forwarder = packForwarder{
@@ -108,9 +112,9 @@ func (r *Replica) connectComponents() {
 		requestCheckpoint: r.builder.requestCheckpoint,
 	}
 	r.publisher = resultPublisher{
-		coreContext: core, protocol: protocol, comparison: &r.comparison, hasDigest: r.Executor.HasResultsDigest(),
+		coreContext: core, protocol: protocol, comparison: &r.comparison,
 		changeRecorder: r.ChangeRecorder, recordResults: r.RecordResults, observeResults: r.ObserveResults,
-		recorded: r.EarlierResults, replayCheckOp: r.execution.minCheckpointOp, checkpoints: &r.checkpoints,
+		recorded: r.EarlierResults, replayCheckOp: r.execution.minCheckpointOp,
 		sendResult: func(result executor.ResultPack, readyTime time.Duration) {
 			r.builder.finishPack(result.ID, readyTime)
 			r.forwarder.sendResult(result.ID.Gateway, result.Bytes, 0)
@@ -124,7 +128,7 @@ func (r *Replica) connectComponents() {
 		checkpoints: &r.checkpoints, random: r.Random, requestReload: r.execution.suspendExecution,
 	}
 	r.transferSource = stateTransferSource{
-		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader, publisher: &r.publisher,
+		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader,
 	}
 }
 

@@ -14,12 +14,12 @@ import (
 // prepareBuilder queues the packs that the primary accepts, and decides when they become a prepare.
 type prepareBuilder struct {
 	*coreContext
-	protocol  *vsr.Replica
-	systemOps *systemOpQueue
-	// progress, checkpoints and publisher are only read.
-	progress    *executionProgress
-	checkpoints *checkpointManager
-	publisher   *resultPublisher
+	protocol    *vsr.Replica
+	systemOps   *systemOpQueue
+	coordinator *checkpointCoordinator
+	// progress and publisher are only read.
+	progress  *executionProgress
+	publisher *resultPublisher
 	// timingReporter may be nil.
 	timingReporter TimingReporter
 	// logsResults is executor.Executor.NeedsReplayCheck.
@@ -91,7 +91,7 @@ func (b *prepareBuilder) requestCheckpoint() bool {
 
 // prepareCheckpoint logs wire.PrepareCheckpoint without a pack, for a primary that must execute no request.
 func (b *prepareBuilder) prepareCheckpoint() (isLogged bool) {
-	if !b.requestCheckpoint() || !b.isCheckpointDue() || !b.protocol.CanPrepare() {
+	if !b.requestCheckpoint() || !b.isCheckpointDue(0) || !b.protocol.CanPrepare() {
 		return false
 	}
 	packs := b.queue.packs
@@ -131,8 +131,9 @@ func (b *prepareBuilder) prepareSystemOps(now time.Duration) {
 	}
 }
 
+// isPipelineFull bounds the lead of the log over the execution of a majority.
 func (b *prepareBuilder) isPipelineFull() bool {
-	return b.protocol.GetHead().Offset-b.progress.applied.Offset >= b.limits.PipelineBytes ||
+	return b.protocol.GetHead().Offset-b.publisher.agreement.agreed.header.Offset >= b.limits.PipelineBytes ||
 		b.queue.uncommittedBytes >= b.limits.UncommittedBytes
 }
 
@@ -149,7 +150,7 @@ func (b *prepareBuilder) observeCommitLatency(now time.Duration) {
 func (b *prepareBuilder) isPrepareDue(now time.Duration) bool {
 	queue := &b.queue
 	if len(queue.packs) == 0 {
-		return b.isCheckpointDue() || b.isExpiryDue() || b.protocol.IsRulesChangeDue() ||
+		return b.isCheckpointDue(0) || b.isExpiryDue() || b.protocol.IsRulesChangeDue() ||
 			b.protocol.IsTimeCorrectionDue() || b.isLoggedResultsDue()
 	}
 	depth := len(queue.prepareTimes)
@@ -158,9 +159,9 @@ func (b *prepareBuilder) isPrepareDue(now time.Duration) bool {
 		wire.PrepareHeaderSize+queue.rawSize >= b.limits.PrepareBytes
 }
 
-// isCheckpointDue is false while checkpoints.isBusy, because this replica would skip the checkpoint.
-func (b *prepareBuilder) isCheckpointDue() bool {
-	return b.queue.isCheckpointRequested && !b.checkpoints.isBusy
+// isCheckpointDue reports whether a prepare that adds byteCount to the log's offset gets wire.PrepareCheckpoint.
+func (b *prepareBuilder) isCheckpointDue(byteCount uint64) bool {
+	return b.coordinator.isMarkDue(b.protocol.GetHead().Offset+byteCount, b.queue.isCheckpointRequested)
 }
 
 // maxIdleInterval bounds the time without an op while a timeout is pending. After a reboot of all machines, the time
@@ -178,10 +179,10 @@ func (b *prepareBuilder) isExpiryDue() bool {
 func (b *prepareBuilder) getLoggedResults() wire.LoggedResults {
 	head, agreed := b.protocol.GetHead(), &b.publisher.agreement.agreed
 	if !b.logsResults || head.RulesVersion.GetLogPart() < wire.RulesVersion3 ||
-		agreed.last.Op > head.Op || head.Op-agreed.last.Op >= math.MaxUint8 {
+		agreed.header.Op > head.Op || head.Op-agreed.header.Op >= math.MaxUint8 {
 		return wire.LoggedResults{}
 	}
-	return wire.LoggedResults{Digest: uint32(agreed.first.Digest), Distance: uint8(head.Op + 1 - agreed.last.Op)}
+	return wire.LoggedResults{Digest: uint32(agreed.record.Digest), Distance: uint8(head.Op + 1 - agreed.header.Op)}
 }
 
 // loggedResultsDelay is the idle time after which an empty prepare logs the digest of the last results.
@@ -218,10 +219,13 @@ func (b *prepareBuilder) prepareNext(now time.Duration) {
 	queue.prepareTimes = append(queue.prepareTimes, times)
 	queue.uncommittedBytes += times.storedSize
 	var flags wire.PrepareFlags
-	if b.isCheckpointDue() {
+	if b.isCheckpointDue(b.limits.Protocol.GetOffsetStep(rawSize)) {
 		flags, queue.isCheckpointRequested = wire.PrepareCheckpoint, false
 	}
 	b.protocol.Prepare(packs, rawSize, flags, b.getLoggedResults())
+	if flags&wire.PrepareCheckpoint != 0 {
+		b.coordinator.recordMark()
+	}
 	for _, pack := range packs {
 		b.buffers.Release(pack)
 	}

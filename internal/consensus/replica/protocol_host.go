@@ -36,7 +36,7 @@ func (h protocolHost) DescribeState(state *wire.ReplicaState) {
 	}
 	state.ExecutedOffset = h.execution.getExecutedOffset()
 	state.PrimaryPathLength = h.forwarder.getPrimaryPathLength()
-	state.Checkpoint = h.checkpoints.latest
+	state.Checkpoint, state.CheckpointReport = h.checkpoints.latest, h.checkpoints.getReport()
 }
 
 func (h protocolHost) AppendLog(prepares []*wire.Prepare, done func()) {

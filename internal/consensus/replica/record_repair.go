@@ -10,11 +10,16 @@ import (
 const recordRepairNonce = 0
 
 // requestCorruptRecord asks a peer for a committed op whose record a read has found corrupt. Successive requests pass
-// through all pairs of an op and a peer, so that a damaged or lagging peer blocks no repair.
+// through all pairs of an op and a peer, so that a damaged or lagging peer blocks no repair. The archive
+// may supply the op too.
 func (r *Replica) requestCorruptRecord() {
 	intervalTicks := r.Limits.Protocol.RepairTicks
 	if r.tick%intervalTicks != 0 {
 		return
+	}
+	if prepares := r.Storage.Log.TakeArchivedRecords(); len(prepares) > 0 && r.writer.spaceError == nil {
+		r.logger.Warn("repairing a corrupt log record from the archive", "op", prepares[0].Op)
+		r.writer.queueWrite(func() error { return r.Storage.Log.RepairRecords(prepares) }, func() {})
 	}
 	type candidate struct {
 		op        uint64

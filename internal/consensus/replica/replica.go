@@ -47,6 +47,8 @@ type Replica struct {
 	publisher      resultPublisher
 	stateReader    stateReader
 	checkpoints    checkpointManager
+	coordinator    checkpointCoordinator
+	blockedLog     blockedLogState
 	transfer       stateTransfer
 	transferSource stateTransferSource
 
@@ -125,25 +127,29 @@ func (r *Replica) Tick() {
 	r.releaseLog()
 	r.Storage.Log.SetExpectedBytes(int64(r.execution.statistics.SessionCount) * expectedBytesPerSession)
 	r.Storage.Log.MarkCommitted(r.protocol.GetCommittedHeader().GetPosition())
-	r.checkpointForSpace()
+	r.updateCheckpointNeed()
+	r.checkpointForBlockedLog()
 	r.requestCorruptRecord()
 	r.appendSalvagedPrepares()
 	r.transfer.renewLease()
 	r.transfer.expireRequests()
-	r.comparison.compareStateHashes(r.checkpoints.latest)
-	if r.comparison.isConfirmedAt(r.checkpoints.latest.Op) {
-		r.checkpoints.latest.IsUnconfirmedCopy = false
-	}
-	r.publisher.agreement.recordTick()
-	if r.publisher.isComparisonDue() {
-		r.builder.requestCheckpoint()
-	}
-	if r.tick%mismatchCheckpointTicks == 0 && !r.checkpoints.isBusy {
-		r.comparison.retryComparison(r.protocol.GetHead().Offset, r.publisher.agreement.hasLiveMismatch(),
-			r.builder.prepareCheckpoint)
-	}
+	r.compareCheckpoints()
 	r.monitor.logHistoryWait()
 	r.monitor.logCommitConflicts()
+}
+
+func (r *Replica) compareCheckpoints() {
+	r.comparison.recordConfirmation(r.checkpoints.confirmed)
+	r.comparison.compareStateHashes(r.checkpoints.computed)
+	r.protocol.SetPrimaryDiverged(r.comparison.isPeerOutvoted(r.protocol.GetPrimaryIndex()))
+	r.coordinator.handleTick()
+	if r.publisher.isComparisonDue() {
+		r.builder.prepareCheckpoint()
+	}
+	if r.tick%mismatchCheckpointTicks == 0 && !r.checkpoints.isOccupied() {
+		hasMismatch := r.publisher.agreement.hasLiveMismatch() || r.comparison.hasLiveMismatch()
+		r.comparison.retryComparison(r.protocol.GetHead().Offset, hasMismatch, r.builder.prepareCheckpoint)
+	}
 }
 
 // ProcessPendingWork acts on everything that happened since its last call.
@@ -173,8 +179,8 @@ func (r *Replica) ProcessPendingWork() {
 	r.stateReader.advanceReads()
 	r.continueCheckpoint()
 	r.execution.reloadState()
-	if isCommitted := r.execution.isStateCommitted(); isCommitted || r.execution.isIdle() {
-		r.checkpoints.rewriteDamagedChunks(&r.execution.applied, r.Store, isCommitted)
+	if r.execution.isIdle() && (!r.checkpoints.isBusy || r.publisher.isStalled()) {
+		r.checkpoints.rewriteDamagedChunks(r.Store)
 	}
 }
 

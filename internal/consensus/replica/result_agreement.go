@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"math/bits"
 	"sort"
 
 	"github.com/palomar-seats/packlog/internal/execution/executor"
@@ -17,13 +16,15 @@ const (
 	maxEarlyReportCount    = 1024
 )
 
-// reportTimeoutTicks is the longest wait for an optional report.
-const reportTimeoutTicks = 10
+// opDigest describes the results up to one executed and committed op.
+type opDigest struct {
+	header wire.PrepareHeader
+	// record has their digest, and the first op with that digest.
+	record executor.ResultsRecord
+}
 
-// digestRange describes consecutive ops after which the results have the same digest.
-type digestRange struct {
-	first executor.ResultsRecord
-	last  wire.PrepareHeader
+func newOpDigest(header *wire.PrepareHeader, digest uint64) opDigest {
+	return opDigest{*header, executor.ResultsRecord{Op: header.Op, Checksum: header.Checksum, Digest: digest}}
 }
 
 // peerReports is what one peer has reported of its results.
@@ -41,58 +42,48 @@ type resultAgreement struct {
 	*coreContext
 	getPeerState func(index int) (state *wire.ReplicaState, isLive bool)
 
-	agreed digestRange
+	agreed opDigest
 	// pending holds the executed and committed ops after agreed.
-	pending fifo.Queue[digestRange]
+	pending fifo.Queue[opDigest]
 	// accepted holds the last values of agreed, for the reports of the peers outside the first majority.
-	accepted fifo.Queue[digestRange]
+	accepted fifo.Queue[opDigest]
 	peers    [wire.MaxReplicaCount]peerReports
 	// mismatchMask has bit i set if peer i has reported another digest since pending was last empty.
 	mismatchMask uint8
-	// isOwnStateCopied is this replica's wire.CheckpointSummary.IsUnconfirmedCopy.
-	isOwnStateCopied bool
-	// isLoadedStateAgreed says that a majority has computed the results up to the checkpoint that was loaded.
-	isLoadedStateAgreed bool
-	// isOptional accepts results without a majority while isMajorityLate.
-	isOptional bool
-	// opsByTick holds the first op of the latest range at each recent tick, by tick modulo its length.
-	opsByTick [reportTimeoutTicks + 1]uint64
 }
 
-// getLatestRange returns the range of the last executed and committed op.
-func (a *resultAgreement) getLatestRange() *digestRange {
+// getLatest returns the last executed and committed op.
+func (a *resultAgreement) getLatest() *opDigest {
 	if pending := a.pending.GetItems(); len(pending) > 0 {
 		return &pending[len(pending)-1]
 	}
 	return &a.agreed
 }
 
-// addOp takes the digest after the next op.
+// addOp takes the digest after the next op. An unchanged digest needs a majority too, because this replica may have
+// omitted a result or a change.
 func (a *resultAgreement) addOp(header *wire.PrepareHeader, digest uint64) {
-	if latest := a.getLatestRange(); latest.first.Digest == digest {
-		latest.last = *header
-		return
+	next := newOpDigest(header, digest)
+	if latest := a.getLatest(); latest.record.Digest == digest {
+		next.record = latest.record
 	}
 	if a.pending.GetLength() == maxPendingDigestCount {
 		a.pending.Pop()
 	}
-	first := executor.ResultsRecord{Op: header.Op, Checksum: header.Checksum, Digest: digest}
-	a.pending.Push(digestRange{first: first, last: *header})
+	a.pending.Push(next)
 }
 
-// acceptNextRange moves the first range of pending to agreed.
-func (a *resultAgreement) acceptNextRange() {
-	if a.accepted.GetLength() == maxAcceptedDigestCount {
-		a.accepted.Pop()
+// acceptUpTo takes an executed op up to which a majority has computed this replica's results.
+func (a *resultAgreement) acceptUpTo(last opDigest) {
+	for a.pending.GetLength() > 0 && a.pending.GetItems()[0].header.Op <= last.header.Op {
+		if a.accepted.GetLength() == maxAcceptedDigestCount {
+			a.accepted.Pop()
+		}
+		a.agreed = a.pending.Pop()
+		a.accepted.Push(a.agreed)
 	}
-	a.agreed = a.pending.Pop()
-	a.accepted.Push(a.agreed)
-}
-
-// acceptPending moves all ranges to agreed.
-func (a *resultAgreement) acceptPending() {
-	for a.pending.GetLength() > 0 {
-		a.acceptNextRange()
+	if a.agreed.header.Op < last.header.Op {
+		a.agreed = last
 	}
 }
 
@@ -108,10 +99,10 @@ func (a *resultAgreement) addReport(sender int, report wire.ResultsReport) {
 	early.Push(report)
 }
 
-// advanceAgreement moves the ranges that a majority has computed from pending to agreed. Before wire.RulesVersion3 a
-// peer may run release 2c04144, which sends no report.
+// advanceAgreement moves the ops that a majority has computed from pending to agreed. Before wire.RulesVersion3 a
+// peer may run version 0.3, which sends no report.
 func (a *resultAgreement) advanceAgreement() {
-	executedOp := a.getLatestRange().last.Op
+	executedOp := a.getLatest().header.Op
 	for index := range a.replicaCount {
 		for early := &a.peers[index].early; early.GetLength() > 0 && early.GetItems()[0].Op <= executedOp; {
 			a.compareReport(index, early.Pop())
@@ -119,50 +110,32 @@ func (a *resultAgreement) advanceAgreement() {
 	}
 	for a.pending.GetLength() > 0 {
 		next := &a.pending.GetItems()[0]
-		if next.last.RulesVersion.GetLogPart() >= wire.RulesVersion3 && !a.hasMajority(next.first.Op) &&
-			(!a.isOptional || !a.isMajorityLate()) {
+		if next.header.RulesVersion.GetLogPart() >= wire.RulesVersion3 && !a.hasMajority(next.header.Op) {
 			return
 		}
-		a.acceptNextRange()
+		a.acceptUpTo(*next)
 	}
 	a.mismatchMask = 0
 }
 
-// recordTick is called once per tick.
-func (a *resultAgreement) recordTick() {
-	a.opsByTick[a.tick%len(a.opsByTick)] = a.getLatestRange().first.Op
-}
-
-// isMajorityLate reports whether no live peer has other results, and no live majority has reported those that this
-// replica had computed reportTimeoutTicks ago. The other results of a stopped peer count until they are outvoted.
-func (a *resultAgreement) isMajorityLate() bool {
-	dueOp, punctualCount := a.opsByTick[(a.tick+1)%len(a.opsByTick)], 1
-	for index := range a.replicaCount {
-		switch _, isLive := a.getPeerState(index); {
-		case a.peers[index].mismatchOp != 0 && (isLive || !a.hasMajority(a.peers[index].mismatchOp)):
-			return false
-		case !isLive || index == a.index:
-		case a.peers[index].matchingOp >= dueOp:
-			punctualCount++
-		}
+// findDigest returns this replica's digest after op.
+func (a *resultAgreement) findDigest(op uint64) (digest uint64, exists bool) {
+	if op == a.agreed.header.Op {
+		return a.agreed.record.Digest, true
 	}
-	return punctualCount <= a.replicaCount/2
-}
-
-// findDigest returns the digest after op, which is at most the last op of ranges.
-func findDigest(ranges []digestRange, op uint64) (digest uint64, exists bool) {
-	position := sort.Search(len(ranges), func(index int) bool { return ranges[index].first.Op > op }) - 1
-	if position < 0 {
+	digests := a.pending.GetItems()
+	if op < a.agreed.header.Op {
+		digests = a.accepted.GetItems()
+	}
+	position := sort.Search(len(digests), func(index int) bool { return digests[index].header.Op >= op })
+	if position == len(digests) || digests[position].header.Op != op {
 		return 0, false
 	}
-	return ranges[position].first.Digest, true
+	return digests[position].record.Digest, true
 }
 
 func (a *resultAgreement) compareReport(sender int, report wire.ResultsReport) {
-	digest, exists := findDigest(a.pending.GetItems(), report.Op)
-	if !exists {
-		digest, exists = findDigest(a.accepted.GetItems(), report.Op)
-	}
+	digest, exists := a.findDigest(report.Op)
 	switch peer := &a.peers[sender]; {
 	case !exists:
 	case digest == report.Digest:
@@ -184,43 +157,13 @@ func (a *resultAgreement) hasLiveMismatch() bool {
 	return false
 }
 
-// hasUncomparedPeer reports whether a live peer has no matching report. It may have other results for an op before
-// this replica's checkpoint, which compareReport cannot detect. A recovering peer is exempt, because it may wait
-// for an operator.
-func (a *resultAgreement) hasUncomparedPeer() bool {
-	for index := range a.replicaCount {
-		state, isLive := a.getPeerState(index)
-		if isLive && index != a.index && state.Status != wire.StatusRecovering && a.peers[index].matchingOp == 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// hasOutstandingReport reports whether a live peer other than excludedIndex has committed op in its own log, and has
-// yet to report matching results for it.
-func (a *resultAgreement) hasOutstandingReport(op uint64, excludedIndex int) bool {
-	for index := range a.replicaCount {
-		state, isLive := a.getPeerState(index)
-		if isLive && index != a.index && index != excludedIndex && state.Status != wire.StatusRecovering &&
-			min(state.Head.Op, state.Commit) >= op && a.peers[index].matchingOp < op {
-			return true
-		}
-	}
-	return false
-}
-
-// hasMajority counts an unconfirmed copy of a state only while no peer has other results, as evaluateAgreement does.
+// hasMajority reports whether a majority has computed this replica's results up to op, which it has executed.
 func (a *resultAgreement) hasMajority(op uint64) bool {
-	var mask uint8
-	if !a.isOwnStateCopied || a.mismatchMask == 0 && (a.isLoadedStateAgreed || !a.hasUncomparedPeer()) {
-		mask = 1 << a.index
-	}
+	matchingCount := 0
 	for index := range a.replicaCount {
-		state, _ := a.getPeerState(index)
-		if a.peers[index].matchingOp >= op && (a.mismatchMask == 0 || !state.Checkpoint.IsUnconfirmedCopy) {
-			mask |= 1 << index
+		if index == a.index || a.peers[index].matchingOp >= op {
+			matchingCount++
 		}
 	}
-	return bits.OnesCount8(mask) > a.replicaCount/2
+	return matchingCount > a.replicaCount/2
 }

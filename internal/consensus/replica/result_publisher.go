@@ -27,11 +27,8 @@ type prepareResults struct {
 // See journal/793-diverged-replicas-answer.md.
 type resultPublisher struct {
 	*coreContext
-	protocol    *vsr.Replica
-	comparison  *stateComparison
-	checkpoints *checkpointManager
-	// hasDigest is executor.Executor.HasResultsDigest. Otherwise the digest is optional, and no changes wait for it.
-	hasDigest bool
+	protocol   *vsr.Replica
+	comparison *stateComparison
 	// changeRecorder, recordResults and observeResults are from Config, and may be nil.
 	changeRecorder ChangeRecorder
 	recordResults  func(executor.ResultsRecord)
@@ -45,29 +42,28 @@ type resultPublisher struct {
 
 	agreement resultAgreement
 	withheld  fifo.Queue[prepareResults]
-	// reportedDigest is that of the last call of takeReportDue, and limitOp that of the last call of LimitChanges.
-	reportedDigest, limitOp uint64
+	// reportedOp is that of the last call of takeReportDue, and limitOp that of the last call of LimitChanges.
+	reportedOp, limitOp uint64
+	// progressTick is when getAgreedOp last changed or was the head of the log.
+	progressTick int
 }
 
 // getAgreedOp returns the last op whose results and state may leave this replica.
-func (p *resultPublisher) getAgreedOp() uint64 { return p.agreement.agreed.last.Op }
+func (p *resultPublisher) getAgreedOp() uint64 { return p.agreement.agreed.header.Op }
 
-// isAgreed reports whether a majority has computed the results up to op, or the application does not require that.
-func (p *resultPublisher) isAgreed(op uint64) bool { return !p.hasDigest || op <= p.getAgreedOp() }
+// isStalled reports whether the next op of the log has lacked a majority's results for Limits.TransferTicks.
+func (p *resultPublisher) isStalled() bool { return p.tick-p.progressTick >= p.limits.TransferTicks }
 
-// resetToCheckpoint follows the loading of the state after head. A checkpoint can include results that no majority
-// has computed, so only those up to recorded count as agreed.
+// resetToCheckpoint follows the loading of the state after head. Of a checkpoint without a confirmation, only the
+// results up to recorded count as agreed.
 func (p *resultPublisher) resetToCheckpoint(head *wire.PrepareHeader, digest uint64) {
 	p.withheld = fifo.Queue[prepareResults]{}
-	agreed := digestRange{first: executor.ResultsRecord{Op: head.Op, Checksum: head.Checksum, Digest: digest}}
-	if p.hasDigest && p.recorded.Op < head.Op {
-		agreed = digestRange{first: p.recorded, last: wire.PrepareHeader{Op: p.recorded.Op}}
+	p.agreement = resultAgreement{
+		coreContext: p.coreContext, getPeerState: p.protocol.GetPeerState, agreed: newOpDigest(head, digest),
 	}
-	p.agreement = resultAgreement{coreContext: p.coreContext, getPeerState: p.protocol.GetPeerState, agreed: agreed}
-	p.agreement.addOp(head, digest)
-	if !p.hasDigest {
-		p.agreement.isOptional = true
-		p.agreement.accepted.Push(p.agreement.agreed)
+	if !hasConfirmedCheckpoints(head) && p.recorded.Op < head.Op {
+		p.agreement.agreed = opDigest{header: wire.PrepareHeader{Op: p.recorded.Op}, record: p.recorded}
+		p.agreement.addOp(head, digest)
 	}
 	p.limitChanges()
 }
@@ -76,8 +72,8 @@ func (p *resultPublisher) resetToCheckpoint(head *wire.PrepareHeader, digest uin
 func (p *resultPublisher) addOutcome(outcome *executionOutcome) {
 	header := &outcome.prepare.PrepareHeader
 	p.agreement.addOp(header, outcome.statistics.ResultsDigest)
-	if p.agreement.getLatestRange().first == p.recorded {
-		p.agreement.acceptPending() // A majority had computed these results before the replay.
+	if latest := p.agreement.getLatest(); latest.record == p.recorded && header.Op == p.recorded.Op {
+		p.agreement.acceptUpTo(*latest) // A majority had computed these results before the replay.
 	}
 	// The gateways resend the packs of earlier views, so a long replay need not accumulate their results.
 	if len(outcome.results) > 0 && (header.Op <= p.getAgreedOp() || header.View == p.protocol.GetView()) {
@@ -98,12 +94,10 @@ func (p *resultPublisher) isFull() bool {
 // publishAgreed sends the results on which a majority has agreed.
 func (p *resultPublisher) publishAgreed() {
 	if p.comparison.canAnswer() &&
-		p.agreement.getLatestRange().last.Op >= min(p.replayCheckOp, p.protocol.GetHead().Op) {
-		p.agreement.isOwnStateCopied = p.hasDigest && p.checkpoints.latest.IsUnconfirmedCopy
+		p.agreement.getLatest().header.Op >= min(p.replayCheckOp, p.protocol.GetHead().Op) {
 		p.agreement.advanceAgreement()
 	}
-	if record := p.agreement.agreed.first; p.hasDigest &&
-		record.Op > p.recorded.Op && record.Digest != p.recorded.Digest {
+	if record := p.agreement.agreed.record; record.Op > p.recorded.Op && record.Digest != p.recorded.Digest {
 		p.recorded = record
 		if p.recordResults != nil {
 			p.recordResults(record)
@@ -111,6 +105,8 @@ func (p *resultPublisher) publishAgreed() {
 	}
 	if p.limitOp != p.getAgreedOp() {
 		p.limitChanges()
+	} else if p.limitOp >= p.protocol.GetHead().Op {
+		p.progressTick = p.tick
 	}
 	for p.withheld.GetLength() > 0 && p.withheld.GetItems()[0].op <= p.getAgreedOp() {
 		results := p.withheld.Pop()
@@ -125,23 +121,23 @@ func (p *resultPublisher) publishAgreed() {
 }
 
 func (p *resultPublisher) limitChanges() {
-	p.limitOp = p.getAgreedOp()
-	if p.hasDigest && p.changeRecorder != nil {
-		p.changeRecorder.LimitChanges(&p.agreement.agreed.last, p.agreement.agreed.first.Digest)
+	p.limitOp, p.progressTick = p.getAgreedOp(), p.tick
+	if p.changeRecorder != nil {
+		p.changeRecorder.LimitChanges(&p.agreement.agreed.header, p.agreement.agreed.record.Digest)
 	}
 }
 
-// takeReportDue reports whether the digest has changed since its last call.
+// takeReportDue reports whether an op has been executed since its last call.
 func (p *resultPublisher) takeReportDue() (isDue bool) {
-	digest := p.agreement.getLatestRange().first.Digest
-	isDue, p.reportedDigest = digest != p.reportedDigest, digest
+	op := p.agreement.getLatest().header.Op
+	isDue, p.reportedOp = op != p.reportedOp, op
 	return isDue
 }
 
 // attachReport returns heartbeat with this replica's wire.ResultsReport.
 func (p *resultPublisher) attachReport(heartbeat *wire.PeerMessage) *wire.PeerMessage {
-	message, latest := *heartbeat, p.agreement.getLatestRange()
-	report := wire.ResultsReport{Op: latest.last.Op, Digest: latest.first.Digest}
+	message, latest := *heartbeat, p.agreement.getLatest()
+	report := wire.ResultsReport{Op: latest.header.Op, Digest: latest.record.Digest}
 	message.Body = wire.AppendResultsReport(slices.Clip(heartbeat.Body), report)
 	return &message
 }

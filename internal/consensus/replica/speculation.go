@@ -7,7 +7,7 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 // executes the committed log again, as after a restart. See journal/120-speculative-execution.md.
 
 // canSpeculate reports whether uncommitted prepares may execute. A view that has committed nothing is
-// too likely to fail, and rewriteDamagedChunks needs a committed state.
+// too likely to fail, and Replica.TrustState needs a committed state.
 func (e *executionPipeline) canSpeculate() bool {
 	view := e.protocol.GetView()
 	return e.limits.SpeculativeExecution && e.protocol.IsServing() && view != e.nonSpeculativeView &&

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -32,8 +33,8 @@ const (
 type checkpointHashes struct {
 	op     uint64
 	hashes [wire.MaxReplicaCount]wire.Checksum
-	// isCopy holds the wire.CheckpointSummary.IsUnconfirmedCopy of each hash.
-	isCopy [wire.MaxReplicaCount]bool
+	// confirmedHash is the one that the log confirms.
+	confirmedHash wire.Checksum
 }
 
 // stateComparison decides from the state hashes of checkpoints whether this replica may answer clients.
@@ -48,10 +49,6 @@ type stateComparison struct {
 	agreementOp uint64
 	// disagreementOp is agreementOp while canAnswer is false, and otherwise 0.
 	disagreementOp atomic.Uint64
-	// confirmedOp is the last agreementOp with agreementConfirmed.
-	confirmedOp atomic.Uint64
-	// isContested is set while a peer has another hash at a checkpoint after confirmedOp.
-	isContested atomic.Bool
 	// mismatchMask has bit i set if the hash of peer i differs at the latest checkpoint that both replicas have.
 	mismatchMask uint8
 	// matchingOps has, by peer, the last checkpoint with an equal state hash.
@@ -72,9 +69,59 @@ func (c *stateComparison) getLatestOp() uint64 {
 	return c.checkpoints[0].op
 }
 
-// isConfirmedAt reports whether a majority has this replica's hash at the checkpoint op.
-func (c *stateComparison) isConfirmedAt(op uint64) bool {
-	return c.agreement == agreementConfirmed && c.agreementOp == op
+// getComputedOp returns the last checkpoint whose hash a peer has reported. Version 0.4 sends no CheckpointReport.
+func getComputedOp(state *wire.ReplicaState) uint64 {
+	return max(state.Checkpoint.Op, state.CheckpointReport.Op)
+}
+
+// hasMajorityAt reports whether a majority has reported hash for the checkpoint at op.
+func (c *stateComparison) hasMajorityAt(op uint64, hash wire.Checksum) bool {
+	position, exists := c.findPosition(op)
+	return exists && c.checkpoints[position].countHash(hash) > c.replicaCount/2
+}
+
+// findMajorityHash returns the latest checkpoint for which a majority has reported one hash, or the zero value.
+func (c *stateComparison) findMajorityHash() system.Checkpoint {
+	for position := range c.checkpoints {
+		checkpoint := &c.checkpoints[position]
+		for _, hash := range checkpoint.hashes {
+			if hash != (wire.Checksum{}) && checkpoint.countHash(hash) > c.replicaCount/2 {
+				return system.Checkpoint{Op: checkpoint.op, StateHash: hash}
+			}
+		}
+	}
+	return system.Checkpoint{}
+}
+
+// isPeerOutvoted reports whether a majority has another hash for the last checkpoint that a peer has computed.
+func (c *stateComparison) isPeerOutvoted(index int) bool {
+	state, _ := c.getPeerState(index)
+	position, exists := c.findPosition(state.CheckpointReport.Op)
+	if !exists || c.mismatchMask&(1<<index) == 0 {
+		return false
+	}
+	own := c.checkpoints[position].hashes[c.index]
+	return own != wire.Checksum{} && own != state.CheckpointReport.StateHash &&
+		c.hasMajorityAt(state.CheckpointReport.Op, own)
+}
+
+// hasLiveMismatch reports whether a peer in mismatchMask is live. It may have restarted with a correct state.
+func (c *stateComparison) hasLiveMismatch() bool {
+	for index := range c.replicaCount {
+		if _, isLive := c.getPeerState(index); isLive && c.mismatchMask&(1<<index) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *checkpointHashes) countHash(hash wire.Checksum) (count int) {
+	for _, other := range h.hashes {
+		if other == hash {
+			count++
+		}
+	}
+	return count
 }
 
 // isDisagreementOutdated reports whether canAnswer is false because of the hash of a live peer that has executed
@@ -88,7 +135,7 @@ func (c *stateComparison) isDisagreementOutdated(headOffset uint64) bool {
 	for index, hash := range c.checkpoints[position].hashes[:c.replicaCount] {
 		state, isLive := c.getPeerState(index)
 		if isLive && index != c.index && hash != (wire.Checksum{}) &&
-			state.Checkpoint.Op < c.getLatestOp() && state.ExecutedOffset >= headOffset {
+			getComputedOp(state) < c.getLatestOp() && state.ExecutedOffset >= headOffset {
 			return true
 		}
 	}
@@ -109,7 +156,7 @@ func (c *stateComparison) isLatestCheckpointMissing(headOffset uint64) bool {
 	for index := range c.replicaCount {
 		state, isLive := c.getPeerState(index)
 		if c.canAnswer() && isLive && index != c.index &&
-			state.Checkpoint.Op < c.getLatestOp() && state.ExecutedOffset >= headOffset {
+			getComputedOp(state) < c.getLatestOp() && state.ExecutedOffset >= headOffset {
 			return true
 		}
 	}
@@ -138,27 +185,32 @@ func (c *stateComparison) compareStateHashes(own wire.CheckpointSummary) {
 	votingPeerCount := 0
 	for index := range c.replicaCount {
 		state, isPeerLive := c.getPeerState(index)
-		c.recordHash(index, state.Checkpoint)
+		c.recordHash(index, state.Checkpoint.Op, state.Checkpoint.StateHash)
+		c.recordHash(index, state.CheckpointReport.Op, state.CheckpointReport.StateHash)
 		isLive[index] = isPeerLive || index == c.index
 		if isPeerLive && index != c.index && state.Status != wire.StatusRecovering {
 			votingPeerCount++
 		}
 	}
-	c.recordHash(c.index, own)
-	var mismatchOp uint64
+	c.recordHash(c.index, own.Op, own.StateHash)
 	for index := range c.replicaCount {
-		mismatchOp = max(mismatchOp, c.compareWithPeer(index))
+		c.compareWithPeer(index)
 	}
 	c.updateAgreement(isLive[:], votingPeerCount)
-	if c.agreement == agreementConfirmed {
-		c.confirmedOp.Store(c.agreementOp)
-	}
-	c.isContested.Store(mismatchOp > c.confirmedOp.Load())
 }
 
 func (c *stateComparison) updateAgreement(isLive []bool, votingPeerCount int) {
 	for _, checkpoint := range c.checkpoints {
-		agreement := evaluateAgreement(checkpoint.hashes[:c.replicaCount], checkpoint.isCopy[:], isLive, c.index)
+		agreement := evaluateAgreement(checkpoint.hashes[:c.replicaCount], isLive, c.index)
+		switch own := checkpoint.hashes[c.index]; {
+		case checkpoint.confirmedHash == wire.Checksum{}:
+		case own == wire.Checksum{}:
+			agreement = agreementUndecided
+		case own == checkpoint.confirmedHash:
+			agreement = agreementConfirmed
+		default:
+			agreement = agreementOutvoted
+		}
 		if agreement == agreementOutvoted && votingPeerCount <= c.replicaCount/2 {
 			agreement = agreementOutnumbered // The peers need this replica's log to recover or to commit.
 		}
@@ -170,26 +222,39 @@ func (c *stateComparison) updateAgreement(isLive []bool, votingPeerCount int) {
 	c.setAgreement(agreementUndecided, 0)
 }
 
-func (c *stateComparison) recordHash(index int, summary wire.CheckpointSummary) {
-	if summary.Op == 0 {
+func (c *stateComparison) findPosition(op uint64) (position int, exists bool) {
+	compareOps := func(checkpoint checkpointHashes, op uint64) int { return cmp.Compare(op, checkpoint.op) }
+	return slices.BinarySearchFunc(c.checkpoints, op, compareOps)
+}
+
+// updateCheckpoint calls update with the entry of op, unless op is 0.
+func (c *stateComparison) updateCheckpoint(op uint64, update func(*checkpointHashes)) {
+	if op == 0 {
 		return
 	}
-	compareOps := func(checkpoint checkpointHashes, op uint64) int { return cmp.Compare(op, checkpoint.op) }
-	position, exists := slices.BinarySearchFunc(c.checkpoints, summary.Op, compareOps)
+	position, exists := c.findPosition(op)
 	if !exists {
-		c.checkpoints = slices.Insert(c.checkpoints, position, checkpointHashes{op: summary.Op})
+		c.checkpoints = slices.Insert(c.checkpoints, position, checkpointHashes{op: op})
 	}
-	c.checkpoints[position].hashes[index] = summary.StateHash
-	c.checkpoints[position].isCopy[index] = summary.IsUnconfirmedCopy
+	update(&c.checkpoints[position])
 	if c.findDisagreement() == maxComparedCheckpointCount { // Undecided checkpoints must not end a disagreement.
 		c.checkpoints[maxComparedCheckpointCount-1] = c.checkpoints[maxComparedCheckpointCount]
 	}
 	c.checkpoints = c.checkpoints[:min(len(c.checkpoints), maxComparedCheckpointCount)]
 }
 
-// compareWithPeer updates mismatchMask and matchingOps, and logs a new mismatch. It returns the op of the latest shared
-// checkpoint if that differs, and otherwise 0.
-func (c *stateComparison) compareWithPeer(index int) (mismatchOp uint64) {
+func (c *stateComparison) recordHash(index int, op uint64, hash wire.Checksum) {
+	c.updateCheckpoint(op, func(checkpoint *checkpointHashes) { checkpoint.hashes[index] = hash })
+}
+
+func (c *stateComparison) recordConfirmation(confirmed system.Checkpoint) {
+	c.updateCheckpoint(confirmed.Op, func(checkpoint *checkpointHashes) {
+		checkpoint.confirmedHash = confirmed.StateHash
+	})
+}
+
+// compareWithPeer updates mismatchMask and matchingOps, and logs a new mismatch.
+func (c *stateComparison) compareWithPeer(index int) {
 	for _, checkpoint := range c.checkpoints {
 		own, other := checkpoint.hashes[c.index], checkpoint.hashes[index]
 		switch {
@@ -198,30 +263,17 @@ func (c *stateComparison) compareWithPeer(index int) (mismatchOp uint64) {
 		case own == other:
 			c.matchingOps[index] = checkpoint.op
 			c.mismatchMask &^= 1 << index
-			return 0
 		case c.mismatchMask&(1<<index) == 0:
 			c.mismatchMask |= 1 << index
 			c.logger.Error("state hash mismatch", "op", checkpoint.op, "state_hash", own, "peer", index,
 				"peer_state_hash", other)
 		}
-		return checkpoint.op
+		return
 	}
-	return 0
 }
 
-// isUncontested reports whether each replica has reported either hash or a copy.
-func isUncontested(hash wire.Checksum, hashes []wire.Checksum, isCopy []bool) bool {
-	for index, other := range hashes {
-		if other != hash && !isCopy[index] {
-			return false
-		}
-	}
-	return true
-}
-
-// evaluateAgreement takes the hashes of one checkpoint, by replica index. A copy is no evidence that its source is
-// correct, so it counts only if no replica can have computed another hash.
-func evaluateAgreement(hashes []wire.Checksum, isCopy, isLive []bool, ownIndex int) stateAgreement {
+// evaluateAgreement takes the hashes of one checkpoint, by replica index.
+func evaluateAgreement(hashes []wire.Checksum, isLive []bool, ownIndex int) stateAgreement {
 	// counts has the number of replicas with each hash, at the first index of that hash.
 	var counts [wire.MaxReplicaCount]int
 	pendingCount, distinctCount := 0, 0
@@ -236,9 +288,7 @@ func evaluateAgreement(hashes []wire.Checksum, isCopy, isLive []bool, ownIndex i
 		if firstIndex == index {
 			distinctCount++
 		}
-		if !isCopy[index] || isUncontested(hash, hashes, isCopy) {
-			counts[firstIndex]++
-		}
+		counts[firstIndex]++
 	}
 	ownCount := counts[slices.Index(hashes, hashes[ownIndex])]
 	slices.Sort(counts[:])
@@ -272,7 +322,8 @@ func (c *stateComparison) setAgreement(agreement stateAgreement, op uint64) {
 	case agreement == previous:
 	case agreement == agreementOutvoted:
 		c.fail(fmt.Errorf("%w: a majority of the replicas has another state hash at op %d; "+
-			"erase this replica's data directory", ErrDiverged, op))
+			"check this machine's memory and build; a restart continues from the last confirmed checkpoint",
+			ErrDiverged, op))
 	case agreement == agreementOutnumbered:
 		c.logger.Error("more replicas agree on another state hash, so this replica answers no request", "op", op)
 	case agreement == agreementImpossible:
@@ -285,12 +336,6 @@ func (c *stateComparison) setAgreement(agreement stateAgreement, op uint64) {
 
 // GetMatchingOps returns, by peer, the last op at which this process has seen that their state hashes are equal.
 func (r *Replica) GetMatchingOps() [wire.MaxReplicaCount]uint64 { return r.comparison.matchingOps }
-
-// GetStateComparison returns the last checkpoint at which this process has seen a majority with its state hash, and
-// whether a peer has another hash at a later one. It may be called from any goroutine.
-func (r *Replica) GetStateComparison() (confirmedOp uint64, isContested bool) {
-	return r.comparison.confirmedOp.Load(), r.comparison.isContested.Load()
-}
 
 // CheckAgreement returns ErrDiverged while this replica must not serve results of its state machine. It may be called
 // from any goroutine.

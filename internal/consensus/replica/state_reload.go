@@ -65,13 +65,9 @@ func (e *executionPipeline) adoptLoadedState(manifest *storage.Manifest) {
 	e.deadline, e.statistics = e.executor.GetNextDeadline(), e.executor.GetStatistics()
 	e.systemOps.setState(e.executor.GetSystemState())
 	// A later agreement proves nothing about the changes of the execution that manifest replaces.
-	switch {
-	case e.changeRecorder == nil:
-	case manifest != nil && manifest.IsUnconfirmedCopy():
+	if e.changeRecorder != nil {
 		e.changeRecorder.DiscardWithheldChanges(0)
-	default:
-		e.changeRecorder.DiscardWithheldChanges(head.Op)
 	}
+	e.checkpoints.resetToCheckpoint(&head, e.systemOps.state)
 	e.publisher.resetToCheckpoint(&head, e.statistics.ResultsDigest)
-	e.publisher.agreement.isLoadedStateAgreed = manifest == nil || !manifest.HasUnagreedResults()
 }

@@ -166,22 +166,19 @@ func (t *stateTransfer) handleManifest(response *wire.PeerMessage) {
 		return err
 	}, func() {
 		attempt.head = manifest.Head
-		t.beginInstall(response.Body, response.First != 0)
+		t.beginInstall(response.Body)
 	})
 }
 
 // beginInstall verifies the local chunks that the checkpoint shares, which can outlast a lease. So it follows the
 // assignment of attempt.head, with which renewLease names the checkpoint.
-func (t *stateTransfer) beginInstall(encodedManifest []byte, hasUnagreedResults bool) {
+func (t *stateTransfer) beginInstall(encodedManifest []byte) {
 	attempt := t.attempt
 	var missing []int
 	t.runJob(func() (err error) {
 		attempt.installer, err = t.checkpoints.files.BeginInstall(encodedManifest)
 		if err == nil {
 			missing = attempt.installer.GetMissing()
-			if hasUnagreedResults {
-				attempt.installer.MarkUnagreedResults()
-			}
 		}
 		return err
 	}, func() {

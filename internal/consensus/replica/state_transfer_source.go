@@ -20,7 +20,6 @@ type stateTransferSource struct {
 	protocol    *vsr.Replica
 	checkpoints *checkpointManager
 	reader      *diskReader
-	publisher   *resultPublisher
 
 	// leases holds, for each peer, the checkpoint that it is fetching.
 	leases [wire.MaxReplicaCount]checkpointLease
@@ -37,30 +36,9 @@ func (s *stateTransferSource) handleRequestManifest(request *wire.PeerMessage) {
 	if manifest == nil {
 		return
 	}
-	if s.isWithheld(manifest, int(request.Sender)) {
-		s.checkpoints.files.Unpin(manifest)
-		return
-	}
 	s.endLease(int(request.Sender))
 	s.leases[request.Sender] = checkpointLease{manifest: manifest, useTick: s.tick}
-	s.readForPeer(request, wire.PeerManifest, manifest.Encode, func(response *wire.PeerMessage) {
-		if s.hasUnagreedResults(manifest) {
-			response.First = 1
-		}
-	})
-}
-
-func (s *stateTransferSource) hasUnagreedResults(manifest *storage.Manifest) bool {
-	return manifest.HasUnagreedResults() && !s.publisher.isAgreed(manifest.Head.Op)
-}
-
-// isWithheld reports whether a copy of manifest would repeat results that only this replica may have computed. After a
-// state hash mismatch the recovery in place needs such a copy, and evaluateAgreement does not count it. Without other
-// results or an outstanding report, only the copy on requester can complete a majority.
-func (s *stateTransferSource) isWithheld(manifest *storage.Manifest, requester int) bool {
-	comparison, agreement := s.publisher.comparison, &s.publisher.agreement
-	return s.hasUnagreedResults(manifest) && comparison.canAnswer() && comparison.mismatchMask == 0 &&
-		(agreement.mismatchMask != 0 || agreement.hasOutstandingReport(manifest.Head.Op, requester))
+	s.readForPeer(request, wire.PeerManifest, manifest.Encode, func(*wire.PeerMessage) {})
 }
 
 // pinCheckpoint returns the checkpoint that vsr.StateTransfer.MinOp selects, or nil if there is none. An earlier one

@@ -32,6 +32,8 @@ type Status struct {
 	NeedsBootstrap bool           `json:"needs_bootstrap"`
 	// WaitingReason says what a replica that is not in normal status waits for.
 	WaitingReason string `json:"waiting_reason,omitempty"`
+	// MajorityWait says which results or checkpoints have long lacked a majority. The text lacks its subject.
+	MajorityWait string `json:"majority_wait,omitempty"`
 	// StorageError is the error that currently keeps the replica out of the quorum.
 	StorageError       string `json:"storage_error,omitempty"`
 	ConnectedPeerCount int    `json:"connected_peer_count"`
@@ -83,6 +85,7 @@ type Status struct {
 	// HasUnsettledGap says that deadlines from before a long outage are suspended instead of expiring.
 	HasUnsettledGap bool `json:"has_unsettled_gap"`
 
+	// CheckpointOp is that of the last confirmed checkpoint in the data directory.
 	CheckpointOp uint64 `json:"checkpoint_op"`
 	// StateHash is the hexadecimal hash of the replicated state at CheckpointOp.
 	StateHash            string `json:"state_hash"`
@@ -169,6 +172,7 @@ func (r *Replica) GetStatus() Status {
 	status.HasLostLog, status.IsTrustPending = r.protocol.HasLostLog(), r.IsTrustPending()
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.WaitingReason = cmp.Or(r.protocol.DescribeLogWait(), r.protocol.DescribeWait())
+	status.MajorityWait = r.describeMajorityWait()
 	if err := errors.Join(r.failure, r.writer.spaceError); err != nil {
 		status.StorageError = err.Error()
 	}

@@ -25,8 +25,7 @@ func TestWaitForTheResultsOfBackupsIsNoExecutionDelay(t *testing.T) {
 	const ms = time.Millisecond
 	recorder := &timingRecorder{}
 	p := &resultPublisher{
-		protocol: &vsr.Replica{}, comparison: newStateComparison(0, 3), checkpoints: &checkpointManager{},
-		hasDigest: true, agreement: *newResultAgreement(3, -1),
+		protocol: &vsr.Replica{}, comparison: newStateComparison(0, 3), agreement: *newResultAgreement(3),
 	}
 	p.coreContext = p.agreement.coreContext
 	p.environment = recorder

@@ -38,6 +38,11 @@ func (r *Replica) CanPrepare() bool {
 	return r.clock.CheckPrimaryTime(now)
 }
 
+// GetOffsetStep returns what a prepare with rawSize decoded bytes of packs adds to wire.PrepareHeader.Offset.
+func (l *Limits) GetOffsetStep(rawSize int) uint64 {
+	return max(uint64(wire.PrepareHeaderSize+rawSize), l.MinPrepareBytes)
+}
+
 // Prepare appends packs, whose decoded size is rawSize, to the log as one prepare. The primary
 // replicates it while it writes it.
 func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags, results wire.LoggedResults) {
@@ -48,16 +53,12 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags, 
 	if parent.Op == r.commit {
 		r.primary.progressTick = r.tick
 	}
-	offset := parent.Offset + max(uint64(wire.PrepareHeaderSize+rawSize), r.Limits.MinPrepareBytes)
-	if interval := r.Limits.CheckpointIntervalBytes; offset/interval != parent.Offset/interval {
-		flags |= wire.PrepareCheckpoint
-	}
 	header := wire.PrepareHeader{
 		Parent:       parent.Checksum,
 		View:         r.view,
 		Op:           parent.Op + 1,
 		Commit:       r.commit,
-		Offset:       offset,
+		Offset:       parent.Offset + r.Limits.GetOffsetStep(rawSize),
 		Flags:        flags,
 		RulesVersion: r.selectRulesVersion(),
 		Results:      results,
@@ -121,6 +122,13 @@ func (r *Replica) handlePrimaryState(state *wire.ReplicaState) {
 	// A log that ends in this view is a prefix of the primary's.
 	if head := r.log.getHead(); head.View == r.view {
 		r.advanceCommit(min(state.Commit, head.Op))
+	}
+}
+
+// AdoptPeerCommit commits the part of the log that a peer knows to be committed. It needs no primary.
+func (r *Replica) AdoptPeerCommit(index int) {
+	if state := &r.peers[index].state; state.Commit > r.commit && r.log.contains(state.Commit, state.CommitChecksum) {
+		r.advanceCommit(state.Commit)
 	}
 }
 

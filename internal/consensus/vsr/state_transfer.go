@@ -37,15 +37,19 @@ type StateTransfer struct {
 
 // transferHistory describes the state transfers since startTick, when the replica last had the latest log.
 type transferHistory struct {
-	startTick     int
-	failureCounts [wire.MaxReplicaCount]int
-	hasInstalled  bool
+	startTick       int
+	failureCounts   [wire.MaxReplicaCount]int
+	hasInstalled    bool
+	isRepairBlocked bool
 	// isCommitVerified says that the local commit is in a later log. isViewStartEvicted says that a peer cannot tell.
 	isCommitVerified, isViewStartEvicted bool
 }
 
 // HandleStateTransferFailure reports that the transfer from source has ended without a checkpoint.
 func (r *Replica) HandleStateTransferFailure(source int) { r.repair.transfers.failureCounts[source]++ }
+
+// SetRepairBlocked reports, at each tick, whether the disk has no space for the log up to a peer's checkpoint.
+func (r *Replica) SetRepairBlocked(isBlocked bool) { r.repair.transfers.isRepairBlocked = isBlocked }
 
 // continueStateTransfer requests a checkpoint if that replaces the repair towards latest.
 func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bool) {
@@ -58,6 +62,7 @@ func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bo
 		isRetained = isRetained || r.canServeOp(&peer.state, min(nextOp, latest.Op), latest)
 		responsiveCount++
 	}
+	isRetained = isRetained && !history.isRepairBlocked
 	isRedundant := r.isLogRedundant()
 	// A second transfer means that the peers recycle their logs faster than this replica fetches them.
 	needsOldest := r.Limits.KeepsDataInLog || !isRedundant && !history.hasInstalled

@@ -33,12 +33,10 @@ func (a *archive) findUnarchivedBases() (manifests []*storage.Manifest) {
 	return manifests
 }
 
-// archiveBases archives the result of findUnarchivedBases, or else latest if a replay up to it would be long. The
-// former cannot wait for a majority with their hash, because the peers may never have a checkpoint at their ops.
+// archiveBases archives the result of findUnarchivedBases, or else latest if a replay up to it would be long.
 func (a *archive) archiveBases(ctx context.Context, latest *storage.Manifest) error {
 	store, manifests := a.options.Source.Storage, a.findUnarchivedBases()
-	isConfirmed, _ := a.options.Source.CompareCheckpoint(latest.Head.Op)
-	if len(manifests) == 0 && isConfirmed && a.getListing().isFarFromBase(latest) {
+	if len(manifests) == 0 && a.getListing().isFarFromBase(latest) {
 		manifests = append(manifests, latest)
 	}
 	// A restored checkpoint that no op follows yet may not be the one from which the history begins.
@@ -47,9 +45,8 @@ func (a *archive) archiveBases(ctx context.Context, latest *storage.Manifest) er
 		return log.OldestOp > manifest.Head.Op && log.HeadOp <= manifest.Head.Op
 	})
 	for _, manifest := range manifests {
-		// A state that no majority has computed may be wrong, and the peers and restore also read this archive.
-		_, isContested := a.options.Source.CompareCheckpoint(manifest.Head.Op)
-		if isContested || manifest.Head.Op > a.getLimitOp() || !store.Checkpoints.Pin(manifest) {
+		// Before wire.RulesVersion4 a stored checkpoint can have results that no majority has computed.
+		if manifest.Head.Op > a.getLimitOp() || !store.Checkpoints.Pin(manifest) {
 			continue
 		}
 		err := store.ArchiveCheckpoint(ctx, manifest, a.options.Archive, a.options.ArchiveBytesPerSecond)

@@ -37,7 +37,8 @@ func (e *Executor) AddRecordsToDigest() { e.digestsRecords = true }
 func (e *Executor) beginChanges(task *Task) {
 	e.changes.truncate()
 	e.isRecordingEvents = e.isRecording && task.hasEventChanges
-	isDigesting := e.digestsRecords && !task.hasEventChanges && task.rulesVersion >= wire.RulesVersion3
+	isDigesting := !task.hasEventChanges &&
+		(e.hasLegacyDigest && e.isDigestingReplies || e.digestsRecords && task.rulesVersion >= wire.RulesVersion3)
 	if isDigesting != e.isDigestingRecords {
 		e.isDigestingRecords = isDigesting
 		e.SetChangeRecording(e.isRecording)

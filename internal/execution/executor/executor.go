@@ -9,7 +9,6 @@ package executor
 import (
 	"fmt"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/cpu"
 
 	"github.com/palomar-seats/packlog"
@@ -22,9 +21,6 @@ import (
 
 // ResultsDigestArrayID is one of the array IDs that statestore reserves. Package session has most others.
 const ResultsDigestArrayID = 119
-
-// digestMultiplier is odd, so a difference between two digests never disappears.
-const digestMultiplier = 0x9e3779b97f4a7c15
 
 // Statistics holds counters since the process started, and the current use of the session limits.
 type Statistics struct {
@@ -68,7 +64,8 @@ type Executor struct {
 	isRecordingEvents  bool                      // isRecording and Task.hasEventChanges, for the current prepare.
 	changes            Changes                   // Of the current prepare.
 	resultsDigest      *arraystore.Array[uint64] // nil without AddResultsDigest.
-	isDigestOptional   bool                      // Set by AddOptionalResultsDigest.
+	hasLegacyDigest    bool                      // Set by AddResultsDigestFromRules3.
+	isDigestingReplies bool                      // For the current prepare.
 	isDigestingResults bool                      // For the current prepare.
 	digestsRecords     bool                      // Set by AddRecordsToDigest.
 	isDigestingRecords bool                      // For the current prepare.
@@ -100,13 +97,13 @@ func (e *Executor) AddResultsDigest(store *arraystore.Store) {
 }
 
 // HasResultsDigest reports whether AddResultsDigest was called.
-func (e *Executor) HasResultsDigest() bool { return e.resultsDigest != nil && !e.isDigestOptional }
+func (e *Executor) HasResultsDigest() bool { return e.resultsDigest != nil && !e.hasLegacyDigest }
 
-// AddOptionalResultsDigest replaces AddResultsDigest for an application whose released checkpoints have no digest. It
-// covers the results from wire.RulesVersion3 on, and serves only the comparison with peers that report it in time.
-func (e *Executor) AddOptionalResultsDigest(store *arraystore.Store) {
+// AddResultsDigestFromRules3 replaces AddResultsDigest for an application whose checkpoints have no digest before
+// wire.RulesVersion3. From wire.RulesVersion4 on it covers the records, as after AddRecordsToDigest.
+func (e *Executor) AddResultsDigestFromRules3(store *arraystore.Store) {
 	e.AddResultsDigest(store)
-	e.isDigestOptional = true
+	e.hasLegacyDigest = true
 }
 
 // OmitCachedReplies saves their memory in a state that answers no client and takes no snapshot. Their content does
@@ -128,7 +125,8 @@ func (e *Executor) Apply(task *Task) {
 	e.prefetchStart(task)
 	e.applySystemPart(task)
 	e.keys.BeginPrepare(task.header.Timestamp, task.rulesVersion)
-	e.isDigestingResults = e.HasResultsDigest() || e.isDigestOptional && task.rulesVersion >= wire.RulesVersion3
+	e.isDigestingResults = e.HasResultsDigest() || e.hasLegacyDigest && task.rulesVersion >= wire.RulesVersion3
+	e.isDigestingReplies = e.isDigestingResults && task.rulesVersion >= wire.RulesVersion4
 	e.beginChanges(task)
 	if e.machine.checksumReceiver != nil {
 		e.machine.checksumReceiver.SetPrepareChecksum(task.header.Checksum)
@@ -151,6 +149,10 @@ func (e *Executor) Apply(task *Task) {
 		default:
 			e.applyBatch(batch, commands, results)
 		}
+		if e.isDigestingReplies &&
+			(batch.status != multibatch.StatusApplied || batch.kind == multibatch.KindOpenSession) {
+			e.addReplyToDigest(batch, index, results)
+		}
 		if e.isRecordingEvents {
 			events = e.recordEvents(batch, events, results)
 		}
@@ -172,10 +174,9 @@ func (e *Executor) Apply(task *Task) {
 func (e *Executor) applyBatch(batch *decodedBatch, commands, results []byte) {
 	switch {
 	case batch.isNewRequest():
-		e.executeCommands(batch, commands, results)
-		e.replies.Write(batch.location, &batch.Request, results)
+		e.cacheReply(batch, results, e.executeCommands(batch, commands, results))
 	case batch.status == multibatch.StatusDuplicate:
-		batch.status = e.replies.Read(batch.location, &batch.Request, results)
+		batch.status = e.readCachedReply(batch, results)
 	case batch.kind == multibatch.KindKeyedRequest:
 		batch.status = e.applyKeyedBatch(batch, commands, results)
 	case batch.kind == multibatch.KindQuery:
@@ -196,20 +197,16 @@ func (e *Executor) applyKeyedBatch(batch *decodedBatch, commands, results []byte
 	return e.keys.Record(&batch.Request, results, class, e.machine.classifier.HasSuccess(results))
 }
 
-func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte) {
+func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte) (resultsHash uint64) {
 	if e.machine.compiler == nil {
 		clear(results)
 	}
 	e.machine.ApplyBatch(batch.describe(commands), results)
 	if e.isDigestingResults {
-		e.addToDigest(results)
+		resultsHash = e.addToDigest(results)
 	}
 	e.statistics.EventCount += uint64(batch.eventCount)
-}
-
-func (e *Executor) addToDigest(data []byte) {
-	digest := e.resultsDigest.Mutate(0)
-	*digest = *digest*digestMultiplier + xxh3.Hash(data)
+	return resultsHash
 }
 
 // GetNextDeadline returns the logged time, in Unix nanoseconds, from which a prepare

@@ -52,6 +52,10 @@ func (e *Executor) applyLimitRaise(batch *decodedBatch, raise *limitRaise, comma
 	}
 	clear(results)
 	e.machine.raiser.ApplyLimitRaise(packlog.Batch{Events: commands, IsPrivileged: true}, results, raise.outcome)
-	e.replies.Write(batch.location, &batch.Request, results)
+	var resultsHash uint64
+	if e.isDigestingReplies {
+		resultsHash = e.addToDigest(results)
+	}
+	e.cacheReply(batch, results, resultsHash)
 	e.statistics.EventCount++
 }

@@ -30,18 +30,6 @@ type Source struct {
 	GetCommittedRange func() (firstOp, lastOp uint64, err error)
 	// GetResultsRecord, if set, returns the record of the last published results.
 	GetResultsRecord func() executor.ResultsRecord
-	// GetStateComparison, if set, is that of package replica.
-	GetStateComparison func() (confirmedOp uint64, isContested bool)
-}
-
-// CompareCheckpoint reports whether a majority has this replica's state hash at op or later, and otherwise whether a
-// peer is known to have another state.
-func (s *Source) CompareCheckpoint(op uint64) (isConfirmed, isContested bool) {
-	if s.GetStateComparison == nil {
-		return true, false
-	}
-	confirmedOp, isContested := s.GetStateComparison()
-	return op <= confirmedOp, op > confirmedOp && isContested
 }
 
 // ReadCommitted returns at least one prepare from firstOp on, and none after

@@ -89,7 +89,7 @@ func (s *State) addArrays(
 	}
 	s.Executor = executor.New(s.Store, sessionLimits, s.Machine)
 	if application.Name == wire.DefaultApplication { // Released builds must be able to load its checkpoints.
-		s.Executor.AddOptionalResultsDigest(s.Store)
+		s.Executor.AddResultsDigestFromRules3(s.Store)
 		return nil
 	}
 	s.Executor.AddResultsDigest(s.Store)

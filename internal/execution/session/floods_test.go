@@ -106,7 +106,7 @@ func TestKnownBugReplyCacheStaysResidentAfterAnOverload(t *testing.T) {
 			if status != multibatch.StatusApplied {
 				t.Fatalf("%+v has status %v", request, status)
 			}
-			replies.Write(location, request, results)
+			replies.Write(location, request, results, 0)
 		}
 	}
 	for _, id := range ids {

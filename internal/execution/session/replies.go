@@ -3,6 +3,8 @@ package session
 import (
 	"encoding/binary"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
@@ -10,7 +12,7 @@ import (
 
 const (
 	// An entry is the digest of the events (8 bytes), the low half of the sequence (4 bytes),
-	// the size of the results (4 bytes), and the results.
+	// the size of the results (2 bytes), the result of computeEntryCheck or 0 (2 bytes), and the results.
 	entryHeaderSize = 16
 	// segmentSize is the smallest number of cache lines that holds any entry.
 	segmentSize = 2112
@@ -53,8 +55,9 @@ func (r *Replies) Prefetch(location ReplyLocation, replySize int) {
 	prefetch.LoadSlice(r.getEntries(location)[:entryHeaderSize+replySize])
 }
 
-// Write caches the results of a request that was admitted with multibatch.StatusApplied.
-func (r *Replies) Write(location ReplyLocation, request *Request, results []byte) {
+// Write caches the results of a request that was admitted with multibatch.StatusApplied. resultsHash is their
+// xxh3.Hash, or 0 for an entry that IsIntact does not check.
+func (r *Replies) Write(location ReplyLocation, request *Request, results []byte, resultsHash uint64) {
 	if r.segments.IsOmitted() {
 		return
 	}
@@ -66,8 +69,39 @@ func (r *Replies) Write(location ReplyLocation, request *Request, results []byte
 	}
 	binary.LittleEndian.PutUint64(entry, request.Digest)
 	binary.LittleEndian.PutUint32(entry[8:], uint32(request.Sequence))
-	binary.LittleEndian.PutUint32(entry[12:], uint32(len(results)))
+	binary.LittleEndian.PutUint16(entry[12:], uint16(len(results)))
+	binary.LittleEndian.PutUint16(entry[14:], computeEntryCheck(request.Digest, resultsHash))
 	copy(entry[entryHeaderSize:], results)
+}
+
+// computeEntryCheck returns 0 only if resultsHash is 0.
+func computeEntryCheck(eventsDigest, resultsHash uint64) uint16 {
+	if resultsHash == 0 {
+		return 0
+	}
+	sum := eventsDigest ^ resultsHash
+	return max(uint16(sum^sum>>16^sum>>32^sum>>48), 1)
+}
+
+func (r *Replies) findEntry(location ReplyLocation, request *Request) []byte {
+	for entries := r.getEntries(location); ; {
+		size := entryHeaderSize + int(binary.LittleEndian.Uint16(entries[12:]))
+		if binary.LittleEndian.Uint32(entries[8:]) == uint32(request.Sequence) {
+			return entries[:size]
+		}
+		entries = entries[size:]
+	}
+}
+
+// IsIntact reports whether the entry that Read would use still has the content that Write has stored.
+func (r *Replies) IsIntact(location ReplyLocation, request *Request) bool {
+	if r.segments.IsOmitted() {
+		return true
+	}
+	entry := r.findEntry(location, request)
+	check := binary.LittleEndian.Uint16(entry[14:])
+	return check == 0 ||
+		check == computeEntryCheck(binary.LittleEndian.Uint64(entry), xxh3.Hash(entry[entryHeaderSize:]))
 }
 
 // Read completes a request that was admitted with multibatch.StatusDuplicate. It returns that status
@@ -76,12 +110,8 @@ func (r *Replies) Read(location ReplyLocation, request *Request, results []byte)
 	if r.segments.IsOmitted() {
 		return multibatch.StatusDuplicate
 	}
-	entry := r.getEntries(location)
-	for binary.LittleEndian.Uint32(entry[8:]) != uint32(request.Sequence) {
-		entry = entry[entryHeaderSize+binary.LittleEndian.Uint32(entry[12:]):]
-	}
-	if binary.LittleEndian.Uint64(entry) != request.Digest ||
-		int(binary.LittleEndian.Uint32(entry[12:])) != len(results) {
+	entry := r.findEntry(location, request)
+	if binary.LittleEndian.Uint64(entry) != request.Digest || len(entry) != entryHeaderSize+len(results) {
 		return multibatch.StatusConflict
 	}
 	copy(results, entry[entryHeaderSize:])

@@ -27,6 +27,8 @@ var (
 type Op struct {
 	Barrier     *Barrier      `json:"barrier,omitzero"`
 	EditCatalog *catalog.Edit `json:"edit_catalog,omitzero"`
+	// ConfirmCheckpoint records that a majority of the replicas has computed a state hash.
+	ConfirmCheckpoint *Checkpoint `json:"confirm_checkpoint,omitzero"`
 }
 
 // Barrier changes nothing. The state after it includes every op that was committed before its proposal.

@@ -12,6 +12,8 @@ type State struct {
 	// FormatOp is the first op with wire.RulesVersion4, or 0 before it. It is 1 in a log that began with those rules.
 	FormatOp uint64          `json:"format_op"`
 	Catalog  catalog.Catalog `json:"catalog,omitzero"`
+	// ConfirmedCheckpoint is the latest Op.ConfirmCheckpoint.
+	ConfirmedCheckpoint Checkpoint `json:"confirmed_checkpoint,omitzero"`
 }
 
 // GetCatalog returns Catalog, or before wire.RulesVersion4 one that has not started.
@@ -35,6 +37,8 @@ func (s *State) apply(op Op, header *wire.PrepareHeader) error {
 		return nil
 	case op.EditCatalog != nil:
 		return s.Catalog.Apply(*op.EditCatalog, header.Op)
+	case op.ConfirmCheckpoint != nil:
+		return s.confirmCheckpoint(*op.ConfirmCheckpoint, header)
 	default:
 		return errors.New("the system op has no rule")
 	}

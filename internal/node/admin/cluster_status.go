@@ -293,7 +293,7 @@ func (s *ClusterStatus) compareStateHashes(statuses []*replica.Status) {
 		}
 	}
 	if findDisagreementOp(statuses) != 0 {
-		return // There is no minority to erase.
+		return // There is no minority.
 	}
 	for index, status := range statuses {
 		if status == nil || status.StateHash == "" { // A closed data directory has no hash.
@@ -305,9 +305,8 @@ func (s *ClusterStatus) compareStateHashes(statuses []*replica.Status) {
 				other.CheckpointOp == status.CheckpointOp && other.StateHash != status.StateHash)
 		}
 		if hasMismatch {
-			s.addProblem("replica-%d has state hash %s at op %d, which differs from a peer's. Save the data "+
-				"directories, then erase the replica that is in the minority.", index, status.StateHash,
-				status.CheckpointOp)
+			s.addProblem("replica-%d has a state hash that differs from a peer's. Follow the runbook "+
+				"'State hash mismatch'.", index)
 		}
 	}
 }

@@ -37,6 +37,7 @@ type ReplicaControl interface {
 	RequestCheckpoint() error
 	TransferPrimary(ctx context.Context) error
 	TrustDisk() error
+	TrustState() error
 	CorrectTime() error
 	ProposeSystemOp(ctx context.Context, op system.Op) (*system.State, error)
 	Bootstrap() error
@@ -97,6 +98,7 @@ func NewHandler(options HandlerOptions) *Handler {
 		h.addOperation(checkpointPath, func(context.Context) error { return replica.RequestCheckpoint() })
 		h.addOperation(transferPrimaryPath, replica.TransferPrimary)
 		h.addOperation(trustDiskPath, func(context.Context) error { return replica.TrustDisk() })
+		h.addOperation(trustStatePath, func(context.Context) error { return replica.TrustState() })
 		h.addOperation(correctTimePath, func(context.Context) error { return replica.CorrectTime() })
 		h.AddRoute("POST "+systemOpsPath, isAdmin, h.serveSystemOp)
 		h.AddRoute("POST "+catalogEditsPath, credentials.Role.CanReadLog, h.serveCatalogEdit)

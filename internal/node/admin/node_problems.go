@@ -37,6 +37,9 @@ func (s *ClusterStatus) evaluateNode(report *NodeReport) {
 	if status.Replica != nil {
 		report.Lag = s.CommitOp - min(status.Replica.AppliedOp, s.CommitOp)
 		report.DiskState = getDiskState(status.Replica)
+		if wait := status.Replica.MajorityWait; wait != "" {
+			s.addProblem("%s %s", report.Node, wait)
+		}
 		s.checkStorage(report.Node, status)
 		s.checkClocks(report.Node, status.Replica)
 	}

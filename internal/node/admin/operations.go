@@ -182,6 +182,7 @@ func (c *Client) CompareStateHashes(ctx context.Context, replicaIndexes []int) (
 	var minimumOp uint64
 	var nextRequestTime time.Time
 	var checkpoints []Checkpoint
+	var mismatch error
 	err := RetryUntilSuccess(ctx, func() (err error) {
 		if time.Now().After(nextRequestTime) {
 			commitOp, err := c.requestCheckpoint(ctx)
@@ -195,9 +196,12 @@ func (c *Client) CompareStateHashes(ctx context.Context, replicaIndexes []int) (
 			requestInterval *= 2
 		}
 		checkpoints, err = c.getCommonCheckpoint(ctx, replicaIndexes, minimumOp)
+		if errors.Is(err, ErrStateHashMismatch) {
+			mismatch, err = err, nil
+		}
 		return err
 	})
-	if err != nil {
+	if err = errors.Join(err, mismatch); err != nil {
 		return Checkpoint{}, fmt.Errorf("wait for a common checkpoint: %w", err)
 	}
 	for position, checkpoint := range checkpoints {
@@ -236,6 +240,9 @@ func (c *Client) getCommonCheckpoint(
 		status, err := c.GetStatus(ctx, config.NewReplicaID(index))
 		if err != nil {
 			return nil, err
+		}
+		if status.Replica.HasStateHashMismatch { // A replica does not store a checkpoint that differs.
+			return nil, fmt.Errorf("%w: replica-%d differs from a peer", ErrStateHashMismatch, index)
 		}
 		checkpoints = append(checkpoints, Checkpoint{status.Replica.CheckpointOp, status.Replica.StateHash})
 		expectedOp := max(minimumOp, checkpoints[0].Op, 1)

@@ -54,10 +54,6 @@ arrives. A backup replica serves it, so the clients are not delayed.`,
 				command.PrintErrln("warning: no primary has a majority, so the latest acknowledged requests may be " +
 					"missing from this backup")
 			}
-			if result.IsUnconfirmed {
-				command.PrintErrf("warning: no majority has reported the state hash of this backup's checkpoint, so "+
-					"replica-%d may have diverged; keep the previous backup\n", result.ReplicaIndex)
-			}
 			return nil
 		},
 	}

@@ -46,12 +46,6 @@ func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
 			err = h.callCore(func(core *replica.Replica) { firstOp, lastOp = core.GetCommittedRange() })
 			return firstOp, lastOp, err
 		},
-		GetStateComparison: func() (confirmedOp uint64, isContested bool) {
-			if h.core == nil { // The feed is also closed after replica.Open has failed.
-				return 0, false
-			}
-			return h.core.GetStateComparison()
-		},
 	}
 	options := changefeed.Options{
 		Source: h.history, FileSystem: h.options.FileSystem, RetentionBytes: int64(cluster.RetentionBytes),
@@ -107,9 +101,6 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 				return errBackupInProgress
 			}
 			defer backupMutex.Unlock()
-			if request.URL.Query().Has(backup.ConfirmedParameter) {
-				return backup.WriteConfirmed(request.Context(), host.history, minOp, output)
-			}
 			return backup.Write(request.Context(), host.history, minOp, output)
 		})
 }
@@ -236,8 +227,6 @@ func getHistoryStatusCode(err error) int {
 		return http.StatusGone
 	case errors.Is(err, changefeed.ErrInvalidStart) || errors.Is(err, errConsumerTooOld) || isNumberError:
 		return http.StatusBadRequest
-	case errors.Is(err, backup.ErrUnconfirmed):
-		return http.StatusPreconditionFailed
 	}
 	return http.StatusServiceUnavailable
 }

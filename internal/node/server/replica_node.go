@@ -224,6 +224,13 @@ func (n *ReplicaNode) TransferPrimary(ctx context.Context) error {
 // TrustDisk records that the operator vouches for this replica's disk.
 func (n *ReplicaNode) TrustDisk() error { return n.callCore((*replica.Replica).TrustDisk) }
 
+// TrustState starts a checkpoint that the operator confirms instead of a majority, or says why it cannot.
+func (n *ReplicaNode) TrustState() error {
+	var refusal error
+	err := n.callCore(func(core *replica.Replica) { refusal = core.TrustState() })
+	return cmp.Or(err, refusal)
+}
+
 // Bootstrap begins the history of a new cluster, or says why it cannot yet.
 func (n *ReplicaNode) Bootstrap() error {
 	var refusal error

@@ -31,7 +31,7 @@ const (
 	PeerCompactPrepare  // Body: a prepare whose packs may be references
 	PeerPacks           // op in First, whole packs in Body
 	PeerRepairResponse  // Nonce, Prepares
-	PeerManifest        // Nonce, Body, First: 1 if no majority has computed its results
+	PeerManifest        // Nonce, Body
 	PeerChunks          // Nonce, Body
 	PeerForwardedPack   // hop count in Last, one pack in Body
 	// gateway ID in First, hop count in Last, one result pack in Body
@@ -108,9 +108,17 @@ type CheckpointSummary struct {
 	// Offset is the PrepareHeader.Offset of Op.
 	Offset    uint64
 	StateHash Checksum
-	// IsUnconfirmedCopy says that the state derives from a peer's checkpoint, and that the replica has not yet seen a
-	// majority with its hash. Release 2c04144 neither sets nor reads it.
-	IsUnconfirmedCopy bool
+}
+
+// CheckpointReport describes a replica's progress towards its next checkpoint.
+type CheckpointReport struct {
+	// Op and StateHash are those of the last checkpoint that it has computed, with or without a confirmation.
+	Op        uint64
+	StateHash Checksum
+	// AwaitedOp, if not 0, asks the peers for their state hashes at that op, because its log has no space.
+	AwaitedOp uint64
+	// IsBusy says that it would skip a checkpoint. IsNeeded asks the primary for one.
+	IsBusy, IsNeeded bool
 }
 
 // Echo describes the last message that a replica has received from a peer.
@@ -157,6 +165,8 @@ type ReplicaState struct {
 	// Lost is the end of a log that the sender once synced and can no longer read, or zero.
 	Lost       Position
 	Checkpoint CheckpointSummary
+	// CheckpointReport is zero before LinkVersion4.
+	CheckpointReport CheckpointReport
 	// Generations are those that the sender's disk records, its own included.
 	Generations RecoveryGenerations
 	// HistoryID is the history that the sender's disk records.
@@ -189,9 +199,6 @@ type PeerMessage struct {
 	Body        []byte
 }
 
-// unconfirmedCopyFlag encodes CheckpointSummary.IsUnconfirmedCopy.
-const unconfirmedCopyFlag = 1 << 7
-
 const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 2*2 + 2*8 + 3*8 +
 	MaxReplicaCount*16 + 8
 
@@ -207,9 +214,6 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage, version LinkVersion)
 	}
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
 	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.LivePeerMask)
-	if m.Checkpoint.IsUnconfirmedCopy {
-		headerFlags |= unconfirmedCopyFlag
-	}
 	buffer = append(buffer, m.SealWitnessMask, headerFlags, m.PrimaryPathLength)
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset,
 		uint64(m.Clock), uint64(m.TimeEstimate))
@@ -270,7 +274,7 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 			Durable:         input.readPosition(),
 			Lost:            input.readPosition(),
 			Checkpoint: CheckpointSummary{Op: input.readUint64(), Offset: input.readUint64(),
-				StateHash: input.readChecksum(), IsUnconfirmedCopy: prefix[6]&unconfirmedCopyFlag != 0},
+				StateHash: input.readChecksum()},
 			Generations:    input.readGenerations(),
 			HistoryID:      HistoryID(input.readChecksum()),
 			CommitView:     input.readUint64(),

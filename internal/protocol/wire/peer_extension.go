@@ -13,13 +13,14 @@ const (
 	// peerExtensionFlag, in byte 6 of the fixed header, says that an extension follows.
 	peerExtensionFlag = 1 << 6
 	// peerExtensionFieldsSize is the size of the fields that this build knows.
-	peerExtensionFieldsSize = 8
+	peerExtensionFieldsSize = 8 + checkpointReportSize
 	peerExtensionSize       = 2 + peerExtensionFieldsSize
 )
 
 func appendPeerExtension(buffer []byte, state *ReplicaState) []byte {
 	buffer = binary.LittleEndian.AppendUint16(buffer, peerExtensionFieldsSize)
-	return appendUint64s(buffer, state.MembershipEpoch)
+	buffer = appendUint64s(buffer, state.MembershipEpoch)
+	return appendCheckpointReport(buffer, &state.CheckpointReport)
 }
 
 func (c *cursor) readPeerExtension(state *ReplicaState) error {
@@ -30,5 +31,33 @@ func (c *cursor) readPeerExtension(state *ReplicaState) error {
 	copy(fields[:], c.readBytes(int(c.readUint16())))
 	input := cursor(fields[:])
 	state.MembershipEpoch = input.readUint64()
+	state.CheckpointReport = input.readCheckpointReport()
 	return nil
+}
+
+const checkpointReportSize = 2*8 + 16 + 1
+
+// The flags of an encoded CheckpointReport.
+const (
+	checkpointBusyFlag = 1 << iota
+	checkpointNeededFlag
+)
+
+func appendCheckpointReport(buffer []byte, report *CheckpointReport) []byte {
+	var flags byte
+	if report.IsBusy {
+		flags |= checkpointBusyFlag
+	}
+	if report.IsNeeded {
+		flags |= checkpointNeededFlag
+	}
+	buffer = append(appendUint64s(buffer, report.Op), report.StateHash[:]...)
+	return append(appendUint64s(buffer, report.AwaitedOp), flags)
+}
+
+func (c *cursor) readCheckpointReport() CheckpointReport {
+	report := CheckpointReport{Op: c.readUint64(), StateHash: c.readChecksum(), AwaitedOp: c.readUint64()}
+	flags := c.readBytes(1)[0]
+	report.IsBusy, report.IsNeeded = flags&checkpointBusyFlag != 0, flags&checkpointNeededFlag != 0
+	return report
 }

@@ -39,14 +39,10 @@ type DownloadResult struct {
 	// IsCurrent reports that a primary with a majority existed, so the backup
 	// includes every request that was acknowledged before Download began.
 	IsCurrent bool
-	// IsUnconfirmed reports that no replica delivered a checkpoint whose state hash a majority has reported. It is
-	// false unless IsCurrent.
-	IsUnconfirmed bool
 }
 
 // Download saves a backup of a running cluster. It prefers the backup replica
-// with the longest committed log, and tries the others if that one fails. A
-// checkpoint that may have diverged is the last choice.
+// with the longest committed log, and tries the others if that one fails.
 func Download(ctx context.Context, options DownloadOptions) (*DownloadResult, error) {
 	if err := checkNewPath(options.Path); err != nil {
 		return nil, err
@@ -67,17 +63,8 @@ func Download(ctx context.Context, options DownloadOptions) (*DownloadResult, er
 		}
 	}
 	var failures []error
-	sources := options.rankSources(plan.sources)
-	for position, sourceCount := 0, len(sources); position < len(sources); position++ {
-		source := sources[position]
-		result.IsUnconfirmed = position >= sourceCount
-		needsConfirmation := result.IsCurrent && !result.IsUnconfirmed
-		result.Summary, err = options.downloadFrom(ctx, source.Node.Index, plan, needsConfirmation)
-		if refusal, ok := errors.AsType[*admin.RefusalError](err); ok && needsConfirmation &&
-			refusal.StatusCode == http.StatusPreconditionFailed {
-			sources = append(sources, source)
-			continue
-		}
+	for _, source := range options.rankSources(plan.sources) {
+		result.Summary, err = options.downloadFrom(ctx, source.Node.Index, plan)
 		if err == nil {
 			result.ReplicaIndex = source.Node.Index
 			if result.IsCurrent {
@@ -117,9 +104,7 @@ func (o *DownloadOptions) waitForArchives(ctx context.Context, replicas []*admin
 	}
 }
 
-func (o *DownloadOptions) downloadFrom(
-	ctx context.Context, replicaIndex int, plan *downloadPlan, needsConfirmation bool,
-) (*Summary, error) {
+func (o *DownloadOptions) downloadFrom(ctx context.Context, replicaIndex int, plan *downloadPlan) (*Summary, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// A paused or unreachable replica would otherwise block the download for ever.
@@ -127,8 +112,8 @@ func (o *DownloadOptions) downloadFrom(
 	defer watchdog.Stop()
 	id := config.NewReplicaID(replicaIndex)
 	path := fmt.Sprintf("%s?%s=%d", Path, MinOpParameter, plan.minOp)
-	if needsConfirmation {
-		path += "&" + ConfirmedParameter
+	if !o.AllowsStale {
+		path += "&confirmed" // Version 0.4 also stores checkpoints without a majority's hash, and then refuses.
 	}
 	body, err := o.Admin.OpenStream(ctx, id, http.MethodGet, path)
 	if err != nil {
@@ -150,7 +135,7 @@ func (o *DownloadOptions) downloadFrom(
 	return summary, nil
 }
 
-const stallTimeout = catchUpTimeout + archiveTimeout + confirmationTimeout + 5*time.Second
+const stallTimeout = catchUpTimeout + archiveTimeout + 7*time.Second
 
 // watchedReader restarts a timer at each read.
 type watchedReader struct {

@@ -47,7 +47,7 @@ type Header struct {
 	LastOp uint64 `json:"last_op"`
 	// HasArchive reports that the cluster archived its log, so that later ops may exist.
 	HasArchive bool `json:"has_archive,omitempty"`
-	// IsContested reports that a peer had another state hash, and no majority had that of the checkpoint.
+	// IsContested was set by version 0.4 if a peer had another state hash, and no majority had that of the checkpoint.
 	IsContested bool `json:"is_contested,omitempty"`
 	// Results is what the replica had published. It is zero for ticketing, and in a backup that does not store it.
 	Results executor.ResultsRecord `json:"results,omitzero"`

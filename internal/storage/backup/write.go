@@ -27,8 +27,6 @@ const (
 	Path = "/v1/backup"
 	// MinOpParameter is the query parameter for the minOp of Write.
 	MinOpParameter = "min_op"
-	// ConfirmedParameter is the query parameter that selects WriteConfirmed.
-	ConfirmedParameter = "confirmed"
 
 	writeBufferSize = 256 << 10
 	// catchUpTimeout bounds the wait for a replica that lags behind minOp.
@@ -36,48 +34,15 @@ const (
 	// archiveTimeout bounds the wait for the archive to reach the last op of a backup.
 	archiveTimeout      = 10 * time.Second
 	archivePollInterval = 20 * time.Millisecond
-	// confirmationTimeout bounds the wait for the peers to report their hashes of the latest checkpoint.
-	confirmationTimeout = 2 * time.Second
 	// syncSize bounds the unsynced part of a saved file, whose writeback would
 	// otherwise stall a replica on the same disk.
 	syncSize = 2 << 20
 )
 
-// ErrUnconfirmed means that no majority of the replicas has reported the state hash of a checkpoint.
-var ErrUnconfirmed = errors.New("no majority has reported the state hash of this replica's checkpoint")
-
 // Write streams a backup of a running replica that includes at least minOp and
 // all that the replica knows to be committed. It writes nothing before the
 // replica has reached minOp.
 func Write(ctx context.Context, source *replay.Source, minOp uint64, output io.Writer) error {
-	return writeStream(ctx, source, minOp, false, output)
-}
-
-// WriteConfirmed is Write, but may return ErrUnconfirmed before it writes.
-func WriteConfirmed(ctx context.Context, source *replay.Source, minOp uint64, output io.Writer) error {
-	return writeStream(ctx, source, minOp, true, output)
-}
-
-// pinConfirmedCheckpoint is Checkpoints.PinLatest, or fails after confirmationTimeout.
-func pinConfirmedCheckpoint(ctx context.Context, source *replay.Source) (*storage.Manifest, error) {
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	for checkpoints := source.Storage.Checkpoints; ctx.Err() == nil; time.Sleep(archivePollInterval) {
-		manifest := checkpoints.PinLatest()
-		if manifest == nil {
-			return nil, nil
-		}
-		if isConfirmed, _ := source.CompareCheckpoint(manifest.Head.Op); isConfirmed {
-			return manifest, nil
-		}
-		checkpoints.Unpin(manifest)
-	}
-	return nil, ErrUnconfirmed
-}
-
-func writeStream(
-	ctx context.Context, source *replay.Source, minOp uint64, needsConfirmation bool, output io.Writer,
-) error {
 	var results executor.ResultsRecord
 	if source.GetResultsRecord != nil {
 		results = source.GetResultsRecord() // It is read first, so that the backup includes its op.
@@ -91,12 +56,7 @@ func writeStream(
 		return err
 	}
 	checkpoints := source.Storage.Checkpoints
-	var manifest *storage.Manifest
-	if !needsConfirmation {
-		manifest = checkpoints.PinLatest()
-	} else if manifest, err = pinConfirmedCheckpoint(ctx, source); err != nil {
-		return err
-	}
+	manifest := checkpoints.PinLatest()
 	defer checkpoints.Unpin(manifest)
 	var encodedManifest []byte
 	if manifest != nil {
@@ -108,7 +68,6 @@ func writeStream(
 	if err := waitUntilDataIsSaved(ctx, source, minOp, lastOp); err != nil {
 		return err
 	}
-	_, isContested := source.CompareCheckpoint(manifest.Head.Op)
 	header, err := json.Marshal(Header{
 		FormatVersion: formatVersion,
 		ClusterID:     source.ClusterID,
@@ -117,7 +76,6 @@ func writeStream(
 		Limits:        source.Limits,
 		LastOp:        lastOp,
 		Results:       results,
-		IsContested:   isContested,
 		HasArchive:    source.Storage.Log.GetStatus().HasArchive,
 	})
 	if err != nil {

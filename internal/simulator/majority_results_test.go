@@ -40,6 +40,12 @@ func TestTicketingResultThatNoBackupConfirmsIsNotAcknowledged(t *testing.T) {
 		primary, client := s.findPrimary(), s.clients[0]
 		previousOp := primary.core.GetHeadOp()
 		s.alterReportsAfter(primary, previousOp)
+		s.network.filters = append(s.network.filters, func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+			if report := &message.CheckpointReport; report.Op > previousOp { // An equal hash would prove equal results.
+				report.Op, report.StateHash = 0, wire.Checksum{}
+			}
+			return 0, false
+		})
 		client.submit(s.workload.GenerateRequest(), 0)
 		s.runFor(2 * time.Second)
 		if primary.core.GetStatus().CommitOp == previousOp || client.session.GetPendingCount() != 1 {

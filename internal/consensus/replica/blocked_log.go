@@ -1,0 +1,95 @@
+package replica
+
+// A log is blocked if it cannot grow before a checkpoint frees space, so it can take neither a mark nor a confirmation.
+// Its replica then names an op in wire.CheckpointReport.AwaitedOp, at which its peers compute their state hashes too.
+// If a peer has a confirmed checkpoint beyond that log, the replica fetches it instead.
+
+// blockedLogTicks is the time without an executed op after which a log without space counts as blocked.
+const blockedLogTicks = 10
+
+// blockedLogState belongs to checkpointForBlockedLog.
+type blockedLogState struct {
+	// appliedOp has been the last executed op since appliedTick.
+	appliedOp   uint64
+	appliedTick int
+}
+
+func (r *Replica) isLogBlocked() bool {
+	commit := r.protocol.GetCommit()
+	return hasConfirmedCheckpoints(r.protocol.GetCommittedHeader()) &&
+		(r.writer.spaceError != nil || r.protocol.GetDurableOp() < commit && r.isLogAwaitingCheckpoint(commit)) &&
+		r.Storage.Log.NeedsCheckpoint(r.checkpoints.latest.Op, commit)
+}
+
+// updateAwaitedOp sets checkpointManager.awaitedOp, or starts a state transfer.
+func (r *Replica) updateAwaitedOp() {
+	checkpoints, appliedOp := &r.checkpoints, r.execution.applied.Op
+	if r.blockedLog.appliedOp != appliedOp {
+		r.blockedLog = blockedLogState{appliedOp: appliedOp, appliedTick: r.tick}
+	}
+	var peerCheckpointOp uint64
+	for index := range r.replicaCount {
+		if state, isLive := r.protocol.GetPeerState(index); isLive {
+			peerCheckpointOp = max(peerCheckpointOp, state.Checkpoint.Op)
+		}
+	}
+	isBlocked := r.isLogBlocked()
+	hasStopped := appliedOp == r.protocol.GetCommit() && r.tick-r.blockedLog.appliedTick >= blockedLogTicks
+	needsTransfer := isBlocked && hasStopped && peerCheckpointOp > appliedOp
+	r.protocol.SetRepairBlocked(needsTransfer && !r.hasUnarchivedData())
+	switch job := checkpoints.uncommittedJob; {
+	case !isBlocked || needsTransfer:
+		checkpoints.awaitedOp = 0
+	case job != nil && job.head.Op >= max(peerCheckpointOp, checkpoints.awaitedOp) && !job.isRewriteOnly:
+		checkpoints.awaitedOp = job.head.Op
+	case checkpoints.awaitedOp > checkpoints.latest.Op && checkpoints.awaitedOp >= peerCheckpointOp:
+	case hasStopped:
+		checkpoints.awaitedOp = appliedOp
+	default:
+		checkpoints.awaitedOp = 0
+	}
+}
+
+// hasUnarchivedData reports whether a state transfer would discard events that this replica must keep.
+func (r *Replica) hasUnarchivedData() bool {
+	_, lastOp := r.reader.getCommittedRange()
+	return r.Limits.Protocol.KeepsDataInLog && r.Storage.Log.GetStatus().ArchivedOp < lastOp
+}
+
+// findAwaitedOp returns the lowest op after the latest checkpoint that a blocked log awaits, and its replica.
+func (r *Replica) findAwaitedOp() (op uint64, replicaIndex int) {
+	op, replicaIndex = r.checkpoints.awaitedOp, r.index
+	for index := range r.replicaCount {
+		state, isLive := r.protocol.GetPeerState(index)
+		if peerOp := state.CheckpointReport.AwaitedOp; isLive && peerOp > r.checkpoints.latest.Op &&
+			(op == 0 || peerOp < op) {
+			op, replicaIndex = peerOp, index
+		}
+	}
+	return op, replicaIndex
+}
+
+// checkpointForBlockedLog brings the state to the result of findAwaitedOp, and starts a checkpoint there. A rollback
+// interrupts the execution, so it happens only while no majority answers.
+func (r *Replica) checkpointForBlockedLog() {
+	r.updateAwaitedOp()
+	checkpoints, execution := &r.checkpoints, &r.execution
+	op, replicaIndex := r.findAwaitedOp()
+	checkpoints.targetOp = op
+	job := checkpoints.uncommittedJob
+	if op == 0 || job != nil && job.head.Op == op || checkpoints.isOccupied() || execution.isSuspended ||
+		r.tick < checkpoints.spaceRetryTick {
+		return
+	}
+	switch {
+	case r.protocol.GetCommit() < op:
+		r.protocol.AdoptPeerCommit(replicaIndex)
+	case execution.submitted.Op < op:
+	case execution.applied.Op == op && execution.isStateCommitted():
+		execution.checkpointAppliedState()
+	case r.publisher.isStalled() && !r.hasDamagedBase():
+		r.logger.Warn("rolling back to the latest checkpoint, because a full disk needs an earlier state hash",
+			"op", op, "replica", replicaIndex, "checkpoint_op", checkpoints.latest.Op)
+		execution.suspendExecution()
+	}
+}

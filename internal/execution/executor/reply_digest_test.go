@@ -1,0 +1,85 @@
+package executor_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
+)
+
+// newDigestingFixture has the digest of ticketing.
+func newDigestingFixture(t *testing.T, newStateMachine func(*arraystore.Store) packlog.StateMachine) *fixture {
+	f := newFixtureWithStore(t, arraystore.Options{UseHeap: true}, newSmallLimits(), newStateMachine)
+	f.AddResultsDigestFromRules3(f.store)
+	f.rulesVersion = wire.RulesVersion4
+	return f
+}
+
+func TestDigestCoversTheStoredResultsOfARepeatedRequest(t *testing.T) {
+	for _, kind := range []multibatch.Kind{multibatch.KindRequest, multibatch.KindKeyedRequest} {
+		digests := map[uint64]bool{}
+		for _, flippedBits := range []byte{0, 0, 1} {
+			f := newDigestingFixture(t, newCounterMachine)
+			batch := newRequest(f.openSessions(0, 1)[0], 1, 1, newEvents(7, 1))
+			if batch.Kind = kind; kind == multibatch.KindKeyedRequest {
+				batch.LowestUnanswered = 0
+			}
+			first := f.requireStatus(batch, multibatch.StatusApplied)
+			for _, array := range f.store.ListArrays() {
+				if offset := bytes.Index(array.Memory, first.Results); offset >= 0 {
+					array.Memory[offset] ^= flippedBits
+				}
+			}
+			f.Execute(f.newPrepare(buildPacks([]multibatch.Batch{batch}, 1)), len(digests) > 0)
+			digests[f.GetResultsDigest()] = true
+			if len(digests) != 1+int(flippedBits) {
+				t.Fatalf("kind %d, flippedBits %d: there are %d digests", kind, flippedBits, len(digests))
+			}
+		}
+	}
+}
+
+func TestDigestCoversTheStatusOfARefusal(t *testing.T) {
+	digests := map[uint64]bool{}
+	for sessionOffset, status := range []multibatch.Status{multibatch.StatusGap, multibatch.StatusUnknownSession} {
+		f := newDigestingFixture(t, newCounterMachine)
+		f.requireStatus(newRequest(f.openSessions(0, 1)[0]+uint64(sessionOffset), 2, 1, newEvents(7, 1)), status)
+		digests[f.GetResultsDigest()] = true
+	}
+	if len(digests) != 2 {
+		t.Fatal("two statuses have the same digest")
+	}
+}
+
+// constantRecorder has one change in each prepare while it records.
+type constantRecorder struct {
+	packlog.StateMachine
+	record      [packlog.EventSize]byte
+	isRecording bool
+}
+
+func (r *constantRecorder) SetChangeRecording(isRecording bool) { r.isRecording = isRecording }
+
+func (r *constantRecorder) SwapChanges([]byte) []byte {
+	if !r.isRecording {
+		return nil
+	}
+	return bytes.Clone(r.record[:])
+}
+
+func TestDigestCoversTheChangesOfAReplicaWithoutAConsumer(t *testing.T) {
+	digests := map[uint64]bool{}
+	for firstByte := range byte(2) {
+		f := newDigestingFixture(t, func(store *arraystore.Store) packlog.StateMachine {
+			return &constantRecorder{StateMachine: newCounterMachine(store), record: [packlog.EventSize]byte{firstByte}}
+		})
+		f.executeBatches()
+		digests[f.GetResultsDigest()] = true
+	}
+	if len(digests) != 2 {
+		t.Fatal("two changes have the same digest")
+	}
+}

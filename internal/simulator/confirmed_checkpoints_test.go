@@ -1,0 +1,190 @@
+package simulator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
+
+// waitUntilOutvoted requests checkpoints until the process of node has ended.
+func (s *simulation) waitUntilOutvoted(node *replicaNode) {
+	s.waitUntil("the damaged replica has exited", func() bool {
+		s.requestCheckpoint()
+		return !node.hasDamagedState
+	})
+}
+
+func TestOutvotedReplicaRejoinsFromItsConfirmedCheckpoint(t *testing.T) {
+	for distance := range 2 {
+		runScript(t, newScriptedParameters(3, 2), func(s *simulation) {
+			node := s.getBackup(s.findPrimary(), distance)
+			node.damageState(100)
+			s.measureLongestWait(time.Second)
+			s.waitUntilOutvoted(node)
+			s.waitForConvergence()
+			if s.outvotedCount != 1 || node.hasInstalledCheckpoint() {
+				failf("outvotedCount is %d, expected 1 and no state transfer", s.outvotedCount)
+			}
+		})
+	}
+}
+
+// The state of the primary differs, its results do not, and the only correct replica stops before its checkpoint.
+func TestCopyOfADivergedStateCompletesNoMajority(t *testing.T) {
+	t.Parallel()
+	runScript(t, newTransferParameters(), func(s *simulation) {
+		primary := s.findPrimary()
+		lagging, correct := s.stopBackupBeyondRetention()
+		confirmedOp := primary.core.GetStatus().CheckpointOp
+		primary.damageState(100)
+		correct.workerTimes[replica.WorkerCheckpoint] = s.now + time.Hour
+		s.requestCheckpoint()
+		s.runFor(time.Second)
+		correct.stop(stopKill)
+		lagging.start()
+		s.waitUntil("the checkpoint is installed", lagging.hasInstalledCheckpoint)
+		s.measureLongestWait(2 * time.Second) // The oracle checks each result.
+		if status := primary.core.GetStatus(); status.CheckpointOp != confirmedOp || status.DisagreementOp == 0 {
+			failf("expected a disagreement, and the checkpoint of op %d\n%s", confirmedOp, s.describeNodes())
+		}
+		correct.start()
+		s.waitForProgress()
+		s.waitUntilOutvoted(primary)
+		s.waitForConvergence()
+	})
+}
+
+func TestMajorityConfirmsACheckpointThatThePrimaryLacks(t *testing.T) {
+	t.Parallel()
+	runScript(t, newRetentionParameters(), func(s *simulation) {
+		primary := s.findPrimary()
+		primary.workerTimes[replica.WorkerCheckpoint] = s.now + time.Hour
+		for range 2 {
+			previous := primary.core.GetSystemState().ConfirmedCheckpoint
+			s.loadUntil("the log confirms a checkpoint", time.Minute, func() bool {
+				return primary.core.GetSystemState().ConfirmedCheckpoint != previous
+			})
+		}
+	})
+}
+
+func TestStatusReportsThatNoMajorityWritesCheckpoints(t *testing.T) {
+	t.Parallel()
+	runScript(t, newTransferParameters(), func(s *simulation) {
+		primary := s.findPrimary()
+		s.runFor(time.Second)
+		checkpointOp := primary.disk.checkpointOp
+		s.getBackup(primary, 1).stop(stopKill)
+		s.getBackup(primary, 2).workerTimes[replica.WorkerCheckpoint] = s.now + 70*time.Second
+		s.measureLongestWait(time.Second)
+		s.waitForProgress()
+		s.runFor(time.Minute)
+		s.requireMajorityWait(primary, "cannot recycle its log")
+		if oldestOp := primary.storage.Log.GetOldestOp(); oldestOp > checkpointOp+1 {
+			failf("the log starts at op %d, after the confirmed checkpoint of op %d", oldestOp, checkpointOp)
+		}
+		s.waitUntil("the wait has ended", func() bool { return primary.core.GetStatus().MajorityWait == "" })
+	})
+}
+
+// fullLogDisk refuses the writes to the log of a node in fullOps, until it has a checkpoint after that op.
+type fullLogDisk struct {
+	vfs.FileSystem
+	node    *replicaNode
+	fullOps map[*replicaNode]uint64
+}
+
+type fullLogFile struct {
+	vfs.File
+	disk fullLogDisk
+}
+
+func (d fullLogDisk) Open(name string, create bool) (vfs.File, error) {
+	file, err := d.FileSystem.Open(name, create)
+	if err != nil || !strings.HasPrefix(name, "log-0") {
+		return file, err
+	}
+	return fullLogFile{file, d}, nil
+}
+
+func (f fullLogFile) WriteDurably(data []byte, offset int64) error {
+	if op, isFull := f.disk.fullOps[f.disk.node]; isFull && f.disk.node.disk.checkpointOp <= op {
+		return vfs.ErrNoSpace
+	}
+	return f.File.WriteDurably(data, offset)
+}
+
+// A stalled peer executes nothing, and a lagging one starts after the disks are full.
+func TestFullDiskStopsNoMajority(t *testing.T) {
+	const full, down, stalled, lagging, healthy = "full", "down", "stalled", "lagging", "healthy"
+	for _, roles := range [][]string{ // The primary is first.
+		{full, full, full}, {full, healthy, down}, {healthy, full, down}, {full, full, down},
+		{full, lagging, down}, {full, lagging, stalled}, {healthy, full, stalled}, {healthy, full, healthy},
+		{full, healthy, full, down, down},
+	} {
+		t.Run(strings.Join(roles, " "), func(t *testing.T) {
+			t.Parallel()
+			p, fullOps := newRepairParameters(), map[*replicaNode]uint64{}
+			p.replicaCount, p.storage.RetentionBytes, p.replica.Protocol.UnsyncedBytes = len(roles), 32<<10, 8<<10
+			p.wrapDisk = func(node *replicaNode) vfs.FileSystem {
+				return fullLogDisk{node.disk.MemoryFileSystem, node, fullOps}
+			}
+			runScript(t, p, func(s *simulation) {
+				primary := s.findPrimary()
+				forEachNode := func(role string, visit func(*replicaNode)) {
+					for distance := range roles {
+						if roles[distance] == role {
+							visit(s.getBackup(primary, distance))
+						}
+					}
+				}
+				s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+					message.CheckpointReport.IsBusy = true // The primary then marks no op.
+					return 0, false
+				}}
+				forEachNode(lagging, func(node *replicaNode) { node.stop(stopKill) })
+				s.measureLongestWait(2 * time.Second)
+				forEachNode(down, func(node *replicaNode) { node.stop(stopKill) })
+				forEachNode(stalled, func(node *replicaNode) { node.stallExecution(time.Hour) })
+				forEachNode(full, func(node *replicaNode) { fullOps[node] = node.disk.checkpointOp })
+				s.measureLongestWait(time.Second)
+				s.network.filters = nil
+				forEachNode(lagging, (*replicaNode).start)
+				s.waitForProgress()
+				forEachNode(full, func(node *replicaNode) {
+					s.waitUntil("the log has space", func() bool {
+						return node.storage.Log.GetHead().Op >= uint64(len(s.oracle.log))
+					})
+				})
+			})
+		})
+	}
+}
+
+func TestSeedsWithDivergingReplicas(t *testing.T) {
+	for _, application := range []string{"ticketing-diverging", "eventlog-diverging"} {
+		t.Run(application, func(t *testing.T) {
+			t.Parallel()
+			outvotedCount := 0
+			for seed := range uint64(fixedSeedCount / 20) {
+				result, err := Run(seed, optionsByApplication[application])
+				if outvotedCount += result.OutvotedCount; err != nil {
+					t.Errorf("%v\nreplay: "+replayCommand, err, application, seed)
+				}
+			}
+			if outvotedCount == 0 {
+				t.Error("no replica was outvoted")
+			}
+		})
+	}
+}
+
+func (s *simulation) requireMajorityWait(node *replicaNode, text string) {
+	s.waitUntil("the status says "+text, func() bool {
+		return strings.Contains(node.core.GetStatus().MajorityWait, text)
+	})
+}
