@@ -57,7 +57,7 @@ func (l *Log) loadExtent() error {
 	extent, isRecorded := parseExtent(file)
 	l.recycledArchivedOp = min(extent.ArchivedOp, l.head.Op)
 	for index, segment := range l.segments {
-		// Only release 2d8a5a7 has recycled segments without recording an extent.
+		// Only release 0.1 has recycled segments without recording an extent.
 		lacksPrevious := isRecorded || !segment.hasMinFormatVersion
 		if index > 0 {
 			previous := l.segments[index-1]

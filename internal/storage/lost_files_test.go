@@ -71,7 +71,7 @@ func TestIntactBaseIsOfferedAfterARestartWithoutTheArchive(t *testing.T) {
 
 func TestBaseDeletedUnderAnEarlierReleaseLetsNoPeerSkipUnarchivedOps(t *testing.T) {
 	_, err := checkDamagedBase(t, func(fileSystem vfs.FileSystem, name string) error {
-		rewriteExtentAs2c04144(t, fileSystem)
+		rewriteExtentAsThirdRelease(t, fileSystem)
 		return fileSystem.Remove(name)
 	})
 	require.NoError(t, err)
@@ -154,7 +154,7 @@ func TestRecycledLogOfTheFirstReleaseNeedsNoSegmentRange(t *testing.T) {
 }
 
 func TestLogFileOfAnEventLogLostUnderAnEarlierReleaseDoesNotCountAsRecycled(t *testing.T) {
-	require.NoError(t, checkLostFirstLogFile(t, true, rewriteExtentAs2c04144))
+	require.NoError(t, checkLostFirstLogFile(t, true, rewriteExtentAsThirdRelease))
 }
 
 // The retention deletes the empty segment of a state transfer, which is the only trace of the skipped ops.

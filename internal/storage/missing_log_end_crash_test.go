@@ -64,8 +64,8 @@ func TestLogEndThatIsRemovedAfterACrashIsDetected(t *testing.T) {
 	})
 }
 
-// rewriteExtentAs2c04144 stores what that release records for the log in fileSystem.
-func rewriteExtentAs2c04144(t *testing.T, fileSystem vfs.FileSystem) {
+// rewriteExtentAsThirdRelease stores what that release records for the log in fileSystem.
+func rewriteExtentAsThirdRelease(t *testing.T, fileSystem vfs.FileSystem) {
 	t.Helper()
 	state, err := readDirectory(fileSystem, nil, Options{}, false)
 	require.NoError(t, err)
@@ -76,7 +76,7 @@ func rewriteExtentAs2c04144(t *testing.T, fileSystem vfs.FileSystem) {
 
 func TestLogEndThatIsRemovedAfterACrashOfAnEarlierReleaseIsDetected(t *testing.T) {
 	fileSystem, newestName, opCount := crashLog(t)
-	rewriteExtentAs2c04144(t, fileSystem)
+	rewriteExtentAsThirdRelease(t, fileSystem)
 	require.NoError(t, vfs.TruncateFile(fileSystem, newestName, 3*testBlockSize))
 	require.NoError(t, findUndetectedLoss(t, fileSystem, opCount))
 }
@@ -90,7 +90,7 @@ func createWatermarkOptions(watermark Watermark) Options {
 
 func TestOnlyItsWatermarkProvesTheEndOfAnUnclosedLogOfAnEarlierRelease(t *testing.T) {
 	fileSystem, _, opCount := crashLog(t)
-	rewriteExtentAs2c04144(t, fileSystem)
+	rewriteExtentAsThirdRelease(t, fileSystem)
 	headOp := uint64(opCount)
 	for watermark, expectedLostOp := range map[Watermark]uint64{
 		{LogView: 1, Op: headOp}:     0,
@@ -107,7 +107,7 @@ func TestOnlyItsWatermarkProvesTheEndOfAnUnclosedLogOfAnEarlierRelease(t *testin
 
 func TestDamageAfterAnUnprovenLogEndIsALossOfUnknownOps(t *testing.T) {
 	fileSystem, _, _ := crashLog(t)
-	rewriteExtentAs2c04144(t, fileSystem)
+	rewriteExtentAsThirdRelease(t, fileSystem)
 	storage := openStorage(t, fileSystem, testOptions)
 	firstLostOp := storage.Recovered.Metadata.LostOp
 	require.NoError(t, storage.DiscardCheckpoint())

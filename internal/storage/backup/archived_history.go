@@ -135,7 +135,7 @@ func (h *ArchivedHistory) checkEndMarkers() error {
 	return nil
 }
 
-// checkHasOneBranch compares the last op of each replica with the other copies of that op. In release 2c04144, a
+// checkHasOneBranch compares the last op of each replica with the other copies of that op. In release 0.3, a
 // history kept its ID when the loss of a majority of the disks rolled its log back.
 func (h *ArchivedHistory) checkHasOneBranch() error {
 	return h.findFork(context.Background(), h.getLastOp()).err

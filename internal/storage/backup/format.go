@@ -25,7 +25,7 @@ import (
 // because a running replica recycles it, whereas the checkpoint is pinned.
 const (
 	magic = "packlog backup\n"
-	// Release 2d8a5a7 wrote minFormatVersion, and refuses formatVersion, whose log has later rules.
+	// Release 0.1 wrote minFormatVersion, and refuses formatVersion, whose log has later rules.
 	formatVersion    = 2
 	minFormatVersion = 1
 	// A frame is its payload's size and checksum, and the payload.
