@@ -138,8 +138,8 @@ type ChangeRecorder interface {
 	// LimitChanges withholds the changes after head from consumers. digest is that of the results up to head. It is
 	// called on the replica's thread, from Open on.
 	LimitChanges(head *wire.PrepareHeader, digest uint64)
-	// DiscardWithheldChanges removes the withheld changes after lastKeptOp. No execution may be in flight.
-	DiscardWithheldChanges(lastKeptOp uint64)
+	// DiscardWithheldChanges removes the withheld changes. No execution may be in flight.
+	DiscardWithheldChanges()
 	// FlushChanges blocks until the changes that are not withheld are durable. It precedes the commit of each
 	// checkpoint, after which a restart no longer executes them again. Its error cancels that checkpoint.
 	FlushChanges() error

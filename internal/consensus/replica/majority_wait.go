@@ -26,11 +26,12 @@ func (r *Replica) describeMajorityWait() string {
 
 func (r *Replica) describeStall() string {
 	if cause := r.describeCheckpointNeed(); cause != "" {
-		text := cause + ", and no majority can confirm a new checkpoint. Start each stopped or stalled replica."
-		if r.checkStateIsTrustable() == nil {
-			text += fmt.Sprintf(" If that is impossible, see 'packlog trust-state --index %d --help'.", r.index)
+		command := fmt.Sprint("trust-state --index ", r.index)
+		if r.checkStateIsTrustable() != nil {
+			command = "restore"
 		}
-		return text
+		return fmt.Sprintf("%s, and no majority can confirm a new checkpoint. Start each stopped or stalled replica. "+
+			"If that is impossible, see 'packlog %s --help'.", cause, command)
 	}
 	agreement, op := &r.publisher.agreement, r.publisher.getAgreedOp()+1
 	if !r.protocol.IsPrimary() || r.execution.applied.Op < max(op, r.protocol.GetCommit()) {

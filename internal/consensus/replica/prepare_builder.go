@@ -116,16 +116,17 @@ func (b *prepareBuilder) preparePacks() {
 	}
 	now := b.getMonotonicTime()
 	b.observeCommitLatency(now)
-	b.prepareSystemOps(now)
 	for b.protocol.CanPrepare() && !b.isPipelineFull() && b.isPrepareDue(now) {
 		b.prepareNext(now)
 	}
 }
 
 // prepareSystemOps gives each proposal a prepare of its own. Their number is bounded, so a full pipeline delays none.
-func (b *prepareBuilder) prepareSystemOps(now time.Duration) {
+// Neither does a disagreement, which a confirmation may have to end.
+func (b *prepareBuilder) prepareSystemOps() {
+	b.resetQueueOfOldView()
 	for body := b.systemOps.getNextBody(); body != nil && b.protocol.CanPrepare(); body = b.systemOps.getNextBody() {
-		b.queue.prepareTimes = append(b.queue.prepareTimes, &prepareTimes{creationTime: now})
+		b.queue.prepareTimes = append(b.queue.prepareTimes, &prepareTimes{creationTime: b.getMonotonicTime()})
 		b.protocol.Prepare([][]byte{body}, len(body), wire.PrepareSystemOp, b.getLoggedResults())
 		b.systemOps.markPrepared()
 	}

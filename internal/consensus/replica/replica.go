@@ -167,6 +167,7 @@ func (r *Replica) ProcessPendingWork() {
 	r.publisher.publishAgreed()
 	r.continuePrimaryTransfer()
 	r.systemOps.failProposalsOfOldView()
+	r.builder.prepareSystemOps()
 	if r.comparison.canAnswer() {
 		r.builder.preparePacks()
 	}

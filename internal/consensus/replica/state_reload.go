@@ -66,7 +66,7 @@ func (e *executionPipeline) adoptLoadedState(manifest *storage.Manifest) {
 	e.systemOps.setState(e.executor.GetSystemState())
 	// A later agreement proves nothing about the changes of the execution that manifest replaces.
 	if e.changeRecorder != nil {
-		e.changeRecorder.DiscardWithheldChanges(0)
+		e.changeRecorder.DiscardWithheldChanges()
 	}
 	e.checkpoints.resetToCheckpoint(&head, e.systemOps.state)
 	e.publisher.resetToCheckpoint(&head, e.statistics.ResultsDigest)

@@ -30,7 +30,7 @@ func TestDiscardedChangesAreNotServedAfterTheLimitRises(t *testing.T) {
 					f.feed.PublishChanges(&prepare.PrepareHeader, &recordedPrepare{header: prepare.PrepareHeader})
 				}
 
-				f.feed.DiscardWithheldChanges(0)
+				f.feed.DiscardWithheldChanges()
 				if endOp := f.feed.emptyRanges.findEndOp(agreedOp+1, 0); endOp != agreedOp+1 {
 					t.Errorf("the empty range ends at op %d, expected %d", endOp, agreedOp+1)
 				}

@@ -87,8 +87,8 @@ func (f *Feed) copyPagesToFiles(includesOpenPage bool, lastOp uint64) error {
 
 // DiscardWithheldChanges implements replica.ChangeRecorder. After a restart the files can end after the limit, but a
 // majority has computed all their ops.
-func (f *Feed) DiscardWithheldChanges(lastKeptOp uint64) {
-	f.removeChangesFrom(max(lastKeptOp+1, f.getFirstWithheldOp()))
+func (f *Feed) DiscardWithheldChanges() {
+	f.removeChangesFrom(f.getFirstWithheldOp())
 }
 
 // stopUnconsumedRecording stops once the files have lost every offset that a
