@@ -28,6 +28,9 @@ func (r *Replica) requestCorruptRecord() {
 	var candidates []candidate
 	_, committedOp := r.reader.getCommittedRange()
 	for _, op := range r.Storage.Log.GetCorruptOps() {
+		if op <= r.checkpoints.latest.Op && !r.GetSystemState().GetCatalog().RequiresOp(op) {
+			continue
+		}
 		for index := range r.replicaCount {
 			state, isLive := r.protocol.GetPeerState(index)
 			if isLive && state.OldestOp <= op && op <= min(state.Commit, committedOp) {

@@ -35,11 +35,22 @@ func (b *baseRetention) getMinLogBytes() int64 {
 	return max(b.budget.totalBytes.Load()-2*b.budget.getShareBytes()-b.storage.Log.GetSpareBytes(), 1)
 }
 
-// isRequired reports whether manifest is the only base of ops that the log must keep readable.
+// isRequired reports whether manifest is the only base of ops that the log must keep readable: the first after the
+// start of the log, after a corrupt record or after ops that were given up.
 func (b *baseRetention) isRequired(manifest *storage.Manifest) bool {
-	oldestOp := b.storage.Log.GetOldestOp()
-	return b.storage.Log.KeepsUnarchivedOps() && oldestOp > 1 &&
-		manifest == b.storage.Checkpoints.FindOldest(oldestOp-1)
+	log := b.storage.Log
+	if !log.KeepsUnarchivedOps() {
+		return false
+	}
+	oldestOp := log.GetOldestOp()
+	unreadableOps := append(log.GetCorruptOps(), oldestOp-1)
+	committed, _ := log.GetCatalog()
+	for _, required := range committed.GetRequiredRanges() {
+		unreadableOps = append(unreadableOps, required.FirstOp-1)
+	}
+	return slices.ContainsFunc(unreadableOps, func(op uint64) bool {
+		return op > 0 && op+1 >= oldestOp && manifest == b.storage.Checkpoints.FindOldest(op)
+	})
 }
 
 // retainLatestIfDue precedes the replacement of the latest checkpoint.
@@ -62,7 +73,7 @@ func (b *baseRetention) retainLatestIfDue() error {
 	baseCount := min(max(b.budget.getShareBytes()/max(storedSize, 1), minBaseCount), maxBaseCount)
 	distanceBytes := log.GetBytesFrom(previousOp + 1)
 	// Such a log may be recycled up to latest before the next checkpoint is committed, and the archive may then fail.
-	mayBecomeRequired := log.KeepsUnarchivedOps() && b.archive.options.Archive != nil
+	mayBecomeRequired := log.KeepsUnarchivedOps() && b.archive.options.Archive != nil || b.isRequired(latest)
 	if !mayBecomeRequired && previousOp+1 >= log.GetOldestOp() && distanceBytes < b.getMinLogBytes()/baseCount {
 		return nil
 	}
@@ -79,7 +90,7 @@ func (b *baseRetention) retainLatestIfDue() error {
 }
 
 // releaseExcess releases the checkpoints that the log has left behind, and then others while they
-// exceed their share. It keeps those that the archive still needs, and the one that isRequired.
+// exceed their share. It keeps those that the archive still needs, and each that isRequired.
 func (b *baseRetention) releaseExcess() (err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

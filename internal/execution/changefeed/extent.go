@@ -82,6 +82,9 @@ func (c coverage) findReplayableRanges() (replayable []catalog.OpRange) {
 func (f *Feed) findKeptRanges() []catalog.OpRange {
 	local, listing := f.getLocalCoverage(), f.archive.getListing()
 	if f.options.Archive == nil {
+		for _, op := range f.options.Source.Storage.Log.GetCorruptOps() {
+			local.ranges = catalog.SubtractOpRanges(local.ranges, []catalog.OpRange{{FirstOp: op, LastOp: op}})
+		}
 		return local.findReplayableRanges()
 	}
 	if listing.historyID != f.options.Source.Storage.GetHistoryID() || !f.archive.isLineageListed() {
@@ -164,8 +167,11 @@ func (f *Feed) findOldestStart() uint64 {
 
 // explainAbsence takes the storage.ErrNotRetained of a read of op, and returns the error for its consumer.
 func (f *Feed) explainAbsence(op uint64, err error) error {
-	if extent, _ := f.getExtent(); op < extent.FirstOp {
-		return fmt.Errorf("op %d is %w: the changes start at op %d", op, storage.ErrNotRetained, extent.FirstOp)
+	extent, _ := f.getExtent()
+	later := extent.FindMissingRanges([]catalog.OpRange{{FirstOp: 1, LastOp: op - 1}}, catalog.MaxOp)
+	if len(later) > 0 && later[0].FirstOp > op { // No repair will follow.
+		return fmt.Errorf("op %d is %w: it was pruned or given up, and the changes start at op %d", op,
+			storage.ErrNotRetained, later[0].FirstOp)
 	}
 	return cmp.Or(f.checkArchiveIsSet(), err) // The consumer keeps an offset that the archive may have.
 }

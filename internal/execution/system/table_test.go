@@ -53,6 +53,8 @@ func TestParseOpRejectsInvalidInput(t *testing.T) {
 
 func FuzzApplyOp(f *testing.F) {
 	f.Add([]byte(`{"barrier":{}}`))
+	f.Add([]byte(`{"edit_catalog":{"record_gap":{"first_op":1,"last_op":2}}}`))
+	f.Add([]byte(`{"edit_catalog":{"add_store":{"replica_index":0,"url":"/a","is_earlier":true}}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		op, err := ParseOp(data)
 		if err != nil {

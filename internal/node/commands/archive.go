@@ -212,7 +212,7 @@ func newSetFirstOpCommand() *cobra.Command {
 		Short: "Give up all ops before OP",
 		Long: `Make OP the start of each read from the oldest change, and stop expecting earlier
 ops. This cannot be undone. Use it to pass a gap, or a record that is corrupt on
-every replica. OP must follow a checkpoint that is after that gap or record.`,
+every replica. Give it the op after a missing range of 'packlog archive status'.`,
 		Example: "  packlog archive set-first-op 52001 --yes",
 	}, 1, func(ctx context.Context, s *catalogSession, arguments []string) error {
 		firstOp, err := strconv.ParseUint(arguments[0], 10, 63)

@@ -73,6 +73,11 @@ func (c *Catalog) GetRequiredRanges() []OpRange {
 	return SubtractOpRanges([]OpRange{{c.GetFirstOp(), MaxOp}}, excluded)
 }
 
+// RequiresOp reports whether op is in GetRequiredRanges.
+func (c *Catalog) RequiresOp(op uint64) bool {
+	return slices.ContainsFunc(c.GetRequiredRanges(), func(required OpRange) bool { return required.Contains(op) })
+}
+
 // FindMissingRanges returns the required ops up to lastOp that stored lacks.
 func (c *Catalog) FindMissingRanges(stored []OpRange, lastOp uint64) []OpRange {
 	return SubtractOpRanges(c.GetRequiredRanges(), append(slices.Clip(stored), OpRange{lastOp + 1, MaxOp}))
