@@ -7,7 +7,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -20,11 +22,10 @@ func recordArchive(log *Log) *catalog.Catalog {
 	return recorded
 }
 
-// newCatalogOptions returns the options of a replica whose checkpoint has *checkpointCatalog.
-func newCatalogOptions(archive vfs.FileSystem, checkpointCatalog *catalog.Catalog) Options {
+func newCatalogOptions(archive vfs.FileSystem) Options {
 	return Options{
 		SegmentSize: 4096, RetentionBytes: 1 << 30, Archive: archive, KeepsUnarchivedOps: true,
-		DecodeCatalog: func(func(uint32) ([]byte, error)) (*catalog.Catalog, error) { return checkpointCatalog, nil },
+		DecodeCatalog: system.DecodeCatalog,
 	}
 }
 
@@ -33,7 +34,7 @@ func TestOtherVolumeIsRefusedUntilItsStoreIsRemoved(t *testing.T) {
 		for _, volume := range []string{"missing", "empty", "another store"} {
 			t.Run(restart+"/"+volume, func(t *testing.T) {
 				archive := vfs.NewArchiveFileSystem(filepath.Join(t.TempDir(), "replica-1"))
-				disk, options := vfs.NewMemoryFileSystem(testBlockSize, 1), newCatalogOptions(archive, nil)
+				disk, options := vfs.NewMemoryFileSystem(testBlockSize, 1), newCatalogOptions(archive)
 				storage := openStorage(t, disk, options)
 				storage.Log.SetCatalog(&catalog.Catalog{}, true)
 				prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 2)
@@ -80,20 +81,28 @@ func TestUpgradeRefusesAMissingArchiveDirectory(t *testing.T) {
 }
 
 func TestOpenOnAFullDiskUsesANewArchiveButNoOtherVolume(t *testing.T) {
-	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
-	var checkpointCatalog catalog.Catalog
-	options := newCatalogOptions(vfs.NewMemoryFileSystem(testBlockSize, 2), &checkpointCatalog)
-	storage := openStorage(t, disk, options)
-	prepares := appendUntilFull(t, storage.Log)
-	_, err := writeCheckpoint(storage, prepares[len(prepares)/2].PrepareHeader, nil)
-	require.NoError(t, err)
-	disk.RestartProcess()
-	disk.capacity = disk.GetUsedBytes()
-	checkpointCatalog.Stores = []catalog.Store{{Location: storage.Log.GetArchiveLocation(), ID: catalog.StoreID{1}}}
-	_, err = Open(disk, testIdentity, options)
-	require.ErrorIs(t, err, vfs.ErrNoSpace, "open data directory")
-	checkpointCatalog.Stores = nil
-	openStorage(t, disk, options)
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 2)
+	for recordedURL, expectedErr := range map[string]error{archive.String(): vfs.ErrNoSpace, "/earlier": nil} {
+		disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
+		options := newCatalogOptions(archive.Clone())
+		storage := openStorage(t, disk, options)
+		prepares := appendUntilFull(t, storage.Log)
+		arrays := arraystore.New(arraystore.Options{UseHeap: true})
+		table, header := system.NewTable(arrays), &wire.PrepareHeader{Op: 1, RulesVersion: wire.RulesVersion4}
+		added := &catalog.AddStore{Location: storage.Log.GetArchiveLocation(), ID: catalog.StoreID{1}}
+		added.URL = recordedURL
+		table.BeginPrepare(header)
+		require.NoError(t, table.Apply(system.Op{EditCatalog: &catalog.Edit{AddStore: added}}, header))
+		const chunkID = uint64(system.ArrayID) << 32
+		chunks := map[uint64][]byte{chunkID: arrays.GetChunk(chunkID)}
+		_, err := writeCheckpoint(storage, prepares[len(prepares)/2].PrepareHeader, chunks)
+		require.NoError(t, err)
+		disk.RestartProcess()
+		disk.capacity = disk.GetUsedBytes()
+		if _, err = Open(disk, testIdentity, options); !errors.Is(err, expectedErr) {
+			t.Errorf("with a store at %s, the error is %v, expected %v", recordedURL, err, expectedErr)
+		}
+	}
 }
 
 func TestDeletedArchiveFilesAreWrittenAgainUnlessTheirOpsAreGivenUp(t *testing.T) {

@@ -42,7 +42,7 @@ type archiver struct {
 	completePassTime time.Time
 	isAbandoned      bool
 	passCount        uint64
-	// storeID is the last result of identifyArchive.
+	// storeID identifies the directory that archivedOp describes, or is zero.
 	storeID catalog.StoreID
 
 	// historyID names the files. It is zero until the directory has joined a history.
@@ -167,10 +167,13 @@ func (l *Log) writeUnarchivedRanges(isPartialAllowed bool) error {
 func (l *Log) openArchive() error {
 	a := &l.archiver
 	storeID, err := l.identifyArchive()
+	if err == nil && a.isListed && storeID == a.storeID {
+		return nil
+	}
 	l.mutex.Lock()
-	a.storeID, a.isListed = storeID, a.isListed && storeID == a.storeID
+	a.storeID = catalog.StoreID{}
 	l.mutex.Unlock()
-	if err != nil || a.isListed {
+	if err != nil {
 		return err
 	}
 	a.shortFile = ArchiveFile{}
@@ -185,7 +188,7 @@ func (l *Log) openArchive() error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	a.isListed, a.openCount, a.replacedFiles = true, a.openCount+1, nil
+	a.isListed, a.storeID, a.openCount, a.replacedFiles = true, storeID, a.openCount+1, nil
 	return nil
 }
 
