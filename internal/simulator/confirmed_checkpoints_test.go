@@ -58,6 +58,23 @@ func TestCopyOfADivergedStateCompletesNoMajority(t *testing.T) {
 	})
 }
 
+// The primary of five reaches two backups. It or one of them has diverged.
+func TestPrimaryWithoutAnAgreeingMajorityInReachIsReplaced(t *testing.T) {
+	for distance := range 2 {
+		runScript(t, newScriptedParameters(5, 2), func(s *simulation) {
+			primary := s.findPrimary()
+			for _, peer := range []*replicaNode{s.getBackup(primary, 3), s.getBackup(primary, 4)} {
+				s.network.isBlocked[primary.node][peer.node], s.network.isBlocked[peer.node][primary.node] = true, true
+			}
+			s.getBackup(primary, distance).damageState(100)
+			s.runFor(time.Second)
+			s.requestCheckpoint()
+			s.runFor(time.Second)
+			s.waitForProgress()
+		})
+	}
+}
+
 func TestMajorityConfirmsACheckpointThatThePrimaryLacks(t *testing.T) {
 	t.Parallel()
 	runScript(t, newRetentionParameters(), func(s *simulation) {

@@ -142,6 +142,9 @@ func (r *Replica) compareCheckpoints() {
 	r.comparison.recordConfirmation(r.checkpoints.confirmed)
 	r.comparison.compareStateHashes(r.checkpoints.computed)
 	r.protocol.SetPrimaryDiverged(r.comparison.isPeerOutvoted(r.protocol.GetPrimaryIndex()))
+	if r.comparison.agreement == agreementImpossible && r.tick%r.Limits.TransferTicks == 0 && r.hasIndirectPeer() {
+		r.protocol.StepDown() // Another primary may reach an agreeing majority.
+	}
 	r.coordinator.handleTick()
 	if r.publisher.isComparisonDue() {
 		r.builder.prepareCheckpoint()
@@ -150,6 +153,17 @@ func (r *Replica) compareCheckpoints() {
 		hasMismatch := r.publisher.agreement.hasLiveMismatch() || r.comparison.hasLiveMismatch()
 		r.comparison.retryComparison(r.protocol.GetHead().Offset, hasMismatch, r.builder.prepareCheckpoint)
 	}
+}
+
+// hasIndirectPeer reports whether a peer hears a replica that this one does not reach.
+func (r *Replica) hasIndirectPeer() bool {
+	var heardMask, reachedMask uint8 = 0, 1 << r.index
+	for index := range r.replicaCount {
+		if state, _ := r.protocol.GetPeerState(index); index != r.index && r.protocol.IsPeerReachable(index) {
+			heardMask, reachedMask = heardMask|state.LivePeerMask, reachedMask|1<<index
+		}
+	}
+	return heardMask&^reachedMask != 0
 }
 
 // ProcessPendingWork acts on everything that happened since its last call.
