@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -120,4 +121,19 @@ func TestVerifyRefusesAnArchiveThatTheClusterLeftDuringAFullStop(t *testing.T) {
 	d.runCommand(0, "verify", expectedEnd, backupPath, first, second)
 	requireText(t, d.runCommand(exitCodeCorrupt, "verify", expectedEnd, backupPath, first), "before the expected op")
 	requireText(t, d.runCommand(1, "verify", backupPath, first), "pass --expect-through")
+}
+
+func TestArchiveOfAnIdleClusterReachesThePresentTime(t *testing.T) {
+	t.Parallel()
+	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
+	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive, "limits.session_idle_timeout=1s")
+	d.runCommand(0, "backup", backupPath)
+	// By then no session is left whose expiry would cause an op.
+	expectedEnd := "--expect-through=" + time.Now().Add(5*time.Second).Format(time.RFC3339Nano)
+	waitUntil(t, func() error {
+		if output, exitCode := runPacklog(t, d.directory, "verify", expectedEnd, backupPath, archive); exitCode != 0 {
+			return errors.New(output)
+		}
+		return nil
+	})
 }

@@ -166,12 +166,16 @@ func (b *prepareBuilder) isCheckpointDue(byteCount uint64) bool {
 }
 
 // maxIdleInterval bounds the time without an op while a timeout is pending. After a reboot of all machines, the time
-// since the last op counts as a part of the outage.
+// since the last op counts as a part of the outage. It also holds for an archived log, whose last op is the only proof
+// of how recent the archive is.
 const maxIdleInterval = 10 * time.Second
 
 // isExpiryDue reports whether an idle log needs an empty prepare to advance logged time.
 func (b *prepareBuilder) isExpiryDue() bool {
 	head, deadline := b.protocol.GetHead(), b.progress.deadline
+	if deadline == 0 && len(b.systemOps.state.Catalog.Stores) > 0 {
+		deadline = math.MaxInt64
+	}
 	return deadline != 0 && head.Op == b.progress.applied.Op &&
 		max(b.protocol.GetLoggedTime(), head.Timestamp) >= min(deadline, head.Timestamp+int64(maxIdleInterval))
 }
