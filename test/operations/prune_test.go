@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -62,4 +63,28 @@ func TestPrunedArchiveStillRestoresItsBackup(t *testing.T) {
 	}
 	d.runCommand(0, "verify", expectAnyOpFlag, backupPath, archive)
 	initializeCluster(t, 3, 0).runCommand(0, "restore", expectAnyOpFlag, backupPath, "--archive", archive)
+}
+
+func TestPruneCommitsItsFirstOpOnlyForTheClustersArchive(t *testing.T) {
+	t.Parallel()
+	archive, archiveCopy, backupPath := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
+	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
+	d.appendTextEvent("pruned")
+	d.terminateEveryNode() // Each start begins a new archive file.
+	d.startWithArchiveDirectory(archive)
+	d.appendTextEvent("pruned")
+	d.compareStateHashes() // It writes a checkpoint.
+	output := d.runCommand(0, "backup", backupPath)
+	checkpointOp, err := strconv.Atoi(requireSubmatch(t, output, `with a checkpoint at op (\d+)`))
+	require.NoError(t, err)
+	d.terminateEveryNode()
+	require.NoError(t, os.CopyFS(archiveCopy, os.DirFS(archive)))
+	requireText(t, d.runCommand(1, "prune-archive", backupPath, archive), "no file was deleted")
+	d.startWithArchiveDirectory(archive)
+
+	requireText(t, d.runCommand(1, "prune-archive", backupPath, archiveCopy), "--offline for a copy")
+	requireSubmatch(t, d.runCommand(0, "prune-archive", backupPath, archiveCopy, "--offline"), "files: ([1-9])")
+	requireText(t, d.runCommand(0, "tail"), `"sequence":0,`)
+	requireSubmatch(t, d.runCommand(0, "prune-archive", backupPath, archive), "files: ([1-9])")
+	requireText(t, d.runCommand(0, "archive", "status", "--json"), fmt.Sprintf(`"first_op":%d,`, checkpointOp+1))
 }

@@ -24,10 +24,12 @@ type ObsoleteFile struct {
 
 // PrunePlan is the result of PlanPrune.
 type PrunePlan struct {
-	Files      []ObsoleteFile
-	backupPath string
-	checkpoint wire.PrepareHeader
-	history    *ArchivedHistory
+	Files []ObsoleteFile
+	// commitStart precedes the deletion of the ops up to startOp.
+	commitStart func(startOp uint64) error
+	backupPath  string
+	checkpoint  wire.PrepareHeader
+	history     *ArchivedHistory
 }
 
 // replicaDirectoryPattern matches the subdirectories that replicas write. Any other may be a snapshot or a copy.
@@ -58,7 +60,10 @@ func PlanPrune(backupPath, archiveDirectory string) (*PrunePlan, error) {
 		return nil, fmt.Errorf("no file in %s or its replica-N reaches op %d of history %s, the backup's checkpoint",
 			archiveDirectory, keptOp, report.backup.HistoryID)
 	}
-	return &PrunePlan{history.findFilesBefore(keptOp), backupPath, report.backup.Checkpoint, history}, nil
+	return &PrunePlan{
+		Files: history.findFilesBefore(keptOp), commitStart: func(uint64) error { return nil },
+		backupPath: backupPath, checkpoint: report.backup.Checkpoint, history: history,
+	}, nil
 }
 
 func (h *ArchivedHistory) findFilesBefore(op uint64) (files []ObsoleteFile) {
@@ -90,6 +95,9 @@ func (p *PrunePlan) DeleteFiles() error {
 		return err
 	}
 	startOp, err := p.provideBase()
+	if err == nil {
+		err = p.commitStart(startOp)
+	}
 	if err != nil {
 		return err
 	}
@@ -116,6 +124,9 @@ func (p *PrunePlan) provideBase() (op uint64, err error) {
 	if files := p.history.findFilesBefore(op); len(files) > 0 {
 		p.Files = files
 		return op, nil
+	}
+	if err := p.commitStart(p.checkpoint.Op); err != nil {
+		return 0, err
 	}
 	if err := errors.Join(removeFiles(p.Files), p.archiveCheckpoint()); err != nil {
 		return 0, fmt.Errorf("%w; keep the backup, free space and repeat the prune, which makes the changes after "+

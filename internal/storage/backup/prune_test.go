@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -53,4 +55,42 @@ func TestListingSkipsAHiddenSubdirectory(t *testing.T) {
 	options.ArchiveDirectories = []string{snapshot}
 	_, err = restoreNewCluster(t, options)
 	require.NoError(t, err)
+}
+
+func TestPruneDeletesNothingBeforeItsCommit(t *testing.T) {
+	for _, isVolumeFull := range []bool{false, true} {
+		options := createRestoreOptions(t)
+		root := options.ArchiveDirectories[0]
+		expectedPaths := findPaths(t, root, "*.archive")
+		plan, err := PlanPrune(options.BackupPath, root)
+		require.NoError(t, err)
+		for index, file := range plan.history.Files {
+			if isVolumeFull {
+				plan.history.Files[index].Directory = fullFileSystem{file.Directory}
+			}
+		}
+		plan.commitStart = func(uint64) error { return os.ErrDeadlineExceeded }
+		require.ErrorIs(t, plan.DeleteFiles(), os.ErrDeadlineExceeded, "")
+		if paths := findPaths(t, root, "*.archive"); !slices.Equal(paths, expectedPaths) {
+			t.Errorf("the archive has the files %v, expected %v", paths, expectedPaths)
+		}
+		requireFirstChangedOp(t, options, 0, 1)
+	}
+}
+
+func TestPruneRefusesTheBackupOfAnAbandonedBranch(t *testing.T) {
+	options := createRestoreOptions(t) // The checkpoint is at op 20.
+	plan, err := PlanPrune(options.BackupPath, options.ArchiveDirectories[0])
+	require.NoError(t, err)
+	store := catalog.Store{Location: catalog.Location{URL: plan.history.directories[0].String()}}
+	recorded, presentID := &catalog.Catalog{Stores: []catalog.Store{store}}, wire.HistoryID{2}
+	require.ErrorText(t, plan.checkCatalog(presentID, recorded), "does not record")
+	recorded.Histories = []catalog.History{{ID: plan.history.ID, LastOp: 20}}
+	require.NoError(t, plan.checkCatalog(presentID, recorded))
+	recorded.Stores[0].ID = catalog.StoreID{1}
+	require.ErrorText(t, plan.checkCatalog(presentID, recorded), "the identity of no archive")
+	recorded.Histories[0].LastOp = 19
+	require.ErrorText(t, plan.checkCatalog(presentID, recorded), "has abandoned")
+	recorded.FirstOp = 21
+	require.NoError(t, plan.checkCatalog(presentID, recorded))
 }
