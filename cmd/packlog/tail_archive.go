@@ -106,7 +106,7 @@ func (f *tailFlags) printHistory(
 ) error {
 	points, err := history.FindRestorePoints(command.Context())
 	if err != nil && f.lastOp == 0 {
-		return fmt.Errorf("%w; pass the restored op as --to-op", err)
+		return fmt.Errorf("%w; pass the last op to read as --to-op", err)
 	}
 	newState := func() (*replay.State, error) { return replay.NewState(eventlogapp.NewApplication(), cluster.Limits) }
 	writer, appendBatch := bufio.NewWriterSize(command.OutOrStdout(), pipeSize), selectEventFormat(f.encoding)
@@ -153,9 +153,10 @@ func selectArchivedHistories(
 }
 
 func newDiscardError(history, restored *backup.ArchivedHistory, restoredOp uint64) error {
-	return fmt.Errorf("a restore discarded the events after op %d; the restored log continues with --from %s, and "+
-		"the discarded events start at --from %s",
-		restoredOp, getArchiveOffset(restored, restored.Files[0].FirstOp), getArchiveOffset(history, restoredOp+1))
+	nextOp := max(restoredOp+1, restored.Files[0].FirstOp)
+	return fmt.Errorf("a restore or a forced quorum discarded the events after op %d; the log continues with "+
+		"--from %s, and the discarded events start at --from %s",
+		restoredOp, getArchiveOffset(restored, nextOp), getArchiveOffset(history, restoredOp+1))
 }
 
 func appendEntries(

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -46,4 +47,29 @@ func (f ArchiveFile) Read(directory vfs.FileSystem) ([]*wire.Prepare, error) {
 func (h *ArchivedHistory) isForkAfter(backup *Summary) bool {
 	next, exists := h.readHeader(backup.Head.Op + 1)
 	return exists && next.Parent == backup.Head.Checksum && (backup.Head.Op > 0 || h.ID.IsSuccessorOf(backup.HistoryID))
+}
+
+// findLastCommonOp returns the last op of predecessor that h has kept, if their files prove it.
+func (h *ArchivedHistory) findLastCommonOp(predecessor *ArchivedHistory) (op uint64, isFound bool) {
+	firstOp := max(h.Files[0].FirstOp, predecessor.Files[0].FirstOp) - 1
+	lastOp := min(h.getLastOp(), predecessor.getLastOp())
+	if lastOp < firstOp {
+		return 0, false
+	}
+	isFound = true
+	commonCount := sort.Search(int(lastOp-firstOp+1), func(index int) bool {
+		checksum, exists := h.readChecksum(firstOp + uint64(index))
+		otherChecksum, otherExists := predecessor.readChecksum(firstOp + uint64(index))
+		isFound = isFound && exists && otherExists
+		return checksum != otherChecksum
+	})
+	return firstOp + uint64(commonCount) - 1, isFound && commonCount > 0
+}
+
+func (h *ArchivedHistory) readChecksum(op uint64) (checksum wire.Checksum, exists bool) {
+	if header, exists := h.readHeader(op); exists {
+		return header.Checksum, true
+	}
+	next, exists := h.readHeader(op + 1)
+	return next.Parent, exists
 }

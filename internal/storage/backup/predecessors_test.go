@@ -28,7 +28,13 @@ func TestBackupFromBeforeAForcedQuorumRestoresTheFork(t *testing.T) {
 			require.NoError(t, os.Remove(path))
 		}
 
-		_, err := restoreNewCluster(t, options)
+		histories, err := ListHistories([]string{root})
+		require.NoError(t, err)
+		points, err := findHistory(histories, wire.HistoryID{1}).FindRestorePoints(t.Context())
+		if err != nil || len(points) != 1 || points[0].LastOp != uint64(forkOp) {
+			t.Errorf("the restore points are %v with error %v, expected one at op %d", points, err, forkOp)
+		}
+		_, err = restoreNewCluster(t, options)
 		require.ErrorText(t, err, "--history "+forkID.String())
 		options.HistoryID = forkID
 		result, err := restoreNewCluster(t, options)

@@ -26,17 +26,26 @@ func FindRestoreChain(histories []*ArchivedHistory) []*ArchivedHistory {
 	return histories[firstIndex:]
 }
 
-// RestorePoint says that a restore has continued the ops of a history up to LastOp as History.
+// RestorePoint says that a restore or a forced quorum has continued the ops of a history up to LastOp as History.
 type RestorePoint struct {
 	History *ArchivedHistory
 	LastOp  uint64
 }
 
-// FindRestorePoints returns the listed restores of h. It also returns an error if a history may be one, but the
-// archive does not show to which op. That is so if version 0.3 has both restored and pruned it.
+// FindRestorePoints returns the listed restores and forks of h. It also returns an error if a history may be one, but
+// the archive does not show at which op. A prune can delete that evidence.
 func (h *ArchivedHistory) FindRestorePoints(ctx context.Context) (points []RestorePoint, err error) {
 	for _, other := range h.listedHistories {
 		if other == h {
+			continue
+		}
+		if other.ID.IsSuccessorOf(h.ID) {
+			if op, isFound := other.findLastCommonOp(h); isFound {
+				points = append(points, RestorePoint{other, op})
+			} else {
+				err = fmt.Errorf("a forced quorum has replaced history %s by %s, and the archive does not show its op",
+					h.ID, other.ID)
+			}
 			continue
 		}
 		op, isRestored := other.findRestoredOp(h)
