@@ -38,11 +38,7 @@ func ParseEndMarkerName(name string) (marker EndMarker, isValid bool) {
 // ArchiveEnd is the content of an EndMarker.
 type ArchiveEnd struct {
 	LastOp uint64
-	// IsContinued says that the replica has stopped while a majority went on serving.
-	IsContinued bool
-	// StopHeadOp is the highest op that the replica's log had at a graceful stop. It may have acknowledged the ops
-	// after LastOp without learning of their commit.
-	StopHeadOp uint64
+	_      [9]byte // Version 0.4 needs this size.
 }
 
 // ReadEnd returns the content of the marker.
@@ -58,9 +54,6 @@ func (m EndMarker) ReadEnd(archive vfs.FileSystem) (end ArchiveEnd, err error) {
 	_, err = parseStruct(parsed.payload, &end)
 	return end, err
 }
-
-// MarkHistoryContinued sets ArchiveEnd.IsContinued until the next Open. It does not block.
-func (l *Log) MarkHistoryContinued() { l.archiver.isContinued.Store(true) }
 
 func (l *Log) getEndMarker() EndMarker {
 	return EndMarker{l.archiver.historyID, l.identity.ReplicaIndex}
@@ -78,10 +71,7 @@ func (l *Log) loadEndMarker() (err error) {
 // advanceEndMarker raises the marker to archivedOp. It never lowers it.
 func (l *Log) advanceEndMarker() error {
 	a := &l.archiver
-	end := ArchiveEnd{max(a.archivedOp, a.markedEnd.LastOp), a.isContinued.Load(), a.markedEnd.StopHeadOp}
-	if headOp := a.stopHeadOp.Load(); headOp > end.LastOp {
-		end.StopHeadOp = max(end.StopHeadOp, headOp)
-	}
+	end := ArchiveEnd{LastOp: max(a.archivedOp, a.markedEnd.LastOp)}
 	if end == a.markedEnd {
 		return nil
 	}

@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -50,9 +49,7 @@ type archiver struct {
 	// nonce distinguishes the temporary files of this Log. It is constant.
 	nonce uint64
 	// markedEnd is the content of this replica's EndMarker.
-	markedEnd   ArchiveEnd
-	isContinued atomic.Bool
-	stopHeadOp  atomic.Uint64
+	markedEnd ArchiveEnd
 	// isAheadOfLog says that this replica's files have ops after archivedOp, which the log has yet to commit.
 	isAheadOfLog bool
 	// isListed reports that archivedOp was derived from the archive after the last failure.

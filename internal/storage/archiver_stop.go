@@ -44,7 +44,6 @@ func (l *Log) stopArchiver() {
 	if l.file == nil {
 		return
 	}
-	a.stopHeadOp.Store(l.GetHead().Op)
 	if a.stop == nil {
 		l.archiveCommitted(true)
 		return

@@ -119,12 +119,7 @@ func (n *ReplicaNode) run(ctx context.Context, host *replicaHost, err error) err
 }
 
 // requestStop ends run. It does not block.
-func (h *replicaHost) requestStop() {
-	h.loop.Post(func() {
-		h.core.RecordStopInArchive()
-		h.loop.Stop()
-	})
-}
+func (h *replicaHost) requestStop() { h.loop.Post(h.loop.Stop) }
 
 func (n *ReplicaNode) setHost(host *replicaHost, closeReason error) {
 	n.mutex.Lock()
