@@ -1,8 +1,10 @@
 package operations_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
@@ -47,4 +49,19 @@ func TestRestoreOfAnEventLogNeedsAnArchiveDirectory(t *testing.T) {
 	d = startRestoredEventLog(t, "", backupPath, "--archive", archive, "--allow-missing-events")
 	laterLine := d.runCommand(0, "tail", "--from", d.appendTextEvent("later"))
 	requireSameOutput(t, d.runCommand(0, "tail"), laterLine)
+}
+
+func TestReplicasRestoredWithAndWithoutAGapFormNoCluster(t *testing.T) {
+	t.Parallel()
+	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
+	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
+	d.runCommand(0, "backup", backupPath)
+	d.terminateEveryNode()
+	d = initializeCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
+	for id, m := range d.machines {
+		d.runCommand(0, "restore", backupPath, expectAnyOpFlag, fmt.Sprint("--allow-missing-events=", id.Index == 2),
+			"--index", strconv.Itoa(id.Index), "--config", filepath.Join(m.directory, config.FileName))
+		d.startNode(id)
+	}
+	d.waitForStatusText(exitCodeUnavailable, "restored to different ops")
 }
