@@ -5,7 +5,7 @@ import "math/bits"
 // This file grows and shrinks the tries of an endedHoldTable. A record keeps its bucket within the page.
 
 // maxMergedRecordCount is far enough below the size at which a page splits that the two never alternate.
-const maxMergedRecordCount = bucketsPerPage * recordsPerBucket / 2
+const maxMergedRecordCount = recordsPerPage / 2
 
 // linkPage makes page the leaf that description names.
 func (t *endedHoldTable) linkPage(page uint32, description endedHoldPage) {
@@ -71,25 +71,24 @@ func (t *endedHoldTable) splitPage(page uint32) bool {
 	child.Depth, child.Prefix = child.Depth+1, child.Prefix<<1
 	t.linkPage(page, child)
 	child.Prefix++
-	first, siblingFirst := page*bucketsPerPage, t.allocatePage(child)*bucketsPerPage
-	// Both pages get all values, because that of a free record has no meaning.
-	copy(t.values.mutateRange(siblingFirst, bucketsPerPage), t.values.getRange(first, bucketsPerPage))
-	buckets := t.keys.mutateRange(first, bucketsPerPage)
-	siblingBuckets := t.keys.mutateRange(siblingFirst, bucketsPerPage)
-	for index := range buckets {
-		bucket, sibling := &buckets[index], &siblingBuckets[index]
+	sibling := t.allocatePage(child)
+	records := t.records.getRange(page*recordsPerPage, recordsPerPage)
+	copy(t.records.mutateRange(sibling*recordsPerPage, recordsPerPage), records)
+	tags := t.tags.mutateRange(page*bucketsPerPage, bucketsPerPage)
+	siblingTags := t.tags.mutateRange(sibling*bucketsPerPage, bucketsPerPage)
+	for bucket := range tags {
+		var movedMask uint64
 		for slot := range recordsPerBucket {
-			hash, key := bucket.ReservationHashes[slot], bucket.Keys[slot]
-			movedMask := -(getPosition(hash, key) >> ((32 - child.Depth) % 32) & 1)
-			bucket.ReservationHashes[slot], bucket.Keys[slot] = hash&^movedMask, key&^movedMask
-			sibling.ReservationHashes[slot], sibling.Keys[slot] = hash&movedMask, key&movedMask
+			position := records[bucket*recordsPerBucket+slot].getPosition()
+			movedMask = movedMask>>8 | -uint64(position>>((32-child.Depth)%32)&1)<<56
 		}
+		tags[bucket], siblingTags[bucket] = tags[bucket]&^movedMask, tags[bucket]&movedMask
 	}
 	return true
 }
 
 func (t *endedHoldTable) countBucketRecords(bucket uint32) int {
-	return recordsPerBucket - bits.OnesCount32(matchWords(&t.keys.get(bucket).Keys, 0))
+	return recordsPerBucket - bits.OnesCount64(matchTags(*t.tags.get(bucket), 0))
 }
 
 // canMerge reports whether the records of two pages fit one, and are at most maxRecordCount.
@@ -114,8 +113,10 @@ func (t *endedHoldTable) mergeSibling(page uint32) bool {
 	if sibling == 0 || !t.canMerge(page, sibling, maxMergedRecordCount) {
 		return false
 	}
-	for offset := range uint32(bucketsPerPage) {
-		t.moveRecords(sibling*bucketsPerPage+offset, page*bucketsPerPage+offset)
+	for offset := range uint32(recordsPerPage) {
+		if index := sibling*recordsPerPage + offset; t.isRecordUsed(index) {
+			t.moveRecord(index, page*bucketsPerPage+offset/recordsPerBucket)
+		}
 	}
 	parent := t.unlinkPage(page)
 	parent.Depth, parent.Prefix = parent.Depth-1, parent.Prefix>>1
@@ -130,22 +131,8 @@ func (t *endedHoldTable) releaseIfEmptyRoot(page uint32) {
 	}
 }
 
-// moveRecords empties sourceBucket.
-func (t *endedHoldTable) moveRecords(sourceBucket, targetBucket uint32) {
-	source := t.keys.get(sourceBucket)
-	for slot, key := range source.Keys {
-		if key != 0 {
-			target := t.keys.mutate(targetBucket)
-			freeSlot := bits.TrailingZeros32(matchWords(&target.Keys, 0))
-			target.ReservationHashes[freeSlot], target.Keys[freeSlot] = source.ReservationHashes[slot], key
-			t.values.mutate(targetBucket)[freeSlot] = t.values.get(sourceBucket)[slot]
-		}
-	}
-	clearElement(&t.keys, sourceBucket)
-}
-
 func (t *endedHoldTable) prefault(expectsGrowth bool) {
 	pageEnd := t.header.get(0).PageEnd
-	t.keys.prefaultAfter(pageEnd*bucketsPerPage, expectsGrowth)
-	t.values.prefaultAfter(pageEnd*bucketsPerPage, expectsGrowth)
+	t.tags.prefaultAfter(pageEnd*bucketsPerPage, expectsGrowth)
+	t.records.prefaultAfter(pageEnd*recordsPerPage, expectsGrowth)
 }

@@ -56,27 +56,24 @@ func (m *Machine) sweepEndedHolds() {
 func (m *Machine) sweepEndedHoldPage(page uint32, forgets bool) (stepCount int) {
 	t := &m.endedHolds
 	partition, earliestExpiry := t.pages.get(page).Partition, m.now+t.retentionSeconds
-	for bucket := page * bucketsPerPage; bucket < (page+1)*bucketsPerPage; bucket++ {
-		for slot, key := range t.keys.get(bucket).Keys {
-			if key == 0 {
-				continue
-			}
-			hash, expiry := t.keys.get(bucket).ReservationHashes[slot], t.values.get(bucket)[slot].Expiry
-			if expiry == expiryOfMarker {
-				marker := t.findExact(partition, hash, spillMarkerKey)
-				key, expiry = t.getRecordKey(marker), t.getRecordValue(marker).Expiry
-			}
-			if forgets && key&keyIsForgettable != 0 {
-				stepCount += stepsPerRemoval / 2
-				expiry *= toBit(m.reservations.findFirst(hash) != 0)
-			}
-			if expiry > m.now {
-				earliestExpiry = min(earliestExpiry, expiry)
-				continue
-			}
-			keys := t.keys.mutate(bucket)
-			t.countRecord(partition, keys.Keys[slot], -1)
-			keys.ReservationHashes[slot], keys.Keys[slot] = 0, 0
+	for index := page * recordsPerPage; index < (page+1)*recordsPerPage; index++ {
+		if !t.isRecordUsed(index) {
+			continue
+		}
+		record := t.records.get(index)
+		if record.Expiry == expiryOfMarker {
+			record = t.records.get(t.findExact(partition, record.ReservationHash, spillMarkerKey))
+		}
+		isNeeded := record.Expiry > m.now
+		if isNeeded && forgets && record.Key&keyIsForgettable != 0 {
+			stepCount += stepsPerRemoval / 2
+			isNeeded = m.reservations.findFirst(record.ReservationHash) != 0
+		}
+		if isNeeded {
+			earliestExpiry = min(earliestExpiry, record.Expiry)
+		} else {
+			t.countRecord(partition, t.records.get(index).Key, -1)
+			t.setTag(index, 0)
 		}
 	}
 	t.pages.mutate(page).EarliestExpiry = earliestExpiry

@@ -31,6 +31,12 @@ type prefetcher struct {
 	// Each pass replaces the indexes in a buffer by those of the next table.
 	sections, chains, slots, tickets, scratch [maxPrefetchedRunCount * maxSeatsPerRun]uint32
 	tombstones                                [maxPrefetchedRunCount]uint32
+	homes                                     [maxPrefetchedRunCount]prefetchedHome
+}
+
+type prefetchedHome struct {
+	buckets         bucketPair
+	reservationHash uint32
 }
 
 // toBit compiles without a branch.
@@ -89,7 +95,7 @@ func (m *Machine) prefetchAnnounced() {
 	runs := p.runs[:p.runCount]
 	sections, chains := p.sections[:len(runs)], p.chains[:len(runs)]
 	m.prefetchSectionIndexes(runs, sections)
-	m.prefetchReservationBuckets(runs, chains)
+	homes := m.prefetchReservationBuckets(runs, chains)
 	tombstones := m.prefetchTombstoneBuckets(runs)
 
 	for index, position := range sections {
@@ -106,6 +112,7 @@ func (m *Machine) prefetchAnnounced() {
 	tickets := m.prefetchTickets(runs, slots)
 	m.reservations.prefetchNextNodes(chains)
 
+	m.prefetchHomeRecords(homes)
 	m.prefetchFreeTickets(runs)
 	m.prefetchOwners(tickets)
 	if m.customers.getEntryCount() != 0 {
@@ -114,17 +121,32 @@ func (m *Machine) prefetchAnnounced() {
 	p.runCount = 0
 }
 
-// prefetchReservationBuckets sets chains to the runs' buckets in m.reservations. It also prefetches their homes in
-// m.endedHolds, whose values a new hold does not read.
-func (m *Machine) prefetchReservationBuckets(runs []prefetchRun, chains []uint32) {
+// prefetchReservationBuckets sets chains to the runs' buckets in m.reservations. It also prefetches the tags of their
+// homes in m.endedHolds, and returns the homes of the runs that are no holds.
+func (m *Machine) prefetchReservationBuckets(runs []prefetchRun, chains []uint32) []prefetchedHome {
+	homes, homeCount, buckets := &m.prefetcher.homes, uint32(0), m.prefetcher.scratch[:2*len(runs)]
 	for index := range runs {
 		owner := m.findRecordOwner(&runs[index].reservationID)
 		home := m.endedHolds.findBuckets(owner.partition, owner.hash)
 		chains[index] = m.reservations.getBucket(owner.hash)
-		m.endedHolds.keys.prefetchAll(home[:])
-		m.endedHolds.values.prefetchAll(home[:2*toBit(!runs[index].isHold)])
+		buckets[2*index], buckets[2*index+1], homes[homeCount] = home.first, home.second,
+			prefetchedHome{home, owner.hash}
+		homeCount += toBit(!runs[index].isHold)
 	}
 	m.reservations.buckets.prefetchAll(chains)
+	m.endedHolds.tags.prefetchAll(buckets)
+	return homes[:homeCount]
+}
+
+// prefetchHomeRecords prefetches the first record of each reservation, or else the one that a release would add.
+func (m *Machine) prefetchHomeRecords(homes []prefetchedHome) {
+	records := m.prefetcher.scratch[:len(homes)]
+	for index, home := range homes {
+		slots := m.endedHolds.findTaggedSlots(home.buckets, home.reservationHash)
+		slots |= m.endedHolds.findFreeSlots(home.buckets) & -slotSet(toBit(slots == 0))
+		records[index] = home.buckets.getFirstRecord(slots)
+	}
+	m.endedHolds.records.prefetchAll(records)
 }
 
 // removeZeros compacts indexes in place, without a branch.

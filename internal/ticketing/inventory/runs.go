@@ -1,6 +1,10 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"math/bits"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 // This file executes the common runs (commands.go) with one validation and one lookup of the section
 // and the reservation. Whatever is unusual about a run sends its events to the general path, and both
@@ -120,11 +124,11 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 		m.namesOtherCustomer(first, oldest.Reservation) || m.isOtherChannel(oldest.Reservation) {
 		return 0
 	}
-	records, isRecorded := m.findRecordOwner(&first.ReservationID), m.hasRule(ruleEndedHolds)
-	if isRecorded {
-		slots = slots[:m.countPlainReleases(&records, first, slots)]
+	var ended endedSeatGroup
+	if m.hasRule(ruleEndedHolds) {
+		slots = slots[:m.countPlainReleases(&ended, first, len(slots))]
 	}
-	if len(slots) == 0 {
+	if len(slots) == 0 || oldest.getLine() != 0 && m.hasRule(ruleEndedHolds) {
 		return 0
 	}
 	var owner ticketOwner
@@ -132,6 +136,9 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 	next, count := oldest.Links.Next, 0
 	slots = m.slots.mutateRange(s.FirstSlot+first.Seat, uint32(len(slots)))
 	for ; count < len(slots) && slots[count].Ticket == index && m.isHeld(slots[count]); count++ {
+		if m.tickets.get(index).getLine() != 0 && m.hasRule(ruleEndedHolds) {
+			break // admitRelease records its order line.
+		}
 		m.recordChange(reservation.OperationRelease, index, reservation.SeatFree)
 		t := m.tickets.mutate(index)
 		if t.IsCounted {
@@ -142,8 +149,8 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 		slots[count], index = slot{}, previous
 	}
 	m.unlinkFromReservation(&owner, listLinks{Next: next, Previous: index}, uint16(count))
-	if isRecorded {
-		m.recordEndedSeats(&records, s.Key, first.Seat, uint32(count))
+	if m.hasRule(ruleEndedHolds) {
+		m.addEndedSeats(&ended, first.Seat, uint32(count))
 	}
 	owner.section.HeldCount -= uint32(count)
 	if s.HasTakenBits {
@@ -153,21 +160,34 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 	return count
 }
 
-// countPlainReleases returns the length of the prefix of a run for which admitRelease would only record the seats.
-func (m *Machine) countPlainReleases(owner *recordOwner, first *reservation.Event, slots []slot) int {
-	if !m.hasRecordRoom(owner, useCeiling) {
+// endedSeatGroup is the record of kind recordEndedSeats for the first seat of a run, which needs only one probe.
+type endedSeatGroup struct {
+	owner                recordOwner
+	buckets              bucketPair
+	index, key, seatBits uint32
+}
+
+// countPlainReleases fills group. It returns how many of count releases from first only add their seats to it.
+func (m *Machine) countPlainReleases(group *endedSeatGroup, first *reservation.Event, count int) int {
+	t := &m.endedHolds
+	group.owner = m.findRecordOwner(&first.ReservationID)
+	group.key = group.owner.makeKey(recordEndedSeats, makeKey(first.Show, first.Section), first.Seat/seatsPerRecord)
+	home := t.findHome(&group.owner)
+	if group.buckets = home.buckets; home.slots != 0 {
+		group.index = t.findRecord(&group.owner, home, group.key)
+	}
+	record := t.records.get(group.index)
+	if home.isFull() || record.Key&keyIsSpilled != 0 || !m.hasRecordRoom(&group.owner, useCeiling) {
 		return 0
 	}
-	var endedBits uint64
-	if m.endedHolds.mayHaveRecords(owner) {
-		endedBits = m.findEndedRange(owner, makeKey(first.Show, first.Section), first.Seat, uint32(len(slots)))
-	}
-	for count, seatSlot := range slots {
-		if endedBits>>count&1 != 0 || m.tickets.get(seatSlot.Ticket).getLine() != 0 {
-			return count
-		}
-	}
-	return len(slots)
+	group.seatBits = record.getValueAt(m.now)
+	return min(count, bits.TrailingZeros64((1<<seatsPerRecord|uint64(group.seatBits))>>(first.Seat%seatsPerRecord)))
+}
+
+func (m *Machine) addEndedSeats(group *endedSeatGroup, firstSeat, count uint32) {
+	seatBits := group.seatBits | (1<<count-1)<<(firstSeat%seatsPerRecord)
+	value := recordValue{Value: seatBits, Expiry: m.now + m.endedHolds.retentionSeconds}
+	m.endedHolds.writeRecord(&group.owner, group.buckets, group.index, group.key, value, m.now)
 }
 
 func (m *Machine) isHeld(seatSlot slot) bool {
