@@ -29,7 +29,7 @@ func (id ID) WithUnixMilliseconds(milliseconds int64) ID {
 }
 
 // GetUnixMilliseconds returns the time of a UUIDv7. It has no meaning if isUUIDv7 is false.
-func (id ID) GetUnixMilliseconds() (milliseconds int64, isUUIDv7 bool) {
+func (id *ID) GetUnixMilliseconds() (milliseconds int64, isUUIDv7 bool) {
 	return int64(binary.BigEndian.Uint64(id[:]) >> 16), id[6]&0xf0|id[8]>>6 == 0x72
 }
 

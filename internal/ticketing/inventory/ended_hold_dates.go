@@ -28,7 +28,7 @@ type endedHoldDates struct {
 	RefusalEnd int64
 }
 
-func (m *Machine) getCurrentDate() int64 { return int64(m.now) + m.endedHoldDates.get(0).Offset }
+func (m *Machine) getCurrentDate() int64 { return int64(m.now) + m.currentDates.Offset }
 
 // followCalendarOffset runs before the events of each prepare.
 func (m *Machine) followCalendarOffset() {
@@ -63,7 +63,7 @@ func (m *Machine) findRecordOwner(id *reservation.ID) recordOwner {
 // mayBeForgotten reports whether the table may lack a record of reservation id, which does not exist.
 func (m *Machine) mayBeForgotten(id *reservation.ID) bool {
 	date, isDated := getDate(id)
-	return isDated && date < m.endedHoldDates.get(0).ForgottenBefore && m.getCurrentDate()-date < maxDateAgeSeconds
+	return isDated && date < m.currentDates.ForgottenBefore && m.getCurrentDate()-date < maxDateAgeSeconds
 }
 
 func (t *endedHoldTable) getDatedPartition(period int64) uint32 {
@@ -108,6 +108,7 @@ func (m *Machine) advanceForgottenDate() {
 		if excessCount -= int64(count); count != 0 && periodEnd > m.endedHoldDates.get(0).ForgottenBefore {
 			dates := m.endedHoldDates.mutate(0)
 			dates.ForgottenBefore, dates.RefusalEnd = periodEnd, periodEnd+maxDateAgeSeconds-dates.Offset
+			m.copyEndedHoldConstants()
 		}
 	}
 }

@@ -138,6 +138,10 @@ type endedHoldState struct {
 	endedHoldDates  table[endedHoldDates]
 	reservationSeed table[reservationSeed]
 	legacyOrders    table[legacyOrders]
+	// These copies are constant during the events of a prepare. The originals would share one set of the CPU cache with
+	// the first element of every other array.
+	currentDates endedHoldDates
+	currentSeed  reservationSeed
 }
 
 func newEndedHoldState(store *statestore.Store, undo *undoLog, maxRecordCount int, limits *Limits) endedHoldState {

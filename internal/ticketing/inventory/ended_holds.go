@@ -46,7 +46,12 @@ func (m *Machine) advanceEndedHolds() {
 	}
 	m.rehashReservations()
 	m.followCalendarOffset()
+	m.copyEndedHoldConstants()
 	m.sweepEndedHolds()
+}
+
+func (m *Machine) copyEndedHoldConstants() {
+	m.currentDates, m.currentSeed = *m.endedHoldDates.get(0), *m.reservationSeed.get(0)
 }
 
 // addRecordBits sets bits in a record, and keeps it for the retention time from now.

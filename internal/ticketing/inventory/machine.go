@@ -141,6 +141,7 @@ func (m *Machine) ReloadState() {
 
 func (m *Machine) resetDerivedState() {
 	m.hashSeed = m.header.get(0).HashSeed
+	m.copyEndedHoldConstants()
 	m.changes = m.changes[:0]
 	m.lastSection = 0 // In another state it may be a section of a deleted show.
 	m.loadLimits()

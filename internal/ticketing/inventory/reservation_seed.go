@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/bits"
 
@@ -26,6 +25,7 @@ func (m *Machine) drawReservationSeed() {
 		Seed: binary.LittleEndian.Uint64(digest[:]) | 1, KeySeed: binary.LittleEndian.Uint64(digest[8:]),
 		LastUnmovedReservation: m.reservations.header.get(0).EntryEnd,
 	}
+	m.copyEndedHoldConstants()
 }
 
 // rehashReservations moves a bounded number of reservations to the buckets of hashReservation.
@@ -41,12 +41,15 @@ func (m *Machine) rehashReservations() {
 
 // hashReservation returns the hash with which a new reservation is inserted.
 func (m *Machine) hashReservation(id *reservation.ID) uint32 {
-	return hashID(cmp.Or(m.reservationSeed.get(0).Seed, m.getCurrentSeed()), id)
+	if m.currentSeed.Seed == 0 {
+		return hashID(m.getCurrentSeed(), id)
+	}
+	return hashID(m.currentSeed.Seed, id)
 }
 
 // hashRecordOwner returns a hash that is independent of hashReservation.
 func (m *Machine) hashRecordOwner(id *reservation.ID) uint64 {
-	seed := m.reservationSeed.get(0).KeySeed
+	seed := m.currentSeed.KeySeed
 	high, low := bits.Mul64(binary.LittleEndian.Uint64(id[:])^seed,
 		binary.LittleEndian.Uint64(id[8:])^bits.RotateLeft64(seed, 29))
 	return high ^ low

@@ -8,7 +8,7 @@ func (m *Machine) findReservation(id *reservation.ID) uint32 {
 		return m.lastReservation
 	}
 	var index uint32
-	secret := m.reservationSeed.get(0)
+	secret := &m.currentSeed
 	if secret.Seed != 0 {
 		index = m.findHashedReservation(id, secret.Seed)
 	}
