@@ -124,17 +124,16 @@ func (m *Machine) prefetchAnnounced() {
 // prefetchReservationBuckets sets chains to the runs' buckets in m.reservations. It also prefetches the tags of their
 // homes in m.endedHolds, and returns the homes of the runs that are no holds.
 func (m *Machine) prefetchReservationBuckets(runs []prefetchRun, chains []uint32) []prefetchedHome {
-	homes, homeCount, buckets := &m.prefetcher.homes, uint32(0), m.prefetcher.scratch[:2*len(runs)]
+	homes, homeCount := &m.prefetcher.homes, uint32(0)
 	for index := range runs {
 		owner := m.findRecordOwner(&runs[index].reservationID)
 		home := m.endedHolds.findBuckets(owner.partition, owner.hash)
-		chains[index] = m.reservations.getBucket(owner.hash)
-		buckets[2*index], buckets[2*index+1], homes[homeCount] = home.first, home.second,
-			prefetchedHome{home, owner.hash}
+		// One call for all runs leaves many of these lines unloaded; see journal/2010-ended-holds.md.
+		m.endedHolds.tags.prefetchAll([]uint32{home.first, home.second})
+		chains[index], homes[homeCount] = m.reservations.getBucket(owner.hash), prefetchedHome{home, owner.hash}
 		homeCount += toBit(!runs[index].isHold)
 	}
 	m.reservations.buckets.prefetchAll(chains)
-	m.endedHolds.tags.prefetchAll(buckets)
 	return homes[:homeCount]
 }
 
