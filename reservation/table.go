@@ -84,7 +84,11 @@ func (status Status) Describe(fullTable Table) string {
 	if fullTable == 0 {
 		return status.GetDescription()
 	}
-	return "the cluster's table " + fullTable.String() + " has reached its limit; delete a show or raise the limit"
+	remedy := "delete a show"
+	if fullTable == TableEndedHolds {
+		remedy = "use UUIDv7 reservation IDs"
+	}
+	return "the cluster's table " + fullTable.String() + " has reached its limit; " + remedy + " or raise the limit"
 }
 
 // GetFullTable returns the table (Result.Quantity) that has caused StatusStateFull, and otherwise 0.
