@@ -4,6 +4,7 @@ import (
 	"encoding"
 	"strings"
 	"testing"
+	"time"
 	"unsafe"
 )
 
@@ -64,6 +65,19 @@ func TestParseID(t *testing.T) {
 		if _, err := ParseID(text); err == nil {
 			t.Errorf("ParseID(%q) succeeded", text)
 		}
+	}
+}
+
+func TestNewIDIsAUUIDv7OfTheCurrentTime(t *testing.T) {
+	example, err := ParseID("017F22E2-79B0-7CC3-98C4-DC0C0C07398F") // From RFC 9562.
+	if milliseconds, isUUIDv7 := example.GetUnixMilliseconds(); err != nil || !isUUIDv7 ||
+		milliseconds != 1645557742000 || example.WithUnixMilliseconds(milliseconds) != example {
+		t.Errorf("the example has time %d and error %v, expected a UUIDv7 of 1645557742000", milliseconds, err)
+	}
+	start, id := time.Now().UnixMilli(), NewID()
+	milliseconds, isUUIDv7 := id.GetUnixMilliseconds()
+	if !isUUIDv7 || milliseconds < start || milliseconds > time.Now().UnixMilli() || id == NewID() {
+		t.Errorf("NewID = %v, expected a unique UUIDv7 from %d", id, start)
 	}
 }
 

@@ -158,6 +158,12 @@ for (const usesTls of [false, true]) {
       assert.deepEqual([found.section, found.status], [3, 'ok']);
       assert.deepEqual(await client.holdBestAvailableInSections(search), { ...found, status: 'repeated' });
       await client.release(found);
+      await assert.rejects(client.holdBestAvailableInSections(search), { status: 'reservation_ended' });
+      const foundAgain = await client.holdBestAvailableInSections({ ...search, attempt: 1 });
+      await assert.rejects(client.release(foundAgain), { status: 'operation_id_required' });
+      await client.release({ ...foundAgain, operationId: createId() });
+      assert.match(search.reservationId, /^[0-9a-f]{12}7[0-9a-f]{3}[89ab][0-9a-f]{15}$/);
+      assert.ok(Math.abs(Date.now() - parseInt(search.reservationId.slice(0, 12), 16)) < 600_000);
       await assert.rejects(client.holdBestAvailableInSections({ ...search, sections: [9] }), RejectionError);
       const seats = (await client.getReservation(group.reservationId)).map((ticket) => ticket.seat);
       assert.deepEqual(

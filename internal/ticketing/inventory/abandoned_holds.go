@@ -29,10 +29,31 @@ func (m *Machine) addAbandonedHolds(owner *recordOwner, keySum uint32) {
 	m.setRecord(owner, owner.makeKey(recordAbandonedHolds, 0, 0), oldSum+keySum, m.now)
 }
 
-func (m *Machine) releaseAbandonedHolds(owner *recordOwner) {
-	if keySum := m.getAbandonedHolds(owner); keySum != 0 {
-		m.addAbandonedHolds(owner, -keySum)
+// areAbandonedHoldsInShow reports whether there are abandoned holds, and all are known to be in one show. Unless they
+// are one order line, that show then has a record of kind recordAbandonedShow with the same value.
+func (m *Machine) areAbandonedHoldsInShow(owner *recordOwner, showID uint32) bool {
+	keySum := m.getAbandonedHolds(owner)
+	if keySum == 0 {
+		return false
 	}
+	for lineIndex := range uint32(reservation.MaxLineIndex + 1) {
+		if keySum == owner.makeLineKey(showID, lineIndex) {
+			return true
+		}
+	}
+	return keySum == m.endedHolds.getValue(owner, owner.makeKey(recordAbandonedShow, uint64(showID), 0), m.now)
+}
+
+func (m *Machine) setAbandonedShow(owner *recordOwner, showID, holdEnd uint32) {
+	if keySum := m.getAbandonedHolds(owner); keySum != 0 {
+		m.setRecord(owner, owner.makeKey(recordAbandonedShow, uint64(showID), 0), keySum, holdEnd)
+	}
+}
+
+// releasesAbandonedHolds reports whether the event is a release that addresses abandoned holds, and all of them.
+func (m *Machine) releasesAbandonedHolds(owner *recordOwner, event *reservation.Event) bool {
+	return event.Operation == reservation.OperationReleaseReservation && m.getAbandonedHolds(owner) != 0 &&
+		(event.Flags&reservation.FlagOneShow == 0 || m.areAbandonedHoldsInShow(owner, event.Show))
 }
 
 // retainAbandonedHolds keeps the record of the abandoned holds, if any, while a seat is held until holdEnd.
@@ -48,6 +69,7 @@ func (m *Machine) replaceAbandonedHolds(hold *reservation.Event, holdEnd uint32)
 		return
 	}
 	owner := m.findRecordOwner(&hold.ReservationID)
+	isOnlyShow := m.areAbandonedHoldsInShow(&owner, hold.Show)
 	var keySum uint32
 	if hold.Operation == reservation.OperationHold {
 		seatBits, sectionKey := m.findEndedSeats(&owner, hold), makeKey(hold.Show, hold.Section)
@@ -62,6 +84,9 @@ func (m *Machine) replaceAbandonedHolds(hold *reservation.Event, holdEnd uint32)
 		m.addAbandonedHolds(&owner, -keySum)
 	}
 	m.retainAbandonedHolds(&owner, holdEnd)
+	if isOnlyShow {
+		m.setAbandonedShow(&owner, hold.Show, holdEnd)
+	}
 }
 
 // compactIfAbandoned replaces the reservation of ticket index by records if the expired tickets exceed their limit.
@@ -79,16 +104,22 @@ func (m *Machine) compactIfAbandoned(index uint32) {
 	}
 	keySum, keyCount := m.sumAbandonedKeys(&owner, reservationIndex)
 	isOnlyLine := keyCount == 1 && first.getLine() != 0 && m.getAbandonedHolds(&owner) == 0
+	showID := uint32(m.getSectionKey(first) >> 32)
+	isOnlyShow := m.getAbandonedHolds(&owner) == 0 || m.areAbandonedHoldsInShow(&owner, showID)
 	m.addAbandonedHolds(&owner, keySum)
 	for index := entry.FirstTicket; index != 0; {
 		t, next := m.tickets.mutate(index), m.getNextTicket(index)
 		if !isOnlyLine {
 			m.recordEndedHold(&owner, t)
 		}
+		isOnlyShow = isOnlyShow && uint32(m.getSectionKey(t)>>32) == showID
 		var ticketOwner ticketOwner
 		m.openOwner(&ticketOwner, t.Section, reservationIndex)
 		m.deleteTicket(&ticketOwner, index, t)
 		index = next
+	}
+	if isOnlyShow && !isOnlyLine {
+		m.setAbandonedShow(&owner, showID, m.now)
 	}
 }
 

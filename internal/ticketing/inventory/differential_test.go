@@ -205,6 +205,7 @@ func TestMachineMatchesModel(t *testing.T) {
 			case 1, 2: // Many tickets, so that the sweep lags.
 				options.SeatsPerSection, options.MaxQuantity, options.ReservationCount = 150, 12, 100
 			}
+			options.FirstIDDate = int64(seed%3/2) * int64(startTime/time.Second)
 			h := newHarness(t, Limits{MaxSeatCount: 8192, ExpiredRetentionSeconds: 1 + random.IntN(6),
 				SweepBudget: 1 + random.IntN(8)})
 			generator := referencemodel.NewGenerator(random, options)

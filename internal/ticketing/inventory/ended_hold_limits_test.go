@@ -203,7 +203,8 @@ func TestAbandonedHoldWithoutTicketsGetsTheSameAnswers(t *testing.T) {
 	expiredRelease.Flags = reservation.FlagExpiredOnly
 	for kind, hold := range listHoldKinds(alice) {
 		for _, maxExpiredTicketCount := range []int{1, 100} {
-			for _, remedy := range []reservation.Event{hold.WithAttempt(1), expiredRelease} {
+			for _, remedy := range []reservation.Event{hold.WithAttempt(1), expiredRelease,
+				expiredRelease.WithShow(0)} {
 				t.Run(kind, func(t *testing.T) {
 					h := newVenueWithLimits(t, Limits{MaxExpiredTicketCount: maxExpiredTicketCount})
 					for _, event := range []reservation.Event{newOrderLine(0, 1, bob), hold} {

@@ -18,6 +18,7 @@ const (
 	recordEndedLine                          // One order line of a show.
 	recordEndedReservation                   // In one show, or in all. See endReservation.
 	recordAbandonedHolds                     // See abandoned_holds.go.
+	recordAbandonedShow                      // See areAbandonedHoldsInShow.
 	recordGeneration                         // The others are those of hold_identities.go.
 	recordIdentity
 )

@@ -25,8 +25,8 @@ func (m *Machine) admitRelease(event *reservation.Event, tickets []uint32) reser
 	}
 	if namesSeats {
 		m.recordEndedSeats(&owner, makeKey(event.Show, event.Section), event.Seat, uint32(event.Quantity))
-	} else if event.Flags&reservation.FlagOneShow == 0 {
-		m.releaseAbandonedHolds(&owner)
+	} else if m.releasesAbandonedHolds(&owner, event) {
+		m.addAbandonedHolds(&owner, -m.getAbandonedHolds(&owner))
 	}
 	if m.endsReservation(event) {
 		key := owner.makeKey(recordEndedReservation, uint64(event.Show), uint32(event.Quantity))
@@ -56,12 +56,12 @@ func (m *Machine) endsReservation(event *reservation.Event) bool {
 func (m *Machine) executeEmptyOrder(event *reservation.Event, result *reservation.Result) reservation.Status {
 	id := &event.ReservationID
 	owner, reservationIndex := m.findRecordOwner(id), m.findReservation(id)
-	isAbandoned := m.getAbandonedHolds(&owner) != 0
-	isRelease := event.Operation == reservation.OperationReleaseReservation
+	needsHolds := event.Operation == reservation.OperationConfirmReservation ||
+		event.Operation == reservation.OperationExtendReservation
 	switch {
-	case isAbandoned && !isRelease && event.Operation <= reservation.OperationExtendReservation:
+	case needsHolds && m.getAbandonedHolds(&owner) != 0:
 		return reservation.StatusHoldExpired
-	case !m.endsReservation(event) && (!isAbandoned || !isRelease):
+	case !m.endsReservation(event) && !m.releasesAbandonedHolds(&owner, event):
 		return reservation.StatusReservationNotFound
 	case reservationIndex == 0 && m.mayBeForgotten(id):
 		return reservation.StatusReservationIDTooOld

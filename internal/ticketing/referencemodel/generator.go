@@ -22,6 +22,8 @@ type GeneratorOptions struct {
 	MaxEventCount     int // Per request.
 	// HasClasses makes operations on classes frequent. Without it only their lookups occur.
 	HasClasses bool
+	// FirstIDDate, unless it is 0, makes the reservation IDs UUIDv7s that are dated from this Unix second.
+	FirstIDDate int64
 	// HasOrderTransfers makes a part of the transfers address whole reservations.
 	HasOrderTransfers bool
 }
@@ -303,13 +305,16 @@ func (g *Generator) drawAddress() reservation.Event {
 // drawOwner returns a reservation and, nearly always, the same customer for that reservation.
 func (g *Generator) drawOwner() (reservationID, customerID reservation.ID) {
 	number := g.firstReservation + g.drawBelow(g.options.ReservationCount)
+	if reservationID = makeID(number); g.options.FirstIDDate != 0 {
+		reservationID = reservationID.WithUnixMilliseconds(1000 * (g.options.FirstIDDate + int64(number)))
+	}
 	switch {
 	case g.drawChance(3):
-		return makeID(number), makeID(g.drawBelow(g.options.CustomerCount))
+		return reservationID, makeID(g.drawBelow(g.options.CustomerCount))
 	case number%5 == 4:
-		return makeID(number), reservation.ID{}
+		return reservationID, reservation.ID{}
 	}
-	return makeID(number), makeID(number % uint32(g.options.CustomerCount))
+	return reservationID, makeID(number % uint32(g.options.CustomerCount))
 }
 
 // drawArguments sets the fields that are particular to the event's operation.

@@ -17,19 +17,29 @@ import (
 
 var seedCount = flag.Uint64("seed-count", 400, "number of seeds of TestRandomTrafficHasNoViolation")
 
+const startSeconds, firstSmallTableSeed = 1_800_000_000, 1 << 32
+
 // auditRandomTraffic executes the generator's requests, and redelivers earlier ones of any age.
 func auditRandomTraffic(seed uint64, rulesVersion wire.RulesVersion) (violations []Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	options := referencemodel.NewRandomGeneratorOptions(random)
 	options.HasOrderTransfers = seed >= 300
+	hasSmallTables := seed >= firstSmallTableSeed
+	if hasSmallTables {
+		options.FirstIDDate = startSeconds - 420 // Some IDs are old enough to be forgotten.
+	}
 	generator := referencemodel.NewGenerator(random, options)
 	store := arraystore.New(arraystore.Options{ChunkSize: 1024})
 	defer store.Close()
-	auditor := New(inventory.New((*statestore.Store)(store), inventory.Limits{
+	limits := inventory.Limits{
 		MaxSeatCount: 4096, ExpiredRetentionSeconds: 1 + random.IntN(6), SweepBudget: 1 + random.IntN(8),
-	}))
+	}
+	if hasSmallTables {
+		limits.MaxExpiredTicketCount, limits.MaxEndedHoldCount, limits.ExpiredRetentionSeconds = 1, 100, 3600
+	}
+	auditor := New(inventory.New((*statestore.Store)(store), limits))
 	auditor.redeliveryRules = rulesVersion
-	requests, now := [][]reservation.Event{generator.GenerateSetup()}, 1_800_000_000*time.Second
+	requests, now := [][]reservation.Event{generator.GenerateSetup()}, startSeconds*time.Second
 	for op := range uint64(1000) {
 		now += time.Duration(random.IntN(8)/7*random.IntN(8)) * time.Second / 4
 		auditor.BeginPrepare(op, int64(now), rulesVersion)
@@ -50,6 +60,14 @@ func TestRandomTrafficHasNoViolation(t *testing.T) {
 	for seed := range *seedCount {
 		if violations := auditRandomTraffic(seed, wire.LatestRulesVersion); len(violations) > 0 {
 			t.Errorf("seed %d: %v", seed, violations[0])
+		}
+	}
+}
+
+func TestTrafficThatFillsTheTablesHasNoViolation(t *testing.T) {
+	for index := range *seedCount / 8 {
+		if violations := auditRandomTraffic(firstSmallTableSeed+index, wire.LatestRulesVersion); len(violations) > 0 {
+			t.Errorf("seed %d: %v", firstSmallTableSeed+index, violations[0])
 		}
 	}
 }
