@@ -9,7 +9,7 @@ import (
 // has prefetched. See journal/033-execution-speed.md.
 const (
 	// groupBatchCount is the number of batches whose state the state machine prefetches at once.
-	groupBatchCount       = 64
+	groupBatchCount       = 16
 	replyPrefetchDistance = 4
 	// AdmitBatches takes a tenth of the time of Apply per batch, so its distances are longer.
 	sessionPrefetchDistance = 32

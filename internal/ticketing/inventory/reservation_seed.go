@@ -47,6 +47,13 @@ func (m *Machine) hashReservation(id *reservation.ID) uint32 {
 	return hashID(m.currentSeed.Seed, id)
 }
 
+func (m *Machine) insertReservation(id *reservation.ID) (uint32, *reservationEntry) {
+	if m.currentSeed.Seed == 0 {
+		return insertSalesEntry(m, &m.reservations, m.hashReservation(id))
+	}
+	return m.reservations.insert(m.hashReservation(id))
+}
+
 // hashRecordOwner returns a hash that is independent of hashReservation.
 func (m *Machine) hashRecordOwner(id *reservation.ID) uint64 {
 	seed := m.currentSeed.KeySeed

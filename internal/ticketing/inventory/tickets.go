@@ -30,7 +30,7 @@ func (m *Machine) findHashedReservation(id *reservation.ID, seed uint64) uint32 
 }
 
 func (m *Machine) createReservation(id, customerID *reservation.ID, channel uint8) uint32 {
-	index, entry := insertSalesEntry(m, &m.reservations, m.hashReservation(id))
+	index, entry := m.insertReservation(id)
 	entry.ID, entry.CustomerID = *id, *customerID
 	if m.chainChannels != nil {
 		if savedChannel, exists := m.chainChannels[*id]; exists {
