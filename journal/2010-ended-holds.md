@@ -1,0 +1,64 @@
+# 2010: An ended hold stays ended
+
+**Problem.** A release left no record, so a redelivered hold took its seats again while the redelivered release got
+`already_applied`. After an expiry, a redelivered checkout sold an order whose payment had been voided. Entry 614 had accepted
+this, because a record per release seemed too large. Meanwhile expired tickets (64 bytes per seat) stopped all sales at 9,900
+expiries per second, and each release with an operation ID left a tombstone until its show was deleted.
+
+## The rules
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What ends? | The reservation, with its last seat: one record, but a cart could not release one seat and pick another. Or the hold. | The hold: its named seats, or its order line in the show. Only a whole release with an operation ID ends the reservation. |
+| How does a caller hold again? | A flag has no identity, so it can be redelivered too. Class names occupy a hold's operation ID. An unused ID elsewhere in the chain would let a purchase pass an earlier cancellation. | An attempt number in `Value`. Version 0.4 ignores that field, so clients can change first. |
+| Does an attempt pass a cancellation? | If it did, a rejected attempt could be redelivered after the release, and strand its seats. | No. |
+| A second equal extension without an ID | `repeated` would let a keep-alive loop lose its hold without an error. | `operation_id_required` |
+| Lifetime of an extension's identity | A fixed hour fails once later extensions prolong the hold. Renewing each earlier one is quadratic. | They are keyed by one generation record, which each extension renews. |
+| Expired holds | Records only: lookups would never list them. Or tickets first. | Tickets up to 2,097,152 as before, and beyond that one record per abandoned reservation. |
+
+A chain that omitted all of its writes without an ID used to match any stored chain. It now conflicts. The stored hash also covers
+the attempts. Its lowest bit tells it from one of version 0.4, or a client that set attempts before the upgrade would conflict; the
+differential test across the upgrade found that.
+
+## The table
+
+A record has a 32-bit hash of the reservation, a 30-bit key, a 32-bit value and an expiry. Tables by time of ending would make each
+hold probe all of them. One large table would be wholly modified at each checkpoint. So the partition is the date in the UUIDv7,
+in periods of 2 s; other IDs share 64 partitions. A partition is a trie of pages of 256 records, with two buckets per reservation.
+It grows by one page at a time, and has no directory to double. The existing `hashTable` would take 28 bytes per record, and modify
+random nodes at each split.
+
+Dropping a whole partition was the first idea for forgetting. But real holds last longer than the five minutes, and a live
+reservation must keep its records. So the sweep looks each record's hash up in the table of reservations. Both tables therefore
+share one seed, which is secret from the first prepare of rules version 4; earlier reservations are rehashed in steps.
+
+A record that finds no page marks its partition as incomplete, which then refuses holds, releases and extensions until that record
+would have expired. The limits are far enough below the reserved pages that no test reaches this without forcing it.
+
+## Cost
+
+`BenchmarkOnSale/sessions=60000,tasks=1` of the executor, apply time relative to version 0.4. Both binaries ran at the same time on a
+machine with a load of 15 to 170, where 0.4 took 114 to 164 ns per event. 44% of these requests are releases.
+
+| Step | Ratio |
+| --- | --- |
+| Hashes in two cache lines and values in two more, prefetched in one call per 64 requests | 1.75, 1.88 |
+| One prefetch call per run. The profile had still shown a full miss at the first probe. | 1.53 |
+| Periods of 2 s instead of 16, and UUIDv7 IDs | 1.45, 1.50 |
+| One tag byte per record, and one probe per release | 1.41 |
+| Seeds and dates copied per prepare | 1.38 to 1.44: no gain that the runs resolve |
+| Tags prefetched per run again | 1.27 to 1.39 |
+| Groups of 16 requests instead of 64 | 1.19 to 1.33 |
+| No check for long buckets under the secret seed | **1.21, 1.23, 1.30**; with random IDs 1.24 to 1.27 |
+
+Slowing the prefetch loop by dependent multiplications gained nothing. With the insertion removed, the ratio was 1.15 where it was
+otherwise 1.44. What remains is mostly the second computation of the hashes and the page, after the prefetch pass has done it.
+
+`BenchmarkSustainedCheckouts` makes 60,000 holds per second, releases 60% with an operation ID and abandons the rest. In 16 minutes of
+logged time it had no refusal. The pages grew by 128 MiB per minute and stayed at 769 MiB from the seventh, 23.9 bytes per record.
+A prepare of one millisecond took 138 µs at the median and 1.6 ms at the 99th percentile. The sweep of records took 5% of the time,
+and the compaction of abandoned reservations, which is not prefetched, 11%.
+
+**Open.** Every release now takes memory for at least five minutes. By calculation, a steady 180,000 releases per second add about
+1.3 GiB, which the memory criteria of the `soak` workload do not allow. One credential can also fill the table with random IDs, and
+so stop new holds until the limit is raised; that needs quotas.
