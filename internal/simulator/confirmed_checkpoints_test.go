@@ -58,15 +58,18 @@ func TestCopyOfADivergedStateCompletesNoMajority(t *testing.T) {
 	})
 }
 
-// The primary of five reaches two backups. It or one of them has diverged.
+// The primary of five reaches two backups. It or one of them has diverged, and hears no majority that outvotes it.
 func TestPrimaryWithoutAnAgreeingMajorityInReachIsReplaced(t *testing.T) {
 	for distance := range 2 {
 		runScript(t, newScriptedParameters(5, 2), func(s *simulation) {
 			primary := s.findPrimary()
+			diverged, isBlocked := s.getBackup(primary, distance), s.network.isBlocked
 			for _, peer := range []*replicaNode{s.getBackup(primary, 3), s.getBackup(primary, 4)} {
-				s.network.isBlocked[primary.node][peer.node], s.network.isBlocked[peer.node][primary.node] = true, true
+				for _, node := range []*replicaNode{primary, diverged} {
+					isBlocked[node.node][peer.node], isBlocked[peer.node][node.node] = true, true
+				}
 			}
-			s.getBackup(primary, distance).damageState(100)
+			diverged.damageState(100)
 			s.runFor(time.Second)
 			s.requestCheckpoint()
 			s.runFor(time.Second)
