@@ -19,8 +19,9 @@ The starvation was measured with 128 MiB of state in elements of 128 KiB, and bo
 
 ## Without a find
 
-- A roll from 0.4, then 150 s with 35 kills, pauses and deleted data directories: 23,782 whole transfers, 137 lists of 93,000 tickets with each order once, and 52 holds that ended on time.
-- Keyed retries by label after the deletion of 560,000 labels, also after a restart of all replicas.
+- Two rolls from 0.4, each followed by 150 s with 35 kills, pauses and deleted data directories. In total 65,622 whole transfers, 347 lists of 93,000 tickets with each order once, and 107 holds that ended on time.
+  A third run listed an order twice during the roll. That reproduced through a node of 0.4, whose default is a live list, and through none of 0.5. The last run therefore sent `cursor=snapshot` until the roll had ended.
+- Keyed retries by label after the deletion of 560,000 labels, also after a restart of all replicas. The labels were freed after 11 minutes.
 - A killed cluster of 0.3 without watermarks, importers of 0.3 and 0.4, and replicas that ran for only 20 ms of every 100.
 - 3,000 seeds of `TestRandomJumpsOfAMinorityShortenNoTimeout`, and 150 of the simulator with whole transfers.
 
