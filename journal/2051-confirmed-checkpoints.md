@@ -34,12 +34,11 @@ An override for a state with uncommitted ops was not built, because 1250 lost ev
 ## What the simulator found
 
 The new fault applies requests that no log has to a minority's state. Flipped bits would mostly cause panics, which prove nothing.
-It found no wrong answer, and three stalls:
+It found no wrong answer, and two stalls:
 
 | Stall | Fix |
 | --- | --- |
-| A diverged primary of five heard only two peers, concluded that no majority was possible, and kept its role. | Backups vote against a primary whose hash a majority contradicts. |
-| A correct primary did the same beside a diverged peer. | It steps down if a peer hears a replica that it does not. |
+| A primary of five heard only two peers, one of the three had diverged, and it concluded that no majority was possible. | It steps down if a peer hears a replica that it does not. A first fix made backups vote against a diverged primary, which missed a correct one. |
 | A primary that could not answer did not log its confirmation, and so never marked the checkpoint that would end the disagreement. | System ops do not wait for an agreement. |
 
 ## Before rules version 4

@@ -141,7 +141,6 @@ func (r *Replica) Tick() {
 func (r *Replica) compareCheckpoints() {
 	r.comparison.recordConfirmation(r.checkpoints.confirmed)
 	r.comparison.compareStateHashes(r.checkpoints.computed)
-	r.protocol.SetPrimaryDiverged(r.comparison.isPeerOutvoted(r.protocol.GetPrimaryIndex()))
 	if r.comparison.agreement == agreementImpossible && r.tick%r.Limits.TransferTicks == 0 && r.hasIndirectPeer() {
 		r.protocol.StepDown() // Another primary may reach an agreeing majority.
 	}

@@ -93,18 +93,6 @@ func (c *stateComparison) findMajorityHash() system.Checkpoint {
 	return system.Checkpoint{}
 }
 
-// isPeerOutvoted reports whether a majority has another hash for the last checkpoint that a peer has computed.
-func (c *stateComparison) isPeerOutvoted(index int) bool {
-	state, _ := c.getPeerState(index)
-	position, exists := c.findPosition(state.CheckpointReport.Op)
-	if !exists || c.mismatchMask&(1<<index) == 0 {
-		return false
-	}
-	own := c.checkpoints[position].hashes[c.index]
-	return own != wire.Checksum{} && own != state.CheckpointReport.StateHash &&
-		c.hasMajorityAt(state.CheckpointReport.Op, own)
-}
-
 // hasLiveMismatch reports whether a peer in mismatchMask is live. It may have restarted with a correct state.
 func (c *stateComparison) hasLiveMismatch() bool {
 	for index := range c.replicaCount {

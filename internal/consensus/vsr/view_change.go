@@ -26,7 +26,6 @@ type viewChangeState struct {
 	hasSteppedDown bool
 	// hasPrimaryLinkFailed is the last argument of SetPrimaryLinkFailed in this view.
 	hasPrimaryLinkFailed bool
-	hasPrimaryDiverged   bool
 	startTick            int
 	// timeoutCount counts the view changes that timed out since the last normal status.
 	timeoutCount int
@@ -49,9 +48,6 @@ func (r *Replica) HasSteppedDown() bool { return r.viewChange.hasSteppedDown }
 // SetPrimaryLinkFailed makes a backup vote against a primary that answers heartbeats, but with which it cannot
 // exchange packs.
 func (r *Replica) SetPrimaryLinkFailed(hasFailed bool) { r.viewChange.hasPrimaryLinkFailed = hasFailed }
-
-// SetPrimaryDiverged makes a backup vote against a primary that may not receive the hashes that outvote it.
-func (r *Replica) SetPrimaryDiverged(hasDiverged bool) { r.viewChange.hasPrimaryDiverged = hasDiverged }
 
 // enterView moves to a view that a majority has voted for.
 func (r *Replica) enterView(view uint64) {

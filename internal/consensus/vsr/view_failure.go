@@ -23,7 +23,6 @@ const (
 	reasonPrimaryRestarted = "the primary is unverified, or was verified only in this view"
 	reasonPrimaryVoted     = "the primary has asked for a view change"
 	reasonPrimaryLink      = "forwarded packs are lost on the link to the primary"
-	reasonPrimaryDiverged  = "a majority has another state hash than the primary"
 	reasonStepDown         = "this replica has handed over the primary role"
 	reasonExecutionLag     = "the execution of this primary is behind that of a backup"
 	reasonNoMajority       = "this primary reaches no majority"
@@ -53,8 +52,6 @@ func (r *Replica) findViewFailure() string {
 		return reasonPrimaryVoted
 	case r.viewChange.hasPrimaryLinkFailed:
 		return reasonPrimaryLink
-	case r.viewChange.hasPrimaryDiverged:
-		return reasonPrimaryDiverged
 	default:
 		return ""
 	}
