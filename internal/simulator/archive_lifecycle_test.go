@@ -32,6 +32,8 @@ type archiveOperator struct {
 	*simulation
 	// mounts is ordered by creation, and currentMounts by replica index.
 	mounts, currentMounts []*mountPoint
+	// otherVolumes were mounted in place of a recorded store.
+	otherVolumes []vfs.FileSystem
 	// isShared lets each replica read the archives of the others.
 	isShared        bool
 	hasDeletedFiles bool
@@ -73,12 +75,20 @@ func (o *archiveOperator) runLifecyclePhases() {
 	for _, mount := range o.mounts {
 		mount.FileSystem = mount.volume
 	}
+	if o.drawChance(0.4) {
+		o.deleteFilesOfOp(o.getCatalog().GetFirstOp())
+	}
 	o.stopReplicas(stopClose) // No listing may precede the last deletion.
 	o.startServers()
 	o.waitForProgress()
 	o.waitForConvergence()
 	o.waitUntilArchivesAreCurrent()
 	o.checkExtent()
+	for _, volume := range o.otherVolumes {
+		if names, err := volume.List(); err != nil || len(names) > 0 {
+			failf("another volume has the files %q and error %v, expected neither", names, err)
+		}
+	}
 }
 
 func (o *archiveOperator) addMount(replicaIndex int) *mountPoint {
@@ -153,6 +163,7 @@ func (o *archiveOperator) moveArchive(node *replicaNode) {
 func (o *archiveOperator) mountOtherVolume(node *replicaNode) {
 	if mount := o.currentMounts[node.index]; node.hasRecordedArchive() {
 		mount.FileSystem = vfs.NewMemoryFileSystem(32, 0)
+		o.otherVolumes = append(o.otherVolumes, mount.FileSystem)
 		o.scheduleUndo(func() { mount.FileSystem = mount.volume })
 		o.actionCounts["other volume"]++
 	}
@@ -191,9 +202,13 @@ func (o *archiveOperator) pruneArchives(node *replicaNode) {
 
 func (o *archiveOperator) deleteFiles(*replicaNode) {
 	if op := 1 + o.random.Uint64N(uint64(len(o.oracle.log))); o.drawChance(0.1) {
-		o.hasDeletedFiles = true
-		o.removeFiles(func(file storage.ArchiveFile) bool { return file.FirstOp <= op && op <= file.LastOp })
+		o.deleteFilesOfOp(op)
 	}
+}
+
+func (o *archiveOperator) deleteFilesOfOp(op uint64) {
+	o.hasDeletedFiles = true
+	o.removeFiles(func(file storage.ArchiveFile) bool { return file.GetOps().Contains(op) })
 }
 
 func (o *archiveOperator) listFiles() (files []backup.ArchiveFile) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/execution/system"
@@ -88,4 +89,37 @@ func TestOnlyAReplicaOrAnAdminEditsTheCatalog(t *testing.T) {
 		client.Close()
 		require.ErrorText(t, err, "is not that of a replica")
 	}
+}
+
+func TestUpgradeAsksNothingAboutWhatTheReleaseHasRecorded(t *testing.T) {
+	t.Parallel()
+	first, second := filepath.Join(t.TempDir(), "archive"), t.TempDir()
+	backupPath := filepath.Join(t.TempDir(), "events.packlog")
+	d := deployReleasedCluster(t, fourthReleaseCommit, 3, 0, eventLogFlag, "archive_directory="+first,
+		"retention_bytes=1MiB")
+	restartWithCheckpoint := func(archive string) { // Each start begins a new log file and a new archive file.
+		d.terminateEveryNode()
+		d.startWithArchiveDirectory(archive)
+		d.compareStateHashes()
+	}
+	d.appendTextEvent("pruned")
+	restartWithCheckpoint(first)
+	d.runCommand(0, "backup", backupPath)
+	d.runCommand(0, "prune-archive", backupPath, first)
+	expectedLine := d.runCommand(0, "tail", "--from", d.appendTextEvent("kept"))
+	restartWithCheckpoint(second)
+	d.terminateEveryNode()
+	d.upgradeStoppedCluster()
+	for _, id := range d.cluster.GetNodeIDs() {
+		waitUntil(t, func() error {
+			if paths, err := filepath.Glob(filepath.Join(d.getDataDirectory(id), "archive-*")); len(paths) > 0 {
+				return errors.Join(err, fmt.Errorf("the markers %q remain", paths))
+			}
+			return nil
+		})
+		d.restartWithEmptyDisk(id)
+		d.waitUntilHealthy()
+		requireSameOutput(t, d.runCommand(0, "tail"), expectedLine)
+	}
+	requireText(t, d.runCommand(0, "archive", "status"), first)
 }
