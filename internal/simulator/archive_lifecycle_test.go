@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
@@ -279,7 +278,7 @@ func (o *archiveOperator) checkExtent() {
 
 // checkChanges reads ops from node. Only a damaged disk excuses a failure, since its log may hold the last of them.
 func (o *archiveOperator) checkChanges(node *replicaNode, ops catalog.OpRange) {
-	cursor, err := node.feed.OpenCursor(strconv.FormatUint(ops.FirstOp, 10), "")
+	cursor, err := node.feed.OpenCursor(fmt.Sprintf(changestream.FromLineageFormat, 1, ops.FirstOp), "")
 	requireNoError(err, "open a cursor")
 	defer cursor.Close()
 	checker := feedChecker{oracle: o.oracle, name: node.name, nextOp: ops.FirstOp}
@@ -299,6 +298,7 @@ func (o *archiveOperator) checkChanges(node *replicaNode, ops catalog.OpRange) {
 
 // checkRestoresAfterPrunes restores each backup that no prune has passed from the files of all archives.
 func (o *archiveOperator) checkRestoresAfterPrunes(hasLostData bool) {
+	o.takeBackup(o.replicas[0])
 	o.backups = slices.DeleteFunc(o.backups, func(content []byte) bool {
 		_, summary, err := o.restoreState(content, nil, 0)
 		requireNoError(err, "read a backup")
@@ -306,6 +306,9 @@ func (o *archiveOperator) checkRestoresAfterPrunes(hasLostData bool) {
 	})
 	o.waitUntilArchived(o.mounts[0].volume)
 	o.checkRestores(o.listFiles(), hasLostData)
+	if len(o.backups) > 0 && o.parameters.application.KeepsDataInLog {
+		o.checkRestoredFeed()
+	}
 	o.actionCounts["restore"] += int(o.counters[CounterRestore])
 }
 
@@ -319,7 +322,7 @@ func TestArchiveLifecycleSeeds(t *testing.T) {
 		}
 	}
 	t.Log(actionCounts)
-	for _, name := range []string{"move", "other volume", "prune", "reported loss", "restore"} {
+	for _, name := range []string{"move", "other volume", "prune", "reported loss", "restore", "restored feed"} {
 		if actionCounts[name] == 0 && *seedCount == 0 {
 			t.Errorf("no seed reached a %s", name)
 		}
