@@ -187,7 +187,7 @@ func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Even
 		result.SeatIndex, result.Quantity = seats.SeatIndex, *seats.Quantity
 		results, seatCount = append(results, result), seatCount+result.Quantity
 	}
-	if applyError != nil || seatCount != total.Quantity || !matchesSeats(lookupResults, allSeats) {
+	if applyError != nil || seatCount == 0 || seatCount != total.Quantity || !matchesSeats(lookupResults, allSeats) {
 		results = []jsonapi.Result{total}
 	}
 	return s.printResults(ctx, results, applyError)

@@ -26,7 +26,7 @@ func TestEndedHoldsStayEndedThroughEachInterfaceAndARestart(t *testing.T) {
 	cancellation := "release --operation-id " + reservation.NewID().String()
 	runCommand(0, order, hold)
 	runCommand(0, order, "release")
-	runCommand(0, cancelledOrder, cancellation)
+	requireText(t, runCommand(0, cancelledOrder, cancellation+" --json"), `"status":"ok"`)
 
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.killNode(id)

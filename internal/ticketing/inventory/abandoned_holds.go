@@ -1,91 +1,170 @@
 package inventory
 
-import "github.com/palomar-seats/packlog/reservation"
+import (
+	"math"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
 
 // A reservation is abandoned if all of its tickets have expired. Beyond getExpiredTicketLimit, the sweep replaces such
-// a reservation by a record of kind recordAbandonedHolds. Its value is the sum of the keys of the expired order lines
-// and named seats, so it returns to 0 once each of them is held again. If it is the key of the only order line, it
-// also stands for that line's record.
+// a reservation of one show by an abandonedHolds, and by a marker for each of its order lines and named seats. A hold
+// that would have replaced the tickets clears the marker instead. See journal/2105-check-of-orders.md.
 
-func (o *recordOwner) makeAbandonedSeatKey(sectionKey uint64, seat uint32) uint32 {
-	return o.makeKey(recordAbandonedHolds, sectionKey, seat+1)
+// abandonedHolds is the value of a record of kind recordAbandonedHolds, or 0. From the lowest bit, it has a number, the
+// flag abandonedOnlyLine and the result of encodeAbandonedShow.
+type abandonedHolds uint32
+
+const (
+	// abandonedNumberMask selects the number of markers, or with abandonedOnlyLine a section ID.
+	abandonedNumberMask = 1<<10 - 1
+	// abandonedOnlyLine says that the reservation had only order line 0 of one section, which then has no other record.
+	abandonedOnlyLine  = 1 << 10
+	abandonedShowShift = 11
+	// largeShowID is the lowest show ID that needs a record of kind recordAbandonedShow.
+	largeShowID = math.MaxUint32>>abandonedShowShift - 1
+	// clearedLineMarker replaces the value of an order line's marker, which is its section ID plus 1.
+	clearedLineMarker = math.MaxUint32
+)
+
+func encodeAbandonedShow(showID uint32) abandonedHolds {
+	return abandonedHolds(min(showID, largeShowID)+1) << abandonedShowShift
 }
 
-// getAbandonedHolds returns 0 unless the reservation has expired holds without tickets.
-func (m *Machine) getAbandonedHolds(owner *recordOwner) uint32 {
-	return m.endedHolds.getValue(owner, owner.makeKey(recordAbandonedHolds, 0, 0), m.now)
+func (holds abandonedHolds) isOnlyLine() bool { return holds&abandonedOnlyLine != 0 }
+
+func (holds abandonedHolds) isEmpty() bool { return holds&(abandonedOnlyLine|abandonedNumberMask) == 0 }
+
+// makeLineMarkerKey numbers the sections in which a reservation has the same order line by position, from 0.
+func (o *recordOwner) makeLineMarkerKey(showID, lineIndex, position uint32) uint32 {
+	return o.makeKey(recordAbandonedLine, makeKey(showID, lineIndex), position)
 }
 
-func (m *Machine) hasAbandonedHolds(id *reservation.ID) bool {
-	owner := m.findRecordOwner(id)
-	return m.hasRule(ruleEndedHolds) && m.getAbandonedHolds(&owner) != 0
+func (m *Machine) getAbandonedHolds(owner *recordOwner) abandonedHolds {
+	return abandonedHolds(m.endedHolds.getValue(owner, owner.makeKey(recordAbandonedHolds, 0, 0), m.now))
 }
 
-func (m *Machine) addAbandonedHolds(owner *recordOwner, keySum uint32) {
-	oldSum := m.getAbandonedHolds(owner)
-	if oldSum >= minRecordKey { // It may be the key of an order line.
-		m.setRecord(owner, oldSum, owner.getCheckValue(), m.now)
+func (m *Machine) setAbandonedHolds(owner *recordOwner, holds abandonedHolds) {
+	m.setRecord(owner, owner.makeKey(recordAbandonedHolds, 0, 0), uint32(holds), m.now)
+}
+
+// findAbandonedHolds returns 0 unless the event addresses a show in which there are abandoned holds.
+func (m *Machine) findAbandonedHolds(owner *recordOwner, event *reservation.Event) abandonedHolds {
+	switch holds := m.getAbandonedHolds(owner); {
+	case holds.isEmpty():
+	case event.Operation.IsWholeReservation() && event.Flags&reservation.FlagOneShow == 0:
+		return holds
+	case (holds^encodeAbandonedShow(event.Show))>>abandonedShowShift != 0:
+	case event.Show < largeShowID,
+		event.Show == m.endedHolds.getValue(owner, owner.makeKey(recordAbandonedShow, 0, 0), m.now):
+		return holds
 	}
-	m.setRecord(owner, owner.makeKey(recordAbandonedHolds, 0, 0), oldSum+keySum, m.now)
+	return 0
 }
 
-// areAbandonedHoldsInShow reports whether there are abandoned holds, and all are known to be in one show. Unless they
-// are one order line, that show then has a record of kind recordAbandonedShow with the same value.
-func (m *Machine) areAbandonedHoldsInShow(owner *recordOwner, showID uint32) bool {
-	keySum := m.getAbandonedHolds(owner)
-	if keySum == 0 {
-		return false
+func (m *Machine) hasAbandonedHolds(event *reservation.Event) bool {
+	owner := m.findRecordOwner(&event.ReservationID)
+	return m.hasRule(ruleEndedHolds) && m.findAbandonedHolds(&owner, event) != 0
+}
+
+// releasesAbandonedHolds reports whether the event is a whole release that addresses abandoned holds.
+func (m *Machine) releasesAbandonedHolds(event *reservation.Event) bool {
+	return event.Operation == reservation.OperationReleaseReservation && m.hasAbandonedHolds(event)
+}
+
+// removeAbandonedHolds removes all of holds. If that leaves markers, the empty value prevents a further compaction.
+func (m *Machine) removeAbandonedHolds(owner *recordOwner, holds abandonedHolds) {
+	if holds.isOnlyLine() {
+		m.setRecord(owner, owner.makeLineKey(uint32(holds>>abandonedShowShift)-1, 0), owner.getCheckValue(), m.now)
+		holds = 0
 	}
-	for lineIndex := range uint32(reservation.MaxLineIndex + 1) {
-		if keySum == owner.makeLineKey(showID, lineIndex) {
-			return true
-		}
-	}
-	return keySum == m.endedHolds.getValue(owner, owner.makeKey(recordAbandonedShow, uint64(showID), 0), m.now)
+	m.setAbandonedHolds(owner, holds&^abandonedNumberMask)
 }
 
-func (m *Machine) setAbandonedShow(owner *recordOwner, showID, holdEnd uint32) {
-	if keySum := m.getAbandonedHolds(owner); keySum != 0 {
-		m.setRecord(owner, owner.makeKey(recordAbandonedShow, uint64(showID), 0), keySum, holdEnd)
-	}
-}
-
-// releasesAbandonedHolds reports whether the event is a release that addresses abandoned holds, and all of them.
-func (m *Machine) releasesAbandonedHolds(owner *recordOwner, event *reservation.Event) bool {
-	return event.Operation == reservation.OperationReleaseReservation && m.getAbandonedHolds(owner) != 0 &&
-		(event.Flags&reservation.FlagOneShow == 0 || m.areAbandonedHoldsInShow(owner, event.Show))
-}
-
-// retainAbandonedHolds keeps the record of the abandoned holds, if any, while a seat is held until holdEnd.
+// retainAbandonedHolds keeps the abandoned holds, if any, while a seat is held until holdEnd.
 func (m *Machine) retainAbandonedHolds(owner *recordOwner, holdEnd uint32) {
-	if keySum := m.getAbandonedHolds(owner); keySum != 0 {
-		m.setRecord(owner, owner.makeKey(recordAbandonedHolds, 0, 0), keySum, holdEnd)
+	for _, kind := range [...]recordKind{recordAbandonedHolds, recordAbandonedShow} {
+		key := owner.makeKey(kind, 0, 0)
+		value := m.endedHolds.getValue(owner, key, m.now)
+		if value == 0 {
+			return
+		}
+		m.setRecord(owner, key, value, holdEnd)
 	}
 }
 
 // replaceAbandonedHolds is deleteReplacedTickets for the holds without tickets. The new hold lasts until holdEnd.
 func (m *Machine) replaceAbandonedHolds(hold *reservation.Event, holdEnd uint32) {
-	if !m.hasAbandonedHolds(&hold.ReservationID) {
+	owner := m.findRecordOwner(&hold.ReservationID)
+	if !m.hasRule(ruleEndedHolds) || m.getAbandonedHolds(&owner).isEmpty() {
 		return
 	}
-	owner := m.findRecordOwner(&hold.ReservationID)
-	isOnlyShow := m.areAbandonedHoldsInShow(&owner, hold.Show)
-	var keySum uint32
-	if hold.Operation == reservation.OperationHold {
-		seatBits, sectionKey := m.findEndedSeats(&owner, hold), makeKey(hold.Show, hold.Section)
-		for offset := range uint32(hold.Quantity) {
-			keySum += uint32(seatBits>>offset&1) * owner.makeAbandonedSeatKey(sectionKey, hold.Seat+offset)
+	switch holds := m.findAbandonedHolds(&owner, hold); {
+	case holds == 0:
+	case holds.isOnlyLine():
+		if hold.Seat == 0 && coversLineIn(hold, uint32(holds&abandonedNumberMask)) {
+			m.removeAbandonedHolds(&owner, holds)
 		}
-	} else if key := owner.makeLineKey(hold.Show, hold.Seat); m.getAbandonedHolds(&owner) == key ||
-		m.hasRecord(&owner, key) {
-		keySum = key
-	}
-	if keySum != 0 {
-		m.addAbandonedHolds(&owner, -keySum)
+	case hold.Operation == reservation.OperationHold:
+		m.subtractAbandonedHolds(&owner, holds, m.clearSeatMarkers(&owner, hold))
+	default:
+		m.subtractAbandonedHolds(&owner, holds, m.clearLineMarkers(&owner, hold))
 	}
 	m.retainAbandonedHolds(&owner, holdEnd)
-	if isOnlyShow {
-		m.setAbandonedShow(&owner, hold.Show, holdEnd)
+}
+
+// coversLineIn reports whether the hold replaces the order line with its index in a section of its show.
+func coversLineIn(hold *reservation.Event, sectionID uint32) bool {
+	return hold.Operation == reservation.OperationHoldBestAvailable &&
+		(hold.Section == sectionID || hold.Flags&reservation.FlagExclusiveLine != 0)
+}
+
+func (m *Machine) subtractAbandonedHolds(owner *recordOwner, holds abandonedHolds, clearedCount uint32) {
+	if holds -= abandonedHolds(clearedCount); holds.isEmpty() {
+		holds = 0
+	}
+	m.setAbandonedHolds(owner, holds)
+}
+
+func (m *Machine) clearSeatMarkers(owner *recordOwner, hold *reservation.Event) (clearedCount uint32) {
+	for seat := hold.Seat; seat < hold.Seat+uint32(hold.Quantity); seat++ {
+		key := owner.makeKey(recordAbandonedSeats, makeKey(hold.Show, hold.Section), seat/seatsPerRecord)
+		if seatBits := m.endedHolds.getValue(owner, key, m.now); seatBits>>(seat%seatsPerRecord)&1 != 0 {
+			m.setRecord(owner, key, seatBits&^(1<<(seat%seatsPerRecord)), m.now)
+			clearedCount++
+		}
+	}
+	return clearedCount
+}
+
+func (m *Machine) clearLineMarkers(owner *recordOwner, hold *reservation.Event) (clearedCount uint32) {
+	for position := uint32(0); ; position++ {
+		key := owner.makeLineMarkerKey(hold.Show, hold.Seat, position)
+		if marker := m.endedHolds.getValue(owner, key, m.now); marker == 0 {
+			return clearedCount
+		} else if marker != clearedLineMarker && coversLineIn(hold, marker-1) {
+			m.setRecord(owner, key, clearedLineMarker, m.now)
+			clearedCount++
+		}
+	}
+}
+
+// addAbandonedMarker marks the seat or the order line of t, and returns the number of new markers.
+func (m *Machine) addAbandonedMarker(owner *recordOwner, t *ticket) abandonedHolds {
+	sectionKey := m.getSectionKey(t)
+	if t.getLine() == 0 {
+		key := owner.makeKey(recordAbandonedSeats, sectionKey, t.Seat/seatsPerRecord)
+		m.addRecordBits(owner, key, 1<<(t.Seat%seatsPerRecord))
+		return 1
+	}
+	for position := uint32(0); ; position++ {
+		key := owner.makeLineMarkerKey(uint32(sectionKey>>32), uint32(t.getLine())-1, position)
+		switch m.endedHolds.getValue(owner, key, m.now) {
+		case uint32(sectionKey) + 1:
+			return 0
+		case 0, clearedLineMarker:
+			m.setRecord(owner, key, uint32(sectionKey)+1, m.now)
+			return 1
+		}
 	}
 }
 
@@ -96,45 +175,38 @@ func (m *Machine) compactIfAbandoned(index uint32) {
 		uint64(m.header.get(0).ExpiredCount) <= m.countUnlimitedExpiredTickets() {
 		return
 	}
-	reservationIndex := first.Reservation
+	reservationIndex, sectionKey := first.Reservation, m.getSectionKey(first)
 	entry := m.reservations.entries.get(reservationIndex)
 	owner := m.findRecordOwner(&entry.ID)
-	if entry.TicketCount != entry.ExpiredCount || !m.hasRecordRoom(&owner, useCeiling) {
+	if entry.TicketCount != entry.ExpiredCount || !m.hasRecordRoom(&owner, useCeiling) ||
+		m.getAbandonedHolds(&owner) != 0 {
 		return
 	}
-	keySum, keyCount := m.sumAbandonedKeys(&owner, reservationIndex)
-	isOnlyLine := keyCount == 1 && first.getLine() != 0 && m.getAbandonedHolds(&owner) == 0
-	showID := uint32(m.getSectionKey(first) >> 32)
-	isOnlyShow := m.getAbandonedHolds(&owner) == 0 || m.areAbandonedHoldsInShow(&owner, showID)
-	m.addAbandonedHolds(&owner, keySum)
+	showID, sectionID := uint32(sectionKey>>32), uint32(sectionKey)
+	isOnlyLine := showID < largeShowID && sectionID <= abandonedNumberMask
+	for index := entry.FirstTicket; index != 0; index = m.getNextTicket(index) {
+		t := m.tickets.get(index)
+		if uint32(m.getSectionKey(t)>>32) != showID {
+			return
+		}
+		isOnlyLine = isOnlyLine && t.getLine() == 1 && m.getSectionKey(t) == sectionKey
+	}
+	holds := encodeAbandonedShow(showID)
+	if isOnlyLine {
+		holds |= abandonedOnlyLine | abandonedHolds(sectionID)
+	} else if showID >= largeShowID {
+		m.setRecord(&owner, owner.makeKey(recordAbandonedShow, 0, 0), showID, m.now)
+	}
 	for index := entry.FirstTicket; index != 0; {
 		t, next := m.tickets.mutate(index), m.getNextTicket(index)
 		if !isOnlyLine {
 			m.recordEndedHold(&owner, t)
+			holds += m.addAbandonedMarker(&owner, t)
 		}
-		isOnlyShow = isOnlyShow && uint32(m.getSectionKey(t)>>32) == showID
 		var ticketOwner ticketOwner
 		m.openOwner(&ticketOwner, t.Section, reservationIndex)
 		m.deleteTicket(&ticketOwner, index, t)
 		index = next
 	}
-	if isOnlyShow && !isOnlyLine {
-		m.setAbandonedShow(&owner, showID, m.now)
-	}
-}
-
-// sumAbandonedKeys counts an order line once, because its tickets are neighbors in the reservation's list.
-func (m *Machine) sumAbandonedKeys(owner *recordOwner, reservationIndex uint32) (keySum uint32, keyCount int) {
-	var previousKey uint32
-	for index := m.reservations.entries.get(reservationIndex).FirstTicket; index != 0; index = m.getNextTicket(index) {
-		t := m.tickets.get(index)
-		key := owner.makeAbandonedSeatKey(m.getSectionKey(t), t.Seat)
-		if t.getLine() != 0 {
-			key = owner.makeLineKey(uint32(m.getSectionKey(t)>>32), uint32(t.getLine())-1)
-		}
-		if key != previousKey {
-			keySum, keyCount, previousKey = keySum+key, keyCount+1, key
-		}
-	}
-	return keySum, keyCount
+	m.setAbandonedHolds(&owner, holds)
 }

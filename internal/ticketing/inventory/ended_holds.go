@@ -17,9 +17,11 @@ const (
 	recordEndedSeats       recordKind = iota // The value has a bit for each of seatsPerRecord seats of a section.
 	recordEndedLine                          // One order line of a show.
 	recordEndedReservation                   // In one show, or in all. See endReservation.
-	recordAbandonedHolds                     // See abandoned_holds.go.
-	recordAbandonedShow                      // See areAbandonedHoldsInShow.
-	recordGeneration                         // The others are those of hold_identities.go.
+	recordAbandonedHolds                     // This and the next three are those of abandoned_holds.go.
+	recordAbandonedShow
+	recordAbandonedSeats
+	recordAbandonedLine
+	recordGeneration // The others are those of hold_identities.go.
 	recordIdentity
 )
 
@@ -176,15 +178,17 @@ func (m *Machine) hasHoldEnded(owner *recordOwner, event *reservation.Event, res
 		return true
 	case m.followsRelease(&event.ReservationID):
 		return false
+	case m.findIdentity(owner, hashAttempt(owner, event)) != 0:
+		return true
 	case event.GetAttempt() != 0:
-		return m.findIdentity(owner, hashAttempt(owner, event)) != 0
+		return false
 	case m.hasExpiredTicket(event, reservationIndex):
 		return true
 	case event.Operation == reservation.OperationHold:
 		return m.findEndedSeats(owner, event) != 0
 	}
-	lineKey := owner.makeLineKey(event.Show, event.Seat)
-	return m.hasRecord(owner, lineKey) || m.getAbandonedHolds(owner) == lineKey
+	return m.hasRecord(owner, owner.makeLineKey(event.Show, event.Seat)) ||
+		event.Seat == 0 && m.findAbandonedHolds(owner, event).isOnlyLine()
 }
 
 // hasExpiredTicket reports whether a seat that the hold names, or its order line in the show, has an expired ticket.

@@ -18,11 +18,13 @@ func hashEvent(seed uint64, event reservation.Event) uint64 {
 	return xxh3.HashSeed(eventview.ViewEventBytes([]reservation.Event{event}), seed)
 }
 
-// hashAttempt omits the section of an order line, so that one attempt covers a search in several sections.
+// hashAttempt omits the section of an exclusive order line, so that one attempt covers a search in several sections.
 func hashAttempt(owner *recordOwner, hold *reservation.Event) uint64 {
 	attempt := reservation.Event{Operation: hold.Operation, Show: hold.Show, Seat: hold.Seat, Value: hold.GetAttempt()}
 	if hold.Operation == reservation.OperationHold {
 		attempt.Section, attempt.Quantity = hold.Section, hold.Quantity
+	} else if attempt.Flags = hold.Flags & reservation.FlagExclusiveLine; attempt.Flags == 0 {
+		attempt.Section = hold.Section
 	}
 	return hashEvent(owner.keySeed, attempt)
 }

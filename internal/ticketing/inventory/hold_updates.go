@@ -25,8 +25,8 @@ func (m *Machine) admitRelease(event *reservation.Event, tickets []uint32) reser
 	}
 	if namesSeats {
 		m.recordEndedSeats(&owner, makeKey(event.Show, event.Section), event.Seat, uint32(event.Quantity))
-	} else if m.releasesAbandonedHolds(&owner, event) {
-		m.addAbandonedHolds(&owner, -m.getAbandonedHolds(&owner))
+	} else if holds := m.findAbandonedHolds(&owner, event); holds != 0 {
+		m.removeAbandonedHolds(&owner, holds)
 	}
 	if m.endsReservation(event) {
 		key := owner.makeKey(recordEndedReservation, uint64(event.Show), uint32(event.Quantity))
@@ -59,9 +59,9 @@ func (m *Machine) executeEmptyOrder(event *reservation.Event, result *reservatio
 	needsHolds := event.Operation == reservation.OperationConfirmReservation ||
 		event.Operation == reservation.OperationExtendReservation
 	switch {
-	case needsHolds && m.getAbandonedHolds(&owner) != 0:
+	case needsHolds && m.findAbandonedHolds(&owner, event) != 0:
 		return reservation.StatusHoldExpired
-	case !m.endsReservation(event) && !m.releasesAbandonedHolds(&owner, event):
+	case !m.endsReservation(event) && !m.releasesAbandonedHolds(event):
 		return reservation.StatusReservationNotFound
 	case reservationIndex == 0 && m.mayBeForgotten(id):
 		return reservation.StatusReservationIDTooOld
@@ -117,9 +117,12 @@ func (m *Machine) recordHold(event *reservation.Event, holdEnd uint32) {
 	}
 }
 
-// admitRepeatedHold records the attempt of a hold that finds its tickets, so that it ends with them.
+// admitRepeatedHold records the attempt of a hold that finds its tickets, so that it ends with them. Attempt 0 needs
+// that only if it names the seats of an order line, whose end records no seats.
 func (m *Machine) admitRepeatedHold(event *reservation.Event, tickets []uint32) reservation.Status {
-	if !m.hasRule(ruleEndedHolds) || event.GetAttempt() == 0 {
+	namesLineSeats := event.Operation == reservation.OperationHold &&
+		slices.ContainsFunc(tickets, func(index uint32) bool { return m.tickets.get(index).getLine() != 0 })
+	if !m.hasRule(ruleEndedHolds) || event.GetAttempt() == 0 && !namesLineSeats {
 		return reservation.StatusOK
 	}
 	owner, holdEnd := m.findRecordOwner(&event.ReservationID), m.now
@@ -131,6 +134,6 @@ func (m *Machine) admitRepeatedHold(event *reservation.Event, tickets []uint32) 
 			holdEnd = max(holdEnd, t.Expiry)
 		}
 	}
-	m.recordHold(event, holdEnd)
+	m.addIdentity(&owner, hashAttempt(&owner, event), 1, m.renewGeneration(&owner, holdEnd), holdEnd)
 	return reservation.StatusOK
 }

@@ -133,7 +133,7 @@ func (m *Machine) selectOwnedTickets(event *reservation.Event, s *section) ([]ui
 			return nil, reservation.StatusHoldExpired
 		}
 	}
-	if m.hasAbandonedHolds(&event.ReservationID) {
+	if m.hasAbandonedHolds(event) {
 		return nil, reservation.StatusHoldExpired
 	}
 	if !s.IsPool {

@@ -36,6 +36,8 @@ func describeAttempt(hold reservation.Event) reservation.Event {
 	attempt := describeEndedLine(hold.ReservationID, hold.Show, hold.Seat).WithAttempt(hold.GetAttempt())
 	if hold.Operation == reservation.OperationHold {
 		attempt.Operation, attempt.Section, attempt.Quantity = hold.Operation, hold.Section, hold.Quantity
+	} else if attempt.Flags = hold.Flags & reservation.FlagExclusiveLine; attempt.Flags == 0 {
+		attempt.Section = hold.Section
 	}
 	return attempt
 }
@@ -141,8 +143,10 @@ func (m *Model) hasHoldEnded(hold reservation.Event) bool {
 		return true
 	case m.followsRelease(hold):
 		return false
+	case m.hasFact(describeAttempt(hold)):
+		return true
 	case hold.GetAttempt() != 0:
-		return m.hasFact(describeAttempt(hold))
+		return false
 	case hold.Operation == reservation.OperationHoldBestAvailable:
 		return m.hasFact(describeEndedLine(id, hold.Show, hold.Seat)) ||
 			hasExpired(func(t *ticket) bool { return t.show == hold.Show && t.line == int(hold.Seat) })
@@ -154,11 +158,12 @@ func (m *Model) hasHoldEnded(hold reservation.Event) bool {
 
 // recordHold follows a successful hold, whose first seat is firstSeat.
 func (m *Model) recordHold(hold reservation.Event, firstSeat uint32, isRepeated bool) {
-	if hold.GetAttempt() == 0 && (isRepeated || !m.followsRelease(hold)) {
-		return
-	}
-	if hold.GetAttempt() != 0 {
+	namesLineSeats := hold.Operation == reservation.OperationHold &&
+		slices.ContainsFunc(m.findOwned(hold, hold.ReservationID), func(t *ticket) bool { return t.line != noLine })
+	if hold.GetAttempt() != 0 || namesLineSeats {
 		m.addFact(describeAttempt(hold), true)
+	} else if isRepeated || !m.followsRelease(hold) {
+		return
 	}
 	hold.Seat = firstSeat
 	for _, t := range m.findOwned(hold, hold.ReservationID) {
