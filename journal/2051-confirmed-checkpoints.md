@@ -23,7 +23,10 @@ Such a replica names its last op, its peers compute their hashes there, and thei
 peer that has passed that op, as a primary with uncommitted ops has, rolls back, but only while no majority answers. A hash is also
 computed if the chunks do not fit. If the peers have a confirmed checkpoint beyond the full log, the replica fetches that.
 
-**Cost.** A lagging replica whose disk cannot hold the log between two confirmed checkpoints now skips those ops by a state transfer.
+At first it fetched only after it had executed its whole log. On a disk of 300 MiB, with 450 MiB to catch up, the checkpoints on the way
+took the space that the transfer then lacked for good. It now fetches as soon as the log reaches its limit, except in an event log.
+
+**Cost.** A lagging replica whose disk cannot hold the log up to its peers' checkpoint skips those ops, so its own archive lacks them.
 
 ## A corrupt record
 

@@ -111,6 +111,24 @@ func TestStatusReportsThatNoMajorityWritesCheckpoints(t *testing.T) {
 	})
 }
 
+// The checkpoints of a replay would take the space that the transfer needs.
+func TestSmallDiskFetchesACheckpointBeforeItHasExecutedItsLog(t *testing.T) {
+	t.Parallel()
+	p := newRepairParameters()
+	p.replica.Protocol.UnsyncedBytes = 32 << 10
+	capacities := p.limitDisks()
+	runScript(t, p, func(s *simulation) {
+		node := s.getBackup(s.findPrimary(), 1)
+		node.stop(stopKill)
+		s.measureLongestWait(8 * outageDuration)
+		s.requestCheckpoint()
+		capacities[node.index] = 1 << 20
+		node.start()
+		node.stallExecution(time.Hour)
+		s.waitUntil("the checkpoint is installed", node.hasInstalledCheckpoint)
+	})
+}
+
 // fullLogDisk refuses the writes to the log of a node in fullOps, until it has a checkpoint after that op.
 type fullLogDisk struct {
 	vfs.FileSystem

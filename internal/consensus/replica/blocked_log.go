@@ -35,8 +35,11 @@ func (r *Replica) updateAwaitedOp() {
 	}
 	isBlocked := r.isLogBlocked()
 	hasStopped := appliedOp == r.protocol.GetCommit() && r.tick-r.blockedLog.appliedTick >= blockedLogTicks
-	needsTransfer := isBlocked && hasStopped && peerCheckpointOp > appliedOp
-	r.protocol.SetRepairBlocked(needsTransfer && !r.hasUnarchivedData())
+	// Further repair and checkpoints would take the space of the transfer. An event log accepts that to skip no op.
+	needsTransfer := peerCheckpointOp > r.protocol.GetCommit() &&
+		(r.transfer.isNeededForSpace || isBlocked && (hasStopped || !r.Limits.Protocol.KeepsDataInLog))
+	r.transfer.isNeededForSpace = needsTransfer && !r.hasUnarchivedData()
+	r.protocol.SetRepairBlocked(r.transfer.isNeededForSpace)
 	switch job := checkpoints.uncommittedJob; {
 	case !isBlocked || needsTransfer:
 		checkpoints.awaitedOp = 0

@@ -42,6 +42,8 @@ type stateTransfer struct {
 	// backoffExponent counts the needless resends and the timeouts of a live source since the last success. Each
 	// doubles the timeouts and halves the requests in flight.
 	backoffExponent int
+	// isNeededForSpace is set from when a blocked log needs a transfer until the end of the next attempt.
+	isNeededForSpace bool
 	// installedCount is Status.StateTransferCount.
 	installedCount uint64
 }
@@ -286,7 +288,7 @@ func (t *stateTransfer) abortAttempt(cause error) {
 
 func (t *stateTransfer) endAttempt() {
 	t.checkpoints.release()
-	t.attempt = nil
+	t.attempt, t.isNeededForSpace = nil, false
 	t.retryTick = max(t.retryTick, t.tick+t.limits.Protocol.RetryTicks)
 }
 
