@@ -20,6 +20,9 @@ A chain that omitted all of its writes without an ID used to match any stored ch
 the attempts. Its lowest bit tells it from one of version 0.4, or a client that set attempts before the upgrade would conflict; the
 differential test across the upgrade found that.
 
+That test also found, at seed 836, that the fast path of a one-seat release ignored the identity left by an earlier chain
+(`TestRunRecognizesTheReleaseOfAnEarlierChain`).
+
 ## The table
 
 A record has a 32-bit hash of the reservation, a 30-bit key, a 32-bit value and an expiry. Tables by time of ending would make each

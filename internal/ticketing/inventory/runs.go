@@ -174,13 +174,16 @@ func (m *Machine) countPlainReleases(group *endedSeatGroup, first *reservation.E
 	group.key = group.owner.makeKey(recordEndedSeats, makeKey(first.Show, first.Section), first.Seat/seatsPerRecord)
 	home := t.findHome(&group.owner)
 	if group.buckets = home.buckets; home.slots != 0 {
-		group.index = t.findRecord(&group.owner, home, group.key)
+		// A reservation with a spill marker may have the identity of an equal release.
+		if home.isFull() || t.findAmong(home, group.owner.hash, spillMarkerKey) != 0 {
+			return 0
+		}
+		group.index = t.findAmong(home, group.owner.hash, group.key)
 	}
-	record := t.records.get(group.index)
-	if home.isFull() || record.Key&keyIsSpilled != 0 || !m.hasRecordRoom(&group.owner, useCeiling) {
+	if !m.hasRecordRoom(&group.owner, useCeiling) {
 		return 0
 	}
-	group.seatBits = record.getValueAt(m.now)
+	group.seatBits = t.records.get(group.index).getValueAt(m.now)
 	return min(count, bits.TrailingZeros64((1<<seatsPerRecord|uint64(group.seatBits))>>(first.Seat%seatsPerRecord)))
 }
 

@@ -116,7 +116,7 @@ type Model struct {
 	// hasUnidentifiedOrder has the reservations to which isRejectedAsEarlierOrder applies.
 	hasUnidentifiedOrder map[reservation.ID]bool
 	// hasUnknownOrders says that a deleted show may have had further ones.
-	hasUnknownOrders, hasRunRulesVersion1 bool
+	hasUnknownOrders, mayHaveVersion1Record bool
 }
 
 // New returns an empty inventory that remembers an expired hold for expiredRetentionSeconds.

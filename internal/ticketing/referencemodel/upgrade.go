@@ -112,9 +112,15 @@ func (m *Model) recordUnidentifiedOrders() {
 	}
 	for _, lost := range m.lostTickets {
 		m.hasUnidentifiedOrder[lost.reservationID] = true
+		// Under wire.RulesVersion2, an exchange and a refund of one seat leave the record of an earlier loss.
+		isExchangeOfSameSeat := func(t ticket) bool {
+			return t.reservationID == lost.reservationID && t.seatKey == lost.seatKey && t.lostBy == lossExchange
+		}
+		m.mayHaveVersion1Record = m.mayHaveVersion1Record || m.rulesVersion == wire.RulesVersion2 &&
+			lost.lostBy == lossRefund && slices.ContainsFunc(m.lostTickets, isExchangeOfSameSeat)
 	}
-	m.hasRunRulesVersion1 = m.hasRunRulesVersion1 || m.rulesVersion == wire.RulesVersion1
-	m.hasUnknownOrders = m.hasRunRulesVersion1 && m.deletionCount != 0
+	m.mayHaveVersion1Record = m.mayHaveVersion1Record || m.rulesVersion == wire.RulesVersion1
+	m.hasUnknownOrders = m.mayHaveVersion1Record && m.deletionCount != 0
 }
 
 // isRejectedAsEarlierOrder reports whether the machine has, with reason, taken a whole confirmation or refund for the
