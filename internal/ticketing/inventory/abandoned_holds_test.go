@@ -1,9 +1,11 @@
 package inventory
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -101,4 +103,17 @@ func TestRepeatedHoldOfTheSeatsOfALineEndsWithIt(t *testing.T) {
 		h.advanceIdleTime(time.Minute)
 		h.expectStatus(reservation.StatusReservationEnded, hold)
 	}
+}
+
+// The record of a compacted order line has no room for its seats.
+func TestKnownBugNamedSeatsReplaceNoCompactedLine(t *testing.T) {
+	h := newCompactingVenue(t, 1)
+	h.abandonHolds(newLineOfAlice(1, 0))
+	h.expectOK(newHold(reservation.Seats{Show: 1, Quantity: 2}, alice).WithAttempt(1))
+	var violation error
+	events := []reservation.Event{reservation.NewConfirmReservation(alice)}
+	if status := h.executeRequest(events, false)[0].Status; status != reservation.StatusOK {
+		violation = fmt.Errorf("status of the confirmation = %v, expected ok", status)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
