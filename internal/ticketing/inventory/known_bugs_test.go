@@ -39,3 +39,17 @@ func TestKnownBugPoolsOfSeveralShowsUseUpTheTickets(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestKnownBugOneChannelFillsTheEndedHolds(t *testing.T) {
+	const orderCount = 500
+	h := newVenueWithLimits(t, Limits{MaxEndedHoldCount: 2 * orderCount, SeatCountCeiling: 1024})
+	for number := range uint32(orderCount) {
+		h.holdAndRelease(makeID(number))
+	}
+	h.machine.channel = 1
+	var violation error
+	if result := h.holdAndRelease(h.makeDatedID(0, 0)); result.GetFullTable() == reservation.TableEndedHolds {
+		violation = fmt.Errorf("status of a hold in another channel = %v, expected ok", result.Status)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
