@@ -121,6 +121,31 @@ func TestDeletedArchiveFilesAreWrittenAgainUnlessTheirOpsAreGivenUp(t *testing.T
 	}
 }
 
+func TestEventLogKeepsTheOpsOfADeletedArchiveFileUntilItIsWrittenAgain(t *testing.T) {
+	workingArchive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	archive := &struct{ vfs.FileSystem }{workingArchive}
+	options := Options{SegmentSize: 4096, Archive: archive, KeepsUnarchivedOps: true}
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
+	commitAndArchive(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 60))
+	for _, file := range listArchive(t, archive) {
+		if file.FirstOp == 1 {
+			require.NoError(t, archive.Remove(file.GetName()))
+		}
+	}
+	for _, archive.FileSystem = range []vfs.FileSystem{uncreatableDisk{workingArchive}, workingArchive} {
+		for range gapDetectionPassCount {
+			storage.Log.FlushArchive()
+		}
+		storage.Log.SetReclaimableOp(60)
+		storage.Log.runMaintenance()
+		ranges, oldestOp := listArchivedRanges(t, archive), storage.Log.GetOldestOp()
+		isWorking := archive.FileSystem == vfs.FileSystem(workingArchive)
+		if (oldestOp > 1) != isWorking || (ranges[0].FirstOp == 1) != isWorking {
+			t.Fatalf("with isWorking %t, the log starts at op %d and the archive has %v", isWorking, oldestOp, ranges)
+		}
+	}
+}
+
 func listArchivedRanges(t *testing.T, archive vfs.FileSystem) (ranges []catalog.OpRange) {
 	for _, file := range listArchive(t, archive) {
 		ranges = append(ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp})

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
@@ -41,8 +42,7 @@ func (l *Log) fillArchiveGaps() error {
 func (l *Log) findFillableGaps() (gaps []catalog.OpRange) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	a := &l.archiver
-	for _, missing := range l.view.catalog.FindMissingRanges(a.ranges, min(a.archivedOp, l.committedOp)) {
+	for _, missing := range l.findArchiveGaps() {
 		for _, segment := range l.segments {
 			firstOp, lastOp := max(missing.FirstOp, segment.firstOp), min(missing.LastOp, segment.lastOp)
 			if firstOp <= lastOp {
@@ -51,4 +51,17 @@ func (l *Log) findFillableGaps() (gaps []catalog.OpRange) {
 		}
 	}
 	return gaps
+}
+
+// findArchiveGaps returns the required ops before archivedOp that the archive lacks. The caller holds mutex.
+func (l *Log) findArchiveGaps() []catalog.OpRange {
+	return l.view.catalog.FindMissingRanges(l.archiver.ranges, min(l.archiver.archivedOp, l.committedOp))
+}
+
+// awaitsGapFill reports whether fillArchiveGaps has yet to write ops of s. A corrupt record may never be repaired, so
+// repairEndPassCount bounds the wait of its segment instead. The caller holds mutex.
+func (l *Log) awaitsGapFill(s *segment) bool {
+	return s.repairEndPassCount == 0 && slices.ContainsFunc(l.findArchiveGaps(), func(gap catalog.OpRange) bool {
+		return max(gap.FirstOp, s.firstOp) <= min(gap.LastOp, s.lastOp)
+	})
 }

@@ -100,6 +100,9 @@ func (l *Log) isAwaitingArchive() bool {
 	if !l.options.KeepsUnarchivedOps || l.hasUnarchivedOps(oldest) {
 		return l.options.KeepsUnarchivedOps
 	}
+	if l.awaitsGapFill(oldest) {
+		return true
+	}
 	if archivedOp >= l.committedOp || l.checkpoints.FindOldest(archivedOp+1) == nil {
 		return false
 	}

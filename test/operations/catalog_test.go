@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/execution/system"
@@ -39,6 +40,13 @@ func TestOtherArchiveVolumeIsAnErrorUntilItsLossIsAccepted(t *testing.T) {
 	}
 	d.waitForStatusText(2, "packlog archive remove")
 	requireText(t, d.runCommand(1, "tail", "--timeout", "1s"), "mount its volume")
+	waitUntil(t, func() error {
+		output, exitCode := runPacklog(t, d.directory, "archive", "status")
+		if expected := "unknown: replica-0 cannot list its archive"; exitCode != 2 || !strings.Contains(output, expected) {
+			return fmt.Errorf("archive status exits with %d and prints %q, expected 2 and %q", exitCode, output, expected)
+		}
+		return nil
+	})
 	requireText(t, d.runCommand(1, "archive", "remove", archive+"/other"), "has no archive at")
 	d.runCommand(0, "archive", "remove", archive)
 	d.waitForStatusText(2, missingOpsText)

@@ -82,6 +82,9 @@ type archive struct {
 	// listSlot is a semaphore of capacity 1.
 	listSlot  chan struct{}
 	lastError sharedError
+	// hasListingFailed says that listing is outdated, because the last call of list has failed.
+	hasListingFailed atomic.Bool
+	corruptOps       corruptRangeSet
 	// openStores holds the results of Options.OpenStore by URL. listSlot guards it.
 	openStores map[string]vfs.FileSystem
 	// originHeaders is lineageSearch.headers. listSlot guards it.
@@ -130,12 +133,15 @@ func (a *archive) isLineageListed() bool {
 }
 
 // list replaces the listing, unless this replica's archive is unreadable.
-func (a *archive) list() (*archiveListing, error) {
+func (a *archive) list() (_ *archiveListing, err error) {
 	if a.options.Archive == nil {
 		return a.getListing(), nil
 	}
 	a.listSlot <- struct{}{}
-	defer func() { <-a.listSlot }()
+	defer func() {
+		a.hasListingFailed.Store(err != nil)
+		<-a.listSlot
+	}()
 	store := a.options.Source.Storage
 	listing := &archiveListing{
 		time: a.options.GetTime(), historyID: store.GetHistoryID(), latest: store.Checkpoints.GetLatest(),
@@ -265,7 +271,11 @@ func (a *archive) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listing.readPrepares(firstOp)
+	prepares, err := listing.readPrepares(firstOp)
+	if corrupt, exists := listing.findCorruptRange(firstOp, err); exists {
+		a.corruptOps.addRange(corrupt)
+	}
+	return prepares, err
 }
 
 func (l *archiveListing) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
@@ -301,13 +311,14 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 	age := a.options.GetTime().Sub(listing.time)
 	isOutdated := listing.time.IsZero() || listing.latest != latest || listing.historyID != store.GetHistoryID() ||
 		listing.openCount != store.Log.GetArchiveOpenCount() || !a.isLineageListed() ||
-		!listing.isOfCatalog(committed) || age >= idleListingInterval
+		!listing.isOfCatalog(committed) || age >= idleListingInterval || a.hasListingFailed.Load()
 	if isOutdated || age >= archiveListingInterval && (isListingUsed || listing.err != nil || listing.readErr != nil) {
 		var err error
 		listing, err = a.list()
 		if err != nil {
 			return a.lastError.set(err)
 		}
+		a.corruptOps.recheckRanges(listing)
 	}
 	if latest == nil || listing.historyID.IsZero() || store.Log.GetArchiveID().IsZero() {
 		return a.lastError.set(listing.readErr)

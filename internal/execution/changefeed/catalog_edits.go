@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
@@ -88,6 +89,10 @@ func (f *Feed) findStoreEdit(committed *catalog.Catalog) (_ *catalog.Edit, isCom
 	}
 	if f.options.Archive == nil || committed.HasCurrentStore(added.Location) {
 		return nil, true, nil
+	}
+	// added.ID is that of the last archive pass, which may precede a change of the volume and the removal of its store.
+	if id, err := storage.ReadStoreID(f.options.Archive); id != added.ID || err != nil {
+		return nil, false, err
 	}
 	if !log.KeepsUnarchivedOps() && len(committed.Stores) == 0 {
 		if _, err := f.archive.list(); err != nil {

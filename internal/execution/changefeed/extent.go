@@ -90,17 +90,19 @@ func (f *Feed) findKeptRanges() []catalog.OpRange {
 	if listing.historyID != f.options.Source.Storage.GetHistoryID() || !f.archive.isLineageListed() {
 		return nil
 	}
-	return listing.archived.join(coverage{bases: local.bases}).findReplayableRanges()
+	kept := listing.archived.join(coverage{bases: local.bases})
+	kept.ranges = catalog.SubtractOpRanges(kept.ranges, f.archive.corruptOps.getRanges())
+	return kept.findReplayableRanges()
 }
 
-// findMissingRanges returns changestream.FeedStatus.MissingRanges. It does not block.
-func (f *Feed) findMissingRanges() []catalog.OpRange {
+// findMissingRanges returns changestream.FeedStatus.MissingRanges and IsArchiveUnlisted. It does not block.
+func (f *Feed) findMissingRanges() (_ []catalog.OpRange, isUnlisted bool) {
 	extent, isBinding := f.getExtent()
 	kept := f.findKeptRanges()
-	if !isBinding || kept == nil {
-		return nil
+	if !isBinding || kept == nil || f.archive.hasListingFailed.Load() {
+		return nil, isBinding && f.options.Archive != nil
 	}
-	return extent.FindMissingRanges(kept, f.getCompletedOp())
+	return extent.FindMissingRanges(kept, f.getCompletedOp()), false
 }
 
 // checkArchiveIsSet fails if the catalog has a store of this replica, but the configuration has none.

@@ -161,6 +161,39 @@ func TestDeletedArchiveFileIsAnErrorUntilItsLossIsAccepted(t *testing.T) {
 	f.acceptLossOfFirstOps()
 }
 
+func TestCorruptArchiveFileIsMissingUntilItIsReplaced(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.recycleOp(f.State.Head.Op, true)
+	files, err := storage.ListArchive(f.archive)
+	require.NoError(t, err)
+	path := filepath.Join(f.archive.String(), files[0].GetName())
+	content, err := os.ReadFile(path)
+	require.NoError(t, errors.Join(err, os.Truncate(path, 0)))
+	_, err = f.readToEnd(changestream.FromOldest)
+	require.ErrorIs(t, err, storage.ErrNotRetained, "op 1 ")
+	f.commitDueEdits()
+	if missing := f.feed.GetStatus().MissingRanges; len(missing) != 1 || missing[0].FirstOp != 1 ||
+		missing[0].LastOp < files[0].LastOp {
+		t.Fatalf("the missing ranges are %v, expected at least %s", missing, files[0].GetOps())
+	}
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	if f.commitDueEdits(); len(f.feed.GetStatus().MissingRanges) > 0 {
+		t.Fatalf("the status is %+v after the file was replaced", f.feed.GetStatus())
+	}
+	f.requireWholeLog(1)
+}
+
+func TestRemovedStoreIsNotAddedAgainBeforeTheNextArchivePass(t *testing.T) {
+	f := newCatalogFixture(t)
+	require.NoError(t, os.RemoveAll(f.archive.String()))
+	require.NoError(t, os.Mkdir(f.archive.String(), 0o700))
+	f.Source.Storage.Log.SetCatalog(&catalog.Catalog{}, true)
+	edit, err := f.feed.FindDueEdit()
+	if require.NoError(t, err); edit != nil {
+		t.Fatalf("the replica proposes %+v, although its directory has no ID", edit.AddStore)
+	}
+}
+
 func TestMarkerOfAPruneBecomesTheFirstOpOnlyWithItsCheckpoint(t *testing.T) {
 	f := newCatalogFixture(t)
 	require.NoError(t, os.RemoveAll(f.moveArchive(t.TempDir())))

@@ -224,8 +224,9 @@ func (f *Feed) Maintain() {
 
 // MaintainArchive does the periodic work on the archive.
 func (f *Feed) MaintainArchive() {
+	missing, _ := f.findMissingRanges()
 	isListingUsed := f.HasActiveConsumer() || len(f.consumers.list()) > 0 || f.options.KeepsDataInLog ||
-		len(f.findMissingRanges()) > 0
+		len(missing) > 0
 	if err := f.archive.maintain(f.ctx, isListingUsed); f.ctx.Err() == nil {
 		f.logFailure("archiving a checkpoint", err)
 	}

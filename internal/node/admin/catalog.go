@@ -59,17 +59,27 @@ func (h *Handler) serveCatalogEdit(writer http.ResponseWriter, request *http.Req
 	}
 }
 
-// FindMissingRanges returns the required ops that no replica has. It fails unless every replica answers.
+// FindMissingRanges returns the required ops that no replica has. It fails if a replica does not answer, or if the
+// result depends on an archive that a replica cannot list.
 func (c *Client) FindMissingRanges(ctx context.Context) ([]catalog.OpRange, error) {
 	var statuses []*replica.Status
+	var listingErr error
 	for index := range c.cluster.Replicas {
 		status, err := c.GetStatus(ctx, config.NewReplicaID(index))
 		if err != nil {
 			return nil, err
 		}
-		statuses = append(statuses, status.Replica)
+		if status.Replica != nil && !status.Replica.Feed.IsArchiveUnlisted {
+			statuses = append(statuses, status.Replica)
+		} else if listingErr == nil {
+			listingErr = fmt.Errorf("%s cannot list its archive", config.NewReplicaID(index))
+		}
 	}
-	return findMissingRanges(statuses), nil
+	missing := findMissingRanges(statuses)
+	if listingErr != nil && (len(statuses) == 0 || len(missing) > 0) {
+		return nil, listingErr
+	}
+	return missing, nil
 }
 
 // findMissingRanges returns the ops that each of statuses lacks. A gap in the archive of one replica is normal.

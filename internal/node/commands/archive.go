@@ -195,7 +195,7 @@ func parseOpRange(text string) (catalog.OpRange, error) {
 func (s *catalogSession) checkIsMissing(ctx context.Context, gap catalog.OpRange) error {
 	missing, err := s.client.FindMissingRanges(ctx)
 	if err != nil {
-		return fmt.Errorf("%w; it may have those ops, so start it or pass --force", err)
+		return fmt.Errorf("%w; it may have those ops, so see 'packlog status' or pass --force", err)
 	}
 	// The required ops of gap that are not missing exist.
 	existing := s.FindMissingRanges(append(missing, catalog.OpRange{FirstOp: 1, LastOp: gap.FirstOp - 1}), gap.LastOp)

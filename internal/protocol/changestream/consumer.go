@@ -36,6 +36,8 @@ type FeedStatus struct {
 	// MissingRanges are the required ops that the replica cannot replay from an archive or, if it has none, from its
 	// log. Another replica may have them.
 	MissingRanges []catalog.OpRange `json:"missing_ranges,omitempty"`
+	// IsArchiveUnlisted says that MissingRanges is unknown, because the replica has no current listing of its archive.
+	IsArchiveUnlisted bool `json:"is_archive_unlisted,omitempty"`
 	// CatalogError says why the catalog does not describe the replica's archive.
 	CatalogError string `json:"catalog_error,omitempty"`
 	// Consumers is ordered by name.

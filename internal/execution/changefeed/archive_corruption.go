@@ -1,0 +1,64 @@
+package changefeed
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+// maxCorruptRangeCount bounds the files that recheckRanges reads.
+const maxCorruptRangeCount = 8
+
+// corruptRangeSet holds the listed ops that a read has found in no intact archive file. Only the status uses it.
+type corruptRangeSet struct {
+	mutex  sync.Mutex
+	ranges []catalog.OpRange
+}
+
+// getRanges returns an immutable slice.
+func (s *corruptRangeSet) getRanges() []catalog.OpRange {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.ranges
+}
+
+// findCorruptRange takes the error of l.readPrepares(firstOp). A file is unreadable from its first corrupt op on.
+func (l *archiveListing) findCorruptRange(firstOp uint64, err error) (corrupt catalog.OpRange, exists bool) {
+	if !errors.Is(err, storage.ErrCorrupt) {
+		return corrupt, false
+	}
+	lastOp, nextFileOp := firstOp, uint64(catalog.MaxOp)
+	for _, file := range l.logs {
+		if file.FirstOp <= firstOp {
+			lastOp = max(lastOp, file.LastKeptOp)
+		} else {
+			nextFileOp = min(nextFileOp, file.FirstOp)
+		}
+	}
+	return catalog.OpRange{FirstOp: firstOp, LastOp: min(lastOp, nextFileOp-1)}, true
+}
+
+func (s *corruptRangeSet) addRange(corrupt catalog.OpRange) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.ranges) < maxCorruptRangeCount {
+		s.ranges = catalog.MergeOpRanges(append(slices.Clone(s.ranges), corrupt))
+	}
+}
+
+// recheckRanges removes each range whose files have been replaced or deleted, or whose ops are given up.
+func (s *corruptRangeSet) recheckRanges(listing *archiveListing) {
+	for _, corrupt := range s.getRanges() {
+		if listing.committed.RequiresOp(corrupt.LastOp) {
+			if _, err := listing.readPrepares(corrupt.FirstOp); errors.Is(err, storage.ErrCorrupt) || isReadFailure(err) {
+				continue
+			}
+		}
+		s.mutex.Lock()
+		s.ranges = catalog.SubtractOpRanges(s.ranges, []catalog.OpRange{corrupt})
+		s.mutex.Unlock()
+	}
+}
