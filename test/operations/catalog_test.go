@@ -42,8 +42,9 @@ func TestOtherArchiveVolumeIsAnErrorUntilItsLossIsAccepted(t *testing.T) {
 	requireText(t, d.runCommand(1, "tail", "--timeout", "1s"), "mount its volume")
 	waitUntil(t, func() error {
 		output, exitCode := runPacklog(t, d.directory, "archive", "status")
-		if expected := "unknown: replica-0 cannot list its archive"; exitCode != 2 || !strings.Contains(output, expected) {
-			return fmt.Errorf("archive status exits with %d and prints %q, expected 2 and %q", exitCode, output, expected)
+		const expected = "unknown: replica-0 cannot list its archive"
+		if exitCode != 2 || !strings.Contains(output, expected) {
+			return fmt.Errorf("the exit code is %d and the output %q, expected 2 and %q", exitCode, output, expected)
 		}
 		return nil
 	})

@@ -53,7 +53,8 @@ func (s *corruptRangeSet) addRange(corrupt catalog.OpRange) {
 func (s *corruptRangeSet) recheckRanges(listing *archiveListing) {
 	for _, corrupt := range s.getRanges() {
 		if listing.committed.RequiresOp(corrupt.LastOp) {
-			if _, err := listing.readPrepares(corrupt.FirstOp); errors.Is(err, storage.ErrCorrupt) || isReadFailure(err) {
+			_, err := listing.readPrepares(corrupt.FirstOp)
+			if errors.Is(err, storage.ErrCorrupt) || isReadFailure(err) {
 				continue
 			}
 		}
