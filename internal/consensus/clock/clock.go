@@ -152,7 +152,7 @@ func (c *Clock) ObserveMessage(index int, state *wire.ReplicaState, now time.Dur
 	echo := state.Echoes[c.config.Index]
 	peer.roundTrip = int64(max(now-echo.SendTime-echo.HoldTime, 0))
 	peer.hasRoundTrip = echo != (wire.Echo{}) && echo.SendTime <= now
-	if peer.hasRoundTrip && (peer.rate.tick != c.tick || c.unconfirmedInterval > 0) {
+	if peer.hasRoundTrip && (peer.rate.tick != c.tick || c.unconfirmedInterval > 0) && !c.shouldDeferSample(peer) {
 		c.sampleRate(peer, int64(state.Monotonic-now), echo.SendTime)
 		c.correctRate(now)
 		c.confirmInterval()

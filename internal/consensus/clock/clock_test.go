@@ -102,3 +102,65 @@ func TestRestartRestoresTheEstimateOnlyWithTheSameBootID(t *testing.T) {
 		r.expectTimeError(expectedError)
 	}
 }
+
+// receiveHeartbeat delivers state from the peer at index, whose clocks are right, after a round trip of delay.
+func (r *testReplica) receiveHeartbeat(index int, state wire.ReplicaState, delay time.Duration) {
+	state.Clock, state.Monotonic, state.Echoes[0].SendTime = r.getTrueTime(), r.elapsed, r.elapsed
+	r.elapsed += delay
+	r.ObserveMessage(index, &state, r.elapsed, false)
+}
+
+// A pause delays the message of a new primary, which sets the estimate back. The next message restores it.
+func TestRestoredEstimateDoesNotAdvanceAgainInTheNextView(t *testing.T) {
+	for _, delay := range []time.Duration{6 * TickInterval, 12 * TickInterval} {
+		r := newTestReplica(t, time.Second)
+		exchangeHeartbeats := func() {
+			r.elapsed += TickInterval
+			r.Tick(false)
+			r.receiveHeartbeat(1, wire.ReplicaState{}, 0)
+			r.receiveHeartbeat(2, wire.ReplicaState{}, 0)
+		}
+		receiveEstimate := func(view uint64, lag, delay time.Duration) {
+			r.receiveHeartbeat(1, wire.ReplicaState{
+				Status: wire.StatusNormal, View: view, TimeView: view, TimeEstimate: r.getTrueTime() - int64(lag),
+			}, delay)
+		}
+		exchangeHeartbeats()
+		receiveEstimate(1, 0, 0)
+		receiveEstimate(4, time.Millisecond, delay)
+		receiveEstimate(4, time.Millisecond, 0)
+		r.StartView(6, &wire.PrepareHeader{View: 4, Timestamp: startWallTime}, 4)
+		for range 10 {
+			exchangeHeartbeats()
+			r.expectTimeError(-time.Millisecond)
+		}
+	}
+}
+
+// newPausedPrimary has sampled both peers, and has then not read its clock for 900 ms.
+func newPausedPrimary(t *testing.T) *testReplica {
+	r := newTestReplica(t, time.Hour)
+	r.StartView(3, &wire.PrepareHeader{}, 0)
+	r.Tick(true)
+	r.receiveHeartbeat(1, wire.ReplicaState{}, 0)
+	r.receiveHeartbeat(2, wire.ReplicaState{}, 0)
+	r.elapsed += 900 * time.Millisecond
+	return r
+}
+
+func (r *testReplica) receiveAfterRebootWithSlowWallClock(index int) {
+	state := wire.ReplicaState{Incarnation: 1, Monotonic: time.Second, Clock: r.getTrueTime() - int64(time.Minute)}
+	state.Echoes[0].SendTime = r.elapsed
+	r.ObserveMessage(index, &state, r.elapsed, true)
+}
+
+// Peer 1 answers first after the pause, but only peer 2 has a monotonic clock that has measured it.
+func TestWallClockOfARebootedMinorityDoesNotRefuteAPause(t *testing.T) {
+	r := newPausedPrimary(t)
+	r.receiveAfterRebootWithSlowWallClock(1)
+	r.receiveHeartbeat(2, wire.ReplicaState{}, 0)
+	if !r.CheckPrimaryTime(r.elapsed) {
+		t.Error("CheckPrimaryTime is false after a majority has confirmed the pause")
+	}
+	r.expectTimeError(0)
+}

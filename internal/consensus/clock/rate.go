@@ -25,6 +25,10 @@ type rateSample struct {
 	// excessLead is the part of lead that has been beyond maxRateLead since the monotonic time excessTime.
 	excessLead int64
 	excessTime time.Duration
+	// correctedJump is by how much logged time was set back before the monotonic time correctionTime, without this
+	// sample. It only cancels a negative drift: unlike lead, it never advances logged time.
+	correctedJump  int64
+	correctionTime time.Duration
 }
 
 func (s *rateSample) addLead(change int64) {
@@ -32,10 +36,29 @@ func (s *rateSample) addLead(change int64) {
 	s.excessLead = clamp(s.excessLead+change, min(s.excessLead, 0), max(s.excessLead, 0))
 }
 
+// excludeCorrectedJump returns drift without correctedJump. A round trip that starts after correctionTime, at
+// echoTime, shows the whole jump.
+func (s *rateSample) excludeCorrectedJump(drift int64, echoTime time.Duration) int64 {
+	excluded := clamp(-drift, 0, s.correctedJump)
+	if s.correctedJump -= excluded; echoTime >= s.correctionTime {
+		s.correctedJump = 0
+	}
+	return drift + excluded
+}
+
 // hasRateSample excludes a round trip from before the estimate, which may hide a jump that the estimate lacks.
 func (c *Clock) hasRateSample(peer *peerClocks) bool {
 	return peer.rate.exists && peer.rate.incarnation == peer.incarnation && peer.rate.echoTime >= c.adoptionTime &&
 		c.tick-peer.rate.tick <= c.config.FailureTicks
+}
+
+// shouldDeferSample reports whether peer has restarted, and the other peers can check unconfirmedInterval without it.
+// sampleRate would use its wall clock, which may have stepped.
+func (c *Clock) shouldDeferSample(peer *peerClocks) bool {
+	if c.unconfirmedInterval == 0 || peer.rate.incarnation == peer.incarnation {
+		return false
+	}
+	return 1+len(c.appendRateSamples(c.sampleBuffer[:0])) >= c.getMajority()
 }
 
 // sampleRate takes the lower bound that the peer's last message gives. The bounds of two clocks with the same rate
@@ -50,11 +73,15 @@ func (c *Clock) sampleRate(peer *peerClocks, minOffset int64, echoTime time.Dura
 		drift = max(min(drift, -drift), peer.wallOffset+peer.roundTrip-sample.wallOffset)
 		sample.minOffset, sample.maxOffset = minOffset, maxOffset
 	}
+	if !isContinued && sample.lead > 0 { // A new estimate or the slew may have made up for it.
+		sample.correctedJump, sample.correctionTime, sample.lead = sample.correctedJump+sample.lead, c.readTime, 0
+	}
+	drift = sample.excludeCorrectedJump(drift, echoTime)
 	if isContinued {
 		// A long step forward would shorten the timeouts that began while the local clock stood still.
 		sample.addLead(min(drift, max(maxRateLead-sample.lead, 0)))
 	} else { // A peer that returns can only refute a jump.
-		sample.lead, sample.excessLead = clamp(sample.lead+drift, -c.unconfirmedInterval, max(sample.lead, 0)), 0
+		sample.lead, sample.excessLead = clamp(sample.lead+drift, -c.unconfirmedInterval, 0), 0
 	}
 	if echoTime != sample.echoTime {
 		sample.echoTime, sample.tick = echoTime, c.tick
