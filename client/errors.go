@@ -22,6 +22,7 @@ var (
 	ErrClosed         = logclient.ErrClosed
 	ErrInvalidRequest = logclient.ErrInvalidRequest
 	ErrSessionExpired = logclient.ErrSessionExpired
+	ErrHistoryChanged = logclient.ErrHistoryChanged
 	ErrInvalidReply   = logclient.ErrInvalidReply
 	ErrAccessDenied   = logclient.ErrAccessDenied
 )

@@ -60,7 +60,6 @@ func (call *Call) Wait() ([]Result, error) {
 
 // BuildOffset returns the offset of the change at index among those of op, in the history that has applied the call.
 // It is for a state machine whose results name the op and the index. Call it after Wait has returned results.
-// A ticketing cluster does not report its history, so Offset.Cluster is then zero.
 func (call *Call) BuildOffset(op uint64, index uint32) Offset {
 	return Offset{Cluster: call.history, Op: op, Index: index}
 }

@@ -69,7 +69,7 @@ func New(config Config) (*Client, error) {
 	group, err := clientcore.NewGroup(clientcore.Config{
 		Addresses: config.Addresses, ClusterID: config.ClusterID, Token: []byte(config.Token),
 		Transport: config.Transport, LearnsGateways: config.canLearnGateways(),
-		Application: wire.ApplicationName(config.Application),
+		Application: wire.ApplicationName(config.Application), ObserveHistoryChange: config.reportHistoryChange,
 	}, mathrand.Uint64())
 	if err != nil {
 		return nil, err

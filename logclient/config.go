@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"time"
@@ -56,6 +57,9 @@ type Config struct {
 	// IsUrgent, if set, selects the requests that overtake the queued calls of Submit, but not of SubmitAsync.
 	// Package client selects confirms and extends by default.
 	IsUrgent func(events []Event) bool
+	// OnHistoryChange is called on a goroutine of its own when the client moves to another history, which may lack
+	// requests that had results. The default logs a warning with log/slog.
+	OnHistoryChange func(previousID, currentID [16]byte)
 	// Transport is TransportAuto by default. Without TLS, or if Dial is set, the default is TransportTCP,
 	// because datagrams would bypass a tunnel or a proxy that protects the TCP connection.
 	Transport Transport
@@ -137,4 +141,13 @@ func newTCPDialer(addresses []string) func(context.Context, string) (net.Conn, e
 		defer timer.Stop()
 		return resolver.Default.Dial(ctx, dialer, address)
 	}
+}
+
+func (c *Config) reportHistoryChange(previous, current wire.HistoryID) {
+	if c.OnHistoryChange != nil {
+		go c.OnHistoryChange(previous, current)
+		return
+	}
+	go slog.Warn("the packlog cluster has begun another history, which may lack acknowledged requests",
+		"previous_history_id", previous, "history_id", current)
 }

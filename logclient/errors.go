@@ -27,6 +27,9 @@ var (
 	// ErrSessionExpired means that the client was disconnected for longer than the cluster's session
 	// timeout, or that a full cluster has evicted its session. The client opens a new session for later requests.
 	ErrSessionExpired = clientcore.ErrSessionExpired
+	// ErrHistoryChanged is the ErrSessionExpired of a cluster that was restored or has resumed with a forced quorum.
+	// That cluster may lack requests that had results.
+	ErrHistoryChanged = clientcore.ErrHistoryChanged
 	// ErrInvalidReply means that a reply failed verification against its request.
 	ErrInvalidReply = clientcore.ErrInvalidReply
 	// ErrAccessDenied means that the credential is missing, unknown, revoked or of the wrong role.

@@ -28,6 +28,8 @@ type Statistics struct {
 	ResendCount uint64
 	// PingCount and DialCount count the pings and the connection attempts.
 	PingCount, DialCount uint64
+	// HistoryChangeCount counts the moves to another history.
+	HistoryChangeCount uint64
 }
 
 // LatencyHistogram counts latencies in buckets whose upper bounds double from 16 µs to about 17 s. The last
@@ -75,7 +77,7 @@ func (c *Client) GetStatistics() Statistics {
 	statistics := Statistics{
 		HasStandby: c.session.HasStandby(), Latency: c.latency, FailedCount: c.failedCallCount.Load(),
 		MoveCount: counts.MoveCount, ResendCount: counts.ResendCount,
-		PingCount: counts.PingCount, DialCount: counts.DialCount,
+		PingCount: counts.PingCount, DialCount: counts.DialCount, HistoryChangeCount: counts.HistoryChangeCount,
 		PendingCount: c.queue.GetLength() - c.cancelledCount + c.session.GetPendingCount(),
 	}
 	if c.session.GetState() == clientcore.StateReady {

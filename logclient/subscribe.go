@@ -320,10 +320,18 @@ func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 		if !hasAdvanced && time.Since(lastServedTime) <= s.config.Timeout {
 			hasAdvanced = s.advanceExpiredStart(ctx, notRetaining)
 		}
+		isLost := len(notRetaining) == len(s.config.AdminAddresses)
+		if isLost && !hasAdvanced {
+			_ = s.monitor.pollReplicas(ctx) // The replicas may have entered a fork since the last poll.
+			isLost = !s.monitor.hasFork()
+		}
+		isLost = isLost || s.monitor.hasReplacedHistory()
+		if hasMoved := s.followFork(); hasMoved {
+			lastServedTime, hasAdvanced = time.Now(), true
+		}
 		if hasAdvanced {
 			continue
 		}
-		isLost := len(notRetaining) == len(s.config.AdminAddresses) || s.monitor.hasReplacedHistory()
 		isFinal = isFinal && len(failures) == len(s.config.AdminAddresses) || isLost
 		if isFinal || time.Since(lastServedTime) > s.config.Timeout {
 			err := cmp.Or(errors.Join(append(failures, s.monitor.getFailure())...), errReplicaStalled)

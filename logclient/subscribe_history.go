@@ -3,6 +3,7 @@ package logclient
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
@@ -29,22 +30,31 @@ func (m *replicaMonitor) checkIdentity(status *changestream.Status) error {
 
 // checkHistory returns ErrOffsetNotRetained if the subscription is in another history than the replica with status.
 func (m *replicaMonitor) checkHistory(status *changestream.Status) error {
-	switch historyID := status.GetHistoryID(); {
-	case !m.historyID.IsZero() && historyID != m.historyID:
-		return fmt.Errorf("%w: the replica has history %s, not %s", ErrOffsetNotRetained, historyID, m.historyID)
-	case m.from != (Offset{}) && m.from.Cluster != [4]byte(historyID[:]) &&
-		!isOffsetRestored(m.from, status.Lineage) && !isOffsetRestored(m.from, m.getLineage()):
-		// Only the state names the earlier histories. Ticketing, whose Application is empty, has none.
-		if status.Op == 0 && status.IsRecovering && status.Application != "" && len(status.Lineage) == 0 {
-			return fmt.Errorf("it has yet to load the state, and %w %s", errHistoryUnconfirmed, historyID)
-		}
-		return describeForeignOffset(m.from, status.ClusterID, historyID)
+	ownID, historyID, prefix := m.getHistoryID(), status.GetHistoryID(), m.from.Cluster
+	if !ownID.IsZero() {
+		prefix = [4]byte(ownID[:])
 	}
-	return nil
+	switch fork, isForked := findFork(status.Forks, prefix); {
+	case historyID == ownID:
+		return nil
+	case ownID.IsZero() && (m.from == Offset{} || prefix == [4]byte(historyID[:]) ||
+		isOffsetInherited(m.from, slices.Concat(status.Forks, status.Lineage))):
+		return nil
+	case isForked:
+		return fmt.Errorf("%w: a forced quorum has abandoned the changes of history %s after op %d; the new ones "+
+			"start at offset %s", ErrOffsetNotRetained, fork.ID, fork.LastOp,
+			Offset{Cluster: [4]byte(historyID[:]), Op: fork.LastOp + 1})
+	case !ownID.IsZero():
+		return fmt.Errorf("%w: the replica has history %s, not %s", ErrOffsetNotRetained, historyID, ownID)
+	// Only the state names the restored histories. Ticketing, whose Application is empty, has none.
+	case status.Op == 0 && status.IsRecovering && status.Application != "" && len(status.Lineage) == 0:
+		return fmt.Errorf("it has yet to load the state, and %w %s", errHistoryUnconfirmed, historyID)
+	}
+	return describeForeignOffset(m.from, status.ClusterID, historyID)
 }
 
-// isOffsetRestored reports whether offset is in a history of lineage, and follows no op that a restore has omitted.
-func isOffsetRestored(offset Offset, lineage changestream.Lineage) bool {
+// isOffsetInherited reports whether offset is in a history of lineage, and follows no op that the next history lacks.
+func isOffsetInherited(offset Offset, lineage changestream.Lineage) bool {
 	return slices.ContainsFunc(lineage, func(history changestream.EarlierHistory) bool {
 		return offset.Cluster == [4]byte(history.ID[:]) &&
 			(offset.Op <= history.LastOp || offset.Op == history.GetRestoreOp() && offset.Index == 0)
@@ -60,17 +70,27 @@ func (m *replicaMonitor) getLineage() changestream.Lineage {
 
 // findOffsetPrefix returns the Offset.Cluster of op, which is 0 for a snapshot.
 func (m *replicaMonitor) findOffsetPrefix(op uint64) [4]byte {
-	historyID := m.historyID
+	historyID := m.getHistoryID()
 	if op > 0 {
-		historyID = m.getLineage().FindHistoryID(op, historyID)
+		lastOp := uint64(math.MaxUint64)
+		for _, histories := range [...][]changestream.EarlierHistory{m.getLineage(), m.getForks()} {
+			for _, history := range histories {
+				if op <= history.LastOp && history.LastOp <= lastOp {
+					historyID, lastOp = history.ID, history.LastOp
+				}
+			}
+		}
 	}
 	return [4]byte(historyID[:])
 }
 
 // recordLineage takes the status of any replica.
 func (m *replicaMonitor) recordLineage(status *changestream.Status) {
-	if len(status.Lineage) > len(m.getLineage()) && status.GetHistoryID() == m.historyID {
+	if len(status.Lineage) > len(m.getLineage()) && status.GetHistoryID() == m.getHistoryID() {
 		m.lineage.Store(new(status.Lineage))
+	}
+	if len(status.Forks) > len(m.getForks()) && status.GetHistoryID() == m.getHistoryID() {
+		m.forks.Store(new(status.Forks))
 	}
 }
 
@@ -82,6 +102,9 @@ func shareLineages(replicas []replicaHealth) {
 			if len(source.Lineage) > len(replicas[index].status.Lineage) &&
 				status.GetHistoryID() == source.GetHistoryID() {
 				replicas[index].status.Lineage = source.Lineage
+			}
+			if len(source.Forks) > len(replicas[index].status.Forks) && status.GetHistoryID() == source.GetHistoryID() {
+				replicas[index].status.Forks = source.Forks
 			}
 		}
 	}
@@ -100,6 +123,7 @@ func describeForeignOffset(offset Offset, clusterID wire.ClusterID, historyID wi
 }
 
 // findServingHistory returns the history of most of the replicas that are in contact with a primary, or zero.
+// A fork outranks the histories before it.
 func findServingHistory(replicas []replicaHealth) (servingID wire.HistoryID) {
 	counts := map[wire.HistoryID]int{}
 	for _, replica := range replicas {
@@ -107,7 +131,8 @@ func findServingHistory(replicas []replicaHealth) (servingID wire.HistoryID) {
 			continue
 		}
 		id := replica.status.GetHistoryID()
-		if counts[id]++; counts[id] > counts[servingID] {
+		if counts[id]++; id.IsSuccessorOf(servingID) ||
+			counts[id] > counts[servingID] && !servingID.IsSuccessorOf(id) {
 			servingID = id
 		}
 	}
@@ -128,8 +153,8 @@ func (m *replicaMonitor) canAdoptIdleHistory(statuses map[int]*changestream.Stat
 func (m *replicaMonitor) excludeOtherHistories(replicas []replicaHealth) {
 	servingID, foreignCount := findServingHistory(replicas), 0
 	acceptsIdleHistory := servingID.IsZero() &&
-		(!m.historyID.IsZero() || m.from != (Offset{}) || m.canAdoptIdleHistory(collectStatuses(replicas)))
-	m.isHistoryReplaced = false
+		(!m.getHistoryID().IsZero() || m.from != (Offset{}) || m.canAdoptIdleHistory(collectStatuses(replicas)))
+	m.isHistoryReplaced, m.isForked, m.successor = false, false, nil
 	shareLineages(replicas)
 	for index, replica := range replicas {
 		if replica.err != nil {
@@ -140,14 +165,24 @@ func (m *replicaMonitor) excludeOtherHistories(replicas []replicaHealth) {
 		switch err := m.checkHistory(&replica.status); {
 		case errors.Is(err, errHistoryUnconfirmed):
 			replicas[index] = replicaHealth{err: err}
+		case m.getHistoryID().IsSuccessorOf(historyID):
+			replicas[index] = replicaHealth{err: fmt.Errorf("it has the earlier history %s", historyID)}
 		case err != nil:
-			foreignCount++
+			if historyID == servingID && !m.getHistoryID().IsZero() {
+				m.successor = &replica.status
+			}
+			if historyID.IsSuccessorOf(m.getHistoryID()) {
+				m.isForked = true
+			} else {
+				foreignCount++
+			}
 			m.isHistoryReplaced = m.isHistoryReplaced || historyID == servingID || foreignCount == len(replicas)
 			replicas[index] = replicaHealth{err: err}
 		case historyID != servingID && !acceptsIdleHistory:
 			replicas[index] = replicaHealth{err: fmt.Errorf("%w %s", errHistoryUnconfirmed, historyID)}
-		case m.historyID.IsZero():
-			m.clusterID, m.historyID = replica.status.ClusterID, historyID
+		case m.getHistoryID().IsZero():
+			m.clusterID = replica.status.ClusterID
+			m.historyID.Store(&historyID)
 		}
 		m.recordLineage(&replica.status)
 	}

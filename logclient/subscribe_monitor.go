@@ -73,9 +73,10 @@ type replicaMonitor struct {
 
 	access     Config
 	httpClient *http.Client
-	// clusterID and historyID are constant after the first successful poll.
+	// clusterID is constant after the first successful poll, which also sets historyID. followFork changes that.
 	clusterID wire.ClusterID
-	historyID wire.HistoryID
+	historyID atomic.Pointer[wire.HistoryID]
+	forks     atomic.Pointer[[]changestream.EarlierHistory]
 	// lineage is that of historyID. It is nil until a replica has reported one.
 	lineage atomic.Pointer[changestream.Lineage]
 	// from, if not zero, restricts the first poll to the replicas with its history.
@@ -95,6 +96,10 @@ type replicaMonitor struct {
 	replicas []replicaHealth
 	// isHistoryReplaced says that the cluster has another history than historyID or from.
 	isHistoryReplaced bool
+	// successor is the status of a replica that serves that history, or nil.
+	successor *changestream.Status
+	// isForked says that a replica has a fork of historyID, which need not serve yet.
+	isForked bool
 	// cancelStream ends the current stream, which comes from the replica at streamIndex.
 	cancelStream context.CancelCauseFunc
 	streamIndex  int
@@ -196,10 +201,10 @@ func (m *replicaMonitor) fetchStatus(ctx context.Context, index int) (status cha
 
 // getHistoryQuery returns the query parameter that names the subscription's history, once that is known.
 func (m *replicaMonitor) getHistoryQuery() string {
-	if m.historyID.IsZero() {
+	if m.getHistoryID().IsZero() {
 		return ""
 	}
-	return changestream.HistoryParameter + "=" + m.historyID.String()
+	return changestream.HistoryParameter + "=" + m.getHistoryID().String()
 }
 
 func (m *replicaMonitor) run(ctx context.Context) {

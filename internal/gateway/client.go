@@ -48,6 +48,7 @@ type Client struct {
 	isStandby          bool
 	acceptsGateways    bool
 	acceptsTopology    bool
+	acceptsHistory     bool
 	gatewaysGeneration uint32
 
 	// partialFrameTime and blockedTime are when a frame was first seen incomplete and the socket

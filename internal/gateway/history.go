@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -11,11 +12,20 @@ import (
 // of this gateway's clients to other clients, so the driver must discard the gateway with all its state.
 var ErrHistoryChanged = errors.New("the cluster has begun another history")
 
-// ErrHistorySucceeded is the ErrHistoryChanged of a cluster that has resumed after the loss of a majority of its disks.
-var ErrHistorySucceeded = fmt.Errorf("%w after the loss of a majority of its disks", ErrHistoryChanged)
+// ForkError is the ErrHistoryChanged of a cluster that has resumed with a forced quorum.
+type ForkError struct{ ID, EarlierID wire.HistoryID }
 
-// ErrSuccessorNotServing refuses a replica that will cause ErrHistorySucceeded as soon as its history serves.
+func (e *ForkError) Error() string {
+	return fmt.Sprintf("%v with a forced quorum: history %s replaces %s", ErrHistoryChanged, e.ID, e.EarlierID)
+}
+
+func (e *ForkError) Unwrap() error { return ErrHistoryChanged }
+
+// ErrSuccessorNotServing refuses a replica that will cause a ForkError as soon as its history serves.
 var ErrSuccessorNotServing = errors.New("the replica has begun a new history, which does not serve yet")
+
+// ErrReplacedHistory refuses a replica that has not followed a fork.
+var ErrReplacedHistory = errors.New("a forced quorum has replaced the history")
 
 // GetHistoryID returns the history of all replies. It is zero before the first route to a primary. Any goroutine may
 // call it.
@@ -30,6 +40,10 @@ func (u *Uplink) GetHistoryID() wire.HistoryID {
 func (u *Uplink) checkHistory(replicaIndex int, status wire.GatewayStatus) error {
 	isServing := status.IsPrimary || status.CanForward
 	historyID := u.GetHistoryID()
+	if latestID := cmp.Or(historyID, u.options.ForkID); latestID != status.HistoryID &&
+		latestID.IsSuccessorOf(status.HistoryID) {
+		return fmt.Errorf("%w %s of replica %d with %s", ErrReplacedHistory, status.HistoryID, replicaIndex, latestID)
+	}
 	if historyID.IsZero() && isServing && !status.HistoryID.IsZero() {
 		historyID = status.HistoryID
 		u.historyID.Store(new(status.HistoryID))
@@ -38,7 +52,7 @@ func (u *Uplink) checkHistory(replicaIndex int, status wire.GatewayStatus) error
 	case historyID.IsZero() || status.HistoryID.IsZero() || status.HistoryID == historyID:
 		return nil
 	case isServing && status.HistoryID.IsSuccessorOf(historyID):
-		return fmt.Errorf("%w: history %s replaces %s", ErrHistorySucceeded, status.HistoryID, historyID)
+		return &ForkError{ID: status.HistoryID, EarlierID: historyID}
 	case status.HistoryID.IsSuccessorOf(historyID):
 		return ErrSuccessorNotServing
 	case isServing:

@@ -31,6 +31,8 @@ type Options struct {
 	// GatewayID is drawn at random for each Uplink, so that pack IDs never repeat.
 	GatewayID    uint64
 	ReplicaCount int
+	// ForkID is the ID of the last ForkError of the process, or zero. The gateway refuses the histories before it.
+	ForkID wire.HistoryID
 	// LinkVersions defaults to those of the build.
 	LinkVersions wire.LinkVersionRange
 	// Authenticator, if nil, accepts every client as an administrator.

@@ -54,6 +54,7 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 		client.state, client.secret = clientOpeningSession, hello.Secret
 		client.isPrivileged, client.channel = client.principal.Role.IsPrivileged(), client.principal.Channel
 		client.acceptsGateways, client.acceptsTopology = hello.AcceptsGateways, hello.AcceptsTopology
+		client.acceptsHistory = hello.AcceptsHistory
 		if hello.IsStandby {
 			g.markStandby(client)
 		}
@@ -88,6 +89,9 @@ func (g *Gateway) handleOpenSessionReply(client *Client, reply *multibatch.Reply
 	session, err := multibatch.ParseOpenSessionResult(reply.Results)
 	switch {
 	case reply.Status == multibatch.StatusUnknownSession:
+		if frame := g.appendHistory(g.frame[:0], client); len(frame) > 0 && client.state == clientOpeningSession {
+			g.sendFrame(client, frame)
+		}
 		g.failClient(client, wire.ClientErrorSessionExpired,
 			"the session has expired or was closed, or its secret is wrong")
 	case reply.Status == multibatch.StatusTableFull:
@@ -111,5 +115,13 @@ func (g *Gateway) sendWelcome(client *Client) {
 	if g.options.Application.Normalize() != "" {
 		welcome.HistoryID = g.uplink.GetHistoryID()
 	}
-	g.sendFrame(client, wire.AppendClientWelcome(g.frame[:0], welcome))
+	g.sendFrame(client, wire.AppendClientWelcome(g.appendHistory(g.frame[:0], client), welcome))
+}
+
+// appendHistory appends the history frame if client accepts it.
+func (g *Gateway) appendHistory(buffer []byte, client *Client) []byte {
+	if id := g.uplink.GetHistoryID(); client.acceptsHistory && !id.IsZero() {
+		return wire.AppendClientHistory(buffer, id)
+	}
+	return buffer
 }

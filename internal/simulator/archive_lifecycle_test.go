@@ -69,6 +69,7 @@ func (o *archiveOperator) runLifecyclePhases() {
 	o.runFor(o.parameters.injectionDuration)
 	o.stopFaults()
 	o.startServers()
+	o.completeForks()
 	o.waitForProgress()
 	o.waitForConvergence()
 	for _, mount := range o.mounts {

@@ -51,7 +51,9 @@ const (
 	CounterReopen
 	CounterArchivedPrepare
 	CounterRestore
-	CounterTrustedDisk
+	CounterForcedQuorum
+	CounterAbandonedDisk
+	CounterLostMajority
 	CounterMajorityOnly
 	CounterDeliveredChange
 	CounterSnapshot
@@ -69,7 +71,8 @@ var counterNames = [counterCount]string{
 	"recovery", "missing_copy", "spooled_prepare", "spool_read", "forwarded_result",
 	"crash_in_storage_call", "failed_sync", "overlapping_write", "old_disk", "empty_disk", "former_machine",
 	"resumed_old_process", "fenced_old_process", "sealed_start",
-	"detected_damage", "reopen", "archived_prepare", "restore", "trusted_disk", "majority_only",
+	"detected_damage", "reopen", "archived_prepare", "restore", "forced_quorum", "abandoned_disk", "lost_majority",
+	"majority_only",
 	"delivered_change", "snapshot", "resumed_snapshot", "lost_offset", "request_under_earlier_rules",
 }
 

@@ -17,6 +17,8 @@ type disk struct {
 	// the last start, and repairedDamageCount its value at the last start that ended verified.
 	damageCount, openedDamageCount, repairedDamageCount int
 	wasVerified                                         bool
+	// isAbandoned says that the operator has erased the disk since its last verification, outside the fault model.
+	isAbandoned bool
 
 	// syncedLog is the log as far as its bytes were seen synced: syncedLog[op] is a checksum, or
 	// zero where the checkpoint stands in for the prepare.
@@ -35,7 +37,9 @@ func (d *disk) markOpened() {
 	}
 }
 
-func (d *disk) markVerified() { d.wasVerified, d.repairedDamageCount = true, d.openedDamageCount }
+func (d *disk) markVerified() {
+	d.wasVerified, d.isAbandoned, d.repairedDamageCount = true, false, d.openedDamageCount
+}
 
 func (d *disk) hasSynced(prepare *wire.Prepare) bool {
 	return prepare.Op <= d.checkpointOp ||

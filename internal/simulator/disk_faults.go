@@ -32,7 +32,7 @@ func (s *simulation) reserveDiskFault(node *replicaNode) bool {
 			count++
 		}
 	}
-	if count > s.getMinority() {
+	if count > s.getMinority() || s.isForkPending() {
 		return false
 	}
 	s.tracef("the disk of %s is faulty", node.name)

@@ -57,7 +57,7 @@ var allFaults = []fault{
 	{"replace paused process", targetRecovery, (*simulation).replacePausedReplica},
 	{"recreate container", targetRecovery, (*simulation).recreateContainer},
 	{"forget acknowledgement", targetRecovery, (*simulation).forgetAcknowledgement},
-	{"trust disk", 0, (*simulation).trustDisk},
+	{"trust disk", targetRecovery, (*simulation).runTrustCommand},
 	{"gateway", 0, (*simulation).injectGatewayFault},
 	{"slow gateway", 0, (*simulation).slowDownGateway},
 	{"block gateway links", 0, (*simulation).blockRandomGatewayLinks},
@@ -125,7 +125,8 @@ func (s *simulation) scheduleNextFault() {
 
 // triggerFault aims faults at the moment after a protocol step.
 func (s *simulation) triggerFault(sender, receiver *replicaNode, messageType wire.PeerMessageType) {
-	if messageType == s.plan.triggerType && s.isInjecting && s.plan.triggerCount < maxTriggerCount &&
+	isTrigger := messageType == s.plan.triggerType || messageType == wire.PeerFork
+	if isTrigger && s.isInjecting && s.plan.triggerCount < maxTriggerCount &&
 		s.drawChance(s.plan.triggerProbability) {
 		s.plan.triggerCount++
 		s.scheduleWhileInjecting(s.drawDelay(2*s.network.meanDelay), func() {
@@ -197,14 +198,5 @@ func (s *simulation) transferPrimary(*replicaNode) {
 			_ = primary.core.TransferPrimary() // It is refused without a backup in normal status.
 			primary.finishCall()
 		})
-	}
-}
-
-// trustDisk is an operator who is right: the disk is unverified, but has forgotten nothing.
-func (s *simulation) trustDisk(node *replicaNode) {
-	if node.role.Status == wire.StatusRecovering && !node.disk.isFaulty() {
-		s.counters[CounterTrustedDisk]++
-		node.isTrusted = true
-		node.core.TrustDisk()
 	}
 }

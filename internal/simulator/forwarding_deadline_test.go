@@ -18,6 +18,7 @@ func TestBackupForwardsOnlyWithALoggedTime(t *testing.T) {
 		}}
 		empty.stop(stopPowerLoss)
 		empty.disk.MemoryFileSystem = vfs.NewMemoryFileSystem(s.parameters.blockSize, 0)
+		empty.disk.damageCount++
 		empty.start()
 		s.blockGatewayLinks(primary, s.gateways[:1], 3)
 		s.blockGatewayLinks(s.getBackup(primary, 2), s.gateways[:1], 3)

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/gateway"
@@ -22,6 +23,7 @@ type gatewayNode struct {
 	cores      []*gateway.Gateway
 	uplink     *gateway.Uplink
 	links      []*endpoint
+	forkID     wire.HistoryID
 	pollTimers [maxGatewayCoreCount]timer
 }
 
@@ -31,7 +33,7 @@ func (g *gatewayNode) start() {
 	}
 	g.tracef("%s starts", g.name)
 	options := g.parameters.gateway
-	options.GatewayID = g.random.Uint64()
+	options.GatewayID, options.ForkID = g.random.Uint64(), g.forkID
 	uplink, err := gateway.NewUplink(options, g.now, func() { g.wakeCore(0) })
 	requireNoError(err, "start "+g.name)
 	g.uplink, g.core = uplink, uplink.AddCore(nil)
@@ -84,6 +86,16 @@ func (g *gatewayNode) dialReplica(index int) {
 	g.replicas[index].acceptGatewayLink(accepted)
 	link.handleData = func(data []byte) int {
 		consumedCount, err := g.uplink.HandleReplicaData(g.now, index, data)
+		if fork, isFork := errors.AsType[*gateway.ForkError](err); isFork {
+			g.forkID = fork.ID
+			g.stop(false)
+			g.schedule(0, g.start)
+			return len(data)
+		} else if errors.Is(err, gateway.ErrSuccessorNotServing) || errors.Is(err, gateway.ErrReplacedHistory) {
+			link.Close()
+			link.handleClose()
+			return len(data)
+		}
 		requireNoError(err, g.name+" reads a replica's link")
 		g.poll()
 		return consumedCount

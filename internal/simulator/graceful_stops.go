@@ -12,7 +12,7 @@ func (n *replicaNode) stopGracefully(done func()) {
 	if n.core == nil || n.isStopping {
 		return
 	}
-	n.isStopping, n.isWatermarkExpected, n.commitments.hasStoppedGracefully = true, false, true
+	n.isStopping, n.isWatermarkExpected = true, false
 	var pollStop func()
 	pollStop = func() {
 		if !n.core.IsStopComplete() {
@@ -108,16 +108,5 @@ func (o *oracle) checkSealedStart(node *replicaNode) {
 	if generation != expected {
 		failf("%s is verified by the seal of generation %#x, but has been verified in generation %#x since",
 			node.name, generation, expected)
-	}
-}
-
-// discardSealedCopies is the operator's duty after trust, which consumes a seal without its witnesses.
-func (n *replicaNode) discardSealedCopies() {
-	if !n.commitments.hasStoppedGracefully {
-		return
-	}
-	n.disk.images = nil
-	for index := range n.formerMachines {
-		n.formerMachines[index].fileSystem = n.newFileSystem()
 	}
 }

@@ -116,8 +116,5 @@ func (n *replicaNode) observeLostVerification() {
 	if n.isWatermarkExpected {
 		failf("%s has an intact disk and its latest generation, but is no longer verified", n.name)
 	}
-	n.hasWatermark, n.isTrusted = false, false
-	if n.isTrustRepeated {
-		n.trustDisk(n)
-	}
+	n.hasWatermark = false
 }

@@ -14,8 +14,8 @@ type oracle struct {
 	*simulation
 	// prepares holds every prepare that a primary has sent, committed or not.
 	prepares map[wire.Checksum]*wire.Prepare
-	// positions holds the checksum of the one prepare at each view and op.
-	positions   map[[2]uint64]wire.Checksum
+	// positions holds the checksum of the one prepare at each fork number, view and op.
+	positions   map[[3]uint64]wire.Checksum
 	highestView uint64
 	// log[op-1] is the committed prepare at op.
 	log         []logEntry
@@ -37,7 +37,7 @@ func newOracle(s *simulation) *oracle {
 	return &oracle{
 		simulation:  s,
 		prepares:    map[wire.Checksum]*wire.Prepare{},
-		positions:   map[[2]uint64]wire.Checksum{},
+		positions:   map[[3]uint64]wire.Checksum{},
 		stateHashes: map[uint64]wire.Checksum{},
 		history:     newHistory(s.workload, &s.counters),
 		reference:   s.newExecution(),
@@ -47,7 +47,7 @@ func newOracle(s *simulation) *oracle {
 // checkMessage records new prepares, and checks what the sender claims to have synced.
 func (o *oracle) checkMessage(sender *replicaNode, message *wire.PeerMessage) {
 	if message.Type == wire.PeerPrepare || message.Type == wire.PeerCompactPrepare {
-		o.recordPrepare(sender.core.GetPrepare(message.Head.Op))
+		o.recordPrepare(sender.core.GetPrepare(message.Head.Op), message.HistoryID)
 	}
 	o.recordCommitments(sender, message)
 	if report := &message.CheckpointReport; report.Op != 0 && !sender.hasDamagedState {
@@ -59,8 +59,8 @@ func (o *oracle) checkMessage(sender *replicaNode, message *wire.PeerMessage) {
 	}
 }
 
-func (o *oracle) recordPrepare(prepare *wire.Prepare) {
-	position := [2]uint64{prepare.View, prepare.Op}
+func (o *oracle) recordPrepare(prepare *wire.Prepare, historyID wire.HistoryID) {
+	position := [3]uint64{uint64(historyID.GetForkNumber()), prepare.View, prepare.Op}
 	if checksum, exists := o.positions[position]; exists {
 		if checksum != prepare.Checksum {
 			failf("P2: view %d has two prepares at op %d", prepare.View, prepare.Op)
@@ -68,7 +68,9 @@ func (o *oracle) recordPrepare(prepare *wire.Prepare) {
 		return
 	}
 	o.positions[position], o.prepares[prepare.Checksum] = prepare.Checksum, clonePrepare(prepare)
-	o.highestView = max(o.highestView, prepare.View)
+	if !o.isEarlierHistory(historyID) {
+		o.highestView = max(o.highestView, prepare.View)
+	}
 	rawSize := wire.PrepareHeaderSize
 	for header := range prepare.Packs() {
 		rawSize += header.RawSize

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -24,16 +25,18 @@ type commitments struct {
 	// lastVerifiedGeneration is that of its last message as a verified replica, and startGeneration the
 	// value of that when it last started.
 	lastVerifiedGeneration, startGeneration uint64
-	hasStoppedGracefully                    bool
 	// generations is what its latest message has announced.
 	generations wire.RecoveryGenerations
-	// historyID is the first history that it has announced.
+	// historyID is the latest history, once it has announced that.
 	historyID wire.HistoryID
 }
 
 func (o *oracle) recordCommitments(sender *replicaNode, message *wire.PeerMessage) {
+	if o.isEarlierHistory(message.HistoryID) {
+		return
+	}
 	sender.recordGeneration(message)
-	o.checkHistoryID(sender, message.HistoryID)
+	sender.commitments.historyID = cmp.Or(message.HistoryID, sender.commitments.historyID)
 	if message.Status != wire.StatusRecovering && message.HasFlag(wire.StateViewDurable) {
 		sender.commitments.durableView = message.View
 	}
@@ -80,7 +83,7 @@ func (o *oracle) checkVerification(node *replicaNode, hasRecovered bool) {
 	if view < commitments.durableView {
 		failf("%s is verified in view %d, but has joined view %d", node.name, view, commitments.durableView)
 	}
-	if hasRecovered && !node.isTrusted && view < commitments.startView {
+	if hasRecovered && view < commitments.startView {
 		failf("%s recovers into view %d, but view %d began before its start", node.name, view, commitments.startView)
 	}
 	prepare := commitments.acknowledged

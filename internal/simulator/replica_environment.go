@@ -56,11 +56,15 @@ func (n *replicaNode) Submit(done func(), stages ...replica.JobStage) {
 		n.counters[CounterOverlappingWrite]++
 	}
 	n.postInOrder(&n.workerTimes[worker], delay, func() {
+		if n.forks.initiator == n && n.isForkPending() {
+			n.disk.CancelFaults() // The oracle must know whether the fork is durable.
+		}
 		stages[0].Run()
 		if n.disk.HasCrashed() {
 			n.handleFailure(vfs.ErrCrashed)
 			return
 		}
+		n.observeSyncedHistory(n.storage.GetHistoryID())
 		if worker.IsLog() || worker == replica.WorkerCheckpoint {
 			n.recordSyncedState()
 		}
@@ -94,7 +98,13 @@ func (n *replicaNode) drawWorkerDelay(worker replica.Worker) time.Duration {
 
 func (n *replicaNode) acceptGatewayLink(link *endpoint) {
 	var gatewayID uint64
+	historyID := n.storage.GetHistoryID()
 	link.handleData = func(data []byte) (consumedCount int) {
+		if !historyID.IsZero() && historyID != n.storage.GetHistoryID() {
+			link.Close()
+			link.handleClose()
+			return len(data)
+		}
 		for {
 			frame, size, err := wire.ParseLinkFrame(data[consumedCount:])
 			requireNoError(err, "parse a gateway's frame")

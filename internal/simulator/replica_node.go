@@ -32,9 +32,9 @@ type replicaNode struct {
 	maxRulesVersion wire.RulesVersion
 	// isKeptStopped prevents restarts.
 	isKeptStopped bool
-	// isTrustRepeated makes the operator vouch for the disk again after a restart, which discards the trust.
-	isTrustRepeated bool
-	commitments     commitments
+	// isImpaired is set from injectLastingFault to stopFaults.
+	isImpaired  bool
+	commitments commitments
 	// isReplaced marks an old process. It is no longer among simulation.replicas.
 	isReplaced bool
 	oldProcess oldProcess
@@ -55,7 +55,7 @@ type incarnation struct {
 	workerTimes, completionTimes [replica.WorkerCount]time.Duration
 	gatewayLinks                 map[uint64]*endpoint
 	isFlushScheduled             bool
-	isTrusted, isStopping        bool
+	isStopping                   bool
 	recoveryCount                uint64
 	// hasWatermark is the last observed state. isWatermarkExpected says that no peer can refute it.
 	hasWatermark, isWatermarkExpected bool
@@ -81,7 +81,7 @@ func (n *replicaNode) start() {
 		return
 	}
 	_, n.hasWatermark = n.watermark.Load()
-	n.isWatermarkExpected = hadWatermark && !n.disk.isFaulty() &&
+	n.isWatermarkExpected = hadWatermark && !n.disk.isFaulty() && !n.isEarlierHistory(n.storage.GetHistoryID()) &&
 		watermark.Generations[n.index] >= n.commitments.highestGeneration
 	if hadWatermark && !n.disk.isFaulty() && !n.hasWatermark {
 		failf("%s has an intact disk, but does not reach its watermark", n.name)
@@ -99,9 +99,6 @@ func (n *replicaNode) start() {
 	}
 	n.commitments.startView, n.commitments.startGeneration = n.oracle.highestView, n.commitments.lastVerifiedGeneration
 	n.observeRole()
-	if n.isTrustRepeated {
-		n.trustDisk(n)
-	}
 	n.post(time.Duration(n.random.Int64N(int64(vsr.TickInterval))), n.tick)
 	for _, peer := range n.replicas {
 		if peer != n {
@@ -252,6 +249,9 @@ func (n *replicaNode) handlePeerFrame(data []byte) {
 	requireNoError(err, "parse a link frame")
 	message, err := n.buffers.ParsePeerMessage(frame.Payload)
 	requireNoError(err, "parse a peer message")
+	if n.isCutByOperator(message) {
+		return
+	}
 	if n.trace != nil {
 		n.tracef("%s receives %s", n.name, describeMessage(message))
 	}
@@ -280,9 +280,6 @@ func (n *replicaNode) flush() {
 	} else {
 		n.observeWatermark()
 		n.observeRole()
-		if n.isTrustRepeated && n.core != nil && n.core.IsTrustPending() {
-			n.trustDisk(n)
-		}
 	}
 }
 
@@ -297,10 +294,6 @@ func (n *replicaNode) observeWatermark() {
 	}
 	if n.isWatermarkExpected {
 		failf("%s has an intact disk and its latest generation, but deletes its watermark", n.name)
-	}
-	n.isTrusted = false
-	if n.isTrustRepeated {
-		n.trustDisk(n)
 	}
 }
 
@@ -323,11 +316,11 @@ func (n *replicaNode) observeVerification() {
 	recoveryCount := n.core.GetStatus().RecoveryCount
 	hasRecovered := recoveryCount > n.recoveryCount
 	n.recoveryCount = recoveryCount
+	if n.isEarlierHistory(n.storage.GetHistoryID()) {
+		return
+	}
 	if !hasRecovered && !n.hasWatermark {
 		n.oracle.checkSealedStart(n)
-	}
-	if hasRecovered && n.isTrusted {
-		n.discardSealedCopies()
 	}
 	n.disk.markVerified()
 	n.oracle.checkVerification(n, hasRecovered)

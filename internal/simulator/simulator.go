@@ -85,6 +85,7 @@ type simulation struct {
 	setupEvents  []byte
 	keyedBatches []multibatch.Batch
 	plan         faultPlan
+	forks        forkState
 	isInjecting  bool
 	// hasCorruptedDisk is set by the first bit flip or misdirected write.
 	hasCorruptedDisk bool
@@ -110,7 +111,7 @@ type simulation struct {
 
 func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *simulation {
 	s := &simulation{scheduler: scheduler{random: random, trace: trace}, parameters: parameters}
-	s.maxEventCount = defaultMaxEventCount
+	s.maxEventCount, s.forks.inheritedHeads = defaultMaxEventCount, map[wire.HistoryID]wire.Position{}
 	s.tracef("parameters %+v", parameters)
 	s.network.networkConditions = parameters.network
 	s.workload = parameters.workload
@@ -175,10 +176,11 @@ func (s *simulation) runPhases() {
 	s.runFor(s.parameters.injectionDuration)
 
 	s.stopFaults()
-	if s.drawChance(0.5) && s.hasEveryReplicaJoined() {
+	if s.drawChance(0.5) && s.hasEveryReplicaJoined() && len(s.oracle.log) > 0 {
 		s.runWithMajorityOnly()
 	}
 	s.startServers()
+	s.completeForks()
 	s.waitForProgress()
 	s.waitForConvergence()
 
@@ -195,6 +197,9 @@ func (s *simulation) runPhases() {
 		s.startServers()
 		s.waitForProgress()
 		s.waitForConvergence()
+	}
+	if s.drawChance(0.1) {
+		s.runWithLostMajority()
 	}
 	if s.oracle.time.hadCommonClockError {
 		s.repairClocks()
@@ -233,7 +238,7 @@ func (s *simulation) stopFaults() {
 		gateway.setSlowdown(slowdown{})
 	}
 	for _, node := range s.replicas {
-		node.isKeptStopped, node.isTrustRepeated = false, false
+		node.isKeptStopped, node.isImpaired = false, false
 		node.disk.CancelFaults()
 		node.setSlowdown(slowdown{})
 		node.stopOldProcess()
@@ -244,7 +249,7 @@ func (s *simulation) stopFaults() {
 }
 
 // runWithMajorityOnly requires progress from a majority with intact disks while the other replicas
-// are impaired. The operator vouches for those disks of the majority that have no watermark.
+// are impaired. If that cannot verify its disks, the operator forces a quorum.
 func (s *simulation) runWithMajorityOnly() {
 	var majority []*replicaNode
 	for _, index := range s.random.Perm(len(s.replicas)) {
@@ -259,12 +264,9 @@ func (s *simulation) runWithMajorityOnly() {
 	}
 	s.counters[CounterMajorityOnly]++
 	s.startServers()
-	for _, node := range majority {
-		// A sync that failed before stopFaults can still stop the process when its stage completes.
-		node.isTrustRepeated = true
-		s.trustDisk(node)
-	}
+	stopOperator := s.startOperator(majority)
 	s.waitForMajorityProgress(majority)
+	stopOperator()
 	s.stopFaults()
 }
 
@@ -306,6 +308,7 @@ func (s *simulation) hasOpWithoutCopy(nodes []*replicaNode, firstOp uint64) bool
 
 // injectLastingFault stops node, or blocks random directions of its links, until stopFaults.
 func (s *simulation) injectLastingFault(node *replicaNode) {
+	node.isImpaired = true
 	if s.drawChance(0.4) {
 		node.stop(drawOneOf(s.random, stopKill, stopPowerLoss))
 		node.isKeptStopped = true

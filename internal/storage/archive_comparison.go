@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -141,16 +142,20 @@ func (b *Branch) findChecksum(op uint64) (checksum wire.Checksum, exists bool) {
 	return checksum, false
 }
 
-// FindPredecessors returns those of candidates whose log id has continued after the loss of a majority of the disks,
-// the latest first.
+// FindPredecessors returns those of candidates that id has replaced by forced quorums, the latest first.
 func FindPredecessors(id wire.HistoryID, candidates []wire.HistoryID) (predecessors []wire.HistoryID) {
+	candidates = slices.SortedFunc(slices.Values(candidates), func(a, b wire.HistoryID) int {
+		return cmp.Or(cmp.Compare(b.GetForkNumber(), a.GetForkNumber()), slices.Compare(a[:], b[:]))
+	})
 	for range candidates {
-		index := slices.IndexFunc(candidates, id.IsSuccessorOf)
+		index := slices.IndexFunc(candidates, func(candidate wire.HistoryID) bool {
+			return !slices.Contains(predecessors, candidate) && slices.ContainsFunc(append(predecessors, id),
+				func(later wire.HistoryID) bool { return later.IsSuccessorOf(candidate) })
+		})
 		if index < 0 {
 			break
 		}
-		id = candidates[index]
-		predecessors = append(predecessors, id)
+		predecessors = append(predecessors, candidates[index])
 	}
 	return predecessors
 }

@@ -179,7 +179,7 @@ func (s *Storage) deleteExcessSegments() error {
 	if state.Checkpoint != nil {
 		l.reclaimableOp = state.Checkpoint.Head.Op
 	}
-	s.historyID.Store(new(state.Metadata.HistoryID))
+	s.metadata.Store(new(state.Metadata))
 	l.checkpoints = &Checkpoints{
 		fileSystem: s.fileSystem, clusterID: s.identity.ClusterID, options: s.options, latest: state.Checkpoint,
 	}

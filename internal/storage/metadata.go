@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 const metadataFileName = "metadata"
@@ -28,7 +29,8 @@ type storedMetadata struct {
 	hasExtent bool
 }
 
-// metadataLayout is the encoding of storedMetadata. The envelope has the cluster ID.
+// metadataLayout is the encoding of storedMetadata. The envelope has the cluster ID. The file has HasExtent before
+// Metadata.ForkRecord, which it omits if that is zero.
 type metadataLayout struct {
 	ReplicaIndex      uint32
 	ReplicaCount      uint32
@@ -38,8 +40,10 @@ type metadataLayout struct {
 	HasExtent         bool
 }
 
+var hasExtentOffset = binary.Size(metadataLayout{}) - binary.Size(wire.ForkRecord{}) - 1
+
 func encodeMetadata(stored storedMetadata) []byte {
-	return appendStruct(nil, metadataLayout{
+	data := appendStruct(nil, metadataLayout{
 		ReplicaIndex:      uint32(stored.identity.ReplicaIndex),
 		ReplicaCount:      uint32(stored.identity.ReplicaCount),
 		ConfigurationHash: stored.identity.ConfigurationHash,
@@ -47,6 +51,11 @@ func encodeMetadata(stored storedMetadata) []byte {
 		Metadata:          stored.metadata,
 		HasExtent:         stored.hasExtent,
 	})
+	data = append(data[:hasExtentOffset], data[len(data)-1])
+	if record := &stored.metadata.ForkRecord; *record != (wire.ForkRecord{}) {
+		data = appendStruct(data, record)
+	}
+	return data
 }
 
 func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error) {
@@ -54,6 +63,9 @@ func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error
 	hasHistoryField := len(data) != sizeWithoutHistory
 	if !hasHistoryField || len(data) >= sizeWithoutIncrement && len(data) < binary.Size(layout) {
 		data = slices.Concat(data, make([]byte, binary.Size(layout)-len(data)))
+	}
+	if size := binary.Size(layout); len(data) >= size {
+		data = slices.Concat(data[:hasExtentOffset], data[hasExtentOffset+1:size], data[hasExtentOffset:][:1])
 	}
 	_, err := parseStruct(data, &layout)
 	if !hasHistoryField && layout.Metadata.WasVerified {
@@ -90,4 +102,11 @@ func checkIdentity(actual, expected Identity) error {
 // GetHistoryID returns the history of the directory, or zero until the replica has joined one, which it
 // does before it writes a log or a checkpoint; a restore writes one earlier.
 // It may be called from any goroutine.
-func (s *Storage) GetHistoryID() wire.HistoryID { return *s.historyID.Load() }
+func (s *Storage) GetHistoryID() wire.HistoryID { return s.metadata.Load().HistoryID }
+
+// GetForkedHistories returns the histories that forced quorums have ended, the latest first. Unlike the catalog it has
+// them before any op of the next history. It may be called from any goroutine.
+func (s *Storage) GetForkedHistories() []catalog.History {
+	committed, _ := s.Log.GetCatalog()
+	return committed.GetForkedHistories(s.metadata.Load().ForkRecord.GetForks())
+}

@@ -64,6 +64,8 @@ type Options struct {
 	// goroutines, and makes Open and Load parallel. Servers set it. Without it
 	// Append does that work, and every call is deterministic.
 	UseGoroutines bool
+	// ObserveHistory, if set, is called by a WriteMetadata that has changed the history, before it returns.
+	ObserveHistory func(wire.HistoryID)
 	// CheckpointBytesPerSecond paces checkpoint writes by sleeping, so that they
 	// leave the disk to the log. 0 disables pacing.
 	CheckpointBytesPerSecond int64
@@ -131,7 +133,7 @@ type Storage struct {
 
 	metadataMutex sync.Mutex
 	metadataFile  *mirroredFile
-	historyID     atomic.Pointer[wire.HistoryID]
+	metadata      atomic.Pointer[Metadata]
 	// hasSalvageFile says that salvageFileName may exist. After Open, metadataMutex guards it.
 	hasSalvageFile bool
 	// isDiskFull says that recoverDirectory has had ErrNoSpace, and keeps no salvageFileName.
@@ -185,7 +187,7 @@ func (s *Storage) recoverDirectory(isCheckpointCorrupt bool) error {
 		return err
 	}
 	s.metadataFile, s.secret = state.metadataFile, cmp.Or(state.secret, s.options.Secret, drawSecret())
-	s.historyID.Store(new(state.Metadata.HistoryID))
+	s.metadata.Store(new(state.Metadata))
 	s.hasExtent = state.hasExtent
 	if state.Damage != nil || !state.metadataFile.areCopiesEqual {
 		if err := s.WriteMetadata(state.Metadata); err != nil {
@@ -232,7 +234,9 @@ func (s *Storage) WriteMetadata(metadata Metadata) error {
 	if err := s.metadataFile.write(encodeMetadata(stored)); err != nil {
 		return fmt.Errorf("write metadata: %w", err)
 	}
-	s.historyID.Store(&metadata.HistoryID)
+	if s.metadata.Swap(&metadata).HistoryID != metadata.HistoryID && s.options.ObserveHistory != nil {
+		s.options.ObserveHistory(metadata.HistoryID)
+	}
 	if s.hasSalvageFile && metadata.LostOp == 0 {
 		s.hasSalvageFile = false
 		_ = s.fileSystem.Remove(salvageFileName) // The next Open repeats it.

@@ -86,7 +86,7 @@ func newVectors() map[string]vector {
 	for messageType := wire.PeerHeartbeat; messageType <= wire.PeerForwardedResult; messageType++ {
 		message := &wire.PeerMessage{Type: messageType, Sender: 5, Nonce: 1, First: 2, Last: 3,
 			ReplicaState: wire.ReplicaState{
-				Status: wire.StatusNormal, Flags: wire.StateViewDurable | wire.StateTrusted, LivePeerMask: 4,
+				Status: wire.StatusNormal, Flags: wire.StateViewDurable | 1<<3, LivePeerMask: 4,
 				Incarnation: 6,
 				Sequence:    7, View: 8,
 				Commit: 9, OldestOp: 10, ExecutedOffset: 11, Clock: -12, TimeEstimate: 31, Head: newPosition(13),

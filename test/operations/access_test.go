@@ -57,7 +57,7 @@ func TestAdminListenerEnforcesRoles(t *testing.T) {
 		{"none", http.MethodGet, "/readyz", "", http.StatusOK},
 		{"none", http.MethodGet, "/", "", http.StatusUnauthorized},
 		{"none", http.MethodGet, "/metrics", "", http.StatusUnauthorized},
-		{"none", http.MethodPost, "/v1/trust-disk", ownTarget, http.StatusUnauthorized},
+		{"none", http.MethodPost, "/v1/force-quorum", ownTarget, http.StatusUnauthorized},
 		{"wrong", http.MethodGet, "/v1/status", "", http.StatusUnauthorized},
 		{"sales", http.MethodGet, "/v1/status", "", http.StatusForbidden},
 		{"consumer", http.MethodGet, "/", "", http.StatusOK},

@@ -1,8 +1,6 @@
 package operations_test
 
 import (
-	"fmt"
-	"strconv"
 	"testing"
 )
 
@@ -12,7 +10,7 @@ func TestDivergedReplicaStopsAfterItsPeersHaveRecycledTheConflictingOp(t *testin
 	ids := d.waitForPrimary()
 	survivor, rolledBack, lagging := ids[0], ids[1], ids[2]
 	d.killNode(rolledBack)
-	oldCopy := d.copyDataDirectory(rolledBack)
+	restoreMachine := d.snapshotMachine(rolledBack)
 	d.startNode(rolledBack)
 	d.waitUntilHealthy()
 	d.killNode(lagging)
@@ -21,11 +19,9 @@ func TestDivergedReplicaStopsAfterItsPeersHaveRecycledTheConflictingOp(t *testin
 	d.killNode(survivor)
 	d.killNode(rolledBack)
 
-	d.replaceDataDirectory(rolledBack, oldCopy)
+	restoreMachine()
 	d.startNode(rolledBack)
 	d.startNode(lagging)
-	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s cannot be verified without %s", rolledBack, survivor))
-	d.runCommand(0, "recover", "--trust-disk", "--index", strconv.Itoa(rolledBack.Index))
 	d.waitForPrimary()
 	d.newSeatCycler().cycleUntil(func() bool {
 		for index, report := range d.getStatus().Replicas {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/server"
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -20,6 +21,18 @@ func (d *deployment) copyDataDirectory(id config.NodeID) string {
 	directory := filepath.Join(d.t.TempDir(), "copy")
 	require.NoError(d.t, os.CopyFS(directory, os.DirFS(d.getDataDirectory(id))))
 	return directory
+}
+
+// snapshotMachine copies the data directory and the watermark of a stopped replica, as a snapshot with memory does.
+func (d *deployment) snapshotMachine(id config.NodeID) (restoreMachine func()) {
+	path := storage.GetWatermarkPath(storage.DefaultWatermarkDirectory, d.cluster.ClusterID, id.Index)
+	watermark, err := os.ReadFile(path)
+	require.NoError(d.t, err)
+	directory := d.copyDataDirectory(id)
+	return func() {
+		d.replaceDataDirectory(id, directory)
+		require.NoError(d.t, os.WriteFile(path, watermark, 0o600))
+	}
 }
 
 // recreateContainer stops a replica gracefully and deletes its watermark.
@@ -104,7 +117,7 @@ func TestReplicaWithAConflictingCommittedLogStops(t *testing.T) {
 	ids := d.waitForPrimary()
 	survivor, rolledBack, lagging := ids[0], ids[1], ids[2]
 	d.killNode(rolledBack)
-	oldCopy := d.copyDataDirectory(rolledBack)
+	restoreMachine := d.snapshotMachine(rolledBack)
 	d.startNode(rolledBack)
 	d.waitUntilHealthy()
 	d.killNode(lagging)
@@ -112,12 +125,10 @@ func TestReplicaWithAConflictingCommittedLogStops(t *testing.T) {
 	d.killNode(survivor)
 	d.killNode(rolledBack)
 
-	// The operator vouches for an old disk, so the cluster loses requests that survivor has committed.
-	d.replaceDataDirectory(rolledBack, oldCopy)
+	// An old disk reaches its watermark, so the cluster loses requests that survivor has committed.
+	restoreMachine()
 	d.startNode(rolledBack)
 	d.startNode(lagging)
-	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s cannot be verified without %s", rolledBack, survivor))
-	d.runCommand(0, "recover", "--trust-disk", "--index", strconv.Itoa(rolledBack.Index))
 	d.waitForPrimary()
 	d.runCommand(0, "sale", "pause", "--show", strconv.Itoa(loadShow))
 

@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -24,9 +25,11 @@ const (
 // load is a set of clients, each of which holds the seats of its own section one
 // after the other. Any failed request fails the test.
 type load struct {
-	deployment        *deployment
-	group             errgroup.Group
-	isStopping        atomic.Bool
+	deployment *deployment
+	group      errgroup.Group
+	isStopping atomic.Bool
+	// expectsFork lets a client repeat a request whose session has ended with its history.
+	expectsFork       atomic.Bool
 	acknowledgedCount [loadClientCount]atomic.Uint32
 }
 
@@ -74,13 +77,18 @@ func (l *load) holdSeats(ctx context.Context, session *client.Client, section ui
 	for seat := uint32(0); seat < loadSeatsPerSection && !l.isStopping.Load(); seat++ {
 		<-ticks
 		id := getReservationID(section, seat)
-		result, err := session.Hold(ctx, reservation.Seats{Show: loadShow, Section: section, Seat: seat, Quantity: 1},
-			id, id, 3600)
+		seats := reservation.Seats{Show: loadShow, Section: section, Seat: seat, Quantity: 1}
+		result, err := session.Hold(ctx, seats, id, id, 3600)
+		isRepeated := errors.Is(err, client.ErrHistoryChanged) && errors.Is(err, client.ErrOutcomeUnknown) &&
+			l.expectsFork.Load()
+		if isRepeated {
+			result, err = session.Hold(ctx, seats, id, id, 3600)
+		}
 		if err != nil {
 			return fmt.Errorf("hold seat %d of section %d: %w", seat, section, err)
 		}
 		// A request that was applied twice would report StatusRepeated.
-		if result.Status != reservation.StatusOK {
+		if result.Status != reservation.StatusOK && !isRepeated {
 			return fmt.Errorf("the hold of seat %d of section %d has status %v", seat, section, result.Status)
 		}
 		l.acknowledgedCount[section].Add(1)

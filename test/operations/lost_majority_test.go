@@ -2,7 +2,6 @@ package operations_test
 
 import (
 	"context"
-	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,7 +16,7 @@ import (
 )
 
 // The survivor's process, a standalone gateway and a consumer keep running through the recovery.
-func TestTrustAfterALostMajorityEndsTheOffsetsAndStreamsOfTheHistory(t *testing.T) {
+func TestTrustAfterALostMajorityKeepsTheOffsetsAndStreamsBeforeTheFork(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1, eventLogFlag)
 	d.runAppend(0, "before\n")
@@ -55,13 +54,12 @@ func TestTrustAfterALostMajorityEndsTheOffsetsAndStreamsOfTheHistory(t *testing.
 	d.waitUntilHealthy()
 	d.runAppend(0, "after\n")
 
-	if entries := d.readEventLog(logclient.Offset{}); len(entries) != 2 {
-		t.Fatalf("the new history has %d events, expected 2", len(entries))
+	entries := d.readEventLog(offset)
+	if len(entries) != 2 || entries[0].Offset != offset || entries[1].Offset.Cluster == offset.Cluster {
+		t.Fatalf("the events are %v, expected one at %s and one of a new history", entries, offset)
 	}
-	d.runCommand(exitCodeNotRetained, "tail", "--after", offset.String())
-	if err := <-receiveErrors; !errors.Is(err, logclient.ErrOffsetNotRetained) {
-		t.Fatalf("the running consumer gets %d events and error %v, expected ErrOffsetNotRetained",
-			len(laterEntries), err)
+	if err := <-receiveErrors; err != nil || !slices.Equal(laterEntries, entries[1:]) {
+		t.Fatalf("the running consumer gets %v and error %v, expected %v", laterEntries, err, entries[1:])
 	}
 }
 

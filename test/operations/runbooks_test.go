@@ -192,7 +192,7 @@ func TestTrustDiskIsRefusedForAnUnconfirmedDisk(t *testing.T) {
 	d.startNode(ids[0])
 	d.waitForStatusText(exitCodeUnavailable, "unconfirmed")
 	requireText(t, d.runCommand(1, "recover", "--trust-disk", "--index", strconv.Itoa(ids[0].Index)),
-		"trust has no effect")
+		"1 of the 2 replicas that a majority needs")
 }
 
 func TestTrustDiskEndsBlockedRecovery(t *testing.T) {
@@ -209,6 +209,7 @@ func TestTrustDiskEndsBlockedRecovery(t *testing.T) {
 	d.startNode(rebooted)
 	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s cannot be verified without %s", rebooted, ids[0]))
 	requireText(t, d.runCommand(1, "recover", "--index", rebootedIndex), "pass --trust-disk")
+	load.expectsFork.Store(true)
 	d.runCommand(0, "recover", "--trust-disk", "--index", rebootedIndex)
 	load.stopAndVerify()
 }

@@ -4,6 +4,7 @@ import { createSecureContext, type SecureContext } from 'node:tls';
 import { type Address, parseAddress } from './address.js';
 import { getErrorMessage, PacklogError } from './errors.js';
 import { MAX_TOKEN_SIZE } from './frames.js';
+import { warnOfHistoryChange } from './history.js';
 import { Resolver } from './resolver.js';
 import { Revocations } from './revocations.js';
 import type { ClientConfig, Credential } from './types.js';
@@ -24,6 +25,7 @@ export interface Settings {
   maxPendingCount: number;
   disableStandby: boolean;
   disableDiscovery: boolean;
+  onHistoryChange: (previousId: string, currentId: string) => void;
 }
 
 interface CheckedCredential extends Pick<Credential, 'authority' | 'token'> {
@@ -33,7 +35,8 @@ interface CheckedCredential extends Pick<Credential, 'authority' | 'token'> {
 /** Validates config and reads its credential. It throws a PacklogError with the code invalid_config. */
 export async function loadSettings(config: ClientConfig): Promise<Settings> {
   try {
-    const { addresses, requestTimeoutMs, maxPendingCount } = config;
+    const { addresses, requestTimeoutMs, maxPendingCount, onHistoryChange = warnOfHistoryChange } = config;
+    if (typeof onHistoryChange !== 'function') throw createValueError('onHistoryChange', onHistoryChange, 'a function');
     if (!(addresses instanceof Array) || addresses.length === 0) {
       throw createValueError('addresses', addresses, 'an array with at least one host:port');
     }
@@ -54,6 +57,7 @@ export async function loadSettings(config: ClientConfig): Promise<Settings> {
       maxPendingCount: checkInteger('maxPendingCount', maxPendingCount ?? DEFAULT_MAX_PENDING_COUNT, 1, 2 ** 20),
       disableStandby: config.disableStandby === true,
       disableDiscovery: config.disableDiscovery === true,
+      onHistoryChange,
     };
   } catch (error) {
     throw new PacklogError('invalid_config', getErrorMessage(error), { cause: error });

@@ -14,10 +14,11 @@ export const FRAME_TYPES = {
   close: 9,
   gateways: 10,
   topology: 11,
+  history: 12,
 } as const;
 
 /** The flags of a hello. */
-export const HELLO_FLAGS = { acceptsGateways: 1, standby: 2, acceptsTopology: 4 } as const;
+export const HELLO_FLAGS = { acceptsGateways: 1, standby: 2, acceptsTopology: 4, acceptsHistory: 8 } as const;
 /** The flags of a ping. */
 export const PING_FLAGS = { refreshSession: 1, standby: 2 } as const;
 
@@ -62,6 +63,7 @@ export type GatewayFrame =
   | { type: 'error'; code: number; text: string }
   | { type: 'pong'; outageMs: number; recentLatencyMs?: number }
   | { type: 'topology'; connectionCount: number; sender: Gateway | undefined; gateways: Gateway[] }
+  | { type: 'history'; id: string; root: number; forkNumber: number }
   | { type: 'close' };
 
 /** The GatewayFrame of one type. */
@@ -111,6 +113,8 @@ function isValidHeader(type: number, size: number): boolean {
   switch (type) {
     case FRAME_TYPES.welcome:
       return size === 36;
+    case FRAME_TYPES.history:
+      return size === 32;
     case FRAME_TYPES.reply: {
       const resultCount = (size - REPLY_HEADER_SIZE) / RESULT_SIZE;
       return Number.isInteger(resultCount) && resultCount >= 0 && resultCount <= MAX_EVENT_COUNT;
@@ -154,6 +158,13 @@ function decodeFrame(frame: Buffer): GatewayFrame {
         sequence: Number(frame.readBigUInt64LE(8)),
         checksum: frame.readBigUInt64LE(16),
         results: frame.subarray(REPLY_HEADER_SIZE),
+      };
+    case FRAME_TYPES.history:
+      return {
+        type: 'history',
+        id: frame.toString('hex', 8, 24),
+        root: frame.readUInt32LE(24),
+        forkNumber: frame.readUInt32LE(28),
       };
     case FRAME_TYPES.error:
       return { type: 'error', code: frame.readUInt8(5), text: frame.toString('utf8', HEADER_SIZE) };

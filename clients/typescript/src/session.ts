@@ -6,6 +6,7 @@ import type { Settings } from './config.js';
 import { getErrorMessage, NotAppliedError, OutcomeUnknownError, PacklogError } from './errors.js';
 import { decodeResults, EVENT_SIZE, RESULT_SIZE } from './events.js';
 import { encodeClose, encodeHello, encodeRequest, type FrameOfType, HELLO_FLAGS } from './frames.js';
+import { HistoryTracker } from './history.js';
 import type { Connection, Link } from './policy/connection.js';
 import { GatewayDirectory, type GatewayEntry } from './policy/directory.js';
 import { ConnectionPolicy, GatewayError, GatewayTimeoutError, type PolicyOwner } from './policy/failover.js';
@@ -47,11 +48,19 @@ export class Session implements PolicyOwner {
   /** Receives undefined for each welcome, and an error when connecting has failed. */
   onConnect: ((error?: PacklogError) => void) | undefined;
   isCloseSent = false;
-  readonly counts: Counts = { failedCount: 0, moveCount: 0, resendCount: 0, pingCount: 0, dialCount: 0 };
+  readonly counts: Counts = {
+    failedCount: 0,
+    moveCount: 0,
+    resendCount: 0,
+    pingCount: 0,
+    dialCount: 0,
+    historyChangeCount: 0,
+  };
 
   readonly #settings: Settings;
   readonly #hasher: ReplyHasher;
   readonly #latency = new LatencyHistogram();
+  readonly #histories = new HistoryTracker();
   #policy: ConnectionPolicy;
   #clusterId: string | undefined;
   #id = 0n;
@@ -206,6 +215,19 @@ export class Session implements PolicyOwner {
     return undefined;
   }
 
+  acceptHistory(history: FrameOfType<'history'>, entry: GatewayEntry): Error | undefined {
+    const previousId = this.#histories.current?.id ?? history.id;
+    const error = this.#histories.adoptHistory(history, this.#policy.hasService);
+    if (error !== undefined || previousId === history.id) return error;
+    this.counts.historyChangeCount++;
+    setImmediate(this.#settings.onHistoryChange, previousId, history.id);
+    if (this.#id !== 0n) {
+      this.#policy.entry = entry;
+      this.#replaceSession(`has ended, because history ${history.id} has replaced history ${previousId}`);
+    }
+    return undefined;
+  }
+
   handleActivation(link: Link): void {
     this.#setLink(link instanceof SocketLink ? link : undefined);
     this.#progressTime = this.#getTime();
@@ -308,8 +330,8 @@ export class Session implements PolicyOwner {
     return reason instanceof GatewayTimeoutError || (isClosedByPeer && this.#settings.secureContext !== undefined);
   }
 
-  #replaceSession(): void {
-    const reason = new PacklogError('session_expired', `session ${this.#id} has expired`);
+  #replaceSession(description = 'has expired'): void {
+    const reason = new PacklogError('session_expired', `session ${this.#id} ${description}`);
     this.#failAllRequests(reason);
     this.#policy.finish();
     this.#setLink(undefined);
@@ -332,7 +354,7 @@ export class Session implements PolicyOwner {
   #encodeHello(isStandby: boolean): Buffer {
     const { token, disableStandby } = this.#settings;
     const listFlags = disableStandby ? 0 : HELLO_FLAGS.acceptsGateways | HELLO_FLAGS.acceptsTopology;
-    const flags = listFlags | (isStandby ? HELLO_FLAGS.standby : 0);
+    const flags = listFlags | HELLO_FLAGS.acceptsHistory | (isStandby ? HELLO_FLAGS.standby : 0);
     return encodeHello({ clusterId: this.#clusterId, session: this.#id, secret: this.#secret, token, flags });
   }
 

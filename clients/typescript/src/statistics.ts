@@ -52,6 +52,8 @@ export interface Counts {
   pingCount: number;
   /** The connection attempts. */
   dialCount: number;
+  /** The moves to another history. */
+  historyChangeCount: number;
 }
 
 /** The result of Client.getStatistics. */

@@ -110,4 +110,6 @@ export interface ClientConfig {
   disableDiscovery?: boolean;
   /** Keep no connection to a second gateway, so a slow one delays requests by seconds. It implies disableDiscovery. */
   disableStandby?: boolean;
+  /** Called when the client moves to another history, which may lack acknowledged requests. The default warns. */
+  onHistoryChange?: (previousId: string, currentId: string) => void;
 }

@@ -45,9 +45,13 @@ class TraceReplay implements PolicyOwner {
     return this.#startTimes[0];
   }
 
+  acceptHistory(): undefined {
+    return undefined;
+  }
+
   dial(connection: Connection): Link {
     const number = this.#connections.push(connection) - 1;
-    const flags = HELLO_FLAGS.acceptsGateways | HELLO_FLAGS.acceptsTopology;
+    const flags = HELLO_FLAGS.acceptsGateways | HELLO_FLAGS.acceptsTopology | HELLO_FLAGS.acceptsHistory;
     this.outputs.push(`dial ${connection.entry.address}`);
     return {
       sendHello: (isStandby) => this.outputs.push(`hello ${number} ${flags | (isStandby ? HELLO_FLAGS.standby : 0)}`),

@@ -161,6 +161,32 @@ describe('a client of scripted gateways', { concurrency: true }, () => {
     await request;
   });
 
+  it('ends its session at a fork, and does not return to the earlier history', async (context) => {
+    const changes: string[][] = [];
+    const onHistoryChange = (...ids: string[]) => changes.push(ids);
+    const { gateways, connection, client } = await startClient(context, { onHistoryChange });
+    connection.sendHistory(0);
+    const pending = assertFailure(client.submit(EVENTS), OutcomeUnknownError, 'session_expired', /has replaced/);
+    await connection.readRequest(1, 1);
+    connection.sendError(ERROR_CODES.unavailable);
+    const fork = await gateways.acceptConnection();
+    await fork.readFrame('hello');
+    fork.sendHistory(1);
+    await pending;
+
+    const request = client.submit(EVENTS);
+    const earlier = await gateways.acceptConnection();
+    await earlier.readFrame('hello');
+    earlier.sendHistory(0);
+    const next = await gateways.acceptConnection();
+    assert.equal((await next.acceptHello(8n)).readBigUInt64LE(32), 0n);
+    next.sendHistory(1);
+    next.sendReply(await next.readRequest(1, 1));
+    await request;
+    assert.deepEqual(changes, [['a0'.repeat(16), 'a1'.repeat(16)]]);
+    assert.equal(client.getStatistics().historyChangeCount, 1);
+  });
+
   it('refreshes an idle session', async (context) => {
     const { connection } = await startClient(context, {}, 10);
     await waitUntil('two refresh pings arrive', () => connection.refreshCount >= 2);

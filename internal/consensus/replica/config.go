@@ -98,6 +98,8 @@ type Config struct {
 	Buffers *wire.BufferPool
 	// BootID is vsr.Config.BootID.
 	BootID uint64
+	// LastHistoryID is the last history that the replica has entered on this machine, or zero if that is unknown.
+	LastHistoryID wire.HistoryID
 
 	Storage   *storage.Storage
 	Watermark storage.WatermarkStore

@@ -8,7 +8,7 @@ import (
 )
 
 func TestHeartbeatHasBothViewStartsAndResultsReport(t *testing.T) {
-	starts := []wire.ViewStart{{View: 1, Op: 1}, {View: 3, Op: 5, ParentView: 1, ChecksumPrefix: 9, TrustedMask: 2}}
+	starts := []wire.ViewStart{{View: 1, Op: 1}, {View: 3, Op: 5, ParentView: 1, ChecksumPrefix: 9, CommittedMask: 2}}
 	publisher := resultPublisher{agreement: *newResultAgreement(3)}
 	publisher.agreement.executeUntil(7, wire.RulesVersion3)
 	for count := range len(starts) + 1 {

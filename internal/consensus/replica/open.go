@@ -37,6 +37,11 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	watermark, hasWatermark := r.Watermark.Load()
 	isSealed := recovered.Metadata.Seal != wire.StopSeal{}
 	disk.HasSeal = isSealed && reachesPosition(recovered, recovered.Metadata.Seal.Durable)
+	if disk.HasSeal && r.LastHistoryID.IsSuccessorOf(recovered.Metadata.HistoryID) {
+		disk.HasSeal = false
+		r.Logger.Warn("ignoring the seal, because the data directory is a copy from before a forced quorum",
+			"history_id", recovered.Metadata.HistoryID, "last_history_id", r.LastHistoryID)
+	}
 	disk.HasWatermark = hasWatermark && !isSealed && reachesWatermark(recovered, watermark, r.Index)
 	if hasWatermark {
 		disk.WatermarkView = watermark.View

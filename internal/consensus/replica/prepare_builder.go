@@ -45,7 +45,7 @@ type packQueue struct {
 	// uncommittedBytes is the sum of their storedSize.
 	uncommittedBytes int
 
-	isCheckpointRequested bool
+	isCheckpointRequested, hasProposedForks bool
 }
 
 type queuedPack struct {
@@ -116,6 +116,9 @@ func (b *prepareBuilder) preparePacks() {
 	}
 	now := b.getMonotonicTime()
 	b.observeCommitLatency(now)
+	if isDone := b.prepareForks(); !isDone {
+		return
+	}
 	for b.protocol.CanPrepare() && !b.isPipelineFull() && b.isPrepareDue(now) {
 		b.prepareNext(now)
 	}

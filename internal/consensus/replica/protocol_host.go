@@ -82,3 +82,5 @@ func (h protocolHost) ReadLog(first, last uint64, maxBytes int, done func([]*wir
 func (h protocolHost) RequestStateTransfer(transfer vsr.StateTransfer) {
 	h.transfer.startAttempt(transfer)
 }
+
+func (h protocolHost) IsTransferringState() bool { return h.transfer.attempt != nil }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // An unverified replica logs what it waits for after historyLogDelayTicks, and then every historyLogIntervalTicks.
@@ -19,6 +20,8 @@ type protocolMonitor struct {
 
 	// loggedView is the last view that logViewChange has reported.
 	loggedView uint64
+	// loggedHistoryID is the last history that logFork has reported.
+	loggedHistoryID wire.HistoryID
 	// loggedConflictMask has bit i set if logCommitConflicts has named replica i.
 	loggedConflictMask uint8
 	// loggedSupersededCount is the last vsr.Statistics.SupersededCount that reportLostVerification has seen.
@@ -33,9 +36,19 @@ func (m *protocolMonitor) logCommitConflicts() {
 			continue
 		}
 		m.loggedConflictMask |= 1 << index
-		m.logger.Error("ignoring a peer whose committed log conflicts with that of this replica, as after a wrong "+
-			"--trust-disk; the one that disagrees with a majority exits once that majority runs",
+		m.logger.Error("ignoring a peer whose committed log conflicts with that of this replica; "+
+			"the one that disagrees with a majority exits once that majority runs",
 			"peer", index, "peer_commit_op", commit.Op, "commit_op", m.protocol.GetCommit())
+	}
+}
+
+func (m *protocolMonitor) logFork() {
+	if id := m.protocol.GetHistoryID(); id != m.loggedHistoryID && m.protocol.HasEnteredFork() &&
+		m.protocol.IsInHistory(id) {
+		m.loggedHistoryID = id
+		fork := m.protocol.GetForkRecord().Forks[0]
+		m.logger.Warn("entering the history that a forced quorum has begun", "history_id", id,
+			"parent_history_id", fork.ParentID, "fork_op", fork.Common.Op)
 	}
 }
 

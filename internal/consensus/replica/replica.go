@@ -134,6 +134,7 @@ func (r *Replica) Tick() {
 	r.transfer.renewLease()
 	r.transfer.expireRequests()
 	r.compareCheckpoints()
+	r.monitor.logFork()
 	r.monitor.logHistoryWait()
 	r.monitor.logCommitConflicts()
 }
@@ -218,9 +219,6 @@ func (r *Replica) CompleteWrite(err error) { r.writer.completeAsyncWrite(err) }
 
 // Bootstrap begins the history of a new cluster. It does nothing if this replica has a history.
 func (r *Replica) Bootstrap() error { return r.protocol.Bootstrap() }
-
-// TrustDisk records that the operator vouches for this replica's disk.
-func (r *Replica) TrustDisk() { r.protocol.TrustDisk() }
 
 // CorrectTime sets calendar time to the wall clocks of a majority. It reports false, and has no effect, on a backup.
 func (r *Replica) CorrectTime() bool {

@@ -10,8 +10,8 @@ func (r *Replica) appendSalvagedPrepares() {
 	if len(recovered.Salvaged) == 0 {
 		return
 	}
-	if protocol.GetStatus() != wire.StatusRecovering || !protocol.HasLostLog() {
-		recovered.Salvaged = nil // HasLostLog is also false in a successor history.
+	if protocol.GetStatus() != wire.StatusRecovering || !protocol.HasLostLog() || protocol.HasEnteredFork() {
+		recovered.Salvaged = nil
 		return
 	}
 	for index := range r.replicaCount {

@@ -22,8 +22,9 @@ type SpoolFile interface {
 
 // spoolBatch holds encoded prepares in their order of arrival.
 type spoolBatch struct {
-	start vsr.SpoolStart
-	last  wire.Position
+	start     vsr.SpoolStart
+	last      wire.Position
+	historyID wire.HistoryID
 	// data is nil once its size bytes are at fileOffset.
 	data       []byte
 	fileOffset int64
@@ -83,13 +84,14 @@ func (s *prepareSpool) appendToSpool(prepare *wire.Prepare) {
 	batches, batchBytes := s.unwritten.GetItems(), s.getBatchBytes()
 	var batch *spoolBatch
 	switch {
-	case len(batches) > 0 && batches[len(batches)-1].size+len(prepare.Bytes) <= batchBytes:
+	case len(batches) > 0 && batches[len(batches)-1].size+len(prepare.Bytes) <= batchBytes &&
+		s.protocol.IsInHistory(batches[len(batches)-1].historyID):
 		batch = batches[len(batches)-1]
 	case len(prepare.Bytes) > batchBytes || (len(batches)-1)*batchBytes >= s.limits.Protocol.RepairBufferBytes:
 		return
 	default:
 		start := vsr.SpoolStart{Op: prepare.Op, Offset: prepare.Offset}
-		batch = &spoolBatch{start: start, data: s.buffers.Acquire(batchBytes)}
+		batch = &spoolBatch{start: start, historyID: s.protocol.GetHistoryID(), data: s.buffers.Acquire(batchBytes)}
 		s.unwritten.Push(batch)
 	}
 	batch.data, batch.last = append(batch.data, prepare.Bytes...), prepare.GetPosition()
@@ -111,7 +113,8 @@ func (s *prepareSpool) processBatches(isDiskFull bool) {
 	for !s.isBusy && s.getFirstBatch() != nil {
 		first, canDeliver := s.getFirstBatch(), s.protocol.CanReceiveSpooled()
 		switch {
-		case !s.protocol.GetHead().GetPosition().IsBefore(first.last) || isDiskFull:
+		case !s.protocol.GetHead().GetPosition().IsBefore(first.last) || isDiskFull ||
+			!s.protocol.IsInHistory(first.historyID):
 			s.removeFirstBatch()
 		case canDeliver && first.data != nil:
 			s.deliverFirstBatch(parsePrepares(bytes.Clone(first.data)))
@@ -139,6 +142,9 @@ func (s *prepareSpool) removeFirstBatch() {
 }
 
 func (s *prepareSpool) deliverFirstBatch(prepares []*wire.Prepare) {
+	if !s.protocol.IsInHistory(s.getFirstBatch().historyID) {
+		prepares = nil // The replica has entered a fork during the read.
+	}
 	s.removeFirstBatch()
 	for _, prepare := range prepares {
 		s.protocol.ReceiveSpooled(prepare)

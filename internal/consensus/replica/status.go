@@ -24,8 +24,10 @@ type Status struct {
 	IsUnconfirmed bool `json:"is_unconfirmed"`
 	// HasLostLog marks an unverified disk that is empty or damaged.
 	HasLostLog bool `json:"has_lost_log,omitzero"`
-	// IsTrustPending says that the trust in an unverified disk takes effect only if it is repeated.
-	IsTrustPending bool `json:"is_trust_pending,omitzero"`
+	// ParentHistoryID is the history that a forced quorum has replaced with HistoryID, or zero. Their ops up to ForkOp
+	// are the same.
+	ParentHistoryID wire.HistoryID `json:"parent_history_id,omitzero"`
+	ForkOp          uint64         `json:"fork_op,omitzero"`
 	// HistoryID is zero until the data directory has joined a history. NeedsBootstrap says that the
 	// connected peers are empty too.
 	HistoryID      wire.HistoryID `json:"history_id,omitzero"`
@@ -67,6 +69,7 @@ type Status struct {
 
 	OldestOp  uint64 `json:"oldest_op"`
 	HeadOp    uint64 `json:"head_op"`
+	HeadView  uint64 `json:"head_view"`
 	CommitOp  uint64 `json:"commit_op"`
 	AppliedOp uint64 `json:"applied_op"`
 	// LagBytes is the decoded log that a peer has executed and this replica has not. IsCatchingUp
@@ -169,7 +172,9 @@ func (r *Replica) GetStatus() Status {
 	status.State, status.View, status.IsPrimary = role.Status.String(), role.View, role.IsPrimary
 	status.IsVerified = role.Status != wire.StatusRecovering
 	status.IsUnconfirmed = !status.IsVerified && r.protocol.HasWatermark()
-	status.HasLostLog, status.IsTrustPending = r.protocol.HasLostLog(), r.IsTrustPending()
+	fork := r.protocol.GetForkRecord().Forks[0]
+	status.HasLostLog, status.ParentHistoryID, status.ForkOp = r.protocol.HasLostLog(), fork.ParentID, fork.Common.Op
+	status.HeadView = r.protocol.GetHead().View
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.WaitingReason = cmp.Or(r.protocol.DescribeLogWait(), r.protocol.DescribeWait())
 	status.MajorityWait = r.describeMajorityWait()

@@ -67,6 +67,13 @@ func (q *systemOpQueue) propose(op system.Op, done func(error)) {
 	}
 }
 
+// enqueue is propose for a valid op of the primary that must not be refused.
+func (q *systemOpQueue) enqueue(op system.Op) {
+	q.failProposalsOfOldView()
+	body, _ := op.Encode()
+	q.proposals = append(q.proposals, systemOpProposal{body: body, view: q.protocol.GetView(), done: func(error) {}})
+}
+
 func (q *systemOpQueue) failProposalsOfOldView() {
 	if len(q.proposals) == 0 || q.proposals[0].view == q.protocol.GetView() && q.protocol.IsPrimary() {
 		return

@@ -40,9 +40,8 @@ func TestRestoredMajorityLogsTheGapAfterABackupOfTheFirstRules(t *testing.T) {
 	c.nodes[2].kill()
 	for _, node := range c.nodes[:2] {
 		node.reboot(testDisk{metadata: wire.ReplicaMetadata{WasVerified: true}, log: []*wire.Prepare{head}})
-		node.TrustDisk()
-		c.advance(5)
 	}
+	c.forceQuorum()
 	if first := c.waitForPrimary().GetPrepare(2); first.CalendarStep.Cause != wire.StepUncountedGap {
 		t.Fatalf("op 2 has rules %v and step %+v, expected an uncounted gap", first.RulesVersion, first.CalendarStep)
 	}

@@ -135,6 +135,8 @@ func (n *testNode) AppendLog(prepares []*wire.Prepare, done func()) {
 
 func (n *testNode) IsLogAwaitingCheckpoint() bool { return false }
 
+func (n *testNode) IsTransferringState() bool { return false }
+
 func (n *testNode) CanOverlapAppend() bool { return len(n.diskQueue) < 2 }
 
 func (n *testNode) WriteMetadata(metadata wire.ReplicaMetadata, done func()) {

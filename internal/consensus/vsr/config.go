@@ -147,4 +147,6 @@ type Host interface {
 	// RequestStateTransfer asks for a checkpoint, unless a transfer is under way. It ends with a call of
 	// Replica.InstallCheckpoint or Replica.HandleStateTransferFailure.
 	RequestStateTransfer(transfer StateTransfer)
+	// IsTransferringState reports whether such a transfer is under way.
+	IsTransferringState() bool
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// Committed logs conflict only if an assumption was broken, for example if the operator vouched for an
-// old disk. The replica that disagrees with the serving majority can never follow it, so it halts.
+// Committed logs conflict only if an assumption was broken, for example if a machine was restored with
+// its memory. The replica that disagrees with the serving majority can never follow it, so it halts.
 
 // GetDivergence returns the conflict that has halted the replica, or nil.
 func (r *Replica) GetDivergence() error { return r.divergence }

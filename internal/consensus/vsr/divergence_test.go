@@ -37,8 +37,7 @@ func (d divergenceCase) run(t *testing.T) {
 	commits := []uint64{0, diverged.commit, 0}
 	diverged.kill()
 	diverged.isDiverged, c.committed = true, map[uint64]wire.Checksum{}
-	c.nodes[0].reboot(oldDisk)
-	c.nodes[0].TrustDisk()
+	c.nodes[0].returnToMachine(oldDisk) // The machine is restored with its memory.
 	c.nodes[2].start()
 	c.changeViews(d.newViewCount)
 	for range d.newCount {

@@ -113,7 +113,7 @@ func TestProcessThatHearsNoPeerDoesNotFenceABareMajority(t *testing.T) {
 	}
 }
 
-// The operator vouches for an old disk, so the cluster loses lostCount ops that replica 1 has committed.
+// An old disk reaches its watermark, so the cluster loses lostCount ops that replica 1 has committed.
 func TestReplicaWithAConflictingCommittedLogHalts(t *testing.T) {
 	for _, counts := range []struct{ lostCount, newCount int }{{2, 0}, {2, 1}, {2, 30}, {30, 1}} {
 		for _, isRestarted := range []bool{false, true} {
@@ -125,8 +125,7 @@ func TestReplicaWithAConflictingCommittedLogHalts(t *testing.T) {
 			}
 			c.nodes[1] = &testNode{cluster: c, index: 1}
 			c.shouldHold, c.committed = nil, map[uint64]wire.Checksum{}
-			c.nodes[0].reboot(oldDisk)
-			c.nodes[0].TrustDisk()
+			c.nodes[0].returnToMachine(oldDisk) // The machine is restored with its memory.
 			for range counts.newCount {
 				c.waitForPrimary().prepare()
 			}

@@ -35,7 +35,7 @@ const (
 func (r *Replica) canClaimGeneration() bool {
 	contactCount, verifiedCount := 0, 0
 	for _, contact := range r.iterateContacts {
-		if contact.historyID == r.GetHistoryID() && !contact.isRefused {
+		if contact.HistoryID == r.GetHistoryID() && !contact.isRefused {
 			contactCount++
 		}
 	}
@@ -45,7 +45,7 @@ func (r *Replica) canClaimGeneration() bool {
 		}
 	}
 	canRecover := contactCount == r.ReplicaCount-1 || verifiedCount >= r.getVerifiedQuorum()
-	return canRecover && !r.haveSealWitnessesWatermarks() || r.recovery.isTrusted || r.areSealWitnessesVerified()
+	return canRecover && !r.haveSealWitnessesWatermarks() || r.areSealWitnessesVerified()
 }
 
 // isClaimPending reports whether this process is about to sync a claim above supersedingGeneration. Until then the
@@ -54,20 +54,13 @@ func (r *Replica) isClaimPending() bool {
 	return r.recovery.supersedingGeneration > r.durableMetadata.Generations[r.Index] && r.canClaimGeneration()
 }
 
-// claimGeneration starts a generation above latest, which has no watermark yet. With recovery.isTrusted it keeps the
-// counter of latest (trust.go).
+// claimGeneration starts a generation above latest, which has no watermark yet.
 func (r *Replica) claimGeneration(latest uint64) {
-	verified, randomBits := r.getVerifiedGeneration(), uint64(r.Random.Uint32())
-	if r.recovery.isTrusted {
-		r.metadata.Generations[r.Index] = latest + 1 + randomBits%maxTrustedIncrement
-	} else {
-		_, wall := r.host.GetTime()
-		timeCounter := uint64(min(max(wall/int64(generationTimeUnit), 0), maxTimeCounter))
-		counter := max(latest>>generationRandomBits+1, timeCounter)
-		r.metadata.Generations[r.Index] = counter<<generationRandomBits | randomBits
-	}
-	r.metadata.UnverifiedIncrement = r.metadata.Generations[r.Index] - verified
-	if r.metadata.Seal.WitnessMask != 0 && !r.recovery.isTrusted {
+	_, wall := r.host.GetTime()
+	timeCounter := uint64(min(max(wall/int64(generationTimeUnit), 0), maxTimeCounter))
+	counter := max(latest>>generationRandomBits+1, timeCounter)
+	r.metadata.Generations[r.Index] = counter<<generationRandomBits | uint64(r.Random.Uint32())
+	if r.metadata.Seal.WitnessMask != 0 {
 		r.host.StoreSeal(&r.durableMetadata, r.metadata.Seal, r.metadata.Generations[r.Index])
 	}
 	r.metadata.Seal, r.recovery.hasClaimed = wire.StopSeal{}, true
@@ -76,10 +69,6 @@ func (r *Replica) claimGeneration(latest uint64) {
 
 // GetGenerations returns the generation of this process, and the latest known one of each peer.
 func (r *Replica) GetGenerations() wire.RecoveryGenerations { return r.metadata.Generations }
-
-func (r *Replica) getVerifiedGeneration() uint64 {
-	return r.metadata.Generations[r.Index] - r.metadata.UnverifiedIncrement
-}
 
 func (r *Replica) getLatestOwnGeneration() uint64 {
 	return max(r.metadata.Generations[r.Index], r.recovery.supersedingGeneration)
@@ -91,7 +80,6 @@ func (r *Replica) mergeGenerations(generations *wire.RecoveryGenerations) {
 			r.recordPeerGeneration(index, generations[index])
 		}
 	}
-	r.recovery.recordedGeneration = max(r.recovery.recordedGeneration, generations[r.Index])
 	if generations[r.Index] > r.getLatestOwnGeneration() {
 		r.abandonGeneration(generations[r.Index])
 	}
@@ -118,17 +106,11 @@ func (r *Replica) recordPeerGeneration(index int, generation uint64) {
 // abandonGeneration makes the replica recover, because another process of it has claimed generation.
 // That claim may never have finished, but the replica cannot tell.
 func (r *Replica) abandonGeneration(generation uint64) {
-	// The disk may have made that claim itself. The trust then becomes pending.
-	mayBeOwnClaim := generation <= r.metadata.DroppedClaim && !r.isAdjacentGeneration(generation)
-	if r.metadata.WasVerified && !mayBeOwnClaim {
-		// An earlier TrustDisk did not take generation into account.
-		r.recovery.isTrusted = false
-	}
 	if r.hasWatermark || r.status != wire.StatusRecovering {
 		r.statistics.SupersededCount++
 		r.revokeVerification()
 	}
-	r.recovery.supersedingGeneration, r.recovery.hasClaimed = generation, false
+	r.recovery.supersedingGeneration, r.recovery.hasClaimed, r.recovery.isFounder = generation, false, false
 	r.discardSeal()
 }
 
@@ -155,7 +137,7 @@ func (r *Replica) isDelayedClaim(message *wire.PeerMessage) bool {
 	}
 	current := &r.peers[sender].state
 	if current.Incarnation == message.Incarnation {
-		return message.Sequence < current.Sequence // TrustDisk has replaced that claim with a lower one.
+		return false
 	}
 	now, _ := r.host.GetTime()
 	if current.Echoes[r.Index].SendTime > now {
@@ -206,20 +188,4 @@ func (r *Replica) isWatermarkConfirmed() bool {
 		}
 	}
 	return count >= r.getMajority()
-}
-
-// createDeferredWatermark applies to a replica that TrustDisk has verified without step 1. It sets hasWatermark once a
-// majority records its generation, so that every later claim is higher.
-func (r *Replica) createDeferredWatermark() {
-	if r.hasWatermark || r.status == wire.StatusRecovering {
-		return
-	}
-	count := 1
-	for _, peer := range r.iterateLivePeers {
-		if peer.state.Status != wire.StatusRecovering && r.hasRecordedGeneration(&peer.state) {
-			count++
-		}
-	}
-	r.hasWatermark = count >= r.getMajority()
-	r.storeWatermark()
 }

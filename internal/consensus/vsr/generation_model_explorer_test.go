@@ -40,11 +40,7 @@ func (m *generationModel) findViolation() (violation string, stateCount int) {
 	for index := range e.shards {
 		e.shards[index].hashes = map[uint64]struct{}{}
 	}
-	initial := modelState{remainingFaultCount: uint8(m.faultCount)}
-	for index := range m.replicaCount {
-		initial.replicas[index].active.status = modelVerified
-	}
-	e.exploreStates([]modelState{initial})
+	e.exploreStates([]modelState{m.getInitialState()})
 	e.workers.Wait()
 	for index := range e.shards {
 		stateCount += len(e.shards[index].hashes)
@@ -102,10 +98,6 @@ func (e *modelExplorer) verifyProcesses(s *modelState) {
 		}
 		if isRecovery && e.model.needsPrimaryReply() {
 			s.recordRecovery(index)
-		}
-		active := &s.replicas[index].active
-		if e.model.checksTrustedStarts && active.status == modelDeferred && active.isSuperseded {
-			e.reportViolation(violationStart)
 		}
 		violation := s.verifyProcess(index, isRecovery)
 		if violation != "" {

@@ -42,29 +42,6 @@ func (m *generationModel) clearDeadFields(s *modelState) {
 			s.replicas[index].former.overlappingGeneration = 0
 		}
 		m.clearDeadPreviousGenerations(s, index)
-		m.clearDeadTrustFields(s, index)
-	}
-}
-
-// clearDeadTrustFields clears what only a later faultTrust reads. A former process is faulty once it is activated, and
-// a faulty one cannot be trusted before its next verification.
-func (m *generationModel) clearDeadTrustFields(s *modelState, index int) {
-	owner := &s.replicas[index]
-	canBeTrusted := s.remainingFaultCount > 0 && (!owner.isFaulty || owner.isEmpty)
-	owner.former.trustBase = modelTrustBase{}
-	if !canBeTrusted {
-		owner.active.trustBase = modelTrustBase{}
-	}
-	if s.remainingFaultCount == 0 {
-		owner.active.isTrustPending, owner.isEmpty = false, false
-	}
-	for peer := range m.replicaCount {
-		if role := &s.replicas[peer].formerRelations[index].role; *role == roleVouchedReply {
-			*role = roleUnverifiedReply
-		}
-		if role := &s.replicas[peer].relations[index].role; *role == roleVouchedReply && !canBeTrusted {
-			*role = roleUnverifiedReply
-		}
 	}
 }
 
@@ -113,7 +90,6 @@ func (m *generationModel) clearDeadPollFields(s *modelState, index int) {
 		return
 	}
 	// A witness can no longer accept the seal, so only the quorum of a recovery verifies the process.
-	process.trustBase = process.getTrustBase(index)
 	process.status, process.sealedGeneration, process.isSuperseded = modelRecovering, 0, false
 	for peer := range m.replicaCount {
 		relation := &s.replicas[peer].relations[index]
@@ -142,8 +118,6 @@ func (m *generationModel) renumberGenerations(s *modelState) {
 			}
 		}
 		renumber(&owner.active.sealedGeneration, &owner.active.overlappingGeneration,
-			&owner.active.trustBase.verifiedGeneration, &owner.active.trustBase.sealedGeneration,
-			&owner.former.trustBase.verifiedGeneration, &owner.former.trustBase.sealedGeneration,
 			&owner.former.sealedGeneration, &owner.former.overlappingGeneration, &owner.recoveredGeneration)
 		for index := range replicas {
 			active, former := &replicas[index].active, &replicas[index].former
@@ -154,8 +128,7 @@ func (m *generationModel) renumberGenerations(s *modelState) {
 }
 
 func (p *modelProcess) getOwnGenerationMask() uint64 {
-	return 1<<p.sealedGeneration | 1<<p.overlappingGeneration |
-		1<<p.trustBase.verifiedGeneration | 1<<p.trustBase.sealedGeneration
+	return 1<<p.sealedGeneration | 1<<p.overlappingGeneration
 }
 
 func (p *modelProcess) getGenerationMask(column uint8) uint64 {
@@ -174,14 +147,17 @@ func (m *generationModel) hashState(s *modelState, seed maphash.Seed) uint64 {
 
 // Every sequence of three faults of one replica must have the same verdict with and without the reductions.
 func TestGenerationModelReductionsKeepEachVerdict(t *testing.T) {
-	const kindCount = int(faultTrust) + 1
+	const kindCount = int(faultSealAndCopy) + 1
 	for _, weakenings := range []modelWeakenings{
 		{isOneConfirmationShort: true}, {staysVerifiedIfSuperseded: true}, {acceptsAnyWitness: true},
-		{ignoresPreviousGeneration: true}, {keepsWatermarkAtSeal: true}, {defersNoWatermark: true},
+		{ignoresPreviousGeneration: true}, {keepsWatermarkAtSeal: true}, {copyIsFounder: true},
 	} {
 		violationCount := 0
 		for sequence := range kindCount * kindCount * kindCount {
 			model := generationModel{replicaCount: 3, faultCount: 3, disturbedCount: 1, modelWeakenings: weakenings}
+			if weakenings.copyIsFounder {
+				model.founderCount = model.replicaCount
+			}
 			for _, divisor := range []int{1, kindCount, kindCount * kindCount} {
 				model.faults = append(model.faults, modelFault{kind: modelFaultKind(sequence / divisor % kindCount)})
 			}

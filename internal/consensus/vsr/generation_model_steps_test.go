@@ -17,7 +17,6 @@ const (
 	faultReturn                            // The same, but that process restarts.
 	faultSeal                              // It stops gracefully with any witnesses, and starts.
 	faultSealAndCopy                       // The same, and a copy of the sealed disk replaces the former machine.
-	faultTrust                             // The operator rightly vouches for its disk, with or without a reboot.
 )
 
 type modelFault struct {
@@ -25,23 +24,7 @@ type modelFault struct {
 	index int
 }
 
-func (p *modelProcess) isVerified() bool {
-	return p.status == modelVerified || p.status == modelDeferred
-}
-
-// getTrustBase takes the index of the process's replica.
-func (p *modelProcess) getTrustBase(index int) modelTrustBase {
-	switch p.status {
-	case modelRecovering:
-		return p.trustBase
-	case modelUnsealing:
-		return modelTrustBase{p.sealedGeneration, p.sealedGeneration}
-	case modelDeferred:
-		return modelTrustBase{p.generations[index], p.sealedGeneration}
-	default:
-		return modelTrustBase{p.generations[index], p.generations[index]}
-	}
-}
+func (p *modelProcess) isVerified() bool { return p.status == modelVerified }
 
 func (s *modelState) resetRelations(index int) {
 	s.replicas[index].active.isPolling = false
@@ -50,25 +33,14 @@ func (s *modelState) resetRelations(index int) {
 	}
 }
 
-// beginRecovery draws the worst random bits: the claim is below every other generation above previous, except
-// that of a trusted process.
+// beginRecovery draws the worst random bits: the claim is below every other generation above previous.
 func (s *modelState) beginRecovery(index int, previous uint8) {
 	active := &s.replicas[index].active
-	claim := s.getLowestClaim(index, previous)
 	*active = modelProcess{
 		generations: active.generations, previousGenerations: active.previousGenerations, status: modelRecovering,
-		trustBase: active.getTrustBase(index),
 	}
-	active.generations[index] = claim
+	active.generations[index] = previous + 1
 	s.resetRelations(index)
-}
-
-func (s *modelState) getLowestClaim(index int, previous uint8) uint8 {
-	former := &s.replicas[index].former
-	if former.status == modelDeferred && previous >= former.sealedGeneration {
-		return max(previous, former.generations[index]) + 1
-	}
-	return previous + 1
 }
 
 // deliverMessage is mergeGenerations, and the sync that precedes the receiver's next message.
@@ -86,10 +58,9 @@ func (m *generationModel) deliverMessage(s *modelState, from, to int) {
 			if !m.countsSupersededPeers &&
 				(*role >= roleVerifiedReply || *role > rolePolled && receiver.status == modelUnconfirmed) {
 				*role = roleNone
-			} else if *role == roleVouchedReply {
-				*role = roleUnverifiedReply
 			}
-		case receiver.status == modelVerified && m.staysVerifiedIfSuperseded:
+		case receiver.status == modelVerified && m.staysVerifiedIfSuperseded,
+			receiver.status == modelFounding && m.staysFounderIfSuperseded:
 			receiver.generations[to] = generation + 1
 		default:
 			s.beginRecovery(to, generation)
@@ -112,9 +83,14 @@ func (m *generationModel) exchangeMessages(s *modelState, index, peer int) bool 
 // visitProtocolSteps visits the states after one step of the active process at index.
 func (m *generationModel) visitProtocolSteps(state *modelState, index int, visit func(modelState)) {
 	process := &state.replicas[index].active
+	if process.status == modelFounding {
+		s := *state
+		s.verifyFounder(index)
+		visit(s)
+	}
 	if process.status == modelSealed {
 		// The claim is the lowest or the highest of those that follow the sealed generation.
-		for _, claim := range []uint8{state.getLowestClaim(index, process.sealedGeneration), 63} {
+		for _, claim := range []uint8{process.sealedGeneration + 1, 63} {
 			s := *state
 			s.replicas[index].active.status, s.replicas[index].active.generations[index] = modelUnsealing, claim
 			visit(s)
@@ -123,9 +99,7 @@ func (m *generationModel) visitProtocolSteps(state *modelState, index int, visit
 	for peer := range m.replicaCount {
 		switch {
 		case peer == index:
-		case process.status == modelDeferred:
-			m.visitDeferredSteps(state, index, peer, visit)
-		case process.status != modelVerified && process.status != modelSealed:
+		case process.status != modelVerified && process.status != modelSealed && process.status != modelFounding:
 			m.visitPollSteps(state, index, peer, visit)
 		case state.replicas[peer].active.generations[index] > process.generations[index]:
 			s := *state
@@ -133,18 +107,6 @@ func (m *generationModel) visitProtocolSteps(state *modelState, index int, visit
 			visit(s)
 		}
 	}
-}
-
-// visitDeferredSteps is createDeferredWatermark, which counts messages of any age without a poll.
-func (m *generationModel) visitDeferredSteps(state *modelState, index, peer int, visit func(modelState)) {
-	s := *state
-	m.deliverMessage(&s, index, peer)
-	oneWay := s
-	if m.exchangeMessages(&s, index, peer) && s.replicas[peer].active.isVerified() {
-		s.replicas[peer].relations[index].role = roleVerifiedReply
-	}
-	visit(oneWay)
-	visit(s)
 }
 
 // visitPollSteps visits the states after one message or round trip from the unverified process at index to peer.
@@ -190,8 +152,6 @@ func (m *generationModel) recordReply(s *modelState, index, peer int) {
 		*role = roleAcceptingReply
 	case replier.isVerified():
 		*role = roleVerifiedReply
-	case process.status != modelUnconfirmed && (replier.status == modelUnconfirmed || replier.isTrustPending):
-		*role = roleVouchedReply
 	case process.status != modelUnconfirmed || replier.status == modelUnconfirmed:
 		*role = roleUnverifiedReply
 	case replier.status == modelSealed:
@@ -222,7 +182,7 @@ func (m *generationModel) hasQuorum(s *modelState, index int) (hasQuorum, isReco
 			(!relation.isSealWitness || relation.role == roleAcceptingReply)
 	}
 	verifiedCount := counts[roleVerifiedReply] + counts[roleAcceptingReply]
-	replyCount := verifiedCount + counts[roleVouchedReply] + counts[roleUnverifiedReply]
+	replyCount := verifiedCount + counts[roleUnverifiedReply]
 	switch s.replicas[index].active.status {
 	case modelUnconfirmed:
 		if m.isOneConfirmationShort ||
@@ -234,8 +194,6 @@ func (m *generationModel) hasQuorum(s *modelState, index int) (hasQuorum, isReco
 		if haveWitnessesAccepted || m.acceptsAnyWitness && 1+counts[roleAcceptingReply] >= m.getMajority() {
 			return true, false
 		}
-	case modelDeferred:
-		return 1+verifiedCount >= m.getMajority(), false
 	case modelRecovering:
 	default:
 		return false, false
@@ -328,64 +286,6 @@ func (m *generationModel) visitFaults(state modelState, index int, visit func(mo
 	}
 	m.visitMoves(&state, index, visitIfPermitted)
 	m.visitSeals(&state, index, visitIfPermitted)
-	m.visitTrust(&state, index, visitIfPermitted)
-}
-
-// visitTrust is TrustDisk. The operator vouches only for the latest disk, and only if no process on the former
-// machine is as recent.
-func (m *generationModel) visitTrust(state *modelState, index int, visit func(modelState, modelFaultKind)) {
-	s := *state
-	replica := &s.replicas[index]
-	if replica.isFaulty && !replica.isEmpty {
-		return
-	}
-	if !replica.former.isSuperseded {
-		s.discardFormerProcess(index)
-	}
-	if replica.active.status == modelRecovering || replica.active.status == modelUnsealing {
-		visit(m.trustClaim(s, index), faultTrust)
-	}
-	if replica.isEmpty {
-		return // It has no verified generation to which a claim could be adjacent.
-	}
-	// After a reboot no peer has reported a generation, so the process replaces any unfinished claim.
-	base := replica.active.getTrustBase(index)
-	s.beginRecovery(index, base.verifiedGeneration)
-	replica.active.status, replica.active.trustBase = modelDeferred, modelTrustBase{}
-	switch {
-	case m.defersNoWatermark:
-		replica.active.status = modelVerified
-	case m.trustRaisesTheCounter:
-		replica.active.sealedGeneration = replica.active.generations[index]
-	default:
-		replica.active.sealedGeneration = base.sealedGeneration
-	}
-	replica.active.previousGenerations = replica.active.generations
-	visit(s, faultTrust)
-}
-
-// trustClaim returns the state after a TrustDisk that keeps the claim of the process at index.
-func (m *generationModel) trustClaim(s modelState, index int) modelState {
-	count, absentCount := 1, -1
-	for peer := range m.replicaCount {
-		role := s.replicas[peer].relations[index].role
-		if role <= rolePolled {
-			absentCount++
-		}
-		if role >= roleVouchedReply || role == roleUnverifiedReply && m.trustCountsAnyReply {
-			count++
-		}
-	}
-	active := &s.replicas[index].active
-	// With mayHaveLostCommits the process would begin a successor history, in which no earlier process counts.
-	beginsHistory := s.replicas[index].isEmpty && 1+absentCount >= m.getMajority() && !m.emptyDiskKeepsHistory
-	if count < m.getMajority() && !m.trustsUnrecordedClaim || beginsHistory {
-		active.isTrustPending = true
-		return s
-	}
-	s.verifyProcess(index, true)
-	active.status, active.sealedGeneration = modelDeferred, active.generations[index]
-	return s
 }
 
 func (m *generationModel) visitMoves(state *modelState, index int, visit func(modelState, modelFaultKind)) {
@@ -399,15 +299,17 @@ func (m *generationModel) visitMoves(state *modelState, index int, visit func(mo
 			s.copyToFormerMachine(index)
 		}
 		if kind == faultMoveEmpty {
-			replica.active, replica.isFaulty, replica.isEmpty = modelProcess{}, true, m.trustsEmptyDisks
+			replica.active, replica.isFaulty = modelProcess{}, true
 		}
-		s.restartProcess(index, false)
+		if replica.active.status != modelFounding || !m.copyIsFounder {
+			s.restartProcess(index, false)
+		}
 		visit(s, kind)
 	}
 	s = *state
 	if replica.former.status != modelAbsent {
 		s.swapProcesses(index)
-		replica.isFaulty, replica.isEmpty = true, false
+		replica.isFaulty = true
 		visit(s, faultResume)
 		s.restartProcess(index, true)
 		visit(s, faultReturn)

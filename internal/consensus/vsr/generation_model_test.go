@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/bits"
-	"slices"
 	"strings"
 	"testing"
 
@@ -12,7 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-// This is an exhaustive model of generation.go, seal.go and trust.go. A process or a disk is superseded once its
+// This is an exhaustive model of generation.go, seal.go and fork.go. A process or a disk is superseded once its
 // replica has been verified elsewhere. Journal entries 166 and 266 list what the model omits.
 
 const (
@@ -21,7 +20,7 @@ const (
 )
 
 var modelBounds = flag.String("model-bounds", "",
-	"a space-separated list of REPLICAS,FAULTS,DISTURBED for TestGenerationModel, instead of its own table")
+	"a space-separated list of REPLICAS,FAULTS,DISTURBED[,FOUNDERS] for TestGenerationModel, instead of its own table")
 
 type modelStatus uint8
 
@@ -32,29 +31,21 @@ const (
 	modelSealed // It has not claimed a generation yet.
 	modelUnsealing
 	modelRecovering
-	modelDeferred // It is verified by TrustDisk, and has no watermark yet.
+	modelFounding // ForceQuorum has named it, and it has yet to sync the inherited log.
 )
 
 // modelProcess is a process with its disk. Only the order of generations matters, so they are
 // renumbered 0, 2, 4 and so on after each step.
 type modelProcess struct {
 	generations, previousGenerations [wire.MaxReplicaCount]uint8
-	// sealedGeneration, in modelDeferred, is the generation above which every other claim outranks the process.
-	sealedGeneration        uint8
-	status                  modelStatus
-	isPolling, isSuperseded bool
+	sealedGeneration                 uint8
+	status                           modelStatus
+	isPolling, isSuperseded          bool
 	// overlappingGeneration is that in which the replica's other process was verified during this one's poll, or 0.
 	overlappingGeneration uint8
 	// laterPrimaryMask has the replicas that knew this process's claim when they recovered. See hasPrimaryReply.
 	laterPrimaryMask uint8
-	// trustBase is set only in modelRecovering. See getTrustBase.
-	trustBase modelTrustBase
-	// isTrustPending is recoveryState.isTrustPending.
-	isTrustPending bool
 }
-
-// modelTrustBase has the last verified generation of a disk, and the sealedGeneration that a trust in it gives.
-type modelTrustBase struct{ verifiedGeneration, sealedGeneration uint8 }
 
 // modelRole is the part of a peer in one process's poll.
 type modelRole uint8
@@ -64,7 +55,6 @@ const (
 	rolePolled           // Its present incarnation may reply.
 	roleSealedReply
 	roleUnverifiedReply
-	roleVouchedReply // unverified, but it has a watermark or isTrustPending
 	roleVerifiedReply
 	roleAcceptingReply // verified, and it accepts the seal
 )
@@ -79,8 +69,6 @@ type modelReplica struct {
 	// former is paused on another machine. It can resume, or be restarted there.
 	active, former modelProcess
 	isFaulty       bool
-	// isEmpty says that the active process began with an empty disk. It needs generationModel.trustsEmptyDisks.
-	isEmpty bool
 	// recoveredGeneration is the claim of the latest recovery. It stays 0 unless the model needsPrimaryReply.
 	recoveredGeneration uint8
 	// relations[i] and formerRelations[i] are what this replica is to the processes of replica i.
@@ -105,20 +93,19 @@ type generationModel struct {
 	isUnreduced bool
 	// checksOnlyStarts disables violationMajority.
 	checksOnlyStarts bool
-	// checksTrustedStarts extends violationStart to a trusted process that was paused while it counted peers.
-	checksTrustedStarts bool
-	// trustsEmptyDisks extends faultTrust to an empty disk that stays in its history.
-	trustsEmptyDisks bool
+	// founderCount, if not 0, is the size of the forced quorum that begins the history. The other replicas count in
+	// disturbedCount.
+	founderCount int
 
 	modelWeakenings
 }
 
 type modelWeakenings struct {
-	recoversWithoutPrimary, keepsPreviousGenerations, trustRaisesTheCounter                 bool
+	recoversWithoutPrimary, keepsPreviousGenerations                                        bool
 	isOneConfirmationShort, countsSupersededPeers, pollsAllPeers, staysVerifiedIfSuperseded bool
 	acceptsAnyWitness, acceptsUnverifiedWitness, ignoresPreviousGeneration                  bool
-	keepsWatermarkAtSeal, countsSealWithoutWitnesses, defersNoWatermark                     bool
-	trustsUnrecordedClaim, trustCountsAnyReply, emptyDiskKeepsHistory                       bool
+	keepsWatermarkAtSeal, countsSealWithoutWitnesses                                        bool
+	copyIsFounder, founderKeepsGeneration, staysFounderIfSuperseded, forkKeepsWatermarks    bool
 }
 
 func (m *generationModel) getMajority() int { return m.replicaCount/2 + 1 }
@@ -191,9 +178,8 @@ func (s *modelState) getLatestGeneration(index int, mask uint) (generation uint8
 	return generation
 }
 
-// verifyProcess returns violationStart or "". A process that was paused in its poll, or while it counted
-// peers for a deferred watermark, may finish after a later generation has been verified. If its own generation is
-// lower, it is then a superseded process like any other.
+// verifyProcess returns violationStart or "". A process that was paused in its poll may finish after a later
+// generation has been verified. If its own generation is lower, it is then a superseded process like any other.
 func (s *modelState) verifyProcess(index int, isRecovery bool) string {
 	replica := &s.replicas[index]
 	active, former := &replica.active, &replica.former
@@ -203,17 +189,12 @@ func (s *modelState) verifyProcess(index int, isRecovery bool) string {
 	}
 	if !isEarlier && former.status != modelAbsent {
 		former.isSuperseded = former.status != modelRecovering
-		hasCountedPeer := slices.ContainsFunc(s.replicas[:], func(peer modelReplica) bool {
-			return peer.formerRelations[index].role == roleVerifiedReply
-		})
-		if former.isPolling || former.status == modelDeferred && hasCountedPeer {
+		if former.isPolling {
 			former.overlappingGeneration = active.generations[index]
 		}
 	}
 	active.status, active.sealedGeneration, active.overlappingGeneration = modelVerified, 0, 0
 	active.isSuperseded, replica.isFaulty, active.laterPrimaryMask = isEarlier, isEarlier, 0
-	active.trustBase, active.isTrustPending = modelTrustBase{}, false
-	replica.isEmpty = false
 	s.resetRelations(index)
 	return ""
 }
@@ -237,7 +218,8 @@ func TestGenerationModel(t *testing.T) {
 		t.Run(bounds, func(t *testing.T) {
 			t.Parallel()
 			var model generationModel
-			_, err := fmt.Sscanf(bounds, "%d,%d,%d", &model.replicaCount, &model.faultCount, &model.disturbedCount)
+			_, err := fmt.Sscanf(bounds+",0", "%d,%d,%d,%d", &model.replicaCount, &model.faultCount,
+				&model.disturbedCount, &model.founderCount)
 			require.NoError(t, err)
 			model.requireNoViolation(t)
 			if model.needsPrimaryReply() {
@@ -265,15 +247,6 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			[]modelFault{{faultMove, 0}, {faultMove, 1}, {faultReturn, 0}, {faultReturn, 1}}},
 		"superseded process stays verified": {3, modelWeakenings{staysVerifiedIfSuperseded: true},
 			[]modelFault{{faultMoveEmpty, 0}, {faultResume, 0}}},
-		"watermark is not deferred": {5, modelWeakenings{defersNoWatermark: true},
-			[]modelFault{{faultTrust, 0}, {faultMoveEmpty, 0}, {faultReturn, 0}}},
-		"trust raises the counter": {3, modelWeakenings{trustRaisesTheCounter: true},
-			[]modelFault{{faultTrust, 0}, {faultMoveEmpty, 0}, {faultResume, 0}}},
-		"trust verifies an unrecorded claim": {3, modelWeakenings{trustsUnrecordedClaim: true},
-			[]modelFault{{faultMove, 0}, {faultTrust, 0}, {faultMoveEmpty, 0}, {faultResume, 0}}},
-		"trust counts the reply of a duplicate process": {3, modelWeakenings{trustCountsAnyReply: true}, []modelFault{
-			{faultMove, 0}, {faultMove, 1}, {faultTrust, 0}, {faultReturn, 1}, {faultMoveEmpty, 0}, {faultResume, 0},
-		}},
 		"recovery without the primary": {6, modelWeakenings{recoversWithoutPrimary: true},
 			[]modelFault{{faultMove, 0}, {faultMoveEmpty, 1}, {faultResume, 0}}},
 		"any peers are witnesses": {3, modelWeakenings{acceptsAnyWitness: true},
@@ -293,7 +266,7 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			t.Parallel()
 			model := generationModel{replicaCount: test.replicaCount, faultCount: len(test.faults), disturbedCount: 2}
 			model.faults = test.faults
-			if w := test.weakenings; !w.pollsAllPeers && !w.trustsUnrecordedClaim && !w.trustCountsAnyReply {
+			if !test.weakenings.pollsAllPeers {
 				model.sequentialFaultCount = max(2, len(test.faults)-1)
 			}
 			model.requireNoViolation(t)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // moveToNewMachine restarts the node with disk and without a watermark. It returns the disk that
@@ -152,19 +153,13 @@ func TestAnyMajorityOfRestartedProcessesServesWithoutARecovery(t *testing.T) {
 	}
 }
 
-func TestTrustedDiskGetsAWatermarkOnceAMajorityRecordsItsGeneration(t *testing.T) {
-	c := newTestCluster(t, 3)
-	acknowledged := c.nodes[1].prepare()
-	c.nodes[1].kill()
-	c.isolate(2)
-	c.nodes[2].reboot(c.nodes[2].disk)
-	c.nodes[2].TrustDisk()
-	c.waitForVerification(2)
-	if c.advance(100); c.nodes[2].isWatermarkStored {
-		t.Fatal("replica 2 has a watermark, although no peer knows its generation")
-	}
-	c.expectConvergence()
-	c.nodes[2].start()
+func TestFoundersRestartWithTheirWatermarks(t *testing.T) {
+	c, parentID, acknowledged := newRebootedMajority(t)
+	c.forceQuorum()
+	c.waitForVerification(1)
+	c.nodes[0].start()
+	c.nodes[1].start()
+	c.expectFork(parentID, 1)
 	c.expectCommittedSurvives(acknowledged)
 }
 
@@ -173,8 +168,8 @@ func TestTrustDoesNotVerifyASupersededWatermark(t *testing.T) {
 	formerDisk := c.nodes[2].moveToNewMachine(testDisk{})
 	c.expectConvergence()
 	c.nodes[2].returnToMachine(formerDisk)
-	c.nodes[2].TrustDisk()
 	c.expectNoVerification(2)
+	require.ErrorText(t, c.nodes[2].ForceQuorum(), "1 of the 2 replicas")
 	c.expectNoVerification(2, 0)
 	c.expectConvergence()
 }
@@ -198,40 +193,6 @@ func TestUnfinishedClaimElsewhereDoesNotTurnALaterRestartIntoARecovery(t *testin
 		c.nodes[0].start()
 		c.waitForVerification(0)
 		c.expectCommittedSurvives(acknowledged)
-	}
-}
-
-func TestWitnessThatWasErasedSinceItsMessageCreatesNoDeferredWatermark(t *testing.T) {
-	c := newTestCluster(t, 5)
-	trusted := c.nodes[0]
-	c.isolate(0)
-	trusted.reboot(trusted.disk)
-	trusted.TrustDisk()
-	c.waitForVerification(0)
-
-	// Only replica 2 records the generation. Its messages are delayed, and it recovers from replicas 1, 3 and 4.
-	c.shouldHold = func(m envelope) bool { return m.from == 2 || m.to == 0 || m.from == 0 && m.to != 2 }
-	c.advance(5)
-	var delayed envelope
-	for _, message := range c.held {
-		if message.from == 2 {
-			delayed = message
-		}
-	}
-	c.isolate(0)
-	c.nodes[2].reboot(testDisk{})
-	c.waitForVerification(2)
-	if generation := c.nodes[2].metadata.Generations[0]; generation >= delayed.Generations[0] {
-		t.Fatalf("replica 2 knows generation %#x, expected one below %#x", generation, delayed.Generations[0])
-	}
-
-	trusted.HandleMessage(delayed.PeerMessage)
-	c.isolate(0, 1)
-	if c.advance(20); trusted.isWatermarkStored {
-		t.Fatal("replica 0 has a watermark, although only 2 of 5 replicas know its generation")
-	}
-	if c.expectConvergence(); !trusted.isWatermarkStored {
-		t.Fatal("replica 0 has no watermark, although all replicas know its generation")
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Empty disks cannot tell a new cluster from one whose volumes are not mounted, so a history begins
 // only with Bootstrap, or at the first start after a restore. Its ID is random in both cases, so a repeated
-// restore begins another. The loss of a majority of the disks ends it (history_successor.go).
+// restore begins another. So does a forced quorum (forced_quorum.go).
 // Every message names the history that its sender has synced. A replica handles only messages of its own history,
 // and one without a history handles none until it has joined its peers'.
 
@@ -19,14 +19,11 @@ const BootstrapIndex = 0
 
 // peerContact is the last message from a peer's index, of whichever history and generation.
 type peerContact struct {
+	wire.ReplicaState
 	exists      bool
 	receiveTick int
-	historyID   wire.HistoryID
-	head        wire.Position
-	// maxRulesVersion is the highest that the sender executes.
-	maxRulesVersion wire.RulesVersion
-	// knowsGeneration says that the sender has recorded a generation of this replica.
-	knowsGeneration bool
+	// forkRecord is that of HistoryID, or nil until a wire.PeerFork has arrived.
+	forkRecord *wire.ForkRecord
 	// isRefused says that the sender has another history than this replica.
 	isRefused bool
 }
@@ -51,24 +48,20 @@ func (r *Replica) Bootstrap() error {
 	}
 	rules := r.Limits.RulesVersions.Max
 	for _, contact := range r.iterateContacts {
-		rules = rules.SelectLowerParts(contact.maxRulesVersion)
+		rules = rules.SelectLowerParts(contact.MaxRulesVersion)
 	}
-	r.metadata.HistoryID, r.metadata.IsFirstDisk = wire.NewBootstrapHistoryID(r.Random.Uint64(), rules), true
+	r.metadata.HistoryID = wire.NewBootstrapHistoryID(r.Random.Uint64(), rules)
 	return nil
 }
 
 // NeedsBootstrap reports whether this replica and every peer in contact have neither a HistoryID nor an op.
 func (r *Replica) NeedsBootstrap() bool {
 	for _, contact := range r.iterateContacts {
-		if !contact.historyID.IsZero() || contact.head.Op > 0 {
+		if !contact.HistoryID.IsZero() || contact.Head.Op > 0 {
 			return false
 		}
 	}
 	return r.metadata.HistoryID.IsZero() && r.log.getHead().Op == 0
-}
-
-func (r *Replica) beginHistory(origin wire.Checksum) {
-	r.metadata.HistoryID = wire.NewHistoryID(drawNonzero(r.Random), wire.HistoryID{}, origin)
 }
 
 // recordContact notes the sender of message, and reports whether it has this replica's history.
@@ -77,9 +70,16 @@ func (r *Replica) recordContact(message *wire.PeerMessage) (hasSameHistory bool)
 	areBothSet := !ownID.IsZero() && !message.HistoryID.IsZero()
 	isRefused := areBothSet && message.HistoryID != ownID ||
 		areDifferentRestores(r.log.getHead().GetPosition(), message.Head)
-	r.peers[message.Sender].contact = peerContact{
-		exists: true, receiveTick: r.tick, historyID: message.HistoryID, head: message.Head, isRefused: isRefused,
-		knowsGeneration: message.Generations[r.Index] != 0, maxRulesVersion: message.MaxRulesVersion,
+	contact := &r.peers[message.Sender].contact
+	if message.HistoryID != contact.HistoryID || message.HistoryID == ownID {
+		contact.forkRecord = nil
+	}
+	contact.ReplicaState, contact.exists, contact.receiveTick = message.ReplicaState, true, r.tick
+	contact.isRefused = isRefused
+	if message.Type == wire.PeerFork {
+		if record, err := wire.ParseForkRecord(message.Body); err == nil {
+			contact.forkRecord = &record
+		}
 	}
 	return areBothSet && !isRefused && r.metadata.HistoryID == ownID
 }
@@ -97,8 +97,8 @@ func (r *Replica) findRestoredHeads() (heads []wire.Position) {
 		heads = append(heads, head)
 	}
 	for _, contact := range r.iterateContacts {
-		if isRestoredHead(contact.head) && contact.historyID.IsZero() {
-			heads = append(heads, contact.head)
+		if isRestoredHead(contact.Head) && contact.HistoryID.IsZero() {
+			heads = append(heads, contact.Head)
 		}
 	}
 	return heads
@@ -109,9 +109,9 @@ func (r *Replica) findRestoredHeads() (heads []wire.Position) {
 func (r *Replica) canRestoredDiskJoin(head wire.Position, id wire.HistoryID) bool {
 	memberCount, hasOwnOps := 0, false
 	for _, contact := range r.iterateContacts {
-		if contact.historyID == id {
+		if contact.HistoryID == id {
 			memberCount++
-			hasOwnOps = hasOwnOps || contact.head.View > 0
+			hasOwnOps = hasOwnOps || contact.Head.View > 0
 		}
 	}
 	return id.HasOrigin(head.Checksum) && (!hasOwnOps || memberCount >= r.getMajority())
@@ -122,7 +122,7 @@ func (r *Replica) canRestoredDiskJoin(head wire.Position, id wire.HistoryID) boo
 func (r *Replica) haveAllSameRestore() bool {
 	heads := []wire.Position{r.log.getHead().GetPosition()}
 	for _, contact := range r.iterateContacts {
-		heads = append(heads, contact.head)
+		heads = append(heads, contact.Head)
 	}
 	isEveryReplicaConnected := len(heads) == r.ReplicaCount
 	heads = slices.Compact(slices.DeleteFunc(heads, func(head wire.Position) bool { return head.Op == 0 }))
@@ -155,13 +155,12 @@ func (r *Replica) findSilentPeers() (indexes []int) {
 // adopts the ID of a single peer from another history.
 func (r *Replica) joinHistory() {
 	if !r.metadata.HistoryID.IsZero() {
-		r.followSuccessorHistory()
 		return
 	}
 	var historyIDs []wire.HistoryID
 	peerCounts := map[wire.HistoryID]int{}
 	for _, contact := range r.iterateContacts {
-		if id := contact.historyID; !id.IsZero() {
+		if id := contact.HistoryID; !id.IsZero() {
 			historyIDs = append(historyIDs, id)
 			peerCounts[id]++
 		}
@@ -171,13 +170,11 @@ func (r *Replica) joinHistory() {
 	switch {
 	case quorumIndex >= 0:
 		r.adoptHistory(historyIDs[quorumIndex], peerCounts[historyIDs[quorumIndex]])
-	case len(peerCounts) == 1 && (len(r.findSilentPeers()) == 0 || r.recovery.isTrusted):
+	case len(peerCounts) == 1 && len(r.findSilentPeers()) == 0:
 		r.adoptHistory(historyIDs[0], len(historyIDs))
 	case len(peerCounts) == 0 && r.Index == BootstrapIndex && r.haveAllSameRestore():
-		r.beginHistory(r.findRestoredHeads()[0].Checksum)
-	case len(peerCounts) == 0 && r.log.getHead().Op > 0 && r.isTrustEffective():
-		// The log is restored while a replica is missing, or has outlived every copy of the metadata.
-		r.beginHistory(r.log.getHead().Checksum)
+		origin := r.findRestoredHeads()[0].Checksum
+		r.metadata.HistoryID = wire.NewHistoryID(drawNonzero(r.Random), wire.HistoryID{}, origin)
 	}
 }
 
@@ -189,9 +186,16 @@ func (r *Replica) adoptHistory(id wire.HistoryID, memberCount int) {
 		memberCount < r.getMajority() && slices.ContainsFunc(r.findRestoredHeads(), isRefused) {
 		return
 	}
-	r.metadata.HistoryID, r.metadata.IsFirstDisk = id, !r.metadata.WasVerified
 	for _, contact := range r.iterateContacts {
-		r.metadata.IsFirstDisk = r.metadata.IsFirstDisk && !contact.knowsGeneration
+		if contact.HistoryID != id || contact.forkRecord == nil && id.GetForkNumber() > 0 {
+			continue
+		}
+		if r.metadata.HistoryID = id; contact.forkRecord != nil {
+			r.metadata.ForkRecord = *contact.forkRecord
+		}
+		if contact.View > r.view {
+			r.enterView(contact.View) // It tells hasMajorityLostItsLog that the history has had ops.
+		}
 	}
 }
 
@@ -205,19 +209,28 @@ func (r *Replica) DescribeHistoryWait() string {
 	head := r.log.getHead().GetPosition()
 	for index, contact := range r.iterateContacts {
 		switch {
-		case areDifferentRestores(head, contact.head):
+		case areDifferentRestores(head, contact.Head):
 			// A restore appends one op of its own.
 			return fmt.Sprintf("this replica and replica %d were restored to different ops or from different backups "+
 				"(op %d and op %d), "+
-				remedy+"and restore them with the same arguments as the others", index, head.Op-1, contact.head.Op-1)
-		case isRestoredHead(head) && r.metadata.HistoryID.IsZero() && !contact.historyID.IsZero() &&
-			!r.canRestoredDiskJoin(head, contact.historyID):
+				remedy+"and restore them with the same arguments as the others", index, head.Op-1, contact.Head.Op-1)
+		case isRestoredHead(head) && r.metadata.HistoryID.IsZero() && !contact.HistoryID.IsZero() &&
+			!r.canRestoredDiskJoin(head, contact.HistoryID):
 			return fmt.Sprintf("this replica was restored to op %d and replica %d has history %s up to op %d, "+
 				remedy+"and restore them with the same arguments as the others, or start them empty beside a majority",
-				head.Op-1, index, contact.historyID, contact.head.Op)
-		case contact.isRefused && contact.historyID != r.metadata.HistoryID:
+				head.Op-1, index, contact.HistoryID, contact.Head.Op)
+		case contact.HistoryID.IsSuccessorOf(r.metadata.HistoryID) && contact.HistoryID.GetForkNumber() > 0 &&
+			(contact.forkRecord == nil || r.host.IsTransferringState()):
+			return fmt.Sprintf("it has yet to compare its log with history %s of replica %d", contact.HistoryID, index)
+		case contact.HistoryID.IsSuccessorOf(r.metadata.HistoryID):
+			return fmt.Sprintf("replica %d has history %s, with which recover --trust-disk has replaced history %s, "+
+				"so they refuse each other; this log ends at op %d, and may have the only copy of acknowledged ops; "+
+				"stop this replica, move its data directory away and keep it, and start the replica empty",
+				index, contact.HistoryID, r.metadata.HistoryID, head.Op)
+		case r.metadata.HistoryID.IsSuccessorOf(contact.HistoryID): // That peer reports the remedy.
+		case contact.isRefused && contact.HistoryID != r.metadata.HistoryID:
 			return fmt.Sprintf("this replica has history %s up to op %d and replica %d has history %s up to op %d, "+
-				remedy+"and start them empty", r.metadata.HistoryID, head.Op, index, contact.historyID, contact.head.Op)
+				remedy+"and start them empty", r.metadata.HistoryID, head.Op, index, contact.HistoryID, contact.Head.Op)
 		}
 	}
 	if r.metadata.HistoryID.IsZero() {

@@ -1,7 +1,6 @@
 package vsr
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -61,109 +60,12 @@ func TestLateRestoredDiskJoinsOnlyTheHistoryOfItsOwnHead(t *testing.T) {
 	late.isDiverged = true
 	for _, opCount := range []int{2, 23} {
 		late.reboot(newRestoredDisk(wire.HistoryID{}, opCount))
-		late.TrustDisk()
 		c.advance(300)
-		if !late.GetHistoryID().IsZero() {
+		if late.ForceQuorum() == nil || !late.GetHistoryID().IsZero() {
 			t.Fatalf("a disk with %d restored ops has joined a history that began with 9", opCount)
 		}
 		c.expectWaitReason(2, "refuse each other")
 	}
 	late.reboot(newRestoredDisk(wire.HistoryID{}, 9))
 	c.expectConvergence()
-}
-
-// expectSuccessorHistory requires that all running nodes serve one direct successor of parent.
-func (c *testCluster) expectSuccessorHistory(parent wire.HistoryID) {
-	c.t.Helper()
-	c.expectConvergence()
-	if id := c.waitForPrimary().GetHistoryID(); !id.IsSuccessorOf(parent) {
-		c.t.Fatalf("the cluster serves history %s, expected a successor of %s", id, parent)
-	}
-}
-
-func TestTrustAfterTheLossOfAMajorityBeginsASuccessorHistory(t *testing.T) {
-	for name, restartSurvivor := range map[string]func(*testNode){
-		"running":   func(*testNode) {},
-		"restarted": (*testNode).start,
-		"rebooted":  func(node *testNode) { node.reboot(node.disk) },
-	} {
-		for replicaCount := 3; replicaCount <= 6; replicaCount++ {
-			// The index replicaCount stands for all replicas at once.
-			for _, trustedIndex := range []int{0, replicaCount - 1, replicaCount} {
-				t.Run(fmt.Sprintf("%s/%d replicas/trust %d", name, replicaCount, trustedIndex), func(t *testing.T) {
-					c := newTestCluster(t, replicaCount)
-					for range 2 {
-						parent, surviving := c.nodes[0].GetHistoryID(), c.waitForPrimary().prepare()
-						for index, node := range c.nodes {
-							if index <= replicaCount/2 {
-								node.reboot(testDisk{})
-							} else {
-								restartSurvivor(node)
-							}
-						}
-						c.advance(400)
-						for index, node := range c.nodes {
-							if index == trustedIndex || trustedIndex == replicaCount {
-								node.TrustDisk()
-							}
-						}
-						c.expectSuccessorHistory(parent)
-						c.expectCommittedSurvives(surviving)
-					}
-				})
-			}
-		}
-	}
-}
-
-// Replica 1 is down and replica 0 is empty, so the trust abandons the op that only they had.
-func TestDiskWithAbandonedOpsIsRefusedByTheSuccessorHistory(t *testing.T) {
-	c := newTestCluster(t, 3)
-	parent := c.nodes[0].GetHistoryID()
-	c.nodes[2].kill()
-	abandoned := c.nodes[1].prepare()
-	c.nodes[1].kill()
-	c.nodes[1].isDiverged = true
-	clear(c.committed)
-	c.nodes[0].reboot(testDisk{})
-	c.nodes[2].start()
-	c.nodes[0].runTrustCommand()
-	c.expectSuccessorHistory(parent)
-
-	c.nodes[1].start()
-	c.advance(300)
-	c.expectWaitReason(1, "refuse each other")
-	if !c.nodes[1].hasSynced(abandoned) {
-		t.Fatalf("replica 1 has discarded op %d", abandoned.Op)
-	}
-}
-
-func TestTrustWithoutALostMajorityKeepsTheHistory(t *testing.T) {
-	c := newTestCluster(t, 5)
-	expected, acknowledged := c.nodes[0].GetHistoryID(), c.nodes[1].prepare()
-	c.nodes[4].kill()
-	c.nodes[0].disk = testDisk{}
-	for _, node := range c.nodes[:4] {
-		node.reboot(node.disk)
-		node.TrustDisk()
-	}
-	c.expectCommittedSurvives(acknowledged)
-	if actual := c.nodes[0].GetHistoryID(); actual != expected {
-		t.Fatalf("history is %s, expected %s", actual, expected)
-	}
-}
-
-// Replica 2 already has the first op when it receives the replies that its peers sent while they were empty.
-func TestTrustDuringTheBootstrapKeepsTheHistory(t *testing.T) {
-	c := newEmptyCluster(t, 3)
-	c.shouldHold = func(m envelope) bool { return m.to == 2 && m.Type == wire.PeerRecoveryResponse }
-	c.nodes[0].TrustDisk()
-	c.waitUntil("the bootstrap", func() bool { return c.nodes[BootstrapIndex].Bootstrap() == nil })
-	expected := c.waitForPrimary().GetHistoryID()
-	c.advance(2)
-	c.release(func(m envelope) bool { return m.HasFlag(wire.StateEmpty) })
-	c.expectConvergence()
-	if actual := c.nodes[2].GetHistoryID(); actual != expected {
-		t.Fatalf("history is %s, expected %s", actual, expected)
-	}
 }

@@ -29,11 +29,9 @@ func newRestoredDisk(historyID wire.HistoryID, opCount int) testDisk {
 func TestEmptyClusterWaitsForBootstrapEvenIfTrusted(t *testing.T) {
 	for replicaCount := 3; replicaCount <= 6; replicaCount++ {
 		c := newEmptyCluster(t, replicaCount)
-		for _, node := range c.nodes {
-			node.TrustDisk()
-		}
 		c.advance(500)
 		for index := range c.nodes {
+			require.ErrorText(t, c.nodes[index].ForceQuorum(), "is empty")
 			c.expectStatus(index, wire.StatusRecovering)
 			c.expectWaitReason(index, "packlog bootstrap")
 		}
@@ -115,9 +113,8 @@ func TestRestoredMajorityServesAfterTrustWhileAReplicaIsMissing(t *testing.T) {
 	c.nodes[0].kill()
 	for _, node := range c.nodes[1:] {
 		node.reboot(restored)
-		node.TrustDisk()
-		c.advance(5)
 	}
+	c.forceQuorum()
 	c.expectCommittedSurvives(&restored.log[8].PrepareHeader)
 }
 
@@ -148,6 +145,6 @@ func TestLogsWithoutAnyMetadataServeAfterTrust(t *testing.T) {
 	}
 	c.advance(200)
 	c.expectWaitReason(0, "--trust-disk")
-	c.nodes[0].TrustDisk()
+	c.forceQuorum()
 	c.expectCommittedSurvives(acknowledged)
 }

@@ -39,47 +39,6 @@ func (c *testCluster) findOutage() error {
 	return nil
 }
 
-func TestKnownBugWitnessAcceptsACopyOfATrustedSeal(t *testing.T) {
-	c, _ := newBareMajority(t, 3)
-	snapshot := c.nodes[0].stopGracefully()
-	c.nodes[1].kill()
-	c.nodes[0].start()
-	c.nodes[2].start()
-	c.nodes[0].TrustDisk()
-	acknowledged := c.commitAndForget()
-	c.nodes[2].kill()
-	c.nodes[0].reboot(snapshot)
-	c.nodes[1].start()
-	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
-}
-
-func TestKnownBugMachineRestoredWithItsMemoryForgetsAnOp(t *testing.T) {
-	c, _ := newBareMajority(t, 3)
-	snapshot := c.nodes[0].disk.clone()
-	acknowledged := c.commitAndForget()
-	c.nodes[1].kill()
-	c.nodes[0].disk = snapshot // The watermark is restored with it.
-	c.nodes[0].start()
-	c.nodes[2].start()
-	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
-}
-
-// Copies of replicas 0 and 1 serve. The old process of 0 then resumes, and 1 returns to the machine that it has left.
-func TestKnownBugResumedProcessBesideAnOldDiskForgetsAnOp(t *testing.T) {
-	c := newTestCluster(t, 3)
-	paused, formerMachine := c.nodes[0], c.nodes[1]
-	for index, original := range []*testNode{paused, formerMachine} {
-		c.nodes[index] = &testNode{cluster: c, index: index}
-		c.nodes[index].reboot(original.disk)
-	}
-	c.expectConvergence()
-	acknowledged := c.commitAndForget()
-	c.nodes[2].kill()
-	c.nodes[0], c.nodes[1], paused.isDiverged, formerMachine.isDiverged = paused, formerMachine, true, true
-	formerMachine.start()
-	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
-}
-
 // recordClaimOnOnePeer reboots replica 4 of 5 with a fast clock, and lets only replica 3 receive its claim.
 func recordClaimOnOnePeer(t *testing.T) *testCluster {
 	c := newTestCluster(t, 5)

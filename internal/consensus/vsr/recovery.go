@@ -13,36 +13,29 @@ import (
 
 const slowPollFactor = 25
 
-// LostMajorityReason is the result of DescribeWait while TrustDisk would begin a successor history.
+// LostMajorityReason is the result of DescribeWait if the replicas that have kept their logs are a minority.
 const LostMajorityReason = "a majority of the disks is empty or damaged, so acknowledged requests may be missing " +
-	"from the others; restore those disks, or run packlog recover --trust-disk for a replica whose disk survived"
+	"from the others; restore those disks, or run packlog recover --trust-disk"
 
 type recoveryState struct {
 	// verifiedView is the view in which the replica was verified. It leads only later views.
 	verifiedView uint64
-	// isVerifiedByTrust is the value of isTrusted at that verification.
-	isVerifiedByTrust bool
-	// isTrusted is set by TrustDisk at trustTick, and cleared in StatusNormal.
-	isTrusted bool
-	trustTick int
+	// isFounder is set from enterFork until the verification, if this process needs no recovery (fork.go).
+	isFounder      bool
+	hasEnteredFork bool
 	// hasClaimed says that this process has chosen its entry in metadata.Generations, and knows of no later one.
 	hasClaimed bool
 	// supersedingGeneration is the highest claim of another process of this replica, or 0.
 	supersedingGeneration uint64
-	// recordedGeneration is the highest generation of this replica in any message from a peer.
-	recordedGeneration uint64
-	// trustedClaim is the claim that a majority had recorded at a call of TrustDisk, or 0.
-	trustedClaim uint64
-	seal         startSeal
-	// hasEnteredSuccessor says that this process has seen its history begin, so the disk has lost nothing of it.
-	hasEnteredSuccessor bool
+	seal                  startSeal
 }
 
 func (r *Replica) continueRecovery() {
-	if r.status != wire.StatusRecovering || r.GetHistoryID().IsZero() {
+	if r.status != wire.StatusRecovering || r.GetHistoryID().IsZero() || r.metadata.HistoryID != r.GetHistoryID() ||
+		r.findServedSuccessor() >= 0 {
 		return
 	}
-	if !r.hasWatermark && !r.recovery.hasClaimed && r.canClaimGeneration() {
+	if !r.hasWatermark && !r.recovery.hasClaimed && !r.recovery.isFounder && r.canClaimGeneration() {
 		r.claimGeneration(r.getLatestOwnGeneration())
 	}
 	var incarnations incarnationSet
@@ -58,16 +51,11 @@ func (r *Replica) continueRecovery() {
 			r.poll.replies[index] = nil
 		}
 	}
-	reason := r.findRecoveryWaitReason()
-	if reason == waitSuccessorHistory {
-		r.beginSuccessorHistory()
-	}
-	if reason != waitNone {
+	if r.findRecoveryWaitReason() != waitNone {
 		return
 	}
 	// HandleMessage has raised the view to the highest among the replies.
 	r.metadata.WasVerified, r.metadata.LostView, r.metadata.LostOp = true, 0, 0
-	r.metadata.UnverifiedIncrement, r.metadata.IsFirstDisk = 0, false
 	if r.metadata == r.durableMetadata {
 		r.becomeVerified()
 		r.broadcast(wire.PeerJoinView)
@@ -90,15 +78,13 @@ func (r *Replica) becomeVerified() {
 	case r.hasWatermark:
 	case r.isSealAccepted():
 		r.statistics.SealedStartCount++
-		r.hasWatermark = true
 	default:
 		r.statistics.RecoveryCount++
-		replyCount, _ := r.poll.summarizeReplies()
-		r.hasWatermark = replyCount == r.ReplicaCount-1 || r.hasVerifiedQuorum()
 	}
+	r.hasWatermark = true
 	r.discardSeal()
 	r.status = wire.StatusViewChange
-	r.recovery.verifiedView, r.recovery.isVerifiedByTrust = r.view, r.recovery.isTrusted
+	r.recovery.verifiedView, r.recovery.isFounder = r.view, false
 	r.viewChange = viewChangeState{startTick: r.tick}
 	r.poll = poll{}
 	r.storeWatermark()
@@ -112,7 +98,7 @@ const (
 	waitReplies
 	waitEmptyMajority
 	waitRepair
-	waitSuccessorHistory
+	waitInheritedLog
 )
 
 func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
@@ -124,11 +110,13 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 	}
 	replyCount, latest := r.poll.summarizeReplies()
 	switch {
+	case r.recovery.isFounder:
+		latest = wire.Position{}
 	case !r.recovery.hasClaimed:
 		return waitReplies
 	case r.isSealAccepted():
 		return waitNone
-	case r.isTrustEffective() && r.hasSurvivingDisk() || r.hasVerifiedQuorum():
+	case r.hasVerifiedQuorum():
 	case replyCount < r.ReplicaCount-1:
 		return waitReplies
 	case r.hasMajorityLostItsLog(latest):
@@ -137,8 +125,8 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 	if r.log.durable.GetPosition().IsBefore(latest) {
 		return waitRepair
 	}
-	if r.mayHaveLostCommits(latest) {
-		return waitSuccessorHistory
+	if r.log.durable.GetPosition().IsBefore(r.getInheritedHead()) {
+		return waitInheritedLog
 	}
 	return waitNone
 }
@@ -163,24 +151,18 @@ func (r *Replica) hasVerifiedQuorum() bool {
 		primary != nil && primary.View == highestView && primary.Status == wire.StatusNormal
 }
 
-// hasMajorityLostItsLog reports a violation of the assumption of recovery that no trusted peer overrides.
-func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
-	for _, reply := range r.poll.iterateReplies {
-		if reply.HasFlag(wire.StateTrusted) {
-			return false
-		}
-	}
-	lostCount, _ := r.countLostLogs(latest)
-	return lostCount >= r.getMajority() && !r.recovery.hasEnteredSuccessor
+// HasLostLog reports whether the disk is empty, or has yet to regain the ops that became unreadable.
+func (r *Replica) HasLostLog() bool {
+	return !r.metadata.WasVerified || r.log.durable.GetPosition().IsBefore(r.metadata.GetLostPosition())
 }
 
-// countLostLogs counts the disks of this replica and of poll.replies that are empty or have a Lost position after
-// every surviving log. It counts none if the cluster has had no log. latest is the last Durable position replied.
-func (r *Replica) countLostLogs(latest wire.Position) (lostCount int, isOwnLogLost bool) {
+// hasMajorityLostItsLog counts the disks of this replica and of poll.replies that are empty or have a Lost position
+// after every surviving log. It is false if the cluster has had no view. latest is the last Durable position replied.
+func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
 	if own := r.log.durable.GetPosition(); latest.IsBefore(own) {
 		latest = own
 	}
-	isUsed := latest.Op > 0
+	lostCount, isUsed := 0, latest.Op > 0 || r.view > 0
 	countDisk := func(isEmpty bool, lost wire.Position) {
 		if isEmpty || latest.IsBefore(lost) {
 			lostCount++
@@ -188,14 +170,10 @@ func (r *Replica) countLostLogs(latest wire.Position) (lostCount int, isOwnLogLo
 		isUsed = isUsed || latest.IsBefore(lost)
 	}
 	countDisk(!r.metadata.WasVerified, r.metadata.GetLostPosition())
-	isOwnLogLost = lostCount > 0
 	for _, reply := range r.poll.iterateReplies {
 		countDisk(reply.HasFlag(wire.StateEmpty), reply.Lost)
 	}
-	if !isUsed || r.areLogEndsOnlyUnproven() {
-		return 0, false
-	}
-	return lostCount, isOwnLogLost
+	return isUsed && lostCount >= r.getMajority() && !r.areLogEndsOnlyUnproven()
 }
 
 // DescribeWait says what the replica waits for, or returns "" in normal operation.
@@ -210,6 +188,11 @@ func (r *Replica) DescribeWait() string {
 			r.log.getHead().Op, r.view)
 	case r.status == wire.StatusNormal && !r.viewChange.isVoting():
 		return ""
+	case r.findResumedParent() >= 0:
+		index := r.findResumedParent()
+		return fmt.Sprintf("replica %d has history %s, which has resumed before history %s had a quorum; "+
+			"stop this replica, move its data directory away, and start it empty", index,
+			r.peers[index].contact.HistoryID, r.GetHistoryID())
 	case r.viewChange.isVoting():
 		return fmt.Sprintf("view %d has no working primary; %d of the %d votes for a view change are in", r.view,
 			r.countVotes(), r.getMajority())
@@ -223,9 +206,6 @@ func (r *Replica) describeRecovery() string {
 		return fmt.Sprintf("the disk reaches its watermark, and needs %d of the peers, verified or reaching theirs, "+
 			"to confirm that this replica has not run on another machine since", r.getMajority()-1)
 	case waitReplies:
-		if r.IsTrustPending() {
-			return PendingTrustReason
-		}
 		var silent []int
 		for index := range r.iteratePeers {
 			if r.poll.replies[index] == nil && (r.recovery.hasClaimed || !r.detector.IsLive(index)) {
@@ -241,9 +221,10 @@ func (r *Replica) describeRecovery() string {
 	case waitRepair:
 		_, latest := r.poll.summarizeReplies()
 		return fmt.Sprintf("the disk is unverified and is catching up: at op %d of %d", r.log.durable.Op, latest.Op)
-	case waitSuccessorHistory:
-		return "a majority of the disks is lost or absent, so a new history begins once a majority of the replicas " +
-			"is connected, and every connected one has synced the latest log"
+	case waitInheritedLog:
+		return fmt.Sprintf("the disk is unverified and is fetching the log with which its history began: at op %d of "+
+			"%d; if every disk with that log is gone for good, repeat packlog recover --trust-disk",
+			r.log.durable.Op, r.getInheritedHead().Op)
 	default:
 		return "recording that the disk is verified"
 	}

@@ -162,9 +162,9 @@ func TestTrustedRecoveryDoesNotWaitForTheLogOfAFailedPeer(t *testing.T) {
 	c.shouldHold = func(m envelope) bool { return m.Type.IsBulk() }
 	c.nodes[1].prepare()
 	trusted.reboot(trusted.disk)
-	trusted.TrustDisk()
 	c.waitUntil("the reply of the primary", func() bool { return trusted.poll.replies[1] != nil })
 	c.nodes[1].kill()
+	c.forceQuorum()
 	c.expectConvergence()
 }
 
@@ -233,7 +233,7 @@ func TestEmptyMajorityWaitsForTheOperator(t *testing.T) {
 	if wait := c.nodes[0].DescribeWait(); !strings.Contains(wait, "--trust-disk") {
 		t.Fatalf("DescribeWait is %q, expected the remedy", wait)
 	}
-	c.nodes[1].TrustDisk()
+	c.forceQuorum()
 	c.waitUntil("recovery", func() bool { return c.nodes[0].status == wire.StatusNormal })
 	c.expectCommittedSurvives(acknowledged)
 }
@@ -260,19 +260,6 @@ func TestTrustedDiskRecoversWithAPeerGone(t *testing.T) {
 	c.nodes[2].reboot(c.nodes[2].disk)
 	c.advance(500)
 	c.expectStatus(2, wire.StatusRecovering)
-	c.nodes[2].TrustDisk()
+	c.forceQuorum()
 	c.expectCommittedSurvives(acknowledged)
-}
-
-func TestTrustedDiskDoesNotWaitForALogThatItCannotRequest(t *testing.T) {
-	c := newTestCluster(t, 3)
-	c.shouldHold = func(m envelope) bool { return len(m.Prepares) > 0 }
-	c.nodes[1].prepare()
-	c.nodes[2].kill()
-	c.nodes[0].reboot(c.nodes[0].disk)
-	c.nodes[0].TrustDisk()
-	c.advance(2 * c.nodes[0].Limits.RepairTicks)
-	c.expectStatus(0, wire.StatusRecovering)
-	c.shouldHold = func(m envelope) bool { return m.from == 0 || len(m.Prepares) > 0 }
-	c.waitUntil("replica 0 to be verified", func() bool { return c.nodes[0].GetStatus() != wire.StatusRecovering })
 }

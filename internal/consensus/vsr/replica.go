@@ -208,6 +208,9 @@ func (r *Replica) Tick() {
 	if r.tick%r.Limits.RetryTicks == 0 && (!r.hasRecoveryTarget() || r.tick%(slowPollFactor*r.Limits.RetryTicks) == 0) {
 		r.resendPoll()
 	}
+	if r.tick%r.Limits.RetryTicks == 0 {
+		r.announceFork()
+	}
 	r.expireRepairRequests()
 }
 
@@ -218,12 +221,12 @@ func (r *Replica) ProcessPendingWork() {
 		r.writeMetadata()
 		return
 	}
+	r.followFork()
 	r.joinHistory()
 	if !r.isClaimPending() {
 		r.continueRepair()
 	}
 	r.continueRecovery()
-	r.createDeferredWatermark()
 	r.continueViewChange()
 	r.answerPollRequests()
 	r.recordViewStarts()
@@ -278,9 +281,6 @@ func (r *Replica) getFlags() wire.StateFlags {
 	}
 	if !r.durableMetadata.WasVerified {
 		flags |= wire.StateEmpty
-	}
-	if r.recovery.isTrusted {
-		flags |= wire.StateTrusted
 	}
 	if r.hasWatermark {
 		flags |= wire.StateWatermark

@@ -22,9 +22,16 @@ func (r *Replica) selectRulesVersion() wire.RulesVersion {
 		}
 	}
 	if hasSilentPeer && !isRestoredHead(r.log.getHead().GetPosition()) {
-		common = common.SelectLowerParts(r.GetHistoryID().GetBootstrapRules()) // The silent peer has announced those.
+		common = common.SelectLowerParts(r.getBootstrapRules()) // The silent peer has announced those.
 	}
 	return current.SelectHigherParts(common)
+}
+
+func (r *Replica) getBootstrapRules() wire.RulesVersion {
+	if forks := r.GetForkRecord().GetForks(); len(forks) > 0 {
+		return forks[len(forks)-1].ParentID.GetBootstrapRules()
+	}
+	return r.GetHistoryID().GetBootstrapRules()
 }
 
 // IsRulesChangeDue reports whether the primary's next prepare would start new rules.

@@ -11,12 +11,15 @@ func TestHistoryBeginsWithTheRulesThatAllReplicasHadAtTheBootstrap(t *testing.T)
 		c := newEmptyCluster(t, 3)
 		c.nodes[2].Limits.RulesVersions.Max = expected
 		c.waitUntil("the bootstrap", func() bool { return c.nodes[BootstrapIndex].Bootstrap() == nil })
+		c.shouldHold = func(m envelope) bool { return m.Type == wire.PeerDoViewChange }
+		c.waitForVerification(0)
+		c.waitForVerification(1)
 		c.nodes[2].kill()
-		c.advance(1)
+		c.shouldHold = nil
 		for _, node := range c.nodes[:2] {
-			node.start()
-			node.TrustDisk()
+			node.reboot(node.disk)
 		}
+		c.forceQuorum()
 		if actual := c.waitForPrimary().GetPrepare(1).RulesVersion; actual != expected {
 			t.Errorf("op 1 has rules version %v, expected %v", actual, expected)
 		}

@@ -185,6 +185,6 @@ func TestTrustVerifiesASealedDiskWhoseWitnessIsGone(t *testing.T) {
 	c.nodes[2].start()
 	c.advance(200)
 	c.expectWaitReason(0, "witnesses, replicas [1]")
-	c.nodes[0].TrustDisk()
+	c.forceQuorum()
 	c.expectCommittedSurvives(acknowledged)
 }

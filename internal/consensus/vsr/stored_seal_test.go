@@ -3,7 +3,6 @@ package vsr
 import (
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -25,14 +24,13 @@ func TestKillBetweenWatermarkAndSealStopsNoBareMajority(t *testing.T) {
 	})
 }
 
-// The witness has not recorded the claim, and the trusted process has no watermark that would replace the seal.
 func TestStoredSealVerifiesNoDiskAfterATrust(t *testing.T) {
 	c := newUnacceptedSealedStart(t)
 	node := c.nodes[0]
 	c.nodes[1].kill()
-	node.runTrustCommand()
-	c.expectStatus(0, wire.StatusViewChange)
+	c.nodes[2].start()
+	c.forceQuorum()
 	if node.storedSeal.WitnessMask != 0 {
-		t.Fatalf("the verified replica has the stored seal %+v, expected none", node.storedSeal)
+		t.Fatalf("the founder has the stored seal %+v, expected none", node.storedSeal)
 	}
 }

@@ -78,9 +78,6 @@ func (r *Replica) continueViewChange() {
 		return
 	}
 	r.updateVote()
-	if r.status == wire.StatusNormal && !r.viewChange.isVoting() {
-		r.recovery.isTrusted = false
-	}
 	if r.countVotes() >= r.getMajority() {
 		r.enterView(r.selectNextView())
 		r.viewChange.voteReason = r.findViewFailure()

@@ -36,7 +36,6 @@ func (r *Replica) addViewStart(start wire.ViewStart) {
 	starts := r.getViewStarts()
 	index, isFound := searchViewStarts(starts, start.View)
 	if isFound {
-		starts[index].TrustedMask |= start.TrustedMask
 		starts[index].CommittedMask |= start.CommittedMask
 		return
 	}
@@ -48,8 +47,7 @@ func (r *Replica) addViewStart(start wire.ViewStart) {
 	copy(r.metadata.ViewStarts[:], starts)
 }
 
-// selectEvictedViewStart returns the index of the oldest entry that no replica needs for its last known commit. It
-// prefers one without a TrustedMask, because logs diverge at a trust.
+// selectEvictedViewStart returns the index of the oldest entry that no replica needs for its last known commit.
 func (r *Replica) selectEvictedViewStart(starts []wire.ViewStart) int {
 	var isNeeded [wire.MaxViewStartCount + 1]bool
 	for replica := range r.ReplicaCount {
@@ -61,11 +59,6 @@ func (r *Replica) selectEvictedViewStart(starts []wire.ViewStart) int {
 		// by one if the replica has committed a view start that it has not synced.
 		for index := max(last-1, 0); index < min(last+3, len(starts)); index++ {
 			isNeeded[index] = true
-		}
-	}
-	for index, start := range starts[:wire.MaxViewStartCount] {
-		if !isNeeded[index] && start.TrustedMask == 0 {
-			return index
 		}
 	}
 	return slices.Index(isNeeded[:], false)
@@ -94,9 +87,6 @@ func (r *Replica) recordViewStarts() {
 		}
 		start := wire.ViewStart{
 			View: header.View, Op: op, ParentView: parent.View, ChecksumPrefix: getChecksumPrefix(header),
-		}
-		if view := r.recovery.verifiedView; r.recovery.isVerifiedByTrust && parent.View <= view && view < header.View {
-			start.TrustedMask = 1 << r.Index
 		}
 		// DeleteFunc zeroes the freed entries.
 		_ = slices.DeleteFunc(r.getViewStarts(), func(other wire.ViewStart) bool { return areInConflict(other, start) })

@@ -18,7 +18,7 @@ type transferRecorder struct {
 
 func (h *transferRecorder) RequestStateTransfer(StateTransfer) { h.requestCount++ }
 
-// newDivergedCluster leaves replica 1 isolated with a committed op that the others have lost by trust in an old disk.
+// newDivergedCluster leaves replica 1 isolated with a committed op that the others have lost with an old disk.
 func newDivergedCluster(t *testing.T, lostViewCount, newViewCount int) *testCluster {
 	c, _ := newBareMajority(t, 3)
 	oldDisk := c.nodes[0].disk.clone()
@@ -26,8 +26,7 @@ func newDivergedCluster(t *testing.T, lostViewCount, newViewCount int) *testClus
 	c.commitAndForget()
 	c.advance(5)
 	c.isolate(1)
-	c.nodes[0].reboot(oldDisk)
-	c.nodes[0].TrustDisk()
+	c.nodes[0].returnToMachine(oldDisk) // The machine is restored with its memory.
 	c.nodes[2].start()
 	c.advance(500)
 	c.changeViews(newViewCount)

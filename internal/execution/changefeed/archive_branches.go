@@ -8,10 +8,11 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
-// The history ID of a file does not say whether the log continues it. A trust in an old disk abandons ops of the same
-// history, and a successor history keeps the ops of its predecessor up to the surviving one. The checksums decide.
+// A fork has the ops of its parent up to the op that it records. Version 0.4 recorded none, and could also abandon ops
+// within one history. For those files the checksums decide.
 
 // fileRunKey identifies a fileRun across listings.
 type fileRunKey struct {
@@ -67,13 +68,15 @@ type branchSelector struct {
 	bases   map[wire.HistoryID][]replayBase
 	// previous is archiveListing.comparisons of the last listing.
 	previous map[fileRunKey]runComparison
+	forks    []catalog.History
 }
 
 func (a *archive) newBranchSelector(
 	listing *archiveListing, logs map[wire.HistoryID][]archivedLog, bases map[wire.HistoryID][]replayBase,
 ) *branchSelector {
 	listing.comparisons = map[fileRunKey]runComparison{}
-	return &branchSelector{listing, logs, bases, a.getListing().comparisons}
+	forks := a.options.Source.Storage.GetForkedHistories()
+	return &branchSelector{listing, logs, bases, a.getListing().comparisons, forks}
 }
 
 // selectPresentFiles takes the branch of the replica's log.
@@ -104,6 +107,11 @@ func (s *branchSelector) selectRestoredFiles() {
 func (s *branchSelector) addPredecessors(id wire.HistoryID, branch *storage.Branch, requiredOp uint64) {
 	for _, predecessorID := range storage.FindPredecessors(id, slices.Collect(maps.Keys(s.logs))) {
 		commonOp := s.compareHistory(predecessorID, branch, requiredOp)
+		for _, fork := range s.forks {
+			if fork.ID == predecessorID {
+				commonOp = max(commonOp, fork.LastOp)
+			}
+		}
 		s.logs[id] = append(s.logs[id], truncateFiles(s.logs[predecessorID], commonOp)...)
 		for _, base := range s.bases[predecessorID] {
 			if base.op <= commonOp {

@@ -2,7 +2,6 @@ package changefeed
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -30,8 +28,15 @@ func archiveAbandonedBranch(t *testing.T, commonOp uint64) vfs.FileSystem {
 
 // newFixtureWithAbandonedBranch returns a replica that has archived an abandoned branch after commonOp, and has
 // continued after a state transfer. The archive at peerPath has the whole log.
-func newFixtureWithAbandonedBranch(t *testing.T, commonOp uint64) (_ *fixture, peerPath string) {
+func newFixtureWithAbandonedBranch(t *testing.T, commonOp uint64, isForked bool) (_ *fixture, peerPath string) {
 	f := newArchivingFixture(t, 1, 64<<10, vfs.NewArchiveFileSystem(t.TempDir()))
+	if store := f.Source.Storage; isForked {
+		f.commitPrepares(int(commonOp))
+		metadata := storage.Metadata{WasVerified: true, HistoryID: wire.NewForkHistoryID(1, store.GetHistoryID())}
+		head := f.State.Head.GetPosition()
+		metadata.ForkRecord.AddFork(wire.Fork{ParentID: store.GetHistoryID(), Head: head, Common: head})
+		require.NoError(t, store.WriteMetadata(metadata))
+	}
 	f.recycleOp(100, true)
 	peerPath = t.TempDir()
 	require.NoError(t, os.CopyFS(peerPath, os.DirFS(f.archive.String())))
@@ -51,19 +56,18 @@ func newFixtureWithAbandonedBranch(t *testing.T, commonOp uint64) (_ *fixture, p
 	return f, peerPath
 }
 
-func TestKnownBugAbandonedBranchBeforeAGapIsServedWithoutAPeerArchive(t *testing.T) {
+func TestFeedOmitsTheAbandonedBranchOfAForkBeforeAGap(t *testing.T) {
 	const commonOp = 13
-	f, _ := newFixtureWithAbandonedBranch(t, commonOp)
-	var violation error
-	if actual, _ := f.readToEnd("1"); len(actual) > len(bytes.Join(f.expected[:commonOp], nil)) {
-		violation = fmt.Errorf("the stream has abandoned changes after op %d", commonOp)
+	f, _ := newFixtureWithAbandonedBranch(t, commonOp, true)
+	actual, err := f.readToEnd("1")
+	if expected := bytes.Join(f.expected[:commonOp], nil); !bytes.Equal(actual, expected) || err == nil {
+		t.Fatalf("the stream ends with %v after %d bytes, expected an error after %d", err, len(actual), len(expected))
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestFeedOmitsAnAbandonedBranchOfItsHistory(t *testing.T) {
 	const commonOp = 13
-	f, peerPath := newFixtureWithAbandonedBranch(t, commonOp)
+	f, peerPath := newFixtureWithAbandonedBranch(t, commonOp, false)
 	f.feed.options.PeerArchives = []vfs.FileSystem{vfs.NewArchiveFileSystem(peerPath)}
 	for _, firstOp := range []uint64{commonOp + 1, 1, commonOp + 7, commonOp + 11} {
 		f.requireStream(firstOp)

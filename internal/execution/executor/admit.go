@@ -26,6 +26,9 @@ func (e *Executor) AdmitBatches(task *Task) {
 		e.sessions.PrefetchSession(batches[index].Session)
 	}
 	e.sessions.BeginPrepare(task.header.Timestamp, task.rulesVersion)
+	if task.header.HasSystemOp() && task.systemOp.EndsSessions() {
+		e.sessions.RemoveAllSessions()
+	}
 	for index := range batches {
 		if ahead := index + sessionPrefetchDistance; ahead < len(batches) {
 			e.sessions.PrefetchSession(batches[ahead].Session)

@@ -134,6 +134,15 @@ func (t *Table) Close(id uint64) multibatch.Status {
 	return multibatch.StatusApplied
 }
 
+// RemoveAllSessions is Close for every session.
+func (t *Table) RemoveAllSessions() {
+	for index := range int(t.headers.Get(0).usedSlotCount) {
+		if t.records.Get(index).id != 0 {
+			t.removeSession(index)
+		}
+	}
+}
+
 // Admit decides the outcome of a request whose results have replySize bytes. With StatusApplied the
 // caller must execute the events and call Replies.Write, and with StatusDuplicate Replies.Read.
 // With isExpired the request is not applied.

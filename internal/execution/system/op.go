@@ -34,6 +34,11 @@ type Op struct {
 // Barrier changes nothing. The state after it includes every op that was committed before its proposal.
 type Barrier struct{}
 
+// EndsSessions reports whether the op begins a history to which no earlier session belongs.
+func (o Op) EndsSessions() bool {
+	return o.EditCatalog != nil && o.EditCatalog.BeginHistory != nil && o.EditCatalog.BeginHistory.EndsSessions
+}
+
 // Encode returns the body of the prepare that logs the op.
 func (o Op) Encode() ([]byte, error) {
 	data, err := json.Marshal(o)

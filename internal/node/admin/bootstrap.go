@@ -117,24 +117,6 @@ func (c *Client) findHistoryID(ctx context.Context) (wire.HistoryID, error) {
 	return wire.HistoryID{}, failures
 }
 
-// hasLostMajority reports whether trust in trustedIndex verifies an empty or damaged disk while a majority of the disks
-// is lost or absent.
-func (s *ClusterStatus) hasLostMajority(trustedIndex int) bool {
-	lostCount, isTrustedLogLost := 0, false
-	for index, report := range s.Replicas {
-		switch {
-		case report.Status == nil:
-			lostCount++
-		case report.Status.Replica.WaitingReason == vsr.LostMajorityReason:
-			return true
-		case report.Status.Replica.HasLostLog:
-			lostCount++
-			isTrustedLogLost = isTrustedLogLost || index == trustedIndex
-		}
-	}
-	return isTrustedLogLost && lostCount > len(s.Replicas)/2
-}
-
 // explainHistoryProblem says why replicas without a common history do not serve, or returns "".
 func (s *ClusterStatus) explainHistoryProblem() string {
 	var historyIDs []wire.HistoryID

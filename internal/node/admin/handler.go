@@ -21,7 +21,6 @@ const (
 	statusPath          = "/v1/status"
 	checkpointPath      = "/v1/checkpoint"
 	transferPrimaryPath = "/v1/transfer-primary"
-	trustDiskPath       = "/v1/trust-disk"
 
 	// probeParameter makes statusPath report a new probe.
 	probeParameter = "probe"
@@ -36,7 +35,7 @@ const (
 type ReplicaControl interface {
 	RequestCheckpoint() error
 	TransferPrimary(ctx context.Context) error
-	TrustDisk() error
+	ForceQuorum(parentID wire.HistoryID) error
 	TrustState() error
 	CorrectTime() error
 	ProposeSystemOp(ctx context.Context, op system.Op) (*system.State, error)
@@ -97,7 +96,7 @@ func NewHandler(options HandlerOptions) *Handler {
 	if replica := options.Replica; replica != nil {
 		h.addOperation(checkpointPath, func(context.Context) error { return replica.RequestCheckpoint() })
 		h.addOperation(transferPrimaryPath, replica.TransferPrimary)
-		h.addOperation(trustDiskPath, func(context.Context) error { return replica.TrustDisk() })
+		h.AddRoute("POST "+forceQuorumPath, isAdmin, h.serveForceQuorum)
 		h.addOperation(trustStatePath, func(context.Context) error { return replica.TrustState() })
 		h.addOperation(correctTimePath, func(context.Context) error { return replica.CorrectTime() })
 		h.AddRoute("POST "+systemOpsPath, isAdmin, h.serveSystemOp)

@@ -138,33 +138,6 @@ func (c *Client) TransferPrimary(ctx context.Context) (oldIndex, newIndex int, e
 	return oldIndex, newIndex, err
 }
 
-// TrustDisk makes an unverified replica accept its own disk as up to date. It
-// refuses while the cluster has a majority, which verifies the replica safely.
-func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) (result TrustResult, err error) {
-	if primaryIndex, err := c.FindPrimaryAfterViewChange(ctx); err == nil {
-		return result, fmt.Errorf("refusing to trust a disk: replica-%d is the primary of a majority, which verifies "+
-			"replica-%d without that risk", primaryIndex, replicaIndex)
-	}
-	clusterStatus := c.fetchClusterStatus(ctx)
-	if clusterStatus.hasProgress() {
-		return result, errors.New("refusing to trust a disk: test writes succeed, so a majority serves; " +
-			"check the admin_address of the replicas that do not answer")
-	}
-	id := config.NewReplicaID(replicaIndex)
-	switch status, err := c.GetStatus(ctx, id); {
-	case err != nil || status.Replica == nil: // Call reports the failure.
-	case status.Replica.IsUnconfirmed:
-		return result, fmt.Errorf("the disk of %s is unconfirmed, and trust has no effect on it: start a majority of "+
-			"the replicas, and vouch for an unverified one if necessary", id)
-	case status.Replica.NeedsBootstrap:
-		return result, fmt.Errorf("refusing to trust a disk: %s is empty and reaches no replica with data; "+
-			"start the replicas whose disks survived first", id)
-	}
-	result.BeginsHistory = clusterStatus.hasLostMajority(replicaIndex)
-	result.IsPending, err = c.sendTrust(ctx, id)
-	return result, err
-}
-
 // Checkpoint identifies the replicated state at one op.
 type Checkpoint struct {
 	Op        uint64 `json:"op"`

@@ -3,40 +3,171 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// trustTimeout bounds the wait for the peers to record the claim of a trusted replica.
-const trustTimeout = 5 * time.Second
+const (
+	forceQuorumPath = "/v1/force-quorum"
+	// parentParameter names the history that a call of forceQuorumPath ends.
+	parentParameter = "parent"
+	// forceQuorumTimeout bounds the wait for the replicas to connect and to sync.
+	forceQuorumTimeout = 5 * time.Second
+	// gatewayRestartTimeout bounds the wait for the gateways of a new history.
+	gatewayRestartTimeout = 5 * time.Second
+)
 
-// TrustResult is the effect of Client.TrustDisk.
+// AnyReplica makes TrustDisk continue the only history of the running replicas.
+const AnyReplica = -1
+
+// ErrForkNotServing means that TrustDisk has forced a quorum, which has no primary yet.
+var ErrForkNotServing = errors.New("the replicas do not serve yet")
+
+// TrustResult describes the history that serves after Client.TrustDisk.
 type TrustResult struct {
-	// IsPending says that the trust verifies the replica only if it is repeated.
-	IsPending bool
-	// BeginsHistory says that the trust overrides the loss of a majority of the disks.
-	BeginsHistory bool
+	// Primary is the status of its primary.
+	Primary *replica.Status
+	// IsNew says that the call has begun it.
+	IsNew bool
 }
 
-// sendTrust sends the trust to the replica id, and repeats it while it is pending. Only the running command may repeat
-// it: the replica cannot tell whether its disk is still current.
-func (c *Client) sendTrust(ctx context.Context, id config.NodeID) (isPending bool, err error) {
-	if err := c.Call(ctx, id, http.MethodPost, trustDiskPath, nil); err != nil {
-		return false, err
+func (h *Handler) serveForceQuorum(writer http.ResponseWriter, request *http.Request) {
+	var parentID wire.HistoryID
+	if err := parentID.UnmarshalText([]byte(request.URL.Query().Get(parentParameter))); err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+	} else if err := h.options.Replica.ForceQuorum(parentID); err != nil {
+		http.Error(writer, err.Error(), http.StatusConflict)
 	}
-	ctx, cancel := context.WithTimeout(ctx, trustTimeout)
+}
+
+// TrustDisk makes a majority of the running replicas begin a history, with the latest log among those that have the
+// history of replicaIndex. It begins none while a majority serves, or can resume by itself.
+func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) (TrustResult, error) {
+	if primaryIndex, err := c.FindPrimaryAfterViewChange(ctx); err == nil {
+		status, err := c.GetStatus(ctx, config.NewReplicaID(primaryIndex))
+		if err == nil && status.Replica.ForkOp > 0 {
+			return TrustResult{Primary: status.Replica}, nil
+		}
+		return TrustResult{}, fmt.Errorf("refusing to trust a disk: replica-%d is the primary of a majority, which "+
+			"verifies the other replicas without that risk", primaryIndex)
+	}
+	before := c.fetchClusterStatus(ctx)
+	if before.hasProgress() {
+		return TrustResult{}, errors.New("refusing to trust a disk: test writes succeed, so a majority serves; " +
+			"check the admin_address of the replicas that do not answer")
+	}
+	parentID, err := before.selectTrustedHistory(replicaIndex)
+	if err != nil {
+		return TrustResult{}, fmt.Errorf("refusing to trust a disk: %w", err)
+	}
+	if err := c.forceQuorum(ctx, before, parentID); err != nil {
+		return TrustResult{}, err
+	}
+	primary, err := c.waitForForcedQuorum(ctx, before)
+	if err != nil {
+		return TrustResult{}, fmt.Errorf("%w: %w", ErrForkNotServing, err)
+	}
+	return TrustResult{Primary: primary, IsNew: primary.HistoryID != parentID}, nil
+}
+
+// selectTrustedHistory returns the history of replicaIndex. If that is AnyReplica or empty, it returns the history
+// that the replicas with data have or have been forked into.
+func (s *ClusterStatus) selectTrustedHistory(replicaIndex int) (wire.HistoryID, error) {
+	if replicaIndex < AnyReplica || replicaIndex >= len(s.Replicas) {
+		return wire.HistoryID{}, fmt.Errorf("the index is %d, expected 0 to %d", replicaIndex, len(s.Replicas)-1)
+	}
+	var ids, namedIDs []wire.HistoryID
+	for index, report := range s.Replicas {
+		switch {
+		case report.Status == nil && index == replicaIndex:
+			return wire.HistoryID{}, fmt.Errorf("%s: %s", report.Node, report.Error)
+		case report.Status == nil:
+		case report.Status.Replica.MaxRulesVersion.GetLogPart() < wire.RulesVersion4:
+			return wire.HistoryID{}, fmt.Errorf("%s runs version 0.4 or earlier; upgrade it first", report.Node)
+		case report.Status.Replica.HeadOp == 0:
+		case index == replicaIndex:
+			namedIDs = append(namedIDs, report.Status.Replica.HistoryID)
+		case !slices.Contains(ids, report.Status.Replica.HistoryID):
+			ids = append(ids, report.Status.Replica.HistoryID)
+		}
+	}
+	for _, report := range s.Replicas {
+		if report.Status != nil && !report.Status.Replica.ParentHistoryID.IsZero() {
+			ids = slices.DeleteFunc(ids, func(id wire.HistoryID) bool {
+				return id == report.Status.Replica.ParentHistoryID && report.Status.Replica.HeadOp > 0
+			})
+		}
+	}
+	switch {
+	case len(namedIDs) > 0:
+		return namedIDs[0], nil
+	case len(ids) == 0:
+		return wire.HistoryID{}, errors.New("the command reaches no replica with data; start the replicas whose " +
+			"disks survived first")
+	case len(ids) > 1:
+		return wire.HistoryID{}, fmt.Errorf("the replicas have the histories %s; pass the --index of a replica with "+
+			"the one to continue", ids)
+	}
+	return ids[0], nil
+}
+
+// forceQuorum calls the replica with the latest log of parentID, until any replica has left that history.
+func (c *Client) forceQuorum(ctx context.Context, before *ClusterStatus, parentID wire.HistoryID) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, forceQuorumTimeout, errors.New("no quorum was forced"))
 	defer cancel()
+	return RetryUntilSuccess(ctx, func() error {
+		var latest *NodeStatus
+		for _, report := range before.Replicas {
+			if report.Status == nil || report.Status.Replica.HistoryID != parentID {
+				continue
+			}
+			status, err := c.GetStatus(ctx, report.Node)
+			if err != nil || status.Replica.HistoryID != parentID {
+				return err
+			}
+			if latest == nil || getHead(latest.Replica).IsBefore(getHead(status.Replica)) {
+				latest = status
+			}
+		}
+		return c.Call(ctx, latest.Node, http.MethodPost, forceQuorumPath+"?"+parentParameter+"="+parentID.String(), nil)
+	})
+}
+
+func getHead(status *replica.Status) wire.Position {
+	return wire.Position{View: status.HeadView, Op: status.HeadOp}
+}
+
+// waitForForcedQuorum returns the status of the primary, once the gateways of the nodes in before have restarted.
+func (c *Client) waitForForcedQuorum(ctx context.Context, before *ClusterStatus) (primary *replica.Status, err error) {
 	err = RetryUntilSuccess(ctx, func() error {
-		status, err := c.GetStatus(ctx, id)
-		if err != nil || status.Replica == nil || status.Replica.IsVerified {
+		primaryIndex, err := c.FindPrimary(ctx)
+		if err != nil {
 			return err
 		}
-		if isPending = status.Replica.IsTrustPending; isPending {
-			err = c.Call(ctx, id, http.MethodPost, trustDiskPath, nil)
+		status, err := c.GetStatus(ctx, config.NewReplicaID(primaryIndex))
+		if err == nil {
+			primary = status.Replica
 		}
-		return errors.Join(errors.New("the replica is unverified"), err)
+		return err
 	})
-	return isPending && err != nil, nil // An unverified replica may still be fetching a log.
+	ctx, cancel := context.WithTimeout(ctx, gatewayRestartTimeout)
+	defer cancel()
+	for _, report := range slices.Concat(before.Replicas, before.Gateways) {
+		if report.Status == nil {
+			continue
+		}
+		_ = RetryUntilSuccess(ctx, func() error { // The status reports a gateway that does not serve.
+			if report.Status, _ = c.GetProbedStatus(ctx, report.Node); !report.hasProgress() {
+				return errors.New("the test write has failed")
+			}
+			return nil
+		})
+	}
+	return primary, err
 }

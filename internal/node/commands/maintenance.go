@@ -9,17 +9,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 )
 
 const maintenanceTimeout = 15 * time.Second
 
-// gatewayRestartTimeout bounds the wait of the recover command for the gateways of a new history.
-const gatewayRestartTimeout = 5 * time.Second
+// recoverTimeout bounds the recover command. A quorum that it has forced continues without it.
+const recoverTimeout = 30 * time.Second
 
-// exitCodeTrustPending says that recover --trust-disk has verified nothing and must be repeated.
-const exitCodeTrustPending ExitCodeError = 3
+// exitCodeForkNotServing is the result of admin.ErrForkNotServing.
+const exitCodeForkNotServing ExitCodeError = 3
 
 func newTransferPrimaryCommand() *cobra.Command {
 	return newAdminCommand(&cobra.Command{
@@ -43,53 +42,53 @@ func newRecoverCommand() *cobra.Command {
 	var trustsDisk bool
 	var replicaIndex int
 	command := newAdminCommand(&cobra.Command{
-		Use:   "recover --trust-disk --index INDEX",
-		Short: "Vouch for the disk of a replica that its peers cannot verify",
+		Use:   "recover --trust-disk",
+		Short: "Resume with the running replicas, whose disks the missing ones cannot verify",
 		Long: `After a reboot, a replica votes only once enough peers have confirmed that its
-disk is not an old copy. If those peers are gone for good, the cluster stays
-unavailable. This command makes one running replica trust its own disk. Repeat
-it for one replica after another until 'packlog status' no longer says
-unavailable, which can take a majority of them. If it reports that the trust
-has no effect yet, it exits with 3: repeat it for that replica after the others.
+disk is not an old copy. If those peers are gone for good, or a majority of the
+disks is lost, the cluster stays unavailable. This command makes the running
+replicas, which must be a majority, begin a new history with the latest log
+among them. Offsets and backups from before that fork stay valid. Clients fail
+their pending requests and open new sessions.
 
-Use it only if that disk was never restored from a snapshot, replaced or erased,
-the replica has not run on another machine since it last used that disk, and the
-missing replicas cannot be started. Trusting an old disk loses acknowledged
-requests. The command refuses while the cluster has a majority.`,
-		Example: "  packlog recover --trust-disk --index 2",
+Start every replica that can be started first: an acknowledged request is lost
+if no running replica has it. The command begins no history while a majority
+serves, so it is safe to repeat. It exits with 3 if the replicas are still
+copying the log after 30 s.`,
+		Example: "  packlog recover --trust-disk",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
 		if !trustsDisk {
-			return errors.New("pass --trust-disk to confirm that the replica's disk is not an old copy (see 'packlog " +
+			return errors.New("pass --trust-disk to give up the requests that no running replica has (see 'packlog " +
 				"recover --help')")
 		}
-		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
+		ctx, cancel := context.WithTimeout(ctx, recoverTimeout)
 		defer cancel()
 		result, err := client.TrustDisk(ctx, replicaIndex)
-		if err != nil {
+		if errors.Is(err, admin.ErrForkNotServing) {
+			fmt.Fprintf(output, "The quorum is forced, but %v. Repeat the command to wait longer.\n", err)
+			return exitCodeForkNotServing
+		} else if err != nil {
 			return err
 		}
-		if result.IsPending {
-			fmt.Fprintf(output, "replica-%d: %s.\n", replicaIndex, vsr.PendingTrustReason)
-		} else {
-			fmt.Fprintf(output, "replica-%d now trusts its disk. If 'packlog status' still says unavailable, repeat "+
-				"this for another replica.\n", replicaIndex)
-		}
-		if result.BeginsHistory {
-			fmt.Fprintln(output, "A majority of the disks is lost or absent. Unless they return first, "+
-				"a new history begins and the gateways restart. "+
-				"Then take a backup, and restart the consumers without their saved offsets.")
-		}
-		if result.IsPending {
-			return exitCodeTrustPending
-		}
-		if result.BeginsHistory {
-			client.WaitUntilHealthy(ctx, gatewayRestartTimeout)
-		}
+		printTrustResult(output, result)
 		return nil
 	})
 	command.Flags().BoolVar(&trustsDisk, "trust-disk", false,
-		"confirm that the disk holds everything that this replica ever synced")
-	command.Flags().IntVarP(&replicaIndex, "index", "i", 0, "index of the replica (required)")
-	cobra.CheckErr(command.MarkFlagRequired("index"))
+		"confirm that the cluster continues with what the disks of the running replicas hold")
+	command.Flags().IntVarP(&replicaIndex, "index", "i", admin.AnyReplica,
+		"index of a replica with the history to continue, if the running replicas have several")
 	return command
+}
+
+func printTrustResult(output io.Writer, result admin.TrustResult) {
+	switch primary := result.Primary; {
+	case !result.IsNew:
+		fmt.Fprintf(output, "A majority serves history %s, so no history was begun.\n", primary.HistoryID)
+	case primary.ParentHistoryID.IsZero():
+		fmt.Fprintf(output, "History %s has begun after op %d.\n", primary.HistoryID, primary.ForkOp)
+	default:
+		fmt.Fprintf(output, "History %s has begun. It continues history %s after op %d, up to which offsets and "+
+			"backups stay valid.\nRequests that only the missing disks had are lost. Stop any process of a missing "+
+			"replica before you sell again.\n", primary.HistoryID, primary.ParentHistoryID, primary.ForkOp)
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (
@@ -45,6 +46,8 @@ type GatewayNodeOptions struct {
 	Credentials *credentials.Node
 	// IsEmbedded says that a replica shares the process, and so its descriptors.
 	IsEmbedded bool
+	// ForkID is that of gateway.Options.
+	ForkID wire.HistoryID
 	// NullServer answers every request at once with successful results and contacts no replica. It
 	// measures the ceiling of the load generator and the sockets, and is off because it stores
 	// nothing. Only the benchmark turns it on (journal/052-gateway-cpu.md).
@@ -173,6 +176,7 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		IsNearLimit:             func(link gateway.ClientLink) bool { return n.loops[0].isNearLimit(link) },
 		CountExcessConnections:  func() int { return n.listener.AdjustConnectionCount(0) - n.connectionLimit },
 		ClusterID:               cluster.ClusterID,
+		ForkID:                  n.options.ForkID,
 		Admission:               n.options.Admission,
 		Application:             cluster.Application,
 		ReplicaCount:            len(cluster.Replicas),

@@ -129,6 +129,10 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 		return fmt.Errorf("%w: it would not notice that ops before %d may be missing", errConsumerTooOld,
 			status.OldestOp)
 	}
+	forked := h.storage.GetForkedHistories()
+	for _, history := range forked[:min(len(forked), changestream.MaxForkCount)] {
+		status.Forks = append(status.Forks, changestream.EarlierHistory{ID: history.ID, LastOp: history.LastOp})
+	}
 	if id := request.URL.Query().Get(changestream.StreamIDParameter); id != "" {
 		status.IsStreamPending = new(h.feedStripes.IsPending(id))
 	}

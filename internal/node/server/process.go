@@ -25,6 +25,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/logging"
 	"github.com/palomar-seats/packlog/internal/platform/heap"
 	"github.com/palomar-seats/packlog/internal/platform/socketowner"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (
@@ -54,6 +55,9 @@ type ProcessOptions struct {
 	OwnsProcess bool
 	// LogQueue, if set, is the output of Logger, whose dropped lines the status reports.
 	LogQueue *logging.Queue
+
+	// forkID is gateway.Options.ForkID.
+	forkID wire.HistoryID
 }
 
 // GatewayOptions configures RunGateway.
@@ -66,20 +70,24 @@ type GatewayOptions struct {
 // RunGateway runs a standalone gateway until it fails, or until ctx ends and
 // its clients are drained.
 func RunGateway(ctx context.Context, options GatewayOptions) error {
-	return runForEachHistory(ctx, options.Logger, func(ctx context.Context) error { return runGateway(ctx, options) })
+	return runForEachHistory(ctx, &options.ProcessOptions, func(ctx context.Context) error {
+		return runGateway(ctx, options)
+	})
 }
 
-// runForEachHistory calls runNode again after gateway.ErrHistorySucceeded. That discards every connection, session and
+// runForEachHistory calls runNode again after a gateway.ForkError. That discards every connection, session and
 // cache of the earlier history, and needs no supervisor.
-func runForEachHistory(ctx context.Context, logger *slog.Logger, runNode func(context.Context) error) error {
+func runForEachHistory(ctx context.Context, options *ProcessOptions, runNode func(context.Context) error) error {
 	for {
 		runCtx, cancel := context.WithCancel(ctx)
 		err := runNode(runCtx)
 		cancel()
-		if !errors.Is(err, gateway.ErrHistorySucceeded) {
+		fork, isFork := errors.AsType[*gateway.ForkError](err)
+		if !isFork {
 			return err
 		}
-		logger.Warn("restarting the node", "reason", err)
+		options.forkID = fork.ID
+		options.Logger.Warn("restarting the node", "reason", err)
 	}
 }
 
@@ -195,7 +203,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	p.stopping = ctx.Done()
 	p.gateway, err = StartGatewayNode(GatewayNodeOptions{
 		Cluster: p.Cluster, ListenAddress: p.addresses.GetListenAddress(p.addresses.ClientAddress),
-		ClientAddress: p.addresses.ClientAddress, Admission: p.Application.Admission,
+		ClientAddress: p.addresses.ClientAddress, Admission: p.Application.Admission, ForkID: p.forkID,
 		Credentials: p.credentials, IsEmbedded: p.replica != nil, NullServer: isNullServer, Logger: p.Logger,
 	})
 	if err != nil {

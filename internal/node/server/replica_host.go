@@ -131,6 +131,7 @@ func (h *replicaHost) openCore() (err error) {
 			DecodeCatalog:            system.DecodeCatalog,
 			KeepsUnarchivedOps:       options.Application.KeepsDataInLog && !options.Cluster.DeleteUnarchivedEvents,
 			UseGoroutines:            true,
+			ObserveHistory:           func(id wire.HistoryID) { writeHistoryRecord(&options, id) },
 			CheckpointBytesPerSecond: checkpointBytesPerSecond,
 			Watermark:                options.Watermark,
 		})
@@ -156,6 +157,7 @@ func (h *replicaHost) openCore() (err error) {
 		Logger:         options.Logger,
 		Buffers:        &h.buffers,
 		BootID:         h.clock.id,
+		LastHistoryID:  readHistoryRecord(&options),
 		Storage:        h.storage,
 		Watermark:      options.Watermark,
 		SpoolFile:      h.spoolFile,

@@ -216,8 +216,14 @@ func (n *ReplicaNode) TransferPrimary(ctx context.Context) error {
 	}
 }
 
-// TrustDisk records that the operator vouches for this replica's disk.
-func (n *ReplicaNode) TrustDisk() error { return n.callCore((*replica.Replica).TrustDisk) }
+// ForceQuorum is replica.Replica.ForceQuorum.
+func (n *ReplicaNode) ForceQuorum(parentID wire.HistoryID) error {
+	var refusal error
+	if err := n.callCore(func(core *replica.Replica) { refusal = core.ForceQuorum(parentID) }); err != nil {
+		return err
+	}
+	return refusal
+}
 
 // TrustState starts a checkpoint that the operator confirms instead of a majority, or says why it cannot.
 func (n *ReplicaNode) TrustState() error {

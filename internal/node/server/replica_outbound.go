@@ -79,6 +79,9 @@ func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
 	if !link.isAccepted() || conn.GetBufferedByteCount() > maxLinkBacklogBytes || h.shouldDrop(h.options.Index, index) {
 		return
 	}
+	if message.Type == wire.PeerFork && link.acceptance.Version < wire.LinkVersion4 {
+		return
+	}
 	h.scratch = wire.AppendPeerMessageHeader(h.scratch[:0], message, link.acceptance.Version)
 	conn.Write(h.scratch)
 	for payload := range message.GetPayloads {

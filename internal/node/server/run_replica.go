@@ -36,7 +36,7 @@ type ReplicaOptions struct {
 // ctx ends and the primary's role and the clients have moved elsewhere. A stop that
 // leaves committed ops out of the archive returns storage.ErrUnarchived.
 func RunReplica(ctx context.Context, options ReplicaOptions) error {
-	return runForEachHistory(ctx, options.Logger, func(ctx context.Context) error {
+	return runForEachHistory(ctx, &options.ProcessOptions, func(ctx context.Context) error {
 		return runReplicaProcess(ctx, options)
 	})
 }

@@ -6,7 +6,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// EarlierHistory is a history from which a log was restored. It has the ops up to LastOp that no older one has.
+// MaxForkCount bounds Status.Forks.
+const MaxForkCount = 64
+
+// EarlierHistory is a history that a log continues. It has the ops up to LastOp that no older one has.
 type EarlierHistory struct {
 	ID     wire.HistoryID `json:"history_id"`
 	LastOp uint64         `json:"last_op"`

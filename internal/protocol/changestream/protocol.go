@@ -71,6 +71,9 @@ type Status struct {
 	IsFirstOpUnconfirmed bool `json:"is_first_op_unconfirmed,omitempty"`
 	// Lineage is empty unless the replica has loaded the state of a restored event log.
 	Lineage Lineage `json:"lineage,omitempty"`
+	// Forks holds the histories that forced quorums have ended, the latest first, and at most MaxForkCount. Unlike a
+	// restore, a fork adds no op.
+	Forks []EarlierHistory `json:"forks,omitempty"`
 
 	ReplicaIndex int `json:"replica_index"`
 	ReplicaCount int `json:"replica_count"`

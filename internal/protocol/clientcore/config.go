@@ -26,6 +26,8 @@ type Config struct {
 	// Token is the credential that every hello carries.
 	Token     []byte
 	Transport Transport
+	// ObserveHistoryChange, if set, is called when the Group moves to another history. It must not call a Session.
+	ObserveHistoryChange func(previous, current wire.HistoryID)
 
 	// ConnectTimeout bounds the dial, and separately the wait for the welcome. It doubles after
 	// consecutive failures, up to four times its value. Default 3 s.
@@ -63,6 +65,7 @@ type Group struct {
 	statistics   Statistics
 	frame        []byte
 	directory    directory
+	histories    historyTracker
 }
 
 // NewGroup validates config and returns a Group that draws its jitter from seed.
@@ -106,6 +109,7 @@ func NewGroup(config Config, seed uint64) (*Group, error) {
 type Statistics struct {
 	// MoveCount counts the changes from one open connection to another.
 	MoveCount, ResendCount, PingCount, DialCount uint64
+	HistoryChangeCount                           uint64
 }
 
 // GetStatistics returns the counts since NewGroup.

@@ -86,7 +86,7 @@ func (c *Connection) OnConnected(now time.Duration) {
 	hello := wire.ClientHello{
 		ClusterID: s.group.config.ClusterID, Session: s.id, Secret: s.secret, Token: s.group.config.Token,
 		AcceptsGateways: s.isStandbyEnabled, AcceptsTopology: s.isStandbyEnabled, IsStandby: s.hasService(),
-		Application: s.group.config.Application,
+		Application: s.group.config.Application, AcceptsHistory: true,
 	}
 	if s.group.directory.hasSeenWelcome {
 		hello.ClusterID = s.group.directory.clusterID
@@ -136,6 +136,12 @@ func (c *Connection) handleFrame(now time.Duration, frame wire.ClientFrame) erro
 		return c.handleReply(now, frame)
 	case frameType == wire.ClientFrameWelcome:
 		return c.handleWelcome(now, frame)
+	case frameType == wire.ClientFrameHistory:
+		id, err := wire.ParseClientHistory(frame)
+		if err != nil {
+			return err
+		}
+		return c.handleHistory(id)
 	case frameType == wire.ClientFramePong:
 		return c.handlePong(now, frame)
 	case frameType == wire.ClientFrameGateways || frameType == wire.ClientFrameTopology:
@@ -179,11 +185,13 @@ func (c *Connection) handleWelcome(now time.Duration, frame wire.ClientFrame) er
 	if err != nil || c.state == StateReady {
 		return err
 	}
+	if err := c.handleHistory(welcome.HistoryID); err != nil || s.isFinished {
+		return err
+	}
 	c.state, c.outageDeadline, c.hasServed = StateReady, 0, s.hasService() || s.window.pendingCount == 0
 	c.endPing()
 	s.id = welcome.Session
 	s.group.directory.recordWelcome(c.gatewayIndex, welcome.ClusterID)
-	s.group.directory.historyID = welcome.HistoryID
 	s.refreshTime, s.keepAliveInterval = now, welcome.KeepAliveInterval
 	s.promoteCandidate(now)
 	return nil

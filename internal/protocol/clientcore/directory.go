@@ -34,8 +34,6 @@ type directory struct {
 	// clusterID is that of the last welcome. Every later connection must match it.
 	clusterID      [16]byte
 	hasSeenWelcome bool
-	// historyID is that of the last welcome.
-	historyID wire.HistoryID
 }
 
 func newDirectory(config *Config) directory {
@@ -131,6 +129,3 @@ func (g *Group) drawGateway(getPenalty func(gatewayIndex int32) penalty) int32 {
 	}
 	return selected
 }
-
-// GetHistoryID returns the wire.ClientWelcome.HistoryID of the last welcome.
-func (g *Group) GetHistoryID() wire.HistoryID { return g.directory.historyID }

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -23,6 +24,7 @@ var (
 	ErrDeadline       = errors.New("request deadline exceeded")
 	ErrClosed         = errors.New("session is closed")
 	ErrSessionExpired = errors.New("session has expired")
+	ErrHistoryChanged = fmt.Errorf("%w, because the cluster has begun another history", ErrSessionExpired)
 	ErrInvalidReply   = errors.New("reply does not match the request")
 )
 
@@ -30,6 +32,7 @@ var (
 var (
 	ErrConnectTimeout = errors.New("timeout while connecting to the gateway")
 	ErrGatewaySilent  = errors.New("gateway does not answer pings")
+	ErrOtherHistory   = errors.New("gateway has another history")
 	ErrNoPrimary      = errors.New("gateway has no contact with a primary")
 )
 

@@ -47,6 +47,8 @@ type Session struct {
 	secret [16]byte
 	// gatewayIndex is the gateway of the active connection, or else of the last attempt.
 	gatewayIndex int32
+	// historyChangeCount is the Statistics.HistoryChangeCount at the registration.
+	historyChangeCount uint16
 	// Backoff exponents.
 	retryCount, pauseCount uint8
 	// hasSilentShortFlow says that a datagram connection has fallen silent early, and none has lasted since.

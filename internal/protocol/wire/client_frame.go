@@ -44,10 +44,12 @@ const (
 	ClientFrameGateways ClientFrameType = 10
 	// ClientFrameTopology replaces it for a client whose hello has AcceptsTopology too.
 	ClientFrameTopology ClientFrameType = 11
+	// ClientFrameHistory goes to a client whose hello has AcceptsHistory.
+	ClientFrameHistory ClientFrameType = 12
 )
 
 var clientFrameNames = [...]string{
-	"", "hello", "welcome", "request", "reply", "", "error", "ping", "pong", "close", "gateways", "topology",
+	"", "hello", "welcome", "request", "reply", "", "error", "ping", "pong", "close", "gateways", "topology", "history",
 }
 
 // String returns the name of the frame type.
@@ -76,7 +78,7 @@ func SplitClientFrame(data []byte) (ClientFrame, error) {
 		return nil, fmt.Errorf("%w: size %d is outside %d..%d bytes (a request has at most %d events)",
 			ErrClientFrame, size, ClientHeaderSize, ClientMaxFrameSize, multibatch.MaxEventCount)
 	}
-	if frameType := ClientFrameType(data[4]); frameType < ClientFrameHello || frameType > ClientFrameTopology {
+	if frameType := ClientFrameType(data[4]); frameType < ClientFrameHello || frameType > ClientFrameHistory {
 		return nil, fmt.Errorf("%w: unknown frame type %d", ErrClientFrame, data[4])
 	}
 	if len(data) < int(size) {

@@ -20,6 +20,7 @@ const (
 	clientMagic          = "PKLG"
 	clientHelloFixedSize = ClientHeaderSize + 48
 	clientWelcomeSize    = ClientHeaderSize + 28
+	clientHistorySize    = ClientHeaderSize + 24
 	clientPongSize       = ClientHeaderSize + 4
 	// clientLatencyPongSize is the size of a pong with RecentLatency.
 	clientLatencyPongSize = clientPongSize + 4
@@ -29,6 +30,7 @@ const (
 	clientPingRefresh          = 1
 	clientFlagStandby          = 2
 	clientHelloAcceptsTopology = 4
+	clientHelloAcceptsHistory  = 8
 )
 
 // ErrClientVersion is wrapped by the error for a hello of another format version.
@@ -50,6 +52,8 @@ type ClientHello struct {
 	AcceptsGateways bool
 	// AcceptsTopology asks for a topology frame instead of each gateways frame.
 	AcceptsTopology bool
+	// AcceptsHistory asks for a history frame before the welcome, or before the error that replaces it.
+	AcceptsHistory bool
 	// IsStandby marks a connection that the gateway may refuse or close in favor of others, until it
 	// carries a request.
 	IsStandby bool
@@ -58,7 +62,8 @@ type ClientHello struct {
 // AppendClientHello appends the frame of hello to buffer.
 func AppendClientHello(buffer []byte, hello ClientHello) []byte {
 	flags := encodeBool(hello.AcceptsGateways)*clientHelloAcceptsGateways |
-		encodeBool(hello.IsStandby)*clientFlagStandby | encodeBool(hello.AcceptsTopology)*clientHelloAcceptsTopology
+		encodeBool(hello.IsStandby)*clientFlagStandby | encodeBool(hello.AcceptsTopology)*clientHelloAcceptsTopology |
+		encodeBool(hello.AcceptsHistory)*clientHelloAcceptsHistory
 	application := hello.Application.Normalize()
 	buffer = appendClientHeader(buffer, clientHelloFixedSize+len(application)+len(hello.Token), ClientFrameHello, flags)
 	buffer = append(buffer, clientMagic...)
@@ -97,6 +102,7 @@ func ParseClientHello(frame ClientFrame) (ClientHello, error) {
 		Application:     ApplicationName(frame[clientHelloFixedSize:tokenOffset]),
 		AcceptsGateways: frame.getCode()&clientHelloAcceptsGateways != 0,
 		AcceptsTopology: frame.getCode()&clientHelloAcceptsTopology != 0,
+		AcceptsHistory:  frame.getCode()&clientHelloAcceptsHistory != 0,
 		IsStandby:       frame.getCode()&clientFlagStandby != 0,
 	}, nil
 }
@@ -142,6 +148,19 @@ func ParseClientWelcome(frame ClientFrame) (ClientWelcome, error) {
 		ClusterID: [16]byte(frame[8:]), Session: session, HistoryID: historyID,
 		KeepAliveInterval: parseClientDuration(frame[32:], time.Millisecond),
 	}, nil
+}
+
+// AppendClientHistory appends the frame that names the history in which the cluster has executed a hello.
+func AppendClientHistory(buffer []byte, id HistoryID) []byte {
+	root := id.getRootPrefix()
+	buffer = append(append(appendClientHeader(buffer, clientHistorySize, ClientFrameHistory, 0), id[:]...), root[:]...)
+	return binary.LittleEndian.AppendUint32(buffer, uint32(id.GetForkNumber()))
+}
+
+// ParseClientHistory decodes a history frame. Its other fields follow from the ID.
+func ParseClientHistory(frame ClientFrame) (id HistoryID, err error) {
+	copy(id[:], frame[ClientHeaderSize:])
+	return id, frame.checkSize(clientHistorySize, clientHistorySize)
 }
 
 // ClientPing asks the gateway for an immediate pong. It is valid at any time after the hello.

@@ -3,18 +3,17 @@ package wire
 import (
 	"encoding/binary"
 	"encoding/hex"
-	"slices"
 )
 
 // HistoryID identifies one log from its start. One cluster ID has several histories if the cluster is
-// bootstrapped or restored more than once, or resumes after the loss of a majority of its disks.
+// bootstrapped or restored more than once, or resumes with a forced quorum.
 // Zero means that a data directory has joined none.
 // A history that began before this ID existed has the value of its ClusterID.
 type HistoryID [16]byte
 
-// NewHistoryID returns nonce, followed by a hash of parent and a hash of head, of 4 bytes each. parent is the history
-// that the new one replaces after the loss of a majority of the disks, or zero. head is the checksum of the last
-// prepare before the new history's first view, or zero. The IDs of release 0.3 are random in all 16 bytes.
+// NewHistoryID returns nonce, followed by a hash of parent and a hash of head, of 4 bytes each. head is the checksum
+// of the last prepare before the history's first view, or zero. parent is zero, except in the IDs that version 0.4 drew
+// after the loss of a majority of the disks. The IDs of version 0.3 are random in all 16 bytes.
 func NewHistoryID(nonce uint64, parent HistoryID, head Checksum) (id HistoryID) {
 	binary.LittleEndian.PutUint64(id[:], nonce)
 	*(*[4]byte)(id[8:]), *(*[4]byte)(id[12:]) = id.computeTag(parent), id.computeTag(head)
@@ -36,13 +35,45 @@ func (id HistoryID) GetBootstrapRules() RulesVersion {
 }
 
 func (id HistoryID) computeTag(value [16]byte) [4]byte {
-	checksum := ComputeChecksum(slices.Concat(id[:8], value[:]))
+	var input [24]byte
+	copy(input[copy(input[:], id[:8]):], value[:])
+	checksum := ComputeChecksum(input[:])
 	return [4]byte(checksum[:])
 }
 
-// IsSuccessorOf reports whether id has directly replaced parent after the loss of a majority of the disks.
-func (id HistoryID) IsSuccessorOf(parent HistoryID) bool {
-	return !parent.IsZero() && [4]byte(id[8:]) == id.computeTag(parent)
+// forkTagValue identifies the results of NewForkHistoryID.
+var forkTagValue = [16]byte{'f', 'o', 'r', 'k'}
+
+// NewForkHistoryID returns the ID of a history that a forced quorum begins in parent: 6 bytes of nonce, the fork number
+// in 2 bytes, the first 4 bytes of the ancestor with fork number 0, and a hash of forkTagValue.
+func NewForkHistoryID(nonce uint64, parent HistoryID) (id HistoryID) {
+	binary.LittleEndian.PutUint64(id[:], nonce>>16|uint64(parent.GetForkNumber()+1)<<48)
+	*(*[4]byte)(id[8:]), *(*[4]byte)(id[12:]) = parent.getRootPrefix(), id.computeTag(forkTagValue)
+	return id
+}
+
+// GetForkNumber counts the forced quorums between the last bootstrap or restore and the history.
+func (id HistoryID) GetForkNumber() uint16 {
+	if [4]byte(id[12:]) != id.computeTag(forkTagValue) {
+		return 0
+	}
+	return binary.LittleEndian.Uint16(id[6:])
+}
+
+func (id HistoryID) getRootPrefix() [4]byte {
+	if id.GetForkNumber() == 0 {
+		return [4]byte(id[:])
+	}
+	return [4]byte(id[8:])
+}
+
+// IsSuccessorOf reports whether id replaces earlier: both descend from one bootstrap or restore, and id by more forced
+// quorums. earlier is usually an ancestor of id, but can also be another fork of such an ancestor.
+func (id HistoryID) IsSuccessorOf(earlier HistoryID) bool {
+	if id.GetForkNumber() == 0 {
+		return !earlier.IsZero() && [4]byte(id[8:]) == id.computeTag(earlier)
+	}
+	return id.getRootPrefix() == earlier.getRootPrefix() && id.GetForkNumber() > earlier.GetForkNumber()
 }
 
 // HasOrigin reports whether the history began with a log that ended with the prepare whose checksum is head.

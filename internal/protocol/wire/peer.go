@@ -36,13 +36,14 @@ const (
 	PeerForwardedPack   // hop count in Last, one pack in Body
 	// gateway ID in First, hop count in Last, one result pack in Body
 	PeerForwardedResult
+	PeerFork // Body: the ForkRecord of HistoryID. It needs LinkVersion4.
 )
 
 var peerMessageNames = [...]string{
 	"unknown", "heartbeat", "prepare_ok", "start_view_change", "join_view", "request_do_view_change", "do_view_change",
 	"recovery", "recovery_response", "request_prepares", "request_manifest", "request_chunks", "request_packs",
 	"prepare", "prepare_outline", "packs", "repair_response", "manifest", "chunks", "forwarded_pack",
-	"forwarded_result",
+	"forwarded_result", "fork",
 }
 
 // String returns the name of the type in snake case.
@@ -54,7 +55,7 @@ func (t PeerMessageType) String() string {
 }
 
 // IsBulk reports whether messages of this type are large, and so do not travel on the LinkControl.
-func (t PeerMessageType) IsBulk() bool { return t >= PeerPrepare }
+func (t PeerMessageType) IsBulk() bool { return t >= PeerPrepare && t != PeerFork }
 
 // ReplicaStatus is the subprotocol that a replica runs.
 type ReplicaStatus uint8
@@ -89,8 +90,7 @@ const (
 	StateViewDurable
 	// StateEmpty says that the sender has never been verified with this disk.
 	StateEmpty
-	// StateTrusted says that the operator vouches for the sender's disk.
-	StateTrusted
+	_ // Version 0.4 uses this bit.
 	// StateWatermark says that the sender's disk reaches its watermark.
 	StateWatermark
 	// StateStopping says that the sender has begun a graceful stop.
@@ -300,7 +300,7 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 		}
 	}
 	switch {
-	case m.Type < PeerHeartbeat || m.Type > PeerForwardedResult:
+	case m.Type < PeerHeartbeat || m.Type > PeerFork:
 		return nil, fmt.Errorf("peer message has unknown type %d", m.Type)
 	case m.Status < StatusRecovering || m.Status > StatusNormal:
 		return nil, fmt.Errorf("peer message has unknown status %d", m.Status)

@@ -45,7 +45,8 @@ func TestPeerMessageKeepsEveryField(t *testing.T) {
 	expected := &PeerMessage{
 		Type: PeerChunks, Sender: 5, Nonce: 1, First: 2, Last: 3, Body: []byte{4},
 		ReplicaState: ReplicaState{
-			Status: StatusNormal, Flags: StateTrusted, LivePeerMask: 5, Incarnation: 6, Sequence: 7, View: 8, Commit: 9,
+			Status: StatusNormal, Flags: StateWatermark, LivePeerMask: 5,
+			Incarnation: 6, Sequence: 7, View: 8, Commit: 9,
 			OldestOp:       10,
 			ExecutedOffset: 11, Clock: -12, Head: Position{13, 14, Checksum{15}},
 			Durable:          Position{16, 17, Checksum{18}},

@@ -15,17 +15,12 @@ type ReplicaMetadata struct {
 	HistoryID HistoryID
 	// Seal is set from a graceful stop until the next claim of a recovery generation.
 	Seal StopSeal
-	// UnverifiedIncrement is what claims have added to the replica's own generation since its last verification.
-	UnverifiedIncrement uint64
-	// IsFirstDisk says, until the first verification, that no peer knew a generation of this replica when the
-	// directory joined their history, or that the directory has entered a successor history. So no earlier disk of the
-	// replica has acknowledged an op of HistoryID.
-	IsFirstDisk bool
+	_    [9]byte // Version 0.4 uses the blank fields.
 	// ViewStarts holds those of HistoryID in ascending order, followed by zeros.
 	ViewStarts [MaxViewStartCount]ViewStart
-	// DroppedClaim is the highest claim of this disk that a trust has replaced with a lower one, or 0. A peer may still
-	// report it.
-	DroppedClaim uint64
+	_          [8]byte
+	// ForkRecord is that of HistoryID.
+	ForkRecord ForkRecord
 }
 
 // GetLostPosition returns LostView and LostOp.

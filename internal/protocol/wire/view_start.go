@@ -14,8 +14,7 @@ type ViewStart struct {
 	ParentView uint64
 	// ChecksumPrefix is the first 4 bytes of the prepare's checksum.
 	ChecksumPrefix uint32
-	// TrustedMask has bit i set if replica i is known to have been verified by trust between ParentView and View.
-	TrustedMask uint16
+	_              uint16 // Version 0.4 uses it.
 	// CommittedMask has bit i set if replica i is known to have committed an op of View or a later view.
 	CommittedMask uint16
 }
@@ -25,8 +24,7 @@ func AppendViewStarts(buffer []byte, starts []ViewStart) []byte {
 	for _, start := range starts {
 		buffer = appendUint64s(buffer, start.View, start.Op, start.ParentView)
 		buffer = binary.LittleEndian.AppendUint32(buffer, start.ChecksumPrefix)
-		buffer = binary.LittleEndian.AppendUint16(buffer, start.TrustedMask)
-		buffer = binary.LittleEndian.AppendUint16(buffer, start.CommittedMask)
+		buffer = appendUint16s(buffer, 0, start.CommittedMask)
 	}
 	return buffer
 }
@@ -37,7 +35,7 @@ func (m *PeerMessage) IterateViewStarts(yield func(ViewStart) bool) {
 		start := ViewStart{
 			View: input.readUint64(), Op: input.readUint64(),
 			ParentView: input.readUint64(), ChecksumPrefix: input.readUint32(),
-			TrustedMask: input.readUint16(), CommittedMask: input.readUint16(),
+			CommittedMask: uint16(input.readUint32() >> 16),
 		}
 		if !yield(start) {
 			return

@@ -59,6 +59,11 @@ func GetUnstarted() *Catalog { return &unstarted }
 // HasStarted reports whether the log accepts an Edit.
 func (c *Catalog) HasStarted() bool { return c.UncataloguedOp != MaxOp }
 
+// NewForkedHistory returns the history that fork has ended.
+func NewForkedHistory(fork wire.Fork) History {
+	return History{ID: fork.ParentID, LastOp: fork.Common.Op, LastChecksum: fork.Common.Checksum}
+}
+
 // GetFirstOp returns the first op that has not been pruned.
 func (c *Catalog) GetFirstOp() uint64 { return max(c.FirstOp, 1) }
 
@@ -99,6 +104,22 @@ func (c *Catalog) FindHistory(id wire.HistoryID) (history History, exists bool) 
 		return history, false
 	}
 	return c.Histories[index], true
+}
+
+// GetForkedHistories returns the histories that forced quorums have ended, the latest first. forks are those in a
+// replica's metadata, which c may lack.
+func (c *Catalog) GetForkedHistories(forks []wire.Fork) (histories []History) {
+	lastOp := uint64(MaxOp)
+	for _, fork := range forks {
+		histories, lastOp = append(histories, NewForkedHistory(fork)), fork.Common.Op
+	}
+	for _, history := range slices.Backward(c.Histories) {
+		isListed := slices.ContainsFunc(forks, func(fork wire.Fork) bool { return fork.ParentID == history.ID })
+		if !history.IsRestored && !isListed && history.LastOp <= lastOp {
+			histories = append(histories, history)
+		}
+	}
+	return histories
 }
 
 // Clone returns a copy that shares no memory with c.

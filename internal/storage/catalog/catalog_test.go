@@ -139,6 +139,17 @@ func TestRestoreEndsAHistoryAndItsStores(t *testing.T) {
 	requireRanges(t, c.GetRequiredRanges(), OpRange{21, MaxOp})
 }
 
+func TestForkFromAShorterLogLowersTheLastOpOfEarlierHistories(t *testing.T) {
+	c := Catalog{Histories: []History{{ID: wire.HistoryID{1}, LastOp: 2}, {ID: wire.HistoryID{2}, LastOp: 6}}}
+	applyEdit(t, &c, Edit{BeginHistory: &BeginHistory{Earlier: History{ID: wire.HistoryID{3}, LastOp: 4}}}, 9)
+	actual := c.GetForkedHistories([]wire.Fork{{ParentID: wire.HistoryID{4}, Common: wire.Position{Op: 12}}})
+	expected := []History{{ID: wire.HistoryID{4}, LastOp: 12}, {ID: wire.HistoryID{3}, LastOp: 4},
+		{ID: wire.HistoryID{2}, LastOp: 4}, {ID: wire.HistoryID{1}, LastOp: 2}}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("the histories are %+v, expected %+v", actual, expected)
+	}
+}
+
 func TestInvalidEditChangesNothing(t *testing.T) {
 	const op = 1000
 	c := Catalog{Histories: []History{{ID: wire.HistoryID{1}, LastOp: 4}}}
@@ -161,7 +172,7 @@ func TestInvalidEditChangesNothing(t *testing.T) {
 		"ops 5 to 4 are":      newRecordGap(5, 4),
 		"first_op is 1001":    {PruneLog: &PruneLog{op + 1}},
 		"has ended at op 4":   {BeginHistory: &BeginHistory{Earlier: History{ID: wire.HistoryID{1}, LastOp: 5}}},
-		"from 4 to 999":       {BeginHistory: &BeginHistory{Earlier: History{ID: wire.HistoryID{2}, LastOp: 3}}},
+		"an op up to 999":     {BeginHistory: &BeginHistory{Earlier: History{ID: wire.HistoryID{2}, LastOp: op}}},
 	} {
 		require.ErrorText(t, c.Apply(edit, op), expectedText)
 		if !reflect.DeepEqual(c, expected) {

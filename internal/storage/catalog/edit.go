@@ -186,11 +186,13 @@ func (c *Catalog) raiseFirstOp(firstOp uint64) {
 	})
 }
 
-// BeginHistory ends the history Earlier.
+// BeginHistory ends the history Earlier. No older one keeps a later LastOp.
 type BeginHistory struct {
 	Earlier History `json:"earlier"`
 	// PrunesEarlierOps is for the restore of an application whose changes do not continue in the new history.
 	PrunesEarlierOps bool `json:"prunes_earlier_ops,omitzero"`
+	// EndsSessions makes the executor delete every session, also if the edit changes nothing.
+	EndsSessions bool `json:"ends_sessions,omitzero"`
 }
 
 func (e *BeginHistory) applyTo(c *Catalog, op uint64) error {
@@ -200,13 +202,14 @@ func (e *BeginHistory) applyTo(c *Catalog, op uint64) error {
 	} else if exists {
 		return fmt.Errorf("history %s has ended at op %d, not at op %d", earlier.ID, existing.LastOp, earlier.LastOp)
 	}
-	var minLastOp uint64
-	if count := len(c.Histories); count > 0 {
-		minLastOp = c.Histories[count-1].LastOp
+	if earlier.ID.IsZero() || earlier.LastOp >= op {
+		return fmt.Errorf("history %s ends at op %d, expected a nonzero ID and an op up to %d",
+			earlier.ID, earlier.LastOp, op-1)
 	}
-	if earlier.ID.IsZero() || earlier.LastOp < minLastOp || earlier.LastOp >= op {
-		return fmt.Errorf("history %s ends at op %d, expected a nonzero ID and an op from %d to %d",
-			earlier.ID, earlier.LastOp, minLastOp, op-1)
+	for index, older := range c.Histories {
+		if older.LastOp > earlier.LastOp {
+			c.Histories[index].LastOp, c.Histories[index].LastChecksum = earlier.LastOp, earlier.LastChecksum
+		}
 	}
 	c.Histories = append(c.Histories[max(len(c.Histories)+1-MaxHistoryCount, 0):], earlier)
 	if earlier.IsRestored { // The stores belong to the other cluster.

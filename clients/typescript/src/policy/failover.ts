@@ -37,6 +37,8 @@ export interface PolicyOwner {
   dial(connection: Connection, isOptional: boolean): Link;
   /** Returns an error if the welcome names another session. */
   acceptWelcome(welcome: FrameOfType<'welcome'>): Error | undefined;
+  /** Returns an error if the connection must close. It may instead end the session and this policy. */
+  acceptHistory(history: FrameOfType<'history'>, entry: GatewayEntry): Error | undefined;
   /** The pending requests must be sent on the connection that has become active. */
   handleActivation(link: Link): void;
   handleReply(reply: FrameOfType<'reply'>): void;
@@ -164,6 +166,7 @@ export class ConnectionPolicy {
     if (connection === this.active) connection.endPing(); // Any frame shows that the gateway is alive.
     if (frame.type === 'reply' && connection.state === 'ready') this.#handleReply(connection, frame);
     else if (frame.type === 'welcome' && connection === this.candidate) this.#handleWelcome(now, connection, frame);
+    else if (frame.type === 'history') this.#handleHistory(now, connection, frame);
     else if (frame.type === 'pong') this.#handlePong(now, connection, frame);
     else if (frame.type === 'topology') this.#handleTopology(connection, frame);
     else if (frame.type === 'error') this.handleLostConnection(now, connection, new GatewayError(frame));
@@ -222,6 +225,11 @@ export class ConnectionPolicy {
     connection.gateway = sender;
     connection.handshakeSpread = getHandshakeSpread(connectionCount);
     this.directory.learnGateways(gateways, connection.entry);
+  }
+
+  #handleHistory(now: number, connection: Connection, history: FrameOfType<'history'>): void {
+    const error = this.owner.acceptHistory(history, connection.entry);
+    if (error !== undefined) this.handleLostConnection(now, connection, error);
   }
 
   #handleWelcome(now: number, connection: Connection, welcome: FrameOfType<'welcome'>): void {

@@ -81,6 +81,13 @@ export class MockConnection {
     this.socket.write(this.createReply(request, status));
   }
 
+  /** Names the history that forkNumber forced quorums separate from the first one. */
+  sendHistory(forkNumber: number): void {
+    const frame = createFrame(FRAME_TYPES.history, 32).fill(0xa0 + forkNumber, 8, 24);
+    frame.writeUInt32LE(forkNumber, 28);
+    this.socket.write(frame);
+  }
+
   sendError(code: number): void {
     this.socket.end(createFrame(FRAME_TYPES.error, 8, code));
   }

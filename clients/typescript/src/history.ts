@@ -1,0 +1,34 @@
+import type { FrameOfType } from './frames.js';
+
+type History = FrameOfType<'history'>;
+
+function isSuccessor(later: History, earlier: History): boolean {
+  return later.root === earlier.root && later.forkNumber > earlier.forkNumber;
+}
+
+/** The histories that the gateways have reported to one client. */
+export class HistoryTracker {
+  current: History | undefined;
+  /** The IDs of those that the client has left for a fork. */
+  readonly #abandonedIds = new Set<string>();
+
+  /** Makes history the current one, or returns why the client must not move to it. */
+  adoptHistory(history: History, hasService: boolean): Error | undefined {
+    const { current } = this;
+    if (current !== undefined && history.id !== current.id) {
+      const isEarlier = isSuccessor(current, history) || this.#abandonedIds.has(history.id);
+      if (isEarlier || (hasService && !isSuccessor(history, current))) {
+        return new Error(`the gateway serves history ${history.id}; expected ${current.id}`);
+      }
+      if (history.forkNumber > 0) this.#abandonedIds.add(current.id);
+    }
+    this.current = history;
+    return undefined;
+  }
+}
+
+/** The default of ClientConfig.onHistoryChange. */
+export function warnOfHistoryChange(previousId: string, currentId: string): void {
+  const message = `history ${currentId} has replaced history ${previousId}, and may lack acknowledged requests`;
+  process.emitWarning(message, 'PacklogWarning');
+}

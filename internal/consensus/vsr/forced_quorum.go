@@ -1,0 +1,121 @@
+package vsr
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// A forced quorum is a majority of running processes that the operator lets serve although they cannot verify their
+// disks. It need not intersect the majorities that have committed ops, so it never continues their history. The
+// replica with the latest log begins a new one, and names the processes that it hears as its founders (fork.go).
+// See journal/2060-forced-quorums.md.
+
+// ErrQuorumNotNeeded means that the replicas resume without ForceQuorum.
+var ErrQuorumNotNeeded = errors.New("a majority of the replicas needs no recovery")
+
+// ForceQuorum begins a history with the log of this replica. After an error nothing has changed.
+func (r *Replica) ForceQuorum() error {
+	if err := r.checkOwnLogForFork(); err != nil {
+		return err
+	}
+	parentID, head := r.metadata.HistoryID, r.log.getHead().GetPosition()
+	record := wire.ForkRecord{Forks: r.metadata.ForkRecord.Forks}
+	record.Founders[r.Index] = r.incarnation
+	founders := []*wire.ReplicaState{&r.NewMessage(wire.PeerFork).ReplicaState}
+	for index, contact := range r.iterateContacts {
+		if contact.HistoryID == parentID && isInWorkingView(&contact.ReplicaState) {
+			return ErrQuorumNotNeeded
+		}
+		if contact.HistoryID == parentID && !contact.isRefused && head.IsBefore(contact.Head) {
+			return fmt.Errorf("replica %d has a later log than replica %d: op %d of view %d, not op %d of view %d",
+				index, r.Index, contact.Head.Op, contact.Head.View, head.Op, head.View)
+		}
+		if r.canBeFounder(contact) {
+			record.Founders[index], founders = contact.Incarnation, append(founders, &contact.ReplicaState)
+		}
+	}
+	if err := r.checkFounders(founders); err != nil {
+		return err
+	}
+	record.AddFork(wire.Fork{ParentID: parentID, Head: head, Common: r.findCommonPosition(founders)})
+	id := wire.NewForkHistoryID(drawNonzero(r.Random), parentID)
+	if parentID.IsZero() {
+		id = wire.NewHistoryID(drawNonzero(r.Random), parentID, head.Checksum)
+	}
+	r.enterFork(id, &record)
+	return nil
+}
+
+func (r *Replica) checkOwnLogForFork() error {
+	switch head := r.log.getHead(); {
+	case r.isHalted || r.stop.isStopping:
+		return fmt.Errorf("replica %d is stopping", r.Index)
+	case head.Op == 0 && (!r.metadata.WasVerified || r.metadata.HistoryID.IsZero()):
+		return fmt.Errorf("replica %d is empty; start the replicas whose disks survived first", r.Index)
+	case r.tick <= r.Limits.RepairTicks:
+		return fmt.Errorf("replica %d has just started, and waits for its peers to connect", r.Index)
+	case r.log.durable.Op < head.Op || r.metadata.HistoryID != r.GetHistoryID() || r.host.IsTransferringState():
+		return fmt.Errorf("replica %d has yet to sync its log or its metadata", r.Index)
+	}
+	if index := r.findServedSuccessor(); index >= 0 {
+		return fmt.Errorf("history %s of replica %d has replaced history %s of replica %d",
+			r.peers[index].contact.HistoryID, index, r.metadata.HistoryID, r.Index)
+	}
+	return nil
+}
+
+// canBeFounder reports whether the log of this replica may replace that of contact.
+func (r *Replica) canBeFounder(contact *peerContact) bool {
+	head := r.log.getHead().GetPosition()
+	switch {
+	case head.IsBefore(contact.Head) || contact.Commit > head.Op || contact.HasFlag(wire.StateStopping):
+		return false
+	case contact.HistoryID.IsZero():
+		return !isRestoredHead(contact.Head) || contact.Head == head
+	}
+	fork, isAncestor := r.metadata.ForkRecord.FindFork(contact.HistoryID)
+	return contact.HistoryID == r.metadata.HistoryID || isAncestor && isWithinFork(fork, contact.Head, contact.Commit)
+}
+
+func (r *Replica) checkFounders(founders []*wire.ReplicaState) error {
+	if len(founders) < r.getMajority() {
+		return fmt.Errorf("%d of the %d replicas that a majority needs can continue the log of replica %d; start "+
+			"more, with empty data directories if their disks are lost", len(founders), r.getMajority(), r.Index)
+	}
+	verifiedCount := 0
+	for _, founder := range founders {
+		// A founder of the present history is verified once it has fetched the inherited log from this replica.
+		index := slices.Index(r.metadata.ForkRecord.Founders[:], founder.Incarnation)
+		isFetching := index >= 0 && founder.Generations[index] == 0 && r.metadata.Generations[index] == 0 &&
+			!r.log.durable.GetPosition().IsBefore(r.getInheritedHead())
+		if isFetching || founder.HistoryID == r.metadata.HistoryID && founder.HasFlag(wire.StateWatermark) {
+			verifiedCount++
+		}
+	}
+	if verifiedCount >= r.getMajority() {
+		return ErrQuorumNotNeeded
+	}
+	return nil
+}
+
+// findCommonPosition returns wire.Fork.Common. If the founders that have kept their logs intersect every majority, the
+// latest of those logs has every committed op. Otherwise a lost view may have replaced its uncommitted prepares.
+func (r *Replica) findCommonPosition(founders []*wire.ReplicaState) wire.Position {
+	head, intactCount, commit := r.log.getHead().GetPosition(), 0, r.commit
+	for _, founder := range founders {
+		if founder.HistoryID == r.metadata.HistoryID && !founder.HasFlag(wire.StateEmpty) &&
+			!head.IsBefore(founder.Lost) && !founder.Durable.IsBefore(r.getInheritedHead()) {
+			intactCount++
+		}
+		if founder.Commit > commit && r.log.contains(founder.Commit, founder.CommitChecksum) {
+			commit = founder.Commit
+		}
+	}
+	if intactCount >= r.getVerifiedQuorum() {
+		return head
+	}
+	return r.log.getHeader(commit).GetPosition()
+}

@@ -1,0 +1,91 @@
+package vsr
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+const maxMessageCountPerTick = 5000
+
+// forkSearch erases any number of disks and forces quorums on any side of a partition. Unlike in the simulator,
+// committed ops are lost, and several histories serve at once.
+type forkSearch struct {
+	generationSearch
+	logs    map[wire.HistoryID][]wire.Checksum
+	records map[wire.HistoryID]wire.ForkRecord
+}
+
+func TestForksKeepTheirCommonOps(t *testing.T) {
+	for seed := range *searchSeedCount / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := &forkSearch{logs: map[wire.HistoryID][]wire.Checksum{}, records: map[wire.HistoryID]wire.ForkRecord{}}
+			s.testCluster, s.random = newTestCluster(t, 3+int(seed%4)), rand.New(rand.NewPCG(seed, 0))
+			s.startCount = seed<<32 + 100
+			// The network has no delay, so a ring of one-way links would change views without end within one tick.
+			messageCounts := map[time.Duration]int{}
+			s.shouldHold = func(m envelope) bool {
+				messageCounts[s.now]++
+				return s.isBlocked[m.from][m.to] || messageCounts[s.now] > maxMessageCountPerTick
+			}
+			for range 150 {
+				s.injectForkFault(s.nodes[s.random.IntN(len(s.nodes))])
+				s.advance(s.random.IntN(20))
+				s.checkHistories()
+			}
+		})
+	}
+}
+
+func (s *forkSearch) injectForkFault(node *testNode) {
+	for _, other := range s.nodes {
+		other.isDiverged, other.Limits.RepairTicks = true, 10
+		if other.IsServing() {
+			other.Prepare(nil, 0, 0, wire.LoggedResults{})
+		}
+	}
+	switch s.random.IntN(12) {
+	case 0:
+		node.start()
+	case 1:
+		node.reboot(node.disk)
+	case 2:
+		node.reboot(testDisk{})
+	case 3:
+		s.held = s.held[max(len(s.held)-200, 0):]
+		s.release(func(m envelope) bool { return m.to == node.index })
+	case 4, 5:
+		s.drawPartition()
+	default:
+		_ = node.ForceQuorum() // Most calls are refused.
+	}
+}
+
+func (s *forkSearch) checkHistories() {
+	for _, node := range s.nodes {
+		id, record := node.GetHistoryID(), *node.GetForkRecord()
+		if expected, exists := s.records[id]; exists && expected != record {
+			s.t.Fatalf("replica %d has the record %+v, expected %+v", node.index, record, expected)
+		}
+		s.records[id] = record
+		for op := uint64(1); op <= node.commit; op++ {
+			if checksum := node.log.getHeader(op).Checksum; op > uint64(len(s.logs[id])) {
+				s.logs[id] = append(s.logs[id], checksum)
+			} else if checksum != s.logs[id][op-1] {
+				s.t.Fatalf("history %s has committed two prepares at op %d", id, op)
+			}
+		}
+	}
+	for id, record := range s.records {
+		for _, fork := range record.GetForks() {
+			own, parent := s.logs[id], s.logs[fork.ParentID]
+			if op := min(len(own), len(parent), int(fork.Common.Op)); op > 0 && own[op-1] != parent[op-1] {
+				s.t.Fatalf("histories %s and %s differ at the common op %d", id, fork.ParentID, op)
+			}
+		}
+	}
+}

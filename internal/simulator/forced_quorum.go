@@ -1,0 +1,229 @@
+package simulator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// The oracle has one log. So the operator forces a quorum only where that loses no committed op, and then cuts the
+// links within the earlier histories. TestForksKeepTheirCommonOps in package vsr searches the other cases.
+
+// operatorInterval is the time between two actions of the operator after the faults.
+const operatorInterval = 2 * time.Second
+
+// forkState describes the forced quorums of a run.
+type forkState struct {
+	// historyID is the history of the last one, or of the bootstrap. It is zero while no replica has announced it.
+	historyID wire.HistoryID
+	// inheritedHeads holds the wire.Fork.Head of each earlier history.
+	inheritedHeads map[wire.HistoryID]wire.Position
+	// initiator has accepted ForceQuorum in its process initiatorGeneration, and may not have synced the fork.
+	initiator           *replicaNode
+	initiatorGeneration int
+}
+
+func (n *replicaNode) getHead() wire.Position {
+	status := n.core.GetStatus()
+	return wire.Position{View: status.HeadView, Op: status.HeadOp}
+}
+
+// isEarlierHistory reports whether a forced quorum has ended id.
+func (s *simulation) isEarlierHistory(id wire.HistoryID) bool {
+	_, exists := s.forks.inheritedHeads[id]
+	return exists && id != s.forks.historyID
+}
+
+// isCutByOperator reports whether message would let an earlier history make progress.
+func (n *replicaNode) isCutByOperator(message *wire.PeerMessage) bool {
+	return message.HistoryID == n.storage.GetHistoryID() && (n.isEarlierHistory(message.HistoryID) || n.isForkPending())
+}
+
+func (s *simulation) isForkPending() bool {
+	return s.forks.initiator != nil && s.forks.initiator.generation == s.forks.initiatorGeneration
+}
+
+// runTrustCommand usually reboots node while a minority is down. The operator then tries to force a quorum for 1.5 s.
+func (s *simulation) runTrustCommand(node *replicaNode) {
+	if s.drawChance(0.7) {
+		node.stop(stopPowerLoss)
+		node.start()
+		for distance := range s.getMinority() {
+			s.restartReplica(s.replicas[(node.index+1+distance)%len(s.replicas)], stopKill)
+		}
+	}
+	for attempt := range time.Duration(30) {
+		s.scheduleWhileInjecting(attempt*50*time.Millisecond, s.forceQuorum)
+	}
+}
+
+// forceQuorum calls the first replica that has the latest log among a majority with intact disks, or among all
+// replicas once the operator has erased a disk.
+func (s *simulation) forceQuorum() {
+	countsAllDisks := slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.disk.isAbandoned }) &&
+		!slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.core == nil })
+	intact := slices.DeleteFunc(slices.Clone(s.replicas), func(node *replicaNode) bool {
+		return node.core == nil || node.disk.isFaulty() && !countsAllDisks
+	})
+	for _, node := range intact {
+		head, coveredCount := node.getHead(), 0
+		for _, other := range intact {
+			if !head.IsBefore(other.getHead()) {
+				coveredCount++
+			}
+		}
+		if coveredCount > len(s.replicas)/2 && node.tryForceQuorum() {
+			return
+		}
+	}
+}
+
+func (n *replicaNode) tryForceQuorum() (isAccepted bool) {
+	parentID := n.forks.historyID
+	if n.isPaused || n.isImpaired || parentID.IsZero() || n.isForkPending() {
+		return false
+	}
+	// Only an accepted call makes the next one fail.
+	if n.core.ForceQuorum(parentID) != nil || n.core.ForceQuorum(parentID) == nil {
+		return false
+	}
+	n.tracef("%s forces a quorum", n.name)
+	n.forks.inheritedHeads[parentID] = n.getHead()
+	n.forks.initiator, n.forks.initiatorGeneration, n.isWatermarkExpected = n, n.generation, false
+	n.post(0, n.finishCall)
+	return true
+}
+
+// observeSyncedHistory requires that only the bootstrap and the operator begin a history.
+func (n *replicaNode) observeSyncedHistory(id wire.HistoryID) {
+	forks := &n.forks
+	_, isForced := forks.inheritedHeads[forks.historyID]
+	switch {
+	case id.IsZero() || id == forks.historyID || n.isEarlierHistory(id):
+		return
+	case forks.historyID.IsZero():
+		forks.historyID = id
+		return
+	case !isForced || !id.IsSuccessorOf(forks.historyID):
+		failf("%s has history %s, expected %s", n.name, id, forks.historyID)
+	}
+	n.counters[CounterForcedQuorum]++
+	forks.historyID, forks.initiator, n.oracle.highestView = id, nil, 0
+	for _, node := range n.replicas {
+		node.commitments, node.isWatermarkExpected, node.disk.wasVerified = commitments{}, false, false
+	}
+}
+
+// hasMajorityOfFork reports whether a majority has been verified in the latest history.
+func (s *simulation) hasMajorityOfFork() bool {
+	verifiedCount := 0
+	for _, node := range s.replicas {
+		if node.disk.wasVerified {
+			verifiedCount++
+		}
+	}
+	return verifiedCount > len(s.replicas)/2
+}
+
+// completeForks follows the runbook on a healed cluster: it repeats an interrupted command, and erases the disks that
+// stay in an earlier history.
+func (s *simulation) completeForks() {
+	nextActionTime := s.now + operatorInterval
+	s.waitUntil("every replica has the latest history", func() bool {
+		if s.now >= nextActionTime {
+			nextActionTime = s.now + operatorInterval
+			s.eraseAbandonedDisks()
+			if !s.hasMajorityOfFork() {
+				s.forceQuorum()
+			}
+		}
+		return !s.isForkPending() && (s.counters[CounterForcedQuorum]+s.counters[CounterLostMajority] == 0 ||
+			s.hasMajorityOfFork() && !slices.ContainsFunc(s.replicas, func(node *replicaNode) bool {
+				return node.core == nil || node.storage.GetHistoryID() != s.forks.historyID
+			}))
+	})
+}
+
+func (s *simulation) eraseAbandonedDisks() {
+	for _, node := range s.replicas {
+		// A stalled disk may not have synced that the replica follows.
+		if node.core == nil || !s.isEarlierHistory(node.storage.GetHistoryID()) ||
+			node.role.Status == wire.StatusRecovering && !node.hasWaitingReason("refuse each other") {
+			continue
+		}
+		id := node.storage.GetHistoryID()
+		isAfterFork := false
+		for earlierID, head := range s.forks.inheritedHeads {
+			isAfterFork = isAfterFork || !id.IsSuccessorOf(earlierID) && head.IsBefore(node.getHead())
+		}
+		if !isAfterFork && !node.disk.isFaulty() &&
+			s.forks.historyID.GetForkNumber()-id.GetForkNumber() <= wire.MaxForkCount {
+			failf("%s does not follow the fork, although its log ends before it\n%s", node.name, s.describeNodes())
+		}
+		s.counters[CounterAbandonedDisk]++
+		node.stop(stopPowerLoss)
+		node.disk.MemoryFileSystem, node.disk.isAbandoned = s.newFileSystem(), true
+		node.disk.damageCount++
+		node.start()
+	}
+}
+
+// runWithLostMajority erases a majority of the disks of a converged cluster, but not the one with the latest log.
+func (s *simulation) runWithLostMajority() {
+	survivor := slices.MaxFunc(s.replicas, func(a, b *replicaNode) int {
+		return cmp.Compare(len(a.disk.syncedLog), len(b.disk.syncedLog))
+	})
+	primary := s.findPrimary()
+	if s.hasCorruptedDisk || primary == nil || survivor.getHead().View != primary.role.View {
+		return
+	}
+	s.counters[CounterLostMajority]++
+	s.stopReplicas(stopPowerLoss)
+	for distance := range len(s.replicas)/2 + 1 {
+		node := s.replicas[(survivor.index+1+distance)%len(s.replicas)]
+		node.disk.MemoryFileSystem, node.disk.isAbandoned, node.disk.wasVerified = s.newFileSystem(), true, false
+		node.disk.damageCount++
+	}
+	s.startServers()
+	s.completeForks()
+	s.waitForProgress()
+	s.waitForConvergence()
+}
+
+// startOperator forces a quorum whenever a member of majority is unverified. From its second
+// attempt on it first stops the other replicas, whose one-way links can make the command fail.
+func (s *simulation) startOperator(majority []*replicaNode) (stop func()) {
+	isStopped, attemptCount := false, 0
+	var runStep func()
+	runStep = func() {
+		if isStopped {
+			return
+		}
+		s.schedule(operatorInterval, runStep)
+		isUnverified := func(node *replicaNode) bool { return node.role.Status == wire.StatusRecovering }
+		if !slices.ContainsFunc(majority, isUnverified) && (s.counters[CounterForcedQuorum] == 0 ||
+			!slices.ContainsFunc(majority, func(node *replicaNode) bool { return !node.disk.wasVerified })) {
+			return
+		}
+		attemptCount++
+		for _, node := range s.replicas {
+			if attemptCount == 2 && !slices.Contains(majority, node) {
+				node.stop(stopKill)
+				node.isKeptStopped = true
+			}
+		}
+		isAbandoned := func(node *replicaNode) bool {
+			return node.core != nil && s.isEarlierHistory(node.storage.GetHistoryID())
+		}
+		if slices.ContainsFunc(majority, isAbandoned) && attemptCount > 2 {
+			s.eraseAbandonedDisks()
+			s.stopFaults() // The intact disks are no majority any more.
+			s.startServers()
+		}
+		s.forceQuorum()
+	}
+	s.schedule(operatorInterval, runStep)
+	return func() { isStopped = true }
+}

@@ -1,0 +1,62 @@
+package logclient
+
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// findFork returns the history of forks whose offsets have prefix.
+func findFork(forks []changestream.EarlierHistory, prefix [4]byte) (fork changestream.EarlierHistory, exists bool) {
+	index := slices.IndexFunc(forks, func(fork changestream.EarlierHistory) bool {
+		return [4]byte(fork.ID[:]) == prefix
+	})
+	if index < 0 {
+		return fork, false
+	}
+	return forks[index], true
+}
+
+func (m *replicaMonitor) getHistoryID() wire.HistoryID {
+	if id := m.historyID.Load(); id != nil {
+		return *id
+	}
+	return wire.HistoryID{}
+}
+
+func (m *replicaMonitor) getForks() []changestream.EarlierHistory {
+	if forks := m.forks.Load(); forks != nil {
+		return *forks
+	}
+	return nil
+}
+
+// followFork moves the subscription to the history that a forced quorum has begun, if that has every op that the
+// subscription has delivered or must deliver.
+func (s *Subscription[C]) followFork() (hasMoved bool) {
+	m := s.monitor
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.successor == nil || s.nextOffset.IsInSnapshot() {
+		return false
+	}
+	historyID, position := m.getHistoryID(), s.nextOffset
+	if s.config.StopsAtEnd {
+		position = Offset{Op: s.endOp + 1}
+	}
+	position.Cluster = [4]byte(historyID[:])
+	if !isOffsetInherited(position, m.successor.Forks) {
+		return false
+	}
+	m.historyID.Store(m.successor.HistoryID)
+	m.forks.Store(new(m.successor.Forks))
+	m.successor, m.isHistoryReplaced = nil, false
+	return true
+}
+
+func (m *replicaMonitor) hasFork() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.isForked
+}
