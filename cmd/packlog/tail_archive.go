@@ -67,15 +67,16 @@ func (f *tailFlags) printArchivedEvents(command *cobra.Command, from logclient.O
 	if err := f.checkClusterFile(cluster, selected); err != nil {
 		return err
 	}
-	for len(selected) > 1 && f.lastOp > 0 && f.lastOp+1 < selected[len(selected)-1].Files[0].FirstOp {
-		selected = selected[:len(selected)-1]
-	}
-	for _, history := range selected {
-		if err := f.printHistory(command, cluster, history, from); err != nil {
+	last, expectedEnd := selected[0], cmp.Or(f.expectedEnd, backup.ExpectedEnd{Op: f.lastOp})
+	for index, link := range selected {
+		if index > 0 && f.lastOp > 0 && f.lastOp < cmp.Or(link.FirstOp, link.Files[0].FirstOp-1) {
+			break
+		}
+		last, from.Op = link, link.FirstOp
+		if err := f.printHistory(command, cluster, link.ArchivedHistory, from); err != nil {
 			return err
 		}
 	}
-	last, expectedEnd := selected[len(selected)-1], cmp.Or(f.expectedEnd, backup.ExpectedEnd{Op: f.lastOp})
 	if expectedEnd.IsZero() {
 		command.PrintErrf("These directories have history %s up to %s. The log may continue elsewhere; "+
 			"--expect-through checks that.\n", last.ID, last.DescribeEnd())
@@ -83,8 +84,8 @@ func (f *tailFlags) printArchivedEvents(command *cobra.Command, from logclient.O
 	return last.CheckExpectedEnd(expectedEnd)
 }
 
-// checkClusterFile takes a chain of restores, which cannot change the application or the limits.
-func (f *archiveFlags) checkClusterFile(cluster *config.Cluster, histories []*backup.ArchivedHistory) error {
+// checkClusterFile takes a chain of histories, which cannot change the application or the limits.
+func (f *archiveFlags) checkClusterFile(cluster *config.Cluster, histories []backup.ChainLink) error {
 	isConfirmed := f.trustsClusterFile
 	for _, history := range histories {
 		isRecorded, err := history.CheckConfiguration(cluster.ComputeConfigurationHash())
@@ -131,20 +132,20 @@ func getArchiveOffset(history *backup.ArchivedHistory, op uint64) logclient.Offs
 	return logclient.Offset{Cluster: [4]byte(history.ID[:]), Op: op}
 }
 
-// selectArchivedHistories returns the history of from or, if from is zero, the only chain of restores.
+// selectArchivedHistories returns the history of from or, if from is zero, the only chain of histories.
 func selectArchivedHistories(
 	histories []*backup.ArchivedHistory, from logclient.Offset,
-) ([]*backup.ArchivedHistory, error) {
+) ([]backup.ChainLink, error) {
 	if from == (logclient.Offset{}) {
-		if chain := backup.FindRestoreChain(histories); len(chain) > 0 {
+		if chain := backup.FindHistoryChain(histories); len(chain) > 0 {
 			return chain, nil
 		}
 	}
 	var starts []logclient.Offset
-	for index, history := range histories {
+	for _, history := range histories {
 		start := getArchiveOffset(history, history.Files[0].FirstOp)
 		if start.Cluster == from.Cluster {
-			return histories[index : index+1], nil
+			return []backup.ChainLink{{ArchivedHistory: history, FirstOp: from.Op}}, nil
 		}
 		starts = append(starts, start)
 	}

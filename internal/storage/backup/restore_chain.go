@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,21 +10,38 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// FindRestoreChain orders histories so that each was restored from the one before it, and omits those before a prune.
-// It returns nil unless all of them form one such chain.
-func FindRestoreChain(histories []*ArchivedHistory) []*ArchivedHistory {
-	// A restored history begins after the first op of its parent, and histories is ordered by first op.
-	firstIndex := 0
-	for index := 1; index < len(histories); index++ {
-		op, isRestored := histories[index].findRestoredOp(histories[index-1])
-		if !isRestored {
-			return nil
+// ChainLink is a history, and the firstOp for its ReadChanges.
+type ChainLink struct {
+	*ArchivedHistory
+	FirstOp uint64
+}
+
+// FindHistoryChain orders histories so that each is a restore or a fork of the one before it, and omits those before a
+// prune. It returns nil unless all of them form one such chain.
+func FindHistoryChain(histories []*ArchivedHistory) (chain []ChainLink) {
+	histories = slices.SortedFunc(slices.Values(histories), func(a, b *ArchivedHistory) int {
+		return cmp.Or(compareFirstOps(a.Files[0], b.Files[0]), cmp.Compare(a.ID.GetForkNumber(), b.ID.GetForkNumber()))
+	})
+	for index, history := range histories {
+		link := ChainLink{ArchivedHistory: history}
+		if index > 0 {
+			parent := histories[index-1]
+			op, isFound := history.findRestoredOp(parent)
+			isPruned := history.startOp > op+1
+			if history.ID.IsSuccessorOf(parent.ID) {
+				op, isFound = history.findLastCommonOp(parent)
+				link.FirstOp, isPruned = op+1, history.startOp > op
+			}
+			if !isFound {
+				return nil
+			}
+			if isPruned {
+				chain, link.FirstOp = nil, 0
+			}
 		}
-		if histories[index].startOp > op+1 {
-			firstIndex = index
-		}
+		chain = append(chain, link)
 	}
-	return histories[firstIndex:]
+	return chain
 }
 
 // RestorePoint says that a restore or a forced quorum has continued the ops of a history up to LastOp as History.

@@ -1,0 +1,63 @@
+package operations_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestToolsFollowAForcedQuorum(t *testing.T) {
+	t.Parallel()
+	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
+	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
+	d.runCommand(0, "backup", backupPath)
+	keptOffset, ids := d.appendTextEvent("kept"), d.waitForPrimary()
+	d.waitUntilCommitsAreArchived()
+	d.terminateNode(ids[2])
+	lostOffset := d.appendTextEvent("lost")
+	d.waitUntilSomeArchiveHas(lostOffset)
+	for _, id := range ids[:2] {
+		d.powerOffMachine(id)
+		require.NoError(t, os.RemoveAll(d.getDataDirectory(id)))
+	}
+	for _, id := range ids {
+		d.startNode(id)
+	}
+	d.waitForStatusText(exitCodeUnavailable, "a majority of the disks is empty")
+	d.runCommand(0, "recover", "--trust-disk", "--index", strconv.Itoa(ids[2].Index))
+	d.waitUntilHealthy()
+	expectedEnd := "--expect-through=" + strings.Split(d.appendTextEvent("forked"), "-")[1]
+	expected := d.runCommand(0, "tail")
+	d.terminateEveryNode()
+
+	output := d.runCommand(1, "tail", "--archive", archive)
+	requireSameOutput(t, d.runCommand(1, "tail", "--archive", archive, "--from", keptOffset), output)
+	keptLines, message, _ := strings.Cut(output, "packlog:")
+	forkedLines := d.runCommand(0, "tail", "--archive", archive, expectedEnd,
+		"--from", requireSubmatch(t, message, `continues with --from (\S+),`))
+	requireSameOutput(t, keptLines+forkedLines, expected)
+	requireText(t, d.runCommand(0, "tail", "--archive", archive, "--from", lostOffset), `"lost"`)
+
+	output = d.runCommand(exitCodeCorrupt, "verify", backupPath, archive, expectedEnd)
+	forkID := requireSubmatch(t, output, "--history ([0-9a-f]{32})")
+	d.runCommand(0, "verify", backupPath, archive, expectedEnd, "--history", forkID)
+	d = startRestoredEventLog(t, t.TempDir(), backupPath, "--archive", archive, "--history", forkID)
+	requireSameOutput(t, d.runCommand(0, "tail"), expected)
+	requireSameOutput(t, d.runCommand(0, "tail", "--from", keptOffset), expected)
+}
+
+func (d *deployment) waitUntilSomeArchiveHas(offset string) {
+	waitUntil(d.t, func() error {
+		output, exitCode := runPacklog(d.t, d.directory, "verify", d.cluster.ArchiveDirectory,
+			"--expect-through", strings.Split(offset, "-")[1])
+		if exitCode != 0 {
+			return errors.New(output)
+		}
+		return nil
+	})
+}
