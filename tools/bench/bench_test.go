@@ -108,7 +108,7 @@ func TestSlowNodesLeaveACorrectHistory(t *testing.T) {
 	w.Consumers.Count = 2
 	result := requirePass(t, Options{Workload: w, HasTLS: true})
 	requireEveryCheck(t, result)
-	if len(result.Checks) != checker.CheckCount || result.CheckDetails.ChangeCount == 0 ||
+	if len(result.Checks) != int(checker.CheckFeed) || result.CheckDetails.ChangeCount == 0 ||
 		math.IsNaN(result.Metrics.Get(workload.MetricFeedLagP99Ms)) {
 		t.Errorf("the checks are %+v with %+v, and the metrics are %v", result.Checks, result.CheckDetails,
 			result.Metrics)

@@ -29,6 +29,7 @@ type targetCluster struct {
 	// feedAddresses and replication are empty without the cluster file.
 	feedAddresses []string
 	replication   config.Replication
+	hasArchive    bool
 	// firstShow is the ID of the run's first show.
 	firstShow uint32
 	// local is nil for a running cluster.
@@ -48,10 +49,14 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 	var application *packlog.Application
 	if options.isEventLog() {
 		application = eventlogapp.NewApplication()
-		overrides = append(overrides, "delete_unarchived_events=true") // A long run would otherwise fill the disk.
+		// A long run without an archive would otherwise fill the disk.
+		overrides = append(overrides, fmt.Sprint("delete_unarchived_events=", !w.HasArchive))
 	} else {
 		maxSeatCount := max(defaults.MaxSeatCount, 2*w.Inventory.GetSeatCount())
 		overrides = append(overrides, fmt.Sprint("limits.max_seat_count=", maxSeatCount))
+	}
+	if w.HasArchive {
+		overrides = append(overrides, "archive_directory=archive")
 	}
 	local, err := localcluster.Start(ctx, localcluster.Options{
 		Application:  application,
@@ -99,7 +104,7 @@ func describeRunningCluster(options *Options) (*targetCluster, error) {
 }
 
 func (target *targetCluster) readClusterFile(cluster *config.Cluster) {
-	target.replication = cluster.GetReplication()
+	target.replication, target.hasArchive = cluster.GetReplication(), cluster.ArchiveDirectory != ""
 	for _, replica := range cluster.Replicas {
 		target.feedAddresses = append(target.feedAddresses, replica.AdminAddress)
 	}

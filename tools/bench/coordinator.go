@@ -164,6 +164,14 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.cluster.createCredentials(ctx, w.Clients.GetCredentialNames()); err != nil {
+		return err
+	}
+	if c.hasRestoreCheck() {
+		if _, err := c.saveBackup(ctx, initialBackupName); err != nil {
+			return err
+		}
+	}
 	if err := c.startWorkers(ctx, p); err != nil {
 		return err
 	}
@@ -179,7 +187,7 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		CPUCount:    runtime.NumCPU(), IsNullServer: options.IsNullServer, HasTLS: c.cluster.credentialPath != "",
 		Overrides: options.Overrides,
 		Transport: string(options.Transport), Replication: c.cluster.replication,
-		ConsumerCount: options.getConsumerCount(),
+		ConsumerCount: options.getConsumerCount(), HasArchive: w.HasArchive,
 	}
 	if options.isEventLog() {
 		c.report.Setup.IsEventLog, c.report.Setup.SeatCount = true, 0
@@ -365,9 +373,9 @@ func (c *coordinator) runFinalChecks(ctx context.Context) error {
 	}
 	switch {
 	case err != nil:
-		skipChecks("the final read did not complete", checker.CheckResults, checker.CheckFeed)
+		skipChecks("the final read did not complete", checker.CheckResults, checker.CheckRestore)
 	case c.options.IsNullServer:
-		skipChecks("a null server has no state", checker.CheckResults, checker.CheckFeed)
+		skipChecks("a null server has no state", checker.CheckResults, checker.CheckRestore)
 	case c.cluster.admin == nil:
 		skipChecks("it needs the cluster file", checker.CheckReplicas, checker.CheckReplicas)
 	default:
@@ -376,9 +384,22 @@ func (c *coordinator) runFinalChecks(ctx context.Context) error {
 		_, err := c.cluster.admin.CompareStateHashes(agreementContext, c.cluster.getReplicaIndexes())
 		if ctx.Err() != nil {
 			skipChecks("the run was interrupted", checker.CheckReplicas, checker.CheckReplicas)
+			skipReasons[checker.CheckRestore] = "the run was interrupted"
 			return context.Cause(ctx)
 		} else if err != nil {
 			result.AddViolation(checker.CheckReplicas, "%v", err)
+		}
+	}
+	if c.cluster.local == nil {
+		skipReasons[checker.CheckRestore] = "it needs a local cluster"
+	}
+	if err == nil && c.hasRestoreCheck() {
+		c.printProgress("Restoring the run from the archive")
+		if err := c.checkRestore(ctx); ctx.Err() != nil {
+			skipReasons[checker.CheckRestore] = "the run was interrupted"
+			return context.Cause(ctx)
+		} else if err != nil {
+			result.AddViolation(checker.CheckRestore, "%v", err)
 		}
 	}
 	return err

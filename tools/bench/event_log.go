@@ -30,6 +30,6 @@ func (options *Options) validateApplication() error {
 func adaptWorkloadToEventLog(w *workload.Workload) {
 	w.Consumers.SnapshotAtS = 0
 	w.PassCriteria = slices.DeleteFunc(slices.Clone(w.PassCriteria), func(criterion workload.Criterion) bool {
-		return criterion.Metric == workload.MetricHoldSuccessFraction
+		return criterion.Metric == workload.MetricHoldSuccessFraction || criterion.Operation != ""
 	})
 }

@@ -94,7 +94,7 @@ func (c *coordinator) sampleStatus(ctx context.Context, id config.NodeID) {
 		Time: eventloop.ReadClock(), ProcessStart: status.StartTime,
 		View: replica.View, CommitOp: replica.CommitOp, AppliedOp: replica.AppliedOp,
 		CheckpointCount: replica.CheckpointCount, PrepareCount: replica.PrepareCount,
-		RequestCount:    replica.RequestCount,
+		RequestCount: replica.RequestCount, HasArchive: c.cluster.hasArchive, ArchivedOp: replica.ArchivedOp,
 		ViewChangeCount: replica.ViewChangeCount, ReceivedMessageCount: replica.ReceivedMessageCount,
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
+	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/bench/measure"
 	"github.com/palomar-seats/packlog/tools/bench/report"
 	"github.com/palomar-seats/packlog/tools/bench/workload"
@@ -19,6 +20,8 @@ import (
 type scope struct {
 	start, end time.Duration
 	groupIndex int
+	// operation is 0 for all operations.
+	operation reservation.Operation
 	// followsFaults is set for an interval_s, whose bounds move with the faults at those times.
 	followsFaults bool
 }
@@ -91,6 +94,7 @@ func (run *workloadRun) getCriterionScope(criterion workload.Criterion) scope {
 	if criterion.Group != "" {
 		s.groupIndex = run.workload.FindGroup(criterion.Group)
 	}
+	s.operation = criterion.GetOperation()
 	return s
 }
 
@@ -109,7 +113,7 @@ func (run *workloadRun) addWindow(s scope) {
 	}
 	interval := measure.Interval{Start: getBound(s.start), End: getBound(s.end)}
 	load := measure.Interval{Start: run.origin, End: run.origin + run.workload.GetDuration()}
-	run.windows[s] = run.pipeline.aggregator.AddWindow(interval, load, s.groupIndex)
+	run.windows[s] = run.pipeline.aggregator.AddOperationWindow(interval, load, s.groupIndex, s.operation)
 }
 
 // setBoundsAt sets bound to now in the intervals in which it is at the fault time offset.
@@ -183,10 +187,11 @@ func (run *workloadRun) fillReport() {
 	run.waitForSamples()
 	run.setOverallSummary(run.summarizeScope(run.getWholeScope(), measure.NoTarget))
 	for index, phase := range run.workload.Phases {
+		metrics := run.summarizeScope(run.getPhaseScope(index), measure.NoTarget).Metrics
 		run.report.Phases = append(run.report.Phases, report.Phase{
 			Name: phase.Name, StartS: run.workload.GetPhaseStart(index).Seconds(), DurationS: phase.DurationS,
 			RequestsPerS: phase.RequestsPerS,
-			Metrics:      run.summarizeScope(run.getPhaseScope(index), measure.NoTarget).Metrics,
+			Metrics:      metrics, IsGeneratorLate: !hasSimultaneousArrivals(phase) && report.IsGeneratorLate(metrics),
 		})
 	}
 	run.report.Faults = run.injector.results

@@ -240,7 +240,7 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 		event := &acknowledged.events[index]
 		hasSeat := checker.checkResult(request, index, event)
 		switch {
-		case !hasSeat:
+		case !hasSeat, event.IsRefused() && request.Client != history.ClientFinalRead:
 		case request.Operation == reservation.OperationHoldBestAvailable:
 			checker.seats.applySearch(acknowledged, event)
 		case checker.shape.HasExpiry && reportsExpiry(request.Operation, event):

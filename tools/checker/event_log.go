@@ -38,5 +38,6 @@ func (check Check) GetEventLogDescription() string {
 		CheckRealTime:   "positions agree with real time",
 		CheckReplicas:   CheckReplicas.GetDescription(),
 		CheckFeed:       "consumers read each event at its offset",
+		CheckRestore:    CheckRestore.GetDescription(),
 	}[check]
 }

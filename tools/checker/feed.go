@@ -188,6 +188,7 @@ func (feed *feedChecker) recordDelivery(request *history.Request, arrival time.D
 	if request != nil {
 		lag := max(arrival-request.Completed, 0)
 		feed.lags = append(feed.lags,
-			history.FeedLag{Scheduled: request.Scheduled, Duration: lag, Client: request.Client})
+			history.FeedLag{Scheduled: request.Scheduled, Duration: lag, Client: request.Client,
+				Operation: request.Operation})
 	}
 }

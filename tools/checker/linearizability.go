@@ -218,7 +218,7 @@ func visitOperations(chunks []*history.Chunk, visit func(seatOperation)) {
 			}
 			for _, event := range events {
 				hasNoSeat := request.Quantity != 0 && event.Status != reservation.StatusOK
-				if event.Flags&history.EventInvalid != 0 || hasNoSeat {
+				if event.Flags&history.EventInvalid != 0 || hasNoSeat || event.IsRefused() {
 					continue
 				}
 				operation.event = event

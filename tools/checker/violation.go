@@ -27,9 +27,11 @@ const (
 	CheckReplicas
 	// CheckFeed: each consumer receives exactly the changes of the applied writes, once and in order.
 	CheckFeed
+	// CheckRestore: a restore from the archive reaches the replicas' state. The coordinator runs it.
+	CheckRestore
 
 	// CheckCount is the number of checks.
-	CheckCount = int(CheckFeed)
+	CheckCount = int(CheckRestore)
 )
 
 // GetDescription returns a short statement of what the check verifies.
@@ -41,6 +43,7 @@ func (check Check) GetDescription() string {
 		CheckRealTime:   "lookups reflect acknowledged writes",
 		CheckReplicas:   "replicas agree and none exited",
 		CheckFeed:       "consumers receive every change once, in order",
+		CheckRestore:    "the archive restores the same state",
 	}[check]
 }
 

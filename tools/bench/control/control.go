@@ -11,7 +11,7 @@
 // A worker that gets Consumer instead of Assignment answers with Done once it has subscribed, and then
 // sends chunks until the connection closes.
 //
-// Nothing in a message names a file or a command.
+// Nothing in a message is a path or a command.
 package control
 
 import (
@@ -33,7 +33,7 @@ import (
 
 const (
 	// Version changes whenever a message or the history encoding does.
-	Version = 3
+	Version = 4
 	// MaxThreadCount bounds the streams of one worker.
 	MaxThreadCount = 256
 

@@ -65,15 +65,20 @@ type trafficModel struct {
 
 // trafficCompiler builds traffic models and reuses the section tables, which can be large.
 type trafficCompiler struct {
-	sectionsByRank []int
-	sectionTables  map[workload.Skew]aliasTable
+	sectionsByRank  []int
+	sectionsPerShow int
+	sectionTables   map[skewKey]aliasTable
 }
 
+// skewKey is a workload.Skew by value. showZipfExponent is negative if that has none.
+type skewKey struct{ zipfExponent, hotSectionFraction, showZipfExponent float64 }
+
 // newTrafficCompiler ranks the sections by seed alone, so every process agrees on the hot ones.
-func newTrafficCompiler(seed uint64, sectionCount int) *trafficCompiler {
+func newTrafficCompiler(seed uint64, showCount, sectionsPerShow int) *trafficCompiler {
 	return &trafficCompiler{
-		sectionsByRank: rand.New(rand.NewPCG(seed, 0x5ec7)).Perm(sectionCount),
-		sectionTables:  map[workload.Skew]aliasTable{},
+		sectionsByRank:  rand.New(rand.NewPCG(seed, 0x5ec7)).Perm(showCount * sectionsPerShow),
+		sectionsPerShow: sectionsPerShow,
+		sectionTables:   map[skewKey]aliasTable{},
 	}
 }
 
@@ -83,23 +88,43 @@ func (compiler *trafficCompiler) compileTraffic(traffic workload.Traffic) *traff
 		eventCount, _ := strconv.Atoi(key) // The workload is validated.
 		eventCountWeights[eventCount] += probability
 	}
-	if compiler.sectionTables[traffic.Skew] == nil {
-		compiler.sectionTables[traffic.Skew] = newAliasTable(compiler.getSectionWeights(traffic.Skew))
-	}
 	mix := traffic.OperationMix
 	return &trafficModel{
 		Traffic:     traffic,
 		eventCounts: newAliasTable(eventCountWeights),
 		operations:  newAliasTable([]float64{mix.Hold, mix.Confirm, mix.Release, mix.Lookup, mix.HoldBestAvailable}),
-		sections:    compiler.sectionTables[traffic.Skew],
+		sections:    compiler.getSectionTable(traffic.Skew),
 	}
 }
 
+// getSectionTable returns the distribution of skew over the section indexes.
+func (compiler *trafficCompiler) getSectionTable(skew workload.Skew) aliasTable {
+	key := skewKey{skew.ZipfExponent, skew.HotSectionFraction, -1}
+	if skew.ShowZipfExponent != nil {
+		key.showZipfExponent = *skew.ShowZipfExponent
+	}
+	if compiler.sectionTables[key] == nil {
+		compiler.sectionTables[key] = newAliasTable(compiler.getSectionWeights(skew))
+	}
+	return compiler.sectionTables[key]
+}
+
+// getSectionWeights ranks the shows, and the sections of each show, in the order of sectionsByRank. All shows have
+// the same number of sections, so the product of the two weights equals a draw of the show and then of its section.
 func (compiler *trafficCompiler) getSectionWeights(skew workload.Skew) []float64 {
 	weights := make([]float64, len(compiler.sectionsByRank))
+	showRanks, sectionRanks := map[int]int{}, map[int]int{}
 	total := 0.0
 	for rankIndex, section := range compiler.sectionsByRank {
-		weights[section] = math.Pow(float64(rankIndex+1), -skew.ZipfExponent)
+		rank, showWeight := rankIndex+1, 1.0
+		if skew.ShowZipfExponent != nil {
+			show := section / compiler.sectionsPerShow
+			if sectionRanks[show]++; sectionRanks[show] == 1 {
+				showRanks[show] = len(sectionRanks)
+			}
+			rank, showWeight = sectionRanks[show], math.Pow(float64(showRanks[show]), -*skew.ShowZipfExponent)
+		}
+		weights[section] = showWeight * math.Pow(float64(rank), -skew.ZipfExponent)
 		total += weights[section]
 	}
 	for section := range weights {

@@ -58,6 +58,8 @@ type Environment struct {
 	// TLS and Token are the client credential, or empty.
 	TLS   *tls.Config
 	Token string
+	// GroupTokens has the token of each workload.Group.Credential.
+	GroupTokens map[string]string
 	// ClockOffset is added to eventloop.ReadClock to get the coordinator's time.
 	ClockOffset time.Duration
 	// MaxConnectionCount is the number of descriptors for clients. Those that the first connections leave
@@ -85,7 +87,8 @@ var errStopped = errors.New("the load generator is stopped")
 // New starts the event loops of an assignment.
 func New(assignment *Assignment, environment Environment) (*Generator, error) {
 	generator := &Generator{
-		compiler: newTrafficCompiler(assignment.Seed, int(assignment.Layout.GetSectionCount())),
+		compiler: newTrafficCompiler(assignment.Seed, int(assignment.Layout.ShowCount),
+			int(assignment.Layout.SectionsPerShow)),
 		failures: make(chan error, assignment.StreamCount),
 	}
 	for index := range assignment.StreamCount {

@@ -23,7 +23,7 @@ func requireNear(t *testing.T, name string, value, expected, tolerance float64) 
 
 func TestSectionsFollowTheSkew(t *testing.T) {
 	const drawCount = 400_000
-	compiler := newTrafficCompiler(3, 4)
+	compiler := newTrafficCompiler(3, 1, 4)
 	model := compiler.compileTraffic(workload.Traffic{
 		EventsPerRequest: map[string]float64{"3": 1}, OperationMix: workload.OperationMix{Hold: 1},
 		Skew: workload.Skew{ZipfExponent: 1, HotSectionFraction: 0.5},
@@ -38,6 +38,33 @@ func TestSectionsFollowTheSkew(t *testing.T) {
 	}
 	for rankIndex, expected := range []float64{0.5 + 0.24, 0.12, 0.08, 0.06} {
 		requireNear(t, "the share of a section", counts[compiler.sectionsByRank[rankIndex]]/drawCount, expected, 0.003)
+	}
+}
+
+func TestShowsAreRankedBeforeTheirSections(t *testing.T) {
+	for exponent, expected := range map[float64][]float64{0: {0.5, 0.5}, 2: {0.2, 0.8}} {
+		skew := workload.Skew{ZipfExponent: 1, ShowZipfExponent: &exponent}
+		var showWeights []float64
+		for weights := range slices.Chunk(newTrafficCompiler(3, 2, 2).getSectionWeights(skew), 2) {
+			requireNear(t, "the ratio of a show's sections", slices.Max(weights)/slices.Min(weights), 2, 1e-9)
+			showWeights = append(showWeights, weights[0]+weights[1])
+		}
+		requireNear(t, "the share of the last show", slices.Min(showWeights), expected[0], 1e-9)
+		requireNear(t, "the share of the first show", slices.Max(showWeights), expected[1], 1e-9)
+	}
+}
+
+func TestPhaseReplacesRequestFractions(t *testing.T) {
+	s := newTestStream(t, 0, workload.Group{Name: "fans", ClientFraction: 0.5, RequestFraction: 1, MaxInFlight: 1},
+		workload.Group{Name: "bots", ClientFraction: 0.5, MaxInFlight: 1})
+	flood := map[string]float64{"fans": 0, "bots": 1}
+	for index, fractions := range []map[string]float64{nil, flood, nil} {
+		s.distributeRequests(&workload.Phase{RequestFractions: fractions})
+		for range 100 {
+			if group := s.takeNextSender().group; group != &s.groups[index%2] {
+				t.Fatalf("group %s sends in phase %d, in which its fraction is 0", group.Name, index)
+			}
+		}
 	}
 }
 
@@ -88,8 +115,9 @@ func newTestStream(t testing.TB, streamIndex int, groups ...workload.Group) *str
 		t.Fatal(err)
 	}
 	t.Cleanup(s.loop.Close)
+	s.distributeRequests(&workload.Phase{})
 	w.Traffic.InvalidEventFraction = 0.1
-	s.run.traffic = newTrafficCompiler(1, w.Inventory.GetSectionCount()).compileTraffic(w.Traffic)
+	s.run.traffic = newTrafficCompiler(1, w.Inventory.ShowCount, w.Inventory.SectionsPerShow).compileTraffic(w.Traffic)
 	return s
 }
 

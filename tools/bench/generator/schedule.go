@@ -121,6 +121,7 @@ func (s *stream) startNextPhase() {
 	run.traffic, run.phaseStart = run.models[phaseIndex], run.nextPhaseStart
 	run.nextPhaseStart += workload.ConvertSeconds(phase.DurationS)
 	run.initialRequestCount = phase.InitialRequestsPerClient * len(s.clients)
+	s.distributeRequests(phase)
 
 	stagger := (float64(s.index) + 0.5) / float64(s.assignment.TotalStreamCount)
 	newProcess := func(kind workload.Arrival, ratePerS float64) arrivalProcess {

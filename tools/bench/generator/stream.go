@@ -1,10 +1,12 @@
 package generator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/eventlog"
@@ -38,6 +40,8 @@ type group struct {
 	sessions                     *clientcore.Group
 	dialOptions                  eventloop.DialOptions
 	isNormal                     bool
+	// totalClientCount includes the clients of the other streams.
+	totalClientCount int
 	// expectsReplies is false for behaviors that write frames directly, bypassing the session.
 	expectsReplies bool
 }
@@ -128,7 +132,6 @@ func (s *stream) createClients() error {
 	boundaries := population.GetGroupBoundaries()
 	s.clients = make([]client, s.countLocalClients(population.Count))
 	s.groups = make([]group, len(population.Groups))
-	weights, totalFraction := make([]float64, len(s.groups)), 0.0
 	for groupIndex := range s.groups {
 		g := &s.groups[groupIndex]
 		if err := s.configureGroup(g, population.Groups[groupIndex]); err != nil {
@@ -139,16 +142,30 @@ func (s *stream) createClients() error {
 		for localIndex := g.firstLocalIndex; localIndex < g.firstLocalIndex+g.clientCount; localIndex++ {
 			s.clients[localIndex].initialize(s, g, localIndex)
 		}
-		weights[groupIndex] = g.RequestFraction * float64(g.clientCount) / float64(max(1,
-			boundaries[groupIndex+1]-boundaries[groupIndex]))
-		s.requestShare += weights[groupIndex]
-		totalFraction += g.RequestFraction
-	}
-	s.requestShare /= totalFraction
-	if s.requestShare > 0 {
-		s.groupTable = newAliasTable(weights)
+		g.totalClientCount = boundaries[groupIndex+1] - boundaries[groupIndex]
 	}
 	return nil
+}
+
+// distributeRequests sets groupTable and requestShare for phase.
+func (s *stream) distributeRequests(phase *workload.Phase) {
+	weights, totalFraction := make([]float64, len(s.groups)), 0.0
+	s.requestShare = 0
+	for groupIndex := range s.groups {
+		g := &s.groups[groupIndex]
+		fraction := phase.GetRequestFraction(&g.Group)
+		weights[groupIndex] = fraction * float64(g.clientCount) / float64(max(1, g.totalClientCount))
+		s.requestShare += weights[groupIndex]
+		totalFraction += fraction
+	}
+	s.requestShare /= totalFraction
+	if s.requestShare == 0 {
+		return
+	}
+	if table := newAliasTable(weights); !slices.Equal(table, s.groupTable) {
+		s.groupTable = table
+		clear(s.nextSenders[:])
+	}
 }
 
 func (s *stream) configureGroup(g *group, description workload.Group) (err error) {
@@ -168,7 +185,7 @@ func (s *stream) configureGroup(g *group, description workload.Group) (err error
 		Addresses:      s.assignment.Addresses,
 		LearnsGateways: true,
 		Transport:      s.assignment.Transport,
-		Token:          []byte(s.environment.Token),
+		Token:          []byte(cmp.Or(s.environment.GroupTokens[g.Credential], s.environment.Token)),
 		RetryTimeout:   workload.ConvertMilliseconds(s.assignment.Clients.RetryTimeoutMs),
 	}
 	if s.assignment.IsEventLog {

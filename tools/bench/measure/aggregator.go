@@ -50,11 +50,19 @@ type Interval struct{ Start, End time.Duration }
 // AddWindow starts to measure one group, or NormalGroups, in interval. A bound of it may be Unset and
 // set later, as long as that happens before it has passed. load is when requests are scheduled.
 func (aggregator *Aggregator) AddWindow(interval, load Interval, groupIndex int) *Window {
+	return aggregator.AddOperationWindow(interval, load, groupIndex, 0)
+}
+
+// AddOperationWindow is AddWindow for the requests of one operation, or of all if operation is 0. A dropped request
+// has no operation yet, and counts toward each.
+func (aggregator *Aggregator) AddOperationWindow(
+	interval, load Interval, groupIndex int, operation reservation.Operation,
+) *Window {
 	window := &Window{
 		start: interval.Start, end: interval.End, groupMask: aggregator.normalGroupMask,
 		newWriteStart: interval.Start, previousWriteTime: load.Start, nextWriteTime: load.End,
 		latency: newLatencyDistribution(3), lag: newLatencyDistribution(2), feedLag: newLatencyDistribution(2),
-		sliding: newSlidingLatency(),
+		sliding: newSlidingLatency(), operation: operation,
 	}
 	if groupIndex != NormalGroups {
 		window.groupMask = 1 << groupIndex
@@ -92,7 +100,7 @@ func (aggregator *Aggregator) AddFeedLags(lags []history.FeedLag) {
 		}
 		groupBit := uint64(1) << aggregator.groupIndexes[lag.Client]
 		for _, window := range aggregator.windows {
-			if window.groupMask&groupBit != 0 && window.contains(lag.Scheduled) {
+			if window.selectsRequest(groupBit, lag.Operation) && window.contains(lag.Scheduled) {
 				window.feedLag.addFinite(lag.Duration)
 			}
 		}
@@ -133,6 +141,11 @@ func (aggregator *Aggregator) AddChunk(chunk *history.Chunk) {
 }
 
 func (aggregator *Aggregator) addRequest(request *history.Request, events []history.Event) {
+	if slices.ContainsFunc(events, history.Event.IsRefused) {
+		refused := *request // The checker reads the original.
+		refused.Outcome = history.OutcomeNotApplied
+		request = &refused
+	}
 	var validHoldCount, successfulHoldCount int64
 	if request.GetSeatOperation() == reservation.OperationHold {
 		for index := range events {
@@ -146,7 +159,7 @@ func (aggregator *Aggregator) addRequest(request *history.Request, events []hist
 	}
 	groupBit := uint64(1) << aggregator.groupIndexes[request.Client]
 	for _, window := range aggregator.windows {
-		if window.groupMask&groupBit != 0 {
+		if window.selectsRequest(groupBit, request.Operation) {
 			window.addRequest(request, validHoldCount, successfulHoldCount)
 		}
 	}

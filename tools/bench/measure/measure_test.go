@@ -153,3 +153,41 @@ func TestValueEncodesInfinityAsANumber(t *testing.T) {
 		t.Errorf("got %s, %v; expected %s", encoded, err, expected)
 	}
 }
+
+func TestRefusalsAreNotAcknowledgementsAndWindowsSelectOperations(t *testing.T) {
+	aggregator, load := NewAggregator(&testClients, 1), Interval{origin, origin + time.Second}
+	holds := aggregator.AddOperationWindow(load, load, NormalGroups, reservation.OperationHold)
+	confirms := aggregator.AddOperationWindow(load, load, NormalGroups, reservation.OperationConfirm)
+	chunk := &history.Chunk{}
+	addHold(chunk, 0, 0, 7*time.Millisecond, reservation.StatusOK)
+	chunk.Requests[0].Operation = reservation.OperationConfirmReservation
+	for _, status := range []reservation.Status{reservation.StatusOK, reservation.StatusSeatHeld,
+		reservation.StatusStateFull, reservation.StatusWorkLimitExceeded} {
+		addHold(chunk, 0, 0, time.Millisecond, status)
+	}
+	aggregator.AddChunk(chunk)
+	requireMetrics(t, aggregator.CloseWindow(holds).Metrics, map[workload.Metric]float64{
+		workload.MetricAcknowledgedFraction: 0.5, workload.MetricLatencyMaxMs: math.Inf(1),
+		MetricAcknowledgementCount: 2,
+	})
+	requireMetrics(t, aggregator.CloseWindow(confirms).Metrics,
+		map[workload.Metric]float64{MetricScheduledCount: 1, workload.MetricLatencyP50Ms: 7})
+}
+
+// One op is committed per second. Replica 0 never archives, and replica 1 archives nothing from 3 s to 7 s.
+func TestArchiveLagFollowsTheMostCompleteArchive(t *testing.T) {
+	samples := NewSamples()
+	for op, archivedOp := range []uint64{0, 1, 2, 2, 2, 2, 2, 7, 8, 9} {
+		sample := StatusSample{Time: time.Duration(op) * time.Second, CommitOp: uint64(op), HasArchive: true}
+		samples.AddStatus(0, sample)
+		sample.ArchivedOp = archivedOp
+		samples.AddStatus(1, sample)
+	}
+	for interval, expected := range map[Interval]float64{
+		{0, 9 * time.Second}: 4, {0, 5500 * time.Millisecond}: 2.5, {8 * time.Second, 9 * time.Second}: 0,
+	} {
+		if lag := samples.getMaxArchiveLagS(interval.Start, interval.End); lag != expected {
+			t.Errorf("the archive's lag in %v is %v s, expected %v", interval, lag, expected)
+		}
+	}
+}

@@ -56,6 +56,8 @@ type StatusSample struct {
 	View, CommitOp, AppliedOp                   uint64
 	CheckpointCount, PrepareCount, RequestCount uint64
 	ViewChangeCount, ReceivedMessageCount       uint64
+	ArchivedOp                                  uint64
+	HasArchive                                  bool
 }
 
 // Samples holds what was sampled from the processes of a run. It is safe for concurrent use.
@@ -121,6 +123,7 @@ func (samples *Samples) AddMetrics(summary Summary, target int) {
 	samples.addStealAndPacketMetrics(summary)
 	samples.addMemoryMetrics(summary, target)
 	samples.addStatusMetrics(summary, target)
+	summary.Metrics.Set(workload.MetricArchiveLagMaxS, samples.getMaxArchiveLagS(summary.Start, summary.End))
 	if target != NoTarget && len(samples.statuses) > 0 {
 		summary.Metrics.Set(workload.MetricCatchUpS, samples.getCatchUpS(summary.Start, summary.End, target))
 	}
@@ -329,4 +332,34 @@ func (samples *Samples) getCatchUpS(start, end time.Duration, target int) float6
 		}
 	}
 	return math.Inf(1)
+}
+
+// getMaxArchiveLagS returns the highest age, from start to end, of a committed op that no replica had archived. An op
+// counts from the first sample that shows it committed to the first that shows it archived. Without an archive the
+// result is NaN.
+func (samples *Samples) getMaxArchiveLagS(start, end time.Duration) float64 {
+	var merged []StatusSample
+	for _, series := range samples.statuses {
+		if series[0].HasArchive {
+			merged = append(merged, series[:countUpTo(series, end)]...)
+		}
+	}
+	if len(merged) == 0 {
+		return math.NaN()
+	}
+	slices.SortFunc(merged, func(a, b StatusSample) int { return cmp.Compare(a.Time, b.Time) })
+	merged = append(merged, StatusSample{Time: end})
+	var maxLag time.Duration
+	var archivedOp uint64
+	oldestIndex := 0
+	for index, sample := range merged {
+		for oldestIndex < index && merged[oldestIndex].CommitOp <= archivedOp {
+			oldestIndex++
+		}
+		if sample.Time >= start {
+			maxLag = max(maxLag, sample.Time-merged[oldestIndex].Time)
+		}
+		archivedOp = max(archivedOp, sample.ArchivedOp)
+	}
+	return maxLag.Seconds()
 }

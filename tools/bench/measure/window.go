@@ -27,6 +27,8 @@ const (
 type Window struct {
 	start, end time.Duration
 	groupMask  uint64
+	// operation is 0 for all operations.
+	operation reservation.Operation
 	// newWriteStart is the first send time that new_write_acknowledgement_count includes.
 	newWriteStart time.Duration
 	// previousWriteTime and nextWriteTime are the write acknowledgements that are nearest to the window
@@ -93,6 +95,10 @@ func (window *Window) getLongestStalls() []Stall {
 	}
 	addTick(int((max(window.nextWriteTime, window.end) - window.start) / stallResolution))
 	return stalls
+}
+
+func (window *Window) selectsRequest(groupBit uint64, operation reservation.Operation) bool {
+	return window.groupMask&groupBit != 0 && (window.operation == 0 || window.operation == operation.GetSeatOperation())
 }
 
 func (window *Window) contains(instant time.Duration) bool {

@@ -76,6 +76,7 @@ type Setup struct {
 	// Replication is empty for a running cluster without a cluster file.
 	Replication   config.Replication `json:"replication,omitempty"`
 	ConsumerCount int                `json:"consumer_count"`
+	HasArchive    bool               `json:"archive,omitzero"`
 	Overrides     []string           `json:"overrides,omitempty"`
 	// ClockErrorMs is the largest bound on the difference between a worker's clock and the coordinator's.
 	ClockErrorMs float64 `json:"clock_error_ms"`
@@ -88,6 +89,18 @@ type Phase struct {
 	DurationS    float64         `json:"duration_s"`
 	RequestsPerS float64         `json:"requests_per_s"`
 	Metrics      measure.Metrics `json:"metrics"`
+	// IsGeneratorLate is the result of the function IsGeneratorLate, in a phase without simultaneous arrivals.
+	IsGeneratorLate bool `json:"generator_late,omitzero"`
+}
+
+// maxGeneratorLagMs is the highest scheduling_lag_p99_ms of a generator with spare capacity.
+const maxGeneratorLagMs = 2
+
+// IsGeneratorLate reports whether the generator's lag exceeded its bound outside an overload, in which requests
+// remain unacknowledged.
+func IsGeneratorLate(metrics measure.Metrics) bool {
+	return metrics.Get(workload.MetricSchedulingLagP99Ms) > maxGeneratorLagMs &&
+		metrics.Get(workload.MetricAcknowledgedFraction) == 1
 }
 
 // Criterion is a pass criterion with its measured value.
@@ -150,7 +163,8 @@ func (report *Report) SetChecks(result *checker.Result, skipReasons map[checker.
 		if report.Setup.IsEventLog {
 			description = number.GetEventLogDescription()
 		}
-		if description == "" || number == checker.CheckFeed && report.Setup.ConsumerCount == 0 {
+		if description == "" || number == checker.CheckFeed && report.Setup.ConsumerCount == 0 ||
+			number == checker.CheckRestore && !report.Setup.HasArchive {
 			continue
 		}
 		check := Check{Number: int(number), Description: description, ViolationCount: violationCount,

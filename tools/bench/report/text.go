@@ -82,6 +82,7 @@ var totalColumns = []metricColumn{
 	{"stall ms", workload.MetricStallMs},
 	{"view changes", workload.MetricViewChangeCount},
 	{"checkpoints", workload.MetricCheckpointCount},
+	{"archive lag s", workload.MetricArchiveLagMaxS},
 	{"replica RSS MiB", workload.MetricPeakRSSMiB},
 	{"disk MiB", workload.MetricPeakDiskMiB},
 	{"steal CPU s", workload.MetricStealCPUS},
@@ -128,6 +129,9 @@ func describeScope(criterion *Criterion) string {
 	}
 	if criterion.Group != "" {
 		scope += ", group " + criterion.Group
+	}
+	if criterion.Operation != "" {
+		scope += ", " + criterion.Operation
 	}
 	if criterion.Target != "" {
 		scope += ", " + criterion.Target
@@ -251,6 +255,9 @@ func (setup Setup) Describe() string {
 	if setup.Replication != "" && !setup.IsNullServer {
 		servers += string(setup.Replication) + " replication, "
 	}
+	if setup.HasArchive {
+		servers += "archive, "
+	}
 	if setup.ConsumerCount > 0 {
 		servers += formatQuantity(setup.ConsumerCount, "consumer") + ", "
 	}
@@ -290,6 +297,12 @@ func (report *Report) getVerdict() string {
 	}
 	if rate, exists := report.Metrics[MetricMaxRequestsPerS]; exists {
 		verdict += fmt.Sprintf(", highest rate %s requests/s", FormatNumber(float64(rate)))
+	}
+	for _, phase := range report.Phases {
+		if phase.IsGeneratorLate {
+			verdict += fmt.Sprintf("; the generator's lag in phase %q was %s ms at p99, above %d ms", phase.Name,
+				FormatNumber(phase.Metrics.Get(workload.MetricSchedulingLagP99Ms)), maxGeneratorLagMs)
+		}
 	}
 	if report.Error != "" {
 		verdict += "; the run ended early: " + report.Error

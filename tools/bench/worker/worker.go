@@ -345,11 +345,15 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 	if err != nil {
 		return nil, err
 	}
+	groupTokens, err := loadGroupTokens(w.options.CredentialPath, assignment.Clients.GetCredentialNames())
+	if err != nil {
+		return nil, err
+	}
 	clientCount := assignment.Clients.Count * assignment.StreamCount / assignment.TotalStreamCount
 	heap.AdviseHugePages(hugeHeapBytesPerClient * clientCount)
 	load, err := generator.New(assignment, generator.Environment{
 		TLS: w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset,
-		MaxConnectionCount: maxConnectionCount, PinsLoops: len(w.options.CPUs) > 0,
+		MaxConnectionCount: maxConnectionCount, PinsLoops: len(w.options.CPUs) > 0, GroupTokens: groupTokens,
 		Emit: func(chunk *history.Chunk, release func()) {
 			w.enqueueMessage(ctx, outgoingMessage{control.Message{Chunk: chunk}, release})
 		},

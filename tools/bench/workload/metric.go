@@ -32,6 +32,7 @@ const (
 	MetricStealCPUS                    Metric = "steal_cpu_s"
 	MetricClientPacketsPerRequest      Metric = "client_packets_per_request"
 	MetricReplicaMessagesPerS          Metric = "replica_messages_per_s"
+	MetricArchiveLagMaxS               Metric = "archive_lag_max_s"
 )
 
 var knownMetrics = []Metric{
@@ -42,5 +43,5 @@ var knownMetrics = []Metric{
 	MetricCheckpointCount, MetricCatchUpS, MetricHoldSuccessFraction, MetricPeakRSSMiB,
 	MetricPeakDiskMiB, MetricRSSGrowthRatio, MetricRequestsPerPrepare,
 	MetricServerCPUUsPerRequest, MetricSchedulingLagP99Ms, MetricFeedLagP99Ms, MetricExtraRequestFraction,
-	MetricStealCPUS, MetricClientPacketsPerRequest, MetricReplicaMessagesPerS,
+	MetricStealCPUS, MetricClientPacketsPerRequest, MetricReplicaMessagesPerS, MetricArchiveLagMaxS,
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,6 +50,11 @@ func parseLabel(label, prefix string, limit int) (int, error) {
 	}
 	return index, nil
 }
+
+var credentialNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// IsCredentialName reports whether name is a valid Group.Credential. Such a name has no directory.
+func IsCredentialName(name string) bool { return credentialNamePattern.MatchString(name) }
 
 // validator keeps the first error, so that checks read as a list.
 type validator struct {
@@ -140,6 +146,8 @@ func (v *validator) validateGroup(path string, group Group) {
 	if group.InvalidEventFraction != nil {
 		v.requireRange(path+".invalid_event_fraction", *group.InvalidEventFraction, 0, 1)
 	}
+	v.require(group.Credential == "" || IsCredentialName(group.Credential),
+		"%s.credential %q must match %s", path, group.Credential, credentialNamePattern)
 	switch group.Behavior {
 	case BehaviorSlowReader, BehaviorSlowWriter:
 		v.requireRange(path+".bytes_per_s", group.BytesPerS, 1, 1e12)
@@ -161,6 +169,7 @@ func (v *validator) validatePhase(index int) {
 	v.requireRange(path+".requests_per_s", phase.RequestsPerS, 0, MaxRequestsPerS)
 	v.requireCount(path+".initial_requests_per_client", phase.InitialRequestsPerClient, 0, 10_000)
 	v.requireRange(path+".initial_reconnect_fraction", phase.InitialReconnectFraction, 0, 1)
+	v.validateRequestFractions(path+".request_fractions", phase)
 	switch phase.Arrival {
 	case ArrivalPoisson, ArrivalUniform:
 	case ArrivalBurst:
@@ -174,6 +183,21 @@ func (v *validator) validatePhase(index int) {
 			v.err = fmt.Errorf("%w (in effect in %s)", v.err, path)
 		}
 	}
+}
+
+func (v *validator) validateRequestFractions(path string, phase *Phase) {
+	for _, name := range slices.Sorted(maps.Keys(phase.RequestFractions)) {
+		v.require(v.workload.FindGroup(name) >= 0, "%s.%s is not a group", path, name)
+		v.requireRange(path+"."+name, phase.RequestFractions[name], 0, 1)
+	}
+	sum := 0.0
+	for _, group := range v.workload.Clients.Groups {
+		fraction := phase.GetRequestFraction(&group)
+		v.require(group.ClientFraction > 0 || fraction == 0, "%s.%s is %v, but the group has client_fraction 0",
+			path, group.Name, fraction)
+		sum += fraction
+	}
+	v.requireUnitSum(path+", with the request_fraction of the omitted groups,", sum)
 }
 
 func (v *validator) validateTraffic(traffic *Traffic) {
@@ -195,6 +219,9 @@ func (v *validator) validateTraffic(traffic *Traffic) {
 	v.requireUnitSum("traffic.operation_mix", mix.Hold+mix.Confirm+mix.Release+mix.Lookup+mix.HoldBestAvailable)
 	v.requireCount("traffic.hold_timeout_s", traffic.HoldTimeoutS, 0, MaxHoldTimeoutS)
 	v.requireRange("traffic.skew.zipf_exponent", traffic.Skew.ZipfExponent, 0, 100)
+	if exponent := traffic.Skew.ShowZipfExponent; exponent != nil {
+		v.requireRange("traffic.skew.show_zipf_exponent", *exponent, 0, 100)
+	}
 	v.requireRange("traffic.skew.hot_section_fraction", traffic.Skew.HotSectionFraction, 0, 1)
 	v.requireRange("traffic.invalid_event_fraction", traffic.InvalidEventFraction, 0, 1)
 	v.requireRange("traffic.duplicate_request_fraction", traffic.DuplicateRequestFraction, 0, 1)
@@ -263,6 +290,8 @@ func (v *validator) validateCriterion(path string, criterion Criterion) {
 		criterion.Phase)
 	v.require(criterion.Group == "" || v.workload.FindGroup(criterion.Group) >= 0, "%s.group %q is not a group", path,
 		criterion.Group)
+	v.require(criterion.Operation == "" || criterion.GetOperation() != 0, "%s.operation %q is not one of %v", path,
+		criterion.Operation, criterionOperations)
 	if interval := criterion.IntervalS; interval != nil {
 		v.require(criterion.Phase == "", "%s has both phase and interval_s", path)
 		v.require(len(interval) == 2 && interval[0] >= 0 && interval[0] < interval[1] && interval[1] <= MaxDurationS,

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 // Workload is a parsed workload file with every profile-dependent number resolved.
@@ -15,6 +17,7 @@ type Workload struct {
 	Seed         uint64      `json:"seed"`
 	Profiles     []string    `json:"profiles,omitempty"`
 	ReplicaCount int         `json:"replica_count"`
+	HasArchive   bool        `json:"archive,omitempty"`
 	Inventory    Inventory   `json:"inventory"`
 	Clients      Clients     `json:"clients"`
 	Traffic      Traffic     `json:"traffic"`
@@ -84,6 +87,8 @@ type Group struct {
 	InvalidEventFraction *float64 `json:"invalid_event_fraction,omitempty"`
 	// BytesPerS limits each slow_reader or slow_writer client.
 	BytesPerS float64 `json:"bytes_per_s,omitempty"`
+	// Credential names the group's own sales credential. Empty selects that of the worker.
+	Credential string `json:"credential,omitempty"`
 }
 
 // Traffic describes the content of requests and the churn of connections and sessions.
@@ -119,6 +124,8 @@ type OperationMix struct {
 type Skew struct {
 	ZipfExponent       float64 `json:"zipf_exponent"`
 	HotSectionFraction float64 `json:"hot_section_fraction"`
+	// ShowZipfExponent, unless it is nil, ranks the shows. ZipfExponent then ranks the sections of each show.
+	ShowZipfExponent *float64 `json:"show_zipf_exponent,omitempty"`
 }
 
 // Arrival is the process that spaces a phase's requests in time.
@@ -142,6 +149,16 @@ type Phase struct {
 	Traffic                  Traffic `json:"traffic"`
 	InitialRequestsPerClient int     `json:"initial_requests_per_client,omitempty"`
 	InitialReconnectFraction float64 `json:"initial_reconnect_fraction,omitempty"`
+	// RequestFractions replaces Group.RequestFraction of the groups that it names.
+	RequestFractions map[string]float64 `json:"request_fractions,omitempty"`
+}
+
+// GetRequestFraction returns the share of group in the requests of the phase.
+func (phase *Phase) GetRequestFraction(group *Group) float64 {
+	if fraction, exists := phase.RequestFractions[group.Name]; exists {
+		return fraction
+	}
+	return group.RequestFraction
 }
 
 // Action is a kind of fault.
@@ -206,6 +223,22 @@ type Criterion struct {
 	IntervalS []float64 `json:"interval_s,omitempty"`
 	Group     string    `json:"group,omitempty"`
 	Target    string    `json:"target,omitempty"`
+	Operation string    `json:"operation,omitempty"`
+}
+
+var criterionOperations = []reservation.Operation{
+	reservation.OperationHold, reservation.OperationHoldBestAvailable, reservation.OperationConfirm,
+	reservation.OperationRelease, reservation.OperationLookup,
+}
+
+// GetOperation returns the operation that the criterion selects, or 0 if it names none.
+func (criterion *Criterion) GetOperation() reservation.Operation {
+	for _, operation := range criterionOperations {
+		if operation.String() == criterion.Operation {
+			return operation
+		}
+	}
+	return 0
 }
 
 // ConvertSeconds converts a number of seconds to a duration.
@@ -263,6 +296,16 @@ func (clients *Clients) GetGroupBoundaries() []int {
 		boundaries = append(boundaries, boundary)
 	}
 	return boundaries
+}
+
+// GetCredentialNames returns the distinct values of Group.Credential, without the empty one.
+func (clients *Clients) GetCredentialNames() (names []string) {
+	for _, group := range clients.Groups {
+		if group.Credential != "" && !slices.Contains(names, group.Credential) {
+			names = append(names, group.Credential)
+		}
+	}
+	return names
 }
 
 // GetMinimumGatewayCount returns the number of gateways that the fault schedule names.

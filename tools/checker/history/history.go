@@ -101,6 +101,11 @@ type Event struct {
 	_      uint8
 }
 
+// IsRefused reports whether the cluster lacked the capacity for the event, which then has no effect.
+func (event Event) IsRefused() bool {
+	return event.Status == reservation.StatusStateFull || event.Status == reservation.StatusWorkLimitExceeded
+}
+
 // GetOwner returns the hash of a reservation ID that a history keeps. The checker compares
 // owners only where equality is expected, so a collision cannot cause a false violation.
 func GetOwner(reservationID *reservation.ID) uint32 {
@@ -199,7 +204,8 @@ func (watermarks *Watermarks) Advance(streamIndex uint32, watermark time.Duratio
 
 // FeedLag is the time from the acknowledgement of a write to the arrival of its last change at one consumer.
 type FeedLag struct {
-	// Scheduled and Client are those of the write.
+	// Scheduled, Client and Operation are those of the write.
 	Scheduled, Duration time.Duration
 	Client              uint32
+	Operation           reservation.Operation
 }
