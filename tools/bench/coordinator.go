@@ -239,10 +239,12 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 	shape := history.Shape{
 		SeatCount: int(layout.GetSeatCount()), ClientCount: c.workload.Clients.Count, StreamCount: streamIndex + 1,
 		IsExclusive: c.cluster.local != nil || c.options.IsExclusive,
+		SeatsPerRow: uint16(layout.SeatsPerRow), PriceRangeCount: uint8(layout.PriceLevelsPerSection),
+		CustomerLimit: layout.CustomerLimit, SeatsPerShow: layout.SectionsPerShow * layout.SeatsPerSection,
 	}
 	for _, phase := range c.workload.Phases {
 		shape.HasExpiry = shape.HasExpiry || phase.Traffic.HoldTimeoutS != 0
-		if phase.Traffic.OperationMix.HoldBestAvailable > 0 {
+		if mix := phase.Traffic.OperationMix; mix.HoldBestAvailable+mix.LookupAvailability > 0 {
 			shape.SeatsPerSection = int(layout.SeatsPerSection)
 		}
 	}

@@ -28,7 +28,7 @@ func (options *Options) validateApplication() error {
 
 // adaptWorkloadToEventLog removes what needs seats from w.
 func adaptWorkloadToEventLog(w *workload.Workload) {
-	w.Consumers.SnapshotAtS = 0
+	w.Consumers.SnapshotAtS, w.Inventory.CustomerLimit = 0, 0
 	w.PassCriteria = slices.DeleteFunc(slices.Clone(w.PassCriteria), func(criterion workload.Criterion) bool {
 		return criterion.Metric == workload.MetricHoldSuccessFraction || criterion.Operation != ""
 	})

@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/tools/bench/workload"
 	"github.com/palomar-seats/packlog/tools/checker"
@@ -12,6 +14,8 @@ func TestTourFieldsSurviveAFailover(t *testing.T) {
 	t.Parallel()
 	w := loadScaledWorkload(t, "smoke", 0.25, 2000)
 	w.HasArchive, w.Consumers.Count = true, 1
+	w.Inventory = workload.Inventory{ShowCount: 3, SectionsPerShow: 8, SeatsPerSection: 490, SeatsPerRow: 25,
+		PriceLevelCount: 6, PriceLevelsPerSection: 3, CustomerLimit: 3, InitialSoldFraction: 0.05}
 	w.Clients.Groups = []workload.Group{
 		{Name: "fans", ClientFraction: 0.5, RequestFraction: 1, MaxInFlight: 8, Behavior: workload.BehaviorNormal},
 		{Name: "bots", ClientFraction: 0.5, MaxInFlight: 1, Behavior: workload.BehaviorNormal, Credential: "partner"},
@@ -20,12 +24,26 @@ func TestTourFieldsSurviveAFailover(t *testing.T) {
 		phase := &w.Phases[index]
 		phase.RequestFractions = map[string]float64{"fans": 0.5, "bots": 0.5}
 		phase.Traffic.Skew.ShowZipfExponent = new(1.0)
+		phase.Traffic.HoldTimeoutS = 1
+		phase.Traffic.OperationMix = workload.OperationMix{Hold: 0.3, HoldBestAvailable: 0.3, Lookup: 0.1,
+			LookupAvailability: 0.3}
+		phase.Traffic.Checkout = &workload.Checkout{ConfirmFraction: 0.4, ReleaseFraction: 0.4, MaxDelayS: 2,
+			RedeliveryFraction: 1}
 	}
 	w.PassCriteria = append(w.PassCriteria,
 		workload.Criterion{Metric: workload.MetricArchiveLagMaxS, Min: new(0.0)},
 		workload.Criterion{Metric: workload.MetricAcknowledgedFraction, Group: "bots", Operation: "confirm",
 			Min: new(1.0)})
-	result := requirePass(t, Options{Workload: w, HasTLS: true})
+	historyPath := filepath.Join(t.TempDir(), "history")
+	result := requirePass(t, Options{Workload: w, HasTLS: true, HistoryPath: historyPath})
+	details := result.CheckDetails
+	if min(details.SearchCount, details.AvailabilityCount, details.LimitRejectionCount, details.RedeliveryCount) == 0 {
+		t.Errorf("the run has %+v, expected searches, counts, exceeded limits and redeliveries", details)
+	}
+	verdict, err := CheckHistoryFile(t.Context(), historyPath, time.Minute)
+	if err != nil || verdict.Checks.GetViolationCount()+len(verdict.Linearizability.IllegalSeats) > 0 {
+		t.Errorf("the offline check returned %+v, %+v, %v", verdict.Checks, verdict.Linearizability, err)
+	}
 	requireEveryCheck(t, result)
 	if len(result.Checks) != checker.CheckCount {
 		t.Errorf("the checks are %+v, expected %d", result.Checks, checker.CheckCount)

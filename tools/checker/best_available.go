@@ -7,9 +7,10 @@ import (
 
 // searchModel is the part of a seatModel that a history without Shape.SeatsPerSection does not use.
 type searchModel struct {
-	seatsPerSection uint32
-	sections        []sectionState
-	takenSeats      seatSet
+	seatsPerSection, seatsPerRow uint32
+	sections                     []sectionState
+	takenSeats                   seatSet
+	priceRanges                  priceRanges
 }
 
 type sectionState struct {
@@ -36,6 +37,7 @@ func (model *searchModel) updateSection(seatIndex uint32, oldValue, newValue sea
 	if newValue.getState() == reservation.SeatSold { // No workload refunds a seat.
 		section.soldCount++
 	}
+	model.priceRanges.updateCounts(seatIndex, oldValue, newValue)
 	model.takenSeats.setMembership(seatIndex, newValue != seatValue{})
 }
 
@@ -48,10 +50,11 @@ func (model *searchModel) searchSection(seatIndex, quantity uint32) (status rese
 		return reservation.StatusTemporarilyHeld, 0
 	}
 	status = reservation.StatusNoAdjacentSeats
-	blockEnd := seatIndex - seatIndex%model.seatsPerSection
-	for sectionEnd := blockEnd + model.seatsPerSection; blockEnd < sectionEnd; {
+	sectionStart := seatIndex - seatIndex%model.seatsPerSection
+	for blockEnd, sectionEnd := sectionStart, sectionStart+model.seatsPerSection; blockEnd < sectionEnd; {
 		blockStart := model.takenSeats.findNext(blockEnd, sectionEnd, false)
-		blockEnd = model.takenSeats.findNext(blockStart, sectionEnd, true)
+		rowEnd := blockStart - (blockStart-sectionStart)%model.seatsPerRow + model.seatsPerRow
+		blockEnd = model.takenSeats.findNext(blockStart, min(rowEnd, sectionEnd), true)
 		switch size := blockEnd - blockStart; {
 		case size == quantity || size >= quantity+2:
 			return reservation.StatusOK, blockStart
@@ -87,8 +90,7 @@ func (model *seatModel) checkSearch(request *history.Request, event *history.Eve
 		if status == event.Status && (status != reservation.StatusOK || firstSeat == event.Seat) {
 			return
 		}
-		if model.firstHold.request == nil || model.nextExpiry > model.getLatestSecond(model.latestCompletion) ||
-			request.TimeoutSeconds != 0 {
+		if !model.mayReachNextExpiry() || request.TimeoutSeconds != 0 {
 			model.result.AddViolation(CheckSeatState, "%s for %d seats has status %v and seat %d, expected %v and %d",
 				describeRequest(request), request.Quantity, event.Status, event.Seat, status, firstSeat)
 			return

@@ -52,6 +52,8 @@ type Checker struct {
 	// lastSent is the replayed request with the latest send time.
 	lastSent     acknowledgedRequest
 	lastOrdinals []uint32
+	// customers is indexed by client. It is nil without Shape.CustomerLimit.
+	customers []customerState
 }
 
 type acknowledgedRequest struct {
@@ -72,6 +74,9 @@ func New(shape history.Shape) *Checker {
 		lastOrdinals:        make([]uint32, shape.ClientCount),
 	}
 	checker.seats = newSeatModel(shape, &checker.result)
+	if shape.CustomerLimit != 0 {
+		checker.customers = make([]customerState, shape.ClientCount)
+	}
 	return checker
 }
 
@@ -138,9 +143,12 @@ func (checker *Checker) addRequest(request *history.Request, events []history.Ev
 		fallthrough
 	case history.OutcomeUnknown:
 		checker.result.UnknownOutcomeCount++
-		checker.unexplainedEventBudget += uint64(len(events))
+		checker.unexplainedEventBudget += request.GetPositionCount()
 		if checker.shape.IsEventLog {
 			checker.feed.addUnknownAppend(events)
+			return
+		}
+		if request.Operation.IsReadOnly() || events[0].IsRedelivered() {
 			return
 		}
 		checker.seats.addUnknownWrite(request, request.Sent-clockError, events)
@@ -221,12 +229,14 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 	checker.result.EventCount += len(acknowledged.events)
 	checker.checkRealTimeOrder(acknowledged)
 	checker.checkPosition(request, acknowledged.position)
+	var customer *customerState
 	if request.Client < history.ClientFinalRead {
 		lastOrdinal := &checker.lastOrdinals[request.Client]
 		if request.Ordinal <= *lastOrdinal {
 			checker.result.AddViolation(CheckAtMostOnce, "%s was applied after request %d of that client",
 				describeRequest(request), *lastOrdinal)
 		}
+		customer = checker.updateCustomer(acknowledged, request.Ordinal != *lastOrdinal+1)
 		*lastOrdinal = request.Ordinal
 	}
 	if checker.shape.IsEventLog {
@@ -236,20 +246,40 @@ func (checker *Checker) replayRequest(acknowledged *acknowledgedRequest) {
 	if checker.shape.HasExpiry {
 		checker.seats.observeTime(acknowledged)
 	}
+	switch first := &acknowledged.events[0]; {
+	case first.IsRedelivered():
+		checker.checkRedelivery(acknowledged)
+	case request.Operation == reservation.OperationReleaseReservation && first.Status == reservation.StatusOK &&
+		first.State == reservation.SeatFree:
+		checker.replayWholeRelease(acknowledged)
+	default:
+		checker.replayEvents(acknowledged, customer)
+	}
+}
+
+// replayEvents replays each event by itself. customer is the result of updateCustomer.
+func (checker *Checker) replayEvents(acknowledged *acknowledgedRequest, customer *customerState) {
+	request := acknowledged.request
 	for index := range acknowledged.events {
 		event := &acknowledged.events[index]
 		hasSeat := checker.checkResult(request, index, event)
+		if hasSeat && customer != nil {
+			checker.checkCustomerLimit(customer, request, event)
+		}
 		switch {
 		case !hasSeat, event.IsRefused() && request.Client != history.ClientFinalRead:
+		case customer != nil && event.Status == reservation.StatusCustomerLimitExceeded:
+		case request.Operation == reservation.OperationLookupAvailability:
+			checker.seats.checkAvailability(request, event)
 		case request.Operation == reservation.OperationHoldBestAvailable:
 			checker.seats.applySearch(acknowledged, event)
-		case checker.shape.HasExpiry && reportsExpiry(request.Operation, event):
+		case checker.shape.HasExpiry && reportsExpiry(request.GetSeatOperation(), event):
 			checker.seats.applyLateEvent(request, event)
 		default:
 			checker.seats.applyEvent(acknowledged, event)
 		}
 	}
-	if request.Operation != reservation.OperationLookup {
+	if !request.Operation.IsReadOnly() {
 		checker.feed.addAppliedWrite(request, acknowledged.events)
 	}
 }
@@ -281,7 +311,7 @@ func (checker *Checker) checkPosition(request *history.Request, position uint64)
 		}
 		checker.unexplainedEventBudget -= min(gap, checker.unexplainedEventBudget)
 	}
-	checker.nextPosition = max(checker.nextPosition, position+uint64(request.EventCount))
+	checker.nextPosition = max(checker.nextPosition, position+request.GetPositionCount())
 }
 
 // checkResult runs the checks that need no seat state and reports whether the event addresses a seat.
@@ -296,7 +326,7 @@ func (checker *Checker) checkResult(request *history.Request, index int, event *
 	}
 	switch {
 	case event.Flags&history.EventWrongSeat != 0:
-		checker.result.AddViolation(CheckResults, "result %d of %s names another seat than its event", index,
+		checker.result.AddViolation(CheckResults, "result %d of %s names other seats than its event", index,
 			describeRequest(request))
 	case isValid && event.Status.IsValidationError():
 		checker.result.AddViolation(CheckResults, "valid event %d of %s has status %v", index, describeRequest(request),

@@ -87,6 +87,20 @@ func (model *seatModel) advanceTime(second uint32) {
 	}
 }
 
+// mayReachNextExpiry reports whether another hold may have expired before the request that is being replayed.
+func (model *seatModel) mayReachNextExpiry() bool {
+	return model.firstHold.request != nil && model.nextExpiry <= model.getLatestSecond(model.latestCompletion)
+}
+
+// mayHaveExpired reports whether the model's hold of a seat may have ended before request, which is being replayed.
+func (model *seatModel) mayHaveExpired(seatIndex uint32, request *history.Request) bool {
+	if model.expiries == nil || model.expiries[seatIndex] == 0 {
+		return false
+	}
+	expiry, isTimeKnown := model.expiries[seatIndex], request.TimeoutSeconds != 0
+	return expiry == unknownExpiry || !isTimeKnown && expiry <= model.getLatestSecond(model.latestCompletion)
+}
+
 // setExpiry follows an successful write of the seat.
 func (model *expiryModel) setExpiry(seatIndex uint32, timeoutSeconds uint16) {
 	model.expiries[seatIndex] = 0

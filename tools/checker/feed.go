@@ -142,7 +142,7 @@ func (feed *feedChecker) addUnknownWrite(request *history.Request, events []hist
 			if request.Operation == reservation.OperationHoldBestAvailable {
 				consumer.unknownSearches[event.Owner] = true
 			} else if event.Flags&history.EventInvalid == 0 {
-				consumer.optional[change{event.Seat, event.Owner, request.Operation}] = true
+				consumer.optional[change{event.Seat, event.Owner, request.GetSeatOperation()}] = true
 			}
 		}
 	}

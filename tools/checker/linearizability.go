@@ -32,7 +32,9 @@ type seatOperation struct {
 	event            history.Event
 	operation        reservation.Operation
 	isAcknowledged   bool
-	timeoutSeconds   uint16
+	// isWholeRelease marks a release that has the same result for a held and an expired seat.
+	isWholeRelease bool
+	timeoutSeconds uint16
 }
 
 // seatState is the state of the specification.
@@ -71,10 +73,14 @@ func (operation *seatOperation) applyTo(value seatValue) (bool, seatValue) {
 func (operation *seatOperation) applyWithExpiry(state seatState) (bool, seatState) {
 	event := &operation.event
 	mayExpire := state.earliestExpiry != 0 && operation.latest >= state.earliestExpiry
+	isHeld := state.value == newOwnedSeatValue(reservation.SeatHeld, event.Owner)
 	if operation.isAcknowledged && reportsExpiry(operation.operation, event) {
-		if state.value == newOwnedSeatValue(reservation.SeatHeld, event.Owner) {
+		if isHeld {
 			return mayExpire, seatState{}
 		}
+		return true, state
+	}
+	if operation.isWholeRelease && !isHeld {
 		return true, state
 	}
 	isUnknownHold := !operation.isAcknowledged && operation.operation == reservation.OperationHold
@@ -155,7 +161,7 @@ func groupUnknownSearches(shape history.Shape, chunks []*history.Chunk) map[int]
 	for _, chunk := range chunks {
 		for request, events := range chunk.IterateRequests() {
 			if request.Quantity == 0 || request.Outcome == history.OutcomeAcknowledged ||
-				request.Outcome == history.OutcomeNotApplied {
+				request.Outcome == history.OutcomeNotApplied || events[0].IsRedelivered() {
 				continue
 			}
 			for _, event := range events {
@@ -209,16 +215,19 @@ func visitOperations(chunks []*history.Chunk, visit func(seatOperation)) {
 				earliest: request.Sent - chunk.ClockError, latest: request.Completed + chunk.ClockError,
 				operation: request.GetSeatOperation(), isAcknowledged: request.Outcome == history.OutcomeAcknowledged,
 				timeoutSeconds: request.TimeoutSeconds,
+				isWholeRelease: request.Operation == reservation.OperationReleaseReservation,
 			}
 			if !operation.isAcknowledged {
-				if request.Outcome == history.OutcomeNotApplied || request.Operation == reservation.OperationLookup {
+				if request.Outcome == history.OutcomeNotApplied || request.Operation.IsReadOnly() {
 					continue
 				}
 				operation.latest = math.MaxInt64 // A write that is linearized last is a write that was never applied.
 			}
 			for _, event := range events {
-				hasNoSeat := request.Quantity != 0 && event.Status != reservation.StatusOK
-				if event.Flags&history.EventInvalid != 0 || hasNoSeat || event.IsRefused() {
+				hasNoSeat := request.Quantity != 0 && event.Status != reservation.StatusOK ||
+					request.Operation == reservation.OperationLookupAvailability ||
+					event.Status == reservation.StatusCustomerLimitExceeded
+				if event.Flags&history.EventInvalid != 0 || hasNoSeat || event.IsRefused() || event.IsRedelivered() {
 					continue
 				}
 				operation.event = event

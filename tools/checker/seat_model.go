@@ -123,16 +123,18 @@ type seatModel struct {
 	// latestCompletion is an upper bound of the time of every replayed event.
 	latestCompletion time.Duration
 	result           *Result
+	hasCustomerLimit bool
 	expiryModel
 	searchModel
 }
 
 func newSeatModel(shape history.Shape, result *Result) *seatModel {
 	model := &seatModel{
-		values:         make([]seatValue, shape.SeatCount),
-		isUncertain:    newSeatSet(shape.SeatCount),
-		uncertainSeats: map[uint32]*uncertainSeat{},
-		result:         result,
+		values:           make([]seatValue, shape.SeatCount),
+		isUncertain:      newSeatSet(shape.SeatCount),
+		uncertainSeats:   map[uint32]*uncertainSeat{},
+		result:           result,
+		hasCustomerLimit: shape.CustomerLimit != 0,
 	}
 	if shape.HasExpiry {
 		model.expiries = make([]uint32, shape.SeatCount)
@@ -142,6 +144,8 @@ func newSeatModel(shape history.Shape, result *Result) *seatModel {
 			seatsPerSection: uint32(shape.SeatsPerSection),
 			sections:        make([]sectionState, shape.SeatCount/shape.SeatsPerSection),
 			takenSeats:      newSeatSet(shape.SeatCount),
+			seatsPerRow:     shape.GetSectionShape().GetSeatsPerRow(),
+			priceRanges:     newPriceRanges(shape),
 		}
 	}
 	return model
@@ -152,10 +156,7 @@ func (model *seatModel) getUncertainSeats() []uint32 {
 }
 
 func (model *seatModel) addUnknownWrite(request *history.Request, earliestSent time.Duration, events []history.Event) {
-	operation := request.Operation
-	if operation == reservation.OperationLookup {
-		return
-	}
+	operation := request.Operation.GetSeatOperation()
 	write := &unknownWrite{operation: operation, earliestSent: earliestSent}
 	for _, event := range events {
 		if event.Flags&history.EventInvalid != 0 {
@@ -168,7 +169,8 @@ func (model *seatModel) addUnknownWrite(request *history.Request, earliestSent t
 			model.addUnknownSearch(&event, request.Quantity)
 			continue
 		}
-		if model.expiries != nil { // Any of the holds may have expired, so one event says nothing of the others.
+		// Any of the holds may have expired or exceeded the limit, so one event says nothing of the others.
+		if model.expiries != nil || model.hasCustomerLimit {
 			write = &unknownWrite{operation: operation, earliestSent: earliestSent}
 		}
 		write.events = append(write.events, event)

@@ -73,6 +73,12 @@ type Result struct {
 	// counts those in a section with a write of unknown outcome, of which only the taken seats were checked.
 	SearchCount          int `json:"checked_search_count,omitzero"`
 	UndecidedSearchCount int `json:"undecided_search_count,omitzero"`
+	// AvailabilityCount and UndecidedAvailabilityCount are the same for availability lookups.
+	AvailabilityCount          int `json:"checked_availability_count,omitzero"`
+	UndecidedAvailabilityCount int `json:"undecided_availability_count,omitzero"`
+	// RedeliveryCount counts the redelivered requests, and LimitRejectionCount the holds above a customer limit.
+	RedeliveryCount     int `json:"checked_redelivery_count,omitzero"`
+	LimitRejectionCount int `json:"customer_limit_rejection_count,omitzero"`
 	// LateEventCount counts the confirms and releases that found their hold expired.
 	LateEventCount int `json:"late_event_count,omitzero"`
 }

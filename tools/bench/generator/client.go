@@ -50,11 +50,14 @@ type client struct {
 	hasBeenReady        bool
 	isSetUp             bool
 	standbyAttemptCount uint8
-	customerID          reservation.ID
+	// With a customer limit, customerID is zero and lastCustomerID is the customer of the last hold.
+	customerID, lastCustomerID reservation.ID
 
 	lastRequest *request
 	queue       queue[arrival]
 	holds       queue[hold]
+	// dueOrders wait for a request that their checkout can replace.
+	dueOrders queue[orderHandle]
 	// recentReplies is indexed by sequence modulo its length.
 	recentReplies []replyDigest
 }
@@ -69,7 +72,9 @@ func (c *client) initialize(s *stream, g *group, localIndex uint32) {
 		stream: s, group: g, localIndex: localIndex, timerDeadline: never, spareDeadline: never,
 		index: localIndex*uint32(s.assignment.TotalStreamCount) + uint32(s.index),
 	}
-	s.idRandom.Fill(c.customerID[:])
+	if s.assignment.Layout.CustomerLimit == 0 {
+		s.idRandom.Fill(c.customerID[:])
+	}
 	if g.expectsReplies {
 		// The cluster caches a reply only until the client has sent a request that acknowledges it,
 		// so a second reply with results is at most about two windows old.
@@ -82,17 +87,20 @@ func (c *client) initialize(s *stream, g *group, localIndex uint32) {
 
 // scheduleRequest sends a new request or queues it. A client that has not started yet has none.
 func (c *client) scheduleRequest(scheduled time.Duration) {
-	if c.session == nil {
-		return
+	if c.session != nil {
+		c.scheduleArrival(scheduled, 0)
 	}
+}
+
+func (c *client) scheduleArrival(scheduled time.Duration, redelivery orderHandle) {
 	s := c.stream
 	s.markScheduled(c, scheduled)
-	next := arrival{scheduled, uint32(min((s.now - scheduled).Microseconds(), math.MaxUint32))}
+	next := arrival{scheduled, uint32(min((s.now - scheduled).Microseconds(), math.MaxUint32)), redelivery}
 	switch {
 	case s.now-scheduled > s.queueTimeout+timerResolution: // The generator itself is too late.
-		c.dropRequest(scheduled)
+		c.dropRequest(next)
 	case c.queue.length == 0 && c.canSend():
-		c.sendRequest(c.drawRequest(), next)
+		c.sendRequest(c.buildRequest(next), next)
 		c.armTimer()
 	default: // Whatever lets the client send again calls continueSending.
 		c.queue.push(next)
@@ -103,14 +111,17 @@ func (c *client) scheduleRequest(scheduled time.Duration) {
 	}
 }
 
-func (c *client) dropRequest(scheduled time.Duration) {
-	c.stream.recordIncident(c, history.IncidentDropped, scheduled)
-	c.stream.markRecorded(c, scheduled)
+func (c *client) dropRequest(dropped arrival) {
+	c.stream.recordIncident(c, history.IncidentDropped, dropped.scheduled)
+	c.stream.markRecorded(c, dropped.scheduled)
+	if dropped.redelivery != 0 {
+		c.stream.orders.removeOrder(dropped.redelivery)
+	}
 }
 
 func (c *client) dropQueuedRequests(limit time.Duration) {
 	for c.queue.length > 0 && c.queue.peek().scheduled < limit {
-		c.dropRequest(c.queue.pop().scheduled)
+		c.dropRequest(c.queue.pop())
 	}
 }
 
@@ -138,7 +149,8 @@ func (c *client) continueSending() {
 	if c.queue.length > 0 {
 		c.dropQueuedRequests(c.stream.now - c.stream.queueTimeout)
 		for c.queue.length > 0 && c.canSend() {
-			c.sendRequest(c.drawRequest(), c.queue.pop())
+			next := c.queue.pop()
+			c.sendRequest(c.buildRequest(next), next)
 		}
 	}
 	c.armTimer()
@@ -186,10 +198,7 @@ func (c *client) OnComplete(completion clientcore.Completion) {
 	switch {
 	case completion.Outcome == clientcore.OutcomeApplied:
 		*c.getReplyDigest(completion.Sequence) = newReplyDigest(completion.Sequence, completion.Results)
-		records := s.recordRequest(r, history.OutcomeAcknowledged, eventview.ViewResults(completion.Results))
-		if isHold := r.events[0].TimeoutSeconds != 0; isHold {
-			c.addHolds(r.events, records)
-		}
+		c.handleResults(r, eventview.ViewResults(completion.Results))
 	case errors.Is(completion.Err, clientcore.ErrInvalidReply):
 		s.recordRequest(r, history.OutcomeInvalidReply, nil)
 	default:
@@ -199,10 +208,23 @@ func (c *client) OnComplete(completion clientcore.Completion) {
 	s.requests.release(r)
 }
 
+func (c *client) handleResults(r *request, results []reservation.Result) {
+	records := c.stream.recordRequest(r, history.OutcomeAcknowledged, results)
+	if r.order.checkout != nil {
+		c.continueOrder(r, records)
+	} else if r.events[0].Operation.IsHold() {
+		c.addHolds(r.events, records)
+	}
+}
+
+func (s *stream) isSuccessful(record history.Event) bool {
+	isValid := record.Flags&history.EventInvalid == 0
+	return isValid && (record.Status == reservation.StatusOK || s.assignment.IsNullServer)
+}
+
 func (c *client) addHolds(events []reservation.Event, records []history.Event) {
 	for index, record := range records {
-		if record.Flags&history.EventInvalid == 0 &&
-			(record.Status == reservation.StatusOK || c.stream.assignment.IsNullServer) {
+		if c.stream.isSuccessful(record) {
 			for offset := range uint32(events[index].Quantity) {
 				c.holds.push(newHold(&events[index], record.Seat+offset))
 			}

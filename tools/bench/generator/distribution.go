@@ -92,8 +92,9 @@ func (compiler *trafficCompiler) compileTraffic(traffic workload.Traffic) *traff
 	return &trafficModel{
 		Traffic:     traffic,
 		eventCounts: newAliasTable(eventCountWeights),
-		operations:  newAliasTable([]float64{mix.Hold, mix.Confirm, mix.Release, mix.Lookup, mix.HoldBestAvailable}),
-		sections:    compiler.getSectionTable(traffic.Skew),
+		operations: newAliasTable([]float64{mix.Hold, mix.Confirm, mix.Release, mix.Lookup, mix.HoldBestAvailable,
+			mix.LookupAvailability}),
+		sections: compiler.getSectionTable(traffic.Skew),
 	}
 }
 

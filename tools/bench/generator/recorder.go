@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/tools/bench/venue"
 	"github.com/palomar-seats/packlog/tools/checker/history"
 )
 
@@ -102,7 +103,16 @@ func (s *stream) recordRequest(r *request, outcome history.Outcome, results []re
 		recordAppend(&s.recorder.chunk.Chunk, record, events, sliceview.Convert[logclient.Result](results))
 		return nil
 	}
-	return s.assignment.Layout.RecordRequest(&s.recorder.chunk.Chunk, record, r.events, results, r.invalidMask)
+	var records []history.Event
+	if chunk := &s.recorder.chunk.Chunk; r.events[0].Operation.IsWholeReservation() {
+		records = venue.RecordWholeReservation(chunk, record, &r.events[0], results, r.order.seats)
+	} else {
+		records = s.assignment.Layout.RecordRequest(chunk, record, r.events, results, r.invalidMask)
+	}
+	for index := range records {
+		records[index].Flags |= r.eventFlags
+	}
+	return records
 }
 
 func (s *stream) markScheduled(c *client, scheduled time.Duration) {

@@ -9,11 +9,12 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/bench/venue"
 	"github.com/palomar-seats/packlog/tools/bench/workload"
+	"github.com/palomar-seats/packlog/tools/checker/history"
 )
 
 var operationsByIndex = [...]reservation.Operation{
 	reservation.OperationHold, reservation.OperationConfirm, reservation.OperationRelease, reservation.OperationLookup,
-	reservation.OperationHoldBestAvailable,
+	reservation.OperationHoldBestAvailable, reservation.OperationLookupAvailability,
 }
 
 // arrival is a request that is scheduled and has no content yet. The content is drawn when the
@@ -21,6 +22,8 @@ var operationsByIndex = [...]reservation.Operation{
 type arrival struct {
 	scheduled       time.Duration
 	lagMicroseconds uint32
+	// redelivery, unless it is 0, is the content.
+	redelivery orderHandle
 }
 
 // request is a submitted request.
@@ -37,6 +40,10 @@ type request struct {
 	ordinal     uint32
 	// tag is the index in requestPool.all.
 	tag uint32
+	// eventFlags are added to the record of each event.
+	eventFlags history.EventFlags
+	// order has no checkout unless the request is a call of an order. A new hold sets nothing else.
+	order order
 }
 
 // requestPool recycles requests by event count, most recently used first.
@@ -56,7 +63,7 @@ func (pool *requestPool) acquire(eventCount int) *request {
 }
 
 func (pool *requestPool) release(r *request) {
-	r.client = nil
+	r.client, r.eventFlags, r.order.checkout, r.order.isEnded = nil, 0, nil, false
 	pool.free[len(r.events)] = append(pool.free[len(r.events)], r)
 }
 
@@ -90,6 +97,18 @@ func getReservationSeed(event *reservation.Event) uint64 {
 	return binary.LittleEndian.Uint64(event.ReservationID[8:])
 }
 
+// buildRequest builds the redelivery of next, or else the client's oldest due checkout, or else a drawn request.
+func (c *client) buildRequest(next arrival) *request {
+	if next.redelivery == 0 && c.dueOrders.length == 0 {
+		return c.drawRequest()
+	}
+	handle := next.redelivery
+	if handle == 0 {
+		handle = c.dueOrders.pop()
+	}
+	return c.stream.buildOrderRequest(c.stream.orders.removeOrder(handle))
+}
+
 // drawRequest draws the operation and the events of the client's next request.
 func (c *client) drawRequest() *request {
 	s := c.stream
@@ -111,16 +130,20 @@ func (c *client) drawRequest() *request {
 		}
 	}
 
-	if operation == reservation.OperationHoldBestAvailable {
-		return c.buildBestAvailableRequest(eventCount, invalidMask&1)
-	}
-	if operation == reservation.OperationConfirm || operation == reservation.OperationRelease {
+	switch operation {
+	case reservation.OperationHoldBestAvailable:
+		return c.completeHold(c.buildBestAvailableRequest(eventCount, invalidMask&1))
+	case reservation.OperationLookupAvailability:
+		return s.buildAvailabilityRequest(invalidMask & 1)
+	case reservation.OperationLookup:
+		return c.buildSeatRangeRequest(operation, eventCount, invalidMask)
+	case reservation.OperationConfirm, reservation.OperationRelease:
 		if eventCount-bits.OnesCount64(invalidMask) <= int(c.holds.length) {
 			return c.buildHoldConsumingRequest(operation, eventCount, invalidMask)
 		}
-		operation = reservation.OperationHold
+	default:
 	}
-	return c.buildSeatRangeRequest(operation, eventCount, invalidMask)
+	return c.completeHold(c.buildSeatRangeRequest(reservation.OperationHold, eventCount, invalidMask))
 }
 
 // initializeEvent sets the fields that all events of the client have in common, and fresh user data.
@@ -131,6 +154,7 @@ func (c *client) initializeEvent(
 	event.Operation, event.Quantity, event.TimeoutSeconds = operation, 1, 0
 	event.Show, event.Section, event.Seat = show, section, seat
 	event.CustomerID, event.Value, event.TargetReservationID = c.customerID, 0, reservation.ID{}
+	event.Flags, event.OperationID = 0, reservation.ID{}
 	random := &c.stream.random
 	binary.LittleEndian.PutUint64(event.UserData[0:], random.Uint64())
 	binary.LittleEndian.PutUint64(event.UserData[8:], random.Uint64())
@@ -140,9 +164,7 @@ func (c *client) initializeEvent(
 
 // randomizeEvent gives the event's reservation its own customer, and fills the fields that the operation ignores.
 func (c *client) randomizeEvent(event *reservation.Event) {
-	seed := venue.MixBits(getReservationSeed(event))
-	binary.LittleEndian.PutUint64(event.CustomerID[:8], seed)
-	binary.LittleEndian.PutUint64(event.CustomerID[8:], venue.MixBits(seed))
+	event.CustomerID = deriveID(getReservationSeed(event))
 	// Value selects the field of a lookup, and is the attempt of a hold.
 	if event.Operation != reservation.OperationLookup && event.Operation != reservation.OperationHold {
 		event.Value = uint32(c.stream.random.Uint64())
@@ -208,6 +230,19 @@ func (c *client) buildBestAvailableRequest(quantity int, invalidMask uint64) *re
 	c.initializeEvent(event, reservation.OperationHoldBestAvailable, show, section, 0)
 	event.ReservationID = s.drawReservationID()
 	event.Quantity, event.TimeoutSeconds = uint16(min(quantity, int(layout.SeatsPerSection))), s.getHoldTimeoutSeconds()
+	return r
+}
+
+// buildAvailabilityRequest builds one event. An invalid one names a nonexistent section.
+func (s *stream) buildAvailabilityRequest(invalidMask uint64) *request {
+	layout := &s.assignment.Layout
+	show, section := layout.LocateSection(s.run.traffic.sections.drawIndex(&s.random))
+	class := layout.GetClass(section, s.random.DrawIndex(layout.PriceLevelsPerSection))
+	if invalidMask != 0 {
+		section += layout.SectionsPerShow
+	}
+	r := s.requests.acquire(1)
+	r.events[0], r.invalidMask = reservation.NewLookupAvailability(show, section).WithClass(class), invalidMask
 	return r
 }
 

@@ -31,6 +31,8 @@ type scheduleRun struct {
 	nextPhaseIndex int
 	nextPhaseStart time.Duration
 	phaseStart     time.Duration
+	// start is that of the first phase.
+	start time.Duration
 	// traffic is the model of the current or last phase.
 	traffic *trafficModel
 	// initialRequestCount is the number of the phase's extra requests that are not scheduled yet.
@@ -47,6 +49,7 @@ func (s *stream) startSchedule(schedule Schedule, models []*trafficModel, done f
 		nextPhaseStart: max(schedule.Start-s.environment.ClockOffset, s.run.idleSince),
 		requests:       idle, reconnects: idle, replacements: idle,
 	}
+	s.run.start = s.run.nextPhaseStart
 	s.scheduleConnections(s.run.nextPhaseStart, schedule.Phases[0].InitialRequestsPerClient)
 }
 
@@ -58,9 +61,9 @@ func (s *stream) getNextScheduledTime() time.Duration {
 	case run.nextPhaseIndex > len(run.schedule.Phases):
 		return never
 	case run.initialRequestCount > 0:
-		return run.phaseStart
+		return min(run.phaseStart, s.getNextOrderTime())
 	default:
-		return min(run.requests.next, run.nextPhaseStart)
+		return min(run.requests.next, run.nextPhaseStart, s.getNextOrderTime())
 	}
 }
 
@@ -73,6 +76,7 @@ func (s *stream) advanceSchedule() time.Duration {
 	if run.nextPhaseIndex > len(run.schedule.Phases) {
 		return s.continueDrain()
 	}
+	s.runOrderTimers()
 	s.scheduleRequests()
 	for ; run.reconnects.next <= s.now; run.reconnects.advance() {
 		s.drawClient().resetConnection()

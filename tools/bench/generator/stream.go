@@ -73,6 +73,7 @@ type stream struct {
 	nextSenders  [senderLookahead]*client
 	timers       timerHeap
 	requests     requestPool
+	orders       orderPool
 	frame        []byte
 	queueTimeout time.Duration
 	// backlog lists the clients whose queue was not empty at some time since the last flush.

@@ -149,7 +149,7 @@ func (aggregator *Aggregator) addRequest(request *history.Request, events []hist
 	var validHoldCount, successfulHoldCount int64
 	if request.GetSeatOperation() == reservation.OperationHold {
 		for index := range events {
-			if events[index].Flags&history.EventInvalid == 0 {
+			if events[index].Flags&(history.EventInvalid|history.EventRedelivered) == 0 {
 				validHoldCount++
 				if events[index].Status == reservation.StatusOK {
 					successfulHoldCount++

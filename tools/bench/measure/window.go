@@ -126,7 +126,7 @@ func (window *Window) addWriteTime(instant time.Duration) {
 }
 
 func (window *Window) addRequest(request *history.Request, validHoldCount, successfulHoldCount int64) {
-	isWrite := request.Operation != reservation.OperationLookup
+	isWrite := !request.Operation.IsReadOnly()
 	if isWrite && request.Outcome == history.OutcomeAcknowledged {
 		window.addWriteTime(request.Completed)
 	}

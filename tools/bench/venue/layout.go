@@ -2,6 +2,8 @@
 package venue
 
 import (
+	"math/bits"
+
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/bench/workload"
 	"github.com/palomar-seats/packlog/tools/checker/history"
@@ -17,12 +19,21 @@ type Layout struct {
 	ShowCount       uint32 `json:"show_count"`
 	SectionsPerShow uint32 `json:"sections_per_show"`
 	SeatsPerSection uint32 `json:"seats_per_section"`
+	// These are as in workload.Inventory.
+	SeatsPerRow           uint32 `json:"seats_per_row"`
+	PriceLevelCount       uint32 `json:"price_level_count"`
+	PriceLevelsPerSection uint32 `json:"price_levels_per_section"`
+	CustomerLimit         uint32 `json:"customer_limit"`
 }
 
 // NewLayout returns the layout of inventory with show IDs from firstShow.
 func NewLayout(inventory workload.Inventory, firstShow uint32) Layout {
-	return Layout{firstShow, uint32(inventory.ShowCount), uint32(inventory.SectionsPerShow),
-		uint32(inventory.SeatsPerSection)}
+	return Layout{
+		FirstShow: firstShow, ShowCount: uint32(inventory.ShowCount), CustomerLimit: uint32(inventory.CustomerLimit),
+		SectionsPerShow: uint32(inventory.SectionsPerShow), SeatsPerSection: uint32(inventory.SeatsPerSection),
+		SeatsPerRow: uint32(inventory.SeatsPerRow), PriceLevelCount: uint32(inventory.PriceLevelCount),
+		PriceLevelsPerSection: uint32(inventory.PriceLevelsPerSection),
+	}
 }
 
 // GetSectionCount returns the number of sections in all shows.
@@ -57,6 +68,9 @@ func (layout *Layout) RecordRequest(chunk *history.Chunk, request history.Reques
 	if results != nil {
 		request.Position = results[0].Sequence
 	}
+	if request.Operation == reservation.OperationLookupAvailability && invalidMask == 0 {
+		return layout.recordAvailability(chunk, request, &events[0], results)
+	}
 	isSearch := request.Operation == reservation.OperationHoldBestAvailable
 	if isSearch {
 		request.Quantity = uint8(events[0].Quantity)
@@ -75,7 +89,7 @@ func (layout *Layout) RecordRequest(chunk *history.Chunk, request history.Reques
 				record.Owner = history.GetOwner(&result.ReservationID)
 			}
 			switch {
-			case result.Status != reservation.StatusOK:
+			case !result.Status.IsSuccess():
 			case isSearch && result.Quantity == event.Quantity &&
 				result.Seat <= layout.SeatsPerSection-uint32(event.Quantity):
 				record.Seat += result.Seat
@@ -91,6 +105,48 @@ func (layout *Layout) RecordRequest(chunk *history.Chunk, request history.Reques
 				record.Flags |= history.EventWrongPosition
 			}
 		}
+		chunk.Events = append(chunk.Events, record)
+	}
+	chunk.Requests = append(chunk.Requests, request)
+	return chunk.Events[firstIndex:]
+}
+
+// SeatSet has the seat at index First+i for each bit i of Mask.
+type SeatSet struct {
+	Mask  uint64
+	First uint32
+}
+
+// GetCount returns the number of seats.
+func (seats SeatSet) GetCount() int { return bits.OnesCount64(seats.Mask) }
+
+// PopSeat removes the lowest seat index and returns it.
+func (seats *SeatSet) PopSeat() uint32 {
+	seatIndex := seats.First + uint32(bits.TrailingZeros64(seats.Mask))
+	seats.Mask &= seats.Mask - 1
+	return seatIndex
+}
+
+// RecordWholeReservation is Layout.RecordRequest for one valid event on a whole reservation that has held seats.
+func RecordWholeReservation(chunk *history.Chunk, request history.Request, event *reservation.Event,
+	results []reservation.Result, seats SeatSet,
+) []history.Event {
+	request.Operation, request.EventCount = event.Operation, uint8(seats.GetCount())
+	record := history.Event{Owner: history.GetOwner(&event.ReservationID)}
+	if results != nil {
+		result := &results[0]
+		request.Position, record.Status, record.State = result.Sequence, result.Status, result.State
+		switch {
+		case result.Status != reservation.StatusOK || int(result.Quantity) == seats.GetCount():
+		case result.Quantity == 0 && event.Operation == reservation.OperationReleaseReservation:
+			record.State = reservation.SeatExpired // The cluster has forgotten the expired seats.
+		default:
+			record.Flags = history.EventWrongSeat
+		}
+	}
+	firstIndex := len(chunk.Events)
+	for seats.Mask != 0 {
+		record.Seat = seats.PopSeat()
 		chunk.Events = append(chunk.Events, record)
 	}
 	chunk.Requests = append(chunk.Requests, request)

@@ -1,6 +1,7 @@
 package venue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,21 +69,30 @@ func (manager *Manager) EmitWatermark(watermark time.Duration) {
 	manager.emit(&history.Chunk{StreamIndex: manager.streamIndex, Watermark: watermark})
 }
 
-// CreateShows creates every show and section. It fails if one of them exists.
+// CreateShows creates every show and section, with their labels and price levels. It fails if one of them exists.
 func (manager *Manager) CreateShows(ctx context.Context) error {
 	layout := &manager.layout
 	err := manager.submitForEach(ctx, unrecorded, iterateRange(layout.ShowCount), func(index uint32) reservation.Event {
-		return reservation.NewCreateShow(layout.FirstShow+index, 0)
+		return reservation.NewCreateShow(layout.FirstShow+index, layout.CustomerLimit)
 	})
 	if err != nil {
 		return err
 	}
 	manager.hasCreatedShows = true
-	return manager.submitForEach(ctx, unrecorded, iterateRange(layout.GetSectionCount()),
+	err = manager.submitForEach(ctx, unrecorded, iterateRange(layout.GetSectionCount()),
 		func(index uint32) reservation.Event {
 			show, section := layout.LocateSection(index)
-			return reservation.NewCreateSection(show, section, layout.SeatsPerSection)
+			event := reservation.NewCreateSection(show, section, layout.SeatsPerSection)
+			event.Quantity = uint16(layout.SeatsPerRow)
+			return event
 		})
+	if err == nil {
+		err = manager.setLabels(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return manager.setPriceLevels(ctx)
 }
 
 // DeleteShows deletes the shows that CreateShows has created.
@@ -102,7 +112,8 @@ func (manager *Manager) DeleteShows(ctx context.Context) error {
 
 // SellSeats sells each seat with probability fraction. The choice depends only on seed.
 func (manager *Manager) SellSeats(ctx context.Context, fraction float64, seed uint64) error {
-	const seatsPerReservation = 4
+	const maxOrderSize = 4
+	seatsPerReservation := int(cmp.Or(min(manager.layout.CustomerLimit, maxOrderSize), maxOrderSize))
 	if fraction == 0 {
 		return nil
 	}

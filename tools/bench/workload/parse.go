@@ -127,7 +127,7 @@ func checkUniqueKeys(decoder *json.Decoder, path string) error {
 }
 
 // inheritTraffic replaces each phase's traffic overrides with the complete traffic of that phase.
-// A distribution is replaced whole; skew is overridden field by field.
+// A distribution is replaced whole; skew and checkout are overridden field by field.
 func inheritTraffic(document map[string]any) {
 	baseTraffic, _ := document["traffic"].(map[string]any)
 	phases, _ := document["phases"].([]any)
@@ -138,9 +138,11 @@ func inheritTraffic(document map[string]any) {
 			continue // The decoder reports the wrong type.
 		}
 		traffic := mergeObjects(baseTraffic, overrides)
-		if skewOverrides, ok := overrides["skew"].(map[string]any); ok {
-			baseSkew, _ := baseTraffic["skew"].(map[string]any)
-			traffic["skew"] = mergeObjects(baseSkew, skewOverrides)
+		for _, key := range []string{"skew", "checkout"} {
+			if fields, ok := overrides[key].(map[string]any); ok {
+				baseFields, _ := baseTraffic[key].(map[string]any)
+				traffic[key] = mergeObjects(baseFields, fields)
+			}
 		}
 		phase["traffic"] = traffic
 	}
@@ -154,6 +156,9 @@ func mergeObjects(base, overrides map[string]any) map[string]any {
 }
 
 func (workload *Workload) applyDefaults() {
+	if inventory := &workload.Inventory; inventory.PriceLevelCount > 0 && inventory.PriceLevelsPerSection == 0 {
+		inventory.PriceLevelsPerSection = 1
+	}
 	for index := range workload.Clients.Groups {
 		if group := &workload.Clients.Groups[index]; group.Behavior == "" {
 			group.Behavior = BehaviorNormal

@@ -119,6 +119,19 @@ func (v *validator) validateInventory(inventory Inventory) {
 	seatCount := float64(inventory.ShowCount) * float64(inventory.SectionsPerShow) * float64(inventory.SeatsPerSection)
 	v.requireRange("inventory.show_count x sections_per_show x seats_per_section", seatCount, 1, MaxSeatCount)
 	v.requireRange("inventory.initial_sold_fraction", inventory.InitialSoldFraction, 0, 1)
+	v.requireCount("inventory.customer_limit", inventory.CustomerLimit, 0, reservation.MaxCustomerLimit)
+	v.requireCount("inventory.seats_per_row", inventory.SeatsPerRow, 0, min(inventory.SeatsPerSection, math.MaxUint16))
+	v.requireCount("inventory.price_level_count", inventory.PriceLevelCount, 0, reservation.MaxPriceLevelCount)
+	rowCount := 1
+	if inventory.SeatsPerRow > 0 {
+		rowCount = (inventory.SeatsPerSection + inventory.SeatsPerRow - 1) / inventory.SeatsPerRow
+	}
+	v.requireCount("inventory.price_levels_per_section, given price_level_count and the rows of a section,",
+		inventory.PriceLevelsPerSection, min(inventory.PriceLevelCount, 1), min(inventory.PriceLevelCount, rowCount))
+	if inventory.PriceLevelCount > 0 {
+		v.requireCount("inventory.seats_per_section, with price levels,", inventory.SeatsPerSection, 1,
+			reservation.MaxClassifiedCapacity)
+	}
 }
 
 func (v *validator) validateClients(clients *Clients) {
@@ -216,7 +229,15 @@ func (v *validator) validateTraffic(traffic *Traffic) {
 	v.requireRange("traffic.operation_mix.release", mix.Release, 0, 1)
 	v.requireRange("traffic.operation_mix.lookup", mix.Lookup, 0, 1)
 	v.requireRange("traffic.operation_mix.hold_best_available", mix.HoldBestAvailable, 0, 1)
-	v.requireUnitSum("traffic.operation_mix", mix.Hold+mix.Confirm+mix.Release+mix.Lookup+mix.HoldBestAvailable)
+	v.requireRange("traffic.operation_mix.lookup_availability", mix.LookupAvailability, 0, 1)
+	v.requireUnitSum("traffic.operation_mix",
+		mix.Hold+mix.Confirm+mix.Release+mix.Lookup+mix.HoldBestAvailable+mix.LookupAvailability)
+	v.require(!traffic.HasIncompressibleEvents || traffic.Checkout == nil && v.workload.Inventory.CustomerLimit == 0,
+		"traffic.incompressible_events gives each event its own reservation and customer, so it excludes "+
+			"traffic.checkout and inventory.customer_limit")
+	if traffic.Checkout != nil {
+		v.validateCheckout(traffic.Checkout)
+	}
 	v.requireCount("traffic.hold_timeout_s", traffic.HoldTimeoutS, 0, MaxHoldTimeoutS)
 	v.requireRange("traffic.skew.zipf_exponent", traffic.Skew.ZipfExponent, 0, 100)
 	if exponent := traffic.Skew.ShowZipfExponent; exponent != nil {
@@ -227,6 +248,17 @@ func (v *validator) validateTraffic(traffic *Traffic) {
 	v.requireRange("traffic.duplicate_request_fraction", traffic.DuplicateRequestFraction, 0, 1)
 	v.requireRange("traffic.reconnect_fraction_per_s", traffic.ReconnectFractionPerS, 0, 1000)
 	v.requireRange("traffic.session_replacement_fraction_per_s", traffic.SessionReplacementFractionPerS, 0, 1000)
+}
+
+func (v *validator) validateCheckout(checkout *Checkout) {
+	v.requireRange("traffic.checkout.confirm_fraction", checkout.ConfirmFraction, 0, 1)
+	v.requireRange("traffic.checkout.release_fraction", checkout.ReleaseFraction, 0, 1)
+	sum := checkout.ConfirmFraction + checkout.ReleaseFraction
+	v.require(sum <= 1+sumTolerance,
+		"traffic.checkout.confirm_fraction and release_fraction must sum to at most 1, got %.6g", sum)
+	v.requireRange("traffic.checkout.min_delay_s", checkout.MinDelayS, 0, MaxDurationS)
+	v.requireRange("traffic.checkout.max_delay_s", checkout.MaxDelayS, checkout.MinDelayS, MaxDurationS)
+	v.requireRange("traffic.checkout.redelivery_fraction", checkout.RedeliveryFraction, 0, 1)
 }
 
 func (v *validator) requireReplicaLabels(path string, labels ...string) {

@@ -33,6 +33,13 @@ type Inventory struct {
 	SectionsPerShow     int     `json:"sections_per_show"`
 	SeatsPerSection     int     `json:"seats_per_section"`
 	InitialSoldFraction float64 `json:"initial_sold_fraction"`
+	// SeatsPerRow is 0 if each section is one row and nothing has a label.
+	SeatsPerRow int `json:"seats_per_row,omitempty"`
+	// PriceLevelCount and PriceLevelsPerSection are both 0 if no seat has a price level.
+	PriceLevelCount       int `json:"price_level_count,omitempty"`
+	PriceLevelsPerSection int `json:"price_levels_per_section,omitempty"`
+	// CustomerLimit is 0 for none.
+	CustomerLimit int `json:"customer_limit,omitempty"`
 }
 
 // GetSectionCount returns the number of sections in all shows.
@@ -105,6 +112,18 @@ type Traffic struct {
 	HoldTimeoutS int `json:"hold_timeout_s"`
 	// HasIncompressibleEvents makes the events of a request differ in every field that may differ.
 	HasIncompressibleEvents bool `json:"incompressible_events"`
+	// Checkout, unless it is nil, ends each successful hold instead of OperationMix.Confirm and Release.
+	Checkout *Checkout `json:"checkout,omitempty"`
+}
+
+// Checkout describes what follows a successful hold. An order that is neither confirmed nor released is abandoned.
+type Checkout struct {
+	ConfirmFraction float64 `json:"confirm_fraction"`
+	ReleaseFraction float64 `json:"release_fraction"`
+	MinDelayS       float64 `json:"min_delay_s"`
+	MaxDelayS       float64 `json:"max_delay_s"`
+	// RedeliveryFraction of the ended orders are sent again by another client.
+	RedeliveryFraction float64 `json:"redelivery_fraction"`
 }
 
 // MaxHoldTimeoutS is the largest value of Traffic.HoldTimeoutS.
@@ -118,6 +137,8 @@ type OperationMix struct {
 	Lookup  float64 `json:"lookup"`
 	// HoldBestAvailable is one event, for as many seats as the drawn event count.
 	HoldBestAvailable float64 `json:"hold_best_available"`
+	// LookupAvailability is one event, for one price level of the drawn section.
+	LookupAvailability float64 `json:"lookup_availability"`
 }
 
 // Skew describes how requests are distributed over sections.
@@ -228,7 +249,7 @@ type Criterion struct {
 
 var criterionOperations = []reservation.Operation{
 	reservation.OperationHold, reservation.OperationHoldBestAvailable, reservation.OperationConfirm,
-	reservation.OperationRelease, reservation.OperationLookup,
+	reservation.OperationRelease, reservation.OperationLookup, reservation.OperationLookupAvailability,
 }
 
 // GetOperation returns the operation that the criterion selects, or 0 if it names none.

@@ -28,9 +28,16 @@ type Shape struct {
 	// IsExclusive is set if the cluster received no request other than those of the history, from
 	// the first recorded request on.
 	IsExclusive bool `json:"is_exclusive"`
-	// SeatsPerSection is set if the history may have best available holds, and HasExpiry if holds may expire.
+	// SeatsPerSection is set if the history may have best available holds or availability lookups, and HasExpiry
+	// if holds may expire.
 	SeatsPerSection int  `json:"seats_per_section,omitzero"`
 	HasExpiry       bool `json:"has_expiry,omitzero"`
+	// SeatsPerRow and PriceRangeCount are those of SectionShape.
+	SeatsPerRow     uint16 `json:"seats_per_row,omitzero"`
+	PriceRangeCount uint8  `json:"price_range_count,omitzero"`
+	// CustomerLimit, unless it is 0, applies to each SeatsPerShow consecutive seats.
+	CustomerLimit uint32 `json:"customer_limit,omitzero"`
+	SeatsPerShow  uint32 `json:"seats_per_show,omitzero"`
 	// IsEventLog says that every request has OperationAppend.
 	IsEventLog bool `json:"is_event_log,omitzero"`
 }
@@ -45,6 +52,9 @@ func (shape Shape) Validate() error {
 	if shape.SeatsPerSection < 0 || shape.SeatCount%max(shape.SeatsPerSection, 1) != 0 {
 		return fmt.Errorf("history has %d seats per section, expected a divisor of its %d seats",
 			shape.SeatsPerSection, shape.SeatCount)
+	}
+	if shape.CustomerLimit != 0 && shape.SeatsPerShow == 0 {
+		return fmt.Errorf("history has the customer limit %d, but no seats per show", shape.CustomerLimit)
 	}
 	return nil
 }
@@ -120,6 +130,9 @@ func (chunk *Chunk) validate(shape Shape) error {
 		isKnownOperation := request.Operation == reservation.OperationHold ||
 			request.Operation == reservation.OperationConfirm ||
 			request.Operation == reservation.OperationRelease || request.Operation == reservation.OperationLookup ||
+			request.Operation == reservation.OperationConfirmReservation ||
+			request.Operation == reservation.OperationReleaseReservation ||
+			request.Operation == reservation.OperationLookupAvailability && shape.SeatsPerSection != 0 ||
 			request.Operation == reservation.OperationExpire && shape.HasExpiry
 		if request.Quantity != 0 {
 			isKnownOperation = request.Operation == reservation.OperationHoldBestAvailable && shape.SeatsPerSection != 0

@@ -40,7 +40,8 @@ const (
 	OutcomeInvalidReply
 )
 
-// Request records one submitted request. All of its events have the same operation.
+// Request records one submitted request. All of its events have the same operation. An operation on a whole
+// reservation is recorded as one event per seat of that reservation.
 type Request struct {
 	Scheduled time.Duration
 	// Sent is not later than the first transmission.
@@ -72,7 +73,15 @@ func (request *Request) GetSeatOperation() reservation.Operation {
 	if request.Operation == reservation.OperationHoldBestAvailable {
 		return reservation.OperationHold
 	}
-	return request.Operation
+	return request.Operation.GetSeatOperation()
+}
+
+// GetPositionCount returns the number of events that the cluster executes for the request.
+func (request *Request) GetPositionCount() uint64 {
+	if request.Operation.IsWholeReservation() {
+		return 1
+	}
+	return uint64(request.EventCount)
 }
 
 // EventFlags describe an Event.
@@ -82,24 +91,34 @@ type EventFlags uint8
 const (
 	// EventInvalid marks an event that names a nonexistent seat or hold on purpose.
 	EventInvalid EventFlags = 1 << iota
-	// EventWrongSeat marks a successful result that names another seat than its event.
+	// EventWrongSeat marks a successful result that names another seat, or number of seats, than its event.
 	EventWrongSeat
 	// EventWrongPosition marks a result whose position differs from that of its request's first result.
 	EventWrongPosition
+	// EventRedelivered marks each event of a request that repeats events whose success was acknowledged earlier.
+	EventRedelivered
+	// EventReusesCustomer marks each event of a hold that has the customer of its client's previous hold, in a history
+	// with Shape.CustomerLimit. Any other hold that is not redelivered has a new customer.
+	EventReusesCustomer
 )
 
 // Event records one event and, if its request was acknowledged, its result.
 type Event struct {
 	// Seat is the index of the seat among all seats of the workload. It is 0 for an invalid event.
 	// A best available hold has the first seat of its result or, if it has none, of its section.
+	// An availability lookup has the first seat of its price range.
 	Seat uint32
 	// Owner is GetOwner of the event's reservation for a write, and of the result's for a lookup.
+	// For an availability lookup it is PackCounts of the result.
 	Owner  uint32
 	Status reservation.Status
 	State  reservation.SeatState
 	Flags  EventFlags
 	_      uint8
 }
+
+// IsRedelivered reports whether the event has the flag EventRedelivered.
+func (event Event) IsRedelivered() bool { return event.Flags&EventRedelivered != 0 }
 
 // IsRefused reports whether the cluster lacked the capacity for the event, which then has no effect.
 func (event Event) IsRefused() bool {

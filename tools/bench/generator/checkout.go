@@ -1,0 +1,219 @@
+package generator
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/tools/bench/venue"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
+	"github.com/palomar-seats/packlog/tools/checker/history"
+)
+
+const (
+	maxRedeliveryDelay = 5 * time.Second
+	// customerReuseFraction of the holds have the customer of their client's last hold, if shows have a customer limit.
+	customerReuseFraction = 0.05
+)
+
+// order has all that is needed to build the calls of one reservation again.
+type order struct {
+	reservationID, customerID reservation.ID
+	seats                     venue.SeatSet
+	checkout                  *workload.Checkout
+	timeoutSeconds            uint32
+	// localIndex is that of the client that has sent the hold.
+	localIndex uint32
+	// endOperation confirms or releases the reservation. It is 0 if the order has no such call, or that was rejected.
+	holdOperation, endOperation reservation.Operation
+	// isEnded says that each further call is a redelivery.
+	isEnded bool
+}
+
+// orderHandle is an index of orderPool.orders plus 1, or 0 for none.
+type orderHandle uint32
+
+// orderPool stores the orders that wait for a timer or for their client.
+type orderPool struct {
+	orders []order
+	free   []orderHandle
+	// timers has a handle in place of each localIndex.
+	timers timerHeap
+}
+
+func (pool *orderPool) addOrder(o *order) orderHandle {
+	last := len(pool.free) - 1
+	if last < 0 {
+		pool.orders = append(pool.orders, *o)
+		return orderHandle(len(pool.orders))
+	}
+	handle := pool.free[last]
+	pool.orders[handle-1], pool.free = *o, pool.free[:last]
+	return handle
+}
+
+func (pool *orderPool) removeOrder(handle orderHandle) order {
+	pool.free = append(pool.free, handle)
+	return pool.orders[handle-1]
+}
+
+// scheduleOrder makes runOrderTimers continue o after a uniform delay from minDelay to maxDelay.
+func (s *stream) scheduleOrder(o *order, minDelay, maxDelay time.Duration) {
+	deadline := s.now + minDelay + time.Duration(s.distributions.Float64()*float64(maxDelay-minDelay))
+	s.orders.timers.push(sessionTimer{deadline, uint32(s.orders.addOrder(o))})
+}
+
+// startCheckout follows the acknowledgement of the hold r, whose events have the given records.
+func (c *client) startCheckout(r *request, records []history.Event) {
+	s, event, checkout := c.stream, &r.events[0], r.order.checkout
+	o := order{
+		reservationID: event.ReservationID, customerID: event.CustomerID, checkout: checkout,
+		timeoutSeconds: event.TimeoutSeconds, localIndex: c.localIndex, holdOperation: event.Operation,
+	}
+	for _, record := range records {
+		if s.isSuccessful(record) {
+			if o.seats.Mask == 0 {
+				o.seats.First = record.Seat
+			}
+			o.seats.Mask |= (1<<event.Quantity - 1) << (record.Seat - o.seats.First)
+		}
+	}
+	if o.seats.Mask == 0 {
+		return
+	}
+	switch choice := s.distributions.Float64(); {
+	case choice < checkout.ConfirmFraction:
+		o.endOperation = reservation.OperationConfirmReservation
+	case choice < checkout.ConfirmFraction+checkout.ReleaseFraction:
+		o.endOperation = reservation.OperationReleaseReservation
+	default:
+		if o.timeoutSeconds <= workload.MaxHoldTimeoutS { // The cluster rounds the expiry time up to a second.
+			s.endOrder(&o, time.Duration(o.timeoutSeconds+1)*time.Second)
+		}
+		return
+	}
+	s.scheduleOrder(&o, workload.ConvertSeconds(checkout.MinDelayS), workload.ConvertSeconds(checkout.MaxDelayS))
+}
+
+// continueOrder follows the acknowledgement of any call of an order.
+func (c *client) continueOrder(r *request, records []history.Event) {
+	switch {
+	case r.order.isEnded:
+	case r.events[0].Operation.IsHold():
+		c.startCheckout(r, records)
+	default:
+		if !c.stream.isSuccessful(records[0]) {
+			r.order.endOperation = 0
+		}
+		c.stream.endOrder(&r.order, 0)
+	}
+}
+
+// endOrder draws whether an order that ends after delay is redelivered.
+func (s *stream) endOrder(o *order, delay time.Duration) {
+	o.isEnded = true
+	if s.random.DrawBool(o.checkout.RedeliveryFraction) {
+		s.scheduleOrder(o, delay, delay+maxRedeliveryDelay)
+	}
+}
+
+func (s *stream) getNextOrderTime() time.Duration {
+	if len(s.orders.timers) == 0 {
+		return never
+	}
+	// A timer may have become due between two schedules.
+	return max(s.orders.timers[0].deadline, s.run.start)
+}
+
+func (s *stream) runOrderTimers() {
+	for dueTime := s.getNextOrderTime(); dueTime <= s.now; dueTime = s.getNextOrderTime() {
+		o := s.orders.removeOrder(orderHandle(s.orders.timers.pop().localIndex))
+		if !o.isEnded {
+			s.clients[o.localIndex].dueOrders.push(s.orders.addOrder(&o))
+			continue
+		}
+		sender, holdCall := s.drawOtherClient(&s.clients[o.localIndex]), o
+		holdCall.endOperation = 0
+		sender.scheduleArrival(dueTime, s.orders.addOrder(&holdCall))
+		if o.endOperation != 0 {
+			sender.scheduleArrival(dueTime, s.orders.addOrder(&o))
+		}
+	}
+}
+
+// drawOtherClient returns another client of the stream in the group of c, or c if it finds none that has started.
+func (s *stream) drawOtherClient(c *client) *client {
+	g := c.group
+	offset := (c.localIndex - g.firstLocalIndex + 1 + s.random.DrawIndex(g.clientCount-1)) % g.clientCount
+	if other := &s.clients[g.firstLocalIndex+offset]; other.session != nil {
+		return other
+	}
+	return c
+}
+
+// buildOrderRequest builds the call that ends o or, if it has none, the events of its hold that have succeeded. The
+// cluster would evaluate a rejected event afresh.
+func (s *stream) buildOrderRequest(o order) (r *request) {
+	seats := s.assignment.Layout.LocateSeat(o.seats.First)
+	switch {
+	case o.endOperation != 0:
+		r = s.requests.acquire(1)
+		r.events[0] = reservation.Event{Operation: o.endOperation, ReservationID: o.reservationID}.WithShow(seats.Show)
+		r.events[0].OperationID = deriveID(^getReservationSeed(&r.events[0]))
+	case o.holdOperation == reservation.OperationHoldBestAvailable:
+		r = s.requests.acquire(1)
+		r.events[0] = reservation.NewHoldBestAvailable(seats.Show, seats.Section, uint16(o.seats.GetCount()),
+			o.reservationID, o.customerID, o.timeoutSeconds)
+		deriveUserData(&r.events[0])
+	default:
+		r = s.requests.acquire(o.seats.GetCount())
+		remaining := o.seats
+		for index := range r.events {
+			seats = s.assignment.Layout.LocateSeat(remaining.PopSeat())
+			r.events[index] = reservation.NewHold(seats, o.reservationID, o.customerID, o.timeoutSeconds)
+			deriveUserData(&r.events[index])
+		}
+	}
+	r.order, r.invalidMask = o, 0
+	if o.isEnded {
+		r.eventFlags = history.EventRedelivered
+	}
+	return r
+}
+
+// completeHold adapts a new hold to the customer limit and to the checkout, if the workload has them.
+func (c *client) completeHold(r *request) *request {
+	s := c.stream
+	if s.assignment.Layout.CustomerLimit != 0 {
+		if !c.lastCustomerID.IsZero() && s.random.DrawBool(customerReuseFraction) {
+			r.eventFlags = history.EventReusesCustomer
+		} else {
+			s.idRandom.Fill(c.lastCustomerID[:])
+		}
+		for index := range r.events {
+			r.events[index].CustomerID = c.lastCustomerID
+		}
+	}
+	if r.order.checkout = s.run.traffic.Checkout; r.order.checkout != nil {
+		for index := range r.events {
+			deriveUserData(&r.events[index])
+		}
+	}
+	return r
+}
+
+// deriveID returns a pseudorandom function of seed.
+func deriveID(seed uint64) (id reservation.ID) {
+	seed = venue.MixBits(seed)
+	binary.LittleEndian.PutUint64(id[:8], seed)
+	binary.LittleEndian.PutUint64(id[8:], venue.MixBits(seed))
+	return id
+}
+
+// deriveUserData gives a hold pseudorandom user data that its redelivery can compute again.
+func deriveUserData(event *reservation.Event) {
+	seed := getReservationSeed(event) + 2*uint64(event.Seat)
+	low, high := deriveID(seed), deriveID(seed+1)
+	copy(event.UserData[:], low[:])
+	copy(event.UserData[len(low):], high[:])
+}

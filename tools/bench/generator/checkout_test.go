@@ -1,0 +1,221 @@
+package generator
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
+	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/tools/bench/venue"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
+	"github.com/palomar-seats/packlog/tools/checker"
+	"github.com/palomar-seats/packlog/tools/checker/history"
+)
+
+var (
+	tourLayout = venue.Layout{FirstShow: 1, ShowCount: 2, SectionsPerShow: 2, SeatsPerSection: 45, SeatsPerRow: 10,
+		PriceLevelCount: 3, PriceLevelsPerSection: 2, CustomerLimit: 4}
+	tourShape = history.Shape{SeatCount: 180, ClientCount: 100, StreamCount: 1, IsExclusive: true, HasExpiry: true,
+		SeatsPerSection: 45, SeatsPerRow: 10, PriceRangeCount: 2, CustomerLimit: 4, SeatsPerShow: 90}
+)
+
+// newTourStream returns a stream whose sessions never connect, so every arrival stays in its client's queue.
+func newTourStream(t *testing.T, seed uint64) *stream {
+	s := newTestStream(t, 0, workload.Group{ClientFraction: 1, RequestFraction: 1, MaxInFlight: 1,
+		Behavior: workload.BehaviorNormal})
+	s.assignment.Layout, s.random, s.queueTimeout = tourLayout, venue.NewRandom(seed, 0), time.Hour
+	s.clockOrigin = time.Unix(1_800_000_000, 1)
+	require.NoError(t, s.createClients())
+	for index := range s.clients {
+		c := &s.clients[index]
+		c.session = c.group.sessions.NewSession(c, reservation.NewID(), 0)
+	}
+	s.run.traffic = newTrafficCompiler(seed, 2, 2).compileTraffic(workload.Traffic{
+		EventsPerRequest: map[string]float64{"1": 0.3, "3": 0.6, "5": 0.1}, HoldTimeoutS: 2, InvalidEventFraction: 0.05,
+		OperationMix: workload.OperationMix{Hold: 0.3, HoldBestAvailable: 0.3, Lookup: 0.1, LookupAvailability: 0.3},
+		Checkout: &workload.Checkout{ConfirmFraction: 0.05, ReleaseFraction: 0.75, MaxDelayS: 3,
+			RedeliveryFraction: 0.5},
+	})
+	return s
+}
+
+// runArrival schedules one request and passes each request that is then due to execute. Nil results are unknown.
+func (s *stream) runArrival(execute func(*request) []reservation.Result) {
+	s.now += 30 * time.Millisecond
+	s.runOrderTimers()
+	s.drawClient().scheduleRequest(s.now)
+	for index := range s.clients {
+		for c := &s.clients[index]; c.queue.length > 0; {
+			next := c.queue.pop()
+			r := c.buildRequest(next)
+			c.lastOrdinal++
+			r.arrival, r.client, r.sent, r.ordinal = next, c, s.now, c.lastOrdinal
+			if results := execute(r); results != nil {
+				c.handleResults(r, results)
+			} else {
+				s.recordRequest(r, history.OutcomeUnknown, nil)
+			}
+			s.requests.release(r)
+		}
+	}
+}
+
+// modelTour runs the generator's requests on the reference model.
+type modelTour struct {
+	unknownFraction float64
+	// alterEvent, alterRedelivery and alterResult inject faults, unless they are nil.
+	alterEvent, alterRedelivery func(*reservation.Event)
+	alterResult                 func(reservation.Operation, *reservation.Result)
+	model                       *referencemodel.Model
+}
+
+func (tour *modelTour) executeEvents(isRedelivery bool, events ...reservation.Event) []reservation.Result {
+	events = slices.Clone(events)
+	for index := range events {
+		if tour.alterEvent != nil {
+			tour.alterEvent(&events[index])
+		}
+		if tour.alterRedelivery != nil && isRedelivery {
+			tour.alterRedelivery(&events[index])
+		}
+	}
+	results := tour.model.Execute(events, true)
+	for index := 0; tour.alterResult != nil && index < len(results); index++ {
+		tour.alterResult(events[index].Operation, &results[index])
+	}
+	return results
+}
+
+func (tour *modelTour) createVenue() {
+	for index := range tourLayout.GetSectionCount() {
+		show, section := tourLayout.LocateSection(index)
+		creation := reservation.NewCreateSection(show, section, tourLayout.SeatsPerSection)
+		creation.Quantity = uint16(tourLayout.SeatsPerRow)
+		tour.executeEvents(false, reservation.NewCreateShow(show, tourLayout.CustomerLimit), creation)
+		for rangeIndex, seats := range []reservation.Seats{{Seat: 0, Quantity: 20}, {Seat: 20, Quantity: 25}} {
+			seats.Show, seats.Section = show, section
+			class := tourLayout.GetClass(section, uint32(rangeIndex))
+			tour.executeEvents(false, reservation.NewSetSeatClass(seats, class, false))
+		}
+	}
+}
+
+func (tour *modelTour) runAndCheck(t *testing.T, seed uint64) (result *checker.Result, chunks []*history.Chunk) {
+	s, streamingChecker := newTourStream(t, seed), checker.New(tourShape)
+	s.environment.Emit = func(chunk *history.Chunk, _ func()) {
+		chunks = append(chunks, chunk)
+		streamingChecker.AddChunk(chunk)
+	}
+	tour.model = referencemodel.New(3600)
+	tour.model.SetTime(s.clockOrigin.UnixNano())
+	tour.createVenue()
+	for range 1500 {
+		s.runArrival(func(r *request) (results []reservation.Result) {
+			tour.model.SetTime(s.clockOrigin.Add(s.now).UnixNano())
+			isUnknown := s.random.DrawBool(tour.unknownFraction)
+			if !isUnknown || s.random.DrawBool(0.5) {
+				results = tour.executeEvents(r.order.isEnded, r.events...)
+			}
+			if isUnknown {
+				return nil
+			}
+			return results
+		})
+	}
+	s.emitChunk(history.EndOfStream)
+	return streamingChecker.GetResult(), chunks
+}
+
+func TestCorrectToursHaveNoViolation(t *testing.T) {
+	for seed := range uint64(12) {
+		tour := modelTour{unknownFraction: []float64{0, 0.002, 0.03}[seed%3]}
+		result, chunks := tour.runAndCheck(t, seed)
+		if result.GetViolationCount() != 0 ||
+			min(result.RedeliveryCount, result.LimitRejectionCount, result.LateEventCount) == 0 ||
+			tour.unknownFraction == 0 && (result.AvailabilityCount == 0 || result.UndecidedAvailabilityCount > 0) {
+			t.Fatalf("seed %d has the result %+v", seed, result)
+		}
+		verdict, err := checker.CheckLinearizability(t.Context(), tourShape, chunks, time.Minute)
+		if err != nil || len(verdict.IllegalSeats) > 0 {
+			t.Fatalf("seed %d has the verdict %+v and the error %v", seed, verdict, err)
+		}
+	}
+}
+
+func newEventFault(operation reservation.Operation, alter func(*reservation.Event)) func(*reservation.Event) {
+	return func(event *reservation.Event) {
+		if event.Operation == operation {
+			alter(event)
+		}
+	}
+}
+
+func newResultFault(operation reservation.Operation, alter func(*reservation.Result)) modelTour {
+	return modelTour{alterResult: func(actual reservation.Operation, result *reservation.Result) {
+		if actual == operation && result.Status == reservation.StatusOK {
+			alter(result)
+		}
+	}}
+}
+
+func TestChecksFindWrongAnswersOfATour(t *testing.T) {
+	type event = reservation.Event
+	const createShow, availability = reservation.OperationCreateShow, reservation.OperationLookupAvailability
+	const release = reservation.OperationReleaseReservation
+	for name, test := range map[string]struct {
+		expectedText string
+		tour         modelTour
+	}{
+		"the limit is too high": {"above the limit",
+			modelTour{alterEvent: newEventFault(createShow, func(e *event) { e.Value++ })}},
+		"the limit is too low": {"its customer would have",
+			modelTour{alterEvent: newEventFault(createShow, func(e *event) { e.Value-- })}},
+		"the limit applies per reservation": {"above the limit",
+			modelTour{alterEvent: func(e *event) { e.CustomerID = reservation.ID{} }}},
+		"a search crosses rows": {"seats has status",
+			modelTour{alterEvent: newEventFault(reservation.OperationCreateSection, func(e *event) { e.Quantity = 0 })},
+		},
+		"counts are of another show": {"sold seats from seat",
+			modelTour{alterEvent: newEventFault(availability, func(e *event) { e.Show = 1 })}},
+		"counts ignore the price level": {"names other seats",
+			modelTour{alterEvent: newEventFault(availability, func(e *event) { e.Flags = 0 })}},
+		"the free count is wrong": {"names other seats",
+			newResultFault(availability, func(r *reservation.Result) { r.GetPayload()[0]++ })},
+		"a confirmation sells another seat": {"names other seats",
+			newResultFault(reservation.OperationConfirmReservation, func(r *reservation.Result) { r.Quantity++ })},
+		"a release misses its reservation": {"cannot have expired",
+			modelTour{alterEvent: newEventFault(release, func(e *event) { e.ReservationID[15]++ })}},
+		"a redelivered hold takes seats": {"the redelivered",
+			modelTour{alterRedelivery: newEventFault(reservation.OperationHold, func(e *event) { e.Value++ })}},
+		"an operation ID is forgotten": {"the redelivered", modelTour{alterRedelivery: newEventFault(
+			reservation.OperationConfirmReservation, func(e *event) { e.OperationID[0]++ })}},
+		"a refused hold takes seats": {"expected free", newResultFault(reservation.OperationHold,
+			func(r *reservation.Result) { r.Status = reservation.StatusStateFull })},
+	} {
+		result, _ := test.tour.runAndCheck(t, 1)
+		isExpected := func(violation checker.Violation) bool {
+			return strings.Contains(violation.Message, test.expectedText)
+		}
+		if !slices.ContainsFunc(result.Examples, isExpected) {
+			t.Errorf("if %s, the violations are %v, expected one with %q", name, result.Examples, test.expectedText)
+		}
+	}
+}
+
+func TestTourRequestsAllocateNothing(t *testing.T) {
+	s, results := newTourStream(t, 1), make([]reservation.Result, workload.MaxEventsPerRequest)
+	s.assignment.IsNullServer = true
+	s.environment.Emit = func(_ *history.Chunk, release func()) { release() }
+	const arrivalCount = 20_000
+	allocationCount := testing.AllocsPerRun(1, func() {
+		for range arrivalCount {
+			s.runArrival(func(r *request) []reservation.Result { return results[:len(r.events)] })
+		}
+	})
+	if allocationCount > arrivalCount/1000 { // A pool still grows at each new peak.
+		t.Errorf("%d arrivals made %v allocations", arrivalCount, allocationCount)
+	}
+}
