@@ -26,10 +26,10 @@ import (
 type targetCluster struct {
 	addresses      []string
 	credentialPath string
-	// feedAddresses and replication are empty without the cluster file.
-	feedAddresses []string
-	replication   config.Replication
-	hasArchive    bool
+	// feedAddresses, httpAddresses and replication are empty without the cluster file.
+	feedAddresses, httpAddresses []string
+	replication                  config.Replication
+	hasArchive                   bool
 	// firstShow is the ID of the run's first show.
 	firstShow uint32
 	// local is nil for a running cluster.
@@ -107,6 +107,15 @@ func (target *targetCluster) readClusterFile(cluster *config.Cluster) {
 	target.replication, target.hasArchive = cluster.GetReplication(), cluster.ArchiveDirectory != ""
 	for _, replica := range cluster.Replicas {
 		target.feedAddresses = append(target.feedAddresses, replica.AdminAddress)
+	}
+	nodes := cluster.Gateways
+	if len(nodes) == 0 {
+		nodes = cluster.Replicas
+	}
+	for _, node := range nodes {
+		if node.HTTPAddress != "" {
+			target.httpAddresses = append(target.httpAddresses, node.HTTPAddress)
+		}
 	}
 }
 

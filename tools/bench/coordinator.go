@@ -164,6 +164,9 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if options.hasReaders() && len(c.cluster.httpAddresses) == 0 {
+		return errors.New("readers needs the http_address of a gateway: pass a cluster file that has one with --config")
+	}
 	if err := c.cluster.createCredentials(ctx, w.Clients.GetCredentialNames()); err != nil {
 		return err
 	}
@@ -291,6 +294,9 @@ func (c *coordinator) connectClients(ctx context.Context, layout venue.Layout) e
 	if c.options.WorkerListener != nil {
 		assignment.FlushInterval = remoteFlushInterval
 	}
+	if c.options.hasReaders() {
+		assignment.Readers, assignment.HTTPAddresses = c.workload.Readers, c.cluster.httpAddresses
+	}
 	if err := c.workers.sendAssignments(assignment); err != nil {
 		return err
 	}
@@ -315,6 +321,13 @@ func (c *coordinator) offerLoad(ctx context.Context) error {
 		})
 	}
 	defer watermarks.stopTasks()
+	if c.options.hasReaders() {
+		stopSampling, err := c.startSamplingSeatMaps(ctx)
+		if err != nil {
+			return err
+		}
+		defer stopSampling()
+	}
 	if c.options.WorkerListener == nil {
 		// The garbage collector would otherwise wake a thread on every core of the measured machine.
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxLoadProcessorCount))

@@ -59,6 +59,9 @@ func newPipeline(options *Options, shape history.Shape, usesIdleTime bool) (*pip
 	if !options.IsNullServer {
 		p.checker = checker.New(shape)
 		p.checker.ExpectConsumers(options.getConsumerCount(), p.aggregator.AddFeedLags)
+		if options.hasReaders() {
+			p.checker.ExpectSeatMaps()
+		}
 	}
 	if options.HistoryPath != "" {
 		var err error

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"math"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,7 +14,7 @@ import (
 func TestTourFieldsSurviveAFailover(t *testing.T) {
 	t.Parallel()
 	w := loadScaledWorkload(t, "smoke", 0.25, 2000)
-	w.HasArchive, w.Consumers.Count = true, 1
+	w.HasArchive, w.Consumers.Count, w.Readers.SeatMapsPerS = true, 1, 200
 	w.Inventory = workload.Inventory{ShowCount: 3, SectionsPerShow: 8, SeatsPerSection: 490, SeatsPerRow: 25,
 		PriceLevelCount: 6, PriceLevelsPerSection: 3, CustomerLimit: 3, InitialSoldFraction: 0.05}
 	w.Clients.Groups = []workload.Group{
@@ -31,6 +32,7 @@ func TestTourFieldsSurviveAFailover(t *testing.T) {
 			RedeliveryFraction: 1}
 	}
 	w.PassCriteria = append(w.PassCriteria,
+		workload.Criterion{Metric: workload.MetricReadLatencyP99Ms, Min: new(0.0)},
 		workload.Criterion{Metric: workload.MetricArchiveLagMaxS, Min: new(0.0)},
 		workload.Criterion{Metric: workload.MetricAcknowledgedFraction, Group: "bots", Operation: "confirm",
 			Min: new(1.0)})
@@ -56,5 +58,15 @@ func TestGroupCredentialNeedsTLS(t *testing.T) {
 	w.Clients.Groups[0].Credential = "partner"
 	if _, err := Run(t.Context(), Options{Workload: w}); err == nil || !strings.Contains(err.Error(), "with TLS") {
 		t.Errorf("Run returned %v, expected an error that asks for TLS", err)
+	}
+}
+
+func TestReadersGetEveryMap(t *testing.T) {
+	t.Parallel()
+	w := loadScaledWorkload(t, "trickle", 0.1, 500)
+	w.Readers.SeatMapsPerS = 200
+	w.PassCriteria = []workload.Criterion{{Metric: workload.MetricReadLatencyP99Ms, Max: new(math.MaxFloat64)}}
+	if result := requirePass(t, Options{Workload: w, HasTLS: true}); result.CheckDetails.SeatMapCount == 0 {
+		t.Errorf("the run has %+v, expected checked seat maps", result.CheckDetails)
 	}
 }

@@ -54,6 +54,7 @@ type Checker struct {
 	lastOrdinals []uint32
 	// customers is indexed by client. It is nil without Shape.CustomerLimit.
 	customers []customerState
+	seatMaps  []*pendingSeatMap
 }
 
 type acknowledgedRequest struct {
@@ -106,6 +107,7 @@ func (checker *Checker) AddChunk(chunk *history.Chunk) {
 		return
 	}
 	checker.replayBefore(lowest)
+	checker.checkDueSeatMaps(lowest)
 	checker.feed.compareChanges()
 	if lowest != history.EndOfStream {
 		// A replay scans all pending requests, so the next one waits in proportion to the backlog.

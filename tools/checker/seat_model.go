@@ -124,6 +124,8 @@ type seatModel struct {
 	latestCompletion time.Duration
 	result           *Result
 	hasCustomerLimit bool
+	// changeTimes has an upper bound of the time of each seat's last change. It is nil without seat maps.
+	changeTimes []time.Duration
 	expiryModel
 	searchModel
 }
@@ -227,6 +229,9 @@ func (model *seatModel) setValue(seatIndex uint32, seat *uncertainSeat, value se
 		if value.getState() == reservation.SeatHeld {
 			model.expiries[seatIndex] = unknownExpiry
 		}
+	}
+	if model.changeTimes != nil {
+		model.changeTimes[seatIndex] = model.latestCompletion
 	}
 	model.values[seatIndex] = value
 	if seat != nil {

@@ -79,6 +79,7 @@ type Result struct {
 	// RedeliveryCount counts the redelivered requests, and LimitRejectionCount the holds above a customer limit.
 	RedeliveryCount     int `json:"checked_redelivery_count,omitzero"`
 	LimitRejectionCount int `json:"customer_limit_rejection_count,omitzero"`
+	SeatMapCount        int `json:"checked_seat_map_count,omitzero"`
 	// LateEventCount counts the confirms and releases that found their hold expired.
 	LateEventCount int `json:"late_event_count,omitzero"`
 }

@@ -26,6 +26,9 @@ type Assignment struct {
 	Layout  venue.Layout     `json:"layout"`
 	// Addresses are the gateways' client addresses.
 	Addresses []string `json:"addresses"`
+	// Readers is the rate of all streams together. They use HTTPAddresses.
+	Readers       workload.Readers `json:"readers"`
+	HTTPAddresses []string         `json:"http_addresses"`
 	// HasLoopbackSources gives each stream its own loopback source address, and so its own port range.
 	HasLoopbackSources bool `json:"has_loopback_sources"`
 	// Transport applies to every client, which has its own socket in each case.
@@ -97,7 +100,8 @@ func New(assignment *Assignment, environment Environment) (*Generator, error) {
 			generator.Close()
 			return nil, err
 		}
-		s.maxStandbyCount = uint32(max(environment.MaxConnectionCount/assignment.StreamCount-len(s.clients), 0))
+		connectionCount := len(s.clients) + len(s.readers.all)
+		s.maxStandbyCount = uint32(max(environment.MaxConnectionCount/assignment.StreamCount-connectionCount, 0))
 		generator.streams = append(generator.streams, s)
 		generator.loops.Go(func() {
 			err := s.loop.Run()

@@ -36,8 +36,8 @@ type scheduleRun struct {
 	// traffic is the model of the current or last phase.
 	traffic *trafficModel
 	// initialRequestCount is the number of the phase's extra requests that are not scheduled yet.
-	initialRequestCount                int
-	requests, reconnects, replacements arrivalProcess
+	initialRequestCount                       int
+	requests, reconnects, replacements, reads arrivalProcess
 }
 
 func (s *stream) startSchedule(schedule Schedule, models []*trafficModel, done func()) {
@@ -47,7 +47,7 @@ func (s *stream) startSchedule(schedule Schedule, models []*trafficModel, done f
 		// The delay of a schedule that arrives late counts as lag. Only a clock error can put its start
 		// before the watermark.
 		nextPhaseStart: max(schedule.Start-s.environment.ClockOffset, s.run.idleSince),
-		requests:       idle, reconnects: idle, replacements: idle,
+		requests:       idle, reconnects: idle, replacements: idle, reads: idle,
 	}
 	s.run.start = s.run.nextPhaseStart
 	s.scheduleConnections(s.run.nextPhaseStart, schedule.Phases[0].InitialRequestsPerClient)
@@ -84,11 +84,12 @@ func (s *stream) advanceSchedule() time.Duration {
 	for ; run.replacements.next <= s.now; run.replacements.advance() {
 		s.drawClient().startSessionReplacement()
 	}
+	s.scheduleReads()
 	if run.nextPhaseStart <= s.now && run.requests.next == never && run.initialRequestCount == 0 {
 		s.startNextPhase()
 		return s.now
 	}
-	return min(s.getNextScheduledTime(), run.reconnects.next, run.replacements.next)
+	return min(s.getNextScheduledTime(), run.reconnects.next, run.replacements.next, run.reads.next)
 }
 
 func (s *stream) scheduleRequests() {
@@ -132,6 +133,7 @@ func (s *stream) startNextPhase() {
 		return newArrivalProcess(s.distributions, kind, phase, run.phaseStart, ratePerS, stagger)
 	}
 	run.requests = newProcess(phase.Arrival, phase.RequestsPerS*s.requestShare)
+	run.reads = newProcess(workload.ArrivalPoisson, s.getReadRate())
 	run.reconnects = newProcess(workload.ArrivalPoisson, phase.Traffic.ReconnectFractionPerS*float64(len(s.clients)))
 	run.replacements = newProcess(workload.ArrivalPoisson,
 		phase.Traffic.SessionReplacementFractionPerS*float64(len(s.clients)))

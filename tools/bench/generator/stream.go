@@ -86,6 +86,7 @@ type stream struct {
 	setup    connectionSetup
 	run      scheduleRun
 	recorder recorder
+	readers  readerPool
 	// isFinished is set once the clients must no longer reconnect.
 	isFinished bool
 }
@@ -113,6 +114,7 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 	if err := s.createClients(); err != nil {
 		return nil, err
 	}
+	s.createReaders()
 	var err error
 	s.loop, err = eventloop.NewLoop(eventloop.LoopOptions{CoalescingInterval: assignment.CoalescingInterval,
 		IsPinned: environment.PinsLoops})
@@ -211,6 +213,7 @@ func (s *stream) runIteration(now time.Duration) time.Duration {
 	deadline := s.advanceSchedule()
 	if now >= s.recorder.nextFlush {
 		s.expireRequests()
+		s.expireReads()
 		s.flushChunk()
 	}
 	return s.getNextWakeUp(min(s.anticipateArrival(deadline), s.recorder.nextFlush))
@@ -278,6 +281,9 @@ func (s *stream) fail(err error) {
 }
 
 func (s *stream) startConnecting(done func()) {
+	for index := range s.readers.all {
+		s.readers.all[index].openConnection()
+	}
 	if s.assignment.Clients.ConnectDurationS > 0 {
 		done()
 		return

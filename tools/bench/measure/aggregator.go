@@ -62,7 +62,7 @@ func (aggregator *Aggregator) AddOperationWindow(
 		start: interval.Start, end: interval.End, groupMask: aggregator.normalGroupMask,
 		newWriteStart: interval.Start, previousWriteTime: load.Start, nextWriteTime: load.End,
 		latency: newLatencyDistribution(3), lag: newLatencyDistribution(2), feedLag: newLatencyDistribution(2),
-		sliding: newSlidingLatency(), operation: operation,
+		sliding: newSlidingLatency(), readLatency: newLatencyDistribution(2), operation: operation,
 	}
 	if groupIndex != NormalGroups {
 		window.groupMask = 1 << groupIndex
@@ -120,7 +120,9 @@ func (aggregator *Aggregator) AddChunk(chunk *history.Chunk) {
 		incident := &chunk.Incidents[index]
 		groupBit := uint64(1) << aggregator.groupIndexes[incident.Client]
 		for _, window := range aggregator.windows {
-			if window.groupMask&groupBit != 0 {
+			if incident.Kind == history.IncidentRead || incident.Kind == history.IncidentFailedRead {
+				window.addRead(incident)
+			} else if window.groupMask&groupBit != 0 {
 				window.addIncident(incident)
 			}
 		}

@@ -36,7 +36,7 @@ type Window struct {
 	previousWriteTime, nextWriteTime time.Duration
 
 	// These select requests by scheduled time.
-	latency, lag, feedLag               *latencyDistribution
+	latency, lag, feedLag, readLatency  *latencyDistribution
 	sliding                             *slidingLatency
 	validHoldCount, successfulHoldCount int64
 	scheduledClients, servedClients     bitSet
@@ -173,6 +173,16 @@ func (window *Window) addIncident(incident *history.Incident) {
 	}
 }
 
+func (window *Window) addRead(incident *history.Incident) {
+	switch {
+	case !window.contains(incident.Time):
+	case incident.Kind == history.IncidentRead:
+		window.readLatency.addFinite(incident.GetReadLatency())
+	default:
+		window.readLatency.infiniteCount++
+	}
+}
+
 // advanceWatermark completes the slots before watermark.
 func (window *Window) advanceWatermark(watermark time.Duration) {
 	switch {
@@ -209,6 +219,7 @@ func (window *Window) getMinimumRate() float64 {
 const (
 	MetricScheduledCount   workload.Metric = "scheduled_count"
 	MetricLostSessionCount workload.Metric = "lost_session_count"
+	MetricReadCount        workload.Metric = "read_count"
 	// MetricAcknowledgementCount counts the acknowledgements that were received in the window.
 	MetricAcknowledgementCount workload.Metric = "acknowledgement_count"
 )
@@ -239,6 +250,10 @@ func (window *Window) computeMetrics() Metrics {
 		float64(scheduledClientCount-window.servedClients.getCount())/float64(scheduledClientCount))
 	metrics.Set(workload.MetricForcedDisconnectCount, float64(window.forcedDisconnectCount))
 	metrics.Set(workload.MetricHoldSuccessFraction, float64(window.successfulHoldCount)/float64(window.validHoldCount))
+	if readCount := window.readLatency.getCount(); readCount > 0 {
+		metrics.Set(MetricReadCount, float64(readCount))
+		metrics.Set(workload.MetricReadLatencyP99Ms, window.readLatency.getQuantileMs(0.99))
+	}
 	metrics.Set(MetricScheduledCount, scheduledCount)
 	metrics.Set(MetricAcknowledgementCount, acknowledgementCount)
 	metrics.Set(MetricLostSessionCount, float64(window.lostSessionCount))

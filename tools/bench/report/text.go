@@ -60,6 +60,7 @@ var latencyColumns = []metricColumn{
 	{"worst 1 s p99", workload.MetricWorstSecondP99Ms},
 	{"generator lag p99", workload.MetricSchedulingLagP99Ms},
 	{"feed lag p99", workload.MetricFeedLagP99Ms},
+	{"read p99", workload.MetricReadLatencyP99Ms},
 }
 
 var cpuColumns = []metricColumn{

@@ -33,6 +33,7 @@ const (
 	MetricClientPacketsPerRequest      Metric = "client_packets_per_request"
 	MetricReplicaMessagesPerS          Metric = "replica_messages_per_s"
 	MetricArchiveLagMaxS               Metric = "archive_lag_max_s"
+	MetricReadLatencyP99Ms             Metric = "read_latency_p99_ms"
 )
 
 var knownMetrics = []Metric{
@@ -44,4 +45,5 @@ var knownMetrics = []Metric{
 	MetricPeakDiskMiB, MetricRSSGrowthRatio, MetricRequestsPerPrepare,
 	MetricServerCPUUsPerRequest, MetricSchedulingLagP99Ms, MetricFeedLagP99Ms, MetricExtraRequestFraction,
 	MetricStealCPUS, MetricClientPacketsPerRequest, MetricReplicaMessagesPerS, MetricArchiveLagMaxS,
+	MetricReadLatencyP99Ms,
 }

@@ -25,6 +25,7 @@ const (
 	MaxRequestsPerS     = 100_000_000
 	MaxDurationS        = 24 * 3600
 	MaxConsumerCount    = 16
+	maxReadsPerS        = 1_000_000
 	maxFaultDelayMs     = 10_000
 	maxPhaseCount       = 1000
 	maxCriterionCount   = 1000
@@ -93,6 +94,11 @@ func (workload *Workload) Validate() error {
 	v.validateClients(&workload.Clients)
 	v.requireCount("consumers.count", workload.Consumers.Count, 0, MaxConsumerCount)
 	v.requireRange("consumers.snapshot_at_s", workload.Consumers.SnapshotAtS, 0, MaxDurationS)
+	v.requireRange("readers.seat_maps_per_s", workload.Readers.SeatMapsPerS, 0, maxReadsPerS)
+	if inventory := workload.Inventory; workload.Readers.SeatMapsPerS > 0 {
+		v.requireCount("inventory.sections_per_show x seats_per_section, with readers.seat_maps_per_s,",
+			inventory.SectionsPerShow*inventory.SeatsPerSection, 1, reservation.MaxSeatMapSeatCount)
+	}
 	v.requireCount("the number of phases", len(workload.Phases), 1, maxPhaseCount)
 	v.requireCount("the number of pass_criteria", len(workload.PassCriteria), 0, maxCriterionCount)
 	for index := range workload.Phases {

@@ -22,6 +22,7 @@ type Workload struct {
 	Clients      Clients     `json:"clients"`
 	Traffic      Traffic     `json:"traffic"`
 	Consumers    Consumers   `json:"consumers,omitzero"`
+	Readers      Readers     `json:"readers,omitzero"`
 	Phases       []Phase     `json:"phases"`
 	Faults       []Fault     `json:"faults,omitempty"`
 	PassCriteria []Criterion `json:"pass_criteria,omitempty"`
@@ -69,6 +70,11 @@ type Consumers struct {
 	Count int `json:"count"`
 	// SnapshotAtS, if positive, is the time at which one more reader fetches a snapshot.
 	SnapshotAtS float64 `json:"snapshot_at_s,omitempty"`
+}
+
+// Readers describes the open-loop HTTP reads that run beside the requests of all phases.
+type Readers struct {
+	SeatMapsPerS float64 `json:"seat_maps_per_s"`
 }
 
 // Behavior is how the clients of a group use their connections.

@@ -150,6 +150,10 @@ const (
 	IncidentExtraCopy
 	// IncidentFallback is a client that has moved from UDP to TCP.
 	IncidentFallback
+	// IncidentRead and IncidentFailedRead are reads of the workload's readers. Time is the scheduled time, and
+	// Client is 0.
+	IncidentRead
+	IncidentFailedRead
 )
 
 // Incident records something that happened to a client, other than a submitted request.
@@ -157,7 +161,24 @@ type Incident struct {
 	Time   time.Duration
 	Client uint32
 	Kind   IncidentKind
-	_      [3]uint8
+	// latency is that of an IncidentRead, in little-endian microseconds.
+	latency [3]uint8
+}
+
+// NewReadIncident returns an IncidentRead, or an IncidentFailedRead if latency is 2^24 microseconds or more.
+func NewReadIncident(scheduled, latency time.Duration) Incident {
+	microseconds := latency.Microseconds()
+	if microseconds >= 1<<24 {
+		return Incident{Time: scheduled, Kind: IncidentFailedRead}
+	}
+	return Incident{Time: scheduled, Kind: IncidentRead,
+		latency: [3]uint8{uint8(microseconds), uint8(microseconds >> 8), uint8(microseconds >> 16)}}
+}
+
+// GetReadLatency returns the argument of NewReadIncident.
+func (incident *Incident) GetReadLatency() time.Duration {
+	encoded := incident.latency
+	return time.Duration(int(encoded[0])|int(encoded[1])<<8|int(encoded[2])<<16) * time.Microsecond
 }
 
 // Chunk is a consecutive part of one stream.
