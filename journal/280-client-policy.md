@@ -110,6 +110,8 @@ has since stopped keeping the handshake's stack and a 16 KiB buffer, and the las
 - **`Connect`** retries timeouts, resets and full gateways until its deadline. It still fails early on a closed port or a wrong certificate, which a command must report at once.
 - **A refusal** ends a running client only if most attempts of two rounds were refused. "All gateways" would never end it while one is down.
 - **A stopping gateway sheds its clients** over up to 8 s. With 12,000 clients, most without a standby, the handshakes peaked at 1,150 to 1,300 per second instead of 3,090.
+- **A first late reply stays out of the estimate.** In it, one reply of 7 ms raised 2 ms to 3.25, so the next was not late and the client stayed on the slow gateway. With a delay of 5 ms
+  or a stutter of 20 ms, `TestOneSlowGatewayDoesNotSetTheP99` failed in 11 of 96 runs over 48 seeds, and then in none.
 - **Refusal frames and epochs** are gone. No gateway ever sent one, and without them a request is *not applied* exactly if it was never transmitted.
 
 ## Tests

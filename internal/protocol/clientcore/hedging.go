@@ -164,8 +164,8 @@ func (s *Session) observeLatency(now, latency time.Duration) {
 	h.lateReplyCountdown = lateReplyWindow
 	if needsProbe && now >= max(h.nextProbeTime, h.holdOffTime) && s.hasSpareBudget(now) {
 		s.sendProbe(now, probeCause{latency: latency})
-	} else if needsProbe {
-		// Restore smoothedLatency, so that replies count as late until the budget allows a probe.
+	} else if s.active != nil && s.standby != nil {
+		// Restore smoothedLatency, so that replies count as late until a second one and the budget allow a probe.
 		h.smoothedLatency = smoothed
 	}
 }

@@ -143,6 +143,18 @@ func TestRepliesStayLateUntilTheBudgetAllowsAProbe(t *testing.T) {
 	h.expectGateway(1)
 }
 
+// With the first late reply in the smoothed latency, no later reply of 7 ms would be late.
+func TestFirstLateReplyDoesNotHideTheSecond(t *testing.T) {
+	h := newReadyStandbyHarness(t)
+	for index, latency := range []time.Duration{2 * time.Millisecond, 7 * time.Millisecond, 7 * time.Millisecond} {
+		h.submit(1, 0)
+		h.now += latency
+		h.reply(uint64(index+1), multibatch.StatusApplied)
+	}
+	h.receiveOnStandby(newLatencyPong(2 * time.Millisecond))
+	h.expectGateway(1)
+}
+
 func TestLateReplyThatOvertakesThePongStillCausesAMove(t *testing.T) {
 	h := newReadyStandbyHarness(t)
 	h.submit(1, 0)

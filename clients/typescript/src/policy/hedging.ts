@@ -107,7 +107,8 @@ export class Hedging {
     this.#lateReplyCountdown = LATE_REPLY_WINDOW;
     const canProbe = now >= Math.max(this.#nextProbeTime, this.#holdOffTime) && this.#hasSpareBudget(now);
     if (needsProbe && canProbe) this.sendProbe(now, { latency });
-    else if (needsProbe) this.#smoothedLatency = smoothed; // Such replies stay late until the budget allows the probe.
+    // Such replies stay late until a second one and the budget allow the probe.
+    else if (active !== undefined && standby !== undefined) this.#smoothedLatency = smoothed;
   }
 
   /** Handles the pong of the standby. */
