@@ -1,14 +1,19 @@
 package bench
 
 import (
+	"encoding/json"
 	"math"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/tools/bench/workload"
 	"github.com/palomar-seats/packlog/tools/checker"
+	"github.com/palomar-seats/packlog/tools/localcluster"
 )
 
 func TestTourFieldsSurviveAFailover(t *testing.T) {
@@ -68,5 +73,23 @@ func TestReadersGetEveryMap(t *testing.T) {
 	w.PassCriteria = []workload.Criterion{{Metric: workload.MetricReadLatencyP99Ms, Max: new(math.MaxFloat64)}}
 	if result := requirePass(t, Options{Workload: w, HasTLS: true}); result.CheckDetails.SeatMapCount == 0 {
 		t.Errorf("the run has %+v, expected checked seat maps", result.CheckDetails)
+	}
+}
+
+func TestGroupPresentsItsOwnCredential(t *testing.T) {
+	t.Parallel()
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{HasTLS: true})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
+	encoded, err := json.Marshal(credentials.Client{Name: "partner", Role: credentials.RoleSales, Token: "unregistered",
+		Authority: cluster.Credential.Authority})
+	require.NoError(t, err)
+	path := credentials.GetClientPath(cluster.Config.CredentialsDirectory, "partner")
+	require.NoError(t, os.WriteFile(path, encoded, 0o600))
+	w := loadScaledWorkload(t, "trickle", 0.1, 100)
+	w.Clients.Groups[0].Credential = "partner"
+	_, err = Run(t.Context(), Options{Workload: w, RunningCluster: cluster.Config})
+	if err == nil || !strings.Contains(err.Error(), "was refused") {
+		t.Errorf("Run returned %v, expected a refusal of the group's token", err)
 	}
 }

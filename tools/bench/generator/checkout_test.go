@@ -219,3 +219,17 @@ func TestTourRequestsAllocateNothing(t *testing.T) {
 		t.Errorf("%d arrivals made %v allocations", arrivalCount, allocationCount)
 	}
 }
+
+func TestRefusedHoldsAreNoViolation(t *testing.T) {
+	tour := modelTour{
+		alterEvent: newEventFault(reservation.OperationHold, func(event *reservation.Event) { event.Show = 0 }),
+		alterResult: func(_ reservation.Operation, result *reservation.Result) {
+			if result.Status == reservation.StatusShowNotFound {
+				result.Status = reservation.StatusStateFull
+			}
+		},
+	}
+	if result, _ := tour.runAndCheck(t, 1); result.GetViolationCount() != 0 {
+		t.Errorf("holds without effect give the violations %v", result.Examples)
+	}
+}

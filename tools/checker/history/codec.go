@@ -53,6 +53,10 @@ func (shape Shape) Validate() error {
 		return fmt.Errorf("history has %d seats per section, expected a divisor of its %d seats",
 			shape.SeatsPerSection, shape.SeatCount)
 	}
+	if shape.PriceRangeCount != 0 && shape.SeatsPerSection > reservation.MaxClassifiedCapacity {
+		return fmt.Errorf("history has price levels and %d seats per section, expected at most %d",
+			shape.SeatsPerSection, reservation.MaxClassifiedCapacity)
+	}
 	if shape.CustomerLimit != 0 && shape.SeatsPerShow == 0 {
 		return fmt.Errorf("history has the customer limit %d, but no seats per show", shape.CustomerLimit)
 	}
