@@ -203,6 +203,65 @@ func TestFullDiskStopsNoMajority(t *testing.T) {
 	}
 }
 
+// The reports of a majority do not help, because the checkpoint does not fit either.
+func TestDiskWithoutSpaceForACheckpointRollsNoPeerBackAgain(t *testing.T) {
+	t.Parallel()
+	p, fullOps := newRepairParameters(), map[*replicaNode]uint64{}
+	p.storage.RetentionBytes, p.replica.Protocol.UnsyncedBytes = 32<<10, 8<<10
+	p.wrapDisk = func(node *replicaNode) vfs.FileSystem {
+		return fullCheckpointDisk{fullLogDisk{node.disk.MemoryFileSystem, node, fullOps}}
+	}
+	runScript(t, p, func(s *simulation) {
+		primary := s.findPrimary()
+		full := s.getBackup(primary, 1)
+		var awaitedOp, maxAwaitedOp uint64
+		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+			message.CheckpointReport.IsBusy = true // The primary then marks no op.
+			if int(message.Sender) == full.index {
+				awaitedOp = message.CheckpointReport.AwaitedOp
+				maxAwaitedOp = max(maxAwaitedOp, awaitedOp)
+			}
+			return 0, false
+		}}
+		s.measureLongestWait(2 * time.Second)
+		s.getBackup(primary, 2).stop(stopKill)
+		fullOps[full] = full.disk.checkpointOp
+		s.measureLongestWait(10 * time.Second)
+		if maxAwaitedOp == 0 {
+			failf("%s has awaited no op", full.name)
+		}
+		for range 100 {
+			s.runFor(100 * time.Millisecond)
+			if wait := full.core.GetStatus().MajorityWait; awaitedOp != 0 || wait != "" {
+				failf("%s awaits the hashes of op %d, which it has, and reports %q", full.name, awaitedOp, wait)
+			}
+		}
+		clear(fullOps)
+		s.network.filters = nil
+		s.waitForProgress()
+	})
+}
+
+// fullCheckpointDisk also refuses the manifests of a node in fullOps.
+type fullCheckpointDisk struct{ fullLogDisk }
+
+type fullManifestFile struct{ fullLogFile }
+
+func (d fullCheckpointDisk) Open(name string, create bool) (vfs.File, error) {
+	file, err := d.fullLogDisk.Open(name, create)
+	if err != nil || !strings.HasPrefix(name, "checkpoint-manifest") {
+		return file, err
+	}
+	return fullManifestFile{fullLogFile{file, d.fullLogDisk}}, nil
+}
+
+func (f fullManifestFile) Write(data []byte, offset int64) error {
+	if _, isFull := f.disk.fullOps[f.disk.node]; isFull {
+		return vfs.ErrNoSpace
+	}
+	return f.File.Write(data, offset)
+}
+
 func TestSeedsWithDivergingReplicas(t *testing.T) {
 	for _, application := range []string{"ticketing-diverging", "eventlog-diverging"} {
 		t.Run(application, func(t *testing.T) {

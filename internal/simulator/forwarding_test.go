@@ -88,7 +88,7 @@ func TestGatewayThatReachesNoPrimaryCausesNoViewChange(t *testing.T) {
 	}
 }
 
-// expectLargeRequestsWithin submits a request per client whose pack and result exceed maxSmallPacketSize.
+// submitLargeRequests submits a request per client whose pack and result exceed maxSmallPacketSize.
 func (s *simulation) submitLargeRequests() {
 	for _, client := range s.clients {
 		var events []byte

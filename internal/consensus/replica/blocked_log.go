@@ -21,7 +21,7 @@ func (r *Replica) isLogBlocked() bool {
 		r.Storage.Log.NeedsCheckpoint(r.checkpoints.latest.Op, commit)
 }
 
-// updateAwaitedOp sets checkpointManager.awaitedOp, or starts a state transfer.
+// updateAwaitedOp sets checkpointManager.blockedOp and awaitedOp, or starts a state transfer.
 func (r *Replica) updateAwaitedOp() {
 	checkpoints, appliedOp := &r.checkpoints, r.execution.applied.Op
 	if r.blockedLog.appliedOp != appliedOp {
@@ -42,14 +42,19 @@ func (r *Replica) updateAwaitedOp() {
 	r.protocol.SetRepairBlocked(r.transfer.isNeededForSpace)
 	switch job := checkpoints.uncommittedJob; {
 	case !isBlocked || needsTransfer:
-		checkpoints.awaitedOp = 0
-	case job != nil && job.head.Op >= max(peerCheckpointOp, checkpoints.awaitedOp) && !job.isRewriteOnly:
-		checkpoints.awaitedOp = job.head.Op
-	case checkpoints.awaitedOp > checkpoints.latest.Op && checkpoints.awaitedOp >= peerCheckpointOp:
+		checkpoints.blockedOp = 0
+	case job != nil && job.head.Op >= max(peerCheckpointOp, checkpoints.blockedOp) && !job.isRewriteOnly:
+		checkpoints.blockedOp = job.head.Op
+	case checkpoints.blockedOp > checkpoints.latest.Op && checkpoints.blockedOp >= peerCheckpointOp:
 	case hasStopped:
-		checkpoints.awaitedOp = appliedOp
+		checkpoints.blockedOp = appliedOp
 	default:
-		checkpoints.awaitedOp = 0
+		checkpoints.blockedOp = 0
+	}
+	checkpoints.awaitedOp = checkpoints.blockedOp
+	if computed := checkpoints.computed; computed.Op == checkpoints.blockedOp &&
+		r.comparison.hasMajorityAt(computed.Op, computed.StateHash) {
+		checkpoints.awaitedOp = 0 // Only space is missing, so a further rollback of a peer cannot help.
 	}
 }
 
@@ -61,7 +66,7 @@ func (r *Replica) hasUnarchivedData() bool {
 
 // findAwaitedOp returns the lowest op after the latest checkpoint that a blocked log awaits, and its replica.
 func (r *Replica) findAwaitedOp() (op uint64, replicaIndex int) {
-	op, replicaIndex = r.checkpoints.awaitedOp, r.index
+	op, replicaIndex = r.checkpoints.blockedOp, r.index
 	for index := range r.replicaCount {
 		state, isLive := r.protocol.GetPeerState(index)
 		if peerOp := state.CheckpointReport.AwaitedOp; isLive && peerOp > r.checkpoints.latest.Op &&

@@ -57,6 +57,9 @@ type checkpointManager struct {
 	// isNeeded and awaitedOp are the fields of wire.CheckpointReport.
 	isNeeded  bool
 	awaitedOp uint64
+	// blockedOp is the op at which this replica's blocked log needs a checkpoint. awaitedOp equals it until a majority
+	// has reported one hash there.
+	blockedOp uint64
 	// targetOp, if not 0, is the op that a blocked log awaits. It replaces the marked ops before it.
 	targetOp uint64
 	// spaceRetryTick is the first tick at which isNeeded may be set after a skipped checkpoint.
