@@ -99,7 +99,8 @@ func (r *Replica) connectComponents() {
 		progress: &r.execution.executionProgress, checkpoints: &r.checkpoints, comparison: &r.comparison,
 	}
 	r.builder = prepareBuilder{
-		coreContext: core, protocol: protocol, publisher: &r.publisher, logsResults: r.Executor.NeedsReplayCheck(),
+		coreContext: core, protocol: protocol, publisher: &r.publisher,
+		logsResults: r.Executor.CanResultsDiffer(), logsAllResults: r.Executor.NeedsReplayCheck(),
 		progress: &r.execution.executionProgress, coordinator: &r.coordinator, timingReporter: r.TimingReporter,
 		systemOps: &r.systemOps,
 	}

@@ -22,8 +22,9 @@ type prepareBuilder struct {
 	publisher *resultPublisher
 	// timingReporter may be nil.
 	timingReporter TimingReporter
-	// logsResults is executor.Executor.NeedsReplayCheck.
-	logsResults bool
+	// logsResults sets wire.PrepareHeader.Results from wire.RulesVersion4 on. logsAllResults starts that at
+	// wire.RulesVersion3, and adds a prepare for the last results of an idle log.
+	logsResults, logsAllResults bool
 
 	queue packQueue
 	// fanOutMasks holds the wire.PackMessage.FanOutMask of each pack of the prepare that is being sent.
@@ -186,7 +187,8 @@ func (b *prepareBuilder) isExpiryDue() bool {
 // getLoggedResults returns the wire.PrepareHeader.Results of the next prepare.
 func (b *prepareBuilder) getLoggedResults() wire.LoggedResults {
 	head, agreed := b.protocol.GetHead(), &b.publisher.agreement.agreed
-	if !b.logsResults || head.RulesVersion.GetLogPart() < wire.RulesVersion3 ||
+	version := head.RulesVersion.GetLogPart()
+	if !b.logsResults || version < wire.RulesVersion3 || version < wire.RulesVersion4 && !b.logsAllResults ||
 		agreed.header.Op > head.Op || head.Op-agreed.header.Op >= math.MaxUint8 {
 		return wire.LoggedResults{}
 	}
@@ -198,7 +200,7 @@ const loggedResultsDelay = 100 * time.Millisecond
 
 func (b *prepareBuilder) isLoggedResultsDue() bool {
 	head, next := b.protocol.GetHead(), b.getLoggedResults()
-	return next.Distance == 1 && next.Digest != head.Results.Digest &&
+	return b.logsAllResults && next.Distance == 1 && next.Digest != head.Results.Digest &&
 		b.protocol.GetLoggedTime() >= head.Timestamp+int64(loggedResultsDelay)
 }
 

@@ -46,6 +46,12 @@ type Cursor struct {
 	// checkedOp is the end of the last trial replay. trialEnd is set while replayer runs one.
 	checkedOp uint64
 	trialEnd  *knownResults
+	// needsTrial is set until the end of a trial for ops that no digest in the log covers.
+	needsTrial bool
+	// snapshotResults, if not nil, are those that the state of the snapshot must have.
+	snapshotResults *knownResults
+	// replayed starts at nextOp.
+	replayed replayedOps
 	// replayedRange follows the last replayed change.
 	replayedRange emptyRange
 	encoder       changestream.Encoder
@@ -89,7 +95,7 @@ func (c *Cursor) Close() {
 }
 
 func (c *Cursor) stopReplay() {
-	c.trialEnd = nil
+	c.trialEnd, c.replayed = nil, replayedOps{}
 	if c.stopSnapshot != nil {
 		c.stopSnapshot()
 		c.readSnapshot, c.stopSnapshot = nil, nil
@@ -203,31 +209,55 @@ func (c *Cursor) readReplayed(completedOp uint64) (blocks []byte, mustWait bool,
 		mustWait, err = c.advanceTrial(c.nextOp)
 		return nil, mustWait, err
 	}
-	if hasArrived, mustWait, err := c.advanceReplay(c.nextOp - 1); !hasArrived {
-		return nil, mustWait, err
-	}
-	state, options := c.replayer.state, &c.feed.options
-	c.buffer = c.buffer[:0]
-	for len(c.buffer) < options.PageSize && c.nextOp <= completedOp && c.isChecked(c.nextOp) {
-		if isApplied, err := c.replayer.applyNext(true); !isApplied || err != nil {
-			return nil, true, err
+	if c.replayed.ops.GetLength() == 0 {
+		if hasArrived, mustWait, err := c.advanceReplay(c.nextOp - 1); !hasArrived {
+			return nil, mustWait, err
 		}
-		c.changes = state.Executor.SwapChanges(c.changes)
-		c.buffer = appendChanges(c.buffer, &c.encoder, options.Source.ClusterID, &state.Head, c.changes)
-		c.replayedRange = c.replayedRange.advance(c.nextOp, c.changes.GetCount())
-		c.nextOp++
+	}
+	mustWait, err = c.replayPage(completedOp)
+	if errors.Is(err, storage.ErrNotRetained) && c.replayed.ops.GetLength() > 0 {
+		return c.takeReplayedBlocks(completedOp), false, nil // No digest covers the last ops before a gap.
+	}
+	if err != nil {
+		return nil, true, err
+	}
+	lastOp, err := c.findDeliverableOp()
+	if err != nil {
+		return nil, false, err
+	}
+	if lastOp < c.nextOp && c.replayed.getSize() > maxUncheckedPageCount*c.feed.options.PageSize {
+		c.stopReplay()
+		c.needsTrial = true
+		return nil, false, nil
+	}
+	return c.takeReplayedBlocks(lastOp), mustWait, nil
+}
+
+// replayPage adds about one page to c.replayed. mustWait says that no op is available.
+func (c *Cursor) replayPage(completedOp uint64) (mustWait bool, err error) {
+	head := &c.replayer.state.Head
+	c.replayed.reuseDeliveredBytes()
+	maxSize, mustWait := c.replayed.getSize()+c.feed.options.PageSize, head.Op >= completedOp
+	for c.replayed.getSize() < maxSize && head.Op < completedOp && c.isChecked(head.Op+1) {
+		if isApplied, err := c.replayer.applyNext(true); !isApplied || err != nil {
+			return true, err
+		}
+		c.queueReplayedOp()
 		if len(c.replayer.unapplied) == 0 {
 			break // The ops so far are delivered even if the next read fails.
 		}
 	}
-	c.feed.emptyRanges.addReplayedRange(c.replayedRange)
-	return c.buffer, false, nil
+	return mustWait, nil
 }
 
 // readSnapshotBlocks returns the next part of the list of the state before nextOp.
 func (c *Cursor) readSnapshotBlocks(completedOp uint64) (blocks []byte, mustWait bool, err error) {
-	if c.replayer == nil && !c.isSnapshotOpFixed {
-		c.nextOp = completedOp + 1
+	if c.replayer == nil {
+		limit := c.feed.getLimitResults()
+		if completedOp = c.feed.getCompletedOp(); !c.isSnapshotOpFixed {
+			c.nextOp = completedOp + 1
+		}
+		c.selectSnapshotCheck(limit)
 	}
 	if c.nextOp > completedOp+1 {
 		return nil, true, nil
@@ -240,6 +270,9 @@ func (c *Cursor) readSnapshotBlocks(completedOp uint64) (blocks []byte, mustWait
 	if c.readSnapshot == nil {
 		if hasArrived, mustWait, err := c.advanceReplay(c.nextOp - 1); !hasArrived {
 			return nil, mustWait, err
+		}
+		if known := c.snapshotResults; known != nil && !known.isReproducedBy(c.replayer.state) {
+			return nil, false, executor.NewResultsChangedError(known.op)
 		}
 		c.readSnapshot, c.stopSnapshot = iter.Pull(c.encodeSnapshot)
 	}

@@ -5,11 +5,16 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 )
 
-// A replay delivers no change until a trial replay has reproduced the digest of the results at that op or a later one.
-// See journal/792-replay-with-other-results.md.
+// A replay delivers no change until it has reproduced a majority's digest of the results at that op or a later one.
+// Ticketing withholds the changes until a later prepare has that digest. Where none has, and in other applications, a
+// trial replay precedes the delivery. See journal/792-replay-with-other-results.md and journal/2115-checked-replays.md.
+
+// maxUncheckedPageCount bounds the changes that a replay withholds. A prepare's digest is up to 32 MiB of log old.
+const maxUncheckedPageCount = 256
 
 // knownResults identifies the results of the replica's own execution up to op.
 type knownResults struct {
@@ -52,9 +57,47 @@ func (r *recorder) getLimitResults() *knownResults {
 	return &knownResults{op: r.limit.Op, digest: r.limitDigest}
 }
 
-// isChecked reports whether the replayed results up to op may be delivered.
+// isChecked reports whether the ops up to op need no further trial.
 func (c *Cursor) isChecked(op uint64) bool {
-	return op <= c.checkedOp || !c.feed.options.Executor.NeedsReplayCheck()
+	return op <= c.checkedOp || !c.needsTrial && !c.feed.options.Executor.NeedsReplayCheck()
+}
+
+// checksWithoutTrial reports whether a replay compares its digests while it delivers.
+func (f *Feed) checksWithoutTrial() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.hasLimit && f.options.Executor.CanResultsDiffer() && !f.options.Executor.NeedsReplayCheck()
+}
+
+// findDeliverableOp returns the last op whose replayed changes may be delivered.
+func (c *Cursor) findDeliverableOp() (uint64, error) {
+	state := c.replayer.state
+	// Ticketing's digest covers its changes only from wire.RulesVersion4 on.
+	if !c.feed.checksWithoutTrial() || state.Head.RulesVersion.GetLogPart() < wire.RulesVersion4 {
+		return state.Head.Op, nil
+	}
+	switch limit := c.feed.getLimitResults(); {
+	case limit.op != state.Head.Op:
+		return max(state.GetReproducedOp(), c.checkedOp), nil
+	case !limit.isReproducedBy(state):
+		return 0, executor.NewResultsChangedError(limit.op)
+	default:
+		return limit.op, nil
+	}
+}
+
+// selectSnapshotCheck precedes the replay for a snapshot. One at the op of limit needs no trial.
+func (c *Cursor) selectSnapshotCheck(limit *knownResults) {
+	if !c.feed.checksWithoutTrial() {
+		return
+	}
+	if !c.isSnapshotOpFixed {
+		c.nextOp = min(c.nextOp, limit.op+1)
+	}
+	c.snapshotResults, c.needsTrial = nil, limit.op != c.nextOp-1 && c.checkedOp < c.nextOp-1
+	if limit.op == c.nextOp-1 {
+		c.snapshotResults = limit
+	}
 }
 
 // advanceTrial executes the next ops of the trial replay that covers op. At its end it raises checkedOp.
@@ -75,7 +118,7 @@ func (c *Cursor) advanceTrial(op uint64) (mustWait bool, err error) {
 	case !end.isReproducedBy(state):
 		return false, executor.NewResultsChangedError(end.op)
 	}
-	c.checkedOp, c.trialEnd = state.Head.Op, nil
+	c.checkedOp, c.trialEnd, c.needsTrial = state.Head.Op, nil, false
 	if state.Head.Op >= c.nextOp {
 		c.stopReplay()
 	}

@@ -43,9 +43,12 @@ func (e *Executor) GetResultsDigest() uint64 {
 // fixedResultsMachine is a state machine of this module whose results follow from the positions of the events alone.
 type fixedResultsMachine interface{ DeclareFixedResults() }
 
-// NeedsReplayCheck reports whether the state has a digest, and the application can make a replay give other results.
-// It may be called from any goroutine.
-func (e *Executor) NeedsReplayCheck() bool {
+// CanResultsDiffer reports whether the state has a digest, and a wrong build or damaged memory can make a replay give
+// other results. It may be called from any goroutine.
+func (e *Executor) CanResultsDiffer() bool {
 	_, hasFixedResults := e.machine.StateMachine.(fixedResultsMachine)
-	return e.HasResultsDigest() && !hasFixedResults
+	return e.resultsDigest != nil && !hasFixedResults
 }
+
+// NeedsReplayCheck is CanResultsDiffer for an application of another module, whose rules can change with any build.
+func (e *Executor) NeedsReplayCheck() bool { return e.HasResultsDigest() && e.CanResultsDiffer() }

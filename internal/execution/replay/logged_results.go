@@ -16,7 +16,7 @@ type recentDigests [math.MaxUint8 + 1]opDigest
 // CheckLoggedResults returns executor.ErrResultsChanged if later, a prepare after Head, has another digest for an op
 // that this state has reached.
 func (s *State) CheckLoggedResults(later *wire.PrepareHeader) error {
-	if s.AllowsChangedResults || !s.Executor.NeedsReplayCheck() {
+	if s.AllowsChangedResults || !s.Executor.CanResultsDiffer() {
 		return nil
 	}
 	latest := &s.recentDigests[uint8(s.Head.Op)]
@@ -38,10 +38,17 @@ func (s *State) CheckLoggedResults(later *wire.PrepareHeader) error {
 // markHeadChecked follows a comparison of the digest at Head, or the load of a checkpoint, which stores it.
 func (s *State) markHeadChecked() { s.checked = opDigest{s.Head.Op, s.Executor.GetResultsDigest()} }
 
-// GetCheckedOp returns the last op whose results are known to equal those of the first execution. That is Head.Op if
-// they need no check.
+// GetCheckedOp returns GetReproducedOp, or Head.Op if the results need no check.
 func (s *State) GetCheckedOp() uint64 {
-	if s.AllowsChangedResults || !s.Executor.NeedsReplayCheck() || s.Executor.GetResultsDigest() == s.checked.digest {
+	if s.AllowsChangedResults || !s.Executor.NeedsReplayCheck() {
+		return s.Head.Op
+	}
+	return s.GetReproducedOp()
+}
+
+// GetReproducedOp returns the last op whose results are known to equal those of the first execution.
+func (s *State) GetReproducedOp() uint64 {
+	if s.Executor.GetResultsDigest() == s.checked.digest {
 		return s.Head.Op
 	}
 	return s.checked.op

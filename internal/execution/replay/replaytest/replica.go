@@ -27,6 +27,8 @@ const blockSize = 512
 type Replica struct {
 	// HasOnlyLookups replaces the random requests with lookups.
 	HasOnlyLookups bool
+	// CompleteHeader, if not nil, sets further fields of each prepare.
+	CompleteHeader func(*wire.PrepareHeader)
 
 	Cluster    *config.Cluster
 	FileSystem *vfs.MemoryFileSystem
@@ -111,6 +113,9 @@ func (r *Replica) LogPrepare() *wire.Prepare {
 		Timestamp: parent.Timestamp + int64(time.Second)}
 	pack := builder.Finish(multibatch.PackID{Gateway: 1, Sequence: header.Op}, true)
 	header.Offset = parent.Offset + uint64(wire.PrepareHeaderSize+len(pack))
+	if r.CompleteHeader != nil {
+		r.CompleteHeader(&header)
+	}
 	prepare := wire.NewPrepare(header, [][]byte{pack})
 	require.NoError(r.t, r.Source.Storage.Log.Append([]*wire.Prepare{prepare}))
 	r.Prepares = append(r.Prepares, prepare)
