@@ -6,10 +6,14 @@ Runs of 1 to 3 minutes on three real processes, under 500 to 8,000 requests/s wi
 | --- | --- |
 | A primary or a backup alters results, omits changes or applies batches twice; with and without a stopped replica; both applications | 20 cases. No wrong reply or recorded change. The replica exits, and a restart repairs it. |
 | The same build replays ticketing's feed | **It served 292,008 instead of 349,688 bytes.** Fixed, see below. |
+| A state that differs while the results do not, and one replica down | Its backup, the archives and a transfer from it have only the confirmed checkpoint. |
+| Both backups take 100 ms per op under a saturating load | The primary stays within 100 ops of them. |
 | Kills of one, two or all replicas, pauses and transfers, with a checkpoint every second | No stall; every replica stores checkpoints. |
 | Disks that another program fills; checkpoint writes delayed by 0.3 and 20 s | Checkpoints and recycling resume afterwards. |
 | One and two replicas of version 0.4, with each replica down in turn | No stall; every replica stores checkpoints. |
 | A disk that is too small for the next checkpoint, and one replica down | **The healthy peer rolled back every 2.5 s, and `status` advised `trust-state`.** A replica now stops asking once it has a majority's hash. |
+
+The tests that 2050 and 2051 changed are as strict as before, or require the decided behavior. One had lost a partition, which is restored.
 
 ## Checked replays
 

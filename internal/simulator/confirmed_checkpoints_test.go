@@ -58,14 +58,14 @@ func TestCopyOfADivergedStateCompletesNoMajority(t *testing.T) {
 	})
 }
 
-// The primary of five reaches two backups. It or one of them has diverged, and hears no majority that outvotes it.
+// The primary of five reaches two backups. It or one of them has diverged, and that backup may reach the others.
 func TestPrimaryWithoutAnAgreeingMajorityInReachIsReplaced(t *testing.T) {
-	for distance := range 2 {
+	for _, test := range []struct{ divergedDistance, blockedDistance int }{{0, 0}, {1, 0}, {1, 1}} {
 		runScript(t, newScriptedParameters(5, 2), func(s *simulation) {
 			primary := s.findPrimary()
-			diverged, isBlocked := s.getBackup(primary, distance), s.network.isBlocked
+			diverged, isBlocked := s.getBackup(primary, test.divergedDistance), s.network.isBlocked
 			for _, peer := range []*replicaNode{s.getBackup(primary, 3), s.getBackup(primary, 4)} {
-				for _, node := range []*replicaNode{primary, diverged} {
+				for _, node := range []*replicaNode{primary, s.getBackup(primary, test.blockedDistance)} {
 					isBlocked[node.node][peer.node], isBlocked[peer.node][node.node] = true, true
 				}
 			}
