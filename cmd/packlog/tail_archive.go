@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -60,21 +61,44 @@ func (f *tailFlags) printArchivedEvents(command *cobra.Command, from logclient.O
 	if err != nil {
 		return err
 	}
-	selected, err := selectArchivedHistories(histories, from)
+	selected, err := selectArchivedHistories(command.Context(), histories, from)
 	if err != nil {
 		return fmt.Errorf("%q %w", f.archiveDirectories, err)
 	}
 	if err := f.checkClusterFile(cluster, selected); err != nil {
 		return err
 	}
-	last, expectedEnd := selected[0], cmp.Or(f.expectedEnd, backup.ExpectedEnd{Op: f.lastOp})
+	var last backup.ChainLink
+	var points []backup.RestorePoint
 	for index, link := range selected {
 		if index > 0 && f.lastOp > 0 && f.lastOp < cmp.Or(link.FirstOp, link.Files[0].FirstOp-1) {
 			break
 		}
 		last, from.Op = link, link.FirstOp
-		if err := f.printHistory(command, cluster, link.ArchivedHistory, from); err != nil {
+		if points, err = link.FindRestorePoints(command.Context()); err != nil && f.lastOp == 0 {
+			return fmt.Errorf("%w; pass the last op to read as --to-op", err)
+		}
+		if err := f.printHistory(command, cluster, link.ArchivedHistory, from, points); err != nil {
 			return err
+		}
+	}
+	return f.checkEnd(command, last, points)
+}
+
+// checkEnd takes the last printed history and its points. Its ops after such a point do not count, because the history
+// that continues the log has other events with those op numbers and times.
+func (f *archiveFlags) checkEnd(command *cobra.Command, last backup.ChainLink, points []backup.RestorePoint) error {
+	expectedEnd := cmp.Or(f.expectedEnd, backup.ExpectedEnd{Op: f.lastOp})
+	for _, point := range points {
+		if point.LastOp < last.FirstOp {
+			continue
+		}
+		message := fmt.Sprintf("a restore or a forced quorum ended history %s at op %d; the log continues with "+
+			"--from %s", last.ID, point.LastOp, getNextOffset(point))
+		if expectedEnd.IsZero() {
+			command.PrintErrln("warning:", message)
+		} else if last.CheckEndAt(point.LastOp, expectedEnd) != nil {
+			return errors.New(message)
 		}
 	}
 	if expectedEnd.IsZero() {
@@ -104,18 +128,15 @@ func (f *archiveFlags) checkClusterFile(cluster *config.Cluster, histories []bac
 
 func (f *tailFlags) printHistory(
 	command *cobra.Command, cluster *config.Cluster, history *backup.ArchivedHistory, from logclient.Offset,
+	points []backup.RestorePoint,
 ) error {
-	points, err := history.FindRestorePoints(command.Context())
-	if err != nil && f.lastOp == 0 {
-		return fmt.Errorf("%w; pass the last op to read as --to-op", err)
-	}
 	newState := func() (*replay.State, error) { return replay.NewState(eventlogapp.NewApplication(), cluster.Limits) }
 	writer, appendBatch := bufio.NewWriterSize(command.OutOrStdout(), pipeSize), selectEventFormat(f.encoding)
 	var batch logclient.ChangeBatch[eventlog.Entry]
 	printOp := func(header *wire.PrepareHeader, changes executor.Changes) error {
 		for _, point := range points {
 			if from.Op <= point.LastOp && point.LastOp < header.Op && len(changes.Records) > 0 {
-				return newDiscardError(history, point.History, point.LastOp)
+				return newDiscardError(history, point)
 			}
 		}
 		batch.Changes = appendEntries(batch.Changes[:0], history.ID, header, changes)
@@ -134,10 +155,10 @@ func getArchiveOffset(history *backup.ArchivedHistory, op uint64) logclient.Offs
 
 // selectArchivedHistories returns the history of from or, if from is zero, the only chain of histories.
 func selectArchivedHistories(
-	histories []*backup.ArchivedHistory, from logclient.Offset,
+	ctx context.Context, histories []*backup.ArchivedHistory, from logclient.Offset,
 ) ([]backup.ChainLink, error) {
 	if from == (logclient.Offset{}) {
-		if chain := backup.FindHistoryChain(histories); len(chain) > 0 {
+		if chain := backup.FindHistoryChain(ctx, histories); len(chain) > 0 {
 			return chain, nil
 		}
 	}
@@ -153,11 +174,14 @@ func selectArchivedHistories(
 		len(starts), starts)
 }
 
-func newDiscardError(history, restored *backup.ArchivedHistory, restoredOp uint64) error {
-	nextOp := max(restoredOp+1, restored.Files[0].FirstOp)
+func getNextOffset(point backup.RestorePoint) logclient.Offset {
+	return getArchiveOffset(point.History, max(point.LastOp+1, point.History.Files[0].FirstOp))
+}
+
+func newDiscardError(history *backup.ArchivedHistory, point backup.RestorePoint) error {
 	return fmt.Errorf("a restore or a forced quorum discarded the events after op %d; the log continues with "+
 		"--from %s, and the discarded events start at --from %s",
-		restoredOp, getArchiveOffset(restored, nextOp), getArchiveOffset(history, restoredOp+1))
+		point.LastOp, getNextOffset(point), getArchiveOffset(history, point.LastOp+1))
 }
 
 func appendEntries(

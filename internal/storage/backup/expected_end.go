@@ -64,12 +64,17 @@ func describeShortfall(shortfall time.Duration) string {
 
 // CheckExpectedEnd fails unless the files of h reach expected.
 func (h *ArchivedHistory) CheckExpectedEnd(expected ExpectedEnd) error {
+	return h.CheckEndAt(h.getLastOp(), expected)
+}
+
+// CheckEndAt fails unless the ops of h up to lastOp reach expected.
+func (h *ArchivedHistory) CheckEndAt(lastOp uint64, expected ExpectedEnd) error {
 	if expected.IsZero() {
 		return nil
 	}
-	head, exists := h.readHeader(h.getLastOp())
+	head, exists := h.readHeader(lastOp)
 	if !exists {
-		return fmt.Errorf("%w %d of history %s: no copy is intact", ErrArchiveGap, h.getLastOp(), h.ID)
+		return fmt.Errorf("%w %d of history %s: no copy is intact", ErrArchiveGap, lastOp, h.ID)
 	}
 	return expected.checkHead(head)
 }

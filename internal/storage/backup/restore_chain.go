@@ -18,7 +18,7 @@ type ChainLink struct {
 
 // FindHistoryChain orders histories so that each is a restore or a fork of the one before it, and omits those before a
 // prune. It returns nil unless all of them form one such chain.
-func FindHistoryChain(histories []*ArchivedHistory) (chain []ChainLink) {
+func FindHistoryChain(ctx context.Context, histories []*ArchivedHistory) (chain []ChainLink) {
 	histories = slices.SortedFunc(slices.Values(histories), func(a, b *ArchivedHistory) int {
 		return cmp.Or(compareFirstOps(a.Files[0], b.Files[0]), cmp.Compare(a.ID.GetForkNumber(), b.ID.GetForkNumber()))
 	})
@@ -31,6 +31,9 @@ func FindHistoryChain(histories []*ArchivedHistory) (chain []ChainLink) {
 			if history.ID.IsSuccessorOf(parent.ID) {
 				op, isFound = history.findLastCommonOp(parent)
 				link.FirstOp, isPruned = op+1, history.startOp > op
+			} else if !isFound && history.startOp+1 >= history.Files[0].FirstOp {
+				op, isFound = history.searchRestoredOp(ctx, parent)
+				isPruned = history.startOp > op+1
 			}
 			if !isFound {
 				return nil
