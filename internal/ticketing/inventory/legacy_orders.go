@@ -9,16 +9,13 @@ import "github.com/palomar-seats/packlog/reservation"
 // legacyOrders is part of the checkpoint format.
 type legacyOrders struct {
 	// UpgradeDate is the calendar time, in Unix seconds, of the first prepare with ruleEndedHolds. It is 0 unless the
-	// cluster had run wire.RulesVersion1 and had deleted a show, whose reservations are unknown.
+	// cluster may have run wire.RulesVersion1 and had deleted a show, whose reservations are unknown.
 	UpgradeDate int64
 }
 
 // markLegacyOrders runs in the first prepare with ruleEndedHolds.
 func (m *Machine) markLegacyOrders() {
-	if deletionCount := m.capacity.get(0).DeletionCount; deletionCount != 0 &&
-		(deletionCount != m.countRetiredShowIDs() || m.version1Markers.get(0).Count != 0 || m.hasVersion1Ticket()) {
-		m.legacyOrders.mutate(0).UpgradeDate = max(int64(m.now)+int64(m.calendarOffset), 1)
-	}
+	mayHaveVersion1Record := m.version1Markers.get(0).Count != 0
 	for offset := range m.tombstones.header.get(0).EntryEnd {
 		entry := m.tombstones.entries.get(offset + 1)
 		if isFirstLoss := entry.Key >= keyFlagFirst && entry.Key-keyFlagFirst < keyDigest; !isFirstLoss {
@@ -30,7 +27,12 @@ func (m *Machine) markLegacyOrders() {
 		laterBits := m.getTombstoneBits(&entry.ID, entry.Show, keyLostByBothKinds)
 		if marker != 0 && m.getBitsLostByBothKinds(offset+1)&^laterBits != 0 {
 			m.tombstones.entries.mutate(marker).Bits |= markerHasLoss
+			mayHaveVersion1Record = true
 		}
+	}
+	if deletionCount := m.capacity.get(0).DeletionCount; deletionCount != 0 &&
+		(mayHaveVersion1Record || deletionCount != m.countRetiredShowIDs() || m.hasVersion1Ticket()) {
+		m.legacyOrders.mutate(0).UpgradeDate = max(int64(m.now)+int64(m.calendarOffset), 1)
 	}
 }
 

@@ -59,3 +59,34 @@ func TestClusterOfRulesVersion3KeepsWholeOrdersWithoutAnOperationID(t *testing.T
 	h.expectOK(reservation.NewRefundReservation(alice), newHold(selectSeats(seatedSection, 0, 1), bob),
 		reservation.NewConfirmReservation(bob), reservation.NewRefundReservation(bob))
 }
+
+// The only remaining record of wire.RulesVersion1 is a loss that indexVersion1Losses has not marked.
+func TestUnmarkedLossShowsThatADeletedShowMayHaveRefundsOfRulesVersion1(t *testing.T) {
+	h := newVenueWithRules(t, wire.RulesVersion1)
+	deletedSeats := reservation.Seats{Show: 2, Quantity: 1}
+	h.expectOK(reservation.NewCreateShow(2, 0), reservation.NewCreateSection(2, 0, 10))
+	h.sellSeats(deletedSeats, bob)
+	h.expectOK(reservation.NewRefund(deletedSeats, bob))
+	h.replaceRefundedSeat(false)
+	h.closeAndDeleteShow(2)
+	h.finishReclamation()
+	h.upgradeRules()
+	h.sellSeats(selectSeats(seatedSection, 7, 1), bob)
+	h.expectOperationIDRequired(reservation.NewRefundReservation(bob))
+}
+
+func TestLossesOfRulesVersion3AreNoRecordsOfRulesVersion1(t *testing.T) {
+	h := newVenueWithRules(t, wire.RulesVersion3)
+	seat := selectSeats(seatedSection, 0, 1)
+	h.sellSeats(seat, alice)
+	h.expectChain(reservation.StatusOK, newExchange(seat, seat, alice)...)
+	h.expectOK(reservation.NewRefund(seat, alice))
+	h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreatePool(1, 0, 10), reservation.NewCreateShow(2, 0))
+	h.sellAndRefundSeat(otherShowSeats, carol, false)
+	h.expectOK(reservation.NewHoldBestAvailable(0, seatedSection, 2, bob, bob, 0),
+		reservation.NewConfirmReservation(bob), reservation.NewRefundReservation(bob))
+	h.closeAndDeleteShow(2)
+	h.upgradeRules()
+	id := reservation.ID{15: 99}
+	h.expectOK(newHold(selectSeats(seatedSection, 7, 1), id), reservation.NewConfirmReservation(id))
+}
