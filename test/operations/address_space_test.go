@@ -4,20 +4,29 @@ package operations_test
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-// releaseAddressSpaceKiB is the size of a replica of release 0.2 with the default limits, after a checkpoint.
-const releaseAddressSpaceKiB = 172_514 << 10
+func readDocumentedAddressSpaceKiB(t *testing.T) int {
+	page, err := os.ReadFile("../../docs/reference/limits.md")
+	require.NoError(t, err)
+	_, row, _ := strings.Cut(string(page), "| Address space | ")
+	var sizeGiB int
+	_, err = fmt.Sscanf(row, "%d GiB", &sizeGiB)
+	require.NoError(t, err)
+	return sizeGiB << 20
+}
 
-func TestReplicaRunsInTheAddressSpaceOfTheEarlierRelease(t *testing.T) {
+func TestReplicaRunsInTheDocumentedAddressSpace(t *testing.T) {
 	t.Parallel()
 	d, id := deployCluster(t, 3, 0), config.NewReplicaID(0)
 	d.terminateNode(id)
-	d.machines[id].process = d.newShellCommand(id, fmt.Sprint("ulimit -v ", releaseAddressSpaceKiB))
+	d.machines[id].process = d.newShellCommand(id, fmt.Sprint("ulimit -v ", readDocumentedAddressSpaceKiB(t)))
 	require.NoError(t, d.machines[id].process.Start())
 	load := d.startLoad()
 	load.waitForProgress()
