@@ -65,3 +65,20 @@ and the compaction of abandoned reservations, which is not prefetched, 11%.
 **Open.** Every release now takes memory for at least five minutes. By calculation, a steady 180,000 releases per second add about
 1.3 GiB, which the memory criteria of the `soak` workload do not allow. One credential can also fill the table with random IDs, and
 so stop new holds until the limit is raised; that needs quotas.
+
+## Compaction loses nothing
+
+The counts and markers of entry 2105 were a second implementation of each rule that reads an expired ticket, and lacked the seats of an
+order line, the customer and the channel. That entry's fuzzer, which compares a compacting state machine with a plain one, still found
+a success on one side and a rejection on the other in 225 of 2,272 histories.
+
+| Option | Records for one order line | Verdict |
+| --- | --- | --- |
+| Add the seats to the markers | 2 | Nine functions would read both tickets and markers. |
+| Encode the reservation, and expand it into tickets for each event or chain that names it | 6 | The customer ID takes four. |
+| The same with a keyed 32-bit hash of the customer | 3 | Chosen. An event that adds a seat has the customer's ID, so the hash need only recognize it. |
+
+No rule knows of compaction now, lookups list such a reservation, and one of several shows is compacted too. The price is 3 records
+instead of 1 for a lone line 0, about 72 bytes against 56 plus 64 per seat as tickets. By calculation the default table sustains 73,000
+abandoned orders per second with UUIDv7 IDs and 6,200 with others. While a compacted reservation exists, an event of the general path
+whose reservation has no ticket makes one more probe; that was not timed.

@@ -32,8 +32,8 @@ never compacts an expired reservation.
 
 Counts per show would have needed records of their own, so a reservation of several shows keeps its tickets.
 
-**Open.** The record of a line has no room for its seats, so a hold that names them does not replace it
-(`TestKnownBugNamedSeatsReplaceNoCompactedLine`).
+The record of a line had no room for its seats, so a hold that named them did not replace it. The last section of entry 2010 replaces
+this design.
 
 ## The changed tests of entries 2010 and 2011
 

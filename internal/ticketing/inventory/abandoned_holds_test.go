@@ -2,10 +2,11 @@ package inventory
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -14,8 +15,10 @@ func newLineOfAlice(show, section uint32) reservation.Event {
 }
 
 // newCompactingVenue has sections 0 and 1 in show and in the next one, and is at its limit of expired tickets.
-func newCompactingVenue(t *testing.T, show uint32) *harness {
-	h := newVenueWithLimits(t, Limits{MaxExpiredTicketCount: 1})
+func newCompactingVenue(t *testing.T, show uint32) *harness { return newExpiringVenue(t, show, 1) }
+
+func newExpiringVenue(t *testing.T, show uint32, maxExpiredTicketCount int) *harness {
+	h := newVenueWithLimits(t, Limits{MaxExpiredTicketCount: maxExpiredTicketCount})
 	for _, id := range []uint32{show, show + 1} {
 		h.expectOK(reservation.NewCreateShow(id, 0), reservation.NewCreateSection(id, 0, 4),
 			reservation.NewCreateSection(id, 1, 4))
@@ -29,7 +32,9 @@ func (h *harness) abandonHolds(holds ...reservation.Event) {
 	h.Helper()
 	h.expectOK(holds...)
 	h.advanceIdleTime(time.Minute)
-	h.expectStatus(reservation.StatusReservationNotFound, reservation.NewLookupReservation(alice, 0))
+	if h.machine.findReservation(&alice) != 0 {
+		h.Fatal("the reservation still has tickets, expected it to be compacted")
+	}
 }
 
 func TestCompactedOrderSellsOnceEachOfItsHoldsIsRenewed(t *testing.T) {
@@ -105,15 +110,74 @@ func TestRepeatedHoldOfTheSeatsOfALineEndsWithIt(t *testing.T) {
 	}
 }
 
-// The record of a compacted order line has no room for its seats.
-func TestKnownBugNamedSeatsReplaceNoCompactedLine(t *testing.T) {
-	h := newCompactingVenue(t, 1)
+func TestNamedSeatsReplaceACompactedLine(t *testing.T) {
+	h, confirmation := newCompactingVenue(t, 1), reservation.NewConfirmReservation(alice)
 	h.abandonHolds(newLineOfAlice(1, 0))
-	h.expectOK(newHold(reservation.Seats{Show: 1, Quantity: 2}, alice).WithAttempt(1))
-	var violation error
-	events := []reservation.Event{reservation.NewConfirmReservation(alice)}
-	if status := h.executeRequest(events, false)[0].Status; status != reservation.StatusOK {
-		violation = fmt.Errorf("status of the confirmation = %v, expected ok", status)
+	h.expectOK(newHold(reservation.Seats{Show: 1, Quantity: 1}, alice).WithAttempt(1))
+	h.expectStatus(reservation.StatusHoldExpired, confirmation)
+	h.expectOK(newHold(reservation.Seats{Show: 1, Seat: 1, Quantity: 1}, alice).WithAttempt(1), confirmation)
+}
+
+func TestCompactedReservationKeepsItsCustomerAndItsChannel(t *testing.T) {
+	h, hold := newCompactingVenue(t, 1), newLineOfAlice(1, 0).WithAttempt(1)
+	h.abandonHolds(newLineOfAlice(1, 0))
+	recordCount := h.getUsage(reservation.TableEndedHolds).Used
+	h.expectStatus(reservation.StatusCustomerMismatch,
+		reservation.NewHoldBestAvailable(1, 0, 2, alice, bob, 60).WithAttempt(1))
+	h.channel = 1
+	h.expectStatus(reservation.StatusChannelMismatch, hold)
+	h.channel = 0
+	usage := h.getUsage(reservation.TableEndedHolds)
+	if usage.Used != recordCount || h.machine.findReservation(&alice) != 0 {
+		t.Errorf("the rejections have left tickets or records: usage = %+v, expected %d", usage, recordCount)
 	}
-	knownbug.ExpectFailure(t, violation)
+	h.expectOK(reservation.NewRelease(reservation.Seats{Show: 1, Quantity: 1}, alice), hold)
+	customerID := h.machine.reservations.entries.get(h.machine.findReservation(&alice)).CustomerID
+	if customerID != alice {
+		t.Errorf("customer ID = %v, expected %v", customerID, alice)
+	}
+}
+
+func drawEventOfCompactedOrder(random *rand.Rand) reservation.Event {
+	id, attempt := []reservation.ID{alice, alice, carol}[random.IntN(3)], random.Uint32N(2)*random.Uint32()
+	seats := reservation.Seats{
+		Show: 1 + random.Uint32N(4)/3, Section: random.Uint32N(2), Seat: random.Uint32N(3),
+		Quantity: uint16(1 + random.IntN(2)),
+	}
+	line := reservation.NewHoldBestAvailable(seats.Show, seats.Section, seats.Quantity, id, id, 60).WithAttempt(attempt)
+	line.Seat = random.Uint32N(2)
+	expiredRelease := reservation.NewReleaseReservation(id)
+	expiredRelease.Flags = reservation.FlagExpiredOnly
+	events := []reservation.Event{
+		line, line, reservation.NewHold(seats, id, id, 30).WithAttempt(attempt), reservation.NewHold(seats, id, bob, 30),
+		reservation.NewRelease(seats, id), expiredRelease.WithShow(seats.Show), reservation.NewConfirm(seats, id),
+		reservation.NewConfirmReservation(id), reservation.NewExtendReservation(id, 90),
+		reservation.NewTransfer(seats, carol, alice, alice), reservation.NewLookupReservation(id, seats.Seat),
+	}
+	return events[random.IntN(len(events))]
+}
+
+func TestCompactionChangesNoResult(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			venues := [...]*harness{newCompactingVenue(t, 1), newExpiringVenue(t, 1, 1000)}
+			for step := range 100 {
+				events := []reservation.Event{drawEventOfCompactedOrder(random), drawEventOfCompactedOrder(random)}
+				events = reservation.LinkEvents(events[:1+random.IntN(4)/3])
+				delay := []time.Duration{0, 0, 2 * time.Minute, 2 * time.Minute, 15 * time.Minute}[random.IntN(5)]
+				var results [len(venues)][]reservation.Result
+				for index, h := range venues {
+					if step == 50 {
+						h.closeAndDeleteShow(2)
+					}
+					h.advanceTime(delay)
+					results[index] = h.executeRequest(slices.Clone(events), false)
+				}
+				if !slices.Equal(results[0], results[1]) {
+					t.Fatalf("step %d: results of %+v = %+v, expected %+v", step, events, results[0], results[1])
+				}
+			}
+		})
+	}
 }

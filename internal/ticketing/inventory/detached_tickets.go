@@ -15,6 +15,11 @@ import (
 // detachTicket detaches the mutable ticket t, which takes no inventory.
 func (m *Machine) detachTicket(owner *ticketOwner, index uint32, t *ticket) {
 	owner.markExpired(t)
+	m.setDetachedFields(t, owner.section.Key)
+	m.deadlines.addDeadline(index, m.getDeadline(t))
+}
+
+func (m *Machine) setDetachedFields(t *ticket, sectionKey uint64) {
 	t.Section, t.TimeOrHash, t.UserData = 0, 0, userData{}
 	if m.hasRule(ruleExpiredRetention) {
 		binary.LittleEndian.PutUint32(t.UserData[8:], t.Expiry)
@@ -22,8 +27,7 @@ func (m *Machine) detachTicket(owner *ticketOwner, index uint32, t *ticket) {
 	// This Expiry makes getDeadline return at least m.now. refreshPool probes each second from the earliest deadline,
 	// so that must not be in the past.
 	t.Expiry = m.now - min(m.now, uint32(m.limits.ExpiredRetentionSeconds))
-	binary.LittleEndian.PutUint64(t.UserData[:], owner.section.Key)
-	m.deadlines.addDeadline(index, m.getDeadline(t))
+	binary.LittleEndian.PutUint64(t.UserData[:], sectionKey)
 }
 
 // getRetentionStart returns the Unix second from which the retention time of an expired ticket counts.

@@ -180,7 +180,7 @@ func TestExistingReservationKeepsItsRecordsInAFullTable(t *testing.T) {
 
 func TestAbandonedHoldsDoNotFillTheTickets(t *testing.T) {
 	const orderCount, roundCount = 250, 20
-	h := newVenueWithLimits(t, Limits{MaxExpiredTicketCount: 4})
+	h := newVenueWithLimits(t, Limits{MaxExpiredTicketCount: 4, MaxEndedHoldCount: 1 << 14})
 	for round := range uint32(roundCount) {
 		for number := range uint32(orderCount) {
 			h.expectOK(newOrderLine(0, 4, makeID(round*orderCount+number)))
@@ -188,8 +188,8 @@ func TestAbandonedHoldsDoNotFillTheTickets(t *testing.T) {
 		h.advanceIdleTime(time.Minute)
 	}
 	tickets, records := h.getUsage(reservation.TableTickets), h.getUsage(reservation.TableEndedHolds)
-	if tickets.Used != 0 || records.Used != orderCount*roundCount-1 {
-		t.Errorf("usages = %+v and %+v, expected one record for each order but one", tickets, records)
+	if tickets.Used != 0 || records.Used > 3*(orderCount*roundCount-1) {
+		t.Errorf("usages = %+v and %+v, expected no ticket and at most 3 records per order", tickets, records)
 	}
 	for number := range uint32(orderCount * roundCount) {
 		h.expectStatus(reservation.StatusReservationEnded, newOrderLine(0, 4, makeID(number)))

@@ -97,6 +97,8 @@ type endedHoldHeader struct {
 	NextSweepTime uint32
 	// SweepStartTime is that of the latest sweep, and LastSweepPage the highest page that it has not visited.
 	SweepStartTime, LastSweepPage uint32
+	// AbandonedUntil is the latest Expiry of a record of kind recordAbandoned.
+	AbandonedUntil uint32
 }
 
 type endedHoldTable struct {
@@ -142,6 +144,8 @@ type endedHoldState struct {
 	// the first element of every other array.
 	currentDates endedHoldDates
 	currentSeed  reservationSeed
+
+	abandonedBuffers
 }
 
 func newEndedHoldState(store *statestore.Store, undo *undoLog, maxRecordCount int, limits *Limits) endedHoldState {

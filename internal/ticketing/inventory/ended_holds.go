@@ -17,11 +17,8 @@ const (
 	recordEndedSeats       recordKind = iota // The value has a bit for each of seatsPerRecord seats of a section.
 	recordEndedLine                          // One order line of a show.
 	recordEndedReservation                   // In one show, or in all. See endReservation.
-	recordAbandonedHolds                     // This and the next three are those of abandoned_holds.go.
-	recordAbandonedShow
-	recordAbandonedSeats
-	recordAbandonedLine
-	recordGeneration // The others are those of hold_identities.go.
+	recordAbandoned                          // See abandoned_records.go.
+	recordGeneration                         // The others are those of hold_identities.go.
 	recordIdentity
 )
 
@@ -187,8 +184,7 @@ func (m *Machine) hasHoldEnded(owner *recordOwner, event *reservation.Event, res
 	case event.Operation == reservation.OperationHold:
 		return m.findEndedSeats(owner, event) != 0
 	}
-	return m.hasRecord(owner, owner.makeLineKey(event.Show, event.Seat)) ||
-		event.Seat == 0 && m.findAbandonedHolds(owner, event).isOnlyLine()
+	return m.hasRecord(owner, owner.makeLineKey(event.Show, event.Seat))
 }
 
 // hasExpiredTicket reports whether a seat that the hold names, or its order line in the show, has an expired ticket.

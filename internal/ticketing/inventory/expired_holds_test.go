@@ -73,8 +73,7 @@ func TestExpiredHoldsBeyondTheirLimitAreRemembered(t *testing.T) {
 	h.expectOK(newHold(selectSeats(seatedSection, 4, 1), alice))
 	h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirmReservation(alice))
 	h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirmReservation(bob))
-	// The abandoned hold of alice counts as no ticket. That of bob, who has bought a seat, does.
-	h.expectOK(newHold(selectSeats(seatedSection, 10, 1), makeID(98)))
+	// Both reservations have another seat, so their expired holds count as tickets.
 	h.expectFull(reservation.TableTickets, newHold(selectSeats(seatedSection, 5, 1), makeID(99)))
 	h.advanceTime(time.Minute + time.Hour)
 	h.expectOK(newHold(selectSeats(seatedSection, 5, 3), makeID(99)))

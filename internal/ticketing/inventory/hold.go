@@ -128,7 +128,6 @@ func (m *Machine) createHolds(
 		return reservation.StatusReservationEnded
 	}
 	m.beginOrder(order, event, reservationIndex)
-	m.replaceAbandonedHolds(event, order.expiry)
 	m.createTickets(order, event, firstSeat, quantity, event.UserData[:], 0)
 	m.joinTickets(m.newTickets[:quantity])
 	m.deleteReplacedTickets(order.reservationIndex, event, firstSeat)

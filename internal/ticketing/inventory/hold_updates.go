@@ -25,8 +25,6 @@ func (m *Machine) admitRelease(event *reservation.Event, tickets []uint32) reser
 	}
 	if namesSeats {
 		m.recordEndedSeats(&owner, makeKey(event.Show, event.Section), event.Seat, uint32(event.Quantity))
-	} else if holds := m.findAbandonedHolds(&owner, event); holds != 0 {
-		m.removeAbandonedHolds(&owner, holds)
 	}
 	if m.endsReservation(event) {
 		key := owner.makeKey(recordEndedReservation, uint64(event.Show), uint32(event.Quantity))
@@ -56,12 +54,8 @@ func (m *Machine) endsReservation(event *reservation.Event) bool {
 func (m *Machine) executeEmptyOrder(event *reservation.Event, result *reservation.Result) reservation.Status {
 	id := &event.ReservationID
 	owner, reservationIndex := m.findRecordOwner(id), m.findReservation(id)
-	needsHolds := event.Operation == reservation.OperationConfirmReservation ||
-		event.Operation == reservation.OperationExtendReservation
 	switch {
-	case needsHolds && m.findAbandonedHolds(&owner, event) != 0:
-		return reservation.StatusHoldExpired
-	case !m.endsReservation(event) && !m.releasesAbandonedHolds(event):
+	case !m.endsReservation(event):
 		return reservation.StatusReservationNotFound
 	case reservationIndex == 0 && m.mayBeForgotten(id):
 		return reservation.StatusReservationIDTooOld
@@ -97,7 +91,6 @@ func (m *Machine) admitExtension(event *reservation.Event, tickets []uint32) res
 		holdEnd = max(holdEnd, m.computeExtendedExpiry(event, index), m.tickets.get(index).Expiry)
 	}
 	m.recordUpdateIdentity(&owner, event, holdEnd, true)
-	m.retainAbandonedHolds(&owner, holdEnd)
 	return reservation.StatusOK
 }
 

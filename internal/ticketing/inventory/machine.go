@@ -262,12 +262,27 @@ func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 func (m *Machine) executeEvents(events []reservation.Event, results []reservation.Result) {
 	for index := 0; index < len(events); {
 		if events[index].Flags&reservation.FlagLinked == 0 && !hasOperationID(&events[index]) {
-			m.executeEvent(&events[index], &results[index])
+			m.executeUnlinkedEvent(&events[index], &results[index])
 			index++
 		} else {
 			index += m.executeChain(events[index:], results[index:])
 		}
 	}
+}
+
+// executeUnlinkedEvent is a faster executeChain for an unlinked event without an operation ID.
+func (m *Machine) executeUnlinkedEvent(event *reservation.Event, result *reservation.Result) {
+	if !m.mayHaveCompactedReservations() {
+		m.executeEvent(event, result)
+		return
+	}
+	if _, status := m.expandReservations([]reservation.Event{*event}); status == reservation.StatusOK {
+		m.executeEvent(event, result)
+	} else {
+		*result = reservation.Result{Status: status, Sequence: m.sequence}
+		m.describeFullTable(result)
+	}
+	m.compactExpandedReservations()
 }
 
 // executeChain executes the linked chain or the unlinked event at the start of events and returns its length.
@@ -281,7 +296,12 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 		length++
 	}
 	events = m.maskOrderTransfers(events[:length])
-	switch index, status := m.checkChainIdentities(events[:length]); {
+	expansionIndex, expansionStatus := m.expandReservations(events[:length])
+	index, status := m.checkChainIdentities(events[:length])
+	if status == reservation.StatusOK { // The status of a redelivery precedes a failure of the expansion.
+		index, status = expansionIndex, expansionStatus
+	}
+	switch {
 	case status != reservation.StatusOK:
 		m.rejectChain(results[:length], index, status)
 	case length == 1:
@@ -289,6 +309,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 	default:
 		m.applyChain(events[:length], results[:length])
 	}
+	m.compactExpandedReservations()
 	m.chainContext = chainContext{}
 	return length
 }

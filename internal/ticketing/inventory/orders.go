@@ -42,8 +42,7 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 		m.mayRepeatConfirmation(&event) {
 		return reservation.StatusOperationIDRequired
 	}
-	if status == reservation.StatusReservationNotFound && m.hasRule(ruleEndedHolds) ||
-		status == reservation.StatusAlreadyConfirmed && m.releasesAbandonedHolds(&event) {
+	if status == reservation.StatusReservationNotFound && m.hasRule(ruleEndedHolds) {
 		return m.executeEmptyOrder(&event, result)
 	}
 	if status != reservation.StatusOK {
@@ -103,10 +102,10 @@ func (m *Machine) selectOrderTickets(event *reservation.Event) ([]uint32, reserv
 }
 
 // checkHoldsValid returns StatusOK unless one of the tickets is expired or suspended.
-func (m *Machine) checkHoldsValid(event *reservation.Event, tickets []uint32) reservation.Status {
+func (m *Machine) checkHoldsValid(tickets []uint32) reservation.Status {
 	isExpired := func(index uint32) bool { return m.tickets.get(index).State == reservation.SeatExpired }
 	switch {
-	case slices.ContainsFunc(tickets, isExpired), m.hasAbandonedHolds(event):
+	case slices.ContainsFunc(tickets, isExpired):
 		return reservation.StatusHoldExpired
 	case m.HasUnsettledGap() && slices.ContainsFunc(tickets, m.isSuspended):
 		return reservation.StatusHoldSuspended
@@ -116,7 +115,7 @@ func (m *Machine) checkHoldsValid(event *reservation.Event, tickets []uint32) re
 
 // checkOrderConfirmation returns the status of a confirmation whose identity is unused.
 func (m *Machine) checkOrderConfirmation(event *reservation.Event, tickets []uint32) reservation.Status {
-	switch status := m.checkHoldsValid(event, tickets); {
+	switch status := m.checkHoldsValid(tickets); {
 	case status != reservation.StatusOK:
 		return status
 	case m.hasOtherSale(event, tickets):
@@ -178,7 +177,7 @@ func (m *Machine) exceedsOrderQuota(event *reservation.Event, tickets []uint32) 
 func (m *Machine) extendOrder(
 	event *reservation.Event, result *reservation.Result, tickets []uint32,
 ) reservation.Status {
-	if status := m.checkHoldsValid(event, tickets); status != reservation.StatusOK {
+	if status := m.checkHoldsValid(tickets); status != reservation.StatusOK {
 		return status
 	}
 	exceedsHoldLimit := func(index uint32) bool {

@@ -18,7 +18,7 @@ func (m *Machine) executeRun(command []byte, results []reservation.Result) {
 		count := m.executeRunPrefix(event, holdData, results)
 		if count == 0 {
 			copy(event.UserData[:], holdData)
-			m.executeEvent(event, &results[0])
+			m.executeUnlinkedEvent(event, &results[0])
 			count = 1
 		}
 		if count == len(results) {

@@ -133,9 +133,6 @@ func (m *Machine) selectOwnedTickets(event *reservation.Event, s *section) ([]ui
 			return nil, reservation.StatusHoldExpired
 		}
 	}
-	if m.hasAbandonedHolds(event) {
-		return nil, reservation.StatusHoldExpired
-	}
 	if !s.IsPool {
 		if seatSlot := m.slots.get(s.FirstSlot + seat); seatSlot.Ticket != 0 && seatSlot.Expiry > m.now {
 			return nil, reservation.StatusNotOwner
