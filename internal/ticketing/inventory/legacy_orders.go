@@ -16,10 +16,19 @@ type legacyOrders struct {
 // markLegacyOrders runs in the first prepare with ruleEndedHolds.
 func (m *Machine) markLegacyOrders() {
 	mayHaveVersion1Record := m.version1Markers.get(0).Count != 0
+	deletionCount := m.capacity.get(0).DeletionCount
+	version1DeletionCount := deletionCount - m.countRetiredShowIDs()
 	for offset := range m.tombstones.header.get(0).EntryEnd {
 		entry := m.tombstones.entries.get(offset + 1)
+		if deletionCount == 0 && entry.isOperation() && m.getChainContext(offset+1) != 0 {
+			// Only a deletion frees tombstones, so the rest are of wire.RulesVersion3 too. See preserveVersion1Sale.
+			return
+		}
 		if isFirstLoss := entry.Key >= keyFlagFirst && entry.Key-keyFlagFirst < keyDigest; !isFirstLoss {
 			continue
+		}
+		if m.showExtensions.get(entry.Show).Incarnation > version1DeletionCount {
+			continue // The show was created after a deletion under later rules.
 		}
 		// A loss under wire.RulesVersion2 may have removed the last ticket of an earlier confirmation.
 		m.ensureVersion1Marker(&entry.ID, 0)
@@ -30,8 +39,7 @@ func (m *Machine) markLegacyOrders() {
 			mayHaveVersion1Record = true
 		}
 	}
-	if deletionCount := m.capacity.get(0).DeletionCount; deletionCount != 0 &&
-		(mayHaveVersion1Record || deletionCount != m.countRetiredShowIDs() || m.hasVersion1Ticket()) {
+	if deletionCount != 0 && (mayHaveVersion1Record || version1DeletionCount != 0 || m.hasVersion1Ticket()) {
 		m.legacyOrders.mutate(0).UpgradeDate = max(int64(m.now)+int64(m.calendarOffset), 1)
 	}
 }

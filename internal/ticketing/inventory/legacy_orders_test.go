@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"bytes"
+	"maps"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -89,4 +91,46 @@ func TestLossesOfRulesVersion3AreNoRecordsOfRulesVersion1(t *testing.T) {
 	h.upgradeRules()
 	id := reservation.ID{15: 99}
 	h.expectOK(newHold(selectSeats(seatedSection, 7, 1), id), reservation.NewConfirmReservation(id))
+}
+
+func TestLossThatCannotBeOfASaleOfRulesVersion1RequiresNoOperationID(t *testing.T) {
+	for version, executeEvidence := range map[wire.RulesVersion]func(h *harness){
+		wire.RulesVersion2: func(h *harness) { h.closeAndDeleteShow(0) },
+		wire.RulesVersion3: func(h *harness) {
+			h.expectOK(newOrderLine(0, 1, bob), reservation.NewConfirmReservation(bob))
+		},
+	} {
+		h := newVenueWithRules(t, version)
+		executeEvidence(h)
+		h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreateSection(1, 0, 10))
+		h.sellSeats(reservation.Seats{Show: 1, Quantity: 3}, alice)
+		h.expectOK(reservation.NewRefund(reservation.Seats{Show: 1, Quantity: 1}, alice),
+			reservation.NewTransfer(reservation.Seats{Show: 1, Seat: 1, Quantity: 1}, alice, carol, carol))
+		h.upgradeRules()
+		h.expectOK(newLineOfAlice(1, 0), reservation.NewConfirmReservation(alice))
+	}
+}
+
+// The whole confirmation would be a redelivery in the first run, and a new call in the second.
+func TestRefundedSalesOfRulesVersions1And3HaveEqualStates(t *testing.T) {
+	var states [2]map[uint64][]byte
+	for index, versions := range [][2]wire.RulesVersion{
+		{wire.RulesVersion1, wire.RulesVersion2}, {wire.RulesVersion3, wire.RulesVersion3},
+	} {
+		h, seats := newVenueWithRules(t, versions[0]), selectSeats(seatedSection, 0, 1)
+		h.sellSeats(seats, alice)
+		h.rulesVersion = versions[1]
+		h.advanceTime(0)
+		h.expectOK(newHold(selectSeats(seatedSection, 1, 1), alice), reservation.NewRefund(seats, alice))
+		h.rulesVersion = wire.RulesVersion3
+		h.advanceTime(0)
+		h.restartMachine()
+		states[index] = maps.Clone(h.chunks)
+		maps.DeleteFunc(states[index], func(_ uint64, data []byte) bool { return len(bytes.Trim(data, "\x00")) == 0 })
+		h.upgradeRules()
+		h.expectOperationIDRequired(reservation.NewConfirmReservation(alice))
+	}
+	if len(states[0]) == 0 || !maps.EqualFunc(states[0], states[1], bytes.Equal) {
+		t.Error("the checkpoints are empty or differ, expected equal ones")
+	}
 }
