@@ -125,7 +125,10 @@ func TestCompactedReservationKeepsItsCustomerAndItsChannel(t *testing.T) {
 	h.expectStatus(reservation.StatusCustomerMismatch,
 		reservation.NewHoldBestAvailable(1, 0, 2, alice, bob, 60).WithAttempt(1))
 	h.channel = 1
-	h.expectStatus(reservation.StatusChannelMismatch, hold)
+	status := h.executeRequest([]reservation.Event{hold}, false)[0].Status
+	if status != reservation.StatusChannelMismatch {
+		t.Errorf("status in another channel = %v, expected channel_mismatch", status)
+	}
 	h.channel = 0
 	usage := h.getUsage(reservation.TableEndedHolds)
 	if usage.Used != recordCount || h.machine.findReservation(&alice) != 0 {

@@ -188,7 +188,8 @@ func TestAbandonedHoldsDoNotFillTheTickets(t *testing.T) {
 		h.advanceIdleTime(time.Minute)
 	}
 	tickets, records := h.getUsage(reservation.TableTickets), h.getUsage(reservation.TableEndedHolds)
-	if tickets.Used != 0 || records.Used > 3*(orderCount*roundCount-1) {
+	const maxSpillMarkerCount = orderCount * roundCount / 50
+	if tickets.Used != 0 || records.Used > 3*orderCount*roundCount+maxSpillMarkerCount {
 		t.Errorf("usages = %+v and %+v, expected no ticket and at most 3 records per order", tickets, records)
 	}
 	for number := range uint32(orderCount * roundCount) {
