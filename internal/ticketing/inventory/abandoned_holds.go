@@ -52,7 +52,8 @@ func (m *Machine) mayHaveCompactedReservations() bool {
 func (m *Machine) expandReservations(events []reservation.Event) (int, reservation.Status) {
 	for index := 0; index < len(events) && m.mayHaveCompactedReservations(); index++ {
 		for _, id := range listReservationIDs(&events[index]) {
-			if id == nil || events[index].Operation.IsPrivileged() || m.findReservation(id) != 0 || m.mayBeForgotten(id) {
+			if id == nil || events[index].Operation.IsPrivileged() || m.findReservation(id) != 0 ||
+				m.mayBeForgotten(id) {
 				continue
 			}
 			if status := m.expandReservation(id); status != reservation.StatusOK {

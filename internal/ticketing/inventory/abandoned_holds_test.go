@@ -152,7 +152,8 @@ func drawEventOfCompactedOrder(random *rand.Rand) reservation.Event {
 	expiredRelease := reservation.NewReleaseReservation(id)
 	expiredRelease.Flags = reservation.FlagExpiredOnly
 	events := []reservation.Event{
-		line, line, reservation.NewHold(seats, id, id, 30).WithAttempt(attempt), reservation.NewHold(seats, id, bob, 30),
+		line, line, reservation.NewHold(seats, id, id, 30).WithAttempt(attempt),
+		reservation.NewHold(seats, id, bob, 30),
 		reservation.NewRelease(seats, id), expiredRelease.WithShow(seats.Show), reservation.NewConfirm(seats, id),
 		reservation.NewConfirmReservation(id), reservation.NewExtendReservation(id, 90),
 		reservation.NewTransfer(seats, carol, alice, alice), reservation.NewLookupReservation(id, seats.Seat),

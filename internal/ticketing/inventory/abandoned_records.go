@@ -75,7 +75,8 @@ func appendSeatRanges(data []byte, seats []abandonedSeat, baseTime uint32) []byt
 			count++
 		}
 		for _, value := range [...]uint32{
-			uint32(count), first.showID, first.sectionID, first.seat, uint32(first.line), baseTime - first.retentionStart,
+			uint32(count), first.showID, first.sectionID, first.seat, uint32(first.line),
+			baseTime - first.retentionStart,
 		} {
 			data = binary.AppendUvarint(data, uint64(value))
 		}
