@@ -10,7 +10,7 @@ import (
 
 func TestGatewayFollowsEveryLaterForkAndNeverReturns(t *testing.T) {
 	root := wire.NewBootstrapHistoryID(1<<20, wire.LatestRulesVersion)
-	second := wire.NewForkHistoryID(3<<20, wire.NewForkHistoryID(2<<20, root))
+	second := wire.NewForkHistoryID(3<<20, wire.NewForkHistoryID(2<<20, root, 0), 0)
 	uplink := &Uplink{}
 	checkPrimary := func(id wire.HistoryID) error {
 		return uplink.checkHistory(0, wire.GatewayStatus{IsPrimary: true, HistoryID: id})

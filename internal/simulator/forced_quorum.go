@@ -154,12 +154,14 @@ func (s *simulation) eraseAbandonedDisks() {
 			continue
 		}
 		id := node.storage.GetHistoryID()
-		isAfterFork := false
+		isAfterFork, forkCount := false, 0
 		for earlierID, head := range s.forks.inheritedHeads {
 			isAfterFork = isAfterFork || !id.IsSuccessorOf(earlierID) && head.IsBefore(node.getHead())
+			if !id.IsSuccessorOf(earlierID) && earlierID != s.forks.historyID {
+				forkCount++
+			}
 		}
-		if !isAfterFork && !node.disk.isFaulty() &&
-			s.forks.historyID.GetForkNumber()-id.GetForkNumber() <= wire.MaxForkCount {
+		if !isAfterFork && !node.disk.isFaulty() && forkCount <= wire.MaxForkCount {
 			failf("%s does not follow the fork, although its log ends before it\n%s", node.name, s.describeNodes())
 		}
 		s.counters[CounterAbandonedDisk]++

@@ -41,7 +41,8 @@ func (r *Replica) ForceQuorum() error {
 		return err
 	}
 	record.AddFork(wire.Fork{ParentID: parentID, Head: head, Common: r.findCommonPosition(founders)})
-	id := wire.NewForkHistoryID(drawNonzero(r.Random), parentID)
+	_, wall := r.host.GetTime()
+	id := wire.NewForkHistoryID(drawNonzero(r.Random), parentID, wall)
 	if parentID.IsZero() {
 		id = wire.NewHistoryID(drawNonzero(r.Random), parentID, head.Checksum)
 	}

@@ -29,7 +29,7 @@ func (c *testCluster) expectFork(ancestor wire.HistoryID, forkCount uint16) wire
 	primary := c.waitForPrimary()
 	id := primary.GetHistoryID()
 	fork, exists := primary.GetForkRecord().FindFork(ancestor)
-	if !exists || !id.IsSuccessorOf(ancestor) || id.GetForkNumber() != ancestor.GetForkNumber()+forkCount {
+	if !exists || !id.IsSuccessorOf(ancestor) || primary.GetForkRecord().Forks[forkCount-1] != fork {
 		c.t.Fatalf("the cluster serves history %s, expected fork %d of %s", id, forkCount, ancestor)
 	}
 	for _, node := range c.nodes {
@@ -112,6 +112,27 @@ func TestUncommittedOpsOfASurvivingMinorityAreNotCommon(t *testing.T) {
 	c.forceQuorum()
 	if fork := c.expectFork(parentID, 1); fork.Common.Op != acknowledged.Op || fork.Head.Op != acknowledged.Op+1 {
 		t.Fatalf("the fork is %+v, expected the last common op %d", fork, acknowledged.Op)
+	}
+}
+
+// Gateways and clients that have seen the lost forks move only to a successor.
+func TestForkOfAnAbsentReplicaReplacesTheForksThatItHasMissed(t *testing.T) {
+	c, rootID, _ := newRebootedMajority(t)
+	for range 2 {
+		c.nodes[0].reboot(c.nodes[0].disk)
+		c.forceQuorum()
+		c.waitForPrimary()
+	}
+	c.commitAndForget()
+	lostID := c.nodes[0].GetHistoryID()
+	c.nodes[0].reboot(testDisk{})
+	c.nodes[1].reboot(testDisk{})
+	c.advance(1000)
+	c.nodes[2].start()
+	c.forceQuorum()
+	c.expectFork(rootID, 1)
+	if id := c.nodes[2].GetHistoryID(); !id.IsSuccessorOf(lostID) {
+		t.Fatalf("history %s is no successor of the lost history %s", id, lostID)
 	}
 }
 

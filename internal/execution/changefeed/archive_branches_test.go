@@ -32,7 +32,7 @@ func newFixtureWithAbandonedBranch(t *testing.T, commonOp uint64, isForked bool)
 	f := newArchivingFixture(t, 1, 64<<10, vfs.NewArchiveFileSystem(t.TempDir()))
 	if store := f.Source.Storage; isForked {
 		f.commitPrepares(int(commonOp))
-		metadata := storage.Metadata{WasVerified: true, HistoryID: wire.NewForkHistoryID(1, store.GetHistoryID())}
+		metadata := storage.Metadata{WasVerified: true, HistoryID: wire.NewForkHistoryID(1, store.GetHistoryID(), 0)}
 		head := f.State.Head.GetPosition()
 		metadata.ForkRecord.AddFork(wire.Fork{ParentID: store.GetHistoryID(), Head: head, Common: head})
 		require.NoError(t, store.WriteMetadata(metadata))
@@ -62,6 +62,18 @@ func TestFeedOmitsTheAbandonedBranchOfAForkBeforeAGap(t *testing.T) {
 	actual, err := f.readToEnd("1")
 	if expected := bytes.Join(f.expected[:commonOp], nil); !bytes.Equal(actual, expected) || err == nil {
 		t.Fatalf("the stream ends with %v after %d bytes, expected an error after %d", err, len(actual), len(expected))
+	}
+}
+
+// Version 0.4 recorded no fork. Without a second copy, its abandoned branch looks like intact files before a gap, so
+// the operator must move it away.
+func TestUnrecordedBranchBeforeAGapIsServedUpToTheGap(t *testing.T) {
+	const commonOp = 13
+	f, _ := newFixtureWithAbandonedBranch(t, commonOp, false)
+	actual, err := f.readToEnd("1")
+	if common := bytes.Join(f.expected[:commonOp], nil); len(actual) <= len(common) || err == nil {
+		t.Fatalf("the stream ends with %v after %d bytes, expected an error after more than %d", err, len(actual),
+			len(common))
 	}
 }
 

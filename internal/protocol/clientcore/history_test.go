@@ -18,7 +18,7 @@ func (h *harness) connectToHistory(id wire.HistoryID) {
 
 func TestSessionEndsWithItsHistoryAndTheGroupNeverReturns(t *testing.T) {
 	root := wire.NewBootstrapHistoryID(1<<20, wire.LatestRulesVersion)
-	first, sibling := wire.NewForkHistoryID(2<<20, root), wire.NewForkHistoryID(3<<20, root)
+	first, sibling := wire.NewForkHistoryID(2<<20, root, 0), wire.NewForkHistoryID(3<<20, root, 0)
 	var reported []wire.HistoryID
 	h := newHarness(t, Config{ObserveHistoryChange: func(previous, current wire.HistoryID) {
 		reported = append(reported, previous, current)

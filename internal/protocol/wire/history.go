@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"math"
+	"time"
 )
 
 // HistoryID identifies one log from its start. One cluster ID has several histories if the cluster is
@@ -41,23 +43,28 @@ func (id HistoryID) computeTag(value [16]byte) [4]byte {
 	return [4]byte(checksum[:])
 }
 
+// maxForkSeconds leaves fork numbers for the successors of a fork whose wall clock was far ahead.
+const maxForkSeconds = math.MaxUint32 - 1<<16
+
 // forkTagValue identifies the results of NewForkHistoryID.
 var forkTagValue = [16]byte{'f', 'o', 'r', 'k'}
 
-// NewForkHistoryID returns the ID of a history that a forced quorum begins in parent: 6 bytes of nonce, the fork number
-// in 2 bytes, the first 4 bytes of the ancestor with fork number 0, and a hash of forkTagValue.
-func NewForkHistoryID(nonce uint64, parent HistoryID) (id HistoryID) {
-	binary.LittleEndian.PutUint64(id[:], nonce>>16|uint64(parent.GetForkNumber()+1)<<48)
+// NewForkHistoryID returns the ID of a history that a forced quorum begins in parent: 4 bytes of nonce, the fork number
+// in 4 bytes, the first 4 bytes of the ancestor with fork number 0, and a hash of forkTagValue.
+func NewForkHistoryID(nonce uint64, parent HistoryID, wallNanoseconds int64) (id HistoryID) {
+	number := max(int64(parent.GetForkNumber())+1, min(wallNanoseconds/int64(time.Second), maxForkSeconds))
+	binary.LittleEndian.PutUint64(id[:], uint64(uint32(nonce>>16))|uint64(number)<<32)
 	*(*[4]byte)(id[8:]), *(*[4]byte)(id[12:]) = parent.getRootPrefix(), id.computeTag(forkTagValue)
 	return id
 }
 
-// GetForkNumber counts the forced quorums between the last bootstrap or restore and the history.
-func (id HistoryID) GetForkNumber() uint16 {
+// GetForkNumber is 0 unless a forced quorum has begun the history. It exceeds that of the parent, and is at least the
+// Unix time in seconds. So a fork also replaces the earlier forks that none of its disks has seen.
+func (id HistoryID) GetForkNumber() uint32 {
 	if [4]byte(id[12:]) != id.computeTag(forkTagValue) {
 		return 0
 	}
-	return binary.LittleEndian.Uint16(id[6:])
+	return binary.LittleEndian.Uint32(id[4:])
 }
 
 func (id HistoryID) getRootPrefix() [4]byte {
@@ -67,8 +74,8 @@ func (id HistoryID) getRootPrefix() [4]byte {
 	return [4]byte(id[8:])
 }
 
-// IsSuccessorOf reports whether id replaces earlier: both descend from one bootstrap or restore, and id by more forced
-// quorums. earlier is usually an ancestor of id, but can also be another fork of such an ancestor.
+// IsSuccessorOf reports whether id replaces earlier: both descend from one bootstrap or restore, and id by a later
+// forced quorum. earlier is usually an ancestor of id, but can also be another fork of such an ancestor.
 func (id HistoryID) IsSuccessorOf(earlier HistoryID) bool {
 	if id.GetForkNumber() == 0 {
 		return !earlier.IsZero() && [4]byte(id[8:]) == id.computeTag(earlier)
