@@ -69,7 +69,7 @@ func (a *httpAPI) appendEvents(ctx context.Context, request *http.Request, calle
 		return nil, err
 	}
 	histories := &lineage{ID: a.node.GetHistoryID()}
-	if key != "" { // The results may be those of a request before a restore.
+	if key != "" { // The results may be those of a request before a restore or a fork.
 		op := eventlog.DecodeResult((*logclient.Result)(packlog.GetResult(results, 0))).Op
 		if histories, err = a.lineages.getLineage(ctx, a.node, op); err != nil {
 			return nil, fmt.Errorf("%w: find the offsets of the events: %s", packlog.ErrOutcomeUnknown, err.Error())

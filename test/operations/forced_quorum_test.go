@@ -67,7 +67,7 @@ func TestForcedQuorumOfOldDisksEndsOnlyWhatFollowsTheFork(t *testing.T) {
 	t.Parallel()
 	archive, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
 	d := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
-	d.runAppend(0, "kept\n")
+	keptOffset := d.runAppend(0, "kept\n", "--idempotency-key=kept")
 	d.runCommand(0, "backup", backupPath)
 	ids, copies := d.waitForPrimary(), map[config.NodeID]string{}
 	for _, id := range ids[1:] {
@@ -97,6 +97,7 @@ func TestForcedQuorumOfOldDisksEndsOnlyWhatFollowsTheFork(t *testing.T) {
 	}
 	d.forceQuorum(ids[1:]...)
 	d.runAppend(0, "new\n")
+	requireSameOutput(t, d.runAppend(0, "kept\n", "--idempotency-key=kept"), keptOffset)
 
 	for err == nil {
 		var batch logclient.ChangeBatch[eventlog.Entry]

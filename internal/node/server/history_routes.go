@@ -129,10 +129,7 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 		return fmt.Errorf("%w: it would not notice that ops before %d may be missing", errConsumerTooOld,
 			status.OldestOp)
 	}
-	forked := h.storage.GetForkedHistories()
-	for _, history := range forked[:min(len(forked), changestream.MaxForkCount)] {
-		status.Forks = append(status.Forks, changestream.EarlierHistory{ID: history.ID, LastOp: history.LastOp})
-	}
+	status.Forks = h.getForkedHistories()
 	if id := request.URL.Query().Get(changestream.StreamIDParameter); id != "" {
 		status.IsStreamPending = new(h.feedStripes.IsPending(id))
 	}
@@ -142,6 +139,14 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 		}
 	}
 	return json.NewEncoder(output).Encode(status)
+}
+
+func (h *replicaHost) getForkedHistories() (histories changestream.Lineage) {
+	forked := h.storage.GetForkedHistories()
+	for _, history := range forked[:min(len(forked), changestream.MaxForkCount)] {
+		histories = append(histories, changestream.EarlierHistory{ID: history.ID, LastOp: history.LastOp})
+	}
+	return histories
 }
 
 func (h *replicaHost) reportConsumer(name string, request *http.Request) error {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime/debug"
+	"slices"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
@@ -71,9 +72,12 @@ func (s replicaState) readMachine(
 // GetHistoryID implements packlog.StateReader.
 func (s replicaState) GetHistoryID() [16]byte { return s.host.storage.GetHistoryID() }
 
-// GetLineageRange is changefeed.Feed.GetLineageRange, for the event log.
+// GetLineageRange is changefeed.Feed.GetLineageRange, for the event log. It adds the histories that forks have ended.
 func (s replicaState) GetLineageRange() (lineage changestream.Lineage, firstKnownOp uint64) {
-	return s.host.feed.GetLineageRange()
+	lineage, firstKnownOp = s.host.feed.GetLineageRange()
+	lineage = slices.Concat(lineage, s.host.getForkedHistories())
+	slices.SortStableFunc(lineage, func(a, b changestream.EarlierHistory) int { return cmp.Compare(b.LastOp, a.LastOp) })
+	return lineage, firstKnownOp
 }
 
 // FindFirstProvenOp is changefeed.Feed.FindFirstProvenOp. Version 0.3 cannot restore an op of rules version 4.
