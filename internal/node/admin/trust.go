@@ -98,10 +98,8 @@ func (s *ClusterStatus) selectTrustedHistory(replicaIndex int) (wire.HistoryID, 
 		}
 	}
 	for _, report := range s.Replicas {
-		if report.Status != nil && !report.Status.Replica.ParentHistoryID.IsZero() {
-			ids = slices.DeleteFunc(ids, func(id wire.HistoryID) bool {
-				return id == report.Status.Replica.ParentHistoryID && report.Status.Replica.HeadOp > 0
-			})
+		if report.Status != nil && s.supersedesParentLogs(report.Status.Replica) {
+			ids = slices.DeleteFunc(ids, func(id wire.HistoryID) bool { return id == report.Status.Replica.ParentHistoryID })
 		}
 	}
 	switch {
@@ -115,6 +113,15 @@ func (s *ClusterStatus) selectTrustedHistory(replicaIndex int) (wire.HistoryID, 
 			"the one to continue", ids)
 	}
 	return ids[0], nil
+}
+
+// supersedesParentLogs reports whether forked has a parent history, of which no running replica has a later log.
+func (s *ClusterStatus) supersedesParentLogs(forked *replica.Status) bool {
+	hasLaterLog := func(report NodeReport) bool {
+		return report.Status != nil && report.Status.Replica.HistoryID == forked.ParentHistoryID &&
+			getHead(forked).IsBefore(getHead(report.Status.Replica))
+	}
+	return !forked.ParentHistoryID.IsZero() && !slices.ContainsFunc(s.Replicas, hasLaterLog)
 }
 
 // forceQuorum calls the replica with the latest log of parentID, until any replica has left that history.
