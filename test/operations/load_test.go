@@ -28,7 +28,7 @@ type load struct {
 	deployment *deployment
 	group      errgroup.Group
 	isStopping atomic.Bool
-	// expectsFork lets a client repeat a request whose session has ended with its history.
+	// expectsFork lets each client repeat one request whose session has ended with its history.
 	expectsFork       atomic.Bool
 	acknowledgedCount [loadClientCount]atomic.Uint32
 }
@@ -74,21 +74,23 @@ func (d *deployment) startLoad() *load {
 
 func (l *load) holdSeats(ctx context.Context, session *client.Client, section uint32) error {
 	ticks := time.Tick(loadInterval)
+	hasSeenFork := false
 	for seat := uint32(0); seat < loadSeatsPerSection && !l.isStopping.Load(); seat++ {
 		<-ticks
 		id := getReservationID(section, seat)
 		seats := reservation.Seats{Show: loadShow, Section: section, Seat: seat, Quantity: 1}
 		result, err := session.Hold(ctx, seats, id, id, 3600)
 		isRepeated := errors.Is(err, client.ErrHistoryChanged) && errors.Is(err, client.ErrOutcomeUnknown) &&
-			l.expectsFork.Load()
+			l.expectsFork.Load() && !hasSeenFork
 		if isRepeated {
+			hasSeenFork = true
 			result, err = session.Hold(ctx, seats, id, id, 3600)
 		}
 		if err != nil {
 			return fmt.Errorf("hold seat %d of section %d: %w", seat, section, err)
 		}
 		// A request that was applied twice would report StatusRepeated.
-		if result.Status != reservation.StatusOK && !isRepeated {
+		if result.Status != reservation.StatusOK && (!isRepeated || result.Status != reservation.StatusRepeated) {
 			return fmt.Errorf("the hold of seat %d of section %d has status %v", seat, section, result.Status)
 		}
 		l.acknowledgedCount[section].Add(1)
