@@ -99,7 +99,9 @@ func (s *ClusterStatus) selectTrustedHistory(replicaIndex int) (wire.HistoryID, 
 	}
 	for _, report := range s.Replicas {
 		if report.Status != nil && s.supersedesParentLogs(report.Status.Replica) {
-			ids = slices.DeleteFunc(ids, func(id wire.HistoryID) bool { return id == report.Status.Replica.ParentHistoryID })
+			ids = slices.DeleteFunc(ids, func(id wire.HistoryID) bool {
+				return id == report.Status.Replica.ParentHistoryID
+			})
 		}
 	}
 	switch {

@@ -76,7 +76,9 @@ func (s replicaState) GetHistoryID() [16]byte { return s.host.storage.GetHistory
 func (s replicaState) GetLineageRange() (lineage changestream.Lineage, firstKnownOp uint64) {
 	lineage, firstKnownOp = s.host.feed.GetLineageRange()
 	lineage = slices.Concat(lineage, s.host.getForkedHistories())
-	slices.SortStableFunc(lineage, func(a, b changestream.EarlierHistory) int { return cmp.Compare(b.LastOp, a.LastOp) })
+	slices.SortStableFunc(lineage, func(a, b changestream.EarlierHistory) int {
+		return cmp.Compare(b.LastOp, a.LastOp)
+	})
 	return lineage, firstKnownOp
 }
 

@@ -154,7 +154,7 @@ func ParseClientWelcome(frame ClientFrame) (ClientWelcome, error) {
 func AppendClientHistory(buffer []byte, id HistoryID) []byte {
 	root := id.getRootPrefix()
 	buffer = append(append(appendClientHeader(buffer, clientHistorySize, ClientFrameHistory, 0), id[:]...), root[:]...)
-	return binary.LittleEndian.AppendUint32(buffer, uint32(id.GetForkNumber()))
+	return binary.LittleEndian.AppendUint32(buffer, id.GetForkNumber())
 }
 
 // ParseClientHistory decodes a history frame. Its other fields follow from the ID.
