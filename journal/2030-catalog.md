@@ -34,3 +34,15 @@ else must exist. The archive files and the per-replica archiver are unchanged.
 
 **Cost.** Deleting archive files by hand, replacing an archive's volume and removing the setting each need a command now. An event
 log has up to one more op per replica and checkpoint.
+
+**A marker is no longer a prune.** A replica used to log any later `*.start` file of its lineage as its first op. So a restored cluster that
+shared an archive with its running original followed that cluster's prunes, and stayed healthy. Ignoring only the markers of other histories
+would still let a file change the first op. A replica now imports a marker only in the migration: if it precedes the catalog, no restore has
+followed, and the catalog has no store of that replica. After `prune-archive --offline`, or the restore of an event log to an op before its
+prune, `status` names the ops until `archive set-first-op`. The migration of a restored 0.4 state cannot tell whose prune a marker is.
+
+**Corrupt checkpoints.** Archived checkpoints that have failed a replay count as absent in `status`, like corrupt log files, until one loads.
+Reading each of them periodically would find the damage earlier, at the cost of a `verify` per replica.
+
+**Open.** During the roll from 0.4, `status` reports no missing ops, because a replica of 0.4 reports none. Ignoring those replicas would raise a false alarm
+where each machine has its own archive. Even a true one would stop the roll at `status --wait`, although `accept-loss` needs the roll to finish.

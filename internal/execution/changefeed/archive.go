@@ -43,7 +43,7 @@ type archiveListing struct {
 	// committed is the catalog before the listing, and legacyStores the result of findLegacyStores for it.
 	committed    *catalog.Catalog
 	legacyStores []catalog.Store
-	// prunedOp is the result of findPrunedOp.
+	// prunedOp is the result of findLegacyPrunedOp.
 	prunedOp uint64
 	// own describes this replica's archive alone, with the ops that it has yet to receive from the log.
 	own coverage
@@ -85,6 +85,8 @@ type archive struct {
 	// hasListingFailed says that listing is outdated, because the last call of list has failed.
 	hasListingFailed atomic.Bool
 	corruptOps       corruptRangeSet
+	// corruptBases has the ops of the archived checkpoints whose corruption has failed a replay.
+	corruptBases corruptRangeSet
 	// openStores holds the results of Options.OpenStore by URL. listSlot guards it.
 	openStores map[string]vfs.FileSystem
 	// originHeaders is lineageSearch.headers. listSlot guards it.
@@ -180,7 +182,8 @@ func (a *archive) list() (_ *archiveListing, err error) {
 	listing.written = listed.join(earlier).join(coverage{bases: pending.bases})
 	listing.archived = listing.written.join(coverage{ranges: pending.ranges})
 	listing.coverage = listing.archived.join(coverage{ranges: []catalog.OpRange{newOpenRange(log.OldestOp)}})
-	listing.prunedOp = listing.findPrunedOp(a.options.Executor.RecordsLineage())
+	listing.prunedOp = listing.findLegacyPrunedOp(store.Log.GetArchiveLocation().ReplicaIndex,
+		a.options.Executor.RecordsLineage())
 	listing.readErr = cmp.Or(listing.findRelevantFailure(failures), listing.readErr)
 	listing.firstHead = listing.readFirstHead(a.getListing())
 	a.listing.Store(listing)
@@ -318,7 +321,8 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 		if err != nil {
 			return a.lastError.set(err)
 		}
-		a.corruptOps.recheckRanges(listing)
+		a.corruptOps.recheckRanges(listing.hasCorruptOps)
+		a.corruptBases.recheckRanges(listing.hasOnlyCorruptBases)
 	}
 	if latest == nil || listing.historyID.IsZero() || store.Log.GetArchiveID().IsZero() {
 		return a.lastError.set(listing.readErr)

@@ -49,17 +49,38 @@ func (s *corruptRangeSet) addRange(corrupt catalog.OpRange) {
 	}
 }
 
-// recheckRanges removes each range whose files have been replaced or deleted, or whose ops are given up.
-func (s *corruptRangeSet) recheckRanges(listing *archiveListing) {
+// recheckRanges removes each range for which isCorrupt is false.
+func (s *corruptRangeSet) recheckRanges(isCorrupt func(catalog.OpRange) bool) {
 	for _, corrupt := range s.getRanges() {
-		if listing.committed.RequiresOp(corrupt.LastOp) {
-			_, err := listing.readPrepares(corrupt.FirstOp)
-			if errors.Is(err, storage.ErrCorrupt) || isReadFailure(err) {
-				continue
-			}
+		if !isCorrupt(corrupt) {
+			s.mutex.Lock()
+			s.ranges = catalog.SubtractOpRanges(s.ranges, []catalog.OpRange{corrupt})
+			s.mutex.Unlock()
 		}
-		s.mutex.Lock()
-		s.ranges = catalog.SubtractOpRanges(s.ranges, []catalog.OpRange{corrupt})
-		s.mutex.Unlock()
 	}
+}
+
+// hasCorruptOps is false if the files of corrupt have been replaced or deleted, or if its ops are given up.
+func (l *archiveListing) hasCorruptOps(corrupt catalog.OpRange) bool {
+	if !l.committed.RequiresOp(corrupt.LastOp) {
+		return false
+	}
+	_, err := l.readPrepares(corrupt.FirstOp)
+	return errors.Is(err, storage.ErrCorrupt) || isReadFailure(err)
+}
+
+// hasOnlyCorruptBases reports whether corrupt has the op of a required archived checkpoint, and none of those loads.
+func (l *archiveListing) hasOnlyCorruptBases(corrupt catalog.OpRange) (hasBase bool) {
+	for _, base := range l.bases {
+		if base.archived == nil || !corrupt.Contains(base.op) || !l.committed.RequiresOp(base.op+1) {
+			continue
+		}
+		hasBase = true
+		manifest, err := base.archived.ReadManifest(base.archived.directory)
+		discardChunk := func(uint64, []byte) error { return nil }
+		if err == nil && base.archived.Load(base.archived.directory, manifest, discardChunk) == nil {
+			return false
+		}
+	}
+	return hasBase
 }

@@ -60,9 +60,10 @@ func (f *Feed) FindDueEdit() (*catalog.Edit, error) {
 		}
 		f.removeLegacyMarkers()
 	}
-	switch extent, isBinding := f.getExtent(); {
-	case extent.FirstOp > committed.GetFirstOp() && isBinding && extent.FirstOp <= f.getCompletedOp()+1:
-		return &catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: extent.FirstOp}}, nil
+	restoreOp := f.findRestoreOp()
+	switch _, isBinding := f.getExtent(); {
+	case restoreOp >= committed.GetFirstOp() && isBinding && restoreOp <= f.getCompletedOp():
+		return &catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: restoreOp + 1}}, nil
 	case !f.options.KeepsDataInLog:
 		return nil, nil
 	case isBinding:
@@ -94,10 +95,14 @@ func (f *Feed) findStoreEdit(committed *catalog.Catalog) (_ *catalog.Edit, isCom
 	if id, err := storage.ReadStoreID(f.options.Archive); id != added.ID || err != nil {
 		return nil, false, err
 	}
+	listing, err := f.archive.list()
+	if err != nil {
+		return nil, false, err
+	}
+	if listing.prunedOp != 0 {
+		return &catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: listing.prunedOp + 1}}, false, nil
+	}
 	if !log.KeepsUnarchivedOps() && len(committed.Stores) == 0 {
-		if _, err := f.archive.list(); err != nil {
-			return nil, false, err
-		}
 		if kept := f.findKeptRanges(); len(kept) > 0 {
 			added.FirstOp = kept[0].FirstOp
 		}

@@ -14,13 +14,17 @@ import (
 // The catalog says which ops must exist. A read from the oldest op includes them all or fails, whatever files the
 // replica finds.
 
-// getExtent returns the catalog, with a prune that it has yet to get from the archive. isBinding is false for a log
+// getExtent returns the catalog, with a prune of version 0.4 that it has yet to get. isBinding is false for a log
 // that recycles its ops without an archive, and so promises no first op. It does not block.
 func (f *Feed) getExtent() (extent catalog.Catalog, isBinding bool) {
 	log := f.options.Source.Storage.Log
 	committed, _ := log.GetCatalog()
 	extent = *committed
-	extent.FirstOp = max(extent.GetFirstOp(), f.archive.getListing().prunedOp+1, f.findRestoreOp()+1)
+	extent.FirstOp = max(extent.GetFirstOp(), f.findRestoreOp()+1)
+	// A replica with an empty disk lists its archive before it has the catalog.
+	if prunedOp := f.archive.getListing().prunedOp; prunedOp <= committed.UncataloguedOp {
+		extent.FirstOp = max(extent.FirstOp, prunedOp+1)
+	}
 	mayHaveUnrecordedStore := f.options.Archive != nil && committed.UncataloguedOp >= extent.FirstOp
 	return extent, log.KeepsUnarchivedOps() || len(committed.Stores) > 0 || mayHaveUnrecordedStore
 }
@@ -40,8 +44,25 @@ func (f *Feed) findRestoreOp() uint64 {
 	return oldest.Head.Op
 }
 
+// findLegacyPrunedOp is findPrunedOp for the migration from version 0.4, which logged no prune. The migration ends with
+// the replica's first store, or with a restore. Any later marker may be another cluster's, and changes no first op.
+func (l *archiveListing) findLegacyPrunedOp(replicaIndex int, recordsLineage bool) uint64 {
+	hasOwnStore := slices.ContainsFunc(l.committed.Stores, func(store catalog.Store) bool {
+		return store.ReplicaIndex == replicaIndex && !store.ID.IsZero()
+	})
+	isRestored := slices.ContainsFunc(l.committed.Histories, func(history catalog.History) bool {
+		return history.IsRestored && history.LastOp > l.committed.UncataloguedOp
+	})
+	if hasOwnStore || isRestored {
+		return 0
+	}
+	if op := l.findPrunedOp(recordsLineage); op <= l.committed.UncataloguedOp {
+		return op
+	}
+	return 0
+}
+
 // findPrunedOp returns the op up to which a storage.StartMarker has ended the changes, if that is beyond l.committed.
-// It is so after a prune without the cluster, or the restore of a state from before a prune.
 func (l *archiveListing) findPrunedOp(recordsLineage bool) uint64 {
 	markedOp := l.startOps[l.historyID]
 	for _, history := range l.lineage {
@@ -92,6 +113,11 @@ func (f *Feed) findKeptRanges() []catalog.OpRange {
 	}
 	kept := listing.archived.join(coverage{bases: local.bases})
 	kept.ranges = catalog.SubtractOpRanges(kept.ranges, f.archive.corruptOps.getRanges())
+	for _, corrupt := range f.archive.corruptBases.getRanges() {
+		kept.bases = slices.DeleteFunc(kept.bases, func(base replayBase) bool {
+			return base.archived != nil && corrupt.Contains(base.op)
+		})
+	}
 	return kept.findReplayableRanges()
 }
 

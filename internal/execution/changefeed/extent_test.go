@@ -194,7 +194,64 @@ func TestRemovedStoreIsNotAddedAgainBeforeTheNextArchivePass(t *testing.T) {
 	}
 }
 
-func TestMarkerOfAPruneBecomesTheFirstOpOnlyWithItsCheckpoint(t *testing.T) {
+// pruneFiles deletes the files before a new checkpoint, whose op it returns, and logs nothing.
+func (f *catalogFixture) pruneFiles() uint64 {
+	f.commitPrepares(1)
+	f.flushChanges()
+	store, op := f.Source.Storage, f.State.Head.Op
+	require.NoError(f.t, store.ArchiveCheckpoint(f.t.Context(), f.WriteCheckpoint(), f.archive, 0))
+	f.recycleOp(op+20, true)
+	require.NoError(f.t, storage.StartMarker{HistoryID: store.GetHistoryID(), Op: op}.CreateFile(f.archive))
+	names, err := f.archive.List()
+	require.NoError(f.t, err)
+	for _, name := range names {
+		file, isLog := storage.ParseArchiveName(name)
+		base, isBase := storage.ParseArchivedCheckpointName(name)
+		if isLog && file.LastOp < op || isBase && base.Op < op {
+			require.NoError(f.t, f.archive.Remove(name))
+		}
+	}
+	return op
+}
+
+func TestPruneThatTheLogLacksIsAnErrorUntilTheFirstOpIsSet(t *testing.T) {
+	f := newCatalogFixture(t)
+	op, stores := f.pruneFiles(), f.catalog.Stores
+	for _, f.catalog = range []catalog.Catalog{
+		{Stores: stores},
+		{Stores: stores, UncataloguedOp: op},
+		{UncataloguedOp: op, Histories: []catalog.History{{ID: wire.HistoryID{2}, LastOp: op + 1, IsRestored: true}}},
+	} {
+		f.restartReplica()
+		if missing := f.requireFirstOpsAreMissing(); missing.LastOp != op || f.catalog.FirstOp != 0 {
+			t.Fatalf("%s are missing and FirstOp is %d, expected ops 1 to %d and 0", missing, f.catalog.FirstOp, op)
+		}
+	}
+	f.commitEdit(catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: op + 1}})
+	f.requireWholeLog(op + 1)
+}
+
+func TestOpsAfterACorruptArchivedCheckpointAreMissingUntilItIsReplaced(t *testing.T) {
+	f := newCatalogFixture(t)
+	op := f.pruneFiles()
+	f.commitEdit(catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: op + 1}})
+	f.recycleOp(f.State.Head.Op, true)
+	f.restartReplica()
+	path := filepath.Join(f.archive.String(), f.feed.archive.getListing().findBases(op + 1)[0].archived.GetName())
+	content, err := os.ReadFile(path)
+	require.NoError(t, errors.Join(err, os.Truncate(path, int64(len(content)/2))))
+	_, err = f.readToEnd(changestream.FromOldest)
+	require.ErrorIs(t, err, storage.ErrNotRetained, "load the state")
+	f.commitDueEdits()
+	if missing := f.feed.GetStatus().MissingRanges; len(missing) != 1 || missing[0].FirstOp != op+1 {
+		t.Fatalf("the missing ranges are %v, expected one from op %d", missing, op+1)
+	}
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	f.commitDueEdits()
+	f.requireWholeLog(op + 1)
+}
+
+func TestUpgradeImportsTheMarkerOfAPruneOnlyWithItsCheckpoint(t *testing.T) {
 	f := newCatalogFixture(t)
 	require.NoError(t, os.RemoveAll(f.moveArchive(t.TempDir())))
 	store, peerArchive := f.Source.Storage, vfs.NewArchiveFileSystem(t.TempDir())
@@ -203,11 +260,13 @@ func TestMarkerOfAPruneBecomesTheFirstOpOnlyWithItsCheckpoint(t *testing.T) {
 	f.flushChanges()
 	marker := storage.StartMarker{HistoryID: store.GetHistoryID(), Op: f.State.Head.Op}
 	require.NoError(t, marker.CreateFile(peerArchive))
+	f.catalog = catalog.Catalog{UncataloguedOp: f.State.Head.Op}
 	if f.commitDueEdits(); f.catalog.FirstOp != 0 {
 		t.Fatalf("the first op is %d after a marker without a checkpoint", f.catalog.FirstOp)
 	}
 	require.NoError(t, store.ArchiveCheckpoint(t.Context(), f.WriteCheckpoint(), f.archive, 0))
 	f.commitPrepares(3)
+	f.catalog = catalog.Catalog{UncataloguedOp: f.State.Head.Op}
 	if f.commitDueEdits(); f.catalog.FirstOp != marker.Op+1 || len(f.catalog.Stores) != 1 {
 		t.Fatalf("the catalog is %+v, expected first op %d and one store", f.catalog, marker.Op+1)
 	}

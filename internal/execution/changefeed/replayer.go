@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 const (
@@ -80,7 +81,11 @@ func (r *replayer) loadLatestArchivedBase(op uint64) error {
 	if err != nil {
 		return err
 	}
-	err = r.loadLatestBase(r.feed.getLocalCoverage().join(listing.coverage), op)
+	stored := r.feed.getLocalCoverage().join(listing.coverage)
+	err = r.loadLatestBase(stored, op)
+	if bases := stored.findBases(op); errors.Is(err, storage.ErrCorrupt) && len(bases) > 0 {
+		r.feed.archive.corruptBases.addRange(catalog.OpRange{FirstOp: bases[0].op, LastOp: bases[len(bases)-1].op})
+	}
 	if errors.Is(err, storage.ErrNotRetained) && listing.readErr != nil {
 		return listing.readErr
 	}

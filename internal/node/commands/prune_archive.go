@@ -17,7 +17,8 @@ func newPruneArchiveCommand() *cobra.Command {
 		Short: "Delete the archive files that precede a backup",
 		Long: `Verify BACKUP, the oldest one that you keep, and delete the archive files that
 neither it nor a later backup needs. The running cluster first commits its new
-first op; --offline is for a copy of the archive, or for a stopped cluster.
+first op; --offline is for a copy of the archive, or for a stopped cluster,
+which then reports missing ops until you run 'packlog archive set-first-op'.
 
 An earlier backup can then be restored only with --no-archive, and the change feed
 starts at the checkpoint of BACKUP, which the command copies to the archive.
