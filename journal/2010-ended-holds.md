@@ -78,7 +78,8 @@ a success on one side and a rejection on the other in 225 of 2,272 histories.
 | Encode the reservation, and expand it into tickets for each event or chain that names it | 6 | The customer ID takes four. |
 | The same with a keyed 32-bit hash of the customer | 3 | Chosen. An event that adds a seat has the customer's ID, so the hash need only recognize it. |
 
-No rule knows of compaction now, lookups list such a reservation, and one of several shows is compacted too. The price is 3 records
+The fuzzer, changed to compare every field of every result and lookup, now finds no difference in 23,900 histories.
+No rule knows of compaction, lookups list such a reservation, and one of several shows is compacted too. The price is 3 records
 instead of 1 for a lone line 0, about 72 bytes against 56 plus 64 per seat as tickets. By calculation the default table sustains 73,000
 abandoned orders per second with UUIDv7 IDs and 6,200 with others. While a compacted reservation exists, an event of the general path
 whose reservation has no ticket makes one more probe; that was not timed.
