@@ -124,6 +124,11 @@ type topologyFields struct {
 	Sender, Gateways string
 }
 
+type historyFields struct {
+	ID               [16]byte
+	Root, ForkNumber uint32
+}
+
 func parseGatewayList(text string) (gateways []wire.ClientGateway) {
 	for field := range strings.FieldsSeq(text) {
 		address, zone, _ := strings.Cut(field, "/")
@@ -169,6 +174,9 @@ func newFrameVectors() []object {
 		describeFrame(wire.ClientHello{Secret: secret, AcceptsGateways: true, AcceptsTopology: true},
 			wire.AppendClientHello),
 		describeFrame(topologyFields{4000, "gateway-0:7401/west", "gateway-0:7401/west [::1]:7411"}, appendTopology),
+		describeFrame(wire.ClientHello{Secret: secret, AcceptsHistory: true}, wire.AppendClientHello),
+		describeFrame(historyFields{newPatternID(0x10), 0x13121110, 0},
+			func(buffer []byte, fields historyFields) []byte { return wire.AppendClientHistory(buffer, fields.ID) }),
 		describeFrame(struct{}{}, func(buffer []byte, _ struct{}) []byte { return wire.AppendClientClose(buffer) }),
 	}
 }

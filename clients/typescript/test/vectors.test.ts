@@ -85,6 +85,7 @@ const encoders: Record<string, (fields: Fields) => Buffer> = {
       flags:
         (fields.AcceptsGateways ? HELLO_FLAGS.acceptsGateways : 0) |
         (fields.AcceptsTopology ? HELLO_FLAGS.acceptsTopology : 0) |
+        (fields.AcceptsHistory ? HELLO_FLAGS.acceptsHistory : 0) |
         (fields.IsStandby ? HELLO_FLAGS.standby : 0),
     }),
   request: (fields) =>
@@ -126,6 +127,7 @@ const expectedFields: Record<string, (fields: Fields) => object> = {
     sender: parseGateway(String(fields.Sender)),
     gateways: String(fields.Gateways).split(' ').map(parseGateway),
   }),
+  history: (fields) => ({ id: fields.ID, root: fields.Root, forkNumber: getNumber(fields.ForkNumber) }),
   close: () => ({}),
 };
 

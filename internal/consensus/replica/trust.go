@@ -30,18 +30,15 @@ func (b *prepareBuilder) prepareForks() (isDone bool) {
 	if b.queue.hasProposedForks || b.protocol.GetHead().RulesVersion.GetLogPart() < wire.RulesVersion4 {
 		return true
 	}
-	state := b.systemOps.state
 	for _, fork := range slices.Backward(forks) {
-		if _, isLogged := state.Catalog.FindHistory(fork.ParentID); isLogged {
+		if _, isLogged := b.systemOps.state.Catalog.FindHistory(fork.ParentID); isLogged {
 			continue
 		}
 		if b.progress.applied.View != b.protocol.GetView() {
 			return false
 		}
 		b.systemOps.enqueue(system.Op{EditCatalog: &catalog.Edit{BeginHistory: &catalog.BeginHistory{
-			Earlier: catalog.NewForkedHistory(fork),
-			// Under earlier rules the history has had sessions of its own before this op.
-			EndsSessions: state.FormatOp > 0 && state.FormatOp <= forks[0].Head.Op+1,
+			Earlier: catalog.NewForkedHistory(fork), EndsSessions: true,
 		}}})
 	}
 	b.queue.hasProposedForks = true

@@ -347,3 +347,35 @@ func TestForkThatHasNotServedFencesNoMajority(t *testing.T) {
 	require.NoError(t, c.findOutage())
 	c.expectWaitReason(0, "replica 1 has history")
 }
+
+func TestFounderOfAnEventLogDoesNotWaitForTheLogOfAnAbsentReplica(t *testing.T) {
+	c, _, _ := newRebootedMajority(t)
+	c.nodes[0].advanceCommit(c.nodes[0].GetHead().Op)
+	c.nodes[1].reboot(testDisk{})
+	c.nodes[1].Limits.KeepsDataInLog = true
+	c.forceQuorum()
+	if isTransferRequested := c.reconnectAfterRecycling(); !isTransferRequested {
+		t.Fatalf("the founder requests no checkpoint: %s", c.nodes[1].DescribeLogWait())
+	}
+}
+
+func TestForkStartsRulesVersion4WithoutTheAbsentReplica(t *testing.T) {
+	c := newEmptyCluster(t, 3)
+	c.nodes[2].Limits.RulesVersions.Max = wire.RulesVersion3
+	c.waitUntil("the bootstrap", func() bool { return c.nodes[BootstrapIndex].Bootstrap() == nil })
+	last := c.waitForPrimary().prepare()
+	c.nodes[2].kill()
+	c.nodes[0].reboot(c.nodes[0].disk)
+	c.forceQuorum()
+	if first := c.waitForPrimary().GetPrepare(last.Op + 1); first.RulesVersion != wire.RulesVersion4 {
+		t.Fatalf("the fork begins with rules version %v after %v, expected 4", first.RulesVersion, last.RulesVersion)
+	}
+}
+
+// Version 0.4 joins a history without its record.
+func TestReplicaWithoutTheForkRecordLearnsIt(t *testing.T) {
+	c, parentID, _ := newRebootedMajority(t)
+	c.forceQuorum()
+	c.nodes[2].reboot(testDisk{metadata: wire.ReplicaMetadata{HistoryID: c.waitForPrimary().GetHistoryID()}})
+	c.expectFork(parentID, 1)
+}

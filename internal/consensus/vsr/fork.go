@@ -26,13 +26,17 @@ func (r *Replica) HasEnteredFork() bool { return r.recovery.hasEnteredFork }
 // getInheritedHead returns zero unless a forced quorum has begun the history.
 func (r *Replica) getInheritedHead() wire.Position { return r.metadata.ForkRecord.Forks[0].Head }
 
-// announceFork sends the wire.ForkRecord to each peer that has another history.
+func (r *Replica) isForkRecordMissing() bool {
+	return r.GetHistoryID().GetForkNumber() > 0 && len(r.GetForkRecord().GetForks()) == 0
+}
+
+// announceFork sends the wire.ForkRecord to each peer that has another history or is unverified.
 func (r *Replica) announceFork() {
-	if r.GetHistoryID().GetForkNumber() == 0 && r.GetForkRecord().Founders == (incarnationSet{}) {
+	if r.GetForkRecord().Founders == (incarnationSet{}) {
 		return
 	}
 	for index, contact := range r.iterateContacts {
-		if contact.HistoryID != r.GetHistoryID() {
+		if contact.HistoryID != r.GetHistoryID() || contact.Status == wire.StatusRecovering {
 			message := r.NewMessage(wire.PeerFork)
 			message.Body = r.GetForkRecord().Encode()
 			r.host.Send(index, message)
@@ -49,6 +53,9 @@ func isWithinFork(fork wire.Fork, head wire.Position, commit uint64) bool {
 // followFork is step 1. A replica that stays behind stops voting once it hears that a later history has served.
 func (r *Replica) followFork() {
 	for _, contact := range r.iterateContacts {
+		if contact.forkRecord != nil && contact.HistoryID == r.metadata.HistoryID {
+			r.metadata.ForkRecord = *contact.forkRecord // Version 0.4 joins a history without it.
+		}
 		hasWorkingView := r.status == wire.StatusNormal && !r.viewChange.isVoting()
 		if contact.forkRecord != nil && r.canEnterFork(contact.forkRecord) &&
 			(!hasWorkingView || contact.hasOpOfFork()) {

@@ -71,7 +71,7 @@ func (r *Replica) recordContact(message *wire.PeerMessage) (hasSameHistory bool)
 	isRefused := areBothSet && message.HistoryID != ownID ||
 		areDifferentRestores(r.log.getHead().GetPosition(), message.Head)
 	contact := &r.peers[message.Sender].contact
-	if message.HistoryID != contact.HistoryID || message.HistoryID == ownID {
+	if message.HistoryID != contact.HistoryID || message.HistoryID == ownID && r.status == wire.StatusNormal {
 		contact.forkRecord = nil
 	}
 	contact.ReplicaState, contact.exists, contact.receiveTick = message.ReplicaState, true, r.tick

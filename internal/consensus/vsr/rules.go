@@ -6,10 +6,14 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 // replica is live and announces them, so a rolling upgrade can be reverted until its last replica.
 // A restored log has no upgrade to revert, so the live replicas decide: its first op must record the outage, which
 // wire.RulesVersion1 cannot.
+// A fork needs wire.RulesVersion4 to end its sessions, and only a build with those rules can be its founder.
 // The version never decreases along a log.
 func (r *Replica) selectRulesVersion() wire.RulesVersion {
 	current := r.log.getHead().RulesVersion.SelectHigherParts(r.Limits.RulesVersions.Min)
 	common := r.Limits.RulesVersions.Max
+	if current.GetLogPart() < wire.RulesVersion4 && r.GetHistoryID().GetForkNumber() > 0 {
+		current = current.SelectHigherParts(common.SelectLowerParts(wire.RulesVersion4))
+	}
 	if common <= current {
 		return current
 	}
@@ -22,16 +26,9 @@ func (r *Replica) selectRulesVersion() wire.RulesVersion {
 		}
 	}
 	if hasSilentPeer && !isRestoredHead(r.log.getHead().GetPosition()) {
-		common = common.SelectLowerParts(r.getBootstrapRules()) // The silent peer has announced those.
+		common = common.SelectLowerParts(r.GetHistoryID().GetBootstrapRules()) // The silent peer has announced those.
 	}
 	return current.SelectHigherParts(common)
-}
-
-func (r *Replica) getBootstrapRules() wire.RulesVersion {
-	if forks := r.GetForkRecord().GetForks(); len(forks) > 0 {
-		return forks[len(forks)-1].ParentID.GetBootstrapRules()
-	}
-	return r.GetHistoryID().GetBootstrapRules()
 }
 
 // IsRulesChangeDue reports whether the primary's next prepare would start new rules.

@@ -15,11 +15,8 @@ func TestHistoryBeginsWithTheRulesThatAllReplicasHadAtTheBootstrap(t *testing.T)
 		c.waitForVerification(0)
 		c.waitForVerification(1)
 		c.nodes[2].kill()
+		c.advance(2 * GetDefaultLimits().FailureTicks)
 		c.shouldHold = nil
-		for _, node := range c.nodes[:2] {
-			node.reboot(node.disk)
-		}
-		c.forceQuorum()
 		if actual := c.waitForPrimary().GetPrepare(1).RulesVersion; actual != expected {
 			t.Errorf("op 1 has rules version %v, expected %v", actual, expected)
 		}

@@ -114,6 +114,9 @@ func (r *Replica) findLongerLog(source int, nextOp uint64) int {
 		return -1
 	}
 	for index, peer := range r.iteratePeers {
+		if r.recovery.isFounder && r.metadata.ForkRecord.Founders[index] == 0 {
+			continue // The operator has given up that log.
+		}
 		isStateOutdated := r.detector.GetHealth(index) != failuredetector.Responsive
 		if max(peer.state.OldestOp, nextOp) < r.peers[source].state.OldestOp &&
 			(isStateOutdated || peer.state.Checkpoint.Op >= nextOp) {
