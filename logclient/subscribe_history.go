@@ -41,8 +41,8 @@ func (m *replicaMonitor) checkHistory(status *changestream.Status) error {
 		isOffsetInherited(m.from, slices.Concat(status.Forks, status.Lineage))):
 		return nil
 	case isForked:
-		return fmt.Errorf("%w: a forced quorum has abandoned the changes of history %s after op %d; the new ones "+
-			"start at offset %s", ErrOffsetNotRetained, fork.ID, fork.LastOp,
+		return fmt.Errorf("%w: a forced quorum has abandoned the offsets of history %s after op %d; the changes "+
+			"after that op, which may differ, start at offset %s", ErrOffsetNotRetained, fork.ID, fork.LastOp,
 			Offset{Cluster: [4]byte(historyID[:]), Op: fork.LastOp + 1})
 	case !ownID.IsZero():
 		return fmt.Errorf("%w: the replica has history %s, not %s", ErrOffsetNotRetained, historyID, ownID)

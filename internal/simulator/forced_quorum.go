@@ -85,6 +85,17 @@ func (n *replicaNode) tryForceQuorum() (isAccepted bool) {
 	if n.isPaused || n.isImpaired || parentID.IsZero() || n.isForkPending() {
 		return false
 	}
+	for _, node := range n.replicas {
+		if node.getMaxRulesVersion() >= wire.RulesVersion4 {
+			continue
+		}
+		if !n.isInjecting { // The command needs the upgrade.
+			node.stop(stopClose)
+			node.maxRulesVersion = 0
+			node.start()
+		}
+		return false
+	}
 	// Only an accepted call makes the next one fail.
 	if n.core.ForceQuorum(parentID) != nil || n.core.ForceQuorum(parentID) == nil {
 		return false

@@ -30,7 +30,7 @@ type storedMetadata struct {
 }
 
 // metadataLayout is the encoding of storedMetadata. The envelope has the cluster ID. The file has HasExtent before
-// Metadata.ForkRecord, which it omits if that is zero.
+// Metadata.ForkRecord, and ends there if the later fields are zero.
 type metadataLayout struct {
 	ReplicaIndex      uint32
 	ReplicaCount      uint32
@@ -40,7 +40,7 @@ type metadataLayout struct {
 	HasExtent         bool
 }
 
-var hasExtentOffset = binary.Size(metadataLayout{}) - binary.Size(wire.ForkRecord{}) - 1
+var hasExtentOffset = binary.Size(metadataLayout{}) - binary.Size(wire.ForkRecord{}) - binary.Size(wire.Position{}) - 1
 
 func encodeMetadata(stored storedMetadata) []byte {
 	data := appendStruct(nil, metadataLayout{
@@ -51,9 +51,10 @@ func encodeMetadata(stored storedMetadata) []byte {
 		Metadata:          stored.metadata,
 		HasExtent:         stored.hasExtent,
 	})
-	data = append(data[:hasExtentOffset], data[len(data)-1])
-	if record := &stored.metadata.ForkRecord; *record != (wire.ForkRecord{}) {
-		data = appendStruct(data, record)
+	last := len(data) - 1
+	data = slices.Concat(data[:hasExtentOffset], data[last:], data[hasExtentOffset:last])
+	if slices.Max(data[hasExtentOffset+1:]) == 0 {
+		return data[:hasExtentOffset+1]
 	}
 	return data
 }

@@ -13,6 +13,8 @@ import (
 // replica with the latest log begins a new one, and names the processes that it hears as its founders (fork.go).
 // See journal/2060-forced-quorums.md.
 
+const idleCommitTicks = 10
+
 // ErrQuorumNotNeeded means that the replicas resume without ForceQuorum.
 var ErrQuorumNotNeeded = errors.New("a majority of the replicas needs no recovery")
 
@@ -102,21 +104,28 @@ func (r *Replica) checkFounders(founders []*wire.ReplicaState) error {
 	return nil
 }
 
-// findCommonPosition returns wire.Fork.Common. If the founders that have kept their logs intersect every majority, the
-// latest of those logs has every committed op. Otherwise a lost view may have replaced its uncommitted prepares.
+// findCommonPosition returns wire.Fork.Common: the last prepare that a founder knows to be committed. Any disk may be
+// an old copy, so a lost view may have replaced the later ones.
 func (r *Replica) findCommonPosition(founders []*wire.ReplicaState) wire.Position {
-	head, intactCount, commit := r.log.getHead().GetPosition(), 0, r.commit
+	common := r.GetCommittedHeader().GetPosition()
+	raiseCommon := func(commit wire.Position) {
+		if commit.Op > common.Op && r.log.contains(commit.Op, commit.Checksum) {
+			common = commit
+		}
+	}
+	raiseCommon(r.metadata.IdleCommit)
 	for _, founder := range founders {
-		if founder.HistoryID == r.metadata.HistoryID && !founder.HasFlag(wire.StateEmpty) &&
-			!head.IsBefore(founder.Lost) && !founder.Durable.IsBefore(r.getInheritedHead()) {
-			intactCount++
-		}
-		if founder.Commit > commit && r.log.contains(founder.Commit, founder.CommitChecksum) {
-			commit = founder.Commit
-		}
+		raiseCommon(founder.GetCommitPosition())
 	}
-	if intactCount >= r.getVerifiedQuorum() {
-		return head
+	return common
+}
+
+// recordIdleCommit runs every idleCommitTicks. It syncs the commit of a last request, which no later prepare records.
+func (r *Replica) recordIdleCommit() {
+	head := r.log.getHead()
+	if r.status == wire.StatusNormal && r.commit == head.Op && r.commit == r.sampledCommit &&
+		head.Size > wire.PrepareHeaderSize && !head.HasSystemOp() {
+		r.metadata.IdleCommit = head.GetPosition()
 	}
-	return r.log.getHeader(commit).GetPosition()
+	r.sampledCommit = r.commit
 }

@@ -77,14 +77,19 @@ func TestForcedQuorumContinuesTheLogOfASurvivingMinority(t *testing.T) {
 	}
 }
 
-func TestForcedQuorumOfIntactDisksSharesItsWholeLogAndIsFollowed(t *testing.T) {
+func TestForcedQuorumOfAnIdleClusterSharesItsWholeLogAndIsFollowed(t *testing.T) {
 	for name, restart := range map[string]func(*testNode){
 		"watermark": (*testNode).start,
 		"reboot":    func(node *testNode) { node.reboot(node.disk) },
 		"empty":     func(node *testNode) { node.reboot(testDisk{}) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, parentID, acknowledged := newRebootedMajority(t)
+			c := newTestCluster(t, 3)
+			c.nodes[1].Prepare([][]byte{{1}}, 1, 0, wire.LoggedResults{})
+			parentID, acknowledged := c.nodes[0].GetHistoryID(), c.nodes[1].GetHead()
+			c.advance(3 * idleCommitTicks)
+			c.nodes[2].kill()
+			c.nodes[1].reboot(c.nodes[1].disk)
 			for range wire.MaxForkCount {
 				c.nodes[0].reboot(c.nodes[0].disk)
 				c.forceQuorum()
@@ -98,20 +103,26 @@ func TestForcedQuorumOfIntactDisksSharesItsWholeLogAndIsFollowed(t *testing.T) {
 	}
 }
 
-// The survivor is a deposed primary. The lost disks have committed other ops in place of its last prepares.
-func TestUncommittedOpsOfASurvivingMinorityAreNotCommon(t *testing.T) {
-	c := newTestCluster(t, 3)
-	parentID, acknowledged := c.nodes[0].GetHistoryID(), c.nodes[1].prepare()
-	c.isolate(1)
-	c.nodes[1].prepare()
-	c.advance(100)
-	c.commitAndForget()
-	c.nodes[0].reboot(testDisk{})
-	c.nodes[2].kill()
-	c.shouldHold = nil
-	c.forceQuorum()
-	if fork := c.expectFork(parentID, 1); fork.Common.Op != acknowledged.Op || fork.Head.Op != acknowledged.Op+1 {
-		t.Fatalf("the fork is %+v, expected the last common op %d", fork, acknowledged.Op)
+// The survivor is a deposed primary. The other disks have committed other ops in place of its last prepare.
+func TestUncommittedOpsAreNotCommon(t *testing.T) {
+	for _, isEmpty := range []bool{false, true} {
+		c := newTestCluster(t, 3)
+		parentID, acknowledged := c.nodes[0].GetHistoryID(), c.nodes[1].prepare()
+		trustedDisk := c.nodes[0].disk.clone()
+		if isEmpty {
+			trustedDisk = testDisk{}
+		}
+		c.isolate(1)
+		c.nodes[1].prepare()
+		c.advance(100)
+		c.commitAndForget()
+		c.nodes[0].reboot(trustedDisk)
+		c.nodes[2].kill()
+		c.shouldHold = nil
+		c.forceQuorum()
+		if fork := c.expectFork(parentID, 1); fork.Common.Op != acknowledged.Op || fork.Head.Op != acknowledged.Op+1 {
+			t.Fatalf("the fork is %+v, expected the last common op %d", fork, acknowledged.Op)
+		}
 	}
 }
 

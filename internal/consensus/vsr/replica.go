@@ -38,6 +38,8 @@ type Replica struct {
 	peers  []peer
 	// viewStartsOp is the last op that recordViewStarts has read.
 	viewStartsOp uint64
+	// sampledCommit is commit at the last call of recordIdleCommit.
+	sampledCommit uint64
 
 	detector        *failuredetector.Detector
 	clock           *clock.Clock
@@ -210,6 +212,9 @@ func (r *Replica) Tick() {
 	}
 	if r.tick%r.Limits.RetryTicks == 0 {
 		r.announceFork()
+	}
+	if r.tick%idleCommitTicks == 0 {
+		r.recordIdleCommit()
 	}
 	r.expireRepairRequests()
 }

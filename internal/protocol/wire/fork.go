@@ -14,7 +14,7 @@ type Fork struct {
 	ParentID HistoryID
 	// Head is the end of the log that the next history has inherited.
 	Head Position
-	// Common is the last prepare up to Head at whose op ParentID cannot have committed another.
+	// Common is the last prepare up to Head that ParentID is known to have committed.
 	Common Position
 }
 

@@ -21,6 +21,8 @@ type ReplicaMetadata struct {
 	_          [8]byte
 	// ForkRecord is that of HistoryID.
 	ForkRecord ForkRecord
+	// IdleCommit is the commit when the log was last idle after a request, or zero. Only a forced quorum reads it.
+	IdleCommit Position
 }
 
 // GetLostPosition returns LostView and LostOp.
