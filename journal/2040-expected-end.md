@@ -29,3 +29,11 @@ cut off. An empty op every 10 s has that proof in its commit, and the primary al
 | A key from before a restore by 0.3, without its archive | An offset of the wrong history | No offset |
 
 `tail --archive` needs no expected end. It prints a prefix of the log, from which a consumer resumes, and says where that ends.
+
+**Three cases from the check in entry 2125.**
+
+| Case | Now | Rejected |
+| --- | --- | --- |
+| `restore` checked an event log's files before its starting checkpoint only by name. | It reads one intact copy of each op, and of the checkpoint at which each run of ops starts, before it copies a file. Its time therefore grows with the retained log. | Running `verify`, which reads every replica's copy and fails on a corrupt one that another replaces |
+| `--history` accepted the backup of any cluster if the history had an archived checkpoint. | A chain of restores and forced quorums must connect the two. The evidence is the history IDs, the checksum of a restored op, or the histories that a checkpoint records. | Only the checksums, which a prune deletes. Only the catalog, which 0.4 lacks. The search for a restored op by the 4 bytes in a history ID, which matches a long unrelated log by chance. |
+| `verify` printed `CORRUPT` for a backup that only needed `--history`. | It exits with 1 and names the histories. That includes an archive with only a later history, or with a checkpoint after pruned ops. | |

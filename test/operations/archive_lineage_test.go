@@ -62,7 +62,7 @@ func TestSecondRestoreKeepsTheEventsOfTheRestoredCluster(t *testing.T) {
 	requireSameOutput(t,
 		second.runCommand(0, "tail", "--archive", archive, "--to-op", strings.Split(keptOffset, "-")[1]), keptLine)
 
-	requireText(t, second.runCommand(exitCodeCorrupt, "verify", expectAnyOpFlag, backupPath, archive), "is followed by")
+	requireText(t, second.runCommand(1, "verify", expectAnyOpFlag, backupPath, archive), "is followed by")
 	output = initializeCluster(t, 3, 0, eventLogFlag).runCommand(1, "restore", backupPath, "--archive", archive)
 	requireText(t, output, "is followed by")
 	historyID := regexp.MustCompile("--history ([0-9a-f]{32})").FindStringSubmatch(output)[1]

@@ -43,7 +43,7 @@ func TestToolsFollowAForcedQuorum(t *testing.T) {
 	requireSameOutput(t, keptLines+forkedLines, expected)
 	requireText(t, d.runCommand(0, "tail", "--archive", archive, "--from", lostOffset), `"lost"`)
 
-	output = d.runCommand(exitCodeCorrupt, "verify", backupPath, archive, expectedEnd)
+	output = d.runCommand(1, "verify", backupPath, archive, expectedEnd)
 	forkID := requireSubmatch(t, output, "--history ([0-9a-f]{32})")
 	d.runCommand(0, "verify", backupPath, archive, expectedEnd, "--history", forkID)
 	d = startRestoredEventLog(t, t.TempDir(), backupPath, "--archive", archive, "--history", forkID)

@@ -185,7 +185,7 @@ Given a backup and an archive, it also checks that the archive continues it
 through --expect-through, which is then required.
 
 The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
-1 if the command failed.`,
+1 if the command failed, as when it needs --expect-through or --history.`,
 		Example: `  packlog verify /mnt/backups/2027-01-06.packlog
   packlog verify /mnt/backups/2027-01-06.packlog /mnt/archive --expect-through 2027-01-06T09:45:00Z
   packlog verify packlog-data/data/replica-0`,
@@ -214,7 +214,10 @@ The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
 					fmt.Fprintln(output, " ", line)
 				}
 			}
-			return cmp.Or(errors.Join(failures...), result, continuityErr)
+			if result = cmp.Or(errors.Join(failures...), result); result != nil && continuityErr != nil {
+				command.PrintErrln(continuityErr)
+			}
+			return cmp.Or(result, continuityErr)
 		},
 	}
 	addHistoryFlag(command, &options.HistoryID)

@@ -41,9 +41,8 @@ type archiveCopier struct {
 	readErrors map[string]error
 }
 
-// copyEarlierHistories makes the archive files of lineage, and of the predecessors of its histories, readable for each
-// restored replica in its own directory, so that the loss of one directory loses no event.
-func (o *RestoreOptions) copyEarlierHistories(
+// restoreEvents checks the archived events of lineage before it copies any of them.
+func (o *RestoreOptions) restoreEvents(
 	ctx context.Context, lineage changestream.Lineage, histories []*ArchivedHistory,
 ) error {
 	if o.Cluster.ArchiveDirectory == "" || len(lineage) == 0 {
@@ -53,6 +52,19 @@ func (o *RestoreOptions) copyEarlierHistories(
 	if err != nil {
 		return err
 	}
+	if !o.AllowsMissingEvents && !o.SkipsArchive {
+		if err := (logExtent{lineage, &o.earlierCatalog}).checkEventsAreIntact(ctx, histories); err != nil {
+			return cmp.Or(ctx.Err(), addMissingEventsHint(err))
+		}
+	}
+	return o.copyEarlierHistories(ctx, lineage, histories)
+}
+
+// copyEarlierHistories makes the archive files of lineage, and of the predecessors of its histories, readable for each
+// restored replica in its own directory, so that the loss of one directory loses no event.
+func (o *RestoreOptions) copyEarlierHistories(
+	ctx context.Context, lineage changestream.Lineage, histories []*ArchivedHistory,
+) error {
 	lineage = extendLineage(lineage, histories)
 	for _, index := range o.ReplicaIndexes {
 		copier := o.newArchiveCopier(index)

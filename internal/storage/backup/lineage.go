@@ -8,6 +8,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 )
 
+// errNoHistoryID is the refusal of an archive in which the operator must select a history.
+var errNoHistoryID = errors.New("select the history that served last with --history")
+
 // findRestoredOp returns the op of parent to which h was restored, if the archive proves that.
 func (h *ArchivedHistory) findRestoredOp(parent *ArchivedHistory) (op uint64, isRestored bool) {
 	first, exists := h.readHeader(h.Files[0].FirstOp)
@@ -45,7 +48,7 @@ func (h *ArchivedHistory) checkIsUnambiguous(backupOp uint64, stopPoint StopPoin
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nselect the history that served last with --history", err)
+		return fmt.Errorf("%w\n%w", err, errNoHistoryID)
 	}
 	return nil
 }

@@ -19,32 +19,51 @@ type logExtent struct {
 	catalog *catalog.Catalog
 }
 
-// findMissingRanges returns the ops that histories lack, and that neither a prune nor an accepted gap explains.
-func (e logExtent) findMissingRanges(histories []*ArchivedHistory) []catalog.OpRange {
+// logPart is a history whose ops up to lastOp belong to a logExtent.
+type logPart struct {
+	history *ArchivedHistory
+	lastOp  uint64
+}
+
+// findParts returns those among histories, oldest first, the ops that restores have added, and the last pruned op.
+func (e logExtent) findParts(
+	histories []*ArchivedHistory,
+) (parts []logPart, restoreOps []catalog.OpRange, prunedOp uint64) {
 	lineage := extendLineage(e.lineage, histories)
-	var explained []catalog.OpRange
-	addRange := func(firstOp, lastOp uint64) {
-		if firstOp <= lastOp {
-			explained = append(explained, catalog.OpRange{FirstOp: firstOp, LastOp: lastOp})
-		}
-	}
-	for index, earlier := range lineage {
+	for index, earlier := range slices.Backward(lineage) {
 		restoreOp := lineage[index+1:].GetLastRestoreOp()
-		addRange(max(restoreOp, 1), restoreOp)
+		restoreOps = appendRange(restoreOps, max(restoreOp, 1), restoreOp)
 		for _, history := range findHistoryWithPredecessors(histories, earlier.ID) {
 			lastOp := earlier.LastOp
 			if ended, exists := e.catalog.FindHistory(history.ID); exists {
 				lastOp = min(lastOp, ended.LastOp)
 			}
-			for _, file := range history.Files {
-				addRange(file.FirstOp, min(file.LastOp, lastOp))
-			}
+			parts = append(parts, logPart{history, lastOp})
 			if history.startOp > restoreOp { // The prune may be later than the catalog.
-				addRange(1, min(history.startOp, lastOp))
+				prunedOp = max(prunedOp, min(history.startOp, lastOp))
 			}
 		}
 	}
-	return e.catalog.FindMissingRanges(explained, lineage[0].LastOp)
+	return parts, restoreOps, prunedOp
+}
+
+// appendRange omits an empty range.
+func appendRange(ranges []catalog.OpRange, firstOp, lastOp uint64) []catalog.OpRange {
+	if firstOp > lastOp {
+		return ranges
+	}
+	return append(ranges, catalog.OpRange{FirstOp: firstOp, LastOp: lastOp})
+}
+
+// findMissingRanges returns the ops that histories lack, and that neither a prune nor an accepted gap explains.
+func (e logExtent) findMissingRanges(histories []*ArchivedHistory) []catalog.OpRange {
+	parts, explained, prunedOp := e.findParts(histories)
+	for _, part := range parts {
+		for _, file := range part.history.Files {
+			explained = appendRange(explained, file.FirstOp, min(file.LastOp, part.lastOp))
+		}
+	}
+	return e.catalog.FindMissingRanges(appendRange(explained, 1, prunedOp), e.lineage[0].LastOp)
 }
 
 // findUnlistedPaths returns the stores that histories do not include. Version 0.4 names them in a file of the archive.
@@ -106,10 +125,14 @@ func (o *RestoreOptions) findEventHistories(
 		return histories, err
 	}
 	if err := extent.checkHasEvents(histories); err != nil {
-		return nil, fmt.Errorf("%w; add them with --archive or, to give up those events, pass "+
-			"--allow-missing-events on every machine", err)
+		return nil, addMissingEventsHint(err)
 	}
 	return histories, nil
+}
+
+func addMissingEventsHint(err error) error {
+	return fmt.Errorf("%w; add them with --archive or, to give up those events, pass --allow-missing-events on "+
+		"every machine", err)
 }
 
 // extendLineage appends the older histories of deriveLineage. A restore by version 0.3 records none.

@@ -97,6 +97,11 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		return nil, errors.New("the cluster file has no archive_directory, from which a restored event log serves " +
 			"its earlier events; set it or, to give up those events, pass --allow-missing-events")
 	}
+	if history.ID != header.HistoryID {
+		if err := history.checkIsRelated(ctx, file, header, options.newState); err != nil {
+			return nil, fmt.Errorf("%s: %w", options.BackupPath, err)
+		}
+	}
 	state, err := options.rebuildCheckedState(ctx, file, header, history, result)
 	if state != nil {
 		defer state.Close()
@@ -120,7 +125,7 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err := options.checkOtherArchives(state.Executor.GetLineage(), history.listedHistories); err != nil {
 		return nil, err
 	}
-	if err := options.copyEarlierHistories(ctx, state.Executor.GetLineage(), history.listedHistories); err != nil {
+	if err := options.restoreEvents(ctx, state.Executor.GetLineage(), history.listedHistories); err != nil {
 		return nil, fmt.Errorf("copy the archived events to %s: %w", options.Cluster.ArchiveDirectory, err)
 	}
 	head := state.Head

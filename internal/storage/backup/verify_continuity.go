@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
@@ -22,7 +23,7 @@ type ContinuityOptions struct {
 
 // CheckContinuity adds a problem to the report of each backup that the archives among reports, if any, do not
 // continue to the expected end. Without a backup it checks the end of the archives, and without an archive that of each
-// backup. It fails if the options leave the end or the history open.
+// backup. It fails if the options leave the end or the history open, or select an unrelated history.
 func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityOptions) (failure error) {
 	var directories []string
 	var archiveReport *Report
@@ -42,9 +43,13 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 		}
 		if hasBackup = true; archiveReport == nil {
 			report.addProblems(options.ExpectedEnd.checkHead(report.backup.Head))
-		} else if err := options.checkBackup(ctx, report, histories); errors.Is(err, errNoExpectedEnd) {
-			failure = err
-		} else {
+			continue
+		}
+		switch err := options.checkBackup(ctx, report, histories); {
+		case errors.Is(err, errNoExpectedEnd), errors.Is(err, errUnrelatedHistory),
+			errors.Is(err, errNoHistoryID) && histories[0].missingHistoryErr == nil:
+			failure = errors.Join(failure, fmt.Errorf("%s: %w", report.Path, err))
+		default:
 			report.addProblems(err)
 		}
 	}
@@ -63,29 +68,90 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 	return nil
 }
 
+// checkBackup is checkSelectedHistory, and adds errNoHistoryID to an error that a HistoryID would avoid.
 func (o ContinuityOptions) checkBackup(ctx context.Context, report *Report, histories []*ArchivedHistory) error {
+	err := o.checkSelectedHistory(ctx, report, histories)
+	if err == nil || !o.HistoryID.IsZero() || errors.Is(err, errNoHistoryID) || errors.Is(err, errNoExpectedEnd) {
+		return err
+	}
+	var usable []*ArchivedHistory
+	for _, history := range histories {
+		if history.CheckExpectedEnd(ExpectedEnd{Time: GetLoggedTime(report.backup.Head)}) != nil {
+			continue // It ends before the backup.
+		}
+		o.HistoryID = history.ID
+		if err := o.checkSelectedHistory(ctx, report, histories); err == nil || errors.Is(err, errNoExpectedEnd) {
+			usable = append(usable, history)
+		}
+	}
+	if len(usable) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w%s\n%w", err, describeAlternatives(usable), errNoHistoryID)
+}
+
+func (o ContinuityOptions) checkSelectedHistory(
+	ctx context.Context, report *Report, histories []*ArchivedHistory,
+) error {
 	header := report.backup.Header
 	historyID := cmp.Or(o.HistoryID, header.HistoryID)
 	history := findHistory(histories, historyID)
 	if history == nil {
 		return fmt.Errorf("no archive has a file of history %s", historyID)
 	}
-	if extended := history.addPredecessorFiles(); historyID == header.HistoryID || extended.isForkAfter(report.backup) {
-		if err := extended.checkContinues(header); err != nil {
+	if historyID != header.HistoryID {
+		if err := o.checkIsRelated(ctx, report, history); err != nil {
 			return err
 		}
-	} else if bases := history.findBases(findRange(history.Files, history.getLastOp()).FirstOp,
-		history.getLastOp()+1); len(bases) == 0 && !history.canRebuildOrigin() {
-		return history.newMissingBaseError(history.getLastOp())
 	}
-	for _, application := range o.Applications {
-		if application.Name == header.Application.String() && application.KeepsDataInLog {
-			if err := history.checkHasEventsOfBackup(ctx, application, report); err != nil {
-				return err
-			}
+	lastOp := history.getLastOp()
+	hasBase := len(history.findBases(findRange(history.Files, lastOp).FirstOp, lastOp+1)) > 0
+	if extended := history.addPredecessorFiles(); historyID == header.HistoryID || extended.isForkAfter(report.backup) {
+		canSkipGap := !o.HistoryID.IsZero() && hasBase && lastOp > header.LastOp
+		if err := extended.checkContinues(header); err != nil && !canSkipGap {
+			return err
+		}
+	} else if !hasBase && !history.canRebuildOrigin() && !history.hasAllOpsAfterRestoreTo(report.backup.Head) {
+		return history.newMissingBaseError(lastOp)
+	}
+	if application := o.findApplication(header); application != nil && application.KeepsDataInLog {
+		if err := history.checkHasEventsOfBackup(ctx, application, report); err != nil {
+			return err
 		}
 	}
 	return (&RestoreOptions{HistoryID: o.HistoryID, ExpectedEnd: o.ExpectedEnd}).checkEnd(history, header)
+}
+
+// findApplication returns nil if Applications lacks that of the backup.
+func (o ContinuityOptions) findApplication(header Header) *packlog.Application {
+	for _, application := range o.Applications {
+		if application.Name == header.Application.String() {
+			return application
+		}
+	}
+	return nil
+}
+
+func (o ContinuityOptions) checkIsRelated(ctx context.Context, report *Report, history *ArchivedHistory) error {
+	file, err := os.Open(report.Path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	header := report.backup.Header
+	return history.checkIsRelated(ctx, file, header, func() (*replay.State, error) {
+		if application := o.findApplication(header); application != nil {
+			return replay.NewState(application, header.Limits)
+		}
+		return nil, fmt.Errorf("this program cannot load a checkpoint of application %q", header.Application)
+	})
+}
+
+// hasAllOpsAfterRestoreTo reports whether h was restored to head, and its files have each later op.
+func (h *ArchivedHistory) hasAllOpsAfterRestoreTo(head wire.PrepareHeader) bool {
+	first, exists := h.readHeader(head.Op + 2)
+	return exists && slices.Contains(replay.ComputeRestoreChecksums(head), first.Parent) &&
+		findRange(h.Files, first.Op).LastOp == h.getLastOp() && head.Op > 0
 }
 
 // checkContinues fails unless the files of h have each op after the backup with header.

@@ -1,0 +1,121 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+var errUnrelatedHistory = errors.New("no recorded restore or forced quorum connects them")
+
+// checkIsRelated fails with errUnrelatedHistory unless restores and forced quorums connect h with the history of the
+// backup in file. It loads a state only if the history IDs and the checksums of the logs do not prove that.
+func (h *ArchivedHistory) checkIsRelated(
+	ctx context.Context, file io.ReadSeeker, header Header, newState func() (*replay.State, error),
+) error {
+	historyIDs, backupIDs := []wire.HistoryID{h.ID}, []wire.HistoryID{header.HistoryID}
+	isConnected := func() bool {
+		historyIDs = addRelatedIDs(historyIDs, h.listedHistories)
+		return slices.ContainsFunc(historyIDs, func(id wire.HistoryID) bool {
+			return slices.ContainsFunc(backupIDs, func(other wire.HistoryID) bool { return isSameOrFork(id, other) })
+		})
+	}
+	if isConnected() {
+		return nil
+	}
+	related := slices.DeleteFunc(slices.Clone(h.listedHistories), func(other *ArchivedHistory) bool {
+		return !slices.Contains(historyIDs, other.ID)
+	})
+	if isContinued, err := isBackupContinued(file, related); isContinued || err != nil {
+		return err
+	}
+	var loadErr error
+	for _, history := range slices.Backward(related) {
+		state, err := history.loadBaseBefore(history.getLastOp()+1, newState)
+		if loadErr = errors.Join(loadErr, err); err != nil {
+			continue
+		}
+		historyIDs = append(historyIDs, getEarlierHistoryIDs(state)...)
+		if state.Close(); isConnected() {
+			return nil
+		}
+	}
+	state, err := newState()
+	if err == nil {
+		defer state.Close()
+		if _, err = loadCheckpoint(ctx, state, file); err == nil {
+			backupIDs = append(backupIDs, getEarlierHistoryIDs(state)...)
+		}
+	}
+	if isConnected() {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("the backup is of history %s, --history is %s, and %w; use a backup of that "+
+		"history, or add the archives of the histories between them", header.HistoryID, h.ID, errUnrelatedHistory),
+		loadErr, err)
+}
+
+func isSameOrFork(id, other wire.HistoryID) bool {
+	return id == other || id.IsSuccessorOf(other) || other.IsSuccessorOf(id)
+}
+
+// addRelatedIDs appends those of histories that a chain of restores and forced quorums connects with one of ids.
+func addRelatedIDs(ids []wire.HistoryID, histories []*ArchivedHistory) []wire.HistoryID {
+	for index := 0; index < len(ids); index++ {
+		history := findHistory(histories, ids[index])
+		for _, other := range histories {
+			if !slices.Contains(ids, other.ID) && (isSameOrFork(ids[index], other.ID) ||
+				history != nil && (history.isRestoreOf(other) || other.isRestoreOf(history))) {
+				ids = append(ids, other.ID)
+			}
+		}
+	}
+	return ids
+}
+
+func (h *ArchivedHistory) isRestoreOf(parent *ArchivedHistory) bool {
+	_, isRestored := h.findRestoredOp(parent)
+	return isRestored
+}
+
+// isBackupContinued reports whether one of histories continues an op of the backup in file.
+func isBackupContinued(file io.ReadSeeker, histories []*ArchivedHistory) (isContinued bool, err error) {
+	var firstHeaders []wire.PrepareHeader
+	for _, history := range histories {
+		first, _ := history.readHeader(history.Files[0].FirstOp)
+		firstHeaders = append(firstHeaders, first)
+	}
+	isRestoredOp := func(head wire.PrepareHeader) bool {
+		return slices.ContainsFunc(firstHeaders, func(first wire.PrepareHeader) bool {
+			return first.Op == head.Op+2 && slices.Contains(replay.ComputeRestoreChecksums(head), first.Parent)
+		})
+	}
+	summary, err := readBackupFromStart(file, visitor{visitPrepare: func(prepare *wire.Prepare) error {
+		isContinued = isContinued || isRestoredOp(prepare.PrepareHeader)
+		return nil
+	}})
+	if err != nil {
+		return false, err
+	}
+	// Every cluster has op 0, so a restore to it continues only a backup without ops.
+	isCheckpointRestored := isRestoredOp(summary.Checkpoint) && (summary.Checkpoint.Op > 0 || summary.Head.Op == 0)
+	return isContinued || isCheckpointRestored || slices.ContainsFunc(histories, func(history *ArchivedHistory) bool {
+		return history.isForkAfter(summary) ||
+			slices.ContainsFunc(replay.ComputeRestoreChecksums(summary.Head), history.hasOrigin)
+	}), nil
+}
+
+func getEarlierHistoryIDs(state *replay.State) (ids []wire.HistoryID) {
+	for _, earlier := range state.Executor.GetSystemState().GetCatalog().Histories {
+		ids = append(ids, earlier.ID)
+	}
+	for _, earlier := range state.Executor.GetLineage() {
+		ids = append(ids, earlier.ID)
+	}
+	return ids
+}
