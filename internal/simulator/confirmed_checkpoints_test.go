@@ -157,50 +157,69 @@ func (f fullLogFile) WriteDurably(data []byte, offset int64) error {
 }
 
 // A stalled peer executes nothing, and a lagging one starts after the disks are full.
+const roleFull, roleDown, roleStalled, roleLagging, roleHealthy = "full", "down", "stalled", "lagging", "healthy"
+
 func TestFullDiskStopsNoMajority(t *testing.T) {
-	const full, down, stalled, lagging, healthy = "full", "down", "stalled", "lagging", "healthy"
 	for _, roles := range [][]string{ // The primary is first.
-		{full, full, full}, {full, healthy, down}, {healthy, full, down}, {full, full, down},
-		{full, lagging, down}, {full, lagging, stalled}, {healthy, full, stalled}, {healthy, full, healthy},
-		{full, healthy, full, down, down},
+		{roleFull, roleFull, roleFull},
+		{roleFull, roleHealthy, roleDown},
+		{roleHealthy, roleFull, roleDown},
+		{roleFull, roleFull, roleDown},
+		{roleFull, roleLagging, roleDown},
+		{roleFull, roleLagging, roleStalled},
+		{roleHealthy, roleFull, roleStalled},
+		{roleHealthy, roleFull, roleHealthy},
+		{roleFull, roleHealthy, roleFull, roleDown, roleDown},
 	} {
 		t.Run(strings.Join(roles, " "), func(t *testing.T) {
 			t.Parallel()
-			p, fullOps := newRepairParameters(), map[*replicaNode]uint64{}
-			p.replicaCount, p.storage.RetentionBytes, p.replica.Protocol.UnsyncedBytes = len(roles), 32<<10, 8<<10
-			p.wrapDisk = func(node *replicaNode) vfs.FileSystem {
-				return fullLogDisk{node.disk.MemoryFileSystem, node, fullOps}
-			}
-			runScript(t, p, func(s *simulation) {
-				primary := s.findPrimary()
-				forEachNode := func(role string, visit func(*replicaNode)) {
-					for distance := range roles {
-						if roles[distance] == role {
-							visit(s.getBackup(primary, distance))
-						}
-					}
-				}
-				s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
-					message.CheckpointReport.IsBusy = true // The primary then marks no op.
-					return 0, false
-				}}
-				forEachNode(lagging, func(node *replicaNode) { node.stop(stopKill) })
-				s.measureLongestWait(2 * time.Second)
-				forEachNode(down, func(node *replicaNode) { node.stop(stopKill) })
-				forEachNode(stalled, func(node *replicaNode) { node.stallExecution(time.Hour) })
-				forEachNode(full, func(node *replicaNode) { fullOps[node] = node.disk.checkpointOp })
-				s.measureLongestWait(time.Second)
-				s.network.filters = nil
-				forEachNode(lagging, (*replicaNode).start)
-				s.waitForProgress()
-				forEachNode(full, func(node *replicaNode) {
-					s.waitUntil("the log has space", func() bool {
-						return node.storage.Log.GetHead().Op >= uint64(len(s.oracle.log))
-					})
-				})
-			})
+			runFullDiskScript(t, roles, 0)
 		})
 	}
+}
+
+// With some timings, the ops in the full replica's memory commit before its checkpoint has started.
+func TestBlockedLogCheckpointsAfterFurtherCommits(t *testing.T) {
+	t.Parallel()
+	for index := range time.Duration(8) {
+		runFullDiskScript(t, []string{roleFull, roleLagging, roleStalled}, (1+index)*20*time.Millisecond)
+	}
+}
+
+func runFullDiskScript(t *testing.T, roles []string, extraLoadDuration time.Duration) {
+	p, fullOps := newRepairParameters(), map[*replicaNode]uint64{}
+	p.replicaCount, p.storage.RetentionBytes, p.replica.Protocol.UnsyncedBytes = len(roles), 32<<10, 8<<10
+	p.wrapDisk = func(node *replicaNode) vfs.FileSystem {
+		return fullLogDisk{node.disk.MemoryFileSystem, node, fullOps}
+	}
+	runScript(t, p, func(s *simulation) {
+		primary := s.findPrimary()
+		forEachNode := func(role string, visit func(*replicaNode)) {
+			for distance := range roles {
+				if roles[distance] == role {
+					visit(s.getBackup(primary, distance))
+				}
+			}
+		}
+		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+			message.CheckpointReport.IsBusy = true // The primary then marks no op.
+			return 0, false
+		}}
+		forEachNode(roleLagging, func(node *replicaNode) { node.stop(stopKill) })
+		s.measureLongestWait(2*time.Second + extraLoadDuration)
+		forEachNode(roleDown, func(node *replicaNode) { node.stop(stopKill) })
+		forEachNode(roleStalled, func(node *replicaNode) { node.stallExecution(time.Hour) })
+		forEachNode(roleFull, func(node *replicaNode) { fullOps[node] = node.disk.checkpointOp })
+		s.measureLongestWait(time.Second)
+		s.network.filters = nil
+		forEachNode(roleLagging, (*replicaNode).start)
+		s.waitForProgress()
+		forEachNode(roleFull, func(node *replicaNode) {
+			s.waitUntil("the log has space", func() bool {
+				return node.storage.Log.GetHead().Op >= uint64(len(s.oracle.log))
+			})
+		})
+	})
 }
 
 // The reports of a majority do not help, because the checkpoint does not fit either.

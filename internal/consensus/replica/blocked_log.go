@@ -45,6 +45,8 @@ func (r *Replica) updateAwaitedOp() {
 		checkpoints.blockedOp = 0
 	case job != nil && job.head.Op >= max(peerCheckpointOp, checkpoints.blockedOp) && !job.isRewriteOnly:
 		checkpoints.blockedOp = job.head.Op
+	case hasStopped && !checkpoints.isOccupied():
+		checkpoints.blockedOp = appliedOp // Ops in memory may have committed since, and no job has the earlier state.
 	case checkpoints.blockedOp > checkpoints.latest.Op && checkpoints.blockedOp >= peerCheckpointOp:
 	case hasStopped:
 		checkpoints.blockedOp = appliedOp
