@@ -92,8 +92,10 @@ func (s *branchSelector) selectPresentFiles(branch *storage.Branch) {
 func (s *branchSelector) selectRestoredFiles() {
 	for _, history := range s.listing.lineage {
 		branch := &storage.Branch{}
-		for _, run := range sortLatestFirst(findFileRuns(s.logs[history.ID])) {
-			if run.firstOp <= history.LastOp {
+		runs := sortLatestFirst(findFileRuns(s.logs[history.ID]))
+		for index, run := range runs {
+			// If the restore has stopped before the files of a fork, their oldest run identifies the predecessor's ops.
+			if run.firstOp <= history.LastOp || index == len(runs)-1 {
 				branch.AddFiles(run.files)
 				break
 			}

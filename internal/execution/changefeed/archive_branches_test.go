@@ -6,8 +6,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -103,5 +105,26 @@ func TestSuccessorHistoryServesTheSurvivingOpsOfItsPredecessors(t *testing.T) {
 			}
 			f.requireStream(1)
 		}
+	}
+}
+
+func TestRestoreToAnOpBeforeTheFilesOfAForkKeepsThoseOfItsPredecessor(t *testing.T) {
+	f := newArchivingFixture(t, 1, 64<<10, vfs.NewArchiveFileSystem(t.TempDir()))
+	f.recycleOp(10, true)
+	forkID := wire.NewForkHistoryID(1, f.Source.Storage.GetHistoryID(), 0)
+	require.NoError(t, f.Source.Storage.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: forkID}))
+	f.recycleOp(f.State.Head.Op+1, true)
+	files := newArchivedFiles()
+	_, err := files.addDirectory(f.feed.archive.getOwnDirectory(&catalog.Catalog{}))
+	require.NoError(t, err)
+
+	restored := catalog.OpRange{FirstOp: 1, LastOp: 5}
+	listing := &archiveListing{lineage: changestream.Lineage{{ID: forkID, LastOp: restored.LastOp}}}
+	selector := f.feed.archive.newBranchSelector(listing, files.logs, files.bases)
+	selector.previous = nil // A restored replica has no earlier listing.
+	selector.selectRestoredFiles()
+	earlier := listing.addEarlierFiles(files.logs, files.bases)
+	if missing := catalog.SubtractOpRanges([]catalog.OpRange{restored}, earlier.ranges); len(missing) > 0 {
+		t.Errorf("the restored history lacks %v", missing)
 	}
 }
