@@ -80,6 +80,7 @@ a success on one side and a rejection on the other in 225 of 2,272 histories.
 
 The fuzzer, changed to compare every field of every result and lookup, now finds no difference in 23,900 histories.
 No rule knows of compaction, lookups list such a reservation, and one of several shows is compacted too. The price is 3 records
-instead of 1 for a lone line 0, about 72 bytes against 56 plus 64 per seat as tickets. By calculation the default table sustains 73,000
+instead of 1 for a lone line 0, 72 to 93 bytes against 56 plus 64 per seat as tickets. By calculation the default table sustains 73,000
 abandoned orders per second with UUIDv7 IDs and 6,200 with others. While a compacted reservation exists, an event of the general path
-whose reservation has no ticket makes one more probe; that was not timed.
+whose reservation has no ticket makes one more probe; that was not timed. `BenchmarkSustainedCheckouts` has no refusal in 9 minutes of logged
+time. Its pages stay at 1,214 MiB from the sixth minute instead of 769, with 40.9 million records of 31 bytes each.
