@@ -120,11 +120,10 @@ func (r *Replica) findCommonPosition(founders []*wire.ReplicaState) wire.Positio
 	return common
 }
 
-// recordIdleCommit runs every idleCommitTicks. It syncs the commit of a last request, which no later prepare records.
+// recordIdleCommit runs every idleCommitTicks. It syncs the commit of the last op, which no later prepare records.
 func (r *Replica) recordIdleCommit() {
 	head := r.log.getHead()
-	if r.status == wire.StatusNormal && r.commit == head.Op && r.commit == r.sampledCommit &&
-		head.Size > wire.PrepareHeaderSize && !head.HasSystemOp() {
+	if r.status == wire.StatusNormal && r.commit == head.Op && r.commit == r.sampledCommit {
 		r.metadata.IdleCommit = head.GetPosition()
 	}
 	r.sampledCommit = r.commit

@@ -85,8 +85,7 @@ func TestForcedQuorumOfAnIdleClusterSharesItsWholeLogAndIsFollowed(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 3)
-			c.nodes[1].Prepare([][]byte{{1}}, 1, 0, wire.LoggedResults{})
-			parentID, acknowledged := c.nodes[0].GetHistoryID(), c.nodes[1].GetHead()
+			parentID, acknowledged := c.nodes[0].GetHistoryID(), c.nodes[1].prepare()
 			c.advance(3 * idleCommitTicks)
 			c.nodes[2].kill()
 			c.nodes[1].reboot(c.nodes[1].disk)

@@ -21,7 +21,7 @@ type ReplicaMetadata struct {
 	_          [8]byte
 	// ForkRecord is that of HistoryID.
 	ForkRecord ForkRecord
-	// IdleCommit is the commit when the log was last idle after a request, or zero. Only a forced quorum reads it.
+	// IdleCommit is the commit when the log was last idle, or zero. Only a forced quorum reads it.
 	IdleCommit Position
 }
 
