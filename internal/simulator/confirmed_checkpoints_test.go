@@ -304,3 +304,35 @@ func (s *simulation) requireMajorityWait(node *replicaNode, text string) {
 		return strings.Contains(node.core.GetStatus().MajorityWait, text)
 	})
 }
+
+// The healthy backup has agreed results for its whole log, but no view can start before it rolls back.
+func TestIdlePeerRollsBackForABlockedLogDuringAViewChange(t *testing.T) {
+	t.Parallel()
+	for distance := 1; distance <= 2; distance++ {
+		p, fullOps := newRepairParameters(), map[*replicaNode]uint64{}
+		p.storage.RetentionBytes, p.replica.Protocol.UnsyncedBytes = 32<<10, 8<<10
+		p.wrapDisk = func(node *replicaNode) vfs.FileSystem {
+			return fullLogDisk{node.disk.MemoryFileSystem, node, fullOps}
+		}
+		runScript(t, p, func(s *simulation) {
+			var full *replicaNode
+			var maxCommit uint64
+			s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+				message.CheckpointReport.IsBusy = true // The primary then marks no op.
+				return 0, s.replicas[receiver] == full && message.Commit > maxCommit
+			}}
+			s.measureLongestWait(2 * time.Second)
+			s.waitForProgress()
+			s.runFor(time.Second)
+			primary := s.findPrimary()
+			full = s.getBackup(primary, distance)
+			fullOps[full], maxCommit = full.disk.checkpointOp, uint64(len(s.oracle.log))
+			s.clients[0].submit(s.workload.GenerateRequest(), 0)
+			s.runFor(50 * time.Millisecond)
+			primary.stop(stopKill)
+			s.network.filters = nil
+			s.clients[0].submit(s.workload.GenerateRequest(), 0)
+			s.waitForProgress()
+		})
+	}
+}

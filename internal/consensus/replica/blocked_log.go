@@ -1,5 +1,7 @@
 package replica
 
+import "github.com/palomar-seats/packlog/internal/protocol/wire"
+
 // A log is blocked if it cannot grow before a checkpoint frees space, so it can take neither a mark nor a confirmation.
 // Its replica then names an op in wire.CheckpointReport.AwaitedOp, at which its peers compute their state hashes too.
 // If a peer has a confirmed checkpoint beyond that log, the replica fetches it instead.
@@ -12,6 +14,8 @@ type blockedLogState struct {
 	// appliedOp has been the last executed op since appliedTick.
 	appliedOp   uint64
 	appliedTick int
+	// viewTick is the last tick outside a view change.
+	viewTick int
 }
 
 func (r *Replica) isLogBlocked() bool {
@@ -25,7 +29,7 @@ func (r *Replica) isLogBlocked() bool {
 func (r *Replica) updateAwaitedOp() {
 	checkpoints, appliedOp := &r.checkpoints, r.execution.applied.Op
 	if r.blockedLog.appliedOp != appliedOp {
-		r.blockedLog = blockedLogState{appliedOp: appliedOp, appliedTick: r.tick}
+		r.blockedLog.appliedOp, r.blockedLog.appliedTick = appliedOp, r.tick
 	}
 	var peerCheckpointOp uint64
 	for index := range r.replicaCount {
@@ -83,6 +87,9 @@ func (r *Replica) findAwaitedOp() (op uint64, replicaIndex int) {
 // interrupts the execution, so it happens only while no majority answers.
 func (r *Replica) checkpointForBlockedLog() {
 	r.updateAwaitedOp()
+	if r.protocol.GetStatus() != wire.StatusViewChange {
+		r.blockedLog.viewTick = r.tick
+	}
 	checkpoints, execution := &r.checkpoints, &r.execution
 	op, replicaIndex := r.findAwaitedOp()
 	checkpoints.targetOp = op
@@ -91,13 +98,14 @@ func (r *Replica) checkpointForBlockedLog() {
 		r.tick < checkpoints.spaceRetryTick {
 		return
 	}
+	isStalled := r.publisher.isStalled() || r.tick-r.blockedLog.viewTick >= r.Limits.TransferTicks
 	switch {
 	case r.protocol.GetCommit() < op:
 		r.protocol.AdoptPeerCommit(replicaIndex)
 	case execution.submitted.Op < op:
 	case execution.applied.Op == op && execution.isStateCommitted():
 		execution.checkpointAppliedState()
-	case r.publisher.isStalled() && !r.hasDamagedBase():
+	case isStalled && !r.hasDamagedBase():
 		r.logger.Warn("rolling back to the latest checkpoint, because a full disk needs an earlier state hash",
 			"op", op, "replica", replicaIndex, "checkpoint_op", checkpoints.latest.Op)
 		execution.suspendExecution()
