@@ -18,3 +18,7 @@ Three scripts fail with other seeds about as often in version 0.4, and are uncha
 | `TestLoneRequestIsPreparedAtOnce` | 8 and 8 | The first request is prepared up to 0.1 ms later. The cause was not traced. |
 
 `TestOneSlowGatewayDoesNotSetTheP99/pause/2ms` failed for 1 of 29 seeds: its worst second had a p99 of 160 ms, with a limit of 128. That was not traced either.
+
+**Open.** At commit efac5aab, counter seed 295095 and leases seed 10295079 never serve: all logs are empty, and each replica is in view 1 and asks for
+`recover --trust-disk`. In the leases trace, the operator forces a quorum before the bootstrap has completed, and that replica is killed 14 ms later.
+Whether a repeated command would start the cluster was not checked.
