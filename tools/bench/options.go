@@ -109,6 +109,8 @@ func (options *Options) validate() error {
 	case options.ConfirmationDuration < 0 || options.ConfirmationDuration > maxConfirmationDuration:
 		return fmt.Errorf("confirmation duration is %v, expected 0s to %v",
 			options.ConfirmationDuration, maxConfirmationDuration)
+	case !options.hasRunningCluster() && !options.HasTLS && len(options.Workload.Clients.GetCredentialNames()) > 0:
+		return errors.New("clients.groups[].credential needs a cluster with TLS")
 	case options.FindMaxRate && options.HasRandomFaults:
 		return errors.New("the search for the highest rate injects no faults")
 	}
