@@ -1,6 +1,7 @@
 package arraystore
 
 import (
+	"bytes"
 	"math/bits"
 	"reflect"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 )
 
 // region is the untyped part of an Array: its memory and the state of its chunks.
@@ -102,10 +104,14 @@ func (r *region) reset() {
 
 // clearUsedChunks leaves savedBits, which prepareWrite clears before each use.
 func (r *region) clearUsedChunks() {
-	for index, isUsed := range r.isUsed {
-		if isUsed {
-			clear(r.getChunk(index))
+	flags := sliceview.Convert[byte](r.isUsed) // Few are set, and IndexByte tests many at once.
+	for index := 0; ; index++ {
+		distance := bytes.IndexByte(flags[index:], 1)
+		if distance < 0 {
+			return
 		}
+		index += distance
+		clear(r.getChunk(index))
 	}
 }
 
