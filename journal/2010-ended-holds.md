@@ -25,7 +25,7 @@ That test also found, at seed 836, that the fast path of a one-seat release igno
 
 ## The table
 
-A record has a 32-bit hash of the reservation, a 30-bit key, a 32-bit value and an expiry. Tables by time of ending would make each
+A record has a 32-bit hash of the reservation, a 62-bit key, a 32-bit value and an expiry. Tables by time of ending would make each
 hold probe all of them. One large table would be wholly modified at each checkpoint. So the partition is the date in the UUIDv7,
 in periods of 2 s; other IDs share 64 partitions. A partition is a trie of pages of 256 records, with two buckets per reservation.
 It grows by one page at a time, and has no directory to double. The existing `hashTable` would take 28 bytes per record, and modify
@@ -37,6 +37,27 @@ share one seed, which is secret from the first prepare of rules version 4; earli
 
 A record that finds no page marks its partition as incomplete, which then refuses holds, releases and extensions until that record
 would have expired. The limits are far enough below the reserved pages that no test reaches this without forcing it.
+
+## Collisions
+
+The key first had 30 bits, in a record of 16 bytes; the other sections measure that size. The estimate added the 32 bits of the reservation's
+hash, which all records of one reservation share. On real processes, 1 of about 20 million first releases got `operation_id_required`.
+The tests in `ended_hold_keys_test.go` find such a pair in milliseconds, for any two kinds of record. They also got `reservation_ended` for a new hold.
+
+| Option | Verdict |
+| --- | --- |
+| Check further hash bits in the value | Seat bitmaps, generations and compacted reservations use all 32 bits. |
+| Injective keys with disjoint kinds | Neither an identity nor a show, a section and a seat fit 30 bits. Different reservations would still collide. |
+| A key of 62 bits, in a record of 20 bytes | Chosen. Pages take 24% more memory, and 5,124 MiB more address space. |
+
+| Calculated probability for one key that is read | 30 bits | 62 bits |
+| --- | --- | --- |
+| Per record of the same reservation, including the 64-bit hashes from which keys derive | 2^-30 | 2^-61 |
+| Other reservations, 2^20 records per partition (the full default table with random IDs) | 2^-42: 7 per year at 1,000,000 keys per second | 2^-73 |
+| Other reservations, 2^25 records (every slot of the deepest trie) | 2^-37 | 2^-68: one in 9 million years |
+
+A quarter of the records now span two cache lines, of which only the first is prefetched. The apply time of the benchmark below was 1.06, 1.06
+and 0.92 times that with 16 bytes. Each pair ran at the same time under a load of about 90, so the runs resolve no difference.
 
 ## Cost
 

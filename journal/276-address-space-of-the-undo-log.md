@@ -23,7 +23,7 @@ every replica's consent before it is logged, or it could stop all of them at onc
 
 ## The bound in version 0.5
 
-The table of ended holds ([2010](2010-ended-holds.md)) reserves 25,937 MiB for its ceiling, and failed that test. The bound of
+The table of ended holds ([2010](2010-ended-holds.md)) reserves 25,937 MiB for its ceiling (31,061 with wider keys), and failed that test. The bound of
 version 0.2 left 557 MiB, less than the table's default limit needs at any ceiling, and no released ceiling can be lowered. That bound
 had already put a digest into the table of pool expiries (616) and blocked a fix (946). It is now given up, with an upgrade step.
 `TestReplicaRunsInTheDocumentedAddressSpace` has the same steps under the figure of the manual, so growth still needs a visible decision.

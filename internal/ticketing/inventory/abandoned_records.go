@@ -26,7 +26,7 @@ func (s abandonedSeat) addToSeat(offset int) abandonedSeat {
 	return s
 }
 
-func (o *recordOwner) makeAbandonedKey(number int) uint32 {
+func (o *recordOwner) makeAbandonedKey(number int) uint64 {
 	return o.makeKey(recordAbandoned, 0, uint32(number))
 }
 

@@ -26,10 +26,10 @@ func (t *endedHoldTable) mayHaveRecords(owner *recordOwner) bool {
 }
 
 // findAmong returns the index of the record among home.slots that has hash and key, or 0.
-func (t *endedHoldTable) findAmong(home recordHome, hash, key uint32) uint32 {
+func (t *endedHoldTable) findAmong(home recordHome, hash uint32, key uint64) uint32 {
 	for ; home.slots != 0; home.slots &= home.slots - 1 {
 		index := home.buckets.getFirstRecord(home.slots)
-		if record := t.records.get(index); record.ReservationHash == hash && record.Key&^keyIsForgettable == key {
+		if record := t.records.get(index); record.ReservationHash == hash && record.getKey() == key {
 			return index
 		}
 	}
@@ -37,14 +37,14 @@ func (t *endedHoldTable) findAmong(home recordHome, hash, key uint32) uint32 {
 }
 
 // findExact returns the index of a record, which may have expired, or 0. key includes keyIsSpilled.
-func (t *endedHoldTable) findExact(partition uint16, hash, key uint32) uint32 {
-	record := endedHoldRecord{ReservationHash: hash, Key: key}
+func (t *endedHoldTable) findExact(partition uint16, hash uint32, key uint64) uint32 {
+	record := endedHoldRecord{ReservationHash: hash, Key: uint32(key)}
 	buckets := t.findBuckets(partition, record.getPosition())
 	return t.findAmong(recordHome{buckets, t.findTaggedSlots(buckets, hash)}, hash, key)
 }
 
 // findRecord returns the index of a record, which may have spilled or expired, or 0.
-func (t *endedHoldTable) findRecord(owner *recordOwner, home recordHome, key uint32) uint32 {
+func (t *endedHoldTable) findRecord(owner *recordOwner, home recordHome, key uint64) uint32 {
 	index := t.findAmong(home, owner.hash, key)
 	if index == 0 && t.findAmong(home, owner.hash, spillMarkerKey) != 0 {
 		return t.findExact(owner.partition, owner.hash, key|keyIsSpilled)
@@ -53,7 +53,7 @@ func (t *endedHoldTable) findRecord(owner *recordOwner, home recordHome, key uin
 }
 
 // getValue returns the value of a record that is valid at the Unix second now, or 0.
-func (t *endedHoldTable) getValue(owner *recordOwner, key, now uint32) uint32 {
+func (t *endedHoldTable) getValue(owner *recordOwner, key uint64, now uint32) uint32 {
 	return t.records.get(t.findRecord(owner, t.findHome(owner), key)).getValueAt(now)
 }
 
@@ -61,14 +61,15 @@ func (v recordValue) getValueAt(now uint32) uint32 { return v.Value & -toBit(v.E
 
 // updateRecord creates a record, or else clears clearedBits of its value, sets the bits of added.Value and postpones
 // its expiry to added.Expiry. That is at least retentionSeconds after the Unix second now.
-func (t *endedHoldTable) updateRecord(owner *recordOwner, key, clearedBits uint32, added recordValue, now uint32) {
+func (t *endedHoldTable) updateRecord(owner *recordOwner, key uint64, clearedBits uint32, added recordValue,
+	now uint32) {
 	home := t.findHome(owner)
 	index := t.findRecord(owner, home, key)
 	if t.records.get(index).Key&keyIsSpilled != 0 || index == 0 && home.isFull() && key != spillMarkerKey {
 		t.updateRecord(owner, spillMarkerKey, 0, recordValue{Expiry: added.Expiry}, now)
 		key |= keyIsSpilled
 		// An expired record may have outlasted its marker.
-		index, home.buckets = t.findExact(owner.partition, owner.hash, key), t.findBuckets(owner.partition, key)
+		index, home.buckets = t.findExact(owner.partition, owner.hash, key), t.findBuckets(owner.partition, uint32(key))
 	}
 	added.Value |= t.records.get(index).getValueAt(now) &^ clearedBits
 	t.writeRecord(owner, home.buckets, index, key, added, now)
@@ -80,9 +81,10 @@ func (home recordHome) isFull() bool {
 
 // writeRecord replaces record index without advancing its expiry. If index is 0, it adds a record to the buckets.
 func (t *endedHoldTable) writeRecord(
-	owner *recordOwner, buckets bucketPair, index, key uint32, value recordValue, now uint32,
+	owner *recordOwner, buckets bucketPair, index uint32, key uint64, value recordValue, now uint32,
 ) {
-	record := endedHoldRecord{owner.hash, key | keyIsForgettable*toBit(value.Expiry <= owner.forgettableExpiry), value}
+	record := makeEndedHoldRecord(owner.hash, key, value)
+	record.Key |= keyIsForgettable * toBit(value.Expiry <= owner.forgettableExpiry)
 	if index == 0 {
 		t.insertRecord(owner.partition, buckets, record, value.Expiry, now)
 		return
@@ -99,11 +101,11 @@ func (t *endedHoldTable) writeRecord(
 }
 
 // setDependentRecord writes a record that stays as long as owner's spill marker, which expires at markerExpiry.
-func (t *endedHoldTable) setDependentRecord(owner *recordOwner, key, value, markerExpiry, now uint32) {
+func (t *endedHoldTable) setDependentRecord(owner *recordOwner, key uint64, value, markerExpiry, now uint32) {
 	key |= keyIsSpilled
 	if t.findExact(owner.partition, owner.hash, key) == 0 {
-		record := endedHoldRecord{owner.hash, key, recordValue{Value: value, Expiry: expiryOfMarker}}
-		t.insertRecord(owner.partition, t.findBuckets(owner.partition, key), record, markerExpiry, now)
+		record := makeEndedHoldRecord(owner.hash, key, recordValue{Value: value, Expiry: expiryOfMarker})
+		t.insertRecord(owner.partition, t.findBuckets(owner.partition, uint32(key)), record, markerExpiry, now)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/palomar-seats/packlog/statestore"
 )
 
-// endedHoldTable maps hashes to 32-bit values that expire. A record has 16 bytes. The types of this file are part of
+// endedHoldTable maps hashes to 32-bit values that expire. A record has 20 bytes. The types of this file are part of
 // the checkpoint format. See journal/2010-ended-holds.md.
 //
 // The table has one partition for each range of dates of reservation IDs, so that a sale modifies only the latest ones.
@@ -50,9 +50,17 @@ const expiryOfMarker = math.MaxUint32
 
 // endedHoldRecord has no meaning if its tag is 0.
 type endedHoldRecord struct {
-	ReservationHash, Key uint32
+	ReservationHash uint32
+	Key, KeyHigh    uint32 // The low and the high half of the key. A uint64 would add 4 bytes of padding.
 	recordValue
 }
+
+func makeEndedHoldRecord(reservationHash uint32, key uint64, value recordValue) endedHoldRecord {
+	return endedHoldRecord{reservationHash, uint32(key), uint32(key >> 32), value}
+}
+
+// getKey returns the key without keyIsForgettable.
+func (r *endedHoldRecord) getKey() uint64 { return makeKey(r.KeyHigh, r.Key&^keyIsForgettable) }
 
 // getPosition returns the hash that selects the record's page and buckets.
 func (r *endedHoldRecord) getPosition() uint32 {

@@ -24,15 +24,16 @@ const (
 
 const seatsPerRecord = 32
 
-func (o *recordOwner) makeKey(kind recordKind, scope uint64, number uint32) uint32 {
-	return max(hashWords(o.keySeed, scope, makeKey(uint32(kind), number))&^recordFlagMask, minRecordKey)
+// makeKey returns a hash of 62 bits. Nothing else distinguishes the records of one reservation.
+func (o *recordOwner) makeKey(kind recordKind, scope uint64, number uint32) uint64 {
+	return max(hashWords64(o.keySeed, scope, makeKey(uint32(kind), number))&^recordFlagMask, minRecordKey)
 }
 
-func (o *recordOwner) makeLineKey(showID, lineIndex uint32) uint32 {
+func (o *recordOwner) makeLineKey(showID, lineIndex uint32) uint64 {
 	return o.makeKey(recordEndedLine, uint64(showID), lineIndex)
 }
 
-// getCheckValue returns the value of a record that only exists or not. It makes a collision of keys harmless.
+// getCheckValue returns the value of a record that only exists or not.
 func (o *recordOwner) getCheckValue() uint32 { return uint32(o.keySeed) | 1 }
 
 // GetRetentionSeconds returns for how long an ended hold is remembered.
@@ -55,18 +56,18 @@ func (m *Machine) copyEndedHoldConstants() {
 }
 
 // addRecordBits sets bits in a record, and keeps it for the retention time from now.
-func (m *Machine) addRecordBits(owner *recordOwner, key, addedBits uint32) {
+func (m *Machine) addRecordBits(owner *recordOwner, key uint64, addedBits uint32) {
 	added := recordValue{Value: addedBits, Expiry: m.now + m.endedHolds.retentionSeconds}
 	m.endedHolds.updateRecord(owner, key, 0, added, m.now)
 }
 
 // setRecord replaces the value of a record, and keeps it for the retention time from the Unix second start.
-func (m *Machine) setRecord(owner *recordOwner, key, value, start uint32) {
+func (m *Machine) setRecord(owner *recordOwner, key uint64, value, start uint32) {
 	added := recordValue{Value: value, Expiry: start + m.endedHolds.retentionSeconds}
 	m.endedHolds.updateRecord(owner, key, math.MaxUint32, added, m.now)
 }
 
-func (m *Machine) hasRecord(owner *recordOwner, key uint32) bool {
+func (m *Machine) hasRecord(owner *recordOwner, key uint64) bool {
 	return m.endedHolds.getValue(owner, key, m.now) == owner.getCheckValue()
 }
 

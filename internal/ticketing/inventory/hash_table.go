@@ -152,10 +152,12 @@ func (h *hashIndex) removeNode(index uint32) {
 
 // hashWords is two rounds of multiply-and-fold. Both factors depend on the cluster's seed, so
 // a set of keys that collides in one cluster does not collide in another.
-func hashWords(seed, first, second uint64) uint32 {
+func hashWords(seed, first, second uint64) uint32 { return uint32(hashWords64(seed, first, second)) }
+
+func hashWords64(seed, first, second uint64) uint64 {
 	high, low := bits.Mul64(first^seed, second^bits.RotateLeft64(seed, 29))
 	high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
-	return uint32(high ^ low)
+	return high ^ low
 }
 
 func hashID(seed uint64, id *reservation.ID) uint32 {

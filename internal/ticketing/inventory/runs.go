@@ -162,9 +162,10 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 
 // endedSeatGroup is the record of kind recordEndedSeats for the first seat of a run, which needs only one probe.
 type endedSeatGroup struct {
-	owner                recordOwner
-	buckets              bucketPair
-	index, key, seatBits uint32
+	owner           recordOwner
+	buckets         bucketPair
+	key             uint64
+	index, seatBits uint32
 }
 
 // countPlainReleases fills group. It returns how many of count releases from first only add their seats to it.
