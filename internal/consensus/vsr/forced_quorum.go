@@ -56,7 +56,7 @@ func (r *Replica) checkOwnLogForFork() error {
 	switch head := r.log.getHead(); {
 	case r.isHalted || r.stop.isStopping:
 		return fmt.Errorf("replica %d is stopping", r.Index)
-	case head.Op == 0 && (!r.metadata.WasVerified || r.metadata.HistoryID.IsZero()):
+	case head.Op == 0:
 		return fmt.Errorf("replica %d is empty; start the replicas whose disks survived first", r.Index)
 	case r.tick <= r.Limits.RepairTicks:
 		return fmt.Errorf("replica %d has just started, and waits for its peers to connect", r.Index)
