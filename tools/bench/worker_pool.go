@@ -186,7 +186,8 @@ func (pool *workerPool) handleMessage(handle *workerHandle) error {
 	case message.Chunk != nil:
 		pool.sink.Load().addChunk(message.Chunk)
 	case message.Ping != nil:
-		return handle.conn.Send(control.Message{Pong: &control.Pong{WorkerTime: *message.Ping,
+		// A worker that has closed its connection may have sent the reason first. The next Receive reports either.
+		_ = handle.conn.Send(control.Message{Pong: &control.Pong{WorkerTime: *message.Ping,
 			CoordinatorTime: eventloop.ReadClock()}})
 	case message.Done:
 		pool.missingStandbyCount.Add(int64(message.MissingStandbyCount))
