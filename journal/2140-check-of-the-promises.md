@@ -29,5 +29,8 @@ Four older checkers failed at first:
 - A consumer slept for 156 s on purpose, and so exceeded its checker's timeout. It now sleeps only under load.
 - A ticketing model has the rules of 0.3. The 12 printed of its 910 mismatches are the new statuses for ended holds and cancellations. It was not updated.
 
+**The check `replica_logs` covers only a part of a run.** `followReplica` resumes with both `From` and `StartLatest`, which the client refuses. So it
+reads a replica only until its first outage of 5 s, and in the ticketing run with an archive hardly at all. The feed run read single replicas 48 times.
+
 Not checked: forced quorums, `trust-state` and diverged replicas, wrong clocks, upgrades from 0.4, pruning and lost archives, ticketing restores, forgotten
 ended holds, full tables, classes, customer limits, sales channels, torn writes, separate machines, latency, and the brief's full load.
