@@ -389,3 +389,12 @@ func TestReplicaWithoutTheForkRecordLearnsIt(t *testing.T) {
 	c.nodes[2].reboot(testDisk{metadata: wire.ReplicaMetadata{HistoryID: c.waitForPrimary().GetHistoryID()}})
 	c.expectFork(parentID, 1)
 }
+
+func TestForceQuorumIsRefusedBeforeTheFirstOp(t *testing.T) {
+	c := newEmptyCluster(t, 3)
+	c.waitUntil("the bootstrap", func() bool { return c.nodes[BootstrapIndex].Bootstrap() == nil })
+	c.shouldHold = func(m envelope) bool { return m.Type == wire.PeerDoViewChange }
+	c.waitForVerification(0)
+	c.advance(200)
+	require.ErrorText(t, c.nodes[0].ForceQuorum(), "replica 0 is empty")
+}
