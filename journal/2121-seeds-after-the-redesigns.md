@@ -22,3 +22,4 @@ Three scripts fail with other seeds about as often in version 0.4, and are uncha
 **Open.** At commit efac5aab, counter seed 295095 and leases seed 10295079 never serve: all logs are empty, and each replica is in view 1 and asks for
 `recover --trust-disk`. In the leases trace, the operator forces a quorum before the bootstrap has completed, and that replica is killed 14 ms later.
 Whether a repeated command would start the cluster was not checked.
+Both seeds pass since 4e06e50f, which forces no quorum with an empty log.
