@@ -109,7 +109,11 @@ func (w *workload) followFeed(ctx context.Context, from client.Offset) {
 func (w *workload) followReplica(ctx context.Context, replicaIndex int) {
 	var from client.Offset
 	for sleepFor(ctx, 200*time.Millisecond) {
-		err := w.receiveBatches(ctx, w.getSubscribeConfig(replicaIndex, from, client.StartLatest),
+		start := client.StartLatest
+		if from != (client.Offset{}) {
+			start = client.StartOldest // The only Start that Subscribe accepts with From.
+		}
+		err := w.receiveBatches(ctx, w.getSubscribeConfig(replicaIndex, from, start),
 			func(batch feedBatch) bool {
 				served := feedRange{Replica: replicaIndex, From: from}
 				served.addBatch(batch, w.getTime())
