@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
@@ -69,6 +71,9 @@ func (c *Client) FindMissingRanges(ctx context.Context) ([]catalog.OpRange, erro
 		if err != nil {
 			return nil, err
 		}
+		if status.Replica != nil && !reportsMissingRanges(status.Replica) {
+			return nil, fmt.Errorf("%s does not report which ops it lacks; upgrade it", config.NewReplicaID(index))
+		}
 		if status.Replica != nil && !status.Replica.Feed.IsArchiveUnlisted {
 			statuses = append(statuses, status.Replica)
 		} else if listingErr == nil {
@@ -102,5 +107,19 @@ func (s *ClusterStatus) checkMissingRanges(statuses []*replica.Status) {
 		s.addProblem("No replica's archive or kept log holds %s, or the checkpoint before them. Put their files back "+
 			"or mount their volume. If they are gone for good, take a new backup and see 'packlog archive --help'.",
 			missing[0])
+		return
 	}
+	// A replica of version 0.4 does not report what it lacks. A problem would stop the upgrade that settles it.
+	upgraded := slices.DeleteFunc(slices.Clone(statuses), func(status *replica.Status) bool {
+		return status != nil && !reportsMissingRanges(status)
+	})
+	if missing := findMissingRanges(upgraded); len(missing) > 0 {
+		s.Notices = append(s.Notices, fmt.Sprintf("No upgraded replica's archive or kept log holds %s, so their reads "+
+			"from 'oldest' fail. Keep every data directory and archive, and finish the upgrade: version 0.4 does "+
+			"not report whether it has those ops.", missing[0]))
+	}
+}
+
+func reportsMissingRanges(status *replica.Status) bool {
+	return status.MaxRulesVersion.GetLogPart() >= wire.RulesVersion4
 }
