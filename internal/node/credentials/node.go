@@ -18,27 +18,12 @@ import (
 // ErrUnknownToken means that a token was never issued or has been revoked.
 var ErrUnknownToken = errors.New("the credential is unknown or revoked")
 
-// Principal is an authenticated client.
-type Principal struct {
-	Name string
-	Role Role
-	// Channel is 0 except in RoleSales.
-	Channel uint8
-
-	tokenHash string
-	// node is set in a result of AuthenticateNode.
-	node *nodeIdentity
-}
-
 // nodeIdentity is the certificate that a node has presented.
 type nodeIdentity struct {
 	certificate *x509.Certificate
 	// verifiedState is the last state that has accepted certificate.
 	verifiedState atomic.Pointer[nodeState]
 }
-
-// IsNode reports whether the principal is a replica or a gateway.
-func (p Principal) IsNode() bool { return p.node != nil }
 
 // Node holds the credentials of one running replica or gateway. It is safe for
 // concurrent use. A nil *Node stands for a cluster without TLS: it returns nil
@@ -123,6 +108,7 @@ func (n *Node) loadState(previous *nodeState) (*nodeState, error) {
 	for _, entry := range registry.Clients {
 		state.principals[entry.TokenHash] = Principal{
 			Name: entry.Name, Role: entry.Role, Channel: entry.Channel, tokenHash: entry.TokenHash,
+			ID: computeID(entry.TokenHash),
 		}
 	}
 	if err := n.loadCertificates(state); err != nil {
