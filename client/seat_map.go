@@ -30,6 +30,11 @@ func (c *HTTPClient) RefreshSeatMap(ctx context.Context, previous *reservation.S
 	return previous.ApplyChanges(seatMap)
 }
 
+// GetShowAvailability reads the counts of a show by section and class. It may be as old as a seat map.
+func (c *HTTPClient) GetShowAvailability(ctx context.Context, show uint32) (*reservation.ShowAvailability, error) {
+	return fetchJSON[reservation.ShowAvailability](ctx, c, fmt.Sprintf("/v1/shows/%d/availability", show))
+}
+
 // GetSectionSeats reads the state and the class of every seat of a seated section.
 // Unlike GetSeatMap, it reflects every acknowledged write.
 func (c *HTTPClient) GetSectionSeats(ctx context.Context, show, section uint32) (*reservation.SectionSeats, error) {

@@ -9,6 +9,8 @@ type SeatMap struct {
 	SaleState SaleState `json:"sale_state"`
 	// Offset is the feed offset of the first change that the map does not reflect.
 	Offset string `json:"offset"`
+	// Sequence is the Result.Sequence of the first request that the map does not reflect.
+	Sequence uint32 `json:"sequence"`
 	// MaxStalenessMs bounds the age of an acknowledged write that the map does not reflect.
 	MaxStalenessMs uint32 `json:"max_staleness_ms"`
 	// Since, if set, is the Offset of an earlier map. Sections then has only those that differ from it.

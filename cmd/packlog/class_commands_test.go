@@ -70,8 +70,8 @@ func TestCommandOfSeveralRequestsPrintsOneJSONValue(t *testing.T) {
 	s.expect(0, "inventory create-section --show 1 --section-id 5 --capacity 4097")
 	const setClass = "inventory set-class --show 1 --section-id 5 --price-level Gold"
 	s.expect(0, setClass+" --seat-index 4096")
-	s.expect(0, setClass+" --json", `{"results":[{"operation":"set_seat_class","status":"ok","show":1,"section_id":5},`+
-		`{"operation":"set_seat_class","status":"repeated","show":1,"section_id":5}]}`)
+	s.expect(0, setClass+" --json", `{"results":[{"operation":"set_seat_class","status":"ok","show":1,"section_id":5,`+
+		`"sequence":223},{"operation":"set_seat_class","status":"repeated","show":1,"section_id":5,"sequence":287}]}`)
 }
 
 func TestClassCommandWithoutSeatsIsRejected(t *testing.T) {

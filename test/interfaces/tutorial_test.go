@@ -17,6 +17,7 @@ import (
 var (
 	codeBlockPattern = regexp.MustCompile("(?ms)^```(\\w+)\n(.*?)^```")
 	timestampPattern = regexp.MustCompile(`\d{4}-\d\d-\d\dT[\d:.]+Z`)
+	sequencePattern  = regexp.MustCompile(`"sequence":\d+`) // It depends on the skipped blocks.
 )
 
 // tutorialShell runs the tutorial's commands in a temporary directory.
@@ -82,6 +83,7 @@ func (s *tutorialShell) startCluster() {
 }
 
 func normalizeOutput(text string) string {
+	text = sequencePattern.ReplaceAllString(text, "SEQUENCE")
 	return strings.Join(strings.Fields(timestampPattern.ReplaceAllString(text, "TIME")), " ")
 }
 

@@ -1,7 +1,7 @@
 import { loadSettings } from './config.js';
 import { HttpTransport } from './http-transport.js';
 import { encodeImportQuery, type ImportParameters, type ImportResult, postManifest } from './manifest-import.js';
-import { decodeSeatMap, type Layout, type SeatMap, type SeatMapBody } from './seat-map.js';
+import { decodeSeatMap, type Layout, type SeatMap, type SeatMapBody, type ShowAvailability } from './seat-map.js';
 import { type ChangeBatch, readChanges, type SubscribeOptions } from './subscription.js';
 import type { ClientConfig, Id, RequestOptions, SeatState } from './types.js';
 
@@ -59,6 +59,11 @@ export class HttpClient {
   async refreshSeatMap(previous: SeatMap, options?: RequestOptions): Promise<SeatMap> {
     const path = getShowPath(previous.show, `seat-map?since=${encodeURIComponent(previous.offset)}`);
     return decodeSeatMap((await this.#transport.fetchJson(path, options)) as SeatMapBody, previous);
+  }
+
+  /** Reads the counts of a show by section and class. They may be as old as a seat map. */
+  async getShowAvailability(show: number, options?: RequestOptions): Promise<ShowAvailability> {
+    return (await this.#transport.fetchJson(getShowPath(show, 'availability'), options)) as ShowAvailability;
   }
 
   /** Reads the rows, aisles and labels of a show. It may lack the writes of the last 10 seconds. */

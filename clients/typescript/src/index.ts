@@ -3,6 +3,7 @@ export { EVENT_FLAGS, OPERATION_CODES, STATUS_CODES, TABLE_CODES } from './codes
 export { type ErrorCode, NotAppliedError, OutcomeUnknownError, PacklogError, RejectionError } from './errors.js';
 export * from './http-client.js';
 export { getSeatState, type ClassRun, type Layout, type SeatBlock, type SeatMap, type SectionMap } from './seat-map.js';
+export type { SeatCounts, SectionCounts, ShowAvailability } from './seat-map.js';
 export type { Change, ChangeBatch, SubscribeOptions } from './subscription.js';
 export * from './operations.js';
 export type { LatencyHistogram, Statistics } from './statistics.js';

@@ -10,6 +10,8 @@ export interface SeatMap {
   sale_state: SaleState;
   /** The feed offset of the first change that the map does not reflect. */
   offset: string;
+  /** The sequence of the first request that the map does not reflect. */
+  sequence?: number;
   /** Bounds the age of an acknowledged write that the map does not reflect. */
   max_staleness_ms: number;
   /** Absent if the show has only an open public allocation. */
@@ -32,6 +34,31 @@ export interface SectionMap {
   allocations?: { allocation: string; capacity: number; free: number; held: number; sold: number }[];
   /** Two bits per seat; see getSeatState. It is empty in a pool. */
   states: Uint8Array;
+}
+
+/** A set of seats, divided by their state. */
+export interface SeatCounts {
+  capacity: number;
+  free: number;
+  held: number;
+  sold: number;
+  blocked: number;
+}
+
+/** The counts of one section. */
+export interface SectionCounts extends SeatCounts {
+  section_id: number;
+  section?: string;
+  is_pool: boolean;
+  /** Absent if every seat is public, has no price level and is not accessible. */
+  classes?: (SeatCounts & { allocation: string; price_level?: string; accessible?: boolean })[];
+}
+
+/** The counts of a show by section and class, at one position of the change feed. */
+export interface ShowAvailability extends Omit<SeatMap, 'sections'> {
+  /** The sums over all sections and allocations. */
+  price_levels?: (SeatCounts & { price_level: string })[];
+  sections: SectionCounts[];
 }
 
 /** A range of adjacent seats in one row. */

@@ -119,22 +119,9 @@ type budgetConnection struct {
 	phase       atomic.Int32
 	// handlerStartTime is the getBootTime at which net/http passed on the last request.
 	handlerStartTime atomic.Int64
-	// requestCount counts the requests that net/http has read. The cachedRunLength of them that end with number
-	// cachedRunEnd got cached responses.
-	requestCount, cachedRunEnd, cachedRunLength int
 	// anonymousConnections.addConnection sets these.
 	evictionTime time.Duration
 	endAnonymity func()
-}
-
-// countCachedResponse returns the number of consecutive cached responses that end with that of the current request.
-func (c *budgetConnection) countCachedResponse() int {
-	if c.cachedRunEnd != c.requestCount-1 {
-		c.cachedRunLength = 0
-	}
-	c.cachedRunEnd = c.requestCount
-	c.cachedRunLength++
-	return c.cachedRunLength
 }
 
 // Close implements net.Conn.
@@ -172,7 +159,6 @@ func getConnection(ctx context.Context) *budgetConnection {
 func answerRefusedConnections(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		connection := getConnection(request.Context())
-		connection.requestCount++
 		connection.handlerStartTime.Store(int64(getBootTime()))
 		if !connection.isRefused {
 			if connection.precedesPause() || connection.isDraining.Load() {

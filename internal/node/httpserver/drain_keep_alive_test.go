@@ -37,22 +37,15 @@ func (l closeNotifyingListener) Close() error {
 	return l.Listener.Close()
 }
 
-// openPersistentConnection returns a connection that has served enough requests to use the cache, if method is GET.
+// openPersistentConnection returns a connection that has served several requests.
 func openPersistentConnection(t *testing.T, method string) (*Server, net.Conn, <-chan struct{}) {
 	socket, dial := listenAndDial(t)
 	listener := closeNotifyingListener{socket, make(chan struct{})}
-	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Length", "0")
-		if request.Method == http.MethodGet {
-			ServeCachedRequests(writer, request, func(SimpleRequest) []byte {
-				return []byte("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
-			})
-		}
-	})
+	handler := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
 	server := StartServer(listener, Options{Handler: handler}, unlimitedBudget{}, slog.New(slog.DiscardHandler))
 	t.Cleanup(server.Close)
 	connection := dial()
-	for index := range MinCachedRunLength + 1 {
+	for index := range 5 {
 		if isLast, err := sendEmptyRequest(connection, method); err != nil || isLast {
 			t.Fatalf("request %d has isLast %v and error %v, expected a persistent connection", index, isLast, err)
 		}

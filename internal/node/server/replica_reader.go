@@ -22,6 +22,9 @@ import (
 const (
 	// shortReadTimeout applies to a query with IsShort.
 	shortReadTimeout = 600 * time.Millisecond
+	// laggingReadDuration is the time of a short read after which the next one tries another backup. A commit needs
+	// only a majority, so in an overload a backup may lag although it answers.
+	laggingReadDuration = 150 * time.Millisecond
 	// slowReadTimeout bounds every other read from one replica.
 	slowReadTimeout = 3 * time.Second
 	// A round that a replica has refused is repeated after readRetryDelay, for up to readRetryTimeout. All replicas
@@ -122,8 +125,12 @@ func (r *replicaReader) queryEachReplica(
 	replicaCount, firstIndex, primaryIndex := len(r.process.Cluster.Replicas), int(r.preferredIndex.Load()), -1
 	for offset := range replicaCount {
 		index := (firstIndex + offset) % replicaCount
+		startTime := time.Now()
 		err := r.callReplica(ctx, index, stateReadPath, queryText, timeout, answer)
 		if err == nil {
+			if query.IsShort && time.Since(startTime) > laggingReadDuration {
+				index++
+			}
 			r.preferredIndex.Store(int64(index))
 			return false, nil
 		}

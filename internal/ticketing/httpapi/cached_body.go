@@ -4,105 +4,116 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"maps"
+	"io"
 	"net/http"
-	"slices"
 	"strconv"
+	"strings"
 	"sync"
-	"time"
 
 	"github.com/klauspost/compress/gzip"
-	"github.com/zeebo/xxh3"
+
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 )
 
-// cachedBodyOverhead is the memory of a cachedBody beyond getSize: its three headers, as maps and as text.
-const cachedBodyOverhead = 3 << 10
+const (
+	// cachedBodyOverhead is the memory of a cachedBody beyond its size.
+	cachedBodyOverhead = 1 << 10
+	// minCompressedSize is the size from which a node compresses a body. A smaller one fits a packet anyway.
+	minCompressedSize = 1 << 10
+)
 
-var gzipWriters = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+var (
+	gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
-// cachedBody is a JSON body that is encoded and compressed once for many requests.
+	revalidatedCacheControl = []string{"private, no-cache"}
+	varyByEncoding          = []string{"Accept-Encoding"}
+	gzipEncoding            = []string{"gzip"}
+)
+
+// cachedBody is a JSON body that is encoded once for many requests. It computes each form at its first use.
 type cachedBody struct {
-	entityTag                      string // Quoted, without the prefix of a weak tag.
-	plain, compressed, notModified cachedResponse
+	entityTag               []string // The value of the header.
+	getPlain, getCompressed func() encodedContent
+	// size covers both forms.
+	plainSize, size int
 }
 
-// cachedResponse is a response both as parts for net/http and as an HTTP/1.1 message, which ends with content.
-type cachedResponse struct {
-	statusCode       int
-	header           http.Header
-	content, message []byte
+// encodedContent is one form of a body, with the values of Content-Length and Content-Encoding.
+type encodedContent struct {
+	data             []byte
+	length, encoding []string
 }
 
-// computeEntityTag returns the entity tag of content. Equal content has the same one on every node.
-func computeEntityTag(content any) string {
-	hasher := xxh3.New()
-	_ = json.NewEncoder(hasher).Encode(content) // The bodies always encode.
-	return fmt.Sprintf(`"%016x"`, hasher.Sum64())
+func newEncodedContent(encoding []string, encode func() []byte) func() encodedContent {
+	return sync.OnceValue(func() encodedContent {
+		data := encode()
+		return encodedContent{data, []string{strconv.Itoa(len(data))}, encoding}
+	})
 }
 
-func newCachedBody(value any, entityTag string) *cachedBody {
+func formatEntityTag(contentHash uint64) []string {
+	return []string{fmt.Sprintf(`W/"%016x"`, contentHash)}
+}
+
+func encodeBody(value any) []byte {
 	plain, _ := json.Marshal(value) // The bodies always encode.
-	var compressed bytes.Buffer
-	compressor := gzipWriters.Get().(*gzip.Writer)
-	defer gzipWriters.Put(compressor)
-	compressor.Reset(&compressed)
-	_, _ = compressor.Write(plain) // A bytes.Buffer returns no error.
-	_ = compressor.Close()
+	return plain
+}
+
+func newPlainBody(plain []byte, entityTag []string) *cachedBody {
+	body := &cachedBody{entityTag: entityTag, plainSize: len(plain), size: len(plain)}
+	body.getPlain = newEncodedContent(nil, func() []byte { return plain })
+	if body.getCompressed = body.getPlain; len(plain) >= minCompressedSize {
+		body.size += len(plain) * 3 / 4
+		body.getCompressed = newEncodedContent(gzipEncoding, func() []byte { return stateread.CompressBody(plain) })
+	}
+	return body
+}
+
+func newViewBody(view stateread.View) *cachedBody {
 	return &cachedBody{
-		entityTag:   entityTag,
-		plain:       newCachedResponse(entityTag, http.Header{}, plain),
-		compressed:  newCachedResponse(entityTag, http.Header{"Content-Encoding": {"gzip"}}, compressed.Bytes()),
-		notModified: newCachedResponse(entityTag, http.Header{}, nil),
+		entityTag: formatEntityTag(view.ContentHash),
+		plainSize: view.PlainSize, size: view.PlainSize + len(view.Compressed),
+		getPlain:      newEncodedContent(nil, func() []byte { return decompressView(view) }),
+		getCompressed: newEncodedContent(gzipEncoding, func() []byte { return view.Compressed }),
 	}
 }
 
-// newCachedResponse completes header. The status is 304 if content is nil.
-func newCachedResponse(entityTag string, header http.Header, content []byte) cachedResponse {
-	header.Set("Etag", "W/"+entityTag)
-	header.Set("Cache-Control", "private, no-cache")
-	header.Set("Vary", "Accept-Encoding")
-	header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
-	statusCode := http.StatusNotModified
-	if content != nil {
-		statusCode = http.StatusOK
-		header.Set("Content-Type", "application/json")
-		header.Set("Content-Length", strconv.Itoa(len(content)))
+func decompressView(view stateread.View) []byte {
+	decompressor, plain := gzipReaders.Get().(*gzip.Reader), make([]byte, view.PlainSize)
+	defer gzipReaders.Put(decompressor)
+	if decompressor.Reset(bytes.NewReader(view.Compressed)) == nil {
+		_, _ = io.ReadFull(decompressor, plain) // A replica has compressed exactly this size.
 	}
-	head := bytes.NewBuffer(fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n", statusCode, http.StatusText(statusCode)))
-	_ = header.Write(head) // A bytes.Buffer returns no error.
-	head.WriteString("\r\n")
-	message := slices.Concat(head.Bytes(), content)
-	return cachedResponse{statusCode: statusCode, header: header, content: message[head.Len():], message: message}
-}
-
-func (b *cachedBody) getSize() int { return len(b.plain.content) + len(b.compressed.content) }
-
-// selectResponse takes the values of two request headers.
-func (b *cachedBody) selectResponse(ifNoneMatch, acceptEncoding []byte) *cachedResponse {
-	switch {
-	case bytes.Contains(ifNoneMatch, []byte(b.entityTag)):
-		return &b.notModified
-	case acceptsGzip(acceptEncoding):
-		return &b.compressed
-	default:
-		return &b.plain
-	}
+	return plain
 }
 
 // ServeHTTP implements http.Handler.
 func (b *cachedBody) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	header := request.Header
-	response := b.selectResponse([]byte(header.Get("If-None-Match")), []byte(header.Get("Accept-Encoding")))
-	maps.Copy(writer.Header(), response.header)
-	writer.WriteHeader(response.statusCode)
-	_, _ = writer.Write(response.content) // A failed write means that the caller has left.
+	header := writer.Header()
+	header["Etag"], header["Cache-Control"], header["Vary"] = b.entityTag, revalidatedCacheControl, varyByEncoding
+	if strings.Contains(request.Header.Get("If-None-Match"), b.entityTag[0][len("W/"):]) {
+		writer.WriteHeader(http.StatusNotModified)
+		return
+	}
+	getContent := b.getPlain
+	if acceptsGzip(request.Header.Get("Accept-Encoding")) {
+		getContent = b.getCompressed
+	}
+	content := getContent()
+	header["Content-Type"], header["Content-Length"] = httpjson.JSONContentType, content.length
+	if content.encoding != nil {
+		header["Content-Encoding"] = content.encoding
+	}
+	_, _ = writer.Write(content.data) // A failed write means that the caller has left.
 }
 
-func acceptsGzip(acceptEncoding []byte) bool {
-	for coding := range bytes.SplitSeq(acceptEncoding, []byte(",")) {
-		name, weight, hasWeight := bytes.Cut(coding, []byte(";"))
-		if string(bytes.TrimSpace(name)) == "gzip" {
-			return !hasWeight || bytes.ContainsAny(weight, "123456789")
+func acceptsGzip(acceptEncoding string) bool {
+	for coding := range strings.SplitSeq(acceptEncoding, ",") {
+		name, weight, hasWeight := strings.Cut(coding, ";")
+		if strings.TrimSpace(name) == "gzip" {
+			return !hasWeight || strings.ContainsAny(weight, "123456789")
 		}
 	}
 	return false

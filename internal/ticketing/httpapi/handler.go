@@ -48,7 +48,10 @@ type handler struct {
 	options  Options
 	service  *jsonapi.Service // Used only through BeginRequest.
 	seatMaps *showCache[seatMapVersion]
+	counts   *showCache[cachedView]
 	layouts  *showCache[cachedBody]
+
+	seatMapLoader, countLoader *stateread.ViewLoader
 
 	streamSlots *changestream.Slots
 	importMutex sync.Mutex
@@ -73,6 +76,7 @@ func (h *handler) getRoutes() []route {
 		{http.MethodGet, "/v1/shows", h.listShows},
 		{http.MethodGet, "/v1/shows/{show}", h.getShow},
 		{http.MethodGet, "/v1/shows/{show}/seat-map", h.getSeatMap},
+		{http.MethodGet, "/v1/shows/{show}/availability", h.getAvailability},
 		{http.MethodGet, "/v1/shows/{show}/layout", h.getLayout},
 		{http.MethodGet, "/v1/shows/{show}/reservations", h.listReservations},
 		{http.MethodGet, "/v1/customers/{customer_id}/tickets", h.listTickets},

@@ -42,6 +42,7 @@ var annotations = map[string]object{
 	"table":              {"description": "The table that has caused the status state_full."},
 	"next_seat_index":    {"description": "first_seat_index of the next page. Absent on the last page."},
 	"states":             {"description": "Two bits per seat, lowest first: 0 free, 1 held, 2 sold, 3 blocked."},
+	"sequence":           {"description": "The number of events that the cluster had executed before, modulo 2^32."},
 	"since":              {"description": "The offset of an earlier map, to which the changed sections apply."},
 	"cursor":             {"description": "A next_cursor. live starts a list of reservations without a snapshot."},
 	"next_cursor":        {"description": "cursor of the next page. Absent on the last page."},

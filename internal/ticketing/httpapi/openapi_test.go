@@ -38,6 +38,7 @@ func (b documentBuilder) addReads() {
 	b.addRoute("GET /v1/shows", "listShows", jsonapi.ShowPage{}, "cursor", "limit")
 	b.addRoute("GET "+show, "getShow", jsonapi.Show{})
 	b.addRoute("GET "+show+"/seat-map", "getSeatMap", reservation.SeatMap{}, "since")
+	b.addRoute("GET "+show+"/availability", "getShowAvailability", reservation.ShowAvailability{})
 	b.addRoute("GET "+show+"/layout", "getLayout", reservation.Layout{})
 	b.addRoute("GET "+show+"/reservations", "listReservations", reservation.Page{}, "cursor", "limit")
 	b.addRoute("GET /v1/customers/{customer_id}/tickets", "listTickets", reservation.Page{}, "cursor", "limit")

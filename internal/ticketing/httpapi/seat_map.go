@@ -1,50 +1,69 @@
 package httpapi
 
 import (
-	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
-	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
 const (
+	// These two also apply to the counts. maxSeatMapAge leaves 100 ms of a second for the lag of a healthy backup.
 	seatMapRefreshAge = 250 * time.Millisecond
-	maxSeatMapAge     = time.Second
-	// maxSeatMapStaleness adds replica.MaxReadLag and the time in which a deposed primary notices it.
-	maxSeatMapStaleness = 2 * time.Second
-	layoutRefreshAge    = 5 * time.Second
-	maxLayoutAge        = 8 * time.Second
+	maxSeatMapAge     = 900 * time.Millisecond
+	layoutRefreshAge  = 5 * time.Second
+	maxLayoutAge      = 8 * time.Second
 
 	// maxEarlierMapCount and maxEarlierMapSize, in bytes, bound seatMapVersion.history.
 	maxEarlierMapCount = 24
 	maxEarlierMapSize  = 2 << 20
 )
 
+// cachedView is a stateread.View.
+type cachedView struct {
+	body     *cachedBody
+	readTime time.Time
+}
+
 // seatMapVersion is the cached map of a show.
 type seatMapVersion struct {
-	body *cachedBody
+	cachedView
 	// history ends with this version's map.
-	history []*reservation.SeatMap
+	history []earlierMap
 	// changeBodies has a function for each offset of history, which computes its body once.
 	changeBodies map[string]func() *cachedBody
 }
 
+// earlierMap is decoded when a request first needs its changes.
+type earlierMap struct {
+	offset string
+	decode func() *reservation.SeatMap
+}
+
 func (h *handler) createShowCaches() {
+	h.seatMapLoader = &stateread.ViewLoader{Source: h.options.ReadState, Kind: stateread.KindSeatMap}
 	h.seatMaps = &showCache[seatMapVersion]{
 		refreshAge: seatMapRefreshAge, maxAge: maxSeatMapAge, load: h.loadSeatMap,
-		entries: map[uint32]*showEntry[seatMapVersion]{},
+		getReadTime: func(version *seatMapVersion) time.Time { return version.readTime },
+		entries:     map[uint32]*showEntry[seatMapVersion]{},
+	}
+	h.countLoader = &stateread.ViewLoader{Source: h.options.ReadState, Kind: stateread.KindAvailability}
+	h.counts = &showCache[cachedView]{
+		refreshAge: seatMapRefreshAge, maxAge: maxSeatMapAge, load: h.loadCounts,
+		getReadTime: func(view *cachedView) time.Time { return view.readTime },
+		entries:     map[uint32]*showEntry[cachedView]{},
 	}
 	h.layouts = &showCache[cachedBody]{
 		refreshAge: layoutRefreshAge, maxAge: maxLayoutAge, load: h.loadLayout,
@@ -66,43 +85,22 @@ func (h *handler) getSeatMap(ctx context.Context, request *http.Request, _ crede
 	if err != nil {
 		return nil, err
 	}
-	body := version.body
 	if getBody, isKnown := version.changeBodies[query.Get("since")]; isKnown {
-		body = getBody()
+		return getBody(), nil
 	}
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body.ServeHTTP(writer, request)
-		httpserver.ServeCachedRequests(writer, request, h.findCachedSeatMap)
-	}), nil
+	return version.body, nil
 }
 
-// findCachedSeatMap is an httpserver.ResponseCache for the requests that getSeatMap would answer at once.
-func (h *handler) findCachedSeatMap(request httpserver.SimpleRequest) []byte {
-	path, since, hasSince := bytes.Cut(request.Target, []byte("?since="))
-	path, hasPrefix := bytes.CutPrefix(path, []byte("/v1/shows/"))
-	showText, hasSuffix := bytes.CutSuffix(path, []byte("/seat-map"))
-	token, hasToken := bytes.CutPrefix(request.Authorization, []byte("Bearer "))
-	if !hasPrefix || !hasSuffix || !hasToken && request.Authorization != nil {
-		return nil
+func (h *handler) getAvailability(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+	selector, _, err := parseSelector(request)
+	if err != nil {
+		return nil, err
 	}
-	show, showError := strconv.ParseUint(string(showText), 10, 32)
-	principal, tokenError := h.options.Credentials.Authenticate(token)
-	if showError != nil || tokenError != nil || !principal.Role.CanLookUp() {
-		return nil
+	view, err := h.counts.getValue(ctx, *selector.Show)
+	if err != nil {
+		return nil, err
 	}
-	version, _, _ := h.seatMaps.pollEntry(uint32(show), time.Now())
-	if version == nil {
-		return nil
-	}
-	body := version.body
-	if hasSince {
-		getBody, isKnown := version.changeBodies[string(since)]
-		if !isKnown {
-			return nil
-		}
-		body = getBody()
-	}
-	return body.selectResponse(request.IfNoneMatch, request.AcceptEncoding).message
+	return view.body, nil
 }
 
 func (h *handler) getLayout(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
@@ -113,59 +111,65 @@ func (h *handler) getLayout(ctx context.Context, request *http.Request, _ creden
 	return h.layouts.getValue(ctx, *selector.Show)
 }
 
-// readShowState returns a rejection as an error.
-func (h *handler) readShowState(ctx context.Context, kind stateread.Kind, show uint32) (stateread.Answer, error) {
-	answer, err := h.options.ReadState(ctx, stateread.Query{Kind: kind, Show: show})
+// checkShowRead returns the error of a read of a replica's state, or its rejection as an error.
+func checkShowRead(show uint32, status reservation.Status, err error) error {
 	switch {
 	case err != nil:
-		return answer, fmt.Errorf("read show %d: %w", show, err)
-	case answer.Status == reservation.StatusWorkLimitExceeded:
-		return answer, httpjson.NewError(http.StatusConflict, answer.Status.String(),
+		return fmt.Errorf("read show %d: %w", show, err)
+	case status == reservation.StatusWorkLimitExceeded:
+		return httpjson.NewError(http.StatusConflict, status.String(),
 			"show %d has more than %d seats; read its sections in pages", show, reservation.MaxSeatMapSeatCount)
-	case answer.Status != reservation.StatusOK:
-		return answer, httpjson.NewError(getStatusCode(answer.Status), answer.Status.String(),
-			"show %d: %s", show, answer.Status.GetDescription())
+	case status != reservation.StatusOK:
+		return httpjson.NewError(getStatusCode(status), status.String(), "show %d: %s", show, status.GetDescription())
 	}
-	return answer, nil
+	return nil
 }
 
 func (h *handler) loadLayout(ctx context.Context, show uint32, _ *cachedBody) (*cachedBody, int, error) {
-	answer, err := h.readShowState(ctx, stateread.KindLayout, show)
-	if err != nil {
+	answer, err := h.options.ReadState(ctx, stateread.Query{Kind: stateread.KindLayout, Show: show})
+	if err := checkShowRead(show, answer.Status, err); err != nil {
 		return nil, 0, err
 	}
-	body := newCachedBody(answer.Layout, computeEntityTag(answer.Layout))
-	return body, body.getSize(), nil
+	plain := encodeBody(answer.Layout)
+	body := newPlainBody(plain, formatEntityTag(xxh3.Hash(plain)))
+	return body, body.size, nil
 }
 
-func (h *handler) loadSeatMap(
-	ctx context.Context, show uint32, previous *seatMapVersion,
-) (*seatMapVersion, int, error) {
-	answer, err := h.readShowState(ctx, stateread.KindSeatMap, show)
-	if err != nil {
+func (h *handler) loadCounts(_ context.Context, show uint32, _ *cachedView) (*cachedView, int, error) {
+	view, readTime, err := h.countLoader.LoadView(show, loadTimeout)
+	if err := checkShowRead(show, view.Status, err); err != nil {
 		return nil, 0, err
 	}
-	seatMap := answer.SeatMap
-	seatMap.MaxStalenessMs = uint32(maxSeatMapStaleness.Milliseconds())
-	content := *seatMap
-	content.Offset = "" // It advances with the changes of every show.
-	entityTag := computeEntityTag(content)
+	body := newViewBody(view)
+	return &cachedView{body, readTime}, body.size, nil
+}
 
-	version := &seatMapVersion{body: newCachedBody(seatMap, entityTag), changeBodies: map[string]func() *cachedBody{}}
+func (h *handler) loadSeatMap(_ context.Context, show uint32, previous *seatMapVersion) (*seatMapVersion, int, error) {
+	view, readTime, err := h.seatMapLoader.LoadView(show, loadTimeout)
+	if err := checkShowRead(show, view.Status, err); err != nil {
+		return nil, 0, err
+	}
+	whole := newViewBody(view)
+	version := &seatMapVersion{cachedView: cachedView{whole, readTime}, changeBodies: map[string]func() *cachedBody{}}
 	if previous != nil {
-		keptCount := min(len(previous.history), maxEarlierMapCount, maxEarlierMapSize/len(version.body.plain.content))
+		keptCount := min(len(previous.history), maxEarlierMapCount, maxEarlierMapSize/view.PlainSize)
 		version.history = slices.Clone(previous.history[len(previous.history)-keptCount:])
 	}
-	version.history = append(version.history, seatMap)
+	current := earlierMap{view.Offset, sync.OnceValue(func() *reservation.SeatMap {
+		seatMap := &reservation.SeatMap{}
+		_ = json.Unmarshal(decompressView(view), seatMap) // A replica has encoded it.
+		return seatMap
+	})}
+	version.history = append(version.history, current)
 	for _, earlier := range version.history {
-		version.changeBodies[earlier.Offset] = sync.OnceValue(func() *cachedBody {
-			body := newCachedBody(seatMap.ComputeChanges(earlier), entityTag)
-			if 2*body.getSize() > version.body.getSize() && len(body.plain.content) > showEntrySize/maxEarlierMapCount {
-				return version.body
+		version.changeBodies[earlier.offset] = sync.OnceValue(func() *cachedBody {
+			changes := encodeBody(current.decode().ComputeChanges(earlier.decode()))
+			if 2*len(changes) > whole.plainSize && len(changes) > showEntrySize/maxEarlierMapCount {
+				return whole
 			}
-			return body
+			return newPlainBody(changes, whole.entityTag)
 		})
 	}
-	// An earlier map and its changes each take about half the size of body.
-	return version, (version.body.getSize() + cachedBodyOverhead) * (1 + len(version.history)), nil
+	// An earlier map and its changes together take at most twice the size of whole.
+	return version, (2*whole.size + cachedBodyOverhead) * (1 + len(version.history)), nil
 }

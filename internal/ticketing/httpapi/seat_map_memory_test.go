@@ -28,6 +28,7 @@ func TestChargedSizeOfASeatMapCoversItsMemory(t *testing.T) {
 			section.Capacity, section.States = seatCount, make([]byte, seatCount/4)
 			return answer, err
 		}
+		h.createShowCaches()
 		versions, chargedSize, initialSize := make([]*seatMapVersion, showCount), 0, measureLiveHeapSize()
 		for show := range versions {
 			var size int

@@ -22,6 +22,8 @@ type showCache[T any] struct {
 	refreshAge, maxAge time.Duration
 	// load returns a new value and its size in bytes. previous may be nil.
 	load func(ctx context.Context, show uint32, previous *T) (value *T, size int, err error)
+	// getReadTime, unless it is nil, replaces the start of the load as the time of a value.
+	getReadTime func(*T) time.Time
 
 	mutex     sync.Mutex
 	entries   map[uint32]*showEntry[T]
@@ -82,6 +84,9 @@ func (c *showCache[T]) refreshEntry(show uint32, entry *showEntry[T], previous *
 	defer cancel()
 	startTime := time.Now()
 	value, size, err := c.load(ctx, show, previous)
+	if err == nil && c.getReadTime != nil {
+		startTime = c.getReadTime(value)
+	}
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

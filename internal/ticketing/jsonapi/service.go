@@ -90,6 +90,8 @@ type Result struct {
 	ReservationID reservation.ID            `json:"reservation_id,omitzero"`
 	ExpiresAt     time.Time                 `json:"expires_at,omitzero"`
 	Availability  *reservation.Availability `json:"availability,omitempty"`
+	// Sequence is reservation.Result.Sequence.
+	Sequence uint32 `json:"sequence"`
 }
 
 // SeatLabel names a seat within its section.
@@ -173,7 +175,10 @@ func DecodeResults(events []reservation.Event, results []reservation.Result) []R
 	decoded := make([]Result, len(results))
 	for index := range results {
 		event, result, output := &events[index], &results[index], &decoded[index]
-		*output = Result{Operation: event.Operation, Status: result.Status, ReservationID: event.ReservationID}
+		*output = Result{
+			Operation: event.Operation, Status: result.Status, ReservationID: event.ReservationID,
+			Sequence: result.Sequence,
+		}
 		if !event.Operation.IsWholeReservation() || event.Flags&reservation.FlagOneShow != 0 {
 			output.Show = &event.Show
 		}

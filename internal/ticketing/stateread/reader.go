@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog"
-	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -28,6 +27,7 @@ type Kind string
 const (
 	KindSeatMap       Kind = "seat_map"
 	KindSectionCounts Kind = "section_counts"
+	KindAvailability  Kind = "availability"
 	KindLayout        Kind = "layout"
 	KindReservations  Kind = "reservations"
 	KindSnapshotPage  Kind = "snapshot_page"
@@ -45,6 +45,8 @@ type Query struct {
 	Seats   []SeatAddress             `json:"seats,omitempty"`   // Of KindLabels.
 	Lookups []Lookup                  `json:"lookups,omitempty"` // Of KindLookups.
 	Section uint32                    `json:"section,omitempty"` // Of KindSectionSeats.
+	// Shows, of KindSeatMap and KindAvailability, replaces Show. The answer then has Views.
+	Shows []uint32 `json:"shows,omitempty"`
 	// IsForPrimary makes a replica of version 0.4, which copies a list in one step, refuse a long one.
 	IsForPrimary bool `json:"is_for_primary,omitempty"`
 	// For those kinds, the state includes MinOp and the request whose results have Sequence.
@@ -64,6 +66,7 @@ type Answer struct {
 	Page    *reservation.Page         `json:"page,omitempty"`
 	Seats   *reservation.SectionSeats `json:"seats,omitempty"`
 	Labels  []string                  `json:"labels,omitempty"`
+	Views   []View                    `json:"views,omitempty"`
 	Results []byte                    `json:"results,omitempty"`
 }
 
@@ -74,7 +77,7 @@ type Source func(context.Context, Query) (Answer, error)
 func NewRemoteSource(queryState func(context.Context, packlog.StateQuery, any) error) Source {
 	return func(ctx context.Context, query Query) (answer Answer, err error) {
 		// A second replica can then answer before the HTTP API's cached map is too old to serve.
-		isShort := query.Kind == KindSeatMap || query.Kind == KindSectionCounts
+		isShort := query.Kind == KindSeatMap || query.Kind == KindAvailability || query.Kind == KindSectionCounts
 		stateQuery := packlog.StateQuery{Body: query, IsShort: isShort}
 		if query.Kind == KindSnapshotPage {
 			query.IsForPrimary = true
@@ -95,9 +98,9 @@ func (s replicaState) readInventory(ctx context.Context, read func(*inventory.Ma
 }
 
 var readersByKind = map[Kind]func(context.Context, replicaState, Query, *Answer) error{
-	KindSeatMap: readSeatMap, KindSectionCounts: readSeatMap, KindLayout: readLayout, KindReservations: readPage,
+	KindSeatMap: readViews, KindSectionCounts: readSeatMap, KindLayout: readLayout, KindReservations: readPage,
 	KindLabels: readLabels, KindLookups: readLookups, KindSnapshotPage: readSnapshotPage,
-	KindSectionSeats: readSectionSeats,
+	KindSectionSeats: readSectionSeats, KindAvailability: readViews,
 }
 
 // AnswerQuery is packlog.Application.AnswerQuery. It takes a Query and returns an *Answer.
@@ -118,7 +121,6 @@ func AnswerQuery(ctx context.Context, state packlog.StateReader, queryText json.
 }
 
 func readSeatMap(ctx context.Context, state replicaState, query Query, answer *Answer) error {
-	historyID := state.GetHistoryID()
 	return state.readInventory(ctx, func(machine *inventory.Machine, head packlog.PrepareInfo) {
 		if query.Kind == KindSectionCounts {
 			answer.SeatMap, answer.Status = machine.ReadSectionCounts(query.Show)
@@ -126,7 +128,7 @@ func readSeatMap(ctx context.Context, state replicaState, query Query, answer *A
 			answer.SeatMap, answer.Status = machine.ReadSeatMap(query.Show)
 		}
 		if answer.SeatMap != nil {
-			answer.SeatMap.Offset = client.Offset{Cluster: [4]byte(historyID[:]), Op: head.Op + 1}.String()
+			answer.SeatMap.Offset, answer.SeatMap.Sequence = state.formatNextOffset(head), machine.GetNextSequence()
 		}
 	})
 }

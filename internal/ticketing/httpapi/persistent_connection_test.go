@@ -72,9 +72,8 @@ func (c *rawConnection) expectResponse(statusCode int) http.Header {
 	return response.Header
 }
 
-// startCachedRun returns once httpserver.ServeCachedRequests has the connection.
 func (c *rawConnection) startCachedRun() {
-	for range httpserver.MinCachedRunLength + 1 {
+	for range 5 {
 		c.sendText(c.formatRequest(seatMapLine, ""))
 		c.expectResponse(http.StatusOK)
 	}
@@ -87,7 +86,7 @@ func TestCachedConnectionSendsTheHeadersOfTheHandler(t *testing.T) {
 		"": http.StatusOK, "accept-encoding: br, gzip\r\nconnection: Keep-Alive\r\n": http.StatusOK,
 		"If-None-Match: " + c.expectResponse(http.StatusOK).Get("ETag") + "\r\n": http.StatusNotModified,
 	} {
-		c.sendText(c.formatRequest(seatMapLine, headers+"Content-Length: 0\r\n")) // Not an httpserver.SimpleRequest.
+		c.sendText(c.formatRequest(seatMapLine, headers+"Content-Length: 0\r\n"))
 		expected := c.expectResponse(statusCode)
 		c.startCachedRun()
 		c.sendText(c.formatRequest(seatMapLine, headers))
