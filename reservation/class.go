@@ -64,10 +64,16 @@ func (event *Event) getClassNames() (allocation, other *ClassName) {
 	return (*ClassName)(event.UserData[:]), (*ClassName)(event.UserData[len(ClassName{}):])
 }
 
-// WithClass returns a hold, a best available hold or an availability lookup that selects class.
+// WithClass returns a hold of any kind or an availability lookup that selects class. An empty class.PriceLevel keeps
+// the set of [Event.WithPriceLevels].
 func (event Event) WithClass(class Class) Event {
 	allocation, priceLevel := event.getClassNames()
-	*allocation, *priceLevel = class.Allocation, class.PriceLevel
+	*allocation = class.Allocation
+	if !event.hasSearchBit(SearchPriceLevels) {
+		*priceLevel = class.PriceLevel
+	} else if !class.PriceLevel.IsZero() {
+		*priceLevel, event.Section = class.PriceLevel, event.Section&^SearchPriceLevels
+	}
 	event.Flags &^= FlagClass | FlagAccessible
 	if class != (Class{}) {
 		event.Flags |= FlagClass
@@ -84,6 +90,9 @@ func (event *Event) GetClass() Class {
 	if event.Flags&FlagClass != 0 {
 		allocation, priceLevel := event.getClassNames()
 		class.Allocation, class.PriceLevel = *allocation, *priceLevel
+	}
+	if event.hasSearchBit(SearchPriceLevels) {
+		class.PriceLevel = ClassName{}
 	}
 	return class
 }

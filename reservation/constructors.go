@@ -31,7 +31,7 @@ func NewHold(seats Seats, reservationID, customerID ID, timeoutSeconds uint32) E
 // single free seat, or, if every choice leaves one, the lowest. Result.Seat is the first seat.
 // A retry returns the same seats with StatusRepeated. To add another group in the same section
 // to the reservation, set Event.Seat to another order line index, up to MaxLineIndex. To try
-// several sections, see NewHoldBestAvailableInSections.
+// several sections, see NewHoldInShow.
 func NewHoldBestAvailable(
 	show, section uint32, quantity uint16, reservationID, customerID ID, timeoutSeconds uint32,
 ) Event {

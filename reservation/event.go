@@ -33,7 +33,7 @@ type Event struct {
 	// of these operations once per ID, in one event or one linked chain; later ones get
 	// StatusAlreadyApplied. In the other operations it must be zero. Offset 104.
 	OperationID ID
-	// Reserved must be zero. Offset 120.
+	// Reserved must be zero, except in OperationHoldInShow. Offset 120.
 	Reserved [8]byte
 }
 
@@ -117,6 +117,7 @@ const (
 	OperationExtendReservation
 	OperationRefundReservation
 	OperationTransferReservation
+	OperationHoldInShow
 )
 
 // Read-only operations.
@@ -134,12 +135,13 @@ const (
 	OperationListSections
 )
 
-// Read-only operations of classes.
+// Read-only operations of classes and rankings.
 const (
 	OperationLookupSaleSettings Operation = iota + 48
 	OperationLookupAllocation
 	OperationLookupPriceLevel
 	OperationScanClasses
+	OperationLookupSectionRanking
 )
 
 // Operations that need the administrator role.
@@ -162,6 +164,7 @@ const (
 	OperationSetAllocationCapacity
 	OperationMoveAllocation
 	OperationSetLimitScope
+	OperationSetSectionRanking
 )
 
 const (
@@ -177,9 +180,9 @@ func (operation Operation) IsReadOnly() bool {
 // IsPrivileged reports whether the operation needs the administrator role.
 func (operation Operation) IsPrivileged() bool { return operation >= firstPrivilegedOperation }
 
-// IsHold reports whether the operation is OperationHold or OperationHoldBestAvailable.
+// IsHold reports whether the operation is OperationHold, OperationHoldBestAvailable or OperationHoldInShow.
 func (operation Operation) IsHold() bool {
-	return operation == OperationHold || operation == OperationHoldBestAvailable
+	return operation == OperationHold || operation == OperationHoldBestAvailable || operation == OperationHoldInShow
 }
 
 // TakesOperationID reports whether Event.OperationID may be set.

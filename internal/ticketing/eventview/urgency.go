@@ -7,7 +7,7 @@ import "github.com/palomar-seats/packlog/reservation"
 func IsUrgent(events []reservation.Event) (isUrgent bool) {
 	for index := range events {
 		switch events[index].Operation.GetSeatOperation() {
-		case reservation.OperationHold, reservation.OperationHoldBestAvailable:
+		case reservation.OperationHold, reservation.OperationHoldBestAvailable, reservation.OperationHoldInShow:
 			return false
 		case reservation.OperationConfirm, reservation.OperationExtend:
 			isUrgent = true

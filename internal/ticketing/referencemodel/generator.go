@@ -236,6 +236,10 @@ func (g *Generator) rememberHold(event reservation.Event) {
 	g.holds = append(g.holds[max(0, len(g.holds)+1-rememberedHoldCount):], event)
 }
 
+var showSearchOperations = []reservation.Operation{
+	reservation.OperationHoldInShow, reservation.OperationSetSectionRanking, reservation.OperationLookupSectionRanking,
+}
+
 // operationPool lists each operation as many times as its weight.
 var operationPool = func() (pool []reservation.Operation) {
 	weights := [256]int{
@@ -249,7 +253,8 @@ var operationPool = func() (pool []reservation.Operation) {
 	for value, weight := range weights {
 		for range max(weight, 1) {
 			if operation := reservation.Operation(value); operation.IsValid() &&
-				operation != reservation.OperationTransferReservation {
+				operation != reservation.OperationTransferReservation &&
+				!slices.Contains(showSearchOperations, operation) {
 				pool = append(pool, operation)
 			}
 		}
