@@ -25,6 +25,8 @@ var (
 	ErrHistoryChanged = logclient.ErrHistoryChanged
 	ErrInvalidReply   = logclient.ErrInvalidReply
 	ErrAccessDenied   = logclient.ErrAccessDenied
+	ErrLimitExceeded  = logclient.ErrLimitExceeded
+	ErrForbidden      = logclient.ErrForbidden
 )
 
 // RequestError reports a request that got no results.

@@ -69,6 +69,9 @@ func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, erro
 	for offset := 0; offset < len(c.config.Addresses) && ctx.Err() == nil; offset++ {
 		index, value := (firstIndex+offset)%len(c.config.Addresses), new(T)
 		isFinal, err := c.callNode(ctx, c.config.Addresses[index], path, value)
+		for errors.Is(err, ErrLimitExceeded) && waitAfterRefusal(ctx) {
+			isFinal, err = c.callNode(ctx, c.config.Addresses[index], path, value)
+		}
 		if err == nil {
 			c.addressIndex.Store(int64(index))
 			return value, nil
@@ -79,6 +82,16 @@ func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, erro
 		failures = append(failures, err)
 	}
 	return nil, &RequestError{Cause: cmp.Or(errors.Join(failures...), ctx.Err())}
+}
+
+// waitAfterRefusal waits for 1 to 1.5 s, and returns false if ctx ends first.
+func waitAfterRefusal(ctx context.Context) bool {
+	select {
+	case <-time.After(time.Second + rand.N(time.Second/2)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // callNode reports with isFinal that another node would return the same error.
@@ -133,6 +146,8 @@ func convertHTTPError(address string, statusCode int, body []byte) (isFinal bool
 		return true, fmt.Errorf("%w (%w)", err, rejection)
 	case statusCode == http.StatusUnauthorized || statusCode == http.StatusForbidden:
 		return false, fmt.Errorf("%w: %w", ErrAccessDenied, err)
+	case statusCode == http.StatusTooManyRequests:
+		return true, &wire.Refusal{Text: err.Error()}
 	default:
 		return statusCode == http.StatusBadRequest, err
 	}

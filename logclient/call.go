@@ -220,6 +220,11 @@ func (call *Call) fail(isOutcomeUnknown bool, cause error) {
 	if errors.Is(cause, context.DeadlineExceeded) {
 		cause = call.client.addConnectionState(cause)
 	}
+	if errors.Is(cause, context.DeadlineExceeded) || errors.Is(cause, context.Canceled) {
+		if refusal := call.client.session.GetLimitRefusal(); refusal != nil {
+			cause = fmt.Errorf("%w: %w", refusal, cause)
+		}
+	}
 	call.client.failedCallCount.Add(1)
 	call.finish(&RequestError{IsOutcomeUnknown: isOutcomeUnknown, Cause: cause})
 }

@@ -35,7 +35,14 @@ var (
 	// ErrAccessDenied means that the credential is missing, unknown, revoked or of the wrong role.
 	// The Client is unusable afterwards.
 	ErrAccessDenied = errors.New("access denied")
+	// ErrLimitExceeded means that a limit of the credential has delayed the request until it was cancelled.
+	ErrLimitExceeded = wire.ErrLimitExceeded
+	// ErrForbidden means that the request is outside the scope of the credential. The Client stays usable.
+	ErrForbidden = wire.ErrForbidden
 )
+
+// Refusal is the cause that wraps ErrLimitExceeded or ErrForbidden, and names the limit or scope.
+type Refusal = wire.Refusal
 
 // RequestError reports a request that got no results.
 type RequestError struct {

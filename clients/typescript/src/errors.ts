@@ -10,6 +10,8 @@ export type ErrorCode =
   | 'invalid_reply'
   | 'session_expired'
   | 'access_denied'
+  | 'limit_exceeded'
+  | 'forbidden'
   | 'incompatible'
   | 'unreachable'
   | 'invalid_config'

@@ -15,10 +15,17 @@ export const FRAME_TYPES = {
   gateways: 10,
   topology: 11,
   history: 12,
+  refusal: 13,
 } as const;
 
 /** The flags of a hello. */
-export const HELLO_FLAGS = { acceptsGateways: 1, standby: 2, acceptsTopology: 4, acceptsHistory: 8 } as const;
+export const HELLO_FLAGS = {
+  acceptsGateways: 1,
+  standby: 2,
+  acceptsTopology: 4,
+  acceptsHistory: 8,
+  acceptsRefusals: 16,
+} as const;
 /** The flags of a ping. */
 export const PING_FLAGS = { refreshSession: 1, standby: 2 } as const;
 
@@ -28,6 +35,7 @@ export const MAX_TOKEN_SIZE = 512;
 const FORMAT_VERSION = 1;
 const HEADER_SIZE = 8;
 const REPLY_HEADER_SIZE = 24;
+const REFUSAL_HEADER_SIZE = 20;
 const TOPOLOGY_HEADER_SIZE = 12;
 const MAX_FRAME_SIZE = 8216;
 const MAX_ERROR_TEXT_SIZE = 1024;
@@ -60,6 +68,7 @@ export interface Gateway {
 export type GatewayFrame =
   | { type: 'welcome'; clusterId: string; session: bigint; keepAliveIntervalMs: number }
   | { type: 'reply'; status: number; sequence: number; checksum: bigint; results: Buffer }
+  | { type: 'refusal'; isForbidden: boolean; sequence: number; retryAfterMs: number; text: string }
   | { type: 'error'; code: number; text: string }
   | { type: 'pong'; outageMs: number; recentLatencyMs?: number }
   | { type: 'topology'; connectionCount: number; sender: Gateway | undefined; gateways: Gateway[] }
@@ -121,6 +130,8 @@ function isValidHeader(type: number, size: number): boolean {
     }
     case FRAME_TYPES.error:
       return size >= HEADER_SIZE && size <= HEADER_SIZE + MAX_ERROR_TEXT_SIZE;
+    case FRAME_TYPES.refusal:
+      return size >= REFUSAL_HEADER_SIZE && size <= REFUSAL_HEADER_SIZE + MAX_ERROR_TEXT_SIZE;
     case FRAME_TYPES.pong:
       return size === 12 || size === 16;
     case FRAME_TYPES.gateways:
@@ -165,6 +176,14 @@ function decodeFrame(frame: Buffer): GatewayFrame {
         id: frame.toString('hex', 8, 24),
         root: frame.readUInt32LE(24),
         forkNumber: frame.readUInt32LE(28),
+      };
+    case FRAME_TYPES.refusal:
+      return {
+        type: 'refusal',
+        isForbidden: (frame.readUInt8(5) & 1) !== 0,
+        sequence: Number(frame.readBigUInt64LE(8)),
+        retryAfterMs: frame.readUInt32LE(16),
+        text: frame.toString('utf8', REFUSAL_HEADER_SIZE),
       };
     case FRAME_TYPES.error:
       return { type: 'error', code: frame.readUInt8(5), text: frame.toString('utf8', HEADER_SIZE) };

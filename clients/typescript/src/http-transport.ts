@@ -2,6 +2,7 @@ import { Agent, request as requestHttp, type IncomingMessage } from 'node:http';
 import { Agent as TlsAgent, request as requestHttps } from 'node:https';
 import { pipeline } from 'node:stream';
 import { json } from 'node:stream/consumers';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { createGunzip } from 'node:zlib';
 import { forwardAbort } from './abort.js';
 import { STATUS_CODES } from './codes.js';
@@ -15,11 +16,13 @@ const MAX_SOCKET_COUNT = 32;
 const ADDRESS_TIMEOUT_MS = 1000;
 /** A node that does not answer leaves time for two others. */
 const TIMED_ATTEMPT_COUNT = 3;
+const REFUSAL_PAUSE_MS = 1000;
 
 const ERROR_CODES: Partial<Record<string, ErrorCode>> = {
   invalid_request: 'invalid_request',
   unauthenticated: 'access_denied',
   forbidden: 'access_denied',
+  limit_exceeded: 'limit_exceeded',
   offset_not_retained: 'offset_not_retained',
   snapshot_interrupted: 'snapshot_interrupted',
 };
@@ -74,11 +77,30 @@ export class HttpTransport {
     this.#agent.destroy();
   }
 
-  /** Returns the body of a successful response. It tries each node once. */
+  /** Returns the body of a successful response. After status 429 it pauses and retries within the timeout. */
   async fetchJson(path: string, { signal, timeoutMs }: RequestOptions = {}): Promise<unknown> {
-    const { addresses, requestTimeoutMs } = this.settings;
-    const totalMs = timeoutMs ?? requestTimeoutMs;
+    const totalMs = timeoutMs ?? this.settings.requestTimeoutMs;
     const deadline = performance.now() + totalMs;
+    for (;;) {
+      try {
+        return await this.#fetchFromAnyNode(path, signal, totalMs, deadline);
+      } catch (error) {
+        const pauseMs = REFUSAL_PAUSE_MS * (1 + Math.random() / 2);
+        const isLimited = error instanceof PacklogError && error.code === 'limit_exceeded';
+        if (!isLimited || performance.now() + pauseMs >= deadline) throw error;
+        await sleep(pauseMs, undefined, { signal }).catch((reason: unknown) => requireNodeFailure(reason, signal));
+      }
+    }
+  }
+
+  /** Tries each node once. */
+  async #fetchFromAnyNode(
+    path: string,
+    signal: AbortSignal | undefined,
+    totalMs: number,
+    deadline: number,
+  ): Promise<unknown> {
+    const { addresses } = this.settings;
     for (let attemptCount = 1; ; attemptCount++) {
       const index = this.#addressIndex;
       const attemptMs = Math.min(

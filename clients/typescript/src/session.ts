@@ -19,6 +19,8 @@ import { RequestWindow, WindowEntry } from './window.js';
 
 const SECRET_SIZE = 16;
 const REWIND_PAUSE_MS = 2;
+const MIN_REFUSAL_PAUSE_MS = 10;
+const MAX_REFUSAL_PAUSE_MS = 640;
 /** How often connect tries an address at which no gateway of the cluster listens. */
 const CONNECT_ROUND_COUNT = 2;
 const HEALTH_MESSAGES = {
@@ -80,6 +82,9 @@ export class Session implements PolicyOwner {
   /** The last deadline of #timer, which can fire before performance.now has reached it. */
   #minTime = 0;
   #pauseTimer: NodeJS.Timeout | undefined;
+  #refusalPauseMs = MIN_REFUSAL_PAUSE_MS;
+  /** The last refusal by a limit. It explains the timeout of a request that was submitted before its pause ended. */
+  #limitRefusal: { text: string; pauseEndTime: number } | undefined;
   #isFlushScheduled = false;
   /** The start of the resend timeout. */
   #progressTime = 0;
@@ -153,6 +158,9 @@ export class Session implements PolicyOwner {
 
   /** Abandons a pending request, and settles it with its outcome and reason. */
   failRequest(request: Request, { code, message, cause }: PacklogError): void {
+    if (code === 'timeout' && this.#limitRefusal && request.submissionTime < this.#limitRefusal.pauseEndTime) {
+      [code, message] = ['limit_exceeded', `${this.#limitRefusal.text}: ${message}`];
+    }
     this.counts.failedCount++;
     this.#window.recordAbandonment(request);
     this.#settleRequest(
@@ -270,6 +278,7 @@ export class Session implements PolicyOwner {
     switch (status) {
       case REPLY_STATUS_CODES.applied:
       case REPLY_STATUS_CODES.duplicate:
+        this.#refusalPauseMs = MIN_REFUSAL_PAUSE_MS;
         this.#window.recordResults(request);
         this.#policy.hedging.observeLatency(now, now - (request.startTime ?? request.submissionTime));
         this.#deliverResults(request, checksum, results);
@@ -286,6 +295,22 @@ export class Session implements PolicyOwner {
       default:
         this.#rejectReply(request, `has the status ${getReplyStatusName(status)}`);
     }
+  }
+
+  handleRequestRefusal({ sequence, isForbidden, retryAfterMs, text }: FrameOfType<'refusal'>): void {
+    this.#progressTime = this.#getTime();
+    this.#window.takeAbandonedStartTime(sequence);
+    const request = this.#window.recordRefusal(sequence);
+    if (request === undefined) return;
+    if (isForbidden) {
+      this.failRequest(request, new PacklogError('forbidden', text));
+      return;
+    }
+    this.#window.resendRefusedEntry(request);
+    if (this.#pauseTimer !== undefined) return;
+    const pauseMs = this.#pauseSending(Math.max(retryAfterMs, this.#refusalPauseMs));
+    this.#limitRefusal = { text, pauseEndTime: this.#progressTime + pauseMs };
+    this.#refusalPauseMs = Math.min(2 * this.#refusalPauseMs, MAX_REFUSAL_PAUSE_MS);
   }
 
   #deliverResults(request: Request, checksum: bigint, results: Buffer): void {
@@ -354,7 +379,8 @@ export class Session implements PolicyOwner {
   #encodeHello(isStandby: boolean): Buffer {
     const { token, disableStandby } = this.#settings;
     const listFlags = disableStandby ? 0 : HELLO_FLAGS.acceptsGateways | HELLO_FLAGS.acceptsTopology;
-    const flags = listFlags | HELLO_FLAGS.acceptsHistory | (isStandby ? HELLO_FLAGS.standby : 0);
+    const flags =
+      listFlags | HELLO_FLAGS.acceptsHistory | HELLO_FLAGS.acceptsRefusals | (isStandby ? HELLO_FLAGS.standby : 0);
     return encodeHello({ clusterId: this.#clusterId, session: this.#id, secret: this.#secret, token, flags });
   }
 
@@ -390,13 +416,15 @@ export class Session implements PolicyOwner {
     );
   }
 
-  #pauseSending(delayMs: number): void {
+  /** Returns the duration of the pause, which includes jitter. */
+  #pauseSending(delayMs: number): number {
     clearTimeout(this.#pauseTimer);
     const jitterMs = (Math.random() * delayMs) / 2;
     this.#pauseTimer = setTimeout(() => {
       this.#pauseTimer = undefined;
       this.#flushRequests();
     }, delayMs + jitterMs);
+    return delayMs + jitterMs;
   }
 
   #scheduleFlush(): void {

@@ -13,6 +13,8 @@ export class WindowEntry {
   sequence = 0;
   /** The number of copies that await a reply on the current connection. */
   unansweredCopyCount = 0;
+  /** The number of copies on all connections that no gateway has refused. */
+  unrefusedCopyCount = 0;
   /** The time of the first transmission on the current connection. */
   startTime: number | undefined;
   /** Identifies a call of several requests, of which one is pending at a time. */
@@ -22,9 +24,9 @@ export class WindowEntry {
 
   constructor(public events: Buffer) {}
 
-  /** False only if no copy was transmitted. */
+  /** False only if every transmitted copy was refused. */
   get mayBeApplied(): boolean {
-    return this.sequence !== 0;
+    return this.unrefusedCopyCount !== 0;
   }
 }
 
@@ -124,7 +126,7 @@ export class RequestWindow<Entry extends WindowEntry> {
       const entry = sequence < this.#nextSequence ? this.#inFlight.get(sequence) : queued.next().value;
       // The queue is empty, or the sequence was removed and the cursor waits until it is below the lowest one.
       if (entry === undefined) break;
-      const isResend = entry.mayBeApplied;
+      const isResend = entry.sequence !== 0;
       if (!isResend) {
         if (this.activeBarrier !== undefined && entry.barrier !== this.activeBarrier) break;
         entry.onDequeue?.();
@@ -150,6 +152,7 @@ export class RequestWindow<Entry extends WindowEntry> {
 
   #createTransmission(entry: Entry, isResend: boolean): Transmission {
     entry.unansweredCopyCount++;
+    entry.unrefusedCopyCount++;
     if (isResend) this.counts.resendCount++;
     return { sequence: entry.sequence, lowestUnanswered: this.#lowestUnanswered, events: entry.events };
   }
@@ -171,6 +174,19 @@ export class RequestWindow<Entry extends WindowEntry> {
     const entry = this.#inFlight.get(sequence);
     if (entry !== undefined) entry.unansweredCopyCount = Math.max(entry.unansweredCopyCount - 1, 0);
     return entry;
+  }
+
+  /** Records the refusal of one copy of sequence. Returns its request if that is pending. */
+  recordRefusal(sequence: number): Entry | undefined {
+    const entry = this.recordReply(sequence);
+    if (entry !== undefined) entry.unrefusedCopyCount--;
+    return entry;
+  }
+
+  /** Makes the next transmissions resend entry and the later requests, one at a time. */
+  resendRefusedEntry(entry: Entry): void {
+    this.#cursor = Math.min(this.#cursor, entry.sequence);
+    this.#firstPipelinedSequence = this.#nextSequence;
   }
 
   /** Handles a gap, busy or malformed reply to entry. Returns whether the cursor moved back. */

@@ -69,6 +69,10 @@ class TraceReplay implements PolicyOwner {
     this.#startTimes.fill(this.#now);
   }
 
+  handleRequestRefusal(): void {
+    assert.fail('no trace has a refusal');
+  }
+
   handleReply(): void {
     this.policy.refreshTime = this.#now;
     this.policy.hedging.observeLatency(this.#now, this.#now - (this.#startTimes.shift() ?? NaN));

@@ -193,3 +193,23 @@ it('times an abandoned request until it or a later one has a reply, or the conne
   window.recordDisconnect();
   assert.equal(window.lowestStartTime, undefined);
 });
+
+it('resends refused requests in order, and knows their outcome only if every copy was refused', () => {
+  const window = new RequestWindow<WindowEntry>();
+  const [first, second] = [new WindowEntry(Buffer.alloc(EVENT_SIZE)), new WindowEntry(Buffer.alloc(EVENT_SIZE))];
+  const takeSequences = () => window.takeTransmissions().map(({ sequence }) => sequence);
+  window.addEntry(first);
+  assert.deepEqual(takeSequences(), [1]);
+  window.recordDisconnect();
+  window.addEntry(second);
+  assert.deepEqual(takeSequences(), [1, 2]);
+  for (const entry of [first, second]) {
+    assert.equal(window.recordRefusal(entry.sequence), entry);
+    window.resendRefusedEntry(entry);
+  }
+  assert.deepEqual([first.mayBeApplied, second.mayBeApplied], [true, false]);
+  assert.deepEqual(takeSequences(), [1]);
+  window.removeEntry(first);
+  assert.deepEqual(takeSequences(), [2]);
+  assert.ok(second.mayBeApplied);
+});

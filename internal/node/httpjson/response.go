@@ -8,9 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
+	"time"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -38,6 +41,7 @@ type StatusBody struct {
 // Error is the body of every response that has no result.
 type Error struct {
 	statusCode int
+	retryAfter time.Duration
 
 	Code    string `json:"error"`
 	Message string `json:"message"`
@@ -80,7 +84,9 @@ func ConvertError(err error) *Error {
 	switch {
 	case IsInputError(err):
 		statusCode, code = http.StatusBadRequest, "invalid_request"
-	case errors.Is(err, packlog.ErrForbidden):
+	case errors.Is(err, wire.ErrLimitExceeded):
+		statusCode, code = http.StatusTooManyRequests, "limit_exceeded"
+	case errors.Is(err, packlog.ErrForbidden), errors.Is(err, wire.ErrForbidden):
 		statusCode, code = http.StatusForbidden, "forbidden"
 	case errors.Is(err, packlog.ErrKeyConflict):
 		statusCode, code = http.StatusUnprocessableEntity, "idempotency_key_conflict"
@@ -94,6 +100,9 @@ func ConvertError(err error) *Error {
 		statusCode, code = http.StatusGatewayTimeout, "timeout"
 	}
 	converted := NewError(statusCode, code, "%v", err)
+	if refusal, isRefusal := errors.AsType[*wire.Refusal](err); isRefusal {
+		converted.retryAfter = refusal.RetryAfter
+	}
 	if errors.Is(err, logclient.ErrOutcomeUnknown) || errors.Is(err, packlog.ErrOutcomeUnknown) {
 		converted.Outcome = OutcomeUnknown
 		converted.Message += "; repeat the request, with the same Idempotency-Key if it had one"
@@ -103,17 +112,17 @@ func ConvertError(err error) *Error {
 
 // WriteResponse writes err, or else body, as JSON. The status code of body is 200 unless it is a StatusBody.
 func WriteResponse(writer http.ResponseWriter, body any, err error) {
-	statusCode := http.StatusOK
+	statusCode, retryAfter := http.StatusOK, time.Second
 	if err != nil {
 		converted := ConvertError(err)
-		statusCode, body = converted.statusCode, converted
+		statusCode, body, retryAfter = converted.statusCode, converted, max(converted.retryAfter, retryAfter)
 	} else if withStatus, ok := body.(StatusBody); ok {
 		statusCode, body = withStatus.StatusCode, withStatus.Body
 	}
 	writer.Header()["Content-Type"] = JSONContentType
 	writer.Header()["Cache-Control"] = NoStore
-	if statusCode >= http.StatusInternalServerError {
-		writer.Header().Set("Retry-After", "1")
+	if statusCode >= http.StatusInternalServerError || statusCode == http.StatusTooManyRequests {
+		writer.Header().Set("Retry-After", strconv.Itoa(int((retryAfter+time.Second-1)/time.Second)))
 	}
 	if statusCode == http.StatusGatewayTimeout { // Pipelined requests have waited as long.
 		writer.Header()["Connection"] = CloseConnection

@@ -86,7 +86,7 @@ func (c *Connection) OnConnected(now time.Duration) {
 	hello := wire.ClientHello{
 		ClusterID: s.group.config.ClusterID, Session: s.id, Secret: s.secret, Token: s.group.config.Token,
 		AcceptsGateways: s.isStandbyEnabled, AcceptsTopology: s.isStandbyEnabled, IsStandby: s.hasService(),
-		Application: s.group.config.Application, AcceptsHistory: true,
+		Application: s.group.config.Application, AcceptsHistory: true, AcceptsRefusals: true,
 	}
 	if s.group.directory.hasSeenWelcome {
 		hello.ClusterID = s.group.directory.clusterID
@@ -134,6 +134,8 @@ func (c *Connection) handleFrame(now time.Duration, frame wire.ClientFrame) erro
 	switch frameType := frame.GetType(); {
 	case frameType == wire.ClientFrameReply && c.state == StateReady:
 		return c.handleReply(now, frame)
+	case frameType == wire.ClientFrameRefusal && c.state == StateReady:
+		return c.handleRefusal(now, frame)
 	case frameType == wire.ClientFrameWelcome:
 		return c.handleWelcome(now, frame)
 	case frameType == wire.ClientFrameHistory:

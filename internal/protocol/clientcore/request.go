@@ -59,7 +59,7 @@ func (s *Session) SendDuplicate(sequence uint64, events []byte) bool {
 		return false
 	}
 	if s.window.isPending(sequence) {
-		s.window.getEntry(sequence).unansweredCopyCount++
+		s.window.getEntry(sequence).countCopy()
 	}
 	s.sendRequest(sequence, events)
 	return true
@@ -78,7 +78,7 @@ func (s *Session) transmit() {
 			if w.lowest < min(w.cursor, w.serialEnd) {
 				return
 			}
-			request.unansweredCopyCount++
+			request.countCopy()
 			s.sendRequest(w.cursor, request.events)
 		case entryAbandoned:
 			// Later requests would be gaps until the earlier ones complete.
@@ -159,6 +159,7 @@ func (s *Session) handleReply(now time.Duration, reply wire.ClientReply) {
 	switch status := multibatch.Status(reply.Status); status {
 	case multibatch.StatusApplied, multibatch.StatusDuplicate:
 		s.pauseCount = 0
+		s.resetRefusalBackoff(reply.Sequence)
 		if reply.Sequence >= s.retryEnd {
 			s.retryCount = 0
 		}
@@ -222,7 +223,7 @@ func (s *Session) completeRequest(reply wire.ClientReply) {
 
 // rejectReply fails a request whose reply is wrong, with an unknown outcome.
 func (s *Session) rejectReply(sequence uint64, reason error) {
-	s.window.transmittedEnd = max(s.window.transmittedEnd, sequence+1)
+	s.window.getEntry(sequence).unrefusedCopyCount++
 	s.failRequest(sequence, reason)
 }
 

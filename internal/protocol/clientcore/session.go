@@ -41,6 +41,8 @@ type Session struct {
 	fallbackEndTime time.Duration
 	// refusal is the last permanent error that a gateway has sent.
 	refusal error
+	// limitRefusal is the result of GetLimitRefusal.
+	limitRefusal *wire.Refusal
 	// tickets are those of the last closed connections, newest first.
 	tickets []gatewayTicket
 
@@ -50,7 +52,7 @@ type Session struct {
 	// historyChangeCount is the Statistics.HistoryChangeCount at the registration.
 	historyChangeCount uint16
 	// Backoff exponents.
-	retryCount, pauseCount uint8
+	retryCount, pauseCount, refusalCount uint8
 	// hasSilentShortFlow says that a datagram connection has fallen silent early, and none has lasted since.
 	hasSilentShortFlow bool
 

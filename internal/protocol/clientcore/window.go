@@ -21,6 +21,13 @@ type entry struct {
 	state     entryState
 	// unansweredCopyCount counts the copies whose reply is still expected on this connection.
 	unansweredCopyCount uint16
+	// unrefusedCopyCount counts the copies on all connections that no gateway has refused.
+	unrefusedCopyCount uint32
+}
+
+func (e *entry) countCopy() {
+	e.unansweredCopyCount++
+	e.unrefusedCopyCount++
 }
 
 // window holds the requests from the lowest unanswered sequence on, in a ring that grows on demand.
@@ -129,7 +136,7 @@ func (w *window) restart(now time.Duration) {
 
 // getFailureOutcome returns what is known about a pending request that ends without a reply.
 func (w *window) getFailureOutcome(sequence uint64) Outcome {
-	if sequence < w.transmittedEnd {
+	if w.getEntry(sequence).unrefusedCopyCount != 0 {
 		return OutcomeUnknown
 	}
 	return OutcomeNotApplied

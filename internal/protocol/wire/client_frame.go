@@ -46,10 +46,13 @@ const (
 	ClientFrameTopology ClientFrameType = 11
 	// ClientFrameHistory goes to a client whose hello has AcceptsHistory.
 	ClientFrameHistory ClientFrameType = 12
+	// ClientFrameRefusal goes to a client whose hello has AcceptsRefusals.
+	ClientFrameRefusal ClientFrameType = 13
 )
 
 var clientFrameNames = [...]string{
 	"", "hello", "welcome", "request", "reply", "", "error", "ping", "pong", "close", "gateways", "topology", "history",
+	"refusal",
 }
 
 // String returns the name of the frame type.
@@ -78,7 +81,7 @@ func SplitClientFrame(data []byte) (ClientFrame, error) {
 		return nil, fmt.Errorf("%w: size %d is outside %d..%d bytes (a request has at most %d events)",
 			ErrClientFrame, size, ClientHeaderSize, ClientMaxFrameSize, multibatch.MaxEventCount)
 	}
-	if frameType := ClientFrameType(data[4]); frameType < ClientFrameHello || frameType > ClientFrameHistory {
+	if frameType := ClientFrameType(data[4]); frameType < ClientFrameHello || frameType > ClientFrameRefusal {
 		return nil, fmt.Errorf("%w: unknown frame type %d", ErrClientFrame, data[4])
 	}
 	if len(data) < int(size) {

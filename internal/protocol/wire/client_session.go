@@ -31,6 +31,7 @@ const (
 	clientFlagStandby          = 2
 	clientHelloAcceptsTopology = 4
 	clientHelloAcceptsHistory  = 8
+	clientHelloAcceptsRefusals = 16
 )
 
 // ErrClientVersion is wrapped by the error for a hello of another format version.
@@ -54,6 +55,8 @@ type ClientHello struct {
 	AcceptsTopology bool
 	// AcceptsHistory asks for a history frame before the welcome, or before the error that replaces it.
 	AcceptsHistory bool
+	// AcceptsRefusals asks for a refusal frame instead of the reply to a refused request.
+	AcceptsRefusals bool
 	// IsStandby marks a connection that the gateway may refuse or close in favor of others, until it
 	// carries a request.
 	IsStandby bool
@@ -63,7 +66,8 @@ type ClientHello struct {
 func AppendClientHello(buffer []byte, hello ClientHello) []byte {
 	flags := encodeBool(hello.AcceptsGateways)*clientHelloAcceptsGateways |
 		encodeBool(hello.IsStandby)*clientFlagStandby | encodeBool(hello.AcceptsTopology)*clientHelloAcceptsTopology |
-		encodeBool(hello.AcceptsHistory)*clientHelloAcceptsHistory
+		encodeBool(hello.AcceptsHistory)*clientHelloAcceptsHistory |
+		encodeBool(hello.AcceptsRefusals)*clientHelloAcceptsRefusals
 	application := hello.Application.Normalize()
 	buffer = appendClientHeader(buffer, clientHelloFixedSize+len(application)+len(hello.Token), ClientFrameHello, flags)
 	buffer = append(buffer, clientMagic...)
@@ -103,6 +107,7 @@ func ParseClientHello(frame ClientFrame) (ClientHello, error) {
 		AcceptsGateways: frame.getCode()&clientHelloAcceptsGateways != 0,
 		AcceptsTopology: frame.getCode()&clientHelloAcceptsTopology != 0,
 		AcceptsHistory:  frame.getCode()&clientHelloAcceptsHistory != 0,
+		AcceptsRefusals: frame.getCode()&clientHelloAcceptsRefusals != 0,
 		IsStandby:       frame.getCode()&clientFlagStandby != 0,
 	}, nil
 }

@@ -42,6 +42,7 @@ export interface PolicyOwner {
   /** The pending requests must be sent on the connection that has become active. */
   handleActivation(link: Link): void;
   handleReply(reply: FrameOfType<'reply'>): void;
+  handleRequestRefusal(refusal: FrameOfType<'refusal'>): void;
   /** The session has no connection left. */
   handleDisconnection(reason: Error): void;
   /** The cluster has deleted the session, or has refused it with reason. The owner must call finish. */
@@ -165,6 +166,9 @@ export class ConnectionPolicy {
     connection.silenceTime = now;
     if (connection === this.active) connection.endPing(); // Any frame shows that the gateway is alive.
     if (frame.type === 'reply' && connection.state === 'ready') this.#handleReply(connection, frame);
+    else if (frame.type === 'refusal' && connection === this.active) this.owner.handleRequestRefusal(frame);
+    // The active connection has its own copy.
+    else if (frame.type === 'refusal' && connection.state === 'ready') return;
     else if (frame.type === 'welcome' && connection === this.candidate) this.#handleWelcome(now, connection, frame);
     else if (frame.type === 'history') this.#handleHistory(now, connection, frame);
     else if (frame.type === 'pong') this.#handlePong(now, connection, frame);
