@@ -51,7 +51,11 @@ class TraceReplay implements PolicyOwner {
 
   dial(connection: Connection): Link {
     const number = this.#connections.push(connection) - 1;
-    const flags = HELLO_FLAGS.acceptsGateways | HELLO_FLAGS.acceptsTopology | HELLO_FLAGS.acceptsHistory;
+    const flags =
+      HELLO_FLAGS.acceptsGateways |
+      HELLO_FLAGS.acceptsTopology |
+      HELLO_FLAGS.acceptsHistory |
+      HELLO_FLAGS.acceptsRefusals;
     this.outputs.push(`dial ${connection.entry.address}`);
     return {
       sendHello: (isStandby) => this.outputs.push(`hello ${number} ${flags | (isStandby ? HELLO_FLAGS.standby : 0)}`),
