@@ -58,7 +58,7 @@ func newBenchCommand() *cobra.Command {
 	}
 	flags, options := command.Flags(), &f.options
 	flags.SortFlags = false
-	flags.StringVar(&f.workloadPath, "workload", "", "workload `file` (default: an on-sale sized to this machine)")
+	flags.StringVar(&f.workloadPath, "workload", "", "workload `file` (default: a tour sized to this machine)")
 	flags.StringVar(&options.Application, "application", "",
 		"`name` of the application: ticketing or eventlog (default: that of --config, or ticketing)")
 	flags.StringVar(&f.profile, "profile", workload.ProfileSingleMachine,
@@ -73,6 +73,8 @@ func newBenchCommand() *cobra.Command {
 	flags.Uint64Var(&f.seed, "seed", 0, "random seed")
 	flags.BoolVar(&options.IsNullServer, "null-server", false,
 		"measure the ceiling: gateways that answer at once, with no log behind them")
+	flags.BoolVar(&options.SendsPacks, "packs", false,
+		"measure the replicas alone: the generator sends them packs, in place of the gateways")
 	flags.BoolVar(&options.HasTLS, "tls", true, "encrypt and authenticate every connection of the local cluster")
 	flags.BoolVar(&f.hasNoTLS, "no-tls", false, "the same as --tls=false")
 	flags.StringVar((*string)(&options.Transport), "transport", string(client.TransportAuto),
@@ -125,8 +127,32 @@ func getIfChanged[T any](command *cobra.Command, flagName string, value *T) *T {
 	return nil
 }
 
+// newDefaultWorkload omits the parts of the tour that the flags or a running cluster have no room for.
+func (f *benchFlags) newDefaultWorkload(command *cobra.Command) *workload.Workload {
+	w := workload.NewDefault(runtime.GOMAXPROCS(0))
+	if command.Flags().Changed("rate") {
+		scale := min(f.rate/w.GetPeakRate(), 1)
+		w.Readers.SeatMapsPerS *= max(scale, 0)
+		w.Readers.ShowReadsPerS *= max(scale, 0)
+	}
+	if groups := w.Clients.Groups; command.Flags().Changed("clients") && f.clientCount < len(groups) {
+		groups[0].ClientFraction, groups[0].RequestFraction, w.Clients.Groups = 1, 1, groups[:1]
+	}
+	cluster := f.options.RunningCluster
+	if cluster == nil && len(f.options.Addresses) > 0 {
+		w.Consumers.Count, w.HasArchive = 0, false
+		w.RemoveHTTP()
+	} else if cluster != nil {
+		w.HasArchive = false
+		if len(bench.GetHTTPAddresses(cluster)) == 0 {
+			w.RemoveHTTP()
+		}
+	}
+	return w
+}
+
 func (f *benchFlags) loadWorkload(command *cobra.Command) (loaded *workload.Workload, err error) {
-	loaded = workload.NewDefault(runtime.GOMAXPROCS(0))
+	loaded = f.newDefaultWorkload(command)
 	if f.workloadPath != "" {
 		if loaded, err = workload.Load(f.workloadPath, f.profile); err != nil {
 			return nil, err

@@ -108,15 +108,21 @@ func (target *targetCluster) readClusterFile(cluster *config.Cluster) {
 	for _, replica := range cluster.Replicas {
 		target.feedAddresses = append(target.feedAddresses, replica.AdminAddress)
 	}
+	target.httpAddresses = GetHTTPAddresses(cluster)
+}
+
+// GetHTTPAddresses returns the addresses that the HTTP clients and the readers use.
+func GetHTTPAddresses(cluster *config.Cluster) (addresses []string) {
 	nodes := cluster.Gateways
 	if len(nodes) == 0 {
 		nodes = cluster.Replicas
 	}
 	for _, node := range nodes {
 		if node.HTTPAddress != "" {
-			target.httpAddresses = append(target.httpAddresses, node.HTTPAddress)
+			addresses = append(addresses, node.HTTPAddress)
 		}
 	}
+	return addresses
 }
 
 func (target *targetCluster) close() error {

@@ -78,6 +78,9 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 	if options.isEventLog() {
 		adaptWorkloadToEventLog(options.Workload)
 	}
+	if options.isEventLog() || options.IsNullServer || options.SendsPacks {
+		options.Workload.RemoveHTTP()
+	}
 	c := &coordinator{
 		options: &options, workload: options.Workload, samples: measure.NewSamples(),
 		report: &report.Report{Workload: options.Workload.Name, Phases: []report.Phase{},
@@ -164,8 +167,9 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if options.hasReaders() && len(c.cluster.httpAddresses) == 0 {
-		return errors.New("readers needs the http_address of a gateway: pass a cluster file that has one with --config")
+	if (options.hasReaders() || w.Clients.CountHTTPClients() > 0) && len(c.cluster.httpAddresses) == 0 {
+		return errors.New("readers and protocol http need the http_address of a gateway: pass a cluster file that " +
+			"has one with --config")
 	}
 	if err := c.cluster.createCredentials(ctx, w.Clients.GetCredentialNames()); err != nil {
 		return err
@@ -190,7 +194,7 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		CPUCount:    runtime.NumCPU(), IsNullServer: options.IsNullServer, HasTLS: c.cluster.credentialPath != "",
 		Overrides: options.Overrides,
 		Transport: string(options.Transport), Replication: c.cluster.replication,
-		ConsumerCount: options.getConsumerCount(), HasArchive: w.HasArchive,
+		ConsumerCount: options.getConsumerCount(), HasArchive: w.HasArchive, SendsPacks: options.SendsPacks,
 	}
 	if options.isEventLog() {
 		c.report.Setup.IsEventLog, c.report.Setup.SeatCount = true, 0
@@ -223,10 +227,14 @@ func (c *coordinator) startWorkers(ctx context.Context, p plan) error {
 		c.printProgress("Waiting for %d workers at %s", p.workerCount, listener.Addr())
 		c.workers.acceptRemoteWorkers(listener)
 	} else {
+		var clusterPath string
+		if c.options.SendsPacks {
+			clusterPath = c.cluster.local.ConfigPath
+		}
 		for index := range p.workerCount {
 			err := c.workers.startLocalWorker(worker.Options{
 				ThreadCount: p.threadsPerWorker, CPUs: p.workerCPUs[index], CredentialPath: c.cluster.credentialPath,
-				CPUProfilePath: c.getProfilePath(fmt.Sprint("worker-", index)),
+				CPUProfilePath: c.getProfilePath(fmt.Sprint("worker-", index)), ClusterPath: clusterPath,
 			})
 			if err != nil {
 				return err
@@ -243,11 +251,13 @@ func (c *coordinator) createVenue(ctx context.Context, layout venue.Layout) (err
 		SeatCount: int(layout.GetSeatCount()), ClientCount: c.workload.Clients.Count, StreamCount: streamIndex + 1,
 		IsExclusive: c.cluster.local != nil || c.options.IsExclusive,
 		SeatsPerRow: uint16(layout.SeatsPerRow), PriceRangeCount: uint8(layout.PriceLevelsPerSection),
+		PriceLevelCount: uint8(layout.PriceLevelCount), HasHTTPClients: c.workload.Clients.CountHTTPClients() > 0,
 		CustomerLimit: layout.CustomerLimit, SeatsPerShow: layout.SectionsPerShow * layout.SeatsPerSection,
 	}
 	for _, phase := range c.workload.Phases {
 		shape.HasExpiry = shape.HasExpiry || phase.Traffic.HoldTimeoutS != 0
-		if mix := phase.Traffic.OperationMix; mix.HoldBestAvailable+mix.LookupAvailability > 0 {
+		if mix := phase.Traffic.OperationMix; mix.HoldBestAvailable+mix.HoldInShow+mix.LookupAvailability > 0 ||
+			c.workload.Readers.ShowReadsPerS > 0 {
 			shape.SeatsPerSection = int(layout.SeatsPerSection)
 		}
 	}
@@ -289,13 +299,11 @@ func (c *coordinator) connectClients(ctx context.Context, layout venue.Layout) e
 		Seed: c.workload.Seed, Clients: c.workload.Clients, Layout: layout, Addresses: c.cluster.addresses,
 		HasLoopbackSources: c.cluster.local != nil, IsNullServer: c.options.IsNullServer,
 		Transport: c.options.Transport, IsEventLog: c.options.isEventLog(),
+		Readers: c.workload.Readers, HTTPAddresses: c.cluster.httpAddresses,
 		FlushInterval: localFlushInterval, CoalescingInterval: generatorCoalescingInterval,
 	}
 	if c.options.WorkerListener != nil {
 		assignment.FlushInterval = remoteFlushInterval
-	}
-	if c.options.hasReaders() {
-		assignment.Readers, assignment.HTTPAddresses = c.workload.Readers, c.cluster.httpAddresses
 	}
 	if err := c.workers.sendAssignments(assignment); err != nil {
 		return err
@@ -322,7 +330,7 @@ func (c *coordinator) offerLoad(ctx context.Context) error {
 	}
 	defer watermarks.stopTasks()
 	if c.options.hasReaders() {
-		stopSampling, err := c.startSamplingSeatMaps(ctx)
+		stopSampling, err := c.startSamplingReads(ctx)
 		if err != nil {
 			return err
 		}

@@ -45,6 +45,8 @@ type Options struct {
 	Transport clientcore.Transport
 	// IsNullServer selects gateways that answer at once. Their results cannot be checked.
 	IsNullServer bool
+	// SendsPacks makes each generator thread send packs straight to the replicas of the local cluster.
+	SendsPacks bool
 
 	// HasTLS, GatewayCount and Overrides configure the local cluster. A nil GatewayCount is derived
 	// from the workload; with 0 the clients use the replicas' embedded gateways.
@@ -114,6 +116,9 @@ func (options *Options) validate() error {
 	case options.FindMaxRate && options.HasRandomFaults:
 		return errors.New("the search for the highest rate injects no faults")
 	}
+	if err := options.validatePacks(); err != nil {
+		return err
+	}
 	for _, address := range options.Addresses {
 		if host, _, err := net.SplitHostPort(address); err != nil || host == "" {
 			return fmt.Errorf("address %q: expected host:port", address)
@@ -140,6 +145,8 @@ const (
 	maxThreadsPerCore, datagramCoreShift = 3.0 / 8, 1.0 / 16
 	// gatewayFillFraction of a descriptor limit covers a gateway's reserve and uneven reconnections.
 	gatewayFillFraction = 0.8
+	// httpClientsPerGateway leaves room for the readers within the default max_http_connection_count.
+	httpClientsPerGateway = 6000
 )
 
 // plan is the number of local processes and threads.
@@ -207,6 +214,9 @@ func countProcesses(clientCount, connectionsPerProcess, threadCount int) int {
 }
 
 func (options *Options) makePlan() (plan, error) {
+	if options.SendsPacks {
+		return options.makePackPlan()
+	}
 	maxClientsPerProcess, err := worker.GetMaxClientCount()
 	if err != nil {
 		return plan{}, err
@@ -228,6 +238,8 @@ func (options *Options) makePlan() (plan, error) {
 	if options.Transport == clientcore.TransportTCP {
 		p.gatewayCount = countProcesses(clientCount, clientsPerGateway, loopCount)
 	}
+	p.gatewayCount = max(p.gatewayCount,
+		divideRoundingUp(options.Workload.Clients.CountHTTPClients(), min(httpClientsPerGateway, clientsPerGateway)))
 	// The clients of the gateways that fail must fit the others.
 	if failingCount := options.Workload.CountFailingGateways(); failingCount > 0 || options.HasRandomFaults {
 		p.gatewayCount = max(p.gatewayCount+max(failingCount, 1), options.Workload.GetMinimumGatewayCount())

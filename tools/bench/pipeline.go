@@ -60,7 +60,7 @@ func newPipeline(options *Options, shape history.Shape, usesIdleTime bool) (*pip
 		p.checker = checker.New(shape)
 		p.checker.ExpectConsumers(options.getConsumerCount(), p.aggregator.AddFeedLags)
 		if options.hasReaders() {
-			p.checker.ExpectSeatMaps()
+			p.checker.ExpectCachedReads()
 		}
 	}
 	if options.HistoryPath != "" {

@@ -12,10 +12,22 @@ type priceRanges struct {
 	section history.SectionShape
 	// rangeIndexes is indexed by the seat's index in its section.
 	rangeIndexes []uint8
-	counts       []seatCounts
+	states       []priceRangeState
+	// locationsByLevel lists the ranges of each price level, which are the same in every show.
+	locationsByLevel [][]priceRangeLocation
 }
 
 type seatCounts struct{ heldCount, soldCount uint32 }
+
+type priceRangeState struct {
+	seatCounts
+	level uint8
+	// minRejectedQuantity, unless it is 0, exceeds every block of adjacent free seats.
+	minRejectedQuantity uint8
+}
+
+// priceRangeLocation is relative to the show.
+type priceRangeLocation struct{ rangeIndex, firstSeat, seatCount uint32 }
 
 func newPriceRanges(shape history.Shape) priceRanges {
 	ranges := priceRanges{section: shape.GetSectionShape()}
@@ -23,19 +35,28 @@ func newPriceRanges(shape history.Shape) priceRanges {
 		start, end := ranges.section.GetPriceRange(rangeIndex)
 		ranges.rangeIndexes = append(ranges.rangeIndexes, slices.Repeat([]uint8{uint8(rangeIndex)}, int(end-start))...)
 	}
-	ranges.counts = make([]seatCounts, shape.SeatCount/shape.SeatsPerSection*int(ranges.section.GetPriceRangeCount()))
+	ranges.locationsByLevel = make([][]priceRangeLocation, max(shape.PriceLevelCount, 1))
+	sectionCount := shape.GetSeatsPerShow() / ranges.section.SeatCount
+	for section := range sectionCount {
+		for rangeIndex := range ranges.section.GetPriceRangeCount() {
+			start, end := ranges.section.GetPriceRange(rangeIndex)
+			level := history.GetPriceLevel(section, rangeIndex, sectionCount, uint32(shape.PriceLevelCount))
+			ranges.locationsByLevel[level] = append(ranges.locationsByLevel[level],
+				priceRangeLocation{uint32(len(ranges.states)), section*ranges.section.SeatCount + start, end - start})
+			ranges.states = append(ranges.states, priceRangeState{level: level})
+		}
+	}
+	ranges.states = slices.Repeat(ranges.states, shape.SeatCount/int(shape.GetSeatsPerShow()))
 	return ranges
 }
 
-func (ranges *priceRanges) getCounts(seatIndex uint32) *seatCounts {
+func (ranges *priceRanges) getRangeIndex(seatIndex uint32) uint32 {
 	sectionIndex, seat := seatIndex/ranges.section.SeatCount, seatIndex%ranges.section.SeatCount
-	return &ranges.counts[sectionIndex*ranges.section.GetPriceRangeCount()+uint32(ranges.rangeIndexes[seat])]
+	return sectionIndex*ranges.section.GetPriceRangeCount() + uint32(ranges.rangeIndexes[seat])
 }
 
-func (ranges *priceRanges) updateCounts(seatIndex uint32, oldValue, newValue seatValue) {
-	counts := ranges.getCounts(seatIndex)
-	counts.addSeats(oldValue.getState(), -1)
-	counts.addSeats(newValue.getState(), 1)
+func (ranges *priceRanges) getState(seatIndex uint32) *priceRangeState {
+	return &ranges.states[ranges.getRangeIndex(seatIndex)]
 }
 
 func (counts *seatCounts) addSeats(state reservation.SeatState, seatCount int32) {
@@ -56,7 +77,7 @@ func (model *seatModel) checkAvailability(request *history.Request, event *histo
 		return
 	}
 	model.result.AvailabilityCount++
-	counts := model.priceRanges.getCounts(event.Seat)
+	counts := model.priceRanges.getState(event.Seat)
 	for !isSuccess || event.Owner != history.PackCounts(counts.heldCount, counts.soldCount) {
 		if !model.mayReachNextExpiry() {
 			model.result.AddViolation(CheckRealTime,

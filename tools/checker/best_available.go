@@ -7,10 +7,11 @@ import (
 
 // searchModel is the part of a seatModel that a history without Shape.SeatsPerSection does not use.
 type searchModel struct {
-	seatsPerSection, seatsPerRow uint32
-	sections                     []sectionState
-	takenSeats                   seatSet
-	priceRanges                  priceRanges
+	seatsPerShow, seatsPerSection, seatsPerRow uint32
+	sections                                   []sectionState
+	shows                                      []showState
+	takenSeats                                 seatSet
+	priceRanges                                priceRanges
 }
 
 type sectionState struct {
@@ -37,7 +38,13 @@ func (model *searchModel) updateSection(seatIndex uint32, oldValue, newValue sea
 	if newValue.getState() == reservation.SeatSold { // No workload refunds a seat.
 		section.soldCount++
 	}
-	model.priceRanges.updateCounts(seatIndex, oldValue, newValue)
+	priceRange := model.priceRanges.getState(seatIndex)
+	priceRange.addSeats(oldValue.getState(), -1)
+	priceRange.addSeats(newValue.getState(), 1)
+	if newValue == (seatValue{}) {
+		priceRange.minRejectedQuantity = 0
+	}
+	clear(model.getShow(seatIndex).rejections[priceRange.level][:])
 	model.takenSeats.setMembership(seatIndex, newValue != seatValue{})
 }
 
@@ -49,12 +56,17 @@ func (model *searchModel) searchSection(seatIndex, quantity uint32) (status rese
 	case section.takenCount+quantity > model.seatsPerSection:
 		return reservation.StatusTemporarilyHeld, 0
 	}
-	status = reservation.StatusNoAdjacentSeats
 	sectionStart := seatIndex - seatIndex%model.seatsPerSection
-	for blockEnd, sectionEnd := sectionStart, sectionStart+model.seatsPerSection; blockEnd < sectionEnd; {
-		blockStart := model.takenSeats.findNext(blockEnd, sectionEnd, false)
-		rowEnd := blockStart - (blockStart-sectionStart)%model.seatsPerRow + model.seatsPerRow
-		blockEnd = model.takenSeats.findNext(blockStart, min(rowEnd, sectionEnd), true)
+	return model.findAdjacentSeats(sectionStart, sectionStart+model.seatsPerSection, quantity)
+}
+
+// findAdjacentSeats searches the whole rows from start up to end.
+func (model *searchModel) findAdjacentSeats(start, end, quantity uint32) (status reservation.Status, firstSeat uint32) {
+	status = reservation.StatusNoAdjacentSeats
+	for blockEnd := start; blockEnd < end; {
+		blockStart := model.takenSeats.findNext(blockEnd, end, false)
+		rowEnd := blockStart - (blockStart-start)%model.seatsPerRow + model.seatsPerRow
+		blockEnd = model.takenSeats.findNext(blockStart, min(rowEnd, end), true)
 		switch size := blockEnd - blockStart; {
 		case size == quantity || size >= quantity+2:
 			return reservation.StatusOK, blockStart
@@ -70,7 +82,12 @@ func (model *seatModel) applySearch(acknowledged *acknowledgedRequest, event *hi
 	request := acknowledged.request
 	isSearchResult := event.Status == reservation.StatusOK || event.Status == reservation.StatusSoldOut ||
 		event.Status == reservation.StatusTemporarilyHeld || event.Status == reservation.StatusNoAdjacentSeats
-	if isSearchResult && model.getSection(event.Seat).isUncertain {
+	isInShow := request.Operation == reservation.OperationHoldInShow
+	if isInShow && event.Status == reservation.StatusOK {
+		model.checkSeatsInShow(request, event)
+	}
+	if isSearchResult && model.getShow(event.Seat).isUncertain &&
+		(isInShow || model.getSection(event.Seat).isUncertain) {
 		model.result.UndecidedSearchCount++
 	} else {
 		model.checkSearch(request, event)
@@ -82,11 +99,18 @@ func (model *seatModel) applySearch(acknowledged *acknowledgedRequest, event *hi
 	}
 }
 
+func (model *searchModel) searchSeats(request *history.Request, event *history.Event) (reservation.Status, uint32) {
+	if request.Operation == reservation.OperationHoldInShow {
+		return model.searchShow(event.Seat, uint32(request.Quantity), event.PriceLevel)
+	}
+	return model.searchSection(event.Seat, uint32(request.Quantity))
+}
+
 // checkSearch advances the time to the first second at which the model gives the event's result.
 func (model *seatModel) checkSearch(request *history.Request, event *history.Event) {
 	model.result.SearchCount++
 	for {
-		status, firstSeat := model.searchSection(event.Seat, uint32(request.Quantity))
+		status, firstSeat := model.searchSeats(request, event)
 		if status == event.Status && (status != reservation.StatusOK || firstSeat == event.Seat) {
 			return
 		}
@@ -107,14 +131,23 @@ func (model *searchModel) addUnknownSearch(event *history.Event, quantity uint8)
 	section.unknownSearches[event.Owner] += quantity
 }
 
+// hasUnknownSearch reports whether a best available hold with unknown outcome may have taken the seat.
+func (model *searchModel) hasUnknownSearch(seatIndex uint32) bool {
+	return model.sections != nil &&
+		len(model.getSection(seatIndex).unknownSearches)+len(model.getShow(seatIndex).unknownSearches) > 0
+}
+
 // takeUnknownSearchSeat reports whether a best available hold with unknown outcome can explain a held seat.
 func (model *searchModel) takeUnknownSearchSeat(seatIndex uint32, held seatValue) bool {
-	if model.sections == nil {
+	if !model.hasUnknownSearch(seatIndex) {
 		return false
 	}
-	searches := model.getSection(seatIndex).unknownSearches
 	if !held.hasOwner {
-		return len(searches) > 0
+		return true
+	}
+	searches := model.getSection(seatIndex).unknownSearches
+	if searches[held.owner] == 0 {
+		searches = model.getShow(seatIndex).unknownSearches
 	}
 	if searches[held.owner] == 0 {
 		return false

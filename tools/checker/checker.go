@@ -53,8 +53,10 @@ type Checker struct {
 	lastSent     acknowledgedRequest
 	lastOrdinals []uint32
 	// customers is indexed by client. It is nil without Shape.CustomerLimit.
-	customers []customerState
-	seatMaps  []*pendingSeatMap
+	customers   []customerState
+	cachedReads []*cachedRead
+	// earliestReadTime is the first send time of a cached read for which the model has the changes.
+	earliestReadTime time.Duration
 }
 
 type acknowledgedRequest struct {
@@ -107,7 +109,7 @@ func (checker *Checker) AddChunk(chunk *history.Chunk) {
 		return
 	}
 	checker.replayBefore(lowest)
-	checker.checkDueSeatMaps(lowest)
+	checker.checkDueReads(lowest)
 	checker.feed.compareChanges()
 	if lowest != history.EndOfStream {
 		// A replay scans all pending requests, so the next one waits in proportion to the backlog.
@@ -273,7 +275,7 @@ func (checker *Checker) replayEvents(acknowledged *acknowledgedRequest, customer
 		case customer != nil && event.Status == reservation.StatusCustomerLimitExceeded:
 		case request.Operation == reservation.OperationLookupAvailability:
 			checker.seats.checkAvailability(request, event)
-		case request.Operation == reservation.OperationHoldBestAvailable:
+		case history.IsSearch(request.Operation):
 			checker.seats.applySearch(acknowledged, event)
 		case checker.shape.HasExpiry && reportsExpiry(request.GetSeatOperation(), event):
 			checker.seats.applyLateEvent(request, event)
@@ -306,7 +308,9 @@ func (checker *Checker) checkPosition(request *history.Request, position uint64)
 			describeRequest(request), uint32(checker.nextPosition))
 	case position > checker.nextPosition && checker.nextPosition != 0 && checker.shape.IsExclusive:
 		gap := position - checker.nextPosition
-		if gap > checker.unexplainedEventBudget {
+		if gap > checker.unexplainedEventBudget && checker.shape.HasHTTPClients {
+			checker.result.UnexplainedEventCount += int(gap - checker.unexplainedEventBudget)
+		} else if gap > checker.unexplainedEventBudget {
 			checker.result.AddViolation(CheckAtMostOnce,
 				"%d events were executed before %s, but requests with unknown outcome account for at most %d",
 				gap, describeRequest(request), checker.unexplainedEventBudget)

@@ -139,7 +139,7 @@ func (feed *feedChecker) addAppliedWrite(request *history.Request, events []hist
 func (feed *feedChecker) addUnknownWrite(request *history.Request, events []history.Event) {
 	for _, consumer := range feed.consumers {
 		for _, event := range events {
-			if request.Operation == reservation.OperationHoldBestAvailable {
+			if history.IsSearch(request.Operation) {
 				consumer.unknownSearches[event.Owner] = true
 			} else if event.Flags&history.EventInvalid == 0 {
 				consumer.optional[change{event.Seat, event.Owner, request.GetSeatOperation()}] = true

@@ -128,7 +128,8 @@ func CheckLinearizability(
 					seatOperations := operations[offsets[seat]:offsets[seat+1]]
 					outcome := checkSeat(specification, seatOperations, seatTimeout)
 					if outcome == porcupine.Illegal && len(searches) > 0 {
-						seatOperations = slices.Concat(seatOperations, searches[seat/shape.SeatsPerSection])
+						seatOperations = slices.Concat(seatOperations, searches[seat/shape.SeatsPerSection],
+							searches[^(seat/int(shape.GetSeatsPerShow()))])
 						if checkSeat(specification, seatOperations, seatTimeout) != porcupine.Illegal {
 							outcome = porcupine.Unknown
 						}
@@ -155,7 +156,8 @@ func (result *LinearizabilityResult) addOutcome(seat uint32, outcome porcupine.C
 	}
 }
 
-// groupUnknownSearches returns, by section, the best available holds with unknown outcome as holds of any one seat.
+// groupUnknownSearches returns the best available holds with unknown outcome as holds of any one seat. The key is the
+// index of the section, or the complement of that of the show.
 func groupUnknownSearches(shape history.Shape, chunks []*history.Chunk) map[int][]seatOperation {
 	searches := map[int][]seatOperation{}
 	for _, chunk := range chunks {
@@ -165,8 +167,11 @@ func groupUnknownSearches(shape history.Shape, chunks []*history.Chunk) map[int]
 				continue
 			}
 			for _, event := range events {
-				section := int(event.Seat) / shape.SeatsPerSection
-				searches[section] = append(searches[section], seatOperation{
+				key := int(event.Seat) / shape.SeatsPerSection
+				if request.Operation == reservation.OperationHoldInShow {
+					key = ^int(event.Seat / shape.GetSeatsPerShow())
+				}
+				searches[key] = append(searches[key], seatOperation{
 					earliest: request.Sent - chunk.ClockError, latest: math.MaxInt64, event: event,
 					operation: reservation.OperationHold, timeoutSeconds: request.TimeoutSeconds,
 				})

@@ -8,9 +8,6 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// maxSeatMapAge is the bound of docs/reference/seat-maps.md.
-const maxSeatMapAge = 2 * time.Second
-
 // SeatMapRead is the map of one show, with the interval of its request.
 type SeatMapRead struct {
 	Sent, Completed time.Duration
@@ -19,82 +16,72 @@ type SeatMapRead struct {
 	SeatMap   *reservation.SeatMap
 }
 
-type pendingSeatMap struct {
-	SeatMapRead
-	// lastPosition, once hasPosition is set, bounds those of the acknowledged requests that the map may reflect.
-	lastPosition uint64
-	hasPosition  bool
-}
-
-// ExpectSeatMaps permits AddSeatMap. It precedes the first chunk, and needs Shape.SeatsPerShow.
-func (checker *Checker) ExpectSeatMaps() {
-	checker.seats.changeTimes = slices.Repeat([]time.Duration{-maxSeatMapAge}, checker.shape.SeatCount)
-}
-
 // AddSeatMap checks a map once every request that it may reflect has been replayed.
 func (checker *Checker) AddSeatMap(read SeatMapRead) {
-	checker.seatMaps = append(checker.seatMaps, &pendingSeatMap{SeatMapRead: read})
-}
-
-// checkDueSeatMaps follows replayBefore(watermark).
-func (checker *Checker) checkDueSeatMaps(watermark time.Duration) {
-	checker.seatMaps = slices.DeleteFunc(checker.seatMaps, func(read *pendingSeatMap) bool {
-		if !read.hasPosition && read.Completed < watermark {
-			read.lastPosition, read.hasPosition = checker.highestPosition, true
-		}
-		if !read.hasPosition || len(checker.pending) > 0 && checker.nextPosition <= read.lastPosition {
-			return false
-		}
+	states, err := decodeStates(read.SeatMap, checker.shape.SeatsPerShow)
+	if err != nil {
 		checker.result.SeatMapCount++
-		if err := checker.checkSeatMap(&read.SeatMapRead); err != nil {
-			checker.result.AddViolation(CheckRealTime, "the map of show %d (sent at %v, completed at %v) %v",
-				read.SeatMap.Show, read.Sent, read.Completed, err)
-		}
-		return true
+		checker.result.AddViolation(CheckRealTime, "the map of show %d %v", read.SeatMap.Show, err)
+		return
+	}
+	checker.addCachedRead(&cachedRead{
+		sent: read.Sent, completed: read.Completed, firstSeat: read.FirstSeat,
+		checkedCount: &checker.result.SeatMapCount,
+		comparison: &mapComparison{
+			model: checker.seats, firstSeat: read.FirstSeat, states: states, isDifferent: make([]bool, len(states)),
+		},
 	})
 }
 
-func (checker *Checker) checkSeatMap(read *SeatMapRead) error {
-	seatIndex, end := read.FirstSeat, read.FirstSeat+checker.shape.SeatsPerShow
-	for _, section := range read.SeatMap.Sections {
-		if section.Capacity > min(end-seatIndex, 4*uint32(len(section.States))) {
-			return fmt.Errorf("has %d seats in section %d, more than its states or the show", section.Capacity,
+func decodeStates(seatMap *reservation.SeatMap, seatCount uint32) ([]reservation.SeatState, error) {
+	states := make([]reservation.SeatState, 0, seatCount)
+	for _, section := range seatMap.Sections {
+		if section.Capacity > min(seatCount-uint32(len(states)), 4*uint32(len(section.States))) {
+			return nil, fmt.Errorf("has %d seats in section %d, more than its states or the show", section.Capacity,
 				section.SectionID)
 		}
 		var counts [reservation.SeatBlocked + 1]uint32
 		for seat := range section.Capacity {
 			state := section.GetState(seat)
-			if !checker.seats.isPossibleState(seatIndex, state, read) {
-				return fmt.Errorf("has seat %d %v, expected %v", seatIndex, state, checker.seats.values[seatIndex])
-			}
+			states = append(states, state)
 			counts[state]++
-			seatIndex++
 		}
 		if counts != [...]uint32{0, section.Free, section.Held, section.Sold, section.Blocked} {
-			return fmt.Errorf("has the counts %+v in section %d, but its seats have %v", section.Availability,
+			return nil, fmt.Errorf("has the counts %+v in section %d, but its seats have %v", section.Availability,
 				section.SectionID, counts[reservation.SeatFree:])
 		}
 	}
-	if seatIndex != end {
-		return fmt.Errorf("lacks %d seats", end-seatIndex)
+	if len(states) != int(seatCount) {
+		return nil, fmt.Errorf("lacks %d seats", int(seatCount)-len(states))
 	}
-	return nil
+	return states, nil
 }
 
-// isPossibleState reports whether a map may show state. It may differ from the model only for a seat that may have
-// changed since maxSeatMapAge before the request.
-func (model *seatModel) isPossibleState(seatIndex uint32, state reservation.SeatState, read *SeatMapRead) bool {
-	switch {
-	case state == model.values[seatIndex].getState() || model.isUncertain.contains(seatIndex):
-		return true
-	case state != reservation.SeatFree && state != reservation.SeatHeld: // No workload refunds or blocks a seat.
-		return false
-	case model.changeTimes[seatIndex] > read.Sent-maxSeatMapAge,
-		model.sections != nil && len(model.getSection(seatIndex).unknownSearches) > 0:
-		return true
-	case state != reservation.SeatFree || model.expiries == nil:
-		return false
+type mapComparison struct {
+	model           *seatModel
+	firstSeat       uint32
+	states          []reservation.SeatState
+	isDifferent     []bool
+	differenceCount int32
+}
+
+func (c *mapComparison) addVersion(version seatVersion, mayHaveExpired bool, seatCount int32) {
+	offset := version.seatIndex - c.firstSeat
+	switch state := c.states[offset]; {
+	case state == version.state, state == reservation.SeatFree && mayHaveExpired:
+	case c.model.isUncertain.contains(version.seatIndex):
+	case state == reservation.SeatHeld && version.state == reservation.SeatFree &&
+		c.model.hasUnknownSearch(version.seatIndex):
+	default:
+		c.isDifferent[offset] = seatCount > 0
+		c.differenceCount += seatCount
 	}
-	expiry := model.expiries[seatIndex]
-	return expiry == unknownExpiry || expiry != 0 && expiry <= model.getLatestSecond(read.Completed)
+}
+
+func (c *mapComparison) isEqual() bool { return c.differenceCount == 0 }
+
+func (c *mapComparison) describeDifference() string {
+	offset := slices.Index(c.isDifferent, true)
+	return fmt.Sprintf("%d seats differ from the map, which has seat %d %v", c.differenceCount,
+		int(c.firstSeat)+offset, c.states[offset])
 }

@@ -21,6 +21,7 @@ func TestSeatMapsMayLackOnlyRecentChanges(t *testing.T) {
 		"is current":            {13 * time.Second, held, counts{Capacity: 1, Held: 1}, 0},
 		"lacks a recent hold":   {11 * time.Second, free, counts{Capacity: 1, Free: 1}, 0},
 		"follows the expiry":    {17 * time.Second, free, counts{Capacity: 1, Free: 1}, 0},
+		"is 1.1 s old":          {11100 * time.Millisecond, free, counts{Capacity: 1, Free: 1}, 1},
 		"lacks an old hold":     {13 * time.Second, free, counts{Capacity: 1, Free: 1}, 1},
 		"has an unknown sale":   {11 * time.Second, sold, counts{Capacity: 1, Sold: 1}, 1},
 		"has wrong counts":      {13 * time.Second, held, counts{Capacity: 1, Free: 1}, 1},
@@ -28,7 +29,7 @@ func TestSeatMapsMayLackOnlyRecentChanges(t *testing.T) {
 		"has an additional one": {13 * time.Second, held, counts{Capacity: 2, Held: 1, Free: 1}, 1},
 	} {
 		checker := New(history.Shape{SeatCount: 1, SeatsPerShow: 1, ClientCount: 1, StreamCount: 1, HasExpiry: true})
-		checker.ExpectSeatMaps()
+		checker.ExpectCachedReads()
 		checker.AddSeatMap(SeatMapRead{Sent: test.sent, Completed: test.sent, SeatMap: &reservation.SeatMap{
 			Sections: []reservation.SectionMap{{Availability: test.counts, States: []byte{test.state}}},
 		}})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/checker/history"
 )
@@ -124,8 +125,9 @@ type seatModel struct {
 	latestCompletion time.Duration
 	result           *Result
 	hasCustomerLimit bool
-	// changeTimes has an upper bound of the time of each seat's last change. It is nil without seat maps.
-	changeTimes []time.Duration
+	// changes has the recent changes of each show. It is nil without cached reads, and versions is their buffer.
+	changes  []fifo.Queue[seatChange]
+	versions []seatVersion
 	expiryModel
 	searchModel
 }
@@ -148,8 +150,14 @@ func newSeatModel(shape history.Shape, result *Result) *seatModel {
 			takenSeats:      newSeatSet(shape.SeatCount),
 			seatsPerRow:     shape.GetSectionShape().GetSeatsPerRow(),
 			priceRanges:     newPriceRanges(shape),
+			shows:           make([]showState, shape.SeatCount/int(shape.GetSeatsPerShow())),
+		}
+		for index := range model.shows {
+			model.shows[index].rejections = make([][reservation.MaxQuantity + 1]reservation.Status,
+				len(model.priceRanges.locationsByLevel))
 		}
 	}
+	model.seatsPerShow = shape.GetSeatsPerShow()
 	return model
 }
 
@@ -165,7 +173,11 @@ func (model *seatModel) addUnknownWrite(request *history.Request, earliestSent t
 			continue
 		}
 		if model.sections != nil {
-			model.getSection(event.Seat).isUncertain = true
+			model.getSection(event.Seat).isUncertain, model.getShow(event.Seat).isUncertain = true, true
+		}
+		if operation == reservation.OperationHoldInShow {
+			model.addUnknownShowSearch(&event, request.Quantity)
+			continue
 		}
 		if operation == reservation.OperationHoldBestAvailable {
 			model.addUnknownSearch(&event, request.Quantity)
@@ -221,6 +233,10 @@ func (model *seatModel) applyEvent(acknowledged *acknowledgedRequest, event *his
 }
 
 func (model *seatModel) setValue(seatIndex uint32, seat *uncertainSeat, value seatValue) {
+	if model.changes != nil {
+		change := seatChange{model.latestCompletion, model.getVersion(seatIndex)}
+		model.changes[seatIndex/model.seatsPerShow].Push(change)
+	}
 	if model.sections != nil {
 		model.updateSection(seatIndex, model.values[seatIndex], value)
 	}
@@ -229,9 +245,6 @@ func (model *seatModel) setValue(seatIndex uint32, seat *uncertainSeat, value se
 		if value.getState() == reservation.SeatHeld {
 			model.expiries[seatIndex] = unknownExpiry
 		}
-	}
-	if model.changeTimes != nil {
-		model.changeTimes[seatIndex] = model.latestCompletion
 	}
 	model.values[seatIndex] = value
 	if seat != nil {

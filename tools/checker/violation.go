@@ -67,6 +67,8 @@ type Result struct {
 	EventCount          int `json:"checked_event_count"`
 	ChangeCount         int `json:"checked_change_count"`
 	UnknownOutcomeCount int `json:"unknown_outcome_count"`
+	// UnexplainedEventCount counts the executed events that history.Shape.HasHTTPClients has permitted.
+	UnexplainedEventCount int `json:"unexplained_event_count,omitzero"`
 	// RepeatedReplyCount is the number of second replies that were compared with the first.
 	RepeatedReplyCount int `json:"compared_reply_count"`
 	// SearchCount counts the best available holds that were compared with the model's search. UndecidedSearchCount
@@ -80,6 +82,7 @@ type Result struct {
 	RedeliveryCount     int `json:"checked_redelivery_count,omitzero"`
 	LimitRejectionCount int `json:"customer_limit_rejection_count,omitzero"`
 	SeatMapCount        int `json:"checked_seat_map_count,omitzero"`
+	ShowReadCount       int `json:"checked_show_read_count,omitzero"`
 	// LateEventCount counts the confirms and releases that found their hold expired.
 	LateEventCount int `json:"late_event_count,omitzero"`
 }

@@ -26,6 +26,8 @@ type order struct {
 	localIndex uint32
 	// endOperation confirms or releases the reservation. It is 0 if the order has no such call, or that was rejected.
 	holdOperation, endOperation reservation.Operation
+	// priceLevel is that of a hold in a show.
+	priceLevel uint8
 	// isEnded says that each further call is a redelivery.
 	isEnded bool
 }
@@ -69,6 +71,7 @@ func (c *client) startCheckout(r *request, records []history.Event) {
 	o := order{
 		reservationID: event.ReservationID, customerID: event.CustomerID, checkout: checkout,
 		timeoutSeconds: event.TimeoutSeconds, localIndex: c.localIndex, holdOperation: event.Operation,
+		priceLevel: records[0].PriceLevel,
 	}
 	for _, record := range records {
 		if s.isSuccessful(record) {
@@ -145,7 +148,7 @@ func (s *stream) runOrderTimers() {
 func (s *stream) drawOtherClient(c *client) *client {
 	g := c.group
 	offset := (c.localIndex - g.firstLocalIndex + 1 + s.random.DrawIndex(g.clientCount-1)) % g.clientCount
-	if other := &s.clients[g.firstLocalIndex+offset]; other.session != nil {
+	if other := &s.clients[g.firstLocalIndex+offset]; other.hasStarted() {
 		return other
 	}
 	return c
@@ -164,6 +167,11 @@ func (s *stream) buildOrderRequest(o order) (r *request) {
 		r = s.requests.acquire(1)
 		r.events[0] = reservation.NewHoldBestAvailable(seats.Show, seats.Section, uint16(o.seats.GetCount()),
 			o.reservationID, o.customerID, o.timeoutSeconds)
+		deriveUserData(&r.events[0])
+	case o.holdOperation == reservation.OperationHoldInShow:
+		r = s.requests.acquire(1)
+		r.events[0] = reservation.NewHoldInShow(seats.Show, uint16(o.seats.GetCount()), o.reservationID, o.customerID,
+			o.timeoutSeconds).WithClass(s.assignment.Layout.GetLevelClass(o.priceLevel))
 		deriveUserData(&r.events[0])
 	default:
 		r = s.requests.acquire(o.seats.GetCount())

@@ -22,12 +22,23 @@ import (
 
 const maxDuplicateDelay = 50 * time.Millisecond
 
+// channel carries the requests of a client that has no clientcore.Session. It ends each with client.completeRequest.
+type channel interface {
+	canSubmit() bool
+	submitRequest(r *request)
+	// abandonRequest ends a submitted request with an unknown outcome.
+	abandonRequest(r *request)
+	resetConnection()
+}
+
 // client is one simulated application server. This file handles its requests; connection.go
 // handles its session, and link.go its sockets.
 type client struct {
-	stream  *stream
-	group   *group
+	stream *stream
+	group  *group
+	// A client that has started has either a session or a channel.
 	session *clientcore.Session
+	channel channel
 	// conn is the socket of the session's active connection, or nil.
 	conn         *eventloop.Conn
 	activeEvents *clientcore.Connection
@@ -75,7 +86,7 @@ func (c *client) initialize(s *stream, g *group, localIndex uint32) {
 	if s.assignment.Layout.CustomerLimit == 0 {
 		s.idRandom.Fill(c.customerID[:])
 	}
-	if g.expectsReplies {
+	if g.expectsReplies && !g.usesHTTP {
 		// The cluster caches a reply only until the client has sent a request that acknowledges it,
 		// so a second reply with results is at most about two windows old.
 		c.recentReplies = make([]replyDigest, 2<<bits.Len(uint(g.MaxInFlight-1)))
@@ -85,9 +96,11 @@ func (c *client) initialize(s *stream, g *group, localIndex uint32) {
 	}
 }
 
+func (c *client) hasStarted() bool { return c.session != nil || c.channel != nil }
+
 // scheduleRequest sends a new request or queues it. A client that has not started yet has none.
 func (c *client) scheduleRequest(scheduled time.Duration) {
-	if c.session != nil {
+	if c.hasStarted() {
 		c.scheduleArrival(scheduled, 0)
 	}
 }
@@ -126,6 +139,9 @@ func (c *client) dropQueuedRequests(limit time.Duration) {
 }
 
 func (c *client) hasSendCapacity() bool {
+	if c.channel != nil {
+		return c.channel.canSubmit()
+	}
 	if c.session.GetState() != clientcore.StateReady {
 		return false
 	}
@@ -161,8 +177,11 @@ func (c *client) sendRequest(r *request, scheduled arrival) {
 	c.lastOrdinal++
 	r.arrival, r.client, r.sent, r.ordinal = scheduled, c, s.now, c.lastOrdinal
 	if !c.group.expectsReplies {
-		s.recordRequest(r, c.writeUnansweredRequest(r), nil)
-		s.requests.release(r)
+		c.completeRequest(r, c.writeUnansweredRequest(r), nil)
+		return
+	}
+	if c.channel != nil {
+		c.channel.submitRequest(r)
 		return
 	}
 	r.next = nil
@@ -198,14 +217,23 @@ func (c *client) OnComplete(completion clientcore.Completion) {
 	switch {
 	case completion.Outcome == clientcore.OutcomeApplied:
 		*c.getReplyDigest(completion.Sequence) = newReplyDigest(completion.Sequence, completion.Results)
-		c.handleResults(r, eventview.ViewResults(completion.Results))
+		c.completeRequest(r, history.OutcomeAcknowledged, eventview.ViewResults(completion.Results))
 	case errors.Is(completion.Err, clientcore.ErrInvalidReply):
-		s.recordRequest(r, history.OutcomeInvalidReply, nil)
+		c.completeRequest(r, history.OutcomeInvalidReply, nil)
 	default:
 		// A duplicate timer may still transmit a request that the session reports as not applied.
-		s.recordRequest(r, history.OutcomeUnknown, nil)
+		c.completeRequest(r, history.OutcomeUnknown, nil)
 	}
-	s.requests.release(r)
+}
+
+// completeRequest records and releases r. results is nil unless it is acknowledged.
+func (c *client) completeRequest(r *request, outcome history.Outcome, results []reservation.Result) {
+	if outcome == history.OutcomeAcknowledged {
+		c.handleResults(r, results)
+	} else {
+		c.stream.recordRequest(r, outcome, nil)
+	}
+	c.stream.requests.release(r)
 }
 
 func (c *client) handleResults(r *request, results []reservation.Result) {
@@ -259,6 +287,7 @@ func (c *client) OnExtraReply(reply wire.ClientReply) {
 
 func (c *client) startSessionReplacement() {
 	if c.session == nil {
+		c.resetConnection()
 		return
 	}
 	c.isReplacing = true

@@ -20,6 +20,14 @@ const maxStandbyAttemptCount = 3
 
 // openSession starts a new session. The previous one, if any, has finished.
 func (c *client) openSession() {
+	if c.stream.packer != nil {
+		c.openPackChannel()
+		return
+	}
+	if c.group.usesHTTP {
+		c.openHTTPChannel()
+		return
+	}
 	// Consecutive clients of a stream use consecutive gateways, so every stream uses all of them.
 	gatewayIndex := (int(c.localIndex) + c.stream.index) % len(c.stream.assignment.Addresses)
 	if c.session != nil {
@@ -49,6 +57,9 @@ func (c *client) getSessionDeadline() time.Duration {
 // armTimer makes sure that the session gets a Tick by its deadline. A timer that has become too
 // early is left in place, so a busy client touches the heap once per timeout, not once per request.
 func (c *client) armTimer() {
+	if c.channel != nil {
+		return
+	}
 	deadline := c.getSessionDeadline()
 	switch {
 	case deadline >= c.timerDeadline-timerResolution:
@@ -82,11 +93,12 @@ func (c *client) tickSession(dueTime time.Duration) {
 }
 
 func (c *client) resetConnection() {
-	if c.session == nil {
-		return
+	if c.channel != nil {
+		c.channel.resetConnection()
+	} else if c.session != nil {
+		c.session.ResetConnection(c.stream.now)
+		c.armTimer()
 	}
-	c.session.ResetConnection(c.stream.now)
-	c.armTimer()
 }
 
 // countCopy records an incident if frame is a request that the session has transmitted before.
@@ -162,10 +174,16 @@ func (c *client) continueSetup() {
 	if c.session.IsDialing() {
 		return
 	}
-	c.isSetUp = true
 	if c.group.isNormal && !c.session.HasStandby() {
 		c.stream.setup.missingStandbyCount++
 	}
-	c.stream.setup.readyCount++
-	c.stream.continueConnecting()
+	c.finishSetup()
+}
+
+func (c *client) finishSetup() {
+	if !c.isSetUp {
+		c.isSetUp = true
+		c.stream.setup.readyCount++
+		c.stream.continueConnecting()
+	}
 }

@@ -93,7 +93,7 @@ func (compiler *trafficCompiler) compileTraffic(traffic workload.Traffic) *traff
 		Traffic:     traffic,
 		eventCounts: newAliasTable(eventCountWeights),
 		operations: newAliasTable([]float64{mix.Hold, mix.Confirm, mix.Release, mix.Lookup, mix.HoldBestAvailable,
-			mix.LookupAvailability}),
+			mix.LookupAvailability, mix.HoldInShow}),
 		sections: compiler.getSectionTable(traffic.Skew),
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/tools/bench/venue"
 	"github.com/palomar-seats/packlog/tools/bench/workload"
@@ -63,6 +65,9 @@ type Environment struct {
 	Token string
 	// GroupTokens has the token of each workload.Group.Credential.
 	GroupTokens map[string]string
+	// Cluster, unless it is nil, makes each stream send its own packs to the replicas, as the node of NodeCredentials.
+	Cluster         *config.Cluster
+	NodeCredentials *credentials.Node
 	// ClockOffset is added to eventloop.ReadClock to get the coordinator's time.
 	ClockOffset time.Duration
 	// MaxConnectionCount is the number of descriptors for clients. Those that the first connections leave

@@ -105,7 +105,14 @@ func TestArrivalProcesses(t *testing.T) {
 
 func newTestStream(t testing.TB, streamIndex int, groups ...workload.Group) *stream {
 	t.Helper()
-	w := workload.NewDefault(1)
+	w := workload.Workload{
+		Inventory: workload.Inventory{ShowCount: 3, SectionsPerShow: 100, SeatsPerSection: 1000},
+		Traffic: workload.Traffic{
+			EventsPerRequest: map[string]float64{"1": 1, "2": 1, "3": 1, "4": 1, "5": 1, "6": 1, "7": 1, "8": 1},
+			OperationMix:     workload.OperationMix{Hold: 0.45, Confirm: 0.01, Release: 0.44, Lookup: 0.1},
+			Skew:             workload.Skew{ZipfExponent: 0.9, HotSectionFraction: 0.05},
+		},
+	}
 	assignment := &Assignment{
 		Clients: workload.Clients{Count: 100, Groups: groups}, Layout: venue.NewLayout(w.Inventory, 5),
 		Addresses: []string{"127.0.0.1:1"}, TotalStreamCount: 7,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"time"
 )
 
 var errInvalidResponse = errors.New("expected an HTTP/1.1 response with Content-Length or the status 304")
@@ -13,6 +14,7 @@ var errInvalidResponse = errors.New("expected an HTTP/1.1 response with Content-
 type httpResponse struct {
 	statusCode      int
 	entityTag, body []byte
+	retryAfter      time.Duration
 }
 
 // parseHTTPResponse returns the first response in data and its size, which is 0 while it is incomplete. Unlike
@@ -33,6 +35,9 @@ func parseHTTPResponse(data []byte) (response httpResponse, size int, err error)
 			bodySize, err = strconv.Atoi(string(bytes.TrimSpace(value)))
 		case bytes.EqualFold(name, []byte("ETag")):
 			response.entityTag = bytes.TrimSpace(value)
+		case bytes.EqualFold(name, []byte("Retry-After")):
+			seconds, _ := strconv.Atoi(string(bytes.TrimSpace(value))) // A date counts as 0.
+			response.retryAfter = time.Duration(seconds) * time.Second
 		}
 	}
 	switch {

@@ -29,7 +29,7 @@ type readerPool struct {
 	scheduledTimes queue[time.Duration]
 }
 
-// reader is one keep-alive HTTP connection that requests only seat maps.
+// reader is one keep-alive HTTP connection that requests only seat maps and counts.
 type reader struct {
 	stream *stream
 	// conn is nil unless the connection is open.
@@ -38,6 +38,8 @@ type reader struct {
 	isListedIdle bool
 	// knownMaps is indexed by show ID modulo its length.
 	knownMaps []knownMap
+	// isReadingCounts describes the pending read.
+	isReadingCounts bool
 	// pending is the map that is being read, or nil, and scheduled is the time of that read.
 	pending   *knownMap
 	scheduled time.Duration
@@ -47,10 +49,12 @@ type reader struct {
 type knownMap struct {
 	show              uint32
 	offset, entityTag []byte
+	// countsTag is the entity tag of the show's last counts, or empty.
+	countsTag []byte
 }
 
 func (s *stream) getReadRate() float64 {
-	return s.assignment.Readers.SeatMapsPerS / float64(s.assignment.TotalStreamCount)
+	return s.assignment.Readers.GetRate() / float64(s.assignment.TotalStreamCount)
 }
 
 func (s *stream) createReaders() {
@@ -110,26 +114,32 @@ func (r *reader) openConnection() {
 	}
 }
 
-// buildRead draws a show and returns the request for its map, which is valid until the next use of stream.frame.
+// buildRead draws a show and a kind of read. The request is valid until the next use of stream.frame.
 func (r *reader) buildRead(scheduled time.Duration) []byte {
 	s := r.stream
 	show, _ := s.assignment.Layout.LocateSection(s.run.traffic.sections.drawIndex(&s.random))
 	known := &r.knownMaps[int(show)%len(r.knownMaps)]
 	if known.show != show {
-		known.show, known.offset = show, known.offset[:0]
+		known.show, known.offset, known.countsTag = show, known.offset[:0], known.countsTag[:0]
 	}
 	r.pending, r.scheduled = known, scheduled
+	r.isReadingCounts = s.random.DrawBool(s.assignment.Readers.ShowReadsPerS / s.assignment.Readers.GetRate())
 	message := strconv.AppendUint(append(s.frame[:0], "GET /v1/shows/"...), uint64(show), 10)
-	message = append(message, "/seat-map"...)
-	if len(known.offset) > 0 {
-		message = append(append(message, "?since="...), known.offset...)
+	var entityTag []byte
+	switch {
+	case r.isReadingCounts:
+		message, entityTag = append(message, "/availability"...), known.countsTag
+	case len(known.offset) > 0:
+		message, entityTag = append(append(message, "/seat-map?since="...), known.offset...), known.entityTag
+	default:
+		message = append(message, "/seat-map"...)
 	}
-	message = append(message, " HTTP/1.1\r\nHost: packlog"...)
-	if len(known.offset) > 0 {
-		message = append(append(message, "\r\nIf-None-Match: "...), known.entityTag...)
+	message = appendRequestHeaders(message, s.environment.Token)
+	if len(entityTag) > 0 {
+		message = append(append(message, "\r\nIf-None-Match: "...), entityTag...)
 	}
-	if s.environment.Token != "" {
-		message = append(append(message, "\r\nAuthorization: Bearer "...), s.environment.Token...)
+	if r.isReadingCounts { // Only a map has an offset that the reader needs.
+		message = append(message, "\r\nAccept-Encoding: gzip"...)
 	}
 	s.frame = append(message, "\r\n\r\n"...) //nolint:gocritic // message has the memory of s.frame.
 	return s.frame
@@ -141,6 +151,12 @@ func (r *reader) handleResponse(response httpResponse) {
 	_, offset, _ := bytes.Cut(response.body, []byte(`"offset":"`))
 	offset, _, hasOffset := bytes.Cut(offset, []byte(`"`))
 	switch {
+	case r.isReadingCounts && response.statusCode == http.StatusOK:
+		known.countsTag = append(known.countsTag[:0], response.entityTag...)
+	case r.isReadingCounts:
+		if response.statusCode != http.StatusNotModified || len(known.countsTag) == 0 {
+			latency = never
+		}
 	case response.statusCode == http.StatusOK && hasOffset:
 		known.offset = append(known.offset[:0], offset...)
 		known.entityTag = append(known.entityTag[:0], response.entityTag...)

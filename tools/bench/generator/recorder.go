@@ -154,7 +154,11 @@ func (s *stream) dropQueuedRequests(limit time.Duration) {
 func (s *stream) abandonRequests(limit time.Duration) {
 	for _, r := range s.requests.all {
 		if c := r.client; c != nil && r.sent < limit {
-			c.session.Abandon(r.sequence, errAbandoned)
+			if c.channel != nil {
+				c.channel.abandonRequest(r)
+			} else {
+				c.session.Abandon(r.sequence, errAbandoned)
+			}
 			c.continueSending()
 		}
 	}

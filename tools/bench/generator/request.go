@@ -14,7 +14,7 @@ import (
 
 var operationsByIndex = [...]reservation.Operation{
 	reservation.OperationHold, reservation.OperationConfirm, reservation.OperationRelease, reservation.OperationLookup,
-	reservation.OperationHoldBestAvailable, reservation.OperationLookupAvailability,
+	reservation.OperationHoldBestAvailable, reservation.OperationLookupAvailability, reservation.OperationHoldInShow,
 }
 
 // arrival is a request that is scheduled and has no content yet. The content is drawn when the
@@ -133,6 +133,8 @@ func (c *client) drawRequest() *request {
 	switch operation {
 	case reservation.OperationHoldBestAvailable:
 		return c.completeHold(c.buildBestAvailableRequest(eventCount, invalidMask&1))
+	case reservation.OperationHoldInShow:
+		return c.completeHold(c.buildShowSearchRequest(eventCount, invalidMask&1))
 	case reservation.OperationLookupAvailability:
 		return s.buildAvailabilityRequest(invalidMask & 1)
 	case reservation.OperationLookup:
@@ -230,6 +232,18 @@ func (c *client) buildBestAvailableRequest(quantity int, invalidMask uint64) *re
 	c.initializeEvent(event, reservation.OperationHoldBestAvailable, show, section, 0)
 	event.ReservationID = s.drawReservationID()
 	event.Quantity, event.TimeoutSeconds = uint16(min(quantity, int(layout.SeatsPerSection))), s.getHoldTimeoutSeconds()
+	return r
+}
+
+// buildShowSearchRequest builds one event. An invalid one names a nonexistent price level.
+func (c *client) buildShowSearchRequest(quantity int, invalidMask uint64) *request {
+	layout := &c.stream.assignment.Layout
+	r, class := c.buildBestAvailableRequest(quantity, invalidMask), venue.NonexistentClass
+	if invalidMask == 0 {
+		class = layout.GetLevelClass(uint8(c.stream.random.DrawIndex(layout.PriceLevelCount)))
+	}
+	r.events[0].Operation, r.events[0].Section = reservation.OperationHoldInShow, 0
+	r.events[0] = r.events[0].WithClass(class)
 	return r
 }
 

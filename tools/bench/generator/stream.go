@@ -39,7 +39,8 @@ type group struct {
 	firstLocalIndex, clientCount uint32
 	sessions                     *clientcore.Group
 	dialOptions                  eventloop.DialOptions
-	isNormal                     bool
+	token                        string
+	isNormal, usesHTTP           bool
 	// totalClientCount includes the clients of the other streams.
 	totalClientCount int
 	// expectsReplies is false for behaviors that write frames directly, bypassing the session.
@@ -83,10 +84,14 @@ type stream struct {
 	// awaitedCount is the number of requests that the drain waits for.
 	awaitedCount int
 
-	setup    connectionSetup
-	run      scheduleRun
-	recorder recorder
-	readers  readerPool
+	setup        connectionSetup
+	run          scheduleRun
+	recorder     recorder
+	readers      readerPool
+	httpChannels []*httpChannel
+	httpCodec    httpCodec
+	// packer is nil without Environment.Cluster.
+	packer *packer
 	// isFinished is set once the clients must no longer reconnect.
 	isFinished bool
 }
@@ -109,6 +114,7 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 		queueTimeout: workload.ConvertMilliseconds(assignment.Clients.QueueTimeoutMs),
 		run:          scheduleRun{idleSince: eventloop.ReadClock()},
 		recorder:     newRecorder(),
+		httpCodec:    httpCodec{layout: &assignment.Layout},
 	}
 	s.distributions = rand.New(&s.random)
 	if err := s.createClients(); err != nil {
@@ -176,6 +182,8 @@ func (s *stream) configureGroup(g *group, description workload.Group) (err error
 	g.MaxInFlight = min(g.MaxInFlight, wire.ClientMaxInFlight)
 	g.isNormal = g.Behavior == workload.BehaviorNormal
 	g.expectsReplies = g.Behavior != workload.BehaviorNonReader && g.Behavior != workload.BehaviorMalformedRequest
+	g.usesHTTP = g.Protocol == workload.ProtocolHTTP
+	g.token = cmp.Or(s.environment.GroupTokens[g.Credential], s.environment.Token)
 	g.dialOptions.TLS = s.environment.TLS
 	g.dialOptions.LimitsPacketRate = s.assignment.Transport == clientcore.TransportAuto
 	if s.assignment.HasLoopbackSources {
@@ -188,7 +196,7 @@ func (s *stream) configureGroup(g *group, description workload.Group) (err error
 		Addresses:      s.assignment.Addresses,
 		LearnsGateways: true,
 		Transport:      s.assignment.Transport,
-		Token:          []byte(cmp.Or(s.environment.GroupTokens[g.Credential], s.environment.Token)),
+		Token:          []byte(g.token),
 		RetryTimeout:   workload.ConvertMilliseconds(s.assignment.Clients.RetryTimeoutMs),
 	}
 	if s.assignment.IsEventLog {
@@ -214,9 +222,14 @@ func (s *stream) runIteration(now time.Duration) time.Duration {
 	if now >= s.recorder.nextFlush {
 		s.expireRequests()
 		s.expireReads()
+		s.expireHTTPRequests()
 		s.flushChunk()
 	}
-	return s.getNextWakeUp(min(s.anticipateArrival(deadline), s.recorder.nextFlush))
+	deadline = min(s.anticipateArrival(deadline), s.recorder.nextFlush)
+	if s.packer != nil {
+		deadline = min(deadline, s.packer.sendPacks())
+	}
+	return s.getNextWakeUp(deadline)
 }
 
 // anticipateArrival returns when to wake up for an arrival. A sleeping thread wakes about 80 µs late,
@@ -281,6 +294,9 @@ func (s *stream) fail(err error) {
 }
 
 func (s *stream) startConnecting(done func()) {
+	if s.environment.Cluster != nil {
+		s.startPacker()
+	}
 	for index := range s.readers.all {
 		s.readers.all[index].openConnection()
 	}

@@ -66,6 +66,7 @@ type Setup struct {
 	ThreadCount  int    `json:"generator_thread_count"`
 	CPUCount     int    `json:"cpu_count"`
 	IsNullServer bool   `json:"null_server"`
+	SendsPacks   bool   `json:"packs,omitzero"`
 	IsEventLog   bool   `json:"event_log,omitzero"`
 	HasTLS       bool   `json:"tls"`
 	Transport    string `json:"transport"`
@@ -178,10 +179,18 @@ func (report *Report) SetChecks(result *checker.Result, skipReasons map[checker.
 	}
 }
 
-// IsPass reports whether the run completed without a violation, with every fault injected and every
-// criterion met.
+// hasInvalidLatencies reports whether a criterion bounds the latency of requests, and the generator was late.
+func (report *Report) hasInvalidLatencies() bool {
+	return slices.ContainsFunc(report.Phases, func(phase Phase) bool { return phase.IsGeneratorLate }) &&
+		slices.ContainsFunc(report.Criteria, func(criterion Criterion) bool {
+			return criterion.Max != nil && criterion.Metric.IsRequestLatency()
+		})
+}
+
+// IsPass reports whether the run completed without a violation, with every fault injected, every
+// criterion met, and no generator lag that invalidates one.
 func (report *Report) IsPass() bool {
-	return report.Error == "" && report.ViolationCount == 0 &&
+	return report.Error == "" && report.ViolationCount == 0 && !report.hasInvalidLatencies() &&
 		!slices.ContainsFunc(report.Criteria, func(criterion Criterion) bool {
 			return criterion.Status != StatusPass
 		}) &&

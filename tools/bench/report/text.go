@@ -243,7 +243,9 @@ func (setup Setup) Describe() string {
 	} else if setup.ReplicaCount == 0 {
 		servers = "running cluster, "
 	}
-	if setup.Transport == string(clientcore.TransportAuto) {
+	if setup.SendsPacks {
+		servers += "direct packs, "
+	} else if setup.Transport == string(clientcore.TransportAuto) {
 		servers += fmt.Sprintf("UDP with %s to TCP, ", formatQuantity(setup.FallbackCount, "fallback"))
 	} else if setup.Transport != "" {
 		servers += strings.ToUpper(setup.Transport) + ", "

@@ -27,3 +27,18 @@ func TestVerdictNamesALateGenerator(t *testing.T) {
 		}
 	}
 }
+
+func TestLateGeneratorFailsARunThatBoundsLatency(t *testing.T) {
+	for metric, isPass := range map[workload.Metric]bool{
+		workload.MetricLatencyP99Ms: false, workload.MetricWorstSecondP99Ms: false,
+		workload.MetricViewChangeCount: true,
+	} {
+		report := Report{
+			Phases:   []Phase{{IsGeneratorLate: true}},
+			Criteria: []Criterion{EvaluateCriterion(workload.Criterion{Metric: metric, Max: new(50.0)}, 9)},
+		}
+		if report.IsPass() != isPass {
+			t.Errorf("the verdict with a bound on %s is %q", metric, report.getVerdict())
+		}
+	}
+}

@@ -71,7 +71,7 @@ func (layout *Layout) RecordRequest(chunk *history.Chunk, request history.Reques
 	if request.Operation == reservation.OperationLookupAvailability && invalidMask == 0 {
 		return layout.recordAvailability(chunk, request, &events[0], results)
 	}
-	isSearch := request.Operation == reservation.OperationHoldBestAvailable
+	isSearch := history.IsSearch(request.Operation)
 	if isSearch {
 		request.Quantity = uint8(events[0].Quantity)
 	}
@@ -81,6 +81,9 @@ func (layout *Layout) RecordRequest(chunk *history.Chunk, request history.Reques
 		record := history.Event{Flags: history.EventInvalid}
 		if invalidMask>>index&1 == 0 {
 			record = history.Event{Seat: layout.GetSeatIndex(event), Owner: history.GetOwner(&event.ReservationID)}
+			if request.Operation == reservation.OperationHoldInShow {
+				record.PriceLevel = getPriceLevel(event)
+			}
 		}
 		if results != nil {
 			result := &results[index]
@@ -90,10 +93,9 @@ func (layout *Layout) RecordRequest(chunk *history.Chunk, request history.Reques
 			}
 			switch {
 			case !result.Status.IsSuccess():
-			case isSearch && result.Quantity == event.Quantity &&
-				result.Seat <= layout.SeatsPerSection-uint32(event.Quantity):
-				record.Seat += result.Seat
-			case isSearch || result.Seat != event.Seat:
+			case isSearch:
+				layout.recordFoundSeats(&record, event, result)
+			case result.Seat != event.Seat:
 				record.Flags |= history.EventWrongSeat
 			}
 			mayExpire := event.TimeoutSeconds != 0 && event.TimeoutSeconds <= workload.MaxHoldTimeoutS
@@ -109,6 +111,19 @@ func (layout *Layout) RecordRequest(chunk *history.Chunk, request history.Reques
 	}
 	chunk.Requests = append(chunk.Requests, request)
 	return chunk.Events[firstIndex:]
+}
+
+func (layout *Layout) recordFoundSeats(record *history.Event, event *reservation.Event, result *reservation.Result) {
+	var section uint32
+	if event.Operation == reservation.OperationHoldInShow {
+		section = result.GetSection()
+	}
+	if result.Quantity == event.Quantity && result.Seat <= layout.SeatsPerSection-uint32(event.Quantity) &&
+		section < layout.SectionsPerShow {
+		record.Seat += section*layout.SeatsPerSection + result.Seat
+	} else {
+		record.Flags |= history.EventWrongSeat
+	}
 }
 
 // SeatSet has the seat at index First+i for each bit i of Mask.

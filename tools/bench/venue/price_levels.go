@@ -24,11 +24,28 @@ func (layout *Layout) GetSectionShape() history.SectionShape {
 
 // GetClass returns the class of the price range at rangeIndex in the section with the ID section.
 func (layout *Layout) GetClass(section, rangeIndex uint32) reservation.Class {
+	level := history.GetPriceLevel(section, rangeIndex, layout.SectionsPerShow, layout.PriceLevelCount)
+	return layout.GetLevelClass(level)
+}
+
+// NonexistentClass has a price level that no layout has.
+var NonexistentClass = reservation.Class{PriceLevel: reservation.ClassName{'P'}}
+
+// GetLevelClass returns the class of a price level. Without price levels it selects every seat.
+func (layout *Layout) GetLevelClass(level uint8) reservation.Class {
 	if layout.PriceLevelCount == 0 {
 		return reservation.Class{}
 	}
-	level := (section*layout.PriceLevelCount/layout.SectionsPerShow + rangeIndex) % layout.PriceLevelCount
 	return reservation.Class{PriceLevel: priceLevelNames[level]}
+}
+
+// getPriceLevel is the inverse of GetLevelClass.
+func getPriceLevel(event *reservation.Event) (level uint8) {
+	name := event.GetClass().PriceLevel
+	for index := 1; name[index] != 0; index++ {
+		level = 10*level + name[index] - '0'
+	}
+	return level
 }
 
 func (layout *Layout) recordAvailability(

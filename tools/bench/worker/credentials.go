@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/tools/bench/workload"
 )
@@ -29,4 +30,17 @@ func loadGroupTokens(credentialPath string, names []string) (map[string]string, 
 		tokens[name] = credential.GetToken()
 	}
 	return tokens, nil
+}
+
+// loadCluster reads the cluster file at path, unless that is empty, and the credentials of its first gateway.
+func loadCluster(path string) (*config.Cluster, *credentials.Node, error) {
+	if path == "" {
+		return nil, nil, nil
+	}
+	cluster, err := config.Load(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	nodeCredentials, err := credentials.LoadNode(cluster.CredentialsDirectory, config.NewGatewayID(0))
+	return cluster, nodeCredentials, err
 }

@@ -51,6 +51,8 @@ type Options struct {
 	ThreadCount int
 	// CredentialPath is the client credential file, or empty for a cluster without TLS.
 	CredentialPath string
+	// ClusterPath, if set, is the file of the cluster to whose replicas the worker sends packs.
+	ClusterPath string
 	// SecretPath is the file with the secret of a remote coordinator. RunRemote requires it with CredentialPath.
 	SecretPath string
 	// CPUProfilePath, if set, receives a CPU profile of the load.
@@ -349,9 +351,14 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 	if err != nil {
 		return nil, err
 	}
+	cluster, nodeCredentials, err := loadCluster(w.options.ClusterPath)
+	if err != nil {
+		return nil, err
+	}
 	clientCount := assignment.Clients.Count * assignment.StreamCount / assignment.TotalStreamCount
 	heap.AdviseHugePages(hugeHeapBytesPerClient * clientCount)
 	load, err := generator.New(assignment, generator.Environment{
+		Cluster: cluster, NodeCredentials: nodeCredentials,
 		TLS: w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset,
 		MaxConnectionCount: maxConnectionCount, PinsLoops: len(w.options.CPUs) > 0, GroupTokens: groupTokens,
 		Emit: func(chunk *history.Chunk, release func()) {

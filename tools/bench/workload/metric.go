@@ -1,5 +1,7 @@
 package workload
 
+import "strings"
+
 // Metric is the name of a measured quantity.
 type Metric string
 
@@ -46,4 +48,9 @@ var knownMetrics = []Metric{
 	MetricServerCPUUsPerRequest, MetricSchedulingLagP99Ms, MetricFeedLagP99Ms, MetricExtraRequestFraction,
 	MetricStealCPUS, MetricClientPacketsPerRequest, MetricReplicaMessagesPerS, MetricArchiveLagMaxS,
 	MetricReadLatencyP99Ms,
+}
+
+// IsRequestLatency reports whether the metric is a percentile of the requests' latency.
+func (metric Metric) IsRequestLatency() bool {
+	return strings.HasPrefix(string(metric), "latency_") || metric == MetricWorstSecondP99Ms
 }

@@ -95,6 +95,7 @@ func (workload *Workload) Validate() error {
 	v.requireCount("consumers.count", workload.Consumers.Count, 0, MaxConsumerCount)
 	v.requireRange("consumers.snapshot_at_s", workload.Consumers.SnapshotAtS, 0, MaxDurationS)
 	v.requireRange("readers.seat_maps_per_s", workload.Readers.SeatMapsPerS, 0, maxReadsPerS)
+	v.requireRange("readers.show_reads_per_s", workload.Readers.ShowReadsPerS, 0, maxReadsPerS)
 	if inventory := workload.Inventory; workload.Readers.SeatMapsPerS > 0 {
 		v.requireCount("inventory.sections_per_show x seats_per_section, with readers.seat_maps_per_s,",
 			inventory.SectionsPerShow*inventory.SeatsPerSection, 1, reservation.MaxSeatMapSeatCount)
@@ -167,6 +168,10 @@ func (v *validator) validateGroup(path string, group Group) {
 	}
 	v.require(group.Credential == "" || IsCredentialName(group.Credential),
 		"%s.credential %q must match %s", path, group.Credential, credentialNamePattern)
+	v.require(group.Protocol == "" || group.Protocol == ProtocolBinary || group.Protocol == ProtocolHTTP,
+		"%s.protocol %q is not one of binary, http", path, group.Protocol)
+	v.require(group.Protocol != ProtocolHTTP || group.Behavior == BehaviorNormal,
+		"%s.behavior is %q, expected normal with protocol http", path, group.Behavior)
 	switch group.Behavior {
 	case BehaviorSlowReader, BehaviorSlowWriter:
 		v.requireRange(path+".bytes_per_s", group.BytesPerS, 1, 1e12)
@@ -235,9 +240,10 @@ func (v *validator) validateTraffic(traffic *Traffic) {
 	v.requireRange("traffic.operation_mix.release", mix.Release, 0, 1)
 	v.requireRange("traffic.operation_mix.lookup", mix.Lookup, 0, 1)
 	v.requireRange("traffic.operation_mix.hold_best_available", mix.HoldBestAvailable, 0, 1)
+	v.requireRange("traffic.operation_mix.hold_in_show", mix.HoldInShow, 0, 1)
 	v.requireRange("traffic.operation_mix.lookup_availability", mix.LookupAvailability, 0, 1)
 	v.requireUnitSum("traffic.operation_mix",
-		mix.Hold+mix.Confirm+mix.Release+mix.Lookup+mix.HoldBestAvailable+mix.LookupAvailability)
+		mix.Hold+mix.Confirm+mix.Release+mix.Lookup+mix.HoldBestAvailable+mix.HoldInShow+mix.LookupAvailability)
 	v.require(!traffic.HasIncompressibleEvents || traffic.Checkout == nil && v.workload.Inventory.CustomerLimit == 0,
 		"traffic.incompressible_events gives each event its own reservation and customer, so it excludes "+
 			"traffic.checkout and inventory.customer_limit")

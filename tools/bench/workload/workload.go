@@ -75,7 +75,21 @@ type Consumers struct {
 // Readers describes the open-loop HTTP reads that run beside the requests of all phases.
 type Readers struct {
 	SeatMapsPerS float64 `json:"seat_maps_per_s"`
+	// ShowReadsPerS is the rate of reads of a show's counts by section and price level.
+	ShowReadsPerS float64 `json:"show_reads_per_s"`
 }
+
+// GetRate returns the reads of both kinds per second.
+func (readers Readers) GetRate() float64 { return readers.SeatMapsPerS + readers.ShowReadsPerS }
+
+// Protocol is that of a group's requests. Empty means ProtocolBinary.
+type Protocol string
+
+// The protocols.
+const (
+	ProtocolBinary Protocol = "binary"
+	ProtocolHTTP   Protocol = "http"
+)
 
 // Behavior is how the clients of a group use their connections.
 type Behavior string
@@ -96,6 +110,7 @@ type Group struct {
 	RequestFraction float64  `json:"request_fraction"`
 	MaxInFlight     int      `json:"max_in_flight"`
 	Behavior        Behavior `json:"behavior"`
+	Protocol        Protocol `json:"protocol,omitempty"`
 	// InvalidEventFraction overrides Traffic.InvalidEventFraction when it is not nil.
 	InvalidEventFraction *float64 `json:"invalid_event_fraction,omitempty"`
 	// BytesPerS limits each slow_reader or slow_writer client.
@@ -143,6 +158,8 @@ type OperationMix struct {
 	Lookup  float64 `json:"lookup"`
 	// HoldBestAvailable is one event, for as many seats as the drawn event count.
 	HoldBestAvailable float64 `json:"hold_best_available"`
+	// HoldInShow is the same in the whole show, at a uniformly drawn price level.
+	HoldInShow float64 `json:"hold_in_show"`
 	// LookupAvailability is one event, for one price level of the drawn section.
 	LookupAvailability float64 `json:"lookup_availability"`
 }
@@ -256,6 +273,7 @@ type Criterion struct {
 var criterionOperations = []reservation.Operation{
 	reservation.OperationHold, reservation.OperationHoldBestAvailable, reservation.OperationConfirm,
 	reservation.OperationRelease, reservation.OperationLookup, reservation.OperationLookupAvailability,
+	reservation.OperationHoldInShow,
 }
 
 // GetOperation returns the operation that the criterion selects, or 0 if it names none.
@@ -323,6 +341,28 @@ func (clients *Clients) GetGroupBoundaries() []int {
 		boundaries = append(boundaries, boundary)
 	}
 	return boundaries
+}
+
+// CountHTTPClients returns the number of clients in the groups with ProtocolHTTP.
+func (clients *Clients) CountHTTPClients() (clientCount int) {
+	boundaries := clients.GetGroupBoundaries()
+	for index, group := range clients.Groups {
+		if group.Protocol == ProtocolHTTP {
+			clientCount += boundaries[index+1] - boundaries[index]
+		}
+	}
+	return clientCount
+}
+
+// RemoveHTTP removes the readers, and gives every group ProtocolBinary.
+func (workload *Workload) RemoveHTTP() {
+	workload.Readers, workload.Clients.Groups = Readers{}, slices.Clone(workload.Clients.Groups)
+	for index := range workload.Clients.Groups {
+		workload.Clients.Groups[index].Protocol = ProtocolBinary
+	}
+	workload.PassCriteria = slices.DeleteFunc(slices.Clone(workload.PassCriteria), func(criterion Criterion) bool {
+		return criterion.Metric == MetricReadLatencyP99Ms
+	})
 }
 
 // GetCredentialNames returns the distinct values of Group.Credential, without the empty one.

@@ -28,6 +28,9 @@ type Shape struct {
 	// IsExclusive is set if the cluster received no request other than those of the history, from
 	// the first recorded request on.
 	IsExclusive bool `json:"is_exclusive"`
+	// HasHTTPClients permits lookups that the history lacks. A gateway may need them for labels, and a lookup without a
+	// session executes again if a client or a gateway resends it.
+	HasHTTPClients bool `json:"has_http_clients,omitzero"`
 	// SeatsPerSection is set if the history may have best available holds or availability lookups, and HasExpiry
 	// if holds may expire.
 	SeatsPerSection int  `json:"seats_per_section,omitzero"`
@@ -35,6 +38,7 @@ type Shape struct {
 	// SeatsPerRow and PriceRangeCount are those of SectionShape.
 	SeatsPerRow     uint16 `json:"seats_per_row,omitzero"`
 	PriceRangeCount uint8  `json:"price_range_count,omitzero"`
+	PriceLevelCount uint8  `json:"price_level_count,omitzero"`
 	// CustomerLimit, unless it is 0, applies to each SeatsPerShow consecutive seats.
 	CustomerLimit uint32 `json:"customer_limit,omitzero"`
 	SeatsPerShow  uint32 `json:"seats_per_show,omitzero"`
@@ -56,6 +60,11 @@ func (shape Shape) Validate() error {
 	if shape.PriceRangeCount != 0 && shape.SeatsPerSection > reservation.MaxClassifiedCapacity {
 		return fmt.Errorf("history has price levels and %d seats per section, expected at most %d",
 			shape.SeatsPerSection, reservation.MaxClassifiedCapacity)
+	}
+	seatCount := int(shape.GetSeatsPerShow())
+	if shape.SeatCount%seatCount+seatCount%max(shape.SeatsPerSection, 1) != 0 {
+		return fmt.Errorf("history has %d seats per show, expected whole sections and a divisor of its %d seats",
+			seatCount, shape.SeatCount)
 	}
 	if shape.CustomerLimit != 0 && shape.SeatsPerShow == 0 {
 		return fmt.Errorf("history has the customer limit %d, but no seats per show", shape.CustomerLimit)
@@ -139,7 +148,8 @@ func (chunk *Chunk) validate(shape Shape) error {
 			request.Operation == reservation.OperationLookupAvailability && shape.SeatsPerSection != 0 ||
 			request.Operation == reservation.OperationExpire && shape.HasExpiry
 		if request.Quantity != 0 {
-			isKnownOperation = request.Operation == reservation.OperationHoldBestAvailable && shape.SeatsPerSection != 0
+			isKnownOperation = IsSearch(request.Operation) && shape.SeatsPerSection != 0 &&
+				request.Quantity <= reservation.MaxQuantity
 		}
 		if shape.IsEventLog {
 			isKnownOperation = request.Operation == OperationAppend && request.Quantity == 0
@@ -157,6 +167,9 @@ func (chunk *Chunk) validate(shape Shape) error {
 	for index := range chunk.Events {
 		if seat := chunk.Events[index].Seat; int(seat) >= shape.SeatCount && !shape.IsEventLog {
 			return fmt.Errorf("event %d names seat %d of %d", index, seat, shape.SeatCount)
+		}
+		if level := chunk.Events[index].PriceLevel; level >= max(shape.PriceLevelCount, 1) {
+			return fmt.Errorf("event %d names price level %d of %d", index, level, shape.PriceLevelCount)
 		}
 	}
 	if shape.SeatsPerSection != 0 {

@@ -65,12 +65,17 @@ type Request struct {
 	TimeoutSeconds, StartSecond uint16
 }
 
+// IsSearch reports whether operation is a best available hold, in a section or in a show.
+func IsSearch(operation reservation.Operation) bool {
+	return operation == reservation.OperationHoldBestAvailable || operation == reservation.OperationHoldInShow
+}
+
 // GetSeatsPerEvent returns the number of consecutive seats, from Event.Seat, of each successful event.
 func (request *Request) GetSeatsPerEvent() uint32 { return max(uint32(request.Quantity), 1) }
 
 // GetSeatOperation returns the operation that a successful event applies to each of its seats.
 func (request *Request) GetSeatOperation() reservation.Operation {
-	if request.Operation == reservation.OperationHoldBestAvailable {
+	if IsSearch(request.Operation) {
 		return reservation.OperationHold
 	}
 	return request.Operation.GetSeatOperation()
@@ -105,7 +110,7 @@ const (
 // Event records one event and, if its request was acknowledged, its result.
 type Event struct {
 	// Seat is the index of the seat among all seats of the workload. It is 0 for an invalid event.
-	// A best available hold has the first seat of its result or, if it has none, of its section.
+	// A best available hold has the first seat of its result or, if it has none, of its section or show.
 	// An availability lookup has the first seat of its price range.
 	Seat uint32
 	// Owner is GetOwner of the event's reservation for a write, and of the result's for a lookup.
@@ -114,7 +119,8 @@ type Event struct {
 	Status reservation.Status
 	State  reservation.SeatState
 	Flags  EventFlags
-	_      uint8
+	// PriceLevel is that of a hold in a show.
+	PriceLevel uint8
 }
 
 // IsRedelivered reports whether the event has the flag EventRedelivered.

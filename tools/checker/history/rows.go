@@ -33,3 +33,13 @@ func (shape Shape) GetSectionShape() SectionShape {
 
 // PackCounts returns the Event.Owner of an availability lookup: both counts modulo 2^16.
 func PackCounts(heldCount, soldCount uint32) uint32 { return soldCount<<16 | heldCount&0xffff }
+
+// GetSeatsPerShow takes a history without SeatsPerShow as one show.
+func (shape Shape) GetSeatsPerShow() uint32 {
+	return cmp.Or(shape.SeatsPerShow, uint32(shape.SeatCount))
+}
+
+// GetPriceLevel returns the level of the price range at rangeIndex in one of a show's sectionCount sections.
+func GetPriceLevel(section, rangeIndex, sectionCount, levelCount uint32) uint8 {
+	return uint8((section*levelCount/sectionCount + rangeIndex) % max(levelCount, 1))
+}

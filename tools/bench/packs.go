@@ -1,0 +1,39 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/network/eventloop"
+	"github.com/palomar-seats/packlog/tools/bench/workload"
+)
+
+// packedRequestsPerSPerThread leaves a thread that sends its own packs about half idle.
+const packedRequestsPerSPerThread = 500_000
+
+func (options *Options) validatePacks() error {
+	isMisbehaving := func(group workload.Group) bool { return group.Behavior != workload.BehaviorNormal }
+	switch {
+	case !options.SendsPacks:
+	case options.hasRunningCluster() || options.IsNullServer || options.GatewayCount != nil:
+		return errors.New("--packs needs a local cluster with replicas, and takes no gateway count")
+	case options.HasRandomFaults || len(options.Workload.Faults) > 0 && !options.FindMaxRate ||
+		slices.ContainsFunc(options.Workload.Clients.Groups, isMisbehaving):
+		return errors.New("--packs needs a workload without faults whose groups have behavior normal")
+	}
+	return nil
+}
+
+// makePackPlan has one gateway loop, for the setup and the final read.
+func (options *Options) makePackPlan() (p plan, err error) {
+	threadCount := float64(eventloop.GetCoreCount()) * maxThreadsPerCore
+	if !options.FindMaxRate {
+		threadCount = min(threadCount, math.Ceil(options.Workload.GetPeakRate()/packedRequestsPerSPerThread))
+	}
+	p = plan{workerCount: max(options.WorkerCount, 1), gatewayCount: 1, loopsPerGateway: 1}
+	p.threadsPerWorker = divideRoundingUp(cmp.Or(options.ThreadCount, int(threadCount), 1), p.workerCount)
+	p.placement, err = options.makePlacement(p)
+	return p, err
+}
