@@ -9,7 +9,8 @@ import (
 )
 
 // The oracle has one log. So the operator forces a quorum only where that loses no committed op, and then cuts the
-// links within the earlier histories. TestForksKeepTheirCommonOps in package vsr searches the other cases.
+// links within the earlier histories. TestLaterHistorySeeds and TestForksKeepTheirCommonOps in package vsr have
+// the other cases.
 
 // operatorInterval is the time between two actions of the operator after the faults.
 const operatorInterval = 2 * time.Second

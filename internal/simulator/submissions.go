@@ -16,17 +16,25 @@ const minAbortAge = 10 * time.Second
 // requestKey is the Session and Sequence of a keyed batch.
 type requestKey [2]uint64
 
+// repeatedKeyCount is the number of latest keys that callers repeat.
+const repeatedKeyCount = 2
+
+func (s *simulation) addKeyedBatch() {
+	index := len(s.keyedBatches)
+	batch := multibatch.NewKeyedBatch("", strconv.Itoa(index), s.workload.GenerateRequest())
+	batch.Channel = uint8(index % 4 / 3)
+	s.keyedBatches = append(s.keyedBatches, batch)
+	s.oracle.history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = &requestRecord{events: batch.Events}
+}
+
 // submitKeyedRequest acts like an HTTP caller: it gives any gateway a new request with an
 // idempotency key, or repeats a recent one.
 func (s *simulation) submitKeyedRequest() {
 	history := &s.oracle.history
-	index := len(s.keyedBatches) - s.random.IntN(3)
+	index := len(s.keyedBatches) - s.random.IntN(repeatedKeyCount+1)
 	if index < 0 || index == len(s.keyedBatches) {
 		index = len(s.keyedBatches)
-		batch := multibatch.NewKeyedBatch("", strconv.Itoa(index), s.workload.GenerateRequest())
-		batch.Channel = uint8(index % 4 / 3)
-		s.keyedBatches = append(s.keyedBatches, batch)
-		history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = &requestRecord{events: batch.Events}
+		s.addKeyedBatch()
 	}
 	batch, node := s.keyedBatches[index], drawOneOf(s.random, s.gateways...)
 	node.dispatch(func() {

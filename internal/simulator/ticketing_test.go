@@ -55,6 +55,7 @@ func (w *ticketingWorkload) GetApplication() *packlog.Application {
 
 func (w *ticketingWorkload) Start(random *rand.Rand, counters *Counters) []byte {
 	*w = ticketingWorkload{limits: w.limits, generatorOptions: w.generatorOptions}
+	w.generatorOptions.HasOrderTransfers = true
 	auditStore := arraystore.New(arraystore.Options{ChunkSize: 1024, UseHeap: true})
 	w.auditor = saleaudit.New(inventory.New((*statestore.Store)(auditStore), w.limits))
 	w.model = referencemodel.New(w.limits.ExpiredRetentionSeconds)
