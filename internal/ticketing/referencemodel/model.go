@@ -264,7 +264,8 @@ func getChangeStatus(isChanged bool) reservation.Status {
 // checkAccess returns StatusOK if the event is well-formed and names no reservation of another channel.
 func (m *Model) checkAccess(event reservation.Event) reservation.Status {
 	switch {
-	case !event.Operation.IsValid():
+	case !event.Operation.IsValid(),
+		event.Operation == reservation.OperationTransferReservation && m.rulesVersion < wire.RulesVersion4:
 		return reservation.StatusInvalidOperation
 	case event.Flags&reservation.FlagExpiredOnly != 0 && event.Operation != reservation.OperationReleaseReservation:
 		return reservation.StatusInvalidFlags
