@@ -140,7 +140,8 @@ func (c *historyChain) forceLossyQuorum() {
 	c.runLoad(time.Second)
 	for _, index := range survivorIndexes {
 		head := c.replicas[index].storage.Log.GetHead()
-		if position := (wire.Position{View: head.View, Op: head.Op, Checksum: head.Checksum}); latest.IsBefore(position) {
+		position := wire.Position{View: head.View, Op: head.Op, Checksum: head.Checksum}
+		if latest.IsBefore(position) {
 			latest = position
 		}
 	}
