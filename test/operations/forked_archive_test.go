@@ -21,6 +21,8 @@ func TestToolsFollowAForcedQuorum(t *testing.T) {
 	d.terminateNode(ids[2])
 	lostOffset := d.appendTextEvent("lost")
 	d.waitUntilSomeArchiveHas(lostOffset)
+	abandonedPath := filepath.Join(t.TempDir(), "abandoned.packlog")
+	d.runCommand(0, "backup", abandonedPath)
 	for _, id := range ids[:2] {
 		d.powerOffMachine(id)
 		require.NoError(t, os.RemoveAll(d.getDataDirectory(id)))
@@ -46,6 +48,8 @@ func TestToolsFollowAForcedQuorum(t *testing.T) {
 	output = d.runCommand(1, "verify", backupPath, archive, expectedEnd)
 	forkID := requireSubmatch(t, output, "--history ([0-9a-f]{32})")
 	d.runCommand(0, "verify", backupPath, archive, expectedEnd, "--history", forkID)
+	requireText(t, d.runCommand(1, "verify", abandonedPath, archive, expectedEnd, "--history", forkID),
+		"does not contain the backup's last op")
 	d = startRestoredEventLog(t, t.TempDir(), backupPath, "--archive", archive, "--history", forkID)
 	requireSameOutput(t, d.runCommand(0, "tail"), expected)
 	requireSameOutput(t, d.runCommand(0, "tail", "--from", keptOffset), expected)

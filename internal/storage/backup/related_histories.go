@@ -60,6 +60,20 @@ func (h *ArchivedHistory) checkIsRelated(
 		loadErr, err)
 }
 
+// errAbandonedBackup means that a history is related to a backup, but does not continue it.
+var errAbandonedBackup = errors.New("does not contain the backup's last op")
+
+// omitsOpsOf reports whether the files prove that the log of h does not contain head, which is of another history.
+func (h *ArchivedHistory) omitsOpsOf(head wire.PrepareHeader) bool {
+	for ; h != nil && head.Op > 0; h = h.findParent() {
+		h = h.addPredecessorFiles()
+		if checksum, exists := h.readChecksum(head.Op); exists || h.getLastOp() < head.Op {
+			return checksum != head.Checksum
+		}
+	}
+	return false
+}
+
 func isSameOrFork(id, other wire.HistoryID) bool {
 	return id == other || id.IsSuccessorOf(other) || other.IsSuccessorOf(id)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -93,5 +94,32 @@ func TestVerifyReportsNoProblemForABackupThatNeedsAHistory(t *testing.T) {
 			_, err := restoreNewCluster(t, options)
 			require.NoError(t, err)
 		})
+	}
+}
+
+func TestBackupOfAnAbandonedBranchIsNotContinued(t *testing.T) {
+	root := t.TempDir()
+	replica := replaytest.NewReplica(t, 1, storage.Options{Archive: vfs.NewArchiveFileSystem(root)})
+	executePrepares(t, replica, 10)
+	replica.Source.Storage.Log.MarkCommitted(replica.State.Head.GetPosition())
+	replica.Source.Storage.Log.FlushArchive()
+	options := RestoreOptions{Application: replica.Source.Application, BackupPath: writeBackupFile(t, replica)}
+	options.SkipsArchive = true
+	archiveRestoredHistory(t, options, root)
+	options.SkipsArchive = false
+	options.ArchiveDirectories, options.HistoryID = []string{root}, restoredHistoryID
+	expected, err := restoreNewCluster(t, options)
+	require.NoError(t, err)
+
+	// The backups end at the op that the restore has added, within the restored history, and after its end.
+	for _, opCount := range []int{1, 2, 100} {
+		executePrepares(t, replica, opCount)
+		options.BackupPath = writeBackupFile(t, replica)
+		require.ErrorText(t, verifyIntactBackup(t, options), "does not contain the backup's last op")
+		result, err := restoreNewCluster(t, options)
+		require.NoError(t, err)
+		if result.StateHash != expected.StateHash || !result.OmitsBackupOps || expected.OmitsBackupOps {
+			t.Fatalf("the result is %+v, expected %+v with OmitsBackupOps", result, expected)
+		}
 	}
 }

@@ -57,6 +57,8 @@ type RestoreResult struct {
 	Backup *Summary
 	// Head is the last restored op.
 	Head wire.PrepareHeader
+	// OmitsBackupOps says that the selected history does not contain the backup's last op.
+	OmitsBackupOps bool
 	// CheckedOp is less than Head.Op if no digest in the backup or the archive covers the results of the later ops.
 	CheckedOp uint64
 	StateHash wire.Checksum
@@ -116,6 +118,7 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)
 	}
 	result.Head = state.Head
+	result.OmitsBackupOps = history.ID != header.HistoryID && history.omitsOpsOf(result.Backup.Head)
 	options.earlierCatalog = *state.Executor.GetSystemState().GetCatalog()
 	result.Report = state.ApplyRestore(history.ID)
 	omitsEvents := options.AllowsMissingEvents || options.SkipsArchive || options.Cluster.ArchiveDirectory == ""

@@ -46,7 +46,7 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 			continue
 		}
 		switch err := options.checkBackup(ctx, report, histories); {
-		case errors.Is(err, errNoExpectedEnd), errors.Is(err, errUnrelatedHistory),
+		case errors.Is(err, errNoExpectedEnd), errors.Is(err, errUnrelatedHistory), errors.Is(err, errAbandonedBackup),
 			errors.Is(err, errNoHistoryID) && histories[0].missingHistoryErr == nil:
 			failure = errors.Join(failure, fmt.Errorf("%s: %w", report.Path, err))
 		default:
@@ -113,6 +113,10 @@ func (o ContinuityOptions) checkSelectedHistory(
 		}
 	} else if !hasBase && !history.canRebuildOrigin() && !history.hasAllOpsAfterRestoreTo(report.backup.Head) {
 		return history.newMissingBaseError(lastOp)
+	}
+	if historyID != header.HistoryID && history.omitsOpsOf(report.backup.Head) {
+		return fmt.Errorf("history %s %w, %d, so its restore would use only the archive; take a backup of that "+
+			"history", historyID, errAbandonedBackup, header.LastOp)
 	}
 	if application := o.findApplication(header); application != nil && application.KeepsDataInLog {
 		if err := history.checkHasEventsOfBackup(ctx, application, report); err != nil {
