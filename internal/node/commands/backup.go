@@ -122,7 +122,7 @@ Without --index it creates every replica's directory on this machine.`,
 			fmt.Fprintf(output, "Restored %s up to %s as cluster %s.\nState hash: %s\n",
 				source, backup.DescribePrepare(result.Head), options.Cluster.ClusterID, result.StateHash)
 			if result.OmitsBackupOps {
-				fmt.Fprintf(output, "That history does not contain the backup's last op, %d. The backup was not used.\n",
+				fmt.Fprintf(output, "That history lacks the backup's last op, %d. The backup was not used.\n",
 					result.Backup.Head.Op)
 			}
 			if result.CheckedOp < result.Head.Op {
