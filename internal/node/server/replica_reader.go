@@ -121,12 +121,15 @@ func (r *replicaReader) queryEachReplica(
 		return false, err
 	}
 	var failures []error
-	isUnsupported := false
+	isUnsupported, path := false, stateReadPath+"?"
+	if query.IsShort {
+		path += shortReadParameter + "&"
+	}
 	replicaCount, firstIndex, primaryIndex := len(r.process.Cluster.Replicas), int(r.preferredIndex.Load()), -1
 	for offset := range replicaCount {
 		index := (firstIndex + offset) % replicaCount
 		startTime := time.Now()
-		err := r.callReplica(ctx, index, stateReadPath, queryText, timeout, answer)
+		err := r.callReplica(ctx, index, path, queryText, timeout, answer)
 		if err == nil {
 			if query.IsShort && time.Since(startTime) > laggingReadDuration {
 				index++
@@ -152,7 +155,7 @@ func (r *replicaReader) queryEachReplica(
 				return false, err
 			}
 		}
-		err := r.callReplica(ctx, primaryIndex, stateReadPath+"?"+allowsPrimaryParameter, queryText, timeout, answer)
+		err := r.callReplica(ctx, primaryIndex, path+allowsPrimaryParameter, queryText, timeout, answer)
 		if err == nil {
 			return false, nil
 		}

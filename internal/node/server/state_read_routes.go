@@ -21,6 +21,7 @@ import (
 const (
 	stateReadPath          = "/v1/state"
 	allowsPrimaryParameter = "allows_primary"
+	shortReadParameter     = "is_short"
 	maxStateQuerySize      = 4 << 20
 )
 
@@ -30,6 +31,7 @@ var errPrimaryRead = errors.New("this replica is the primary")
 type replicaState struct {
 	host          *replicaHost
 	allowsPrimary bool
+	isShort       bool
 }
 
 // ReadState implements packlog.StateReader.
@@ -38,6 +40,10 @@ func (s replicaState) ReadState(ctx context.Context, read func(packlog.StateMach
 	err := s.host.callCore(func(core *replica.Replica) {
 		if core.GetRole().IsPrimary && !s.allowsPrimary {
 			outcomes <- errPrimaryRead
+			return
+		}
+		if s.isShort && core.ExceedsShortReadLag() {
+			outcomes <- replica.ErrStateNotCurrent
 			return
 		}
 		var panicError error
@@ -102,7 +108,10 @@ func (p *process) serveStateRead(writer http.ResponseWriter, request *http.Reque
 	var answer any
 	host, err := p.replica.getHost()
 	if err == nil {
-		state := replicaState{host: host, allowsPrimary: parameters.Has(allowsPrimaryParameter)}
+		state := replicaState{
+			host: host, allowsPrimary: parameters.Has(allowsPrimaryParameter),
+			isShort: parameters.Has(shortReadParameter),
+		}
 		answer, err = p.Application.AnswerQuery(request.Context(), state, query)
 	}
 	switch {

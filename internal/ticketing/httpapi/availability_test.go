@@ -26,8 +26,13 @@ type delayedState struct {
 
 func (s *delayedState) ReadState(ctx context.Context, read func(packlog.StateMachine, packlog.PrepareInfo)) error {
 	s.readCount.Add(1)
-	defer time.Sleep(s.delay)
-	return s.Cluster.ReadState(ctx, read)
+	err := s.Cluster.ReadState(ctx, read)
+	select {
+	case <-time.After(s.delay):
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // newSource has at most two queries in flight, as that of a node does.

@@ -40,6 +40,8 @@ type Options struct {
 	RequestTimeout time.Duration
 	// MayHaveFirstReleaseHistory, if set, reports whether release 0.1 began the history, or that is not known yet.
 	MayHaveFirstReleaseHistory func() bool
+	// GetHistoryID is packlog.Node.GetHistoryID. If it is nil, labels are looked up only in the log.
+	GetHistoryID func() [16]byte
 	// KeyWindow is limits.idempotency_key_window.
 	KeyWindow time.Duration
 }
@@ -48,6 +50,7 @@ type handler struct {
 	options  Options
 	service  *jsonapi.Service // Used only through BeginRequest.
 	seatMaps *showCache[seatMapVersion]
+	labels   *showCache[cachedLabels]
 	counts   *showCache[cachedView]
 	layouts  *showCache[cachedBody]
 
@@ -98,6 +101,7 @@ func NewHandler(options Options) http.Handler {
 		h.service.SetStateReader(options.ReadState.ReadLookups)
 	}
 	h.createShowCaches()
+	h.createLabelCache()
 	h.streamSlots = httpjson.NewStreamSlots()
 	router := &httpjson.Router[credentials.Principal]{
 		Authenticate: h.authenticateCaller, RequestTimeout: options.RequestTimeout,

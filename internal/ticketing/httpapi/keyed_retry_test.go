@@ -25,7 +25,8 @@ func newNodeCaller(t *testing.T, cluster *fakecluster.Cluster, backend httpserve
 		require.NoError(t, err)
 		return json.Unmarshal(answerText, answer)
 	})
-	return caller{t: t, handler: NewHandler(Options{Backend: backend, ReadState: source})}
+	options := Options{Backend: backend, ReadState: source, GetHistoryID: cluster.GetHistoryID}
+	return caller{t: t, handler: NewHandler(options)}
 }
 
 func applyAsAdmin(t *testing.T, cluster *fakecluster.Cluster, events ...reservation.Event) {

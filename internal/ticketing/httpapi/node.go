@@ -22,7 +22,7 @@ func NewNodeHandler(node packlog.Node) http.Handler {
 	return NewHandler(Options{
 		Backend: parts.Backend, Credentials: parts.Credentials, ClusterID: parts.ClusterID,
 		ReadState: stateread.NewRemoteSource(node.QueryState), Subscribe: subscribe,
-		KeyWindow: parts.KeyWindow,
+		KeyWindow: parts.KeyWindow, GetHistoryID: node.GetHistoryID,
 		MayHaveFirstReleaseHistory: func() bool {
 			historyID := node.GetHistoryID()
 			return historyID == parts.ClusterID || historyID == [16]byte{}

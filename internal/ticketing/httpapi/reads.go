@@ -34,7 +34,7 @@ func (h *handler) getShow(ctx context.Context, request *http.Request, _ credenti
 	if err != nil {
 		return nil, err
 	}
-	return h.service.BeginRequest().GetShow(ctx, *selector.Show)
+	return h.beginShowRequest(ctx, *selector.Show).GetShow(ctx, *selector.Show)
 }
 
 func (h *handler) getSection(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
@@ -49,7 +49,7 @@ func (h *handler) getSection(ctx context.Context, request *http.Request, _ crede
 	if query.Has("accessible") {
 		selector.IsAccessible = &isAccessible
 	}
-	return h.service.BeginRequest().GetSection(ctx, selector)
+	return h.beginShowRequest(ctx, *selector.Show).GetSection(ctx, selector)
 }
 
 // parseClassName returns an empty name for an absent parameter.
@@ -68,7 +68,7 @@ func (h *handler) getSeatPage(ctx context.Context, request *http.Request, _ cred
 	if err := errors.Join(err, firstIndexError, limitError); err != nil {
 		return nil, err
 	}
-	return h.service.BeginRequest().GetSeatPage(ctx, selector, *firstIndex, *limit)
+	return h.beginShowRequest(ctx, *selector.Show).GetSeatPage(ctx, selector, *firstIndex, *limit)
 }
 
 // getSectionSeats reads a state that includes a new lookup, and so every write that was acknowledged before.
@@ -100,7 +100,7 @@ func (h *handler) getSeat(ctx context.Context, request *http.Request, _ credenti
 	if selector.SeatIndex, err = parseNumber("seat_index", query.Get("seat_index"), nil); err != nil {
 		return nil, err
 	}
-	return h.service.BeginRequest().GetSeat(ctx, selector)
+	return h.beginShowRequest(ctx, *selector.Show).GetSeat(ctx, selector)
 }
 
 // parseSelector reads the show and the section from the path, and the query as httpjson.ParseQuery does.

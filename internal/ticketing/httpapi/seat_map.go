@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// These two also apply to the counts. maxSeatMapAge leaves 100 ms of a second for the lag of a healthy backup.
+	// These two also apply to the counts. maxSeatMapAge is a part of stateread.MaxViewStaleness.
 	seatMapRefreshAge = 250 * time.Millisecond
-	maxSeatMapAge     = 900 * time.Millisecond
+	maxSeatMapAge     = 500 * time.Millisecond
 	layoutRefreshAge  = 5 * time.Second
 	maxLayoutAge      = 8 * time.Second
 

@@ -24,6 +24,8 @@ type showCache[T any] struct {
 	load func(ctx context.Context, show uint32, previous *T) (value *T, size int, err error)
 	// getReadTime, unless it is nil, replaces the start of the load as the time of a value.
 	getReadTime func(*T) time.Time
+	// isCurrent, unless it is nil, exempts a value from refreshes.
+	isCurrent func(value *T, now time.Time) bool
 
 	mutex     sync.Mutex
 	entries   map[uint32]*showEntry[T]
@@ -65,7 +67,9 @@ func (c *showCache[T]) pollEntry(show uint32, requestTime time.Time) (*T, <-chan
 		c.entries[show] = entry
 	}
 	age, hasFailed := requestTime.Sub(entry.valueTime), requestTime.Sub(entry.failureTime) < failureLifetime
-	if age > c.refreshAge && entry.loaded == nil && !hasFailed {
+	isCurrent := age <= c.refreshAge ||
+		c.isCurrent != nil && entry.value != nil && c.isCurrent(entry.value, requestTime)
+	if !isCurrent && entry.loaded == nil && !hasFailed {
 		entry.loaded = make(chan struct{})
 		go c.refreshEntry(show, entry, entry.value)
 	}

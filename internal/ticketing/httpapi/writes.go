@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
+	"github.com/palomar-seats/packlog/internal/ticketing/labelindex"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -89,23 +90,44 @@ func (h *handler) execute(
 	if submitter.key, err = submitter.selectKeyForm(ctx, request.Header.Get("Idempotency-Key")); err != nil {
 		return nil, err
 	}
-	service := h.service.BeginRequest()
-	encoded, err := service.EncodeWrites(ctx, requestSubmitter{handler: h, principal: principal}, events)
-	var results []jsonapi.Result
-	if err == nil {
-		results, err = submitter.submitAlternatives(ctx, service, alternatives, encoded)
+	var index *labelindex.Index
+	if show, hasLabels := jsonapi.FindLabelledShow(events); hasLabels {
+		index = h.findLabelIndex(ctx, show)
 	}
-	if key != "" && client.GetRejectionStatus(err) != 0 {
-		service = h.service.BeginKeyLookup()
-		results, err = submitter.findFirstResults(ctx, service, alternatives, err)
+	return submitter.submitEvents(ctx, alternatives, index, isWrite)
+}
+
+// submitEvents resolves the labels, with index unless it is nil, and returns the results with their labels.
+func (s requestSubmitter) submitEvents(
+	ctx context.Context, alternatives jsonapi.Alternatives, index *labelindex.Index, isWrite bool,
+) (results []jsonapi.Result, err error) {
+	service, events := s.handler.service.BeginRequest().UseLabelIndex(index), alternatives.Events
+	encoded, err := service.EncodeWrites(ctx, requestSubmitter{handler: s.handler, principal: s.principal}, events)
+	if err == nil {
+		results, err = s.submitAlternatives(ctx, service, alternatives, encoded)
+	}
+	if s.key != "" && client.GetRejectionStatus(err) != 0 {
+		service = s.handler.service.BeginKeyLookup()
+		results, err = s.findFirstResults(ctx, service, alternatives, err)
 	} else if isWrite && jsonapi.MayFollowAppliedDelivery(err) {
-		results, err = submitter.answerUnkeyedRetry(ctx, service, events, err)
+		results, err = s.answerUnkeyedRetry(ctx, service, events, err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(events, func(event jsonapi.Event) bool { return event.Section != "" || event.Seat != "" }) {
-		if key != "" { // The results may be those of an earlier attempt.
+	if err := jsonapi.FindRemovedLabel(events, results); err != nil {
+		if index != nil {
+			index.Disable()
+		}
+		if s.key != "" { // The key has only this result.
+			return nil, err
+		}
+		if index != nil { // The lookups decide the outcome of earlier deliveries.
+			return s.submitEvents(ctx, alternatives, nil, isWrite)
+		}
+	}
+	if slices.ContainsFunc(events, func(event jsonapi.Event) bool { return event.HasLabels() }) {
+		if s.key != "" { // The results may be those of an earlier attempt.
 			service.IncludeRemovedLabels()
 		}
 		service.AddLabels(ctx, results)

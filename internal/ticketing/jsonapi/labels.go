@@ -9,6 +9,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/internal/ticketing/labelindex"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -53,6 +54,7 @@ func (k labelKey) String() string {
 type labelReader struct {
 	reads client.Operations
 	cache *labelCache
+	index *labelindex.Index // See Service.UseLabelIndex.
 	// readRemoved, unless it is nil, reads the labels of removed seats and of deleted shows.
 	readRemoved StateReader
 	isKeyLookup bool // See Service.BeginKeyLookup.
@@ -99,17 +101,21 @@ func (r *labelReader) readIncarnations(
 
 // resolveLabels returns the location of each key. It reads all cache misses together.
 func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]location, error) {
+	locations := make([]location, len(keys))
+	if r.findIndexedLocations(keys, locations) {
+		return locations, nil
+	}
 	incarnations, err := r.readIncarnations(ctx, len(keys), func(index int) uint32 { return keys[index].show })
 	if err != nil {
 		return nil, err
 	}
-	locations := make([]location, len(keys))
 	var missIndexes []int
 	var events []reservation.Event
 	for index, key := range keys {
 		var isCached bool
 		locations[index], isCached = r.cache.findLocation(incarnations[index], key)
 		if isCached {
+			r.recordLabel(locations[index])
 			continue
 		}
 		event := reservation.NewResolveSectionLabel(key.show, key.label)
@@ -130,6 +136,7 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 				&client.RejectionError{Operation: events[position].Operation, Status: result.Status})
 		}
 		locations[index] = key.newLocation(result.Seat)
+		r.recordLabel(locations[index])
 		if !eventview.ComposeName(key.label[:]) { // Otherwise the stored label may have either form.
 			r.cache.addLabel(incarnations[index], locations[index], key.label)
 		}
@@ -163,6 +170,9 @@ func (r *labelReader) readLabels(ctx context.Context, events []reservation.Event
 // After an error it still returns one element per location.
 func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]reservation.Label, error) {
 	labels := make([]reservation.Label, len(locations))
+	if r.findIndexedLabels(locations, labels) {
+		return labels, nil
+	}
 	incarnations, err := r.readIncarnations(ctx, len(locations), func(index int) uint32 {
 		return locations[index].show
 	})
@@ -175,6 +185,7 @@ func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]re
 		var isCached bool
 		labels[index], isCached = r.cache.findLabel(incarnations[index], at)
 		if isCached {
+			r.recordLabel(at)
 			continue
 		}
 		parts := reservation.NewLookupSectionLabel(at.show, at.section)
@@ -193,6 +204,7 @@ func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]re
 		switch label, status := eventview.DecodeLabel(results[position*reservation.LabelPartCount:]); status {
 		case reservation.StatusOK:
 			labels[index] = label
+			r.recordLabel(at)
 			r.cache.addLabel(incarnations[index], at, label)
 		case reservation.StatusWrongSectionKind:
 			r.cache.addPool(incarnations[index], at)

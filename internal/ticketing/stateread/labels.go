@@ -37,3 +37,19 @@ func readLabels(ctx context.Context, state replicaState, query Query, answer *An
 	}
 	return nil
 }
+
+func readShowLabels(ctx context.Context, state replicaState, query Query, answer *Answer) error {
+	labelCopy, historyID := &inventory.LabelCopy{Show: query.Show}, state.GetHistoryID()
+	for isAtEnd := false; !isAtEnd; labelCopy.EncodeStep() {
+		err := state.readInventory(ctx, func(machine *inventory.Machine, _ packlog.PrepareInfo) {
+			isAtEnd = machine.AdvanceLabelCopy(labelCopy)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if labelCopy.Labels != nil && state.GetHistoryID() == historyID {
+		answer.ShowLabels, labelCopy.Labels.HistoryID = labelCopy.Labels, historyID
+	}
+	return nil
+}

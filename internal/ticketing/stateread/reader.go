@@ -10,6 +10,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/internal/ticketing/labelindex"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -33,6 +34,7 @@ const (
 	KindSnapshotPage  Kind = "snapshot_page"
 	KindSectionSeats  Kind = "section_seats"
 	KindLabels        Kind = "labels"
+	KindShowLabels    Kind = "show_labels"
 	KindLookups       Kind = "lookups"
 )
 
@@ -68,6 +70,8 @@ type Answer struct {
 	Labels  []string                  `json:"labels,omitempty"`
 	Views   []View                    `json:"views,omitempty"`
 	Results []byte                    `json:"results,omitempty"`
+	// ShowLabels is inventory.LabelCopy.Labels.
+	ShowLabels *labelindex.ShowLabels `json:"show_labels,omitempty"`
 }
 
 // Source answers queries. It is safe for concurrent use.
@@ -100,7 +104,7 @@ func (s replicaState) readInventory(ctx context.Context, read func(*inventory.Ma
 var readersByKind = map[Kind]func(context.Context, replicaState, Query, *Answer) error{
 	KindSeatMap: readViews, KindSectionCounts: readSeatMap, KindLayout: readLayout, KindReservations: readPage,
 	KindLabels: readLabels, KindLookups: readLookups, KindSnapshotPage: readSnapshotPage,
-	KindSectionSeats: readSectionSeats, KindAvailability: readViews,
+	KindSectionSeats: readSectionSeats, KindAvailability: readViews, KindShowLabels: readShowLabels,
 }
 
 // AnswerQuery is packlog.Application.AnswerQuery. It takes a Query and returns an *Answer.

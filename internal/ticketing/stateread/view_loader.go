@@ -68,7 +68,7 @@ func (l *ViewLoader) answerRequests(requests []*viewRequest) int {
 	case err != nil:
 		views = make([]View, len(requests))
 	case answer.SeatMap != nil: // A replica of version 0.4 reads only Query.Show.
-		views = []View{NewSeatMapView(answer.SeatMap)}
+		views = []View{encodeSeatMap(answer.SeatMap, maxUpgradeStaleness)}
 	case len(views) == 0:
 		views = []View{{Status: answer.Status}}
 	}

@@ -18,9 +18,11 @@ import (
 )
 
 const (
-	// MaxViewStaleness is the age up to which a node serves a View, plus replica.MaxReadLag and the time in which a
-	// deposed primary notices it.
-	MaxViewStaleness = 2 * time.Second
+	// MaxViewStaleness is the age up to which a node serves a View, plus replica.MaxShortReadLag and the time in
+	// which a deposed primary notices it.
+	MaxViewStaleness = time.Second
+	// maxUpgradeStaleness is that of a replica of version 0.4, which allows replica.MaxReadLag.
+	maxUpgradeStaleness = 2 * time.Second
 	// MaxViewCount bounds Query.Shows.
 	MaxViewCount = 128
 	// sharedViewLifetime is the time for which one read answers all nodes, so that their number adds no work to the
@@ -41,9 +43,8 @@ type View struct {
 	PlainSize  int    `json:"plain_size,omitempty"`
 }
 
-// NewSeatMapView completes and encodes seatMap.
-func NewSeatMapView(seatMap *reservation.SeatMap) View {
-	seatMap.MaxStalenessMs = uint32(MaxViewStaleness.Milliseconds())
+func encodeSeatMap(seatMap *reservation.SeatMap, maxStaleness time.Duration) View {
+	seatMap.MaxStalenessMs = uint32(maxStaleness.Milliseconds())
 	return encodeView(seatMap, seatMap.Offset, seatMap.SaleState)
 }
 
@@ -90,7 +91,7 @@ func (k viewKey) readView(ctx context.Context) (View, error) {
 		if answer.SeatMap == nil {
 			return View{Status: answer.Status}, nil
 		}
-		return NewSeatMapView(answer.SeatMap), nil
+		return encodeSeatMap(answer.SeatMap, MaxViewStaleness), nil
 	}
 	var counts *inventory.ShowCounts
 	var sequence uint32

@@ -1,0 +1,119 @@
+package httpapi
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
+)
+
+// countingCaller uses a node with label indexes, and counts the requests that it logs.
+type countingCaller struct {
+	caller
+	state        *delayedState
+	historyID    [16]byte
+	requestCount int
+}
+
+func newCountingCaller(t *testing.T, cluster *fakecluster.Cluster) *countingCaller {
+	c := &countingCaller{state: &delayedState{Cluster: cluster}}
+	c.caller = caller{t: t, handler: NewHandler(Options{
+		Backend: backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+			c.requestCount++
+			cluster.Submit(batch, complete)
+		}),
+		ReadState: c.state.newSource(), GetHistoryID: func() [16]byte { return c.historyID },
+	})}
+	return c
+}
+
+func (c *countingCaller) expectOneRequest(statusCode int, methodAndPath, key, body string, parts ...string) {
+	c.t.Helper()
+	c.requestCount = 0
+	if c.expect(statusCode, methodAndPath, key, body, parts...); c.requestCount != 1 {
+		c.t.Errorf("%s %s logged %d requests, expected 1", methodAndPath, body, c.requestCount)
+	}
+}
+
+func TestWriteWithLabelsIsOneRequest(t *testing.T) {
+	c := newCountingCaller(t, fakecluster.New(t))
+	c.expectOneRequest(200, holdPath, "1", seatsBody, `"seat_index":22`, `{"row":"B","seat":"4"}`)
+	c.expectOneRequest(200, "POST /v1/operations/confirm", "", seatsBody, `"section":"Stalls"`)
+	c.expectOneRequest(200, "POST /v1/requests", "2", `{"events":[{"operation":"hold_best_available","show":1,`+
+		`"section":"Stalls","reservation_id":"`+nextOrderID+`","linked":true},`+
+		`{"operation":"extend_reservation","timeout_seconds":1000,"reservation_id":"`+nextOrderID+`"}]}`,
+		`"seats":[{"row":"A","seat":"1"}]`)
+	c.expectOneRequest(200, holdPath, "",
+		`{"show":1,"section":"Lawn","seat_index":0,"reservation_id":"`+nextOrderID+`"}`, `"section":"Lawn"`)
+	c.expectOneRequest(200, "GET /v1/shows/1/sections/Lawn", "", "", `"held":1`)
+	c.expect(404, holdPath, "", strings.Replace(seatsBody, `"3"`, `"20"`, 1), "end of row", "not_applied")
+	c.expect(404, holdPath, "", strings.Replace(seatsBody, `"B"`, `"Z"`, 1), "label_not_found")
+}
+
+func TestLabelsThatTheIndexLacksWorkAtOnce(t *testing.T) {
+	cluster := fakecluster.New(t)
+	synctest.Test(t, func(t *testing.T) {
+		c, body := newCountingCaller(t, cluster), strings.Replace(seatsBody, "Stalls", "Box", 1)
+		c.expect(404, holdPath, "", body, "label_not_found")
+		newCaller(t, cluster).expect(200, "POST /v1/shows/1/manifest", "", "section,row,seat\nBox,B,3\nBox,B,4\n")
+		for range 2 { // The first request marks the index, and the second starts its refresh.
+			c.expect(200, holdPath, "", body, `"section_id":2,"section":"Box","seat_index":0`)
+			time.Sleep(2 * minLabelRefreshAge)
+		}
+		c.expectOneRequest(200, "POST /v1/operations/confirm", "", body, `{"row":"B","seat":"4"}`)
+	})
+}
+
+func TestIndexedLabelOfADeletedShowOrARemovedSeatFailsTheRequest(t *testing.T) {
+	request := `{"events":[` + strings.Replace(seatsBody, "{", `{"operation":"hold",`, 1)
+	for status, removal := range map[string]string{
+		"show_not_found": `{"operation":"set_sale_state","show":1,"sale_state":"closed"},` +
+			`{"operation":"delete_show","show":1}`,
+		"seat_not_found": `{"operation":"set_capacity","show":1,"section_id":0,"capacity":20}`,
+	} {
+		for key, outcome := range map[string]string{"": "unknown", "key": "not_applied"} {
+			c := newCountingCaller(t, fakecluster.New(t))
+			c.expectOneRequest(200, "GET /v1/shows/1/sections/Stalls", "", "")
+			c.expect(200, "POST /v1/requests", "", `{"events":[`+removal+`]}`, `"ok"`)
+			if status == "show_not_found" {
+				c.expect(404, "POST /v1/requests", key, request+`,{"operation":"create_show","show":2}]}`, status)
+				c.expect(404, "GET /v1/shows/2", "", "")
+			}
+			for range 2 {
+				c.expect(404, "POST /v1/requests", key, request+"]}", `"error":"`+status, `"outcome":"`+outcome)
+			}
+		}
+	}
+}
+
+func TestRecreatedShowIsNotResolvedWithItsEarlierLabels(t *testing.T) {
+	cluster := fakecluster.NewWithRules(t, wire.RulesVersion1) // Later rules retire the ID of a deleted show.
+	c, operator := newCountingCaller(t, cluster), newCaller(t, cluster)
+	c.expect(200, holdPath, "", seatsBody, `"seat_index":22`)
+	operator.expect(200, "POST /v1/operations/delete_show", "", `{"show":1,"force":true}`)
+	cluster.UpgradeRules()
+	operator.expect(200, "POST /v1/shows/1/manifest", "", "section,row,seat\nStalls,B,3\nStalls,B,4\n")
+	c.expect(200, holdPath, "", strings.Replace(seatsBody, orderID, nextOrderID, 1), `"seat_index":0`)
+}
+
+func TestWriteNeedsNoIndex(t *testing.T) {
+	for name, change := range map[string]func(*countingCaller){
+		"another history": func(c *countingCaller) { c.historyID[0] = 1 },
+		"paused replica":  func(c *countingCaller) { c.state.delay = time.Minute },
+	} {
+		cluster := fakecluster.New(t)
+		synctest.Test(t, func(t *testing.T) {
+			c, startTime := newCountingCaller(t, cluster), time.Now()
+			change(c)
+			c.expect(200, holdPath, "", seatsBody)
+			c.expect(200, holdPath, "", seatsBody)
+			if duration := time.Since(startTime); duration > firstLabelLoadTimeout || c.requestCount <= 2 {
+				t.Errorf("%s: %d requests in %v, expected lookups after one timeout", name, c.requestCount, duration)
+			}
+		})
+	}
+}
