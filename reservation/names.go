@@ -75,6 +75,9 @@ var operationNames = nameTable{
 	OperationExtendReservation:     "extend_reservation",
 	OperationRefundReservation:     "refund_reservation",
 	OperationTransferReservation:   "transfer_reservation",
+	OperationHoldInShow:            "hold_in_show",
+	OperationLookupSectionRanking:  "lookup_section_ranking",
+	OperationSetSectionRanking:     "set_section_ranking",
 }
 
 // OperationExpire is the operation of an expiry in the change feed. It is not valid in a request.

@@ -12,6 +12,7 @@ export const OPERATION_CODES = {
   extend_reservation: 10,
   refund_reservation: 11,
   transfer_reservation: 12,
+  hold_in_show: 13,
   lookup: 32,
   lookup_reservation: 33,
   lookup_availability: 34,
@@ -27,6 +28,7 @@ export const OPERATION_CODES = {
   lookup_allocation: 49,
   lookup_price_level: 50,
   scan_classes: 51,
+  lookup_section_ranking: 52,
   create_show: 64,
   create_section: 65,
   create_pool: 66,
@@ -45,6 +47,7 @@ export const OPERATION_CODES = {
   set_allocation_capacity: 79,
   move_allocation: 80,
   set_limit_scope: 81,
+  set_section_ranking: 82,
 } as const;
 
 /** The code of each event status. docs/reference/reservations.md has their meanings. */

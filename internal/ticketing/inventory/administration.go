@@ -38,6 +38,8 @@ func (m *Machine) executeAdministration(event *reservation.Event) reservation.St
 		return m.moveAllocation(event)
 	case reservation.OperationSetLimitScope:
 		return m.setLimitScope(event)
+	case reservation.OperationSetSectionRanking:
+		return m.setSectionRanking(event)
 	default:
 		return m.configureShow(event)
 	}
@@ -213,6 +215,7 @@ func (m *Machine) setCapacity(event *reservation.Event) reservation.Status {
 	}
 	if status == reservation.StatusOK {
 		s.Capacity = capacity
+		m.discardIndexedSection(m.lastSection)
 		m.resetSearchHints(s, 0, s.SlotCount)
 	}
 	return status
@@ -254,7 +257,7 @@ func (m *Machine) blockSeats(event *reservation.Event) reservation.Status {
 	for offset, seatSlot := range seatSlots {
 		m.recordBlockOrigin(event, firstSlot+uint32(offset))
 		if seatSlot.Expiry != expiryBlocked {
-			m.setSlot(s, event.Seat+uint32(offset), slot{Expiry: expiryBlocked})
+			m.setSlot(m.lastSection, event.Seat+uint32(offset), slot{Expiry: expiryBlocked})
 			m.sections.mutate(m.lastSection).BlockedCount++
 			status = reservation.StatusOK
 		}
@@ -286,7 +289,7 @@ func (m *Machine) unblockRange(s *section, firstSeat, count uint32) {
 	}
 }
 
-// unblockInGroup frees the seats of blockedBits in the group that starts at groupSeat.
+// unblockInGroup frees the seats of blockedBits in the group of section m.lastSection that starts at groupSeat.
 func (m *Machine) unblockInGroup(s *section, groupSeat uint32, blockedBits uint64) {
 	if blockedBits == 0 {
 		return
@@ -296,6 +299,7 @@ func (m *Machine) unblockInGroup(s *section, groupSeat uint32, blockedBits uint6
 		slots[bits.TrailingZeros64(remaining)] = slot{}
 	}
 	s.BlockedCount -= uint32(bits.OnesCount64(blockedBits))
+	m.indexGroup(sectionGroup{m.lastSection, groupSeat / groupSize}, blockedBits, 0)
 	if s.HasTakenBits {
 		m.slotGroups.mutate((s.FirstSlot + groupSeat) / groupSize).Taken &^= blockedBits
 		first, end := uint32(bits.TrailingZeros64(blockedBits)), uint32(bits.Len64(blockedBits))

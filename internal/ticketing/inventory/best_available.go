@@ -38,7 +38,7 @@ func (m *Machine) holdBestAvailable(
 	}
 	firstSeat, status := m.findBestSeats(s, event.Quantity, filter)
 	if status == reservation.StatusOK {
-		firstSeat, status = m.avoidEarlierSeats(event, s, firstSeat, filter)
+		firstSeat, status, _ = m.avoidEarlierSeats(event, s, firstSeat, filter)
 	}
 	if status != reservation.StatusOK {
 		return status
@@ -48,19 +48,22 @@ func (m *Machine) holdBestAvailable(
 
 // avoidEarlierSeats repeats a search whose result, firstSeat, includes a seat that admitHold would refuse, or that
 // would replace an expired hold outside the event's order line. The second search excludes all such seats.
+// isAvoided is false if it fails.
 func (m *Machine) avoidEarlierSeats(
 	event *reservation.Event, s *section, firstSeat uint32, filter classFilter,
-) (uint32, reservation.Status) {
+) (seat uint32, status reservation.Status, isAvoided bool) {
 	if !m.hasRule(ruleAvoidedSeats) {
-		return m.avoidLostSeats(event, s, firstSeat, filter), reservation.StatusOK
+		return m.avoidLostSeats(event, s, firstSeat, filter), reservation.StatusOK, true
 	}
 	id, expiredBits := &event.ReservationID, m.findOtherExpiredSeats(event)
 	lowBits, highBits := splitSeatBits(firstSeat, uint32(event.Quantity))
 	hasExpiredSeat := expiredBits[firstSeat/groupSize]&lowBits|expiredBits[firstSeat/groupSize+1]&highBits != 0
 	avoidsLostSeats := m.hasTombstone(id, s.Show) && !m.followsRefund(id)
 	if !hasExpiredSeat && (!avoidsLostSeats || m.findLostSeats(event, s.Show, firstSeat, lossAny) == 0) {
-		return firstSeat, reservation.StatusOK
+		return firstSeat, reservation.StatusOK, true
 	}
+	m.refreshSection(m.lastSection) // A search in the seatIndex needs neither step.
+	m.buildTakenBits(m.lastSection)
 	otherSeat, isFound := m.findBlockAmong(s, uint(event.Quantity), func(groupSeat uint32) uint64 {
 		seatBits := ^expiredBits[groupSeat/groupSize]
 		if filter.mask != 0 {
@@ -74,11 +77,11 @@ func (m *Machine) avoidEarlierSeats(
 	})
 	switch {
 	case isFound:
-		return otherSeat, reservation.StatusOK
+		return otherSeat, reservation.StatusOK, true
 	case hasExpiredSeat:
-		return 0, reservation.StatusReservationConflict
+		return 0, reservation.StatusReservationConflict, false
 	}
-	return firstSeat, reservation.StatusOK // admitHold refuses it.
+	return firstSeat, reservation.StatusOK, false // admitHold refuses it.
 }
 
 // findOtherExpiredSeats returns, by slot group, the seats of section m.lastSection for which the event's reservation
@@ -99,8 +102,11 @@ func (m *Machine) findOtherExpiredSeats(event *reservation.Event) map[uint32]uin
 	return seatBits
 }
 
-// findBestSeats searches section m.lastSection. Only a rejection pays for a count of the filter's seats.
+// findBestSeats searches section m.lastSection.
 func (m *Machine) findBestSeats(s *section, quantity uint16, filter classFilter) (uint32, reservation.Status) {
+	if m.usesSeatIndex(s) {
+		return m.findIndexedSeats(s, uint8(quantity), filter)
+	}
 	status := m.checkFreeCount(s, quantity, classFilter{})
 	if status == reservation.StatusOK {
 		m.buildTakenBits(m.lastSection)

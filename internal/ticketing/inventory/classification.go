@@ -28,8 +28,7 @@ func (*Machine) ClassifyBatch(batch packlog.Batch) (class packlog.KeyClass) {
 
 func classifyOperation(operation reservation.Operation, privileged bool) packlog.KeyClass {
 	switch operation := operation.GetSeatOperation(); {
-	case operation == reservation.OperationHold, operation == reservation.OperationHoldBestAvailable,
-		operation.IsReadOnly():
+	case operation.IsHold(), operation.IsReadOnly():
 		return packlog.KeyClassLow
 	case operation == reservation.OperationConfirm, operation == reservation.OperationRefund:
 		return packlog.KeyClassCritical

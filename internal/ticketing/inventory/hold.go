@@ -197,6 +197,7 @@ func (m *Machine) createTickets(
 	entry.TicketCount += uint16(count)
 	order.header.NewHoldCount += count
 	s.HeldCount += count
+	m.indexSeats(order.sectionIndex, firstSeat, count, expiry)
 	if s.HasTakenBits {
 		m.setTakenBits(s, firstSeat, count, true)
 	}

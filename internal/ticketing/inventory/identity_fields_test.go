@@ -45,6 +45,9 @@ func listEveryWrite() []reservation.Event {
 		reservation.NewSetAllocationCapacity(0, poolSection, sampleAllocation, 2),
 		reservation.NewMoveAllocation(0, poolSection, sampleAllocation, reservation.PublicAllocation),
 		reservation.NewSetLimitScope(2, reservation.LimitScope{Group: 2}),
+		reservation.NewHoldInShow(0, 2, makeID(70), bob, 60),
+		reservation.NewHoldInShow(0, 2, makeID(70), bob, 60).WithSectionRange(6, 6),
+		reservation.NewSetSectionRanking(0, seatedSection, reservation.SectionRanking{Rank: 1}),
 	}
 }
 

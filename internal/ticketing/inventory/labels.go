@@ -91,6 +91,7 @@ func (m *Machine) setSeatLabel(event *reservation.Event) reservation.Status {
 		return status
 	}
 	m.slotGroups.mutate(slotIndex / groupSize).GapBefore ^= bit
+	m.discardIndexedSection(m.lastSection)
 	m.resetSearchHints(s, event.Seat, 1)
 	return reservation.StatusOK
 }

@@ -20,6 +20,8 @@ func (m *Machine) executeLookup(event *reservation.Event, result *reservation.Re
 	case reservation.OperationLookupSaleSettings, reservation.OperationLookupAllocation,
 		reservation.OperationLookupPriceLevel:
 		return m.lookUpSaleSettings(event, result)
+	case reservation.OperationLookupSectionRanking:
+		return m.lookUpSectionRanking(event, result)
 	case reservation.OperationScanClasses:
 		return m.scanClasses(event, result)
 	case reservation.OperationScanSeats:
@@ -111,6 +113,10 @@ func (m *Machine) lookUpAvailability(event *reservation.Event, result *reservati
 	}
 	if !exists {
 		return reservation.StatusClassNotFound
+	}
+	if filter.mask != 0 && m.usesSeatIndex(s) {
+		*result = m.countIndexedSeats(m.lastSection, filter).EncodeResult()
+		return reservation.StatusOK
 	}
 	m.refreshSection(m.lastSection)
 	*result = m.countSelectedSeats(s, filter).EncodeResult()

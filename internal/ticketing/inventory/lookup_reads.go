@@ -16,7 +16,7 @@ func (m *Machine) ReadLookup(event *reservation.Event) (result reservation.Resul
 	switch event.Operation {
 	case reservation.OperationLookupShow, reservation.OperationListSections, reservation.OperationLookupSaleSettings,
 		reservation.OperationLookupAllocation, reservation.OperationLookupPriceLevel, reservation.OperationScanSeats,
-		reservation.OperationScanClasses, reservation.OperationListShows:
+		reservation.OperationScanClasses, reservation.OperationListShows, reservation.OperationLookupSectionRanking:
 		status = m.executeLookup(event, &result)
 	case reservation.OperationLookupAvailability:
 		status = m.readAvailability(event, &result)
@@ -52,11 +52,21 @@ func (m *Machine) countUnsweptHolds(sectionIndex uint32, s *section) (count uint
 		}
 		return count
 	}
+	for allocation := range iterateAllocations(s.AllocationMask | 1) {
+		count += m.countUnsweptTickets(sectionIndex, allocation)
+	}
+	return count
+}
+
+// countUnsweptTickets is countUnsweptHolds for one allocation of a pool.
+func (m *Machine) countUnsweptTickets(sectionIndex, allocation uint32) (count uint32) {
+	s := m.sections.get(sectionIndex)
+	if !m.isSweepDue() {
+		return 0
+	}
 	for second := max(s.RefreshedAt+1, m.deadlines.getEarliest()); second <= m.now && count < s.HeldCount; second++ {
-		for allocation := range iterateAllocations(s.AllocationMask | 1) {
-			if index := m.findPoolExpiry(makeKey(makePoolKey(sectionIndex, allocation), second)); index != 0 {
-				count += uint32(m.poolExpiries.entries.get(index).TicketCount)
-			}
+		if index := m.findPoolExpiry(makeKey(makePoolKey(sectionIndex, allocation), second)); index != 0 {
+			count += uint32(m.poolExpiries.entries.get(index).TicketCount)
 		}
 	}
 	return count

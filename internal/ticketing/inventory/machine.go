@@ -34,6 +34,8 @@ type Machine struct {
 	timeGaps              table[timeGapList]
 	tombstoneSweep        table[tombstoneSweep]
 	importFences          table[importFence]
+	sectionRankings       table[sectionRanking]
+	seatIndex             seatIndex
 	operatorPauses        table[bool]
 	limits                Limits // As configured. tableLimits has the current ones.
 	tableLimits, ceilings tableLimits
@@ -75,6 +77,7 @@ type Machine struct {
 
 	newTickets  [reservation.MaxQuantity + 1]uint32 // See allocateTickets.
 	runEvent    reservation.Event                   // The current event of a run.
+	sectionHold reservation.Event                   // See holdInShow.
 	selected    [reservation.MaxQuantity]uint32     // The tickets that the current event addresses.
 	chain       []reservation.Event                 // The current linked chain, or nil.
 	chainIndex  int                                 // The index of the current event in chain.
@@ -127,6 +130,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.timeGaps = newTimeGapTable(store, &m.undo)
 	m.tombstoneSweep = newTombstoneSweepTable(store, &m.undo)
 	m.operatorPauses = newOperatorPauseTable(store, &m.undo, &m.ceilings)
+	m.sectionRankings = newSectionRankingTable(store, &m.undo, &m.ceilings)
 	m.importFences = newImportFenceTable(store, &m.undo, &m.ceilings)
 	m.endedHoldState = newEndedHoldState(store, &m.undo, int(getMaxRecordCount(&m.ceilings)), &limits)
 	m.loadLimits()
@@ -136,6 +140,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 // ReloadState discards derived state after the store was reset or loaded.
 func (m *Machine) ReloadState() {
 	m.setListCopies(nil) // Their next steps start again.
+	m.seatIndex = seatIndex{}
 	m.resetDerivedState()
 }
 
@@ -158,6 +163,9 @@ func (m *Machine) BeginPrepare(prepare packlog.PrepareInfo) {
 func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	m.rulesVersion = rulesVersion
 	timestamp = min(max(timestamp, 0), maxSecond*int64(time.Second))
+	if timestamp/int64(time.Second) < int64(m.now) {
+		m.seatIndex = seatIndex{} // A read after ReloadState has used the time of the discarded state.
+	}
 	m.now = uint32(timestamp / int64(time.Second))
 	m.nowCeiling = uint32((timestamp + int64(time.Second) - 1) / int64(time.Second))
 	if m.header.get(0).HashSeed == 0 {
@@ -325,7 +333,7 @@ func (m *Machine) applyChain(events []reservation.Event, results []reservation.R
 		m.chainIndex = index
 		m.executeEvent(&events[index], &results[index])
 		if status := results[index].Status; !status.IsSuccess() {
-			m.undo.rollBack()
+			m.rollBackChain()
 			m.loadLimits()
 			m.changes = m.changes[:changeCount]
 			if status == reservation.StatusWorkLimitExceeded && !events[index].Operation.IsPrivileged() {
@@ -338,7 +346,7 @@ func (m *Machine) applyChain(events []reservation.Event, results []reservation.R
 			m.work.chargeDeferredWork()
 		}
 	}
-	m.undo.reset()
+	m.resetUndoLog()
 	m.chain, m.chainChannels = nil, nil
 	m.work.chargeDeferredWork()
 	m.removeEmptiedReservations()

@@ -41,10 +41,10 @@ func (m *Machine) transferOrder(event reservation.Event, result *reservation.Res
 	}
 	if !isLinked {
 		if status != reservation.StatusOK {
-			m.undo.rollBack()
+			m.rollBackChain()
 			m.changes = m.changes[:changeCount]
 		}
-		m.undo.reset()
+		m.resetUndoLog()
 	}
 	if status == reservation.StatusOK {
 		result.State, result.Quantity = reservation.SeatSold, uint16(len(tickets))

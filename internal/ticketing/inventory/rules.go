@@ -96,6 +96,11 @@ func hasExtendedFields(event *reservation.Event) bool {
 }
 
 func (m *Machine) acceptsExtendedFields(event *reservation.Event) bool {
+	if event.Operation == reservation.OperationHoldInShow {
+		hasPrices := event.Flags&reservation.FlagClass != 0 || event.Section&reservation.SearchPriceLevels != 0
+		hasSections := event.Section&(reservation.SearchSectionRange|reservation.SearchSectionGroup) != 0
+		return (hasPrices || event.OperationID.IsZero()) && (hasSections || event.Reserved == [8]byte{})
+	}
 	hasClassNames := event.Operation.IsHold() && event.Flags&reservation.FlagClass != 0
 	takesOperationID := event.Operation.TakesOperationID() &&
 		(!isHoldUpdate(event.Operation) || m.hasRule(ruleHoldUpdateIDs))

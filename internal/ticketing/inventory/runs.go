@@ -153,6 +153,7 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 		m.addEndedSeats(&ended, first.Seat, uint32(count))
 	}
 	owner.section.HeldCount -= uint32(count)
+	m.indexSeats(owner.sectionIndex, first.Seat, uint32(count), 0)
 	if s.HasTakenBits {
 		m.setTakenBits(s, first.Seat, uint32(count), false)
 	}

@@ -15,6 +15,9 @@ func (m *Machine) executeSale(event *reservation.Event, result *reservation.Resu
 	if event.ReservationID.IsZero() {
 		return reservation.StatusInvalidReservationID
 	}
+	if event.Operation == reservation.OperationHoldInShow {
+		return m.holdInShow(event, result)
+	}
 	s, status := m.findSection(event)
 	if status == reservation.StatusShowNotFound && event.Operation == reservation.OperationRelease &&
 		m.hasRule(ruleSafeDeletion) {

@@ -3,6 +3,7 @@ package inventory
 import (
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
@@ -14,6 +15,8 @@ func TestScanWeightCoversFilteredSearchesOfEverySectionSize(t *testing.T) {
 	for _, capacity := range []uint32{groupSize, 1000, admission.LargeClassifiedSectionSeatCount,
 		admission.LargeClassifiedSectionSeatCount + 1, reservation.MaxClassifiedCapacity} {
 		h, requests := newFilteredSearches(t, capacity)
+		h.rulesVersion = wire.RulesVersion3 // Later rules do not scan.
+		h.advanceTime(0)
 		rules, events := admission.New(), eventview.ViewEventBytes(requests[0])
 		weighWithHint := rules.NewHintWeigher()
 		for range 3 {

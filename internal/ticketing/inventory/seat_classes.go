@@ -28,12 +28,14 @@ func (m *Machine) getSeatClass(s *section, seat uint32) (code reservation.ClassC
 	return code
 }
 
-// assignClass makes filter select the seatBits of the group of seat, and reports whether that changed one.
+// assignClass makes filter select the seatBits of the group of seat in section m.lastSection, and reports whether
+// that changed one.
 func (m *Machine) assignClass(s *section, seat uint32, seatBits uint64, filter classFilter) bool {
 	groupIndex := (s.FirstSlot + seat) / groupSize
 	if seatBits&^m.classGroups.get(groupIndex).findMatches(filter) == 0 {
 		return false
 	}
+	m.discardIndexedSection(m.lastSection)
 	planes := &m.classGroups.mutate(groupIndex).Planes
 	for bitIndex := range planes {
 		if filter.mask>>bitIndex&1 != 0 {

@@ -47,6 +47,7 @@ func (m *Machine) insertSection(created section) reservation.Status {
 	m.addReclamationShare(stepsPerNewSection)
 	index := m.allocateSection()
 	*m.sections.mutate(index) = created
+	m.discardIndexedSection(index)
 	m.registerSection(created.Show, uint32(created.Key), index)
 	return reservation.StatusOK
 }
@@ -64,6 +65,8 @@ func (m *Machine) allocateSection() uint32 {
 }
 
 func (m *Machine) releaseSection(index uint32) {
+	m.discardIndexedSection(index)
+	clearElement(&m.sectionRankings, index)
 	capacity := m.capacity.mutate(0)
 	*m.sections.mutate(index) = section{NextFree: capacity.FreeSection}
 	capacity.FreeSection = index

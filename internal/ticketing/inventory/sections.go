@@ -85,8 +85,10 @@ func getTakenStatus(seatSlot slot) reservation.Status {
 	}
 }
 
-func (m *Machine) setSlot(s *section, seat uint32, value slot) {
+func (m *Machine) setSlot(sectionIndex, seat uint32, value slot) {
+	s := m.sections.get(sectionIndex)
 	*m.slots.mutate(s.FirstSlot + seat) = value
+	m.indexSeats(sectionIndex, seat, 1, value.Expiry)
 	if s.HasTakenBits {
 		m.setTakenBits(s, seat, 1, value.Expiry != 0)
 	}

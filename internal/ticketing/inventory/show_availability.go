@@ -57,28 +57,6 @@ func (m *Machine) ReadShowCounts(showID uint32) *ShowCounts {
 	return counts
 }
 
-func (m *Machine) appendClassRows(rows []classRow, sectionIndex uint32) []classRow {
-	s, firstRow := m.sections.get(sectionIndex), len(rows)
-	if m.lastSection = sectionIndex; s.IsPool {
-		for number := range iterateAllocations(s.AllocationMask | 1) {
-			rows = append(rows, classRow{s.PoolClass | reservation.ClassCode(number), m.countPoolAllocation(s, number)})
-		}
-		return rows
-	}
-	for seat := range s.Capacity {
-		code, state := m.getSeatClass(s, seat), m.getSlotState(*m.slots.get(s.FirstSlot + seat))
-		index, exists := slices.BinarySearchFunc(rows[firstRow:], code,
-			func(row classRow, code reservation.ClassCode) int { return cmp.Compare(row.Class, code) })
-		if !exists {
-			rows = slices.Insert(rows, firstRow+index, classRow{Class: code})
-		}
-		row := &rows[firstRow+index]
-		row.Capacity++
-		*[...]*uint32{&row.Free, &row.Held, &row.Sold, &row.Blocked}[state-reservation.SeatFree]++
-	}
-	return rows
-}
-
 // readPriceLevels returns the names of the price levels from number 1.
 func (m *Machine) readPriceLevels(showIndex uint32) (names []reservation.ClassName) {
 	for index := range uint32(m.saleSettings.get(showIndex).NameCounts[nameKindPriceLevel]) {

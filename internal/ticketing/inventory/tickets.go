@@ -174,7 +174,7 @@ func (m *Machine) returnInventory(s *section, index uint32, t *ticket) {
 		s.HeldCount--
 	}
 	if !s.IsPool {
-		m.setSlot(s, t.Seat, slot{})
+		m.setSlot(t.Section, t.Seat, slot{})
 	} else if t.Expiry > s.RefreshedAt {
 		m.removePoolTicket(index, t.Expiry)
 	}
@@ -191,6 +191,7 @@ func (m *Machine) setTicketExpiry(s *section, index, expiry uint32) {
 		m.addPoolTicket(index, expiry)
 	} else {
 		m.slots.mutate(s.FirstSlot + t.Seat).Expiry = expiry
+		m.indexSeats(t.Section, t.Seat, 1, expiry)
 	}
 	t.Expiry = expiry
 }

@@ -128,13 +128,16 @@ func (m *Machine) estimateScanWork(event *reservation.Event) (work int64) {
 			work += m.estimateWalkWork(m.findReservation(id))
 		}
 	}
+	if event.Operation == reservation.OperationHoldInShow && m.hasRule(ruleSeatIndex) {
+		return work + reservation.MaxSectionCapacity/groupSize // Its section is not known yet.
+	}
 	s, _ := m.findSection(event)
 	if s == nil {
 		return work
 	}
-	if needsExactCounts(event, s) {
+	if m.needsExactCounts(event, s) {
 		work += m.estimateRefreshWork(s)
-		if s.HasClasses && !s.IsPool {
+		if s.HasClasses && !s.IsPool && !m.hasRule(ruleSeatIndex) {
 			work += 3 * int64(s.Capacity) * workPerScannedSeat // A filtered search and a count.
 		}
 	}
@@ -153,7 +156,10 @@ func (m *Machine) estimateScanWork(event *reservation.Event) (work int64) {
 }
 
 // needsExactCounts reports whether a sales event or a lookup refreshes its section s.
-func needsExactCounts(event *reservation.Event, s *section) bool {
+func (m *Machine) needsExactCounts(event *reservation.Event, s *section) bool {
+	if m.usesSeatIndex(s) {
+		return event.Operation == reservation.OperationLookupAvailability && !selectsClass(event)
+	}
 	return event.Operation == reservation.OperationLookupAvailability ||
 		event.Operation == reservation.OperationHoldBestAvailable ||
 		event.Operation == reservation.OperationHold && s.IsPool
@@ -228,7 +234,7 @@ func (m *Machine) prepareChain(events []reservation.Event) {
 				m.findRefreshedReservation(id)
 			}
 		}
-		if s, _ := m.findSection(event); needsSection && s != nil && needsExactCounts(event, s) {
+		if s, _ := m.findSection(event); needsSection && s != nil && m.needsExactCounts(event, s) {
 			m.refreshSection(m.lastSection)
 			m.prepareSearches(events[index : index+1])
 		}

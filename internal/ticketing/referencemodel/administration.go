@@ -44,6 +44,8 @@ func (m *Model) executeAdministration(event reservation.Event) reservation.Statu
 		return m.moveAllocation(event)
 	case reservation.OperationSetLimitScope:
 		return m.setLimitScope(event)
+	case reservation.OperationSetSectionRanking:
+		return m.setSectionRanking(event)
 	default:
 		return m.configureShow(event)
 	}

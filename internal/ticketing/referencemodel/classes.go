@@ -22,6 +22,7 @@ type classState struct {
 	seatClasses      map[seatKey]reservation.Class // That of a pool has seat 0.
 	isClassified     map[sectionKey]bool
 	limitScopes      map[uint32]reservation.LimitScope
+	rankings         map[sectionKey]reservation.SectionRanking
 	countedTransfers []countedTransfer
 }
 
@@ -29,7 +30,7 @@ func newClassState() classState {
 	return classState{
 		map[uint32][]reservation.ClassName{}, map[uint32][]reservation.ClassName{},
 		map[allocationKey]reservation.SaleState{}, map[allocationKey]uint32{}, map[seatKey]reservation.Class{},
-		map[sectionKey]bool{}, map[uint32]reservation.LimitScope{}, nil,
+		map[sectionKey]bool{}, map[uint32]reservation.LimitScope{}, map[sectionKey]reservation.SectionRanking{}, nil,
 	}
 }
 
@@ -37,7 +38,7 @@ func (s classState) cloneClasses() classState {
 	return classState{
 		maps.Clone(s.allocations), maps.Clone(s.priceLevels), maps.Clone(s.allocationStates),
 		maps.Clone(s.poolCapacities), maps.Clone(s.seatClasses), maps.Clone(s.isClassified),
-		maps.Clone(s.limitScopes), slices.Clone(s.countedTransfers),
+		maps.Clone(s.limitScopes), maps.Clone(s.rankings), slices.Clone(s.countedTransfers),
 	}
 }
 

@@ -90,7 +90,7 @@ func (m *Model) changesOnlyHolds() bool {
 
 func (m *Model) hasChainedHold(event reservation.Event) bool {
 	return containsOperation(m.chain, event.ReservationID, reservation.OperationHold,
-		reservation.OperationHoldBestAvailable)
+		reservation.OperationHoldBestAvailable, reservation.OperationHoldInShow)
 }
 
 func (m *Model) followsRelease(event reservation.Event) bool {

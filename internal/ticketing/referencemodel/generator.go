@@ -26,6 +26,8 @@ type GeneratorOptions struct {
 	FirstIDDate int64
 	// HasOrderTransfers makes a part of the transfers address whole reservations.
 	HasOrderTransfers bool
+	// HasShowSearches adds holds in a whole show, and the rankings of sections.
+	HasShowSearches bool
 }
 
 // NewRandomGeneratorOptions draws the options of a tiny inventory. It has at most 2 shows of
@@ -225,6 +227,10 @@ func (g *Generator) ObserveResults(events []reservation.Event, results []reserva
 		if position := slices.Index(g.showIDs, event.Show); isDeleted && position >= 0 {
 			g.showIDs[position] = g.getNextShowID(event.Show)
 		}
+		if event.Operation == reservation.OperationHoldInShow {
+			event = newSectionHold(event, results[index].GetSection(), event.GetClass().PriceLevel)
+			clear(event.Reserved[:])
+		}
 		if event.Operation == reservation.OperationHoldBestAvailable && results[index].Status == reservation.StatusOK {
 			event.Seat = results[index].Seat
 			g.rememberHold(event)
@@ -234,10 +240,6 @@ func (g *Generator) ObserveResults(events []reservation.Event, results []reserva
 
 func (g *Generator) rememberHold(event reservation.Event) {
 	g.holds = append(g.holds[max(0, len(g.holds)+1-rememberedHoldCount):], event)
-}
-
-var showSearchOperations = []reservation.Operation{
-	reservation.OperationHoldInShow, reservation.OperationSetSectionRanking, reservation.OperationLookupSectionRanking,
 }
 
 // operationPool lists each operation as many times as its weight.
@@ -270,6 +272,7 @@ func (g *Generator) generateEvent() reservation.Event {
 	if operation == reservation.OperationTransfer && g.options.HasOrderTransfers && g.drawChance(50) {
 		operation = reservation.OperationTransferReservation
 	}
+	operation = g.drawShowSearchOperation(operation)
 	event := g.drawAddress()
 	if len(g.holds) > 0 && (g.drawChance(10) || !operation.IsHold() && g.drawChance(85)) {
 		event = g.holds[g.drawBelow(len(g.holds))]
@@ -288,6 +291,7 @@ func (g *Generator) generateEvent() reservation.Event {
 	}
 	g.drawArguments(&event)
 	g.drawClassArguments(&event)
+	g.drawShowSearchArguments(&event)
 	if attempt := uint32(event.UserData[12] % 8); operation.IsHold() && attempt <= 2 {
 		event = event.WithAttempt(attempt)
 	}

@@ -38,7 +38,8 @@ func (g *Generator) drawClassArguments(event *reservation.Event) {
 		IsAccessible: g.drawChance(15),
 	}
 	switch event.Operation {
-	case reservation.OperationHold, reservation.OperationHoldBestAvailable, reservation.OperationLookupAvailability:
+	case reservation.OperationHold, reservation.OperationHoldBestAvailable, reservation.OperationHoldInShow,
+		reservation.OperationLookupAvailability:
 		if g.drawChance(60) {
 			*event = event.WithClass(class)
 		}

@@ -50,7 +50,7 @@ func getArguments(event reservation.Event) reservation.Event {
 	case reservation.OperationHoldBestAvailable:
 		used.Flags |= event.Flags & reservation.FlagExclusiveLine
 		fallthrough
-	case reservation.OperationHold:
+	case reservation.OperationHold, reservation.OperationHoldInShow:
 		used.Flags |= event.Flags & (reservation.FlagClass | reservation.FlagAccessible)
 		used.TimeoutSeconds, used.UserData = event.TimeoutSeconds, event.UserData
 		used.TargetReservationID = event.TargetReservationID // The allocation.

@@ -18,6 +18,8 @@ func (m *Model) executeLookup(event reservation.Event) reservation.Result {
 	case reservation.OperationLookupSaleSettings, reservation.OperationLookupAllocation,
 		reservation.OperationLookupPriceLevel:
 		return m.lookUpSaleSettings(event)
+	case reservation.OperationLookupSectionRanking:
+		return m.lookUpSectionRanking(event)
 	case reservation.OperationScanClasses:
 		return m.scanClasses(event)
 	case reservation.OperationLookupShow:

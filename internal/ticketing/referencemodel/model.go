@@ -263,14 +263,18 @@ func getChangeStatus(isChanged bool) reservation.Status {
 
 // checkAccess returns StatusOK if the event is well-formed and names no reservation of another channel.
 func (m *Model) checkAccess(event reservation.Event) reservation.Status {
+	_, hasLevels := event.GetPriceLevels()
+	_, _, hasRange := event.GetSectionRange()
+	_, hasGroup := event.GetSectionGroupHash()
 	switch {
 	case !event.Operation.IsValid(),
-		event.Operation == reservation.OperationTransferReservation && m.rulesVersion < wire.RulesVersion4:
+		event.Operation == reservation.OperationTransferReservation && m.rulesVersion < wire.RulesVersion4,
+		m.rulesVersion < wire.RulesVersion4 && slices.Contains(showSearchOperations, event.Operation):
 		return reservation.StatusInvalidOperation
 	case event.Flags&reservation.FlagExpiredOnly != 0 && event.Operation != reservation.OperationReleaseReservation:
 		return reservation.StatusInvalidFlags
-	case event.Reserved != reservation.Event{}.Reserved,
-		!event.OperationID.IsZero() && !event.Operation.TakesOperationID() &&
+	case event.Reserved != reservation.Event{}.Reserved && !hasRange && !hasGroup,
+		!event.OperationID.IsZero() && !event.Operation.TakesOperationID() && !hasLevels &&
 			(!event.Operation.IsHold() || event.Flags&reservation.FlagClass == 0):
 		return reservation.StatusInvalidReservedBytes
 	case !event.Operation.IsPrivileged() && m.namesOtherChannel(event):

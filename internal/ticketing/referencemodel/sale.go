@@ -13,6 +13,8 @@ func (m *Model) executeSale(event reservation.Event) reservation.Result {
 		return newResult(reservation.StatusInvalidQuantity)
 	case event.ReservationID.IsZero():
 		return newResult(reservation.StatusInvalidReservationID)
+	case event.Operation == reservation.OperationHoldInShow:
+		return m.holdInShow(event)
 	case status != reservation.StatusOK:
 		return newResult(status)
 	case m.needsSuspendedHold(event):

@@ -1,0 +1,191 @@
+package inventory
+
+import (
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// A hold in a show chooses a section, and is then a best available hold of an exclusive order line there. So the rules
+// of retries, ended holds and limits see only that event.
+
+// ruleSeatIndex counts and searches a seated section with classes in the seatIndex, which changes the scan work.
+const ruleSeatIndex = rule(wire.RulesVersion4)
+
+func (m *Machine) usesSeatIndex(s *section) bool {
+	return s.HasClasses && !s.IsPool && m.hasRule(ruleSeatIndex)
+}
+
+// holdInShow is executeSale for reservation.OperationHoldInShow, with a valid quantity and reservation ID.
+func (m *Machine) holdInShow(event *reservation.Event, result *reservation.Result) reservation.Status {
+	showIndex := m.findShow(event.Show)
+	if showIndex == 0 {
+		return reservation.StatusShowNotFound
+	}
+	hold := &m.sectionHold
+	*hold = *event
+	hold.Operation, hold.Flags = reservation.OperationHoldBestAvailable, event.Flags|reservation.FlagExclusiveLine
+	if m.HasUnsettledGap() && m.needsSuspendedHold(hold) {
+		return reservation.StatusHoldSuspended
+	}
+	var search showSearch
+	status := m.parseShowSearch(&search, event, showIndex)
+	if status == reservation.StatusOK {
+		status = m.holdInBestSection(hold, result, showIndex, &search)
+	}
+	if !status.IsSuccess() {
+		return m.recognizeEndedSale(hold, &section{Show: showIndex}, status)
+	}
+	result.SetSection(hold.Section)
+	return status
+}
+
+// parseShowSearch validates the event, and sets the arguments of the zero search.
+func (m *Machine) parseShowSearch(search *showSearch, event *reservation.Event, showIndex uint32) reservation.Status {
+	if first, last, isSet := event.GetSectionRange(); isSet {
+		search.selection = sectionSelection{orderingByID, uint64(first), uint64(last)}
+	} else if hash, isSet := event.GetSectionGroupHash(); isSet {
+		search.selection = sectionSelection{orderingByGroup, max(hash, 1), hash} // 0 is no group's hash.
+	}
+	levels, hasLevels := event.GetPriceLevels()
+	switch {
+	case event.Seat > reservation.MaxLineIndex, hasLevels && levels == 0,
+		event.Section&^reservation.SearchPriceLevels > reservation.SearchSectionGroup,
+		search.selection.firstKey > search.selection.lastKey:
+		return reservation.StatusInvalidValue
+	case event.TimeoutSeconds > reservation.MaxTimeoutSeconds:
+		return reservation.StatusInvalidTimeout
+	}
+	code, exists := m.findClassCode(showIndex, event.GetClass())
+	if !exists || hasLevels && levels&^(2<<m.saleSettings.get(showIndex).NameCounts[nameKindPriceLevel]-2) != 0 {
+		return reservation.StatusClassNotFound
+	}
+	if !hasLevels {
+		levels = 1 << code.GetPriceLevelNumber()
+	}
+	search.class, search.levels, search.quantity = code&^reservation.ClassPriceLevelMask, levels, uint8(event.Quantity)
+	return reservation.StatusOK
+}
+
+// selectCounterSeats returns the filter for the seats of the classCounter with code.
+func selectCounterSeats(code reservation.ClassCode) classFilter {
+	filter := classFilter{code, reservation.ClassAllocationMask | reservation.ClassAccessible}
+	if code.GetPriceLevelNumber() != 0 {
+		filter.mask |= reservation.ClassPriceLevelMask
+	}
+	return filter
+}
+
+// holdInBestSection is holdBestAvailable for a whole show. It sets hold.Section.
+func (m *Machine) holdInBestSection(
+	hold *reservation.Event, result *reservation.Result, showIndex uint32, search *showSearch,
+) reservation.Status {
+	if ticketIndex := m.findOldestLineTicket(hold, showIndex); ticketIndex != 0 {
+		return m.answerRepeatedSearch(hold, result, ticketIndex, search)
+	}
+	if status := m.admitNewHold(hold); status != reservation.StatusOK {
+		return status
+	}
+	if hold.TimeoutSeconds > m.shows.entries.get(showIndex).HoldLimitSeconds {
+		return reservation.StatusInvalidTimeout
+	}
+	// The sale state precedes the selection, so the holds during an import do not index its show again and again.
+	order := holdOrder{origin: uint16(hold.Seat + 1), allocation: search.class.GetAllocationNumber()}
+	if status := m.getSaleStatus(showIndex, order.allocation); status != reservation.StatusOK {
+		return status
+	}
+	indexed := m.getIndexedShow(showIndex)
+	if !indexed.hasSection(&search.selection) {
+		return reservation.StatusSectionNotFound
+	}
+	m.searchShow(indexed, search)
+	if search.counter == nil {
+		return search.rejected.getRejection(search.quantity)
+	}
+	firstSeat, status := m.chooseCandidate(hold, indexed, search)
+	if status != reservation.StatusOK {
+		return status
+	}
+	return m.createHolds(hold, result, m.sections.get(m.lastSection), firstSeat, &order)
+}
+
+// enterSection makes hold an event of a section, and sets m.lastSection.
+func (m *Machine) enterSection(hold *reservation.Event, sectionIndex uint32) *section {
+	s := m.sections.get(sectionIndex)
+	m.lastSection, hold.Section = sectionIndex, uint32(s.Key)
+	return s
+}
+
+// chooseCandidate continues a successful search while its candidate has only seats that avoidEarlierSeats excludes. If
+// that is true of all, it returns the outcome of the first. It enters the section of its result.
+func (m *Machine) chooseCandidate(
+	hold *reservation.Event, indexed *indexedShow, search *showSearch,
+) (firstSeat uint32, firstStatus reservation.Status) {
+	firstSection := search.counter.sectionIndex
+	for ; search.counter != nil; m.searchShow(indexed, search) {
+		if firstStatus != 0 && m.work.scanWork >= m.work.scanWorkLimit {
+			return 0, reservation.StatusWorkLimitExceeded
+		}
+		s := m.enterSection(hold, search.counter.sectionIndex)
+		m.work.scanWork += getIndexedSearchWork(s)
+		filter := selectCounterSeats(search.counter.code)
+		seat, status, isAvoided := m.avoidEarlierSeats(hold, s, search.firstSeat, filter)
+		if isAvoided {
+			return seat, status
+		}
+		if firstStatus == 0 {
+			firstSeat, firstStatus = seat, status
+		}
+		search.firstCandidate = search.candidate + 1
+	}
+	m.enterSection(hold, firstSection)
+	return firstSeat, firstStatus
+}
+
+// getIndexedSearchWork returns the scan work of a successful indexedSection.findBlock.
+func getIndexedSearchWork(s *section) int64 { return int64(s.Capacity / groupSize) }
+
+// findIndexedSeats is findBestSeats for a section that usesSeatIndex.
+func (m *Machine) findIndexedSeats(s *section, quantity uint8, filter classFilter) (uint32, reservation.Status) {
+	indexed := m.getIndexedSection(m.lastSection)
+	counter := indexed.findCounter(filter.code)
+	if counter == nil {
+		return 0, reservation.StatusSoldOut
+	}
+	m.refreshCounter(counter)
+	firstSeat, isFound := indexed.findBlock(counter, quantity)
+	if !isFound {
+		summary := counter.getSummary(0)
+		return 0, summary.getRejection(quantity)
+	}
+	m.work.scanWork += getIndexedSearchWork(s)
+	return firstSeat, reservation.StatusOK
+}
+
+// findOldestLineTicket returns the oldest held or sold ticket of the hold's order line in a show, or 0.
+func (m *Machine) findOldestLineTicket(hold *reservation.Event, showIndex uint32) (oldestIndex uint32) {
+	for index := m.getFirstTicket(m.findReservation(&hold.ReservationID)); index != 0; index = m.getNextTicket(index) {
+		t := m.tickets.get(index)
+		if uint32(t.getLine()) == hold.Seat+1 && t.Expiry > m.now && m.sections.get(t.Section).Show == showIndex {
+			oldestIndex = index
+		}
+	}
+	return oldestIndex
+}
+
+// answerRepeatedSearch is answerRepeatedHold in the section of a ticket of the hold's order line. It does not compare
+// a group, because the section may have left it since.
+func (m *Machine) answerRepeatedSearch(
+	hold *reservation.Event, result *reservation.Result, ticketIndex uint32, search *showSearch,
+) reservation.Status {
+	m.enterSection(hold, m.tickets.get(ticketIndex).Section)
+	tickets, _ := m.selectOrderLine(hold)
+	code, selection := search.class, &search.selection
+	if search.levels != 1 {
+		code |= m.getTicketClass(ticketIndex) & reservation.ClassPriceLevelMask
+	}
+	if search.levels>>code.GetPriceLevelNumber()&1 == 0 || selection.ordering == orderingByID &&
+		(uint64(hold.Section) < selection.firstKey || uint64(hold.Section) > selection.lastKey) {
+		tickets = nil
+	}
+	return m.answerRepeatedHold(hold, result, tickets, selectCounterSeats(code))
+}

@@ -1,0 +1,286 @@
+package inventory
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// ordering is an order of a show's sections in which one kind of selection is contiguous.
+type ordering uint8
+
+const (
+	orderingByRank ordering = iota
+	orderingByID
+	orderingByGroup
+	orderingCount
+)
+
+// sectionSelection has the sections whose key in ordering is from firstKey to lastKey. The zero value has all.
+type sectionSelection struct {
+	ordering          ordering
+	firstKey, lastKey uint64
+}
+
+// findRange returns the range of the selected keys among the sorted keys.
+func (s *sectionSelection) findRange(keys []uint64) (first, end int) {
+	if s.ordering == orderingByRank {
+		return 0, len(keys)
+	}
+	first, _ = slices.BinarySearch(keys, s.firstKey)
+	if s.lastKey == math.MaxUint64 {
+		return first, len(keys)
+	}
+	end, _ = slices.BinarySearch(keys, s.lastKey+1)
+	return first, end
+}
+
+// indexedShow is the part of the seatIndex for one show.
+type indexedShow struct {
+	codes   []reservation.ClassCode // Those of classes, in ascending order.
+	classes []*indexedClass
+	// sectionKeys has the keys of each seated section, best first. An index into it is a section's position.
+	sectionKeys [][orderingCount]uint64
+	sortedKeys  [orderingCount][]uint64 // Each is nil until it is needed.
+}
+
+// indexedClass has the counters of a show that have one code.
+type indexedClass struct {
+	trees   [orderingCount]counterTree // Each has no nodes until it is needed.
+	members []classMember              // In ascending order of position.
+}
+
+type classMember struct {
+	counter  *classCounter
+	position uint16
+}
+
+// counterTree is a complete binary tree. Its root is node 1, and the second half of nodes are its leaves.
+type counterTree struct {
+	nodes    []counterSummary
+	counters []*classCounter // By leaf.
+	keys     []uint64        // By leaf.
+}
+
+// counterSummary describes a set of counters well enough to reject a search of all of them.
+type counterSummary struct {
+	// heldQuantities has bit q-1 if a counter has fewer than q free seats, but at least q unsold ones.
+	heldQuantities uint64
+	earliestExpiry uint32
+	// The maximums, of which at most reservation.MaxQuantity counts.
+	blockBound, freeCount uint8
+	firstPosition         uint16 // The minimum.
+}
+
+func (counter *classCounter) getSummary(position uint16) counterSummary {
+	freeCount := uint8(min(counter.free, reservation.MaxQuantity))
+	return counterSummary{
+		heldQuantities: (1<<(counter.capacity-counter.sold-counter.blocked) - 1) &^ (1<<freeCount - 1),
+		earliestExpiry: counter.earliestExpiry, blockBound: min(counter.blockBound, freeCount), freeCount: freeCount,
+		firstPosition: position,
+	}
+}
+
+func mergeSummaries(first, second *counterSummary) counterSummary {
+	return counterSummary{
+		heldQuantities: first.heldQuantities | second.heldQuantities,
+		earliestExpiry: getEarlier(first.earliestExpiry, second.earliestExpiry),
+		blockBound:     max(first.blockBound, second.blockBound), freeCount: max(first.freeCount, second.freeCount),
+		firstPosition: min(first.firstPosition, second.firstPosition),
+	}
+}
+
+// getRejection returns the status of a search for quantity seats that has failed in each counter.
+func (summary *counterSummary) getRejection(quantity uint8) reservation.Status {
+	switch {
+	case summary.heldQuantities>>(quantity-1)&1 != 0:
+		return reservation.StatusTemporarilyHeld
+	case summary.freeCount >= quantity:
+		return reservation.StatusNoAdjacentSeats
+	default:
+		return reservation.StatusSoldOut
+	}
+}
+
+// updateTrees follows each change of the counter.
+func (counter *classCounter) updateTrees() {
+	if counter.class == nil {
+		return
+	}
+	for ordering := range orderingCount {
+		nodes := counter.class.trees[ordering].nodes
+		if nodes == nil {
+			continue
+		}
+		node := len(nodes)/2 + int(counter.leaves[ordering])
+		for summary := counter.getSummary(nodes[node].firstPosition); node != 0 && nodes[node] != summary; node /= 2 {
+			nodes[node] = summary
+			summary = mergeSummaries(&summary, &nodes[node^1])
+		}
+	}
+}
+
+// getIndexedShow indexes a show and its seated sections, unless it is indexed.
+func (m *Machine) getIndexedShow(showIndex uint32) *indexedShow {
+	if indexed := getOptional(m.seatIndex.shows, showIndex); indexed != nil {
+		return indexed
+	}
+	indexed := m.buildIndexedShow(showIndex)
+	m.seatIndex.shows = setOptional(m.seatIndex.shows, showIndex, indexed)
+	return indexed
+}
+
+func (m *Machine) buildIndexedShow(showIndex uint32) *indexedShow {
+	rankedIDs := make([]uint64, 0, m.shows.entries.get(showIndex).SectionCount)
+	for sectionIndex := range m.iterateSections(showIndex) {
+		if s := m.sections.get(sectionIndex); !s.IsPool {
+			rankedIDs = append(rankedIDs, makeKey(m.sectionRankings.get(sectionIndex).Rank-1, uint32(s.Key)))
+		}
+	}
+	slices.Sort(rankedIDs) // The subtraction has made rank 0 the highest value.
+	indexed := &indexedShow{sectionKeys: make([][orderingCount]uint64, len(rankedIDs))}
+	for position, rankedID := range rankedIDs {
+		sectionIndex := m.findSectionIndex(showIndex, uint32(rankedID))
+		indexed.sectionKeys[position] = [orderingCount]uint64{
+			orderingByID: uint64(uint32(rankedID)), orderingByGroup: m.sectionRankings.get(sectionIndex).GroupHash,
+		}
+		counters := m.getIndexedSection(sectionIndex).counters
+		for index := range counters {
+			indexed.addMember(classMember{&counters[index], uint16(position)})
+		}
+	}
+	return indexed
+}
+
+func (indexed *indexedShow) addMember(member classMember) {
+	index, exists := slices.BinarySearch(indexed.codes, member.counter.code)
+	if !exists {
+		indexed.codes = slices.Insert(indexed.codes, index, member.counter.code)
+		indexed.classes = slices.Insert(indexed.classes, index, &indexedClass{})
+	}
+	class := indexed.classes[index]
+	class.members, member.counter.class = append(class.members, member), class
+}
+
+// hasSection reports whether selection has a seated section.
+func (indexed *indexedShow) hasSection(selection *sectionSelection) bool {
+	keys := indexed.sortedKeys[selection.ordering]
+	if keys == nil {
+		for _, sectionKeys := range indexed.sectionKeys {
+			keys = append(keys, sectionKeys[selection.ordering])
+		}
+		slices.Sort(keys)
+		indexed.sortedKeys[selection.ordering] = keys
+	}
+	first, end := selection.findRange(keys)
+	return first < end
+}
+
+// findTree returns nil if code selects no seat of the show.
+func (indexed *indexedShow) findTree(code reservation.ClassCode, ordering ordering) *counterTree {
+	index, exists := slices.BinarySearch(indexed.codes, code)
+	if !exists {
+		return nil
+	}
+	class := indexed.classes[index]
+	if class.trees[ordering].nodes == nil {
+		class.trees[ordering] = indexed.buildTree(slices.Clone(class.members), ordering)
+	}
+	return &class.trees[ordering]
+}
+
+// buildTree sorts members.
+func (indexed *indexedShow) buildTree(members []classMember, ordering ordering) counterTree {
+	getKey := func(member classMember) uint64 { return indexed.sectionKeys[member.position][ordering] }
+	slices.SortFunc(members, func(first, second classMember) int {
+		return cmp.Or(cmp.Compare(getKey(first), getKey(second)), cmp.Compare(first.position, second.position))
+	})
+	leafCount := 1 << bits.Len(uint(len(members)-1))
+	tree := counterTree{
+		nodes:    slices.Repeat([]counterSummary{{firstPosition: math.MaxUint16}}, 2*leafCount),
+		counters: make([]*classCounter, len(members)), keys: make([]uint64, len(members)),
+	}
+	for leaf, member := range members {
+		member.counter.leaves[ordering] = uint16(leaf)
+		tree.nodes[leafCount+leaf] = member.counter.getSummary(member.position)
+		tree.counters[leaf], tree.keys[leaf] = member.counter, getKey(member)
+	}
+	for node := leafCount - 1; node != 0; node-- {
+		tree.nodes[node] = mergeSummaries(&tree.nodes[2*node], &tree.nodes[2*node+1])
+	}
+	return tree
+}
+
+// showSearch finds the best block among the selected sections and price levels. A candidate is a section's position
+// with a price level in the low bits, so the lowest one is the best.
+type showSearch struct {
+	selection sectionSelection
+	class     reservation.ClassCode // Without a price level.
+	// levels has bit 0 for seats of any level.
+	levels   reservation.PriceLevelSet
+	quantity uint8
+	// firstCandidate excludes the lower ones.
+	firstCandidate uint32
+
+	// The result. counter is nil without a block, and then rejected describes all counters.
+	counter              *classCounter
+	candidate, firstSeat uint32
+	rejected             counterSummary
+
+	// These belong to the current tree.
+	tree               *counterTree
+	level              uint32
+	firstLeaf, leafEnd int
+}
+
+func (search *showSearch) makeCandidate(position uint16) uint32 {
+	return uint32(position)*(reservation.MaxPriceLevelCount+1) + search.level
+}
+
+// searchShow sets the result of search.
+func (m *Machine) searchShow(indexed *indexedShow, search *showSearch) {
+	search.counter, search.candidate = nil, math.MaxUint32
+	for levels := uint64(search.levels); levels != 0; levels &= levels - 1 {
+		search.level = uint32(bits.TrailingZeros64(levels))
+		code := search.class | reservation.ClassCode(search.level<<reservation.ClassPriceLevelShift)
+		if search.tree = indexed.findTree(code, search.selection.ordering); search.tree != nil {
+			search.firstLeaf, search.leafEnd = search.selection.findRange(search.tree.keys)
+			m.searchNode(search, 1, 0, len(search.tree.nodes)/2)
+		}
+	}
+}
+
+// searchNode searches the leafCount leaves from firstLeaf, which are below node.
+func (m *Machine) searchNode(search *showSearch, node, firstLeaf, leafCount int) {
+	nodes := search.tree.nodes
+	summary, leafEnd := &nodes[node], min(firstLeaf+leafCount, len(search.tree.counters))
+	candidate := search.makeCandidate(summary.firstPosition)
+	switch half := leafCount / 2; {
+	case max(firstLeaf, search.firstLeaf) >= min(leafEnd, search.leafEnd) || candidate > search.candidate:
+	case summary.blockBound < search.quantity && firstLeaf >= search.firstLeaf && leafEnd <= search.leafEnd &&
+		!isAtOrBefore(summary.earliestExpiry, m.getUnsweptSecond()):
+		search.rejected = mergeSummaries(&search.rejected, summary)
+	case leafCount == 1:
+		m.searchCounter(search, search.tree.counters[firstLeaf], candidate)
+		search.rejected = mergeSummaries(&search.rejected, summary)
+	case nodes[2*node].firstPosition <= nodes[2*node+1].firstPosition:
+		m.searchNode(search, 2*node, firstLeaf, half)
+		m.searchNode(search, 2*node+1, firstLeaf+half, half)
+	default:
+		m.searchNode(search, 2*node+1, firstLeaf+half, half)
+		m.searchNode(search, 2*node, firstLeaf, half)
+	}
+}
+
+func (m *Machine) searchCounter(search *showSearch, counter *classCounter, candidate uint32) {
+	if candidate < search.firstCandidate {
+		return
+	}
+	m.refreshCounter(counter)
+	if firstSeat, isFound := m.seatIndex.sections[counter.sectionIndex].findBlock(counter, search.quantity); isFound {
+		search.counter, search.candidate, search.firstSeat = counter, candidate, firstSeat
+	}
+}

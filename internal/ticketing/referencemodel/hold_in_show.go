@@ -1,0 +1,184 @@
+package referencemodel
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// showSearchOperations exist from wire.RulesVersion4.
+var showSearchOperations = []reservation.Operation{
+	reservation.OperationHoldInShow, reservation.OperationSetSectionRanking, reservation.OperationLookupSectionRanking,
+}
+
+// newSectionHold returns what a hold in a show does in one section at one price level.
+func newSectionHold(event reservation.Event, section uint32, priceLevel reservation.ClassName) reservation.Event {
+	class := event.GetClass()
+	class.PriceLevel = priceLevel
+	event.Operation, event.Section = reservation.OperationHoldBestAvailable, section
+	event.Flags |= reservation.FlagExclusiveLine
+	return event.WithClass(class)
+}
+
+// listSearchedLevels returns the event's price levels in the order of their numbers, or nil if one is unknown.
+func (m *Model) listSearchedLevels(event reservation.Event) (names []reservation.ClassName) {
+	levels, isSet := event.GetPriceLevels()
+	if !isSet {
+		return []reservation.ClassName{event.GetClass().PriceLevel}
+	}
+	known := m.listPriceLevels(event.Show)
+	for number := range 64 {
+		if levels>>number&1 == 0 {
+			continue
+		}
+		if number == 0 || number >= len(known) {
+			return nil
+		}
+		names = append(names, known[number])
+	}
+	return names
+}
+
+func isInSectionRange(event reservation.Event, section uint32) bool {
+	first, last, isSet := event.GetSectionRange()
+	return !isSet || first <= section && section <= last
+}
+
+// listSearchedSections returns the seated sections that the event selects, best first.
+func (m *Model) listSearchedSections(event reservation.Event) (keys []sectionKey) {
+	hash, hasGroup := event.GetSectionGroupHash()
+	for key, s := range m.sections {
+		group := m.rankings[key].Group
+		if key.show == event.Show && !s.isPool && isInSectionRange(event, key.section) &&
+			(!hasGroup || !group.IsZero() && reservation.HashSectionGroup(group) == hash) {
+			keys = append(keys, key)
+		}
+	}
+	getRank := func(key sectionKey) int64 { return cmp.Or(int64(m.rankings[key].Rank), math.MaxInt64) }
+	slices.SortFunc(keys, func(first, second sectionKey) int {
+		return cmp.Or(cmp.Compare(getRank(first), getRank(second)), cmp.Compare(first.section, second.section))
+	})
+	return keys
+}
+
+func (m *Model) validateShowSearch(event reservation.Event) reservation.Status {
+	const knownBits = reservation.SearchSectionRange | reservation.SearchSectionGroup | reservation.SearchPriceLevels
+	levels, hasLevels := event.GetPriceLevels()
+	first, last, hasRange := event.GetSectionRange()
+	hash, hasGroup := event.GetSectionGroupHash()
+	switch {
+	case event.Seat > reservation.MaxLineIndex, event.Section&^knownBits != 0, hasLevels && levels == 0,
+		hasRange && (hasGroup || first > last), hasGroup && hash == 0:
+		return reservation.StatusInvalidValue
+	case event.TimeoutSeconds > reservation.MaxTimeoutSeconds:
+		return reservation.StatusInvalidTimeout
+	case !m.hasClass(event.Show, getSelection(event)) || m.listSearchedLevels(event) == nil:
+		return reservation.StatusClassNotFound
+	}
+	return reservation.StatusOK
+}
+
+// holdInShow is executeSale for a hold in a show with a valid quantity and reservation ID.
+func (m *Model) holdInShow(event reservation.Event) reservation.Result {
+	hold := newSectionHold(event, 0, reservation.ClassName{})
+	if _, exists := m.shows[event.Show]; !exists {
+		return newResult(reservation.StatusShowNotFound)
+	}
+	if m.needsSuspendedHold(hold) {
+		return newResult(reservation.StatusHoldSuspended)
+	}
+	result := m.searchShow(event, hold)
+	if !result.Status.IsSuccess() {
+		result.Status = m.recognizeEndedSale(hold, result.Status)
+	}
+	return result
+}
+
+// searchShow takes the event, and the same one as a hold in any section.
+func (m *Model) searchShow(event, hold reservation.Event) reservation.Result {
+	owned := m.findTickets(func(t *ticket) bool { return t.isInLine(hold, int(event.Seat)) && t.isLive() })
+	switch status, saleStatus := m.validateShowSearch(event), m.checkSale(hold, false); {
+	case status != reservation.StatusOK:
+		return newResult(status)
+	case len(owned) > 0:
+		return m.repeatShowSearch(event, owned[0])
+	case m.hasHoldEnded(hold):
+		return newResult(reservation.StatusReservationEnded)
+	case event.TimeoutSeconds > m.shows[event.Show].HoldLimitSeconds:
+		return newResult(reservation.StatusInvalidTimeout)
+	case saleStatus != reservation.StatusOK:
+		return newResult(saleStatus)
+	}
+	var statuses []reservation.Status
+	var excludedHolds []reservation.Event // Each of their blocks has a seat that the reservation has had before.
+	for _, key := range m.listSearchedSections(event) {
+		for _, priceLevel := range m.listSearchedLevels(event) {
+			hold = newSectionHold(event, key.section, priceLevel)
+			expired, lost := m.listAvoidedSeats(hold, int(event.Seat))
+			if _, isFound := m.findAdjacentSeats(hold, slices.Concat(expired, lost)); isFound {
+				return m.executeSectionHold(hold)
+			}
+			if _, isFound := m.findAdjacentSeats(hold, nil); isFound {
+				excludedHolds = append(excludedHolds, hold)
+			}
+			statuses = append(statuses, m.checkSale(hold, true))
+		}
+	}
+	switch {
+	case len(statuses) == 0:
+		return newResult(reservation.StatusSectionNotFound)
+	case len(excludedHolds) > 0:
+		return m.executeSectionHold(excludedHolds[0])
+	case slices.Contains(statuses, reservation.StatusTemporarilyHeld):
+		return newResult(reservation.StatusTemporarilyHeld)
+	case slices.Contains(statuses, reservation.StatusOK):
+		return newResult(reservation.StatusNoAdjacentSeats)
+	}
+	return newResult(reservation.StatusSoldOut)
+}
+
+func (m *Model) executeSectionHold(hold reservation.Event) reservation.Result {
+	result := m.executeSale(hold)
+	if result.Status.IsSuccess() {
+		result.SetSection(hold.Section)
+	}
+	return result
+}
+
+// repeatShowSearch answers a hold in a show whose order line has a held or sold ticket.
+func (m *Model) repeatShowSearch(event reservation.Event, oldest *ticket) reservation.Result {
+	if oldest.customerID != event.CustomerID {
+		return newResult(reservation.StatusCustomerMismatch)
+	}
+	for _, priceLevel := range m.listSearchedLevels(event) {
+		hold := newSectionHold(event, oldest.section, priceLevel)
+		if isSelected(hold, oldest.class) && isInSectionRange(event, oldest.section) {
+			return m.executeSectionHold(hold)
+		}
+	}
+	return newResult(reservation.StatusReservationConflict)
+}
+
+func (m *Model) setSectionRanking(event reservation.Event) reservation.Status {
+	key, ranking := getSectionKey(event), event.GetSectionRanking()
+	if status := m.checkSection(event); status != reservation.StatusOK {
+		return status
+	}
+	if m.sections[key].isPool {
+		return reservation.StatusWrongSectionKind
+	}
+	eventview.ComposeName(ranking.Group[:])
+	isChanged := m.rankings[key] != ranking
+	m.rankings[key] = ranking
+	return getChangeStatus(isChanged)
+}
+
+func (m *Model) lookUpSectionRanking(event reservation.Event) reservation.Result {
+	if status := m.checkSection(event); status != reservation.StatusOK {
+		return newResult(status)
+	}
+	return m.rankings[getSectionKey(event)].EncodeResult()
+}
