@@ -26,7 +26,8 @@ func (s requestSubmitter) findFirstResults(
 		switch status := client.GetRejectionStatus(encodeError); {
 		case encodeError == nil:
 			results, err = s.submitAlternatives(ctx, service, alternatives, encoded)
-		case status == reservation.StatusLabelNotFound: // A show keeps its labels, so the first request had other ones.
+		case status == reservation.StatusLabelNotFound, status == reservation.StatusClassNotFound:
+			// A show keeps its names, so the first request had other ones.
 		case status != 0:
 			err = markOutcomeUnknown(httpjson.NewError(http.StatusGone, "first_result_unavailable",
 				"a request with this Idempotency-Key was executed, but cannot be compared with this one: %v",

@@ -22,7 +22,7 @@ var annotations = map[string]object{
 	"UserData":           {"description": "Up to 32 bytes, padded with zeros.", "pattern": "^([0-9a-fA-F]{2}){0,32}$"},
 	"Status":             {"description": "ok, repeated and already_applied are successes."},
 	"ClassName":          {"description": "An allocation or a price level: 1 to 16 bytes of UTF-8."},
-	"price_levels":       {"description": "In the order of preference, within each section."},
+	"price_levels":       {"description": "In the order of preference within each section. hold_in_show takes a set."},
 	"linked":             {"description": "Joins this event and the next into an all-or-nothing chain."},
 	"section":            {"description": "Section label."},
 	"row":                {"description": "Row label."},

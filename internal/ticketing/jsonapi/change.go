@@ -105,6 +105,13 @@ func appendAdministration(output []byte, event *reservation.Event) []byte {
 		reservation.OperationSetAllocationCapacity, reservation.OperationMoveAllocation,
 		reservation.OperationSetLimitScope:
 		return appendClassChange(output, event)
+	case reservation.OperationSetSectionRanking:
+		ranking := event.GetSectionRanking()
+		output = appendNumber(appendNumber(output, "section_id", event.Section), "rank", ranking.Rank)
+		if !ranking.Group.IsZero() {
+			output = appendLabel(output, "group", ranking.Group.String())
+		}
+		return output
 	case reservation.OperationSetSectionLabel:
 		return appendLabel(appendNumber(output, "section_id", event.Section), "section", event.GetLabel().String())
 	case reservation.OperationSetSeatLabel:

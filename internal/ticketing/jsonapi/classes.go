@@ -15,7 +15,13 @@ func (e *Event) encodeClass(event reservation.Event) reservation.Event {
 	class := reservation.Class{
 		Allocation: getValue(e.Allocation), PriceLevel: getValue(e.PriceLevel), IsAccessible: getValue(e.IsAccessible),
 	}
+	if len(e.PriceLevels) == 1 {
+		class.PriceLevel = e.PriceLevels[0]
+	}
 	switch {
+	case e.Operation == reservation.OperationSetSectionRanking:
+		ranking := reservation.SectionRanking{Rank: getValue(e.Rank), Group: getValue(e.Group)}
+		return reservation.NewSetSectionRanking(event.Show, event.Section, ranking)
 	case e.Operation == reservation.OperationMoveAllocation:
 		return reservation.NewMoveAllocation(event.Show, event.Section, class.Allocation, *e.TargetAllocation)
 	case e.Operation == reservation.OperationSetAllocationState:
@@ -59,7 +65,8 @@ func (a Alternatives) IsOneSearch() bool { return len(a.counts) == 1 && len(a.Ev
 
 // HasAlternatives reports whether the event has a list of sections or price levels.
 func (e *Event) HasAlternatives() bool {
-	return e.Sections != nil || e.SectionIDs != nil || e.PriceLevels != nil
+	return e.Sections != nil || e.SectionIDs != nil ||
+		e.PriceLevels != nil && e.Operation != reservation.OperationHoldInShow
 }
 
 // ExpandAlternatives replaces the lists of each event, and keeps the other events. An error is an *InputError.

@@ -45,6 +45,16 @@ type Event struct {
 	SectionIDs  []*uint32               `json:"section_ids,omitempty"`
 	PriceLevels []reservation.ClassName `json:"price_levels,omitempty"`
 
+	// These restrict hold_in_show to an inclusive range of section IDs, or to a group.
+	FirstSection   string                 `json:"first_section,omitempty"`
+	FirstSectionID *uint32                `json:"first_section_id,omitempty"`
+	LastSection    string                 `json:"last_section,omitempty"`
+	LastSectionID  *uint32                `json:"last_section_id,omitempty"`
+	SectionGroup   *reservation.ClassName `json:"section_group,omitempty"`
+	// Rank and Group are a reservation.SectionRanking.
+	Rank  *uint32                `json:"rank,omitempty"`
+	Group *reservation.ClassName `json:"group,omitempty"`
+
 	ReservationID       *reservation.ID `json:"reservation_id,omitempty"`
 	CustomerID          *reservation.ID `json:"customer_id,omitempty"`
 	TargetReservationID *reservation.ID `json:"target_reservation_id,omitempty"`
@@ -119,13 +129,19 @@ const (
 	fieldCountTransfers
 	fieldAttempt
 	fieldExpiredOnly
+	fieldFirstSection
+	fieldLastSection
+	fieldSectionGroup
+	fieldRank
+	fieldGroup
 
-	fieldsOfSection = fieldShow | fieldSection
-	fieldsOfSeat    = fieldsOfSection | fieldSeat
-	fieldsOfTicket  = fieldsOfSeat | fieldReservationID
-	fieldsOfClass   = fieldAllocation | fieldPriceLevel | fieldAccessible
-	fieldsOfHold    = fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData | fieldsOfClass | fieldAttempt
-	fieldsOfOrder   = fieldShow | fieldCustomerID | fieldOperationID
+	fieldsOfSection      = fieldShow | fieldSection
+	fieldsOfSeat         = fieldsOfSection | fieldSeat
+	fieldsOfTicket       = fieldsOfSeat | fieldReservationID
+	fieldsOfClass        = fieldAllocation | fieldPriceLevel | fieldAccessible
+	fieldsOfHold         = fieldQuantity | fieldCustomerID | fieldTimeout | fieldUserData | fieldsOfClass | fieldAttempt
+	fieldsOfOrder        = fieldShow | fieldCustomerID | fieldOperationID
+	fieldsOfSectionRange = fieldFirstSection | fieldLastSection
 	// fieldsOfSale are optional in the operations on held or sold seats.
 	fieldsOfSale = fieldQuantity | fieldCustomerID | fieldOperationID
 )
@@ -135,7 +151,8 @@ var fieldNames = [...]string{
 	"customer_id", "target_reservation_id", "timeout_seconds", "user_data", "capacity", "row_length",
 	"customer_limit", "hold_limit_seconds", "sale_state", "force", "operation_id",
 	"allocation", "price_level", "accessible", "target_allocation", "limit_group", "count_transfers",
-	"attempt", "expired_only",
+	"attempt", "expired_only", "first_section or first_section_id", "last_section or last_section_id",
+	"section_group", "rank", "group",
 }
 
 func (s fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(s))] }
@@ -170,6 +187,11 @@ var operationFields = [256]struct{ required, optional fieldSet }{
 	reservation.OperationMoveAllocation:        {fieldsOfSection | fieldAllocation | fieldTargetAllocation, 0},
 	reservation.OperationSetLimitScope:         {fieldShow, fieldLimitGroup | fieldCountTransfers},
 
+	reservation.OperationHoldInShow: {fieldShow | fieldReservationID,
+		fieldsOfHold | fieldLineIndex | fieldsOfSectionRange | fieldSectionGroup},
+	reservation.OperationSetSectionRanking:    {fieldsOfSection, fieldRank | fieldGroup},
+	reservation.OperationLookupSectionRanking: {fieldsOfSection, 0},
+
 	reservation.OperationConfirmReservation: {fieldReservationID, fieldsOfOrder | fieldUserData},
 	reservation.OperationReleaseReservation: {fieldReservationID, fieldsOfOrder | fieldExpiredOnly},
 	reservation.OperationExtendReservation:  {fieldReservationID | fieldTimeout, fieldsOfOrder},
@@ -192,6 +214,8 @@ func (e *Event) getFields() fieldSet {
 		e.RowLength != nil, e.CustomerLimit != nil, e.HoldLimitSeconds != nil, e.SaleState != 0, e.IsForced,
 		e.OperationID != nil, e.Allocation != nil, e.PriceLevel != nil, e.IsAccessible != nil,
 		e.TargetAllocation != nil, e.LimitGroup != nil, e.CountsTransfers, e.Attempt != nil, e.IsExpiredOnly,
+		e.FirstSection != "" || e.FirstSectionID != nil, e.LastSection != "" || e.LastSectionID != nil,
+		e.SectionGroup != nil, e.Rank != nil, e.Group != nil,
 	} {
 		if isPresent {
 			fields |= 1 << bit
@@ -229,6 +253,8 @@ func (e *Event) validate() error {
 		return NewInputError("row needs seat")
 	case e.Operation == reservation.OperationCreateShow && e.SaleState > reservation.SalePaused:
 		return NewInputError("sale_state of a new show is %v, expected open or paused", e.SaleState)
+	case e.Operation == reservation.OperationHoldInShow:
+		return e.validateShowSearch(fields)
 	}
 	return nil
 }
@@ -274,7 +300,7 @@ func (e *Event) encode() reservation.Event {
 }
 
 func addressesSeats(operation reservation.Operation) bool {
-	return operationFields[operation].required&fieldSeat != 0 || operation == reservation.OperationHoldBestAvailable
+	return operationFields[operation].required&fieldSeat != 0 || operation.IsHold()
 }
 
 func getValue[T any](pointer *T) (value T) {

@@ -24,6 +24,9 @@ func ListFields(operation reservation.Operation) (required [][]string, optional 
 	if (rule.required|rule.optional)&fieldSeat != 0 {
 		optional = append(optional, "row")
 	}
+	if operation == reservation.OperationHoldInShow {
+		optional = append(optional, "price_levels")
+	}
 	if operation == reservation.OperationHoldBestAvailable {
 		optional = append(optional, "exclusive_line", "price_levels")
 		sectionIndex := bits.OnesCount32(uint32(rule.required & (fieldSection - 1)))
@@ -41,7 +44,8 @@ func CheckFieldValues(fields []httpjson.Field) error {
 		case field.IsNull:
 			return NewInputError("field %q is null, expected a value or no field", field.Name)
 		case !field.IsEmptyString:
-		case field.HasName("section"), isSeat(field), field.HasName("row") && !slices.ContainsFunc(fields, isSeat):
+		case field.HasName("section"), field.HasName("first_section"), field.HasName("last_section"), isSeat(field),
+			field.HasName("row") && !slices.ContainsFunc(fields, isSeat):
 			return NewInputError("field %q is empty, expected a label or no field", field.Name)
 		}
 	}

@@ -10,7 +10,13 @@ import (
 )
 
 // HasLabels reports whether the event or its result has labels.
-func (e *Event) HasLabels() bool { return e.Section != "" || e.Seat != "" }
+func (e *Event) HasLabels() bool {
+	return e.namesLabel() || e.Operation == reservation.OperationHoldInShow
+}
+
+func (e *Event) namesLabel() bool {
+	return e.Section != "" || e.Seat != "" || e.FirstSection != "" || e.LastSection != ""
+}
 
 // FindLabelledShow returns the show whose index may resolve the labels of events. An index does not know that its show
 // was deleted, and a request with a label of a deleted show must apply nothing. So each chain has to name that show.
@@ -46,7 +52,7 @@ func FindRemovedLabel(events []Event, results []Result) (err error) {
 		case result.Show == nil:
 		case result.Status == reservation.StatusSeatNotFound && len(events) == len(results) && events[index].Seat != "",
 			result.Status == reservation.StatusShowNotFound && slices.ContainsFunc(events, func(event Event) bool {
-				return event.Section+event.Seat != "" && *event.Show == *result.Show
+				return event.namesLabel() && *event.Show == *result.Show
 			}):
 			err = fmt.Errorf("a label of show %d: %w", *result.Show,
 				&client.RejectionError{Operation: result.Operation, Status: result.Status})

@@ -86,10 +86,11 @@ type Result struct {
 	// Seats has the labels of those seats, if they were asked for and the first seat has one.
 	Seats []SeatLabel `json:"seats,omitempty"`
 
-	State         reservation.SeatState     `json:"state,omitempty"`
-	ReservationID reservation.ID            `json:"reservation_id,omitzero"`
-	ExpiresAt     time.Time                 `json:"expires_at,omitzero"`
-	Availability  *reservation.Availability `json:"availability,omitempty"`
+	State         reservation.SeatState       `json:"state,omitempty"`
+	ReservationID reservation.ID              `json:"reservation_id,omitzero"`
+	ExpiresAt     time.Time                   `json:"expires_at,omitzero"`
+	Availability  *reservation.Availability   `json:"availability,omitempty"`
+	Ranking       *reservation.SectionRanking `json:"ranking,omitempty"`
 	// Sequence is reservation.Result.Sequence.
 	Sequence uint32 `json:"sequence"`
 }
@@ -125,6 +126,11 @@ func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservati
 	err := s.resolveLabels(ctx, events, encoded, false)
 	if err == nil {
 		err = s.resolveLabels(ctx, events, encoded, true)
+	}
+	for index := range events {
+		if err == nil && events[index].Operation == reservation.OperationHoldInShow {
+			err = s.encodeShowSearch(ctx, &events[index], &encoded[index])
+		}
 	}
 	if err == nil && !s.labels.isKeyLookup {
 		err = s.checkSeatRanges(ctx, events, encoded)
@@ -185,6 +191,8 @@ func DecodeResults(events []reservation.Event, results []reservation.Result) []R
 		fields := operationFields[event.Operation].required
 		if fields&fieldSection != 0 {
 			output.SectionID = &event.Section
+		} else if event.Operation == reservation.OperationHoldInShow && result.Status.IsSuccess() {
+			output.SectionID = new(result.GetSection())
 		}
 		switch {
 		case !result.Status.IsSuccess():
@@ -195,6 +203,8 @@ func DecodeResults(events []reservation.Event, results []reservation.Result) []R
 			}
 		case event.Operation == reservation.OperationLookupAvailability:
 			output.Availability = new(result.GetAvailability())
+		case event.Operation == reservation.OperationLookupSectionRanking:
+			output.Ranking = new(result.GetSectionRanking())
 		case event.Operation.IsWholeReservation():
 			output.Quantity, output.State, output.ExpiresAt = result.Quantity, result.State, result.GetExpiryTime()
 		case addressesSeats(event.Operation) && event.Operation.IsPrivileged(): // The result has only a status.
@@ -213,22 +223,21 @@ func DecodeResults(events []reservation.Event, results []reservation.Result) []R
 // AddLabels sets the section and seat labels of results. It omits labels that it cannot read,
 // because a failed lookup must not hide the outcome of a write.
 func (s *Service) AddLabels(ctx context.Context, results []Result) {
-	var locations []location
+	locations, labelledResults := make([]location, 0, 16), make([]*Result, 0, 4)
 	for index := range results {
 		result := &results[index]
-		if result.SectionID != nil {
-			locations = append(locations, location{show: *result.Show, section: *result.SectionID})
+		if result.SectionID == nil || s.labels.isUnlabelledSearch(result) {
+			continue
 		}
+		labelledResults = append(labelledResults, result)
+		locations = append(locations, location{show: *result.Show, section: *result.SectionID})
 		for offset := range result.getLabelledSeatCount() {
 			locations = append(locations, location{*result.Show, *result.SectionID, *result.SeatIndex + offset, true})
 		}
 	}
 	labels, _ := s.labels.getLabels(ctx, locations)
-	for index := range results {
-		result := &results[index]
-		if result.SectionID != nil {
-			result.Section, labels = labels[0].String(), labels[1:]
-		}
+	for _, result := range labelledResults {
+		result.Section, labels = labels[0].String(), labels[1:]
 		seatLabels := labels[:result.getLabelledSeatCount()]
 		labels = labels[len(seatLabels):]
 		if len(seatLabels) > 0 && seatLabels[0] != (reservation.Label{}) {

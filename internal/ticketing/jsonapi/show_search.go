@@ -1,0 +1,103 @@
+package jsonapi
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// validateShowSearch checks the fields that only reservation.OperationHoldInShow takes.
+func (e *Event) validateShowSearch(fields fieldSet) error {
+	switch bounds := fields & fieldsOfSectionRange; {
+	case e.FirstSection != "" && e.FirstSectionID != nil, e.LastSection != "" && e.LastSectionID != nil:
+		return NewInputError("a bound of the range of sections has both a label and an ID, expected one")
+	case bounds != 0 && bounds != fieldsOfSectionRange:
+		return NewInputError("%s needs %s", bounds.getFirstName(), (fieldsOfSectionRange &^ bounds).getFirstName())
+	case bounds != 0 && e.SectionGroup != nil:
+		return NewInputError("a range of sections and section_group exclude each other")
+	case e.PriceLevels == nil:
+	case e.PriceLevel != nil:
+		return NewInputError("price_level and price_levels exclude each other")
+	case len(e.PriceLevels) == 0, slices.Contains(e.PriceLevels, reservation.ClassName{}):
+		return NewInputError("price_levels is empty, or has an empty element")
+	}
+	return nil
+}
+
+// encodeShowSearch adds the sections and the price levels of a valid event to its binary form.
+func (s *Service) encodeShowSearch(ctx context.Context, event *Event, encoded *reservation.Event) error {
+	if event.SectionGroup != nil {
+		*encoded = encoded.WithSectionGroup(*event.SectionGroup)
+	}
+	if event.FirstSection != "" || event.FirstSectionID != nil {
+		bounds := []reservation.Event{
+			{Show: encoded.Show, Section: getValue(event.FirstSectionID)},
+			{Show: encoded.Show, Section: getValue(event.LastSectionID)},
+		}
+		labels := []Event{{Section: event.FirstSection}, {Section: event.LastSection}}
+		if err := s.resolveLabels(ctx, labels, bounds, false); err != nil {
+			return err
+		}
+		*encoded = encoded.WithSectionRange(bounds[0].Section, bounds[1].Section)
+	}
+	if len(event.PriceLevels) < 2 { // The event has the name of a single level.
+		return nil
+	}
+	levels, err := s.resolvePriceLevels(ctx, encoded.Show, event.PriceLevels)
+	*encoded = encoded.WithPriceLevels(levels)
+	return err
+}
+
+func (s *Service) resolvePriceLevels(
+	ctx context.Context, show uint32, names []reservation.ClassName,
+) (levels reservation.PriceLevelSet, _ error) {
+	const unknownLevel = 1 << 0
+	index := s.labels.getIndex(show)
+	if index != nil {
+		for _, name := range names {
+			levels |= 1 << index.FindPriceLevelNumber(name)
+		}
+		if levels&unknownLevel == 0 {
+			return levels, nil
+		}
+	}
+	settings, err := s.reads.GetSaleSettings(ctx, show)
+	if err != nil {
+		return 0, err
+	}
+	for _, name := range names {
+		if !slices.Contains(settings.PriceLevels, name) {
+			eventview.ComposeName(name[:])
+		}
+		position := slices.Index(settings.PriceLevels, name)
+		if position < 0 {
+			return 0, fmt.Errorf("price level %q: %w", name, &client.RejectionError{
+				Operation: reservation.OperationHoldInShow, Status: reservation.StatusClassNotFound,
+			})
+		}
+		levels |= 1 << (position + 1)
+	}
+	if index != nil {
+		index.MarkOutdated()
+	}
+	return levels &^ unknownLevel, nil
+}
+
+// isUnlabelledSearch reports whether result is a hold in a show whose section had no label when the index was read.
+// Its request has named no section, so it is not worth a lookup in the log.
+func (r *labelReader) isUnlabelledSearch(result *Result) bool {
+	index := r.getIndex(*result.Show)
+	if index == nil || result.Operation != reservation.OperationHoldInShow {
+		return false
+	}
+	label, isKnown := index.FindSectionLabel(*result.SectionID)
+	if label != (reservation.Label{}) {
+		return false
+	}
+	index.MarkOutdated()
+	return isKnown
+}
