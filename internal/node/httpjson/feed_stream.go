@@ -23,6 +23,10 @@ const (
 	EventStreamType = "text/event-stream"
 
 	progressInterval = time.Second
+	// A caller that has ended its input may still read. It gets probeCount progress lines at probeInterval, because
+	// only the second write fails if it has left.
+	probeCount    = 2
+	probeInterval = 20 * time.Millisecond
 	// streamWriteTimeout ends a stream whose receiver has stopped reading.
 	streamWriteTimeout = time.Minute
 )
@@ -147,7 +151,8 @@ func (s *FeedStream[C]) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 }
 
 // copyChanges delays the header by up to progressInterval, so that a refused start has its own status code.
-func (s *FeedStream[C]) copyChanges(ctx context.Context, writer http.ResponseWriter) error {
+func (s *FeedStream[C]) copyChanges(inputContext context.Context, writer http.ResponseWriter) error {
+	ctx, remainingProbeCount := context.WithoutCancel(inputContext), 0
 	progressTime := time.Now().Add(progressInterval)
 	if s.Config.Start == logclient.StartLatest {
 		s.appendProgress(Progress{})
@@ -156,12 +161,19 @@ func (s *FeedStream[C]) copyChanges(ctx context.Context, writer http.ResponseWri
 		if err := s.flushOutput(writer); err != nil {
 			return err
 		}
-		receiveContext, cancel := context.WithDeadline(ctx, progressTime)
+		if inputContext.Err() != nil {
+			inputContext, remainingProbeCount = ctx, probeCount
+		}
+		if remainingProbeCount > 0 && s.hasStarted && time.Until(progressTime) > probeInterval {
+			progressTime, remainingProbeCount = time.Now().Add(probeInterval), remainingProbeCount-1
+		}
+		receiveContext, cancel := context.WithDeadline(inputContext, progressTime)
 		batch, err := s.subscription.Receive(receiveContext)
 		cancel()
 		if err == nil {
 			err = s.consumeBatch(ctx, writer, batch)
-		} else if errors.Is(err, context.DeadlineExceeded) && !time.Now().Before(progressTime) {
+		} else if errors.Is(err, context.DeadlineExceeded) && !time.Now().Before(progressTime) ||
+			errors.Is(err, context.Canceled) && inputContext.Err() != nil {
 			err = nil
 		}
 		if err != nil {
@@ -182,7 +194,9 @@ func (s *FeedStream[C]) consumeBatch(
 	ctx context.Context, writer http.ResponseWriter, batch logclient.ChangeBatch[C],
 ) error {
 	defer s.subscription.Release(batch)
-	defer s.startProgressWriter(writer)()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer s.startProgressWriter(writer, cancel)()
 	err := s.AppendBatch(ctx, batch)
 	if err == nil && !batch.NextOffset.IsInSnapshot() {
 		s.nextOffset = batch.NextOffset
@@ -191,7 +205,8 @@ func (s *FeedStream[C]) consumeBatch(
 }
 
 // startProgressWriter writes progress lines while AppendBatch waits, as for labels. It owns writer until stop returns.
-func (s *FeedStream[C]) startProgressWriter(writer http.ResponseWriter) (stop func()) {
+// It calls cancelBatch after a failed write.
+func (s *FeedStream[C]) startProgressWriter(writer http.ResponseWriter, cancelBatch func()) (stop func()) {
 	background := *s
 	background.Output = nil
 	stopped, finished := make(chan struct{}), make(chan struct{})
@@ -205,6 +220,7 @@ func (s *FeedStream[C]) startProgressWriter(writer http.ResponseWriter) (stop fu
 				background.appendProgress(Progress{IsWaiting: true})
 			}
 		}
+		cancelBatch()
 	})
 	return func() {
 		if !timer.Stop() {

@@ -3,7 +3,9 @@ package httpjson
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -82,5 +84,28 @@ func TestEventStreamOfACutOffNodeEndsWithAFailureEvent(t *testing.T) {
 	require.NoError(t, err)
 	if response.StatusCode != http.StatusOK || !strings.Contains(string(body), "event: failure") {
 		t.Fatalf("the status is %d and the body %q, expected 200 and a failure event", response.StatusCode, body)
+	}
+}
+
+func TestStreamOutlastsTheEndOfItsInput(t *testing.T) {
+	t.Parallel()
+	stream := &FeedStream[logclient.Change]{
+		Slots: NewStreamSlots(), IsAuthenticated: func() bool { return true }, Subscribe: logclient.Subscribe,
+		Config:      logclient.SubscribeConfig{AdminAddresses: []string{new(mockfeed.Replica).StartServer(t)}},
+		AppendBatch: func(ctx context.Context, _ logclient.ChangeBatch[logclient.Change]) error { return ctx.Err() },
+	}
+	require.NoError(t, stream.Open(t.Context(), time.Hour))
+	server := httptest.NewServer(stream)
+	defer server.Close() // It returns once the stream has noticed the closed connection.
+	connection, err := net.DialTCP("tcp", nil, server.Listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = io.WriteString(connection, "GET / HTTP/1.0\r\n\r\n")
+	require.NoError(t, errors.Join(err, connection.CloseWrite()))
+	for progressCount, lines := 0, bufio.NewScanner(connection); progressCount <= probeCount; {
+		if !lines.Scan() || strings.Contains(lines.Text(), `"error"`) {
+			t.Fatalf("the stream has ended with %q after %d progress lines", lines.Text(), progressCount)
+		}
+		progressCount += strings.Count(lines.Text(), `"progress"`)
 	}
 }

@@ -84,7 +84,7 @@ func (r *Router[C]) callEndpoint(
 		return nil, NewError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %s, expected %s",
 			request.Method, methods)
 	}
-	// net/http cancels the request's context when the caller half-closes, although it still waits for the response.
+	// The request's context ends when the caller half-closes, although it still waits for the response.
 	ctx := context.WithoutCancel(request.Context())
 	if request.Method != http.MethodPost {
 		var cancel context.CancelFunc

@@ -108,16 +108,17 @@ func (l *budgetListener) Close() error {
 
 type budgetConnection struct {
 	net.Conn
-	listenerCtx context.Context
-	isRefused   bool
-	release     func()
-	pauses      *pauseDetector
-	openTime    time.Duration          // Of getBootTime.
-	bearer      atomic.Pointer[bearer] // Of the last request that net/http has read.
-	aborted     <-chan struct{}
-	isDraining  *atomic.Bool
-	phase       atomic.Int32
-	// handlerStartTime is the getBootTime at which net/http passed on the last request.
+	listenerCtx      context.Context
+	isRefused        bool
+	release          func()
+	pauses           *pauseDetector
+	openTime         time.Duration          // Of getBootTime.
+	bearer           atomic.Pointer[bearer] // Of the last request of the connection.
+	aborted          <-chan struct{}
+	isDraining       *atomic.Bool
+	deferredDeadline atomic.Int64 // See deferReadDeadline.
+	phase            atomic.Int32
+	// handlerStartTime is the getBootTime at which the handler of the last request started.
 	handlerStartTime atomic.Int64
 	// anonymousConnections.addConnection sets these.
 	evictionTime time.Duration
@@ -131,7 +132,7 @@ func (c *budgetConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// CloseWrite lets net/http deliver a response before it closes a connection with unread input.
+// CloseWrite lets a server deliver a response before it closes a connection with unread input.
 func (c *budgetConnection) CloseWrite() error {
 	if connection, isTCP := c.Conn.(*net.TCPConn); isTCP {
 		return connection.CloseWrite()

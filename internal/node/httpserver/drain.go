@@ -38,12 +38,12 @@ func (s *Server) Drain() {
 	}
 	deadline := time.Now().Add(drainTimeout)
 	s.listener.drainPersistentConnections()
-	if s.awaitShutdown() != nil && s.listener.hasUnansweredRequest() {
+	if !s.awaitShutdown() && s.listener.hasUnansweredRequest() {
 		for s.listener.hasUnansweredRequest() && time.Now().Before(deadline) {
 			time.Sleep(drainPollInterval)
 		}
 		close(s.listener.aborted)
-		_ = s.awaitShutdown() // A stream or a stalled upload remains.
+		s.awaitShutdown() // A stream or a stalled upload remains.
 	}
 	if !s.listener.hasPhase(phaseWithheld) {
 		s.closeConnections()
@@ -74,8 +74,8 @@ func (c *budgetConnection) withholdResponse(ctx context.Context, deadline time.T
 	}
 }
 
-// drainPersistentConnections refuses new connections, and lets the next response end each open one. Shutdown alone
-// would close a connection whose next request is in transit.
+// drainPersistentConnections refuses new connections, and lets the next response end each open one. awaitShutdown
+// alone would refuse a request that is in transit.
 func (l *budgetListener) drainPersistentConnections() {
 	l.isDraining.Store(true)
 	_ = l.closeSocket() // Close returns the same error.

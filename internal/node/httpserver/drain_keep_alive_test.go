@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -71,9 +71,16 @@ func TestDrainAnswersARequestOnAPersistentConnection(t *testing.T) {
 }
 
 // The caller has not yet read the FIN of the node, as if that were in transit.
-func TestKnownBugDrainFailsARequestThatCrossesTheCloseOfAnIdleConnection(t *testing.T) {
+func TestDrainAnswersARequestThatCrossesTheCloseOfAnIdleConnection(t *testing.T) {
 	server, connection, _ := openPersistentConnection(t, http.MethodPost)
 	server.Drain()
-	_, err := sendEmptyRequest(connection, http.MethodPost)
-	knownbug.ExpectFailure(t, err)
+	_, err := io.WriteString(connection, "POST / HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n")
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusServiceUnavailable ||
+		!response.Close || !strings.Contains(string(body), "not_applied") {
+		t.Errorf("the response is %s %s, expected a last one with status 503 and not_applied", response.Status, body)
+	}
 }

@@ -32,7 +32,8 @@ func recordBearers(handler http.Handler, node *credentials.Node) http.Handler {
 			getConnection(request.Context()).endAnonymity()
 		}
 		getConnection(request.Context()).bearer.Store(current)
-		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), bearerKey{}, current)))
+		getRequestContext(request.Context()).bearer = current
+		handler.ServeHTTP(writer, request)
 	})
 }
 
@@ -57,7 +58,7 @@ func (l *budgetListener) closeRevokedConnections(node *credentials.Node) {
 		}
 		for _, connection := range pending {
 			if socket, isTCP := connection.Conn.(*net.TCPConn); isTCP && connection.bearer.Load().isRevoked() {
-				// net/http then cancels the request, ends its response and closes the connection.
+				// The end of the input cancels the request, and closes the connection after its response.
 				_ = socket.CloseRead() // It fails only if the connection is closed already.
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -19,10 +20,11 @@ const (
 	// readHeaderTimeout also bounds the TLS handshake and the wait for a connection's first request.
 	readHeaderTimeout = 5 * time.Second
 	// TransferTimeout bounds reading a request, and separately writing a response.
-	TransferTimeout = 15 * time.Second
-	idleTimeout     = 2 * time.Minute
-	maxHeaderSize   = 16 << 10
-	shutdownTimeout = time.Second
+	TransferTimeout  = 15 * time.Second
+	idleTimeout      = 2 * time.Minute
+	maxHeaderSize    = 16 << 10
+	shutdownTimeout  = time.Second
+	acceptRetryDelay = 100 * time.Millisecond
 )
 
 // Options configures StartServer.
@@ -38,45 +40,58 @@ type Options struct {
 
 // Server serves the API on one listener. A nil *Server serves nothing.
 type Server struct {
-	server   *http.Server
-	listener *budgetListener
-	done     chan struct{}
+	listener  *budgetListener
+	tlsConfig *tls.Config
+	handler   http.Handler
+	logger    *slog.Logger
+	// ctx is the parent of each request's context. closeConnections cancels it.
+	ctx         context.Context
+	cancel      context.CancelFunc
+	connections sync.Map      // Its keys are the open *httpConnection values.
+	done        chan struct{} // It is closed when acceptConnections returns.
 }
 
 // StartServer serves the API on listener, with TLS if options has credentials. It speaks HTTP/1.1 only,
 // so budget also bounds the concurrent requests.
 func StartServer(listener net.Listener, options Options, budget ConnectionBudget, logger *slog.Logger) *Server {
-	budgeted := newBudgetListener(listener, budget)
-	if options.RefusedConnectionLimit > 0 {
-		budgeted.refusalSlots = make(chan struct{}, options.RefusedConnectionLimit)
+	s := &Server{
+		listener: newBudgetListener(listener, budget), tlsConfig: options.Credentials.NewClientListenerTLSConfig(),
+		logger: logger, done: make(chan struct{}),
 	}
-	listener = budgeted
-	if tlsConfig := options.Credentials.NewClientListenerTLSConfig(); tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
+	if options.RefusedConnectionLimit > 0 {
+		s.listener.refusalSlots = make(chan struct{}, options.RefusedConnectionLimit)
+	}
+	if s.tlsConfig != nil {
 		options.Handler = recordBearers(options.Handler, options.Credentials)
-		go budgeted.closeRevokedConnections(options.Credentials)
+		go s.listener.closeRevokedConnections(options.Credentials)
 	} else {
 		options.Handler = authenticateEveryCaller(options.Handler)
 	}
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	s := &Server{listener: budgeted, done: make(chan struct{}), server: &http.Server{
-		Handler:           answerRefusedConnections(RestrictHost(options.Handler, options.HostName)),
-		Protocols:         &protocols,
-		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: TransferTimeout, IdleTimeout: idleTimeout,
-		WriteTimeout:   2*TransferTimeout + DefaultRequestTimeout,
-		MaxHeaderBytes: maxHeaderSize,
-		// Callers provoke these messages, for example with a failed handshake.
-		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		ConnContext: attachConnection,
-	}}
-	go func() {
-		defer close(s.done)
-		if err := s.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			logger.Error("HTTP API stopped", "address", listener.Addr().String(), "error", err)
-		}
-	}()
+	s.handler = answerRefusedConnections(RestrictHost(options.Handler, options.HostName))
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	go s.acceptConnections()
 	return s
+}
+
+func (s *Server) acceptConnections() {
+	defer close(s.done)
+	for {
+		socket, err := s.listener.Accept()
+		if err != nil && (errors.Is(err, net.ErrClosed) || s.listener.ctx.Err() != nil) {
+			return
+		}
+		if err != nil { // For example, the process has no free descriptor.
+			s.logger.Warn("HTTP API cannot accept a connection", "address", s.listener.Addr().String(), "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		connection := newHTTPConnection(s, socket.(*budgetConnection))
+		s.connections.Store(connection, nil)
+		go func() {
+			defer s.connections.Delete(connection)
+			connection.serveRequests()
+		}()
+	}
 }
 
 // Close waits up to one second for running requests and then closes every connection.
@@ -84,18 +99,29 @@ func (s *Server) Close() {
 	if s == nil {
 		return
 	}
-	_ = s.awaitShutdown()
+	s.awaitShutdown()
 	s.closeConnections()
 }
 
-// awaitShutdown closes the listener, and fails unless all requests end within shutdownTimeout.
-func (s *Server) awaitShutdown() error {
-	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	return s.server.Shutdown(ctx)
+// awaitShutdown closes the listener, and reports whether all requests have ended within shutdownTimeout.
+func (s *Server) awaitShutdown() bool {
+	_ = s.listener.Close() // A listener has no output to lose.
+	<-s.done
+	for deadline := time.Now().Add(shutdownTimeout); ; time.Sleep(drainPollInterval) {
+		hasConnection := false
+		for key := range s.connections.Range {
+			hasConnection = true
+			key.(*httpConnection).interruptIfIdle()
+		}
+		if !hasConnection || time.Now().After(deadline) {
+			return !hasConnection
+		}
+	}
 }
 
 func (s *Server) closeConnections() {
-	_ = s.server.Close() // Shutdown has already closed the listener, the only source of an error.
-	<-s.done
+	for key := range s.connections.Range {
+		_ = key.(*httpConnection).socket.Close() // It fails only if the connection is closed already.
+	}
+	s.cancel()
 }

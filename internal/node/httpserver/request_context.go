@@ -1,0 +1,170 @@
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+)
+
+// maxDiscardedBodySize is the unread part of a body up to which its connection stays open.
+const maxDiscardedBodySize = 256 << 10
+
+// requestContext ends with its request, with the server, and with the input of the connection. Noticing the last takes
+// a goroutine, which starts only if the handler observes the context.
+type requestContext struct {
+	connection *httpConnection
+	// bearer is set before the application's handler runs.
+	bearer    *bearer
+	requestID string
+
+	mutex              sync.Mutex
+	observed           context.Context // It is nil until the first call of Done or Err.
+	cancel             context.CancelFunc
+	isBodyRead, isOver bool
+	watcherDone        chan struct{} // It is nil unless a goroutine of watchInput was started.
+}
+
+// Deadline implements context.Context.
+func (*requestContext) Deadline() (time.Time, bool) { return time.Time{}, false }
+
+// Done implements context.Context.
+func (r *requestContext) Done() <-chan struct{} { return r.observeContext().Done() }
+
+// Err implements context.Context.
+func (r *requestContext) Err() error { return r.observeContext().Err() }
+
+type requestKey struct{}
+
+// Value implements context.Context.
+func (r *requestContext) Value(key any) any {
+	switch key.(type) {
+	case connectionKey:
+		return r.connection.socket
+	case bearerKey:
+		return r.bearer
+	case requestKey:
+		return r
+	}
+	if key == http.LocalAddrContextKey {
+		return r.connection.socket.LocalAddr()
+	}
+	return nil
+}
+
+// AfterFunc lets package context derive a context without a goroutine.
+func (r *requestContext) AfterFunc(function func()) (stop func() bool) {
+	return context.AfterFunc(r.observeContext(), function)
+}
+
+// getRequestContext returns nil if no Server serves the request with ctx.
+func getRequestContext(ctx context.Context) *requestContext {
+	request, _ := ctx.Value(requestKey{}).(*requestContext)
+	return request
+}
+
+func (r *requestContext) observeContext() context.Context {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.observed == nil {
+		if r.observed, r.cancel = context.WithCancel(r.connection.server.ctx); r.isOver {
+			r.cancel()
+		}
+		r.watchInput()
+	}
+	return r.observed
+}
+
+// watchInput needs mutex.
+func (r *requestContext) watchInput() {
+	if r.observed == nil || !r.isBodyRead || r.isOver || r.watcherDone != nil {
+		return
+	}
+	done := make(chan struct{})
+	r.watcherDone = done
+	_ = r.connection.socket.SetReadDeadline(time.Time{}) // It fails only after Close, as the read does.
+	go func() {
+		defer close(done)
+		if _, err := r.connection.reader.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			r.cancel()
+		}
+	}()
+}
+
+// releaseInput returns once no goroutine of r reads the connection.
+func (r *requestContext) releaseInput() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isBodyRead = false; r.watcherDone != nil {
+		_ = r.connection.socket.SetReadDeadline(expiredDeadline)
+		<-r.watcherDone
+		r.watcherDone = nil
+	}
+}
+
+func (r *requestContext) endRequest() {
+	r.mutex.Lock()
+	if r.isOver = true; r.cancel != nil {
+		r.cancel()
+	}
+	r.mutex.Unlock()
+	r.releaseInput()
+}
+
+// requestBody is the body of a request. Its mutex keeps a goroutine that outlives the handler from reading the next
+// request.
+type requestBody struct {
+	writer *responseWriter
+
+	mutex                    sync.Mutex
+	source                   io.Reader
+	isAtEnd, expectsContinue bool
+	isClosed, hasFailed      bool
+}
+
+// Read implements io.Reader.
+func (b *requestBody) Read(buffer []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case b.isClosed:
+		return 0, http.ErrBodyReadAfterClose
+	case b.isAtEnd:
+		return 0, io.EOF
+	}
+	ctx := &b.writer.ctx
+	if b.expectsContinue && !b.writer.hasSentHead.Load() {
+		_, _ = io.WriteString(ctx.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n") // The read fails too.
+	}
+	size, err := b.source.Read(buffer)
+	b.expectsContinue, b.isAtEnd = false, errors.Is(err, io.EOF)
+	if b.hasFailed = b.hasFailed || err != nil && !b.isAtEnd; b.isAtEnd {
+		ctx.mutex.Lock()
+		defer ctx.mutex.Unlock()
+		ctx.isBodyRead = true
+		ctx.watchInput()
+	}
+	return size, err
+}
+
+// Close implements io.Closer.
+func (b *requestBody) Close() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isClosed = true
+	return nil
+}
+
+// discardRest closes the body, and reports whether the next input is the start of a request.
+func (b *requestBody) discardRest(mayWait bool) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isClosed = true; mayWait && !b.isAtEnd && !b.hasFailed && !b.expectsContinue {
+		_, err := io.CopyN(io.Discard, b.source, maxDiscardedBodySize)
+		b.isAtEnd = errors.Is(err, io.EOF)
+	}
+	return b.isAtEnd && !b.hasFailed
+}
