@@ -164,3 +164,26 @@ func TestWallClockOfARebootedMinorityDoesNotRefuteAPause(t *testing.T) {
 	}
 	r.expectTimeError(0)
 }
+
+// The clock source of replica 0 advances by 900 ms while both peers reboot. A jump with right wall clocks gives the
+// same readings as a pause with wall clocks that are behind by it, and counting the jump would end timeouts early.
+func TestRebootedMajorityWithSlowWallClocksLooksLikeAJump(t *testing.T) {
+	const interval = 900 * time.Millisecond
+	var loggedTimes []int64
+	for _, pause := range []time.Duration{0, interval} {
+		r := newPausedPrimary(t)
+		trueTime := r.getTrueTime() - int64(interval-pause)
+		state := wire.ReplicaState{Incarnation: 1, Monotonic: time.Second, Clock: trueTime - int64(pause)}
+		state.Echoes[0].SendTime = r.elapsed
+		for index := 1; index < 3; index++ {
+			r.ObserveMessage(index, &state, r.elapsed, true)
+		}
+		if lag := time.Duration(trueTime - r.GetLoggedTime()); lag != pause {
+			t.Errorf("after a pause of %v, logged time is %v behind, expected that pause", pause, lag)
+		}
+		loggedTimes = append(loggedTimes, r.GetLoggedTime())
+	}
+	if loggedTimes[0] != loggedTimes[1] {
+		t.Errorf("the logged times are %v, expected equal values", loggedTimes)
+	}
+}
