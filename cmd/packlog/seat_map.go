@@ -18,7 +18,7 @@ func init() { registerCommand(groupUse, newSeatMapCommand) }
 
 func newSeatMapCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "seat-map", Short: "Draw the state of every seat of a show, at most 2 s old",
+		Use: "seat-map", Short: "Draw the state of every seat of a show, at most 1 s old",
 		Example: "  packlog seat-map --show 1",
 	}
 	var flags seatFlags

@@ -73,6 +73,8 @@ func TestManifestListsAndFeedOverHTTP(t *testing.T) {
 	requireText(t, d.runCommand(0, "list", "tickets", "--customer", customer, "--json"), `"row":"B","seat":"3"`)
 	requireText(t, d.runCommand(0, "list", "reservations", "--show", "1"), customer)
 	requireText(t, d.runCommand(0, "seat-map", "--show", "1"), ".hh.\n")
+	requireText(t, d.runCommand(0, "availability", "--show", "1"), "public")
+	requireText(t, d.runCommand(0, "availability", "--show", "1", "--json"), `"held":2`)
 	d.callHTTP(409, "admin", importPath, "section,row,seat,blocked\nStalls,B,2,yes\n")
 	requireText(t, d.runCommand(exitCodeRejected, "list", "reservations", "--show", "3"), "show_not_found")
 	d.callHTTP(403, "sales", "GET /v1/shows/1/reservations", "")
