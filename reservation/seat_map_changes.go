@@ -31,7 +31,11 @@ func (m *SeatMap) ComputeChanges(earlier *SeatMap) *SeatMap {
 
 // findChangedRuns returns nil if the runs would be longer than s.States.
 func (s *SectionMap) findChangedRuns(earlier *SectionMap) (runs []SeatRun) {
-	for seat := range min(s.Capacity, 4*uint32(len(s.States))) {
+	for seat := uint32(0); seat < min(s.Capacity, 4*uint32(len(s.States))); seat++ {
+		if s.States[seat/4] == earlier.States[seat/4] {
+			seat += 3
+			continue
+		}
 		state, last := s.GetState(seat), len(runs)-1
 		switch {
 		case state == earlier.GetState(seat):

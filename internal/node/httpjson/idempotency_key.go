@@ -19,7 +19,7 @@ var (
 
 // ParseIdempotencyKey returns the key of a write, or "" if it has none. The quoted and the bare form name the same key.
 func ParseIdempotencyKey(header http.Header) (string, error) {
-	values := header.Values("Idempotency-Key")
+	values := header["Idempotency-Key"]
 	if len(values) == 0 {
 		return "", nil
 	}
@@ -27,7 +27,7 @@ func ParseIdempotencyKey(header http.Header) (string, error) {
 		return "", NewInputError("the request has %d Idempotency-Key headers, expected at most 1", len(values))
 	}
 	key := values[0]
-	if structuredStringPattern.MatchString(key) {
+	if strings.HasPrefix(key, `"`) && structuredStringPattern.MatchString(key) {
 		key = structuredStringEscapes.Replace(key[1 : len(key)-1])
 	}
 	if key == "" || len(key) > MaxKeySize {

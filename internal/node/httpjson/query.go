@@ -6,9 +6,12 @@ import (
 	"slices"
 )
 
-// ParseQuery rejects query parameters that are repeated or not in parameterNames.
-func ParseQuery(request *http.Request, parameterNames ...string) (url.Values, error) {
-	query, err := url.ParseQuery(request.URL.RawQuery)
+// ParseQuery rejects query parameters that are repeated or not in parameterNames. The result is read-only.
+func ParseQuery(request *http.Request, parameterNames ...string) (query url.Values, err error) {
+	if request.URL.RawQuery == "" {
+		return query, nil
+	}
+	query, err = url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return nil, NewInputError("invalid query: %v", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/palomar-seats/packlog"
@@ -31,6 +32,14 @@ var (
 	// NoStore keeps a cache from answering a linearizable read with an earlier state.
 	NoStore = []string{"no-store"}
 )
+
+// Appender is a frequent response body, which needs no reflection.
+type Appender interface {
+	// AppendJSON appends the output of encoding/json without HTML escapes.
+	AppendJSON(output []byte) []byte
+}
+
+var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // StatusBody is a response body with its own status code.
 type StatusBody struct {
@@ -128,6 +137,13 @@ func WriteResponse(writer http.ResponseWriter, body any, err error) {
 		writer.Header()["Connection"] = CloseConnection
 	}
 	writer.WriteHeader(statusCode)
+	if appender, isAppender := body.(Appender); isAppender {
+		buffer := outputBuffers.Get().(*[]byte)
+		defer outputBuffers.Put(buffer)
+		*buffer = append(appender.AppendJSON((*buffer)[:0]), '\n')
+		_, _ = writer.Write(*buffer) // An error means that the caller has disconnected.
+		return
+	}
 	encoder := json.NewEncoder(writer)
 	encoder.SetEscapeHTML(false)
 	_ = encoder.Encode(body) // body always encodes, so an error means that the caller has disconnected.

@@ -58,7 +58,11 @@ func (r *Router[C]) RefuseOtherPaths(hint string) {
 // ServeHTTP implements http.Handler.
 func (r *Router[C]) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	// Only an authenticated caller may keep its connection; callEndpoint removes this value, and no earlier one.
-	writer.Header().Add("Connection", "close")
+	if header := writer.Header(); header["Connection"] == nil {
+		header["Connection"] = CloseConnection
+	} else {
+		header.Add("Connection", "close")
+	}
 	r.Mux.ServeHTTP(writer, request)
 }
 
@@ -85,11 +89,10 @@ func (r *Router[C]) callEndpoint(
 			request.Method, methods)
 	}
 	// The request's context ends when the caller half-closes, although it still waits for the response.
-	ctx := context.WithoutCancel(request.Context())
-	if request.Method != http.MethodPost {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, r.RequestTimeout)
-		defer cancel()
+	if request.Method == http.MethodPost {
+		return endpoint(context.WithoutCancel(request.Context()), request, caller)
 	}
+	ctx := WithDetachedTimeout(request.Context(), r.RequestTimeout)
+	defer ctx.Cancel()
 	return endpoint(ctx, request, caller)
 }

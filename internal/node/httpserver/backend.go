@@ -28,20 +28,20 @@ type Backend interface {
 }
 
 func awaitReply(ctx context.Context, backend Backend, batch multibatch.Batch) (multibatch.Reply, error) {
-	type completion struct {
-		reply multibatch.Reply
-		err   error
-	}
-	completions := make(chan completion, 1)
-	backend.Submit(batch, func(reply multibatch.Reply, err error) { completions <- completion{reply, err} })
+	connection := getConnection(ctx)
+	waiter := takeReplyWaiter(connection)
+	backend.Submit(batch, waiter.complete)
 	var stopping, aborted <-chan struct{}
 	var timedOut <-chan time.Time
-	if connection := getConnection(ctx); connection != nil {
+	if connection != nil {
+		if result, hasArrived := waiter.awaitUsualReply(connection); hasArrived {
+			return result.reply, result.err
+		}
 		stopping, aborted = connection.listenerCtx.Done(), connection.aborted
 	}
 	for {
 		select {
-		case result := <-completions:
+		case result := <-waiter.completions:
 			return result.reply, result.err
 		case <-ctx.Done():
 			return multibatch.Reply{}, ctx.Err()

@@ -118,6 +118,9 @@ type budgetConnection struct {
 	isDraining       *atomic.Bool
 	deferredDeadline atomic.Int64 // See deferReadDeadline.
 	phase            atomic.Int32
+	unusedWaiter     atomic.Pointer[replyWaiter]
+	// inputTime is a getBootTime at or after which the last input has arrived.
+	inputTime atomic.Int64
 	// handlerStartTime is the getBootTime at which the handler of the last request started.
 	handlerStartTime atomic.Int64
 	// anonymousConnections.addConnection sets these.

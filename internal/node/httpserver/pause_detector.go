@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -44,11 +42,4 @@ func (d *pauseDetector) getPauseEndTime(now time.Duration) time.Duration {
 		return now
 	}
 	return time.Duration(d.pauseEndTime.Load())
-}
-
-// getBootTime reads a monotonic clock that includes suspensions of the machine.
-func getBootTime() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // It fails only for an unknown clock.
-	return time.Duration(now.Nano())
 }

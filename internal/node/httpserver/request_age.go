@@ -18,7 +18,7 @@ func CheckRequestAge(ctx context.Context, timeout time.Duration) error {
 	if connection == nil {
 		return nil
 	}
-	if age := time.Duration(readTCPInfo(connection.Conn).Last_data_recv) * time.Millisecond; age > timeout {
+	if age := connection.getInputAge(timeout); age > timeout {
 		return httpjson.NewError(http.StatusGatewayTimeout, "timeout",
 			"the request arrived %v ago, which exceeds the timeout of %v", age, timeout)
 	}
@@ -28,6 +28,17 @@ func CheckRequestAge(ctx context.Context, timeout time.Duration) error {
 			"the node was paused for more than %v while the connection was open; repeat the request", maxPauseDuration)
 	}
 	return nil
+}
+
+// getInputAge returns the time since the last input, or an upper bound of it that is at most timeout.
+func (c *budgetConnection) getInputAge(timeout time.Duration) time.Duration {
+	now := getBootTime()
+	age := now - time.Duration(c.inputTime.Load())
+	if age > timeout {
+		age = time.Duration(readTCPInfo(c.Conn).Last_data_recv) * time.Millisecond
+		c.inputTime.Store(int64(now - age))
+	}
+	return age
 }
 
 // getHandlerDuration returns the time for which the handler of the request with ctx has run, or 0 without a request.

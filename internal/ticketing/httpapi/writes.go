@@ -26,6 +26,18 @@ type apiResults struct {
 	Results []jsonapi.Result `json:"results"`
 }
 
+// AppendJSON implements httpjson.Appender.
+func (r apiResults) AppendJSON(output []byte) []byte {
+	output = append(output, `{"results":[`...)
+	for index := range r.Results {
+		if index > 0 {
+			output = append(output, ',')
+		}
+		output = r.Results[index].AppendJSON(output)
+	}
+	return append(output, "]}"...)
+}
+
 // postRequest runs up to 64 events. A rejected event is a result of a successful response.
 func (h *handler) postRequest(
 	ctx context.Context, request *http.Request, principal credentials.Principal,
@@ -66,8 +78,9 @@ func (h *handler) postOperation(
 func (h *handler) execute(
 	ctx context.Context, request *http.Request, principal credentials.Principal, events []jsonapi.Event,
 ) ([]jsonapi.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, h.options.RequestTimeout)
-	defer cancel()
+	timeoutContext := httpjson.WithDetachedTimeout(ctx, h.options.RequestTimeout)
+	defer timeoutContext.Cancel()
+	ctx = timeoutContext
 	isWrite, err := authorize(principal, events)
 	if err != nil {
 		return nil, err
