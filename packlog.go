@@ -92,6 +92,8 @@ const MaxInFlightWeight = 9000
 // Admission lets a gateway keep one client's expensive requests from delaying all others. Each function is
 // optional, gets the unvalidated events of one request, and need not be deterministic.
 type Admission struct {
+	// Scopes enforces the [Scope] of a credential. Without it, no credential can be given one.
+	Scopes ScopeChecker
 	// ComputeWeight estimates the execution time in units of one simple event, which is the weight of every
 	// event by default. It is called concurrently.
 	ComputeWeight func(events []byte) int32

@@ -235,7 +235,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The node has an old registry.toml, so it may accept revoked credentials.
+          summary: The node has an old registry, so it may accept revoked credentials.
           runbook: docs/reference/runbooks.md#revoke-a-credential
 
       - alert: PacklogReloadFailing

@@ -121,7 +121,7 @@ func (a *httpAPI) readEvents(ctx context.Context, request *http.Request, caller 
 	}
 	stream := &eventStream{}
 	stream.FeedStream = httpjson.FeedStream[eventlog.Entry]{
-		Slots: a.streamSlots, CredentialName: caller.Name, Subscribe: a.subscribeToEvents,
+		Slots: a.streamSlots, Principal: httpserver.GetPrincipal(ctx), Subscribe: a.subscribeToEvents,
 		AppendBatch: stream.appendEntries,
 		IsAuthenticated: func() bool {
 			_, err := a.node.Authenticate(request)

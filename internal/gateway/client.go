@@ -62,6 +62,8 @@ type Client struct {
 	secret               [multibatch.SecretSize]byte
 	principal            credentials.Principal
 	credentialGeneration uint64
+	// lease counts the connection for principal.
+	lease *credentials.Lease
 }
 
 // AddClient registers a new connection, before any TLS handshake. With isOverLimit, the client's
@@ -95,6 +97,7 @@ func (g *Gateway) RemoveClient(client *Client) {
 		g.pausedCount--
 	}
 	g.unmarkStandby(client)
+	client.lease.Release()
 	client.state, client.link = clientClosed, nil
 	lastIndex := len(g.clients) - 1
 	moved := g.clients[lastIndex]

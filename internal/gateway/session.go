@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -50,6 +51,10 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 		g.failClient(client, wire.ClientErrorTooManyConnections,
 			"the gateway is at its connection limit (gateway.max_connection_count or the descriptor limit)")
 	default:
+		if client.lease, err = client.principal.AcquireLease(credentials.ResourceConnections); err != nil {
+			g.failClient(client, wire.ClientErrorTooManyConnections, err.Error())
+			return nil
+		}
 		g.unauthenticatedCount--
 		client.state, client.secret = clientOpeningSession, hello.Secret
 		client.isPrivileged, client.channel = client.principal.Role.IsPrivileged(), client.principal.Channel

@@ -84,7 +84,9 @@ func (g *Gateway) checkClient(client *Client, credentialGeneration uint64) {
 	case client.state != clientAwaitingHello && client.credentialGeneration != credentialGeneration &&
 		!options.Authenticator.IsValid(client.principal):
 		g.failClient(client, wire.ClientErrorUnauthenticated,
-			fmt.Sprintf("credential %q is revoked", client.principal.Name))
+			fmt.Sprintf("credential %q is revoked or has expired", client.principal.Name))
+	case client.credentialGeneration != credentialGeneration && client.lease.ReleaseIfOverLimit() != nil:
+		g.failClient(client, wire.ClientErrorTooManyConnections, client.lease.ReleaseIfOverLimit().Error())
 	case g.shouldEvictStandby(client):
 		g.evictStandby(client)
 	case client.pauseReasons != 0:

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -23,18 +22,6 @@ func TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers(t *testing.T) {
 	var violation error
 	if connection, err := dialer.DialContext(t.Context(), "tcp", d.cluster.Replicas[2].AdminAddress); err == nil {
 		violation = errors.Join(errors.New("the revoked certificate is accepted"), connection.Close())
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugRevocationNeedsItsFilesCopied(t *testing.T) {
-	t.Parallel()
-	d := deployCluster(t, 3, 0)
-	clientConfig := d.getClientConfig("sales")
-	d.runCommand(0, "credentials", "revoke", "sales")
-	var violation error
-	if session, err := client.Connect(t.Context(), clientConfig); err == nil {
-		violation = errors.Join(errors.New("the revoked credential opens a session"), session.Close())
 	}
 	knownbug.ExpectFailure(t, violation)
 }

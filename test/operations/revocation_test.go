@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
@@ -59,7 +60,7 @@ func TestStatusNamesTheNodesThatAcceptARevokedCredential(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
 	ids := d.cluster.GetNodeIDs()
-	d.runCommand(0, "credentials", "revoke", "sales")
+	require.NoError(t, credentials.RevokeClient(d.cluster.CredentialsDirectory, "sales")) // It calls no node.
 	for _, id := range ids {
 		d.waitForStatusText(exitCodeDegraded, id.String()+" may accept revoked credentials")
 	}
@@ -80,7 +81,7 @@ func TestRevocationTakesEffectOnANodeWithAnUnusableCertificate(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 0)
 	revokedHeader := d.getBearerHeader("consumer")
-	d.runCommand(0, "credentials", "revoke", "consumer")
+	require.NoError(t, credentials.RevokeClient(d.cluster.CredentialsDirectory, "consumer")) // It calls no node.
 	directory := filepath.Join(d.machines[config.NewReplicaID(0)].directory, "credentials")
 	registry, err := os.ReadFile(credentials.GetRegistryPath(d.cluster.CredentialsDirectory))
 	require.NoError(t, errors.Join(err,
@@ -105,7 +106,10 @@ type requestRecorder struct {
 func (r *requestRecorder) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.authorizations = append(r.authorizations, request.Header.Get("Authorization"))
+	authorization := request.Header.Get("Authorization")
+	if isPeriodicSync := request.URL.Path == admin.RegistryPath && authorization == ""; !isPeriodicSync {
+		r.authorizations = append(r.authorizations, authorization)
+	}
 	http.Error(writer, "recorded", http.StatusServiceUnavailable)
 }
 
@@ -148,7 +152,8 @@ func TestNoTokenIsSentToANodeWithARevokedCertificate(t *testing.T) {
 	oldCredential, err := os.ReadFile(d.getCredentialPath("admin"))
 	require.NoError(t, errors.Join(err,
 		os.WriteFile(filepath.Join(d.directory, "old.credential"), oldCredential, 0o600)))
-	d.runCommand(0, "credentials", "renew", revoked.String(), "--revoke-old")
+	require.NoError(t,
+		credentials.RenewNodeCertificate(d.cluster, revoked, credentials.DefaultCertificateValidity, true))
 
 	// replica-0 does not know of the revocation yet.
 	d.callAdminListener(http.MethodGet, "/v1/cluster", d.getBearerHeader("admin"))

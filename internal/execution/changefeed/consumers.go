@@ -74,9 +74,13 @@ func (t *consumerTable) checkLimits(credentialName string) error {
 			credentialRecordCount++
 		}
 	}
-	if credentialRecordCount >= changestream.MaxConsumerCount || len(t.records) >= changestream.MaxTotalConsumerCount {
+	limit := changestream.MaxConsumerCount
+	if len(t.records) >= changestream.SharedConsumerCount {
+		limit = changestream.ReservedConsumerCount
+	}
+	if credentialRecordCount >= limit || len(t.records) >= changestream.MaxTotalConsumerCount {
 		return fmt.Errorf("%w of %d named consumers per credential or %d in total; remove one with "+
-			"packlog tail --forget NAME", ErrBusy, changestream.MaxConsumerCount, changestream.MaxTotalConsumerCount)
+			"packlog tail --forget NAME", ErrBusy, limit, changestream.MaxTotalConsumerCount)
 	}
 	return nil
 }

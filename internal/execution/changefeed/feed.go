@@ -123,7 +123,7 @@ func Open(options Options) (*Feed, error) {
 		options:     options,
 		budget:      budget,
 		files:       files,
-		streamSlots: changestream.NewSlots(maxTotalStreamCount, maxStreamCount),
+		streamSlots: changestream.NewSlots(maxTotalStreamCount, maxStreamCount).AddReserve(maxTotalStreamCount),
 		replaySlots: changestream.NewSlots(maxTotalReplayCount, maxReplayCount),
 	}
 	f.recorder = newRecorder(&f.options, files.getNextOp())

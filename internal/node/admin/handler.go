@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -138,6 +140,8 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 		case !isPermitted(principal.Role):
 			http.Error(writer, fmt.Sprintf("credential %q has role %s, which may not call %s", principal.Name,
 				principal.Role, pattern), http.StatusForbidden)
+		case checkAdminScope(principal) != nil:
+			http.Error(writer, checkAdminScope(principal).Error(), http.StatusForbidden)
 		case target != ownTarget && (target != "" || changesState):
 			http.Error(writer, fmt.Sprintf("this address belongs to %s, but the %s header is %q", ownTarget,
 				targetHeader, target), http.StatusMisdirectedRequest)
@@ -149,9 +153,25 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 			writer.Header().Del("Connection")
 			httpserver.MarkAuthenticated(request.Context())
 			ctx := changestream.WithCredentialName(request.Context(), getCallerName(principal, request))
-			serve(revocableWriter{writer, h.options.Credentials, principal}, request.WithContext(ctx))
+			var lease *credentials.Lease
+			if request.URL.Path == changestream.StreamPath {
+				if lease, err = principal.AcquireLease(credentials.ResourceStreams); err != nil {
+					http.Error(writer, err.Error(), http.StatusTooManyRequests)
+					return
+				}
+				defer lease.Release()
+			}
+			serve(revocableWriter{writer, h.options.Credentials, principal, lease}, request.WithContext(ctx))
 		}
 	})
+}
+
+// checkAdminScope refuses a credential with a list of shows, because the routes of this listener cover all shows.
+func checkAdminScope(principal credentials.Principal) error {
+	if len(principal.GetPolicy().Shows) == 0 {
+		return nil
+	}
+	return principal.NewScopeRefusal(errors.New("the admin address serves more than its shows; use the HTTP API"))
 }
 
 // getCallerName returns the name of the credential whose limits apply to request.
@@ -170,16 +190,20 @@ func (h *Handler) authenticate(request *http.Request) (credentials.Principal, er
 	return h.options.Credentials.Authenticate([]byte(token))
 }
 
-// revocableWriter fails once its principal is revoked, because a response can be an endless stream.
+// revocableWriter fails once its principal is revoked or restricted, because a response can be an endless stream.
 type revocableWriter struct {
 	http.ResponseWriter
 	credentials *credentials.Node
 	principal   credentials.Principal
+	lease       *credentials.Lease
 }
 
 func (w revocableWriter) Write(data []byte) (int, error) {
 	if !w.credentials.IsValid(w.principal) {
 		return 0, credentials.ErrUnknownToken
+	}
+	if err := cmp.Or(checkAdminScope(w.principal), w.lease.ReleaseIfOverLimit()); err != nil {
+		return 0, err
 	}
 	return w.ResponseWriter.Write(data)
 }

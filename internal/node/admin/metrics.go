@@ -46,7 +46,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 			uint64(status.CertificateExpiry.Unix()))
 	}
 	if status.Registry != nil {
-		writer.writeGauge("registry_revision", "Revision of the registry.toml in effect.", status.Registry.Revision)
+		writer.writeGauge("registry_revision", "Revision of the registry in effect.", status.Registry.Revision)
 	}
 	writer.writeFlag("reload_error", "1 while the cluster file or the credentials cannot be loaded.",
 		status.ReloadError != "")

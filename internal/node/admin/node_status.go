@@ -28,7 +28,7 @@ type NodeStatus struct {
 	LinkVersions wire.LinkVersionRange `json:"link_versions"`
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
-	// Registry is the version of registry.toml that the node enforces, or nil without TLS.
+	// Registry is the version of the registry that the node enforces, or nil without TLS.
 	Registry *credentials.RegistryVersion `json:"registry,omitempty"`
 	// ReloadError is the current failure to load the cluster file or the credentials again.
 	ReloadError string `json:"reload_error,omitempty"`

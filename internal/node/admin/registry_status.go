@@ -13,14 +13,16 @@ func (s *ClusterStatus) compareRegistries() {
 			newest, owner = registry, report.Node.String()
 		}
 	}
-	if local := s.localRegistry; local != nil && local.Checksum != newest.Checksum {
-		s.addProblem("The registry.toml of this machine (revision %d) is older than that of %s (revision %d). Copy "+
-			"that one here, and repeat any revocation that you made here.", local.Revision, owner, newest.Revision)
+	if local := s.localRegistry; local != nil && !local.HasSameContent(*newest) {
+		s.addProblem("The registry of this machine (revision %d) is older than that of %s (revision %d). Run 'packlog "+
+			"credentials sync'. If they still differ, copy that registry.toml here, and repeat any revocation that "+
+			"you made here with version 0.4.", local.Revision, owner, newest.Revision)
 	}
 	for _, report := range reports {
-		if registry := report.Status.Registry; registry.Checksum != newest.Checksum {
-			s.addProblem("%s may accept revoked credentials: its registry.toml (revision %d) differs from that of %s "+
-				"(revision %d). Copy the newest one to it.", report.Node, registry.Revision, owner, newest.Revision)
+		if registry := report.Status.Registry; !registry.HasSameContent(*newest) {
+			s.addProblem("%s may accept revoked credentials: its registry (revision %d) differs from that of %s "+
+				"(revision %d). Run 'packlog credentials sync'. If they still differ, copy the newest registry.toml "+
+				"to it.", report.Node, registry.Revision, owner, newest.Revision)
 		}
 	}
 }

@@ -1,36 +1,45 @@
 package commands
 
 import (
+	"bufio"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/server"
 )
 
-func newCredentialsCommand() *cobra.Command {
+func (p *Program) newCredentialsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "credentials",
-		Short: "Add and revoke client credentials, and renew node certificates",
-		Long: `Change the files in credentials_directory on this machine. Copy the changed
-files to the nodes, which reload them within a second, without a restart.`,
+		Short: "Add, limit and revoke client credentials, and renew node certificates",
+		Long: `A change of a credential is signed with authority.key and takes effect on every
+reachable node within a second, also without a majority. The other nodes get it
+from the replicas when they return. Only certificates have to be copied.`,
 		Example: "  packlog credentials add kiosk-17 --role sales\n  packlog credentials revoke kiosk-17",
 		// Without Args and RunE, a mistyped subcommand would exit with status 0.
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newAddCredentialCommand(), newRevokeCredentialCommand(), newListCredentialsCommand(),
+	command.AddCommand(p.newAddCredentialCommand(), p.newSetCredentialCommand(), newRevokeCredentialCommand(),
+		newListCredentialsCommand(), newSyncCredentialsCommand(),
 		newRenewCertificateCommand(), newReplaceAuthorityCommand())
 	return command
 }
 
 // completeCredentialsCommand makes command call run with a cluster that has TLS.
 func completeCredentialsCommand(
-	command *cobra.Command, run func(output io.Writer, cluster *config.Cluster, arguments []string) error,
+	command *cobra.Command, run func(command *cobra.Command, cluster *config.Cluster, arguments []string) error,
 ) *cobra.Command {
 	var flags configFlags
 	flags.AddFlags(command)
@@ -42,74 +51,145 @@ func completeCredentialsCommand(
 		if cluster.CredentialsDirectory == "" {
 			return fmt.Errorf("%s has no credentials_directory: the cluster uses no TLS", flags.path)
 		}
-		return run(command.OutOrStdout(), cluster, arguments)
+		return run(command, cluster, arguments)
 	}
 	return command
 }
 
-func printRegistryReminder(output io.Writer, cluster *config.Cluster) {
-	fmt.Fprintf(output, "Copy %s to every node that does not read it from there.\n",
-		credentials.GetRegistryPath(cluster.CredentialsDirectory))
-	fmt.Fprintln(output, "'packlog status' names the nodes that still enforce an older copy.")
+// completeEditCommand makes command edit the registry for the names in its arguments and in --names-from.
+func completeEditCommand(
+	command *cobra.Command, edit func(cluster *config.Cluster, editor *credentials.Editor, names []string) error,
+) *cobra.Command {
+	namesPath := command.Flags().String("names-from", "", "`file` with further names, one per line")
+	return completeCredentialsCommand(command, func(_ *cobra.Command, cluster *config.Cluster, names []string) error {
+		if *namesPath != "" {
+			content, err := os.ReadFile(*namesPath)
+			if err != nil {
+				return err
+			}
+			names = append(names, strings.Fields(string(config.TrimByteOrderMark(content)))...)
+		}
+		if len(names) == 0 {
+			return errors.New("expected the name of a credential")
+		}
+		return editRegistry(command.Context(), command.OutOrStdout(), cluster, func(editor *credentials.Editor) error {
+			return edit(cluster, editor, names)
+		})
+	})
 }
 
-func newAddCredentialCommand() *cobra.Command {
+// updatePolicy applies the flags of command, and refuses a scope that the cluster's application would not enforce.
+func (p *Program) updatePolicy(command *cobra.Command, cluster *config.Cluster, policy *credentials.Policy) error {
+	if err := applyPolicyFlags(command, policy); err != nil {
+		return err
+	}
+	application, err := server.FindApplication(p.Applications, cluster.Application.String())
+	switch {
+	case !policy.HasSalesScope():
+		return nil
+	case err != nil:
+		return err
+	case application.Admission.Scopes == nil:
+		return fmt.Errorf("application %q has no scopes and no holds", application.Name)
+	}
+	return application.Admission.Scopes.ValidateScope((*packlog.Scope)(&policy.Scope))
+}
+
+func (p *Program) newAddCredentialCommand() *cobra.Command {
 	var role credentials.Role
 	var channel uint8
-	command := completeCredentialsCommand(&cobra.Command{
-		Use:     "add NAME",
-		Short:   "Create a client credential",
-		Example: "  packlog credentials add prometheus --role monitor",
-		Args:    cobra.ExactArgs(1),
-	}, func(output io.Writer, cluster *config.Cluster, arguments []string) error {
-		err := credentials.AddClientInChannel(cluster.CredentialsDirectory, arguments[0], role, channel)
-		if err != nil {
+	command := &cobra.Command{
+		Use:   "add NAME...",
+		Short: "Create client credentials",
+		Example: `  packlog credentials add prometheus --role monitor
+  packlog credentials add agency --channel 3 --shows 1,2 --expires 720h
+  packlog credentials add --names-from kiosks.txt --operations hold,confirm,release`,
+	}
+	completeEditCommand(command, func(cluster *config.Cluster, editor *credentials.Editor, names []string) error {
+		var policy credentials.Policy
+		if err := p.updatePolicy(command, cluster, &policy); err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "Wrote %s (role %s).\n",
-			credentials.GetClientPath(cluster.CredentialsDirectory, arguments[0]), role)
-		printRegistryReminder(output, cluster)
+		if err := editor.AddCredentials(names, role, channel, policy); err != nil {
+			return err
+		}
+		files := credentials.GetClientPath(cluster.CredentialsDirectory, names[0])
+		if len(names) > 1 {
+			files += fmt.Sprintf(" and %d more", len(names)-1)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s (%s).\n", files,
+			strings.TrimSpace("role "+role.String()+" "+formatPolicy(&policy)))
 		return nil
 	})
+	run := command.RunE
+	command.RunE = func(_ *cobra.Command, names []string) error {
+		return tolerateStoppedCluster(command.OutOrStdout(), run(command, names))
+	}
 	command.Flags().TextVar(&role, "role", credentials.RoleSales, "`role`: sales, consumer, monitor or admin")
 	command.Flags().Uint8Var(&channel, "channel", 0,
 		"`number` of the channel that the credential may access, 0 to 127")
+	addPolicyFlags(command)
+	return command
+}
+
+func (p *Program) newSetCredentialCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set NAME...",
+		Short: "Change the limits and scopes of client credentials",
+		Long: `Change the limits and scopes of client credentials, also for their open
+connections. The value "any" removes one. Those that are not named stay.`,
+		Example: `  packlog credentials set agency --max-connections 20 --allocations public
+  packlog credentials set agency --shows any`,
+	}
+	command.MarkFlagsOneRequired(addPolicyFlags(command)...)
+	completeEditCommand(command, func(cluster *config.Cluster, editor *credentials.Editor, names []string) error {
+		return editor.UpdatePolicies(names, func(policy *credentials.Policy) error {
+			return p.updatePolicy(command, cluster, policy)
+		})
+	})
 	return command
 }
 
 func newRevokeCredentialCommand() *cobra.Command {
-	return completeCredentialsCommand(&cobra.Command{
-		Use:     "revoke NAME",
-		Short:   "Revoke a client credential and close its connections",
+	return completeEditCommand(&cobra.Command{
+		Use:     "revoke NAME...",
+		Short:   "Revoke client credentials and close their connections",
 		Example: "  packlog credentials revoke kiosk-17",
-		Args:    cobra.ExactArgs(1),
-	}, func(output io.Writer, cluster *config.Cluster, arguments []string) error {
-		if err := credentials.RevokeClient(cluster.CredentialsDirectory, arguments[0]); err != nil {
-			return err
-		}
-		fmt.Fprintf(output, "Revoked %s.\n", arguments[0])
-		printRegistryReminder(output, cluster)
-		return nil
+	}, func(_ *config.Cluster, editor *credentials.Editor, names []string) error {
+		return editor.RevokeCredentials(names)
+	})
+}
+
+func newSyncCredentialsCommand() *cobra.Command {
+	return completeCredentialsCommand(&cobra.Command{
+		Use:     "sync",
+		Short:   "Exchange the changes of the registry between this machine and the nodes",
+		Example: "  packlog credentials sync",
+		Args:    cobra.NoArgs,
+	}, func(command *cobra.Command, cluster *config.Cluster, _ []string) error {
+		return editRegistry(command.Context(), command.OutOrStdout(), cluster, nil)
 	})
 }
 
 func newListCredentialsCommand() *cobra.Command {
 	return completeCredentialsCommand(&cobra.Command{
 		Use:     "list",
-		Short:   "List the client credentials",
+		Short:   "List the client credentials that this machine knows",
 		Example: "  packlog credentials list",
 		Args:    cobra.NoArgs,
-	}, func(output io.Writer, cluster *config.Cluster, _ []string) error {
-		registry, err := credentials.LoadRegistry(cluster.CredentialsDirectory)
+	}, func(command *cobra.Command, cluster *config.Cluster, _ []string) error {
+		list, err := credentials.ListCredentials(cluster.CredentialsDirectory)
 		if err != nil {
 			return err
 		}
+		output := bufio.NewWriter(command.OutOrStdout())
 		table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NAME\tROLE\tCHANNEL")
-		for _, entry := range registry.Clients {
-			fmt.Fprintf(table, "%s\t%s\t%d\n", entry.Name, entry.Role, entry.Channel)
+		fmt.Fprintln(table, "NAME\tROLE\tCHANNEL\tID\tPOLICY")
+		for _, entry := range list {
+			fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\n", entry.Name, entry.Role, entry.Channel, entry.GetID(),
+				cmp.Or(formatPolicy(&entry.Policy), "-"))
 		}
-		return table.Flush()
+		return errors.Join(table.Flush(), output.Flush())
 	})
 }
 
@@ -124,7 +204,8 @@ func newRenewCertificateCommand() *cobra.Command {
 		Example: `  packlog credentials renew replica-0 replica-1 replica-2
   packlog credentials renew replica-2 --revoke-old    # the machine is lost`,
 		Args: cobra.MinimumNArgs(1),
-	}, func(output io.Writer, cluster *config.Cluster, names []string) error {
+	}, func(command *cobra.Command, cluster *config.Cluster, names []string) error {
+		output := command.OutOrStdout()
 		for _, name := range names {
 			id, err := config.ParseNodeID(name)
 			if err != nil {
@@ -147,7 +228,7 @@ func newRenewCertificateCommand() *cobra.Command {
 		}
 		if revokesOld {
 			fmt.Fprintln(output, "The files in clients/ now refuse the old certificates. Copy them to their holders.")
-			printRegistryReminder(output, cluster)
+			return syncRegistry(command, output, cluster)
 		}
 		return nil
 	})
@@ -173,10 +254,11 @@ or to make it valid for new hosts. Complete each step before the next:
 		Example: `  packlog credentials replace-authority --permit-hosts log.example.com
   packlog credentials replace-authority --finish`,
 		Args: cobra.NoArgs,
-	}, func(output io.Writer, cluster *config.Cluster, _ []string) (err error) {
+	}, func(command *cobra.Command, cluster *config.Cluster, _ []string) (err error) {
+		output := command.OutOrStdout()
 		nextStep := "Then renew every node's certificate, and run this command with --finish."
 		if isFinishing {
-			nextStep, err = "They then refuse the old authority.", credentials.RemoveOldAuthorities(cluster)
+			nextStep, err = "They then refuse the old authority.", removeOldAuthorities(command, cluster)
 		} else {
 			err = credentials.AddAuthority(cluster, furtherHosts...)
 		}
@@ -191,6 +273,22 @@ or to make it valid for new hosts. Complete each step before the next:
 	command.Flags().BoolVar(&isFinishing, "finish", false, "remove the old authority")
 	command.MarkFlagsMutuallyExclusive("permit-hosts", "finish")
 	return command
+}
+
+// removeOldAuthorities first fetches the changes of other operators, which need the new authority's signature too.
+func removeOldAuthorities(command *cobra.Command, cluster *config.Cluster) error {
+	if err := syncRegistry(command, io.Discard, cluster); err != nil {
+		return err
+	}
+	if err := credentials.RemoveOldAuthorities(cluster); err != nil {
+		return err
+	}
+	return syncRegistry(command, command.OutOrStdout(), cluster)
+}
+
+// syncRegistry also succeeds if no node runs.
+func syncRegistry(command *cobra.Command, output io.Writer, cluster *config.Cluster) error {
+	return tolerateStoppedCluster(output, editRegistry(command.Context(), output, cluster, nil))
 }
 
 func addPermitHostsFlag(command *cobra.Command, hosts *[]string) {

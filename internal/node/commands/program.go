@@ -68,7 +68,7 @@ func (p *Program) NewRootCommand(furtherCommands ...*cobra.Command) *cobra.Comma
 	}
 	addGroup(GroupOperate, "Operate a cluster:",
 		p.newStatusCommand(), p.newBackupCommand(), p.newRestoreCommand(), p.newVerifyCommand(),
-		newPruneArchiveCommand(), newCredentialsCommand(), newTransferPrimaryCommand(), newRecoverCommand(),
+		newPruneArchiveCommand(), p.newCredentialsCommand(), newTransferPrimaryCommand(), newRecoverCommand(),
 		newTrustStateCommand(), newArchiveCommand(), newCorrectTimeCommand(), newVersionCommand())
 	return root
 }

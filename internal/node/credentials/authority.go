@@ -208,8 +208,8 @@ func selectNotBefore(directory string, id config.NodeID) time.Time {
 	if old, err := loadNodeCertificate(directory, id); err == nil && old.Leaf.NotBefore.Before(now) {
 		candidates = append(candidates, old.Leaf.NotBefore.Add(time.Second))
 	}
-	if registry, err := LoadRegistry(directory); err == nil {
-		candidates = append(candidates, findMinNotBefore(id.String(), registry.RevokedCertificates))
+	if registry, _, err := loadMergedRegistry(directory); err == nil {
+		candidates = append(candidates, findMinNotBefore(id.String(), registry.revokedCertificates))
 	}
 	return slices.MaxFunc(candidates, time.Time.Compare)
 }

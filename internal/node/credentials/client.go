@@ -33,8 +33,8 @@ type Client struct {
 	// RevokedRanges has the revocations that are ranges.
 	RevokedRanges []string `json:"revoked_ranges,omitempty"`
 
-	authorities     *x509.CertPool
-	registryVersion *RegistryVersion
+	authorities        *x509.CertPool
+	getRegistryVersion func() RegistryVersion
 	// nodeCertificates replaces Token in the result of Node.NewMonitorClient.
 	nodeCertificates []tls.Certificate
 }
@@ -78,23 +78,23 @@ func LoadClientForCluster(cluster *config.Cluster, path string) (*Client, error)
 	} else if err != nil {
 		return nil, err
 	}
-	registry, err := LoadRegistry(cluster.CredentialsDirectory)
+	registry, _, err := loadMergedRegistry(cluster.CredentialsDirectory)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return client, nil
 	} else if err != nil {
 		return nil, err
 	}
-	client.addRevocations(registry.RevokedCertificates)
-	client.registryVersion = new(registry.GetVersion())
+	client.addRevocations(registry.revokedCertificates)
+	client.getRegistryVersion = registry.getVersion
 	return client, nil
 }
 
 // GetRegistryVersion returns the version of the registry that LoadClientForCluster found, or nil.
 func (c *Client) GetRegistryVersion() *RegistryVersion {
-	if c == nil {
+	if c == nil || c.getRegistryVersion == nil {
 		return nil
 	}
-	return c.registryVersion
+	return new(c.getRegistryVersion())
 }
 
 // NewTLSConfig returns a configuration that accepts any node of the cluster
@@ -123,13 +123,18 @@ func (c *Client) GetToken() string {
 // String omits the token, so that formatting a credential does not leak it.
 func (c *Client) String() string { return fmt.Sprintf("%s (%s)", c.Name, c.Role) }
 
-func (c *Client) save(path string) error {
+func (c *Client) encode() ([]byte, error) {
 	content, err := json.MarshalIndent(c, "", "  ")
+	return append(content, '\n'), err
+}
+
+func (c *Client) save(path string) error {
+	content, err := c.encode()
 	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return config.WriteFileAtomically(path, append(content, '\n'), secretFileMode)
+	return config.WriteFileAtomically(path, content, secretFileMode)
 }

@@ -18,6 +18,9 @@ import (
 // ErrUnknownToken means that a token was never issued or has been revoked.
 var ErrUnknownToken = errors.New("the credential is unknown or revoked")
 
+// ErrExpiredToken means that the credential has reached its Policy.ExpiryTime.
+var ErrExpiredToken = errors.New("the credential has expired")
+
 // nodeIdentity is the certificate that a node has presented.
 type nodeIdentity struct {
 	certificate *x509.Certificate
@@ -33,26 +36,50 @@ type Node struct {
 	id        config.NodeID
 	state     atomic.Pointer[nodeState]
 
+	// stateMutex serializes the writers of state. It is never held during I/O.
+	stateMutex sync.Mutex
+
 	reloadMutex sync.Mutex
 	fileInfos   []os.FileInfo
+
+	storeMutex     sync.Mutex
+	stores         []*changeFile
+	storedRegistry *mergedRegistry
+	storeError     atomic.Pointer[string]
 }
 
-// nodeState is the immutable result of one load.
+// nodeState is immutable once it is in Node.state.
 type nodeState struct {
-	generation          uint64
-	certificate         tls.Certificate
-	authorities         *x509.CertPool
-	principals          map[string]Principal
-	revokedCertificates []string
-	registryVersion     RegistryVersion
+	generation uint64
+	nodeCertificates
+	registry   *mergedRegistry
+	offer      *changeOffer
+	principals map[string]*Principal
+	// nextExpiryTime is the first Policy.ExpiryTime after the creation of the state, or zero.
+	nextExpiryTime time.Time
 }
 
-// LoadNode reads the credentials of a node. It returns nil if directory is empty.
-func LoadNode(directory string, id config.NodeID) (*Node, error) {
+type nodeCertificates struct {
+	certificate tls.Certificate
+	authorities *x509.CertPool
+	signers     signerSet
+}
+
+// LoadNode reads the credentials of a node, which keeps a copy of the signed changes in each of storePaths. It returns
+// nil if directory is empty.
+func LoadNode(directory string, id config.NodeID, storePaths ...string) (*Node, error) {
 	if directory == "" {
 		return nil, nil
 	}
-	node := &Node{directory: directory, id: id}
+	node, registry := &Node{directory: directory, id: id}, mergeRegistry(&Registry{})
+	for _, path := range storePaths {
+		store, changes, err := readChangeFile(path, nil)
+		if err != nil {
+			return nil, err
+		}
+		node.stores, registry = append(node.stores, store), registry.withChanges(changes)
+	}
+	node.state.Store(&nodeState{registry: registry})
 	if _, err := node.Reload(); err != nil {
 		return nil, err
 	}
@@ -61,78 +88,116 @@ func LoadNode(directory string, id config.NodeID) (*Node, error) {
 
 // Reload reads the files again if any has changed, and reports whether the credentials changed. After
 // an error the previous ones stay in effect, except that a valid registry always takes effect: a node
-// whose own certificate is unusable must still refuse what is revoked.
+// whose own certificate is unusable must still refuse what is revoked. An expiry starts a new generation too.
 func (n *Node) Reload() (hasChanged bool, err error) {
 	n.reloadMutex.Lock()
 	defer n.reloadMutex.Unlock()
+	defer n.storeChanges()
+	n.updateState(func(state *nodeState) bool {
+		return !state.nextExpiryTime.IsZero() && !time.Now().Before(state.nextExpiryTime)
+	})
 	var fileInfos []os.FileInfo
 	for _, path := range []string{GetNodePath(n.directory, n.id), GetAuthorityCertificatePath(n.directory),
-		GetRegistryPath(n.directory)} {
-		info, _ := os.Stat(path) // loadState reports a missing file.
+		GetRegistryPath(n.directory), getChangesPath(n.directory)} {
+		info, _ := os.Stat(path) // loadFiles reports a missing file.
 		fileInfos = append(fileInfos, info)
 	}
 	if slices.EqualFunc(fileInfos, n.fileInfos, isSameVersion) {
 		return false, nil
 	}
-	previous := n.state.Load()
-	state, err := n.loadState(previous)
-	if err == nil {
-		n.fileInfos = fileInfos
-	} else {
-		n.fileInfos, err = nil, fmt.Errorf("load the credentials of %s: %w", n.id, err)
+	if hasChanged, err = n.loadFiles(); err != nil {
+		n.fileInfos = nil
+		return hasChanged, fmt.Errorf("load the credentials of %s: %w", n.id, err)
 	}
-	if state == nil {
-		return false, err
-	}
-	if previous != nil {
-		state.generation = previous.generation + 1
-	}
-	n.state.Store(state)
-	return true, err
+	n.fileInfos = fileInfos
+	return true, nil
 }
 
 func isSameVersion(a, b os.FileInfo) bool {
-	return a != nil && b != nil && os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+	if a == nil || b == nil {
+		return a == b
+	}
+	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
 }
 
-// loadState returns both a state and an error if only a new registry could be loaded.
-func (n *Node) loadState(previous *nodeState) (*nodeState, error) {
-	registry, err := LoadRegistry(n.directory)
+// loadFiles returns both true and an error if only a new registry could be loaded.
+func (n *Node) loadFiles() (hasChanged bool, err error) {
+	previous := n.state.Load().registry
+	file, err := LoadRegistry(n.directory)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	state := &nodeState{
-		principals: map[string]Principal{}, revokedCertificates: registry.RevokedCertificates,
-		registryVersion: registry.GetVersion(),
+	_, changes, err := readChangeFile(getChangesPath(n.directory), previous.changesByID)
+	if err != nil {
+		return false, err
 	}
-	for _, entry := range registry.Clients {
-		state.principals[entry.TokenHash] = Principal{
-			Name: entry.Name, Role: entry.Role, Channel: entry.Channel, tokenHash: entry.TokenHash,
-			ID: computeID(entry.TokenHash),
+	certificates, err := n.loadCertificates()
+	n.updateState(func(state *nodeState) bool {
+		registry := mergeRegistry(file, state.registry.changes, changes)
+		if err == nil {
+			err = n.verifyOwnCertificate(&nodeState{nodeCertificates: certificates, registry: registry})
 		}
-	}
-	if err := n.loadCertificates(state); err != nil {
-		if previous == nil || previous.registryVersion == state.registryVersion {
-			return nil, err
+		if err == nil {
+			state.nodeCertificates = certificates
 		}
-		state.authorities, state.certificate = previous.authorities, previous.certificate
-		return state, err
-	}
-	return state, nil
+		hasChanged = err == nil || registry.getVersion() != state.registry.getVersion()
+		state.registry = registry
+		return hasChanged
+	})
+	return hasChanged, err
 }
 
-func (n *Node) loadCertificates(state *nodeState) error {
+// updateState calls update with a copy of the state, which starts a new generation if update returns true.
+func (n *Node) updateState(update func(*nodeState) (hasChanged bool)) {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	previous := n.state.Load()
+	state := *previous
+	if !update(&state) {
+		return
+	}
+	state.generation++
+	state.offer, state.nextExpiryTime = newChangeOffer(state.registry, state.signers), time.Time{}
+	state.principals = make(map[string]*Principal, len(state.registry.credentials))
+	now := time.Now()
+	for _, c := range state.registry.credentials {
+		state.principals[c.TokenHash] = updatePrincipal(previous.principals[c.TokenHash], c)
+		if expiryTime := c.policy.ExpiryTime; expiryTime.After(now) &&
+			(state.nextExpiryTime.IsZero() || expiryTime.Before(state.nextExpiryTime)) {
+			state.nextExpiryTime = expiryTime
+		}
+	}
+	n.state.Store(&state)
+}
+
+// updatePrincipal gives the policy of c to the connections of previous, which may be nil.
+func updatePrincipal(previous *Principal, c mergedCredential) *Principal {
+	principal := previous
+	if previous == nil || previous.Name != c.Name || previous.Role != c.Role || previous.Channel != c.Channel {
+		principal = &Principal{
+			Name: c.Name, ID: computeID(c.TokenHash), Role: c.Role, Channel: c.Channel, tokenHash: c.TokenHash,
+			account: &account{name: c.Name},
+		}
+	}
+	principal.account.policy.Store(c.policy)
+	return principal
+}
+
+func (n *Node) loadCertificates() (certificates nodeCertificates, err error) {
 	authorityPath := GetAuthorityCertificatePath(n.directory)
 	authority, err := os.ReadFile(authorityPath)
 	if err != nil {
-		return err
+		return certificates, err
 	}
-	if state.authorities, err = parseAuthorities(authority); err != nil {
-		return fmt.Errorf("%s: %w", authorityPath, err)
+	if certificates.authorities, err = parseAuthorities(authority); err != nil {
+		return certificates, fmt.Errorf("%s: %w", authorityPath, err)
 	}
-	if state.certificate, err = loadNodeCertificate(n.directory, n.id); err != nil {
-		return err
-	}
+	certificates.signers = parseSigners(authority)
+	certificates.certificate, err = loadNodeCertificate(n.directory, n.id)
+	return certificates, err
+}
+
+func (n *Node) verifyOwnCertificate(state *nodeState) error {
 	path := GetNodePath(n.directory, n.id)
 	if id, err := state.verifyNode(state.certificate.Leaf); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -142,21 +207,25 @@ func (n *Node) loadCertificates(state *nodeState) error {
 	return nil
 }
 
-// verifyNode checks a certificate against the authority and the revocations.
-func (s *nodeState) verifyNode(certificate *x509.Certificate) (config.NodeID, error) {
+// verifyCertificate checks a certificate against the authority and the revocations.
+func (s *nodeState) verifyCertificate(certificate *x509.Certificate) error {
 	if _, err := certificate.Verify(x509.VerifyOptions{Roots: s.authorities, DNSName: ServerName}); err != nil {
-		return config.NodeID{}, err
+		return err
 	}
-	if err := checkRevocation(certificate, s.revokedCertificates); err != nil {
+	return checkRevocation(certificate, s.registry.revokedCertificates)
+}
+
+func (s *nodeState) verifyNode(certificate *x509.Certificate) (config.NodeID, error) {
+	if err := s.verifyCertificate(certificate); err != nil {
 		return config.NodeID{}, err
 	}
 	return config.ParseNodeID(certificate.Subject.CommonName)
 }
 
 // GetRegistryVersion returns the version of the registry that is in effect.
-func (n *Node) GetRegistryVersion() RegistryVersion { return n.state.Load().registryVersion }
+func (n *Node) GetRegistryVersion() RegistryVersion { return n.state.Load().registry.getVersion() }
 
-// GetGeneration returns a number that increases with each effective Reload. It
+// GetGeneration returns a number that increases with each change of the credentials. It
 // costs one atomic load. When it changes, the owner of open connections checks
 // them again with IsValid or VerifyPeer.
 func (n *Node) GetGeneration() uint64 {
@@ -169,20 +238,23 @@ func (n *Node) GetGeneration() uint64 {
 // GetCertificateExpiry returns the end of the validity of the node's certificate.
 func (n *Node) GetCertificateExpiry() time.Time { return n.state.Load().certificate.Leaf.NotAfter }
 
-// Authenticate returns the client that holds token, or ErrUnknownToken.
+// Authenticate returns the client that holds token, ErrUnknownToken or ErrExpiredToken.
 func (n *Node) Authenticate(token []byte) (Principal, error) {
 	if n == nil {
 		return Principal{Name: "anonymous", Role: RoleAdmin}, nil
 	}
 	var buffer [2 * sha256.Size]byte
-	principal, exists := n.state.Load().principals[string(appendTokenHash(buffer[:0], token))]
-	if !exists {
+	principal := n.state.Load().principals[string(appendTokenHash(buffer[:0], token))]
+	switch {
+	case principal == nil:
 		return Principal{}, ErrUnknownToken
+	case principal.GetPolicy().isExpired():
+		return Principal{}, ErrExpiredToken
 	}
-	return principal, nil
+	return *principal, nil
 }
 
-// IsValid reports whether a result of Authenticate is still registered with
+// IsValid reports whether a result of Authenticate is unexpired and registered with
 // the same role, or the certificate of a result of AuthenticateNode is still accepted.
 func (n *Node) IsValid(principal Principal) bool {
 	if n == nil {
@@ -190,10 +262,11 @@ func (n *Node) IsValid(principal Principal) bool {
 	}
 	state := n.state.Load()
 	if principal.node == nil {
-		return principal.Role != 0 && state.principals[principal.tokenHash] == principal
+		current := state.principals[principal.tokenHash]
+		return current != nil && *current == principal && !principal.GetPolicy().isExpired()
 	}
 	if principal.node.verifiedState.Load() != state {
-		if _, err := state.verifyNode(principal.node.certificate); err != nil {
+		if err := state.verifyCertificate(principal.node.certificate); err != nil {
 			return false
 		}
 		principal.node.verifiedState.Store(state)
@@ -211,15 +284,14 @@ func (n *Node) VerifyPeer(certificate *x509.Certificate) (config.NodeID, error) 
 	return n.state.Load().verifyNode(certificate)
 }
 
-// AuthenticateNode returns the principal of another node's NewMonitorClient. n must not be nil.
+// AuthenticateNode returns the principal of Node.NewMonitorClient or Editor.NewClient. n must not be nil.
 func (n *Node) AuthenticateNode(certificate *x509.Certificate) (Principal, error) {
-	identity := &nodeIdentity{certificate: certificate}
-	identity.verifiedState.Store(n.state.Load()) // If VerifyPeer uses a later state, IsValid verifies again.
-	id, err := n.VerifyPeer(certificate)
-	if err != nil {
+	identity, state := &nodeIdentity{certificate: certificate}, n.state.Load()
+	if err := state.verifyCertificate(certificate); err != nil {
 		return Principal{}, err
 	}
-	return Principal{Name: id.String(), Role: RoleConsumer, node: identity}, nil
+	identity.verifiedState.Store(state)
+	return Principal{Name: certificate.Subject.CommonName, Role: RoleConsumer, node: identity}, nil
 }
 
 // NewMonitorClient returns a credential with which the node reads the status, state and feed of the others.
@@ -230,7 +302,7 @@ func (n *Node) NewMonitorClient() *Client {
 	}
 	state := n.state.Load()
 	return &Client{
-		Name: n.id.String(), Role: RoleConsumer, RevokedCertificates: state.revokedCertificates,
+		Name: n.id.String(), Role: RoleConsumer, RevokedCertificates: state.registry.revokedCertificates,
 		authorities: state.authorities, nodeCertificates: []tls.Certificate{state.certificate},
 	}
 }

@@ -1,8 +1,12 @@
 package credentials
 
 import (
+	"fmt"
 	"strconv"
+	"sync"
 	"sync/atomic"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // Principal is an authenticated client.
@@ -23,7 +27,10 @@ type Principal struct {
 
 // account is what the connections of one credential share on a node. It outlasts changes of the registry.
 type account struct {
-	policy atomic.Pointer[Policy]
+	name          string
+	policy        atomic.Pointer[Policy]
+	useCounts     [resourceCount]atomic.Uint32
+	sheddingMutex sync.Mutex
 }
 
 // IsNode reports whether the principal is a replica or a gateway.
@@ -39,9 +46,22 @@ func (p Principal) GetPolicy() *Policy {
 
 // WithPolicy returns a principal with a fixed policy, for an authenticator other than Node.
 func (p Principal) WithPolicy(policy Policy) Principal {
-	p.account = &account{}
+	p.account = &account{name: p.Name}
 	p.account.policy.Store(&policy)
 	return p
+}
+
+// NewScopeRefusal returns the error for a request that the credential's policy forbids for reason.
+func (p Principal) NewScopeRefusal(reason error) *wire.Refusal {
+	return &wire.Refusal{IsForbidden: true, Text: fmt.Sprintf("credential %q: %v", p.Name, reason)}
+}
+
+// CheckShow returns a *wire.Refusal unless the credential's policy permits show.
+func (p Principal) CheckShow(show uint32) error {
+	if p.GetPolicy().PermitsShow(show) {
+		return nil
+	}
+	return p.NewScopeRefusal(fmt.Errorf("show %d is not one of its shows", show))
 }
 
 // computeID returns the first 32 bits of a hexadecimal tokenHash, or 1 in place of 0.

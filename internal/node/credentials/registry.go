@@ -1,7 +1,7 @@
 package credentials
 
 import (
-	"crypto/rand"
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -9,11 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
@@ -21,10 +20,11 @@ import (
 
 const registryFileName = "registry.toml"
 
-var clientNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+// exportComment starts a file that is derived from signed changes. A command of version 0.4 drops it.
+const exportComment = "# 'packlog credentials' writes this file. " + ChangesFileName + " overrides it.\n"
 
-// Registry lists the valid client credentials and the revoked node
-// certificates. It contains no secret.
+// Registry is the content of registry.toml: client credentials and revoked node certificates, in the format of
+// version 0.4. It contains no secret.
 type Registry struct {
 	Revision            uint64   `toml:"revision" comment:"Increases with each change, to detect outdated copies."`
 	RevokedCertificates []string `toml:"revoked_certificates" comment:"Serial numbers, or NODE before TIME."`
@@ -32,13 +32,25 @@ type Registry struct {
 	// otherwise revoke the clients that it lacks.
 	ClientCount int             `toml:"client_count" comment:"The number of [[clients]] entries, to detect a partial copy."`
 	Clients     []RegistryEntry `toml:"clients,omitempty"`
+
+	isExport bool
 }
 
 // RegistryVersion identifies the content of a registry.
 type RegistryVersion struct {
 	Revision uint64 `json:"revision"`
-	// Checksum tells apart copies that have one revision, as after an edit by hand.
+	// Checksum covers what registry.toml can hold.
 	Checksum string `json:"checksum"`
+	// Digest covers what is in effect, with the signed changes. A node of version 0.4 has none.
+	Digest string `json:"digest,omitempty"`
+}
+
+// HasSameContent reports whether two registries are equal, as far as both versions can tell.
+func (v RegistryVersion) HasSameContent(other RegistryVersion) bool {
+	if v.Digest != "" && other.Digest != "" {
+		return v.Digest == other.Digest
+	}
+	return v.Checksum == other.Checksum
 }
 
 // GetVersion returns the registry's version.
@@ -49,11 +61,11 @@ func (r *Registry) GetVersion() RegistryVersion {
 
 // RegistryEntry describes one client credential.
 type RegistryEntry struct {
-	Name    string `toml:"name"`
-	Role    Role   `toml:"role"`
-	Channel uint8  `toml:"channel,omitempty"`
+	Name    string `json:"name" toml:"name"`
+	Role    Role   `json:"role" toml:"role"`
+	Channel uint8  `json:"channel,omitempty" toml:"channel,omitempty"`
 	// TokenHash is required and written last, so that a partial copy of an entry is invalid.
-	TokenHash string `toml:"token_sha256"`
+	TokenHash string `json:"token_sha256" toml:"token_sha256"`
 }
 
 // String omits channel 0, so that RegistryVersion.Checksum equals that of release 0.4.
@@ -62,6 +74,16 @@ func (e RegistryEntry) String() string {
 		return fmt.Sprintf("{%s %v %s}", e.Name, e.Role, e.TokenHash)
 	}
 	return fmt.Sprintf("{%s %v %s %d}", e.Name, e.Role, e.TokenHash, e.Channel)
+}
+
+func (e RegistryEntry) validate() error {
+	if !e.Role.isValid() || len(e.TokenHash) != 2*sha256.Size {
+		return fmt.Errorf("client %q needs a role and a token_sha256 of 64 hexadecimal digits", e.Name)
+	}
+	if err := validateChannel(e.Role, e.Channel); err != nil {
+		return fmt.Errorf("client %q: %w", e.Name, err)
+	}
+	return nil
 }
 
 func validateChannel(role Role, channel uint8) error {
@@ -81,7 +103,7 @@ func LoadRegistry(directory string) (*Registry, error) {
 	if err != nil {
 		return nil, err
 	}
-	registry := &Registry{ClientCount: -1}
+	registry := &Registry{ClientCount: -1, isExport: bytes.HasPrefix(content, []byte(exportComment))}
 	if err := config.DecodeStrict(content, registry); err != nil {
 		return nil, fmt.Errorf("%s: %w", GetRegistryPath(directory), err)
 	}
@@ -90,12 +112,8 @@ func LoadRegistry(directory string) (*Registry, error) {
 			GetRegistryPath(directory), len(registry.Clients))
 	}
 	for _, entry := range registry.Clients {
-		if !entry.Role.isValid() || len(entry.TokenHash) != 2*sha256.Size {
-			return nil, fmt.Errorf("%s: client %q needs a role and a token_sha256 of 64 hexadecimal digits",
-				GetRegistryPath(directory), entry.Name)
-		}
-		if err := validateChannel(entry.Role, entry.Channel); err != nil {
-			return nil, fmt.Errorf("%s: client %q: %w", GetRegistryPath(directory), entry.Name, err)
+		if err := entry.validate(); err != nil {
+			return nil, fmt.Errorf("%s: %w", GetRegistryPath(directory), err)
 		}
 	}
 	if err := validateRevocations(registry.RevokedCertificates); err != nil {
@@ -105,89 +123,13 @@ func LoadRegistry(directory string) (*Registry, error) {
 }
 
 func (r *Registry) save(directory string) error {
-	r.Revision++
 	r.ClientCount = len(r.Clients)
 	content, err := toml.Marshal(r)
 	if err != nil {
 		return err
 	}
-	return config.WriteFileAtomically(GetRegistryPath(directory), content, publicFileMode)
-}
-
-func (r *Registry) findClient(name string) int {
-	return slices.IndexFunc(r.Clients, func(entry RegistryEntry) bool { return entry.Name == name })
-}
-
-// updateRegistry runs one read-modify-write cycle under a lock file, so that a
-// concurrent addition cannot undo a revocation.
-func updateRegistry(directory string, update func(*Registry) error) error {
-	lockPath := GetRegistryPath(directory) + ".lock"
-	lock, err := os.OpenFile(lockPath, os.O_CREATE|os.O_EXCL, secretFileMode)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("another command is changing the registry; if none is running, delete %s", lockPath)
-	} else if err != nil {
-		return err
-	}
-	defer os.Remove(lockPath)
-	defer lock.Close()
-	registry, err := LoadRegistry(directory)
-	if err != nil {
-		return err
-	}
-	if err := update(registry); err != nil {
-		return err
-	}
-	return registry.save(directory)
-}
-
-// AddClient registers a new client and writes its credential to GetClientPath.
-func AddClient(directory, name string, role Role) error {
-	return AddClientInChannel(directory, name, role, 0)
-}
-
-// AddClientInChannel is AddClient with a sales channel.
-func AddClientInChannel(directory, name string, role Role, channel uint8) error {
-	if err := validateChannel(role, channel); err != nil {
-		return err
-	}
-	if !clientNamePattern.MatchString(name) {
-		return fmt.Errorf("client name is %q, expected 1 to 64 letters, digits, '.', '_' or '-', starting with a "+
-			"letter or digit", name)
-	}
-	authority, err := os.ReadFile(GetAuthorityCertificatePath(directory))
-	if err != nil {
-		return err
-	}
-	return updateRegistry(directory, func(registry *Registry) error {
-		if registry.findClient(name) >= 0 {
-			return fmt.Errorf("client %q already exists", name)
-		}
-		client := &Client{Name: name, Role: role, Token: rand.Text(), Authority: string(authority)}
-		client.addRevocations(registry.RevokedCertificates)
-		registry.Clients = append(registry.Clients, RegistryEntry{
-			Name: name, Role: role, TokenHash: hashToken([]byte(client.Token)), Channel: channel,
-		})
-		return client.save(GetClientPath(directory, name))
-	})
-}
-
-// RevokeClient removes a client from the registry and deletes its credential.
-func RevokeClient(directory, name string) error {
-	err := updateRegistry(directory, func(registry *Registry) error {
-		index := registry.findClient(name)
-		if index < 0 {
-			return fmt.Errorf("client %q is not in %s", name, GetRegistryPath(directory))
-		}
-		registry.Clients = slices.Delete(registry.Clients, index, index+1)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if err := os.Remove(GetClientPath(directory, name)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return config.WriteFileAtomically(GetRegistryPath(directory), append([]byte(exportComment), content...),
+		publicFileMode)
 }
 
 // RenewNodeCertificate writes a new key and certificate for a node. With
@@ -200,7 +142,7 @@ func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 	if !revokesOld {
 		return issueNodeCertificate(cluster, id, validity)
 	}
-	err := updateRegistry(cluster.CredentialsDirectory, func(registry *Registry) error {
+	err := editRegistry(cluster.CredentialsDirectory, func(editor *Editor) error {
 		old, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
 		if err != nil {
 			return fmt.Errorf("load the certificate of %s to revoke it: %w", id, err)
@@ -213,9 +155,8 @@ func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 			return err
 		}
 		// Nodes and clients of earlier releases know only the serial number.
-		registry.RevokedCertificates = append(registry.RevokedCertificates,
-			formatSerialNumber(old.Leaf), formatRangeBefore(renewed.Leaf))
-		return nil
+		revocations := []string{formatSerialNumber(old.Leaf), formatRangeBefore(renewed.Leaf)}
+		return editor.commitChanges([]changeContent{{RevokedCertificates: revocations}})
 	})
 	if err != nil {
 		return err
@@ -226,7 +167,7 @@ func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 // refreshClients copies the authorities and the revoked certificates into the client credentials. It skips
 // those that were moved out of the directory.
 func refreshClients(directory string) error {
-	registry, err := LoadRegistry(directory)
+	registry, _, err := loadMergedRegistry(directory)
 	if err != nil {
 		return err
 	}
@@ -234,20 +175,23 @@ func refreshClients(directory string) error {
 	if err != nil {
 		return err
 	}
-	var failures []error
-	for _, entry := range registry.Clients {
-		path := GetClientPath(directory, entry.Name)
-		client, err := LoadClient(path)
-		if err == nil {
+	var writers errgroup.Group
+	writers.SetLimit(fileWriterCount)
+	for _, entry := range registry.credentials {
+		writers.Go(func() error {
+			path := GetClientPath(directory, entry.Name)
+			client, err := LoadClient(path)
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			} else if err != nil {
+				return err
+			}
 			client.Authority, client.RevokedCertificates, client.RevokedRanges = string(authority), nil, nil
-			client.addRevocations(registry.RevokedCertificates)
-			err = client.save(path)
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
-			failures = append(failures, err)
-		}
+			client.addRevocations(registry.revokedCertificates)
+			return client.save(path)
+		})
 	}
-	return errors.Join(failures...)
+	return writers.Wait()
 }
 
 // hashToken needs no salt or stretching, because a token has 128 random bits.

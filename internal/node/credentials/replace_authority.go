@@ -45,6 +45,9 @@ func RemoveOldAuthorities(cluster *config.Cluster) error {
 				id, err)
 		}
 	}
+	if err := editRegistry(directory, (*Editor).renewSignatures); err != nil {
+		return err
+	}
 	content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Leaf.Raw})
 	if err := config.WriteFileAtomically(GetAuthorityCertificatePath(directory), content, publicFileMode); err != nil {
 		return err

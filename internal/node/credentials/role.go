@@ -8,8 +8,9 @@
 // A credentials directory contains:
 //
 //	authority.crt             public; every node needs it
-//	authority.key             secret; needed only to issue node certificates
+//	authority.key             secret; signs node certificates and changes of the registry
 //	registry.toml             token hashes and revoked certificates; every node needs it
+//	registry.changes          signed changes, which override registry.toml; nodes pass them on
 //	replica-0.pem, ...        secret; certificate and key of one node
 //	clients/NAME.credential   secret; one token, authority.crt and the revoked certificates
 package credentials

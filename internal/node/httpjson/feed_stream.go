@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -44,13 +45,13 @@ type Progress struct {
 
 // NewStreamSlots returns the limit of one node's streams.
 func NewStreamSlots() *changestream.Slots {
-	return changestream.NewSlots(MaxStreamCount, MaxStreamCount/2)
+	return changestream.NewSlots(MaxStreamCount, MaxStreamCount/2).AddReserve(MaxStreamCount)
 }
 
 // FeedStream writes a subscription as JSON Lines or as server-sent events. Call ParseRequest, Open and ServeHTTP.
 type FeedStream[C any] struct {
-	Slots          *changestream.Slots
-	CredentialName string
+	Slots     *changestream.Slots
+	Principal credentials.Principal
 	// IsAuthenticated is called before each write, so that a revocation ends the stream.
 	IsAuthenticated func() bool
 	// Subscribe adds the addresses of the replicas and a credential.
@@ -62,6 +63,7 @@ type FeedStream[C any] struct {
 	Config logclient.SubscribeConfig
 
 	subscription  *logclient.Subscription[C]
+	lease         *credentials.Lease
 	openError     error // Replaces subscription.
 	isEventStream bool
 	nextOffset    logclient.Offset
@@ -110,28 +112,39 @@ func (s *FeedStream[C]) Open(ctx context.Context, timeout time.Duration) error {
 
 // openSubscription holds one of Slots if it succeeds.
 func (s *FeedStream[C]) openSubscription(ctx context.Context) (err error) {
-	if err := s.Slots.TryAcquire(s.CredentialName); err != nil {
+	if s.lease, err = s.Principal.AcquireLease(credentials.ResourceStreams); err != nil {
+		return err
+	}
+	if err := s.Slots.TryAcquire(s.Principal.Name); err != nil {
+		s.lease.Release()
 		return NewError(http.StatusServiceUnavailable, "overloaded",
 			"the node is at its limit of streams of changes: %v", err)
 	}
-	if s.subscription, err = s.Subscribe(changestream.WithCredentialName(ctx, s.CredentialName), s.Config); err != nil {
-		s.Slots.Release(s.CredentialName)
+	if s.subscription, err = s.Subscribe(changestream.WithCredentialName(ctx, s.Principal.Name), s.Config); err != nil {
+		s.releaseSlot()
 		return err
 	}
 	s.nextOffset = s.subscription.GetStartOffset()
 	return nil
 }
 
+func (s *FeedStream[C]) releaseSlot() {
+	s.Slots.Release(s.Principal.Name)
+	s.lease.Release()
+}
+
 // expectsReconnection reports whether err needs status 200, since an EventSource never reconnects after another.
 func (s *FeedStream[C]) expectsReconnection(err error) bool {
-	return s.isEventStream && !s.Config.StopsAtEnd && ConvertError(err).statusCode >= http.StatusServiceUnavailable
+	statusCode := ConvertError(err).statusCode
+	return s.isEventStream && !s.Config.StopsAtEnd &&
+		(statusCode >= http.StatusServiceUnavailable || statusCode == http.StatusTooManyRequests)
 }
 
 // ServeHTTP implements http.Handler. It closes the stream.
 func (s *FeedStream[C]) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	err := s.openError
 	if err == nil {
-		defer s.Slots.Release(s.CredentialName)
+		defer s.releaseSlot()
 		defer s.subscription.Close()
 		err = s.copyChanges(request.Context(), writer)
 	}
@@ -158,7 +171,7 @@ func (s *FeedStream[C]) copyChanges(inputContext context.Context, writer http.Re
 		s.appendProgress(Progress{})
 	}
 	for {
-		if err := s.flushOutput(writer); err != nil {
+		if err := cmp.Or(s.flushOutput(writer), s.lease.ReleaseIfOverLimit()); err != nil {
 			return err
 		}
 		if inputContext.Err() != nil {

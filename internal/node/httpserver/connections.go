@@ -126,10 +126,14 @@ type budgetConnection struct {
 	// anonymousConnections.addConnection sets these.
 	evictionTime time.Duration
 	endAnonymity func()
+
+	isClosed atomic.Bool
 }
 
 // Close implements net.Conn.
 func (c *budgetConnection) Close() error {
+	c.isClosed.Store(true)
+	c.unbindBearer()
 	c.endAnonymity()
 	defer c.release()
 	return c.Conn.Close()

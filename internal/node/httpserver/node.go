@@ -40,7 +40,7 @@ func (n *Node) Authenticate(request *http.Request) (packlog.Caller, error) {
 	principal, err := n.Credentials.Authenticate([]byte(GetBearerToken(request)))
 	if err != nil {
 		return packlog.Caller{}, httpjson.NewError(http.StatusUnauthorized, "unauthenticated",
-			"the bearer token in the Authorization header is missing, unknown or revoked")
+			"the bearer token in the Authorization header is missing, unknown, expired or revoked")
 	}
 	role := principal.Role
 	return packlog.Caller{

@@ -17,24 +17,63 @@ const revocationCheckInterval = 200 * time.Millisecond
 type bearer struct {
 	principal   credentials.Principal
 	credentials *credentials.Node
+	// lease counts the connection.
+	lease *credentials.Lease
 }
 
 type bearerKey struct{}
 
 func (b *bearer) isRevoked() bool { return b != nil && !b.credentials.IsValid(b.principal) }
 
-// recordBearers stores the bearer of each request in its context and in its connection. It refuses nothing.
+// recordBearers stores the bearer of each request in its context and in its connection. It refuses only a connection
+// beyond the limit of its credential.
 func recordBearers(handler http.Handler, node *credentials.Node) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var current *bearer
-		if principal, err := node.Authenticate([]byte(GetBearerToken(request))); err == nil {
-			current = &bearer{principal, node}
-			getConnection(request.Context()).endAnonymity()
+		current, err := getConnection(request.Context()).bindBearer(node, []byte(GetBearerToken(request)))
+		if err != nil {
+			writer.Header()["Connection"] = httpjson.CloseConnection
+			httpjson.WriteResponse(writer, nil, err)
+			return
 		}
-		getConnection(request.Context()).bearer.Store(current)
 		getRequestContext(request.Context()).bearer = current
 		handler.ServeHTTP(writer, request)
 	})
+}
+
+// bindBearer counts the connection for the owner of token. It returns nil without an error for an invalid token.
+func (c *budgetConnection) bindBearer(node *credentials.Node, token []byte) (*bearer, error) {
+	principal, err := node.Authenticate(token)
+	if current := c.bearer.Load(); err == nil && current != nil && current.principal == principal {
+		return current, current.lease.ReleaseIfOverLimit()
+	}
+	c.unbindBearer()
+	if err != nil {
+		return nil, nil
+	}
+	current := &bearer{principal: principal, credentials: node}
+	if current.lease, err = principal.AcquireLease(credentials.ResourceConnections); err != nil {
+		return nil, err
+	}
+	c.endAnonymity()
+	c.bearer.Store(current)
+	if c.isClosed.Load() { // A concurrent Close has missed the lease.
+		c.unbindBearer()
+	}
+	return current, nil
+}
+
+func (c *budgetConnection) unbindBearer() {
+	if previous := c.bearer.Swap(nil); previous != nil {
+		previous.lease.Release()
+	}
+}
+
+// GetPrincipal returns the owner of the token of the request with ctx, or the zero value.
+func GetPrincipal(ctx context.Context) credentials.Principal {
+	if current, _ := ctx.Value(bearerKey{}).(*bearer); current != nil {
+		return current.principal
+	}
+	return credentials.Principal{}
 }
 
 // checkBearer returns an error if the token of the request with ctx was revoked after its header had been read.
@@ -43,6 +82,13 @@ func checkBearer(ctx context.Context) error {
 		return httpjson.NewError(http.StatusUnauthorized, "unauthenticated", "the bearer token is revoked")
 	}
 	return nil
+}
+
+// shouldEnd reports whether the connection's credential is revoked, or has too many connections and this one is idle.
+func (c *budgetConnection) shouldEnd() bool {
+	current := c.bearer.Load()
+	return current.isRevoked() ||
+		current != nil && c.phase.Load() == phaseAnswered && current.lease.ReleaseIfOverLimit() != nil
 }
 
 // closeRevokedConnections runs until the listener is closed. It checks the connections one interval after it has seen
@@ -57,7 +103,7 @@ func (l *budgetListener) closeRevokedConnections(node *credentials.Node) {
 			return
 		}
 		for _, connection := range pending {
-			if socket, isTCP := connection.Conn.(*net.TCPConn); isTCP && connection.bearer.Load().isRevoked() {
+			if socket, isTCP := connection.Conn.(*net.TCPConn); isTCP && connection.shouldEnd() {
 				// The end of the input cancels the request, and closes the connection after its response.
 				_ = socket.CloseRead() // It fails only if the connection is closed already.
 			}

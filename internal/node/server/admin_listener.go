@@ -69,6 +69,7 @@ func (p *process) addAdminRoutes() {
 		options.Replica = p.replica
 	}
 	handler := admin.NewHandler(options)
+	p.addRegistryRoute(handler)
 	if p.replica != nil {
 		addHistoryRoutes(handler, p.replica)
 		handler.AddRoute("GET "+arrayHashesPath+"{op}", credentials.Role.CanMonitor, p.replica.serveArrayHashes)

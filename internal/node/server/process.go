@@ -150,7 +150,8 @@ func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err e
 	if p.addresses, err = p.Cluster.GetNode(p.id); err != nil {
 		return nil, err
 	}
-	if p.credentials, err = credentials.LoadNode(p.Cluster.CredentialsDirectory, p.id); err != nil {
+	p.credentials, err = credentials.LoadNode(p.Cluster.CredentialsDirectory, p.id, p.getRegistryStorePaths()...)
+	if err != nil {
 		return nil, err
 	}
 	if p.Cluster.IsRestrictedToOwner() {
@@ -201,6 +202,7 @@ func (p *process) getRequiredHostName(address string) string {
 // serve starts the listeners and returns after a failure or a graceful stop.
 func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	p.stopping = ctx.Done()
+	p.startRegistrySync()
 	p.gateway, err = StartGatewayNode(GatewayNodeOptions{
 		Cluster: p.Cluster, ListenAddress: p.addresses.GetListenAddress(p.addresses.ClientAddress),
 		ClientAddress: p.addresses.ClientAddress, Admission: p.Application.Admission, ForkID: p.forkID,

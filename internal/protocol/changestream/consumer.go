@@ -11,9 +11,12 @@ import (
 )
 
 // A replica tracks up to MaxConsumerCount named consumers of one credential, and MaxTotalConsumerCount of all.
+// From SharedConsumerCount on, a credential may have only ReservedConsumerCount.
 const (
 	MaxConsumerCount      = 64
-	MaxTotalConsumerCount = 4 * MaxConsumerCount
+	SharedConsumerCount   = 4 * MaxConsumerCount
+	ReservedConsumerCount = 4
+	MaxTotalConsumerCount = 2 * SharedConsumerCount
 )
 
 var consumerNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)

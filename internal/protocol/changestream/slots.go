@@ -24,7 +24,7 @@ func GetCredentialName(ctx context.Context) string {
 
 // Slots is a semaphore with a limit for each credential. It is safe for concurrent use.
 type Slots struct {
-	totalLimit, credentialLimit int
+	totalLimit, credentialLimit, reserveCount int
 
 	mutex      sync.Mutex
 	totalCount int
@@ -36,13 +36,24 @@ func NewSlots(totalLimit, credentialLimit int) *Slots {
 	return &Slots{totalLimit: totalLimit, credentialLimit: credentialLimit, counts: map[string]int{}}
 }
 
+// AddReserve adds count slots, each for a credential that has no other, so that a few credentials cannot exclude the
+// rest. It precedes any use of s, and returns s.
+func (s *Slots) AddReserve(count int) *Slots {
+	s.reserveCount += count
+	return s
+}
+
 // TryAcquire takes a slot, or returns an error that states the limits.
 func (s *Slots) TryAcquire(credentialName string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.totalCount >= s.totalLimit || s.counts[credentialName] >= s.credentialLimit {
+	totalLimit := s.totalLimit
+	if s.counts[credentialName] == 0 {
+		totalLimit += s.reserveCount
+	}
+	if s.totalCount >= totalLimit || s.counts[credentialName] >= s.credentialLimit {
 		return fmt.Errorf("%d of %d are in use, and this credential has %d of its %d",
-			s.totalCount, s.totalLimit, s.counts[credentialName], s.credentialLimit)
+			s.totalCount, totalLimit, s.counts[credentialName], s.credentialLimit)
 	}
 	s.totalCount++
 	s.counts[credentialName]++

@@ -23,6 +23,7 @@ const (
 // New returns the rules by which gateways admit ticket requests.
 func New() packlog.Admission {
 	return packlog.Admission{
+		Scopes:            ScopeChecker{},
 		ComputeWeight:     computeWeight,
 		ComputeScanWeight: computeScanWeight,
 		IsUrgent:          func(events []byte) bool { return eventview.IsUrgent(eventview.ViewEvents(events)) },

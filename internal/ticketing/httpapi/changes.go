@@ -31,7 +31,7 @@ func (h *handler) getChanges(ctx context.Context, request *http.Request, princip
 	}
 	stream := &changeStream{handler: h}
 	stream.FeedStream = httpjson.FeedStream[client.Change]{
-		Slots: h.streamSlots, CredentialName: principal.Name,
+		Slots: h.streamSlots, Principal: principal,
 		IsAuthenticated: func() bool { return h.options.Credentials.IsValid(principal) },
 		Subscribe:       h.options.Subscribe, AppendBatch: stream.appendBatch,
 	}
@@ -45,13 +45,21 @@ func (h *handler) getChanges(ctx context.Context, request *http.Request, princip
 	if err := errors.Join(labelsError, showError); err != nil {
 		return nil, err
 	}
+	if err := checkOptionalShow(principal, stream.show); err != nil {
+		return nil, err
+	}
 	return stream, stream.Open(ctx, h.options.RequestTimeout)
 }
 
 func (s *changeStream) appendBatch(ctx context.Context, batch client.ChangeBatch) (err error) {
-	changes := batch.Changes
+	changes, policy := batch.Changes, s.Principal.GetPolicy()
+	if err := checkOptionalShow(s.Principal, s.show); err != nil {
+		return err
+	}
 	if s.show != nil {
 		changes = slices.DeleteFunc(changes, func(change client.Change) bool { return change.Event.Show != *s.show })
+	} else if len(policy.Shows) > 0 {
+		changes = slices.DeleteFunc(changes, func(c client.Change) bool { return !policy.PermitsShow(c.Event.Show) })
 	}
 	var labels []string
 	if s.hasLabels {

@@ -118,6 +118,9 @@ func NewHandler(options Options) http.Handler {
 }
 
 func (r route) serveRequest(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error) {
+	if err := checkPathScope(request, principal); err != nil {
+		return nil, err
+	}
 	body, err := r.serve(context.WithValue(ctx, principalKey{}, principal), request, principal)
 	return body, convertRejection(err)
 }
@@ -126,7 +129,7 @@ func (h *handler) authenticateCaller(request *http.Request) (credentials.Princip
 	principal, err := h.options.Credentials.Authenticate([]byte(httpserver.GetBearerToken(request)))
 	if err != nil {
 		return principal, httpjson.NewError(http.StatusUnauthorized, "unauthenticated",
-			"the bearer token in the Authorization header is missing, unknown or revoked")
+			"the bearer token in the Authorization header is missing, unknown, expired or revoked")
 	}
 	if !principal.Role.CanLookUp() {
 		return principal, httpjson.NewError(http.StatusForbidden, "forbidden",

@@ -38,12 +38,14 @@ func parsePage(request *http.Request, allowsSnapshot bool) (cursor, limit uint32
 	return *parsedCursor, *parsedLimit, snapshotCursor, jsonapi.CheckPageSize(*parsedLimit, jsonapi.MaxListPageSize)
 }
 
-func (h *handler) listShows(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+func (h *handler) listShows(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error) {
 	cursor, limit, _, err := parsePage(request, false)
 	if err != nil {
 		return nil, err
 	}
-	return h.service.BeginRequest().ListShows(ctx, cursor, limit)
+	page, err := h.service.BeginRequest().ListShows(ctx, cursor, limit)
+	page.Shows = filterByShow(principal, page.Shows, func(show reservation.ListedShow) uint32 { return show.ID })
+	return page, err
 }
 
 func (h *handler) listReservations(
@@ -63,6 +65,9 @@ func (h *handler) listReservations(
 func (h *handler) listTickets(
 	ctx context.Context, request *http.Request, principal credentials.Principal,
 ) (any, error) {
+	if principal.GetPolicy().IsOwnerOnly {
+		return nil, principal.NewScopeRefusal(errors.New("a customer's tickets may be outside its own reservations"))
+	}
 	customerID, err := reservation.ParseID(request.PathValue("customer_id"))
 	if err != nil {
 		return nil, jsonapi.NewInputError("customer_id: %v", err)
@@ -74,14 +79,18 @@ func (h *handler) listTickets(
 	if !principal.Role.CanReadLog() {
 		scan.Channel = &principal.Channel
 	}
-	return h.scanReservations(ctx, request, scan)
+	page, err := h.scanReservations(ctx, request, scan)
+	if err != nil {
+		return nil, err
+	}
+	return filterReservationPage(principal, *page), nil
 }
 
 // scanReservations reads a state that includes a new lookup, and so every write that was acknowledged before. A later
 // page of a snapshot has the state of its first.
 func (h *handler) scanReservations(
 	ctx context.Context, request *http.Request, scan inventory.ReservationScan,
-) (any, error) {
+) (*reservation.Page, error) {
 	cursor, limit, snapshotCursor, err := parsePage(request, true)
 	if err != nil {
 		return nil, err

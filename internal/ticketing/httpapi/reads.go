@@ -18,7 +18,9 @@ import (
 
 const defaultSeatPageSize = 1024
 
-func (h *handler) getReservation(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
+func (h *handler) getReservation(
+	ctx context.Context, request *http.Request, principal credentials.Principal,
+) (any, error) {
 	reservationID, err := reservation.ParseID(request.PathValue("reservation_id"))
 	if err != nil {
 		return nil, jsonapi.NewInputError("reservation_id: %v", err)
@@ -26,7 +28,14 @@ func (h *handler) getReservation(ctx context.Context, request *http.Request, _ c
 	if _, err := httpjson.ParseQuery(request); err != nil {
 		return nil, err
 	}
-	return h.service.BeginRequest().GetReservation(ctx, reservationID)
+	found, err := h.service.BeginRequest().GetReservation(ctx, reservationID)
+	found.Seats = filterByShow(principal, found.Seats, func(seat jsonapi.LocatedSeat) uint32 { return seat.Show })
+	if err == nil && len(found.Seats) == 0 && len(principal.GetPolicy().Shows) > 0 {
+		err = &client.RejectionError{
+			Operation: reservation.OperationLookupReservation, Status: reservation.StatusReservationNotFound,
+		}
+	}
+	return found, err
 }
 
 func (h *handler) getShow(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {

@@ -173,6 +173,11 @@ func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Even
 	default:
 		batch.Kind = multibatch.KindRequest
 	}
+	if batch.Kind != multibatch.KindQuery { // authorize has checked the caller's own lookups.
+		if err := checkEventScope(s.principal, events...); err != nil {
+			return nil, err
+		}
+	}
 	batch.IsKeyLookup = s.isKeyLookup && batch.Kind == multibatch.KindKeyedRequest
 	setSender(&batch, s.principal)
 	if err := httpserver.CheckRequestAge(ctx, s.handler.options.RequestTimeout); err != nil {
@@ -211,10 +216,13 @@ func (s requestSubmitter) submitAlternatives(
 	return alternatives.DecodeResults(encoded, results), nil
 }
 
-// authorize checks the principal's role and reports whether any event is a write.
+// authorize checks the principal's role and shows, and reports whether any event is a write.
 func authorize(principal credentials.Principal, events []jsonapi.Event) (isWrite bool, err error) {
 	for index := range events {
 		operation := events[index].Operation
+		if err := checkShowScope(principal, &events[index]); err != nil {
+			return false, err
+		}
 		if operation.IsReadOnly() || !jsonapi.IsSupported(operation) {
 			continue // EncodeEvents rejects an unsupported operation.
 		}

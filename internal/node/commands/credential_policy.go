@@ -1,0 +1,119 @@
+package commands
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+)
+
+// unrestrictedValue removes a limit or a scope.
+const unrestrictedValue = "any"
+
+// policyFlag sets and shows one field of a policy. formatValue returns "" for an unrestricted field.
+type policyFlag struct {
+	name, usage string
+	setValue    func(policy *credentials.Policy, text string) error
+	formatValue func(policy *credentials.Policy) string
+}
+
+func newPolicyFlag[T any](
+	name, usage string, getField func(*credentials.Policy) *T, parse func(string) (T, error), format func(T) string,
+) policyFlag {
+	setValue := func(policy *credentials.Policy, text string) (err error) {
+		var value T
+		if text != unrestrictedValue {
+			value, err = parse(text)
+		}
+		if *getField(policy) = value; err != nil {
+			return fmt.Errorf("--%s is %q, %w or %q", name, text, err, unrestrictedValue)
+		}
+		return nil
+	}
+	return policyFlag{name, usage, setValue, func(p *credentials.Policy) string { return format(*getField(p)) }}
+}
+
+func newCountFlag(name, usage string, getField func(*credentials.Policy) *uint32) policyFlag {
+	return newPolicyFlag(name, usage, getField, parseCount, formatCount)
+}
+
+var policyFlags = []policyFlag{
+	newCountFlag("max-connections", "`number` of client and HTTP connections per node",
+		func(p *credentials.Policy) *uint32 { return &p.MaxConnectionCount }),
+	newCountFlag("max-streams", "`number` of change feed streams per node",
+		func(p *credentials.Policy) *uint32 { return &p.MaxStreamCount }),
+	newPolicyFlag("expires", "`time` from which it is refused: 2030-06-01 (UTC), RFC 3339, or a duration from now",
+		func(p *credentials.Policy) *time.Time { return &p.ExpiryTime }, parseExpiryTime, formatExpiryTime),
+}
+
+func addPolicyFlags(command *cobra.Command) (names []string) {
+	for _, flag := range policyFlags {
+		command.Flags().String(flag.name, "", flag.usage)
+		names = append(names, flag.name)
+	}
+	return names
+}
+
+// applyPolicyFlags sets the fields of policy that the command line names.
+func applyPolicyFlags(command *cobra.Command, policy *credentials.Policy) error {
+	var failures []error
+	for _, flag := range policyFlags {
+		if value := command.Flags().Lookup(flag.name); value.Changed {
+			failures = append(failures, flag.setValue(policy, value.Value.String()))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// formatPolicy returns a text such as "max-rate=100 shows=1,2".
+func formatPolicy(policy *credentials.Policy) string {
+	var fields []string
+	for _, flag := range policyFlags {
+		if value := flag.formatValue(policy); value != "" {
+			fields = append(fields, flag.name+"="+value)
+		}
+	}
+	return strings.Join(fields, " ")
+}
+
+func parseCount(text string) (uint32, error) {
+	count, err := strconv.ParseUint(text, 10, 31)
+	if err != nil || count == 0 {
+		return 0, fmt.Errorf("expected 1 to %d", math.MaxInt32)
+	}
+	return uint32(count), nil
+}
+
+func formatCount(count uint32) string {
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprint(count)
+}
+
+func parseExpiryTime(text string) (time.Time, error) {
+	expiryTime, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		expiryTime, _ = time.Parse(time.DateOnly, text) // The zero time is in the past.
+	}
+	if duration, err := time.ParseDuration(text); err == nil {
+		expiryTime = time.Now().Add(duration)
+	}
+	if !expiryTime.After(time.Now()) {
+		return time.Time{}, errors.New("expected a future date, an RFC 3339 time, a duration")
+	}
+	return expiryTime.UTC().Truncate(time.Second), nil
+}
+
+func formatExpiryTime(expiryTime time.Time) string {
+	if expiryTime.IsZero() {
+		return ""
+	}
+	return expiryTime.Format(time.RFC3339)
+}

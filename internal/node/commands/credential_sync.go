@@ -1,0 +1,92 @@
+package commands
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+)
+
+// registrySyncTimeout bounds the wait for the first answer of a node.
+const registrySyncTimeout = 2 * time.Second
+
+var (
+	errNoNodeReached = errors.New("no node has answered, so the change is only in this machine's files; " +
+		"once a node is reachable, run 'packlog credentials sync'")
+	errNotStored = errors.New("it enforces the registry, but cannot store it; set PACKLOG_RECORD_DIRECTORY")
+)
+
+// editRegistry fetches the changes of other operators, calls edit unless it is nil, and sends the result to every node.
+// It returns errNoNodeReached only if all else has succeeded.
+func editRegistry(
+	ctx context.Context, output io.Writer, cluster *config.Cluster, edit func(*credentials.Editor) error,
+) (err error) {
+	editor, err := credentials.OpenEditor(cluster.CredentialsDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if closeErr := editor.Close(); closeErr != nil {
+			err = closeErr
+		}
+	}()
+	credential, err := editor.NewClient()
+	if err != nil {
+		return err
+	}
+	adminClient, ids := admin.NewClient(cluster, credential), cluster.GetNodeIDs()
+	defer adminClient.Close()
+	syncNode := func(id config.NodeID, exchange credentials.ExchangeFunc) error {
+		storeError, err := editor.SyncWith(id.String(), exchange)
+		if err == nil && storeError != "" {
+			return fmt.Errorf("%s: %w: %s", id, errNotStored, storeError)
+		}
+		return err
+	}
+	if edit != nil {
+		adminClient.SyncWithResponsiveNodes(ctx, ids, registrySyncTimeout, syncNode)
+		if err := edit(editor); err != nil {
+			return err
+		}
+	}
+	return reportSync(output, cluster, adminClient.SyncWithNodes(ctx, ids, registrySyncTimeout, syncNode))
+}
+
+// reportSync prints failures, which has one element per node.
+func reportSync(output io.Writer, cluster *config.Cluster, failures []error) error {
+	var currentCount, oldCount int
+	for index, id := range cluster.GetNodeIDs() {
+		switch err := failures[index]; {
+		case err == nil:
+			currentCount++
+		case errors.Is(err, errNotStored):
+			currentCount++
+			fmt.Fprintf(output, "  %v\n", err)
+		case admin.LacksRegistryRoute(err):
+			oldCount++
+			fmt.Fprintf(output, "  %s runs a version before 0.5. Copy %s to it. It then refuses each credential with "+
+				"a scope, and ignores limits.\n", id, credentials.GetRegistryPath(cluster.CredentialsDirectory))
+		default:
+			fmt.Fprintf(output, "  %s gets the registry once it reaches a replica that has it (%v).\n", id, err)
+		}
+	}
+	if currentCount+oldCount == 0 {
+		return errNoNodeReached
+	}
+	fmt.Fprintf(output, "The registry is in effect on %d of %d nodes.\n", currentCount, len(failures))
+	return nil
+}
+
+// tolerateStoppedCluster prints errNoNodeReached instead of returning it.
+func tolerateStoppedCluster(output io.Writer, err error) error {
+	if errors.Is(err, errNoNodeReached) {
+		fmt.Fprintf(output, "Note: %v.\n", err)
+		return nil
+	}
+	return err
+}

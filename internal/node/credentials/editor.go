@@ -1,0 +1,163 @@
+package credentials
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// operatorName is the subject of the certificate that an Editor presents to nodes.
+	operatorName = "operator"
+	lockTimeout  = 10 * time.Second
+)
+
+// Editor changes the registry of a credentials directory that has the authority's key. It locks the directory until
+// Close. Only SyncWith may be called concurrently.
+type Editor struct {
+	directory    string
+	authority    tls.Certificate
+	authorityPEM []byte
+
+	mutex sync.Mutex
+	offer *changeOffer
+	store *changeFile
+	// remoteRevision is the highest revision of a node in SyncWith, and nodes has those that have answered.
+	remoteRevision uint64
+	nodes          map[string]ExchangeFunc
+}
+
+// OpenEditor locks and reads a credentials directory.
+func OpenEditor(directory string) (_ *Editor, err error) {
+	e := &Editor{directory: directory, nodes: map[string]ExchangeFunc{}}
+	if e.authority, err = loadAuthority(directory); err != nil {
+		return nil, err
+	}
+	if e.authorityPEM, err = os.ReadFile(GetAuthorityCertificatePath(directory)); err != nil {
+		return nil, err
+	}
+	if err := e.lockDirectory(); err != nil {
+		return nil, err
+	}
+	registry, store, err := loadMergedRegistry(directory)
+	if err == nil {
+		e.offer, e.store = newChangeOffer(registry, parseSigners(e.authorityPEM)), store
+		err = e.revokeTokens(registry.deletedTokenHashes)
+	}
+	if err != nil {
+		return nil, errors.Join(err, os.Remove(e.getLockPath()))
+	}
+	return e, nil
+}
+
+func editRegistry(directory string, edit func(*Editor) error) error {
+	editor, err := OpenEditor(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(edit(editor), editor.Close())
+}
+
+func (e *Editor) getLockPath() string { return GetRegistryPath(e.directory) + ".lock" }
+
+func (e *Editor) lockDirectory() error {
+	for deadline := time.Now().Add(lockTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		lock, err := os.OpenFile(e.getLockPath(), os.O_CREATE|os.O_EXCL, secretFileMode)
+		if err == nil {
+			return lock.Close()
+		} else if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return fmt.Errorf("another command is changing the registry; if none is running, delete %s", e.getLockPath())
+}
+
+// Close updates registry.toml and unlocks the directory.
+func (e *Editor) Close() (err error) {
+	registry := e.getOffer().registry
+	if file, old := registry.exportFile(), registry.file; file.Revision != old.Revision ||
+		!slices.Equal(file.Clients, old.Clients) || !slices.Equal(file.RevokedCertificates, old.RevokedCertificates) {
+		err = file.save(e.directory)
+	}
+	return errors.Join(err, os.Remove(e.getLockPath()))
+}
+
+// NewClient returns a credential for SyncWith. It is a new certificate, so an operator needs no valid token.
+func (e *Editor) NewClient() (*Client, error) {
+	certificatePEM, keyPEM, err := createCertificate(&x509.Certificate{
+		Subject: pkix.Name{CommonName: operatorName}, DNSNames: []string{ServerName},
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: nodeKeyUsages,
+	}, clockSkewAllowance, &e.authority)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	authorities, parseErr := parseAuthorities(e.authorityPEM)
+	return &Client{
+		Name: operatorName, Role: RoleConsumer, RevokedCertificates: e.getOffer().registry.revokedCertificates,
+		authorities: authorities, nodeCertificates: []tls.Certificate{certificate},
+	}, errors.Join(err, parseErr)
+}
+
+// SyncWith exchanges the signed changes with a node. storeError is that of ExchangeMessage.
+func (e *Editor) SyncWith(nodeName string, exchange ExchangeFunc) (storeError string, err error) {
+	response, err := runExchange(e, exchange)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err == nil {
+		e.remoteRevision, e.nodes[nodeName] = max(e.remoteRevision, response.Revision), exchange
+	}
+	return response.StoreError, err
+}
+
+func (e *Editor) getOffer() *changeOffer {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.offer
+}
+
+func (e *Editor) addChanges(changes []*change) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err := e.store.storeChanges(changes); err != nil {
+		return err
+	}
+	e.offer = newChangeOffer(e.offer.registry.withChanges(changes), e.offer.signers)
+	return nil
+}
+
+// commitChanges signs and stores contents. Those without a revision get the next one.
+func (e *Editor) commitChanges(contents []changeContent) (err error) {
+	changes := make([]*change, len(contents))
+	for index, content := range contents {
+		if content.Revision == 0 {
+			content.Revision = max(e.offer.registry.revision, e.remoteRevision) + 1
+		}
+		if changes[index], err = signChange(content, e.authority); err != nil {
+			return err
+		}
+	}
+	return e.addChanges(changes)
+}
+
+// renewSignatures signs each change again that only earlier authorities have signed.
+func (e *Editor) renewSignatures() error {
+	signer, isSigned := computeFingerprint(e.authority.Leaf.Raw), map[string]bool{}
+	for _, c := range e.offer.registry.changes {
+		isSigned[c.contentID] = isSigned[c.contentID] || c.signer == signer
+	}
+	var contents []changeContent
+	for _, c := range e.offer.registry.changes {
+		if !isSigned[c.contentID] {
+			contents, isSigned[c.contentID] = append(contents, c.changeContent), true
+		}
+	}
+	return e.commitChanges(contents)
+}

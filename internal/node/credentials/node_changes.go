@@ -1,0 +1,69 @@
+package credentials
+
+import (
+	"errors"
+	"slices"
+)
+
+// SyncWith exchanges the signed changes of the registry with another node.
+func (n *Node) SyncWith(exchange ExchangeFunc) error {
+	_, err := runExchange(n, exchange)
+	return err
+}
+
+// ServeExchange answers a request of SyncWith, after its changes have taken effect and have been stored.
+func (n *Node) ServeExchange(request ExchangeMessage) (ExchangeMessage, error) {
+	if err := receiveChanges(n, request.Changes); err != nil {
+		return ExchangeMessage{}, err
+	}
+	state := n.state.Load()
+	response := ExchangeMessage{
+		Digest: state.offer.digest, Changes: state.offer.encodeChanges(request.IDs), Revision: state.registry.revision,
+		TokenHashes: slices.DeleteFunc(request.TokenHashes, func(tokenHash string) bool {
+			return state.principals[tokenHash] != nil
+		}),
+	}
+	if request.Digest != response.Digest {
+		response.IDs = state.offer.ids
+	}
+	if storeError := n.storeError.Load(); storeError != nil {
+		response.StoreError = *storeError
+	}
+	return response, nil
+}
+
+func (n *Node) getOffer() *changeOffer { return n.state.Load().offer }
+
+// addChanges enforces changes even if it cannot store them.
+func (n *Node) addChanges(changes []*change) error {
+	n.updateState(func(state *nodeState) bool {
+		previous := state.registry
+		state.registry = previous.withChanges(changes)
+		return state.registry != previous
+	})
+	n.storeChanges()
+	return nil
+}
+
+// storeChanges sets storeError unless one of the node's files has all changes.
+func (n *Node) storeChanges() {
+	n.storeMutex.Lock()
+	defer n.storeMutex.Unlock()
+	registry := n.state.Load().registry
+	if registry == n.storedRegistry {
+		return
+	}
+	var failures []error
+	for _, store := range n.stores {
+		failures = append(failures, store.storeChanges(registry.changes))
+	}
+	err := errors.Join(failures...)
+	if err == nil {
+		n.storedRegistry = registry
+	}
+	if err == nil || slices.Contains(failures, nil) {
+		n.storeError.Store(nil)
+	} else {
+		n.storeError.Store(new(err.Error()))
+	}
+}

@@ -1,0 +1,106 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+)
+
+const (
+	// registrySyncInterval is the time between two exchanges of a node, which takes the replicas in turn.
+	registrySyncInterval = 250 * time.Millisecond
+	// registryStartTimeout bounds the delay of a start at which no replica answers.
+	registryStartTimeout = time.Second
+)
+
+// getRegistryStorePaths returns the files in which the node keeps the signed changes. The one in the record directory
+// outlasts the loss or the restore of a data directory.
+func (p *process) getRegistryStorePaths() (paths []string) {
+	if p.id.Kind == config.KindReplica {
+		paths = append(paths, filepath.Join(p.Cluster.GetDataDirectory(p.Index), credentials.ChangesFileName))
+	}
+	if recordPath := getJoinRecordPath(p.Cluster); recordPath != "" {
+		name := fmt.Sprintf("registry-%s-%s.changes", p.Cluster.ClusterID, p.id)
+		paths = append(paths, filepath.Join(filepath.Dir(recordPath), name))
+	}
+	return paths
+}
+
+func (p *process) addRegistryRoute(handler *admin.Handler) {
+	if p.credentials == nil {
+		return
+	}
+	serve := func(writer http.ResponseWriter, request *http.Request) {
+		// Any number of gateways must leave admin connections for state reads, operators and consumers.
+		if int(p.adminConnectionCount.Load()) > p.descriptors.adminCount/2 {
+			writer.Header().Set("Connection", "close")
+		}
+		handler.ServeRegistry(writer, request)
+	}
+	handler.AddRoute("GET "+admin.RegistryPath, credentials.Role.CanReadLog, serve)
+}
+
+// startRegistrySync returns once the node has the changes of the responsive replicas, and keeps exchanging changes with
+// them. Only replicas are dialed, so they need no list of the gateways.
+func (p *process) startRegistrySync() {
+	peers := slices.DeleteFunc(p.Cluster.GetNodeIDs(), func(id config.NodeID) bool {
+		return id.Kind != config.KindReplica || id == p.id
+	})
+	if p.credentials == nil || len(peers) == 0 {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	p.replicaReader.getClient().SyncWithResponsiveNodes(ctx, peers, registryStartTimeout,
+		func(_ config.NodeID, exchange credentials.ExchangeFunc) error {
+			return p.credentials.SyncWith(exchange)
+		})
+	var poller sync.WaitGroup
+	poller.Go(func() { p.pollRegistries(ctx, peers) })
+	p.closers = append(p.closers, poller.Wait, cancel)
+}
+
+// registryPeer is the state of the exchanges with one replica.
+type registryPeer struct {
+	isBusy, hasSucceeded atomic.Bool
+}
+
+// pollRegistries asks one responsive replica per interval, and each one before it whose last exchange has failed.
+// Errors are not logged, because the status reports registries that differ.
+func (p *process) pollRegistries(ctx context.Context, ids []config.NodeID) {
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	peers, index := make([]registryPeer, len(ids)), p.Index
+	for ticks := time.Tick(registrySyncInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		for range peers {
+			index = (index + 1) % len(peers)
+			peer, id := &peers[index], ids[index]
+			if peer.isBusy.Swap(true) {
+				continue
+			}
+			isResponsive := peer.hasSucceeded.Load()
+			exchanges.Go(func() {
+				err := p.credentials.SyncWith(p.replicaReader.getClient().NewExchangeFunc(ctx, id))
+				// Version 0.4 closes the connection after a 404, so each attempt costs a handshake.
+				peer.hasSucceeded.Store(err == nil || admin.LacksRegistryRoute(err))
+				peer.isBusy.Store(false)
+			})
+			if isResponsive {
+				break
+			}
+		}
+	}
+}
