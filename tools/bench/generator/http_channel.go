@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// defaultResponseTimeout applies without clients.retry_timeout_ms.
-	defaultResponseTimeout = 2 * time.Second
+	// defaultResponseTimeout applies without clients.retry_timeout_ms. A running node answers within 10 s.
+	defaultResponseTimeout = 11 * time.Second
 	minHTTPRetryDelay      = 50 * time.Millisecond
 	// Both double with each consecutive failure, up to maxHTTPFailureCount times.
 	maxHTTPFailureCount = 4
