@@ -139,7 +139,8 @@ const (
 	requestsPerSPerGateway = 650_000
 	// minClientsPerThread applies to few, deeply pipelined clients. More threads would only make
 	// smaller writes, and take the cores from the replicas.
-	minClientsPerThread = 32
+	minClientsPerThread               = 32
+	minPipelinedRequestsPerSPerClient = 1000
 	// The generator and the gateways each get at most this fraction of the cores. With datagrams a gateway saves
 	// more CPU time than the generator, which then gets datagramCoreShift more and the gateways as much less.
 	maxThreadsPerCore, datagramCoreShift = 3.0 / 8, 1.0 / 16
@@ -192,6 +193,11 @@ func (options *Options) estimateThreadCount() float64 {
 	return threadCount
 }
 
+// isDeeplyPipelined reports whether the clients are so busy that each write carries several requests.
+func (options *Options) isDeeplyPipelined() bool {
+	return options.Workload.GetPeakRate() >= minPipelinedRequestsPerSPerClient*float64(options.Workload.Clients.Count)
+}
+
 // countLoops returns the numbers of generator threads and gateway loops on coreCount cores.
 func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
 	neededCount := min(options.estimateThreadCount(), float64(options.Workload.Clients.Count/minClientsPerThread))
@@ -202,6 +208,11 @@ func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
 	neededThreadCount := neededCount
 	if neededCount >= minPinnedLoopCount && len(options.Workload.Faults) > 0 {
 		neededThreadCount += float64(threadsPerFault * max(options.Workload.CountFailingGateways(), 1))
+	}
+	if options.isDeeplyPipelined() && options.Workload.GetPeakRate() > stagedRate {
+		// A busy loop makes larger writes, so further ones would only take the CPUs of the replicas and the checks.
+		shift = math.Floor(shift / 2)
+		maxCount = min(maxCount, max(float64(coreCount-options.Workload.ReplicaCount*stagedCPUCount)/2-1, maxCount/2))
 	}
 	return max(1, int(min(neededThreadCount, maxCount+shift))), max(1, int(min(neededCount, maxCount-shift)))
 }
@@ -245,7 +256,7 @@ func (options *Options) makePlan() (plan, error) {
 		p.gatewayCount = max(p.gatewayCount+max(failingCount, 1), options.Workload.GetMinimumGatewayCount())
 	}
 	p.gatewayCount = max(p.gatewayCount, divideRoundingUp(loopCount, server.MaxDefaultGatewayLoopCount))
-	if clientCount/minClientsPerThread <= loopCount { // Few, deeply pipelined clients can saturate an uplink.
+	if clientCount/minClientsPerThread <= loopCount || options.isDeeplyPipelined() { // They can saturate an uplink.
 		uplinkCount := int(math.Ceil(options.Workload.GetPeakRate() / requestsPerSPerGateway))
 		p.gatewayCount = max(p.gatewayCount, min(uplinkCount, loopCount))
 	}

@@ -10,22 +10,14 @@ package checker
 
 import (
 	"math"
-	"slices"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/checker/history"
 )
 
-const (
-	// These bound the advance of the watermark between two replays.
-	minReplayInterval = 50 * time.Millisecond
-	maxReplayInterval = 10 * time.Second
-	replayBatchSize   = 64
-	// sortKeyIndexBitCount bits of a sort key hold an index of Checker.pending, and the others a position.
-	sortKeyIndexBitCount = 30
-)
+// replayInterval is the least advance of the watermark between two replays.
+const replayInterval = 50 * time.Millisecond
 
 // Checker runs checks 1 to 4, and optionally check 6, on the chunks of a history as they arrive.
 // It is not safe for concurrent use.
@@ -38,9 +30,9 @@ type Checker struct {
 	// nextReplayWatermark is the watermark at which the pending requests are next examined.
 	nextReplayWatermark time.Duration
 
-	// pending holds the acknowledged requests that are not replayed yet.
-	pending  []acknowledgedRequest
-	sortKeys []uint64
+	pending []pendingChunk
+	// locations is the buffer of replayWindow.
+	locations []requestLocation
 
 	// highestPosition is the reference for extending 32-bit positions to 64 bits, or 0 before the first.
 	highestPosition uint64
@@ -85,9 +77,7 @@ func New(shape history.Shape) *Checker {
 
 // AddChunk checks the next chunk of a stream. The chunk must not change afterwards.
 func (checker *Checker) AddChunk(chunk *history.Chunk) {
-	for request, events := range chunk.IterateRequests() {
-		checker.addRequest(request, events, chunk.ClockError)
-	}
+	checker.addRequests(chunk)
 	for _, incident := range chunk.Incidents {
 		switch incident.Kind {
 		case history.IncidentDifferentReply:
@@ -112,12 +102,7 @@ func (checker *Checker) AddChunk(chunk *history.Chunk) {
 	checker.checkDueReads(lowest)
 	checker.feed.compareChanges()
 	if lowest != history.EndOfStream {
-		// A replay scans all pending requests, so the next one waits in proportion to the backlog.
-		backlog := time.Duration(0)
-		if last := len(checker.pending) - 1; last >= 0 {
-			backlog = checker.pending[last].latestCompletion - lowest
-		}
-		checker.nextReplayWatermark = lowest + max(minReplayInterval, min(backlog/2, maxReplayInterval))
+		checker.nextReplayWatermark = lowest + replayInterval
 	}
 }
 
@@ -134,13 +119,10 @@ func (checker *Checker) ReplayPendingRequests() {
 // Reading them once more after the final read exposes such a write that was applied in part.
 func (checker *Checker) GetUncertainSeats() []uint32 { return checker.seats.getUncertainSeats() }
 
-func (checker *Checker) addRequest(request *history.Request, events []history.Event, clockError time.Duration) {
+func (checker *Checker) addUnacknowledgedRequest(
+	request *history.Request, events []history.Event, clockError time.Duration,
+) {
 	switch request.Outcome {
-	case history.OutcomeAcknowledged:
-		checker.pending = append(checker.pending, acknowledgedRequest{
-			checker.extendPosition(request.Position), request, events, request.Sent - clockError,
-			request.Completed + clockError,
-		})
 	case history.OutcomeInvalidReply:
 		checker.result.AddViolation(CheckResults, "%s received a reply with a wrong checksum, status or result count",
 			describeRequest(request))
@@ -157,73 +139,7 @@ func (checker *Checker) addRequest(request *history.Request, events []history.Ev
 		}
 		checker.seats.addUnknownWrite(request, request.Sent-clockError, events)
 		checker.feed.addUnknownWrite(request, events)
-	case history.OutcomeNotApplied:
-	}
-}
-
-// extendPosition undoes the wraparound of positions. It is exact while streams are less than 2^31
-// events apart.
-func (checker *Checker) extendPosition(position uint32) uint64 {
-	if checker.highestPosition == 0 {
-		checker.highestPosition = 1<<32 | uint64(position)
-	}
-	extended := checker.highestPosition + uint64(int32(position-uint32(checker.highestPosition)))
-	checker.highestPosition = max(checker.highestPosition, extended)
-	return extended
-}
-
-// replayBefore replays up to the highest position that was acknowledged before watermark. Any
-// request at a lower position was sent before that acknowledgement, so it has already arrived.
-func (checker *Checker) replayBefore(watermark time.Duration) {
-	firstPosition, lastPosition := uint64(math.MaxUint64), uint64(0)
-	for index := range checker.pending {
-		pending := &checker.pending[index]
-		firstPosition = min(firstPosition, pending.position)
-		if pending.latestCompletion < watermark {
-			lastPosition = max(lastPosition, pending.position)
-		}
-	}
-	// Sorting plain integers is three times as fast as sorting the requests. Only corrupt positions
-	// can exceed the key's range, and they cause violations in any order.
-	keys := checker.sortKeys[:0]
-	for index := range checker.pending {
-		if position := checker.pending[index].position; position <= lastPosition {
-			keys = append(keys, min(position-firstPosition,
-				math.MaxUint64>>sortKeyIndexBitCount)<<sortKeyIndexBitCount|uint64(index))
-		}
-	}
-	slices.Sort(keys)
-	for batch := range slices.Chunk(keys, replayBatchSize) {
-		checker.replayBatch(batch)
-	}
-	checker.sortKeys = keys
-	checker.pending = slices.DeleteFunc(checker.pending, func(pending acknowledgedRequest) bool {
-		return pending.position <= lastPosition
-	})
-}
-
-// replayBatch first prefetches the requests, their events and their seats, so that the cache misses overlap.
-func (checker *Checker) replayBatch(keys []uint64) {
-	var storage [replayBatchSize]acknowledgedRequest
-	batch := storage[:len(keys)]
-	for index, key := range keys {
-		batch[index] = checker.pending[key&(1<<sortKeyIndexBitCount-1)]
-	}
-	for index := range batch {
-		prefetch.LoadValue(batch[index].request)
-		prefetch.LoadSlice(batch[index].events)
-	}
-	for index := range batch {
-		if checker.shape.IsEventLog {
-			break
-		}
-		// The seats of a request are one range, or the ranges of a few holds.
-		events := batch[index].events
-		prefetch.LoadValue(&checker.seats.values[events[0].Seat])
-		prefetch.LoadValue(&checker.seats.values[events[len(events)-1].Seat])
-	}
-	for index := range batch {
-		checker.replayRequest(&batch[index])
+	default:
 	}
 }
 

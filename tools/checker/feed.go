@@ -44,8 +44,8 @@ type consumerState struct {
 	unknownSearches map[uint32]bool
 	// unknownAppendCounts counts, by content hash, the events with unknown outcome that have not arrived.
 	unknownAppendCounts map[uint32]int
-	// lastChanges has the seats whose last change is a hold or an expiry, if Shape.HasExpiry is set.
-	lastChanges map[uint32]receivedChange
+	// lastChanges is indexed by seat. It is nil without Shape.HasExpiry.
+	lastChanges []receivedChange
 	// hasFailed ends the comparison, because all later changes would be out of step.
 	hasFailed bool
 }
@@ -61,11 +61,14 @@ type feedChecker struct {
 // ExpectConsumers turns CheckFeed on, before the first chunk. reportLags must not keep its argument.
 func (checker *Checker) ExpectConsumers(consumerCount int, reportLags func([]history.FeedLag)) {
 	checker.feed = feedChecker{result: &checker.result, reportLags: reportLags}
-	for range consumerCount {
+	for index := range consumerCount {
 		checker.feed.consumers = append(checker.feed.consumers, consumerState{
-			optional: map[change]bool{}, unknownSearches: map[uint32]bool{}, lastChanges: map[uint32]receivedChange{},
+			optional: map[change]bool{}, unknownSearches: map[uint32]bool{},
 			unknownAppendCounts: map[uint32]int{},
 		})
+		if checker.shape.HasExpiry {
+			checker.feed.consumers[index].lastChanges = make([]receivedChange, checker.shape.SeatCount)
+		}
 	}
 }
 

@@ -18,18 +18,14 @@ func (feed *feedChecker) followHolds(consumerIndex int, received receivedChange)
 		feed.result.AddViolation(CheckFeed, "consumer %d received %v after %v",
 			consumerIndex, received.change, previous.change)
 	}
-	if received.operation == reservation.OperationHold || received.operation == reservation.OperationExpire {
-		lastChanges[received.seat] = received
-	} else {
-		delete(lastChanges, received.seat)
-	}
+	lastChanges[received.seat] = received
 }
 
 // countMissingExpiries returns the number of holds that have ended in the model, but not for the consumer.
 func (consumer *consumerState) countMissingExpiries(model *seatModel) (count int) {
 	for seat, last := range consumer.lastChanges {
-		isOptional := model.isUncertain.contains(seat) || consumer.unknownSearches[last.owner]
-		if last.operation == reservation.OperationHold && model.values[seat] == (seatValue{}) && !isOptional {
+		if last.operation == reservation.OperationHold && model.values[seat] == (seatValue{}) &&
+			!model.isUncertain.contains(last.seat) && !consumer.unknownSearches[last.owner] {
 			count++
 		}
 	}
@@ -39,10 +35,13 @@ func (consumer *consumerState) countMissingExpiries(model *seatModel) (count int
 // countEarlyExpiries returns the number of holds in the model whose expiry the consumer has received too early.
 func (consumer *consumerState) countEarlyExpiries(model *seatModel) (count int) {
 	for seat, last := range consumer.lastChanges {
+		if last.operation != reservation.OperationExpire {
+			continue
+		}
 		isHeld := model.values[seat] == newOwnedSeatValue(reservation.SeatHeld, last.owner)
 		expiry := model.expiries[seat]
 		isEarly := expiry == 0 || expiry != unknownExpiry && expiry > model.getLatestSecond(last.arrival)
-		if last.operation == reservation.OperationExpire && isHeld && isEarly {
+		if isHeld && isEarly {
 			count++
 		}
 	}

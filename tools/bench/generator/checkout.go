@@ -32,31 +32,25 @@ type order struct {
 	isEnded bool
 }
 
-// orderHandle is an index of orderPool.orders plus 1, or 0 for none.
+// orderHandle is a handle of orderPool.orders, or 0 for none.
 type orderHandle uint32
 
 // orderPool stores the orders that wait for a timer or for their client.
 type orderPool struct {
-	orders []order
-	free   []orderHandle
+	orders blockPool[order]
 	// timers has a handle in place of each localIndex.
 	timers timerHeap
 }
 
 func (pool *orderPool) addOrder(o *order) orderHandle {
-	last := len(pool.free) - 1
-	if last < 0 {
-		pool.orders = append(pool.orders, *o)
-		return orderHandle(len(pool.orders))
-	}
-	handle := pool.free[last]
-	pool.orders[handle-1], pool.free = *o, pool.free[:last]
-	return handle
+	handle := pool.orders.acquireHandle()
+	*pool.orders.getElement(handle) = *o
+	return orderHandle(handle)
 }
 
 func (pool *orderPool) removeOrder(handle orderHandle) order {
-	pool.free = append(pool.free, handle)
-	return pool.orders[handle-1]
+	pool.orders.releaseHandle(uint32(handle))
+	return *pool.orders.getElement(uint32(handle))
 }
 
 // scheduleOrder makes runOrderTimers continue o after a uniform delay from minDelay to maxDelay.

@@ -50,6 +50,8 @@ type client struct {
 	// returns to it; a new entry after each request would grow the heap by megabytes per second.
 	spareDeadline       time.Duration
 	highestSentSequence uint64
+	// lastArrivalTime is stream.now of the last iteration in which an arrival made the client send.
+	lastArrivalTime time.Duration
 	// misbehavior is nil for a normal client.
 	misbehavior *misbehavior
 
@@ -65,7 +67,7 @@ type client struct {
 	customerID, lastCustomerID reservation.ID
 
 	lastRequest *request
-	queue       queue[arrival]
+	queue       arrivalQueue
 	holds       queue[hold]
 	// dueOrders wait for a request that their checkout can replace.
 	dueOrders queue[orderHandle]
@@ -81,6 +83,7 @@ type replyDigest struct {
 func (c *client) initialize(s *stream, g *group, localIndex uint32) {
 	*c = client{
 		stream: s, group: g, localIndex: localIndex, timerDeadline: never, spareDeadline: never,
+		queue: arrivalQueue{segments: &s.arrivalSegments},
 		index: localIndex*uint32(s.assignment.TotalStreamCount) + uint32(s.index),
 	}
 	if s.assignment.Layout.CustomerLimit == 0 {
@@ -113,6 +116,10 @@ func (c *client) scheduleArrival(scheduled time.Duration, redelivery orderHandle
 	case s.now-scheduled > s.queueTimeout+timerResolution: // The generator itself is too late.
 		c.dropRequest(next)
 	case c.queue.length == 0 && c.canSend():
+		if c.lastArrivalTime != s.now && s.packer == nil {
+			c.lastArrivalTime = s.now
+			s.run.senderCount++
+		}
 		c.sendRequest(c.buildRequest(next), next)
 		c.armTimer()
 	default: // Whatever lets the client send again calls continueSending.

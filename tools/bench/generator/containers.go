@@ -1,6 +1,10 @@
 package generator
 
-import "time"
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/platform/prefetch"
+)
 
 // queue is a FIFO ring that grows on demand and never shrinks. The zero value is empty.
 type queue[T any] struct {
@@ -25,6 +29,74 @@ func (q *queue[T]) pop() T {
 	element := q.elements[q.head]
 	q.head = (q.head + 1) & uint32(len(q.elements)-1)
 	q.length--
+	return element
+}
+
+// poolBlockSize is the number of elements that a blockPool allocates at once.
+const poolBlockSize = 256
+
+// blockPool stores elements under handles, which start at 1. It grows without copying, which would stall the loop.
+type blockPool[T any] struct {
+	blocks     []*[poolBlockSize]T
+	free       []uint32
+	lastHandle uint32
+}
+
+func (pool *blockPool[T]) acquireHandle() (handle uint32) {
+	if last := len(pool.free) - 1; last >= 0 {
+		handle, pool.free = pool.free[last], pool.free[:last]
+		return handle
+	}
+	if pool.lastHandle++; int(pool.lastHandle/poolBlockSize) == len(pool.blocks) {
+		pool.blocks = append(pool.blocks, new([poolBlockSize]T))
+	}
+	return pool.lastHandle
+}
+
+func (pool *blockPool[T]) releaseHandle(handle uint32) { pool.free = append(pool.free, handle) }
+
+func (pool *blockPool[T]) getElement(handle uint32) *T {
+	return &pool.blocks[handle/poolBlockSize][handle%poolBlockSize]
+}
+
+const arrivalsPerSegment = 15
+
+type arrivalSegment struct {
+	arrivals   [arrivalsPerSegment]arrival
+	nextHandle uint32
+}
+
+// arrivalQueue is a FIFO list of segments. In an overload, the rings of all clients would double at the same time.
+type arrivalQueue struct {
+	segments                                  *blockPool[arrivalSegment]
+	headHandle, tailHandle, headIndex, length uint32
+}
+
+func (q *arrivalQueue) push(element arrival) {
+	index := (q.headIndex + q.length) % arrivalsPerSegment
+	if q.length == 0 {
+		q.headHandle = q.segments.acquireHandle()
+		q.tailHandle = q.headHandle
+	} else if index == 0 {
+		handle := q.segments.acquireHandle()
+		q.segments.getElement(q.tailHandle).nextHandle, q.tailHandle = handle, handle
+	}
+	q.segments.getElement(q.tailHandle).arrivals[index] = element
+	q.length++
+}
+
+func (q *arrivalQueue) peek() *arrival {
+	return &q.segments.getElement(q.headHandle).arrivals[q.headIndex]
+}
+
+func (q *arrivalQueue) pop() arrival {
+	element := *q.peek()
+	q.length--
+	if q.headIndex++; q.headIndex == arrivalsPerSegment || q.length == 0 {
+		q.segments.releaseHandle(q.headHandle)
+		q.headHandle, q.headIndex = q.segments.getElement(q.headHandle).nextHandle, 0
+		prefetch.LoadValue(q.segments.getElement(q.headHandle))
+	}
 	return element
 }
 

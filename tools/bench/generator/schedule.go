@@ -7,11 +7,13 @@ import (
 )
 
 const (
-	// maxArrivalsPerIteration keeps a burst or a backlog of arrivals from delaying replies and writes. It is a
-	// quarter of the sockets that one iteration reads, so that unread replies do not accumulate.
-	maxArrivalsPerIteration = 64
-	// maxPipelinedArrivalsPerIteration applies to a stream with so few clients that it writes to no more sockets.
-	maxPipelinedArrivalsPerIteration = 512
+	// maxSendersPerIteration keeps a burst or a backlog of arrivals from delaying replies and writes. It is a
+	// quarter of the sockets that one iteration reads, so that unread replies do not accumulate. Only the first request
+	// of a client counts, because the others share its write.
+	maxSendersPerIteration = 64
+	// A stream with at most maxPipeliningClientCount clients reads all their sockets in each iteration anyway.
+	maxPipeliningClientCount = 4 * maxSendersPerIteration
+	maxArrivalsPerIteration  = 1024
 	// A stream whose lag exceeds saturatedLag takes more, so that each write carries several requests.
 	// Otherwise it would limit an overload before the cluster does (journal/141-overload.md).
 	saturatedLag                     = 100 * time.Millisecond
@@ -35,6 +37,8 @@ type scheduleRun struct {
 	start time.Duration
 	// traffic is the model of the current or last phase.
 	traffic *trafficModel
+	// senderCount is the number of clients that have sent an arrival in this iteration.
+	senderCount int
 	// initialRequestCount is the number of the phase's extra requests that are not scheduled yet.
 	initialRequestCount                       int
 	requests, reconnects, replacements, reads arrivalProcess
@@ -94,18 +98,18 @@ func (s *stream) advanceSchedule() time.Duration {
 
 func (s *stream) scheduleRequests() {
 	run := &s.run
-	budget := maxArrivalsPerIteration
+	budget, maxSenderCount := maxArrivalsPerIteration, maxSendersPerIteration
 	if run.requests.next < s.now-saturatedLag {
-		budget = maxSaturatedArrivalsPerIteration
-	} else if len(s.clients) <= maxArrivalsPerIteration {
-		budget = maxPipelinedArrivalsPerIteration
+		budget, maxSenderCount = maxSaturatedArrivalsPerIteration, maxSaturatedArrivalsPerIteration
+	} else if len(s.clients) <= maxPipeliningClientCount {
+		maxSenderCount = budget
 	}
-	for ; budget > 0 && run.initialRequestCount > 0; budget-- {
+	for run.senderCount = 0; budget > 0 && run.senderCount < maxSenderCount && run.initialRequestCount > 0; budget-- {
 		run.initialRequestCount--
 		s.clients[run.initialRequestCount%len(s.clients)].scheduleRequest(run.phaseStart)
 	}
 	// Arrivals do not wait for unread replies, which would reduce the burst after a stall.
-	for ; budget > 0 && run.requests.next <= s.now; budget-- {
+	for ; budget > 0 && run.senderCount < maxSenderCount && run.requests.next <= s.now; budget-- {
 		s.takeNextSender().scheduleRequest(run.requests.next)
 		run.requests.advance()
 	}

@@ -68,15 +68,16 @@ type stream struct {
 
 	groups []group
 	// groupTable draws the group of a request, and requestShare is this stream's share of all requests.
-	groupTable   aliasTable
-	requestShare float64
-	clients      []client
-	nextSenders  [senderLookahead]*client
-	timers       timerHeap
-	requests     requestPool
-	orders       orderPool
-	frame        []byte
-	queueTimeout time.Duration
+	groupTable      aliasTable
+	requestShare    float64
+	clients         []client
+	nextSenders     [senderLookahead]*client
+	timers          timerHeap
+	requests        requestPool
+	orders          orderPool
+	arrivalSegments blockPool[arrivalSegment]
+	frame           []byte
+	queueTimeout    time.Duration
 	// backlog lists the clients whose queue was not empty at some time since the last flush.
 	backlog []*client
 	// maxStandbyCount is the number of clients for which the process has a second descriptor.

@@ -209,6 +209,8 @@ type TimelinePoint struct {
 	LatencyP50Ms      Value `json:"latency_p50_ms"`
 	LatencyP99Ms      Value `json:"latency_p99_ms"`
 	LatencyMaxMs      Value `json:"latency_max_ms"`
+	// SchedulingLagMaxMs is the generator's own part of a spike.
+	SchedulingLagMaxMs Value `json:"scheduling_lag_max_ms"`
 }
 
 // PercentilePoint is one point of a latency distribution.
@@ -248,6 +250,9 @@ func (aggregator *Aggregator) CloseWindow(window *Window) Summary {
 			LatencyP50Ms: Value(second.P50Ms), LatencyP99Ms: Value(second.P99Ms),
 			LatencyMaxMs: Value(second.MaxMs),
 		})
+		if index < len(window.maxLags) {
+			summary.Timeline[index].SchedulingLagMaxMs = Value(window.maxLags[index]) / 1000
+		}
 	}
 	// Four points per decade of the tail, for as long as the tail has a request.
 	for step := 0.0; math.Pow(10, step/4) <= float64(window.latency.getCount()); step++ {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/metrics"
 	"runtime/pprof"
 	"syscall"
 	"time"
@@ -11,13 +12,16 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// SampleOwnUsage returns the CPU time and the peak RSS of this process, without a Time.
+// SampleOwnUsage returns the usage of this process, without a Time.
 func SampleOwnUsage() UsageSample {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
 	peakRSSBytes := usage.Maxrss << 10
+	collections := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(collections)
 	return UsageSample{CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), RSSBytes: peakRSSBytes,
-		PeakRSSBytes: peakRSSBytes}
+		PeakRSSBytes: peakRSSBytes, CollectionCount: collections[0].Value.Uint64(),
+		PageFaultCount: uint64(usage.Minflt + usage.Majflt)}
 }
 
 // ReadStealTime returns the CPU time that the host has taken from this machine since its boot.

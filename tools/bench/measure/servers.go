@@ -24,6 +24,12 @@ const (
 	MetricPeakConsumerRSSMiB         workload.Metric = "peak_consumer_rss_mib"
 )
 
+// The garbage collections and the page faults of all generator processes, which cause scheduling lag.
+const (
+	MetricGeneratorCollectionCount workload.Metric = "generator_gc_count"
+	MetricGeneratorPageFaultCount  workload.Metric = "generator_page_fault_count"
+)
+
 // Role is the job of a process.
 type Role int
 
@@ -47,6 +53,8 @@ type UsageSample struct {
 	StealTime time.Duration
 	// SentPacketCount is 0 unless the process is a generator.
 	SentPacketCount uint64
+	// CollectionCount and PageFaultCount are 0 for a node.
+	CollectionCount, PageFaultCount uint64
 }
 
 // StatusSample is the status of one replica. Its counts start at zero with each ProcessStart.
@@ -146,14 +154,20 @@ func interpolateIncrease(series []UsageSample, summary Summary, getValue func(Us
 func (sample UsageSample) getCPUMicroseconds() float64 { return sample.CPUTime.Seconds() * 1e6 }
 func (sample UsageSample) getStealSeconds() float64    { return sample.StealTime.Seconds() }
 func (sample UsageSample) getSentPacketCount() float64 { return float64(sample.SentPacketCount) }
+func (sample UsageSample) getCollectionCount() float64 { return float64(sample.CollectionCount) }
+func (sample UsageSample) getPageFaultCount() float64  { return float64(sample.PageFaultCount) }
 
 func (samples *Samples) addStealAndPacketMetrics(summary Summary) {
 	metrics := summary.Metrics
 	for _, series := range samples.usage[RoleCoordinator] {
 		metrics.Set(workload.MetricStealCPUS, interpolateIncrease(series, summary, UsageSample.getStealSeconds))
 	}
-	packetCount := 0.0
+	var packetCount, collectionCount, pageFaultCount float64
 	for _, series := range samples.usage[RoleGenerator] {
+		collectionCount += interpolateIncrease(series, summary, UsageSample.getCollectionCount)
+		pageFaultCount += interpolateIncrease(series, summary, UsageSample.getPageFaultCount)
+		metrics.Set(MetricGeneratorCollectionCount, math.Round(collectionCount))
+		metrics.Set(MetricGeneratorPageFaultCount, math.Round(pageFaultCount))
 		packetCount += interpolateIncrease(series, summary, UsageSample.getSentPacketCount)
 		metrics.Set(workload.MetricClientPacketsPerRequest, packetCount/metrics.Get(MetricScheduledCount))
 	}

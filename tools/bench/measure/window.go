@@ -40,6 +40,8 @@ type Window struct {
 	sliding                             *slidingLatency
 	validHoldCount, successfulHoldCount int64
 	scheduledClients, servedClients     bitSet
+	// maxLags has the highest scheduling lag of each second, in microseconds.
+	maxLags []uint32
 
 	// These select by the time at which the client observed them.
 	acknowledgementCounts []uint32
@@ -133,6 +135,11 @@ func (window *Window) addRequest(request *history.Request, validHoldCount, succe
 	isScheduledInside := window.contains(request.Scheduled)
 	if isScheduledInside {
 		window.lag.addFinite(time.Duration(request.LagMicroseconds) * time.Microsecond)
+		second := int((request.Scheduled - window.start) / time.Second)
+		for second >= len(window.maxLags) {
+			window.maxLags = append(window.maxLags, 0)
+		}
+		window.maxLags[second] = max(window.maxLags[second], request.LagMicroseconds)
 	}
 	if request.Outcome != history.OutcomeAcknowledged {
 		window.addUnacknowledged(request.Client, request.Scheduled)

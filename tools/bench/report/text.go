@@ -59,6 +59,7 @@ var latencyColumns = []metricColumn{
 	{"max ms", workload.MetricLatencyMaxMs},
 	{"worst 1 s p99", workload.MetricWorstSecondP99Ms},
 	{"generator lag p99", workload.MetricSchedulingLagP99Ms},
+	{"generator GCs", measure.MetricGeneratorCollectionCount},
 	{"feed lag p99", workload.MetricFeedLagP99Ms},
 	{"read p99", workload.MetricReadLatencyP99Ms},
 }
