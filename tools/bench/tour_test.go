@@ -57,6 +57,42 @@ func TestTourFieldsSurviveAFailover(t *testing.T) {
 	}
 }
 
+// loadShortTour returns a tour of about 3 s in which holds also end.
+func loadShortTour(t *testing.T) *workload.Workload {
+	w := loadScaledWorkload(t, "tour", 0.07, 1000)
+	w.Inventory.SeatsPerSection, w.Consumers.Count = 100, 1
+	w.Readers = workload.Readers{SeatMapsPerS: 50, ShowReadsPerS: 50}
+	for index := range w.Phases {
+		phase := &w.Phases[index]
+		phase.RequestFractions = map[string]float64{"services": 0.1, "http": 0.5}
+		phase.Traffic.HoldTimeoutS, phase.Traffic.InvalidEventFraction = 1, 0.05
+		phase.Traffic.Checkout = &workload.Checkout{ConfirmFraction: 0.2, ReleaseFraction: 0.5, MaxDelayS: 1,
+			RedeliveryFraction: 1}
+	}
+	return w
+}
+
+func TestHTTPClientsOfATourSurviveAKilledGateway(t *testing.T) {
+	t.Parallel()
+	w := loadShortTour(t)
+	w.Faults = []workload.Fault{{AtS: 1, Action: workload.ActionKillGateway, Targets: []string{"g0"}}}
+	w.Phases[len(w.Phases)-1].Traffic.ReconnectFractionPerS = 2
+	result := requirePass(t, Options{Workload: w, HasTLS: true})
+	requireEveryCheck(t, result)
+	if details := result.CheckDetails; min(details.SearchCount, details.SeatMapCount, details.ShowReadCount) == 0 {
+		t.Errorf("the run has %+v, expected checked searches, maps and counts", details)
+	}
+}
+
+func TestPacksLoadTheReplicasDirectly(t *testing.T) {
+	t.Parallel()
+	result := requirePass(t, Options{Workload: loadShortTour(t), HasTLS: true, SendsPacks: true, ThreadCount: 2})
+	requireEveryCheck(t, result)
+	if result.CheckDetails.SearchCount == 0 {
+		t.Errorf("the run has %+v, expected checked searches", result.CheckDetails)
+	}
+}
+
 func TestGroupCredentialNeedsTLS(t *testing.T) {
 	t.Parallel()
 	w := loadScaledWorkload(t, "trickle", 0.1, 100)

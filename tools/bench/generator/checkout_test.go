@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,11 +20,16 @@ var (
 	tourLayout = venue.Layout{FirstShow: 1, ShowCount: 2, SectionsPerShow: 2, SeatsPerSection: 45, SeatsPerRow: 10,
 		PriceLevelCount: 3, PriceLevelsPerSection: 2, CustomerLimit: 4}
 	tourShape = history.Shape{SeatCount: 180, ClientCount: 100, StreamCount: 1, IsExclusive: true, HasExpiry: true,
-		SeatsPerSection: 45, SeatsPerRow: 10, PriceRangeCount: 2, CustomerLimit: 4, SeatsPerShow: 90}
+		SeatsPerSection: 45, SeatsPerRow: 10, PriceRangeCount: 2, PriceLevelCount: 3, CustomerLimit: 4, SeatsPerShow: 90}
+)
+
+var (
+	sectionMix = workload.OperationMix{Hold: 0.3, HoldBestAvailable: 0.3, Lookup: 0.1, LookupAvailability: 0.3}
+	showMix    = workload.OperationMix{Hold: 0.2, HoldInShow: 0.7, Lookup: 0.05, LookupAvailability: 0.05}
 )
 
 // newTourStream returns a stream whose sessions never connect, so every arrival stays in its client's queue.
-func newTourStream(t *testing.T, seed uint64) *stream {
+func newTourStream(t *testing.T, seed uint64, mix workload.OperationMix) *stream {
 	s := newTestStream(t, 0, workload.Group{ClientFraction: 1, RequestFraction: 1, MaxInFlight: 1,
 		Behavior: workload.BehaviorNormal})
 	s.assignment.Layout, s.random, s.queueTimeout = tourLayout, venue.NewRandom(seed, 0), time.Hour
@@ -35,7 +41,7 @@ func newTourStream(t *testing.T, seed uint64) *stream {
 	}
 	s.run.traffic = newTrafficCompiler(seed, 2, 2).compileTraffic(workload.Traffic{
 		EventsPerRequest: map[string]float64{"1": 0.3, "3": 0.6, "5": 0.1}, HoldTimeoutS: 2, InvalidEventFraction: 0.05,
-		OperationMix: workload.OperationMix{Hold: 0.3, HoldBestAvailable: 0.3, Lookup: 0.1, LookupAvailability: 0.3},
+		OperationMix: mix,
 		Checkout: &workload.Checkout{ConfirmFraction: 0.05, ReleaseFraction: 0.75, MaxDelayS: 3,
 			RedeliveryFraction: 0.5},
 	})
@@ -65,6 +71,8 @@ func (s *stream) runArrival(execute func(*request) []reservation.Result) {
 
 // modelTour runs the generator's requests on the reference model.
 type modelTour struct {
+	// mix is sectionMix by default.
+	mix             workload.OperationMix
 	unknownFraction float64
 	// alterEvent, alterRedelivery and alterResult inject faults, unless they are nil.
 	alterEvent, alterRedelivery func(*reservation.Event)
@@ -104,7 +112,7 @@ func (tour *modelTour) createVenue() {
 }
 
 func (tour *modelTour) runAndCheck(t *testing.T, seed uint64) (result *checker.Result, chunks []*history.Chunk) {
-	s, streamingChecker := newTourStream(t, seed), checker.New(tourShape)
+	s, streamingChecker := newTourStream(t, seed, cmp.Or(tour.mix, sectionMix)), checker.New(tourShape)
 	s.environment.Emit = func(chunk *history.Chunk, _ func()) {
 		chunks = append(chunks, chunk)
 		streamingChecker.AddChunk(chunk)
@@ -130,8 +138,13 @@ func (tour *modelTour) runAndCheck(t *testing.T, seed uint64) (result *checker.R
 }
 
 func TestCorrectToursHaveNoViolation(t *testing.T) {
+	checkCorrectTours(t, sectionMix)
+	checkCorrectTours(t, showMix)
+}
+
+func checkCorrectTours(t *testing.T, mix workload.OperationMix) {
 	for seed := range uint64(12) {
-		tour := modelTour{unknownFraction: []float64{0, 0.002, 0.03}[seed%3]}
+		tour := modelTour{mix: mix, unknownFraction: []float64{0, 0.002, 0.03}[seed%3]}
 		result, chunks := tour.runAndCheck(t, seed)
 		if result.GetViolationCount() != 0 ||
 			min(result.RedeliveryCount, result.LimitRejectionCount, result.LateEventCount) == 0 ||
@@ -156,6 +169,18 @@ func newEventFault(operation reservation.Operation, alter func(*reservation.Even
 func newResultFault(operation reservation.Operation, alter func(*reservation.Result)) modelTour {
 	return modelTour{alterResult: func(actual reservation.Operation, result *reservation.Result) {
 		if actual == operation && result.Status == reservation.StatusOK {
+			alter(result)
+		}
+	}}
+}
+
+func newShowSearchFault(alter func(*reservation.Event)) modelTour {
+	return modelTour{mix: showMix, alterEvent: newEventFault(reservation.OperationHoldInShow, alter)}
+}
+
+func newShowResultFault(status reservation.Status, alter func(*reservation.Result)) modelTour {
+	return modelTour{mix: showMix, alterResult: func(operation reservation.Operation, result *reservation.Result) {
+		if operation == reservation.OperationHoldInShow && result.Status == status {
 			alter(result)
 		}
 	}}
@@ -192,6 +217,22 @@ func TestChecksFindWrongAnswersOfATour(t *testing.T) {
 			modelTour{alterRedelivery: newEventFault(reservation.OperationHold, func(e *event) { e.Value++ })}},
 		"an operation ID is forgotten": {"the redelivered", modelTour{alterRedelivery: newEventFault(
 			reservation.OperationConfirmReservation, func(e *event) { e.OperationID[0]++ })}},
+		"a hold in a show ignores the price level": {"expected price level", newShowSearchFault(func(e *event) {
+			*e = e.WithClass(tourLayout.GetLevelClass(1))
+		})},
+		"a hold in a show crosses rows": {"are not adjacent", newShowResultFault(reservation.StatusOK,
+			func(r *reservation.Result) { r.Seat = 9 })},
+		"a hold in a show names no section": {"names other seats", newShowResultFault(reservation.StatusOK,
+			func(r *reservation.Result) { r.GetPayload()[0] = 2 })},
+		"a hold in a show omits a section": {"expected ok", newShowSearchFault(func(e *event) {
+			*e = e.WithSectionRange(0, 0)
+		})},
+		"held seats count as sold out": {"expected temporarily_held", newShowResultFault(
+			reservation.StatusTemporarilyHeld, func(r *reservation.Result) { r.Status = reservation.StatusSoldOut })},
+		"a hold in a show ignores the limit": {"above the limit",
+			newShowSearchFault(func(e *event) { e.CustomerID = reservation.ID{} })},
+		"a redelivered hold in a show takes seats": {"the redelivered", modelTour{mix: showMix,
+			alterRedelivery: newEventFault(reservation.OperationHoldInShow, func(e *event) { e.Value++ })}},
 		"a refused hold takes seats": {"expected free", newResultFault(reservation.OperationHold,
 			func(r *reservation.Result) { r.Status = reservation.StatusStateFull })},
 	} {
@@ -206,7 +247,12 @@ func TestChecksFindWrongAnswersOfATour(t *testing.T) {
 }
 
 func TestTourRequestsAllocateNothing(t *testing.T) {
-	s, results := newTourStream(t, 1), make([]reservation.Result, workload.MaxEventsPerRequest)
+	checkAllocations(t, sectionMix)
+	checkAllocations(t, showMix)
+}
+
+func checkAllocations(t *testing.T, mix workload.OperationMix) {
+	s, results := newTourStream(t, 1, mix), make([]reservation.Result, workload.MaxEventsPerRequest)
 	s.assignment.IsNullServer = true
 	s.environment.Emit = func(_ *history.Chunk, release func()) { release() }
 	const arrivalCount = 20_000

@@ -128,9 +128,13 @@ func (h *httpChannel) HandleOpen(conn *eventloop.Conn) {
 func (h *httpChannel) HandleData(_ *eventloop.Conn, data []byte) int {
 	h.client.stream.now = eventloop.ReadClock()
 	response, size, err := parseHTTPResponse(data)
-	if err != nil || h.responseDeadline == never {
+	switch {
+	case h.responseDeadline == never:
 		h.resetConnection()
-	} else if size > 0 {
+	case err != nil:
+		h.handleResponse(httpResponse{})
+		h.resetConnection()
+	case size > 0:
 		h.handleResponse(response)
 		h.client.continueSending()
 	}

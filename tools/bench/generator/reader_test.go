@@ -25,7 +25,7 @@ func TestHTTPResponseIsParsedOnlyWhenComplete(t *testing.T) {
 }
 
 func TestReaderRequestsChangesWithoutAllocation(t *testing.T) {
-	s := newTourStream(t, 1)
+	s := newTourStream(t, 1, sectionMix)
 	s.assignment.Readers.SeatMapsPerS, s.now = 1, 4*time.Second
 	s.run.traffic.sections = newAliasTable([]float64{1})
 	s.createReaders()

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"fmt"
-	"strconv"
 	"time"
 )
 
@@ -41,8 +40,8 @@ func assignIfSet[T any](target, source *T) {
 	}
 }
 
-// NewDefault returns an on-sale that is scaled to cpuCount cores and lasts 12 seconds.
-// With 32 cores or more it has the full 60,000 clients and 400,000 requests per second.
+// NewDefault returns a tour that is scaled to cpuCount cores, and whose times are compressed into 10 seconds.
+// With 32 cores or more it has the full 52 shows, 60,000 clients and 400,000 requests per second.
 // Its criteria contain no timings, because they depend on the machine.
 func NewDefault(cpuCount int) *Workload {
 	const fullSizeCPUCount = 32
@@ -52,31 +51,38 @@ func NewDefault(cpuCount int) *Workload {
 	}
 	requestsPerS := float64(12_500 * cpuCount)
 	traffic := Traffic{
-		EventsPerRequest:     map[string]float64{},
-		OperationMix:         OperationMix{Hold: 0.45, Confirm: 0.01, Release: 0.44, Lookup: 0.1},
-		Skew:                 Skew{ZipfExponent: 0.9, HotSectionFraction: 0.05},
+		EventsPerRequest: map[string]float64{"1": 0.1, "2": 0.4, "3": 0.1, "4": 0.3, "6": 0.05, "8": 0.05},
+		OperationMix:     OperationMix{HoldInShow: 0.45, Hold: 0.1, LookupAvailability: 0.25, Lookup: 0.2},
+		Checkout: &Checkout{
+			ConfirmFraction: 0.5, ReleaseFraction: 0.1, MinDelayS: 0.5, MaxDelayS: 3, RedeliveryFraction: 0.02,
+		},
+		Skew:                 Skew{ShowZipfExponent: new(1.0), ZipfExponent: 0.9},
 		InvalidEventFraction: 0.005,
+		HoldTimeoutS:         4,
 	}
-	for eventCount := 1; eventCount <= 8; eventCount++ {
-		traffic.EventsPerRequest[strconv.Itoa(eventCount)] = 1.0 / 8
-	}
-	return &Workload{
+	workload := &Workload{
 		Name:         "default",
 		Seed:         1,
 		ReplicaCount: defaultReplicaCount,
-		Inventory: Inventory{ShowCount: 100 * cpuCount / fullSizeCPUCount, SectionsPerShow: 100,
-			SeatsPerSection: 1000},
-		Clients: Clients{
-			Count:          1875 * cpuCount,
-			QueueTimeoutMs: defaultQueueTimeoutMs,
-			Groups: []Group{{Name: "clients", ClientFraction: 1, RequestFraction: 1, MaxInFlight: 8,
-				Behavior: BehaviorNormal}},
+		HasArchive:   true,
+		Inventory: Inventory{
+			ShowCount: 52 * cpuCount / fullSizeCPUCount, SectionsPerShow: 100, SeatsPerSection: 500, SeatsPerRow: 25,
+			PriceLevelCount: 6, PriceLevelsPerSection: 2, CustomerLimit: 8,
 		},
-		Traffic: traffic,
+		Clients: Clients{Count: 1875 * cpuCount, QueueTimeoutMs: defaultQueueTimeoutMs, Groups: []Group{
+			{Name: "services", ClientFraction: 0.03, RequestFraction: 0.55, MaxInFlight: 64},
+			{Name: "kiosks", ClientFraction: 0.82, RequestFraction: 0.4, MaxInFlight: 8},
+			{Name: "http", ClientFraction: 0.15, RequestFraction: 0.05, MaxInFlight: 1, Protocol: ProtocolHTTP},
+		}},
+		Traffic:   traffic,
+		Consumers: Consumers{Count: 1},
+		Readers:   Readers{SeatMapsPerS: requestsPerS / 40, ShowReadsPerS: requestsPerS / 40},
 		Phases: []Phase{
-			{Name: "warmup", DurationS: 2, RequestsPerS: requestsPerS, Arrival: ArrivalPoisson, Traffic: traffic},
-			{Name: "peak", DurationS: 10, RequestsPerS: requestsPerS, Arrival: ArrivalPoisson, Traffic: traffic},
+			{Name: "warmup", DurationS: 2, RequestsPerS: requestsPerS, Traffic: traffic},
+			{Name: "peak", DurationS: 8, RequestsPerS: requestsPerS, Traffic: traffic},
 		},
 		PassCriteria: []Criterion{{Metric: MetricAcknowledgedFraction, Min: new(1.0)}},
 	}
+	workload.applyDefaults()
+	return workload
 }
