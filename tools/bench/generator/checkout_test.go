@@ -20,7 +20,8 @@ var (
 	tourLayout = venue.Layout{FirstShow: 1, ShowCount: 2, SectionsPerShow: 2, SeatsPerSection: 45, SeatsPerRow: 10,
 		PriceLevelCount: 3, PriceLevelsPerSection: 2, CustomerLimit: 4}
 	tourShape = history.Shape{SeatCount: 180, ClientCount: 100, StreamCount: 1, IsExclusive: true, HasExpiry: true,
-		SeatsPerSection: 45, SeatsPerRow: 10, PriceRangeCount: 2, PriceLevelCount: 3, CustomerLimit: 4, SeatsPerShow: 90}
+		SeatsPerSection: 45, SeatsPerRow: 10, PriceRangeCount: 2, PriceLevelCount: 3, CustomerLimit: 4,
+		SeatsPerShow: 90}
 )
 
 var (
@@ -227,7 +228,7 @@ func TestChecksFindWrongAnswersOfATour(t *testing.T) {
 		"a hold in a show omits a section": {"expected ok", newShowSearchFault(func(e *event) {
 			*e = e.WithSectionRange(0, 0)
 		})},
-		"held seats count as sold out": {"expected temporarily_held", newShowResultFault(
+		"held seats count as sold out": {"has status sold_out", newShowResultFault(
 			reservation.StatusTemporarilyHeld, func(r *reservation.Result) { r.Status = reservation.StatusSoldOut })},
 		"a hold in a show ignores the limit": {"above the limit",
 			newShowSearchFault(func(e *event) { e.CustomerID = reservation.ID{} })},

@@ -153,7 +153,8 @@ func (result *jsonResult) matchesEvent(event *reservation.Event) bool {
 func (codec *httpCodec) decodeResults(body []byte, events []reservation.Event) []reservation.Result {
 	scanner, resultDepth := jsonScanner{input: body}, min(len(events), 2)
 	for index := range events {
-		result := jsonResult{show: absent, sectionID: absent, labelledSection: absent}
+		result := &codec.fields
+		*result = jsonResult{show: absent, sectionID: absent, labelledSection: absent}
 		for name, value := scanner.readMember(resultDepth); name != nil; name, value = scanner.readMember(resultDepth) {
 			result.setField(name, value, codec.layout.SeatsPerRow)
 		}

@@ -15,6 +15,7 @@ import (
 type httpCodec struct {
 	layout        *venue.Layout
 	body, message []byte
+	fields        jsonResult
 	results       [workload.MaxEventsPerRequest]reservation.Result
 }
 

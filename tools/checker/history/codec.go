@@ -62,7 +62,7 @@ func (shape Shape) Validate() error {
 			shape.SeatsPerSection, reservation.MaxClassifiedCapacity)
 	}
 	seatCount := int(shape.GetSeatsPerShow())
-	if shape.SeatCount%seatCount+seatCount%max(shape.SeatsPerSection, 1) != 0 {
+	if shape.SeatsPerSection != 0 && shape.SeatCount%seatCount+seatCount%shape.SeatsPerSection != 0 {
 		return fmt.Errorf("history has %d seats per show, expected whole sections and a divisor of its %d seats",
 			seatCount, shape.SeatCount)
 	}
