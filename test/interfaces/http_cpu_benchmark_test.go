@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
@@ -113,11 +115,15 @@ func BenchmarkHTTPCPU(b *testing.B) {
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, cluster.Close()) })
 	connections, entityTags := make([]*httpConnection, loadedConnectionCount), make([]string, loadedConnectionCount)
+	var firstCalls errgroup.Group // The node closes a connection that sends no request.
 	for index := range connections {
 		connections[index] = dialHTTP(b, cluster, 0)
-		_, err := connections[index].call("GET /v1/shows", "", "") // The node closes an unused connection.
-		require.NoError(b, err)
+		firstCalls.Go(func() error {
+			_, err := connections[index].call("GET /v1/shows", "", "")
+			return err
+		})
 	}
+	require.NoError(b, firstCalls.Wait())
 	runCall := func(b *testing.B, call venueCall, connectionCount int) {
 		startCPUTime := cluster.GetUsage(gatewayID).CPUTime
 		runWorkers(b, connectionCount, func(worker int, operation reservation.Operation, id reservation.ID) error {

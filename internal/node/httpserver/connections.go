@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -63,7 +64,9 @@ func (l *budgetListener) Accept() (net.Conn, error) {
 		_ = socket.Close() // Nothing was read or written.
 		return nil, err
 	}
-	connection := &budgetConnection{Conn: socket, isRefused: isRefused, openTime: readOpenTime(socket)}
+	connection := &budgetConnection{
+		Conn: socket, transport: socket, isRefused: isRefused, openTime: readOpenTime(socket),
+	}
 	if isRefused {
 		connection.release = sync.OnceFunc(func() { <-l.refusalSlots })
 		l.anonymousRefused.addConnection(connection)
@@ -108,6 +111,7 @@ func (l *budgetListener) Close() error {
 
 type budgetConnection struct {
 	net.Conn
+	transport        io.ReadWriter // It reads and writes Conn.
 	listenerCtx      context.Context
 	isRefused        bool
 	release          func()

@@ -56,7 +56,7 @@ func newHTTPConnection(server *Server, socket *budgetConnection) *httpConnection
 	if server.tlsConfig != nil {
 		c.stream = tls.Server(socket, server.tlsConfig)
 	}
-	c.input.R = c.stream
+	c.input.R, socket.transport = c.stream, newDirectSocket(socket.Conn)
 	c.reader = bufio.NewReaderSize(&c.input, readBufferSize)
 	return c
 }

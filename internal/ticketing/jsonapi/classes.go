@@ -71,6 +71,9 @@ func (e *Event) HasAlternatives() bool {
 
 // ExpandAlternatives replaces the lists of each event, and keeps the other events. An error is an *InputError.
 func ExpandAlternatives(events []Event) (alternatives Alternatives, err error) {
+	if len(events) == 1 && !events[0].HasAlternatives() {
+		return Alternatives{Events: events, counts: []int{1}}, nil
+	}
 	for index := range events {
 		expanded := events[index : index+1]
 		if event := &events[index]; event.HasAlternatives() {

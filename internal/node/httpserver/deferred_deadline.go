@@ -21,5 +21,5 @@ func (c *budgetConnection) Read(buffer []byte) (int, error) {
 	if deadline := c.deferredDeadline.Swap(0); deadline != 0 {
 		_ = c.Conn.SetReadDeadline(deadlineOrigin.Add(time.Duration(deadline))) // The read fails too.
 	}
-	return c.Conn.Read(buffer)
+	return c.transport.Read(buffer)
 }
