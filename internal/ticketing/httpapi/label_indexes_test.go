@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -115,5 +116,23 @@ func TestWriteNeedsNoIndex(t *testing.T) {
 				t.Errorf("%s: %d requests in %v, expected lookups after one timeout", name, c.requestCount, duration)
 			}
 		})
+	}
+}
+
+func TestShowOfManySectionsIsReadWithOneLookup(t *testing.T) {
+	cluster, manifest := fakecluster.New(t), []string{"section,row,seat,price_level"}
+	for section := range 70 {
+		manifest = append(manifest, fmt.Sprintf("S%d,A,1,P%d", section, section%2))
+	}
+	c, reference := newCountingCaller(t, cluster), (&delayedState{Cluster: cluster}).newCaller(t)
+	c.expect(200, "POST /v1/shows/2/manifest?customer_limit=3", "", strings.Join(manifest, "\n"))
+	for _, event := range []string{
+		`"set_limit_scope","limit_group":5`,
+		`"hold","section":"S9","seat_index":0,"timeout_seconds":1,"reservation_id":"` + orderID + `"`,
+		`"set_seat_class","section":"S3","seat_index":0,"allocation":"fans"`,
+	} {
+		cluster.AdvanceTime(time.Minute)
+		c.expect(200, "POST /v1/requests", "", `{"events":[{"show":2,"operation":`+event+`}]}`, `"ok"`)
+		c.expectOneRequest(200, "GET /v1/shows/2", "", "", reference.expect(200, "GET /v1/shows/2", "", ""))
 	}
 }

@@ -38,14 +38,6 @@ func (h *handler) getReservation(
 	return found, err
 }
 
-func (h *handler) getShow(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
-	selector, _, err := parseSelector(request)
-	if err != nil {
-		return nil, err
-	}
-	return h.beginShowRequest(ctx, *selector.Show).GetShow(ctx, *selector.Show)
-}
-
 func (h *handler) getSection(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
 	selector, query, err := parseSelector(request, "allocation", "price_level", "accessible")
 	allocation, allocationError := parseClassName(query, "allocation")

@@ -80,3 +80,15 @@ func appendValue(output []byte, value any) []byte {
 	_ = encoder.Encode(value) // The fields of a result always encode.
 	return bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))
 }
+
+// EncodedShow is a Show whose Sections are nil, with their JSON.
+type EncodedShow struct {
+	Show            Show
+	EncodedSections []byte
+}
+
+// AppendJSON implements httpjson.Appender.
+func (s EncodedShow) AppendJSON(output []byte) []byte {
+	before, after, _ := bytes.Cut(appendValue(nil, s.Show), []byte(`,"sections":null`))
+	return append(append(appendKey(append(output, before...), "sections"), s.EncodedSections...), after...)
+}

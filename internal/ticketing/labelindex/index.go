@@ -105,6 +105,9 @@ func New(show uint32, labels *ShowLabels) *Index {
 	return index
 }
 
+// GetSectionCount returns a lower bound of the number of sections.
+func (i *Index) GetSectionCount() int { return len(i.sectionsByID) }
+
 // FindSectionID returns the section with a label.
 func (i *Index) FindSectionID(label *reservation.Label) (id uint32, isFound bool) {
 	if s := i.sectionsByLabel[string(TrimPadding(label[:]))]; s != nil {

@@ -34,6 +34,7 @@ const (
 	KindSnapshotPage  Kind = "snapshot_page"
 	KindSectionSeats  Kind = "section_seats"
 	KindLabels        Kind = "labels"
+	KindShow          Kind = "show"
 	KindShowLabels    Kind = "show_labels"
 	KindLookups       Kind = "lookups"
 )
@@ -68,6 +69,7 @@ type Answer struct {
 	Page    *reservation.Page         `json:"page,omitempty"`
 	Seats   *reservation.SectionSeats `json:"seats,omitempty"`
 	Labels  []string                  `json:"labels,omitempty"`
+	Show    *Show                     `json:"show,omitempty"`
 	Views   []View                    `json:"views,omitempty"`
 	Results []byte                    `json:"results,omitempty"`
 	// ShowLabels is inventory.LabelCopy.Labels.
@@ -105,6 +107,7 @@ var readersByKind = map[Kind]func(context.Context, replicaState, Query, *Answer)
 	KindSeatMap: readViews, KindSectionCounts: readSeatMap, KindLayout: readLayout, KindReservations: readPage,
 	KindLabels: readLabels, KindLookups: readLookups, KindSnapshotPage: readSnapshotPage,
 	KindSectionSeats: readSectionSeats, KindAvailability: readViews, KindShowLabels: readShowLabels,
+	KindShow: readShow,
 }
 
 // AnswerQuery is packlog.Application.AnswerQuery. It takes a Query and returns an *Answer.
