@@ -11,5 +11,12 @@ func RefuseCrossOriginWrites(handler http.Handler) http.Handler {
 			"cross-origin writes are refused: the Origin header is %q and the Sec-Fetch-Site header is %q",
 			request.Header.Get("Origin"), request.Header.Get("Sec-Fetch-Site")))
 	}))
-	return protection.Handler(handler)
+	protected := protection.Handler(handler)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header["Origin"] == nil && request.Header["Sec-Fetch-Site"] == nil { // No browser has sent it.
+			handler.ServeHTTP(writer, request)
+		} else {
+			protected.ServeHTTP(writer, request)
+		}
+	})
 }

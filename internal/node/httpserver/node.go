@@ -92,7 +92,7 @@ func buildBatch(request *packlog.Request) (batch multibatch.Batch, err error) {
 
 // GetBearerToken returns the token in the Authorization header, or "".
 func GetBearerToken(request *http.Request) string {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	scheme, token, _ := strings.Cut(httpjson.GetHeader(request, "Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return ""
 	}

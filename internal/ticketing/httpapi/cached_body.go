@@ -93,12 +93,12 @@ func decompressView(view stateread.View) []byte {
 func (b *cachedBody) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	header["Etag"], header["Cache-Control"], header["Vary"] = b.entityTag, revalidatedCacheControl, varyByEncoding
-	if strings.Contains(request.Header.Get("If-None-Match"), b.entityTag[0][len("W/"):]) {
+	if strings.Contains(httpjson.GetHeader(request, "If-None-Match"), b.entityTag[0][len("W/"):]) {
 		writer.WriteHeader(http.StatusNotModified)
 		return
 	}
 	getContent := b.getPlain
-	if acceptsGzip(request.Header.Get("Accept-Encoding")) {
+	if acceptsGzip(httpjson.GetHeader(request, "Accept-Encoding")) {
 		getContent = b.getCompressed
 	}
 	content := getContent()

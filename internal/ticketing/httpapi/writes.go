@@ -100,7 +100,7 @@ func (h *handler) execute(
 	}
 	events = alternatives.Events
 	submitter := requestSubmitter{handler: h, principal: principal, key: key, eventCount: len(events)}
-	if submitter.key, err = submitter.selectKeyForm(ctx, request.Header.Get("Idempotency-Key")); err != nil {
+	if submitter.key, err = submitter.selectKeyForm(ctx, httpjson.GetHeader(request, "Idempotency-Key")); err != nil {
 		return nil, err
 	}
 	var index *labelindex.Index
