@@ -26,6 +26,7 @@ func (e *Executor) AdmitBatches(task *Task) {
 		e.sessions.PrefetchSession(batches[index].Session)
 	}
 	e.sessions.BeginPrepare(task.header.Timestamp, task.rulesVersion)
+	task.releasedSegments = e.sessions.GetReleasedSegments()
 	if task.header.HasSystemOp() && task.systemOp.EndsSessions() {
 		e.sessions.RemoveAllSessions()
 	}
@@ -43,11 +44,11 @@ func (e *Executor) AdmitBatches(task *Task) {
 				e.admitLimitRaise(task.raises[index])
 			}
 		case multibatch.KindOpenSession:
-			openings[0].session, batch.status = e.sessions.Open(batch.Session, openings[0].secretHash)
+			openings[0].session, batch.status = e.sessions.Open(batch.Session, openings[0].secretHash, batch.Sender)
 			openings = openings[1:]
 		case multibatch.KindCloseSession:
 			batch.status = e.sessions.Close(batch.Session)
-		case multibatch.KindKeyedRequest, multibatch.KindQuery:
+		case multibatch.KindKeyedRequest, multibatch.KindQuery, multibatch.KindNameActor:
 			batch.status = multibatch.StatusApplied // Unless Apply finds the key.
 		}
 	}

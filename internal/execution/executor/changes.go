@@ -91,7 +91,7 @@ func (e *Executor) CanListState() bool {
 // recordEvents records batch if it was applied and is no query. It returns events without the prefix that belongs to
 // batch.
 func (e *Executor) recordEvents(batch *decodedBatch, events, results []byte) []byte {
-	if batch.kind == multibatch.KindOpenSession {
+	if batch.kind == multibatch.KindOpenSession || batch.kind == multibatch.KindNameActor {
 		return events
 	}
 	size := int(batch.eventCount) * packlog.EventSize

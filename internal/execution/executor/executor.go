@@ -124,6 +124,7 @@ func (e *Executor) Apply(task *Task) {
 	defer e.machine.annotatePanic(task.info.Op)
 	e.prefetchStart(task)
 	e.applySystemPart(task)
+	e.replies.ReleaseSegments(task.releasedSegments)
 	e.keys.BeginPrepare(task.header.Timestamp, task.rulesVersion)
 	e.isDigestingResults = e.HasResultsDigest() || e.hasLegacyDigest && task.rulesVersion >= wire.RulesVersion3
 	e.isDigestingReplies = e.isDigestingResults && task.rulesVersion >= wire.RulesVersion4
@@ -135,15 +136,23 @@ func (e *Executor) Apply(task *Task) {
 	e.machine.applyCalendarStep(task.header.CalendarStep)
 
 	commandsStart, resultsOffset, openings, events := uint32(0), 0, task.openings, task.events
+	actorNames := task.actorNames
 	for index := range task.batches {
 		e.prefetchAhead(task, index, resultsOffset)
 		batch := &task.batches[index]
 		size := batch.getResultsSize()
 		results := task.results[resultsOffset:][:size:size]
+		if e.machine.actorObserver != nil {
+			e.machine.actorObserver.SetActor(batch.Actor, &task.actorLimits[batch.limitsIndex])
+		}
 		switch commands := task.commands[commandsStart:batch.commandsEnd:batch.commandsEnd]; {
 		case batch.kind == multibatch.KindOpenSession:
 			multibatch.PutOpenSessionResult(results, openings[0].session)
 			openings = openings[1:]
+		case batch.kind == multibatch.KindNameActor:
+			clear(results)
+			e.machine.setActorName(&actorNames[0])
+			actorNames = actorNames[1:]
 		case task.isLimitRaise(index):
 			e.applyLimitRaise(batch, task.raises[index], commands, results)
 		default:

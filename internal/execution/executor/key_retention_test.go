@@ -13,11 +13,11 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// floodRequestCount exceeds the number of keys that newReserveFixture holds in all its rings together.
+// floodRequestCount exceeds the number of keys that newReserveFixture holds.
 const floodRequestCount = 1000
 
-// newReserveFixture returns a show of 1,000 seats. In one-event keys, the main ring holds 64, the overflow
-// reserve 100, and the reserves of the classes 32, 256 and 8.
+// newReserveFixture returns a show of 1,000 seats. In keys of 64 bytes, its limit is 64, and the higher classes
+// add 32, 256 and 8.
 func newReserveFixture(t *testing.T) *fixture {
 	limits := newSmallLimits()
 	limits.OverflowKeyBytes, limits.CriticalKeyBytes = overflowEntryCount*64, 256*64
@@ -99,8 +99,9 @@ func TestFloodOfRejectionsRefusesNoSuccessfulHold(t *testing.T) {
 	f.requireSuccess(newKeyedHold("first", 0, 1))
 	_, replies := f.floodWithKeys("rejections", newHoldEvent(0, 2))
 	isUnrecorded := func(reply multibatch.Reply) bool { return reply.Status == multibatch.StatusUnrecorded }
-	if index := slices.IndexFunc(replies, isUnrecorded); index != 64/2+overflowEntryCount/2 {
-		t.Fatalf("%d rejections were recorded, expected half of KeyTableBytes and of OverflowKeyBytes", index)
+	const rejectionSize = 48
+	if index := slices.IndexFunc(replies, isUnrecorded); index != (2*64+overflowEntryCount/2)*64/rejectionSize {
+		t.Fatalf("%d rejections were recorded, expected twice KeyTableBytes and half of OverflowKeyBytes", index)
 	}
 	f.requireSuccess(newKeyedHold("second", 1, 3))
 	rejectedConfirm := newKeyedEvents("confirm", reservation.NewConfirm(newSeat(0), reservation.ID{2}))

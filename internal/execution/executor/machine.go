@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/system"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
@@ -23,6 +24,21 @@ type machine struct {
 	hinter           packlog.WeightHinter
 	checksumReceiver checksumReceiver
 	keyObserver      keyObserver
+	actorObserver    actorObserver
+}
+
+// actorObserver is a state machine that records and limits what each credential does.
+type actorObserver interface {
+	// SetActor precedes each batch.
+	SetActor(actor uint32, limits *multibatch.ActorLimits)
+	// SetActorName names the actor of the last SetActor.
+	SetActorName(name *[multibatch.MaxActorNameSize]byte)
+}
+
+func (m *machine) setActorName(name *[multibatch.MaxActorNameSize]byte) {
+	if m.actorObserver != nil {
+		m.actorObserver.SetActorName(name)
+	}
 }
 
 // keyObserver is a state machine that keeps what a node needs to rebuild the events of a keyed retry.
@@ -47,6 +63,7 @@ func newMachine(stateMachine packlog.StateMachine) machine {
 	m.hinter, _ = stateMachine.(packlog.WeightHinter)
 	m.checksumReceiver, _ = stateMachine.(checksumReceiver)
 	m.keyObserver, _ = stateMachine.(keyObserver)
+	m.actorObserver, _ = stateMachine.(actorObserver)
 	if classifier, exists := stateMachine.(packlog.KeyClassifier); exists {
 		m.classifier = classifier
 	}

@@ -11,8 +11,8 @@ import (
 // KeyTableName is the name of the table of idempotency keys.
 const KeyTableName = "idempotency_key_bytes"
 
-// maxTableCount bounds the 7 tables of the executor and the state machine together.
-const maxTableCount = 7 + packlog.MaxTableCount
+// maxTableCount bounds the 4 tables of the executor and the state machine together.
+const maxTableCount = 4 + packlog.MaxTableCount
 
 // TableUsages lists the bounded tables of the replicated state. It is a value, so that the statistics
 // of each prepare are copied without an allocation.
@@ -38,12 +38,13 @@ func (u *TableUsages) CopyEntries() []statestore.TableUsage {
 func (e *Executor) collectTableUsages(statistics *Statistics) {
 	keyUsage := newTableUsage(KeyTableName, statistics.KeyTableBytes, e.keys.GetLimit())
 	keyUsage.HasRecentRejection = e.keys.HasRecentRefusal()
+	rejectionBytes, rejectionLimit := e.keys.GetRejectionBytes()
 	usages := append(statistics.Tables.entries[:0],
 		newTableUsage("sessions", int64(statistics.SessionCount), e.appliedSessions.maxSessionCount),
 		newTableUsage("reply_cache_bytes", statistics.ReplyCacheBytes, e.appliedSessions.maxReplyCacheBytes),
 		keyUsage,
+		newTableUsage("rejected_key_bytes", rejectionBytes, rejectionLimit),
 	)
-	usages = e.keys.AppendReserveUsages(usages)
 	if e.machine.tableReporter != nil {
 		usages = e.machine.tableReporter.AppendTableUsages(usages)
 	}

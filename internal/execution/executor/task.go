@@ -37,6 +37,9 @@ type Task struct {
 	openings            []sessionOpening    // One per batch of multibatch.KindOpenSession.
 	raises              map[int]*limitRaise // By index in batches. It is nil in nearly every task.
 	sessions            sessionSummary
+	releasedSegments    session.SegmentRange
+	actorLimits         []multibatch.ActorLimits            // See decodedBatch.limitsIndex. Element 0 is zero.
+	actorNames          [][multibatch.MaxActorNameSize]byte // One per batch of multibatch.KindNameActor.
 	// results holds those of the batches whose status has results, without gaps. Without hasReplies,
 	// each batch overwrites those of the previous one.
 	results []byte
@@ -58,6 +61,7 @@ type decodedBatch struct {
 	location session.ReplyLocation
 	// commandsEnd is the offset in Task.commands at which the next batch starts.
 	commandsEnd  uint32
+	limitsIndex  uint32 // In Task.actorLimits.
 	kind         multibatch.Kind
 	eventCount   uint8
 	isPrivileged bool
@@ -86,6 +90,7 @@ func (e *Executor) Decode(task *Task, prepare *wire.Prepare, hasReplies bool) {
 		rulesVersion: prepare.RulesVersion.GetLogPart(), hasReplies: hasReplies,
 		packs: task.packs[:0], batches: task.batches[:0], commands: task.commands[:0],
 		openings: task.openings[:0], results: task.results[:0], events: task.events[:0],
+		actorLimits: append(task.actorLimits[:0], multibatch.ActorLimits{}), actorNames: task.actorNames[:0],
 		hasEventChanges: e.machine.recorder == nil || prepare.Flags&wire.PrepareEventChanges != 0,
 	}
 	task.decodeSystemOp(prepare)
@@ -127,6 +132,8 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpi
 		switch {
 		case batch.Kind == multibatch.KindOpenSession:
 			task.openings = append(task.openings, sessionOpening{secretHash: batch.GetSecretHash()})
+		case batch.Kind == multibatch.KindNameActor:
+			task.actorNames = append(task.actorNames, [multibatch.MaxActorNameSize]byte(batch.Events))
 		case len(batch.Events) == 0: // CompileBatch gets only requests and queries.
 		case e.machine.compiler == nil:
 			commands = append(commands, batch.Events...)
@@ -143,6 +150,11 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpi
 		decoded.kind, decoded.eventCount, decoded.isPrivileged = batch.Kind, uint8(batch.GetEventCount()),
 			batch.Privileged
 		decoded.isExpired, decoded.channel = isExpired, batch.Channel
+		decoded.Actor, decoded.MaxEntryCount, decoded.limitsIndex = batch.Actor, batch.Limits.MaxEntryCount, 0
+		if batch.Limits != (multibatch.ActorLimits{}) {
+			decoded.limitsIndex = uint32(len(task.actorLimits))
+			task.actorLimits = append(task.actorLimits, batch.Limits)
+		}
 		if batch.Privileged && decoded.eventCount == 1 && e.machine.raiser != nil {
 			e.decodeLimitRaise(task, firstIndex+index, batch)
 		}

@@ -15,7 +15,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 const floodKeyCount = 1024
@@ -31,10 +30,12 @@ func newSmallKeyTable(t *testing.T, rulesVersion wire.RulesVersion) *KeyTable {
 }
 
 func recordHolds(table *KeyTable, credentialName string, count int, hasSuccess bool) (admittedCount int) {
-	results := make([]byte, multibatch.ResultSize)
+	results := bytes.Repeat([]byte{1}, multibatch.ResultSize)
+	clear(results[multibatch.ResultSize/2:])
 	for index := range count {
 		batch := multibatch.NewKeyedBatch(credentialName, fmt.Sprint("key-", index), nil)
 		request := &Request{Session: batch.Session, Sequence: batch.Sequence}
+		request.Actor = uint32(credentialName[0])
 		if table.Admit(request, results, packlog.KeyClassLow, false) == multibatch.StatusApplied {
 			table.Record(request, results, packlog.KeyClassLow, hasSuccess)
 			admittedCount++
@@ -55,43 +56,74 @@ func TestRejectionsTakeNoKeysOfSuccessfulHolds(t *testing.T) {
 	}
 }
 
-func TestKnownBugOneCredentialUsesUpTheKeys(t *testing.T) {
+func TestCredentialsThatFillTheKeysLeaveSomeToAnother(t *testing.T) {
 	table := newSmallKeyTable(t, wire.LatestRulesVersion)
-	var violation error
-	if count := recordHolds(table, "first", floodKeyCount, true); recordHolds(table, "second", 1, true) == 0 {
-		violation = fmt.Errorf("after %d holds of one credential, that of another is refused", count)
+	for _, name := range []string{"first", "second", "third"} {
+		// Admit needs space for the largest result, which leaves that of one key unused.
+		if count := recordHolds(table, name, 2*floodKeyCount, true); count != floodKeyCount-1 {
+			t.Errorf("%d holds of the %s credential are admitted, expected %d", count, name, floodKeyCount-1)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
-func TestKnownBugFloodOfSessionsEvictsALaterClient(t *testing.T) {
+// sessionOpener has a table of overflowSetSize sessions, and as many overflow sessions.
+type sessionOpener struct {
+	*Table
+	registrationCount int
+}
+
+func newSessionOpener(t *testing.T) *sessionOpener {
 	limits := NewDefaultLimits()
 	limits.MaxSessionCount, limits.OverflowSessionCount = overflowSetSize, overflowSetSize
 	store := arraystore.New(arraystore.Options{})
-	defer store.Close()
-	table, sessionCount := NewTable(store, limits), byte(0)
-	openSessions := func(count int) (lastID uint64) {
-		for range count {
-			sessionCount++
-			table.BeginPrepare(int64(sessionCount), wire.LatestRulesVersion)
-			var status multibatch.Status
-			if lastID, status = table.Open(0, multibatch.SecretHash{sessionCount}); status != multibatch.StatusApplied {
-				t.Fatalf("registration %d has status %v", sessionCount, status)
-			}
+	t.Cleanup(store.Close)
+	return &sessionOpener{Table: NewTable(store, limits)}
+}
+
+func (o *sessionOpener) openSessions(
+	t *testing.T, sender Sender, count int, expected multibatch.Status,
+) (lastID uint64) {
+	t.Helper()
+	for range count {
+		o.registrationCount++
+		o.BeginPrepare(int64(o.registrationCount), wire.LatestRulesVersion)
+		var status multibatch.Status
+		if lastID, status = o.Open(0, multibatch.SecretHash{byte(o.registrationCount)}, sender); status != expected {
+			t.Fatalf("registration %d has status %v, expected %v", o.registrationCount, status, expected)
 		}
-		return lastID
 	}
-	id := openSessions(limits.MaxSessionCount + 1)
-	openSessions(overflowSetSize)
-	var violation error
-	if table.refreshSession(id) == nil {
-		violation = fmt.Errorf("session %d was evicted by later registrations", id)
+	return lastID
+}
+
+func TestFloodOfSessionsEvictsNoClientOfAnotherCredential(t *testing.T) {
+	table, flooder := newSessionOpener(t), Sender{Actor: 1}
+	table.openSessions(t, flooder, overflowSetSize, multibatch.StatusApplied)
+	var ids []uint64
+	for _, actor := range []uint32{2, 0, 3} {
+		ids = append(ids, table.openSessions(t, Sender{Actor: actor}, 1, multibatch.StatusApplied))
+		table.openSessions(t, flooder, 2*overflowSetSize, multibatch.StatusApplied)
 	}
-	knownbug.ExpectFailure(t, violation)
+	for _, id := range ids {
+		if table.refreshSession(id) == nil {
+			t.Errorf("session %d was evicted by later registrations", id)
+		}
+	}
+}
+
+func TestSessionLimitCountsOnlyTheOpenSessionsOfItsCredential(t *testing.T) {
+	table, sender := newSessionOpener(t), Sender{Actor: 1, MaxEntryCount: 3}
+	table.openSessions(t, Sender{Actor: 65}, 5, multibatch.StatusApplied)
+	id := table.openSessions(t, sender, 3, multibatch.StatusApplied)
+	if _, status := table.Open(0, *table.getSecret(id), sender); status != multibatch.StatusDuplicate {
+		t.Errorf("a repeated registration has status %v, expected duplicate", status)
+	}
+	table.openSessions(t, sender, 1, multibatch.StatusActorLimit)
+	table.Close(id)
+	table.openSessions(t, sender, 1, multibatch.StatusApplied)
 }
 
 // A snapshot after an overload needs its memory in addition to these pages.
-func TestKnownBugReplyCacheStaysResidentAfterAnOverload(t *testing.T) {
+func TestReplyCacheReturnsItsMemoryAfterAnOverload(t *testing.T) {
 	store := arraystore.New(arraystore.Options{})
 	defer store.Close()
 	table, results := NewTable(store, NewDefaultLimits()), make([]byte, multibatch.MaxEventCount*multibatch.ResultSize)
@@ -99,7 +131,7 @@ func TestKnownBugReplyCacheStaysResidentAfterAnOverload(t *testing.T) {
 	replies := table.GetReplies()
 	var ids [255]uint64
 	for index := range ids {
-		ids[index], _ = table.Open(0, multibatch.SecretHash{byte(index + 1)})
+		ids[index], _ = table.Open(0, multibatch.SecretHash{byte(index + 1)}, Sender{})
 		for sequence := range uint64(wire.ClientMaxInFlight) {
 			request := &Request{Session: ids[index], Sequence: multibatch.FirstSequence + sequence}
 			status, location := table.Admit(request, len(results), false)
@@ -112,7 +144,10 @@ func TestKnownBugReplyCacheStaysResidentAfterAnOverload(t *testing.T) {
 	for _, id := range ids {
 		table.Close(id)
 	}
-	table.BeginPrepare(int64(time.Hour), wire.LatestRulesVersion)
+	for range 100 {
+		table.BeginPrepare(int64(time.Hour), wire.LatestRulesVersion)
+		replies.ReleaseSegments(table.GetReleasedSegments())
+	}
 	memory := sliceview.Convert[byte](replies.segments.GetRange(0, len(ids)*wire.ClientMaxInFlight))
 	pages := make([]byte, len(memory)/os.Getpagesize()+1)
 	_, _, errno := unix.Syscall(unix.SYS_MINCORE,
@@ -120,9 +155,7 @@ func TestKnownBugReplyCacheStaysResidentAfterAnOverload(t *testing.T) {
 	if errno != 0 {
 		t.Fatal(errno)
 	}
-	var violation error
 	if residentCount := bytes.Count(pages, []byte{1}); residentCount > len(pages)/2 {
-		violation = fmt.Errorf("%d of %d pages of an empty reply cache are resident", residentCount, len(pages))
+		t.Errorf("%d of %d pages of an empty reply cache are resident", residentCount, len(pages))
 	}
-	knownbug.ExpectFailure(t, violation)
 }

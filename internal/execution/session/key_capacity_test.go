@@ -20,7 +20,7 @@ func TestDefaultLimitsKeepTheKeysOf50000ConfirmsPerSecond(t *testing.T) {
 	store := arraystore.New(arraystore.Options{})
 	defer store.Close()
 	table, random := NewKeyTable(store, limits), rand.New(rand.NewPCG(1, 1))
-	results := make([]byte, multibatch.ResultSize)
+	results := []byte{0: 1, 4: 1, 8: 1, 12: 1, multibatch.ResultSize - 1: 0} // The words that a sale can set.
 	requireStatus := func(request *Request, expected multibatch.Status) {
 		if status := table.Admit(request, results, packlog.KeyClassCritical, false); status != expected {
 			t.Fatalf("a confirm at %v has status %v, expected %v", time.Duration(table.now), status, expected)

@@ -13,17 +13,13 @@ import (
 // its key until its deadline. A gateway spends at most multibatch.MaxWriteAge on it before it sets that deadline.
 const KeyRetentionMargin = 2 * multibatch.MaxWriteAge
 
-// KeyTable remembers the results of keyed writes until they expire. The reserves (key_reserves.go) take what
-// the main rings have no space for. BeginPrepare precedes the other calls of each prepare.
+// KeyTable remembers the results of keyed writes until they expire. key_budget.go says which it admits.
+// BeginPrepare precedes the other calls of each prepare.
 type KeyTable struct {
 	limits Limits // As configured.
-	raises *arraystore.Array[keyRaises]
-	// rings are the main rings: that of the configured limit, and a part of extension for each raise.
-	rings     []keyRing
-	extension keyRing
-	reserves  [reserveCount]keyRing
-	// rejections takes the requests that reserveOverflow has no space for.
-	rejections   keyRing
+	pool   keyPool
+	entry  poolEntry // A buffer.
+	legacyKeyRings
 	window, now  int64
 	rulesVersion wire.RulesVersion
 	// refusalEndTime and refusalLimit serve HasRecentRefusal. They are not replicated.
@@ -44,32 +40,9 @@ func (t *KeyTable) HasRecentRefusal() bool {
 
 // NewKeyTable adds the arrays of a key table to store. The limits must be valid.
 func NewKeyTable(store *arraystore.Store, limits Limits) *KeyTable {
-	mainIDs := [3]uint32{arrayKeyHeader, arrayKeyCells, arrayKeyBuckets}
-	extensionIDs := [3]uint32{arrayExtensionKeyHeaders, arrayExtensionKeyCells, arrayExtensionKeyBuckets}
-	extensionBytes := limits.getCeilings().KeyTableBytes - limits.KeyTableBytes/keyCellSize*keyCellSize
-	rejectionIDs := [3]uint32{arrayRejectionKeyHeader, arrayRejectionKeyCells, arrayRejectionKeyBuckets}
 	return &KeyTable{
-		limits:     limits,
-		raises:     arraystore.NewArray[keyRaises](store, arrayKeyRaises, 1),
-		window:     int64(limits.KeyWindow),
-		rings:      []keyRing{newKeyRing(store, mainIDs, limits.KeyTableBytes, 1)},
-		extension:  newKeyRing(store, extensionIDs, extensionBytes, maxKeyRaiseCount),
-		reserves:   newKeyReserves(store, limits),
-		rejections: newKeyRing(store, rejectionIDs, limits.KeyTableBytes/2, 1),
-	}
-}
-
-// iterateRings yields the rings of all kinds that have entries.
-func (t *KeyTable) iterateRings(yield func(*keyRing) bool) {
-	for _, rings := range [][]keyRing{t.rings, t.reserves[:]} {
-		for index := range rings {
-			if rings[index].getUsedCellCount() > 0 && !yield(&rings[index]) {
-				return
-			}
-		}
-	}
-	if t.rejections.getUsedCellCount() > 0 {
-		yield(&t.rejections)
+		limits: limits, window: int64(limits.KeyWindow), legacyKeyRings: newLegacyKeyRings(store, limits),
+		pool: newKeyPool(store, limits, limits.makeKeyBudget(limits.getCeilings().KeyTableBytes).getPoolBytes()),
 	}
 }
 
@@ -77,16 +50,12 @@ func (t *KeyTable) iterateRings(yield func(*keyRing) bool) {
 func (t *KeyTable) BeginPrepare(timestamp int64, rulesVersion wire.RulesVersion) {
 	t.now, t.rulesVersion = timestamp, rulesVersion
 	t.removeExpiredEntries(keyEvictionLimit)
-}
-
-func (t *KeyTable) removeExpiredEntries(cellCountPerRing int) {
-	for ring := range t.iterateRings {
-		ring.evictEntries(cellCountPerRing, t.now)
-	}
+	t.pool.evictEntries(keyEvictionLimit, t.now, &t.entry)
 }
 
 // GetNextDeadline returns the logged time from which BeginPrepare has entries to clear, or 0.
-func (t *KeyTable) GetNextDeadline() (deadline int64) {
+func (t *KeyTable) GetNextDeadline() int64 {
+	deadline := t.pool.getOldestExpiry()
 	for ring := range t.iterateRings {
 		if expiry := ring.getOldestExpiry(); deadline == 0 || expiry < deadline {
 			deadline = expiry
@@ -95,19 +64,26 @@ func (t *KeyTable) GetNextDeadline() (deadline int64) {
 	return deadline
 }
 
-// GetUsedBytes returns the part of GetLimit that is in use.
-func (t *KeyTable) GetUsedBytes() (usedBytes int64) {
+// GetUsedBytes returns the size of the keys that count against GetLimit. Those of the higher classes can exceed it.
+func (t *KeyTable) GetUsedBytes() int64 {
+	usedBytes := t.pool.headers.Get(0).successBytes
 	for index := range t.rings {
 		usedBytes += int64(t.rings[index].getUsedCellCount()) * keyCellSize
 	}
 	return usedBytes
 }
 
-// PrefetchKey starts to load the buckets of a keyed request.
+// GetRejectionBytes returns the size of the keys of rejected requests, and its limit for packlog.KeyClassLow.
+func (t *KeyTable) GetRejectionBytes() (usedBytes, limit int64) {
+	budget := t.limits.makeKeyBudget(t.GetLimit())
+	return t.pool.headers.Get(0).rejectionBytes, budget.getRejectionLimit(packlog.KeyClassLow)
+}
+
+func (r *Request) getKey() poolUnit { return poolUnit{r.Session, r.Sequence} }
+
+// PrefetchKey starts to load the bucket of a keyed request.
 func (t *KeyTable) PrefetchKey(request *Request) {
-	for ring := range t.iterateRings {
-		ring.buckets.Prefetch(ring.getBucketIndex(request))
-	}
+	t.pool.buckets.Prefetch(t.pool.getBucketIndex(request.getKey()))
 }
 
 // Admit decides the outcome of a keyed request. After StatusApplied the caller must execute the events
@@ -119,14 +95,24 @@ func (t *KeyTable) Admit(request *Request, results []byte, class packlog.KeyClas
 			return ring.readEntry(position, request, results)
 		}
 	}
-	switch {
+	switch position, exists := t.pool.findEntry(request.getKey(), t.now); {
+	case exists && t.pool.getLink(position).fingerprint != computeFingerprint(request, results):
+		return multibatch.StatusConflict
+	case exists:
+		t.pool.readEntry(position, &t.entry)
+		unpackResults(results, t.entry.packedResults[:])
+		return multibatch.StatusDuplicate
 	case isExpired:
 		return multibatch.StatusExpired
-	case t.rulesVersion < wire.RulesVersion2:
-		return t.admitByReleasedRules(results, class)
+	case t.rulesVersion < wire.RulesVersion4:
+		return t.admitToRings(results, class)
 	}
-	t.removeExpiredEntries(getEntryCellCount(results))
-	if t.selectRingForSuccess(results, class) == nil {
+	maxUnitCount := countEntryUnits(len(results) / multibatch.ResultSize * maxPackedResultSize)
+	t.pool.evictEntries(maxUnitCount, t.now, &t.entry)
+	switch {
+	case t.pool.accounts.isAtLimit(request.Sender):
+		return multibatch.StatusActorLimit
+	case !t.hasSpace(request.Actor, class, true, int64(maxUnitCount)*poolUnitSize):
 		t.recordRefusal()
 		return multibatch.StatusTableFull
 	}
@@ -135,21 +121,20 @@ func (t *KeyTable) Admit(request *Request, results []byte, class packlog.KeyClas
 
 // Record stores the results of the keyed request that Admit has just accepted, and returns its final status.
 func (t *KeyTable) Record(request *Request, results []byte, class packlog.KeyClass, hasSuccess bool) multibatch.Status {
-	var ring *keyRing
-	switch {
-	case t.rulesVersion < wire.RulesVersion2:
-		t.recordByReleasedRules(request, results, hasSuccess)
-		return multibatch.StatusApplied
-	case hasSuccess:
-		ring = t.selectRingForSuccess(results, class)
-	default:
-		ring = t.selectRingForRejection(results, class)
+	if t.rulesVersion < wire.RulesVersion4 {
+		return t.recordInRings(request, results, class, hasSuccess)
 	}
-	if ring == nil {
+	entry := &t.entry
+	packedSize := packResults(entry.packedResults[:], results)
+	clear(entry.packedResults[packedSize:][:poolUnitSize])
+	entry.key, entry.actor, entry.hasSuccess = request.getKey(), request.Actor, hasSuccess
+	entry.fingerprint, entry.expirySeconds = computeFingerprint(request, results), t.GetNewKeyExpiry()
+	entry.unitCount = uint8(countEntryUnits(packedSize))
+	if !hasSuccess && !t.hasSpace(request.Actor, class, false, entry.getSize()) {
 		t.recordRefusal()
 		return multibatch.StatusUnrecorded
 	}
-	ring.appendEntry(request, results, t.GetNewKeyExpiry())
+	t.pool.appendEntry(entry)
 	return multibatch.StatusApplied
 }
 
@@ -159,18 +144,3 @@ func (t *KeyTable) GetNewKeyExpiry() uint32 {
 }
 
 func computeExpirySeconds(lastTime int64) uint32 { return uint32(lastTime/int64(time.Second) + 1) }
-
-// findRingWithSpace returns the first main ring that an entry with results fits, or nil.
-func (t *KeyTable) findRingWithSpace(results []byte) *keyRing {
-	for index := range t.rings {
-		if t.rings[index].getMissingCellCount(results) <= 0 {
-			return &t.rings[index]
-		}
-	}
-	return nil
-}
-
-// exceedsHalfLimit reports whether an entry with results would fill more than half of the main rings.
-func (t *KeyTable) exceedsHalfLimit(results []byte) bool {
-	return t.GetUsedBytes()/keyCellSize+int64(getEntryCellCount(results)) > t.GetLimit()/keyCellSize/2
-}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/defaults"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 )
 
 const (
@@ -79,6 +80,21 @@ const (
 	arrayRejectionKeyBuckets
 )
 
+// These arrays are written only from wire.RulesVersion4 on. An accountTable takes two IDs.
+const (
+	arrayPoolHeader = arraystore.FirstSystemID + 32 + iota
+	arrayPoolUnits
+	arrayPoolPageTable
+	arrayPoolFreePages
+	arrayPoolBuckets
+	arrayKeyAccounts
+	_
+	arraySessionAccounts
+	_
+	arraySessionOwners
+	arrayCacheTrim
+)
+
 // Limits affect execution results, so every replica needs the same values.
 type Limits struct {
 	// MaxSessionCount is the number of sessions that are never evicted.
@@ -90,11 +106,10 @@ type Limits struct {
 	ReplyCacheBytes int64
 	// KeyWindow is the logged time for which an idempotency key is remembered.
 	KeyWindow time.Duration
-	// KeyTableBytes bounds the remembered keyed requests. Each takes 32 bytes plus 32
-	// per event. Zero refuses every request of packlog.KeyClassLow.
+	// KeyTableBytes sizes the pool of keys. Zero refuses every request of packlog.KeyClassLow.
 	KeyTableBytes int64
 
-	// These bound the sessions (overflow.go) and the keys (key_reserves.go) beyond the limits above. Zero
+	// These bound the sessions (overflow.go) and the keys (key_budget.go) beyond the limits above. Zero
 	// selects the default, which is part of the rules; tests choose smaller ones.
 	OverflowSessionCount int
 	OverflowKeyBytes     int64

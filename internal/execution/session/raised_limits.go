@@ -1,6 +1,9 @@
 package session
 
-import "github.com/palomar-seats/packlog"
+import (
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
 
 // A ceiling is ceilingFactor times the configured limit, and at least its minimum. The arrays reserve
 // address space for it, and the buckets of sessions depend on it, so these values never change.
@@ -70,18 +73,11 @@ func (t *Table) RaiseReplyCacheBytes(value uint64) packlog.RaiseOutcome {
 	return outcome
 }
 
-// maxKeyRaiseCount bounds the raises of Limits.KeyTableBytes. A ring cannot grow while it has wrapped, so
-// each raise adds a ring, and each keyed request searches all of them.
-const maxKeyRaiseCount = 16
-
-// keyRaises lists the values to which Limits.KeyTableBytes was raised, in order.
-type keyRaises struct {
-	count  int64
-	limits [maxKeyRaiseCount]int64
-}
-
 // GetLimit returns the current value of Limits.KeyTableBytes.
 func (t *KeyTable) GetLimit() int64 {
+	if limit := t.pool.headers.Get(0).raisedLimit; limit != 0 {
+		return limit
+	}
 	if raises := t.raises.Get(0); raises.count != 0 {
 		return raises.limits[raises.count-1]
 	}
@@ -94,23 +90,9 @@ func (t *KeyTable) RaiseLimit(value uint64) packlog.RaiseOutcome {
 	if outcome != packlog.RaiseApplied {
 		return outcome
 	}
-	if t.raises.Get(0).count == maxKeyRaiseCount {
-		return packlog.RaiseOutOfRange
+	if t.rulesVersion < wire.RulesVersion4 {
+		return t.addRing(value)
 	}
-	raises := t.raises.Mutate(0)
-	raises.limits[raises.count] = int64(value)
-	raises.count++
-	t.Reload()
-	return packlog.RaiseApplied
-}
-
-// Reload derives the rings of the raised limits from the state.
-func (t *KeyTable) Reload() {
-	t.rings = t.rings[:1]
-	raises, previousLimit := t.raises.Get(0), t.limits.KeyTableBytes
-	unused := t.extension
-	for _, limit := range raises.limits[:raises.count] {
-		t.rings = append(t.rings, unused.splitRing(int(limit/keyCellSize-previousLimit/keyCellSize)))
-		previousLimit = limit
-	}
+	t.pool.headers.Mutate(0).raisedLimit = int64(value)
+	return outcome
 }

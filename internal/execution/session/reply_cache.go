@@ -35,7 +35,7 @@ type segmentHeader struct {
 }
 
 type cacheHeader struct {
-	usedCount    uint32 // Segments from here on were never used.
+	usedCount    uint32 // Segments from here on are in no list.
 	chargedCount uint32
 	firstFree    link
 }
@@ -48,12 +48,15 @@ type replyCache struct {
 	segmentHeaders    *arraystore.Array[segmentHeader]
 	replies           Replies // Only to prefault its arrays.
 	maxChargedCount   uint32
+	trims             *arraystore.Array[cacheTrim]
+	released          SegmentRange // By the current prepare.
 }
 
 func newReplyCache(store *arraystore.Store, ceilings Limits) replyCache {
 	segmentCount := int(ceilings.ReplyCacheBytes/segmentSize) + ceilings.getSlotCount()
 	return replyCache{
 		headers:        arraystore.NewArray[cacheHeader](store, arrayCacheHeader, 1),
+		trims:          arraystore.NewArray[cacheTrim](store, arrayCacheTrim, 1),
 		segmentHeaders: arraystore.NewArray[segmentHeader](store, arraySegmentHeaders, segmentCount),
 		replies: Replies{
 			inlineAreas: arraystore.NewArray[[inlineAreaSize]byte](store, arrayInlineReplies, ceilings.getSlotCount()),
@@ -116,7 +119,7 @@ func (c *replyCache) appendSegment(list *replyList) {
 		c.prefaultSegments()
 	}
 	segment := c.segmentHeaders.Mutate(allocated.getIndex())
-	header.firstFree = segment.next // 0 in a segment that was never used.
+	header.firstFree = segment.next // 0 in a segment that was in no list.
 	*segment = segmentHeader{}
 	if !list.isEmpty() {
 		segment.chargeCount = 1

@@ -31,6 +31,12 @@ type record struct {
 	replies        replyList
 }
 
+// sessionOwner has what a session has added to the account of actor. It is zero without a credential.
+type sessionOwner struct {
+	actor                     uint32
+	entryCount, overflowCount uint16
+}
+
 type tableHeader struct {
 	lastSerial     uint64
 	sweep          sweep
@@ -46,7 +52,11 @@ type Request struct {
 	Session, Sequence, LowestUnanswered uint64
 	// Digest is multibatch.ComputeEventsDigest of the events.
 	Digest uint64
+	Sender
 }
+
+// Sender has the Actor and the Limits.MaxEntryCount of a multibatch.Batch.
+type Sender struct{ Actor, MaxEntryCount uint32 }
 
 // Table is the session table. BeginPrepare precedes the other calls of each prepare.
 type Table struct {
@@ -64,6 +74,8 @@ type Table struct {
 	extendedBuckets *arraystore.Array[link]
 	cache           replyCache
 	overflowIDs     *arraystore.Array[uint64]
+	owners          *arraystore.Array[sessionOwner] // By slot.
+	accounts        accountTable
 	now             int64
 	hasOverflow     bool // False under wire.RulesVersion0.
 }
@@ -82,6 +94,8 @@ func NewTable(store *arraystore.Store, limits Limits) *Table {
 		secrets:         arraystore.NewArray[multibatch.SecretHash](store, arraySecrets, ceilings.getSlotCount()),
 		buckets:         arraystore.NewArray[link](store, arraySecretBuckets, limits.MaxSessionCount),
 		wideBuckets:     arraystore.NewArray[link](store, arrayWideSecretBuckets, 2*limits.getOverflowSessionCount()),
+		owners:          arraystore.NewArray[sessionOwner](store, arraySessionOwners, ceilings.getSlotCount()),
+		accounts:        newAccountTable(store, arraySessionAccounts, limits),
 		cache:           newReplyCache(store, ceilings),
 		overflowIDs:     arraystore.NewArray[uint64](store, arrayOverflowSessions, limits.getOverflowSessionCount()),
 	}
@@ -96,6 +110,10 @@ func (t *Table) BeginPrepare(timestamp int64, rulesVersion wire.RulesVersion) {
 	t.loadLimits()
 	t.sweepExpired()
 	t.cache.expectSessions(t.GetSessionCount())
+	t.cache.released = SegmentRange{}
+	if rulesVersion >= wire.RulesVersion4 {
+		t.cache.released = t.cache.advanceTrim(timestamp)
+	}
 }
 
 // GetSessionCount returns the number of occupied slots, including expired sessions that are not yet reclaimed.
@@ -108,7 +126,7 @@ func (t *Table) GetReplyCacheBytes() int64 {
 
 // Open registers a session for secretHash if id is 0, and otherwise resumes session id.
 // It returns the session's ID if the status has results.
-func (t *Table) Open(id uint64, secretHash multibatch.SecretHash) (uint64, multibatch.Status) {
+func (t *Table) Open(id uint64, secretHash multibatch.SecretHash, sender Sender) (uint64, multibatch.Status) {
 	if id != 0 {
 		if *t.getSecret(id) != secretHash || t.refreshSession(id) == nil {
 			return 0, multibatch.StatusUnknownSession
@@ -122,7 +140,10 @@ func (t *Table) Open(id uint64, secretHash multibatch.SecretHash) (uint64, multi
 		}
 		t.removeSession(slot.getIndex())
 	}
-	return t.registerSession(&secretHash)
+	if t.accounts.isAtLimit(sender) {
+		return 0, multibatch.StatusActorLimit
+	}
+	return t.registerSession(&secretHash, sender.Actor)
 }
 
 // Close removes session id and its cached replies.
@@ -212,7 +233,7 @@ func (t *Table) getSecret(id uint64) *multibatch.SecretHash {
 	return t.secrets.Get(min(int(id&slotMask), t.secrets.GetMaxLength()-1))
 }
 
-func (t *Table) registerSession(secretHash *multibatch.SecretHash) (uint64, multibatch.Status) {
+func (t *Table) registerSession(secretHash *multibatch.SecretHash, actor uint32) (uint64, multibatch.Status) {
 	// MaxSessionCount bounds all slots, so protectedCount excludes the slots of overflowIDs.
 	protectedCount := min(t.maxSessionCount, MaxSessionCount-t.overflowIDs.GetMaxLength())
 	header := t.headers.Get(0)
@@ -220,18 +241,19 @@ func (t *Table) registerSession(secretHash *multibatch.SecretHash) (uint64, mult
 	case header.lastSerial == maxSerial, !t.hasOverflow && t.GetSessionCount() >= t.maxSessionCount:
 		return 0, multibatch.StatusTableFull
 	case !t.hasOverflow || t.GetSessionCount() < protectedCount:
-		return t.insertSession(secretHash), multibatch.StatusApplied
+		return t.insertSession(secretHash, sessionOwner{actor: actor}), multibatch.StatusApplied
 	}
-	entry := t.allocateOverflowEntry(header.lastSerial)
-	if t.GetSessionCount() == t.records.GetMaxLength() {
-		return 0, multibatch.StatusTableFull // Only wire.RulesVersion0 can have filled the last slots.
+	entry := t.allocateOverflowEntry(header.lastSerial, actor)
+	// Only wire.RulesVersion0 can have filled the last slots.
+	if entry == nil || t.GetSessionCount() == t.records.GetMaxLength() {
+		return 0, multibatch.StatusTableFull
 	}
-	*entry = t.insertSession(secretHash)
+	*entry = t.insertSession(secretHash, sessionOwner{actor: actor, overflowCount: 1})
 	return *entry, multibatch.StatusApplied
 }
 
 // insertSession returns the ID of a new session. The table must have a free slot.
-func (t *Table) insertSession(secretHash *multibatch.SecretHash) uint64 {
+func (t *Table) insertSession(secretHash *multibatch.SecretHash, owner sessionOwner) uint64 {
 	header := t.headers.Mutate(0)
 	slot := header.firstFree
 	if slot != 0 {
@@ -259,6 +281,10 @@ func (t *Table) insertSession(secretHash *multibatch.SecretHash) uint64 {
 	}
 	*t.secrets.Mutate(slot.getIndex()) = *secretHash
 	*bucket = slot
+	if owner.actor != 0 {
+		owner.actor, owner.entryCount = t.accounts.addEntry(owner.actor, int64(owner.overflowCount)), 1
+		*t.owners.Mutate(slot.getIndex()) = owner
+	}
 	return id
 }
 
@@ -271,6 +297,10 @@ func (t *Table) removeSession(index int) int {
 		previous = &t.records.Mutate(previous.getIndex()).next
 	}
 	*previous = session.next
+	if owner := t.owners.Get(index); owner.entryCount != 0 {
+		t.accounts.removeEntry(owner.actor, int64(owner.overflowCount))
+		*t.owners.Mutate(index) = sessionOwner{}
+	}
 
 	header := t.headers.Mutate(0)
 	*session, *secretHash = record{next: header.firstFree}, multibatch.SecretHash{}

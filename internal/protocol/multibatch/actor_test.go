@@ -1,34 +1,55 @@
 package multibatch
 
-import "testing"
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+)
 
-func TestOnlyAPackWithActorsKeepsThem(t *testing.T) {
-	decoder := &PackDecoder{}
-	for _, includesActors := range []bool{true, false} {
-		builder := NewPackBuilder(MaxPackSize)
-		if includesActors {
-			builder.IncludeActors()
-		}
-		actors := []uint32{1, 0, 1<<32 - 1}
-		for index, actor := range actors {
-			builder.TryAdd(Batch{Kind: KindQuery, Channel: 5, Actor: actor, Events: make([]byte, (index+1)*EventSize)})
-		}
-		pack := builder.Finish(PackID{Gateway: 1, Sequence: 2}, true)
-		if err := VerifyPack(pack); err != nil {
-			t.Fatal(err)
-		}
-		_, batches, err := decoder.Decode(pack)
-		if err != nil || len(batches) != len(actors) {
-			t.Fatalf("decoded %d batches with error %v, expected %d", len(batches), err, len(actors))
-		}
-		if !includesActors {
-			clear(actors)
-		}
-		for index, batch := range batches {
-			if batch.Actor != actors[index] || batch.Channel != 5 || batch.GetEventCount() != index+1 {
-				t.Errorf("batch %d has actor %d, channel %d and %d events, expected %d, 5 and %d",
-					index, batch.Actor, batch.Channel, batch.GetEventCount(), actors[index], index+1)
+func drawActorBatch(random *rand.Rand) Batch {
+	batch := Batch{Kind: KindQuery, Channel: 5, Events: make([]byte, (1+random.IntN(3))*EventSize)}
+	switch random.IntN(8) {
+	case 0:
+		batch.Limits = ActorLimits{random.Uint32(), random.Uint32(), random.Uint32() / 2, random.IntN(2) == 0}
+		batch.Actor = 1<<32 - 1
+	case 1:
+		batch.Actor = random.Uint32()
+	}
+	return batch
+}
+
+func TestPackOfGroupsKeepsActorsAndLimitsWithinItsSizeLimit(t *testing.T) {
+	const maxRawSize = 1500
+	random, builder, group := rand.New(rand.NewPCG(1, 0)), NewPackBuilder(maxRawSize), NewPackBuilder(maxRawSize/2)
+	var decoder PackDecoder
+	for range 2000 {
+		var expected []Batch
+		for range 3 {
+			group.Reset()
+			var added []Batch
+			for range 1 + random.IntN(4) {
+				if batch := drawActorBatch(random); group.TryAdd(batch) {
+					added = append(added, batch)
+				}
 			}
+			if group.GetRawSize() > maxRawSize/2 {
+				t.Fatalf("group has %d bytes, expected at most %d", group.GetRawSize(), maxRawSize/2)
+			}
+			if builder.HasRoomFor(group) {
+				builder.AddAll(group)
+				expected = append(expected, added...)
+			}
+		}
+		pack := builder.Finish(PackID{}, true)
+		header, batches, err := decoder.Decode(pack)
+		if err != nil || VerifyPack(pack) != nil || header.RawSize > maxRawSize ||
+			!reflect.DeepEqual(batches, expected) {
+			t.Fatalf("decoded %+v and %+v with error %v, expected %+v", header, batches, err, expected)
+		}
+		hasActor := slices.ContainsFunc(expected, func(b Batch) bool { return b.Actor != 0 })
+		if HasActors(pack) != hasActor {
+			t.Fatalf("HasActors = %t, expected %t", !hasActor, hasActor)
 		}
 	}
 }

@@ -44,6 +44,8 @@ const (
 	// KindQuery carries events without a session. They are executed once per logged
 	// copy, so the sender must use it only for events that modify nothing.
 	KindQuery
+	// KindNameActor records the name of its Batch.Actor; see NewNameBatch. Its result is zero.
+	KindNameActor
 )
 
 // Batch is one client's request inside a pack.
@@ -64,8 +66,10 @@ type Batch struct {
 	// IsKeyLookup asks a gateway to send a KindKeyedRequest with ExpiredDeadline, so that it applies and records
 	// nothing. Its status is then StatusExpired unless the key is known. The field is not encoded.
 	IsKeyLookup bool
-	// Actor identifies the credential of the sender, or is 0. Only a PackBuilder after IncludeActors encodes it.
+	// Actor identifies the credential of the sender, or is 0. Other values need wire.RulesVersion4.
 	Actor uint32
+	// Limits are those of Actor, as the gateway knows them.
+	Limits ActorLimits
 	// GetRemainingTime, unless it is nil, returns for how much longer the sender waits for the reply. A gateway then
 	// sets a deadline within that time. The field is not encoded.
 	GetRemainingTime func() time.Duration
@@ -121,7 +125,7 @@ func (b *Batch) Validate() error {
 				"lowest + %d and sequence < 2^63",
 				b.Sequence, b.LowestUnanswered, FirstSequence, MaxInFlight)
 		}
-	case KindOpenSession:
+	case KindOpenSession, KindNameActor:
 		maxEventCount = 1
 	case KindCloseSession:
 		minEventCount, maxEventCount = 0, 0

@@ -62,7 +62,7 @@ func (b *builder) finish(f *format, buffer []byte, id PackID, compress bool) []b
 	return data
 }
 
-// PackBuilder builds packs. Its buffers grow on demand and are reused.
+// PackBuilder builds each pack in the smallest format that encodes its batches. Its buffers grow on demand and are reused.
 type PackBuilder struct {
 	builder
 	format     *format
@@ -75,10 +75,6 @@ type PackBuilder struct {
 func NewPackBuilder(maxRawSize int) *PackBuilder {
 	return &PackBuilder{format: &packFormat, maxRawSize: min(maxRawSize, MaxPackSize)}
 }
-
-// IncludeActors makes an empty builder encode each Batch.Actor. Such packs may be sent only to a cluster that has
-// committed wire.RulesVersion4.
-func (b *PackBuilder) IncludeActors() { b.format = &actorPackFormat }
 
 // GetBatchCount returns the number of batches added since the last Finish or Reset.
 func (b *PackBuilder) GetBatchCount() int { return len(b.trailer) / b.format.entrySize }
@@ -96,9 +92,11 @@ func (b *PackBuilder) TryAdd(batch Batch) bool {
 	if err := batch.Validate(); err != nil {
 		panic("multibatch: TryAdd: " + err.Error())
 	}
-	if b.GetRawSize()+len(batch.Events)+b.format.entrySize > b.maxRawSize {
+	f := b.selectWiderFormat(batch.selectFormat())
+	if b.getRawSizeIn(f)+len(batch.Events)+f.entrySize > b.maxRawSize {
 		return false
 	}
+	b.setFormat(f)
 	flags, distance := batch.Channel<<channelShift, byte(0)
 	if batch.Privileged {
 		flags = flagPrivileged
@@ -110,8 +108,11 @@ func (b *PackBuilder) TryAdd(batch Batch) bool {
 	trailer := binary.LittleEndian.AppendUint64(b.trailer, batch.Session)
 	trailer = binary.LittleEndian.AppendUint64(trailer, batch.Sequence)
 	trailer = append(trailer, distance, byte(batch.Kind), flags)
-	if b.format == &actorPackFormat {
+	if f != &packFormat {
 		trailer = binary.LittleEndian.AppendUint32(trailer, batch.Actor)
+	}
+	if f == &limitPackFormat {
+		trailer = appendActorLimits(trailer, batch.Limits)
 	}
 	b.trailer = append(trailer, byte(batch.GetEventCount()))
 	return true
@@ -119,13 +120,52 @@ func (b *PackBuilder) TryAdd(batch Batch) bool {
 
 // HasRoomFor reports whether AddAll of other stays within the size limit.
 func (b *PackBuilder) HasRoomFor(other *PackBuilder) bool {
-	return b.GetRawSize()+other.GetRawSize()-PackHeaderSize <= b.maxRawSize
+	f := b.selectWiderFormat(other.format)
+	return b.getRawSizeIn(f)+other.getRawSizeIn(f)-PackHeaderSize <= b.maxRawSize
 }
 
-// AddAll copies the batches of other into the pack. other has the same format, and HasRoomFor accepts it.
+// AddAll copies the batches of other into the pack. HasRoomFor must accept other.
 func (b *PackBuilder) AddAll(other *PackBuilder) {
 	b.elements = append(b.elements, other.elements...)
-	b.trailer = append(b.trailer, other.trailer...)
+	b.setFormat(b.selectWiderFormat(other.format))
+	b.trailer = widenEntries(append(b.trailer, other.trailer...), len(b.trailer), other.format, b.format)
+}
+
+// selectWiderFormat returns the format that encodes both the pack's batches and those of format f.
+func (b *PackBuilder) selectWiderFormat(f *format) *format {
+	if b.IsEmpty() || f.entrySize > b.format.entrySize {
+		return f
+	}
+	return b.format
+}
+
+func (b *PackBuilder) getRawSizeIn(f *format) int {
+	if f == b.format {
+		return b.GetRawSize()
+	}
+	return PackHeaderSize + len(b.elements) + b.GetBatchCount()*f.entrySize
+}
+
+func (b *PackBuilder) setFormat(f *format) {
+	if f != b.format {
+		b.trailer, b.format = widenEntries(b.trailer, 0, b.format, f), f
+	}
+}
+
+// widenEntries converts the entries in trailer[offset:] from the format source to target. The added fields are zero.
+func widenEntries(trailer []byte, offset int, source, target *format) []byte {
+	if source == target {
+		return trailer
+	}
+	count := (len(trailer) - offset) / source.entrySize
+	trailer = append(trailer, make([]byte, count*(target.entrySize-source.entrySize))...)
+	for index := count - 1; index >= 0; index-- {
+		entry := trailer[offset+index*target.entrySize:][:target.entrySize]
+		copy(entry, trailer[offset+index*source.entrySize:][:source.entrySize])
+		entry[target.entrySize-1] = entry[source.entrySize-1]
+		clear(entry[source.entrySize-1 : target.entrySize-1])
+	}
+	return trailer
 }
 
 // Finish returns the pack in a new slice and resets the builder, which must not be

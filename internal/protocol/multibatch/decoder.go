@@ -88,9 +88,12 @@ func (b *Batch) parseEntry(entry, events []byte) error {
 	b.LowestUnanswered = b.Sequence - uint64(distance)
 	b.Kind = Kind(entry[17])
 	b.Privileged, b.Channel = flags&flagPrivileged != 0, flags>>channelShift
-	b.Events, b.Actor = events, 0
-	if len(entry) == ActorBatchEntrySize {
+	b.Events, b.Actor, b.Limits = events, 0, ActorLimits{}
+	if len(entry) >= actorBatchEntrySize {
 		b.Actor = binary.LittleEndian.Uint32(entry[19:])
+	}
+	if len(entry) == MaxBatchEntrySize {
+		b.Limits = parseActorLimits(entry[23:])
 	}
 	if (b.Privileged && b.Channel != 0) || (distance != 0 && b.Kind != KindRequest) {
 		return fmt.Errorf("flags %#x or sequence distance %d is invalid for kind %d", flags, distance, b.Kind)

@@ -12,15 +12,17 @@ const (
 	PackHeaderSize = 48
 	// BatchEntrySize is the size of one batch's entry in the trailer of a pack.
 	BatchEntrySize = 20
-	// ActorBatchEntrySize replaces BatchEntrySize in a pack with actors.
-	ActorBatchEntrySize = BatchEntrySize + 4
+	// actorBatchEntrySize replaces BatchEntrySize in a pack with a Batch.Actor.
+	actorBatchEntrySize = BatchEntrySize + 4
+	// MaxBatchEntrySize replaces BatchEntrySize in a pack with Batch.Limits.
+	MaxBatchEntrySize = actorBatchEntrySize + actorLimitsSize
 	// ReplyEntrySize is the size of one reply's entry in the trailer of a result pack.
 	ReplyEntrySize = 10
 	// MaxPackSize bounds RawSize. A result pack is never larger than the RawSize of its pack.
 	MaxPackSize = 1 << 20
 	// MinPackSizeLimit is the RawSize of a pack with one batch of MaxEventCount events:
 	// the smallest size limit under which every valid batch can be packed.
-	MinPackSizeLimit = PackHeaderSize + MaxEventCount*EventSize + BatchEntrySize
+	MinPackSizeLimit = PackHeaderSize + MaxEventCount*EventSize + MaxBatchEntrySize
 
 	versionOffset  = 41
 	checksumSize   = 8
@@ -63,7 +65,8 @@ type format struct {
 
 var (
 	packFormat      = format{name: "pack", tag: 'P', version: 1, elementSize: EventSize, entrySize: BatchEntrySize}
-	actorPackFormat = format{name: "pack", tag: 'P', version: 2, elementSize: EventSize, entrySize: ActorBatchEntrySize}
+	actorPackFormat = format{name: "pack", tag: 'P', version: 2, elementSize: EventSize, entrySize: actorBatchEntrySize}
+	limitPackFormat = format{name: "pack", tag: 'P', version: 3, elementSize: EventSize, entrySize: MaxBatchEntrySize}
 	resultFormat    = format{
 		name: "result pack", tag: 'R', version: 1, elementSize: ResultSize, entrySize: ReplyEntrySize,
 	}
@@ -71,8 +74,12 @@ var (
 
 // selectPackFormat returns the format that the header at the start of data names.
 func selectPackFormat(data []byte) *format {
-	if len(data) > versionOffset && data[versionOffset] == actorPackFormat.version {
+	switch {
+	case len(data) <= versionOffset:
+	case data[versionOffset] == actorPackFormat.version:
 		return &actorPackFormat
+	case data[versionOffset] == limitPackFormat.version:
+		return &limitPackFormat
 	}
 	return &packFormat
 }

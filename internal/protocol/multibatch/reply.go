@@ -38,6 +38,8 @@ const (
 	// StatusUnrecorded means that a keyed request was executed, every event was rejected, and the key table
 	// had no space for the results. They are withheld, because a retry could get others. No client receives it.
 	StatusUnrecorded
+	// StatusActorLimit means that the actor has ActorLimits.MaxEntryCount sessions or keys. No client receives it.
+	StatusActorLimit
 	// StatusLimit is one more than the largest status.
 	StatusLimit
 )
@@ -54,6 +56,7 @@ var statusNames = [StatusLimit]string{
 	StatusMalformed:      "malformed",
 	StatusExpired:        "expired",
 	StatusUnrecorded:     "unrecorded",
+	StatusActorLimit:     "credential_limit",
 }
 
 // IsValid reports whether s is a defined status.
@@ -77,6 +80,8 @@ func (s Status) String() string {
 type Reply struct {
 	// Status is the outcome of the batch.
 	Status Status
+	// IsOnlyCopy says that the gateway has transmitted a submitted batch once. The field is not encoded.
+	IsOnlyCopy bool
 	// Checksum is ComputeReplyChecksum of the batch and Results.
 	Checksum uint64
 	// Results holds one result per event if Status.HasResults, and is empty otherwise.

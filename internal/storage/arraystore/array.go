@@ -2,6 +2,7 @@ package arraystore
 
 import (
 	"fmt"
+	"os"
 	"reflect"
 	"unsafe"
 
@@ -103,6 +104,20 @@ func (a *Array[T]) MutateRange(firstIndex, count int) []T {
 		}
 	}
 	return elements
+}
+
+// ReleaseRange sets count elements from firstIndex to zero, and returns their whole pages to the kernel.
+func (a *Array[T]) ReleaseRange(firstIndex, count int) {
+	elements, pageSize := a.MutateRange(firstIndex, count), os.Getpagesize()
+	start, end := firstIndex*a.elementSize, (firstIndex+count)*a.elementSize
+	pagesStart, pagesEnd := roundUp(start, pageSize), end/pageSize*pageSize
+	if a.store.options.UseHeap || pagesStart >= pagesEnd {
+		clear(elements)
+		return
+	}
+	clear(a.memory[start:pagesStart])
+	zeroMemory(a.memory[pagesStart:pagesEnd])
+	clear(a.memory[pagesEnd:end])
 }
 
 // callUnlessWritable takes the slow path as a parameter because the compiler charges

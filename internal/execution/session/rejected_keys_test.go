@@ -1,14 +1,12 @@
 package session
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 const oneEventEntrySize, overflowKeyCount = 2 * keyCellSize, 64
@@ -55,15 +53,13 @@ func TestCapacityForRejectionsFollowsKeyTableBytes(t *testing.T) {
 	}
 }
 
-func TestKnownBugRaisedKeyLimitAddsNoCapacityForRejections(t *testing.T) {
+func TestRaisedKeyLimitAddsCapacityForRejections(t *testing.T) {
 	const raisedKeyCount = 4 * floodKeyCount
 	table := newRaisableKeyTable(t, wire.LatestRulesVersion)
 	if outcome := table.RaiseLimit(raisedKeyCount * oneEventEntrySize); outcome != packlog.RaiseApplied {
 		t.Fatalf("RaiseLimit has outcome %v, expected RaiseApplied", outcome)
 	}
-	var violation error
-	if count := sendRejectedHolds(table)[multibatch.StatusApplied]; count < raisedKeyCount/2 {
-		violation = fmt.Errorf("%d rejections were recorded, expected at least %d", count, raisedKeyCount/2)
+	if count := sendRejectedHolds(table)[multibatch.StatusApplied]; count < raisedKeyCount {
+		t.Errorf("%d rejections were recorded, expected at least %d", count, raisedKeyCount)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

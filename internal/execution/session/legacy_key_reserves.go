@@ -6,10 +6,9 @@ import (
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
-	"github.com/palomar-seats/packlog/statestore"
 )
 
-// No key is evicted before it expires, so a full table must refuse. Each class of requests has its own
+// Before wire.RulesVersion4, each class of requests has its own
 // reserve beside the main rings, so that a flood of one class refuses no request of a higher one.
 
 // Indexes in KeyTable.reserves.
@@ -21,19 +20,6 @@ const (
 	reserveAdmin
 	reserveCount
 )
-
-// The sizes of two reserves are Limits.CriticalKeyBytes divided by these.
-const (
-	normalReserveDivisor = 8
-	adminReserveDivisor  = 32
-)
-
-var reserveNames = [reserveCount]string{
-	reserveOverflow: "overflow_key_bytes",
-	reserveNormal:   "normal_key_bytes",
-	reserveCritical: "critical_key_bytes",
-	reserveAdmin:    "admin_key_bytes",
-}
 
 func newKeyReserves(store *arraystore.Store, limits Limits) (reserves [reserveCount]keyRing) {
 	overflowIDs := [3]uint32{arrayOverflowKeyHeader, arrayOverflowKeyCells, arrayOverflowKeyBuckets}
@@ -82,17 +68,4 @@ func (t *KeyTable) selectRingForRejection(results []byte, class packlog.KeyClass
 		return &t.rejections
 	}
 	return nil
-}
-
-// AppendReserveUsages appends the occupancy of each reserve.
-func (t *KeyTable) AppendReserveUsages(usages []statestore.TableUsage) []statestore.TableUsage {
-	for index := range t.reserves {
-		ring := &t.reserves[index]
-		usages = append(usages, statestore.TableUsage{
-			Name:  reserveNames[index],
-			Used:  uint64(ring.getUsedCellCount()) * keyCellSize,
-			Limit: uint64(ring.cellCount) * keyCellSize,
-		})
-	}
-	return usages
 }
