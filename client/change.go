@@ -45,7 +45,7 @@ func ParseOffset(text string) (Offset, error) { return logclient.ParseOffset(tex
 // effect on the returned subscription, which the caller must Close.
 func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, error) {
 	config.Application = wire.DefaultApplication
-	return logclient.SubscribeWithDecoder(ctx, config, decodeChange)
+	return logclient.SubscribeWithResolver(ctx, config, decodeChange, nameCache{}.resolveNames)
 }
 
 // ForgetConsumer makes every replica stop tracking config.ConsumerName, which ends its alerts. Stop the consumer
@@ -65,12 +65,19 @@ type Change struct {
 	// Event is the event itself for an administrative change. For a seat it has Operation
 	// (OperationExpire for an expiry), Show, Section, Seat, and the seat's ReservationID, CustomerID and
 	// UserData. In a transfer, CustomerID and TargetReservationID are the recipient's, and Value is 1 + the
-	// new number of a renumbered pool ticket, or 0.
+	// new number of a renumbered pool ticket, or 0. OperationID is that of the event, if it had one.
 	Event reservation.Event
 	// State is the seat's new state, SeatExpired for an expiry, and 0 for an administrative change.
 	State reservation.SeatState
 	// ExpiresAt is in Unix seconds. It is set if State is SeatHeld or SeatExpired.
 	ExpiresAt uint32
+	// Credential names the sender of the event. In an expiry or a snapshot it names the creator of the reservation.
+	// It is empty without TLS, and for the requests of a gateway or a cluster of version 0.4.
+	Credential string
+	// Allocation and PriceLevel are those under which the seat was held. Both are empty in a section without classes.
+	Allocation, PriceLevel string
+
+	names eventview.ChangeNames
 }
 
 // GetChannel returns the sales channel of the seat's reservation, in a transfer the recipient's. It is 0 for an
@@ -85,4 +92,5 @@ func (c *Change) GetChannel() uint8 {
 func decodeChange(change *Change, offset Offset, timestamp int64, record *logclient.Record, _ *logclient.Result) {
 	change.Offset, change.Timestamp = offset, timestamp
 	change.State, change.ExpiresAt = eventview.DecodeChange(record, &change.Event)
+	change.names = eventview.GetChangeNames(record)
 }

@@ -109,6 +109,7 @@ type Subscription[C any] struct {
 	startStatuses map[int]*changestream.Status
 	endOp         uint64
 	reader        blockReader[C]
+	resolveNames  NameResolver[C]
 }
 
 // Subscribe starts a subscription to the change feed. It fails if no replica answers. ctx has no
@@ -121,6 +122,13 @@ func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription[Chang
 func SubscribeWithDecoder[C any](
 	ctx context.Context, config SubscribeConfig, decode ChangeDecoder[C],
 ) (*Subscription[C], error) {
+	return SubscribeWithResolver(ctx, config, decode, nil)
+}
+
+// SubscribeWithResolver is SubscribeWithDecoder for records that refer to names. resolveNames may be nil.
+func SubscribeWithResolver[C any](
+	ctx context.Context, config SubscribeConfig, decode ChangeDecoder[C], resolveNames NameResolver[C],
+) (*Subscription[C], error) {
 	access, err := config.getAccess()
 	if err != nil {
 		return nil, err
@@ -130,11 +138,12 @@ func SubscribeWithDecoder[C any](
 	}
 	config.Timeout = access.RequestTimeout
 	s := &Subscription[C]{
-		config:     config,
-		monitor:    newReplicaMonitor(access, config.ClusterID),
-		batches:    make(chan ChangeBatch[C], batchQueueLength),
-		nextOffset: config.From,
-		reader:     blockReader[C]{decodeChange: decode, spareBuffers: make(chan []C, batchQueueLength+2)},
+		config:       config,
+		monitor:      newReplicaMonitor(access, config.ClusterID),
+		batches:      make(chan ChangeBatch[C], batchQueueLength),
+		nextOffset:   config.From,
+		resolveNames: resolveNames,
+		reader:       blockReader[C]{decodeChange: decode, spareBuffers: make(chan []C, batchQueueLength+2)},
 	}
 	s.monitor.from, s.monitor.consumerName = config.From, config.ConsumerName
 	s.monitor.allowsAnyHistory, s.reader.findOffsetPrefix = config.AllowsStaleEnd, s.monitor.findOffsetPrefix
@@ -398,6 +407,9 @@ func (s *Subscription[C]) readFromReplica(ctx context.Context, index int) (wasSe
 	for openTime := time.Now(); !s.isAtEnd(); {
 		progress.waitCount.Add(1)
 		batch, err := s.reader.readBatch()
+		if err == nil {
+			err = s.resolveBatchNames(streamContext, index, batch.Changes)
+		}
 		progress.waitCount.Add(1)
 		if err != nil {
 			// A snapshot never waits for a commit.

@@ -34,6 +34,7 @@ type blockReader[C any] struct {
 	// expected is the position of the next block. Its Op is 0 if the replica chooses it.
 	expected     Offset
 	isInSnapshot bool
+	lastOp       uint64 // Of the last block.
 	// spareBuffers receives the Changes of released batches.
 	spareBuffers chan []C
 }
@@ -143,6 +144,7 @@ func (r *blockReader[C]) readBlock(changes []C) ([]C, error) {
 		r.decodeChange(&changes[len(changes)-1], offset, header.Timestamp, &records[index], &results[index])
 		offset.Index += indexStep
 	}
+	r.lastOp = header.Op
 	r.expected.Index += uint32(header.ChangeCount)
 	if header.IsLast {
 		r.expected.Op, r.expected.Index, r.isInSnapshot = header.Op+1, 0, false

@@ -163,6 +163,7 @@ var statusNames = nameTable{
 	StatusShowCancelled:          "show_cancelled",
 	StatusChannelMismatch:        "channel_mismatch",
 	StatusReservationIDTooOld:    "reservation_id_too_old",
+	StatusHeldSeatLimitExceeded:  "held_seat_limit_exceeded",
 }
 
 // String returns the snake_case name of the status, or its number if it is undefined.

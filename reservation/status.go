@@ -80,6 +80,7 @@ const (
 	StatusShowCancelled
 	StatusChannelMismatch
 	StatusReservationIDTooOld
+	StatusHeldSeatLimitExceeded
 )
 
 // StatusHoldSuspended means that a long outage of the cluster may have ended the hold. It can only be released,
@@ -147,6 +148,7 @@ var statusDescriptions = [256]string{
 	StatusStateFull:              "a table of the cluster has reached its limit",
 	StatusReservationEnded:       "this hold, or the whole reservation, has ended",
 	StatusReservationIDTooOld:    "the reservation may have ended; start it again with a new ID",
+	StatusHeldSeatLimitExceeded:  "the credential would hold more seats than its max_held_seats",
 	StatusAlreadyApplied:         "an earlier request has applied this event with its operation ID",
 	StatusOperationIDRequired:    "the reservation has done this before; to do it again, set an operation ID",
 	StatusOperationIDConflict:    "the reservation has used the operation ID with other arguments",

@@ -105,6 +105,7 @@ export const STATUS_CODES = {
   show_cancelled: 93,
   channel_mismatch: 94,
   reservation_id_too_old: 95,
+  held_seat_limit_exceeded: 96,
   work_limit_exceeded: 100,
   show_conflict: 101,
   sale_not_closed: 102,

@@ -45,6 +45,12 @@ export interface Change {
   user_data?: string;
   /** The sales channel of the reservation. Absent for channel 0. */
   channel?: number;
+  /** The sender. In an expiry or a snapshot, the creator of the reservation. Absent without TLS. */
+  credential?: string;
+  operation_id?: Id;
+  /** The class under which the seat was held. Absent in a section without classes. */
+  price_level?: string;
+  allocation?: string;
   [field: string]: unknown;
 }
 

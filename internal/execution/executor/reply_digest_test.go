@@ -2,6 +2,7 @@ package executor_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog"
@@ -28,8 +29,12 @@ func TestDigestCoversTheStoredResultsOfARepeatedRequest(t *testing.T) {
 				batch.LowestUnanswered = 0
 			}
 			first := f.requireStatus(batch, multibatch.StatusApplied)
+			stored := first.Results
+			if kind == multibatch.KindKeyedRequest { // The pool omits the words that are zero.
+				stored = slices.Concat(stored[:4], stored[8:12], stored[16:24])
+			}
 			for _, array := range f.store.ListArrays() {
-				if offset := bytes.Index(array.Memory, first.Results); offset >= 0 {
+				if offset := bytes.Index(array.Memory, stored); offset >= 0 {
 					array.Memory[offset] ^= flippedBits
 				}
 			}

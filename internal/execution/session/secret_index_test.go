@@ -30,7 +30,7 @@ func TestSmallSessionLimitKeepsBucketChainsShort(t *testing.T) {
 		if index == earlierCount {
 			table.BeginPrepare(2, wire.RulesVersion2)
 		}
-		ids[index], _ = table.Open(0, newSecretHash(index))
+		ids[index], _ = table.Open(0, newSecretHash(index), Sender{})
 	}
 	buckets := table.getBuckets()
 	for index, slot := range buckets.GetRange(0, buckets.GetMaxLength()) {
@@ -43,7 +43,8 @@ func TestSmallSessionLimitKeepsBucketChainsShort(t *testing.T) {
 		}
 	}
 	for index, expectedID := range ids {
-		if id, status := table.Open(0, newSecretHash(index)); id != expectedID || status != multibatch.StatusDuplicate {
+		id, status := table.Open(0, newSecretHash(index), Sender{})
+		if id != expectedID || status != multibatch.StatusDuplicate {
 			t.Fatalf("registration %d is repeated with ID %d and status %v, expected ID %d", index, id, status,
 				expectedID)
 		}
@@ -60,10 +61,10 @@ func BenchmarkRegistrationWithSmallSessionLimit(b *testing.B) {
 		b.Run(fmt.Sprint("rules_version=", rulesVersion), func(b *testing.B) {
 			table := newSmallTable(b, rulesVersion)
 			for index := range sessionCount {
-				table.Open(0, newSecretHash(index))
+				table.Open(0, newSecretHash(index), Sender{})
 			}
 			for index := sessionCount; b.Loop(); index++ {
-				id, _ := table.Open(0, newSecretHash(index))
+				id, _ := table.Open(0, newSecretHash(index), Sender{})
 				table.Close(id)
 			}
 		})

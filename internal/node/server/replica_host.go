@@ -48,7 +48,7 @@ type replicaHost struct {
 	history           *replay.Source
 	feed              *changefeed.Feed
 	feedStripes       changestream.StripeRegistry
-	// machine may be read only through core.ReadState.
+	// machine may be read only through core.ReadState, or as a nameFinder.
 	machine packlog.StateMachine
 	// appender is nil if the kernel offers no AIO.
 	appender     *storage.AsyncAppender

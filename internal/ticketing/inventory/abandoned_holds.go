@@ -69,7 +69,7 @@ func (m *Machine) expandReservations(events []reservation.Event) (int, reservati
 
 func (m *Machine) expandReservation(id *reservation.ID) reservation.Status {
 	owner := m.findRecordOwner(id)
-	customerHash, channel, seats := m.readAbandonedRecords(&owner)
+	customerHash, source, seats := m.readAbandonedRecords(&owner)
 	switch ticketCount := uint64(m.header.get(0).TicketCount) + uint64(len(seats)); {
 	case len(seats) == 0:
 		return reservation.StatusOK
@@ -81,7 +81,7 @@ func (m *Machine) expandReservation(id *reservation.ID) reservation.Status {
 	default:
 		m.work.scanWork += int64(len(seats)) * workPerReservationTicket
 	}
-	reservationIndex := m.createReservation(id, new(owner.makeCustomerPlaceholder(customerHash)), channel)
+	reservationIndex := m.createReservation(id, new(owner.makeCustomerPlaceholder(customerHash)), source)
 	for _, seat := range seats {
 		m.createExpiredTicket(reservationIndex, seat)
 	}

@@ -9,8 +9,9 @@ import (
 
 // A compacted reservation is a sequence of numbered records of kind recordAbandoned. This is part of the checkpoint
 // format. Record 0 has the hash of the customer, and expires the retention time after the base time. The others have 4
-// bytes each of a sequence of varints: the channel, then the ranges of seats, oldest first, then a 0. A range is its
-// seat count, show ID, section ID, first seat, line, and the seconds from its retention start to the base time. A
+// bytes each of a sequence of varints: creator.channelBits, the actor index if they have ownerOnlyBit, then the ranges
+// of seats, oldest first, then a 0. A range is its seat count,
+// show ID, section ID, first seat, line, and the seconds from its retention start to the base time. A
 // record whose value is 0 is omitted.
 
 const bytesPerRecordValue = 4
@@ -56,7 +57,11 @@ func (m *Machine) writeAbandonedRecords(owner *recordOwner, reservationIndex, cu
 	header := m.endedHolds.header.mutate(0)
 	header.AbandonedUntil = max(header.AbandonedUntil, baseTime+m.endedHolds.retentionSeconds)
 
-	data := binary.AppendUvarint(m.abandonedBytes[:0], uint64(m.getChannel(reservationIndex)))
+	channelBits := m.getChannelBits(reservationIndex)
+	data := binary.AppendUvarint(m.abandonedBytes[:0], uint64(channelBits))
+	if channelBits&ownerOnlyBit != 0 {
+		data = binary.AppendUvarint(data, uint64(m.getCreatorActor(reservationIndex)))
+	}
 	m.abandonedBytes = appendSeatRanges(data, seats, baseTime)
 	for offset := 0; offset < len(m.abandonedBytes); offset += bytesPerRecordValue {
 		var valueBytes [bytesPerRecordValue]byte
@@ -86,10 +91,12 @@ func appendSeatRanges(data []byte, seats []abandonedSeat, baseTime uint32) []byt
 }
 
 // readAbandonedRecords returns the seats within their retention time, which are valid until the next read or write.
-func (m *Machine) readAbandonedRecords(owner *recordOwner) (customerHash uint32, channel uint8, seats []abandonedSeat) {
+func (m *Machine) readAbandonedRecords(
+	owner *recordOwner,
+) (customerHash uint32, source creator, seats []abandonedSeat) {
 	customerHash, baseTime := m.readAbandonedHeader(owner)
 	if customerHash == 0 {
-		return 0, 0, nil
+		return 0, creator{}, nil
 	}
 	data, offset := m.abandonedBytes[:0], 0
 	readVarint := func() uint32 {
@@ -101,7 +108,12 @@ func (m *Machine) readAbandonedRecords(owner *recordOwner) (customerHash uint32,
 		offset += size
 		return uint32(value)
 	}
-	channel, seats = uint8(readVarint()), m.abandonedSeats[:0]
+	source.channelBits, seats = uint8(readVarint()), m.abandonedSeats[:0]
+	if source.channelBits&ownerOnlyBit != 0 {
+		source.actorIndex = readVarint()
+	} else if !m.actorLimits.IsOwnerOnly {
+		source.actorIndex = m.actorIndex // It lasts only if this actor adds a seat.
+	}
 	for count := readVarint(); count != 0; count = readVarint() {
 		first := abandonedSeat{showID: readVarint(), sectionID: readVarint(), seat: readVarint()}
 		first.line, first.retentionStart = uint16(readVarint()&originLineMask), baseTime-readVarint()
@@ -113,7 +125,7 @@ func (m *Machine) readAbandonedRecords(owner *recordOwner) (customerHash uint32,
 		}
 	}
 	m.abandonedBytes = data
-	return customerHash, channel, seats
+	return customerHash, source, seats
 }
 
 // abandonedBuffers is not replicated.

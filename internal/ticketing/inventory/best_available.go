@@ -29,7 +29,7 @@ func (m *Machine) holdBestAvailable(
 	if status := m.admitNewHold(event); status != reservation.StatusOK {
 		return status
 	}
-	if event.TimeoutSeconds > show.HoldLimitSeconds {
+	if event.TimeoutSeconds > m.getHoldLimit(show) {
 		return reservation.StatusInvalidTimeout
 	}
 	order := holdOrder{origin: uint16(event.Seat + 1), allocation: filter.code.GetAllocationNumber()}

@@ -44,6 +44,7 @@ func (m *Machine) GetChanges() []Change {
 // SwapChanges implements packlog.ChangeRecorder.
 func (m *Machine) SwapChanges(spare []byte) []byte {
 	changes := m.changes
+	m.publishedOp.Store(m.currentOp)
 	m.changes = eventview.ViewEvents(spare[:cap(spare)])[:0]
 	for index := 0; m.calendarOffset != 0 && index < len(changes); index++ {
 		state, expiresAt := eventview.GetChangeFields(&changes[index])
@@ -54,11 +55,12 @@ func (m *Machine) SwapChanges(spare []byte) []byte {
 
 // ListState implements packlog.StateLister.
 func (m *Machine) ListState(head packlog.PrepareInfo, visit func(record []byte)) {
-	var record [packlog.EventSize]byte
-	m.ForEachTicket(func(change *Change) {
-		expiresAt := GetCalendarOffset(head).ConvertExpiry(change.ExpiresAt)
-		eventview.EncodeChange(&record, &change.Event, change.State, expiresAt)
-		visit(record[:])
+	var record [1]reservation.Event
+	m.visitTickets(func(ticketIndex uint32, change *Change) {
+		record[0] = change.Event
+		eventview.SetChangeFields(&record[0], change.State, GetCalendarOffset(head).ConvertExpiry(change.ExpiresAt))
+		eventview.SetChangeNames(&record[0], m.getChangeNames(ticketIndex, true))
+		visit(eventview.ViewEventBytes(record[:]))
 	})
 }
 
@@ -73,6 +75,30 @@ func (m *Machine) appendChange(operation reservation.Operation, ticketIndex uint
 	m.changes = append(m.changes, reservation.Event{})
 	event := &m.changes[len(m.changes)-1]
 	eventview.SetChangeFields(event, state, m.describeChange(event, operation, ticketIndex, state))
+	eventview.SetChangeNames(event, m.getChangeNames(ticketIndex, state == reservation.SeatExpired))
+}
+
+// getChangeNames names the current actor, or with namesCreator the one that has created the ticket's reservation.
+func (m *Machine) getChangeNames(ticketIndex uint32, namesCreator bool) eventview.ChangeNames {
+	t, actorIndex := m.tickets.get(ticketIndex), m.actorIndex
+	if namesCreator {
+		actorIndex = m.getCreatorActor(t.Reservation)
+	}
+	names := eventview.MakeChangeNames(actorIndex)
+	// The seed shows ruleActors also in a loaded checkpoint, before any prepare.
+	if t.Origin&originHasClass != 0 && m.currentSeed.Seed != 0 {
+		return names.WithClass(*m.ticketClasses.get(ticketIndex))
+	}
+	return names
+}
+
+// recordOperationID completes the changes of one event, which start at firstIndex.
+func (m *Machine) recordOperationID(firstIndex int, id *reservation.ID) {
+	for index := firstIndex; index < len(m.changes) && m.hasRule(ruleActors); index++ {
+		if change := &m.changes[index]; change.Operation != reservation.OperationExpire {
+			eventview.SetChangeOperationID(change, id)
+		}
+	}
 }
 
 // describeChange fills the zero event of a change.
@@ -96,6 +122,10 @@ func (m *Machine) describeChange(
 // changes so far add up to. The change is valid during the call. The time is proportional to the
 // ticket count, so a serving replica calls it on a Machine that was loaded from a checkpoint.
 func (m *Machine) ForEachTicket(visit func(*Change)) {
+	m.visitTickets(func(_ uint32, change *Change) { visit(change) })
+}
+
+func (m *Machine) visitTickets(visit func(ticketIndex uint32, change *Change)) {
 	var change Change
 	for index := range m.header.get(0).TicketEnd {
 		t, operation := m.tickets.get(index+1), reservation.OperationHold
@@ -109,7 +139,7 @@ func (m *Machine) ForEachTicket(visit func(*Change)) {
 		}
 		change = Change{State: t.State}
 		change.ExpiresAt = m.describeChange(&change.Event, operation, index+1, t.State)
-		visit(&change)
+		visit(index+1, &change)
 	}
 }
 

@@ -5,7 +5,35 @@ import "github.com/palomar-seats/packlog/reservation"
 // A reservation belongs to the sales channel of the request that created it. Until a request of another channel than
 // 0 has created one, no operation reads state.reservationChannels. See journal/224-sales-channels.md.
 
+// ownerOnlyBit is set in reservationChannels if the creator had multibatch.ActorLimits.IsOwnerOnly.
+const ownerOnlyBit = 1 << 7
+
+// creator is what a reservation keeps of the request that created it.
+type creator struct {
+	actorIndex  uint32
+	channelBits uint8 // The channel and ownerOnlyBit.
+}
+
+func (m *Machine) getCurrentCreator() creator {
+	return creator{m.actorIndex, m.channel | uint8(toBit(m.actorLimits.IsOwnerOnly))*ownerOnlyBit}
+}
+
+func (m *Machine) getCreator(reservationIndex uint32) creator {
+	return creator{m.getCreatorActor(reservationIndex), m.getChannelBits(reservationIndex)}
+}
+
+func (m *Machine) getCreatorActor(reservationIndex uint32) uint32 {
+	if m.actors.getEntryCount() == 0 {
+		return 0
+	}
+	return *m.reservationActors.get(reservationIndex)
+}
+
 func (m *Machine) getChannel(reservationIndex uint32) uint8 {
+	return m.getChannelBits(reservationIndex) &^ ownerOnlyBit
+}
+
+func (m *Machine) getChannelBits(reservationIndex uint32) uint8 {
 	if m.header.get(0).HasChannels == 0 {
 		return 0
 	}
@@ -43,22 +71,27 @@ func (m *Machine) saveChainChannels(events []reservation.Event) {
 	}
 }
 
-// setChannel initializes a new reservation, whose index may have belonged to another one.
-func (m *Machine) setChannel(reservationIndex uint32, channel uint8) {
-	if m.getChannel(reservationIndex) != channel {
+// setCreator initializes a new reservation, whose index may have belonged to another one.
+func (m *Machine) setCreator(reservationIndex uint32, source creator) {
+	if m.actors.getEntryCount() != 0 {
+		*m.reservationActors.mutate(reservationIndex) = source.actorIndex
+	}
+	if m.getChannelBits(reservationIndex) != source.channelBits {
 		m.header.mutate(0).HasChannels = 1
-		*m.reservationChannels.mutate(reservationIndex) = channel
+		*m.reservationChannels.mutate(reservationIndex) = source.channelBits
 	}
 }
 
 // isOtherChannel reports whether the current request may not access an existing reservation.
 func (m *Machine) isOtherChannel(reservationIndex uint32) bool {
-	return m.getChannel(reservationIndex) != m.channel && !m.isPrivileged && reservationIndex != 0
+	isOtherOwner := m.actorLimits.IsOwnerOnly &&
+		(m.actorIndex == 0 || m.getCreatorActor(reservationIndex) != m.actorIndex)
+	return (isOtherOwner || m.getChannel(reservationIndex) != m.channel) && !m.isPrivileged && reservationIndex != 0
 }
 
 // namesOtherChannel reports whether a sales event or a lookup names a reservation that it may not access.
 func (m *Machine) namesOtherChannel(event *reservation.Event) bool {
-	if m.header.get(0).HasChannels == 0 && m.channel == 0 {
+	if m.header.get(0).HasChannels == 0 && m.channel == 0 && !m.actorLimits.IsOwnerOnly {
 		return false
 	}
 	for _, id := range listReservationIDs(event) {

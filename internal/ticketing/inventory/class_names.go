@@ -73,6 +73,7 @@ func (m *Machine) createClassNames(showIndex uint32, class reservation.Class) re
 		key := makeNameKey(showIndex, kind, uint32(settings.NameCounts[kind]))
 		_, entry := m.classNames.insert(m.hashKey(key))
 		*entry = className{Key: key, Name: names[kind]}
+		m.publishClassName(entry)
 		m.addReclamationShare(stepsPerNewLabel)
 	}
 	return reservation.StatusOK
@@ -82,7 +83,9 @@ func (m *Machine) createClassNames(showIndex uint32, class reservation.Class) re
 func (m *Machine) reclaimSaleSettings(showIndex uint32) (stepCount int) {
 	for kind := range nameKindCount {
 		for number := range uint32(m.saleSettings.get(showIndex).NameCounts[kind]) {
-			m.classNames.remove(m.findNameEntry(showIndex, kind, number+1))
+			index := m.findNameEntry(showIndex, kind, number+1)
+			m.keepDeletedName(m.classNames.entries.get(index))
+			m.classNames.remove(index)
 			stepCount += stepsPerRemoval
 		}
 	}

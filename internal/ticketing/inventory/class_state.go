@@ -22,6 +22,7 @@ type saleSettings struct {
 	Padding         [5]byte
 }
 
+// nameKind has the values of eventview.MakeNameKey.
 type nameKind uint32
 
 const (

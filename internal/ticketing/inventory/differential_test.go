@@ -243,7 +243,8 @@ func TestMachineMatchesModel(t *testing.T) {
 		status := reservation.Status(value)
 		if status.GetDescription() != "" && statusCounts[status] == 0 &&
 			status != reservation.StatusStateFull && status != reservation.StatusWorkLimitExceeded &&
-			status != reservation.StatusClassLimitExceeded && status != reservation.StatusReservationIDTooOld {
+			status != reservation.StatusClassLimitExceeded && status != reservation.StatusReservationIDTooOld &&
+			status != reservation.StatusHeldSeatLimitExceeded {
 			t.Errorf("no event had status %v", status)
 		}
 	}

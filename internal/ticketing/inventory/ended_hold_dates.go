@@ -8,8 +8,10 @@ import "github.com/palomar-seats/packlog/reservation"
 // all of its records, and no event needs a forgotten one.
 
 const (
-	// minForgottenAgeSeconds is the age of a date below which no record is forgotten.
+	// minForgottenAgeSeconds is the age of a date below which no record is forgotten, unless the table exceeds its limit
+	// and would refuse every hold. Then minForcedAgeSeconds applies.
 	minForgottenAgeSeconds = 5 * 60
+	minForcedAgeSeconds    = 30
 	maxDateAgeSeconds      = 2 * 60 * 60
 	// maxDateLeadSeconds is the lead of a client's clock up to which its records are forgettable.
 	maxDateLeadSeconds = 10 * 60
@@ -56,6 +58,7 @@ func (m *Machine) findRecordOwner(id *reservation.ID) recordOwner {
 	owner.partition = uint16(t.getDatedPartition(date >> t.periodBitCount))
 	if age := m.getCurrentDate() - date; age >= -maxDateLeadSeconds && age < maxDateAgeSeconds {
 		owner.forgettableExpiry = m.now + uint32(maxDateAgeSeconds-age)
+		owner.hasCurrentDate = age >= -minForcedAgeSeconds && age < minForgottenAgeSeconds
 	}
 	return owner
 }
@@ -99,12 +102,14 @@ func (m *Machine) advanceForgottenDate() {
 		return // sweepEndedHoldPage would not find every existing reservation.
 	}
 	excessCount, date := m.countExcessRecords(), min(m.getCurrentDate(), int64(m.now)+int64(m.calendarOffset))
+	forcedCount := int64(m.countRecords()) - int64(m.tableLimits[reservation.TableEndedHolds])
 	for period := m.getLatestPeriod() - int64(m.endedHolds.datedCount) + 1; excessCount > 0; period++ {
 		periodEnd := (period + 1) << m.endedHolds.periodBitCount
-		if periodEnd > date-minForgottenAgeSeconds {
+		if periodEnd > date-minForgottenAgeSeconds && forcedCount <= 0 || periodEnd > date-minForcedAgeSeconds {
 			return
 		}
 		count := m.endedHolds.partitions.get(m.endedHolds.getDatedPartition(period)).Counts.ForgettableCount
+		forcedCount -= int64(count)
 		if excessCount -= int64(count); count != 0 && periodEnd > m.endedHoldDates.get(0).ForgottenBefore {
 			dates := m.endedHoldDates.mutate(0)
 			dates.ForgottenBefore, dates.RefusalEnd = periodEnd, periodEnd+maxDateAgeSeconds-dates.Offset

@@ -18,6 +18,8 @@ func (m *Machine) getEndedHoldSweepTime() uint32 {
 		return 1
 	case header.NextSweepTime == 0:
 		return 0
+	case m.countExcessRecords() > 0 && m.isReserveInUse():
+		return header.SweepStartTime + 1
 	case m.countExcessRecords() > 0:
 		return header.SweepStartTime + fullSweepIntervalSeconds
 	default:

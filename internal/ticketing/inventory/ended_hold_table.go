@@ -178,4 +178,6 @@ type recordOwner struct {
 	keySeed   uint64
 	// forgettableExpiry is the latest Expiry with which a new record gets keyIsForgettable.
 	forgettableExpiry uint32
+	// hasCurrentDate says that a table at its limit can soon forget the records.
+	hasCurrentDate bool
 }

@@ -49,6 +49,7 @@ func (m *Machine) advanceEndedHolds() {
 	m.followCalendarOffset()
 	m.copyEndedHoldConstants()
 	m.sweepEndedHolds()
+	m.advanceReserveEpoch()
 }
 
 func (m *Machine) copyEndedHoldConstants() {
@@ -69,41 +70,6 @@ func (m *Machine) setRecord(owner *recordOwner, key uint64, value, start uint32)
 
 func (m *Machine) hasRecord(owner *recordOwner, key uint64) bool {
 	return m.endedHolds.getValue(owner, key, m.now) == owner.getCheckValue()
-}
-
-// recordUse says up to which number of records an event is admitted.
-type recordUse int
-
-const (
-	useLimit   recordUse = iota // It starts a hold, or needs none.
-	useReserve                  // An extension, of which one hold can have any number.
-	useCeiling                  // It ends a hold that the limit has admitted.
-)
-
-func (m *Machine) hasRecordRoom(owner *recordOwner, use recordUse) bool {
-	partition := m.endedHolds.partitions.get(uint32(owner.partition))
-	limit, partitionLimit := m.tableLimits[reservation.TableEndedHolds], uint32(maxPartitionRecordCount)
-	switch use {
-	case useLimit:
-	case useReserve:
-		limit += limit / 8
-	case useCeiling:
-		limit, partitionLimit = getMaxRecordCount(&m.ceilings), math.MaxUint32
-	}
-	return uint64(m.endedHolds.header.get(0).Counts.RecordCount) < limit &&
-		partition.Counts.RecordCount < partitionLimit && partition.IncompleteUntil <= m.now
-}
-
-// getMaxRecordCount returns the number of records for which Machine.endedHolds reserves address space.
-func getMaxRecordCount(ceilings *tableLimits) uint64 {
-	return ceilings[reservation.TableEndedHolds] + ceilings[reservation.TableEndedHolds]/4
-}
-
-func (m *Machine) checkRecordRoom(owner *recordOwner, use recordUse) reservation.Status {
-	if !m.hasRecordRoom(owner, use) {
-		return m.rejectAsFull(reservation.TableEndedHolds)
-	}
-	return reservation.StatusOK
 }
 
 // recordEndedSeats records the end of the holds of count seats from firstSeat. sectionKey is a section.Key.

@@ -73,7 +73,7 @@ func (m *Machine) holdSeats(event *reservation.Event, result *reservation.Result
 	if status := m.admitNewHold(event); status != reservation.StatusOK {
 		return status
 	}
-	if event.TimeoutSeconds > show.HoldLimitSeconds {
+	if event.TimeoutSeconds > m.getHoldLimit(show) {
 		return reservation.StatusInvalidTimeout
 	}
 	if filter.mask != 0 && !m.areSeatsSelected(s, event.Seat, uint32(event.Quantity), filter) {
@@ -97,6 +97,9 @@ func (m *Machine) checkLimits(
 	fitsLimit := m.fitsCustomerLimit(s.Show, &event.CustomerID, &event.ReservationID, reservationIndex, quantity)
 	if !fitsLimit {
 		return reservation.StatusCustomerLimitExceeded
+	}
+	if !m.fitsHeldSeatLimit(quantity) {
+		return reservation.StatusHeldSeatLimitExceeded
 	}
 	if m.countLimitedTickets()+uint64(quantity) > m.tableLimits[reservation.TableTickets] ||
 		s.IsPool && !m.fitsPoolQuota(s.Show, quantity) {
@@ -150,10 +153,10 @@ type holdOrder struct {
 // reservationIndex is 0, so createTickets must follow.
 func (m *Machine) beginOrder(order *holdOrder, event *reservation.Event, reservationIndex uint32) {
 	if reservationIndex == 0 {
-		reservationIndex = m.createReservation(&event.ReservationID, &event.CustomerID, m.channel)
+		reservationIndex = m.createReservation(&event.ReservationID, &event.CustomerID, m.getCurrentCreator())
 	}
 	m.openOwner(&order.ticketOwner, m.lastSection, reservationIndex)
-	order.expiry = m.computeExpiry(event, m.shows.entries.get(order.section.Show).HoldLimitSeconds)
+	order.expiry = m.computeExpiry(event, m.getHoldLimit(m.shows.entries.get(order.section.Show)))
 	order.isLimited = m.needsCustomerLink(order.section.Show, &event.CustomerID)
 	if m.hasRule(ruleSaleIdentities) {
 		order.origin |= originHasJoins
@@ -169,6 +172,9 @@ func (m *Machine) createTickets(
 ) {
 	s, entry, expiry := order.section, order.entry, order.expiry
 	indexes := m.allocateTickets(order.header, count)
+	if m.actorLimits.MaxHeldSeatCount != 0 {
+		m.countHeldSeats(indexes[:count])
+	}
 	var slots []slot
 	if !s.IsPool {
 		slots = m.slots.mutateRange(s.FirstSlot+firstSeat, count)

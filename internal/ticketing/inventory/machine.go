@@ -31,6 +31,8 @@ type Machine struct {
 	deletedLabelState
 	pinnedLabelState
 	endedHoldState
+	actorState
+	feedNameState
 	timeGaps              table[timeGapList]
 	tombstoneSweep        table[tombstoneSweep]
 	importFences          table[importFence]
@@ -127,6 +129,8 @@ func New(store *statestore.Store, limits Limits) *Machine {
 		int(m.ceilings[reservation.TableShows]), int(m.ceilings[reservation.TableSections]))
 	m.deletedLabelState = newDeletedLabelState(store, &m.undo, &m.ceilings)
 	m.pinnedLabelState = newPinnedLabelState(store, &m.undo, &m.ceilings)
+	m.actorState = newActorState(store, &m.undo, &m.state, &limits)
+	m.feedNameState = newFeedNameState(store, &m.undo, &m.ceilings)
 	m.timeGaps = newTimeGapTable(store, &m.undo)
 	m.tombstoneSweep = newTombstoneSweepTable(store, &m.undo)
 	m.operatorPauses = newOperatorPauseTable(store, &m.undo, &m.ceilings)
@@ -141,6 +145,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 func (m *Machine) ReloadState() {
 	m.setListCopies(nil) // Their next steps start again.
 	m.seatIndex = seatIndex{}
+	m.publishAllNames()
 	m.resetDerivedState()
 }
 
@@ -154,7 +159,7 @@ func (m *Machine) resetDerivedState() {
 
 // BeginPrepare implements packlog.StateMachine.
 func (m *Machine) BeginPrepare(prepare packlog.PrepareInfo) {
-	m.calendarOffset = GetCalendarOffset(prepare)
+	m.calendarOffset, m.currentOp = GetCalendarOffset(prepare), prepare.Op
 	m.AdvanceTime(prepare.Time.UnixNano(), wire.RulesVersion(prepare.LogRulesVersion))
 }
 
@@ -200,6 +205,7 @@ func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	m.tickets.prefaultAfter(m.header.get(0).TicketEnd, isLarge)
 	m.freeTickets.prefaultAfter(m.header.get(0).getFreeTicketCount(), isLarge)
 	m.reservations.prefault(isLarge)
+	m.reservationActors.prefaultAfter(m.reservations.header.get(0).EntryEnd, isLarge)
 	m.endedHolds.prefault(isLarge)
 	m.labels.prefault(false)
 	if m.labels.getEntryCount() != 0 { // One request could otherwise fault in 64 huge pages.
@@ -237,8 +243,12 @@ func (m *Machine) getNextSweepTime() int64 {
 // ApplyBatch implements packlog.StateMachine. It is Execute in the sender's channel, with results in calendar time.
 func (m *Machine) ApplyBatch(batch packlog.Batch, results []byte) {
 	m.channel = batch.Channel
-	m.Execute(batch.Events, results, batch.IsPrivileged)
-	m.channel = 0
+	if m.actorIndex != 0 && m.isReserveInUse() {
+		m.executeInReserve(batch, results)
+	} else {
+		m.Execute(batch.Events, results, batch.IsPrivileged)
+	}
+	m.channel, m.actorLimits.IsOwnerOnly = 0, false
 	if m.calendarOffset != 0 {
 		m.convertResultTimes(results)
 	}
@@ -367,6 +377,7 @@ func (m *Machine) rejectChain(results []reservation.Result, failedIndex int, sta
 // fields of result only if it succeeds.
 func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Result) {
 	*result = reservation.Result{}
+	changeCount := len(m.changes)
 	switch operation, status := event.Operation, m.checkEncoding(event); {
 	case status != reservation.StatusOK:
 		result.Status = status
@@ -389,7 +400,11 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 		if result.Status == reservation.StatusOK && m.isRecording {
 			m.changes = append(m.changes, *event)
 			eventview.SetChangeFields(&m.changes[len(m.changes)-1], 0, 0)
+			eventview.SetChangeNames(&m.changes[len(m.changes)-1], eventview.MakeChangeNames(m.actorIndex))
 		}
+	}
+	if len(m.changes) != changeCount && hasOperationID(event) {
+		m.recordOperationID(changeCount, &event.OperationID)
 	}
 	m.describeFullTable(result)
 	result.Sequence = m.sequence

@@ -91,3 +91,18 @@ func TestPoolTicketCountsEqualTheSumsOfThePools(t *testing.T) {
 		}
 	}
 }
+
+func TestPoolsOfSeveralShowsLeaveTicketsToAnother(t *testing.T) {
+	const seatCount, floodedShowCount = 1024, 10
+	h := newLargeHarness(t, Limits{MaxSeatCount: seatCount})
+	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, seatedSection, 10))
+	for show := uint32(1); show <= floodedShowCount; show++ {
+		h.expectOK(reservation.NewCreateShow(show, 0), reservation.NewCreatePool(show, 0, seatCount))
+		for number := range uint32(seatCount) {
+			hold := newHold(reservation.Seats{Show: show, Quantity: 1}, makeID(seatCount+number))
+			h.executeRequest([]reservation.Event{hold}, false)
+		}
+	}
+	h.expectOK(newHold(selectSeats(seatedSection, 0, 10), alice),
+		reservation.NewCreatePool(0, poolSection, 10), newHold(selectSeats(poolSection, 0, 2), bob))
+}

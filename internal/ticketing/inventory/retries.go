@@ -105,7 +105,7 @@ func (m *Machine) isSameHold(event *reservation.Event, tickets []uint32, filter 
 // may be a part of a larger hold of RulesVersion0, which recorded no joins.
 func (m *Machine) mayBeAnotherHold(event *reservation.Event, tickets []uint32) bool {
 	first, quantity := m.tickets.get(tickets[0]), uint32(len(tickets))
-	holdLimitSeconds := m.shows.entries.get(m.sections.get(first.Section).Show).HoldLimitSeconds
+	holdLimitSeconds := m.getHoldLimit(m.shows.entries.get(m.sections.get(first.Section).Show))
 	timeoutSeconds := m.computeExpiry(event, holdLimitSeconds) - m.nowCeiling
 	for _, index := range tickets {
 		t := m.tickets.get(index)

@@ -54,6 +54,9 @@ const (
 	ruleWholeChains = rule(wire.RulesVersion4) // A redelivery has all of its chain's writes without an operation ID.
 )
 
+// ruleTicketReserve keeps the last tickets from large pools.
+const ruleTicketReserve = rule(wire.RulesVersion4)
+
 // hasRule reports whether r applies to the current prepare.
 func (m *Machine) hasRule(r rule) bool { return m.rulesVersion >= wire.RulesVersion(r) }
 

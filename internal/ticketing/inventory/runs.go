@@ -68,7 +68,7 @@ func (m *Machine) holdRun(
 	first *reservation.Event, holdData []byte, slots []slot, results []reservation.Result, s *section,
 ) int {
 	show := m.shows.entries.get(s.Show)
-	if first.TimeoutSeconds > show.HoldLimitSeconds || m.getSaleStatus(s.Show, 0) != reservation.StatusOK ||
+	if first.TimeoutSeconds > m.getHoldLimit(show) || m.getSaleStatus(s.Show, 0) != reservation.StatusOK ||
 		m.findReservation(&first.ReservationID) != 0 || m.hasTombstone(&first.ReservationID, s.Show) ||
 		!m.admitsNewReservation(first) {
 		return 0
@@ -144,6 +144,7 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 		if t.IsCounted {
 			m.unlinkFromCustomer(index, t)
 		}
+		m.uncountHeldSeat(index)
 		previous := t.Links.Previous
 		m.deallocateTicket(owner.header, index, t, t.Expiry)
 		slots[count], index = slot{}, previous

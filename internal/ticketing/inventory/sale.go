@@ -277,6 +277,7 @@ func (m *Machine) sellTickets(event *reservation.Event, tickets []uint32) reserv
 		s.SoldCount++
 		m.setTicketExpiry(s, index, expirySold)
 		t.State = reservation.SeatSold
+		m.uncountHeldSeat(index)
 		m.saveHoldUserData(index, t, event)
 		t.replaceUserData(event)
 		m.recordChange(reservation.OperationConfirm, index, reservation.SeatSold)
@@ -313,7 +314,7 @@ func (m *Machine) extendHolds(event *reservation.Event, result *reservation.Resu
 }
 
 func (m *Machine) computeExtendedExpiry(event *reservation.Event, ticketIndex uint32) uint32 {
-	return m.computeExpiry(event, m.getTicketShow(ticketIndex).HoldLimitSeconds) + m.getUncountedSeconds(ticketIndex)
+	return m.computeExpiry(event, m.getHoldLimit(m.getTicketShow(ticketIndex))) + m.getUncountedSeconds(ticketIndex)
 }
 
 // checkExtension returns StatusOK if the event may extend all of the held tickets.
@@ -322,14 +323,14 @@ func (m *Machine) checkExtension(event *reservation.Event, tickets []uint32) res
 		return reservation.StatusShowCancelled
 	}
 	if slices.ContainsFunc(tickets, func(index uint32) bool {
-		return event.TimeoutSeconds > m.getTicketShow(index).HoldLimitSeconds &&
+		return event.TimeoutSeconds > m.getHoldLimit(m.getTicketShow(index)) &&
 			m.computeExtendedExpiry(event, index) > m.tickets.get(index).Expiry
 	}) {
 		return reservation.StatusInvalidTimeout
 	}
 	for _, index := range tickets {
 		t, expiry := m.tickets.get(index), m.computeExtendedExpiry(event, index)
-		if expiry > t.Expiry && expiry-t.getHoldStart() > m.getTicketShow(index).HoldLimitSeconds {
+		if expiry > t.Expiry && expiry-t.getHoldStart() > m.getHoldLimit(m.getTicketShow(index)) {
 			return reservation.StatusExtensionLimitExceeded
 		}
 	}

@@ -29,15 +29,15 @@ func (m *Machine) findHashedReservation(id *reservation.ID, seed uint64) uint32 
 	return index
 }
 
-func (m *Machine) createReservation(id, customerID *reservation.ID, channel uint8) uint32 {
+func (m *Machine) createReservation(id, customerID *reservation.ID, source creator) uint32 {
 	index, entry := m.insertReservation(id)
 	entry.ID, entry.CustomerID = *id, *customerID
 	if m.chainChannels != nil {
 		if savedChannel, exists := m.chainChannels[*id]; exists {
-			channel = savedChannel
+			source.channelBits = savedChannel
 		}
 	}
-	m.setChannel(index, channel)
+	m.setCreator(index, source)
 	m.lastReservation = index
 	return index
 }
@@ -167,6 +167,7 @@ func (m *Machine) removeEmptiedReservations() {
 // returnInventory removes the mutable held or sold ticket t from its mutable section s and from
 // its customer.
 func (m *Machine) returnInventory(s *section, index uint32, t *ticket) {
+	m.uncountHeldSeat(index)
 	if t.State == reservation.SeatSold {
 		s.SoldCount--
 		m.deleteUserDataDigest(index, t)

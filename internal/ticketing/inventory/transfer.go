@@ -187,7 +187,7 @@ func (m *Machine) moveTickets(
 	}
 	if targetIndex == 0 {
 		targetIndex = m.createReservation(
-			&event.TargetReservationID, &event.CustomerID, m.getChannel(source.reservationIndex))
+			&event.TargetReservationID, &event.CustomerID, m.getCreator(source.reservationIndex))
 	}
 	m.openOwner(&target, m.lastSection, targetIndex)
 	for offset, index := range selected {

@@ -13,7 +13,27 @@ import (
 // ChangeEncoder writes the change feed as JSON Lines. It formats by hand, because encoding/json is
 // several times slower than a cluster at peak load. The zero value is ready to use.
 type ChangeEncoder struct {
-	loggedTime, expiryTime timeCache
+	loggedTime, expiryTime             timeCache
+	credential, priceLevel, allocation fieldCache
+}
+
+// fieldCache holds the text of one string field by its value.
+type fieldCache map[string][]byte
+
+// appendField omits an empty value.
+func (c *fieldCache) appendField(output []byte, key, value string) []byte {
+	if value == "" {
+		return output
+	}
+	text := (*c)[value]
+	if text == nil {
+		if *c == nil {
+			*c = fieldCache{}
+		}
+		text = appendLabel(nil, key, value)
+		(*c)[value] = text
+	}
+	return append(output, text...)
 }
 
 // timeCache holds the text of the last formatted time; consecutive changes mostly share theirs.
@@ -54,6 +74,7 @@ func (e *ChangeEncoder) appendChange(output []byte, change *client.Change, isSna
 	if event.Operation != reservation.OperationRaiseLimit {
 		output = appendNumber(output, "show", event.Show)
 	}
+	output = e.credential.appendField(output, "credential", change.Credential)
 	if change.State == 0 {
 		return append(appendAdministration(output, event), "}\n"...)
 	}
@@ -66,6 +87,11 @@ func (e *ChangeEncoder) appendChange(output []byte, change *client.Change, isSna
 	if channel := change.GetChannel(); channel != 0 {
 		output = appendNumber(output, "channel", uint32(channel))
 	}
+	if !event.OperationID.IsZero() {
+		output = appendHex(output, "operation_id", event.OperationID[:])
+	}
+	output = e.priceLevel.appendField(output, "price_level", change.PriceLevel)
+	output = e.allocation.appendField(output, "allocation", change.Allocation)
 	if event.Operation == reservation.OperationTransfer {
 		output = appendHex(output, "target_reservation_id", event.TargetReservationID[:])
 		if event.Value != 0 {

@@ -128,7 +128,8 @@ func (event Event) IsRedelivered() bool { return event.Flags&EventRedelivered !=
 
 // IsRefused reports whether the cluster lacked the capacity for the event, which then has no effect.
 func (event Event) IsRefused() bool {
-	return event.Status == reservation.StatusStateFull || event.Status == reservation.StatusWorkLimitExceeded
+	return event.Status == reservation.StatusStateFull || event.Status == reservation.StatusWorkLimitExceeded ||
+		event.Status == reservation.StatusHeldSeatLimitExceeded
 }
 
 // GetOwner returns the hash of a reservation ID that a history keeps. The checker compares

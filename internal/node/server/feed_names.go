@@ -1,0 +1,42 @@
+package server
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+)
+
+// nameFinder is a state machine whose change records refer to names by key.
+type nameFinder interface {
+	// FindNames is safe for concurrent use. It returns nil if it lacks a name and has not executed op.
+	FindNames(op uint64, keys []uint64) []string
+}
+
+func (h *replicaHost) serveFeedNames(writer http.ResponseWriter, request *http.Request) {
+	const maxEncodedKeySize = 24
+	var keys []uint64
+	op, err := strconv.ParseUint(request.PathValue("op"), 10, 64)
+	if err == nil {
+		body := http.MaxBytesReader(writer, request.Body, changestream.MaxNameKeyCount*maxEncodedKeySize)
+		err = json.NewDecoder(body).Decode(&keys)
+	}
+	finder, hasNames := h.machine.(nameFinder)
+	switch history := request.URL.Query().Get(changestream.HistoryParameter); {
+	case err != nil:
+		http.Error(writer, "invalid op or keys: "+err.Error(), http.StatusBadRequest)
+	case !hasNames:
+		http.Error(writer, "the changes of this application have no names", http.StatusNotFound)
+	case history != h.storage.GetHistoryID().String():
+		http.Error(writer, fmt.Sprintf("this replica does not have history %q", history), http.StatusConflict)
+	default:
+		names := finder.FindNames(op, keys)
+		if names == nil {
+			http.Error(writer, fmt.Sprintf("this replica has not executed op %d", op), http.StatusServiceUnavailable)
+			return
+		}
+		_ = json.NewEncoder(writer).Encode(names) // It fails only if the caller has disconnected.
+	}
+}
