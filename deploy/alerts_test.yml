@@ -127,8 +127,8 @@ tests:
       - {series: 'packlog_replica_table_limit{job="packlog", table="tickets", instance="a"}', values: 100x9}
       - {series: 'packlog_replica_table_used{job="packlog", table="sessions", instance="a"}', values: 100x9}
       - {series: 'packlog_replica_table_limit{job="packlog", table="sessions", instance="a"}', values: 100x9}
-      - {series: 'packlog_replica_table_used{job="packlog", table="overflow_key_bytes", instance="a"}', values: 100x9}
-      - {series: 'packlog_replica_table_limit{job="packlog", table="overflow_key_bytes", instance="a"}', values: 100x9}
+      - {series: 'packlog_replica_table_used{job="packlog", table="rejected_key_bytes", instance="a"}', values: 100x9}
+      - {series: 'packlog_replica_table_limit{job="packlog", table="rejected_key_bytes", instance="a"}', values: 100x9}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 6m

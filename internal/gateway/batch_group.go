@@ -70,7 +70,7 @@ func (b *batchGroup) copyReplies(replies []multibatch.Reply) {
 
 // validateBatch returns an error if batch cannot be packed.
 func (g *Gateway) validateBatch(batch *multibatch.Batch) error {
-	if multibatch.PackHeaderSize+multibatch.BatchEntrySize+len(batch.Events) > g.options.MaxPackSize {
+	if multibatch.PackHeaderSize+multibatch.MaxBatchEntrySize+len(batch.Events) > g.options.MaxPackSize {
 		return fmt.Errorf("request of %d events exceeds the pack size limit of %d bytes",
 			batch.GetEventCount(), g.options.MaxPackSize)
 	}
@@ -94,6 +94,7 @@ func (g *Gateway) getQueueSize() int {
 
 // addBatch adds a valid batch to the open group, and finishes groups at their limits.
 func (g *Gateway) addBatch(batch multibatch.Batch, route route) {
+	g.nameActor(&batch)
 	loggedTime := g.uplink.loggedTime.Load() // It is read first, so that a pause here makes the deadline earlier.
 	deadlineReduction := computeDeadlineReduction(&route)
 	if batch.IsKeyLookup != g.openGroup.hasKeyLookups || deadlineReduction != g.openGroup.deadlineReduction ||

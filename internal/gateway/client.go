@@ -189,6 +189,7 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 }
 
 func (g *Gateway) addClientBatch(client *Client, batch multibatch.Batch) {
+	SetActor(&batch, &client.principal)
 	var weight requestWeight
 	if batch.Kind == multibatch.KindRequest {
 		weight, client.hasNextWeight = client.nextWeight, false

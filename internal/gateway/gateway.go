@@ -68,6 +68,7 @@ type Gateway struct {
 	scanBudgetExtension  int32
 	submissionSize       int
 	pool                 sessionPool
+	namedActors          namedActors
 	heavySubmissions     fifo.Queue[*submission] // not yet packed
 	submissionWeight     int32                   // of the packed and unanswered heavy submissions
 	weighWithHint        packlog.HintWeigher

@@ -12,7 +12,7 @@ import (
 const (
 	noDeadline = time.Duration(math.MaxInt64)
 	// minPackSize holds one batch of one event.
-	minPackSize       = multibatch.PackHeaderSize + multibatch.BatchEntrySize + multibatch.EventSize
+	minPackSize       = multibatch.PackHeaderSize + multibatch.MaxBatchEntrySize + multibatch.EventSize
 	maxSparePackCount = 32
 )
 
@@ -114,6 +114,7 @@ func (u *Uplink) sendPacks() (deadline time.Duration) {
 				return noDeadline
 			}
 			u.withdrawExpiredWrites(next)
+			u.removeActors(next)
 			u.sendPack(next)
 		}
 		p.sentCount++

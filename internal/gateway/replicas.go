@@ -130,6 +130,7 @@ func (u *Uplink) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 		u.updateLoggedTime(status.LoggedTime)
 		u.weightHint.Store(status.WeightHint)
 		u.isLogFull.Store(status.IsLogFull)
+		u.omitsActors.Store(!status.AcceptsActors)
 	}
 }
 

@@ -101,6 +101,9 @@ func (g *Gateway) handleOpenSessionReply(client *Client, reply *multibatch.Reply
 			"the session has expired or was closed, or its secret is wrong")
 	case reply.Status == multibatch.StatusTableFull:
 		g.failClient(client, wire.ClientErrorSessionTableFull, "the cluster has reached limits.max_session_count")
+	case reply.Status == multibatch.StatusActorLimit:
+		g.failClient(client, wire.ClientErrorSessionTableFull, fmt.Sprintf("credential %q has its max_sessions of %d",
+			client.principal.Name, client.principal.GetPolicy().MaxSessionCount))
 	case err != nil:
 		g.failClient(client, wire.ClientErrorUnavailable,
 			fmt.Sprintf("opening the session ended with status %s", reply.Status))

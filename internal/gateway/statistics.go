@@ -112,7 +112,8 @@ func (s *Statistics) Add(other *Statistics) {
 }
 
 func (s *Statistics) countReply(kind multibatch.Kind, reply *multibatch.Reply) {
-	if kind == multibatch.KindCloseSession && reply.Status == multibatch.StatusUnknownSession {
+	if kind == multibatch.KindNameActor ||
+		kind == multibatch.KindCloseSession && reply.Status == multibatch.StatusUnknownSession {
 		return // A probe, or another batch without effect.
 	}
 	s.ReplyCounts[reply.Status]++

@@ -96,6 +96,7 @@ func (g *Gateway) routeSubmissionReply(route *route, reply *multibatch.Reply, se
 	case multibatch.KindRequest:
 		g.handlePooledReply(route.submission, reply, sendCount)
 	default:
+		reply.IsOnlyCopy = sendCount == 1
 		g.completeSubmission(route.submission, *reply, nil)
 	}
 }

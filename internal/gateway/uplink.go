@@ -33,6 +33,7 @@ type Uplink struct {
 	historyID atomic.Pointer[wire.HistoryID]
 
 	nextMaintenanceTime time.Duration
+	legacyDecoder       multibatch.PackDecoder
 
 	// The cores use only the following fields.
 	inbox    groupChannel
@@ -45,6 +46,8 @@ type Uplink struct {
 	weightHint atomic.Uint64
 	// isLogFull is the last wire.GatewayStatus.IsLogFull on the route.
 	isLogFull atomic.Bool
+	// omitsActors is the negation of the last wire.GatewayStatus.AcceptsActors on the route.
+	omitsActors atomic.Bool
 	// tcpStandbyCount counts the standby connections of all cores that hold a descriptor.
 	tcpStandbyCount atomic.Int64
 	// recentLatency covers the recent and the unanswered packs, so that an idle core knows of a slow cluster too.

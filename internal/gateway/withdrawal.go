@@ -8,7 +8,8 @@ import (
 )
 
 func isSubmittedWrite(route route) bool {
-	return route.submission != nil && route.kind != multibatch.KindQuery && route.kind != multibatch.KindCloseSession
+	return route.submission != nil && route.kind != multibatch.KindQuery &&
+		route.kind != multibatch.KindCloseSession && route.kind != multibatch.KindNameActor
 }
 
 // withdrawExpiredWrites rebuilds pack with a batch without effect at the index of each submitted write that is older

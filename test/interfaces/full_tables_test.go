@@ -64,7 +64,7 @@ func (c operationCaller) expect(expected, operation, key string, seatIndex int, 
 }
 
 func TestFullTablesRefuseNoConfirmAndNoAdministrator(t *testing.T) {
-	const keyCount, ok = 16, `"status":"ok"`
+	const keyCount, ok = 15, `"status":"ok"`
 	c := startOperationCaller(t, "limits.max_session_count=2", "limits.idempotency_key_bytes=1KiB")
 	for range 2 {
 		session, err := client.Connect(t.Context(), c.cluster.GetClientConfig())
@@ -80,6 +80,7 @@ func TestFullTablesRefuseNoConfirmAndNoAdministrator(t *testing.T) {
 		c.expect(ok, "hold", fmt.Sprint("accepted-", index), index, cart)
 	}
 	c.expect("idempotency_key_bytes", "hold", "refused", 20, cart)
+	c.expect(`"outcome":"not_applied"`, "hold", "refused", 20, cart)
 	c.expect(ok, "hold", "", 20, cart)
 	for range 2 { // A second execution would not have the status ok.
 		c.expect(ok, "confirm", "confirm", 0, cart)

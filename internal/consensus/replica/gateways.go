@@ -89,15 +89,17 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		HistoryID:   r.protocol.GetHistoryID(),
 		LoggedTime:  r.getDeadlineBaseTime(),
 
-		WeightHint: r.execution.statistics.WeightHint,
+		AcceptsActors: r.acceptsActors(),
+		WeightHint:    r.execution.statistics.WeightHint,
 	}
 }
 
-// announceRole sends the status at once if View, IsPrimary or CanForward has changed, or LoggedTime is no longer 0.
+// announceRole sends the status at once if the view, the route or the rules have changed, or LoggedTime is no longer 0.
 func (r *Replica) announceRole() {
 	sent := &r.gateways.lastSentStatus
 	if sent.View != r.protocol.GetView() || sent.IsPrimary != r.offersPrimaryRoute() ||
-		sent.CanForward != r.offersForwarding() || sent.LoggedTime == 0 && r.getDeadlineBaseTime() != 0 {
+		sent.CanForward != r.offersForwarding() || sent.LoggedTime == 0 && r.getDeadlineBaseTime() != 0 ||
+		sent.AcceptsActors != r.acceptsActors() {
 		r.gateways.broadcastStatus(r.getGatewayStatus())
 	}
 }

@@ -29,6 +29,11 @@ func (r *Replica) checkPeerRules(message *wire.PeerMessage) error {
 	return nil
 }
 
+// acceptsActors returns wire.GatewayStatus.AcceptsActors.
+func (r *Replica) acceptsActors() bool {
+	return r.protocol.GetCommittedHeader().RulesVersion.GetLogPart() >= wire.RulesVersion4
+}
+
 // getDeadlineBaseTime returns wire.GatewayStatus.LoggedTime. Deadlines need wire.RulesVersion2.
 func (r *Replica) getDeadlineBaseTime() int64 {
 	if r.protocol.GetCommittedHeader().RulesVersion < wire.RulesVersion2 {

@@ -75,7 +75,8 @@ func (c *replyCache) releaseBelow(list *replyList, sequence uint64) (segmentCoun
 	list.hasInline = false
 	for ; list.first != 0 && c.segmentHeaders.Get(list.first.getIndex()).lastSequence < sequence; segmentCount++ {
 		header, segment := c.headers.Mutate(0), c.segmentHeaders.Mutate(list.first.getIndex())
-		list.first, segment.next, header.firstFree = segment.next, header.firstFree, list.first
+		firstFree := c.mutateFreeList(header, list.first)
+		list.first, segment.next, *firstFree = segment.next, *firstFree, list.first
 		header.chargedCount -= segment.chargeCount
 	}
 	return segmentCount
@@ -112,6 +113,9 @@ func (c *replyCache) prefaultSegments() {
 
 func (c *replyCache) appendSegment(list *replyList) {
 	header := c.headers.Mutate(0)
+	if header.firstFree == 0 {
+		c.reuseRetiredSegments(header)
+	}
 	allocated := header.firstFree
 	if allocated == 0 {
 		header.usedCount++

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -69,6 +70,9 @@ func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 		}
 		batch.GetRemainingTime = func() time.Duration { return time.Until(deadline) }
 	}
+	if current, _ := ctx.Value(bearerKey{}).(*bearer); current != nil {
+		gateway.SetActor(&batch, &current.principal)
+	}
 	reply, err := awaitReply(ctx, backend, batch)
 	switch {
 	case err != nil:
@@ -76,8 +80,9 @@ func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 		err = packlog.ErrKeyConflict
 	case reply.Status == multibatch.StatusExpired && batch.IsKeyLookup:
 		err = ErrKeyNotFound
-	case reply.Status == multibatch.StatusTableFull, reply.Status == multibatch.StatusUnrecorded:
-		err = errors.New("the cluster has reached limits.idempotency_key_bytes and takes this write only without a key")
+	case reply.Status == multibatch.StatusTableFull, reply.Status == multibatch.StatusUnrecorded,
+		reply.Status == multibatch.StatusActorLimit:
+		return nil, describeKeyRefusal(&batch, &reply)
 	case !reply.Status.HasResults():
 		err = fmt.Errorf("the cluster answered with status %v", reply.Status)
 	case !isReplyValid(&batch, &reply):
@@ -85,7 +90,6 @@ func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 	default:
 		return reply.Results, nil
 	}
-	// A full table leaves the outcome unknown: another logged copy of a resent pack may have been applied.
 	isNotApplied := batch.Kind == multibatch.KindQuery || batch.IsKeyLookup ||
 		errors.Is(err, gateway.ErrNotAccepted) || errors.Is(err, packlog.ErrKeyConflict)
 	isStopped := errors.Is(err, errStopping) || errors.Is(err, gateway.ErrAborted)
@@ -93,6 +97,28 @@ func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 		connection.withholdResponse(ctx, deadline)
 	}
 	return nil, &logclient.RequestError{IsOutcomeUnknown: !isNotApplied, Cause: err}
+}
+
+// describeKeyRefusal returns the error for a keyed batch that found neither its key nor space for it.
+func describeKeyRefusal(batch *multibatch.Batch, reply *multibatch.Reply) error {
+	text := "the table idempotency_key_bytes is full"
+	switch reply.Status {
+	case multibatch.StatusUnrecorded:
+		text = "the write was rejected, and the table rejected_key_bytes is too full for its results"
+	case multibatch.StatusActorLimit:
+		text = fmt.Sprintf("credential %q has its max_keys of %d", batch.ActorName, batch.Limits.MaxEntryCount)
+	default:
+	}
+	if !reply.IsOnlyCopy { // A later copy may find space.
+		return &logclient.RequestError{
+			IsOutcomeUnknown: true, Cause: errors.New("the write was resent, and one copy was refused: " + text),
+		}
+	}
+	text += "; send the write later, or without an Idempotency-Key"
+	if reply.Status == multibatch.StatusActorLimit {
+		return &logclient.RequestError{Cause: &wire.Refusal{Text: text}}
+	}
+	return &logclient.RequestError{Cause: errors.New(text)}
 }
 
 func isReplyValid(batch *multibatch.Batch, reply *multibatch.Reply) bool {

@@ -15,21 +15,26 @@ type nameFinder interface {
 	FindNames(op uint64, keys []uint64) []string
 }
 
-func (h *replicaHost) serveFeedNames(writer http.ResponseWriter, request *http.Request) {
+func (n *ReplicaNode) serveFeedNames(writer http.ResponseWriter, request *http.Request) {
 	const maxEncodedKeySize = 24
+	host, err := n.getHost()
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	var keys []uint64
 	op, err := strconv.ParseUint(request.PathValue("op"), 10, 64)
 	if err == nil {
 		body := http.MaxBytesReader(writer, request.Body, changestream.MaxNameKeyCount*maxEncodedKeySize)
 		err = json.NewDecoder(body).Decode(&keys)
 	}
-	finder, hasNames := h.machine.(nameFinder)
+	finder, hasNames := host.machine.(nameFinder)
 	switch history := request.URL.Query().Get(changestream.HistoryParameter); {
 	case err != nil:
 		http.Error(writer, "invalid op or keys: "+err.Error(), http.StatusBadRequest)
 	case !hasNames:
 		http.Error(writer, "the changes of this application have no names", http.StatusNotFound)
-	case history != h.storage.GetHistoryID().String():
+	case history != host.storage.GetHistoryID().String():
 		http.Error(writer, fmt.Sprintf("this replica does not have history %q", history), http.StatusConflict)
 	default:
 		names := finder.FindNames(op, keys)

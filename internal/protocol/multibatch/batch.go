@@ -70,6 +70,8 @@ type Batch struct {
 	Actor uint32
 	// Limits are those of Actor, as the gateway knows them.
 	Limits ActorLimits
+	// ActorName is the name that a gateway logs for Actor. The field is not encoded.
+	ActorName string
 	// GetRemainingTime, unless it is nil, returns for how much longer the sender waits for the reply. A gateway then
 	// sets a deadline within that time. The field is not encoded.
 	GetRemainingTime func() time.Duration

@@ -56,6 +56,8 @@ type GatewayStatus struct {
 	// IsLogFull asks the gateway to refuse writes, because no majority has disk space for them. It needs IsPrimary or
 	// CanForward, and is the second bit of their bytes.
 	IsLogFull bool
+	// AcceptsActors says that RulesVersion4 is committed. It is encoded like IsLogFull, as the third bit.
+	AcceptsActors bool
 	// CanForward says that the sender has a path to the primary of View: see PackMessage.ShouldForward.
 	CanForward bool
 	// FanOut, from the primary, asks the gateway to send a copy of each pack to the backups.
@@ -85,7 +87,7 @@ func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
 	buffer = appendUint64s(buffer, status.View, status.ReceivedPackCount)
 	buffer = binary.LittleEndian.AppendUint32(buffer, status.WindowBytes)
 	buffer = append(buffer, status.HistoryID[:]...)
-	routeBits := 1 | encodeBool(status.IsLogFull)<<1
+	routeBits := 1 | encodeBool(status.IsLogFull)<<1 | encodeBool(status.AcceptsActors)<<2
 	buffer = append(buffer, encodeBool(status.IsPrimary)*routeBits, encodeBool(status.FanOut),
 		encodeBool(status.CanForward)*routeBits)
 	if status.LoggedTime != 0 {
@@ -111,6 +113,7 @@ func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
 	status.FanOut = fanOutBits != 0
 	status.IsPrimary, status.CanForward = primaryBits != 0, forwardBits != 0
 	status.IsLogFull = (primaryBits|forwardBits)&2 != 0
+	status.AcceptsActors = (primaryBits|forwardBits)&4 != 0
 	if len(input) > 0 {
 		status.LoggedTime = int64(input.readUint64())
 		status.WeightHint = input.readUint64()

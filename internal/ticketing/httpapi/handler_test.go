@@ -270,6 +270,8 @@ func TestFailuresStateTheOutcome(t *testing.T) {
 		{err: gateway.ErrOverloaded, outcome: httpjson.OutcomeNotApplied},
 		{err: gateway.ErrAborted, outcome: httpjson.OutcomeUnknown},
 		{reply: multibatch.Reply{Status: multibatch.StatusTableFull}, outcome: httpjson.OutcomeUnknown},
+		{reply: multibatch.Reply{Status: multibatch.StatusTableFull, IsOnlyCopy: true},
+			outcome: httpjson.OutcomeNotApplied},
 		{reply: multibatch.Reply{Status: multibatch.StatusApplied, Results: make([]byte, multibatch.ResultSize)},
 			outcome: httpjson.OutcomeUnknown},
 	} {

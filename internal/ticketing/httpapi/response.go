@@ -17,6 +17,8 @@ func getStatusCode(status reservation.Status) int {
 		status == reservation.StatusSeatNotFound, status == reservation.StatusLabelNotFound,
 		status == reservation.StatusReservationNotFound, status == reservation.StatusClassNotFound:
 		return http.StatusNotFound
+	case status == reservation.StatusHeldSeatLimitExceeded:
+		return http.StatusTooManyRequests
 	case status.IsValidationError():
 		return http.StatusBadRequest
 	default:

@@ -123,7 +123,7 @@ func TestFeedNamesOutlastTheirShowAndARestart(t *testing.T) {
 	h, seats := newLargeHarness(t, Limits{MaxSeatCount: 1024}), reservation.Seats{Show: show, Quantity: 1}
 	class := reservation.Class{Allocation: reservation.ClassName{'a'}, PriceLevel: reservation.ClassName{'p'}}
 	h.expectOK(reservation.NewCreateShow(show, 0), reservation.NewCreateSection(show, 0, 1),
-		reservation.NewSetSeatClass(seats, class),
+		reservation.NewSetSeatClass(seats, class, false),
 		reservation.NewSetAllocationState(show, class.Allocation, reservation.SaleOpen))
 	h.machine.SetActor(77, &multibatch.ActorLimits{})
 	h.machine.SetActorName(&[multibatch.MaxActorNameSize]byte{'c'})

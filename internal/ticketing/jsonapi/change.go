@@ -70,11 +70,11 @@ func (e *ChangeEncoder) appendChange(output []byte, change *client.Change, isSna
 		output = append(output, `","time":"`...)
 	}
 	output = append(e.loggedTime.appendTime(output, change.Timestamp), '"')
+	output = e.credential.appendField(output, "credential", change.Credential)
 	output = appendName(output, "operation", event.Operation.String())
 	if event.Operation != reservation.OperationRaiseLimit {
 		output = appendNumber(output, "show", event.Show)
 	}
-	output = e.credential.appendField(output, "credential", change.Credential)
 	if change.State == 0 {
 		return append(appendAdministration(output, event), "}\n"...)
 	}
