@@ -42,6 +42,7 @@ func (r *NullReplica) Poll(now time.Duration, gateway *Gateway) (deadline time.D
 	}
 	r.output = wire.AppendGatewayStatus(r.output[:0], wire.GatewayStatus{
 		IsPrimary:         true,
+		AcceptsActors:     true,
 		WindowBytes:       uint32(uplink.options.MaxWindowSize),
 		ReceivedPackCount: uplink.replicas[0].sentPackCount,
 	})
@@ -98,7 +99,7 @@ func (r *NullReplica) answerBatch(batch *multibatch.Batch) multibatch.Reply {
 			session = binary.LittleEndian.Uint64(batch.Events) | 1
 		}
 		multibatch.PutOpenSessionResult(results, session)
-	} else {
+	} else if batch.Kind != multibatch.KindNameActor {
 		r.FillResults(batch.Events, results)
 	}
 	return multibatch.Reply{

@@ -85,7 +85,7 @@ func (m *Machine) holdInBestSection(
 	if status := m.admitNewHold(hold); status != reservation.StatusOK {
 		return status
 	}
-	if hold.TimeoutSeconds > m.shows.entries.get(showIndex).HoldLimitSeconds {
+	if hold.TimeoutSeconds > m.getHoldLimit(m.shows.entries.get(showIndex)) {
 		return reservation.StatusInvalidTimeout
 	}
 	// The sale state precedes the selection, so the holds during an import do not index its show again and again.
