@@ -123,17 +123,11 @@ func newReplicaMonitor(access Config, clusterID wire.ClusterID) *replicaMonitor 
 func (m *replicaMonitor) sendRequest(
 	ctx context.Context, method string, index int, path string, headers ...[2]string,
 ) (io.ReadCloser, error) {
-	return m.sendRequestWithBody(ctx, method, index, path, nil, headers...)
-}
-
-func (m *replicaMonitor) sendRequestWithBody(
-	ctx context.Context, method string, index int, path string, body io.Reader, headers ...[2]string,
-) (io.ReadCloser, error) {
 	scheme := "http://"
 	if m.access.TLSConfig != nil {
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, method, scheme+m.access.Addresses[index]+path, body)
+	request, err := http.NewRequestWithContext(ctx, method, scheme+m.access.Addresses[index]+path, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package logclient
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -35,9 +34,11 @@ func (s *Subscription[C]) resolveBatchNames(ctx context.Context, replicaIndex in
 func (m *replicaMonitor) fetchNames(ctx context.Context, index int, op uint64, keys []uint64) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxStatusTimeout)
 	defer cancel()
-	content, _ := json.Marshal(keys) // Numbers always have an encoding.
-	path := fmt.Sprintf("%s%d?%s", changestream.NamesPath, op, m.getHistoryQuery())
-	body, err := m.sendRequestWithBody(ctx, http.MethodPost, index, path, bytes.NewReader(content))
+	path := fmt.Appendf(nil, "%s%d?%s", changestream.NamesPath, op, m.getHistoryQuery())
+	for _, key := range keys {
+		path = fmt.Appendf(path, "&%s=%d", changestream.NameKeyParameter, key)
+	}
+	body, err := m.sendRequest(ctx, http.MethodGet, index, string(path))
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 func TestActorIsNamedOnceAndOnlyFromRulesVersion4(t *testing.T) {
 	h := newHarness(t, Options{})
 	client := h.openSession("sales")
-	client.client.principal = credentials.Principal{Name: "kiosk", ID: 7, Role: credentials.RoleSales}.
+	client.handle.principal = credentials.Principal{Name: "kiosk", ID: 7, Role: credentials.RoleSales}.
 		WithPolicy(credentials.Policy{MaxHeldSeatCount: 9})
 	requireBatches := func(expected string) {
 		t.Helper()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -16,7 +17,6 @@ type nameFinder interface {
 }
 
 func (n *ReplicaNode) serveFeedNames(writer http.ResponseWriter, request *http.Request) {
-	const maxEncodedKeySize = 24
 	host, err := n.getHost()
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
@@ -24,9 +24,9 @@ func (n *ReplicaNode) serveFeedNames(writer http.ResponseWriter, request *http.R
 	}
 	var keys []uint64
 	op, err := strconv.ParseUint(request.PathValue("op"), 10, 64)
-	if err == nil {
-		body := http.MaxBytesReader(writer, request.Body, changestream.MaxNameKeyCount*maxEncodedKeySize)
-		err = json.NewDecoder(body).Decode(&keys)
+	for _, text := range request.URL.Query()[changestream.NameKeyParameter] {
+		key, keyError := strconv.ParseUint(text, 10, 64)
+		keys, err = append(keys, key), cmp.Or(err, keyError)
 	}
 	finder, hasNames := host.machine.(nameFinder)
 	switch history := request.URL.Query().Get(changestream.HistoryParameter); {

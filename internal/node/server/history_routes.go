@@ -88,7 +88,7 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 	addRoute("GET "+changestream.StreamPath, credentials.Role.CanReadLog, (*replicaHost).serveFeedStream)
 	addRoute("GET "+changestream.StripesPath+"{id}", credentials.Role.CanReadLog, (*replicaHost).serveFeedStripe)
 	addRoute("GET "+changestream.SkipPath+"{op}/{index}", credentials.Role.CanReadLog, (*replicaHost).serveFeedSkip)
-	handler.AddRoute("POST "+changestream.NamesPath+"{op}", credentials.Role.CanReadLog, node.serveFeedNames)
+	handler.AddRoute("GET "+changestream.NamesPath+"{op}", credentials.Role.CanReadLog, node.serveFeedNames)
 	addRoute("DELETE "+changestream.ConsumersPath+"{name}", credentials.Role.IsPrivileged,
 		(*replicaHost).forgetConsumer)
 	var backupMutex sync.Mutex

@@ -14,10 +14,11 @@ const (
 	// SkipPath, followed by OP/INDEX, returns a later op if the replica knows that no change lies between
 	// that position and the op's start, and otherwise OP. It also answers for recycled ops.
 	SkipPath = "/v1/changes/skip/"
-	// NamesPath, followed by an op, takes a JSON array of up to MaxNameKeyCount keys from the records up to that op. It
-	// answers with their names.
-	NamesPath       = "/v1/changes/names/"
-	MaxNameKeyCount = 1024
+	// NamesPath, followed by an op, takes up to MaxNameKeyCount keys from the records up to that op. It answers with
+	// a JSON array of their names.
+	NamesPath        = "/v1/changes/names/"
+	NameKeyParameter = "key"
+	MaxNameKeyCount  = 256
 	// ConsumersPath, followed by a name, accepts DELETE to stop the tracking of that consumer. It answers
 	// whether it was tracked, as true or false.
 	ConsumersPath = "/v1/changes/consumers/"
