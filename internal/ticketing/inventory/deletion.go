@@ -213,8 +213,9 @@ func (m *Machine) reclaimFromShow(pass *reclamation) (stepCount int) {
 		*extension = showExtension{}
 		clearElement(&m.keyExpiries, showIndex)
 		m.releaseSectionIndexes(deleted)
+		nameStepCount := m.reclaimSaleSettings(showIndex)
 		m.shows.remove(showIndex)
-		return stepsPerRemoval + m.reclaimSaleSettings(showIndex)
+		return stepsPerRemoval + nameStepCount
 	}
 }
 
