@@ -135,7 +135,7 @@ func updateDigest(digest uint64, change *client.Change) uint64 {
 		uint64(change.State), uint64(change.ExpiresAt)} {
 		data = binary.LittleEndian.AppendUint64(data, value)
 	}
-	return crc64.Update(digest, digestTable, data)
+	return crc64.Update(digest, digestTable, append(data, change.Credential...))
 }
 
 func saveRecord(path string, history *record) error {
