@@ -62,7 +62,7 @@ func (b *builder) finish(f *format, buffer []byte, id PackID, compress bool) []b
 	return data
 }
 
-// PackBuilder builds each pack in the smallest format that encodes its batches. Its buffers grow on demand and are reused.
+// PackBuilder builds each pack in the smallest format that encodes its batches. It reuses its buffers.
 type PackBuilder struct {
 	builder
 	format     *format

@@ -8,7 +8,7 @@ import "github.com/palomar-seats/packlog/reservation"
 // all of its records, and no event needs a forgotten one.
 
 const (
-	// minForgottenAgeSeconds is the age of a date below which no record is forgotten, unless the table exceeds its limit
+	// minForgottenAgeSeconds is the age of a date below which no record is forgotten, unless the table is full
 	// and would refuse every hold. Then minForcedAgeSeconds applies.
 	minForgottenAgeSeconds = 5 * 60
 	minForcedAgeSeconds    = 30
