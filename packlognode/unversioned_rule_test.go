@@ -11,7 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
-	"github.com/palomar-seats/packlog/internal/storage/backup"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/statestore"
@@ -57,11 +57,11 @@ func TestFeedRefusesAReplayWithAnUnversionedRule(t *testing.T) {
 // findOpWithLoggedDigest returns the first op from minOp on whose digest an archived prepare has, or 0. That is minOp
 // unless another op was prepared before a majority had agreed on minOp.
 func findOpWithLoggedDigest(archiveDirectory string, minOp uint64) uint64 {
-	histories, _ := backup.ListHistories([]string{archiveDirectory}) // The replicas replace their newest files.
+	histories, _ := archive.ListHistories([]string{archiveDirectory}) // The caller repeats the listing.
 	for _, history := range histories {
 		var loggedOps []uint64
 		for _, file := range history.Files {
-			prepares, _ := file.Read(file.Directory)
+			prepares, _ := file.ReadPrepares()
 			for _, prepare := range prepares {
 				if op := prepare.Op - uint64(prepare.Results.Distance); op >= minOp && op < prepare.Op {
 					loggedOps = append(loggedOps, op)

@@ -15,9 +15,13 @@ import (
 func newProgram() *commands.Program {
 	return &commands.Program{
 		Name:              "packlog",
-		Applications:      []*packlog.Application{ticketing.NewApplication(), eventlogapp.NewApplication()},
+		Applications:      newApplications(),
 		PrepareDevCluster: prepareDevCluster,
 	}
+}
+
+func newApplications() []*packlog.Application {
+	return []*packlog.Application{ticketing.NewApplication(), eventlogapp.NewApplication()}
 }
 
 // prepareDevCluster gives a new ticketing cluster the sample venue.

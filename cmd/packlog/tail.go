@@ -105,7 +105,7 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 	case len(f.archiveDirectories) > 0 && config.Start != logclient.StartOldest:
 		return fmt.Errorf("--from is %s, expected oldest or an offset with --archive", f.from)
 	case len(f.archiveDirectories) > 0:
-		return f.printArchivedEvents(command, config.From)
+		return f.printArchivedChanges(command, config.From)
 	case f.lastOp > 0 || !f.expectedEnd.IsZero() || f.trustsClusterFile:
 		return errors.New("--to-op, --expect-through and --trust-cluster-file need --archive")
 	}

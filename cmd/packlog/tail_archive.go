@@ -6,18 +6,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-seats/packlog/eventlog"
-	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/platform/sliceview"
+	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -32,7 +33,7 @@ type archiveFlags struct {
 
 func (f *archiveFlags) addArchiveFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&f.archiveDirectories, "archive", nil,
-		"read an event log from this archive `directory` instead of a running cluster; repeatable")
+		"read the log from this archive `directory` instead of a running cluster; repeatable")
 	command.Flags().Func("to-op", "last `op` to read from the archive", func(text string) (err error) {
 		if f.lastOp, err = strconv.ParseUint(text, 10, 64); err != nil || f.lastOp == 0 {
 			return errors.New("expected an op of at least 1")
@@ -43,25 +44,26 @@ func (f *archiveFlags) addArchiveFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.trustsClusterFile, "trust-cluster-file", false,
 		"confirm that an archive of version 0.3 has the application and the limits of the cluster file")
 	command.MarkFlagsMutuallyExclusive("to-op", "expect-through")
-	for _, name := range []string{"follow", "consumer", "forget", "admin-addresses", "show"} {
+	for _, name := range []string{"follow", "consumer", "forget", "admin-addresses"} {
 		command.MarkFlagsMutuallyExclusive("archive", name)
 	}
 }
 
-// printArchivedEvents prints an event log from its archive, starting at from unless that is zero.
-func (f *tailFlags) printArchivedEvents(command *cobra.Command, from logclient.Offset) error {
+// printArchivedChanges prints the changes of an archived log, starting at from unless that is zero.
+func (f *tailFlags) printArchivedChanges(command *cobra.Command, from logclient.Offset) error {
 	cluster, err := f.LoadCluster()
 	if err != nil {
 		return err
 	}
-	if cluster.Application != eventlog.ApplicationName {
-		return fmt.Errorf("--archive needs an event log, but the cluster file is for %q", cluster.Application)
+	application, err := server.FindApplication(newApplications(), cluster.Application.String())
+	if err = cmp.Or(err, f.checkFormatFlags(cluster.Application.String())); err != nil {
+		return err
 	}
-	histories, err := backup.ListHistories(f.archiveDirectories)
+	histories, err := archive.ListHistories(f.archiveDirectories)
 	if err != nil {
 		return err
 	}
-	selected, err := selectArchivedHistories(command.Context(), histories, from)
+	selected, err := selectArchivedHistories(command.Context(), histories, from, application.KeepsDataInLog)
 	if err != nil {
 		return fmt.Errorf("%q %w", f.archiveDirectories, err)
 	}
@@ -75,10 +77,10 @@ func (f *tailFlags) printArchivedEvents(command *cobra.Command, from logclient.O
 			break
 		}
 		last, from.Op = link, link.FirstOp
-		if points, err = link.FindRestorePoints(command.Context()); err != nil && f.lastOp == 0 {
+		if points, err = backup.FindRestorePoints(command.Context(), link.History); err != nil && f.lastOp == 0 {
 			return fmt.Errorf("%w; pass the last op to read as --to-op", err)
 		}
-		if err := f.printHistory(command, cluster, link.ArchivedHistory, from, points); err != nil {
+		if err := f.printHistory(command, application, cluster.Limits, link.History, from, points); err != nil {
 			return err
 		}
 	}
@@ -97,15 +99,15 @@ func (f *archiveFlags) checkEnd(command *cobra.Command, last backup.ChainLink, p
 			"--from %s", last.ID, point.LastOp, getNextOffset(point))
 		if expectedEnd.IsZero() {
 			command.PrintErrln("warning:", message)
-		} else if last.CheckEndAt(point.LastOp, expectedEnd) != nil {
+		} else if backup.CheckEndAt(last.History, point.LastOp, expectedEnd) != nil {
 			return errors.New(message)
 		}
 	}
 	if expectedEnd.IsZero() {
 		command.PrintErrf("These directories have history %s up to %s. The log may continue elsewhere; "+
-			"--expect-through checks that.\n", last.ID, last.DescribeEnd())
+			"--expect-through checks that.\n", last.ID, backup.DescribeEnd(last.History))
 	}
-	return last.CheckExpectedEnd(expectedEnd)
+	return backup.CheckExpectedEnd(last.History, expectedEnd)
 }
 
 // checkClusterFile takes a chain of histories, which cannot change the application or the limits.
@@ -127,38 +129,40 @@ func (f *archiveFlags) checkClusterFile(cluster *config.Cluster, histories []bac
 }
 
 func (f *tailFlags) printHistory(
-	command *cobra.Command, cluster *config.Cluster, history *backup.ArchivedHistory, from logclient.Offset,
-	points []backup.RestorePoint,
+	command *cobra.Command, application *packlog.Application, limits config.Limits, history *archive.History,
+	from logclient.Offset, points []backup.RestorePoint,
 ) error {
-	newState := func() (*replay.State, error) { return replay.NewState(eventlogapp.NewApplication(), cluster.Limits) }
-	writer, appendBatch := bufio.NewWriterSize(command.OutOrStdout(), pipeSize), selectEventFormat(f.encoding)
-	var batch logclient.ChangeBatch[eventlog.Entry]
+	newState := func() (*replay.State, error) { return replay.NewState(application, limits) }
+	writer, appendOp := bufio.NewWriterSize(command.OutOrStdout(), pipeSize), f.selectOpFormat(application.Name)
 	printOp := func(header *wire.PrepareHeader, changes executor.Changes) error {
 		for _, point := range points {
 			if from.Op <= point.LastOp && point.LastOp < header.Op && len(changes.Records) > 0 {
 				return newDiscardError(history, point)
 			}
 		}
-		batch.Changes = appendEntries(batch.Changes[:0], history.ID, header, changes)
+		offset := getArchiveOffset(history, header.Op)
 		if header.Op == from.Op {
-			batch.Changes = batch.Changes[min(int(from.Index), len(batch.Changes)):]
+			offset.Index = from.Index
 		}
-		_, err := writer.Write(appendBatch(writer.AvailableBuffer(), batch))
+		_, err := writer.Write(appendOp(writer.AvailableBuffer(), offset, header.GetCalendarTime(), changes))
 		return err
 	}
-	return errors.Join(history.ReadChanges(command.Context(), newState, from.Op, f.lastOp, printOp), writer.Flush())
+	err := backup.ReadChanges(command.Context(), history, newState, from.Op, f.lastOp, printOp)
+	return errors.Join(err, writer.Flush())
 }
 
-func getArchiveOffset(history *backup.ArchivedHistory, op uint64) logclient.Offset {
+func getArchiveOffset(history *archive.History, op uint64) logclient.Offset {
 	return logclient.Offset{Cluster: [4]byte(history.ID[:]), Op: op}
 }
 
 // selectArchivedHistories returns the history of from or, if from is zero, the only chain of histories.
 func selectArchivedHistories(
-	ctx context.Context, histories []*backup.ArchivedHistory, from logclient.Offset,
+	ctx context.Context, histories []*archive.History, from logclient.Offset, continuesAfterRestore bool,
 ) ([]backup.ChainLink, error) {
 	if from == (logclient.Offset{}) {
-		if chain := backup.FindHistoryChain(ctx, histories); len(chain) > 0 {
+		chain := backup.FindHistoryChain(ctx, histories)
+		isRestore := func(link backup.ChainLink) bool { return link.FirstOp == 0 }
+		if len(chain) > 0 && (continuesAfterRestore || !slices.ContainsFunc(chain[1:], isRestore)) {
 			return chain, nil
 		}
 	}
@@ -166,7 +170,7 @@ func selectArchivedHistories(
 	for _, history := range histories {
 		start := getArchiveOffset(history, history.Files[0].FirstOp)
 		if start.Cluster == from.Cluster {
-			return []backup.ChainLink{{ArchivedHistory: history, FirstOp: from.Op}}, nil
+			return []backup.ChainLink{{History: history, FirstOp: from.Op}}, nil
 		}
 		starts = append(starts, start)
 	}
@@ -178,21 +182,8 @@ func getNextOffset(point backup.RestorePoint) logclient.Offset {
 	return getArchiveOffset(point.History, max(point.LastOp+1, point.History.Files[0].FirstOp))
 }
 
-func newDiscardError(history *backup.ArchivedHistory, point backup.RestorePoint) error {
+func newDiscardError(history *archive.History, point backup.RestorePoint) error {
 	return fmt.Errorf("a restore or a forced quorum discarded the events after op %d; the log continues with "+
 		"--from %s, and the discarded events start at --from %s",
 		point.LastOp, getNextOffset(point), getArchiveOffset(history, point.LastOp+1))
-}
-
-func appendEntries(
-	entries []eventlog.Entry, historyID wire.HistoryID, header *wire.PrepareHeader, changes executor.Changes,
-) []eventlog.Entry {
-	results := sliceview.Convert[logclient.Result](changes.Results)
-	for index, event := range sliceview.Convert[eventlog.Event](changes.Records) {
-		entry := eventlog.Entry{Timestamp: header.GetCalendarTime(), Event: event}
-		entry.Offset = logclient.Offset{Cluster: [4]byte(historyID[:]), Op: header.Op, Index: uint32(index)}
-		entry.Sequence = eventlog.DecodeResult(&results[index]).Sequence
-		entries = append(entries, entry)
-	}
-	return entries
 }

@@ -11,7 +11,10 @@ import (
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/internal/eventlog/eventjson"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -19,17 +22,63 @@ import (
 // printChanges prints the feed in the format of config.Application. It returns io.EOF at the end of a subscription
 // that stops there.
 func (f *tailFlags) printChanges(ctx context.Context, config logclient.SubscribeConfig, output io.Writer) error {
-	switch {
-	case f.show != nil && config.Application != wire.DefaultApplication:
-		return fmt.Errorf("--show needs the ticketing application, but the cluster runs %q", config.Application)
-	case config.Application == eventlog.ApplicationName:
+	if err := f.checkFormatFlags(config.Application); err != nil {
+		return err
+	}
+	switch config.Application {
+	case eventlog.ApplicationName:
 		return writeChanges(ctx, eventlog.Subscribe, config, output, selectEventFormat(f.encoding))
-	case f.encoding != "":
-		return fmt.Errorf("--encoding needs an event log, but the cluster runs %q", config.Application)
-	case config.Application == wire.DefaultApplication:
+	case wire.DefaultApplication:
 		return writeChanges(ctx, client.Subscribe, config, output, selectTicketFormat(f.show))
 	}
 	return writeChanges(ctx, logclient.Subscribe, config, output, appendHexChanges)
+}
+
+func (f *tailFlags) checkFormatFlags(application string) error {
+	switch {
+	case f.show != nil && application != wire.DefaultApplication:
+		return fmt.Errorf("--show needs the ticketing application, but the cluster runs %q", application)
+	case f.encoding != "" && application != eventlog.ApplicationName:
+		return fmt.Errorf("--encoding needs an event log, but the cluster runs %q", application)
+	}
+	return nil
+}
+
+// opFormat appends the changes of one op from offset on.
+type opFormat func(output []byte, offset logclient.Offset, timestamp int64, changes executor.Changes) []byte
+
+// selectOpFormat returns the format of printChanges for a replayed op of ticketing or of an event log.
+func (f *tailFlags) selectOpFormat(application string) opFormat {
+	if application == eventlog.ApplicationName {
+		return newOpFormat(selectEventFormat(f.encoding), func(raw *logclient.Change) eventlog.Entry {
+			entry := eventlog.Entry{Timestamp: raw.Timestamp, Event: raw.Record}
+			entry.Offset, entry.Sequence = raw.Offset, eventlog.DecodeResult(&raw.Result).Sequence
+			return entry
+		})
+	}
+	return newOpFormat(selectTicketFormat(f.show), func(raw *logclient.Change) client.Change {
+		change := client.Change{Offset: raw.Offset, Timestamp: raw.Timestamp}
+		change.State, change.ExpiresAt = eventview.DecodeChange(&raw.Record, &change.Event)
+		return change
+	})
+}
+
+func newOpFormat[C any](
+	appendBatch func([]byte, logclient.ChangeBatch[C]) []byte, decode func(*logclient.Change) C,
+) opFormat {
+	var batch logclient.ChangeBatch[C]
+	return func(output []byte, offset logclient.Offset, timestamp int64, changes executor.Changes) []byte {
+		records := sliceview.Convert[logclient.Record](changes.Records)
+		results := sliceview.Convert[logclient.Result](changes.Results)
+		raw := logclient.Change{Offset: offset, Timestamp: timestamp}
+		for batch.Changes = batch.Changes[:0]; int(raw.Offset.Index) < len(records); raw.Offset.Index++ {
+			if raw.Record = records[raw.Offset.Index]; len(results) > 0 {
+				raw.Result = results[raw.Offset.Index]
+			}
+			batch.Changes = append(batch.Changes, decode(&raw))
+		}
+		return appendBatch(output, batch)
+	}
 }
 
 // selectTicketFormat returns the format for the changes of show, or of all shows if show is nil.

@@ -4,28 +4,34 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/storage/backup"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // checkArchive requires that the shared archive holds only committed prepares. Unless a disk has
 // lost data, it must also hold every executed op. It then restores the backups.
 func (s *simulation) checkArchive() {
-	archive, hasArchive := s.parameters.storage.Archive.(*vfs.MemoryFileSystem)
+	archive, hasArchive := s.parameters.archive.(*vfs.MemoryFileSystem)
 	if !hasArchive {
 		return
 	}
 	s.takeBackup(s.replicas[0])
 	s.waitUntilArchived(archive)
-	files, err := storage.ListArchive(archive)
+	s.checkArchiveContent(archive)
+}
+
+func (s *simulation) checkArchiveContent(archive vfs.FileSystem) {
+	files, err := storage.ListArchive(objectstore.NewDirectory(archive))
 	requireNoError(err, "list the archive")
 	hasLostData := slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.disk.damageCount > 0 })
 	log := s.oracle.log
 	isArchived := make([]bool, len(log)+1)
-	var archiveFiles []backup.ArchiveFile
+	var archiveFiles []storage.LocatedFile
 	for _, file := range files {
-		archiveFiles = append(archiveFiles, backup.ArchiveFile{ArchiveFile: file, Directory: archive})
-		prepares, err := file.Read(archive)
+		archiveFiles = append(archiveFiles, storage.LocatedFile{
+			ArchiveFile: file, Store: objectstore.NewDirectory(archive), LastKeptOp: file.LastOp,
+		})
+		prepares, err := file.Read(objectstore.NewDirectory(archive))
 		requireNoError(err, "read the archive")
 		for _, prepare := range prepares {
 			if prepare.Op > uint64(len(log)) || prepare.Checksum != log[prepare.Op-1].prepare.Checksum {

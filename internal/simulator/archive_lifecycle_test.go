@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -44,9 +46,9 @@ func runArchiveLifecycle(seed uint64, actionCounts map[string]int) error {
 	random := rand.New(rand.NewPCG(seed, 1))
 	p := drawParameters(random, drawOneOf(random, drawTicketingWorkload, drawEventLogWorkload))
 	o := &archiveOperator{isShared: random.IntN(2) == 0, actionCounts: actionCounts}
-	p.storage.Archive, p.storage.KeepsUnarchivedOps = nil, p.application.KeepsDataInLog
+	p.archive, p.storage.KeepsUnarchivedOps = nil, p.application.KeepsDataInLog
 	p.storage.RetentionBytes = min(p.storage.RetentionBytes, 8<<10)
-	p.getArchive = func(node *replicaNode) vfs.FileSystem { return o.currentMounts[node.index] }
+	p.getArchives = func(node *replicaNode) []vfs.FileSystem { return []vfs.FileSystem{o.currentMounts[node.index]} }
 	p.openStore = o.openStore
 	o.simulation = newSimulation(p, random, nil)
 	defer o.releaseResources()
@@ -133,7 +135,7 @@ func (o *archiveOperator) waitUntilArchivesAreCurrent() {
 
 func (n *replicaNode) hasRecordedArchive() bool {
 	committed, _ := n.storage.Log.GetCatalog()
-	return committed.HasCurrentStore(n.storage.Log.GetArchiveLocation())
+	return committed.HasCurrentStore(n.storage.Log.GetArchiveStores()[0].Location)
 }
 
 func (o *archiveOperator) scheduleNextAction() {
@@ -179,16 +181,16 @@ func (o *archiveOperator) pruneArchives(node *replicaNode) {
 		file := storage.ArchivedCheckpoint{
 			HistoryID: node.storage.GetHistoryID(), Op: base.Head.Op, ReplicaIndex: mount.replicaIndex,
 		}
-		err := file.CreateFile(mount.volume, func(write func([]byte)) (err error) {
-			write(base.Encode())
+		err := objectstore.NewDirectory(mount.volume).CreateObject(file.GetName(), func(writer io.Writer) error {
+			_, err := writer.Write(base.Encode())
 			for index := range base.Chunks {
 				stored, readErr := node.storage.Checkpoints.ReadStoredChunk(base, index)
-				write(stored)
-				err = cmp.Or(err, readErr)
+				_, writeErr := writer.Write(stored)
+				err = cmp.Or(err, readErr, writeErr)
 			}
 			return err
 		})
-		if hasCrashed := node.stopIfCrashed(); hasCrashed || err != nil {
+		if hasCrashed := node.stopIfCrashed(); hasCrashed || err != nil && !errors.Is(err, fs.ErrExist) {
 			return
 		}
 	}
@@ -211,22 +213,24 @@ func (o *archiveOperator) deleteFilesOfOp(op uint64) {
 	o.removeFiles(func(file storage.ArchiveFile) bool { return file.GetOps().Contains(op) })
 }
 
-func (o *archiveOperator) listFiles() (files []backup.ArchiveFile) {
+func (o *archiveOperator) listFiles() (files []storage.LocatedFile) {
 	for _, mount := range o.mounts {
-		listed, err := storage.ListArchive(mount.volume)
+		listed, err := storage.ListArchive(objectstore.NewDirectory(mount.volume))
 		requireNoError(err, "list an archive")
 		for _, file := range listed {
-			files = append(files, backup.ArchiveFile{ArchiveFile: file, Directory: mount.volume})
+			files = append(files, storage.LocatedFile{
+				ArchiveFile: file, Store: objectstore.NewDirectory(mount.volume), LastKeptOp: file.LastOp,
+			})
 		}
 	}
-	slices.SortStableFunc(files, func(a, b backup.ArchiveFile) int { return cmp.Compare(a.FirstOp, b.FirstOp) })
+	slices.SortStableFunc(files, func(a, b storage.LocatedFile) int { return cmp.Compare(a.FirstOp, b.FirstOp) })
 	return files
 }
 
 func (o *archiveOperator) removeFiles(isRemoved func(storage.ArchiveFile) bool) {
 	for _, file := range o.listFiles() {
 		if isRemoved(file.ArchiveFile) {
-			requireNoError(file.Directory.Remove(file.GetName()), "remove an archive file")
+			requireNoError(file.Store.DeleteObject(file.GetName()), "remove an archive file")
 		}
 	}
 }

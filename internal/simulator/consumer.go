@@ -73,7 +73,7 @@ func (s *simulation) finishConsumers() {
 }
 
 func (s *simulation) isArchiveComplete() bool {
-	return s.parameters.storage.Archive != nil &&
+	return s.parameters.archive != nil &&
 		!slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.disk.damageCount > 0 })
 }
 

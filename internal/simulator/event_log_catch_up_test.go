@@ -169,7 +169,7 @@ func TestEventLogMajorityPassesACorruptRecordThatIsArchived(t *testing.T) {
 	t.Parallel()
 	p := newRepairParameters()
 	p.replica.Protocol.KeepsDataInLog, p.storage.KeepsUnarchivedOps = true, true
-	p.storage.Archive = vfs.NewMemoryFileSystem(32, 0)
+	p.archive = vfs.NewMemoryFileSystem(32, 0)
 	runScript(t, p, func(s *simulation) {
 		primary, lagging, missedOp := s.leavePrimaryAlone(false)
 		primary.storage.Log.FlushArchive()

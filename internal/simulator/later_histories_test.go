@@ -43,7 +43,7 @@ type historyChain struct {
 func runHistoryChain(seed uint64, actionCounts map[string]int, trace io.Writer) error {
 	random := rand.New(rand.NewPCG(seed, 2))
 	p := drawParameters(random, drawOneOf(random, drawTicketingWorkload, drawEventLogWorkload))
-	p.storage.Archive, p.upgradeProbability = nil, 0
+	p.archive, p.upgradeProbability = nil, 0
 	p.replica.Protocol.RulesVersions.Max = wire.LatestRulesVersion
 	c := &historyChain{newSimulation(p, random, trace), map[uint64]wire.HistoryID{}, actionCounts}
 	defer func() { c.releaseResources() }()

@@ -63,7 +63,7 @@ func TestReplacedEventLogReplicaSkipsNoUnarchivedOpAfterACorruptBase(t *testing.
 		p, isFailing := newEventLogCatchUpParameters(), false
 		p.replica.TransferTicks = 25 // The longest backoff stays below livenessTimeout.
 		p.storage.RetentionBytes, p.storage.KeepsUnarchivedOps = 2<<20, true
-		p.storage.Archive = failingArchive{vfs.NewMemoryFileSystem(32, 0), &isFailing}
+		p.archive = failingArchive{vfs.NewMemoryFileSystem(32, 0), &isFailing}
 		runScript(t, p, func(s *simulation) {
 			s.loadUntilRecycled(1)
 			isFailing = true

@@ -49,9 +49,11 @@ type parameters struct {
 	advanceWallClock func(time.Duration)
 	// wrapDisk, if set, returns the file system through which the storage of a replica uses its disk.
 	wrapDisk func(node *replicaNode) vfs.FileSystem
-	// getArchive and openStore, if set, replace storage.Archive with several archives.
-	getArchive func(node *replicaNode) vfs.FileSystem
-	openStore  func(node *replicaNode, url string) vfs.FileSystem
+	// archive, if set, is a store that all replicas share.
+	archive vfs.FileSystem
+	// getArchives and openStore, if set, replace it with several archives.
+	getArchives func(node *replicaNode) []vfs.FileSystem
+	openStore   func(node *replicaNode, url string) vfs.FileSystem
 	// upgradeProbability is that of a later build at each start of a replica.
 	upgradeProbability float64
 
@@ -111,7 +113,7 @@ func drawParameters(random *rand.Rand, drawWorkload func(*rand.Rand) Workload) p
 		p.session.IdleTimeout = drawOneOf(random, 500*millisecond, 1500*millisecond)
 	}
 	if random.IntN(5) == 0 {
-		p.storage.Archive = vfs.NewMemoryFileSystem(32, 0)
+		p.archive = vfs.NewMemoryFileSystem(32, 0)
 	}
 	p.drawGatewayAndClientOptions(random)
 	p.drawReplicaLimits(random)

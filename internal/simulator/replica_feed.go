@@ -9,7 +9,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 const (
@@ -32,8 +34,10 @@ func (n *replicaNode) openFeed(stateExecutor *executor.Executor) (err error) {
 		RetentionBytes: n.parameters.storage.RetentionBytes,
 		Executor:       stateExecutor,
 		Logger:         n.newLogger(),
-		Archive:        n.getArchive(),
-		OpenStore:      func(url string) vfs.FileSystem { return n.parameters.openStore(n, url) },
+		Archives:       n.getArchives(),
+		OpenStore: func(url string) objectstore.Store {
+			return objectstore.NewDirectory(n.parameters.openStore(n, url))
+		},
 		KeepsDataInLog: n.parameters.replica.Protocol.KeepsDataInLog,
 		PageSize:       feedPageSize,
 		NewState:       func() (*replay.State, error) { return n.newState(), nil },
@@ -51,11 +55,11 @@ func (n *replicaNode) openFeed(stateExecutor *executor.Executor) (err error) {
 	return err
 }
 
-func (n *replicaNode) getArchive() vfs.FileSystem {
-	if n.parameters.getArchive != nil {
-		return n.parameters.getArchive(n)
+func (n *replicaNode) getArchives() []objectstore.Store {
+	if n.parameters.getArchives != nil {
+		return storetest.NewStores(n.parameters.getArchives(n)...)
 	}
-	return n.parameters.storage.Archive
+	return storetest.NewStores(n.parameters.archive)
 }
 
 // maintainFeed stands in for the goroutines of the feed.

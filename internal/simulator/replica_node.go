@@ -113,7 +113,7 @@ func (n *replicaNode) openCore() (err error) {
 	parameters := &n.parameters
 	identity := storage.Identity{ClusterID: clusterID, ReplicaIndex: n.index, ReplicaCount: len(n.replicas)}
 	options := parameters.storage
-	options.Archive = n.getArchive()
+	options.Archives = n.getArchives()
 	options.Secret, options.DecodeCatalog = n.random.Uint64(), system.DecodeCatalog
 	var fileSystem vfs.FileSystem = n.disk.MemoryFileSystem
 	if parameters.wrapDisk != nil {

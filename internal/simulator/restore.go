@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
@@ -21,7 +22,7 @@ const (
 // runArchiveTimer stands in for the archiver goroutines of the replicas, and for an operator who
 // takes backups during the faults. It also makes the archive unwritable at times.
 func (s *simulation) runArchiveTimer() {
-	archive, hasArchive := s.parameters.storage.Archive.(*vfs.MemoryFileSystem)
+	archive, hasArchive := s.parameters.archive.(*vfs.MemoryFileSystem)
 	if !hasArchive {
 		return
 	}
@@ -81,12 +82,12 @@ func (s *simulation) waitUntilArchived(archive *vfs.MemoryFileSystem) {
 
 // checkRestores requires that each backup and the archive restore every executed op, and the state
 // of the cluster's last checkpoint. Only lost data on a disk excuses a gap, which must be reported.
-func (s *simulation) checkRestores(archiveFiles []backup.ArchiveFile, hasLostData bool) {
+func (s *simulation) checkRestores(archiveFiles []storage.LocatedFile, hasLostData bool) {
 	expectedHead, checkpointOp := s.oracle.log[len(s.oracle.log)-1].prepare.PrepareHeader,
 		s.replicas[0].disk.checkpointOp
 	for index, content := range s.backups {
 		state, summary, err := s.restoreState(content, archiveFiles, 0)
-		if errors.Is(err, backup.ErrArchiveGap) && hasLostData {
+		if errors.Is(err, archive.ErrGap) && hasLostData {
 			continue
 		}
 		requireNoError(err, "restore a backup and the archive")
@@ -106,7 +107,7 @@ func (s *simulation) checkRestores(archiveFiles []backup.ArchiveFile, hasLostDat
 }
 
 func (s *simulation) restoreState(
-	content []byte, files []backup.ArchiveFile, lastOp uint64,
+	content []byte, files []storage.LocatedFile, lastOp uint64,
 ) (*replay.State, *backup.Summary, error) {
 	state := s.newState()
 	stopPoint := backup.StopPoint{LastOp: lastOp}

@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // checkRestoredFeed restores an event log to a random op, which may precede a prune. The restored replica must serve
@@ -51,7 +52,7 @@ func (o *archiveOperator) openRestoredFeed(state *replay.State) *changefeed.Feed
 		}
 	}
 	restored, err := storage.Open(disk, storage.Identity{ClusterID: clusterID},
-		storage.Options{Secret: 1, SegmentSize: 4096, Archive: archive, KeepsUnarchivedOps: true})
+		storage.Options{Secret: 1, SegmentSize: 4096, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true})
 	requireNoError(err, "open the restored directory")
 	_, err = backup.WriteCheckpoint(context.Background(), restored, state, state.Head)
 	header := replay.NewRestoreHeader(state.Head, false)
@@ -64,7 +65,7 @@ func (o *archiveOperator) openRestoredFeed(state *replay.State) *changefeed.Feed
 	source := &replay.Source{ClusterID: clusterID, Storage: restored}
 	source.GetCommittedRange = func() (uint64, uint64, error) { return prepare.Op, prepare.Op, nil }
 	feed, err := changefeed.Open(changefeed.Options{
-		Source: source, FileSystem: disk, Executor: state.Executor, Archive: archive,
+		Source: source, FileSystem: disk, Executor: state.Executor, Archives: storetest.NewStores(archive),
 		Logger:                slog.New(slog.DiscardHandler),
 		NewState:              func() (*replay.State, error) { return o.newState(), nil },
 		MeasureAvailableBytes: func() int64 { return math.MaxInt64 },

@@ -80,7 +80,7 @@ func TestRollingUpgradeUnderFaults(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		p := drawParameters(random, drawTicketingWorkload)
-		p.upgradeProbability, p.storage.Archive = 0.5, nil
+		p.upgradeProbability, p.archive = 0.5, nil
 		s := newSimulation(p, random, nil)
 		if err := s.catchFailure(s.runPhases); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
@@ -99,7 +99,7 @@ func TestUpgradeFromThePreviousRulesUnderFaults(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		p := drawParameters(random, drawTicketingWorkload)
-		p.upgradeProbability, p.storage.Archive = 0.3, nil
+		p.upgradeProbability, p.archive = 0.3, nil
 		s := newSimulation(p, random, nil)
 		s.replicas[2].maxRulesVersion = wire.RulesVersion3
 		if err := s.catchFailure(s.runPhases); err != nil {
@@ -118,7 +118,7 @@ func TestLogOfAnOlderReleaseContinuesUnderFaults(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		p := drawParameters(random, drawTicketingWorkload)
-		p.storage.Archive = nil
+		p.archive = nil
 		s := newSimulation(p, random, nil)
 		versions := &s.parameters.replica.Protocol.RulesVersions
 		*versions = wire.RulesVersionRange{Min: wire.RulesVersion1, Max: wire.RulesVersion(1 + seed%2)}

@@ -21,7 +21,7 @@ import (
 func newScriptedParameters(replicaCount, clientCount int) parameters {
 	p := drawParameters(rand.New(rand.NewPCG(1, 0)), drawTicketingWorkload)
 	p.replicaCount, p.gatewayCount, p.clientCount = replicaCount, 2, clientCount
-	p.replica, p.storage = replica.GetDefaultLimits(), storage.Options{RetentionBytes: 1 << 30}
+	p.replica, p.storage, p.archive = replica.GetDefaultLimits(), storage.Options{RetentionBytes: 1 << 30}, nil
 	p.gateway = gateway.Options{Admission: admission.New(), ClusterID: clusterID, ReplicaCount: replicaCount}
 	p.client = clientcore.Config{GatewayCount: p.gatewayCount}
 	p.session.MaxSessionCount, p.session.IdleTimeout, p.session.ReplyCacheBytes = 2*clientCount, time.Hour, 4<<20

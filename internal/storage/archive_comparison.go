@@ -9,17 +9,28 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 // A trust in an old disk rolls the log back, and the cluster uses the op numbers again. The archive keeps the abandoned
 // branch, so only checksums show whether a file belongs to the present log.
 
-// LocatedFile is the part of an ArchiveFile in Directory that ends with LastKeptOp.
+// LocatedFile is the part of an ArchiveFile in Store that ends with LastKeptOp.
 type LocatedFile struct {
 	ArchiveFile
-	Directory  vfs.FileSystem
+	Store      objectstore.Store
 	LastKeptOp uint64
+}
+
+// GetOps returns the range of the part.
+func (f LocatedFile) GetOps() catalog.OpRange {
+	return catalog.OpRange{FirstOp: f.FirstOp, LastOp: f.LastKeptOp}
+}
+
+// ReadPrepares is ArchiveFile.Read for the part.
+func (f LocatedFile) ReadPrepares() ([]*wire.Prepare, error) {
+	prepares, err := f.Read(f.Store)
+	return prepares[:min(uint64(len(prepares)), f.LastKeptOp+1-f.FirstOp)], err
 }
 
 // Branch supplies the checksums of one sequence of committed ops, from a log and from archive files.
@@ -78,7 +89,7 @@ func (b *Branch) GetReadError() error { return b.readErr }
 // to the last common op, and skips unreadable ops.
 func (b *Branch) CompareFiles(files []LocatedFile) (result BranchComparison) {
 	for _, file := range slices.Backward(files) {
-		if !b.hasAnyOp(file.FirstOp, file.LastOp) {
+		if !b.hasAnyOp(file.FirstOp, file.LastKeptOp) {
 			continue
 		}
 		prepares := slices.DeleteFunc(b.readFile(file), func(prepare *wire.Prepare) bool {
@@ -105,7 +116,7 @@ func (b *Branch) CompareFiles(files []LocatedFile) (result BranchComparison) {
 }
 
 func (b *Branch) readFile(file LocatedFile) []*wire.Prepare {
-	prepares, err := file.Read(file.Directory)
+	prepares, err := file.ReadPrepares()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrCorrupt) {
 		b.readErr = err
 	}

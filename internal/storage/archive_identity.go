@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 const (
@@ -25,8 +27,8 @@ var (
 )
 
 // ReadStoreID returns the ID of an archive directory, or zero if that or the directory is missing or corrupt.
-func ReadStoreID(archive vfs.FileSystem) (id catalog.StoreID, err error) {
-	data, err := vfs.ReadFile(archive, StoreIDFileName, nil)
+func ReadStoreID(archive objectstore.Store) (id catalog.StoreID, err error) {
+	data, err := archive.ReadObject(StoreIDFileName, 0, objectstore.WholeObject)
 	if err == nil {
 		var parsed envelope
 		if parsed, err = parseEnvelope(kindStoreID, data); err == nil {
@@ -40,9 +42,9 @@ func ReadStoreID(archive vfs.FileSystem) (id catalog.StoreID, err error) {
 }
 
 // CheckStore returns ErrWrongStore unless archive has the ID of store or, if store has none, any file.
-func CheckStore(archive vfs.FileSystem, store catalog.Store) error {
+func CheckStore(archive objectstore.Store, store catalog.Store) error {
 	if store.ID.IsZero() {
-		if names, err := archive.List(); len(names) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if names, err := archive.ListObjects(); len(names) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	} else if id, err := ReadStoreID(archive); err != nil || id == store.ID {
@@ -52,27 +54,37 @@ func CheckStore(archive vfs.FileSystem, store catalog.Store) error {
 		store.URL, ErrWrongStore)
 }
 
-// GetArchiveLocation returns the location of Options.Archive, without a URL if that is nil.
-func (l *Log) GetArchiveLocation() catalog.Location {
-	location := catalog.Location{ReplicaIndex: l.identity.ReplicaIndex}
-	if l.options.Archive != nil {
-		location.URL = l.options.Archive.String()
-	}
-	return location
+// ArchiveStore describes one of Options.Archives.
+type ArchiveStore struct {
+	catalog.Location
+	// ID is the one that the uploader has last accepted there, or zero.
+	ID catalog.StoreID
+	// IsUploader is false while another replica uploads to the store.
+	IsUploader bool
 }
 
-// GetArchiveID returns the ID that the archiver last accepted in Options.Archive, or zero. It does not block.
-func (l *Log) GetArchiveID() catalog.StoreID {
+// GetArchiveStores returns an element for each of Options.Archives. It does not block.
+func (l *Log) GetArchiveStores() (stores []ArchiveStore) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.archiver.storeID
+	for _, u := range l.archiver.uploaders {
+		stores = append(stores, ArchiveStore{l.GetLocation(u.store.String()), u.storeID, u.isActive})
+	}
+	return stores
 }
 
-// identifyArchive precedes each pass. It gives the directory an ID only if the catalog has none for its path.
-func (l *Log) identifyArchive() (catalog.StoreID, error) {
-	archive := l.options.Archive
+// GetReplicaIndex returns that of the Identity.
+func (l *Log) GetReplicaIndex() int { return l.identity.ReplicaIndex }
+
+// GetLocation returns the key of this replica's store at url.
+func (l *Log) GetLocation(url string) catalog.Location {
+	return catalog.Location{ReplicaIndex: l.identity.ReplicaIndex, URL: url}
+}
+
+// identifyStore precedes each pass. It gives the store an ID only if the catalog has none for its URL.
+func (l *Log) identifyStore(archive objectstore.Store) (catalog.StoreID, error) {
 	committed, isCurrent := l.GetCatalog()
-	store, isRecorded := committed.FindStore(l.GetArchiveLocation())
+	store, isRecorded := committed.FindStore(l.GetLocation(archive.String()))
 	if isRecorded {
 		if err := CheckStore(archive, store); err != nil {
 			return catalog.StoreID{}, err
@@ -85,34 +97,34 @@ func (l *Log) identifyArchive() (catalog.StoreID, error) {
 	switch {
 	case err != nil:
 		return id, err
-	case !isCurrent: // The end marker shows that this replica has accepted the directory before.
-		if _, err := l.getEndMarker().ReadEnd(archive); errors.Is(err, fs.ErrNotExist) {
+	case !isCurrent: // An object of the history shows that the cluster has accepted the store before.
+		names, _ := archive.ListObjects()
+		prefix := l.getHistoryID().String()
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) }) {
 			return catalog.StoreID{}, errAwaitingCatalog
 		}
 		return id, nil
 	case !id.IsZero():
 		return id, nil
 	}
-	if err := l.checkLegacyArchiveExists(committed); err != nil {
+	if err := l.checkLegacyArchiveExists(archive, committed); err != nil {
 		return id, err
 	}
-	return l.createStoreID()
+	return l.createStoreID(archive)
 }
 
-func (l *Log) createStoreID() (catalog.StoreID, error) {
+// createStoreID returns the ID of the first replica that creates one. It replaces a corrupt ID.
+func (l *Log) createStoreID(archive objectstore.Store) (catalog.StoreID, error) {
 	// Options.Secret makes a simulation deterministic.
-	seed := [2]uint64{cmp.Or(l.options.Secret, drawSecret()), l.GetHead().Op}
-	archive, id := l.options.Archive, catalog.StoreID(wire.ComputeChecksum(appendStruct(nil, seed)))
-	err := archive.SyncDirectory() // It creates the directory.
-	if err == nil {
-		err = writeFileAtomically(archive, l.getPartialName(l.archiver.historyID, "id"), StoreIDFileName,
-			func(writer *sequentialWriter) error {
-				writer.write(encodeEnvelope(kindStoreID, l.identity.ClusterID, id[:]))
-				return nil
-			})
-	}
-	if err != nil {
+	seed := [3]uint64{cmp.Or(l.options.Secret, drawSecret()), l.GetHead().Op, uint64(l.identity.ReplicaIndex)}
+	drawn := wire.ComputeChecksum(append(appendStruct(nil, seed), archive.String()...))
+	content := encodeEnvelope(kindStoreID, l.identity.ClusterID, drawn[:])
+	if err := objectstore.CreateIfMissing(archive, StoreIDFileName, content); err != nil {
 		return catalog.StoreID{}, err
 	}
-	return id, nil
+	id, err := ReadStoreID(archive)
+	if err == nil && id.IsZero() {
+		err = cmp.Or(archive.DeleteObject(StoreIDFileName), fmt.Errorf("%w: %s", ErrCorrupt, StoreIDFileName))
+	}
+	return id, err
 }

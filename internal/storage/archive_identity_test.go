@@ -11,20 +11,23 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // recordArchive gives log a catalog with its present archive.
 func recordArchive(log *Log) *catalog.Catalog {
-	recorded := &catalog.Catalog{Stores: []catalog.Store{{Location: log.GetArchiveLocation(), ID: log.GetArchiveID()}}}
+	recorded := &catalog.Catalog{Stores: []catalog.Store{{Location: log.GetArchiveStores()[0].Location,
+		ID: log.GetArchiveStores()[0].ID}}}
 	log.SetCatalog(recorded, true)
 	return recorded
 }
 
 func newCatalogOptions(archive vfs.FileSystem) Options {
 	return Options{
-		SegmentSize: 4096, RetentionBytes: 1 << 30, Archive: archive, KeepsUnarchivedOps: true,
+		SegmentSize: 4096, RetentionBytes: 1 << 30, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true,
 		DecodeCatalog: system.DecodeCatalog,
 	}
 }
@@ -45,7 +48,7 @@ func TestOtherVolumeIsRefusedUntilItsStoreIsRemoved(t *testing.T) {
 				case "empty":
 					require.NoError(t, archive.SyncDirectory())
 				case "another store":
-					_, err := storage.Log.createStoreID()
+					_, err := storage.Log.createStoreID(objectstore.NewDirectory(archive))
 					require.NoError(t, err)
 				}
 				if restart == "empty disk" {
@@ -59,7 +62,7 @@ func TestOtherVolumeIsRefusedUntilItsStoreIsRemoved(t *testing.T) {
 				storage.Log.SetCatalog(recorded, true)
 				storage.Log.FlushArchive()
 				require.ErrorIs(t, storage.Log.CheckArchiveIsComplete(), ErrUnarchived, "packlog archive remove")
-				if files, _ := ListArchive(archive); len(files) > 0 {
+				if files, _ := ListArchive(objectstore.NewDirectory(archive)); len(files) > 0 {
 					t.Fatalf("the other volume has the files %v, expected none", files)
 				}
 				storage.Log.SetCatalog(&catalog.Catalog{}, true)
@@ -89,7 +92,7 @@ func TestOpenOnAFullDiskUsesANewArchiveButNoOtherVolume(t *testing.T) {
 		prepares := appendUntilFull(t, storage.Log)
 		arrays := arraystore.New(arraystore.Options{UseHeap: true})
 		table, header := system.NewTable(arrays), &wire.PrepareHeader{Op: 1, RulesVersion: wire.RulesVersion4}
-		added := &catalog.AddStore{Location: storage.Log.GetArchiveLocation(), ID: catalog.StoreID{1}}
+		added := &catalog.AddStore{Location: storage.Log.GetArchiveStores()[0].Location, ID: catalog.StoreID{1}}
 		added.URL = recordedURL
 		table.BeginPrepare(header)
 		require.NoError(t, table.Apply(system.Op{EditCatalog: &catalog.Edit{AddStore: added}}, header))
@@ -107,13 +110,15 @@ func TestOpenOnAFullDiskUsesANewArchiveButNoOtherVolume(t *testing.T) {
 
 func TestDeletedArchiveFilesAreWrittenAgainUnlessTheirOpsAreGivenUp(t *testing.T) {
 	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
-	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), Options{SegmentSize: 4096, Archive: archive})
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), Options{
+		SegmentSize: 4096, Archives: storetest.NewStores(archive),
+	})
 	commitAndArchive(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 60))
 	for _, file := range listArchive(t, archive) {
 		require.NoError(t, archive.Remove(file.GetName()))
 	}
 	storage.Log.SetCatalog(&catalog.Catalog{FirstOp: 5}, true)
-	for range gapDetectionPassCount {
+	for range defaultListingPassCount {
 		storage.Log.FlushArchive()
 	}
 	if ranges := listArchivedRanges(t, archive); !slices.Equal(ranges, []catalog.OpRange{{FirstOp: 5, LastOp: 60}}) {
@@ -124,7 +129,7 @@ func TestDeletedArchiveFilesAreWrittenAgainUnlessTheirOpsAreGivenUp(t *testing.T
 func TestEventLogKeepsTheOpsOfADeletedArchiveFileUntilItIsWrittenAgain(t *testing.T) {
 	workingArchive := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	archive := &struct{ vfs.FileSystem }{workingArchive}
-	options := Options{SegmentSize: 4096, Archive: archive, KeepsUnarchivedOps: true}
+	options := Options{SegmentSize: 4096, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true}
 	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
 	commitAndArchive(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 60))
 	for _, file := range listArchive(t, archive) {
@@ -133,7 +138,7 @@ func TestEventLogKeepsTheOpsOfADeletedArchiveFileUntilItIsWrittenAgain(t *testin
 		}
 	}
 	for _, archive.FileSystem = range []vfs.FileSystem{uncreatableDisk{workingArchive}, workingArchive} {
-		for range gapDetectionPassCount {
+		for range defaultListingPassCount {
 			storage.Log.FlushArchive()
 		}
 		storage.Log.SetReclaimableOp(60)

@@ -1,13 +1,17 @@
 package storage
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 const (
@@ -38,8 +42,8 @@ func ParseArchivedCheckpointName(name string) (file ArchivedCheckpoint, isValid 
 }
 
 // ListArchivedCheckpoints returns the checkpoints of an archive directory.
-func ListArchivedCheckpoints(archive vfs.FileSystem) ([]ArchivedCheckpoint, error) {
-	names, err := archive.List()
+func ListArchivedCheckpoints(archive objectstore.Store) ([]ArchivedCheckpoint, error) {
+	names, err := archive.ListObjects()
 	var checkpoints []ArchivedCheckpoint
 	for _, name := range names {
 		if file, isValid := ParseArchivedCheckpointName(name); isValid {
@@ -51,17 +55,17 @@ func ListArchivedCheckpoints(archive vfs.FileSystem) ([]ArchivedCheckpoint, erro
 
 // ArchiveCheckpoint copies the latest or a pinned checkpoint to archive at up to bytesPerSecond (0 is unlimited).
 func (s *Storage) ArchiveCheckpoint(
-	ctx context.Context, manifest *Manifest, archive vfs.FileSystem, bytesPerSecond int64,
+	ctx context.Context, manifest *Manifest, archive objectstore.Store, bytesPerSecond int64,
 ) error {
-	store := catalog.Store{Location: s.Log.GetArchiveLocation(), ID: s.Log.GetArchiveID()}
-	if !store.ID.IsZero() {
-		if err := CheckStore(archive, store); err != nil {
-			return err
+	for _, store := range s.Log.GetArchiveStores() {
+		if store.URL == archive.String() && !store.ID.IsZero() {
+			if err := CheckStore(archive, catalog.Store{Location: store.Location, ID: store.ID}); err != nil {
+				return err
+			}
 		}
 	}
-	historyID, replicaIndex := s.GetHistoryID(), s.identity.ReplicaIndex
-	name := ArchivedCheckpoint{historyID, manifest.Head.Op, manifest.Head.Offset, replicaIndex}.GetName()
-	temporaryName := s.Log.getPartialName(historyID, "checkpoint")
+	historyID := s.GetHistoryID()
+	name := ArchivedCheckpoint{historyID, manifest.Head.Op, manifest.Head.Offset, s.identity.ReplicaIndex}.GetName()
 	// Only a restore writes an op without requests in view 0.
 	if head := manifest.Head; head.View == 0 && head.Size == wire.PrepareHeaderSize {
 		if err := (StartMarker{historyID, head.Op}).CreateFile(archive); err != nil {
@@ -69,31 +73,26 @@ func (s *Storage) ArchiveCheckpoint(
 		}
 	}
 	pacer := Pacer{BytesPerSecond: bytesPerSecond}
-	return writeFileAtomically(archive, temporaryName, name, func(writer *sequentialWriter) error {
-		writer.write(manifest.Encode())
-		for index := 0; index < len(manifest.Chunks) && writer.err == nil && ctx.Err() == nil; index++ {
-			stored, err := s.Checkpoints.ReadStoredChunk(manifest, index)
-			if err != nil {
-				return err
+	err := archive.CreateObject(name, func(writer io.Writer) error {
+		_, err := writer.Write(manifest.Encode())
+		for index := 0; index < len(manifest.Chunks) && err == nil && ctx.Err() == nil; index++ {
+			var stored []byte
+			if stored, err = s.Checkpoints.ReadStoredChunk(manifest, index); err == nil {
+				_, err = writer.Write(stored)
 			}
-			writer.write(stored)
 			pacer.WaitForTurn(len(stored))
 		}
-		return ctx.Err()
+		return cmp.Or(err, ctx.Err())
 	})
-}
-
-// CreateFile writes the checkpoint outside a replica. produce passes the content of the file to write.
-func (a ArchivedCheckpoint) CreateFile(archive vfs.FileSystem, produce func(write func([]byte)) error) error {
-	temporaryName := fmt.Sprintf("%s-%016x", getPartialPrefix(a.HistoryID, a.ReplicaIndex), drawSecret())
-	return writeFileAtomically(archive, temporaryName, a.GetName(), func(writer *sequentialWriter) error {
-		return produce(writer.write)
-	})
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
 }
 
 // ReadManifest returns the manifest for Load.
-func (a ArchivedCheckpoint) ReadManifest(archive vfs.FileSystem) (*Manifest, error) {
-	data, err := vfs.ReadRange(archive, a.GetName(), 0, envelopeHeaderSize)
+func (a ArchivedCheckpoint) ReadManifest(archive objectstore.Store) (*Manifest, error) {
+	data, err := archive.ReadObject(a.GetName(), 0, envelopeHeaderSize)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +101,7 @@ func (a ArchivedCheckpoint) ReadManifest(archive vfs.FileSystem) (*Manifest, err
 		return nil, err
 	}
 	size := envelopeHeaderSize + int(min(header.PayloadSize, maxArchivedManifestSize))
-	if data, err = vfs.ReadRange(archive, a.GetName(), 0, size); err != nil {
+	if data, err = archive.ReadObject(a.GetName(), 0, size); err != nil {
 		return nil, err
 	}
 	manifest, err := ParseManifest(data)
@@ -117,13 +116,13 @@ func (a ArchivedCheckpoint) ReadManifest(archive vfs.FileSystem) (*Manifest, err
 
 // Load calls loadChunk with the verified data of each chunk, which is valid during the call.
 func (a ArchivedCheckpoint) Load(
-	archive vfs.FileSystem, manifest *Manifest, loadChunk func(id uint64, data []byte) error,
+	archive objectstore.Store, manifest *Manifest, loadChunk func(id uint64, data []byte) error,
 ) (err error) {
 	offset := int64(len(manifest.Encode()))
 	var unread, buffer []byte
 	for _, chunk := range manifest.Chunks {
 		if len(unread) < int(chunk.StoredSize) {
-			unread, err = vfs.ReadRange(archive, a.GetName(), offset, max(int(chunk.StoredSize), archiveIOSize))
+			unread, err = archive.ReadObject(a.GetName(), offset, max(int(chunk.StoredSize), archiveIOSize))
 			if err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -25,18 +26,15 @@ func TestRolledBackLogReplacesItsAbandonedArchiveFiles(t *testing.T) {
 			}
 			commitAndArchive(t, rolledBack, expected[lastIndex:])
 
-			expireReplacedFiles(rolledBack)
+			completeCompaction(rolledBack)
 			var actual []*wire.Prepare
 			for _, file := range listArchive(t, archive) {
-				prepares, err := file.Read(archive)
+				prepares, err := file.Read(objectstore.NewDirectory(archive))
 				require.NoError(t, err)
 				actual = append(actual, prepares...)
 			}
-			end, err := rolledBack.Log.getEndMarker().ReadEnd(archive)
-			require.NoError(t, err)
-			if !slices.Equal(getHeaders(actual), getHeaders(expected)) || end.LastOp != uint64(len(expected)) {
-				t.Errorf("the archive has %d ops and the end marker %d, expected the %d ops of the log", len(actual),
-					end.LastOp, len(expected))
+			if !slices.Equal(getHeaders(actual), getHeaders(expected)) {
+				t.Errorf("the archive has %d ops, expected the %d ops of the log", len(actual), len(expected))
 			}
 			names, err := archive.List()
 			require.NoError(t, err)
@@ -52,9 +50,11 @@ func TestReplacedDiskKeepsTheArchiveFilesThatItsLogConfirms(t *testing.T) {
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 16)
 	first := openArchivedStorage(t, archive, false)
 	commitAndArchive(t, first, prepares[:15])
-	expireReplacedFiles(first)
+	completeCompaction(first)
 	commitAndArchive(t, openArchivedStorage(t, archive, false), prepares)
-	expected := []ArchiveFile{{testHistoryID, 1, 15, 1}, {testHistoryID, 16, 16, 1}}
+	expected := []ArchiveFile{
+		NewArchiveFile(testHistoryID, prepares[:15]), NewArchiveFile(testHistoryID, prepares[15:]),
+	}
 	if files := listArchive(t, archive); !slices.Equal(files, expected) {
 		t.Fatalf("archive is %+v, expected %+v", files, expected)
 	}

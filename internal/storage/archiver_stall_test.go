@@ -18,13 +18,13 @@ import (
 func TestKnownBugArchiveSystemCallOutlivesClose(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	marker, err := os.Create(filepath.Join(directory, EndMarker{testHistoryID, 1}.GetName()))
+	marker, err := os.Create(filepath.Join(directory, StoreIDFileName))
 	require.NoError(t, err)
 	defer marker.Close()
 	_, err = unix.FcntlInt(marker.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
 	require.NoError(t, err)
 	storage := openArchivedStorage(t, vfs.NewArchiveFileSystem(directory), true)
-	waitUntil(t, "the archiver opens its end marker", func() bool {
+	waitUntil(t, "the archiver opens the ID of its store", func() bool {
 		leaseType, err := unix.FcntlInt(marker.Fd(), unix.F_GETLEASE, 0)
 		require.NoError(t, err)
 		return leaseType != unix.F_WRLCK

@@ -10,6 +10,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
+// archiveCloseTimeout bounds the last pass, which a backlog or a stalled store could prolong without limit. The next
+// Open resumes it.
+const archiveCloseTimeout = 5 * time.Second
+
 // ErrUnarchived means that Close has left committed ops out of the archive. The next Open resumes.
 var ErrUnarchived = errors.New("committed ops are not archived")
 
@@ -17,7 +21,7 @@ var ErrUnarchived = errors.New("committed ops are not archived")
 // disk, so getPrepare, which returns nil for an unknown op, supplies the committed prepares that the log lacks.
 // They must stay valid until Close has returned.
 func (l *Log) MarkFinalCommit(position wire.Position, getPrepare func(op uint64) *wire.Prepare) {
-	if l.options.Archive == nil {
+	if !l.HasArchive() {
 		return
 	}
 	l.MarkCommitted(position)
@@ -45,7 +49,7 @@ func (l *Log) stopArchiver() {
 		return
 	}
 	if a.stop == nil {
-		l.archiveCommitted(true)
+		l.runUploaders(passFinal)
 		return
 	}
 	close(a.stop)
@@ -58,41 +62,30 @@ func (l *Log) stopArchiver() {
 	}
 }
 
-// archiveFinalPrepares writes those of prepares that are not archived yet. It follows the ops of the log.
-func (l *Log) archiveFinalPrepares(prepares []*wire.Prepare) error {
-	for len(prepares) > 0 && prepares[0].Op <= l.archiver.archivedOp {
-		prepares = prepares[1:]
-	}
-	if len(prepares) == 0 {
+// uploadFinalPrepares uploads those of archiver.finalPrepares that the store lacks, once it has the ops of the log.
+func (u *uploader) uploadFinalPrepares() error {
+	l := u.log
+	l.mutex.Lock()
+	prepares, hasEarlierOps := l.archiver.finalPrepares, l.findCommittedRange(u.archivedOp+1).FirstOp > 0
+	l.mutex.Unlock()
+	if hasEarlierOps {
 		return nil
 	}
-	file, err := l.archivePrepares(prepares)
-	if err == nil {
-		l.recordArchivedFile(file)
+	for len(prepares) > 0 && prepares[0].Op <= u.archivedOp {
+		prepares = prepares[1:]
 	}
-	return err
-}
-
-// archivePrepares creates the file of prepares, which is not empty.
-func (l *Log) archivePrepares(prepares []*wire.Prepare) (ArchiveFile, error) {
-	file, _, err := l.createArchiveFile(prepares[0].Op, func(writer *sequentialWriter) (lastOp uint64, _ error) {
-		for _, prepare := range prepares {
-			writer.write(prepare.Bytes)
-		}
-		return prepares[len(prepares)-1].Op, nil
-	})
-	return file, err
+	return u.uploadFiles(slices.Collect(slices.Chunk(prepares, maxArchiveRawSize/wire.MaxPrepareSize))...)
 }
 
 // CheckArchiveIsComplete follows Storage.Close. It returns nil or ErrUnarchived.
 func (l *Log) CheckArchiveIsComplete() error {
-	if l.options.Archive == nil || l.getHistoryID().IsZero() {
+	if !l.HasArchive() || l.getHistoryID().IsZero() {
 		return nil
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	a, lastOp := &l.archiver, l.committedOp
-	firstOp, _, _ := l.findUnarchivedRange()
+	firstOp := l.findCommittedRange(a.archivedOp + 1).FirstOp
 	for _, prepare := range a.finalPrepares {
 		if prepare.Op > a.archivedOp {
 			firstOp, lastOp = cmp.Or(firstOp, prepare.Op), prepare.Op
@@ -101,7 +94,7 @@ func (l *Log) CheckArchiveIsComplete() error {
 	if firstOp == 0 {
 		return nil
 	}
-	cause := cmp.Or(a.lastError, fmt.Errorf("%s took longer than %v", l.options.Archive, archiveCloseTimeout))
+	cause := cmp.Or(l.getArchiveError(), fmt.Errorf("%s took longer than %v", l.options.Archives, archiveCloseTimeout))
 	return fmt.Errorf("%w: a restore may lack ops %d to %d; repair the archive and start this replica again: %s",
 		ErrUnarchived, firstOp, lastOp, cause.Error())
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -27,7 +29,7 @@ func TestCloseArchivesEveryCommittedOp(t *testing.T) {
 		require.NoError(t, errors.Join(storage.Close(), storage.Log.CheckArchiveIsComplete()))
 		var actual []*wire.Prepare
 		for _, file := range listArchive(t, archive) {
-			content, err := file.Read(archive)
+			content, err := file.Read(objectstore.NewDirectory(archive))
 			require.NoError(t, err)
 			actual = append(actual, content...)
 		}
@@ -73,16 +75,16 @@ func TestOldProcessDoesNotRenameTheFileOfItsReplacement(t *testing.T) {
 	appendEach(t, old, prepares)
 	old.Log.FlushArchive()
 	for _, file := range listArchive(t, archive) {
-		_, err := file.Read(archive)
+		_, err := file.Read(objectstore.NewDirectory(archive))
 		require.NoError(t, err)
 	}
 }
 
 func TestPrunedOpsAreNotArchivedAgain(t *testing.T) {
 	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
-	require.NoError(t, StartMarker{testHistoryID, 3}.CreateFile(archive))
+	require.NoError(t, StartMarker{testHistoryID, 3}.CreateFile(objectstore.NewDirectory(archive)))
 	commitAndArchive(t, openArchivedStorage(t, archive, false), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 5))
-	if files := listArchive(t, archive); !slices.Equal(files, []ArchiveFile{{testHistoryID, 4, 5, 1}}) {
-		t.Fatalf("archive is %+v, expected ops 4 to 5", files)
+	if ranges := listArchivedRanges(t, archive); !slices.Equal(ranges, []catalog.OpRange{{FirstOp: 4, LastOp: 5}}) {
+		t.Fatalf("the archive has %v, expected ops 4 to 5", ranges)
 	}
 }

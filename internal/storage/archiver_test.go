@@ -9,12 +9,17 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 func openArchivedStorage(t *testing.T, archive vfs.FileSystem, useGoroutines bool) *Storage {
-	options := Options{SegmentSize: 1 << 20, RetentionBytes: 1 << 30, Archive: archive, UseGoroutines: useGoroutines}
+	options := Options{
+		SegmentSize: 1 << 20, RetentionBytes: 1 << 30, Archives: storetest.NewStores(archive),
+		UseGoroutines: useGoroutines,
+	}
 	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
 	t.Cleanup(func() { vfs.CloseFile(storage) })
 	return storage
@@ -28,14 +33,14 @@ func commitAndArchive(t *testing.T, storage *Storage, prepares []*wire.Prepare) 
 	}
 }
 
-func expireReplacedFiles(storage *Storage) {
-	for range keptVersionLifetimePassCount {
+func completeCompaction(storage *Storage) {
+	for range 3 * defaultListingPassCount {
 		storage.Log.FlushArchive()
 	}
 }
 
 func listArchive(t *testing.T, archive vfs.FileSystem) []ArchiveFile {
-	files, err := ListArchive(archive)
+	files, err := ListArchive(objectstore.NewDirectory(archive))
 	require.NoError(t, err)
 	return files
 }
@@ -59,18 +64,19 @@ func TestLastOpIsArchivedOnlyOnceItIsCommitted(t *testing.T) {
 	}
 }
 
-func TestLightLoadExtendsOneArchiveFile(t *testing.T) {
+func TestSmallArchiveFilesAreMerged(t *testing.T) {
 	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	storage := openArchivedStorage(t, archive, false)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 50)
 	commitAndArchive(t, storage, prepares[:10])
+	completeCompaction(storage)
 	replaced := listArchive(t, archive)[0]
 	commitAndArchive(t, storage, prepares[10:])
-	expireReplacedFiles(storage)
+	completeCompaction(storage)
 	if files := listArchive(t, archive); len(files) != 1 || files[0].FirstOp != 1 || files[0].LastOp != 50 {
 		t.Fatalf("archive is %+v, expected one file with ops 1 to 50", files)
 	}
-	actual, err := replaced.Read(archive)
+	actual, err := replaced.Read(objectstore.NewDirectory(archive))
 	if err != nil || !slices.Equal(getHeaders(actual), getHeaders(prepares[:10])) {
 		t.Fatalf("the replaced file has %d prepares and error %v, expected 10", len(actual), err)
 	}
@@ -82,7 +88,7 @@ func TestLightLoadLeavesAFileThatIsOldAndRecent(t *testing.T) {
 	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	storage := openArchivedStorage(t, archive, false)
 	var uploadedOp uint64
-	for _, prepare := range buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200) {
+	for _, prepare := range buildChain(newRandom(1), wire.PrepareHeader{}, 1, 500) {
 		commitAndArchive(t, storage, []*wire.Prepare{prepare})
 		files := listArchive(t, archive)
 		for _, file := range files {
@@ -90,7 +96,7 @@ func TestLightLoadLeavesAFileThatIsOldAndRecent(t *testing.T) {
 				uploadedOp = max(uploadedOp, file.LastOp)
 			}
 		}
-		if prepare.Op > uploadedOp+uploadPassCount+keptVersionPassCount || len(files) > 10 {
+		if prepare.Op > uploadedOp+uploadPassCount || len(files) > 2*defaultListingPassCount+4 {
 			t.Fatalf("at op %d, op %d is uploaded and the archive has %d files", prepare.Op, uploadedOp, len(files))
 		}
 	}
@@ -106,25 +112,33 @@ func (f appendOnlyFileSystem) Remove(name string) error {
 	return f.FileSystem.Remove(name)
 }
 
-func TestArchiveThatRefusesDeletionGetsOneOverlap(t *testing.T) {
+func TestMergesEndInAStoreThatRefusesDeletion(t *testing.T) {
 	archive := appendOnlyFileSystem{vfs.NewMemoryFileSystem(testBlockSize, 1)}
-	commitAndArchive(t, openArchivedStorage(t, archive, false), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 20))
+	storage, prepares := openArchivedStorage(t, archive, false), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 20)
+	for part := range slices.Chunk(prepares, 2) {
+		commitAndArchive(t, storage, part)
+		completeCompaction(storage)
+	}
 	var storedCount uint64
 	for _, file := range listArchive(t, archive) {
 		storedCount += file.LastOp - file.FirstOp + 1
 	}
-	if storedCount != 21 {
-		t.Fatalf("the archive stores %d prepares, expected 21", storedCount)
+	if storedCount != 22 {
+		t.Fatalf("the archive stores %d prepares, expected 22", storedCount)
 	}
 }
 
 func TestSecondHistoryIsArchivedSeparately(t *testing.T) {
 	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
-	commitAndArchive(t, openArchivedStorage(t, archive, false), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 9))
-	second, secondID := openArchivedStorage(t, archive, false), wire.HistoryID{9}
-	require.NoError(t, second.WriteMetadata(Metadata{HistoryID: secondID}))
-	commitAndArchive(t, second, buildChain(newRandom(2), wire.PrepareHeader{}, 1, 2))
-	expected := []ArchiveFile{{testHistoryID, 1, 9, 1}, {secondID, 1, 2, 1}}
+	var expected []ArchiveFile
+	for index, opCount := range []int{9, 2} {
+		storage, historyID := openArchivedStorage(t, archive, false), wire.HistoryID{byte(1 + index)}
+		require.NoError(t, storage.WriteMetadata(Metadata{HistoryID: historyID}))
+		prepares := buildChain(newRandom(uint64(1+index)), wire.PrepareHeader{}, 1, opCount)
+		commitAndArchive(t, storage, prepares)
+		completeCompaction(storage)
+		expected = append(expected, NewArchiveFile(historyID, prepares))
+	}
 	if files := listArchive(t, archive); !slices.Equal(files, expected) {
 		t.Fatalf("archive is %+v, expected %+v", files, expected)
 	}
@@ -178,7 +192,7 @@ func TestStalledArchiveDelaysNothingAndShowsAsLag(t *testing.T) {
 func TestReplacedArchiveDirectoryGetsTheRetainedLog(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "replica-1")
 	archive := vfs.NewArchiveFileSystem(directory)
-	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30, Archive: archive}
+	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30, Archives: storetest.NewStores(archive)}
 	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 30)
 	commitAndArchive(t, storage, prepares[:29])

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -73,8 +74,7 @@ func measureAppends(b *testing.B, mode string) {
 	require.NoError(b, err)
 	options := Options{RetentionBytes: 4 << 30, UseGoroutines: mode != "extending", CheckpointBytesPerSecond: 256 << 20}
 	if mode == "archiving" {
-		options.Archive, err = vfs.NewOSFileSystem(b.TempDir())
-		require.NoError(b, err)
+		options.Archives = []objectstore.Store{objectstore.Open(b.TempDir())}
 	}
 	storage := openStorage(b, fileSystem, options)
 	defer vfs.CloseFile(storage)

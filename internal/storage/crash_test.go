@@ -9,8 +9,10 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // modelState is the logical content of a data directory.
@@ -59,7 +61,7 @@ func newCrashDriver(t *testing.T, operationSeed, faultSeed uint64) *crashDriver 
 	d.options = Options{SegmentSize: 512 << random.IntN(4), RetentionBytes: int64(random.IntN(8192))}
 	if random.IntN(2) == 0 {
 		d.archive = vfs.NewMemoryFileSystem(blockSize, faultSeed)
-		d.options.Archive = d.archive
+		d.options.Archives = storetest.NewStores(d.archive)
 	}
 	return d
 }
@@ -206,11 +208,11 @@ func (d *crashDriver) checkArchive(oldestOp uint64) {
 	if d.archive == nil {
 		return
 	}
-	files, err := ListArchive(d.archive)
+	files, err := ListArchive(objectstore.NewDirectory(d.archive))
 	require.NoError(d.t, err)
 	nextOp := uint64(1)
 	for _, file := range files {
-		prepares, err := file.Read(d.archive)
+		prepares, err := file.Read(objectstore.NewDirectory(d.archive))
 		if !d.mayHaveCorruptOldOps || !errors.Is(err, ErrCorrupt) {
 			require.NoError(d.t, err)
 		}

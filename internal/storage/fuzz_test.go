@@ -39,12 +39,17 @@ func FuzzManifest(f *testing.F) {
 
 func FuzzArchiveFile(f *testing.F) {
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 2)
-	f.Add(bytes.Join([][]byte{encodeEnvelope(kindArchive, testIdentity.ClusterID, nil), prepares[0].Bytes,
-		prepares[1].Bytes}, nil))
+	files := []ArchiveFile{NewArchiveFile(testHistoryID, prepares), {HistoryID: testHistoryID, FirstOp: 1, LastOp: 2}}
+	for _, file := range files {
+		var encoded bytes.Buffer
+		require.NoError(f, file.encodePrepares(&encoded, ArchiveOrigin{}, prepares))
+		f.Add(encoded.Bytes())
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		parsed, err := ArchiveFile{HistoryID: wire.HistoryID(testIdentity.ClusterID), FirstOp: 1, LastOp: 2}.parse(data)
-		if (err == nil) != (len(parsed) == 2) {
-			t.Fatalf("parsed %d prepares with error %v", len(parsed), err)
+		for _, file := range files {
+			if parsed, err := file.parse(data); (err == nil) != (len(parsed) == 2) {
+				t.Fatalf("parsed %d prepares with error %v", len(parsed), err)
+			}
 		}
 	})
 }

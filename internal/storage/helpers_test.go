@@ -58,7 +58,7 @@ func openStorage(t testing.TB, fileSystem vfs.FileSystem, options Options) *Stor
 	t.Helper()
 	storage, err := Open(fileSystem, testIdentity, options)
 	require.NoError(t, err)
-	if options.Archive != nil && storage.GetHistoryID().IsZero() {
+	if len(options.Archives) > 0 && storage.GetHistoryID().IsZero() {
 		require.NoError(t, storage.WriteMetadata(Metadata{WasVerified: true, HistoryID: testHistoryID}))
 	}
 	return storage

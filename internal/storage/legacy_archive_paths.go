@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -19,8 +20,8 @@ const EarlierPathsFileName = "earlier-directories"
 func formatPathLine(path string) string { return fmt.Sprintf("%016x %s", xxh3.HashString(path), path) }
 
 // ReadPathsFile returns the paths of the intact lines, and none if the file does not exist.
-func ReadPathsFile(fileSystem vfs.FileSystem, name string) (paths []string, isCorrupt bool, err error) {
-	data, err := vfs.ReadFile(fileSystem, name, nil)
+func ReadPathsFile(store objectstore.Store, name string) (paths []string, isCorrupt bool, err error) {
+	data, err := store.ReadObject(name, 0, objectstore.WholeObject)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, false, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -32,13 +33,12 @@ func RemoveLegacyMarkers(fileSystem vfs.FileSystem) error {
 }
 
 // checkLegacyArchiveExists fails if version 0.4, which wrote no ID, has archived to a directory that is now missing.
-func (l *Log) checkLegacyArchiveExists(committed *catalog.Catalog) error {
-	archive := l.options.Archive
-	paths, _, err := ReadPathsFile(l.fileSystem, LegacyArchivePathsFileName)
+func (l *Log) checkLegacyArchiveExists(archive objectstore.Store, committed *catalog.Catalog) error {
+	paths, _, err := ReadPathsFile(objectstore.NewDirectory(l.fileSystem), LegacyArchivePathsFileName)
 	if committed.UncataloguedOp == 0 || !slices.Contains(paths, archive.String()) {
 		return err
 	}
-	if _, err := archive.List(); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := archive.ListObjects(); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return errors.New("the replica has archived there before its upgrade, but the directory is missing; mount its " +

@@ -77,9 +77,9 @@ type LogStatus struct {
 	HeadOp   uint64 `json:"head_op"`
 	// Bytes is the size of the segments that hold the log.
 	Bytes int64 `json:"bytes"`
-	// ArchivedOp is the last op in the archive, or 0.
+	// ArchivedOp is the last op in every store, or 0.
 	ArchivedOp uint64 `json:"archived_op"`
-	// HasArchive reports that Options.Archive is set.
+	// HasArchive reports that Options.Archives is set.
 	HasArchive bool `json:"has_archive"`
 	// ArchiveError is the current failure to archive, or "".
 	ArchiveError string `json:"archive_error,omitempty"`
@@ -110,6 +110,7 @@ func (s *Storage) newLog(scan *logScan) *Log {
 		committedOp:    min(scan.committedOp, scan.head.Op),
 		view:           catalogView{catalog: catalog.GetUnstarted(), isCurrent: s.options.DecodeCatalog == nil},
 	}
+	l.createUploaders()
 	l.updateDiskLimit()
 	return l
 }
@@ -357,6 +358,7 @@ func (l *Log) encodeRecords(header recordHeader, prepares []*wire.Prepare) []byt
 	size = max(size, recordHeaderSize)
 	buffer := l.buffers.acquire(size, l.fileSystem.GetBlockSize())
 	clear(buffer[size:])
+	l.archiver.recent.addPrepares(prepares, l.getArchiveFileSize())
 	if len(prepares) == 0 {
 		header.encode(buffer)
 	}
@@ -381,7 +383,7 @@ func (l *Log) publishRecords(prepares []*wire.Prepare, writeSize int) {
 		l.head, l.committedOp = prepare.GetPosition(), max(l.committedOp, min(prepare.Commit, prepare.Op))
 	}
 	l.writeOffset += writeSize
-	l.archiver.logRate.appendedBytes += int64(writeSize)
+	l.countAppendedBytes(writeSize)
 	newest.size = max(newest.size, int64(l.writeOffset))
 }
 
@@ -439,14 +441,14 @@ func (l *Log) GetStatus() LogStatus {
 		HeadOp:         l.head.Op,
 		Bytes:          l.sumSegmentSizes(),
 		ArchivedOp:     l.archiver.archivedOp,
-		HasArchive:     l.options.Archive != nil,
+		HasArchive:     l.HasArchive(),
 		ArchiveLag:     l.getArchiveLag(),
 		DiskLimitBytes: l.diskLimitBytes,
 		RetentionBytes: l.getRetentionBytes(),
 
 		IsReserveIncomplete: l.maintenance.reserve.isIncomplete,
 	}
-	if err := l.archiver.lastError; err != nil && !errors.Is(err, errAwaitingCatalog) {
+	if err := l.getArchiveError(); err != nil && !errors.Is(err, errAwaitingCatalog) {
 		status.ArchiveError = err.Error()
 	}
 	if err := l.maintenance.lastError; err != nil {

@@ -13,7 +13,7 @@ type catalogView struct {
 	catalog *catalog.Catalog
 	// isCurrent says that the replica has caught up once since Open, so that catalog lacks none of its stores.
 	isCurrent bool
-	// coveredOp is the op up to which each required op is in a store, by catalog or by archiver.ranges.
+	// coveredOp is the op up to which each required op is in a store, by catalog or by an uploader.
 	coveredOp uint64
 }
 
@@ -22,10 +22,7 @@ func (l *Log) SetCatalog(committed *catalog.Catalog, isCurrent bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if isCurrent != l.view.isCurrent || !slices.Equal(committed.Stores, l.view.catalog.Stores) {
-		select {
-		case l.archiver.wake <- struct{}{}:
-		default:
-		}
+		l.wakeUploaders()
 	}
 	l.view.catalog, l.view.isCurrent = committed, isCurrent
 	l.updateCoveredOp()
@@ -67,7 +64,13 @@ func (l *Log) loadCheckpointCatalog() {
 }
 
 // updateCoveredOp requires mutex.
-func (l *Log) updateCoveredOp() { l.view.coveredOp = l.view.catalog.FindArchivedOp(l.archiver.ranges) }
+func (l *Log) updateCoveredOp() {
+	var ranges []catalog.OpRange
+	for _, u := range l.archiver.uploaders {
+		ranges = append(ranges, u.ranges...)
+	}
+	l.view.coveredOp = l.view.catalog.FindArchivedOp(ranges)
+}
 
 // IsPrefixRecyclable reports whether a replica that copies this log from firstOp on omits only ops that a store holds,
 // or that the catalog does not require. It does not block.
@@ -79,7 +82,7 @@ func (l *Log) IsPrefixRecyclable(firstOp uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// Beside a corrupt record, a failing archive is no reason to give up the copy of a stopped peer.
-	isDamagedTwice := firstOp > l.findOldestOp() && l.archiver.lastError != nil
+	isDamagedTwice := firstOp > l.findOldestOp() && l.getArchiveError() != nil
 	return base != nil && base.Head.Op <= l.view.coveredOp && !isDamagedTwice
 }
 
@@ -87,7 +90,7 @@ func (l *Log) IsPrefixRecyclable(firstOp uint64) bool {
 // ops, and follows some of them. isAwaitingArchive keeps a checkpoint before those, so that one is lost. It does not
 // block.
 func (c *Checkpoints) CheckReplacesNoLostBase(manifest *Manifest) error {
-	if manifest == nil || !c.options.KeepsUnarchivedOps || c.options.Archive == nil {
+	if manifest == nil || !c.options.KeepsUnarchivedOps || len(c.options.Archives) == 0 {
 		return nil
 	}
 	c.log.mutex.Lock()

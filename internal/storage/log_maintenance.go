@@ -128,7 +128,7 @@ func (l *Log) requestMaintenance() {
 	if l.options.UseGoroutines {
 		l.wakeMaintenance()
 	} else {
-		l.archiveCommitted(false)
+		l.runUploaders(passWoken)
 		l.runMaintenance()
 	}
 }

@@ -74,11 +74,7 @@ func (l *Log) repairSegment() error {
 	data, isChanged := patchRecords(data, target.segmentDescriptor,
 		prepares[:min(uint64(len(prepares)), lastOp+1-prepares[0].Op)])
 	if isChanged {
-		err := writeFileAtomically(l.fileSystem, repairFileName, name, func(writer *sequentialWriter) error {
-			writer.write(data)
-			return nil
-		})
-		if err != nil {
+		if err := writeFileAtomically(l.fileSystem, repairFileName, name, data); err != nil {
 			return fmt.Errorf("repair op %d in %s: %w", prepares[0].Op, name, err)
 		}
 	}

@@ -6,7 +6,9 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 // archive has supplied none. With Options.UseGoroutines it does not block.
 func (l *Log) TakeArchivedRecords() (prepares []*wire.Prepare) {
 	if !l.options.UseGoroutines {
-		l.readArchivedRecords()
+		for _, u := range l.archiver.uploaders {
+			u.readArchivedRecords()
+		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -14,22 +16,24 @@ func (l *Log) TakeArchivedRecords() (prepares []*wire.Prepare) {
 	return prepares
 }
 
-// readArchivedRecords belongs to the archiver. After an error the record stays corrupt, and the next pass tries again.
-func (l *Log) readArchivedRecords() {
+// readArchivedRecords belongs to a pass. After an error the record stays corrupt, and the next pass tries again.
+func (u *uploader) readArchivedRecords() {
+	l := u.log
 	corruptOps := l.GetCorruptOps()
-	if len(corruptOps) == 0 || l.options.Archive == nil {
+	if len(corruptOps) == 0 || !u.isListed {
 		return
 	}
-	// The archiver has compared this replica's files with the log up to archivedOp.
-	historyID, archivedOp := l.getHistoryID(), l.GetStatus().ArchivedOp
-	files, _ := ListArchive(l.options.Archive)
-	for _, file := range files {
+	if u.listFiles() != nil {
+		return
+	}
+	branch := l.GetCommittedBranch()
+	selection := u.selector.StartListing().SelectFiles(branch, u.files, branch.committedOp)
+	for _, file := range TruncateFiles(selection.Files, branch.committedOp) {
 		for _, op := range corruptOps {
-			if file.HistoryID != historyID || file.ReplicaIndex != l.identity.ReplicaIndex || op < file.FirstOp ||
-				op > file.LastOp || file.LastOp > archivedOp {
+			if !file.GetOps().Contains(op) {
 				continue
 			}
-			if prepares, _ := file.Read(l.options.Archive); uint64(len(prepares)) > op-file.FirstOp {
+			if prepares, _ := file.ReadPrepares(); uint64(len(prepares)) > op-file.FirstOp {
 				l.mutex.Lock()
 				l.maintenance.archivedPrepares = prepares[op-file.FirstOp:]
 				l.mutex.Unlock()

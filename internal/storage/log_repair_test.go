@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // supplyRepairs answers each corrupt op with up to 3 of prepares, which start at op 1.
@@ -65,7 +66,7 @@ func TestArchiveReceivesARepairedRecord(t *testing.T) {
 			getRecordBytes(fileSystem, storage.Log, corruptOp)[recordHeaderSize] ^= 1
 			require.NoError(t, errors.Join(err, storage.Close()))
 			options := testOptions
-			options.Archive = archive
+			options.Archives = storetest.NewStores(archive)
 			storage = openStorage(t, fileSystem, options)
 			if isRestarted {
 				require.NoError(t, storage.Close())
@@ -78,7 +79,7 @@ func TestArchiveReceivesARepairedRecord(t *testing.T) {
 			supplyRepairs(t, storage.Log, prepares)
 			storage.Log.MarkCommitted(prepares[39].GetPosition())
 			storage.Log.FlushArchive()
-			ranges := listArchivedRanges(t, storage.options.Archive)
+			ranges := listArchivedRanges(t, archive)
 			if !slices.Equal(ranges, []catalog.OpRange{{FirstOp: 1, LastOp: 40}}) {
 				t.Errorf("with corrupt op %d and isRestarted %t, the archive has %v, expected ops 1 to 40", corruptOp,
 					isRestarted, ranges)

@@ -125,7 +125,7 @@ func (l *Log) shouldRetireOldest(segmentBytes int64) bool {
 	if l.options.KeepsUnarchivedOps {
 		return !l.isAwaitingArchive()
 	}
-	return !l.hasUnarchivedOps(l.segments[0]) || l.options.Archive == nil || l.mustSkipArchiving(totalBytes)
+	return !l.hasUnarchivedOps(l.segments[0]) || !l.HasArchive() || l.mustSkipArchiving(totalBytes)
 }
 
 // retireSegments removes the oldest segments from the log while it exceeds the retention.
@@ -160,7 +160,7 @@ func (l *Log) retireSegments() {
 // mustSkipArchiving reports whether a log of totalBytes that waits for its archive would soon fill the disk.
 // All replicas may share that archive, so this would stop the cluster. The caller holds mutex.
 func (l *Log) mustSkipArchiving(totalBytes int64) bool {
-	isArchiveFailing := l.archiver.lastError != nil || l.getArchiveLag() > maxArchiveLag
+	isArchiveFailing := l.getArchiveError() != nil || l.getArchiveLag() > maxArchiveLag
 	return isArchiveFailing && l.diskLimitBytes != 0 && totalBytes > l.diskLimitBytes
 }
 
@@ -214,7 +214,6 @@ func (l *Log) archiveOldestSegments() {
 		}
 		l.committedOp = min(committedOp, lastOp)
 	}
-	l.archiver.nonce = drawSecret()
-	l.archiveCommitted(l.options.KeepsUnarchivedOps)
+	l.runUploaders(passFinal)
 	l.committedOp = committedOp
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // smallDisk is a SpaceReporter on which other files may take any part of capacity.
@@ -69,7 +70,9 @@ func (unreadableArchive) List() ([]string, error) { return nil, fs.ErrPermission
 func TestFailingArchiveLeavesAReportedGapInsteadOfAFullDisk(t *testing.T) {
 	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
 	archive := unreadableArchive{vfs.NewMemoryFileSystem(testBlockSize, 2)}
-	log := openStorage(t, disk, Options{SegmentSize: 4096, RetentionBytes: 16 << 10, Archive: archive}).Log
+	log := openStorage(t, disk, Options{
+		SegmentSize: 4096, RetentionBytes: 16 << 10, Archives: storetest.NewStores(archive),
+	}).Log
 	for _, prepare := range buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000) {
 		require.NoError(t, log.Append([]*wire.Prepare{prepare}))
 		log.SetReclaimableOp(prepare.Op)

@@ -34,14 +34,12 @@ func (s *Storage) recoverSalvage(state *directoryState) (err error) {
 	if err != nil || !hasNewPrepares || s.isDiskFull {
 		return err
 	}
-	err = writeFileAtomically(s.fileSystem, salvageFileName+".partial", salvageFileName,
-		func(writer *sequentialWriter) error {
-			for _, prepare := range state.Salvaged {
-				writer.write(prepare.Bytes)
-			}
-			return nil
-		})
-	if errors.Is(err, errReadBackMismatch) {
+	var parts [][]byte
+	for _, prepare := range state.Salvaged {
+		parts = append(parts, prepare.Bytes)
+	}
+	err = writeFileAtomically(s.fileSystem, salvageFileName+".partial", salvageFileName, parts...)
+	if errors.Is(err, vfs.ErrReadBackMismatch) {
 		return nil // Corruption fails no start, and this process has the prepares in memory.
 	}
 	return err

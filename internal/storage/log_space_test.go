@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // appendUntilFull makes each op reclaimable at once, and returns the appended prepares.
@@ -43,7 +44,9 @@ func TestFailingArchiveFillsALogThatKeepsUnarchivedOps(t *testing.T) {
 	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
 	archive := vfs.NewMemoryFileSystem(testBlockSize, 2)
 	archive.SetCapacity(1)
-	options := Options{SegmentSize: 4096, RetentionBytes: 16 << 10, Archive: archive, KeepsUnarchivedOps: true}
+	options := Options{
+		SegmentSize: 4096, RetentionBytes: 16 << 10, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true,
+	}
 	log := openStorage(t, disk, options).Log
 	requireReadable(t, log, appendUntilFull(t, log))
 	archive.SetCapacity(0)
@@ -138,7 +141,9 @@ func TestOpenOnAFullDiskArchivesTheOldestSegments(t *testing.T) {
 	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10}
 	archive := vfs.NewMemoryFileSystem(testBlockSize, 2)
 	archive.SetCapacity(1)
-	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30, Archive: archive, KeepsUnarchivedOps: true}
+	options := Options{
+		SegmentSize: 4096, RetentionBytes: 1 << 30, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true,
+	}
 	storage := openStorage(t, disk, options)
 	prepares := appendUntilFull(t, storage.Log)
 	_, err := writeCheckpoint(storage, prepares[len(prepares)/2].PrepareHeader, nil)

@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 func TestAppendTakesOneWriteAndOneSync(t *testing.T) {
@@ -82,7 +84,9 @@ func TestRetentionBoundsTheDiskAndKeepsUnreclaimableOps(t *testing.T) {
 func TestFailingArchivePreventsRecyclingUntilItWorks(t *testing.T) {
 	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	archive.SetCapacity(1)
-	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), Options{SegmentSize: 4096, Archive: archive})
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), Options{
+		SegmentSize: 4096, Archives: storetest.NewStores(archive),
+	})
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200)
 	storage.Log.SetReclaimableOp(100)
 	appendEach(t, storage, prepares[:100])
@@ -95,7 +99,7 @@ func TestFailingArchivePreventsRecyclingUntilItWorks(t *testing.T) {
 	if status := storage.Log.GetStatus(); status.OldestOp < 80 || status.ArchivedOp < 180 || status.ArchiveError != "" {
 		t.Fatalf("status is %+v, expected recycling to have resumed", status)
 	}
-	files, err := ListArchive(archive)
+	files, err := ListArchive(objectstore.NewDirectory(archive))
 	if err != nil || files[0].LastOp != 2 || files[1].FirstOp != 4 {
 		t.Fatalf("archive is %+v with error %v, expected only corrupt op 3 to be missing", files, err)
 	}
@@ -148,7 +152,8 @@ func TestConcurrentUseOnDisk(t *testing.T) {
 	require.NoError(t, err)
 	archive, err := vfs.NewOSFileSystem(t.TempDir())
 	require.NoError(t, err)
-	options := Options{SegmentSize: 64 << 10, RetentionBytes: 256 << 10, Archive: archive, UseGoroutines: true,
+	options := Options{SegmentSize: 64 << 10, RetentionBytes: 256 << 10,
+		Archives: storetest.NewStores(archive), UseGoroutines: true,
 		CheckpointBytesPerSecond: 256 << 20}
 	storage := openStorage(t, fileSystem, options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000)

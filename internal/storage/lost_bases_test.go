@@ -7,12 +7,13 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 func TestReleasedBaseIsLostUntilTheArchiveReachesTheNextOne(t *testing.T) {
 	fileSystem, workingArchive := vfs.NewMemoryFileSystem(testBlockSize, 1), vfs.NewMemoryFileSystem(testBlockSize, 2)
 	archive := &struct{ vfs.FileSystem }{workingArchive}
-	options := Options{SegmentSize: 4096, Archive: archive, KeepsUnarchivedOps: true}
+	options := Options{SegmentSize: 4096, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true}
 	storage := openStorage(t, fileSystem, options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 90)
 	commitAndArchive(t, storage, prepares[:60])

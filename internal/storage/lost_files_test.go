@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // checkDamagedBase applies damageFile to the only checkpoint before the unarchived ops 61 to 90. It returns an error if
@@ -17,7 +18,7 @@ func checkDamagedBase(
 ) (problems []string, _ error) {
 	fileSystem, workingArchive := vfs.NewMemoryFileSystem(testBlockSize, 1), vfs.NewMemoryFileSystem(testBlockSize, 2)
 	archive := &struct{ vfs.FileSystem }{workingArchive}
-	options := Options{SegmentSize: 4096, Archive: archive, KeepsUnarchivedOps: true}
+	options := Options{SegmentSize: 4096, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true}
 	storage := openStorage(t, fileSystem, options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 90)
 	commitAndArchive(t, storage, prepares[:60])
@@ -56,7 +57,8 @@ func TestDeletedBaseLetsNoPeerSkipUnarchivedOps(t *testing.T) {
 
 func TestIntactBaseIsOfferedAfterARestartWithoutTheArchive(t *testing.T) {
 	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
-	options := Options{SegmentSize: 4096, Archive: vfs.NewMemoryFileSystem(testBlockSize, 2), KeepsUnarchivedOps: true}
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 2)
+	options := Options{SegmentSize: 4096, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true}
 	storage := openStorage(t, fileSystem, options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 60)
 	commitAndArchive(t, storage, prepares)
@@ -64,7 +66,7 @@ func TestIntactBaseIsOfferedAfterARestartWithoutTheArchive(t *testing.T) {
 	storage.Log.SetReclaimableOp(60)
 	storage.Log.runMaintenance()
 	require.NoError(t, errors.Join(err, storage.Close()))
-	options.Archive = unreadableArchive{options.Archive}
+	options.Archives = storetest.NewStores(unreadableArchive{archive})
 	checkpoints := openStorage(t, fileSystem, options).Checkpoints
 	require.NoError(t, checkpoints.CheckReplacesNoLostBase(checkpoints.GetLatest()))
 }
@@ -82,7 +84,8 @@ func TestInterruptedRetentionOrReleaseLosesNoBase(t *testing.T) {
 	for index, hasCrashed := 0, true; hasCrashed; index++ {
 		fileSystem := vfs.NewMemoryFileSystem(testBlockSize, uint64(index))
 		options := Options{
-			SegmentSize: 4096, Archive: vfs.NewMemoryFileSystem(testBlockSize, 2), KeepsUnarchivedOps: true,
+			SegmentSize: 4096,
+			Archives:    storetest.NewStores(vfs.NewMemoryFileSystem(testBlockSize, 2)), KeepsUnarchivedOps: true,
 		}
 		storage := openStorage(t, fileSystem, options)
 		appendEach(t, storage, prepares)

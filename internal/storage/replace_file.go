@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -9,16 +10,11 @@ import (
 
 // ReplaceFile durably and atomically gives a file new content, which it pads with zeros to a block boundary.
 func ReplaceFile(fileSystem vfs.FileSystem, name string, content []byte) error {
-	return writeFileAtomically(fileSystem, name+".partial", name, func(writer *sequentialWriter) error {
-		writer.write(content)
-		return nil
-	})
+	return writeFileAtomically(fileSystem, name+".partial", name, content)
 }
 
-// writeFileAtomically calls write for a file at temporaryName, syncs that file and renames it to name.
-func writeFileAtomically(
-	fileSystem vfs.FileSystem, temporaryName, name string, write func(*sequentialWriter) error,
-) error {
+// writeFileAtomically writes parts to a file at temporaryName, syncs that file and renames it to name.
+func writeFileAtomically(fileSystem vfs.FileSystem, temporaryName, name string, parts ...[]byte) error {
 	if err := fileSystem.Remove(temporaryName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -27,10 +23,14 @@ func writeFileAtomically(
 		return err
 	}
 	defer vfs.CloseFile(file)
-	writer := newSequentialWriter(file, archiveIOSize, fileSystem.GetBlockSize())
-	if err = write(writer); err == nil {
-		err = writer.finish()
-	}
+	err = vfs.WriteVerified(file, fileSystem.GetBlockSize(), func(writer io.Writer) error {
+		for _, part := range parts {
+			if _, err := writer.Write(part); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	if err != nil {
 		_ = fileSystem.Remove(temporaryName) // The next call tries again.
 		return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -52,12 +53,14 @@ type Options struct {
 	// SegmentSize is the size of a log file, at most 1 GiB. A file always takes
 	// one prepare, however large. 0 selects 1/128 of the retention, within 4 to 128 MiB.
 	SegmentSize int
-	// Archive, if not nil, receives every committed op before it is recycled.
-	Archive vfs.FileSystem
+	// Archives each receive every committed op before it is recycled.
+	Archives []objectstore.Store
+	// ArchiveListingPassCount, if not 0, lets a simulation list and compact them more often.
+	ArchiveListingPassCount uint64
 	// DecodeCatalog, if not nil, returns the catalog in the arrays of a checkpoint. The caller must then call
-	// Log.SetCatalog, before which nothing is written to an unknown Archive.
+	// Log.SetCatalog, before which nothing is written to an unknown store.
 	DecodeCatalog func(readArray func(arrayID uint32) ([]byte, error)) (*catalog.Catalog, error)
-	// KeepsUnarchivedOps forbids recycling an op that Archive lacks, also if Archive is nil. The log then exceeds
+	// KeepsUnarchivedOps forbids recycling an op that a store lacks, also without Archives. The log then exceeds
 	// RetentionBytes, and reports LogSpace.IsFull at the limit of the disk.
 	KeepsUnarchivedOps bool
 	// UseGoroutines moves segment preparation, recycling and archiving to

@@ -7,11 +7,12 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 func TestEventLogKeepsTheOpsFromTheBaseOfItsUnarchivedOnes(t *testing.T) {
 	archive := &struct{ vfs.FileSystem }{vfs.NewMemoryFileSystem(testBlockSize, 2)}
-	options := Options{SegmentSize: 4096, Archive: archive, KeepsUnarchivedOps: true}
+	options := Options{SegmentSize: 4096, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true}
 	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 90)
 	commitAndArchive(t, storage, prepares[:60])
@@ -36,7 +37,9 @@ func TestEventLogKeepsTheOpsFromTheBaseOfItsUnarchivedOnes(t *testing.T) {
 func TestOpenOnAFullDiskKeepsTheBaseOfUnarchivedOps(t *testing.T) {
 	disk := &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 1 << 30}
 	archive := &struct{ vfs.FileSystem }{vfs.NewMemoryFileSystem(testBlockSize, 2)}
-	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30, Archive: archive, KeepsUnarchivedOps: true}
+	options := Options{
+		SegmentSize: 4096, RetentionBytes: 1 << 30, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true,
+	}
 	storage := openStorage(t, disk, options)
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 90)
 	commitAndArchive(t, storage, prepares[:60])

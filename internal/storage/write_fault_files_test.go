@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // fileFaultDriver runs random operations and crashes on disks that lose, misdirect or corrupt one
@@ -102,11 +103,11 @@ func TestOneFaultyWriteOutsideTheLog(t *testing.T) {
 			t.Parallel()
 			d := &fileFaultDriver{crashDriver: newCrashDriver(t, seed, seed), targetName: targetNames[seed%5]}
 			d.faultCountdown, d.faultKind = 1+d.random.IntN(10), d.random.IntN(faultKindCount)
-			d.reopen, d.archive, d.options.Archive = d.openAndCheck, nil, nil
+			d.reopen, d.archive, d.options.Archives = d.openAndCheck, nil, nil
 			d.mayHaveCorruptOldOps = d.faultKind == faultMisdirected
 			if d.targetName == ".partial" {
 				d.archive = vfs.NewMemoryFileSystem(d.fileSystem.GetBlockSize(), seed)
-				d.options.Archive = faultyFileSystem{d.archive, d.targetName, d.interceptWrite}
+				d.options.Archives = storetest.NewStores(faultyFileSystem{d.archive, d.targetName, d.interceptWrite})
 			}
 			for range 8 {
 				if d.random.IntN(2) == 0 {

@@ -223,7 +223,7 @@ func TestOneFaultyLogWrite(t *testing.T) {
 			t.Parallel()
 			d := &writeFaultDriver{crashDriver: newCrashDriver(t, seed, seed),
 				chains: map[wire.Checksum][]*wire.Prepare{}}
-			d.options.Archive, d.faultCountdown, d.targetsFirstBlock = nil, 1+d.random.IntN(30), d.random.IntN(2) == 0
+			d.options.Archives, d.faultCountdown, d.targetsFirstBlock = nil, 1+d.random.IntN(30), d.random.IntN(2) == 0
 			for range 12 {
 				if d.random.IntN(2) == 0 {
 					d.fileSystem.CrashAtCall(1 + d.random.IntN(40))

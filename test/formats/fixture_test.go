@@ -19,6 +19,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/referencemodel"
 	"github.com/palomar-seats/packlog/reservation"
@@ -90,7 +91,7 @@ func newFixtureWriter(t *testing.T, applicationName string) *fixtureWriter {
 	archive, err := vfs.NewOSFileSystem(cluster.GetArchiveDirectory(0))
 	require.NoError(t, err)
 
-	r := openReplica(t, cluster, storage.Options{Archive: archive, Secret: 1})
+	r := openReplica(t, cluster, storage.Options{Archives: storetest.NewStores(archive), Secret: 1})
 	require.NoError(t, r.Storage.WriteMetadata(fixtureMetadata))
 	r.state.Head.View = fixtureMetadata.View
 	r.state.Head.RulesVersion = wire.LatestRulesVersion
@@ -113,13 +114,6 @@ func (w *fixtureWriter) writeOp(batches ...multibatch.Batch) {
 // writeExpectedState closes the data directory and writes expected.json.
 func (w *fixtureWriter) writeExpectedState(session uint64) {
 	require.NoError(w.t, w.Storage.Close())
-	// The last op is not known to be committed, so a restore needs the end markers of all replicas.
-	getMarkerPath := func(replicaIndex int) string {
-		marker := storage.EndMarker{HistoryID: w.Storage.GetHistoryID(), ReplicaIndex: replicaIndex}
-		return filepath.Join(w.cluster.GetArchiveDirectory(0), marker.GetName())
-	}
-	require.NoError(w.t, os.Link(getMarkerPath(0), getMarkerPath(1)))
-	require.NoError(w.t, os.Link(getMarkerPath(0), getMarkerPath(2)))
 	expected := expectedState{
 		Session: session, HeadChecksum: w.state.Head.Checksum, PausedStateHashes: map[uint64]wire.Checksum{},
 	}

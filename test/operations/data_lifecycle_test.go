@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -199,7 +200,7 @@ func (l *lifecycle) waitForArchivedBase(id config.NodeID) {
 			return fmt.Errorf("%s gives no status", id)
 		}
 		ranges := []catalog.OpRange{{FirstOp: node.Replica.OldestOp, LastOp: catalog.MaxOp}}
-		files, _ := storage.ListArchive(directory) // The next listing returns the error.
+		files, _ := storage.ListArchive(objectstore.NewDirectory(directory)) // The next listing returns the error.
 		for _, file := range files {
 			if file.HistoryID == node.Replica.HistoryID {
 				ranges = append(ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastOp})
@@ -207,7 +208,7 @@ func (l *lifecycle) waitForArchivedBase(id config.NodeID) {
 		}
 		ranges = catalog.MergeOpRanges(ranges)
 		firstOp := ranges[len(ranges)-1].FirstOp
-		checkpoints, err := storage.ListArchivedCheckpoints(directory)
+		checkpoints, err := storage.ListArchivedCheckpoints(objectstore.NewDirectory(directory))
 		if firstOp > 1 && !slices.ContainsFunc(checkpoints, func(checkpoint storage.ArchivedCheckpoint) bool {
 			return checkpoint.HistoryID == node.Replica.HistoryID && checkpoint.Op+1 >= firstOp
 		}) {

@@ -59,7 +59,7 @@ func (c *coordinator) compareRestores(ctx context.Context, lastOp uint64) error 
 	}
 	stateHash, err := c.restoreState(ctx, backup.RestoreOptions{
 		BackupPath: c.getTemporaryPath(initialBackupName), StopPoint: backup.StopPoint{LastOp: lastOp},
-		ArchiveDirectories: []string{c.cluster.local.Config.ArchiveDirectory},
+		ArchiveDirectories: c.cluster.local.Config.GetArchiveRoots(),
 	})
 	if err == nil && stateHash != expectedHash {
 		err = fmt.Errorf("the archive restores op %d with state hash %s, expected %s as from the final backup", lastOp,

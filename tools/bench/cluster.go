@@ -56,7 +56,7 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 		overrides = append(overrides, fmt.Sprint("limits.max_seat_count=", maxSeatCount))
 	}
 	if w.HasArchive {
-		overrides = append(overrides, "archive_directory=archive")
+		overrides = append(overrides, `archive_stores=["archive"]`)
 	}
 	local, err := localcluster.Start(ctx, localcluster.Options{
 		Application:  application,
@@ -104,7 +104,7 @@ func describeRunningCluster(options *Options) (*targetCluster, error) {
 }
 
 func (target *targetCluster) readClusterFile(cluster *config.Cluster) {
-	target.replication, target.hasArchive = cluster.GetReplication(), cluster.ArchiveDirectory != ""
+	target.replication, target.hasArchive = cluster.GetReplication(), cluster.HasArchive()
 	for _, replica := range cluster.Replicas {
 		target.feedAddresses = append(target.feedAddresses, replica.AdminAddress)
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,8 +11,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 const (
@@ -27,12 +26,12 @@ const (
 	idleListingInterval    = time.Minute
 )
 
-// archivedLog has a LastKeptOp below LastOp if a restore or a trust has omitted the ops after it.
-type archivedLog = storage.LocatedFile
-
-type archivedCheckpoint struct {
-	storage.ArchivedCheckpoint
-	directory vfs.FileSystem
+// ownStore describes one store of this replica alone, with the ops that it has yet to receive from the log. It is zero
+// if the store is unreadable.
+type ownStore struct {
+	coverage
+	// startOp is that of the highest storage.StartMarker of the present history.
+	startOp uint64
 }
 
 // archiveListing is the content of the readable archives at one time. It is immutable.
@@ -45,36 +44,34 @@ type archiveListing struct {
 	legacyStores []catalog.Store
 	// prunedOp is the result of findLegacyPrunedOp.
 	prunedOp uint64
-	// own describes this replica's archive alone, with the ops that it has yet to receive from the log.
-	own coverage
-	// startOps holds the highest storage.StartMarker of each history or its predecessors in any directory, and startOp
-	// that of historyID in this replica's archive.
-	startOps map[wire.HistoryID]uint64
-	startOp  uint64
-	// logFirstOp is the oldest op of the log. logs may have an abandoned branch from there on.
+	// own has an element for each of Options.Archives.
+	own []ownStore
+	// objects is the content of all stores, and log the part that belongs to this replica's log.
+	objects *archive.Listing
+	log     archive.History
+	// logFirstOp is the oldest op of the log. log may have an abandoned branch from there on.
 	logFirstOp uint64
-	logs       []archivedLog
 	time       time.Time
 	// openCount, historyID, recordedLineage and latest, the replica's checkpoint, are those before the listing.
 	openCount       uint64
 	historyID       wire.HistoryID
 	recordedLineage changestream.Lineage
 	latest          *storage.Manifest
-	// lineage is the result of lineageSearch.extendLineage.
+	// lineage is recordedLineage, followed by the older histories that the archives prove.
 	lineage changestream.Lineage
-	// comparisons is reused by the next listing.
-	comparisons map[fileRunKey]runComparison
-	err         error
+	err     error
 	// readErr is set if the archive of a peer fails or does not respond, so that an unlisted op may exist.
 	readErr error
+	// hasUnreadableStore says that an element of own is zero.
+	hasUnreadableStore bool
 	// hasLogsOfEachReplica says that the current directory of each replica has log files.
 	hasLogsOfEachReplica bool
 	// firstHead is the head of the oldest checkpoint. It is zero if that is unreadable or no log follows it.
 	firstHead wire.PrepareHeader
 }
 
-// archive reads the log from the archives of all replicas, and stores checkpoints in that of this one.
-type archive struct {
+// feedArchive reads the log from the archives of all replicas, and stores checkpoints in that of this one.
+type feedArchive struct {
 	options *Options
 	listing atomic.Pointer[archiveListing]
 	// getLimitOp is recorder.getLimitOp.
@@ -88,13 +85,11 @@ type archive struct {
 	// corruptBases has the ops of the archived checkpoints whose corruption has failed a replay.
 	corruptBases corruptRangeSet
 	// openStores holds the results of Options.OpenStore by URL. listSlot guards it.
-	openStores map[string]vfs.FileSystem
-	// originHeaders is lineageSearch.headers. listSlot guards it.
-	originHeaders map[historyOp]wire.PrepareHeader
+	openStores map[string]objectstore.Store
 }
 
 // getListing returns the latest listing, which is empty before the first. It does not block.
-func (a *archive) getListing() *archiveListing {
+func (a *feedArchive) getListing() *archiveListing {
 	if listing := a.listing.Load(); listing != nil {
 		return listing
 	}
@@ -102,24 +97,21 @@ func (a *archive) getListing() *archiveListing {
 }
 
 // addTimeouts must run before any concurrent use of a. ctx ends when the feed is closed.
-func (a *archive) addTimeouts(ctx context.Context) {
+func (a *feedArchive) addTimeouts(ctx context.Context) {
 	options := a.options
-	if options.Archive == nil {
-		return
-	}
-	options.Archive = &timeoutFileSystem{FileSystem: options.Archive, ctx: ctx}
-	for index, directory := range options.PeerArchives {
-		options.PeerArchives[index] = &timeoutFileSystem{FileSystem: directory, ctx: ctx}
+	for _, stores := range []*[]objectstore.Store{&options.Archives, &options.PeerArchives} {
+		*stores = slices.Clone(*stores)
+		for index, store := range *stores {
+			(*stores)[index] = objectstore.WithTimeouts(ctx, store)
+		}
 	}
 	openStore := options.OpenStore
-	options.OpenStore = func(url string) vfs.FileSystem {
-		return &timeoutFileSystem{FileSystem: openStore(url), ctx: ctx}
-	}
+	options.OpenStore = func(url string) objectstore.Store { return objectstore.WithTimeouts(ctx, openStore(url)) }
 }
 
 // tryListOnce reports whether the content of the archives is known. It does not wait for a listing in progress.
-func (a *archive) tryListOnce() (isListed bool) {
-	if a.options.Archive == nil || a.listing.Load() != nil && a.isLineageListed() {
+func (a *feedArchive) tryListOnce() (isListed bool) {
+	if !a.options.hasArchive() || a.listing.Load() != nil && a.isLineageListed() {
 		return a.getListing().readErr == nil
 	}
 	if len(a.listSlot) > 0 {
@@ -130,13 +122,13 @@ func (a *archive) tryListOnce() (isListed bool) {
 }
 
 // isLineageListed is false after a replica with an empty disk has installed the checkpoint of a restored log.
-func (a *archive) isLineageListed() bool {
+func (a *feedArchive) isLineageListed() bool {
 	return slices.Equal(a.getListing().recordedLineage, a.options.Executor.GetLineage())
 }
 
-// list replaces the listing, unless this replica's archive is unreadable.
-func (a *archive) list() (_ *archiveListing, err error) {
-	if a.options.Archive == nil {
+// list replaces the listing, unless all of this replica's stores are unreadable.
+func (a *feedArchive) list() (_ *archiveListing, err error) {
+	if !a.options.hasArchive() {
 		return a.getListing(), nil
 	}
 	a.listSlot <- struct{}{}
@@ -158,31 +150,25 @@ func (a *archive) list() (_ *archiveListing, err error) {
 	unarchived := newOpenRange(max(log.OldestOp, log.ArchivedOp+1))
 	pending := coverage{bases: []replayBase{{}}, ranges: []catalog.OpRange{unarchived}}
 	listing.committed, _ = store.Log.GetCatalog()
-	files := newArchivedFiles()
-	hasLogs, err := files.addDirectory(a.getOwnDirectory(listing.committed))
-	if isReadFailure(err) || err != nil && (log.ArchivedOp > 0 || log.ArchiveError != "") {
+	listing.objects = archive.NewListing(a.getListing().objects)
+	failures, err := a.listOwnStores(listing, pending, log.ArchivedOp > 0 || log.ArchiveError != "")
+	if err == nil {
+		listing.legacyStores, err = a.findLegacyStores(listing.committed)
+	}
+	if err != nil {
 		return nil, err
 	}
-	listing.hasLogsOfEachReplica = hasLogs
-	allLogs, allBases := files.logs, files.bases
-	listing.own = pending.join(newCoverage(allLogs[listing.historyID], allBases[listing.historyID]))
-	listing.startOp, listing.startOps = files.startOps[listing.historyID], files.startOps
-	if listing.legacyStores, err = a.findLegacyStores(listing.committed); err != nil {
-		return nil, err
+	failures = append(failures, a.listOtherStores(listing)...)
+	a.selectLog(listing)
+	listing.written = newCoverage(&listing.log)
+	for _, earlier := range listing.lineage {
+		restoreOp := earlier.GetRestoreOp()
+		listing.written.ranges = append(listing.written.ranges, catalog.OpRange{FirstOp: restoreOp, LastOp: restoreOp})
 	}
-	failures := a.listOtherDirectories(listing, files)
-	listing.inheritStartOps(slices.Collect(maps.Keys(allLogs)))
-	selector := a.newBranchSelector(listing, allLogs, allBases)
-	selector.selectPresentFiles(store.Log.GetCommittedBranch())
-	listing.logs = slices.Clip(allLogs[listing.historyID])
-	listed := newCoverage(listing.logs, allBases[listing.historyID])
-	a.deriveLineage(listing, allLogs)
-	selector.selectRestoredFiles()
-	earlier := listing.addEarlierFiles(allLogs, allBases)
-	listing.written = listed.join(earlier).join(coverage{bases: pending.bases})
+	listing.written = listing.written.join(coverage{bases: pending.bases})
 	listing.archived = listing.written.join(coverage{ranges: pending.ranges})
 	listing.coverage = listing.archived.join(coverage{ranges: []catalog.OpRange{newOpenRange(log.OldestOp)}})
-	listing.prunedOp = listing.findLegacyPrunedOp(store.Log.GetArchiveLocation().ReplicaIndex,
+	listing.prunedOp = listing.findLegacyPrunedOp(store.Log.GetReplicaIndex(),
 		a.options.Executor.RecordsLineage())
 	listing.readErr = cmp.Or(listing.findRelevantFailure(failures), listing.readErr)
 	listing.firstHead = listing.readFirstHead(a.getListing())
@@ -207,44 +193,47 @@ func (l *archiveListing) isOfCatalog(committed *catalog.Catalog) bool {
 		l.committed.FirstOp == committed.FirstOp && slices.Equal(l.committed.Gaps, committed.Gaps)
 }
 
-// inheritStartOps raises each entry of l.startOps to those of the history's predecessors among historyIDs.
-func (l *archiveListing) inheritStartOps(historyIDs []wire.HistoryID) {
-	for _, id := range append(slices.Clip(historyIDs), l.historyID) {
-		for _, predecessorID := range storage.FindPredecessors(id, historyIDs) {
-			l.startOps[id] = max(l.startOps[id], l.startOps[predecessorID])
+// selectLog sets listing.log and listing.lineage.
+func (a *feedArchive) selectLog(listing *archiveListing) {
+	store, objects := a.options.Source.Storage, listing.objects
+	branch, forks := store.Log.GetCommittedBranch(), store.GetForkedHistories()
+	log, _ := objects.GetHistory(listing.historyID).SelectBranch(branch, listing.logFirstOp-1)
+	// A prune deletes no file of a predecessor.
+	if !slices.ContainsFunc(listing.own, func(own ownStore) bool { return own.startOp > 0 }) {
+		log = log.AddPredecessors(branch, listing.logFirstOp-1, forks)
+	}
+	if a.options.Executor.RecordsLineage() {
+		listing.lineage = listing.extendLineage(log)
+	}
+	for _, earlier := range listing.lineage {
+		log = log.AddEarlierOps(objects.GetHistory(earlier.ID).SelectRestoredOps(earlier.LastOp, forks), earlier.LastOp)
+	}
+	listing.log, listing.readErr = *log, cmp.Or(listing.readErr, objects.GetReadError())
+}
+
+// extendLineage takes the files of the present history.
+func (l *archiveListing) extendLineage(oldest *archive.History) changestream.Lineage {
+	for lineage := slices.Clip(l.recordedLineage); ; {
+		var head wire.PrepareHeader
+		if len(lineage) > 0 {
+			oldest = l.objects.GetHistory(lineage.FindHistoryID(0, l.historyID))
+		} else if l.latest != nil {
+			head = l.latest.Head
 		}
+		parent, exists := oldest.FindUnrecordedParent(head)
+		if !exists {
+			return lineage
+		}
+		lineage = append(lineage, parent)
 	}
 }
 
-func newCoverage(logs []archivedLog, bases []replayBase) coverage {
-	listed := coverage{bases: bases}
-	for _, file := range logs {
-		listed.ranges = append(listed.ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastKeptOp})
+func newCoverage(history *archive.History) coverage {
+	listed := coverage{ranges: archive.GetRanges(history.Files)}
+	for _, base := range history.Checkpoints {
+		listed.bases = append(listed.bases, replayBase{op: base.Op, archived: &base})
 	}
 	return listed
-}
-
-// addEarlierFiles adds the files of the histories in l.lineage, without the ops that a restore has omitted.
-func (l *archiveListing) addEarlierFiles(
-	logs map[wire.HistoryID][]archivedLog, bases map[wire.HistoryID][]replayBase,
-) (earlier coverage) {
-	for _, history := range l.lineage {
-		restoreOp := history.GetRestoreOp()
-		earlier.ranges = append(earlier.ranges, catalog.OpRange{FirstOp: restoreOp, LastOp: restoreOp})
-		for _, file := range logs[history.ID] {
-			if file.FirstOp <= history.LastOp {
-				file.LastKeptOp = min(file.LastKeptOp, history.LastOp)
-				l.logs = append(l.logs, file)
-				earlier.ranges = append(earlier.ranges, catalog.OpRange{FirstOp: file.FirstOp, LastOp: file.LastKeptOp})
-			}
-		}
-		for _, base := range bases[history.ID] {
-			if base.op <= history.LastOp {
-				earlier.bases = append(earlier.bases, base)
-			}
-		}
-	}
-	return earlier
 }
 
 // readFirstHead reads no file if previous has the same oldest checkpoint, or if the archived log starts at op 1.
@@ -256,7 +245,7 @@ func (l *archiveListing) readFirstHead(previous *archiveListing) wire.PrepareHea
 	case bases[0].op == previous.firstHead.Op && l.historyID == previous.historyID:
 		return previous.firstHead
 	}
-	manifest, err := bases[0].archived.ReadManifest(bases[0].archived.directory)
+	manifest, err := bases[0].archived.ReadManifest(bases[0].archived.Store)
 	if err != nil {
 		return wire.PrepareHeader{} // A replay from this checkpoint reports err.
 	}
@@ -264,7 +253,7 @@ func (l *archiveListing) readFirstHead(previous *archiveListing) wire.PrepareHea
 }
 
 // readPrepares returns at least one archived prepare from firstOp on, or storage.ErrNotRetained.
-func (a *archive) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
+func (a *feedArchive) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 	if listing := a.getListing(); firstOp < listing.logFirstOp {
 		if prepares, _ := listing.readPrepares(firstOp); len(prepares) > 0 {
 			return prepares, nil
@@ -282,29 +271,16 @@ func (a *archive) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 }
 
 func (l *archiveListing) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
-	failure, readErr := l.err, l.readErr
-	for _, file := range l.logs {
-		if firstOp < file.FirstOp || file.LastKeptOp < firstOp {
-			continue
-		}
-		prepares, err := file.Read(file.Directory)
-		if isReadFailure(err) {
-			readErr = err
-		}
-		if index := slices.IndexFunc(prepares, func(p *wire.Prepare) bool { return p.Op == firstOp }); index >= 0 {
-			return prepares[index:min(len(prepares), int(file.LastKeptOp+1-file.FirstOp))], nil
-		}
-		failure = errors.Join(failure, err)
+	prepares, err := l.log.ReadPrepares(firstOp)
+	if errors.Is(err, storage.ErrNotRetained) {
+		err = cmp.Or(l.readErr, errors.Join(err, l.err))
 	}
-	if readErr != nil {
-		return nil, readErr
-	}
-	return nil, errors.Join(fmt.Errorf("op %d is %w in an archive", firstOp, storage.ErrNotRetained), failure)
+	return prepares, err
 }
 
 // maintain lists the archives when that is due, and archives the checkpoints that are needed.
-func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
-	if a.options.Archive == nil {
+func (a *feedArchive) maintain(ctx context.Context, isListingUsed bool) error {
+	if !a.options.hasArchive() {
 		return nil
 	}
 	store, listing := a.options.Source.Storage, a.getListing()
@@ -315,7 +291,8 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 	isOutdated := listing.time.IsZero() || listing.latest != latest || listing.historyID != store.GetHistoryID() ||
 		listing.openCount != store.Log.GetArchiveOpenCount() || !a.isLineageListed() ||
 		!listing.isOfCatalog(committed) || age >= idleListingInterval || a.hasListingFailed.Load()
-	if isOutdated || age >= archiveListingInterval && (isListingUsed || listing.err != nil || listing.readErr != nil) {
+	isIncomplete := listing.err != nil || listing.readErr != nil || listing.hasUnreadableStore
+	if isOutdated || age >= archiveListingInterval && (isListingUsed || isIncomplete) {
 		var err error
 		listing, err = a.list()
 		if err != nil {
@@ -324,7 +301,7 @@ func (a *archive) maintain(ctx context.Context, isListingUsed bool) error {
 		a.corruptOps.recheckRanges(listing.hasCorruptOps)
 		a.corruptBases.recheckRanges(listing.hasOnlyCorruptBases)
 	}
-	if latest == nil || listing.historyID.IsZero() || store.Log.GetArchiveID().IsZero() {
+	if latest == nil || listing.historyID.IsZero() {
 		return a.lastError.set(listing.readErr)
 	}
 	return a.lastError.set(cmp.Or(a.archiveBases(ctx, latest), listing.readErr))

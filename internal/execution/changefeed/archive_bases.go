@@ -8,35 +8,60 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 // findUnarchivedBases returns the checkpoints of the data directory without which some ops of this replica's archive
 // could not be replayed: after a restore, a gap, the addition of the archive, or the deletion of old files. The peers'
 // archives do not count, since they may be lost. It does not block.
-func (a *archive) findUnarchivedBases() (manifests []*storage.Manifest) {
-	if a.options.Archive == nil {
-		return nil
+func (a *feedArchive) findUnarchivedBases() (manifests []*storage.Manifest) {
+	for index := range a.options.Archives {
+		manifests = append(manifests, a.findMissingBases(a.getOwnStore(index))...)
 	}
-	checkpoints, own := a.options.Source.Storage.Checkpoints, a.getListing().own
-	if own.ranges == nil { // Before the first listing, the archive may hold any op and no base.
+	return manifests
+}
+
+func (a *feedArchive) getOwnStore(index int) ownStore {
+	if own := a.getListing().own; own != nil {
+		return own[index]
+	}
+	return ownStore{}
+}
+
+// findMissingBases is findUnarchivedBases for one store.
+func (a *feedArchive) findMissingBases(own ownStore) (manifests []*storage.Manifest) {
+	checkpoints := a.options.Source.Storage.Checkpoints
+	if own.ranges == nil { // An unlisted store may hold any op and no base.
 		own.ranges = []catalog.OpRange{newOpenRange(1)}
 	}
 	for _, manifest := range append(checkpoints.GetRetained(), checkpoints.GetLatest()) {
-		if manifest == nil || manifest.Head.Op < a.getListing().startOp || len(own.findBases(manifest.Head.Op+1)) > 0 {
+		if manifest == nil || manifest.Head.Op < own.startOp || len(own.findBases(manifest.Head.Op+1)) > 0 {
 			continue
 		}
 		extended := own.join(coverage{bases: []replayBase{{op: manifest.Head.Op}}})
 		if len(extended.findBases(manifest.Head.Op+1)) > 0 {
-			manifests, own = append(manifests, manifest), extended
+			manifests, own.coverage = append(manifests, manifest), extended
 		}
 	}
 	return manifests
 }
 
-// archiveBases archives the result of findUnarchivedBases, or else latest if a replay up to it would be long.
-func (a *archive) archiveBases(ctx context.Context, latest *storage.Manifest) error {
-	store, manifests := a.options.Source.Storage, a.findUnarchivedBases()
-	if len(manifests) == 0 && a.getListing().isFarFromBase(latest) {
+func (a *feedArchive) archiveBases(ctx context.Context, latest *storage.Manifest) (err error) {
+	for index, store := range a.options.Source.Storage.Log.GetArchiveStores() {
+		if !store.ID.IsZero() && a.getOwnStore(index).ranges != nil {
+			err = errors.Join(err, a.uploadBases(ctx, index, latest, store.IsUploader))
+		}
+	}
+	return err
+}
+
+// uploadBases uploads the result of findMissingBases. Otherwise the store's uploader uploads latest if a replay up to
+// it would be long.
+func (a *feedArchive) uploadBases(
+	ctx context.Context, storeIndex int, latest *storage.Manifest, isUploader bool,
+) error {
+	store, manifests := a.options.Source.Storage, a.findMissingBases(a.getOwnStore(storeIndex))
+	if len(manifests) == 0 && isUploader && a.getOwnStore(storeIndex).isFarFromBase(latest) {
 		manifests = append(manifests, latest)
 	}
 	// A restored checkpoint that no op follows yet may not be the one from which the history begins.
@@ -49,7 +74,7 @@ func (a *archive) archiveBases(ctx context.Context, latest *storage.Manifest) er
 		if manifest.Head.Op > a.getLimitOp() || !store.Checkpoints.Pin(manifest) {
 			continue
 		}
-		err := store.ArchiveCheckpoint(ctx, manifest, a.options.Archive, a.options.ArchiveBytesPerSecond)
+		err := store.ArchiveCheckpoint(ctx, manifest, a.options.Archives[storeIndex], a.options.ArchiveBytesPerSecond)
 		store.Checkpoints.Unpin(manifest)
 		if errors.Is(err, storage.ErrCorrupt) { // The next call takes a later one.
 			err = errors.Join(err, store.Checkpoints.Release(manifest))
@@ -64,9 +89,9 @@ func (a *archive) archiveBases(ctx context.Context, latest *storage.Manifest) er
 	return nil
 }
 
-// isFarFromBase reports whether archivedCheckpointSpacing lies between latest and this replica's last archived base.
-func (l *archiveListing) isFarFromBase(latest *storage.Manifest) bool {
-	bases := l.own.findBases(latest.Head.Op + 1)
+// isFarFromBase reports whether archivedCheckpointSpacing lies between latest and the last base of s.
+func (s ownStore) isFarFromBase(latest *storage.Manifest) bool {
+	bases := s.findBases(latest.Head.Op + 1)
 	if len(bases) == 0 {
 		return false
 	}
@@ -78,12 +103,12 @@ func (l *archiveListing) isFarFromBase(latest *storage.Manifest) bool {
 	return latest.Head.Offset > baseOffset+archivedCheckpointSpacing*uint64(storedSize)
 }
 
-// archiveBasesAtClose gives the ops that the log archives at its close their base, within archiveCloseTimeout.
-func (a *archive) archiveBasesAtClose() error {
+// archiveBasesAtClose gives the ops that the log archives at its close their base.
+func (a *feedArchive) archiveBasesAtClose() error {
 	if a.listing.Load() == nil || len(a.findUnarchivedBases()) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), archiveCloseTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), objectstore.CloseTimeout)
 	defer cancel()
 	return a.maintain(ctx, false)
 }

@@ -5,8 +5,10 @@ import (
 	"testing/synctest"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // newFixtureWithLateArchive returns a replica with an empty archive, whose log no longer starts at op 1, and the
@@ -51,7 +53,7 @@ func TestBaseOfAPeerDoesNotCount(t *testing.T) {
 	peer, _ := newFixtureWithLateArchive(t)
 	peer.feed.MaintainArchive()
 	f, oldestOp := newFixtureWithLateArchive(t)
-	f.feed.options.PeerArchives = []vfs.FileSystem{peer.archive}
+	f.feed.options.PeerArchives = storetest.NewStores(peer.archive)
 	f.recycleOp(oldestOp, true)
 	f.restartAfterPowerLoss() // The new feed has no PeerArchives.
 	f.requireStream(oldestOp)
@@ -60,7 +62,7 @@ func TestBaseOfAPeerDoesNotCount(t *testing.T) {
 func TestCloseArchivesTheMissingBase(t *testing.T) {
 	f, oldestOp := newFixtureWithLateArchive(t)
 	f.feed.Close()
-	checkpoints, err := storage.ListArchivedCheckpoints(f.archive)
+	checkpoints, err := storage.ListArchivedCheckpoints(f.getStore())
 	if err != nil || len(checkpoints) != 1 || checkpoints[0].Op+1 != oldestOp {
 		t.Fatalf("the archive has checkpoints %v and error %v, expected one before op %d", checkpoints, err, oldestOp)
 	}
@@ -73,14 +75,14 @@ func TestStalledArchiveOfAPeerHidesOnlyItsOwnOps(t *testing.T) {
 		f.restartAfterPowerLoss()
 		resume := make(chan struct{})
 		defer close(resume)
-		f.feed.options.PeerArchives = []vfs.FileSystem{stalledFileSystem{vfs.NewMemoryFileSystem(512, 2), resume}}
+		f.feed.options.PeerArchives = storetest.NewStores(stalledFileSystem{vfs.NewMemoryFileSystem(512, 2), resume})
 		f.feed.Start()
 		defer f.feed.Close()
 		f.requireStream(1)
-		files, err := storage.ListArchive(f.archive)
+		files, err := storage.ListArchive(f.getStore())
 		require.NoError(t, err)
 		require.NoError(t, f.archive.Remove(files[0].GetName()))
 		_, err = f.readToEnd("1")
-		require.ErrorIs(t, err, errArchiveStalled, "does not respond")
+		require.ErrorIs(t, err, objectstore.ErrStalled, "does not respond")
 	})
 }

@@ -6,12 +6,13 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // archiveAbandonedBranch returns an archive whose log equals that of a fixture with seed 1 up to commonOp. It has 10
@@ -21,7 +22,7 @@ func archiveAbandonedBranch(t *testing.T, commonOp uint64) vfs.FileSystem {
 	f.commitPrepares(int(commonOp))
 	f.HasOnlyLookups = true
 	f.commitPrepares(5)
-	require.NoError(t, f.Source.Storage.ArchiveCheckpoint(t.Context(), f.WriteCheckpoint(), f.archive, 0))
+	require.NoError(t, f.Source.Storage.ArchiveCheckpoint(t.Context(), f.WriteCheckpoint(), f.getStore(), 0))
 	f.commitPrepares(5)
 	f.Source.Storage.Log.MarkCommitted(f.State.Head.GetPosition())
 	f.Source.Storage.Log.FlushArchive()
@@ -42,7 +43,7 @@ func newFixtureWithAbandonedBranch(t *testing.T, commonOp uint64, isForked bool)
 	f.recycleOp(100, true)
 	peerPath = t.TempDir()
 	require.NoError(t, os.CopyFS(peerPath, os.DirFS(f.archive.String())))
-	files, err := storage.ListArchive(f.archive)
+	files, err := storage.ListArchive(f.getStore())
 	require.NoError(t, err)
 	for _, file := range files {
 		if file.FirstOp < 50 {
@@ -82,7 +83,7 @@ func TestUnrecordedBranchBeforeAGapIsServedUpToTheGap(t *testing.T) {
 func TestFeedOmitsAnAbandonedBranchOfItsHistory(t *testing.T) {
 	const commonOp = 13
 	f, peerPath := newFixtureWithAbandonedBranch(t, commonOp, false)
-	f.feed.options.PeerArchives = []vfs.FileSystem{vfs.NewArchiveFileSystem(peerPath)}
+	f.feed.options.PeerArchives = storetest.NewStores(vfs.NewArchiveFileSystem(peerPath))
 	for _, firstOp := range []uint64{commonOp + 1, 1, commonOp + 7, commonOp + 11} {
 		f.requireStream(firstOp)
 	}
@@ -91,7 +92,7 @@ func TestFeedOmitsAnAbandonedBranchOfItsHistory(t *testing.T) {
 func TestSuccessorHistoryServesTheSurvivingOpsOfItsPredecessors(t *testing.T) {
 	f := newArchivingFixture(t, 1, 64<<10, vfs.NewArchiveFileSystem(t.TempDir()))
 	f.recycleOp(1, true)
-	peerArchives := []vfs.FileSystem{archiveAbandonedBranch(t, f.State.Head.Op)}
+	peerArchives := storetest.NewStores(archiveAbandonedBranch(t, f.State.Head.Op))
 	for nonce := range uint64(2) {
 		store := f.Source.Storage
 		successorID := wire.NewHistoryID(nonce, store.GetHistoryID(), f.State.Head.Checksum)
@@ -114,16 +115,12 @@ func TestRestoreToAnOpBeforeTheFilesOfAForkKeepsThoseOfItsPredecessor(t *testing
 	forkID := wire.NewForkHistoryID(1, f.Source.Storage.GetHistoryID(), 0)
 	require.NoError(t, f.Source.Storage.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: forkID}))
 	f.recycleOp(f.State.Head.Op+1, true)
-	files := newArchivedFiles()
-	_, err := files.addDirectory(f.feed.archive.getOwnDirectory(&catalog.Catalog{}))
+	objects := archive.NewListing(nil)
+	_, err := objects.AddStore(f.getStore())
 	require.NoError(t, err)
 
 	restored := catalog.OpRange{FirstOp: 1, LastOp: 5}
-	listing := &archiveListing{lineage: changestream.Lineage{{ID: forkID, LastOp: restored.LastOp}}}
-	selector := f.feed.archive.newBranchSelector(listing, files.logs, files.bases)
-	selector.previous = nil // A restored replica has no earlier listing.
-	selector.selectRestoredFiles()
-	earlier := listing.addEarlierFiles(files.logs, files.bases)
+	earlier := newCoverage(objects.GetHistory(forkID).SelectRestoredOps(restored.LastOp, nil))
 	if missing := catalog.SubtractOpRanges([]catalog.OpRange{restored}, earlier.ranges); len(missing) > 0 {
 		t.Errorf("the restored history lacks %v", missing)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
@@ -31,7 +32,7 @@ func (l *archiveListing) findCorruptRange(firstOp uint64, err error) (corrupt ca
 		return corrupt, false
 	}
 	lastOp, nextFileOp := firstOp, uint64(catalog.MaxOp)
-	for _, file := range l.logs {
+	for _, file := range l.log.Files {
 		if file.FirstOp <= firstOp {
 			lastOp = max(lastOp, file.LastKeptOp)
 		} else {
@@ -66,7 +67,7 @@ func (l *archiveListing) hasCorruptOps(corrupt catalog.OpRange) bool {
 		return false
 	}
 	_, err := l.readPrepares(corrupt.FirstOp)
-	return errors.Is(err, storage.ErrCorrupt) || isReadFailure(err)
+	return errors.Is(err, storage.ErrCorrupt) || archive.IsReadFailure(err)
 }
 
 // hasOnlyCorruptBases reports whether corrupt has the op of a required archived checkpoint, and none of those loads.
@@ -76,9 +77,9 @@ func (l *archiveListing) hasOnlyCorruptBases(corrupt catalog.OpRange) (hasBase b
 			continue
 		}
 		hasBase = true
-		manifest, err := base.archived.ReadManifest(base.archived.directory)
+		manifest, err := base.archived.ReadManifest(base.archived.Store)
 		discardChunk := func(uint64, []byte) error { return nil }
-		if err == nil && base.archived.Load(base.archived.directory, manifest, discardChunk) == nil {
+		if err == nil && base.archived.Load(base.archived.Store, manifest, discardChunk) == nil {
 			return false
 		}
 	}

@@ -6,74 +6,71 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
-// archiveDirectory is a directory from which the feed reads archived ops.
-type archiveDirectory struct {
-	vfs.FileSystem
-	// store has no URL if the catalog does not have the directory yet.
-	store catalog.Store
-	// isOwn says that this replica has written it, so that it must exist on this machine.
+// archiveStore is a store from which the feed reads archived ops.
+type archiveStore struct {
+	objectstore.Store
+	// recorded has no URL if the catalog does not have the store yet.
+	recorded catalog.Store
+	// isOwn says that this replica has written it, so that it must be available on this machine.
 	isOwn bool
 }
 
-// archivedFiles is the content of one or more directories, by history.
-type archivedFiles struct {
-	logs     map[wire.HistoryID][]archivedLog
-	bases    map[wire.HistoryID][]replayBase
-	startOps map[wire.HistoryID]uint64
+// storeFailure says why a store of this replica, which has no op after lastOp, is unavailable.
+type storeFailure struct {
+	lastOp uint64
+	err    error
 }
 
-func newArchivedFiles() archivedFiles {
-	return archivedFiles{
-		map[wire.HistoryID][]archivedLog{}, map[wire.HistoryID][]replayBase{}, map[wire.HistoryID]uint64{},
-	}
-}
-
-// addDirectory also adds the files of a directory that is not the expected store, since checksums validate them.
-func (a archivedFiles) addDirectory(directory archiveDirectory) (hasLogs bool, err error) {
-	names, err := directory.List()
-	for _, name := range names {
-		if file, isLog := storage.ParseArchiveName(name); isLog {
-			located := archivedLog{ArchiveFile: file, Directory: directory.FileSystem, LastKeptOp: file.LastOp}
-			a.logs[file.HistoryID], hasLogs = append(a.logs[file.HistoryID], located), true
-		} else if file, isCheckpoint := storage.ParseArchivedCheckpointName(name); isCheckpoint {
-			base := replayBase{op: file.Op, archived: &archivedCheckpoint{file, directory.FileSystem}}
-			a.bases[file.HistoryID] = append(a.bases[file.HistoryID], base)
-		} else if marker, isMarker := storage.ParseStartMarkerName(name); isMarker {
-			a.startOps[marker.HistoryID] = max(a.startOps[marker.HistoryID], marker.Op)
-		}
-	}
-	if directory.isOwn && directory.store.URL != "" && !isReadFailure(err) {
-		err = cmp.Or(storage.CheckStore(directory, directory.store), err)
+// addStore also adds the objects of a store that is not the recorded one, since checksums validate them.
+func (l *archiveListing) addStore(store archiveStore) (hasLogs bool, err error) {
+	hasLogs, err = l.objects.AddStore(store.Store)
+	if store.isOwn && store.recorded.URL != "" && !archive.IsReadFailure(err) {
+		err = cmp.Or(storage.CheckStore(store.Store, store.recorded), err)
 	}
 	return hasLogs, err
 }
 
-// getOwnDirectory returns Options.Archive.
-func (a *archive) getOwnDirectory(committed *catalog.Catalog) archiveDirectory {
-	store, _ := committed.FindStore(a.options.Source.Storage.Log.GetArchiveLocation())
-	return archiveDirectory{FileSystem: a.options.Archive, store: store, isOwn: true}
+// listOwnStores adds Options.Archives, and fails if none of them is readable.
+func (a *feedArchive) listOwnStores(
+	listing *archiveListing, pending coverage, mustExist bool,
+) (failures []storeFailure, _ error) {
+	listing.own, listing.hasLogsOfEachReplica = make([]ownStore, len(a.options.Archives)), true
+	for index, store := range a.options.Archives {
+		recorded, _ := listing.committed.FindStore(a.options.Source.Storage.Log.GetLocation(store.String()))
+		hasLogs, err := listing.addStore(archiveStore{store, recorded, true})
+		listing.hasLogsOfEachReplica = listing.hasLogsOfEachReplica && hasLogs
+		if archive.IsReadFailure(err) || err != nil && mustExist {
+			failures, listing.hasUnreadableStore = append(failures, storeFailure{catalog.MaxOp, err}), true
+			continue
+		}
+		part := listing.objects.GetHistory(listing.historyID).SelectStore(store.String())
+		listing.own[index] = ownStore{pending.join(newCoverage(part)), part.StartOp}
+	}
+	if len(failures) == len(a.options.Archives) {
+		return nil, failures[0].err
+	}
+	return failures, nil
 }
 
-// listOtherDirectories adds the current archives of the peers, and the other stores of all replicas. A peer's directory
-// that is missing or forbidden on this machine counts as empty, since that peer serves it. It returns the failures of
-// this replica's earlier stores.
-func (a *archive) listOtherDirectories(listing *archiveListing, files archivedFiles) (failures []storeFailure) {
-	for _, directory := range a.findOtherDirectories(listing) {
-		hasLogs, err := files.addDirectory(directory)
-		if !directory.store.IsCurrent() {
-			if isReadFailure(err) && directory.isOwn {
-				failures = append(failures, storeFailure{directory.store.LastOp, err})
+// listOtherStores adds the current stores of the peers, and the earlier stores of all replicas. A peer's directory that
+// is missing or forbidden on this machine counts as empty, since that peer serves it.
+func (a *feedArchive) listOtherStores(listing *archiveListing) (failures []storeFailure) {
+	for _, store := range a.findOtherStores(listing) {
+		hasLogs, err := listing.addStore(store)
+		if !store.recorded.IsCurrent() {
+			if archive.IsReadFailure(err) && store.isOwn {
+				failures = append(failures, storeFailure{store.recorded.LastOp, err})
 			}
 			continue
 		}
 		listing.hasLogsOfEachReplica = listing.hasLogsOfEachReplica && hasLogs
-		if isReadFailure(err) {
+		if archive.IsReadFailure(err) {
 			listing.err = errors.Join(listing.err, err)
 			if !errors.Is(err, fs.ErrPermission) {
 				listing.readErr = err
@@ -83,32 +80,29 @@ func (a *archive) listOtherDirectories(listing *archiveListing, files archivedFi
 	return failures
 }
 
-// storeFailure says why an earlier store, which has no op after lastOp, is unavailable.
-type storeFailure struct {
-	lastOp uint64
-	err    error
-}
-
-func (a *archive) findOtherDirectories(listing *archiveListing) (directories []archiveDirectory) {
-	for _, directory := range a.options.PeerArchives {
-		directories = append(directories, archiveDirectory{FileSystem: directory})
+func (a *feedArchive) findOtherStores(listing *archiveListing) (stores []archiveStore) {
+	for _, store := range slices.Concat(a.options.Archives, a.options.PeerArchives) {
+		stores = append(stores, archiveStore{Store: store})
 	}
-	own := a.options.Source.Storage.Log.GetArchiveLocation()
-	for _, store := range slices.Backward(slices.Concat(listing.legacyStores, listing.committed.Stores)) {
-		hasURL := func(directory archiveDirectory) bool { return directory.String() == store.URL }
-		if store.URL != own.URL && !slices.ContainsFunc(directories, hasURL) {
-			isOwn := store.ReplicaIndex == own.ReplicaIndex
-			if isOwn && store.IsCurrent() { // The catalog has yet to record the move.
-				store.LastOp = catalog.MaxOp
-			}
-			directories = append(directories, archiveDirectory{a.openStore(store.URL), store, isOwn})
+	for _, recorded := range slices.Backward(slices.Concat(listing.legacyStores, listing.committed.Stores)) {
+		if slices.ContainsFunc(stores, func(store archiveStore) bool { return store.String() == recorded.URL }) {
+			continue
 		}
+		location := a.options.Source.Storage.Log.GetLocation(recorded.URL)
+		if own, isShared := listing.committed.FindStore(location); isShared {
+			recorded = own
+		}
+		isOwn := recorded.Location == location
+		if isOwn && recorded.IsCurrent() { // The catalog has yet to record the move.
+			recorded.LastOp = catalog.MaxOp
+		}
+		stores = append(stores, archiveStore{a.openStore(recorded.URL), recorded, isOwn})
 	}
-	return directories
+	return stores[len(a.options.Archives):]
 }
 
-// openStore reuses its results, so that a stalled directory delays only one listing.
-func (a *archive) openStore(url string) vfs.FileSystem {
+// openStore reuses its results, so that a stalled store delays only one listing.
+func (a *feedArchive) openStore(url string) objectstore.Store {
 	if a.openStores[url] == nil {
 		a.openStores[url] = a.options.OpenStore(url)
 	}

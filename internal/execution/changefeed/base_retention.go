@@ -21,7 +21,7 @@ const (
 type baseRetention struct {
 	storage *storage.Storage
 	budget  *diskBudget
-	archive *archive
+	archive *feedArchive
 	// reservedBytes is the disk space that they take or have taken from the log.
 	reservedBytes atomic.Int64
 
@@ -73,7 +73,7 @@ func (b *baseRetention) retainLatestIfDue() error {
 	baseCount := min(max(b.budget.getShareBytes()/max(storedSize, 1), minBaseCount), maxBaseCount)
 	distanceBytes := log.GetBytesFrom(previousOp + 1)
 	// Such a log may be recycled up to latest before the next checkpoint is committed, and the archive may then fail.
-	mayBecomeRequired := log.KeepsUnarchivedOps() && b.archive.options.Archive != nil || b.isRequired(latest)
+	mayBecomeRequired := log.KeepsUnarchivedOps() && b.archive.options.hasArchive() || b.isRequired(latest)
 	if !mayBecomeRequired && previousOp+1 >= log.GetOldestOp() && distanceBytes < b.getMinLogBytes()/baseCount {
 		return nil
 	}

@@ -9,19 +9,20 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 func TestReplayStartsBeforeAnUnreadableCheckpoint(t *testing.T) {
 	f := newArchivingFixture(t, 1, 64<<10, vfs.NewMemoryFileSystem(512, 1))
 	f.commitCheckpoints(1)
 	manifest := f.Source.Storage.Checkpoints.GetLatest()
-	require.NoError(t, f.Source.Storage.ArchiveCheckpoint(t.Context(), manifest, f.archive, 0))
-	checkpoints, err := storage.ListArchivedCheckpoints(f.archive)
+	require.NoError(t, f.Source.Storage.ArchiveCheckpoint(t.Context(), manifest, f.getStore(), 0))
+	checkpoints, err := storage.ListArchivedCheckpoints(f.getStore())
 	require.NoError(t, err)
 	f.commitCheckpoints(20)
-	f.feed.options.Archive = &unreadableFileSystem{
+	f.feed.options.Archives = storetest.NewStores(&unreadableFileSystem{
 		FileSystem: f.archive, namePrefix: checkpoints[0].GetName(), readErr: syscall.EIO,
-	}
+	})
 	f.requireStream(manifest.Head.Op + 1)
 }
 
@@ -29,7 +30,7 @@ func TestUnreadableOnlyCheckpointLosesNoOffset(t *testing.T) {
 	f, oldestOp := newFixtureWithLateArchive(t)
 	f.recycleOp(oldestOp, true)
 	archive := &unreadableFileSystem{FileSystem: f.archive}
-	f.feed.options.Archive = archive
+	f.feed.options.Archives = storetest.NewStores(archive)
 	f.requireOffsetSurvives(&archive.readErr, syscall.EIO)
 }
 
@@ -44,7 +45,7 @@ func TestRetentionIsWholeWithTheArchivedOriginOfTheHistory(t *testing.T) {
 			}))
 			f.restartAfterPowerLoss()
 		}
-		f.feed.options.PeerArchives = []vfs.FileSystem{vfs.NewMemoryFileSystem(512, 2)}
+		f.feed.options.PeerArchives = storetest.NewStores(vfs.NewMemoryFileSystem(512, 2))
 		f.recycleOp(oldestOp, true)
 		if f.feed.HasWholeRetention() != isOrigin {
 			t.Errorf("HasWholeRetention() is %t, expected %t", !isOrigin, isOrigin)

@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -49,12 +50,34 @@ func (f *Feed) proposeDueEdit() (hasEdited bool, err error) {
 
 // FindDueEdit returns the next fact that this replica knows and the catalog lacks, or nil. One goroutine calls it.
 func (f *Feed) FindDueEdit() (*catalog.Edit, error) {
+	edit, err := f.findExtentEdit()
+	// The two kinds alternate, so that a rejected edit of the extent delays no upload.
+	uploads := f.options.Source.Storage.Log.FindUnloggedUploads()
+	if f.hasProposedUploads = len(uploads) > 0 && (edit == nil || !f.hasProposedUploads); f.hasProposedUploads {
+		return &catalog.Edit{RecordUploads: &catalog.RecordUploads{Uploads: uploads}}, nil
+	}
+	return edit, err
+}
+
+// findUnrecordedStores returns this replica's stores that are not current in committed. If committed has a current one
+// that the replica has left, it returns all, since the addition of any records that.
+func (f *Feed) findUnrecordedStores(committed *catalog.Catalog) []storage.ArchiveStore {
+	log, urls := f.options.Source.Storage.Log, f.options.getArchiveURLs()
+	hasLeftStore := slices.ContainsFunc(committed.Stores, func(store catalog.Store) bool {
+		return store.IsCurrent() && store.Location == log.GetLocation(store.URL) && !slices.Contains(urls, store.URL)
+	})
+	return slices.DeleteFunc(log.GetArchiveStores(), func(store storage.ArchiveStore) bool {
+		return !slices.Contains(urls, store.URL) || committed.HasCurrentStore(store.Location) && !hasLeftStore
+	})
+}
+
+func (f *Feed) findExtentEdit() (*catalog.Edit, error) {
 	log := f.options.Source.Storage.Log
 	committed, isCurrent := log.GetCatalog()
 	if !isCurrent || !committed.HasStarted() {
 		return nil, nil
 	}
-	if f.options.Archive != nil && !committed.HasCurrentStore(log.GetArchiveLocation()) || !f.hasRemovedLegacyMarkers {
+	if len(f.findUnrecordedStores(committed)) > 0 || !f.hasRemovedLegacyMarkers {
 		if edit, isComplete, err := f.findStoreEdit(committed); !isComplete {
 			return edit, err
 		}
@@ -76,8 +99,10 @@ func (f *Feed) FindDueEdit() (*catalog.Edit, error) {
 // findStoreEdit reports isComplete once committed has each archive of this replica.
 func (f *Feed) findStoreEdit(committed *catalog.Catalog) (_ *catalog.Edit, isComplete bool, _ error) {
 	log := f.options.Source.Storage.Log
-	added := &catalog.AddStore{Location: log.GetArchiveLocation(), ID: log.GetArchiveID()}
-	if f.options.Archive != nil && added.ID.IsZero() {
+	hasID := func(store storage.ArchiveStore) bool { return !store.ID.IsZero() }
+	unrecorded := f.findUnrecordedStores(committed)
+	index := slices.IndexFunc(unrecorded, hasID)
+	if len(unrecorded) > 0 && index < 0 {
 		return nil, false, nil // The log's status has the reason.
 	}
 	legacyStores, err := f.archive.findLegacyStores(committed)
@@ -85,14 +110,18 @@ func (f *Feed) findStoreEdit(committed *catalog.Catalog) (_ *catalog.Edit, isCom
 		return nil, false, err
 	}
 	if len(legacyStores) > 0 {
-		added = &catalog.AddStore{Location: legacyStores[0].Location, IsEarlier: true}
+		added := &catalog.AddStore{Location: legacyStores[0].Location, IsEarlier: true}
 		return &catalog.Edit{AddStore: added}, false, nil
 	}
-	if f.options.Archive == nil || committed.HasCurrentStore(added.Location) {
+	if index < 0 {
 		return nil, true, nil
 	}
+	added := &catalog.AddStore{Location: unrecorded[index].Location, ID: unrecorded[index].ID}
+	urls := f.options.getArchiveURLs()
+	storeIndex := slices.Index(urls, added.URL)
+	added.OtherURLs = slices.Concat(urls[:storeIndex], urls[storeIndex+1:])
 	// added.ID is that of the last archive pass, which may precede a change of the volume and the removal of its store.
-	if id, err := storage.ReadStoreID(f.options.Archive); id != added.ID || err != nil {
+	if id, err := storage.ReadStoreID(f.options.Archives[storeIndex]); id != added.ID || err != nil {
 		return nil, false, err
 	}
 	listing, err := f.archive.list()
@@ -116,8 +145,11 @@ func (f *Feed) findArchivedOpsEdit(committed *catalog.Catalog) *catalog.Edit {
 	store := f.options.Source.Storage
 	recordedOp := committed.FindArchivedOp(nil)
 	base := store.Checkpoints.FindOldest(recordedOp + 1)
-	own, isRecorded := committed.FindStore(store.Log.GetArchiveLocation())
-	if !isRecorded || own.ID != store.Log.GetArchiveID() || base == nil {
+	stores := slices.DeleteFunc(store.Log.GetArchiveStores(), func(own storage.ArchiveStore) bool {
+		recorded, isRecorded := committed.FindStore(own.Location)
+		return !isRecorded || recorded.ID != own.ID
+	})
+	if len(stores) == 0 || base == nil {
 		return nil
 	}
 	listing := f.archive.getListing()
@@ -131,7 +163,7 @@ func (f *Feed) findArchivedOpsEdit(committed *catalog.Catalog) *catalog.Edit {
 	if committed.FindArchivedOp(archived) < base.Head.Op {
 		return nil
 	}
-	return &catalog.Edit{RecordArchivedOps: &catalog.RecordArchivedOps{StoreID: own.ID, Ranges: archived}}
+	return &catalog.Edit{RecordArchivedOps: &catalog.RecordArchivedOps{StoreID: stores[0].ID, Ranges: archived}}
 }
 
 // findRecycledOpsEdit lets a state transfer skip the ops that the retention has deleted.

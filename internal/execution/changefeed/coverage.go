@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
@@ -22,7 +24,7 @@ func newOpenRange(firstOp uint64) catalog.OpRange {
 type replayBase struct {
 	op       uint64
 	manifest *storage.Manifest
-	archived *archivedCheckpoint
+	archived *archive.Base
 }
 
 // coverage describes the stored states and prepares. The last of ranges has no upper bound.
@@ -143,9 +145,26 @@ func (f *Feed) HasWholeRetention() bool {
 			return true
 		}
 	}
-	if listing := f.archive.getListing(); f.options.Archive != nil {
+	if listing := f.archive.getListing(); f.options.hasArchive() {
 		hasOrigin := listing.firstHead.Op > 0 && listing.historyID.HasOrigin(listing.firstHead.Checksum)
 		return hasOrigin || listing.hasLogsOfEachReplica
 	}
 	return store.Log.GetSpace().HasRecycled || store.Log.KeepsUnarchivedOps()
+}
+
+// GetLineageRange returns GetLineage, and the first op whose history is certain. That is 0 unless an archive that is
+// not listed yet may prove a further restore. It does not block.
+func (f *Feed) GetLineageRange() (lineage changestream.Lineage, firstKnownOp uint64) {
+	store, listing := f.options.Source.Storage, f.archive.getListing()
+	lineage = f.options.Executor.GetLineage()
+	isListed := !listing.time.IsZero() && listing.historyID == store.GetHistoryID() &&
+		slices.Equal(listing.recordedLineage, lineage)
+	if isListed {
+		lineage = listing.lineage
+	}
+	if !f.options.hasArchive() || isListed && listing.readErr == nil ||
+		lineage.FindHistoryID(0, store.GetHistoryID()).HasOrigin(wire.Checksum{}) {
+		return lineage, 0
+	}
+	return lineage, store.Log.GetStatus().OldestOp
 }

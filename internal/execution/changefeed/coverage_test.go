@@ -8,12 +8,13 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 func TestArchivedOpsBeforeAGapAreReported(t *testing.T) {
 	f := newArchivingFixture(t, 1, 64<<10, vfs.NewMemoryFileSystem(512, 1))
 	f.commitCheckpoints(20)
-	files, err := storage.ListArchive(f.archive)
+	files, err := storage.ListArchive(f.getStore())
 	require.NoError(t, err)
 	require.NoError(t, f.archive.Remove(files[1].GetName()))
 	_, err = f.feed.archive.list()
@@ -44,7 +45,7 @@ func TestRetentionIsWholeOnlyWithTheArchiveOfEveryPeer(t *testing.T) {
 	f.commitCheckpoints(5)
 	emptyArchive := vfs.NewMemoryFileSystem(512, 2)
 	for expected, peerArchive := range map[bool]vfs.FileSystem{true: f.archive, false: emptyArchive} {
-		f.feed.options.PeerArchives = []vfs.FileSystem{peerArchive}
+		f.feed.options.PeerArchives = storetest.NewStores(peerArchive)
 		_, err := f.feed.archive.list()
 		require.NoError(t, err)
 		if f.feed.HasWholeRetention() != expected {

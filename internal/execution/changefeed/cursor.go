@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 )
 
 const (
@@ -136,7 +137,7 @@ func (c *Cursor) readBlocks() (blocks []byte, mustWait bool, err error) {
 	found, recordingErr := f.readRecorded(c.nextOp, &c.buffer)
 	if len(found.data) == 0 {
 		blocks, mustWait, err = c.readReplayed(completedOp)
-		if errors.Is(err, storage.ErrNotRetained) && isReadFailure(recordingErr) {
+		if errors.Is(err, storage.ErrNotRetained) && archive.IsReadFailure(recordingErr) {
 			err = recordingErr
 		}
 		return blocks, mustWait, err

@@ -55,7 +55,7 @@ func TestCheckpointIsArchivedOnlyAfterAMajorityAgrees(t *testing.T) {
 	for expectedCount, agreedOp := range []uint64{checkpointOp - 1, checkpointOp} {
 		f.feed.LimitChanges(&f.Prepares[agreedOp-1].PrepareHeader, 0)
 		f.feed.MaintainArchive()
-		checkpoints, err := storage.ListArchivedCheckpoints(f.archive)
+		checkpoints, err := storage.ListArchivedCheckpoints(f.getStore())
 		require.NoError(t, err)
 		if len(checkpoints) != expectedCount {
 			t.Fatalf("agreedOp %d: the archive has %d checkpoints, expected %d", agreedOp, len(checkpoints),

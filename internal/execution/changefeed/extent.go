@@ -25,7 +25,7 @@ func (f *Feed) getExtent() (extent catalog.Catalog, isBinding bool) {
 	if prunedOp := f.archive.getListing().prunedOp; prunedOp <= committed.UncataloguedOp {
 		extent.FirstOp = max(extent.FirstOp, prunedOp+1)
 	}
-	mayHaveUnrecordedStore := f.options.Archive != nil && committed.UncataloguedOp >= extent.FirstOp
+	mayHaveUnrecordedStore := f.options.hasArchive() && committed.UncataloguedOp >= extent.FirstOp
 	return extent, log.KeepsUnarchivedOps() || len(committed.Stores) > 0 || mayHaveUnrecordedStore
 }
 
@@ -64,12 +64,12 @@ func (l *archiveListing) findLegacyPrunedOp(replicaIndex int, recordsLineage boo
 
 // findPrunedOp returns the op up to which a storage.StartMarker has ended the changes, if that is beyond l.committed.
 func (l *archiveListing) findPrunedOp(recordsLineage bool) uint64 {
-	markedOp := l.startOps[l.historyID]
+	markedOp := l.objects.GetHistory(l.historyID).GetInheritedStartOp()
 	for _, history := range l.lineage {
 		if markedOp > history.GetRestoreOp() {
 			break
 		}
-		if markedOp = l.startOps[history.ID]; markedOp > history.LastOp {
+		if markedOp = l.objects.GetHistory(history.ID).GetInheritedStartOp(); markedOp > history.LastOp {
 			return history.GetRestoreOp()
 		}
 	}
@@ -79,7 +79,7 @@ func (l *archiveListing) findPrunedOp(recordsLineage bool) uint64 {
 	// A restore has a marker too, as may an abandoned branch. Only the marker's checkpoint tells them apart.
 	for _, base := range l.bases {
 		if base.op == markedOp && base.archived != nil {
-			manifest, err := base.archived.ReadManifest(base.archived.directory)
+			manifest, err := base.archived.ReadManifest(base.archived.Store)
 			if err == nil && (!recordsLineage || !isRestoreHeader(&manifest.Head)) {
 				return markedOp
 			}
@@ -102,7 +102,7 @@ func (c coverage) findReplayableRanges() (replayable []catalog.OpRange) {
 // those of the log. It returns nil while they are unknown. It does not block.
 func (f *Feed) findKeptRanges() []catalog.OpRange {
 	local, listing := f.getLocalCoverage(), f.archive.getListing()
-	if f.options.Archive == nil {
+	if !f.options.hasArchive() {
 		for _, op := range f.options.Source.Storage.Log.GetCorruptOps() {
 			local.ranges = catalog.SubtractOpRanges(local.ranges, []catalog.OpRange{{FirstOp: op, LastOp: op}})
 		}
@@ -126,7 +126,7 @@ func (f *Feed) findMissingRanges() (_ []catalog.OpRange, isUnlisted bool) {
 	extent, isBinding := f.getExtent()
 	kept := f.findKeptRanges()
 	if !isBinding || kept == nil || f.archive.hasListingFailed.Load() {
-		return nil, isBinding && f.options.Archive != nil
+		return nil, isBinding && f.options.hasArchive()
 	}
 	return extent.FindMissingRanges(kept, f.getCompletedOp()), false
 }
@@ -136,9 +136,9 @@ func (f *Feed) checkArchiveIsSet() error {
 	log := f.options.Source.Storage.Log
 	committed, _ := log.GetCatalog()
 	for _, store := range slices.Backward(committed.Stores) {
-		if f.options.Archive == nil && store.ReplicaIndex == log.GetArchiveLocation().ReplicaIndex {
-			return fmt.Errorf("archive_directory is not set, but the replica has archived to %s; set it again or, to "+
-				"give that archive up, run 'packlog archive remove %[1]s'", store.URL)
+		if !f.options.hasArchive() && store.ReplicaIndex == log.GetReplicaIndex() {
+			return fmt.Errorf("archive_directory is not set, nor archive_stores, but the replica has archived to %s; "+
+				"set it again or, to give that archive up, run 'packlog archive remove %[1]s'", store.URL)
 		}
 	}
 	return nil
@@ -148,11 +148,11 @@ func (f *Feed) checkArchiveIsSet() error {
 func (f *Feed) checkArchiveIsRecorded() error {
 	log := f.options.Source.Storage.Log
 	committed, _ := log.GetCatalog()
-	if f.options.Archive == nil || !committed.HasStarted() || committed.HasCurrentStore(log.GetArchiveLocation()) ||
-		log.GetStatus().ArchiveError != "" {
+	unrecorded := f.findUnrecordedStores(committed)
+	if len(unrecorded) == 0 || !committed.HasStarted() || log.GetStatus().ArchiveError != "" {
 		return nil
 	}
-	return fmt.Errorf("the replica has yet to add %s", f.options.Archive)
+	return fmt.Errorf("the replica has yet to add %s", unrecorded[0].URL)
 }
 
 // DescribeOldest sets OldestOp, EarlierRanges and MayLackOlderOps. The first call may list the archive.

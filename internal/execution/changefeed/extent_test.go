@@ -12,9 +12,12 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 func (f *fixture) describeOldest() (status changestream.Status) {
@@ -141,7 +144,7 @@ func TestUnavailableEarlierArchiveFailsTheStreamUntilItReturnsOrIsGivenUp(t *tes
 func TestEarlierArchiveMayBeDeletedAfterItsFilesAreMoved(t *testing.T) {
 	f := newCatalogFixture(t)
 	earlierPath := f.moveArchive(t.TempDir())
-	files, err := storage.ListArchive(vfs.NewArchiveFileSystem(earlierPath))
+	files, err := storage.ListArchive(objectstore.NewDirectory(vfs.NewArchiveFileSystem(earlierPath)))
 	require.NoError(t, err)
 	for _, file := range files {
 		require.NoError(t, os.Rename(filepath.Join(earlierPath, file.GetName()),
@@ -155,7 +158,7 @@ func TestEarlierArchiveMayBeDeletedAfterItsFilesAreMoved(t *testing.T) {
 func TestDeletedArchiveFileIsAnErrorUntilItsLossIsAccepted(t *testing.T) {
 	f := newCatalogFixture(t)
 	f.recycleOp(f.State.Head.Op, true)
-	files, err := storage.ListArchive(f.archive)
+	files, err := storage.ListArchive(f.getStore())
 	require.NoError(t, errors.Join(err, f.archive.Remove(files[0].GetName())))
 	f.commitDueEdits()
 	f.acceptLossOfFirstOps()
@@ -164,7 +167,7 @@ func TestDeletedArchiveFileIsAnErrorUntilItsLossIsAccepted(t *testing.T) {
 func TestCorruptArchiveFileIsMissingUntilItIsReplaced(t *testing.T) {
 	f := newCatalogFixture(t)
 	f.recycleOp(f.State.Head.Op, true)
-	files, err := storage.ListArchive(f.archive)
+	files, err := storage.ListArchive(f.getStore())
 	require.NoError(t, err)
 	path := filepath.Join(f.archive.String(), files[0].GetName())
 	content, err := os.ReadFile(path)
@@ -199,9 +202,9 @@ func (f *catalogFixture) pruneFiles() uint64 {
 	f.commitPrepares(1)
 	f.flushChanges()
 	store, op := f.Source.Storage, f.State.Head.Op
-	require.NoError(f.t, store.ArchiveCheckpoint(f.t.Context(), f.WriteCheckpoint(), f.archive, 0))
+	require.NoError(f.t, store.ArchiveCheckpoint(f.t.Context(), f.WriteCheckpoint(), f.getStore(), 0))
 	f.recycleOp(op+20, true)
-	require.NoError(f.t, storage.StartMarker{HistoryID: store.GetHistoryID(), Op: op}.CreateFile(f.archive))
+	require.NoError(f.t, storage.StartMarker{HistoryID: store.GetHistoryID(), Op: op}.CreateFile(f.getStore()))
 	names, err := f.archive.List()
 	require.NoError(f.t, err)
 	for _, name := range names {
@@ -255,16 +258,16 @@ func TestUpgradeImportsTheMarkerOfAPruneOnlyWithItsCheckpoint(t *testing.T) {
 	f := newCatalogFixture(t)
 	require.NoError(t, os.RemoveAll(f.moveArchive(t.TempDir())))
 	store, peerArchive := f.Source.Storage, vfs.NewArchiveFileSystem(t.TempDir())
-	f.feed.options.PeerArchives = []vfs.FileSystem{peerArchive}
+	f.feed.options.PeerArchives = storetest.NewStores(peerArchive)
 	f.commitPrepares(1)
 	f.flushChanges()
 	marker := storage.StartMarker{HistoryID: store.GetHistoryID(), Op: f.State.Head.Op}
-	require.NoError(t, marker.CreateFile(peerArchive))
+	require.NoError(t, marker.CreateFile(objectstore.NewDirectory(peerArchive)))
 	f.catalog = catalog.Catalog{UncataloguedOp: f.State.Head.Op}
 	if f.commitDueEdits(); f.catalog.FirstOp != 0 {
 		t.Fatalf("the first op is %d after a marker without a checkpoint", f.catalog.FirstOp)
 	}
-	require.NoError(t, store.ArchiveCheckpoint(t.Context(), f.WriteCheckpoint(), f.archive, 0))
+	require.NoError(t, store.ArchiveCheckpoint(t.Context(), f.WriteCheckpoint(), f.getStore(), 0))
 	f.commitPrepares(3)
 	f.catalog = catalog.Catalog{UncataloguedOp: f.State.Head.Op}
 	if f.commitDueEdits(); f.catalog.FirstOp != marker.Op+1 || len(f.catalog.Stores) != 1 {
@@ -340,9 +343,9 @@ func TestStartMarkerOfARestoreIsNoPrune(t *testing.T) {
 	f := newCatalogFixture(t)
 	store, restoredID := f.Source.Storage, wire.HistoryID{2}
 	pruned := store.Checkpoints.GetLatest()
-	require.NoError(t, store.ArchiveCheckpoint(t.Context(), pruned, f.archive, 0))
+	require.NoError(t, store.ArchiveCheckpoint(t.Context(), pruned, f.getStore(), 0))
 	f.State.Head = wire.NewPrepare(wire.PrepareHeader{Op: pruned.Head.Op + 10}, nil).PrepareHeader
-	require.NoError(t, store.ArchiveCheckpoint(t.Context(), f.WriteCheckpoint(), f.archive, 0))
+	require.NoError(t, store.ArchiveCheckpoint(t.Context(), f.WriteCheckpoint(), f.getStore(), 0))
 	listing, err := f.feed.archive.list()
 	require.NoError(t, err)
 	restoreOp := f.State.Head.Op
@@ -353,7 +356,13 @@ func TestStartMarkerOfARestoreIsNoPrune(t *testing.T) {
 	for markedOp, expectedOp := range map[uint64]uint64{
 		0: 0, pruned.Head.Op: pruned.Head.Op, restoreOp + 9: restoreOp,
 	} {
-		listing.startOps[restoredID] = markedOp
+		markers := objectstore.NewDirectory(vfs.NewMemoryFileSystem(512, 1))
+		require.NoError(t, storage.StartMarker{HistoryID: restoredID, Op: markedOp}.CreateFile(markers))
+		listing.objects = archive.NewListing(nil)
+		for _, store := range []objectstore.Store{f.getStore(), markers} {
+			_, err := listing.objects.AddStore(store)
+			require.NoError(t, err)
+		}
 		if op := listing.findPrunedOp(true); op != expectedOp {
 			t.Errorf("the pruned op is %d for a marker at op %d, expected %d", op, markedOp, expectedOp)
 		}

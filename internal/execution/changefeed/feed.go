@@ -21,6 +21,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/platform/memorylimit"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -45,23 +46,32 @@ type Options struct {
 	Executor *executor.Executor
 	Logger   *slog.Logger
 
-	// Archive, if not nil, is this replica's archive.
-	Archive vfs.FileSystem
-	// PeerArchives are those of the other replicas. They need not exist on this machine.
-	PeerArchives []vfs.FileSystem
+	// Archives is storage.Options.Archives.
+	Archives []objectstore.Store
+	// PeerArchives are the further stores of the other replicas. They need not exist on this machine.
+	PeerArchives []objectstore.Store
 	// ProposeEdit, if not nil, logs a result of FindDueEdit and waits for its commit.
 	ProposeEdit func(context.Context, *catalog.Edit) error
 	// KeepsDataInLog is that of the packlog.Application.
 	KeepsDataInLog bool
-	// ArchiveBytesPerSecond paces the copy of a checkpoint to Archive by sleeping. 0 is unlimited.
+	// ArchiveBytesPerSecond paces the copy of a checkpoint to a store by sleeping. 0 is unlimited.
 	ArchiveBytesPerSecond int64
 
 	// Tests and the simulator set the remaining fields.
 	PageSize              int
-	OpenStore             func(url string) vfs.FileSystem
+	OpenStore             func(url string) objectstore.Store
 	NewState              func() (*replay.State, error)
 	GetTime               func() time.Time
 	MeasureAvailableBytes func() int64
+}
+
+func (o *Options) hasArchive() bool { return len(o.Archives) > 0 }
+
+func (o *Options) getArchiveURLs() (urls []string) {
+	for _, store := range o.Archives {
+		urls = append(urls, store.String())
+	}
+	return urls
 }
 
 func (o *Options) applyDefaults() {
@@ -72,7 +82,7 @@ func (o *Options) applyDefaults() {
 		o.NewState = func() (*replay.State, error) { return replay.NewState(source.Application, source.Limits) }
 	}
 	if o.OpenStore == nil {
-		o.OpenStore = vfs.NewArchiveFileSystem
+		o.OpenStore = objectstore.Open
 	}
 	if o.GetTime == nil {
 		o.GetTime = time.Now
@@ -91,14 +101,14 @@ type Feed struct {
 	files     *fileSet
 	writer    writerState
 	bases     *baseRetention
-	archive   *archive
+	archive   *feedArchive
 	consumers *consumerTable
 	// emptyRangeFile belongs to storeEmptyRanges.
 	emptyRangeFile *emptyRangeFile
 	// catalogError is the last result of proposeDueEdit.
 	catalogError sharedError
-	// hasRemovedLegacyMarkers belongs to FindDueEdit.
-	hasRemovedLegacyMarkers bool
+	// hasRemovedLegacyMarkers and hasProposedUploads belong to FindDueEdit.
+	hasRemovedLegacyMarkers, hasProposedUploads bool
 
 	// ctx ends at Close.
 	ctx        context.Context
@@ -127,8 +137,8 @@ func Open(options Options) (*Feed, error) {
 		replaySlots: changestream.NewSlots(maxTotalReplayCount, maxReplayCount),
 	}
 	f.recorder = newRecorder(&f.options, files.getNextOp())
-	f.archive = &archive{options: &f.options, listSlot: make(chan struct{}, 1), getLimitOp: f.getLimitOp}
-	f.archive.openStores = map[string]vfs.FileSystem{}
+	f.archive = &feedArchive{options: &f.options, listSlot: make(chan struct{}, 1), getLimitOp: f.getLimitOp}
+	f.archive.openStores = map[string]objectstore.Store{}
 	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget, archive: f.archive}
 	f.consumers = loadConsumerTable(&f.options)
 	f.emptyRangeFile = loadEmptyRangeFile(&f.options)
@@ -201,7 +211,7 @@ func (f *Feed) runWriter() {
 }
 
 func (f *Feed) runArchiver() {
-	for f.options.Archive != nil && f.ctx.Err() == nil {
+	for f.options.hasArchive() && f.ctx.Err() == nil {
 		f.MaintainArchive()
 		select {
 		case <-f.ctx.Done():

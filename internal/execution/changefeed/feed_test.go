@@ -23,8 +23,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -54,7 +56,9 @@ func newFixture(t *testing.T, seed uint64, retentionBytes int64) *fixture {
 }
 
 func newArchivingFixture(t *testing.T, seed uint64, retentionBytes int64, archive vfs.FileSystem) *fixture {
-	options := storage.Options{SegmentSize: 8 << 10, RetentionBytes: retentionBytes, Archive: archive}
+	options := storage.Options{
+		SegmentSize: 8 << 10, RetentionBytes: retentionBytes, Archives: storetest.NewStores(archive),
+	}
 	f := &fixture{
 		Replica: replaytest.NewReplica(t, seed, options), t: t, retentionBytes: retentionBytes, archive: archive,
 		now: time.Unix(1, 0), availableMemoryBytes: 1 << 40,
@@ -68,11 +72,13 @@ func newArchivingFixture(t *testing.T, seed uint64, retentionBytes int64, archiv
 	return f
 }
 
+func (f *fixture) getStore() objectstore.Store { return objectstore.NewDirectory(f.archive) }
+
 func (f *fixture) openFeed() {
 	var err error
 	f.feed, err = Open(Options{
 		Source: f.Source, FileSystem: f.FileSystem, RetentionBytes: f.retentionBytes, Executor: f.State.Executor,
-		Logger: slog.New(slog.DiscardHandler), Archive: f.archive,
+		Logger: slog.New(slog.DiscardHandler), Archives: storetest.NewStores(f.archive),
 		GetTime: func() time.Time { return f.now }, MeasureAvailableBytes: func() int64 {
 			return f.availableMemoryBytes
 		},

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
@@ -223,7 +224,7 @@ func (s *fileSet) readFrom(op uint64) (found page, err error) {
 	pages, isIndexed, endOp := file.pages, file.isIndexed, s.getExpectedEndOp(index)
 	s.mutex.Unlock()
 	defer func() {
-		if len(found.data) == 0 && op < endOp && !isReadFailure(err) {
+		if len(found.data) == 0 && op < endOp && !archive.IsReadFailure(err) {
 			s.recordDamage(file, catalog.OpRange{FirstOp: op, LastOp: endOp - 1})
 		}
 	}()

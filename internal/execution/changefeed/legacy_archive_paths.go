@@ -5,18 +5,17 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 // Version 0.4 listed the earlier archives of a replica in its data directory and in its current archive.
 
-// readLegacyStores returns the directories in the file name of fileSystem, other than the current archive.
-func readLegacyStores(log *storage.Log, fileSystem vfs.FileSystem, name string) (stores []catalog.Store, err error) {
-	own := log.GetArchiveLocation()
-	paths, _, err := storage.ReadPathsFile(fileSystem, name) // The catalog shows what a corrupt line hides.
+// readLegacyStores returns the directories in the object name of source, other than the current stores.
+func (a *feedArchive) readLegacyStores(source objectstore.Store, name string) (stores []catalog.Store, err error) {
+	paths, _, err := storage.ReadPathsFile(source, name) // The catalog shows what a corrupt line hides.
 	for _, path := range paths {
-		if path != own.URL {
-			location := catalog.Location{ReplicaIndex: own.ReplicaIndex, URL: path}
+		if !slices.Contains(a.options.getArchiveURLs(), path) {
+			location := a.options.Source.Storage.Log.GetLocation(path)
 			stores = append(stores, catalog.Store{Location: location, LastOp: catalog.MaxOp})
 		}
 	}
@@ -25,18 +24,21 @@ func readLegacyStores(log *storage.Log, fileSystem vfs.FileSystem, name string) 
 
 // findLegacyStores returns the earlier archives that the catalog has yet to get. Their import precedes the addition of
 // the current archive.
-func (a *archive) findLegacyStores(committed *catalog.Catalog) ([]catalog.Store, error) {
+func (a *feedArchive) findLegacyStores(committed *catalog.Catalog) ([]catalog.Store, error) {
 	log := a.options.Source.Storage.Log
-	if _, isRecorded := committed.FindStore(log.GetArchiveLocation()); isRecorded {
+	for _, store := range log.GetArchiveStores() {
+		if _, isRecorded := committed.FindStore(store.Location); isRecorded {
+			return nil, nil
+		}
+	}
+	if committed.UncataloguedOp < committed.GetFirstOp() || !a.options.hasArchive() && !log.KeepsUnarchivedOps() {
 		return nil, nil
 	}
-	if committed.UncataloguedOp < committed.GetFirstOp() || a.options.Archive == nil && !log.KeepsUnarchivedOps() {
-		return nil, nil
-	}
-	stores, err := readLegacyStores(log, a.options.FileSystem, storage.LegacyArchivePathsFileName)
-	if a.options.Archive != nil && err == nil {
+	stores, err := a.readLegacyStores(objectstore.NewDirectory(a.options.FileSystem),
+		storage.LegacyArchivePathsFileName)
+	if a.options.hasArchive() && err == nil {
 		var exported []catalog.Store
-		exported, err = readLegacyStores(log, a.options.Archive, storage.EarlierPathsFileName)
+		exported, err = a.readLegacyStores(a.options.Archives[0], storage.EarlierPathsFileName)
 		stores = append(exported, stores...)
 	}
 	return slices.DeleteFunc(stores, func(store catalog.Store) bool {

@@ -13,7 +13,7 @@ func (f *Feed) FindFirstProvenOp() uint64 {
 	for _, earlier := range lineage {
 		firstOp = min(firstOp, earlier.LastOp+1)
 	}
-	for _, file := range f.archive.getListing().logs {
+	for _, file := range f.archive.getListing().log.Files {
 		firstOp = min(firstOp, file.FirstOp)
 	}
 	return firstOp

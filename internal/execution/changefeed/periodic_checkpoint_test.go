@@ -11,12 +11,12 @@ import (
 func TestCheckpointFarFromTheLastBaseIsArchived(t *testing.T) {
 	f := newArchivingFixture(t, 1, 1<<30, vfs.NewMemoryFileSystem(512, 1))
 	f.commitCheckpoints(1)
-	for !f.feed.archive.getListing().isFarFromBase(f.Source.Storage.Checkpoints.GetLatest()) {
+	for !f.feed.archive.getOwnStore(0).isFarFromBase(f.Source.Storage.Checkpoints.GetLatest()) {
 		f.commitPrepares(200)
 		f.writeCheckpoint()
 	}
 	f.feed.MaintainArchive()
-	checkpoints, err := storage.ListArchivedCheckpoints(f.archive)
+	checkpoints, err := storage.ListArchivedCheckpoints(f.getStore())
 	require.NoError(t, err)
 	if len(checkpoints) != 1 {
 		t.Fatalf("the archive has %d checkpoints, expected 1", len(checkpoints))

@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // unreadableFileSystem fails its listings with listErr, and the reads of the files with namePrefix with readErr.
@@ -67,12 +68,13 @@ func TestUnreadableArchiveLosesNoOffset(t *testing.T) {
 	archive := &unreadableFileSystem{FileSystem: vfs.NewMemoryFileSystem(512, 1)}
 	f := newArchivingFixture(t, 1, 64<<10, archive.FileSystem)
 	f.commitCheckpoints(20)
-	f.feed.options.Archive = archive
+	f.feed.options.Archives = storetest.NewStores(archive)
 	f.requireOffsetSurvives(&archive.listErr, syscall.EIO)
 	f.requireOffsetSurvives(&archive.listErr, fs.ErrNotExist)
 	f.requireOffsetSurvives(&archive.readErr, syscall.EIO)
 
-	f.feed.options.Archive, f.feed.options.PeerArchives = vfs.NewMemoryFileSystem(512, 2), []vfs.FileSystem{archive}
+	f.feed.options.Archives = storetest.NewStores(vfs.NewMemoryFileSystem(512, 2))
+	f.feed.options.PeerArchives = storetest.NewStores(archive)
 	f.requireOffsetSurvives(&archive.listErr, syscall.ESTALE)
 }
 

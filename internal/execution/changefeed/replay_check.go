@@ -42,7 +42,7 @@ func (f *Feed) findKnownResults(op uint64) *knownResults {
 		}
 		manifest, err := base.manifest, error(nil)
 		if base.archived != nil {
-			manifest, err = base.archived.ReadManifest(base.archived.directory)
+			manifest, err = base.archived.ReadManifest(base.archived.Store)
 		}
 		if manifest != nil && err == nil {
 			return &knownResults{op: base.op, manifest: manifest}

@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 const (
@@ -53,8 +54,8 @@ func (f *Feed) startReplay(op uint64, credentialName string) (*replayer, error) 
 	}
 	r := &replayer{feed: f, credentialName: credentialName, oldestLogOp: f.options.Source.Storage.Log.GetOldestOp()}
 	err := r.loadLatestBase(f.getLocalCoverage(), op)
-	if err != nil && !errors.Is(err, ErrBusy) && f.options.Archive != nil {
-		if archiveErr := r.loadLatestArchivedBase(op); archiveErr == nil || !isReadFailure(err) {
+	if err != nil && !errors.Is(err, ErrBusy) && f.options.hasArchive() {
+		if archiveErr := r.loadLatestArchivedBase(op); archiveErr == nil || !archive.IsReadFailure(err) {
 			err = archiveErr
 		}
 	}
@@ -108,10 +109,10 @@ func (r *replayer) loadLatestBase(stored coverage, op uint64) error {
 			return nil
 		}
 		r.state.Close()
-		if errors.Is(err, ErrBusy) || errors.Is(err, errArchiveStalled) {
+		if errors.Is(err, ErrBusy) || errors.Is(err, objectstore.ErrStalled) {
 			return err
 		}
-		if isReadFailure(err) {
+		if archive.IsReadFailure(err) {
 			readErr = err
 		}
 		if errors.Is(err, storage.ErrCorrupt) && base.manifest != nil {
@@ -128,7 +129,7 @@ func (r *replayer) loadBase(base replayBase) (err error) {
 	}
 	checkpoints, manifest := r.feed.options.Source.Storage.Checkpoints, base.manifest
 	if base.archived != nil {
-		if manifest, err = base.archived.ReadManifest(base.archived.directory); err != nil {
+		if manifest, err = base.archived.ReadManifest(base.archived.Store); err != nil {
 			return err
 		}
 	}
@@ -145,7 +146,7 @@ func (r *replayer) loadBase(base replayBase) (err error) {
 	case manifest == nil:
 		return nil
 	case base.archived != nil:
-		err = base.archived.Load(base.archived.directory, manifest, r.loadChunk)
+		err = base.archived.Load(base.archived.Store, manifest, r.loadChunk)
 	default:
 		err = checkpoints.Load(manifest, r.loadChunk)
 	}
@@ -235,17 +236,10 @@ func (f *Feed) readPrepares(firstOp uint64) ([]*wire.Prepare, error) {
 	switch {
 	case archiveErr == nil:
 		return prepares, nil
-	case isReadFailure(err):
+	case archive.IsReadFailure(err):
 		return nil, err
 	case errors.Is(err, storage.ErrCorrupt):
 		archiveErr = fmt.Errorf("%w: %w", ErrAwaitingRepair, archiveErr)
 	}
 	return nil, fmt.Errorf("%w; %s", archiveErr, err.Error())
-}
-
-// isReadFailure reports whether err leaves it unknown if the data exists. Such an error must not be combined with
-// storage.ErrNotRetained, which makes a consumer discard its offset.
-func isReadFailure(err error) bool {
-	return err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, storage.ErrCorrupt) &&
-		!errors.Is(err, storage.ErrNotRetained)
 }

@@ -12,8 +12,10 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // commitCheckpoints logs checkpointCount intervals of 10 prepares, with the background work after each.
@@ -73,7 +75,7 @@ func TestArchivedOpsAreServed(t *testing.T) {
 	var checkpoints []storage.ArchivedCheckpoint
 	for len(checkpoints) < 2 {
 		f.commitCheckpoints(5)
-		checkpoints, _ = storage.ListArchivedCheckpoints(archive)
+		checkpoints, _ = storage.ListArchivedCheckpoints(objectstore.NewDirectory(archive))
 	}
 	f.restartAfterPowerLoss()
 	if oldestOp := f.feed.GetOldestOp(); oldestOp != 1 {
@@ -82,7 +84,7 @@ func TestArchivedOpsAreServed(t *testing.T) {
 	f.requireStream(1)
 
 	// After the operator has deleted the oldest files, a replay starts at an archived checkpoint.
-	files, err := storage.ListArchive(archive)
+	files, err := storage.ListArchive(objectstore.NewDirectory(archive))
 	require.NoError(t, err)
 	require.NoError(t, archive.Remove(files[0].GetName()))
 	f.requireNotRetained(checkpoints[0].Op)
@@ -103,11 +105,11 @@ func TestArchiveOfAPeerFillsAGap(t *testing.T) {
 	f, peer := newArchivingFixture(t, 1, 64<<10, archive), newArchivingFixture(t, 1, 64<<10, peerArchive)
 	f.commitCheckpoints(20)
 	peer.commitCheckpoints(20)
-	files, err := storage.ListArchive(archive)
+	files, err := storage.ListArchive(objectstore.NewDirectory(archive))
 	require.NoError(t, err)
 	require.NoError(t, archive.Remove(files[0].GetName()))
 	f.requireNotRetained(1)
-	f.feed.options.PeerArchives = []vfs.FileSystem{peerArchive}
+	f.feed.options.PeerArchives = storetest.NewStores(peerArchive)
 	f.requireStream(1)
 }
 

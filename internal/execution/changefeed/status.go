@@ -39,7 +39,7 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 		}
 		// Until the archive is listed, an offset that only the archive has would look lost.
 		listing := f.archive.getListing()
-		isListed := f.options.Archive == nil || !listing.time.IsZero() && listing.readErr == nil
+		isListed := !f.options.hasArchive() || !listing.time.IsZero() && listing.readErr == nil
 		if neededOp < status.OldestOp && isListed {
 			consumer.RetentionUsedPercent, consumer.IsLost = lostPercent, true
 		}
@@ -66,7 +66,7 @@ func (f *Feed) computeRetentionUsedPercent(op uint64) uint64 {
 	store := f.options.Source.Storage
 	retained := store.Checkpoints.GetRetained()
 	for _, base := range f.getLocalCoverage().findBases(op) {
-		if store.Log.KeepsUnarchivedOps() && f.options.Archive == nil {
+		if store.Log.KeepsUnarchivedOps() && !f.options.hasArchive() {
 			return 0 // That log is never recycled, and keeps its oldest base.
 		}
 		if base.manifest == nil || slices.Contains(retained, base.manifest) {

@@ -66,7 +66,8 @@ func (s *ClusterStatus) checkStorage(id config.NodeID, status *NodeStatus) {
 	case status.Replica.ArchiveError != "":
 		s.addProblem("%s cannot archive its log, which grows meanwhile: %s", id, status.Replica.ArchiveError)
 	case lagSeconds > maxArchiveLagSeconds:
-		s.addProblem("The archive of %s is %.0f s behind. Check its archive_directory.", id, lagSeconds)
+		s.addProblem("The archive of %s is %.0f s behind. Check its archive_directory or archive_stores.", id,
+			lagSeconds)
 	}
 	if err := status.Replica.Feed.CatalogError; err != "" {
 		s.addProblem("The cluster's record of the archive of %s is outdated: %s", id, err)

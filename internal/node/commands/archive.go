@@ -30,7 +30,7 @@ reports it, and reads of those ops fail. None of these commands deletes a file.`
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newArchiveStatusCommand(), newArchiveRemoveCommand(), newAcceptLossCommand(),
-		newSetFirstOpCommand())
+		newSetFirstOpCommand(), newArchiveImportCommand())
 	return command
 }
 
@@ -108,6 +108,12 @@ func (r *archiveReport) printText(output io.Writer) {
 		use := "current"
 		if !store.IsCurrent() {
 			use = fmt.Sprint("left before op ", store.LastOp)
+		}
+		if store.IsCurrent() && r.IsStoreShared(store.ID, store.ReplicaIndex) {
+			use += ", shared"
+			if upload := r.FindUpload(store.ID); upload.LastOp > 0 && upload.ReplicaIndex == store.ReplicaIndex {
+				use += fmt.Sprint(", has uploaded op ", upload.LastOp)
+			}
 		}
 		fmt.Fprintf(output, "Archive of replica-%d: %s (%s)\n", store.ReplicaIndex, store.URL, use)
 	}

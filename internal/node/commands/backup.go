@@ -70,9 +70,9 @@ arrives. A backup replica serves it, so the clients are not delayed.`,
 func (p *Program) checkEventsAreArchived(cluster *config.Cluster) error {
 	for _, application := range p.Applications {
 		isClusterApplication := application.Name == cluster.Application.String()
-		if isClusterApplication && application.KeepsDataInLog && cluster.ArchiveDirectory == "" {
+		if isClusterApplication && application.KeepsDataInLog && !cluster.HasArchive() {
 			return fmt.Errorf("the events of application %s are saved by the archive, not by a backup file: "+
-				"set archive_directory in the cluster file and restart the replicas first", application.Name)
+				"set archive_directory or archive_stores and restart the replicas first", application.Name)
 		}
 	}
 	return nil
@@ -85,7 +85,7 @@ func (p *Program) newRestoreCommand() *cobra.Command {
 		Use:   "restore FILE",
 		Short: "Create the data of a new cluster from a backup and the archived log",
 		Long: `Create the data directories of a new cluster from a backup and the archived log
-after it, which is read from the cluster file's archive_directory and from each
+after it, which is read from the cluster file's archive and from each
 --archive. Ticketing pauses every open sale, and the command names those shows.
 
 An archive cannot show that it is complete, so say where the log must end: with

@@ -35,6 +35,7 @@ type Cluster struct {
 	Application          wire.ApplicationName `toml:"application,omitempty" comment:"What the cluster runs; ticketing if absent. Never change it."`
 	DataDirectory        string               `toml:"data_directory" comment:"Replica N stores its data in data_directory/replica-N."`
 	RetentionBytes       ByteSize             `toml:"retention_bytes" comment:"Log size that each replica keeps."`
+	ArchiveStores        []string             `toml:"archive_stores,omitempty" comment:"Directories that each get every committed op within about a second. Of the replicas that share one, only one writes to it."`
 	ArchiveDirectory     string               `toml:"archive_directory" comment:"If set, replica N copies each committed op to archive_directory/replica-N within about a second."`
 	CredentialsDirectory string               `toml:"credentials_directory" comment:"Certificates and client credentials. If empty, there is no TLS and no authentication."`
 
@@ -119,15 +120,6 @@ func (c *Cluster) GetDataDirectory(replicaIndex int) string {
 	return filepath.Join(c.DataDirectory, NewReplicaID(replicaIndex).String())
 }
 
-// GetArchiveDirectory returns the archive directory of one replica, or "" if
-// archiving is off.
-func (c *Cluster) GetArchiveDirectory(replicaIndex int) string {
-	if c.ArchiveDirectory == "" {
-		return ""
-	}
-	return filepath.Join(c.ArchiveDirectory, NewReplicaID(replicaIndex).String())
-}
-
 // GetPeerAddresses returns the peer addresses by replica index.
 func (c *Cluster) GetPeerAddresses() []string {
 	addresses := make([]string, len(c.Replicas))
@@ -168,6 +160,7 @@ func (c *Cluster) Validate() error {
 		checkNodeCounts(len(c.Replicas), len(c.Gateways)),
 		c.validateAddresses(),
 		c.validateZones(),
+		c.validateArchiveStores(),
 		c.Limits.validate(c.Application),
 		c.Replica.validate(),
 		c.Gateway.validate(),

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -39,13 +40,17 @@ func (c *Cluster) ResolvePaths(directory string) (*Cluster, error) {
 		return nil, err
 	}
 	resolved := *c
-	for _, field := range []*string{&resolved.DataDirectory, &resolved.ArchiveDirectory,
-		&resolved.CredentialsDirectory} {
+	resolved.ArchiveStores = slices.Clone(c.ArchiveStores)
+	fields := []*string{&resolved.DataDirectory, &resolved.ArchiveDirectory, &resolved.CredentialsDirectory}
+	for index := range resolved.ArchiveStores {
+		fields = append(fields, &resolved.ArchiveStores[index])
+	}
+	for _, field := range fields {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(directory, *field)
 		}
 	}
-	return &resolved, nil
+	return &resolved, resolved.validateArchiveStores()
 }
 
 // Parse decodes a cluster file over the defaults, applies overrides and

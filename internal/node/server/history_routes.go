@@ -22,7 +22,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 // streamWriteTimeout ends a stream whose receiver has stopped reading, which
@@ -50,12 +50,12 @@ func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
 	options := changefeed.Options{
 		Source: h.history, FileSystem: h.options.FileSystem, RetentionBytes: int64(cluster.RetentionBytes),
 		Executor: stateExecutor, Logger: h.options.Logger, KeepsDataInLog: h.options.Application.KeepsDataInLog,
-		Archive: h.options.ArchiveFileSystem, ArchiveBytesPerSecond: archivedCheckpointBytesPerSecond,
+		Archives: h.options.Archives, ArchiveBytesPerSecond: archivedCheckpointBytesPerSecond,
 		ProposeEdit: h.proposeCatalogEdit,
 	}
 	for index := range cluster.Replicas {
 		if directory := cluster.GetArchiveDirectory(index); directory != "" && index != h.options.Index {
-			options.PeerArchives = append(options.PeerArchives, vfs.NewArchiveFileSystem(directory))
+			options.PeerArchives = append(options.PeerArchives, objectstore.Open(directory))
 		}
 	}
 	h.feed, err = changefeed.Open(options)

@@ -59,14 +59,13 @@ func (n *ReplicaNode) FindHistoryTraces() []string {
 	if _, err := os.Stat(path); err == nil {
 		traces = append(traces, fmt.Sprintf("%s has the file %s", id, path))
 	}
-	if archive := n.options.ArchiveFileSystem; archive != nil {
+	for _, archive := range n.options.Archives {
 		// The directory need not exist yet, and the status reports one that is unreadable.
 		logs, _ := storage.ListArchive(archive)
 		checkpoints, _ := storage.ListArchivedCheckpoints(archive)
 		if len(logs)+len(checkpoints) > 0 {
-			directory := n.options.Cluster.GetArchiveDirectory(id.Index)
 			traces = append(traces,
-				fmt.Sprintf("%s has an archive in %s, which a new cluster must not use", id, directory))
+				fmt.Sprintf("%s has an archive in %s, which a new cluster must not use", id, archive))
 		}
 	}
 	return traces

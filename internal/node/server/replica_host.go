@@ -127,7 +127,7 @@ func (h *replicaHost) openCore() (err error) {
 	h.storage, err = storage.Open(options.FileSystem, replay.GetIdentity(options.Cluster, options.Index),
 		storage.Options{
 			RetentionBytes:           int64(options.Cluster.RetentionBytes),
-			Archive:                  options.ArchiveFileSystem,
+			Archives:                 options.Archives,
 			DecodeCatalog:            system.DecodeCatalog,
 			KeepsUnarchivedOps:       options.Application.KeepsDataInLog && !options.Cluster.DeleteUnarchivedEvents,
 			UseGoroutines:            true,

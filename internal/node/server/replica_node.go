@@ -17,6 +17,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -35,9 +36,9 @@ type ReplicaNodeOptions struct {
 	Cluster     *config.Cluster
 	Index       int
 	FileSystem  vfs.FileSystem
-	// ArchiveFileSystem, if set, receives each log segment before it is recycled.
-	ArchiveFileSystem vfs.FileSystem
-	Watermark         storage.WatermarkStore
+	// Archives each receive every committed op.
+	Archives  []objectstore.Store
+	Watermark storage.WatermarkStore
 	// HasEarlierWatermark says that an earlier process has stored a value in Watermark.
 	HasEarlierWatermark bool
 	// Credentials, if nil, disables TLS and authentication.

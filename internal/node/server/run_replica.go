@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -76,8 +77,8 @@ func (p *process) startReplica(options ReplicaOptions) (err error) {
 	if err := p.checkDataDirectoryIsDurable(); err != nil {
 		return err
 	}
-	if directory := p.Cluster.GetArchiveDirectory(p.Index); directory != "" {
-		nodeOptions.ArchiveFileSystem = vfs.NewArchiveFileSystem(directory)
+	for _, url := range p.Cluster.GetArchiveStores(p.Index) {
+		nodeOptions.Archives = append(nodeOptions.Archives, objectstore.Open(url))
 	}
 	if nodeOptions.Watermark, err = p.openWatermark(); err != nil {
 		return err

@@ -19,9 +19,9 @@ func TestEventLogNeedsItsArchiveForAnOpWithinTheBackup(t *testing.T) {
 	_, err := restoreNewCluster(t, options)
 	require.ErrorText(t, err, "name its archive with --archive")
 
-	archive := t.TempDir()
-	require.NoError(t, os.CopyFS(archive, os.DirFS(filepath.Join(fixture, "archive"))))
-	options.ArchiveDirectories = []string{archive}
+	archiveFiles := t.TempDir()
+	require.NoError(t, os.CopyFS(archiveFiles, os.DirFS(filepath.Join(fixture, "archive"))))
+	options.ArchiveDirectories = []string{archiveFiles}
 	runRestore := func() error {
 		_, err := restoreNewCluster(t, options)
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 const lastCommonOp = 40
@@ -17,7 +18,9 @@ const lastCommonOp = 40
 // addAbandonedBranch adds a directory with opCount other ops after lastCommonOp. It is listed first.
 func addAbandonedBranch(t *testing.T, options RestoreOptions, opCount int) (directory string) {
 	directory = filepath.Join(options.ArchiveDirectories[0], "diverged")
-	replica := replaytest.NewReplica(t, 1, storage.Options{Archive: vfs.NewArchiveFileSystem(directory)})
+	replica := replaytest.NewReplica(t, 1, storage.Options{
+		Archives: storetest.NewStores(vfs.NewArchiveFileSystem(directory)),
+	})
 	executePrepares(t, replica, lastCommonOp)
 	replica.HasOnlyLookups = true
 	executePrepares(t, replica, opCount)

@@ -2,7 +2,8 @@ package backup
 
 import (
 	"bytes"
-	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,8 +15,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -34,38 +38,32 @@ func TestMissingNewestFileIsDetected(t *testing.T) {
 	files, root := listFiles(t, options), options.ArchiveDirectories[0]
 	last := files[len(files)-1]
 	require.NoError(t, os.Remove(getPath(last)))
+	options.ExpectedEnd = ExpectedEnd{Op: last.FirstOp}
 	_, err := restoreNewCluster(t, options)
-	require.ErrorIs(t, err, ErrArchiveGap, "are missing")
-	requireProblem(t, "are missing", root)
-	_, err = readChangedOps(t, options, 0)
-	require.ErrorIs(t, err, ErrArchiveGap, "are missing")
-	options.LastOp = last.FirstOp - 1
+	require.ErrorText(t, err, "ends before the expected op")
+	report, err := VerifyPath(root)
+	require.NoError(t, err)
+	require.NoError(t,
+		CheckContinuity(t.Context(), []*Report{report}, ContinuityOptions{ExpectedEnd: options.ExpectedEnd}))
+	require.ErrorText(t, fmt.Errorf("%q", report.Problems), "ends before the expected op")
+	options.ExpectedEnd, options.LastOp = ExpectedEnd{}, last.FirstOp-1
 	requireRestoredOp(t, options, options.LastOp)
-}
-
-func TestListingThatMissesTheNewestFileIsRepeated(t *testing.T) {
-	options, listingCount := createRestoreOptions(t), 0
-	histories, err := repeatListing(func() ([]*ArchivedHistory, error) {
-		histories, err := listHistoriesOnce(options.ArchiveDirectories, isArchiveSubdirectory)
-		if listingCount++; listingCount <= 2 {
-			histories[0].Files = histories[0].Files[:len(histories[0].Files)-1]
-		}
-		return histories, err
-	})
-	require.NoError(t, errors.Join(err, histories[0].checkEndMarkers()))
 }
 
 // createPrunableArchive returns an archive with checkpoints at ops 30 and 90, and a backup with one at op 60.
 func createPrunableArchive(t *testing.T) RestoreOptions {
 	root := t.TempDir()
-	archive := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
-	replica := replaytest.NewReplica(t, 1, storage.Options{SegmentSize: 16 << 10, Archive: archive})
+	archiveFiles := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
+	replica := replaytest.NewReplica(t, 1, storage.Options{
+		SegmentSize: 16 << 10, Archives: storetest.NewStores(archiveFiles),
+	})
 	options := RestoreOptions{Application: replica.Source.Application,
 		BackupPath: filepath.Join(t.TempDir(), "backup"), ArchiveDirectories: []string{root}}
 	for index := range 3 {
 		executePrepares(t, replica, 30)
 		if manifest := replica.WriteCheckpoint(); index != 1 {
-			require.NoError(t, replica.Source.Storage.ArchiveCheckpoint(t.Context(), manifest, archive, 0))
+			require.NoError(t, replica.Source.Storage.ArchiveCheckpoint(t.Context(), manifest,
+				objectstore.NewDirectory(archiveFiles), 0))
 			continue
 		}
 		_, err := Save(bytes.NewReader(writeBackup(t, replica)), options.BackupPath, 0)
@@ -76,10 +74,10 @@ func createPrunableArchive(t *testing.T) RestoreOptions {
 }
 
 func readChangedOps(t *testing.T, options RestoreOptions, firstOp uint64) (ops []uint64, err error) {
-	histories, err := ListHistories(options.ArchiveDirectories)
+	histories, err := archive.ListHistories(options.ArchiveDirectories)
 	require.NoError(t, err)
 	options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
-	err = histories[0].ReadChanges(t.Context(), options.newState, firstOp, 0,
+	err = ReadChanges(t.Context(), histories[0], options.newState, firstOp, 0,
 		func(header *wire.PrepareHeader, _ executor.Changes) error {
 			ops = append(ops, header.Op)
 			return nil
@@ -123,22 +121,22 @@ func TestPruneKeepsTheBaseOfTheOpsAfterTheBackup(t *testing.T) {
 	require.ErrorIs(t, err, storage.ErrNotRetained, "start at op 91")
 }
 
-// fullFileSystem creates no file.
-type fullFileSystem struct{ vfs.FileSystem }
+// fullStore has no space for a checkpoint.
+type fullStore struct{ objectstore.Store }
 
-func (f fullFileSystem) Open(name string, create bool) (vfs.File, error) {
-	if create {
-		return nil, vfs.ErrNoSpace
+func (s fullStore) CreateObject(name string, write func(io.Writer) error) error {
+	if _, isCheckpoint := storage.ParseArchivedCheckpointName(name); isCheckpoint {
+		return vfs.ErrNoSpace
 	}
-	return f.FileSystem.Open(name, false)
+	return s.Store.CreateObject(name, write)
 }
 
 func TestPruneOfAFullVolumeKeepsAnEarlierBase(t *testing.T) {
 	options := createPrunableArchive(t)
 	plan, err := PlanPrune(options.BackupPath, options.ArchiveDirectories[0])
 	require.NoError(t, err)
-	for index, file := range plan.history.Files {
-		plan.history.Files[index].Directory = fullFileSystem{file.Directory}
+	for index, store := range plan.history.Stores {
+		plan.history.Stores[index] = fullStore{store}
 	}
 	require.NoError(t, plan.DeleteFiles())
 	requireFirstChangedOp(t, options, 0, 31)
@@ -193,14 +191,15 @@ func TestRestoreAcceptsAnAddedLimitWithItsDefault(t *testing.T) {
 func TestRestoreRefusesTwoBranchesOfOneHistory(t *testing.T) {
 	options := createRestoreOptions(t)
 	directory := filepath.Join(options.ArchiveDirectories[0], "replica-2")
-	archive := vfs.NewArchiveFileSystem(directory)
-	executePrepares(t, replaytest.NewReplica(t, 2, storage.Options{SegmentSize: 16 << 10, Archive: archive}), 30)
-	files, err := storage.ListArchive(archive)
+	archiveFiles := vfs.NewArchiveFileSystem(directory)
+	executePrepares(t, replaytest.NewReplica(t, 2, storage.Options{SegmentSize: 16 << 10,
+		Archives: storetest.NewStores(archiveFiles)}), 30)
+	files, err := storage.ListArchive(objectstore.NewDirectory(archiveFiles))
 	require.NoError(t, err)
 	for _, file := range files {
 		name := file.GetName()
 		file.ReplicaIndex = 2
-		require.NoError(t, archive.Rename(name, file.GetName()))
+		require.NoError(t, archiveFiles.Rename(name, file.GetName()))
 	}
 	_, err = restoreNewCluster(t, options)
 	require.ErrorText(t, err, "abandoned branch")

@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 func executePrepares(t testing.TB, replica *replaytest.Replica, count int) {
@@ -44,9 +45,11 @@ func computeExpectedHash(t *testing.T, lastOp int) wire.Checksum {
 // op 30, and an archive beyond op 80.
 func createRestoreOptions(t *testing.T) RestoreOptions {
 	directory := t.TempDir()
-	archive, err := vfs.NewOSFileSystem(filepath.Join(directory, "archive", "replica-0"))
+	archiveFiles, err := vfs.NewOSFileSystem(filepath.Join(directory, "archive", "replica-0"))
 	require.NoError(t, err)
-	replica := replaytest.NewReplica(t, 1, storage.Options{SegmentSize: 16 << 10, Archive: archive})
+	replica := replaytest.NewReplica(t, 1, storage.Options{
+		SegmentSize: 16 << 10, Archives: storetest.NewStores(archiveFiles),
+	})
 	executePrepares(t, replica, 20)
 	replica.WriteCheckpoint()
 	executePrepares(t, replica, 10)
@@ -127,7 +130,7 @@ func TestDamagedArchiveIsAnErrorUnlessAnotherCopyFillsIt(t *testing.T) {
 	require.NoError(t, os.CopyFS(intact, os.DirFS(options.ArchiveDirectories[0])))
 	files := listFiles(t, options)
 	damaged := files[len(files)/2]
-	require.NoError(t, os.Truncate(filepath.Join(damaged.Directory.String(), damaged.GetName()), 100))
+	require.NoError(t, os.Truncate(filepath.Join(damaged.Store.String(), damaged.GetName()), 100))
 
 	report, err := VerifyPath(options.ArchiveDirectories[0])
 	if err != nil || len(report.Problems) != 2 {

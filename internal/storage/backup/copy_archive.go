@@ -19,14 +19,19 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
-const startSuffix = ".start"
+const (
+	startSuffix = ".start"
+	// maxListingCount bounds the listings of a directory whose files vanish during the copy.
+	maxListingCount = 5
+)
 
-// copiedSuffixes has the end markers first, since a running replica advances them after its files.
-var copiedSuffixes = []string{".end", startSuffix, originSuffix, ".checkpoint", archiveSuffix}
+var copiedSuffixes = []string{startSuffix, archive.OriginSuffix, ".checkpoint", ".archive"}
 
 // archiveCopier adds files to the archive directory of one restored replica.
 type archiveCopier struct {
@@ -43,9 +48,9 @@ type archiveCopier struct {
 
 // restoreEvents checks the archived events of lineage before it copies any of them.
 func (o *RestoreOptions) restoreEvents(
-	ctx context.Context, lineage changestream.Lineage, histories []*ArchivedHistory,
+	ctx context.Context, lineage changestream.Lineage, histories []*archive.History,
 ) error {
-	if o.Cluster.ArchiveDirectory == "" || len(lineage) == 0 {
+	if !o.Cluster.HasArchive() || len(lineage) == 0 {
 		return nil
 	}
 	histories, err := o.findEventHistories(lineage, histories)
@@ -63,13 +68,17 @@ func (o *RestoreOptions) restoreEvents(
 // copyEarlierHistories makes the archive files of lineage, and of the predecessors of its histories, readable for each
 // restored replica in its own directory, so that the loss of one directory loses no event.
 func (o *RestoreOptions) copyEarlierHistories(
-	ctx context.Context, lineage changestream.Lineage, histories []*ArchivedHistory,
+	ctx context.Context, lineage changestream.Lineage, histories []*archive.History,
 ) error {
 	lineage = extendLineage(lineage, histories)
+	var targets []string
 	for _, index := range o.ReplicaIndexes {
-		copier := o.newArchiveCopier(index)
+		targets = append(targets, o.Cluster.GetArchiveStores(index)...)
+	}
+	for _, target := range slices.Compact(slices.Sorted(slices.Values(targets))) {
+		copier := o.newArchiveCopier(target)
 		for _, earlier := range lineage {
-			for _, history := range findHistoryWithPredecessors(histories, earlier.ID) {
+			for _, history := range archive.FindHistoryWithPredecessors(histories, earlier.ID) {
 				copier.skipRedundantPeerFiles(history)
 				if err := copier.copyHistory(ctx, history); err != nil {
 					return err
@@ -80,19 +89,22 @@ func (o *RestoreOptions) copyEarlierHistories(
 	return nil
 }
 
-func (o *RestoreOptions) newArchiveCopier(replicaIndex int) archiveCopier {
+func (o *RestoreOptions) newArchiveCopier(target string) archiveCopier {
 	copier := archiveCopier{
-		targetDirectory: o.Cluster.GetArchiveDirectory(replicaIndex),
+		targetDirectory: target,
 		isPresent:       map[string]bool{}, peerPaths: map[string]string{},
 	}
+	directories := []string{target}
 	for index := range o.Cluster.Replicas {
-		directory := o.Cluster.GetArchiveDirectory(index)
+		directories = append(directories, o.Cluster.GetArchiveStores(index)...)
+	}
+	for _, directory := range slices.Compact(slices.Sorted(slices.Values(directories))) {
 		entries, err := os.ReadDir(directory) // An unreadable directory supplies no file.
-		if index == replicaIndex {
+		if directory == target {
 			copier.isTargetUnreadable = err != nil && !errors.Is(err, fs.ErrNotExist)
 		}
 		for _, entry := range entries {
-			if index == replicaIndex {
+			if directory == target {
 				copier.isPresent[entry.Name()] = true
 			} else {
 				copier.peerPaths[entry.Name()] = filepath.Join(directory, entry.Name())
@@ -103,7 +115,7 @@ func (o *RestoreOptions) newArchiveCopier(replicaIndex int) archiveCopier {
 }
 
 // skipRedundantPeerFiles adds to isPresent the files of history in peerPaths that targetDirectory does not need.
-func (c archiveCopier) skipRedundantPeerFiles(history *ArchivedHistory) {
+func (c archiveCopier) skipRedundantPeerFiles(history *archive.History) {
 	var ranges []catalog.OpRange
 	for name := range c.isPresent {
 		if file, isValid := storage.ParseArchiveName(name); isValid && file.HistoryID == history.ID {
@@ -127,25 +139,11 @@ func (c archiveCopier) skipRedundantPeerFiles(history *ArchivedHistory) {
 	}
 }
 
-// findHistoryWithPredecessors omits those that are not among histories. The history id is the last.
-func findHistoryWithPredecessors(histories []*ArchivedHistory, id wire.HistoryID) (found []*ArchivedHistory) {
-	var historyIDs []wire.HistoryID
-	for _, history := range histories {
-		historyIDs = append(historyIDs, history.ID)
-	}
-	for _, id := range append(storage.FindPredecessors(id, historyIDs), id) {
-		if history := findHistory(histories, id); history != nil {
-			found = append(found, history)
-		}
-	}
-	return found
-}
-
-func (c archiveCopier) copyHistory(ctx context.Context, history *ArchivedHistory) (err error) {
+func (c archiveCopier) copyHistory(ctx context.Context, history *archive.History) (err error) {
 	c.readErrors = map[string]error{}
 	for _, suffix := range copiedSuffixes {
-		for _, directory := range history.directories {
-			// A running replica replaces its newest file.
+		for _, directory := range history.Stores {
+			// A running replica merges its small files.
 			for range maxListingCount {
 				if err = c.copyFiles(ctx, directory, history, suffix); !errors.Is(err, fs.ErrNotExist) {
 					break
@@ -167,18 +165,18 @@ func (c archiveCopier) copyHistory(ctx context.Context, history *ArchivedHistory
 
 // isRedundant reports whether the present files make the file name of historyID unnecessary for the change feed.
 func (c archiveCopier) isRedundant(name string, historyID wire.HistoryID) bool {
-	var files []ArchiveFile
+	var files []archive.File
 	baseOps := []uint64{0}
 	for presentName := range c.isPresent {
 		if file, isValid := storage.ParseArchiveName(presentName); isValid && file.HistoryID == historyID {
-			files = append(files, ArchiveFile{ArchiveFile: file})
+			files = append(files, archive.File{ArchiveFile: file, LastKeptOp: file.LastOp})
 		} else if base, isValid := storage.ParseArchivedCheckpointName(presentName); isValid &&
 			base.HistoryID == historyID {
 			baseOps = append(baseOps, base.Op)
 		}
 	}
 	hasOps := func(firstOp, lastOp uint64) bool {
-		found := findRange(files, lastOp)
+		found := archive.FindRange(files, lastOp)
 		return firstOp > lastOp || found.LastOp >= lastOp && found.FirstOp <= firstOp
 	}
 	if file, isValid := storage.ParseArchiveName(name); isValid {
@@ -187,24 +185,23 @@ func (c archiveCopier) isRedundant(name string, historyID wire.HistoryID) bool {
 	if base, isValid := storage.ParseArchivedCheckpointName(name); isValid {
 		return slices.ContainsFunc(baseOps, func(op uint64) bool { return op <= base.Op && hasOps(op+1, base.Op) })
 	}
-	_, isEndMarker := storage.ParseEndMarkerName(name) // A restore reports it if too few of them remain.
-	return isEndMarker || c.isPresent[name]
+	return c.isPresent[name]
 }
 
 func (c archiveCopier) copyFiles(
-	ctx context.Context, source vfs.FileSystem, history *ArchivedHistory, suffix string,
+	ctx context.Context, source objectstore.Store, history *archive.History, suffix string,
 ) error {
-	names, err := source.List()
+	names, err := source.ListObjects()
 	isTarget := isSameFile(source.String(), c.targetDirectory)
 	for _, name := range names {
 		if !strings.HasPrefix(name, history.ID.String()) || !strings.HasSuffix(name, suffix) {
 			continue
 		}
-		if isTarget && history.isIntactOnlyElsewhere(source, name) {
+		if isTarget && isIntactOnlyElsewhere(history, source, name) {
 			return fmt.Errorf("%s is corrupt, and another archive has an intact copy; move it away",
 				filepath.Join(c.targetDirectory, name))
 		}
-		if c.isPresent[name] || history.isIntactOnlyElsewhere(source, name) {
+		if c.isPresent[name] || isIntactOnlyElsewhere(history, source, name) {
 			continue
 		}
 		switch err := cmp.Or(ctx.Err(), c.linkOrCopyFile(filepath.Join(source.String(), name))); {
@@ -221,19 +218,21 @@ func (c archiveCopier) copyFiles(
 
 // isIntactOnlyElsewhere reports whether the log file or checkpoint name is corrupt in source, and intact in another
 // directory of h. It reads no file whose name is unique.
-func (h *ArchivedHistory) isIntactOnlyElsewhere(source vfs.FileSystem, name string) bool {
-	var isIntact func(directory vfs.FileSystem) bool
+func isIntactOnlyElsewhere(h *archive.History, source objectstore.Store, name string) bool {
+	var isIntact func(directory objectstore.Store) bool
 	if file, isValid := storage.ParseArchiveName(name); isValid {
-		isIntact = func(directory vfs.FileSystem) bool {
+		isIntact = func(directory objectstore.Store) bool {
 			_, err := file.Read(directory)
 			return err == nil
 		}
 	} else if base, isValid := storage.ParseArchivedCheckpointName(name); isValid {
-		isIntact = func(directory vfs.FileSystem) bool { return h.verifyBase(archivedBase{base, directory}) == nil }
+		isIntact = func(directory objectstore.Store) bool {
+			return h.VerifyBase(archive.Base{ArchivedCheckpoint: base, Store: directory}) == nil
+		}
 	} else {
 		return false
 	}
-	others := slices.DeleteFunc(slices.Clone(h.directories), func(directory vfs.FileSystem) bool {
+	others := slices.DeleteFunc(slices.Clone(h.Stores), func(directory objectstore.Store) bool {
 		path := filepath.Join(directory.String(), name)
 		_, err := os.Stat(path)
 		return err != nil || isSameFile(path, filepath.Join(source.String(), name))
@@ -247,8 +246,8 @@ func (c archiveCopier) linkOrCopyFile(sourcePath string) error {
 	if err := target.SyncDirectory(); err != nil { // It creates the directory.
 		return err
 	}
-	if extension := filepath.Ext(sourcePath); extension == startSuffix || extension == originSuffix {
-		return storage.CreateEmptyFile(target, filepath.Base(sourcePath)) // Its name is its content.
+	if extension := filepath.Ext(sourcePath); extension == startSuffix || extension == archive.OriginSuffix {
+		return objectstore.CreateIfMissing(objectstore.Open(c.targetDirectory), filepath.Base(sourcePath), nil)
 	}
 	targetPath := filepath.Join(c.targetDirectory, filepath.Base(sourcePath))
 	tryLink := func(path string) bool {

@@ -9,18 +9,19 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // copyLatestHistory copies directories for a state that records only the latest history, and returns the new archive.
 func copyLatestHistory(t *testing.T, directories ...string) string {
-	histories, err := ListHistories(directories)
+	histories, err := archive.ListHistories(directories)
 	require.NoError(t, err)
 	options := RestoreOptions{Cluster: replaytest.NewCluster(wire.ClusterID{4}), ReplicaIndexes: []int{0}}
 	options.Cluster.ArchiveDirectory = t.TempDir()
 	latest := histories[len(histories)-1]
-	lineage := changestream.Lineage{{ID: latest.ID, LastOp: latest.getLastOp()}}
+	lineage := changestream.Lineage{{ID: latest.ID, LastOp: latest.GetLastOp()}}
 	require.NoError(t, options.copyEarlierHistories(t.Context(), lineage, histories))
 	return options.Cluster.ArchiveDirectory
 }
@@ -28,28 +29,28 @@ func copyLatestHistory(t *testing.T, directories ...string) string {
 func TestArchiveCopyIncludesAHistoryThatTheStateDoesNotRecord(t *testing.T) {
 	options, root := createRestoreOptions(t), t.TempDir()
 	archiveRestoredHistory(t, options, root)
-	histories, err := ListHistories([]string{copyLatestHistory(t, append(options.ArchiveDirectories, root)...)})
+	histories, err := archive.ListHistories([]string{copyLatestHistory(t, append(options.ArchiveDirectories, root)...)})
 	require.NoError(t, err)
 	if len(histories) != 2 || histories[0].Files[0].FirstOp != 1 {
 		t.Fatalf("the copy has %d histories from op %d, expected 2 from op 1", len(histories),
 			histories[0].Files[0].FirstOp)
 	}
 	options.otherArchives = []otherArchive{{histories[:1], os.ErrInvalid}}
-	lineage := changestream.Lineage{{ID: restoredHistoryID, LastOp: histories[1].getLastOp()}}
+	lineage := changestream.Lineage{{ID: restoredHistoryID, LastOp: histories[1].GetLastOp()}}
 	require.NoError(t, options.checkOtherArchives(lineage, histories))
 }
 
 func TestArchiveCopyPrefersTheIntactFileOfOneName(t *testing.T) {
 	intactDirectory := t.TempDir()
-	archive := vfs.NewArchiveFileSystem(filepath.Join(intactDirectory, "replica-0"))
-	restartAndArchive(t, newReplicaWithRecycledLog(t, archive), archive)
+	archiveFiles := vfs.NewArchiveFileSystem(filepath.Join(intactDirectory, "replica-0"))
+	restartAndArchive(t, newReplicaWithRecycledLog(t, archiveFiles), archiveFiles)
 	for _, pattern := range []string{"*.archive", "*.checkpoint"} {
 		corruptDirectory := t.TempDir()
 		require.NoError(t, os.CopyFS(corruptDirectory, os.DirFS(intactDirectory)))
 		path := findPaths(t, corruptDirectory, pattern)[0]
 		expected, err := os.Stat(path)
 		require.NoError(t, err)
-		require.NoError(t, os.Truncate(path, expected.Size()/2))
+		require.NoError(t, os.Truncate(path, 100)) // The second half of a file may be padding.
 		copied := copyLatestHistory(t, corruptDirectory, intactDirectory)
 		actual, err := os.Stat(findPaths(t, copied, expected.Name())[0])
 		require.NoError(t, err)
@@ -84,10 +85,10 @@ func TestArchiveCopyRefusesACorruptFileInItsTarget(t *testing.T) {
 	require.NoError(t, os.CopyFS(target, os.DirFS(source)))
 	corruptPath := findPaths(t, target, "*.archive")[0]
 	require.NoError(t, os.Truncate(corruptPath, 100))
-	histories, err := ListHistories([]string{source, target})
+	histories, err := archive.ListHistories([]string{source, target})
 	require.NoError(t, err)
 	options.Cluster, options.ReplicaIndexes = replaytest.NewCluster(wire.ClusterID{4}), []int{0}
 	options.Cluster.ArchiveDirectory = target
-	lineage := changestream.Lineage{{ID: histories[0].ID, LastOp: histories[0].getLastOp()}}
+	lineage := changestream.Lineage{{ID: histories[0].ID, LastOp: histories[0].GetLastOp()}}
 	require.ErrorText(t, options.copyEarlierHistories(t.Context(), lineage, histories), corruptPath)
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -24,7 +25,7 @@ func TestArchiveCopyOmitsOnlyAnUnreadableFileThatOthersReplace(t *testing.T) {
 	for unreadableName, isRedundant := range map[string]bool{
 		formatLogName(11, 30, 0): true, formatLogName(10, 30, 0): false, formatLogName(11, 31, 0): false,
 		formatBaseName(25): true, formatBaseName(10): false,
-		storage.EndMarker{HistoryID: id}.GetName(): true, storage.StartMarker{HistoryID: id, Op: 10}.GetName(): true,
+		storage.StartMarker{HistoryID: id, Op: 10}.GetName(): true,
 	} {
 		source, target := t.TempDir(), t.TempDir()
 		// A directory can be neither hard-linked nor read.
@@ -32,7 +33,7 @@ func TestArchiveCopyOmitsOnlyAnUnreadableFileThatOthersReplace(t *testing.T) {
 		for _, name := range readableNames {
 			require.NoError(t, os.WriteFile(filepath.Join(source, name), nil, 0o600))
 		}
-		history := &ArchivedHistory{ID: id, directories: []vfs.FileSystem{vfs.NewArchiveFileSystem(source)}}
+		history := &archive.History{ID: id, Stores: []objectstore.Store{objectstore.Open(source)}}
 		err := archiveCopier{targetDirectory: target, isPresent: map[string]bool{}}.copyHistory(t.Context(), history)
 		if !isRedundant {
 			require.ErrorText(t, err, unreadableName)
@@ -65,7 +66,7 @@ func TestArchiveCopyTakesOnlyTheMissingOpsFromAPeerDirectory(t *testing.T) {
 		require.NoError(t, os.MkdirAll(directory, 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(directory, file.GetName()), nil, 0o600))
 	}
-	histories, err := ListHistories([]string{options.Cluster.ArchiveDirectory})
+	histories, err := archive.ListHistories([]string{options.Cluster.ArchiveDirectory})
 	require.NoError(t, err)
 	require.NoError(t, options.copyEarlierHistories(t.Context(), changestream.Lineage{{ID: id, LastOp: 20}}, histories))
 	for file, expected := range isExpected {
@@ -82,7 +83,7 @@ func TestRestoreOfAnEventLogRefusesAGapAndAMissingStart(t *testing.T) {
 	checkWithFile := func(firstOp, lastOp uint64) error {
 		name := storage.ArchiveFile{HistoryID: id, FirstOp: firstOp, LastOp: lastOp}.GetName()
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
-		histories, err := ListHistories([]string{directory})
+		histories, err := archive.ListHistories([]string{directory})
 		require.NoError(t, err)
 		_, err = options.findEventHistories(changestream.Lineage{{ID: id, LastOp: 30}}, histories)
 		return err

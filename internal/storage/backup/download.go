@@ -121,7 +121,7 @@ func (o *DownloadOptions) downloadFrom(ctx context.Context, replicaIndex int, pl
 	}
 	defer body.Close()
 	input, prefix := watchedReader{body, watchdog}, &bytes.Buffer{}
-	header, err := readHeader(io.TeeReader(input, prefix))
+	header, err := ReadHeader(io.TeeReader(input, prefix))
 	if err == nil {
 		err = plan.checkHeader(header)
 	}

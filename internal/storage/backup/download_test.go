@@ -20,6 +20,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // fakeReplica serves a backup up to the commit op of its latest status.
@@ -108,10 +109,10 @@ func TestDownloadIgnoresAnotherHistory(t *testing.T) {
 func TestBackupOfDataInTheLogNeedsAWorkingArchive(t *testing.T) {
 	fullArchive := vfs.NewMemoryFileSystem(512, 1)
 	fullArchive.SetCapacity(1)
-	for expectedText, archive := range map[string]vfs.FileSystem{
+	for expectedText, archiveFiles := range map[string]vfs.FileSystem{
 		"set archive_directory": nil, "the archive ends at op 0, before op 3": fullArchive,
 	} {
-		source := replaytest.NewReplica(t, 1, storage.Options{Archive: archive})
+		source := replaytest.NewReplica(t, 1, storage.Options{Archives: storetest.NewStores(archiveFiles)})
 		source.Source.Application.KeepsDataInLog = true
 		executePrepares(t, source, 3)
 		source.Source.Storage.Log.FlushArchive()

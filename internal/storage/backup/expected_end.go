@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 )
 
 // An old copy of an archive, or one that the cluster has left, looks like a complete one. So only the operator can say
@@ -63,18 +64,18 @@ func describeShortfall(shortfall time.Duration) string {
 }
 
 // CheckExpectedEnd fails unless the files of h reach expected.
-func (h *ArchivedHistory) CheckExpectedEnd(expected ExpectedEnd) error {
-	return h.CheckEndAt(h.getLastOp(), expected)
+func CheckExpectedEnd(h *archive.History, expected ExpectedEnd) error {
+	return CheckEndAt(h, h.GetLastOp(), expected)
 }
 
 // CheckEndAt fails unless the ops of h up to lastOp reach expected.
-func (h *ArchivedHistory) CheckEndAt(lastOp uint64, expected ExpectedEnd) error {
+func CheckEndAt(h *archive.History, lastOp uint64, expected ExpectedEnd) error {
 	if expected.IsZero() {
 		return nil
 	}
-	head, exists := h.readHeader(lastOp)
+	head, exists := h.ReadHeader(lastOp)
 	if !exists {
-		return fmt.Errorf("%w %d of history %s: no copy is intact", ErrArchiveGap, lastOp, h.ID)
+		return fmt.Errorf("%w %d of history %s: no copy is intact", archive.ErrGap, lastOp, h.ID)
 	}
 	return expected.checkHead(head)
 }

@@ -13,11 +13,14 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 func TestOldCopyOfTheArchiveIsRefused(t *testing.T) {
 	directory, oldCopy := t.TempDir(), t.TempDir()
-	replica := replaytest.NewReplica(t, 1, storage.Options{Archive: vfs.NewArchiveFileSystem(directory)})
+	replica := replaytest.NewReplica(t, 1, storage.Options{
+		Archives: storetest.NewStores(vfs.NewArchiveFileSystem(directory)),
+	})
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	_, err := Save(bytes.NewReader(writeBackup(t, replica)), backupPath, 0)
 	require.NoError(t, err)
@@ -27,11 +30,11 @@ func TestOldCopyOfTheArchiveIsRefused(t *testing.T) {
 	executePrepares(t, replica, 5)
 	replica.Source.Storage.Log.FlushArchive()
 
-	runRestore := func(archive string, expectedEnd ExpectedEnd, stopPoint StopPoint) error {
+	runRestore := func(archiveFiles string, expectedEnd ExpectedEnd, stopPoint StopPoint) error {
 		cluster := replaytest.NewCluster(wire.ClusterID{2})
 		cluster.DataDirectory = t.TempDir()
 		result, err := Restore(t.Context(), RestoreOptions{Application: replica.Source.Application, Cluster: cluster,
-			BackupPath: backupPath, ArchiveDirectories: []string{archive}, ExpectedEnd: expectedEnd,
+			BackupPath: backupPath, ArchiveDirectories: []string{archiveFiles}, ExpectedEnd: expectedEnd,
 			StopPoint: stopPoint})
 		if err == nil && result.Head.Op != 10 {
 			t.Errorf("the restore ends at op %d, expected 10", result.Head.Op)

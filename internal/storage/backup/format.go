@@ -129,8 +129,8 @@ func (r *frameReader) readFrame() ([]byte, error) {
 // Verify reads a whole backup and checks every checksum and the chain of the log.
 func Verify(input io.Reader) (*Summary, error) { return readBackup(input, visitor{}) }
 
-// readHeader reads only the start of a backup.
-func readHeader(input io.Reader) (header Header, err error) {
+// ReadHeader reads only the start of a backup.
+func ReadHeader(input io.Reader) (header Header, err error) {
 	_, err = (&frameReader{input: bufio.NewReaderSize(input, readBufferSize)}).readPreamble(&header)
 	return header, err
 }

@@ -3,14 +3,13 @@ package backup
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -28,7 +27,7 @@ func TestRestoreResumesFromACheckpointAfterAGap(t *testing.T) {
 	options.LastOp = 95
 	_, err := restoreNewCluster(t, options)
 	options.HistoryID = wire.HistoryID{1}
-	require.ErrorIs(t, err, ErrArchiveGap, "--history "+options.HistoryID.String())
+	require.ErrorIs(t, err, archive.ErrGap, "--history "+options.HistoryID.String())
 	result, err := restoreNewCluster(t, options)
 	require.NoError(t, err)
 	if result.StateHash != computeExpectedHash(t, 95) {
@@ -36,26 +35,7 @@ func TestRestoreResumesFromACheckpointAfterAGap(t *testing.T) {
 	}
 	options.LastOp = 89
 	_, err = restoreNewCluster(t, options)
-	require.ErrorIs(t, err, ErrArchiveGap, "but continues after it")
-}
-
-func TestHistoryWithOnlyEndMarkersIsReported(t *testing.T) {
-	options := createRestoreOptions(t)
-	root := options.ArchiveDirectories[0]
-	archive := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
-	later := replaytest.NewReplica(t, 2, storage.Options{Archive: archive})
-	laterID := wire.HistoryID{7}
-	require.NoError(t, later.Source.Storage.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: laterID}))
-	executePrepares(t, later, 5)
-	later.Source.Storage.Log.FlushArchive()
-	require.NoError(t, os.Remove(findPaths(t, root, laterID.String()+"*.archive")[0]))
-
-	_, err := restoreNewCluster(t, options)
-	require.ErrorText(t, err, laterID.String())
-	requireProblem(t, laterID.String(), options.BackupPath, root)
-	options.HistoryID = wire.HistoryID{1}
-	_, err = restoreNewCluster(t, options)
-	require.NoError(t, err)
+	require.ErrorIs(t, err, archive.ErrGap, "but continues after it")
 }
 
 func TestOpsBeforeTheOldestBaseAreReported(t *testing.T) {

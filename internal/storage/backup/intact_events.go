@@ -8,12 +8,13 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 // checkEventsAreIntact is checkHasEvents for the content of the files instead of their names. It reads one intact copy
 // of each op, and of each checkpoint at which the change feed must start.
-func (e logExtent) checkEventsAreIntact(ctx context.Context, histories []*ArchivedHistory) error {
+func (e logExtent) checkEventsAreIntact(ctx context.Context, histories []*archive.History) error {
 	parts, restoreOps, prunedOp := e.findParts(histories)
 	intact := slices.Clone(restoreOps)
 	var readErr error
@@ -46,7 +47,7 @@ func (p logPart) readIntactRanges(ctx context.Context) (ranges []catalog.OpRange
 		if lastOp <= intactOp || file.FirstOp > lastOp || ctx.Err() != nil {
 			continue
 		}
-		prepares, err := file.Read(file.Directory)
+		prepares, err := file.ReadPrepares()
 		if readErr = errors.Join(readErr, err); err == nil {
 			ranges, intactOp = appendRange(ranges, file.FirstOp, lastOp), lastOp
 		} else if length, exists := prefixLengths[file.ArchiveFile]; !exists || len(prepares) < length {
@@ -67,9 +68,9 @@ func findOpsWithoutBase(parts []logPart, run catalog.OpRange, prunedOp uint64) (
 		firstOp = prunedOp + 1
 	}
 	for _, part := range parts {
-		for _, base := range part.history.findBases(run.FirstOp, min(run.LastOp, part.lastOp)+1) {
+		for _, base := range part.history.FindBases(run.FirstOp, min(run.LastOp, part.lastOp)+1) {
 			firstOp = cmp.Or(firstOp, base.Op+1)
-			err := part.history.verifyBase(base)
+			err := part.history.VerifyBase(base)
 			if err == nil {
 				return appendRange(nil, firstOp, base.Op), readErr
 			}

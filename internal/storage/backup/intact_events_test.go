@@ -10,17 +10,18 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestRestoreRefusesEarlierEventsWithoutAnIntactCopy(t *testing.T) {
-	fixture, archive := filepath.Join(releaseFixtureRoot, "v3-eventlog"), t.TempDir()
+	fixture, archiveFiles := filepath.Join(releaseFixtureRoot, "v3-eventlog"), t.TempDir()
 	intactArchive := t.TempDir()
-	for _, directory := range []string{archive, intactArchive} {
+	for _, directory := range []string{archiveFiles, intactArchive} {
 		require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(fixture, "archive"))))
 	}
-	file := listFiles(t, RestoreOptions{ArchiveDirectories: []string{archive}})[0]
-	lastHeader, _ := file.readHeader(file.LastOp)
+	file := listFiles(t, RestoreOptions{ArchiveDirectories: []string{archiveFiles}})[0]
+	lastHeader, _ := (&archive.History{Files: []archive.File{file}}).ReadHeader(file.LastOp)
 	content, err := os.ReadFile(getPath(file))
 	require.NoError(t, err)
 	content[bytes.LastIndex(content, lastHeader.Checksum[:])] ^= 1
@@ -33,12 +34,12 @@ func TestRestoreRefusesEarlierEventsWithoutAnIntactCopy(t *testing.T) {
 			AllowsMissingEvents: allowsMissingEvents})
 		return err
 	}
-	err = runRestore(false, archive) // No checkpoint follows op 3, so the later events are unreadable too.
+	err = runRestore(false, archiveFiles) // No checkpoint follows op 3, so the later events are unreadable too.
 	for _, expected := range []string{"ops 3 to 6", file.GetName(), "--allow-missing-events"} {
 		require.ErrorIs(t, err, storage.ErrNotRetained, expected)
 	}
-	require.NoError(t, runRestore(true, archive))
-	require.NoError(t, runRestore(false, archive, intactArchive))
+	require.NoError(t, runRestore(true, archiveFiles))
+	require.NoError(t, runRestore(false, archiveFiles, intactArchive))
 }
 
 func TestRestoreRefusesEarlierEventsWithoutAnIntactCheckpoint(t *testing.T) {
@@ -47,9 +48,9 @@ func TestRestoreRefusesEarlierEventsWithoutAnIntactCheckpoint(t *testing.T) {
 	options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
 	options.Cluster.ArchiveDirectory = t.TempDir()
 	restoreEvents := func() error {
-		histories, err := ListHistories(options.ArchiveDirectories)
+		histories, err := archive.ListHistories(options.ArchiveDirectories)
 		require.NoError(t, err)
-		return options.restoreEvents(t.Context(), histories[0].deriveLineage(), histories)
+		return options.restoreEvents(t.Context(), deriveLineage(histories[0]), histories)
 	}
 	require.NoError(t, restoreEvents())
 	basePath := findPaths(t, options.ArchiveDirectories[0], "*.checkpoint")[0]

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 )
 
 // The log has the digests of only some ops. A digest covers all earlier results, so a later one checks a stop point
@@ -73,18 +74,18 @@ func findLoggedDigest(ctx context.Context, readLog logReader, minOp uint64) (wit
 
 // rebuildCheckedState is rebuildState with the checks of its last op. It sets result.Backup and result.CheckedOp.
 func (o *RestoreOptions) rebuildCheckedState(
-	ctx context.Context, file io.ReadSeeker, header Header, history *ArchivedHistory, result *RestoreResult,
+	ctx context.Context, file io.ReadSeeker, header Header, history *archive.History, result *RestoreResult,
 ) (state *replay.State, err error) {
 	if state, result.Backup, err = o.rebuildState(ctx, file, header, history); err != nil {
 		return state, err
 	}
 	head, digest := state.Head, state.Executor.GetResultsDigest()
-	readLog := func(visit func(*wire.Prepare) error) error { return readArchivedLog(history.Files, head, visit) }
+	readLog := func(visit func(*wire.Prepare) error) error { return archive.ReadLog(history.Files, head, visit) }
 	if history.ID == header.HistoryID && head.Op <= header.LastOp {
 		readLog = newBackupLogReader(file, result.Backup, history.Files)
 	} else if o.StopPoint != (StopPoint{}) { // Otherwise the chain of checksums has reached the end of the archive.
-		if fork := history.findFork(ctx, head.Op); fork.err != nil && fork.op <= head.Op {
-			return state, fork.err
+		if fork := history.FindFork(ctx, head.Op); fork.Err != nil && fork.Op <= head.Op {
+			return state, fork.Err
 		}
 	}
 	if result.CheckedOp, err = checkLastResults(ctx, state, readLog); err != nil || state.Head == head {

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
@@ -21,26 +22,26 @@ type logExtent struct {
 
 // logPart is a history whose ops up to lastOp belong to a logExtent.
 type logPart struct {
-	history *ArchivedHistory
+	history *archive.History
 	lastOp  uint64
 }
 
 // findParts returns those among histories, oldest first, the ops that restores have added, and the last pruned op.
 func (e logExtent) findParts(
-	histories []*ArchivedHistory,
+	histories []*archive.History,
 ) (parts []logPart, restoreOps []catalog.OpRange, prunedOp uint64) {
 	lineage := extendLineage(e.lineage, histories)
 	for index, earlier := range slices.Backward(lineage) {
 		restoreOp := lineage[index+1:].GetLastRestoreOp()
 		restoreOps = appendRange(restoreOps, max(restoreOp, 1), restoreOp)
-		for _, history := range findHistoryWithPredecessors(histories, earlier.ID) {
+		for _, history := range archive.FindHistoryWithPredecessors(histories, earlier.ID) {
 			lastOp := earlier.LastOp
 			if ended, exists := e.catalog.FindHistory(history.ID); exists {
 				lastOp = min(lastOp, ended.LastOp)
 			}
 			parts = append(parts, logPart{history, lastOp})
-			if history.startOp > restoreOp { // The prune may be later than the catalog.
-				prunedOp = max(prunedOp, min(history.startOp, lastOp))
+			if history.StartOp > restoreOp { // The prune may be later than the catalog.
+				prunedOp = max(prunedOp, min(history.StartOp, lastOp))
 			}
 		}
 	}
@@ -56,7 +57,7 @@ func appendRange(ranges []catalog.OpRange, firstOp, lastOp uint64) []catalog.OpR
 }
 
 // findMissingRanges returns the ops that histories lack, and that neither a prune nor an accepted gap explains.
-func (e logExtent) findMissingRanges(histories []*ArchivedHistory) []catalog.OpRange {
+func (e logExtent) findMissingRanges(histories []*archive.History) []catalog.OpRange {
 	parts, explained, prunedOp := e.findParts(histories)
 	for _, part := range parts {
 		for _, file := range part.history.Files {
@@ -67,24 +68,24 @@ func (e logExtent) findMissingRanges(histories []*ArchivedHistory) []catalog.OpR
 }
 
 // findUnlistedPaths returns the stores that histories do not include. Version 0.4 names them in a file of the archive.
-func (e logExtent) findUnlistedPaths(histories []*ArchivedHistory) (paths []string) {
+func (e logExtent) findUnlistedPaths(histories []*archive.History) (paths []string) {
 	for _, store := range e.catalog.Stores {
 		paths = append(paths, store.URL)
 	}
 	for _, history := range histories {
-		for _, directory := range history.directories {
+		for _, directory := range history.Stores {
 			namedPaths, _, _ := storage.ReadPathsFile(directory, storage.EarlierPathsFileName) // They are only hints.
 			paths = append(paths, namedPaths...)
 		}
 	}
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(paths))), func(path string) bool {
-		resolvedPath, _ := resolvePath(path)
-		return len(histories) > 0 && histories[0].listedPaths[resolvedPath]
+		resolvedPath, _ := archive.ResolvePath(path)
+		return len(histories) > 0 && histories[0].Listing.HasFiles[resolvedPath]
 	})
 }
 
 // checkHasEvents fails with storage.ErrNotRetained unless findMissingRanges is empty.
-func (e logExtent) checkHasEvents(histories []*ArchivedHistory) error {
+func (e logExtent) checkHasEvents(histories []*archive.History) error {
 	missing := e.findMissingRanges(histories)
 	if len(missing) == 0 {
 		return nil
@@ -98,7 +99,7 @@ func (e logExtent) checkHasEvents(histories []*ArchivedHistory) error {
 }
 
 // addUnlistedPaths repeats the listing of histories with the available stores, as long as it lacks ops.
-func (e logExtent) addUnlistedPaths(histories []*ArchivedHistory) (_ []*ArchivedHistory, err error) {
+func (e logExtent) addUnlistedPaths(histories []*archive.History) (_ []*archive.History, err error) {
 	var addedPaths []string
 	for err == nil && len(histories) > 0 && len(e.findMissingRanges(histories)) > 0 {
 		paths := slices.DeleteFunc(e.findUnlistedPaths(histories), func(path string) bool {
@@ -109,7 +110,8 @@ func (e logExtent) addUnlistedPaths(histories []*ArchivedHistory) (_ []*Archived
 			break
 		}
 		addedPaths = append(addedPaths, paths...)
-		histories, err = ListHistories(append(slices.Sorted(maps.Keys(histories[0].listedPaths)), paths...))
+		histories, err = archive.ListHistories(append(slices.Sorted(maps.Keys(histories[0].Listing.HasFiles)),
+			paths...))
 	}
 	return histories, err
 }
@@ -117,8 +119,8 @@ func (e logExtent) addUnlistedPaths(histories []*ArchivedHistory) (_ []*Archived
 // findEventHistories is addUnlistedPaths, but fails if an op of lineage is missing, unless the operator has given those
 // events up.
 func (o *RestoreOptions) findEventHistories(
-	lineage changestream.Lineage, histories []*ArchivedHistory,
-) ([]*ArchivedHistory, error) {
+	lineage changestream.Lineage, histories []*archive.History,
+) ([]*archive.History, error) {
 	extent := logExtent{lineage, &o.earlierCatalog}
 	histories, err := extent.addUnlistedPaths(histories)
 	if err != nil || o.AllowsMissingEvents || o.SkipsArchive {
@@ -136,31 +138,32 @@ func addMissingEventsHint(err error) error {
 }
 
 // extendLineage appends the older histories of deriveLineage. A restore by version 0.3 records none.
-func extendLineage(lineage changestream.Lineage, histories []*ArchivedHistory) changestream.Lineage {
+func extendLineage(lineage changestream.Lineage, histories []*archive.History) changestream.Lineage {
 	if len(lineage) == 0 {
 		return lineage
 	}
-	oldest := findHistory(histories, lineage[len(lineage)-1].ID)
+	oldest := archive.FindHistory(histories, lineage[len(lineage)-1].ID)
 	if oldest == nil {
 		return lineage
 	}
-	return append(slices.Clip(lineage), oldest.deriveLineage()[1:]...)
+	return append(slices.Clip(lineage), deriveLineage(oldest)[1:]...)
 }
 
 // deriveLineage returns the lineage of a restore of h, as far as the archive shows it. The last entry has no ID if the
 // archive lacks the history from which the oldest one was restored.
-func (h *ArchivedHistory) deriveLineage() changestream.Lineage {
-	lineage := changestream.Lineage{{ID: h.ID, LastOp: h.getLastOp()}}
+func deriveLineage(h *archive.History) changestream.Lineage {
+	lineage := changestream.Lineage{{ID: h.ID, LastOp: h.GetLastOp()}}
 	for {
-		oldest := slices.MinFunc(findHistoryWithPredecessors(h.listedHistories, h.ID), func(a, b *ArchivedHistory) int {
-			return compareFirstOps(a.Files[0], b.Files[0])
+		oldest := slices.MinFunc(archive.FindHistoryWithPredecessors(h.Listing.GetHistories(), h.ID), func(a,
+			b *archive.History) int {
+			return archive.CompareFirstOps(a.Files[0], b.Files[0])
 		})
-		first, _ := oldest.readHeader(oldest.Files[0].FirstOp)
-		if h = oldest.findParent(); h != nil && first.Op-2 < lineage[len(lineage)-1].LastOp {
+		first, _ := oldest.ReadHeader(oldest.Files[0].FirstOp)
+		if h = oldest.FindParent(); h != nil && first.Op-2 < lineage[len(lineage)-1].LastOp {
 			lineage = append(lineage, changestream.EarlierHistory{ID: h.ID, LastOp: first.Op - 2})
 			continue
 		}
-		if first.Op > 2 && (oldest.hasOrigin(first.Parent) || oldest.hasRestoredCheckpoint(first.Op-1)) {
+		if first.Op > 2 && (oldest.HasOrigin(first.Parent) || hasRestoredCheckpoint(oldest, first.Op-1)) {
 			lineage = append(lineage, changestream.EarlierHistory{LastOp: first.Op - 2})
 		}
 		return lineage
@@ -169,13 +172,13 @@ func (h *ArchivedHistory) deriveLineage() changestream.Lineage {
 
 // hasRestoredCheckpoint reports whether h has a checkpoint at op that a restore has written. Its start marker looks
 // like that of a prune.
-func (h *ArchivedHistory) hasRestoredCheckpoint(op uint64) bool {
-	return slices.ContainsFunc(h.checkpoints, func(base archivedBase) bool {
+func hasRestoredCheckpoint(h *archive.History, op uint64) bool {
+	return slices.ContainsFunc(h.Checkpoints, func(base archive.Base) bool {
 		if base.Op != op {
 			return false
 		}
 		// Only a restore writes an op without requests in view 0.
-		manifest, err := base.ReadManifest(base.directory)
+		manifest, err := base.ReadManifest(base.Store)
 		return err == nil && manifest.Head.View == 0 && manifest.Head.Size == wire.PrepareHeaderSize
 	})
 }

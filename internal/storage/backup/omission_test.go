@@ -11,12 +11,14 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
-func listFiles(t *testing.T, options RestoreOptions) (files []ArchiveFile) {
-	histories, err := ListHistories(options.ArchiveDirectories)
+func listFiles(t *testing.T, options RestoreOptions) (files []archive.File) {
+	histories, err := archive.ListHistories(options.ArchiveDirectories)
 	require.NoError(t, err)
 	for _, history := range histories {
 		files = append(files, history.Files...)
@@ -24,7 +26,7 @@ func listFiles(t *testing.T, options RestoreOptions) (files []ArchiveFile) {
 	return files
 }
 
-func getPath(file ArchiveFile) string { return filepath.Join(file.Directory.String(), file.GetName()) }
+func getPath(file archive.File) string { return filepath.Join(file.Store.String(), file.GetName()) }
 
 func requireRestoredOp(t *testing.T, options RestoreOptions, expectedOp uint64) {
 	t.Helper()
@@ -121,19 +123,22 @@ func TestVerifyFindsGapBetweenBackupAndArchive(t *testing.T) {
 
 func TestVerifyFindsContradictingArchives(t *testing.T) {
 	root := createRestoreOptions(t).ArchiveDirectories[0]
-	archive := vfs.NewArchiveFileSystem(filepath.Join(root, "other"))
-	executePrepares(t, replaytest.NewReplica(t, 2, storage.Options{SegmentSize: 16 << 10, Archive: archive}), 40)
+	archiveFiles := vfs.NewArchiveFileSystem(filepath.Join(root, "other"))
+	executePrepares(t, replaytest.NewReplica(t, 2, storage.Options{SegmentSize: 16 << 10,
+		Archives: storetest.NewStores(archiveFiles)}), 40)
 	requireProblem(t, "contradicts another file", root)
 }
 
 func TestRestoreIgnoresAnotherHistoryOfTheCluster(t *testing.T) {
 	options := createRestoreOptions(t)
 	files, directory := listFiles(t, options), filepath.Join(options.ArchiveDirectories[0], "other")
-	archive := vfs.NewArchiveFileSystem(directory)
-	other := replaytest.NewReplica(t, 2, storage.Options{SegmentSize: 16 << 10, Archive: archive})
+	archiveFiles := vfs.NewArchiveFileSystem(directory)
+	other := replaytest.NewReplica(t, 2, storage.Options{
+		SegmentSize: 16 << 10, Archives: storetest.NewStores(archiveFiles),
+	})
 	require.NoError(t, other.Source.Storage.WriteMetadata(storage.Metadata{HistoryID: wire.HistoryID{9}}))
 	executePrepares(t, other, 200)
-	if !slices.ContainsFunc(listFiles(t, options), func(file ArchiveFile) bool { return file.LastOp > 150 }) {
+	if !slices.ContainsFunc(listFiles(t, options), func(file archive.File) bool { return file.LastOp > 150 }) {
 		t.Fatal("the other history has no archive file beyond op 150")
 	}
 	requireRestoredOp(t, options, files[len(files)-1].LastOp)

@@ -12,8 +12,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // restoredHistoryID does not encode its origin, like the IDs of release 0.3.
@@ -27,8 +30,10 @@ func archiveRestoredHistory(t *testing.T, options RestoreOptions, root string) (
 	require.NoError(t, err)
 	fileSystem, err := vfs.NewOSFileSystem(result.Directories[0])
 	require.NoError(t, err)
-	archive := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
-	store, err := storage.Open(fileSystem, replay.GetIdentity(options.Cluster, 0), storage.Options{Archive: archive})
+	archiveFiles := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
+	store, err := storage.Open(fileSystem, replay.GetIdentity(options.Cluster, 0), storage.Options{
+		Archives: storetest.NewStores(archiveFiles),
+	})
 	require.NoError(t, err)
 	require.NoError(t, store.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: restoredHistoryID}))
 	source := &replay.Source{
@@ -46,7 +51,9 @@ func archiveRestoredHistory(t *testing.T, options RestoreOptions, root string) (
 		require.NoError(t, errors.Join(store.Log.Append([]*wire.Prepare{prepare}), state.Apply(prepare)))
 		store.Log.MarkCommitted(prepare.GetPosition())
 		require.NoError(t, store.Close())
-		store, err = storage.Open(fileSystem, replay.GetIdentity(options.Cluster, 0), storage.Options{Archive: archive})
+		store, err = storage.Open(fileSystem, replay.GetIdentity(options.Cluster, 0), storage.Options{
+			Archives: storetest.NewStores(archiveFiles),
+		})
 		require.NoError(t, err)
 	}
 	defer store.Close()
@@ -91,9 +98,9 @@ func findPrunedRestorePoints(t *testing.T, hasOriginMarker bool) ([]RestorePoint
 	if !hasOriginMarker {
 		require.NoError(t, os.Remove(findPaths(t, root, "*.origin")[0]))
 	}
-	histories, err := ListHistories(options.ArchiveDirectories)
+	histories, err := archive.ListHistories(options.ArchiveDirectories)
 	require.NoError(t, err)
-	return findHistory(histories, wire.HistoryID{1}).FindRestorePoints(t.Context())
+	return FindRestorePoints(t.Context(), archive.FindHistory(histories, wire.HistoryID{1}))
 }
 
 func TestPruneKeepsTheOriginOfARestoreByAnEarlierRelease(t *testing.T) {
@@ -134,12 +141,12 @@ func TestRestoreNeedsTheParentOfARestoreByAnEarlierRelease(t *testing.T) {
 	require.NoError(t, store.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: restoredHistoryID}))
 	manifest, err := WriteCheckpoint(t.Context(), store, replica.State, replay.NewRestoreHeader(head, false))
 	require.NoError(t, err)
-	archive := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
-	require.NoError(t, store.ArchiveCheckpoint(t.Context(), manifest, archive, 0))
+	archiveFiles := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
+	require.NoError(t, store.ArchiveCheckpoint(t.Context(), manifest, objectstore.NewDirectory(archiveFiles), 0))
 
 	options.Cluster = replaytest.NewCluster(wire.ClusterID{4})
 	checkDirectories := func(directories ...string) error {
-		histories, err := ListHistories(directories)
+		histories, err := archive.ListHistories(directories)
 		require.NoError(t, err)
 		_, err = options.findEventHistories(changestream.Lineage{{ID: restoredHistoryID, LastOp: 54}}, histories)
 		return err
@@ -154,7 +161,7 @@ func TestRestoreNeedsTheFirstFileOfALaterHistory(t *testing.T) {
 	root := options.ArchiveDirectories[0]
 	archiveRestoredHistory(t, options, root)
 	require.NoError(t, os.Remove(findPaths(t, root, restoredHistoryID.String()+"*.archive")[0]))
-	histories, err := ListHistories([]string{root})
+	histories, err := archive.ListHistories([]string{root})
 	require.NoError(t, err)
 	options.Cluster = replaytest.NewCluster(wire.ClusterID{4})
 	_, err = options.findEventHistories(

@@ -9,16 +9,20 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 func TestBackupFromBeforeAForcedQuorumRestoresTheFork(t *testing.T) {
 	for _, forkOp := range []int{25, 40} { // The backup ends at op 30.
 		options := createRestoreOptions(t)
 		root, forkID := options.ArchiveDirectories[0], wire.NewHistoryID(2, wire.HistoryID{1}, wire.Checksum{1})
-		archive := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-1"))
-		fork := replaytest.NewReplica(t, 1, storage.Options{SegmentSize: 8 << 10, Archive: archive})
+		archiveFiles := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-1"))
+		fork := replaytest.NewReplica(t, 1, storage.Options{
+			SegmentSize: 8 << 10, Archives: storetest.NewStores(archiveFiles),
+		})
 		require.NoError(t, fork.Source.Storage.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: forkID}))
 		executePrepares(t, fork, forkOp)
 		fork.HasOnlyLookups = true
@@ -28,9 +32,9 @@ func TestBackupFromBeforeAForcedQuorumRestoresTheFork(t *testing.T) {
 			require.NoError(t, os.Remove(path))
 		}
 
-		histories, err := ListHistories([]string{root})
+		histories, err := archive.ListHistories([]string{root})
 		require.NoError(t, err)
-		points, err := findHistory(histories, wire.HistoryID{1}).FindRestorePoints(t.Context())
+		points, err := FindRestorePoints(t.Context(), archive.FindHistory(histories, wire.HistoryID{1}))
 		if err != nil || len(points) != 1 || points[0].LastOp != uint64(forkOp) {
 			t.Errorf("the restore points are %v with error %v, expected one at op %d", points, err, forkOp)
 		}

@@ -1,25 +1,25 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // ObsoleteFile is a file of an archive that a restore does not need.
 type ObsoleteFile struct {
-	Directory vfs.FileSystem
-	Name      string
+	Store objectstore.Store
+	Name  string
 }
 
 // PrunePlan is the result of PlanPrune.
@@ -29,7 +29,7 @@ type PrunePlan struct {
 	commitStart func(startOp uint64) error
 	backupPath  string
 	checkpoint  wire.PrepareHeader
-	history     *ArchivedHistory
+	history     *archive.History
 }
 
 // replicaDirectoryPattern matches the subdirectories that replicas write. Any other may be a snapshot or a copy.
@@ -49,35 +49,30 @@ func PlanPrune(backupPath, archiveDirectory string) (*PrunePlan, error) {
 		return nil, fmt.Errorf("%s was taken during a state hash mismatch, so its checkpoint must not replace the "+
 			"archived log; prune with another backup", backupPath)
 	}
-	histories, err := repeatListing(func() ([]*ArchivedHistory, error) {
-		return listHistoriesOnce([]string{archiveDirectory}, replicaDirectoryPattern.MatchString)
-	})
+	histories, err := archive.ListDirectories([]string{archiveDirectory}, replicaDirectoryPattern.MatchString)
 	if err != nil {
 		return nil, err
 	}
-	history, keptOp := findHistory(histories, report.backup.HistoryID), report.backup.Checkpoint.Op
-	if history == nil || history.getLastOp() < keptOp {
+	history, keptOp := archive.FindHistory(histories, report.backup.HistoryID), report.backup.Checkpoint.Op
+	if history == nil || history.GetLastOp() < keptOp {
 		return nil, fmt.Errorf("no file in %s or its replica-N reaches op %d of history %s, the backup's checkpoint",
 			archiveDirectory, keptOp, report.backup.HistoryID)
 	}
 	return &PrunePlan{
-		Files: history.findFilesBefore(keptOp), commitStart: func(uint64) error { return nil },
+		Files: findFilesBefore(history, keptOp), commitStart: func(uint64) error { return nil },
 		backupPath: backupPath, checkpoint: report.backup.Checkpoint, history: history,
 	}, nil
 }
 
-func (h *ArchivedHistory) findFilesBefore(op uint64) (files []ObsoleteFile) {
-	for index, file := range h.Files {
-		// A replica itself deletes a file that it has replaced by a longer one.
-		isReplaced := index+1 < len(h.Files) && h.Files[index+1].LastOp >= op &&
-			h.Files[index+1].FirstOp == file.FirstOp && h.Files[index+1].ReplicaIndex == file.ReplicaIndex
-		if file.LastOp < op && !isReplaced {
-			files = append(files, ObsoleteFile{file.Directory, file.GetName()})
+func findFilesBefore(h *archive.History, op uint64) (files []ObsoleteFile) {
+	for _, file := range h.Files {
+		if file.LastOp < op {
+			files = append(files, ObsoleteFile{file.Store, file.GetName()})
 		}
 	}
-	for _, checkpoint := range h.checkpoints {
+	for _, checkpoint := range h.Checkpoints {
 		if checkpoint.Op < op {
-			files = append(files, ObsoleteFile{checkpoint.directory, checkpoint.GetName()})
+			files = append(files, ObsoleteFile{checkpoint.Store, checkpoint.GetName()})
 		}
 	}
 	return files
@@ -88,10 +83,10 @@ func (h *ArchivedHistory) findFilesBefore(op uint64) (files []ObsoleteFile) {
 func (p *PrunePlan) DeleteFiles() error {
 	history := p.history
 	firstOp, nextOp := history.Files[0].FirstOp, p.checkpoint.Op+1
-	if len(p.Files) == 0 && (firstOp > nextOp || len(history.findBases(firstOp, nextOp)) > 0) {
+	if len(p.Files) == 0 && (firstOp > nextOp || len(history.FindBases(firstOp, nextOp)) > 0) {
 		return nil
 	}
-	if err := history.createOriginMarkers(); err != nil {
+	if err := createOriginMarkers(history); err != nil {
 		return err
 	}
 	startOp, err := p.provideBase()
@@ -102,14 +97,16 @@ func (p *PrunePlan) DeleteFiles() error {
 		return err
 	}
 	files := p.Files
-	if startOp > history.startOp {
-		for _, directory := range history.directories {
+	if startOp > history.StartOp {
+		for _, directory := range history.Stores {
 			err := storage.StartMarker{HistoryID: history.ID, Op: startOp}.CreateFile(directory)
 			if err != nil && !errors.Is(err, vfs.ErrNoSpace) {
 				return err
 			}
 		}
-		files = slices.Concat(files, history.startMarkers)
+		for _, marker := range history.StartMarkers {
+			files = append(slices.Clip(files), ObsoleteFile{marker.Store, marker.GetName()})
+		}
 	}
 	return removeFiles(files)
 }
@@ -120,8 +117,8 @@ func (p *PrunePlan) provideBase() (op uint64, err error) {
 	if err := p.archiveCheckpoint(); !errors.Is(err, vfs.ErrNoSpace) {
 		return p.checkpoint.Op, err
 	}
-	op = p.history.findCommonBaseOp(p.checkpoint.Op)
-	if files := p.history.findFilesBefore(op); len(files) > 0 {
+	op = findCommonBaseOp(p.history, p.checkpoint.Op)
+	if files := findFilesBefore(p.history, op); len(files) > 0 {
 		p.Files = files
 		return op, nil
 	}
@@ -137,65 +134,63 @@ func (p *PrunePlan) provideBase() (op uint64, err error) {
 
 func removeFiles(files []ObsoleteFile) error {
 	for _, file := range files {
-		if err := file.Directory.Remove(file.Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := file.Store.DeleteObject(file.Name); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// archiveCheckpoint gives each replica a copy of the backup's checkpoint, so that its files need no other replica's.
+// archiveCheckpoint gives each store a copy of the backup's checkpoint, so that its files need no other store.
 func (p *PrunePlan) archiveCheckpoint() error {
-	for index, newest := range p.history.findNewestFiles() {
-		directory := newest.Directory
-		base := archivedBase{directory: directory, ArchivedCheckpoint: storage.ArchivedCheckpoint{
-			HistoryID: p.history.ID, Op: p.checkpoint.Op, LogOffset: p.checkpoint.Offset, ReplicaIndex: index,
-		}}
-		if p.history.verifyBase(base) == nil {
+	for _, store := range p.history.Stores {
+		part := p.history.SelectStore(store.String())
+		bases := part.FindBases(p.checkpoint.Op+1, p.checkpoint.Op+1)
+		isIntact := func(base archive.Base) bool { return p.history.VerifyBase(base) == nil }
+		if len(part.Files) == 0 || slices.ContainsFunc(bases, isIntact) {
 			continue
 		}
-		err := base.CreateFile(directory, p.readCheckpoint)
+		base := archive.Base{Store: store, ArchivedCheckpoint: storage.ArchivedCheckpoint{
+			HistoryID: p.history.ID, Op: p.checkpoint.Op, LogOffset: p.checkpoint.Offset,
+			ReplicaIndex: part.Files[len(part.Files)-1].ReplicaIndex,
+		}}
+		err := cmp.Or(store.DeleteObject(base.GetName()), store.CreateObject(base.GetName(), p.copyCheckpoint))
 		if err == nil {
-			if err = errors.Join(copyDirectoryOwner(base), p.history.verifyBase(base)); err != nil {
-				_ = directory.Remove(base.GetName())
+			if err = p.history.VerifyBase(base); err != nil {
+				_ = store.DeleteObject(base.GetName())
 			}
 		}
 		if err != nil {
-			return fmt.Errorf("copy the backup's checkpoint to %s: %w", directory, err)
+			return fmt.Errorf("copy the backup's checkpoint to %s: %w", store, err)
 		}
 	}
 	return nil
 }
 
-func (p *PrunePlan) readCheckpoint(write func([]byte)) error {
+func (p *PrunePlan) copyCheckpoint(writer io.Writer) (writeErr error) {
 	file, err := os.Open(p.backupPath)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	_, err = readBackup(file, visitor{visitStored: write})
-	return err
-}
-
-// copyDirectoryOwner lets the replica read a file that root has written.
-func copyDirectoryOwner(base archivedBase) error {
-	var status unix.Stat_t
-	if err := unix.Stat(base.directory.String(), &status); err != nil || os.Geteuid() != 0 || status.Uid == 0 {
-		return err
-	}
-	return os.Lchown(filepath.Join(base.directory.String(), base.GetName()), int(status.Uid), int(status.Gid))
+	_, err = readBackup(file, visitor{visitStored: func(data []byte) {
+		if writeErr == nil {
+			_, writeErr = writer.Write(data)
+		}
+	}})
+	return cmp.Or(writeErr, err)
 }
 
 // findCommonBaseOp returns the highest op from which each replica keeps its newest intact base that leads to op, or 0.
-func (h *ArchivedHistory) findCommonBaseOp(op uint64) uint64 {
-	bases, commonOp := h.findBases(findRange(h.Files, op).FirstOp, op+1), op
+func findCommonBaseOp(h *archive.History, op uint64) uint64 {
+	bases, commonOp := h.FindBases(archive.FindRange(h.Files, op).FirstOp, op+1), op
 	slices.Reverse(bases)
-	for replicaIndex, newest := range h.findNewestFiles() {
-		if newest.LastOp < op {
+	for _, store := range h.Stores {
+		if h.SelectStore(store.String()).GetLastOp() < op {
 			continue
 		}
-		index := slices.IndexFunc(bases, func(base archivedBase) bool {
-			return base.ReplicaIndex == replicaIndex && h.verifyBase(base) == nil
+		index := slices.IndexFunc(bases, func(base archive.Base) bool {
+			return (base.Store == nil || base.Store.String() == store.String()) && h.VerifyBase(base) == nil
 		})
 		if index < 0 {
 			return 0

@@ -71,7 +71,7 @@ func (p *PrunePlan) checkCatalog(presentID wire.HistoryID, recorded *catalog.Cat
 	case lastPrunedOp < recorded.GetFirstOp():
 		return nil
 	}
-	for _, directory := range p.history.directories {
+	for _, directory := range p.history.Stores {
 		id, err := storage.ReadStoreID(directory)
 		if err != nil {
 			return err
@@ -84,5 +84,5 @@ func (p *PrunePlan) checkCatalog(presentID wire.HistoryID, recorded *catalog.Cat
 		}
 	}
 	return fmt.Errorf("%s has the path and the identity of no archive in 'packlog archive status'; pass --offline "+
-		"for a copy, or for an archive that has another path on this machine", p.history.directories[0])
+		"for a copy, or for an archive that has another path on this machine", p.history.Stores[0])
 }

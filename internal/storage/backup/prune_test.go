@@ -17,8 +17,8 @@ func TestPruneOfAFullVolumeWithoutABaseFreesSpace(t *testing.T) {
 	options := createRestoreOptions(t)
 	plan, err := PlanPrune(options.BackupPath, options.ArchiveDirectories[0])
 	require.NoError(t, err)
-	for index, file := range plan.history.Files {
-		plan.history.Files[index].Directory = fullFileSystem{file.Directory}
+	for index, store := range plan.history.Stores {
+		plan.history.Stores[index] = fullStore{store}
 	}
 	require.ErrorIs(t, plan.DeleteFiles(), vfs.ErrNoSpace, "repeat")
 	if listFiles(t, options)[0].FirstOp == 1 {
@@ -64,9 +64,9 @@ func TestPruneDeletesNothingBeforeItsCommit(t *testing.T) {
 		expectedPaths := findPaths(t, root, "*.archive")
 		plan, err := PlanPrune(options.BackupPath, root)
 		require.NoError(t, err)
-		for index, file := range plan.history.Files {
+		for index, store := range plan.history.Stores {
 			if isVolumeFull {
-				plan.history.Files[index].Directory = fullFileSystem{file.Directory}
+				plan.history.Stores[index] = fullStore{store}
 			}
 		}
 		plan.commitStart = func(uint64) error { return os.ErrDeadlineExceeded }
@@ -82,7 +82,7 @@ func TestPruneRefusesTheBackupOfAnAbandonedBranch(t *testing.T) {
 	options := createRestoreOptions(t) // The checkpoint is at op 20.
 	plan, err := PlanPrune(options.BackupPath, options.ArchiveDirectories[0])
 	require.NoError(t, err)
-	store := catalog.Store{Location: catalog.Location{URL: plan.history.directories[0].String()}}
+	store := catalog.Store{Location: catalog.Location{URL: plan.history.Stores[0].String()}}
 	recorded, presentID := &catalog.Catalog{Stores: []catalog.Store{store}}, wire.HistoryID{2}
 	require.ErrorText(t, plan.checkCatalog(presentID, recorded), "does not record")
 	recorded.Histories = []catalog.History{{ID: plan.history.ID, LastOp: 20}}

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 )
 
 // StopPoint ends a restore early. The zero value restores every available op.
@@ -33,7 +34,7 @@ func (p StopPoint) isReached(head wire.PrepareHeader) bool {
 // then that of archiveFiles, which are ordered by first op and belong to the backup's history. It
 // fails unless it reaches stopPoint, or the last op of all files if stopPoint is zero.
 func RebuildState(
-	ctx context.Context, state *replay.State, input io.ReadSeeker, archiveFiles []ArchiveFile, stopPoint StopPoint,
+	ctx context.Context, state *replay.State, input io.ReadSeeker, archiveFiles []archive.File, stopPoint StopPoint,
 ) (*Summary, error) {
 	summary, err := loadCheckpoint(ctx, state, input)
 	if err != nil {
@@ -46,14 +47,17 @@ func RebuildState(
 type logReader func(visit func(*wire.Prepare) error) error
 
 // newBackupLogReader visits the log of the backup, and then that of archiveFiles.
-func newBackupLogReader(input io.ReadSeeker, summary *Summary, archiveFiles []ArchiveFile) logReader {
+func newBackupLogReader(input io.ReadSeeker, summary *Summary, archiveFiles []archive.File) logReader {
 	return func(visit func(*wire.Prepare) error) error {
 		if _, err := readBackupFromStart(input, visitor{visitPrepare: visit}); err != nil {
 			return err
 		}
-		return readArchivedLog(archiveFiles, summary.Head, visit)
+		return archive.ReadLog(archiveFiles, summary.Head, visit)
 	}
 }
+
+// errStopPoint ends a replay at the requested op or time.
+var errStopPoint = errors.New("reached the stop point")
 
 var errAmbiguousTime = errors.New("the cluster's time was set back, so the requested time selects no single op")
 
@@ -108,9 +112,9 @@ func (p StopPoint) applyLog(ctx context.Context, state *replay.State, readLog lo
 	return nil
 }
 
-func (p StopPoint) applyArchivedLog(ctx context.Context, state *replay.State, history *ArchivedHistory) error {
+func (p StopPoint) applyArchivedLog(ctx context.Context, state *replay.State, history *archive.History) error {
 	return p.applyLog(ctx, state, func(visit func(*wire.Prepare) error) error {
-		return readArchivedLog(history.Files, state.Head, visit)
+		return archive.ReadLog(history.Files, state.Head, visit)
 	})
 }
 
@@ -131,16 +135,5 @@ func loadCheckpoint(ctx context.Context, state *replay.State, input io.ReadSeeke
 	if err != nil {
 		return nil, err
 	}
-	return summary, finishLoading(state, summary.Checkpoint, chunkIDs)
-}
-
-// finishLoading completes the state at head, and marks its chunks for the checkpoint of a restore.
-func finishLoading(state *replay.State, head wire.PrepareHeader, chunkIDs []uint64) error {
-	if err := state.CheckRules(head); err != nil {
-		return err
-	}
-	for _, id := range chunkIDs {
-		state.Store.MarkChunkDirty(id)
-	}
-	return state.FinishLoading(head)
+	return summary, archive.FinishLoading(state, summary.Checkpoint, chunkIDs)
 }

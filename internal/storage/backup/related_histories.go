@@ -9,18 +9,19 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 )
 
 var errUnrelatedHistory = errors.New("no recorded restore or forced quorum connects them")
 
 // checkIsRelated fails with errUnrelatedHistory unless restores and forced quorums connect h with the history of the
 // backup in file. It loads a state only if the history IDs and the checksums of the logs do not prove that.
-func (h *ArchivedHistory) checkIsRelated(
-	ctx context.Context, file io.ReadSeeker, header Header, newState func() (*replay.State, error),
+func checkIsRelated(
+	ctx context.Context, h *archive.History, file io.ReadSeeker, header Header, newState func() (*replay.State, error),
 ) error {
 	historyIDs, backupIDs := []wire.HistoryID{h.ID}, []wire.HistoryID{header.HistoryID}
 	isConnected := func() bool {
-		historyIDs = addRelatedIDs(historyIDs, h.listedHistories)
+		historyIDs = addRelatedIDs(historyIDs, h.Listing.GetHistories())
 		return slices.ContainsFunc(historyIDs, func(id wire.HistoryID) bool {
 			return slices.ContainsFunc(backupIDs, func(other wire.HistoryID) bool { return isSameOrFork(id, other) })
 		})
@@ -28,7 +29,7 @@ func (h *ArchivedHistory) checkIsRelated(
 	if isConnected() {
 		return nil
 	}
-	related := slices.DeleteFunc(slices.Clone(h.listedHistories), func(other *ArchivedHistory) bool {
+	related := slices.DeleteFunc(slices.Clone(h.Listing.GetHistories()), func(other *archive.History) bool {
 		return !slices.Contains(historyIDs, other.ID)
 	})
 	if isContinued, err := isBackupContinued(file, related); isContinued || err != nil {
@@ -36,7 +37,7 @@ func (h *ArchivedHistory) checkIsRelated(
 	}
 	var loadErr error
 	for _, history := range slices.Backward(related) {
-		state, err := history.loadBaseBefore(history.getLastOp()+1, newState)
+		state, err := history.LoadBaseBefore(history.GetLastOp()+1, newState)
 		if loadErr = errors.Join(loadErr, err); err != nil {
 			continue
 		}
@@ -64,10 +65,10 @@ func (h *ArchivedHistory) checkIsRelated(
 var errAbandonedBackup = errors.New("does not contain the backup's last op")
 
 // omitsOpsOf reports whether the files prove that the log of h does not contain head, which is of another history.
-func (h *ArchivedHistory) omitsOpsOf(head wire.PrepareHeader) bool {
-	for ; h != nil && head.Op > 0; h = h.findParent() {
-		h = h.addPredecessorFiles()
-		if checksum, exists := h.readChecksum(head.Op); exists || h.getLastOp() < head.Op {
+func omitsOpsOf(h *archive.History, head wire.PrepareHeader) bool {
+	for ; h != nil && head.Op > 0; h = h.FindParent() {
+		h = h.AddPredecessorFiles()
+		if checksum, exists := h.ReadChecksum(head.Op); exists || h.GetLastOp() < head.Op {
 			return checksum != head.Checksum
 		}
 	}
@@ -79,12 +80,12 @@ func isSameOrFork(id, other wire.HistoryID) bool {
 }
 
 // addRelatedIDs appends those of histories that a chain of restores and forced quorums connects with one of ids.
-func addRelatedIDs(ids []wire.HistoryID, histories []*ArchivedHistory) []wire.HistoryID {
+func addRelatedIDs(ids []wire.HistoryID, histories []*archive.History) []wire.HistoryID {
 	for index := 0; index < len(ids); index++ {
-		history := findHistory(histories, ids[index])
+		history := archive.FindHistory(histories, ids[index])
 		for _, other := range histories {
 			if !slices.Contains(ids, other.ID) && (isSameOrFork(ids[index], other.ID) ||
-				history != nil && (history.isRestoreOf(other) || other.isRestoreOf(history))) {
+				history != nil && (isRestoreOf(history, other) || isRestoreOf(other, history))) {
 				ids = append(ids, other.ID)
 			}
 		}
@@ -92,16 +93,16 @@ func addRelatedIDs(ids []wire.HistoryID, histories []*ArchivedHistory) []wire.Hi
 	return ids
 }
 
-func (h *ArchivedHistory) isRestoreOf(parent *ArchivedHistory) bool {
-	_, isRestored := h.findRestoredOp(parent)
+func isRestoreOf(h *archive.History, parent *archive.History) bool {
+	_, isRestored := h.FindRestoredOp(parent)
 	return isRestored
 }
 
 // isBackupContinued reports whether one of histories continues an op of the backup in file.
-func isBackupContinued(file io.ReadSeeker, histories []*ArchivedHistory) (isContinued bool, err error) {
+func isBackupContinued(file io.ReadSeeker, histories []*archive.History) (isContinued bool, err error) {
 	var firstHeaders []wire.PrepareHeader
 	for _, history := range histories {
-		first, _ := history.readHeader(history.Files[0].FirstOp)
+		first, _ := history.ReadHeader(history.Files[0].FirstOp)
 		firstHeaders = append(firstHeaders, first)
 	}
 	isRestoredOp := func(head wire.PrepareHeader) bool {
@@ -118,9 +119,9 @@ func isBackupContinued(file io.ReadSeeker, histories []*ArchivedHistory) (isCont
 	}
 	// Every cluster has op 0, so a restore to it continues only a backup without ops.
 	isCheckpointRestored := isRestoredOp(summary.Checkpoint) && (summary.Checkpoint.Op > 0 || summary.Head.Op == 0)
-	return isContinued || isCheckpointRestored || slices.ContainsFunc(histories, func(history *ArchivedHistory) bool {
-		return history.isForkAfter(summary) ||
-			slices.ContainsFunc(replay.ComputeRestoreChecksums(summary.Head), history.hasOrigin)
+	return isContinued || isCheckpointRestored || slices.ContainsFunc(histories, func(history *archive.History) bool {
+		return isForkAfter(history, summary) ||
+			slices.ContainsFunc(replay.ComputeRestoreChecksums(summary.Head), history.HasOrigin)
 	}), nil
 }
 

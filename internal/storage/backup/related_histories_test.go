@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 // verifyIntactBackup returns the error of CheckContinuity for options, and fails the test if it reports a problem.
@@ -99,7 +100,9 @@ func TestVerifyReportsNoProblemForABackupThatNeedsAHistory(t *testing.T) {
 
 func TestBackupOfAnAbandonedBranchIsNotContinued(t *testing.T) {
 	root := t.TempDir()
-	replica := replaytest.NewReplica(t, 1, storage.Options{Archive: vfs.NewArchiveFileSystem(root)})
+	replica := replaytest.NewReplica(t, 1, storage.Options{
+		Archives: storetest.NewStores(vfs.NewArchiveFileSystem(root)),
+	})
 	executePrepares(t, replica, 10)
 	replica.Source.Storage.Log.MarkCommitted(replica.State.Head.GetPosition())
 	replica.Source.Storage.Log.FlushArchive()

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
@@ -18,6 +19,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
@@ -31,7 +33,7 @@ type RestoreOptions struct {
 	ReplicaIndexes []int
 	BackupPath     string
 	// ArchiveDirectories hold the archived log of the backup's cluster, in addition to
-	// Cluster.ArchiveDirectory.
+	// Cluster.GetArchiveRoots.
 	ArchiveDirectories []string
 	// SkipsArchive restores only the backup, even if its cluster had an archive.
 	SkipsArchive bool
@@ -83,7 +85,7 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		return nil, err
 	}
 	defer file.Close()
-	header, err := readHeader(file)
+	header, err := ReadHeader(file)
 	if err == nil {
 		err = options.checkHeader(header)
 	}
@@ -94,13 +96,13 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err != nil {
 		return nil, err
 	}
-	if application.KeepsDataInLog && options.Cluster.ArchiveDirectory == "" && len(history.Files) > 0 &&
+	if application.KeepsDataInLog && !options.Cluster.HasArchive() && len(history.Files) > 0 &&
 		!options.AllowsMissingEvents {
-		return nil, errors.New("the cluster file has no archive_directory, from which a restored event log serves " +
-			"its earlier events; set it or, to give up those events, pass --allow-missing-events")
+		return nil, errors.New("the cluster file has no archive_directory or archive_stores, from which a restored " +
+			"event log serves its earlier events; set one or, to give up those events, pass --allow-missing-events")
 	}
 	if history.ID != header.HistoryID {
-		if err := history.checkIsRelated(ctx, file, header, options.newState); err != nil {
+		if err := checkIsRelated(ctx, history, file, header, options.newState); err != nil {
 			return nil, fmt.Errorf("%s: %w", options.BackupPath, err)
 		}
 	}
@@ -118,18 +120,19 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)
 	}
 	result.Head = state.Head
-	result.OmitsBackupOps = history.ID != header.HistoryID && history.omitsOpsOf(result.Backup.Head)
+	result.OmitsBackupOps = history.ID != header.HistoryID && omitsOpsOf(history, result.Backup.Head)
 	options.earlierCatalog = *state.Executor.GetSystemState().GetCatalog()
 	result.Report = state.ApplyRestore(history.ID)
-	omitsEvents := options.AllowsMissingEvents || options.SkipsArchive || options.Cluster.ArchiveDirectory == ""
+	omitsEvents := options.AllowsMissingEvents || options.SkipsArchive || !options.Cluster.HasArchive()
 	if err := state.RecordRestore(application.KeepsDataInLog && omitsEvents); err != nil {
 		return nil, err
 	}
-	if err := options.checkOtherArchives(state.Executor.GetLineage(), history.listedHistories); err != nil {
+	if err := options.checkOtherArchives(state.Executor.GetLineage(), history.Listing.GetHistories()); err != nil {
 		return nil, err
 	}
-	if err := options.restoreEvents(ctx, state.Executor.GetLineage(), history.listedHistories); err != nil {
-		return nil, fmt.Errorf("copy the archived events to %s: %w", options.Cluster.ArchiveDirectory, err)
+	if err := options.restoreEvents(ctx, state.Executor.GetLineage(), history.Listing.GetHistories()); err != nil {
+		return nil, fmt.Errorf("copy the archived events to %s: %w",
+			strings.Join(options.Cluster.GetArchiveRoots(), " and "), err)
 	}
 	head := state.Head
 	for position, directory := range result.Directories {
@@ -192,9 +195,9 @@ func (o *RestoreOptions) newState() (*replay.State, error) {
 // rebuildState executes history up to the stop point. A history other than the backup's starts from its own archived
 // checkpoint, as does the backup's after a gap if HistoryID selects it. The caller closes a state that is not nil.
 func (o *RestoreOptions) rebuildState(
-	ctx context.Context, file io.ReadSeeker, header Header, history *ArchivedHistory,
+	ctx context.Context, file io.ReadSeeker, header Header, history *archive.History,
 ) (state *replay.State, summary *Summary, err error) {
-	firstOp := cmp.Or(o.LastOp, history.getLastOp()) + 1
+	firstOp := cmp.Or(o.LastOp, history.GetLastOp()) + 1
 	if !o.LastTime.IsZero() {
 		firstOp = 0
 	}
@@ -205,7 +208,7 @@ func (o *RestoreOptions) rebuildState(
 			}
 			summary, err = RebuildState(ctx, state, file, history.Files, o.StopPoint)
 		}
-		if !errors.Is(err, ErrArchiveGap) || len(history.findBases(state.Head.Op+2, firstOp)) == 0 {
+		if !errors.Is(err, archive.ErrGap) || len(history.FindBases(state.Head.Op+2, firstOp)) == 0 {
 			return state, summary, err
 		}
 		if o.HistoryID.IsZero() {
@@ -217,9 +220,9 @@ func (o *RestoreOptions) rebuildState(
 	if summary, err = readBackupFromStart(file, visitor{}); err != nil {
 		return nil, nil, err
 	}
-	history = history.addPredecessorFiles()
-	if state, err = history.loadBaseOrOrigin(ctx, firstOp, o.newState); err != nil && history.isForkAfter(summary) {
-		header.HistoryID, history.checkpoints = history.ID, nil // The backup is the only usable base.
+	history = history.AddPredecessorFiles()
+	if state, err = loadBaseOrOrigin(ctx, history, firstOp, o.newState); err != nil && isForkAfter(history, summary) {
+		header.HistoryID, history.Checkpoints = history.ID, nil // The backup is the only usable base.
 		return o.rebuildState(ctx, file, header, history)
 	} else if err != nil {
 		var originErr error
@@ -232,10 +235,10 @@ func (o *RestoreOptions) rebuildState(
 
 // rebuildOriginFromBackup serves a history whose ancestors have no archived base, or no archive.
 func (o *RestoreOptions) rebuildOriginFromBackup(
-	ctx context.Context, file io.ReadSeeker, header Header, history *ArchivedHistory,
+	ctx context.Context, file io.ReadSeeker, header Header, history *archive.History,
 ) (*replay.State, error) {
-	parent := cmp.Or(history.findParent(), &ArchivedHistory{ID: header.HistoryID})
-	return history.rebuildOrigin(parent.ID, func(lastOp uint64) (*replay.State, error) {
+	parent := cmp.Or(history.FindParent(), &archive.History{ID: header.HistoryID})
+	return rebuildOrigin(history, parent.ID, func(lastOp uint64) (*replay.State, error) {
 		parentOptions := *o
 		parentOptions.StopPoint = StopPoint{LastOp: lastOp}
 		state, _, err := parentOptions.rebuildState(ctx, file, header, parent)

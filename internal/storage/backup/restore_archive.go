@@ -2,29 +2,32 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 )
 
 // findArchive returns the archive of the history to restore, which has no files if the backup suffices. It fails if
 // the restore could omit an op before the stop point.
-func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
+func (o *RestoreOptions) findArchive(header Header) (*archive.History, error) {
 	historyID := cmp.Or(o.HistoryID, header.HistoryID)
 	if o.SkipsArchive {
-		return &ArchivedHistory{ID: header.HistoryID}, nil
+		return &archive.History{ID: header.HistoryID}, nil
 	}
 	for _, directory := range o.ArchiveDirectories {
-		histories, err := ListHistories([]string{directory})
+		histories, err := archive.ListHistories([]string{directory})
 		if err != nil {
 			return nil, err
 		}
 		// The origin of historyID may need the ops of the backup's history.
-		if findHistory(histories, historyID) != nil || findHistory(histories, header.HistoryID) != nil {
+		if archive.FindHistory(histories, historyID) != nil || archive.FindHistory(histories, header.HistoryID) != nil {
 			continue
 		}
 		other := otherArchive{histories, fmt.Errorf("%s has no archive file of history %s%s", directory, historyID,
@@ -34,15 +37,20 @@ func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
 		}
 		o.otherArchives = append(o.otherArchives, other)
 	}
-	directories, configured := o.ArchiveDirectories, o.Cluster.ArchiveDirectory
-	if _, err := os.Lstat(configured); !errors.Is(err, fs.ErrNotExist) {
-		directories = append(slices.Clip(directories), configured)
+	directories, configured := o.ArchiveDirectories, o.Cluster.GetArchiveRoots()
+	for _, root := range configured {
+		if _, err := os.Lstat(root); !errors.Is(err, fs.ErrNotExist) {
+			directories = append(slices.Clip(directories), root)
+		}
 	}
-	histories, err := ListHistories(directories)
+	histories, err := archive.ListHistories(directories)
 	if err != nil {
 		return nil, err
 	}
-	history := cmp.Or(findHistory(histories, historyID), &ArchivedHistory{ID: historyID})
+	history := cmp.Or(archive.FindHistory(histories, historyID), &archive.History{ID: historyID})
+	if len(histories) > 0 {
+		history.Listing = histories[0].Listing
+	}
 	const hint = "name its archive with --archive, or pass --no-archive to omit every op after the backup"
 	switch hasFiles := len(history.Files) > 0; {
 	case historyID != header.HistoryID && !hasFiles:
@@ -52,17 +60,16 @@ func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
 		_, err := history.CheckConfiguration(backupHash, o.Cluster.ComputeConfigurationHash())
 		return history, cmp.Or(err, o.checkEnd(history, header))
 	case o.LastOp != 0 && o.LastOp <= header.LastOp &&
-		(!o.Application.KeepsDataInLog || history.getLastOp() >= o.LastOp):
+		(!o.Application.KeepsDataInLog || history.GetLastOp() >= o.LastOp):
 		// The backup has the state at that op, but only the archive has the earlier log.
-		history.listedHistories = histories
 		return history, o.checkEnd(history, header)
-	case hasFiles && history.getLastOp() >= header.LastOp:
+	case hasFiles && history.GetLastOp() >= header.LastOp:
 		return history, o.checkEnd(history, header)
 	case hasFiles:
 		return nil, fmt.Errorf("%w; %s", newOutdatedArchiveError(header), hint)
-	case configured != "":
-		return nil, fmt.Errorf("archive_directory %s has no archive file of history %s; %s%s",
-			configured, historyID, hint, describeAlternatives(histories))
+	case len(configured) > 0:
+		return nil, fmt.Errorf("%s has no archive file of history %s; %s%s",
+			strings.Join(configured, " or "), historyID, hint, describeAlternatives(histories))
 	case header.HasArchive:
 		return nil, fmt.Errorf("cluster %s archived its log; %s", header.ClusterID, hint)
 	case header.FormatVersion == minFormatVersion:
@@ -74,18 +81,18 @@ func (o *RestoreOptions) findArchive(header Header) (*ArchivedHistory, error) {
 
 // otherArchive is one of ArchiveDirectories that has only other histories than the one to restore.
 type otherArchive struct {
-	histories []*ArchivedHistory
+	histories []*archive.History
 	// err applies unless the restored log continues one of them.
 	err error
 }
 
 // checkOtherArchives fails if one of them has no events of lineage. histories are those of all directories.
-func (o *RestoreOptions) checkOtherArchives(lineage changestream.Lineage, histories []*ArchivedHistory) error {
-	var needed []*ArchivedHistory
+func (o *RestoreOptions) checkOtherArchives(lineage changestream.Lineage, histories []*archive.History) error {
+	var needed []*archive.History
 	for _, earlier := range extendLineage(lineage, histories) {
-		needed = append(needed, findHistoryWithPredecessors(histories, earlier.ID)...)
+		needed = append(needed, archive.FindHistoryWithPredecessors(histories, earlier.ID)...)
 	}
-	isNeeded := func(history *ArchivedHistory) bool { return findHistory(needed, history.ID) != nil }
+	isNeeded := func(history *archive.History) bool { return archive.FindHistory(needed, history.ID) != nil }
 	for _, other := range o.otherArchives {
 		if !slices.ContainsFunc(other.histories, isNeeded) {
 			return other.err
@@ -98,28 +105,29 @@ func newOutdatedArchiveError(header Header) error {
 	return fmt.Errorf("the archive ends before the backup's op %d, so it is an old copy or had failed", header.LastOp)
 }
 
-func describeAlternatives(histories []*ArchivedHistory) (text string) {
+func describeAlternatives(histories []*archive.History) (text string) {
 	for _, history := range histories {
-		text += "\nthe archive has " + history.describeForRestore()
+		text += "\nthe archive has " + describeForRestore(history)
 	}
 	return text
 }
 
 // checkEnd fails unless the options select one last op in history, which reaches the end that they expect.
-func (o *RestoreOptions) checkEnd(history *ArchivedHistory, header Header) error {
+func (o *RestoreOptions) checkEnd(history *archive.History, header Header) error {
 	if o.HistoryID.IsZero() {
-		if err := history.checkIsUnambiguous(header.LastOp, o.StopPoint); err != nil {
+		if err := checkIsUnambiguous(history, header.LastOp, o.StopPoint); err != nil {
 			return err
 		}
 	}
 	if o.StopPoint != (StopPoint{}) {
 		return nil // The replay must reach it.
 	}
-	if err := cmp.Or(history.checkHasOneBranch(), history.checkEndMarkers()); err != nil {
+	// In release 0.3, a history kept its ID when the loss of a majority of the disks rolled its log back.
+	if err := history.FindFork(context.Background(), history.GetLastOp()).Err; err != nil {
 		return err
 	}
 	if o.ExpectedEnd.IsZero() {
 		return errNoExpectedEnd
 	}
-	return history.CheckExpectedEnd(o.ExpectedEnd)
+	return CheckExpectedEnd(history, o.ExpectedEnd)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -104,8 +105,8 @@ func newChangedApplication(machine changedMachine) *packlog.Application {
 // logged digest, each in the second prepare after it.
 func createSparseDigestArchive(t *testing.T) RestoreOptions {
 	root, cluster := t.TempDir(), replaytest.NewCluster(wire.ClusterID{1})
-	archive := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
-	source := replaytest.NewReplica(t, 1, storage.Options{Archive: archive}).Source
+	archiveFiles := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-0"))
+	source := replaytest.NewReplica(t, 1, storage.Options{Archives: storetest.NewStores(archiveFiles)}).Source
 	source.Application = newChangedApplication(changedMachine{})
 	state, err := replay.NewState(source.Application, cluster.Limits)
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 )
 
 // archiveCoverage is what the files of one history hold. The files arrive ordered by first op.
@@ -18,7 +19,7 @@ type archiveCoverage struct {
 }
 
 // addFile returns the problem of a file that leaves a gap or contradicts an earlier one, or "".
-func (c *archiveCoverage) addFile(file ArchiveFile, prepares []*wire.Prepare) (problem string) {
+func (c *archiveCoverage) addFile(file archive.File, prepares []*wire.Prepare) (problem string) {
 	if file.FirstOp > c.nextOp {
 		problem = fmt.Sprintf("no file holds ops %d to %d of history %s", c.nextOp, file.FirstOp-1, c.historyID)
 		c.nextOp, c.checksums = file.FirstOp, nil
@@ -42,7 +43,7 @@ func (c *archiveCoverage) conflictsWith(op uint64, checksum wire.Checksum) bool 
 }
 
 func verifyArchive(path string) (*Report, error) {
-	histories, err := ListHistories([]string{path})
+	histories, err := archive.ListHistories([]string{path})
 	if err != nil {
 		return nil, err
 	}
@@ -52,12 +53,9 @@ func verifyArchive(path string) (*Report, error) {
 	}
 	report := &Report{isArchive: true}
 	for _, history := range histories {
-		history.verifyLog(report)
-		history.verifyBases(report)
-		report.addProblems(history.markerErrors...)
-		report.addProblems(history.checkEndMarkers())
+		verifyLog(history, report)
+		verifyBases(history, report)
 	}
-	report.addProblems(histories[0].missingHistoryErr)
 	return report, nil
 }
 
@@ -67,11 +65,11 @@ func (r *Report) addProblems(failures ...error) {
 	}
 }
 
-func (h *ArchivedHistory) verifyLog(report *Report) {
-	firstKeptOp := h.getKeptFiles()[0].FirstOp
+func verifyLog(h *archive.History, report *Report) {
+	firstKeptOp := h.GetKeptFiles()[0].FirstOp
 	coverage := &archiveCoverage{historyID: h.ID, nextOp: h.Files[0].FirstOp}
 	for _, file := range h.Files {
-		prepares, err := file.Read(file.Directory)
+		prepares, err := file.ReadPrepares()
 		report.addProblems(err)
 		if file.FirstOp <= firstKeptOp && file.FirstOp > coverage.nextOp { // The gap is pruned.
 			coverage.nextOp, coverage.checksums = file.FirstOp, nil
@@ -84,15 +82,15 @@ func (h *ArchivedHistory) verifyLog(report *Report) {
 		h.ID, firstKeptOp, DescribePrepare(coverage.head)))
 }
 
-func (h *ArchivedHistory) verifyBases(report *Report) {
-	for _, checkpoint := range h.checkpoints {
-		report.addProblems(h.verifyBase(checkpoint))
+func verifyBases(h *archive.History, report *Report) {
+	for _, checkpoint := range h.Checkpoints {
+		report.addProblems(h.VerifyBase(checkpoint))
 	}
-	bases, err := h.findOldestBases()
-	if err != nil && !h.canRebuildOrigin() {
+	bases, err := h.FindOldestBases()
+	if err != nil && !canRebuildOrigin(h) {
 		report.addProblems(err)
 	}
-	if err == nil && bases[0].Op >= h.getKeptFiles()[0].FirstOp {
+	if err == nil && bases[0].Op >= h.GetKeptFiles()[0].FirstOp {
 		report.Contents[len(report.Contents)-1] += fmt.Sprintf("; its changes start at op %d", bases[0].Op+1)
 	}
 }

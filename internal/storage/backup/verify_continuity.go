@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
@@ -32,7 +33,7 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 			directories, archiveReport = append(directories, report.Path), report
 		}
 	}
-	histories, err := ListHistories(directories)
+	histories, err := archive.ListHistories(directories)
 	if err != nil {
 		return err
 	}
@@ -47,7 +48,7 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 		}
 		switch err := options.checkBackup(ctx, report, histories); {
 		case errors.Is(err, errNoExpectedEnd), errors.Is(err, errUnrelatedHistory), errors.Is(err, errAbandonedBackup),
-			errors.Is(err, errNoHistoryID) && histories[0].missingHistoryErr == nil:
+			errors.Is(err, errNoHistoryID):
 			failure = errors.Join(failure, fmt.Errorf("%s: %w", report.Path, err))
 		default:
 			report.addProblems(err)
@@ -56,7 +57,7 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 	if hasBackup || options.ExpectedEnd.IsZero() {
 		return failure
 	}
-	history := findHistory(histories, options.HistoryID)
+	history := archive.FindHistory(histories, options.HistoryID)
 	if options.HistoryID.IsZero() && len(histories) == 1 {
 		history = histories[0]
 	}
@@ -64,19 +65,19 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 		return fmt.Errorf("--expect-through needs an intact backup, an archive with one history, or --history%s",
 			describeAlternatives(histories))
 	}
-	archiveReport.addProblems(history.CheckExpectedEnd(options.ExpectedEnd))
+	archiveReport.addProblems(CheckExpectedEnd(history, options.ExpectedEnd))
 	return nil
 }
 
 // checkBackup is checkSelectedHistory, and adds errNoHistoryID to an error that a HistoryID would avoid.
-func (o ContinuityOptions) checkBackup(ctx context.Context, report *Report, histories []*ArchivedHistory) error {
+func (o ContinuityOptions) checkBackup(ctx context.Context, report *Report, histories []*archive.History) error {
 	err := o.checkSelectedHistory(ctx, report, histories)
 	if err == nil || !o.HistoryID.IsZero() || errors.Is(err, errNoHistoryID) || errors.Is(err, errNoExpectedEnd) {
 		return err
 	}
-	var usable []*ArchivedHistory
+	var usable []*archive.History
 	for _, history := range histories {
-		if history.CheckExpectedEnd(ExpectedEnd{Time: GetLoggedTime(report.backup.Head)}) != nil {
+		if CheckExpectedEnd(history, ExpectedEnd{Time: GetLoggedTime(report.backup.Head)}) != nil {
 			continue // It ends before the backup.
 		}
 		o.HistoryID = history.ID
@@ -91,11 +92,11 @@ func (o ContinuityOptions) checkBackup(ctx context.Context, report *Report, hist
 }
 
 func (o ContinuityOptions) checkSelectedHistory(
-	ctx context.Context, report *Report, histories []*ArchivedHistory,
+	ctx context.Context, report *Report, histories []*archive.History,
 ) error {
 	header := report.backup.Header
 	historyID := cmp.Or(o.HistoryID, header.HistoryID)
-	history := findHistory(histories, historyID)
+	history := archive.FindHistory(histories, historyID)
 	if history == nil {
 		return fmt.Errorf("no archive has a file of history %s", historyID)
 	}
@@ -104,22 +105,23 @@ func (o ContinuityOptions) checkSelectedHistory(
 			return err
 		}
 	}
-	lastOp := history.getLastOp()
-	hasBase := len(history.findBases(findRange(history.Files, lastOp).FirstOp, lastOp+1)) > 0
-	if extended := history.addPredecessorFiles(); historyID == header.HistoryID || extended.isForkAfter(report.backup) {
+	lastOp := history.GetLastOp()
+	hasBase := len(history.FindBases(archive.FindRange(history.Files, lastOp).FirstOp, lastOp+1)) > 0
+	if extended := history.AddPredecessorFiles(); historyID == header.HistoryID ||
+		isForkAfter(extended, report.backup) {
 		canSkipGap := !o.HistoryID.IsZero() && hasBase && lastOp > header.LastOp
-		if err := extended.checkContinues(header); err != nil && !canSkipGap {
+		if err := checkContinues(extended, header); err != nil && !canSkipGap {
 			return err
 		}
-	} else if !hasBase && !history.canRebuildOrigin() && !history.hasAllOpsAfterRestoreTo(report.backup.Head) {
-		return history.newMissingBaseError(lastOp)
+	} else if !hasBase && !canRebuildOrigin(history) && !hasAllOpsAfterRestoreTo(history, report.backup.Head) {
+		return history.NewMissingBaseError(lastOp)
 	}
-	if historyID != header.HistoryID && history.omitsOpsOf(report.backup.Head) {
+	if historyID != header.HistoryID && omitsOpsOf(history, report.backup.Head) {
 		return fmt.Errorf("history %s %w, %d, so its restore would use only the archive; take a backup of that "+
 			"history", historyID, errAbandonedBackup, header.LastOp)
 	}
 	if application := o.findApplication(header); application != nil && application.KeepsDataInLog {
-		if err := history.checkHasEventsOfBackup(ctx, application, report); err != nil {
+		if err := checkHasEventsOfBackup(ctx, history, application, report); err != nil {
 			return err
 		}
 	}
@@ -136,14 +138,14 @@ func (o ContinuityOptions) findApplication(header Header) *packlog.Application {
 	return nil
 }
 
-func (o ContinuityOptions) checkIsRelated(ctx context.Context, report *Report, history *ArchivedHistory) error {
+func (o ContinuityOptions) checkIsRelated(ctx context.Context, report *Report, history *archive.History) error {
 	file, err := os.Open(report.Path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	header := report.backup.Header
-	return history.checkIsRelated(ctx, file, header, func() (*replay.State, error) {
+	return checkIsRelated(ctx, history, file, header, func() (*replay.State, error) {
 		if application := o.findApplication(header); application != nil {
 			return replay.NewState(application, header.Limits)
 		}
@@ -152,19 +154,19 @@ func (o ContinuityOptions) checkIsRelated(ctx context.Context, report *Report, h
 }
 
 // hasAllOpsAfterRestoreTo reports whether h was restored to head, and its files have each later op.
-func (h *ArchivedHistory) hasAllOpsAfterRestoreTo(head wire.PrepareHeader) bool {
-	first, exists := h.readHeader(head.Op + 2)
+func hasAllOpsAfterRestoreTo(h *archive.History, head wire.PrepareHeader) bool {
+	first, exists := h.ReadHeader(head.Op + 2)
 	return exists && slices.Contains(replay.ComputeRestoreChecksums(head), first.Parent) &&
-		findRange(h.Files, first.Op).LastOp == h.getLastOp() && head.Op > 0
+		archive.FindRange(h.Files, first.Op).LastOp == h.GetLastOp() && head.Op > 0
 }
 
 // checkContinues fails unless the files of h have each op after the backup with header.
-func (h *ArchivedHistory) checkContinues(header Header) error {
-	if h.getLastOp() < header.LastOp {
+func checkContinues(h *archive.History, header Header) error {
+	if h.GetLastOp() < header.LastOp {
 		return newOutdatedArchiveError(header)
 	}
-	for nextOp := header.LastOp + 1; nextOp <= h.getLastOp(); {
-		next := findRange(h.Files, nextOp)
+	for nextOp := header.LastOp + 1; nextOp <= h.GetLastOp(); {
+		next := archive.FindRange(h.Files, nextOp)
 		if next.FirstOp > nextOp {
 			return fmt.Errorf("no archive file holds ops %d to %d, which follow this backup", nextOp, next.FirstOp-1)
 		}
@@ -174,11 +176,11 @@ func (h *ArchivedHistory) checkContinues(header Header) error {
 }
 
 // checkHasEventsOfBackup executes the backup of report only if its catalog must explain missing ops.
-func (h *ArchivedHistory) checkHasEventsOfBackup(
-	ctx context.Context, application *packlog.Application, report *Report,
+func checkHasEventsOfBackup(
+	ctx context.Context, h *archive.History, application *packlog.Application, report *Report,
 ) error {
-	extent := logExtent{h.deriveLineage(), catalog.GetUnstarted()}
-	if len(extent.findMissingRanges(h.listedHistories)) == 0 {
+	extent := logExtent{deriveLineage(h), catalog.GetUnstarted()}
+	if len(extent.findMissingRanges(h.Listing.GetHistories())) == 0 {
 		return nil
 	}
 	file, err := os.Open(report.Path)
@@ -195,5 +197,5 @@ func (h *ArchivedHistory) checkHasEventsOfBackup(
 		return err
 	}
 	extent.catalog = state.Executor.GetSystemState().GetCatalog()
-	return extent.checkHasEvents(h.listedHistories)
+	return extent.checkHasEvents(h.Listing.GetHistories())
 }

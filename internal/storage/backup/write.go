@@ -139,7 +139,7 @@ func waitForArchive(ctx context.Context, source *replay.Source, lastOp uint64, a
 	for ; ; time.Sleep(archivePollInterval) {
 		switch status := source.Storage.Log.GetStatus(); {
 		case !status.HasArchive:
-			return errors.New("set archive_directory in the cluster file and restart the replicas first")
+			return errors.New("set archive_directory or archive_stores and restart the replicas first")
 		case allowsLag || status.ArchivedOp >= lastOp:
 			return nil
 		case ctx.Err() != nil || status.ArchiveError != "" || status.ArchiveLag > archiveTimeout:

@@ -9,12 +9,16 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
 func TestBackupSurvivesRecyclingDuringItsWaitForTheArchive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replica := replaytest.NewReplica(t, 1,
-			storage.Options{SegmentSize: 16 << 10, RetentionBytes: 1, Archive: vfs.NewMemoryFileSystem(512, 1)})
+			storage.Options{
+				SegmentSize: 16 << 10, RetentionBytes: 1,
+				Archives: storetest.NewStores(vfs.NewMemoryFileSystem(512, 1)),
+			})
 		replica.Source.Application.KeepsDataInLog = true
 		executePrepares(t, replica, 3)
 		var output bytes.Buffer

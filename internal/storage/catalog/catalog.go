@@ -34,6 +34,8 @@ type Catalog struct {
 	ArchivedOp uint64 `json:"archived_op,omitzero"`
 	// Stores has the most recently added one last.
 	Stores []Store `json:"stores,omitempty"`
+	// Uploads has at most one element per store.
+	Uploads []Upload `json:"uploads,omitempty"`
 	// Histories are those that have ended, the oldest first. The present one follows the last.
 	Histories []History `json:"histories,omitempty"`
 	// Gaps is ordered, and holds the ops whose absence is accepted. A reader still gets those that exist.
@@ -126,6 +128,6 @@ func (c *Catalog) GetForkedHistories(forks []wire.Fork) (histories []History) {
 func (c *Catalog) Clone() Catalog {
 	cloned := *c
 	cloned.Stores, cloned.Histories = slices.Clone(c.Stores), slices.Clone(c.Histories)
-	cloned.Gaps = slices.Clone(c.Gaps)
+	cloned.Gaps, cloned.Uploads = slices.Clone(c.Gaps), slices.Clone(c.Uploads)
 	return cloned
 }

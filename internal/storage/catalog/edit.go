@@ -14,6 +14,7 @@ type Edit struct {
 	AddStore          *AddStore          `json:"add_store,omitempty"`
 	RemoveStores      *RemoveStores      `json:"remove_stores,omitempty"`
 	RecordArchivedOps *RecordArchivedOps `json:"record_archived_ops,omitempty"`
+	RecordUploads     *RecordUploads     `json:"record_uploads,omitempty"`
 	RecordGap         *RecordGap         `json:"record_gap,omitempty"`
 	PruneLog          *PruneLog          `json:"prune_log,omitempty"`
 	BeginHistory      *BeginHistory      `json:"begin_history,omitempty"`
@@ -30,6 +31,7 @@ func (c *Catalog) Apply(edit Edit, op uint64) error {
 	addIfSet(edit.AddStore != nil, edit.AddStore.applyTo)
 	addIfSet(edit.RemoveStores != nil, edit.RemoveStores.applyTo)
 	addIfSet(edit.RecordArchivedOps != nil, edit.RecordArchivedOps.applyTo)
+	addIfSet(edit.RecordUploads != nil, edit.RecordUploads.applyTo)
 	addIfSet(edit.RecordGap != nil, edit.RecordGap.applyTo)
 	addIfSet(edit.PruneLog != nil, edit.PruneLog.applyTo)
 	addIfSet(edit.BeginHistory != nil, edit.BeginHistory.applyTo)
@@ -46,14 +48,17 @@ func (c *Catalog) Apply(edit Edit, op uint64) error {
 	case len(edited.Gaps) > MaxGapCount:
 		return fmt.Errorf("the catalog has its limit of %d gaps; prune the log or join two gaps", MaxGapCount)
 	}
+	edited.deleteObsoleteUploads()
 	*c = edited
 	return nil
 }
 
-// AddStore makes a store the current one of its replica. It is rejected if another store has that location.
+// AddStore makes a store a current one of its replica. It is rejected if another store has that location.
 type AddStore struct {
 	Location
 	ID StoreID `json:"store_id,omitzero"`
+	// OtherURLs are those of the replica's stores that stay current.
+	OtherURLs []string `json:"other_urls,omitempty"`
 	// FirstOp, if not 0, is the first op that the store receives from a log that may recycle its ops. If that log has
 	// had no store, the earlier ops become a gap.
 	FirstOp uint64 `json:"first_op,omitzero"`
@@ -89,6 +94,12 @@ func (e *AddStore) applyTo(c *Catalog, op uint64) error {
 	if !existing.ID.IsZero() && existing.ID != e.ID {
 		return fmt.Errorf("%s of replica %d is store %s, not store %s", e.URL, e.ReplicaIndex, existing.ID, e.ID)
 	}
+	for index, store := range c.Stores {
+		isKept := store.URL == e.URL || slices.Contains(e.OtherURLs, store.URL)
+		if store.ReplicaIndex == e.ReplicaIndex && store.IsCurrent() && !isKept {
+			c.Stores[index].LastOp = op
+		}
+	}
 	if exists && existing.IsCurrent() {
 		return nil
 	}
@@ -96,11 +107,6 @@ func (e *AddStore) applyTo(c *Catalog, op uint64) error {
 		c.addGap(OpRange{1, e.FirstOp - 1})
 	}
 	c.Stores = slices.DeleteFunc(c.Stores, func(store Store) bool { return store.Location == e.Location })
-	for index, store := range c.Stores {
-		if store.ReplicaIndex == e.ReplicaIndex && store.IsCurrent() {
-			c.Stores[index].LastOp = op
-		}
-	}
 	c.Stores = append(c.Stores, Store{Location: e.Location, ID: e.ID})
 	return nil
 }

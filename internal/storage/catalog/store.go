@@ -36,7 +36,7 @@ type Location struct {
 	URL string `json:"url"`
 }
 
-// Store holds archived ops.
+// Store holds archived ops. One that several replicas share has an entry for each, with the same ID.
 type Store struct {
 	Location
 	// ID is zero in a store that its replica left before the catalog existed.

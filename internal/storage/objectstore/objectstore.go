@@ -42,3 +42,19 @@ func CreateIfMissing(store Store, name string, content []byte) error {
 	}
 	return err
 }
+
+// CopyObject is CreateObject with the content of an object in source.
+func CopyObject(source Store, sourceName string, target Store, targetName string) error {
+	const readSize = 8 << 20
+	return target.CreateObject(targetName, func(writer io.Writer) error {
+		for offset := int64(0); ; offset += readSize {
+			data, err := source.ReadObject(sourceName, offset, readSize)
+			if err == nil {
+				_, err = writer.Write(data)
+			}
+			if err != nil || len(data) < readSize {
+				return err
+			}
+		}
+	})
+}

@@ -1,0 +1,86 @@
+package commands
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+)
+
+func newArchiveImportCommand() *cobra.Command {
+	var flags configFlags
+	command := &cobra.Command{
+		Use:   "import DIRECTORY...",
+		Short: "Copy archives of any version into the cluster's archive_stores",
+		Long: `Give each of the cluster file's archive_stores one compressed copy of every op and
+checkpoint in the directories, which may be archives of any version. The command
+verifies what it copies, changes no DIRECTORY, needs no running cluster and may
+be repeated.
+
+It prints the ops of each history, with each gap and fork. It copies the ops
+around a gap, but nothing of a history whose files contradict each other.
+The exit status is 2 after either.`,
+		Example: "  packlog archive import /mnt/old-archive",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, directories []string) (result error) {
+			cluster, err := flags.LoadCluster()
+			if err != nil {
+				return err
+			}
+			if len(cluster.ArchiveStores) == 0 {
+				return errors.New("the cluster file has no archive_stores to import into")
+			}
+			for _, directory := range directories {
+				if histories, err := archive.ListHistories([]string{directory}); len(histories) == 0 {
+					return cmp.Or(err, fmt.Errorf("%s has no archive file", directory))
+				}
+			}
+			for _, url := range cluster.ArchiveStores {
+				isComplete, err := importArchives(command, directories, url)
+				if err != nil {
+					return fmt.Errorf("import into %s: %w", url, err)
+				} else if !isComplete {
+					result = exitCodeCorrupt
+				}
+			}
+			return result
+		},
+	}
+	flags.AddFlags(command)
+	flags.addOverrideFlag(command)
+	return command
+}
+
+// importArchives requires that the store at url exists, since a missing one may be an unmounted volume.
+func importArchives(command *cobra.Command, directories []string, url string) (isComplete bool, _ error) {
+	histories, err := archive.ListHistories(append([]string{url}, directories...))
+	if err != nil {
+		return false, err
+	}
+	isComplete = true
+	for _, history := range histories {
+		result, err := history.Import(command.Context(), objectstore.Open(url))
+		if err != nil {
+			return false, err
+		}
+		lines := []string{fmt.Sprintf("%s: history %s, %s: %d new objects", url, history.ID, result.Ops,
+			result.ObjectCount)}
+		if result.ForkErr != nil {
+			lines = append(lines, fmt.Sprint("FORK, not imported: ", result.ForkErr))
+		}
+		for _, gap := range result.Gaps {
+			lines = append(lines, fmt.Sprintf("GAP: %s have no intact copy", gap))
+		}
+		for _, err := range result.CheckpointErrs {
+			lines = append(lines, fmt.Sprint("CORRUPT: ", err))
+		}
+		fmt.Fprintln(command.OutOrStdout(), strings.Join(lines, "\n  "))
+		isComplete = isComplete && len(lines) == 1
+	}
+	return isComplete, nil
+}

@@ -1,0 +1,61 @@
+package config
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// MaxArchiveStoreCount bounds Cluster.ArchiveStores.
+const MaxArchiveStoreCount = 4
+
+// HasArchive reports whether the cluster archives its log.
+func (c *Cluster) HasArchive() bool { return len(c.GetArchiveRoots()) > 0 }
+
+// GetArchiveRoots returns the directories that, with their subdirectories, hold the whole archive.
+func (c *Cluster) GetArchiveRoots() []string {
+	return prependIfSet(c.ArchiveDirectory, c.ArchiveStores)
+}
+
+// GetArchiveStores returns the URLs of the stores of one replica.
+func (c *Cluster) GetArchiveStores(replicaIndex int) []string {
+	return prependIfSet(c.GetArchiveDirectory(replicaIndex), c.ArchiveStores)
+}
+
+func prependIfSet(first string, others []string) []string {
+	if first == "" {
+		return slices.Clone(others)
+	}
+	return append([]string{first}, others...)
+}
+
+// GetArchiveDirectory returns the store of one replica in ArchiveDirectory, or "" if that is not set.
+func (c *Cluster) GetArchiveDirectory(replicaIndex int) string {
+	if c.ArchiveDirectory == "" {
+		return ""
+	}
+	return filepath.Join(c.ArchiveDirectory, NewReplicaID(replicaIndex).String())
+}
+
+func (c *Cluster) validateArchiveStores() error {
+	if len(c.ArchiveStores) > MaxArchiveStoreCount {
+		return fmt.Errorf("archive_stores has %d elements, expected at most %d", len(c.ArchiveStores),
+			MaxArchiveStoreCount)
+	}
+	usedPaths := []string{c.ArchiveDirectory}
+	for index := range c.Replicas {
+		usedPaths = append(usedPaths, c.GetArchiveDirectory(index), c.GetDataDirectory(index))
+	}
+	for index, path := range c.ArchiveStores {
+		isSamePath := func(used string) bool { return used != "" && filepath.Clean(used) == filepath.Clean(path) }
+		switch {
+		case path == "" || strings.Contains(path, "://") || strings.HasPrefix(path, "~/"):
+			return fmt.Errorf("archive_stores[%d] is %q, expected the path of a directory", index, path)
+		case slices.ContainsFunc(usedPaths, isSamePath):
+			return fmt.Errorf("archive_stores[%d] is %q, which the cluster file uses twice", index, path)
+		}
+		usedPaths = append(usedPaths, path)
+	}
+	return nil
+}

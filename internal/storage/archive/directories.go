@@ -1,0 +1,93 @@
+package archive
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+)
+
+// fileNamePattern finds the name of a storage.ArchiveFile in another name.
+var fileNamePattern = regexp.MustCompile(`[0-9a-f]{32}-[0-9]{20}-.*?\.archive`)
+
+// ListHistories returns the histories with files in the directories and their subdirectories, ordered by first op. It
+// skips the hidden directories in which file systems keep their snapshots.
+func ListHistories(directories []string) ([]*History, error) {
+	return ListDirectories(directories, func(name string) bool {
+		return !strings.HasPrefix(name, ".") && name != "lost+found"
+	})
+}
+
+// ListDirectories is ListHistories for the subdirectories whose name isIncluded. It follows symbolic links, and fails
+// rather than skip an entry that may hold ops.
+func ListDirectories(directories []string, isIncluded func(name string) bool) ([]*History, error) {
+	listing := NewListing(nil)
+	for _, directory := range directories {
+		if err := listing.addDirectory(directory, isIncluded); err != nil {
+			return nil, fmt.Errorf("archive: %w", err)
+		}
+	}
+	return listing.GetHistories(), nil
+}
+
+// ResolvePath returns an absolute path without symbolic links.
+func ResolvePath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+func (l *Listing) addDirectory(path string, isIncluded func(name string) bool) error {
+	resolvedPath, err := ResolvePath(path)
+	if _, isVisited := l.HasFiles[resolvedPath]; err != nil || isVisited {
+		return err
+	}
+	l.HasFiles[resolvedPath] = false
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return err
+	}
+	var fileNames []string
+	for _, entry := range entries {
+		entryPath, isDirectory := filepath.Join(path, entry.Name()), entry.IsDir()
+		if entry.Type()&fs.ModeSymlink != 0 {
+			target, err := os.Stat(entryPath)
+			if err != nil {
+				// Without %w, so that callers do not match fs.ErrNotExist and skip the archive.
+				return fmt.Errorf("the target of symbolic link %s is unavailable: %s", entryPath, err.Error())
+			}
+			isDirectory = target.IsDir()
+		}
+		if !isDirectory {
+			fileNames = append(fileNames, entry.Name())
+		} else if isIncluded(entry.Name()) {
+			if err := l.addDirectory(entryPath, isIncluded); err != nil {
+				return err
+			}
+		}
+	}
+	l.HasFiles[resolvedPath] = len(fileNames) > 0
+	l.addObjects(objectstore.Open(path), fileNames)
+	return checkHasNoRenamedFile(path, fileNames)
+}
+
+// checkHasNoRenamedFile takes sorted names. A file such as NAME.archive.sha256 is harmless beside NAME.archive.
+func checkHasNoRenamedFile(path string, names []string) error {
+	for _, name := range names {
+		originalName := fileNamePattern.FindString(name)
+		_, isValid := storage.ParseArchiveName(originalName)
+		if _, exists := slices.BinarySearch(names, originalName); originalName != "" && (!isValid || !exists) {
+			return fmt.Errorf("%s is a renamed, compressed or incomplete archive file; "+
+				"restore its original name and content, or move it away", filepath.Join(path, name))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+// Package archive is the reader of archived logs, for the change feed and for the commands. It takes the objects of any
+// number of stores, which may overlap, and serves each op from any intact copy. Package storage writes them.
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+)
+
+// OriginSuffix ends the name HISTORY-CHECKSUM.origin of an empty object that keeps the parent checksum of a history's
+// first op after a prune.
+const OriginSuffix = ".origin"
+
+// Listing is the content of some stores at one time. After its last AddStore it is safe for concurrent use, except for
+// History.SelectBranch and History.AddPredecessors.
+type Listing struct {
+	histories []*History
+	// originMarkerNames holds those of all histories.
+	originMarkerNames map[string]bool
+	// HasFiles holds the resolved paths that ListDirectories has visited.
+	HasFiles map[string]bool
+	selector storage.BranchSelector
+	// headers maps a headerKey to a result of History.ReadHeader.
+	headers *sync.Map
+	readErr atomic.Pointer[error]
+}
+
+// NewListing returns an empty listing. It reuses what previous, which may be nil, has learned from its reads.
+func NewListing(previous *Listing) *Listing {
+	previous = cmp.Or(previous, &Listing{headers: &sync.Map{}})
+	return &Listing{
+		originMarkerNames: map[string]bool{}, HasFiles: map[string]bool{},
+		selector: previous.selector.StartListing(), headers: previous.headers,
+	}
+}
+
+// AddStore lists store, and ignores each name that an archive does not use.
+func (l *Listing) AddStore(store objectstore.Store) (hasFiles bool, err error) {
+	names, err := store.ListObjects()
+	return l.addObjects(store, names), err
+}
+
+func (l *Listing) addObjects(store objectstore.Store, names []string) (hasFiles bool) {
+	for _, name := range names {
+		if file, isValid := storage.ParseArchiveName(name); isValid {
+			history := l.addHistory(file.HistoryID, store)
+			history.Files = append(history.Files, File{ArchiveFile: file, Store: store, LastKeptOp: file.LastOp})
+			hasFiles = true
+		} else if checkpoint, isValid := storage.ParseArchivedCheckpointName(name); isValid {
+			history := l.addHistory(checkpoint.HistoryID, store)
+			history.Checkpoints = append(history.Checkpoints, Base{checkpoint, store})
+		} else if marker, isValid := storage.ParseStartMarkerName(name); isValid {
+			history := l.addHistory(marker.HistoryID, store)
+			history.StartOp = max(history.StartOp, marker.Op)
+			history.StartMarkers = append(history.StartMarkers, StartMarker{marker, store})
+		} else if strings.HasSuffix(name, OriginSuffix) {
+			l.originMarkerNames[name] = true
+		}
+	}
+	for _, history := range l.histories {
+		history.sortObjects()
+	}
+	return hasFiles
+}
+
+func (l *Listing) addHistory(id wire.HistoryID, store objectstore.Store) *History {
+	history := FindHistory(l.histories, id)
+	if history == nil {
+		history = &History{ID: id, Listing: l}
+		l.histories = append(l.histories, history)
+	}
+	if count := len(history.Stores); count == 0 || history.Stores[count-1].String() != store.String() {
+		history.Stores = append(history.Stores, store)
+	}
+	return history
+}
+
+// GetHistories returns those that have files, ordered by first op. l may be nil.
+func (l *Listing) GetHistories() []*History {
+	if l == nil {
+		return nil
+	}
+	histories := slices.DeleteFunc(slices.Clone(l.histories), func(h *History) bool { return len(h.Files) == 0 })
+	slices.SortStableFunc(histories, func(a, b *History) int { return CompareFirstOps(a.Files[0], b.Files[0]) })
+	return histories
+}
+
+// GetHistory returns an empty history if no store has an object of id.
+func (l *Listing) GetHistory(id wire.HistoryID) *History {
+	return cmp.Or(FindHistory(l.histories, id), &History{ID: id, Listing: l})
+}
+
+// FindHistory returns nil if none of histories has id.
+func FindHistory(histories []*History, id wire.HistoryID) *History {
+	if index := slices.IndexFunc(histories, func(h *History) bool { return h.ID == id }); index >= 0 {
+		return histories[index]
+	}
+	return nil
+}
+
+// GetReadError returns a failure that may have hidden the ancestor of a history.
+func (l *Listing) GetReadError() error { return *cmp.Or(l.readErr.Load(), new(error)) }
+
+func (l *Listing) recordReadError(err error) {
+	if IsReadFailure(err) {
+		l.readErr.Store(&err)
+	}
+}
+
+// IsReadFailure reports whether err leaves it unknown if the data exists. Such an error must not be combined with
+// storage.ErrNotRetained, which makes a consumer discard its offset.
+func IsReadFailure(err error) bool {
+	return err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, storage.ErrCorrupt) &&
+		!errors.Is(err, storage.ErrNotRetained)
+}

@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// importArchive returns the result for the only history of the directories.
+func importArchive(t *testing.T, target string, directories ...string) *archive.ImportResult {
+	histories, err := archive.ListHistories(append([]string{target}, directories...))
+	require.NoError(t, err)
+	result, err := histories[0].Import(t.Context(), objectstore.Open(target))
+	require.NoError(t, err)
+	return result
+}
+
+func TestImportJoinsPartialCopiesAndReportsTheRemainingGap(t *testing.T) {
+	options, other, target := createPrunableArchive(t), t.TempDir(), t.TempDir()
+	pruneArchive(t, options)
+	source, damaged := options.ArchiveDirectories[0], listFiles(t, options)[1]
+	require.NoError(t, os.Rename(getPath(damaged), filepath.Join(other, damaged.GetName())))
+	require.NoError(t, os.WriteFile(getPath(damaged), []byte("corrupt"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(source, "notes.archive"), nil, 0o600))
+	if result := importArchive(t, target, source); !slices.Equal(result.Gaps, []catalog.OpRange{damaged.GetOps()}) {
+		t.Fatalf("the gaps are %v, expected %v", result.Gaps, damaged.GetOps())
+	}
+	for _, expectedCount := range []int{1, 0} {
+		result := importArchive(t, target, source, other)
+		if len(result.Gaps) > 0 || result.ObjectCount != expectedCount {
+			t.Fatalf("the result is %+v, expected %d objects and no gap", result, expectedCount)
+		}
+	}
+	if report, err := VerifyPath(target); err != nil || len(report.Problems) > 0 {
+		t.Fatalf("the report is %+v with error %v, expected no problem", report, err)
+	}
+	options.ArchiveDirectories, options.LastOp = []string{target}, 95
+	requireRestoredOp(t, options, options.LastOp)
+}
+
+func TestImportCopiesNothingOfAHistoryWithTwoBranches(t *testing.T) {
+	options, target := createRestoreOptions(t), t.TempDir()
+	addAbandonedBranch(t, options, 10)
+	require.ErrorText(t, importArchive(t, target, options.ArchiveDirectories...).ForkErr, "op 41 in")
+	if entries, err := os.ReadDir(target); len(entries) > 0 || err != nil {
+		t.Fatalf("the target has %v with error %v, expected neither", entries, err)
+	}
+}

@@ -1,0 +1,64 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+)
+
+// excludeAbandonedFiles renames the objects from the first op on that contradicts the log, after a majority of the
+// disks was rolled back. In a shared store it waits for a further commit, which shows that this log is the cluster's.
+func (u *uploader) excludeAbandonedFiles() error {
+	committed, _ := u.log.GetCatalog()
+	branch := u.log.GetCommittedBranch()
+	if committed.IsStoreShared(u.storeID, u.log.identity.ReplicaIndex) && branch.committedOp <= u.comparedOp {
+		return nil
+	}
+	selection := BranchSelector{}.SelectFiles(branch, u.files, branch.committedOp)
+	if selection.ConflictOp == 0 {
+		return u.listFiles()
+	}
+	if err := u.excludeAbandonedCheckpoints(branch, selection); err != nil {
+		return err
+	}
+	// The oldest file is the last, so that a restart finds the contradiction again.
+	for _, file := range slices.Backward(sortLongestFirst(selection.AbandonedFiles)) {
+		prepares, err := file.ReadPrepares()
+		if len(prepares) > 0 {
+			err = u.uploadFiles(prepares)
+		}
+		if err == nil || errors.Is(err, ErrCorrupt) {
+			err = u.renameAbandonedObject(file.GetName())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return u.listFiles()
+}
+
+func (u *uploader) excludeAbandonedCheckpoints(branch *Branch, selection BranchSelection) error {
+	checkpoints, err := ListArchivedCheckpoints(u.store)
+	for _, file := range checkpoints {
+		if err == nil && file.HistoryID == u.historyID && selection.IsAbandoned(branch, file, u.store) {
+			err = u.renameAbandonedObject(file.GetName())
+		}
+	}
+	return err
+}
+
+// renameAbandonedObject removes the extension, because a restore refuses a renamed archive file.
+func (u *uploader) renameAbandonedObject(name string) error {
+	err := objectstore.CopyObject(u.store, name, u.store, strings.ReplaceAll(name, ".", "-")+".abandoned")
+	if err == nil || errors.Is(err, fs.ErrExist) {
+		err = u.store.DeleteObject(name)
+	}
+	if err != nil {
+		return fmt.Errorf("%s holds ops that the cluster has abandoned; move it away: %w", name, err)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+const (
+	// takeoverPassCount is the number of passes without progress after which the first standby uploads. Each further
+	// standby waits one pass longer.
+	takeoverPassCount = 2
+	// slowUploaderFactor multiplies that wait while the active replica makes progress, but lags.
+	slowUploaderFactor = 2
+	// maxUnloggedTailSize bounds the ops that a standby reads to find that they have no request.
+	maxUnloggedTailSize = 16 << 10
+)
+
+// takeover is the state with which an uploader follows the catalog, and decides whether it is active.
+type takeover struct {
+	// followed is the last upload in the catalog that ranges reflects.
+	followed catalog.Upload
+	// progressPassCount is the passCount at which that last changed, or at which no op was waiting.
+	progressPassCount uint64
+	// awaitedOp was the last committed op at awaitedPassCount.
+	awaitedOp, awaitedPassCount uint64
+	// hasTimedOut makes the uploader active until the catalog shows an upload.
+	hasTimedOut bool
+}
+
+// findLoggedUpload returns zero unless the catalog has one of the present history.
+func (u *uploader) findLoggedUpload(committed *catalog.Catalog) catalog.Upload {
+	if upload := committed.FindUpload(u.storeID); upload.HistoryID == u.historyID {
+		return upload
+	}
+	return catalog.Upload{}
+}
+
+// followCatalog adds the ops that other replicas have uploaded to ranges, and sets isActive.
+func (u *uploader) followCatalog() error {
+	committed, _ := u.log.GetCatalog()
+	if upload := u.findLoggedUpload(committed); upload != u.followed {
+		added := catalog.OpRange{FirstOp: max(upload.FirstOp, u.followed.LastOp+1), LastOp: upload.LastOp}
+		u.followed, u.progressPassCount = upload, u.passCount
+		if u.hasTimedOut {
+			u.hasTimedOut, u.awaitedPassCount = false, u.passCount
+		}
+		if added.FirstOp > u.archivedOp+1 { // Only a listing shows whether the store has the ops before those.
+			if err := u.listFiles(); err != nil {
+				return err
+			}
+		}
+		if added.FirstOp <= added.LastOp {
+			u.addRange(added)
+		}
+	}
+	u.updateIsActive(committed)
+	return nil
+}
+
+// updateIsActive prefers the replica after the primary, because the primary has the most other work.
+func (u *uploader) updateIsActive(committed *catalog.Catalog) {
+	l := u.log
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if u.archivedOp >= u.awaitedOp {
+		u.awaitedOp, u.awaitedPassCount, u.progressPassCount = l.committedOp, u.passCount, u.passCount
+	}
+	ownIndex, replicaCount := l.identity.ReplicaIndex, max(l.identity.ReplicaCount, 1)
+	primaryIndex := int(l.head.View % uint64(replicaCount))
+	rank := (ownIndex - primaryIndex - 1 + replicaCount) % replicaCount
+	timeout := uint64(takeoverPassCount + rank)
+	u.hasTimedOut = u.hasTimedOut || u.passCount >= u.progressPassCount+timeout ||
+		u.passCount >= u.awaitedPassCount+slowUploaderFactor*timeout
+	hasUploader := u.followed.LastOp > 0
+	isChosen := hasUploader && u.followed.ReplicaIndex == ownIndex ||
+		rank == 0 && (!hasUploader || u.followed.ReplicaIndex == primaryIndex)
+	u.isActive = isChosen || u.hasTimedOut || !committed.IsStoreShared(u.storeID, ownIndex)
+	isActive := func(other *uploader) bool { return other.isActive }
+	l.archiver.recent.isEnabled.Store(slices.ContainsFunc(l.archiver.uploaders, isActive))
+}
+
+// mustUploadAsStandby is true for ops without a request. The upload of those is not logged, since its op would need the
+// next one. So each replica uploads them, which mostly finds that their object exists.
+func (u *uploader) mustUploadAsStandby(kind passKind) bool {
+	if kind != passPeriodic {
+		return kind == passFinal
+	}
+	ops, isFull := u.log.findFileRange(u.archivedOp+1, maxUnloggedTailSize)
+	if ops.FirstOp == 0 || isFull {
+		return false
+	}
+	prepares, _, err := u.readFileContent(ops, 0)
+	return err == nil && !slices.ContainsFunc(prepares, (*wire.Prepare).HasPacks)
+}
+
+// FindUnloggedUploads returns what this replica has uploaded to shared stores beyond the catalog. It does not block.
+func (l *Log) FindUnloggedUploads() (uploads []catalog.Upload) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	committed, ownIndex := l.view.catalog, l.identity.ReplicaIndex
+	for _, u := range l.archiver.uploaders {
+		isUnlogged := u.loggableOp > u.findLoggedUpload(committed).LastOp
+		if !isUnlogged || !u.isActive || !committed.IsStoreShared(u.storeID, ownIndex) {
+			continue
+		}
+		for _, ops := range u.ranges {
+			if ops.Contains(u.loggableOp) {
+				ops.LastOp = u.loggableOp
+				uploads = append(uploads,
+					catalog.Upload{StoreID: u.storeID, HistoryID: u.historyID, OpRange: ops, ReplicaIndex: ownIndex})
+			}
+		}
+	}
+	return uploads
+}
