@@ -35,7 +35,7 @@ func TestRestoreCheckFindsAnotherStateAndAMissingArchive(t *testing.T) {
 		t.Errorf("a restore without the sales returned %v, expected another state hash", err)
 	}
 	require.NoError(t, cluster.local.Kill(cluster.nodeIDs...))
-	require.NoError(t, os.RemoveAll(cluster.local.Config.ArchiveDirectory))
+	require.NoError(t, os.RemoveAll(cluster.local.Config.ArchiveStores[0]))
 	if err := c.compareRestores(ctx, beforeSales.Op); err == nil || strings.Contains(err.Error(), "state hash") {
 		t.Errorf("a restore without the archive returned %v, expected a failure to restore", err)
 	}
