@@ -97,16 +97,16 @@ type Admission struct {
 	// ComputeWeight estimates the execution time in units of one simple event, which is the weight of every
 	// event by default. It is called concurrently.
 	ComputeWeight func(events []byte) int32
-	// ComputeScanWeight estimates, in the same units, the work that grows with the state. All connections of a
-	// gateway's thread share one budget for it. It is called concurrently.
+	// ComputeScanWeight estimates, in the same units, the work that grows with the state. A request has the larger
+	// of the two weights. It is called concurrently.
 	ComputeScanWeight func(events []byte) int32
-	// IsUrgent selects the requests of [Node.Submit] that an overloaded gateway refuses last. It is called
+	// IsUrgent selects the requests that an overloaded gateway serves first and refuses last. It is called
 	// concurrently.
 	IsUrgent func(events []byte) bool
 	// NewHintWeigher is called once for each thread of a gateway.
 	NewHintWeigher func() HintWeigher
 }
 
-// HintWeigher returns a lower bound of a request's weight and scan weight. It is called while the latest hint of the
+// HintWeigher returns a lower bound of a request's weight. It is called while the latest hint of the
 // primary's [WeightHinter] is not 0. now is a monotonic time.
 type HintWeigher func(now time.Duration, hint uint64, events []byte) int32

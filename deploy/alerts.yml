@@ -216,6 +216,17 @@ groups:
           summary: The gateway refuses requests or connections.
           runbook: docs/reference/runbooks.md#overload
 
+      - alert: PacklogCredentialOverloadsGateway
+        expr: |
+          sum by (job, credential) (rate(packlog_gateway_credential_cost_total[1m]))
+            / on (job) group_left sum by (job) (rate(packlog_gateway_credential_cost_total[1m])) > 0.2
+          and on (job) max_over_time(packlog_gateway_overloaded[30s]) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Requests wait in an overload, and credential {{ $labels.credential }} causes over a fifth of the work.
+          runbook: docs/reference/runbooks.md#overload
+
       - alert: PacklogFrequentViewChanges
         expr: max by (job) (increase(packlog_replica_view_changes_total[10m])) > 10
         labels: {severity: warning}

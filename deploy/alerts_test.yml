@@ -163,6 +163,9 @@ tests:
       - {series: 'packlog_gateway_request_duration_seconds_bucket{job="packlog", le="0.131072", instance="a"}', values: 0+90x40}
       - {series: 'packlog_gateway_request_duration_seconds_bucket{job="packlog", le="+Inf", instance="a"}', values: 0+100x40}
       - {series: 'packlog_gateway_rejected_connections_total{job="packlog", instance="a"}', values: 0+5x40}
+      - {series: 'packlog_gateway_overloaded{job="packlog", instance="a"}', values: 1x40}
+      - {series: 'packlog_gateway_credential_cost_total{job="packlog", instance="a", credential="bot"}', values: 0+90x40}
+      - {series: 'packlog_gateway_credential_cost_total{job="packlog", instance="a", credential="web"}', values: 0+10x40}
       - {series: 'packlog_replica_view_changes_total{job="packlog", instance="a"}', values: 0+1x40}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -172,6 +175,7 @@ tests:
           - {labels: '{alertname="PacklogConnectionLimit"}', value: 1}
           - {labels: '{alertname="PacklogHighLatency"}', value: 1}
           - {labels: '{alertname="PacklogOverloaded"}', value: 1}
+          - {labels: '{alertname="PacklogCredentialOverloadsGateway"}', value: 1}
           - {labels: '{alertname="PacklogFrequentViewChanges"}', value: 1}
 
   - name: disks fail

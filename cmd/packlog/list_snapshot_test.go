@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -65,7 +66,7 @@ func (f *listFixture) queryState(ctx context.Context, query packlog.StateQuery, 
 
 func (f *listFixture) applyEvents(events ...reservation.Event) {
 	replies := make(chan multibatch.Reply, 1)
-	f.cluster.Submit(
+	f.cluster.Submit(gateway.Sender{},
 		multibatch.Batch{Kind: multibatch.KindRequest, Privileged: true, Events: eventview.ViewEventBytes(events)},
 		func(reply multibatch.Reply, _ error) { replies <- reply })
 	for index, result := range eventview.ViewResults((<-replies).Results) {

@@ -48,5 +48,5 @@ func (g *Gateway) nameActor(batch *multibatch.Batch) {
 		}
 	}
 	g.addBatch(multibatch.NewNameBatch(actor, batch.ActorName),
-		route{submission: &submission{complete: complete}, kind: multibatch.KindNameActor})
+		route{submission: &submission{complete: complete}, kind: multibatch.KindNameActor}, 0)
 }

@@ -11,12 +11,12 @@ import (
 type pauseReason uint8
 
 const (
-	pauseQueueFull pauseReason = 1 << iota // the client is in Gateway.waiting
+	pauseScheduler pauseReason = 1 << iota // the client is a waiter
 	pauseInFlightLimit
 	pauseWriteBlocked
 	pauseDraining
-	pauseLogFull    // the connection is closed after the replies to its admitted requests
-	pauseScanBudget // the client is in Gateway.scanWaiters
+	pauseLogFull  // the connection is closed after the replies to its admitted requests
+	pauseRefusals // see maxRefusalCount
 )
 
 // evictionAgeDivisor gives the fraction of HelloTimeout for which a new connection is protected
@@ -25,14 +25,10 @@ const (
 const evictionAgeDivisor = 3
 
 // admitFrame reports whether frame may be handled now. Otherwise it pauses the client.
-//
-// While clients wait for room in the queue, they are served round robin: only a client whose turn
-// it is may add requests, up to FairShareSize bytes.
 func (g *Gateway) admitFrame(client *Client, frame wire.ClientFrame) bool {
-	// The bound covers a request, and the one event that a hello or a ping may add.
-	size := max(len(frame), multibatch.EventSize+multibatch.BatchEntrySize) + multibatch.PackHeaderSize
-	hasScanTurn := client.hasScanTurn
-	client.hasScanTurn = false
+	if client.turn.reservedCost > 0 {
+		g.scheduler.releaseReservation(client)
+	}
 	switch {
 	case client.pauseReasons != 0:
 	case frame.GetType() == wire.ClientFrameRequest && g.uplink.isLogFull.Load():
@@ -43,41 +39,66 @@ func (g *Gateway) admitFrame(client *Client, frame wire.ClientFrame) bool {
 	case int(client.inFlightCount) >= g.options.MaxClientInFlightCount,
 		int(client.inFlightWeight) >= g.options.MaxInFlightWeight:
 		g.pauseClient(client, pauseInFlightLimit)
-	case !g.hasQueueRoom(size) || (g.waiting.GetLength() > 0 && client.grantedSize <= 0):
-		g.pauseClient(client, pauseQueueFull)
-		g.waiting.Push(client)
-		g.statistics.PauseCount++
-	case !g.admitScans(client, frame, hasScanTurn):
-		g.pauseClient(client, pauseScanBudget)
-		g.scanWaiters.Push(client)
 	default:
-		client.grantedSize = max(client.grantedSize-int32(size), 0)
-		return true
+		return g.scheduleFrame(client, frame)
 	}
 	return false
+}
+
+// scheduleFrame reports whether frame needs no further turn. Otherwise the client becomes a waiter. Frames other than
+// valid requests have no cost, and wait only for room in the queue.
+func (g *Gateway) scheduleFrame(client *Client, frame wire.ClientFrame) bool {
+	if client.nextCharge.cost == 0 && frame.GetType() == wire.ClientFrameRequest && client.state == clientReady {
+		if g.classifyRequest(client, frame); g.frameRefusal != nil {
+			return true
+		}
+	}
+	s, turn, charge := &g.scheduler, &client.turn, client.nextCharge
+	isUrgent := func() bool { return charge.cost == 0 || g.isUrgent(frame[wire.ClientRequestHeaderSize:]) }
+	// The bound covers a request, and the one event that a hello or a ping may add.
+	size := max(len(frame), multibatch.EventSize+multibatch.BatchEntrySize) + multibatch.PackHeaderSize
+	switch {
+	case !g.hasQueueRoom(size):
+	case turn.remainingCost >= max(charge.cost, 1) && turn.remainingSize > 0 && turn.pollCount == s.pollCount &&
+		(!turn.isUrgent || isUrgent()):
+		turn.remainingCost -= charge.cost
+		turn.remainingSize -= int32(size)
+		return true
+	case !s.isQueueFull && (charge.cost == 0 || s.canAdmit(client.share, charge.lane)):
+		turn.remainingCost, turn.wait = 0, 0
+		return true
+	}
+	turn.remainingCost, turn.remainingSize = 0, int32(size)
+	g.pauseClient(client, pauseScheduler)
+	s.addWaiter(client.share, charge.lane, waiter{client: client, startTime: g.now, deficit: charge.cost}, isUrgent())
+	g.statistics.PauseCount++
+	return false
+}
+
+// classifyRequest sets client.nextCharge or g.frameRefusal, unless frame is malformed.
+func (g *Gateway) classifyRequest(client *Client, frame wire.ClientFrame) {
+	request, err := wire.ParseClientRequest(frame)
+	if err != nil {
+		return // handleRequest reports it.
+	}
+	policy := client.principal.GetPolicy()
+	client.share.weight = int64(policy.GetWeight())
+	if refusal := g.findRefusal(client, policy, &request); refusal != nil {
+		g.frameRefusal = refusal
+		return
+	}
+	cost := g.computeRequestWeight(request.Events) + requestBaseCost
+	pipelineCost := client.inFlightWeight + client.inFlightCount*requestBaseCost + cost
+	debtEndTime, isLight := chargeFlow(client.debtEndTime, g.now, cost)
+	client.debtEndTime, client.nextCharge = debtEndTime, charge{cost, laneBulk}
+	if isLight && (client.inFlightCount == 0 || pipelineCost <= maxLightPipelineCost) {
+		client.nextCharge.lane = laneLight
+	}
 }
 
 func (g *Gateway) hasQueueRoom(size int) bool {
 	queueSize := g.getQueueSize()
 	return queueSize == 0 || queueSize+size <= g.options.MaxQueueSize
-}
-
-// admitWaitingClients gives turns to as many waiting clients as the queue has room for, and reports
-// whether it gave any. A turn may overrun FairShareSize by one frame.
-func (g *Gateway) admitWaitingClients() (hasAdmitted bool) {
-	turnSize := g.options.FairShareSize + wire.ClientMaxFrameSize
-	for reservedSize := turnSize; g.waiting.GetLength() > 0; {
-		if !g.hasQueueRoom(reservedSize) || (hasAdmitted && reservedSize > g.options.MaxQueueSize) {
-			break
-		}
-		if client := g.waiting.Pop(); client.state != clientClosed {
-			client.grantedSize = int32(g.options.FairShareSize)
-			g.resumeClient(client, pauseQueueFull)
-			reservedSize += turnSize
-			hasAdmitted = true
-		}
-	}
-	return hasAdmitted
 }
 
 func (g *Gateway) pauseClient(client *Client, reason pauseReason) {

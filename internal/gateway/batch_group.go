@@ -27,7 +27,7 @@ type route struct {
 	client     *Client
 	submission *submission // set instead of client
 	sequence   uint64
-	weight     requestWeight // of a client's request
+	charge     charge // of a client's request
 	kind       multibatch.Kind
 }
 
@@ -93,7 +93,7 @@ func (g *Gateway) getQueueSize() int {
 }
 
 // addBatch adds a valid batch to the open group, and finishes groups at their limits.
-func (g *Gateway) addBatch(batch multibatch.Batch, route route) {
+func (g *Gateway) addBatch(batch multibatch.Batch, route route, turnWait time.Duration) {
 	g.nameActor(&batch)
 	loggedTime := g.uplink.loggedTime.Load() // It is read first, so that a pause here makes the deadline earlier.
 	deadlineReduction := computeDeadlineReduction(&route)
@@ -110,7 +110,8 @@ func (g *Gateway) addBatch(batch multibatch.Batch, route route) {
 		group.hasKeyLookups, group.deadlineReduction = batch.IsKeyLookup, deadlineReduction
 	}
 	group.routes = append(group.routes, route)
-	g.observeArrival(group)
+	g.observeArrival(group, &route, turnWait)
+	g.unansweredCount++
 	g.statistics.RequestCount++
 	g.statistics.EventCount += uint64(batch.GetEventCount())
 	if len(group.routes) >= g.options.MaxPackBatchCount {
@@ -153,8 +154,10 @@ func (g *Gateway) routeAnsweredGroups() {
 			prefetch.LoadValue(group.routes[index].client)
 		}
 	}
+	unansweredCount := g.unansweredCount
 	for _, group := range groups {
-		g.observeResult(group)
+		g.observeResult(group, unansweredCount)
+		g.unansweredCount -= len(group.routes)
 		g.routeReplies(group)
 		clear(group.routes)
 		group.builder.Reset()
@@ -177,7 +180,6 @@ func (g *Gateway) routeReplies(group *batchGroup) {
 		route, reply := &group.routes[index], &group.replies[index]
 		g.statistics.countReply(route.kind, reply)
 		if route.client != nil {
-			g.adjustScanBudget(route.weight, &group.primaryTiming)
 			g.routeReply(route, reply)
 		} else {
 			g.routeSubmissionReply(route, reply, group.sendCount)

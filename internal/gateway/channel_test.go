@@ -12,9 +12,10 @@ import (
 func TestChannelIsRefusedBeforeRulesVersion2(t *testing.T) {
 	h := newHarness(t, Options{})
 	batch := multibatch.Batch{Kind: multibatch.KindQuery, Channel: 1, Events: buildEvents(1, 1, 1)}
-	if err := h.gateway.Submit(h.now, batch, func(multibatch.Reply, error) {}); !errors.Is(err, ErrNotAccepted) {
+	err := h.gateway.Submit(h.now, Sender{}, batch, func(multibatch.Reply, error) {})
+	if !errors.Is(err, ErrNotAccepted) {
 		t.Fatalf("error = %v, expected ErrNotAccepted", err)
 	}
 	h.announcePrimaryAtTime(0, 1000)
-	require.NoError(t, h.gateway.Submit(h.now, batch, func(multibatch.Reply, error) {}))
+	require.NoError(t, h.gateway.Submit(h.now, Sender{}, batch, func(multibatch.Reply, error) {}))
 }

@@ -21,7 +21,7 @@ const (
 )
 
 // Client is the gateway's state for one connection. The fields that every request touches come
-// first, so that they share a cache line.
+// first, so that they share cache lines.
 type Client struct {
 	link    ClientLink
 	session uint64
@@ -30,14 +30,14 @@ type Client struct {
 	// silenceTime is when the last frame was sent, or the client began to wait for one.
 	silenceTime    time.Duration
 	inFlightCount  int32
-	inFlightWeight int32 // See computeWeight.
-	scanWeight     int32 // The used part of scanAllowance.
-	// nextWeight belongs to the first unconsumed request, while hasNextWeight.
-	nextWeight    requestWeight
-	hasNextWeight bool
-	hasScanTurn   bool
-	// grantedSize is what remains of the client's turn while other clients wait.
-	grantedSize  int32
+	inFlightWeight int32 // See computeRequestWeight.
+	share          *share
+	debtEndTime    time.Duration // See chargeFlow.
+	// nextCharge belongs to the first unconsumed request, or is zero.
+	nextCharge charge
+	turn       turn
+	// limitRefusal is nil, or has answered refusedSequence, of which no later copy has arrived.
+	limitRefusal *wire.Refusal
 	state        clientState
 	pauseReasons pauseReason
 	isPrivileged bool
@@ -45,11 +45,15 @@ type Client struct {
 	isRefreshing bool
 	isOverLimit  bool
 	// isStandby is set from a hello or a ping with that flag until the next request.
-	isStandby          bool
-	acceptsGateways    bool
-	acceptsTopology    bool
-	acceptsHistory     bool
+	isStandby       bool
+	acceptsGateways bool
+	acceptsTopology bool
+	acceptsHistory  bool
+	acceptsRefusals bool
+	// refusalCount counts the refusals since the last visit of the sweep.
+	refusalCount       uint8
 	gatewaysGeneration uint32
+	principal          credentials.Principal
 
 	// partialFrameTime and blockedTime are when a frame was first seen incomplete and the socket
 	// first seen full, or 0.
@@ -60,7 +64,7 @@ type Client struct {
 
 	index                int // in Gateway.clients
 	secret               [multibatch.SecretSize]byte
-	principal            credentials.Principal
+	refusedSequence      uint64
 	credentialGeneration uint64
 	// lease counts the connection for principal.
 	lease *credentials.Lease
@@ -71,6 +75,7 @@ type Client struct {
 func (g *Gateway) AddClient(now time.Duration, link ClientLink, isOverLimit bool) *Client {
 	g.now = now
 	client := &Client{link: link, frameTime: now, silenceTime: now, isOverLimit: isOverLimit, index: len(g.clients)}
+	client.share = &g.scheduler.helloShare
 	g.clients = append(g.clients, client)
 	g.statistics.AcceptedConnectionCount++
 	g.trackUnauthenticated(client)
@@ -92,7 +97,11 @@ func (g *Gateway) RemoveClient(client *Client) {
 	}
 	if client.state == clientAwaitingHello {
 		g.unauthenticatedCount--
+	} else {
+		client.share.clientCount--
+		g.scheduler.markActive(client.share)
 	}
+	g.scheduler.releaseReservation(client)
 	if client.pauseReasons != 0 {
 		g.pausedCount--
 	}
@@ -110,8 +119,8 @@ func (g *Gateway) RemoveClient(client *Client) {
 // presents the rest again when more has arrived or reading is resumed.
 func (g *Gateway) HandleClientData(now time.Duration, client *Client, data []byte) (consumedCount int) {
 	g.now = now
-	// With a positive grantedSize, data may have waited for the client's turn.
-	if client.inFlightCount == 0 && client.grantedSize == 0 {
+	// During a turn, data may have waited for it.
+	if client.inFlightCount == 0 && client.turn.remainingCost == 0 {
 		client.silenceTime = now
 	}
 	for client.state != clientClosed && consumedCount < len(data) {
@@ -168,6 +177,11 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 	if err != nil {
 		return err
 	}
+	if refusal := g.frameRefusal; refusal != nil {
+		g.frameRefusal = nil
+		g.refuseRequest(client, request.Sequence, refusal)
+		return nil
+	}
 	batch := multibatch.Batch{
 		Kind:             multibatch.KindRequest,
 		Session:          client.session,
@@ -189,26 +203,26 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 }
 
 func (g *Gateway) addClientBatch(client *Client, batch multibatch.Batch) {
+	route, turnWait := route{client: client, sequence: batch.Sequence, kind: batch.Kind}, time.Duration(0)
 	SetActor(&batch, &client.principal)
-	var weight requestWeight
 	if batch.Kind == multibatch.KindRequest {
-		weight, client.hasNextWeight = client.nextWeight, false
+		route.charge, client.nextCharge, turnWait = client.nextCharge, charge{}, client.turn.wait
+		client.inFlightWeight += route.charge.cost - requestBaseCost
+		g.addCharge(client.share, route.charge, turnWait)
 	}
 	client.inFlightCount++
-	client.inFlightWeight += weight.total
-	g.addScanWeight(client, weight, 1)
-	g.addBatch(batch, route{client: client, sequence: batch.Sequence, weight: weight, kind: batch.Kind})
+	g.addBatch(batch, route, turnWait)
 }
 
 // routeReply sends the committed reply for one batch to the client that sent it.
 func (g *Gateway) routeReply(route *route, reply *multibatch.Reply) {
 	client := route.client
-	g.addScanWeight(client, route.weight, -1)
+	g.scheduler.releaseCharge(client.share, route.charge)
 	if client.state == clientClosed {
 		return
 	}
 	client.inFlightCount--
-	client.inFlightWeight -= route.weight.total
+	client.inFlightWeight -= max(route.charge.cost-requestBaseCost, 0)
 	switch route.kind {
 	case multibatch.KindOpenSession:
 		g.handleOpenSessionReply(client, reply)

@@ -18,7 +18,7 @@ func (h *harness) announcePrimaryAtTime(replicaIndex int, loggedSeconds int64) {
 
 func (h *harness) submitKeyedWrite() {
 	batch := multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 1))
-	require.NoError(h.t, h.gateway.Submit(h.now, batch, func(multibatch.Reply, error) {}))
+	require.NoError(h.t, h.gateway.Submit(h.now, Sender{}, batch, func(multibatch.Reply, error) {}))
 }
 
 func (h *harness) requirePackDeadlines(replicaIndex int, expected ...multibatch.Deadline) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/metrics"
 	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -62,23 +63,22 @@ type Gateway struct {
 	clients              []*Client
 	unauthenticated      fifo.Queue[*Client] // in order of arrival; may hold clients that have moved on
 	unauthenticatedCount int
-	waiting              fifo.Queue[*Client] // paused until the queue has room
-	scanWaiters          fifo.Queue[*Client] // paused until scanBudget has room
-	scanWeight           int32               // the used part of getScanBudget
-	scanBudgetExtension  int32
-	submissionSize       int
-	pool                 sessionPool
-	namedActors          namedActors
-	heavySubmissions     fifo.Queue[*submission] // not yet packed
-	submissionWeight     int32                   // of the packed and unanswered heavy submissions
-	weighWithHint        packlog.HintWeigher
-	isDraining           bool
+	scheduler            scheduler
+	overload             overloadDetector
+	// frameRefusal passes a refusal from admitFrame to handleRequest.
+	frameRefusal   *wire.Refusal
+	submissionSize int
+	pool           sessionPool
+	weighWithHint  packlog.HintWeigher
+	isDraining     bool
+	namedActors    namedActors
 
 	uplink *Uplink
 	// index is in Uplink.cores.
 	index            int
 	openGroup        *batchGroup
 	unansweredGroups fifo.Queue[*batchGroup] // may hold answered ones behind the first
+	unansweredCount  int                     // of the batches in openGroup and unansweredGroups
 	spareGroups      []*batchGroup
 
 	// The uplink uses only these three fields. unsentSize is the raw size of the finished groups that were never sent.
@@ -94,6 +94,7 @@ type Gateway struct {
 	mayHaveStandby     bool
 
 	nextMaintenanceTime  time.Duration
+	nextUsageTime        time.Duration
 	sweepIndex           int
 	pausedCount          int
 	credentialGeneration uint64
@@ -105,6 +106,10 @@ type Gateway struct {
 func (u *Uplink) AddCore(wake func()) *Gateway {
 	g := &Gateway{options: u.options, now: u.now, uplink: u, index: len(u.cores)}
 	g.inbox.wake = wake
+	g.scheduler = scheduler{
+		window: newCostWindow(),
+		shares: map[uint32]*share{}, helloShare: share{weight: credentials.DefaultWeight},
+	}
 	if newWeigher := u.options.Admission.NewHintWeigher; newWeigher != nil {
 		g.weighWithHint = newWeigher()
 	}
@@ -123,12 +128,21 @@ func (g *Gateway) Poll(now time.Duration) (deadline time.Duration) {
 		g.nextMaintenanceTime = now + g.options.MaintenanceInterval
 		g.sweepClients()
 		g.closeIdleSessions()
-		g.scanBudgetExtension -= g.scanBudgetExtension / scanExtensionDecayDivisor
+		g.detectOverload()
 	}
-	g.admitHeavySubmissions()
+	if now >= g.nextUsageTime {
+		g.nextUsageTime = now + usageInterval
+		g.removeStaleWaiters()
+		g.publishUsage()
+		if g.unansweredGroups.GetLength() == 0 {
+			g.scheduler.window.resetIfIdle(now)
+		}
+	}
+	g.scheduler.pollCount++
+	hasGranted := g.grantTurns()
 	g.finishGroup()
 	deadline = min(g.inbox.requestWake(now), g.nextMaintenanceTime)
-	if hasAdmitted := g.admitScanWaiters(); g.admitWaitingClients() || hasAdmitted {
+	if hasGranted {
 		return now
 	}
 	return deadline
@@ -139,7 +153,7 @@ func (g *Gateway) PollWithUplink(now time.Duration) (deadline time.Duration) {
 	g.uplink.inbox.cancelWake()
 	deadline = min(g.Poll(now), g.uplink.poll(now))
 	g.abortWithdrawnWrites()
-	if deadline > now && g.admitWaitingClients() {
+	if deadline > now && g.grantTurns() {
 		return now
 	}
 	return deadline

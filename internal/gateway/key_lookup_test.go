@@ -12,7 +12,7 @@ func TestKeyLookupsHaveAnExpiredPackOfTheirOwn(t *testing.T) {
 	submitLookup := func() error {
 		batch := multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 1))
 		batch.IsKeyLookup = true
-		return h.gateway.Submit(h.now, batch, func(multibatch.Reply, error) {})
+		return h.gateway.Submit(h.now, Sender{}, batch, func(multibatch.Reply, error) {})
 	}
 	require.ErrorIs(t, submitLookup(), ErrNoKeyLookup, "rules version 2")
 	h.announcePrimaryAtTime(0, 1000)

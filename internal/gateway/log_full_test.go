@@ -25,7 +25,7 @@ func TestFullLogRefusesRequestsUntilItHasSpace(t *testing.T) {
 
 	batch := multibatch.Batch{Kind: multibatch.KindRequest, Events: buildEvents(1, 1, 1)}
 	ignoreReply := func(multibatch.Reply, error) {}
-	if err := h.gateway.Submit(h.now, batch, ignoreReply); !errors.Is(err, ErrLogFull) {
+	if err := h.gateway.Submit(h.now, Sender{}, batch, ignoreReply); !errors.Is(err, ErrLogFull) {
 		t.Fatalf("the error of Submit is %v, expected %v", err, ErrLogFull)
 	}
 	require.NoError(t, h.gateway.SubmitProbe(h.now, ignoreReply))
@@ -36,5 +36,5 @@ func TestFullLogRefusesRequestsUntilItHasSpace(t *testing.T) {
 	client.sendRequests(2, 1)
 	h.answerAllPacks(0)
 	h.requireOwnReplies(client)
-	require.NoError(t, h.gateway.Submit(h.now, batch, ignoreReply))
+	require.NoError(t, h.gateway.Submit(h.now, Sender{}, batch, ignoreReply))
 }

@@ -54,7 +54,7 @@ func (r *NullReplica) Poll(now time.Duration, gateway *Gateway) (deadline time.D
 	if err := errors.Join(statusErr, packErr, resultErr); err != nil {
 		panic(fmt.Sprintf("gateway: invalid exchange with the null replica: %v", err))
 	}
-	if gateway.waiting.GetLength() > 0 {
+	if gateway.scheduler.waiterCount > 0 {
 		return now
 	}
 	return min(deadline, uplink.inbox.requestWake(now))

@@ -45,6 +45,8 @@ type Options struct {
 	IsNearLimit func(link ClientLink) bool
 	// CountExcessConnections, if not nil, returns the number of TCP connections of all cores minus their limit.
 	CountExcessConnections func() int
+	// ReportSlowRequest, if not nil, is called by any core, at most once in 5 s.
+	ReportSlowRequest func(SlowRequest)
 
 	// MaxPackSize bounds the raw size of a pack. It must fit into a prepare.
 	MaxPackSize int
@@ -65,11 +67,11 @@ type Options struct {
 	DisableCompression bool
 
 	// MaxQueueSize bounds the raw size of one core's requests that wait for their first
-	// transmission. Submit may add half as much again.
+	// transmission. The submissions of each credential may add half as much again.
 	MaxQueueSize int
 	// MaxWindowSize caps the window that the primary advertises. Default 32 MiB.
 	MaxWindowSize int
-	// FairShareSize is the number of bytes that one client adds per turn to a full queue. Default 16 KiB.
+	// FairShareSize is the number of bytes that one client adds per turn. Default 16 KiB.
 	FairShareSize int
 	// MaxClientInFlightCount bounds the unanswered batches of a connection. The default, 128, leaves
 	// room for one duplicate of each request of a full session window.

@@ -108,7 +108,7 @@ func TestOverloadSharesBytesEqually(t *testing.T) {
 		h.openSession("")
 	}
 	for index, eventCount := range eventCounts {
-		h.clients[index].sendRequests(16000/eventCount, eventCount)
+		h.clients[index].sendEvents(16000/eventCount, repeatEvent(lookupEvent, eventCount)...)
 	}
 	h.poll()
 	for range 400 {
@@ -265,7 +265,7 @@ func TestSubmitIsBoundedAndCompletesOnce(t *testing.T) {
 	h := newHarness(t, Options{MaxPackSize: 16 << 10, MaxQueueSize: 16 << 10})
 	var outcomes []error
 	submit := func() error {
-		return h.gateway.Submit(h.now, multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 8)),
+		return h.gateway.Submit(h.now, Sender{}, multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 8)),
 			func(reply multibatch.Reply, err error) {
 				outcomes = append(outcomes, err)
 				if err == nil {
@@ -287,7 +287,7 @@ func TestSubmitIsBoundedAndCompletesOnce(t *testing.T) {
 	h.answerAllPacks(0)
 	requireEqual(t, "outcomes after the abort", slices.Equal(outcomes, []error{ErrAborted}), true)
 
-	err := h.gateway.Submit(h.now, multibatch.Batch{Kind: multibatch.KindCloseSession, Session: 1}, nil)
+	err := h.gateway.Submit(h.now, Sender{}, multibatch.Batch{Kind: multibatch.KindCloseSession, Session: 1}, nil)
 	requireEqual(t, "a session batch is refused", errors.Is(err, ErrNotAccepted), true)
 	h.setStatus(0, wire.GatewayStatus{})
 	h.advance(3 * time.Second)
@@ -299,7 +299,8 @@ func TestKeyedRequestIsNotResentAfterItsKeyCouldExpire(t *testing.T) {
 	client := h.openSession("")
 	var outcome error
 	batch := multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 2))
-	require.NoError(h.t, h.gateway.Submit(h.now, batch, func(_ multibatch.Reply, err error) { outcome = err }))
+	complete := func(_ multibatch.Reply, err error) { outcome = err }
+	require.NoError(h.t, h.gateway.Submit(h.now, Sender{}, batch, complete))
 	client.sendRequests(2, 2)
 	h.poll()
 	h.setStatus(0, wire.GatewayStatus{})

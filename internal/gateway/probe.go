@@ -14,8 +14,14 @@ const probePaddingSize = 10 << 10
 // primary, a majority of the disks and the executor. Its results are those of Submit.
 func (g *Gateway) SubmitProbe(now time.Duration, complete func(multibatch.Reply, error)) error {
 	g.now = now
+	if err := g.checkAvailability(); err != nil {
+		return err
+	}
+	probe := g.newSubmission(multibatch.Batch{Kind: multibatch.KindCloseSession}, complete) // No session has ID 0.
+	g.submissionSize += probe.size
 	g.openGroup.hasProbe = true
-	return g.enqueueSubmission(multibatch.Batch{Kind: multibatch.KindCloseSession}, complete) // No session has ID 0.
+	g.packSubmission(probe)
+	return nil
 }
 
 // sendProbePadding uses a keep-alive frame, whose payload a replica ignores.

@@ -59,7 +59,9 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 		client.state, client.secret = clientOpeningSession, hello.Secret
 		client.isPrivileged, client.channel = client.principal.Role.IsPrivileged(), client.principal.Channel
 		client.acceptsGateways, client.acceptsTopology = hello.AcceptsGateways, hello.AcceptsTopology
-		client.acceptsHistory = hello.AcceptsHistory
+		client.acceptsHistory, client.acceptsRefusals = hello.AcceptsHistory, hello.AcceptsRefusals
+		client.share = g.getShare(&client.principal)
+		client.share.clientCount++
 		if hello.IsStandby {
 			g.markStandby(client)
 		}
@@ -82,8 +84,9 @@ func (g *Gateway) handlePing(client *Client, frame wire.ClientFrame) error {
 		return nil
 	}
 	g.markStandby(client)
+	latency := g.getRecentLatency() + client.share.peakWait.getLatency(g.now)
 	g.sendFrame(client, wire.AppendClientPong(g.frame[:0], wire.ClientPong{
-		PrimaryOutage: g.getPrimaryOutage(), RecentLatency: g.getRecentLatency(), HasLatency: true,
+		PrimaryOutage: g.getPrimaryOutage(), RecentLatency: latency, HasLatency: true,
 	}))
 	return nil
 }

@@ -47,7 +47,7 @@ func (g *Gateway) sendPooledRequest(submission *submission) {
 func (g *Gateway) sendInSession(submission *submission, session pooledSession) {
 	batch := &submission.batch
 	batch.Session, batch.Sequence, batch.LowestUnanswered = session.id, session.nextSequence, session.nextSequence
-	g.addBatch(*batch, route{submission: submission, kind: multibatch.KindRequest})
+	g.addBatch(*batch, route{submission: submission, kind: multibatch.KindRequest}, submission.turnWait)
 }
 
 // registerPooledSession logs the hash of a text that is longer than any secret, so no client can resume the session.
@@ -57,7 +57,7 @@ func (g *Gateway) registerPooledSession(submission *submission) {
 		g.pool.registrationCount, g.index, g.options.GatewayID))
 	batch := multibatch.Batch{Kind: multibatch.KindOpenSession, Events: make([]byte, multibatch.EventSize)}
 	copy(batch.Events, hash[:])
-	g.addBatch(batch, route{submission: submission, kind: multibatch.KindOpenSession})
+	g.addBatch(batch, route{submission: submission, kind: multibatch.KindOpenSession}, 0)
 }
 
 func (g *Gateway) handlePooledRegistration(submission *submission, reply *multibatch.Reply) {
@@ -110,5 +110,5 @@ func (g *Gateway) closeIdleSessions() {
 func (g *Gateway) closeOldestIdleSession() {
 	batch := multibatch.Batch{Kind: multibatch.KindCloseSession, Session: g.pool.idle[0].id}
 	g.pool.idle = g.pool.idle[1:]
-	g.addBatch(batch, route{submission: &submission{}, kind: multibatch.KindCloseSession})
+	g.addBatch(batch, route{submission: &submission{}, kind: multibatch.KindCloseSession}, 0)
 }

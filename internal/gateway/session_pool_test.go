@@ -20,7 +20,7 @@ var appliedOutcome = submissionOutcome{isComplete: true, status: multibatch.Stat
 func (h *harness) submitKeyless() *submissionOutcome {
 	outcome := &submissionOutcome{}
 	batch := multibatch.Batch{Kind: multibatch.KindRequest, Events: buildEvents(1, 1, 2)}
-	require.NoError(h.t, h.gateway.Submit(h.now, batch, func(reply multibatch.Reply, err error) {
+	require.NoError(h.t, h.gateway.Submit(h.now, Sender{}, batch, func(reply multibatch.Reply, err error) {
 		*outcome = submissionOutcome{true, reply.Status, err}
 	}))
 	return outcome

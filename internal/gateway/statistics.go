@@ -15,8 +15,14 @@ type Statistics struct {
 	IsForwarding bool `json:"is_forwarding"`
 
 	ConnectionCount int `json:"connection_count"`
-	// WaitingClientCount clients are paused until the queue or the scan budget has room.
+	// WaitingClientCount clients and submissions wait for a turn.
 	WaitingClientCount int `json:"waiting_client_count"`
+	// IsOverloaded says that requests have been waiting for turns, or for an event loop, for seconds.
+	IsOverloaded bool `json:"is_overloaded"`
+	// HeaviestCredentials is sorted by descending cost.
+	HeaviestCredentials []CredentialLoad `json:"heaviest_credentials,omitempty"`
+	// Credentials has at most 64 names and OtherCredentialsName.
+	Credentials map[string]CredentialCounts `json:"credentials,omitempty"`
 	// QueueBytes wait for their first transmission; InFlightBytes are sent and unanswered.
 	QueueBytes    int `json:"queue_bytes"`
 	InFlightBytes int `json:"in_flight_bytes"`
@@ -32,7 +38,7 @@ type Statistics struct {
 	// RequestCount counts every packed batch, also probes and those that open or close a session.
 	RequestCount uint64 `json:"request_count"`
 	EventCount   uint64 `json:"event_count"`
-	// PauseCount and RefusalCount say how often a full queue paused a client or refused a request.
+	// PauseCount and RefusalCount say how often an overload paused a client or refused a request.
 	PauseCount   uint64 `json:"pause_count"`
 	RefusalCount uint64 `json:"refusal_count"`
 	// ReplyCounts is indexed by multibatch.Status.
@@ -56,13 +62,15 @@ type Statistics struct {
 
 // GetStatistics returns the statistics as of the last input. Those of the first core include the uplink's.
 func (g *Gateway) GetStatistics() Statistics {
+	g.publishUsage()
 	statistics := g.statistics
 	statistics.HasPrimary = g.getPrimaryOutage() == 0
 	statistics.ConnectionCount = len(g.clients)
-	statistics.WaitingClientCount = g.waiting.GetLength() + g.scanWaiters.GetLength()
+	statistics.WaitingClientCount = g.scheduler.waiterCount
 	statistics.QueueBytes = g.getQueueSize()
 	if g.index == 0 {
 		statistics.Add(g.uplink.getStatistics())
+		g.uplink.usage.fillStatistics(g.now, &statistics)
 	}
 	return statistics
 }
@@ -81,6 +89,7 @@ func (u *Uplink) getStatistics() *Statistics {
 func (s *Statistics) Add(other *Statistics) {
 	s.HasPrimary = s.HasPrimary && other.HasPrimary
 	s.IsForwarding = s.IsForwarding || other.IsForwarding
+	s.IsOverloaded = s.IsOverloaded || other.IsOverloaded
 	s.View = max(s.View, other.View)
 	s.ConnectionCount += other.ConnectionCount
 	s.WaitingClientCount += other.WaitingClientCount

@@ -12,7 +12,7 @@ import (
 func (h *harness) submitWriteWithTimeout(timeout time.Duration) {
 	batch := multibatch.NewKeyedBatch("scope", "key", buildEvents(1, 1, 1))
 	batch.GetRemainingTime = func() time.Duration { return timeout }
-	require.NoError(h.t, h.gateway.Submit(h.now, batch, func(multibatch.Reply, error) {}))
+	require.NoError(h.t, h.gateway.Submit(h.now, Sender{}, batch, func(multibatch.Reply, error) {}))
 }
 
 func TestDeadlineOfASubmittedWriteIsWithinItsTimeout(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
 
@@ -15,6 +16,12 @@ const maxSubmissionOutage = 2 * time.Second
 // maxSubmittedWriteAge is the age after which a submitted write is no longer transmitted. Its caller has
 // timed out by then. The deadline of the pack bounds the age of the copies that were transmitted before.
 const maxSubmittedWriteAge = 15 * time.Second
+
+// A submission that has waited this long for its turn is refused with ErrOverloaded.
+const (
+	maxSubmissionWait       = 2 * time.Second
+	maxUrgentSubmissionWait = 7 * time.Second // The timeout of an HTTP request leaves time for its commit.
+)
 
 // ErrNotAccepted is wrapped by every error of Submit. The batch was not packed, so it is not applied.
 var ErrNotAccepted = errors.New("the gateway did not accept the request")
@@ -35,18 +42,30 @@ var ErrAborted = errors.New("the gateway gave up the request before its reply ar
 
 // submission is a batch that has no connection.
 type submission struct {
-	complete     func(multibatch.Reply, error)
-	size         int
-	batch        multibatch.Batch
-	submitTime   time.Duration
-	weight       int32 // Its part of Gateway.submissionWeight.
-	queuedWeight int32 // becomes weight when a heavy submission is packed
+	complete   func(multibatch.Reply, error)
+	size       int
+	batch      multibatch.Batch
+	submitTime time.Duration
+	// share is nil for a batch of the gateway itself. It has charge in flight while isAdmitted.
+	share                *share
+	charge               charge
+	turnWait             time.Duration
+	isUrgent, isAdmitted bool
+}
+
+// Sender is the origin of a submission.
+type Sender struct {
+	Principal credentials.Principal
+	// Flow belongs to the sender's connection. It may be nil.
+	Flow *Flow
 }
 
 // Submit packs a query, a keyed request or a request together with the clients' requests. For a request
 // the gateway chooses the session and the sequence, and verifies the reply's checksum. Unless Submit returns
 // an error, complete is called exactly once, from a later call of the core, and owns the reply.
-func (g *Gateway) Submit(now time.Duration, batch multibatch.Batch, complete func(multibatch.Reply, error)) error {
+func (g *Gateway) Submit(
+	now time.Duration, sender Sender, batch multibatch.Batch, complete func(multibatch.Reply, error),
+) error {
 	g.now = now
 	switch batch.Kind {
 	case multibatch.KindKeyedRequest, multibatch.KindQuery:
@@ -59,32 +78,91 @@ func (g *Gateway) Submit(now time.Duration, batch multibatch.Batch, complete fun
 	if err := g.validateBatch(&batch); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotAccepted, err)
 	}
-	return g.enqueueSubmission(batch, complete)
+	if err := g.checkAvailability(); err != nil {
+		return err
+	}
+	if g.uplink.isLogFull.Load() {
+		return ErrLogFull
+	}
+	return g.scheduleSubmission(&sender, g.newSubmission(batch, complete))
 }
 
-func (g *Gateway) enqueueSubmission(batch multibatch.Batch, complete func(multibatch.Reply, error)) error {
-	size := multibatch.PackHeaderSize + multibatch.BatchEntrySize + len(batch.Events)
+func (g *Gateway) checkAvailability() error {
 	switch {
 	case g.isDraining:
 		return ErrShuttingDown
 	case g.getPrimaryOutage() > maxSubmissionOutage:
 		return ErrNoPrimary
-	case len(batch.Events) > 0 && g.uplink.isLogFull.Load():
-		return ErrLogFull
-	case g.submissionSize > 0 && g.submissionSize+size > g.getSubmissionSizeLimit(batch.Events):
+	default:
+		return nil
+	}
+}
+
+func (g *Gateway) newSubmission(batch multibatch.Batch, complete func(multibatch.Reply, error)) *submission {
+	size := multibatch.PackHeaderSize + multibatch.BatchEntrySize + len(batch.Events)
+	return &submission{complete: complete, size: size, batch: batch, submitTime: g.now}
+}
+
+// scheduleSubmission packs, queues or refuses submission.
+func (g *Gateway) scheduleSubmission(sender *Sender, submission *submission) error {
+	s, events := &g.scheduler, submission.batch.Events
+	share, policy := g.getShare(&sender.Principal), sender.Principal.GetPolicy()
+	share.weight = int64(policy.GetWeight())
+	submission.share, submission.isUrgent = share, g.isUrgent(events)
+	sizeLimit := g.options.MaxQueueSize
+	if !submission.isUrgent { // A flood of these refuses no urgent one.
+		sizeLimit /= 2
+	}
+	if share.submissionSize > 0 && share.submissionSize+submission.size > sizeLimit {
 		g.statistics.RefusalCount++
+		s.countRefusal(share)
 		return ErrOverloaded
 	}
-	g.submissionSize += size
-	g.admitSubmission(&submission{complete: complete, size: size, batch: batch, submitTime: g.now})
+	if refusal := g.takeRate(share.usage, policy, events); refusal != nil {
+		s.countRefusal(share)
+		return fmt.Errorf("%w: %w", ErrNotAccepted, refusal)
+	}
+	g.submissionSize += submission.size
+	share.submissionSize += submission.size
+	submission.charge = charge{g.computeRequestWeight(events) + submissionBaseCost, laneBulk}
+	if sender.Flow.addCost(g.now, submission.charge.cost) {
+		submission.charge.lane = laneLightSubmissions
+	}
+	if s.canAdmit(share, submission.charge.lane) {
+		g.admitSubmission(submission)
+	} else {
+		waiter := waiter{submission: submission, startTime: g.now, deficit: submission.charge.cost}
+		s.addWaiter(share, submission.charge.lane, waiter, submission.isUrgent)
+	}
 	return nil
+}
+
+func (s *submission) isOverdue(now time.Duration) bool {
+	wait := now - s.submitTime
+	return wait > maxUrgentSubmissionWait || !s.isUrgent && wait > maxSubmissionWait
+}
+
+func (g *Gateway) refuseOverdueSubmission(submission *submission) {
+	g.statistics.RefusalCount++
+	g.scheduler.countRefusal(submission.share)
+	g.completeSubmission(submission, multibatch.Reply{}, ErrOverloaded)
+}
+
+func (g *Gateway) admitSubmission(submission *submission) {
+	if submission.isOverdue(g.now) {
+		g.refuseOverdueSubmission(submission)
+		return
+	}
+	submission.isAdmitted, submission.turnWait = true, g.now-submission.submitTime
+	g.addCharge(submission.share, submission.charge, submission.turnWait)
+	g.packSubmission(submission)
 }
 
 func (g *Gateway) packSubmission(submission *submission) {
 	if kind := submission.batch.Kind; kind == multibatch.KindRequest {
 		g.sendPooledRequest(submission)
 	} else {
-		g.addBatch(submission.batch, route{submission: submission, kind: kind})
+		g.addBatch(submission.batch, route{submission: submission, kind: kind}, submission.turnWait)
 	}
 }
 
@@ -114,8 +192,15 @@ func (g *Gateway) AbortSubmissions() {
 		abortRoutes(group.routes)
 	}
 	abortRoutes(g.openGroup.routes)
-	for g.heavySubmissions.GetLength() > 0 {
-		g.completeSubmission(g.heavySubmissions.Pop(), multibatch.Reply{}, ErrShuttingDown)
+	var queued []*submission
+	g.scheduler.removeWaiters(func(waiter waiter) bool {
+		if waiter.submission != nil {
+			queued = append(queued, waiter.submission)
+		}
+		return waiter.submission != nil
+	})
+	for _, submission := range queued {
+		g.completeSubmission(submission, multibatch.Reply{}, ErrShuttingDown)
 	}
 }
 
@@ -123,7 +208,12 @@ func (g *Gateway) completeSubmission(submission *submission, reply multibatch.Re
 	if complete := submission.complete; complete != nil {
 		submission.complete = nil
 		g.submissionSize -= submission.size
-		g.submissionWeight -= submission.weight
+		if share := submission.share; share != nil {
+			share.submissionSize -= submission.size
+			if submission.isAdmitted {
+				g.scheduler.releaseCharge(share, submission.charge)
+			}
+		}
 		reply.Results = slices.Clone(reply.Results)
 		complete(reply, err)
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -45,13 +44,23 @@ func (g *Gateway) sweepClients() {
 		prefetch.LoadValue(g.clients[max(g.sweepIndex-sweepLookahead, 0)])
 		g.checkClient(g.clients[g.sweepIndex], generation)
 	}
-	g.removeClosedClients(&g.waiting)
-	g.removeClosedClients(&g.scanWaiters)
 }
 
-func (g *Gateway) removeClosedClients(queue *fifo.Queue[*Client]) {
-	if queue.GetLength() > 2*len(g.clients) {
-		queue.RemoveIf(func(client *Client) bool { return client.state == clientClosed })
+// removeStaleWaiters removes closed clients, and refuses the submissions that have waited too long.
+func (g *Gateway) removeStaleWaiters() {
+	var overdue []*submission
+	g.scheduler.removeWaiters(func(waiter waiter) bool {
+		if waiter.client != nil {
+			return waiter.client.state == clientClosed
+		}
+		isOverdue := waiter.submission.isOverdue(g.now)
+		if isOverdue {
+			overdue = append(overdue, waiter.submission)
+		}
+		return isOverdue
+	})
+	for _, submission := range overdue {
+		g.refuseOverdueSubmission(submission)
 	}
 }
 
@@ -71,6 +80,8 @@ func (g *Gateway) checkClient(client *Client, credentialGeneration uint64) {
 		client.blockedTime = g.now
 	}
 	g.observePartialRecord(client)
+	client.refusalCount = 0
+	g.resumeClient(client, pauseRefusals)
 	switch silence := g.now - client.frameTime; {
 	case client.state == clientAwaitingHello && silence >= options.HelloTimeout && client.pauseReasons == 0:
 		g.failClient(client, wire.ClientErrorTimeout, fmt.Sprintf("no hello within %s", options.HelloTimeout))

@@ -52,6 +52,9 @@ type Uplink struct {
 	tcpStandbyCount atomic.Int64
 	// recentLatency covers the recent and the unanswered packs, so that an idle core knows of a slow cluster too.
 	recentLatency atomic.Int64
+	usage         usageTable
+	// nextSlowRequestTime is the earliest time of the next Options.ReportSlowRequest.
+	nextSlowRequestTime atomic.Int64
 }
 
 // NewUplink returns an uplink without cores or links. A core calls wake, from its own thread, to request a
@@ -62,6 +65,9 @@ func NewUplink(options Options, now time.Duration, wake func()) (*Uplink, error)
 	}
 	u := &Uplink{options: options, now: now, primaryIndex: noPrimary}
 	u.inbox.wake = wake
+	u.usage = usageTable{
+		usages: map[uint32]*credentialUsage{}, series: map[string]CredentialCounts{}, currentCosts: map[string]uint64{},
+	}
 	u.primaryContactTime.Store(int64(now))
 	u.packer.builder = multibatch.NewPackBuilder(options.MaxPackSize)
 	u.packer.nextSequence = 1

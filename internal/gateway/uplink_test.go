@@ -41,7 +41,7 @@ func TestPooledSessionsOfDifferentCoresDiffer(t *testing.T) {
 	h.addCores(1)
 	for _, core := range []*Gateway{h.gateway, h.otherCores[0]} {
 		batch := multibatch.Batch{Kind: multibatch.KindRequest, Events: buildEvents(1, 1, 1)}
-		require.NoError(t, core.Submit(h.now, batch, func(multibatch.Reply, error) {}))
+		require.NoError(t, core.Submit(h.now, Sender{}, batch, func(multibatch.Reply, error) {}))
 	}
 	h.poll()
 	var decoder multibatch.PackDecoder

@@ -17,7 +17,7 @@ func TestOverloadOfHoldsRefusesNoConfirm(t *testing.T) {
 		h := newHarness(t, Options{})
 		submitEvents := func(event reservation.Event, complete func(multibatch.Reply, error)) error {
 			events := eventview.ViewEventBytes(slices.Repeat([]reservation.Event{event}, eventCount))
-			return h.gateway.Submit(h.now, multibatch.NewKeyedBatch("", "key", events), complete)
+			return h.gateway.Submit(h.now, Sender{}, multibatch.NewKeyedBatch("", "key", events), complete)
 		}
 		var err error
 		for err == nil {
@@ -28,7 +28,7 @@ func TestOverloadOfHoldsRefusesNoConfirm(t *testing.T) {
 		outcome := errors.New("the confirm has no outcome")
 		complete := func(_ multibatch.Reply, err error) { outcome = err }
 		require.NoError(t, submitEvents(reservation.NewConfirm(seats, id), complete))
-		h.advance(2 * maxHeavySubmissionWait)
+		h.advance(2 * maxSubmissionWait)
 		h.answerAllPacks(0)
 		require.NoError(t, outcome)
 	}

@@ -1,76 +1,66 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog"
-	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
 
-// Requests of equal size can differ a thousandfold in their execution time, and every other client waits
-// for them. So admission also counts their weight, which Options.Admission estimates.
+// Requests of equal size can differ a thousandfold in their execution time. Options.Admission estimates that as their
+// weight. The cost of a request, which the scheduler counts, is its weight plus the work outside the state machine.
 const (
 	// maxRequestWeight keeps the sums of weights from overflowing.
 	maxRequestWeight = 1 << 20
-	// maxLightSubmissionWeight is the weight up to which a submission is packed at once. The heavier ones
-	// share one Options.MaxInFlightWeight, because they have no connection.
-	maxLightSubmissionWeight = 256
-	// maxHeavySubmissionWait is the wait after which a queued submission is refused with ErrOverloaded.
-	maxHeavySubmissionWait = 2 * time.Second
+	// requestBaseCost applies to a request of a Client, and submissionBaseCost to one that has arrived over HTTP.
+	requestBaseCost    = 32
+	submissionBaseCost = 256
+
+	// A connection is light while its requests cost at most one unit per lightCostInterval, beyond a burst of
+	// lightBurstCost. That is about 300 typical requests per second.
+	lightCostInterval = 32 * time.Microsecond
+	lightBurstCost    = 2048
+	// maxFlowDebt is the longest time after which an idle connection is light again.
+	maxFlowDebt = 500 * time.Millisecond
+	// maxLightPipelineCost bounds the unanswered requests of a light connection that has more than one.
+	maxLightPipelineCost = 512
 )
 
-func computeWeight(admission *packlog.Admission, events []byte) int32 {
-	if admission.ComputeWeight == nil || len(events) == 0 { // A probe has no events.
-		return int32(len(events) / packlog.EventSize)
-	}
-	return clampWeight(admission.ComputeWeight(events))
+// Flow tracks the recent cost of one connection's submissions. Its zero value is ready for concurrent use.
+type Flow struct{ debtEndTime atomic.Int64 }
+
+// chargeFlow adds cost to a leaky bucket that is empty at debtEndTime.
+func chargeFlow(debtEndTime, now time.Duration, cost int32) (newDebtEndTime time.Duration, isLight bool) {
+	debt := max(debtEndTime-now, 0) + time.Duration(cost)*lightCostInterval
+	return now + min(debt, maxFlowDebt), debt <= lightBurstCost*lightCostInterval
 }
 
-func (g *Gateway) computeRequestWeight(events []byte) requestWeight {
-	if len(events) == 0 {
-		return requestWeight{}
+// addCost takes a nil Flow for a new connection.
+func (f *Flow) addCost(now time.Duration, cost int32) (isLight bool) {
+	if f == nil {
+		return cost <= lightBurstCost
 	}
-	var hintWeight, scanWeight int32
+	debtEndTime, isLight := chargeFlow(time.Duration(f.debtEndTime.Load()), now, cost)
+	f.debtEndTime.Store(int64(debtEndTime))
+	return isLight
+}
+
+// computeRequestWeight is called once per request, because a packlog.HintWeigher has state.
+func (g *Gateway) computeRequestWeight(events []byte) int32 {
+	admission := &g.options.Admission
+	weight := int32(len(events) / packlog.EventSize)
+	if admission.ComputeWeight != nil {
+		weight = admission.ComputeWeight(events)
+	}
+	if admission.ComputeScanWeight != nil {
+		weight = max(weight, admission.ComputeScanWeight(events))
+	}
 	if hint := g.uplink.weightHint.Load(); hint != 0 && g.weighWithHint != nil {
-		hintWeight = clampWeight(g.weighWithHint(g.now, hint, events))
+		weight = max(weight, g.weighWithHint(g.now, hint, events))
 	}
-	if computeScanWeight := g.options.Admission.ComputeScanWeight; computeScanWeight != nil {
-		scanWeight = clampWeight(computeScanWeight(events))
-	}
-	return requestWeight{
-		total: max(computeWeight(&g.options.Admission, events), hintWeight), scan: max(scanWeight, hintWeight),
-	}
+	return min(max(weight, 0), maxRequestWeight)
 }
 
-func clampWeight(weight int32) int32 { return min(max(weight, 0), maxRequestWeight) }
-
-// IsLightSubmission reports whether Submit packs these events at once, unless the weight hint makes them heavy.
-func IsLightSubmission(admission *packlog.Admission, events []byte) bool {
-	return computeWeight(admission, events) <= maxLightSubmissionWeight
-}
-
-// admitSubmission packs a light submission, and queues a heavy one.
-func (g *Gateway) admitSubmission(submission *submission) {
-	weight := g.computeRequestWeight(submission.batch.Events).total
-	if weight <= maxLightSubmissionWeight {
-		g.packSubmission(submission)
-		return
-	}
-	submission.queuedWeight = weight
-	g.heavySubmissions.Push(submission)
-}
-
-// admitHeavySubmissions packs the queued submissions that Options.MaxInFlightWeight allows.
-func (g *Gateway) admitHeavySubmissions() {
-	for g.heavySubmissions.GetLength() > 0 && int(g.submissionWeight) < g.options.MaxInFlightWeight {
-		next := g.heavySubmissions.Pop()
-		if g.now-next.submitTime > g.getMaxSubmissionWait(next.batch.Events) {
-			g.statistics.RefusalCount++
-			g.completeSubmission(next, multibatch.Reply{}, ErrOverloaded)
-			continue
-		}
-		next.weight = next.queuedWeight
-		g.submissionWeight += next.weight
-		g.packSubmission(next)
-	}
+func (g *Gateway) isUrgent(events []byte) bool {
+	return g.options.Admission.IsUrgent != nil && len(events) > 0 && g.options.Admission.IsUrgent(events)
 }

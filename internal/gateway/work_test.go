@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -63,7 +64,7 @@ func TestHeavySubmissionsWaitAndLightOnesPass(t *testing.T) {
 	submit := func(events []reservation.Event, count int) {
 		batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(events)}
 		for range count {
-			require.NoError(t, h.gateway.Submit(h.now, batch, func(_ multibatch.Reply, err error) {
+			require.NoError(t, h.gateway.Submit(h.now, Sender{}, batch, func(_ multibatch.Reply, err error) {
 				if err == nil {
 					answeredCount++
 				} else if errors.Is(err, ErrNotAccepted) {
@@ -75,19 +76,21 @@ func TestHeavySubmissionsWaitAndLightOnesPass(t *testing.T) {
 	}
 	submit(newBestAvailableChain(), 64)
 	submit(repeatEvent(reservation.NewLookupShow(1), 64), 100)
-	requireEqual(t, "packed request count", h.gateway.GetStatistics().RequestCount, 1+100)
+	requireEqual(t, "packed request count", h.gateway.GetStatistics().RequestCount, 8+100)
 	h.answerAllPacks(0)
 	requireEqual(t, "answered count", answeredCount, 164)
 
+	h.advance(2 * time.Second) // The window returns to idleWindowCost.
 	submit(newBestAvailableChain(), 10)
-	h.advance(maxHeavySubmissionWait + 1)
+	h.advance(maxSubmissionWait + 1)
 	h.answerAllPacks(0)
-	requireEqual(t, "refused count after the timeout", refusedCount, 9)
+	requireEqual(t, "refused count after the timeout", refusedCount, 2)
+	h.advance(2 * time.Second)
 	submit(newBestAvailableChain(), 10)
 	h.gateway.AbortSubmissions()
-	requireEqual(t, "refused count after the abort", refusedCount, 18)
+	requireEqual(t, "refused count after the abort", refusedCount, 4)
 	requireEqual(t, "submission size", h.gateway.submissionSize, 0)
-	requireEqual(t, "submission weight", h.gateway.submissionWeight, 0)
+	requireEqual(t, "in-flight cost", h.gateway.scheduler.shares[0].lanes[laneBulk].inFlightCost, 0)
 }
 
 func TestFirstScanOfALargeSectionIsAloneInFlight(t *testing.T) {

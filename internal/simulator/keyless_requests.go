@@ -22,7 +22,8 @@ func (s *simulation) submitKeylessRequest() {
 	complete := func(reply multibatch.Reply, err error) { checkKeylessCompletion(request, &reply, err) }
 	node := drawOneOf(s.random, s.gateways...)
 	node.dispatch(func() {
-		err := node.core.Submit(s.now, multibatch.Batch{Kind: multibatch.KindRequest, Events: events}, complete)
+		batch := multibatch.Batch{Kind: multibatch.KindRequest, Events: events}
+		err := node.core.Submit(s.now, gateway.Sender{}, batch, complete)
 		if err != nil {
 			complete(multibatch.Reply{}, err)
 		}

@@ -132,7 +132,7 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics, getRes
 	w.writeFlag("gateway_forwarding", "1 while the gateway reaches the primary only through a backup.",
 		statistics.IsForwarding)
 	w.writeGauge("gateway_connections", "Open client connections.", uint64(statistics.ConnectionCount))
-	w.writeGauge("gateway_waiting_clients", "Clients that are paused until the queue or the scan budget has room.",
+	w.writeGauge("gateway_waiting_clients", "Connections that wait for a turn.",
 		uint64(statistics.WaitingClientCount))
 	w.writeGauge("gateway_queue_bytes", "Requests that wait for their first transmission.",
 		uint64(statistics.QueueBytes))
@@ -148,8 +148,8 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics, getRes
 	w.writeCounter("gateway_forced_disconnects_total", "Connections closed with an error frame, for any reason.",
 		statistics.ForcedDisconnectCount)
 	w.writeCounter("gateway_requests_total", "Packed requests.", statistics.RequestCount)
-	w.writeCounter("gateway_pauses_total", "Times that a full queue paused a client.", statistics.PauseCount)
-	w.writeCounter("gateway_refusals_total", "Requests refused because the queue was full.", statistics.RefusalCount)
+	w.writeCounter("gateway_pauses_total", "Times that an overload paused a client.", statistics.PauseCount)
+	w.writeCounter("gateway_refusals_total", "Requests refused in an overload.", statistics.RefusalCount)
 	w.writeCounter("gateway_packs_total", "Built packs.", statistics.PackCount)
 	w.writeCounter("gateway_resent_packs_total", "Packs sent again.", statistics.ResentPackCount)
 	w.writeCounter("gateway_pack_bytes_total", "Size of the built packs after compression.",
@@ -165,6 +165,21 @@ func (w metricWriter) writeGatewayMetrics(statistics *gateway.Statistics, getRes
 	w.writeHistogram("gateway_request_duration_seconds", "Time from a request's arrival to its result.",
 		&statistics.Latency)
 	w.writeStageMetrics(&statistics.Stages)
+	w.writeFlag("gateway_overloaded", "1 while requests have been queueing for seconds.", statistics.IsOverloaded)
+	for name, counts := range statistics.Credentials {
+		w.writeCredentialMetrics(prometheus.Labels{"credential": name}, counts)
+	}
+}
+
+func (w metricWriter) writeCredentialMetrics(labels prometheus.Labels, counts gateway.CredentialCounts) {
+	writeCounter := func(name, help string, value float64) {
+		w <- prometheus.MustNewConstMetric(newDescription(name, help, labels), prometheus.CounterValue, value)
+	}
+	writeCounter("gateway_credential_requests_total", "Packed requests.", float64(counts.RequestCount))
+	writeCounter("gateway_credential_cost_total", "Estimated work of the packed requests.", float64(counts.Cost))
+	writeCounter("gateway_credential_refusals_total", "Requests refused by the gateway.", float64(counts.RefusalCount))
+	writeCounter("gateway_credential_wait_seconds_total", "Time that requests have waited for a turn.",
+		counts.WaitSeconds)
 }
 
 // writeStatusCounters writes one series per name of a status that has occurred.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -49,6 +50,14 @@ func (s *ClusterStatus) evaluateNode(report *NodeReport) {
 func (s *ClusterStatus) checkGateway(id config.NodeID, status *NodeStatus) {
 	if probe := status.Probe; probe != nil && probe.HasProgress && probe.Error != "" {
 		s.addProblem("%s is overloaded: it receives results, but a test write failed: %s", id, probe.Error)
+	}
+	if status.Gateway.IsOverloaded {
+		var loads []string
+		for _, load := range status.Gateway.HeaviestCredentials {
+			loads = append(loads, fmt.Sprintf("%s %.0f%%", load.Name, 100*load.CostFraction))
+		}
+		s.addProblem("%s is overloaded, so requests wait. Its heaviest credentials: %s.", id,
+			cmp.Or(strings.Join(loads, ", "), "none"))
 	}
 	if status.Gateway.IsForwarding {
 		s.addProblem("%s reaches the primary only through a backup. Check its path to the primary's peer_address.", id)

@@ -25,13 +25,23 @@ type Backend interface {
 	// Submit calls complete exactly once, with the committed reply or an error. Only an error that
 	// wraps gateway.ErrNotAccepted proves that the batch is not applied. The backend gives a batch of
 	// multibatch.KindRequest its session and sequence, and so verifies the checksum of its reply.
-	Submit(batch multibatch.Batch, complete func(multibatch.Reply, error))
+	Submit(sender gateway.Sender, batch multibatch.Batch, complete func(multibatch.Reply, error))
+}
+
+func getSender(ctx context.Context) (sender gateway.Sender) {
+	if current, _ := ctx.Value(bearerKey{}).(*bearer); current != nil {
+		sender.Principal = current.principal
+	}
+	if connection := getConnection(ctx); connection != nil {
+		sender.Flow = &connection.flow
+	}
+	return sender
 }
 
 func awaitReply(ctx context.Context, backend Backend, batch multibatch.Batch) (multibatch.Reply, error) {
 	connection := getConnection(ctx)
 	waiter := takeReplyWaiter(connection)
-	backend.Submit(batch, waiter.complete)
+	backend.Submit(getSender(ctx), batch, waiter.complete)
 	var stopping, aborted <-chan struct{}
 	var timedOut <-chan time.Time
 	if connection != nil {

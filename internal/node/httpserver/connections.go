@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 )
 
@@ -112,6 +113,7 @@ func (l *budgetListener) Close() error {
 type budgetConnection struct {
 	net.Conn
 	transport        io.ReadWriter // It reads and writes Conn.
+	flow             gateway.Flow
 	listenerCtx      context.Context
 	isRefused        bool
 	release          func()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -16,7 +17,7 @@ import (
 // delayedBackend answers after a delay.
 type delayedBackend time.Duration
 
-func (b delayedBackend) Submit(_ multibatch.Batch, complete func(multibatch.Reply, error)) {
+func (b delayedBackend) Submit(_ gateway.Sender, _ multibatch.Batch, complete func(multibatch.Reply, error)) {
 	time.AfterFunc(time.Duration(b), func() { complete(multibatch.Reply{Status: multibatch.StatusApplied}, nil) })
 }
 

@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 type failingBackend struct{}
 
-func (failingBackend) Submit(_ multibatch.Batch, complete func(multibatch.Reply, error)) {
+func (failingBackend) Submit(_ gateway.Sender, _ multibatch.Batch, complete func(multibatch.Reply, error)) {
 	complete(multibatch.Reply{}, errors.New("the backend got the batch"))
 }
 

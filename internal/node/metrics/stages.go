@@ -7,7 +7,7 @@ type Stage int
 
 // The stages, in the order of a request's path.
 const (
-	// StageSocket is the wait in the socket for the gateway's event loop.
+	// StageSocket is the wait in the socket for the gateway's event loop, and for a turn in an overload.
 	StageSocket Stage = iota
 	// StagePackWait ends when the request's pack is first sent.
 	StagePackWait

@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/metrics"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -103,7 +104,7 @@ func (n *GatewayNode) createLoops() (err error) {
 	descriptorCount := n.descriptors.clientCount
 	n.connectionLimit = min(descriptorCount, cmp.Or(tuning.MaxConnectionCount, descriptorCount))
 	n.spareDescriptorCount = descriptorCount - n.connectionLimit
-	n.submissions = newSubmissionRouter(loopCount, int(tuning.MaxQueueBytes), n.options.Admission)
+	n.submissions = newSubmissionRouter(loopCount, int(tuning.MaxQueueBytes))
 	loopsByTransport := make(map[*eventloop.Loop]*gatewayLoop)
 	listenOptions := eventloop.ListenOptions{
 		SocketOptions:      eventloop.SocketOptions{SendBufferSize: clientSendBufferSize},
@@ -175,6 +176,7 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		GatewayID:               rand.Uint64(),
 		IsNearLimit:             func(link gateway.ClientLink) bool { return n.loops[0].isNearLimit(link) },
 		CountExcessConnections:  func() int { return n.listener.AdjustConnectionCount(0) - n.connectionLimit },
+		ReportSlowRequest:       n.logSlowRequest,
 		ClusterID:               cluster.ClusterID,
 		ForkID:                  n.options.ForkID,
 		Admission:               n.options.Admission,
@@ -195,6 +197,17 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		options.ReplicaCount, options.DisableCompression = 1, true
 	}
 	return options
+}
+
+func (n *GatewayNode) logSlowRequest(request gateway.SlowRequest) {
+	attributes := []any{
+		"credential", request.Credential, "is_http", request.IsHTTP, "cost", request.Cost,
+		"latency", request.Latency.Round(time.Millisecond), "turn_wait", request.TurnWait.Round(time.Millisecond),
+	}
+	for stage, duration := range request.Stages {
+		attributes = append(attributes, metrics.Stage(stage).String(), duration.Round(time.Millisecond))
+	}
+	n.options.Logger.Info("slow request", attributes...)
 }
 
 // GetAddress returns the "host:port" on which the node accepts clients.
@@ -225,11 +238,11 @@ func (n *GatewayNode) GetStatistics() gateway.Statistics {
 // stay unchanged until complete is called. complete is called exactly once, possibly on an event
 // loop, so it must not block; it owns the reply. An error that wraps gateway.ErrNotAccepted proves
 // that the batch is not applied. After gateway.ErrAborted its outcome is unknown.
-func (n *GatewayNode) Submit(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+func (n *GatewayNode) Submit(sender gateway.Sender, batch multibatch.Batch, complete func(multibatch.Reply, error)) {
 	loopIndex, complete := n.submissions.selectLoop(batch.Events, complete)
 	loop := n.loops[loopIndex]
 	isPosted := loop.loop.Post(func() {
-		if err := loop.core.Submit(loop.loop.GetTime(), batch, complete); err != nil {
+		if err := loop.core.Submit(loop.loop.GetTime(), sender, batch, complete); err != nil {
 			complete(multibatch.Reply{}, err)
 		}
 	})

@@ -192,7 +192,8 @@ func TestGatewaySubmitCompletesBeforeAndAfterClose(t *testing.T) {
 	f := startGatewayFixture(t, false, keepGatewayDefaults)
 	submitQuery := func() error {
 		outcome := make(chan error, 1)
-		f.node.Submit(multibatch.Batch{Kind: multibatch.KindQuery, Events: make([]byte, multibatch.EventSize)},
+		f.node.Submit(gateway.Sender{},
+			multibatch.Batch{Kind: multibatch.KindQuery, Events: make([]byte, multibatch.EventSize)},
 			func(_ multibatch.Reply, err error) { outcome <- err })
 		return <-outcome
 	}

@@ -4,43 +4,37 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
-	"github.com/palomar-seats/packlog"
-	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 )
 
 // spillSizeDivisor is the ratio of gateway.max_queue_bytes to spillSize, which is 1,024 events by default.
 const spillSizeDivisor = 32
 
-// submissionRouter selects the loop of each submission. Waking a loop costs more than packing a light submission, so
-// those fill one loop after the other. Heavy ones use all loops, because each loop limits their weight
-// (journal/294-http-cpu.md). It is safe for concurrent use.
+// submissionRouter selects the loop of each submission. Waking a loop costs more than packing a submission, so
+// they fill one loop after the other (journal/294-http-cpu.md). It is safe for concurrent use.
 type submissionRouter struct {
-	// pendingSizes has, for each loop, the event bytes of its unanswered light submissions.
+	// pendingSizes has, for each loop, the event bytes of its unanswered submissions.
 	pendingSizes []atomic.Int64
 	spillSize    int64
-	admission    packlog.Admission
 }
 
 type submissionCallback = func(multibatch.Reply, error)
 
-func newSubmissionRouter(loopCount, maxQueueSize int, admission packlog.Admission) submissionRouter {
-	return submissionRouter{make([]atomic.Int64, loopCount), int64(maxQueueSize / spillSizeDivisor), admission}
+func newSubmissionRouter(loopCount, maxQueueSize int) submissionRouter {
+	return submissionRouter{make([]atomic.Int64, loopCount), int64(maxQueueSize / spillSizeDivisor)}
 }
 
 // selectLoop returns a loop's index, and the callback that replaces complete.
 func (r *submissionRouter) selectLoop(events []byte, complete submissionCallback) (int, submissionCallback) {
-	if gateway.IsLightSubmission(&r.admission, events) {
-		for index := range r.pendingSizes {
-			pendingSize, size := &r.pendingSizes[index], int64(len(events))
-			if pendingSize.Load() >= r.spillSize {
-				continue
-			}
-			pendingSize.Add(size)
-			return index, func(reply multibatch.Reply, err error) {
-				pendingSize.Add(-size)
-				complete(reply, err)
-			}
+	for index := range r.pendingSizes {
+		pendingSize, size := &r.pendingSizes[index], int64(len(events))
+		if pendingSize.Load() >= r.spillSize {
+			continue
+		}
+		pendingSize.Add(size)
+		return index, func(reply multibatch.Reply, err error) {
+			pendingSize.Add(-size)
+			complete(reply, err)
 		}
 	}
 	return rand.IntN(len(r.pendingSizes)), complete

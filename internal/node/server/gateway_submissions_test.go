@@ -5,13 +5,12 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
-	"github.com/palomar-seats/packlog/internal/ticketing/admission"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-func TestLightSubmissionsFillOneLoopAfterTheOther(t *testing.T) {
-	router := newSubmissionRouter(3, 2*multibatch.EventSize*spillSizeDivisor, admission.New())
+func TestSubmissionsFillOneLoopAfterTheOther(t *testing.T) {
+	router := newSubmissionRouter(3, 2*multibatch.EventSize*spillSizeDivisor)
 	events := eventview.ViewEventBytes([]reservation.Event{reservation.NewLookup(1, 1, 1)})
 	var indexes []int
 	completionCount := 0
@@ -32,18 +31,14 @@ func TestLightSubmissionsFillOneLoopAfterTheOther(t *testing.T) {
 	}
 }
 
-func TestHeavyAndExcessSubmissionsUseAllLoops(t *testing.T) {
-	for operation, maxQueueSize := range map[reservation.Operation]int{
-		reservation.OperationDeleteShow: 1 << 30, reservation.OperationLookup: spillSizeDivisor,
-	} {
-		router := newSubmissionRouter(2, maxQueueSize, admission.New())
-		var counts [2]int
-		for range 1000 {
-			index, _ := router.selectLoop(eventview.ViewEventBytes([]reservation.Event{{Operation: operation}}), nil)
-			counts[index]++
-		}
-		if min(counts[0], counts[1]) < 300 { // 12 standard deviations below the mean.
-			t.Fatalf("the loops got %v submissions of %v, expected at least 300 each", counts, operation)
-		}
+func TestExcessSubmissionsUseAllLoops(t *testing.T) {
+	router := newSubmissionRouter(2, spillSizeDivisor)
+	var counts [2]int
+	for range 1000 {
+		index, _ := router.selectLoop(make([]byte, multibatch.EventSize), nil)
+		counts[index]++
+	}
+	if min(counts[0], counts[1]) < 300 { // 12 standard deviations below the mean.
+		t.Fatalf("the loops got %v submissions, expected at least 300 each", counts)
 	}
 }

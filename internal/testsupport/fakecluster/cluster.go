@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/session"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
@@ -119,7 +120,7 @@ func (c *Cluster) Execute(batch multibatch.Batch) multibatch.Reply {
 }
 
 // Submit is Execute with the signature of a gateway node. It logs each batch once, so a request needs no session.
-func (c *Cluster) Submit(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+func (c *Cluster) Submit(_ gateway.Sender, batch multibatch.Batch, complete func(multibatch.Reply, error)) {
 	if batch.Kind == multibatch.KindRequest {
 		batch.Kind = multibatch.KindQuery
 	}

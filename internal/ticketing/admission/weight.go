@@ -26,9 +26,23 @@ func New() packlog.Admission {
 		Scopes:            ScopeChecker{},
 		ComputeWeight:     computeWeight,
 		ComputeScanWeight: computeScanWeight,
-		IsUrgent:          func(events []byte) bool { return eventview.IsUrgent(eventview.ViewEvents(events)) },
+		IsUrgent:          isUrgent,
 		NewHintWeigher:    func() packlog.HintWeigher { return new(scanWeigher).weighScans },
 	}
+}
+
+// isUrgent reports whether a request confirms, extends or releases holds, and begins none.
+func isUrgent(eventBytes []byte) (changesHold bool) {
+	events := eventview.ViewEvents(eventBytes)
+	for index := range events {
+		if events[index].Operation.IsHold() {
+			return false
+		}
+		operation := events[index].Operation.GetSeatOperation()
+		changesHold = changesHold || operation == reservation.OperationConfirm ||
+			operation == reservation.OperationExtend || operation == reservation.OperationRelease
+	}
+	return changesHold
 }
 
 // computeWeight returns the weight of a request's events, which need not be valid.

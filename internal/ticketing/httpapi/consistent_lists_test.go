@@ -10,6 +10,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
@@ -116,7 +117,7 @@ func newTogglingBackend(
 	return backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
 		state, nextState = nextState, state
 		applyAsAdmin(t, cluster, buildEvents(state)...)
-		cluster.Submit(batch, complete)
+		cluster.Submit(gateway.Sender{}, batch, complete)
 	})
 }
 

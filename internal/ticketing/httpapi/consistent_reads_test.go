@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
@@ -34,7 +35,7 @@ func newMovingHoldBackend(t *testing.T, cluster *fakecluster.Cluster, sectionCou
 		seats.Section = random.Uint32N(sectionCount)
 		applyAsAdmin(t, cluster, append(fakecluster.BuildHoldMove(id, oldSeats, seats),
 			reservation.NewSetHoldLimit(2, 1000+seats.Section))...)
-		cluster.Submit(batch, complete)
+		cluster.Submit(gateway.Sender{}, batch, complete)
 	})
 }
 

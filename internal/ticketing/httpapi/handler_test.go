@@ -39,7 +39,7 @@ const (
 
 type backendFunc func(multibatch.Batch, func(multibatch.Reply, error))
 
-func (f backendFunc) Submit(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+func (f backendFunc) Submit(_ gateway.Sender, batch multibatch.Batch, complete func(multibatch.Reply, error)) {
 	f(batch, complete)
 }
 

@@ -16,7 +16,7 @@ func TestKeyedImportAppliesOnceWithoutKeyLookups(t *testing.T) {
 			complete(multibatch.Reply{}, gateway.ErrNoKeyLookup)
 			return
 		}
-		cluster.Submit(batch, complete)
+		cluster.Submit(gateway.Sender{}, batch, complete)
 	}))
 	c.expect(200, importPath, "key", lawnManifest)
 	c.expect(200, "POST /v1/operations/set_capacity", "", `{"show":5,"section":"Lawn","capacity":300}`)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -70,7 +71,7 @@ func TestKeyedImportKeepsItsReportBesideAnotherImport(t *testing.T) {
 			hasInterfered = true
 			newCaller(t, cluster).expect(200, importPath, "other", lawnManifest)
 		}
-		cluster.Submit(batch, complete)
+		cluster.Submit(gateway.Sender{}, batch, complete)
 	}))
 	c.expect(200, importPath, "key", lawnManifest, c.expect(200, importPath, "key", lawnManifest))
 	if !hasInterfered {

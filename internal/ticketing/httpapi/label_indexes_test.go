@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
@@ -25,7 +26,7 @@ func newCountingCaller(t *testing.T, cluster *fakecluster.Cluster) *countingCall
 	c.caller = caller{t: t, handler: NewHandler(Options{
 		Backend: backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
 			c.requestCount++
-			cluster.Submit(batch, complete)
+			cluster.Submit(gateway.Sender{}, batch, complete)
 		}),
 		ReadState: c.state.newSource(), GetHistoryID: func() [16]byte { return c.historyID },
 	})}

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -39,7 +40,7 @@ func TestAbandonedWriteIsConcurrentWithLaterOnes(t *testing.T) {
 	delayed := backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
 		// The caller's own timeout ends here, before that of the node.
 		c.expect(404, "POST /v1/operations/release", "release", body)
-		cluster.Submit(batch, complete)
+		cluster.Submit(gateway.Sender{}, batch, complete)
 	})
 	newCaller(t, delayed).send(holdPath, "hold", body)
 	c.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"held":1`)
@@ -51,7 +52,7 @@ func TestWriteIsNotSentShortlyBeforeItsTimeout(t *testing.T) {
 		resumeTime := time.Now().Add(8 * time.Second)
 		stalled := backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
 			time.Sleep(time.Until(resumeTime))
-			cluster.Submit(batch, complete)
+			cluster.Submit(gateway.Sender{}, batch, complete)
 		})
 		newCaller(t, stalled).expect(504, holdPath, "", seatsBody, "not_applied")
 	})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
@@ -26,7 +27,7 @@ func TestReadOfAShowLogsNoLookupOfUnusedSectionIDs(t *testing.T) {
 	newCaller(t, cluster).expect(200, "POST /v1/operations/create_pool", "", creation)
 	newCaller(t, backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
 		eventCount += batch.GetEventCount()
-		cluster.Submit(batch, complete)
+		cluster.Submit(gateway.Sender{}, batch, complete)
 	})).expect(200, "GET /v1/shows/1", "", "", `"Stalls"`, `"Lawn"`, `"section_id":65535`)
 	if eventCount > 20 {
 		t.Errorf("the read logged %d events, expected at most 20", eventCount)

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
@@ -70,7 +71,7 @@ func TestRequestTimeoutStartsAfterTheBodyAndSurvivesAHalfClose(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCaller(t, backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
-				time.AfterFunc(test.commitDelay, func() { cluster.Submit(batch, complete) })
+				time.AfterFunc(test.commitDelay, func() { cluster.Submit(gateway.Sender{}, batch, complete) })
 			}))
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()

@@ -32,7 +32,7 @@ func (h *harness) sendSearches(clients []*testClient, requestCount uint64, event
 	return h.gateway.GetStatistics().EventCount - initialCount
 }
 
-func TestConnectionsShareOneScanBudget(t *testing.T) {
+func TestConnectionsShareOneWindow(t *testing.T) {
 	const clientCount, requestCount = 200, 32
 	for _, test := range []struct {
 		hint             uint64
@@ -61,7 +61,7 @@ func TestConnectionsShareOneScanBudget(t *testing.T) {
 	}
 }
 
-func TestClosedAndBlockedConnectionsHoldNoScanBudget(t *testing.T) {
+func TestClosedAndBlockedConnectionsHoldNoPartOfTheWindow(t *testing.T) {
 	h := newHarness(t, Options{})
 	clients := h.openSearchingSessions(200)
 	h.sendSearches(clients, 8, 64)
@@ -75,4 +75,17 @@ func TestClosedAndBlockedConnectionsHoldNoScanBudget(t *testing.T) {
 	for _, client := range clients[190:] {
 		requireEqual(t, "reply count", client.getReplyCount(), 8)
 	}
+}
+
+func TestSearchesOfManyLightConnectionsAreBounded(t *testing.T) {
+	// A filtered search of a large section takes up to 0.12 ms, so this count is about 250 ms of execution.
+	const maxAdmittedCount, clientCount = 2000, 2500
+	h := newHarness(t, Options{})
+	clients := h.openSearchingSessions(clientCount)
+	h.gateway.uplink.weightHint.Store(math.MaxUint64)
+	count := h.sendSearches(clients, 1, 1)
+	if count > maxAdmittedCount {
+		t.Fatalf("%d searches are in flight, expected at most %d", count, maxAdmittedCount)
+	}
+	requireEqual(t, "WaitingClientCount", h.gateway.GetStatistics().WaitingClientCount, clientCount-int(count))
 }

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"math"
+	"time"
+)
+
+// The bounds of costWindow.size, and its control (journal/2340-fair-scheduler.md).
+const (
+	minWindowCost  = 4096
+	idleWindowCost = 72_000
+	maxWindowCost  = 1 << 26
+
+	// The target of the queueing delay is minTargetDelay, half of the base latency, and up to extraTargetDelay, which
+	// falls with the square root of the size.
+	// All cores of all gateways see the primary's queue, so they converge to the same size.
+	minTargetDelay   = 3 * time.Millisecond
+	extraTargetDelay = 12 * time.Millisecond
+
+	// windowGain is the part of the relative latency error that is corrected per round trip.
+	windowGain = 0.35
+	// After baseResetRoundCount slow round trips at minWindowCost, the window is evidently not their cause.
+	baseResetRoundCount = 4
+	// confirmationDivisor gives the part of an unconfirmed base latency that each drain confirms.
+	confirmationDivisor = 4
+	maxDrainDuration    = 300 * time.Millisecond
+)
+
+// costWindow is the cost that a credential of the default weight may have in flight on one core. It is a delay-based
+// congestion window, so an overload queues in the scheduler, and not in the primary or in a shared socket.
+type costWindow struct {
+	size int64
+	// useTime is when a lane has last filled half of its limit.
+	useTime time.Duration
+	// hasQueue says that the last sample, at sampleTime, had a queueing delay in a used window.
+	hasQueue   bool
+	sampleTime time.Duration
+	// baseLatency estimates the latency without queueing. Its part above confirmedBaseLatency may be a queue.
+	baseLatency, confirmedBaseLatency time.Duration
+	// slowRoundCount consecutive round trips at minWindowCost took at least minSlowLatency, and more than their target.
+	slowRoundCount float64
+	minSlowLatency time.Duration
+	drainEndTime   time.Duration
+	isDraining     bool
+	loggedSecond   int64
+}
+
+func newCostWindow() costWindow {
+	return costWindow{size: idleWindowCost, baseLatency: time.Hour, confirmedBaseLatency: time.Hour}
+}
+
+func (w *costWindow) getSize() int64 {
+	if w.isDraining {
+		return w.size / 3
+	}
+	return w.size
+}
+
+// observeLatency takes the latency of requests that were admitted at admissionTime. They are roundFraction of those
+// in flight, so the samples of one round trip have a total weight of 1.
+func (w *costWindow) observeLatency(now, admissionTime, latency time.Duration, roundFraction float64) {
+	w.baseLatency, w.confirmedBaseLatency = min(w.baseLatency, latency), min(w.confirmedBaseLatency, latency)
+	if w.sampleTime = now; admissionTime < w.drainEndTime {
+		return
+	}
+	targetDelay := minTargetDelay + w.baseLatency/2 +
+		time.Duration(float64(extraTargetDelay)*math.Sqrt(minWindowCost/float64(w.size)))
+	delay, isUsed := latency-w.baseLatency, w.useTime >= admissionTime
+	relativeError := 2 * float64(targetDelay-delay) / float64(w.baseLatency+targetDelay+latency)
+	if delay < targetDelay/4 {
+		relativeError = max(relativeError, 1) // A long round trip would make the growth slow.
+	}
+	size := int64(float64(w.size) * (1 + windowGain*roundFraction*relativeError))
+	if !isUsed {
+		size = min(size, max(w.size, idleWindowCost))
+	}
+	w.size = min(max(size, minWindowCost), maxWindowCost)
+	w.hasQueue = isUsed && delay > targetDelay/2
+	if delay <= targetDelay || w.size > minWindowCost {
+		w.slowRoundCount, w.minSlowLatency = 0, time.Hour
+		return
+	}
+	w.slowRoundCount, w.minSlowLatency = w.slowRoundCount+roundFraction, min(w.minSlowLatency, latency)
+	if w.slowRoundCount >= baseResetRoundCount {
+		w.baseLatency = w.minSlowLatency
+	}
+}
+
+// drainIfDue briefly shrinks the window at each second of loggedTime if baseLatency may include a queue. All gateways
+// learn of that second together, so the primary's queue empties, and each of them sees the true base latency.
+func (w *costWindow) drainIfDue(now time.Duration, loggedTime int64) {
+	w.isDraining = now < w.drainEndTime
+	second := loggedTime / int64(time.Second)
+	if second == w.loggedSecond {
+		return
+	}
+	w.loggedSecond = second
+	unconfirmedLatency := w.baseLatency - w.confirmedBaseLatency
+	w.confirmedBaseLatency += unconfirmedLatency / confirmationDivisor
+	if unconfirmedLatency > minTargetDelay || w.hasQueue && w.baseLatency > minTargetDelay {
+		w.drainEndTime, w.isDraining = now+min(3*w.baseLatency, maxDrainDuration), true
+	}
+}
+
+// resetIfIdle discards a size that no recent latency confirms. The core has no unanswered request.
+func (w *costWindow) resetIfIdle(now time.Duration) {
+	if now-w.sampleTime > time.Second {
+		w.size, w.isDraining = idleWindowCost, false
+	}
+}

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+const (
+	// rateBurstDuration is for how long a credential accumulates unused rate. Urgent requests may borrow as much again,
+	// so that a flood of others does not refuse them.
+	rateBurstDuration = time.Second
+	// maxRefusalCount pauses a client until the sweep visits it, which bounds the work for one that does not back off.
+	maxRefusalCount = 2 * wire.ClientMaxInFlight
+)
+
+// rateRefusal caches the text of the refusals by one rate.
+type rateRefusal struct {
+	rate uint32
+	text string
+}
+
+// takeRate charges events to the MaxEventRate of policy, or returns their refusal. It is the generic cell rate
+// algorithm, on state that all cores share.
+func (g *Gateway) takeRate(usage *credentialUsage, policy *credentials.Policy, events []byte) *wire.Refusal {
+	rate := policy.MaxEventRate
+	if rate == 0 {
+		return nil
+	}
+	cached := usage.rateRefusal.Load()
+	if cached == nil || cached.rate != rate {
+		next := &rateRefusal{rate,
+			fmt.Sprintf("credential %q exceeds its max_rate of %d events per second and gateway", usage.name, rate)}
+		if usage.rateRefusal.CompareAndSwap(cached, next) {
+			usage.rateDebtEndTime.Store(0)
+		}
+		cached = next
+	}
+	increment := time.Duration(len(events)/multibatch.EventSize) * time.Second / time.Duration(rate)
+	for {
+		endTime := usage.rateDebtEndTime.Load()
+		debt := max(time.Duration(endTime)-g.now, 0)
+		excess := debt - rateBurstDuration
+		if excess >= 0 && g.isUrgent(events) {
+			excess -= rateBurstDuration
+		}
+		if excess >= 0 {
+			return &wire.Refusal{Text: cached.text, RetryAfter: excess + 1}
+		}
+		if usage.rateDebtEndTime.CompareAndSwap(endTime, int64(g.now+debt+increment)) {
+			return nil
+		}
+	}
+}
+
+// findRefusal is called once for each copy of a client's request.
+func (g *Gateway) findRefusal(client *Client, policy *credentials.Policy, request *wire.ClientRequest) *wire.Refusal {
+	if client.limitRefusal != nil &&
+		request.LowestUnanswered <= client.refusedSequence && client.refusedSequence < request.Sequence {
+		return client.limitRefusal // The copy would be logged as a gap.
+	}
+	refusal := g.takeRate(client.share.usage, policy, request.Events)
+	if refusal != client.limitRefusal {
+		client.limitRefusal, client.refusedSequence = refusal, request.Sequence
+	}
+	return refusal
+}
+
+func (g *Gateway) refuseRequest(client *Client, sequence uint64, refusal *wire.Refusal) {
+	if client.acceptsRefusals {
+		g.sendFrame(client, wire.AppendClientRefusal(g.frame[:0], sequence, refusal))
+	} else {
+		reply := wire.ClientReply{Sequence: sequence, Status: uint8(multibatch.StatusBusy)}
+		if refusal.IsForbidden {
+			reply.Status = wire.ClientStatusForbidden
+		}
+		g.sendFrame(client, wire.AppendClientReply(g.frame[:0], reply))
+	}
+	g.scheduler.countRefusal(client.share)
+	if client.refusalCount++; client.refusalCount >= maxRefusalCount {
+		g.pauseClient(client, pauseRefusals)
+	}
+}
+
+func (s *scheduler) countRefusal(share *share) {
+	share.counts.RefusalCount++
+	s.markActive(share)
+}

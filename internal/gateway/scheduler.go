@@ -1,0 +1,267 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/platform/fifo"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// The scheduler gives each credential a share of three lanes, and bounds the cost that each lane has in flight by the
+// costWindow times the credential's weight. All requests have the same latency, so busy credentials get throughput in
+// proportion to their weights, and the others never wait. The connections of a full lane take turns.
+
+type laneIndex uint8
+
+const (
+	laneLight laneIndex = iota // light clients
+	laneLightSubmissions
+	laneBulk
+	laneCount
+)
+
+const (
+	// minLightWindowCost keeps a slow disk or link, which shrinks the window, from delaying light clients further.
+	minLightWindowCost = 1 << 18
+	// lightSubmissionFactor replaces that floor for HTTP, where even light connections can use up the gateway's CPUs.
+	lightSubmissionFactor = 4
+	// bulkTurnCost ends a turn in laneBulk, unless Options.FairShareSize does. Other turns are shorter.
+	bulkTurnCost     = 2048
+	lightTurnDivisor = bulkTurnCost / maxLightPipelineCost
+	// maxSkippedTurnCount bounds the work of the scheduler for one expensive request.
+	maxSkippedTurnCount = 16
+	// maxUrgentTurnCount is the number of consecutive urgent turns after which another request gets one.
+	maxUrgentTurnCount = 3
+)
+
+// charge is what a request adds to its share while it is in flight. It is zero for other batches.
+type charge struct {
+	cost int32
+	lane laneIndex
+}
+
+// waiter is a paused client, whose requests stay in its connection, or a submission.
+type waiter struct {
+	client     *Client
+	submission *submission
+	startTime  time.Duration
+	// deficit is the cost of the next request, less bulkTurnCost for each turn that the waiter has skipped.
+	deficit int32
+}
+
+type lane struct {
+	// inFlightCost includes the turn.reservedCost of clients.
+	inFlightCost    int64
+	waiterCount     int32
+	urgentTurnCount int32
+	urgent, normal  fifo.Queue[waiter]
+}
+
+// share is the state of one credential in one core.
+type share struct {
+	lanes [laneCount]lane
+	// weight is the last credentials.Policy.GetWeight.
+	weight int64
+	// counts have not been added to usage yet.
+	counts CredentialCounts
+	usage  *credentialUsage
+	// isReady and isActive say that the share is in scheduler.readyShares and in scheduler.activeShares.
+	isReady, isActive bool
+	currentLane       laneIndex
+	currentLaneCost   int32
+	clientCount       int
+	// submissionSize is the share's part of Gateway.submissionSize.
+	submissionSize int
+	peakWait       peakLatency
+}
+
+// turn lets a client that has waited pass the other waiters.
+type turn struct {
+	// While the client waits, remainingCost is 0 and remainingSize is that of its next frame.
+	remainingCost, remainingSize int32
+	// reservedCost counts as in flight from the grant to the first frame, which sets pollCount. The turn ends with the
+	// next Poll.
+	reservedCost int32
+	pollCount    uint32
+	isUrgent     bool
+	wait         time.Duration
+}
+
+type scheduler struct {
+	window    costWindow
+	pollCount uint32
+	// isQueueFull says that the room in Options.MaxQueueSize is reserved for turns.
+	isQueueFull bool
+	waiterCount int
+	// readyShares has every share with a lane that has both a waiter and room.
+	readyShares fifo.Queue[*share]
+
+	shares       map[uint32]*share // by credentials.Principal.ID
+	activeShares []*share          // those that publishUsage must visit
+	// helloShare is that of the clients before their hello.
+	helloShare share
+}
+
+func (s *scheduler) getLaneLimit(share *share, index laneIndex) int64 {
+	size := s.window.getSize()
+	switch index {
+	case laneLight:
+		size = max(size, minLightWindowCost)
+	case laneLightSubmissions:
+		size *= lightSubmissionFactor
+	default:
+	}
+	return size * share.weight / credentials.DefaultWeight
+}
+
+func (s *scheduler) hasLaneRoom(share *share, index laneIndex) bool {
+	return share.lanes[index].inFlightCost < s.getLaneLimit(share, index)
+}
+
+// canAdmit reports whether a request needs no turn.
+func (s *scheduler) canAdmit(share *share, index laneIndex) bool {
+	return share.lanes[index].waiterCount == 0 && s.hasLaneRoom(share, index)
+}
+
+func (g *Gateway) addCharge(share *share, charge charge, wait time.Duration) {
+	s, lane := &g.scheduler, &share.lanes[charge.lane]
+	lane.inFlightCost += int64(charge.cost)
+	if 2*lane.inFlightCost >= s.getLaneLimit(share, charge.lane) {
+		s.window.useTime = g.now
+	}
+	share.counts.RequestCount++
+	share.counts.Cost += uint64(charge.cost)
+	if wait > 0 {
+		share.counts.WaitSeconds += wait.Seconds()
+	}
+	s.markActive(share)
+}
+
+func (s *scheduler) releaseCharge(share *share, charge charge) {
+	lane := &share.lanes[charge.lane]
+	lane.inFlightCost -= int64(charge.cost)
+	if lane.waiterCount > 0 {
+		s.markReady(share)
+	}
+}
+
+func (s *scheduler) markReady(share *share) {
+	if !share.isReady {
+		share.isReady = true
+		s.readyShares.Push(share)
+	}
+}
+
+func (s *scheduler) addWaiter(share *share, index laneIndex, waiter waiter, isUrgent bool) {
+	lane := &share.lanes[index]
+	if isUrgent {
+		lane.urgent.Push(waiter)
+	} else {
+		lane.normal.Push(waiter)
+	}
+	lane.waiterCount++
+	s.waiterCount++
+	s.markReady(share)
+	s.markActive(share)
+}
+
+// removeWaiters removes the waiters for which shouldRemove, which must not add any, returns true.
+func (s *scheduler) removeWaiters(shouldRemove func(waiter) bool) {
+	for _, share := range s.activeShares {
+		for index := range share.lanes {
+			lane := &share.lanes[index]
+			lane.urgent.RemoveIf(shouldRemove)
+			lane.normal.RemoveIf(shouldRemove)
+			removedCount := int(lane.waiterCount) - lane.urgent.GetLength() - lane.normal.GetLength()
+			lane.waiterCount -= int32(removedCount)
+			s.waiterCount -= removedCount
+		}
+	}
+}
+
+// takeWaiter removes the next waiter of a lane of share that has room. The lanes take turns of bulkTurnCost.
+func (s *scheduler) takeWaiter(share *share) (next waiter, isUrgent, isFound bool) {
+	for range laneCount + 1 {
+		index := share.currentLane
+		lane := &share.lanes[index]
+		if share.currentLaneCost >= bulkTurnCost || lane.waiterCount == 0 || !s.hasLaneRoom(share, index) {
+			share.currentLane, share.currentLaneCost = (index+1)%laneCount, 0
+			continue
+		}
+		lane.waiterCount--
+		s.waiterCount--
+		next, isUrgent = lane.popWaiter()
+		if share.currentLaneCost += max(next.deficit, requestBaseCost); index == laneBulk {
+			share.currentLaneCost = bulkTurnCost
+		}
+		return next, isUrgent, true
+	}
+	return waiter{}, false, false
+}
+
+// popWaiter is deficit round robin. isUrgent says that the waiter has overtaken others.
+func (l *lane) popWaiter() (next waiter, isUrgent bool) {
+	for {
+		queue := &l.normal
+		if l.normal.GetLength() == 0 || l.urgent.GetLength() > 0 && l.urgentTurnCount < maxUrgentTurnCount {
+			queue, l.urgentTurnCount = &l.urgent, min(l.urgentTurnCount+1, maxUrgentTurnCount)
+		} else {
+			l.urgentTurnCount = 0
+		}
+		if next = queue.Pop(); next.deficit <= bulkTurnCost {
+			return next, queue == &l.urgent && l.normal.GetLength() > 0
+		}
+		next.deficit = min(next.deficit, maxSkippedTurnCount*bulkTurnCost) - bulkTurnCost
+		queue.Push(next)
+	}
+}
+
+// grantTurns serves the ready shares round robin while the queue has room, and reports whether it gave any turn.
+func (g *Gateway) grantTurns() (hasGranted bool) {
+	s := &g.scheduler
+	turnSize := g.options.FairShareSize + wire.ClientMaxFrameSize // A turn may overrun by one frame.
+	reservedSize := turnSize
+	for s.readyShares.GetLength() > 0 {
+		if !g.hasQueueRoom(reservedSize) || hasGranted && reservedSize > g.options.MaxQueueSize {
+			s.isQueueFull = s.waiterCount > 0 || hasGranted
+			return hasGranted
+		}
+		share := s.readyShares.Pop()
+		next, isUrgent, isFound := s.takeWaiter(share)
+		if share.isReady = isFound; !isFound {
+			continue
+		}
+		s.readyShares.Push(share)
+		hasGranted = true
+		wait := g.now - next.startTime
+		share.peakWait.observeLatency(g.now, wait)
+		g.overload.observeWait(g.now, wait)
+		switch client := next.client; {
+		case client == nil:
+			g.admitSubmission(next.submission)
+		case client.state != clientClosed:
+			g.grantClientTurn(client, isUrgent, wait)
+			reservedSize += int(client.turn.remainingSize)
+		}
+	}
+	s.isQueueFull = s.isQueueFull && hasGranted && g.getQueueSize()+reservedSize > g.options.MaxQueueSize/2
+	return hasGranted
+}
+
+func (g *Gateway) grantClientTurn(client *Client, isUrgent bool, wait time.Duration) {
+	cost, size := int32(bulkTurnCost), int32(g.options.FairShareSize)
+	if client.nextCharge.lane != laneBulk {
+		cost, size = cost/lightTurnDivisor, size/lightTurnDivisor
+	}
+	cost, size = max(cost, client.nextCharge.cost), max(size, client.turn.remainingSize)
+	client.turn = turn{remainingCost: cost, remainingSize: size, reservedCost: cost, isUrgent: isUrgent, wait: wait}
+	client.share.lanes[client.nextCharge.lane].inFlightCost += int64(cost)
+	g.resumeClient(client, pauseScheduler)
+}
+
+// releaseReservation begins the turn that client was granted, or ends that of a closed client.
+func (s *scheduler) releaseReservation(client *Client) {
+	s.releaseCharge(client.share, charge{client.turn.reservedCost, client.nextCharge.lane})
+	client.turn.reservedCost, client.turn.pollCount = 0, s.pollCount
+}

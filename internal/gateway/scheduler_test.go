@@ -1,0 +1,247 @@
+package gateway
+
+import (
+	"hash/crc32"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+var (
+	lookupEvent  = reservation.NewLookup(1, 1, 1)
+	holdEvent    = reservation.NewHold(reservation.Seats{Quantity: 64}, reservation.ID{1}, reservation.ID{1}, 0)
+	confirmEvent = reservation.NewConfirm(reservation.Seats{Quantity: 64}, reservation.ID{1})
+	releaseEvent = reservation.NewRelease(reservation.Seats{Quantity: 64}, reservation.ID{1})
+)
+
+// policyAuthenticator accepts each token as the name of a sales credential.
+type policyAuthenticator map[string]credentials.Policy
+
+func (a policyAuthenticator) getPrincipal(name string) credentials.Principal {
+	principal := credentials.Principal{Name: name, ID: crc32.ChecksumIEEE([]byte(name)), Role: credentials.RoleSales}
+	return principal.WithPolicy(a[name])
+}
+
+func (a policyAuthenticator) Authenticate(token []byte) (credentials.Principal, error) {
+	return a.getPrincipal(string(token)), nil
+}
+func (policyAuthenticator) IsValid(credentials.Principal) bool { return true }
+func (policyAuthenticator) GetGeneration() uint64              { return 0 }
+
+func (c *testClient) sendEvents(requestCount int, events ...reservation.Event) {
+	for range requestCount {
+		c.lastSequence++
+		c.send(wire.AppendClientRequest(nil, wire.ClientRequest{
+			Sequence: c.lastSequence, LowestUnanswered: c.lastSequence, Events: eventview.ViewEventBytes(events),
+		}))
+	}
+}
+
+// loadModel connects several gateways to one primary, which executes their packs in order of arrival.
+type loadModel struct {
+	gateways []*harness
+	// requestDuration is the execution time of a request, and baseLatency the remaining round trip.
+	requestDuration, baseLatency time.Duration
+	executionEndTime             time.Duration
+	resultTimes                  map[*harness][]time.Duration
+	clients                      []*loadClient
+}
+
+// loadClient keeps up to depth requests in flight, and sends at most one per interval.
+type loadClient struct {
+	*testClient
+	depth                              int
+	interval, nextSendTime, maxLatency time.Duration
+	sendTimes                          []time.Duration
+	replyCount                         int
+}
+
+func newLoadModel(t *testing.T, gatewayCount int, options Options) *loadModel {
+	m := &loadModel{
+		requestDuration: 25 * time.Microsecond, baseLatency: 2 * time.Millisecond,
+		resultTimes: map[*harness][]time.Duration{},
+	}
+	options.MaxPackSize = 10 << 10 // The model has a 25th of the real capacity.
+	for range gatewayCount {
+		m.gateways = append(m.gateways, newHarness(t, options))
+	}
+	return m
+}
+
+func (m *loadModel) addClients(gatewayIndex int, token string, count, depth int, interval time.Duration) []*loadClient {
+	for range count {
+		client := m.gateways[gatewayIndex].openSession(token)
+		m.clients = append(m.clients, &loadClient{testClient: client, depth: depth, interval: interval})
+	}
+	return slices.Clone(m.clients[len(m.clients)-count:])
+}
+
+func (c *loadClient) exchangeFrames(now time.Duration) {
+	for range c.getReplyCount() {
+		c.maxLatency, c.sendTimes = max(c.maxLatency, now-c.sendTimes[0]), c.sendTimes[1:]
+		c.replyCount++
+	}
+	for c.frames = nil; len(c.sendTimes) < c.depth && now >= c.nextSendTime; c.nextSendTime = now + c.interval {
+		c.sendEvents(1, holdEvent)
+		c.sendTimes = append(c.sendTimes, now)
+	}
+}
+
+// runLoad resets the clients' measurements and advances the time by duration.
+func (m *loadModel) runLoad(duration time.Duration) {
+	const step = 500 * time.Microsecond
+	for _, client := range m.clients {
+		client.replyCount, client.maxLatency = 0, 0
+	}
+	for range duration / step {
+		for _, client := range m.clients {
+			client.exchangeFrames(m.gateways[0].now)
+		}
+		for _, h := range m.gateways {
+			h.replicas[0].status.LoggedTime = int64(1e9*time.Second + h.now)
+			h.advance(step)
+			times := m.resultTimes[h]
+			for ; len(times) > 0 && times[0] <= h.now; times = times[1:] {
+				h.answerOldestPack(0, nil)
+			}
+			for _, message := range h.replicas[0].messages[len(times):] {
+				header, err := multibatch.ParsePackHeader(message.Pack)
+				require.NoError(h.t, err)
+				m.executionEndTime = max(m.executionEndTime, h.now) + time.Duration(header.BatchCount)*m.requestDuration
+				times = append(times, m.executionEndTime+m.baseLatency)
+			}
+			m.resultTimes[h] = times
+		}
+	}
+}
+
+func sumReplies(clients []*loadClient) (count float64) {
+	for _, client := range clients {
+		count += float64(client.replyCount)
+	}
+	return count
+}
+
+func requireWithin[T float64 | time.Duration](t *testing.T, name string, actual, minValue, maxValue T) {
+	t.Helper()
+	t.Log(name, actual)
+	if actual < minValue || actual > maxValue {
+		t.Errorf("%s is %v, expected %v to %v", name, actual, minValue, maxValue)
+	}
+}
+
+func TestFloodDelaysOnlyItsOwnConnections(t *testing.T) {
+	m := newLoadModel(t, 3, Options{Authenticator: policyAuthenticator{}})
+	bots := append(m.addClients(0, "shared", 50, 64, 0), m.addClients(1, "shared", 50, 64, 0)...) // 160 ms of work.
+	others := map[string]*loadClient{
+		"a light connection of the same credential":    m.addClients(0, "shared", 1, 1, 50*time.Millisecond)[0],
+		"a pipelined connection of another credential": m.addClients(0, "shop", 1, 64, time.Millisecond)[0],
+		"a connection at another gateway":              m.addClients(2, "shop", 1, 1, 50*time.Millisecond)[0],
+	}
+	m.runLoad(300 * time.Millisecond)
+	m.runLoad(time.Second)
+	for name, client := range others {
+		requireWithin(t, "the latency of "+name, client.maxLatency, m.baseLatency, 15*time.Millisecond)
+	}
+	requireWithin(t, "the utilization", sumReplies(m.clients)*m.requestDuration.Seconds(), 0.9, 1.01)
+	for _, bot := range bots {
+		if float64(bot.replyCount) < sumReplies(bots)/float64(len(bots))/2 {
+			t.Fatalf("a bot has %d of %v replies, expected at least half of the mean", bot.replyCount, sumReplies(bots))
+		}
+	}
+}
+
+func TestCredentialsShareByWeightAndNotByConnectionCount(t *testing.T) {
+	m := newLoadModel(t, 2, Options{Authenticator: policyAuthenticator{"shop": {Weight: 300}}})
+	m.requestDuration = 10 * time.Microsecond
+	shop := append(m.addClients(0, "shop", 10, 64, 0), m.addClients(1, "shop", 10, 64, 0)...)
+	bots := append(m.addClients(0, "bot", 50, 64, 0), m.addClients(1, "bot", 50, 64, 0)...)
+	m.runLoad(200 * time.Millisecond)
+	m.runLoad(300 * time.Millisecond)
+	requireWithin(t, "the ratio of the replies", sumReplies(shop)/sumReplies(bots), 2.5, 3.5)
+}
+
+func TestCapacityStaysUsableWhenTheBaseLatencyChanges(t *testing.T) {
+	m := newLoadModel(t, 1, Options{Authenticator: policyAuthenticator{}})
+	m.addClients(0, "bot", 60, 64, 0)
+	fan := m.addClients(0, "shop", 1, 1, 50*time.Millisecond)[0]
+	m.runLoad(100 * time.Millisecond)
+	m.baseLatency = 30 * time.Millisecond
+	m.runLoad(time.Second)
+	m.runLoad(time.Second)
+	requireWithin(t, "the utilization", sumReplies(m.clients)*m.requestDuration.Seconds(), 0.9, 1.01)
+	m.baseLatency = 2 * time.Millisecond
+	m.runLoad(4 * time.Second)
+	m.runLoad(300 * time.Millisecond)
+	requireWithin(t, "the latency of the fan", fan.maxLatency, m.baseLatency, 20*time.Millisecond)
+}
+
+func TestConnectionsShareByCost(t *testing.T) {
+	h := newHarness(t, Options{})
+	clients := h.openSearchingSessions(80)
+	eventCounts := []int{4, 64} // Their costs are 352 and 5,152.
+	for index, client := range clients {
+		client.sendEvents(1024/eventCounts[index%2], repeatEvent(holdEvent, eventCounts[index%2])...)
+	}
+	for h.poll(); clients[79].getReplyCount() < 8; {
+		h.answerOldestPack(0, nil)
+	}
+	requireWithin(t, "the ratio of the costs", float64(clients[78].getReplyCount())*352/(8*5152), 0.7, 1.4)
+}
+
+func TestConfirmsAndReleasesOvertakeOnlyOtherSessions(t *testing.T) {
+	for _, event := range []reservation.Event{confirmEvent, releaseEvent} {
+		h := newHarness(t, Options{})
+		clients := h.openSearchingSessions(100)
+		for _, client := range clients[:99] {
+			client.sendEvents(1, repeatEvent(holdEvent, 32)...)
+			client.sendEvents(1, event)
+		}
+		clients[99].sendEvents(1, repeatEvent(event, 32)...)
+		clients[99].sendEvents(1, repeatEvent(holdEvent, 32)...)
+		for h.poll(); clients[99].getReplyCount() == 0; {
+			h.answerOldestPack(0, nil)
+		}
+		requireEqual(t, "reply count of the urgent client", clients[99].getReplyCount(), 1)
+		requireEqual(t, "reply count of an earlier client", clients[98].getReplyCount(), 0)
+		h.answerAllPacks(0)
+		for _, client := range clients {
+			requireEqual(t, "answers", client.describeAnswers(t), "1 applied, 2 applied")
+		}
+	}
+}
+
+func TestOverloadIsReportedWithItsCause(t *testing.T) {
+	var slowRequests []SlowRequest
+	m := newLoadModel(t, 1, Options{
+		Authenticator:     policyAuthenticator{},
+		ReportSlowRequest: func(request SlowRequest) { slowRequests = append(slowRequests, request) },
+	})
+	m.requestDuration = 250 * time.Microsecond
+	m.addClients(0, "shop", 5, 1, 50*time.Millisecond)
+	bots, core := m.addClients(0, "bot", 200, 24, 0), m.gateways[0].gateway
+	m.runLoad(time.Second)
+	requireEqual(t, "IsOverloaded after a burst", core.GetStatistics().IsOverloaded, false)
+	m.runLoad(minOverloadDuration)
+	statistics := core.GetStatistics()
+	requireEqual(t, "IsOverloaded", statistics.IsOverloaded, true)
+	requireEqual(t, "heaviest credential", statistics.HeaviestCredentials[0].Name, "bot")
+	requireWithin(t, "its cost fraction", statistics.HeaviestCredentials[0].CostFraction, 0.9, 0.99)
+	requireEqual(t, "wait of the other credential", statistics.Credentials["shop"].WaitSeconds, 0)
+	requireEqual(t, "slow request count", len(slowRequests), 1)
+	requireEqual(t, "credential of the slow request", slowRequests[0].Credential, "bot")
+	requireWithin(t, "its wait", slowRequests[0].TurnWait, slowRequestLatency/2, slowRequests[0].Latency)
+	for _, bot := range bots {
+		core.RejectClient(bot.handle, "closed by the test")
+	}
+	m.runLoad(time.Second)
+	requireEqual(t, "IsOverloaded after the flood", core.GetStatistics().IsOverloaded, false)
+	requireEqual(t, "share count", len(core.scheduler.shares), 1)
+}
