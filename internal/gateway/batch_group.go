@@ -31,6 +31,22 @@ type route struct {
 	kind       multibatch.Kind
 }
 
+func (r *route) getMix(now time.Duration) wire.TrafficMix {
+	switch {
+	case r.charge.cost > 0 && now < r.client.bulkEndTime:
+		return wire.TrafficMix{Kind: wire.TrafficExclusive, CredentialID: r.client.principal.ID}
+	case r.isRequest():
+		return wire.TrafficMix{Kind: wire.TrafficShared}
+	default:
+		return wire.TrafficMix{Kind: wire.TrafficNone}
+	}
+}
+
+// isRequest reports whether the scheduler has counted the batch.
+func (r *route) isRequest() bool {
+	return r.charge.cost > 0 || r.submission != nil && r.submission.share != nil
+}
+
 // batchGroup holds the batches that a core has accepted in one iteration. The uplink puts it whole into a pack, and
 // returns it with the replies. In between, the core only reads the fields that it has set.
 type batchGroup struct {
@@ -42,6 +58,7 @@ type batchGroup struct {
 	openTime   time.Duration
 	loggedTime int64
 	arrivals   groupArrivals
+	mix        wire.TrafficMix
 	hasProbe   bool
 	// hasKeyLookups is the multibatch.Batch.IsKeyLookup of every batch.
 	hasKeyLookups bool
@@ -107,9 +124,11 @@ func (g *Gateway) addBatch(batch multibatch.Batch, route route, turnWait time.Du
 	group := g.openGroup
 	if len(group.routes) == 0 {
 		group.openTime, group.loggedTime = g.now, loggedTime
+		group.mix = wire.TrafficMix{Kind: wire.TrafficNone}
 		group.hasKeyLookups, group.deadlineReduction = batch.IsKeyLookup, deadlineReduction
 	}
 	group.routes = append(group.routes, route)
+	group.mix = group.mix.MergeMix(route.getMix(g.now))
 	g.observeArrival(group, &route, turnWait)
 	g.unansweredCount++
 	g.statistics.RequestCount++

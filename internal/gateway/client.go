@@ -33,6 +33,8 @@ type Client struct {
 	inFlightWeight int32 // See computeRequestWeight.
 	share          *share
 	debtEndTime    time.Duration // See chargeFlow.
+	// bulkEndTime is maxFlowDebt after the last request in laneBulk.
+	bulkEndTime time.Duration
 	// nextCharge belongs to the first unconsumed request, or is zero.
 	nextCharge charge
 	turn       turn
@@ -208,6 +210,9 @@ func (g *Gateway) addClientBatch(client *Client, batch multibatch.Batch) {
 	if batch.Kind == multibatch.KindRequest {
 		route.charge, client.nextCharge, turnWait = client.nextCharge, charge{}, client.turn.wait
 		client.inFlightWeight += route.charge.cost - requestBaseCost
+		if route.charge.lane == laneBulk {
+			client.bulkEndTime = g.now + maxFlowDebt
+		}
 		g.addCharge(client.share, route.charge, turnWait)
 	}
 	client.inFlightCount++

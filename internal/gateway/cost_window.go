@@ -16,6 +16,8 @@ const (
 	// All cores of all gateways see the primary's queue, so they converge to the same size.
 	minTargetDelay   = 3 * time.Millisecond
 	extraTargetDelay = 12 * time.Millisecond
+	// exclusiveTargetDelay is added while a queue delays only those who cause it. Their batches are then larger.
+	exclusiveTargetDelay = 80 * time.Millisecond
 
 	// windowGain is the part of the relative latency error that is corrected per round trip.
 	windowGain = 0.35
@@ -29,7 +31,8 @@ const (
 // costWindow is the cost that a credential of the default weight may have in flight on one core. It is a delay-based
 // congestion window, so an overload queues in the scheduler, and not in the primary or in a shared socket.
 type costWindow struct {
-	size int64
+	size        int64
+	isExclusive bool // See wire.GatewayStatus.
 	// useTime is when a lane has last filled half of its limit.
 	useTime time.Duration
 	// hasQueue says that the last sample, at sampleTime, had a queueing delay in a used window.
@@ -65,6 +68,9 @@ func (w *costWindow) observeLatency(now, admissionTime, latency time.Duration, r
 	}
 	targetDelay := minTargetDelay + w.baseLatency/2 +
 		time.Duration(float64(extraTargetDelay)*math.Sqrt(minWindowCost/float64(w.size)))
+	if w.isExclusive {
+		targetDelay += exclusiveTargetDelay
+	}
 	delay, isUsed := latency-w.baseLatency, w.useTime >= admissionTime
 	relativeError := 2 * float64(targetDelay-delay) / float64(w.baseLatency+targetDelay+latency)
 	if delay < targetDelay/4 {
@@ -97,7 +103,7 @@ func (w *costWindow) drainIfDue(now time.Duration, loggedTime int64) {
 	w.loggedSecond = second
 	unconfirmedLatency := w.baseLatency - w.confirmedBaseLatency
 	w.confirmedBaseLatency += unconfirmedLatency / confirmationDivisor
-	if unconfirmedLatency > minTargetDelay || w.hasQueue && w.baseLatency > minTargetDelay {
+	if !w.isExclusive && (unconfirmedLatency > minTargetDelay || w.hasQueue && w.baseLatency > minTargetDelay) {
 		w.drainEndTime, w.isDraining = now+min(3*w.baseLatency, maxDrainDuration), true
 	}
 }

@@ -107,7 +107,7 @@ func (u *Uplink) AddCore(wake func()) *Gateway {
 	g := &Gateway{options: u.options, now: u.now, uplink: u, index: len(u.cores)}
 	g.inbox.wake = wake
 	g.scheduler = scheduler{
-		window: newCostWindow(),
+		window: newCostWindow(), minLaneLimit: int64(u.options.MaxInFlightWeight / 4),
 		shares: map[uint32]*share{}, helloShare: share{weight: credentials.DefaultWeight},
 	}
 	if newWeigher := u.options.Admission.NewHintWeigher; newWeigher != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/platform/fifo"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (
@@ -139,7 +140,11 @@ func (u *Uplink) sendPack(pack *pack) {
 	if p.inFlightCount == 0 {
 		p.progressTime = u.now
 	}
-	u.transmitPack(pack.data, pack.sendCount == 0)
+	mix := wire.TrafficMix{Kind: wire.TrafficNone}
+	for _, group := range pack.groups {
+		mix = mix.MergeMix(group.mix)
+	}
+	u.transmitPack(pack.data, mix, pack.sendCount == 0)
 	pack.sendCount++
 	pack.sendTime, p.lastSendTime = u.now, u.now
 	p.inFlightCount++

@@ -128,6 +128,7 @@ func (u *Uplink) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 	replica.status, replica.hasStatus = status, true
 	if replicaIndex == u.primaryIndex {
 		u.updateLoggedTime(status.LoggedTime)
+		u.isExclusive.Store(status.IsExclusive)
 		u.weightHint.Store(status.WeightHint)
 		u.isLogFull.Store(status.IsLogFull)
 		u.omitsActors.Store(!status.AcceptsActors)
@@ -140,7 +141,7 @@ func (u *Uplink) getWindowSize() int {
 
 // transmitPack writes a pack to the primary. If the primary asks for fan-out, the first
 // transmission is preceded by a copy to each backup that is responsive, current and not backlogged.
-func (u *Uplink) transmitPack(data []byte, isFirstTransmission bool) {
+func (u *Uplink) transmitPack(data []byte, mix wire.TrafficMix, isFirstTransmission bool) {
 	primary := &u.replicas[u.primaryIndex]
 	var fanOutMask uint8
 	if primary.status.FanOut && isFirstTransmission && !u.forwarding.isActive {
@@ -155,7 +156,7 @@ func (u *Uplink) transmitPack(data []byte, isFirstTransmission bool) {
 		}
 	}
 	u.writePackMessage(primary,
-		wire.PackMessage{FanOutMask: fanOutMask, ShouldForward: u.forwarding.isActive, Pack: data})
+		wire.PackMessage{FanOutMask: fanOutMask, ShouldForward: u.forwarding.isActive, Mix: mix, Pack: data})
 }
 
 func (u *Uplink) writePackMessage(replica *replicaState, message wire.PackMessage) {

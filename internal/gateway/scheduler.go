@@ -89,8 +89,10 @@ type turn struct {
 }
 
 type scheduler struct {
-	window    costWindow
-	pollCount uint32
+	window costWindow
+	// minLaneLimit is a quarter of Options.MaxInFlightWeight. By default it applies only during a drain.
+	minLaneLimit int64
+	pollCount    uint32
 	// isQueueFull says that the room in Options.MaxQueueSize is reserved for turns.
 	isQueueFull bool
 	waiterCount int
@@ -104,7 +106,7 @@ type scheduler struct {
 }
 
 func (s *scheduler) getLaneLimit(share *share, index laneIndex) int64 {
-	size := s.window.getSize()
+	size := max(s.window.getSize(), s.minLaneLimit)
 	switch index {
 	case laneLight:
 		size = max(size, minLightWindowCost)

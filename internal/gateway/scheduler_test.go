@@ -245,3 +245,26 @@ func TestOverloadIsReportedWithItsCause(t *testing.T) {
 	requireEqual(t, "IsOverloaded after the flood", core.GetStatistics().IsOverloaded, false)
 	requireEqual(t, "share count", len(core.scheduler.shares), 1)
 }
+
+func TestFloodThatDelaysNobodyElseGetsADeeperPipeline(t *testing.T) {
+	authenticator := policyAuthenticator{}
+	m := newLoadModel(t, 1, Options{Authenticator: authenticator})
+	h, primary := m.gateways[0], m.gateways[0].replicas[0]
+	m.addClients(0, "bot", 60, 64, 0)
+	fan := h.openSession("bot")
+	getMix := func() wire.TrafficMix {
+		mix := wire.TrafficMix{Kind: wire.TrafficNone}
+		for _, message := range primary.messages {
+			mix = mix.MergeMix(message.Mix)
+		}
+		return mix
+	}
+	primary.status.IsExclusive = true
+	m.runLoad(500 * time.Millisecond)
+	requireEqual(t, "mix of the flood", getMix(),
+		wire.TrafficMix{Kind: wire.TrafficExclusive, CredentialID: authenticator.getPrincipal("bot").ID})
+	requireWithin(t, "the queue of the primary", m.executionEndTime-h.now, exclusiveTargetDelay, 2*exclusiveTargetDelay)
+	fan.sendEvents(1, holdEvent)
+	m.runLoad(20 * time.Millisecond)
+	requireEqual(t, "mix with a light connection", getMix().Kind, wire.TrafficShared)
+}

@@ -36,8 +36,7 @@ func (g *Gateway) observeArrival(group *batchGroup, route *route, turnWait time.
 	group.arrivals.socketWait += delays.Input / 2 // Arrivals are spread over the bound.
 	group.arrivals.offset += g.now - group.openTime
 	group.arrivals.turnWait += turnWait
-	if a := &group.arrivals; (turnWait > a.maxTurnWait || !a.hasRequest) &&
-		(route.charge.cost > 0 || route.submission != nil && route.submission.share != nil) {
+	if a := &group.arrivals; (turnWait > a.maxTurnWait || !a.hasRequest) && route.isRequest() {
 		a.hasRequest, a.maxTurnWait, a.slowestIndex = true, turnWait, len(group.routes)-1
 	}
 }
@@ -62,6 +61,7 @@ func (g *Gateway) observeResult(group *batchGroup, unansweredCount int) {
 	g.statistics.Stages.ObserveMany(&stages, uint64(requestCount))
 	// StagePackWait is left out, because the pacing of packs causes it at any load.
 	latency := max(g.now-group.firstSendTime, 0) + delays.Input + delays.Output
+	g.scheduler.window.isExclusive = g.uplink.isExclusive.Load()
 	g.scheduler.window.drainIfDue(g.now, g.uplink.loggedTime.Load())
 	roundFraction := float64(len(group.routes)) / float64(unansweredCount)
 	g.scheduler.window.observeLatency(g.now, group.openTime, latency, roundFraction)

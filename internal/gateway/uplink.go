@@ -42,6 +42,8 @@ type Uplink struct {
 	primaryContactTime atomic.Int64
 	// loggedTime is the last positive wire.GatewayStatus.LoggedTime on the route, or 0.
 	loggedTime atomic.Int64
+	// isExclusive is the last wire.GatewayStatus.IsExclusive on the route.
+	isExclusive atomic.Bool
 	// weightHint is the last wire.GatewayStatus.WeightHint on the route.
 	weightHint atomic.Uint64
 	// isLogFull is the last wire.GatewayStatus.IsLogFull on the route.

@@ -14,6 +14,7 @@ type gatewayTable struct {
 	lastSentStatus wire.GatewayStatus
 	// receivedPackCounts has an entry for each of ids.
 	receivedPackCounts map[uint64]uint64
+	traffic            trafficMonitor
 }
 
 func (t *gatewayTable) addGateway(id uint64) {
@@ -30,6 +31,7 @@ func (t *gatewayTable) removeGateway(id uint64) {
 
 func (t *gatewayTable) broadcastStatus(status wire.GatewayStatus) {
 	t.lastSentStatus = status
+	t.traffic.statusCount++
 	for _, id := range t.ids {
 		status.ReceivedPackCount = t.receivedPackCounts[id]
 		t.environment.SendStatus(id, status)
@@ -71,6 +73,7 @@ func (r *Replica) HandlePack(message wire.PackMessage) error {
 	}
 	r.forwarder.removeRoute(header.ID.Gateway)
 	if r.protocol.IsServing() {
+		r.gateways.traffic.observePack(message.Mix)
 		r.builder.queuePack(header, message)
 	} else if message.ShouldForward {
 		r.forwarder.forwardPack(message.Pack, 0)
@@ -83,6 +86,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		View:        r.protocol.GetView(),
 		WindowBytes: uint32(max(r.Limits.WindowBytes/max(len(r.gateways.ids), 1), r.Limits.MinWindowBytes)),
 		IsPrimary:   r.offersPrimaryRoute(),
+		IsExclusive: r.gateways.traffic.isExclusive(),
 		IsLogFull:   r.isLogFull(),
 		CanForward:  r.offersForwarding(),
 		FanOut:      r.Limits.FanOut,

@@ -15,6 +15,7 @@ type PackMessage struct {
 	ShouldForward bool
 	// FanOutMask has bit i set if the gateway has sent replica i a copy.
 	FanOutMask uint8
+	Mix        TrafficMix
 	Pack       []byte
 }
 
@@ -23,9 +24,9 @@ const packMessageHeaderSize = 8
 // AppendPackMessageHeader appends the frame up to message.Pack, which the caller writes next.
 func AppendPackMessageHeader(buffer []byte, message PackMessage) []byte {
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePack, packMessageHeaderSize+len(message.Pack))
-	return append(buffer, encodeBool(message.IsFanOut), message.FanOutMask, encodeBool(message.ShouldForward), 0, 0, 0,
-		0,
-		0)
+	buffer = append(buffer, encodeBool(message.IsFanOut), message.FanOutMask, encodeBool(message.ShouldForward),
+		uint8(message.Mix.Kind))
+	return binary.LittleEndian.AppendUint32(buffer, message.Mix.CredentialID)
 }
 
 // ParsePackMessage parses the payload of a LinkFramePack. It does not inspect the pack.
@@ -36,6 +37,7 @@ func ParsePackMessage(payload []byte) (PackMessage, error) {
 	}
 	return PackMessage{
 		IsFanOut: payload[0] != 0, FanOutMask: payload[1], ShouldForward: payload[2] != 0,
+		Mix:  TrafficMix{TrafficKind(payload[3]), binary.LittleEndian.Uint32(payload[4:])},
 		Pack: payload[packMessageHeaderSize:],
 	}, nil
 }
@@ -62,6 +64,9 @@ type GatewayStatus struct {
 	CanForward bool
 	// FanOut, from the primary, asks the gateway to send a copy of each pack to the backups.
 	FanOut bool
+	// IsExclusive says that the recent packs of all gateways are TrafficExclusive. It needs IsPrimary, and is the last
+	// bit of its byte.
+	IsExclusive bool
 	// HistoryID is the sender's history, or zero. Session IDs have a meaning only within one.
 	HistoryID HistoryID
 	// LoggedTime is the sender's logged time in Unix nanoseconds, from which the gateway derives the deadlines
@@ -90,6 +95,7 @@ func AppendGatewayStatus(buffer []byte, status GatewayStatus) []byte {
 	routeBits := 1 | encodeBool(status.IsLogFull)<<1 | encodeBool(status.AcceptsActors)<<2
 	buffer = append(buffer, encodeBool(status.IsPrimary)*routeBits, encodeBool(status.FanOut),
 		encodeBool(status.CanForward)*routeBits)
+	buffer[len(buffer)-3] |= encodeBool(status.IsPrimary && status.IsExclusive) << 7
 	if status.LoggedTime != 0 {
 		buffer = appendUint64s(buffer, uint64(status.LoggedTime), status.WeightHint)
 	}
@@ -110,7 +116,7 @@ func ParseGatewayStatus(payload []byte) (GatewayStatus, error) {
 		HistoryID:         HistoryID(input.readChecksum()),
 	}
 	primaryBits, fanOutBits, forwardBits := input.readUint8(), input.readUint8(), input.readUint8()
-	status.FanOut = fanOutBits != 0
+	status.FanOut, status.IsExclusive = fanOutBits != 0, primaryBits>>7 != 0
 	status.IsPrimary, status.CanForward = primaryBits != 0, forwardBits != 0
 	status.IsLogFull = (primaryBits|forwardBits)&2 != 0
 	status.AcceptsActors = (primaryBits|forwardBits)&4 != 0
