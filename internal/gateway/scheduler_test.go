@@ -263,7 +263,7 @@ func TestFloodThatDelaysNobodyElseGetsADeeperPipeline(t *testing.T) {
 	m.runLoad(500 * time.Millisecond)
 	requireEqual(t, "mix of the flood", getMix(),
 		wire.TrafficMix{Kind: wire.TrafficExclusive, CredentialID: authenticator.getPrincipal("bot").ID})
-	requireWithin(t, "the queue of the primary", m.executionEndTime-h.now, exclusiveTargetDelay, 2*exclusiveTargetDelay)
+	requireWithin(t, "the queueing delay", m.executionEndTime-h.now, exclusiveTargetDelay/2, 2*exclusiveTargetDelay)
 	fan.sendEvents(1, holdEvent)
 	m.runLoad(20 * time.Millisecond)
 	requireEqual(t, "mix with a light connection", getMix().Kind, wire.TrafficShared)

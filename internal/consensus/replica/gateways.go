@@ -59,6 +59,13 @@ func (r *Replica) HandleGatewayDisconnect(id uint64) {
 	r.assembler.removeGateway(id)
 }
 
+// announceWeightHint sends a changed hint ahead of the results from which clients learn of its cause.
+func (r *Replica) announceWeightHint() {
+	if r.gateways.lastSentStatus.WeightHint != r.execution.statistics.WeightHint {
+		r.gateways.broadcastStatus(r.getGatewayStatus())
+	}
+}
+
 // HandlePack takes a pack from a gateway, and does not keep message.Pack. It returns an error for a
 // malformed pack, after which the link should be closed.
 func (r *Replica) HandlePack(message wire.PackMessage) error {

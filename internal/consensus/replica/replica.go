@@ -177,6 +177,7 @@ func (r *Replica) ProcessPendingWork() {
 	r.assembler.assemblePrepares()
 	r.spool.processBatches(r.writer.spaceError != nil)
 	r.execution.publishCommitted()
+	r.announceWeightHint()
 	r.publishCatalog()
 	r.publisher.publishAgreed()
 	r.continuePrimaryTransfer()

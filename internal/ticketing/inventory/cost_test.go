@@ -329,8 +329,7 @@ func FuzzRequestCost(f *testing.F) {
 	})
 }
 
-// verifyRequestCost returns the highest scan work of a session's whole window.
-func verifyRequestCost(t *testing.T, rulesVersion wire.RulesVersion, seed uint64, steps []byte) (maxWindowWork int64) {
+func verifyRequestCost(t *testing.T, rulesVersion wire.RulesVersion, seed uint64, steps []byte) {
 	g := costGenerator{rand.New(rand.NewPCG(seed, 0))}
 	h := newHarnessWithRules(t, Limits{MaxSeatCount: 1 << 24, SweepBudget: 1, ExpiredRetentionSeconds: 2}, rulesVersion)
 	h.expectOK(reservation.NewCreateShow(0, reservation.MaxCustomerLimit), reservation.NewCreatePool(0, 0, 1<<30))
@@ -344,12 +343,10 @@ func verifyRequestCost(t *testing.T, rulesVersion wire.RulesVersion, seed uint64
 		if isPrivileged := step[0]&4 != 0; isPrivileged {
 			h.executeMetered(g.generateRequest(step[1:], true), true)
 		} else {
-			_, windowWork := h.executeBurst(func() []reservation.Event { return g.generateRequest(step[1:], false) })
-			maxWindowWork = max(maxWindowWork, windowWork)
+			h.executeBurst(func() []reservation.Event { return g.generateRequest(step[1:], false) })
 		}
 	}
 	h.verifyChanges()
-	return maxWindowWork
 }
 
 // newWeigher returns the weights of a gateway that has the machine's current hint.
