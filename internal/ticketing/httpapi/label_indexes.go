@@ -16,6 +16,8 @@ const (
 	// An outdated index is replaced after minLabelRefreshAge. That doubles with each load that finds no new label.
 	minLabelRefreshAge = time.Second
 	maxLabelRefreshAge = 16 * time.Second
+	// labelEvictionInterval spaces the loads of a full cache, because each costs as much as thousands of lookups.
+	labelEvictionInterval = 250 * time.Millisecond
 )
 
 type cachedLabels struct {
@@ -27,6 +29,7 @@ type cachedLabels struct {
 func (h *handler) createLabelCache() {
 	h.labels = &showCache[cachedLabels]{
 		maxAge: math.MaxInt64 - 1, load: h.loadLabels, entries: map[uint32]*showEntry[cachedLabels]{},
+		evictionInterval: labelEvictionInterval,
 		isCurrent: func(labels *cachedLabels, now time.Time) bool {
 			return !labels.index.IsOutdated() || now.Before(labels.refreshTime)
 		},
@@ -57,9 +60,20 @@ func (h *handler) loadLabels(ctx context.Context, show uint32, previous *cachedL
 	return labels, labels.index.Size, nil
 }
 
+func (h *handler) canLoadLabels() bool {
+	return h.options.ReadState != nil && h.options.GetHistoryID != nil
+}
+
+// prefetchLabels starts the load for which the first write would wait. Buyers view a show before its sale opens.
+func (h *handler) prefetchLabels(show uint32) {
+	if h.canLoadLabels() {
+		_, _, _ = h.labels.pollEntry(show, time.Now()) // A full cache loads nothing.
+	}
+}
+
 // findLabelIndex returns nil if the node has no usable index of show.
 func (h *handler) findLabelIndex(ctx context.Context, show uint32) *labelindex.Index {
-	if h.options.ReadState == nil || h.options.GetHistoryID == nil {
+	if !h.canLoadLabels() {
 		return nil
 	}
 	labels, err := h.labels.getValue(ctx, show)

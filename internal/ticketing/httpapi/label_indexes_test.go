@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
+	"github.com/palomar-seats/packlog/internal/ticketing/labelindex"
 )
 
 // countingCaller uses a node with label indexes, and counts the requests that it logs.
@@ -136,4 +138,39 @@ func TestShowOfManySectionsIsReadWithOneLookup(t *testing.T) {
 		c.expect(200, "POST /v1/requests", "", `{"events":[{"show":2,"operation":`+event+`}]}`, `"ok"`)
 		c.expectOneRequest(200, "GET /v1/shows/2", "", "", reference.expect(200, "GET /v1/shows/2", "", ""))
 	}
+}
+
+func TestFirstWriteOfAViewedShowDoesNotWaitForItsLabels(t *testing.T) {
+	cluster := fakecluster.New(t)
+	synctest.Test(t, func(t *testing.T) {
+		c := newCountingCaller(t, cluster)
+		c.state.delay = time.Millisecond
+		c.expect(200, "GET /v1/shows/1/availability", "", "")
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		if c.expectOneRequest(200, holdPath, "", seatsBody); time.Since(startTime) != 0 {
+			t.Errorf("the write took %v, expected no read of a replica", time.Since(startTime))
+		}
+	})
+}
+
+func TestFullLabelCacheDoesNotLoadAShowForEachWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &handler{options: Options{
+			ReadState: new(fakeReplica).readState, GetHistoryID: func() [16]byte { return [16]byte{} },
+		}}
+		h.createLabelCache()
+		loadCount := 0
+		h.labels.load = func(_ context.Context, show uint32, _ *cachedLabels) (*cachedLabels, int, error) {
+			loadCount++
+			return &cachedLabels{index: labelindex.New(show, &labelindex.ShowLabels{})}, maxShowCacheSize / 10, nil
+		}
+		for request := range uint32(1000) {
+			h.findLabelIndex(t.Context(), request%100)
+			time.Sleep(labelEvictionInterval / 100)
+		}
+		if loadCount < 11 || loadCount > 20 {
+			t.Errorf("%d loads, expected 10 that fill the cache and one per interval", loadCount)
+		}
+	})
 }

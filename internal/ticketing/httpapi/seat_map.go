@@ -140,6 +140,7 @@ func (h *handler) loadCounts(_ context.Context, show uint32, _ *cachedView) (*ca
 	if err := checkShowRead(show, view.Status, err); err != nil {
 		return nil, 0, err
 	}
+	h.prefetchLabels(show)
 	body := newViewBody(view)
 	return &cachedView{body, readTime}, body.size, nil
 }
@@ -149,6 +150,7 @@ func (h *handler) loadSeatMap(_ context.Context, show uint32, previous *seatMapV
 	if err := checkShowRead(show, view.Status, err); err != nil {
 		return nil, 0, err
 	}
+	h.prefetchLabels(show)
 	whole := newViewBody(view)
 	version := &seatMapVersion{cachedView: cachedView{whole, readTime}, changeBodies: map[string]func() *cachedBody{}}
 	if previous != nil {
@@ -170,6 +172,6 @@ func (h *handler) loadSeatMap(_ context.Context, show uint32, previous *seatMapV
 			return newPlainBody(changes, whole.entityTag)
 		})
 	}
-	// An earlier map and its changes together take at most twice the size of whole.
-	return version, (2*whole.size + cachedBodyOverhead) * (1 + len(version.history)), nil
+	// An earlier map takes about the size of whole, and its changes at most the plain size.
+	return version, (whole.size + whole.plainSize + cachedBodyOverhead) * (1 + len(version.history)), nil
 }

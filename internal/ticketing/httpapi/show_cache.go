@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
@@ -16,6 +17,8 @@ const (
 	failureLifetime = 100 * time.Millisecond
 )
 
+var errCacheFull = errors.New("the cache is full")
+
 // showCache holds one value per show. Requests drive its refreshes, so an idle cache costs the replicas nothing.
 type showCache[T any] struct {
 	// A request starts a load if the value is older than refreshAge, and waits for it beyond maxAge.
@@ -24,12 +27,15 @@ type showCache[T any] struct {
 	load func(ctx context.Context, show uint32, previous *T) (value *T, size int, err error)
 	// getReadTime, unless it is nil, replaces the start of the load as the time of a value.
 	getReadTime func(*T) time.Time
+	// evictionInterval is the time after an eviction in which a further show gets errCacheFull.
+	evictionInterval time.Duration
 	// isCurrent, unless it is nil, exempts a value from refreshes.
 	isCurrent func(value *T, now time.Time) bool
 
-	mutex     sync.Mutex
-	entries   map[uint32]*showEntry[T]
-	totalSize int
+	mutex        sync.Mutex
+	entries      map[uint32]*showEntry[T]
+	totalSize    int
+	evictionTime time.Time
 }
 
 type showEntry[T any] struct {
@@ -63,6 +69,9 @@ func (c *showCache[T]) pollEntry(show uint32, requestTime time.Time) (*T, <-chan
 	defer c.mutex.Unlock()
 	entry := c.entries[show]
 	if entry == nil {
+		if c.evictionInterval > 0 && requestTime.Sub(c.evictionTime) < c.evictionInterval {
+			return nil, nil, errCacheFull
+		}
 		entry = &showEntry[T]{}
 		c.entries[show] = entry
 	}
@@ -115,6 +124,7 @@ func (c *showCache[T]) evictEntries() {
 		if entry.loaded == nil {
 			c.totalSize -= entry.size
 			delete(c.entries, show)
+			c.evictionTime = time.Now()
 		}
 	}
 }
