@@ -102,6 +102,7 @@ func NewHandler(options Options) http.Handler {
 	}
 	h.createShowCaches()
 	h.createLabelCache()
+	h.service.SetIndexFinder(h.findLabelIndex)
 	h.streamSlots = httpjson.NewStreamSlots()
 	router := &httpjson.Router[credentials.Principal]{
 		Authenticate: h.authenticateCaller, RequestTimeout: options.RequestTimeout,

@@ -66,3 +66,10 @@ func TestInvalidHoldInShowHoldsNothing(t *testing.T) {
 	}
 	c.expect(404, fmt.Sprintf("GET /v1/reservations/%032x", 1), "", "")
 }
+
+func TestLabelsOfResultsInSeveralShowsNeedNoLookup(t *testing.T) {
+	c := newCountingCaller(t, newRankedShow(t))
+	const event = `{"operation":"hold_in_show","reservation_id":"` + orderID + `","show":`
+	c.expectOneRequest(200, "POST /v1/requests", "", `{"events":[`+event+"1},"+event+"2}]}", "Stalls", "Center")
+	c.expectOneRequest(200, "GET /v1/reservations/"+orderID, "", "", "Stalls", "Center")
+}

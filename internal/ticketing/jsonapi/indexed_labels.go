@@ -1,6 +1,7 @@
 package jsonapi
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -67,6 +68,20 @@ func (s *Service) UseLabelIndex(index *labelindex.Index) *Service {
 	return s
 }
 
+// IndexFinder returns the index of a show, or nil.
+type IndexFinder func(ctx context.Context, show uint32) *labelindex.Index
+
+// SetIndexFinder lets each request name the seats of any show without a lookup. It precedes every other call.
+func (s *Service) SetIndexFinder(findIndex IndexFinder) { s.labels.indexFinder = findIndex }
+
+// findIndex is getIndex for any show. Its result resolves no label of a request; see FindLabelledShow.
+func (r *labelReader) findIndex(ctx context.Context, show uint32) *labelindex.Index {
+	if index := r.getIndex(show); index != nil || r.indexFinder == nil {
+		return index
+	}
+	return r.indexFinder(ctx, show)
+}
+
 // getIndex returns nil unless the request has an index of show.
 func (r *labelReader) getIndex(show uint32) *labelindex.Index {
 	if r.index == nil || r.index.Show != show {
@@ -93,8 +108,8 @@ func (r *labelReader) findIndexedLocations(keys []labelKey, locations []location
 	return true
 }
 
-func (r *labelReader) findIndexedLabel(at location) (label reservation.Label, isFound bool) {
-	switch index := r.getIndex(at.show); {
+func (r *labelReader) findIndexedLabel(ctx context.Context, at location) (label reservation.Label, isFound bool) {
+	switch index := r.findIndex(ctx, at.show); {
 	case index == nil:
 	case at.isSeat:
 		return index.FindSeatLabel(at.section, at.seat)
@@ -105,9 +120,10 @@ func (r *labelReader) findIndexedLabel(at location) (label reservation.Label, is
 }
 
 // findIndexedLabels sets labels, and reports whether the index has those of all locations.
-func (r *labelReader) findIndexedLabels(locations []location, labels []reservation.Label) (isFound bool) {
+func (r *labelReader) findIndexedLabels(ctx context.Context, locations []location, labels []reservation.Label) bool {
+	var isFound bool
 	for position, at := range locations {
-		if labels[position], isFound = r.findIndexedLabel(at); !isFound {
+		if labels[position], isFound = r.findIndexedLabel(ctx, at); !isFound {
 			return false
 		}
 	}
@@ -115,9 +131,9 @@ func (r *labelReader) findIndexedLabels(locations []location, labels []reservati
 }
 
 // recordLabel follows each successful lookup of the label of at, also one in the cache.
-func (r *labelReader) recordLabel(at location) {
-	if index := r.getIndex(at.show); index != nil {
-		if _, isFound := r.findIndexedLabel(at); !isFound {
+func (r *labelReader) recordLabel(ctx context.Context, at location) {
+	if index := r.findIndex(ctx, at.show); index != nil {
+		if _, isFound := r.findIndexedLabel(ctx, at); !isFound {
 			index.MarkOutdated()
 		}
 	}

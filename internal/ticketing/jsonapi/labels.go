@@ -52,9 +52,10 @@ func (k labelKey) String() string {
 // labelReader translates between labels and locations for one request or command, which sees one
 // incarnation of each show.
 type labelReader struct {
-	reads client.Operations
-	cache *labelCache
-	index *labelindex.Index // See Service.UseLabelIndex.
+	reads       client.Operations
+	cache       *labelCache
+	index       *labelindex.Index // See Service.UseLabelIndex.
+	indexFinder IndexFinder
 	// readRemoved, unless it is nil, reads the labels of removed seats and of deleted shows.
 	readRemoved StateReader
 	isKeyLookup bool // See Service.BeginKeyLookup.
@@ -115,7 +116,7 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 		var isCached bool
 		locations[index], isCached = r.cache.findLocation(incarnations[index], key)
 		if isCached {
-			r.recordLabel(locations[index])
+			r.recordLabel(ctx, locations[index])
 			continue
 		}
 		event := reservation.NewResolveSectionLabel(key.show, key.label)
@@ -136,7 +137,7 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 				&client.RejectionError{Operation: events[position].Operation, Status: result.Status})
 		}
 		locations[index] = key.newLocation(result.Seat)
-		r.recordLabel(locations[index])
+		r.recordLabel(ctx, locations[index])
 		if !eventview.ComposeName(key.label[:]) { // Otherwise the stored label may have either form.
 			r.cache.addLabel(incarnations[index], locations[index], key.label)
 		}
@@ -170,7 +171,7 @@ func (r *labelReader) readLabels(ctx context.Context, events []reservation.Event
 // After an error it still returns one element per location.
 func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]reservation.Label, error) {
 	labels := make([]reservation.Label, len(locations))
-	if r.findIndexedLabels(locations, labels) {
+	if r.findIndexedLabels(ctx, locations, labels) {
 		return labels, nil
 	}
 	incarnations, err := r.readIncarnations(ctx, len(locations), func(index int) uint32 {
@@ -185,7 +186,7 @@ func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]re
 		var isCached bool
 		labels[index], isCached = r.cache.findLabel(incarnations[index], at)
 		if isCached {
-			r.recordLabel(at)
+			r.recordLabel(ctx, at)
 			continue
 		}
 		parts := reservation.NewLookupSectionLabel(at.show, at.section)
@@ -204,7 +205,7 @@ func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]re
 		switch label, status := eventview.DecodeLabel(results[position*reservation.LabelPartCount:]); status {
 		case reservation.StatusOK:
 			labels[index] = label
-			r.recordLabel(at)
+			r.recordLabel(ctx, at)
 			r.cache.addLabel(incarnations[index], at, label)
 		case reservation.StatusWrongSectionKind:
 			r.cache.addPool(incarnations[index], at)

@@ -33,7 +33,7 @@ func (s *Service) SetStateReader(readState StateReader) { s.readState = readStat
 // BeginRequest returns the service for another request, which shares the label cache of s.
 func (s *Service) BeginRequest() *Service {
 	next := *s
-	next.labels = &labelReader{reads: s.reads, cache: s.labels.cache}
+	next.labels = &labelReader{reads: s.reads, cache: s.labels.cache, indexFinder: s.labels.indexFinder}
 	return &next
 }
 
@@ -226,7 +226,7 @@ func (s *Service) AddLabels(ctx context.Context, results []Result) {
 	locations, labelledResults := make([]location, 0, 16), make([]*Result, 0, 4)
 	for index := range results {
 		result := &results[index]
-		if result.SectionID == nil || s.labels.isUnlabelledSearch(result) {
+		if result.SectionID == nil || s.labels.isUnlabelledSearch(ctx, result) {
 			continue
 		}
 		labelledResults = append(labelledResults, result)

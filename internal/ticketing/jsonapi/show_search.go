@@ -89,8 +89,8 @@ func (s *Service) resolvePriceLevels(
 
 // isUnlabelledSearch reports whether result is a hold in a show whose section had no label when the index was read.
 // Its request has named no section, so it is not worth a lookup in the log.
-func (r *labelReader) isUnlabelledSearch(result *Result) bool {
-	index := r.getIndex(*result.Show)
+func (r *labelReader) isUnlabelledSearch(ctx context.Context, result *Result) bool {
+	index := r.findIndex(ctx, *result.Show)
 	if index == nil || result.Operation != reservation.OperationHoldInShow {
 		return false
 	}
