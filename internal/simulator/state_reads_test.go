@@ -61,3 +61,35 @@ func TestStateReadsAreCommittedAndRecentWhileThePrimaryIsCutOff(t *testing.T) {
 		})
 	}
 }
+
+// A cached view of 500 ms is then at most 1 s old.
+func TestShortReadOfAMinorityLacksAtMostHalfASecond(t *testing.T) {
+	const interval, maxLag = 10 * time.Millisecond, 500 * time.Millisecond
+	for _, isBackupDelayed := range []bool{false, true} {
+		runScript(t, newScriptedParameters(5, 10), func(s *simulation) {
+			s.waitForProgress()
+			primaryIndex := s.findPrimary().index
+			backupIndex, isCutOff := (primaryIndex+1)%len(s.replicas), false
+			isInMinority := func(index int) bool { return index == primaryIndex || index == backupIndex }
+			s.network.filters = []messageFilter{func(receiver int, m *wire.PeerMessage) (time.Duration, bool) {
+				if isBackupDelayed && int(m.Sender) == primaryIndex && receiver == backupIndex {
+					return replica.MaxReadLag * 9 / 10, false
+				}
+				return 0, isCutOff && isInMinority(receiver) != isInMinority(int(m.Sender))
+			}}
+			committedOps := make([]uint64, maxLag/interval)
+			for step := range 250 {
+				isCutOff = step >= 100
+				s.clients[step%len(s.clients)].submit(s.workload.GenerateRequest(), 0)
+				for _, node := range s.replicas {
+					if !node.core.ExceedsShortReadLag() {
+						s.checkStateRead(node, committedOps[step], false)
+					}
+				}
+				s.runFor(interval)
+				committedOps = append(committedOps, uint64(len(s.oracle.log)))
+			}
+			s.runFor(time.Second)
+		})
+	}
+}

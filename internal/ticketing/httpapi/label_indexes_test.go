@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,14 +21,14 @@ type countingCaller struct {
 	caller
 	state        *delayedState
 	historyID    [16]byte
-	requestCount int
+	requestCount atomic.Int64
 }
 
 func newCountingCaller(t *testing.T, cluster *fakecluster.Cluster) *countingCaller {
 	c := &countingCaller{state: &delayedState{Cluster: cluster}}
 	c.caller = caller{t: t, handler: NewHandler(Options{
 		Backend: backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
-			c.requestCount++
+			c.requestCount.Add(1)
 			cluster.Submit(gateway.Sender{}, batch, complete)
 		}),
 		ReadState: c.state.newSource(), GetHistoryID: func() [16]byte { return c.historyID },
@@ -37,9 +38,9 @@ func newCountingCaller(t *testing.T, cluster *fakecluster.Cluster) *countingCall
 
 func (c *countingCaller) expectOneRequest(statusCode int, methodAndPath, key, body string, parts ...string) {
 	c.t.Helper()
-	c.requestCount = 0
-	if c.expect(statusCode, methodAndPath, key, body, parts...); c.requestCount != 1 {
-		c.t.Errorf("%s %s logged %d requests, expected 1", methodAndPath, body, c.requestCount)
+	c.requestCount.Store(0)
+	if c.expect(statusCode, methodAndPath, key, body, parts...); c.requestCount.Load() != 1 {
+		c.t.Errorf("%s %s logged %d requests, expected 1", methodAndPath, body, c.requestCount.Load())
 	}
 }
 
@@ -115,8 +116,9 @@ func TestWriteNeedsNoIndex(t *testing.T) {
 			change(c)
 			c.expect(200, holdPath, "", seatsBody)
 			c.expect(200, holdPath, "", seatsBody)
-			if duration := time.Since(startTime); duration > firstLabelLoadTimeout || c.requestCount <= 2 {
-				t.Errorf("%s: %d requests in %v, expected lookups after one timeout", name, c.requestCount, duration)
+			duration, count := time.Since(startTime), c.requestCount.Load()
+			if duration > firstLabelLoadTimeout || count <= 2 {
+				t.Errorf("%s: %d requests in %v, expected lookups after one timeout", name, count, duration)
 			}
 		})
 	}
