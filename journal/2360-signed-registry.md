@@ -35,7 +35,14 @@ hundred bytes.
 
 ## Figures
 
-On a loaded machine, 100,000 credentials took 152 s to issue with two `fsync` calls per file. A bulk issue now ends with one `syncfs`.
+Three replicas with their own directories, on a loaded machine:
+
+| Step | Time |
+| --- | --- |
+| `revoke` among 4 credentials, the whole command | 0.03 s |
+| `add` of 100,000 | 9.8 s with one `syncfs`. With two `fsync` calls per file it took 152 s. |
+| `revoke` among 100,000, until all nodes refuse the token (3 runs) | 0.60 to 0.70 s, most of it the command's parsing |
+| From the start of a replica that lacks all 100,000 until it accepts one | 1.4 s |
 
 ## Not fixed
 
