@@ -94,6 +94,9 @@ func (g *Gateway) validateBatch(batch *multibatch.Batch) error {
 	if batch.Channel != 0 && g.uplink.loggedTime.Load() == 0 { // Replicas report a logged time from rules version 2.
 		return fmt.Errorf("channel %d: %w", batch.Channel, errNoChannels)
 	}
+	if batch.Limits.IsOwnerOnly && !g.uplink.hasAcceptedActors.Load() {
+		return errNoOwners
+	}
 	if batch.IsKeyLookup && g.uplink.loggedTime.Load() == 0 {
 		return ErrNoKeyLookup
 	}

@@ -193,7 +193,8 @@ func (g *Gateway) handleRequest(client *Client, frame wire.ClientFrame) error {
 		Channel:          client.channel,
 		Events:           request.Events,
 	}
-	if err := g.validateBatch(&batch); errors.Is(err, errNoChannels) {
+	batch.Limits.IsOwnerOnly = client.principal.GetPolicy().IsOwnerOnly
+	if err := g.validateBatch(&batch); errors.Is(err, errNoChannels) || errors.Is(err, errNoOwners) {
 		g.failClient(client, wire.ClientErrorUnavailable, err.Error())
 		return nil
 	} else if err != nil {

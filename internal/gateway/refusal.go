@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -58,6 +59,11 @@ func (g *Gateway) takeRate(usage *credentialUsage, policy *credentials.Policy, e
 
 // findRefusal is called once for each copy of a client's request.
 func (g *Gateway) findRefusal(client *Client, policy *credentials.Policy, request *wire.ClientRequest) *wire.Refusal {
+	if scopes := g.options.Admission.Scopes; policy.HasEventScope() && scopes != nil {
+		if err := scopes.CheckEvents((*packlog.Scope)(&policy.Scope), request.Events); err != nil {
+			return client.principal.NewScopeRefusal(err)
+		}
+	}
 	if client.limitRefusal != nil &&
 		request.LowestUnanswered <= client.refusedSequence && client.refusedSequence < request.Sequence {
 		return client.limitRefusal // The copy would be logged as a gap.

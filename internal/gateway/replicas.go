@@ -132,6 +132,7 @@ func (u *Uplink) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 		u.weightHint.Store(status.WeightHint)
 		u.isLogFull.Store(status.IsLogFull)
 		u.omitsActors.Store(!status.AcceptsActors)
+		u.hasAcceptedActors.CompareAndSwap(false, status.AcceptsActors)
 	}
 }
 

@@ -50,6 +50,8 @@ type Uplink struct {
 	isLogFull atomic.Bool
 	// omitsActors is the negation of the last wire.GatewayStatus.AcceptsActors on the route.
 	omitsActors atomic.Bool
+	// hasAcceptedActors is set by the first status with AcceptsActors.
+	hasAcceptedActors atomic.Bool
 	// tcpStandbyCount counts the standby connections of all cores that hold a descriptor.
 	tcpStandbyCount atomic.Int64
 	// recentLatency covers the recent and the unanswered packs, so that an idle core knows of a slow cluster too.

@@ -7,8 +7,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
-	"github.com/palomar-seats/packlog/internal/testsupport/require"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
 func TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers(t *testing.T) {
@@ -22,23 +20,6 @@ func TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers(t *testing.T) {
 	var violation error
 	if connection, err := dialer.DialContext(t.Context(), "tcp", d.cluster.Replicas[2].AdminAddress); err == nil {
 		violation = errors.Join(errors.New("the revoked certificate is accepted"), connection.Close())
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugSalesCredentialChangesAnyReservationOfItsChannel(t *testing.T) {
-	t.Parallel()
-	d := deployCluster(t, 3, 0)
-	d.createSeats()
-	d.runCommand(0, "credentials", "add", "kiosk")
-	d.copyFiles(d.cluster.GetNodeIDs()...)
-	d.waitUntilHealthy()
-	seats, order := reservation.Seats{Show: 1, Quantity: 1}, reservation.NewID()
-	_, err := d.connectClient("sales").Hold(t.Context(), seats, order, order, 600)
-	require.NoError(t, err)
-	var violation error
-	if _, err := d.connectClient("kiosk").Apply(t.Context(), reservation.NewRelease(seats, order)); err == nil {
-		violation = errors.New("credential kiosk has released a hold of credential sales")
 	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -43,11 +44,38 @@ func newCountFlag(name, usage string, getField func(*credentials.Policy) *uint32
 	return newPolicyFlag(name, usage, getField, parseCount, formatCount)
 }
 
+func newNamesFlag(name, usage string, getField func(*credentials.Policy) *[]string) policyFlag {
+	return newPolicyFlag(name, usage, getField, parseNames, func(names []string) string {
+		return strings.Join(names, ",")
+	})
+}
+
 var policyFlags = []policyFlag{
+	newCountFlag("weight", "relative `share` of an overloaded cluster, 1 to 10000 (default 100)",
+		func(p *credentials.Policy) *uint32 { return &p.Weight }),
+	newCountFlag("max-rate", "`number` of events per second and gateway",
+		func(p *credentials.Policy) *uint32 { return &p.MaxEventRate }),
 	newCountFlag("max-connections", "`number` of client and HTTP connections per node",
 		func(p *credentials.Policy) *uint32 { return &p.MaxConnectionCount }),
+	newCountFlag("max-sessions", "`number` of sessions in the cluster",
+		func(p *credentials.Policy) *uint32 { return &p.MaxSessionCount }),
+	newCountFlag("max-keys", "`number` of remembered idempotency keys",
+		func(p *credentials.Policy) *uint32 { return &p.MaxKeyCount }),
+	newCountFlag("max-held-seats", "`number` of seats that it holds at a time",
+		func(p *credentials.Policy) *uint32 { return &p.MaxHeldSeatCount }),
 	newCountFlag("max-streams", "`number` of change feed streams per node",
 		func(p *credentials.Policy) *uint32 { return &p.MaxStreamCount }),
+	newPolicyFlag("reservations",
+		"`own` for only those that it creates, or any of its channel; add selects own without --channel",
+		func(p *credentials.Policy) *bool { return &p.IsOwnerOnly }, parseOwnership, formatOwnership),
+	newPolicyFlag("max-hold-time", "longest `duration` of a hold",
+		func(p *credentials.Policy) *uint32 { return &p.MaxHoldSeconds }, parseSeconds, formatSeconds),
+	newPolicyFlag("shows", "`IDs` of the shows that it may read and change",
+		func(p *credentials.Policy) *[]uint32 { return &p.Shows }, parseShows, formatShows),
+	newNamesFlag("allocations", "`names` of the allocations in which it may hold seats",
+		func(p *credentials.Policy) *[]string { return &p.Allocations }),
+	newNamesFlag("operations", "`names` of its writes: hold, confirm, release, extend, refund, transfer",
+		func(p *credentials.Policy) *[]string { return &p.Operations }),
 	newPolicyFlag("expires", "`time` from which it is refused: 2030-06-01 (UTC), RFC 3339, or a duration from now",
 		func(p *credentials.Policy) *time.Time { return &p.ExpiryTime }, parseExpiryTime, formatExpiryTime),
 }
@@ -95,6 +123,60 @@ func formatCount(count uint32) string {
 		return ""
 	}
 	return fmt.Sprint(count)
+}
+
+func parseOwnership(text string) (isOwnerOnly bool, err error) {
+	if text != "own" {
+		return false, errors.New(`expected "own"`)
+	}
+	return true, nil
+}
+
+func formatOwnership(isOwnerOnly bool) string {
+	if isOwnerOnly {
+		return "own"
+	}
+	return ""
+}
+
+func parseSeconds(text string) (uint32, error) {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration <= 0 || duration%time.Second != 0 || duration > math.MaxInt32*time.Second {
+		return 0, errors.New("expected a duration of whole seconds (90s, 10m)")
+	}
+	return uint32(duration / time.Second), nil
+}
+
+func formatSeconds(seconds uint32) string {
+	if seconds == 0 {
+		return ""
+	}
+	return (time.Duration(seconds) * time.Second).String()
+}
+
+func parseNames(text string) (names []string, err error) {
+	for name := range strings.SplitSeq(text, ",") {
+		names = append(names, strings.TrimSpace(name))
+	}
+	if slices.Contains(names, "") {
+		return nil, errors.New("expected names separated by commas")
+	}
+	return names, nil
+}
+
+func parseShows(text string) (shows []uint32, err error) {
+	for element := range strings.SplitSeq(text, ",") {
+		show, err := strconv.ParseUint(strings.TrimSpace(element), 10, 32)
+		if err != nil {
+			return nil, errors.New("expected show IDs separated by commas")
+		}
+		shows = append(shows, uint32(show))
+	}
+	return shows, nil
+}
+
+func formatShows(shows []uint32) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(shows), "[]"), " ", ",")
 }
 
 func parseExpiryTime(text string) (time.Time, error) {

@@ -107,6 +107,10 @@ func (p *Program) newAddCredentialCommand() *cobra.Command {
 	}
 	completeEditCommand(command, func(cluster *config.Cluster, editor *credentials.Editor, names []string) error {
 		var policy credentials.Policy
+		if application, err := server.FindApplication(p.Applications, cluster.Application.String()); err == nil {
+			policy.IsOwnerOnly = role == credentials.RoleSales && application.Admission.Scopes != nil &&
+				!command.Flags().Changed("channel")
+		}
 		if err := p.updatePolicy(command, cluster, &policy); err != nil {
 			return err
 		}

@@ -84,9 +84,10 @@ func checkAllocation(scope *packlog.Scope, event *reservation.Event) error {
 	return fmt.Errorf("%q is not one of its allocations", allocation.String())
 }
 
+// checkHoldTime leaves the default timeout and the lifetime of an extended hold to the state machine.
 func checkHoldTime(scope *packlog.Scope, event *reservation.Event) error {
 	hasTimeout := event.Operation.IsHold() || event.Operation.GetSeatOperation() == reservation.OperationExtend
-	seconds := cmp.Or(event.TimeoutSeconds, reservation.DefaultTimeoutSeconds)
+	seconds := event.TimeoutSeconds
 	if !hasTimeout || scope.MaxHoldSeconds == 0 || seconds <= scope.MaxHoldSeconds {
 		return nil
 	}

@@ -33,7 +33,7 @@ func TestScopesCoverEveryOperation(t *testing.T) {
 			{packlog.Scope{Allocations: []string{"public"}}, event, false},
 			{packlog.Scope{Allocations: []string{"public"}}, event.WithClass(presale), operation.IsHold()},
 			{packlog.Scope{Allocations: []string{"vip"}}, event, operation.IsHold()},
-			{packlog.Scope{MaxHoldSeconds: 60}, event, hasTimeout},
+			{packlog.Scope{MaxHoldSeconds: 6}, reservation.Event{Operation: operation, TimeoutSeconds: 7}, hasTimeout},
 			{packlog.Scope{MaxHoldSeconds: 60}, reservation.Event{Operation: operation, TimeoutSeconds: 60}, false},
 		} {
 			err := ScopeChecker{}.CheckEvents(&testCase.scope,

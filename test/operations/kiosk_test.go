@@ -1,0 +1,79 @@
+package operations_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+const firstSeatPath = "GET /v1/shows/1/section-ids/0/seat?seat_index=0"
+
+func TestKioskNeitherChangesNorReadsTheReservationsOfOthers(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	d.createSeats()
+	d.runCommand(0, "credentials", "add", "kiosk")
+	seats, order, ownOrder := reservation.Seats{Show: 1, Quantity: 1}, reservation.NewID(), reservation.NewID()
+	sales, kiosk := d.connectClient("sales"), d.connectClient("kiosk")
+	_, err := sales.Hold(t.Context(), seats, order, order, 600)
+	require.NoError(t, err)
+	_, err = kiosk.Apply(t.Context(), reservation.NewRelease(seats, order))
+	require.ErrorText(t, err, "channel_mismatch")
+	if result, err := kiosk.Lookup(t.Context(), 1, 0, 0); err != nil || !result.ReservationID.IsZero() {
+		t.Errorf("the lookup has result %+v and error %v, expected no ID", result, err)
+	}
+	for _, path := range []string{firstSeatPath, "GET /v1/shows/1/section-ids/0/seats"} {
+		if body := d.callHTTP(200, "kiosk", path, ""); strings.Contains(body, order.String()) {
+			t.Errorf("%s reveals an ID: %s", path, body)
+		}
+	}
+	d.callHTTP(403, "kiosk", fmt.Sprintf("GET /v1/customers/%s/tickets", order), "")
+
+	d.runCommand(0, "credentials", "set", "kiosk", "--max-held-seats", "1", "--max-sessions", "1")
+	_, err = client.Connect(t.Context(), d.getClientConfig("kiosk"))
+	require.ErrorText(t, err, "sessions")
+	seats.Seat = 1
+	_, err = kiosk.Hold(t.Context(), seats, ownOrder, ownOrder, 600)
+	require.NoError(t, err)
+	_, err = kiosk.Hold(t.Context(), reservation.Seats{Show: 1, Seat: 2, Quantity: 1}, ownOrder, ownOrder, 600)
+	require.ErrorText(t, err, "held_seat_limit_exceeded")
+	_, err = sales.Apply(t.Context(), reservation.NewRelease(seats, ownOrder)) // It keeps its rights.
+	require.NoError(t, err)
+
+	d.runCommand(0, "credentials", "set", "kiosk", "--max-held-seats", "any", "--max-keys", "1")
+	for _, expectedCode := range []int{200, 429} {
+		id := reservation.NewID().String()
+		d.callHTTP(expectedCode, "kiosk", "POST /v1/operations/hold_best_available",
+			`{"show":1,"section_id":0,"quantity":1,"reservation_id":"`+id+`"}`, "Idempotency-Key", id)
+	}
+}
+
+func TestKioskIsRefusedUntilTheReplicasEnforceItsScope(t *testing.T) {
+	t.Parallel()
+	d, gateway := deployReleasedCluster(t, fourthReleaseCommit, 3, 1), config.NewGatewayID(0)
+	d.createSeats()
+	seats, order := reservation.Seats{Show: 1, Quantity: 1}, reservation.NewID()
+	d.holdSeat(0, "--reservation", order.String())
+	d.killNode(gateway)
+	uninstallRelease(t, d.machines[gateway].directory)
+	uninstallRelease(t, d.directory)
+	d.requireRefusalFromStart(gateway, map[string][]string{})
+	d.runCommand(0, "credentials", "add", "kiosk")
+	requireText(t, d.callHTTP(503, "kiosk", firstSeatPath, ""), "rules version 4")
+	kioskConfig := d.getClientConfig("kiosk")
+	kioskConfig.Addresses, kioskConfig.DisableStandby = []string{d.cluster.Gateways[0].ClientAddress}, true
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if kiosk, err := client.Connect(ctx, kioskConfig); err == nil {
+		_, _ = kiosk.Apply(ctx, reservation.NewRelease(seats, order))
+		_ = kiosk.Shutdown(ctx)
+	}
+	requireText(t, d.callHTTP(200, "sales", firstSeatPath, ""), order.String())
+}
