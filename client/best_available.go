@@ -25,12 +25,19 @@ func (o Operations) HoldBestAvailableInSections(
 
 // ApplyFirst submits the events of reservation.NewHoldBestAvailableInSections, which the caller may have
 // modified. It returns the index and the result of the one that succeeded, or of the decisive rejection.
-// It submits none of them if [Operations.CheckSearchClasses] fails.
+// It submits none of them if [Operations.CheckSearchClasses] fails. That check is a request of its own, which it
+// omits if earlier searches have found the same sections and classes.
 func (o Operations) ApplyFirst(ctx context.Context, events ...reservation.Event) (int, reservation.Result, error) {
-	if err := o.CheckSearchClasses(ctx, events); err != nil {
-		return 0, reservation.Result{}, err
+	isChecked := o.checked.containsAll(events)
+	if !isChecked {
+		if err := o.CheckSearchClasses(ctx, events); err != nil {
+			return 0, reservation.Result{}, err
+		}
 	}
 	results, err := o.submitter.Submit(ctx, events...)
+	if !isChecked || slices.ContainsFunc(results, lacksTarget) {
+		o.checked.recordResults(events, results)
+	}
 	// Further requests search the sections that the work budget of one request did not reach.
 	for searchedCount := 0; err == nil; {
 		index := SelectDecisiveResult(results)

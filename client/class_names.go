@@ -17,7 +17,7 @@ const namesPerRequest = reservation.MaxAllocationCount
 // sections. The cluster would reject only that event, and try the others. A name or a section stays until its show is
 // deleted, so a successful check remains valid. [Operations.ApplyFirst] calls it.
 func (o Operations) CheckSearchClasses(ctx context.Context, events []reservation.Event) error {
-	if len(events) < 2 {
+	if len(events) < 2 || o.checked.containsAll(events) {
 		return nil
 	}
 	var priceLevels, allocations []reservation.ClassName

@@ -16,10 +16,16 @@ type Submitter interface {
 // A rejection is a *RejectionError. StatusRepeated is a success.
 type Operations struct {
 	submitter Submitter
+	checked   *checkedTargets
 }
 
 // NewOperations returns the operations that run on submitter.
-func NewOperations(submitter Submitter) Operations { return Operations{submitter: submitter} }
+func NewOperations(submitter Submitter) Operations { return Operations{submitter, &checkedTargets{}} }
+
+// WithSubmitter returns operations on another submitter of the same cluster. They share what o has checked.
+func (o Operations) WithSubmitter(submitter Submitter) Operations {
+	return Operations{submitter, o.checked}
+}
 
 // Apply submits one event of any operation.
 func (o Operations) Apply(ctx context.Context, event reservation.Event) (reservation.Result, error) {

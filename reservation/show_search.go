@@ -1,8 +1,11 @@
 package reservation
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
-	"hash/fnv"
+	"slices"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -14,7 +17,8 @@ const (
 	SearchSectionRange uint32 = 1 << iota
 	// SearchSectionGroup says that Event.Reserved has the [HashSectionGroup] of a group.
 	SearchSectionGroup
-	// SearchPriceLevels says that the first 8 bytes of Event.OperationID are a PriceLevelSet, not a name.
+	// SearchPriceLevels says that Event.OperationID is the exclusive or of the digests of distinct price levels; see
+	// [ClassName.ComputeDigest].
 	SearchPriceLevels
 )
 
@@ -39,22 +43,29 @@ func (result *Result) SetSection(section uint32) {
 	binary.LittleEndian.PutUint32(result.GetPayload()[:], section)
 }
 
-// PriceLevelSet has bit n for the price level with number n; see [NewLookupPriceLevel]. A number never changes.
-type PriceLevelSet uint64
-
-// WithPriceLevels returns a hold in a show whose seats all have the same one of levels. It replaces Class.PriceLevel.
-// Within a section, the lowest number that has the seats is chosen. An empty set causes StatusInvalidValue, and an
-// unknown number StatusClassNotFound.
-func (event Event) WithPriceLevels(levels PriceLevelSet) Event {
-	event.Section |= SearchPriceLevels
-	event.OperationID = ID{}
-	binary.LittleEndian.PutUint64(event.OperationID[:], uint64(levels))
+// WithPriceLevels returns a hold in a show whose seats all have the same one of names. It replaces Class.PriceLevel.
+// Within a section, the show's oldest level that has the seats is chosen. No name causes StatusInvalidValue, and an
+// unknown one StatusClassNotFound.
+func (event Event) WithPriceLevels(names ...ClassName) Event {
+	if len(names) == 1 && !names[0].IsZero() {
+		class := event.GetClass()
+		class.PriceLevel = names[0]
+		return event.WithClass(class)
+	}
+	event.Section, event.OperationID = event.Section|SearchPriceLevels, ID{}
+	digests := make([]ID, 0, MaxPriceLevelCount)
+	for _, name := range names {
+		if digest := digestComposedName(name); !slices.Contains(digests, digest) {
+			digests = append(digests, digest)
+			subtle.XORBytes(event.OperationID[:], event.OperationID[:], digest[:])
+		}
+	}
 	return event
 }
 
-// GetPriceLevels returns the argument of [Event.WithPriceLevels], if the event has one.
-func (event *Event) GetPriceLevels() (levels PriceLevelSet, isSet bool) {
-	return PriceLevelSet(binary.LittleEndian.Uint64(event.OperationID[:])), event.hasSearchBit(SearchPriceLevels)
+// GetPriceLevelDigest returns what [Event.WithPriceLevels] has stored, if the event has SearchPriceLevels.
+func (event *Event) GetPriceLevelDigest() (digest ID, isSet bool) {
+	return event.OperationID, event.hasSearchBit(SearchPriceLevels)
 }
 
 // WithSectionRange returns a hold in a show that searches only the section IDs from first to last, inclusive. If none
@@ -88,12 +99,24 @@ func (event *Event) hasSearchBit(bit uint32) bool {
 	return event.Operation == OperationHoldInShow && event.Section&bit != 0
 }
 
-// HashSectionGroup returns the 64-bit FNV-1a hash of the name, without padding and in Unicode normalization form C.
-// A hold has no room for the name itself.
+// ComputeDigest returns the first 16 bytes of the SHA-256 of the name without its padding. A hold has no room for a
+// group or for several price levels, so it has the digests of their names, in Unicode normalization form C.
+func (name ClassName) ComputeDigest() ID {
+	digest := sha256.Sum256(bytes.TrimRight(name[:], "\x00"))
+	return ID(digest[:])
+}
+
+func digestComposedName(name ClassName) ID {
+	if composed := norm.NFC.String(name.String()); len(composed) <= len(name) {
+		clear(name[copy(name[:], composed):])
+	}
+	return name.ComputeDigest()
+}
+
+// HashSectionGroup returns the first 8 bytes of the digest of a group; see [ClassName.ComputeDigest].
 func HashSectionGroup(group ClassName) uint64 {
-	hash := fnv.New64a()
-	hash.Write([]byte(norm.NFC.String(group.String())))
-	return hash.Sum64()
+	digest := digestComposedName(group)
+	return binary.LittleEndian.Uint64(digest[:])
 }
 
 // SectionRanking says when OperationHoldInShow searches a section.

@@ -83,3 +83,24 @@ func TestClassCommandWithoutSeatsIsRejected(t *testing.T) {
 	s.expect(exitCodeRejected, "inventory set-class --show 2 --section-id 0 --price-level Gold --json",
 		`"set_seat_class","status":"seat_not_found"`)
 }
+
+func TestHoldWithoutASectionSearchesTheShow(t *testing.T) {
+	s, path := newUserShell(t, fakecluster.GatewayOptions{}), filepath.Join(t.TempDir(), "venue.csv")
+	const manifest = "section,row,first_seat,last_seat,price_level\n" +
+		"Stalls,A,1,2,Gold\nCircle,A,1,2,Silver\nBox,A,1,4,Gold\n"
+	require.NoError(t, os.WriteFile(path, []byte(manifest), 0o600))
+	s.expect(0, "import --show 2 "+path)
+	s.expect(0, "inventory set-ranking --show 2 --section Box --rank 1 --group boxes")
+	const search = "hold --show 2 --quantity 2 "
+	s.expect(exitCodeRejected, search+"--price-level gold,Silver", "class_not_found")
+	s.expect(exitCodeRejected, search+"--section-group box", "section_not_found")
+	s.expect(1, search+"--row A --seat 1", "section")
+	s.expect(1, search+"--section=", "section")
+	s.expect(1, search+"--section Stalls --section-group boxes", "section_group")
+	s.expect(1, search+"--first-section Circle", "last_section")
+	s.expect(0, search+"ORDER --price-level Silver,Gold", "ok 2 Box A-1 to A-2")
+	s.expect(0, search+"ORDER --price-level Silver,Gold", "repeated 2 Box A-1 to A-2")
+	s.expect(0, search+"--first-section Stalls --last-section-id 1", "ok 2 Stalls A-1 to A-2")
+	s.expect(0, search+"--section-group boxes", "ok 2 Box A-3 to A-4")
+	s.expect(exitCodeRejected, search+"--price-level Gold", "temporarily_held")
+}

@@ -24,6 +24,7 @@ func newInventoryCommand() *cobra.Command {
 		newBlockCommand(reservation.OperationBlock, "Withdraw free seats from sale"),
 		newBlockCommand(reservation.OperationUnblock, "Return blocked seats to sale"),
 		newSetClassCommand(),
+		newSetRankingCommand(),
 		newMoveAllocationCommand(),
 		newRaiseLimitCommand(),
 	)

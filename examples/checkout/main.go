@@ -1,4 +1,4 @@
-// Command checkout buys the two best seats in the section "Orchestra" of show 2.
+// Command checkout buys the two best seats of show 2.
 // docs/guide/tutorial.md creates that show.
 package main
 
@@ -28,18 +28,13 @@ func buySeats(ctx context.Context, addresses []string) error {
 	}
 	defer c.Close()
 
-	section, err := c.ResolveSection(ctx, 2, "Orchestra")
-	if err != nil {
-		return err
-	}
 	// Store the order ID before the hold: repeating the same call with it takes no seats twice.
 	order, customer := reservation.NewID(), reservation.NewID()
-	held, err := c.HoldBestAvailable(ctx, 2, section, 2, order, customer, 600)
+	seats, _, err := c.HoldInShow(ctx, client.ShowSearch{Show: 2, Quantity: 2}, order, customer, 600)
 	if err != nil {
 		return err
 	}
 	// Authorize the payment here, and capture it after the confirmation.
-	seats := reservation.Seats{Show: 2, Section: section, Seat: held.Seat, Quantity: held.Quantity}
 	sold, err := c.Confirm(ctx, seats, order)
 	if err != nil {
 		return err

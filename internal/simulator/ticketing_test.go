@@ -56,6 +56,8 @@ func (w *ticketingWorkload) GetApplication() *packlog.Application {
 func (w *ticketingWorkload) Start(random *rand.Rand, counters *Counters) []byte {
 	*w = ticketingWorkload{limits: w.limits, generatorOptions: w.generatorOptions}
 	w.generatorOptions.HasOrderTransfers = true
+	// The choice takes no random number, so the other seeds keep their requests.
+	w.generatorOptions.HasShowSearches = w.generatorOptions.CustomerCount%2 == 0
 	auditStore := arraystore.New(arraystore.Options{ChunkSize: 1024, UseHeap: true})
 	w.auditor = saleaudit.New(inventory.New((*statestore.Store)(auditStore), w.limits))
 	w.model = referencemodel.New(w.limits.ExpiredRetentionSeconds)

@@ -1,3 +1,4 @@
+import { createHash } from 'node:crypto';
 import { createNameLookup, EVENT_FLAGS, OPERATION_CODES, SEAT_STATE_CODES, STATUS_CODES } from './codes.js';
 import type { Event, Result } from './types.js';
 import { checkInteger, createValueError, parseId } from './values.js';
@@ -15,6 +16,7 @@ const CLASS_NAME_SIZE = 16;
 const CLASS_NAME_OFFSETS = new Map([
   ['hold', 88],
   ['hold_best_available', 88],
+  ['hold_in_show', 88],
   ['lookup_availability', 56],
   ['set_seat_class', 56],
   ['set_allocation_state', 56],
@@ -28,6 +30,7 @@ const WHOLE_RESERVATION_OPERATIONS = new Set([
   'refund_reservation',
   'transfer_reservation',
 ]);
+const SEARCH_BITS = { sectionRange: 1, sectionGroup: 2, priceLevels: 4 };
 const MAX_U32 = 0xffff_ffff;
 const ZERO_PAYLOAD = '0'.repeat(32);
 
@@ -57,6 +60,9 @@ const EVENT_FIELD_NAMES = Object.keys({
   allocation: 0,
   priceLevel: 0,
   targetAllocation: 0,
+  priceLevels: 0,
+  sectionRange: 0,
+  sectionGroup: 0,
 } satisfies Record<keyof Event, 0>) as (keyof Event)[];
 
 /** Returns the current values of the event fields of source. Unlike a spread, it includes getters and inherited fields. */
@@ -129,6 +135,50 @@ function writeEvent(bytes: Buffer, offset: number, event: Event): void {
   if (event.allocation !== undefined || secondName !== undefined) {
     writeClassNames(bytes, offset, event.operation, [event.allocation, secondName]);
   }
+  if (event.operation === 'hold_in_show') writeShowSelection(bytes, offset, event);
+  if (event.operation === 'set_section_ranking' && event.sectionGroup !== undefined) {
+    bytes.write(checkName(event.sectionGroup), offset + 56);
+  }
+}
+
+function checkName(name: string): string {
+  if (name !== '' && Buffer.byteLength(name) <= CLASS_NAME_SIZE && !name.includes('\0')) return name;
+  throw createValueError('a class name', name, `1 to ${CLASS_NAME_SIZE} bytes of UTF-8 without a zero byte`);
+}
+
+function digestName(name: string): Buffer {
+  return createHash('sha256').update(checkName(name.normalize())).digest();
+}
+
+function writeShowSelection(bytes: Buffer, offset: number, event: Event): void {
+  const { priceLevels, sectionRange, sectionGroup } = event;
+  let searchBits = 0;
+  if (event.section !== undefined) throw createValueError('section', event.section, 'sectionRange or sectionGroup');
+  if (sectionRange !== undefined) {
+    searchBits |= SEARCH_BITS.sectionRange;
+    checkInteger('the length of sectionRange', sectionRange.length, 2, 2);
+    for (const [index, section] of sectionRange.entries()) {
+      bytes.writeUInt32LE(checkInteger('a bound of sectionRange', section, 0, MAX_U32), offset + 120 + 4 * index);
+    }
+  }
+  if (sectionGroup !== undefined) {
+    searchBits |= SEARCH_BITS.sectionGroup;
+    digestName(sectionGroup).copy(bytes, offset + 120, 0, 8);
+  }
+  if (priceLevels !== undefined && event.priceLevel !== undefined) {
+    throw createValueError('priceLevel', event.priceLevel, 'no value in an event with priceLevels');
+  }
+  if (priceLevels?.length === 1) {
+    writeClassNames(bytes, offset, event.operation, [event.allocation, ...priceLevels.map(checkName)]);
+  } else if (priceLevels !== undefined) {
+    searchBits |= SEARCH_BITS.priceLevels;
+    for (const digest of Array.from(new Set(priceLevels.map((name) => name.normalize())), digestName)) {
+      for (let index = 0; index < CLASS_NAME_SIZE; index += 4) {
+        bytes.writeInt32LE(bytes.readInt32LE(offset + 104 + index) ^ digest.readInt32LE(index), offset + 104 + index);
+      }
+    }
+  }
+  bytes.writeUInt32LE(searchBits, offset + 12);
 }
 
 /** Ignores the names in an operation that takes none, so that a hold's arguments can be passed to its confirm. */
@@ -139,11 +189,7 @@ function writeClassNames(bytes: Buffer, offset: number, operation: string, names
   for (const [index, name] of names.entries()) {
     const start = offset + namesOffset + index * CLASS_NAME_SIZE;
     bytes.fill(0, start, start + CLASS_NAME_SIZE);
-    if (name === undefined) continue;
-    if (name === '' || Buffer.byteLength(name) > CLASS_NAME_SIZE || name.includes('\0')) {
-      throw createValueError('a class name', name, `1 to ${CLASS_NAME_SIZE} bytes of UTF-8 without a zero byte`);
-    }
-    bytes.write(name, start);
+    if (name !== undefined) bytes.write(checkName(name), start);
   }
 }
 

@@ -14,6 +14,7 @@ import type {
   Seats,
   SeatState,
   SectionKey,
+  ShowSelection,
 } from './types.js';
 
 const SEAT_LABEL_SEPARATOR = '\x1f';
@@ -60,6 +61,17 @@ export interface SearchArguments extends Omit<BestAvailableArguments, 'section'>
   sections: readonly number[];
   /** Replaces priceLevel. The levels are tried in order within each section. */
   priceLevels?: readonly string[];
+}
+
+/** The arguments of holdInShow. */
+export interface ShowSearchArguments extends Omit<BestAvailableArguments, 'section'>, ShowSelection {}
+
+/** Says when holdInShow searches a section. */
+export interface SectionRanking {
+  /** Rank 1 is searched first, and sections without a rank last. Equal ranks are in the order of their IDs. */
+  rank?: number;
+  /** The name of a set of sections, with 1 to 16 bytes of UTF-8. */
+  group?: string;
 }
 
 /** The arguments that the operations on held or sold seats share. */
@@ -287,6 +299,33 @@ export abstract class Operations {
   /** Holds the best adjacent seats of a seated section. */
   holdBestAvailable(hold: BestAvailableArguments, options?: RequestOptions): Promise<SeatsResult> {
     return this.#changeSeats('hold_best_available', { ...copyEventFields(hold), seat: hold.orderLine ?? 0 }, options);
+  }
+
+  /**
+   * Holds adjacent seats in the best section of a show that has them, with one event. A retry returns the same seats.
+   * The rejection is sold_out only if each selected section is sold out.
+   */
+  async holdInShow(search: ShowSearchArguments, options?: RequestOptions): Promise<SeatsResult> {
+    const hold = { ...copyEventFields(search), seat: search.orderLine ?? 0 };
+    checkTypes('number', { show: hold.show });
+    const result = await this.apply({ ...hold, operation: 'hold_in_show' }, options);
+    return describeSeats({ ...hold, section: decodeWords(result)[0] }, result);
+  }
+
+  /** Replaces both the rank and the group of a seated section. It needs the admin role. */
+  async setSectionRanking(ranking: SectionKey & SectionRanking, options?: RequestOptions): Promise<void> {
+    const { show, section, rank = 0, group } = ranking;
+    checkTypes('number', { show, section });
+    const event: Event = { operation: 'set_section_ranking', show, section, value: rank };
+    await this.apply(group === undefined ? event : { ...event, sectionGroup: group }, options);
+  }
+
+  /** Reads the rank and the group of a section. */
+  async getSectionRanking({ show, section }: SectionKey, options?: RequestOptions): Promise<SectionRanking> {
+    checkTypes('number', { show, section });
+    const result = await this.apply({ operation: 'lookup_section_ranking', show, section }, options);
+    const group = decodeName(result);
+    return { ...(result.seat !== 0 && { rank: result.seat }), ...(group !== '' && { group }) };
   }
 
   /**

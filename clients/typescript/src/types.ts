@@ -37,8 +37,18 @@ export interface SeatClass {
   accessible?: boolean;
 }
 
+/** What only hold_in_show selects by. */
+export interface ShowSelection {
+  /** Replaces priceLevel. All seats have the same one of these levels. */
+  priceLevels?: readonly string[];
+  /** The first and the last section ID to search. */
+  sectionRange?: readonly [number, number];
+  /** Searches only the sections of this group. It excludes sectionRange. */
+  sectionGroup?: string;
+}
+
 /** One operation with its arguments. An absent field is zero. */
-export interface Event extends Partial<Seats>, SeatClass {
+export interface Event extends Partial<Seats>, SeatClass, ShowSelection {
   operation: Operation;
   /** A combination of EVENT_FLAGS. */
   flags?: number;

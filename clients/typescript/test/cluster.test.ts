@@ -87,6 +87,35 @@ for (const usesTls of [false, true]) {
     before(async () => (cluster = await Cluster.start(usesTls)));
     after(() => cluster.stop());
 
+    it('holds the best seats of a whole show', async (context) => {
+      const client = await connectClient(context, cluster.getClientConfig());
+      const show = 913;
+      await client.apply({ operation: 'create_show', show });
+      for (const [section, priceLevel] of ['Gold', 'Priv\u00e9', 'Silver', 'Gold'].entries()) {
+        await client.applyAll([
+          { operation: 'create_section', show, section, value: 2 },
+          { operation: 'set_seat_class', show, section, seat: 0, quantity: 2, priceLevel },
+        ]);
+      }
+      await client.setSectionRanking({ show, section: 3, rank: 1, group: 'upper' });
+      assert.deepEqual(await client.getSectionRanking({ show, section: 3 }), { rank: 1, group: 'upper' });
+      const createSearch = () => ({ show, quantity: 2, ...createOrder() });
+      await assert.rejects(
+        client.holdInShow({ ...createSearch(), priceLevels: ['Gold', 'Silvr'] }),
+        new RejectionError('hold_in_show', 'class_not_found', 0),
+      );
+      const search = { ...createSearch(), priceLevels: ['Silver', 'Prive\u0301', 'Priv\u00e9'] };
+      const held = await client.holdInShow(search);
+      assert.deepEqual(await client.holdInShow(search), { ...held, section: 1, status: 'repeated' });
+      assert.equal((await client.confirm(held)).state, 'sold');
+      assert.equal((await client.holdInShow({ ...createSearch(), sectionRange: [1, 2] })).section, 2);
+      assert.equal((await client.holdInShow({ ...createSearch(), priceLevels: ['Gold'] })).section, 3);
+      await assert.rejects(
+        client.holdInShow({ ...createSearch(), sectionGroup: 'upper' }),
+        new RejectionError('hold_in_show', 'temporarily_held', 0),
+      );
+    });
+
     it('runs a seated sale', async (context) => {
       const admin = await connectClient(context, cluster.getClientConfig());
       const client = await connectClient(context, cluster.getClientConfig('sales'));

@@ -48,7 +48,8 @@ type Options struct {
 
 type handler struct {
 	options  Options
-	service  *jsonapi.Service // Used only through BeginRequest.
+	service  *jsonapi.Service  // Used only through BeginRequest.
+	searches client.Operations // Used only through WithSubmitter.
 	seatMaps *showCache[seatMapVersion]
 	labels   *showCache[cachedLabels]
 	counts   *showCache[cachedView]
@@ -100,6 +101,7 @@ func NewHandler(options Options) http.Handler {
 	if options.ReadState != nil {
 		h.service.SetStateReader(options.ReadState.ReadLookups)
 	}
+	h.searches = client.NewOperations(nil)
 	h.createShowCaches()
 	h.createLabelCache()
 	h.service.SetIndexFinder(h.findLabelIndex)

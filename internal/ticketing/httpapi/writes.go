@@ -198,7 +198,7 @@ func (s requestSubmitter) submitAlternatives(
 	ctx context.Context, service *jsonapi.Service, alternatives jsonapi.Alternatives, encoded []reservation.Event,
 ) ([]jsonapi.Result, error) {
 	if alternatives.IsOneSearch() {
-		index, result, err := client.NewOperations(s).ApplyFirst(ctx, encoded...)
+		index, result, err := s.handler.searches.WithSubmitter(s).ApplyFirst(ctx, encoded...)
 		if result.Status == 0 {
 			return nil, err
 		}

@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"slices"
+
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -27,10 +29,8 @@ func (m *Machine) findNameNumber(showIndex uint32, kind nameKind, name reservati
 	if name.IsZero() || kind == nameKindAllocation && name == reservation.PublicAllocation {
 		return 0, true
 	}
-	for number := uint32(1); number <= uint32(m.saleSettings.get(showIndex).NameCounts[kind]); number++ {
-		if m.classNames.entries.get(m.findNameEntry(showIndex, kind, number)).Name == name {
-			return number, true
-		}
+	if index := slices.Index(m.getIndexedNames(showIndex).names[kind], name); index >= 0 {
+		return uint32(index + 1), true
 	}
 	if m.hasRule(ruleComposedNames) && eventview.ComposeName(name[:]) {
 		return m.findNameNumber(showIndex, kind, name)
@@ -75,6 +75,7 @@ func (m *Machine) createClassNames(showIndex uint32, class reservation.Class) re
 		*entry = className{Key: key, Name: names[kind]}
 		m.publishClassName(entry)
 		m.addReclamationShare(stepsPerNewLabel)
+		m.discardIndexedShow(showIndex)
 	}
 	return reservation.StatusOK
 }
@@ -90,6 +91,7 @@ func (m *Machine) reclaimSaleSettings(showIndex uint32) (stepCount int) {
 		}
 	}
 	clearElement(&m.saleSettings, showIndex)
+	m.discardIndexedShow(showIndex)
 	return stepCount
 }
 

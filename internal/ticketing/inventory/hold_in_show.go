@@ -46,9 +46,9 @@ func (m *Machine) parseShowSearch(search *showSearch, event *reservation.Event, 
 	} else if hash, isSet := event.GetSectionGroupHash(); isSet {
 		search.selection = sectionSelection{orderingByGroup, max(hash, 1), hash} // 0 is no group's hash.
 	}
-	levels, hasLevels := event.GetPriceLevels()
+	levelDigest, hasLevels := event.GetPriceLevelDigest()
 	switch {
-	case event.Seat > reservation.MaxLineIndex, hasLevels && levels == 0,
+	case event.Seat > reservation.MaxLineIndex, hasLevels && levelDigest.IsZero(),
 		event.Section&^reservation.SearchPriceLevels > reservation.SearchSectionGroup,
 		search.selection.firstKey > search.selection.lastKey:
 		return reservation.StatusInvalidValue
@@ -56,11 +56,12 @@ func (m *Machine) parseShowSearch(search *showSearch, event *reservation.Event, 
 		return reservation.StatusInvalidTimeout
 	}
 	code, exists := m.findClassCode(showIndex, event.GetClass())
-	if !exists || hasLevels && levels&^(2<<m.saleSettings.get(showIndex).NameCounts[nameKindPriceLevel]-2) != 0 {
-		return reservation.StatusClassNotFound
+	levels := uint64(1) << code.GetPriceLevelNumber()
+	if exists && hasLevels {
+		levels, exists = m.getIndexedNames(showIndex).findPriceLevels(levelDigest)
 	}
-	if !hasLevels {
-		levels = 1 << code.GetPriceLevelNumber()
+	if !exists {
+		return reservation.StatusClassNotFound
 	}
 	search.class, search.levels, search.quantity = code&^reservation.ClassPriceLevelMask, levels, uint8(event.Quantity)
 	return reservation.StatusOK

@@ -69,9 +69,6 @@ func (m *Machine) readSectionLabels(showIndex uint32) *labelindex.ShowLabels {
 	labels := &labelindex.ShowLabels{
 		Sections: make([]labelindex.SectionLabels, 0, m.shows.entries.get(showIndex).SectionCount),
 	}
-	for _, name := range m.readPriceLevels(showIndex) {
-		labels.PriceLevels = append(labels.PriceLevels, labelindex.TrimPadding(name[:]))
-	}
 	for sectionIndex := range m.iterateSections(showIndex) {
 		s := m.sections.get(sectionIndex)
 		labels.Sections = append(labels.Sections, labelindex.SectionLabels{

@@ -9,6 +9,7 @@ import "slices"
 type seatIndex struct {
 	sections []*indexedSection // By section index. An element is nil until it is needed.
 	shows    []*indexedShow    // By show index, likewise.
+	names    []*indexedNames   // By show index, likewise.
 	// What the current chain has changed, for rollBackChain.
 	changedGroups   []sectionGroup
 	changedSections []sectionOfShow
@@ -35,7 +36,7 @@ func setOptional[T any](elements []*T, index uint32, element *T) []*T {
 	return elements
 }
 
-// discardIndexedShow follows a change of the show's set of sections or of a ranking.
+// discardIndexedShow follows a change of the show's names or of a ranking.
 func (m *Machine) discardIndexedShow(showIndex uint32) { m.discardIndexes(sectionOfShow{0, showIndex}) }
 
 // discardIndexedSection accompanies the creation or the removal of a section, and a change of its capacity, its classes
@@ -48,6 +49,9 @@ func (m *Machine) discardIndexes(changed sectionOfShow) {
 	index := &m.seatIndex
 	if getOptional(index.sections, changed.sectionIndex) != nil {
 		index.sections[changed.sectionIndex] = nil
+	}
+	if getOptional(index.names, changed.showIndex) != nil {
+		index.names[changed.showIndex] = nil
 	}
 	if show := getOptional(index.shows, changed.showIndex); show != nil {
 		for _, class := range show.classes {

@@ -1,8 +1,7 @@
 package inventory
 
 import (
-	"bytes"
-	"hash/fnv"
+	"encoding/binary"
 
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
@@ -29,9 +28,8 @@ func hashComposedGroup(group reservation.ClassName) uint64 {
 	if group.IsZero() {
 		return 0
 	}
-	hash := fnv.New64a()
-	hash.Write(bytes.TrimRight(group[:], "\x00"))
-	return hash.Sum64()
+	digest := group.ComputeDigest()
+	return binary.LittleEndian.Uint64(digest[:])
 }
 
 func (m *Machine) setSectionRanking(event *reservation.Event) reservation.Status {

@@ -219,8 +219,8 @@ func (indexed *indexedShow) buildTree(members []classMember, ordering ordering) 
 type showSearch struct {
 	selection sectionSelection
 	class     reservation.ClassCode // Without a price level.
-	// levels has bit 0 for seats of any level.
-	levels   reservation.PriceLevelSet
+	// levels has bit n for price level n, or bit 0 for seats of any level.
+	levels   uint64
 	quantity uint8
 	// firstCandidate excludes the lower ones.
 	firstCandidate uint32
@@ -243,7 +243,7 @@ func (search *showSearch) makeCandidate(position uint16) uint32 {
 // searchShow sets the result of search.
 func (m *Machine) searchShow(indexed *indexedShow, search *showSearch) {
 	search.counter, search.candidate = nil, math.MaxUint32
-	for levels := uint64(search.levels); levels != 0; levels &= levels - 1 {
+	for levels := search.levels; levels != 0; levels &= levels - 1 {
 		search.level = uint32(bits.TrailingZeros64(levels))
 		code := search.class | reservation.ClassCode(search.level<<reservation.ClassPriceLevelShift)
 		if search.tree = indexed.findTree(code, search.selection.ordering); search.tree != nil {

@@ -2,11 +2,8 @@ package jsonapi
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
-	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -44,47 +41,10 @@ func (s *Service) encodeShowSearch(ctx context.Context, event *Event, encoded *r
 		}
 		*encoded = encoded.WithSectionRange(bounds[0].Section, bounds[1].Section)
 	}
-	if len(event.PriceLevels) < 2 { // The event has the name of a single level.
-		return nil
+	if event.PriceLevels != nil {
+		*encoded = encoded.WithPriceLevels(event.PriceLevels...)
 	}
-	levels, err := s.resolvePriceLevels(ctx, encoded.Show, event.PriceLevels)
-	*encoded = encoded.WithPriceLevels(levels)
-	return err
-}
-
-func (s *Service) resolvePriceLevels(
-	ctx context.Context, show uint32, names []reservation.ClassName,
-) (levels reservation.PriceLevelSet, _ error) {
-	const unknownLevel = 1 << 0
-	index := s.labels.getIndex(show)
-	if index != nil {
-		for _, name := range names {
-			levels |= 1 << index.FindPriceLevelNumber(name)
-		}
-		if levels&unknownLevel == 0 {
-			return levels, nil
-		}
-	}
-	settings, err := s.reads.GetSaleSettings(ctx, show)
-	if err != nil {
-		return 0, err
-	}
-	for _, name := range names {
-		if !slices.Contains(settings.PriceLevels, name) {
-			eventview.ComposeName(name[:])
-		}
-		position := slices.Index(settings.PriceLevels, name)
-		if position < 0 {
-			return 0, fmt.Errorf("price level %q: %w", name, &client.RejectionError{
-				Operation: reservation.OperationHoldInShow, Status: reservation.StatusClassNotFound,
-			})
-		}
-		levels |= 1 << (position + 1)
-	}
-	if index != nil {
-		index.MarkOutdated()
-	}
-	return levels &^ unknownLevel, nil
+	return nil
 }
 
 // isUnlabelledSearch reports whether result is a hold in a show whose section had no label when the index was read.

@@ -1,6 +1,6 @@
 // Package labelindex is a node's copy of the labels of a show, with which a write needs no lookup in the log.
 //
-// A label never changes, a price level keeps its number, and the ID of a deleted show is never used again. So what an
+// A label never changes, and the ID of a deleted show is never used again. So what an
 // index has stays true. What it lacks may have been added since. See journal/2241-labels-in-one-request.md.
 package labelindex
 
@@ -18,10 +18,8 @@ const sectionOverhead, seatOverhead = 512, 8
 
 // ShowLabels is the form in which a replica sends the labels. Names have no padding.
 type ShowLabels struct {
-	HistoryID [16]byte `json:"history_id"`
-	// PriceLevels has the names from number 1.
-	PriceLevels [][]byte        `json:"price_levels,omitempty"`
-	Sections    []SectionLabels `json:"sections,omitempty"`
+	HistoryID [16]byte        `json:"history_id"`
+	Sections  []SectionLabels `json:"sections,omitempty"`
 }
 
 // SectionLabels has the labels of a section, and of its first SeatCount seats.
@@ -79,7 +77,6 @@ type Index struct {
 	// Size estimates the memory in bytes.
 	Size int
 
-	priceLevels     [][]byte
 	sectionsByID    map[uint32]*section
 	sectionsByLabel map[string]*section
 
@@ -93,7 +90,7 @@ func New(show uint32, labels *ShowLabels) *Index {
 		index.Disable()
 		return index
 	}
-	index.HistoryID, index.priceLevels = labels.HistoryID, labels.PriceLevels
+	index.HistoryID = labels.HistoryID
 	index.sectionsByID, index.sectionsByLabel = map[uint32]*section{}, map[string]*section{}
 	for _, sectionLabels := range labels.Sections {
 		s := newSection(sectionLabels)
@@ -149,12 +146,6 @@ func (i *Index) FindSeatLabel(sectionID, seat uint32) (label reservation.Label, 
 	}
 	size := copy(label[:], s.getSeatText(seat))
 	return label, size > 0
-}
-
-// FindPriceLevelNumber returns 0 for an unknown name.
-func (i *Index) FindPriceLevelNumber(name reservation.ClassName) uint32 {
-	text := TrimPadding(name[:])
-	return uint32(1 + slices.IndexFunc(i.priceLevels, func(other []byte) bool { return bytes.Equal(other, text) }))
 }
 
 // MarkOutdated records that the show may have labels that the index lacks.

@@ -4,6 +4,11 @@ import "github.com/palomar-seats/packlog/reservation"
 
 var sectionGroupNames = []reservation.ClassName{{}, {'g'}, {'g'}, {'h'}}
 
+var priceLevelSets = [][]reservation.ClassName{
+	{}, {{'1'}, {'1'}}, {{'1'}, {}}, {{'2'}, {'2'}}, {{'1'}, {'2'}}, {{'1'}, {'2'}}, {{'2'}, {'1'}},
+	{{'2'}, {'1'}, {'2'}}, {{'1'}, {'3'}},
+}
+
 // drawShowSearchOperation replaces a part of the operations by showSearchOperations.
 func (g *Generator) drawShowSearchOperation(operation reservation.Operation) reservation.Operation {
 	switch {
@@ -30,7 +35,7 @@ func (g *Generator) drawShowSearchArguments(event *reservation.Event) {
 	}
 	event.Seat, event.Section = g.drawBelow(2), 0
 	if g.options.HasClasses && g.drawChance(25) {
-		*event = event.WithPriceLevels([]reservation.PriceLevelSet{0, 2, 3, 4, 6, 6, 6, 6, 8}[g.drawBelow(9)])
+		*event = event.WithPriceLevels(priceLevelSets[g.drawBelow(len(priceLevelSets))]...)
 	}
 	if g.drawChance(20) {
 		first := g.drawBelow(g.options.SectionsPerShow)

@@ -2,6 +2,7 @@ package referencemodel
 
 import (
 	"cmp"
+	"crypto/subtle"
 	"math"
 	"slices"
 
@@ -25,21 +26,26 @@ func newSectionHold(event reservation.Event, section uint32, priceLevel reservat
 
 // listSearchedLevels returns the event's price levels in the order of their numbers, or nil if one is unknown.
 func (m *Model) listSearchedLevels(event reservation.Event) (names []reservation.ClassName) {
-	levels, isSet := event.GetPriceLevels()
+	digest, isSet := event.GetPriceLevelDigest()
 	if !isSet {
 		return []reservation.ClassName{event.GetClass().PriceLevel}
 	}
-	known := m.listPriceLevels(event.Show)
-	for number := range 64 {
-		if levels>>number&1 == 0 {
-			continue
+	known := m.priceLevels[event.Show]
+	for subset := range 1 << len(known) {
+		var sum reservation.ID
+		names = nil
+		for index, name := range known {
+			if subset>>index&1 != 0 {
+				names = append(names, name)
+				eventview.ComposeName(name[:])
+				subtle.XORBytes(sum[:], sum[:], new(name.ComputeDigest())[:])
+			}
 		}
-		if number == 0 || number >= len(known) {
-			return nil
+		if sum == digest {
+			return names
 		}
-		names = append(names, known[number])
 	}
-	return names
+	return nil
 }
 
 func isInSectionRange(event reservation.Event, section uint32) bool {
@@ -66,11 +72,11 @@ func (m *Model) listSearchedSections(event reservation.Event) (keys []sectionKey
 
 func (m *Model) validateShowSearch(event reservation.Event) reservation.Status {
 	const knownBits = reservation.SearchSectionRange | reservation.SearchSectionGroup | reservation.SearchPriceLevels
-	levels, hasLevels := event.GetPriceLevels()
+	digest, hasLevels := event.GetPriceLevelDigest()
 	first, last, hasRange := event.GetSectionRange()
 	hash, hasGroup := event.GetSectionGroupHash()
 	switch {
-	case event.Seat > reservation.MaxLineIndex, event.Section&^knownBits != 0, hasLevels && levels == 0,
+	case event.Seat > reservation.MaxLineIndex, event.Section&^knownBits != 0, hasLevels && digest.IsZero(),
 		hasRange && (hasGroup || first > last), hasGroup && hash == 0:
 		return reservation.StatusInvalidValue
 	case event.TimeoutSeconds > reservation.MaxTimeoutSeconds:

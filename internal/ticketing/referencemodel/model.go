@@ -263,7 +263,7 @@ func getChangeStatus(isChanged bool) reservation.Status {
 
 // checkAccess returns StatusOK if the event is well-formed and names no reservation of another channel.
 func (m *Model) checkAccess(event reservation.Event) reservation.Status {
-	_, hasLevels := event.GetPriceLevels()
+	_, hasLevels := event.GetPriceLevelDigest()
 	_, _, hasRange := event.GetSectionRange()
 	_, hasGroup := event.GetSectionGroupHash()
 	switch {

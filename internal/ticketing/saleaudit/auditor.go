@@ -139,6 +139,10 @@ func (a *Auditor) auditChain(chain []reservation.Event, results []reservation.Re
 			continue
 		}
 		result := results[index]
+		if event.Operation == reservation.OperationHoldInShow {
+			event.Operation, event.Section = reservation.OperationHoldBestAvailable, result.GetSection()
+			result.SetSection(0)
+		}
 		reason := a.checkProvenance(event, result)
 		if reason == "" && !isOverridden(event, chain[index+1:]) {
 			reason = a.checkState(event, result, chain[index+1:])
@@ -170,9 +174,7 @@ func (a *Auditor) auditChain(chain []reservation.Event, results []reservation.Re
 	}
 }
 
-func isHold(event reservation.Event) bool {
-	return event.Operation == reservation.OperationHold || event.Operation == reservation.OperationHoldBestAvailable
-}
+func isHold(event reservation.Event) bool { return event.Operation.IsHold() }
 
 func listTickets(event reservation.Event, id reservation.ID, firstSeat uint32) []ticketKey {
 	keys := make([]ticketKey, event.Quantity)

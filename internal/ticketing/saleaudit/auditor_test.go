@@ -19,11 +19,15 @@ var seedCount = flag.Uint64("seed-count", 400, "number of seeds of TestRandomTra
 
 const startSeconds, firstSmallTableSeed = 1_800_000_000, 1 << 32
 
+// showSearchSeedBit in a seed adds holds in a whole show.
+const showSearchSeedBit = 1 << 31
+
 // auditRandomTraffic executes the generator's requests, and redelivers earlier ones of any age.
 func auditRandomTraffic(seed uint64, rulesVersion wire.RulesVersion) (violations []Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	options := referencemodel.NewRandomGeneratorOptions(random)
 	options.HasOrderTransfers = seed >= 300
+	options.HasShowSearches = seed&showSearchSeedBit != 0
 	hasSmallTables := seed >= firstSmallTableSeed
 	if hasSmallTables {
 		options.FirstIDDate = startSeconds - 420 // Some IDs are old enough to be forgotten.
@@ -68,6 +72,15 @@ func TestTrafficThatFillsTheTablesHasNoViolation(t *testing.T) {
 	for index := range *seedCount / 8 {
 		if violations := auditRandomTraffic(firstSmallTableSeed+index, wire.LatestRulesVersion); len(violations) > 0 {
 			t.Errorf("seed %d: %v", firstSmallTableSeed+index, violations[0])
+		}
+	}
+}
+
+func TestHoldsInShowHaveNoViolation(t *testing.T) {
+	for index := range *seedCount / 4 {
+		seed := index%2*firstSmallTableSeed + showSearchSeedBit + index
+		if violations := auditRandomTraffic(seed, wire.LatestRulesVersion); len(violations) > 0 {
+			t.Errorf("seed %d: %v", seed, violations[0])
 		}
 	}
 }

@@ -92,7 +92,8 @@ func Import(
 		im.beginImport, im.findSections, im.checkSectionSpellings, im.readClassNames, im.checkClassNames,
 		im.readCapacities, im.readPoolParts, im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings,
 		im.assignSeatIndexes, im.findBlockedSeats, im.findRowLengths,
-		im.configureShow, im.writeSections, im.skipRemovedSeats, im.blockSeats, im.classifyExistingSeats,
+		im.configureShow, im.writeSections, im.rankSections, im.skipRemovedSeats, im.blockSeats,
+		im.classifyExistingSeats,
 		im.separateReplacedNeighbors, im.updateExistingGaps, im.writeNewSeats, im.unblockSeats, im.openSale,
 	} {
 		if err := runStep(ctx); err != nil {

@@ -44,6 +44,8 @@ type Section struct {
 	// PoolClass has no allocation. PoolParts is empty, or adds up to Capacity.
 	PoolClass ClassChange
 	PoolParts []PoolPart
+	// Ranking keeps the parts that are zero.
+	Ranking reservation.SectionRanking
 }
 
 // Seat is one seat of a seated section.

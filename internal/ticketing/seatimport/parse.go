@@ -185,7 +185,7 @@ func (b *builder) addRecord(cells *record, line int) error {
 	case section.IsPool:
 		return fmt.Errorf("section %q is a pool on line %d, so it has no seats", section.Label, section.Line)
 	default:
-		return b.addSeats(section, cells, class, line)
+		return cmp.Or(b.addSeats(section, cells, class, line), b.addRanking(section, cells, line))
 	}
 }
 

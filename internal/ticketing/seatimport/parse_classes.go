@@ -30,12 +30,13 @@ type classParser struct {
 
 var maxClassNameCounts = map[column]int{
 	columnAllocation: reservation.MaxAllocationCount - 1, columnPriceLevel: reservation.MaxPriceLevelCount,
+	columnSectionGroup: reservation.MaxSectionID + 1,
 }
 
 func newClassParser() classParser {
 	return classParser{
 		changes:   map[[3]string]*ClassChange{},
-		firstUses: map[column]map[string]firstUse{columnAllocation: {}, columnPriceLevel: {}},
+		firstUses: map[column]map[string]firstUse{columnAllocation: {}, columnPriceLevel: {}, columnSectionGroup: {}},
 	}
 }
 

@@ -36,6 +36,8 @@ const (
 	columnAllocation
 	columnPriceLevel
 	columnAccessible
+	columnSectionRank
+	columnSectionGroup
 	columnCount
 )
 
@@ -54,6 +56,8 @@ var columnNames = [columnCount][]string{
 	columnAllocation:    {"allocation"},
 	columnPriceLevel:    {"price_level"},
 	columnAccessible:    {"accessible"},
+	columnSectionRank:   {"section_rank"},
+	columnSectionGroup:  {"section_group"},
 }
 
 func (c column) String() string { return columnNames[c][0] }
