@@ -11,25 +11,24 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
-// An ArchiveFile is an envelope with its ArchiveOrigin, followed by its prepares as one Zstandard frame.
+// An ArchiveFile is an envelope with its ArchiveOrigin, followed by its prepares as
+// an S2 stream (journal/2320-one-uploader.md).
 
 const (
 	kindCompressedArchive = envelopeKind("PLOGARCZ")
-	// archiveWindowSize keeps the compressor's history in the CPU's cache.
-	archiveWindowSize = 256 << 10
+	// archiveBlockSize keeps the compressor in the CPU's cache.
+	archiveBlockSize = 64 << 10
 )
 
-// With a concurrency of 1, neither an encoder nor a decoder starts a goroutine.
+// With a concurrency of 1, an encoder starts no goroutine.
 var archiveEncoders = sync.Pool{New: func() any {
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithEncoderCRC(false), zstd.WithWindowSize(archiveWindowSize)) // The options are valid.
-	return encoder
+	return s2.NewWriter(nil, s2.WriterConcurrency(1), s2.WriterBlockSize(archiveBlockSize))
 }}
 
 // ArchiveOrigin describes the cluster that wrote an archive file. It is zero in the files of release 0.3 and earlier.
@@ -78,7 +77,7 @@ func (a ArchiveFile) encodePrepares(writer io.Writer, origin ArchiveOrigin, prep
 		return err
 	}
 	if !a.IsLegacy() {
-		encoder, _ := archiveEncoders.Get().(*zstd.Encoder)
+		encoder, _ := archiveEncoders.Get().(*s2.Writer)
 		encoder.Reset(writer)
 		writer = encoder
 		defer func() {
@@ -182,14 +181,9 @@ func (a ArchiveFile) parse(data []byte) ([]*wire.Prepare, error) {
 	return prepares, nil
 }
 
-// decompressPrefix returns fewer than rawSize bytes if frame is corrupt.
-func decompressPrefix(frame []byte, rawSize int) []byte {
-	decoder, err := zstd.NewReader(bytes.NewReader(frame), zstd.WithDecoderConcurrency(1),
-		zstd.WithDecoderMaxWindow(maxArchiveRawSize))
-	if err != nil {
-		return nil
-	}
-	defer decoder.Close()
+// decompressPrefix returns fewer than rawSize bytes if stream is corrupt.
+func decompressPrefix(stream []byte, rawSize int) []byte {
+	decoder := s2.NewReader(bytes.NewReader(stream), s2.ReaderAllocBlock(archiveBlockSize))
 	data := make([]byte, rawSize)
 	byteCount, _ := io.ReadFull(decoder, data)
 	return data[:byteCount]
