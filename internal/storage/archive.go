@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -69,12 +70,30 @@ func (a ArchiveFile) coversOps(other ArchiveFile) bool {
 func ParseArchiveName(name string) (file ArchiveFile, isValid bool) {
 	if strings.Contains(name, "-replica-") {
 		isValid = parseHistoryName(name, legacyArchiveNameFormat, &file.HistoryID, &file.FirstOp, &file.LastOp,
-			&file.ReplicaIndex)
+			&file.ReplicaIndex) && file.GetName() == name
 	} else {
-		isValid = parseHistoryName(name, archiveNameFormat, &file.HistoryID, &file.FirstOp, &file.LastOp,
-			&file.ParentTag, &file.LastTag, &file.RawSize) && file.RawSize > 0 && file.RawSize <= maxArchiveRawSize
+		isValid = file.parseName(name)
 	}
-	return file, isValid && file.GetName() == name && file.FirstOp > 0 && file.FirstOp <= file.LastOp
+	return file, isValid && file.FirstOp > 0 && file.FirstOp <= file.LastOp
+}
+
+// parseName accepts only archiveNameFormat. A listing may have 100,000 names, for which fmt.Sscanf is too slow.
+func (a *ArchiveFile) parseName(name string) (isValid bool) {
+	rest, isValid := strings.CutSuffix(name, ".archive")
+	parseField := func(width, base int) uint64 {
+		var field string
+		field, rest, _ = strings.Cut(rest, "-")
+		value, err := strconv.ParseUint(field, base, 64)
+		isValid = isValid && err == nil && len(field) == width
+		return value
+	}
+	historyText, rest, _ := strings.Cut(rest, "-")
+	a.FirstOp, a.LastOp = parseField(20, 10), parseField(20, 10)
+	a.ParentTag, a.LastTag = parseField(16, 16), parseField(16, 16)
+	rawSize, err := strconv.ParseUint(rest, 10, 31)
+	a.RawSize = int(rawSize)
+	return isValid && err == nil && rest[0] != '0' && rawSize <= maxArchiveRawSize && strings.ToLower(name) == name &&
+		a.HistoryID.UnmarshalText([]byte(historyText)) == nil
 }
 
 // parseHistoryName scans a file name whose format has a history ID and then fields.

@@ -79,10 +79,14 @@ func (u *uploader) runPasses() {
 		if kind == passPeriodic {
 			u.readArchivedRecords()
 		}
+		wake := u.wake
+		if u.lastError != nil && !errors.Is(u.lastError, errAwaitingCatalog) { // Each attempt lists the store.
+			wake = nil
+		}
 		select {
 		case <-ticker.C:
 			kind = passPeriodic
-		case <-u.wake:
+		case <-wake:
 			kind = passWoken
 		case <-u.log.archiver.stop:
 			kind = passFinal

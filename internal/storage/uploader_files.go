@@ -115,6 +115,9 @@ func (u *uploader) uploadFiles(contents ...[]*wire.Prepare) error {
 		file, waitForParent := u.describeFile(prepares), waitForPrevious
 		upload := sync.OnceValue(func() error {
 			err := file.Upload(u.store, u.log.getArchiveOrigin(), prepares, waitForParent)
+			if err == nil && !u.storeID.IsZero() { // The volume may have changed during a long pass.
+				err = CheckStore(u.store, catalog.Store{Location: u.log.GetLocation(u.store.String()), ID: u.storeID})
+			}
 			if err = cmp.Or(waitForParent(), err); err == nil {
 				u.recordUpload(file, prepares)
 			}

@@ -236,3 +236,36 @@ func TestFilesHaveTheLegacyFormatUntilTheCatalogStarts(t *testing.T) {
 		t.Fatalf("archive is %+v, expected %+v", files, expected)
 	}
 }
+
+func TestUploadToAVolumeThatHasJustChangedDoesNotCount(t *testing.T) {
+	volume := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	changing := renameHookFileSystem{volume, func() error { return volume.Remove(StoreIDFileName) }}
+	storage := openArchivedStorage(t, changing, false)
+	commitAndArchive(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 1))
+	if status := storage.Log.GetStatus(); status.ArchivedOp != 0 || status.ArchiveError == "" {
+		t.Fatalf("status is %+v, expected an error and no archived op", status)
+	}
+}
+
+func TestOnlyCanonicalArchiveNamesAreParsed(t *testing.T) {
+	expected := NewArchiveFile(testHistoryID, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3))
+	name := expected.GetName()
+	if actual, isValid := ParseArchiveName(name); !isValid || actual != expected {
+		t.Fatalf("%s is parsed as %+v, expected %+v", name, actual, expected)
+	}
+	for index := range name {
+		for _, text := range []string{"", "0", "00", "A", "+", "-"} {
+			changed := name[:index] + text + name[index+1:]
+			if file, isValid := ParseArchiveName(changed); isValid && file.GetName() != changed {
+				t.Errorf("%s is parsed as %s", changed, file.GetName())
+			}
+		}
+	}
+}
+
+func BenchmarkParseArchiveName(b *testing.B) {
+	name := NewArchiveFile(testHistoryID, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3)).GetName()
+	for b.Loop() {
+		ParseArchiveName(name)
+	}
+}
