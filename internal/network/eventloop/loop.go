@@ -107,8 +107,10 @@ type Loop struct {
 	readBuffer       []byte
 	plaintextBuffer  []byte
 	ciphertextBuffer []byte
-	prefetchList     [maxEventsPerWait]*Conn
-	vectors          [maxVectorCount]unix.Iovec
+	// spareInputs saves an allocation for each message that spans two packets or reads.
+	spareInputs  [][]byte
+	prefetchList [maxEventsPerWait]*Conn
+	vectors      [maxVectorCount]unix.Iovec
 
 	endpoints    []*DatagramEndpoint
 	receiveBatch *datagramBatch
