@@ -305,6 +305,8 @@ func (c *coordinator) connectClients(ctx context.Context, layout venue.Layout) e
 	if c.options.WorkerListener != nil {
 		assignment.FlushInterval = remoteFlushInterval
 	}
+	assignment.FloodGroupMask, assignment.FloodStreamCount = c.workers.separateFlood(c.workload)
+	assignment.OrderCount = c.options.estimateOrderCount()
 	if err := c.workers.sendAssignments(assignment); err != nil {
 		return err
 	}

@@ -198,6 +198,21 @@ func (options *Options) isDeeplyPipelined() bool {
 	return options.Workload.GetPeakRate() >= minPipelinedRequestsPerSPerClient*float64(options.Workload.Clients.Count)
 }
 
+// estimateOrderCount returns generator.Assignment.OrderCount.
+func (options *Options) estimateOrderCount() int {
+	const maxOrderCount = 8 << 20
+	orderCount := 0.0
+	for _, phase := range options.Workload.Phases {
+		if checkout := phase.Traffic.Checkout; checkout != nil {
+			orderCount = max(orderCount, phase.RequestsPerS*(checkout.MinDelayS+checkout.MaxDelayS)/4)
+		}
+	}
+	if !options.IsNullServer {
+		orderCount = min(orderCount, float64(options.Workload.Inventory.GetSeatCount()/3))
+	}
+	return int(min(orderCount, maxOrderCount))
+}
+
 // countLoops returns the numbers of generator threads and gateway loops on coreCount cores.
 func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
 	neededCount := min(options.estimateThreadCount(), float64(options.Workload.Clients.Count/minClientsPerThread))
@@ -209,10 +224,11 @@ func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
 	if neededCount >= minPinnedLoopCount && len(options.Workload.Faults) > 0 {
 		neededThreadCount += float64(threadsPerFault * max(options.Workload.CountFailingGateways(), 1))
 	}
-	if options.isDeeplyPipelined() && options.Workload.GetPeakRate() > stagedRate {
-		// A busy loop makes larger writes, so further ones would only take the CPUs of the replicas and the checks.
-		shift = math.Floor(shift / 2)
-		maxCount = min(maxCount, max(float64(coreCount-options.Workload.ReplicaCount*stagedCPUCount)/2-1, maxCount/2))
+	if options.isDeeplyPipelined() && options.Workload.GetPeakRate() > stagedRate && neededCount > maxCount {
+		// A busy gateway makes larger writes, so further loops would only take the replicas' CPUs. The generator's lag
+		// is the time of one write and one read for each client of a thread.
+		shift *= 2
+		maxCount = min(maxCount, max(float64(coreCount-options.Workload.ReplicaCount*stagedCPUCount)/2, maxCount/2))
 	}
 	return max(1, int(min(neededThreadCount, maxCount+shift))), max(1, int(min(neededCount, maxCount-shift)))
 }

@@ -227,20 +227,34 @@ func (pool *workerPool) getThreadCount() int {
 	return threadCount
 }
 
-// sendAssignments gives each worker its streams, in addition to the fields of assignment.
-func (pool *workerPool) sendAssignments(assignment generator.Assignment) error {
+// divideAssignment gives each worker its streams, in addition to the fields of assignment.
+func (pool *workerPool) divideAssignment(assignment generator.Assignment) (shares []generator.Assignment, err error) {
 	assignment.TotalStreamCount = pool.getThreadCount()
-	clientsPerThread := divideRoundingUp(assignment.Clients.Count, assignment.TotalStreamCount)
 	for _, handle := range pool.workers {
 		assignment.StreamCount = handle.hello.ThreadCount
-		if clientCount := clientsPerThread * assignment.StreamCount; clientCount > handle.hello.MaxClientCount {
-			return fmt.Errorf("%s would have %d clients, but its descriptor limit allows %d; use more workers",
+		if clientCount, _ := assignment.CountClients(); clientCount > handle.hello.MaxClientCount {
+			return nil, fmt.Errorf("%s would have %d clients, but its descriptor limit allows %d; use more workers",
 				handle.name, clientCount, handle.hello.MaxClientCount)
 		}
-		if err := handle.conn.Send(control.Message{Assignment: &assignment}); err != nil {
+		shares = append(shares, assignment)
+		assignment.FirstStream += assignment.StreamCount
+	}
+	return shares, nil
+}
+
+// sendAssignments separates a flood only if the descriptor limits allow that.
+func (pool *workerPool) sendAssignments(assignment generator.Assignment) error {
+	shares, err := pool.divideAssignment(assignment)
+	if err != nil {
+		assignment.FloodGroupMask, assignment.FloodStreamCount = 0, 0
+		if shares, err = pool.divideAssignment(assignment); err != nil {
+			return err
+		}
+	}
+	for index, handle := range pool.workers {
+		if err := handle.conn.Send(control.Message{Assignment: &shares[index]}); err != nil {
 			return fmt.Errorf("%s: %w", handle.name, err)
 		}
-		assignment.FirstStream += assignment.StreamCount
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/platform/fifo"
@@ -66,8 +67,8 @@ func (checker *Checker) ExpectConsumers(consumerCount int, reportLags func([]his
 			optional: map[change]bool{}, unknownSearches: map[uint32]bool{},
 			unknownAppendCounts: map[uint32]int{},
 		})
-		if checker.shape.HasExpiry {
-			checker.feed.consumers[index].lastChanges = make([]receivedChange, checker.shape.SeatCount)
+		if checker.shape.HasExpiry { // Unlike make, Repeat causes the page faults before the load.
+			checker.feed.consumers[index].lastChanges = slices.Repeat([]receivedChange{{}}, checker.shape.SeatCount)
 		}
 	}
 }

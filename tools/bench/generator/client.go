@@ -80,11 +80,11 @@ type replyDigest struct {
 	sequence, resultsHash uint32
 }
 
-func (c *client) initialize(s *stream, g *group, localIndex uint32) {
+func (c *client) initialize(s *stream, g *group, index, localIndex uint32) {
 	*c = client{
 		stream: s, group: g, localIndex: localIndex, timerDeadline: never, spareDeadline: never,
 		queue: arrivalQueue{segments: &s.arrivalSegments},
-		index: localIndex*uint32(s.assignment.TotalStreamCount) + uint32(s.index),
+		index: index,
 	}
 	if s.assignment.Layout.CustomerLimit == 0 {
 		s.idRandom.Fill(c.customerID[:])

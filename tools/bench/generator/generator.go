@@ -16,12 +16,13 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/tools/bench/venue"
 	"github.com/palomar-seats/packlog/tools/bench/workload"
 	"github.com/palomar-seats/packlog/tools/checker/history"
 )
 
-// Assignment is one process's share of a run. Client c belongs to stream c modulo TotalStreamCount.
+// Assignment is one process's share of a run. Of the n streams of its group, client c belongs to number c modulo n.
 type Assignment struct {
 	Seed    uint64           `json:"seed"`
 	Clients workload.Clients `json:"clients"`
@@ -43,10 +44,47 @@ type Assignment struct {
 	FirstStream      int `json:"first_stream"`
 	StreamCount      int `json:"stream_count"`
 	TotalStreamCount int `json:"total_stream_count"`
+	// The groups of FloodGroupMask use the last FloodStreamCount streams, and the other groups the remaining ones.
+	FloodGroupMask   uint64 `json:"flood_group_mask"`
+	FloodStreamCount int    `json:"flood_stream_count"`
+	// OrderCount estimates the most orders of all streams that await their checkout at one time.
+	OrderCount int `json:"order_count"`
 	// FlushInterval is the longest time between two chunks of a stream.
 	FlushInterval time.Duration `json:"flush_interval"`
 	// CoalescingInterval is eventloop.LoopOptions.CoalescingInterval.
 	CoalescingInterval time.Duration `json:"coalescing_interval"`
+}
+
+// listClients returns the indexes of a stream's clients in each group.
+func (assignment *Assignment) listClients(streamIndex int) [][]uint32 {
+	boundaries := assignment.Clients.GetGroupBoundaries()
+	indexes := make([][]uint32, len(assignment.Clients.Groups))
+	for groupIndex := range indexes {
+		offset, streamCount := streamIndex, assignment.TotalStreamCount-assignment.FloodStreamCount
+		if assignment.FloodGroupMask>>groupIndex&1 != 0 {
+			offset, streamCount = streamIndex-streamCount, assignment.FloodStreamCount
+		}
+		if offset < 0 || offset >= streamCount {
+			continue
+		}
+		firstIndex := offset + (boundaries[groupIndex]-offset+streamCount-1)/streamCount*streamCount
+		for index := firstIndex; index < boundaries[groupIndex+1]; index += streamCount {
+			indexes[groupIndex] = append(indexes[groupIndex], uint32(index))
+		}
+	}
+	return indexes
+}
+
+// CountClients returns the clients of the process, and the most requests that they have in flight.
+func (assignment *Assignment) CountClients() (clientCount, inFlightCount int) {
+	for offset := range assignment.StreamCount {
+		for groupIndex, indexes := range assignment.listClients(assignment.FirstStream + offset) {
+			clientCount += len(indexes)
+			inFlightCount += len(indexes) *
+				min(assignment.Clients.Groups[groupIndex].MaxInFlight, wire.ClientMaxInFlight)
+		}
+	}
+	return clientCount, inFlightCount
 }
 
 // Schedule is a series of phases followed by a drain.

@@ -259,3 +259,33 @@ func TestWatermarkWaitsForTheOldestRequest(t *testing.T) {
 		t.Errorf("the watermark is %v although every request is recorded", watermark)
 	}
 }
+
+func TestFloodingGroupHasItsOwnStreams(t *testing.T) {
+	assignment := Assignment{
+		Clients: workload.Clients{Count: 10,
+			Groups: []workload.Group{{ClientFraction: 0.5}, {ClientFraction: 0.5}}},
+		TotalStreamCount: 5, FloodStreamCount: 2, FloodGroupMask: 0b10,
+	}
+	for index, expected := range [][][]uint32{
+		{{0, 3}, nil}, {{1, 4}, nil}, {{2}, nil}, {nil, {6, 8}}, {nil, {5, 7, 9}},
+	} {
+		if actual := assignment.listClients(index); !slices.EqualFunc(actual, expected, slices.Equal) {
+			t.Errorf("stream %d has the clients %v, expected %v", index, actual, expected)
+		}
+	}
+}
+
+func TestArrivalQueuesShareAPoolAndKeepTheirOrder(t *testing.T) {
+	var segments blockPool[arrivalSegment]
+	var expected [2]queue[arrival]
+	queues, random := [2]arrivalQueue{{segments: &segments}, {segments: &segments}}, venue.NewRandom(1, 0)
+	for step := range time.Duration(50_000) {
+		index := random.DrawIndex(2)
+		if queues[index].length == 0 || random.DrawBool(0.9-float64(step)/50_000) {
+			queues[index].push(arrival{scheduled: step})
+			expected[index].push(arrival{scheduled: step})
+		} else if actual, oldest := queues[index].pop(), expected[index].pop(); actual != oldest {
+			t.Fatalf("queue %d returned %v, expected %v", index, actual, oldest)
+		}
+	}
+}

@@ -54,7 +54,11 @@ type knownMap struct {
 }
 
 func (s *stream) getReadRate() float64 {
-	return s.assignment.Readers.GetRate() / float64(s.assignment.TotalStreamCount)
+	streamCount := s.assignment.TotalStreamCount - s.assignment.FloodStreamCount
+	if s.index >= streamCount {
+		return 0
+	}
+	return s.assignment.Readers.GetRate() / float64(streamCount)
 }
 
 func (s *stream) createReaders() {

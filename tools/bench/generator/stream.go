@@ -122,6 +122,7 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 		return nil, err
 	}
 	s.createReaders()
+	s.orders.timers = make(timerHeap, 0, 2*assignment.OrderCount/assignment.TotalStreamCount)
 	var err error
 	s.loop, err = eventloop.NewLoop(eventloop.LoopOptions{CoalescingInterval: assignment.CoalescingInterval,
 		IsPinned: environment.PinsLoops})
@@ -132,25 +133,21 @@ func newStream(assignment *Assignment, environment Environment, index int) (*str
 	return s, nil
 }
 
-// countLocalClients returns how many of the clients below clientIndex belong to the stream.
-func (s *stream) countLocalClients(clientIndex int) uint32 {
-	return uint32((clientIndex - s.index + s.assignment.TotalStreamCount - 1) / s.assignment.TotalStreamCount)
-}
-
 func (s *stream) createClients() error {
 	population := &s.assignment.Clients
 	boundaries := population.GetGroupBoundaries()
-	s.clients = make([]client, s.countLocalClients(population.Count))
+	clientIndexes, localIndex := s.assignment.listClients(s.index), uint32(0)
+	s.clients = make([]client, len(slices.Concat(clientIndexes...)))
 	s.groups = make([]group, len(population.Groups))
 	for groupIndex := range s.groups {
 		g := &s.groups[groupIndex]
 		if err := s.configureGroup(g, population.Groups[groupIndex]); err != nil {
 			return err
 		}
-		g.firstLocalIndex = s.countLocalClients(boundaries[groupIndex])
-		g.clientCount = s.countLocalClients(boundaries[groupIndex+1]) - g.firstLocalIndex
-		for localIndex := g.firstLocalIndex; localIndex < g.firstLocalIndex+g.clientCount; localIndex++ {
-			s.clients[localIndex].initialize(s, g, localIndex)
+		g.firstLocalIndex, g.clientCount = localIndex, uint32(len(clientIndexes[groupIndex]))
+		for _, index := range clientIndexes[groupIndex] {
+			s.clients[localIndex].initialize(s, g, index, localIndex)
+			localIndex++
 		}
 		g.totalClientCount = boundaries[groupIndex+1] - boundaries[groupIndex]
 	}

@@ -41,8 +41,10 @@ const (
 	garbageCollectionPercent = 400
 	// heapBytesPerClient covers the holds, requests and send buffers that a client gathers, also in a backlog.
 	heapBytesPerClient = 8 << 10
-	// hugeHeapBytesPerClient also covers its connections and the garbage of their handshakes.
-	hugeHeapBytesPerClient = 32 << 10
+	// heapBytesPerRequest replaces it for deeply pipelined clients.
+	heapBytesPerRequest, heapBytesPerOrder = 1 << 10, 96
+	// setupBytesPerClient covers its connections and the garbage of their handshakes.
+	setupBytesPerClient = 24 << 10
 )
 
 // Options configures a worker.
@@ -120,6 +122,8 @@ type worker struct {
 
 	// load is nil before the assignment and in a consumer.
 	load atomic.Pointer[generator.Generator]
+	// ballast is never written. It keeps the expected growth of a small heap from starting a collection.
+	ballast []byte
 	// isFinished is set once the last chunks are in the outbox.
 	isFinished atomic.Bool
 
@@ -355,8 +359,11 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 	if err != nil {
 		return nil, err
 	}
-	clientCount := assignment.Clients.Count * assignment.StreamCount / assignment.TotalStreamCount
-	heap.AdviseHugePages(hugeHeapBytesPerClient * clientCount)
+	clientCount, inFlightCount := assignment.CountClients()
+	loadBytes := max(heapBytesPerClient*clientCount, heapBytesPerRequest*inFlightCount) +
+		heapBytesPerOrder*assignment.OrderCount*assignment.StreamCount/assignment.TotalStreamCount
+	w.ballast = make([]byte, loadBytes/2)
+	heap.AdviseHugePages(setupBytesPerClient*clientCount + loadBytes)
 	load, err := generator.New(assignment, generator.Environment{
 		Cluster: cluster, NodeCredentials: nodeCredentials,
 		TLS: w.credential.NewTLSConfig(), Token: w.credential.GetToken(), ClockOffset: w.estimator.offset,
@@ -372,7 +379,7 @@ func (w *worker) startGenerator(ctx context.Context, assignment *generator.Assig
 	context.AfterFunc(ctx, load.Close)
 	err = load.Connect()
 	runtime.GC() // The garbage of the handshakes would otherwise start a collection during the load.
-	heap.Prefault(heapBytesPerClient * clientCount)
+	heap.Prefault(loadBytes)
 	return load, err
 }
 
