@@ -370,6 +370,10 @@ func (c *coordinator) runSchedule(ctx context.Context, start time.Duration, phas
 // runFinalChecks ends the history with a read of every seat and compares the replicas.
 func (c *coordinator) runFinalChecks(ctx context.Context) error {
 	c.samplers.stopTasks()
+	if c.restoreCPUs != nil {
+		c.restoreCPUs()
+		c.restoreCPUs = nil
+	}
 	c.report.Setup.FallbackCount = c.pipeline.aggregator.GetFallbackCount()
 	c.report.Setup.ClockErrorMs = float64(c.pipeline.maxClockError.Load()) / float64(time.Millisecond)
 	result, skipReasons := &checker.Result{}, map[checker.Check]string{}
