@@ -39,6 +39,8 @@ type Clock struct {
 	continuousTime time.Duration
 	// readTime is the latest monotonic time that New or recordJump has seen.
 	readTime time.Duration
+	// startTime is the monotonic time of New.
+	startTime time.Duration
 	estimate
 	peers        [wire.MaxReplicaCount]peerClocks
 	sampleBuffer [wire.MaxReplicaCount]*rateSample
@@ -82,7 +84,7 @@ type peerClocks struct {
 // New returns a Clock without an estimate.
 func New(config Config) *Clock {
 	monotonic, _ := config.GetTime()
-	return &Clock{config: config, readTime: monotonic}
+	return &Clock{config: config, readTime: monotonic, startTime: monotonic}
 }
 
 // Tick is called every TickInterval. isPrimary says that the replica is the primary in normal status.
@@ -131,9 +133,10 @@ func (c *Clock) getTimeView(commitView uint64) uint64 {
 	return c.view
 }
 
-// DescribeState sets Clock, Monotonic, TimeEstimate and TimeView. state.CommitView is set already.
+// DescribeState sets Clock, Monotonic, BootID, ProcessAge, TimeEstimate and TimeView. state.CommitView is set already.
 func (c *Clock) DescribeState(state *wire.ReplicaState) {
 	state.Monotonic, state.Clock = c.config.GetTime()
+	state.BootID, state.ProcessAge = c.config.BootID, state.Monotonic-c.startTime
 	state.TimeEstimate, state.TimeView = c.offset+int64(state.Monotonic), c.getTimeView(state.CommitView)
 	if c.recordJump(state.Monotonic, false); c.unconfirmedInterval > 0 && state.TimeView != 0 {
 		state.TimeEstimate, state.TimeView = withheldEstimate, 0
@@ -152,8 +155,7 @@ func (c *Clock) ObserveMessage(index int, state *wire.ReplicaState, now time.Dur
 	echo := state.Echoes[c.config.Index]
 	peer.roundTrip = int64(max(now-echo.SendTime-echo.HoldTime, 0))
 	peer.hasRoundTrip = echo != (wire.Echo{}) && echo.SendTime <= now
-	if peer.hasRoundTrip && (peer.rate.tick != c.tick || c.unconfirmedInterval > 0) && !c.shouldDeferSample(peer) {
-		c.sampleRate(peer, int64(state.Monotonic-now), echo.SendTime)
+	if peer.hasRoundTrip && (peer.rate.tick != c.tick || c.unconfirmedInterval > 0) && c.sampleRate(peer, state, now) {
 		c.correctRate(now)
 		c.confirmInterval()
 	}

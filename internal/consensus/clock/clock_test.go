@@ -187,3 +187,10 @@ func TestRebootedMajorityWithSlowWallClocksLooksLikeAJump(t *testing.T) {
 		t.Errorf("the logged times are %v, expected equal values", loggedTimes)
 	}
 }
+
+func TestSlowWallClocksOfARebootedMajorityDoNotRefuteAPause(t *testing.T) {
+	r := newPausedPrimary(t)
+	r.receiveAfterRebootWithSlowWallClock(1)
+	r.receiveAfterRebootWithSlowWallClock(2)
+	r.expectTimeError(0)
+}

@@ -13,8 +13,10 @@ const maxRateLead = int64(2 * TickInterval)
 
 // rateSample is the comparison of a peer's monotonic clock with the local one.
 type rateSample struct {
-	exists      bool
-	incarnation uint64
+	exists              bool
+	incarnation, bootID uint64
+	// receiveTime is the local monotonic time of the sample.
+	receiveTime time.Duration
 	// echoTime is the send time of the last local message that the peer had, and tick is when it last changed.
 	echoTime time.Duration
 	tick     int
@@ -52,25 +54,20 @@ func (c *Clock) hasRateSample(peer *peerClocks) bool {
 		c.tick-peer.rate.tick <= c.config.FailureTicks
 }
 
-// shouldDeferSample reports whether peer has restarted, and the other peers can check unconfirmedInterval without it.
-// sampleRate would use its wall clock, which may have stepped.
-func (c *Clock) shouldDeferSample(peer *peerClocks) bool {
-	if c.unconfirmedInterval == 0 || peer.rate.incarnation == peer.incarnation {
-		return false
-	}
-	return 1+len(c.appendRateSamples(c.sampleBuffer[:0])) >= c.getMajority()
-}
-
 // sampleRate takes the lower bound that the peer's last message gives. The bounds of two clocks with the same rate
 // always overlap, whatever the delays, so only the distance between them counts as drift.
-func (c *Clock) sampleRate(peer *peerClocks, minOffset int64, echoTime time.Duration) {
+func (c *Clock) sampleRate(peer *peerClocks, state *wire.ReplicaState, now time.Duration) (isSampled bool) {
+	minOffset, echoTime := int64(state.Monotonic-now), state.Echoes[c.config.Index].SendTime
 	sample, maxOffset, isContinued := &peer.rate, minOffset+peer.roundTrip, c.hasRateSample(peer)
 	drift := max(minOffset-sample.maxOffset, 0) + min(maxOffset-sample.minOffset, 0)
 	switch {
 	case !sample.exists:
 		drift, *sample = 0, rateSample{minOffset: minOffset, maxOffset: maxOffset}
-	case sample.incarnation != peer.incarnation: // After a reboot, only the peer's wall clock continues.
-		drift = max(min(drift, -drift), peer.wallOffset+peer.roundTrip-sample.wallOffset)
+	case sample.incarnation != peer.incarnation:
+		var shouldDefer bool
+		if drift, shouldDefer = c.measureRestartDrift(peer, state, now, drift); shouldDefer {
+			return false
+		}
 		sample.minOffset, sample.maxOffset = minOffset, maxOffset
 	}
 	if !isContinued && sample.lead > 0 { // A new estimate or the slew may have made up for it.
@@ -86,10 +83,11 @@ func (c *Clock) sampleRate(peer *peerClocks, minOffset int64, echoTime time.Dura
 	if echoTime != sample.echoTime {
 		sample.echoTime, sample.tick = echoTime, c.tick
 	}
-	sample.exists, sample.incarnation = true, peer.incarnation
+	sample.exists, sample.incarnation, sample.bootID, sample.receiveTime = true, peer.incarnation, state.BootID, now
 	sample.minOffset = clamp(sample.minOffset, minOffset, maxOffset)
 	sample.maxOffset = clamp(sample.maxOffset, minOffset, maxOffset)
 	sample.wallOffset, sample.uncertainty = peer.wallOffset, sample.minOffset-minOffset
+	return true
 }
 
 // appendRateSamples appends those with a short round trip if they complete a majority, and otherwise all.

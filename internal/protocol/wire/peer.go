@@ -156,6 +156,10 @@ type ReplicaState struct {
 	TimeEstimate int64
 	TimeView     uint64
 	Monotonic    time.Duration
+	// BootID identifies the clock Monotonic, or is 0. ProcessAge is the time since Incarnation was drawn.
+	// Both are 0 before LinkVersion4.
+	BootID     uint64
+	ProcessAge time.Duration
 	// Echoes has a zero entry for the sender, and for each peer from which it has received nothing.
 	Echoes [MaxReplicaCount]Echo
 	// LatencyEstimate is the latency that the sender would add as the primary.

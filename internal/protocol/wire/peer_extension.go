@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 )
 
 // From LinkVersion4, the fixed header of a peer message is followed by an extension: its size as a u16, and then the
@@ -13,13 +14,13 @@ const (
 	// peerExtensionFlag, in byte 6 of the fixed header, says that an extension follows.
 	peerExtensionFlag = 1 << 6
 	// peerExtensionFieldsSize is the size of the fields that this build knows.
-	peerExtensionFieldsSize = 8 + checkpointReportSize
+	peerExtensionFieldsSize = 3*8 + checkpointReportSize
 	peerExtensionSize       = 2 + peerExtensionFieldsSize
 )
 
 func appendPeerExtension(buffer []byte, state *ReplicaState) []byte {
 	buffer = binary.LittleEndian.AppendUint16(buffer, peerExtensionFieldsSize)
-	buffer = appendUint64s(buffer, state.MembershipEpoch)
+	buffer = appendUint64s(buffer, state.MembershipEpoch, state.BootID, uint64(state.ProcessAge))
 	return appendCheckpointReport(buffer, &state.CheckpointReport)
 }
 
@@ -31,6 +32,7 @@ func (c *cursor) readPeerExtension(state *ReplicaState) error {
 	copy(fields[:], c.readBytes(int(c.readUint16())))
 	input := cursor(fields[:])
 	state.MembershipEpoch = input.readUint64()
+	state.BootID, state.ProcessAge = input.readUint64(), time.Duration(input.readUint64())
 	state.CheckpointReport = input.readCheckpointReport()
 	return nil
 }
