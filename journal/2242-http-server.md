@@ -38,6 +38,9 @@ loop around `http.ReadRequest`, which is also the parser that it had before. `Te
 | Counts | | 39, 29, 32 |
 | Seat map | | 37, 30, 34 |
 
+Attempt 4 has no quiet run. **Seat maps have become more expensive**, because the second parser allocated nothing and skipped the router. Three
+alternating runs on a loaded machine gave 24, 35 and 19 µs for d0ef514a, and 74, 31 and 28 after attempt 4.
+
 ## Profile
 
 The shares after attempt 3, scaled to 52 and 30 µs. No function has more than 6% by itself.
