@@ -45,7 +45,7 @@ func ParseOffset(text string) (Offset, error) { return logclient.ParseOffset(tex
 // effect on the returned subscription, which the caller must Close.
 func Subscribe(ctx context.Context, config SubscribeConfig) (*Subscription, error) {
 	config.Application = wire.DefaultApplication
-	return logclient.SubscribeWithResolver(ctx, config, decodeChange, nameCache{}.resolveNames)
+	return logclient.SubscribeWithResolver(ctx, config, decodeChange, NewNameResolver())
 }
 
 // ForgetConsumer makes every replica stop tracking config.ConsumerName, which ends its alerts. Stop the consumer
@@ -87,6 +87,13 @@ func (c *Change) GetChannel() uint8 {
 		return 0
 	}
 	return uint8(c.Event.TimeoutSeconds)
+}
+
+// DecodeChange converts a change that package logclient has delivered from a ticketing cluster. NewNameResolver adds
+// its names.
+func DecodeChange(raw *logclient.Change) (change Change) {
+	decodeChange(&change, raw.Offset, raw.Timestamp, &raw.Record, &raw.Result)
+	return change
 }
 
 func decodeChange(change *Change, offset Offset, timestamp int64, record *logclient.Record, _ *logclient.Result) {

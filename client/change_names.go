@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -15,6 +16,9 @@ var publicAllocationName = reservation.PublicAllocation.String()
 
 // nameCache has the names that one subscription has fetched, by eventview.MakeNameKey. A name never changes.
 type nameCache map[uint64]string
+
+// NewNameResolver returns a function that sets the Credential, Allocation and PriceLevel of one history's changes.
+func NewNameResolver() logclient.NameResolver[Change] { return nameCache{}.resolveNames }
 
 // resolveNames is a logclient.NameResolver.
 func (c nameCache) resolveNames(changes []Change, fetchNames func(keys []uint64) ([]string, error)) error {

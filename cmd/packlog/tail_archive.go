@@ -132,8 +132,13 @@ func (f *tailFlags) printHistory(
 	command *cobra.Command, application *packlog.Application, limits config.Limits, history *archive.History,
 	from logclient.Offset, points []backup.RestorePoint,
 ) error {
-	newState := func() (*replay.State, error) { return replay.NewState(application, limits) }
-	writer, appendOp := bufio.NewWriterSize(command.OutOrStdout(), pipeSize), f.selectOpFormat(application.Name)
+	var lastState *replay.State
+	newState := func() (_ *replay.State, err error) {
+		lastState, err = replay.NewState(application, limits)
+		return lastState, err
+	}
+	writer := bufio.NewWriterSize(command.OutOrStdout(), pipeSize)
+	appendOp := f.selectOpFormat(application.Name, func() *replay.State { return lastState })
 	printOp := func(header *wire.PrepareHeader, changes executor.Changes) error {
 		for _, point := range points {
 			if from.Op <= point.LastOp && point.LastOp < header.Op && len(changes.Records) > 0 {

@@ -12,9 +12,10 @@ import (
 	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/internal/eventlog/eventjson"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -47,8 +48,9 @@ func (f *tailFlags) checkFormatFlags(application string) error {
 // opFormat appends the changes of one op from offset on.
 type opFormat func(output []byte, offset logclient.Offset, timestamp int64, changes executor.Changes) []byte
 
-// selectOpFormat returns the format of printChanges for a replayed op of ticketing or of an event log.
-func (f *tailFlags) selectOpFormat(application string) opFormat {
+// selectOpFormat returns the format of printChanges for a replayed op of ticketing or of an event log. getState
+// returns the state after that op.
+func (f *tailFlags) selectOpFormat(application string, getState func() *replay.State) opFormat {
 	if application == eventlog.ApplicationName {
 		return newOpFormat(selectEventFormat(f.encoding), func(raw *logclient.Change) eventlog.Entry {
 			entry := eventlog.Entry{Timestamp: raw.Timestamp, Event: raw.Record}
@@ -56,11 +58,15 @@ func (f *tailFlags) selectOpFormat(application string) opFormat {
 			return entry
 		})
 	}
-	return newOpFormat(selectTicketFormat(f.show), func(raw *logclient.Change) client.Change {
-		change := client.Change{Offset: raw.Offset, Timestamp: raw.Timestamp}
-		change.State, change.ExpiresAt = eventview.DecodeChange(&raw.Record, &change.Event)
-		return change
-	})
+	appendBatch, resolveNames := selectTicketFormat(f.show), client.NewNameResolver()
+	findNames := func(keys []uint64) ([]string, error) {
+		machine, _ := getState().Machine.(*inventory.Machine)
+		return machine.FindNames(0, keys), nil
+	}
+	return newOpFormat(func(output []byte, batch client.ChangeBatch) []byte {
+		_ = resolveNames(batch.Changes, findNames) // It returns only the errors of findNames.
+		return appendBatch(output, batch)
+	}, client.DecodeChange)
 }
 
 func newOpFormat[C any](

@@ -54,6 +54,9 @@ func (h *Handler) serveCatalogEdit(writer http.ResponseWriter, request *http.Req
 		http.Error(writer, "the body is not a catalog edit that a replica proposes", http.StatusBadRequest)
 		return
 	}
+	if edit.RecordUploads == nil { // There are several of those per second.
+		h.options.Logger.Info("catalog edit", "credential", principal.Name, "remote_address", request.RemoteAddr)
+	}
 	if _, err := h.options.Replica.ProposeSystemOp(request.Context(), op); errors.Is(err, system.ErrRejected) {
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 	} else if err != nil {

@@ -146,7 +146,7 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 			http.Error(writer, fmt.Sprintf("this address belongs to %s, but the %s header is %q", ownTarget,
 				targetHeader, target), http.StatusMisdirectedRequest)
 		default:
-			if changesState {
+			if changesState && request.URL.Path != catalogEditsPath {
 				h.options.Logger.Info("operator call", "path", request.URL.Path, "credential", principal.Name,
 					"remote_address", request.RemoteAddr)
 			}
