@@ -407,14 +407,14 @@ func (s *Subscription[C]) readFromReplica(ctx context.Context, index int) (wasSe
 	for openTime := time.Now(); !s.isAtEnd(); {
 		progress.waitCount.Add(1)
 		batch, err := s.reader.readBatch()
-		if err == nil {
-			err = s.resolveBatchNames(streamContext, index, batch.Changes)
-		}
 		progress.waitCount.Add(1)
 		if err != nil {
 			// A snapshot never waits for a commit.
 			wasWaiting := !isSnapshot && (streamContext.Err() != nil || time.Since(openTime) >= minServedStreamDuration)
 			return wasServed || wasWaiting, cmp.Or(context.Cause(streamContext), err)
+		}
+		if err := s.resolveBatchNames(streamContext, index, batch.Changes); err != nil {
+			return wasServed, err
 		}
 		if s.isStartPruned(ctx, index) {
 			return false, fmt.Errorf("%w: the ops after its history were pruned", ErrOffsetNotRetained)

@@ -248,7 +248,7 @@ func (m *Machine) ApplyBatch(batch packlog.Batch, results []byte) {
 	} else {
 		m.Execute(batch.Events, results, batch.IsPrivileged)
 	}
-	m.channel, m.actorLimits.IsOwnerOnly = 0, false
+	m.channel = 0
 	if m.calendarOffset != 0 {
 		m.convertResultTimes(results)
 	}
