@@ -58,6 +58,9 @@ func (m *Machine) sweepEndedHolds() {
 func (m *Machine) sweepEndedHoldPage(page uint32, forgets bool) (stepCount int) {
 	t := &m.endedHolds
 	partition, earliestExpiry := t.pages.get(page).Partition, m.now+t.retentionSeconds
+	if forgets {
+		m.prefetchPageReservations(page)
+	}
 	for index := page * recordsPerPage; index < (page+1)*recordsPerPage; index++ {
 		if !t.isRecordUsed(index) {
 			continue
@@ -85,4 +88,20 @@ func (m *Machine) sweepEndedHoldPage(page uint32, forgets bool) (stepCount int) 
 		t.releaseIfEmptyRoot(page)
 	}
 	return stepCount + stepsPerSweptPage
+}
+
+// prefetchPageReservations overlaps the cache misses of the lookups that decide which records of page are forgotten.
+func (m *Machine) prefetchPageReservations(page uint32) {
+	t, reservations := &m.endedHolds, &m.reservations
+	indexes := m.sweptIndexes[:0]
+	for index := page * recordsPerPage; index < (page+1)*recordsPerPage; index++ {
+		if t.isRecordUsed(index) {
+			indexes = append(indexes, reservations.getBucket(t.records.get(index).ReservationHash))
+		}
+	}
+	reservations.buckets.prefetchAll(indexes)
+	for offset, bucket := range indexes {
+		indexes[offset] = *reservations.buckets.get(bucket)
+	}
+	reservations.nodes.prefetchAll(indexes)
 }

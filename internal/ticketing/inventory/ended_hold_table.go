@@ -154,6 +154,7 @@ type endedHoldState struct {
 	currentSeed  reservationSeed
 
 	abandonedBuffers
+	sweptIndexes [recordsPerPage]uint32 // The buffer of prefetchPageReservations.
 }
 
 func newEndedHoldState(store *statestore.Store, undo *undoLog, maxRecordCount int, limits *Limits) endedHoldState {
