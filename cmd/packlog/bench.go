@@ -127,13 +127,13 @@ func getIfChanged[T any](command *cobra.Command, flagName string, value *T) *T {
 	return nil
 }
 
-// newDefaultWorkload omits the parts of the tour that the flags or a running cluster have no room for.
+// newDefaultWorkload shrinks the tour to a lower --rate, and omits what the flags or a running cluster do not support.
 func (f *benchFlags) newDefaultWorkload(command *cobra.Command) *workload.Workload {
 	w := workload.NewDefault(runtime.GOMAXPROCS(0))
-	if command.Flags().Changed("rate") {
-		scale := min(f.rate/w.GetPeakRate(), 1)
-		w.Readers.SeatMapsPerS *= max(scale, 0)
-		w.Readers.ShowReadsPerS *= max(scale, 0)
+	if scale := f.rate / w.GetPeakRate(); scale > 0 && scale < 1 {
+		w.Readers.SeatMapsPerS *= scale
+		w.Readers.ShowReadsPerS *= scale
+		w.Inventory.ShowCount = max(int(float64(w.Inventory.ShowCount)*scale), 1)
 	}
 	if groups := w.Clients.Groups; command.Flags().Changed("clients") && f.clientCount < len(groups) {
 		groups[0].ClientFraction, groups[0].RequestFraction, w.Clients.Groups = 1, 1, groups[:1]
