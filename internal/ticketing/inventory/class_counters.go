@@ -11,8 +11,10 @@ import (
 // indexedSection is the part of the seatIndex for one seated section.
 type indexedSection struct {
 	counters []classCounter // In ascending order of code.
-	groups   []indexedGroup
-	parts    []counterPart // Ordered by counter, then by group.
+	// counterStorage backs counters in most sections, so that one prefetch covers a count.
+	counterStorage [3]classCounter
+	groups         []indexedGroup
+	parts          []counterPart // Ordered by counter, then by group.
 	// partIndexes has the indexes of parts, ordered by group.
 	partIndexes []uint32
 }
@@ -130,6 +132,7 @@ func (m *Machine) buildIndexedSection(sectionIndex uint32) *indexedSection {
 		return cmp.Or(cmp.Compare(first.code, second.code), cmp.Compare(first.group, second.group))
 	})
 	indexed.parts, indexed.partIndexes = make([]counterPart, len(parts)), make([]uint32, len(parts))
+	indexed.counters = indexed.counterStorage[:0]
 	for index, part := range parts {
 		if index == 0 || part.code != parts[index-1].code {
 			indexed.counters = append(indexed.counters,

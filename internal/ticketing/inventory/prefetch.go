@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -16,22 +17,62 @@ const (
 
 // prefetchRun is a range of seats that consecutive events of one reservation address.
 type prefetchRun struct {
-	reservationID reservation.ID
-	customerID    reservation.ID
-	show, section uint32
-	firstSeat     uint32
-	seatCount     uint32
-	isHold        bool
+	showIndex, section uint32
+	firstSeat          uint32
+	seatCount          uint32
+	owner              uint32 // An index into prefetcher.owners, unless the run is a lookup.
 }
+
+type prefetchOwner struct {
+	reservationID, customerID reservation.ID
+	showIndex                 uint32
+	isHold                    bool
+}
+
+// runKind says which tables a run needs.
+type runKind uint8
+
+const (
+	runOfLookups runKind = iota
+	runOfHolds
+	runOfUpdates
+	runOfCounts
+	runWithoutSection
+	runKindCount
+)
+
+var runKinds = func() (kinds [256]runKind) {
+	for value := range kinds {
+		switch operation := reservation.Operation(value); {
+		case operation == reservation.OperationHold:
+			kinds[value] = runOfHolds
+		case operation == reservation.OperationLookupAvailability, operation == reservation.OperationHoldBestAvailable:
+			kinds[value] = runOfCounts
+		case operation == reservation.OperationHoldInShow, operation.IsWholeReservation():
+			kinds[value] = runWithoutSection
+		case !operation.IsReadOnly():
+			kinds[value] = runOfUpdates
+		}
+	}
+	return kinds
+}()
 
 // prefetcher holds indexes that are only hints: they may be wrong, but they are within their tables.
 type prefetcher struct {
-	runCount int
-	runs     [maxPrefetchedRunCount]prefetchRun
+	runCount, ownerCount uint32
+	runCounts            [runKindCount]uint32
+	runs                 [runKindCount][maxPrefetchedRunCount]prefetchRun
+	owners               [maxPrefetchedRunCount]prefetchOwner
 	// Each pass replaces the indexes in a buffer by those of the next table.
-	sections, chains, slots, tickets, scratch [maxPrefetchedRunCount * maxSeatsPerRun]uint32
-	tombstones                                [maxPrefetchedRunCount]uint32
-	homes                                     [maxPrefetchedRunCount]prefetchedHome
+	sections                              [runKindCount][maxPrefetchedRunCount]uint32
+	slots                                 [runOfCounts][2 * maxPrefetchedRunCount]uint32
+	chains, tickets, readTickets, scratch [maxPrefetchedRunCount * maxSeatsPerRun]uint32
+	tombstones                            [maxPrefetchedRunCount]uint32
+	homes                                 [maxPrefetchedRunCount]prefetchedHome
+}
+
+func (p *prefetcher) getRuns(kind runKind) ([]prefetchRun, []uint32) {
+	return p.runs[kind][:p.runCounts[kind]], p.sections[kind][:p.runCounts[kind]]
 }
 
 type prefetchedHome struct {
@@ -55,25 +96,40 @@ func (m *Machine) PrefetchBatches(commands []byte) {
 		if header.operation == 0 {
 			m.announceEvents(eventview.ViewEvents(commands[commandHeaderSize:header.size]))
 		} else {
-			command, run := viewRunCommand(commands), m.addPrefetchRun()
-			run.customerID, run.reservationID = command.customerID, command.reservationID
-			run.show, run.section, run.firstSeat = command.show, command.section, command.seat
-			run.seatCount, run.isHold = min(uint32(header.eventCount), maxSeatsPerRun),
-				header.operation == reservation.OperationHold
+			command := viewRunCommand(commands)
+			run := m.addPrefetchRun(header.operation, command.show, &command.reservationID, &command.customerID)
+			run.section, run.firstSeat = command.section, command.seat
+			run.seatCount = min(uint32(header.eventCount), maxSeatsPerRun)
 		}
 		commands = commands[header.size:]
 	}
 	m.prefetchAnnounced()
 }
 
-func (m *Machine) addPrefetchRun() *prefetchRun {
-	p := &m.prefetcher
+// addPrefetchRun has no branch on the operation, which is unpredictable.
+func (m *Machine) addPrefetchRun(
+	operation reservation.Operation, show uint32, reservationID, customerID *reservation.ID,
+) *prefetchRun {
+	p, kind := &m.prefetcher, runKinds[operation]
 	if p.runCount == maxPrefetchedRunCount {
 		m.prefetchAnnounced()
 	}
+	run, owner := &p.runs[kind][p.runCounts[kind]], &p.owners[p.ownerCount]
+	run.showIndex, run.owner = m.findShow(show), p.ownerCount
+	owner.reservationID, owner.customerID, owner.showIndex = *reservationID, *customerID, run.showIndex
+	owner.isHold = holdOperations>>operation&1 != 0
 	p.runCount++
-	return &p.runs[p.runCount-1]
+	p.runCounts[kind]++
+	p.ownerCount += uint32(ownedOperations >> operation & 1)
+	return run
 }
+
+// These have the bit of each operation.
+const (
+	holdOperations uint64 = 1<<reservation.OperationHold | 1<<reservation.OperationHoldBestAvailable |
+		1<<reservation.OperationHoldInShow
+	ownedOperations uint64 = 1<<reservation.OperationLookup - 1 | 1<<reservation.OperationLookupReservation
+)
 
 func (m *Machine) announceEvents(events []reservation.Event) {
 	for index := 0; index < len(events); {
@@ -83,55 +139,72 @@ func (m *Machine) announceEvents(events []reservation.Event) {
 			seatCount < maxSeatsPerRun; index++ {
 			seatCount += uint32(events[index].Quantity)
 		}
-		run := m.addPrefetchRun()
-		run.customerID, run.reservationID = first.CustomerID, first.ReservationID
-		run.show, run.section, run.firstSeat = first.Show, first.Section, first.Seat
-		run.seatCount, run.isHold = min(seatCount, maxSeatsPerRun), first.Operation == reservation.OperationHold
+		run := m.addPrefetchRun(first.Operation, first.Show, &first.ReservationID, &first.CustomerID)
+		run.section, run.firstSeat, run.seatCount = first.Section, first.Seat, min(seatCount, maxSeatsPerRun)
 	}
 }
 
 func (m *Machine) prefetchAnnounced() {
 	p := &m.prefetcher
-	runs := p.runs[:p.runCount]
-	sections, chains := p.sections[:len(runs)], p.chains[:len(runs)]
-	m.prefetchSectionIndexes(runs, sections)
-	homes := m.prefetchReservationBuckets(runs, chains)
-	tombstones := m.prefetchTombstoneBuckets(runs)
-
-	for index, position := range sections {
-		sections[index] = m.sectionIndexes.elements[position]
+	owners, chains := p.owners[:p.ownerCount], p.chains[:p.ownerCount]
+	for kind := range runWithoutSection {
+		m.prefetchSectionIndexes(p.getRuns(kind))
 	}
-	m.sections.prefetchAll(sections)
+	homes := m.prefetchReservationBuckets(owners, chains)
+	tombstones := m.prefetchTombstoneBuckets(owners)
+
+	for kind := range runWithoutSection {
+		_, sections := p.getRuns(kind)
+		for index, position := range sections {
+			sections[index] = m.sectionIndexes.elements[position]
+		}
+		m.sections.prefetchAll(sections)
+	}
+	m.prefetchCounters()
 	chains = m.reservations.prefetchChainHeads(chains)
 	tombstones = m.tombstones.prefetchChainHeads(tombstones)
 
-	slots := m.prefetchSlots(runs, sections)
+	for kind := range runOfCounts {
+		m.prefetchSlots(kind)
+	}
 	chains = m.reservations.prefetchNextNodes(chains)
 	m.tombstones.prefetchNextNodes(tombstones)
 
-	tickets := m.prefetchTickets(runs, slots)
+	tickets := m.prefetchTickets(runOfUpdates, p.tickets[:])
+	readTickets := m.prefetchTickets(runOfLookups, p.readTickets[:])
 	m.reservations.prefetchNextNodes(chains)
 
 	m.prefetchHomeRecords(homes)
-	m.prefetchFreeTickets(runs)
+	m.prefetchFreeTickets()
 	m.prefetchOwners(tickets)
-	if m.customers.getEntryCount() != 0 {
-		m.prefetchCustomers(runs, sections, tickets)
+	for index, ticketIndex := range readTickets {
+		readTickets[index] = m.tickets.elements[ticketIndex].Reservation
 	}
-	p.runCount = 0
+	m.reservations.entries.prefetchAll(readTickets)
+	if m.customers.getEntryCount() != 0 {
+		m.prefetchCustomers(tickets)
+	}
+	p.runCount, p.ownerCount, p.runCounts = 0, 0, [runKindCount]uint32{}
 }
 
-// prefetchReservationBuckets sets chains to the runs' buckets in m.reservations. It also prefetches the tags of their
-// homes in m.endedHolds, and returns the homes of the runs that are no holds.
-func (m *Machine) prefetchReservationBuckets(runs []prefetchRun, chains []uint32) []prefetchedHome {
+func (m *Machine) prefetchCounters() {
+	_, sections := m.prefetcher.getRuns(runOfCounts)
+	for _, sectionIndex := range sections {
+		prefetch.LoadValue(getOptional(m.seatIndex.sections, sectionIndex))
+	}
+}
+
+// prefetchReservationBuckets sets chains to the owners' buckets in m.reservations. It also prefetches the tags of their
+// homes in m.endedHolds, and returns the homes of those that hold nothing.
+func (m *Machine) prefetchReservationBuckets(owners []prefetchOwner, chains []uint32) []prefetchedHome {
 	homes, homeCount := &m.prefetcher.homes, uint32(0)
-	for index := range runs {
-		owner := m.findRecordOwner(&runs[index].reservationID)
+	for index := range owners {
+		owner := m.findRecordOwner(&owners[index].reservationID)
 		home := m.endedHolds.findBuckets(owner.partition, owner.hash)
 		// One call for all runs leaves many of these lines unloaded; see journal/2010-ended-holds.md.
 		m.endedHolds.tags.prefetchAll([]uint32{home.first, home.second})
 		chains[index], homes[homeCount] = m.reservations.getBucket(owner.hash), prefetchedHome{home, owner.hash}
-		homeCount += toBit(!runs[index].isHold)
+		homeCount += toBit(!owners[index].isHold)
 	}
 	m.reservations.buckets.prefetchAll(chains)
 	return homes[:homeCount]
@@ -181,16 +254,18 @@ func (h *hashIndex) prefetchNextNodes(chains []uint32) []uint32 {
 func (m *Machine) prefetchSectionIndexes(runs []prefetchRun, positions []uint32) {
 	for index := range runs {
 		run := &runs[index]
-		show := m.shows.entries.get(m.findShow(run.show))
+		show := m.shows.entries.get(run.showIndex)
 		positions[index] = show.FirstSectionIndex + run.section&-toBit(run.section < show.SectionIndexCount)
 	}
 	m.sectionIndexes.prefetchAll(positions)
 }
 
-// prefetchSlots returns the first and the last slot of each run. It sets the seatCount of a run
+// prefetchSlots stores the first and the last slot of each run. It sets the seatCount of a run
 // outside its section to 0.
-func (m *Machine) prefetchSlots(runs []prefetchRun, sections []uint32) []uint32 {
-	slots, groups := m.prefetcher.slots[:2*len(runs)], m.prefetcher.scratch[:0]
+func (m *Machine) prefetchSlots(kind runKind) {
+	runs, sections := m.prefetcher.getRuns(kind)
+	slots, groups := m.prefetcher.slots[kind][:2*len(runs)], m.prefetcher.scratch[:0]
+	classGroups := m.prefetcher.scratch[maxPrefetchedRunCount:][:0]
 	for index := range runs {
 		run, s := &runs[index], &m.sections.elements[sections[index]]
 		if uint64(run.firstSeat)+uint64(run.seatCount) > uint64(s.SlotCount) {
@@ -198,20 +273,24 @@ func (m *Machine) prefetchSlots(runs []prefetchRun, sections []uint32) []uint32 
 		}
 		firstSlot := s.FirstSlot + run.firstSeat
 		slots[2*index], slots[2*index+1] = firstSlot, firstSlot+run.seatCount-1
-		if s.HasTakenBits {
+		if kind != runOfLookups && s.HasTakenBits {
 			groups = append(groups, firstSlot/groupSize)
+		}
+		if kind == runOfHolds && s.HasClasses {
+			classGroups = append(classGroups, firstSlot/groupSize)
 		}
 	}
 	m.slots.prefetchAll(slots)
 	m.slotGroups.prefetchAll(groups)
-	return slots
+	m.classGroups.prefetchAll(classGroups)
 }
 
 // prefetchTickets returns the tickets of the runs' seats. A hold reads no ticket unless it is a retry.
-func (m *Machine) prefetchTickets(runs []prefetchRun, slots []uint32) []uint32 {
-	tickets, count := &m.prefetcher.tickets, uint32(0)
+func (m *Machine) prefetchTickets(kind runKind, tickets []uint32) []uint32 {
+	runs, _ := m.prefetcher.getRuns(kind)
+	slots, count := &m.prefetcher.slots[kind], uint32(0)
 	for index := range runs {
-		for _, seatSlot := range m.slots.getRange(slots[2*index], runs[index].seatCount&-toBit(!runs[index].isHold)) {
+		for _, seatSlot := range m.slots.getRange(slots[2*index], runs[index].seatCount) {
 			tickets[count] = seatSlot.Ticket
 			count += toBit(seatSlot.Ticket != 0)
 		}
@@ -221,10 +300,11 @@ func (m *Machine) prefetchTickets(runs []prefetchRun, slots []uint32) []uint32 {
 }
 
 // prefetchFreeTickets prefetches the tickets that the holds take if nothing is released in between.
-func (m *Machine) prefetchFreeTickets(runs []prefetchRun) {
-	var holdCount uint32
+func (m *Machine) prefetchFreeTickets() {
+	runs, _ := m.prefetcher.getRuns(runOfHolds)
+	holdCount := uint32(maxSeatsPerRun) // For the searches, most of which fail.
 	for index := range runs {
-		holdCount += runs[index].seatCount & -toBit(runs[index].isHold)
+		holdCount += runs[index].seatCount
 	}
 	freeCount := m.header.get(0).getFreeTicketCount()
 	reusedCount := min(holdCount, freeCount)
@@ -247,30 +327,33 @@ func (m *Machine) prefetchOwners(tickets []uint32) {
 }
 
 // prefetchTombstoneBuckets returns the buckets that Machine.hasTombstone reads for the holds.
-func (m *Machine) prefetchTombstoneBuckets(runs []prefetchRun) []uint32 {
+func (m *Machine) prefetchTombstoneBuckets(owners []prefetchOwner) []uint32 {
 	if m.tombstones.getEntryCount() == 0 {
 		return nil
 	}
 	buckets, count := &m.prefetcher.tombstones, uint32(0)
-	for index := range runs {
-		showIndex := m.findShow(runs[index].show)
-		hash := hashTombstone(m.getCurrentSeed(), hashID(m.getCurrentSeed(), &runs[index].reservationID),
+	for index := range owners {
+		showIndex := owners[index].showIndex
+		hash := hashTombstone(m.getCurrentSeed(), hashID(m.getCurrentSeed(), &owners[index].reservationID),
 			showIndex, keyFlagFirst)
 		buckets[count] = m.tombstones.getBucket(hash)
-		count += toBit(runs[index].isHold) & toBit(*m.tombstoneCounts.get(showIndex) != 0)
+		count += toBit(owners[index].isHold) & toBit(*m.tombstoneCounts.get(showIndex) != 0)
 	}
 	m.tombstones.buckets.prefetchAll(buckets[:count])
 	return buckets[:count]
 }
 
-// prefetchCustomers prefetches what holds and releases need in a show with a customer limit.
-func (m *Machine) prefetchCustomers(runs []prefetchRun, sections, tickets []uint32) {
+// prefetchCustomers prefetches what holds of free seats and releases need in a show with a customer limit.
+func (m *Machine) prefetchCustomers(tickets []uint32) {
 	p := &m.prefetcher
 	m.customerLinks.prefetchAll(tickets)
-	chains := p.chains[:len(runs)]
+	runs, _ := p.getRuns(runOfHolds)
+	chains := p.chains[:0]
 	for index := range runs {
-		chains[index] = m.customers.getBucket(m.hashCustomer(m.getCurrentSeed(), m.sections.get(sections[index]).Show,
-			&runs[index].customerID))
+		if owner := &p.owners[runs[index].owner]; m.slots.get(p.slots[runOfHolds][2*index]).Expiry <= m.now {
+			hash := m.hashCustomer(m.getCurrentSeed(), owner.showIndex, &owner.customerID)
+			chains = append(chains, m.customers.getBucket(hash))
+		}
 	}
 	m.customers.buckets.prefetchAll(chains)
 	customers := p.scratch[:len(tickets)]

@@ -40,8 +40,9 @@ func (s *sectionSelection) findRange(keys []uint64) (first, end int) {
 
 // indexedShow is the part of the seatIndex for one show.
 type indexedShow struct {
-	codes   []reservation.ClassCode // Those of classes, in ascending order.
 	classes []*indexedClass
+	// classNumbers has 1 + the index into classes, or 0, for each getClassKey up to the highest of the show.
+	classNumbers []uint16
 	// sectionKeys has the keys of each seated section, best first. An index into it is a section's position.
 	sectionKeys [][orderingCount]uint64
 	sortedKeys  [orderingCount][]uint64 // Each is nil until it is needed.
@@ -155,18 +156,28 @@ func (m *Machine) buildIndexedShow(showIndex uint32) *indexedShow {
 	return indexed
 }
 
+// getClassKey moves the price level to the low bits, so that the usual classes have small keys.
+func getClassKey(code reservation.ClassCode) int {
+	kind := 2*code.GetAllocationNumber() + uint32(code/reservation.ClassAccessible)
+	return int(kind*(reservation.MaxPriceLevelCount+1) + code.GetPriceLevelNumber())
+}
+
 func (indexed *indexedShow) addMember(member classMember) {
-	index, exists := slices.BinarySearch(indexed.codes, member.counter.code)
-	if !exists {
-		indexed.codes = slices.Insert(indexed.codes, index, member.counter.code)
-		indexed.classes = slices.Insert(indexed.classes, index, &indexedClass{})
+	key := getClassKey(member.counter.code)
+	indexed.classNumbers = append(indexed.classNumbers, make([]uint16, max(0, key+1-len(indexed.classNumbers)))...)
+	if indexed.classNumbers[key] == 0 {
+		indexed.classes = append(indexed.classes, &indexedClass{})
+		indexed.classNumbers[key] = uint16(len(indexed.classes))
 	}
-	class := indexed.classes[index]
+	class := indexed.classes[indexed.classNumbers[key]-1]
 	class.members, member.counter.class = append(class.members, member), class
 }
 
 // hasSection reports whether selection has a seated section.
 func (indexed *indexedShow) hasSection(selection *sectionSelection) bool {
+	if selection.ordering == orderingByRank {
+		return len(indexed.sectionKeys) != 0
+	}
 	keys := indexed.sortedKeys[selection.ordering]
 	if keys == nil {
 		for _, sectionKeys := range indexed.sectionKeys {
@@ -181,11 +192,11 @@ func (indexed *indexedShow) hasSection(selection *sectionSelection) bool {
 
 // findTree returns nil if code selects no seat of the show.
 func (indexed *indexedShow) findTree(code reservation.ClassCode, ordering ordering) *counterTree {
-	index, exists := slices.BinarySearch(indexed.codes, code)
-	if !exists {
+	key := getClassKey(code)
+	if key >= len(indexed.classNumbers) || indexed.classNumbers[key] == 0 {
 		return nil
 	}
-	class := indexed.classes[index]
+	class := indexed.classes[indexed.classNumbers[key]-1]
 	if class.trees[ordering].nodes == nil {
 		class.trees[ordering] = indexed.buildTree(slices.Clone(class.members), ordering)
 	}
