@@ -42,14 +42,15 @@ func (m *Machine) holdInShow(event *reservation.Event, result *reservation.Resul
 // parseShowSearch validates the event, and sets the arguments of the zero search.
 func (m *Machine) parseShowSearch(search *showSearch, event *reservation.Event, showIndex uint32) reservation.Status {
 	if first, last, isSet := event.GetSectionRange(); isSet {
-		search.selection = sectionSelection{orderingByID, uint64(first), uint64(last)}
+		search.selection = sectionSelection{ordering: orderingByID, firstKey: uint64(first), lastKey: uint64(last)}
 	} else if hash, isSet := event.GetSectionGroupHash(); isSet {
-		search.selection = sectionSelection{orderingByGroup, max(hash, 1), hash} // 0 is no group's hash.
+		search.selection = sectionSelection{ordering: orderingByGroup, groupHash: hash}
 	}
 	levelDigest, hasLevels := event.GetPriceLevelDigest()
 	switch {
 	case event.Seat > reservation.MaxLineIndex, hasLevels && levelDigest.IsZero(),
 		event.Section&^reservation.SearchPriceLevels > reservation.SearchSectionGroup,
+		search.selection.ordering == orderingByGroup && search.selection.groupHash == 0,
 		search.selection.firstKey > search.selection.lastKey:
 		return reservation.StatusInvalidValue
 	case event.TimeoutSeconds > reservation.MaxTimeoutSeconds:
@@ -95,7 +96,7 @@ func (m *Machine) holdInBestSection(
 		return status
 	}
 	indexed := m.getIndexedShow(showIndex)
-	if !indexed.hasSection(&search.selection) {
+	if !indexed.resolveSelection(&search.selection) {
 		return reservation.StatusSectionNotFound
 	}
 	m.searchShow(indexed, search)

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -19,10 +18,13 @@ const (
 	orderingCount
 )
 
+const positionBitCount = 16
+
 // sectionSelection has the sections whose key in ordering is from firstKey to lastKey. The zero value has all.
 type sectionSelection struct {
 	ordering          ordering
 	firstKey, lastKey uint64
+	groupHash         uint64 // resolveSelection converts it to the keys.
 }
 
 // findRange returns the range of the selected keys among the sorted keys.
@@ -31,9 +33,6 @@ func (s *sectionSelection) findRange(keys []uint64) (first, end int) {
 		return 0, len(keys)
 	}
 	first, _ = slices.BinarySearch(keys, s.firstKey)
-	if s.lastKey == math.MaxUint64 {
-		return first, len(keys)
-	}
 	end, _ = slices.BinarySearch(keys, s.lastKey+1)
 	return first, end
 }
@@ -45,7 +44,8 @@ type indexedShow struct {
 	classNumbers []uint16
 	// sectionKeys has the keys of each seated section, best first. An index into it is a section's position.
 	sectionKeys [][orderingCount]uint64
-	sortedKeys  [orderingCount][]uint64 // Each is nil until it is needed.
+	orders      [orderingCount]sectionOrder // Each is empty until it is needed.
+	groupKeys   map[uint64]uint64           // By sectionRanking.GroupHash. No section has key 0.
 }
 
 // indexedClass has the counters of a show that have one code.
@@ -142,11 +142,15 @@ func (m *Machine) buildIndexedShow(showIndex uint32) *indexedShow {
 		}
 	}
 	slices.Sort(rankedIDs) // The subtraction has made rank 0 the highest value.
-	indexed := &indexedShow{sectionKeys: make([][orderingCount]uint64, len(rankedIDs))}
+	indexed := &indexedShow{sectionKeys: make([][orderingCount]uint64, len(rankedIDs)), groupKeys: map[uint64]uint64{}}
 	for position, rankedID := range rankedIDs {
 		sectionIndex := m.findSectionIndex(showIndex, uint32(rankedID))
+		groupHash := m.sectionRankings.get(sectionIndex).GroupHash
+		if indexed.groupKeys[groupHash] == 0 {
+			indexed.groupKeys[groupHash] = uint64(position + 1)
+		}
 		indexed.sectionKeys[position] = [orderingCount]uint64{
-			orderingByID: uint64(uint32(rankedID)), orderingByGroup: m.sectionRankings.get(sectionIndex).GroupHash,
+			orderingByID: uint64(uint32(rankedID)), orderingByGroup: indexed.groupKeys[groupHash],
 		}
 		counters := m.getIndexedSection(sectionIndex).counters
 		for index := range counters {
@@ -173,21 +177,40 @@ func (indexed *indexedShow) addMember(member classMember) {
 	class.members, member.counter.class = append(class.members, member), class
 }
 
-// hasSection reports whether selection has a seated section.
-func (indexed *indexedShow) hasSection(selection *sectionSelection) bool {
+// resolveSelection sets the keys of a group, and reports whether selection has a seated section.
+func (indexed *indexedShow) resolveSelection(selection *sectionSelection) bool {
 	if selection.ordering == orderingByRank {
 		return len(indexed.sectionKeys) != 0
 	}
-	keys := indexed.sortedKeys[selection.ordering]
-	if keys == nil {
-		for _, sectionKeys := range indexed.sectionKeys {
-			keys = append(keys, sectionKeys[selection.ordering])
-		}
-		slices.Sort(keys)
-		indexed.sortedKeys[selection.ordering] = keys
+	if selection.ordering == orderingByGroup {
+		key := indexed.groupKeys[selection.groupHash]
+		selection.firstKey, selection.lastKey = key, key
 	}
-	first, end := selection.findRange(keys)
+	first, end := selection.findRange(indexed.getOrder(selection.ordering).keys)
 	return first < end
+}
+
+// sectionOrder has the seated sections of a show in ascending order of key, then of position.
+type sectionOrder struct {
+	keys      []uint64
+	positions []uint16
+}
+
+func (indexed *indexedShow) getOrder(ordering ordering) *sectionOrder {
+	order, count := &indexed.orders[ordering], len(indexed.sectionKeys)
+	if order.keys != nil {
+		return order
+	}
+	order.keys, order.positions = make([]uint64, count), make([]uint16, count)
+	// A sort of integers is several times as fast as one with a comparison function.
+	for position := range count {
+		order.keys[position] = indexed.sectionKeys[position][ordering]<<positionBitCount | uint64(position)
+	}
+	slices.Sort(order.keys)
+	for index, key := range order.keys {
+		order.keys[index], order.positions[index] = key>>positionBitCount, uint16(key)
+	}
+	return order
 }
 
 // findTree returns nil if code selects no seat of the show.
@@ -198,17 +221,24 @@ func (indexed *indexedShow) findTree(code reservation.ClassCode, ordering orderi
 	}
 	class := indexed.classes[indexed.classNumbers[key]-1]
 	if class.trees[ordering].nodes == nil {
-		class.trees[ordering] = indexed.buildTree(slices.Clone(class.members), ordering)
+		class.trees[ordering] = indexed.buildTree(class.members, ordering)
 	}
 	return &class.trees[ordering]
 }
 
-// buildTree sorts members.
 func (indexed *indexedShow) buildTree(members []classMember, ordering ordering) counterTree {
-	getKey := func(member classMember) uint64 { return indexed.sectionKeys[member.position][ordering] }
-	slices.SortFunc(members, func(first, second classMember) int {
-		return cmp.Or(cmp.Compare(getKey(first), getKey(second)), cmp.Compare(first.position, second.position))
-	})
+	if ordering != orderingByRank {
+		counters := make([]*classCounter, len(indexed.sectionKeys)) // By position.
+		for _, member := range members {
+			counters[member.position] = member.counter
+		}
+		members = make([]classMember, 0, len(members))
+		for _, position := range indexed.getOrder(ordering).positions {
+			if counters[position] != nil {
+				members = append(members, classMember{counters[position], position})
+			}
+		}
+	}
 	leafCount := 1 << bits.Len(uint(len(members)-1))
 	tree := counterTree{
 		nodes:    slices.Repeat([]counterSummary{{firstPosition: math.MaxUint16}}, 2*leafCount),
@@ -217,7 +247,7 @@ func (indexed *indexedShow) buildTree(members []classMember, ordering ordering) 
 	for leaf, member := range members {
 		member.counter.leaves[ordering] = uint16(leaf)
 		tree.nodes[leafCount+leaf] = member.counter.getSummary(member.position)
-		tree.counters[leaf], tree.keys[leaf] = member.counter, getKey(member)
+		tree.counters[leaf], tree.keys[leaf] = member.counter, indexed.sectionKeys[member.position][ordering]
 	}
 	for node := leafCount - 1; node != 0; node-- {
 		tree.nodes[node] = mergeSummaries(&tree.nodes[2*node], &tree.nodes[2*node+1])

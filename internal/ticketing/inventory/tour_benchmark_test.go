@@ -127,3 +127,22 @@ func BenchmarkRejectedHoldInShow(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkIndexShow searches a range of 4,000 ranked sections after a change of a ranking, and after a restart.
+func BenchmarkIndexShow(b *testing.B) {
+	t := newTourTraffic(b, 1, 4000, 25)
+	for section := range t.sectionCount {
+		t.applyEvent(reservation.NewSetSectionRanking(0, section, reservation.SectionRanking{Rank: t.random.Uint32()}))
+	}
+	for name, discardIndex := range map[string]func(){
+		"ranking": func() { t.discardIndexedShow(t.findShow(0)) }, "restart": t.ReloadState,
+	} {
+		b.Run(name, func(b *testing.B) {
+			for t.durations = nil; b.Loop(); t.executePrepare() {
+				discardIndex()
+				t.addRequest(reservation.NewHoldInShow(0, 30, alice, alice, 20).WithSectionRange(1, 3000))
+			}
+			t.reportRequestTime(b, 1)
+		})
+	}
+}
