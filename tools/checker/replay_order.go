@@ -100,12 +100,15 @@ func (checker *Checker) replayWindow(start, end uint64) (nextPosition uint64) {
 		}
 		nextPosition = min(nextPosition, chunk.firstPosition)
 	}
-	checker.locations = slices.DeleteFunc(locations, func(location requestLocation) bool {
-		return location.chunkNumber == 0
-	})
-	for batch := range slices.Chunk(checker.locations, replayBatchSize) {
+	requestCount := 0
+	for _, location := range locations { // Unlike slices.DeleteFunc, this has no unpredictable branch.
+		locations[requestCount] = location
+		requestCount += int(min(location.chunkNumber, 1))
+	}
+	for batch := range slices.Chunk(locations[:requestCount], replayBatchSize) {
 		checker.replayBatch(batch)
 	}
+	checker.locations = locations
 	checker.pending = slices.DeleteFunc(checker.pending, func(chunk pendingChunk) bool {
 		return chunk.firstPosition == noPosition
 	})
@@ -142,6 +145,7 @@ func (checker *Checker) replayBatch(locations []requestLocation) {
 	for index, location := range locations {
 		chunk := &checker.pending[location.chunkNumber-1]
 		request := &chunk.Requests[location.requestIndex]
+		prefetch.LoadValue(&chunk.Events[location.eventIndex])
 		batch[index] = acknowledgedRequest{
 			chunk.getPosition(request), request, chunk.Events[location.eventIndex:][:request.EventCount],
 			request.Sent - chunk.ClockError, request.Completed + chunk.ClockError,
