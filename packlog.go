@@ -44,7 +44,7 @@ type Application struct {
 	Admission Admission
 
 	// NewHTTPHandler returns the handler of a node's http_address. The node provides TLS, timeouts and a limit of
-	// connections. It sends no trailers. Without it the node has no HTTP API.
+	// connections. Without it the node has no HTTP API.
 	NewHTTPHandler func(node Node) http.Handler
 
 	// NewMonitorRoutes returns further routes of a node's admin_address, by their http.ServeMux pattern. They are

@@ -180,7 +180,14 @@ func (c *httpConnection) answerRequest(request *http.Request, handler http.Handl
 	_ = c.socket.SetWriteDeadline(time.Now().Add(2*TransferTimeout + DefaultRequestTimeout))
 	writer := newResponseWriter(c, request)
 	defer writer.ctx.endRequest()
-	handler.ServeHTTP(writer, request)
+	defer func() {
+		if request.MultipartForm != nil {
+			_ = request.MultipartForm.RemoveAll() // The handler may have moved the files.
+		}
+	}()
+	if request.Method != http.MethodOptions || request.RequestURI != "*" { // That is a health check.
+		handler.ServeHTTP(writer, request)
+	}
 	return !c.isHijacked && writer.finishResponse()
 }
 

@@ -9,9 +9,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"os"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -23,6 +26,8 @@ func serveSampleRoute(writer http.ResponseWriter, request *http.Request) {
 		_ = request.Context().Err() // It starts the read that detects a disconnection.
 		body, err := io.ReadAll(request.Body)
 		_, _ = fmt.Fprint(writer, string(body), err)
+	case "*":
+		writer.WriteHeader(http.StatusBadRequest) // As http.ServeMux does.
 	case "/large":
 		_, _ = io.WriteString(writer, strings.Repeat("abc", maxBufferedBodySize))
 	case "/stream":
@@ -40,9 +45,34 @@ func serveSampleRoute(writer http.ResponseWriter, request *http.Request) {
 		connection, _, _ := controller.Hijack()
 		_, _ = io.WriteString(connection, "HTTP/1.1 202 Accepted\r\n\r\nraw")
 		_ = connection.Close()
+	case "/trailer":
+		writer.Header().Set("Trailer", "checksum, Absent")
+		_, _ = io.WriteString(writer, "a")
+		writer.Header().Set("Checksum", "1")
+	case "/undeclared":
+		_ = controller.Flush()
+		writer.Header().Set(http.TrailerPrefix+"Checksum", "1")
+	case "/hint":
+		writer.Header().Set("Etag", "a")
+		writer.WriteHeader(http.StatusEarlyHints)
+		_, _ = io.WriteString(writer, "a")
+	case "/proxy":
+		proxy := httputil.ReverseProxy{
+			Rewrite: func(*httputil.ProxyRequest) {}, Transport: truncatingTransport{},
+			ErrorLog: log.New(io.Discard, "", 0),
+		}
+		proxy.ServeHTTP(writer, request)
 	case "/panic":
 		panic("of the handler")
 	}
+}
+
+// truncatingTransport returns responses whose bodies fail.
+type truncatingTransport struct{}
+
+func (truncatingTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	body := io.MultiReader(strings.NewReader("a"), iotest.ErrReader(io.ErrUnexpectedEOF))
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(body)}, nil
 }
 
 // exchangeText sends requests and closes its output. It describes each response.
@@ -62,7 +92,7 @@ func exchangeText(connection net.Conn, requests string) (responses []string) {
 		text := fmt.Sprintln(response.StatusCode, response.Close)
 		if response.StatusCode < http.StatusBadRequest { // The errors of a Server are JSON.
 			text += fmt.Sprintln(response.Proto, response.Header["Content-Type"], response.Header["Etag"],
-				len(response.Header["Date"]), response.ContentLength, err, string(body))
+				len(response.Header["Date"]), response.ContentLength, err, string(body), response.Trailer)
 		}
 		responses = append(responses, text)
 	}
@@ -93,7 +123,9 @@ func TestServerAnswersAsNetHTTPDoes(t *testing.T) {
 		"GET /unchanged" + host + "\r\n", "GET /hijack" + host + "\r\n", "GET /panic" + host + "\r\n",
 		"HEAD /" + host + "\r\n", "GET /echo HTTP/1.0\r\n\r\n", "GET /echo HTTP/1.0\r\nConnection: keep-alive\r\n\r\n",
 		"GET /stream HTTP/1.0\r\nConnection: keep-alive\r\n\r\n", "GET / HTTP/1.1\r\n\r\n", "GET /%" + host + "\r\n",
-		"GET / HTTP/2.0\r\nHost: a\r\n\r\n", "text\r\n\r\n",
+		"GET / HTTP/2.0\r\nHost: a\r\n\r\n", "text\r\n\r\n", "OPTIONS *" + host + "\r\n",
+		"GET /trailer" + host + "\r\n", "GET /trailer HTTP/1.0\r\n\r\n", "GET /undeclared" + host + "\r\n",
+		"GET /hint" + host + "\r\n", "GET /proxy" + host + "\r\n",
 	} {
 		requests := request + "GET /echo" + host + "\r\n"
 		actual, expected := exchangeText(dial(), requests), exchangeText(dialReference(), requests)
@@ -119,6 +151,38 @@ func TestDisconnectionCancelsTheRequest(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, connection.Close())
 	require.ErrorText(t, <-causes, "canceled")
+}
+
+func TestResponseDoesNotWaitForALargeUnreadBody(t *testing.T) {
+	listener, dial := listenAndDial(t)
+	options := Options{Handler: http.NotFoundHandler()}
+	defer StartServer(listener, options, unlimitedBudget{}, slog.New(slog.DiscardHandler)).Close()
+	connection := dial()
+	defer connection.Close()
+	require.NoError(t, connection.SetDeadline(time.Now().Add(TransferTimeout-time.Second)))
+	_, err := io.WriteString(connection, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 3000000\r\n\r\n")
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+}
+
+func TestFilesOfAMultipartFormAreRemoved(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv("TMPDIR", directory)
+	listener, dial := listenAndDial(t)
+	handler := http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if err := request.ParseMultipartForm(0); err != nil {
+			t.Error(err)
+		}
+	})
+	defer StartServer(listener, Options{Handler: handler}, unlimitedBudget{}, slog.New(slog.DiscardHandler)).Close()
+	const form = "--b\r\nContent-Disposition: form-data; name=a; filename=a\r\n\r\ntext\r\n--b--\r\n"
+	responses := exchangeText(dial(), fmt.Sprintf("POST / HTTP/1.0\r\nContent-Length: %d\r\n"+
+		"Content-Type: multipart/form-data; boundary=b\r\n\r\n%s", len(form), form))
+	if files, err := os.ReadDir(directory); len(responses) != 1 || len(files) > 0 || err != nil {
+		t.Errorf("the responses %q leave the files %v with error %v, expected none", responses, files, err)
+	}
 }
 
 func TestResponseHasTheIDOfItsOwnRequest(t *testing.T) {

@@ -49,8 +49,11 @@ func (r *requestContext) Value(key any) any {
 	case requestKey:
 		return r
 	}
-	if key == http.LocalAddrContextKey {
+	switch key {
+	case http.LocalAddrContextKey:
 		return r.connection.socket.LocalAddr()
+	case http.ServerContextKey: // Without it, httputil.ReverseProxy ends a truncated body as if it were complete.
+		return &http.Server{ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: TransferTimeout}
 	}
 	return nil
 }
@@ -121,6 +124,7 @@ type requestBody struct {
 
 	mutex                    sync.Mutex
 	source                   io.Reader
+	unreadSize               int64 // It is negative for a chunked body.
 	isAtEnd, expectsContinue bool
 	isClosed, hasFailed      bool
 }
@@ -140,6 +144,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		_, _ = io.WriteString(ctx.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n") // The read fails too.
 	}
 	size, err := b.source.Read(buffer)
+	b.unreadSize -= int64(size)
 	b.expectsContinue, b.isAtEnd = false, errors.Is(err, io.EOF)
 	if b.hasFailed = b.hasFailed || err != nil && !b.isAtEnd; b.isAtEnd {
 		ctx.mutex.Lock()
@@ -162,6 +167,7 @@ func (b *requestBody) Close() error {
 func (b *requestBody) discardRest(mayWait bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	mayWait = mayWait && b.unreadSize < maxDiscardedBodySize
 	if b.isClosed = true; mayWait && !b.isAtEnd && !b.hasFailed && !b.expectsContinue {
 		_, err := io.CopyN(io.Discard, b.source, maxDiscardedBodySize)
 		b.isAtEnd = errors.Is(err, io.EOF)

@@ -28,8 +28,7 @@ type responseBuffers struct {
 
 var responseBufferPool = sync.Pool{New: func() any { return &responseBuffers{header: http.Header{}} }}
 
-// responseWriter implements http.ResponseWriter and the methods of http.ResponseController. It sends no trailers and
-// no informational responses.
+// responseWriter implements http.ResponseWriter and the methods of http.ResponseController.
 type responseWriter struct {
 	*responseBuffers
 	ctx         requestContext
@@ -39,6 +38,9 @@ type responseWriter struct {
 	// declaredSize is the handler's Content-Length, or -1.
 	declaredSize, bodySize int64
 	err                    error
+
+	// trailerNames has the values of the Trailer header.
+	trailerNames []string
 
 	isHTTP10, isHeadRequest           bool
 	hasContentType, isChunked, isLast bool
@@ -58,7 +60,7 @@ func newResponseWriter(connection *httpConnection, request *http.Request) *respo
 	if request.Body == http.NoBody {
 		w.ctx.isBodyRead, w.requestBody.isAtEnd = true, true
 	} else {
-		w.requestBody.writer, w.requestBody.source = w, request.Body
+		w.requestBody.writer, w.requestBody.source, w.requestBody.unreadSize = w, request.Body, request.ContentLength
 		w.requestBody.expectsContinue = !w.isHTTP10 &&
 			httpguts.HeaderValuesContainsToken(request.Header["Expect"], "100-continue")
 		request.Body = &w.requestBody
@@ -72,7 +74,9 @@ func (w *responseWriter) Header() http.Header { return w.header }
 
 // WriteHeader implements http.ResponseWriter.
 func (w *responseWriter) WriteHeader(statusCode int) {
-	if w.statusCode != 0 || statusCode < http.StatusOK && statusCode != http.StatusSwitchingProtocols {
+	isInformational := statusCode < http.StatusOK && statusCode != http.StatusSwitchingProtocols
+	// The first read of the body sends status 100.
+	if w.statusCode != 0 || isInformational && w.isHTTP10 || statusCode == http.StatusContinue {
 		return
 	}
 	w.statusCode = statusCode
@@ -90,7 +94,10 @@ func (w *responseWriter) WriteHeader(statusCode int) {
 			}
 		}
 	}
-	if !hasDate {
+	if isInformational {
+		_, w.err = w.ctx.connection.stream.Write(append(w.output, "\r\n"...))
+		w.statusCode, w.output = 0, w.output[:0]
+	} else if !hasDate {
 		w.output = append(w.output, getDateLine()...)
 	}
 }
@@ -109,6 +116,8 @@ func (w *responseWriter) interpretHeader(name string, values []string) bool {
 	case "Connection":
 		w.isLast = w.isLast || httpguts.HeaderValuesContainsToken(values, "close")
 		return w.statusCode == http.StatusSwitchingProtocols
+	case "Trailer":
+		w.trailerNames = values
 	case "Transfer-Encoding":
 		return false
 	default:
@@ -175,9 +184,10 @@ func (w *responseWriter) completeHead(isComplete bool) {
 		w.appendHeader("Content-Type", http.DetectContentType(w.body))
 	}
 	switch {
-	case w.declaredSize >= 0 || !w.allowsBody() || w.isHeadRequest && (!isComplete || w.bodySize == 0):
-	case isComplete:
+	case w.declaredSize >= 0 || !w.allowsBody() || w.isHeadRequest && w.bodySize == 0:
+	case isComplete && w.trailerNames == nil:
 		w.output = append(strconv.AppendInt(append(w.output, "Content-Length: "...), w.bodySize, 10), "\r\n"...)
+	case w.isHeadRequest:
 	case w.isHTTP10:
 		w.isLast = true
 	default:
@@ -188,6 +198,20 @@ func (w *responseWriter) completeHead(isComplete bool) {
 		w.appendHeader("Connection", "close")
 	} else if w.isHTTP10 {
 		w.appendHeader("Connection", "keep-alive")
+	}
+	w.output = append(w.output, "\r\n"...)
+}
+
+func (w *responseWriter) appendLastChunk() {
+	w.output = append(w.output, "0\r\n"...)
+	for key, values := range w.header {
+		name, isTrailer := strings.CutPrefix(key, http.TrailerPrefix)
+		isTrailer = isTrailer || httpguts.HeaderValuesContainsToken(w.trailerNames, name)
+		if isTrailer && httpguts.ValidHeaderFieldName(name) && httpguts.ValidTrailerHeader(name) {
+			for _, value := range values {
+				w.appendHeader(name, value)
+			}
+		}
 	}
 	w.output = append(w.output, "\r\n"...)
 }
@@ -206,7 +230,7 @@ func (w *responseWriter) sendOutput(isComplete bool) {
 		w.output = append(append(w.output, w.body...), "\r\n"...)
 	}
 	if w.isChunked && isComplete {
-		w.output = append(w.output, "0\r\n\r\n"...)
+		w.appendLastChunk()
 	}
 	if len(w.output) > 0 {
 		_, w.err = w.ctx.connection.stream.Write(w.output)
