@@ -33,7 +33,7 @@ type Client struct {
 	inFlightWeight int32 // See computeRequestWeight.
 	share          *share
 	debtEndTime    time.Duration // See chargeFlow.
-	// bulkEndTime is maxFlowDebt after the last request in laneBulk.
+	// bulkEndTime is bulkTimeout after the last request in laneBulk.
 	bulkEndTime time.Duration
 	// nextCharge belongs to the first unconsumed request, or is zero.
 	nextCharge charge
@@ -212,7 +212,7 @@ func (g *Gateway) addClientBatch(client *Client, batch multibatch.Batch) {
 		route.charge, client.nextCharge, turnWait = client.nextCharge, charge{}, client.turn.wait
 		client.inFlightWeight += route.charge.cost - requestBaseCost
 		if route.charge.lane == laneBulk {
-			client.bulkEndTime = g.now + maxFlowDebt
+			client.bulkEndTime = g.now + bulkTimeout
 		}
 		g.addCharge(client.share, route.charge, turnWait)
 	}

@@ -25,6 +25,7 @@ const (
 type SlowRequest struct {
 	Credential string
 	IsHTTP     bool
+	RequestID  string
 	Cost       int32
 	Latency    time.Duration
 	// TurnWait, which precedes Stages, is the wait for a turn in the credential's share.
@@ -73,6 +74,7 @@ func (g *Gateway) reportSlowRequest(group *batchGroup, stages *metrics.StageDura
 	}
 	if request.IsHTTP {
 		request.Credential, request.Cost = route.submission.share.usage.name, route.submission.charge.cost
+		request.RequestID = route.submission.requestID
 	} else {
 		request.Credential, request.Cost = route.client.share.usage.name, route.charge.cost
 	}

@@ -14,6 +14,8 @@ const (
 	// rateBurstDuration is for how long a credential accumulates unused rate. Urgent requests may borrow as much again,
 	// so that a flood of others does not refuse them.
 	rateBurstDuration = time.Second
+	// maxRetryAfter lets a client notice soon that its limit was raised.
+	maxRetryAfter = time.Second
 	// maxRefusalCount pauses a client until the sweep visits it, which bounds the work for one that does not back off.
 	maxRefusalCount = 2 * wire.ClientMaxInFlight
 )
@@ -34,7 +36,7 @@ func (g *Gateway) takeRate(usage *credentialUsage, policy *credentials.Policy, e
 	cached := usage.rateRefusal.Load()
 	if cached == nil || cached.rate != rate {
 		next := &rateRefusal{rate,
-			fmt.Sprintf("credential %q exceeds its max_rate of %d events per second and gateway", usage.name, rate)}
+			fmt.Sprintf("credential %q exceeds its max-rate of %d events per second and gateway", usage.name, rate)}
 		if usage.rateRefusal.CompareAndSwap(cached, next) {
 			usage.rateDebtEndTime.Store(0)
 		}
@@ -49,7 +51,7 @@ func (g *Gateway) takeRate(usage *credentialUsage, policy *credentials.Policy, e
 			excess -= rateBurstDuration
 		}
 		if excess >= 0 {
-			return &wire.Refusal{Text: cached.text, RetryAfter: excess + 1}
+			return &wire.Refusal{Text: cached.text, RetryAfter: min(excess+1, maxRetryAfter)}
 		}
 		if usage.rateDebtEndTime.CompareAndSwap(endTime, int64(g.now+debt+increment)) {
 			return nil

@@ -51,7 +51,7 @@ func TestRateLimitCoversAllCoresAndProtocols(t *testing.T) {
 	requireEqual(t, "reply count of another credential", other.getReplyCount(), 3)
 	err := h.submitAs("agency", holdEvent)
 	if !errors.Is(err, ErrNotAccepted) || !errors.Is(err, wire.ErrLimitExceeded) ||
-		!strings.Contains(err.Error(), `"agency" exceeds its max_rate of 2`) {
+		!strings.Contains(err.Error(), `"agency" exceeds its max-rate of 2`) {
 		t.Fatalf("error is %v, expected a refusal that names the limit", err)
 	}
 	require.NoError(t, h.submitAs("agency", confirmEvent))

@@ -26,6 +26,9 @@ const (
 	minLightWindowCost = 1 << 18
 	// lightSubmissionFactor replaces that floor for HTTP, where even light connections can use up the gateway's CPUs.
 	lightSubmissionFactor = 4
+	// While submissions wait, the delays inside the gateway count localDelayFactor more times as latency. HTTP handlers
+	// share the CPUs of the event loops, whose tail latency is far above their mean delay once no CPU is idle.
+	localDelayFactor = 4
 	// bulkTurnCost ends a turn in laneBulk, unless Options.FairShareSize does. Other turns are shorter.
 	bulkTurnCost     = 2048
 	lightTurnDivisor = bulkTurnCost / maxLightPipelineCost
@@ -96,6 +99,8 @@ type scheduler struct {
 	// isQueueFull says that the room in Options.MaxQueueSize is reserved for turns.
 	isQueueFull bool
 	waiterCount int
+	// submissionTurnTime is when a submission has last ended a wait.
+	submissionTurnTime time.Duration
 	// readyShares has every share with a lane that has both a waiter and room.
 	readyShares fifo.Queue[*share]
 
@@ -111,7 +116,7 @@ func (s *scheduler) getLaneLimit(share *share, index laneIndex) int64 {
 	case laneLight:
 		size = max(size, minLightWindowCost)
 	case laneLightSubmissions:
-		size *= lightSubmissionFactor
+		size = max(size-minWindowCost, 0)*lightSubmissionFactor + s.minLaneLimit
 	default:
 	}
 	return size * share.weight / credentials.DefaultWeight
@@ -241,6 +246,7 @@ func (g *Gateway) grantTurns() (hasGranted bool) {
 		g.overload.observeWait(g.now, wait)
 		switch client := next.client; {
 		case client == nil:
+			s.submissionTurnTime = g.now
 			g.admitSubmission(next.submission)
 		case client.state != clientClosed:
 			g.grantClientTurn(client, isUrgent, wait)

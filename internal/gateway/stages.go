@@ -61,6 +61,9 @@ func (g *Gateway) observeResult(group *batchGroup, unansweredCount int) {
 	g.statistics.Stages.ObserveMany(&stages, uint64(requestCount))
 	// StagePackWait is left out, because the pacing of packs causes it at any load.
 	latency := max(g.now-group.firstSendTime, 0) + delays.Input + delays.Output
+	if g.scheduler.submissionTurnTime >= group.openTime {
+		latency += localDelayFactor * (delays.Input + delays.Output + delays.CPUWait - group.arrivals.cpuWaitAtOpen)
+	}
 	g.scheduler.window.isExclusive = g.uplink.isExclusive.Load()
 	g.scheduler.window.drainIfDue(g.now, g.uplink.loggedTime.Load())
 	roundFraction := float64(len(group.routes)) / float64(unansweredCount)

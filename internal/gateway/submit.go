@@ -48,6 +48,7 @@ type submission struct {
 	submitTime time.Duration
 	// share is nil for a batch of the gateway itself. It has charge in flight while isAdmitted.
 	share                *share
+	requestID            string
 	charge               charge
 	turnWait             time.Duration
 	isUrgent, isAdmitted bool
@@ -58,6 +59,8 @@ type Sender struct {
 	Principal credentials.Principal
 	// Flow belongs to the sender's connection. It may be nil.
 	Flow *Flow
+	// RequestID is for SlowRequest.
+	RequestID string
 }
 
 // Submit packs a query, a keyed request or a request together with the clients' requests. For a request
@@ -108,7 +111,7 @@ func (g *Gateway) scheduleSubmission(sender *Sender, submission *submission) err
 	s, events := &g.scheduler, submission.batch.Events
 	share, policy := g.getShare(&sender.Principal), sender.Principal.GetPolicy()
 	share.weight = int64(policy.GetWeight())
-	submission.share, submission.isUrgent = share, g.isUrgent(events)
+	submission.share, submission.isUrgent, submission.requestID = share, g.isUrgent(events), sender.RequestID
 	sizeLimit := g.options.MaxQueueSize
 	if !submission.isUrgent { // A flood of these refuses no urgent one.
 		sizeLimit /= 2

@@ -22,6 +22,8 @@ const (
 	lightBurstCost    = 2048
 	// maxFlowDebt is the longest time after which an idle connection is light again.
 	maxFlowDebt = 500 * time.Millisecond
+	// bulkTimeout is for how long a request in laneBulk makes its connection count as busy in a wire.TrafficMix.
+	bulkTimeout = 5 * time.Second
 	// maxLightPipelineCost bounds the unanswered requests of a light connection that has more than one.
 	maxLightPipelineCost = 512
 )

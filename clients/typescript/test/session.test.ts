@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { getEventListeners } from 'node:events';
 import { describe, it, type TestContext } from 'node:test';
 import { ERROR_CODES } from '../src/codes.js';
-import { encodeClose } from '../src/frames.js';
+import { createFrame, encodeClose, FRAME_TYPES } from '../src/frames.js';
 import {
   Client,
   type ClientConfig,
@@ -307,4 +307,23 @@ describe('a client of scripted gateways', { concurrency: true }, () => {
       await assertFailure(Client.connect({ addresses, ...config }), PacklogError, 'invalid_config', message);
     }
   });
+});
+
+it('fails a forbidden request, and resends a limited one until its timeout', async (context) => {
+  const { connection, client } = await startClient(context);
+  const refuseRequest = async (sequence: number, isForbidden: boolean, retryAfterMs: number) => {
+    const frame = createFrame(FRAME_TYPES.refusal, 24, Number(isForbidden));
+    (await connection.readRequest(sequence, sequence)).copy(frame, 8, 8, 16);
+    frame.writeUInt32LE(retryAfterMs, 16);
+    connection.socket.write(frame.fill('name', 20));
+  };
+  const forbidden = assert.rejects(client.submit(EVENTS), { code: 'forbidden', message: 'not applied: name' });
+  await Promise.all([forbidden, refuseRequest(1, true, 0)]);
+  const delayed = client.submit(EVENTS);
+  await refuseRequest(2, false, 0);
+  connection.sendReply(await connection.readRequest(2, 2));
+  await delayed;
+  const limited = client.submit(EVENTS, { timeoutMs: 1000 });
+  await refuseRequest(3, false, 5000);
+  await assert.rejects(limited, { code: 'limit_exceeded', message: /^not applied: name/ });
 });

@@ -35,6 +35,9 @@ func getSender(ctx context.Context) (sender gateway.Sender) {
 	if connection := getConnection(ctx); connection != nil {
 		sender.Flow = &connection.flow
 	}
+	if request := getRequestContext(ctx); request != nil {
+		sender.RequestID = request.requestID
+	}
 	return sender
 }
 

@@ -204,6 +204,9 @@ func (n *GatewayNode) logSlowRequest(request gateway.SlowRequest) {
 		"credential", request.Credential, "is_http", request.IsHTTP, "cost", request.Cost,
 		"latency", request.Latency.Round(time.Millisecond), "turn_wait", request.TurnWait.Round(time.Millisecond),
 	}
+	if request.RequestID != "" {
+		attributes = append(attributes, "request_id", fmt.Sprintf("%.128s", request.RequestID))
+	}
 	for stage, duration := range request.Stages {
 		attributes = append(attributes, metrics.Stage(stage).String(), duration.Round(time.Millisecond))
 	}
