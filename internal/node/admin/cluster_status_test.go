@@ -66,6 +66,10 @@ func TestEvaluationOfFourReplicas(t *testing.T) {
 			HealthDegraded, "replica-2 is not ready: a test write"},
 		"overload": {func(nodes []*NodeStatus) { nodes[2].Probe.Error = "its queue is full" },
 			HealthDegraded, "replica-2 is overloaded"},
+		"flood": {func(nodes []*NodeStatus) {
+			nodes[2].Gateway.IsOverloaded = true
+			nodes[2].Gateway.HeaviestCredentials = []gateway.CredentialLoad{{Name: "agency", CostFraction: 0.9}}
+		}, HealthDegraded, "replica-2 is overloaded, so requests wait. Its heaviest credentials: agency 90%."},
 		"connection limit": {func(nodes []*NodeStatus) {
 			nodes[2].ConnectionPools = []ConnectionPool{{Name: "client", Used: 9, Limit: 9}}
 		}, HealthDegraded, "replica-2 refuses new clients"},
