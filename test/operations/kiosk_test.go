@@ -19,7 +19,7 @@ func TestKioskNeitherChangesNorReadsTheReservationsOfOthers(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
 	d.createSeats()
-	d.runCommand(0, "credentials", "add", "kiosk")
+	d.runCommand(0, "credentials", "add", "kiosk", "--reservations", "own")
 	seats, order, ownOrder := reservation.Seats{Show: 1, Quantity: 1}, reservation.NewID(), reservation.NewID()
 	sales, kiosk := d.connectClient("sales"), d.connectClient("kiosk")
 	_, err := sales.Hold(t.Context(), seats, order, order, 600)
@@ -55,6 +55,21 @@ func TestKioskNeitherChangesNorReadsTheReservationsOfOthers(t *testing.T) {
 	}
 }
 
+func TestCheckoutIsRedeliveredWithAnotherCredentialOfItsChannel(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	d.createSeats()
+	seats, order := reservation.Seats{Show: 1, Quantity: 1}, reservation.NewID()
+	for _, name := range []string{"server-1", "server-2"} {
+		d.runCommand(0, "credentials", "add", name, "--role", "sales")
+		server := d.connectClient(name)
+		_, err := server.Hold(t.Context(), seats, order, order, 600)
+		require.NoError(t, err)
+		d.callHTTP(200, name, "POST /v1/operations/confirm_reservation", `{"reservation_id":"`+order.String()+`"}`)
+		requireText(t, d.callHTTP(200, name, "GET /v1/reservations/"+order.String(), ""), "sold")
+	}
+}
+
 func TestKioskIsRefusedUntilTheReplicasEnforceItsScope(t *testing.T) {
 	t.Parallel()
 	d, gateway := deployReleasedCluster(t, fourthReleaseCommit, 3, 1), config.NewGatewayID(0)
@@ -65,7 +80,7 @@ func TestKioskIsRefusedUntilTheReplicasEnforceItsScope(t *testing.T) {
 	uninstallRelease(t, d.machines[gateway].directory)
 	uninstallRelease(t, d.directory)
 	d.requireRefusalFromStart(gateway, map[string][]string{})
-	d.runCommand(0, "credentials", "add", "kiosk")
+	d.runCommand(0, "credentials", "add", "kiosk", "--reservations", "own")
 	requireText(t, d.callHTTP(503, "kiosk", firstSeatPath, ""), "rules version 4")
 	kioskConfig := d.getClientConfig("kiosk")
 	kioskConfig.Addresses, kioskConfig.DisableStandby = []string{d.cluster.Gateways[0].ClientAddress}, true

@@ -26,7 +26,7 @@ func (p *Program) newCredentialsCommand() *cobra.Command {
 		Long: `A change of a credential is signed with authority.key and takes effect on every
 reachable node within a second, also without a majority. The other nodes get it
 from the replicas when they return. Only certificates have to be copied.`,
-		Example: "  packlog credentials add kiosk-17 --role sales\n  packlog credentials revoke kiosk-17",
+		Example: "  packlog credentials add kiosk-17 --reservations own\n  packlog credentials revoke kiosk-17",
 		// Without Args and RunE, a mistyped subcommand would exit with status 0.
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
@@ -103,14 +103,11 @@ func (p *Program) newAddCredentialCommand() *cobra.Command {
 		Short: "Create client credentials",
 		Example: `  packlog credentials add prometheus --role monitor
   packlog credentials add agency --channel 3 --shows 1,2 --expires 720h
-  packlog credentials add --names-from kiosks.txt --operations hold,confirm,release`,
+  packlog credentials add --names-from kiosks.txt --reservations own \
+    --operations hold,confirm,release`,
 	}
 	completeEditCommand(command, func(cluster *config.Cluster, editor *credentials.Editor, names []string) error {
 		var policy credentials.Policy
-		if application, err := server.FindApplication(p.Applications, cluster.Application.String()); err == nil {
-			policy.IsOwnerOnly = role == credentials.RoleSales && application.Admission.Scopes != nil &&
-				!command.Flags().Changed("channel")
-		}
 		if err := p.updatePolicy(command, cluster, &policy); err != nil {
 			return err
 		}
