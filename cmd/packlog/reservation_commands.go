@@ -137,7 +137,7 @@ func (s *userSession) releaseExpiredHolds(ctx context.Context, event jsonapi.Eve
 // seats of a preceding lookup if the write's own request finds the same ones.
 func (s *userSession) applyToReservation(ctx context.Context, event jsonapi.Event, flags reservation.Flags) error {
 	allSeats, err := s.service.ReadReservedSeats(ctx, *event.ReservationID)
-	if err != nil {
+	if err != nil && !errors.Is(err, client.ErrForbidden) { // A scope of shows forbids the lookup, but not the write.
 		return err
 	}
 	earlierSeats, lookupError := jsonapi.SelectAddressedSeats(event, allSeats)

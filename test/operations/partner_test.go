@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -42,6 +43,15 @@ func (d *deployment) waitForResponse(expectedCode int, credentialName, methodAnd
 		return err
 	})
 	return string(body)
+}
+
+func TestCommandConfirmsAReservationWithinAShowScope(t *testing.T) {
+	t.Parallel()
+	d, _, order := deployTwoShows(t)
+	d.runCommand(0, "credentials", "set", "agency", "--shows", "1")
+	d.runCommand(0, "confirm", "--reservation", order.String(), "--show", "1",
+		"--credential", credentials.GetClientPath(d.cluster.CredentialsDirectory, "agency"))
+	requireText(t, d.callHTTP(200, "agency", firstSeatPath, ""), "sold")
 }
 
 func TestShowScopeCoversEveryReadAndWrite(t *testing.T) {
