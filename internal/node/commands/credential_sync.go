@@ -54,7 +54,12 @@ func editRegistry(
 			return err
 		}
 	}
-	return reportSync(output, cluster, adminClient.SyncWithNodes(ctx, ids, registrySyncTimeout, syncNode))
+	failures := adminClient.SyncWithNodes(ctx, ids, registrySyncTimeout, syncNode)
+	if names := editor.ListNamesWithSharedID(); len(names) > 0 {
+		fmt.Fprintf(output, "Warning: nodes refuse the credentials %v, because each has the ID of another. "+
+			"Revoke one of each pair, and add it again.\n", names)
+	}
+	return reportSync(output, cluster, failures)
 }
 
 // reportSync prints failures, which has one element per node.

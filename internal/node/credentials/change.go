@@ -2,6 +2,7 @@ package credentials
 
 import (
 	"bytes"
+	"cmp"
 	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
@@ -19,10 +20,12 @@ import (
 type Credential struct {
 	RegistryEntry
 	Policy Policy `json:"policy,omitzero"`
+	// AssignedID, unless it is 0, replaces the ID that is derived from TokenHash.
+	AssignedID uint32 `json:"id,omitempty"`
 }
 
 // GetID returns the credential's Principal.ID.
-func (c *Credential) GetID() uint32 { return computeID(c.TokenHash) }
+func (c *Credential) GetID() uint32 { return cmp.Or(c.AssignedID, computeID(c.TokenHash)) }
 
 // changeContent is what the authority signs.
 type changeContent struct {

@@ -49,7 +49,7 @@ func OpenEditor(directory string) (_ *Editor, err error) {
 	registry, store, err := loadMergedRegistry(directory)
 	if err == nil {
 		e.offer, e.store = newChangeOffer(registry, parseSigners(e.authorityPEM)), store
-		err = e.revokeTokens(registry.deletedTokenHashes)
+		err = errors.Join(e.revokeTokens(registry.deletedTokenHashes), e.renewSignatures(e.offer.signers))
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.Remove(e.getLockPath()))
@@ -147,11 +147,11 @@ func (e *Editor) commitChanges(contents []changeContent) (err error) {
 	return e.addChanges(changes)
 }
 
-// renewSignatures signs each change again that only earlier authorities have signed.
-func (e *Editor) renewSignatures() error {
-	signer, isSigned := computeFingerprint(e.authority.Leaf.Raw), map[string]bool{}
+// renewSignatures signs each change again that none of signers has signed.
+func (e *Editor) renewSignatures(signers signerSet) error {
+	isSigned := map[string]bool{}
 	for _, c := range e.offer.registry.changes {
-		isSigned[c.contentID] = isSigned[c.contentID] || c.signer == signer
+		isSigned[c.contentID] = isSigned[c.contentID] || signers[c.signer] != nil
 	}
 	var contents []changeContent
 	for _, c := range e.offer.registry.changes {

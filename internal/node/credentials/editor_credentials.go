@@ -45,24 +45,22 @@ func (e *Editor) AddCredentials(names []string, role Role, channel uint8, policy
 	if err := errors.Join(validateChannel(role, channel), policy.validate(role), e.checkNewNames(names)); err != nil {
 		return err
 	}
-	registry, isIDUsed := e.offer.registry, map[uint32]bool{}
-	for _, c := range registry.credentials {
-		isIDUsed[computeID(c.TokenHash)] = true
-	}
-	for tokenHash := range registry.revokedTokenHashes {
-		isIDUsed[computeID(tokenHash)] = true
-	}
+	registry, ids := e.offer.registry, newIDAllocator(e.offer.registry)
 	var added []Credential
 	var clients []*Client
 	for _, name := range names {
 		client := &Client{Name: name, Role: role, Authority: string(e.authorityPEM)}
 		entry := RegistryEntry{Name: name, Role: role, Channel: channel}
-		for client.Token == "" || isIDUsed[computeID(entry.TokenHash)] {
+		for client.Token == "" || ids.isUsed(computeID(entry.TokenHash)) {
 			client.Token = rand.Text()
 			entry.TokenHash = hashToken([]byte(client.Token))
 		}
-		isIDUsed[computeID(entry.TokenHash)] = true
-		added = append(added, Credential{RegistryEntry: entry, Policy: policy})
+		credential := Credential{RegistryEntry: entry, Policy: policy}
+		if policy.IsOwnerOnly { // Its reservations outlast its token.
+			credential.AssignedID = ids.findStableID(name)
+		}
+		ids.recordID(credential.GetID(), name)
+		added = append(added, credential)
 		client.addRevocations(registry.revokedCertificates)
 		clients = append(clients, client)
 	}
@@ -131,7 +129,7 @@ func (e *Editor) UpdatePolicies(names []string, update func(*Policy) error) erro
 	}
 	updated := make([]Credential, len(found))
 	for index, c := range found {
-		updated[index] = Credential{RegistryEntry: *c.RegistryEntry, Policy: *c.policy}
+		updated[index] = c.copyCredential()
 		policy := &updated[index].Policy
 		if err := errors.Join(update(policy), policy.validate(c.Role)); err != nil {
 			return fmt.Errorf("client %q: %w", c.Name, err)

@@ -36,9 +36,17 @@ type mergedCredential struct {
 	*RegistryEntry
 	policy *Policy
 	// change has set policy. It is nil for a credential that only the file has.
-	change   *change
-	isInFile bool
+	change     *change
+	isInFile   bool
+	assignedID uint32
 }
+
+func (c *mergedCredential) copyCredential() Credential {
+	return Credential{RegistryEntry: *c.RegistryEntry, Policy: *c.policy, AssignedID: c.assignedID}
+}
+
+// isExportable reports whether registry.toml can express the rights and the ID of c.
+func (c *mergedCredential) isExportable() bool { return !c.policy.limitsRights() && c.assignedID == 0 }
 
 func mergeRegistry(file *Registry, changeLists ...[]*change) *mergedRegistry {
 	r := &mergedRegistry{
@@ -65,7 +73,7 @@ func mergeRegistry(file *Registry, changeLists ...[]*change) *mergedRegistry {
 		if r.revokedTokenHashes[c.TokenHash] {
 			return true
 		}
-		isDeleted := !c.isInFile && !file.isExport && file.Revision > c.change.Revision && !c.policy.limitsRights()
+		isDeleted := !c.isInFile && !file.isExport && file.Revision > c.change.Revision && c.isExportable()
 		if isDeleted {
 			r.deletedTokenHashes = append(r.deletedTokenHashes, c.TokenHash)
 		}
@@ -86,7 +94,7 @@ func (r *mergedRegistry) applyChange(c *change, indexes map[string]int) {
 			r.credentials = append(r.credentials, mergedCredential{})
 		}
 		merged := &r.credentials[index]
-		merged.policy, merged.change = &signed.Policy, c
+		merged.policy, merged.change, merged.assignedID = &signed.Policy, c, signed.AssignedID
 		if !merged.isInFile || c.Revision > r.file.Revision {
 			merged.RegistryEntry = &signed.RegistryEntry
 		}
@@ -131,12 +139,36 @@ func (r *mergedRegistry) withChanges(changes []*change) *mergedRegistry {
 	return mergeRegistry(r.file, r.changes, changes)
 }
 
+// withoutUntrustedCredentials omits each change with a credential that neither r.file has nor one of signers has
+// signed. No exchange includes such a change, so no operator could revoke that credential.
+func (r *mergedRegistry) withoutUntrustedCredentials(signers signerSet) *mergedRegistry {
+	if !slices.ContainsFunc(r.changes, func(c *change) bool { return signers[c.signer] == nil }) {
+		return r
+	}
+	isTrusted := make(map[string]bool, len(r.credentials))
+	for _, entry := range r.file.Clients {
+		isTrusted[entry.TokenHash] = true
+	}
+	for _, c := range r.changes {
+		for index := 0; signers[c.signer] != nil && index < len(c.Credentials); index++ {
+			isTrusted[c.Credentials[index].TokenHash] = true
+		}
+	}
+	changes := slices.DeleteFunc(slices.Clone(r.changes), func(c *change) bool {
+		return slices.ContainsFunc(c.Credentials, func(signed Credential) bool { return !isTrusted[signed.TokenHash] })
+	})
+	if len(changes) == len(r.changes) {
+		return r
+	}
+	return mergeRegistry(r.file, changes)
+}
+
 // exportFile returns the registry.toml for r. It omits each credential whose rights that format cannot limit, so a node
 // that has only this file refuses it.
 func (r *mergedRegistry) exportFile() *Registry {
 	file := &Registry{Revision: r.revision, RevokedCertificates: r.revokedCertificates, isExport: true}
 	for _, c := range r.credentials {
-		if !c.policy.limitsRights() {
+		if c.isExportable() {
 			file.Clients = append(file.Clients, *c.RegistryEntry)
 		}
 	}
@@ -166,7 +198,7 @@ func ListCredentials(directory string) ([]Credential, error) {
 	}
 	list := make([]Credential, len(registry.credentials))
 	for index, c := range registry.credentials {
-		list[index] = Credential{RegistryEntry: *c.RegistryEntry, Policy: *c.policy}
+		list[index] = c.copyCredential()
 	}
 	return list, nil
 }

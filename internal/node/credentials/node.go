@@ -157,10 +157,14 @@ func (n *Node) updateState(update func(*nodeState) (hasChanged bool)) {
 		return
 	}
 	state.generation++
+	state.registry = state.registry.withoutUntrustedCredentials(state.signers)
 	state.offer, state.nextExpiryTime = newChangeOffer(state.registry, state.signers), time.Time{}
 	state.principals = make(map[string]*Principal, len(state.registry.credentials))
-	now := time.Now()
+	now, sharedIDs := time.Now(), state.registry.findSharedIDs()
 	for _, c := range state.registry.credentials {
+		if c.hasSharedID(sharedIDs) {
+			continue
+		}
 		state.principals[c.TokenHash] = updatePrincipal(previous.principals[c.TokenHash], c)
 		if expiryTime := c.policy.ExpiryTime; expiryTime.After(now) &&
 			(state.nextExpiryTime.IsZero() || expiryTime.Before(state.nextExpiryTime)) {
@@ -173,9 +177,10 @@ func (n *Node) updateState(update func(*nodeState) (hasChanged bool)) {
 // updatePrincipal gives the policy of c to the connections of previous, which may be nil.
 func updatePrincipal(previous *Principal, c mergedCredential) *Principal {
 	principal := previous
-	if previous == nil || previous.Name != c.Name || previous.Role != c.Role || previous.Channel != c.Channel {
+	if previous == nil || previous.Name != c.Name || previous.Role != c.Role || previous.Channel != c.Channel ||
+		previous.ID != c.getID() {
 		principal = &Principal{
-			Name: c.Name, ID: computeID(c.TokenHash), Role: c.Role, Channel: c.Channel, tokenHash: c.TokenHash,
+			Name: c.Name, ID: c.getID(), Role: c.Role, Channel: c.Channel, tokenHash: c.TokenHash,
 			account: &account{name: c.Name},
 		}
 	}

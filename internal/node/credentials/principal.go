@@ -2,7 +2,6 @@ package credentials
 
 import (
 	"fmt"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -62,10 +61,4 @@ func (p Principal) CheckShow(show uint32) error {
 		return nil
 	}
 	return p.NewScopeRefusal(fmt.Errorf("show %d is not one of its shows", show))
-}
-
-// computeID returns the first 32 bits of a hexadecimal tokenHash, or 1 in place of 0.
-func computeID(tokenHash string) uint32 {
-	id, _ := strconv.ParseUint(tokenHash[:8], 16, 32) // No token matches a hash that is not hexadecimal.
-	return max(uint32(id), 1)
 }

@@ -45,10 +45,11 @@ func RemoveOldAuthorities(cluster *config.Cluster) error {
 				id, err)
 		}
 	}
-	if err := editRegistry(directory, (*Editor).renewSignatures); err != nil {
+	content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Leaf.Raw})
+	err = editRegistry(directory, func(e *Editor) error { return e.renewSignatures(parseSigners(content)) })
+	if err != nil {
 		return err
 	}
-	content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Leaf.Raw})
 	if err := config.WriteFileAtomically(GetAuthorityCertificatePath(directory), content, publicFileMode); err != nil {
 		return err
 	}

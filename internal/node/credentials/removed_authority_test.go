@@ -1,0 +1,51 @@
+package credentials
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestChangesOfARemovedAuthorityNeedANewSignature(t *testing.T) {
+	cluster := createCluster(t)
+	directory := cluster.CredentialsDirectory
+	secondOperator, node := copyDirectory(t, directory), loadStoringNode(t, copyDirectory(t, directory))
+	copyFiles := func(target string, names ...string) {
+		for _, name := range names {
+			content, err := os.ReadFile(filepath.Join(directory, name))
+			require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(target, name), content, secretFileMode)))
+		}
+		_, err := node.Reload()
+		require.NoError(t, err)
+	}
+	require.NoError(t, AddAuthority(cluster))
+	for _, id := range cluster.GetNodeIDs() {
+		require.NoError(t, RenewNodeCertificate(cluster, id, DefaultCertificateValidity, false))
+	}
+	copyFiles(node.directory, "authority.crt", "replica-0.pem")
+	require.NoError(t, errors.Join(RemoveOldAuthorities(cluster), syncDirectory(directory, node)))
+	require.NoError(t, AddClient(secondOperator, "late", RoleAdmin))
+	// The second operator refuses the node's changes, but delivers its own.
+	require.ErrorText(t, syncDirectory(secondOperator, node), "signed by an authority that")
+	_, err := authenticateByName(t, node, secondOperator, "late")
+	require.NoError(t, err)
+	copyFiles(node.directory, "authority.crt")
+	// The first operator can neither list nor revoke this credential.
+	for _, node := range []*Node{node, loadStoringNode(t, node.directory)} {
+		if _, err := authenticateByName(t, node, secondOperator, "late"); err == nil {
+			t.Error("the node accepts a credential that only the removed authority has signed")
+		}
+	}
+
+	require.NoError(t, RevokeClient(secondOperator, "sales"))
+	copyFiles(secondOperator, "authority.crt", "authority.key")
+	require.NoError(t, syncDirectory(secondOperator, node))
+	if _, err := authenticateByName(t, node, directory, "sales"); err == nil {
+		t.Error("after a successful sync, the node accepts a credential that the second operator has revoked")
+	}
+	_, err = authenticateByName(t, node, secondOperator, "late")
+	require.NoError(t, err)
+}
