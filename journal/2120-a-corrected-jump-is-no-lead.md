@@ -19,7 +19,7 @@ of the monotonic clocks had run through it. Holds were then late by the pause. S
 **What remains.** If they are no majority, a pause with a step back of the rebooted machines' wall clocks gives the same readings as a jump. The interval is
 dropped, because a late end of a hold is the smaller error. Version 0.4 counted it, and so also counted every such jump.
 
-An independent check confirmed that no fix exists. A pause P with wall clocks behind by E gives every node the readings of a jump P with wall clocks
+The following argument holds only for a part of that case; [entry 2300](2300-rebooted-wall-clocks-and-a-pause.md) fixes the rest. A pause P with wall clocks behind by E gives every node the readings of a jump P with wall clocks
 behind by E - P, because Linux derives both local clocks from one source. With E = P, the jump is a single fault that the guarantees tolerate. A peer's
 uptime would bound the interval from below, but not if that replica has moved to another machine. The test is `TestRebootedMajorityWithSlowWallClocksLooksLikeAJump`.
 
