@@ -42,10 +42,14 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 	ctx, cancel := context.WithTimeout(ctx, min(request.config.RequestTimeout, maxKeyedAppendDuration))
 	defer cancel()
 	addresses := request.config.Addresses
+	var refusal error
 	for attempt, isFinal := 0, false; !isFinal && ctx.Err() == nil; attempt++ {
 		var positions []Position
 		if positions, isFinal, err = request.callNode(ctx, addresses[attempt%len(addresses)]); err == nil {
 			return positions, nil
+		}
+		if errors.Is(err, wire.ErrLimitExceeded) { // A later attempt that times out must not hide the limit.
+			refusal, err = err, nil
 		}
 		if !isFinal && (attempt+1)%len(addresses) == 0 {
 			select {
@@ -54,7 +58,8 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 			}
 		}
 	}
-	return nil, &logclient.RequestError{IsOutcomeUnknown: request.mayBeApplied, Cause: errors.Join(err, ctx.Err())}
+	cause := errors.Join(refusal, err, ctx.Err())
+	return nil, &logclient.RequestError{IsOutcomeUnknown: request.mayBeApplied, Cause: cause}
 }
 
 type keyedAppend struct {
@@ -107,6 +112,8 @@ func (a *keyedAppend) callNode(ctx context.Context, address string) (positions [
 		err = fmt.Errorf("%w: %w", logclient.ErrAccessDenied, err)
 	case http.StatusUnprocessableEntity:
 		err = fmt.Errorf("%w: %w", ErrKeyConflict, err)
+	case http.StatusTooManyRequests:
+		return nil, false, &wire.Refusal{Text: err.Error()}
 	}
 	return nil, statusCode < http.StatusInternalServerError, err
 }

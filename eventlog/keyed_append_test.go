@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -72,4 +74,21 @@ func TestEqualAppendsWithoutAKeyAreSeparateEvents(t *testing.T) {
 			t.Errorf("the event has sequence %d, expected %d", positions[0].Sequence, sequence)
 		}
 	}
+}
+
+func TestKeyedAppendRetriesAtALimit(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var attemptCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if attemptCount.Add(1) == 2 {
+			cancel()
+		}
+		http.Error(writer, `{"message": "max-rate", "outcome": "not_applied"}`, http.StatusTooManyRequests)
+	}))
+	defer server.Close()
+	config := logclient.Config{Addresses: []string{server.Listener.Addr().String()}}
+	_, err := eventlog.AppendWithKey(ctx, config, "key", eventlog.Event{1})
+	require.ErrorIs(t, err, logclient.ErrLimitExceeded, "max-rate")
+	require.ErrorIs(t, err, context.Canceled, "")
 }
