@@ -69,6 +69,32 @@ func awaitReply(ctx context.Context, backend Backend, batch multibatch.Batch) (m
 	}
 }
 
+// awaitReplyWithinRate lets the credential's rate refuse only the first batch of a request, and delay the later ones.
+// Otherwise a request with more events than one burst, such as an import, would fail at each repetition.
+func awaitReplyWithinRate(ctx context.Context, backend Backend, batch multibatch.Batch) (multibatch.Reply, error) {
+	request := getRequestContext(ctx)
+	for {
+		reply, err := awaitReply(ctx, backend, batch)
+		if err == nil && request != nil {
+			request.hasReply.Store(true)
+		}
+		refusal, isRefusal := errors.AsType[*wire.Refusal](err)
+		if !isRefusal || refusal.RetryAfter == 0 || request == nil || !request.hasReply.Load() {
+			return reply, err
+		}
+		if deadline, isSet := ctx.Deadline(); isSet && time.Until(deadline) < refusal.RetryAfter+MinWriteTimeout {
+			return reply, err
+		}
+		select {
+		case <-time.After(refusal.RetryAfter):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil || checkBearer(ctx) != nil || getConnection(ctx).isDraining.Load() {
+			return reply, err
+		}
+	}
+}
+
 // SubmitBatch returns the verified results of batch or a *logclient.RequestError.
 func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) ([]byte, error) {
 	if err := checkBearer(ctx); err != nil {
@@ -86,7 +112,7 @@ func SubmitBatch(ctx context.Context, backend Backend, batch multibatch.Batch) (
 	if current, _ := ctx.Value(bearerKey{}).(*bearer); current != nil {
 		gateway.SetActor(&batch, &current.principal)
 	}
-	reply, err := awaitReply(ctx, backend, batch)
+	reply, err := awaitReplyWithinRate(ctx, backend, batch)
 	switch {
 	case err != nil:
 	case reply.Status == multibatch.StatusConflict && batch.Kind == multibatch.KindKeyedRequest:

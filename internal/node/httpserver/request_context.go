@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +21,8 @@ type requestContext struct {
 	// bearer is set before the application's handler runs.
 	bearer    *bearer
 	requestID string
+	// hasReply says that a batch of the request has been answered.
+	hasReply atomic.Bool
 
 	mutex              sync.Mutex
 	observed           context.Context // It is nil until the first call of Done or Err.
