@@ -90,9 +90,10 @@ func (g *Gateway) classifyRequest(client *Client, frame wire.ClientFrame) {
 	cost := g.computeRequestWeight(request.Events) + requestBaseCost
 	pipelineCost := client.inFlightWeight + client.inFlightCount*requestBaseCost + cost
 	debtEndTime, isLight := chargeFlow(client.debtEndTime, g.now, cost)
-	client.debtEndTime, client.nextCharge = debtEndTime, charge{cost, laneBulk}
-	if isLight && (client.inFlightCount == 0 || pipelineCost <= maxLightPipelineCost) {
-		client.nextCharge.lane = laneLight
+	client.debtEndTime, client.nextCharge = debtEndTime, charge{cost: cost, lane: laneBulk}
+	hasBulkTurn := client.turn.isBulk && client.turn.remainingCost > 0 && client.turn.pollCount == g.scheduler.pollCount
+	if isLight && !hasBulkTurn && (client.inFlightCount == 0 || pipelineCost <= maxLightPipelineCost) {
+		client.nextCharge.lane, client.nextCharge.isSerial = laneLight, client.inFlightCount == 0
 	}
 }
 

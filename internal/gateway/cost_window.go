@@ -26,6 +26,10 @@ const (
 	// confirmationDivisor gives the part of an unconfirmed base latency that each drain confirms.
 	confirmationDivisor = 4
 	maxDrainDuration    = 300 * time.Millisecond
+
+	// minLightWindowCost applies once per localRoundTrip of latency, up to maxDistanceFactor times.
+	localRoundTrip    = 4 * time.Millisecond
+	maxDistanceFactor = 8
 )
 
 // costWindow is the cost that a credential of the default weight may have in flight on one core. It is a delay-based
@@ -33,6 +37,9 @@ const (
 type costWindow struct {
 	size        int64
 	isExclusive bool // See wire.GatewayStatus.
+	// distanceFactor is minLatency, the lowest of all samples, in units of localRoundTrip.
+	distanceFactor int64
+	minLatency     time.Duration
 	// useTime is when a lane has last filled half of its limit.
 	useTime time.Duration
 	// hasQueue says that the last sample, at sampleTime, had a queueing delay in a used window.
@@ -49,7 +56,10 @@ type costWindow struct {
 }
 
 func newCostWindow() costWindow {
-	return costWindow{size: idleWindowCost, baseLatency: time.Hour, confirmedBaseLatency: time.Hour}
+	return costWindow{
+		size: idleWindowCost, distanceFactor: 1,
+		minLatency: time.Hour, baseLatency: time.Hour, confirmedBaseLatency: time.Hour,
+	}
 }
 
 func (w *costWindow) getSize() int64 {
@@ -63,6 +73,9 @@ func (w *costWindow) getSize() int64 {
 // in flight, so the samples of one round trip have a total weight of 1.
 func (w *costWindow) observeLatency(now, admissionTime, latency time.Duration, roundFraction float64) {
 	w.baseLatency, w.confirmedBaseLatency = min(w.baseLatency, latency), min(w.confirmedBaseLatency, latency)
+	if latency < w.minLatency {
+		w.minLatency, w.distanceFactor = latency, min(int64(latency/localRoundTrip)+1, maxDistanceFactor)
+	}
 	if w.sampleTime = now; admissionTime < w.drainEndTime {
 		return
 	}

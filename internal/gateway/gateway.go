@@ -129,6 +129,7 @@ func (g *Gateway) Poll(now time.Duration) (deadline time.Duration) {
 		g.sweepClients()
 		g.closeIdleSessions()
 		g.detectOverload()
+		g.scheduler.sampleSerialCosts()
 	}
 	if now >= g.nextUsageTime {
 		g.nextUsageTime = now + usageInterval

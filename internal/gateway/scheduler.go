@@ -24,6 +24,11 @@ const (
 const (
 	// minLightWindowCost keeps a slow disk or link, which shrinks the window, from delaying light clients further.
 	minLightWindowCost = 1 << 18
+	// serialCostFactor times share.meanSerialCost is the least limit of the other lanes. Light clients alone can hold
+	// the window at its minimum, and would then starve the other connections of their credential.
+	serialCostFactor = 2
+	// serialCostSmoothing is the reciprocal of a sample's weight in share.meanSerialCost.
+	serialCostSmoothing = 8
 	// lightSubmissionFactor replaces that floor for HTTP, where even light connections can use up the gateway's CPUs.
 	lightSubmissionFactor = 4
 	// While submissions wait, the delays inside the gateway count localDelayFactor more times as latency. HTTP handlers
@@ -32,6 +37,9 @@ const (
 	// bulkTurnCost ends a turn in laneBulk, unless Options.FairShareSize does. Other turns are shorter.
 	bulkTurnCost     = 2048
 	lightTurnDivisor = bulkTurnCost / maxLightPipelineCost
+	// exclusiveTurnCost replaces bulkTurnCost while costWindow.isExclusive. It covers the window of a session, which
+	// then costs one read and one write.
+	exclusiveTurnCost = 4 * bulkTurnCost
 	// maxSkippedTurnCount bounds the work of the scheduler for one expensive request.
 	maxSkippedTurnCount = 16
 	// maxUrgentTurnCount is the number of consecutive urgent turns after which another request gets one.
@@ -42,6 +50,8 @@ const (
 type charge struct {
 	cost int32
 	lane laneIndex
+	// isSerial says that the request is in laneLight, and that its connection had no other one in flight.
+	isSerial bool
 }
 
 // waiter is a paused client, whose requests stay in its connection, or a submission.
@@ -66,6 +76,8 @@ type share struct {
 	lanes [laneCount]lane
 	// weight is the last credentials.Policy.GetWeight.
 	weight int64
+	// serialCost is the cost in flight with charge.isSerial, and meanSerialCost its moving average.
+	serialCost, meanSerialCost int64
 	// counts have not been added to usage yet.
 	counts CredentialCounts
 	usage  *credentialUsage
@@ -88,6 +100,7 @@ type turn struct {
 	reservedCost int32
 	pollCount    uint32
 	isUrgent     bool
+	isBulk       bool
 	wait         time.Duration
 }
 
@@ -114,12 +127,19 @@ func (s *scheduler) getLaneLimit(share *share, index laneIndex) int64 {
 	size := max(s.window.getSize(), s.minLaneLimit)
 	switch index {
 	case laneLight:
-		size = max(size, minLightWindowCost)
+		return max(size, minLightWindowCost*s.window.distanceFactor) * share.weight / credentials.DefaultWeight
 	case laneLightSubmissions:
 		size = max(size-minWindowCost, 0)*lightSubmissionFactor + s.minLaneLimit
 	default:
 	}
-	return size * share.weight / credentials.DefaultWeight
+	return max(size*share.weight/credentials.DefaultWeight, serialCostFactor*share.meanSerialCost)
+}
+
+// sampleSerialCosts is called once per Options.MaintenanceInterval.
+func (s *scheduler) sampleSerialCosts() {
+	for _, share := range s.activeShares {
+		share.meanSerialCost += (share.serialCost - share.meanSerialCost) / serialCostSmoothing
+	}
 }
 
 func (s *scheduler) hasLaneRoom(share *share, index laneIndex) bool {
@@ -134,6 +154,9 @@ func (s *scheduler) canAdmit(share *share, index laneIndex) bool {
 func (g *Gateway) addCharge(share *share, charge charge, wait time.Duration) {
 	s, lane := &g.scheduler, &share.lanes[charge.lane]
 	lane.inFlightCost += int64(charge.cost)
+	if charge.isSerial {
+		share.serialCost += int64(charge.cost)
+	}
 	if 2*lane.inFlightCost >= s.getLaneLimit(share, charge.lane) {
 		s.window.useTime = g.now
 	}
@@ -148,6 +171,9 @@ func (g *Gateway) addCharge(share *share, charge charge, wait time.Duration) {
 func (s *scheduler) releaseCharge(share *share, charge charge) {
 	lane := &share.lanes[charge.lane]
 	lane.inFlightCost -= int64(charge.cost)
+	if charge.isSerial {
+		share.serialCost -= int64(charge.cost)
+	}
 	if lane.waiterCount > 0 {
 		s.markReady(share)
 	}
@@ -261,15 +287,18 @@ func (g *Gateway) grantClientTurn(client *Client, isUrgent bool, wait time.Durat
 	cost, size := int32(bulkTurnCost), int32(g.options.FairShareSize)
 	if client.nextCharge.lane != laneBulk {
 		cost, size = cost/lightTurnDivisor, size/lightTurnDivisor
+	} else if g.scheduler.window.isExclusive {
+		cost = exclusiveTurnCost
 	}
 	cost, size = max(cost, client.nextCharge.cost), max(size, client.turn.remainingSize)
 	client.turn = turn{remainingCost: cost, remainingSize: size, reservedCost: cost, isUrgent: isUrgent, wait: wait}
+	client.turn.isBulk = client.nextCharge.lane == laneBulk
 	client.share.lanes[client.nextCharge.lane].inFlightCost += int64(cost)
 	g.resumeClient(client, pauseScheduler)
 }
 
 // releaseReservation begins the turn that client was granted, or ends that of a closed client.
 func (s *scheduler) releaseReservation(client *Client) {
-	s.releaseCharge(client.share, charge{client.turn.reservedCost, client.nextCharge.lane})
+	s.releaseCharge(client.share, charge{cost: client.turn.reservedCost, lane: client.nextCharge.lane})
 	client.turn.reservedCost, client.turn.pollCount = 0, s.pollCount
 }

@@ -49,9 +49,11 @@ type loadModel struct {
 	gateways []*harness
 	// requestDuration is the execution time of a request, and baseLatency the remaining round trip.
 	requestDuration, baseLatency time.Duration
-	executionEndTime             time.Duration
-	resultTimes                  map[*harness][]time.Duration
-	clients                      []*loadClient
+	// syncInterval, if positive, delays each result to its next multiple, at any load.
+	syncInterval     time.Duration
+	executionEndTime time.Duration
+	resultTimes      map[*harness][]time.Duration
+	clients          []*loadClient
 }
 
 // loadClient keeps up to depth requests in flight, and sends at most one per interval.
@@ -115,7 +117,8 @@ func (m *loadModel) runLoad(duration time.Duration) {
 				header, err := multibatch.ParsePackHeader(message.Pack)
 				require.NoError(h.t, err)
 				m.executionEndTime = max(m.executionEndTime, h.now) + time.Duration(header.BatchCount)*m.requestDuration
-				times = append(times, m.executionEndTime+m.baseLatency)
+				syncTime := (m.executionEndTime + m.syncInterval).Truncate(m.syncInterval)
+				times = append(times, syncTime+m.baseLatency)
 			}
 			m.resultTimes[h] = times
 		}
@@ -181,6 +184,35 @@ func TestCapacityStaysUsableWhenTheBaseLatencyChanges(t *testing.T) {
 	m.runLoad(4 * time.Second)
 	m.runLoad(300 * time.Millisecond)
 	requireWithin(t, "the latency of the fan", fan.maxLatency, m.baseLatency, 20*time.Millisecond)
+}
+
+// The latency varies by more than the window's target, although the primary has no queue.
+func TestVariableLatencyStarvesNoPipelinedConnection(t *testing.T) {
+	m := newLoadModel(t, 1, Options{Authenticator: policyAuthenticator{}})
+	m.requestDuration, m.baseLatency, m.syncInterval = time.Microsecond, 10*time.Millisecond, 40*time.Millisecond
+	for index, kiosk := range m.addClients(0, "shop", 400, 1, 50*time.Millisecond) {
+		kiosk.nextSendTime = m.gateways[0].now + kiosk.interval*time.Duration(index)/400
+	}
+	services := m.addClients(0, "shop", 20, 64, 2*time.Millisecond)
+	m.runLoad(time.Second)
+	m.runLoad(time.Second)
+	requireWithin(t, "the served fraction", sumReplies(services)/10_000, 0.95, 1.05)
+	requireWithin(t, "the latency", services[0].maxLatency, m.baseLatency, 2*m.baseLatency+m.syncInterval)
+}
+
+func TestLongRoundTripAdmitsMoreLightConnections(t *testing.T) {
+	m := newLoadModel(t, 1, Options{Authenticator: policyAuthenticator{}})
+	m.baseLatency = 20 * time.Millisecond
+	h := m.gateways[0]
+	clients := h.openSearchingSessions(400)
+	m.addClients(0, "shop", 1, 1, time.Second)
+	h.gateway.scheduler.window = newCostWindow() // The harness has answered the hellos without latency.
+	m.runLoad(2 * m.baseLatency)
+	for _, client := range clients {
+		client.sendEvents(1, repeatEvent(holdEvent, 16)...) // The total cost is twice minLightWindowCost.
+	}
+	h.poll()
+	requireEqual(t, "WaitingClientCount", h.gateway.GetStatistics().WaitingClientCount, 0)
 }
 
 func TestConnectionsShareByCost(t *testing.T) {

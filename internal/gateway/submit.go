@@ -127,7 +127,7 @@ func (g *Gateway) scheduleSubmission(sender *Sender, submission *submission) err
 	}
 	g.submissionSize += submission.size
 	share.submissionSize += submission.size
-	submission.charge = charge{g.computeRequestWeight(events) + submissionBaseCost, laneBulk}
+	submission.charge = charge{cost: g.computeRequestWeight(events) + submissionBaseCost, lane: laneBulk}
 	if sender.Flow.addCost(g.now, submission.charge.cost) {
 		submission.charge.lane = laneLightSubmissions
 	}
