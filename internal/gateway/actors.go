@@ -1,9 +1,10 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // SetActor gives batch the credential of principal, and those of its limits that execution enforces.
@@ -23,30 +24,26 @@ func SetActor(batch *multibatch.Batch, principal *credentials.Principal) {
 	}
 }
 
-// namedActors has the actors whose names a core has sent in one history.
-type namedActors struct {
-	historyID *wire.HistoryID
-	isNamed   map[uint32]bool
-}
-
-// nameActor logs the name of batch's actor before its first batch.
-func (g *Gateway) nameActor(batch *multibatch.Batch) {
-	actor, named := batch.Actor, &g.namedActors
-	if actor == 0 || g.uplink.omitsActors.Load() {
+// nameActor adds the name of batch's actor to the group that will take batch. Each group repeats it until one copy is
+// committed, because a primary may drop a pack and log the next one.
+func (g *Gateway) nameActor(batch *multibatch.Batch, deadline groupDeadline) {
+	maxAddedSize := (len(g.openGroup.routes)+2)*multibatch.MaxBatchEntrySize + multibatch.EventSize + len(batch.Events)
+	if deadline != g.openGroup.groupDeadline || g.openGroup.builder.GetRawSize()+maxAddedSize > g.getGroupSizeLimit() {
+		g.finishGroup()
+	}
+	actor := batch.Actor
+	if slices.Contains(g.openGroup.namedActors, actor) {
 		return
 	}
-	if historyID := g.uplink.historyID.Load(); named.isNamed == nil || historyID != named.historyID {
-		*named = namedActors{historyID: historyID, isNamed: map[uint32]bool{}}
-	}
-	if named.isNamed[actor] {
-		return
-	}
-	named.isNamed[actor] = true
+	g.openGroup.namedActors = append(g.openGroup.namedActors, actor)
 	complete := func(reply multibatch.Reply, _ error) {
-		if reply.Status != multibatch.StatusApplied {
-			delete(named.isNamed, actor)
+		if reply.Status == multibatch.StatusApplied {
+			g.isActorNamed[actor] = true
 		}
 	}
-	g.addBatch(multibatch.NewNameBatch(actor, batch.ActorName),
-		route{submission: &submission{complete: complete}, kind: multibatch.KindNameActor}, 0)
+	if g.isActorNamed == nil {
+		g.isActorNamed = map[uint32]bool{}
+	}
+	g.appendBatch(new(multibatch.NewNameBatch(actor, batch.ActorName)),
+		&route{submission: &submission{complete: complete}, kind: multibatch.KindNameActor}, deadline, 0)
 }

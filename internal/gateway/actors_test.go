@@ -36,3 +36,45 @@ func TestActorIsNamedOnceAndOnlyFromRulesVersion4(t *testing.T) {
 	requireBatches("(1 7 9)")
 	h.requireOwnReplies(client)
 }
+
+// openKioskSession returns a client with actor 7, whose name is not logged, in a cluster that accepts actors.
+func (h *harness) openKioskSession() *testClient {
+	client := h.openSession("sales")
+	client.handle.principal = credentials.Principal{Name: "kiosk", ID: 7, Role: credentials.RoleSales}
+	h.setActorAcceptance(true)
+	return client
+}
+
+func (h *harness) setActorAcceptance(acceptsActors bool) {
+	status := h.replicas[0].status
+	status.AcceptsActors = acceptsActors
+	h.setStatus(0, status)
+}
+
+// sendAndDescribeBatches sends one request, and returns the kind and the actor of each unanswered batch.
+func (h *harness) sendAndDescribeBatches(client *testClient) (description string) {
+	client.sendRequests(1, 1)
+	h.advance(10 * time.Millisecond)
+	for _, batch := range h.getPendingBatches(0) {
+		description += fmt.Sprintf("(%d %d)", batch.Kind, batch.Actor)
+	}
+	return description
+}
+
+// A primary may drop a pack and log the next one.
+func TestEachPackNamesItsActorUntilTheNameIsCommitted(t *testing.T) {
+	h := newHarness(t, Options{PipelineDepth: 2})
+	client := h.openKioskSession()
+	h.sendAndDescribeBatches(client)
+	requireEqual(t, "batches", h.sendAndDescribeBatches(client), "(6 7)(1 7)(6 7)(1 7)")
+	h.answerAllPacks(0)
+	requireEqual(t, "batches after the results", h.sendAndDescribeBatches(client), "(1 7)")
+}
+
+// A forwarding backup reports the rules of its own commit.
+func TestStatusOfALaggingReplicaRemovesNoActor(t *testing.T) {
+	h := newHarness(t, Options{})
+	client := h.openKioskSession()
+	h.setActorAcceptance(false)
+	requireEqual(t, "batches", h.sendAndDescribeBatches(client), "(6 7)(1 7)")
+}

@@ -47,6 +47,14 @@ func (r *route) isRequest() bool {
 	return r.charge.cost > 0 || r.submission != nil && r.submission.share != nil
 }
 
+// groupDeadline has what the batches of one group must share, because it decides the deadline of their pack.
+type groupDeadline struct {
+	// hasKeyLookups is the multibatch.Batch.IsKeyLookup of every batch.
+	hasKeyLookups bool
+	// deadlineReduction is the computeDeadlineReduction of every route.
+	deadlineReduction time.Duration
+}
+
 // batchGroup holds the batches that a core has accepted in one iteration. The uplink puts it whole into a pack, and
 // returns it with the replies. In between, the core only reads the fields that it has set.
 type batchGroup struct {
@@ -55,15 +63,13 @@ type batchGroup struct {
 	builder *multibatch.PackBuilder
 	routes  []route
 	// openTime is when the first batch was added, and loggedTime is Uplink.loggedTime at that time.
-	openTime   time.Duration
-	loggedTime int64
-	arrivals   groupArrivals
-	mix        wire.TrafficMix
-	hasProbe   bool
-	// hasKeyLookups is the multibatch.Batch.IsKeyLookup of every batch.
-	hasKeyLookups bool
-	// deadlineReduction is the computeDeadlineReduction of every route.
-	deadlineReduction time.Duration
+	openTime    time.Duration
+	loggedTime  int64
+	arrivals    groupArrivals
+	mix         wire.TrafficMix
+	hasProbe    bool
+	namedActors []uint32
+	groupDeadline
 
 	// The uplink sets these fields.
 	replies       []multibatch.Reply
@@ -114,13 +120,24 @@ func (g *Gateway) getQueueSize() int {
 
 // addBatch adds a valid batch to the open group, and finishes groups at their limits.
 func (g *Gateway) addBatch(batch multibatch.Batch, route route, turnWait time.Duration) {
-	g.nameActor(&batch)
-	loggedTime := g.uplink.loggedTime.Load() // It is read first, so that a pause here makes the deadline earlier.
-	deadlineReduction := computeDeadlineReduction(&route)
-	if batch.IsKeyLookup != g.openGroup.hasKeyLookups || deadlineReduction != g.openGroup.deadlineReduction ||
-		!g.openGroup.builder.TryAdd(batch) {
+	deadline := groupDeadline{hasKeyLookups: batch.IsKeyLookup, deadlineReduction: computeDeadlineReduction(&route)}
+	if g.uplink.omitsActors.Load() {
+		batch.Actor = 0 // Rules version 4 may start before its transmission, and the actor would have no name.
+	} else if batch.Actor != 0 && !g.isActorNamed[batch.Actor] {
+		g.nameActor(&batch, deadline)
+	}
+	g.appendBatch(&batch, &route, deadline, turnWait)
+	if len(g.openGroup.routes) >= g.options.MaxPackBatchCount {
 		g.finishGroup()
-		if !g.openGroup.builder.TryAdd(batch) {
+	}
+}
+
+// appendBatch finishes the open group first, unless that can take batch.
+func (g *Gateway) appendBatch(batch *multibatch.Batch, route *route, deadline groupDeadline, turnWait time.Duration) {
+	loggedTime := g.uplink.loggedTime.Load() // It is read first, so that a pause here makes the deadline earlier.
+	if deadline != g.openGroup.groupDeadline || !g.openGroup.builder.TryAdd(*batch) {
+		g.finishGroup()
+		if !g.openGroup.builder.TryAdd(*batch) {
 			panic("gateway: a validated batch does not fit into an empty group")
 		}
 	}
@@ -128,17 +145,14 @@ func (g *Gateway) addBatch(batch multibatch.Batch, route route, turnWait time.Du
 	if len(group.routes) == 0 {
 		group.openTime, group.loggedTime = g.now, loggedTime
 		group.mix = wire.TrafficMix{Kind: wire.TrafficNone}
-		group.hasKeyLookups, group.deadlineReduction = batch.IsKeyLookup, deadlineReduction
+		group.groupDeadline = deadline
 	}
-	group.routes = append(group.routes, route)
+	group.routes = append(group.routes, *route)
 	group.mix = group.mix.MergeMix(route.getMix(g.now))
-	g.observeArrival(group, &route, turnWait)
+	g.observeArrival(group, route, turnWait)
 	g.unansweredCount++
 	g.statistics.RequestCount++
 	g.statistics.EventCount += uint64(batch.GetEventCount())
-	if len(group.routes) >= g.options.MaxPackBatchCount {
-		g.finishGroup()
-	}
 }
 
 // finishGroup passes the open group, unless it is empty, to the uplink.
@@ -154,10 +168,12 @@ func (g *Gateway) finishGroup() {
 	g.uplink.inbox.wakeReceiver()
 }
 
+func (g *Gateway) getGroupSizeLimit() int { return min(g.options.MaxPackSize, maxGroupSize) }
+
 func (g *Gateway) acquireGroup() *batchGroup {
 	lastIndex := len(g.spareGroups) - 1
 	if lastIndex < 0 {
-		return &batchGroup{core: g, builder: multibatch.NewPackBuilder(min(g.options.MaxPackSize, maxGroupSize))}
+		return &batchGroup{core: g, builder: multibatch.NewPackBuilder(g.getGroupSizeLimit())}
 	}
 	group := g.spareGroups[lastIndex]
 	g.spareGroups = g.spareGroups[:lastIndex]

@@ -71,7 +71,7 @@ type Gateway struct {
 	pool           sessionPool
 	weighWithHint  packlog.HintWeigher
 	isDraining     bool
-	namedActors    namedActors
+	isActorNamed   map[uint32]bool // The name is committed.
 
 	uplink *Uplink
 	// index is in Uplink.cores.

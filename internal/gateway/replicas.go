@@ -131,7 +131,7 @@ func (u *Uplink) handleStatus(replicaIndex int, status wire.GatewayStatus) {
 		u.isExclusive.Store(status.IsExclusive)
 		u.weightHint.Store(status.WeightHint)
 		u.isLogFull.Store(status.IsLogFull)
-		u.omitsActors.Store(!status.AcceptsActors)
+		u.omitsActors.Store(!status.AcceptsActors && !u.hasAcceptedActors.Load())
 		u.hasAcceptedActors.CompareAndSwap(false, status.AcceptsActors)
 	}
 }

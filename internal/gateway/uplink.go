@@ -48,7 +48,7 @@ type Uplink struct {
 	weightHint atomic.Uint64
 	// isLogFull is the last wire.GatewayStatus.IsLogFull on the route.
 	isLogFull atomic.Bool
-	// omitsActors is the negation of the last wire.GatewayStatus.AcceptsActors on the route.
+	// omitsActors is set from the first status on the route until the first with AcceptsActors.
 	omitsActors atomic.Bool
 	// hasAcceptedActors is set by the first status with AcceptsActors.
 	hasAcceptedActors atomic.Bool

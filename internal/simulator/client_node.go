@@ -29,6 +29,9 @@ type clientNode struct {
 func (c *clientNode) start() {
 	config := c.parameters.client
 	config.Addresses, config.LearnsGateways = c.getGatewayAddresses()[:config.GatewayCount], true
+	if actor := c.getActor(); actor != 0 {
+		config.Token = []byte{byte(actor)}
+	}
 	group, err := clientcore.NewGroup(config, c.random.Uint64())
 	requireNoError(err, "start "+c.name)
 	c.group, c.isRunning = group, true
@@ -39,7 +42,7 @@ func (c *clientNode) openSession() {
 	var secret [multibatch.SecretSize]byte
 	binary.LittleEndian.PutUint64(secret[:], c.random.Uint64())
 	gatewayIndex := c.random.IntN(c.parameters.client.GatewayCount)
-	c.session, c.record = c.group.NewSession(c, secret, gatewayIndex), &sessionRecord{}
+	c.session, c.record = c.group.NewSession(c, secret, gatewayIndex), &sessionRecord{actor: c.getActor()}
 	if c.drawChance(c.parameters.standbyProbability) {
 		c.session.EnableStandby()
 	}

@@ -23,12 +23,15 @@ type history struct {
 	// appliedEvents holds the events and results of the current prepare's applied requests, without queries.
 	appliedEvents executor.Changes
 
+	actors actorHistory
+
 	packDecoder   multibatch.PackDecoder
 	resultDecoder multibatch.ResultDecoder
 }
 
 type sessionRecord struct {
-	id uint64
+	id    uint64
+	actor uint32
 	// requests[sequence-1] is the request with that sequence.
 	requests            []*requestRecord
 	lastAppliedSequence uint64
@@ -36,6 +39,7 @@ type sessionRecord struct {
 
 type requestRecord struct {
 	events []byte
+	actor  uint32
 	// results is nil until the log applies the request, at op.
 	results []byte
 	op      uint64
@@ -51,6 +55,7 @@ func newHistory(workload Workload, counters *Counters) history {
 		keyedRequests:   map[requestKey]*requestRecord{},
 		keylessRequests: map[string]*requestRecord{},
 		counters:        counters,
+		actors:          actorHistory{isNamed: map[uint32]bool{}, keyCounts: map[uint32]int{}},
 	}
 }
 
@@ -66,6 +71,7 @@ func (h *history) registerSession(session *sessionRecord, id uint64) {
 func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.ResultPack) {
 	h.workload.BeginPrepare(&prepare.PrepareHeader)
 	h.appliedEvents = executor.Changes{}
+	h.actors.hasEarlierRules = h.actors.hasEarlierRules || prepare.RulesVersion.GetLogPart() < wire.RulesVersion4
 	packIndex := 0
 	for _, pack := range prepare.Packs() {
 		header, batches, err := h.packDecoder.Decode(pack)
@@ -78,6 +84,7 @@ func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.Res
 		}
 		for index := range batches {
 			checkExpiry(prepare, header.Deadline, &replies[index])
+			h.actors.checkActor(prepare, &batches[index], replies[index].Status)
 			h.checkBatch(prepare.Op, &batches[index], &replies[index])
 		}
 		packIndex++
@@ -104,7 +111,7 @@ func (h *history) checkBatch(op uint64, batch *multibatch.Batch, reply *multibat
 	case multibatch.KindKeyedRequest:
 		h.checkKeyedRequest(op, batch, reply)
 	case multibatch.KindQuery:
-		h.applyRequest(op, batch, reply, &requestRecord{events: batch.Events})
+		h.applyRequest(op, batch, reply, &requestRecord{events: batch.Events, actor: batch.Actor})
 	case multibatch.KindOpenSession, multibatch.KindCloseSession:
 	}
 }
@@ -118,6 +125,7 @@ func (h *history) checkRequest(op uint64, batch *multibatch.Batch, reply *multib
 	request := session.requests[batch.Sequence-1]
 	if reply.Status == multibatch.StatusApplied {
 		session.checkOrder(op, batch.Sequence)
+		request.actor = session.actor
 		h.applyRequest(op, batch, reply, request)
 	}
 	if reply.Status.HasResults() && !bytes.Equal(reply.Results, request.results) {
@@ -148,6 +156,7 @@ func (h *history) applyRequest(op uint64, batch *multibatch.Batch, reply *multib
 		failf("op %d applies request %#x/%d, which its client reported as not applied", op, batch.Session,
 			batch.Sequence)
 	}
+	h.actors.checkSender(op, batch, request.actor)
 	request.op, request.results = op, bytes.Clone(reply.Results)
 	applied := packlog.Batch{Events: request.events, IsPrivileged: batch.Privileged, Channel: batch.Channel}
 	if count := applied.GetEventCount(); len(request.results) != count*packlog.ResultSize {

@@ -17,12 +17,13 @@ func (s *simulation) submitKeylessRequest() {
 	if history.keylessRequests[string(events)] != nil {
 		return
 	}
-	request := &requestRecord{events: events}
+	batch := multibatch.Batch{Kind: multibatch.KindRequest, Events: events}
+	s.setCallerActor(&batch, len(history.keylessRequests))
+	request := &requestRecord{events: events, actor: batch.Actor}
 	history.keylessRequests[string(events)] = request
 	complete := func(reply multibatch.Reply, err error) { checkKeylessCompletion(request, &reply, err) }
 	node := drawOneOf(s.random, s.gateways...)
 	node.dispatch(func() {
-		batch := multibatch.Batch{Kind: multibatch.KindRequest, Events: events}
 		err := node.core.Submit(s.now, gateway.Sender{}, batch, complete)
 		if err != nil {
 			complete(multibatch.Reply{}, err)

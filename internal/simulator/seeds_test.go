@@ -37,6 +37,9 @@ var optionsByApplication = map[string]Options{
 	"ticketing": ticketingOptions,
 	"eventlog":  {DrawWorkload: drawEventLogWorkload},
 
+	"ticketing-credentials": {DrawWorkload: drawTicketingWorkload, HasCredentials: true},
+	"eventlog-credentials":  {DrawWorkload: drawEventLogWorkload, HasCredentials: true},
+
 	"ticketing-diverging": {DrawWorkload: drawTicketingWorkload, DamagesMemory: true},
 	"eventlog-diverging":  {DrawWorkload: drawEventLogWorkload, DamagesMemory: true},
 }

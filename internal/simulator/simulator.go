@@ -44,6 +44,8 @@ type Options struct {
 	AdvanceWallClock func(time.Duration)
 	// DamagesMemory adds faults that make the states of a minority of the replicas diverge.
 	DamagesMemory bool
+	// HasCredentials gives each request an actor with limits.
+	HasCredentials bool
 }
 
 // Run simulates one seed. The error describes the first violated check or panic.
@@ -52,6 +54,9 @@ func Run(seed uint64, options Options) (result Result, err error) {
 	parameters := drawParameters(random, options.DrawWorkload)
 	parameters.replica.LogWriteCount = 1 + int(seed%replica.MaxLogWriteCount)
 	parameters.advanceWallClock = options.AdvanceWallClock
+	if options.HasCredentials {
+		parameters.gateway.Authenticator = actorAuthenticator{}
+	}
 	var s *simulation
 	err = new(simulation).catchFailure(func() { s = newSimulation(parameters, random, options.Trace) })
 	if err != nil {
@@ -118,6 +123,7 @@ func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *s
 	s.setupEvents = s.workload.Start(random, &s.counters)
 	s.measureState()
 	s.oracle = newOracle(s)
+	s.oracle.history.actors.maxPackSize = parameters.gateway.MaxPackSize
 	newProcess := func(kind string, index int) process {
 		s.network.isBlocked = append(s.network.isBlocked,
 			make([]bool, parameters.replicaCount+parameters.gatewayCount+parameters.clientCount))

@@ -23,8 +23,10 @@ func (s *simulation) addKeyedBatch() {
 	index := len(s.keyedBatches)
 	batch := multibatch.NewKeyedBatch("", strconv.Itoa(index), s.workload.GenerateRequest())
 	batch.Channel = uint8(index % 4 / 3)
+	s.setCallerActor(&batch, index)
 	s.keyedBatches = append(s.keyedBatches, batch)
-	s.oracle.history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = &requestRecord{events: batch.Events}
+	request := &requestRecord{events: batch.Events, actor: batch.Actor}
+	s.oracle.history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = request
 }
 
 // submitKeyedRequest acts like an HTTP caller: it gives any gateway a new request with an
@@ -76,7 +78,8 @@ func (h *history) checkKeyedRequest(op uint64, batch *multibatch.Batch, reply *m
 
 func (h *history) checkKeyedReply(batch *multibatch.Batch, reply *multibatch.Reply) {
 	request := h.keyedRequests[requestKey{batch.Session, batch.Sequence}]
-	isRefused := reply.Status == multibatch.StatusTableFull || reply.Status == multibatch.StatusExpired
+	isRefused := reply.Status == multibatch.StatusTableFull || reply.Status == multibatch.StatusExpired ||
+		reply.Status == multibatch.StatusActorLimit && batch.Actor != 0
 	if !isRefused && (request.results == nil || !bytes.Equal(reply.Results, request.results)) {
 		failf("P3: the request with key %#x gets status %s and results\n%x, expected\n%x", batch.Session,
 			reply.Status, reply.Results, request.results)

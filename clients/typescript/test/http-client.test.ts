@@ -99,6 +99,21 @@ describe('HttpClient', { timeout: 120_000 }, () => {
     seller.close();
   });
 
+  it('delivers the credential, the operation ID and the class of a change', async () => {
+    await createShow(12);
+    const seat = { show: 12, section: 0, seat: 0, quantity: 1 };
+    const [reservationId, operationId] = [createId(), createId()];
+    await client.apply({ operation: 'set_seat_class', ...seat, priceLevel: 'A' });
+    await client.hold({ ...seat, reservationId, customerId: createId() });
+    await client.apply({ operation: 'confirm', ...seat, reservationId, operationId });
+    const batches = await collectItems(reader.subscribe({ show: 12, follow: false }));
+    const change = batches.flatMap(({ changes }) => changes).at(-1);
+    assert.deepEqual(
+      [change?.state, change?.credential, change?.operation_id, change?.price_level, change?.allocation],
+      ['sold', 'admin', operationId, 'A', 'public'],
+    );
+  });
+
   it('subscribes without a gap or a duplicate while each gateway dies', async () => {
     await createShow(4);
     const changes: Change[] = [];

@@ -71,8 +71,14 @@ func (m *Machine) SetActor(actor uint32, limits *multibatch.ActorLimits) {
 	}
 }
 
-// SetActorName names the actor of the last SetActor.
+// SetActorName names the actor of the last SetActor. Another name is another credential, since the registry of a
+// restored cluster may reuse an ID. The earlier one keeps its changes and reservations, under hash 0.
 func (m *Machine) SetActorName(name *[multibatch.MaxActorNameSize]byte) {
+	if earlierName := &m.actors.entries.get(m.actorIndex).Name; earlierName[0] != 0 && *earlierName != *name {
+		actor := m.actors.nodes.get(m.actorIndex).Hash
+		m.actors.changeHash(m.actorIndex, 0)
+		m.SetActor(actor, &m.actorLimits)
+	}
 	if m.actorIndex != 0 && m.actors.entries.get(m.actorIndex).Name != *name {
 		m.actors.entries.mutate(m.actorIndex).Name = *name
 		m.publishActorName(m.actorIndex)

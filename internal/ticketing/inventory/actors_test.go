@@ -144,3 +144,22 @@ func TestFeedNamesOutlastTheirShowAndARestart(t *testing.T) {
 		t.Errorf("names = %q for an op that has not executed, expected nil", names)
 	}
 }
+
+// The registry of a restored cluster can give the ID of an earlier credential to another one.
+func TestReusedActorIDInheritsNoChangeAndNoReservation(t *testing.T) {
+	h, seat := newVenueWithLimits(t, Limits{}), selectSeats(seatedSection, 0, 1)
+	kiosk := testActor{id: 77, limits: multibatch.ActorLimits{IsOwnerOnly: true, MaxHeldSeatCount: 1}}
+	var keys []uint64
+	for index, hold := range []reservation.Event{newHold(seat, alice), newOrderLine(0, 1, bob)} {
+		h.machine.SetActor(kiosk.id, &multibatch.ActorLimits{})
+		h.machine.SetActorName(&[multibatch.MaxActorNameSize]byte{'a' + byte(index)})
+		h.expectStatusAs(kiosk, reservation.StatusOK, hold)
+		record := (*[packlog.EventSize]byte)(viewBytes(h.machine.changes[len(h.machine.changes)-1:]))
+		keys = append(keys, eventview.GetChangeNames(record).ListKeys(0)[eventview.NameCredential])
+	}
+	h.restartMachine()
+	if names := h.machine.FindNames(0, keys); !slices.Equal(names, []string{"a", "b"}) {
+		t.Errorf("names = %q, expected a and b", names)
+	}
+	h.expectStatusAs(kiosk, reservation.StatusChannelMismatch, reservation.NewRelease(seat, alice))
+}
