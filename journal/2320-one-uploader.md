@@ -28,3 +28,18 @@ the commands each had their own listing, choice of copies and search for ancesto
 **What failed.** The first version left an abandoned branch beside the new one, since the checksums in the names separate them. The feed was right,
 but every restore was refused, so the uploader renames such objects again. It also checked the store's identity only once per pass, and counted
 an upload to a volume that had just been unmounted. `fmt.Sscanf` took 19 µs per name; splitting takes 2.
+
+**Measurements** on 32 cores, with phases of 4 s. The commits alternated: before is 6e231805, and after is the uploader with S2. In the first three
+runs the host took 211 to 437 CPU-seconds, so only the last three are quiet. Every restore check passed.
+
+| Run | `deployed` p99 without an archive, ms | With one | Its lag, s | Lag in `tour_pipelined`, s |
+| --- | --- | --- | --- | --- |
+| Before | 3,045 | 1,381 | 3.5 | 1.4 |
+| After | 625 | 547 | 0.6 | 0.4 |
+| Before | 397 | 627 | 3.3 | 1.3 |
+| After | 11.0 | 8.1 | 0.5 | 0.5 |
+| Before | 8.8 | 14.8 | 1.2 | 1.2 |
+| After | 9.5 | 29.0 (the generator lagged by 16) | 0.4 | 0.4 |
+
+The lag is lower in every pair. These runs do not settle the effect on the p99, and none met 8 ms, even without an archive. `tour_pipelined` offered
+1,000,000 requests/s, which neither commit sustained (p50 of 1.4 s or more), so the lag at that rate is not shown.
