@@ -37,6 +37,7 @@ func (s *simulation) newState() *replay.State {
 	options := arraystore.Options{
 		ChunkSize:       max(s.parameters.chunkSize, min(s.stateSize/maxChunkCount, arraystore.DefaultChunkSize)),
 		CopyBufferLimit: 16 << 10,
+		UndoLogLimit:    256 << 10, // The heap zeroes twice this at each restart.
 		UseHeap:         s.stateSize <= maxHeapStateSize,
 	}
 	application := s.parameters.application
