@@ -63,7 +63,7 @@ describe('HttpClient', { timeout: 120_000 }, () => {
       [...first.sections, ...latest.sections].map((section) => getSeatState(section, seat));
     assert.deepEqual([49_998, 49_999, 50_000].flatMap(getStates), ['free', 'free', 'free', 'held', 'none', 'none']);
     assert.deepEqual((await reader.getLayout(1)).sections[0]?.blocks, [{ seat_index: 0, seat_count: 50_000 }]);
-    assert.equal((await reader.getShowAvailability(1)).sections[0]?.held, latest.sections[0]?.held);
+    assert.equal((await reader.getShowAvailability(1)).sections[0]?.held, latest.sections[0].held);
     await assert.rejects(reader.getSeatMap(99), { status: 'show_not_found' });
     await assert.rejects(reader.getSeatMap(-1), { code: 'invalid_request' });
   });

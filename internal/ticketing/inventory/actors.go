@@ -85,6 +85,15 @@ func (m *Machine) SetActorName(name *[multibatch.MaxActorNameSize]byte) {
 	}
 }
 
+// isCurrentActor compares the names too, since a credential may have another ID after a restore or with a new token.
+func (m *Machine) isCurrentActor(actorIndex uint32) bool {
+	if actorIndex == m.actorIndex {
+		return actorIndex != 0
+	}
+	name := &m.actors.entries.get(actorIndex).Name
+	return name[0] != 0 && *name == m.actors.entries.get(m.actorIndex).Name
+}
+
 // getHoldLimit returns the longest hold in seconds that the current actor may have in a show.
 func (m *Machine) getHoldLimit(s *show) uint32 {
 	return getEarlier(s.HoldLimitSeconds, m.actorLimits.MaxHoldSeconds)

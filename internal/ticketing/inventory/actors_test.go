@@ -163,3 +163,24 @@ func TestReusedActorIDInheritsNoChangeAndNoReservation(t *testing.T) {
 	}
 	h.expectStatusAs(kiosk, reservation.StatusChannelMismatch, reservation.NewRelease(seat, alice))
 }
+
+func TestOwnerKeepsItsReservationsUnderAnotherActorID(t *testing.T) {
+	h := newVenueWithLimits(t, Limits{MaxExpiredTicketCount: 1})
+	nameKiosk := func(id uint32, name byte) testActor {
+		h.machine.SetActor(id, &multibatch.ActorLimits{})
+		h.machine.SetActorName(&[multibatch.MaxActorNameSize]byte{name})
+		return testActor{id: id, limits: multibatch.ActorLimits{IsOwnerOnly: true}}
+	}
+	confirmSold, confirmExpired := reservation.NewConfirmReservation(alice), reservation.NewConfirmReservation(bob)
+	h.expectStatusAs(nameKiosk(1, 'a'), reservation.StatusOK, newOrderLine(0, 1, alice), confirmSold)
+	h.expectStatusAs(nameKiosk(2, 'b'), reservation.StatusOK, newOrderLine(0, 4, bob))
+	h.advanceIdleTime(2 * time.Minute)
+	for _, ids := range [][2]uint32{{2, 1}, {3, 4}, {1, 2}} {
+		h.restartMachine()
+		first, second := nameKiosk(ids[0], 'a'), nameKiosk(ids[1], 'b')
+		h.expectStatusAs(first, reservation.StatusRepeated, confirmSold)
+		h.expectStatusAs(first, reservation.StatusChannelMismatch, confirmExpired)
+		h.expectStatusAs(second, reservation.StatusHoldExpired, confirmExpired)
+		h.expectStatusAs(second, reservation.StatusChannelMismatch, confirmSold)
+	}
+}

@@ -84,8 +84,7 @@ func (m *Machine) setCreator(reservationIndex uint32, source creator) {
 
 // isOtherChannel reports whether the current request may not access an existing reservation.
 func (m *Machine) isOtherChannel(reservationIndex uint32) bool {
-	isOtherOwner := m.actorLimits.IsOwnerOnly &&
-		(m.actorIndex == 0 || m.getCreatorActor(reservationIndex) != m.actorIndex)
+	isOtherOwner := m.actorLimits.IsOwnerOnly && !m.isCurrentActor(m.getCreatorActor(reservationIndex))
 	return (isOtherOwner || m.getChannel(reservationIndex) != m.channel) && !m.isPrivileged && reservationIndex != 0
 }
 
