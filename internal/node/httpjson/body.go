@@ -33,7 +33,7 @@ type Field struct {
 // HasName ignores the letter case, as encoding/json does.
 func (f Field) HasName(name string) bool { return bytes.EqualFold(f.Name, []byte(name)) }
 
-// ObjectCheck validates the fields of each object of a body. It must not retain them.
+// ObjectCheck validates the null and empty fields of each object of a body. It must not retain them.
 type ObjectCheck func([]Field) error
 
 // bodyDecoder keeps the buffers of DecodeBody between requests.
@@ -62,6 +62,11 @@ func DecodeJSON(input io.Reader, value any, checks ...ObjectCheck) error {
 		return ConvertDecodeError(err)
 	}
 	body := bytes.TrimRight(d.body.Bytes(), whiteSpace)
+	if setter, isSetter := value.(FieldSetter); isSetter && decodeFlatObject(body, setter) {
+		d.body.Reset()
+		bodyDecoders.Put(d)
+		return nil
+	}
 	if err := checkArrayLengths(body); err != nil {
 		return err
 	}

@@ -1,0 +1,59 @@
+package jsonapi
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
+)
+
+// reflectedEvent has no SetField, so only encoding/json decodes it.
+type reflectedEvent Event
+
+const sampleEventBody = `{"show":1, "section": "Block 7","row":"A","seat":"12","quantity":2,` +
+	`"reservation_id":"3f6a1c0e8b7d4925a4c2e9d05b1f7386"}`
+
+func compareDecoders(t *testing.T, body string) {
+	var actual, expected Event
+	actualError := httpjson.DecodeJSON(strings.NewReader(body), &actual, CheckFieldValues)
+	expectedError := httpjson.DecodeJSON(strings.NewReader(body), (*reflectedEvent)(&expected), CheckFieldValues)
+	if fmt.Sprint(actualError) != fmt.Sprint(expectedError) ||
+		expectedError == nil && !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("%q gives %+v and error %v, expected %+v and %v", body, actual, actualError, expected, expectedError)
+	}
+}
+
+func TestEachFieldDecodesAsWithEncodingJSON(t *testing.T) {
+	values := strings.Fields(`0 7 07 -1 1.0 1e1 65535 65536 999999999 4294967295 4294967297 null true [] {} "" "7" ` +
+		`"ab" "a\u0062" "é" "3f6a1c0e8b7d4925a4c2e9d05b1f7386" "` + " \"\xff\" \"\x01\"")
+	for field := range reflect.TypeFor[Event]().Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		for _, value := range values {
+			for _, form := range []string{"{F}", " {\nF\t} ", "{F,F}", "{F,}", "{F}}", "{F", "{F F}", ",F}"} {
+				compareDecoders(t, strings.ReplaceAll(form, "F", `"`+name+`": `+value))
+			}
+		}
+	}
+}
+
+func FuzzEventDecodesAsWithEncodingJSON(f *testing.F) {
+	f.Add(sampleEventBody)
+	f.Add(`{"row":"","row":"A","Show":1,"show":2,"price_level":"Gold","user_data":"00"}`)
+	f.Fuzz(compareDecoders)
+}
+
+func BenchmarkDecodeEvent(b *testing.B) {
+	var event Event
+	for name, target := range map[string]any{"flat": &event, "reflection": (*reflectedEvent)(&event)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				event = Event{}
+				if err := httpjson.DecodeJSON(strings.NewReader(sampleEventBody), target, CheckFieldValues); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
