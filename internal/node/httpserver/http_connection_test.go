@@ -12,6 +12,7 @@ import (
 	"net/http/httputil"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -30,6 +31,11 @@ func serveSampleRoute(writer http.ResponseWriter, request *http.Request) {
 		writer.WriteHeader(http.StatusBadRequest) // As http.ServeMux does.
 	case "/large":
 		_, _ = io.WriteString(writer, strings.Repeat("abc", maxBufferedBodySize))
+	case "/sized":
+		size, _ := strconv.Atoi(request.URL.RawQuery)
+		writer.Header().Set("Content-Length", request.URL.RawQuery)
+		writer.Header().Set("Content-Type", "text/csv")
+		_, _ = io.WriteString(writer, strings.Repeat("abcdefg", size)[:size])
 	case "/stream":
 		_, _ = io.WriteString(writer, "a")
 		_ = controller.Flush()
@@ -125,7 +131,8 @@ func TestServerAnswersAsNetHTTPDoes(t *testing.T) {
 		"GET /stream HTTP/1.0\r\nConnection: keep-alive\r\n\r\n", "GET / HTTP/1.1\r\n\r\n", "GET /%" + host + "\r\n",
 		"GET / HTTP/2.0\r\nHost: a\r\n\r\n", "text\r\n\r\n", "OPTIONS *" + host + "\r\n",
 		"GET /trailer" + host + "\r\n", "GET /trailer HTTP/1.0\r\n\r\n", "GET /undeclared" + host + "\r\n",
-		"GET /hint" + host + "\r\n", "GET /proxy" + host + "\r\n",
+		"GET /sized?4096" + host + "\r\n", "GET /sized?16384" + host + "\r\n", "POST /sized?99999" + host + body,
+		"HEAD /sized?4096" + host + "\r\n", "GET /hint" + host + "\r\n", "GET /proxy" + host + "\r\n",
 	} {
 		requests := request + "GET /echo" + host + "\r\n"
 		actual, expected := exchangeText(dial(), requests), exchangeText(dialReference(), requests)

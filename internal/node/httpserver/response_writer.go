@@ -16,6 +16,9 @@ import (
 const (
 	// maxBufferedBodySize is the size up to which a body is sent with its head, and gets a Content-Length.
 	maxBufferedBodySize = 32 << 10
+	// A body of minDirectBodySize or more, with a Content-Length and in one Write, bypasses responseBuffers.body.
+	minDirectBodySize = 4 << 10
+	maxTLSRecordSize  = 16 << 10
 	// requestIDHeader is copied from each request to its response.
 	requestIDHeader = "X-Request-Id"
 )
@@ -168,6 +171,9 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 		return 0, http.ErrContentLength
 	}
 	w.bodySize += int64(len(data))
+	if len(data) >= minDirectBodySize && int64(len(data)) == w.declaredSize && w.hasContentType && !w.isHeadRequest {
+		return w.sendWholeBody(data)
+	}
 	for rest := data; len(rest) > 0 && !w.isHeadRequest; {
 		if len(w.body) == maxBufferedBodySize && w.FlushError() != nil {
 			return 0, w.err
@@ -176,6 +182,22 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 		w.body, rest = append(w.body, rest[:size]...), rest[size:]
 	}
 	return len(data), nil
+}
+
+// sendWholeBody copies only the part of body that shares a TLS record with the head.
+func (w *responseWriter) sendWholeBody(body []byte) (int, error) {
+	if !w.hasSentHead.Swap(true) {
+		w.completeHead(false)
+	}
+	size := min(len(body), max(maxTLSRecordSize-len(w.output), 0))
+	w.output = append(w.output, body[:size]...)
+	if w.FlushError() == nil && size < len(body) {
+		_, w.err = w.ctx.connection.stream.Write(body[size:])
+	}
+	if w.err != nil {
+		return 0, w.err
+	}
+	return len(body), nil
 }
 
 // completeHead adds the headers that depend on the body. isComplete says that w.body is all of it.
