@@ -12,7 +12,7 @@ import (
 // reflectedEvent has no SetField, so only encoding/json decodes it.
 type reflectedEvent Event
 
-const sampleEventBody = `{"show":1, "section": "Block 7","row":"A","seat":"12","quantity":2,` +
+const sampleBody = `{"show":1, "section": "Block 7","row":"A","seat":"12","quantity":2,` +
 	`"reservation_id":"3f6a1c0e8b7d4925a4c2e9d05b1f7386"}`
 
 func compareDecoders(t *testing.T, body string) {
@@ -39,7 +39,7 @@ func TestEachFieldDecodesAsWithEncodingJSON(t *testing.T) {
 }
 
 func FuzzEventDecodesAsWithEncodingJSON(f *testing.F) {
-	f.Add(sampleEventBody)
+	f.Add(sampleBody)
 	f.Add(`{"row":"","row":"A","Show":1,"show":2,"price_level":"Gold","user_data":"00"}`)
 	f.Fuzz(compareDecoders)
 }
@@ -50,7 +50,7 @@ func BenchmarkDecodeEvent(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				event = Event{}
-				if err := httpjson.DecodeJSON(strings.NewReader(sampleEventBody), target, CheckFieldValues); err != nil {
+				if err := httpjson.DecodeJSON(strings.NewReader(sampleBody), target, CheckFieldValues); err != nil {
 					b.Fatal(err)
 				}
 			}
