@@ -25,6 +25,9 @@ func TestTicketingResultWaitsForTheExecutionOfAMajority(t *testing.T) {
 // alterReportsAfter makes each backup report another digest after previousOp, as if its memory were damaged.
 func (s *simulation) alterReportsAfter(primary *replicaNode, previousOp uint64) {
 	s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+		if receiver == primary.index && message.Speculation.Op > previousOp {
+			message.Speculation.Digest += 1 + uint64(message.Sender)
+		}
 		report, exists := wire.ParseResultsReport(message.Body)
 		if message.Type == wire.PeerHeartbeat && exists && receiver == primary.index && report.Op > previousOp {
 			report.Digest += 1 + uint64(message.Sender)

@@ -63,6 +63,7 @@ type incarnation struct {
 	sealedGeneration uint64
 	// sentResults holds the result packs of the prepare whose execution is being completed.
 	sentResults [][]byte
+	executions  executionRecord
 }
 
 // start opens the disk and runs the replica. If an injected fault prevents that, it tries again later.
@@ -278,6 +279,7 @@ func (n *replicaNode) flush() {
 	if err := n.core.GetFailure(); err != nil {
 		n.handleFailure(err)
 	} else {
+		n.executions.recordSubmission(n.core.GetSubmittedPosition())
 		n.observeWatermark()
 		n.observeRole()
 	}
@@ -332,6 +334,7 @@ func (n *replicaNode) observeExecution(prepare *wire.Prepare) {
 		n.tracef("%s executes op %d of view %d", n.name, prepare.Op, prepare.View)
 	}
 	n.oracle.checkExecution(n, prepare)
+	n.checkRollbackCount(prepare)
 }
 
 func (n *replicaNode) observeResults(op uint64) {

@@ -44,3 +44,65 @@ func TestDeposedPrimaryRollsBackOnlyDiscardedPrepares(t *testing.T) {
 		})
 	}
 }
+
+func TestResultTakesOneRoundTripBetweenTheReplicas(t *testing.T) {
+	const delay = 10 * time.Millisecond
+	for _, replicaCount := range []int{3, 5} {
+		p := newScriptedParameters(replicaCount, 1)
+		p.replica.SpeculativeExecution = true
+		runScript(t, p, func(s *simulation) {
+			s.network.filters = []messageFilter{func(int, *wire.PeerMessage) (time.Duration, bool) {
+				return delay, false
+			}}
+			s.waitForProgress()
+			s.runFor(time.Second)
+			client := s.clients[0]
+			client.submit(s.workload.GenerateRequest(), 0)
+			s.runFor(3 * delay)
+			if client.session.GetPendingCount() != 0 {
+				failf("the request is pending after 1.5 round trips between %d replicas", replicaCount)
+			}
+		})
+	}
+}
+
+// Each primary is cut off after one backup has executed a prepare that the others lack. With three replicas that
+// backup is in the next quorum.
+func TestQuorumsOfRepeatedViewChangesServeWithoutARollback(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		p := newScriptedParameters(replicaCount, 1)
+		p.replica.SpeculativeExecution = true
+		runScript(t, p, func(s *simulation) {
+			var longestStall time.Duration
+			var rollbackCount uint64
+			for round := range 12 {
+				s.waitForProgress()
+				primary := s.findPrimary()
+				backup := s.getBackup(primary, 1+round%(replicaCount-1))
+				previousCount, isCutOff := backup.core.GetStatus().RollbackCount, false
+				s.network.filters = []messageFilter{func(receiver int, m *wire.PeerMessage) (time.Duration, bool) {
+					isFromPrimary := int(m.Sender) == primary.index
+					return 0, receiver == primary.index || isCutOff && isFromPrimary ||
+						receiver != backup.index && m.Type.IsBulk() && m.View == primary.role.View
+				}}
+				s.clients[0].submit(s.workload.GenerateRequest(), 0)
+				s.runFor(20 * time.Millisecond)
+				if status := backup.core.GetStatus(); backup.core.GetSubmittedPosition().Op <= status.CommitOp ||
+					status.AppliedOp > status.CommitOp {
+					failf("expected %s to execute and withhold an uncommitted op\n%s", backup.name, s.describeNodes())
+				}
+				startTime := s.now
+				isCutOff = true
+				s.waitForProgress()
+				longestStall = max(longestStall, s.now-startTime)
+				s.network.filters = nil
+				s.runFor(time.Second)
+				rollbackCount += backup.core.GetStatus().RollbackCount - previousCount
+			}
+			t.Logf("%d replicas: %d rollbacks of a backup, longest stall %v", replicaCount, rollbackCount, longestStall)
+			if replicaCount == 3 && rollbackCount != 0 {
+				failf("the backups made %d rollbacks, expected 0", rollbackCount)
+			}
+		})
+	}
+}

@@ -38,7 +38,7 @@ type Limits struct {
 	// LogWriteCount bounds the log writes in flight. One is always allowed.
 	LogWriteCount int
 
-	// SpeculativeExecution makes the primary execute a prepare before it is committed.
+	// SpeculativeExecution makes the replica execute a prepare before it is committed.
 	SpeculativeExecution bool
 	// StagedExecutionBytes is the execution backlog from which each stage has its own thread.
 	StagedExecutionBytes uint64

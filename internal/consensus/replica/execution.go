@@ -70,8 +70,6 @@ type executionPipeline struct {
 	submitted wire.PrepareHeader
 	// confirmedOp is the last submitted op that is known to be committed.
 	confirmedOp uint64
-	// speculationView is the view in which the ops after confirmedOp were submitted.
-	speculationView uint64
 	// nonSpeculativeView is the view of the last call of stopSpeculation.
 	nonSpeculativeView uint64
 	// outcomes belong to the executed prepares after applied.
@@ -277,8 +275,6 @@ func (e *executionPipeline) beginJob(prepare *wire.Prepare) *executionJob {
 	e.submitted, e.isSnapshotPending = prepare.PrepareHeader, job.isCheckpointing
 	if prepare.Op <= e.protocol.GetCommit() {
 		e.confirmedOp = prepare.Op
-	} else {
-		e.speculationView = e.protocol.GetView()
 	}
 	e.jobCount++
 	e.jobBytes += job.size
@@ -296,6 +292,10 @@ func (j *executionJob) complete() {
 	e.jobLatency.Observe(now - j.submitTime)
 	e.observeExecutionTime(j, now)
 	e.outcomes.Push(j.executionOutcome)
+	if header := &j.prepare.PrepareHeader; header.Op > e.confirmedOp && hasSpeculationReports(header) {
+		e.publisher.agreement.uncommitted.Push(
+			wire.SpeculationReport{Op: header.Op, Digest: j.statistics.ResultsDigest, Checksum: header.Checksum})
+	}
 	j.executionOutcome = executionOutcome{}
 	e.idleJobs = append(e.idleJobs, j)
 }

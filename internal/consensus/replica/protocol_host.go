@@ -17,6 +17,9 @@ func (h protocolHost) Send(index int, message *wire.PeerMessage) {
 		h.sender.sendPrepare(index, message, h.builder.fanOutMasks)
 	case wire.PeerHeartbeat:
 		h.environment.SendToPeer(index, h.forwarder.links[index].addDeliveryProgress(h.publisher.attachReport(message)))
+	case wire.PeerPrepareOK:
+		h.publisher.reportedOps[index] = max(h.publisher.reportedOps[index], message.Speculation.Op)
+		h.environment.SendToPeer(index, message)
 	default:
 		h.environment.SendToPeer(index, message)
 	}
@@ -37,6 +40,7 @@ func (h protocolHost) DescribeState(state *wire.ReplicaState) {
 	state.ExecutedOffset = h.execution.getExecutedOffset()
 	state.PrimaryPathLength = h.forwarder.getPrimaryPathLength()
 	state.Checkpoint, state.CheckpointReport = h.checkpoints.latest, h.checkpoints.getReport()
+	state.Speculation = h.publisher.agreement.getSpeculation()
 }
 
 func (h protocolHost) AppendLog(prepares []*wire.Prepare, done func()) {
@@ -51,6 +55,7 @@ func (h protocolHost) CanOverlapAppend() bool { return h.writer.canOverlapAppend
 
 // ReleasePrepare recycles the memory, unless execution or a link may still read it.
 func (h protocolHost) ReleasePrepare(prepare *wire.Prepare) {
+	h.execution.observeEviction(prepare)
 	if prepare.Op <= h.execution.applied.Op && !h.environment.HasUnsentPrepares() {
 		h.Buffers.ReleasePrepare(prepare)
 	}

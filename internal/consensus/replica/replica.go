@@ -69,6 +69,7 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 		r.fail(err)
 		return
 	}
+	r.publisher.agreement.addSpeculation(int(message.Sender), message.Speculation)
 	switch message.Type {
 	case wire.PeerCompactPrepare:
 		r.assembler.handleCompactPrepare(message)

@@ -31,6 +31,8 @@ func newOpDigest(header *wire.PrepareHeader, digest uint64) opDigest {
 type peerReports struct {
 	// early holds, in ascending order, the reports of ops that this replica has yet to execute.
 	early fifo.Queue[wire.ResultsReport]
+	// earlySpeculations is the same for the ops that the peer did not know to be committed.
+	earlySpeculations fifo.Queue[wire.SpeculationReport]
 	// matchingOp is that of the last report with this replica's digest.
 	matchingOp uint64
 	// mismatchOp is that of the first later report with another digest, or 0.
@@ -45,6 +47,8 @@ type resultAgreement struct {
 	agreed opDigest
 	// pending holds the executed and committed ops after agreed.
 	pending fifo.Queue[opDigest]
+	// uncommitted holds the executed ops after pending. Only a rollback discards one, and that resets all fields.
+	uncommitted fifo.Queue[wire.SpeculationReport]
 	// accepted holds the last values of agreed, for the reports of the peers outside the first majority.
 	accepted fifo.Queue[opDigest]
 	peers    [wire.MaxReplicaCount]peerReports
@@ -71,6 +75,9 @@ func (a *resultAgreement) addOp(header *wire.PrepareHeader, digest uint64) {
 		a.pending.Pop()
 	}
 	a.pending.Push(next)
+	if a.uncommitted.GetLength() > 0 && a.uncommitted.GetItems()[0].Op == header.Op {
+		a.uncommitted.Pop()
+	}
 }
 
 // acceptUpTo takes an executed op up to which a majority has computed this replica's results.
@@ -107,6 +114,7 @@ func (a *resultAgreement) advanceAgreement() {
 		for early := &a.peers[index].early; early.GetLength() > 0 && early.GetItems()[0].Op <= executedOp; {
 			a.compareReport(index, early.Pop())
 		}
+		a.compareSpeculations(index)
 	}
 	for a.pending.GetLength() > 0 {
 		next := &a.pending.GetItems()[0]
@@ -118,10 +126,10 @@ func (a *resultAgreement) advanceAgreement() {
 	a.mismatchMask = 0
 }
 
-// findDigest returns this replica's digest after op.
-func (a *resultAgreement) findDigest(op uint64) (digest uint64, exists bool) {
+// findDigest returns this replica's digest after the committed op, or nil.
+func (a *resultAgreement) findDigest(op uint64) *opDigest {
 	if op == a.agreed.header.Op {
-		return a.agreed.record.Digest, true
+		return &a.agreed
 	}
 	digests := a.pending.GetItems()
 	if op < a.agreed.header.Op {
@@ -129,16 +137,16 @@ func (a *resultAgreement) findDigest(op uint64) (digest uint64, exists bool) {
 	}
 	position := sort.Search(len(digests), func(index int) bool { return digests[index].header.Op >= op })
 	if position == len(digests) || digests[position].header.Op != op {
-		return 0, false
+		return nil
 	}
-	return digests[position].record.Digest, true
+	return &digests[position]
 }
 
 func (a *resultAgreement) compareReport(sender int, report wire.ResultsReport) {
-	digest, exists := a.findDigest(report.Op)
+	own := a.findDigest(report.Op)
 	switch peer := &a.peers[sender]; {
-	case !exists:
-	case digest == report.Digest:
+	case own == nil:
+	case own.record.Digest == report.Digest:
 		peer.matchingOp, peer.mismatchOp = max(peer.matchingOp, report.Op), 0
 		a.mismatchMask &^= 1 << sender
 	default:

@@ -42,8 +42,10 @@ type resultPublisher struct {
 
 	agreement resultAgreement
 	withheld  fifo.Queue[prepareResults]
-	// reportedOp is that of the last call of takeReportDue, and limitOp that of the last call of LimitChanges.
-	reportedOp, limitOp uint64
+	// reportedOps holds the last op whose digest was sent to each peer.
+	reportedOps [wire.MaxReplicaCount]uint64
+	// limitOp is that of the last call of LimitChanges.
+	limitOp uint64
 	// progressTick is when getAgreedOp last changed or was the head of the log.
 	progressTick int
 }
@@ -58,6 +60,7 @@ func (p *resultPublisher) isStalled() bool { return p.tick-p.progressTick >= p.l
 // results up to recorded count as agreed.
 func (p *resultPublisher) resetToCheckpoint(head *wire.PrepareHeader, digest uint64) {
 	p.withheld = fifo.Queue[prepareResults]{}
+	clear(p.reportedOps[:])
 	p.agreement = resultAgreement{
 		coreContext: p.coreContext, getPeerState: p.protocol.GetPeerState, agreed: newOpDigest(head, digest),
 	}
@@ -125,13 +128,6 @@ func (p *resultPublisher) limitChanges() {
 	if p.changeRecorder != nil {
 		p.changeRecorder.LimitChanges(&p.agreement.agreed.header, p.agreement.agreed.record.Digest)
 	}
-}
-
-// takeReportDue reports whether an op has been executed since its last call.
-func (p *resultPublisher) takeReportDue() (isDue bool) {
-	op := p.agreement.getLatest().header.Op
-	isDue, p.reportedOp = op != p.reportedOp, op
-	return isDue
 }
 
 // attachReport returns heartbeat with this replica's wire.ResultsReport.

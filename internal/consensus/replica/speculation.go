@@ -2,17 +2,31 @@ package replica
 
 import "github.com/palomar-seats/packlog/internal/protocol/wire"
 
-// A primary executes a prepare while it replicates it, and withholds the outcome until the commit. If a
+// Each replica executes a prepare while it syncs it, and withholds the outcome until the commit. If a
 // later view discards such a prepare, the replica rolls back: it loads its latest checkpoint and
-// executes the committed log again, as after a restart. See journal/120-speculative-execution.md.
+// executes the committed log again, as after a restart. A member of that view's quorum has voted with every prepare
+// that it has executed, so only a minority rolls back. See journal/2301-backups-execute-before-the-commit.md.
 
 // canSpeculate reports whether uncommitted prepares may execute. A view that has committed nothing is
 // too likely to fail, and Replica.TrustState needs a committed state.
 func (e *executionPipeline) canSpeculate() bool {
-	view := e.protocol.GetView()
-	return e.limits.SpeculativeExecution && e.protocol.IsServing() && view != e.nonSpeculativeView &&
-		e.protocol.GetCommittedHeader().View == view && len(e.checkpoints.damagedChunkIDs) == 0
+	view, committed := e.protocol.GetView(), e.protocol.GetCommittedHeader()
+	if !e.limits.SpeculativeExecution || committed.View != view || len(e.checkpoints.damagedChunkIDs) > 0 {
+		return false
+	}
+	if e.protocol.IsPrimary() {
+		return e.protocol.IsServing() && view != e.nonSpeculativeView
+	}
+	return hasSpeculationReports(committed) && e.checkpoints.targetOp == 0 && e.protocol.IsFollowingPrimary()
 }
+
+// hasSpeculationReports reports whether every replica that executes header reads a wire.SpeculationReport.
+func hasSpeculationReports(header *wire.PrepareHeader) bool {
+	return header.RulesVersion.GetLogPart() >= wire.RulesVersion4
+}
+
+// GetSubmittedPosition returns the last prepare whose execution has started. It may be uncommitted.
+func (r *Replica) GetSubmittedPosition() wire.Position { return r.execution.submitted.GetPosition() }
 
 // stopSpeculation makes prepares wait for their commit until the view changes.
 func (e *executionPipeline) stopSpeculation() { e.nonSpeculativeView = e.protocol.GetView() }
@@ -32,8 +46,7 @@ func (e *executionPipeline) findNextSpeculative() *wire.Prepare {
 func (e *executionPipeline) confirmSpeculation() {
 	switch {
 	case e.isSuspended || e.confirmedOp == e.submitted.Op:
-	// A primary never truncates its log, so submitted is still in it during speculationView.
-	case e.protocol.GetView() == e.speculationView || e.isInLog(&e.submitted):
+	case e.isInLog(&e.submitted):
 		e.confirmedOp = min(e.protocol.GetCommit(), e.submitted.Op)
 	default:
 		e.logger.Warn("rolling back to the latest checkpoint, because a view change discarded executed prepares",
@@ -46,7 +59,14 @@ func (e *executionPipeline) confirmSpeculation() {
 	}
 }
 
-// isInLog returns false for a prepare that is no longer in memory, which costs a needless rollback.
+// observeEviction takes each committed prepare that leaves memory.
+func (e *executionPipeline) observeEviction(prepare *wire.Prepare) {
+	if !e.isSuspended && prepare.Checksum == e.submitted.Checksum {
+		e.confirmedOp = prepare.Op
+	}
+}
+
+// isInLog returns false for a prepare that is no longer in memory.
 func (e *executionPipeline) isInLog(header *wire.PrepareHeader) bool {
 	prepare := e.protocol.GetPrepare(header.Op)
 	return prepare != nil && prepare.Checksum == header.Checksum

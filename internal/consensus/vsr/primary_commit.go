@@ -15,3 +15,13 @@ func (r *Replica) GetPrimaryCommit(maxAge time.Duration) (op uint64, isRecent bo
 	hasRecentEcho := isLive && now-state.Echoes[r.Index].SendTime <= maxAge
 	return state.Commit, r.status == wire.StatusNormal && isServing && hasRecentEcho
 }
+
+// IsFollowingPrimary reports whether the replica is a backup that expects its primary to commit what it has prepared.
+// It is false after a pause, during which that primary may have been replaced.
+func (r *Replica) IsFollowingPrimary() bool {
+	if r.status != wire.StatusNormal || r.IsPrimary() || r.viewChange.isVoting() {
+		return false
+	}
+	now, _ := r.host.GetTime()
+	return r.detector.HasRecentEcho(r.GetPrimaryIndex(), now)
+}

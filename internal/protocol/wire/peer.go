@@ -169,8 +169,9 @@ type ReplicaState struct {
 	// Lost is the end of a log that the sender once synced and can no longer read, or zero.
 	Lost       Position
 	Checkpoint CheckpointSummary
-	// CheckpointReport is zero before LinkVersion4.
+	// CheckpointReport and Speculation are zero before LinkVersion4.
 	CheckpointReport CheckpointReport
+	Speculation      SpeculationReport
 	// Generations are those that the sender's disk records, its own included.
 	Generations RecoveryGenerations
 	// HistoryID is the history that the sender's disk records.

@@ -14,14 +14,16 @@ const (
 	// peerExtensionFlag, in byte 6 of the fixed header, says that an extension follows.
 	peerExtensionFlag = 1 << 6
 	// peerExtensionFieldsSize is the size of the fields that this build knows.
-	peerExtensionFieldsSize = 3*8 + checkpointReportSize
+	peerExtensionFieldsSize = 3*8 + checkpointReportSize + speculationReportSize
 	peerExtensionSize       = 2 + peerExtensionFieldsSize
 )
 
 func appendPeerExtension(buffer []byte, state *ReplicaState) []byte {
 	buffer = binary.LittleEndian.AppendUint16(buffer, peerExtensionFieldsSize)
 	buffer = appendUint64s(buffer, state.MembershipEpoch, state.BootID, uint64(state.ProcessAge))
-	return appendCheckpointReport(buffer, &state.CheckpointReport)
+	buffer = appendCheckpointReport(buffer, &state.CheckpointReport)
+	report := &state.Speculation
+	return append(appendUint64s(buffer, report.Op, report.Digest), report.Checksum[:]...)
 }
 
 func (c *cursor) readPeerExtension(state *ReplicaState) error {
@@ -34,10 +36,16 @@ func (c *cursor) readPeerExtension(state *ReplicaState) error {
 	state.MembershipEpoch = input.readUint64()
 	state.BootID, state.ProcessAge = input.readUint64(), time.Duration(input.readUint64())
 	state.CheckpointReport = input.readCheckpointReport()
+	state.Speculation = SpeculationReport{
+		Op: input.readUint64(), Digest: input.readUint64(), Checksum: input.readChecksum(),
+	}
 	return nil
 }
 
-const checkpointReportSize = 2*8 + 16 + 1
+const (
+	checkpointReportSize  = 2*8 + 16 + 1
+	speculationReportSize = 2*8 + 16
+)
 
 // The flags of an encoded CheckpointReport.
 const (

@@ -10,6 +10,14 @@ type ResultsReport struct {
 	Op, Digest uint64
 }
 
+// SpeculationReport describes the last prepare that a replica has executed without knowing it to be committed.
+type SpeculationReport struct {
+	// Op is 0 without such a prepare. Digest covers all results up to it.
+	Op, Digest uint64
+	// Checksum identifies the prepare and its ancestors, because a view change may give Op to another one.
+	Checksum Checksum
+}
+
 // AppendResultsReport appends report to the result of AppendViewStarts.
 func AppendResultsReport(body []byte, report ResultsReport) []byte {
 	return appendUint64s(body, report.Op, report.Digest)
