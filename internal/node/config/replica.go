@@ -54,7 +54,7 @@ type ReplicaTuning struct {
 	// PinExecution cuts the executions above 2 ms to a third. It is off because the thread cannot leave a CPU
 	// that something else occupies. Turn it on if the process has CPUs of its own (journal/004-thread-placement.md).
 	PinExecution         bool        `toml:"pin_execution" comment:"Reserve the first CPU of the process for execution. Only if no other process uses that CPU."`
-	SpeculativeExecution bool        `toml:"speculative_execution" comment:"The primary executes a prepare while it replicates it. A deposed primary may then have to replay its log."`
+	SpeculativeExecution bool        `toml:"speculative_execution" comment:"A replica executes a prepare while it syncs it. After a view change, a minority may then have to replay its log."`
 	Replication          Replication `toml:"replication" comment:"auto, star or fan_out."`
 	// KeepWatermarkAtStop lets a replica that stops in a bare majority restart with any other replica. It is off
 	// because a reboot or a new container then needs all peers. Turn it on if replicas are stopped far more often
