@@ -55,6 +55,13 @@ func (n *replicaNode) deleteOldestBase() {
 	}
 }
 
+// repeatArchivePasses replaces the uploader's timer, which a simulated log lacks. A standby uploads only after several
+// passes without progress.
+func (n *replicaNode) repeatArchivePasses() {
+	n.storage.Log.FlushArchive()
+	n.post(500*time.Millisecond, n.repeatArchivePasses)
+}
+
 func TestReplacedEventLogReplicaSkipsNoUnarchivedOpAfterACorruptBase(t *testing.T) {
 	t.Parallel()
 	for _, testCase := range []struct{ isManifest, isArchiveRepaired, isDeleted bool }{
@@ -95,7 +102,7 @@ func TestReplacedEventLogReplicaSkipsNoUnarchivedOpAfterACorruptBase(t *testing.
 			if isFailing = !testCase.isArchiveRepaired; isFailing {
 				s.network.filters = nil
 			} else {
-				primary.storage.Log.FlushArchive() // A simulated log archives only when it is written.
+				primary.repeatArchivePasses()
 			}
 			s.waitUntil("the replica has caught up", replaced.isCurrent)
 			if isFailing {
