@@ -14,6 +14,19 @@ median of `delayed_replicas` from 8.9 ms in version 0.3 to 13.7, and cost 5 to 1
 
 Executing only synced prepares would make a rollback rarer, but adds the two durations. It was not built.
 
+**Gain.** Three alternating runs on a dedicated machine with 32 cores, in ms, with phases of 2 to 4 s. No run had a violation.
+
+| | Before | After |
+| --- | --- | --- |
+| `delayed_replicas`, p50 | 15.8, 15.3, 15.3 | 10.6, 10.5, 10.4 |
+| Its p99 | 18.3, 17.7, 17.7 | 13.0, 12.7, 12.8 |
+| `trickle`, p50 | 1.67, 1.37, 1.25 | 1.25, 1.15, 1.14 |
+| `on_sale`, mean of the stage `sync` | 5.80, 1.87, 1.72 | 1.31, 0.97, 1.13 |
+| Its p99 | 83, 44, 11 | 52, 15, 40 |
+
+The host took 3 to 54 CPU-seconds per run, and the generator lagged in four of `on_sale`'s six, so its p99 shows nothing. `delayed_replicas` still misses its
+p50 of 10 ms. Of its mean, 1.1 ms is the wait for a pack, which `getLinkInterval` spaces by the link's delay.
+
 **Rollbacks.** A replica answers a view change only once its whole log is synced, and executes nothing uncommitted after it has left the view. So a view's quorum
 has nothing to undo of the previous view; the simulator checks that at the start of each view. `TestQuorumsOfRepeatedViewChangesServeWithoutARollback` cuts off 12 primaries in turn,
 each after one backup has executed a prepare that the others lack. Times are simulated.

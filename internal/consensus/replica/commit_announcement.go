@@ -18,8 +18,8 @@ func (r *Replica) announceProgress() {
 	}
 }
 
-// isReportDue reports whether the peer at index may wait for a digest that no message has carried. That of an op that is
-// neither synced nor committed is left to its prepare_ok.
+// isReportDue reports whether the peer at index may wait for a digest that no message has carried. That of an op that
+// is neither synced nor committed is left to its prepare_ok.
 func (r *Replica) isReportDue(index int) bool {
 	agreement := &r.publisher.agreement
 	op := agreement.getLatest().header.Op

@@ -2,8 +2,8 @@ package replica
 
 import "github.com/palomar-seats/packlog/internal/protocol/wire"
 
-// A wire.SpeculationReport only speeds resultAgreement up. The wire.ResultsReport of each heartbeat replaces one that is
-// lost or dropped, and detects a mismatch.
+// A wire.SpeculationReport only speeds resultAgreement up. The wire.ResultsReport of each heartbeat replaces one that
+// is lost or dropped, and detects a mismatch.
 
 // getSpeculation returns wire.ReplicaState.Speculation.
 func (a *resultAgreement) getSpeculation() wire.SpeculationReport {
