@@ -65,8 +65,11 @@ func (event *Event) getClassNames() (allocation, other *ClassName) {
 }
 
 // WithClass returns a hold of any kind or an availability lookup that selects class. An empty class.PriceLevel keeps
-// the set of [Event.WithPriceLevels].
+// the price levels of a hold in a show.
 func (event Event) WithClass(class Class) Event {
+	if event.Operation == OperationHoldInShow && class.PriceLevel.IsZero() {
+		class.PriceLevel = event.GetClass().PriceLevel
+	}
 	allocation, priceLevel := event.getClassNames()
 	*allocation = class.Allocation
 	if !event.hasSearchBit(SearchPriceLevels) {

@@ -52,7 +52,8 @@ func (event Event) WithPriceLevels(names ...ClassName) Event {
 		class.PriceLevel = names[0]
 		return event.WithClass(class)
 	}
-	event.Section, event.OperationID = event.Section|SearchPriceLevels, ID{}
+	event.OperationID = ID{}
+	event.addSearchBit(SearchPriceLevels)
 	digests := make([]ID, 0, MaxPriceLevelCount)
 	for _, name := range names {
 		if digest := digestComposedName(name); !slices.Contains(digests, digest) {
@@ -71,8 +72,8 @@ func (event *Event) GetPriceLevelDigest() (digest ID, isSet bool) {
 // WithSectionRange returns a hold in a show that searches only the section IDs from first to last, inclusive. If none
 // is a seated section, the status is StatusSectionNotFound.
 func (event Event) WithSectionRange(first, last uint32) Event {
-	event.Section |= SearchSectionRange
 	binary.LittleEndian.PutUint64(event.Reserved[:], uint64(last)<<32|uint64(first))
+	event.addSearchBit(SearchSectionRange)
 	return event
 }
 
@@ -85,14 +86,23 @@ func (event *Event) GetSectionRange() (first, last uint32, isSet bool) {
 // WithSectionGroup returns a hold in a show that searches only the sections whose SectionRanking.Group is group. If
 // none is a seated section, the status is StatusSectionNotFound.
 func (event Event) WithSectionGroup(group ClassName) Event {
-	event.Section |= SearchSectionGroup
 	binary.LittleEndian.PutUint64(event.Reserved[:], HashSectionGroup(group))
+	event.addSearchBit(SearchSectionGroup)
 	return event
 }
 
 // GetSectionGroupHash returns the [HashSectionGroup] of the argument of [Event.WithSectionGroup], if the event has one.
 func (event *Event) GetSectionGroupHash() (hash uint64, isSet bool) {
 	return binary.LittleEndian.Uint64(event.Reserved[:]), event.hasSearchBit(SearchSectionGroup)
+}
+
+// addSearchBit causes StatusInvalidReservedBytes in another operation, whose Section is an ID.
+func (event *Event) addSearchBit(bit uint32) {
+	if event.Operation == OperationHoldInShow {
+		event.Section |= bit
+	} else {
+		event.Reserved[0] |= byte(bit)
+	}
 }
 
 func (event *Event) hasSearchBit(bit uint32) bool {

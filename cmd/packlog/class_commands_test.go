@@ -91,6 +91,11 @@ func TestHoldWithoutASectionSearchesTheShow(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(manifest), 0o600))
 	s.expect(0, "import --show 2 "+path)
 	s.expect(0, "inventory set-ranking --show 2 --section Box --rank 1 --group boxes")
+	s.expect(0, "inventory set-ranking --show 2 --section Box --rank 2") // An omitted flag keeps its setting.
+	s.expect(0, "inventory set-ranking --show 2 --section Box --group boxes")
+	s.expect(1, "inventory set-ranking --show 2 --section Box", "rank")
+	s.expect(0, "inventory set-ranking --show 2 --section Circle --group box")
+	s.expect(0, "inventory set-ranking --show 2 --section Circle --no-group")
 	const search = "hold --show 2 --quantity 2 "
 	s.expect(exitCodeRejected, search+"--price-level gold,Silver", "class_not_found")
 	s.expect(exitCodeRejected, search+"--section-group box", "section_not_found")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,15 +110,30 @@ func newSetRankingCommand() *cobra.Command {
 		Use: "set-ranking", Short: "Set the rank and the group of a section for best available in a whole show",
 		Long: `Set the rank and the group of a seated section. Rank 1 is searched first, and
 sections without a rank last. Equal ranks are in the order of the manifest.
-An omitted flag removes that setting.`,
+An omitted flag keeps its setting.`,
 		Example: "  packlog inventory set-ranking --show 1 --section Stalls --rank 1 --group lower",
 	}
 	flags := &seatFlags{event: jsonapi.Event{Operation: reservation.OperationSetSectionRanking}}
 	flags.addSectionFlags(command)
-	addNumberFlag(command, &flags.event.Rank, "rank", "`number` from 1, the best")
+	addNumberFlag(command, &flags.event.Rank, "rank", "`number` from 1, the best; 0 removes the rank")
 	addTextFlag(command, &flags.event.Group, "group", "`name` of the group, of at most 16 bytes")
+	removesGroup := command.Flags().Bool("no-group", false, "remove the section from its group")
+	command.MarkFlagsOneRequired("rank", "group", "no-group")
+	command.MarkFlagsMutuallyExclusive("group", "no-group")
 	requireSection(command)
 	return addUserAction(command, func(ctx context.Context, session *userSession) error {
+		section, err := session.service.GetSection(ctx, flags.getSectionSelector())
+		if err != nil {
+			return err
+		}
+		current, err := session.client.GetSectionRanking(ctx, *flags.event.Show, section.SectionID)
+		if err != nil {
+			return err
+		}
+		flags.event.Rank = cmp.Or(flags.event.Rank, &current.Rank)
+		if !*removesGroup && !current.Group.IsZero() {
+			flags.event.Group = cmp.Or(flags.event.Group, &current.Group)
+		}
 		return session.applyEvents(ctx, flags.event)
 	})
 }

@@ -136,8 +136,18 @@ function writeEvent(bytes: Buffer, offset: number, event: Event): void {
     writeClassNames(bytes, offset, event.operation, [event.allocation, secondName]);
   }
   if (event.operation === 'hold_in_show') writeShowSelection(bytes, offset, event);
+  if (event.operation === 'hold_best_available') checkSingleSelection(event);
   if (event.operation === 'set_section_ranking' && event.sectionGroup !== undefined) {
     bytes.write(checkName(event.sectionGroup), offset + 56);
+  }
+}
+
+/** Throws for a selection that a search of one section would ignore, and so hold other seats. */
+function checkSingleSelection(event: Event): void {
+  for (const name of ['priceLevels', 'sectionRange', 'sectionGroup'] as const) {
+    // Each event of a list has one of its priceLevels as priceLevel.
+    if (event[name] === undefined || (name === 'priceLevels' && event.priceLevel !== undefined)) continue;
+    throw createValueError(name, event[name], 'no value in hold_best_available; use holdInShow');
   }
 }
 

@@ -308,6 +308,12 @@ export abstract class Operations {
   async holdInShow(search: ShowSearchArguments, options?: RequestOptions): Promise<SeatsResult> {
     const hold = { ...copyEventFields(search), seat: search.orderLine ?? 0 };
     checkTypes('number', { show: hold.show });
+    if ('sections' in search && search.sections !== undefined) {
+      throw new NotAppliedError(
+        'invalid_request',
+        'not applied: sections is set; expected sectionRange or sectionGroup',
+      );
+    }
     const result = await this.apply({ ...hold, operation: 'hold_in_show' }, options);
     return describeSeats({ ...hold, section: decodeWords(result)[0] }, result);
   }

@@ -104,6 +104,11 @@ for (const usesTls of [false, true]) {
         client.holdInShow({ ...createSearch(), priceLevels: ['Gold', 'Silvr'] }),
         new RejectionError('hold_in_show', 'class_not_found', 0),
       );
+      const list = { ...createSearch(), sections: [1, 2], priceLevels: ['Silver'] };
+      const groupedList = { ...list, sectionGroup: 'upper' };
+      await assert.rejects(client.holdInShow(list), /not applied: sections is/);
+      await assert.rejects(client.holdBestAvailable({ ...list, section: 3 }), /not applied: priceLevels is/);
+      await assert.rejects(client.holdBestAvailableInSections(groupedList), /not applied: sectionGroup is/);
       const search = { ...createSearch(), priceLevels: ['Silver', 'Prive\u0301', 'Priv\u00e9'] };
       const held = await client.holdInShow(search);
       assert.deepEqual(await client.holdInShow(search), { ...held, section: 1, status: 'repeated' });

@@ -99,6 +99,8 @@ func (e *Event) listAlternatives() (events []Event, err error) {
 	sectionCount, priceLevelCount := max(len(e.Sections), len(e.SectionIDs), 1), max(len(e.PriceLevels), 1)
 	hasSectionList := e.Sections != nil || e.SectionIDs != nil
 	switch {
+	case e.Operation == reservation.OperationHoldInShow:
+		return nil, NewInputError("hold_in_show takes a range of sections or section_group, not a list of sections")
 	case e.Operation != reservation.OperationHoldBestAvailable:
 		return nil, NewInputError("%v does not take sections, section_ids or price_levels", e.Operation)
 	case hasSectionList && (e.Section != "" || e.SectionID != nil), e.Sections != nil && e.SectionIDs != nil:

@@ -89,6 +89,7 @@ func Import(
 		im.plans = append(im.plans, &sectionPlan{Section: section, newCapacity: uint32(section.Capacity)})
 	}
 	for _, runStep := range []func(context.Context) error{
+		im.checkRankingSupport,
 		im.beginImport, im.findSections, im.checkSectionSpellings, im.readClassNames, im.checkClassNames,
 		im.readCapacities, im.readPoolParts, im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings,
 		im.assignSeatIndexes, im.findBlockedSeats, im.findRowLengths,

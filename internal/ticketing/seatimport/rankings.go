@@ -3,9 +3,12 @@ package seatimport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -40,8 +43,23 @@ func mergeRankings(change, current reservation.SectionRanking) reservation.Secti
 	}
 }
 
+func (plan *sectionPlan) hasRanking() bool { return plan.Ranking != reservation.SectionRanking{} }
+
+// checkRankingSupport precedes the first write, so that an import during an upgrade leaves no staged seats.
+func (im *importer) checkRankingSupport(ctx context.Context) error {
+	if !slices.ContainsFunc(im.plans, (*sectionPlan).hasRanking) {
+		return nil
+	}
+	results, err := im.submitter.Submit(ctx, reservation.NewLookupSectionRanking(im.Show, 0))
+	if err == nil && results[0].Status == reservation.StatusInvalidOperation {
+		return &client.RequestError{Cause: errors.New(
+			"section_rank and section_group need rules version 4: upgrade all replicas to version 0.5 or later")}
+	}
+	return err
+}
+
 func (im *importer) rankSections(ctx context.Context) error {
-	plans := im.filterPlans(func(plan *sectionPlan) bool { return plan.Ranking != reservation.SectionRanking{} })
+	plans := im.filterPlans((*sectionPlan).hasRanking)
 	rankings := map[*sectionPlan]reservation.SectionRanking{}
 	err := submitAll(ctx, im, "reading rankings", plans,
 		func(plan *sectionPlan) reservation.Event {

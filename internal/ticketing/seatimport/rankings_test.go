@@ -1,10 +1,12 @@
 package seatimport
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -51,4 +53,13 @@ func TestInvalidRankingsAreRejected(t *testing.T) {
 			t.Errorf("%q: error = %v, expected %q", lines, err, expected)
 		}
 	}
+}
+
+func TestRankingsAreRefusedBelowRulesVersion4(t *testing.T) {
+	local := newLocalInventoryWithRules(t, wire.RulesVersion3)
+	_, err := local.importText(rankingHeader + "A,1,,1,\n")
+	if !errors.Is(err, client.ErrNotApplied) || local.machine.GetStatistics().ShowCount != 0 {
+		t.Errorf("error = %v, expected client.ErrNotApplied and no show", err)
+	}
+	requireValue(local.importText(rankingHeader + "A,1,,,\n"))
 }
