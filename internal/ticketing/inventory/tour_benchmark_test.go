@@ -146,3 +146,31 @@ func BenchmarkIndexShow(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkMassExpiryInShow expires 1,000,000 holds of one show in one second. No row has 30 seats, so a search for
+// that quantity needs the exact counts of every section.
+func BenchmarkMassExpiryInShow(b *testing.B) {
+	for _, quantity := range []uint16{2, 30} {
+		b.Run(fmt.Sprint("quantity=", quantity), func(b *testing.B) {
+			t := newTourTraffic(b, 1, 1000, 1000)
+			searchShow := func(quantity uint16, requestCount int) {
+				for range requestCount {
+					t.addRequest(reservation.NewHoldInShow(0, quantity, t.drawID(), t.drawID(), 20))
+				}
+				t.executePrepare()
+			}
+			for b.Loop() {
+				for range 1001 {
+					searchShow(1, 1000)
+				}
+				t.now, t.durations = t.now+time.Minute, nil
+				for searchShow(quantity, 100); t.isSweepDue(); {
+					searchShow(quantity, 100)
+				}
+			}
+			b.ReportMetric(float64(t.durations[0])/1e6, "first-ms/prepare")
+			b.ReportMetric(t.getDurationPercentile(50)/1e6, "p50-ms/prepare")
+			b.ReportMetric(float64(len(t.durations)), "prepares")
+		})
+	}
+}
