@@ -33,6 +33,8 @@ type httpChannel struct {
 	responseDeadline time.Duration
 	failureCount     uint8
 	wasSent          bool
+	// isAuthenticating says that the next response on conn is that of sendSetupRequest.
+	isAuthenticating bool
 }
 
 func (c *client) openHTTPChannel() {
@@ -119,9 +121,18 @@ func (h *httpChannel) handleResponse(response httpResponse) {
 // HandleOpen implements eventloop.Handler.
 func (h *httpChannel) HandleOpen(conn *eventloop.Conn) {
 	h.client.stream.now, h.conn = eventloop.ReadClock(), conn
-	h.client.finishSetup()
+	if h.isAuthenticating = !h.client.isSetUp; h.isAuthenticating {
+		h.sendSetupRequest()
+	}
 	h.sendPendingRequest()
 	h.client.continueSending()
+}
+
+// sendSetupRequest only presents the token, like the hello of a binary client. A node closes a connection that has
+// carried no request after 5 s, so the clients would otherwise be in new handshakes when the load begins.
+func (h *httpChannel) sendSetupRequest() {
+	request := appendRequestHeaders([]byte("OPTIONS /v1/requests"), h.client.group.token)
+	h.conn.Write(append(request, "\r\n\r\n"...))
 }
 
 // HandleData implements eventloop.Handler.
@@ -129,6 +140,10 @@ func (h *httpChannel) HandleData(_ *eventloop.Conn, data []byte) int {
 	h.client.stream.now = eventloop.ReadClock()
 	response, size, err := parseHTTPResponse(data)
 	switch {
+	case h.isAuthenticating && err == nil:
+		if h.isAuthenticating = size == 0; !h.isAuthenticating {
+			h.client.finishSetup()
+		}
 	case h.responseDeadline == never:
 		h.resetConnection()
 	case err != nil:
