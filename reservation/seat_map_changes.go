@@ -13,12 +13,18 @@ const stateBytesPerRun = 36
 // ComputeChanges returns the map with Since that turns the full map earlier into the full map m.
 func (m *SeatMap) ComputeChanges(earlier *SeatMap) *SeatMap {
 	changes := *m
-	changes.Since, changes.Sections = earlier.Offset, []SectionMap{}
-	for _, section := range m.Sections {
+	changedSections := make([]*SectionMap, 0, len(m.Sections))
+	for position := range m.Sections {
+		section := &m.Sections[position]
 		index, exists := earlier.findSection(section.SectionID)
-		if exists && reflect.DeepEqual(section, earlier.Sections[index]) {
-			continue
+		if !exists || !reflect.DeepEqual(section, &earlier.Sections[index]) {
+			changedSections = append(changedSections, section)
 		}
+	}
+	changes.Since, changes.Sections = earlier.Offset, make([]SectionMap, 0, len(changedSections))
+	for _, changed := range changedSections {
+		section := *changed
+		index, exists := earlier.findSection(section.SectionID)
 		if exists && section.Capacity == earlier.Sections[index].Capacity {
 			if runs := section.findChangedRuns(&earlier.Sections[index]); runs != nil {
 				section.States, section.Changes = nil, runs

@@ -89,11 +89,16 @@ func decompressView(view stateread.View) []byte {
 	return plain
 }
 
+// matchesRequest reports whether the caller has this body already.
+func (b *cachedBody) matchesRequest(request *http.Request) bool {
+	return strings.Contains(httpjson.GetHeader(request, "If-None-Match"), b.entityTag[0][len("W/"):])
+}
+
 // ServeHTTP implements http.Handler.
 func (b *cachedBody) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	header["Etag"], header["Cache-Control"], header["Vary"] = b.entityTag, revalidatedCacheControl, varyByEncoding
-	if strings.Contains(httpjson.GetHeader(request, "If-None-Match"), b.entityTag[0][len("W/"):]) {
+	if b.matchesRequest(request) {
 		writer.WriteHeader(http.StatusNotModified)
 		return
 	}

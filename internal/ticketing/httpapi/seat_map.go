@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -85,7 +86,7 @@ func (h *handler) getSeatMap(ctx context.Context, request *http.Request, _ crede
 	if err != nil {
 		return nil, err
 	}
-	if getBody, isKnown := version.changeBodies[query.Get("since")]; isKnown {
+	if getBody, isKnown := version.changeBodies[query.Get("since")]; isKnown && !version.body.matchesRequest(request) {
 		return getBody(), nil
 	}
 	return version.body, nil
@@ -158,8 +159,10 @@ func (h *handler) loadSeatMap(_ context.Context, show uint32, previous *seatMapV
 		version.history = slices.Clone(previous.history[len(previous.history)-keptCount:])
 	}
 	current := earlierMap{view.Offset, sync.OnceValue(func() *reservation.SeatMap {
-		seatMap := &reservation.SeatMap{}
-		_ = json.Unmarshal(decompressView(view), seatMap) // A replica has encoded it.
+		plain := whole.getPlain().data
+		sectionCount := bytes.Count(plain, []byte(`"section_id":`))
+		seatMap := &reservation.SeatMap{Sections: make([]reservation.SectionMap, 0, sectionCount)}
+		_ = json.Unmarshal(plain, seatMap) // A replica has encoded it.
 		return seatMap
 	})}
 	version.history = append(version.history, current)
