@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/ticketing/labelindex"
 	"github.com/palomar-seats/packlog/reservation"
@@ -40,6 +41,9 @@ func (m *Machine) AdvanceLabelCopy(c *LabelCopy) (isAtEnd bool) {
 		s, seat := m.sections.get(m.findSectionIndex(showIndex, copied.ID)), copied.SeatCount
 		if s.IsPool || s.Label == 0 {
 			continue
+		}
+		if len(c.pendingLabels) > 0 { // Repeated growth would allocate five times as much on the executing thread.
+			c.pendingLabels = slices.Grow(c.pendingLabels, labelStepSeatCount-len(c.pendingLabels))
 		}
 		for ; seat < s.Capacity && len(c.pendingLabels) < labelStepSeatCount; seat++ {
 			c.pendingLabels = append(c.pendingLabels, m.getEncodedSeatLabel(s, seat))

@@ -206,6 +206,10 @@ func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	m.freeTickets.prefaultAfter(m.header.get(0).getFreeTicketCount(), isLarge)
 	m.reservations.prefault(isLarge)
 	m.reservationActors.prefaultAfter(m.reservations.header.get(0).EntryEnd, isLarge)
+	m.customers.prefault(isLarge)
+	if m.customers.getEntryCount() != 0 || m.header.get(0).TicketEnd <= 1 { // A sale without limits writes no link.
+		m.customerLinks.prefaultAfter(m.header.get(0).TicketEnd, isLarge)
+	}
 	m.endedHolds.prefault(isLarge)
 	m.labels.prefault(false)
 	if m.labels.getEntryCount() != 0 { // One request could otherwise fault in 64 huge pages.
