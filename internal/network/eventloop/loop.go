@@ -204,6 +204,10 @@ func (l *Loop) Post(function func()) bool {
 	return true
 }
 
+// IsCoalescing reports whether the loop is under such load that Post need not wake it. It is safe to call from any
+// goroutine.
+func (l *Loop) IsCoalescing() bool { return l.poller.shouldCoalesce.Load() }
+
 // GetWakeDescriptor returns an eventfd, valid until Close. Each signal of it causes an iteration.
 func (l *Loop) GetWakeDescriptor() int { return l.wakeFD }
 

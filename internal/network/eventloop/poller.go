@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -37,7 +38,7 @@ type poller struct {
 	runtimePoller *runtimePoller
 
 	isSaturated      bool
-	shouldCoalesce   bool
+	shouldCoalesce   atomic.Bool
 	windowStart      time.Duration
 	windowEventCount int
 
@@ -48,7 +49,7 @@ type poller struct {
 // waitForCoalescing reports whether the loop is coalescing. If so, it first sleeps, without watching
 // any descriptor or deadline, until the coalescing interval since the last poll has passed.
 func (p *poller) waitForCoalescing() (isCoalescing bool) {
-	if !p.shouldCoalesce || p.isSaturated {
+	if !p.shouldCoalesce.Load() || p.isSaturated {
 		return false
 	}
 	// The kernel extends every sleep by the thread's timer slack.
@@ -108,8 +109,8 @@ func (p *poller) measureLoad(eventCount int) {
 	if elapsed < loadWindow {
 		return
 	}
-	p.shouldCoalesce = p.coalescingInterval > defaultTimerSlack &&
-		time.Duration(p.windowEventCount)*p.coalescingInterval >= 2*elapsed
+	p.shouldCoalesce.Store(p.coalescingInterval > defaultTimerSlack &&
+		time.Duration(p.windowEventCount)*p.coalescingInterval >= 2*elapsed)
 	p.windowStart, p.windowEventCount = p.lastPollTime, 0
 }
 
