@@ -129,3 +129,11 @@ func TestGroupPresentsItsOwnCredential(t *testing.T) {
 		t.Errorf("Run returned %v, expected a refusal of the group's token", err)
 	}
 }
+
+func TestIdleHTTPClientsKeepTheirConnections(t *testing.T) {
+	t.Parallel()
+	w := loadScaledWorkload(t, "tour", 3, 1) // The first phase then outlasts a node's wait for a first request.
+	w.Phases, w.Readers, w.Consumers.Count, w.HasArchive = w.Phases[:1], workload.Readers{}, 0, false
+	w.PassCriteria = []workload.Criterion{{Metric: workload.MetricForcedDisconnectCount, Max: new(0.0)}}
+	requirePass(t, Options{Workload: w, HasTLS: true})
+}

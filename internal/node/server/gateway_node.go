@@ -105,6 +105,7 @@ func (n *GatewayNode) createLoops() (err error) {
 	n.connectionLimit = min(descriptorCount, cmp.Or(tuning.MaxConnectionCount, descriptorCount))
 	n.spareDescriptorCount = descriptorCount - n.connectionLimit
 	n.submissions = newSubmissionRouter(loopCount, int(tuning.MaxQueueBytes))
+	n.submissions.isLoopBusy = func(index int) bool { return n.loops[index].loop.IsCoalescing() }
 	loopsByTransport := make(map[*eventloop.Loop]*gatewayLoop)
 	listenOptions := eventloop.ListenOptions{
 		SocketOptions:      eventloop.SocketOptions{SendBufferSize: clientSendBufferSize},
@@ -242,11 +243,7 @@ func (n *GatewayNode) GetStatistics() gateway.Statistics {
 // loop, so it must not block; it owns the reply. An error that wraps gateway.ErrNotAccepted proves
 // that the batch is not applied. After gateway.ErrAborted its outcome is unknown.
 func (n *GatewayNode) Submit(sender gateway.Sender, batch multibatch.Batch, complete func(multibatch.Reply, error)) {
-	// Busy loops need no wake-up, so they share the submissions, and each one's scheduler admits its part.
-	loopIndex := rand.IntN(len(n.loops))
-	if loopIndex == 0 || !n.loops[loopIndex].loop.IsCoalescing() {
-		loopIndex, complete = n.submissions.selectLoop(batch.Events, complete)
-	}
+	loopIndex, complete := n.submissions.selectLoop(batch.Events, complete)
 	loop := n.loops[loopIndex]
 	isPosted := loop.loop.Post(func() {
 		if err := loop.core.Submit(loop.loop.GetTime(), sender, batch, complete); err != nil {

@@ -42,3 +42,16 @@ func TestExcessSubmissionsUseAllLoops(t *testing.T) {
 		t.Fatalf("the loops got %v submissions, expected at least 300 each", counts)
 	}
 }
+
+func TestBusyLoopsShareTheSubmissions(t *testing.T) {
+	router := newSubmissionRouter(3, 1<<30)
+	router.isLoopBusy = func(index int) bool { return index != 1 }
+	var counts [3]int
+	for range 1000 {
+		index, _ := router.selectLoop(make([]byte, multibatch.EventSize), nil)
+		counts[index]++
+	}
+	if counts[1] != 0 || counts[2] < 150 || counts[2] > 520 { // 12 standard deviations.
+		t.Fatalf("the loops got %v submissions, expected none for the idle loop 1 and a third for loop 2", counts)
+	}
+}
