@@ -8,7 +8,7 @@ It covers [views](2240-cached-views.md), [labels](2241-labels-in-one-request.md)
 | Library handlers, against `http.Server` | Three regressions |
 | curl, Node, Python, Chromium, a drain behind HAProxy, the race detector | No find |
 | The 36 cluster tests of the TypeScript client of 0.4, and eight of its commands, against new nodes | All pass |
-| Two runs of about a minute: a rolling upgrade from 0.4, pauses, a kill and, in one, partitions, during imports, capacity reductions and deletions | 927 labelled holds, each repeated and read back through a gateway of 0.4: no wrong seat, label or rejection. Of 10,700 views the oldest was 0.91 s. |
+| Three runs of about a minute, the last after the fixes: a rolling upgrade from 0.4, pauses, a kill and, in two, partitions, during imports, capacity reductions and deletions | 4,802 labelled holds, each repeated and read back through a gateway of 0.4: no wrong seat, label or rejection. Of 19,269 views the oldest was 0.91 s. |
 
 A restore needs another cluster ID, so no copy of labels can outlast it. A forced quorum was checked only by reading the code.
 
@@ -22,7 +22,7 @@ A restore needs another cluster ID, so no copy of labels can outlast it. A force
 
 ## Delays that remain
 
-- A paused backup delayed views by at most 0.43 s, and none failed. The slowest write then took 3 s, which is the timeout of a read of a replica's state.
+- A paused backup delayed views by at most 0.43 s, and none failed. It delayed the first labelled write of a show by 1 s, and the 404 for a deleted show by up to 3 s.
 - While no upgraded replica serves, a new gateway has no counts, and its first labelled write of a show waits 1 s.
 
 ## Changed tests
