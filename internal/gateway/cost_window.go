@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -18,6 +19,8 @@ const (
 	extraTargetDelay = 12 * time.Millisecond
 	// exclusiveTargetDelay is added while a queue delays only those who cause it. Their batches are then larger.
 	exclusiveTargetDelay = 80 * time.Millisecond
+	// syncDelayDivisor reduces the delay of the replicas' disks and links, which mostly varies without any overload.
+	syncDelayDivisor = 4
 
 	// windowGain is the part of the relative latency error that is corrected per round trip.
 	windowGain = 0.35
@@ -40,6 +43,7 @@ type costWindow struct {
 	// distanceFactor is minLatency, the lowest of all samples, in units of localRoundTrip.
 	distanceFactor int64
 	minLatency     time.Duration
+	minSync        time.Duration
 	// useTime is when a lane has last filled half of its limit.
 	useTime time.Duration
 	// hasQueue says that the last sample, at sampleTime, had a queueing delay in a used window.
@@ -67,6 +71,16 @@ func (w *costWindow) getSize() int64 {
 		return w.size / 3
 	}
 	return w.size
+}
+
+// discountSync returns the part of a pack's wire.PackTiming.Sync that does not count as latency.
+func (w *costWindow) discountSync(sync time.Duration) time.Duration {
+	if sync == 0 { // The pack has no timing.
+		return 0
+	}
+	w.minSync = min(cmp.Or(w.minSync, sync), sync)
+	excess := sync - w.minSync
+	return excess - excess/syncDelayDivisor
 }
 
 // observeLatency takes the latency of requests that were admitted at admissionTime. They are roundFraction of those

@@ -51,9 +51,15 @@ type loadModel struct {
 	requestDuration, baseLatency time.Duration
 	// syncInterval, if positive, delays each result to its next multiple, at any load.
 	syncInterval     time.Duration
+	reportsSync      bool
 	executionEndTime time.Duration
-	resultTimes      map[*harness][]time.Duration
+	results          map[*harness][]modelResult
 	clients          []*loadClient
+}
+
+type modelResult struct {
+	arrivalTime time.Duration
+	timing      wire.PackTiming
 }
 
 // loadClient keeps up to depth requests in flight, and sends at most one per interval.
@@ -68,7 +74,7 @@ type loadClient struct {
 func newLoadModel(t *testing.T, gatewayCount int, options Options) *loadModel {
 	m := &loadModel{
 		requestDuration: 25 * time.Microsecond, baseLatency: 2 * time.Millisecond,
-		resultTimes: map[*harness][]time.Duration{},
+		results: map[*harness][]modelResult{},
 	}
 	options.MaxPackSize = 10 << 10 // The model has a 25th of the real capacity.
 	for range gatewayCount {
@@ -109,18 +115,23 @@ func (m *loadModel) runLoad(duration time.Duration) {
 		for _, h := range m.gateways {
 			h.replicas[0].status.LoggedTime = int64(1e9*time.Second + h.now)
 			h.advance(step)
-			times := m.resultTimes[h]
-			for ; len(times) > 0 && times[0] <= h.now; times = times[1:] {
+			results := m.results[h]
+			for ; len(results) > 0 && results[0].arrivalTime <= h.now; results = results[1:] {
+				if m.reportsSync {
+					_, err := h.gateway.uplink.HandleReplicaData(h.now, 0, wire.AppendPackTiming(nil, results[0].timing))
+					require.NoError(h.t, err)
+				}
 				h.answerOldestPack(0, nil)
 			}
-			for _, message := range h.replicas[0].messages[len(times):] {
+			for _, message := range h.replicas[0].messages[len(results):] {
 				header, err := multibatch.ParsePackHeader(message.Pack)
 				require.NoError(h.t, err)
 				m.executionEndTime = max(m.executionEndTime, h.now) + time.Duration(header.BatchCount)*m.requestDuration
 				syncTime := (m.executionEndTime + m.syncInterval).Truncate(m.syncInterval)
-				times = append(times, syncTime+m.baseLatency)
+				timing := wire.PackTiming{Sync: syncTime - m.executionEndTime + m.baseLatency/2}
+				results = append(results, modelResult{syncTime + m.baseLatency, timing})
 			}
-			m.resultTimes[h] = times
+			m.results[h] = results
 		}
 	}
 }
@@ -198,6 +209,21 @@ func TestVariableLatencyStarvesNoPipelinedConnection(t *testing.T) {
 	m.runLoad(time.Second)
 	requireWithin(t, "the served fraction", sumReplies(services)/10_000, 0.95, 1.05)
 	requireWithin(t, "the latency", services[0].maxLatency, m.baseLatency, 2*m.baseLatency+m.syncInterval)
+}
+
+func TestVariableSyncTimeLeavesCapacityUsable(t *testing.T) {
+	m := newLoadModel(t, 1, Options{Authenticator: policyAuthenticator{}})
+	m.requestDuration, m.syncInterval, m.reportsSync = 10*time.Microsecond, 10*time.Millisecond, true
+	services := m.addClients(0, "shop", 60, 0, 0)
+	m.addClients(0, "kiosk", 1, 1, 13*time.Millisecond)
+	m.gateways[0].gateway.scheduler.window = newCostWindow() // The harness has answered the hellos without latency.
+	m.runLoad(200 * time.Millisecond)
+	for _, service := range services {
+		service.depth = 64
+	}
+	m.runLoad(200 * time.Millisecond)
+	m.runLoad(500 * time.Millisecond)
+	requireWithin(t, "the utilization", 2*sumReplies(m.clients)*m.requestDuration.Seconds(), 0.8, 1.01)
 }
 
 func TestLongRoundTripAdmitsMoreLightConnections(t *testing.T) {

@@ -61,6 +61,7 @@ func (g *Gateway) observeResult(group *batchGroup, unansweredCount int) {
 	g.statistics.Stages.ObserveMany(&stages, uint64(requestCount))
 	// StagePackWait is left out, because the pacing of packs causes it at any load.
 	latency := max(g.now-group.firstSendTime, 0) + delays.Input + delays.Output
+	latency = max(latency-g.scheduler.window.discountSync(primary.Sync), 0)
 	if g.scheduler.submissionTurnTime >= group.openTime {
 		latency += localDelayFactor * (delays.Input + delays.Output + delays.CPUWait - group.arrivals.cpuWaitAtOpen)
 	}
