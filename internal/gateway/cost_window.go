@@ -100,7 +100,9 @@ func (w *costWindow) observeLatency(now, admissionTime, latency time.Duration, r
 	}
 	delay, isUsed := latency-w.baseLatency, w.useTime >= admissionTime
 	relativeError := 2 * float64(targetDelay-delay) / float64(w.baseLatency+targetDelay+latency)
-	if delay < targetDelay/4 {
+	if w.isExclusive && delay < targetDelay/2 {
+		relativeError = 1 / windowGain // The size at least doubles per round trip, as in a slow start.
+	} else if delay < targetDelay/4 {
 		relativeError = max(relativeError, 1) // A long round trip would make the growth slow.
 	}
 	size := int64(float64(w.size) * (1 + windowGain*roundFraction*relativeError))

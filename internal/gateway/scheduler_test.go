@@ -326,3 +326,13 @@ func TestFloodThatDelaysNobodyElseGetsADeeperPipeline(t *testing.T) {
 	m.runLoad(20 * time.Millisecond)
 	requireEqual(t, "mix with a light connection", getMix().Kind, wire.TrafficShared)
 }
+
+func TestExclusiveWindowOpensWithinTenRoundTrips(t *testing.T) {
+	m := newLoadModel(t, 1, Options{Authenticator: policyAuthenticator{}})
+	m.requestDuration, m.baseLatency = time.Microsecond, 30*time.Millisecond
+	h := m.gateways[0]
+	m.addClients(0, "shop", 100, 64, 0)
+	h.gateway.scheduler.window.size, h.replicas[0].status.IsExclusive = minWindowCost, true
+	m.runLoad(10 * m.baseLatency)
+	requireEqual(t, "WaitingClientCount", h.gateway.GetStatistics().WaitingClientCount, 0)
+}
