@@ -118,7 +118,8 @@ func (m *loadModel) runLoad(duration time.Duration) {
 			results := m.results[h]
 			for ; len(results) > 0 && results[0].arrivalTime <= h.now; results = results[1:] {
 				if m.reportsSync {
-					_, err := h.gateway.uplink.HandleReplicaData(h.now, 0, wire.AppendPackTiming(nil, results[0].timing))
+					frame := wire.AppendPackTiming(nil, results[0].timing)
+					_, err := h.gateway.uplink.HandleReplicaData(h.now, 0, frame)
 					require.NoError(h.t, err)
 				}
 				h.answerOldestPack(0, nil)
