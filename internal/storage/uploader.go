@@ -42,10 +42,10 @@ type uploader struct {
 	// ranges are the ops that the store has, or that were pruned. Any other op up to archivedOp is a gap.
 	ranges     []catalog.OpRange
 	archivedOp uint64
-	// loggableOp is the last op of the last uploaded object that has a request.
-	loggableOp uint64
-	isActive   bool
-	lastError  error
+	// loggableFile is the last uploaded object that has a request.
+	loggableFile ArchiveFile
+	isActive     bool
+	lastError    error
 	// commitSamples starts with the last one whose op is archived. It is empty without Options.UseGoroutines.
 	commitSamples []commitSample
 
@@ -98,7 +98,7 @@ func (u *uploader) runPass(kind passKind) {
 	l := u.log
 	l.mutex.Lock()
 	if historyID := l.getHistoryID(); historyID != u.historyID {
-		u.historyID, u.loggableOp, u.isListed = historyID, 0, false
+		u.historyID, u.loggableFile, u.isListed = historyID, ArchiveFile{}, false
 	}
 	if kind == passPeriodic {
 		u.passCount++
@@ -173,8 +173,11 @@ func (u *uploader) dropArchivedSamples() {
 	}
 }
 
-// addRange records that the store has ops.
-func (u *uploader) addRange(ops catalog.OpRange) {
+// addObject records that the store has ops, the last of them in the object with name.
+func (u *uploader) addObject(name string, ops catalog.OpRange) {
+	if ops.LastOp >= u.archivedOp {
+		u.newestObjectName = name
+	}
 	u.setRanges(append(slices.Clone(u.ranges), ops), max(u.archivedOp, ops.LastOp))
 }
 

@@ -137,11 +137,11 @@ func (l *Log) getArchiveOrigin() ArchiveOrigin {
 }
 
 func (u *uploader) recordUpload(file ArchiveFile, prepares []*wire.Prepare) {
-	u.addRange(file.GetOps())
-	if slices.ContainsFunc(prepares, (*wire.Prepare).HasPacks) {
+	u.addObject(file.GetName(), file.GetOps())
+	if file.LastOp > u.loggableFile.LastOp && slices.ContainsFunc(prepares, (*wire.Prepare).HasPacks) {
 		u.log.mutex.Lock()
 		defer u.log.mutex.Unlock()
-		u.loggableOp = max(u.loggableOp, file.LastOp)
+		u.loggableFile = file
 	}
 }
 

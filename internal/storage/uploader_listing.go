@@ -19,7 +19,9 @@ type storeListing struct {
 	// isListed is false before the first listing, and after a failure.
 	isListed        bool
 	listedPassCount uint64
-	files           []LocatedFile
+	// newestObjectName is that of the last upload since the store was opened, by any replica, or "".
+	newestObjectName string
+	files            []LocatedFile
 	// startOp is that of the highest StartMarker.
 	startOp  uint64
 	selector BranchSelector
@@ -29,15 +31,21 @@ type storeListing struct {
 	hasTwoBranches bool
 }
 
-// openStore checks the identity of the store. It lists it before the first upload, and after a failure.
+// openStore checks the identity of the store. It lists it before the first upload, after a failure, and if it has
+// lost its newest object, as after the rollback to a snapshot.
 func (u *uploader) openStore() error {
 	l := u.log
 	storeID, err := l.identifyStore(u.store)
 	if err == nil && u.isListed && storeID == u.storeID {
-		return nil
+		if u.newestObjectName == "" {
+			return nil
+		}
+		if exists, err := u.hasObject(u.newestObjectName); exists || err != nil {
+			return err
+		}
 	}
 	l.mutex.Lock()
-	u.storeID, u.loggableOp = catalog.StoreID{}, 0
+	u.storeID, u.loggableFile = catalog.StoreID{}, ArchiveFile{}
 	committed := l.view.catalog
 	l.mutex.Unlock()
 	if err != nil {
@@ -53,6 +61,14 @@ func (u *uploader) openStore() error {
 	u.followed = u.findLoggedUpload(committed)
 	l.archiver.openCount++
 	return nil
+}
+
+func (u *uploader) hasObject(name string) (bool, error) {
+	_, err := u.store.ReadObject(name, 0, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // refreshListing lists the store when that is due, and accepts the listed ops that the log has committed since.

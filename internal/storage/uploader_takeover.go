@@ -27,6 +27,8 @@ type takeover struct {
 	awaitedOp, awaitedPassCount uint64
 	// hasTimedOut makes the uploader active until the catalog shows an upload.
 	hasTimedOut bool
+	// lacksPeerUpload makes it active while its store lacks the last logged object of another replica.
+	lacksPeerUpload bool
 }
 
 // findLoggedUpload returns zero unless the catalog has one of the present history.
@@ -41,21 +43,34 @@ func (u *uploader) findLoggedUpload(committed *catalog.Catalog) catalog.Upload {
 func (u *uploader) followCatalog() error {
 	committed, _ := u.log.GetCatalog()
 	if upload := u.findLoggedUpload(committed); upload != u.followed {
-		added := catalog.OpRange{FirstOp: max(upload.FirstOp, u.followed.LastOp+1), LastOp: upload.LastOp}
-		u.followed, u.progressPassCount = upload, u.passCount
-		if u.hasTimedOut {
-			u.hasTimedOut, u.awaitedPassCount = false, u.passCount
-		}
-		if added.FirstOp > u.archivedOp+1 { // Only a listing shows whether the store has the ops before those.
-			if err := u.listFiles(); err != nil {
-				return err
-			}
-		}
-		if added.FirstOp <= added.LastOp {
-			u.addRange(added)
+		if err := u.followUpload(upload); err != nil {
+			return err
 		}
 	}
 	u.updateIsActive(committed)
+	return nil
+}
+
+func (u *uploader) followUpload(upload catalog.Upload) error {
+	added := catalog.OpRange{FirstOp: max(upload.FirstOp, u.followed.LastOp+1), LastOp: upload.LastOp}
+	u.followed, u.progressPassCount = upload, u.passCount
+	if u.hasTimedOut {
+		u.hasTimedOut, u.awaitedPassCount = false, u.passCount
+	}
+	if added.FirstOp > added.LastOp {
+		return nil
+	}
+	exists, err := u.hasObject(upload.ObjectName)
+	u.lacksPeerUpload = !exists || u.lacksPeerUpload && upload.ReplicaIndex == u.log.identity.ReplicaIndex
+	if !exists {
+		return err
+	}
+	if added.FirstOp > u.archivedOp+1 { // Only a listing shows whether the store has the ops before those.
+		if err := u.listFiles(); err != nil {
+			return err
+		}
+	}
+	u.addObject(upload.ObjectName, added)
 	return nil
 }
 
@@ -76,7 +91,7 @@ func (u *uploader) updateIsActive(committed *catalog.Catalog) {
 	hasUploader := u.followed.LastOp > 0
 	isChosen := hasUploader && u.followed.ReplicaIndex == ownIndex ||
 		rank == 0 && (!hasUploader || u.followed.ReplicaIndex == primaryIndex)
-	u.isActive = isChosen || u.hasTimedOut || !committed.IsStoreShared(u.storeID, ownIndex)
+	u.isActive = isChosen || u.hasTimedOut || u.lacksPeerUpload || !committed.IsStoreShared(u.storeID, ownIndex)
 	isActive := func(other *uploader) bool { return other.isActive }
 	l.archiver.recent.isEnabled.Store(slices.ContainsFunc(l.archiver.uploaders, isActive))
 }
@@ -101,15 +116,17 @@ func (l *Log) FindUnloggedUploads() (uploads []catalog.Upload) {
 	defer l.mutex.Unlock()
 	committed, ownIndex := l.view.catalog, l.identity.ReplicaIndex
 	for _, u := range l.archiver.uploaders {
-		isUnlogged := u.loggableOp > u.findLoggedUpload(committed).LastOp
+		isUnlogged := u.loggableFile.LastOp > u.findLoggedUpload(committed).LastOp
 		if !isUnlogged || !u.isActive || !committed.IsStoreShared(u.storeID, ownIndex) {
 			continue
 		}
 		for _, ops := range u.ranges {
-			if ops.Contains(u.loggableOp) {
-				ops.LastOp = u.loggableOp
-				uploads = append(uploads,
-					catalog.Upload{StoreID: u.storeID, HistoryID: u.historyID, OpRange: ops, ReplicaIndex: ownIndex})
+			if ops.Contains(u.loggableFile.LastOp) {
+				ops.LastOp = u.loggableFile.LastOp
+				uploads = append(uploads, catalog.Upload{
+					StoreID: u.storeID, HistoryID: u.historyID, OpRange: ops, ReplicaIndex: ownIndex,
+					ObjectName: u.loggableFile.GetName(),
+				})
 			}
 		}
 	}

@@ -15,8 +15,10 @@ import (
 
 // sharedStoreFixture is three replicas with one store. The primary is replica 1, so replica 2 uploads first.
 type sharedStoreFixture struct {
-	t        *testing.T
-	volume   *vfs.MemoryFileSystem
+	t      *testing.T
+	volume *vfs.MemoryFileSystem
+	// mounts has the view of each replica, which is initially of volume.
+	mounts   []*renameHookFileSystem
 	disks    []*vfs.MemoryFileSystem
 	replicas []*Storage
 	catalog  catalog.Catalog
@@ -30,7 +32,7 @@ func newSharedStoreFixture(t *testing.T) *sharedStoreFixture {
 	for index := range f.createdCounts {
 		identity, disk := testIdentity, vfs.NewMemoryFileSystem(testBlockSize, 1)
 		identity.ReplicaIndex = index
-		volume := renameHookFileSystem{f.volume, func() error {
+		volume := &renameHookFileSystem{f.volume, func() error {
 			f.createdCounts[index]++
 			return nil
 		}}
@@ -42,6 +44,7 @@ func newSharedStoreFixture(t *testing.T) *sharedStoreFixture {
 		store := replica.Log.GetArchiveStores()[0]
 		f.catalog.Stores = append(f.catalog.Stores, catalog.Store{Location: store.Location, ID: store.ID})
 		f.replicas, f.disks = append(f.replicas, replica), append(f.disks, disk)
+		f.mounts = append(f.mounts, volume)
 	}
 	f.publishCatalog()
 	f.runPasses(2, true, 0, 1, 2)
@@ -127,6 +130,47 @@ func TestStandbyTakesOverAndRemainsTheUploader(t *testing.T) {
 	f.runPasses(takeoverPassCount+3, true, 0, 1)
 	f.requireArchivedThrough(firstOp)
 	f.requireOnlyUploader(0)
+}
+
+// copyVolume includes the ID of the store.
+func (f *sharedStoreFixture) copyVolume() *vfs.MemoryFileSystem {
+	source, copied := objectstore.NewDirectory(f.volume), vfs.NewMemoryFileSystem(testBlockSize, 1)
+	names, err := source.ListObjects()
+	require.NoError(f.t, err)
+	for _, name := range names {
+		require.NoError(f.t, objectstore.CopyObject(source, name, objectstore.NewDirectory(copied), name))
+	}
+	return copied
+}
+
+func TestCopyOfAStoreOnOneMachineGetsEveryOp(t *testing.T) {
+	for copyIndex := range 3 {
+		f := newSharedStoreFixture(t)
+		f.mounts[copyIndex].FileSystem = f.copyVolume()
+		for range 20 {
+			lastOp := f.head.Op
+			f.runPasses(2, true, 0, 1, 2)
+			for index, replica := range f.replicas {
+				ranges, op := listArchivedRanges(t, f.mounts[index]), replica.Log.GetStatus().ArchivedOp
+				if len(ranges) != 1 || ranges[0].LastOp < op || op < lastOp {
+					t.Fatalf("replica %d has %v and reports op %d, expected at least %d", index, ranges, op, lastOp)
+				}
+			}
+		}
+	}
+}
+
+func TestOlderCopyOfAStoreIsCompletedAtOnce(t *testing.T) {
+	f := newSharedStoreFixture(t)
+	snapshot := f.copyVolume()
+	f.runPasses(5, true, 0, 1, 2)
+	lastOp := f.head.Op
+	f.volume = snapshot
+	for _, mount := range f.mounts {
+		mount.FileSystem = snapshot
+	}
+	f.runPasses(1, true, 0, 1, 2)
+	f.requireArchivedThrough(lastOp)
 }
 
 func TestNewPrimaryStopsUploading(t *testing.T) {

@@ -95,7 +95,11 @@ func TestEventLogOfThePreviousReleaseMigratesToASharedStore(t *testing.T) {
 	expected := d.readEventLog(logclient.Offset{})
 	load.requireWholeLog(expected[:len(expected)-2*len(d.cluster.Replicas)])
 
+	unmountedStore := getArchiveStoresSetting(t.TempDir())
+	requireText(t, d.runCommand(1, "archive", "import", oldArchive, "--set", unmountedStore), "mount its volume")
 	d.runCommand(0, "archive", "import", oldArchive)
+	requireText(t, d.runCommand(0, "verify", store), "later ops may be missing")
+	requireText(t, d.runCommand(1, "archive", "remove", filepath.Dir(store)), "has no archive at")
 	d.runCommand(0, "archive", "remove", oldArchive)
 	require.NoError(t, os.RemoveAll(oldArchive))
 	requireAllEvents := func(d *deployment) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
@@ -146,7 +147,7 @@ starts at its oldest remaining op once its last archive is removed.`,
 	}, 1, func(ctx context.Context, s *catalogSession, arguments []string) error {
 		path, err := filepath.Abs(arguments[0])
 		stores := slices.DeleteFunc(s.Stores, func(store catalog.Store) bool {
-			return store.URL != path && filepath.Dir(store.URL) != path
+			return store.URL != path && store.URL != filepath.Join(path, config.NewReplicaID(store.ReplicaIndex).String())
 		})
 		if err != nil || arguments[0] == "" || len(stores) == 0 {
 			return cmp.Or(err,

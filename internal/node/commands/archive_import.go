@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
@@ -48,6 +49,7 @@ The exit status is 2 after either.`,
 					result = exitCodeCorrupt
 				}
 			}
+			command.PrintErrln("Earlier and later ops are unchecked; 'packlog archive status' shows the missing ones.")
 			return result
 		},
 	}
@@ -56,8 +58,11 @@ The exit status is 2 after either.`,
 	return command
 }
 
-// importArchives requires that the store at url exists, since a missing one may be an unmounted volume.
 func importArchives(command *cobra.Command, directories []string, url string) (isComplete bool, _ error) {
+	if id, err := storage.ReadStoreID(objectstore.Open(url)); id.IsZero() {
+		return false, cmp.Or(err, fmt.Errorf("it has no %s; mount its volume, or first start a replica with this store",
+			storage.StoreIDFileName))
+	}
 	histories, err := archive.ListHistories(append([]string{url}, directories...))
 	if err != nil {
 		return false, err

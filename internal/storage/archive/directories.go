@@ -6,10 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
@@ -32,6 +33,9 @@ func ListDirectories(directories []string, isIncluded func(name string) bool) ([
 		if err := listing.addDirectory(directory, isIncluded); err != nil {
 			return nil, fmt.Errorf("archive: %w", err)
 		}
+	}
+	if err := listing.checkRenamedFiles(); err != nil {
+		return nil, fmt.Errorf("archive: %w", err)
 	}
 	return listing.GetHistories(), nil
 }
@@ -76,17 +80,25 @@ func (l *Listing) addDirectory(path string, isIncluded func(name string) bool) e
 	}
 	l.HasFiles[resolvedPath] = len(fileNames) > 0
 	l.addObjects(objectstore.Open(path), fileNames)
-	return checkHasNoRenamedFile(path, fileNames)
+	for _, name := range fileNames {
+		if _, isValid := storage.ParseArchiveName(name); !isValid && fileNamePattern.MatchString(name) {
+			l.renamedPaths = append(l.renamedPaths, filepath.Join(path, name))
+		}
+	}
+	return nil
 }
 
-// checkHasNoRenamedFile takes sorted names. A file such as NAME.archive.sha256 is harmless beside NAME.archive.
-func checkHasNoRenamedFile(path string, names []string) error {
-	for _, name := range names {
-		originalName := fileNamePattern.FindString(name)
-		_, isValid := storage.ParseArchiveName(originalName)
-		if _, exists := slices.BinarySearch(names, originalName); originalName != "" && (!isValid || !exists) {
+// checkRenamedFiles ignores a file such as NAME.archive.sha256 if the ops of NAME.archive are listed or pruned.
+func (l *Listing) checkRenamedFiles() error {
+	ranges := map[wire.HistoryID][]catalog.OpRange{}
+	for _, path := range l.renamedPaths {
+		file, isValid := storage.ParseArchiveName(fileNamePattern.FindString(filepath.Base(path)))
+		if history := l.GetHistory(file.HistoryID); ranges[history.ID] == nil {
+			ranges[history.ID] = append(GetRanges(history.Files), catalog.OpRange{FirstOp: 1, LastOp: history.StartOp})
+		}
+		if !isValid || len(catalog.SubtractOpRanges([]catalog.OpRange{file.GetOps()}, ranges[file.HistoryID])) > 0 {
 			return fmt.Errorf("%s is a renamed, compressed or incomplete archive file; "+
-				"restore its original name and content, or move it away", filepath.Join(path, name))
+				"restore its original name and content, or move it away", path)
 		}
 	}
 	return nil

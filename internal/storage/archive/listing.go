@@ -28,7 +28,9 @@ type Listing struct {
 	originMarkerNames map[string]bool
 	// HasFiles holds the resolved paths that ListDirectories has visited.
 	HasFiles map[string]bool
-	selector storage.BranchSelector
+	// renamedPaths are the other files of those directories whose names contain that of an archive file.
+	renamedPaths []string
+	selector     storage.BranchSelector
 	// headers maps a headerKey to a result of History.ReadHeader.
 	headers *sync.Map
 	readErr atomic.Pointer[error]

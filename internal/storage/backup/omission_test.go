@@ -100,6 +100,15 @@ func TestRenamedArchiveFileIsNotSkipped(t *testing.T) {
 	require.ErrorText(t, err, ".archive.gz")
 }
 
+func TestForeignFileWithTheNameOfAMergedFileIsIgnored(t *testing.T) {
+	options := createRestoreOptions(t)
+	files := listFiles(t, options)
+	merged := files[0]
+	merged.FirstOp++
+	require.NoError(t, os.WriteFile(getPath(merged)+".sha256", nil, 0o600))
+	requireRestoredOp(t, options, files[len(files)-1].LastOp)
+}
+
 func TestStopTimeBeyondTheEndIsRefused(t *testing.T) {
 	options := createRestoreOptions(t)
 	files := listFiles(t, options)

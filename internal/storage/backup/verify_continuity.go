@@ -54,6 +54,9 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 			report.addProblems(err)
 		}
 	}
+	if !hasBackup && archiveReport != nil && options.ExpectedEnd.IsZero() {
+		archiveReport.Contents = append(archiveReport.Contents, "later ops may be missing; --expect-through checks that")
+	}
 	if hasBackup || options.ExpectedEnd.IsZero() {
 		return failure
 	}

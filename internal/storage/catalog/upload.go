@@ -14,6 +14,8 @@ type Upload struct {
 	OpRange
 	// ReplicaIndex has uploaded LastOp, and uploads the later ops until another replica takes over.
 	ReplicaIndex int `json:"replica_index"`
+	// ObjectName has LastOp. It distinguishes the store from a copy, which has the same StoreID.
+	ObjectName string `json:"object_name"`
 }
 
 // FindUpload returns the upload to the store with id, or zero.
