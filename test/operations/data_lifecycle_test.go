@@ -29,7 +29,8 @@ type lifecycle struct {
 	random   *rand.Rand
 	workload lifecycleWorkload
 	settings []string
-	// archiveDirectory has one symbolic link per replica, whose target is in volumeDirectory.
+	// archiveDirectory has one symbolic link per replica, whose target is in volumeDirectory. A shared store is itself
+	// a link to volumeDirectory.
 	archiveDirectory, volumeDirectory string
 	// backupPath is the latest backup.
 	backupPath string
@@ -84,6 +85,14 @@ func (l *lifecycle) drawReplica() config.NodeID {
 
 // setArchiveAvailability atomically points the archive of each of ids to its directory, or to a device file.
 func (l *lifecycle) setArchiveAvailability(isAvailable bool, ids ...config.NodeID) {
+	if len(l.cluster.ArchiveStores) > 0 {
+		target := os.DevNull
+		if isAvailable {
+			target = l.volumeDirectory
+		}
+		l.mountVolume(target)
+		return
+	}
 	for _, id := range ids {
 		target, link := os.DevNull, filepath.Join(l.volumeDirectory, "link")
 		if isAvailable {

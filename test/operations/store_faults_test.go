@@ -1,0 +1,170 @@
+package operations_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+var storeFaultRoundCount = flag.Int("store-fault-rounds", 1,
+	"number of times that TestAcknowledgedDataSurvivesStoreFaults runs each fault")
+
+// storeFault is a step of a lifecycle with a shared store. Its argument is the uploader.
+type storeFault struct {
+	name  string
+	apply func(*lifecycle, config.NodeID)
+}
+
+var storeFaults = []storeFault{
+	{"stop", (*lifecycle).restartReplica},
+	{"kill", (*lifecycle).crashReplica},
+	{"pause", (*lifecycle).pauseUploader},
+	{"replace the disk", (*lifecycle).replaceReplicaDisk},
+	{"lose the majority", (*lifecycle).loseMajority},
+	{"force a quorum", (*lifecycle).forceQuorumFromOneDisk},
+	{"fail the store", (*lifecycle).interruptArchives},
+	{"swap the volume", (*lifecycle).swapVolume},
+	{"prune", (*lifecycle).pruneArchive},
+}
+
+// The flag -lifecycle-seed selects the order of the faults.
+func TestAcknowledgedDataSurvivesStoreFaults(t *testing.T) {
+	t.Parallel()
+	t.Run("tickets", func(t *testing.T) {
+		t.Parallel()
+		runStoreFaults(t, rand.New(rand.NewPCG(*lifecycleSeed, 2)), &saleWorkload{})
+	})
+	t.Run("event log", func(t *testing.T) {
+		t.Parallel()
+		runStoreFaults(t, rand.New(rand.NewPCG(*lifecycleSeed, 3)), &eventWorkload{}, eventLogFlag)
+	})
+}
+
+// runStoreFaults also gives each machine a store of its own. Every restore loses those.
+func runStoreFaults(t *testing.T, random *rand.Rand, workload lifecycleWorkload, settings ...string) {
+	l := &lifecycle{
+		random: random, workload: workload, volumeDirectory: t.TempDir(),
+		archiveDirectory: filepath.Join(t.TempDir(), "store"),
+	}
+	l.settings = slices.Concat(settings, []string{
+		fmt.Sprintf(`archive_stores=[%q, "local-store"]`, l.archiveDirectory), "retention_bytes=1MiB",
+		"replica.checkpoint_interval_bytes=64KiB",
+	})
+	foreignNames := []string{"notes.archive", "upload-1.partial", "other/db.checkpoint", ".snapshot/store-id"}
+	for _, name := range foreignNames {
+		path := filepath.Join(l.volumeDirectory, name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte(name), 0o600))
+	}
+	l.deployment = initializeCluster(t, 3, 0, l.settings...)
+	l.mountVolume(l.volumeDirectory)
+	l.startAllNodes()
+	workload.initializeState(l.deployment)
+	var faults []storeFault
+	for _, index := range random.Perm(*storeFaultRoundCount * len(storeFaults)) {
+		faults = append(faults, storeFaults[index%len(storeFaults)])
+	}
+	disasters := []func(){l.restoreAfterGracefulStop, l.restoreAfterPowerLoss}
+	disasterIndex := random.IntN(len(disasters))
+	for clusterFaults := range slices.Chunk(faults, (len(storeFaults)+1)/2) {
+		workload.startClients(l.deployment)
+		workload.waitForProgress()
+		l.takeBackup(l.drawReplica())
+		for _, fault := range clusterFaults {
+			uploader := l.waitForUploader()
+			t.Logf("seed %d: %s; the uploader is %s", *lifecycleSeed, fault.name, uploader)
+			fault.apply(l, uploader)
+			l.waitUntilHealthy()
+			workload.waitForProgress()
+		}
+		disasterIndex = (disasterIndex + 1) % len(disasters)
+		disasters[disasterIndex]()
+		workload.requireAcknowledgedData(l.deployment)
+		l.compareStateHashes()
+	}
+	for _, name := range foreignNames {
+		content, err := os.ReadFile(filepath.Join(l.volumeDirectory, name))
+		require.NoError(t, err)
+		requireText(t, string(content), name)
+	}
+}
+
+// mountVolume atomically points the path of the shared store to target.
+func (l *lifecycle) mountVolume(target string) {
+	require.NoError(l.t, os.Symlink(target, l.archiveDirectory+".next"))
+	require.NoError(l.t, os.Rename(l.archiveDirectory+".next", l.archiveDirectory))
+}
+
+func (l *lifecycle) swapVolume(config.NodeID) {
+	l.mountVolume(l.t.TempDir())
+	l.waitForReplicaStatuses(func(status *replica.Status) bool { return status.ArchiveError != "" })
+	l.workload.waitForProgress()
+	l.mountVolume(l.volumeDirectory)
+}
+
+func (l *lifecycle) drawOtherReplicas(id config.NodeID) []config.NodeID {
+	others := slices.Delete(l.getReplicaIDs(), id.Index, id.Index+1)
+	l.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+	return others
+}
+
+// waitUntilReplicaHasArchived waits for the ops that id has committed before the call. It contacts no other replica.
+func (l *lifecycle) waitUntilReplicaHasArchived(id config.NodeID) {
+	adminClient := admin.NewClient(l.cluster, l.loadCredential(credentials.AdminClientName))
+	defer adminClient.Close()
+	initial, err := adminClient.GetStatus(l.t.Context(), id)
+	require.NoError(l.t, err)
+	waitUntil(l.t, func() error {
+		status, err := adminClient.GetStatus(l.t.Context(), id)
+		if err == nil && status.Replica.ArchivedOp < initial.Replica.CommitOp {
+			return fmt.Errorf("%s has archived op %d, expected %d", id, status.Replica.ArchivedOp,
+				initial.Replica.CommitOp)
+		}
+		return err
+	})
+}
+
+// pauseUploader resumes id after a takeover, so that two replicas upload.
+func (l *lifecycle) pauseUploader(id config.NodeID) {
+	process := l.machines[id].process.Process
+	require.NoError(l.t, process.Signal(syscall.SIGSTOP))
+	l.workload.waitForProgress()
+	l.waitUntilReplicaHasArchived(l.drawOtherReplicas(id)[0])
+	require.NoError(l.t, process.Signal(syscall.SIGCONT))
+}
+
+// loseMajority requires that the remaining replica uploads its committed ops.
+func (l *lifecycle) loseMajority(id config.NodeID) {
+	others := l.drawOtherReplicas(id)
+	l.killNode(id)
+	l.killNode(others[0])
+	l.waitUntilReplicaHasArchived(others[1])
+	l.startNode(id)
+	l.startNode(others[0])
+}
+
+// forceQuorumFromOneDisk keeps only the disk of id, which has every acknowledged op.
+func (l *lifecycle) forceQuorumFromOneDisk(id config.NodeID) {
+	l.workload.stopClients()
+	l.waitUntilCommitsAreArchived()
+	l.compareStateHashes()
+	l.terminateEveryNode()
+	for _, other := range l.drawOtherReplicas(id) {
+		l.powerOffMachine(other)
+		require.NoError(l.t, os.RemoveAll(l.getDataDirectory(other)))
+	}
+	l.forceQuorum(l.getReplicaIDs()...)
+	l.waitUntilHealthy()
+	l.workload.startClients(l.deployment)
+}
