@@ -43,6 +43,8 @@ func (u *uploader) openStore() error {
 		if exists, err := u.hasObject(u.newestObjectName); exists || err != nil {
 			return err
 		}
+		u.newestObjectName = ""
+		return u.listFiles()
 	}
 	l.mutex.Lock()
 	u.storeID, u.loggableFile = catalog.StoreID{}, ArchiveFile{}
