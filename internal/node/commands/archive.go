@@ -147,7 +147,8 @@ starts at its oldest remaining op once its last archive is removed.`,
 	}, 1, func(ctx context.Context, s *catalogSession, arguments []string) error {
 		path, err := filepath.Abs(arguments[0])
 		stores := slices.DeleteFunc(s.Stores, func(store catalog.Store) bool {
-			return store.URL != path && store.URL != filepath.Join(path, config.NewReplicaID(store.ReplicaIndex).String())
+			replicaPath := filepath.Join(path, config.NewReplicaID(store.ReplicaIndex).String())
+			return store.URL != path && store.URL != replicaPath
 		})
 		if err != nil || arguments[0] == "" || len(stores) == 0 {
 			return cmp.Or(err,

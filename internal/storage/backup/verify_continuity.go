@@ -55,7 +55,8 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 		}
 	}
 	if !hasBackup && archiveReport != nil && options.ExpectedEnd.IsZero() {
-		archiveReport.Contents = append(archiveReport.Contents, "later ops may be missing; --expect-through checks that")
+		archiveReport.Contents = append(archiveReport.Contents,
+			"later ops may be missing; --expect-through checks that")
 	}
 	if hasBackup || options.ExpectedEnd.IsZero() {
 		return failure
