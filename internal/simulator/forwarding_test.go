@@ -108,6 +108,7 @@ func (s *simulation) expectLargeRequestsWithin(timeout time.Duration) {
 }
 
 func TestPrimaryThatLosesLargePacketsIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, replicaCount := range []int{3, 6} {
 		for directions := 1; directions <= 3; directions++ {
 			for _, isFanOut := range []bool{false, true} {

@@ -76,6 +76,7 @@ func TestOldBuildRefusesLaterRules(t *testing.T) {
 
 // Each restart of a replica may upgrade it. The oracle checks when the new rules start.
 func TestRollingUpgradeUnderFaults(t *testing.T) {
+	t.Parallel()
 	upgradeCount := 0
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -95,6 +96,7 @@ func TestRollingUpgradeUnderFaults(t *testing.T) {
 }
 
 func TestUpgradeFromThePreviousRulesUnderFaults(t *testing.T) {
+	t.Parallel()
 	hasUsedPreviousRules := false
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -114,6 +116,7 @@ func TestUpgradeFromThePreviousRulesUnderFaults(t *testing.T) {
 
 // All replicas of release 0.2 or 0.3 lose their power under load, and start with this build.
 func TestLogOfAnOlderReleaseContinuesUnderFaults(t *testing.T) {
+	t.Parallel()
 	hasUsedOldRules := false
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))

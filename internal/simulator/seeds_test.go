@@ -116,6 +116,7 @@ func TestBuiltInApplicationsAreDeterministic(t *testing.T) {
 }
 
 func TestSameSeedGivesSameRun(t *testing.T) {
+	t.Parallel()
 	tracedOptions := ticketingOptions
 	tracedOptions.Trace = io.Discard
 	hashes := map[uint64]bool{}
