@@ -81,8 +81,9 @@ func (l *Log) GetLocation(url string) catalog.Location {
 	return catalog.Location{ReplicaIndex: l.identity.ReplicaIndex, URL: url}
 }
 
-// identifyStore precedes each pass. It gives the store an ID only if the catalog has none for its URL.
-func (l *Log) identifyStore(archive objectstore.Store) (catalog.StoreID, error) {
+// identifyStore precedes each pass. It gives the store an ID only if the catalog has none for its URL. acceptedID is
+// the previous result, or zero.
+func (l *Log) identifyStore(archive objectstore.Store, acceptedID catalog.StoreID) (catalog.StoreID, error) {
 	committed, isCurrent := l.GetCatalog()
 	store, isRecorded := committed.FindStore(l.GetLocation(archive.String()))
 	if isRecorded {
@@ -95,7 +96,7 @@ func (l *Log) identifyStore(archive objectstore.Store) (catalog.StoreID, error) 
 	}
 	id, err := ReadStoreID(archive)
 	switch {
-	case err != nil:
+	case err != nil || id == acceptedID && !id.IsZero():
 		return id, err
 	case !isCurrent: // An object of the history shows that the cluster has accepted the store before.
 		names, _ := archive.ListObjects()

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -105,6 +106,15 @@ func (l *Log) GetArchiveOpenCount() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.archiver.openCount
+}
+
+// IsArchiveContiguous reports whether each store has every required op that precedes the log. It does not block.
+func (l *Log) IsArchiveContiguous() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !slices.ContainsFunc(l.archiver.uploaders, func(u *uploader) bool {
+		return u.archivedOp+1 < l.findOldestOp() || len(u.findGaps()) > 0
+	})
 }
 
 // getArchiveError returns the failure of one store, or else errAwaitingCatalog or nil. The caller holds mutex.

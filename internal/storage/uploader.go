@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -58,6 +59,7 @@ type uploader struct {
 	// buffers hold the prepares of the uploads in progress.
 	buffers [maxConcurrentUploadCount][]byte
 	pacer   Pacer
+	scans   sync.WaitGroup
 }
 
 // commitSample says that the ops after op were committed after time.
@@ -72,6 +74,7 @@ const maxCommitSampleCount = 256
 func (u *uploader) runPasses() {
 	ticker := time.NewTicker(archiveInterval)
 	defer ticker.Stop()
+	defer u.scans.Wait()
 	for kind := passPeriodic; ; {
 		if u.runPass(kind); kind == passFinal {
 			return
@@ -177,6 +180,9 @@ func (u *uploader) dropArchivedSamples() {
 func (u *uploader) addObject(name string, ops catalog.OpRange) {
 	if ops.LastOp >= u.archivedOp {
 		u.newestObjectName = name
+	}
+	if u.scanResult != nil {
+		u.addedRanges = catalog.MergeOpRanges(append(u.addedRanges, ops))
 	}
 	u.setRanges(append(slices.Clone(u.ranges), ops), max(u.archivedOp, ops.LastOp))
 }

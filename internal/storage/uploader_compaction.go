@@ -38,12 +38,12 @@ func (u *uploader) isSmall(rawSize int) bool {
 	return rawSize > 0 && rawSize < u.log.getArchiveFileSize()/smallFileDivisor
 }
 
-func (u *uploader) planCompaction() {
-	var groups []coveredFiles
-	for _, file := range sortLongestFirst(u.files) {
+// groupCoveredFiles takes the files up to lastOp whose size is known.
+func (s *storeScan) groupCoveredFiles(lastOp uint64, legacySizes map[ArchiveFile]int) (groups []coveredFiles) {
+	for _, file := range sortLongestFirst(s.files) {
 		last := len(groups) - 1
 		switch {
-		case u.getRawSize(file.ArchiveFile) == 0 || file.LastOp > u.archivedOp || file.LastOp <= u.startOp:
+		case file.IsLegacy() && legacySizes[file.ArchiveFile] == 0 || file.LastOp > lastOp || file.LastOp <= s.startOp:
 		case last >= 0 && groups[last].cover.coversOps(file.ArchiveFile):
 			if groups[last].cover.IsLegacy() == file.IsLegacy() {
 				groups[last].parts = append(groups[last].parts, file.ArchiveFile)
@@ -52,6 +52,10 @@ func (u *uploader) planCompaction() {
 			groups = append(groups, coveredFiles{cover: file.ArchiveFile})
 		}
 	}
+	return groups
+}
+
+func (u *uploader) planCompaction(groups []coveredFiles) {
 	wasListed := u.wasListed
 	u.wasListed, u.merges, u.deletions = map[ArchiveFile]bool{}, nil, nil
 	var run []ArchiveFile

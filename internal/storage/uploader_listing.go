@@ -3,12 +3,11 @@ package storage
 import (
 	"cmp"
 	"errors"
-	"io"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 // defaultListingPassCount is the number of passes after which an uploader notices deleted objects.
@@ -21,21 +20,24 @@ type storeListing struct {
 	listedPassCount uint64
 	// newestObjectName is that of the last upload since the store was opened, by any replica, or "".
 	newestObjectName string
-	files            []LocatedFile
-	// startOp is that of the highest StartMarker.
-	startOp  uint64
-	selector BranchSelector
-	// comparedOp is the last committed op when files was compared with the log, and listedOp the last op of files.
-	comparedOp, listedOp uint64
-	// hasTwoBranches says that some of files contradict the log.
-	hasTwoBranches bool
+	storeScan
+	// scanResult is nil unless a periodic listing is in progress. addedRanges have been uploaded since it began.
+	scanResult  chan scanResult
+	addedRanges []catalog.OpRange
+}
+
+type scanResult struct {
+	storeScan
+	// groups is the result of groupCoveredFiles.
+	groups []coveredFiles
+	err    error
 }
 
 // openStore checks the identity of the store. It lists it before the first upload, after a failure, and if it has
 // lost its newest object, as after the rollback to a snapshot.
 func (u *uploader) openStore() error {
 	l := u.log
-	storeID, err := l.identifyStore(u.store)
+	storeID, err := l.identifyStore(u.store, u.storeID)
 	if err == nil && u.isListed && storeID == u.storeID {
 		if u.newestObjectName == "" {
 			return nil
@@ -75,62 +77,67 @@ func (u *uploader) hasObject(name string) (bool, error) {
 
 // refreshListing lists the store when that is due, and accepts the listed ops that the log has committed since.
 func (u *uploader) refreshListing() error {
-	if u.passCount >= u.listedPassCount+cmp.Or(u.log.options.ArchiveListingPassCount, defaultListingPassCount) {
-		u.listedPassCount = u.passCount
-		err := u.listFiles()
-		if err == nil && !u.hasTwoBranches {
-			u.planCompaction()
-		}
-		return err
+	interval := cmp.Or(u.log.options.ArchiveListingPassCount, defaultListingPassCount)
+	if u.scanResult == nil && u.passCount >= u.listedPassCount+interval {
+		u.startScan()
 	}
-	if u.comparedOp < u.listedOp && u.archivedOp < u.listedOp {
-		return u.acceptListedFiles(slices.Clone(u.ranges))
+	select {
+	case result := <-u.scanResult:
+		if u.scanResult, u.listedPassCount = nil, u.passCount; result.err != nil {
+			return result.err
+		}
+		u.storeScan = result.storeScan
+		if u.acceptListedRanges(u.addedRanges); !u.hasTwoBranches {
+			u.planCompaction(result.groups)
+		}
+	default:
+		if u.comparedOp < u.listedOp && u.archivedOp < u.listedOp {
+			if err := u.compareWithLog(u.log); err != nil {
+				return err
+			}
+			u.acceptListedRanges(u.ranges)
+		}
 	}
 	return nil
 }
 
-// listFiles replaces ranges.
-func (u *uploader) listFiles() error {
-	names, err := u.store.ListObjects()
-	if err != nil {
-		return err
-	}
-	u.files, u.startOp = nil, 0
-	for _, name := range names {
-		if file, isValid := ParseArchiveName(name); isValid && file.HistoryID == u.historyID {
-			u.files = append(u.files, LocatedFile{file, u.store, file.LastOp})
-		} else if marker, isValid := ParseStartMarkerName(name); isValid && marker.HistoryID == u.historyID {
-			u.startOp = max(u.startOp, marker.Op)
-		} else if objectstore.IsAbandonedUpload(name) {
-			_ = u.store.DeleteObject(name) // A failure only wastes space.
+// startScan does the work that grows with the number of objects beside the uploads.
+func (u *uploader) startScan() {
+	results, result := make(chan scanResult, 1), scanResult{storeScan: storeScan{selector: u.selector}}
+	u.scanResult, u.addedRanges = results, nil
+	historyID, archivedOp, legacySizes := u.historyID, u.archivedOp, maps.Clone(u.legacySizes)
+	scan := func() {
+		if result.err = result.scanStore(u.store, historyID, u.log); result.err == nil {
+			result.groups = result.groupCoveredFiles(max(archivedOp, result.comparedOp), legacySizes)
 		}
+		results <- result
 	}
-	if slices.Contains(names, StoreIDFileName) { // The refusal makes the objects of a crashed uploader durable.
-		err := u.store.CreateObject(StoreIDFileName, func(io.Writer) error { return ErrWrongStore })
-		if !errors.Is(err, fs.ErrExist) {
-			return err
-		}
+	if u.log.options.UseGoroutines {
+		u.scans.Go(scan)
+	} else {
+		scan()
 	}
-	return u.acceptListedFiles(nil)
 }
 
-// acceptListedFiles sets ranges to known and the listed ops that the log has committed, unless it contradicts them.
-func (u *uploader) acceptListedFiles(known []catalog.OpRange) error {
-	branch := u.log.GetCommittedBranch()
-	u.selector = u.selector.StartListing()
-	selection := u.selector.SelectFiles(branch, u.files, branch.committedOp)
-	if err := branch.GetReadError(); err != nil {
-		return err
+// listFiles replaces ranges, and discards the result of a listing in progress.
+func (u *uploader) listFiles() error {
+	u.scanResult = nil
+	err := u.scanStore(u.store, u.historyID, u.log)
+	if err == nil {
+		u.acceptListedRanges(nil)
 	}
-	u.comparedOp, u.listedOp, u.hasTwoBranches = branch.committedOp, 0, selection.ConflictOp > 0
-	archivedOp := u.startOp
+	return err
+}
+
+// acceptListedRanges sets ranges to known and the listed ops that the log has committed.
+func (u *uploader) acceptListedRanges(known []catalog.OpRange) {
+	known, archivedOp := slices.Clone(known), u.startOp
 	if u.isListed {
 		archivedOp = max(archivedOp, u.archivedOp)
 	}
 	maxOp := max(archivedOp, u.comparedOp)
-	for _, file := range selection.Files {
-		if u.listedOp = max(u.listedOp, file.LastKeptOp); file.FirstOp <= maxOp {
-			ops := catalog.OpRange{FirstOp: file.FirstOp, LastOp: min(file.LastKeptOp, maxOp)}
+	for _, ops := range u.listedRanges {
+		if ops.LastOp = min(ops.LastOp, maxOp); ops.FirstOp <= maxOp {
 			known, archivedOp = append(known, ops), max(archivedOp, ops.LastOp)
 		}
 	}
@@ -138,5 +145,4 @@ func (u *uploader) acceptListedFiles(known []catalog.OpRange) error {
 		known = append(known, catalog.OpRange{FirstOp: 1, LastOp: u.startOp})
 	}
 	u.setRanges(known, archivedOp)
-	return nil
 }

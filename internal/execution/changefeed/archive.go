@@ -24,6 +24,8 @@ const (
 	// log without consumers.
 	archiveListingInterval = 10 * time.Second
 	idleListingInterval    = time.Minute
+	// listedFilesPerSecond bounds the average work of the routine listings of a large archive.
+	listedFilesPerSecond = 5000
 )
 
 // ownStore describes one store of this replica alone, with the ops that it has yet to receive from the log. It is zero
@@ -288,11 +290,15 @@ func (a *feedArchive) maintain(ctx context.Context, isListingUsed bool) error {
 	defer store.Checkpoints.Unpin(latest)
 	committed, _ := store.Log.GetCatalog()
 	age := a.options.GetTime().Sub(listing.time)
-	isOutdated := listing.time.IsZero() || listing.latest != latest || listing.historyID != store.GetHistoryID() ||
+	isOutdated := listing.time.IsZero() || listing.historyID != store.GetHistoryID() ||
 		listing.openCount != store.Log.GetArchiveOpenCount() || !a.isLineageListed() ||
-		!listing.isOfCatalog(committed) || age >= idleListingInterval || a.hasListingFailed.Load()
+		!listing.isOfCatalog(committed) || a.hasListingFailed.Load()
 	isIncomplete := listing.err != nil || listing.readErr != nil || listing.hasUnreadableStore
-	if isOutdated || age >= archiveListingInterval && (isListingUsed || isIncomplete) {
+	isDue := listing.latest != latest || age >= idleListingInterval || age >= archiveListingInterval && isListingUsed
+	if age < time.Duration(len(listing.log.Files)/listedFilesPerSecond)*time.Second {
+		isDue = isDue && !store.Log.IsArchiveContiguous()
+	}
+	if isOutdated || isDue || age >= archiveListingInterval && isIncomplete {
 		var err error
 		listing, err = a.list()
 		if err != nil {

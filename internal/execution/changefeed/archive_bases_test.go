@@ -1,8 +1,10 @@
 package changefeed
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
@@ -85,4 +87,19 @@ func TestStalledArchiveOfAPeerHidesOnlyItsOwnOps(t *testing.T) {
 		_, err = f.readToEnd("1")
 		require.ErrorIs(t, err, objectstore.ErrStalled, "does not respond")
 	})
+}
+
+func TestLargeArchiveIsNotListedAtEachCheckpoint(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.commitDueEdits()
+	large := *f.feed.archive.getListing()
+	large.latest, large.log.Files = nil, slices.Repeat(large.log.Files[:1], 2*listedFilesPerSecond)
+	f.feed.archive.listing.Store(&large)
+	for _, expectsListing := range []bool{false, true} {
+		f.now = f.now.Add(time.Second)
+		f.feed.MaintainArchive()
+		if isListed := f.feed.archive.getListing() != &large; isListed != expectsListing {
+			t.Fatalf("isListed is %t after %v, expected %t", isListed, f.now.Sub(large.time), expectsListing)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -163,7 +164,12 @@ func (f *OSFileSystem) List() ([]string, error) {
 	if err := f.checkDirectory(); err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(f.directory)
+	directory, err := os.OpenFile(f.directory, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer CloseFile(directory)
+	entries, err := directory.ReadDir(-1) // os.ReadDir sorts the entries, which is slower than sorting their names.
 	if err != nil {
 		return nil, err
 	}
@@ -173,6 +179,7 @@ func (f *OSFileSystem) List() ([]string, error) {
 			names = append(names, entry.Name())
 		}
 	}
+	slices.Sort(names)
 	return names, nil
 }
 
