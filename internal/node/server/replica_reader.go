@@ -33,6 +33,9 @@ const (
 	readRetryTimeout = time.Second
 	// concurrentReadCount bounds a node's short reads in flight, and separately its stateless and its other reads.
 	concurrentReadCount = 2
+	// gatewaysPerBackup consecutive gateways start with the same backup. It computes each shared answer once, and the
+	// other backups, of which a commit needs one, do not interrupt their execution.
+	gatewaysPerBackup = 8
 	// adminClientLifetime bounds the use of replaced addresses.
 	adminClientLifetime = 10 * time.Second
 )
@@ -58,7 +61,9 @@ func newReplicaReader(p *process) *replicaReader {
 		statelessReadSlots: semaphore.NewWeighted(concurrentReadCount),
 		slowReadSlots:      semaphore.NewWeighted(concurrentReadCount),
 	}
-	reader.preferredIndex.Store(int64(p.Index))
+	if reader.preferredIndex.Store(int64(p.Index)); p.id.Kind == config.KindGateway {
+		reader.preferredIndex.Store(int64(p.Index / gatewaysPerBackup))
+	}
 	p.closers = append(p.closers, func() { reader.getClient().Close() })
 	return reader
 }
