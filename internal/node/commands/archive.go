@@ -17,6 +17,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
 
 func newArchiveCommand() *cobra.Command {
@@ -145,7 +146,7 @@ archive has are reported as missing. A log that may recycle its ops instead
 starts at its oldest remaining op once its last archive is removed.`,
 		Example: "  packlog archive remove /mnt/archive/replica-2",
 	}, 1, func(ctx context.Context, s *catalogSession, arguments []string) error {
-		path, err := filepath.Abs(arguments[0])
+		path, err := storeurl.Normalize(arguments[0])
 		stores := slices.DeleteFunc(s.Stores, func(store catalog.Store) bool {
 			replicaPath := filepath.Join(path, config.NewReplicaID(store.ReplicaIndex).String())
 			return store.URL != path && store.URL != replicaPath

@@ -26,7 +26,8 @@ func (p *Program) newBackupCommand() *cobra.Command {
 		Short: "Save a consistent copy of a running cluster",
 		Long: `Save a consistent copy of a running cluster in a new file. It includes every
 request that was acknowledged before the command began, and is verified as it
-arrives. A backup replica serves it, so the clients are not delayed.`,
+arrives. A backup replica serves it, so the clients are not delayed.
+FILE may be s3://BUCKET/NAME, as may each backup and archive of other commands.`,
 		Example: "  packlog backup /mnt/backups/2027-01-06.packlog",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -144,7 +145,7 @@ Without --index it creates every replica's directory on this machine.`,
 	command.Flags().IntSliceVarP(&options.ReplicaIndexes, "index", "i", nil,
 		"`indexes` of the replicas to create (default: all)")
 	command.Flags().StringArrayVar(&options.ArchiveDirectories, "archive", nil,
-		"archive `directory` of the backup's cluster; repeatable")
+		"archive `directory` or S3 URL of the backup's cluster; repeatable")
 	command.Flags().BoolVar(&options.AllowsChangedResults, "allow-changed-results", false,
 		"continue if this build replays the backup's log to other results than the acknowledged ones")
 	command.Flags().BoolVar(&options.AllowsMissingEvents, "allow-missing-events", false,

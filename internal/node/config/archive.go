@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
 
 // MaxArchiveStoreCount bounds Cluster.ArchiveStores.
@@ -48,10 +50,17 @@ func (c *Cluster) validateArchiveStores() error {
 		usedPaths = append(usedPaths, c.GetArchiveDirectory(index), c.GetDataDirectory(index))
 	}
 	for index, path := range c.ArchiveStores {
+		if storeurl.IsRemote(path) {
+			var err error
+			if path, err = storeurl.Normalize(path); err != nil {
+				return fmt.Errorf("archive_stores[%d]: %w", index, err)
+			}
+		}
 		isSamePath := func(used string) bool { return used != "" && filepath.Clean(used) == filepath.Clean(path) }
 		switch {
-		case path == "" || strings.Contains(path, "://") || strings.HasPrefix(path, "~/"):
-			return fmt.Errorf("archive_stores[%d] is %q, expected the path of a directory", index, path)
+		case path == "" || strings.HasPrefix(path, "s3:") && !storeurl.IsRemote(path) || strings.HasPrefix(path, "~/"):
+			return fmt.Errorf("archive_stores[%d] is %q, expected the path of a directory or s3://BUCKET/PREFIX",
+				index, path)
 		case slices.ContainsFunc(usedPaths, isSamePath):
 			return fmt.Errorf("archive_stores[%d] is %q, which the cluster file uses twice", index, path)
 		}

@@ -9,7 +9,8 @@ import (
 
 func TestArchiveStoresAreResolvedAndValidated(t *testing.T) {
 	for stores, expectedError := range map[string]string{
-		`["a", "/b"]`: "", `[""]`: "expected the path", `["s3://bucket"]`: "expected the path",
+		`["a", "/b", "s3://c/d/"]`: "", `[""]`: "expected the path", `["s3:/bucket"]`: "expected the path",
+		`["gs://bucket"]`: "expected s3://", `["s3://bucket/a", "s3://bucket/a/"]`: "twice",
 		`["a", "/etc/a/"]`: "twice", `["old/replica-1"]`: "twice", `["a", "b", "c", "d", "e"]`: "at most 4",
 	} {
 		cluster, err := NewLoopbackCluster(3, 0, DefaultBasePort)
@@ -23,7 +24,7 @@ func TestArchiveStoresAreResolvedAndValidated(t *testing.T) {
 			continue
 		}
 		require.NoError(t, err)
-		expected := []string{"/etc/old/replica-1", "/etc/a", "/b"}
+		expected := []string{"/etc/old/replica-1", "/etc/a", "/b", "s3://c/d"}
 		if actual := cluster.GetArchiveStores(1); !slices.Equal(actual, expected) {
 			t.Errorf("the stores are %q, expected %q", actual, expected)
 		}

@@ -35,7 +35,7 @@ type Cluster struct {
 	Application          wire.ApplicationName `toml:"application,omitempty" comment:"What the cluster runs; ticketing if absent. Never change it."`
 	DataDirectory        string               `toml:"data_directory" comment:"Replica N stores its data in data_directory/replica-N."`
 	RetentionBytes       ByteSize             `toml:"retention_bytes" comment:"Log size that each replica keeps."`
-	ArchiveStores        []string             `toml:"archive_stores,omitempty" comment:"Directories that each get every committed op within about a second. Of the replicas that share one, only one writes to it."`
+	ArchiveStores        []string             `toml:"archive_stores,omitempty" comment:"Directories or S3 URLs that each get every committed op within about a second. Of the replicas that share one, only one writes to it."`
 	ArchiveDirectory     string               `toml:"archive_directory" comment:"If set, replica N copies each committed op to archive_directory/replica-N within about a second."`
 	CredentialsDirectory string               `toml:"credentials_directory" comment:"Certificates and client credentials. If empty, there is no TLS and no authentication."`
 

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
 
 // Load reads the cluster file at path, applies overrides (see ApplyOverrides),
@@ -42,8 +44,12 @@ func (c *Cluster) ResolvePaths(directory string) (*Cluster, error) {
 	resolved := *c
 	resolved.ArchiveStores = slices.Clone(c.ArchiveStores)
 	fields := []*string{&resolved.DataDirectory, &resolved.ArchiveDirectory, &resolved.CredentialsDirectory}
-	for index := range resolved.ArchiveStores {
-		fields = append(fields, &resolved.ArchiveStores[index])
+	for index, url := range resolved.ArchiveStores {
+		if !storeurl.IsRemote(url) {
+			fields = append(fields, &resolved.ArchiveStores[index])
+		} else if resolved.ArchiveStores[index], err = storeurl.Normalize(url); err != nil {
+			return nil, fmt.Errorf("archive_stores[%d]: %w", index, err)
+		}
 	}
 	for _, field := range fields {
 		if *field != "" && !filepath.IsAbs(*field) {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
 
 // fileNamePattern finds the name of a storage.ArchiveFile in another name.
@@ -40,13 +42,37 @@ func ListDirectories(directories []string, isIncluded func(name string) bool) ([
 	return listing.GetHistories(), nil
 }
 
-// ResolvePath returns an absolute path without symbolic links.
+// ResolvePath returns an absolute path without symbolic links, or a normalized URL.
 func ResolvePath(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
+	path, err := storeurl.Normalize(path)
+	if err != nil || storeurl.IsRemote(path) {
+		return path, err
 	}
 	return filepath.EvalSymlinks(path)
+}
+
+func listEntries(path string) (fileNames, subdirectoryNames []string, _ error) {
+	if storeurl.IsRemote(path) {
+		return objectstore.OpenBucket(path).ListEntries()
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		entryPath, isDirectory := filepath.Join(path, entry.Name()), entry.IsDir()
+		if entry.Type()&fs.ModeSymlink != 0 {
+			target, err := os.Stat(entryPath)
+			if err != nil {
+				// Without %w, so that callers do not match fs.ErrNotExist and skip the archive.
+				return nil, nil, fmt.Errorf("the target of symbolic link %s is unavailable: %s", entryPath, err.Error())
+			}
+			isDirectory = target.IsDir()
+		}
+		if isDirectory {
+			subdirectoryNames = append(subdirectoryNames, entry.Name())
+		} else {
+			fileNames = append(fileNames, entry.Name())
+		}
+	}
+	return fileNames, subdirectoryNames, err
 }
 
 func (l *Listing) addDirectory(path string, isIncluded func(name string) bool) error {
@@ -55,27 +81,18 @@ func (l *Listing) addDirectory(path string, isIncluded func(name string) bool) e
 		return err
 	}
 	l.HasFiles[resolvedPath] = false
-	entries, err := os.ReadDir(path)
+	fileNames, subdirectoryNames, err := listEntries(path)
 	if err != nil {
 		return err
 	}
-	var fileNames []string
-	for _, entry := range entries {
-		entryPath, isDirectory := filepath.Join(path, entry.Name()), entry.IsDir()
-		if entry.Type()&fs.ModeSymlink != 0 {
-			target, err := os.Stat(entryPath)
-			if err != nil {
-				// Without %w, so that callers do not match fs.ErrNotExist and skip the archive.
-				return fmt.Errorf("the target of symbolic link %s is unavailable: %s", entryPath, err.Error())
-			}
-			isDirectory = target.IsDir()
+	for _, name := range subdirectoryNames {
+		if !isIncluded(name) {
+			continue
 		}
-		if !isDirectory {
-			fileNames = append(fileNames, entry.Name())
-		} else if isIncluded(entry.Name()) {
-			if err := l.addDirectory(entryPath, isIncluded); err != nil {
-				return err
-			}
+		// Some S3 servers list a directory whose objects are all deleted.
+		err := l.addDirectory(storeurl.Join(path, name), isIncluded)
+		if isEmptyPrefix := storeurl.IsRemote(path) && errors.Is(err, fs.ErrNotExist); err != nil && !isEmptyPrefix {
+			return err
 		}
 	}
 	l.HasFiles[resolvedPath] = len(fileNames) > 0

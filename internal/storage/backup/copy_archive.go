@@ -22,6 +22,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -99,15 +100,15 @@ func (o *RestoreOptions) newArchiveCopier(target string) archiveCopier {
 		directories = append(directories, o.Cluster.GetArchiveStores(index)...)
 	}
 	for _, directory := range slices.Compact(slices.Sorted(slices.Values(directories))) {
-		entries, err := os.ReadDir(directory) // An unreadable directory supplies no file.
+		names, err := objectstore.Open(directory).ListObjects() // An unreadable directory supplies no file.
 		if directory == target {
 			copier.isTargetUnreadable = err != nil && !errors.Is(err, fs.ErrNotExist)
 		}
-		for _, entry := range entries {
+		for _, name := range names {
 			if directory == target {
-				copier.isPresent[entry.Name()] = true
+				copier.isPresent[name] = true
 			} else {
-				copier.peerPaths[entry.Name()] = filepath.Join(directory, entry.Name())
+				copier.peerPaths[name] = storeurl.Join(directory, name)
 			}
 		}
 	}
@@ -199,12 +200,12 @@ func (c archiveCopier) copyFiles(
 		}
 		if isTarget && isIntactOnlyElsewhere(history, source, name) {
 			return fmt.Errorf("%s is corrupt, and another archive has an intact copy; move it away",
-				filepath.Join(c.targetDirectory, name))
+				storeurl.Join(c.targetDirectory, name))
 		}
 		if c.isPresent[name] || isIntactOnlyElsewhere(history, source, name) {
 			continue
 		}
-		switch err := cmp.Or(ctx.Err(), c.linkOrCopyFile(filepath.Join(source.String(), name))); {
+		switch err := cmp.Or(ctx.Err(), c.copyObject(source, name)); {
 		case errors.Is(err, errUnreadableSource):
 			c.readErrors[name] = err
 		case err != nil:
@@ -233,11 +234,22 @@ func isIntactOnlyElsewhere(h *archive.History, source objectstore.Store, name st
 		return false
 	}
 	others := slices.DeleteFunc(slices.Clone(h.Stores), func(directory objectstore.Store) bool {
-		path := filepath.Join(directory.String(), name)
-		_, err := os.Stat(path)
-		return err != nil || isSameFile(path, filepath.Join(source.String(), name))
+		_, err := directory.ReadObject(name, 0, 1)
+		return err != nil ||
+			isSameFile(storeurl.Join(directory.String(), name), storeurl.Join(source.String(), name))
 	})
 	return len(others) > 0 && !isIntact(source) && slices.ContainsFunc(others, isIntact)
+}
+
+func (c archiveCopier) copyObject(source objectstore.Store, name string) error {
+	if !storeurl.IsRemote(source.String()) && !storeurl.IsRemote(c.targetDirectory) {
+		return c.linkOrCopyFile(filepath.Join(source.String(), name))
+	}
+	err := objectstore.CopyObject(sourceStore{source}, name, objectstore.Open(c.targetDirectory), name)
+	if errors.Is(err, fs.ErrExist) { // The restore of another replica has copied it.
+		return nil
+	}
+	return err
 }
 
 // linkOrCopyFile can use a hard link, because no file of an archive is changed in place.
@@ -263,7 +275,11 @@ func (c archiveCopier) linkOrCopyFile(sourcePath string) error {
 	return target.SyncDirectory()
 }
 
+// isSameFile takes paths or normalized URLs.
 func isSameFile(path, otherPath string) bool {
+	if storeurl.IsRemote(path) {
+		return path == otherPath
+	}
 	info, err := os.Stat(path)
 	otherInfo, otherErr := os.Stat(otherPath)
 	return err == nil && otherErr == nil && os.SameFile(info, otherInfo)
@@ -315,6 +331,14 @@ func wrapSourceError(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", errUnreadableSource, err)
+}
+
+// sourceStore distinguishes the read errors of objectstore.CopyObject from its write errors.
+type sourceStore struct{ objectstore.Store }
+
+func (s sourceStore) ReadObject(name string, offset int64, size int) ([]byte, error) {
+	data, err := s.Store.ReadObject(name, offset, size)
+	return data, wrapSourceError(err)
 }
 
 // sourceReader distinguishes the read errors of io.Copy from its write errors.

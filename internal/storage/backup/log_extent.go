@@ -3,7 +3,6 @@ package backup
 import (
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
@@ -11,6 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 // logExtent says which ops an archive must have.
@@ -103,8 +103,8 @@ func (e logExtent) addUnlistedPaths(histories []*archive.History) (_ []*archive.
 	var addedPaths []string
 	for err == nil && len(histories) > 0 && len(e.findMissingRanges(histories)) > 0 {
 		paths := slices.DeleteFunc(e.findUnlistedPaths(histories), func(path string) bool {
-			entries, _ := os.ReadDir(path)
-			return len(entries) == 0 || slices.Contains(addedPaths, path)
+			names, _ := objectstore.Open(path).ListObjects()
+			return len(names) == 0 || slices.Contains(addedPaths, path)
 		})
 		if len(paths) == 0 {
 			break

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"regexp"
 	"slices"
 
@@ -168,7 +167,7 @@ func (p *PrunePlan) archiveCheckpoint() error {
 }
 
 func (p *PrunePlan) copyCheckpoint(writer io.Writer) (writeErr error) {
-	file, err := os.Open(p.backupPath)
+	file, err := objectstore.OpenFile(p.backupPath)
 	if err != nil {
 		return err
 	}

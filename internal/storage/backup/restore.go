@@ -21,6 +21,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -80,7 +81,7 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err := options.selectDirectories(result); err != nil {
 		return nil, err
 	}
-	file, err := os.Open(options.BackupPath)
+	file, err := objectstore.OpenFile(options.BackupPath)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,8 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
 
 // findArchive returns the archive of the history to restore, which has no files if the backup suffices. It fails if
@@ -39,7 +41,7 @@ func (o *RestoreOptions) findArchive(header Header) (*archive.History, error) {
 	}
 	directories, configured := o.ArchiveDirectories, o.Cluster.GetArchiveRoots()
 	for _, root := range configured {
-		if _, err := os.Lstat(root); !errors.Is(err, fs.ErrNotExist) {
+		if !isStoreMissing(root) {
 			directories = append(slices.Clip(directories), root)
 		}
 	}
@@ -77,6 +79,17 @@ func (o *RestoreOptions) findArchive(header Header) (*archive.History, error) {
 			header.ClusterID, hint)
 	}
 	return history, nil
+}
+
+// isStoreMissing is false for a store that is unavailable.
+func isStoreMissing(url string) bool {
+	var err error
+	if storeurl.IsRemote(url) {
+		_, err = objectstore.Open(url).ListObjects()
+	} else {
+		_, err = os.Lstat(url)
+	}
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // otherArchive is one of ArchiveDirectories that has only other histories than the one to restore.

@@ -3,11 +3,14 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -34,6 +37,13 @@ func VerifyPath(path string) (*Report, error) {
 }
 
 func verifyByKind(path string) (*Report, error) {
+	if storeurl.IsRemote(path) {
+		report, err := verifyBackupFile(path)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storeurl.ErrNoObjectName) {
+			return verifyArchive(path)
+		}
+		return report, err
+	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -70,7 +80,7 @@ func (s *Summary) Describe() string {
 }
 
 func verifyBackupFile(path string) (*Report, error) {
-	file, err := os.Open(path)
+	file, err := objectstore.OpenFile(path)
 	if err != nil {
 		return nil, err
 	}

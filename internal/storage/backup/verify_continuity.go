@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/palomar-seats/packlog"
@@ -13,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 // ContinuityOptions configures CheckContinuity. HistoryID and ExpectedEnd are as in RestoreOptions.
@@ -143,7 +143,7 @@ func (o ContinuityOptions) findApplication(header Header) *packlog.Application {
 }
 
 func (o ContinuityOptions) checkIsRelated(ctx context.Context, report *Report, history *archive.History) error {
-	file, err := os.Open(report.Path)
+	file, err := objectstore.OpenFile(report.Path)
 	if err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func checkHasEventsOfBackup(
 	if len(extent.findMissingRanges(h.Listing.GetHistories())) == 0 {
 		return nil
 	}
-	file, err := os.Open(report.Path)
+	file, err := objectstore.OpenFile(report.Path)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -153,6 +154,9 @@ func waitForArchive(ctx context.Context, source *replay.Source, lastOp uint64, a
 // unlimited), and verifies it on the way. The file appears only when it is
 // complete and durable. Save never overwrites a file.
 func Save(input io.Reader, path string, bytesPerSecond int64) (*Summary, error) {
+	if storeurl.IsRemote(path) {
+		return saveObject(input, path, bytesPerSecond)
+	}
 	return saveAndSync(input, path, bytesPerSecond, vfs.SyncDirectory)
 }
 
@@ -197,6 +201,9 @@ func renameExclusively(oldPath, newPath string) error {
 
 // checkNewPath returns an error unless path is a new name in an existing directory.
 func checkNewPath(path string) error {
+	if storeurl.IsRemote(path) {
+		return checkNewObject(path)
+	}
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w; a backup never overwrites a file", path, fs.ErrExist)
 	}

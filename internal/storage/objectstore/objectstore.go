@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -28,8 +29,13 @@ type Store interface {
 	String() string
 }
 
-// Open returns the store at url, which is the path of a directory. It does no I/O.
-func Open(url string) Store { return NewDirectory(vfs.NewArchiveFileSystem(url)) }
+// Open returns the store at url, which is the path of a directory or an S3 URL. It does no I/O.
+func Open(url string) Store {
+	if storeurl.IsRemote(url) {
+		return OpenBucket(url)
+	}
+	return NewDirectory(vfs.NewArchiveFileSystem(url))
+}
 
 // CreateIfMissing stores content, unless an object has that name.
 func CreateIfMissing(store Store, name string, content []byte) error {
@@ -45,7 +51,6 @@ func CreateIfMissing(store Store, name string, content []byte) error {
 
 // CopyObject is CreateObject with the content of an object in source.
 func CopyObject(source Store, sourceName string, target Store, targetName string) error {
-	const readSize = 8 << 20
 	return target.CreateObject(targetName, func(writer io.Writer) error {
 		for offset := int64(0); ; offset += readSize {
 			data, err := source.ReadObject(sourceName, offset, readSize)

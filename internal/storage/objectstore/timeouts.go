@@ -35,6 +35,10 @@ type timeoutStore struct {
 	abandonedCount atomic.Int32
 }
 
+func computeTimeout(byteCount int) time.Duration {
+	return callTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
+}
+
 func callWithTimeout[T any](s *timeoutStore, byteCount int, call func() (T, error)) (T, error) {
 	var zero, result T
 	var err error
@@ -46,7 +50,7 @@ func callWithTimeout[T any](s *timeoutStore, byteCount int, call func() (T, erro
 		defer close(done)
 		result, err = call()
 	}()
-	timeout := time.After(callTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second)
+	timeout := time.After(computeTimeout(byteCount))
 	for closed := s.ctx.Done(); ; {
 		select {
 		case <-done:

@@ -1,0 +1,167 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
+)
+
+// Bucket is a Store of the objects directly under one prefix of an S3 bucket.
+type Bucket struct {
+	location  storeurl.S3
+	url       string
+	getClient func() (*s3.Client, error)
+}
+
+// OpenBucket does no I/O. If storeURL is invalid, each call on the result fails.
+func OpenBucket(storeURL string) *Bucket {
+	location, err := storeurl.ParseS3(storeURL)
+	return &Bucket{location, location.String(), sync.OnceValues(func() (*s3.Client, error) {
+		if err != nil {
+			return nil, err
+		}
+		return newS3Client(location)
+	})}
+}
+
+func (b *Bucket) String() string { return b.url }
+
+func (b *Bucket) getKey(name string) *string { return aws.String(b.location.GetKeyPrefix() + name) }
+
+// readMetadata returns nil if the object or the bucket is missing, which a response to HEAD does not distinguish.
+func (b *Bucket) readMetadata(name string) (output *s3.HeadObjectOutput, err error) {
+	err = b.sendRequest(name, 0, func(ctx context.Context, client *s3.Client) (err error) {
+		output, err = client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.location.Bucket, Key: b.getKey(name)})
+		if getStatusCode(err) == http.StatusNotFound {
+			return nil
+		}
+		return err
+	})
+	return output, err
+}
+
+// ReadObject implements Store. It repeats a request whose response body was interrupted, which the SDK does not.
+func (b *Bucket) ReadObject(name string, offset int64, size int) (data []byte, err error) {
+	input, byteCount := &s3.GetObjectInput{Bucket: &b.location.Bucket, Key: b.getKey(name)}, wholeObjectBytes
+	if size != WholeObject {
+		input.Range, byteCount = aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+int64(max(size, 1))-1)), size
+	}
+	for attemptCount, isInterrupted := 0, true; isInterrupted && attemptCount < maxAttemptCount; attemptCount++ {
+		data, isInterrupted = nil, false
+		err = b.sendRequest(name, byteCount, func(ctx context.Context, client *s3.Client) error {
+			output, err := client.GetObject(ctx, input)
+			if getStatusCode(err) == http.StatusRequestedRangeNotSatisfiable {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			defer output.Body.Close()
+			if offset > 0 && !strings.HasPrefix(aws.ToString(output.ContentRange), fmt.Sprintf("bytes %d-", offset)) {
+				return fmt.Errorf("the server ignored the range %s", *input.Range)
+			}
+			var body io.Reader = output.Body
+			if size != WholeObject {
+				body = io.LimitReader(body, int64(size))
+			}
+			var buffer bytes.Buffer
+			buffer.Grow(min(max(int(aws.ToInt64(output.ContentLength)), 0), byteCount) + bytes.MinRead)
+			if _, err = buffer.ReadFrom(body); err == nil {
+				data = buffer.Bytes()
+			}
+			isInterrupted = err != nil && ctx.Err() == nil
+			return err
+		})
+	}
+	return data, err
+}
+
+// DeleteObject implements Store.
+func (b *Bucket) DeleteObject(name string) error {
+	err := b.sendRequest(name, 0, func(ctx context.Context, client *s3.Client) error {
+		_, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.location.Bucket, Key: b.getKey(name)})
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// ListObjects implements Store.
+func (b *Bucket) ListObjects() ([]string, error) {
+	names, _, err := b.ListEntries()
+	return names, err
+}
+
+// ListEntries is ListObjects that also returns the next segment of each longer key. A prefix without keys gives
+// fs.ErrNotExist. A missing bucket gives another error, since no upload creates it.
+func (b *Bucket) ListEntries() (objectNames, subdirectoryNames []string, _ error) {
+	prefix := b.location.GetKeyPrefix()
+	input := &s3.ListObjectsV2Input{
+		Bucket: &b.location.Bucket, Prefix: &prefix, Delimiter: aws.String("/"),
+		EncodingType: types.EncodingTypeUrl, // XML cannot represent every key.
+	}
+	var keys []string
+	for isTruncated := true; isTruncated; {
+		err := b.sendRequest("", 0, func(ctx context.Context, client *s3.Client) error {
+			page, err := client.ListObjectsV2(ctx, input)
+			if err != nil {
+				return err
+			}
+			keys, isTruncated = append(keys, decodeKeys(page)...), aws.ToBool(page.IsTruncated)
+			token := aws.ToString(page.NextContinuationToken)
+			if isTruncated && (token == "" || token == aws.ToString(input.ContinuationToken)) {
+				return errors.New("the listing is truncated and has no new continuation token")
+			}
+			input.ContinuationToken = &token
+			return nil
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	if len(keys) == 0 {
+		return nil, nil, fmt.Errorf("%s: %w", b, fs.ErrNotExist)
+	}
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		switch name, isSubdirectory := strings.CutSuffix(strings.TrimPrefix(key, prefix), "/"); {
+		case name == "":
+		case isSubdirectory:
+			subdirectoryNames = append(subdirectoryNames, name)
+		default:
+			objectNames = append(objectNames, name)
+		}
+	}
+	return objectNames, subdirectoryNames, nil
+}
+
+// decodeKeys returns the keys and the common prefixes of page.
+func decodeKeys(page *s3.ListObjectsV2Output) (keys []string) {
+	for _, object := range page.Contents {
+		keys = append(keys, aws.ToString(object.Key))
+	}
+	for _, common := range page.CommonPrefixes {
+		keys = append(keys, aws.ToString(common.Prefix))
+	}
+	for index, key := range keys {
+		if decoded, err := url.QueryUnescape(key); err == nil && page.EncodingType == types.EncodingTypeUrl {
+			keys[index] = decoded
+		}
+	}
+	return keys
+}
