@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -19,6 +20,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/s3test"
 )
 
 var lifecycleSeed = flag.Uint64("lifecycle-seed", 1, "seed of the steps of TestAcknowledgedDataSurvivesItsLifecycle")
@@ -32,6 +34,8 @@ type lifecycle struct {
 	// archiveDirectory has one symbolic link per replica, whose target is in volumeDirectory. A shared store is itself
 	// a link to volumeDirectory.
 	archiveDirectory, volumeDirectory string
+	// s3Server is set if archiveDirectory and backupPath are S3 URLs.
+	s3Server *s3test.Server
 	// backupPath is the latest backup.
 	backupPath string
 }
@@ -85,6 +89,14 @@ func (l *lifecycle) drawReplica() config.NodeID {
 
 // setArchiveAvailability atomically points the archive of each of ids to its directory, or to a device file.
 func (l *lifecycle) setArchiveAvailability(isAvailable bool, ids ...config.NodeID) {
+	if l.s3Server != nil {
+		fault := s3test.NewErrorFault(http.StatusServiceUnavailable, "ServiceUnavailable")
+		if isAvailable {
+			fault = nil
+		}
+		l.s3Server.SetFault(fault)
+		return
+	}
 	if len(l.cluster.ArchiveStores) > 0 {
 		target := os.DevNull
 		if isAvailable {
@@ -144,6 +156,9 @@ func (l *lifecycle) interruptArchives(id config.NodeID) {
 
 func (l *lifecycle) takeBackup(id config.NodeID) {
 	l.backupPath = filepath.Join(l.t.TempDir(), "backup.packlog")
+	if l.s3Server != nil {
+		l.backupPath = l.s3Server.GetURL("backups" + l.backupPath)
+	}
 	l.runCommand(0, "backup", l.backupPath, "--index", strconv.Itoa(id.Index))
 	l.waitUntilCommitsAreArchived()
 	l.runCommand(0, "verify", expectAnyOpFlag, l.backupPath, l.archiveDirectory)

@@ -81,18 +81,19 @@ func TestEventLogMovesBetweenDirectoriesAndS3(t *testing.T) {
 	d.appendTextEvent("after the backup")
 	expected := d.readEventLog(logclient.Offset{})
 	d.terminateEveryNode()
-	for _, target := range []string{server.GetURL("first"), t.TempDir(), server.GetURL("second")} {
+	for index, target := range []string{server.GetURL("first"), t.TempDir(), server.GetURL("second")} {
 		d = initializeCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(target))
 		for _, id := range d.cluster.GetNodeIDs() {
 			d.runCommand(0, "restore", expectAnyOpFlag, backupURL, "--archive", store, "--index",
 				strconv.Itoa(id.Index), "--config", d.machines[id].directory+"/"+config.FileName)
 		}
 		d.startAllNodes()
-		d.waitUntilHealthy()
 		if entries := d.readEventLog(logclient.Offset{}); !slices.Equal(entries, expected) {
 			t.Fatalf("the events in %s are %v, expected %v", target, entries, expected)
 		}
 		d.waitForUploader()
+		backupURL = server.GetURL(strconv.Itoa(index) + ".packlog")
+		d.runCommand(0, "backup", backupURL)
 		requireText(t, d.runCommand(0, "archive", "import", store), "new objects")
 		d.runCommand(0, "verify", target)
 		requireText(t, d.runCommand(0, "archive", "remove", target), "Removed the archive "+target)

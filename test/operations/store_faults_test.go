@@ -14,7 +14,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/s3test"
 )
 
 var storeFaultRoundCount = flag.Int("store-fault-rounds", 1,
@@ -41,21 +43,27 @@ var storeFaults = []storeFault{
 // The flag -lifecycle-seed selects the order of the faults.
 func TestAcknowledgedDataSurvivesStoreFaults(t *testing.T) {
 	t.Parallel()
-	t.Run("tickets", func(t *testing.T) {
-		t.Parallel()
-		runStoreFaults(t, rand.New(rand.NewPCG(*lifecycleSeed, 2)), &saleWorkload{})
-	})
-	t.Run("event log", func(t *testing.T) {
-		t.Parallel()
-		runStoreFaults(t, rand.New(rand.NewPCG(*lifecycleSeed, 3)), &eventWorkload{}, eventLogFlag)
-	})
+	for suffix, usesS3 := range map[string]bool{"": false, " in S3": true} {
+		t.Run("tickets"+suffix, func(t *testing.T) {
+			t.Parallel()
+			runStoreFaults(t, usesS3, rand.New(rand.NewPCG(*lifecycleSeed, 2)), &saleWorkload{})
+		})
+		t.Run("event log"+suffix, func(t *testing.T) {
+			t.Parallel()
+			runStoreFaults(t, usesS3, rand.New(rand.NewPCG(*lifecycleSeed, 3)), &eventWorkload{}, eventLogFlag)
+		})
+	}
 }
 
 // runStoreFaults also gives each machine a store of its own. Every restore loses those.
-func runStoreFaults(t *testing.T, random *rand.Rand, workload lifecycleWorkload, settings ...string) {
+func runStoreFaults(t *testing.T, usesS3 bool, random *rand.Rand, workload lifecycleWorkload, settings ...string) {
 	l := &lifecycle{
 		random: random, workload: workload, volumeDirectory: t.TempDir(),
 		archiveDirectory: filepath.Join(t.TempDir(), "store"),
+	}
+	if usesS3 {
+		l.s3Server = s3test.StartServer(t)
+		l.archiveDirectory = l.s3Server.GetURL("store")
 	}
 	l.settings = slices.Concat(settings, []string{
 		fmt.Sprintf(`archive_stores=[%q, "local-store"]`, l.archiveDirectory), "retention_bytes=1MiB",
@@ -63,12 +71,16 @@ func runStoreFaults(t *testing.T, random *rand.Rand, workload lifecycleWorkload,
 	})
 	foreignNames := []string{"notes.archive", "upload-1.partial", "other/db.checkpoint", ".snapshot/store-id"}
 	for _, name := range foreignNames {
+		if usesS3 {
+			require.NoError(t, objectstore.CreateIfMissing(objectstore.Open(l.archiveDirectory), name, []byte(name)))
+			continue
+		}
 		path := filepath.Join(l.volumeDirectory, name)
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 		require.NoError(t, os.WriteFile(path, []byte(name), 0o600))
 	}
 	l.deployment = initializeCluster(t, 3, 0, l.settings...)
-	l.mountVolume(l.volumeDirectory)
+	l.setArchiveAvailability(true)
 	l.startAllNodes()
 	workload.initializeState(l.deployment)
 	var faults []storeFault
@@ -94,7 +106,7 @@ func runStoreFaults(t *testing.T, random *rand.Rand, workload lifecycleWorkload,
 		l.compareStateHashes()
 	}
 	for _, name := range foreignNames {
-		content, err := os.ReadFile(filepath.Join(l.volumeDirectory, name))
+		content, err := objectstore.Open(l.archiveDirectory).ReadObject(name, 0, objectstore.WholeObject)
 		require.NoError(t, err)
 		requireText(t, string(content), name)
 	}
@@ -107,10 +119,14 @@ func (l *lifecycle) mountVolume(target string) {
 }
 
 func (l *lifecycle) swapVolume(config.NodeID) {
-	l.mountVolume(l.t.TempDir())
+	if l.s3Server != nil {
+		l.s3Server.SetFault(s3test.ServeOtherBucket)
+	} else {
+		l.mountVolume(l.t.TempDir())
+	}
 	l.waitForReplicaStatuses(func(status *replica.Status) bool { return status.ArchiveError != "" })
 	l.workload.waitForProgress()
-	l.mountVolume(l.volumeDirectory)
+	l.setArchiveAvailability(true)
 }
 
 func (l *lifecycle) drawOtherReplicas(id config.NodeID) []config.NodeID {

@@ -111,7 +111,7 @@ func startProcess(t *testing.T, logPath string) string {
 	return listeners[0].Addr().String()
 }
 
-// createBucket waits until the bucket accepts an object.
+// createBucket waits until the bucket accepts a conditional upload, which SeaweedFS delays for 15 s at first.
 func (s *Server) createBucket(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -124,7 +124,8 @@ func (s *Server) createBucket(ctx context.Context) error {
 	for ; ; time.Sleep(100 * time.Millisecond) {
 		_, createErr := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: aws.String(bucketName)})
 		_, err := client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: aws.String(bucketName), Key: aws.String("probe"), Body: strings.NewReader("probe"),
+			Bucket: aws.String(bucketName), Key: aws.String(fmt.Sprint("probe-", rand.Uint64())),
+			Body: strings.NewReader("probe"), IfNoneMatch: aws.String("*"),
 		})
 		if err == nil {
 			return nil
@@ -160,6 +161,18 @@ func RefuseUploads(response http.ResponseWriter, request *http.Request, backend 
 		NewErrorFault(http.StatusForbidden, "QuotaExceeded")(response, request, backend)
 	} else {
 		backend.ServeHTTP(response, request)
+	}
+}
+
+// ServeOtherBucket is the Fault of an endpoint that leads to an empty bucket. The server gets none of its uploads.
+func ServeOtherBucket(response http.ResponseWriter, request *http.Request, backend http.Handler) {
+	switch {
+	case request.URL.Query().Has("list-type"):
+		fmt.Fprint(response, "<ListBucketResult></ListBucketResult>")
+	case request.Method == http.MethodPut:
+		_, _ = io.Copy(io.Discard, request.Body)
+	default:
+		NewErrorFault(http.StatusNotFound, "NoSuchKey")(response, request, backend)
 	}
 }
 
