@@ -67,6 +67,7 @@ linters:
             - "!${config-path}/test/**"
             - "!${config-path}/internal/simulator/**"
             - "!${config-path}/internal/testsupport/seccomptest/**"
+            - "!${config-path}/internal/testsupport/s3test/**"
             - "!${config-path}/packlogtest/**"
             - "!${config-path}/internal/execution/replay/replaytest/**"
           deny:
@@ -74,6 +75,7 @@ linters:
             - pkg: github.com/palomar-seats/packlog/internal/ticketing/referencemodel
             - pkg: github.com/palomar-seats/packlog/internal/execution/replay/replaytest
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/require
+            - pkg: github.com/palomar-seats/packlog/internal/testsupport/s3test
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/seccomptest
             - pkg: github.com/palomar-seats/packlog/internal/simulator
         cores-do-no-io:

@@ -58,11 +58,13 @@ func newS3Client(location storeurl.S3) (*s3.Client, error) {
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
 			return credentials, nil
 		}),
+		HTTPClient: getHTTPClient(),
 		// Not every provider has the SDK's default checksums. Each upload has a Content-MD5 instead.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 		Retryer: retry.AddWithErrorCodes(retry.NewStandard(func(options *retry.StandardOptions) {
-			options.MaxAttempts, options.MaxBackoff, options.RateLimiter = maxAttemptCount, maxRetryDelay, ratelimit.None
+			options.MaxAttempts, options.MaxBackoff = maxAttemptCount, maxRetryDelay
+			options.RateLimiter = ratelimit.None
 		}), "ConditionalRequestConflict"),
 	}
 	endpoint := cmp.Or(location.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))

@@ -24,7 +24,9 @@ import (
 func TestS3Store(t *testing.T) {
 	server := s3test.StartServer(t)
 	for name, check := range map[string]func(*testing.T, *s3test.Server, objectstore.Store){
-		"contract":  func(t *testing.T, _ *s3test.Server, store objectstore.Store) { storetest.CheckContract(t, store) },
+		"contract": func(t *testing.T, _ *s3test.Server, store objectstore.Store) {
+			storetest.CheckContract(t, store)
+		},
 		"multipart": checkMultipartUpload, "pagination": checkPagination, "retries": checkLostResponses,
 		"errors": checkErrors, "checksum": checkCorruptedUpload,
 	} {

@@ -24,7 +24,8 @@ func TestURLsAreNormalized(t *testing.T) {
 func TestInvalidURLIsRefusedWithoutItsText(t *testing.T) {
 	for _, text := range []string{
 		"s3://key:secret@b", "s3://key:se/secret@b", "s3://b?key=secret", "s3://b?endpoint=https://key:secret@h",
-		"s3://b?endpoint=https://h/secret", "s3://b?endpoint=secret", "s3://b?endpoint=", "s3://b#secret", "s3:///secret",
+		"s3://b?endpoint=https://h/secret", "s3://b?endpoint=secret", "s3://b?endpoint=",
+		"s3://b#secret", "s3:///secret",
 		"gs://secret", "s3://b/../secret", "s3://b?region=a&region=secret", "s3://b?region=secret/", "s3://secret:9000",
 	} {
 		if _, err := Normalize(text); err == nil || strings.Contains(err.Error(), "secret") {
@@ -34,7 +35,8 @@ func TestInvalidURLIsRefusedWithoutItsText(t *testing.T) {
 }
 
 func TestClientPackagesDoNotImportTheSDK(t *testing.T) {
-	command := exec.Command("go", "list", "-deps", "./client", "./eventlog", "./logclient", "./reservation", "./ticketing")
+	command := exec.Command("go", "list", "-deps",
+		"./client", "./eventlog", "./logclient", "./reservation", "./ticketing")
 	command.Dir = "../../.."
 	output, err := command.Output()
 	require.NoError(t, err)
