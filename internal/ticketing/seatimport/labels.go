@@ -2,7 +2,6 @@ package seatimport
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -29,32 +28,32 @@ const (
 
 var (
 	// numberListPattern does not match A-1 or "Table 3 Seat 4".
-	numberListPattern = regexp.MustCompile(`(?i)` +
+	numberListPattern = newLazyPattern(`(?i)` +
 		`^\pL{0,3}[0-9]+\pL?` + separators + `\pL{0,3}[0-9]` + // A1-B10
 		`|[0-9]\pL?` + separators + `#?[0-9]` + // Seats 1-10
 		`|^[0-9]+\s+\pL{1,3}\.?\s+[0-9]+$` + // 1 a 10
 		`|[0-9]\pL?\s*` + rangeWords + `(?:\s.*)?[0-9]`) // A-1 to C-10
 	// letterListPattern matches A-C, AA to CC and "Rows A,B,C (left)".
-	letterListPattern = regexp.MustCompile(`(?i)^(?:\pL{3,}[.:]?\s+)?` +
+	letterListPattern = newLazyPattern(`(?i)^(?:\pL{3,}[.:]?\s+)?` +
 		`(?:\pL{1,2}(?:` + separators + `\pL{1,2})+|` + tripleLetters + separators + tripleLetters + `)(?:\s*\(.*\))?$`)
-	tokenPattern     = regexp.MustCompile(`\pL+|[0-9]+`)
-	rangeWordPattern = regexp.MustCompile(`^` + rangeWords + `$`)
+	tokenPattern     = newLazyPattern(`\pL+|[0-9]+`)
+	rangeWordPattern = newLazyPattern(`^` + rangeWords + `$`)
 	// datePattern matches what a spreadsheet makes of 1-10, unless numberListPattern does.
-	datePattern = regexp.MustCompile(`(?i)^(?:[0-9]+[-. ]+` + months + `(?:[- ][0-9]+)?|` + months + `[- ][0-9]+)$`)
+	datePattern = newLazyPattern(`(?i)^(?:[0-9]+[-. ]+` + months + `(?:[- ][0-9]+)?|` + months + `[- ][0-9]+)$`)
 	// groupDatePattern matches 10-Jan, Jan-10, 1/10/2027 and 2027-01-10.
-	groupDatePattern = regexp.MustCompile(`(?i)^(?:[0-9]+[-. ]+` + exactMonths + `(?:[- ][0-9]+)?|` +
+	groupDatePattern = newLazyPattern(`(?i)^(?:[0-9]+[-. ]+` + exactMonths + `(?:[- ][0-9]+)?|` +
 		exactMonths + `-[0-9]+|(?:[0-9]{1,2}[./]){2}[0-9]{4}|[0-9]{4}(?:-[0-9]{2}){2}(?:[ T][0-9:]+)?)$`)
 	// sectionRangePattern matches 101-105 and "Boxes 1 to 4", but not "Level 2 - 201".
-	sectionRangePattern = regexp.MustCompile(`(?i)^(?:\pL+s\s+|section\s+)?\pL?[0-9]+` +
+	sectionRangePattern = newLazyPattern(`(?i)^(?:\pL+s\s+|section\s+)?\pL?[0-9]+` +
 		`(?:\s*(?:[\p{Pd}−~/&+;,]|\.{2,}|` + rangeWords + `)\s*\pL?[0-9]+)+$`)
-	zeroFractionPattern = regexp.MustCompile(`^([0-9]+)[.,]0+$`)
+	zeroFractionPattern = newLazyPattern(`^([0-9]+)[.,]0+$`)
 	// soundMarkDashPattern matches U+30FC where it stands for a dash. After kana it is a letter.
-	soundMarkDashPattern = regexp.MustCompile(`([0-9A-Za-z]\s*)ー`)
+	soundMarkDashPattern = newLazyPattern(`([0-9A-Za-z]\s*)ー`)
 	// textMarkerPattern matches '07 and ="07", which keep a spreadsheet from converting a number.
-	textMarkerPattern      = regexp.MustCompile(`^(?:'[0-9]|=)`)
-	totalPattern           = regexp.MustCompile(`^(grand |sub ?)?(totals?|sum)( seats| capacity| tickets)?:?$`)
-	translatedTotalPattern = regexp.MustCompile(`^(` + translatedTotals + `) ?:?$`)
-	subtotalPattern        = regexp.MustCompile(`^(sub ?)?totals?\b|\b(sub ?)?totals?:?$`)
+	textMarkerPattern      = newLazyPattern(`^(?:'[0-9]|=)`)
+	totalPattern           = newLazyPattern(`^(grand |sub ?)?(totals?|sum)( seats| capacity| tickets)?:?$`)
+	translatedTotalPattern = newLazyPattern(`^(` + translatedTotals + `) ?:?$`)
+	subtotalPattern        = newLazyPattern(`^(sub ?)?totals?\b|\b(sub ?)?totals?:?$`)
 )
 
 // foldName ignores case, character width, repeated spaces, a final period, and a number's leading zeros and zero

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -136,11 +135,11 @@ type firstUse struct {
 }
 
 var (
-	wholeNumberPattern = regexp.MustCompile(`^([0-9]+)\.00?$`)
-	decimalPattern     = regexp.MustCompile(`^[0-9]+\.[0-9]*[1-9][0-9]*$`)
-	seatNamePattern    = regexp.MustCompile(`^(?:\pL|\p{Lu}{2}|\p{Ll}{2}|(?:\pL{1,3}-?)?[0-9]+(?:\pL{0,2}|\.00?))$`)
+	wholeNumberPattern = newLazyPattern(`^([0-9]+)\.00?$`)
+	decimalPattern     = newLazyPattern(`^[0-9]+\.[0-9]*[1-9][0-9]*$`)
+	seatNamePattern    = newLazyPattern(`^(?:\pL|\p{Lu}{2}|\p{Ll}{2}|(?:\pL{1,3}-?)?[0-9]+(?:\pL{0,2}|\.00?))$`)
 	// damagedCellPattern matches scientific notation, formula errors and missing values.
-	damagedCellPattern = regexp.MustCompile(`^([0-9.,]+[eE]\+[0-9]+|#[A-Z/0]+[!?]|#N/A|NaN|[nN]/[aA])$`)
+	damagedCellPattern = newLazyPattern(`^([0-9.,]+[eE]\+[0-9]+|#[A-Z/0]+[!?]|#N/A|NaN|[nN]/[aA])$`)
 )
 
 // restoreNumbers undoes a spreadsheet's number format, which writes seat 12 as 12.0, and rejects

@@ -2,7 +2,6 @@ package seatimport
 
 import (
 	"cmp"
-	"regexp"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -13,9 +12,9 @@ import (
 
 var (
 	// amountPattern matches 50, 49.50 and €49,50. Its third group omits the trailing zeros.
-	amountPattern = regexp.MustCompile(`^(\p{Sc}?)0*([0-9]*)(?:[.,]([0-9]*?)0*)?([\p{Sc}%]?)$`)
+	amountPattern = newLazyPattern(`^(\p{Sc}?)0*([0-9]*)(?:[.,]([0-9]*?)0*)?([\p{Sc}%]?)$`)
 	// groupedAmountPattern matches $1,000.50.
-	groupedAmountPattern = regexp.MustCompile(`^\p{Sc}?[1-9][0-9]{0,2}(?:,[0-9]{3})+(?:\.[0-9]+)?$`)
+	groupedAmountPattern = newLazyPattern(`^\p{Sc}?[1-9][0-9]{0,2}(?:,[0-9]{3})+(?:\.[0-9]+)?$`)
 	timeLayouts          = []string{"15:04", "15:04:05", "3pm", "3:04pm", "3:04:05pm"}
 	// spreadsheetEncodings are those in which a spreadsheet opens a UTF-8 file without a byte order mark.
 	spreadsheetEncodings = []*charmap.Charmap{
