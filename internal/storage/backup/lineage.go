@@ -62,5 +62,10 @@ func describeForRestore(h *archive.History) string {
 	if first, exists := h.ReadHeader(h.Files[0].FirstOp); exists {
 		start = DescribePrepare(first)
 	}
+	for _, other := range h.Listing.GetHistories() {
+		if other.ID.IsSuccessorOf(h.ID) {
+			return fmt.Sprintf("history %s from %s on, which a forced quorum has replaced by %s", h.ID, start, other.ID)
+		}
+	}
 	return fmt.Sprintf("a history from %s on, which 'packlog restore --history %s' restores", start, h.ID)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
@@ -57,5 +58,20 @@ func TestBackupFromBeforeAForcedQuorumRestoresTheFork(t *testing.T) {
 		if expected := fork.Prepares[59].PrepareHeader; result.Head != expected {
 			t.Errorf("the restore ends with %+v, expected %+v", result.Head, expected)
 		}
+	}
+}
+
+func TestRestoreSuggestsOnlyTheHistoryOfTheLastForcedQuorum(t *testing.T) {
+	options, forkID := createRestoreOptions(t), wire.NewHistoryID(2, wire.HistoryID{}, wire.Checksum{1})
+	for forkIndex := range uint64(3) {
+		if forkIndex > 0 {
+			forkID = wire.NewHistoryID(2+forkIndex, forkID, wire.Checksum{1})
+		}
+		createEmptyFile(t, options.ArchiveDirectories[0], forkID, 100+forkIndex, 200)
+	}
+	_, err := restoreNewCluster(t, options)
+	require.ErrorText(t, err, "restore --history "+forkID.String())
+	if count := strings.Count(err.Error(), "restore --history"); count != 1 {
+		t.Fatalf("the error suggests %d histories, expected 1: %v", count, err)
 	}
 }
