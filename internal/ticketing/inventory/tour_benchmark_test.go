@@ -111,6 +111,16 @@ func BenchmarkTour(b *testing.B) {
 	b.ReportMetric(float64(holdCount)/float64(b.N*3000), "holds/request")
 }
 
+// BenchmarkTourOpening measures the opening phase, in which many holds succeed. Run it with -benchtime 5000x.
+func BenchmarkTourOpening(b *testing.B) {
+	t := newTourTraffic(b, 52, 100, 500)
+	t.SetChangeRecording(true)
+	for t.durations = nil; b.Loop(); {
+		t.runPrepare(1000, 0.45)
+	}
+	t.reportRequestTime(b, 1000)
+}
+
 // BenchmarkRejectedHoldInShow searches a show whose seats are all held.
 func BenchmarkRejectedHoldInShow(b *testing.B) {
 	for _, size := range [][2]uint32{{4, 125}, {100, 500}, {4000, 25}} {
