@@ -39,6 +39,9 @@ func (s *sectionSelection) findRange(keys []uint64) (first, end int) {
 
 // indexedShow is the part of the seatIndex for one show.
 type indexedShow struct {
+	// roots has a copy of the root of each class's tree of orderingByRank, by getClassKey. So the rejections of a show
+	// share a few cache lines.
+	roots   []counterSummary
 	classes []*indexedClass
 	// classNumbers has 1 + the index into classes, or 0, for each getClassKey up to the highest of the show.
 	classNumbers []uint16
@@ -50,6 +53,7 @@ type indexedShow struct {
 
 // indexedClass has the counters of a show that have one code.
 type indexedClass struct {
+	root    *counterSummary            // An element of indexedShow.roots, or nil without a tree of orderingByRank.
 	trees   [orderingCount]counterTree // Each has no nodes until it is needed.
 	members []classMember              // In ascending order of position.
 }
@@ -121,6 +125,9 @@ func (counter *classCounter) updateTrees() {
 			nodes[node] = summary
 			summary = mergeSummaries(&summary, &nodes[node^1])
 		}
+		if node == 0 && ordering == orderingByRank {
+			*counter.class.root = nodes[1]
+		}
 	}
 }
 
@@ -157,6 +164,8 @@ func (m *Machine) buildIndexedShow(showIndex uint32) *indexedShow {
 			indexed.addMember(classMember{&counters[index], uint16(position)})
 		}
 	}
+	// A class without a tree rejects nothing.
+	indexed.roots = slices.Repeat([]counterSummary{{blockBound: reservation.MaxQuantity}}, len(indexed.classNumbers))
 	return indexed
 }
 
@@ -222,6 +231,9 @@ func (indexed *indexedShow) findTree(code reservation.ClassCode, ordering orderi
 	class := indexed.classes[indexed.classNumbers[key]-1]
 	if class.trees[ordering].nodes == nil {
 		class.trees[ordering] = indexed.buildTree(class.members, ordering)
+		if ordering == orderingByRank {
+			class.root, indexed.roots[key] = &indexed.roots[key], class.trees[ordering].nodes[1]
+		}
 	}
 	return &class.trees[ordering]
 }
@@ -287,11 +299,19 @@ func (m *Machine) searchShow(indexed *indexedShow, search *showSearch) {
 	for levels := search.levels; levels != 0; levels &= levels - 1 {
 		search.level = uint32(bits.TrailingZeros64(levels))
 		code := search.class | reservation.ClassCode(search.level<<reservation.ClassPriceLevelShift)
-		if search.tree = indexed.findTree(code, search.selection.ordering); search.tree != nil {
+		if key := getClassKey(code); key < len(indexed.roots) && search.selection.ordering == orderingByRank &&
+			m.lacksBlock(&indexed.roots[key], search.quantity) {
+			search.rejected = mergeSummaries(&search.rejected, &indexed.roots[key])
+		} else if search.tree = indexed.findTree(code, search.selection.ordering); search.tree != nil {
 			search.firstLeaf, search.leafEnd = search.selection.findRange(search.tree.keys)
 			m.searchNode(search, 1, 0, len(search.tree.nodes)/2)
 		}
 	}
+}
+
+// lacksBlock reports whether summary is exact, and excludes a block of quantity seats.
+func (m *Machine) lacksBlock(summary *counterSummary, quantity uint8) bool {
+	return summary.blockBound < quantity && !isAtOrBefore(summary.earliestExpiry, m.getUnsweptSecond())
 }
 
 // searchNode searches the leafCount leaves from firstLeaf, which are below node.
@@ -301,8 +321,7 @@ func (m *Machine) searchNode(search *showSearch, node, firstLeaf, leafCount int)
 	candidate := search.makeCandidate(summary.firstPosition)
 	switch half := leafCount / 2; {
 	case max(firstLeaf, search.firstLeaf) >= min(leafEnd, search.leafEnd) || candidate > search.candidate:
-	case summary.blockBound < search.quantity && firstLeaf >= search.firstLeaf && leafEnd <= search.leafEnd &&
-		!isAtOrBefore(summary.earliestExpiry, m.getUnsweptSecond()):
+	case m.lacksBlock(summary, search.quantity) && firstLeaf >= search.firstLeaf && leafEnd <= search.leafEnd:
 		search.rejected = mergeSummaries(&search.rejected, summary)
 	case leafCount == 1:
 		m.searchCounter(search, search.tree.counters[firstLeaf], candidate)
