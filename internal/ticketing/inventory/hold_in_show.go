@@ -56,16 +56,22 @@ func (m *Machine) parseShowSearch(search *showSearch, event *reservation.Event, 
 	case event.TimeoutSeconds > reservation.MaxTimeoutSeconds:
 		return reservation.StatusInvalidTimeout
 	}
-	code, exists := m.findClassCode(showIndex, event.GetClass())
-	levels := uint64(1) << code.GetPriceLevelNumber()
-	if exists && hasLevels {
-		levels, exists = m.getIndexedNames(showIndex).findPriceLevels(levelDigest)
-	}
+	class, levels, exists := m.findSearchClasses(showIndex, event)
 	if !exists {
 		return reservation.StatusClassNotFound
 	}
-	search.class, search.levels, search.quantity = code&^reservation.ClassPriceLevelMask, levels, uint8(event.Quantity)
+	search.class, search.levels, search.quantity = class, levels, uint8(event.Quantity)
 	return reservation.StatusOK
+}
+
+// findSearchClasses returns showSearch.class and showSearch.levels, or false if the show lacks one of the names.
+func (m *Machine) findSearchClasses(showIndex uint32, event *reservation.Event) (reservation.ClassCode, uint64, bool) {
+	code, exists := m.findClassCode(showIndex, event.GetClass())
+	levels := uint64(1) << code.GetPriceLevelNumber()
+	if levelDigest, hasLevels := event.GetPriceLevelDigest(); exists && hasLevels {
+		levels, exists = m.getIndexedNames(showIndex).findPriceLevels(levelDigest)
+	}
+	return code &^ reservation.ClassPriceLevelMask, levels, exists
 }
 
 // selectCounterSeats returns the filter for the seats of the classCounter with code.
@@ -103,6 +109,7 @@ func (m *Machine) holdInBestSection(
 	if search.counter == nil {
 		return search.rejected.getRejection(search.quantity)
 	}
+	m.prefetchFoundSeats(search)
 	firstSeat, status := m.chooseCandidate(hold, indexed, search)
 	if status != reservation.StatusOK {
 		return status

@@ -26,7 +26,7 @@ type prefetchRun struct {
 type prefetchOwner struct {
 	reservationID, customerID reservation.ID
 	showIndex                 uint32
-	isHold                    bool
+	isHold, isOrder           bool
 }
 
 // runKind says which tables a run needs.
@@ -69,6 +69,12 @@ type prefetcher struct {
 	chains, tickets, readTickets, scratch [maxPrefetchedRunCount * maxSeatsPerRun]uint32
 	tombstones                            [maxPrefetchedRunCount]uint32
 	homes                                 [maxPrefetchedRunCount]prefetchedHome
+
+	// See prefetch_searches.go.
+	searches                          []predictedSearch
+	orders                            []uint32
+	writtenSections                   []*indexedSection
+	splitReservations, splitCustomers [splitCount]uint32
 }
 
 func (p *prefetcher) getRuns(kind runKind) ([]prefetchRun, []uint32) {
@@ -118,6 +124,7 @@ func (m *Machine) addPrefetchRun(
 	run.showIndex, run.owner = m.findShow(show), p.ownerCount
 	owner.reservationID, owner.customerID, owner.showIndex = *reservationID, *customerID, run.showIndex
 	owner.isHold = holdOperations>>operation&1 != 0
+	owner.isOrder = toBit(kind == runWithoutSection) > toBit(owner.isHold)
 	p.runCount++
 	p.runCounts[kind]++
 	p.ownerCount += uint32(ownedOperations >> operation & 1)
@@ -141,6 +148,9 @@ func (m *Machine) announceEvents(events []reservation.Event) {
 		}
 		run := m.addPrefetchRun(first.Operation, first.Show, &first.ReservationID, &first.CustomerID)
 		run.section, run.firstSeat, run.seatCount = first.Section, first.Seat, min(seatCount, maxSeatsPerRun)
+		if first.Operation == reservation.OperationHoldInShow {
+			m.announceSearch(first, run)
+		}
 	}
 }
 
@@ -152,6 +162,9 @@ func (m *Machine) prefetchAnnounced() {
 	}
 	homes := m.prefetchReservationBuckets(owners, chains)
 	tombstones := m.prefetchTombstoneBuckets(owners)
+	splitReservations := m.reservations.prefetchSplits(&p.splitReservations)
+	splitCustomers := m.customers.prefetchSplits(&p.splitCustomers)
+	p.predictCounters()
 
 	for kind := range runWithoutSection {
 		_, sections := p.getRuns(kind)
@@ -169,10 +182,13 @@ func (m *Machine) prefetchAnnounced() {
 	}
 	chains = m.reservations.prefetchNextNodes(chains)
 	m.tombstones.prefetchNextNodes(tombstones)
+	m.prefetchOrderReservations(p.orders)
 
 	tickets := m.prefetchTickets(runOfUpdates, p.tickets[:])
 	readTickets := m.prefetchTickets(runOfLookups, p.readTickets[:])
 	m.reservations.prefetchNextNodes(chains)
+	m.prefetchHoldSections()
+	m.prefetchOrderTickets(p.orders)
 
 	m.prefetchHomeRecords(homes)
 	m.prefetchFreeTickets()
@@ -181,9 +197,14 @@ func (m *Machine) prefetchAnnounced() {
 		readTickets[index] = m.tickets.elements[ticketIndex].Reservation
 	}
 	m.reservations.entries.prefetchAll(readTickets)
+	m.reservations.prefetchNextNodes(splitReservations)
+	m.customers.prefetchNextNodes(splitCustomers)
+	m.prefetchOrderSeats(p.orders)
 	if m.customers.getEntryCount() != 0 {
 		m.prefetchCustomers(tickets)
 	}
+	p.prefetchWrittenSections()
+	p.searches, p.orders, p.writtenSections = p.searches[:0], p.orders[:0], p.writtenSections[:0]
 	p.runCount, p.ownerCount, p.runCounts = 0, 0, [runKindCount]uint32{}
 }
 
@@ -205,6 +226,9 @@ func (m *Machine) prefetchReservationBuckets(owners []prefetchOwner, chains []ui
 		m.endedHolds.tags.prefetchAll([]uint32{home.first, home.second})
 		chains[index], homes[homeCount] = m.reservations.getBucket(owner.hash), prefetchedHome{home, owner.hash}
 		homeCount += toBit(!owners[index].isHold)
+		if owners[index].isOrder {
+			m.prefetcher.orders = append(m.prefetcher.orders, owner.hash)
+		}
 	}
 	m.reservations.buckets.prefetchAll(chains)
 	return homes[:homeCount]
@@ -302,7 +326,10 @@ func (m *Machine) prefetchTickets(kind runKind, tickets []uint32) []uint32 {
 // prefetchFreeTickets prefetches the tickets that the holds take if nothing is released in between.
 func (m *Machine) prefetchFreeTickets() {
 	runs, _ := m.prefetcher.getRuns(runOfHolds)
-	holdCount := uint32(maxSeatsPerRun) // For the searches, most of which fail.
+	var holdCount uint32
+	for index := range m.prefetcher.searches {
+		holdCount += uint32(min(m.prefetcher.searches[index].quantity, maxSeatsPerRun))
+	}
 	for index := range runs {
 		holdCount += runs[index].seatCount
 	}
@@ -354,6 +381,11 @@ func (m *Machine) prefetchCustomers(tickets []uint32) {
 			hash := m.hashCustomer(m.getCurrentSeed(), owner.showIndex, &owner.customerID)
 			chains = append(chains, m.customers.getBucket(hash))
 		}
+	}
+	for index := range p.searches {
+		owner := &p.owners[p.searches[index].owner]
+		hash := m.hashCustomer(m.getCurrentSeed(), owner.showIndex, &owner.customerID)
+		chains = append(chains, m.customers.getBucket(hash))
 	}
 	m.customers.buckets.prefetchAll(chains)
 	customers := p.scratch[:len(tickets)]
