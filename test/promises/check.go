@@ -36,6 +36,10 @@ const (
 	checkFeedEnd      = "feed_end"
 	checkAccess       = "access"
 	checkSeatMap      = "seat_map"
+	checkCounts       = "counts"
+	checkLabels       = "labels"
+	checkFeedNames    = "feed_names"
+	checkRestore      = "restore"
 	checkDeadline     = "write_deadline"
 	checkProgress     = "progress"
 )
@@ -104,13 +108,16 @@ func checkRecord(history *record) violations {
 		c.verifyResults()
 		c.verifyReads()
 		c.verifyFeed()
-		c.verifySeatMapStaleness()
+		c.verifyCachedReads()
+		c.verifyChangeNames()
+		c.verifyLabels()
 	}
 	c.verifyOutages()
 	c.verifyLoggedTime()
 	c.verifyRanges()
 	c.verifyFeedEnds()
 	c.verifyFeedDuringOutages()
+	c.verifyRestore()
 	return c.violations
 }
 
@@ -163,6 +170,9 @@ func (c *checker) verifyOutcomes() {
 		if sent.IsUnauthorized && (count > 0 || sent.Outcome == outcomeAcknowledged) {
 			c.addViolation(checkAccess, "%v was accepted although its credential may not write", sent)
 		}
+		if sent.IsForbidden && !sent.IsUnauthorized {
+			c.addViolation(checkAccess, "%v is within its scope and got the error %q", sent, sent.Error)
+		}
 		if sent.ReusesKey && (count > 0 || sent.Outcome == outcomeAcknowledged) {
 			c.addViolation(checkIdempotency, "%v was accepted under the key of another request", sent)
 		}
@@ -197,7 +207,7 @@ func (c *checker) verifyOrder() {
 		}
 
 		// Reads and other applications also advance Sequence, so minSequence is only a lower bound.
-		if sent.Client != httpClientIndex && len(sent.Results) > 0 {
+		if len(sent.Results) > 0 {
 			sequence := sent.Results[0].Sequence
 			isUniform := !slices.ContainsFunc(sent.Results, func(result reservation.Result) bool {
 				return result.Sequence != sequence
@@ -221,7 +231,11 @@ func (c *checker) verifyResults() {
 	for index, executed := range c.executions {
 		state.advanceTime(executed.timestamp)
 		var expectedChanges []client.Change
-		expectations := state.executeRequest(executed.Events)
+		executeRequest := state.executeRequest
+		if executed.IsInVenue {
+			executeRequest = state.executeVenueRequest
+		}
+		expectations := executeRequest(executed.Events)
 		for _, expected := range expectations {
 			expectedChanges = append(expectedChanges, expected.changes...)
 		}
@@ -254,6 +268,25 @@ func (c *checker) compareResults(sent *request, expectations []expectation) {
 			actual.Status.IsSuccess() && actual != expected.result {
 			c.addViolation(checkResults, "%v: event %d (%v) returned %+v, expected %v with %+v", sent, index,
 				sent.Events[index].Operation, actual, expected.statuses, expected.result)
+		}
+	}
+}
+
+// verifyLabels compares the labels of each successful hold with its indexes. A result may lack them.
+func (c *checker) verifyLabels() {
+	for _, sent := range c.Requests {
+		for index, labels := range sent.Labels {
+			result := sent.Results[index]
+			if !result.Status.IsSuccess() || len(labels.Seats) == 0 {
+				continue
+			}
+			var expected []seatLabel
+			for offset := range uint32(result.Quantity) {
+				expected = append(expected, getSeatLabel(result.Seat+offset))
+			}
+			if labels.Section != getSectionLabel(labels.SectionID) || !slices.Equal(labels.Seats, expected) {
+				c.addViolation(checkLabels, "%v: the result %+v has the labels %+v", sent, result, labels)
+			}
 		}
 	}
 }

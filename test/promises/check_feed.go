@@ -23,7 +23,7 @@ func compareOffsets(a, b client.Offset) int {
 
 func isSameChange(a, b client.Change) bool {
 	return a.Event.Operation == b.Event.Operation && a.Event.Section == b.Event.Section &&
-		a.Event.Seat == b.Event.Seat &&
+		a.Event.Seat == b.Event.Seat && a.Event.OperationID == b.Event.OperationID &&
 		a.Event.ReservationID == b.Event.ReservationID && a.Event.TargetReservationID == b.Event.TargetReservationID &&
 		a.State == b.State && a.ExpiresAt == b.ExpiresAt
 }
@@ -56,7 +56,12 @@ func (c *checker) verifyFeed() {
 	})
 	seatMaps := slices.Clone(c.SeatMaps)
 	slices.SortFunc(seatMaps, func(a, b seatMapRead) int { return compareOffsets(a.Next, b.Next) })
+	counts := slices.Clone(c.Counts)
+	slices.SortFunc(counts, func(a, b countsRead) int { return compareOffsets(a.Next, b.Next) })
 	compareSnapshots := func(end client.Offset, timestamp int64) {
+		for ; len(counts) > 0 && compareOffsets(counts[0].Next, end) <= 0; counts = counts[1:] {
+			c.compareCounts(counts[0], tickets, timestamp)
+		}
 		for ; len(seatMaps) > 0 && compareOffsets(seatMaps[0].Next, end) <= 0; seatMaps = seatMaps[1:] {
 			c.compareSeatMap(seatMaps[0], tickets, timestamp)
 		}
@@ -85,7 +90,7 @@ func (c *checker) applyChange(tickets map[seatKey]ticket, change client.Change) 
 	event := change.Event
 	key := newSeatKey(event.Section, event.Seat, event.ReservationID)
 	current, isTaken := tickets[key]
-	isHold := event.Operation == reservation.OperationHold
+	isHold := event.Operation.IsHold()
 	if isHold == isTaken || isTaken && current.owner != event.ReservationID {
 		c.addViolation(checkSingleOwner, "%s at %s changes a seat that has %+v", formatChanges([]client.Change{change}),
 			change.Offset, current)
@@ -114,19 +119,21 @@ func (c *checker) compareSnapshot(taken snapshot, tickets map[seatKey]ticket) {
 	}
 }
 
+// findFeedIndex returns the number of changes before offset.
+func (c *checker) findFeedIndex(offset client.Offset) int {
+	index, _ := slices.BinarySearchFunc(c.Feed, offset, func(change client.Change, target client.Offset) int {
+		return compareOffsets(change.Offset, target)
+	})
+	return index
+}
+
 func (c *checker) verifyRanges() {
-	findIndex := func(offset client.Offset) int {
-		index, _ := slices.BinarySearchFunc(c.Feed, offset, func(change client.Change, target client.Offset) int {
-			return compareOffsets(change.Offset, target)
-		})
-		return index
-	}
 	for _, served := range c.Ranges {
 		if compareOffsets(served.Next, c.FeedEnd) > 0 {
 			continue
 		}
 		var digest, sequenceSum uint64
-		for index, end := findIndex(served.From), findIndex(served.Next); index < end; index++ {
+		for index, end := c.findFeedIndex(served.From), c.findFeedIndex(served.Next); index < end; index++ {
 			digest = updateDigest(digest, &c.Feed[index])
 			if c.IsEventLog {
 				sequenceSum += c.Sequences[index].Sequence
@@ -179,9 +186,9 @@ func (c *checker) verifyFeedDuringOutages() {
 					served.End, outage)
 			}
 		}
-		for _, read := range c.SeatMaps {
-			if isUncommitted(read.Next, read.End) {
-				c.addViolation(checkFeedCommit, "a seat map includes %v during %+v", first.request, outage)
+		for _, read := range c.getCachedReads() {
+			if isUncommitted(read.next, read.end) {
+				c.addViolation(checkFeedCommit, "a read of %s includes %v during %+v", read.check, first.request, outage)
 			}
 		}
 		for _, taken := range c.Snapshots {

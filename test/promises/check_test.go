@@ -139,6 +139,9 @@ var eventLogCorruptions = []corruption{
 			c.Sequences[index].Sequence++
 		}
 	}},
+	{"entry missing from the restore", checkRestore, func(c corrupter) {
+		c.Restored = &restoration{c.FeedEnd, c.Feed[1:]}
+	}},
 	{"replica with other sequences", checkReplicaLogs, func(c corrupter) { c.Ranges[0].SequenceSum++ }},
 	{"different repeated response", checkIdempotency, func(c corrupter) {
 		c.findRequest(httpClientIndex, func(sent *request) bool {
@@ -260,11 +263,13 @@ func cloneRecord(history *record) *record {
 		Feed: slices.Clone(history.Feed), FeedEnd: history.FeedEnd,
 		Ranges: slices.Clone(history.Ranges), Snapshots: slices.Clone(history.Snapshots), Outages: history.Outages,
 		SeatMaps: slices.Clone(history.SeatMaps), IsEventLog: history.IsEventLog,
-		Sequences: slices.Clone(history.Sequences), StartsEmpty: history.StartsEmpty}
+		Sequences: slices.Clone(history.Sequences), StartsEmpty: history.StartsEmpty,
+		Counts: slices.Clone(history.Counts), DefaultCredential: history.DefaultCredential}
 	for _, original := range history.Requests {
 		sent := *original
 		sent.Results, sent.ReplayedResults = slices.Clone(sent.Results), slices.Clone(sent.ReplayedResults)
 		sent.Positions, sent.ReplayedPositions = slices.Clone(sent.Positions), slices.Clone(sent.ReplayedPositions)
+		sent.Labels = slices.Clone(sent.Labels)
 		cloned.Requests = append(cloned.Requests, &sent)
 	}
 	return cloned

@@ -97,14 +97,25 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 	replication := []string{"star", "fan_out"}[c.seed%2]
 	defaults := []string{"retention_bytes=96MiB", "replica.checkpoint_interval_bytes=4MiB",
 		"replica.replication=" + replication}
+	if c.usesArchive {
+		c.setError(os.Mkdir(c.getPath("archive"), 0o700))
+		defaults = append(defaults, fmt.Sprintf("archive_stores=[%q]", c.getPath("archive")))
+	}
 	for _, setting := range slices.Concat(defaults, c.settings) {
 		arguments = append(arguments, "--set", setting)
 	}
 	c.runCommand(c.binaryPath, arguments...)
 	c.writeNodeFiles()
+	for index := 0; index < c.replicaCount && c.restoreArguments != nil; index++ {
+		c.runCommand(c.binaryPath, append([]string{"restore", "--config", c.getPath("cluster.toml"),
+			"--index", strconv.Itoa(index), "--set", fmt.Sprintf("data_directory=disk-%d", index)},
+			c.restoreArguments...)...)
+	}
 	if c.err == nil {
 		c.startStoppedNodes()
-		c.runCommand(c.binaryPath, "bootstrap", "--config", c.getPath("cluster.toml"))
+		if c.restoreArguments == nil {
+			c.runCommand(c.binaryPath, "bootstrap", "--config", c.getPath("cluster.toml"))
+		}
 		if c.err != nil {
 			logText, readError := os.ReadFile(c.getPath("replica-0.log"))
 			c.err = errors.Join(c.err, readError, fmt.Errorf("log of replica-0:\n%s", logText))

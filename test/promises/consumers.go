@@ -14,7 +14,7 @@ import (
 
 const allReplicas = -1
 
-// feedBatch has the changes of the run's show. An event log also sets sequences, one per change, and entryCount,
+// feedBatch has the changes of the run's shows. An event log also sets sequences, one per change, and entryCount,
 // which includes the entries of other load.
 type feedBatch struct {
 	client.ChangeBatch
@@ -32,7 +32,7 @@ func (w *workload) getSubscribeConfig(replicaIndex int, from client.Offset, star
 		Start: start, Timeout: 5 * time.Second}
 }
 
-// receiveBatches passes the seat changes of the run's show to handleBatch until that returns false.
+// receiveBatches passes the seat changes of the run's shows to handleBatch until that returns false.
 // handleBatch must copy the changes that it keeps.
 func (w *workload) receiveBatches(
 	ctx context.Context, config client.SubscribeConfig, handleBatch func(feedBatch) bool,
@@ -51,7 +51,7 @@ func (w *workload) receiveBatches(
 			return err
 		}
 		batch.Changes = slices.DeleteFunc(batch.Changes, func(change client.Change) bool {
-			return change.Event.Show != w.show || change.State == 0
+			return change.Event.Show != w.show && change.Event.Show != w.getVenueShow() || change.State == 0
 		})
 		if !handleBatch(feedBatch{ChangeBatch: batch}) {
 			return nil

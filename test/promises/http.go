@@ -12,12 +12,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
+type resultLabels struct {
+	SectionID uint32 `json:"section_id"`
+	Section   string
+	Seats     []seatLabel
+}
+
 type httpResult struct {
 	eventlog.Position
+	resultLabels
 	Operation     reservation.Operation     `json:"operation"`
 	Status        reservation.Status        `json:"status"`
 	State         reservation.SeatState     `json:"state"`
@@ -30,9 +38,15 @@ type httpResult struct {
 
 func (r httpResult) convertResult() reservation.Result {
 	if r.Availability != nil {
-		return r.Availability.EncodeResult()
+		result := r.Availability.EncodeResult()
+		result.Sequence = uint32(r.Sequence)
+		return result
 	}
-	result := reservation.Result{Status: r.Status, State: r.State, Seat: r.SeatIndex, Quantity: r.Quantity}
+	result := reservation.Result{Status: r.Status, State: r.State, Seat: r.SeatIndex, Quantity: r.Quantity,
+		Sequence: uint32(r.Sequence)}
+	if r.Operation == reservation.OperationHoldInShow {
+		result.SetSection(r.SectionID)
+	}
 	if !r.ExpiresAt.IsZero() {
 		result.ExpiresAt = uint32(r.ExpiresAt.Unix())
 	}
@@ -42,9 +56,9 @@ func (r httpResult) convertResult() reservation.Result {
 	return result
 }
 
-func encodeEvents(events []reservation.Event) []byte {
+func encodeEvents(sent *request) []byte {
 	var objects []map[string]any
-	for _, event := range events {
+	for _, event := range sent.Events {
 		object := map[string]any{"operation": event.Operation, "show": event.Show, "section_id": event.Section}
 		if event.Flags&reservation.FlagLinked != 0 {
 			object["linked"] = true
@@ -72,6 +86,9 @@ func encodeEvents(events []reservation.Event) []byte {
 				delete(object, field)
 			}
 		}
+		if sent.IsInVenue {
+			addVenueFields(object, event)
+		}
 		objects = append(objects, object)
 	}
 	body, _ := json.Marshal(map[string]any{"events": objects}) // Every value is encodable.
@@ -83,6 +100,7 @@ type httpCaller struct {
 	*workload
 	events    *generator
 	transport *http.Transport
+	token     string
 }
 
 func (c *httpCaller) startCall(ctx context.Context, method, path, key string, body []byte) (*http.Response, error) {
@@ -97,8 +115,8 @@ func (c *httpCaller) startCall(ctx context.Context, method, path, key string, bo
 	if key != "" {
 		call.Header.Set("Idempotency-Key", key)
 	}
-	if target.token != "" {
-		call.Header.Set("Authorization", "Bearer "+target.token)
+	if c.token != "" {
+		call.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	return c.transport.RoundTrip(call)
 }
@@ -127,6 +145,11 @@ func (c *httpCaller) sendCall(ctx context.Context, method, path, key string, bod
 	switch {
 	case response.StatusCode == http.StatusUnprocessableEntity:
 		return outcomeNotApplied, errors.Join(errKeyConflict, err)
+	case response.StatusCode == http.StatusForbidden && failure.Outcome == "not_applied" && method == http.MethodPost:
+		return outcomeNotApplied, errors.Join(client.ErrForbidden, err)
+	case response.StatusCode == http.StatusTooManyRequests && failure.Outcome == "not_applied" &&
+		c.token != c.endpoints.Load().token:
+		return outcomeNotApplied, errors.Join(client.ErrLimitExceeded, err)
 	case response.StatusCode >= 500 && failure.Outcome == "not_applied":
 		return outcomeNotApplied, err
 	case response.StatusCode >= 500 && failure.Outcome == "unknown":
@@ -137,19 +160,23 @@ func (c *httpCaller) sendCall(ctx context.Context, method, path, key string, bod
 
 var errKeyConflict = errors.New("idempotency key conflict")
 
-// postRequest retries if key is not empty. The request is not applied only if every attempt says so.
 func (c *httpCaller) postRequest(ctx context.Context, key string, events []reservation.Event, reusesKey bool) *request {
-	sent := &request{Client: httpClientIndex, Start: c.getTime(), Events: events, Outcome: outcomeNotApplied,
-		ReusesKey: reusesKey}
-	path, encodeBody := "/v1/requests", encodeEvents
-	if c.isEventLog {
-		path, encodeBody = "/v1/events", encodeAppendBody
+	return c.postRecorded(ctx, key, &request{Events: events, ReusesKey: reusesKey})
+}
+
+// postRecorded retries if key is not empty, and returns sent. It is not applied only if every attempt says so.
+func (c *httpCaller) postRecorded(ctx context.Context, key string, sent *request) *request {
+	sent.Client, sent.Start, sent.Outcome = httpClientIndex, c.getTime(), outcomeNotApplied
+	path, body := "/v1/events", encodeAppendBody(sent.Events)
+	if !c.isEventLog {
+		path, body = "/v1/requests", encodeEvents(sent)
 	}
 	for range 1 + c.events.IntN(6) {
 		var response struct{ Results []httpResult }
-		attemptOutcome, err := c.sendCall(ctx, http.MethodPost, path, key, encodeBody(events), &response)
+		attemptOutcome, err := c.sendCall(ctx, http.MethodPost, path, key, body, &response)
+		sent.setError(err)
 		isConflict := errors.Is(err, errKeyConflict)
-		if isConflict && !reusesKey {
+		if isConflict && !sent.ReusesKey {
 			attemptOutcome = outcomeUnclassified
 		}
 		if attemptOutcome != outcomeNotApplied {
@@ -161,9 +188,9 @@ func (c *httpCaller) postRequest(ctx context.Context, key string, events []reser
 			} else {
 				sent.Results = append(sent.Results, result.convertResult())
 			}
-		}
-		if err != nil {
-			sent.Error = err.Error()
+			if sent.IsInVenue {
+				sent.Labels = append(sent.Labels, result.resultLabels)
+			}
 		}
 		isFinal := err == nil || key == "" || isConflict || attemptOutcome == outcomeUnclassified
 		if isFinal || !sleepFor(ctx, 20*time.Millisecond) {
@@ -180,7 +207,7 @@ func (w *workload) newHTTPCaller(events *generator) *httpCaller {
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return w.dialConnection(ctx, address)
 		},
-	}}
+	}, w.endpoints.Load().token}
 }
 
 func (w *workload) runHTTPClient(ctx context.Context, events *generator) {
@@ -233,10 +260,16 @@ func (c *httpCaller) readSeat(ctx context.Context) {
 	var response httpResult
 	start, seat := c.getTime(), c.events.drawSeat()
 	path := fmt.Sprintf("/v1/shows/%d/section-ids/%d/seat?seat_index=%d", c.show, seatedSection, seat)
-	switch readOutcome, err := c.sendCall(ctx, http.MethodGet, path, "", nil, &response); readOutcome {
-	case outcomeAcknowledged:
+	if c.fetchJSON(ctx, path, &response) {
 		c.addRead(start, seat, reservation.Result{State: response.State, ReservationID: response.ReservationID})
-	case outcomeUnclassified:
+	}
+}
+
+// fetchJSON reports whether it has decoded a 200 response into output. An undocumented error fails the run.
+func (c *httpCaller) fetchJSON(ctx context.Context, path string, output any) bool {
+	readOutcome, err := c.sendCall(ctx, http.MethodGet, path, "", nil, output)
+	if readOutcome == outcomeUnclassified {
 		c.addFailure(fmt.Errorf("GET %s: %w", path, err))
 	}
+	return readOutcome == outcomeAcknowledged
 }

@@ -33,6 +33,9 @@ type options struct {
 	usesTLS, usesDatagrams, usesVolumes    bool
 	binaryPath, application                string
 	faultNames, settings                   []string
+	usesArchive                            bool
+	// restoreArguments, if set, are those of the "packlog restore" that replaces the bootstrap.
+	restoreArguments []string
 }
 
 func main() {
@@ -56,6 +59,8 @@ func runCommandLine() error {
 	flag.StringVar(&settings.application, "application", "",
 		"`name` for packlog init: ticketing (default) or eventlog; -cluster reads it from the cluster file")
 	flag.BoolVar(&settings.usesTLS, "tls", false, "use TLS and credentials")
+	flag.BoolVar(&settings.usesArchive, "archive", false,
+		"give the local replicas a shared archive store, take backups, and check a restore at the end")
 	flag.BoolVar(&settings.usesDatagrams, "datagrams", true, "let clients use UDP, as they do by default")
 	flag.StringVar(&settings.binaryPath, "packlog", "", "`path` of the packlog binary (default: build it)")
 	names := slices.Concat(slices.Sorted(maps.Keys(randomFaults)), slices.Sorted(maps.Keys(scenarios)))
@@ -211,6 +216,15 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 	}
 	load.updateRecord(func(history *record) { history.StartsEmpty = true })
 	f := &injector{cluster: nodes, load: load, random: rand.New(rand.NewPCG(settings.seed, 0))}
+	if settings.usesTLS {
+		f.startRestrictedClients()
+	}
+	if settings.usesArchive {
+		load.load.Go(f.takeBackups)
+		f.setError(load.waitForRecord(ctx, "a backup is saved", func(history *record) bool {
+			return len(history.BackupPaths) > 0
+		}))
+	}
 	f.requireService()
 	for _, name := range settings.faultNames {
 		f.injectFault(name, faults[name])
@@ -226,15 +240,27 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 	}
 	if f.err != nil {
 		log.Print(f.err)
-		load.addFailure(f.err)
 	}
-	return load.finishRun(ctx), nil
+	history := load.finishRun(ctx)
+	if settings.usesArchive && f.err == nil {
+		f.restoreArchive(history)
+	}
+	if f.err != nil {
+		history.Failures = slices.Insert(history.Failures, 0, f.err.Error())
+	}
+	return history, nil
 }
 
 // reportRecord logs what the record covers, and returns its violations as an error.
 func reportRecord(history *record) error {
 	outcomeCounts, statusCounts := map[outcome]int{}, map[reservation.Status]int{}
+	var forbiddenCount, limitedCount int
 	for _, sent := range history.Requests {
+		if sent.IsForbidden {
+			forbiddenCount++
+		} else if sent.IsLimited {
+			limitedCount++
+		}
 		outcomeCounts[sent.Outcome]++
 		for _, result := range sent.Results {
 			statusCounts[result.Status]++
@@ -246,8 +272,10 @@ func reportRecord(history *record) error {
 		outcomeCounts[outcomeNotApplied],
 		outcomeCounts[outcomeUnknown], len(history.Reads), len(history.Feed), len(history.Ranges),
 		len(history.Snapshots))
+	log.Printf("%d requests refused by a scope, %d by a limit; %d backups", forbiddenCount, limitedCount,
+		len(history.BackupPaths))
 	if !history.IsEventLog {
-		log.Printf("%d seat maps; results: %v", len(history.SeatMaps), statusCounts)
+		log.Printf("%d seat maps, %d counts; results: %v", len(history.SeatMaps), len(history.Counts), statusCounts)
 	}
 	if found := checkRecord(history); len(found) > 0 {
 		return fmt.Errorf("violations:\n%v", found)

@@ -57,7 +57,7 @@ func TestThreeReplicas(t *testing.T) {
 	history := runAndCheck(t,
 		newTestOptions(1, 3, "kill_primary", "drop_replies", "isolate_primary", "roll_back_witness", "pause_majority",
 			"reinstate_primary", "return_witness", "restore_sealed_copy", "stutter_gateway"))
-	testCorruptedRecords(t, history, ticketingCorruptions)
+	testCorruptedRecords(t, history, slices.Concat(ticketingCorruptions, venueCorruptions))
 }
 
 func TestEventLog(t *testing.T) {
@@ -79,6 +79,19 @@ func TestFiveReplicasWithTLS(t *testing.T) {
 func TestKillDuringRollback(t *testing.T) {
 	t.Parallel()
 	runAndCheck(t, newTestOptions(4, 3, "kill_during_rollback"))
+}
+
+func TestRestoreAfterFaults(t *testing.T) {
+	t.Parallel()
+	for _, application := range []string{"ticketing", "eventlog"} {
+		t.Run(application, func(t *testing.T) {
+			settings := newTestOptions(6, 3, "erase_minority", "isolate_primary")
+			settings.application, settings.usesArchive = application, true
+			if runAndCheck(t, settings).Restored == nil {
+				t.Error("the record has no restore")
+			}
+		})
+	}
 }
 
 func TestExternalCluster(t *testing.T) {

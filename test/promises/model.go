@@ -16,7 +16,7 @@ type seatKey struct {
 }
 
 func newSeatKey(section, seat uint32, reservationID reservation.ID) seatKey {
-	if section == seatedSection {
+	if section != poolSection && section != markerSection {
 		return seatKey{section: section, seat: seat}
 	}
 	return seatKey{section, seat, reservationID}
@@ -62,6 +62,9 @@ type model struct {
 	isWholeReservation bool
 	// mayBeRedelivery is the result of useImplicitIdentity for the current event.
 	mayBeRedelivery bool
+	// orders and ranks, by section ID, are those of the venue.
+	orders map[reservation.ID]venueOrder
+	ranks  [firstVenueSection + venueSectionCount]uint32
 }
 
 // reservationHistory is what earlier events of a reservation still determine.
@@ -80,7 +83,7 @@ const expiredRetentionSeconds = 3600
 
 func newModel() *model {
 	return &model{tickets: map[seatKey]ticket{}, histories: map[reservation.ID]reservationHistory{},
-		operations: map[operationKey]appliedOperation{}}
+		operations: map[operationKey]appliedOperation{}, orders: map[reservation.ID]venueOrder{}}
 }
 
 func (m *model) getHistory(id reservation.ID) reservationHistory {
@@ -202,14 +205,7 @@ func (m *model) executeHold(event reservation.Event) expectation {
 			statuses = append(statuses, reservation.StatusTemporarilyHeld)
 		}
 	case seatedSection:
-		for offset := range uint32(event.Quantity) {
-			switch m.getTicket(seatKey{section: seatedSection, seat: event.Seat + offset}).state {
-			case reservation.SeatHeld:
-				statuses = append(statuses, reservation.StatusSeatHeld)
-			case reservation.SeatSold:
-				statuses = append(statuses, reservation.StatusSeatSold)
-			}
-		}
+		statuses = m.getSeatConflicts(event)
 	}
 	if len(statuses) > 0 {
 		return expectRejection(statuses...)
@@ -219,6 +215,19 @@ func (m *model) executeHold(event reservation.Event) expectation {
 	history.heldAt, history.expiredAt = expiry-event.TimeoutSeconds, 0
 	m.chainHistories[event.ReservationID] = history
 	return m.setTickets(event, ticket{reservation.SeatHeld, event.ReservationID, expiry})
+}
+
+// getSeatConflicts returns a status for each taken seat that a hold names.
+func (m *model) getSeatConflicts(hold reservation.Event) (statuses []reservation.Status) {
+	for offset := range uint32(hold.Quantity) {
+		switch m.getTicket(seatKey{section: hold.Section, seat: hold.Seat + offset}).state {
+		case reservation.SeatHeld:
+			statuses = append(statuses, reservation.StatusSeatHeld)
+		case reservation.SeatSold:
+			statuses = append(statuses, reservation.StatusSeatSold)
+		}
+	}
+	return statuses
 }
 
 func (m *model) executeOwnerEvent(event reservation.Event, current ticket) expectation {

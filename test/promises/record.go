@@ -51,13 +51,28 @@ type request struct {
 	ReplayedResults []reservation.Result
 	// ReusesKey marks a request under the Idempotency-Key of an acknowledged, different request.
 	ReusesKey bool
-	// IsUnauthorized marks a request whose credential was revoked or may no longer write.
+	// IsUnauthorized marks a request whose credential was revoked, or lacks the role or the scope for it.
 	IsUnauthorized bool
+	// IsForbidden and IsLimited say that the credential's scope or limit has refused an attempt.
+	IsForbidden, IsLimited bool
+	Credential             string // Empty for record.DefaultCredential.
+	IsInVenue              bool
+	// Labels has those of each HTTP result in the venue.
+	Labels []resultLabels
 	// An event log returns these instead of Results and ReplayedResults.
 	Positions, ReplayedPositions []eventlog.Position
 }
 
 func (r *request) getID() reservation.ID { return r.Events[0].ReservationID }
+
+// setError records the error of one attempt, if it has one.
+func (r *request) setError(err error) {
+	if err != nil {
+		r.Error = err.Error()
+		r.IsForbidden = r.IsForbidden || errors.Is(err, client.ErrForbidden)
+		r.IsLimited = r.IsLimited || errors.Is(err, client.ErrLimitExceeded)
+	}
+}
 
 // String identifies the request in a violation.
 func (r *request) String() string {
@@ -112,11 +127,12 @@ type record struct {
 	StartTime time.Time // The wall clock at time 0.
 	Requests  []*request
 	Reads     []seatRead
-	Feed      []client.Change // The changes of the run's show, from its creation to FeedEnd.
+	Feed      []client.Change // The changes of the run's shows, from their creation to FeedEnd.
 	FeedEnd   client.Offset
 	Ranges    []feedRange
 	Snapshots []snapshot
 	SeatMaps  []seatMapRead
+	Counts    []countsRead
 	Faults    []interval
 	Outages   []interval // No majority could legitimately commit throughout each of them.
 	Failures  []string   // Expectations that failed during the run, such as recovery after a fault.
@@ -125,6 +141,11 @@ type record struct {
 	IsEventLog    bool
 	Sequences     []entrySequence // In an event log, one for each element of Feed.
 	StartsEmpty   bool            // The cluster had no request before the run.
+	// DefaultCredential is "admin", or empty without TLS.
+	DefaultCredential string
+	// A run with an archive sets these.
+	BackupPaths []string
+	Restored    *restoration
 }
 
 var digestTable = crc64.MakeTable(crc64.ECMA)
@@ -135,7 +156,7 @@ func updateDigest(digest uint64, change *client.Change) uint64 {
 		uint64(change.State), uint64(change.ExpiresAt)} {
 		data = binary.LittleEndian.AppendUint64(data, value)
 	}
-	return crc64.Update(digest, digestTable, append(data, change.Credential...))
+	return crc64.Update(digest, digestTable, append(data, change.Credential+change.PriceLevel...))
 }
 
 func saveRecord(path string, history *record) error {

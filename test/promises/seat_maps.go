@@ -91,8 +91,32 @@ func (c *checker) compareSeatMap(read seatMapRead, tickets map[seatKey]ticket, n
 	}
 }
 
-// verifySeatMapStaleness requires each map to reflect the writes that were acknowledged MaxStalenessMs before it.
-func (c *checker) verifySeatMapStaleness() {
+// maxStaleness is the documented age of a seat map or of a show's counts.
+const maxStaleness = time.Second
+
+// cachedRead is what a seatMapRead and a countsRead have in common.
+type cachedRead struct {
+	check                    string
+	start, end               time.Duration
+	next                     client.Offset
+	sequence, maxStalenessMs uint32
+}
+
+func (c *checker) getCachedReads() (reads []cachedRead) {
+	for _, read := range c.SeatMaps {
+		reads = append(reads,
+			cachedRead{checkSeatMap, read.Start, read.End, read.Next, read.Map.Sequence, read.Map.MaxStalenessMs})
+	}
+	for _, read := range c.Counts {
+		reads = append(reads,
+			cachedRead{checkCounts, read.Start, read.End, read.Next, read.Counts.Sequence, read.Counts.MaxStalenessMs})
+	}
+	return reads
+}
+
+// verifyCachedReads requires each to reflect the writes that were acknowledged maxStaleness before it, and exactly
+// those with a lower sequence.
+func (c *checker) verifyCachedReads() {
 	// earliestEnds[index] is the earliest acknowledgement of the executions from index on.
 	earliestEnds := slices.Repeat([]time.Duration{math.MaxInt64}, len(c.executions)+1)
 	for index, executed := range slices.Backward(c.executions) {
@@ -101,13 +125,21 @@ func (c *checker) verifySeatMapStaleness() {
 			earliestEnds[index] = min(earliestEnds[index], executed.End)
 		}
 	}
-	for _, read := range c.SeatMaps {
+	for _, read := range c.getCachedReads() {
 		firstMissing := sort.Search(len(c.executions), func(index int) bool {
-			return compareOffsets(c.executions[index].changes[0].Offset, read.Next) >= 0
+			return compareOffsets(c.executions[index].changes[0].Offset, read.next) >= 0
 		})
-		if age := read.Start - earliestEnds[firstMissing]; age.Milliseconds() > int64(read.Map.MaxStalenessMs) {
-			c.addViolation(checkSeatMap, "the map before %s, requested at %v, lacks a write acknowledged %v earlier",
-				read.Next, read.Start, age)
+		age := read.start - earliestEnds[firstMissing]
+		if age.Milliseconds() > min(int64(read.maxStalenessMs), maxStaleness.Milliseconds()) {
+			c.addViolation(read.check, "the read before %s, requested at %v, lacks a write acknowledged %v earlier",
+				read.next, read.start, age)
+		}
+		for index := max(0, firstMissing-1); index < min(firstMissing+1, len(c.executions)); index++ {
+			results := c.executions[index].Results
+			if len(results) > 0 && (int32(results[0].Sequence-read.sequence) < 0) != (index < firstMissing) {
+				c.addViolation(read.check, "the read before %s has sequence %d, and the request at %s has %d",
+					read.next, read.sequence, c.executions[index].changes[0].Offset, results[0].Sequence)
+			}
 		}
 	}
 }

@@ -47,6 +47,7 @@ type workload struct {
 	show       uint32
 	startTime  time.Time
 	owners     ownerTable
+	orders     orderTable
 
 	generatorCount     atomic.Uint64
 	acknowledgedCounts []atomic.Int64 // Per Go client.
@@ -57,6 +58,7 @@ type workload struct {
 	// pendingEndReaderCount counts the calls of readToEndRepeatedly that have had no complete read yet.
 	pendingEndReaderCount atomic.Int64
 
+	loadContext             context.Context
 	stopLoad, stopConsumers context.CancelFunc
 	load, consumers         sync.WaitGroup
 
@@ -136,6 +138,9 @@ func startWorkload(ctx context.Context, settings options, target *endpoints) (*w
 	w.endpoints.Store(target)
 	w.isEventLog = target.Application == eventlog.ApplicationName
 	w.history.StartTime, w.history.IsEventLog = w.startTime, w.isEventLog
+	if target.credentialFile != "" {
+		w.history.DefaultCredential = "admin"
+	}
 	from, err := w.prepareApplication(ctx)
 	if err != nil {
 		return nil, err
@@ -143,9 +148,13 @@ func startWorkload(ctx context.Context, settings options, target *endpoints) (*w
 	w.startConsumers(ctx, from)
 
 	ctx, w.stopLoad = context.WithCancel(ctx)
+	w.loadContext = ctx
+	rate := float64(settings.requestRate) / float64(settings.clientCount)
 	for clientIndex := range settings.clientCount {
 		events := w.newGenerator()
-		w.load.Go(func() { w.runWriter(ctx, clientIndex, events) })
+		w.startWriter(writer{w.getWriterConfig(clientIndex), clientIndex, rate, events, func() *request {
+			return &request{Events: events.drawRequest(true)}
+		}})
 	}
 	for range 3 {
 		readEvents, httpEvents := w.newGenerator(), w.newGenerator()
@@ -160,10 +169,22 @@ func startWorkload(ctx context.Context, settings options, target *endpoints) (*w
 			w.load.Go(func() { w.readSeatMaps(ctx) })
 		}
 	}
+	if !w.isEventLog {
+		w.startVenueClients(w.getClientConfig(), "", target.token)
+		events := w.newGenerator()
+		w.load.Go(func() { w.readReplicaState(ctx, events) })
+	}
 	return w, nil
 }
 
-// prepareApplication creates the show of a ticketing run, and returns the offset at which the record's feed starts.
+// startVenueClients starts a Go client and an HTTP client. credential is as in request.
+func (w *workload) startVenueClients(config client.Config, credential, token string) {
+	events, httpEvents := w.newVenueGenerator(credential), w.newVenueGenerator(credential)
+	w.startWriter(writer{config, w.newClientIndex(), venueRequestRate, events.generator, events.drawVenueRequest})
+	w.load.Go(func() { w.runVenueHTTPClient(w.loadContext, httpEvents, token) })
+}
+
+// prepareApplication creates the shows of a ticketing run, and returns the offset at which the record's feed starts.
 func (w *workload) prepareApplication(ctx context.Context) (client.Offset, error) {
 	config := w.getSubscribeConfig(allReplicas, client.Offset{}, client.StartLatest)
 	if w.isEventLog {
@@ -191,6 +212,9 @@ func (w *workload) prepareApplication(ctx context.Context) (client.Offset, error
 	if err != nil {
 		return client.Offset{}, fmt.Errorf("create show %d: %w", w.show, err)
 	}
+	if err := createVenue(ctx, admin, w.getVenueShow()); err != nil {
+		return client.Offset{}, err
+	}
 	firstBatch, err := subscription.Receive(ctx)
 	return firstBatch.NextOffset, err
 }
@@ -209,15 +233,18 @@ func (w *workload) submitRecorded(ctx context.Context, session writeSession, sen
 	return func() error {
 		err := waitForResponse()
 		sent.End, sent.Outcome = w.getTime(), classifyError(err)
-		if err != nil {
-			sent.Error = err.Error()
-		} else {
+		sent.setError(err)
+		if err == nil {
 			w.acknowledgedStartTime.Store(int64(sent.Start))
 		}
 		if errors.Is(err, client.ErrSessionExpired) {
 			w.expiredCount.Add(1)
 		}
-		w.owners.learnOwners(sent.Events, sent.Results)
+		if sent.IsInVenue {
+			w.orders.learnOrders(sent)
+		} else {
+			w.owners.learnOwners(sent.Events, sent.Results)
+		}
 		return err
 	}
 }
@@ -235,10 +262,24 @@ func classifyError(err error) outcome {
 	return outcomeUnknown
 }
 
+// writer describes a Go client that writes.
+type writer struct {
+	config      client.Config
+	clientIndex int
+	requestRate float64
+	events      *generator
+	drawRequest func() *request
+}
+
+func (w *workload) startWriter(settings writer) {
+	w.load.Go(func() { w.runWriter(w.loadContext, settings) })
+}
+
 // runWriter submits pipelined bursts without waiting for replies. Some timeouts are so short that
 // requests are abandoned in the queue and in flight.
-func (w *workload) runWriter(ctx context.Context, clientIndex int, events *generator) {
-	session, err := w.newSession(w.getWriterConfig(clientIndex))
+func (w *workload) runWriter(ctx context.Context, settings writer) {
+	clientIndex, events := settings.clientIndex, settings.events
+	session, err := w.newSession(settings.config)
 	if err != nil {
 		w.addFailure(err)
 		return
@@ -247,8 +288,7 @@ func (w *workload) runWriter(ctx context.Context, clientIndex int, events *gener
 	var pending sync.WaitGroup
 	defer pending.Wait()
 	const meanBurstSize = 4
-	meanPause := time.Second * meanBurstSize * time.Duration(w.options.clientCount) /
-		time.Duration(w.options.requestRate)
+	meanPause := time.Duration(float64(time.Second*meanBurstSize) / settings.requestRate)
 	for sleepFor(ctx, time.Duration(events.Int64N(int64(2*meanPause)+1))) {
 		for range 1 + events.IntN(2*meanBurstSize-1) {
 			timeout := 3 * time.Second
@@ -256,10 +296,12 @@ func (w *workload) runWriter(ctx context.Context, clientIndex int, events *gener
 				timeout = time.Microsecond << events.IntN(20)
 			}
 			requestContext, cancel := context.WithTimeout(ctx, timeout)
-			waitForOutcome := w.submitRequest(requestContext, session, clientIndex, events.drawRequest(true))
+			sent := settings.drawRequest()
+			sent.Client = clientIndex
+			waitForOutcome := w.submitRecorded(requestContext, session, sent)
 			pending.Go(func() {
 				defer cancel()
-				if waitForOutcome() == nil {
+				if waitForOutcome() == nil && clientIndex < len(w.acknowledgedCounts) {
 					w.acknowledgedCounts[clientIndex].Add(1)
 				}
 			})
@@ -336,8 +378,21 @@ func (w *workload) isRequestEnd(change client.Change) bool {
 
 func (w *workload) newClientIndex() int { return w.options.clientCount + int(w.generatorCount.Add(1)) }
 
+// waitForRecord returns once isSatisfied is true of the record. It must not read a request, which may be in flight.
+func (w *workload) waitForRecord(ctx context.Context, description string, isSatisfied func(*record) bool) error {
+	return waitUntil(ctx, description, func() (result bool) {
+		w.updateRecord(func(history *record) { result = isSatisfied(history) })
+		return result
+	})
+}
+
 // finishRun stops the load, reads the final state and returns the record.
 func (w *workload) finishRun(ctx context.Context) *record {
+	if err := w.waitForRecord(ctx, "the venue's counts are read", func(history *record) bool {
+		return len(history.Counts) > 0 || w.isEventLog || len(w.endpoints.Load().httpURLs) == 0
+	}); err != nil {
+		w.addFailure(err)
+	}
 	w.stopLoad()
 	w.load.Wait()
 	var lookups []reservation.Event
