@@ -85,12 +85,16 @@ type seatVersion struct {
 type checker struct {
 	*record
 	violations
+	finalCheck string
 	executions []execution
 	versions   [seatCount][]seatVersion
 }
 
-func checkRecord(history *record) violations {
-	c := &checker{record: history, violations: violations{}}
+func checkRecord(history *record) violations { return checkRecordUntil(history, "") }
+
+// checkRecordUntil may omit the remaining checks after a violation of finalCheck.
+func checkRecordUntil(history *record, finalCheck string) violations {
+	c := &checker{record: history, violations: violations{}, finalCheck: finalCheck}
 	for _, failure := range history.Failures {
 		c.addViolation(checkProgress, "%s", failure)
 	}
@@ -98,28 +102,24 @@ func checkRecord(history *record) violations {
 	if len(c.executions) == 0 {
 		c.addViolation(checkProgress, "the feed contains no request")
 	}
-	c.verifyOutcomes()
-	c.verifyOrder()
-	c.verifyFeedOrder()
+	// The cheapest steps are first.
+	steps := []func(){c.verifyOutcomes, c.verifyOrder, c.verifyFeedOrder, c.verifyOutages, c.verifyLoggedTime,
+		c.verifyFeedEnds, c.verifyFeedDuringOutages, c.verifyRestore}
 	if c.IsEventLog {
-		c.verifySequences()
-		c.verifyAppends()
+		steps = append(steps, c.verifySequences, c.verifyAppends)
 	} else {
-		c.verifyResults()
-		c.verifyReads()
-		c.verifyFeed()
-		c.verifyCachedReads()
-		c.verifyChangeNames()
-		c.verifyLabels()
+		steps = append(steps, c.verifyLabels, c.verifyCachedReads, c.verifyChangeNames, c.verifyFeed, c.verifyResults,
+			c.verifyReads)
 	}
-	c.verifyOutages()
-	c.verifyLoggedTime()
-	c.verifyRanges()
-	c.verifyFeedEnds()
-	c.verifyFeedDuringOutages()
-	c.verifyRestore()
+	for _, verifyStep := range append(steps, c.verifyRanges) {
+		if !c.isFinished() {
+			verifyStep()
+		}
+	}
 	return c.violations
 }
+
+func (c *checker) isFinished() bool { return c.violations[c.finalCheck] != nil }
 
 func (c *checker) isRequestStart(change client.Change, sent *request) bool {
 	if c.IsEventLog {
@@ -229,6 +229,9 @@ func (c *checker) verifyResults() {
 		c.versions[seat] = []seatVersion{{0, freeTicket}}
 	}
 	for index, executed := range c.executions {
+		if c.isFinished() {
+			return
+		}
 		state.advanceTime(executed.timestamp)
 		var expectedChanges []client.Change
 		executeRequest := state.executeRequest

@@ -250,7 +250,7 @@ func testCorruptedRecords(t *testing.T, history *record, corruptions []corruptio
 			if count := len(corrupted.Feed); corrupted.IsEventLog { // Sequences must stay as long as Feed.
 				corrupted.Sequences = slices.Grow(corrupted.Sequences, count)[:count]
 			}
-			if found := checkRecord(corrupted); found[corruption.expectedCheck] == nil {
+			if found := checkRecordUntil(corrupted, corruption.expectedCheck); found[corruption.expectedCheck] == nil {
 				t.Errorf("expected a violation of %s, got:\n%v", corruption.expectedCheck, found)
 			}
 		})
