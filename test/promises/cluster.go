@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 const gatewayCount = 2
@@ -329,8 +331,13 @@ func (c *cluster) getStatus() (status clusterStatus) {
 // waitUntilHealthy returns the index of the primary.
 func (c *cluster) waitUntilHealthy() int {
 	var status clusterStatus
+	lastLogTime := time.Now()
 	err := waitUntil(c.ctx, "the cluster is healthy", func() bool {
 		status = c.getStatus()
+		if time.Since(lastLogTime) > 10*time.Second {
+			log.Printf("the cluster is %s: %q", status.Health, status.Problems)
+			lastLogTime = time.Now()
+		}
 		c.verifyProcesses()
 		return status.Health == "healthy" || c.err != nil
 	})
