@@ -44,6 +44,7 @@ type cluster struct {
 	nodes       []*node
 	stopProxies context.CancelFunc
 	volumes     []string
+	isUnderLoad bool
 	err         error
 	// totalRollbackCount omits the rollbacks of a process that was killed before a status showed them.
 	totalRollbackCount uint64
@@ -328,7 +329,14 @@ func (c *cluster) getStatus() (status clusterStatus) {
 	return status
 }
 
-// waitUntilHealthy returns the index of the primary.
+// isOnlyOverloaded reports whether each problem is a gateway whose requests wait for their turn.
+func (s clusterStatus) isOnlyOverloaded() bool {
+	overloadCount := strings.Count(strings.Join(s.Problems, "\n"), "is overloaded, so requests wait")
+	return s.Health == "degraded" && overloadCount > 0 && overloadCount == len(s.Problems)
+}
+
+// waitUntilHealthy returns the index of the primary. While the load runs, it accepts an overload, which a flood causes
+// on purpose.
 func (c *cluster) waitUntilHealthy() int {
 	var status clusterStatus
 	lastLogTime := time.Now()
@@ -339,7 +347,7 @@ func (c *cluster) waitUntilHealthy() int {
 			lastLogTime = time.Now()
 		}
 		c.verifyProcesses()
-		return status.Health == "healthy" || c.err != nil
+		return status.Health == "healthy" || c.isUnderLoad && status.isOnlyOverloaded() || c.err != nil
 	})
 	if err != nil {
 		c.setError(errors.Join(err, os.WriteFile(c.getPath("status.json"), status.text, 0o600)))
