@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
@@ -16,7 +17,7 @@ const (
 
 // startRestrictedClients adds the credentials whose requests are refused, and starts their clients.
 func (f *injector) startRestrictedClients() {
-	f.startCredentialClients(limitedCredential, "--max-rate", "100")
+	f.startCredentialClients(limitedCredential, "--max-rate", "50")
 	if !f.load.isEventLog {
 		f.startCredentialClients(scopedCredential, "--operations", "hold,confirm,release",
 			"--shows", fmt.Sprint(f.load.getVenueShow()))
@@ -47,35 +48,43 @@ func (f *injector) startCredentialClients(name string, flags ...string) {
 // verifyChangeNames requires each change to name its sender and its class. An expiry and a snapshot name the creator
 // of the reservation.
 func (c *checker) verifyChangeNames() {
-	compareNames := func(change client.Change, credential string) {
-		var allocation, level string
-		if change.Event.Section >= firstVenueSection {
-			allocation, level = "public", getPriceLevel(change.Event.Section, change.Event.Seat).String()
-		}
-		if change.Credential != credential || change.Allocation != allocation || change.PriceLevel != level {
-			c.addViolation(checkFeedNames, "the change at %s names %q, %q and %q, expected %q, %q and %q",
-				change.Offset, change.Credential, change.Allocation, change.PriceLevel, credential, allocation, level)
-		}
-	}
-	creators := map[reservation.ID]string{}
+	// A reservation that has lost its seats may be created again, so any sender that gave it seats is accepted. In the
+	// venue there is only one.
+	creators := map[reservation.ID][]string{}
 	for _, executed := range c.executions {
+		sender := cmp.Or(executed.Credential, c.DefaultCredential)
 		for _, change := range executed.changes {
-			compareNames(change, cmp.Or(executed.Credential, c.DefaultCredential))
-			if executed.Credential != "" && change.Event.Operation.IsHold() {
-				creators[change.Event.ReservationID] = executed.Credential
+			c.compareNames(change, sender)
+			event := change.Event
+			isGrant := event.Operation.IsHold() || event.Operation == reservation.OperationTransfer
+			if isGrant && event.Section != markerSection {
+				id := cmp.Or(event.TargetReservationID, event.ReservationID)
+				creators[id] = append(creators[id], sender)
 			}
 		}
 	}
 	for _, change := range c.Feed {
 		if change.State == reservation.SeatExpired {
-			compareNames(change, cmp.Or(creators[change.Event.ReservationID], c.DefaultCredential))
+			c.compareNames(change, creators[change.Event.ReservationID]...)
 		}
 	}
 	for _, taken := range c.Snapshots {
 		for _, change := range taken.Seats {
 			if compareOffsets(taken.Next, c.FeedEnd) <= 0 {
-				compareNames(change, cmp.Or(creators[change.Event.ReservationID], c.DefaultCredential))
+				c.compareNames(change, creators[change.Event.ReservationID]...)
 			}
 		}
+	}
+}
+
+func (c *checker) compareNames(change client.Change, credentials ...string) {
+	var allocation, level string
+	if change.Event.Section >= firstVenueSection {
+		allocation, level = "public", getPriceLevel(change.Event.Section, change.Event.Seat).String()
+	}
+	hasClass := change.Allocation == allocation && change.PriceLevel == level
+	if !hasClass || !slices.Contains(credentials, change.Credential) {
+		c.addViolation(checkFeedNames, "the change at %s names %q, %q and %q, expected one of %q, %q and %q",
+			change.Offset, change.Credential, change.Allocation, change.PriceLevel, credentials, allocation, level)
 	}
 }

@@ -89,7 +89,7 @@ func (f *injector) loseDatagrams() {
 		go func() {
 			session, err := f.load.newSession(config)
 			if err == nil {
-				err = f.submitBursts(loadContext, session, f.load.newClientIndex())
+				err = f.submitBursts(loadContext, session, f.load.newClientIndex(), "")
 				session.Close()
 			}
 			clientErrors <- err
@@ -104,13 +104,16 @@ func (f *injector) loseDatagrams() {
 	}
 }
 
-// submitBursts completes bursts of requests until ctx ends or a request fails.
-func (f *injector) submitBursts(ctx context.Context, session writeSession, clientIndex int) (err error) {
+// submitBursts completes bursts of requests until ctx ends or a request fails. credential is as in request.
+func (f *injector) submitBursts(
+	ctx context.Context, session writeSession, clientIndex int, credential string,
+) (err error) {
 	events := f.load.newGenerator()
 	for err == nil && sleepFor(ctx, 20*time.Millisecond) {
 		waits := make([]func() error, 1+events.IntN(16))
 		for index := range waits {
-			waits[index] = f.load.submitRequest(f.ctx, session, clientIndex, events.drawRequest(true))
+			waits[index] = f.load.submitRecorded(f.ctx, session,
+				&request{Client: clientIndex, Events: events.drawRequest(true), Credential: credential})
 		}
 		for _, waitForOutcome := range waits {
 			err = errors.Join(err, waitForOutcome())

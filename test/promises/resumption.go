@@ -66,7 +66,7 @@ func (f *injector) resumeUntilDenied(denyAccess func(credentialName string)) {
 
 	loadContext, stopLoad := context.WithCancel(ctx)
 	loadError := make(chan error)
-	go func() { loadError <- f.submitBursts(loadContext, session, clientIndex) }()
+	go func() { loadError <- f.submitBursts(loadContext, session, clientIndex, name) }()
 	for _, closeConnection := range []func(){
 		func() { f.changeRole(name, "sales", "admin") },
 		func() { f.stopNodes(syscall.SIGKILL, f.replicaCount); f.startNodes(f.replicaCount) },
