@@ -46,19 +46,19 @@ func (f *injector) startCredentialClients(name string, flags ...string) {
 }
 
 // verifyChangeNames requires each change to name its sender and its class. An expiry and a snapshot name the creator
-// of the reservation.
+// of the reservation, which the target of a transfer inherits.
 func (c *checker) verifyChangeNames() {
-	// A reservation that has lost its seats may be created again, so any sender that gave it seats is accepted. In the
+	// A reservation that has lost its seats may be created again, so the sender of any of its holds is accepted. In the
 	// venue there is only one.
 	creators := map[reservation.ID][]string{}
 	for _, executed := range c.executions {
 		sender := cmp.Or(executed.Credential, c.DefaultCredential)
 		for _, change := range executed.changes {
 			c.compareNames(change, sender)
-			event := change.Event
-			isGrant := event.Operation.IsHold() || event.Operation == reservation.OperationTransfer
-			if isGrant && event.Section != markerSection {
-				id := cmp.Or(event.TargetReservationID, event.ReservationID)
+			id := change.Event.ReservationID
+			if change.Event.Operation == reservation.OperationTransfer {
+				creators[change.Event.TargetReservationID] = slices.Clone(creators[id])
+			} else if change.Event.Operation.IsHold() && change.Event.Section != markerSection {
 				creators[id] = append(creators[id], sender)
 			}
 		}
