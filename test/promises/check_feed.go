@@ -188,7 +188,8 @@ func (c *checker) verifyFeedDuringOutages() {
 		}
 		for _, read := range c.getCachedReads() {
 			if isUncommitted(read.next, read.end) {
-				c.addViolation(checkFeedCommit, "a read of %s includes %v during %+v", read.check, first.request, outage)
+				c.addViolation(checkFeedCommit, "a read of %s includes %v during %+v", read.check, first.request,
+					outage)
 			}
 		}
 		for _, taken := range c.Snapshots {

@@ -149,7 +149,8 @@ func getSelectedSections(hold reservation.Event) (sections []uint32) {
 }
 
 func (m *model) searchShow(hold reservation.Event) (reservation.Seats, reservation.Status) {
-	sections, levels, quantity := getSelectedSections(hold), getSelectedLevels(hold.ReservationID), uint32(hold.Quantity)
+	sections, levels := getSelectedSections(hold), getSelectedLevels(hold.ReservationID)
+	quantity := uint32(hold.Quantity)
 	// Rank 0 wraps around, and so follows all others.
 	slices.SortStableFunc(sections, func(a, b uint32) int { return cmp.Compare(m.ranks[a]-1, m.ranks[b]-1) })
 	if levels == nil {
