@@ -217,7 +217,8 @@ func (options *Options) estimateOrderCount() int {
 func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
 	neededCount := min(options.estimateThreadCount(), float64(options.Workload.Clients.Count/minClientsPerThread))
 	maxCount, shift := float64(coreCount)*maxThreadsPerCore, math.Floor(float64(coreCount)*datagramCoreShift)
-	if options.Transport == clientcore.TransportTCP {
+	// HTTP handlers use the CPU time that datagrams save a gateway.
+	if options.Transport == clientcore.TransportTCP || options.Workload.Clients.CountHTTPClients() > 0 {
 		shift = 0
 	}
 	neededThreadCount := neededCount
