@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -131,11 +132,12 @@ func TestStatusPageRendersInBrowser(t *testing.T) {
 	load.stopAndVerify()
 }
 
-// renderPage returns the DOM after 20 s of the browser's virtual time.
+// renderPage returns the DOM after 20 s of the browser's virtual time, unless arguments set another budget.
 func renderPage(t *testing.T, chromium string, arguments ...string) []byte {
+	arguments = append([]string{"--virtual-time-budget=20000"}, arguments...)
 	arguments = append(arguments, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
 		"--no-proxy-server", "--disable-background-networking", "--disable-component-update", "--disable-sync",
-		"--user-data-dir="+t.TempDir(), "--virtual-time-budget=20000", "--dump-dom")
+		"--user-data-dir="+t.TempDir(), "--dump-dom")
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
@@ -179,5 +181,68 @@ func TestStatusPageOfAnIdleClusterAfterItsNodeDies(t *testing.T) {
 		"Requests per second <b>0</b>", "p99 at the gateways, ms <b>–</b>", "Section 65535",
 	} {
 		requireText(t, page, expectedText)
+	}
+}
+
+func TestStatusPageWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	chromium := require.FindProgram(t, "chromium")
+	d := deployCluster(t, 3, 0)
+	d.runCommand(0, "inventory", "create-show", "--show", "1")
+	d.runCommand(0, "inventory", "create-show", "--show", "70")
+	d.runCommand(0, "sale", "pause", "--show", "70")
+	d.runCommand(0, "inventory", "create-section", "--show", "1", "--section-id", "5", "--capacity", "10")
+	replicas, credential := d.waitForPrimary(), d.loadCredential("monitor")
+	proxy := &httputil.ReverseProxy{
+		Transport: &http.Transport{TLSClientConfig: credential.NewTLSConfig()},
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL.Scheme, request.Out.URL.Host = "https", d.cluster.Replicas[replicas[0].Index].AdminAddress
+			request.Out.SetBasicAuth("viewer", credential.Token)
+		},
+	}
+	waitForResponse := func(path string, expectedCode int, expectedText string) (body string) {
+		waitUntil(t, func() error {
+			response := httptest.NewRecorder()
+			proxy.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+			if body = response.Body.String(); response.Code != expectedCode || !strings.Contains(body, expectedText) {
+				return fmt.Errorf("%s: %d %q, expected %d %q", path, response.Code, body, expectedCode, expectedText)
+			}
+			return nil
+		})
+		return body
+	}
+	const sectionsPath = "/v1/shows/1/sections"
+	firstBodies := map[string]string{
+		"/v1/shows":  waitForResponse("/v1/shows", http.StatusOK, "paused"),
+		sectionsPath: waitForResponse(sectionsPath, http.StatusOK, `"section_id":5`),
+	}
+
+	// The first poll of each path gets the answer of a healthy cluster, and every later one that of a lone primary.
+	killBackups := sync.OnceFunc(func() {
+		d.killNode(replicas[1])
+		d.killNode(replicas[2])
+		waitForResponse(sectionsPath, http.StatusServiceUnavailable, "")
+	})
+	var polledPaths sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, wasPolled := polledPaths.LoadOrStore(request.URL.Path, true); wasPolled {
+			killBackups()
+		} else if body, exists := firstBodies[request.URL.Path]; exists {
+			fmt.Fprint(writer, body)
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	page := string(renderPage(t, chromium, "--virtual-time-budget=1900", server.URL))
+	for _, expectedText := range []string{
+		`class="badge unavailable"`, "no primary", "The counts below are old.",
+		`id="sections" class="bars stale"`, "Section 5",
+		`id="shows" class="show-header stale"`, "Show 1 (open)", `href="?show=70&amp;cursor=0">Show 70 (paused)`,
+	} {
+		requireText(t, page, expectedText)
+	}
+	if strings.Contains(page, `<tr class="primary">`) {
+		t.Errorf("the page marks a primary, expected none:\n%s", page)
 	}
 }

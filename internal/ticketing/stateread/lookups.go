@@ -27,7 +27,36 @@ type Lookup struct {
 func (s Source) ReadLookups(
 	ctx context.Context, sequence uint32, events []reservation.Event,
 ) ([]reservation.Result, error) {
-	query := Query{Kind: KindLookups, Sequence: &sequence, Lookups: make([]Lookup, len(events))}
+	return s.readLookupsAfter(ctx, &sequence, events)
+}
+
+// ListShows returns up to reservation.MaxListPosition+1 shows, from the ID firstShow on. It adds nothing to the log,
+// so the list is as recent as a seat map.
+func (s Source) ListShows(ctx context.Context, firstShow uint32) ([]reservation.ListedShow, error) {
+	events := make([]reservation.Event, reservation.MaxListPosition+1)
+	for position := range events {
+		events[position] = reservation.NewListShows(firstShow, uint32(position))
+	}
+	results, err := s.readLookupsAfter(ctx, nil, events)
+	var shows []reservation.ListedShow
+	for index := range results {
+		switch status := results[index].Status; status {
+		case reservation.StatusOK:
+			shows = append(shows, results[index].GetListedShow())
+		case reservation.StatusShowNotFound:
+			return shows, nil
+		default:
+			return nil, fmt.Errorf("list_shows from show %d was rejected with %v", firstShow, status)
+		}
+	}
+	return shows, err
+}
+
+// readLookupsAfter accepts any recent state if sequence is nil.
+func (s Source) readLookupsAfter(
+	ctx context.Context, sequence *uint32, events []reservation.Event,
+) ([]reservation.Result, error) {
+	query := Query{Kind: KindLookups, Sequence: sequence, Lookups: make([]Lookup, len(events))}
 	for index, event := range events {
 		query.Lookups[index] = Lookup{
 			uint8(event.Operation), event.Show, event.Section, event.Seat, event.Quantity, event.Value,

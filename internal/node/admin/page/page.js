@@ -13,10 +13,13 @@ const FAILURE_TEXTS = {
   404: "There is no such show.",
   503: "The cluster cannot answer yet.",
 };
+const WAITING_TEXT = "Waiting for the cluster.";
 const PLOT_WINDOW_MS = 60_000;
 // Upper bound of the first bucket of metrics.Histogram; each further one doubles.
 const FIRST_BUCKET_MS = 0.016;
 
+// The lowest ID in the list of shows.
+const showCursor = Number(new URLSearchParams(location.search).get("cursor")) >>> 0;
 const samples = [];
 let previousCluster = null;
 let lastStatusTime = null;
@@ -145,15 +148,16 @@ function renderPlot(name) {
   );
 }
 
-function createNodeRow({ node, role, admin_address, disk_state, lag, status }) {
+function createNodeRow({ node, role, admin_address, disk_state, lag, status }, primary) {
+  const lacksMajority = role === "primary" && node !== primary;
   const replica = status?.replica;
   const cells = [
-    node, role, admin_address, disk_state ?? "–",
+    node, lacksMajority ? "no majority" : role, admin_address, disk_state ?? "–",
     ...[replica?.view, replica?.applied_op, replica && lag, replica?.checkpoint_op].map(formatNumber),
     status?.disk ? `${formatNumber(status.disk.used_bytes / 2 ** 20)} MiB` : "–",
     formatNumber(status?.gateway.connection_count),
   ];
-  return createElement("tr", role, ...cells.map((text) => createElement("td", "", text)));
+  return createElement("tr", lacksMajority ? "minority" : role, ...cells.map((text) => createElement("td", "", text)));
 }
 
 function renderHealth(health, problems, isStale) {
@@ -195,7 +199,7 @@ async function refreshCluster() {
     `commit op ${formatNumber(cluster.commit_op)}`,
     `${formatNumber(cluster.session_count)} sessions`,
   ].join(" · "));
-  updateElement("nodes", ...getReports(cluster).map(createNodeRow));
+  updateElement("nodes", ...getReports(cluster).map((report) => createNodeRow(report, cluster.primary)));
   updateElement("tables", ...cluster.tables.map(createTableBar), ...cluster.consumers.map(createConsumerBar));
   addSample(cluster);
 }
@@ -227,10 +231,43 @@ function createConsumerBar({ name, lag_seconds, retention_used_percent: percent 
   return createBar(`consumer ${name}`, percent, { held: percent, free: 100 - percent }, `${formatNumber(lag_seconds)} s behind`);
 }
 
+const setStale = (id, isStale) => getElement(id).classList.toggle("stale", isStale);
+
+// Calls renderDelay if the answer takes longer than HEALTHY_ANSWER_MS.
+function fetchWithDelayHandler(path, renderDelay) {
+  const timer = setTimeout(renderDelay, HEALTHY_ANSWER_MS);
+  return fetchJSON(path).finally(() => clearTimeout(timer));
+}
+
+function createShowLink(show, cursor, text) {
+  const link = createElement("a", "", text);
+  link.href = `?${new URLSearchParams({ show, cursor })}`;
+  return link;
+}
+
+async function refreshShowList() {
+  if (getElement("show-card").hidden) return;
+  const page = await fetchWithDelayHandler(`v1/shows?cursor=${showCursor}`, () => setStale("shows", true));
+  const links = page.shows.map(({ show, sale_state }) => createShowLink(show, showCursor, `Show ${show} (${sale_state})`));
+  if (showCursor > 0) links.unshift(createShowLink(getElement("show").value, 0, "First shows"));
+  if (page.next_cursor) links.push(createShowLink(page.next_cursor, page.next_cursor, "Next shows"));
+  updateElement("shows", ...(links.length > 0 ? links : ["There are no shows."]));
+  setStale("shows", false);
+}
+
+function renderMissingCounts(reason) {
+  if (getElement("show").value !== renderedShow || reason === FAILURE_TEXTS[404]) updateElement("sections");
+  updateElement("show-summary", getElement("sections").hasChildNodes() ? `${reason} The counts below are old.` : reason);
+  setStale("sections", true);
+}
+
 async function refreshShow() {
   if (getElement("show-card").hidden) return;
   if (!getElement("show").checkValidity()) throw new Error("Enter a show ID from 0 to 4,294,967,295.");
-  const show = await fetchJSON(`v1/shows/${Number(getElement("show").value)}/sections`);
+  const path = `v1/shows/${Number(getElement("show").value)}/sections`;
+  const show = await fetchWithDelayHandler(path, () => renderMissingCounts(WAITING_TEXT));
+  if (show.show !== Number(getElement("show").value)) return;
+  setStale("sections", false);
   renderedShow = String(show.show);
   const formatTotal = (field) => formatNumber(show.sections.reduce((sum, section) => sum + section[field], 0));
   const note = show.sections.length > MAX_SECTION_BAR_COUNT ? ` · first ${MAX_SECTION_BAR_COUNT} sections drawn` : "";
@@ -247,12 +284,20 @@ async function pollForever(refresh, renderError) {
 }
 
 getElement("show").value = new URLSearchParams(location.search).get("show") ?? 1;
-getElement("show").addEventListener("input", ({ target }) => history.replaceState(null, "", `?show=${Number(target.value)}`));
+getElement("show").addEventListener("input", ({ target }) => {
+  history.replaceState(null, "", `?show=${Number(target.value)}&cursor=${showCursor}`);
+  renderMissingCounts(WAITING_TEXT);
+});
 pollForever(refreshCluster, (error) => {
   previousCluster = null;
   renderMissingStatus("disconnected", error.message);
 });
-pollForever(refreshShow, (error) => {
-  updateElement("show-summary", error.message);
-  if (getElement("show").value !== renderedShow || error.message === FAILURE_TEXTS[404]) updateElement("sections");
+pollForever(refreshShowList, () => setStale("shows", true));
+pollForever(refreshShow, (error) => renderMissingCounts(error.message));
+// A hidden page does not poll.
+document.addEventListener("visibilitychange", () => {
+  if (document.hidden) return;
+  renderMissingStatus("waiting", "The page was hidden.");
+  renderMissingCounts("The page was hidden.");
+  setStale("shows", true);
 });
