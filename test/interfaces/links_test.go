@@ -29,7 +29,7 @@ func readAnchors(t *testing.T, path string) (anchors []string) {
 }
 
 func TestDocumentationLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "*/*/README.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "*/README.md", "*/*/README.md"} {
 		paths, err := filepath.Glob("../../" + pattern)
 		require.NoError(t, err)
 		for _, path := range paths {

@@ -1,0 +1,141 @@
+# Journal
+
+Each entry records one problem as it stood then: the options, the measurements and what failed. Where entries disagree, the
+[manual](../docs/README.md) describes the present. This index has the main design decisions; the other entries are mostly bug
+reports, measurements and checks.
+
+## Replication
+
+[Log views](001-log-view-from-the-head.md),
+[old disks](002-old-disk-rule.md),
+[generations](110-generations.md),
+[fencing](166-fencing.md),
+[seals](167-sealed-stop.md),
+[bootstrap](165-bootstrap-and-history.md),
+[forced quorums](2060-forced-quorums.md),
+[system ops](2000-system-ops.md),
+[fan-out](006-pack-fan-out.md),
+[forwarding](188-pack-forwarding.md)
+
+## Failover
+
+[Failure detection](205-failure-detection.md),
+[a slow primary](206-slow-primary.md),
+[slow backups](209-slow-backups.md),
+[one health state](446-one-health-state.md),
+[catching up](251-catching-up-under-load.md)
+
+## Time
+
+[Logged time](111-logged-time.md),
+[elapsed time](186-elapsed-time.md),
+[long gaps](250-clock-bounds-and-long-gaps.md),
+[clock checks](2070-every-replica-checks-its-clock.md),
+[reboots and pauses](2300-rebooted-wall-clocks-and-a-pause.md)
+
+## Execution
+
+[Before the commit](120-speculative-execution.md),
+[on backups too](2301-backups-execute-before-the-commit.md),
+[results of a majority](2050-results-of-a-majority.md),
+[compiled commands](121-compiled-commands.md),
+[the admission stage](123-admission-stage.md),
+[snapshots](032-snapshots.md),
+[work budget](231-request-work-budget.md)
+
+## Sessions and keys
+
+[Storage](034-session-storage.md),
+[writes without a key](163-http-writes-without-a-key.md),
+[deadlines](240-write-deadlines.md),
+[one pool of keys](2260-one-pool-of-keys.md)
+
+## Log and checkpoints
+
+[Write mode](040-wal-write-mode.md),
+[log format](041-log-format.md),
+[checkpoint store](042-checkpoint-store.md),
+[pacing](310-checkpoint-pacing.md),
+[confirmed checkpoints](2051-confirmed-checkpoints.md),
+[catalog](2030-catalog.md)
+
+## Archive and feed
+
+[Change feed](043-change-feed.md),
+[checked replays](2115-checked-replays.md),
+[restore](171-archive-and-restore.md),
+[the expected end](2040-expected-end.md),
+[one uploader](2320-one-uploader.md),
+[S3](2400-s3-stores.md)
+
+## Gateways
+
+[Event loop](050-event-loop.md),
+[packing](051-packing-policy.md),
+[pack layout](030-trailer-layout.md),
+[compression](031-pack-compression.md),
+[fair scheduler](2340-fair-scheduler.md)
+
+## Clients and transports
+
+[Frames](060-client-frames.md),
+[client policy](280-client-policy.md),
+[TypeScript](066-typescript-client-design.md),
+[datagrams](053-datagram-transport.md),
+[the default transport](195-default-transport.md),
+[TLS records](210-record-layer.md),
+[resumption](420-resumption.md)
+
+## HTTP
+
+[The API](063-http-api.md),
+[its server](2242-http-server.md),
+[seat maps](232-seat-maps.md),
+[cached views](2240-cached-views.md),
+[labels](2241-labels-in-one-request.md)
+
+## Inventory
+
+[Layout](020-inventory-layout.md),
+[expiry](021-hold-expiry.md),
+[import](023-manifest-import.md),
+[classes](222-classes-and-allocations.md),
+[deleting shows](230-show-deletion.md),
+[best available in a show](2220-best-available-in-a-show.md)
+
+## Orders and retries
+
+[Tombstones](151-tombstones.md),
+[the identity of a sale](220-identity-of-a-sale.md),
+[whole reservations](223-whole-reservations.md),
+[ended holds](2010-ended-holds.md),
+[their limit](2261-ended-holds-at-their-limit.md)
+
+## Access
+
+[Credentials](080-client-credentials.md),
+[channels](224-sales-channels.md),
+[actors](2262-actors.md),
+[the signed registry](2360-signed-registry.md)
+
+## Operation
+
+[Admin listener](081-admin-listener.md),
+[health probe](180-health-probe.md),
+[rolling restart](083-rolling-restart.md),
+[version handshake](185-version-handshake.md),
+[supported releases](2080-only-the-previous-release.md)
+
+## Library
+
+[Public interface](430-public-interface.md),
+[determinism errors](432-determinism-errors.md),
+[event log offsets](436-event-log-offsets.md)
+
+## Testing
+
+[Simulator](095-simulator.md),
+[promise checker](100-promise-checker.md),
+[checking every answer](070-checking-every-answer.md),
+[tour workloads](2130-tour-workloads.md),
+[issues without a fix](2081-issues-without-a-fix.md)
