@@ -13,7 +13,6 @@ const FAILURE_TEXTS = {
   404: "There is no such show.",
   503: "The cluster cannot answer yet.",
 };
-const WAITING_TEXT = "Waiting for the cluster.";
 const PLOT_WINDOW_MS = 60_000;
 // Upper bound of the first bucket of metrics.Histogram; each further one doubles.
 const FIRST_BUCKET_MS = 0.016;
@@ -231,7 +230,7 @@ function createConsumerBar({ name, lag_seconds, retention_used_percent: percent 
   return createBar(`consumer ${name}`, percent, { held: percent, free: 100 - percent }, `${formatNumber(lag_seconds)} s behind`);
 }
 
-const setStale = (id, isStale) => getElement(id).classList.toggle("stale", isStale);
+const setStale = (isStale, ...ids) => ids.forEach((id) => getElement(id).classList.toggle("stale", isStale));
 
 // Calls renderDelay if the answer takes longer than HEALTHY_ANSWER_MS.
 function fetchWithDelayHandler(path, renderDelay) {
@@ -247,27 +246,28 @@ function createShowLink(show, cursor, text) {
 
 async function refreshShowList() {
   if (getElement("show-card").hidden) return;
-  const page = await fetchWithDelayHandler(`v1/shows?cursor=${showCursor}`, () => setStale("shows", true));
+  const page = await fetchWithDelayHandler(`v1/shows?cursor=${showCursor}`, () => setStale(true, "shows"));
   const links = page.shows.map(({ show, sale_state }) => createShowLink(show, showCursor, `Show ${show} (${sale_state})`));
   if (showCursor > 0) links.unshift(createShowLink(getElement("show").value, 0, "First shows"));
   if (page.next_cursor) links.push(createShowLink(page.next_cursor, page.next_cursor, "Next shows"));
   updateElement("shows", ...(links.length > 0 ? links : ["There are no shows."]));
-  setStale("shows", false);
+  setStale(false, "shows");
 }
 
 function renderMissingCounts(reason) {
   if (getElement("show").value !== renderedShow || reason === FAILURE_TEXTS[404]) updateElement("sections");
   updateElement("show-summary", getElement("sections").hasChildNodes() ? `${reason} The counts below are old.` : reason);
-  setStale("sections", true);
+  setStale(true, "sections");
+  setStale(false, "show-summary");
 }
 
 async function refreshShow() {
   if (getElement("show-card").hidden) return;
   if (!getElement("show").checkValidity()) throw new Error("Enter a show ID from 0 to 4,294,967,295.");
   const path = `v1/shows/${Number(getElement("show").value)}/sections`;
-  const show = await fetchWithDelayHandler(path, () => renderMissingCounts(WAITING_TEXT));
+  const show = await fetchWithDelayHandler(path, () => setStale(true, "sections", "show-summary"));
   if (show.show !== Number(getElement("show").value)) return;
-  setStale("sections", false);
+  setStale(false, "sections", "show-summary");
   renderedShow = String(show.show);
   const formatTotal = (field) => formatNumber(show.sections.reduce((sum, section) => sum + section[field], 0));
   const note = show.sections.length > MAX_SECTION_BAR_COUNT ? ` · first ${MAX_SECTION_BAR_COUNT} sections drawn` : "";
@@ -286,18 +286,18 @@ async function pollForever(refresh, renderError) {
 getElement("show").value = new URLSearchParams(location.search).get("show") ?? 1;
 getElement("show").addEventListener("input", ({ target }) => {
   history.replaceState(null, "", `?show=${Number(target.value)}&cursor=${showCursor}`);
-  renderMissingCounts(WAITING_TEXT);
+  renderMissingCounts("Waiting for the cluster.");
 });
 pollForever(refreshCluster, (error) => {
   previousCluster = null;
   renderMissingStatus("disconnected", error.message);
 });
-pollForever(refreshShowList, () => setStale("shows", true));
+pollForever(refreshShowList, () => setStale(true, "shows"));
 pollForever(refreshShow, (error) => renderMissingCounts(error.message));
 // A hidden page does not poll.
 document.addEventListener("visibilitychange", () => {
   if (document.hidden) return;
   renderMissingStatus("waiting", "The page was hidden.");
   renderMissingCounts("The page was hidden.");
-  setStale("shows", true);
+  setStale(true, "shows");
 });
