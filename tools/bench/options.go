@@ -148,6 +148,8 @@ const (
 	gatewayFillFraction = 0.8
 	// httpClientsPerGateway leaves room for the readers within the default max_http_connection_count.
 	httpClientsPerGateway = 6000
+	// httpLoopFactor adds the CPUs of the HTTP handlers (journal/2290-tour-on-one-machine.md).
+	httpLoopFactor = 1.25
 )
 
 // plan is the number of local processes and threads.
@@ -225,6 +227,9 @@ func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
 	neededThreadCount := neededCount
 	if neededCount >= minPinnedLoopCount && len(options.Workload.Faults) > 0 {
 		neededThreadCount += float64(threadsPerFault * max(options.Workload.CountFailingGateways(), 1))
+	}
+	if options.Workload.Clients.CountHTTPClients() > 0 {
+		neededCount *= httpLoopFactor
 	}
 	if options.isDeeplyPipelined() && options.Workload.GetPeakRate() > stagedRate && neededCount > maxCount {
 		// A busy gateway makes larger writes, so further loops would only take the replicas' CPUs. The generator's lag
