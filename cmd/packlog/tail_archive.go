@@ -104,7 +104,7 @@ func (f *archiveFlags) checkEnd(command *cobra.Command, last backup.ChainLink, p
 		}
 	}
 	if expectedEnd.IsZero() {
-		command.PrintErrf("These directories have history %s up to %s. The log may continue elsewhere; "+
+		command.PrintErrf("These archives have history %s up to %s. The log may continue elsewhere; "+
 			"--expect-through checks that.\n", last.ID, backup.DescribeEnd(last.History))
 	}
 	return backup.CheckExpectedEnd(last.History, expectedEnd)

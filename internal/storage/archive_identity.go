@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
 
 const (
@@ -50,8 +51,12 @@ func CheckStore(archive objectstore.Store, store catalog.Store) error {
 	} else if id, err := ReadStoreID(archive); err != nil || id == store.ID {
 		return err
 	}
-	return fmt.Errorf("%s %w there; mount its volume or, if that is gone for good, run 'packlog archive remove %[1]s'",
-		store.URL, ErrWrongStore)
+	argument := store.URL
+	if storeurl.IsRemote(argument) { // A shell would interpret ? and &.
+		argument = `"` + argument + `"`
+	}
+	return fmt.Errorf("%s %w there; %s or, if that is gone for good, run 'packlog archive remove %s'",
+		store.URL, ErrWrongStore, storeurl.GetAccessHint(store.URL), argument)
 }
 
 // ArchiveStore describes one of Options.Archives.

@@ -124,7 +124,7 @@ func (u *uploader) runPass(kind passKind) {
 
 func (u *uploader) completeStore(kind passKind, targetOp uint64) error {
 	if err := u.openStore(); err != nil {
-		return fmt.Errorf("open archive directory %s: %w", u.store, err)
+		return fmt.Errorf("open archive %s: %w", u.store, err)
 	}
 	if err := u.refreshListing(); err != nil {
 		return fmt.Errorf("list %s: %w", u.store, err)

@@ -24,7 +24,7 @@ func checkHistoryTraces(traces []string) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %s. Mount its volumes or restore a backup. To start without its data, create a new "+
-		"cluster in another directory", ErrEarlierHistory, strings.Join(traces, "; "))
+		"cluster in another directory, with another archive", ErrEarlierHistory, strings.Join(traces, "; "))
 }
 
 // getBootstrapRecordPath returns the path of a file beside the cluster file, or "" without a cluster file.

@@ -108,7 +108,7 @@ func findMissingRanges(statuses []*replica.Status) (missing []catalog.OpRange) {
 func (s *ClusterStatus) checkMissingRanges(statuses []*replica.Status) {
 	if missing := findMissingRanges(statuses); len(missing) > 0 {
 		s.addProblem("No replica's archive or kept log holds %s, or the checkpoint before them. Put their files back "+
-			"or mount their volume. If they are gone for good, take a new backup and see 'packlog archive --help'.",
+			"or attach their store. If they are gone for good, take a new backup and see 'packlog archive --help'.",
 			missing[0])
 		return
 	}

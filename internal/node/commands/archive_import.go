@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
 
 func newArchiveImportCommand() *cobra.Command {
@@ -60,8 +61,8 @@ The exit status is 2 after either.`,
 
 func importArchives(command *cobra.Command, directories []string, url string) (isComplete bool, _ error) {
 	if id, err := storage.ReadStoreID(objectstore.Open(url)); id.IsZero() {
-		return false, cmp.Or(err, fmt.Errorf("it has no %s; mount its volume, or first start a replica with this store",
-			storage.StoreIDFileName))
+		return false, cmp.Or(err, fmt.Errorf("it has no %s; %s, or first start a replica with this store",
+			storage.StoreIDFileName, storeurl.GetAccessHint(url)))
 	}
 	histories, err := archive.ListHistories(append([]string{url}, directories...))
 	if err != nil {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -41,6 +42,9 @@ func (c *Cluster) GetArchiveDirectory(replicaIndex int) string {
 }
 
 func (c *Cluster) validateArchiveStores() error {
+	if storeurl.IsRemote(c.ArchiveDirectory) {
+		return errors.New("archive_directory is a URL, expected a path; put the URL into archive_stores")
+	}
 	if len(c.ArchiveStores) > MaxArchiveStoreCount {
 		return fmt.Errorf("archive_stores has %d elements, expected at most %d", len(c.ArchiveStores),
 			MaxArchiveStoreCount)

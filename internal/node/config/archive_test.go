@@ -30,3 +30,12 @@ func TestArchiveStoresAreResolvedAndValidated(t *testing.T) {
 		}
 	}
 }
+
+func TestArchiveDirectoryRefusesAURL(t *testing.T) {
+	cluster, err := NewLoopbackCluster(3, 0, DefaultBasePort)
+	require.NoError(t, err)
+	cluster.ArchiveDirectory = "s3://bucket/archive"
+	require.ErrorText(t, cluster.Validate(), "archive_stores")
+	_, err = cluster.ResolvePaths("/etc")
+	require.ErrorText(t, err, "archive_stores")
+}

@@ -43,7 +43,10 @@ func (c *Cluster) ResolvePaths(directory string) (*Cluster, error) {
 	}
 	resolved := *c
 	resolved.ArchiveStores = slices.Clone(c.ArchiveStores)
-	fields := []*string{&resolved.DataDirectory, &resolved.ArchiveDirectory, &resolved.CredentialsDirectory}
+	fields := []*string{&resolved.DataDirectory, &resolved.CredentialsDirectory}
+	if !storeurl.IsRemote(c.ArchiveDirectory) { // validateArchiveStores refuses a URL.
+		fields = append(fields, &resolved.ArchiveDirectory)
+	}
 	for index, url := range resolved.ArchiveStores {
 		if !storeurl.IsRemote(url) {
 			fields = append(fields, &resolved.ArchiveStores[index])

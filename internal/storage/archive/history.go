@@ -99,10 +99,19 @@ func (h *History) GetKeptFiles() []File {
 }
 
 // CheckConfiguration fails if the files record a hash of the application and the limits that is not among
-// expectedHashes. Those of version 0.3 and earlier record none.
-func (h *History) CheckConfiguration(expectedHashes ...uint64) (isRecorded bool, err error) {
+// expectedHashes. Those of version 0.3 and earlier record none. It returns a read failure unless another file has
+// a hash.
+func (h *History) CheckConfiguration(expectedHashes ...uint64) (isRecorded bool, readErr error) {
 	for _, file := range storage.FindBranchEnds(h.Files) {
 		origin, err := file.ReadOrigin(file.Store)
+		for _, other := range h.Files {
+			if IsReadFailure(err) && other.GetOps().Contains(file.LastKeptOp) {
+				origin, err = other.ReadOrigin(other.Store)
+			}
+		}
+		if IsReadFailure(err) {
+			readErr = err
+		}
 		if err != nil || origin.ReplicaCount == 0 {
 			continue
 		}
@@ -111,5 +120,8 @@ func (h *History) CheckConfiguration(expectedHashes ...uint64) (isRecorded bool,
 				"[limits], than the cluster file", storage.ErrIncompatible, h.ID)
 		}
 	}
-	return isRecorded, nil
+	if isRecorded {
+		return true, nil
+	}
+	return false, readErr
 }

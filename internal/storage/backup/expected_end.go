@@ -40,7 +40,7 @@ func ParseExpectedEnd(text string) (ExpectedEnd, error) {
 
 // checkHead fails unless the log up to head has every op that was logged through e.
 func (e ExpectedEnd) checkHead(head wire.PrepareHeader) error {
-	const remedy = "add the archive directories that have the later ops or, to accept their loss, lower " +
+	const remedy = "add the archives that have the later ops or, to accept their loss, lower " +
 		"--expect-through"
 	if head.Op < e.Op {
 		return fmt.Errorf("the log ends before the expected op %d; %s", e.Op, remedy)

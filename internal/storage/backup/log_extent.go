@@ -90,9 +90,9 @@ func (e logExtent) checkHasEvents(histories []*archive.History) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	cause := "files are missing, or are in another replica's or an earlier archive directory"
+	cause := "files are missing, or are in another replica's or an earlier archive"
 	if paths := e.findUnlistedPaths(histories); len(paths) > 0 {
-		cause = fmt.Sprintf("the archive directories %q are missing, empty or not given", paths)
+		cause = fmt.Sprintf("the archives %q are missing, empty or not given", paths)
 	}
 	return fmt.Errorf("the events of ops %d to %d are %w, and were not pruned: %s", missing[0].FirstOp,
 		missing[0].LastOp, storage.ErrNotRetained, cause)

@@ -145,9 +145,18 @@ func (p *PrunePlan) archiveCheckpoint() error {
 	for _, store := range p.history.Stores {
 		part := p.history.SelectStore(store.String())
 		bases := part.FindBases(p.checkpoint.Op+1, p.checkpoint.Op+1)
-		isIntact := func(base archive.Base) bool { return p.history.VerifyBase(base) == nil }
+		var readErr error
+		isIntact := func(base archive.Base) bool {
+			err := p.history.VerifyBase(base)
+			if archive.IsReadFailure(err) {
+				readErr = err
+			}
+			return err == nil
+		}
 		if len(part.Files) == 0 || slices.ContainsFunc(bases, isIntact) {
 			continue
+		} else if readErr != nil { // After an interrupted prune it may be the only base.
+			return fmt.Errorf("verify the checkpoint of op %d in %s: %w", p.checkpoint.Op, store, readErr)
 		}
 		base := archive.Base{Store: store, ArchivedCheckpoint: storage.ArchivedCheckpoint{
 			HistoryID: p.history.ID, Op: p.checkpoint.Op, LogOffset: p.checkpoint.Offset,
@@ -155,7 +164,7 @@ func (p *PrunePlan) archiveCheckpoint() error {
 		}}
 		err := cmp.Or(store.DeleteObject(base.GetName()), store.CreateObject(base.GetName(), p.copyCheckpoint))
 		if err == nil {
-			if err = p.history.VerifyBase(base); err != nil {
+			if err = p.history.VerifyBase(base); err != nil && !archive.IsReadFailure(err) {
 				_ = store.DeleteObject(base.GetName())
 			}
 		}

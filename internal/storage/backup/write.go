@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -203,6 +204,8 @@ func renameExclusively(oldPath, newPath string) error {
 func checkNewPath(path string) error {
 	if storeurl.IsRemote(path) {
 		return checkNewObject(path)
+	} else if strings.HasPrefix(path, "s3:") {
+		return errors.New("the URL is invalid, expected s3://BUCKET/NAME")
 	}
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w; a backup never overwrites a file", path, fs.ErrExist)

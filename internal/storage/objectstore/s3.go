@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -79,7 +80,10 @@ func (b *Bucket) ReadObject(name string, offset int64, size int) (data []byte, e
 			}
 			var buffer bytes.Buffer
 			buffer.Grow(min(max(int(aws.ToInt64(output.ContentLength)), 0), byteCount) + bytes.MinRead)
-			if _, err = buffer.ReadFrom(body); err == nil {
+			if _, err = buffer.ReadFrom(body); err == nil && buffer.Len() != size {
+				err = checkObjectEnd(ctx, client, input, output, offset+int64(buffer.Len()))
+			}
+			if err == nil {
 				data = buffer.Bytes()
 			}
 			isInterrupted = err != nil && ctx.Err() == nil
@@ -87,6 +91,28 @@ func (b *Bucket) ReadObject(name string, offset int64, size int) (data []byte, e
 		})
 	}
 	return data, err
+}
+
+// checkObjectEnd fails unless the object has endOffset bytes. The HTTP client cannot detect the truncation of a body
+// without Content-Length, and a caller would copy the truncated object, or replace it as corrupt.
+func checkObjectEnd(
+	ctx context.Context, client *s3.Client, input *s3.GetObjectInput, output *s3.GetObjectOutput, endOffset int64,
+) error {
+	_, sizeText, isRange := strings.Cut(aws.ToString(output.ContentRange), "/")
+	objectSize, err := strconv.ParseInt(sizeText, 10, 64)
+	if !isRange && output.ContentLength != nil {
+		objectSize = *output.ContentLength
+	} else if err != nil {
+		metadata, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: input.Bucket, Key: input.Key})
+		if err != nil {
+			return err
+		}
+		objectSize = aws.ToInt64(metadata.ContentLength)
+	}
+	if endOffset != objectSize {
+		return fmt.Errorf("the response ends at byte %d of %d", endOffset, objectSize)
+	}
+	return nil
 }
 
 // DeleteObject implements Store.
@@ -121,6 +147,8 @@ func (b *Bucket) ListEntries() (objectNames, subdirectoryNames []string, _ error
 			page, err := client.ListObjectsV2(ctx, input)
 			if err != nil {
 				return err
+			} else if page.IsTruncated == nil { // The SDK accepts an empty body, and any XML document.
+				return errors.New("the response is not an S3 listing")
 			}
 			keys, isTruncated = append(keys, decodeKeys(page)...), aws.ToBool(page.IsTruncated)
 			token := aws.ToString(page.NextContinuationToken)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -28,7 +29,7 @@ func TestS3Store(t *testing.T) {
 			storetest.CheckContract(t, store)
 		},
 		"multipart": checkMultipartUpload, "pagination": checkPagination, "retries": checkLostResponses,
-		"errors": checkErrors, "checksum": checkCorruptedUpload,
+		"errors": checkErrors, "checksum": checkCorruptedUpload, "truncation": checkTruncatedResponses,
 	} {
 		t.Run(name, func(t *testing.T) {
 			server.SetFault(nil)
@@ -98,6 +99,36 @@ func checkLostResponses(t *testing.T, server *s3test.Server, store objectstore.S
 	require.NoError(t, store.CreateObject("a", newContentWriter([]byte("content"))))
 	if data, err := store.ReadObject("a", 0, objectstore.WholeObject); err != nil || string(data) != "content" {
 		t.Errorf("the object is %q with error %v, expected content", data, err)
+	}
+}
+
+// checkTruncatedResponses omits Content-Length, so that the HTTP client cannot detect the truncation.
+func checkTruncatedResponses(t *testing.T, server *s3test.Server, store objectstore.Store) {
+	require.NoError(t, store.CreateObject("a", newContentWriter([]byte("content"))))
+	for _, maxBodySize := range []int64{0, 3, 1 << 20} {
+		server.SetFault(func(response http.ResponseWriter, request *http.Request, backend http.Handler) {
+			recorder := httptest.NewRecorder()
+			backend.ServeHTTP(recorder, request)
+			maps.Copy(response.Header(), recorder.Header())
+			if request.Method == http.MethodGet {
+				response.Header().Del("Content-Length")
+			}
+			response.WriteHeader(recorder.Code)
+			_ = http.NewResponseController(response).Flush()
+			_, _ = io.CopyN(response, recorder.Body, maxBodySize)
+		})
+		whole, wholeErr := store.ReadObject("a", 0, objectstore.WholeObject)
+		part, partErr := store.ReadObject("a", 1, 100)
+		_, listErr := store.ListObjects()
+		isTruncated := maxBodySize <= 3
+		for index, err := range []error{wholeErr, partErr, listErr} {
+			if (err != nil) != isTruncated || errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("call %d returned the error %v with maxBodySize=%d", index, err, maxBodySize)
+			}
+		}
+		if !isTruncated && (string(whole) != "content" || string(part) != "ontent") {
+			t.Errorf("the reads returned %q and %q, expected content and ontent", whole, part)
+		}
 	}
 }
 

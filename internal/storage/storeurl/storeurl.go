@@ -23,6 +23,14 @@ type S3 struct{ Bucket, Key, Endpoint, Region string }
 // IsRemote reports whether location is a URL, valid or not, and not a path.
 func IsRemote(location string) bool { return strings.Contains(location, "://") }
 
+// GetAccessHint returns what an operator does if location leads to another store than the expected one.
+func GetAccessHint(location string) string {
+	if IsRemote(location) {
+		return "check its endpoint, bucket and prefix"
+	}
+	return "mount its volume"
+}
+
 // ParseS3 returns errors that omit text, which may contain a secret.
 func ParseS3(text string) (S3, error) {
 	parsed, err := url.Parse(text)

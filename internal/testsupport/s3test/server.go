@@ -168,7 +168,7 @@ func RefuseUploads(response http.ResponseWriter, request *http.Request, backend 
 func ServeOtherBucket(response http.ResponseWriter, request *http.Request, backend http.Handler) {
 	switch {
 	case request.URL.Query().Has("list-type"):
-		fmt.Fprint(response, "<ListBucketResult></ListBucketResult>")
+		fmt.Fprint(response, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
 	case request.Method == http.MethodPut:
 		_, _ = io.Copy(io.Discard, request.Body)
 	default:
