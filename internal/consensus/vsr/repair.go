@@ -268,6 +268,14 @@ func (r *Replica) expireRepairRequests() {
 	}
 }
 
+// expireRequestsOfOldView keeps a lost response from delaying the first commit of a view by Limits.RepairTicks. After
+// a late response the requests stay, so repeated view changes do not lengthen the queue of a slow link.
+func (s *repairState) expireRequestsOfOldView() {
+	if len(s.requests) > 0 && s.backoffExponent == 0 {
+		s.requests, s.hasExpiredRequest = nil, true
+	}
+}
+
 func (r *Replica) handleRequestPrepares(request *wire.PeerMessage) {
 	respond := func(prepares []*wire.Prepare) {
 		response := r.NewMessage(wire.PeerRepairResponse)

@@ -60,6 +60,7 @@ func (r *Replica) enterView(view uint64) {
 	now, _ := r.host.GetTime()
 	cause := ViewChangeCause{Reason: reason, LongestPause: r.detector.GetLongestPause(now)}
 	r.viewChange = viewChangeState{startTick: r.tick, timeoutCount: timeoutCount, cause: cause}
+	r.repair.expireRequestsOfOldView()
 	if r.status != wire.StatusRecovering {
 		r.status = wire.StatusViewChange
 		r.poll = poll{}
