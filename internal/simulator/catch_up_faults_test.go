@@ -240,6 +240,36 @@ func TestMajorityPassesACorruptRecordAfterTheCheckpointOnlyByTrustState(t *testi
 	})
 }
 
+// The primary fails after its last backup has received a prepare, and before that backup knows of the commit.
+func TestFormerBackupWithAnUncommittedOpAcceptsTrustState(t *testing.T) {
+	t.Parallel()
+	runScript(t, newRepairParameters(), func(s *simulation) {
+		primary := s.findPrimary()
+		lagging, backup := s.getBackup(primary, 1), s.getBackup(primary, 2)
+		missedOp := lagging.core.GetHeadOp() + 10
+		lagging.stop(stopKill)
+		s.measureLongestWait(outageDuration)
+		s.waitForProgress()
+		s.network.filters = []messageFilter{func(receiver int, _ *wire.PeerMessage) (time.Duration, bool) {
+			return 0, receiver == primary.index
+		}}
+		s.clients[0].submit(s.workload.GenerateRequest(), 0)
+		s.runFor(20 * time.Millisecond)
+		primary.stop(stopPowerLoss)
+		s.network.filters = nil
+		if backup.core.GetHeadOp() == backup.core.GetStatus().CommitOp {
+			failf("expected %s to have an uncommitted op", backup.name)
+		}
+		backup.corruptRecord(missedOp)
+		lagging.start()
+		s.runFor(10 * time.Second)
+		requireNoError(backup.core.TrustState(), "trust the state")
+		s.waitForProgress()
+		s.startServers()
+		s.waitForConvergence()
+	})
+}
+
 // findStall starts node, and returns an error unless the cluster then commits an op.
 func (s *simulation) findStall(node *replicaNode) error {
 	opCount := len(s.oracle.log)

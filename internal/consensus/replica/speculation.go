@@ -8,7 +8,7 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 // that it has executed, so only a minority rolls back. See journal/2301-backups-execute-before-the-commit.md.
 
 // canSpeculate reports whether uncommitted prepares may execute. A view that has committed nothing is
-// too likely to fail, and Replica.TrustState needs a committed state.
+// too likely to fail, and Replica.TrustState needs a committed state to help a peer past a corrupt record or chunk.
 func (e *executionPipeline) canSpeculate() bool {
 	view, committed := e.protocol.GetView(), e.protocol.GetCommittedHeader()
 	if !e.limits.SpeculativeExecution || committed.View != view || len(e.checkpoints.damagedChunkIDs) > 0 {
@@ -17,7 +17,8 @@ func (e *executionPipeline) canSpeculate() bool {
 	if e.protocol.IsPrimary() {
 		return e.protocol.IsServing() && view != e.nonSpeculativeView
 	}
-	return hasSpeculationReports(committed) && e.checkpoints.targetOp == 0 && e.protocol.IsFollowingPrimary()
+	return hasSpeculationReports(committed) && e.checkpoints.targetOp == 0 && e.protocol.IsFollowingPrimary() &&
+		e.protocol.CanRepairMajorityFromMemory()
 }
 
 // hasSpeculationReports reports whether every replica that executes header reads a wire.SpeculationReport.

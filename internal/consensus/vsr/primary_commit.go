@@ -25,3 +25,15 @@ func (r *Replica) IsFollowingPrimary() bool {
 	now, _ := r.host.GetTime()
 	return r.detector.HasRecentEcho(r.GetPrimaryIndex(), now)
 }
+
+// CanRepairMajorityFromMemory reports whether a majority without the primary would need no record from the disk of this
+// backup. It counts each peer by its last message, however old.
+func (r *Replica) CanRepairMajorityFromMemory() bool {
+	backupCount := 1
+	for index, peer := range r.iteratePeers {
+		if index != r.GetPrimaryIndex() && peer.state.Durable.Op >= r.log.base.Op {
+			backupCount++
+		}
+	}
+	return backupCount >= r.getMajority()
+}
