@@ -125,6 +125,9 @@ func (l *Log) shouldRetireOldest(segmentBytes int64) bool {
 	if l.options.KeepsUnarchivedOps {
 		return !l.isAwaitingArchive()
 	}
+	if l.awaitsGapFill(l.segments[0]) && l.segments[0].lastOp >= l.findOldestOp() {
+		return l.diskLimitBytes != 0 && totalBytes > l.diskLimitBytes
+	}
 	return !l.hasUnarchivedOps(l.segments[0]) || !l.HasArchive() || l.mustSkipArchiving(totalBytes)
 }
 

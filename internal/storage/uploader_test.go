@@ -313,3 +313,25 @@ func BenchmarkParseArchiveName(b *testing.B) {
 		ParseArchiveName(name)
 	}
 }
+
+// A peer that has installed a checkpoint uploads the ops after it, and the store then fails.
+func TestLogKeepsTheOpsOfAGapInAFailingStore(t *testing.T) {
+	volume, prepares := vfs.NewMemoryFileSystem(testBlockSize, 1), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 40)
+	options := Options{SegmentSize: 4096, Archives: storetest.NewStores(volume)}
+	peer := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
+	require.NoError(t, peer.Log.Reset(prepares[29].PrepareHeader))
+	commitAndArchive(t, peer, prepares[30:])
+	volume.SetCapacity(volume.GetUsedBytes() + 1)
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
+	commitAndArchive(t, storage, prepares)
+	storage.Log.SetReclaimableOp(40)
+	storage.Log.runMaintenance()
+
+	volume.SetCapacity(0)
+	storage.Log.FlushArchive()
+	storage.Log.runMaintenance()
+	ranges, oldestOp := listArchivedRanges(t, volume), storage.Log.GetOldestOp()
+	if !slices.Equal(ranges, []catalog.OpRange{{FirstOp: 1, LastOp: 40}}) || oldestOp == 1 {
+		t.Fatalf("the store has %v and the log starts at op %d, expected all ops and a recycled log", ranges, oldestOp)
+	}
+}
