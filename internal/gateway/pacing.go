@@ -10,6 +10,8 @@ import (
 const (
 	// maxPackInterval keeps one slow round trip from delaying the packs after it.
 	maxPackInterval = 4 * time.Millisecond
+	// shortLinkInterval bounds the interval on a link of up to 2.5 ms.
+	shortLinkInterval = time.Millisecond
 	// maxLinkQueueingInterval lets 200 gateways stay within 8,000 packs per second.
 	maxLinkQueueingInterval = 25 * time.Millisecond
 	// roundTripWeight is the reciprocal of a sample's weight in the smoothed round-trip time.
@@ -41,9 +43,11 @@ func (p *packPacer) observeRoundTrip(roundTripTime time.Duration, primary wire.P
 // getLinkInterval keeps about one pack of this gateway on its link. If the packs of all gateways queue in front of
 // the primary, each interval grows by that wait, and so their total rate settles at what the network carries.
 // Distance is no queue, so it counts only up to maxPackInterval (journal/301-pack-interval.md).
+// Below maxPackInterval no long queue exists, so the interval falls twice as fast, down to shortLinkInterval.
 func (p *packPacer) getLinkInterval() time.Duration {
 	distanceTime := max(p.minLinkTime-maxPackInterval, 0)
-	return min(p.linkTime-distanceTime, maxLinkQueueingInterval)
+	interval := p.linkTime - distanceTime
+	return min(interval, max(2*interval-maxPackInterval, shortLinkInterval), maxLinkQueueingInterval)
 }
 
 // getOpenPackDueTime is the packing policy for a partly filled pack. It leaves at once if no pack

@@ -73,3 +73,17 @@ func TestUplinkSpacesItsPacksByTheLinkTimeWithFanOut(t *testing.T) {
 		requireEqual(t, "pack count", len(h.replicas[0].messages), expectedCount)
 	}
 }
+
+func TestOnlyAShortLinkCarriesSeveralPacks(t *testing.T) {
+	for linkTime, expected := range map[time.Duration]time.Duration{
+		400 * time.Microsecond: 400 * time.Microsecond, 2400 * time.Microsecond: time.Millisecond,
+		3 * time.Millisecond: 2 * time.Millisecond, 6 * time.Millisecond: 6 * time.Millisecond,
+	} {
+		var pacer packPacer
+		pacer.observeLinkTimes(1, 100*time.Microsecond)
+		pacer.observeLinkTimes(200, linkTime)
+		if interval := pacer.getLinkInterval().Round(time.Microsecond); interval != expected {
+			t.Errorf("the interval on a link of %s is %s, expected %s", linkTime, interval, expected)
+		}
+	}
+}
