@@ -101,8 +101,9 @@ func TestQuorumsOfRepeatedViewChangesServeWithoutARollback(t *testing.T) {
 				rollbackCount += backup.core.GetStatus().RollbackCount - previousCount
 			}
 			t.Logf("%d replicas: %d rollbacks of a backup, longest stall %v", replicaCount, rollbackCount, longestStall)
-			if timeout := time.Duration(p.replica.Protocol.ViewChangeTicks) * vsr.TickInterval; longestStall >= timeout {
-				failf("the longest stall is %v, expected less than the view change timeout of %v", longestStall, timeout)
+			timeout := time.Duration(p.replica.Protocol.ViewChangeTicks) * vsr.TickInterval
+			if longestStall >= timeout {
+				failf("the longest stall is %v, expected less than %v", longestStall, timeout)
 			}
 			if replicaCount == 3 && rollbackCount != 0 {
 				failf("the backups made %d rollbacks, expected 0", rollbackCount)
