@@ -329,10 +329,12 @@ func (c *cluster) getStatus() (status clusterStatus) {
 	return status
 }
 
-// isOnlyOverloaded reports whether each problem is a gateway whose requests wait for their turn.
+// isOnlyOverloaded reports whether each problem is a gateway whose requests wait for their turn. It checks
+// VoterCount too, because status reports a missing voter only if it has no other problem.
 func (s clusterStatus) isOnlyOverloaded() bool {
 	overloadCount := strings.Count(strings.Join(s.Problems, "\n"), "is overloaded, so requests wait")
-	return s.Health == "degraded" && overloadCount > 0 && overloadCount == len(s.Problems)
+	return s.Health == "degraded" && overloadCount > 0 && overloadCount == len(s.Problems) &&
+		s.VoterCount == len(s.Replicas)
 }
 
 // waitUntilHealthy returns the index of the primary. While the load runs, it accepts an overload, which a flood causes
