@@ -41,14 +41,11 @@ func assignIfSet[T any](target, source *T) {
 }
 
 // NewDefault returns a tour that is scaled to cpuCount cores, and whose times are compressed into 10 seconds.
-// With 32 cores or more it has the full 52 shows, 60,000 clients and 400,000 requests per second.
+// With 48 cores or more it has the full 52 shows, 60,000 clients and 400,000 requests per second.
 // Its criteria contain no timings, because they depend on the machine.
 func NewDefault(cpuCount int) *Workload {
 	const fullSizeCPUCount = 32
-	cpuCount = min(cpuCount, fullSizeCPUCount)
-	if cpuCount < fullSizeCPUCount {
-		cpuCount = max(1, cpuCount*2/3) // A smaller machine is usually a workstation with other work.
-	}
+	cpuCount = min(max(1, cpuCount*2/3), fullSizeCPUCount) // The machine usually has other work.
 	requestsPerS := float64(12_500 * cpuCount)
 	traffic := Traffic{
 		EventsPerRequest: map[string]float64{"1": 0.1, "2": 0.4, "3": 0.1, "4": 0.3, "6": 0.05, "8": 0.05},
