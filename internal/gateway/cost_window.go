@@ -30,6 +30,10 @@ const (
 	confirmationDivisor = 4
 	maxDrainDuration    = 300 * time.Millisecond
 
+	// minCostRate is the cost per second that the pipelining clients of a core get at any latency. Delays that vary
+	// without an overload hold the window at minWindowCost, which then admits only a few requests per long round trip.
+	minCostRate = 250_000
+
 	// minLightWindowCost applies once per localRoundTrip of latency, up to maxDistanceFactor times.
 	localRoundTrip    = 4 * time.Millisecond
 	maxDistanceFactor = 8
@@ -44,6 +48,8 @@ type costWindow struct {
 	distanceFactor int64
 	minLatency     time.Duration
 	minSync        time.Duration
+	// meanLatency is the moving average over about one round trip.
+	meanLatency time.Duration
 	// useTime is when a lane has last filled half of its limit.
 	useTime time.Duration
 	// hasQueue says that the last sample, at sampleTime, had a queueing delay in a used window.
@@ -73,6 +79,11 @@ func (w *costWindow) getSize() int64 {
 	return w.size
 }
 
+// getMinRateCost returns the cost in flight that sustains minCostRate.
+func (w *costWindow) getMinRateCost() int64 {
+	return min(int64(w.meanLatency/(time.Second/minCostRate)), idleWindowCost)
+}
+
 // discountSync returns the part of a pack's wire.PackTiming.Sync that does not count as latency.
 func (w *costWindow) discountSync(sync time.Duration) time.Duration {
 	if sync == 0 { // The pack has no timing.
@@ -87,6 +98,7 @@ func (w *costWindow) discountSync(sync time.Duration) time.Duration {
 // in flight, so the samples of one round trip have a total weight of 1.
 func (w *costWindow) observeLatency(now, admissionTime, latency time.Duration, roundFraction float64) {
 	w.baseLatency, w.confirmedBaseLatency = min(w.baseLatency, latency), min(w.confirmedBaseLatency, latency)
+	w.meanLatency += time.Duration(min(roundFraction, 1) * float64(latency-w.meanLatency))
 	if latency < w.minLatency {
 		w.minLatency, w.distanceFactor = latency, min(int64(latency/localRoundTrip)+1, maxDistanceFactor)
 	}

@@ -124,15 +124,17 @@ type scheduler struct {
 }
 
 func (s *scheduler) getLaneLimit(share *share, index laneIndex) int64 {
-	size := max(s.window.getSize(), s.minLaneLimit)
+	size, minLimit := max(s.window.getSize(), s.minLaneLimit), serialCostFactor*share.meanSerialCost
 	switch index {
 	case laneLight:
 		return max(size, minLightWindowCost*s.window.distanceFactor) * share.weight / credentials.DefaultWeight
 	case laneLightSubmissions:
 		size = max(size-minWindowCost, 0)*lightSubmissionFactor + s.minLaneLimit
 	default:
+		// The shares divide this rate, so that it overloads no primary however many they are.
+		minLimit = max(minLimit, s.window.getMinRateCost()/int64(max(len(s.activeShares), 1)))
 	}
-	return max(size*share.weight/credentials.DefaultWeight, serialCostFactor*share.meanSerialCost)
+	return max(size*share.weight/credentials.DefaultWeight, minLimit)
 }
 
 // sampleSerialCosts is called once per Options.MaintenanceInterval.

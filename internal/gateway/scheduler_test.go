@@ -212,6 +212,17 @@ func TestVariableLatencyStarvesNoPipelinedConnection(t *testing.T) {
 	requireWithin(t, "the latency", services[0].maxLatency, m.baseLatency, 2*m.baseLatency+m.syncInterval)
 }
 
+func TestSlowIdleClusterServesPipelinedConnections(t *testing.T) {
+	m := newLoadModel(t, 1, Options{Authenticator: policyAuthenticator{}})
+	m.requestDuration, m.syncInterval = time.Microsecond, 300*time.Millisecond
+	// Some requests of this client just precede a sync, which keeps the estimate of the base latency low.
+	m.addClients(0, "shop", 1, 1, 590*time.Millisecond)
+	services := m.addClients(0, "shop", 8, 64, 10*time.Millisecond)
+	m.runLoad(9 * time.Second)
+	m.runLoad(3 * time.Second)
+	requireWithin(t, "the served fraction", sumReplies(services)/2400, 0.95, 1.05)
+}
+
 func TestVariableSyncTimeLeavesCapacityUsable(t *testing.T) {
 	m := newLoadModel(t, 1, Options{Authenticator: policyAuthenticator{}})
 	m.requestDuration, m.syncInterval, m.reportsSync = 10*time.Microsecond, 10*time.Millisecond, true
