@@ -93,6 +93,13 @@ func TestPacksLoadTheReplicasDirectly(t *testing.T) {
 	}
 }
 
+func TestPackLinksOutlastAnIdlePhase(t *testing.T) {
+	t.Parallel()
+	w := loadShortTour(t)
+	w.Phases[0].DurationS, w.Phases[0].RequestsPerS = 4, 0.01
+	requirePass(t, Options{Workload: w, HasTLS: true, SendsPacks: true, ThreadCount: 2})
+}
+
 func TestGroupCredentialNeedsTLS(t *testing.T) {
 	t.Parallel()
 	w := loadScaledWorkload(t, "trickle", 0.1, 100)

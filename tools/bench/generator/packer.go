@@ -17,10 +17,12 @@ const (
 	packInterval = 500 * time.Microsecond
 	// replyLookahead is the number of replies by which their events are loaded in advance.
 	replyLookahead = 4
+
+	linkKeepAliveInterval = 500 * time.Millisecond
 )
 
 // packer takes the role of a gateway for one stream: it sends packs straight to the replicas. It follows a view
-// change, but the loss of a link fails the stream.
+// change, but a failed dial fails the stream.
 type packer struct {
 	stream  *stream
 	lastID  multibatch.PackID
@@ -57,6 +59,8 @@ type replicaLink struct {
 	packer       *packer
 	conn         *eventloop.Conn
 	replicaIndex int
+	// hasStatus says that conn has received a wire.GatewayStatus.
+	hasStatus bool
 }
 
 func (s *stream) startPacker() {
@@ -65,18 +69,37 @@ func (s *stream) startPacker() {
 		stream: s, lastID: multibatch.PackID{Gateway: s.idRandom.Uint64()}, open: &pack{},
 		builder: multibatch.NewPackBuilder(int(cluster.Gateway.MaxPackBytes)),
 	}
-	for index, replica := range cluster.Replicas {
+	for index := range cluster.Replicas {
 		l := &replicaLink{packer: s.packer, replicaIndex: index}
-		l.conn = s.loop.Dial(replica.PeerAddress, eventloop.DialOptions{
-			SocketOptions: eventloop.SocketOptions{IsNodeLink: true},
-			TLS:           s.environment.NodeCredentials.NewPeerDialerTLSConfig(index),
-		}, l)
-		l.conn.Write(wire.AppendLinkHello(nil, wire.LinkHello{
-			ClusterID: cluster.ClusterID, Sender: s.packer.lastID.Gateway, Kind: wire.LinkGateway, Target: uint8(index),
-			Versions: wire.GetSupportedLinkVersions(), ConfigurationHash: cluster.Application.ComputeHash(),
-		}))
+		l.dialReplica()
 		s.packer.links = append(s.packer.links, l)
 	}
+	s.loop.ScheduleAfter(linkKeepAliveInterval, s.packer.sendKeepAlives)
+}
+
+func (l *replicaLink) dialReplica() {
+	s, cluster := l.packer.stream, l.packer.stream.environment.Cluster
+	l.hasStatus = false
+	l.conn = s.loop.Dial(cluster.Replicas[l.replicaIndex].PeerAddress, eventloop.DialOptions{
+		SocketOptions: eventloop.SocketOptions{IsNodeLink: true},
+		TLS:           s.environment.NodeCredentials.NewPeerDialerTLSConfig(l.replicaIndex),
+	}, l)
+	l.conn.Write(wire.AppendLinkHello(nil, wire.LinkHello{
+		ClusterID: cluster.ClusterID, Sender: l.packer.lastID.Gateway,
+		Kind: wire.LinkGateway, Target: uint8(l.replicaIndex),
+		Versions: wire.GetSupportedLinkVersions(), ConfigurationHash: cluster.Application.ComputeHash(),
+	}))
+}
+
+// sendKeepAlives repeats until the stream has finished. A replica closes a silent link.
+func (p *packer) sendKeepAlives() {
+	if p.stream.isFinished {
+		return
+	}
+	for _, l := range p.links {
+		l.conn.Write(wire.AppendLinkFrameHeader(nil, wire.LinkFrameKeepAlive, 0))
+	}
+	p.stream.loop.ScheduleAfter(linkKeepAliveInterval, p.sendKeepAlives)
 }
 
 func (p *packer) addBatch(batch multibatch.Batch, sender packedBatch) {
@@ -191,6 +214,7 @@ func (l *replicaLink) handleFrame(frame wire.LinkFrame) error {
 		return l.packer.handleResultPack(frame.Payload)
 	case wire.LinkFrameStatus:
 		status, err := wire.ParseGatewayStatus(frame.Payload)
+		l.hasStatus = true
 		l.packer.handleStatus(l, status)
 		return err
 	case wire.LinkFrameRefusal:
@@ -212,6 +236,7 @@ func (l *replicaLink) HandleData(conn *eventloop.Conn, data []byte) (consumedCou
 			err = l.handleFrame(frame)
 		}
 		if err != nil {
+			l.hasStatus = false // A protocol error fails the stream.
 			conn.CloseWithReason(err)
 		}
 		if err != nil || size == 0 {
@@ -223,7 +248,14 @@ func (l *replicaLink) HandleData(conn *eventloop.Conn, data []byte) (consumedCou
 
 // HandleClose implements eventloop.Handler.
 func (l *replicaLink) HandleClose(_ *eventloop.Conn, reason error) {
-	if s := l.packer.stream; !s.isFinished && !errors.Is(reason, eventloop.ErrLoopStopped) {
+	switch s := l.packer.stream; {
+	case s.isFinished || errors.Is(reason, eventloop.ErrLoopStopped):
+	case l.hasStatus:
+		if l.packer.primary == l {
+			l.packer.primary = nil
+		}
+		l.dialReplica()
+	default:
 		s.fail(fmt.Errorf("the link to replica %d has closed: %w", l.replicaIndex, reason))
 	}
 }
