@@ -48,7 +48,7 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Run an on-sale, check every answer and print the figures",
 		Long: "Starts a temporary local cluster, offers open-loop load, checks every answer and cleans up.\n" +
-			"With no flags it sizes itself to the machine and takes about 20 s on 2 cores and 50 s on 32.\n" +
+			"With no flags it sizes itself to the machine and takes about 20 s on 2 cores and 40 s on 32.\n" +
 			"The exit status is 0 only if there is no violation and every criterion holds.\n" +
 			"See docs/reference/benchmark.md.",
 		Example: "  packlog bench\n  packlog bench --workload workloads/on_sale.json --report on_sale.html\n" +
