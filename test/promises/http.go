@@ -246,7 +246,7 @@ func (c *httpCaller) reuseKey(ctx context.Context, original *request) {
 		return
 	}
 	replay := c.postRequest(ctx, key, original.Events, false)
-	if replay.Outcome == outcomeUnclassified {
+	if replay.Outcome == outcomeUnclassified || replay.IsForbidden {
 		c.addFailure(fmt.Errorf("repetition of %v: %s", original, replay.Error))
 	}
 	isFirst := original.ReplayedResults == nil && original.ReplayedPositions == nil
