@@ -29,9 +29,9 @@ separate machines, and the brief's full load.
 
 ## Review of the harness changes
 
-An independent review found three weaker checks. A 403 for a repeated key passed unnoticed, and fails again. Two remain:
+An independent review found three weaker checks, and all are strict again: a 403 for a repeated key fails, the wait for a healthy cluster accepts an overload
+only during a flood, and the credential of an expiry must be that of an earlier hold that found its reservation empty. The added load was halved after timeouts
+with the race detector, before the window's least rate was fixed, and is back at its full rate.
 
-- The wait for a healthy cluster accepts an overload during any load, and not only during a flood.
-- The credential of an expiry may be that of any hold of its reservation, whatever their order.
-
-The added load was also halved after timeouts with the race detector, before the window's least rate was fixed. The full load has not been tried since.
+The check of a cached read's sequence looked only at the two requests next to its offset. If their outcomes were unknown, it checked nothing, so the test that
+corrupts a sequence failed in some runs. It now takes the nearest requests that have results.

@@ -44,7 +44,7 @@ type cluster struct {
 	nodes       []*node
 	stopProxies context.CancelFunc
 	volumes     []string
-	isUnderLoad bool
+	isFlooded   bool
 	err         error
 	// totalRollbackCount omits the rollbacks of a process that was killed before a status showed them.
 	totalRollbackCount uint64
@@ -337,8 +337,7 @@ func (s clusterStatus) isOnlyOverloaded() bool {
 		s.VoterCount == len(s.Replicas)
 }
 
-// waitUntilHealthy returns the index of the primary. While the load runs, it accepts an overload, which a flood causes
-// on purpose.
+// waitUntilHealthy returns the index of the primary. During a flood, it accepts an overload.
 func (c *cluster) waitUntilHealthy() int {
 	var status clusterStatus
 	lastLogTime := time.Now()
@@ -349,7 +348,7 @@ func (c *cluster) waitUntilHealthy() int {
 			lastLogTime = time.Now()
 		}
 		c.verifyProcesses()
-		return status.Health == "healthy" || c.isUnderLoad && status.isOnlyOverloaded() || c.err != nil
+		return status.Health == "healthy" || c.isFlooded && status.isOnlyOverloaded() || c.err != nil
 	})
 	if err != nil {
 		c.setError(errors.Join(err, os.WriteFile(c.getPath("status.json"), status.text, 0o600)))

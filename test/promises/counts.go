@@ -21,7 +21,7 @@ type countsRead struct {
 func (w *workload) readReplicaState(ctx context.Context, events *generator) {
 	caller := w.newHTTPCaller(events)
 	defer caller.transport.CloseIdleConnections()
-	for len(w.endpoints.Load().httpURLs) > 0 && sleepFor(ctx, 100*time.Millisecond) {
+	for len(w.endpoints.Load().httpURLs) > 0 && sleepFor(ctx, 50*time.Millisecond) {
 		caller.readCounts(ctx)
 		caller.readReservations(ctx)
 	}

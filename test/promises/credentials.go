@@ -17,7 +17,7 @@ const (
 
 // startRestrictedClients adds the credentials whose requests are refused, and starts their clients.
 func (f *injector) startRestrictedClients() {
-	f.startCredentialClients(limitedCredential, "--max-rate", "50")
+	f.startCredentialClients(limitedCredential, "--max-rate", "100")
 	if !f.load.isEventLog {
 		f.startCredentialClients(scopedCredential, "--operations", "hold,confirm,release",
 			"--shows", fmt.Sprint(f.load.getVenueShow()))
@@ -48,30 +48,42 @@ func (f *injector) startCredentialClients(name string, flags ...string) {
 // verifyChangeNames requires each change to name its sender and its class. An expiry and a snapshot name the creator
 // of the reservation, which the target of a transfer inherits.
 func (c *checker) verifyChangeNames() {
-	// A reservation that has lost its seats may be created again, so the sender of any of its holds is accepted. In the
-	// venue there is only one.
-	creators := map[reservation.ID][]string{}
 	for _, executed := range c.executions {
-		sender := cmp.Or(executed.Credential, c.DefaultCredential)
 		for _, change := range executed.changes {
-			c.compareNames(change, sender)
-			id := change.Event.ReservationID
-			if change.Event.Operation == reservation.OperationTransfer {
-				creators[change.Event.TargetReservationID] = slices.Clone(creators[id])
-			} else if change.Event.Operation.IsHold() && change.Event.Section != markerSection {
-				creators[id] = append(creators[id], sender)
-			}
+			c.compareNames(change, cmp.Or(executed.Credential, c.DefaultCredential))
 		}
 	}
-	for _, change := range c.Feed {
-		if change.State == reservation.SeatExpired {
-			c.compareNames(change, creators[change.Event.ReservationID]...)
-		}
-	}
+	// A hold can have created its reservation only if that had no seats.
+	creators, seatCounts := map[reservation.ID][]string{}, map[reservation.ID]int{}
+	snapshots := map[int][]snapshot{}
 	for _, taken := range c.Snapshots {
-		for _, change := range taken.Seats {
-			if compareOffsets(taken.Next, c.FeedEnd) <= 0 {
-				c.compareNames(change, creators[change.Event.ReservationID]...)
+		if compareOffsets(taken.Next, c.FeedEnd) <= 0 {
+			changeCount := c.findFeedIndex(taken.Next)
+			snapshots[changeCount] = append(snapshots[changeCount], taken)
+		}
+	}
+	for index, change := range c.Feed {
+		id, targetID := change.Event.ReservationID, change.Event.TargetReservationID
+		switch {
+		case change.Event.Section == markerSection:
+		case change.State == reservation.SeatExpired:
+			c.compareNames(change, creators[id]...)
+			seatCounts[id]--
+		case change.State == reservation.SeatFree:
+			seatCounts[id]--
+		case change.Event.Operation == reservation.OperationTransfer:
+			creators[targetID] = slices.Clone(creators[id])
+			seatCounts[id]--
+			seatCounts[targetID]++
+		case change.Event.Operation.IsHold():
+			if seatCounts[id] == 0 {
+				creators[id] = append(creators[id], change.Credential)
+			}
+			seatCounts[id]++
+		}
+		for _, taken := range snapshots[index+1] {
+			for _, seat := range taken.Seats {
+				c.compareNames(seat, creators[seat.Event.ReservationID]...)
 			}
 		}
 	}

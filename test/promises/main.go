@@ -215,7 +215,6 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 		return nil, err
 	}
 	load.updateRecord(func(history *record) { history.StartsEmpty = true })
-	nodes.isUnderLoad = true
 	f := &injector{cluster: nodes, load: load, random: rand.New(rand.NewPCG(settings.seed, 0))}
 	if settings.usesTLS {
 		f.startRestrictedClients()
@@ -243,7 +242,6 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 		log.Print(f.err)
 	}
 	history := load.finishRun(ctx)
-	nodes.isUnderLoad = false
 	if f.err == nil {
 		f.waitUntilHealthy()
 	}

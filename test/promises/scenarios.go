@@ -202,7 +202,9 @@ func (f *injector) floodWithHolds(
 			}
 		})
 	}
+	f.isFlooded = true
 	action()
+	f.isFlooded = false
 	residentBytes := f.getPeakResidentBytes()
 	cancel()
 	flooders.Wait()

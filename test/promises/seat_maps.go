@@ -125,21 +125,29 @@ func (c *checker) verifyCachedReads() {
 			earliestEnds[index] = min(earliestEnds[index], executed.End)
 		}
 	}
+	// A request with an unknown outcome has no results, and so no sequence.
+	answered := slices.DeleteFunc(slices.Clone(c.executions), func(executed execution) bool {
+		return len(executed.Results) == 0
+	})
 	for _, read := range c.getCachedReads() {
-		firstMissing := sort.Search(len(c.executions), func(index int) bool {
-			return compareOffsets(c.executions[index].changes[0].Offset, read.next) >= 0
-		})
-		age := read.start - earliestEnds[firstMissing]
+		age := read.start - earliestEnds[countExecutionsBefore(c.executions, read.next)]
 		if age.Milliseconds() > min(int64(read.maxStalenessMs), maxStaleness.Milliseconds()) {
 			c.addViolation(read.check, "the read before %s, requested at %v, lacks a write acknowledged %v earlier",
 				read.next, read.start, age)
 		}
-		for index := max(0, firstMissing-1); index < min(firstMissing+1, len(c.executions)); index++ {
-			results := c.executions[index].Results
-			if len(results) > 0 && (int32(results[0].Sequence-read.sequence) < 0) != (index < firstMissing) {
+		firstMissing := countExecutionsBefore(answered, read.next)
+		for index := max(0, firstMissing-1); index < min(firstMissing+1, len(answered)); index++ {
+			sequence := answered[index].Results[0].Sequence
+			if (int32(sequence-read.sequence) < 0) != (index < firstMissing) {
 				c.addViolation(read.check, "the read before %s has sequence %d, and the request at %s has %d",
-					read.next, read.sequence, c.executions[index].changes[0].Offset, results[0].Sequence)
+					read.next, read.sequence, answered[index].changes[0].Offset, sequence)
 			}
 		}
 	}
+}
+
+func countExecutionsBefore(executions []execution, offset client.Offset) int {
+	return sort.Search(len(executions), func(index int) bool {
+		return compareOffsets(executions[index].changes[0].Offset, offset) >= 0
+	})
 }

@@ -20,7 +20,7 @@ const (
 	venueRowLength    = 8
 	venueSeatCount    = 2 * venueRowLength // Per section.
 	// venueRequestRate is in requests per second and client.
-	venueRequestRate = 25
+	venueRequestRate = 50
 )
 
 // priceLevels are in the order of their creation.
