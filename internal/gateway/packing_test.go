@@ -223,7 +223,7 @@ func TestFanOutSkipsLaggingSilentAndBackloggedBackups(t *testing.T) {
 	h := newHarness(t, Options{})
 	client := h.openSession("")
 	h.setStatus(0, wire.GatewayStatus{IsPrimary: true, FanOut: true, WindowBytes: 1 << 20})
-	requireFanOutMask := func(expected uint8) {
+	requireFanOutMask := func(expected wire.MemberSet) {
 		t.Helper()
 		client.sendRequests(1, 1)
 		h.poll()

@@ -144,7 +144,7 @@ func (u *Uplink) getWindowSize() int {
 // transmission is preceded by a copy to each backup that is responsive, current and not backlogged.
 func (u *Uplink) transmitPack(data []byte, mix wire.TrafficMix, isFirstTransmission bool) {
 	primary := &u.replicas[u.primaryIndex]
-	var fanOutMask uint8
+	var fanOutMask wire.MemberSet
 	if primary.status.FanOut && isFirstTransmission && !u.forwarding.isActive {
 		for index := range u.options.ReplicaCount {
 			backup := &u.replicas[index]

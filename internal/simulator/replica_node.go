@@ -124,17 +124,17 @@ func (n *replicaNode) openCore() (err error) {
 		return err
 	}
 	config := replica.Config{
-		Index:            n.index,
-		ReplicaCount:     len(n.replicas),
-		Limits:           parameters.replica,
-		Random:           rand.New(rand.NewPCG(n.random.Uint64(), 0)),
-		Logger:           n.newLogger(),
-		Buffers:          &n.buffers,
-		BootID:           n.bootID,
-		Storage:          n.storage,
-		Watermark:        &n.watermark,
-		SpoolFile:        n.newSpoolFile(),
-		ObserveExecution: n.observeExecution,
+		Index:             n.index,
+		InitialMembership: wire.NewMembership(len(n.replicas)),
+		Limits:            parameters.replica,
+		Random:            rand.New(rand.NewPCG(n.random.Uint64(), 0)),
+		Logger:            n.newLogger(),
+		Buffers:           &n.buffers,
+		BootID:            n.bootID,
+		Storage:           n.storage,
+		Watermark:         &n.watermark,
+		SpoolFile:         n.newSpoolFile(),
+		ObserveExecution:  n.observeExecution,
 	}
 	config.Limits.Protocol.RulesVersions.Max = n.getMaxRulesVersion()
 	state := n.newState()

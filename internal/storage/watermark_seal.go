@@ -1,11 +1,15 @@
 package storage
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
 
 // SealedWatermark is the watermark at a graceful stop. It verifies a disk only as the seal on that disk would.
 type SealedWatermark struct {
 	Watermark
-	WitnessMask uint8
+	WitnessMask wire.MemberSet
 	// Claim is the generation of the start from that seal, or 0.
 	Claim uint64
 }
@@ -39,8 +43,9 @@ func (s *MappedWatermarkStore) LoadSeal() (SealedWatermark, bool) {
 		return SealedWatermark{}, false
 	}
 	fields := s.getSealFields(slotNumber)
-	seal := SealedWatermark{Watermark: watermark, WitnessMask: fields[8], Claim: binary.LittleEndian.Uint64(fields)}
-	return seal, seal.WitnessMask != 0 && fields[9] == ^seal.WitnessMask
+	seal := SealedWatermark{Watermark: watermark, Claim: binary.LittleEndian.Uint64(fields)}
+	seal.WitnessMask = wire.MemberSet(fields[8])
+	return seal, seal.WitnessMask != 0 && fields[9] == ^fields[8]
 }
 
 // StoreSeal implements WatermarkStore. It is atomic, as Store is.
@@ -48,6 +53,6 @@ func (s *MappedWatermarkStore) StoreSeal(seal SealedWatermark) {
 	slotNumber := s.fillFreeSlot(seal.Watermark)
 	fields := s.getSealFields(slotNumber)
 	binary.LittleEndian.PutUint64(fields, seal.Claim)
-	fields[8], fields[9] = seal.WitnessMask, ^seal.WitnessMask
+	fields[8], fields[9] = byte(seal.WitnessMask), ^byte(seal.WitnessMask)
 	s.getSelector().Store(slotNumber + sealSelectorIncrement)
 }

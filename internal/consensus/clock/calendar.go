@@ -27,15 +27,16 @@ func (b wallBounds) getSkew(calendarTime int64) time.Duration {
 }
 
 func (c *Clock) getWallBounds(monotonic time.Duration, wall int64) (_ wallBounds, hasLiveMajority bool) {
-	clocks := append(make([]int64, 0, wire.MaxReplicaCount), wall)
-	for peer := range c.iterateLivePeers {
+	clocks := append(make([]int64, 0, wire.MaxMemberCount), wall)
+	for peer := range c.iterateLiveVoters {
 		clocks = append(clocks, peer.wallOffset+int64(monotonic))
 	}
-	if len(clocks) < c.getMajority() {
+	if len(clocks) < c.config.Membership.GetMajority() {
 		return wallBounds{}, false
 	}
 	slices.Sort(clocks)
-	return wallBounds{lower: clocks[len(clocks)-c.getMajority()], upper: clocks[c.getMajority()-1]}, true
+	majority := c.config.Membership.GetMajority()
+	return wallBounds{lower: clocks[len(clocks)-majority], upper: clocks[majority-1]}, true
 }
 
 // GetClockSkew returns how far the wall clocks of a majority are ahead of the calendar time that offset
@@ -80,17 +81,17 @@ func (c *Clock) updateWallClockLead() {
 
 // getMaxUpperBound returns wallBounds.upper for the longest possible delay of each peer's last message.
 func (c *Clock) getMaxUpperBound(monotonic time.Duration, wall int64) int64 {
-	clocks := append(make([]int64, 0, wire.MaxReplicaCount), wall)
-	for peer := range c.iterateLivePeers {
+	clocks := append(make([]int64, 0, wire.MaxMemberCount), wall)
+	for peer := range c.iterateLiveVoters {
 		if peer.hasRoundTrip {
 			clocks = append(clocks, peer.wallOffset+int64(monotonic)+peer.roundTrip)
 		}
 	}
-	if len(clocks) < c.getMajority() {
+	if len(clocks) < c.config.Membership.GetMajority() {
 		return math.MaxInt64
 	}
 	slices.Sort(clocks)
-	return clocks[c.getMajority()-1]
+	return clocks[c.config.Membership.GetMajority()-1]
 }
 
 // CorrectCalendarTime makes the primary's next prepare set calendar time to the wall clocks of a majority.

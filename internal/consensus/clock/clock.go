@@ -20,7 +20,9 @@ const withheldEstimate = -1
 
 // Config is everything that a Clock depends on.
 type Config struct {
-	Index, ReplicaCount int
+	Index int
+	// Membership belongs to the caller, which may change it between calls.
+	Membership *wire.Membership
 	// FailureTicks is the silence after which a peer is no longer live.
 	FailureTicks int
 	// BootID identifies the monotonic clock of GetTime across restarts. 0 says that the clock is new.
@@ -42,8 +44,8 @@ type Clock struct {
 	// startTime is the monotonic time of New.
 	startTime time.Duration
 	estimate
-	peers        [wire.MaxReplicaCount]peerClocks
-	sampleBuffer [wire.MaxReplicaCount]*rateSample
+	peers        [wire.MaxMemberCount]peerClocks
+	sampleBuffer [wire.MaxMemberCount]*rateSample
 }
 
 // estimate is replaced as a whole when the replica starts a view or follows a primary.
@@ -159,8 +161,8 @@ func (c *Clock) ObserveMessage(index int, state *wire.ReplicaState, now time.Dur
 		c.correctRate(now)
 		c.confirmInterval()
 	}
-	if state.Status == wire.StatusNormal && c.isPrimaryOfView(index, state.View) && c.hasShortRoundTrip(peer) &&
-		state.TimeView == state.View && state.TimeView >= max(c.view, 1) {
+	if state.Status == wire.StatusNormal && index == c.config.Membership.GetPrimary(state.View) &&
+		c.hasShortRoundTrip(peer) && state.TimeView == state.View && state.TimeView >= max(c.view, 1) {
 		c.followPrimary(state.View, peer.estimateOffset, peer.estimateOffset+peer.roundTrip)
 	}
 }
@@ -189,18 +191,12 @@ func (c *Clock) adoptEstimate(next estimate) {
 	c.estimate = next
 }
 
-func (c *Clock) iterateLivePeers(yield func(*peerClocks) bool) {
-	for index := range c.config.ReplicaCount {
+func (c *Clock) iterateLiveVoters(yield func(*peerClocks) bool) {
+	for index := range c.config.Membership.Voters.IterateSlots {
 		if c.config.IsPeerLive(index) && !yield(&c.peers[index]) {
 			return
 		}
 	}
 }
-
-func (c *Clock) isPrimaryOfView(index int, view uint64) bool {
-	return uint64(index) == view%uint64(c.config.ReplicaCount)
-}
-
-func (c *Clock) getMajority() int { return c.config.ReplicaCount/2 + 1 }
 
 func clamp(value, low, high int64) int64 { return min(max(value, low), high) }

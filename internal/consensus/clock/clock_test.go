@@ -22,7 +22,7 @@ type testReplica struct {
 func newTestReplica(t *testing.T, elapsed time.Duration) *testReplica {
 	r := &testReplica{t: t, elapsed: elapsed}
 	r.Clock = New(Config{
-		ReplicaCount: 3, FailureTicks: 28, BootID: 1,
+		Membership: new(wire.NewMembership(3)), FailureTicks: 28, BootID: 1,
 		GetTime:    func() (time.Duration, int64) { return r.elapsed, r.getTrueTime() + int64(r.wallError) },
 		IsPeerLive: func(index int) bool { return index != 0 },
 	})

@@ -37,7 +37,7 @@ func (c *Clock) recordJump(monotonic time.Duration, isPrimary bool) {
 	interval := int64(monotonic - c.readTime)
 	c.readTime = max(c.readTime, monotonic)
 	c.isJumpRecorded = c.isJumpRecorded || isPrimary && c.HasJumped(monotonic)
-	if interval <= int64(maxUncheckedInterval) || c.config.ReplicaCount == 1 {
+	if interval <= int64(maxUncheckedInterval) || c.config.Membership.Voters.GetCount() == 1 {
 		return
 	}
 	c.unconfirmedInterval += interval
@@ -53,14 +53,14 @@ func (c *Clock) recordJump(monotonic time.Duration, isPrimary bool) {
 // confirmInterval clears unconfirmedInterval if the clocks of a majority have advanced through it.
 func (c *Clock) confirmInterval() {
 	confirmationCount := 1
-	for peer := range c.iterateLivePeers {
+	for peer := range c.iterateLiveVoters {
 		// A round trip that spans a jump includes it, and would confirm it.
 		excludesJump := peer.rate.echoTime >= c.intervalEndTime || peer.rate.uncertainty < c.unconfirmedInterval/2
 		if c.hasRateSample(peer) && excludesJump && peer.rate.lead >= -maxRateLead {
 			confirmationCount++
 		}
 	}
-	if confirmationCount >= c.getMajority() {
+	if confirmationCount >= c.config.Membership.GetMajority() {
 		c.unconfirmedInterval = 0
 	}
 }

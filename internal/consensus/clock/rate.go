@@ -94,12 +94,12 @@ func (c *Clock) sampleRate(peer *peerClocks, state *wire.ReplicaState, now time.
 // A sample shows a fault of the local clock only after its round trip.
 func (c *Clock) appendRateSamples(samples []*rateSample) []*rateSample {
 	for _, hasShortRoundTrip := range [...]bool{true, false} {
-		for peer := range c.iterateLivePeers {
+		for peer := range c.iterateLiveVoters {
 			if c.hasRateSample(peer) && c.hasShortRoundTrip(peer) == hasShortRoundTrip {
 				samples = append(samples, &peer.rate)
 			}
 		}
-		if 1+len(samples) >= c.getMajority() {
+		if 1+len(samples) >= c.config.Membership.GetMajority() {
 			break
 		}
 	}
@@ -109,10 +109,10 @@ func (c *Clock) appendRateSamples(samples []*rateSample) []*rateSample {
 // correctRate makes logged time advance as far as the monotonic clocks of a majority have.
 func (c *Clock) correctRate(now time.Duration) {
 	samples := c.appendRateSamples(c.sampleBuffer[:0])
-	if 1+len(samples) < c.getMajority() {
+	if 1+len(samples) < c.config.Membership.GetMajority() {
 		return
 	}
-	leads := make([]int64, 1, wire.MaxReplicaCount)
+	leads := make([]int64, 1, wire.MaxMemberCount)
 	for _, sample := range samples {
 		if sample.lead > maxRateLead { // It has yet to show a jump that was corrected, and must not undo that.
 			leads = append(leads, 0)
@@ -121,7 +121,7 @@ func (c *Clock) correctRate(now time.Duration) {
 		}
 	}
 	slices.Sort(leads)
-	correction := leads[len(leads)-c.getMajority()]
+	correction := leads[len(leads)-c.config.Membership.GetMajority()]
 	c.offset += correction
 	c.unconfirmedInterval = clamp(c.unconfirmedInterval+correction, 0, c.unconfirmedInterval)
 	c.subtractFromLeads(correction)
@@ -129,7 +129,7 @@ func (c *Clock) correctRate(now time.Duration) {
 }
 
 func (c *Clock) subtractFromLeads(correction int64) {
-	for index := range c.config.ReplicaCount {
+	for index := range c.peers {
 		c.peers[index].rate.addLead(-correction)
 	}
 }
@@ -141,7 +141,7 @@ func (c *Clock) discardExcessLeads(samples []*rateSample, now time.Duration) {
 	for _, sample := range samples {
 		minEchoTime = min(minEchoTime, sample.echoTime)
 	}
-	for peer := range c.iterateLivePeers {
+	for peer := range c.iterateLiveVoters {
 		if sample := &peer.rate; c.hasRateSample(peer) && min(minEchoTime, sample.echoTime) >= sample.excessTime {
 			excess := sample.lead - clamp(sample.lead, -maxRateLead, maxRateLead)
 			discarded := clamp(sample.excessLead, min(excess, 0), max(excess, 0))

@@ -29,7 +29,7 @@ func (c *Clock) measureRestartDrift(
 	if wallDrift < minDrift-maxRebootError {
 		drift = 0 // That wall clock has stepped back, so only the local clock has measured the interval.
 	}
-	hasOtherMajority := 1+len(c.appendRateSamples(c.sampleBuffer[:0])) >= c.getMajority()
+	hasOtherMajority := 1+len(c.appendRateSamples(c.sampleBuffer[:0])) >= c.config.Membership.GetMajority()
 	canAwaitOthers := state.Status == wire.StatusRecovering && (drift < -maxRateLead || wallDrift < minDrift)
 	return drift, c.unconfirmedInterval > 0 && (hasOtherMajority || canAwaitOthers)
 }

@@ -20,7 +20,8 @@ const (
 // share a boot ID but not an uptime, so wallGap must match gap within maxGapError. A stepped wall clock is accepted
 // only if watermarkView shows that head was written on this machine.
 func (c *Clock) RestoreEstimate(head *wire.PrepareHeader, watermarkView uint64, hasUncommittedGap bool) {
-	if head.BootID == 0 || head.BootID != c.config.BootID || !c.isPrimaryOfView(c.config.Index, head.View) {
+	if head.BootID == 0 || head.BootID != c.config.BootID ||
+		c.config.Index != c.config.Membership.GetPrimary(head.View) {
 		return
 	}
 	monotonic, wall := c.config.GetTime()
@@ -51,14 +52,15 @@ func (c *Clock) HasPreciseStart(head *wire.PrepareHeader, commitView uint64) boo
 	monotonic, _ := c.config.GetTime()
 	c.recordJump(monotonic, false)
 	preciseCount, isEstimateWithheld := 1, false
-	for peer := range c.iterateLivePeers {
+	for peer := range c.iterateLiveVoters {
 		isEstimateWithheld = isEstimateWithheld || peer.isEstimateWithheld
 		if c.hasShortRoundTrip(peer) {
 			preciseCount++
 		}
 	}
 	hasOwnEstimate := c.getTimeView(commitView) >= max(head.View, 1)
-	return c.unconfirmedInterval == 0 && (hasOwnEstimate || preciseCount >= c.getMajority() && !isEstimateWithheld)
+	return c.unconfirmedInterval == 0 &&
+		(hasOwnEstimate || preciseCount >= c.config.Membership.GetMajority() && !isEstimateWithheld)
 }
 
 // StartView sets the time of a new primary, which has the latest log and a live majority.
@@ -98,7 +100,7 @@ func (c *Clock) collectEstimates(monotonic time.Duration, minView, commitView ui
 		estimates = append(estimates, ownOffset+int64(monotonic), c.offset+int64(monotonic))
 	}
 	var delayedEstimates []int64
-	for peer := range c.iterateLivePeers {
+	for peer := range c.iterateLiveVoters {
 		switch earliest := peer.estimateOffset + int64(monotonic); {
 		case peer.timeView < minView || !peer.hasRoundTrip:
 		case hasOwnEstimate: // The delay of a message is no reason to depart from it.

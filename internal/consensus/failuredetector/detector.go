@@ -42,7 +42,9 @@ const (
 
 // Config identifies a replica and bounds its timeouts.
 type Config struct {
-	Index, ReplicaCount int
+	Index int
+	// Membership belongs to the caller, which may change it between calls.
+	Membership *wire.Membership
 	// The echo timeout lies between MinFailureTicks and FailureTicks.
 	MinFailureTicks, FailureTicks int
 }
@@ -51,7 +53,7 @@ type Config struct {
 type Detector struct {
 	config  Config
 	tick    int
-	peers   []peer
+	peers   [wire.MaxMemberCount]peer
 	backoff timeoutBackoff
 	latency latencyState
 }
@@ -81,16 +83,24 @@ type receivedMessage struct {
 	receiveTick int
 	// sendTime is by the sender's clock. echoedTime is the send time of the last message that it had from this replica.
 	sendTime, receiveTime, echoedTime time.Duration
-	livePeerMask                      uint8
+	livePeerMask                      wire.MemberSet
 }
 
 // New returns a Detector that starts at the monotonic time now.
 func New(config Config, now time.Duration) *Detector {
-	d := &Detector{config: config, peers: make([]peer, config.ReplicaCount), latency: newLatencyState(now)}
-	for _, peer := range d.iteratePeers {
-		peer.gaps, peer.roundTrip = newSampleWindow(gapSampleCount, gapRank), newLatencyFloor()
+	d := &Detector{config: config, latency: newLatencyState(now)}
+	for index := range d.peers {
+		d.ResetPeer(index)
 	}
 	return d
+}
+
+// ResetPeer makes the peer at index Unknown, and discards its samples.
+func (d *Detector) ResetPeer(index int) {
+	d.peers[index] = peer{
+		lastMessage: receivedMessage{receiveTick: d.tick},
+		gaps:        newSampleWindow(gapSampleCount, gapRank), roundTrip: newLatencyFloor(),
+	}
 }
 
 // GetHealth returns the state of the peer at index. The replica's own index is never live.
@@ -160,7 +170,7 @@ func (d *Detector) Tick(now time.Duration, view uint64) {
 	answeringCount := 1
 	for index, peer := range d.iteratePeers {
 		peer.silentTickCount++
-		if d.IsLive(index) && peer.silentTickCount <= (d.getEchoTimeoutTicks(peer)+1)/2 {
+		if d.isLiveVoter(index) && peer.silentTickCount <= (d.getEchoTimeoutTicks(peer)+1)/2 {
 			answeringCount++
 		}
 		if d.tick%SamplePeriodTicks == 0 {
@@ -169,11 +179,10 @@ func (d *Detector) Tick(now time.Duration, view uint64) {
 		}
 	}
 	for index, peer := range d.iteratePeers {
-		if answeringCount >= d.getMajority() {
+		if answeringCount >= d.config.Membership.GetMajority() {
 			peer.suspectedTickCount++
 		}
-		isPrimary := uint64(index) == view%uint64(d.config.ReplicaCount)
-		if isPrimary && d.hasEchoTimedOut(peer) {
+		if index == d.config.Membership.GetPrimary(view) && d.hasEchoTimedOut(peer) {
 			peer.failedView = view
 		}
 	}
@@ -200,11 +209,13 @@ func (d *Detector) hasEchoTimedOut(peer *peer) bool {
 }
 
 func (d *Detector) iteratePeers(yield func(int, *peer) bool) {
-	for index := range d.peers {
+	for index := range d.config.Membership.Members.IterateSlots {
 		if index != d.config.Index && !yield(index, &d.peers[index]) {
 			return
 		}
 	}
 }
 
-func (d *Detector) getMajority() int { return d.config.ReplicaCount/2 + 1 }
+func (d *Detector) isLiveVoter(index int) bool {
+	return d.config.Membership.Voters.Contains(index) && d.IsLive(index)
+}

@@ -19,11 +19,13 @@ type testReplica struct {
 }
 
 func newTestReplica(t *testing.T) *testReplica {
-	config := Config{ReplicaCount: 3, MinFailureTicks: minFailureTicks, FailureTicks: failureTicks}
+	config := Config{
+		Membership: new(wire.NewMembership(3)), MinFailureTicks: minFailureTicks, FailureTicks: failureTicks,
+	}
 	return &testReplica{Detector: New(config, time.Hour), t: t, now: time.Hour, view: 1}
 }
 
-func (r *testReplica) receiveMessage(index int, echoedTime time.Duration, livePeerMask uint8) {
+func (r *testReplica) receiveMessage(index int, echoedTime time.Duration, livePeerMask wire.MemberSet) {
 	state := wire.ReplicaState{LivePeerMask: livePeerMask}
 	state.Echoes[0].SendTime = echoedTime
 	r.ObserveMessage(index, &state, r.now, r.view)

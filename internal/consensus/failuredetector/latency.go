@@ -113,17 +113,17 @@ func (d *Detector) GetLongestPause(now time.Duration) time.Duration {
 
 // getMajorityRoundTrip returns the round trip to the farthest peer of the nearest majority.
 func (d *Detector) getMajorityRoundTrip() time.Duration {
-	roundTrips := make([]time.Duration, 1, wire.MaxReplicaCount)
+	roundTrips := make([]time.Duration, 1, wire.MaxMemberCount)
 	for index, peer := range d.iteratePeers {
-		if d.IsLive(index) {
+		if d.isLiveVoter(index) {
 			roundTrips = append(roundTrips, peer.roundTrip.value)
 		}
 	}
-	if len(roundTrips) < d.getMajority() {
+	if len(roundTrips) < d.config.Membership.GetMajority() {
 		return d.GetRoundTripWithoutMajority()
 	}
 	slices.Sort(roundTrips)
-	return roundTrips[d.getMajority()-1]
+	return roundTrips[d.config.Membership.GetMajority()-1]
 }
 
 // GetRoundTripWithoutMajority returns the round trip in the estimate of a replica that has no live majority.

@@ -32,7 +32,7 @@ func (r *Replica) updateAwaitedOp() {
 		r.blockedLog.appliedOp, r.blockedLog.appliedTick = appliedOp, r.tick
 	}
 	var peerCheckpointOp uint64
-	for index := range r.replicaCount {
+	for index := range r.membership.Members.IterateSlots {
 		if state, isLive := r.protocol.GetPeerState(index); isLive {
 			peerCheckpointOp = max(peerCheckpointOp, state.Checkpoint.Op)
 		}
@@ -73,7 +73,7 @@ func (r *Replica) hasUnarchivedData() bool {
 // findAwaitedOp returns the lowest op after the latest checkpoint that a blocked log awaits, and its replica.
 func (r *Replica) findAwaitedOp() (op uint64, replicaIndex int) {
 	op, replicaIndex = r.checkpoints.blockedOp, r.index
-	for index := range r.replicaCount {
+	for index := range r.membership.Voters.IterateSlots {
 		state, isLive := r.protocol.GetPeerState(index)
 		if peerOp := state.CheckpointReport.AwaitedOp; isLive && peerOp > r.checkpoints.latest.Op &&
 			(op == 0 || peerOp < op) {

@@ -135,7 +135,8 @@ func (c *checkpointManager) tryCreateJob(head *wire.PrepareHeader) *checkpointJo
 func (c *checkpointManager) startJob(job *checkpointJob) {
 	c.currentJob, job.startTime = job, c.getMonotonicTime()
 	if c.isRegularCheckpoint(job.head) {
-		job.delay = c.schedule.computeDelay(job.startTime, c.index, c.replicaCount)
+		voters := c.membership.Voters
+		job.delay = c.schedule.computeDelay(job.startTime, voters.GetRank(c.index)%voters.GetCount(), voters.GetCount())
 	}
 	var err error
 	c.submit(func() {

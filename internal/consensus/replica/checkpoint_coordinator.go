@@ -55,8 +55,8 @@ func (c *checkpointCoordinator) handleTick() {
 	if isMarkConfirmed {
 		c.retryTicks = 0
 	}
-	readyCount := 0
-	for index := range c.replicaCount {
+	var readyMask wire.MemberSet
+	for index := range c.membership.Members.IterateSlots {
 		state, isLive := c.protocol.GetPeerState(index)
 		report, executedOffset := state.CheckpointReport, state.ExecutedOffset
 		if index == c.index {
@@ -64,12 +64,12 @@ func (c *checkpointCoordinator) handleTick() {
 		}
 		isReady := isLive && !report.IsBusy && executedOffset >= c.checkpoints.lastEventOffset
 		if isReady {
-			readyCount++
+			readyMask |= 1 << index
 		}
 		// The need of another replica may precede its execution of the confirmation.
 		c.isNeeded = c.isNeeded || isLive && report.IsNeeded && (isReady || !isMarkConfirmed)
 	}
-	if readyCount > c.replicaCount/2 && c.tick-c.markTick >= c.retryTicks {
+	if c.membership.HasMajority(readyMask) && c.tick-c.markTick >= c.retryTicks {
 		c.readyView = view
 	}
 }

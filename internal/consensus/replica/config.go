@@ -88,9 +88,10 @@ func GetDefaultLimits() Limits {
 // Config is everything that a Replica is built from. The caller closes Storage and Store after it
 // has discarded the Replica and the last job has finished.
 type Config struct {
-	Index        int
-	ReplicaCount int
-	Limits       Limits
+	// Index and InitialMembership are those of vsr.Config. Every index of a replica in this package is a slot.
+	Index             int
+	InitialMembership wire.Membership
+	Limits            Limits
 	// Random must be seeded differently at every start.
 	Random *rand.Rand
 	Logger *slog.Logger

@@ -10,11 +10,13 @@ import (
 // coreContext is the configuration, the Environment and the failure that the components of a Replica share. It
 // refers to no component.
 type coreContext struct {
-	index, replicaCount int
-	limits              *Limits
-	logger              *slog.Logger
-	buffers             *wire.BufferPool
-	environment         Environment
+	index int
+	// membership is vsr.Replica.GetMembership.
+	membership  *wire.Membership
+	limits      *Limits
+	logger      *slog.Logger
+	buffers     *wire.BufferPool
+	environment Environment
 
 	// tick counts the calls of Replica.Tick.
 	tick int

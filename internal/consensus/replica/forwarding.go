@@ -28,7 +28,7 @@ type packForwarder struct {
 	queuePack func(multibatch.PackHeader, wire.PackMessage)
 
 	path  primaryPath
-	links [wire.MaxReplicaCount]forwardingLink
+	links [wire.MaxMemberCount]forwardingLink
 	// linkView is the view at the last call of checkForwardingLinks.
 	linkView uint64
 	// routes has an entry for each gateway whose last pack came from a peer.
@@ -83,11 +83,11 @@ func (f *packForwarder) findPrimaryPath() (path primaryPath) {
 	if f.protocol.GetPrimaryIndex() == f.index {
 		return primaryPath{}
 	}
-	for index := range f.replicaCount {
+	for index := range f.membership.Members.IterateSlots {
 		state, _ := f.protocol.GetPeerState(index)
 		isUsable := f.protocol.IsPeerReachable(index) && !f.hasForwardingLinkFailed(index) &&
 			state.View == f.protocol.GetView() && state.PrimaryPathLength != 0 &&
-			int(state.PrimaryPathLength) < f.replicaCount
+			int(state.PrimaryPathLength) < f.membership.Members.GetCount()
 		if isUsable && (path.length == 0 || state.PrimaryPathLength+1 < path.length) {
 			path = primaryPath{view: state.View, length: state.PrimaryPathLength + 1, nextPeer: index}
 		}
@@ -109,7 +109,7 @@ func (f *packForwarder) forwardPack(pack []byte, hopCount uint64) {
 func (f *packForwarder) sendForwarded(
 	peer int, messageType wire.PeerMessageType, gateway uint64, body []byte, hopCount uint64,
 ) {
-	if hopCount >= uint64(f.replicaCount) {
+	if hopCount >= uint64(f.membership.Members.GetCount()) {
 		return
 	}
 	message := f.protocol.NewMessage(messageType)

@@ -46,7 +46,7 @@ type forwardingLink struct {
 func (f *packForwarder) checkForwardingLinks() {
 	isSameView := f.linkView == f.protocol.GetView()
 	f.linkView = f.protocol.GetView()
-	for index := range f.replicaCount {
+	for index := range f.membership.Members.IterateSlots {
 		link := &f.links[index]
 		state, _ := f.protocol.GetPeerState(index)
 		if link.incarnation != state.Incarnation {

@@ -86,19 +86,19 @@ func (r *Replica) tryConfirmCheckpoint(job *checkpointJob) (isConfirmed bool) {
 
 // isLogFull reports whether every majority of the live replicas includes one whose log is full.
 func (r *Replica) isLogFull() bool {
-	liveCount, fullCount := 1, 0
+	var liveMask, fullMask wire.MemberSet = 1 << r.index, 0
 	if r.Storage.Log.GetSpace().IsFull {
-		fullCount++
+		fullMask = liveMask
 	}
-	for index := range r.ReplicaCount {
+	for index := range r.membership.Voters.IterateSlots {
 		if state, isLive := r.protocol.GetPeerState(index); isLive && state.Status != wire.StatusRecovering {
-			liveCount++
+			liveMask |= 1 << index
 			if state.HasFlag(wire.StateLogFull) {
-				fullCount++
+				fullMask |= 1 << index
 			}
 		}
 	}
-	return fullCount > 0 && liveCount-fullCount <= r.ReplicaCount/2
+	return r.membership.CountVoters(fullMask) > 0 && !r.membership.HasMajority(liveMask&^fullMask)
 }
 
 // findOldestReplayableOp returns the first op of the log that follows a stored state.

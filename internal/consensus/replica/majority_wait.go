@@ -38,7 +38,7 @@ func (r *Replica) describeStall() string {
 		return ""
 	}
 	var names []string
-	for index := range r.replicaCount {
+	for index := range r.membership.Voters.IterateSlots {
 		if index != r.index && agreement.peers[index].matchingOp < op {
 			names = append(names, fmt.Sprint("replica-", index))
 		}

@@ -16,7 +16,7 @@ import (
 func Open(config Config, environment Environment) (*Replica, error) {
 	r := &Replica{Config: config}
 	r.coreContext = &coreContext{
-		index: r.Index, replicaCount: r.ReplicaCount, limits: &r.Limits,
+		index: r.Index, limits: &r.Limits,
 		logger: r.Logger, buffers: r.Buffers, environment: environment,
 	}
 	if err := r.checkRecoveredRules(&r.Storage.Recovered); err != nil {
@@ -56,13 +56,14 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	recovered.Headers = nil
 	r.Limits.Protocol.MarksEventChanges = r.Executor.MayGainChangeRecorder()
 	r.protocol = vsr.NewReplica(vsr.Config{
-		Index:        r.Index,
-		ReplicaCount: r.ReplicaCount,
-		Limits:       r.Limits.Protocol,
-		Buffers:      r.Buffers,
-		Random:       r.Random,
-		BootID:       r.BootID,
+		Index:             r.Index,
+		InitialMembership: r.InitialMembership,
+		Limits:            r.Limits.Protocol,
+		Buffers:           r.Buffers,
+		Random:            r.Random,
+		BootID:            r.BootID,
 	}, disk, protocolHost{r})
+	r.membership = r.protocol.GetMembership()
 	r.protocol.ImportTimeEstimate(timeEstimate)
 	r.storeTimeEstimate()
 	r.connectComponents()

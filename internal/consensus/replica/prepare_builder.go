@@ -28,7 +28,7 @@ type prepareBuilder struct {
 
 	queue packQueue
 	// fanOutMasks holds the wire.PackMessage.FanOutMask of each pack of the prepare that is being sent.
-	fanOutMasks []uint8
+	fanOutMasks []wire.MemberSet
 
 	queueDelay, commitLatency metrics.Histogram
 }
@@ -52,7 +52,7 @@ type packQueue struct {
 type queuedPack struct {
 	bytes      []byte
 	rawSize    int
-	fanOutMask uint8
+	fanOutMask wire.MemberSet
 	id         multibatch.PackID
 }
 

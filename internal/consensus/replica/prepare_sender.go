@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"math/bits"
-
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -14,14 +12,14 @@ type prepareSender struct {
 
 	// laggingMask has bit i set if backup i needs prepares that have left memory, and its execution lags by more than
 	// vsr.Limits.RepairBufferBytes.
-	laggingMask uint8
+	laggingMask wire.MemberSet
 	// skippedMask has bit i set if the latest prepare was not sent to backup i.
-	skippedMask uint8
+	skippedMask wire.MemberSet
 }
 
 // sendPrepare replaces each pack by a reference if its entry in fanOutMasks includes backup.
-func (s *prepareSender) sendPrepare(backup int, message *wire.PeerMessage, fanOutMasks []uint8) {
-	includesBackup := func(mask uint8) bool { return mask&(1<<backup) != 0 }
+func (s *prepareSender) sendPrepare(backup int, message *wire.PeerMessage, fanOutMasks []wire.MemberSet) {
+	includesBackup := func(mask wire.MemberSet) bool { return mask&(1<<backup) != 0 }
 	fanOutCount := 0
 	for _, mask := range fanOutMasks {
 		if includesBackup(mask) {
@@ -49,15 +47,15 @@ func (s *prepareSender) sendPrepare(backup int, message *wire.PeerMessage, fanOu
 
 // updateLaggingMask sets laggingMask to 0 if every majority includes a lagging backup.
 func (s *prepareSender) updateLaggingMask(appliedOffset uint64) {
-	var mask uint8
-	for index := range s.replicaCount {
+	var mask wire.MemberSet
+	for index := range s.membership.Members.IterateSlots {
 		state, isLive := s.protocol.GetPeerState(index)
 		if isLive && state.ExecutedOffset+uint64(s.limits.Protocol.RepairBufferBytes) < appliedOffset &&
 			state.Head.Op < s.protocol.GetCommit() && s.protocol.GetPrepare(state.Head.Op+1) == nil {
 			mask |= 1 << index
 		}
 	}
-	if !s.protocol.IsPrimary() || bits.OnesCount8(mask) > (s.replicaCount-1)/2 {
+	if !s.protocol.IsPrimary() || s.membership.IntersectsEveryMajority(mask) {
 		mask = 0
 	}
 	s.laggingMask = mask

@@ -13,7 +13,7 @@ func (r *Replica) TransferPrimary() error {
 		return nil
 	}
 	err := errors.New("no backup is in normal status")
-	for index := range r.ReplicaCount {
+	for index := range r.membership.Voters.IterateSlots {
 		state, isLive := r.protocol.GetPeerState(index)
 		if !isLive || state.Status != wire.StatusNormal && state.Status != wire.StatusViewChange {
 			continue

@@ -23,14 +23,14 @@ type protocolMonitor struct {
 	// loggedHistoryID is the last history that logFork has reported.
 	loggedHistoryID wire.HistoryID
 	// loggedConflictMask has bit i set if logCommitConflicts has named replica i.
-	loggedConflictMask uint8
+	loggedConflictMask wire.MemberSet
 	// loggedSupersededCount is the last vsr.Statistics.SupersededCount that reportLostVerification has seen.
 	loggedSupersededCount uint64
 }
 
 // logCommitConflicts names each peer whose committed log conflicts with that of this replica, once.
 func (m *protocolMonitor) logCommitConflicts() {
-	for index := range m.replicaCount {
+	for index := range m.membership.Members.IterateSlots {
 		commit := m.protocol.GetConflictingCommit(index)
 		if commit.Op == 0 || m.loggedConflictMask&(1<<index) != 0 {
 			continue

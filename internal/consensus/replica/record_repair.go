@@ -31,7 +31,7 @@ func (r *Replica) requestCorruptRecord() {
 		if op <= r.checkpoints.latest.Op && !r.GetSystemState().GetCatalog().RequiresOp(op) {
 			continue
 		}
-		for index := range r.replicaCount {
+		for index := range r.membership.Members.IterateSlots {
 			state, isLive := r.protocol.GetPeerState(index)
 			if isLive && state.OldestOp <= op && op <= min(state.Commit, committedOp) {
 				candidates = append(candidates, candidate{op, index})

@@ -158,13 +158,13 @@ func (r *Replica) compareCheckpoints() {
 
 // hasIndirectPeer reports whether a peer hears a replica that this one does not reach.
 func (r *Replica) hasIndirectPeer() bool {
-	var heardMask, reachedMask uint8 = 0, 1 << r.index
-	for index := range r.replicaCount {
+	var heardMask, reachedMask wire.MemberSet = 0, 1 << r.index
+	for index := range r.membership.Voters.IterateSlots {
 		if state, _ := r.protocol.GetPeerState(index); index != r.index && r.protocol.IsPeerReachable(index) {
 			heardMask, reachedMask = heardMask|state.LivePeerMask, reachedMask|1<<index
 		}
 	}
-	return heardMask&^reachedMask != 0
+	return r.membership.CountVoters(heardMask&^reachedMask) > 0
 }
 
 // ProcessPendingWork acts on everything that happened since its last call.

@@ -51,9 +51,9 @@ type resultAgreement struct {
 	uncommitted fifo.Queue[wire.SpeculationReport]
 	// accepted holds the last values of agreed, for the reports of the peers outside the first majority.
 	accepted fifo.Queue[opDigest]
-	peers    [wire.MaxReplicaCount]peerReports
+	peers    [wire.MaxMemberCount]peerReports
 	// mismatchMask has bit i set if peer i has reported another digest since pending was last empty.
-	mismatchMask uint8
+	mismatchMask wire.MemberSet
 }
 
 // getLatest returns the last executed and committed op.
@@ -110,7 +110,7 @@ func (a *resultAgreement) addReport(sender int, report wire.ResultsReport) {
 // peer may run version 0.3, which sends no report.
 func (a *resultAgreement) advanceAgreement() {
 	executedOp := a.getLatest().header.Op
-	for index := range a.replicaCount {
+	for index := range a.membership.Members.IterateSlots {
 		for early := &a.peers[index].early; early.GetLength() > 0 && early.GetItems()[0].Op <= executedOp; {
 			a.compareReport(index, early.Pop())
 		}
@@ -157,7 +157,7 @@ func (a *resultAgreement) compareReport(sender int, report wire.ResultsReport) {
 
 // hasLiveMismatch reports whether the last compared report of a live peer has another digest.
 func (a *resultAgreement) hasLiveMismatch() bool {
-	for index := range a.replicaCount {
+	for index := range a.membership.Members.IterateSlots {
 		if _, isLive := a.getPeerState(index); isLive && a.peers[index].mismatchOp != 0 {
 			return true
 		}
@@ -167,11 +167,11 @@ func (a *resultAgreement) hasLiveMismatch() bool {
 
 // hasMajority reports whether a majority has computed this replica's results up to op, which it has executed.
 func (a *resultAgreement) hasMajority(op uint64) bool {
-	matchingCount := 0
-	for index := range a.replicaCount {
+	var matchingMask wire.MemberSet
+	for index := range a.membership.Voters.IterateSlots {
 		if index == a.index || a.peers[index].matchingOp >= op {
-			matchingCount++
+			matchingMask |= 1 << index
 		}
 	}
-	return matchingCount > a.replicaCount/2
+	return a.membership.HasMajority(matchingMask)
 }

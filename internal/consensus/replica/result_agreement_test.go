@@ -8,7 +8,7 @@ import (
 
 // newResultAgreement returns that of replica 0.
 func newResultAgreement(replicaCount int) *resultAgreement {
-	return &resultAgreement{coreContext: &coreContext{replicaCount: replicaCount}}
+	return &resultAgreement{coreContext: &coreContext{membership: new(wire.NewMembership(replicaCount))}}
 }
 
 // executeUntil adds the ops up to lastOp, each with its op as the digest.

@@ -43,7 +43,7 @@ type resultPublisher struct {
 	agreement resultAgreement
 	withheld  fifo.Queue[prepareResults]
 	// reportedOps holds the last op whose digest was sent to each peer.
-	reportedOps [wire.MaxReplicaCount]uint64
+	reportedOps [wire.MaxMemberCount]uint64
 	// limitOp is that of the last call of LimitChanges.
 	limitOp uint64
 	// progressTick is when getAgreedOp last changed or was the head of the log.
@@ -148,7 +148,7 @@ func (p *resultPublisher) handleHeartbeat(heartbeat *wire.PeerMessage) {
 // mismatch that withholds results repeats the checkpoint; stateComparison.retryComparison covers the others.
 func (p *resultPublisher) isComparisonDue() bool {
 	mask := p.agreement.mismatchMask &^ p.comparison.mismatchMask
-	for index := range p.replicaCount {
+	for index := range p.membership.Members.IterateSlots {
 		isUncovered := p.agreement.peers[index].mismatchOp > p.comparison.getLatestOp()
 		if (mask&(1<<index) != 0 || isUncovered) && p.protocol.IsPeerReachable(index) {
 			return p.tick%mismatchCheckpointTicks == 0

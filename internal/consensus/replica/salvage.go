@@ -14,7 +14,7 @@ func (r *Replica) appendSalvagedPrepares() {
 		recovered.Salvaged = nil
 		return
 	}
-	for index := range r.replicaCount {
+	for index := range r.membership.Members.IterateSlots {
 		state, isLive := protocol.GetPeerState(index)
 		if isLive && protocol.GetHead().GetPosition().IsBefore(state.Head) {
 			return

@@ -32,7 +32,7 @@ const (
 // checkpointHashes holds the StateHash of each replica at op. An unknown hash is zero.
 type checkpointHashes struct {
 	op     uint64
-	hashes [wire.MaxReplicaCount]wire.Checksum
+	hashes [wire.MaxMemberCount]wire.Checksum
 	// confirmedHash is the one that the log confirms.
 	confirmedHash wire.Checksum
 }
@@ -50,9 +50,9 @@ type stateComparison struct {
 	// disagreementOp is agreementOp while canAnswer is false, and otherwise 0.
 	disagreementOp atomic.Uint64
 	// mismatchMask has bit i set if the hash of peer i differs at the latest checkpoint that both replicas have.
-	mismatchMask uint8
+	mismatchMask wire.MemberSet
 	// matchingOps has, by peer, the last checkpoint with an equal state hash.
-	matchingOps [wire.MaxReplicaCount]uint64
+	matchingOps [wire.MaxMemberCount]uint64
 	// retryTick is the first tick for the next repeated comparison since the disagreement has changed, and retryTicks
 	// the interval after the last one.
 	retryTick, retryTicks int
@@ -77,7 +77,7 @@ func getComputedOp(state *wire.ReplicaState) uint64 {
 // hasMajorityAt reports whether a majority has reported hash for the checkpoint at op.
 func (c *stateComparison) hasMajorityAt(op uint64, hash wire.Checksum) bool {
 	position, exists := c.findPosition(op)
-	return exists && c.checkpoints[position].countHash(hash) > c.replicaCount/2
+	return exists && c.membership.HasMajority(c.checkpoints[position].findHash(hash))
 }
 
 // findMajorityHash returns the latest checkpoint for which a majority has reported one hash, or the zero value.
@@ -85,7 +85,7 @@ func (c *stateComparison) findMajorityHash() system.Checkpoint {
 	for position := range c.checkpoints {
 		checkpoint := &c.checkpoints[position]
 		for _, hash := range checkpoint.hashes {
-			if hash != (wire.Checksum{}) && checkpoint.countHash(hash) > c.replicaCount/2 {
+			if hash != (wire.Checksum{}) && c.membership.HasMajority(checkpoint.findHash(hash)) {
 				return system.Checkpoint{Op: checkpoint.op, StateHash: hash}
 			}
 		}
@@ -95,7 +95,7 @@ func (c *stateComparison) findMajorityHash() system.Checkpoint {
 
 // hasLiveMismatch reports whether a peer in mismatchMask is live. It may have restarted with a correct state.
 func (c *stateComparison) hasLiveMismatch() bool {
-	for index := range c.replicaCount {
+	for index := range c.membership.Members.IterateSlots {
 		if _, isLive := c.getPeerState(index); isLive && c.mismatchMask&(1<<index) != 0 {
 			return true
 		}
@@ -103,13 +103,13 @@ func (c *stateComparison) hasLiveMismatch() bool {
 	return false
 }
 
-func (h *checkpointHashes) countHash(hash wire.Checksum) (count int) {
-	for _, other := range h.hashes {
+func (h *checkpointHashes) findHash(hash wire.Checksum) (mask wire.MemberSet) {
+	for index, other := range h.hashes {
 		if other == hash {
-			count++
+			mask |= 1 << index
 		}
 	}
-	return count
+	return mask
 }
 
 // isDisagreementOutdated reports whether canAnswer is false because of the hash of a live peer that has executed
@@ -120,9 +120,9 @@ func (c *stateComparison) isDisagreementOutdated(headOffset uint64) bool {
 	if position < 0 {
 		return false
 	}
-	for index, hash := range c.checkpoints[position].hashes[:c.replicaCount] {
+	for index := range c.membership.Voters.IterateSlots {
 		state, isLive := c.getPeerState(index)
-		if isLive && index != c.index && hash != (wire.Checksum{}) &&
+		if isLive && index != c.index && c.checkpoints[position].hashes[index] != (wire.Checksum{}) &&
 			getComputedOp(state) < c.getLatestOp() && state.ExecutedOffset >= headOffset {
 			return true
 		}
@@ -141,7 +141,7 @@ func (c *stateComparison) findDisagreement() int {
 // isLatestCheckpointMissing reports whether this replica lacks the latest checkpoint or, while canAnswer, a live peer
 // that has executed headOffset does. Only that checkpoint's hashes are sure to reach each replica.
 func (c *stateComparison) isLatestCheckpointMissing(headOffset uint64) bool {
-	for index := range c.replicaCount {
+	for index := range c.membership.Voters.IterateSlots {
 		state, isLive := c.getPeerState(index)
 		if c.canAnswer() && isLive && index != c.index &&
 			getComputedOp(state) < c.getLatestOp() && state.ExecutedOffset >= headOffset {
@@ -169,27 +169,29 @@ func (c *stateComparison) retryComparison(
 
 // compareStateHashes records own and the peers' latest checkpoints, and updates agreement.
 func (c *stateComparison) compareStateHashes(own wire.CheckpointSummary) {
-	var isLive [wire.MaxReplicaCount]bool
-	votingPeerCount := 0
-	for index := range c.replicaCount {
+	var liveMask, verifiedPeerMask wire.MemberSet
+	for index := range c.membership.Members.IterateSlots {
 		state, isPeerLive := c.getPeerState(index)
 		c.recordHash(index, state.Checkpoint.Op, state.Checkpoint.StateHash)
 		c.recordHash(index, state.CheckpointReport.Op, state.CheckpointReport.StateHash)
-		isLive[index] = isPeerLive || index == c.index
+		if isPeerLive || index == c.index {
+			liveMask |= 1 << index
+		}
 		if isPeerLive && index != c.index && state.Status != wire.StatusRecovering {
-			votingPeerCount++
+			verifiedPeerMask |= 1 << index
 		}
 	}
 	c.recordHash(c.index, own.Op, own.StateHash)
-	for index := range c.replicaCount {
+	for index := range c.membership.Members.IterateSlots {
 		c.compareWithPeer(index)
 	}
-	c.updateAgreement(isLive[:], votingPeerCount)
+	c.updateAgreement(liveMask, verifiedPeerMask)
 }
 
-func (c *stateComparison) updateAgreement(isLive []bool, votingPeerCount int) {
-	for _, checkpoint := range c.checkpoints {
-		agreement := evaluateAgreement(checkpoint.hashes[:c.replicaCount], isLive, c.index)
+func (c *stateComparison) updateAgreement(liveMask, verifiedPeerMask wire.MemberSet) {
+	for position := range c.checkpoints {
+		checkpoint := &c.checkpoints[position]
+		agreement := c.evaluateAgreement(checkpoint, liveMask)
 		switch own := checkpoint.hashes[c.index]; {
 		case checkpoint.confirmedHash == wire.Checksum{}:
 		case own == wire.Checksum{}:
@@ -199,7 +201,7 @@ func (c *stateComparison) updateAgreement(isLive []bool, votingPeerCount int) {
 		default:
 			agreement = agreementOutvoted
 		}
-		if agreement == agreementOutvoted && votingPeerCount <= c.replicaCount/2 {
+		if agreement == agreementOutvoted && !c.membership.HasMajority(verifiedPeerMask) {
 			agreement = agreementOutnumbered // The peers need this replica's log to recover or to commit.
 		}
 		if agreement != agreementUndecided {
@@ -260,33 +262,21 @@ func (c *stateComparison) compareWithPeer(index int) {
 	}
 }
 
-// evaluateAgreement takes the hashes of one checkpoint, by replica index.
-func evaluateAgreement(hashes []wire.Checksum, isLive []bool, ownIndex int) stateAgreement {
-	// counts has the number of replicas with each hash, at the first index of that hash.
-	var counts [wire.MaxReplicaCount]int
-	pendingCount, distinctCount := 0, 0
-	for index, hash := range hashes {
-		if hash == (wire.Checksum{}) {
-			if isLive[index] {
-				pendingCount++
-			}
-			continue
-		}
-		firstIndex := slices.Index(hashes, hash)
-		if firstIndex == index {
-			distinctCount++
-		}
-		counts[firstIndex]++
+// evaluateAgreement counts the hashes of the voters.
+func (c *stateComparison) evaluateAgreement(checkpoint *checkpointHashes, liveMask wire.MemberSet) stateAgreement {
+	unknownMask := checkpoint.findHash(wire.Checksum{})
+	knownVoters, maxCount := c.membership.Voters&^unknownMask, 0
+	for index := range knownVoters.IterateSlots {
+		maxCount = max(maxCount, (checkpoint.findHash(checkpoint.hashes[index]) & knownVoters).GetCount())
 	}
-	ownCount := counts[slices.Index(hashes, hashes[ownIndex])]
-	slices.Sort(counts[:])
-	maxCount, hasMismatch := counts[len(counts)-1], distinctCount > 1
-	switch majority := len(hashes)/2 + 1; {
+	ownCount := (checkpoint.findHash(checkpoint.hashes[c.index]) & knownVoters).GetCount()
+	pendingCount, hasMismatch := c.membership.CountVoters(unknownMask&liveMask), maxCount < knownVoters.GetCount()
+	switch majority := c.membership.GetMajority(); {
 	case ownCount >= majority:
 		return agreementConfirmed
 	case hasMismatch && maxCount+pendingCount < majority:
 		return agreementImpossible
-	case hashes[ownIndex] == wire.Checksum{} || ownCount == maxCount:
+	case unknownMask.Contains(c.index) || ownCount == maxCount:
 		return agreementUndecided
 	case maxCount >= majority:
 		return agreementOutvoted
@@ -323,7 +313,7 @@ func (c *stateComparison) setAgreement(agreement stateAgreement, op uint64) {
 }
 
 // GetMatchingOps returns, by peer, the last op at which this process has seen that their state hashes are equal.
-func (r *Replica) GetMatchingOps() [wire.MaxReplicaCount]uint64 { return r.comparison.matchingOps }
+func (r *Replica) GetMatchingOps() [wire.MaxMemberCount]uint64 { return r.comparison.matchingOps }
 
 // CheckAgreement returns ErrDiverged while this replica must not serve results of its state machine. It may be called
 // from any goroutine.

@@ -12,7 +12,8 @@ import (
 
 func newStateComparison(index, replicaCount int) *stateComparison {
 	logger := slog.New(slog.DiscardHandler)
-	return &stateComparison{coreContext: &coreContext{index: index, replicaCount: replicaCount, logger: logger}}
+	membership := wire.NewMembership(replicaCount)
+	return &stateComparison{coreContext: &coreContext{index: index, membership: &membership, logger: logger}}
 }
 
 // reportHashes takes one byte per replica: its hash at op, '?' if it has none, or '-' if it has none and is not live.

@@ -22,7 +22,7 @@ type stateTransferSource struct {
 	reader      *diskReader
 
 	// leases holds, for each peer, the checkpoint that it is fetching.
-	leases [wire.MaxReplicaCount]checkpointLease
+	leases [wire.MaxMemberCount]checkpointLease
 }
 
 // checkpointLease pins a checkpoint, and the log after it, for a peer that is fetching it.

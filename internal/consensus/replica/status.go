@@ -181,7 +181,7 @@ func (r *Replica) GetStatus() Status {
 	if err := errors.Join(r.failure, r.writer.spaceError); err != nil {
 		status.StorageError = err.Error()
 	}
-	for index := range r.ReplicaCount {
+	for index := range r.membership.Members.IterateSlots {
 		if state, isLive := r.protocol.GetPeerState(index); isLive {
 			status.ConnectedPeerCount++
 			status.LagBytes = max(status.LagBytes,

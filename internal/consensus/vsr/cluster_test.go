@@ -95,11 +95,11 @@ func (n *testNode) start() {
 		disk.WatermarkView = n.disk.metadata.View
 	}
 	n.Replica = NewReplica(Config{
-		Index:        n.index,
-		ReplicaCount: len(n.cluster.nodes),
-		Limits:       GetDefaultLimits(),
-		Random:       rand.New(rand.NewPCG(1, n.cluster.startCount)),
-		BootID:       1 + n.bootCount,
+		Index:             n.index,
+		InitialMembership: wire.NewMembership(len(n.cluster.nodes)),
+		Limits:            GetDefaultLimits(),
+		Random:            rand.New(rand.NewPCG(1, n.cluster.startCount)),
+		BootID:            1 + n.bootCount,
 	}, disk, n)
 }
 

@@ -79,9 +79,11 @@ func GetDefaultLimits() Limits {
 
 // Config identifies a Replica.
 type Config struct {
-	Index        int
-	ReplicaCount int
-	Limits       Limits
+	// Index is the slot of this replica. Every index in this package is a slot.
+	Index int
+	// InitialMembership is that with which a history begins.
+	InitialMembership wire.Membership
+	Limits            Limits
 	// Random draws the incarnation and the nonces. Its seed must differ at every start.
 	Random *rand.Rand
 	// Buffers, which may be nil, provides the memory of new prepares.

@@ -18,8 +18,10 @@ type executionSamples [maxPrimaryLagSampleCount + 1]uint64
 // sampleExecution runs at the end of each sample period.
 func (r *Replica) sampleExecution() {
 	highestOffset := r.getExecutedOffset()
-	for _, peer := range r.iterateResponsivePeers {
-		highestOffset = max(highestOffset, peer.state.ExecutedOffset)
+	for index, peer := range r.iterateResponsivePeers {
+		if r.isVoter(index) {
+			highestOffset = max(highestOffset, peer.state.ExecutedOffset)
+		}
 	}
 	samples := &r.executedOffsets
 	copy(samples[1:], samples[:])

@@ -163,7 +163,8 @@ func TestErasedReplicaDoesNotRecoverFromAnOldProcessAndLaggingPeers(t *testing.T
 	c.nodes[0].reboot(testDisk{})
 	c.advance(500)
 	c.expectStatus(0, wire.StatusRecovering)
-	if replyCount, _ := c.nodes[0].poll.summarizeReplies(); replyCount != c.nodes[0].getVerifiedQuorum() {
+	replyMask, _ := c.nodes[0].poll.summarizeReplies()
+	if replyCount := replyMask.GetCount(); replyCount != c.nodes[0].getVerifiedQuorum() {
 		t.Fatalf("replica 0 has %d replies, expected %d", replyCount, c.nodes[0].getVerifiedQuorum())
 	}
 	c.shouldHold = nil

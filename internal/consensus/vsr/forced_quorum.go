@@ -35,7 +35,7 @@ func (r *Replica) ForceQuorum() error {
 			return fmt.Errorf("replica %d has a later log than replica %d: op %d of view %d, not op %d of view %d",
 				index, r.Index, contact.Head.Op, contact.Head.View, head.Op, head.View)
 		}
-		if r.canBeFounder(contact) {
+		if r.isVoter(index) && r.canBeFounder(contact) {
 			record.Founders[index], founders = contact.Incarnation, append(founders, &contact.ReplicaState)
 		}
 	}
@@ -84,9 +84,10 @@ func (r *Replica) canBeFounder(contact *peerContact) bool {
 }
 
 func (r *Replica) checkFounders(founders []*wire.ReplicaState) error {
-	if len(founders) < r.getMajority() {
+	if len(founders) < r.membership.GetMajority() {
 		return fmt.Errorf("%d of the %d replicas that a majority needs can continue the log of replica %d; start "+
-			"more, with empty data directories if their disks are lost", len(founders), r.getMajority(), r.Index)
+			"more, with empty data directories if their disks are lost",
+			len(founders), r.membership.GetMajority(), r.Index)
 	}
 	verifiedCount := 0
 	for _, founder := range founders {
@@ -98,7 +99,7 @@ func (r *Replica) checkFounders(founders []*wire.ReplicaState) error {
 			verifiedCount++
 		}
 	}
-	if verifiedCount >= r.getMajority() {
+	if verifiedCount >= r.membership.GetMajority() {
 		return ErrQuorumNotNeeded
 	}
 	return nil

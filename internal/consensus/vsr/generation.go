@@ -33,18 +33,19 @@ const (
 // canClaimGeneration reports whether enough peers send to this process for a recovery to finish. A claim fences the
 // replica's other process, so a duplicate that the peers do not address must make none.
 func (r *Replica) canClaimGeneration() bool {
-	contactCount, verifiedCount := 0, 0
-	for _, contact := range r.iterateContacts {
+	var contactMask, verifiedMask wire.MemberSet
+	for index, contact := range r.iterateContacts {
 		if contact.HistoryID == r.GetHistoryID() && !contact.isRefused {
-			contactCount++
+			contactMask |= 1 << index
 		}
 	}
-	for _, peer := range r.iterateLivePeers {
+	for index, peer := range r.iterateLivePeers {
 		if peer.state.Status != wire.StatusRecovering {
-			verifiedCount++
+			verifiedMask |= 1 << index
 		}
 	}
-	canRecover := contactCount == r.ReplicaCount-1 || verifiedCount >= r.getVerifiedQuorum()
+	canRecover := r.membership.HasAllVoters(contactMask|r.getOwnMask()) ||
+		r.membership.IntersectsEveryMajority(verifiedMask)
 	return canRecover && !r.haveSealWitnessesWatermarks() || r.areSealWitnessesVerified()
 }
 
@@ -174,18 +175,17 @@ func (r *Replica) isLatestGeneration(index int, state *wire.ReplicaState) bool {
 // the watermark already. Peers with unconfirmed watermarks count, since all may have restarted. A sealed
 // peer counts together with its witnesses, which alone know whether a copy of it has been started.
 func (r *Replica) isWatermarkConfirmed() bool {
-	memberMask, count := uint8(1)<<r.Index, 1
+	memberMask, sealedMask := r.getOwnMask(), wire.MemberSet(0)
 	for index, reply := range r.poll.iterateReplies {
 		if r.isLatestGeneration(index, reply) &&
 			(reply.Status != wire.StatusRecovering || reply.HasFlag(wire.StateWatermark)) {
 			memberMask |= 1 << index
-			count++
 		}
 	}
 	for index, reply := range r.poll.iterateReplies {
 		if mask := reply.SealWitnessMask; mask != 0 && mask&memberMask == mask && r.isLatestGeneration(index, reply) {
-			count++
+			sealedMask |= 1 << index
 		}
 	}
-	return count >= r.getMajority()
+	return r.membership.HasMajority(memberMask | sealedMask)
 }

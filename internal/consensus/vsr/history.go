@@ -42,7 +42,7 @@ func (r *Replica) Bootstrap() error {
 	case !r.NeedsBootstrap():
 		return errors.New("a replica has data, so the cluster is not new")
 	}
-	if silentIndexes := r.findSilentPeers(); len(silentIndexes) > 0 {
+	if silentIndexes := r.findSilentVoters(); len(silentIndexes) > 0 {
 		return fmt.Errorf("replica %d receives no message from replicas %v; check their peer_address", r.Index,
 			silentIndexes)
 	}
@@ -107,26 +107,25 @@ func (r *Replica) findRestoredHeads() (heads []wire.Position) {
 // canRestoredDiskJoin reports whether a disk that was restored to head belongs to the history id. That must have begun
 // at head. So has an earlier restore of the same backup, hence a history with ops of its own also needs a majority.
 func (r *Replica) canRestoredDiskJoin(head wire.Position, id wire.HistoryID) bool {
-	memberCount, hasOwnOps := 0, false
-	for _, contact := range r.iterateContacts {
+	memberMask, hasOwnOps := wire.MemberSet(0), false
+	for index, contact := range r.iterateContacts {
 		if contact.HistoryID == id {
-			memberCount++
+			memberMask |= 1 << index
 			hasOwnOps = hasOwnOps || contact.Head.View > 0
 		}
 	}
-	return id.HasOrigin(head.Checksum) && (!hasOwnOps || memberCount >= r.getMajority())
+	return id.HasOrigin(head.Checksum) && (!hasOwnOps || r.membership.HasMajority(memberMask))
 }
 
-// haveAllSameRestore reports whether every replica is connected, and is empty or restored to one head,
+// haveAllSameRestore reports whether every voter is connected, and is empty or restored to one head,
 // and at least one is restored.
 func (r *Replica) haveAllSameRestore() bool {
 	heads := []wire.Position{r.log.getHead().GetPosition()}
 	for _, contact := range r.iterateContacts {
 		heads = append(heads, contact.Head)
 	}
-	isEveryReplicaConnected := len(heads) == r.ReplicaCount
 	heads = slices.Compact(slices.DeleteFunc(heads, func(head wire.Position) bool { return head.Op == 0 }))
-	return isEveryReplicaConnected && len(heads) == 1 && isRestoredHead(heads[0])
+	return len(r.findSilentVoters()) == 0 && len(heads) == 1 && isRestoredHead(heads[0])
 }
 
 func (r *Replica) isInContact(peer *peer) bool {
@@ -142,9 +141,9 @@ func (r *Replica) iterateContacts(yield func(int, *peerContact) bool) {
 	}
 }
 
-func (r *Replica) findSilentPeers() (indexes []int) {
+func (r *Replica) findSilentVoters() (indexes []int) {
 	for index, peer := range r.iteratePeers {
-		if !r.isInContact(peer) {
+		if r.isVoter(index) && !r.isInContact(peer) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -170,7 +169,7 @@ func (r *Replica) joinHistory() {
 	switch {
 	case quorumIndex >= 0:
 		r.adoptHistory(historyIDs[quorumIndex], peerCounts[historyIDs[quorumIndex]])
-	case len(peerCounts) == 1 && len(r.findSilentPeers()) == 0:
+	case len(peerCounts) == 1 && len(r.findSilentVoters()) == 0:
 		r.adoptHistory(historyIDs[0], len(historyIDs))
 	case len(peerCounts) == 0 && r.Index == BootstrapIndex && r.haveAllSameRestore():
 		origin := r.findRestoredHeads()[0].Checksum
@@ -183,7 +182,7 @@ func (r *Replica) joinHistory() {
 func (r *Replica) adoptHistory(id wire.HistoryID, memberCount int) {
 	isRefused := func(head wire.Position) bool { return isRestoredHead(head) && !r.canRestoredDiskJoin(head, id) }
 	if isRefused(r.log.getHead().GetPosition()) ||
-		memberCount < r.getMajority() && slices.ContainsFunc(r.findRestoredHeads(), isRefused) {
+		memberCount < r.membership.GetMajority() && slices.ContainsFunc(r.findRestoredHeads(), isRefused) {
 		return
 	}
 	for _, contact := range r.iterateContacts {
@@ -244,7 +243,7 @@ func (r *Replica) describeMissingHistory() string {
 		return "the data directory is empty and no peer with data is connected; if the cluster is new, run packlog " +
 			"bootstrap"
 	}
-	if silentIndexes := r.findSilentPeers(); len(silentIndexes) > 0 {
+	if silentIndexes := r.findSilentVoters(); len(silentIndexes) > 0 {
 		return fmt.Sprintf("the disk has no history, and joins that of all peers or of %d of them; "+
 			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk",
 			r.getVerifiedQuorum(), silentIndexes)

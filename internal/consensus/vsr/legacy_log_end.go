@@ -12,5 +12,6 @@ func (r *Replica) areLogEndsOnlyUnproven() bool {
 			undamagedPeerCount++
 		}
 	}
-	return r.metadata.WasVerified && isUndamaged(r.metadata.LostOp) && undamagedPeerCount == max(r.ReplicaCount-1, 1)
+	return r.metadata.WasVerified && isUndamaged(r.metadata.LostOp) &&
+		undamagedPeerCount == max(r.membership.Voters.GetCount()-1, 1)
 }

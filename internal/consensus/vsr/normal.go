@@ -2,7 +2,6 @@ package vsr
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -10,7 +9,7 @@ import (
 // primaryState is reset when the replica becomes primary.
 type primaryState struct {
 	// acknowledgedOps holds, for each replica, the last prepare of this view that it has synced.
-	acknowledgedOps [wire.MaxReplicaCount]uint64
+	acknowledgedOps [wire.MaxMemberCount]uint64
 	// progressTick is when the commit last advanced or the pipeline was last empty.
 	progressTick int
 	// isExecutionLagging says that a backup could answer clients much sooner (execution_lag.go).
@@ -105,9 +104,7 @@ func (r *Replica) handlePrepareOK(replica int, durable wire.Position) {
 		return
 	}
 	r.primary.acknowledgedOps[replica] = durable.Op
-	acknowledgedOps := r.primary.acknowledgedOps
-	slices.Sort(acknowledgedOps[:r.ReplicaCount])
-	if op := acknowledgedOps[r.ReplicaCount-r.getMajority()]; op > r.commit {
+	if op := r.membership.FindMajorityOp(&r.primary.acknowledgedOps); op > r.commit {
 		r.advanceCommit(op)
 		r.primary.progressTick = r.tick
 	}

@@ -19,8 +19,12 @@ type peer struct {
 	previousGeneration uint64
 }
 
+func (r *Replica) getOwnMask() wire.MemberSet { return 1 << r.Index }
+
+func (r *Replica) isVoter(index int) bool { return r.membership.Voters.Contains(index) }
+
 func (r *Replica) iteratePeers(yield func(int, *peer) bool) {
-	for index := range r.peers {
+	for index := range r.membership.Members.IterateSlots {
 		if index != r.Index && !yield(index, &r.peers[index]) {
 			return
 		}
@@ -28,7 +32,7 @@ func (r *Replica) iteratePeers(yield func(int, *peer) bool) {
 }
 
 func (r *Replica) visitPeers(minHealth failuredetector.Health, yield func(int, *peer) bool) {
-	for index := range r.peers {
+	for index := range r.membership.Members.IterateSlots {
 		if r.detector.GetHealth(index) >= minHealth && !yield(index, &r.peers[index]) {
 			return
 		}
@@ -55,11 +59,11 @@ func (r *Replica) hasLiveMajority() bool {
 	if now, _ := r.host.GetTime(); r.hasClockJumped(now) {
 		return false
 	}
-	liveCount := 1
-	for range r.iterateLivePeers {
-		liveCount++
+	liveMask := r.getOwnMask()
+	for index := range r.iterateLivePeers {
+		liveMask |= 1 << index
 	}
-	return liveCount >= r.getMajority()
+	return r.membership.HasMajority(liveMask)
 }
 
 // IsPeerReachable reports whether messages pass in both directions between this replica and the peer at index.
@@ -71,13 +75,13 @@ func (r *Replica) IsPeerReachable(index int) bool {
 // timeout. It is false after a pause. It predicts a commit and guarantees nothing.
 func (r *Replica) IsViewCurrent() bool {
 	now, _ := r.host.GetTime()
-	currentCount := 1
+	currentMask := r.getOwnMask()
 	for index, peer := range r.iterateLivePeers {
 		if peer.state.View == r.view && r.detector.HasRecentEcho(index, now) {
-			currentCount++
+			currentMask |= 1 << index
 		}
 	}
-	return currentCount >= r.getMajority()
+	return r.membership.HasMajority(currentMask)
 }
 
 func (r *Replica) observePeer(index int, state *wire.ReplicaState) {

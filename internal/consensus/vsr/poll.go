@@ -8,7 +8,7 @@ import (
 )
 
 // incarnationSet holds an incarnation for each replica index, or 0.
-type incarnationSet [wire.MaxReplicaCount]uint64
+type incarnationSet [wire.MaxMemberCount]uint64
 
 // poll is the second round of a view change or a recovery. The first round is any earlier message
 // from each peer, which tells its incarnation. A reply counts only if it echoes the nonce and comes
@@ -19,7 +19,7 @@ type poll struct {
 	requestType  wire.PeerMessageType
 	nonce        uint64
 	incarnations incarnationSet
-	replies      [wire.MaxReplicaCount]*wire.ReplicaState
+	replies      [wire.MaxMemberCount]*wire.ReplicaState
 	// previousGenerations holds the peer.previousGeneration that each reply reports for this replica.
 	previousGenerations wire.RecoveryGenerations
 }
@@ -38,8 +38,11 @@ type pollRequest struct {
 func drawNonzero(random *rand.Rand) uint64 { return random.Uint64() | 1 }
 
 // openPoll adds incarnations to those that are polled, and draws a fresh nonce if any of them is new. It removes none,
-// so a poll finishes even if some peer becomes unreachable within every round trip.
+// so a poll finishes even if some peer becomes unreachable within every round trip. It polls no learner.
 func (r *Replica) openPoll(requestType wire.PeerMessageType, incarnations incarnationSet) {
+	for index := range (r.membership.Members &^ r.membership.Voters).IterateSlots {
+		incarnations[index] = 0
+	}
 	if r.poll.requestType == requestType {
 		for index, polled := range r.poll.incarnations {
 			incarnations[index] = cmp.Or(incarnations[index], polled)
@@ -82,15 +85,15 @@ func (p *poll) iterateReplies(yield func(int, *wire.ReplicaState) bool) {
 	}
 }
 
-// summarizeReplies returns the number of counted replies and the latest log among them.
-func (p *poll) summarizeReplies() (count int, latest wire.Position) {
-	for _, reply := range p.iterateReplies {
-		count++
+// summarizeReplies returns the senders of the counted replies and the latest log among them.
+func (p *poll) summarizeReplies() (replyMask wire.MemberSet, latest wire.Position) {
+	for index, reply := range p.iterateReplies {
+		replyMask |= 1 << index
 		if latest.IsBefore(reply.Durable) {
 			latest = reply.Durable
 		}
 	}
-	return count, latest
+	return replyMask, latest
 }
 
 func (r *Replica) handlePollRequest(message *wire.PeerMessage) {

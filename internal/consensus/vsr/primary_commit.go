@@ -10,7 +10,7 @@ import (
 // primary was serving when it sent that message, at most maxAge ago.
 func (r *Replica) GetPrimaryCommit(maxAge time.Duration) (op uint64, isRecent bool) {
 	now, _ := r.host.GetTime()
-	state, isLive := r.GetPeerState(r.getPrimaryOfView(r.view))
+	state, isLive := r.GetPeerState(r.GetPrimaryIndex())
 	isServing := state.View == r.view && state.Status == wire.StatusNormal && !state.HasFlag(wire.StateViewFailed)
 	hasRecentEcho := isLive && now-state.Echoes[r.Index].SendTime <= maxAge
 	return state.Commit, r.status == wire.StatusNormal && isServing && hasRecentEcho
@@ -29,11 +29,11 @@ func (r *Replica) IsFollowingPrimary() bool {
 // CanRepairMajorityFromMemory reports whether a majority without the primary would need no record from the disk of this
 // backup. It counts each peer by its last message, however old.
 func (r *Replica) CanRepairMajorityFromMemory() bool {
-	backupCount := 1
+	backupMask := r.getOwnMask()
 	for index, peer := range r.iteratePeers {
 		if index != r.GetPrimaryIndex() && peer.state.Durable.Op >= r.log.base.Op {
-			backupCount++
+			backupMask |= 1 << index
 		}
 	}
-	return backupCount >= r.getMajority()
+	return r.membership.HasMajority(backupMask)
 }

@@ -108,7 +108,7 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 		}
 		return waitConfirmation
 	}
-	replyCount, latest := r.poll.summarizeReplies()
+	replyMask, latest := r.poll.summarizeReplies()
 	switch {
 	case r.recovery.isFounder:
 		latest = wire.Position{}
@@ -117,7 +117,7 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 	case r.isSealAccepted():
 		return waitNone
 	case r.hasVerifiedQuorum():
-	case replyCount < r.ReplicaCount-1:
+	case !r.membership.HasAllVoters(replyMask | r.getOwnMask()):
 		return waitReplies
 	case r.hasMajorityLostItsLog(latest):
 		return waitEmptyMajority
@@ -133,21 +133,23 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 
 // getVerifiedQuorum is the number of peers that intersects every majority in a replica other than
 // this one.
-func (r *Replica) getVerifiedQuorum() int { return r.ReplicaCount - r.getMajority() + 1 }
+func (r *Replica) getVerifiedQuorum() int {
+	return r.membership.Voters.GetCount() - r.membership.GetMajority() + 1
+}
 
 // hasVerifiedQuorum reports whether enough verified peers have replied, among them the
 // normal-status primary of the highest view in any reply. That primary may still count an
 // acknowledgement that this replica has forgotten, so only its log is sure to cover them all.
 func (r *Replica) hasVerifiedQuorum() bool {
-	verifiedCount, highestView := 0, uint64(0)
-	for _, reply := range r.poll.iterateReplies {
+	verifiedMask, highestView := wire.MemberSet(0), uint64(0)
+	for index, reply := range r.poll.iterateReplies {
 		highestView = max(highestView, reply.View)
 		if reply.Status != wire.StatusRecovering {
-			verifiedCount++
+			verifiedMask |= 1 << index
 		}
 	}
-	primary := r.poll.replies[highestView%uint64(r.ReplicaCount)]
-	return verifiedCount >= r.getVerifiedQuorum() &&
+	primary := r.poll.replies[r.membership.GetPrimary(highestView)]
+	return r.membership.IntersectsEveryMajority(verifiedMask) &&
 		primary != nil && primary.View == highestView && primary.Status == wire.StatusNormal
 }
 
@@ -173,7 +175,7 @@ func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
 	for _, reply := range r.poll.iterateReplies {
 		countDisk(reply.HasFlag(wire.StateEmpty), reply.Lost)
 	}
-	return isUsed && lostCount >= r.getMajority() && !r.areLogEndsOnlyUnproven()
+	return isUsed && lostCount >= r.membership.GetMajority() && !r.areLogEndsOnlyUnproven()
 }
 
 // DescribeWait says what the replica waits for, or returns "" in normal operation.
@@ -195,7 +197,7 @@ func (r *Replica) DescribeWait() string {
 			r.peers[index].contact.HistoryID, r.GetHistoryID())
 	case r.viewChange.isVoting():
 		return fmt.Sprintf("view %d has no working primary; %d of the %d votes for a view change are in", r.view,
-			r.countVotes(), r.getMajority())
+			r.countVotes(), r.membership.GetMajority())
 	}
 	return fmt.Sprintf("waiting for replica %d to start view %d", r.GetPrimaryIndex(), r.view)
 }
@@ -204,11 +206,12 @@ func (r *Replica) describeRecovery() string {
 	switch r.findRecoveryWaitReason() {
 	case waitConfirmation:
 		return fmt.Sprintf("the disk reaches its watermark, and needs %d of the peers, verified or reaching theirs, "+
-			"to confirm that this replica has not run on another machine since", r.getMajority()-1)
+			"to confirm that this replica has not run on another machine since", r.membership.GetMajority()-1)
 	case waitReplies:
 		var silent []int
 		for index := range r.iteratePeers {
-			if r.poll.replies[index] == nil && (r.recovery.hasClaimed || !r.detector.IsLive(index)) {
+			if r.isVoter(index) && r.poll.replies[index] == nil &&
+				(r.recovery.hasClaimed || !r.detector.IsLive(index)) {
 				silent = append(silent, index)
 			}
 		}

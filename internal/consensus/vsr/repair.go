@@ -46,7 +46,7 @@ type repairState struct {
 	streamDeadlineTick int
 	spoolStart         SpoolStart
 	// retryTicks holds, for each peer, the tick before which it is not asked again.
-	retryTicks [wire.MaxReplicaCount]int
+	retryTicks [wire.MaxMemberCount]int
 	transfers  transferHistory
 	// Each step of backoffExponent doubles the timeouts and halves the requests in flight, because a repeated request
 	// only lengthens the queue of a slow link. backoffTick is when it last changed.

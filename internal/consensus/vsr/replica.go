@@ -31,11 +31,12 @@ type Replica struct {
 	sequence    uint64
 	tick        int
 
-	status wire.ReplicaStatus
-	view   uint64
-	commit uint64
-	log    logSuffix
-	peers  []peer
+	status     wire.ReplicaStatus
+	view       uint64
+	commit     uint64
+	log        logSuffix
+	peers      [wire.MaxMemberCount]peer
+	membership *wire.Membership
 	// viewStartsOp is the last op that recordViewStarts has read.
 	viewStartsOp uint64
 	// sampledCommit is commit at the last call of recordIdleCommit.
@@ -72,22 +73,22 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 		status:          wire.StatusRecovering,
 		commit:          disk.Committed.Op,
 		log:             newLogSuffix(disk.Committed, disk.Suffix),
-		peers:           make([]peer, config.ReplicaCount),
 		metadata:        disk.Metadata,
 		durableMetadata: disk.Metadata,
 		hasWatermark:    disk.HasWatermark,
 	}
+	r.membership = &r.InitialMembership
 	r.view = max(disk.Metadata.View, r.log.getHead().View)
 	r.metadata.View = r.view
 	r.repair = newRepairState(r.log.getHead().Op)
 	now, _ := host.GetTime()
 	r.detector = failuredetector.New(failuredetector.Config{
-		Index: r.Index, ReplicaCount: r.ReplicaCount,
+		Index: r.Index, Membership: r.membership,
 		// The silence begins up to HeartbeatTicks before a pause.
 		MinFailureTicks: r.Limits.MinFailureTicks + r.Limits.HeartbeatTicks, FailureTicks: r.Limits.FailureTicks,
 	}, now)
 	r.clock = clock.New(clock.Config{
-		Index: r.Index, ReplicaCount: r.ReplicaCount, FailureTicks: r.Limits.FailureTicks,
+		Index: r.Index, Membership: r.membership, FailureTicks: r.Limits.FailureTicks,
 		BootID: r.BootID, GetTime: host.GetTime, IsPeerLive: r.detector.IsLive,
 	})
 	r.clock.RestoreEstimate(r.log.getHead(), disk.WatermarkView, r.hasUncommittedGap())
@@ -128,21 +129,20 @@ func (r *Replica) GetDurableOp() uint64 { return r.log.durable.Op }
 func (r *Replica) GetPrepare(op uint64) *wire.Prepare { return r.log.getPrepare(op) }
 
 // GetPrimaryIndex returns the primary of the current view.
-func (r *Replica) GetPrimaryIndex() int { return r.getPrimaryOfView(r.view) }
+func (r *Replica) GetPrimaryIndex() int { return r.membership.GetPrimary(r.view) }
 
-func (r *Replica) getPrimaryOfView(view uint64) int { return int(view % uint64(r.ReplicaCount)) }
+// GetMembership always returns the same pointer. Only the Replica changes its target.
+func (r *Replica) GetMembership() *wire.Membership { return r.membership }
 
 // GetStatistics returns the event counts.
 func (r *Replica) GetStatistics() Statistics { return r.statistics }
-
-func (r *Replica) getMajority() int { return r.ReplicaCount/2 + 1 }
 
 // HandleMessage processes a message from a peer. It takes note of the sender's state in messages of
 // any type, and ignores the rest of those that belong to the Host. If it returns false, the Host must
 // ignore the message too.
 func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 	sender := int(message.Sender)
-	if sender >= r.ReplicaCount || sender == r.Index || r.isHalted {
+	if !r.membership.Members.Contains(sender) || sender == r.Index || r.isHalted {
 		return false
 	}
 	hasSameHistory := r.recordContact(message)

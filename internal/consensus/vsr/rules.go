@@ -21,7 +21,7 @@ func (r *Replica) selectRulesVersion() wire.RulesVersion {
 	for index, peer := range r.iteratePeers {
 		if r.detector.IsLive(index) {
 			common = common.SelectLowerParts(peer.state.MaxRulesVersion)
-		} else {
+		} else if r.isVoter(index) {
 			hasSilentPeer = true
 		}
 	}

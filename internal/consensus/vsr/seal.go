@@ -2,7 +2,6 @@ package vsr
 
 import (
 	"fmt"
-	"math/bits"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -39,15 +38,15 @@ type stopState struct {
 	isSealRequested bool
 	requestTick     int
 	// informedMask has bit i set if replica i has acknowledged the stop since requestTick.
-	informedMask uint8
+	informedMask wire.MemberSet
 	// syncedMask has bit i set if replica i has since been seen with a durable log, or beyond durablePositions[i].
-	syncedMask       uint8
-	durablePositions [wire.MaxReplicaCount]wire.Position
+	syncedMask       wire.MemberSet
+	durablePositions [wire.MaxMemberCount]wire.Position
 }
 
 // startSeal is the seal that the replica found on its disk, or zero.
 type startSeal struct {
-	witnessMask uint8
+	witnessMask wire.MemberSet
 	generation  uint64
 }
 
@@ -98,9 +97,9 @@ func (r *Replica) continueStop() {
 	if !r.stop.isSealRequested {
 		return
 	}
-	var candidateMask uint8
+	var candidateMask wire.MemberSet
 	for index, peer := range r.iterateLivePeers {
-		if peer.state.Status != wire.StatusRecovering && !peer.state.HasFlag(wire.StateStopping) {
+		if r.isVoter(index) && peer.state.Status != wire.StatusRecovering && !peer.state.HasFlag(wire.StateStopping) {
 			candidateMask |= 1 << index
 		}
 		durable := peer.state.Durable
@@ -108,13 +107,13 @@ func (r *Replica) continueStop() {
 			r.stop.syncedMask |= r.stop.informedMask & (1 << index)
 		}
 	}
-	informedMask, witnessCount := candidateMask&r.stop.informedMask, r.getMajority()-1
+	informedMask, witnessCount := candidateMask&r.stop.informedMask, r.membership.GetMajority()-1
 	hasTimedOut := r.tick-r.stop.requestTick > witnessWaitTicks
 	// A peer with a stalled disk cannot sync the claim of the next start, so it counts only as the last choice.
-	if syncedMask := informedMask & r.stop.syncedMask; !hasTimedOut || bits.OnesCount8(syncedMask) >= witnessCount {
+	if syncedMask := informedMask & r.stop.syncedMask; !hasTimedOut || syncedMask.GetCount() >= witnessCount {
 		informedMask = syncedMask
 	}
-	informedCount := bits.OnesCount8(informedMask)
+	informedCount := informedMask.GetCount()
 	switch {
 	case r.recovery.seal.witnessMask != 0 && r.recovery.hasClaimed && r.tick-r.stop.requestTick <= sealedStartWaitTicks:
 		return // Only the machine's memory has the seal until the disk is verified.
@@ -149,7 +148,7 @@ func (r *Replica) handleStopHeartbeat(message *wire.PeerMessage) {
 }
 
 // getUnconsumedWitnessMask returns the witnesses of the seal until the replica claims a generation, and then 0.
-func (r *Replica) getUnconsumedWitnessMask() uint8 {
+func (r *Replica) getUnconsumedWitnessMask() wire.MemberSet {
 	if r.recovery.hasClaimed {
 		return 0
 	}
@@ -157,7 +156,7 @@ func (r *Replica) getUnconsumedWitnessMask() uint8 {
 }
 
 func (r *Replica) areSealWitnessesVerified() bool {
-	var verifiedMask uint8
+	var verifiedMask wire.MemberSet
 	for index, peer := range r.iterateReachablePeers {
 		if peer.state.Status != wire.StatusRecovering {
 			verifiedMask |= 1 << index
@@ -169,7 +168,7 @@ func (r *Replica) areSealWitnessesVerified() bool {
 // haveSealWitnessesWatermarks reports whether every witness is live and reaches its watermark. They may need the
 // unconsumed seal for isWatermarkConfirmed.
 func (r *Replica) haveSealWitnessesWatermarks() bool {
-	var watermarkMask uint8
+	var watermarkMask wire.MemberSet
 	for index, peer := range r.iterateLivePeers {
 		if peer.state.HasFlag(wire.StateWatermark) {
 			watermarkMask |= 1 << index
@@ -180,7 +179,7 @@ func (r *Replica) haveSealWitnessesWatermarks() bool {
 
 // isSealAccepted is step 2.
 func (r *Replica) isSealAccepted() bool {
-	var acceptingMask uint8
+	var acceptingMask wire.MemberSet
 	for index, reply := range r.poll.iterateReplies {
 		isDirectSuccessor := r.hasRecordedGeneration(reply) &&
 			r.poll.previousGenerations[index] <= r.recovery.seal.generation
@@ -191,7 +190,7 @@ func (r *Replica) isSealAccepted() bool {
 	return r.recovery.seal.isCoveredBy(acceptingMask)
 }
 
-func (s startSeal) isCoveredBy(peerMask uint8) bool {
+func (s startSeal) isCoveredBy(peerMask wire.MemberSet) bool {
 	return s.witnessMask != 0 && s.witnessMask&peerMask == s.witnessMask
 }
 

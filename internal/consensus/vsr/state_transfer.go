@@ -38,7 +38,7 @@ type StateTransfer struct {
 // transferHistory describes the state transfers since startTick, when the replica last had the latest log.
 type transferHistory struct {
 	startTick       int
-	failureCounts   [wire.MaxReplicaCount]int
+	failureCounts   [wire.MaxMemberCount]int
 	hasInstalled    bool
 	isRepairBlocked bool
 	// isCommitVerified says that the local commit is in a later log. isViewStartEvicted says that a peer cannot tell.
@@ -57,10 +57,10 @@ func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bo
 		return false
 	}
 	history, nextOp := &r.repair.transfers, r.repair.matchOp+1
-	isRetained, responsiveCount := false, 0
-	for _, peer := range r.iterateResponsivePeers {
+	isRetained, responsiveMask := false, wire.MemberSet(0)
+	for index, peer := range r.iterateResponsivePeers {
 		isRetained = isRetained || r.canServeOp(&peer.state, min(nextOp, latest.Op), latest)
-		responsiveCount++
+		responsiveMask |= 1 << index
 	}
 	isRetained = isRetained && !history.isRepairBlocked
 	isRedundant := r.isLogRedundant()
@@ -71,7 +71,7 @@ func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bo
 		return false
 	}
 	// A running peer that has not answered yet may have a longer log, or the second copy.
-	isPeerAwaited := responsiveCount < r.countRunningPeers()
+	isPeerAwaited := r.membership.CountVoters(responsiveMask) < r.countRunningPeers()
 	if isRetained && !isRedundant {
 		return isPeerAwaited && r.tick-history.startTick <= r.Limits.RepairTicks
 	}
@@ -118,6 +118,9 @@ func (r *Replica) findLongerLog(source int, nextOp uint64) int {
 			continue // The operator has given up that log.
 		}
 		isStateOutdated := r.detector.GetHealth(index) != failuredetector.Responsive
+		if isStateOutdated && !r.isVoter(index) {
+			continue
+		}
 		if max(peer.state.OldestOp, nextOp) < r.peers[source].state.OldestOp &&
 			(isStateOutdated || peer.state.Checkpoint.Op >= nextOp) {
 			return index
@@ -196,14 +199,14 @@ func (r *Replica) isLogRedundant() bool {
 	return copyCount >= minLogCopyCount || r.status != wire.StatusRecovering && copyCount >= r.countRunningPeers()
 }
 
-// iterateRunningPeers visits the responsive peers, and those that are live to one of them.
+// iterateRunningPeers visits the voters that are responsive, or live to a responsive peer.
 func (r *Replica) iterateRunningPeers(yield func(int, *peer) bool) {
-	var mask uint8
+	var mask wire.MemberSet
 	for index, peer := range r.iterateResponsivePeers {
 		mask |= 1<<index | peer.state.LivePeerMask
 	}
 	for index, peer := range r.iteratePeers {
-		if mask&(1<<index) != 0 && !yield(index, peer) {
+		if (mask & r.membership.Voters).Contains(index) && !yield(index, peer) {
 			return
 		}
 	}

@@ -22,8 +22,8 @@ const (
 
 // candidateSet holds the replicas that could replace the primary of the view at once.
 type candidateSet struct {
-	mask      uint8
-	latencies [wire.MaxReplicaCount]time.Duration
+	mask      wire.MemberSet
+	latencies [wire.MaxMemberCount]time.Duration
 	// lowestLatency is valid if mask is not 0.
 	lowestLatency time.Duration
 }
@@ -33,14 +33,16 @@ func (r *Replica) findCandidates() (candidates candidateSet) {
 	own := wire.ReplicaState{Status: r.status, Flags: r.getFlags(), View: r.view,
 		LatencyEstimate: r.GetLatencyEstimate()}
 	r.host.DescribeState(&own)
-	var states [wire.MaxReplicaCount]*wire.ReplicaState
+	var states [wire.MaxMemberCount]*wire.ReplicaState
 	states[r.Index] = &own
-	executedOffset, knownCount := own.ExecutedOffset, 1
+	executedOffset, knownMask := own.ExecutedOffset, r.getOwnMask()
 	for index, peer := range r.iterateResponsivePeers {
-		states[index], executedOffset = &peer.state, max(executedOffset, peer.state.ExecutedOffset)
-		knownCount++
+		if r.isVoter(index) {
+			states[index], executedOffset = &peer.state, max(executedOffset, peer.state.ExecutedOffset)
+			knownMask |= 1 << index
+		}
 	}
-	if knownCount < r.getMajority() {
+	if !r.membership.HasMajority(knownMask) {
 		return candidateSet{}
 	}
 	for index, state := range states {
@@ -69,8 +71,8 @@ func (r *Replica) selectNextView() uint64 {
 		return r.view + 1
 	}
 	candidates := r.findCandidates()
-	for view := r.view + 1; view < r.view+uint64(r.ReplicaCount); view++ {
-		index := r.getPrimaryOfView(view)
+	for view := r.view + 1; view < r.view+uint64(r.membership.Voters.GetCount()); view++ {
+		index := r.membership.GetPrimary(view)
 		isSlow := failuredetector.IsClearlySlower(candidates.latencies[index], candidates.lowestLatency)
 		if candidates.mask&(1<<index) != 0 && !isSlow {
 			return view
@@ -89,7 +91,7 @@ type transferSuppression struct {
 // newTransferSuppression requires that the log ends with a prepare of the previous primary. It returns zero if that
 // replica's LatencyEstimate was taken without a majority, as at every start of the cluster, and so is no measurement.
 func (r *Replica) newTransferSuppression() transferSuppression {
-	previous, isLive := r.GetPeerState(r.getPrimaryOfView(r.log.getHead().View))
+	previous, isLive := r.GetPeerState(r.membership.GetPrimary(r.log.getHead().View))
 	if !isLive || previous.LatencyEstimate >= r.detector.GetRoundTripWithoutMajority() {
 		return transferSuppression{}
 	}

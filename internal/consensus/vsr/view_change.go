@@ -79,7 +79,7 @@ func (r *Replica) continueViewChange() {
 		return
 	}
 	r.updateVote()
-	if r.countVotes() >= r.getMajority() {
+	if r.countVotes() >= r.membership.GetMajority() {
 		r.enterView(r.selectNextView())
 		r.viewChange.voteReason = r.findViewFailure()
 		r.broadcast(wire.PeerStartViewChange)
@@ -98,16 +98,16 @@ func (r *Replica) updateVote() {
 }
 
 func (r *Replica) countVotes() int {
-	count := 0
+	var voteMask wire.MemberSet
 	if r.viewChange.isVoting() {
-		count++
+		voteMask = r.getOwnMask()
 	}
-	for _, peer := range r.iterateLivePeers {
+	for index, peer := range r.iterateLivePeers {
 		if peer.state.View == r.view && peer.state.HasFlag(wire.StateViewFailed) {
-			count++
+			voteMask |= 1 << index
 		}
 	}
-	return count
+	return r.membership.CountVoters(voteMask)
 }
 
 func (r *Replica) hasViewChangeTimedOut() bool {
@@ -118,8 +118,8 @@ func (r *Replica) hasViewChangeTimedOut() bool {
 // isExecutionLagging reports whether another replica in this view could answer clients much sooner.
 func (r *Replica) isExecutionLagging() bool {
 	executedOffset := r.getExecutedOffset()
-	for _, peer := range r.iterateLivePeers {
-		if peer.state.View == r.view && peer.state.Status != wire.StatusRecovering &&
+	for index, peer := range r.iterateLivePeers {
+		if r.isVoter(index) && peer.state.View == r.view && peer.state.Status != wire.StatusRecovering &&
 			peer.state.ExecutedOffset > executedOffset+r.Limits.MaxPrimaryLagBytes {
 			return true
 		}
@@ -149,26 +149,26 @@ func (r *Replica) collectDoViewChanges() {
 
 // hasLatestLogOfMajority accepts any majority, so a later log that cannot be fetched blocks nothing.
 func (r *Replica) hasLatestLogOfMajority() bool {
-	head, coveredCount := r.log.getHead().GetPosition(), 1
-	for _, reply := range r.poll.iterateReplies {
+	head, coveredMask := r.log.getHead().GetPosition(), r.getOwnMask()
+	for index, reply := range r.poll.iterateReplies {
 		if !head.IsBefore(reply.Durable) {
-			coveredCount++
+			coveredMask |= 1 << index
 		}
 	}
-	return coveredCount >= r.getMajority()
+	return r.membership.HasMajority(coveredMask)
 }
 
 func (r *Replica) pollJoinedPeers() {
 	var incarnations incarnationSet
-	joinedCount := 1
+	joinedMask := r.getOwnMask()
 	for index, peer := range r.iterateLivePeers {
 		state := &peer.state
 		if state.View == r.view && state.Status == wire.StatusViewChange && state.HasFlag(wire.StateViewDurable) {
 			incarnations[index] = state.Incarnation
-			joinedCount++
+			joinedMask |= 1 << index
 		}
 	}
-	if joinedCount >= r.getMajority() {
+	if r.membership.HasMajority(joinedMask) {
 		r.openPoll(wire.PeerRequestDoViewChange, incarnations)
 	}
 }

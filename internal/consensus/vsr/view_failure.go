@@ -72,7 +72,7 @@ func (r *Replica) findStepDownReason() string {
 		return ""
 	case r.hasClockJumped(now):
 		return reasonClockJump
-	case r.countReachableVoters() < r.getMajority():
+	case r.countReachableVoters() < r.membership.GetMajority():
 		return reasonNoMajority
 	case r.commit < r.log.getHead().Op && r.tick-r.primary.progressTick > r.Limits.StallTicks:
 		return reasonCommitStall
@@ -85,11 +85,11 @@ func (r *Replica) findStepDownReason() string {
 
 // countReachableVoters includes this replica.
 func (r *Replica) countReachableVoters() int {
-	count := 1
-	for _, peer := range r.iterateReachablePeers {
+	reachableMask := r.getOwnMask()
+	for index, peer := range r.iterateReachablePeers {
 		if peer.state.Status != wire.StatusRecovering {
-			count++
+			reachableMask |= 1 << index
 		}
 	}
-	return count
+	return r.membership.CountVoters(reachableMask)
 }

@@ -50,7 +50,7 @@ func (r *Replica) addViewStart(start wire.ViewStart) {
 // selectEvictedViewStart returns the index of the oldest entry that no replica needs for its last known commit.
 func (r *Replica) selectEvictedViewStart(starts []wire.ViewStart) int {
 	var isNeeded [wire.MaxViewStartCount + 1]bool
-	for replica := range r.ReplicaCount {
+	for replica := range r.membership.Members.IterateSlots {
 		last := len(starts) - 1
 		for last >= 0 && starts[last].CommittedMask&(1<<replica) == 0 {
 			last--

@@ -22,7 +22,7 @@ type Fork struct {
 // All replicas of a history have the same.
 type ForkRecord struct {
 	// Founders holds the incarnation of each replica in the forced quorum, or 0.
-	Founders [MaxReplicaCount]uint64
+	Founders [MaxMemberCount]uint64
 	// Forks has the history's own fork first, then those of its ancestors, and then zeros.
 	Forks [MaxForkCount]Fork
 }

@@ -14,7 +14,7 @@ type PackMessage struct {
 	// ShouldForward asks a receiver that is not the primary to forward the pack, and later its result.
 	ShouldForward bool
 	// FanOutMask has bit i set if the gateway has sent replica i a copy.
-	FanOutMask uint8
+	FanOutMask MemberSet
 	Mix        TrafficMix
 	Pack       []byte
 }
@@ -24,7 +24,7 @@ const packMessageHeaderSize = 8
 // AppendPackMessageHeader appends the frame up to message.Pack, which the caller writes next.
 func AppendPackMessageHeader(buffer []byte, message PackMessage) []byte {
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePack, packMessageHeaderSize+len(message.Pack))
-	buffer = append(buffer, encodeBool(message.IsFanOut), message.FanOutMask, encodeBool(message.ShouldForward),
+	buffer = append(buffer, encodeBool(message.IsFanOut), byte(message.FanOutMask), encodeBool(message.ShouldForward),
 		uint8(message.Mix.Kind))
 	return binary.LittleEndian.AppendUint32(buffer, message.Mix.CredentialID)
 }
@@ -36,7 +36,7 @@ func ParsePackMessage(payload []byte) (PackMessage, error) {
 			fmt.Errorf("pack message has %d bytes, expected at least %d", len(payload), packMessageHeaderSize)
 	}
 	return PackMessage{
-		IsFanOut: payload[0] != 0, FanOutMask: payload[1], ShouldForward: payload[2] != 0,
+		IsFanOut: payload[0] != 0, FanOutMask: MemberSet(payload[1]), ShouldForward: payload[2] != 0,
 		Mix:  TrafficMix{TrafficKind(payload[3]), binary.LittleEndian.Uint32(payload[4:])},
 		Pack: payload[packMessageHeaderSize:],
 	}, nil

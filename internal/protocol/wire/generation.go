@@ -2,7 +2,7 @@ package wire
 
 // RecoveryGenerations holds, for each replica index, the highest generation that a replica knows, or 0. A
 // generation lasts from one recovery of a replica to the next, across process restarts.
-type RecoveryGenerations [MaxReplicaCount]uint64
+type RecoveryGenerations [MaxMemberCount]uint64
 
 // Covers reports whether no entry of other is above that of g.
 func (g *RecoveryGenerations) Covers(other *RecoveryGenerations) bool {

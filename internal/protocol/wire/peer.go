@@ -133,9 +133,9 @@ type ReplicaState struct {
 	Status ReplicaStatus
 	Flags  StateFlags
 	// LivePeerMask has bit i set if the sender has recently received a message from replica i.
-	LivePeerMask uint8
+	LivePeerMask MemberSet
 	// SealWitnessMask is the StopSeal.WitnessMask of a sender that has not consumed its seal yet, or 0.
-	SealWitnessMask uint8
+	SealWitnessMask MemberSet
 	// PrimaryPathLength counts the replicas on the sender's shortest path to the serving primary of View, both
 	// ends included. It is 0 without a path.
 	PrimaryPathLength uint8
@@ -161,7 +161,7 @@ type ReplicaState struct {
 	BootID     uint64
 	ProcessAge time.Duration
 	// Echoes has a zero entry for the sender, and for each peer from which it has received nothing.
-	Echoes [MaxReplicaCount]Echo
+	Echoes [MaxMemberCount]Echo
 	// LatencyEstimate is the latency that the sender would add as the primary.
 	LatencyEstimate time.Duration
 	// Head is the end of the sender's log, and Durable the end of its synced part.
@@ -218,8 +218,8 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage, version LinkVersion)
 		size += len(prepare.Bytes)
 	}
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePeer, size)
-	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), m.LivePeerMask)
-	buffer = append(buffer, m.SealWitnessMask, headerFlags, m.PrimaryPathLength)
+	buffer = append(buffer, byte(m.Type), m.Sender, byte(m.Status), byte(m.Flags), byte(m.LivePeerMask))
+	buffer = append(buffer, byte(m.SealWitnessMask), headerFlags, m.PrimaryPathLength)
 	buffer = appendUint64s(buffer, m.Incarnation, m.Sequence, m.View, m.Commit, m.OldestOp, m.ExecutedOffset,
 		uint64(m.Clock), uint64(m.TimeEstimate))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
@@ -265,8 +265,8 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 		ReplicaState: ReplicaState{
 			Status:          ReplicaStatus(prefix[2]),
 			Flags:           StateFlags(prefix[3]),
-			LivePeerMask:    prefix[4],
-			SealWitnessMask: prefix[5],
+			LivePeerMask:    MemberSet(prefix[4]),
+			SealWitnessMask: MemberSet(prefix[5]),
 			Incarnation:     input.readUint64(),
 			Sequence:        input.readUint64(),
 			View:            input.readUint64(),

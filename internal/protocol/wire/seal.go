@@ -4,7 +4,7 @@ package wire
 // value means that the disk is not sealed.
 type StopSeal struct {
 	// WitnessMask has bit i set if replica i must take part in the next start.
-	WitnessMask uint8
+	WitnessMask MemberSet
 	// Durable is the end of the synced log, which the disk must still hold at that start.
 	Durable Position
 }

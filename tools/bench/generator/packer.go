@@ -149,7 +149,7 @@ func (p *packer) sendFinishedPacks() (hasSentAll bool) {
 		if p.primary == nil || index > 0 && inFlightSize > int(p.primaryStatus.WindowBytes) {
 			return false
 		}
-		var fanOutMask uint8
+		var fanOutMask wire.MemberSet
 		for _, l := range p.links {
 			if l != p.primary && p.primaryStatus.FanOut &&
 				l.conn.GetBufferedByteCount() <= int(p.primaryStatus.WindowBytes) {
