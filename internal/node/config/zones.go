@@ -31,6 +31,22 @@ func (c *Cluster) DescribeGateway(clientAddress string) wire.ClientGateway {
 	return wire.ClientGateway{Address: clientAddress}
 }
 
+// ListHTTPGateways returns the http_address of each standalone gateway that has one. If none has, it returns those of
+// the replicas.
+func (c *Cluster) ListHTTPGateways() (gateways []wire.ClientGateway) {
+	for _, nodes := range [][]Node{c.Gateways, c.Replicas} {
+		for _, node := range nodes {
+			if node.HTTPAddress != "" {
+				gateways = append(gateways, wire.ClientGateway{Address: node.HTTPAddress, Zone: node.Zone})
+			}
+		}
+		if len(gateways) > 0 {
+			break
+		}
+	}
+	return gateways
+}
+
 func (c *Cluster) validateZones() error {
 	var problems []error
 	for _, id := range c.GetNodeIDs() {

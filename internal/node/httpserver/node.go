@@ -31,6 +31,10 @@ type Node struct {
 	ClusterID           wire.ClusterID
 	// KeyWindow is limits.idempotency_key_window.
 	KeyWindow time.Duration
+	// OwnAddress is the node's http_address.
+	OwnAddress string
+	// ListGateways is config.Cluster.ListHTTPGateways of the current cluster file.
+	ListGateways func() []wire.ClientGateway
 	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.
 	Credentials *credentials.Node
 }

@@ -332,7 +332,8 @@ func (p *process) newApplicationNode() packlog.Node {
 	return &httpserver.Node{
 		Replicas: p.replicaReader, Backend: p.gateway, Credentials: p.credentials,
 		GetBackendHistoryID: p.gateway.uplink.GetHistoryID, ClusterID: p.Cluster.ClusterID,
-		KeyWindow: time.Duration(p.Cluster.Limits.IdempotencyKeyWindow),
+		KeyWindow: time.Duration(p.Cluster.Limits.IdempotencyKeyWindow), OwnAddress: p.addresses.HTTPAddress,
+		ListGateways: func() []wire.ClientGateway { return p.Cluster.GetCurrent().ListHTTPGateways() },
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 )
@@ -44,6 +45,9 @@ type Options struct {
 	GetHistoryID func() [16]byte
 	// KeyWindow is limits.idempotency_key_window.
 	KeyWindow time.Duration
+	// OwnAddress and ListGateways give the http_address of this node, and those of all gateways.
+	OwnAddress   string
+	ListGateways func() []wire.ClientGateway
 }
 
 type handler struct {
@@ -75,6 +79,7 @@ func (h *handler) getRoutes() []route {
 		{http.MethodPost, "/v1/requests", h.postRequest},
 		{http.MethodPost, "/v1/operations/{operation}", h.postOperation},
 		{http.MethodPost, "/v1/shows/{show}/manifest", h.postManifest},
+		{http.MethodGet, "/v1/gateways", h.listGateways},
 		{http.MethodGet, "/v1/changes", h.getChanges},
 		{http.MethodGet, "/v1/reservations/{reservation_id}", h.getReservation},
 		{http.MethodGet, "/v1/shows", h.listShows},

@@ -23,6 +23,7 @@ func NewNodeHandler(node packlog.Node) http.Handler {
 		Backend: parts.Backend, Credentials: parts.Credentials, ClusterID: parts.ClusterID,
 		ReadState: stateread.NewRemoteSource(node.QueryState), Subscribe: subscribe,
 		KeyWindow: parts.KeyWindow, GetHistoryID: node.GetHistoryID,
+		OwnAddress: parts.OwnAddress, ListGateways: parts.ListGateways,
 		MayHaveFirstReleaseHistory: func() bool {
 			historyID := node.GetHistoryID()
 			return historyID == parts.ClusterID || historyID == [16]byte{}

@@ -35,6 +35,7 @@ type documentBuilder struct {
 func (b documentBuilder) addReads() {
 	const show = "/v1/shows/{show}"
 	b.addRoute("GET /v1/reservations/{reservation_id}", "getReservation", jsonapi.Reservation{})
+	b.addRoute("GET /v1/gateways", "listGateways", apiGatewayList{})
 	b.addRoute("GET /v1/shows", "listShows", jsonapi.ShowPage{}, "cursor", "limit")
 	b.addRoute("GET "+show, "getShow", jsonapi.Show{})
 	b.addRoute("GET "+show+"/seat-map", "getSeatMap", reservation.SeatMap{}, "since")
@@ -59,9 +60,10 @@ func (b documentBuilder) addTextRoutes() {
 	call["requestBody"] = object{"required": true, "content": object{"text/csv": text}}
 	call = b.addRoute("GET /v1/changes", "getChanges", "", "from", "after", "follow", "show", "labels", "consumer")
 	call["responses"].(object)["200"] = object{
-		"description": "See docs/reference/change-feed.md.",
+		"description": "Each line with an operation is a Change. See docs/reference/change-feed.md.",
 		"content":     object{"application/jsonl": text, httpjson.EventStreamType: text},
 	}
+	b.describeValue(apiChange{})
 }
 
 func (b documentBuilder) addWrites() {
