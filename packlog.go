@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"regexp"
 	"time"
 
@@ -54,6 +55,10 @@ type Application struct {
 	// AnswerQuery runs on a replica and answers [Node.QueryState] with a value that has a JSON encoding. It is
 	// called concurrently.
 	AnswerQuery func(ctx context.Context, state StateReader, query json.RawMessage) (answer any, err error)
+
+	// ParseChangeFilter, if set, lets a replica omit the changes that a subscription's filter does not select. query
+	// comes from logclient.ChangeFilter.EncodeQuery. A nil selectsRecord selects every change.
+	ParseChangeFilter func(query url.Values) (selectsRecord func(record *[EventSize]byte) bool, err error)
 
 	// GetResultName, if set, makes the metrics count results by their first byte, under the name that it returns.
 	GetResultName func(firstByte uint8) string

@@ -1,5 +1,7 @@
 package logclient
 
+import "net/url"
+
 // Record is the content of a change, which is an applied Event unless the state machine defines its own records.
 type Record = [EventSize]byte
 
@@ -23,6 +25,15 @@ type ChangeBatch[C any] struct {
 	// NextOffset is the From that resumes after this batch. It is never zero. In every batch of a
 	// snapshot but the last, NextOffset.IsInSnapshot is true.
 	NextOffset Offset
+}
+
+// ChangeFilter selects changes. Ticketing has client.ChangeFilter.
+type ChangeFilter interface {
+	// EncodeQuery returns the argument of the replica's packlog.Application.ParseChangeFilter, or why the filter is
+	// invalid.
+	EncodeQuery() (url.Values, error)
+	// SelectsRecord also runs in the subscription, so the result is the same if a replica does not filter.
+	SelectsRecord(record *Record) bool
 }
 
 // ChangeDecoder sets every field of change, which may be reused memory. record and result are read-only, and

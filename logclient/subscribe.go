@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/url"
 	"strconv"
 	"sync"
 	"time"
@@ -67,6 +68,8 @@ type SubscribeConfig struct {
 	// From is the offset of the first change to deliver. If it is zero, Start applies.
 	From  Offset
 	Start Start
+	// Filter, if set, selects the changes to deliver. They have the same offsets as without it.
+	Filter ChangeFilter
 	// StopsAtEnd makes Receive return io.EOF after the changes that were acknowledged before Subscribe.
 	// Subscribe then needs the answers of a majority of the replicas.
 	StopsAtEnd bool
@@ -95,6 +98,8 @@ type Subscription[C any] struct {
 	err     error
 
 	startOffset Offset // See GetStartOffset.
+	// filterQuery is empty, or the end of each stream's query.
+	filterQuery string
 	// receivedOp is the op of the NextOffset that Receive has last returned, or 0.
 	receivedOp uint64
 
@@ -144,6 +149,13 @@ func SubscribeWithResolver[C any](
 		nextOffset:   config.From,
 		resolveNames: resolveNames,
 		reader:       blockReader[C]{decodeChange: decode, spareBuffers: make(chan []C, batchQueueLength+2)},
+	}
+	if s.reader.filter = config.Filter; config.Filter != nil {
+		query, err := config.Filter.EncodeQuery()
+		if err != nil {
+			return nil, fmt.Errorf("invalid Filter: %w", err)
+		}
+		s.filterQuery = "&" + changestream.FilterParameter + "=" + url.QueryEscape(query.Encode())
 	}
 	s.monitor.from, s.monitor.consumerName = config.From, config.ConsumerName
 	s.monitor.allowsAnyHistory, s.reader.findOffsetPrefix = config.AllowsStaleEnd, s.monitor.findOffsetPrefix
@@ -395,7 +407,7 @@ func (s *Subscription[C]) readFromReplica(ctx context.Context, index int) (wasSe
 	s.monitor.watchStream(index, cancel)
 	path := changestream.StreamPath + "?" + changestream.FromParameter + "=" + from + "&" + s.monitor.getHistoryQuery()
 	progress.waitCount.Add(1)
-	body, err := s.monitor.openStream(streamContext, index, path)
+	body, err := s.monitor.openStream(streamContext, index, path+s.filterQuery)
 	progress.waitCount.Add(1)
 	if err != nil {
 		return false, err

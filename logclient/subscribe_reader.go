@@ -23,6 +23,7 @@ var zeroResults [changestream.MaxChangeCount]Result
 // blockReader turns one stream into batches, and checks that it has no gap.
 type blockReader[C any] struct {
 	decodeChange ChangeDecoder[C]
+	filter       ChangeFilter
 	// findOffsetPrefix returns the Offset.Cluster of an op.
 	findOffsetPrefix func(op uint64) [4]byte
 
@@ -130,19 +131,27 @@ func (r *blockReader[C]) readBlock(changes []C) ([]C, error) {
 		return nil, fmt.Errorf("the stream has op %d, index %d of cluster %s, expected %s",
 			header.Op, header.FirstIndex, header.ClusterID, r.expected)
 	}
-	offset, indexStep := r.getPosition(), uint32(1)
+	offset := r.getPosition()
 	skippedCount := int(offset.Index - r.expected.Index)
 	if r.isInSnapshot {
-		offset, indexStep = r.getSnapshotOffset(), 0
+		offset = r.getSnapshotOffset()
 	}
 	records, results := r.decoder.GetRecords(), sliceview.Convert[Result](r.decoder.GetResults())
 	if !header.HasResults {
 		results = zeroResults[:]
 	}
-	for index := skippedCount; index < len(records); index++ {
-		changes = changes[:len(changes)+1]
-		r.decodeChange(&changes[len(changes)-1], offset, header.Timestamp, &records[index], &results[index])
-		offset.Index += indexStep
+	for index := range header.ChangeCount {
+		if !r.decoder.HasRecord(index) {
+			continue
+		}
+		if index >= skippedCount && (r.filter == nil || r.filter.SelectsRecord(&records[0])) {
+			if !r.isInSnapshot {
+				offset.Index = header.FirstIndex + uint32(index)
+			}
+			changes = changes[:len(changes)+1]
+			r.decodeChange(&changes[len(changes)-1], offset, header.Timestamp, &records[0], &results[0])
+		}
+		records, results = records[1:], results[1:]
 	}
 	r.lastOp = header.Op
 	r.expected.Index += uint32(header.ChangeCount)

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
+	"net/url"
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/eventlog/eventjson"
 	"github.com/palomar-seats/packlog/internal/node/commands"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -19,19 +20,18 @@ func init() { registerCommand(groupUse, newTailCommand) }
 const exitCodeNotRetained commands.ExitCodeError = 2
 
 type tailFlags struct {
-	commands.AccessFlags
+	feedFlags
 	archiveFlags
-	adminAddresses              []string
 	from, after                 string
 	consumerName, forgottenName string
 	follows, allowsStale        bool
-	timeout                     time.Duration
 	encoding                    eventjson.Encoding
-	show                        *uint32
+	filterQuery                 url.Values
+	filter                      logclient.ChangeFilter
 }
 
 func newTailCommand() *cobra.Command {
-	var flags tailFlags
+	flags := tailFlags{filterQuery: url.Values{}}
 	command := &cobra.Command{
 		Use:   "tail",
 		Short: "Print committed changes, or an event log's events, as JSON Lines",
@@ -65,19 +65,24 @@ sold seat.`,
 			return err
 		},
 	}
-	flags.AddFlags(command)
+	flags.addFeedFlags(command)
 	command.Flags().StringVar(&flags.from, "from", "oldest",
 		"`start`: oldest, latest, snapshot, or the offset of the first change")
 	command.Flags().StringVar(&flags.after, "after", "", "resume after the change with this `offset`")
 	command.MarkFlagsMutuallyExclusive("from", "after")
 	command.Flags().BoolVarP(&flags.follows, "follow", "f", false, "wait for new changes instead of exiting at the end")
-	command.Flags().StringSliceVar(&flags.adminAddresses, "admin-addresses", nil,
-		"admin `addresses` of all replicas, instead of a cluster file")
-	command.Flags().DurationVar(&flags.timeout, "timeout", logclient.DefaultRequestTimeout,
-		"how long to retry while no replica serves the feed")
 	command.Flags().StringVar((*string)(&flags.encoding), "encoding", "",
 		"`form` of an event log's events: text (the default; base64 if binary), hex, base64, or raw without JSON")
-	addNumberFlag(command, &flags.show, "show", "print only the changes of the show with this `ID`")
+	for name, usage := range map[string]string{
+		"show":      "print only the changes of the shows with these `IDs`, such as 1,2",
+		"operation": "print only the changes of these `operations`, such as confirm,refund",
+		"partition": "print only the seats of one partition, as `INDEX/COUNT`, and all administrative changes",
+	} {
+		command.Flags().Func(name, usage, func(text string) error {
+			flags.filterQuery.Add(name, text)
+			return nil
+		})
+	}
 	command.Flags().BoolVar(&flags.allowsStale, "allow-stale", false,
 		"accept the start and the end that the reachable replicas know")
 	command.Flags().StringVar(&flags.consumerName, "consumer", "", "report the offset and the lag under this `name`")
@@ -94,11 +99,15 @@ sold seat.`,
 func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 	ctx, output := command.Context(), command.OutOrStdout()
 	config := logclient.SubscribeConfig{
-		StopsAtEnd: !f.follows, AllowsStaleEnd: f.allowsStale, ConsumerName: f.consumerName, Timeout: f.timeout,
+		StopsAtEnd: !f.follows, AllowsStaleEnd: f.allowsStale, ConsumerName: f.consumerName,
 	}
 	if err := config.SetStart(f.from, f.after); err != nil {
 		return fmt.Errorf("--%w", err)
 	}
+	if f.filter, err = client.ParseChangeFilter(f.filterQuery); err != nil {
+		return fmt.Errorf("--%w", err)
+	}
+	config.Filter = f.filter
 	switch {
 	case f.encoding != "" && f.encoding != encodingRaw && !f.encoding.IsValid():
 		return fmt.Errorf("--encoding is %q, expected text, hex, base64 or raw", f.encoding)
@@ -122,26 +131,6 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 		}
 	}
 	return f.printChanges(ctx, config, output)
-}
-
-// setAccess sets the addresses and the credential of config, and with a cluster file also its Application.
-func (f *tailFlags) setAccess(config *logclient.SubscribeConfig) error {
-	if len(f.adminAddresses) > 0 {
-		config.AdminAddresses, config.CredentialFile = f.adminAddresses, f.CredentialPath
-		clusterID, err := f.LoadExpectedClusterID(true)
-		config.ClusterID = clusterID
-		return err
-	}
-	cluster, credential, err := f.LoadAccess()
-	if err != nil {
-		return err
-	}
-	for _, node := range cluster.Replicas {
-		config.AdminAddresses = append(config.AdminAddresses, node.AdminAddress)
-	}
-	config.Application, config.ClusterID = cluster.Application.String(), cluster.ClusterID
-	config.TLSConfig, config.Token = credential.NewTLSConfig(), credential.GetToken()
-	return nil
 }
 
 func forgetConsumer(command *cobra.Command, config logclient.SubscribeConfig, name string) error {

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
@@ -30,15 +29,16 @@ func (f *tailFlags) printChanges(ctx context.Context, config logclient.Subscribe
 	case eventlog.ApplicationName:
 		return writeChanges(ctx, eventlog.Subscribe, config, output, selectEventFormat(f.encoding))
 	case wire.DefaultApplication:
-		return writeChanges(ctx, client.Subscribe, config, output, selectTicketFormat(f.show))
+		return writeChanges(ctx, client.Subscribe, config, output, new(jsonapi.ChangeEncoder).AppendBatch)
 	}
 	return writeChanges(ctx, logclient.Subscribe, config, output, appendHexChanges)
 }
 
 func (f *tailFlags) checkFormatFlags(application string) error {
 	switch {
-	case f.show != nil && application != wire.DefaultApplication:
-		return fmt.Errorf("--show needs the ticketing application, but the cluster runs %q", application)
+	case f.filter != nil && application != wire.DefaultApplication:
+		return fmt.Errorf("--partition, --operation or --show needs the ticketing application, but the cluster runs %q",
+			application)
 	case f.encoding != "" && application != eventlog.ApplicationName:
 		return fmt.Errorf("--encoding needs an event log, but the cluster runs %q", application)
 	}
@@ -52,25 +52,26 @@ type opFormat func(output []byte, offset logclient.Offset, timestamp int64, chan
 // returns the state after that op.
 func (f *tailFlags) selectOpFormat(application string, getState func() *replay.State) opFormat {
 	if application == eventlog.ApplicationName {
-		return newOpFormat(selectEventFormat(f.encoding), func(raw *logclient.Change) eventlog.Entry {
+		return newOpFormat(f.filter, selectEventFormat(f.encoding), func(raw *logclient.Change) eventlog.Entry {
 			entry := eventlog.Entry{Timestamp: raw.Timestamp, Event: raw.Record}
 			entry.Offset, entry.Sequence = raw.Offset, eventlog.DecodeResult(&raw.Result).Sequence
 			return entry
 		})
 	}
-	appendBatch, resolveNames := selectTicketFormat(f.show), client.NewNameResolver()
+	appendBatch, resolveNames := new(jsonapi.ChangeEncoder).AppendBatch, client.NewNameResolver()
 	findNames := func(keys []uint64) ([]string, error) {
 		machine, _ := getState().Machine.(*inventory.Machine)
 		return machine.FindNames(0, keys), nil
 	}
-	return newOpFormat(func(output []byte, batch client.ChangeBatch) []byte {
+	return newOpFormat(f.filter, func(output []byte, batch client.ChangeBatch) []byte {
 		_ = resolveNames(batch.Changes, findNames) // It returns only the errors of findNames.
 		return appendBatch(output, batch)
 	}, client.DecodeChange)
 }
 
 func newOpFormat[C any](
-	appendBatch func([]byte, logclient.ChangeBatch[C]) []byte, decode func(*logclient.Change) C,
+	filter logclient.ChangeFilter, appendBatch func([]byte, logclient.ChangeBatch[C]) []byte,
+	decode func(*logclient.Change) C,
 ) opFormat {
 	var batch logclient.ChangeBatch[C]
 	return func(output []byte, offset logclient.Offset, timestamp int64, changes executor.Changes) []byte {
@@ -81,22 +82,11 @@ func newOpFormat[C any](
 			if raw.Record = records[raw.Offset.Index]; len(results) > 0 {
 				raw.Result = results[raw.Offset.Index]
 			}
-			batch.Changes = append(batch.Changes, decode(&raw))
+			if filter == nil || filter.SelectsRecord(&raw.Record) {
+				batch.Changes = append(batch.Changes, decode(&raw))
+			}
 		}
 		return appendBatch(output, batch)
-	}
-}
-
-// selectTicketFormat returns the format for the changes of show, or of all shows if show is nil.
-func selectTicketFormat(show *uint32) func([]byte, client.ChangeBatch) []byte {
-	var encoder jsonapi.ChangeEncoder
-	if show == nil {
-		return encoder.AppendBatch
-	}
-	isOtherShow := func(change client.Change) bool { return change.Event.Show != *show }
-	return func(output []byte, batch client.ChangeBatch) []byte {
-		batch.Changes = slices.DeleteFunc(batch.Changes, isOtherShow)
-		return encoder.AppendBatch(output, batch)
 	}
 }
 

@@ -12,8 +12,12 @@ const RETRY_DELAY_MS = 200;
 export interface SubscribeOptions {
   /** oldest (the default), latest, snapshot, or a ChangeBatch.nextOffset. */
   from?: string;
-  /** Selects the changes of one show. */
-  show?: number;
+  /** Selects the changes of one show, or of 1 to 256 shows. */
+  show?: number | readonly number[];
+  /** Selects the changes of these operations. hold includes every kind of hold. */
+  operations?: readonly (Operation | 'expire')[];
+  /** Selects the seats whose (show + section) mod count is index, and all administrative changes. */
+  partition?: { index: number; count: number };
   /** Adds section, row and seat to the changes of seats. */
   labels?: boolean;
   /** With false, the subscription ends after the changes that were acknowledged before it began. */
@@ -93,10 +97,12 @@ async function* readLines(transport: HttpTransport, path: string, signal?: Abort
 /** Implements HttpClient.subscribe. */
 export async function* readChanges(
   transport: HttpTransport,
-  { from = 'oldest', follow = true, labels = false, show, consumer, signal }: SubscribeOptions,
+  { from = 'oldest', follow = true, labels = false, show, operations, partition, consumer, signal }: SubscribeOptions,
 ): AsyncGenerator<ChangeBatch> {
   const query = new URLSearchParams({ follow: String(follow), labels: String(labels) });
   if (show !== undefined) query.set('show', String(show));
+  if (operations !== undefined) query.set('operation', operations.join(','));
+  if (partition !== undefined) query.set('partition', [partition.index, partition.count].join('/'));
   if (consumer !== undefined) query.set('consumer', consumer);
   let nextOffset: string | undefined;
   let hasYielded = false;

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -130,7 +131,7 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 		return fmt.Errorf("%w: it would not notice that ops before %d may be missing", errConsumerTooOld,
 			status.OldestOp)
 	}
-	status.Forks = h.getForkedHistories()
+	status.Forks, status.Restores = h.getForkedHistories(), h.getRestoredHistories()
 	if id := request.URL.Query().Get(changestream.StreamIDParameter); id != "" {
 		status.IsStreamPending = new(h.feedStripes.IsPending(id))
 	}
@@ -146,6 +147,16 @@ func (h *replicaHost) getForkedHistories() (histories changestream.Lineage) {
 	forked := h.storage.GetForkedHistories()
 	for _, history := range forked[:min(len(forked), changestream.MaxForkCount)] {
 		histories = append(histories, changestream.EarlierHistory{ID: history.ID, LastOp: history.LastOp})
+	}
+	return histories
+}
+
+func (h *replicaHost) getRestoredHistories() (histories []changestream.EarlierHistory) {
+	committed, _ := h.storage.Log.GetCatalog()
+	for _, history := range slices.Backward(committed.Histories) {
+		if history.IsRestored && len(histories) < changestream.MaxForkCount {
+			histories = append(histories, changestream.EarlierHistory{ID: history.ID, LastOp: history.LastOp})
+		}
 	}
 	return histories
 }
@@ -200,13 +211,31 @@ func (h *replicaHost) serveFeedStream(request *http.Request, output io.Writer) e
 	if err := cmp.Or(checkStreamStart(query), h.checkHistory(request), h.core.CheckAgreement()); err != nil {
 		return err
 	}
+	selectsRecord, err := h.parseChangeFilter(query.Get(changestream.FilterParameter))
+	if err != nil {
+		return fmt.Errorf("%w: %w", errInvalidFilter, err)
+	}
 	writeStream := func(output io.Writer) error {
+		if selectsRecord != nil {
+			output = &changestream.FilterWriter{Output: output, SelectsRecord: selectsRecord}
+		}
 		return h.feed.Stream(request.Context(), query.Get(changestream.FromParameter), agreedWriter{output, h.core})
 	}
 	if id := query.Get(changestream.StreamIDParameter); id != "" {
 		return h.feedStripes.ServeStream(id, output, writeStream)
 	}
 	return writeStream(output)
+}
+
+var errInvalidFilter = errors.New("invalid " + changestream.FilterParameter)
+
+// parseChangeFilter returns nil if the stream has every change.
+func (h *replicaHost) parseChangeFilter(text string) (func(*changestream.Record) bool, error) {
+	query, err := url.ParseQuery(text)
+	if parseFilter := h.options.Application.ParseChangeFilter; err == nil && text != "" && parseFilter != nil {
+		return parseFilter(query)
+	}
+	return nil, err
 }
 
 func (h *replicaHost) serveFeedStripe(request *http.Request, output io.Writer) error {
@@ -235,7 +264,8 @@ func getHistoryStatusCode(err error) int {
 	switch {
 	case errors.Is(err, storage.ErrNotRetained) && !errors.Is(err, changefeed.ErrAwaitingRepair):
 		return http.StatusGone
-	case errors.Is(err, changefeed.ErrInvalidStart) || errors.Is(err, errConsumerTooOld) || isNumberError:
+	case errors.Is(err, changefeed.ErrInvalidStart) || errors.Is(err, errConsumerTooOld) || isNumberError ||
+		errors.Is(err, errInvalidFilter):
 		return http.StatusBadRequest
 	}
 	return http.StatusServiceUnavailable

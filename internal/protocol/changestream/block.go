@@ -31,6 +31,8 @@ const (
 	// With flagResults, the compressed records are followed by the compressed results, and then by their size.
 	flagResults     = 4
 	resultsSizeSize = 2
+	// With flagFiltered, the body begins with a selection, and has only the selected changes.
+	flagFiltered = 8
 )
 
 // The offsets of the header's fields, which follow the checksum.
@@ -84,7 +86,7 @@ func (e *Encoder) Begin(header Header) {
 // record before its next call.
 func (e *Encoder) AppendRecord(output []byte) (extendedOutput []byte, record *Record) {
 	if e.header.ChangeCount == MaxChangeCount {
-		output = e.appendBlock(output)
+		output = e.appendBlock(output, nil)
 	}
 	e.header.ChangeCount++
 	return output, &e.records[e.header.ChangeCount-1]
@@ -94,7 +96,7 @@ func (e *Encoder) AppendRecord(output []byte) (extendedOutput []byte, record *Re
 func (e *Encoder) AppendRecords(output, records, results []byte) []byte {
 	for len(records) > 0 {
 		if e.header.ChangeCount == MaxChangeCount {
-			output = e.appendBlock(output)
+			output = e.appendBlock(output, nil)
 		}
 		count := copy(e.records[e.header.ChangeCount:], sliceview.Convert[Record](records))
 		if len(results) > 0 {
@@ -110,18 +112,22 @@ func (e *Encoder) AppendRecords(output, records, results []byte) []byte {
 // Finish appends the last block of the op to output.
 func (e *Encoder) Finish(output []byte) []byte {
 	e.header.IsLast = true
-	return e.appendBlock(output)
+	return e.appendBlock(output, nil)
 }
 
-func (e *Encoder) appendBlock(output []byte) []byte {
+// appendBlock takes nil, or the changes of the block that e.records holds.
+func (e *Encoder) appendBlock(output []byte, selected *selection) []byte {
 	header, start, order := &e.header, len(output), binary.LittleEndian
-	output = multibatch.AppendCompressedEvents(slices.Grow(output, HeaderSize)[:start+HeaderSize],
-		sliceview.Convert[byte](e.records[:header.ChangeCount]))
-	var flags byte
-	if header.HasResults {
+	output = slices.Grow(output, HeaderSize)[:start+HeaderSize]
+	flags, recordCount := byte(0), header.ChangeCount
+	if selected != nil {
+		output, flags, recordCount = append(output, selected[:]...), flagFiltered, selected.countBelow(recordCount)
+	}
+	output = multibatch.AppendCompressedEvents(output, sliceview.Convert[byte](e.records[:recordCount]))
+	if header.HasResults && recordCount > 0 {
 		flags |= flagResults
 		resultsStart := len(output)
-		output = multibatch.AppendCompressedResults(output, e.results[:header.ChangeCount*multibatch.ResultSize])
+		output = multibatch.AppendCompressedResults(output, e.results[:recordCount*multibatch.ResultSize])
 		output = order.AppendUint16(output, uint16(len(output)-resultsStart))
 	}
 	block := output[start:]
@@ -191,6 +197,8 @@ type Decoder struct {
 	records            [MaxChangeCount]Record
 	results            [MaxChangeCount * multibatch.ResultSize]byte
 	count, resultsSize int
+	isFiltered         bool
+	selected           selection
 }
 
 // Decode verifies the block at the start of data and makes its changes available.
@@ -200,10 +208,17 @@ func (d *Decoder) Decode(data []byte) (Header, error) {
 	if err != nil {
 		return Header{}, err
 	}
-	if !d.decompressBody(&header, data[HeaderSize:header.Size]) {
+	body, recordCount := data[HeaderSize:header.Size], header.ChangeCount
+	if d.isFiltered = data[flagsOffset]&flagFiltered != 0; d.isFiltered {
+		if copy(d.selected[:], body) < len(d.selected) {
+			return Header{}, errors.New("change block has an incomplete selection")
+		}
+		body, recordCount = body[len(d.selected):], d.selected.countBelow(recordCount)
+	}
+	if !d.decompressBody(body, recordCount, header.HasResults) {
 		return Header{}, errors.New("change block has a malformed body")
 	}
-	d.count = header.ChangeCount
+	d.count = recordCount
 	if header.HasResults {
 		d.resultsSize = d.count * multibatch.ResultSize
 	}
@@ -216,18 +231,23 @@ func (d *Decoder) GetRecords() []Record { return d.records[:d.count] }
 // GetResults returns multibatch.ResultSize bytes for each of GetRecords, or none without Header.HasResults.
 func (d *Decoder) GetResults() []byte { return d.results[:d.resultsSize] }
 
-func (d *Decoder) decompressBody(header *Header, body []byte) (isWellFormed bool) {
-	if header.HasResults {
+// HasRecord reports whether GetRecords includes the change with changeIndex, which a FilterWriter may have removed.
+func (d *Decoder) HasRecord(changeIndex int) bool {
+	return !d.isFiltered || d.selected.contains(changeIndex)
+}
+
+func (d *Decoder) decompressBody(body []byte, recordCount int, hasResults bool) (isWellFormed bool) {
+	if hasResults {
 		resultsEnd := len(body) - resultsSizeSize
 		if resultsEnd < 0 {
 			return false
 		}
 		resultsStart := resultsEnd - int(binary.LittleEndian.Uint16(body[resultsEnd:]))
-		results := d.results[:header.ChangeCount*multibatch.ResultSize]
+		results := d.results[:recordCount*multibatch.ResultSize]
 		if resultsStart < 0 || !multibatch.DecompressResults(results, body[resultsStart:resultsEnd]) {
 			return false
 		}
 		body = body[:resultsStart]
 	}
-	return multibatch.DecompressEvents(sliceview.Convert[byte](d.records[:header.ChangeCount]), body)
+	return multibatch.DecompressEvents(sliceview.Convert[byte](d.records[:recordCount]), body)
 }

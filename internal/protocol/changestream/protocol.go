@@ -34,6 +34,8 @@ const (
 	FromParameter = "from"
 	// HistoryParameter makes a replica with another history answer 410 Gone. A stream that resumes requires it.
 	HistoryParameter = "history_id"
+	// FilterParameter is an encoded query from which the application builds the filter of a FilterWriter.
+	FilterParameter = "filter"
 	// LineageParameter, if present, makes a Status include its Lineage.
 	LineageParameter = "lineage"
 	// StreamIDParameter, if present, is a random text that selects the frames of a striped stream.
@@ -79,6 +81,8 @@ type Status struct {
 	// Forks holds the histories that forced quorums have ended, the latest first, and at most MaxForkCount. Unlike a
 	// restore, a fork adds no op.
 	Forks []EarlierHistory `json:"forks,omitempty"`
+	// Restores holds the histories that the catalog has as restored, the latest first, and at most MaxForkCount.
+	Restores []EarlierHistory `json:"restores,omitempty"`
 
 	ReplicaIndex int `json:"replica_index"`
 	ReplicaCount int `json:"replica_count"`

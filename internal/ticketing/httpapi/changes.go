@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 
@@ -17,7 +16,6 @@ import (
 type changeStream struct {
 	httpjson.FeedStream[client.Change]
 	handler   *handler
-	show      *uint32 // nil selects all changes.
 	hasLabels bool
 
 	encoder jsonapi.ChangeEncoder
@@ -35,30 +33,39 @@ func (h *handler) getChanges(ctx context.Context, request *http.Request, princip
 		IsAuthenticated: func() bool { return h.options.Credentials.IsValid(principal) },
 		Subscribe:       h.options.Subscribe, AppendBatch: stream.appendBatch,
 	}
-	query, err := stream.ParseRequest(request, "show", "labels")
+	query, err := stream.ParseRequest(request, "show", "operation", "partition", "labels")
 	if err != nil {
 		return nil, err
 	}
-	var labelsError, showError error
-	stream.hasLabels, labelsError = httpjson.ParseBool(query, "labels", false)
-	stream.show, showError = parseNumber("show", query.Get("show"), nil)
-	if err := errors.Join(labelsError, showError); err != nil {
+	if stream.hasLabels, err = httpjson.ParseBool(query, "labels", false); err != nil {
 		return nil, err
 	}
-	if err := checkOptionalShow(principal, stream.show); err != nil {
+	if stream.Config.Filter, err = client.ParseChangeFilter(query); err != nil {
+		return nil, httpjson.NewInputError("%v", err)
+	}
+	if err := stream.checkFilterScope(); err != nil {
 		return nil, err
 	}
 	return stream, stream.Open(ctx, h.options.RequestTimeout)
 }
 
+func (s *changeStream) checkFilterScope() error {
+	if filter, exists := s.Config.Filter.(*client.ChangeFilter); exists {
+		for _, show := range filter.Shows {
+			if err := s.Principal.CheckShow(show); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (s *changeStream) appendBatch(ctx context.Context, batch client.ChangeBatch) (err error) {
 	changes, policy := batch.Changes, s.Principal.GetPolicy()
-	if err := checkOptionalShow(s.Principal, s.show); err != nil {
+	if err := s.checkFilterScope(); err != nil {
 		return err
 	}
-	if s.show != nil {
-		changes = slices.DeleteFunc(changes, func(change client.Change) bool { return change.Event.Show != *s.show })
-	} else if len(policy.Shows) > 0 {
+	if len(policy.Shows) > 0 {
 		changes = slices.DeleteFunc(changes, func(c client.Change) bool { return !policy.PermitsShow(c.Event.Show) })
 	}
 	var labels []string

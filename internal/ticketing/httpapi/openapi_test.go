@@ -58,7 +58,10 @@ func (b documentBuilder) addTextRoutes() {
 	call := b.addRoute("POST /v1/shows/{show}/manifest", "importManifest", apiImport{}, importParameters...)
 	call["parameters"] = append(call["parameters"].([]object), b.describeParameter("Idempotency-Key", "header"))
 	call["requestBody"] = object{"required": true, "content": object{"text/csv": text}}
-	call = b.addRoute("GET /v1/changes", "getChanges", "", "from", "after", "follow", "show", "labels", "consumer")
+	call = b.addRoute("GET /v1/changes", "getChanges", "", "from", "after", "follow", "labels", "consumer",
+		"operation", "partition")
+	call["parameters"] = append(call["parameters"].([]object),
+		object{"in": "query", "name": "show", "required": false, "schema": text["schema"]})
 	call["responses"].(object)["200"] = object{
 		"description": "Each line with an operation is a Change. See docs/reference/change-feed.md.",
 		"content":     object{"application/jsonl": text, httpjson.EventStreamType: text},
