@@ -68,6 +68,7 @@ linters:
             - "!${config-path}/internal/simulator/**"
             - "!${config-path}/internal/testsupport/seccomptest/**"
             - "!${config-path}/internal/testsupport/s3test/**"
+            - "!${config-path}/internal/testsupport/pgtest/**"
             - "!${config-path}/packlogtest/**"
             - "!${config-path}/internal/execution/replay/replaytest/**"
           deny:
@@ -76,6 +77,7 @@ linters:
             - pkg: github.com/palomar-seats/packlog/internal/execution/replay/replaytest
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/require
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/s3test
+            - pkg: github.com/palomar-seats/packlog/internal/testsupport/pgtest
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/seccomptest
             - pkg: github.com/palomar-seats/packlog/internal/simulator
         cores-do-no-io:

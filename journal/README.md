@@ -132,6 +132,10 @@ reports, measurements and checks.
 [determinism errors](432-determinism-errors.md),
 [event log offsets](436-event-log-offsets.md)
 
+## Integrations
+
+[PostgreSQL sink and feed filters](3170-postgresql-sink.md)
+
 ## Testing
 
 [Simulator](095-simulator.md),

@@ -44,6 +44,10 @@ func (p *streamProgress) getSilenceTimeout() time.Duration {
 // IsConnected reports whether a replica serves the subscription at present. Any goroutine may call it.
 func (s *Subscription[C]) IsConnected() bool { return s.monitor.stream.isOpen.Load() }
 
+// GetHighestOp returns the last executed op that a replica has reported in the latest poll, or 0 if none has
+// answered. Any goroutine may call it.
+func (s *Subscription[C]) GetHighestOp() uint64 { return findHighestOp(s.monitor.getStatuses()) }
+
 // IsCutOff reports whether the subscription reaches only a minority without a primary, and has delivered the changes
 // of that minority. It fails if that lasts for Timeout. Any goroutine may call it.
 func (s *Subscription[C]) IsCutOff() bool { return s.monitor.isCutOff() && len(s.batches) == 0 }

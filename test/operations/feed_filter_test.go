@@ -78,7 +78,9 @@ func TestFeedFiltersAndPartitions(t *testing.T) {
 		}
 		return string(body)
 	}
-	listFlags := func(query string) []string { return strings.Fields("tail --" + strings.ReplaceAll(query, "&", " --")) }
+	listFlags := func(query string) []string {
+		return strings.Fields("tail --" + strings.ReplaceAll(query, "&", " --"))
+	}
 	mostShows := "show=2" + strings.Repeat(",4000000000", client.MaxFilterShowCount-1)
 	for _, from := range []string{"oldest", "snapshot", d.runTail()[14].Offset} {
 		all := parseFilteredLines(t, d.runCommand(0, "tail", "--from", from))
@@ -87,7 +89,9 @@ func TestFeedFiltersAndPartitions(t *testing.T) {
 			mostShows:                       func(line filteredLine) bool { return line.Show == 2 },
 			"operation=hold":                func(line filteredLine) bool { return line.State == "held" },
 			"operation=confirm_reservation": func(line filteredLine) bool { return line.State == "sold" },
-			"partition=1/4":                 func(line filteredLine) bool { return line.State == "" || (line.Show+line.Section)%4 == 1 },
+			"partition=1/4": func(line filteredLine) bool {
+				return line.State == "" || (line.Show+line.Section)%4 == 1
+			},
 			"show=3&operation=confirm,expire&partition=0/2": func(line filteredLine) bool {
 				return line.Show == 3 && line.Section == 1 && line.State == "sold"
 			},

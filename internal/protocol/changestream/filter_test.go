@@ -29,7 +29,9 @@ func TestFilterWriterKeepsTheIndexesOfSelectedChanges(t *testing.T) {
 			}
 		}
 		var output bytes.Buffer
-		writer := FilterWriter{Output: &output, SelectsRecord: func(record *Record) bool { return record[0] <= keyLimit }}
+		writer := FilterWriter{Output: &output, SelectsRecord: func(record *Record) bool {
+			return record[0] <= keyLimit
+		}}
 		if _, err := writer.Write(encoder.Finish(blocks)); err != nil {
 			t.Fatal(err)
 		}

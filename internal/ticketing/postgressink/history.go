@@ -1,0 +1,113 @@
+package postgressink
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/logclient"
+)
+
+// HistoryError stops a sink whose offset is not in the cluster's history.
+type HistoryError struct {
+	// History is the value of Config.AcceptedHistory with which the sink continues.
+	History    string
+	nextOffset client.Offset
+	// isRelated says that the new history descends from that of nextOffset.
+	isRelated, losesSnapshot bool
+	lostCount, lostSaleCount int64
+	firstLostOp, lastLostOp  uint64
+	query                    string
+}
+
+func (e *HistoryError) Error() string {
+	message := fmt.Sprintf("the sink is at offset %s, but the cluster has history %s, as after a restore or a "+
+		"forced quorum. That history lacks %d stored changes", e.nextOffset, e.History, e.lostCount)
+	if e.lostCount > 0 {
+		message += fmt.Sprintf(" of ops %d to %d, with %d sold seats:\n  %s\n", e.firstLostOp, e.lastLostOp,
+			e.lostSaleCount, e.query)
+	} else {
+		message += ".\n"
+	}
+	if !e.isRelated {
+		message += "It does not descend from that offset's history, so check that this is the expected cluster.\n"
+	}
+	if e.losesSnapshot {
+		message += "It may also lack seats of the table snapshot_seats, which the sink will replace: copy that first.\n"
+	}
+	return message + "To move those changes to the table abandoned_changes and continue, add --accept-history " +
+		e.History
+}
+
+func formatHistory(id [16]byte) string { return hex.EncodeToString(id[:len(client.Offset{}.Cluster)]) }
+
+// findEarlierHistory returns the history of offset, if history descends from it.
+func findEarlierHistory(
+	history logclient.History, offset client.Offset,
+) (earlier logclient.EarlierHistory, isRelated bool) {
+	index := slices.IndexFunc(history.Earlier, func(earlier logclient.EarlierHistory) bool {
+		return [4]byte(earlier.ID[:]) == offset.Cluster
+	})
+	if index < 0 {
+		return logclient.EarlierHistory{}, false
+	}
+	return history.Earlier[index], true
+}
+
+// describeLoss fills the view lost_changes for history.
+func (d *database) describeLoss(ctx context.Context, history logclient.History) (*HistoryError, error) {
+	names, lastOps := []string{formatHistory(history.ID)}, []int64{math.MaxInt64}
+	for _, earlier := range history.Earlier {
+		names, lastOps = append(names, formatHistory(earlier.ID)), append(lastOps, int64(earlier.LastOp))
+	}
+	earlier, isRelated := findEarlierHistory(history, d.position.nextOffset)
+	loss := &HistoryError{
+		History: names[0], nextOffset: d.position.nextOffset, isRelated: isRelated,
+		losesSnapshot: d.position.snapshotOp > earlier.LastOp,
+		query:         d.expandSchema("SELECT * FROM $schema.lost_changes ORDER BY op, change_index"),
+	}
+	return loss, d.runTransaction(ctx, shortTransaction, func(*position) error {
+		if err := d.execute(ctx, "DELETE FROM $schema.kept_histories"); err != nil {
+			return err
+		}
+		err := d.execute(ctx, `INSERT INTO $schema.kept_histories
+			SELECT name, min(last_op) FROM unnest($1::text[], $2::bigint[]) AS kept (name, last_op) GROUP BY name`,
+			names, lastOps)
+		if err != nil {
+			return err
+		}
+		return d.connection.QueryRow(ctx, d.expandSchema(`
+			SELECT count(*), count(*) FILTER (WHERE operation = 'confirm'),
+			coalesce(min(op), 0), coalesce(max(op), 0) FROM $schema.lost_changes`),
+		).Scan(&loss.lostCount, &loss.lostSaleCount, &loss.firstLostOp, &loss.lastLostOp)
+	})
+}
+
+// acceptHistory follows describeLoss. It moves the lost changes, and the offset into history.
+func (d *database) acceptHistory(ctx context.Context, history logclient.History) error {
+	return d.runTransaction(ctx, shortTransaction, func(next *position) error {
+		err := d.execute(ctx, `WITH lost AS (DELETE FROM $schema.lost_changes RETURNING *)
+			INSERT INTO $schema.abandoned_changes SELECT * FROM lost;
+			DELETE FROM $schema.kept_histories`)
+		earlier, isRelated := findEarlierHistory(history, next.nextOffset)
+		if err == nil && !isRelated {
+			err = d.connection.QueryRow(ctx,
+				d.expandSchema("SELECT coalesce(max(op), 0) + 1 FROM $schema.changes")).Scan(&earlier.NextOp)
+		}
+		if err != nil {
+			return err
+		}
+		next.needsSnapshot = next.needsSnapshot || !isRelated || next.snapshotOp > earlier.LastOp
+		if next.nextOffset.Op > earlier.LastOp {
+			next.nextOffset = client.Offset{Op: earlier.NextOp}
+		}
+		next.nextOffset.Cluster = [4]byte(history.ID[:])
+		if err := d.execute(ctx, "DELETE FROM $schema.gaps WHERE first_op >= $1", next.nextOffset.Op); err != nil {
+			return err
+		}
+		return d.execute(ctx, "UPDATE $schema.gaps SET last_op = least(last_op, $1)", next.nextOffset.Op-1)
+	})
+}
