@@ -142,4 +142,5 @@ reports, measurements and checks.
 [promise checker](100-promise-checker.md),
 [checking every answer](070-checking-every-answer.md),
 [tour workloads](2130-tour-workloads.md),
+[time around the load, and gaps](3060-time-around-the-load.md),
 [issues without a fix](2081-issues-without-a-fix.md)

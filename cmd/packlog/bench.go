@@ -90,6 +90,8 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&f.gatewayCount, "gateways", 0,
 		"number of local gateway processes; 0 uses the replicas' own (default: as needed)")
 	flags.IntVar(&options.WorkerCount, "workers", 0, "number of load generator processes (default: as needed)")
+	flags.BoolVar(&options.SkipsRestoreCheck, "no-restore-check", false,
+		"do not restore the run from its archive, which takes about half as long as the load")
 	flags.BoolVar(&options.SharesCPUs, "share-cpus", false,
 		"do not give the local gateways and generators CPUs of their own")
 	flags.IntVar(&options.ThreadCount, "threads", 0,

@@ -6,19 +6,27 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/ticketing"
+	"github.com/palomar-seats/packlog/tools/checker"
 )
 
 const initialBackupName, finalBackupName = "initial.packlog", "final.packlog"
 
+// hasLocalArchive reports whether the run ends with checkArchive.
+func (c *coordinator) hasLocalArchive() bool {
+	return c.workload.HasArchive && c.cluster.local != nil && !c.options.IsNullServer
+}
+
 // hasRestoreCheck reports whether the run ends with checkRestore.
 func (c *coordinator) hasRestoreCheck() bool {
-	return c.workload.HasArchive && c.cluster.local != nil && !c.options.IsNullServer
+	return c.hasLocalArchive() && !c.options.SkipsRestoreCheck
 }
 
 // getTemporaryPath returns a path that is deleted with the local cluster.
@@ -34,6 +42,29 @@ func (c *coordinator) saveBackup(ctx context.Context, name string) (lastOp uint6
 		return 0, fmt.Errorf("save the backup %s: %w", name, err)
 	}
 	return result.Head.Op, nil
+}
+
+// checkArchive runs the checks that read the archive. lastOp follows every request of the history.
+func (c *coordinator) checkArchive(ctx context.Context, lastOp uint64, result *checker.Result) {
+	var restore errgroup.Group
+	if c.hasRestoreCheck() {
+		c.printProgress("Restoring the run from the archive")
+		restore.Go(func() error { return c.checkRestore(ctx) })
+	}
+	if result.UnexplainedEventCount > 0 {
+		eventCount, err := 0, c.waitForArchive(ctx, lastOp)
+		if err == nil {
+			eventCount, err = countArchivedQueryEvents(ctx, c.cluster.local.Config.GetArchiveRoots())
+		}
+		if err == nil {
+			c.pipeline.lookups.explainGaps(result, eventCount)
+		} else if ctx.Err() == nil {
+			result.AddViolation(checker.CheckRestore, "count the archived lookups: %v", err)
+		}
+	}
+	if err := restore.Wait(); err != nil && ctx.Err() == nil {
+		result.AddViolation(checker.CheckRestore, "%v", err)
+	}
 }
 
 // checkRestore requires that the initial backup and the archive restore the same state as a new backup alone. It
@@ -52,15 +83,21 @@ func (c *coordinator) checkRestore(ctx context.Context) error {
 
 // compareRestores compares the final backup with the archive's state at lastOp.
 func (c *coordinator) compareRestores(ctx context.Context, lastOp uint64) error {
-	expectedHash, err := c.restoreState(ctx,
-		backup.RestoreOptions{BackupPath: c.getTemporaryPath(finalBackupName), SkipsArchive: true})
-	if err != nil {
+	var expectedHash, stateHash wire.Checksum
+	restores, ctx := errgroup.WithContext(ctx)
+	restores.Go(func() (err error) {
+		expectedHash, err = c.restoreState(ctx,
+			backup.RestoreOptions{BackupPath: c.getTemporaryPath(finalBackupName), SkipsArchive: true})
 		return err
-	}
-	stateHash, err := c.restoreState(ctx, backup.RestoreOptions{
-		BackupPath: c.getTemporaryPath(initialBackupName), StopPoint: backup.StopPoint{LastOp: lastOp},
-		ArchiveDirectories: c.cluster.local.Config.GetArchiveRoots(),
 	})
+	restores.Go(func() (err error) {
+		stateHash, err = c.restoreState(ctx, backup.RestoreOptions{
+			BackupPath: c.getTemporaryPath(initialBackupName), StopPoint: backup.StopPoint{LastOp: lastOp},
+			ArchiveDirectories: c.cluster.local.Config.GetArchiveRoots(),
+		})
+		return err
+	})
+	err := restores.Wait()
 	if err == nil && stateHash != expectedHash {
 		err = fmt.Errorf("the archive restores op %d with state hash %s, expected %s as from the final backup", lastOp,
 			stateHash, expectedHash)
@@ -93,7 +130,7 @@ func (c *coordinator) restoreState(ctx context.Context, options backup.RestoreOp
 		return hash, err
 	}
 	target.Application, target.Limits = source.Application, source.Limits
-	target.DataDirectory = c.getTemporaryPath("restored")
+	target.DataDirectory = options.BackupPath + ".restored"
 	defer func() { _ = os.RemoveAll(target.DataDirectory) }() // A remaining file fails the next restore.
 	options.Application, options.Cluster, options.ReplicaIndexes = ticketing.NewApplication(), target, []int{0}
 	if c.options.isEventLog() {

@@ -400,6 +400,7 @@ func (c *coordinator) runFinalChecks(ctx context.Context) error {
 		}
 		result = c.pipeline.checker.GetResult()
 	}
+	var lastOp uint64
 	switch {
 	case err != nil:
 		skipChecks("the final read did not complete", checker.CheckResults, checker.CheckRestore)
@@ -410,8 +411,8 @@ func (c *coordinator) runFinalChecks(ctx context.Context) error {
 	default:
 		agreementContext, cancel := context.WithTimeout(ctx, agreementTimeout)
 		defer cancel()
-		_, err := c.cluster.admin.CompareStateHashes(agreementContext, c.cluster.getReplicaIndexes())
-		if ctx.Err() != nil {
+		checkpoint, err := c.cluster.admin.CompareStateHashes(agreementContext, c.cluster.getReplicaIndexes())
+		if lastOp = checkpoint.Op; ctx.Err() != nil {
 			skipChecks("the run was interrupted", checker.CheckReplicas, checker.CheckReplicas)
 			skipReasons[checker.CheckRestore] = "the run was interrupted"
 			return context.Cause(ctx)
@@ -421,15 +422,17 @@ func (c *coordinator) runFinalChecks(ctx context.Context) error {
 	}
 	if c.cluster.local == nil {
 		skipReasons[checker.CheckRestore] = "it needs a local cluster"
+	} else if c.options.SkipsRestoreCheck {
+		skipReasons[checker.CheckRestore] = "--no-restore-check is set"
 	}
-	if err == nil && c.hasRestoreCheck() {
-		c.printProgress("Restoring the run from the archive")
-		if err := c.checkRestore(ctx); ctx.Err() != nil {
+	if err == nil && c.hasLocalArchive() {
+		if c.checkArchive(ctx, lastOp, result); ctx.Err() != nil {
 			skipReasons[checker.CheckRestore] = "the run was interrupted"
 			return context.Cause(ctx)
-		} else if err != nil {
-			result.AddViolation(checker.CheckRestore, "%v", err)
 		}
+	}
+	if err == nil && result.UnexplainedEventCount > 0 {
+		skipReasons[checker.CheckAtMostOnce] = "only the archive of a local cluster shows whether the gaps are lookups"
 	}
 	return err
 }

@@ -77,6 +77,9 @@ type Options struct {
 	// SharesCPUs leaves every local process on all CPUs. It is off because p99 rises with it on an
 	// otherwise idle machine; turn it on if other work occupies some CPUs (journal/004-thread-placement.md).
 	SharesCPUs bool
+	// SkipsRestoreCheck saves the replay of the archive, about half of the time of the load. It is off because the
+	// archive is then unchecked; use it in a series of timed runs (journal/3060-time-around-the-load.md).
+	SkipsRestoreCheck bool
 
 	// HistoryPath, if set, receives the full history.
 	HistoryPath string

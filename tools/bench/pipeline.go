@@ -36,6 +36,8 @@ type pipeline struct {
 	aggregator *measure.Aggregator
 	// checker is nil for a null server. Only checkStage uses it.
 	checker *checker.Checker
+	// lookups is nil without Shape.HasHTTPClients. Only checkStage uses it.
+	lookups *lookupCounter
 	// file is nil unless the history is recorded.
 	file *history.FileWriter
 
@@ -62,6 +64,9 @@ func newPipeline(options *Options, shape history.Shape, usesIdleTime bool) (*pip
 		if options.hasReaders() {
 			p.checker.ExpectCachedReads()
 		}
+	}
+	if shape.HasHTTPClients {
+		p.lookups = newLookupCounter(&options.Workload.Clients)
 	}
 	if options.HistoryPath != "" {
 		var err error
@@ -114,6 +119,9 @@ func (p *pipeline) addChunk(chunk *history.Chunk) {
 	p.enqueueTask(p.checkStage, func() {
 		if p.file != nil {
 			p.file.AddChunk(chunk)
+		}
+		if p.lookups != nil {
+			p.lookups.addChunk(chunk)
 		}
 		if p.checker != nil {
 			p.checker.AddChunk(chunk)

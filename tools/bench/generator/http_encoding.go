@@ -21,7 +21,7 @@ type httpCodec struct {
 
 // appendRequestHeaders follows the target in a request line. It leaves the last header without a line end.
 func appendRequestHeaders(message []byte, token string) []byte {
-	message = append(message, " HTTP/1.1\r\nHost: packlog"...)
+	message = append(message, " HTTP/1.1\r\nHost: localhost"...)
 	if token != "" {
 		message = append(append(message, "\r\nAuthorization: Bearer "...), token...)
 	}
