@@ -5,8 +5,8 @@ import "github.com/palomar-seats/packlog/tools/bench/workload"
 // minFloodRate is the lowest rate of a group that floods the cluster.
 const minFloodRate = 500_000
 
-// findFloodingGroups returns one bit for each deeply pipelined group that reaches minFloodRate, and the sum of the
-// other groups' highest rates.
+// findFloodingGroups returns one bit for each deeply pipelined or HTTP group that reaches minFloodRate, and the sum of
+// the other groups' highest rates.
 func findFloodingGroups(w *workload.Workload) (groupMask uint64, otherRate float64) {
 	boundaries := w.Clients.GetGroupBoundaries()
 	for index := range w.Clients.Groups {
@@ -14,7 +14,8 @@ func findFloodingGroups(w *workload.Workload) (groupMask uint64, otherRate float
 		for _, phase := range w.Phases {
 			rate = max(rate, phase.RequestsPerS*phase.GetRequestFraction(&w.Clients.Groups[index]))
 		}
-		if rate >= max(minFloodRate, minPipelinedRequestsPerSPerClient*clientCount) {
+		usesHTTP := w.Clients.Groups[index].Protocol == workload.ProtocolHTTP
+		if rate >= minFloodRate && (usesHTTP || rate >= minPipelinedRequestsPerSPerClient*clientCount) {
 			groupMask |= 1 << index
 		} else {
 			otherRate += rate
