@@ -71,11 +71,19 @@ func Subscribe(ctx context.Context, config logclient.SubscribeConfig) (*logclien
 		return nil, ErrNoSnapshot
 	}
 	config.Application = ApplicationName
-	return logclient.SubscribeWithDecoder(ctx, config, decodeEntry)
+	return logclient.SubscribeWithResolver(ctx, config, decodeEntry, NewNameResolver())
+}
+
+// DecodeEntry converts a change that package logclient has delivered from an event log. NewNameResolver adds its
+// Credential.
+func DecodeEntry(raw *logclient.Change) (entry Entry) {
+	decodeEntry(&entry, raw.Offset, raw.Timestamp, &raw.Record, &raw.Result)
+	return entry
 }
 
 func decodeEntry(entry *Entry, offset logclient.Offset, timestamp int64, event *Event, result *logclient.Result) {
 	entry.Offset, entry.Timestamp = offset, timestamp
-	entry.Sequence = DecodeResult(result).Sequence
+	decoded := DecodeResult(result)
+	entry.Sequence, entry.credentialNumber = decoded.Sequence, decoded.CredentialNumber
 	entry.Event = *event
 }

@@ -35,4 +35,4 @@ A change has 128 bytes, of which a consumer of version 0.4 ignores 19. The opera
 The names are replicated state, and a ring keeps the class names of deleted shows. The first version read the show's ID after its entry
 was cleared; a test with a restart found that.
 
-An event log records the actor in its log, but its feed does not show it.
+An event log has no spare bytes in its records, so the credential's number is in each result. The names are resolved in the same way.

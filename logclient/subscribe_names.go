@@ -11,7 +11,7 @@ import (
 )
 
 // NameResolver completes the changes of a batch before their delivery. fetchNames asks the replica of the stream for
-// the names to which ticketing's records refer. An unknown key has an empty name.
+// the names to which the changes refer. An unknown key has an empty name.
 type NameResolver[C any] func(changes []C, fetchNames func(keys []uint64) ([]string, error)) error
 
 // resolveBatchNames follows the readBatch that has returned changes.

@@ -12,9 +12,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/eventlog/eventjson"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -51,27 +51,31 @@ type opFormat func(output []byte, offset logclient.Offset, timestamp int64, chan
 // selectOpFormat returns the format of printChanges for a replayed op of ticketing or of an event log. getState
 // returns the state after that op.
 func (f *tailFlags) selectOpFormat(application string, getState func() *replay.State) opFormat {
-	if application == eventlog.ApplicationName {
-		return newOpFormat(f.filter, selectEventFormat(f.encoding), func(raw *logclient.Change) eventlog.Entry {
-			entry := eventlog.Entry{Timestamp: raw.Timestamp, Event: raw.Record}
-			entry.Offset, entry.Sequence = raw.Offset, eventlog.DecodeResult(&raw.Result).Sequence
-			return entry
-		})
-	}
-	appendBatch, resolveNames := new(jsonapi.ChangeEncoder).AppendBatch, client.NewNameResolver()
 	findNames := func(keys []uint64) ([]string, error) {
-		machine, _ := getState().Machine.(*inventory.Machine)
-		return machine.FindNames(0, keys), nil
+		return getState().Machine.(server.NameFinder).FindNames(0, keys), nil
 	}
-	return newOpFormat(f.filter, func(output []byte, batch client.ChangeBatch) []byte {
+	if application == eventlog.ApplicationName {
+		return newOpFormat(f.filter, addNames(selectEventFormat(f.encoding), eventlog.NewNameResolver(), findNames),
+			eventlog.DecodeEntry)
+	}
+	return newOpFormat(f.filter, addNames(new(jsonapi.ChangeEncoder).AppendBatch, client.NewNameResolver(), findNames),
+		client.DecodeChange)
+}
+
+type batchFormat[C any] = func([]byte, logclient.ChangeBatch[C]) []byte
+
+// addNames returns a format that resolves the names of each batch before appendBatch. findNames must not fail.
+func addNames[C any](
+	appendBatch batchFormat[C], resolveNames logclient.NameResolver[C], findNames func([]uint64) ([]string, error),
+) batchFormat[C] {
+	return func(output []byte, batch logclient.ChangeBatch[C]) []byte {
 		_ = resolveNames(batch.Changes, findNames) // It returns only the errors of findNames.
 		return appendBatch(output, batch)
-	}, client.DecodeChange)
+	}
 }
 
 func newOpFormat[C any](
-	filter logclient.ChangeFilter, appendBatch func([]byte, logclient.ChangeBatch[C]) []byte,
-	decode func(*logclient.Change) C,
+	filter logclient.ChangeFilter, appendBatch batchFormat[C], decode func(*logclient.Change) C,
 ) opFormat {
 	var batch logclient.ChangeBatch[C]
 	return func(output []byte, offset logclient.Offset, timestamp int64, changes executor.Changes) []byte {

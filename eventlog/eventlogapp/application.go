@@ -24,6 +24,7 @@ func NewApplication() *packlog.Application {
 
 // stateMachine numbers the events and never reads them. The default change feed holds each one with its result.
 type stateMachine struct {
+	*actorTable
 	// eventCount has one element.
 	eventCount *statestore.Array[uint64]
 	// earlierHistories starts with the latest, and is all zero before the first restore.
@@ -37,6 +38,7 @@ type stateMachine struct {
 
 func newStateMachine(store *statestore.Store, _ packlog.Limits) (packlog.StateMachine, error) {
 	return &stateMachine{
+		actorTable:       newActorTable(store),
 		eventCount:       statestore.NewArray[uint64](store, eventCountArrayID, 1),
 		earlierHistories: statestore.NewArray[earlierHistory](store, earlierHistoryArrayID, maxEarlierHistoryCount),
 	}, nil
@@ -47,7 +49,7 @@ func (m *stateMachine) BeginPrepare(prepare packlog.PrepareInfo) { m.op, m.nextI
 func (m *stateMachine) ApplyBatch(batch packlog.Batch, results []byte) {
 	eventCount := m.eventCount.Mutate(0)
 	for index := range batch.GetEventCount() {
-		result := eventlog.Result{Op: m.op, Index: m.nextIndex, Sequence: *eventCount}
+		result := eventlog.Result{Op: m.op, Index: m.nextIndex, Sequence: *eventCount, CredentialNumber: m.currentNumber}
 		eventlog.EncodeResult((*logclient.Result)(packlog.GetResult(results, index)), result)
 		m.nextIndex++
 		*eventCount++
@@ -56,7 +58,10 @@ func (m *stateMachine) ApplyBatch(batch packlog.Batch, results []byte) {
 
 func (m *stateMachine) GetNextDeadline() (time.Time, bool) { return time.Time{}, false }
 
-func (m *stateMachine) ReloadState() { m.publishLineage() }
+func (m *stateMachine) ReloadState() {
+	m.publishLineage()
+	m.reloadActors()
+}
 
 // DeclareFixedResults saves each read of earlier events a trial replay.
 func (m *stateMachine) DeclareFixedResults() {}

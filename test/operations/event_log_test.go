@@ -208,6 +208,7 @@ func TestEventLogIsReadFromItsArchiveAndRestored(t *testing.T) {
 	entries := d.readEventLog(logclient.Offset{})
 	load.requireWholeLog(entries)
 	lines := strings.SplitAfter(d.runCommand(0, "tail"), "\n")
+	requireText(t, lines[0], `"credential":"sales"`)
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.terminateNode(id)
 	}
@@ -229,6 +230,11 @@ func TestEventLogIsReadFromItsArchiveAndRestored(t *testing.T) {
 	require.NoError(t, err)
 	if positions[0].Sequence != uint64(len(entries)) {
 		t.Errorf("the first sequence after the restore is %d, expected %d", positions[0].Sequence, len(entries))
+	}
+	for _, entry := range append(restored.readEventLog(positions[0].Offset), entries...) {
+		if entry.Credential != "sales" {
+			t.Fatalf("the credential of event %d is %q, expected sales", entry.Sequence, entry.Credential)
+		}
 	}
 	subscription, err := restored.subscribeToEvents(logclient.SubscribeConfig{From: entries[len(entries)-1].Offset})
 	require.NoError(t, err)

@@ -62,7 +62,7 @@ func FuzzEventSurvivesEveryEncoding(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var entry eventlog.Entry
+		entry := eventlog.Entry{Credential: "kiosk-7"}
 		copy(entry.Event[:], data)
 		for _, encoding := range []Encoding{EncodingText, EncodingHex, EncodingBase64} {
 			line := (&Encoder{Encoding: encoding}).AppendEntry(nil, &entry)
@@ -82,7 +82,7 @@ func FuzzBothLineDecodersAgree(f *testing.F) {
 	if _, _, isCanonical := splitCanonicalLine([]byte(canonicalLine)); !isCanonical {
 		f.Fatalf("%s is not recognized", canonicalLine)
 	}
-	for _, line := range []string{canonicalLine[:82] + `"}`, `{"hex":"00ff"}`} {
+	for _, line := range []string{canonicalLine[:82] + `"}`, `{"hex":"00ff"}`, `{"credential":"a","text":"b"}`} {
 		for index := range len(line) + 1 {
 			for _, inserted := range []string{"", `"`, `\`, "0", "\t", "\xff"} {
 				f.Add([]byte(line[:index] + inserted + line[index:]))

@@ -21,7 +21,7 @@ func DecodeLine(line []byte) (eventlog.Event, error) {
 func decodeAnyLine(line []byte) (eventlog.Event, error) {
 	var object struct {
 		Input
-		Offset, Sequence, Time json.RawMessage
+		Offset, Sequence, Time, Credential json.RawMessage
 	}
 	if err := httpjson.DecodeJSON(bytes.NewReader(line), &object); err != nil {
 		return eventlog.Event{}, fmt.Errorf(`expected an object such as {"text":"..."}: %w`, err)
@@ -38,6 +38,10 @@ func splitCanonicalLine(line []byte) (encoding Encoding, text []byte, isCanonica
 	if string(name) == "offset" {
 		scanner.readString(`,"sequence":`)
 		scanner.skipInteger(`,"time":`)
+		scanner.readString(",")
+		name = scanner.readString(":")
+	}
+	if string(name) == "credential" {
 		scanner.readString(",")
 		name = scanner.readString(":")
 	}

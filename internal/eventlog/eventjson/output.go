@@ -40,6 +40,9 @@ func (e *Encoder) AppendEntry(output []byte, entry *eventlog.Entry) []byte {
 	output, _ = entry.Offset.AppendText(append(output, `{"offset":"`...)) // It cannot fail.
 	output = strconv.AppendUint(append(output, `","sequence":`...), entry.Sequence, 10)
 	output = append(append(output, `,"time":"`...), e.timeText...)
+	if entry.Credential != "" { // No character of a name needs an escape.
+		output = append(append(output, `","credential":"`...), entry.Credential...)
+	}
 	return append(e.appendEvent(output, &entry.Event), "\"}\n"...)
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
-// nameFinder is a state machine whose change records refer to names by key.
-type nameFinder interface {
+// NameFinder is a state machine whose change records refer to names by key.
+type NameFinder interface {
 	// FindNames is safe for concurrent use. It returns nil if it lacks a name and has not executed op.
 	FindNames(op uint64, keys []uint64) []string
 }
@@ -28,7 +28,7 @@ func (n *ReplicaNode) serveFeedNames(writer http.ResponseWriter, request *http.R
 		key, keyError := strconv.ParseUint(text, 10, 64)
 		keys, err = append(keys, key), cmp.Or(err, keyError)
 	}
-	finder, hasNames := host.machine.(nameFinder)
+	finder, hasNames := host.machine.(NameFinder)
 	switch history := request.URL.Query().Get(changestream.HistoryParameter); {
 	case err != nil:
 		http.Error(writer, "invalid op or keys: "+err.Error(), http.StatusBadRequest)
