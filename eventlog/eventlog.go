@@ -62,7 +62,7 @@ type Entry struct {
 	// Timestamp is the time at which the event was logged, in Unix nanoseconds.
 	Timestamp int64
 	Event     Event
-	// Credential names the sender. It is empty without TLS, and for the appends of a gateway or a cluster of version 0.4.
+	// Credential names the sender. It is empty without TLS, and if version 0.4 has served the append.
 	Credential string
 
 	credentialNumber uint32

@@ -49,7 +49,9 @@ func (m *stateMachine) BeginPrepare(prepare packlog.PrepareInfo) { m.op, m.nextI
 func (m *stateMachine) ApplyBatch(batch packlog.Batch, results []byte) {
 	eventCount := m.eventCount.Mutate(0)
 	for index := range batch.GetEventCount() {
-		result := eventlog.Result{Op: m.op, Index: m.nextIndex, Sequence: *eventCount, CredentialNumber: m.currentNumber}
+		result := eventlog.Result{
+			Op: m.op, Index: m.nextIndex, Sequence: *eventCount, CredentialNumber: m.currentNumber,
+		}
 		eventlog.EncodeResult((*logclient.Result)(packlog.GetResult(results, index)), result)
 		m.nextIndex++
 		*eventCount++

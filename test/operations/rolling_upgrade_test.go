@@ -221,6 +221,12 @@ func TestRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T) {
 		appendWithBothVersions("with " + id.String())
 	}
 	d.waitForRulesVersion(wire.RulesVersion4)
+	waitUntil(t, func() error { // Each gateway learns the rules version from the primary.
+		if entries := d.readEventLog(logclient.Offset{}); entries[len(entries)-1].Credential != "sales" {
+			return fmt.Errorf("the last of %d events does not name the credential sales", len(entries))
+		}
+		return nil
+	})
 	appendWithBothVersions("with rules version 4")
 	load.stopClients()
 
@@ -239,6 +245,10 @@ func TestRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T) {
 	})
 	uninstallRelease(t, d.directory)
 	d.waitUntilHealthy()
-	requireSameOutput(t, d.runCommand(0, "tail"), expectedOutput)
+	// The release's tail prints no credential, and only the events since rules version 4 have one.
+	output := d.runCommand(0, "tail")
+	requireText(t, output, `Z","text":"without replica-0"`)
+	output = strings.NewReplacer(`"credential":"admin",`, "", `"credential":"sales",`, "").Replace(output)
+	requireSameOutput(t, output, expectedOutput)
 	d.compareStateHashes()
 }
