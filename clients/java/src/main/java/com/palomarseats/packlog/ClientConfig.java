@@ -1,0 +1,47 @@
+package com.palomarseats.packlog;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The settings of a {@link Client}.
+ *
+ * @param addresses the http_address of at least one node
+ * @param credentialFile enables TLS unless it is null
+ * @param timeout limits a call with all its attempts
+ * @param disableDiscovery confines the client to addresses
+ */
+public record ClientConfig(List<String> addresses, Path credentialFile, Duration timeout, boolean disableDiscovery) {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  /** The shortest idempotency_key_window. */
+  private static final Duration MAX_TIMEOUT = Duration.ofMinutes(10);
+
+  /** Throws IllegalArgumentException for an invalid value. */
+  public ClientConfig {
+    addresses = List.copyOf(addresses);
+    if (addresses.isEmpty()) {
+      throw new IllegalArgumentException("addresses is empty, expected at least one host:port");
+    }
+    if (timeout.compareTo(MAX_TIMEOUT) > 0 || timeout.toMillis() < 1) {
+      throw new IllegalArgumentException("timeout is " + timeout + ", expected 1 ms to 10 minutes");
+    }
+  }
+
+  /** Selects no TLS, a timeout of 30 seconds, and discovery. */
+  public ClientConfig(String... addresses) {
+    this(List.of(addresses), null, DEFAULT_TIMEOUT, false);
+  }
+
+  public ClientConfig withCredentialFile(Path value) {
+    return new ClientConfig(addresses, value, timeout, disableDiscovery);
+  }
+
+  public ClientConfig withTimeout(Duration value) {
+    return new ClientConfig(addresses, credentialFile, value, disableDiscovery);
+  }
+
+  public ClientConfig withDisableDiscovery(boolean value) {
+    return new ClientConfig(addresses, credentialFile, timeout, value);
+  }
+}

@@ -1,0 +1,247 @@
+package com.palomarseats.packlog;
+
+import com.palomarseats.packlog.Models.GatewayList;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+
+/** Runs calls: it repeats their attempts, moves between nodes, and decides the outcome. */
+final class Transport {
+  private static final long DISCOVERY_INTERVAL_MILLIS = 60_000;
+  private static final long FIRST_DISCOVERY_INTERVAL_MILLIS = 1000;
+  private static final int MAX_ROUND_SIZE = 3;
+  private static final long MIN_BACKOFF_MILLIS = 50;
+  private static final long MAX_BACKOFF_MILLIS = 1000;
+
+  final Directory directory;
+  final Credential credential;
+  private final AtomicLong discoveryMillis;
+  private volatile String clusterId;
+  private volatile boolean hasDiscovered;
+  private volatile boolean hasReachedCluster;
+  private volatile boolean isClosed;
+
+  Transport(ClientConfig config) {
+    directory = new Directory(config.addresses());
+    credential = config.credentialFile() == null ? null : new Credential(config.credentialFile());
+    discoveryMillis = new AtomicLong(config.disableDiscovery() ? Long.MAX_VALUE : 0);
+  }
+
+  void close() {
+    isClosed = true;
+    directory.listNodes().forEach(Node::closeIdleConnections);
+  }
+
+  void checkOpen() {
+    if (isClosed) {
+      throw new NotAppliedException("closed", "the client is closed");
+    }
+  }
+
+  <T> T runCall(Request<T> request, Duration timeout) {
+    checkOpen();
+    long deadlineMillis = Clock.getMillis() + timeout.toMillis();
+    discoverGateways(deadlineMillis);
+    var failures = new CallFailures(request.isWrite(), deadlineMillis);
+    while (true) {
+      Node node = directory.getCurrentNode();
+      int silenceMillis = computeSilenceMillis(request, deadlineMillis);
+      try {
+        return sendAttempt(node, request, silenceMillis);
+      } catch (RejectionException rejection) {
+        // Without a key, a rejection leaves no record that would stop the earlier copy.
+        if (failures.mayApply && request.idempotencyKey() == null) {
+          throw new OutcomeUnknownException(
+              rejection.getCode(), "an earlier attempt may apply, although the last got " + rejection.getMessage());
+        }
+        throw rejection;
+      } catch (AttemptException failure) {
+        failures.prepareRetry(node, failure, silenceMillis);
+      }
+    }
+  }
+
+  /** The failed attempts of one call. */
+  private final class CallFailures {
+    private final boolean isWrite;
+    private final long deadlineMillis;
+    private final Set<Node> unreachableNodes = new HashSet<>();
+    private boolean mayApply;
+    private int silenceCount;
+    private int failureCount;
+
+    CallFailures(boolean isWrite, long deadlineMillis) {
+      this.isWrite = isWrite;
+      this.deadlineMillis = deadlineMillis;
+    }
+
+    /** Returns when the next attempt is due, or throws the exception of the call. */
+    void prepareRetry(Node node, AttemptException failure, int silenceMillis) {
+      mayApply |= isWrite && failure.mayApply;
+      if (failure.kind == AttemptException.Kind.FINAL) {
+        throw createException(failure.code, failure);
+      }
+      long delayMillis = failure.kind == AttemptException.Kind.LIMITED
+          ? failure.retryAfterMillis : leaveNode(node, failure, silenceMillis);
+      if (failure.kind == AttemptException.Kind.UNREACHABLE && !hasReachedCluster) {
+        unreachableNodes.add(node);
+        if (unreachableNodes.containsAll(directory.listNodes())) {
+          throw createException(failure.code, failure);
+        }
+      }
+      if (Clock.getMillis() + delayMillis >= deadlineMillis) {
+        throw createException(failure.getTimeoutCode(), failure);
+      }
+      if (!sleepUnlessInterrupted(delayMillis)) {
+        throw createException("interrupted", failure);
+      }
+      if (isClosed) {
+        throw createException("closed", failure);
+      }
+    }
+
+    /** Returns the delay of the next attempt. */
+    private long leaveNode(Node node, AttemptException failure, int silenceMillis) {
+      directory.leaveNode(node);
+      int roundSize = Math.min(directory.listNodes().size(), MAX_ROUND_SIZE);
+      if (failure.kind != AttemptException.Kind.SILENCE) {
+        return ++failureCount % roundSize == 0 ? computeBackoffMillis(failureCount / roundSize) : 0;
+      }
+      if (++silenceCount % roundSize == 0) {
+        directory.raiseSilenceTimeout(silenceMillis);
+      }
+      return 0;
+    }
+
+    private PacklogException createException(String code, AttemptException failure) {
+      return mayApply
+          ? new OutcomeUnknownException(code, failure.getMessage())
+          : NotAppliedException.convertError(code, failure.getMessage());
+    }
+  }
+
+  static long computeBackoffMillis(int roundCount) {
+    long millis = Math.min(MIN_BACKOFF_MILLIS << Math.min(roundCount - 1, 10), MAX_BACKOFF_MILLIS);
+    return ThreadLocalRandom.current().nextLong(millis / 2, millis);
+  }
+
+  /** Returns false, and keeps the interrupt status, if the thread is interrupted. */
+  static boolean sleepUnlessInterrupted(long millis) {
+    try {
+      Thread.sleep(millis);
+      return true;
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  /** If it is due, reads the list of gateways from the preferred node, and returns to that node. */
+  void discoverGateways(long deadlineMillis) {
+    long dueMillis = discoveryMillis.get();
+    long nowMillis = Clock.getMillis();
+    if (nowMillis < dueMillis || !discoveryMillis.compareAndSet(dueMillis, nowMillis + DISCOVERY_INTERVAL_MILLIS)) {
+      return;
+    }
+    Node node = hasDiscovered ? directory.getPreferredNode() : directory.getCurrentNode();
+    Request<GatewayList> request = Request.buildRead(GatewayList.class, "/v1/gateways", 0);
+    try {
+      // The call keeps at least half of its time.
+      int silenceMillis = computeSilenceMillis(request, nowMillis / 2 + deadlineMillis / 2);
+      GatewayList list = sendAttempt(node, request, silenceMillis);
+      clusterId = list.clusterId();
+      if (node.address.equals(list.ownAddress())) { // Otherwise a proxy or NAT may hide the listed addresses.
+        directory.setGateways(list.gateways());
+      }
+    } catch (AttemptException failure) {
+      if (failure.kind != AttemptException.Kind.FINAL) {
+        directory.leaveNode(node);
+        if (!hasDiscovered) {
+          discoveryMillis.set(Clock.getMillis() + FIRST_DISCOVERY_INTERVAL_MILLIS);
+        }
+        return;
+      }
+    }
+    hasDiscovered = true;
+    directory.setCurrentNode(node);
+  }
+
+  int computeSilenceMillis(Request<?> request, long deadlineMillis) {
+    int millis = Math.max(directory.getSilenceTimeoutMillis(), request.minSilenceMillis());
+    return (int) Math.max(Math.min(millis, deadlineMillis - Clock.getMillis()), 1);
+  }
+
+  ClassicHttpRequest buildHttpRequest(Node node, Request<?> request) {
+    var message = new BasicClassicHttpRequest(request.body() == null ? "GET" : "POST", null, null, request.path());
+    message.addHeader("Host", node.address);
+    message.addHeader("Accept-Encoding", "gzip");
+    if (credential != null) {
+      message.addHeader("Authorization", "Bearer " + credential.token);
+    }
+    if (clusterId != null) {
+      message.addHeader("Packlog-Cluster", clusterId);
+    }
+    if (request.idempotencyKey() != null) {
+      message.addHeader("Idempotency-Key", request.idempotencyKey());
+    }
+    if (request.body() != null) {
+      message.addHeader("Content-Type", "application/json");
+      message.addHeader("Content-Length", request.body().length);
+      message.setEntity(new ByteArrayEntity(request.body(), null));
+    }
+    return message;
+  }
+
+  private <T> T sendAttempt(Node node, Request<T> request, int silenceMillis) throws AttemptException {
+    Connection connection = node.acquireConnection();
+    boolean mayApply = false;
+    ClassicHttpResponse response;
+    byte[] body;
+    try {
+      connection.prepareSocket(node, credential, silenceMillis);
+      mayApply = true;
+      response = connection.sendRequest(buildHttpRequest(node, request));
+      body = Connection.readBody(response);
+    } catch (IOException error) {
+      connection.close();
+      if (!(error instanceof SocketTimeoutException)) {
+        node.closeIdleConnections(); // After a restart of the node, each would cost an attempt.
+      }
+      throw AttemptException.describeException(node, error, mayApply);
+    }
+    boolean isReusable = Connection.isReusable(response);
+    if (isReusable) {
+      node.releaseConnection(connection);
+    } else {
+      connection.close();
+    }
+    if (!isReusable || isClosed) {
+      node.closeIdleConnections();
+    }
+    return decodeResponse(node, request, response, body);
+  }
+
+  private <T> T decodeResponse(Node node, Request<T> request, ClassicHttpResponse response, byte[] body)
+      throws AttemptException {
+    boolean isFromCluster = true;
+    try {
+      return request.decoder().decodeBody(body);
+    } catch (IOException error) {
+      AttemptException failure = AttemptException.describeResponse(node, response, body);
+      isFromCluster = failure.kind != AttemptException.Kind.UNREACHABLE;
+      throw failure;
+    } finally {
+      if (isFromCluster && !hasReachedCluster) {
+        hasReachedCluster = true;
+      }
+    }
+  }
+}

@@ -1,0 +1,190 @@
+import asyncio
+import math
+import os
+import time
+from collections.abc import AsyncGenerator, Sequence
+from typing import Self, TypeVar, cast
+from uuid import UUID
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from ._credential import SERVER_NAME
+from ._errors import NotAppliedError
+from ._feed import ChangeBatch, Feed, FeedOptions
+from ._policy import DEFAULT_TIMEOUT, IDLE_TIMEOUT, Attempt, Failure, Policy, Response, Steps, describe_exception
+from ._requests import Request, build_chain, build_list, build_operation, build_read, build_seat_read
+from ._seat_maps import merge_seat_maps
+from .events import Event
+from .models import Layout, Page, Reservation, Result, SeatDetail, SeatMap, Show, ShowAvailability, ShowPage
+
+T = TypeVar("T")
+
+_TRANSPORT_ERRORS = (OSError, aiohttp.ClientError, msgspec.DecodeError)
+_CONNECT_ERRORS = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
+
+
+async def _read_response(response: aiohttp.ClientResponse) -> Response:
+    return Response(response.status, response.headers.get("Retry-After", ""), await response.read())
+
+
+class AsyncClient:
+    """Is `Client` for one asyncio event loop. A write whose task is cancelled has an unknown outcome.
+
+    At most `max_call_count` calls run at once, each on its own connection. Further ones wait within their timeout.
+    """
+
+    def __init__(
+        self,
+        addresses: Sequence[str],
+        credential_file: str | os.PathLike[str] | None = None,
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        disable_discovery: bool = False,
+        max_call_count: int = 128,
+    ) -> None:
+        if max_call_count < 1:
+            raise ValueError(f"max_call_count is {max_call_count}, expected at least 1")
+        self._policy = Policy(addresses, credential_file, timeout, disable_discovery)
+        self._call_slots = asyncio.Semaphore(max_call_count)
+        self._session: aiohttp.ClientSession | None = None  # It needs a running event loop.
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Closes the connections. Running calls fail."""
+        self._policy.is_closed = True
+        if self._session is not None:
+            await self._session.close()
+
+    async def apply(self, event: Event, *, idempotency_key: str | None = None, timeout: float | None = None) -> Result:
+        """Applies one event. The status is ok, repeated or already_applied; any other raises an error."""
+        return await self._call(build_operation(event, idempotency_key), timeout)
+
+    async def apply_all(
+        self, events: Sequence[Event], *, idempotency_key: str | None = None, timeout: float | None = None
+    ) -> list[Result]:
+        """Applies 1 to 64 events as one chain: all of them or none."""
+        return await self._call(build_chain(events, idempotency_key), timeout)
+
+    async def get_reservation(self, reservation_id: UUID, *, timeout: float | None = None) -> Reservation:
+        """Reads the seats of a reservation."""
+        return await self._call(build_read(Reservation, "reservations", reservation_id), timeout)
+
+    async def get_seat(
+        self, show: int, section: str | int, seat: str | int, *, row: str | None = None, timeout: float | None = None
+    ) -> SeatDetail:
+        """Reads one seat. A string is a label, and an integer a section ID or a seat index."""
+        return await self._call(build_seat_read(show, section, seat, row), timeout)
+
+    async def get_show(self, show: int, *, timeout: float | None = None) -> Show:
+        """Reads the settings of a show and the exact counts of its sections."""
+        return await self._call(build_read(Show, "shows", show), timeout)
+
+    async def get_show_availability(self, show: int, *, timeout: float | None = None) -> ShowAvailability:
+        """Reads the cached counts by section and class. They may be as old as a seat map."""
+        return await self._call(build_read(ShowAvailability, "shows", show, "availability"), timeout)
+
+    async def get_layout(self, show: int, *, timeout: float | None = None) -> Layout:
+        """Reads the rows, aisles and labels of a show. They may be 10 seconds old."""
+        return await self._call(build_read(Layout, "shows", show, "layout"), timeout)
+
+    async def get_seat_map(self, show: int, *, timeout: float | None = None) -> SeatMap:
+        """Reads the state of every seat. It may lack the writes of the last `max_staleness_ms`."""
+        return await self._call(build_read(SeatMap, "shows", show, "seat-map"), timeout)
+
+    async def refresh_seat_map(self, previous: SeatMap, *, timeout: float | None = None) -> SeatMap:
+        """Is `get_seat_map`, but transfers only the differences if the node still has `previous`."""
+        request = build_read(SeatMap, "shows", previous.show, "seat-map", since=previous.offset)
+        return merge_seat_maps(previous, await self._call(request, timeout))
+
+    async def list_shows(
+        self, *, cursor: str | None = None, limit: int | None = None, timeout: float | None = None
+    ) -> ShowPage:
+        """Reads one page of the shows."""
+        return await self._call(build_read(ShowPage, "shows", cursor=cursor, limit=limit), timeout)
+
+    async def list_reservations(
+        self, show: int, *, cursor: str | None = None, limit: int | None = None, timeout: float | None = None
+    ) -> Page:
+        """Reads one page of the reservations of a show. It needs the consumer or admin role."""
+        return await self._call(build_list("shows", show, "reservations", cursor=cursor, limit=limit), timeout)
+
+    async def list_tickets(
+        self, customer_id: UUID, *, cursor: str | None = None, limit: int | None = None, timeout: float | None = None
+    ) -> Page:
+        """Reads one page of the reservations of a customer."""
+        return await self._call(build_list("customers", customer_id, "tickets", cursor=cursor, limit=limit), timeout)
+
+    async def subscribe(self, options: FeedOptions) -> AsyncGenerator[ChangeBatch, None]:
+        """Yields changes in log order, without a gap or a duplicate. It needs the consumer or admin role."""
+        feed = Feed(self._policy, options)
+        while True:
+            attempt = await self._run_steps(feed.begin_stream())
+            failure = None
+            try:
+                async with await self._open_response(attempt) as response:
+                    if response.status != 200:
+                        failure = self._policy.describe_response(attempt.node, await _read_response(response))
+                    while chunk := await response.content.readany():
+                        if batch := feed.parse_chunk(chunk):
+                            yield batch
+                        if feed.is_complete:
+                            return
+            except _TRANSPORT_ERRORS as error:
+                failure = describe_exception(attempt, error, may_apply=False)
+            await asyncio.sleep(feed.handle_failure(attempt, failure))
+
+    async def _call(self, request: Request[T], timeout: float | None) -> T:
+        deadline = self._policy.compute_deadline(timeout)
+        try:
+            async with asyncio.timeout(deadline - time.monotonic() if self._call_slots.locked() else None):
+                await self._call_slots.acquire()
+        except TimeoutError:
+            raise NotAppliedError("timeout", "max_call_count other calls were running") from None
+        try:
+            return await self._run_steps(self._policy.run_call(request, deadline))
+        finally:
+            self._call_slots.release()
+
+    async def _run_steps(self, steps: Steps[T]) -> T:
+        try:
+            step = next(steps)
+            while True:
+                if isinstance(step, Attempt):
+                    step = steps.send(await self._send_attempt(step))
+                else:
+                    await asyncio.sleep(step)
+                    step = next(steps)
+        except StopIteration as end:
+            return cast(T, end.value)
+
+    async def _send_attempt(self, attempt: Attempt) -> Response | Failure:
+        try:
+            async with await self._open_response(attempt) as response:
+                return await _read_response(response)
+        except _TRANSPORT_ERRORS as error:
+            return describe_exception(attempt, error, may_apply=not isinstance(error, _CONNECT_ERRORS))
+
+    async def _open_response(self, attempt: Attempt) -> aiohttp.ClientResponse:
+        if self._policy.is_closed:
+            raise aiohttp.ClientConnectionError("the client is closed")
+        tls_context = self._policy.tls_context
+        if self._session is None:
+            connector = aiohttp.TCPConnector(ssl=tls_context or True, limit=0, keepalive_timeout=IDLE_TIMEOUT)
+            self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
+        timeout = attempt.silence_timeout
+        return await self._session.request(
+            attempt.method,
+            URL(f"{'https' if tls_context else 'http'}://{attempt.node.address}{attempt.path}", encoded=True),
+            data=attempt.body,
+            headers=attempt.headers,
+            allow_redirects=False,
+            server_hostname=SERVER_NAME if tls_context else None,
+            timeout=aiohttp.ClientTimeout(connect=timeout, sock_read=timeout, ceil_threshold=math.inf),
+        )

@@ -1,0 +1,69 @@
+import math
+import random
+import re
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from .models import Gateway
+
+MIN_SILENCE_TIMEOUT = 0.5
+_MAX_SILENCE_TIMEOUT = 12.0  # A node answers with 504 after 10 s.
+_RAISED_TIMEOUT_DURATION = 10.0
+_FAILURE_RETENTION = 60.0
+_ADDRESS_PATTERN = re.compile(r"(?:(?:[\w-]{1,63}\.)*[\w-]{1,63}\.?|\[[0-9a-fA-F:.]+\]):(\d{1,5})", re.ASCII)
+
+
+@dataclass(eq=False)
+class Node:
+    address: str
+    zone: str | None = None
+    priority: float = field(default_factory=random.SystemRandom().random)
+    """Spreads the clients over the nodes. The lowest is preferred."""
+    failure_time: float = -math.inf
+
+
+class Directory:
+    """Selects the node of each attempt. Threads need no lock: a lost update only costs a further attempt."""
+
+    def __init__(self, addresses: Sequence[str]) -> None:
+        if isinstance(addresses, str) or not addresses:
+            raise ValueError(f"addresses is {addresses!r}, expected a list with at least one host:port")
+        for address in addresses:
+            match = _ADDRESS_PATTERN.fullmatch(address)
+            if not match or not 0 < int(match[1]) < 65536:
+                raise ValueError(f"address is {address!r}, expected host:port")
+        self._configured_nodes = {address: Node(address) for address in addresses}
+        self._raised_timeout = (MIN_SILENCE_TIMEOUT, -math.inf)
+        self.nodes = self._configured_nodes
+        self.current_node = self.get_preferred_node()
+
+    def get_preferred_node(self) -> Node:
+        return min(self.nodes.values(), key=lambda node: node.priority)
+
+    def set_gateways(self, gateways: Sequence[Gateway]) -> None:
+        nodes = dict(self._configured_nodes)
+        for gateway in gateways:
+            node = nodes[gateway.address] = self.nodes.get(gateway.address) or Node(gateway.address)
+            node.zone = gateway.zone
+        self.nodes = nodes
+
+    def leave_node(self, failed_node: Node) -> None:
+        """Moves to the node with the oldest failure, and among those without a recent one to another zone."""
+        failed_node.failure_time = time.monotonic()
+        oldest_time = failed_node.failure_time - _FAILURE_RETENTION
+        if self.current_node is failed_node:
+            self.current_node = min(
+                self.nodes.values(),
+                key=lambda node: (max(node.failure_time, oldest_time), node.zone == failed_node.zone, node.priority),
+            )
+
+    def get_silence_timeout(self) -> float:
+        timeout, end_time = self._raised_timeout
+        return timeout if time.monotonic() < end_time else MIN_SILENCE_TIMEOUT
+
+    def raise_silence_timeout(self, expired_timeout: float) -> None:
+        """Keeps later calls from repeating their requests while the whole cluster is slow."""
+        timeout = min(2 * expired_timeout, _MAX_SILENCE_TIMEOUT)
+        if timeout >= self.get_silence_timeout():
+            self._raised_timeout = (timeout, time.monotonic() + _RAISED_TIMEOUT_DURATION)

@@ -1,0 +1,218 @@
+"""Retries, failover and outcomes. It does no I/O, so the blocking and the asyncio client share it."""
+
+import math
+import os
+import random
+import time
+from collections.abc import Generator, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+import msgspec
+
+from ._credential import load_credential
+from ._directory import Directory, Node
+from ._errors import NotAppliedError, OutcomeUnknownError, RejectionError, convert_error
+from ._requests import Request, build_read
+from .models import GatewayList
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT = 30.0
+IDLE_TIMEOUT = 60.0  # A node closes an idle connection after 120 s.
+_MAX_TIMEOUT = 600.0  # The shortest idempotency_key_window.
+_DISCOVERY_INTERVAL = 60.0
+_FIRST_DISCOVERY_INTERVAL = 1.0
+_MAX_ROUND_SIZE = 3
+_MIN_BACKOFF = 0.05
+_MAX_BACKOFF = 1.0
+
+
+@dataclass(slots=True)
+class Attempt:
+    node: Node
+    method: str
+    path: str
+    headers: dict[str, str]
+    body: bytes | None
+    silence_timeout: float
+
+
+@dataclass(slots=True)
+class Response:
+    status_code: int
+    retry_after: str
+    body: bytes
+
+
+@dataclass(slots=True)
+class Failure:
+    """The end of an attempt without a result."""
+
+    code: str
+    message: str
+    may_apply: bool
+    is_transient: bool = True
+    is_silence: bool = False
+    retry_after: float = 0.0
+    """Is positive if the same node takes the request after that many seconds."""
+
+
+Steps = Generator[Attempt | float, Response | Failure | None, T]
+"""A call. It yields each attempt to send, or the seconds to sleep."""
+
+
+class _ErrorBody(msgspec.Struct):
+    error: str
+    message: str
+    outcome: str
+
+
+def describe_exception(attempt: Attempt, error: Exception, *, may_apply: bool) -> Failure:
+    if isinstance(error, TimeoutError):
+        message = f"{attempt.node.address} was silent for {attempt.silence_timeout:.3g} s"
+        return Failure("timeout", message, may_apply, is_silence=True)
+    return Failure("unreachable", f"{attempt.node.address}: {type(error).__name__}: {error}", may_apply)
+
+
+def compute_backoff(round_count: int) -> float:
+    return min(_MIN_BACKOFF * 2.0 ** min(round_count - 1, 10), _MAX_BACKOFF) * random.uniform(0.5, 1)
+
+
+class Policy:
+    def __init__(
+        self,
+        addresses: Sequence[str],
+        credential_file: str | os.PathLike[str] | None,
+        timeout: float,
+        disable_discovery: bool,
+    ) -> None:
+        self.timeout = timeout
+        self.compute_deadline(timeout)
+        self.directory = Directory(addresses)
+        credential = None if credential_file is None else load_credential(credential_file)
+        self.tls_context = credential.tls_context if credential else None
+        self.is_closed = False
+        self._headers = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
+        if credential:
+            self._headers["Authorization"] = f"Bearer {credential.token}"
+        self._has_reached_cluster = False
+        self._has_discovered = False
+        self._discovery_time = math.inf if disable_discovery else -math.inf
+
+    def compute_deadline(self, timeout: float | None) -> float:
+        if timeout is not None and not 0 < timeout <= _MAX_TIMEOUT:
+            raise ValueError(f"timeout is {timeout}, expected more than 0 and at most {_MAX_TIMEOUT:g} seconds")
+        return time.monotonic() + (timeout or self.timeout)
+
+    def check_open(self) -> None:
+        if self.is_closed:
+            raise NotAppliedError("closed", "the client is closed")
+
+    def build_attempt(self, node: Node, request: Request[T], deadline: float) -> Attempt:
+        headers = self._headers
+        if request.idempotency_key is not None:
+            headers = headers | {"Idempotency-Key": request.idempotency_key}
+        timeout = max(self.directory.get_silence_timeout(), request.min_silence_timeout)
+        timeout = max(min(timeout, deadline - time.monotonic()), 0.001)
+        return Attempt(node, "GET" if request.body is None else "POST", request.path, headers, request.body, timeout)
+
+    def describe_response(self, node: Node, response: Response) -> Failure:
+        """Takes a response that has no result."""
+        try:
+            body = msgspec.json.decode(response.body, type=_ErrorBody)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            message = f"{node.address} answered with status {response.status_code} and {response.body[:200]!r}"
+            return Failure("unreachable", message, may_apply=True)
+        self._has_reached_cluster = True
+        is_transient = response.status_code >= 500 or response.status_code in (421, 429)
+        failure = Failure(body.error, body.message, body.outcome != "not_applied", is_transient)
+        if response.status_code == 429:
+            seconds = int(response.retry_after) if response.retry_after.isdecimal() else 1
+            failure.retry_after = seconds * random.uniform(1, 1.5)
+        return failure
+
+    def _decode_answer(self, node: Node, request: Request[T], answer: Response | Failure | None) -> T | Failure:
+        assert answer is not None
+        if isinstance(answer, Failure):
+            return answer
+        try:
+            result = request.decode(answer.body)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return self.describe_response(node, answer)
+        except RejectionError:
+            self._has_reached_cluster = True
+            raise
+        self._has_reached_cluster = True
+        return result
+
+    def discover_gateways(self, deadline: float) -> Steps[None]:
+        """If it is due, reads the list of gateways from the preferred node, and returns to that node."""
+        if time.monotonic() < self._discovery_time:
+            return
+        self._discovery_time = time.monotonic() + _DISCOVERY_INTERVAL
+        node = self.directory.get_preferred_node() if self._has_discovered else self.directory.current_node
+        request = build_read(GatewayList, "gateways")
+        # The call keeps at least half of its time.
+        attempt = self.build_attempt(node, request, (time.monotonic() + deadline) / 2)
+        answer = self._decode_answer(node, request, (yield attempt))
+        if isinstance(answer, GatewayList):
+            self._headers = self._headers | {"Packlog-Cluster": answer.cluster_id}
+            if answer.own_address == node.address:  # Otherwise a proxy or NAT may hide the listed addresses.
+                self.directory.set_gateways(answer.gateways)
+        elif answer.is_transient:
+            self.directory.leave_node(node)
+            if not self._has_discovered:
+                self._discovery_time = time.monotonic() + _FIRST_DISCOVERY_INTERVAL
+            return
+        self._has_discovered = True
+        self.directory.current_node = node
+
+    def run_call(self, request: Request[T], deadline: float) -> Steps[T]:
+        self.check_open()
+        yield from self.discover_gateways(deadline)
+        may_apply = False
+        failure_count = silence_count = 0
+        unreachable_addresses: set[str] = set()
+        while True:
+            node = self.directory.current_node
+            attempt = self.build_attempt(node, request, deadline)
+            try:
+                answer = self._decode_answer(node, request, (yield attempt))
+            except RejectionError as rejection:
+                # Without a key, a rejection leaves no record that would stop the earlier copy.
+                if may_apply and request.idempotency_key is None:
+                    message = f"an earlier attempt may apply, although {rejection.message}"
+                    raise OutcomeUnknownError(rejection.code, message) from None
+                raise
+            if not isinstance(answer, Failure):
+                return answer
+            may_apply |= request.is_write and answer.may_apply
+            code = answer.code
+            if not answer.is_transient:
+                break
+            delay = answer.retry_after
+            if not delay:
+                self.directory.leave_node(node)
+                round_size = min(len(self.directory.nodes), _MAX_ROUND_SIZE)
+                if answer.is_silence:
+                    silence_count += 1
+                    if silence_count % round_size == 0:
+                        self.directory.raise_silence_timeout(attempt.silence_timeout)
+                else:
+                    failure_count += 1
+                    if failure_count % round_size == 0:
+                        delay = compute_backoff(failure_count // round_size)
+                if code == "unreachable" and not self._has_reached_cluster and not self.is_closed:
+                    unreachable_addresses.add(node.address)
+                    if unreachable_addresses >= self.directory.nodes.keys():
+                        break
+                code = "timeout"
+            if time.monotonic() + delay >= deadline:
+                break
+            if delay:
+                yield delay
+            if self.is_closed:
+                code = "closed"
+                break
+        raise OutcomeUnknownError(code, answer.message) if may_apply else convert_error(code, answer.message)

@@ -1,0 +1,122 @@
+"""Tests what is specific to Python. test/clients has the conformance suite and the fault tests."""
+
+import asyncio
+import os
+import pickle
+import socket
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from packlog import AsyncClient, Client, NotAppliedError, OutcomeUnknownError, RejectionError, create_id, get_seat_state
+from packlog._connections import ConnectionPool
+from packlog._directory import Directory, Node
+from packlog._policy import Attempt
+from packlog._seat_maps import merge_seat_maps
+from packlog.events import HoldInShow
+from packlog.models import Gateway, SaleState, SeatMap, SeatRun, SeatState, SectionMap, Status
+
+HOLD = HoldInShow(show=1, reservation_id=create_id())
+
+
+@pytest.fixture(name="silent_address")
+def listen_without_answering() -> Iterator[str]:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.mark.parametrize("address", ["", "gateway", "gateway:0", "gateway:65536", "https://a:1", "a@b:1", "a..b:1"])
+def test_refuses_invalid_address(address: str) -> None:
+    with pytest.raises(ValueError, match="expected host:port"):
+        Client([address])
+
+
+@pytest.mark.parametrize("timeout", [-1, 0, 601, float("nan")])
+def test_refuses_invalid_timeout(silent_address: str, timeout: float) -> None:
+    with pytest.raises(ValueError, match="timeout is"):
+        Client([silent_address]).apply(HOLD, timeout=timeout)
+
+
+@pytest.mark.parametrize("key", ["", "a\r\nAuthorization: b", "é", "k" * 256])
+def test_refuses_key_that_is_no_header_value(silent_address: str, key: str) -> None:
+    with pytest.raises(ValueError, match="idempotency_key is"):
+        Client([silent_address]).apply(HOLD, idempotency_key=key)
+
+
+@pytest.mark.parametrize("content", ["", '{"token":5ec4e7}', '{"token":"5ec4e7"}', '{"token":"5ec4e7","authority":""}'])
+def test_names_invalid_credential_without_its_token(silent_address: str, tmp_path: Path, content: str) -> None:
+    path = tmp_path / "sales.credential"
+    path.write_text(content)
+    with pytest.raises(ValueError, match=r"sales\.credential is invalid") as error:
+        Client([silent_address], path)
+    assert "5ec4e7" not in str(error.value)
+
+
+def test_creates_id_with_current_time() -> None:
+    created_id = create_id()
+    assert created_id.version == 7
+    assert (created_id.int >> 80) / 1000 == pytest.approx(time.time(), abs=60)
+
+
+def test_error_survives_pickling() -> None:
+    error = pickle.loads(pickle.dumps(RejectionError("sold_out", "no seats", 2)))
+    assert (error.status, error.event_index, str(error)) == (Status.SOLD_OUT, 2, "sold_out: no seats")
+
+
+def test_merges_seat_map() -> None:
+    section = SectionMap(
+        section_id=5, capacity=10, free=6, held=3, sold=0, blocked=1, is_pool=False, states=b"\xd5\0\0"
+    )
+    previous = SeatMap(
+        show=1, sale_state=SaleState.OPEN, offset="a-1-0", sequence=1, max_staleness_ms=1000, sections=[section]
+    )
+    changed_section = replace(section, states=None, changes=[SeatRun(seat_index=3, seat_count=2, state=SeatState.SOLD)])
+    merged = merge_seat_maps(previous, replace(previous, since="a-1-0", sections=[changed_section]))
+    assert merged == replace(previous, sections=[replace(section, states=b"\x95\x02\0")])
+    assert get_seat_state(section, 3) is SeatState.BLOCKED
+    with pytest.raises(IndexError):
+        get_seat_state(section, 10)
+
+
+def test_leaves_the_zone_of_a_failed_node() -> None:
+    directory = Directory(["a0:1"])
+    directory.set_gateways([Gateway(address=f"a{index}:1", zone="b" if index == 7 else "a") for index in range(50)])
+    directory.leave_node(directory.current_node)
+    assert directory.current_node.address == "a7:1"
+
+
+def test_forked_process_opens_its_own_connection(silent_address: str) -> None:
+    pool, attempt = ConnectionPool(None), Attempt(Node(silent_address), "GET", "/", {}, None, 30)
+    connection = pool.acquire_connection(attempt)
+    pool.release_connection(attempt, connection)
+    if (process_id := os.fork()) == 0:
+        os._exit(pool.acquire_connection(attempt) is connection)
+    assert os.waitpid(process_id, 0)[1] == 0
+    assert pool.acquire_connection(attempt) is connection
+
+
+def test_queued_call_is_not_applied_and_running_call_is_unknown_after_close() -> None:
+    async def run_calls() -> None:
+        writers: asyncio.Queue[asyncio.StreamWriter] = asyncio.Queue()
+
+        async def receive_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            await reader.readline()
+            writers.put_nowait(writer)
+
+        async with await asyncio.start_server(receive_request, "127.0.0.1") as server:
+            address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            async with AsyncClient([address], disable_discovery=True, max_call_count=1) as client:
+                running_call = asyncio.create_task(client.apply(HOLD))
+                writer = await writers.get()
+                with pytest.raises(NotAppliedError, match="max_call_count"):
+                    await client.apply(HOLD, timeout=0.01)
+            with pytest.raises(OutcomeUnknownError, match=r"^closed"):
+                await running_call
+            with pytest.raises(NotAppliedError, match=r"^closed"):
+                await client.apply(HOLD)
+            writer.close()
+
+    asyncio.run(run_calls())

@@ -1,0 +1,184 @@
+package clients
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// scriptedNode answers each request with the next of its responses, and repeats the last.
+type scriptedNode struct {
+	mutex     sync.Mutex
+	responses []http.HandlerFunc
+	// requests has the query, the Idempotency-Key and the body of each.
+	requests [][3]string
+}
+
+func (n *scriptedNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == "/v1/gateways" { // As in release 0.4.
+		respondWithError(404, "unknown_path", "not_applied")(writer, request)
+		return
+	}
+	body, _ := io.ReadAll(request.Body)
+	n.mutex.Lock()
+	respond := n.responses[min(len(n.requests), len(n.responses)-1)]
+	n.requests = append(n.requests,
+		[3]string{request.URL.RawQuery, request.Header.Get("Idempotency-Key"), string(body)})
+	n.mutex.Unlock()
+	respond(writer, request)
+}
+
+// replaceScript returns the requests of the previous script.
+func (n *scriptedNode) replaceScript(responses ...http.HandlerFunc) (requests [][3]string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	requests, n.requests, n.responses = n.requests, nil, responses
+	return requests
+}
+
+func startScriptedNode(t *testing.T, current implementation) (*scriptedNode, *httptest.Server, *driver) {
+	node := &scriptedNode{}
+	server := httptest.NewServer(node)
+	t.Cleanup(server.Close)
+	return node, server, startDriver(t, current, endpoints{httpAddresses: []string{server.Listener.Addr().String()}})
+}
+
+func respondWithText(statusCode int, text string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Retry-After", "1")
+		writer.WriteHeader(statusCode)
+		_, _ = io.WriteString(writer, text)
+	}
+}
+
+func respondWithError(statusCode int, code, outcome string) http.HandlerFunc {
+	return respondWithText(statusCode, fmt.Sprintf(`{"error":%q,"message":"text","outcome":%q}`, code, outcome))
+}
+
+func respondWithResult(statusCode int, status string) http.HandlerFunc {
+	return respondWithText(statusCode, fmt.Sprintf(`{"operation":"hold","status":%q,"sequence":1,"newer":1}`, status))
+}
+
+func closeConnection(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+
+func withholdResponse(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
+
+func newHold() object {
+	return object{"operation": "hold_in_show", "show": 1, "reservation_id": reservation.NewID()}
+}
+
+func TestOutcomeOfRepeatedAttempts(t *testing.T) {
+	type script = []http.HandlerFunc
+	success, rejection := respondWithResult(200, "ok"), respondWithResult(409, "sold_out")
+	overload := respondWithError(503, "overloaded", "not_applied")
+	limit := respondWithError(429, "limit_exceeded", "not_applied")
+	denial := respondWithError(403, "forbidden", "not_applied")
+	applied, rejected := object{"result": object{"status": "ok"}}, object{"error": "rejected", "status": "sold_out"}
+	describeError := func(outcome, code string) object { return object{"error": outcome, "code": code} }
+	pause := object{"operation": "set_sale_state", "show": 1, "sale_state": "paused"}
+	cases := []struct {
+		name                string
+		responses           script
+		arguments, expected object
+		hasKey              bool
+	}{
+		{"lost response", script{closeConnection, success}, nil, applied, false},
+		{"silent node", script{withholdResponse, success}, nil, applied, false},
+		{"rate limit", script{limit, success}, nil, applied, false},
+		{"first attempt has applied", script{closeConnection, respondWithResult(200, "already_applied")}, nil,
+			object{"result": object{"status": "already_applied"}}, false},
+		{"rejection after a refusal", script{overload, rejection}, nil, rejected, false},
+		{"rejection after a lost response", script{closeConnection, overload, rejection}, nil,
+			describeError("unknown", "sold_out"), false},
+		{"rejection after a server timeout", script{respondWithError(504, "timeout", "unknown"), rejection}, nil,
+			describeError("unknown", "sold_out"), false},
+		{"rejection after a proxy error", script{respondWithText(502, "<html>\xff"), rejection}, nil,
+			describeError("unknown", "sold_out"), false},
+		{"rejection after an empty result", script{respondWithText(200, "{}"), rejection}, nil,
+			describeError("unknown", "sold_out"), false},
+		{"keyed rejection after a lost response", script{closeConnection, rejection}, object{"idempotency_key": "k"},
+			rejected, true},
+		{"denial", script{denial, success}, nil, describeError("not_applied", "forbidden"), false},
+		{"keyed denial after a lost response", script{closeConnection, denial}, object{"idempotency_key": "k"},
+			describeError("unknown", "forbidden"), true},
+		{"final error with unknown outcome", script{respondWithError(404, "seat_not_found", "unknown"), success}, nil,
+			describeError("unknown", "seat_not_found"), false},
+		{"rejection with status code 429", script{respondWithResult(429, "held_seat_limit_exceeded"), success}, nil,
+			object{"error": "rejected", "status": "held_seat_limit_exceeded"}, false},
+		{"status of a newer server", script{respondWithResult(409, "newer_status"), success}, nil,
+			object{"error": "rejected", "status": "unknown"}, false},
+		{"administrative event", script{closeConnection, success}, object{"event": pause}, applied, true},
+		{"rate limit beyond the timeout", script{limit}, object{"timeout_ms": 1000},
+			describeError("not_applied", "limit_exceeded"), false},
+		{"lost responses until the timeout", script{closeConnection}, object{"timeout_ms": 1000},
+			describeError("unknown", "timeout"), false},
+	}
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		node, _, d := startScriptedNode(t, current)
+		for _, test := range cases {
+			t.Run(test.name, func(t *testing.T) {
+				arguments := object{"event": newHold()}
+				maps.Copy(arguments, test.arguments)
+				node.replaceScript(test.responses...)
+				d.expectAnswer(t, "apply", arguments, test.expected)
+				requests := slices.Compact(node.replaceScript(closeConnection))
+				if len(requests) != 1 || (requests[0][1] != "") != test.hasKey {
+					t.Errorf("the distinct requests are %q, expected one with hasKey %v", requests, test.hasKey)
+				}
+			})
+		}
+	})
+}
+
+func TestCallSucceedsWhileEveryNodeIsSlow(t *testing.T) {
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		node, _, d := startScriptedNode(t, current)
+		node.replaceScript(func(writer http.ResponseWriter, request *http.Request) {
+			time.Sleep(700 * time.Millisecond)
+			respondWithResult(200, "ok")(writer, request)
+		})
+		d.expectAnswer(t, "apply", object{"event": newHold()}, object{})
+	})
+}
+
+func TestClosedPortIsNotApplied(t *testing.T) {
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		_, server, d := startScriptedNode(t, current)
+		server.Close()
+		d.expectAnswer(t, "apply", object{"event": newHold()}, object{"error": "not_applied", "code": "unreachable"})
+	})
+}
+
+func TestFeedResumesAfterItsLastCompleteLine(t *testing.T) {
+	formatChange := func(position string) string {
+		return `{` + position + `,"time":"2027-01-06T07:14:12.708146814Z","operation":"hold"}` + "\n"
+	}
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		node, _, d := startScriptedNode(t, current)
+		node.replaceScript(
+			respondWithText(200, formatChange(`"offset":"a-5-9"`)+`{"offset":"a-6-0","ti`),
+			respondWithText(200, `{"progress":true,"next_offset":"a-7-0"}`+"\n"+`{"error":"unavailable"}`+"\n"),
+			respondWithError(503, "overloaded", "not_applied"),
+			respondWithText(200, formatChange(`"offset":"a-7-0"`)+`{"progress":true,"end":true}`+"\n"))
+		d.expectAnswer(t, "read_changes", object{"show": 1, "start": "oldest"}, object{"result": object{
+			"changes": []any{object{"offset": "a-5-9"}, object{"offset": "a-7-0"}}, "next_offset": "a-7-1",
+		}})
+		requests := node.replaceScript(respondWithText(200, formatChange(`"snapshot":true`)))
+		for index, start := range []string{"oldest", "a-5-10", "a-7-0", "a-7-0"} {
+			if query := requests[index][0]; !strings.HasPrefix(query, "from="+start+"&") {
+				t.Errorf("request %d has the query %s, expected from=%s", index, query, start)
+			}
+		}
+		d.expectAnswer(t, "read_changes", object{"show": 1, "start": "snapshot"},
+			object{"error": "not_applied", "code": "snapshot_interrupted"})
+	})
+}
