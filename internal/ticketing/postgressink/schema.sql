@@ -34,6 +34,8 @@ CREATE TABLE $schema.changes (
     details               jsonb
 );
 CREATE INDEX ON $schema.changes USING brin (op) WITH (autosummarize = on);
+-- Without it and before an ANALYZE, the view tickets scans all changes once per ticket.
+CREATE INDEX ON $schema.changes (show) WHERE operation = 'delete_show';
 
 CREATE TABLE $schema.snapshot_seats (LIKE $schema.changes);
 CREATE TABLE $schema.abandoned_changes (LIKE $schema.changes);
