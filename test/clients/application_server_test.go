@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +91,7 @@ func (s *applicationServer) runCheckout(ctx context.Context, o *order) (string, 
 	case hold.Error == "unknown" && slices.Contains(holdRejections, hold.Code):
 		s.unknownOutcomeCount.Add(1)
 		return "", s.applyOperations(ctx, o, "release_reservation")
-	case o.mayHold && hold.Status == "reservation_ended":
+	case o.mayHold && cmp.Or(hold.Status, hold.Code) == "reservation_ended":
 		return "", nil
 	case o.mayHold && slices.Contains(holdRejections, hold.Status):
 		return "", s.applyOperations(ctx, o, "release_reservation")

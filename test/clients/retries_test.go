@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -45,11 +47,11 @@ func (n *scriptedNode) replaceScript(responses ...http.HandlerFunc) (requests []
 	return requests
 }
 
-func startScriptedNode(t *testing.T, current implementation) (*scriptedNode, *httptest.Server, *driver) {
+func startScriptedNode(t *testing.T, current implementation) (*scriptedNode, *driver) {
 	node := &scriptedNode{}
 	server := httptest.NewServer(node)
 	t.Cleanup(server.Close)
-	return node, server, startDriver(t, current, endpoints{httpAddresses: []string{server.Listener.Addr().String()}})
+	return node, startDriver(t, current, endpoints{httpAddresses: []string{server.Listener.Addr().String()}})
 }
 
 func respondWithText(statusCode int, text string) http.HandlerFunc {
@@ -123,7 +125,7 @@ func TestOutcomeOfRepeatedAttempts(t *testing.T) {
 			describeError("unknown", "timeout"), false},
 	}
 	runForEachClient(t, true, func(t *testing.T, current implementation) {
-		node, _, d := startScriptedNode(t, current)
+		node, d := startScriptedNode(t, current)
 		for _, test := range cases {
 			t.Run(test.name, func(t *testing.T) {
 				arguments := object{"event": newHold()}
@@ -141,7 +143,7 @@ func TestOutcomeOfRepeatedAttempts(t *testing.T) {
 
 func TestCallSucceedsWhileEveryNodeIsSlow(t *testing.T) {
 	runForEachClient(t, true, func(t *testing.T, current implementation) {
-		node, _, d := startScriptedNode(t, current)
+		node, d := startScriptedNode(t, current)
 		node.replaceScript(func(writer http.ResponseWriter, request *http.Request) {
 			time.Sleep(700 * time.Millisecond)
 			respondWithResult(200, "ok")(writer, request)
@@ -150,10 +152,20 @@ func TestCallSucceedsWhileEveryNodeIsSlow(t *testing.T) {
 	})
 }
 
+// reserveClosedPort returns the local address of a connection, on which no other process can listen.
+func reserveClosedPort(t *testing.T) string {
+	server := httptest.NewServer(nil)
+	t.Cleanup(server.Close)
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}}
+	connection, err := dialer.DialContext(t.Context(), "tcp", server.Listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection.LocalAddr().String()
+}
+
 func TestClosedPortIsNotApplied(t *testing.T) {
 	runForEachClient(t, true, func(t *testing.T, current implementation) {
-		_, server, d := startScriptedNode(t, current)
-		server.Close()
+		d := startDriver(t, current, endpoints{httpAddresses: []string{reserveClosedPort(t)}})
 		d.expectAnswer(t, "apply", object{"event": newHold()}, object{"error": "not_applied", "code": "unreachable"})
 	})
 }
@@ -163,7 +175,7 @@ func TestFeedResumesAfterItsLastCompleteLine(t *testing.T) {
 		return `{` + position + `,"time":"2027-01-06T07:14:12.708146814Z","operation":"hold"}` + "\n"
 	}
 	runForEachClient(t, true, func(t *testing.T, current implementation) {
-		node, _, d := startScriptedNode(t, current)
+		node, d := startScriptedNode(t, current)
 		node.replaceScript(
 			respondWithText(200, formatChange(`"offset":"a-5-9"`)+`{"offset":"a-6-0","ti`),
 			respondWithText(200, `{"progress":true,"next_offset":"a-7-0"}`+"\n"+`{"error":"unavailable"}`+"\n"),

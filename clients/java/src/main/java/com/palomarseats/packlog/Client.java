@@ -24,9 +24,13 @@ public class Client implements AutoCloseable {
   private final ClientConfig config;
   private final Transport transport;
 
-  /** Reads the credential. The first call connects. */
+  /**
+   * Reads the credential and tries once to learn the gateways, so that no call waits while the JVM loads TLS. It also
+   * succeeds during an outage.
+   */
   public Client(ClientConfig config) {
     this(config, new Transport(config));
+    transport.discoverGateways(Long.MAX_VALUE);
   }
 
   private Client(ClientConfig config, Transport transport) {

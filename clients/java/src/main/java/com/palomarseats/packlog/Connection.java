@@ -14,7 +14,6 @@ import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
-import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
 
 /** One HTTP connection. Another thread may close it. */
@@ -55,7 +54,7 @@ final class Connection implements Closeable {
     if (entity == null) {
       return new byte[0];
     }
-    byte[] body = EntityUtils.toByteArray(entity);
+    byte[] body = entity.getContent().readAllBytes(); // Closing the stream after a timeout would wait again.
     if (!"gzip".equals(entity.getContentEncoding())) {
       return body;
     }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.deser.std.FromStringDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
@@ -25,6 +26,9 @@ final class Json {
 
   static {
     MAPPER.configOverride(List.class).setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY));
+    // These build the deserializer and the serializer that the first concurrent calls would each wait for.
+    MAPPER.readerFor(Models.Results.class);
+    MAPPER.writerFor(LinkedHashMap.class);
   }
 
   private Json() {}

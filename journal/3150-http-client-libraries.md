@@ -1,0 +1,47 @@
+# Libraries of the Python and Java clients
+
+**Problem.** One Java process must make 20,000 calls/s, and one Python process 3,000.
+
+**Roofline.** Python has one core, so it may spend 333 µs per call. Java has all cores, and a connection carries one request, so it needs
+20,000 × the commit latency threads: 100 at 5 ms.
+
+## Libraries alone
+
+Lookups over TLS against a real cluster, one run each, on 24 cores of a shared machine:
+
+| Library | Concurrency | Calls/s | Client CPU time per call |
+| --- | --- | --- | --- |
+| **`http.client`** | 16 threads | 4,172 | 306 µs |
+| urllib3 2.8 | 16 threads | 2,121 | 660 µs |
+| httpx 0.28 | 16 threads | 811 | 1,447 µs |
+| **aiohttp 3.14** | 64 tasks | 7,764 | 129 µs |
+| httpx 0.28 with asyncio | 64 tasks | 181 | 6,573 µs |
+| `HttpURLConnection` | 200 threads | 60,311 | 81 µs |
+| **Apache HttpClient 5.2** | 200 threads | 58,306 | 75 µs |
+| `java.net.http` | 200 threads | 45,133 | 167 µs |
+| OkHttp 3.13 | 200 threads | 39,934 | 183 µs |
+
+httpx would have served both Python clients with one API. Instead they share a generator that does no I/O. msgspec decodes into the typed classes.
+
+`HttpURLConnection` repeats a POST by itself, which would hide an unknown outcome, and both that and its pool are settings of the whole JVM. Of Apache's two layers the
+client uses only HttpCore: it must know whether a request was sent, and needs neither redirects nor SLF4J.
+
+## The clients
+
+`BenchmarkCalls` in `test/clients`, three runs of 10 s on the shared machine: Java 20,734 to 31,566 calls/s, asyncio 3,917 to 5,036, and blocking Python 1,346 to 1,912.
+
+## Threads in Python
+
+The blocking client's own work is 124 to 183 µs per call. The rest is the transfer of the interpreter lock between cores, at each of a call's system calls.
+Each variant alone, in three alternating runs of 2 s on the shared machine at a load average near 60:
+
+| Variant, 16 threads | Calls/s | CPU time per call |
+| --- | --- | --- |
+| As committed | 1,282 to 1,836 | 510 to 793 µs |
+| 6 threads | 794 to 1,566 | 477 to 761 µs |
+| Headers and body in one write | 1,099 to 2,132 | 440 to 662 µs |
+| One system call per ID instead of two | 271 to 1,626 | 611 to 913 µs |
+| Both, and no parser of headers (an upper bound) | 1,474 to 3,310 | 333 to 417 µs |
+| As committed, confined to one core | 2,119 to 5,354 | 124 to 183 µs |
+
+Only the confinement helps clearly, and a library must not set its process's affinity. The others would replace the standard library's HTTP code for less, so none was kept.
