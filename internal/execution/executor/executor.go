@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/execution/system"
+	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
@@ -56,21 +57,23 @@ type Executor struct {
 	task     Task // For Execute.
 
 	// Each stage has its own cache lines. Its buffers hold one pack, so they stay in the CPU cache.
-	decoder            multibatch.PackDecoder
-	_                  cpu.CacheLinePad
-	statistics         Statistics
-	appliedSessions    sessionSummary
-	isRecording        bool
-	isRecordingEvents  bool                      // isRecording and Task.hasEventChanges, for the current prepare.
-	changes            Changes                   // Of the current prepare.
-	resultsDigest      *arraystore.Array[uint64] // nil without AddResultsDigest.
-	hasLegacyDigest    bool                      // Set by AddResultsDigestFromRules3.
-	isDigestingReplies bool                      // For the current prepare.
-	isDigestingResults bool                      // For the current prepare.
-	digestsRecords     bool                      // Set by AddRecordsToDigest.
-	isDigestingRecords bool                      // For the current prepare.
-	_                  cpu.CacheLinePad
-	builder            multibatch.ResultBuilder
+	decoder              multibatch.PackDecoder
+	_                    cpu.CacheLinePad
+	statistics           Statistics
+	appliedSessions      sessionSummary
+	isRecording          bool
+	isRecordingEvents    bool                      // isRecording and Task.hasEventChanges, for the current prepare.
+	changes              Changes                   // Of the current prepare.
+	resultsDigest        *arraystore.Array[uint64] // nil without AddResultsDigest.
+	hasLegacyDigest      bool                      // Set by AddResultsDigestFromRules3.
+	isDigestingReplies   bool                      // For the current prepare.
+	isDigestingResults   bool                      // For the current prepare.
+	digestsRecords       bool                      // Set by AddRecordsToDigest.
+	isDigestingRecords   bool                      // For the current prepare.
+	prefetchQueue        prefetch.Queue
+	prefetchedResultsEnd int
+	_                    cpu.CacheLinePad
+	builder              multibatch.ResultBuilder
 }
 
 // New adds the session tables and the system state to store. It panics unless limits.Validate accepts the limits.
@@ -138,7 +141,9 @@ func (e *Executor) Apply(task *Task) {
 	commandsStart, resultsOffset, openings, events := uint32(0), 0, task.openings, task.events
 	actorNames := task.actorNames
 	for index := range task.batches {
-		e.prefetchAhead(task, index, resultsOffset)
+		if index%batchesPerPrefetch == 0 {
+			e.prefetchAhead(task, index, int(commandsStart), resultsOffset)
+		}
 		batch := &task.batches[index]
 		size := batch.getResultsSize()
 		results := task.results[resultsOffset:][:size:size]

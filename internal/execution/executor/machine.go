@@ -16,6 +16,7 @@ type machine struct {
 	packlog.StateMachine
 	compiler         packlog.BatchCompiler
 	prefetcher       packlog.Prefetcher
+	pipeline         prefetchPipeline
 	classifier       packlog.KeyClassifier
 	raiser           packlog.SessionLimitRaiser
 	stepper          packlog.CalendarStepper
@@ -25,6 +26,14 @@ type machine struct {
 	checksumReceiver checksumReceiver
 	keyObserver      keyObserver
 	actorObserver    actorObserver
+}
+
+// prefetchPipeline is a state machine that chooses its own distance ahead of the batches, unlike a packlog.Prefetcher.
+type prefetchPipeline interface {
+	// BeginPrefetch gets the commands of a whole prepare. They are valid until the end of its Apply stage.
+	BeginPrefetch(commands []byte)
+	// PrefetchAhead gets the offset of the next batch in those commands.
+	PrefetchAhead(offset int)
 }
 
 // actorObserver is a state machine that records and limits what each credential does.
@@ -56,6 +65,7 @@ func newMachine(stateMachine packlog.StateMachine) machine {
 	m := machine{StateMachine: stateMachine, classifier: defaultClassifier{}}
 	m.compiler, _ = stateMachine.(packlog.BatchCompiler)
 	m.prefetcher, _ = stateMachine.(packlog.Prefetcher)
+	m.pipeline, _ = stateMachine.(prefetchPipeline)
 	m.raiser, _ = stateMachine.(packlog.SessionLimitRaiser)
 	m.stepper, _ = stateMachine.(packlog.CalendarStepper)
 	m.recorder, _ = stateMachine.(packlog.ChangeRecorder)

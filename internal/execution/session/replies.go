@@ -50,9 +50,14 @@ func (r *Replies) getEntries(location ReplyLocation) []byte {
 	return r.segments.Get(int(location.index))[location.offset:]
 }
 
-// Prefetch starts to load the entry for a Write of replySize bytes.
-func (r *Replies) Prefetch(location ReplyLocation, replySize int) {
-	prefetch.LoadSlice(r.getEntries(location)[:entryHeaderSize+replySize])
+// Prefetch adds the entry for a Write of replySize bytes to queue.
+func (r *Replies) Prefetch(queue *prefetch.Queue, location ReplyLocation, replySize int) {
+	address := prefetch.GetAddress(r.segments.Get(0)) + uintptr(location.index)*segmentSize + uintptr(location.offset)
+	// Neither the kind of the location nor the size is predictable, so a usual entry needs no branch.
+	if inline := prefetch.GetAddress(r.inlineAreas.Get(0)) + uintptr(location.index)*inlineAreaSize; location.isInline {
+		address = inline
+	}
+	queue.AddShortRange(address, uintptr(entryHeaderSize+replySize))
 }
 
 // Write caches the results of a request that was admitted with multibatch.StatusApplied. resultsHash is their

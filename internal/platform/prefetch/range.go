@@ -13,3 +13,6 @@ func LoadRange(address unsafe.Pointer, size uintptr)
 //
 //go:noescape
 func LoadElements(base unsafe.Pointer, elementSize uintptr, indexes []uint32)
+
+//go:noescape
+func loadAddresses(addresses []uintptr)

@@ -9,3 +9,5 @@ func LoadRange(unsafe.Pointer, uintptr) {}
 
 // LoadElements does nothing on this architecture.
 func LoadElements(unsafe.Pointer, uintptr, []uint32) {}
+
+func loadAddresses([]uintptr) {}

@@ -75,9 +75,20 @@ func newRegion(store *Store, id uint32, elementSize, maxLength int) region {
 		undoHeads:   make([]uint64, chunkCount),
 	}
 	size := chunkCount * r.chunkSize
-	r.mapping = store.options.allocate(size + chunkCount*r.getSavedBitsSize())
-	r.memory, r.savedBits = r.mapping[:size], r.mapping[size:]
+	offset := selectMemoryOffset(len(store.regions), maxLength*elementSize)
+	r.mapping = store.options.allocate(offset + size + chunkCount*r.getSavedBitsSize())
+	r.memory, r.savedBits = r.mapping[offset:][:size], r.mapping[offset+size:]
 	return r
+}
+
+// selectMemoryOffset spreads the small arrays, such as headers, over the sets of the CPU cache. At the start of a page
+// they would all evict each other.
+func selectMemoryOffset(arrayNumber, size int) int {
+	const setCount = 64
+	if size >= setCount*prefetch.LineSize {
+		return 0
+	}
+	return (1 + arrayNumber%(setCount-1)) * prefetch.LineSize
 }
 
 // getSavedBitsSize returns the number of bytes of savedBits per chunk.

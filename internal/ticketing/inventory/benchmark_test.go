@@ -62,12 +62,13 @@ func (m *benchmarkMachine) executePrepare() ([]reservation.Event, []reservation.
 		m.commands = m.CompileBatch(m.commands, eventview.ViewEventBytes(request))
 		m.offsets = append(m.offsets, len(m.commands))
 	}
-	const groupRequestCount = 64
+	const groupRequestCount = 4
 	started := time.Now()
 	m.AdvanceTime(int64(m.now), wire.LatestRulesVersion)
+	m.BeginPrefetch(m.commands)
 	for index, request := range m.requests {
 		if index%groupRequestCount == 0 {
-			m.PrefetchBatches(m.commands[m.offsets[index]:m.offsets[min(index+groupRequestCount, len(m.requests))]])
+			m.PrefetchAhead(m.offsets[index])
 		}
 		m.Execute(m.commands[m.offsets[index]:m.offsets[index+1]], eventview.ViewResultBytes(results[:len(request)]),
 			true)

@@ -62,7 +62,7 @@ func (m *Machine) saveFullIdentity(tombstoneIndex uint32, event *reservation.Eve
 	words := &m.tombstoneKinds.mutate(tombstoneIndex).UnusedBits
 	words[chainContextWord] = m.chainContext.getStoredHash(m.hasRule(ruleEndedHolds))
 	if !event.OperationID.IsZero() {
-		words[eventHashWord] = hashWrite(event, 0)&^channelMask | uint64(channel)
+		words[eventHashWord] = m.getDigests(event).completeHashes(event).writeHash&^channelMask | uint64(channel)
 	}
 }
 
@@ -80,7 +80,8 @@ func (m *Machine) matchesFullIdentity(tombstoneIndex uint32, event *reservation.
 		return true
 	}
 	savedHash := m.tombstoneKinds.get(tombstoneIndex).UnusedBits[eventHashWord]
+	writeHash := m.getDigests(event).completeHashes(event).writeHash
 	omitsContext := m.chainContext.hash == 0 && !m.hasRule(ruleWholeChains)
 	return (omitsContext || m.chainContext.matchesStoredHash(savedContext)) &&
-		(m.isPrivileged || uint8(savedHash) == m.channel) && (savedHash^hashWrite(event, 0))&^channelMask == 0
+		(m.isPrivileged || uint8(savedHash) == m.channel) && (savedHash^writeHash)&^channelMask == 0
 }

@@ -10,13 +10,14 @@ import (
 
 // indexedSection is the part of the seatIndex for one seated section.
 type indexedSection struct {
-	counters []classCounter // In ascending order of code.
-	// counterStorage backs counters in most sections, so that one prefetch covers a count.
+	// counterStorage backs counters in most sections, so that one step of the prefetcher covers a count.
 	counterStorage [3]classCounter
+	counters       []classCounter // In ascending order of code.
 	groups         []indexedGroup
 	parts          []counterPart // Ordered by counter, then by group.
 	// partIndexes has the indexes of parts, ordered by group.
 	partIndexes []uint32
+	_           [32]byte // The allocator aligns a whole number of cache lines.
 }
 
 // seatStates describes the slots of one group. A seat without a bit is held.
@@ -38,12 +39,15 @@ type classCounter struct {
 	// blockBound is an upper bound of the longest block, of which at most reservation.MaxQuantity seats count. A failed
 	// search lowers it.
 	blockBound                    uint8
+	hasTree                       bool
 	capacity, free, sold, blocked uint32
 	earliestExpiry                uint32 // A lower bound for the held seats, or 0.
 	firstPart, partEnd            uint32 // A range of parts.
 	sectionIndex                  uint32
 	leaves                        [orderingCount]uint16 // The counter's leaf in each of class.trees.
 	class                         *indexedClass         // nil until the show is indexed.
+	section                       *indexedSection
+	parts                         *counterPart // Element firstPart of section.parts.
 }
 
 // counterPart has the seats of one counter in one group.
@@ -135,8 +139,10 @@ func (m *Machine) buildIndexedSection(sectionIndex uint32) *indexedSection {
 	indexed.counters = indexed.counterStorage[:0]
 	for index, part := range parts {
 		if index == 0 || part.code != parts[index-1].code {
-			indexed.counters = append(indexed.counters,
-				classCounter{code: part.code, firstPart: uint32(index), sectionIndex: sectionIndex})
+			indexed.counters = append(indexed.counters, classCounter{
+				code: part.code, firstPart: uint32(index), sectionIndex: sectionIndex, section: indexed,
+				parts: &indexed.parts[index],
+			})
 		}
 		counterIndex := len(indexed.counters) - 1
 		indexed.counters[counterIndex].capacity += countBits(part.seats)
@@ -160,38 +166,55 @@ func (indexed *indexedSection) setSeatStates(groupIndex uint32, states seatState
 	for _, partIndex := range indexed.partIndexes[group.firstPart:group.partEnd] {
 		part := &indexed.parts[partIndex]
 		counter, seats := &indexed.counters[part.counter], part.seats
+		freeCount, earliestExpiry := counter.getFreeCount(), counter.earliestExpiry
+		hasFreedSeat := states.free&^old.free&seats != 0
 		if (states.free^old.free)&seats != 0 {
 			counter.free += countBits(states.free&seats) - countBits(old.free&seats)
-			// Whether a block fits depends on the seat before it and on its first reservation.MaxQuantity+2 seats.
-			for index := max(partIndex, counter.firstPart+2) - 2; index < min(partIndex+2, counter.partEnd); index++ {
-				indexed.parts[index].blockBound, indexed.parts[index].singleSeatQuantity = reservation.MaxQuantity, 0
-			}
+			indexed.resetPartBounds(counter, partIndex, hasFreedSeat)
 		}
-		if states.free&^old.free&seats != 0 {
-			counter.blockBound = reservation.MaxQuantity
-		}
-		if states.sold != old.sold || states.blocked != old.blocked {
+		changesUnsold := ((states.sold^old.sold)|(states.blocked^old.blocked))&seats != 0
+		if changesUnsold {
 			counter.sold += countBits(states.sold&seats) - countBits(old.sold&seats)
 			counter.blocked += countBits(states.blocked&seats) - countBits(old.blocked&seats)
 		}
-		counter.earliestExpiry = getEarlier(counter.earliestExpiry, states.earliestExpiry)
-		counter.updateTrees()
+		counter.earliestExpiry = getEarlier(earliestExpiry, states.earliestExpiry)
+		if hasFreedSeat {
+			counter.blockBound = reservation.MaxQuantity
+			counter.lowerFirstLeaves()
+		}
+		if counter.hasTree && (hasFreedSeat || changesUnsold || counter.getFreeCount() != freeCount ||
+			counter.earliestExpiry != earliestExpiry) {
+			counter.updateTrees()
+		}
+	}
+}
+
+// getFreeCount counts at most reservation.MaxQuantity seats.
+func (counter *classCounter) getFreeCount() uint8 {
+	return uint8(min(counter.free, reservation.MaxQuantity))
+}
+
+// resetPartBounds follows a change of the free seats of a part. Whether a block fits depends on the seat before it and
+// on its first reservation.MaxQuantity+2 seats. A block of an earlier part grows only if hasFreedSeat.
+func (indexed *indexedSection) resetPartBounds(counter *classCounter, partIndex uint32, hasFreedSeat bool) {
+	for index := max(partIndex, counter.firstPart+2) - 2; index < min(partIndex+2, counter.partEnd); index++ {
+		part := &indexed.parts[index]
+		if part.singleSeatQuantity = 0; hasFreedSeat || index >= partIndex {
+			part.blockBound = reservation.MaxQuantity
+		}
 	}
 }
 
 // findCounter returns nil if code selects no seat of the section.
 func (indexed *indexedSection) findCounter(code reservation.ClassCode) *classCounter {
-	for counters := indexed.counters; len(counters) > 0; {
-		switch middle := len(counters) / 2; {
-		case counters[middle].code < code:
-			counters = counters[middle+1:]
-		case counters[middle].code > code:
-			counters = counters[:middle]
-		default:
-			return &counters[middle]
-		}
+	counters, index := indexed.counters, 0
+	for count := len(counters); count > 1; count -= count / 2 {
+		index += count / 2 & -int(toBit(counters[index+count/2].code <= code))
 	}
-	return nil
+	if len(counters) == 0 || counters[index].code != code {
+		return nil
+	}
+	return &counters[index]
 }
 
 // refreshCounter makes a counter exact. It reads only the groups with a hold that the sweep may have yet to visit, and
@@ -200,7 +223,7 @@ func (m *Machine) refreshCounter(counter *classCounter) {
 	if !isAtOrBefore(counter.earliestExpiry, m.getUnsweptSecond()) {
 		return
 	}
-	indexed := m.seatIndex.sections[counter.sectionIndex]
+	indexed := counter.section
 	var earliestExpiry uint32
 	for _, part := range indexed.parts[counter.firstPart:counter.partEnd] {
 		group := uint32(part.group)
@@ -226,14 +249,16 @@ func (m *Machine) addCounts(total *reservation.Availability, counter *classCount
 	total.Blocked += counter.blocked
 }
 
-// countIndexedSeats is countSelectedSeats for a seated section and a filter that selects an allocation.
-func (m *Machine) countIndexedSeats(sectionIndex uint32, filter classFilter) (total reservation.Availability) {
-	indexed := m.getIndexedSection(sectionIndex)
-	m.addCounts(&total, indexed.findCounter(filter.code))
-	if filter.mask&reservation.ClassAccessible == 0 {
-		m.addCounts(&total, indexed.findCounter(filter.code|reservation.ClassAccessible))
+// countIndexedSeats writes the availability of the seated section m.lastSection. A code that is not accessible selects
+// the accessible seats too.
+func (m *Machine) countIndexedSeats(result *reservation.Result, code reservation.ClassCode) {
+	var total reservation.Availability
+	indexed := m.getIndexedSection(m.lastSection)
+	m.addCounts(&total, indexed.findCounter(code))
+	if last := len(indexed.counters) - 1; last >= 0 && indexed.counters[last].code&^code >= reservation.ClassAccessible {
+		m.addCounts(&total, indexed.findCounter(code|reservation.ClassAccessible))
 	}
-	return total
+	*result = total.EncodeResult()
 }
 
 // findBlock is findAdjacentSeats among the seats of a refreshed counter.

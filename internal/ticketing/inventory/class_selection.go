@@ -56,11 +56,15 @@ func (m *Machine) getTicketClass(index uint32) reservation.ClassCode {
 	return *m.ticketClasses.get(index)
 }
 
-// recordTicketClass keeps the class of a new ticket, because that of its seat may change.
-func (m *Machine) recordTicketClass(order *holdOrder, index uint32) {
-	t := m.tickets.mutate(index)
-	t.Origin |= originHasClass
-	*m.ticketClasses.mutate(index) = m.getSeatClass(order.section, t.Seat) | reservation.ClassCode(order.allocation)
+// recordTicketClasses keeps the classes of new tickets from firstSeat, because those of their seats may change.
+func (m *Machine) recordTicketClasses(order *holdOrder, firstSeat uint32, indexes []uint32) {
+	for offset, index := range indexes {
+		code := order.class
+		if code.GetPriceLevelNumber() == 0 {
+			code = m.getSeatClass(order.section, firstSeat+uint32(offset)) | reservation.ClassCode(order.allocation)
+		}
+		*m.ticketClasses.mutate(index) = code
+	}
 }
 
 // countSelectedSeats returns the availability of what filter selects in the refreshed section m.lastSection.

@@ -13,10 +13,10 @@ func (*Machine) ClassifyBatch(batch packlog.Batch) (class packlog.KeyClass) {
 	commands, privileged := batch.Events, batch.IsPrivileged
 	for len(commands) > 0 {
 		header := viewCommandHeader(commands)
-		if header.operation != 0 {
-			class = max(class, classifyOperation(header.operation, privileged))
+		if header.kind == commandRun {
+			class = max(class, classifyOperation(viewRunCommand(commands).operation, privileged))
 		} else {
-			events := eventview.ViewEvents(commands[commandHeaderSize:header.size])
+			events := viewCommandEvents(commands)
 			for index := range events {
 				class = max(class, classifyOperation(events[index].Operation, privileged))
 			}

@@ -5,8 +5,8 @@ import "github.com/palomar-seats/packlog/reservation"
 // Customers are tracked only for shows with a limit, so a customer's list of tickets is never
 // longer than reservation.MaxCustomerLimit.
 
-func (m *Machine) hashCustomer(seed uint64, showIndex uint32, id *reservation.ID) uint32 {
-	return hashWords(seed, uint64(hashID(seed, id)), uint64(m.getScopeKey(showIndex)))
+func (m *Machine) hashCustomer(seed uint64, showIndex, idHash uint32) uint32 {
+	return hashWords(seed, uint64(idHash), uint64(m.getScopeKey(showIndex)))
 }
 
 // findCustomer returns the index of a customer's entry for a show, or 0.
@@ -17,7 +17,7 @@ func (m *Machine) findCustomer(showIndex uint32, id *reservation.ID) uint32 {
 	}
 	var index uint32
 	for seed := m.getCurrentSeed(); seed != 0 && index == 0; seed = m.getPreviousSeed(seed) {
-		index = m.customers.findFirst(m.hashCustomer(seed, showIndex, id))
+		index = m.customers.findFirst(m.hashCustomer(seed, showIndex, hashID(seed, id)))
 		for ; index != 0; index = m.customers.findNext(index) {
 			if entry := m.customers.entries.get(index); entry.ScopeKey == scopeKey && entry.ID == *id {
 				break
@@ -94,19 +94,24 @@ func (m *Machine) countsInGroup(showIndex uint32) bool {
 	return m.shows.entries.get(showIndex).CustomerLimit != 0 || !m.hasRule(ruleLimitedShowsOnly)
 }
 
-func (m *Machine) linkToCustomer(index uint32, t *ticket, showIndex uint32, id *reservation.ID) {
+// linkToCustomer adds tickets that have IsCounted set.
+func (m *Machine) linkToCustomer(indexes []uint32, showIndex uint32, id *reservation.ID) {
 	customerIndex := m.findCustomer(showIndex, id)
-	if customerIndex == 0 {
-		customerIndex, _ = insertSalesEntry(m, &m.customers, m.hashCustomer(m.getCurrentSeed(), showIndex, id))
+	if seed := m.getCurrentSeed(); customerIndex == 0 {
+		customerIndex, _ = insertSalesEntry(m, &m.customers, m.hashCustomer(seed, showIndex, hashID(seed, id)))
 	}
 	entry := m.customers.entries.mutate(customerIndex)
-	*m.customerLinks.mutate(index) = customerLink{Customer: customerIndex, Links: listLinks{Next: entry.FirstTicket}}
-	if entry.FirstTicket != 0 {
-		m.customerLinks.mutate(entry.FirstTicket).Links.Previous = index
+	next := entry.FirstTicket
+	for _, index := range indexes {
+		link := m.customerLinks.mutate(index)
+		link.Customer, link.Links = customerIndex, listLinks{Next: next}
+		if next != 0 {
+			m.customerLinks.mutate(next).Links.Previous = index
+		}
+		next = index
 	}
-	entry.ID, entry.ScopeKey, entry.FirstTicket = *id, m.getScopeKey(showIndex), index
-	entry.TicketCount++
-	t.IsCounted = true
+	entry.ID, entry.ScopeKey, entry.FirstTicket = *id, m.getScopeKey(showIndex), next
+	entry.TicketCount += uint32(len(indexes))
 }
 
 func (m *Machine) unlinkFromCustomer(index uint32, t *ticket) {

@@ -44,14 +44,31 @@ func (t *deadlineTree) addDeadline(ticketIndex, deadline uint32) {
 
 // findDueLeaf returns the first leaf whose bound is not after second. The root must be due.
 func (t *deadlineTree) findDueLeaf(second uint32) uint32 {
-	var index uint32
-	for level := len(t.levelOffsets) - 2; level >= 0; level-- {
+	return t.findDueLeafBelow(len(t.levelOffsets)-1, 0, second)
+}
+
+// findDueLeafBelow is findDueLeaf for the subtree of a due node.
+func (t *deadlineTree) findDueLeafBelow(level int, index, second uint32) uint32 {
+	for level--; level >= 0; level-- {
 		index *= deadlineFanOut
 		for !isAtOrBefore(*t.nodes.get(t.levelOffsets[level] + index), second) {
 			index++
 		}
 	}
 	return index
+}
+
+// findNextDueLeaf returns the first due leaf after leaf index.
+func (t *deadlineTree) findNextDueLeaf(index, second uint32) (leaf uint32, exists bool) {
+	for level, offset := range t.levelOffsets[:len(t.levelOffsets)-1] {
+		for sibling := index + 1; sibling%deadlineFanOut != 0; sibling++ {
+			if isAtOrBefore(*t.nodes.get(offset + sibling), second) {
+				return t.findDueLeafBelow(level, sibling, second), true
+			}
+		}
+		index /= deadlineFanOut
+	}
+	return 0, false
 }
 
 // setLeaf replaces a leaf's bound and recomputes its ancestors.
@@ -107,6 +124,15 @@ func (d *deadlineIndex) findDueLeaf(second uint32) uint32 {
 		return d.configured.findDueLeaf(second)
 	}
 	return d.configuredLeafCount + d.extended.findDueLeaf(second)
+}
+
+// findNextDueLeaf searches only the tree of leaf index.
+func (d *deadlineIndex) findNextDueLeaf(index, second uint32) (leaf uint32, exists bool) {
+	if index < d.configuredLeafCount {
+		return d.configured.findNextDueLeaf(index, second)
+	}
+	leaf, exists = d.extended.findNextDueLeaf(index-d.configuredLeafCount, second)
+	return d.configuredLeafCount + leaf, exists
 }
 
 func (d *deadlineIndex) setLeaf(index, deadline uint32) {

@@ -77,7 +77,8 @@ func (h *harness) executeRequest(events []reservation.Event, isPrivileged bool) 
 	h.Helper()
 	results := slices.Repeat([]reservation.Result{{Seat: 0xdead}}, len(events))
 	commands := h.machine.CompileBatch(nil, eventview.ViewEventBytes(events))
-	h.machine.PrefetchBatches(commands)
+	h.machine.BeginPrefetch(commands)
+	h.machine.PrefetchAhead(0)
 	channel := h.channel
 	if isPrivileged {
 		channel = 0

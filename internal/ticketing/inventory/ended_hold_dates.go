@@ -48,19 +48,21 @@ func getDate(id *reservation.ID) (date int64, isDated bool) {
 
 // findRecordOwner returns the location of the records of reservation id. It depends only on id and on the seeds.
 func (m *Machine) findRecordOwner(id *reservation.ID) recordOwner {
-	owner := recordOwner{hash: m.hashReservation(id), keySeed: m.hashRecordOwner(id)}
-	t := &m.endedHolds
+	owner := recordOwner{hash: m.hashReservation(id), partition: m.findPartition(id), keySeed: m.hashRecordOwner(id)}
 	date, isDated := getDate(id)
-	if !isDated {
-		owner.partition = uint16(t.datedCount + uint32(owner.keySeed>>32)&(t.datedCount/datedPerUndatedPartition-1))
-		return owner
-	}
-	owner.partition = uint16(t.getDatedPartition(date >> t.periodBitCount))
-	if age := m.getCurrentDate() - date; age >= -maxDateLeadSeconds && age < maxDateAgeSeconds {
+	if age := m.getCurrentDate() - date; isDated && age >= -maxDateLeadSeconds && age < maxDateAgeSeconds {
 		owner.forgettableExpiry = m.now + uint32(maxDateAgeSeconds-age)
 		owner.hasCurrentDate = age >= -minForcedAgeSeconds && age < minForgottenAgeSeconds
 	}
 	return owner
+}
+
+func (m *Machine) findPartition(id *reservation.ID) uint16 {
+	t := &m.endedHolds
+	if date, isDated := getDate(id); isDated {
+		return uint16(t.getDatedPartition(date >> (t.periodBitCount % 64)))
+	}
+	return uint16(t.datedCount + uint32(m.hashRecordOwner(id)>>32)&(t.datedCount/datedPerUndatedPartition-1))
 }
 
 // mayBeForgotten reports whether the table may lack a record of reservation id, which does not exist.

@@ -105,15 +105,20 @@ func (m *Machine) recordEndedHold(owner *recordOwner, t *ticket) {
 	}
 }
 
-// admitsNewReservation reports whether a hold whose reservation does not exist passes admitNewHold, whatever its seats,
-// and needs no record.
-func (m *Machine) admitsNewReservation(hold *reservation.Event) bool {
+// isNewReservation reports whether the reservation of a hold does not exist and has no past, so that the hold passes
+// admitNewHold and admitHold, whatever its seats, and needs no record.
+func (m *Machine) isNewReservation(hold *reservation.Event, showIndex uint32) bool {
+	id := &hold.ReservationID
+	if m.findReservation(id) != 0 || m.hasTombstone(id, showIndex) {
+		return false
+	}
 	if !m.hasRule(ruleEndedHolds) {
 		return true
 	}
-	owner := m.findRecordOwner(&hold.ReservationID)
+	var owner recordOwner // The other fields matter only at the limit of the table, where the general path decides.
+	owner.hash, owner.partition = m.hashReservation(id), m.findPartition(id)
 	return hold.GetAttempt() == 0 && !m.endedHolds.mayHaveRecords(&owner) && m.hasRecordRoom(&owner, useLimit) &&
-		!m.mayBeForgotten(&hold.ReservationID)
+		!m.mayBeForgotten(id)
 }
 
 // admitNewHold returns StatusOK unless a hold in section m.lastSection, none of whose seats its reservation holds or

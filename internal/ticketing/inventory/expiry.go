@@ -70,10 +70,12 @@ func (m *Machine) sweepExpired() {
 		budget += sweepSharePerHold * int(newHoldCount)
 		m.header.mutate(0).NewHoldCount = 0
 	}
+	var cursor sweepCursor
+	m.deferIndexing()
 	for budget > 0 && m.isSweepDue() {
 		leaf := m.deadlines.findDueLeaf(m.now)
 		firstIndex := leaf * deadlineFanOut
-		m.prefetchDueTickets(firstIndex)
+		m.prefetchSweep(&cursor, leaf)
 		var earliest uint32
 		initialStepCount := m.work.listStepCount
 		for index := firstIndex; index < firstIndex+deadlineFanOut; index++ {
@@ -91,6 +93,7 @@ func (m *Machine) sweepExpired() {
 		m.deadlines.setLeaf(leaf, earliest)
 		budget -= 1 + int(m.work.listStepCount-initialStepCount)/listStepsPerSweepUnit
 	}
+	m.resumeIndexing()
 }
 
 // expireIfDue makes the ticket's due transitions, from held to expired to deleted, and reports

@@ -118,10 +118,15 @@ func (h *hashIndex) changeHash(index, hash uint32) {
 	h.insertNode(hash)
 }
 
+// getSplitBucket returns the bucket that a new one, which is not 0, takes its entries from.
+func getSplitBucket(newBucket uint32) uint32 {
+	return newBucket &^ (1 << ((bits.Len32(newBucket) - 1) & 31))
+}
+
 // splitBucket appends a bucket and redistributes the one that shared its low bits.
 func (h *hashIndex) splitBucket(header *hashHeader) {
 	header.LastBucket++
-	oldBucket := header.LastBucket &^ (1 << (bits.Len32(header.LastBucket) - 1))
+	oldBucket := getSplitBucket(header.LastBucket)
 	index := *h.buckets.get(oldBucket)
 	if index != 0 {
 		*h.buckets.mutate(oldBucket) = 0

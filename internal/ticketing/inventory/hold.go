@@ -130,14 +130,23 @@ func (m *Machine) createHolds(
 	if !isAdmitted {
 		return reservation.StatusReservationEnded
 	}
-	m.beginOrder(order, event, reservationIndex)
-	m.createTickets(order, event, firstSeat, quantity, event.UserData[:], 0)
-	m.joinTickets(m.newTickets[:quantity])
+	m.holdBlock(event, result, reservationIndex, firstSeat, order)
 	m.deleteReplacedTickets(order.reservationIndex, event, firstSeat)
 	m.recordHold(event, order.expiry)
+	return reservation.StatusOK
+}
+
+// holdBlock creates the tickets of an event that has passed every check.
+func (m *Machine) holdBlock(
+	event *reservation.Event, result *reservation.Result, reservationIndex, firstSeat uint32, order *holdOrder,
+) {
+	m.beginOrder(order, event, reservationIndex)
+	if m.hasRule(ruleExactRetries) {
+		order.origin |= originJoinsPrevious | originJoinsNext
+	}
+	m.createTickets(order, event, firstSeat, uint32(event.Quantity), event.UserData[:], 0)
 	result.State, result.Quantity, result.Seat, result.ExpiresAt = reservation.SeatHeld, event.Quantity, firstSeat,
 		order.expiry
-	return reservation.StatusOK
 }
 
 // holdOrder is what the holds of one event or run share.
@@ -147,6 +156,8 @@ type holdOrder struct {
 	origin     uint16
 	allocation uint32
 	isLimited  bool
+	// class, if it has a price level, is that of all seats.
+	class reservation.ClassCode
 }
 
 // beginOrder prepares holds in section m.lastSection. It creates the reservation if
@@ -160,6 +171,9 @@ func (m *Machine) beginOrder(order *holdOrder, event *reservation.Event, reserva
 	order.isLimited = m.needsCustomerLink(order.section.Show, &event.CustomerID)
 	if m.hasRule(ruleSaleIdentities) {
 		order.origin |= originHasJoins
+	}
+	if order.section.HasClasses {
+		order.origin |= originHasClass
 	}
 	if event.TimeoutSeconds == 0 && m.hasRule(ruleRetriesBeforeState) {
 		order.origin |= originHasDefaultTimeout
@@ -192,13 +206,15 @@ func (m *Machine) createTickets(
 		t.Section, t.Seat, t.Reservation = order.sectionIndex, firstSeat+uint32(offset), order.reservationIndex
 		t.Links, t.Expiry = listLinks{Next: next, Previous: previous}, expiry
 		t.setHoldStart(m.nowCeiling)
-		t.State, t.Origin = reservation.SeatHeld, order.origin
+		t.State, t.IsCounted, t.Origin = reservation.SeatHeld, order.isLimited, order.origin
 		t.UserData = userData(data[offset*dataStride:])
 		if offset < len(slots) {
 			slots[offset] = slot{Ticket: index, Expiry: expiry}
 		}
 		next = index
 	}
+	m.tickets.mutate(indexes[0]).Origin &^= originJoinsPrevious
+	m.tickets.mutate(next).Origin &^= originJoinsNext
 	entry.FirstTicket = next
 	entry.TicketCount += uint16(count)
 	order.header.NewHoldCount += count
@@ -207,24 +223,22 @@ func (m *Machine) createTickets(
 	if s.HasTakenBits {
 		m.setTakenBits(s, firstSeat, count, true)
 	}
-	if s.IsPool || s.HasClasses || order.isLimited || m.isRecording {
-		m.registerTickets(order, event, indexes[:count])
-	}
+	m.registerTickets(order, event, firstSeat, indexes[:count])
 }
 
 // registerTickets does what only some new tickets need.
-func (m *Machine) registerTickets(order *holdOrder, event *reservation.Event, indexes []uint32) {
-	for _, index := range indexes {
-		if order.section.HasClasses {
-			m.recordTicketClass(order, index)
-		}
-		if order.section.IsPool {
-			m.addPoolTicket(index, order.expiry)
-		}
-		if order.isLimited {
-			m.linkToCustomer(index, m.tickets.mutate(index), order.section.Show, &event.CustomerID)
-		}
-		m.recordChange(event.Operation, index, reservation.SeatHeld)
+func (m *Machine) registerTickets(order *holdOrder, event *reservation.Event, firstSeat uint32, indexes []uint32) {
+	if order.section.HasClasses {
+		m.recordTicketClasses(order, firstSeat, indexes)
+	}
+	for offset := 0; order.section.IsPool && offset < len(indexes); offset++ {
+		m.addPoolTicket(indexes[offset], order.expiry)
+	}
+	if order.isLimited {
+		m.linkToCustomer(indexes, order.section.Show, &event.CustomerID)
+	}
+	for offset := 0; m.isRecording && offset < len(indexes); offset++ {
+		m.appendChange(event.Operation, indexes[offset], reservation.SeatHeld)
 	}
 }
 

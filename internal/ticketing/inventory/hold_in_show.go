@@ -21,9 +21,7 @@ func (m *Machine) holdInShow(event *reservation.Event, result *reservation.Resul
 	if showIndex == 0 {
 		return reservation.StatusShowNotFound
 	}
-	hold := &m.sectionHold
-	*hold = *event
-	hold.Operation, hold.Flags = reservation.OperationHoldBestAvailable, event.Flags|reservation.FlagExclusiveLine
+	hold := m.makeSectionHold(event)
 	if m.HasUnsettledGap() && m.needsSuspendedHold(hold) {
 		return reservation.StatusHoldSuspended
 	}
@@ -39,22 +37,39 @@ func (m *Machine) holdInShow(event *reservation.Event, result *reservation.Resul
 	return status
 }
 
-// parseShowSearch validates the event, and sets the arguments of the zero search.
-func (m *Machine) parseShowSearch(search *showSearch, event *reservation.Event, showIndex uint32) reservation.Status {
+// makeSectionHold returns the best available hold of a hold in a show, without its section.
+func (m *Machine) makeSectionHold(event *reservation.Event) *reservation.Event {
+	hold := &m.sectionHold
+	*hold = *event
+	hold.Operation, hold.Flags = reservation.OperationHoldBestAvailable, event.Flags|reservation.FlagExclusiveLine
+	return hold
+}
+
+// parseSectionSelection also validates the other arguments of a hold in a show that need no state.
+func parseSectionSelection(event *reservation.Event) (selection sectionSelection, status reservation.Status) {
 	if first, last, isSet := event.GetSectionRange(); isSet {
-		search.selection = sectionSelection{ordering: orderingByID, firstKey: uint64(first), lastKey: uint64(last)}
+		selection = sectionSelection{ordering: orderingByID, firstKey: uint64(first), lastKey: uint64(last)}
 	} else if hash, isSet := event.GetSectionGroupHash(); isSet {
-		search.selection = sectionSelection{ordering: orderingByGroup, groupHash: hash}
+		selection = sectionSelection{ordering: orderingByGroup, groupHash: hash}
 	}
 	levelDigest, hasLevels := event.GetPriceLevelDigest()
 	switch {
 	case event.Seat > reservation.MaxLineIndex, hasLevels && levelDigest.IsZero(),
 		event.Section&^reservation.SearchPriceLevels > reservation.SearchSectionGroup,
-		search.selection.ordering == orderingByGroup && search.selection.groupHash == 0,
-		search.selection.firstKey > search.selection.lastKey:
-		return reservation.StatusInvalidValue
+		selection.ordering == orderingByGroup && selection.groupHash == 0, selection.firstKey > selection.lastKey:
+		return selection, reservation.StatusInvalidValue
 	case event.TimeoutSeconds > reservation.MaxTimeoutSeconds:
-		return reservation.StatusInvalidTimeout
+		return selection, reservation.StatusInvalidTimeout
+	}
+	return selection, reservation.StatusOK
+}
+
+// parseShowSearch validates the event, and sets the arguments of the zero search.
+func (m *Machine) parseShowSearch(
+	search *showSearch, event *reservation.Event, showIndex uint32,
+) (status reservation.Status) {
+	if search.selection, status = parseSectionSelection(event); status != reservation.StatusOK {
+		return status
 	}
 	class, levels, exists := m.findSearchClasses(showIndex, event)
 	if !exists {
@@ -109,7 +124,6 @@ func (m *Machine) holdInBestSection(
 	if search.counter == nil {
 		return search.rejected.getRejection(search.quantity)
 	}
-	m.prefetchFoundSeats(search)
 	firstSeat, status := m.chooseCandidate(hold, indexed, search)
 	if status != reservation.StatusOK {
 		return status

@@ -84,16 +84,11 @@ func hashArguments(event *reservation.Event) uint64 {
 // checkOperationUnused returns StatusOK unless a valid tombstone records the event's identity. An operation on seats
 // and the same one on a whole reservation share their operation IDs.
 func (m *Machine) checkOperationUnused(event *reservation.Event) reservation.Status {
-	status := m.compareWithTombstones(event)
+	status := m.compareWithTombstones(event, &m.getDigests(event).operation)
 	if status != reservation.StatusOK || !m.hasRule(ruleChainIdentities) || event.OperationID.IsZero() {
 		return status
 	}
-	sibling := *event
-	sibling.Operation = event.Operation.GetSeatOperation()
-	if !event.Operation.IsWholeReservation() {
-		sibling.Operation += reservation.OperationConfirmReservation - reservation.OperationConfirm
-	}
-	if m.compareWithTombstones(&sibling) != reservation.StatusOK {
+	if m.compareWithTombstones(event, &m.getDigests(event).sibling) != reservation.StatusOK {
 		return reservation.StatusOperationIDConflict
 	}
 	if isHoldUpdate(event.Operation) && m.hasRule(ruleEndedHolds) {
@@ -102,19 +97,16 @@ func (m *Machine) checkOperationUnused(event *reservation.Event) reservation.Sta
 	return reservation.StatusOK
 }
 
-// compareWithTombstones returns StatusOK unless a valid tombstone has the computeOperationDigest of event.
-func (m *Machine) compareWithTombstones(event *reservation.Event) reservation.Status {
-	digest, status := computeOperationDigest(event), reservation.StatusOK
-	var argumentHash uint64
+// compareWithTombstones returns StatusOK unless a valid tombstone has digest, which is one of the event's.
+func (m *Machine) compareWithTombstones(event *reservation.Event, digest *reservation.ID) reservation.Status {
+	status := reservation.StatusOK
 	for seed := m.getCurrentSeed(); seed != 0; seed = m.getPreviousSeed(seed) {
-		for index := m.tombstones.findFirst(hashID(seed, &digest)); index != 0; index = m.tombstones.findNext(index) {
+		for index := m.tombstones.findFirst(hashID(seed, digest)); index != 0; index = m.tombstones.findNext(index) {
 			entry := m.tombstones.entries.get(index)
-			if entry.ID != digest || !entry.isOperation() || m.isShowDeleted(entry.Show) && !m.outlastsItsShow(index) {
+			if entry.ID != *digest || !entry.isOperation() || m.isShowDeleted(entry.Show) && !m.outlastsItsShow(index) {
 				continue
 			}
-			if status == reservation.StatusOK {
-				argumentHash = hashArguments(event)
-			}
+			argumentHash := m.getDigests(event).completeHashes(event).argumentHash
 			if entry.Bits == argumentHash && (event.OperationID.IsZero() || m.matchesFullIdentity(index, event)) {
 				return reservation.StatusAlreadyApplied
 			}
@@ -126,7 +118,8 @@ func (m *Machine) compareWithTombstones(event *reservation.Event) reservation.St
 
 // addOperationTombstones hashes the tombstones without their shows, so that an operation ID is unique in all shows.
 func (m *Machine) addOperationTombstones(event *reservation.Event, channel uint8, showIndexes ...uint32) {
-	entry := tombstone{ID: computeOperationDigest(event), Bits: hashArguments(event), Key: keyOperations + m.getDay()}
+	digests := m.getDigests(event).completeHashes(event)
+	entry := tombstone{ID: digests.operation, Bits: digests.argumentHash, Key: keyOperations + m.getDay()}
 	namesNoShow := event.Operation.IsWholeReservation() && event.Flags&reservation.FlagOneShow == 0
 	if namesNoShow && m.hasRule(rulePermanentIdentity) {
 		entry.Key, showIndexes = keyPermanentOperation, showIndexes[len(showIndexes)-1:]

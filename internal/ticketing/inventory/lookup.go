@@ -115,7 +115,7 @@ func (m *Machine) lookUpAvailability(event *reservation.Event, result *reservati
 		return reservation.StatusClassNotFound
 	}
 	if filter.mask != 0 && m.usesSeatIndex(s) {
-		*result = m.countIndexedSeats(m.lastSection, filter).EncodeResult()
+		m.countIndexedSeats(result, filter.code)
 		return reservation.StatusOK
 	}
 	m.refreshSection(m.lastSection)

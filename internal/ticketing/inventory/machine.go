@@ -38,6 +38,7 @@ type Machine struct {
 	importFences          table[importFence]
 	sectionRankings       table[sectionRanking]
 	seatIndex             seatIndex
+	lossFilter            lossFilter
 	operatorPauses        table[bool]
 	limits                Limits // As configured. tableLimits has the current ones.
 	tableLimits, ceilings tableLimits
@@ -72,6 +73,8 @@ type Machine struct {
 	lastReservation uint32
 	lastCustomer    uint32
 	lastShows       [256]uint32 // By the low bits of the show ID.
+	digested        digestedEvent
+	digestedData    digestedUserData
 
 	// largeClassifiedSections has a section index for each bit of the weight hint. It is not replicated and affects
 	// no result. After a restart, the first use of a section restores its element.
@@ -83,7 +86,7 @@ type Machine struct {
 	selected    [reservation.MaxQuantity]uint32     // The tickets that the current event addresses.
 	chain       []reservation.Event                 // The current linked chain, or nil.
 	chainIndex  int                                 // The index of the current event in chain.
-	prefetcher  prefetcher
+	prefetcher  *prefetcher
 	changes     []reservation.Event // See eventview.SetChangeFields. Expiry times are in logged time.
 	isRecording bool
 
@@ -100,7 +103,6 @@ type Machine struct {
 var _ interface {
 	packlog.StateMachine
 	packlog.BatchCompiler
-	packlog.Prefetcher
 	packlog.ChangeRecorder
 	packlog.StateLister
 	packlog.TableReporter
@@ -121,7 +123,7 @@ func NewStateMachine(store *statestore.Store, limits packlog.Limits) (packlog.St
 func New(store *statestore.Store, limits Limits) *Machine {
 	limits = limits.ApplyDefaults()
 	m := &Machine{limits: limits, ceilings: computeCeilings(&limits), expiredSeatBits: map[uint32]uint64{}}
-	m.undo.oldBytes = store.ReserveScratch(maxUndoSize)
+	m.undo.oldBytes, m.prefetcher = store.ReserveScratch(maxUndoSize), new(prefetcher)
 	m.state = newState(store, &m.undo, m.limits, &m.ceilings)
 	m.capacityState = newCapacityState(store, &m.undo, &m.state, &m.ceilings)
 	m.classState = newClassState(store, &m.undo, &m.state, &m.ceilings)
@@ -145,6 +147,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 func (m *Machine) ReloadState() {
 	m.setListCopies(nil) // Their next steps start again.
 	m.seatIndex = seatIndex{}
+	m.rebuildLossFilter()
 	m.publishAllNames()
 	m.resetDerivedState()
 }
@@ -268,10 +271,17 @@ func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 	for len(commands) > 0 {
 		header := viewCommandHeader(commands)
 		command, commandResults := commands[:header.size], results[eventCount:][:header.eventCount]
-		if header.operation != 0 {
+		switch body := command[commandHeaderSize:]; {
+		case header.kind == commandSearch && m.executeSearch(viewEvent(body), &commandResults[0]):
+		case header.kind == commandRun:
 			m.executeRun(command, commandResults)
-		} else {
-			m.executeEvents(eventview.ViewEvents(command[commandHeaderSize:]), commandResults)
+		case header.kind == commandCount && m.executeCount(viewEvent(body), &commandResults[0]):
+		case header.kind == commandDigested:
+			m.digested.event = normalizeOrderEvent(viewEvent(body))
+			m.digested.digests = *viewOperationDigests(body[reservation.EventSize:])
+			fallthrough
+		default:
+			m.executeEvents(viewCommandEvents(command), commandResults)
 		}
 		commands, eventCount = commands[len(command):], eventCount+len(commandResults)
 	}

@@ -272,6 +272,8 @@ func (m *Machine) recordOrderIdentity(event *reservation.Event, tickets []uint32
 }
 
 func (m *Machine) freeOrderTickets(operation reservation.Operation, tickets []uint32) {
+	m.deferIndexing()
+	defer m.resumeIndexing()
 	for _, index := range tickets {
 		t := m.tickets.mutate(index)
 		var owner ticketOwner

@@ -5,7 +5,6 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -42,10 +41,10 @@ func newPinnedLabelState(store *statestore.Store, undo *undoLog, ceilings *table
 func (m *Machine) ObserveKeyedBatch(batch packlog.Batch, expiry uint32) {
 	for commands := batch.Events; len(commands) > 0 && m.hasRule(rulePinnedLabels); {
 		header := viewCommandHeader(commands)
-		if header.operation != 0 {
+		if header.kind == commandRun {
 			m.setKeyExpiry(viewRunCommand(commands).show, expiry)
 		} else {
-			events := eventview.ViewEvents(commands[commandHeaderSize:header.size])
+			events := viewCommandEvents(commands)
 			for index := range events {
 				if mayHaveResolvedLabel(events[index].Operation) {
 					m.setKeyExpiry(events[index].Show, expiry)

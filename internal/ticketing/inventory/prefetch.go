@@ -2,88 +2,47 @@ package inventory
 
 import (
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
-	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// An event follows a chain of dependent loads: section index, section, slot, ticket, reservation.
-// The prefetcher collects the runs of many requests, then makes one pass over them per load. A
-// pass reads what the previous one prefetched, so the cache misses of all events overlap.
-// See journal/022-inventory-prefetch.md.
+// An event follows chains of dependent loads, such as section index, section, slot, ticket, reservation. The prefetcher
+// is a pipeline with one step per load. Each step has a list of hints whose memory an earlier round has prefetched. It
+// reads that memory, queues the next addresses, and adds hints to the lists of later steps. The queue is issued while
+// the next requests execute, so neither a step nor an event waits for memory.
+//
+// This file schedules the rounds. The steps are in the other files of its prefix.
+// See journal/3000-prefetch-pipeline.md.
 const (
-	maxPrefetchedRunCount = 256
-	maxSeatsPerRun        = 8
+	// eventsPerRound is the number of runs and other events that enter the pipeline together.
+	eventsPerRound = 24
+	// pipelineDepth is the number of rounds between the entry of an event and its execution.
+	pipelineDepth = 7
+	// issuesPerRound is the number of calls of PrefetchAhead over which the addresses of a round are spread.
+	issuesPerRound = 5
+	// maxPrefetchedSeatCount bounds the hints for one event.
+	maxPrefetchedSeatCount = 8
 )
 
-// prefetchRun is a range of seats that consecutive events of one reservation address.
-type prefetchRun struct {
-	showIndex, section uint32
-	firstSeat          uint32
-	seatCount          uint32
-	owner              uint32 // An index into prefetcher.owners, unless the run is a lookup.
+// hintList is the input of a step. A hint may be stale or wrong, but an index is within its table. A list that
+// overflows loses hints.
+type hintList[T any] struct {
+	count uint8
+	hints [256]T
 }
 
-type prefetchOwner struct {
-	reservationID, customerID reservation.ID
-	showIndex                 uint32
-	isHold, isOrder           bool
+func (l *hintList[T]) add(hint T) { l.addIf(true, hint) }
+
+// addIf has no branch, because most conditions of the steps are unpredictable.
+func (l *hintList[T]) addIf(condition bool, hint T) {
+	l.hints[l.count] = hint
+	l.count += uint8(toBit(condition))
 }
 
-// runKind says which tables a run needs.
-type runKind uint8
-
-const (
-	runOfLookups runKind = iota
-	runOfHolds
-	runOfUpdates
-	runOfCounts
-	runWithoutSection
-	runKindCount
-)
-
-var runKinds = func() (kinds [256]runKind) {
-	for value := range kinds {
-		switch operation := reservation.Operation(value); {
-		case operation == reservation.OperationHold:
-			kinds[value] = runOfHolds
-		case operation == reservation.OperationLookupAvailability, operation == reservation.OperationHoldBestAvailable:
-			kinds[value] = runOfCounts
-		case operation == reservation.OperationHoldInShow, operation.IsWholeReservation():
-			kinds[value] = runWithoutSection
-		case !operation.IsReadOnly():
-			kinds[value] = runOfUpdates
-		}
-	}
-	return kinds
-}()
-
-// prefetcher holds indexes that are only hints: they may be wrong, but they are within their tables.
-type prefetcher struct {
-	runCount, ownerCount uint32
-	runCounts            [runKindCount]uint32
-	runs                 [runKindCount][maxPrefetchedRunCount]prefetchRun
-	owners               [maxPrefetchedRunCount]prefetchOwner
-	// Each pass replaces the indexes in a buffer by those of the next table.
-	sections                              [runKindCount][maxPrefetchedRunCount]uint32
-	slots                                 [runOfCounts][2 * maxPrefetchedRunCount]uint32
-	chains, tickets, readTickets, scratch [maxPrefetchedRunCount * maxSeatsPerRun]uint32
-	tombstones                            [maxPrefetchedRunCount]uint32
-	homes                                 [maxPrefetchedRunCount]prefetchedHome
-
-	// See prefetch_searches.go.
-	searches                          []predictedSearch
-	orders                            []uint32
-	writtenSections                   []*indexedSection
-	splitReservations, splitCustomers [splitCount]uint32
-}
-
-func (p *prefetcher) getRuns(kind runKind) ([]prefetchRun, []uint32) {
-	return p.runs[kind][:p.runCounts[kind]], p.sections[kind][:p.runCounts[kind]]
-}
-
-type prefetchedHome struct {
-	buckets         bucketPair
-	reservationHash uint32
+// takeAll empties the list. The caller may add one hint for each that it has read.
+func (l *hintList[T]) takeAll() []T {
+	count := l.count
+	l.count = 0
+	return l.hints[:count]
 }
 
 // toBit compiles without a branch.
@@ -94,321 +53,124 @@ func toBit(condition bool) uint32 {
 	return 0
 }
 
-// PrefetchBatches loads the state for the commands of the next requests into the CPU cache. Some dozens of
-// requests per call are best. It changes no state and keeps no reference to commands.
-func (m *Machine) PrefetchBatches(commands []byte) {
-	for len(commands) > 0 {
-		header := viewCommandHeader(commands)
-		if header.operation == 0 {
-			m.announceEvents(eventview.ViewEvents(commands[commandHeaderSize:header.size]))
-		} else {
-			command := viewRunCommand(commands)
-			run := m.addPrefetchRun(header.operation, command.show, &command.reservationID, &command.customerID)
-			run.section, run.firstSeat = command.section, command.seat
-			run.seatCount = min(uint32(header.eventCount), maxSeatsPerRun)
-		}
-		commands = commands[header.size:]
-	}
-	m.prefetchAnnounced()
+// prefetcher changes no table and no result.
+type prefetcher struct {
+	queue prefetch.Queue
+	commandScanner
+	// roundEnds has, for the latest rounds, the offset of the first command that had not entered.
+	roundEnds  [pipelineDepth]int
+	roundIndex int
+
+	reservations, customers, tombstones, poolExpiries chainHints
+	ownerHints
+	seatHints
+	predictionHints
+	ticketHints
+	allocationStreams
 }
 
-// addPrefetchRun has no branch on the operation, which is unpredictable.
-func (m *Machine) addPrefetchRun(
-	operation reservation.Operation, show uint32, reservationID, customerID *reservation.ID,
-) *prefetchRun {
-	p, kind := &m.prefetcher, runKinds[operation]
-	if p.runCount == maxPrefetchedRunCount {
-		m.prefetchAnnounced()
+// commandScanner reads the commands of the current prepare ahead of their execution.
+type commandScanner struct {
+	commands []byte
+	// The next event is at eventOffset, in the command at commandOffset.
+	commandOffset, eventOffset int
+	loadedEnd                  int
+}
+
+// BeginPrefetch precedes the first batch of a prepare, and gets the commands of all of its batches.
+func (m *Machine) BeginPrefetch(commands []byte) {
+	p := m.prefetcher
+	p.commandScanner, p.roundEnds = commandScanner{commands: commands}, [pipelineDepth]int{}
+}
+
+// PrefetchAhead precedes every few batches. offset is that of the next batch in the argument of BeginPrefetch.
+func (m *Machine) PrefetchAhead(offset int) {
+	p := m.prefetcher
+	for offset >= p.roundEnds[p.roundIndex] && offset < len(p.commands) {
+		p.queue.Flush()
+		m.advanceTicketSteps()
+		m.advanceEventSteps()
+		p.roundEnds[p.roundIndex], p.roundIndex = p.commandOffset, (p.roundIndex+1)%pipelineDepth
 	}
-	run, owner := &p.runs[kind][p.runCounts[kind]], &p.owners[p.ownerCount]
-	run.showIndex, run.owner = m.findShow(show), p.ownerCount
-	owner.reservationID, owner.customerID, owner.showIndex = *reservationID, *customerID, run.showIndex
-	owner.isHold = holdOperations>>operation&1 != 0
-	owner.isOrder = toBit(kind == runWithoutSection) > toBit(owner.isHold)
-	p.runCount++
-	p.runCounts[kind]++
-	p.ownerCount += uint32(ownedOperations >> operation & 1)
-	return run
+	p.queue.Issue(p.queue.GetCount()/issuesPerRound + 1)
+}
+
+// advanceEventSteps runs each step before those that add to its list.
+func (m *Machine) advanceEventSteps() {
+	p := m.prefetcher
+	p.tombstones.advanceChains(&p.queue, &m.tombstones.hashIndex)
+	p.poolExpiries.advanceChains(&p.queue, &m.poolExpiries.hashIndex)
+	m.advanceOrderSteps()
+	m.advanceSeatSteps()
+	m.advanceSearchSteps()
+	m.prefetchAllocations()
+
+	p.scanCommands()
+	m.prefetchOwners()
+	m.prefetchSectionIndexes()
+	m.prefetchResolvedClasses()
 }
 
 // These have the bit of each operation.
 const (
-	holdOperations uint64 = 1<<reservation.OperationHold | 1<<reservation.OperationHoldBestAvailable |
-		1<<reservation.OperationHoldInShow
 	ownedOperations uint64 = 1<<reservation.OperationLookup - 1 | 1<<reservation.OperationLookupReservation
+	orderOperations uint64 = 2<<reservation.OperationTransferReservation - 1<<reservation.OperationConfirmReservation |
+		1<<reservation.OperationLookupReservation
+	seatOperations uint64 = 2<<reservation.OperationHoldBestAvailable - 1<<reservation.OperationHold |
+		1<<reservation.OperationLookup | 1<<reservation.OperationLookupAvailability
 )
 
-func (m *Machine) announceEvents(events []reservation.Event) {
-	for index := 0; index < len(events); {
-		first := &events[index]
-		seatCount := uint32(first.Quantity)
-		for index++; index < len(events) && events[index].Seat == first.Seat+seatCount &&
-			seatCount < maxSeatsPerRun; index++ {
-			seatCount += uint32(events[index].Quantity)
-		}
-		run := m.addPrefetchRun(first.Operation, first.Show, &first.ReservationID, &first.CustomerID)
-		run.section, run.firstSeat, run.seatCount = first.Section, first.Seat, min(seatCount, maxSeatsPerRun)
-		if first.Operation == reservation.OperationHoldInShow {
-			m.announceSearch(first, run)
-		}
-	}
-}
-
-func (m *Machine) prefetchAnnounced() {
-	p := &m.prefetcher
-	owners, chains := p.owners[:p.ownerCount], p.chains[:p.ownerCount]
-	for kind := range runWithoutSection {
-		m.prefetchSectionIndexes(p.getRuns(kind))
-	}
-	homes := m.prefetchReservationBuckets(owners, chains)
-	tombstones := m.prefetchTombstoneBuckets(owners)
-	splitReservations := m.reservations.prefetchSplits(&p.splitReservations)
-	splitCustomers := m.customers.prefetchSplits(&p.splitCustomers)
-	p.predictCounters()
-
-	for kind := range runWithoutSection {
-		_, sections := p.getRuns(kind)
-		for index, position := range sections {
-			sections[index] = m.sectionIndexes.elements[position]
-		}
-		m.sections.prefetchAll(sections)
-	}
-	m.prefetchCounters()
-	chains = m.reservations.prefetchChainHeads(chains)
-	tombstones = m.tombstones.prefetchChainHeads(tombstones)
-
-	for kind := range runOfCounts {
-		m.prefetchSlots(kind)
-	}
-	chains = m.reservations.prefetchNextNodes(chains)
-	m.tombstones.prefetchNextNodes(tombstones)
-	m.prefetchOrderReservations(p.orders)
-
-	tickets := m.prefetchTickets(runOfUpdates, p.tickets[:])
-	readTickets := m.prefetchTickets(runOfLookups, p.readTickets[:])
-	m.reservations.prefetchNextNodes(chains)
-	m.prefetchHoldSections()
-	m.prefetchOrderTickets(p.orders)
-
-	m.prefetchHomeRecords(homes)
-	m.prefetchFreeTickets()
-	m.prefetchOwners(tickets)
-	for index, ticketIndex := range readTickets {
-		readTickets[index] = m.tickets.elements[ticketIndex].Reservation
-	}
-	m.reservations.entries.prefetchAll(readTickets)
-	m.reservations.prefetchNextNodes(splitReservations)
-	m.customers.prefetchNextNodes(splitCustomers)
-	m.prefetchOrderSeats(p.orders)
-	if m.customers.getEntryCount() != 0 {
-		m.prefetchCustomers(tickets)
-	}
-	p.prefetchWrittenSections()
-	p.searches, p.orders, p.writtenSections = p.searches[:0], p.orders[:0], p.writtenSections[:0]
-	p.runCount, p.ownerCount, p.runCounts = 0, 0, [runKindCount]uint32{}
-}
-
-func (m *Machine) prefetchCounters() {
-	_, sections := m.prefetcher.getRuns(runOfCounts)
-	for _, sectionIndex := range sections {
-		prefetch.LoadValue(getOptional(m.seatIndex.sections, sectionIndex))
-	}
-}
-
-// prefetchReservationBuckets sets chains to the owners' buckets in m.reservations. It also prefetches the tags of their
-// homes in m.endedHolds, and returns the homes of those that hold nothing.
-func (m *Machine) prefetchReservationBuckets(owners []prefetchOwner, chains []uint32) []prefetchedHome {
-	homes, homeCount := &m.prefetcher.homes, uint32(0)
-	for index := range owners {
-		owner := m.findRecordOwner(&owners[index].reservationID)
-		home := m.endedHolds.findBuckets(owner.partition, owner.hash)
-		// One call for all runs leaves many of these lines unloaded; see journal/2010-ended-holds.md.
-		m.endedHolds.tags.prefetchAll([]uint32{home.first, home.second})
-		chains[index], homes[homeCount] = m.reservations.getBucket(owner.hash), prefetchedHome{home, owner.hash}
-		homeCount += toBit(!owners[index].isHold)
-		if owners[index].isOrder {
-			m.prefetcher.orders = append(m.prefetcher.orders, owner.hash)
+// scanCommands adds the next events to the lists of their first steps. It has no branch on the operation.
+func (p *prefetcher) scanCommands() {
+	s := p.commandScanner
+	for count := 0; count < eventsPerRound && s.commandOffset < len(s.commands); count++ {
+		header := viewCommandHeader(s.commands[s.commandOffset:])
+		commandEnd := s.commandOffset + int(header.size)
+		s.eventOffset = max(s.eventOffset, s.commandOffset+commandHeaderSize)
+		offset := uint32(s.eventOffset)
+		operation := viewEventPrefix(s.commands[offset:]).operation
+		p.ownedEvents.addIf(ownedOperations>>operation&1 != 0, offset)
+		p.seatEvents.addIf(seatOperations>>operation&1 != 0, offset)
+		p.searchEvents.addIf(header.kind == commandSearch, offset)
+		p.digestedEvents.addIf(header.kind == commandDigested, offset)
+		s.eventOffset += reservation.EventSize
+		if toBit(header.kind == commandEvents)&toBit(s.eventOffset < commandEnd) == 0 {
+			s.commandOffset, s.eventOffset = commandEnd, commandEnd
 		}
 	}
-	m.reservations.buckets.prefetchAll(chains)
-	return homes[:homeCount]
+	// Another core has written the commands.
+	loadedEnd := min(s.eventOffset+eventsPerRound*(commandHeaderSize+reservation.EventSize), len(s.commands))
+	p.queue.AddRange(prefetch.GetElementAddress(s.commands, uint32(s.loadedEnd)), uintptr(loadedEnd-s.loadedEnd))
+	p.commandOffset, p.eventOffset, p.loadedEnd = s.commandOffset, s.eventOffset, loadedEnd
 }
 
-// prefetchHomeRecords prefetches the first record of each reservation, or else the one that a release would add.
-func (m *Machine) prefetchHomeRecords(homes []prefetchedHome) {
-	records := m.prefetcher.scratch[:len(homes)]
-	for index, home := range homes {
-		slots := m.endedHolds.findTaggedSlots(home.buckets, home.reservationHash)
-		slots |= m.endedHolds.findFreeSlots(home.buckets) & -slotSet(toBit(slots == 0))
-		records[index] = home.buckets.getFirstRecord(slots)
-	}
-	m.endedHolds.records.prefetchAll(records)
+// chainHints follows buckets of a hashIndex to the first nodes of their chains.
+type chainHints struct {
+	buckets hintList[uint32]
+	nodes   [2]hintList[uint32]
+	// See prefetchInsertions.
+	newBuckets, newEntries allocationStream
 }
 
-// removeZeros compacts indexes in place, without a branch.
-func removeZeros(indexes []uint32) []uint32 {
-	var count uint32
-	for _, index := range indexes {
-		indexes[count] = index
-		count += toBit(index != 0)
-	}
-	return indexes[:count]
+func (c *chainHints) addBucket(queue *prefetch.Queue, h *hashIndex, hash uint32) {
+	bucket := h.getBucket(hash)
+	queue.Add(h.buckets.getAddress(bucket))
+	c.buckets.add(bucket)
 }
 
-// prefetchChainHeads replaces buckets by their first nodes.
-func (h *hashIndex) prefetchChainHeads(chains []uint32) []uint32 {
-	for index, bucket := range chains {
-		chains[index] = h.buckets.elements[bucket]
+func (c *chainHints) advanceChains(queue *prefetch.Queue, h *hashIndex) {
+	for _, node := range c.nodes[1].takeAll() {
+		next := h.nodes.get(node).Next
+		queue.AddIf(next != 0, h.nodes.getAddress(next))
 	}
-	chains = removeZeros(chains)
-	h.nodes.prefetchAll(chains)
-	return chains
-}
-
-// prefetchNextNodes replaces nodes by their successors.
-func (h *hashIndex) prefetchNextNodes(chains []uint32) []uint32 {
-	for index, node := range chains {
-		chains[index] = h.nodes.elements[node].Next
+	for _, node := range c.nodes[0].takeAll() {
+		next := h.nodes.get(node).Next
+		queue.AddIf(next != 0, h.nodes.getAddress(next))
+		c.nodes[1].addIf(next != 0, next)
 	}
-	chains = removeZeros(chains)
-	h.nodes.prefetchAll(chains)
-	return chains
-}
-
-func (m *Machine) prefetchSectionIndexes(runs []prefetchRun, positions []uint32) {
-	for index := range runs {
-		run := &runs[index]
-		show := m.shows.entries.get(run.showIndex)
-		positions[index] = show.FirstSectionIndex + run.section&-toBit(run.section < show.SectionIndexCount)
-	}
-	m.sectionIndexes.prefetchAll(positions)
-}
-
-// prefetchSlots stores the first and the last slot of each run. It sets the seatCount of a run
-// outside its section to 0.
-func (m *Machine) prefetchSlots(kind runKind) {
-	runs, sections := m.prefetcher.getRuns(kind)
-	slots, groups := m.prefetcher.slots[kind][:2*len(runs)], m.prefetcher.scratch[:0]
-	classGroups := m.prefetcher.scratch[maxPrefetchedRunCount:][:0]
-	for index := range runs {
-		run, s := &runs[index], &m.sections.elements[sections[index]]
-		if uint64(run.firstSeat)+uint64(run.seatCount) > uint64(s.SlotCount) {
-			run.firstSeat, run.seatCount = 0, 0
-		}
-		firstSlot := s.FirstSlot + run.firstSeat
-		slots[2*index], slots[2*index+1] = firstSlot, firstSlot+run.seatCount-1
-		if kind != runOfLookups && s.HasTakenBits {
-			groups = append(groups, firstSlot/groupSize)
-		}
-		if kind == runOfHolds && s.HasClasses {
-			classGroups = append(classGroups, firstSlot/groupSize)
-		}
-	}
-	m.slots.prefetchAll(slots)
-	m.slotGroups.prefetchAll(groups)
-	m.classGroups.prefetchAll(classGroups)
-}
-
-// prefetchTickets returns the tickets of the runs' seats. A hold reads no ticket unless it is a retry.
-func (m *Machine) prefetchTickets(kind runKind, tickets []uint32) []uint32 {
-	runs, _ := m.prefetcher.getRuns(kind)
-	slots, count := &m.prefetcher.slots[kind], uint32(0)
-	for index := range runs {
-		for _, seatSlot := range m.slots.getRange(slots[2*index], runs[index].seatCount) {
-			tickets[count] = seatSlot.Ticket
-			count += toBit(seatSlot.Ticket != 0)
-		}
-	}
-	m.tickets.prefetchAll(tickets[:count])
-	return tickets[:count]
-}
-
-// prefetchFreeTickets prefetches the tickets that the holds take if nothing is released in between.
-func (m *Machine) prefetchFreeTickets() {
-	runs, _ := m.prefetcher.getRuns(runOfHolds)
-	var holdCount uint32
-	for index := range m.prefetcher.searches {
-		holdCount += uint32(min(m.prefetcher.searches[index].quantity, maxSeatsPerRun))
-	}
-	for index := range runs {
-		holdCount += runs[index].seatCount
-	}
-	freeCount := m.header.get(0).getFreeTicketCount()
-	reusedCount := min(holdCount, freeCount)
-	m.tickets.prefetchAll(m.freeTickets.getRange(freeCount-reusedCount, reusedCount))
-}
-
-// prefetchOwners prefetches the reservation of each series of tickets, and the neighbor that a release
-// unlinks it from.
-func (m *Machine) prefetchOwners(tickets []uint32) {
-	owners, neighbors := &m.prefetcher.scratch, &m.prefetcher.chains
-	var count, previous uint32
-	for _, index := range tickets {
-		t := &m.tickets.elements[index]
-		count += toBit(index != previous)
-		previous = t.Links.Previous
-		owners[count-1], neighbors[count-1] = t.Reservation, previous
-	}
-	m.reservations.entries.prefetchAll(owners[:count])
-	m.tickets.prefetchAll(neighbors[:count])
-}
-
-// prefetchTombstoneBuckets returns the buckets that Machine.hasTombstone reads for the holds.
-func (m *Machine) prefetchTombstoneBuckets(owners []prefetchOwner) []uint32 {
-	if m.tombstones.getEntryCount() == 0 {
-		return nil
-	}
-	buckets, count := &m.prefetcher.tombstones, uint32(0)
-	for index := range owners {
-		showIndex := owners[index].showIndex
-		hash := hashTombstone(m.getCurrentSeed(), hashID(m.getCurrentSeed(), &owners[index].reservationID),
-			showIndex, keyFlagFirst)
-		buckets[count] = m.tombstones.getBucket(hash)
-		count += toBit(owners[index].isHold) & toBit(*m.tombstoneCounts.get(showIndex) != 0)
-	}
-	m.tombstones.buckets.prefetchAll(buckets[:count])
-	return buckets[:count]
-}
-
-// prefetchCustomers prefetches what holds of free seats and releases need in a show with a customer limit.
-func (m *Machine) prefetchCustomers(tickets []uint32) {
-	p := &m.prefetcher
-	m.customerLinks.prefetchAll(tickets)
-	runs, _ := p.getRuns(runOfHolds)
-	chains := p.chains[:0]
-	for index := range runs {
-		if owner := &p.owners[runs[index].owner]; m.slots.get(p.slots[runOfHolds][2*index]).Expiry <= m.now {
-			hash := m.hashCustomer(m.getCurrentSeed(), owner.showIndex, &owner.customerID)
-			chains = append(chains, m.customers.getBucket(hash))
-		}
-	}
-	for index := range p.searches {
-		owner := &p.owners[p.searches[index].owner]
-		hash := m.hashCustomer(m.getCurrentSeed(), owner.showIndex, &owner.customerID)
-		chains = append(chains, m.customers.getBucket(hash))
-	}
-	m.customers.buckets.prefetchAll(chains)
-	customers := p.scratch[:len(tickets)]
-	for index, ticketIndex := range tickets {
-		link := m.customerLinks.get(ticketIndex)
-		customers[index], tickets[index] = link.Customer, link.Links.Previous
-	}
-	m.customers.entries.prefetchAll(customers)
-	m.customerLinks.prefetchAll(tickets)
-	chains = m.customers.prefetchChainHeads(chains)
-	for ; len(chains) > 0; chains = m.customers.prefetchNextNodes(chains) {
-		m.customers.entries.prefetchAll(chains)
-	}
-}
-
-// prefetchDueTickets overlaps the cache misses of the tickets of one leaf of the deadline tree.
-func (m *Machine) prefetchDueTickets(firstIndex uint32) {
-	tickets := m.tickets.getRange(firstIndex, deadlineFanOut)
-	for offset := range tickets {
-		if t := &tickets[offset]; isAtOrBefore(m.getDeadline(t), m.now) {
-			slotIndex := m.sections.get(t.Section).FirstSlot + t.Seat
-			m.slots.prefetch(slotIndex)
-			m.reservations.entries.prefetch(t.Reservation)
-		}
+	for _, bucket := range c.buckets.takeAll() {
+		first := *h.buckets.get(bucket)
+		queue.AddIf(first != 0, h.nodes.getAddress(first))
+		c.nodes[0].addIf(first != 0, first)
 	}
 }

@@ -1,152 +1,129 @@
 package inventory
 
 import (
-	"math/bits"
+	"unsafe"
 
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
-	"github.com/palomar-seats/packlog/reservation"
 )
 
-// This file has the prefetcher's passes for events that name no seats. It predicts the section of each hold in a show
-// that may succeed, and follows a whole reservation to its newest ticket. See journal/2231-apply-on-the-tour.md.
+// This file has the prefetcher's steps in the seatIndex. They predict the seats of each hold in a show.
 
-// maxPrefetchedPartCount bounds the lines that one event prefetches in a large section.
-const maxPrefetchedPartCount = 24
+// searchStep is the progress of one prediction.
+type searchStep struct {
+	class                   *indexedClass
+	showIndex, customerHash uint32
+	quantity                uint8
+}
 
-// splitCount is the number of buckets that hashIndex.prefetchSplits covers.
-const splitCount = 32
+// classHint belongs to a hold in a show.
+type classHint struct {
+	number       uint16 // In the classCache.
+	quantity     uint8
+	customerHash uint32
+}
 
-// predictedSearch is a descent in a tree of orderingByRank.
-type predictedSearch struct {
-	tree     *counterTree
+type counterHint struct {
 	counter  *classCounter
-	node     int
-	owner    uint32
 	quantity uint8
 }
 
-// announceSearch follows addPrefetchRun for a hold in a show. It predicts no search of a range or a group.
-func (m *Machine) announceSearch(event *reservation.Event, run *prefetchRun) {
-	indexed := getOptional(m.seatIndex.shows, run.showIndex)
-	if indexed == nil || event.Section&^reservation.SearchPriceLevels != 0 || !isValidQuantity(event.Quantity) {
-		return
+// groupHint is a group whose seats will change.
+type groupHint struct {
+	indexed *indexedSection
+	group   uint32
+}
+
+type predictionHints struct {
+	searchEvents                       hintList[uint32] // See ownedEvents.
+	resolvedClasses                    hintList[classHint]
+	classes                            hintList[searchStep]
+	counters, counterSections, parts   hintList[counterHint]
+	changedSections, changedSeatGroups hintList[groupHint]
+}
+
+func (m *Machine) prefetchResolvedClasses() {
+	p, cache := m.prefetcher, &m.seatIndex.classCache
+	for _, offset := range p.searchEvents.takeAll() {
+		event := viewEvent(p.commands[offset:])
+		number := cache.guessNumber(event)
+		p.queue.Add(prefetch.GetElementAddress(cache.entries, uint32(number)))
+		p.resolvedClasses.add(classHint{number, uint8(event.Quantity), hashID(m.getCurrentSeed(), &event.CustomerID)})
 	}
-	class, levels, exists := m.findSearchClasses(run.showIndex, event)
-	for ; exists && levels != 0; levels &= levels - 1 {
-		key := getClassKey(class) + bits.TrailingZeros64(levels)
-		if key >= len(indexed.roots) || indexed.roots[key].freeCount == 0 ||
-			indexed.roots[key].blockBound < uint8(event.Quantity) {
-			continue
+}
+
+func (m *Machine) advanceSearchSteps() {
+	p := m.prefetcher
+	for _, hint := range p.parts.takeAll() {
+		m.prefetchFirstBlock(hint)
+	}
+	for _, hint := range p.counters.takeAll() {
+		counter := hint.counter
+		m.prefetchSection(counter.sectionIndex)
+		p.queue.AddRange(prefetch.GetAddress(counter.section), unsafe.Sizeof(indexedSection{}))
+		p.queue.Add(prefetch.GetAddress(counter.parts))
+		p.queue.Add(prefetch.GetAddress(counter.parts) + prefetch.LineSize)
+		p.parts.add(hint)
+	}
+	for _, search := range p.classes.takeAll() {
+		if search.class.root.blockBound >= search.quantity {
+			counter := search.class.getFirstCounter(search.quantity)
+			p.queue.AddRange(prefetch.GetAddress(counter), unsafe.Sizeof(*counter))
+			p.counters.addIf(counter != nil, counterHint{counter, search.quantity})
+			m.prefetchCustomer(search.showIndex, search.customerHash)
 		}
-		m.prefetcher.searches = append(m.prefetcher.searches, predictedSearch{
-			tree: &indexed.classes[indexed.classNumbers[key]-1].trees[orderingByRank], node: 1, owner: run.owner,
-			quantity: uint8(event.Quantity),
-		})
-		return
 	}
-}
-
-// predictCounters descends all trees by one level at a time, so that their cache misses overlap.
-func (p *prefetcher) predictCounters() {
-	for isDescending := true; isDescending; {
-		isDescending = false
-		for index := range p.searches {
-			if search := &p.searches[index]; 2*search.node < len(search.tree.nodes) {
-				left := 2 * search.node
-				search.node, isDescending = left+int(toBit(search.tree.nodes[left].blockBound < search.quantity)), true
-			}
-		}
-	}
-	for index := range p.searches {
-		search := &p.searches[index]
-		search.counter = search.tree.counters[search.node-len(search.tree.nodes)/2]
-		prefetch.LoadValue(search.counter)
-	}
-}
-
-// announceSectionWrite prefetches the first lines of the seatIndex for a section whose seats will change.
-func (m *Machine) announceSectionWrite(sectionIndex uint32) {
-	if indexed := getOptional(m.seatIndex.sections, sectionIndex); indexed != nil {
-		prefetch.LoadValue(indexed)
-		m.prefetcher.writtenSections = append(m.prefetcher.writtenSections, indexed)
-	}
-}
-
-// prefetchHoldSections follows predictCounters and prefetchSlots.
-func (m *Machine) prefetchHoldSections() {
-	p := &m.prefetcher
-	for index := range p.searches {
-		m.sections.prefetch(p.searches[index].counter.sectionIndex)
-		m.announceSectionWrite(p.searches[index].counter.sectionIndex)
-	}
-	if len(m.seatIndex.sections) == 0 {
-		return
-	}
-	_, sections := p.getRuns(runOfHolds)
-	for index, sectionIndex := range sections {
-		if m.slots.get(p.slots[runOfHolds][2*index]).Expiry <= m.now {
-			m.announceSectionWrite(sectionIndex)
+	for _, hint := range p.resolvedClasses.takeAll() {
+		if entries := m.seatIndex.classCache.entries; int(hint.number) < len(entries) {
+			entry := &entries[hint.number]
+			p.queue.Add(prefetch.GetAddress(entry.class))
+			p.classes.addIf(entry.class != nil, searchStep{entry.class, entry.showIndex, hint.customerHash, hint.quantity})
 		}
 	}
 }
 
-// prefetchWrittenSections follows announceSectionWrite.
-func (p *prefetcher) prefetchWrittenSections() {
-	for _, indexed := range p.writtenSections {
-		if len(indexed.parts) <= maxPrefetchedPartCount {
-			prefetch.LoadSlice(indexed.groups)
-			prefetch.LoadSlice(indexed.parts)
-			prefetch.LoadSlice(indexed.partIndexes)
+// prefetchFirstBlock loads the group in which indexedSection.findBlock starts, unless that is far.
+func (m *Machine) prefetchFirstBlock(hint counterHint) {
+	const maxPartCount = 8
+	p, counter := m.prefetcher, hint.counter
+	parts := counter.section.parts[counter.firstPart:min(counter.partEnd, counter.firstPart+maxPartCount)]
+	for index := range parts {
+		if part := &parts[index]; part.blockBound >= hint.quantity {
+			group := uint32(part.group)
+			p.queue.AddRange(prefetch.GetElementAddress(counter.section.groups, group-1), 3*unsafe.Sizeof(indexedGroup{}))
+			p.changedSeatGroups.add(groupHint{counter.section, group})
+			return
 		}
 	}
 }
 
-// prefetchOrderReservations replaces the hashes of reservations by their indexes.
-func (m *Machine) prefetchOrderReservations(orders []uint32) {
-	for index, hash := range orders {
-		orders[index] = m.reservations.findFirst(hash)
+// prefetchIndexedGroup follows prefetchSection by a round.
+func (m *Machine) prefetchIndexedGroup(changed sectionGroup) {
+	if indexed := getOptional(m.seatIndex.sections, changed.sectionIndex); indexed != nil {
+		m.prefetcher.queue.AddRange(prefetch.GetAddress(indexed), unsafe.Sizeof(*indexed))
+		m.prefetcher.changedSections.add(groupHint{indexed, changed.group})
 	}
-	m.reservations.entries.prefetchAll(orders)
 }
 
-// prefetchOrderTickets replaces reservations by their newest tickets.
-func (m *Machine) prefetchOrderTickets(orders []uint32) {
-	for index, reservationIndex := range orders {
-		orders[index] = m.reservations.entries.get(reservationIndex).FirstTicket
-	}
-	m.tickets.prefetchAll(orders)
-	m.customerLinks.prefetchAll(orders)
-	m.ticketClasses.prefetchAll(orders)
-}
-
-func (m *Machine) prefetchOrderSeats(tickets []uint32) {
-	for _, index := range tickets {
-		t := m.tickets.get(index)
-		m.tickets.prefetch(t.Links.Next)
-		m.sections.prefetch(t.Section)
-		m.announceSectionWrite(t.Section)
-		if t.IsCounted {
-			m.customers.entries.prefetch(m.customerLinks.get(index).Customer)
-			m.customers.nodes.prefetch(m.customerLinks.get(index).Customer)
+// advanceGroupSteps loads what indexedSection.setSeatStates needs.
+func (p *prefetcher) advanceGroupSteps() {
+	for _, hint := range p.changedSeatGroups.takeAll() {
+		indexed, group := hint.indexed, &hint.indexed.groups[hint.group]
+		for _, partIndex := range indexed.partIndexes[group.firstPart:min(group.partEnd, group.firstPart+3)] {
+			p.queue.Add(prefetch.GetElementAddress(indexed.parts, max(partIndex, 2)-2))
+			p.queue.Add(prefetch.GetElementAddress(indexed.parts, partIndex+1))
 		}
 	}
-}
-
-// prefetchSplits returns the first nodes of the buckets that the next insertions split, if the table is growing.
-func (h *hashIndex) prefetchSplits(buffer *[splitCount]uint32) (nodes []uint32) {
-	header := h.header.get(0)
-	if next := header.LastBucket + 1; next > 2*splitCount && next < header.EntryCount*bucketsPerEntry+splitCount {
-		copy(buffer[:], h.buckets.getRange(next&^(1<<(bits.Len32(next)-1)), splitCount))
-		nodes = removeZeros(buffer[:])
-		h.nodes.prefetchAll(nodes)
+	for _, hint := range p.changedSections.takeAll() {
+		indexed := hint.indexed
+		p.queue.AddRange(prefetch.GetElementAddress(indexed.groups, hint.group), unsafe.Sizeof(indexedGroup{}))
+		p.queue.Add(prefetch.GetElementAddress(indexed.partIndexes, 2*hint.group)) // Most groups have two parts.
+		p.changedSeatGroups.addIf(int(hint.group) < len(indexed.groups), hint)
 	}
-	return nodes
 }
 
-// prefetchFoundSeats overlaps the cache misses that remain after a successful search.
-func (m *Machine) prefetchFoundSeats(search *showSearch) {
-	firstSlot := m.sections.get(search.counter.sectionIndex).FirstSlot + search.firstSeat
-	m.slots.prefetch(firstSlot)
-	m.classGroups.prefetch(firstSlot / groupSize)
-	prefetch.LoadSlice(m.changes[len(m.changes):min(cap(m.changes), len(m.changes)+maxSeatsPerRun)])
+// queueCounters reads no field.
+func (indexed *indexedSection) queueCounters(queue *prefetch.Queue) {
+	for offset := uintptr(0); offset < unsafe.Offsetof(indexed.groups); offset += prefetch.LineSize {
+		queue.Add(prefetch.GetAddress(indexed) + offset)
+	}
 }

@@ -15,14 +15,6 @@ func (m *Machine) hashUserData(data *userData) uint32 {
 	return uint32(xxh3.HashSeed(data[:], m.hashSeed))
 }
 
-// joinTickets records that one event has held the tickets, which are in the order of their seats.
-func (m *Machine) joinTickets(indexes []uint32) {
-	for offset := 1; offset < len(indexes) && m.hasRule(ruleExactRetries); offset++ {
-		m.tickets.mutate(indexes[offset-1]).Origin |= originJoinsNext
-		m.tickets.mutate(indexes[offset]).Origin |= originJoinsPrevious
-	}
-}
-
 // saveHoldUserData keeps a hash of the user data of the mutable ticket t, which a confirmation is about
 // to replace, so that a retry of the whole purchase is still recognized. With originHasExactUserData the hash is
 // digestUserData, and it is absent if the confirmation keeps the data. Otherwise it is hashUserData.

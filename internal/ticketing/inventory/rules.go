@@ -98,11 +98,16 @@ func hasExtendedFields(event *reservation.Event) bool {
 		binary.LittleEndian.Uint64(event.Reserved[:]) != 0
 }
 
+// usesExtendedSearchFields reports whether a hold in a show has an argument for each extended field that it sets.
+func usesExtendedSearchFields(event *reservation.Event) bool {
+	hasPrices := event.Flags&reservation.FlagClass != 0 || event.Section&reservation.SearchPriceLevels != 0
+	hasSections := event.Section&(reservation.SearchSectionRange|reservation.SearchSectionGroup) != 0
+	return (hasPrices || event.OperationID.IsZero()) && (hasSections || event.Reserved == [8]byte{})
+}
+
 func (m *Machine) acceptsExtendedFields(event *reservation.Event) bool {
 	if event.Operation == reservation.OperationHoldInShow {
-		hasPrices := event.Flags&reservation.FlagClass != 0 || event.Section&reservation.SearchPriceLevels != 0
-		hasSections := event.Section&(reservation.SearchSectionRange|reservation.SearchSectionGroup) != 0
-		return (hasPrices || event.OperationID.IsZero()) && (hasSections || event.Reserved == [8]byte{})
+		return usesExtendedSearchFields(event)
 	}
 	hasClassNames := event.Operation.IsHold() && event.Flags&reservation.FlagClass != 0
 	takesOperationID := event.Operation.TakesOperationID() &&

@@ -69,15 +69,16 @@ func (m *Machine) holdRun(
 ) int {
 	show := m.shows.entries.get(s.Show)
 	if first.TimeoutSeconds > m.getHoldLimit(show) || m.getSaleStatus(s.Show, 0) != reservation.StatusOK ||
-		m.findReservation(&first.ReservationID) != 0 || m.hasTombstone(&first.ReservationID, s.Show) ||
-		!m.admitsNewReservation(first) {
+		!m.isNewReservation(first, s.Show) {
 		return 0
 	}
 	if s.HasClasses && !m.areSeatsSelected(s, first.Seat, uint32(len(slots)), selectAllocation(0)) {
 		return 0
 	}
 	m.expireSlots(s.FirstSlot+first.Seat, uint32(len(slots)))
-	if m.checkLimits(s, first, 0, uint32(len(slots))) != reservation.StatusOK {
+	// checkLimits can expire the customer's tickets, which a released log does for a run of taken seats too.
+	if (m.hasFreeSlot(slots) || !m.hasRule(ruleEndedHolds)) &&
+		m.checkLimits(s, first, 0, uint32(len(slots))) != reservation.StatusOK {
 		return 0
 	}
 	var order holdOrder
@@ -100,6 +101,14 @@ func (m *Machine) holdRun(
 		start = end
 	}
 	return len(slots)
+}
+
+func (m *Machine) hasFreeSlot(slots []slot) bool {
+	earliest := uint32(expirySold)
+	for _, seatSlot := range slots {
+		earliest = min(earliest, seatSlot.Expiry)
+	}
+	return earliest <= m.now
 }
 
 // describeRun writes the results of successful events for the seats from firstSeat.

@@ -266,6 +266,8 @@ func (m *Machine) hasCancelledHold(tickets []uint32) bool {
 // sellTickets sells those of the tickets that are held.
 func (m *Machine) sellTickets(event *reservation.Event, tickets []uint32) reservation.Status {
 	status := reservation.StatusRepeated
+	m.deferIndexing()
+	defer m.resumeIndexing()
 	for _, index := range tickets {
 		if m.tickets.get(index).State == reservation.SeatSold {
 			continue

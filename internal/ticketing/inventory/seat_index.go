@@ -7,15 +7,26 @@ import "slices"
 // Therefore it only answers exact questions: it writes no table and charges no scan work.
 // See journal/2220-best-available-in-a-show.md.
 type seatIndex struct {
-	sections []*indexedSection // By section index. An element is nil until it is needed.
-	shows    []*indexedShow    // By show index, likewise.
-	names    []*indexedNames   // By show index, likewise.
+	sections   []*indexedSection // By section index. An element is nil until it is needed.
+	shows      []*indexedShow    // By show index, likewise.
+	names      []*indexedNames   // By show index, likewise.
+	classCache classCache
+	// deferred is a change that the counters lack. It has seats only if isDeferring.
+	deferred    groupChange
+	isDeferring bool
 	// What the current chain has changed, for rollBackChain.
 	changedGroups   []sectionGroup
 	changedSections []sectionOfShow
 }
 
 type sectionGroup struct{ sectionIndex, group uint32 }
+
+// groupChange is a write of expiry to some slots of a group.
+type groupChange struct {
+	sectionGroup
+	seatBits uint64
+	expiry   uint32
+}
 
 type sectionOfShow struct{ sectionIndex, showIndex uint32 }
 
@@ -47,6 +58,7 @@ func (m *Machine) discardIndexedSection(sectionIndex uint32) {
 
 func (m *Machine) discardIndexes(changed sectionOfShow) {
 	index := &m.seatIndex
+	index.classCache.removeAll()
 	if getOptional(index.sections, changed.sectionIndex) != nil {
 		index.sections[changed.sectionIndex] = nil
 	}
@@ -78,6 +90,34 @@ func (m *Machine) indexSeats(sectionIndex, firstSeat, count, expiry uint32) {
 
 // indexGroup is indexSeats for the seatBits of one group.
 func (m *Machine) indexGroup(changed sectionGroup, seatBits uint64, expiry uint32) {
+	switch deferred := &m.seatIndex.deferred; {
+	case !m.seatIndex.isDeferring:
+		m.updateIndexedGroup(changed, seatBits, expiry)
+	case deferred.sectionGroup == changed && deferred.expiry == expiry:
+		deferred.seatBits |= seatBits
+	default:
+		m.applyDeferredChange()
+		deferred.sectionGroup, deferred.seatBits, deferred.expiry = changed, seatBits, expiry
+	}
+}
+
+// deferIndexing lets indexSeats combine the changes of consecutive seats. Nothing may read the seatIndex until
+// resumeIndexing.
+func (m *Machine) deferIndexing() { m.seatIndex.isDeferring = true }
+
+func (m *Machine) resumeIndexing() {
+	m.applyDeferredChange()
+	m.seatIndex.isDeferring = false
+}
+
+func (m *Machine) applyDeferredChange() {
+	if deferred := &m.seatIndex.deferred; deferred.seatBits != 0 {
+		m.updateIndexedGroup(deferred.sectionGroup, deferred.seatBits, deferred.expiry)
+		deferred.seatBits = 0
+	}
+}
+
+func (m *Machine) updateIndexedGroup(changed sectionGroup, seatBits uint64, expiry uint32) {
 	index := &m.seatIndex
 	if count := len(index.changedGroups); m.undo.isActive && (count == 0 || index.changedGroups[count-1] != changed) {
 		index.changedGroups = append(index.changedGroups, changed)

@@ -39,9 +39,6 @@ func (s *sectionSelection) findRange(keys []uint64) (first, end int) {
 
 // indexedShow is the part of the seatIndex for one show.
 type indexedShow struct {
-	// roots has a copy of the root of each class's tree of orderingByRank, by getClassKey. So the rejections of a show
-	// share a few cache lines.
-	roots   []counterSummary
 	classes []*indexedClass
 	// classNumbers has 1 + the index into classes, or 0, for each getClassKey up to the highest of the show.
 	classNumbers []uint16
@@ -53,9 +50,12 @@ type indexedShow struct {
 
 // indexedClass has the counters of a show that have one code.
 type indexedClass struct {
-	root    *counterSummary            // An element of indexedShow.roots, or nil without a tree of orderingByRank.
-	trees   [orderingCount]counterTree // Each has no nodes until it is needed.
-	members []classMember              // In ascending order of position.
+	// root is a copy of that of the tree of orderingByRank. Without that tree, it rejects nothing.
+	root counterSummary
+	// In that tree, no leaf before firstLeaves[q-1] has a block of q seats.
+	firstLeaves [maxHintedQuantity]uint16
+	trees       [orderingCount]counterTree // Each has no nodes until it is needed.
+	members     []classMember              // In ascending order of position.
 }
 
 type classMember struct {
@@ -65,9 +65,9 @@ type classMember struct {
 
 // counterTree is a complete binary tree. Its root is node 1, and the second half of nodes are its leaves.
 type counterTree struct {
-	nodes    []counterSummary
 	counters []*classCounter // By leaf.
-	keys     []uint64        // By leaf.
+	nodes    []counterSummary
+	keys     []uint64 // By leaf.
 }
 
 // counterSummary describes a set of counters well enough to reject a search of all of them.
@@ -81,7 +81,7 @@ type counterSummary struct {
 }
 
 func (counter *classCounter) getSummary(position uint16) counterSummary {
-	freeCount := uint8(min(counter.free, reservation.MaxQuantity))
+	freeCount := counter.getFreeCount()
 	return counterSummary{
 		heldQuantities: (1<<(counter.capacity-counter.sold-counter.blocked) - 1) &^ (1<<freeCount - 1),
 		earliestExpiry: counter.earliestExpiry, blockBound: min(counter.blockBound, freeCount), freeCount: freeCount,
@@ -112,7 +112,7 @@ func (summary *counterSummary) getRejection(quantity uint8) reservation.Status {
 
 // updateTrees follows each change of the counter.
 func (counter *classCounter) updateTrees() {
-	if counter.class == nil {
+	if !counter.hasTree {
 		return
 	}
 	for ordering := range orderingCount {
@@ -126,7 +126,7 @@ func (counter *classCounter) updateTrees() {
 			summary = mergeSummaries(&summary, &nodes[node^1])
 		}
 		if node == 0 && ordering == orderingByRank {
-			*counter.class.root = nodes[1]
+			counter.class.root = nodes[1]
 		}
 	}
 }
@@ -164,8 +164,6 @@ func (m *Machine) buildIndexedShow(showIndex uint32) *indexedShow {
 			indexed.addMember(classMember{&counters[index], uint16(position)})
 		}
 	}
-	// A class without a tree rejects nothing.
-	indexed.roots = slices.Repeat([]counterSummary{{blockBound: reservation.MaxQuantity}}, len(indexed.classNumbers))
 	return indexed
 }
 
@@ -179,11 +177,11 @@ func (indexed *indexedShow) addMember(member classMember) {
 	key := getClassKey(member.counter.code)
 	indexed.classNumbers = append(indexed.classNumbers, make([]uint16, max(0, key+1-len(indexed.classNumbers)))...)
 	if indexed.classNumbers[key] == 0 {
-		indexed.classes = append(indexed.classes, &indexedClass{})
+		indexed.classes = append(indexed.classes, &indexedClass{root: counterSummary{blockBound: reservation.MaxQuantity}})
 		indexed.classNumbers[key] = uint16(len(indexed.classes))
 	}
 	class := indexed.classes[indexed.classNumbers[key]-1]
-	class.members, member.counter.class = append(class.members, member), class
+	class.members, member.counter.class, member.counter.hasTree = append(class.members, member), class, false
 }
 
 // resolveSelection sets the keys of a group, and reports whether selection has a seated section.
@@ -222,17 +220,20 @@ func (indexed *indexedShow) getOrder(ordering ordering) *sectionOrder {
 	return order
 }
 
-// findTree returns nil if code selects no seat of the show.
-func (indexed *indexedShow) findTree(code reservation.ClassCode, ordering ordering) *counterTree {
+// findClass returns nil if code selects no seat of the show.
+func (indexed *indexedShow) findClass(code reservation.ClassCode) *indexedClass {
 	key := getClassKey(code)
 	if key >= len(indexed.classNumbers) || indexed.classNumbers[key] == 0 {
 		return nil
 	}
-	class := indexed.classes[indexed.classNumbers[key]-1]
+	return indexed.classes[indexed.classNumbers[key]-1]
+}
+
+func (indexed *indexedShow) getTree(class *indexedClass, ordering ordering) *counterTree {
 	if class.trees[ordering].nodes == nil {
 		class.trees[ordering] = indexed.buildTree(class.members, ordering)
 		if ordering == orderingByRank {
-			class.root, indexed.roots[key] = &indexed.roots[key], class.trees[ordering].nodes[1]
+			class.root = class.trees[ordering].nodes[1]
 		}
 	}
 	return &class.trees[ordering]
@@ -257,7 +258,7 @@ func (indexed *indexedShow) buildTree(members []classMember, ordering ordering) 
 		counters: make([]*classCounter, len(members)), keys: make([]uint64, len(members)),
 	}
 	for leaf, member := range members {
-		member.counter.leaves[ordering] = uint16(leaf)
+		member.counter.leaves[ordering], member.counter.hasTree = uint16(leaf), true
 		tree.nodes[leafCount+leaf] = member.counter.getSummary(member.position)
 		tree.counters[leaf], tree.keys[leaf] = member.counter, indexed.sectionKeys[member.position][ordering]
 	}
@@ -265,82 +266,4 @@ func (indexed *indexedShow) buildTree(members []classMember, ordering ordering) 
 		tree.nodes[node] = mergeSummaries(&tree.nodes[2*node], &tree.nodes[2*node+1])
 	}
 	return tree
-}
-
-// showSearch finds the best block among the selected sections and price levels. A candidate is a section's position
-// with a price level in the low bits, so the lowest one is the best.
-type showSearch struct {
-	selection sectionSelection
-	class     reservation.ClassCode // Without a price level.
-	// levels has bit n for price level n, or bit 0 for seats of any level.
-	levels   uint64
-	quantity uint8
-	// firstCandidate excludes the lower ones.
-	firstCandidate uint32
-
-	// The result. counter is nil without a block, and then rejected describes all counters.
-	counter              *classCounter
-	candidate, firstSeat uint32
-	rejected             counterSummary
-
-	// These belong to the current tree.
-	tree               *counterTree
-	level              uint32
-	firstLeaf, leafEnd int
-}
-
-func (search *showSearch) makeCandidate(position uint16) uint32 {
-	return uint32(position)*(reservation.MaxPriceLevelCount+1) + search.level
-}
-
-// searchShow sets the result of search.
-func (m *Machine) searchShow(indexed *indexedShow, search *showSearch) {
-	search.counter, search.candidate = nil, math.MaxUint32
-	for levels := search.levels; levels != 0; levels &= levels - 1 {
-		search.level = uint32(bits.TrailingZeros64(levels))
-		code := search.class | reservation.ClassCode(search.level<<reservation.ClassPriceLevelShift)
-		if key := getClassKey(code); key < len(indexed.roots) && search.selection.ordering == orderingByRank &&
-			m.lacksBlock(&indexed.roots[key], search.quantity) {
-			search.rejected = mergeSummaries(&search.rejected, &indexed.roots[key])
-		} else if search.tree = indexed.findTree(code, search.selection.ordering); search.tree != nil {
-			search.firstLeaf, search.leafEnd = search.selection.findRange(search.tree.keys)
-			m.searchNode(search, 1, 0, len(search.tree.nodes)/2)
-		}
-	}
-}
-
-// lacksBlock reports whether summary is exact, and excludes a block of quantity seats.
-func (m *Machine) lacksBlock(summary *counterSummary, quantity uint8) bool {
-	return summary.blockBound < quantity && !isAtOrBefore(summary.earliestExpiry, m.getUnsweptSecond())
-}
-
-// searchNode searches the leafCount leaves from firstLeaf, which are below node.
-func (m *Machine) searchNode(search *showSearch, node, firstLeaf, leafCount int) {
-	nodes := search.tree.nodes
-	summary, leafEnd := &nodes[node], min(firstLeaf+leafCount, len(search.tree.counters))
-	candidate := search.makeCandidate(summary.firstPosition)
-	switch half := leafCount / 2; {
-	case max(firstLeaf, search.firstLeaf) >= min(leafEnd, search.leafEnd) || candidate > search.candidate:
-	case m.lacksBlock(summary, search.quantity) && firstLeaf >= search.firstLeaf && leafEnd <= search.leafEnd:
-		search.rejected = mergeSummaries(&search.rejected, summary)
-	case leafCount == 1:
-		m.searchCounter(search, search.tree.counters[firstLeaf], candidate)
-		search.rejected = mergeSummaries(&search.rejected, summary)
-	case nodes[2*node].firstPosition <= nodes[2*node+1].firstPosition:
-		m.searchNode(search, 2*node, firstLeaf, half)
-		m.searchNode(search, 2*node+1, firstLeaf+half, half)
-	default:
-		m.searchNode(search, 2*node+1, firstLeaf+half, half)
-		m.searchNode(search, 2*node, firstLeaf, half)
-	}
-}
-
-func (m *Machine) searchCounter(search *showSearch, counter *classCounter, candidate uint32) {
-	if candidate < search.firstCandidate {
-		return
-	}
-	m.refreshCounter(counter)
-	if firstSeat, isFound := m.seatIndex.sections[counter.sectionIndex].findBlock(counter, search.quantity); isFound {
-		search.counter, search.candidate, search.firstSeat = counter, candidate, firstSeat
-	}
 }

@@ -3,6 +3,7 @@ package inventory
 import (
 	"unsafe"
 
+	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 	"github.com/palomar-seats/packlog/statestore"
 )
 
@@ -106,6 +107,20 @@ func (w *tableWriter) prepareWrite(index uint32) {
 func (t *table[T]) prefetch(index uint32) { t.array.Prefetch(int(index)) }
 
 func (t *table[T]) prefetchAll(indexes []uint32) { t.array.PrefetchAll(indexes) }
+
+// getAddress accepts any index.
+func (t *table[T]) getAddress(index uint32) uintptr {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(t.elements))) + uintptr(index)*unsafe.Sizeof(t.elements[0])
+}
+
+// queueElement adds the first and the last byte of an element.
+func (t *table[T]) queueElement(queue *prefetch.Queue, index uint32) {
+	queue.AddPair(t.getAddress(index), unsafe.Sizeof(t.elements[0])-1)
+}
+
+func (t *table[T]) queueRange(queue *prefetch.Queue, firstIndex, count uint32) {
+	queue.AddRange(t.getAddress(firstIndex), uintptr(count)*unsafe.Sizeof(t.elements[0]))
+}
 
 // prefaultMargin is how far ahead of its allocator a growing table is made resident.
 const prefaultMargin = 4 << 20

@@ -85,7 +85,7 @@ func (m *Machine) findTombstoneByHashedKey(id *reservation.ID, showIndex, key ui
 
 // hasTombstone reports whether a refund or a transfer has taken a ticket of the show from reservation id.
 func (m *Machine) hasTombstone(id *reservation.ID, showIndex uint32) bool {
-	return *m.tombstoneCounts.get(showIndex) != 0 && m.findTombstoneByHashedKey(id, showIndex, keyFlagFirst) != 0
+	return m.lossFilter.mayContain(id) && m.findTombstoneByHashedKey(id, showIndex, keyFlagFirst) != 0
 }
 
 // findTombstone returns the index of a tombstone, or 0 and the key under which it would be hashed.
@@ -117,6 +117,7 @@ func (m *Machine) insertTombstone(created tombstone, hash uint32) uint32 {
 	index, entry := insertSalesEntry(m, &m.tombstones, hash)
 	*entry = created
 	*m.tombstoneCounts.mutate(created.Show)++
+	m.lossFilter.addTombstone(entry)
 	return index
 }
 

@@ -215,7 +215,8 @@ func (m *Machine) moveTicket(event *reservation.Event, source, target *ticketOwn
 		m.unlinkFromCustomer(index, t)
 	}
 	if m.needsCustomerLink(showIndex, &event.CustomerID) {
-		m.linkToCustomer(index, t, showIndex, &event.CustomerID)
+		t.IsCounted = true
+		m.linkToCustomer([]uint32{index}, showIndex, &event.CustomerID)
 	}
 	t.Seat, t.Origin = targetSeat, origin|t.Origin&originHasClass
 	t.replaceUserData(event)

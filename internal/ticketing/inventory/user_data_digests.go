@@ -15,11 +15,22 @@ func digestUserData(data *userData) (low uint32, high uint64) {
 	return max(binary.LittleEndian.Uint32(digest[:]), 1), binary.LittleEndian.Uint64(digest[4:])
 }
 
+// digestedUserData caches digestUserData, because the tickets of one hold have the same data.
+type digestedUserData struct {
+	data userData
+	low  uint32
+	high uint64
+}
+
 func makeDigestKey(ticketIndex uint32) uint64 { return makeKey(0, ticketIndex) }
 
 // saveUserDataDigest stores the digest of the user data of the mutable ticket t.
 func (m *Machine) saveUserDataDigest(index uint32, t *ticket) {
-	low, high := digestUserData(&t.UserData)
+	if m.digestedData.data != t.UserData {
+		m.digestedData.data = t.UserData
+		m.digestedData.low, m.digestedData.high = digestUserData(&t.UserData)
+	}
+	low, high := m.digestedData.low, m.digestedData.high
 	t.setUserDataHash(low)
 	if low != 0 {
 		m.insertPoolExpiry(poolExpiry{Key: makeDigestKey(index), TicketCount: high})

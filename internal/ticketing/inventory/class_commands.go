@@ -1,0 +1,98 @@
+package inventory
+
+import (
+	"math/bits"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// This file executes the commands that name a class (commands.go), which are most of a tour's requests. Each function
+// reports false, and has changed nothing, if anything is unusual. The general path then gives the result, and both paths
+// give the same results and the same state. See journal/3001-class-commands.md.
+
+// executeSearch executes a commandSearch whose reservation ID is new.
+func (m *Machine) executeSearch(event *reservation.Event, result *reservation.Result) bool {
+	if !m.hasRule(ruleSeatIndex) || m.work.scanWork >= m.work.scanWorkLimit || m.HasUnsettledGap() {
+		return false
+	}
+	resolved := m.resolveClass(event)
+	if resolved == nil || event.TimeoutSeconds > m.getHoldLimit(m.shows.entries.get(resolved.showIndex)) ||
+		m.getSaleStatus(resolved.showIndex, resolved.code.GetAllocationNumber()) != reservation.StatusOK ||
+		!m.isNewReservation(event, resolved.showIndex) {
+		return false
+	}
+	quantity := uint8(event.Quantity)
+	class := resolved.class
+	if class != nil && event.Section&^reservation.SearchPriceLevels == 0 {
+		if m.lacksBlock(&class.root, quantity) {
+			*result = reservation.Result{}
+			result.Status, result.Sequence = class.root.getRejection(quantity), m.sequence
+			return true
+		}
+		if !isAtOrBefore(class.root.earliestExpiry, m.getUnsweptSecond()) {
+			counter, firstSeat := class.findFirstBlock(quantity)
+			m.finishSearch(event, result, counter, firstSeat, &class.root)
+			return true
+		}
+	}
+	search := showSearch{class: resolved.code, levels: resolved.levels, quantity: quantity}
+	search.selection, _ = parseSectionSelection(event)
+	indexed := m.getIndexedShow(resolved.showIndex)
+	if !indexed.resolveSelection(&search.selection) {
+		return false
+	}
+	m.searchShow(indexed, &search)
+	if search.selection.ordering == orderingByRank && bits.OnesCount64(resolved.levels) == 1 {
+		resolved.class = indexed.findClass(resolved.getFirstCode())
+	}
+	m.finishSearch(event, result, search.counter, search.firstSeat, &search.rejected)
+	return true
+}
+
+func (resolved *resolvedClass) getFirstCode() reservation.ClassCode {
+	return resolved.code | reservation.ClassCode(bits.TrailingZeros64(resolved.levels)<<reservation.ClassPriceLevelShift)
+}
+
+// finishSearch holds the block of counter from firstSeat. If counter is nil, rejected describes the searched counters.
+func (m *Machine) finishSearch(
+	event *reservation.Event, result *reservation.Result, counter *classCounter, firstSeat uint32,
+	rejected *counterSummary,
+) {
+	*result = reservation.Result{}
+	if result.Sequence = m.sequence; counter == nil {
+		result.Status = rejected.getRejection(uint8(event.Quantity))
+		return
+	}
+	hold := m.makeSectionHold(event)
+	s := m.enterSection(hold, counter.sectionIndex)
+	m.slots.prefetch(s.FirstSlot + firstSeat)
+	m.work.scanWork += getIndexedSearchWork(s)
+	m.expireSlots(s.FirstSlot+firstSeat, uint32(event.Quantity))
+	if result.Status = m.checkLimits(s, hold, 0, uint32(event.Quantity)); result.Status != reservation.StatusOK {
+		m.describeFullTable(result)
+		return
+	}
+	var order holdOrder
+	order.origin, order.class = uint16(event.Seat+1), counter.code
+	m.holdBlock(hold, result, 0, firstSeat, &order)
+	result.SetSection(hold.Section)
+}
+
+// executeCount executes a commandCount of a section that usesSeatIndex.
+func (m *Machine) executeCount(event *reservation.Event, result *reservation.Result) bool {
+	if !m.hasRule(ruleSeatIndex) || m.work.scanWork >= m.work.scanWorkLimit {
+		return false
+	}
+	resolved := m.resolveClass(event)
+	if resolved == nil {
+		return false
+	}
+	m.lastSection = m.findSectionIndex(resolved.showIndex, event.Section)
+	if !m.usesSeatIndex(m.sections.get(m.lastSection)) {
+		return false
+	}
+	m.recordClassifiedSection()
+	m.countIndexedSeats(result, resolved.getFirstCode())
+	result.Status, result.Sequence = reservation.StatusOK, m.sequence
+	return true
+}

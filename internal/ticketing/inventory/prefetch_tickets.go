@@ -1,0 +1,91 @@
+package inventory
+
+import "github.com/palomar-seats/packlog/reservation"
+
+// This file has the prefetcher's steps from a ticket whose hold ends, by an event or in the sweep, to its owners.
+
+type ticketHints struct {
+	// Each list has ticket indexes, and is named after what is loaded.
+	endingTickets, ticketOwners hintList[uint32]
+	endingCustomers             hintList[uint32]
+}
+
+func (m *Machine) prefetchTicketRange(firstIndex, count uint32) {
+	queue := &m.prefetcher.queue
+	m.tickets.queueRange(queue, firstIndex, count)
+	if m.customers.getEntryCount() != 0 {
+		m.customerLinks.queueRange(queue, firstIndex, count)
+	}
+	if m.classNames.getEntryCount() != 0 {
+		m.ticketClasses.queueRange(queue, firstIndex, count)
+	}
+}
+
+// advanceTicketSteps runs each step before those that add to its list.
+func (m *Machine) advanceTicketSteps() {
+	p := m.prefetcher
+	p.reservations.advanceChains(&p.queue, &m.reservations.hashIndex)
+	p.customers.advanceChains(&p.queue, &m.customers.hashIndex)
+	p.advanceGroupSteps()
+	for _, index := range p.endingCustomers.takeAll() {
+		p.customers.addBucket(&p.queue, &m.customers.hashIndex, m.customers.nodes.get(index).Hash)
+	}
+	for _, index := range p.ticketOwners.takeAll() {
+		t := m.tickets.get(index)
+		// The other seats of the hold are on either side.
+		slotIndex := m.sections.get(t.Section).FirstSlot + t.Seat
+		p.queue.Add(m.slots.getAddress(slotIndex - maxPrefetchedSeatCount/2))
+		p.queue.Add(m.slots.getAddress(slotIndex + maxPrefetchedSeatCount/2))
+		m.prefetchIndexedGroup(sectionGroup{t.Section, t.Seat / groupSize})
+		if t.IsCounted {
+			customerIndex := m.customerLinks.get(index).Customer
+			m.customers.entries.queueElement(&p.queue, customerIndex)
+			p.queue.Add(m.customers.nodes.getAddress(customerIndex))
+			p.endingCustomers.add(customerIndex)
+		}
+	}
+	var previous uint32
+	for _, index := range p.endingTickets.takeAll() {
+		reservationIndex := m.tickets.get(index).Reservation
+		p.ticketOwners.addIf(reservationIndex != previous, index)
+		previous = reservationIndex
+	}
+	for _, index := range p.ticketOwners.hints[:p.ticketOwners.count] {
+		t := m.tickets.get(index)
+		m.reservations.entries.queueElement(&p.queue, t.Reservation)
+		p.queue.Add(m.reservationActors.getAddress(t.Reservation))
+		m.prefetchSection(t.Section)
+	}
+}
+
+// sweepDepth is the number of due leaves by which the prefetcher is ahead of the sweep. Each leaf is one round.
+const sweepDepth = 6
+
+// sweepCursor is the prefetcher's position in one call of sweepExpired.
+type sweepCursor struct {
+	// leaf is the last one whose tickets are queued.
+	leaf              uint32
+	hasLeaf, hasBegun bool
+}
+
+// prefetchSweep precedes the sweep of each due leaf.
+func (m *Machine) prefetchSweep(cursor *sweepCursor, leaf uint32) {
+	p, roundCount := m.prefetcher, 1
+	if !cursor.hasBegun {
+		*cursor, roundCount = sweepCursor{leaf: leaf, hasLeaf: true, hasBegun: true}, sweepDepth
+	}
+	for range roundCount {
+		if cursor.hasLeaf {
+			for index := cursor.leaf * deadlineFanOut; index < (cursor.leaf+1)*deadlineFanOut; index++ {
+				t := m.tickets.get(index)
+				p.endingTickets.addIf(toBit(t.State == reservation.SeatHeld)&toBit(t.Expiry <= m.now) != 0, index)
+			}
+			if cursor.leaf, cursor.hasLeaf = m.deadlines.findNextDueLeaf(cursor.leaf, m.now); cursor.hasLeaf {
+				m.prefetchTicketRange(cursor.leaf*deadlineFanOut, deadlineFanOut)
+			}
+		}
+		m.advanceTicketSteps()
+		m.prefetchChanges()
+		p.queue.Flush()
+	}
+}

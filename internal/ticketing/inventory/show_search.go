@@ -1,0 +1,125 @@
+package inventory
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// showSearch finds the best block among the selected sections and price levels. A candidate is a section's position
+// with a price level in the low bits, so the lowest one is the best.
+type showSearch struct {
+	selection sectionSelection
+	class     reservation.ClassCode // Without a price level.
+	// levels has bit n for price level n, or bit 0 for seats of any level.
+	levels   uint64
+	quantity uint8
+	// firstCandidate excludes the lower ones.
+	firstCandidate uint32
+
+	// The result. counter is nil without a block, and then rejected describes all counters.
+	counter              *classCounter
+	candidate, firstSeat uint32
+	rejected             counterSummary
+
+	// These belong to the current tree.
+	tree               *counterTree
+	level              uint32
+	firstLeaf, leafEnd int
+}
+
+func (search *showSearch) makeCandidate(position uint16) uint32 {
+	return uint32(position)*(reservation.MaxPriceLevelCount+1) + search.level
+}
+
+// searchShow sets the result of search.
+func (m *Machine) searchShow(indexed *indexedShow, search *showSearch) {
+	search.counter, search.candidate = nil, math.MaxUint32
+	for levels := search.levels; levels != 0; levels &= levels - 1 {
+		search.level = uint32(bits.TrailingZeros64(levels))
+		code := search.class | reservation.ClassCode(search.level<<reservation.ClassPriceLevelShift)
+		switch class := indexed.findClass(code); {
+		case class == nil:
+		case search.selection.ordering == orderingByRank && m.lacksBlock(&class.root, search.quantity):
+			search.rejected = mergeSummaries(&search.rejected, &class.root)
+		default:
+			search.tree = indexed.getTree(class, search.selection.ordering)
+			search.firstLeaf, search.leafEnd = search.selection.findRange(search.tree.keys)
+			m.searchNode(search, 1, 0, len(search.tree.nodes)/2)
+		}
+	}
+}
+
+// lacksBlock reports whether summary is exact, and excludes a block of quantity seats.
+func (m *Machine) lacksBlock(summary *counterSummary, quantity uint8) bool {
+	return summary.blockBound < quantity && !isAtOrBefore(summary.earliestExpiry, m.getUnsweptSecond())
+}
+
+// searchNode searches the leafCount leaves from firstLeaf, which are below node.
+func (m *Machine) searchNode(search *showSearch, node, firstLeaf, leafCount int) {
+	nodes := search.tree.nodes
+	summary, leafEnd := &nodes[node], min(firstLeaf+leafCount, len(search.tree.counters))
+	candidate := search.makeCandidate(summary.firstPosition)
+	switch half := leafCount / 2; {
+	case max(firstLeaf, search.firstLeaf) >= min(leafEnd, search.leafEnd) || candidate > search.candidate:
+	case m.lacksBlock(summary, search.quantity) && firstLeaf >= search.firstLeaf && leafEnd <= search.leafEnd:
+		search.rejected = mergeSummaries(&search.rejected, summary)
+	case leafCount == 1:
+		m.searchCounter(search, search.tree.counters[firstLeaf], candidate)
+		search.rejected = mergeSummaries(&search.rejected, summary)
+	case nodes[2*node].firstPosition <= nodes[2*node+1].firstPosition:
+		m.searchNode(search, 2*node, firstLeaf, half)
+		m.searchNode(search, 2*node+1, firstLeaf+half, half)
+	default:
+		m.searchNode(search, 2*node+1, firstLeaf+half, half)
+		m.searchNode(search, 2*node, firstLeaf, half)
+	}
+}
+
+func (m *Machine) searchCounter(search *showSearch, counter *classCounter, candidate uint32) {
+	if candidate < search.firstCandidate {
+		return
+	}
+	m.refreshCounter(counter)
+	if firstSeat, isFound := counter.section.findBlock(counter, search.quantity); isFound {
+		search.counter, search.candidate, search.firstSeat = counter, candidate, firstSeat
+	}
+}
+
+// maxHintedQuantity is the length of indexedClass.firstLeaves.
+const maxHintedQuantity = 8
+
+// getFirstCounter returns the first counter that may have a block of quantity seats. It needs the tree by rank.
+func (class *indexedClass) getFirstCounter(quantity uint8) *classCounter {
+	return class.trees[orderingByRank].counters[class.firstLeaves[min(quantity-1, maxHintedQuantity-1)]]
+}
+
+// lowerFirstLeaves follows the release of a seat of the counter.
+func (counter *classCounter) lowerFirstLeaves() {
+	for index := 0; counter.hasTree && index < maxHintedQuantity; index++ {
+		leaf := counter.leaves[orderingByRank] | -uint16(toBit(counter.free <= uint32(index)))
+		counter.class.firstLeaves[index] = min(counter.class.firstLeaves[index], leaf)
+	}
+}
+
+// findFirstBlock is searchShow for all sections of one class, whose counters are exact. Without a block it returns nil,
+// and class.root then describes the counters.
+func (class *indexedClass) findFirstBlock(quantity uint8) (*classCounter, uint32) {
+	tree := &class.trees[orderingByRank]
+	for counter := class.getFirstCounter(quantity); ; {
+		if firstSeat, isFound := counter.section.findBlock(counter, quantity); isFound {
+			return counter, firstSeat
+		}
+		if class.root.blockBound < quantity {
+			return nil, 0
+		}
+		node, leafCount := 1, len(tree.nodes)/2
+		for node < leafCount {
+			node = 2*node + int(toBit(tree.nodes[2*node].blockBound < quantity))
+		}
+		if counter = tree.counters[node-leafCount]; quantity <= maxHintedQuantity {
+			class.firstLeaves[quantity-1] = uint16(node - leafCount)
+		}
+	}
+}
