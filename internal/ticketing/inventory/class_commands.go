@@ -7,8 +7,8 @@ import (
 )
 
 // This file executes the commands that name a class (commands.go), which are most of a tour's requests. Each function
-// reports false, and has changed nothing, if anything is unusual. The general path then gives the result, and both paths
-// give the same results and the same state. See journal/3001-class-commands.md.
+// reports false, and has changed nothing, if anything is unusual. The general path then gives the result, and both
+// paths give the same results and the same state. See journal/3001-class-commands.md.
 
 // executeSearch executes a commandSearch whose reservation ID is new.
 func (m *Machine) executeSearch(event *reservation.Event, result *reservation.Result) bool {
@@ -50,7 +50,8 @@ func (m *Machine) executeSearch(event *reservation.Event, result *reservation.Re
 }
 
 func (resolved *resolvedClass) getFirstCode() reservation.ClassCode {
-	return resolved.code | reservation.ClassCode(bits.TrailingZeros64(resolved.levels)<<reservation.ClassPriceLevelShift)
+	level := bits.TrailingZeros64(resolved.levels)
+	return resolved.code | reservation.ClassCode(level<<reservation.ClassPriceLevelShift)
 }
 
 // finishSearch holds the block of counter from firstSeat. If counter is nil, rejected describes the searched counters.

@@ -255,7 +255,8 @@ func (m *Machine) countIndexedSeats(result *reservation.Result, code reservation
 	var total reservation.Availability
 	indexed := m.getIndexedSection(m.lastSection)
 	m.addCounts(&total, indexed.findCounter(code))
-	if last := len(indexed.counters) - 1; last >= 0 && indexed.counters[last].code&^code >= reservation.ClassAccessible {
+	last := len(indexed.counters) - 1
+	if last >= 0 && indexed.counters[last].code&^code >= reservation.ClassAccessible {
 		m.addCounts(&total, indexed.findCounter(code|reservation.ClassAccessible))
 	}
 	*result = total.EncodeResult()

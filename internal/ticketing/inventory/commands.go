@@ -170,7 +170,8 @@ func extendCommands(commands []byte, size int) (extended, command []byte) {
 
 func appendDigestedEvent(commands []byte, events []reservation.Event) []byte {
 	commands = appendEvents(commands, commandDigested, events, operationDigestsSize)
-	event, digests := normalizeOrderEvent(&events[0]), viewOperationDigests(commands[len(commands)-operationDigestsSize:])
+	event := normalizeOrderEvent(&events[0])
+	digests := viewOperationDigests(commands[len(commands)-operationDigestsSize:])
 	if *digests = computeOperationDigests(&event); !isHoldUpdate(event.Operation) {
 		digests.completeHashes(&event)
 	}

@@ -135,4 +135,8 @@ func (t *endedHoldTable) prefault(expectsGrowth bool) {
 	pageEnd := t.header.get(0).PageEnd
 	t.tags.prefaultAfter(pageEnd*bucketsPerPage, expectsGrowth)
 	t.records.prefaultAfter(pageEnd*recordsPerPage, expectsGrowth)
+	t.pages.prefaultAfter(pageEnd, expectsGrowth)
+	// No trie has more leaves than the table has pages. Few are deeper than maxPrefaultedDepth, and those are sparse.
+	const maxPrefaultedDepth = 10
+	t.trieNodes.prefaultAfter(t.getTrieNode(0, uint16(min(bits.Len32(pageEnd), maxPrefaultedDepth)), 0), expectsGrowth)
 }

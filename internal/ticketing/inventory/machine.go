@@ -199,26 +199,7 @@ func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	m.sweepDetachedTombstones()
 	m.sweepExpired()
 	m.advanceTimeGaps()
-	// The first writes to m.slots and m.tickets are at the start of a sale, so their pages are prefaulted before.
-	slotEnd := m.header.get(0).SlotEnd
-	isLarge := slotEnd >= largeInventorySlotCount
-	m.slots.prefaultAfter(slotEnd, false)
-	m.slotGroups.prefaultAfter(slotEnd/groupSize, isLarge)
-	m.searchHints.prefaultAfter(slotEnd/groupSize, false)
-	m.tickets.prefaultAfter(m.header.get(0).TicketEnd, isLarge)
-	m.freeTickets.prefaultAfter(m.header.get(0).getFreeTicketCount(), isLarge)
-	m.reservations.prefault(isLarge)
-	m.reservationActors.prefaultAfter(m.reservations.header.get(0).EntryEnd, isLarge)
-	m.customers.prefault(isLarge)
-	if m.customers.getEntryCount() != 0 || m.header.get(0).TicketEnd <= 1 { // A sale without limits writes no link.
-		m.customerLinks.prefaultAfter(m.header.get(0).TicketEnd, isLarge)
-	}
-	m.endedHolds.prefault(isLarge)
-	m.labels.prefault(false)
-	if m.labels.getEntryCount() != 0 { // One request could otherwise fault in 64 huge pages.
-		m.slotLabels.prefaultAfter(slotEnd, false)
-	}
-	m.tombstones.prefault(false)
+	m.prefaultTables()
 }
 
 // GetNextDeadline implements packlog.StateMachine.

@@ -16,7 +16,7 @@ const (
 	// eventsPerRound is the number of runs and other events that enter the pipeline together.
 	eventsPerRound = 24
 	// pipelineDepth is the number of rounds between the entry of an event and its execution.
-	pipelineDepth = 7
+	pipelineDepth = 9
 	// issuesPerRound is the number of calls of PrefetchAhead over which the addresses of a round are spread.
 	issuesPerRound = 5
 	// maxPrefetchedSeatCount bounds the hints for one event.
@@ -88,7 +88,6 @@ func (m *Machine) PrefetchAhead(offset int) {
 	p := m.prefetcher
 	for offset >= p.roundEnds[p.roundIndex] && offset < len(p.commands) {
 		p.queue.Flush()
-		m.advanceTicketSteps()
 		m.advanceEventSteps()
 		p.roundEnds[p.roundIndex], p.roundIndex = p.commandOffset, (p.roundIndex+1)%pipelineDepth
 	}
@@ -100,6 +99,8 @@ func (m *Machine) advanceEventSteps() {
 	p := m.prefetcher
 	p.tombstones.advanceChains(&p.queue, &m.tombstones.hashIndex)
 	p.poolExpiries.advanceChains(&p.queue, &m.poolExpiries.hashIndex)
+	m.prefetchNextOrderTickets() // It adds tickets that are loaded already.
+	m.advanceTicketSteps()
 	m.advanceOrderSteps()
 	m.advanceSeatSteps()
 	m.advanceSearchSteps()

@@ -47,7 +47,7 @@ func (m *Machine) prefetchOwners() {
 	}
 }
 
-func (m *Machine) advanceOrderSteps() {
+func (m *Machine) prefetchNextOrderTickets() {
 	p := m.prefetcher
 	for _, order := range p.orderTickets.takeAll() {
 		// prefetchOrderTickets has loaded the list as far as its indexes descend by 1.
@@ -61,6 +61,10 @@ func (m *Machine) advanceOrderSteps() {
 		}
 		m.prefetchOrderTickets(order)
 	}
+}
+
+func (m *Machine) advanceOrderSteps() {
+	p := m.prefetcher
 	for _, order := range p.orderEntries.takeAll() {
 		entry := m.reservations.entries.get(m.reservations.findFirst(order.value))
 		order.value, order.remainingCount = entry.FirstTicket, min(entry.TicketCount, maxPrefetchedSeatCount)

@@ -37,7 +37,7 @@ type predictionHints struct {
 	searchEvents                       hintList[uint32] // See ownedEvents.
 	resolvedClasses                    hintList[classHint]
 	classes                            hintList[searchStep]
-	counters, counterSections, parts   hintList[counterHint]
+	counters, parts                    hintList[counterHint]
 	changedSections, changedSeatGroups hintList[groupHint]
 }
 
@@ -76,7 +76,8 @@ func (m *Machine) advanceSearchSteps() {
 		if entries := m.seatIndex.classCache.entries; int(hint.number) < len(entries) {
 			entry := &entries[hint.number]
 			p.queue.Add(prefetch.GetAddress(entry.class))
-			p.classes.addIf(entry.class != nil, searchStep{entry.class, entry.showIndex, hint.customerHash, hint.quantity})
+			p.classes.addIf(entry.class != nil,
+				searchStep{entry.class, entry.showIndex, hint.customerHash, hint.quantity})
 		}
 	}
 }
@@ -89,7 +90,8 @@ func (m *Machine) prefetchFirstBlock(hint counterHint) {
 	for index := range parts {
 		if part := &parts[index]; part.blockBound >= hint.quantity {
 			group := uint32(part.group)
-			p.queue.AddRange(prefetch.GetElementAddress(counter.section.groups, group-1), 3*unsafe.Sizeof(indexedGroup{}))
+			p.queue.AddRange(prefetch.GetElementAddress(counter.section.groups, group-1),
+				3*unsafe.Sizeof(indexedGroup{}))
 			p.changedSeatGroups.add(groupHint{counter.section, group})
 			return
 		}

@@ -177,7 +177,8 @@ func (indexed *indexedShow) addMember(member classMember) {
 	key := getClassKey(member.counter.code)
 	indexed.classNumbers = append(indexed.classNumbers, make([]uint16, max(0, key+1-len(indexed.classNumbers)))...)
 	if indexed.classNumbers[key] == 0 {
-		indexed.classes = append(indexed.classes, &indexedClass{root: counterSummary{blockBound: reservation.MaxQuantity}})
+		root := counterSummary{blockBound: reservation.MaxQuantity}
+		indexed.classes = append(indexed.classes, &indexedClass{root: root})
 		indexed.classNumbers[key] = uint16(len(indexed.classes))
 	}
 	class := indexed.classes[indexed.classNumbers[key]-1]
