@@ -70,6 +70,7 @@ reports, measurements and checks.
 
 ## Gateways
 
+[Registration](3171-registered-gateways.md),
 [Event loop](050-event-loop.md),
 [packing](051-packing-policy.md),
 [pack layout](030-trailer-layout.md),

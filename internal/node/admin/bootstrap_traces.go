@@ -81,13 +81,13 @@ func (c *Client) findGatewayTraces(ctx context.Context) []string {
 	var calls sync.WaitGroup
 	for index := range hasServed {
 		calls.Go(func() {
-			status, err := c.GetStatus(ctx, config.NewGatewayID(index))
+			status, err := c.GetStatus(ctx, c.cluster.GetGatewayID(index))
 			hasServed[index] = err == nil && status.Gateway.PrimaryChangeCount > 0
 		})
 	}
 	calls.Wait()
 	if index := slices.Index(hasServed, true); index >= 0 {
-		return []string{fmt.Sprintf("%s has served it", config.NewGatewayID(index))}
+		return []string{fmt.Sprintf("%s has served it", c.cluster.GetGatewayID(index))}
 	}
 	return nil
 }

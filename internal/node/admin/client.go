@@ -78,7 +78,9 @@ func (c *Client) sendRequest(
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set(targetHeader, formatTarget(c.cluster.ClusterID, id))
+	if c.cluster.ClusterID != [16]byte{} { // A joining gateway does not know it yet.
+		request.Header.Set(targetHeader, formatTarget(c.cluster.ClusterID, id))
+	}
 	if token := c.credential.GetToken(); token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}

@@ -115,9 +115,8 @@ func (s *ClusterStatus) mayBeChangingView() bool {
 	return s.Health == HealthUnavailable && (verifiedCount >= s.QuorumSize || s.hasProgress())
 }
 
-// fetchClusterStatus asks all nodes concurrently, each of which probes its gateway, and evaluates their answers.
-func (c *Client) fetchClusterStatus(ctx context.Context) *ClusterStatus {
-	ids := c.cluster.GetNodeIDs()
+// fetchReports asks the nodes concurrently, each of which probes its gateway.
+func (c *Client) fetchReports(ctx context.Context, ids []config.NodeID) []NodeReport {
 	reports := make([]NodeReport, len(ids))
 	var group sync.WaitGroup
 	for position, id := range ids {
@@ -132,10 +131,24 @@ func (c *Client) fetchClusterStatus(ctx context.Context) *ClusterStatus {
 		})
 	}
 	group.Wait()
+	return reports
+}
+
+func (c *Client) fetchClusterStatus(ctx context.Context) *ClusterStatus {
+	reports := c.fetchReports(ctx, c.cluster.GetNodeIDs())
 	replicaCount := len(c.cluster.Replicas)
 	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount],
 		Application: c.cluster.Application.String(),
 		Gateways:    reports[replicaCount:]}
+	for _, report := range c.fetchRegisteredReports(ctx, status.Replicas) {
+		// A registered gateway may leave at any time.
+		if report.Status == nil {
+			status.Notices = append(status.Notices, fmt.Sprintf("The registered gateway at %s gives no status: %s",
+				report.AdminAddress, report.Error))
+		} else if !report.Status.IsStopping {
+			status.Gateways = append(status.Gateways, report)
+		}
+	}
 	status.localRegistry = c.credential.GetRegistryVersion()
 	status.evaluate()
 	return status

@@ -36,6 +36,8 @@ type NodeStatus struct {
 	Divergence string `json:"divergence,omitempty"`
 	// PendingChanges has the changed keys of the cluster file that need a restart of this node.
 	PendingChanges []string `json:"pending_changes,omitempty"`
+	// RegisteredGateways are those in the GatewayDirectory of a replica.
+	RegisteredGateways []config.Node `json:"registered_gateways,omitempty"`
 	// IsStopping is true during a graceful shutdown.
 	IsStopping bool `json:"is_stopping"`
 	// Gateway describes the standalone or embedded gateway.

@@ -203,6 +203,7 @@ func newRenewCertificateCommand() *cobra.Command {
 		Long: "Issue a new key and certificate for each node, also for a gateway that is new in the cluster file. " +
 			"It needs authority.key.",
 		Example: `  packlog credentials renew replica-0 replica-1 replica-2
+  packlog credentials renew gateway-shared            # for every 'gateway --join'
   packlog credentials renew replica-2 --revoke-old    # the machine is lost`,
 		Args: cobra.MinimumNArgs(1),
 	}, func(command *cobra.Command, cluster *config.Cluster, names []string) error {

@@ -37,9 +37,13 @@ func (p *Program) newGatewayCommand() *cobra.Command {
 		Short: "Run one standalone gateway",
 		Long: `Run one standalone gateway in the foreground. It stores nothing.
 
+With --index it is an entry of the cluster file. With --join it needs no entry
+and no file: it registers itself, and clients learn it within seconds.
+
 On SIGTERM or SIGINT it answers the accepted requests and moves its clients to
 other gateways before the process exits.`,
-		Example: "  packlog gateway --config /etc/packlog/cluster.toml --index 0 --set gateway.loop_count=4",
+		Example: `  packlog gateway --config /etc/packlog/cluster.toml --index 0 --set gateway.loop_count=4
+  packlog gateway --join db1:7402,db2:7402 --host 10.0.3.7 --credentials-dir /etc/packlog/credentials`,
 	}, func(command *cobra.Command, options server.ProcessOptions) error {
 		return server.RunGateway(command.Context(), server.GatewayOptions{ProcessOptions: options})
 	})
@@ -62,10 +66,20 @@ func (p *Program) newNodeCommand(
 	command.Flags().BoolVar(&options.HasProfiler, "pprof", false, "serve /debug/pprof/ to admins on the admin listener")
 	command.Flags().StringVar(&logFormat, "log-format", "text", "`format` of the log on standard error: text or json")
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
-	cobra.CheckErr(command.MarkFlagRequired("index"))
+	var join joinFlags
+	if command.Name() == "gateway" {
+		join.addFlags(command)
+	} else {
+		cobra.CheckErr(command.MarkFlagRequired("index"))
+	}
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if options.Cluster, err = flags.LoadCluster(); err != nil {
+		if command.Flags().Changed("join") {
+			err = join.joinCluster(command, &options, flags.overrides)
+		} else {
+			options.Cluster, err = flags.LoadCluster()
+		}
+		if err != nil {
 			return err
 		}
 		options.Application, err = server.FindApplication(p.Applications, options.Cluster.Application.String())

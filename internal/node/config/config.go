@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -60,6 +61,9 @@ type Cluster struct {
 	Replica ReplicaTuning `toml:"replica"`
 	Gateway GatewayTuning `toml:"gateway"`
 
+	// RegisteredGateways are the running gateways that the file does not list. Only a node's GetCurrent has them.
+	RegisteredGateways []Node `toml:"-"`
+
 	// source is nil unless Load made this value.
 	source *source
 }
@@ -67,18 +71,20 @@ type Cluster struct {
 // Node holds the addresses (host:port) of one replica or standalone gateway.
 // A host may be a name, which is resolved at each connection attempt.
 type Node struct {
+	// Name, if set, fixes the ID of a gateway, which otherwise follows from its position.
+	Name string `toml:"name,omitempty" json:"name,omitempty"`
 	// PeerAddress accepts replicas and gateways. Only replicas have one.
-	PeerAddress string `toml:"peer_address,omitempty"`
+	PeerAddress string `toml:"peer_address,omitempty" json:"peer_address,omitempty"`
 	// ClientAddress accepts clients of the binary protocol.
-	ClientAddress string `toml:"client_address"`
+	ClientAddress string `toml:"client_address" json:"client_address"`
 	// AdminAddress serves status, metrics, the status page and operator calls.
-	AdminAddress string `toml:"admin_address"`
+	AdminAddress string `toml:"admin_address" json:"admin_address"`
 	// HTTPAddress serves the HTTP/JSON API. If it is empty, the API is off.
-	HTTPAddress string `toml:"http_address,omitempty"`
+	HTTPAddress string `toml:"http_address,omitempty" json:"http_address,omitempty"`
 	// ListenHost, if set, replaces the host of each address when binding.
-	ListenHost string `toml:"listen_host,omitempty"`
+	ListenHost string `toml:"listen_host,omitempty" json:"listen_host,omitempty"`
 	// Zone, if set, names the failure domain. A client keeps its two connections in different zones.
-	Zone string `toml:"zone,omitempty"`
+	Zone string `toml:"zone,omitempty" json:"zone,omitempty"`
 }
 
 // NewDefault returns a configuration with every default and no nodes.
@@ -130,12 +136,13 @@ func (c *Cluster) GetPeerAddresses() []string {
 }
 
 // GetClientAddresses returns the addresses that clients connect to: those of
-// the standalone gateways or, if there are none, those of the replicas.
+// the standalone gateways or, if there are none, those of the replicas, and then those of the registered gateways.
 func (c *Cluster) GetClientAddresses() []string {
 	nodes := c.Gateways
 	if len(nodes) == 0 {
 		nodes = c.Replicas
 	}
+	nodes = slices.Concat(nodes, c.RegisteredGateways)
 	addresses := make([]string, len(nodes))
 	for index, node := range nodes {
 		addresses[index] = node.ClientAddress
@@ -158,6 +165,7 @@ func (c *Cluster) Validate() error {
 	}
 	return errors.Join(append(problems,
 		checkNodeCounts(len(c.Replicas), len(c.Gateways)),
+		c.validateNames(),
 		c.validateAddresses(),
 		c.validateZones(),
 		c.validateArchiveStores(),

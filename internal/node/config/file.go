@@ -19,20 +19,31 @@ import (
 // Load reads the cluster file at path, applies overrides (see ApplyOverrides),
 // validates the result and resolves relative paths against the file's directory.
 func Load(path string, overrides ...string) (*Cluster, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read the cluster file: %w", err)
-	}
-	cluster, err := Parse(content, overrides...)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if cluster, err = cluster.ResolvePaths(filepath.Dir(path)); err != nil {
-		return nil, err
-	}
-	cluster.source = &source{path: path, overrides: overrides, initial: *cluster}
-	cluster.source.current.Store(cluster)
-	return cluster, nil
+	return loadSource(path, func() (*Cluster, string, error) {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, "", fmt.Errorf("read the cluster file: %w", err)
+		}
+		cluster, err := Parse(content, overrides...)
+		if err != nil {
+			return nil, "", fmt.Errorf("%s: %w", path, err)
+		}
+		cluster, err = cluster.ResolvePaths(filepath.Dir(path))
+		return cluster, string(content), err
+	})
+}
+
+// LoadFromReplica is Load for a gateway that has the GetFileContent of a replica, and its own credentials.
+func LoadFromReplica(getContent func() string, credentialsDirectory string, overrides []string) (*Cluster, error) {
+	return loadSource("", func() (*Cluster, string, error) {
+		content := getContent()
+		cluster, err := Parse([]byte(content), overrides...)
+		if err != nil {
+			return nil, "", fmt.Errorf("the cluster file of the replicas: %w", err)
+		}
+		cluster.CredentialsDirectory = credentialsDirectory
+		return cluster, content, nil
+	})
 }
 
 // ResolvePaths returns a copy in which relative paths are joined to directory.

@@ -3,17 +3,42 @@ package config
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 )
 
 // source remembers where a configuration came from, and its newest node lists.
 type source struct {
-	path      string
-	overrides []string
-	current   atomic.Pointer[Cluster]
+	path string
+	// load returns the present configuration, and the content of its file.
+	load func() (*Cluster, string, error)
+	// content is that of the last valid file.
+	content atomic.Pointer[string]
+	// mutex serializes the writers of current.
+	mutex   sync.Mutex
+	current atomic.Pointer[Cluster]
 	// initial is the file at the start, and reloaded the last valid one since.
 	initial  Cluster
 	reloaded atomic.Pointer[Cluster]
+}
+
+func loadSource(path string, load func() (*Cluster, string, error)) (*Cluster, error) {
+	cluster, content, err := load()
+	if err != nil {
+		return nil, err
+	}
+	cluster.source = &source{path: path, load: load, initial: *cluster}
+	cluster.source.content.Store(&content)
+	cluster.source.current.Store(cluster)
+	return cluster, nil
+}
+
+// GetFileContent returns the last valid cluster file, without the overrides. It is empty unless Load made c.
+func (c *Cluster) GetFileContent() string {
+	if c.source == nil {
+		return ""
+	}
+	return *c.source.content.Load()
 }
 
 // GetPath returns the path from which Load made c, or "".
@@ -40,7 +65,7 @@ func (c *Cluster) ReloadAddresses() (hasChanged bool, err error) {
 	if c.source == nil {
 		return false, nil
 	}
-	loaded, err := Load(c.source.path, c.source.overrides...)
+	loaded, content, err := c.source.load()
 	if err != nil {
 		return false, err
 	}
@@ -54,6 +79,9 @@ func (c *Cluster) ReloadAddresses() (hasChanged bool, err error) {
 			c.source.path)
 	}
 	c.source.reloaded.Store(loaded)
+	c.source.content.Store(&content)
+	c.source.mutex.Lock()
+	defer c.source.mutex.Unlock()
 	current := *c.GetCurrent()
 	if slices.Equal(loaded.Replicas, current.Replicas) && slices.Equal(loaded.Gateways, current.Gateways) {
 		return false, nil

@@ -21,7 +21,7 @@ func (c *Cluster) AssignZones(zones ...string) {
 
 // DescribeGateway returns clientAddress with the zone of its node, if there is one.
 func (c *Cluster) DescribeGateway(clientAddress string) wire.ClientGateway {
-	for _, nodes := range [][]Node{c.Replicas, c.Gateways} {
+	for _, nodes := range [][]Node{c.Replicas, c.Gateways, c.RegisteredGateways} {
 		for _, node := range nodes {
 			if node.ClientAddress == clientAddress {
 				return wire.ClientGateway{Address: clientAddress, Zone: node.Zone}
@@ -32,18 +32,19 @@ func (c *Cluster) DescribeGateway(clientAddress string) wire.ClientGateway {
 }
 
 // ListHTTPGateways returns the http_address of each standalone gateway that has one. If none has, it returns those of
-// the replicas.
+// the replicas. Those of the registered gateways follow.
 func (c *Cluster) ListHTTPGateways() (gateways []wire.ClientGateway) {
-	for _, nodes := range [][]Node{c.Gateways, c.Replicas} {
+	appendNodes := func(nodes []Node) {
 		for _, node := range nodes {
 			if node.HTTPAddress != "" {
 				gateways = append(gateways, wire.ClientGateway{Address: node.HTTPAddress, Zone: node.Zone})
 			}
 		}
-		if len(gateways) > 0 {
-			break
-		}
 	}
+	if appendNodes(c.Gateways); len(gateways) == 0 {
+		appendNodes(c.Replicas)
+	}
+	appendNodes(c.RegisteredGateways)
 	return gateways
 }
 

@@ -168,12 +168,12 @@ func loadNodeCertificate(directory string, id config.NodeID) (tls.Certificate, e
 // certificate also lists the node's hosts that the authority permits, for browsers
 // and other HTTP clients.
 func issueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity time.Duration) error {
-	node, err := cluster.GetNode(id)
+	directory := cluster.CredentialsDirectory
+	authority, err := loadAuthority(directory)
 	if err != nil {
 		return err
 	}
-	directory := cluster.CredentialsDirectory
-	authority, err := loadAuthority(directory)
+	hosts, err := listCertificateHosts(cluster, id, authority.Leaf)
 	if err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func issueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: nodeKeyUsages,
 	}
-	for _, host := range getHosts(node) {
+	for _, host := range hosts {
 		switch ip := net.ParseIP(host); {
 		case !isHostPermitted(authority.Leaf, host):
 		case ip != nil:

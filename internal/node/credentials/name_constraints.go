@@ -114,9 +114,29 @@ func getHosts(nodes ...config.Node) []string {
 	return slices.Compact(hosts)
 }
 
+// listCertificateHosts returns the hosts of a node. The shared certificate of the registered gateways has each
+// permitted domain that is no node's host, and the names one level below it.
+func listCertificateHosts(cluster *config.Cluster, id config.NodeID, authority *x509.Certificate) ([]string, error) {
+	if id != config.SharedGatewayID {
+		node, err := cluster.GetNode(id)
+		return getHosts(node), err
+	}
+	var hosts []string
+	nodeHosts := getHosts(slices.Concat(cluster.Replicas, cluster.Gateways)...)
+	for _, domain := range authority.PermittedDNSDomains {
+		if domain != ServerName && !slices.Contains(nodeHosts, domain) {
+			hosts = append(hosts, domain, "*."+domain)
+		}
+	}
+	return hosts, nil
+}
+
 // FindUnlistedHosts returns the hosts of a node that its certificate does not list, because they are
 // outside the authority's name constraints.
 func FindUnlistedHosts(cluster *config.Cluster, id config.NodeID) ([]string, error) {
+	if id == config.SharedGatewayID {
+		return nil, nil
+	}
 	node, err := cluster.GetNode(id)
 	if err != nil {
 		return nil, err

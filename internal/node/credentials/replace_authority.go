@@ -3,6 +3,7 @@ package credentials
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 
@@ -35,8 +36,11 @@ func RemoveOldAuthorities(cluster *config.Cluster) error {
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(authority.Leaf)
-	for _, id := range cluster.GetNodeIDs() {
+	for _, id := range append(cluster.GetNodeIDs(), config.SharedGatewayID) {
 		certificate, err := loadNodeCertificate(directory, id)
+		if id == config.SharedGatewayID && errors.Is(err, os.ErrNotExist) {
+			continue
+		}
 		if err == nil {
 			_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots})
 		}

@@ -72,6 +72,7 @@ func (p *process) addAdminRoutes() {
 	p.addRegistryRoute(handler)
 	if p.replica != nil {
 		addHistoryRoutes(handler, p.replica)
+		p.addGatewayDirectory(handler)
 		handler.AddRoute("GET "+arrayHashesPath+"{op}", credentials.Role.CanMonitor, p.replica.serveArrayHashes)
 	}
 	if p.replica != nil && p.Application.AnswerQuery != nil {
@@ -114,6 +115,7 @@ func (p *process) getStatus() *admin.NodeStatus {
 	}
 	if p.replica != nil {
 		status.Replica, status.Disk = new(p.replica.GetStatus()), new(p.measureDisk())
+		status.RegisteredGateways = p.Cluster.GetCurrent().RegisteredGateways
 	}
 	return status
 }

@@ -43,6 +43,9 @@ func InitializeCluster(options InitializeOptions) (*config.Cluster, error) {
 	cluster.ClusterID, cluster.DataDirectory = wire.NewClusterID(), options.DataDirectory
 	cluster.SetApplication(options.Application.Name, options.Application.DefaultLimits)
 	cluster.AddNodes(options.ReplicaHosts, options.GatewayHosts, options.BasePort)
+	for position := range cluster.Gateways {
+		cluster.Gateways[position].Name = config.NewGatewayID(position).String()
+	}
 	if options.HasTLS {
 		cluster.CredentialsDirectory = "credentials"
 	}

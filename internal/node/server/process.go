@@ -42,7 +42,7 @@ var ErrAborted = errors.New("the node was aborted")
 type ProcessOptions struct {
 	Application *packlog.Application
 	Cluster     *config.Cluster
-	// Index is the position in Cluster.Replicas or Cluster.Gateways.
+	// Index is that of the node's config.NodeID.
 	Index int
 	// IsInsecure permits non-loopback listeners in a cluster without TLS.
 	IsInsecure bool
@@ -58,6 +58,8 @@ type ProcessOptions struct {
 
 	// forkID is gateway.Options.ForkID.
 	forkID wire.HistoryID
+	// registration is set by JoinCluster.
+	registration *registration
 }
 
 // GatewayOptions configures RunGateway.
@@ -147,10 +149,13 @@ func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err e
 		configureHeap(kind == config.KindReplica)
 	}
 	p.Logger = options.Logger.With("node", p.id.String())
-	if p.addresses, err = p.Cluster.GetNode(p.id); err != nil {
+	if p.registration != nil {
+		p.addresses = p.registration.gateway
+	} else if p.addresses, err = p.Cluster.GetNode(p.id); err != nil {
 		return nil, err
 	}
-	p.credentials, err = credentials.LoadNode(p.Cluster.CredentialsDirectory, p.id, p.getRegistryStorePaths()...)
+	p.credentials, err = credentials.LoadNode(p.Cluster.CredentialsDirectory, p.id.GetCertificateID(),
+		p.getRegistryStorePaths()...)
 	if err != nil {
 		return nil, err
 	}
@@ -202,7 +207,9 @@ func (p *process) getRequiredHostName(address string) string {
 // serve starts the listeners and returns after a failure or a graceful stop.
 func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	p.stopping = ctx.Done()
-	p.startRegistrySync()
+	if err := p.startRegistrySync(); err != nil {
+		return err
+	}
 	p.gateway, err = StartGatewayNode(GatewayNodeOptions{
 		Cluster: p.Cluster, ListenAddress: p.addresses.GetListenAddress(p.addresses.ClientAddress),
 		ClientAddress: p.addresses.ClientAddress, Admission: p.Application.Admission, ForkID: p.forkID,
@@ -218,6 +225,11 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		return err
 	}
 	p.addAdminRoutes()
+	leaveDirectories := func() {}
+	if p.replica == nil {
+		leaveDirectories = p.startAnnouncer()
+	}
+	defer leaveDirectories()
 	p.Logger.Info("started", "version", admin.GetVersion(), "cluster_id", p.Cluster.ClusterID.String(), "tls",
 		p.credentials != nil,
 		"client_address", p.addresses.ClientAddress, "admin_address", p.addresses.AdminAddress)
@@ -233,6 +245,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		return err
 	}
 	p.Logger.Info("stopping", "cause", context.Cause(ctx))
+	leaveDirectories()
 	p.announceStop()
 	p.transferPrimary()
 	p.closers = slices.Insert(p.closers, 0, httpServer.FinishDrain) // It must not delay the seal or the archive.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -39,33 +40,48 @@ func (p *process) addRegistryRoute(handler *admin.Handler) {
 	if p.credentials == nil {
 		return
 	}
-	serve := func(writer http.ResponseWriter, request *http.Request) {
+	handler.AddRoute("GET "+admin.RegistryPath, credentials.Role.CanReadLog,
+		p.limitIdleConnections(handler.ServeRegistry))
+}
+
+// limitIdleConnections wraps a route that every gateway polls.
+func (p *process) limitIdleConnections(serve http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
 		// Any number of gateways must leave admin connections for state reads, operators and consumers.
 		if int(p.adminConnectionCount.Load()) > p.descriptors.adminCount/2 {
 			writer.Header().Set("Connection", "close")
 		}
-		handler.ServeRegistry(writer, request)
+		serve(writer, request)
 	}
-	handler.AddRoute("GET "+admin.RegistryPath, credentials.Role.CanReadLog, serve)
 }
 
 // startRegistrySync returns once the node has the changes of the responsive replicas, and keeps exchanging changes with
 // them. Only replicas are dialed, so they need no list of the gateways.
-func (p *process) startRegistrySync() {
+func (p *process) startRegistrySync() error {
 	peers := slices.DeleteFunc(p.Cluster.GetNodeIDs(), func(id config.NodeID) bool {
 		return id.Kind != config.KindReplica || id == p.id
 	})
 	if p.credentials == nil || len(peers) == 0 {
-		return
+		return nil
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	p.replicaReader.getClient().SyncWithResponsiveNodes(ctx, peers, registryStartTimeout,
+	timeout := registryStartTimeout
+	if p.registration != nil {
+		timeout = joinTimeout
+	}
+	failures := p.replicaReader.getClient().SyncWithResponsiveNodes(ctx, peers, timeout,
 		func(_ config.NodeID, exchange credentials.ExchangeFunc) error {
 			return p.credentials.SyncWith(exchange)
 		})
+	// A joined gateway stores no changes, so it would accept every revoked credential.
+	if p.registration != nil && !slices.Contains(failures, nil) {
+		cancel()
+		return fmt.Errorf("no replica has sent the registry: %w", errors.Join(failures...))
+	}
 	var poller sync.WaitGroup
 	poller.Go(func() { p.pollRegistries(ctx, peers) })
 	p.closers = append(p.closers, poller.Wait, cancel)
+	return nil
 }
 
 // registryPeer is the state of the exchanges with one replica.

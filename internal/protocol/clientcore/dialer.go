@@ -173,16 +173,16 @@ func (s *Session) getDialPenalty(now time.Duration, gatewayIndex int32) (total p
 	return total
 }
 
-// updatePreferredGateway gives each gateway that is new to the session an equal share of the sessions.
+// updatePreferredGateway gives each gateway that is new or has returned an equal share of the sessions.
 func (s *Session) updatePreferredGateway() {
 	d, entries := &s.dialer, s.group.directory.entries
 	isRemoved := !entries[d.preferredIndex].isCurrent
-	if int(d.knownGatewayCount) == len(entries) && !isRemoved {
+	if d.knownGatewayCount == s.group.directory.additionCount && !isRemoved {
 		return
 	}
 	drawn := s.group.drawGateway(func(int32) penalty { return 0 })
-	if drawn >= d.knownGatewayCount || isRemoved {
+	if entries[drawn].additionNumber >= d.knownGatewayCount || isRemoved {
 		d.preferredIndex, d.failbackExponent = drawn, 0
 	}
-	d.knownGatewayCount = int32(len(entries))
+	d.knownGatewayCount = s.group.directory.additionCount
 }

@@ -19,12 +19,16 @@ type gatewayEntry struct {
 	isCurrent bool
 	// isVerified is false for a learned gateway until it has sent a welcome. This host may not reach it.
 	isVerified bool
+	// additionNumber is the directory's additionCount when the gateway last became current.
+	additionNumber int32
 }
 
 // directory holds the gateways of a Group. An index never changes its meaning, and the configured
 // gateways come first.
 type directory struct {
 	entries []gatewayEntry
+	// additionCount is the number of times that a gateway has become current.
+	additionCount int32
 	// listed is the last list that a gateway has sent.
 	listed []wire.ClientGateway
 	// isProxied says that listed lacks the address that was dialed: a load balancer, a proxy or NAT is in between.
@@ -41,7 +45,10 @@ func newDirectory(config *Config) directory {
 	for index, address := range config.Addresses {
 		entries[index].Address = address
 	}
-	return directory{entries: entries}
+	for index := range entries {
+		entries[index].additionNumber = int32(index)
+	}
+	return directory{entries: entries, additionCount: int32(len(entries))}
 }
 
 // GetAddress returns the address of a gateway index.
@@ -86,15 +93,22 @@ func (g *Group) learnGateways(listed []wire.ClientGateway, gatewayIndex int32) {
 	if isProxied {
 		return
 	}
-	for index := range d.entries[g.config.GatewayCount:] {
-		d.entries[g.config.GatewayCount+index].isCurrent = false
+	wasCurrent := make([]bool, len(d.entries))
+	for index := range d.entries {
+		wasCurrent[index], d.entries[index].isCurrent = d.entries[index].isCurrent, index < g.config.GatewayCount
 	}
 	for _, gateway := range listed {
 		index := slices.IndexFunc(d.entries, func(entry gatewayEntry) bool { return entry.Address == gateway.Address })
-		if index >= 0 {
-			d.entries[index].Zone, d.entries[index].isCurrent = gateway.Zone, true
-		} else if g.config.LearnsGateways && len(d.entries) < g.config.GatewayCount+maxLearnedCount {
-			d.entries = append(d.entries, gatewayEntry{ClientGateway: gateway, isCurrent: true})
+		if index < 0 {
+			if !g.config.LearnsGateways || len(d.entries) >= g.config.GatewayCount+maxLearnedCount {
+				continue
+			}
+			index, d.entries, wasCurrent = len(d.entries), append(d.entries, gatewayEntry{}), append(wasCurrent, false)
+		}
+		entry := &d.entries[index]
+		if entry.ClientGateway, entry.isCurrent = gateway, true; !wasCurrent[index] {
+			entry.additionNumber = d.additionCount
+			d.additionCount++
 		}
 	}
 }

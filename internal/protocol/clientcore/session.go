@@ -71,7 +71,7 @@ func (g *Group) NewSession(driver Driver, secret [16]byte, gatewayIndex int) *Se
 		hedging: hedging{probeMargin: minProbeMargin + g.drawDelay(minProbeMargin), recheckTime: NoDeadline},
 		dialer: dialer{
 			checkTime: NoDeadline, preferredIndex: firstIndex,
-			knownGatewayCount: max(int32(g.config.GatewayCount), firstIndex+1),
+			knownGatewayCount: max(int32(g.config.GatewayCount), g.directory.entries[firstIndex].additionNumber+1),
 		},
 	}
 }

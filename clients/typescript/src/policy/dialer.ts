@@ -39,7 +39,7 @@ export class Dialer {
     this.#policy = policy;
     const { entries } = policy.directory;
     const configuredCount = entries.filter(({ isLearned }) => !isLearned).length;
-    this.#knownGatewayCount = Math.max(configuredCount, entries.indexOf(preferred) + 1);
+    this.#knownGatewayCount = Math.max(configuredCount, preferred.additionNumber + 1);
   }
 
   get connectTimeout(): number {
@@ -146,12 +146,12 @@ export class Dialer {
   /** Gives each gateway that is new to the session an equal share of the sessions. */
   #updatePreferredGateway(): void {
     const { directory } = this.#policy;
-    if (this.#knownGatewayCount === directory.entries.length && this.preferred.isCurrent) return;
+    if (this.#knownGatewayCount === directory.additionCount && this.preferred.isCurrent) return;
     const drawn = directory.drawGateway(() => 0) ?? this.preferred;
-    if (directory.entries.indexOf(drawn) >= this.#knownGatewayCount || !this.preferred.isCurrent) {
+    if (drawn.additionNumber >= this.#knownGatewayCount || !this.preferred.isCurrent) {
       this.preferred = drawn;
       this.#departureCount = 0;
     }
-    this.#knownGatewayCount = directory.entries.length;
+    this.#knownGatewayCount = directory.additionCount;
   }
 }

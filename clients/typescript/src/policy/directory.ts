@@ -15,12 +15,16 @@ export interface GatewayEntry extends Gateway {
   isCurrent: boolean;
   /** False for a learned gateway until it has sent a welcome. This host may not reach it. */
   isVerified: boolean;
+  /** The directory's additionCount when the gateway last became current. */
+  additionNumber: number;
 }
 
 /** The configured gateways, followed by those that the cluster has listed. */
 export class GatewayDirectory {
   readonly entries: GatewayEntry[];
   hasSeenWelcome = false;
+  /** The number of times that a gateway has become current. */
+  additionCount: number;
   readonly #maxEntryCount: number;
   #listed: Gateway[] = [];
   /** Whether #listed lacks the address that was dialed: a load balancer, a proxy or NAT is in between. */
@@ -32,7 +36,8 @@ export class GatewayDirectory {
     readonly jitter: Jitter,
   ) {
     const configured = { zone: '', isLearned: false, isCurrent: true, isVerified: true };
-    this.entries = addresses.map((address) => ({ address, ...configured }));
+    this.entries = addresses.map((address, additionNumber) => ({ address, additionNumber, ...configured }));
+    this.additionCount = addresses.length;
     this.#maxEntryCount = addresses.length + (learnsGateways ? MAX_LEARNED_COUNT : 0);
   }
 
@@ -56,14 +61,17 @@ export class GatewayDirectory {
     this.#listed = listed;
     this.#isProxied = !listed.some(({ address }) => address === source.address);
     if (this.#isProxied) return;
-    for (const entry of this.entries) entry.isCurrent = !entry.isLearned;
+    const addresses = new Set(listed.map(({ address }) => address));
+    for (const entry of this.entries) entry.isCurrent &&= !entry.isLearned || addresses.has(entry.address);
     for (const gateway of listed) {
       const entry = this.entries.find(({ address }) => address === gateway.address);
       if (entry !== undefined) {
         entry.zone = gateway.zone;
+        if (!entry.isCurrent) entry.additionNumber = this.additionCount++;
         entry.isCurrent = true;
       } else if (this.entries.length < this.#maxEntryCount) {
-        this.entries.push({ ...gateway, isLearned: true, isCurrent: true, isVerified: false });
+        const additionNumber = this.additionCount++;
+        this.entries.push({ ...gateway, isLearned: true, isCurrent: true, isVerified: false, additionNumber });
       }
     }
   }
