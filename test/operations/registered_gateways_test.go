@@ -65,7 +65,6 @@ func (d *deployment) waitForGatewayCount(address string, expectedCount int) {
 func TestGatewaysRegisterAndLeaveUnderLoad(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
-	load, listedID := d.startLoad(), config.NewGatewayID(0)
 	d.runCommand(0, "credentials", "renew", "gateway-shared")
 	d.runCommand(0, "credentials", "add", "partner")
 	revokedConfig := d.getClientConfig("partner")
@@ -84,6 +83,7 @@ func TestGatewaysRegisterAndLeaveUnderLoad(t *testing.T) {
 	requireText(t, d.runCommand(0, "status", "--wait", "1m"), hosts[2]+":7402")
 
 	// The load's clients are configured only with the listed gateway. Each opens a standby at a learned one.
+	load, listedID := d.startLoad(), config.NewGatewayID(0)
 	waitUntil(t, func() error {
 		connectionCount := 0
 		for _, report := range d.getStatus().Gateways[1:] {
