@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/config"
@@ -80,14 +81,31 @@ func relieveOverloadedGateway(t *testing.T, acceptsDatagrams bool) {
 	d := deployCluster(t, 3, 1, fmt.Sprintf("gateway.max_connection_count=%d", connectionLimit),
 		fmt.Sprintf("gateway.accept_datagrams=%t", acceptsDatagrams))
 	load := d.startLoad()
+	connectNewClient := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		session, err := client.Connect(ctx, d.getClientConfig("sales"))
+		if err == nil {
+			t.Cleanup(func() { _ = session.Shutdown(t.Context()) }) // That context has ended, so it does not wait.
+		}
+		return err
+	}
 	if acceptsDatagrams {
-		// The limit applies to each transport, and these clients fall back to TCP.
+		// The limit applies to each transport, and these clients fall back to TCP. So does one with a slow handshake,
+		// and then only a new client takes the free UDP connection.
 		for range connectionLimit {
-			d.connectClient("sales")
+			waitUntil(t, connectNewClient)
 		}
 	}
-	_, err := client.Connect(t.Context(), d.getClientConfig("sales"))
-	requireText(t, fmt.Sprint(err), "connections")
+	waitUntil(t, func() error {
+		err := connectNewClient()
+		if err == nil {
+			t.Fatal("the gateway accepts a client beyond its limit")
+		} else if strings.Contains(err.Error(), "connections") {
+			return nil
+		}
+		return err
+	})
 	d.waitForStatusText(exitCodeDegraded, "gateway-0 refuses new clients")
 
 	d.cluster.AddNodes(nil, []string{allocateHost()}, config.DefaultBasePort)
