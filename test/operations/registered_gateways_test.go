@@ -87,7 +87,7 @@ func TestGatewaysRegisterAndLeaveUnderLoad(t *testing.T) {
 	waitUntil(t, func() error {
 		connectionCount := 0
 		for _, report := range d.getStatus().Gateways[1:] {
-			connectionCount += int(report.Status.Gateway.ConnectionCount)
+			connectionCount += report.Status.Gateway.ConnectionCount
 		}
 		if connectionCount <= loadClientCount {
 			return fmt.Errorf("the registered gateways have %d connections", connectionCount)
