@@ -110,6 +110,9 @@ type Admission struct {
 	IsUrgent func(events []byte) bool
 	// NewHintWeigher is called once for each thread of a gateway.
 	NewHintWeigher func() HintWeigher
+	// PredictHint returns the bits that a privileged request may add to the hint. Its gateway sets them at once, for
+	// the requests behind it. It is called concurrently.
+	PredictHint func(events []byte) uint64
 }
 
 // HintWeigher returns a lower bound of a request's weight. It is called while the latest hint of the

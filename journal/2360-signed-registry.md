@@ -46,6 +46,8 @@ Three replicas with their own directories, on a loaded machine:
 
 ## Not fixed
 
+[Entry 3082](3082-resets-revoked-keys-and-early-scans.md) has later answers to both.
+
 - **A reset needs no key.** QUIC's stateless reset token would work after a restart. But a gateway also resets a live connection whose
   client has a new IP address, so an observer could fetch the token from its own address. Binding the token to the address makes
   every such client wait for a timeout instead. An observer can reset TCP too.

@@ -117,7 +117,8 @@ reports, measurements and checks.
 [Credentials](080-client-credentials.md),
 [channels](224-sales-channels.md),
 [actors](2262-actors.md),
-[the signed registry](2360-signed-registry.md)
+[the signed registry](2360-signed-registry.md),
+[forged resets and revoked keys](3082-resets-revoked-keys-and-early-scans.md)
 
 ## Operation
 

@@ -87,7 +87,7 @@ func (g *Gateway) classifyRequest(client *Client, frame wire.ClientFrame) {
 		g.frameRefusal = refusal
 		return
 	}
-	cost := g.computeRequestWeight(request.Events) + requestBaseCost
+	cost := g.computeRequestWeight(request.Events, client.isPrivileged) + requestBaseCost
 	pipelineCost := client.inFlightWeight + client.inFlightCount*requestBaseCost + cost
 	debtEndTime, isLight := chargeFlow(client.debtEndTime, g.now, cost)
 	client.debtEndTime, client.nextCharge = debtEndTime, charge{cost: cost, lane: laneBulk}

@@ -10,17 +10,28 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// The weight hint changes only when the creation executes. With it, a connection has one first scan in flight.
-func TestKnownBugScansBehindTheCreationOfALargeSectionAreUnweighted(t *testing.T) {
+// countScansBehindACreation returns the scans that one connection of searcher gets in flight while the creation of
+// their large section, which creator has admitted, is unanswered.
+func countScansBehindACreation(creator, searcher *harness) uint64 {
+	admin, client := creator.openSession(""), searcher.openSession("")
+	admin.sendEvents(1, reservation.NewCreateSection(1, 0, admission.LargeSectionSeatCount+1))
+	creator.poll()
+	initialCount := searcher.gateway.GetRequestCount()
+	client.sendEvents(wire.ClientMaxInFlight, reservation.NewLookupAvailability(1, 0))
+	searcher.poll()
+	return searcher.gateway.GetRequestCount() - initialCount
+}
+
+func TestScansBehindTheCreationOfALargeSectionAreWeighted(t *testing.T) {
 	h := newHarness(t, Options{})
-	clients := h.openSearchingSessions(2)
-	clients[0].sendEvents(1, reservation.NewCreateSection(1, 0, admission.LargeSectionSeatCount+1))
-	h.poll()
-	initialCount := h.gateway.GetRequestCount()
-	clients[1].sendEvents(wire.ClientMaxInFlight, reservation.NewLookupAvailability(1, 0))
-	h.poll()
+	requireEqual(t, "scan count in flight", countScansBehindACreation(h, h), 1)
+	requireEqual(t, "later prediction", h.gateway.uplink.predictedHint.getBits(h.now+predictionTimeout), 0)
+}
+
+// The weight hint of the other gateways changes only when the creation executes.
+func TestKnownBugScansBehindACreationAtAnotherGatewayAreUnweighted(t *testing.T) {
 	var violation error
-	if count := h.gateway.GetRequestCount() - initialCount; count > 1 {
+	if count := countScansBehindACreation(newHarness(t, Options{}), newHarness(t, Options{})); count > 1 {
 		violation = fmt.Errorf("%d scans are in flight, expected 1", count)
 	}
 	knownbug.ExpectFailure(t, violation)

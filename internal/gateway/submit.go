@@ -127,7 +127,8 @@ func (g *Gateway) scheduleSubmission(sender *Sender, submission *submission) err
 	}
 	g.submissionSize += submission.size
 	share.submissionSize += submission.size
-	submission.charge = charge{cost: g.computeRequestWeight(events) + submissionBaseCost, lane: laneBulk}
+	weight := g.computeRequestWeight(events, submission.batch.Privileged)
+	submission.charge = charge{cost: weight + submissionBaseCost, lane: laneBulk}
 	if sender.Flow.addCost(g.now, submission.charge.cost) {
 		submission.charge.lane = laneLightSubmissions
 	}

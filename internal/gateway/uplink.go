@@ -45,7 +45,8 @@ type Uplink struct {
 	// isExclusive is the last wire.GatewayStatus.IsExclusive on the route.
 	isExclusive atomic.Bool
 	// weightHint is the last wire.GatewayStatus.WeightHint on the route.
-	weightHint atomic.Uint64
+	weightHint    atomic.Uint64
+	predictedHint predictedHint
 	// isLogFull is the last wire.GatewayStatus.IsLogFull on the route.
 	isLogFull atomic.Bool
 	// omitsActors is set from the first status on the route until the first with AcceptsActors.

@@ -47,8 +47,36 @@ func (f *Flow) addCost(now time.Duration, cost int32) (isLight bool) {
 	return isLight
 }
 
+// predictionTimeout leaves the primary time to execute a request and to report its hint, even after a view change.
+const predictionTimeout = 15 * time.Second
+
+// predictedHint has the recent results of packlog.Admission.PredictHint. It is safe for concurrent use.
+type predictedHint struct{ current atomic.Pointer[prediction] }
+
+type prediction struct {
+	bits    uint64
+	endTime time.Duration
+}
+
+func (p *prediction) getBits(now time.Duration) uint64 {
+	if p == nil || now >= p.endTime {
+		return 0
+	}
+	return p.bits
+}
+
+func (h *predictedHint) getBits(now time.Duration) uint64 { return h.current.Load().getBits(now) }
+
+func (h *predictedHint) addBits(now time.Duration, bits uint64) {
+	for isStored := bits == 0; !isStored; {
+		previous := h.current.Load()
+		next := &prediction{previous.getBits(now) | bits, now + predictionTimeout}
+		isStored = h.current.CompareAndSwap(previous, next)
+	}
+}
+
 // computeRequestWeight is called once per request, because a packlog.HintWeigher has state.
-func (g *Gateway) computeRequestWeight(events []byte) int32 {
+func (g *Gateway) computeRequestWeight(events []byte, isPrivileged bool) int32 {
 	admission := &g.options.Admission
 	weight := int32(len(events) / packlog.EventSize)
 	if admission.ComputeWeight != nil {
@@ -57,7 +85,11 @@ func (g *Gateway) computeRequestWeight(events []byte) int32 {
 	if admission.ComputeScanWeight != nil {
 		weight = max(weight, admission.ComputeScanWeight(events))
 	}
-	if hint := g.uplink.weightHint.Load(); hint != 0 && g.weighWithHint != nil {
+	if isPrivileged && admission.PredictHint != nil {
+		g.uplink.predictedHint.addBits(g.now, admission.PredictHint(events))
+	}
+	hint := g.uplink.weightHint.Load() | g.uplink.predictedHint.getBits(g.now)
+	if hint != 0 && g.weighWithHint != nil {
 		weight = max(weight, g.weighWithHint(g.now, hint, events))
 	}
 	return min(max(weight, 0), maxRequestWeight)

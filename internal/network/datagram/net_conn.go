@@ -162,11 +162,14 @@ func (c *ClientConn) receivePacket() (payload []byte, err error) {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, c.handleTimeout(c.isAwaitingInput())
 	}
-	if err != nil {
-		return nil, err
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err != nil {
+		if err := c.handleSocketError(err); err != nil {
+			return nil, err
+		}
+		return nil, c.sendPackets()
+	}
 	payload, err = c.stream.HandlePacket(time.Since(c.startTime), c.receiveBuffer[:size])
 	if errors.Is(err, ErrDiscarded) {
 		return nil, nil
@@ -177,6 +180,14 @@ func (c *ClientConn) receivePacket() (payload []byte, err error) {
 	}
 	c.hasRoom.Signal()
 	return payload, err
+}
+
+// handleSocketError returns err, unless an ICMP message may have caused it and the stream first probes the server.
+func (c *ClientConn) handleSocketError(err error) error {
+	if _, isSystemError := errors.AsType[*os.SyscallError](err); isSystemError && !c.isClosed {
+		return c.stream.HandleReset(time.Since(c.startTime), err)
+	}
+	return err
 }
 
 // handleTimeout follows a read that has reached its deadline. Such a read ignores the packets in the socket. So
@@ -218,7 +229,8 @@ func (c *ClientConn) Write(data []byte) (int, error) {
 // sendPackets sends the packets that are due and sets the read deadline if the timer has started or moved forward.
 func (c *ClientConn) sendPackets() error {
 	for c.stream.HasPacket() {
-		if _, err := c.socket.Write(c.stream.BuildPacket(c.sendBuffer[:])); err != nil {
+		_, err := c.socket.Write(c.stream.BuildPacket(c.sendBuffer[:]))
+		if err != nil && c.handleSocketError(err) != nil {
 			return err
 		}
 	}

@@ -72,6 +72,9 @@ func (s *Stream) getProbeTimeout() time.Duration {
 // GetProbeDeadline returns the time at which a client calls CheckTimeout at the latest, or false
 // if the timer is not running. Write and HandlePacket can start it or move it forward.
 func (s *Stream) GetProbeDeadline() (time.Duration, bool) {
+	if s.reset != nil {
+		return s.reset.deadline, true
+	}
 	if s.isAwaitingCoalescingDeadline() {
 		return s.getCoalescingDeadline(), true
 	}
@@ -89,6 +92,9 @@ func (s *Stream) StopIdleTimer(isAwaitingInput bool) {
 // no timer, so the client also probes for the input that its application awaits. An expiry declares no loss: the
 // probe retransmits nothing, and the answer says what is missing. An error ends the connection.
 func (s *Stream) CheckTimeout(now time.Duration, isAwaitingInput bool) error {
+	if s.reset != nil {
+		return s.checkResetTimeout(now)
+	}
 	s.StopIdleTimer(isAwaitingInput)
 	if deadline, isRunning := s.GetProbeDeadline(); !isRunning || now < deadline {
 		return nil

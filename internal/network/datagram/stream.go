@@ -58,6 +58,7 @@ type Stream struct {
 	pipeliningEndTime time.Duration
 	roundTrip         roundTripEstimator
 	rateLimit         rateLimit
+	reset             *pendingReset
 }
 
 // NewStream returns one end of connection connectionID. A nil aead disables encryption.
@@ -198,7 +199,7 @@ func (s *Stream) addLoadSignals(h *header) {
 // Every error but ErrDiscarded ends the connection after those bytes; io.EOF is the peer's Close.
 func (s *Stream) HandlePacket(now time.Duration, packet []byte) (input []byte, err error) {
 	if s.codec.isClient && len(packet) == ResetSize && binary.LittleEndian.Uint64(packet) == s.codec.connectionID {
-		return nil, ErrReset
+		return nil, s.HandleReset(now, ErrReset)
 	}
 	h, payload, isValid := s.codec.decodePacket(packet)
 	if !isValid || !s.replayWindow.isNew(h.number) || isBefore(s.sender.highestOffset, h.acknowledged) {
@@ -246,7 +247,7 @@ func (s *Stream) recordPacket(h *header) {
 	}
 	s.sender.peerWindow = int32(h.window)
 	if s.codec.isClient {
-		s.serverFlags = h.flags & (flagLossyPath | flagSaturated)
+		s.serverFlags, s.reset = h.flags&(flagLossyPath|flagSaturated), nil
 	}
 }
 

@@ -129,6 +129,8 @@ func (s *datagramSession) flush() {
 	conn.isWriteBlocked = s.stream.IsWriteBlocked()
 	if err != nil {
 		conn.abort(err)
+	} else if s.stream.HasPendingReset() {
+		s.watchProbeTimer()
 	}
 }
 
@@ -144,7 +146,8 @@ func (s *datagramSession) sendPackets() error {
 		s.conn.loop.sentPacketCount.Add(1)
 		// A packet that a full socket refuses counts as lost.
 		_, errno := sendBytes(int(s.conn.fd), s.stream.BuildPacket(buffer))
-		if errno != 0 && errno != unix.EAGAIN && errno != unix.ENOBUFS {
+		if errno != 0 && errno != unix.EAGAIN && errno != unix.ENOBUFS &&
+			s.stream.HandleReset(s.conn.loop.now, errno) != nil {
 			return errno
 		}
 	}
@@ -168,7 +171,11 @@ func (s *datagramSession) receivePackets() {
 		var errno unix.Errno
 		count, errno = batch.receivePackets(int(conn.fd))
 		if errno != 0 && errno != unix.EAGAIN {
-			conn.abort(errno)
+			if err := s.stream.HandleReset(conn.loop.now, errno); err != nil {
+				conn.abort(err)
+				return
+			}
+			s.scheduleOutput()
 		}
 		for index := 0; index < count && conn.state != stateClosed; index++ {
 			s.handlePacket(batch.getPacket(index), &batch.addresses[index])

@@ -72,6 +72,9 @@ func TestOnlyAnEncryptedConnectionChangesItsPort(t *testing.T) {
 		if err := exchangeFromNewSocket(t, stream, "127.0.0.1", address); !errors.Is(err, expected) {
 			t.Fatalf("a packet from another port returned %v, expected %v", err, expected)
 		}
+		if stream.HasPendingReset() {
+			t.Fatal("an encrypted packet from another port got a reset")
+		}
 	})
 }
 
@@ -81,7 +84,12 @@ func TestPacketFromAnotherHostGetsAReset(t *testing.T) {
 		address := formatAddress("127.0.0.1", port)
 		stream, _ := requestDatagramStream(t, address, configuration)
 		require.NoError(t, exchangeFromNewSocket(t, stream, "127.0.0.1", address))
-		if err := exchangeFromNewSocket(t, stream, "127.0.0.9", address); !errors.Is(err, datagram.ErrReset) {
+		err := exchangeFromNewSocket(t, stream, "127.0.0.9", address)
+		for now := time.Second; err == nil && stream.HasPendingReset(); now += time.Second {
+			require.NoError(t, exchangeFromNewSocket(t, stream, "127.0.0.9", address))
+			err = stream.CheckTimeout(now, true)
+		}
+		if !errors.Is(err, datagram.ErrReset) {
 			t.Fatalf("a packet from another host returned %v, expected ErrReset", err)
 		}
 	})

@@ -70,7 +70,7 @@ func Initialize(cluster *config.Cluster, furtherHosts ...string) error {
 			return err
 		}
 	}
-	return nil
+	return updateServerCertificates(directory)
 }
 
 // writeAuthority creates an authority. Its certificate precedes oldCertificates in the file.

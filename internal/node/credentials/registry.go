@@ -140,7 +140,10 @@ func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 		return fmt.Errorf("validity is %v, expected a positive duration", validity)
 	}
 	if !revokesOld {
-		return issueNodeCertificate(cluster, id, validity)
+		if err := issueNodeCertificate(cluster, id, validity); err != nil {
+			return err
+		}
+		return updateServerCertificates(cluster.CredentialsDirectory)
 	}
 	err := editRegistry(cluster.CredentialsDirectory, func(editor *Editor) error {
 		old, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
@@ -165,7 +168,7 @@ func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 }
 
 // refreshClients copies the authorities and the revoked certificates into the client credentials. It skips
-// those that were moved out of the directory.
+// those that were moved out of the directory. It also updates servers.crt.
 func refreshClients(directory string) error {
 	registry, _, err := loadMergedRegistry(directory)
 	if err != nil {
@@ -191,7 +194,7 @@ func refreshClients(directory string) error {
 			return client.save(path)
 		})
 	}
-	return writers.Wait()
+	return errors.Join(writers.Wait(), updateServerCertificates(directory))
 }
 
 // hashToken needs no salt or stretching, because a token has 128 random bits.

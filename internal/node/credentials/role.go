@@ -9,6 +9,7 @@
 //
 //	authority.crt             public; every node needs it
 //	authority.key             secret; signs node certificates and changes of the registry
+//	servers.crt               public; the node certificates that are not revoked, for HTTP callers
 //	registry.toml             token hashes and revoked certificates; every node needs it
 //	registry.changes          signed changes, which override registry.toml; nodes pass them on
 //	replica-0.pem, ...        secret; certificate and key of one node

@@ -32,6 +32,18 @@ func computeScanWeight(eventBytes []byte) (weight int32) {
 	return weight
 }
 
+// predictHint returns the bits of the large sections that events create.
+func predictHint(eventBytes []byte) (mask uint64) {
+	events := eventview.ViewEvents(eventBytes)
+	for index := range events {
+		event := &events[index]
+		if event.Operation == reservation.OperationCreateSection && event.Value > LargeSectionSeatCount {
+			mask |= 1 << GetSectionBitIndex(event.Show, event.Section)
+		}
+	}
+	return mask
+}
+
 // sectionScan identifies work that the state machine does at most once per second: a count of a section,
 // or a search of it for quantity seats.
 type sectionScan struct {

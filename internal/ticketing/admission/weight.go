@@ -28,6 +28,7 @@ func New() packlog.Admission {
 		ComputeScanWeight: computeScanWeight,
 		IsUrgent:          isUrgent,
 		NewHintWeigher:    func() packlog.HintWeigher { return new(scanWeigher).weighScans },
+		PredictHint:       predictHint,
 	}
 }
 
