@@ -3,6 +3,7 @@ package reservation
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"reflect"
 	"slices"
 )
@@ -26,7 +27,7 @@ func (m *SeatMap) ComputeChanges(earlier *SeatMap) *SeatMap {
 		section := *changed
 		index, exists := earlier.findSection(section.SectionID)
 		if exists && section.Capacity == earlier.Sections[index].Capacity {
-			if runs := section.findChangedRuns(&earlier.Sections[index]); runs != nil {
+			if runs := AppendChangedRuns(nil, section.States, earlier.Sections[index].States); len(runs) > 0 {
 				section.States, section.Changes = nil, runs
 			}
 		}
@@ -35,22 +36,23 @@ func (m *SeatMap) ComputeChanges(earlier *SeatMap) *SeatMap {
 	return &changes
 }
 
-// findChangedRuns returns nil if the runs would be longer than s.States.
-func (s *SectionMap) findChangedRuns(earlier *SectionMap) (runs []SeatRun) {
-	for seat := uint32(0); seat < min(s.Capacity, 4*uint32(len(s.States))); seat++ {
-		if s.States[seat/4] == earlier.States[seat/4] {
-			seat += 3
-			continue
-		}
-		state, last := s.GetState(seat), len(runs)-1
-		switch {
-		case state == earlier.GetState(seat):
-		case last >= 0 && runs[last].State == state && runs[last].SeatIndex+runs[last].SeatCount == seat:
-			runs[last].SeatCount++
-		case len(runs) == len(s.States)/stateBytesPerRun:
-			return nil
-		default:
-			runs = append(runs, SeatRun{SeatIndex: seat, SeatCount: 1, State: state})
+// AppendChangedRuns appends the seats that differ between two values of SectionMap.States. It appends nothing if their
+// sizes differ, or if the JSON form of the runs would be longer than that of states.
+func AppendChangedRuns(runs []SeatRun, states, earlier []byte) []SeatRun {
+	start := len(runs)
+	for index := 0; index < len(states) && len(states) == len(earlier); index++ {
+		for difference := states[index] ^ earlier[index]; difference != 0; {
+			shift := bits.TrailingZeros8(difference) &^ 1
+			difference &^= 3 << shift
+			seat, state, last := uint32(4*index+shift/2), SeatFree+SeatState(states[index]>>shift&3), len(runs)-1
+			switch {
+			case last >= start && runs[last].State == state && runs[last].SeatIndex+runs[last].SeatCount == seat:
+				runs[last].SeatCount++
+			case len(runs)-start == len(states)/stateBytesPerRun:
+				return runs[:start]
+			default:
+				runs = append(runs, SeatRun{SeatIndex: seat, SeatCount: 1, State: state})
+			}
 		}
 	}
 	return runs

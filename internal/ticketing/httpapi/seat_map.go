@@ -3,7 +3,6 @@ package httpapi
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -43,14 +42,19 @@ type seatMapVersion struct {
 	cachedView
 	// history ends with this version's map.
 	history []earlierMap
-	// changeBodies has a function for each offset of history, which computes its body once.
-	changeBodies map[string]func() *cachedBody
+	// changes has those since each map of history.
+	changes []lazyBody
 }
 
-// earlierMap is decoded when a request first needs its changes.
+type lazyBody struct {
+	once sync.Once
+	body *cachedBody
+}
+
+// earlierMap is split when a request first needs its changes.
 type earlierMap struct {
-	offset string
-	decode func() *reservation.SeatMap
+	offset   string
+	getParts func() *encodedSeatMap
 }
 
 func (h *handler) createShowCaches() {
@@ -86,8 +90,8 @@ func (h *handler) getSeatMap(ctx context.Context, request *http.Request, _ crede
 	if err != nil {
 		return nil, err
 	}
-	if getBody, isKnown := version.changeBodies[query.Get("since")]; isKnown && !version.body.matchesRequest(request) {
-		return getBody(), nil
+	if query.Has("since") && !version.body.matchesRequest(request) {
+		return version.getChanges(query.Get("since")), nil
 	}
 	return version.body, nil
 }
@@ -153,28 +157,36 @@ func (h *handler) loadSeatMap(_ context.Context, show uint32, previous *seatMapV
 	}
 	h.prefetchLabels(show)
 	whole := newViewBody(view)
-	version := &seatMapVersion{cachedView: cachedView{whole, readTime}, changeBodies: map[string]func() *cachedBody{}}
+	version := &seatMapVersion{cachedView: cachedView{whole, readTime}}
+	var kept []earlierMap
 	if previous != nil {
 		keptCount := min(len(previous.history), maxEarlierMapCount, maxEarlierMapSize/view.PlainSize)
-		version.history = slices.Clone(previous.history[len(previous.history)-keptCount:])
+		kept = previous.history[len(previous.history)-keptCount:]
 	}
-	current := earlierMap{view.Offset, sync.OnceValue(func() *reservation.SeatMap {
-		plain := whole.getPlain().data
-		sectionCount := bytes.Count(plain, []byte(`"section_id":`))
-		seatMap := &reservation.SeatMap{Sections: make([]reservation.SectionMap, 0, sectionCount)}
-		_ = json.Unmarshal(plain, seatMap) // A replica has encoded it.
-		return seatMap
-	})}
-	version.history = append(version.history, current)
-	for _, earlier := range version.history {
-		version.changeBodies[earlier.offset] = sync.OnceValue(func() *cachedBody {
-			changes := encodeBody(current.decode().ComputeChanges(earlier.decode()))
-			if 2*len(changes) > whole.plainSize && len(changes) > showEntrySize/maxEarlierMapCount {
-				return whole
-			}
-			return newPlainBody(changes, whole.entityTag)
-		})
+	getParts := sync.OnceValue(func() *encodedSeatMap { return splitSeatMap(whole.getPlain().data) })
+	version.history = slices.Concat(kept, []earlierMap{{view.Offset, getParts}})
+	version.changes = make([]lazyBody, len(version.history))
+	// An earlier map takes the size of whole, and its parts and its changes each about the plain size.
+	return version, (whole.size + 2*whole.plainSize + cachedBodyOverhead) * (1 + len(version.history)), nil
+}
+
+var changeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// getChanges returns the whole map if the history lacks the offset since, or if the changes save little.
+func (v *seatMapVersion) getChanges(since string) *cachedBody {
+	index := slices.IndexFunc(v.history, func(earlier earlierMap) bool { return earlier.offset == since })
+	if index < 0 {
+		return v.body
 	}
-	// An earlier map takes about the size of whole, and its changes at most the plain size.
-	return version, (whole.size + whole.plainSize + cachedBodyOverhead) * (1 + len(version.history)), nil
+	changes := &v.changes[index]
+	changes.once.Do(func() {
+		buffer, maxSize := changeBuffers.Get().(*[]byte), max(v.body.plainSize/2, showEntrySize/maxEarlierMapCount)
+		defer changeBuffers.Put(buffer)
+		current := v.history[len(v.history)-1].getParts()
+		*buffer = current.appendChanges((*buffer)[:0], v.history[index].getParts(), since, maxSize)
+		if changes.body = v.body; len(*buffer) <= maxSize {
+			changes.body = newPlainBody(bytes.Clone(*buffer), v.body.entityTag)
+		}
+	})
+	return changes.body
 }

@@ -37,8 +37,8 @@ func TestChargedSizeOfASeatMapCoversItsMemory(t *testing.T) {
 				versions[show], size, err = h.loadSeatMap(t.Context(), uint32(show), versions[show])
 				require.NoError(t, err)
 			}
-			for _, getBody := range versions[show].changeBodies {
-				getBody()
+			for _, earlier := range versions[show].history {
+				versions[show].getChanges(earlier.offset)
 			}
 			chargedSize += size + showEntrySize
 		}
