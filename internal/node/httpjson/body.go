@@ -62,7 +62,7 @@ func DecodeJSON(input io.Reader, value any, checks ...ObjectCheck) error {
 		return ConvertDecodeError(err)
 	}
 	body := bytes.TrimRight(d.body.Bytes(), whiteSpace)
-	if setter, isSetter := value.(FieldSetter); isSetter && decodeFlatObject(body, setter) {
+	if decodeUsualForm(body, value) {
 		d.body.Reset()
 		bodyDecoders.Put(d)
 		return nil

@@ -1,12 +1,25 @@
 package httpjson
 
-import "encoding"
+import (
+	"bytes"
+	"encoding"
+
+	"github.com/palomar-seats/packlog"
+)
 
 // FieldSetter is a frequent request body, whose usual form needs no reflection. encoding/json decodes every other
 // form, and reports every error.
 type FieldSetter interface {
 	// SetField reports whether it has stored value as encoding/json would. It refuses a field that is set already.
 	SetField(name []byte, value Scalar) bool
+}
+
+// ObjectList is a frequent request body whose only field is an array of FieldSetter objects.
+type ObjectList interface {
+	// CreateObjects reports whether that field has name, and if so gives it count empty objects.
+	CreateObjects(name []byte, count int) bool
+	GetObject(index int) FieldSetter
+	RemoveObjects()
 }
 
 // Scalar is a JSON string of 1 or more printable ASCII characters without escapes, or an integer of up to 9 digits.
@@ -45,12 +58,52 @@ func SetText[T any, P interface {
 	return (*field).UnmarshalText(value.text) == nil
 }
 
+// SetName implements a case of FieldSetter.SetField, for an enumeration whose zero value means an absent field.
+func SetName[T comparable, P interface {
+	*T
+	encoding.TextUnmarshaler
+}](field P, value Scalar) bool {
+	var absent T
+	return *field == absent && value.text != nil && field.UnmarshalText(value.text) == nil && *field != absent
+}
+
 // scanner is the unread part of a body.
 type scanner []byte
 
-// decodeFlatObject reports whether body is one object of Scalar values, all of which target has accepted. Otherwise it
-// may have set some of the fields that body names.
-func decodeFlatObject(body scanner, target FieldSetter) bool {
+// decodeUsualForm reports whether target has accepted all of body. Otherwise a FieldSetter may have some of its fields.
+func decodeUsualForm(body scanner, target any) bool {
+	switch target := target.(type) {
+	case FieldSetter:
+		return decodeFlatObject(&body, target) && len(body) == 0
+	case ObjectList:
+		if decodeObjectList(&body, target) && len(body) == 0 {
+			return true
+		}
+		target.RemoveObjects()
+	}
+	return false
+}
+
+func decodeObjectList(body *scanner, target ObjectList) bool {
+	if !body.skipToken('{') {
+		return false
+	}
+	name, hasName := body.readScalar()
+	count := bytes.Count(*body, []byte("{"))
+	if !hasName || count == 0 || count > packlog.MaxEventCount || !body.skipToken(':') ||
+		!target.CreateObjects(name.text, count) {
+		return false
+	}
+	for index, separator := 0, byte('['); index < count; index, separator = index+1, ',' {
+		if !body.skipToken(separator) || !decodeFlatObject(body, target.GetObject(index)) {
+			return false
+		}
+	}
+	return body.skipToken(']') && body.skipToken('}')
+}
+
+// decodeFlatObject reports whether body starts with an object of Scalar values, all of which target has accepted.
+func decodeFlatObject(body *scanner, target FieldSetter) bool {
 	for separator := byte('{'); body.skipToken(separator); separator = ',' {
 		name, hasName := body.readScalar()
 		if !hasName || name.text == nil || !body.skipToken(':') {
@@ -60,7 +113,7 @@ func decodeFlatObject(body scanner, target FieldSetter) bool {
 			return false
 		}
 		if body.skipToken('}') {
-			return len(body) == 0
+			return true
 		}
 	}
 	return false

@@ -43,12 +43,12 @@ func getSender(ctx context.Context) (sender gateway.Sender) {
 
 func awaitReply(ctx context.Context, backend Backend, batch multibatch.Batch) (multibatch.Reply, error) {
 	connection := getConnection(ctx)
-	waiter := takeReplyWaiter(connection)
+	waiter := replyWaiters.Get().(*replyWaiter)
 	backend.Submit(getSender(ctx), batch, waiter.complete)
 	var stopping, aborted <-chan struct{}
 	var timedOut <-chan time.Time
 	if connection != nil {
-		if result, hasArrived := waiter.awaitUsualReply(connection); hasArrived {
+		if result := waiter.awaitUsualReply(connection.watchdog); !result.isOverdue {
 			return result.reply, result.err
 		}
 		stopping, aborted = connection.listenerCtx.Done(), connection.aborted

@@ -38,6 +38,7 @@ type budgetListener struct {
 	connections  sync.Map      // Its keys are the admitted, open *budgetConnection values.
 	closeSocket  func() error  // It closes Listener once, and does not end ctx.
 	isDraining   atomic.Bool
+	watchdog     replyWatchdog
 
 	anonymousAdmitted, anonymousRefused anonymousConnections
 }
@@ -74,7 +75,7 @@ func (l *budgetListener) Accept() (net.Conn, error) {
 		return connection, nil
 	}
 	connection.listenerCtx, connection.aborted, connection.pauses = l.ctx, l.aborted, l.pauses
-	connection.isDraining = &l.isDraining
+	connection.isDraining, connection.watchdog = &l.isDraining, &l.watchdog
 	connection.release = sync.OnceFunc(func() {
 		l.connections.Delete(connection)
 		l.budget.Release()
@@ -112,19 +113,18 @@ func (l *budgetListener) Close() error {
 
 type budgetConnection struct {
 	net.Conn
-	transport        io.ReadWriter // It reads and writes Conn.
-	flow             gateway.Flow
-	listenerCtx      context.Context
-	isRefused        bool
-	release          func()
-	pauses           *pauseDetector
-	openTime         time.Duration          // Of getBootTime.
-	bearer           atomic.Pointer[bearer] // Of the last request of the connection.
-	aborted          <-chan struct{}
-	isDraining       *atomic.Bool
-	deferredDeadline atomic.Int64 // See deferReadDeadline.
-	phase            atomic.Int32
-	unusedWaiter     atomic.Pointer[replyWaiter]
+	transport   io.ReadWriter // It reads and writes Conn.
+	flow        gateway.Flow
+	listenerCtx context.Context
+	isRefused   bool
+	release     func()
+	pauses      *pauseDetector
+	openTime    time.Duration          // Of getBootTime.
+	bearer      atomic.Pointer[bearer] // Of the last request of the connection.
+	aborted     <-chan struct{}
+	isDraining  *atomic.Bool
+	phase       atomic.Int32
+	watchdog    *replyWatchdog
 	// inputTime is a getBootTime at or after which the last input has arrived.
 	inputTime atomic.Int64
 	// handlerStartTime is the getBootTime at which the handler of the last request started.
@@ -133,7 +133,8 @@ type budgetConnection struct {
 	evictionTime time.Duration
 	endAnonymity func()
 
-	isClosed atomic.Bool
+	readDeadline, writeDeadline deferredDeadline
+	isClosed                    atomic.Bool
 }
 
 // Close implements net.Conn.

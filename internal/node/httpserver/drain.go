@@ -117,7 +117,7 @@ func (c *budgetConnection) serveRequest(handler http.Handler, writer http.Respon
 
 // Write implements net.Conn. The first output answers a read, which may be an endless stream.
 func (c *budgetConnection) Write(data []byte) (int, error) {
-	size, err := c.transport.Write(data)
+	size, err := c.writeUntilDeadline(data)
 	c.phase.CompareAndSwap(phaseUnansweredRead, phaseAnswered)
 	return size, err
 }

@@ -81,7 +81,7 @@ func (c *httpConnection) serveRequests() {
 
 // awaitRequest reports whether the first byte of a request has arrived.
 func (c *httpConnection) awaitRequest(timeout time.Duration) bool {
-	_ = c.socket.SetReadDeadline(time.Now().Add(timeout)) // It fails only after Close, as the read does.
+	c.socket.readDeadline.deferDeadline(time.Now().Add(timeout))
 	c.input.N = maxHeaderSize + readBufferSize
 	c.state.Store(stateIdle)
 	if !c.completeHandshake() {
@@ -131,13 +131,13 @@ func (c *httpConnection) completeHandshake() bool {
 // readRequest returns an *httpjson.Error if the caller awaits a response.
 func (c *httpConnection) readRequest() (*http.Request, error) {
 	startTime := time.Now()
-	c.socket.deferReadDeadline(startTime.Add(readHeaderTimeout))
+	c.socket.readDeadline.deferDeadline(startTime.Add(readHeaderTimeout))
 	request, err := http.ReadRequest(c.reader)
 	if err != nil {
 		return nil, c.convertReadError(err)
 	}
 	c.input.N = math.MaxInt64
-	c.socket.deferReadDeadline(startTime.Add(TransferTimeout))
+	c.socket.readDeadline.deferDeadline(startTime.Add(TransferTimeout))
 	request.RemoteAddr, request.TLS = c.remoteAddress, c.tlsState
 	return request, validateRequest(request)
 }
@@ -177,7 +177,7 @@ func validateRequest(request *http.Request) error {
 
 // answerRequest reports whether the connection can carry another request.
 func (c *httpConnection) answerRequest(request *http.Request, handler http.Handler) bool {
-	_ = c.socket.SetWriteDeadline(time.Now().Add(2*TransferTimeout + DefaultRequestTimeout))
+	c.socket.writeDeadline.deferDeadline(time.Now().Add(2*TransferTimeout + DefaultRequestTimeout))
 	writer := newResponseWriter(c, request)
 	defer writer.ctx.endRequest()
 	defer func() {

@@ -41,10 +41,9 @@ type Node struct {
 
 // Authenticate implements packlog.Node.
 func (n *Node) Authenticate(request *http.Request) (packlog.Caller, error) {
-	principal, err := n.Credentials.Authenticate([]byte(GetBearerToken(request)))
+	principal, err := Authenticate(request, n.Credentials)
 	if err != nil {
-		return packlog.Caller{}, httpjson.NewError(http.StatusUnauthorized, "unauthenticated",
-			"the bearer token in the Authorization header is missing, unknown, expired or revoked")
+		return packlog.Caller{}, err
 	}
 	role := principal.Role
 	return packlog.Caller{

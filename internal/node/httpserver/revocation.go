@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"context"
+	"crypto/subtle"
 	"net"
 	"net/http"
 	"time"
@@ -15,6 +16,7 @@ const revocationCheckInterval = 200 * time.Millisecond
 
 // bearer is the owner of the valid token that a request has presented.
 type bearer struct {
+	token       []byte
 	principal   credentials.Principal
 	credentials *credentials.Node
 	// lease counts the connection.
@@ -25,11 +27,31 @@ type bearerKey struct{}
 
 func (b *bearer) isRevoked() bool { return b != nil && !b.credentials.IsValid(b.principal) }
 
+// ownsToken reports whether node.Authenticate would return b.principal, without the hash that it computes.
+func (b *bearer) ownsToken(node *credentials.Node, token string) bool {
+	return b != nil && b.credentials == node && subtle.ConstantTimeCompare(b.token, []byte(token)) == 1 &&
+		!b.isRevoked()
+}
+
+// Authenticate returns the owner of the bearer token of request, or an error with status 401.
+func Authenticate(request *http.Request, node *credentials.Node) (credentials.Principal, error) {
+	token := GetBearerToken(request)
+	if current, _ := request.Context().Value(bearerKey{}).(*bearer); current.ownsToken(node, token) {
+		return current.principal, nil
+	}
+	principal, err := node.Authenticate([]byte(token))
+	if err != nil {
+		return principal, httpjson.NewError(http.StatusUnauthorized, "unauthenticated",
+			"the bearer token in the Authorization header is missing, unknown, expired or revoked")
+	}
+	return principal, nil
+}
+
 // recordBearers stores the bearer of each request in its context and in its connection. It refuses only a connection
 // beyond the limit of its credential.
 func recordBearers(handler http.Handler, node *credentials.Node) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		current, err := getConnection(request.Context()).bindBearer(node, []byte(GetBearerToken(request)))
+		current, err := getConnection(request.Context()).bindBearer(node, GetBearerToken(request))
 		if err != nil {
 			writer.Header()["Connection"] = httpjson.CloseConnection
 			httpjson.WriteResponse(writer, nil, err)
@@ -41,16 +63,16 @@ func recordBearers(handler http.Handler, node *credentials.Node) http.Handler {
 }
 
 // bindBearer counts the connection for the owner of token. It returns nil without an error for an invalid token.
-func (c *budgetConnection) bindBearer(node *credentials.Node, token []byte) (*bearer, error) {
-	principal, err := node.Authenticate(token)
-	if current := c.bearer.Load(); err == nil && current != nil && current.principal == principal {
+func (c *budgetConnection) bindBearer(node *credentials.Node, token string) (*bearer, error) {
+	if current := c.bearer.Load(); current.ownsToken(node, token) {
 		return current, current.lease.ReleaseIfOverLimit()
 	}
 	c.unbindBearer()
+	principal, err := node.Authenticate([]byte(token))
 	if err != nil {
 		return nil, nil
 	}
-	current := &bearer{principal: principal, credentials: node}
+	current := &bearer{token: []byte(token), principal: principal, credentials: node}
 	if current.lease, err = principal.AcquireLease(credentials.ResourceConnections); err != nil {
 		return nil, err
 	}

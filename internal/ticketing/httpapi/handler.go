@@ -134,10 +134,9 @@ func (r route) serveRequest(ctx context.Context, request *http.Request, principa
 }
 
 func (h *handler) authenticateCaller(request *http.Request) (credentials.Principal, error) {
-	principal, err := h.options.Credentials.Authenticate([]byte(httpserver.GetBearerToken(request)))
+	principal, err := httpserver.Authenticate(request, h.options.Credentials)
 	if err != nil {
-		return principal, httpjson.NewError(http.StatusUnauthorized, "unauthenticated",
-			"the bearer token in the Authorization header is missing, unknown, expired or revoked")
+		return principal, err
 	}
 	if !principal.Role.CanLookUp() {
 		return principal, httpjson.NewError(http.StatusForbidden, "forbidden",

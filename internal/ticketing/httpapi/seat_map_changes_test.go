@@ -12,7 +12,7 @@ import (
 
 // drawNextSeatMap changes, adds and removes sections of earlier. The labels imitate the fields of a map.
 func drawNextSeatMap(random *rand.Rand, earlier *reservation.SeatMap) *reservation.SeatMap {
-	labels := []string{"", "A", `,{"section_id":7`, `,"states":"AAAA"}`, `","capacity":1`, `,"sections":`, `]}<é>\`, "{"}
+	labels := []string{"", `,{"section_id":7`, `,"states":"AAAA"}`, `","capacity":1`, `,"sections":`, `]}<é>\`, "{"}
 	name := reservation.ClassName{',', '"'}
 	next := &reservation.SeatMap{Show: 1, SaleState: reservation.SaleOpen, Offset: earlier.Offset + "1"}
 	if random.IntN(2) == 0 {

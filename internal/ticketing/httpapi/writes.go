@@ -18,10 +18,6 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-type requestBody struct {
-	Events []jsonapi.Event `json:"events"`
-}
-
 type apiResults struct {
 	Results []jsonapi.Result `json:"results"`
 }
@@ -42,7 +38,7 @@ func (r apiResults) AppendJSON(output []byte) []byte {
 func (h *handler) postRequest(
 	ctx context.Context, request *http.Request, principal credentials.Principal,
 ) (any, error) {
-	var body requestBody
+	var body jsonapi.Request
 	if err := httpjson.DecodeBody(request, &body, jsonapi.CheckFieldValues); err != nil {
 		return nil, err
 	}

@@ -2,9 +2,28 @@ package jsonapi
 
 import "github.com/palomar-seats/packlog/internal/node/httpjson"
 
+// Request is a body with several events.
+type Request struct {
+	Events []Event `json:"events"`
+}
+
+// CreateObjects implements httpjson.ObjectList.
+func (r *Request) CreateObjects(name []byte, count int) bool {
+	r.Events = make([]Event, count)
+	return string(name) == "events"
+}
+
+// GetObject implements httpjson.ObjectList.
+func (r *Request) GetObject(index int) httpjson.FieldSetter { return &r.Events[index] }
+
+// RemoveObjects implements httpjson.ObjectList.
+func (r *Request) RemoveObjects() { r.Events = nil }
+
 // SetField implements httpjson.FieldSetter for the fields that are frequent in a sale.
 func (e *Event) SetField(name []byte, value httpjson.Scalar) bool {
 	switch string(name) {
+	case "operation":
+		return httpjson.SetName(&e.Operation, value)
 	case "show":
 		return httpjson.SetNumber(&e.Show, value)
 	case "section":
