@@ -30,6 +30,22 @@ client uses only HttpCore: it must know whether a request was sent, and needs ne
 
 `BenchmarkCalls` in `test/clients`, three runs of 10 s on the shared machine: Java 20,734 to 31,566 calls/s, asyncio 3,917 to 5,036, and blocking Python 1,346 to 1,912.
 
+Six runs on a virtual machine of 32 cores that ran nothing else, but whose host was busy:
+
+| Wait of the virtual CPUs for the host, per run of 35 s | Java | asyncio | Blocking Python |
+| --- | --- | --- | --- |
+| 10 s | 65,011 | 4,905 | 1,790 |
+| 18 s | 63,132 | 4,508 | 1,587 |
+| 40 s | 47,338 | 3,882 | 1,359 |
+| 80 s | 36,687 | 3,178 | 1,105 |
+| 151 s | 14,461 | 4,167 | 1,798 |
+| 169 s | 17,672 | 3,479 | 827 |
+
+Java misses its target in the two runs with the longest wait. Python meets it only with asyncio.
+
+**A crash.** In 1 of 17 sell-outs a Python process died at its first calls, with a segmentation fault in msgspec 0.20. Eight threads that decode one type for the
+first time at once reproduced it in 4 of 15 runs. The package now builds every decoder at its import.
+
 ## Threads in Python
 
 The blocking client's own work is 124 to 183 µs per call. The rest is the transfer of the interpreter lock between cores, at each of a call's system calls.

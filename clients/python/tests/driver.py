@@ -16,11 +16,13 @@ from packlog.events import Event
 from packlog.models import Change, Operation, Page, SeatMap, Status
 
 T = TypeVar("T")
-EVENT_TYPES = {event_type.__struct_config__.tag: event_type for event_type in Event.__subclasses__()}
+EVENT_DECODERS = {
+    event_type.__struct_config__.tag: msgspec.json.Decoder(event_type) for event_type in Event.__subclasses__()
+}
 
 
 def parse_event(fields: dict[str, Any]) -> Event:
-    return msgspec.convert(fields, EVENT_TYPES[fields["operation"]])
+    return EVENT_DECODERS[fields["operation"]].decode(msgspec.json.encode(fields))
 
 
 class Driver:

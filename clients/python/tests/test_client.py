@@ -4,6 +4,8 @@ import asyncio
 import os
 import pickle
 import socket
+import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -96,6 +98,31 @@ def test_forked_process_opens_its_own_connection(silent_address: str) -> None:
         os._exit(pool.acquire_connection(attempt) is connection)
     assert os.waitpid(process_id, 0)[1] == 0
     assert pool.acquire_connection(attempt) is connection
+
+
+_CONCURRENT_DECODING_SCRIPT = """
+import os, sys, threading
+from packlog._requests import build_read
+from packlog.models import Page
+
+def decode_page():
+    barrier.wait()
+    pages.append(build_read(Page).decode(b'{"reservations":[]}'))
+
+sys.setswitchinterval(1e-6)
+for _ in range(50):
+    if os.fork() == 0:
+        barrier, pages = threading.Barrier(8), []
+        threads = [threading.Thread(target=decode_page) for _ in range(8)]
+        for thread in threads: thread.start()
+        for thread in threads: thread.join()
+        os._exit(8 - len(pages))
+    assert os.wait()[1] == 0
+"""
+
+
+def test_threads_decode_their_first_responses_concurrently() -> None:
+    assert subprocess.run([sys.executable, "-c", _CONCURRENT_DECODING_SCRIPT]).returncode == 0
 
 
 def test_queued_call_is_not_applied_and_running_call_is_unknown_after_close() -> None:

@@ -18,6 +18,9 @@ class _CredentialFile(msgspec.Struct):
     revoked_ranges: tuple[str, ...] = ()
 
 
+_FILE_DECODER = msgspec.json.Decoder(_CredentialFile)
+
+
 @dataclass(frozen=True)
 class Credential:
     token: str = field(repr=False)
@@ -26,7 +29,7 @@ class Credential:
 
 def load_credential(path: str | os.PathLike[str]) -> Credential:
     try:
-        content = msgspec.json.decode(Path(path).read_text(encoding="utf-8-sig"), type=_CredentialFile)
+        content = _FILE_DECODER.decode(Path(path).read_text(encoding="utf-8-sig"))
         if not re.fullmatch(r"[!-~]+", content.token):
             raise ValueError("token is not printable ASCII")
         return Credential(content.token, _create_tls_context(content))

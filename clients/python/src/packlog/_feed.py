@@ -50,6 +50,10 @@ class _Notice(msgspec.Struct):
     message: str = ""
 
 
+_CHANGE_DECODER = msgspec.json.Decoder(Change)
+_NOTICE_DECODER = msgspec.json.Decoder(_Notice)
+
+
 def _join_values(separator: str, values: Sequence[object] | None) -> str | None:
     return None if values is None else separator.join(map(str, values))
 
@@ -91,14 +95,14 @@ class Feed:
         next_offset = self._next_offset
         for line in lines:
             if b'"operation":' in line:  # Within a string, the quotation marks would be escaped.
-                change = msgspec.json.decode(line, type=Change)
+                change = _CHANGE_DECODER.decode(line)
                 changes.append(change)
                 self._failure_count = 0
                 if change.offset is not None:
                     prefix, _, index = change.offset.rpartition("-")
                     next_offset = f"{prefix}-{int(index) + 1}"
                 continue
-            notice = msgspec.json.decode(line, type=_Notice)
+            notice = _NOTICE_DECODER.decode(line)
             next_offset = notice.next_offset or next_offset
             self.is_complete = notice.end
             if notice.error is not None:

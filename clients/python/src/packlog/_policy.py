@@ -68,6 +68,9 @@ class _ErrorBody(msgspec.Struct):
     outcome: str
 
 
+_ERROR_DECODER = msgspec.json.Decoder(_ErrorBody)
+
+
 def describe_exception(attempt: Attempt, error: Exception, *, may_apply: bool) -> Failure:
     if isinstance(error, TimeoutError):
         message = f"{attempt.node.address} was silent for {attempt.silence_timeout:.3g} s"
@@ -120,7 +123,7 @@ class Policy:
     def describe_response(self, node: Node, response: Response) -> Failure:
         """Takes a response that has no result."""
         try:
-            body = msgspec.json.decode(response.body, type=_ErrorBody)
+            body = _ERROR_DECODER.decode(response.body)
         except (msgspec.DecodeError, UnicodeDecodeError):
             message = f"{node.address} answered with status {response.status_code} and {response.body[:200]!r}"
             return Failure("unreachable", message, may_apply=True)

@@ -4,12 +4,12 @@ import re
 import secrets
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import partial
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
 
+from . import models
 from ._errors import RejectionError
 from .events import Event
 from .models import Page, Result, Results, SeatDetail, Status
@@ -20,6 +20,13 @@ _LIST_SILENCE_TIMEOUT = 4.0  # A replica may copy the snapshot of a list for 3 s
 _KEY_PATTERN = re.compile(r"[!-~]{1,255}")
 # linked_event_failed only accompanies the status that decides a chain.
 _NON_REJECTIONS = frozenset({Status.OK, Status.REPEATED, Status.ALREADY_APPLIED, Status.LINKED_EVENT_FAILED})
+# All decoders of the package are built at its import, because msgspec 0.20 crashes the interpreter if several threads
+# decode a type for the first time at once.
+_DECODERS: dict[type, msgspec.json.Decoder[Any]] = {
+    model: msgspec.json.Decoder(model)
+    for model in vars(models).values()
+    if isinstance(model, type) and issubclass(model, msgspec.Struct)
+}
 
 
 @dataclass(slots=True)
@@ -39,11 +46,11 @@ def _check_result(result: Result, event_index: int) -> Result:
 
 
 def _decode_result(body: bytes) -> Result:
-    return _check_result(msgspec.json.decode(body, type=Result), 0)
+    return _check_result(_DECODERS[Result].decode(body), 0)
 
 
 def _decode_results(body: bytes) -> list[Result]:
-    results = msgspec.json.decode(body, type=Results).results
+    results = _DECODERS[Results].decode(body).results
     return [_check_result(result, index) for index, result in enumerate(results)]
 
 
@@ -77,7 +84,7 @@ def format_path(*segments: object, **parameters: object) -> str:
 
 
 def build_read(response_type: type[T], *segments: object, **parameters: object) -> Request[T]:
-    return Request(format_path(*segments, **parameters), partial(msgspec.json.decode, type=response_type))
+    return Request(format_path(*segments, **parameters), _DECODERS[response_type].decode)
 
 
 def build_seat_read(show: int, section: str | int, seat: str | int, row: str | None) -> Request[SeatDetail]:
