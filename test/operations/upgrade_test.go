@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -244,16 +245,32 @@ func (d *deployment) verifyReleaseFiles() {
 		d.cluster.GetDataDirectory(0), d.cluster.GetDataDirectory(1), d.cluster.GetDataDirectory(2))
 }
 
+// requireReleaseCheckpoint compares the checkpoint that replica 2 computes with the one that the others load from the
+// release. The start of the new rules soon replaces it in the status, but not among the recent checkpoints.
+func (d *deployment) requireReleaseCheckpoint(expected opAndHash) {
+	d.t.Helper()
+	d.waitForReplicaStatuses(func(status *replica.Status) bool {
+		return opAndHash{status.CheckpointOp, status.StateHash} == expected || status.CheckpointOp > expected.Op
+	})
+	adminClient := admin.NewClient(d.cluster, nil)
+	defer adminClient.Close()
+	var checkpoints [3]struct{ Hashes map[string]uint64 }
+	for index := range checkpoints {
+		require.NoError(d.t, adminClient.Call(d.t.Context(), config.NewReplicaID(index), http.MethodGet,
+			fmt.Sprint("/v1/array-hashes/", expected.Op), &checkpoints[index]))
+		if hashes := checkpoints[index].Hashes; len(hashes) == 0 || !maps.Equal(hashes, checkpoints[0].Hashes) {
+			d.t.Fatalf("replica %d has the array hashes %v, expected %v", index, hashes, checkpoints[0].Hashes)
+		}
+	}
+}
+
 func TestKilledClusterOfTheFirstReleaseUpgrades(t *testing.T) {
 	t.Parallel()
 	for name, keepsWatermarks := range map[string]bool{"same boot": true, "after a reboot": false} {
 		t.Run(name, func(t *testing.T) {
 			d, record := extractRelease(t)
 			d.startRelease(keepsWatermarks)
-			// Replica 2 computes this hash with the current code. The others load it from the release.
-			d.waitForReplicaStatuses(func(status *replica.Status) bool {
-				return opAndHash{status.CheckpointOp, status.StateHash} == record.Checkpoint
-			})
+			d.requireReleaseCheckpoint(record.Checkpoint)
 			d.waitUntilHealthy()
 			d.requireReleaseLookups(record)
 			d.requireReleaseRetries(record)
