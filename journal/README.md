@@ -66,6 +66,7 @@ reports, measurements and checks.
 [restore](171-archive-and-restore.md),
 [the expected end](2040-expected-end.md),
 [one uploader](2320-one-uploader.md),
+[retention](3100-archive-retention.md),
 [S3](2400-s3-stores.md)
 
 ## Gateways

@@ -50,7 +50,8 @@ type parameters struct {
 	// wrapDisk, if set, returns the file system through which the storage of a replica uses its disk.
 	wrapDisk func(node *replicaNode) vfs.FileSystem
 	// archive, if set, is a store that all replicas share.
-	archive vfs.FileSystem
+	archive          vfs.FileSystem
+	archiveRetention time.Duration
 	// getArchives and openStore, if set, replace it with several archives.
 	getArchives func(node *replicaNode) []vfs.FileSystem
 	openStore   func(node *replicaNode, url string) vfs.FileSystem

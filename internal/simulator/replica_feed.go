@@ -38,10 +38,12 @@ func (n *replicaNode) openFeed(stateExecutor *executor.Executor) (err error) {
 		OpenStore: func(url string) objectstore.Store {
 			return objectstore.NewDirectory(n.parameters.openStore(n, url))
 		},
-		KeepsDataInLog: n.parameters.replica.Protocol.KeepsDataInLog,
-		PageSize:       feedPageSize,
-		NewState:       func() (*replay.State, error) { return n.newState(), nil },
-		GetTime:        func() time.Time { return time.Unix(1, int64(n.now)) },
+		KeepsDataInLog:    n.parameters.replica.Protocol.KeepsDataInLog,
+		ArchiveRetention:  n.parameters.archiveRetention,
+		RequestCheckpoint: func() { n.core.RequestCheckpoint() },
+		PageSize:          feedPageSize,
+		NewState:          func() (*replay.State, error) { return n.newState(), nil },
+		GetTime:           func() time.Time { return time.Unix(1, int64(n.now)) },
 		MeasureAvailableBytes: func() int64 {
 			if n.isInjecting && n.drawChance(memoryShortageProbability) {
 				return 0

@@ -26,10 +26,44 @@ func (o *archiveOperator) checkRestoredFeed() {
 	lastOp := firstOp + o.random.Uint64N(uint64(len(o.oracle.log))+1-firstOp)
 	state, _, err := o.restoreState(o.backups[0], o.listFiles(), lastOp)
 	requireNoError(err, "restore a backup")
-	state.ApplyRestore(o.replicas[0].storage.GetHistoryID())
-	requireNoError(state.RecordRestore(false), "record the restore")
+	var volumes []*vfs.MemoryFileSystem
+	for _, mount := range o.mounts {
+		volumes = append(volumes, mount.volume)
+	}
+	o.checkRepeatedRestores(state, volumes...)
+}
+
+// checkRepeatedRestores begins a history with state, and two further ones from a copy of volumes alone.
+func (o *archiveOperator) checkRepeatedRestores(state *replay.State, volumes ...*vfs.MemoryFileSystem) {
+	copied := vfs.NewMemoryFileSystem(32, 0)
+	for _, volume := range volumes {
+		names, err := volume.List()
+		requireNoError(err, "list an archive")
+		for _, name := range names {
+			requireNoError(storage.ReplaceFile(copied, name, volume.GetContent(name)), "copy an archive file")
+		}
+	}
+	historyID, lastOp := o.replicas[0].storage.GetHistoryID(), state.Head.Op
+	for range 3 {
+		state.ApplyRestore(historyID)
+		requireNoError(state.RecordRestore(false), "record the restore")
+		historyID = wire.NewHistoryID(1, wire.HistoryID{}, state.Head.Checksum)
+		feed := o.openRestoredFeed(state, historyID, copied)
+		expectedHead := state.Head
+		if o.parameters.application.KeepsDataInLog {
+			o.checkEarlierEvents(feed, lastOp)
+		}
+		history := listHistory(copied, historyID)
+		state = o.replayHistory(history, history.FindBases(history.Files[0].FirstOp, catalog.MaxOp), catalog.MaxOp)
+		if state.Head != expectedHead {
+			failf("the store restores op %d, expected op %d", state.Head.Op, expectedHead.Op)
+		}
+	}
+}
+
+func (o *archiveOperator) checkEarlierEvents(feed *changefeed.Feed, lastOp uint64) {
 	node := &replicaNode{process: process{name: "the restored replica"}}
-	node.feed = o.openRestoredFeed(state)
+	node.feed = feed
 	required := o.getCatalog().FindMissingRanges(nil, lastOp)
 	missing := node.feed.GetStatus().MissingRanges
 	if !slices.Equal(catalog.SubtractOpRanges(required, missing), required) {
@@ -41,16 +75,11 @@ func (o *archiveOperator) checkRestoredFeed() {
 	o.actionCounts["restored feed"]++
 }
 
-// openRestoredFeed returns the feed of a replica that has a copy of all archives, and has committed one op after state.
-func (o *archiveOperator) openRestoredFeed(state *replay.State) *changefeed.Feed {
-	disk, archive := o.newFileSystem(), vfs.NewMemoryFileSystem(32, 0)
-	for _, mount := range o.mounts {
-		names, err := mount.List()
-		requireNoError(err, "list an archive")
-		for _, name := range names {
-			requireNoError(storage.ReplaceFile(archive, name, mount.volume.GetContent(name)), "copy an archive file")
-		}
-	}
+// openRestoredFeed returns the feed of a replica that has committed and archived one op after state.
+func (o *archiveOperator) openRestoredFeed(
+	state *replay.State, historyID wire.HistoryID, archive vfs.FileSystem,
+) *changefeed.Feed {
+	disk := o.newFileSystem()
 	restored, err := storage.Open(disk, storage.Identity{ClusterID: clusterID},
 		storage.Options{Secret: 1, SegmentSize: 4096, Archives: storetest.NewStores(archive), KeepsUnarchivedOps: true})
 	requireNoError(err, "open the restored directory")
@@ -58,7 +87,7 @@ func (o *archiveOperator) openRestoredFeed(state *replay.State) *changefeed.Feed
 	header := replay.NewRestoreHeader(state.Head, false)
 	header.View = 1
 	prepare := wire.NewPrepare(header, nil)
-	metadata := storage.Metadata{HistoryID: wire.NewHistoryID(1, wire.HistoryID{}, state.Head.Checksum)}
+	metadata := storage.Metadata{HistoryID: historyID}
 	requireNoError(errors.Join(err, restored.Log.Reset(state.Head), restored.WriteMetadata(metadata),
 		restored.Log.Append([]*wire.Prepare{prepare})), "write the restored directory")
 	restored.Log.SetCatalog(state.Executor.GetSystemState().GetCatalog(), true)
@@ -74,6 +103,8 @@ func (o *archiveOperator) openRestoredFeed(state *replay.State) *changefeed.Feed
 	feed.BeginApply(&prepare.PrepareHeader)
 	requireNoError(state.Apply(prepare), "apply the first op")
 	feed.PublishChanges(&prepare.PrepareHeader, feed.FinishApply(&prepare.PrepareHeader))
+	restored.Log.MarkCommitted(prepare.GetPosition())
+	restored.Log.FlushArchive()
 	feed.MaintainArchive()
 	return feed
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
@@ -73,7 +74,7 @@ type storeOperator struct {
 	lastUpload   catalog.Upload
 }
 
-func runSharedStores(seed uint64, actionCounts map[string]int) error {
+func runSharedStores(seed uint64, hasRetention bool, actionCounts map[string]int) error {
 	random := rand.New(rand.NewPCG(seed, 2))
 	p := drawParameters(random, drawOneOf(random, drawTicketingWorkload, drawEventLogWorkload))
 	o := &storeOperator{actionCounts: actionCounts}
@@ -84,6 +85,9 @@ func runSharedStores(seed uint64, actionCounts map[string]int) error {
 			volumes = append(volumes, mount)
 		}
 		return volumes
+	}
+	if hasRetention {
+		p.archiveRetention = p.injectionDuration / drawOneOf[time.Duration](random, 2, 4, 16)
 	}
 	o.simulation = newSimulation(p, random, nil)
 	defer o.releaseResources()
@@ -127,7 +131,11 @@ func (o *storeOperator) runStorePhases() {
 	for _, volume := range o.volumes {
 		o.waitUntilArchived(volume)
 		volume.LosePower()
-		o.checkArchiveContent(volume)
+		if o.parameters.archiveRetention > 0 {
+			o.checkPrunedStore(volume)
+		} else {
+			o.checkArchiveContent(volume)
+		}
 	}
 }
 
@@ -170,7 +178,7 @@ func TestSharedStoreSeeds(t *testing.T) {
 	t.Parallel()
 	actionCounts := map[string]int{}
 	for index := range cmp.Or(*seedCount, 16) {
-		if err := runSharedStores(*firstSeed+index, actionCounts); err != nil {
+		if err := runSharedStores(*firstSeed+index, false, actionCounts); err != nil {
 			t.Errorf("seed %d: %v", *firstSeed+index, err)
 		}
 	}

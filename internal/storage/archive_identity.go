@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/storeurl"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -66,6 +67,9 @@ type ArchiveStore struct {
 	ID catalog.StoreID
 	// IsUploader is false while another replica uploads to the store.
 	IsUploader bool
+	// ArchivedOp is the last op of the store. IsFull says that the last upload has lacked space.
+	ArchivedOp uint64
+	IsFull     bool
 }
 
 // GetArchiveStores returns an element for each of Options.Archives. It does not block.
@@ -73,7 +77,10 @@ func (l *Log) GetArchiveStores() (stores []ArchiveStore) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, u := range l.archiver.uploaders {
-		stores = append(stores, ArchiveStore{l.GetLocation(u.store.String()), u.storeID, u.isActive})
+		stores = append(stores, ArchiveStore{
+			l.GetLocation(u.store.String()), u.storeID, u.isActive, u.archivedOp,
+			errors.Is(u.lastError, vfs.ErrNoSpace),
+		})
 	}
 	return stores
 }

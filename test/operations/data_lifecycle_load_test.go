@@ -32,6 +32,8 @@ type lifecycleWorkload interface {
 	requireAcknowledgedData(d *deployment)
 	// recordPrune exempts the events of the current history up to lastOp from later checks.
 	recordPrune(lastOp uint64)
+	// recordExpiry is recordPrune for all histories.
+	recordExpiry(lastOp uint64)
 }
 
 // recordingLoad runs clients and keeps one Record per acknowledged request. Only stopClients may fail a request.
@@ -110,6 +112,8 @@ func (*saleWorkload) initializeState(d *deployment) {
 
 func (*saleWorkload) recordPrune(uint64) {}
 
+func (*saleWorkload) recordExpiry(uint64) {}
+
 func (w *saleWorkload) startClients(d *deployment) {
 	d.runCommand(0, "sale", "open", "--show", strconv.Itoa(loadShow))
 	w.runClients(d.t, func(section uint32) func(context.Context) (reservation.Seats, error) {
@@ -171,6 +175,12 @@ func (w *eventWorkload) initializeState(*deployment) { w.prunedOps = map[[4]byte
 func (w *eventWorkload) recordPrune(lastOp uint64) {
 	records := w.getRecords()
 	w.prunedOps[records[len(records)-1].Offset.Cluster] = lastOp
+}
+
+func (w *eventWorkload) recordExpiry(lastOp uint64) {
+	for _, record := range w.getRecords() {
+		w.prunedOps[record.Offset.Cluster] = lastOp
+	}
 }
 
 func (w *eventWorkload) startClients(d *deployment) {

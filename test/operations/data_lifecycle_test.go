@@ -245,7 +245,10 @@ func (l *lifecycle) waitForArchivedBase(id config.NodeID) {
 // restoreNextCluster follows docs/guide/backup.md. It adds each of allowedFlags only when an error names it.
 func (l *lifecycle) restoreNextCluster(allowedFlags ...string) {
 	l.deployment = initializeCluster(l.t, 3, 0, l.settings...)
-	arguments := []string{"restore", expectAnyOpFlag, l.backupPath, "--config", config.FileName}
+	arguments := []string{"restore", expectAnyOpFlag, "--config", config.FileName}
+	if l.backupPath != "" {
+		arguments = append(arguments, l.backupPath)
+	}
 	for _, id := range l.cluster.GetNodeIDs() {
 		for {
 			output, exitCode := runPacklog(l.t, l.machines[id].directory,

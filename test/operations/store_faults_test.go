@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/s3test"
@@ -38,6 +41,7 @@ var storeFaults = []storeFault{
 	{"fail the store", (*lifecycle).interruptArchives},
 	{"swap the volume", (*lifecycle).swapVolume},
 	{"prune", (*lifecycle).pruneArchive},
+	{"prune by age", (*lifecycle).pruneByAge},
 }
 
 // The flag -lifecycle-seed selects the order of the faults.
@@ -105,11 +109,63 @@ func runStoreFaults(t *testing.T, usesS3 bool, random *rand.Rand, workload lifec
 		workload.requireAcknowledgedData(l.deployment)
 		l.compareStateHashes()
 	}
+	l.backupPath = ""
+	l.restoreAfterPowerLoss()
+	workload.requireAcknowledgedData(l.deployment)
 	for _, name := range foreignNames {
 		content, err := objectstore.Open(l.archiveDirectory).ReadObject(name, 0, objectstore.WholeObject)
 		require.NoError(t, err)
 		requireText(t, string(content), name)
 	}
+}
+
+// pruneByAge kills id and fails the store while the cluster prunes. It then ends the retention, so that the first op is
+// constant during the checks.
+func (l *lifecycle) pruneByAge(id config.NodeID) {
+	const setting = "archive_retention = '2s'\n"
+	l.workload.requireAcknowledgedData(l.deployment)
+	l.restartWithClusterFile(func(content string) string { return setting + content })
+	l.waitForExpiry()
+	l.interruptArchives(id)
+	l.waitUntilHealthy()
+	l.waitForExpiry()
+	l.restartWithClusterFile(func(content string) string { return strings.TrimPrefix(content, setting) })
+	output := l.runCommand(0, "archive", "status")
+	firstOp, err := strconv.ParseUint(requireSubmatch(l.t, output, `First op: (\d+)`), 10, 64)
+	require.NoError(l.t, err)
+	l.workload.recordExpiry(firstOp - 1)
+	l.workload.requireAcknowledgedData(l.deployment)
+	l.takeBackup(id)
+}
+
+func (l *lifecycle) restartWithClusterFile(edit func(content string) string) {
+	for _, id := range l.getReplicaIDs() {
+		path := filepath.Join(l.machines[id].directory, config.FileName)
+		content, err := os.ReadFile(path)
+		require.NoError(l.t, err)
+		require.NoError(l.t, os.WriteFile(path, []byte(edit(string(content))), 0o600))
+		l.terminateNode(id)
+		l.startAndWaitUntilVerified(id)
+	}
+	l.waitUntilHealthy()
+}
+
+// waitForExpiry waits until the shared store has no file, of any history, whose ops were all committed before the call.
+func (l *lifecycle) waitForExpiry() {
+	var commitOp uint64
+	l.waitForReplicaStatuses(func(status *replica.Status) bool {
+		commitOp = max(commitOp, status.CommitOp)
+		return true
+	})
+	waitUntil(l.t, func() error {
+		files, err := storage.ListArchive(objectstore.Open(l.archiveDirectory))
+		for _, file := range files {
+			if file.LastOp <= commitOp {
+				return fmt.Errorf("the store has %s, expected only files with ops after %d", file.GetName(), commitOp)
+			}
+		}
+		return err
+	})
 }
 
 // mountVolume atomically points the path of the shared store to target.

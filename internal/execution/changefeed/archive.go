@@ -88,6 +88,7 @@ type feedArchive struct {
 	corruptBases corruptRangeSet
 	// openStores holds the results of Options.OpenStore by URL. listSlot guards it.
 	openStores map[string]objectstore.Store
+	retention  archiveRetention
 }
 
 // getListing returns the latest listing, which is empty before the first. It does not block.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
@@ -56,12 +57,12 @@ func (a *feedArchive) archiveBases(ctx context.Context, latest *storage.Manifest
 }
 
 // uploadBases uploads the result of findMissingBases. Otherwise the store's uploader uploads latest if a replay up to
-// it would be long.
+// it would be long, or if the retention needs it.
 func (a *feedArchive) uploadBases(
 	ctx context.Context, storeIndex int, latest *storage.Manifest, isUploader bool,
 ) error {
 	store, manifests := a.options.Source.Storage, a.findMissingBases(a.getOwnStore(storeIndex))
-	if len(manifests) == 0 && isUploader && a.getOwnStore(storeIndex).isFarFromBase(latest) {
+	if len(manifests) == 0 && isUploader && a.isFarFromBase(storeIndex, latest) {
 		manifests = append(manifests, latest)
 	}
 	// A restored checkpoint that no op follows yet may not be the one from which the history begins.
@@ -89,15 +90,22 @@ func (a *feedArchive) uploadBases(
 	return nil
 }
 
-// isFarFromBase reports whether archivedCheckpointSpacing lies between latest and the last base of s.
-func (s ownStore) isFarFromBase(latest *storage.Manifest) bool {
-	bases := s.findBases(latest.Head.Op + 1)
+// isFarFromBase reports whether archivedCheckpointSpacing, or the interval of Options.isBaseDue, lies between latest
+// and the last base of a store.
+func (a *feedArchive) isFarFromBase(storeIndex int, latest *storage.Manifest) bool {
+	bases := a.getOwnStore(storeIndex).findBases(latest.Head.Op + 1)
 	if len(bases) == 0 {
 		return false
 	}
 	var baseOffset uint64
+	var baseHead wire.PrepareHeader
 	if archived := bases[len(bases)-1].archived; archived != nil {
-		baseOffset = archived.LogOffset
+		if baseOffset = archived.LogOffset; a.options.ArchiveRetention > 0 {
+			baseHead, _ = a.retention.readBaseHead(*archived) // An unreadable base needs a successor too.
+		}
+	}
+	if latest.Head.Op > bases[len(bases)-1].op && a.options.isBaseDue(baseHead, latest.Head) {
+		return true
 	}
 	_, storedSize := latest.SumChunkSizes()
 	return latest.Head.Offset > baseOffset+archivedCheckpointSpacing*uint64(storedSize)

@@ -83,10 +83,12 @@ func (f *Feed) findExtentEdit() (*catalog.Edit, error) {
 		}
 		f.removeLegacyMarkers()
 	}
-	restoreOp := f.findRestoreOp()
+	restoreOp, prunableOp := f.findRestoreOp(), f.archive.retention.prunableOp.Load()
 	switch _, isBinding := f.getExtent(); {
 	case restoreOp >= committed.GetFirstOp() && isBinding && restoreOp <= f.getCompletedOp():
 		return &catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: restoreOp + 1}}, nil
+	case prunableOp >= committed.GetFirstOp():
+		return &catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: prunableOp + 1}}, nil
 	case !f.options.KeepsDataInLog:
 		return nil, nil
 	case isBinding:

@@ -20,6 +20,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/platform/memorylimit"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -56,6 +58,10 @@ type Options struct {
 	KeepsDataInLog bool
 	// ArchiveBytesPerSecond paces the copy of a checkpoint to a store by sleeping. 0 is unlimited.
 	ArchiveBytesPerSecond int64
+	// ArchiveRetention is the age from which ops are pruned from Archives. 0 keeps them.
+	ArchiveRetention time.Duration
+	// RequestCheckpoint is required with ArchiveRetention. It has no effect on a backup.
+	RequestCheckpoint func()
 
 	// Tests and the simulator set the remaining fields.
 	PageSize              int
@@ -139,6 +145,8 @@ func Open(options Options) (*Feed, error) {
 	f.recorder = newRecorder(&f.options, files.getNextOp())
 	f.archive = &feedArchive{options: &f.options, listSlot: make(chan struct{}, 1), getLimitOp: f.getLimitOp}
 	f.archive.openStores = map[string]objectstore.Store{}
+	f.archive.retention.prunes = make([]storePrune, len(options.Archives))
+	f.archive.retention.baseHeads = map[archive.Base]wire.PrepareHeader{}
 	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget, archive: f.archive}
 	f.consumers = loadConsumerTable(&f.options)
 	f.emptyRangeFile = loadEmptyRangeFile(&f.options)
@@ -239,6 +247,7 @@ func (f *Feed) MaintainArchive() {
 		len(missing) > 0
 	if err := f.archive.maintain(f.ctx, isListingUsed); f.ctx.Err() == nil {
 		f.logFailure("archiving a checkpoint", err)
+		f.logFailure("pruning the archive", f.applyRetention())
 	}
 }
 

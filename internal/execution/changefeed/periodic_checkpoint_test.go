@@ -11,7 +11,7 @@ import (
 func TestCheckpointFarFromTheLastBaseIsArchived(t *testing.T) {
 	f := newArchivingFixture(t, 1, 1<<30, vfs.NewMemoryFileSystem(512, 1))
 	f.commitCheckpoints(1)
-	for !f.feed.archive.getOwnStore(0).isFarFromBase(f.Source.Storage.Checkpoints.GetLatest()) {
+	for !f.feed.archive.isFarFromBase(0, f.Source.Storage.Checkpoints.GetLatest()) {
 		f.commitPrepares(200)
 		f.writeCheckpoint()
 	}

@@ -21,7 +21,8 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 	if err := cmp.Or(f.checkArchiveIsSet(), f.catalogError.get(), f.checkArchiveIsRecorded()); err != nil {
 		status.CatalogError = err.Error()
 	}
-	err := errors.Join(f.writer.lastError.get(), f.archive.lastError.get(), f.consumers.lastError.get())
+	err := errors.Join(f.writer.lastError.get(), f.archive.lastError.get(), f.archive.retention.lastError.get(),
+		f.consumers.lastError.get())
 	if err != nil {
 		status.Error = err.Error()
 	}
@@ -36,6 +37,10 @@ func (f *Feed) GetStatus() changestream.FeedStatus {
 			if record.Timestamp != 0 {
 				consumer.LagSeconds = uint64(max(completed.GetCalendarTime()-record.Timestamp, 0) / int64(time.Second))
 			}
+		}
+		if retention := uint64(f.options.ArchiveRetention / time.Second); retention > 0 && neededOp <= completed.Op {
+			consumer.RetentionUsedPercent = max(consumer.RetentionUsedPercent,
+				min(100*consumer.LagSeconds/retention, lostPercent-1))
 		}
 		// Until the archive is listed, an offset that only the archive has would look lost.
 		listing := f.archive.getListing()

@@ -83,11 +83,12 @@ func (p *Program) newRestoreCommand() *cobra.Command {
 	var flags configFlags
 	var options backup.RestoreOptions
 	command := &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Create the data of a new cluster from a backup and the archived log",
+		Use:   "restore [FILE]",
+		Short: "Create the data of a new cluster from a backup, the archive or both",
 		Long: `Create the data directories of a new cluster from a backup and the archived log
 after it, which is read from the cluster file's archive and from each
---archive. Ticketing pauses every open sale, and the command names those shows.
+--archive. Without FILE it starts from a checkpoint in the archive. Ticketing
+pauses every open sale, and the command names those shows.
 
 An archive cannot show that it is complete, so say where the log must end: with
 --expect-through to restore all of it, or with --to-op or --to-time to stop there.
@@ -97,8 +98,8 @@ not start it. Then run this command on each replica's machine with its --index
 and otherwise the same arguments, and check that all print the same state hash.
 Without --index it creates every replica's directory on this machine.`,
 		Example: `  packlog restore 2027-01-06.packlog --config new/cluster.toml --expect-through 2027-01-06T09:45:00Z
-  packlog restore 2027-01-06.packlog --index 0 --archive /mnt/archive --to-time 2027-01-06T09:30:00Z`,
-		Args: cobra.ExactArgs(1),
+  packlog restore --index 0 --archive /mnt/archive --to-time 2027-01-06T09:30:00Z`,
+		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if options.Cluster, err = flags.LoadCluster(); err != nil {
 				return err
@@ -110,15 +111,19 @@ Without --index it creates every replica's directory on this machine.`,
 			if err != nil {
 				return err
 			}
-			options.BackupPath = arguments[0]
+			if len(arguments) > 0 {
+				if options.BackupPath = arguments[0]; options.BackupPath == "" {
+					return errors.New("FILE is empty; omit it to restore from the archive alone")
+				}
+			}
 			result, err := backup.Restore(command.Context(), options)
 			if err != nil {
 				return err
 			}
 			output := command.OutOrStdout()
-			source := fmt.Sprint("cluster ", result.Backup.ClusterID)
-			if !options.HistoryID.IsZero() {
-				source = fmt.Sprint("history ", options.HistoryID)
+			source := fmt.Sprint("history ", result.HistoryID)
+			if options.HistoryID.IsZero() && result.Backup != nil {
+				source = fmt.Sprint("cluster ", result.Backup.ClusterID)
 			}
 			fmt.Fprintf(output, "Restored %s up to %s as cluster %s.\nState hash: %s\n",
 				source, backup.DescribePrepare(result.Head), options.Cluster.ClusterID, result.StateHash)

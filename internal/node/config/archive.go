@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
@@ -39,6 +40,16 @@ func (c *Cluster) GetArchiveDirectory(replicaIndex int) string {
 		return ""
 	}
 	return filepath.Join(c.ArchiveDirectory, NewReplicaID(replicaIndex).String())
+}
+
+func (c *Cluster) validateArchiveRetention() error {
+	switch {
+	case c.ArchiveRetention == 0:
+		return nil
+	case !c.HasArchive():
+		return errors.New("archive_retention is set, but neither archive_stores nor archive_directory")
+	}
+	return checkRange("archive_retention", c.ArchiveRetention, Duration(time.Second), Duration(1_000_000*time.Hour))
 }
 
 func (c *Cluster) validateArchiveStores() error {

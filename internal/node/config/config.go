@@ -40,6 +40,10 @@ type Cluster struct {
 	ArchiveDirectory     string               `toml:"archive_directory" comment:"If set, replica N copies each committed op to archive_directory/replica-N within about a second."`
 	CredentialsDirectory string               `toml:"credentials_directory" comment:"Certificates and client credentials. If empty, there is no TLS and no authentication."`
 
+	// ArchiveRetention bounds the size of the archive. It is off because it deletes acknowledged changes; turn it on if
+	// neither a restore nor a consumer needs older ones (journal/3100-archive-retention.md).
+	ArchiveRetention Duration `toml:"archive_retention,omitempty" comment:"Age from which the cluster deletes ops from its archive, such as 720h. If absent, it deletes none."`
+
 	// DeleteUnarchivedEvents lets an application with KeepsDataInLog recycle ops that no archive has. It is off
 	// because that deletes acknowledged events; turn it on if only the latest RetentionBytes of them are needed.
 	DeleteUnarchivedEvents bool `toml:"delete_unarchived_events,omitempty" comment:"Delete the oldest events beyond retention_bytes, although no archive has them."`
@@ -169,6 +173,7 @@ func (c *Cluster) Validate() error {
 		c.validateAddresses(),
 		c.validateZones(),
 		c.validateArchiveStores(),
+		c.validateArchiveRetention(),
 		c.Limits.validate(c.Application),
 		c.Replica.validate(),
 		c.Gateway.validate(),

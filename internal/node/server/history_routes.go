@@ -52,7 +52,8 @@ func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
 		Source: h.history, FileSystem: h.options.FileSystem, RetentionBytes: int64(cluster.RetentionBytes),
 		Executor: stateExecutor, Logger: h.options.Logger, KeepsDataInLog: h.options.Application.KeepsDataInLog,
 		Archives: h.options.Archives, ArchiveBytesPerSecond: archivedCheckpointBytesPerSecond,
-		ProposeEdit: h.proposeCatalogEdit,
+		ProposeEdit: h.proposeCatalogEdit, ArchiveRetention: time.Duration(cluster.ArchiveRetention),
+		RequestCheckpoint: func() { _ = h.callCore(func(core *replica.Replica) { core.RequestCheckpoint() }) },
 	}
 	for index := range cluster.Replicas {
 		if directory := cluster.GetArchiveDirectory(index); directory != "" && index != h.options.Index {

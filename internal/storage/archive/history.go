@@ -60,9 +60,10 @@ func (h *History) SelectStore(url string) *History {
 	})
 	for _, marker := range h.StartMarkers {
 		if marker.Store.String() == url {
-			part.StartOp = max(part.StartOp, marker.Op)
+			part.StartOp, part.StartMarkers = max(part.StartOp, marker.Op), append(part.StartMarkers, marker)
 		}
 	}
+	part.Stores = slices.DeleteFunc(slices.Clone(h.Stores), func(s objectstore.Store) bool { return s.String() != url })
 	return part
 }
 

@@ -76,6 +76,10 @@ func findLoggedDigest(ctx context.Context, readLog logReader, minOp uint64) (wit
 func (o *RestoreOptions) rebuildCheckedState(
 	ctx context.Context, file io.ReadSeeker, header Header, history *archive.History, result *RestoreResult,
 ) (state *replay.State, err error) {
+	if o.Application.KeepsDataInLog && !o.Cluster.HasArchive() && len(history.Files) > 0 && !o.AllowsMissingEvents {
+		return nil, errors.New("the cluster file has no archive_directory or archive_stores, from which a restored " +
+			"event log serves its earlier events; set one or, to give up those events, pass --allow-missing-events")
+	}
 	if state, result.Backup, err = o.rebuildState(ctx, file, header, history); err != nil {
 		return state, err
 	}

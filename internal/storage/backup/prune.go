@@ -15,15 +15,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
-// ObsoleteFile is a file of an archive that a restore does not need.
-type ObsoleteFile struct {
-	Store objectstore.Store
-	Name  string
-}
-
 // PrunePlan is the result of PlanPrune.
 type PrunePlan struct {
-	Files []ObsoleteFile
+	Files []archive.Object
 	// commitStart precedes the deletion of the ops up to startOp.
 	commitStart func(startOp uint64) error
 	backupPath  string
@@ -58,23 +52,9 @@ func PlanPrune(backupPath, archiveDirectory string) (*PrunePlan, error) {
 			archiveDirectory, keptOp, report.backup.HistoryID)
 	}
 	return &PrunePlan{
-		Files: findFilesBefore(history, keptOp), commitStart: func(uint64) error { return nil },
+		Files: history.FindObjectsBefore(keptOp), commitStart: func(uint64) error { return nil },
 		backupPath: backupPath, checkpoint: report.backup.Checkpoint, history: history,
 	}, nil
-}
-
-func findFilesBefore(h *archive.History, op uint64) (files []ObsoleteFile) {
-	for _, file := range h.Files {
-		if file.LastOp < op {
-			files = append(files, ObsoleteFile{file.Store, file.GetName()})
-		}
-	}
-	for _, checkpoint := range h.Checkpoints {
-		if checkpoint.Op < op {
-			files = append(files, ObsoleteFile{checkpoint.Store, checkpoint.GetName()})
-		}
-	}
-	return files
 }
 
 // DeleteFiles first gives the kept ops a base, which may reduce Files. It then records the new start, so that a
@@ -95,19 +75,11 @@ func (p *PrunePlan) DeleteFiles() error {
 	if err != nil {
 		return err
 	}
-	files := p.Files
-	if startOp > history.StartOp {
-		for _, directory := range history.Stores {
-			err := storage.StartMarker{HistoryID: history.ID, Op: startOp}.CreateFile(directory)
-			if err != nil && !errors.Is(err, vfs.ErrNoSpace) {
-				return err
-			}
-		}
-		for _, marker := range history.StartMarkers {
-			files = append(slices.Clip(files), ObsoleteFile{marker.Store, marker.GetName()})
-		}
+	markers, err := history.RecordStart(startOp)
+	if err != nil {
+		return err
 	}
-	return removeFiles(files)
+	return archive.DeleteObjects(slices.Concat(p.Files, markers))
 }
 
 // provideBase returns the op of the backup's checkpoint, which it archives, or on a full volume that of an earlier
@@ -117,27 +89,18 @@ func (p *PrunePlan) provideBase() (op uint64, err error) {
 		return p.checkpoint.Op, err
 	}
 	op = findCommonBaseOp(p.history, p.checkpoint.Op)
-	if files := findFilesBefore(p.history, op); len(files) > 0 {
+	if files := p.history.FindObjectsBefore(op); len(files) > 0 {
 		p.Files = files
 		return op, nil
 	}
 	if err := p.commitStart(p.checkpoint.Op); err != nil {
 		return 0, err
 	}
-	if err := errors.Join(removeFiles(p.Files), p.archiveCheckpoint()); err != nil {
+	if err := errors.Join(archive.DeleteObjects(p.Files), p.archiveCheckpoint()); err != nil {
 		return 0, fmt.Errorf("%w; keep the backup, free space and repeat the prune, which makes the changes after "+
 			"op %d readable again", err, p.checkpoint.Op)
 	}
 	return p.checkpoint.Op, nil
-}
-
-func removeFiles(files []ObsoleteFile) error {
-	for _, file := range files {
-		if err := file.Store.DeleteObject(file.Name); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // archiveCheckpoint gives each store a copy of the backup's checkpoint, so that its files need no other store.

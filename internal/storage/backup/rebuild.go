@@ -64,7 +64,7 @@ var errAmbiguousTime = errors.New("the cluster's time was set back, so the reque
 // applyLog executes the prepares that readLog visits, which follow state.Head, up to p.
 func (p StopPoint) applyLog(ctx context.Context, state *replay.State, readLog logReader) error {
 	if p.isExcluded(state.Head) {
-		return fmt.Errorf("the backup cannot restore a point before its checkpoint, %s; use an older backup",
+		return fmt.Errorf("it cannot restore a point before its checkpoint, %s; use an older backup",
 			DescribePrepare(state.Head))
 	}
 	// The calendar time can step back, so the log after the first later time is searched for earlier ones.

@@ -32,7 +32,8 @@ type RestoreOptions struct {
 	Cluster *config.Cluster
 	// ReplicaIndexes selects the data directories to create; empty selects all.
 	ReplicaIndexes []int
-	BackupPath     string
+	// BackupPath is "" for a restore from the archive alone.
+	BackupPath string
 	// ArchiveDirectories hold the archived log of the backup's cluster, in addition to
 	// Cluster.GetArchiveRoots.
 	ArchiveDirectories []string
@@ -57,7 +58,9 @@ type RestoreOptions struct {
 // RestoreResult describes the restored state. It depends only on the backup's
 // cluster and on Head, so separate runs for each replica give the same one.
 type RestoreResult struct {
-	Backup *Summary
+	// Backup is nil without RestoreOptions.BackupPath.
+	Backup    *Summary
+	HistoryID wire.HistoryID
 	// Head is the last restored op.
 	Head wire.PrepareHeader
 	// OmitsBackupOps says that the selected history does not contain the backup's last op.
@@ -81,33 +84,11 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err := options.selectDirectories(result); err != nil {
 		return nil, err
 	}
-	file, err := objectstore.OpenFile(options.BackupPath)
-	if err != nil {
-		return nil, err
+	rebuild := options.rebuildFromBackup
+	if options.BackupPath == "" {
+		rebuild = options.rebuildFromArchive
 	}
-	defer file.Close()
-	header, err := ReadHeader(file)
-	if err == nil {
-		err = options.checkHeader(header)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", options.BackupPath, err)
-	}
-	history, err := options.findArchive(header)
-	if err != nil {
-		return nil, err
-	}
-	if application.KeepsDataInLog && !options.Cluster.HasArchive() && len(history.Files) > 0 &&
-		!options.AllowsMissingEvents {
-		return nil, errors.New("the cluster file has no archive_directory or archive_stores, from which a restored " +
-			"event log serves its earlier events; set one or, to give up those events, pass --allow-missing-events")
-	}
-	if history.ID != header.HistoryID {
-		if err := checkIsRelated(ctx, history, file, header, options.newState); err != nil {
-			return nil, fmt.Errorf("%s: %w", options.BackupPath, err)
-		}
-	}
-	state, err := options.rebuildCheckedState(ctx, file, header, history, result)
+	state, history, err := rebuild(ctx, result)
 	if state != nil {
 		defer state.Close()
 	}
@@ -118,10 +99,11 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		err = fmt.Errorf("%w; use a build that gives the earlier results, or --allow-changed-results", err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("restore %s: %w", options.BackupPath, err)
+		return nil, fmt.Errorf("restore %s: %w", cmp.Or(options.BackupPath, "the archive"), err)
 	}
-	result.Head = state.Head
-	result.OmitsBackupOps = history.ID != header.HistoryID && omitsOpsOf(history, result.Backup.Head)
+	result.Head, result.HistoryID = state.Head, history.ID
+	result.OmitsBackupOps = result.Backup != nil && history.ID != result.Backup.HistoryID &&
+		omitsOpsOf(history, result.Backup.Head)
 	options.earlierCatalog = *state.Executor.GetSystemState().GetCatalog()
 	result.Report = state.ApplyRestore(history.ID)
 	omitsEvents := options.AllowsMissingEvents || options.SkipsArchive || !options.Cluster.HasArchive()
@@ -147,6 +129,33 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		}
 	}
 	return result, nil
+}
+
+// rebuildFromBackup returns the state at the restored op, and its history. The caller closes a state that is not nil.
+func (o *RestoreOptions) rebuildFromBackup(
+	ctx context.Context, result *RestoreResult,
+) (*replay.State, *archive.History, error) {
+	file, err := objectstore.OpenFile(o.BackupPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	header, err := ReadHeader(file)
+	if err == nil {
+		err = o.checkHeader(header)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	history, err := o.findArchive(header)
+	if err == nil && history.ID != header.HistoryID {
+		err = checkIsRelated(ctx, history, file, header, o.newState)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	state, err := o.rebuildCheckedState(ctx, file, header, history, result)
+	return state, history, err
 }
 
 func writeReport(directory string, report packlog.RestoreReport) error {
@@ -194,7 +203,8 @@ func (o *RestoreOptions) newState() (*replay.State, error) {
 }
 
 // rebuildState executes history up to the stop point. A history other than the backup's starts from its own archived
-// checkpoint, as does the backup's after a gap if HistoryID selects it. The caller closes a state that is not nil.
+// checkpoint, as does the backup's after a gap if HistoryID selects it. file is nil without a backup. The caller
+// closes a state that is not nil.
 func (o *RestoreOptions) rebuildState(
 	ctx context.Context, file io.ReadSeeker, header Header, history *archive.History,
 ) (state *replay.State, summary *Summary, err error) {
@@ -218,11 +228,15 @@ func (o *RestoreOptions) rebuildState(
 		}
 		state.Close()
 	}
-	if summary, err = readBackupFromStart(file, visitor{}); err != nil {
-		return nil, nil, err
+	if file != nil {
+		if summary, err = readBackupFromStart(file, visitor{}); err != nil {
+			return nil, nil, err
+		}
 	}
 	history = history.AddPredecessorFiles()
-	if state, err = loadBaseOrOrigin(ctx, history, firstOp, o.newState); err != nil && isForkAfter(history, summary) {
+	if state, err = loadBaseOrOrigin(ctx, history, firstOp, o.newState); err != nil && file == nil {
+		return state, nil, err
+	} else if err != nil && isForkAfter(history, summary) {
 		header.HistoryID, history.Checkpoints = history.ID, nil // The backup is the only usable base.
 		return o.rebuildState(ctx, file, header, history)
 	} else if err != nil {

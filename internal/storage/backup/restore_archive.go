@@ -39,13 +39,8 @@ func (o *RestoreOptions) findArchive(header Header) (*archive.History, error) {
 		}
 		o.otherArchives = append(o.otherArchives, other)
 	}
-	directories, configured := o.ArchiveDirectories, o.Cluster.GetArchiveRoots()
-	for _, root := range configured {
-		if !isStoreMissing(root) {
-			directories = append(slices.Clip(directories), root)
-		}
-	}
-	histories, err := archive.ListHistories(directories)
+	configured := o.Cluster.GetArchiveRoots()
+	histories, err := o.listHistories()
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +74,12 @@ func (o *RestoreOptions) findArchive(header Header) (*archive.History, error) {
 			header.ClusterID, hint)
 	}
 	return history, nil
+}
+
+// listHistories reads ArchiveDirectories, and the stores of the cluster file that exist.
+func (o *RestoreOptions) listHistories() ([]*archive.History, error) {
+	configured := slices.DeleteFunc(o.Cluster.GetArchiveRoots(), isStoreMissing)
+	return archive.ListHistories(slices.Concat(o.ArchiveDirectories, configured))
 }
 
 // isStoreMissing is false for a store that is unavailable.

@@ -49,6 +49,15 @@ func CreateIfMissing(store Store, name string, content []byte) error {
 	return err
 }
 
+// SyncObject makes an object durable whose creator may have failed before that. It returns fs.ErrNotExist if the object
+// is missing.
+func SyncObject(store Store, name string) error {
+	if err := store.CreateObject(name, func(io.Writer) error { return fs.ErrNotExist }); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
 // CopyObject is CreateObject with the content of an object in source.
 func CopyObject(source Store, sourceName string, target Store, targetName string) error {
 	return target.CreateObject(targetName, func(writer io.Writer) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"sync/atomic"
 	"time"
 )
@@ -100,7 +101,11 @@ func (s *timeoutStore) CreateObject(name string, write func(io.Writer) error) er
 		return err
 	}
 	pipe.CloseWithError(err)
-	return cmp.Or(err, s.runWithTimeout(writer.byteCount, func() error { return <-result }))
+	storeErr := s.runWithTimeout(writer.byteCount, func() error { return <-result })
+	if errors.Is(storeErr, fs.ErrExist) { // The store has not called its write.
+		return storeErr
+	}
+	return cmp.Or(err, storeErr)
 }
 
 type timeoutWriter struct {

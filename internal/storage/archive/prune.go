@@ -1,0 +1,70 @@
+package archive
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
+
+// Object is a file, a checkpoint or a marker in Store.
+type Object struct {
+	Store objectstore.Store
+	Name  string
+}
+
+// FindObjectsBefore returns the files, and then the checkpoints, that a replay from the base at op does not need.
+func (h *History) FindObjectsBefore(op uint64) (objects []Object) {
+	for _, file := range h.Files {
+		if file.LastOp < op {
+			objects = append(objects, Object{file.Store, file.GetName()})
+		}
+	}
+	for _, checkpoint := range h.Checkpoints {
+		if checkpoint.Op < op {
+			objects = append(objects, Object{checkpoint.Store, checkpoint.GetName()})
+		}
+	}
+	return objects
+}
+
+// GetAllObjects returns them in an order in which an interrupted deletion leaves a valid, shorter history.
+func (h *History) GetAllObjects() []Object {
+	objects := h.FindObjectsBefore(^uint64(0))
+	slices.Reverse(objects[:len(h.Files)])
+	return append(objects, h.getMarkerObjects()...)
+}
+
+func (h *History) getMarkerObjects() (objects []Object) {
+	for _, marker := range h.StartMarkers {
+		objects = append(objects, Object{marker.Store, marker.GetName()})
+	}
+	return objects
+}
+
+// RecordStart precedes the deletion of the ops up to op, so that a lagging replica does not archive them again. It
+// returns the markers that it has replaced. A full store gets no marker, since only the deletion frees space.
+func (h *History) RecordStart(op uint64) (replaced []Object, _ error) {
+	if op <= h.StartOp {
+		return nil, nil
+	}
+	for _, store := range h.Stores {
+		err := storage.StartMarker{HistoryID: h.ID, Op: op}.CreateFile(store)
+		if err != nil && !errors.Is(err, vfs.ErrNoSpace) {
+			return nil, err
+		}
+	}
+	return h.getMarkerObjects(), nil
+}
+
+// DeleteObjects stops at the first failure.
+func DeleteObjects(objects []Object) error {
+	for _, object := range objects {
+		if err := object.Store.DeleteObject(object.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
+)
+
+// rebuildFromArchive is rebuildFromBackup without a backup: it starts from an archived checkpoint, or from op 1.
+func (o *RestoreOptions) rebuildFromArchive(
+	ctx context.Context, result *RestoreResult,
+) (*replay.State, *archive.History, error) {
+	history, err := o.selectArchivedHistory()
+	if err != nil {
+		return nil, nil, err
+	}
+	if isRecorded, err := history.CheckConfiguration(o.Cluster.ComputeConfigurationHash()); err != nil {
+		return nil, nil, err
+	} else if !isRecorded {
+		return nil, nil, fmt.Errorf("the last file of history %s is corrupt, or is of version 0.3 or earlier and "+
+			"names neither its application nor its [limits]; restore it with a backup", history.ID)
+	}
+	o.HistoryID = history.ID
+	if err := o.checkEnd(history, Header{}); err != nil {
+		return nil, nil, err
+	}
+	state, err := o.rebuildCheckedState(ctx, nil, Header{}, history, result)
+	return state, history, err
+}
+
+// selectArchivedHistory returns the history with HistoryID, or the only one.
+func (o *RestoreOptions) selectArchivedHistory() (*archive.History, error) {
+	if o.SkipsArchive || len(o.ArchiveDirectories) == 0 && !o.Cluster.HasArchive() {
+		return nil, errors.New("a restore needs a backup FILE, or an archive in the cluster file or in --archive")
+	}
+	histories, err := o.listHistories()
+	if err != nil {
+		return nil, err
+	}
+	if history := archive.FindHistory(histories, o.HistoryID); history != nil {
+		return history, nil
+	}
+	getEndTime := func(history *archive.History) int64 {
+		last, _ := history.ReadHeader(history.GetLastOp())
+		return last.GetCalendarTime()
+	}
+	slices.SortStableFunc(histories, func(a, b *archive.History) int {
+		return cmp.Compare(getEndTime(b), getEndTime(a))
+	})
+	switch {
+	case len(histories) == 0:
+		return nil, fmt.Errorf("%q has no archive file", slices.Concat(o.ArchiveDirectories,
+			o.Cluster.GetArchiveRoots()))
+	case !o.HistoryID.IsZero():
+		return nil, fmt.Errorf("no archive has a file of history %s%s", o.HistoryID, describeAlternatives(histories))
+	case len(histories) > 1:
+		return nil, fmt.Errorf("%w; the one with the latest op comes first%s", errNoHistoryID,
+			describeAlternatives(histories))
+	}
+	return histories[0], nil
+}
