@@ -13,6 +13,7 @@ reports, measurements and checks.
 [seals](167-sealed-stop.md),
 [bootstrap](165-bootstrap-and-history.md),
 [forced quorums](2060-forced-quorums.md),
+[membership](3120-membership-epochs.md),
 [system ops](2000-system-ops.md),
 [fan-out](006-pack-fan-out.md),
 [forwarding](188-pack-forwarding.md)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (
@@ -48,17 +49,32 @@ func (m *replicaMonitor) confirmEnd(ctx context.Context, statuses map[int]*chang
 }
 
 func getMajority(statuses map[int]*changestream.Status) (majority int) {
+	epoch := findLatestEpoch(statuses)
 	for _, status := range statuses {
-		majority = max(majority, status.ReplicaCount/2+1)
+		if status.Epoch == epoch {
+			majority = max(majority, status.GetVoterCount()/2+1)
+		}
 	}
 	return majority
+}
+
+func findLatestEpoch(statuses map[int]*changestream.Status) (epoch uint64) {
+	for _, status := range statuses {
+		epoch = max(epoch, status.Epoch)
+	}
+	return epoch
+}
+
+// isCurrentVoter reports whether status is from the latest process of a voter of the latest epoch among statuses.
+func isCurrentVoter(status *changestream.Status, statuses map[int]*changestream.Status) bool {
+	return !status.IsLearner && status.Epoch == findLatestEpoch(statuses) && !isFenced(status, statuses)
 }
 
 // hasMajority reports whether statuses come from the current processes of a majority.
 func hasMajority(statuses map[int]*changestream.Status) bool {
 	indexes := map[int]bool{}
 	for _, status := range statuses {
-		if !isFenced(status, statuses) {
+		if isCurrentVoter(status, statuses) {
 			indexes[status.ReplicaIndex] = true
 		}
 	}
@@ -68,8 +84,8 @@ func hasMajority(statuses map[int]*changestream.Status) bool {
 // isFenced reports whether one of statuses knows a later process of the replica with status. That process may have
 // acknowledged ops that status lacks.
 func isFenced(status *changestream.Status, statuses map[int]*changestream.Status) bool {
-	index := status.ReplicaIndex
-	if status.Generations == nil || index < 0 || index >= len(status.Generations) {
+	index := wire.GetSlot(status.ReplicaIndex)
+	if status.Generations == nil || index < 0 {
 		return false
 	}
 	for _, other := range statuses {
@@ -86,7 +102,7 @@ func findMajorityHeadOp(statuses map[int]*changestream.Status) uint64 {
 	// Two addresses may lead to the same replica.
 	headOps := map[int]uint64{}
 	for _, status := range statuses {
-		if !status.IsRecovering && !isFenced(status, statuses) {
+		if !status.IsRecovering && !status.IsChangingMembers && isCurrentVoter(status, statuses) {
 			headOps[status.ReplicaIndex] = max(headOps[status.ReplicaIndex], status.HeadOp)
 		}
 	}

@@ -79,14 +79,17 @@ func (s *Subscription[C]) isOldestConfirmed() bool {
 	if s.isFirstOpUnconfirmed() {
 		return false
 	}
-	requiredCount := len(s.config.AdminAddresses)
+	requiredCount, learnerCount := len(s.config.AdminAddresses), 0
 	for _, status := range s.startStatuses {
 		// An empty replica reports op 1.
 		if status.OldestOp > 1 && !status.MayLackOlderOps {
 			return true
 		}
+		if status.IsLearner {
+			learnerCount++
+		}
 		if s.config.StopsAtEnd {
-			requiredCount = status.ReplicaCount
+			requiredCount = status.GetVoterCount() + learnerCount
 		}
 	}
 	return s.nextOffset.Op == 1 || s.config.AllowsStaleEnd || countReplicasWithOps(s.startStatuses) >= requiredCount

@@ -37,7 +37,7 @@ func (f *feedFlags) setAccess(config *logclient.SubscribeConfig) error {
 	if err != nil {
 		return err
 	}
-	for _, node := range cluster.Replicas {
+	for _, node := range cluster.IterateReplicas {
 		config.AdminAddresses = append(config.AdminAddresses, node.AdminAddress)
 	}
 	config.Application, config.ClusterID = cluster.Application.String(), cluster.ClusterID

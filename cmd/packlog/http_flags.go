@@ -30,7 +30,7 @@ func (f *httpFlags) buildClientConfig() (client.Config, error) {
 	if err != nil {
 		return config, err
 	}
-	for _, node := range slices.Concat(cluster.Gateways, cluster.Replicas) {
+	for _, node := range slices.Concat(cluster.Gateways, cluster.GetVoters()) {
 		if node.HTTPAddress != "" {
 			config.Addresses = append(config.Addresses, node.HTTPAddress)
 		}

@@ -104,13 +104,13 @@ func (r *testReplica) Flush() {
 }
 
 func newHarness(t testing.TB, options Options) *harness {
-	options.ReplicaCount, options.GatewayID = 3, 99
+	options.GatewayID = 99
 	options.Admission = admission.New()
 	h := &harness{t: t, now: time.Second}
 	uplink, err := NewUplink(options, h.now, nil)
 	require.NoError(h.t, err)
 	h.gateway = uplink.AddCore(nil)
-	for index := range options.ReplicaCount {
+	for index := range 3 {
 		h.replicas = append(h.replicas, &testReplica{})
 		h.gateway.uplink.AddReplicaLink(h.now, index, h.replicas[index])
 		h.setStatus(index, wire.GatewayStatus{IsPrimary: index == 0, WindowBytes: 1 << 20})

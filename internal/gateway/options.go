@@ -29,8 +29,7 @@ type Options struct {
 	Application wire.ApplicationName
 	Admission   packlog.Admission
 	// GatewayID is drawn at random for each Uplink, so that pack IDs never repeat.
-	GatewayID    uint64
-	ReplicaCount int
+	GatewayID uint64
 	// ForkID is the ID of the last ForkError of the process, or zero. The gateway refuses the histories before it.
 	ForkID wire.HistoryID
 	// LinkVersions defaults to those of the build.
@@ -110,9 +109,6 @@ func setDefault[T int | time.Duration](name string, value *T, defaultValue, minV
 }
 
 func (o *Options) applyDefaults() error {
-	if o.ReplicaCount < 1 || o.ReplicaCount > wire.MaxReplicaCount {
-		return fmt.Errorf("gateway option ReplicaCount is %d, expected 1 to %d", o.ReplicaCount, wire.MaxReplicaCount)
-	}
 	o.LinkVersions = cmp.Or(o.LinkVersions, wire.GetSupportedLinkVersions())
 	if o.Authenticator == nil {
 		o.Authenticator = (*credentials.Node)(nil)

@@ -322,7 +322,7 @@ type discardingLink struct{ testClient }
 func (*discardingLink) Write([]byte) {}
 
 func TestSteadyTrafficAllocatesOnlyInTheReplica(t *testing.T) {
-	uplink, err := NewUplink(Options{ReplicaCount: 1}, 0, nil)
+	uplink, err := NewUplink(Options{}, 0, nil)
 	require.NoError(t, err)
 	gateway := uplink.AddCore(nil)
 	replica := &NullReplica{FillResults: copyEventPrefixes}

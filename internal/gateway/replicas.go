@@ -36,12 +36,12 @@ func (r *replicaState) getDeliveryDelay(now time.Duration) time.Duration {
 	return now - r.deliveryTime
 }
 
-// AddReplicaLink reports a new connection to a replica, which replaces any earlier one, and sends
+// AddReplicaLink reports a new connection to a replica, which replaces any earlier one of its wire.GetSlot, and sends
 // the link hello.
 func (u *Uplink) AddReplicaLink(now time.Duration, replicaIndex int, link ReplicaLink) {
 	u.now = now
 	u.RemoveReplicaLink(replicaIndex)
-	u.replicas[replicaIndex] = replicaState{link: link, lastReceiveTime: now}
+	u.replicas[wire.GetSlot(replicaIndex)] = replicaState{link: link, lastReceiveTime: now}
 	u.frame = wire.AppendLinkHello(u.frame[:0], wire.LinkHello{
 		ClusterID: u.options.ClusterID, Sender: u.options.GatewayID, Kind: wire.LinkGateway,
 		Target:   uint8(replicaIndex),
@@ -53,8 +53,8 @@ func (u *Uplink) AddReplicaLink(now time.Duration, replicaIndex int, link Replic
 
 // RemoveReplicaLink reports that the connection to a replica is closed.
 func (u *Uplink) RemoveReplicaLink(replicaIndex int) {
-	u.replicas[replicaIndex] = replicaState{}
-	if u.primaryIndex == replicaIndex {
+	u.replicas[wire.GetSlot(replicaIndex)] = replicaState{}
+	if u.primaryIndex == wire.GetSlot(replicaIndex) {
 		u.setPrimaryIndex(noPrimary)
 	}
 }
@@ -63,7 +63,7 @@ func (u *Uplink) RemoveReplicaLink(replicaIndex int) {
 // After an error the driver closes the link.
 func (u *Uplink) HandleReplicaData(now time.Duration, replicaIndex int, data []byte) (consumedCount int, err error) {
 	u.now = now
-	replica := &u.replicas[replicaIndex]
+	replica := &u.replicas[wire.GetSlot(replicaIndex)]
 	if replica.link == nil {
 		return len(data), nil
 	}
@@ -76,7 +76,7 @@ func (u *Uplink) HandleReplicaData(now time.Duration, replicaIndex int, data []b
 		if err == nil && size > 0 {
 			err = u.handleLinkFrame(replicaIndex, frame)
 		}
-		if u.primaryIndex == replicaIndex && u.isRouteWorking() {
+		if u.primaryIndex == wire.GetSlot(replicaIndex) && u.isRouteWorking() {
 			u.primaryContactTime.Store(int64(now))
 		}
 		if err != nil || size == 0 {
@@ -102,7 +102,7 @@ func (u *Uplink) handleLinkFrame(replicaIndex int, frame wire.LinkFrame) error {
 			err = u.checkHistory(replicaIndex, status)
 		}
 		if err == nil {
-			u.handleStatus(replicaIndex, status)
+			u.handleStatus(wire.GetSlot(replicaIndex), status)
 		}
 		return err
 	case wire.LinkFrameAcceptance:
@@ -146,7 +146,7 @@ func (u *Uplink) transmitPack(data []byte, mix wire.TrafficMix, isFirstTransmiss
 	primary := &u.replicas[u.primaryIndex]
 	var fanOutMask wire.MemberSet
 	if primary.status.FanOut && isFirstTransmission && !u.forwarding.isActive {
-		for index := range u.options.ReplicaCount {
+		for index := range u.replicas {
 			backup := &u.replicas[index]
 			if backup != primary && backup.hasStatus &&
 				u.now-backup.lastReceiveTime < u.options.ReplicaSilenceTimeout &&
@@ -174,7 +174,7 @@ func (u *Uplink) writePackMessage(replica *replicaState, message wire.PackMessag
 
 // checkReplicas closes links that are silent, deliver nothing or do not drain, and resends after ResendTimeout.
 func (u *Uplink) checkReplicas() {
-	for index := range u.options.ReplicaCount {
+	for index := range u.replicas {
 		replica := &u.replicas[index]
 		if replica.link != nil &&
 			(max(u.now-replica.lastReceiveTime, replica.getDeliveryDelay(u.now)) >= u.options.LinkTimeout ||

@@ -26,7 +26,8 @@ type Uplink struct {
 	primaryTiming wire.PackTiming
 	peakLatency   peakLatency
 
-	replicas     [wire.MaxReplicaCount]replicaState
+	// replicas and primaryIndex use the wire.GetSlot of each replica.
+	replicas     [wire.MaxMemberCount]replicaState
 	primaryIndex int
 	forwarding   forwardingState
 	// historyID is that of the first route to a primary, or nil. The cores read it too.

@@ -64,7 +64,7 @@ func TestCoresOnOtherThreadsNeedOnlyWakeUps(t *testing.T) {
 		}
 	}
 	uplinkSignal, wakeUplink := newSignal()
-	uplink, err := NewUplink(Options{ReplicaCount: 1}, time.Second, wakeUplink)
+	uplink, err := NewUplink(Options{}, time.Second, wakeUplink)
 	require.NoError(t, err)
 	firstCore := uplink.AddCore(nil)
 	var (

@@ -15,7 +15,7 @@ func (s *simulation) checkArchive() {
 	if !hasArchive {
 		return
 	}
-	s.takeBackup(s.replicas[0])
+	s.takeBackup(s.getMembers()[0])
 	s.waitUntilArchived(archive)
 	s.checkArchiveContent(archive)
 }

@@ -13,5 +13,6 @@ func (n *replicaNode) repeatBootstrap() {
 
 // hasEveryReplicaJoined reports whether all replicas have announced the latest history.
 func (s *simulation) hasEveryReplicaJoined() bool {
-	return !slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.commitments.historyID.IsZero() })
+	lacksHistory := func(node *replicaNode) bool { return node.commitments.historyID.IsZero() }
+	return !slices.ContainsFunc(s.getMembers(), lacksHistory)
 }

@@ -59,7 +59,11 @@ const (
 	CounterSnapshot
 	CounterResumedSnapshot
 	CounterLostOffset
+	// The other counters need special Options or parameters.
 	CounterRequestUnderEarlierRules
+	CounterMembershipChange
+	CounterVoterChange
+	CounterReusedSlot
 	counterCount
 )
 
@@ -74,6 +78,7 @@ var counterNames = [counterCount]string{
 	"detected_damage", "reopen", "archived_prepare", "restore", "forced_quorum", "abandoned_disk", "lost_majority",
 	"majority_only",
 	"delivered_change", "snapshot", "resumed_snapshot", "lost_offset", "request_under_earlier_rules",
+	"membership_change", "voter_change", "reused_slot",
 }
 
 // String returns the name of the counter in snake case.

@@ -26,13 +26,7 @@ func (s *simulation) fillDisk(node *replicaNode) {
 // reserveDiskFault reports whether the disk of node may lose data, and marks it as faulty if so.
 // Faulty disks and disks that were never verified stay a minority together.
 func (s *simulation) reserveDiskFault(node *replicaNode) bool {
-	count := 0
-	for _, other := range s.replicas {
-		if other == node || other.disk.isFaulty() || !other.disk.wasVerified || other.oldProcess.node != nil {
-			count++
-		}
-	}
-	if count > s.getMinority() || s.isForkPending() {
+	if !s.isDiskFaultTolerated(node) || s.isForkPending() {
 		return false
 	}
 	s.tracef("the disk of %s is faulty", node.name)

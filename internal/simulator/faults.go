@@ -105,7 +105,13 @@ func (s *simulation) startFaults() {
 	s.scheduleNextFault()
 }
 
-func (s *simulation) getMinority() int { return (len(s.replicas) - 1) / 2 }
+// getMinority returns a number of replicas that is a minority of the voters throughout the run.
+func (s *simulation) getMinority() int {
+	if s.parameters.spareSlotCount > 0 {
+		return 1
+	}
+	return s.getMembership().GetMinority()
+}
 
 func (s *simulation) scheduleNextFault() {
 	s.scheduleWhileInjecting(s.drawDelay(s.parameters.meanFaultInterval), func() {
@@ -116,7 +122,7 @@ func (s *simulation) scheduleNextFault() {
 		if primary := s.findPrimary(); primary != nil && s.drawChance(0.3) {
 			node = primary
 		} else {
-			node = drawOneOf(s.random, s.replicas...)
+			node = drawOneOf(s.random, s.selectReplicas(func(node *replicaNode) bool { return node.id >= 0 })...)
 		}
 		s.injectFault(node)
 		s.scheduleNextFault()

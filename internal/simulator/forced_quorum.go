@@ -51,8 +51,8 @@ func (s *simulation) runTrustCommand(node *replicaNode) {
 	if s.drawChance(0.7) {
 		node.stop(stopPowerLoss)
 		node.start()
-		for distance := range s.getMinority() {
-			s.restartReplica(s.replicas[(node.index+1+distance)%len(s.replicas)], stopKill)
+		for _, peer := range s.getVotersAfter(node, s.getMembership().GetMinority()) {
+			s.restartReplica(peer, stopKill)
 		}
 	}
 	for attempt := range time.Duration(30) {
@@ -63,9 +63,10 @@ func (s *simulation) runTrustCommand(node *replicaNode) {
 // forceQuorum calls the first replica that has the latest log among a majority with intact disks, or among all
 // replicas once the operator has erased a disk.
 func (s *simulation) forceQuorum() {
-	countsAllDisks := slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.disk.isAbandoned }) &&
-		!slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.core == nil })
-	intact := slices.DeleteFunc(slices.Clone(s.replicas), func(node *replicaNode) bool {
+	voters := s.getVoters()
+	countsAllDisks := slices.ContainsFunc(voters, func(node *replicaNode) bool { return node.disk.isAbandoned }) &&
+		!slices.ContainsFunc(voters, func(node *replicaNode) bool { return node.core == nil })
+	intact := slices.DeleteFunc(voters, func(node *replicaNode) bool {
 		return node.core == nil || node.disk.isFaulty() && !countsAllDisks
 	})
 	for _, node := range intact {
@@ -75,10 +76,14 @@ func (s *simulation) forceQuorum() {
 				coveredCount++
 			}
 		}
-		if coveredCount > len(s.replicas)/2 && node.tryForceQuorum() {
+		if coveredCount >= s.getMembership().GetMajority() && node.hasLatestEpoch() && node.tryForceQuorum() {
 			return
 		}
 	}
+}
+
+func (n *replicaNode) hasLatestEpoch() bool {
+	return n.core.GetMembership() == *n.getMembership() && n.core.GetStatus().CommitOp >= n.getMembership().Start.Op
 }
 
 func (n *replicaNode) tryForceQuorum() (isAccepted bool) {
@@ -122,6 +127,7 @@ func (n *replicaNode) observeSyncedHistory(id wire.HistoryID) {
 		failf("%s has history %s, expected %s", n.name, id, forks.historyID)
 	}
 	n.counters[CounterForcedQuorum]++
+	n.observeForkMembership(n.core.GetMembership())
 	forks.historyID, forks.initiator, n.oracle.highestView = id, nil, 0
 	for _, node := range n.replicas {
 		node.commitments, node.isWatermarkExpected, node.disk.wasVerified = commitments{}, false, false
@@ -131,12 +137,12 @@ func (n *replicaNode) observeSyncedHistory(id wire.HistoryID) {
 // hasMajorityOfFork reports whether a majority has been verified in the latest history.
 func (s *simulation) hasMajorityOfFork() bool {
 	verifiedCount := 0
-	for _, node := range s.replicas {
+	for _, node := range s.getVoters() {
 		if node.disk.wasVerified {
 			verifiedCount++
 		}
 	}
-	return verifiedCount > len(s.replicas)/2
+	return verifiedCount >= s.getMembership().GetMajority()
 }
 
 // completeForks follows the runbook on a healed cluster: it repeats an interrupted command, and erases the disks that
@@ -152,14 +158,14 @@ func (s *simulation) completeForks() {
 			}
 		}
 		return !s.isForkPending() && (s.counters[CounterForcedQuorum]+s.counters[CounterLostMajority] == 0 ||
-			s.hasMajorityOfFork() && !slices.ContainsFunc(s.replicas, func(node *replicaNode) bool {
+			s.hasMajorityOfFork() && !slices.ContainsFunc(s.getMembers(), func(node *replicaNode) bool {
 				return node.core == nil || node.storage.GetHistoryID() != s.forks.historyID
 			}))
 	})
 }
 
 func (s *simulation) eraseAbandonedDisks() {
-	for _, node := range s.replicas {
+	for _, node := range s.getMembers() {
 		// A stalled disk may not have synced that the replica follows.
 		if node.core == nil || !s.isEarlierHistory(node.storage.GetHistoryID()) ||
 			node.role.Status == wire.StatusRecovering && !node.hasWaitingReason("refuse each other") {
@@ -186,7 +192,7 @@ func (s *simulation) eraseAbandonedDisks() {
 
 // runWithLostMajority erases a majority of the disks of a converged cluster, but not the one with the latest log.
 func (s *simulation) runWithLostMajority() {
-	survivor := slices.MaxFunc(s.replicas, func(a, b *replicaNode) int {
+	survivor := slices.MaxFunc(s.getVoters(), func(a, b *replicaNode) int {
 		return cmp.Compare(len(a.disk.syncedLog), len(b.disk.syncedLog))
 	})
 	primary := s.findPrimary()
@@ -195,8 +201,7 @@ func (s *simulation) runWithLostMajority() {
 	}
 	s.counters[CounterLostMajority]++
 	s.stopReplicas(stopPowerLoss)
-	for distance := range len(s.replicas)/2 + 1 {
-		node := s.replicas[(survivor.index+1+distance)%len(s.replicas)]
+	for _, node := range s.getVotersAfter(survivor, s.getMembership().GetMajority()) {
 		node.disk.MemoryFileSystem, node.disk.isAbandoned, node.disk.wasVerified = s.newFileSystem(), true, false
 		node.disk.damageCount++
 	}

@@ -38,8 +38,8 @@ func (n *replicaNode) stopGracefully(done func()) {
 // copy of the stopped directory is kept, and is often put back after the replica has been verified again.
 func (s *simulation) recreateContainer(node *replicaNode) {
 	if s.drawChance(0.6) {
-		for distance := range s.getMinority() {
-			s.restartReplica(s.replicas[(node.index+1+distance)%len(s.replicas)], stopKill)
+		for _, peer := range s.getVotersAfter(node, s.getMembership().GetMinority()) {
+			s.restartReplica(peer, stopKill)
 		}
 	}
 	node.stopGracefully(func() {
@@ -73,14 +73,14 @@ func (s *simulation) runWithRecreatedContainers() {
 	// A corruption can stay undetected until a start, and a bare majority with a damaged disk must wait.
 	var indexes, faultyIndexes []int
 	for _, index := range s.random.Perm(len(s.replicas)) {
-		if s.replicas[index].disk.isFaulty() {
+		if s.replicas[index].disk.isFaulty() || !s.replicas[index].isVoter() {
 			faultyIndexes = append(faultyIndexes, index)
 		} else {
 			indexes = append(indexes, index)
 		}
 	}
 	indexes = append(indexes, faultyIndexes...)
-	majorityIndexes := indexes[:len(s.replicas)/2+1]
+	majorityIndexes := indexes[:s.getMembership().GetMajority()]
 	for _, index := range indexes[len(majorityIndexes):] {
 		s.replicas[index].stop(drawOneOf(s.random, stopKill, stopPowerLoss))
 	}

@@ -27,7 +27,8 @@ func (s *simulation) replacePausedReplica(node *replicaNode) {
 	node.disk.CancelFaults()
 	replacement := &replicaNode{
 		process: process{simulation: s, name: node.name, node: node.node},
-		index:   node.index, disk: node.disk, machineClocks: machineClocks{wallOffset: node.wallOffset},
+		index:   node.index, id: node.id, listedMembership: node.listedMembership,
+		disk: node.disk, machineClocks: machineClocks{wallOffset: node.wallOffset},
 		commitments:    node.commitments,
 		formerMachines: slices.Clone(node.formerMachines), oldProcess: oldProcess{node: node},
 		maxRulesVersion: node.maxRulesVersion,
@@ -60,8 +61,9 @@ func (s *simulation) scheduleOldProcess(replacement *replicaNode, waitsForVerifi
 // the old process then reach only each other.
 func (s *simulation) resumeBesideLaggingPeers(replacement *replicaNode) {
 	var laggingMask uint64
-	for _, index := range s.random.Perm(len(s.replicas) - 1)[:len(s.replicas)/2] {
-		laggingMask |= 1 << ((replacement.index + 1 + index) % len(s.replicas))
+	peers := s.getVotersAfter(replacement, len(s.getVoters())-1)
+	for _, index := range s.random.Perm(len(peers))[:s.getMembership().GetMajority()-1] {
+		laggingMask |= 1 << peers[index].index
 	}
 	hasResumed := false
 	isOnLaggingSide := func(index int) bool {
@@ -108,12 +110,16 @@ func (n *replicaNode) selectReceiver(index int) *replicaNode {
 
 // observeLostVerification follows a verified process that has heard of a later generation, or has sealed its disk.
 func (n *replicaNode) observeLostVerification() {
+	if n.core.GetStatus().IsUnconfirmed { // A new epoch repeats a provisional verification.
+		n.hasWatermark = true
+		return
+	}
 	if n.isReplaced {
 		n.counters[CounterFencedOldProcess]++
 		n.replicas[n.index].stopOldProcess()
 		return
 	}
-	if n.isWatermarkExpected {
+	if n.isWatermarkExpected && !n.hasEpochEndedWatermark() {
 		failf("%s has an intact disk and its latest generation, but is no longer verified", n.name)
 	}
 	n.hasWatermark = false

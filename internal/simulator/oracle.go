@@ -49,6 +49,7 @@ func (o *oracle) checkMessage(sender *replicaNode, message *wire.PeerMessage) {
 	if message.Type == wire.PeerPrepare || message.Type == wire.PeerCompactPrepare {
 		o.recordPrepare(sender.core.GetPrepare(message.Head.Op), message.HistoryID)
 	}
+	o.observeMembership(message)
 	o.recordCommitments(sender, message)
 	if report := &message.CheckpointReport; report.Op != 0 && !sender.hasDamagedState {
 		o.checkStateHash(sender, report.Op, report.StateHash)
@@ -132,16 +133,21 @@ func (o *oracle) checkDurability() {
 	if len(o.log) == 0 {
 		return
 	}
-	prepare, count := o.log[len(o.log)-1].prepare, 0
+	prepare := o.log[len(o.log)-1].prepare
+	var syncedMask wire.MemberSet
 	for _, node := range o.replicas {
 		if node.disk.isFaulty() || node.disk.hasSynced(prepare) {
-			count++
+			syncedMask |= 1 << node.index
 		}
 	}
-	if count <= len(o.replicas)/2 {
-		failf("P1: op %d of view %d was executed, but only %d of %d replicas hold it synced", prepare.Op, prepare.View,
-			count, len(o.replicas))
+	// The voters of a later epoch inherit the op.
+	for _, membership := range slices.Backward(o.memberships.committed) {
+		if membership.GetEpoch() >= wire.GetEpoch(prepare.View) && membership.HasMajority(syncedMask) {
+			return
+		}
 	}
+	failf("P1: op %d of view %d was executed, but only the slots %b hold it synced", prepare.Op, prepare.View,
+		syncedMask)
 }
 
 // checkCheckpoint requires a committed head, and the same state hash wherever the op is the same.

@@ -155,14 +155,20 @@ func (o *oracle) checkChanges(changes executor.Changes) {
 // checkEndOfFeed checks the rule by which a subscription finds its end: some log of every majority of
 // verified replicas reaches the last executed op.
 func (o *oracle) checkEndOfFeed() {
-	var headOps []uint64
-	for _, node := range o.replicas {
-		if node.core != nil && node.core.GetRole().Status != wire.StatusRecovering {
-			headOps = append(headOps, node.core.GetHeadOp())
+	for _, membership := range o.memberships.committed {
+		var headOps []uint64
+		for _, node := range o.replicas {
+			if node.core == nil || !membership.HasView(node.core.GetRole().View) {
+				continue
+			}
+			if node.core.GetRole().Status != wire.StatusRecovering && membership.IsVoter(node.id) &&
+				!node.core.GetMembershipStatus().IsChanging {
+				headOps = append(headOps, node.core.GetHeadOp())
+			}
 		}
-	}
-	slices.Sort(headOps)
-	if index := len(o.replicas) / 2; index < len(headOps) && headOps[index] < uint64(len(o.log)) {
-		failf("a majority of verified logs ends by op %d, but op %d was executed", headOps[index], len(o.log))
+		slices.Sort(headOps)
+		if index := membership.GetMajority() - 1; index < len(headOps) && headOps[index] < uint64(len(o.log)) {
+			failf("a majority of verified logs ends by op %d, but op %d was executed", headOps[index], len(o.log))
+		}
 	}
 }

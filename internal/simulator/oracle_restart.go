@@ -20,8 +20,10 @@ type commitments struct {
 	startView uint64
 	// highestGeneration is the highest that it has announced, also in a recovery that never finished.
 	highestGeneration uint64
-	// verifiedGeneration is the latest in which it was verified and had a watermark.
-	verifiedGeneration uint64
+	// verifiedGeneration is the latest in which it was verified and had a watermark, in verifiedEpoch.
+	verifiedGeneration, verifiedEpoch uint64
+	// recoveryEpochs holds the epoch in which a recovery or a seal has verified each generation.
+	recoveryEpochs map[uint64]uint64
 	// lastVerifiedGeneration is that of its last message as a verified replica, and startGeneration the
 	// value of that when it last started.
 	lastVerifiedGeneration, startGeneration uint64
@@ -56,20 +58,32 @@ func (n *replicaNode) recordGeneration(message *wire.PeerMessage) {
 	if message.Status == wire.StatusRecovering {
 		return
 	}
-	if generation < commitments.verifiedGeneration {
+	epoch := message.Membership.GetEpoch()
+	if n.role.Status > wire.StatusRecovering && message.Membership.IsVoter(n.id) &&
+		n.isUnnamed(generation, &message.Membership) {
+		failf("%s votes in epoch %d with generation %#x, which that epoch has not verified", n.name, epoch, generation)
+	}
+	if generation < commitments.verifiedGeneration && epoch == commitments.verifiedEpoch {
 		failf("%s is verified in generation %#x, which generation %#x has superseded", n.name, generation,
 			commitments.verifiedGeneration)
 	}
 	commitments.lastVerifiedGeneration = generation
-	if message.HasFlag(wire.StateWatermark) {
-		commitments.verifiedGeneration = generation
+	if message.HasFlag(wire.StateWatermark) && epoch >= commitments.verifiedEpoch {
+		commitments.verifiedGeneration, commitments.verifiedEpoch = generation, epoch
 	}
+}
+
+func (n *replicaNode) recordRecovery() {
+	if n.commitments.recoveryEpochs == nil {
+		n.commitments.recoveryEpochs = map[uint64]uint64{}
+	}
+	n.commitments.recoveryEpochs[n.core.GetGenerations()[n.index]] = wire.GetEpoch(n.role.View)
 }
 
 // needsRecoveryAfterRestart reports whether the replica has no watermark, or one that a peer would refute.
 func (n *replicaNode) needsRecoveryAfterRestart() bool {
 	watermark, exists := n.watermark.Load()
-	return !exists || slices.ContainsFunc(n.replicas, func(peer *replicaNode) bool {
+	return !exists || slices.ContainsFunc(n.getMembers(), func(peer *replicaNode) bool {
 		return peer.commitments.generations[n.index] > watermark.Generations[n.index]
 	})
 }
@@ -90,7 +104,7 @@ func (o *oracle) checkVerification(node *replicaNode, hasRecovered bool) {
 	if prepare == nil || prepare.View != view || o.highestView != view || node.disk.hasSynced(prepare) {
 		return
 	}
-	primary := o.replicas[view%uint64(len(o.replicas))]
+	primary := o.replicas[o.findMembership(view).GetPrimary(view)]
 	if primary.core != nil && primary.core.GetRole().IsPrimary && primary.core.GetRole().View == view {
 		failf("P1: %s is verified without op %d, although %s may still count its acknowledgement", node.name,
 			prepare.Op, primary.name)

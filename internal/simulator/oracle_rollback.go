@@ -26,12 +26,13 @@ func (n *replicaNode) checkRollbackCount(prepare *wire.Prepare) {
 		return
 	}
 	var names []string
+	membership := n.findMembership(parent.View)
 	for _, node := range n.replicas {
-		if node.executions.submittedOps[parent.View] > parent.Op {
+		if membership.IsVoter(node.id) && node.executions.submittedOps[parent.View] > parent.Op {
 			names = append(names, node.name)
 		}
 	}
-	if 2*len(names) >= len(n.replicas) {
+	if len(names) > membership.GetMinority() {
 		failf("view %d discards op %d of view %d, which %v have executed", prepare.View, prepare.Op, parent.View, names)
 	}
 }

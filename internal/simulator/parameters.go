@@ -20,6 +20,8 @@ var clusterID = wire.ClusterID{1}
 // parameters are the limits, the workload and the fault rates of one run.
 type parameters struct {
 	replicaCount, gatewayCount, clientCount int
+	// spareSlotCount is the number of slots that new members can take, besides those of the first replicas.
+	spareSlotCount int
 
 	replica   replica.Limits
 	storage   storage.Options
@@ -128,7 +130,6 @@ func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {
 		Application:            wire.ApplicationName(p.application.Name),
 		Admission:              p.application.Admission,
 		ClusterID:              clusterID,
-		ReplicaCount:           p.replicaCount,
 		SessionIdleTimeout:     p.session.IdleTimeout,
 		MaxPackSize:            maxPackSize,
 		MaxPackBatchCount:      drawOneOf(random, 0, 0, 1, 3),

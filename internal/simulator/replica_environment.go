@@ -20,6 +20,9 @@ func (n *replicaNode) SendToPeer(index int, message *wire.PeerMessage) {
 		n.counters[CounterForwardedResult]++
 		n.sentResults = append(n.sentResults, message.Body)
 	}
+	if id := new(n.core.GetMembership()).GetID(index); id >= 0 && id != n.replicas[index].id {
+		return
+	}
 	n.sendPeerMessage(n, n.selectReceiver(index), message)
 	n.triggerFault(n, n.replicas[index], message.Type)
 }

@@ -22,9 +22,12 @@ const meanReopenDelay = 50 * time.Millisecond
 type replicaNode struct {
 	buffers wire.BufferPool
 	process
-	index     int
-	disk      disk
-	watermark storage.MemoryWatermarkStore
+	// index is the slot of the replica, and id its member ID, or -1 if the slot has had no member.
+	index, id int
+	// listedMembership is that at the addition of a later member.
+	listedMembership wire.Membership
+	disk             disk
+	watermark        storage.MemoryWatermarkStore
 	// formerMachines are those that the replica has moved away from, the latest last.
 	formerMachines []machine
 	machineClocks
@@ -55,10 +58,13 @@ type incarnation struct {
 	workerTimes, completionTimes [replica.WorkerCount]time.Duration
 	gatewayLinks                 map[uint64]*endpoint
 	isFlushScheduled             bool
+	isRepairPending              bool
 	isStopping                   bool
 	recoveryCount                uint64
 	// hasWatermark is the last observed state. isWatermarkExpected says that no peer can refute it.
 	hasWatermark, isWatermarkExpected bool
+	// watermarkGeneration is that of the watermark at the start.
+	watermarkGeneration uint64
 	// sealedGeneration is that of the disk at the start, or the one before it if that continues a sealed start.
 	sealedGeneration uint64
 	// sentResults holds the result packs of the prepare whose execution is being completed.
@@ -68,7 +74,7 @@ type incarnation struct {
 
 // start opens the disk and runs the replica. If an injected fault prevents that, it tries again later.
 func (n *replicaNode) start() {
-	if n.isRunning || n.isKeptStopped {
+	if n.isRunning || n.isKeptStopped || n.id < 0 {
 		return
 	}
 	n.tracef("%s starts", n.name)
@@ -82,6 +88,7 @@ func (n *replicaNode) start() {
 		return
 	}
 	_, n.hasWatermark = n.watermark.Load()
+	n.watermarkGeneration = watermark.Generations[n.index]
 	n.isWatermarkExpected = hadWatermark && !n.disk.isFaulty() && !n.isEarlierHistory(n.storage.GetHistoryID()) &&
 		watermark.Generations[n.index] >= n.commitments.highestGeneration
 	if hadWatermark && !n.disk.isFaulty() && !n.hasWatermark {
@@ -112,7 +119,7 @@ func (n *replicaNode) start() {
 
 func (n *replicaNode) openCore() (err error) {
 	parameters := &n.parameters
-	identity := storage.Identity{ClusterID: clusterID, ReplicaIndex: n.index, ReplicaCount: len(n.replicas)}
+	identity := storage.Identity{ClusterID: clusterID, ReplicaIndex: n.id, ReplicaCount: parameters.replicaCount}
 	options := parameters.storage
 	options.Archives = n.getArchives()
 	options.Secret, options.DecodeCatalog = n.random.Uint64(), system.DecodeCatalog
@@ -125,7 +132,7 @@ func (n *replicaNode) openCore() (err error) {
 	}
 	config := replica.Config{
 		Index:             n.index,
-		InitialMembership: wire.NewMembership(len(n.replicas)),
+		InitialMembership: n.getInitialMembership(),
 		Limits:            parameters.replica,
 		Random:            rand.New(rand.NewPCG(n.random.Uint64(), 0)),
 		Logger:            n.newLogger(),
@@ -231,6 +238,9 @@ func (n *replicaNode) handleFailure(err error) {
 		n.counters[CounterReopen]++
 	case errors.Is(err, replica.ErrDiverged) && n.hasDamagedState:
 		n.outvotedCount++
+	case errors.Is(err, replica.ErrRemoved) && !n.isMember():
+		n.stop(kind)
+		return
 	default:
 		failf("%s fails: %v", n.name, err)
 	}
@@ -282,6 +292,7 @@ func (n *replicaNode) flush() {
 		n.executions.recordSubmission(n.core.GetSubmittedPosition())
 		n.observeWatermark()
 		n.observeRole()
+		n.observeRepair()
 	}
 }
 
@@ -294,7 +305,7 @@ func (n *replicaNode) observeWatermark() {
 	if n.hasWatermark {
 		return
 	}
-	if n.isWatermarkExpected {
+	if n.isWatermarkExpected && !n.hasEpochEndedWatermark() {
 		failf("%s has an intact disk and its latest generation, but deletes its watermark", n.name)
 	}
 }
@@ -317,16 +328,27 @@ func (n *replicaNode) observeRole() {
 func (n *replicaNode) observeVerification() {
 	recoveryCount := n.core.GetStatus().RecoveryCount
 	hasRecovered := recoveryCount > n.recoveryCount
-	n.recoveryCount = recoveryCount
+	n.recoveryCount, n.isRepairPending = recoveryCount, false
 	if n.isEarlierHistory(n.storage.GetHistoryID()) {
 		return
 	}
 	if !hasRecovered && !n.hasWatermark {
 		n.oracle.checkSealedStart(n)
 	}
-	n.disk.markVerified()
+	if hasRecovered || !n.hasWatermark {
+		n.recordRecovery()
+	}
+	n.isRepairPending = true
 	n.oracle.checkVerification(n, hasRecovered)
-	n.oracle.checkDurability()
+}
+
+// observeRepair ends a disk fault once the replica reports its verification to the operator.
+func (n *replicaNode) observeRepair() {
+	if n.isRepairPending && n.core.IsVerified() {
+		n.isRepairPending = false
+		n.disk.markVerified()
+		n.oracle.checkDurability()
+	}
 }
 
 func (n *replicaNode) observeExecution(prepare *wire.Prepare) {

@@ -66,7 +66,7 @@ func (s *simulation) waitUntilArchived(archive *vfs.MemoryFileSystem) {
 	archive.SetCapacity(0)
 	s.waitUntil("the last op is archived", func() bool {
 		lastOp, isArchived := uint64(len(s.oracle.log)), true
-		for _, node := range s.replicas {
+		for _, node := range s.getMembers() {
 			if node.core == nil {
 				return false
 			}
@@ -84,7 +84,7 @@ func (s *simulation) waitUntilArchived(archive *vfs.MemoryFileSystem) {
 // of the cluster's last checkpoint. Only lost data on a disk excuses a gap, which must be reported.
 func (s *simulation) checkRestores(archiveFiles []storage.LocatedFile, hasLostData bool) {
 	expectedHead, checkpointOp := s.oracle.log[len(s.oracle.log)-1].prepare.PrepareHeader,
-		s.replicas[0].disk.checkpointOp
+		s.getMembers()[0].disk.checkpointOp
 	for index, content := range s.backups {
 		state, summary, err := s.restoreState(content, archiveFiles, 0)
 		if errors.Is(err, archive.ErrGap) && hasLostData {

@@ -22,7 +22,7 @@ func newScriptedParameters(replicaCount, clientCount int) parameters {
 	p := drawParameters(rand.New(rand.NewPCG(1, 0)), drawTicketingWorkload)
 	p.replicaCount, p.gatewayCount, p.clientCount = replicaCount, 2, clientCount
 	p.replica, p.storage, p.archive = replica.GetDefaultLimits(), storage.Options{RetentionBytes: 1 << 30}, nil
-	p.gateway = gateway.Options{Admission: admission.New(), ClusterID: clusterID, ReplicaCount: replicaCount}
+	p.gateway = gateway.Options{Admission: admission.New(), ClusterID: clusterID}
 	p.client = clientcore.Config{GatewayCount: p.gatewayCount}
 	p.session.MaxSessionCount, p.session.IdleTimeout, p.session.ReplyCacheBytes = 2*clientCount, time.Hour, 4<<20
 	p.workload.(*ticketingWorkload).generatorOptions.MaxEventCount = 1

@@ -42,6 +42,9 @@ var optionsByApplication = map[string]Options{
 
 	"ticketing-diverging": {DrawWorkload: drawTicketingWorkload, DamagesMemory: true},
 	"eventlog-diverging":  {DrawWorkload: drawEventLogWorkload, DamagesMemory: true},
+
+	"ticketing-members": {DrawWorkload: drawTicketingWorkload, ChangesMembers: true},
+	"eventlog-members":  {DrawWorkload: drawEventLogWorkload, ChangesMembers: true},
 }
 
 // runSeeds runs count seeds from first on, on all cores, and returns the sum of their counters.
@@ -74,7 +77,7 @@ func TestFixedSeeds(t *testing.T) {
 	counters := runSeeds(t, "ticketing", 1, fixedSeedCount)
 	t.Logf("%d seeds:\n%s", fixedSeedCount, &counters)
 	for counter, count := range counters {
-		if count == 0 && Counter(counter) != CounterRequestUnderEarlierRules {
+		if count == 0 && Counter(counter) < CounterRequestUnderEarlierRules {
 			t.Errorf("no seed reached %s", Counter(counter))
 		}
 	}
@@ -84,6 +87,16 @@ func TestFixedSeeds(t *testing.T) {
 }
 
 func TestDatagramSeeds(t *testing.T) { runSeeds(t, "ticketing", firstDatagramSeed, fixedSeedCount/4) }
+
+func TestMembershipSeeds(t *testing.T) {
+	counters := runSeeds(t, "ticketing-members", 1, fixedSeedCount/20)
+	counters.Add(new(runSeeds(t, "eventlog-members", 1, fixedSeedCount/50)))
+	for _, counter := range []Counter{CounterVoterChange, CounterReusedSlot} {
+		if counters[counter] == 0 {
+			t.Errorf("no seed reached %s", counter)
+		}
+	}
+}
 
 func TestEventLogSeeds(t *testing.T) {
 	counters := runSeeds(t, "eventlog", firstDatagramSeed-fixedSeedCount/8, fixedSeedCount/4)
@@ -99,7 +112,7 @@ func TestEventLogSeeds(t *testing.T) {
 
 func TestBuiltInApplicationsAreDeterministic(t *testing.T) {
 	for name, options := range optionsByApplication {
-		if options.DamagesMemory {
+		if options.DamagesMemory || options.ChangesMembers {
 			continue
 		}
 		options.AdvanceWallClock = time.Sleep

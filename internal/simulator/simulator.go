@@ -46,6 +46,8 @@ type Options struct {
 	DamagesMemory bool
 	// HasCredentials gives each request an actor with limits.
 	HasCredentials bool
+	// ChangesMembers adds, promotes, demotes and removes replicas during the faults.
+	ChangesMembers bool
 }
 
 // Run simulates one seed. The error describes the first violated check or panic.
@@ -56,6 +58,11 @@ func Run(seed uint64, options Options) (result Result, err error) {
 	parameters.advanceWallClock = options.AdvanceWallClock
 	if options.HasCredentials {
 		parameters.gateway.Authenticator = actorAuthenticator{}
+	}
+	if options.ChangesMembers {
+		parameters.spareSlotCount = min(drawOneOf(random, 1, 2, 3, 3, 4, 9),
+			wire.MaxMemberCount-parameters.replicaCount)
+		parameters.meanFaultInterval *= drawOneOf[time.Duration](random, 1, 2, 4)
 	}
 	var s *simulation
 	err = new(simulation).catchFailure(func() { s = newSimulation(parameters, random, options.Trace) })
@@ -91,6 +98,7 @@ type simulation struct {
 	keyedBatches []multibatch.Batch
 	plan         faultPlan
 	forks        forkState
+	memberships  membershipState
 	isInjecting  bool
 	// hasCorruptedDisk is set by the first bit flip or misdirected write.
 	hasCorruptedDisk bool
@@ -124,14 +132,16 @@ func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *s
 	s.measureState()
 	s.oracle = newOracle(s)
 	s.oracle.history.actors.maxPackSize = parameters.gateway.MaxPackSize
+	s.memberships.committed = []wire.Membership{wire.NewMembership(parameters.replicaCount)}
+	slotCount := parameters.replicaCount + parameters.spareSlotCount
 	newProcess := func(kind string, index int) process {
 		s.network.isBlocked = append(s.network.isBlocked,
-			make([]bool, parameters.replicaCount+parameters.gatewayCount+parameters.clientCount))
+			make([]bool, slotCount+parameters.gatewayCount+parameters.clientCount))
 		return process{simulation: s, name: fmt.Sprint(kind, "-", index), node: len(s.network.isBlocked) - 1}
 	}
-	for index := range parameters.replicaCount {
+	for index := range slotCount {
 		s.replicas = append(s.replicas, &replicaNode{process: newProcess("replica", index), index: index,
-			disk: disk{MemoryFileSystem: s.newFileSystem()}})
+			id: s.getMembership().GetID(index), disk: disk{MemoryFileSystem: s.newFileSystem()}})
 	}
 	for index := range parameters.gatewayCount {
 		s.gateways = append(s.gateways, &gatewayNode{process: newProcess("gateway", index)})
@@ -173,6 +183,9 @@ func (s *simulation) runPhases() {
 	if s.damagesMemory {
 		s.scheduleMemoryFaults()
 	}
+	if s.parameters.spareSlotCount > 0 {
+		s.scheduleMembershipChanges(drawOneOf[time.Duration](s.random, 5, 20, 80) * time.Millisecond)
+	}
 	s.runArchiveTimer()
 	s.startConsumers()
 	for _, client := range s.clients {
@@ -182,7 +195,7 @@ func (s *simulation) runPhases() {
 	s.runFor(s.parameters.injectionDuration)
 
 	s.stopFaults()
-	if s.drawChance(0.5) && s.hasEveryReplicaJoined() && len(s.oracle.log) > 0 {
+	if s.drawChance(0.5) && s.hasEveryReplicaJoined() && len(s.oracle.log) > 0 && !s.isMembershipChanging() {
 		s.runWithMajorityOnly()
 	}
 	s.startServers()
@@ -259,7 +272,8 @@ func (s *simulation) stopFaults() {
 func (s *simulation) runWithMajorityOnly() {
 	var majority []*replicaNode
 	for _, index := range s.random.Perm(len(s.replicas)) {
-		if node := s.replicas[index]; !node.disk.isFaulty() && len(majority) <= len(s.replicas)/2 {
+		node := s.replicas[index]
+		if node.isVoter() && !node.disk.isFaulty() && len(majority) < s.getMembership().GetMajority() {
 			majority = append(majority, node)
 			if node.hasDamagedState {
 				node.stop(stopKill)
@@ -361,14 +375,15 @@ func (s *simulation) waitForConvergence() {
 			s.requestCheckpoint()
 			s.eraseUnverifiableDisks()
 		}
-		first := s.replicas[0]
-		return first.disk.checkpointOp > startOp && !slices.ContainsFunc(s.replicas, func(node *replicaNode) bool {
+		members := s.getMembers()
+		first := members[0]
+		return first.disk.checkpointOp > startOp && !slices.ContainsFunc(members, func(node *replicaNode) bool {
 			return node.role.Status != wire.StatusNormal || node.role.View != first.role.View ||
 				node.disk.checkpointOp != first.disk.checkpointOp
 		})
 	})
 	s.waitUntil("every replica has a watermark that no peer can refute", func() bool {
-		return !slices.ContainsFunc(s.replicas, (*replicaNode).needsRecoveryAfterRestart)
+		return !slices.ContainsFunc(s.getMembers(), (*replicaNode).needsRecoveryAfterRestart)
 	})
 }
 

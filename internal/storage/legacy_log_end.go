@@ -24,7 +24,7 @@ func (d *directoryState) findUnknownLegacyLogEnd(extentFile *mirroredFile, water
 	if watermarks != nil {
 		watermark, exists = watermarks.Load()
 	}
-	switch index := d.identity.ReplicaIndex; {
+	switch index := wire.GetSlot(d.identity.ReplicaIndex); {
 	case !exists || watermark.Generations[index] != d.Metadata.Generations[index]:
 		return unprovenLogEndReason
 	case d.log.head.IsBefore(wire.Position{View: watermark.LogView, Op: watermark.Op}):

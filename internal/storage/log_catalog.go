@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
@@ -15,6 +16,8 @@ type catalogView struct {
 	isCurrent bool
 	// coveredOp is the op up to which each required op is in a store, by catalog or by an uploader.
 	coveredOp uint64
+	// membership is zero until SetMembership.
+	membership wire.Membership
 }
 
 // SetCatalog takes the immutable catalog after the last op that is executed and committed. It does not block.

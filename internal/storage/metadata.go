@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -14,7 +15,7 @@ const metadataFileName = "metadata"
 // Metadata is the content of the metadata file.
 type Metadata = wire.ReplicaMetadata
 
-// The metadataLayout of release 0.1 ends with Generations, and that of 0.2 and 0.3 with Seal. The latter
+// The metadataLayout of release 0.1 ends with Generations, and that of 0.2 and 0.3 with SealDurable. The latter
 // two ignore further bytes.
 const (
 	sizeWithoutHistory   = 97
@@ -29,32 +30,53 @@ type storedMetadata struct {
 	hasExtent bool
 }
 
-// metadataLayout is the encoding of storedMetadata. The envelope has the cluster ID. The file has HasExtent before
-// Metadata.ForkRecord, and ends there if the later fields are zero.
+// metadataLayout is the encoding of storedMetadata. The envelope has the cluster ID. A zero Extension is omitted.
 type metadataLayout struct {
-	ReplicaIndex      uint32
-	ReplicaCount      uint32
-	ConfigurationHash uint64
-	Secret            uint64
-	Metadata          Metadata
-	HasExtent         bool
+	ReplicaIndex, ReplicaCount      uint32
+	ConfigurationHash, Secret, View uint64
+	WasVerified                     bool
+	LostView, LostOp                uint64
+	Generations                     [wire.LegacySlotCount]uint64
+	HistoryID                       wire.HistoryID
+	SealWitnessMask                 uint8
+	SealDurable                     wire.Position
+	_                               [9]byte // Version 0.4 uses the blank fields.
+	ViewStarts                      [wire.MaxViewStartCount]wire.ViewStart
+	_                               [8]byte
+	HasExtent                       bool
+	Extension                       metadataExtension
 }
 
-var hasExtentOffset = binary.Size(metadataLayout{}) - binary.Size(wire.ForkRecord{}) - binary.Size(wire.Position{}) - 1
+// metadataExtension holds what version 0.4 lacks.
+type metadataExtension struct {
+	ForkRecord wire.ForkRecord
+	IdleCommit wire.Position
+	// Membership is zero without a history, and in place of wire.NewMembership(ReplicaCount).
+	Membership wire.Membership
+	// Generations and SealWitnessMask continue those of metadataLayout.
+	Generations     [wire.MaxMemberCount - wire.LegacySlotCount]uint64
+	SealWitnessMask uint8
+}
 
 func encodeMetadata(stored storedMetadata) []byte {
-	data := appendStruct(nil, metadataLayout{
-		ReplicaIndex:      uint32(stored.identity.ReplicaIndex),
-		ReplicaCount:      uint32(stored.identity.ReplicaCount),
-		ConfigurationHash: stored.identity.ConfigurationHash,
-		Secret:            stored.secret,
-		Metadata:          stored.metadata,
-		HasExtent:         stored.hasExtent,
-	})
-	last := len(data) - 1
-	data = slices.Concat(data[:hasExtentOffset], data[last:], data[hasExtentOffset:last])
-	if slices.Max(data[hasExtentOffset+1:]) == 0 {
-		return data[:hasExtentOffset+1]
+	identity, m := &stored.identity, &stored.metadata
+	layout := metadataLayout{
+		ReplicaIndex: uint32(identity.ReplicaIndex), ReplicaCount: uint32(identity.ReplicaCount),
+		ConfigurationHash: identity.ConfigurationHash, Secret: stored.secret, HasExtent: stored.hasExtent,
+		View: m.View, WasVerified: m.WasVerified, LostView: m.LostView, LostOp: m.LostOp, HistoryID: m.HistoryID,
+		SealWitnessMask: uint8(m.Seal.WitnessMask), SealDurable: m.Seal.Durable, ViewStarts: m.ViewStarts,
+		Extension: metadataExtension{
+			ForkRecord: m.ForkRecord, IdleCommit: m.IdleCommit, SealWitnessMask: uint8(m.Seal.WitnessMask >> 8),
+		},
+	}
+	copy(layout.Generations[:], m.Generations[:])
+	copy(layout.Extension.Generations[:], m.Generations[wire.LegacySlotCount:])
+	if !m.HistoryID.IsZero() && m.Membership != wire.NewMembership(identity.ReplicaCount) {
+		layout.Extension.Membership = m.Membership
+	}
+	data := appendStruct(nil, layout)
+	if layout.Extension == (metadataExtension{}) {
+		return data[:len(data)-binary.Size(layout.Extension)]
 	}
 	return data
 }
@@ -65,12 +87,9 @@ func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error
 	if !hasHistoryField || len(data) >= sizeWithoutIncrement && len(data) < binary.Size(layout) {
 		data = slices.Concat(data, make([]byte, binary.Size(layout)-len(data)))
 	}
-	if size := binary.Size(layout); len(data) >= size {
-		data = slices.Concat(data[:hasExtentOffset], data[hasExtentOffset+1:size], data[hasExtentOffset:][:1])
-	}
 	_, err := parseStruct(data, &layout)
-	if !hasHistoryField && layout.Metadata.WasVerified {
-		layout.Metadata.HistoryID = wire.HistoryID(clusterID)
+	if !hasHistoryField && layout.WasVerified {
+		layout.HistoryID = wire.HistoryID(clusterID)
 	}
 	identity := Identity{
 		ClusterID:         clusterID,
@@ -78,7 +97,23 @@ func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error
 		ReplicaCount:      int(layout.ReplicaCount),
 		ConfigurationHash: layout.ConfigurationHash,
 	}
-	return storedMetadata{identity, layout.Secret, layout.Metadata, layout.HasExtent}, err
+	extension := &layout.Extension
+	metadata := Metadata{
+		View: layout.View, WasVerified: layout.WasVerified, LostView: layout.LostView, LostOp: layout.LostOp,
+		Generations: wire.RecoveryGenerations(slices.Concat(layout.Generations[:], extension.Generations[:])),
+		Seal: wire.StopSeal{
+			WitnessMask: wire.MemberSet(extension.SealWitnessMask)<<8 | wire.MemberSet(layout.SealWitnessMask),
+			Durable:     layout.SealDurable,
+		},
+		HistoryID: layout.HistoryID, ViewStarts: layout.ViewStarts,
+		ForkRecord: extension.ForkRecord, IdleCommit: extension.IdleCommit, Membership: extension.Membership,
+	}
+	return storedMetadata{identity, layout.Secret, metadata, layout.HasExtent}, err
+}
+
+// GetRecoveredMembership returns the membership of Recovered.Metadata, if that has a history.
+func (s *Storage) GetRecoveredMembership() wire.Membership {
+	return cmp.Or(s.Recovered.Metadata.Membership, wire.NewMembership(s.Log.identity.ReplicaCount))
 }
 
 func checkIdentity(actual, expected Identity) error {

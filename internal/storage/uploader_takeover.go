@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -74,7 +75,14 @@ func (u *uploader) followUpload(upload catalog.Upload) error {
 	return nil
 }
 
-// updateIsActive prefers the replica after the primary, because the primary has the most other work.
+// SetMembership tells the uploaders which replica to prefer. It does not block.
+func (l *Log) SetMembership(membership wire.Membership) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.view.membership = membership
+}
+
+// updateIsActive prefers a learner, and then the voter after the primary, because the primary has the most other work.
 func (u *uploader) updateIsActive(committed *catalog.Catalog) {
 	l := u.log
 	l.mutex.Lock()
@@ -82,15 +90,17 @@ func (u *uploader) updateIsActive(committed *catalog.Catalog) {
 	if u.archivedOp >= u.awaitedOp {
 		u.awaitedOp, u.awaitedPassCount, u.progressPassCount = l.committedOp, u.passCount, u.passCount
 	}
-	ownIndex, replicaCount := l.identity.ReplicaIndex, max(l.identity.ReplicaCount, 1)
-	primaryIndex := int(l.head.View % uint64(replicaCount))
-	rank := (ownIndex - primaryIndex - 1 + replicaCount) % replicaCount
+	membership := cmp.Or(l.view.membership, wire.NewMembership(max(l.identity.ReplicaCount, 1)))
+	ownIndex, primarySlot, voters := l.identity.ReplicaIndex, membership.GetPrimary(l.head.View), membership.Voters
+	rank := (voters.GetRank(wire.GetSlot(ownIndex)) - voters.GetRank(primarySlot) - 1 + voters.GetCount()) %
+		voters.GetCount()
 	timeout := uint64(takeoverPassCount + rank)
 	u.hasTimedOut = u.hasTimedOut || u.passCount >= u.progressPassCount+timeout ||
 		u.passCount >= u.awaitedPassCount+slowUploaderFactor*timeout
 	hasUploader := u.followed.LastOp > 0
 	isChosen := hasUploader && u.followed.ReplicaIndex == ownIndex ||
-		rank == 0 && (!hasUploader || u.followed.ReplicaIndex == primaryIndex)
+		rank == 0 && (!hasUploader || u.followed.ReplicaIndex == membership.GetID(primarySlot)) ||
+		hasUploader && membership.IsVoter(u.followed.ReplicaIndex) && !membership.IsVoter(ownIndex)
 	u.isActive = isChosen || u.hasTimedOut || u.lacksPeerUpload || !committed.IsStoreShared(u.storeID, ownIndex)
 	isActive := func(other *uploader) bool { return other.isActive }
 	l.archiver.recent.isEnabled.Store(slices.ContainsFunc(l.archiver.uploaders, isActive))

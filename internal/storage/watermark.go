@@ -75,11 +75,14 @@ func (s *MemoryWatermarkStore) Delete() { *s = MemoryWatermarkStore{} }
 // 1 or 2, or with 0. Store fills the other slot and then switches that number
 // atomically, so a process that is killed at any instruction leaves a whole value.
 // StoreSeal adds sealSelectorIncrement to the number, which earlier releases take for no watermark.
+// Two more slots continue slots 1 and 2 with the generations that version 0.4 lacks.
 const (
 	watermarkSlotSize       = 128
-	watermarkFileSize       = 3 * watermarkSlotSize
+	watermarkFileSize       = 5 * watermarkSlotSize
 	watermarkChecksumOffset = 112
 	watermarkFormatVersion  = 1
+	// watermarkFieldsSize is the part of a Watermark that precedes its continuation.
+	watermarkFieldsSize = 88
 )
 
 // MappedWatermarkStore is a WatermarkStore in a memory-mapped file.
@@ -166,7 +169,7 @@ func mapWatermarkFile(path string, clusterID wire.ClusterID, replicaIndex int) (
 	}()
 	if info.Size() < watermarkFileSize {
 		// Unlike truncation this allocates the page, so a store cannot fault on a full file system.
-		if _, err := file.WriteAt(make([]byte, watermarkFileSize), 0); err != nil {
+		if _, err := file.WriteAt(make([]byte, watermarkFileSize-info.Size()), info.Size()); err != nil {
 			return nil, fmt.Errorf("initialize the watermark: %w", err)
 		}
 	}
@@ -200,18 +203,29 @@ func (s *MappedWatermarkStore) getSelector() *atomic.Uint32 {
 	return (*atomic.Uint32)(unsafe.Pointer(&s.memory[0]))
 }
 
-// encodeSlot fills slot, which has watermarkSlotSize bytes.
-func (s *MappedWatermarkStore) encodeSlot(slot []byte, watermark Watermark) {
+func (s *MappedWatermarkStore) getSlot(slotNumber uint32) (slot, continuation *[watermarkSlotSize]byte) {
+	return (*[watermarkSlotSize]byte)(s.memory[slotNumber*watermarkSlotSize:]),
+		(*[watermarkSlotSize]byte)(s.memory[(slotNumber+2)*watermarkSlotSize:])
+}
+
+// encodeSlot fills slot and continuation, which are zero. The last 8 bytes of slot cover a continuation that is used.
+func (s *MappedWatermarkStore) encodeSlot(slot, continuation *[watermarkSlotSize]byte, watermark Watermark) {
 	order := binary.LittleEndian
 	data := order.AppendUint64(order.AppendUint64(order.AppendUint64(slot[:0], watermark.View), watermark.LogView),
 		watermark.Op)
 	data = append(data, watermark.Checksum[:]...)
-	for _, generation := range watermark.Generations {
+	for _, generation := range watermark.Generations[:wire.LegacySlotCount] {
 		data = order.AppendUint64(data, generation)
 	}
 	data = append(data, s.clusterID[:]...)
 	data = order.AppendUint32(order.AppendUint32(data, uint32(s.replicaIndex)), watermarkFormatVersion)
 	order.PutUint64(slot[watermarkChecksumOffset:], xxh3.Hash(data))
+	if further := watermark.Generations[wire.LegacySlotCount:]; slices.Max(further) != 0 {
+		for index, generation := range further {
+			order.PutUint64(continuation[8*index:], generation)
+		}
+		order.PutUint64(slot[watermarkChecksumOffset+8:], xxh3.Hash(continuation[:]))
+	}
 }
 
 // Load implements WatermarkStore. A corrupt or foreign value counts as absent.
@@ -221,12 +235,12 @@ func (s *MappedWatermarkStore) loadSlot(slotNumber uint32) (Watermark, bool) {
 	if slotNumber != 1 && slotNumber != 2 {
 		return Watermark{}, false
 	}
-	slot := [watermarkSlotSize]byte(s.memory[slotNumber*watermarkSlotSize:])
+	slot, continuation := s.getSlot(slotNumber)
 	var watermark Watermark
-	var expected [watermarkSlotSize]byte
-	_, err := parseStruct(slot[:], &watermark)
-	s.encodeSlot(expected[:], watermark)
-	if err != nil || expected != slot {
+	var expected, expectedContinuation [watermarkSlotSize]byte
+	_, err := parseStruct(slices.Concat(slot[:watermarkFieldsSize], continuation[:]), &watermark)
+	s.encodeSlot(&expected, &expectedContinuation, watermark)
+	if err != nil || expected != *slot {
 		return Watermark{}, false
 	}
 	return watermark, true
@@ -239,9 +253,10 @@ func (s *MappedWatermarkStore) Store(watermark Watermark) {
 
 func (s *MappedWatermarkStore) fillFreeSlot(watermark Watermark) (slotNumber uint32) {
 	slotNumber = s.getSelector().Load()%2 + 1
-	slot := s.memory[slotNumber*watermarkSlotSize:][:watermarkSlotSize]
-	clear(slot)
-	s.encodeSlot(slot, watermark)
+	slot, continuation := s.getSlot(slotNumber)
+	clear(slot[:])
+	clear(continuation[:])
+	s.encodeSlot(slot, continuation, watermark)
 	return slotNumber
 }
 

@@ -14,7 +14,8 @@ type SealedWatermark struct {
 	Claim uint64
 }
 
-// Claim, WitnessMask and its complement follow the time estimate in the first slot, once for each other slot.
+// Claim, the first byte of WitnessMask, the complement of both bytes and the second byte follow the time estimate in
+// the first slot, once for slot 1 and once for slot 2.
 const (
 	sealSelectorIncrement = 2
 	sealFieldsOffset      = timeEstimateOffset + timeEstimateSize + 8
@@ -44,8 +45,8 @@ func (s *MappedWatermarkStore) LoadSeal() (SealedWatermark, bool) {
 	}
 	fields := s.getSealFields(slotNumber)
 	seal := SealedWatermark{Watermark: watermark, Claim: binary.LittleEndian.Uint64(fields)}
-	seal.WitnessMask = wire.MemberSet(fields[8])
-	return seal, seal.WitnessMask != 0 && fields[9] == ^fields[8]
+	seal.WitnessMask = wire.MemberSet(fields[10])<<8 | wire.MemberSet(fields[8])
+	return seal, seal.WitnessMask != 0 && fields[9] == ^(fields[8]^fields[10])
 }
 
 // StoreSeal implements WatermarkStore. It is atomic, as Store is.
@@ -53,6 +54,7 @@ func (s *MappedWatermarkStore) StoreSeal(seal SealedWatermark) {
 	slotNumber := s.fillFreeSlot(seal.Watermark)
 	fields := s.getSealFields(slotNumber)
 	binary.LittleEndian.PutUint64(fields, seal.Claim)
-	fields[8], fields[9] = byte(seal.WitnessMask), ^byte(seal.WitnessMask)
+	fields[8], fields[10] = byte(seal.WitnessMask), byte(seal.WitnessMask>>8)
+	fields[9] = ^(fields[8] ^ fields[10])
 	s.getSelector().Store(slotNumber + sealSelectorIncrement)
 }

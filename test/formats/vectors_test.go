@@ -95,7 +95,7 @@ func newVectors() map[string]vector {
 				Generations:     wire.RecoveryGenerations{25, 26, 27, 28, 29, 30},
 				SealWitnessMask: 32, HistoryID: wire.HistoryID{33}, CommitView: 34, CommitChecksum: wire.Checksum{35},
 				HeadRulesVersion: 36, MaxRulesVersion: 37, TimeView: 38, Monotonic: 39, PrimaryPathLength: 40,
-				Echoes: [wire.MaxReplicaCount]wire.Echo{1: {SendTime: 41, HoldTime: 42}}, LatencyEstimate: 43,
+				Echoes: [wire.MaxMemberCount]wire.Echo{1: {SendTime: 41, HoldTime: 42}}, LatencyEstimate: 43,
 			}}
 		if messageType == wire.PeerPrepare || messageType == wire.PeerRepairResponse {
 			message.Prepares = []*wire.Prepare{prepare}

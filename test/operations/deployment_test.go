@@ -304,7 +304,7 @@ func (d *deployment) waitForStatusText(expectedExitCode int, expectedText string
 func (d *deployment) compareStateHashes() {
 	d.t.Helper()
 	var replicaIndexes []int
-	for index := range d.cluster.Replicas {
+	for index := range d.cluster.IterateReplicas {
 		if d.machines[config.NewReplicaID(index)].process != nil {
 			replicaIndexes = append(replicaIndexes, index)
 		}

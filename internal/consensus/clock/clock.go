@@ -167,6 +167,9 @@ func (c *Clock) ObserveMessage(index int, state *wire.ReplicaState, now time.Dur
 	}
 }
 
+// ResetPeer forgets the clocks of the peer at index.
+func (c *Clock) ResetPeer(index int) { c.peers[index] = peerClocks{} }
+
 // hasShortRoundTrip reports whether the estimateOffset of peer is precise enough to continue from.
 func (c *Clock) hasShortRoundTrip(peer *peerClocks) bool {
 	return peer.hasRoundTrip && peer.roundTrip <= int64(c.config.FailureTicks)*int64(TickInterval)/2

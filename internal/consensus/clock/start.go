@@ -20,7 +20,7 @@ const (
 // share a boot ID but not an uptime, so wallGap must match gap within maxGapError. A stepped wall clock is accepted
 // only if watermarkView shows that head was written on this machine.
 func (c *Clock) RestoreEstimate(head *wire.PrepareHeader, watermarkView uint64, hasUncommittedGap bool) {
-	if head.BootID == 0 || head.BootID != c.config.BootID ||
+	if head.BootID == 0 || head.BootID != c.config.BootID || !c.config.Membership.HasView(head.View) ||
 		c.config.Index != c.config.Membership.GetPrimary(head.View) {
 		return
 	}

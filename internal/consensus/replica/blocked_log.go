@@ -107,7 +107,7 @@ func (r *Replica) checkpointForBlockedLog() {
 		execution.checkpointAppliedState()
 	case isStalled && !r.hasDamagedBase():
 		r.logger.Warn("rolling back to the latest checkpoint, because a full disk needs an earlier state hash",
-			"op", op, "replica", replicaIndex, "checkpoint_op", checkpoints.latest.Op)
+			"op", op, "replica", r.membership.GetID(replicaIndex), "checkpoint_op", checkpoints.latest.Op)
 		execution.suspendExecution()
 	}
 }

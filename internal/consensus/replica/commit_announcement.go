@@ -19,8 +19,11 @@ func (r *Replica) announceProgress() {
 }
 
 // isReportDue reports whether the peer at index may wait for a digest that no message has carried. That of an op that
-// is neither synced nor committed is left to its prepare_ok.
+// is neither synced nor committed is left to its prepare_ok. A learner sends and gets digests only with the heartbeats.
 func (r *Replica) isReportDue(index int) bool {
+	if !r.membership.Voters.Contains(index) || !r.membership.Voters.Contains(r.index) {
+		return false
+	}
 	agreement := &r.publisher.agreement
 	op := agreement.getLatest().header.Op
 	if index == r.protocol.GetPrimaryIndex() {

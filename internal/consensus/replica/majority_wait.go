@@ -26,7 +26,7 @@ func (r *Replica) describeMajorityWait() string {
 
 func (r *Replica) describeStall() string {
 	if cause := r.describeCheckpointNeed(); cause != "" {
-		command := fmt.Sprint("trust-state --index ", r.index)
+		command := fmt.Sprint("trust-state --index ", r.membership.GetID(r.index))
 		if r.checkStateIsTrustable() != nil {
 			command = "restore"
 		}
@@ -40,7 +40,7 @@ func (r *Replica) describeStall() string {
 	var names []string
 	for index := range r.membership.Voters.IterateSlots {
 		if index != r.index && agreement.peers[index].matchingOp < op {
-			names = append(names, fmt.Sprint("replica-", index))
+			names = append(names, fmt.Sprint("replica-", r.membership.GetID(index)))
 		}
 	}
 	return fmt.Sprintf("withholds the results from op %d on until a majority has computed them. It waits for the "+

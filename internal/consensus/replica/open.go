@@ -34,6 +34,7 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	disk.Metadata.Membership = r.Storage.GetRecoveredMembership()
 	watermark, hasWatermark := r.Watermark.Load()
 	isSealed := recovered.Metadata.Seal != wire.StopSeal{}
 	disk.HasSeal = isSealed && reachesPosition(recovered, recovered.Metadata.Seal.Durable)
@@ -69,6 +70,7 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	r.connectComponents()
 	r.checkpoints.setLatest(recovered.Checkpoint)
 	r.execution.adoptLoadedState(recovered.Checkpoint)
+	r.followMembership()
 	r.publishCatalog()
 	return r, nil
 }

@@ -38,7 +38,7 @@ func (m *protocolMonitor) logCommitConflicts() {
 		m.loggedConflictMask |= 1 << index
 		m.logger.Error("ignoring a peer whose committed log conflicts with that of this replica; "+
 			"the one that disagrees with a majority exits once that majority runs",
-			"peer", index, "peer_commit_op", commit.Op, "commit_op", m.protocol.GetCommit())
+			"peer", m.membership.GetID(index), "peer_commit_op", commit.Op, "commit_op", m.protocol.GetCommit())
 	}
 }
 

@@ -62,7 +62,8 @@ func (r *Replica) repairCorruptRecords(response *wire.PeerMessage) {
 		}
 	}
 	if len(prepares) > 0 {
-		r.logger.Warn("repairing a corrupt log record from a peer", "op", prepares[0].Op, "peer", response.Sender)
+		r.logger.Warn("repairing a corrupt log record from a peer", "op", prepares[0].Op,
+			"peer", r.membership.GetID(int(response.Sender)))
 		r.writer.queueWrite(func() error { return r.Storage.Log.RepairRecords(prepares) }, func() {})
 	}
 }

@@ -56,12 +56,15 @@ type Replica struct {
 	primaryTransferView uint64
 	// announcedCommit is the last commit that takeCommitAnnouncementDue has handled.
 	announcedCommit uint64
+	// followedMembership is the last one that followMembership has handled.
+	followedMembership wire.Membership
 }
 
 // HandlePeerMessage takes a message from a peer, and keeps its slices.
 func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 	isAccepted := r.spool.deliverMessage(message)
 	r.monitor.reportLostVerification()
+	r.followMembership()
 	if !isAccepted {
 		return
 	}
@@ -169,6 +172,7 @@ func (r *Replica) hasIndirectPeer() bool {
 
 // ProcessPendingWork acts on everything that happened since its last call.
 func (r *Replica) ProcessPendingWork() {
+	r.followMembership()
 	if r.failure != nil {
 		return
 	}

@@ -24,7 +24,7 @@ func (r *Replica) checkRecoveredRules(recovered *storage.Recovered) error {
 // replica writes and executes nothing more.
 func (r *Replica) checkPeerRules(message *wire.PeerMessage) error {
 	if err := r.Limits.Protocol.RulesVersions.CheckExecutable(message.Head.Op, message.HeadRulesVersion); err != nil {
-		return fmt.Errorf("the log of replica %d: %w", message.Sender, err)
+		return fmt.Errorf("the log of replica %d: %w", r.membership.GetID(int(message.Sender)), err)
 	}
 	return nil
 }

@@ -255,8 +255,8 @@ func (c *stateComparison) compareWithPeer(index int) {
 			c.mismatchMask &^= 1 << index
 		case c.mismatchMask&(1<<index) == 0:
 			c.mismatchMask |= 1 << index
-			c.logger.Error("state hash mismatch", "op", checkpoint.op, "state_hash", own, "peer", index,
-				"peer_state_hash", other)
+			c.logger.Error("state hash mismatch", "op", checkpoint.op, "state_hash", own,
+				"peer", c.membership.GetID(index), "peer_state_hash", other)
 		}
 		return
 	}

@@ -185,7 +185,7 @@ func (t *stateTransfer) beginInstall(encodedManifest []byte) {
 		return err
 	}, func() {
 		attempt.unrequested = missing
-		t.logger.Info("fetching a checkpoint", "source", attempt.source, "op", attempt.head.Op,
+		t.logger.Info("fetching a checkpoint", "source", t.membership.GetID(attempt.source), "op", attempt.head.Op,
 			"chunk_count", len(missing))
 	})
 }
@@ -251,7 +251,8 @@ func (t *stateTransfer) expireRequests() {
 		if !hasSourceFailed {
 			t.increaseBackoff()
 		}
-		t.abortAttempt(fmt.Errorf("%w: replica %d does not answer", errTransferObsolete, attempt.source))
+		t.abortAttempt(fmt.Errorf("%w: replica %d does not answer", errTransferObsolete,
+			t.membership.GetID(attempt.source)))
 		return
 	}
 	for _, request := range attempt.requests {
@@ -272,7 +273,7 @@ func (t *stateTransfer) abortAttempt(cause error) {
 		t.fail(fmt.Errorf("install a peer's checkpoint: %w", cause))
 		return
 	}
-	t.logger.Warn("abandoning a state transfer", "source", t.attempt.source, "error", cause)
+	t.logger.Warn("abandoning a state transfer", "source", t.membership.GetID(t.attempt.source), "error", cause)
 	attempt := t.attempt
 	attempt.isEnding = true
 	t.protocol.HandleStateTransferFailure(attempt.source)

@@ -20,6 +20,9 @@ type Status struct {
 	// IsPrimary is true only for a primary in normal status.
 	IsPrimary  bool `json:"is_primary"`
 	IsVerified bool `json:"is_verified"`
+	// Membership is zero in the status of version 0.4, and until the data directory has joined a history.
+	Membership MembershipStatus `json:"membership,omitzero"`
+	IsLearner  bool             `json:"is_learner,omitzero"`
 	// IsUnconfirmed marks an unverified disk that reaches its watermark. It needs a majority, not a recovery.
 	IsUnconfirmed bool `json:"is_unconfirmed"`
 	// HasLostLog marks an unverified disk that is empty or damaged.
@@ -150,6 +153,9 @@ func (r *Replica) GetRole() Role {
 	return Role{Status: r.protocol.GetStatus(), View: r.protocol.GetView(), IsPrimary: r.protocol.IsPrimary()}
 }
 
+// IsVerified reports whether the disk is known to have forgotten nothing.
+func (r *Replica) IsVerified() bool { return r.protocol.IsVerified() }
+
 // GetHeadOp returns the last op of the log, which may be uncommitted and unsynced.
 func (r *Replica) GetHeadOp() uint64 { return r.protocol.GetHead().Op }
 
@@ -170,18 +176,22 @@ func (r *Replica) GetPrepare(op uint64) *wire.Prepare { return r.protocol.GetPre
 func (r *Replica) GetStatus() Status {
 	status, role := r.collectCounters(), r.GetRole()
 	status.State, status.View, status.IsPrimary = role.Status.String(), role.View, role.IsPrimary
-	status.IsVerified = role.Status != wire.StatusRecovering
-	status.IsUnconfirmed = !status.IsVerified && r.protocol.HasWatermark()
+	status.IsVerified = r.IsVerified()
+	status.IsUnconfirmed = role.Status == wire.StatusRecovering && r.protocol.HasWatermark()
 	fork := r.protocol.GetForkRecord().Forks[0]
 	status.HasLostLog, status.ParentHistoryID, status.ForkOp = r.protocol.HasLostLog(), fork.ParentID, fork.Common.Op
 	status.HeadView = r.protocol.GetHead().View
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.WaitingReason = cmp.Or(r.protocol.DescribeLogWait(), r.protocol.DescribeWait())
+	status.IsLearner = !r.membership.Voters.Contains(r.index)
+	if !status.HistoryID.IsZero() {
+		status.Membership = r.GetMembershipStatus()
+	}
 	status.MajorityWait = r.describeMajorityWait()
 	if err := errors.Join(r.failure, r.writer.spaceError); err != nil {
 		status.StorageError = err.Error()
 	}
-	for index := range r.membership.Members.IterateSlots {
+	for index := range r.membership.Voters.IterateSlots {
 		if state, isLive := r.protocol.GetPeerState(index); isLive {
 			status.ConnectedPeerCount++
 			status.LagBytes = max(status.LagBytes,

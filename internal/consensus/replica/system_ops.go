@@ -56,6 +56,8 @@ func (q *systemOpQueue) propose(op system.Op, done func(error)) {
 	switch body, err := op.Encode(); {
 	case err != nil:
 		done(err)
+	case op.ChangeMembership != nil:
+		done(fmt.Errorf("%w: only packlog member changes the members", system.ErrRejected))
 	case !q.protocol.IsServing():
 		done(ErrNotPrimary)
 	case q.protocol.GetHead().RulesVersion.GetLogPart() < wire.RulesVersion4:

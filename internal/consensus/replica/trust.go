@@ -15,7 +15,7 @@ import (
 // repeated or a delayed call begins no second one. It does nothing if a majority resumes by itself.
 func (r *Replica) ForceQuorum(parentID wire.HistoryID) error {
 	if !r.protocol.IsInHistory(parentID) {
-		return fmt.Errorf("replica %d is not in history %s", r.index, parentID)
+		return fmt.Errorf("replica %d is not in history %s", r.membership.GetID(r.index), parentID)
 	}
 	if err := r.protocol.ForceQuorum(); !errors.Is(err, vsr.ErrQuorumNotNeeded) {
 		return err

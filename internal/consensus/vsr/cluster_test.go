@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // startWallTime is the true wall clock when a testCluster starts.
@@ -24,6 +25,8 @@ type testCluster struct {
 	// committed holds every op that any replica has committed.
 	committed  map[uint64]wire.Checksum
 	startCount uint64
+	// initialCount is the number of nodes in epoch 0.
+	initialCount int
 }
 
 type envelope struct {
@@ -60,7 +63,7 @@ type testNode struct {
 // newTestCluster returns a cluster in normal status in view 1, whose primary is node 1.
 func newTestCluster(t *testing.T, replicaCount int) *testCluster {
 	c := newEmptyCluster(t, replicaCount)
-	c.waitUntil("the bootstrap to be accepted", func() bool { return c.nodes[BootstrapIndex].Bootstrap() == nil })
+	c.waitUntil("the bootstrap to be accepted", func() bool { return c.nodes[0].Bootstrap() == nil })
 	if primary := c.waitForPrimary(); primary.index != 1 || primary.view != 1 {
 		t.Fatalf("first primary is replica %d in view %d, expected replica 1 in view 1", primary.index, primary.view)
 	}
@@ -69,7 +72,7 @@ func newTestCluster(t *testing.T, replicaCount int) *testCluster {
 
 // newEmptyCluster returns running replicas with empty disks.
 func newEmptyCluster(t *testing.T, replicaCount int) *testCluster {
-	c := &testCluster{t: t, committed: map[uint64]wire.Checksum{}}
+	c := &testCluster{t: t, committed: map[uint64]wire.Checksum{}, initialCount: replicaCount}
 	for index := range replicaCount {
 		c.nodes = append(c.nodes, &testNode{cluster: c, index: index})
 	}
@@ -94,9 +97,13 @@ func (n *testNode) start() {
 	if n.isWatermarkStored {
 		disk.WatermarkView = n.disk.metadata.View
 	}
+	membership := wire.NewMembership(n.cluster.initialCount)
+	for id := n.cluster.initialCount; id <= n.index; id++ {
+		require.NoError(n.cluster.t, membership.AddLearner(id))
+	}
 	n.Replica = NewReplica(Config{
 		Index:             n.index,
-		InitialMembership: wire.NewMembership(len(n.cluster.nodes)),
+		InitialMembership: membership,
 		Limits:            GetDefaultLimits(),
 		Random:            rand.New(rand.NewPCG(1, n.cluster.startCount)),
 		BootID:            1 + n.bootCount,
@@ -263,6 +270,12 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 		c.advance(1)
 		if condition() {
 			return
+		}
+	}
+	for _, node := range c.nodes {
+		if node.Replica != nil {
+			c.t.Logf("replica %d: %s, view %d, commit %d; %s", node.index, node.status, node.view, node.commit,
+				node.DescribeWait())
 		}
 	}
 	c.t.Fatalf("timeout: expected %s", description)

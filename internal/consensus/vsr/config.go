@@ -81,7 +81,7 @@ func GetDefaultLimits() Limits {
 type Config struct {
 	// Index is the slot of this replica. Every index in this package is a slot.
 	Index int
-	// InitialMembership is that with which a history begins.
+	// InitialMembership is that with which this replica would begin a history. It has the ID of Index.
 	InitialMembership wire.Membership
 	Limits            Limits
 	// Random draws the incarnation and the nonces. Its seed must differ at every start.

@@ -30,7 +30,7 @@ func (r *Replica) detectDivergence(message *wire.PeerMessage) {
 	}
 	r.divergence = fmt.Errorf("the log is committed up to op %d of view %d, and conflicts with the log "+
 		"that replica %d and a majority have committed up to op %d of view %d",
-		r.commit, r.GetCommittedHeader().View, message.Sender, message.Commit, message.View)
+		r.commit, r.GetCommittedHeader().View, r.membership.GetID(int(message.Sender)), message.Commit, message.View)
 	r.halt()
 }
 

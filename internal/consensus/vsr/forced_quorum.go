@@ -33,7 +33,7 @@ func (r *Replica) ForceQuorum() error {
 		}
 		if contact.HistoryID == parentID && !contact.isRefused && head.IsBefore(contact.Head) {
 			return fmt.Errorf("replica %d has a later log than replica %d: op %d of view %d, not op %d of view %d",
-				index, r.Index, contact.Head.Op, contact.Head.View, head.Op, head.View)
+				r.getContactID(index), r.getOwnID(), contact.Head.Op, contact.Head.View, head.Op, head.View)
 		}
 		if r.isVoter(index) && r.canBeFounder(contact) {
 			record.Founders[index], founders = contact.Incarnation, append(founders, &contact.ReplicaState)
@@ -48,24 +48,26 @@ func (r *Replica) ForceQuorum() error {
 	if parentID.IsZero() {
 		id = wire.NewHistoryID(drawNonzero(r.Random), parentID, head.Checksum)
 	}
-	r.enterFork(id, &record)
+	r.enterFork(id, &record, r.getForkMembership())
 	return nil
 }
 
 func (r *Replica) checkOwnLogForFork() error {
 	switch head := r.log.getHead(); {
 	case r.isHalted || r.stop.isStopping:
-		return fmt.Errorf("replica %d is stopping", r.Index)
+		return fmt.Errorf("replica %d is stopping", r.getOwnID())
+	case !r.isVoter(r.Index):
+		return fmt.Errorf("replica %d is a learner; start all voters, which then fetch its log", r.getOwnID())
 	case head.Op == 0:
-		return fmt.Errorf("replica %d is empty; start the replicas whose disks survived first", r.Index)
+		return fmt.Errorf("replica %d is empty; start the replicas whose disks survived first", r.getOwnID())
 	case r.tick <= r.Limits.RepairTicks:
-		return fmt.Errorf("replica %d has just started, and waits for its peers to connect", r.Index)
+		return fmt.Errorf("replica %d has just started, and waits for its peers to connect", r.getOwnID())
 	case r.log.durable.Op < head.Op || r.metadata.HistoryID != r.GetHistoryID() || r.host.IsTransferringState():
-		return fmt.Errorf("replica %d has yet to sync its log or its metadata", r.Index)
+		return fmt.Errorf("replica %d has yet to sync its log or its metadata", r.getOwnID())
 	}
 	if index := r.findServedSuccessor(); index >= 0 {
 		return fmt.Errorf("history %s of replica %d has replaced history %s of replica %d",
-			r.peers[index].contact.HistoryID, index, r.metadata.HistoryID, r.Index)
+			r.peers[index].contact.HistoryID, r.getContactID(index), r.metadata.HistoryID, r.getOwnID())
 	}
 	return nil
 }
@@ -87,7 +89,7 @@ func (r *Replica) checkFounders(founders []*wire.ReplicaState) error {
 	if len(founders) < r.membership.GetMajority() {
 		return fmt.Errorf("%d of the %d replicas that a majority needs can continue the log of replica %d; start "+
 			"more, with empty data directories if their disks are lost",
-			len(founders), r.membership.GetMajority(), r.Index)
+			len(founders), r.membership.GetMajority(), r.getOwnID())
 	}
 	verifiedCount := 0
 	for _, founder := range founders {
@@ -99,7 +101,7 @@ func (r *Replica) checkFounders(founders []*wire.ReplicaState) error {
 			verifiedCount++
 		}
 	}
-	if verifiedCount >= r.membership.GetMajority() {
+	if verifiedCount >= r.membership.GetMajority() && r.commit >= r.membership.Start.Op {
 		return ErrQuorumNotNeeded
 	}
 	return nil

@@ -372,7 +372,7 @@ func TestFounderOfAnEventLogDoesNotWaitForTheLogOfAnAbsentReplica(t *testing.T) 
 func TestForkStartsRulesVersion4WithoutTheAbsentReplica(t *testing.T) {
 	c := newEmptyCluster(t, 3)
 	c.nodes[2].Limits.RulesVersions.Max = wire.RulesVersion3
-	c.waitUntil("the bootstrap", func() bool { return c.nodes[BootstrapIndex].Bootstrap() == nil })
+	c.waitUntil("the bootstrap", func() bool { return c.nodes[0].Bootstrap() == nil })
 	last := c.waitForPrimary().prepare()
 	c.nodes[2].kill()
 	c.nodes[0].reboot(c.nodes[0].disk)
@@ -392,7 +392,7 @@ func TestReplicaWithoutTheForkRecordLearnsIt(t *testing.T) {
 
 func TestForceQuorumIsRefusedBeforeTheFirstOp(t *testing.T) {
 	c := newEmptyCluster(t, 3)
-	c.waitUntil("the bootstrap", func() bool { return c.nodes[BootstrapIndex].Bootstrap() == nil })
+	c.waitUntil("the bootstrap", func() bool { return c.nodes[0].Bootstrap() == nil })
 	c.shouldHold = func(m envelope) bool { return m.Type == wire.PeerDoViewChange }
 	c.waitForVerification(0)
 	c.advance(200)

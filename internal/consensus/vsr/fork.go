@@ -30,13 +30,15 @@ func (r *Replica) isForkRecordMissing() bool {
 	return r.GetHistoryID().GetForkNumber() > 0 && len(r.GetForkRecord().GetForks()) == 0
 }
 
-// announceFork sends the wire.ForkRecord to each peer that has another history or is unverified.
+// announceFork sends the wire.ForkRecord to each peer that has another history or is unverified, and to
+// each silent member, which may not know that this replica is one.
 func (r *Replica) announceFork() {
 	if r.GetForkRecord().Founders == (incarnationSet{}) {
 		return
 	}
-	for index, contact := range r.iterateContacts {
-		if contact.HistoryID != r.GetHistoryID() || contact.Status == wire.StatusRecovering {
+	for index, peer := range r.iteratePeers {
+		contact := &peer.contact
+		if !r.isInContact(peer) || contact.HistoryID != r.GetHistoryID() || contact.Status == wire.StatusRecovering {
 			message := r.NewMessage(wire.PeerFork)
 			message.Body = r.GetForkRecord().Encode()
 			r.host.Send(index, message)
@@ -57,9 +59,9 @@ func (r *Replica) followFork() {
 			r.metadata.ForkRecord = *contact.forkRecord // Version 0.4 joins a history without it.
 		}
 		hasWorkingView := r.status == wire.StatusNormal && !r.viewChange.isVoting()
-		if contact.forkRecord != nil && r.canEnterFork(contact.forkRecord) &&
+		if contact.forkRecord != nil && r.canEnterFork(contact) &&
 			(!hasWorkingView || contact.hasOpOfFork()) {
-			r.enterFork(contact.HistoryID, contact.forkRecord)
+			r.enterFork(contact.HistoryID, contact.forkRecord, new(contact.Membership))
 		}
 	}
 	if (r.hasWatermark || r.recovery.seal.witnessMask != 0) && r.findServedSuccessor() >= 0 {
@@ -69,7 +71,11 @@ func (r *Replica) followFork() {
 	}
 }
 
-func (r *Replica) canEnterFork(record *wire.ForkRecord) bool {
+func (r *Replica) canEnterFork(contact *peerContact) bool {
+	if !contact.Membership.IsMember(r.getOwnID()) || contact.Membership.GetEpoch() < wire.GetEpoch(r.view) {
+		return false // The fork lacks a committed change of the members.
+	}
+	record := contact.forkRecord
 	isFounder := record.Founders[r.Index] == r.incarnation
 	fork, isAncestor := record.FindFork(r.metadata.HistoryID)
 	if r.metadata.HistoryID.IsZero() {
@@ -110,7 +116,7 @@ func (r *Replica) findResumedParent() int {
 	return -1
 }
 
-func (r *Replica) enterFork(id wire.HistoryID, record *wire.ForkRecord) {
+func (r *Replica) enterFork(id wire.HistoryID, record *wire.ForkRecord, membership *wire.Membership) {
 	r.revokeVerification()
 	r.discardSeal()
 	r.recovery = recoveryState{hasEnteredFork: true, isFounder: record.Founders[r.Index] == r.incarnation}
@@ -124,4 +130,5 @@ func (r *Replica) enterFork(id wire.HistoryID, record *wire.ForkRecord) {
 		r.detector.MarkDisconnected(index)
 	}
 	r.enterView(r.view + 1) // No copy of the disk from before the fork reaches a watermark of this view.
+	r.enterEpoch(membership)
 }

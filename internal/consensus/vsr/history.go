@@ -14,9 +14,6 @@ import (
 // Every message names the history that its sender has synced. A replica handles only messages of its own history,
 // and one without a history handles none until it has joined its peers'.
 
-// BootstrapIndex is the only replica that begins a history, so concurrent calls cannot begin two.
-const BootstrapIndex = 0
-
 // peerContact is the last message from a peer's index, of whichever history and generation.
 type peerContact struct {
 	wire.ReplicaState
@@ -32,18 +29,19 @@ type peerContact struct {
 func (r *Replica) GetHistoryID() wire.HistoryID { return r.durableMetadata.HistoryID }
 
 // Bootstrap begins a history if every replica is running with an empty disk. It does nothing if this
-// replica has a history.
+// replica has a history. Only the primary of view 0 begins one, so concurrent calls cannot begin two.
 func (r *Replica) Bootstrap() error {
 	switch {
 	case !r.metadata.HistoryID.IsZero():
 		return nil
-	case r.Index != BootstrapIndex:
-		return fmt.Errorf("replica %d cannot bootstrap the cluster, only replica %d can", r.Index, BootstrapIndex)
+	case r.Index != r.membership.GetPrimary(0):
+		return fmt.Errorf("replica %d cannot bootstrap the cluster, only replica %d can", r.getOwnID(),
+			r.membership.GetID(r.membership.GetPrimary(0)))
 	case !r.NeedsBootstrap():
 		return errors.New("a replica has data, so the cluster is not new")
 	}
 	if silentIndexes := r.findSilentVoters(); len(silentIndexes) > 0 {
-		return fmt.Errorf("replica %d receives no message from replicas %v; check their peer_address", r.Index,
+		return fmt.Errorf("replica %d receives no message from replicas %v; check their peer_address", r.getOwnID(),
 			silentIndexes)
 	}
 	rules := r.Limits.RulesVersions.Max
@@ -132,19 +130,21 @@ func (r *Replica) isInContact(peer *peer) bool {
 	return peer.contact.exists && r.tick-peer.contact.receiveTick <= r.Limits.FailureTicks
 }
 
-// iterateContacts visits the peers that have sent any message recently.
+// iterateContacts visits the peers that have sent any message recently. They include the members of later epochs.
 func (r *Replica) iterateContacts(yield func(int, *peerContact) bool) {
-	for index, peer := range r.iteratePeers {
-		if r.isInContact(peer) && !yield(index, &peer.contact) {
+	for index := range r.peers {
+		if peer := &r.peers[index]; r.isInContact(peer) && !yield(index, &peer.contact) {
 			return
 		}
 	}
 }
 
+func (r *Replica) getContactID(index int) int { return r.peers[index].contact.Membership.GetID(index) }
+
 func (r *Replica) findSilentVoters() (indexes []int) {
 	for index, peer := range r.iteratePeers {
 		if r.isVoter(index) && !r.isInContact(peer) {
-			indexes = append(indexes, index)
+			indexes = append(indexes, r.membership.GetID(index))
 		}
 	}
 	return indexes
@@ -157,32 +157,50 @@ func (r *Replica) joinHistory() {
 		return
 	}
 	var historyIDs []wire.HistoryID
-	peerCounts := map[wire.HistoryID]int{}
 	for _, contact := range r.iterateContacts {
-		if id := contact.HistoryID; !id.IsZero() {
+		if id := contact.HistoryID; !id.IsZero() && !slices.Contains(historyIDs, id) {
 			historyIDs = append(historyIDs, id)
-			peerCounts[id]++
 		}
 	}
-	hasQuorum := func(id wire.HistoryID) bool { return peerCounts[id] >= r.getVerifiedQuorum() }
-	quorumIndex := slices.IndexFunc(historyIDs, hasQuorum)
-	switch {
-	case quorumIndex >= 0:
-		r.adoptHistory(historyIDs[quorumIndex], peerCounts[historyIDs[quorumIndex]])
-	case len(peerCounts) == 1 && len(r.findSilentVoters()) == 0:
-		r.adoptHistory(historyIDs[0], len(historyIDs))
-	case len(peerCounts) == 0 && r.Index == BootstrapIndex && r.haveAllSameRestore():
+	for _, id := range historyIDs {
+		membership := r.findLatestMembership(id)
+		var contactMask, historyMask wire.MemberSet
+		for index, contact := range r.iterateContacts {
+			if membership.IsMember(r.getContactID(index)) {
+				contactMask |= 1 << index
+			}
+			if contact.HistoryID == id {
+				historyMask |= contactMask & (1 << index)
+			}
+		}
+		if membership.IntersectsEveryMajority(historyMask) ||
+			len(historyIDs) == 1 && membership.HasAllVoters(contactMask|r.getOwnMask()) {
+			r.adoptHistory(id, &membership, historyMask)
+			return
+		}
+	}
+	if len(historyIDs) == 0 && r.Index == r.membership.GetPrimary(0) && r.haveAllSameRestore() {
 		origin := r.findRestoredHeads()[0].Checksum
 		r.metadata.HistoryID = wire.NewHistoryID(drawNonzero(r.Random), wire.HistoryID{}, origin)
 	}
 }
 
-// adoptHistory joins id, which memberCount peers have, unless this disk is restored and does not belong to it. Nor does
-// it enlarge a minority that a restored peer refuses: as a majority, that history could replace the restored log.
-func (r *Replica) adoptHistory(id wire.HistoryID, memberCount int) {
+func (r *Replica) findLatestMembership(id wire.HistoryID) (latest wire.Membership) {
+	for _, contact := range r.iterateContacts {
+		if contact.HistoryID == id && contact.Membership.FirstView >= latest.FirstView {
+			latest = contact.Membership
+		}
+	}
+	return latest
+}
+
+// adoptHistory joins id, which the peers in historyMask have, unless this disk is restored and does not belong to it.
+// Nor does it enlarge a minority that a restored peer refuses: as a majority, that history could replace the restored
+// log.
+func (r *Replica) adoptHistory(id wire.HistoryID, membership *wire.Membership, historyMask wire.MemberSet) {
 	isRefused := func(head wire.Position) bool { return isRestoredHead(head) && !r.canRestoredDiskJoin(head, id) }
-	if isRefused(r.log.getHead().GetPosition()) ||
-		memberCount < r.membership.GetMajority() && slices.ContainsFunc(r.findRestoredHeads(), isRefused) {
+	if !membership.IsMember(r.getOwnID()) || isRefused(r.log.getHead().GetPosition()) ||
+		!membership.HasMajority(historyMask) && slices.ContainsFunc(r.findRestoredHeads(), isRefused) {
 		return
 	}
 	for _, contact := range r.iterateContacts {
@@ -196,6 +214,9 @@ func (r *Replica) adoptHistory(id wire.HistoryID, memberCount int) {
 			r.enterView(contact.View) // It tells hasMajorityLostItsLog that the history has had ops.
 		}
 	}
+	if r.metadata.HistoryID == id {
+		r.enterEpoch(membership)
+	}
 }
 
 // DescribeHistoryWait says why an unverified replica has no history or refuses a peer's, or returns "".
@@ -206,8 +227,8 @@ func (r *Replica) DescribeHistoryWait() string {
 	const remedy = "so they refuse each other; stop the replicas that have the wrong history, " +
 		"move their data directories away, "
 	head := r.log.getHead().GetPosition()
-	for index, contact := range r.iterateContacts {
-		switch {
+	for slot, contact := range r.iterateContacts {
+		switch index := r.getContactID(slot); {
 		case areDifferentRestores(head, contact.Head):
 			// A restore appends one op of its own.
 			return fmt.Sprintf("this replica and replica %d were restored to different ops or from different backups "+
@@ -239,6 +260,9 @@ func (r *Replica) DescribeHistoryWait() string {
 }
 
 func (r *Replica) describeMissingHistory() string {
+	if r.NeedsBootstrap() && !r.isVoter(r.Index) {
+		return "no member sends to this learner; run packlog member add, and copy the cluster file to every node"
+	}
 	if r.NeedsBootstrap() {
 		return "the data directory is empty and no peer with data is connected; if the cluster is new, run packlog " +
 			"bootstrap"

@@ -35,7 +35,7 @@ func TestEmptyClusterWaitsForBootstrapEvenIfTrusted(t *testing.T) {
 			c.expectStatus(index, wire.StatusRecovering)
 			c.expectWaitReason(index, "packlog bootstrap")
 		}
-		require.NoError(t, c.nodes[BootstrapIndex].Bootstrap())
+		require.NoError(t, c.nodes[0].Bootstrap())
 		c.expectConvergence()
 	}
 }

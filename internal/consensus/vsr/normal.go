@@ -30,7 +30,8 @@ func (r *Replica) IsServing() bool { return r.IsPrimary() && !r.viewChange.isVot
 
 // CanPrepare reports whether Prepare may be called.
 func (r *Replica) CanPrepare() bool {
-	if !r.IsServing() || r.log.getUnsyncedBytes() >= r.Limits.UnsyncedBytes || !r.hasLiveMajority() {
+	if !r.IsServing() || r.log.getUnsyncedBytes() >= r.Limits.UnsyncedBytes || !r.hasLiveMajority() ||
+		r.IsEpochEnding() {
 		return false
 	}
 	now, _ := r.host.GetTime()
@@ -65,6 +66,9 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags, 
 	if r.hasEventChanges(header.RulesVersion, parent) {
 		header.Flags |= wire.PrepareEventChanges
 	}
+	if r.endsEpoch(parent) {
+		header.Flags |= wire.PrepareEndsEpoch
+	}
 	r.clock.StampPrepare(&header, parent)
 	prepare := r.Buffers.NewPrepare(header, packs)
 	r.log.append(prepare)
@@ -86,7 +90,7 @@ func (r *Replica) acknowledgeDurablePrepares() {
 	switch {
 	case r.IsPrimary():
 		r.handlePrepareOK(r.Index, r.log.durable.GetPosition())
-	case r.status == wire.StatusNormal && r.log.durable.View == r.view:
+	case r.status == wire.StatusNormal && r.log.durable.View == r.view && r.isVoter(r.Index):
 		r.host.Send(r.GetPrimaryIndex(), r.NewMessage(wire.PeerPrepareOK))
 	}
 }
@@ -105,7 +109,7 @@ func (r *Replica) handlePrepareOK(replica int, durable wire.Position) {
 	}
 	r.primary.acknowledgedOps[replica] = durable.Op
 	if op := r.membership.FindMajorityOp(&r.primary.acknowledgedOps); op > r.commit {
-		r.advanceCommit(op)
+		r.commitMajorityOp(op)
 		r.primary.progressTick = r.tick
 	}
 }

@@ -22,6 +22,8 @@ type poll struct {
 	replies      [wire.MaxMemberCount]*wire.ReplicaState
 	// previousGenerations holds the peer.previousGeneration that each reply reports for this replica.
 	previousGenerations wire.RecoveryGenerations
+	// endingView is the highest getEndingView in any reply.
+	endingView uint64
 }
 
 // pollRequest is a peer's request, held until the reply can report synced state.
@@ -74,6 +76,7 @@ func (p *poll) recordReply(message *wire.PeerMessage) {
 	}
 	if previous := p.replies[message.Sender]; previous == nil || previous.Sequence < message.Sequence {
 		p.replies[message.Sender], p.previousGenerations[message.Sender] = &message.ReplicaState, message.First
+		p.endingView = max(p.endingView, message.Last)
 	}
 }
 
@@ -126,7 +129,7 @@ func (r *Replica) answerPollRequests() {
 		if request.replyType != 0 && r.isViewDurable() && (isLogSynced || isOverdue) {
 			peer.request = pollRequest{}
 			reply := r.NewMessage(request.replyType)
-			reply.Nonce, reply.First = request.nonce, peer.previousGeneration
+			reply.Nonce, reply.First, reply.Last = request.nonce, peer.previousGeneration, r.getEndingView()
 			r.host.Send(index, reply)
 		}
 	}

@@ -20,6 +20,8 @@ const LostMajorityReason = "a majority of the disks is empty or damaged, so ackn
 type recoveryState struct {
 	// verifiedView is the view in which the replica was verified. It leads only later views.
 	verifiedView uint64
+	// endingView is the highest getEndingView in the quorum of that verification.
+	endingView uint64
 	// isFounder is set from enterFork until the verification, if this process needs no recovery (fork.go).
 	isFounder      bool
 	hasEnteredFork bool
@@ -81,7 +83,7 @@ func (r *Replica) becomeVerified() {
 	default:
 		r.statistics.RecoveryCount++
 	}
-	r.hasWatermark = true
+	r.hasWatermark, r.recovery.endingView = true, max(r.poll.endingView, r.getEndingView())
 	r.discardSeal()
 	r.status = wire.StatusViewChange
 	r.recovery.verifiedView, r.recovery.isFounder = r.view, false
@@ -99,6 +101,7 @@ const (
 	waitEmptyMajority
 	waitRepair
 	waitInheritedLog
+	waitEpochStart
 )
 
 func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
@@ -128,14 +131,15 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 	if r.log.durable.GetPosition().IsBefore(r.getInheritedHead()) {
 		return waitInheritedLog
 	}
+	if min(r.commit, r.log.durable.Op) < r.membership.Start.Op {
+		return waitEpochStart
+	}
 	return waitNone
 }
 
 // getVerifiedQuorum is the number of peers that intersects every majority in a replica other than
 // this one.
-func (r *Replica) getVerifiedQuorum() int {
-	return r.membership.Voters.GetCount() - r.membership.GetMajority() + 1
-}
+func (r *Replica) getVerifiedQuorum() int { return r.membership.GetMinority() + 1 }
 
 // hasVerifiedQuorum reports whether enough verified peers have replied, among them the
 // normal-status primary of the highest view in any reply. That primary may still count an
@@ -171,7 +175,9 @@ func (r *Replica) hasMajorityLostItsLog(latest wire.Position) bool {
 		}
 		isUsed = isUsed || latest.IsBefore(lost)
 	}
-	countDisk(!r.metadata.WasVerified, r.metadata.GetLostPosition())
+	if r.isVoter(r.Index) {
+		countDisk(!r.metadata.WasVerified, r.metadata.GetLostPosition())
+	}
 	for _, reply := range r.poll.iterateReplies {
 		countDisk(reply.HasFlag(wire.StateEmpty), reply.Lost)
 	}
@@ -193,13 +199,15 @@ func (r *Replica) DescribeWait() string {
 	case r.findResumedParent() >= 0:
 		index := r.findResumedParent()
 		return fmt.Sprintf("replica %d has history %s, which has resumed before history %s had a quorum; "+
-			"stop this replica, move its data directory away, and start it empty", index,
+			"stop this replica, move its data directory away, and start it empty", r.getContactID(index),
 			r.peers[index].contact.HistoryID, r.GetHistoryID())
+	case r.commit < r.membership.Start.Op:
+		return r.describeEpochStart()
 	case r.viewChange.isVoting():
 		return fmt.Sprintf("view %d has no working primary; %d of the %d votes for a view change are in", r.view,
 			r.countVotes(), r.membership.GetMajority())
 	}
-	return fmt.Sprintf("waiting for replica %d to start view %d", r.GetPrimaryIndex(), r.view)
+	return fmt.Sprintf("waiting for replica %d to start view %d", r.membership.GetID(r.GetPrimaryIndex()), r.view)
 }
 
 func (r *Replica) describeRecovery() string {
@@ -212,7 +220,7 @@ func (r *Replica) describeRecovery() string {
 		for index := range r.iteratePeers {
 			if r.isVoter(index) && r.poll.replies[index] == nil &&
 				(r.recovery.hasClaimed || !r.detector.IsLive(index)) {
-				silent = append(silent, index)
+				silent = append(silent, r.membership.GetID(index))
 			}
 		}
 		return r.describeSeal() + fmt.Sprintf("the disk is unverified and needs replies from all peers, "+
@@ -224,6 +232,8 @@ func (r *Replica) describeRecovery() string {
 	case waitRepair:
 		_, latest := r.poll.summarizeReplies()
 		return fmt.Sprintf("the disk is unverified and is catching up: at op %d of %d", r.log.durable.Op, latest.Op)
+	case waitEpochStart:
+		return r.describeEpochStart()
 	case waitInheritedLog:
 		return fmt.Sprintf("the disk is unverified and is fetching the log with which its history began: at op %d of "+
 			"%d; if every disk with that log is gone for good, repeat packlog recover --trust-disk",

@@ -31,11 +31,12 @@ type Replica struct {
 	sequence    uint64
 	tick        int
 
-	status     wire.ReplicaStatus
-	view       uint64
-	commit     uint64
-	log        logSuffix
-	peers      [wire.MaxMemberCount]peer
+	status wire.ReplicaStatus
+	view   uint64
+	commit uint64
+	log    logSuffix
+	peers  [wire.MaxMemberCount]peer
+	// membership points to metadata.Membership.
 	membership *wire.Membership
 	// viewStartsOp is the last op that recordViewStarts has read.
 	viewStartsOp uint64
@@ -66,6 +67,9 @@ type Replica struct {
 
 // NewReplica starts a replica from its disk. A watermark that the disk does not reach must be deleted.
 func NewReplica(config Config, disk DiskState, host Host) *Replica {
+	if disk.Metadata.HistoryID.IsZero() || disk.Metadata.Membership.Members == 0 {
+		disk.Metadata.Membership = config.InitialMembership
+	}
 	r := &Replica{
 		Config:          config,
 		host:            host,
@@ -77,7 +81,7 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 		durableMetadata: disk.Metadata,
 		hasWatermark:    disk.HasWatermark,
 	}
-	r.membership = &r.InitialMembership
+	r.membership = &r.metadata.Membership
 	r.view = max(disk.Metadata.View, r.log.getHead().View)
 	r.metadata.View = r.view
 	r.repair = newRepairState(r.log.getHead().Op)
@@ -95,6 +99,7 @@ func NewReplica(config Config, disk DiskState, host Host) *Replica {
 	for index, peer := range r.iteratePeers {
 		peer.previousGeneration = disk.Metadata.Generations[index]
 	}
+	r.isHalted = r.IsRemoved()
 	r.restoreSeal(&disk)
 	r.storeWatermark()
 	return r
@@ -131,9 +136,6 @@ func (r *Replica) GetPrepare(op uint64) *wire.Prepare { return r.log.getPrepare(
 // GetPrimaryIndex returns the primary of the current view.
 func (r *Replica) GetPrimaryIndex() int { return r.membership.GetPrimary(r.view) }
 
-// GetMembership always returns the same pointer. Only the Replica changes its target.
-func (r *Replica) GetMembership() *wire.Membership { return r.membership }
-
 // GetStatistics returns the event counts.
 func (r *Replica) GetStatistics() Statistics { return r.statistics }
 
@@ -142,11 +144,11 @@ func (r *Replica) GetStatistics() Statistics { return r.statistics }
 // ignore the message too.
 func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 	sender := int(message.Sender)
-	if !r.membership.Members.Contains(sender) || sender == r.Index || r.isHalted {
+	if sender == r.Index || r.isHalted || r.isFromRemovedMember(message) {
 		return false
 	}
 	hasSameHistory := r.recordContact(message)
-	if !hasSameHistory || r.isDelayedClaim(message) {
+	if !hasSameHistory || !r.followEpoch(message) || r.isDelayedClaim(message) {
 		return false
 	}
 	r.mergeGenerations(&message.Generations)
@@ -231,6 +233,7 @@ func (r *Replica) ProcessPendingWork() {
 	if !r.isClaimPending() {
 		r.continueRepair()
 	}
+	r.commitEpochStart()
 	r.continueRecovery()
 	r.continueViewChange()
 	r.answerPollRequests()
@@ -262,6 +265,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 		Lost:        r.durableMetadata.GetLostPosition(),
 		Generations: r.durableMetadata.Generations,
 		HistoryID:   r.durableMetadata.HistoryID,
+		Membership:  *r.getAnnouncedMembership(),
 	}
 	message.SealWitnessMask = r.getUnconsumedWitnessMask()
 	committed := r.GetCommittedHeader()

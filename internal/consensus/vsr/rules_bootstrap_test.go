@@ -10,7 +10,7 @@ func TestHistoryBeginsWithTheRulesThatAllReplicasHadAtTheBootstrap(t *testing.T)
 	for _, expected := range []wire.RulesVersion{wire.RulesVersion3, wire.LatestRulesVersion} {
 		c := newEmptyCluster(t, 3)
 		c.nodes[2].Limits.RulesVersions.Max = expected
-		c.waitUntil("the bootstrap", func() bool { return c.nodes[BootstrapIndex].Bootstrap() == nil })
+		c.waitUntil("the bootstrap", func() bool { return c.nodes[0].Bootstrap() == nil })
 		c.shouldHold = func(m envelope) bool { return m.Type == wire.PeerDoViewChange }
 		c.waitForVerification(0)
 		c.waitForVerification(1)

@@ -117,9 +117,9 @@ func (r *Replica) continueStop() {
 	switch {
 	case r.recovery.seal.witnessMask != 0 && r.recovery.hasClaimed && r.tick-r.stop.requestTick <= sealedStartWaitTicks:
 		return // Only the machine's memory has the seal until the disk is verified.
-	case r.status == wire.StatusRecovering || !r.hasWatermark:
+	case r.status == wire.StatusRecovering || !r.hasWatermark || !r.isVoter(r.Index):
 	case informedCount > witnessCount: // The peers are a majority, from which the next start can recover.
-	case informedCount == witnessCount && hasTimedOut:
+	case informedCount == witnessCount && hasTimedOut && r.isEpochDurable(): // The witnesses are of this epoch.
 		r.metadata.Seal = wire.StopSeal{WitnessMask: informedMask, Durable: r.log.durable.GetPosition()}
 		r.host.StoreSeal(&r.durableMetadata, r.metadata.Seal, 0)
 		r.halt()
@@ -196,12 +196,7 @@ func (s startSeal) isCoveredBy(peerMask wire.MemberSet) bool {
 
 // describeSeal returns the start of a sentence of DescribeWait.
 func (r *Replica) describeSeal() string {
-	var indexes []int
-	for index := range r.iteratePeers {
-		if r.recovery.seal.witnessMask&(1<<index) != 0 {
-			indexes = append(indexes, index)
-		}
-	}
+	indexes := r.membership.GetIDs(r.recovery.seal.witnessMask)
 	if len(indexes) == 0 {
 		return ""
 	}

@@ -143,7 +143,7 @@ func (r *Replica) DescribeLogWait() string {
 	for source := range r.iterateResponsivePeers {
 		if index := r.findLongerLog(source, nextOp); index >= 0 && !r.IsPeerReachable(index) {
 			return fmt.Sprintf("replica %d may have the only intact copy of ops from %d on; start it, with an empty "+
-				"data directory if its disk is lost", index, nextOp)
+				"data directory if its disk is lost", r.membership.GetID(index), nextOp)
 		}
 	}
 	return ""

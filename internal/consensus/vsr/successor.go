@@ -49,8 +49,7 @@ func (r *Replica) findCandidates() (candidates candidateSet) {
 		if state == nil || index == r.GetPrimaryIndex() || state.View != r.view {
 			continue
 		}
-		isLagging := state.ExecutedOffset+r.Limits.MaxPrimaryLagBytes/successorLagDivisor < executedOffset ||
-			state.ExecutedOffset < min(executedOffset, r.executedOffsets[maxCandidateLagSampleCount])
+		isLagging := r.hasExecutionLag(state, executedOffset)
 		if isLagging || state.Status == wire.StatusRecovering || state.HasFlag(wire.StateStopping) {
 			continue
 		}
@@ -61,6 +60,12 @@ func (r *Replica) findCandidates() (candidates candidateSet) {
 		candidates.latencies[index] = state.LatencyEstimate
 	}
 	return candidates
+}
+
+// hasExecutionLag compares the execution of a replica with executedOffset.
+func (r *Replica) hasExecutionLag(state *wire.ReplicaState, executedOffset uint64) bool {
+	return state.ExecutedOffset+r.Limits.MaxPrimaryLagBytes/successorLagDivisor < executedOffset ||
+		state.ExecutedOffset < min(executedOffset, r.executedOffsets[maxCandidateLagSampleCount])
 }
 
 // selectNextView returns the first later view whose primary is a candidate and not clearly slower than another. If
@@ -92,7 +97,8 @@ type transferSuppression struct {
 // replica's LatencyEstimate was taken without a majority, as at every start of the cluster, and so is no measurement.
 func (r *Replica) newTransferSuppression() transferSuppression {
 	previous, isLive := r.GetPeerState(r.membership.GetPrimary(r.log.getHead().View))
-	if !isLive || previous.LatencyEstimate >= r.detector.GetRoundTripWithoutMajority() {
+	if !isLive || !r.membership.HasView(r.log.getHead().View) ||
+		previous.LatencyEstimate >= r.detector.GetRoundTripWithoutMajority() {
 		return transferSuppression{}
 	}
 	now, _ := r.host.GetTime()

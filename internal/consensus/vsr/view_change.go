@@ -79,7 +79,7 @@ func (r *Replica) continueViewChange() {
 		return
 	}
 	r.updateVote()
-	if r.countVotes() >= r.membership.GetMajority() {
+	if r.isVoter(r.Index) && r.countVotes() >= r.membership.GetMajority() {
 		r.enterView(r.selectNextView())
 		r.viewChange.voteReason = r.findViewFailure()
 		r.broadcast(wire.PeerStartViewChange)
@@ -132,13 +132,16 @@ func (r *Replica) collectDoViewChanges() {
 	if !r.isViewDurable() {
 		return
 	}
-	if !r.hasLatestLogOfMajority() {
+	if !r.hasLatestLogOfMajority() || r.commit < r.membership.Start.Op {
 		r.pollJoinedPeers()
 		return
 	}
 	mustWait := r.awaitClocks()
 	if mustWait {
 		return
+	}
+	if head := r.log.getHead(); r.isFromEarlierEpoch(head.View) && head.Op > r.membership.Start.Op {
+		r.truncateLog(r.membership.Start.Op)
 	}
 	r.clock.StartView(r.view, r.log.getHead(), r.GetCommittedHeader().View)
 	r.enterNormalStatus()
@@ -151,7 +154,7 @@ func (r *Replica) collectDoViewChanges() {
 func (r *Replica) hasLatestLogOfMajority() bool {
 	head, coveredMask := r.log.getHead().GetPosition(), r.getOwnMask()
 	for index, reply := range r.poll.iterateReplies {
-		if !head.IsBefore(reply.Durable) {
+		if !head.IsBefore(reply.Durable) || r.isFromEarlierEpoch(reply.Durable.View) {
 			coveredMask |= 1 << index
 		}
 	}

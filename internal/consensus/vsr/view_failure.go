@@ -29,6 +29,7 @@ const (
 	reasonCommitStall      = "this primary's prepares are not committed in time"
 	reasonDiskLag          = "the disk of this primary is behind the commit"
 	reasonClockJump        = "this primary has paused, or its monotonic clock has jumped"
+	reasonMembershipChange = "the members have changed"
 )
 
 // GetViewChangeCause describes the change to the current view. It is zero before the first one.

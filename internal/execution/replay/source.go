@@ -92,7 +92,7 @@ func GetIdentity(cluster *config.Cluster, replicaIndex int) storage.Identity {
 	return storage.Identity{
 		ClusterID:         cluster.ClusterID,
 		ReplicaIndex:      replicaIndex,
-		ReplicaCount:      len(cluster.Replicas),
+		ReplicaCount:      cluster.GetInitialReplicaCount(),
 		ConfigurationHash: cluster.ComputeConfigurationHash(),
 	}
 }

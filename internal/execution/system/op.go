@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
@@ -29,6 +30,8 @@ type Op struct {
 	EditCatalog *catalog.Edit `json:"edit_catalog,omitzero"`
 	// ConfirmCheckpoint records that a majority of the replicas has computed a state hash.
 	ConfirmCheckpoint *Checkpoint `json:"confirm_checkpoint,omitzero"`
+	// ChangeMembership ends the stores of the removed members. Package vsr interprets it before its execution.
+	ChangeMembership *wire.Membership `json:"change_membership,omitzero"`
 }
 
 // Barrier changes nothing. The state after it includes every op that was committed before its proposal.

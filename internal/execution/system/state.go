@@ -35,6 +35,13 @@ func (s *State) apply(op Op, header *wire.PrepareHeader) error {
 	switch {
 	case op.Barrier != nil:
 		return nil
+	case op.ChangeMembership != nil:
+		for index, store := range s.Catalog.Stores {
+			if store.IsCurrent() && op.ChangeMembership.IsRemoved(store.ReplicaIndex) {
+				s.Catalog.Stores[index].LastOp = header.Op
+			}
+		}
+		return nil
 	case op.EditCatalog != nil:
 		return s.Catalog.Apply(*op.EditCatalog, header.Op)
 	case op.ConfirmCheckpoint != nil:

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -76,11 +75,13 @@ func (c *Client) AttemptBootstrap(ctx context.Context, result *BootstrapResult, 
 		}
 		return refusal
 	}
-	if err := c.Call(ctx, config.NewReplicaID(vsr.BootstrapIndex), http.MethodPost, bootstrapPath, nil); err != nil {
+	membership := c.cluster.GetMembership()
+	firstVoter := config.NewReplicaID(membership.GetID(membership.GetPrimary(0)))
+	if err := c.Call(ctx, firstVoter, http.MethodPost, bootstrapPath, nil); err != nil {
 		return err
 	}
 	result.IsNew = true
-	return fmt.Errorf("replica-%d has not synced the new history", vsr.BootstrapIndex)
+	return fmt.Errorf("%s has not synced the new history", firstVoter)
 }
 
 func (h *Handler) addBootstrapRoutes(replica ReplicaControl) {
@@ -101,7 +102,7 @@ func (h *Handler) addBootstrapRoutes(replica ReplicaControl) {
 // if every replica answers that it has none.
 func (c *Client) findHistoryID(ctx context.Context) (wire.HistoryID, error) {
 	var failures error
-	for index := range c.cluster.Replicas {
+	for index := range c.cluster.IterateReplicas {
 		status, err := c.GetStatus(ctx, config.NewReplicaID(index))
 		switch {
 		case err != nil:

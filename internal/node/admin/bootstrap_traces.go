@@ -64,7 +64,7 @@ func (c *Client) findHistoryTraces(ctx context.Context) (traces []string, err er
 	if hasBootstrapRecord(c.cluster) {
 		traces = append(traces, getBootstrapRecordPath(c.cluster)+" exists")
 	}
-	for index := range c.cluster.Replicas {
+	for index := range c.cluster.IterateReplicas {
 		var replicaTraces []string
 		err := c.Call(ctx, config.NewReplicaID(index), http.MethodGet, bootstrapPath, &replicaTraces)
 		if err != nil {

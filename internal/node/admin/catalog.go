@@ -69,7 +69,7 @@ func (h *Handler) serveCatalogEdit(writer http.ResponseWriter, request *http.Req
 func (c *Client) FindMissingRanges(ctx context.Context) ([]catalog.OpRange, error) {
 	var statuses []*replica.Status
 	var listingErr error
-	for index := range c.cluster.Replicas {
+	for index := range c.cluster.IterateReplicas {
 		status, err := c.GetStatus(ctx, config.NewReplicaID(index))
 		if err != nil {
 			return nil, err

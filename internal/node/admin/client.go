@@ -38,7 +38,7 @@ type Client struct {
 
 // NewClient returns a client. credential is nil for a cluster without TLS.
 func NewClient(cluster *config.Cluster, credential *credentials.Client) *Client {
-	for _, node := range cluster.Replicas {
+	for _, node := range cluster.IterateReplicas {
 		resolver.Default.StartLookups(node.AdminAddress)
 	}
 	return &Client{cluster: cluster, credential: credential, httpClient: &http.Client{Transport: &http.Transport{
@@ -51,6 +51,9 @@ func NewClient(cluster *config.Cluster, credential *credentials.Client) *Client 
 
 // Close closes idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// GetReplicaIndexes returns those of the cluster file.
+func (c *Client) GetReplicaIndexes() []int { return c.cluster.GetReplicaIndexes() }
 
 // GetURL returns the URL of path on the admin listener of a node.
 func (c *Client) GetURL(id config.NodeID, path string) (string, error) {

@@ -20,7 +20,7 @@ func NewSubscribeConfig(cluster *config.Cluster, credential *credentials.Client)
 		Application: cluster.Application.String(), ClusterID: cluster.ClusterID,
 		TLSConfig: credential.NewTLSConfig(), Token: credential.GetToken(),
 	}
-	for _, node := range cluster.Replicas {
+	for _, node := range cluster.IterateReplicas {
 		settings.AdminAddresses = append(settings.AdminAddresses, node.AdminAddress)
 	}
 	return settings

@@ -55,6 +55,8 @@ type ClusterStatus struct {
 	Gateways   []NodeReport                  `json:"gateways"`
 	Tables     []statestore.TableUsage       `json:"tables"`
 	Consumers  []changestream.ConsumerStatus `json:"consumers"`
+	// Membership lists the voters and the learners.
+	Membership replica.MembershipStatus `json:"membership"`
 	// Problems says what is wrong and what to do, most urgent first.
 	Problems []string `json:"problems"`
 	// Notices do not affect Health, so they do not block a rolling restart.
@@ -68,7 +70,7 @@ type ClusterStatus struct {
 type NodeReport struct {
 	Node         config.NodeID `json:"node"`
 	AdminAddress string        `json:"admin_address"`
-	// Role is "primary", "backup", "gateway", "unreachable", "starting", "unknown" after a
+	// Role is "primary", "backup", "learner", "gateway", "unreachable", "starting", "unknown" after a
 	// credential error, or the state of a replica that is not in normal status.
 	Role string `json:"role"`
 	// DiskState is "verified", "unverified" or "error" for a replica that answers.
@@ -79,6 +81,8 @@ type NodeReport struct {
 	Status *NodeStatus `json:"status,omitempty"`
 
 	isAccessDenied, isStarting bool
+	// listedRole is that of the cluster file.
+	listedRole config.MemberRole
 }
 
 func (r NodeReport) hasProgress() bool {
@@ -108,7 +112,7 @@ func (s *ClusterStatus) hasProgress() bool {
 func (s *ClusterStatus) mayBeChangingView() bool {
 	verifiedCount := 0
 	for _, report := range s.Replicas {
-		if report.DiskState == diskStateVerified {
+		if report.DiskState == diskStateVerified && !report.Status.Replica.IsLearner {
 			verifiedCount++
 		}
 	}
@@ -123,7 +127,9 @@ func (c *Client) fetchReports(ctx context.Context, ids []config.NodeID) []NodeRe
 		group.Go(func() {
 			node, _ := c.cluster.GetNode(id)
 			status, err := c.GetProbedStatus(ctx, id)
-			reports[position] = NodeReport{Node: id, AdminAddress: node.AdminAddress, Status: status}
+			reports[position] = NodeReport{
+				Node: id, AdminAddress: node.AdminAddress, Status: status, listedRole: node.Role,
+			}
 			if err != nil {
 				reports[position].Error = strings.TrimPrefix(err.Error(), id.String()+": ")
 			}
@@ -136,7 +142,7 @@ func (c *Client) fetchReports(ctx context.Context, ids []config.NodeID) []NodeRe
 
 func (c *Client) fetchClusterStatus(ctx context.Context) *ClusterStatus {
 	reports := c.fetchReports(ctx, c.cluster.GetNodeIDs())
-	replicaCount := len(c.cluster.Replicas)
+	replicaCount := len(c.GetReplicaIndexes())
 	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount],
 		Application: c.cluster.Application.String(),
 		Gateways:    reports[replicaCount:]}
@@ -195,7 +201,8 @@ func (s *ClusterStatus) evaluate() {
 		}
 	}
 	primaryIndex, voterCount := findPrimary(statuses)
-	s.VoterCount, s.QuorumSize = voterCount, len(statuses)/2+1
+	s.evaluateMembership(statuses, primaryIndex)
+	s.VoterCount, s.QuorumSize = voterCount, len(s.Membership.Voters)/2+1
 	s.Problems = []string{}
 	isAccessDenied := slices.ContainsFunc(s.Replicas, func(report NodeReport) bool { return report.isAccessDenied })
 	switch {
@@ -224,14 +231,15 @@ func (s *ClusterStatus) evaluate() {
 	s.evaluateConsumers(statuses)
 	s.checkMissingRanges(statuses)
 	s.compareRegistries()
+	s.checkListedMembers()
 	for _, reports := range [][]NodeReport{s.Replicas, s.Gateways} {
 		for index := range reports {
 			s.evaluateNode(&reports[index])
 		}
 	}
-	if len(s.Problems) == 0 && voterCount < len(statuses) {
+	if len(s.Problems) == 0 && voterCount < len(s.Membership.Voters) {
 		s.addProblem("The primary hears only %d of its %d peers: check the network paths to its peer_address.",
-			voterCount-1, len(statuses)-1)
+			voterCount-1, len(s.Membership.Voters)-1)
 	}
 	switch {
 	case s.Primary == nil && isAccessDenied:
@@ -256,6 +264,7 @@ func (s *ClusterStatus) explainUnavailability() string {
 	var starting, unreachable, unverified, failed []string
 	for _, report := range s.Replicas {
 		switch {
+		case !slices.Contains(s.Membership.Voters, report.Node.Index):
 		case report.isStarting:
 			starting = append(starting, report.Node.String())
 		case report.Status == nil:
@@ -267,8 +276,8 @@ func (s *ClusterStatus) explainUnavailability() string {
 		}
 	}
 	summary := fmt.Sprintf("No majority: %d of %d replicas must vote, so no request is acknowledged.", s.QuorumSize,
-		len(s.Replicas))
-	switch answerCount := len(s.Replicas) - len(unreachable); {
+		len(s.Membership.Voters))
+	switch answerCount := len(s.Membership.Voters) - len(unreachable); {
 	case answerCount < s.QuorumSize:
 		return fmt.Sprintf("%s Start %s, or restore the network path. If the disks of a majority are lost, see "+
 			"'packlog restore --help'.", summary, strings.Join(unreachable, ", "))
@@ -319,7 +328,7 @@ func (s *ClusterStatus) compareStateHashes(statuses []*replica.Status) {
 		}
 		if hasMismatch {
 			s.addProblem("replica-%d has a state hash that differs from a peer's. Follow the runbook "+
-				"'State hash mismatch'.", index)
+				"'State hash mismatch'.", s.Replicas[index].Node.Index)
 		}
 	}
 }

@@ -41,6 +41,7 @@ type ReplicaControl interface {
 	TrustState() error
 	CorrectTime() error
 	ProposeSystemOp(ctx context.Context, op system.Op) (*system.State, error)
+	ChangeMembership(change wire.MembershipChange) error
 	Bootstrap() error
 	FindHistoryTraces() []string
 }
@@ -90,7 +91,7 @@ func NewHandler(options HandlerOptions) *Handler {
 	})
 	h.AddRoute("GET /v1/cluster", canMonitor, h.serveClusterStatus)
 	metricsHandler := newMetricsHandler(statusCollector{
-		prober.getStatusWithSharedProbe, len(options.Cluster.Replicas), options.GetResultName,
+		prober.getStatusWithSharedProbe, len(options.Cluster.GetVoters()), options.GetResultName,
 	})
 	h.AddRoute("GET /metrics", canMonitor, metricsHandler.ServeHTTP)
 	h.addPageRoutes(canMonitor)
@@ -103,6 +104,7 @@ func NewHandler(options HandlerOptions) *Handler {
 		h.addOperation(correctTimePath, func(context.Context) error { return replica.CorrectTime() })
 		h.AddRoute("POST "+systemOpsPath, isAdmin, h.serveSystemOp)
 		h.AddRoute("POST "+catalogEditsPath, credentials.Role.CanReadLog, h.serveCatalogEdit)
+		h.AddRoute("POST "+membersPath, isAdmin, h.serveMembershipChange)
 		h.addBootstrapRoutes(replica)
 	}
 	if options.HasProfiler {

@@ -61,7 +61,10 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	writer.writeGatewayMetrics(&status.Gateway, c.getResultName)
 	if status.Replica != nil {
-		writer.writeGauge("replica_quorum_size", "Replicas that a commit needs.", uint64(c.replicaCount/2+1))
+		writer.writeGauge("replica_quorum_size", "Replicas that a commit needs.",
+			uint64(getVoterCount(status.Replica, c.replicaCount)/2+1))
+		writer.writeGauge("replica_membership_epoch", "Changes of the members.", status.Replica.Membership.Epoch)
+		writer.writeFlag("replica_learner", "1 if the replica is a learner.", status.Replica.IsLearner)
 		writer.writeGauge("replica_disk_used_bytes", "Size of the data directory.", uint64(status.Disk.UsedBytes))
 		writer.writeGauge("replica_disk_available_bytes", "Free space of the data file system.",
 			uint64(status.Disk.AvailableBytes))
@@ -107,7 +110,7 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeGauge("replica_applied_op", "Newest executed op.", status.AppliedOp)
 	w.writeGauge("replica_lag_bytes", "Decoded log that a peer has executed and this replica has not.", status.LagBytes)
 	w.writeGauge("replica_checkpoint_op", "Op of the latest checkpoint.", status.CheckpointOp)
-	w.writeGauge("replica_connected_peers", "Other replicas with an open link.", uint64(status.ConnectedPeerCount))
+	w.writeGauge("replica_connected_peers", "Other voters with an open link.", uint64(status.ConnectedPeerCount))
 	w.writeGauge("replica_sessions", "Live client sessions.", status.SessionCount)
 	w.writeCounter("replica_view_changes_total", "View changes.", status.ViewChangeCount)
 	w.writeCounter("replica_checkpoints_total", "Completed checkpoints.", status.CheckpointCount)

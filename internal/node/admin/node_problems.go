@@ -132,6 +132,8 @@ func getRole(report *NodeReport) string {
 		return string(config.KindGateway)
 	case status.Replica.IsPrimary:
 		return "primary"
+	case status.Replica.State == stateNormal && status.Replica.IsLearner:
+		return string(config.RoleLearner)
 	case status.Replica.State == stateNormal:
 		return "backup"
 	default:

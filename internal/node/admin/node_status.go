@@ -38,6 +38,8 @@ type NodeStatus struct {
 	PendingChanges []string `json:"pending_changes,omitempty"`
 	// RegisteredGateways are those in the GatewayDirectory of a replica.
 	RegisteredGateways []config.Node `json:"registered_gateways,omitempty"`
+	// ListedReplicaCount is the number of [[replicas]] in the cluster file of the node. Version 0.4 reports 0.
+	ListedReplicaCount int `json:"listed_replica_count,omitzero"`
 	// IsStopping is true during a graceful shutdown.
 	IsStopping bool `json:"is_stopping"`
 	// Gateway describes the standalone or embedded gateway.
@@ -71,7 +73,7 @@ func (s *NodeStatus) GetUnreadyReason() string {
 	switch {
 	case s.IsStopping:
 		return "it is stopping"
-	case s.Replica != nil && !isVoting(s.Replica):
+	case s.Replica != nil && !isFollowing(s.Replica):
 		return cmp.Or(s.Replica.StorageError, s.Replica.WaitingReason, "its state is "+s.Replica.State)
 	case s.Replica != nil && s.Replica.IsCatchingUp:
 		return fmt.Sprintf("it is catching up, %d MiB of log behind", s.Replica.LagBytes>>20)

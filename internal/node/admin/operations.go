@@ -45,20 +45,21 @@ func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
 func (c *Client) FindPrimary(ctx context.Context) (int, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replicaCount := len(c.cluster.Replicas)
-	answers := make(chan *NodeStatus, replicaCount)
-	for index := range replicaCount {
+	indexes := c.GetReplicaIndexes()
+	answers := make(chan *NodeStatus, len(indexes))
+	for _, index := range indexes {
 		go func() {
 			status, _ := c.GetStatus(ctx, config.NewReplicaID(index))
 			answers <- status
 		}()
 	}
-	statuses := make([]*replica.Status, replicaCount)
-	for range replicaCount {
+	statuses := make([]*replica.Status, len(c.cluster.Replicas))
+	for range indexes {
 		if status := <-answers; status != nil {
 			statuses[status.Node.Index] = status.Replica
 		}
-		if primaryIndex, voterCount := findPrimary(statuses); voterCount > replicaCount/2 {
+		primaryIndex, voterCount := findPrimary(statuses)
+		if primaryIndex >= 0 && voterCount > getVoterCount(statuses[primaryIndex], len(c.cluster.GetVoters()))/2 {
 			return primaryIndex, nil
 		}
 	}
@@ -87,9 +88,11 @@ func findPrimary(statuses []*replica.Status) (primaryIndex, voterCount int) {
 	return primaryIndex, min(voterCount, 1+primary.ConnectedPeerCount)
 }
 
-// isVoting is false for a backup that is cut off: its state stays normal, but it
+func isVoting(status *replica.Status) bool { return isFollowing(status) && !status.IsLearner }
+
+// isFollowing is false for a backup that is cut off: its state stays normal, but it
 // waits for a view change.
-func isVoting(status *replica.Status) bool {
+func isFollowing(status *replica.Status) bool {
 	return status != nil && status.IsVerified && status.State == stateNormal && status.WaitingReason == "" &&
 		status.StorageError == ""
 }

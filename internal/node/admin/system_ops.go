@@ -47,6 +47,11 @@ func (c *Client) sendSystemOp(ctx context.Context, body []byte) (state *system.S
 		return nil, err
 	}
 	err = c.CallWithBody(ctx, config.NewReplicaID(primaryIndex), http.MethodPost, systemOpsPath, body, &state)
+	return state, parseSystemOpError(err)
+}
+
+// parseSystemOpError is the inverse of writeSystemOpError.
+func parseSystemOpError(err error) error {
 	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
 		switch refusal.StatusCode {
 		case http.StatusUnprocessableEntity:
@@ -56,13 +61,19 @@ func (c *Client) sendSystemOp(ctx context.Context, body []byte) (state *system.S
 			err = system.ErrFormatNotStarted
 		}
 	}
-	return state, err
+	return err
 }
 
 func (h *Handler) serveSystemOp(writer http.ResponseWriter, request *http.Request) {
-	switch state, err := h.proposeSystemOp(request); {
-	case err == nil:
+	if state, err := h.proposeSystemOp(request); err != nil {
+		writeSystemOpError(writer, err)
+	} else {
 		writeJSON(writer, state)
+	}
+}
+
+func writeSystemOpError(writer http.ResponseWriter, err error) {
+	switch {
 	case errors.Is(err, system.ErrRejected):
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 	case errors.Is(err, system.ErrFormatNotStarted):

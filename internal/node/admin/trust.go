@@ -79,19 +79,21 @@ func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) (TrustResult, 
 // selectTrustedHistory returns the history of replicaIndex. If that is AnyReplica or empty, it returns the history
 // that the replicas with data have or have been forked into.
 func (s *ClusterStatus) selectTrustedHistory(replicaIndex int) (wire.HistoryID, error) {
-	if replicaIndex < AnyReplica || replicaIndex >= len(s.Replicas) {
-		return wire.HistoryID{}, fmt.Errorf("the index is %d, expected 0 to %d", replicaIndex, len(s.Replicas)-1)
+	isNamed := func(report NodeReport) bool { return report.Node.Index == replicaIndex }
+	if replicaIndex != AnyReplica && !slices.ContainsFunc(s.Replicas, isNamed) {
+		return wire.HistoryID{}, fmt.Errorf("the index is %d, expected 0 to %d, without the removed replicas",
+			replicaIndex, s.Replicas[len(s.Replicas)-1].Node.Index)
 	}
 	var ids, namedIDs []wire.HistoryID
-	for index, report := range s.Replicas {
+	for _, report := range s.Replicas {
 		switch {
-		case report.Status == nil && index == replicaIndex:
+		case report.Status == nil && isNamed(report):
 			return wire.HistoryID{}, fmt.Errorf("%s: %s", report.Node, report.Error)
 		case report.Status == nil:
 		case report.Status.Replica.MaxRulesVersion.GetLogPart() < wire.RulesVersion4:
 			return wire.HistoryID{}, fmt.Errorf("%s runs version 0.4 or earlier; upgrade it first", report.Node)
 		case report.Status.Replica.HeadOp == 0:
-		case index == replicaIndex:
+		case isNamed(report):
 			namedIDs = append(namedIDs, report.Status.Replica.HistoryID)
 		case !slices.Contains(ids, report.Status.Replica.HistoryID):
 			ids = append(ids, report.Status.Replica.HistoryID)
@@ -140,7 +142,8 @@ func (c *Client) forceQuorum(ctx context.Context, before *ClusterStatus, parentI
 			if err != nil || status.Replica.HistoryID != parentID {
 				return err
 			}
-			if latest == nil || getHead(latest.Replica).IsBefore(getHead(status.Replica)) {
+			if latest == nil || getHead(latest.Replica).IsBefore(getHead(status.Replica)) ||
+				latest.Replica.IsLearner && getHead(latest.Replica) == getHead(status.Replica) {
 				latest = status
 			}
 		}

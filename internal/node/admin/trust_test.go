@@ -19,6 +19,9 @@ func TestRepeatedTrustDoesNotChooseAForkOverALaterLog(t *testing.T) {
 	status := &ClusterStatus{Replicas: []NodeReport{
 		{Status: &NodeStatus{Replica: forked}}, {}, {Status: &NodeStatus{Replica: returned}},
 	}}
+	for index := range status.Replicas {
+		status.Replicas[index].Node.Index = index
+	}
 	requireSelection := func(replicaIndex int, expected wire.HistoryID) {
 		t.Helper()
 		if id, err := status.selectTrustedHistory(replicaIndex); id != expected {

@@ -69,7 +69,7 @@ func (p *Program) NewRootCommand(furtherCommands ...*cobra.Command) *cobra.Comma
 	addGroup(GroupOperate, "Operate a cluster:",
 		p.newStatusCommand(), p.newBackupCommand(), p.newRestoreCommand(), p.newVerifyCommand(),
 		newPruneArchiveCommand(), p.newCredentialsCommand(), newTransferPrimaryCommand(), newRecoverCommand(),
-		newTrustStateCommand(), newArchiveCommand(), newCorrectTimeCommand(), newVersionCommand())
+		newMemberCommand(), newTrustStateCommand(), newArchiveCommand(), newCorrectTimeCommand(), newVersionCommand())
 	return root
 }
 

@@ -79,8 +79,8 @@ func printClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
 	fmt.Fprintf(table, "Cluster %s is %s.\n", status.ClusterID, status.Health)
 	if status.Primary != nil {
 		fmt.Fprintf(table, "Primary %s, view %d, commit op %d, %d sessions; %d of %d replicas vote, %d are needed.\n",
-			status.Primary, status.View, status.CommitOp, status.SessionCount, status.VoterCount, len(status.Replicas),
-			status.QuorumSize)
+			status.Primary, status.View, status.CommitOp, status.SessionCount, status.VoterCount,
+			len(status.Membership.Voters), status.QuorumSize)
 	}
 	fmt.Fprintln(table, "\nNODE\tADMIN ADDRESS\tROLE\tCLIENTS\tVIEW\tAPPLIED OP\tLAG\tCHECKPOINT OP\tDISK\tUSED\tFREE")
 	for _, reports := range [][]admin.NodeReport{status.Replicas, status.Gateways} {

@@ -15,7 +15,7 @@ import (
 
 // Bounds of the cluster size.
 const (
-	MinReplicaCount = 3
+	MinReplicaCount = wire.MinReplicaCount
 	MaxReplicaCount = wire.MaxReplicaCount
 	MaxGatewayCount = 1024
 )
@@ -58,7 +58,10 @@ type Cluster struct {
 	// (journal/183-access-and-revocation.md).
 	OwnerOnly bool `toml:"owner_only,omitempty" comment:"Without credentials, accept only the user that runs the node."`
 
-	Replicas []Node `toml:"replicas" comment:"The position in this list is the replica index. Addresses may change; the count and the order may not."`
+	// InitialReplicaCount is 0 while it equals the length of Replicas. Data directories and links compare it.
+	InitialReplicaCount int `toml:"initial_replica_count,omitempty" comment:"The number of replicas before the first change of the members. Never change it."`
+
+	Replicas []Node `toml:"replicas" comment:"The position in this list is the replica index. Addresses may change, the order may not. packlog member adds and removes replicas."`
 	Gateways []Node `toml:"gateways,omitempty" comment:"Standalone gateways. Each replica also runs an embedded gateway."`
 
 	Limits  Limits        `toml:"limits" comment:"Replicated limits: identical on every replica and fixed for the life of the cluster."`
@@ -89,6 +92,8 @@ type Node struct {
 	ListenHost string `toml:"listen_host,omitempty" json:"listen_host,omitempty"`
 	// Zone, if set, names the failure domain. A client keeps its two connections in different zones.
 	Zone string `toml:"zone,omitempty" json:"zone,omitempty"`
+	// Role is empty for a gateway.
+	Role MemberRole `toml:"role,omitempty" json:"role,omitempty"`
 }
 
 // NewDefault returns a configuration with every default and no nodes.
@@ -130,11 +135,10 @@ func (c *Cluster) GetDataDirectory(replicaIndex int) string {
 	return filepath.Join(c.DataDirectory, NewReplicaID(replicaIndex).String())
 }
 
-// GetPeerAddresses returns the peer addresses by replica index.
-func (c *Cluster) GetPeerAddresses() []string {
-	addresses := make([]string, len(c.Replicas))
-	for index, node := range c.Replicas {
-		addresses[index] = node.PeerAddress
+// GetPeerAddresses returns the peer addresses of IterateReplicas.
+func (c *Cluster) GetPeerAddresses() (addresses []string) {
+	for _, node := range c.IterateReplicas {
+		addresses = append(addresses, node.PeerAddress)
 	}
 	return addresses
 }
@@ -144,7 +148,7 @@ func (c *Cluster) GetPeerAddresses() []string {
 func (c *Cluster) GetClientAddresses() []string {
 	nodes := c.Gateways
 	if len(nodes) == 0 {
-		nodes = c.Replicas
+		nodes = c.GetVoters()
 	}
 	nodes = slices.Concat(nodes, c.RegisteredGateways)
 	addresses := make([]string, len(nodes))
@@ -168,7 +172,8 @@ func (c *Cluster) Validate() error {
 			fmt.Errorf("retention_bytes is %v, expected at least %v", c.RetentionBytes, minRetentionBytes))
 	}
 	return errors.Join(append(problems,
-		checkNodeCounts(len(c.Replicas), len(c.Gateways)),
+		checkNodeCounts(len(c.GetVoters()), len(c.Gateways)),
+		c.validateMembers(),
 		c.validateNames(),
 		c.validateAddresses(),
 		c.validateZones(),

@@ -64,13 +64,13 @@ func (c *Cluster) GetPendingChanges(id NodeID) (keys []string) {
 	initial, reloaded := &c.source.initial, c.source.reloaded.Load()
 	before, after := flattenValues(encodeCluster(initial)), flattenValues(encodeCluster(reloaded))
 	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(after)) {
-		if before[key] != after[key] {
+		if before[key] != after[key] && key != "initial_replica_count" {
 			keys = append(keys, key)
 		}
 	}
 	initialNode, _ := initial.GetNode(id)
 	reloadedNode, err := reloaded.GetNode(id)
-	reloadedNode.Zone = initialNode.Zone // It is reloaded.
+	reloadedNode.Zone, reloadedNode.Role = initialNode.Zone, initialNode.Role // They are reloaded.
 	if err == nil && initialNode != reloadedNode {
 		keys = append(keys, "addresses")
 	}

@@ -21,23 +21,32 @@ const portsPerNode = 10
 // gets basePort (peer), +1 (client), +2 (admin) and +3 (HTTP); each further
 // node on that host gets ports 10 higher.
 func (c *Cluster) AddNodes(replicaHosts, gatewayHosts []string, basePort int) {
-	nodeCounts := map[string]int{}
-	newNode := func(host string) Node {
-		formatAddress := func(offset int) string {
-			return net.JoinHostPort(host, strconv.Itoa(basePort+nodeCounts[host]*portsPerNode+offset))
-		}
-		node := Node{PeerAddress: formatAddress(0), ClientAddress: formatAddress(1), AdminAddress: formatAddress(2),
-			HTTPAddress: formatAddress(3)}
-		nodeCounts[host]++
-		return node
-	}
 	for _, host := range replicaHosts {
-		c.Replicas = append(c.Replicas, newNode(host))
+		c.Replicas = append(c.Replicas, c.NewNode(host, basePort))
 	}
 	for _, host := range gatewayHosts {
-		node := newNode(host)
+		node := c.NewNode(host, basePort)
 		node.PeerAddress = ""
 		c.Gateways = append(c.Gateways, node)
+	}
+}
+
+// NewNode returns the addresses of a replica on host, with the first ports from basePort on that no node has.
+func (c *Cluster) NewNode(host string, basePort int) Node {
+	isUsed := map[string]bool{}
+	for _, id := range c.GetNodeIDs() {
+		node, _ := c.GetNode(id)
+		for _, address := range node.GetAddresses() {
+			isUsed[address] = true
+		}
+	}
+	formatAddress := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(basePort+offset)) }
+	for ; ; basePort += portsPerNode {
+		node := Node{PeerAddress: formatAddress(0), ClientAddress: formatAddress(1), AdminAddress: formatAddress(2),
+			HTTPAddress: formatAddress(3)}
+		if !slices.ContainsFunc(node.GetAddresses(), func(address string) bool { return isUsed[address] }) {
+			return node
+		}
 	}
 }
 

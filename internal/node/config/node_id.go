@@ -68,7 +68,7 @@ func (id *NodeID) UnmarshalText(text []byte) (err error) {
 // GetNodeIDs returns the IDs of the replicas, then those of the gateways.
 func (c *Cluster) GetNodeIDs() []NodeID {
 	ids := make([]NodeID, 0, len(c.Replicas)+len(c.Gateways))
-	for index := range c.Replicas {
+	for index := range c.IterateReplicas {
 		ids = append(ids, NewReplicaID(index))
 	}
 	for index := range c.Gateways {
@@ -87,6 +87,9 @@ func (c *Cluster) GetNode(id NodeID) (Node, error) {
 	if id.Index < 0 || id.Index >= len(nodes) {
 		return Node{}, fmt.Errorf("%s index %d is out of range: the cluster has %d %ss", id.Kind, id.Index, len(nodes),
 			id.Kind)
+	}
+	if nodes[id.Index].Role == RoleRemoved {
+		return Node{}, fmt.Errorf("%s has been removed from the cluster", id)
 	}
 	return nodes[id.Index], nil
 }

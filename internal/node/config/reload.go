@@ -69,9 +69,9 @@ func (c *Cluster) ReloadAddresses() (hasChanged bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if loaded.ClusterID != c.ClusterID || len(loaded.Replicas) != len(c.Replicas) {
+	if loaded.ClusterID != c.ClusterID || loaded.GetInitialReplicaCount() != c.GetInitialReplicaCount() {
 		return false, fmt.Errorf("%s now describes cluster %s with %d replicas, expected cluster %s with %d",
-			c.source.path, loaded.ClusterID, len(loaded.Replicas), c.ClusterID, len(c.Replicas))
+			c.source.path, loaded.ClusterID, loaded.GetInitialReplicaCount(), c.ClusterID, c.GetInitialReplicaCount())
 	}
 	if initial := &c.source.initial; loaded.Limits.ComputeHash() != initial.Limits.ComputeHash() ||
 		loaded.Application.String() != initial.Application.String() {
@@ -87,6 +87,7 @@ func (c *Cluster) ReloadAddresses() (hasChanged bool, err error) {
 		return false, nil
 	}
 	current.Replicas, current.Gateways = loaded.Replicas, loaded.Gateways
+	current.InitialReplicaCount = loaded.InitialReplicaCount
 	c.source.current.Store(&current)
 	return true, nil
 }

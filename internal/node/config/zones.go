@@ -23,7 +23,7 @@ func (c *Cluster) AssignZones(zones ...string) {
 func (c *Cluster) DescribeGateway(clientAddress string) wire.ClientGateway {
 	for _, nodes := range [][]Node{c.Replicas, c.Gateways, c.RegisteredGateways} {
 		for _, node := range nodes {
-			if node.ClientAddress == clientAddress {
+			if node.ClientAddress == clientAddress && node.Role != RoleRemoved {
 				return wire.ClientGateway{Address: clientAddress, Zone: node.Zone}
 			}
 		}
@@ -42,7 +42,7 @@ func (c *Cluster) ListHTTPGateways() (gateways []wire.ClientGateway) {
 		}
 	}
 	if appendNodes(c.Gateways); len(gateways) == 0 {
-		appendNodes(c.Replicas)
+		appendNodes(c.GetVoters())
 	}
 	appendNodes(c.RegisteredGateways)
 	return gateways

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/node/config"
 )
 
 // A revocation is a serial number, or a range such as "replica-0 before 2027-01-07T03:41:00Z", which stands for
@@ -65,4 +67,20 @@ func (c *Client) addRevocations(revocations []string) {
 			c.RevokedCertificates = append(c.RevokedCertificates, revocation)
 		}
 	}
+}
+
+// RevokeReplicas revokes every past and future certificate of the replicas at indexes.
+func (e *Editor) RevokeReplicas(indexes []int) error {
+	var revocations []string
+	for _, index := range indexes {
+		id := config.NewReplicaID(index)
+		revocations = append(revocations, id.String()+rangeSeparator+"9999-01-01T00:00:00Z")
+		if certificate, err := loadNodeCertificate(e.directory, id); err == nil { // Earlier clients know no range.
+			revocations = append(revocations, formatSerialNumber(certificate.Leaf))
+		}
+	}
+	if err := e.commitChanges([]changeContent{{RevokedCertificates: revocations}}); err != nil {
+		return err
+	}
+	return refreshClients(e.directory)
 }

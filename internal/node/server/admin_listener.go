@@ -96,6 +96,7 @@ func (p *process) getStatus() *admin.NodeStatus {
 		UptimeSeconds:       time.Since(p.startTime).Seconds(),
 		DroppedLogLineCount: p.LogQueue.GetDroppedLineCount(),
 		PendingChanges:      p.Cluster.GetPendingChanges(p.id),
+		ListedReplicaCount:  len(p.Cluster.GetCurrent().Replicas),
 	}
 	status.ConnectionPools = p.getConnectionPools(status.Gateway.ConnectionCount)
 	select {

@@ -42,7 +42,7 @@ type arrayHashes struct {
 	// Hashes has an entry for each part of the state that is not all zero, by executor.DescribeArray.
 	Hashes map[string]uint64 `json:"hashes"`
 
-	matchingOps [wire.MaxReplicaCount]uint64
+	matchingOps [wire.MaxMemberCount]uint64
 }
 
 // computeArrayHashes runs on the replica's thread.
@@ -125,18 +125,18 @@ func (p *process) explainFailure(err error) error {
 // describeDivergence returns "" unless a peer has a checkpoint that differs from one of recent. Each replica may have
 // skipped the latest checkpoint of the other.
 func (p *process) describeDivergence(ctx context.Context, recent []arrayHashes) string {
-	for index := range p.Cluster.Replicas {
+	for index := range p.Cluster.GetCurrent().IterateReplicas {
 		for _, own := range recent {
 			other, err := p.fetchArrayHashes(ctx, index, own.Op)
 			if _, hasAnswered := errors.AsType[*admin.RefusalError](err); err != nil && !hasAnswered {
 				break
 			}
-			differences := own.listDifferences(&other)
-			if err != nil || other.Op != own.Op || len(differences) == 0 || own.Op <= own.matchingOps[index] {
+			differences, matchingOp := own.listDifferences(&other), own.matchingOps[wire.GetSlot(index)]
+			if err != nil || other.Op != own.Op || len(differences) == 0 || own.Op <= matchingOp {
 				continue
 			}
 			return fmt.Sprintf("Application %q is not deterministic, or memory is damaged: between op %d and op %d, "+
-				"%s and %s came to differ in %s.", p.Application.Name, own.matchingOps[index]+1, own.Op,
+				"%s and %s came to differ in %s.", p.Application.Name, matchingOp+1, own.Op,
 				p.id, config.NewReplicaID(index), strings.Join(differences, ", "))
 		}
 	}

@@ -18,12 +18,13 @@ const (
 	maxGatewayRedialDelay = 200 * time.Millisecond
 )
 
-// gatewayLink keeps the uplink connected to one replica.
+// gatewayLink keeps the uplink connected to the replica of one slot.
 type gatewayLink struct {
-	owner        *gatewayLoop
-	replicaIndex int
-	conn         *eventloop.Conn
-	address      string
+	owner *gatewayLoop
+	// replicaIndex is -1 while the cluster file has no replica for slot.
+	slot, replicaIndex int
+	conn               *eventloop.Conn
+	address            string
 	// keepAliveTimer is nil until the first frame from the replica.
 	keepAliveTimer *eventloop.Timer
 	redialDelay    time.Duration
@@ -33,6 +34,10 @@ type gatewayLink struct {
 
 func (l *gatewayLink) dial() {
 	options := &l.owner.node.options
+	membership := options.Cluster.GetCurrent().GetMembership()
+	if l.replicaIndex = membership.GetID(l.slot); l.replicaIndex < 0 {
+		return
+	}
 	l.address = l.getCurrentAddress()
 	l.conn = l.owner.loop.Dial(l.address, eventloop.DialOptions{
 		SocketOptions: eventloop.SocketOptions{IsNodeLink: true},
@@ -42,7 +47,7 @@ func (l *gatewayLink) dial() {
 }
 
 func (l *gatewayLink) getCurrentAddress() string {
-	return l.owner.node.options.Cluster.GetCurrent().Replicas[l.replicaIndex].PeerAddress
+	return getPeerAddress(l.owner.node.options.Cluster, l.replicaIndex)
 }
 
 // maintainConnection runs every keepAliveInterval.

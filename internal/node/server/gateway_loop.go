@@ -36,6 +36,8 @@ type gatewayLoop struct {
 
 	// forwardedCount sums the requests of core and the packs of its uplink, up to the last iteration.
 	forwardedCount uint64
+	// linkedCluster is the configuration at the last call of dialNewReplicas.
+	linkedCluster *config.Cluster
 	// listedCluster is the configuration whose gateways the core lists.
 	listedCluster        *config.Cluster
 	credentialGeneration uint64
@@ -88,10 +90,21 @@ func (l *gatewayLoop) connectUplink() {
 		l.pollCore = func(now time.Duration) time.Duration { return replica.Poll(now, l.core) }
 		return
 	}
-	for replicaIndex := range l.node.options.Cluster.Replicas {
-		link := &gatewayLink{owner: l, replicaIndex: replicaIndex}
-		l.links = append(l.links, link)
-		link.dial()
+	for slot := range wire.MaxMemberCount {
+		l.links = append(l.links, &gatewayLink{owner: l, slot: slot, replicaIndex: -1})
+	}
+	l.dialNewReplicas()
+}
+
+// dialNewReplicas starts the unused links after each change of the cluster file.
+func (l *gatewayLoop) dialNewReplicas() {
+	if cluster := l.node.options.Cluster.GetCurrent(); cluster != l.linkedCluster {
+		l.linkedCluster = cluster
+		for _, link := range l.links {
+			if link.replicaIndex < 0 {
+				link.dial()
+			}
+		}
 	}
 }
 
@@ -110,6 +123,7 @@ func (l *gatewayLoop) poll(now time.Duration) (deadline time.Duration) {
 		}
 	}
 	l.updateGatewayAddresses()
+	l.dialNewReplicas()
 	deadline = l.pollCore(now)
 	l.expectResults()
 	if l.core.IsDrained() {

@@ -182,7 +182,6 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		ForkID:                  n.options.ForkID,
 		Admission:               n.options.Admission,
 		Application:             cluster.Application,
-		ReplicaCount:            len(cluster.Replicas),
 		Authenticator:           n.options.Credentials,
 		SessionIdleTimeout:      time.Duration(cluster.Limits.SessionIdleTimeout),
 		MaxPackSize:             int(tuning.MaxPackBytes),
@@ -195,7 +194,7 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		StallTimeout:            time.Duration(tuning.StallTimeout),
 	}
 	if n.options.NullServer {
-		options.ReplicaCount, options.DisableCompression = 1, true
+		options.DisableCompression = true
 	}
 	return options
 }

@@ -113,13 +113,19 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 	status := changestream.Status{
 		ClusterID: h.history.ClusterID, HistoryID: &historyID, SupportsStripes: true,
 		Application:  h.options.Cluster.Application.Normalize(),
-		ReplicaIndex: h.options.Index, ReplicaCount: len(h.options.Cluster.Replicas),
+		ReplicaIndex: h.options.Index,
 	}
 	err := h.callCore(func(core *replica.Replica) {
 		role := core.GetRole()
 		status.IsPrimary, status.IsRecovering = role.IsPrimary, role.Status == wire.StatusRecovering
 		status.HeadOp, status.IsIsolated = core.GetHeadOp(), core.IsIsolated()
 		status.Generations = new(core.GetGenerations())
+		members := core.GetMembershipStatus()
+		status.Epoch, status.IsChangingMembers = members.Epoch, members.IsChanging
+		status.VoterCount, status.ReplicaCount = len(members.Voters), len(members.Voters)
+		if status.IsLearner = !slices.Contains(members.Voters, h.options.Index); status.IsLearner {
+			status.ReplicaCount += 2 * len(members.Learners)
+		}
 	})
 	if err != nil {
 		return err

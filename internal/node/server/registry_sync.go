@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (
@@ -58,9 +59,7 @@ func (p *process) limitIdleConnections(serve http.HandlerFunc) http.HandlerFunc 
 // startRegistrySync returns once the node has the changes of the responsive replicas, and keeps exchanging changes with
 // them. Only replicas are dialed, so they need no list of the gateways.
 func (p *process) startRegistrySync() error {
-	peers := slices.DeleteFunc(p.Cluster.GetNodeIDs(), func(id config.NodeID) bool {
-		return id.Kind != config.KindReplica || id == p.id
-	})
+	peers := p.listOtherReplicas()
 	if p.credentials == nil || len(peers) == 0 {
 		return nil
 	}
@@ -79,9 +78,15 @@ func (p *process) startRegistrySync() error {
 		return fmt.Errorf("no replica has sent the registry: %w", errors.Join(failures...))
 	}
 	var poller sync.WaitGroup
-	poller.Go(func() { p.pollRegistries(ctx, peers) })
+	poller.Go(func() { p.pollRegistries(ctx) })
 	p.closers = append(p.closers, poller.Wait, cancel)
 	return nil
+}
+
+func (p *process) listOtherReplicas() []config.NodeID {
+	return slices.DeleteFunc(p.Cluster.GetCurrent().GetNodeIDs(), func(id config.NodeID) bool {
+		return id.Kind != config.KindReplica || id == p.id
+	})
 }
 
 // registryPeer is the state of the exchanges with one replica.
@@ -91,19 +96,20 @@ type registryPeer struct {
 
 // pollRegistries asks one responsive replica per interval, and each one before it whose last exchange has failed.
 // Errors are not logged, because the status reports registries that differ.
-func (p *process) pollRegistries(ctx context.Context, ids []config.NodeID) {
+func (p *process) pollRegistries(ctx context.Context) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
-	peers, index := make([]registryPeer, len(ids)), p.Index
+	peers, index := make([]registryPeer, wire.MaxMemberCount), p.Index
 	for ticks := time.Tick(registrySyncInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		for range peers {
-			index = (index + 1) % len(peers)
-			peer, id := &peers[index], ids[index]
+		ids := p.listOtherReplicas()
+		for range ids {
+			index = (index + 1) % len(ids)
+			peer, id := &peers[wire.GetSlot(ids[index].Index)], ids[index]
 			if peer.isBusy.Swap(true) {
 				continue
 			}

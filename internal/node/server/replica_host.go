@@ -55,8 +55,10 @@ type replicaHost struct {
 	nextTickTime time.Duration
 	logged       replica.Role
 
-	descriptors            descriptorBudget
-	peers                  []peerLinks
+	descriptors descriptorBudget
+	// peers is indexed by slot, and has links for the other members of membership.
+	peers                  [wire.MaxMemberCount]peerLinks
+	membership             wire.Membership
 	links                  map[linkKey]*inboundLink
 	anonymousLinks         []*inboundLink
 	tick, linkTimeoutTicks int
@@ -75,8 +77,7 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 		options:           options,
 		clock:             newBootClock(),
 		spoolFile:         vfs.NewTemporaryFile(cluster.GetDataDirectory(options.Index)),
-		configurationHash: cluster.ComputeConfigurationHash() + uint64(len(cluster.Replicas)),
-		peers:             make([]peerLinks, len(cluster.Replicas)),
+		configurationHash: cluster.ComputeConfigurationHash() + uint64(cluster.GetInitialReplicaCount()),
 		links:             map[linkKey]*inboundLink{},
 		linkTimeoutTicks:  getLinkTimeoutTicks(cluster),
 	}
@@ -87,9 +88,6 @@ func openReplicaHost(options ReplicaNodeOptions) (_ *replicaHost, err error) {
 	}()
 	if h.descriptors, err = readDescriptorBudget(true); err != nil {
 		return nil, err
-	}
-	for index := range h.peers {
-		h.peers[index] = newPeerLinks(h, index)
 	}
 	if h.loop, err = eventloop.NewLoop(eventloop.LoopOptions{IsBusyPolling: cluster.Replica.BusyPoll}); err != nil {
 		return nil, err
@@ -150,8 +148,8 @@ func (h *replicaHost) openCore() (err error) {
 		options.Logger.Warn("log writes take a worker thread, because the kernel offers no AIO", "error", err)
 	}
 	h.core, err = replica.Open(replica.Config{
-		Index:             options.Index,
-		InitialMembership: wire.NewMembership(len(options.Cluster.Replicas)),
+		Index:             wire.GetSlot(options.Index),
+		InitialMembership: options.Cluster.GetMembership(),
 		Limits:            getReplicaLimits(options.Cluster, options.Application),
 		Random:            rand.New(rand.NewChaCha8(seed)),
 		Logger:            options.Logger,

@@ -128,7 +128,8 @@ func (l *inboundLink) handlePeerMessage(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	if int(message.Sender) != sender {
+	if id := message.Membership.GetID(int(message.Sender)); int(message.Sender) != wire.GetSlot(sender) ||
+		id >= 0 && id != sender {
 		return fmt.Errorf("message from replica %d on the link of replica %d", message.Sender, sender)
 	}
 	if message.MaxRulesVersion.GetLogPart() < wire.RulesVersion3 { // Version 0.3 has the link version of 0.4.
@@ -172,7 +173,7 @@ func (l *inboundLink) handleHello(payload []byte) error {
 		return nil
 	}
 	l.conn.SetInputLimits(linkReadBytes, wire.MaxLinkFrameSize+linkReadBytes)
-	peer := &h.peers[key.sender]
+	peer := &h.peers[wire.GetSlot(int(key.sender))]
 	for _, link := range peer.links {
 		if link.conn == nil && link.lastRefusal == "" {
 			link.dial(h.loop.GetTime())
@@ -194,7 +195,7 @@ func (h *replicaHost) checkHello(hello wire.LinkHello) error {
 		return fmt.Errorf("replica %d has its limit of %d gateway links", index, h.descriptors.linkCount)
 	case hello.Kind == wire.LinkGateway:
 		return nil
-	case hello.Sender >= uint64(len(cluster.Replicas)) || hello.Sender == uint64(index):
+	case hello.Sender >= uint64(len(cluster.GetCurrent().Replicas)) || hello.Sender == uint64(index):
 		return fmt.Errorf("the dialer claims to be replica %d, which is no peer of replica %d", hello.Sender, index)
 	case hello.ConfigurationHash != h.configurationHash:
 		return fmt.Errorf("replicas %d and %d differ in their application, [limits] or replica count",
@@ -214,27 +215,41 @@ func (h *replicaHost) countPeerLinks(sender uint64) (count int) {
 	return count
 }
 
-// checkIdentity matches the certificate of a link, if the cluster uses TLS, with its hello.
+// checkIdentity matches the certificate of a link, if the cluster uses TLS, with its hello. It refuses a removed
+// replica.
 func (h *replicaHost) checkIdentity(conn *eventloop.Conn, key linkKey) error {
-	if h.options.Credentials == nil {
-		return nil
+	var id config.NodeID
+	if key.kind != wire.LinkGateway {
+		id = config.NewReplicaID(int(key.sender))
 	}
-	id, err := h.options.Credentials.VerifyPeer(conn.GetPeerCertificate())
-	if err == nil && key.kind != wire.LinkGateway && id != config.NewReplicaID(int(key.sender)) {
-		return fmt.Errorf("the certificate of %s cannot act as replica %d", id, key.sender)
+	if h.options.Credentials != nil {
+		certified, err := h.options.Credentials.VerifyPeer(conn.GetPeerCertificate())
+		if err != nil {
+			return err
+		} else if key.kind != wire.LinkGateway && certified != id {
+			return fmt.Errorf("the certificate of %s cannot act as replica %d", certified, key.sender)
+		}
+		id = certified
 	}
-	return err
+	if id.Kind == config.KindReplica && h.membership.IsRemoved(id.Index) {
+		return fmt.Errorf("%s has been removed from the cluster; stop it", id)
+	}
+	return nil
+}
+
+func (h *replicaHost) checkInboundIdentities() {
+	for key, link := range h.links {
+		if err := h.checkIdentity(link.conn, key); err != nil {
+			link.refuse(err)
+		}
+	}
 }
 
 // closeRevokedLinks checks the links again after the credentials were reloaded.
 func (h *replicaHost) closeRevokedLinks() {
 	if generation := h.options.Credentials.GetGeneration(); generation != h.credentialsGeneration {
 		h.credentialsGeneration = generation
-		for key, link := range h.links {
-			if err := h.checkIdentity(link.conn, key); err != nil {
-				link.refuse(err)
-			}
-		}
+		h.checkInboundIdentities()
 		for index := range h.peers {
 			for _, link := range h.peers[index].links {
 				closeIfRevoked(link.conn, h.options.Credentials)
@@ -262,9 +277,9 @@ func (l *inboundLink) HandleClose(*eventloop.Conn, error) {
 		return
 	}
 	// The protocol has its own timeout, and the peer's other links may work.
-	incarnation, _ := h.core.GetPeerIncarnation(int(l.key.sender))
+	incarnation, _ := h.core.GetPeerIncarnation(wire.GetSlot(int(l.key.sender)))
 	if !l.hasTimedOut && l.key.incarnation == incarnation {
-		h.core.HandlePeerDisconnect(int(l.key.sender))
+		h.core.HandlePeerDisconnect(wire.GetSlot(int(l.key.sender)))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -73,10 +74,14 @@ func (p *peerLinks) selectLink(messageType wire.PeerMessageType) *outboundLink {
 }
 
 // SendToPeer implements replica.Environment.
-func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
-	link := h.peers[index].selectLink(message.Type)
+func (h *replicaHost) SendToPeer(slot int, message *wire.PeerMessage) {
+	if len(h.peers[slot].links) == 0 {
+		return
+	}
+	link := h.peers[slot].selectLink(message.Type)
 	conn := link.conn
-	if !link.isAccepted() || conn.GetBufferedByteCount() > maxLinkBacklogBytes || h.shouldDrop(h.options.Index, index) {
+	if !link.isAccepted() || conn.GetBufferedByteCount() > maxLinkBacklogBytes ||
+		h.shouldDrop(h.options.Index, link.peer) {
 		return
 	}
 	if message.Type == wire.PeerFork && link.acceptance.Version < wire.LinkVersion4 {
@@ -96,8 +101,8 @@ func (h *replicaHost) SendToPeer(index int, message *wire.PeerMessage) {
 // HasUnsentPrepares implements replica.Environment.
 func (h *replicaHost) HasUnsentPrepares() bool {
 	for _, peer := range h.peers {
-		for _, link := range peer.links[bulkLinkIndex:] {
-			if link.conn != nil && link.conn.GetBufferedByteCount() > 0 {
+		for _, link := range peer.links {
+			if link.kind != wire.LinkControl && link.conn != nil && link.conn.GetBufferedByteCount() > 0 {
 				return true
 			}
 		}
@@ -109,12 +114,30 @@ func (h *replicaHost) shouldDrop(from, to int) bool {
 	return h.options.DropMessage != nil && h.options.DropMessage(from, to)
 }
 
+// followMembership replaces the links of each slot whose member has changed.
+func (h *replicaHost) followMembership() {
+	previous := h.membership
+	if h.membership = h.core.GetMembership(); h.membership == previous {
+		return
+	}
+	for slot := range previous.FindChangedSlots(&h.membership).IterateSlots {
+		for _, link := range h.peers[slot].links {
+			if link.conn != nil {
+				link.conn.Close()
+			}
+		}
+		h.peers[slot] = peerLinks{}
+		if index := h.membership.GetID(slot); index >= 0 && index != h.options.Index {
+			h.peers[slot] = newPeerLinks(h, index)
+		}
+	}
+	h.checkInboundIdentities()
+}
+
 // maintainOutboundLinks dials the links that are down and resets those that are stale.
 func (h *replicaHost) maintainOutboundLinks(now time.Duration) {
+	h.followMembership()
 	for index := range h.peers {
-		if index == h.options.Index {
-			continue
-		}
 		for _, link := range h.peers[index].links {
 			switch {
 			case link.conn == nil && now-link.dialTime >= peerRedialInterval:
@@ -129,7 +152,7 @@ func (h *replicaHost) maintainOutboundLinks(now time.Duration) {
 // isStale reports whether the link is silent, or leads to the old address of a peer that has moved. If only
 // DNS has changed, the peer's messages come from another incarnation than the one that accepted the link.
 func (l *outboundLink) isStale(now time.Duration) bool {
-	incarnation, isLive := l.host.core.GetPeerIncarnation(l.peer)
+	incarnation, isLive := l.host.core.GetPeerIncarnation(wire.GetSlot(l.peer))
 	isSuperseded := isLive && l.isAccepted() && incarnation != l.acceptance.Incarnation &&
 		now-l.dialTime > minLinkTimeout
 	isSilent := l.host.tick-l.lastReceiveTick > l.host.linkTimeoutTicks
@@ -137,12 +160,21 @@ func (l *outboundLink) isStale(now time.Duration) bool {
 }
 
 func (l *outboundLink) getCurrentAddress() string {
-	return l.host.options.Cluster.GetCurrent().Replicas[l.peer].PeerAddress
+	return getPeerAddress(l.host.options.Cluster, l.peer)
+}
+
+// getPeerAddress returns "" while the cluster file lacks the replica.
+func getPeerAddress(cluster *config.Cluster, replicaIndex int) string {
+	node, _ := cluster.GetCurrent().GetNode(config.NewReplicaID(replicaIndex))
+	return node.PeerAddress
 }
 
 func (l *outboundLink) dial(now time.Duration) {
 	options := &l.host.options
 	l.dialTime, l.address = now, l.getCurrentAddress()
+	if l.address == "" {
+		return
+	}
 	l.conn = l.host.loop.Dial(l.address, eventloop.DialOptions{
 		SocketOptions: eventloop.SocketOptions{IsNodeLink: true},
 		TLS:           options.Credentials.NewPeerDialerTLSConfig(l.peer),
@@ -191,7 +223,7 @@ func (l *outboundLink) handleFrame(frame wire.LinkFrame) (err error) {
 		}
 		l.lastRefusal = ""
 		if l.kind == wire.LinkControl {
-			l.host.core.HandlePeerConnect(l.peer)
+			l.host.core.HandlePeerConnect(wire.GetSlot(l.peer))
 		}
 		return nil
 	default:

@@ -36,8 +36,8 @@ const (
 	// gatewaysPerBackup consecutive gateways start with the same backup. It computes each shared answer once, and the
 	// other backups, of which a commit needs one, do not interrupt their execution.
 	gatewaysPerBackup = 8
-	// adminClientLifetime bounds the use of replaced addresses.
-	adminClientLifetime = 10 * time.Second
+	// learnerRetryInterval bounds how often a failed learner delays a read.
+	learnerRetryInterval = 10 * time.Second
 )
 
 // replicaReader reads the state of a backup, or else of the primary, through its admin address.
@@ -47,11 +47,13 @@ type replicaReader struct {
 	statelessReadSlots            *semaphore.Weighted
 	// preferredIndex is the backup that answered last or follows the last failure, modulo the replica count.
 	preferredIndex atomic.Int64
+	// learnerRetryTime is the uptime from which a read may return to a learner.
+	learnerRetryTime atomic.Int64
 
-	mutex        sync.Mutex
-	client       *admin.Client
-	creationTime time.Time // Of client.
-	generation   uint64    // Of the credentials of client.
+	mutex      sync.Mutex
+	client     *admin.Client
+	cluster    *config.Cluster // Of client.
+	generation uint64          // Of the credentials of client.
 }
 
 func newReplicaReader(p *process) *replicaReader {
@@ -71,13 +73,13 @@ func newReplicaReader(p *process) *replicaReader {
 func (r *replicaReader) getClient() *admin.Client {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	generation := r.process.credentials.GetGeneration()
-	if time.Since(r.creationTime) > adminClientLifetime || generation != r.generation {
+	cluster, generation := r.process.Cluster.GetCurrent(), r.process.credentials.GetGeneration()
+	if cluster != r.cluster || generation != r.generation {
 		if r.client != nil {
 			r.client.Close()
 		}
-		r.client = admin.NewClient(r.process.Cluster.GetCurrent(), r.process.credentials.NewMonitorClient())
-		r.creationTime, r.generation = time.Now(), generation
+		r.client = admin.NewClient(cluster, r.process.credentials.NewMonitorClient())
+		r.cluster, r.generation = cluster, generation
 	}
 	return r.client
 }
@@ -117,6 +119,23 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 	}
 }
 
+// orderReplicas returns the replica indexes from preferredIndex on. Once in learnerRetryInterval, it starts with a
+// learner instead of a voter.
+func (r *replicaReader) orderReplicas() []int {
+	cluster := r.process.Cluster.GetCurrent()
+	indexes := cluster.GetReplicaIndexes()
+	first, _ := slices.BinarySearch(indexes, int(r.preferredIndex.Load())%len(cluster.Replicas))
+	learners := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+		return cluster.Replicas[index].Role != config.RoleLearner
+	})
+	if uptime := time.Since(r.process.startTime); len(learners) > 0 && int64(uptime) >= r.learnerRetryTime.Load() &&
+		!slices.Contains(learners, indexes[first%len(indexes)]) {
+		r.learnerRetryTime.Store(int64(uptime + learnerRetryInterval))
+		first = slices.Index(indexes, learners[r.process.Index/gatewaysPerBackup%len(learners)])
+	}
+	return slices.Concat(indexes[first:], indexes[:first])
+}
+
 // queryEachReplica returns after the first answer. wasRefused says that there is none, and that a replica sent 503.
 func (r *replicaReader) queryEachReplica(
 	ctx context.Context, query packlog.StateQuery, timeout time.Duration, answer any,
@@ -130,9 +149,8 @@ func (r *replicaReader) queryEachReplica(
 	if query.IsShort {
 		path += shortReadParameter + "&"
 	}
-	replicaCount, firstIndex, primaryIndex := len(r.process.Cluster.Replicas), int(r.preferredIndex.Load()), -1
-	for offset := range replicaCount {
-		index := (firstIndex + offset) % replicaCount
+	primaryIndex := -1
+	for _, index := range r.orderReplicas() {
 		startTime := time.Now()
 		err := r.callReplica(ctx, index, path, queryText, timeout, answer)
 		if err == nil {
@@ -196,7 +214,7 @@ func (r *replicaReader) GetFeedEndpoints() packlog.FeedEndpoints {
 			return &r.process.credentials.NewMonitorClient().NewTLSConfig().Certificates[0], nil
 		}
 	}
-	for _, node := range cluster.Replicas {
+	for _, node := range cluster.IterateReplicas {
 		endpoints.AdminAddresses = append(endpoints.AdminAddresses, node.AdminAddress)
 	}
 	return endpoints

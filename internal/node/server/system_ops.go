@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/execution/system"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // GetSystemState returns the immutable system state after the last op that the replica has executed and committed.
@@ -39,4 +40,13 @@ func (n *ReplicaNode) ProposeSystemOp(ctx context.Context, op system.Op) (*syste
 	case <-ctx.Done():
 		return nil, fmt.Errorf("the system op is not committed yet: %w", context.Cause(ctx))
 	}
+}
+
+// ChangeMembership is replica.Replica.ChangeMembership.
+func (n *ReplicaNode) ChangeMembership(change wire.MembershipChange) error {
+	var refusal error
+	if err := n.callCore(func(core *replica.Replica) { refusal = core.ChangeMembership(change) }); err != nil {
+		return err
+	}
+	return refusal
 }

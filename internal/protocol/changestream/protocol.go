@@ -1,6 +1,10 @@
 package changestream
 
-import "github.com/palomar-seats/packlog/internal/protocol/wire"
+import (
+	"cmp"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
 
 // The endpoints of a replica's admin listener.
 const (
@@ -85,14 +89,22 @@ type Status struct {
 	Restores []EarlierHistory `json:"restores,omitempty"`
 
 	ReplicaIndex int `json:"replica_index"`
+	// ReplicaCount is the number of voters. A learner adds two for each learner, so that the majority which a client of
+	// version 0.4 derives from it includes a majority of the voters.
 	ReplicaCount int `json:"replica_count"`
+	// VoterCount is that of Epoch. Version 0.4 sets neither.
+	VoterCount int    `json:"voter_count,omitzero"`
+	Epoch      uint64 `json:"epoch,omitzero"`
+	// IsLearner and IsChangingMembers each say that HeadOp counts for no majority.
+	IsLearner         bool `json:"is_learner,omitzero"`
+	IsChangingMembers bool `json:"is_changing_members,omitzero"`
 	// HeadOp is the end of the replica's log, which may be uncommitted. Unless IsRecovering, the log includes
 	// every committed op that the replica has acknowledged.
 	HeadOp       uint64 `json:"head_op"`
 	IsRecovering bool   `json:"is_recovering"`
 	// IsIsolated says that the replica has no contact with a serving primary or, as the primary, with a majority.
 	IsIsolated bool `json:"is_isolated,omitempty"`
-	// Generations holds the latest generation of each replica that this one knows.
+	// Generations holds the latest generation of each replica that this one knows, by wire.GetSlot.
 	Generations *wire.RecoveryGenerations `json:"generations,omitempty"`
 
 	// SupportsStripes says that the replica knows StreamIDParameter.
@@ -104,6 +116,9 @@ type Status struct {
 	// ConsumerError says why the replica does not track the consumer that the call names.
 	ConsumerError string `json:"consumer_error,omitempty"`
 }
+
+// GetVoterCount returns the number of voters.
+func (s *Status) GetVoterCount() int { return cmp.Or(s.VoterCount, s.ReplicaCount) }
 
 // GetHistoryID returns HistoryID or, without it, zero.
 func (s *Status) GetHistoryID() wire.HistoryID {

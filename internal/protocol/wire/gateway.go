@@ -13,7 +13,8 @@ type PackMessage struct {
 	IsFanOut bool
 	// ShouldForward asks a receiver that is not the primary to forward the pack, and later its result.
 	ShouldForward bool
-	// FanOutMask has bit i set if the gateway has sent replica i a copy.
+	// FanOutMask has bit i set if the gateway has sent the replica in slot i a copy. Its second byte is encoded
+	// in the bits above IsFanOut.
 	FanOutMask MemberSet
 	Mix        TrafficMix
 	Pack       []byte
@@ -24,8 +25,8 @@ const packMessageHeaderSize = 8
 // AppendPackMessageHeader appends the frame up to message.Pack, which the caller writes next.
 func AppendPackMessageHeader(buffer []byte, message PackMessage) []byte {
 	buffer = AppendLinkFrameHeader(buffer, LinkFramePack, packMessageHeaderSize+len(message.Pack))
-	buffer = append(buffer, encodeBool(message.IsFanOut), byte(message.FanOutMask), encodeBool(message.ShouldForward),
-		uint8(message.Mix.Kind))
+	buffer = append(buffer, encodeBool(message.IsFanOut)|byte(message.FanOutMask>>8)<<1, byte(message.FanOutMask),
+		encodeBool(message.ShouldForward), uint8(message.Mix.Kind))
 	return binary.LittleEndian.AppendUint32(buffer, message.Mix.CredentialID)
 }
 
@@ -36,9 +37,10 @@ func ParsePackMessage(payload []byte) (PackMessage, error) {
 			fmt.Errorf("pack message has %d bytes, expected at least %d", len(payload), packMessageHeaderSize)
 	}
 	return PackMessage{
-		IsFanOut: payload[0] != 0, FanOutMask: MemberSet(payload[1]), ShouldForward: payload[2] != 0,
-		Mix:  TrafficMix{TrafficKind(payload[3]), binary.LittleEndian.Uint32(payload[4:])},
-		Pack: payload[packMessageHeaderSize:],
+		IsFanOut: payload[0]&1 != 0, FanOutMask: MemberSet(payload[0]>>1)<<8 | MemberSet(payload[1]),
+		ShouldForward: payload[2] != 0,
+		Mix:           TrafficMix{TrafficKind(payload[3]), binary.LittleEndian.Uint32(payload[4:])},
+		Pack:          payload[packMessageHeaderSize:],
 	}, nil
 }
 

@@ -1,6 +1,6 @@
 package wire
 
-// RecoveryGenerations holds, for each replica index, the highest generation that a replica knows, or 0. A
+// RecoveryGenerations holds, for each slot, the highest generation that a replica knows, or 0. A
 // generation lasts from one recovery of a replica to the next, across process restarts.
 type RecoveryGenerations [MaxMemberCount]uint64
 
@@ -15,7 +15,7 @@ func (g *RecoveryGenerations) Covers(other *RecoveryGenerations) bool {
 }
 
 func (c *cursor) readGenerations() (generations RecoveryGenerations) {
-	for index := range generations {
+	for index := range LegacySlotCount {
 		generations[index] = c.readUint64()
 	}
 	return generations

@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// MaxReplicaCount is the size of the largest cluster.
-const MaxReplicaCount = 6
-
 // PeerMessageType says what a replica asks or tells beyond its ReplicaState.
 type PeerMessageType uint8
 
@@ -21,7 +18,8 @@ const (
 	PeerRequestDoViewChange                            // Nonce
 	PeerDoViewChange                                   // round two: Nonce, Durable
 	PeerRecovery                                       // Nonce
-	// Nonce, Durable, Lost; First is the requester's previous generation
+	// Nonce, Durable, Lost; First is the requester's previous generation; Last is the view of a log with an undecided
+	// change of the members, or 0
 	PeerRecoveryResponse
 	PeerRequestPrepares // Nonce, ops First to Last
 	PeerRequestManifest // Nonce
@@ -181,8 +179,8 @@ type ReplicaState struct {
 	CommitChecksum Checksum
 	// HeadRulesVersion is that of the prepare at Head, and MaxRulesVersion the highest that the sender executes.
 	HeadRulesVersion, MaxRulesVersion RulesVersion
-	// MembershipEpoch is reserved for the number of changes of the replica set, and is 0.
-	MembershipEpoch uint64
+	// Membership is the latest of HistoryID that the sender knows to be committed. It is zero before LinkVersion4.
+	Membership Membership
 }
 
 // GetCommitPosition returns the end of the log that the sender knows to be committed.
@@ -204,15 +202,17 @@ type PeerMessage struct {
 	Body        []byte
 }
 
-const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + MaxReplicaCount*8 + 16 + 24 + 2*2 + 2*8 + 3*8 +
-	MaxReplicaCount*16 + 8
+const peerHeaderSize = 8 + 8*8 + 3*32 + 32 + LegacySlotCount*8 + 16 + 24 + 2*2 + 2*8 + 3*8 +
+	LegacySlotCount*16 + 8
 
 // AppendPeerMessageHeader appends the frame up to the slices of GetPayloads, which the caller
 // writes next.
 func AppendPeerMessageHeader(buffer []byte, m *PeerMessage, version LinkVersion) []byte {
 	size, headerFlags := peerHeaderSize+len(m.Body), byte(0)
+	var extension []byte
 	if version >= LinkVersion4 {
-		size, headerFlags = size+peerExtensionSize, peerExtensionFlag
+		extension = encodePeerExtension(make([]byte, 0, peerExtensionSize), &m.ReplicaState)
+		size, headerFlags = size+len(extension), peerExtensionFlag
 	}
 	for _, prepare := range m.Prepares {
 		size += len(prepare.Bytes)
@@ -224,20 +224,16 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage, version LinkVersion)
 		uint64(m.Clock), uint64(m.TimeEstimate))
 	buffer = appendPosition(appendPosition(appendPosition(buffer, m.Head), m.Durable), m.Lost)
 	buffer = append(appendUint64s(buffer, m.Checkpoint.Op, m.Checkpoint.Offset), m.Checkpoint.StateHash[:]...)
-	buffer = appendUint64s(buffer, m.Generations[:]...)
+	buffer = appendUint64s(buffer, m.Generations[:LegacySlotCount]...)
 	buffer = append(buffer, m.HistoryID[:]...)
 	buffer = append(appendUint64s(buffer, m.CommitView), m.CommitChecksum[:]...)
 	buffer = appendUint16s(buffer, uint16(m.HeadRulesVersion), uint16(m.MaxRulesVersion))
 	buffer = appendUint64s(buffer, m.TimeView, uint64(m.Monotonic))
 	buffer = appendUint64s(buffer, m.Nonce, m.First, m.Last)
-	for _, echo := range m.Echoes {
+	for _, echo := range m.Echoes[:LegacySlotCount] {
 		buffer = appendUint64s(buffer, uint64(echo.SendTime), uint64(echo.HoldTime))
 	}
-	buffer = appendUint64s(buffer, uint64(m.LatencyEstimate))
-	if version >= LinkVersion4 {
-		buffer = appendPeerExtension(buffer, &m.ReplicaState)
-	}
-	return buffer
+	return append(appendUint64s(buffer, uint64(m.LatencyEstimate)), extension...)
 }
 
 // GetPayloads iterates over the immutable slices that follow the header.
@@ -295,7 +291,7 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 		First: input.readUint64(),
 		Last:  input.readUint64(),
 	}
-	for index := range m.Echoes {
+	for index := range LegacySlotCount {
 		m.Echoes[index] = Echo{SendTime: time.Duration(input.readUint64()), HoldTime: time.Duration(input.readUint64())}
 	}
 	m.LatencyEstimate = time.Duration(input.readUint64())
@@ -309,8 +305,10 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 		return nil, fmt.Errorf("peer message has unknown type %d", m.Type)
 	case m.Status < StatusRecovering || m.Status > StatusNormal:
 		return nil, fmt.Errorf("peer message has unknown status %d", m.Status)
-	case m.Sender >= MaxReplicaCount:
-		return nil, fmt.Errorf("peer message has sender %d, expected less than %d", m.Sender, MaxReplicaCount)
+	case m.Sender >= MaxMemberCount:
+		return nil, fmt.Errorf("peer message has sender %d, expected less than %d", m.Sender, MaxMemberCount)
+	case m.Membership.Members != 0 && !m.Membership.IsValid():
+		return nil, fmt.Errorf("peer message has the invalid membership %+v", m.Membership)
 	case m.Type != PeerPrepare && m.Type != PeerRepairResponse:
 		m.Body = input
 		return m, nil

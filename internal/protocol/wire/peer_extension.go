@@ -3,27 +3,31 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"time"
 )
 
 // From LinkVersion4, the fixed header of a peer message is followed by an extension: its size as a u16, and then the
-// fields of ReplicaState that version 3 lacks. A receiver reads absent fields as zero and skips unknown ones, so it
-// also has room for the masks, echoes and generations of more than MaxReplicaCount members.
+// fields of ReplicaState that version 3 lacks. A receiver reads absent fields as zero and skips unknown ones. The
+// sender omits the slots after that of its last member.
 
 const (
 	// peerExtensionFlag, in byte 6 of the fixed header, says that an extension follows.
 	peerExtensionFlag = 1 << 6
 	// peerExtensionFieldsSize is the size of the fields that this build knows.
-	peerExtensionFieldsSize = 3*8 + checkpointReportSize + speculationReportSize
+	peerExtensionFieldsSize = 2*8 + checkpointReportSize + speculationReportSize + memberFieldsSize
 	peerExtensionSize       = 2 + peerExtensionFieldsSize
 )
 
-func appendPeerExtension(buffer []byte, state *ReplicaState) []byte {
-	buffer = binary.LittleEndian.AppendUint16(buffer, peerExtensionFieldsSize)
-	buffer = appendUint64s(buffer, state.MembershipEpoch, state.BootID, uint64(state.ProcessAge))
+// encodePeerExtension uses the capacity of buffer, which is empty.
+func encodePeerExtension(buffer []byte, state *ReplicaState) []byte {
+	buffer = appendUint64s(append(buffer, 0, 0), state.BootID, uint64(state.ProcessAge))
 	buffer = appendCheckpointReport(buffer, &state.CheckpointReport)
 	report := &state.Speculation
-	return append(appendUint64s(buffer, report.Op, report.Digest), report.Checksum[:]...)
+	buffer = append(appendUint64s(buffer, report.Op, report.Digest), report.Checksum[:]...)
+	buffer = appendMemberFields(buffer, state)
+	binary.LittleEndian.PutUint16(buffer, uint16(len(buffer)-2))
+	return buffer
 }
 
 func (c *cursor) readPeerExtension(state *ReplicaState) error {
@@ -33,18 +37,19 @@ func (c *cursor) readPeerExtension(state *ReplicaState) error {
 	var fields [peerExtensionFieldsSize]byte
 	copy(fields[:], c.readBytes(int(c.readUint16())))
 	input := cursor(fields[:])
-	state.MembershipEpoch = input.readUint64()
 	state.BootID, state.ProcessAge = input.readUint64(), time.Duration(input.readUint64())
 	state.CheckpointReport = input.readCheckpointReport()
 	state.Speculation = SpeculationReport{
 		Op: input.readUint64(), Digest: input.readUint64(), Checksum: input.readChecksum(),
 	}
+	input.readMemberFields(state)
 	return nil
 }
 
 const (
 	checkpointReportSize  = 2*8 + 16 + 1
 	speculationReportSize = 2*8 + 16
+	memberFieldsSize      = 2 + 8 + 32 + 3*2 + MaxMemberCount*(1+8) + (MaxMemberCount-LegacySlotCount)*3*8
 )
 
 // The flags of an encoded CheckpointReport.
@@ -70,4 +75,34 @@ func (c *cursor) readCheckpointReport() CheckpointReport {
 	flags := c.readBytes(1)[0]
 	report.IsBusy, report.IsNeeded = flags&checkpointBusyFlag != 0, flags&checkpointNeededFlag != 0
 	return report
+}
+
+// appendMemberFields appends the Membership, and the parts of state that concern the slots from LegacySlotCount on.
+func appendMemberFields(buffer []byte, state *ReplicaState) []byte {
+	m := &state.Membership
+	buffer = append(buffer, byte(state.LivePeerMask>>8), byte(state.SealWitnessMask>>8))
+	buffer = appendPosition(appendUint64s(buffer, m.FirstView), m.Start)
+	buffer = appendUint16s(buffer, uint16(m.Members), uint16(m.Voters), m.NextID)
+	for slot := range bits.Len(uint(m.Members)) {
+		buffer = appendUint64s(append(buffer, m.IDs[slot]), m.Generations[slot])
+		if echo := &state.Echoes[slot]; slot >= LegacySlotCount {
+			buffer = appendUint64s(buffer, state.Generations[slot], uint64(echo.SendTime), uint64(echo.HoldTime))
+		}
+	}
+	return buffer
+}
+
+func (c *cursor) readMemberFields(state *ReplicaState) {
+	m := &state.Membership
+	state.LivePeerMask |= MemberSet(c.readUint8()) << 8
+	state.SealWitnessMask |= MemberSet(c.readUint8()) << 8
+	m.FirstView, m.Start = c.readUint64(), c.readPosition()
+	m.Members, m.Voters, m.NextID = MemberSet(c.readUint16()), MemberSet(c.readUint16()), c.readUint16()
+	for slot := range min(bits.Len(uint(m.Members)), MaxMemberCount) {
+		m.IDs[slot], m.Generations[slot] = c.readUint8(), c.readUint64()
+		if echo := &state.Echoes[slot]; slot >= LegacySlotCount {
+			state.Generations[slot] = c.readUint64()
+			echo.SendTime, echo.HoldTime = time.Duration(c.readUint64()), time.Duration(c.readUint64())
+		}
+	}
 }

@@ -8,14 +8,14 @@ import (
 
 func TestPeerExtensionOfAnySizeLeavesTheBodyIntact(t *testing.T) {
 	message := &PeerMessage{
-		Type: PeerChunks, Body: []byte{1, 2, 3}, ReplicaState: ReplicaState{Status: StatusNormal, MembershipEpoch: 7},
+		Type: PeerChunks, Body: []byte{1, 2, 3}, ReplicaState: ReplicaState{Status: StatusNormal, BootID: 7},
 	}
 	version3 := AppendPeerMessageHeader(nil, message, LinkVersion3)[LinkFrameHeaderSize:]
 	version4 := AppendPeerMessageHeader(nil, message, LinkVersion4)[LinkFrameHeaderSize:]
 	longerFields := slices.Concat(version4[peerHeaderSize+2:], []byte{9, 9})
 	for name, test := range map[string]struct {
-		header        []byte
-		expectedEpoch uint64
+		header         []byte
+		expectedBootID uint64
 	}{
 		"version 3": {version3, 0},
 		"version 4": {version4, 7},
@@ -25,8 +25,8 @@ func TestPeerExtensionOfAnySizeLeavesTheBodyIntact(t *testing.T) {
 		},
 	} {
 		parsed, err := ParsePeerMessage(slices.Concat(test.header, message.Body))
-		if err != nil || parsed.MembershipEpoch != test.expectedEpoch || !bytes.Equal(parsed.Body, message.Body) {
-			t.Errorf("%s: parsed %+v with error %v, expected epoch %d", name, parsed, err, test.expectedEpoch)
+		if err != nil || parsed.BootID != test.expectedBootID || !bytes.Equal(parsed.Body, message.Body) {
+			t.Errorf("%s: parsed %+v with error %v, expected boot ID %d", name, parsed, err, test.expectedBootID)
 		}
 	}
 	for size := peerHeaderSize; size < len(version4); size++ {

@@ -20,7 +20,7 @@ const (
 )
 
 // PrepareFlags are instructions from the primary to every replica that executes a prepare.
-type PrepareFlags uint8
+type PrepareFlags uint16
 
 // PrepareCheckpoint makes each replica checkpoint its state after it has executed the prepare.
 const PrepareCheckpoint PrepareFlags = 1
@@ -31,6 +31,9 @@ const PrepareEventChanges PrepareFlags = 2
 
 // PrepareSystemOp says that the body is one system op instead of packs. It is not set before RulesVersion4.
 const PrepareSystemOp PrepareFlags = 4
+
+// PrepareEndsEpoch marks the system op with the next Membership, and each later prepare of the same epoch.
+const PrepareEndsEpoch PrepareFlags = 1 << 8
 
 // PrepareHeader describes one entry of the log. The zero value is op 0, the parent of the first
 // prepare.
@@ -51,8 +54,6 @@ type PrepareHeader struct {
 	// Size is the stored size, header included.
 	Size  uint32
 	Flags PrepareFlags
-	// MembershipEpoch is the low byte of the primary's ReplicaState.MembershipEpoch.
-	MembershipEpoch uint8
 	// RulesVersion selects the rules by which every replica, and every later replay, executes the prepare.
 	RulesVersion RulesVersion
 	PrepareClock
@@ -78,7 +79,7 @@ func AppendPrepareHeader(buffer []byte, header *PrepareHeader) []byte {
 	buffer = append(buffer, header.Parent[:]...)
 	buffer = appendUint64s(buffer, header.View, header.Op, header.Commit, uint64(header.Timestamp), header.Offset)
 	buffer = binary.LittleEndian.AppendUint32(buffer, header.Size)
-	buffer = append(buffer, byte(header.Flags), header.MembershipEpoch)
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(header.Flags))
 	buffer = binary.LittleEndian.AppendUint16(buffer, prepareFormatVersion)
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(header.RulesVersion))
 	buffer = appendPrepareClock(buffer, &header.PrepareClock)
@@ -101,9 +102,8 @@ func ParsePrepareHeader(data []byte) (PrepareHeader, error) {
 		Timestamp: int64(input.readUint64()),
 		Offset:    input.readUint64(),
 		Size:      input.readUint32(),
-		Flags:     PrepareFlags(input.readUint8()),
+		Flags:     PrepareFlags(input.readUint16()),
 	}
-	header.MembershipEpoch = input.readUint8()
 	if version := input.readUint16(); version != prepareFormatVersion {
 		return PrepareHeader{}, fmt.Errorf("prepare has format version %d, expected %d", version, prepareFormatVersion)
 	}

@@ -1,6 +1,6 @@
 package wire
 
-// ReplicaMetadata is a replica's durable protocol state apart from the log. Storage encodes the fields in this order.
+// ReplicaMetadata is a replica's durable protocol state apart from the log.
 type ReplicaMetadata struct {
 	// View is the highest view that the replica has joined.
 	View uint64
@@ -15,14 +15,14 @@ type ReplicaMetadata struct {
 	HistoryID HistoryID
 	// Seal is set from a graceful stop until the next claim of a recovery generation.
 	Seal StopSeal
-	_    [9]byte // Version 0.4 uses the blank fields.
 	// ViewStarts holds those of HistoryID in ascending order, followed by zeros.
 	ViewStarts [MaxViewStartCount]ViewStart
-	_          [8]byte
 	// ForkRecord is that of HistoryID.
 	ForkRecord ForkRecord
 	// IdleCommit is the commit when the log was last idle, or zero. Only a forced quorum reads it.
 	IdleCommit Position
+	// Membership is the latest of HistoryID that the replica knows to be committed.
+	Membership Membership
 }
 
 // GetLostPosition returns LostView and LostOp.

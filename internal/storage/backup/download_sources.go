@@ -30,7 +30,7 @@ func getHistoryID(status *admin.NodeStatus) wire.HistoryID {
 func (o *DownloadOptions) fetchStatuses(ctx context.Context) ([]*admin.NodeStatus, error) {
 	statuses, failures := make([]*admin.NodeStatus, o.ReplicaCount), make([]error, o.ReplicaCount)
 	var group sync.WaitGroup
-	for index := range statuses {
+	for _, index := range o.Admin.GetReplicaIndexes() {
 		group.Go(func() { statuses[index], failures[index] = o.Admin.GetStatus(ctx, config.NewReplicaID(index)) })
 	}
 	group.Wait()
@@ -55,7 +55,7 @@ func (o *DownloadOptions) planCurrentBackup(ctx context.Context) (*downloadPlan,
 	plan := &downloadPlan{historyID: getHistoryID(primary), minOp: math.MaxUint64}
 	return plan, admin.RetryUntilSuccess(ctx, func() error {
 		statuses, statusErr := o.fetchStatuses(ctx)
-		if err := plan.confirmMinOp(statuses, o.ReplicaCount/2+1); err != nil {
+		if err := plan.confirmMinOp(statuses, o.ReplicaCount); err != nil {
 			return errors.Join(err, statusErr)
 		}
 		return nil
@@ -64,18 +64,27 @@ func (o *DownloadOptions) planCurrentBackup(ctx context.Context) (*downloadPlan,
 
 // confirmMinOp lowers minOp to the head of a majority, since a view change can discard the end of a log. It fails
 // unless that op is committed.
-func (p *downloadPlan) confirmMinOp(statuses []*admin.NodeStatus, majority int) error {
+func (p *downloadPlan) confirmMinOp(statuses []*admin.NodeStatus, voterCount int) error {
 	p.sources = slices.DeleteFunc(statuses, func(status *admin.NodeStatus) bool {
 		return !status.Replica.IsVerified || getHistoryID(status) != p.historyID
 	})
-	if len(p.sources) < majority {
-		return fmt.Errorf("%d verified replicas of history %s answer, expected %d",
-			len(p.sources), p.historyID, majority)
+	var epoch, commitOp uint64
+	for _, status := range p.sources {
+		if membership := &status.Replica.Membership; membership.Epoch >= epoch {
+			epoch, voterCount = membership.Epoch, cmp.Or(len(membership.Voters), voterCount)
+		}
+		commitOp = max(commitOp, status.Replica.CommitOp)
 	}
 	var headOps []uint64
-	var commitOp uint64
-	for _, status := range p.sources {
-		headOps, commitOp = append(headOps, status.Replica.HeadOp), max(commitOp, status.Replica.CommitOp)
+	for _, source := range p.sources {
+		status := source.Replica
+		if !status.IsLearner && status.Membership.Epoch == epoch && !status.Membership.IsChanging {
+			headOps = append(headOps, status.HeadOp)
+		}
+	}
+	majority := voterCount/2 + 1
+	if len(headOps) < majority {
+		return fmt.Errorf("%d verified replicas of history %s answer, expected %d", len(headOps), p.historyID, majority)
 	}
 	slices.Sort(headOps)
 	if p.minOp = min(p.minOp, headOps[majority-1]); commitOp < p.minOp {
@@ -103,7 +112,8 @@ func (o *DownloadOptions) planStaleBackup(ctx context.Context) (*downloadPlan, e
 	return &downloadPlan{historyID: getHistoryID(first), sources: statuses}, nil
 }
 
-// rankSources returns the replicas of ReplicaIndexes, by descending commit op and with the primary last.
+// rankSources returns the replicas of ReplicaIndexes, by descending commit op, with the current learners first and the
+// primary last.
 func (o *DownloadOptions) rankSources(statuses []*admin.NodeStatus) []*admin.NodeStatus {
 	statuses = slices.DeleteFunc(slices.Clone(statuses), func(status *admin.NodeStatus) bool {
 		return len(o.ReplicaIndexes) > 0 && !slices.Contains(o.ReplicaIndexes, status.Node.Index)
@@ -111,6 +121,9 @@ func (o *DownloadOptions) rankSources(statuses []*admin.NodeStatus) []*admin.Nod
 	getRank := func(status *admin.NodeStatus) uint64 {
 		if status.Replica.IsPrimary {
 			return 0
+		}
+		if status.Replica.IsLearner && status.GetUnreadyReason() == "" {
+			return math.MaxUint64
 		}
 		return status.Replica.CommitOp + 1
 	}

@@ -173,9 +173,7 @@ func (o *RestoreOptions) selectDirectories(result *RestoreResult) error {
 	replicaCount := len(o.Cluster.Replicas)
 	o.ReplicaIndexes = slices.Compact(slices.Sorted(slices.Values(o.ReplicaIndexes)))
 	if len(o.ReplicaIndexes) == 0 {
-		for index := range replicaCount {
-			o.ReplicaIndexes = append(o.ReplicaIndexes, index)
-		}
+		o.ReplicaIndexes = o.Cluster.GetReplicaIndexes()
 	}
 	for _, index := range o.ReplicaIndexes {
 		if err := checkReplicaIndex(index, replicaCount); err != nil {

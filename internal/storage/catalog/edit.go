@@ -68,8 +68,8 @@ type AddStore struct {
 
 func (e *AddStore) checkFields(op uint64) error {
 	switch {
-	case e.ReplicaIndex < 0 || e.ReplicaIndex >= wire.MaxReplicaCount:
-		return fmt.Errorf("replica_index is %d, expected 0 to %d", e.ReplicaIndex, wire.MaxReplicaCount-1)
+	case e.ReplicaIndex < 0 || e.ReplicaIndex > wire.MaxMemberID:
+		return fmt.Errorf("replica_index is %d, expected 0 to %d", e.ReplicaIndex, wire.MaxMemberID)
 	case e.URL == "" || len(e.URL) > MaxURLLength || !utf8.ValidString(e.URL):
 		return fmt.Errorf("the store's path is %.80q, expected 1 to %d bytes of UTF-8", e.URL, MaxURLLength)
 	case e.ID.IsZero() != e.IsEarlier:

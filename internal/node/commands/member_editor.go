@@ -1,0 +1,200 @@
+package commands
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/execution/system"
+	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// memberEditor changes the members of a cluster, and makes its file and its certificates follow.
+type memberEditor struct {
+	cluster *config.Cluster
+	client  *admin.Client
+	output  io.Writer
+	primary config.NodeID
+	// membership is the latest that the primary has reported.
+	membership replica.MembershipStatus
+}
+
+func (e *memberEditor) getRole(index int) config.MemberRole {
+	return admin.GetMemberRole(&e.membership, index)
+}
+
+// omitRole lets a repeated command skip the replicas that have role already.
+func (e *memberEditor) omitRole(indexes []int, role config.MemberRole) []int {
+	return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return e.getRole(index) == role })
+}
+
+func (e *memberEditor) checkFileListsMembers() error {
+	for _, index := range slices.Concat(e.membership.Voters, e.membership.Learners) {
+		if _, err := e.cluster.GetNode(config.NewReplicaID(index)); err != nil {
+			return fmt.Errorf("%s lacks the member replica-%d; use the latest cluster file", e.cluster.GetPath(), index)
+		}
+	}
+	return nil
+}
+
+func (e *memberEditor) applyChange(ctx context.Context, change wire.MembershipChange) error {
+	if err := e.checkFileListsMembers(); err != nil {
+		return err
+	}
+	change.Epoch = e.membership.Epoch
+	membership, err := e.client.ChangeMembership(ctx, change)
+	if err == nil {
+		e.membership = membership
+	}
+	return err
+}
+
+// changeVoters takes several steps if the number of voters grows by more than one.
+func (e *memberEditor) changeVoters(ctx context.Context, promoted, demoted []int) error {
+	for _, index := range slices.Concat(promoted, demoted) {
+		if role := e.getRole(index); role != config.RoleVoter && role != config.RoleLearner {
+			return fmt.Errorf("replica-%d is no member", index)
+		}
+	}
+	promoted, demoted = e.omitRole(promoted, config.RoleVoter), e.omitRole(demoted, config.RoleLearner)
+	if err := wire.CheckVoterCount(len(e.membership.Voters) + len(promoted) - len(demoted)); err != nil {
+		return err
+	}
+	for len(promoted)+len(demoted) > 0 {
+		count := min(len(promoted), len(demoted)+1)
+		if err := e.applyChange(ctx, wire.MembershipChange{Promote: promoted[:count], Demote: demoted}); err != nil {
+			return err
+		}
+		promoted, demoted = promoted[count:], nil
+	}
+	return nil
+}
+
+// finishEdit writes the roles to the cluster file, also after changeErr, which may follow a successful step.
+func (e *memberEditor) finishEdit(changeErr error) error {
+	replicas := e.cluster.Replicas
+	for index := range replicas {
+		if role := e.getRole(index); role != "" && role != replicas[index].GetRole() {
+			replicas[index].Role = role
+		}
+	}
+	summary := fmt.Sprintf("the voters %v and the learners %v", e.membership.Voters, e.membership.Learners)
+	if err := config.SaveReplicas(e.cluster.GetPath(), replicas); err != nil {
+		return errors.Join(changeErr,
+			fmt.Errorf("the cluster has %s, but its file lacks those roles: %w", summary, err))
+	}
+	if changeErr == nil {
+		fmt.Fprintf(e.output, "Epoch %d has %s.\nCopy %s to every node.\n", e.membership.Epoch, summary,
+			e.cluster.GetPath())
+	}
+	return changeErr
+}
+
+// addLearners records a new host in the cluster file first, so that no member is without an address.
+func (e *memberEditor) addLearners(ctx context.Context, hosts []string, basePort int, zone string) error {
+	if err := e.checkFileListsMembers(); err != nil {
+		return err
+	}
+	indexes := slices.DeleteFunc(e.cluster.GetReplicaIndexes(), func(index int) bool { return e.getRole(index) != "" })
+	hasHost := func(index int) bool {
+		host, _, _ := net.SplitHostPort(e.cluster.Replicas[index].PeerAddress)
+		return host == hosts[0]
+	}
+	switch {
+	case len(hosts)+len(indexes) == 0:
+		return fmt.Errorf("%s has no new replica; pass a HOST", e.cluster.GetPath())
+	case len(indexes) == 0:
+		index, err := e.appendLearner(hosts[0], basePort, zone)
+		if err != nil {
+			return err
+		}
+		indexes = []int{index}
+	case len(hosts) > 0 && !slices.ContainsFunc(indexes, hasHost):
+		return fmt.Errorf("replica-%d of %s is no member yet; add it by omitting HOST, or delete its entry", indexes[0],
+			e.cluster.GetPath())
+	}
+	if err := e.issueCertificates(indexes); err != nil {
+		return err
+	}
+	if err := config.SaveReplicas(e.cluster.GetPath(), e.cluster.Replicas); err != nil {
+		return err
+	}
+	err := e.applyChange(ctx, wire.MembershipChange{Add: indexes})
+	if errors.Is(err, system.ErrRejected) {
+		return fmt.Errorf("%w; delete the entry of replica-%d from %s if another operator has added that index", err,
+			indexes[0], e.cluster.GetPath())
+	} else if err := e.finishEdit(err); err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		fmt.Fprintf(e.output, "Then start replica-%d with --index %[1]d and an empty data directory.\n", index)
+		if directory := e.cluster.CredentialsDirectory; directory != "" {
+			fmt.Fprintf(e.output, "  It also needs %s, %s and %s.\n",
+				credentials.GetNodePath(directory, config.NewReplicaID(index)),
+				credentials.GetAuthorityCertificatePath(directory), credentials.GetRegistryPath(directory))
+		}
+	}
+	return nil
+}
+
+// appendLearner skips the indexes whose slots are in use.
+func (e *memberEditor) appendLearner(host string, basePort int, zone string) (index int, _ error) {
+	members := slices.Concat(e.membership.Voters, e.membership.Learners)
+	if len(members) == wire.MaxMemberCount {
+		return 0, fmt.Errorf("the cluster has its limit of %d members", wire.MaxMemberCount)
+	}
+	isSlotUsed := func(member int) bool { return wire.GetSlot(member) == wire.GetSlot(index) }
+	for index = len(e.cluster.Replicas); index < e.membership.NextIndex || slices.ContainsFunc(members, isSlotUsed); {
+		e.cluster.Replicas, index = append(e.cluster.Replicas, config.Node{Role: config.RoleRemoved}), index+1
+	}
+	node := e.cluster.NewNode(host, basePort)
+	node.Role, node.Zone = config.RoleLearner, zone
+	e.cluster.InitialReplicaCount = cmp.Or(e.cluster.InitialReplicaCount, len(members))
+	e.cluster.Replicas = append(e.cluster.Replicas, node)
+	return index, e.cluster.Validate()
+}
+
+// issueCertificates keeps those of an earlier attempt, which may have been distributed.
+func (e *memberEditor) issueCertificates(indexes []int) error {
+	for _, index := range indexes {
+		id, directory := config.NewReplicaID(index), e.cluster.CredentialsDirectory
+		_, err := os.Stat(credentials.GetNodePath(directory, id))
+		if directory == "" || !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		err = credentials.RenewNodeCertificate(e.cluster, id, credentials.DefaultCertificateValidity, false)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *memberEditor) removeMembers(ctx context.Context, indexes []int) error {
+	members := e.omitRole(indexes, config.RoleRemoved)
+	err := e.changeVoters(ctx, nil, members)
+	if err == nil && len(members) > 0 {
+		err = e.applyChange(ctx, wire.MembershipChange{Remove: members})
+	}
+	if err := e.finishEdit(err); err != nil || e.cluster.CredentialsDirectory == "" {
+		return err
+	}
+	err = editRegistry(ctx, e.output, e.cluster, func(editor *credentials.Editor) error {
+		return editor.RevokeReplicas(indexes)
+	})
+	if err != nil {
+		return fmt.Errorf("the replicas are removed, but their certificates are not revoked yet: %w", err)
+	}
+	fmt.Fprintln(e.output, "The files in clients/ now refuse the removed certificates. Copy them to their holders.")
+	return nil
+}
