@@ -39,7 +39,7 @@ type classCounter struct {
 	// blockBound is an upper bound of the longest block, of which at most reservation.MaxQuantity seats count. A failed
 	// search lowers it.
 	blockBound                    uint8
-	hasTree                       bool
+	treeMask                      uint8 // The orderings in which class has a tree.
 	capacity, free, sold, blocked uint32
 	earliestExpiry                uint32 // A lower bound for the held seats, or 0.
 	firstPart, partEnd            uint32 // A range of parts.
@@ -166,11 +166,10 @@ func (indexed *indexedSection) setSeatStates(groupIndex uint32, states seatState
 	for _, partIndex := range indexed.partIndexes[group.firstPart:group.partEnd] {
 		part := &indexed.parts[partIndex]
 		counter, seats := &indexed.counters[part.counter], part.seats
-		freeCount, earliestExpiry := counter.getFreeCount(), counter.earliestExpiry
-		hasFreedSeat := states.free&^old.free&seats != 0
-		if (states.free^old.free)&seats != 0 {
+		freeCount, blockBound, earliestExpiry := counter.getFreeCount(), counter.blockBound, counter.earliestExpiry
+		if changedSeats := (states.free ^ old.free) & seats; changedSeats != 0 {
 			counter.free += countBits(states.free&seats) - countBits(old.free&seats)
-			indexed.resetPartBounds(counter, partIndex, hasFreedSeat)
+			indexed.updateBlockBounds(counter, partIndex, changedSeats)
 		}
 		changesUnsold := ((states.sold^old.sold)|(states.blocked^old.blocked))&seats != 0
 		if changesUnsold {
@@ -178,12 +177,8 @@ func (indexed *indexedSection) setSeatStates(groupIndex uint32, states seatState
 			counter.blocked += countBits(states.blocked&seats) - countBits(old.blocked&seats)
 		}
 		counter.earliestExpiry = getEarlier(earliestExpiry, states.earliestExpiry)
-		if hasFreedSeat {
-			counter.blockBound = reservation.MaxQuantity
-			counter.lowerFirstLeaves()
-		}
-		if counter.hasTree && (hasFreedSeat || changesUnsold || counter.getFreeCount() != freeCount ||
-			counter.earliestExpiry != earliestExpiry) {
+		if counter.treeMask != 0 && (changesUnsold || counter.blockBound != blockBound ||
+			counter.getFreeCount() != freeCount || counter.earliestExpiry != earliestExpiry) {
 			counter.updateTrees()
 		}
 	}
@@ -194,14 +189,27 @@ func (counter *classCounter) getFreeCount() uint8 {
 	return uint8(min(counter.free, reservation.MaxQuantity))
 }
 
-// resetPartBounds follows a change of the free seats of a part. Whether a block fits depends on the seat before it and
-// on its first reservation.MaxQuantity+2 seats. A block of an earlier part grows only if hasFreedSeat.
-func (indexed *indexedSection) resetPartBounds(counter *classCounter, partIndex uint32, hasFreedSeat bool) {
-	for index := max(partIndex, counter.firstPart+2) - 2; index < min(partIndex+2, counter.partEnd); index++ {
-		part := &indexed.parts[index]
-		if part.singleSeatQuantity = 0; hasFreedSeat || index >= partIndex {
-			part.blockBound = reservation.MaxQuantity
+// updateBlockBounds follows a change of the free seats of a part.
+func (indexed *indexedSection) updateBlockBounds(counter *classCounter, partIndex uint32, changedSeats uint64) {
+	part := &indexed.parts[partIndex]
+	group := &indexed.groups[part.group]
+	// Each block that has changed is within the seats from first to last, unless it continues in another group.
+	free := group.free&part.seats | changedSeats
+	breaks := ^(free & (free << 1) &^ group.gapBefore)
+	first := bits.Len64(breaks&(changedSeats^(changedSeats-1))) - 1
+	last := bits.TrailingZeros64(breaks&^(1<<bits.Len64(changedSeats)-1)) - 1
+	bound := uint8(last - first + 1)
+	if first == 0 || last == groupSize-1 {
+		// Whether a block fits depends on the seat before it and on its first reservation.MaxQuantity+2 seats.
+		bound = reservation.MaxQuantity
+		for index := max(partIndex, counter.firstPart+2) - 2; index < min(partIndex+2, counter.partEnd); index++ {
+			indexed.parts[index].blockBound, indexed.parts[index].singleSeatQuantity = bound, 0
 		}
+	}
+	part.blockBound, part.singleSeatQuantity = max(part.blockBound, bound), 0
+	if group.free&changedSeats != 0 {
+		counter.blockBound = max(counter.blockBound, bound)
+		counter.lowerFirstLeaves(bound)
 	}
 }
 

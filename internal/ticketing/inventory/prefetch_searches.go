@@ -38,6 +38,7 @@ type predictionHints struct {
 	resolvedClasses                    hintList[classHint]
 	classes                            hintList[searchStep]
 	counters, parts                    hintList[counterHint]
+	changedCounters                    hintList[*classCounter]
 	changedSections, changedSeatGroups hintList[groupHint]
 }
 
@@ -63,12 +64,13 @@ func (m *Machine) advanceSearchSteps() {
 		p.queue.Add(prefetch.GetAddress(counter.parts))
 		p.queue.Add(prefetch.GetAddress(counter.parts) + prefetch.LineSize)
 		p.parts.add(hint)
+		counter.queueTreePath(&p.queue)
 	}
 	for _, search := range p.classes.takeAll() {
 		if search.class.root.blockBound >= search.quantity {
 			counter := search.class.getFirstCounter(search.quantity)
 			p.queue.AddRange(prefetch.GetAddress(counter), unsafe.Sizeof(*counter))
-			p.counters.addIf(counter != nil, counterHint{counter, search.quantity})
+			p.counters.add(counterHint{counter, search.quantity})
 			m.prefetchCustomer(search.showIndex, search.customerHash)
 		}
 	}
@@ -76,6 +78,7 @@ func (m *Machine) advanceSearchSteps() {
 		if entries := m.seatIndex.classCache.entries; int(hint.number) < len(entries) {
 			entry := &entries[hint.number]
 			p.queue.Add(prefetch.GetAddress(entry.class))
+			p.queue.Add(prefetch.GetAddress(entry.class) + unsafe.Offsetof(entry.class.firstCounters))
 			p.classes.addIf(entry.class != nil,
 				searchStep{entry.class, entry.showIndex, hint.customerHash, hint.quantity})
 		}
@@ -92,6 +95,7 @@ func (m *Machine) prefetchFirstBlock(hint counterHint) {
 			group := uint32(part.group)
 			p.queue.AddRange(prefetch.GetElementAddress(counter.section.groups, group-1),
 				3*unsafe.Sizeof(indexedGroup{}))
+			p.queue.Add(prefetch.GetElementAddress(counter.section.partIndexes, 2*group))
 			p.changedSeatGroups.add(groupHint{counter.section, group})
 			return
 		}
@@ -108,6 +112,9 @@ func (m *Machine) prefetchIndexedGroup(changed sectionGroup) {
 
 // advanceGroupSteps loads what indexedSection.setSeatStates needs.
 func (p *prefetcher) advanceGroupSteps() {
+	for _, counter := range p.changedCounters.takeAll() {
+		counter.queueTreePath(&p.queue)
+	}
 	for _, hint := range p.changedSeatGroups.takeAll() {
 		indexed, group := hint.indexed, &hint.indexed.groups[hint.group]
 		for _, partIndex := range indexed.partIndexes[group.firstPart:min(group.partEnd, group.firstPart+3)] {
@@ -120,6 +127,21 @@ func (p *prefetcher) advanceGroupSteps() {
 		p.queue.AddRange(prefetch.GetElementAddress(indexed.groups, hint.group), unsafe.Sizeof(indexedGroup{}))
 		p.queue.Add(prefetch.GetElementAddress(indexed.partIndexes, 2*hint.group)) // Most groups have two parts.
 		p.changedSeatGroups.addIf(int(hint.group) < len(indexed.groups), hint)
+		for index := range indexed.counterStorage {
+			counter := &indexed.counterStorage[index]
+			p.queue.AddIf(counter.treeMask != 0, prefetch.GetAddress(counter.class))
+			p.changedCounters.addIf(counter.treeMask != 0, counter)
+		}
+	}
+}
+
+// queueTreePath adds the lower nodes that updateTrees changes in the tree by rank.
+func (counter *classCounter) queueTreePath(queue *prefetch.Queue) {
+	const levelCount = 5
+	nodes := counter.class.trees[orderingByRank].nodes
+	leaf := uint32(len(nodes)/2) + uint32(counter.leaves[orderingByRank])
+	for level := range levelCount {
+		queue.Add(prefetch.GetElementAddress(nodes, leaf>>level))
 	}
 }
 

@@ -92,14 +92,16 @@ const maxHintedQuantity = 8
 
 // getFirstCounter returns the first counter that may have a block of quantity seats. It needs the tree by rank.
 func (class *indexedClass) getFirstCounter(quantity uint8) *classCounter {
-	return class.trees[orderingByRank].counters[class.firstLeaves[min(quantity-1, maxHintedQuantity-1)]]
+	return class.firstCounters[min(quantity-1, maxHintedQuantity-1)]
 }
 
-// lowerFirstLeaves follows the release of a seat of the counter.
-func (counter *classCounter) lowerFirstLeaves() {
-	for index := 0; counter.hasTree && index < maxHintedQuantity; index++ {
-		leaf := counter.leaves[orderingByRank] | -uint16(toBit(counter.free <= uint32(index)))
-		counter.class.firstLeaves[index] = min(counter.class.firstLeaves[index], leaf)
+// lowerFirstLeaves follows a release that gives the counter new blocks of at most seatCount seats.
+func (counter *classCounter) lowerFirstLeaves(seatCount uint8) {
+	class, leaf := counter.class, counter.leaves[orderingByRank]
+	for index := 0; counter.treeMask != 0 && index < min(int(seatCount), maxHintedQuantity); index++ {
+		if leaf < class.firstLeaves[index] {
+			class.firstLeaves[index], class.firstCounters[index] = leaf, counter
+		}
 	}
 }
 
@@ -119,7 +121,7 @@ func (class *indexedClass) findFirstBlock(quantity uint8) (*classCounter, uint32
 			node = 2*node + int(toBit(tree.nodes[2*node].blockBound < quantity))
 		}
 		if counter = tree.counters[node-leafCount]; quantity <= maxHintedQuantity {
-			class.firstLeaves[quantity-1] = uint16(node - leafCount)
+			class.firstLeaves[quantity-1], class.firstCounters[quantity-1] = uint16(node-leafCount), counter
 		}
 	}
 }

@@ -53,9 +53,10 @@ type indexedClass struct {
 	// root is a copy of that of the tree of orderingByRank. Without that tree, it rejects nothing.
 	root counterSummary
 	// In that tree, no leaf before firstLeaves[q-1] has a block of q seats.
-	firstLeaves [maxHintedQuantity]uint16
-	trees       [orderingCount]counterTree // Each has no nodes until it is needed.
-	members     []classMember              // In ascending order of position.
+	firstLeaves   [maxHintedQuantity]uint16
+	trees         [orderingCount]counterTree       // Each has no nodes until it is needed.
+	members       []classMember                    // In ascending order of position.
+	firstCounters [maxHintedQuantity]*classCounter // Those of firstLeaves.
 }
 
 type classMember struct {
@@ -65,9 +66,9 @@ type classMember struct {
 
 // counterTree is a complete binary tree. Its root is node 1, and the second half of nodes are its leaves.
 type counterTree struct {
-	counters []*classCounter // By leaf.
 	nodes    []counterSummary
-	keys     []uint64 // By leaf.
+	counters []*classCounter // By leaf.
+	keys     []uint64        // By leaf.
 }
 
 // counterSummary describes a set of counters well enough to reject a search of all of them.
@@ -112,10 +113,8 @@ func (summary *counterSummary) getRejection(quantity uint8) reservation.Status {
 
 // updateTrees follows each change of the counter.
 func (counter *classCounter) updateTrees() {
-	if !counter.hasTree {
-		return
-	}
-	for ordering := range orderingCount {
+	for mask := counter.treeMask; mask != 0; mask &= mask - 1 {
+		ordering := ordering(bits.TrailingZeros8(mask))
 		nodes := counter.class.trees[ordering].nodes
 		if nodes == nil {
 			continue
@@ -182,7 +181,7 @@ func (indexed *indexedShow) addMember(member classMember) {
 		indexed.classNumbers[key] = uint16(len(indexed.classes))
 	}
 	class := indexed.classes[indexed.classNumbers[key]-1]
-	class.members, member.counter.class, member.counter.hasTree = append(class.members, member), class, false
+	class.members, member.counter.class, member.counter.treeMask = append(class.members, member), class, 0
 }
 
 // resolveSelection sets the keys of a group, and reports whether selection has a seated section.
@@ -235,6 +234,9 @@ func (indexed *indexedShow) getTree(class *indexedClass, ordering ordering) *cou
 		class.trees[ordering] = indexed.buildTree(class.members, ordering)
 		if ordering == orderingByRank {
 			class.root = class.trees[ordering].nodes[1]
+			for index := range class.firstCounters {
+				class.firstCounters[index] = class.members[0].counter
+			}
 		}
 	}
 	return &class.trees[ordering]
@@ -259,7 +261,8 @@ func (indexed *indexedShow) buildTree(members []classMember, ordering ordering) 
 		counters: make([]*classCounter, len(members)), keys: make([]uint64, len(members)),
 	}
 	for leaf, member := range members {
-		member.counter.leaves[ordering], member.counter.hasTree = uint16(leaf), true
+		member.counter.leaves[ordering] = uint16(leaf)
+		member.counter.treeMask |= 1 << ordering
 		tree.nodes[leafCount+leaf] = member.counter.getSummary(member.position)
 		tree.counters[leaf], tree.keys[leaf] = member.counter, indexed.sectionKeys[member.position][ordering]
 	}
