@@ -10,11 +10,10 @@ const (
 	maxShortRangeCount = 6
 )
 
-// Queue collects addresses, so that their loads can start a few at a time between other work. A CPU has a few dozen
-// loads in flight, and a longer burst of prefetch instructions stalls it. A full Queue loses addresses.
+// Queue collects addresses, so that one call starts all of their loads. A full Queue loses addresses.
 type Queue struct {
-	count, issuedCount uint32
-	addresses          [queueCapacity + maxShortRangeCount]uintptr
+	count     uint32
+	addresses [queueCapacity + maxShortRangeCount]uintptr
 }
 
 // Add appends the cache line of address, which need not be valid.
@@ -53,17 +52,12 @@ func (q *Queue) AddShortRange(address, size uintptr) {
 // GetCount returns the number of addresses since the last Flush.
 func (q *Queue) GetCount() uint32 { return min(q.count, queueCapacity) }
 
-// Issue starts to load up to count further addresses.
-func (q *Queue) Issue(count uint32) {
-	end := min(q.issuedCount+count, q.GetCount())
-	loadAddresses(q.addresses[q.issuedCount:end])
-	q.issuedCount = end
-}
-
-// Flush starts to load the remaining addresses, and empties the queue.
+// Flush starts to load the addresses, and empties the queue.
 func (q *Queue) Flush() {
-	q.Issue(queueCapacity)
-	q.count, q.issuedCount = 0, 0
+	if q.count != 0 {
+		loadAddresses(q.addresses[:q.GetCount()])
+		q.count = 0
+	}
 }
 
 // GetAddress returns the argument of Queue.Add for the first byte of *value.

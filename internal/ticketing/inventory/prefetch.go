@@ -6,19 +6,17 @@ import (
 )
 
 // An event follows chains of dependent loads, such as section index, section, slot, ticket, reservation. The prefetcher
-// is a pipeline with one step per load. Each step has a list of hints whose memory an earlier round has prefetched. It
-// reads that memory, queues the next addresses, and adds hints to the lists of later steps. The queue is issued while
-// the next requests execute, so neither a step nor an event waits for memory.
+// has one step per load. A step has a list of hints whose memory the previous round has prefetched. It reads that
+// memory, queues the next addresses, and adds hints to the lists of later steps. The rounds for one group of events run
+// between the requests of the previous group, so neither a step nor an event waits for memory.
 //
 // This file schedules the rounds. The steps are in the other files of its prefix.
 // See journal/3000-prefetch-pipeline.md.
 const (
-	// eventsPerRound is the number of runs and other events that enter the pipeline together.
-	eventsPerRound = 24
-	// pipelineDepth is the number of rounds between the entry of an event and its execution.
-	pipelineDepth = 9
-	// issuesPerRound is the number of calls of PrefetchAhead over which the addresses of a round are spread.
-	issuesPerRound = 5
+	// eventsPerGroup counts a run as one event.
+	eventsPerGroup = 32
+	// maxRoundCount is the length of the longest chain, and lookupRoundCount that of the chains before a ticket.
+	maxRoundCount, lookupRoundCount = 9, 4
 	// maxPrefetchedSeatCount bounds the hints for one event.
 	maxPrefetchedSeatCount = 8
 )
@@ -57,9 +55,8 @@ func toBit(condition bool) uint32 {
 type prefetcher struct {
 	queue prefetch.Queue
 	commandScanner
-	// roundEnds has, for the latest rounds, the offset of the first command that had not entered.
-	roundEnds  [pipelineDepth]int
-	roundIndex int
+	// groupOffset is that of the first command of the latest group, for which roundCount rounds have run.
+	groupOffset, roundCount int
 
 	reservations, customers, tombstones, poolExpiries chainHints
 	ownerHints
@@ -80,36 +77,48 @@ type commandScanner struct {
 // BeginPrefetch precedes the first batch of a prepare, and gets the commands of all of its batches.
 func (m *Machine) BeginPrefetch(commands []byte) {
 	p := m.prefetcher
-	p.commandScanner, p.roundEnds = commandScanner{commands: commands}, [pipelineDepth]int{}
+	p.commandScanner, p.groupOffset, p.roundCount = commandScanner{commands: commands}, 0, maxRoundCount
 }
 
 // PrefetchAhead precedes every few batches. offset is that of the next batch in the argument of BeginPrefetch.
 func (m *Machine) PrefetchAhead(offset int) {
 	p := m.prefetcher
-	for offset >= p.roundEnds[p.roundIndex] && offset < len(p.commands) {
-		p.queue.Flush()
-		m.advanceEventSteps()
-		p.roundEnds[p.roundIndex], p.roundIndex = p.commandOffset, (p.roundIndex+1)%pipelineDepth
+	m.prefetchChanges()
+	if p.roundCount < maxRoundCount {
+		m.runPrefetchRound()
 	}
-	p.queue.Issue(p.queue.GetCount()/issuesPerRound + 1)
+	for offset >= p.groupOffset && offset < len(p.commands) {
+		for p.roundCount < maxRoundCount {
+			m.runPrefetchRound()
+		}
+		p.groupOffset, p.roundCount = p.commandOffset, 0
+		p.scanCommands()
+		m.prefetchOwners()
+		m.prefetchSectionIndexes()
+		m.prefetchResolvedClasses()
+		m.prefetchAllocations()
+		p.queue.Flush()
+	}
+	p.queue.Flush()
 }
 
-// advanceEventSteps runs each step before those that add to its list.
-func (m *Machine) advanceEventSteps() {
+// runPrefetchRound runs each step before those that add to its list.
+func (m *Machine) runPrefetchRound() {
 	p := m.prefetcher
-	p.tombstones.advanceChains(&p.queue, &m.tombstones.hashIndex)
+	initialCount := p.queue.GetCount()
 	p.poolExpiries.advanceChains(&p.queue, &m.poolExpiries.hashIndex)
+	hasOrders := p.orderTickets.count != 0
 	m.prefetchNextOrderTickets() // It adds tickets that are loaded already.
-	m.advanceTicketSteps()
-	m.advanceOrderSteps()
-	m.advanceSeatSteps()
-	m.advanceSearchSteps()
-	m.prefetchAllocations()
-
-	p.scanCommands()
-	m.prefetchOwners()
-	m.prefetchSectionIndexes()
-	m.prefetchResolvedClasses()
+	m.advanceTicketSteps(hasOrders)
+	if p.roundCount++; p.roundCount <= lookupRoundCount {
+		p.tombstones.advanceChains(&p.queue, &m.tombstones.hashIndex)
+		m.advanceOrderSteps()
+		m.advanceSeatSteps()
+		m.advanceSearchSteps()
+	} else if p.queue.GetCount() == initialCount {
+		p.roundCount = maxRoundCount
+	}
+	p.queue.Flush()
 }
 
 // These have the bit of each operation.
@@ -124,7 +133,7 @@ const (
 // scanCommands adds the next events to the lists of their first steps. It has no branch on the operation.
 func (p *prefetcher) scanCommands() {
 	s := p.commandScanner
-	for count := 0; count < eventsPerRound && s.commandOffset < len(s.commands); count++ {
+	for count := 0; count < eventsPerGroup && s.commandOffset < len(s.commands); count++ {
 		header := viewCommandHeader(s.commands[s.commandOffset:])
 		commandEnd := s.commandOffset + int(header.size)
 		s.eventOffset = max(s.eventOffset, s.commandOffset+commandHeaderSize)
@@ -140,7 +149,7 @@ func (p *prefetcher) scanCommands() {
 		}
 	}
 	// Another core has written the commands.
-	loadedEnd := min(s.eventOffset+eventsPerRound*(commandHeaderSize+reservation.EventSize), len(s.commands))
+	loadedEnd := min(s.eventOffset+eventsPerGroup*(commandHeaderSize+reservation.EventSize), len(s.commands))
 	p.queue.AddRange(prefetch.GetElementAddress(s.commands, uint32(s.loadedEnd)), uintptr(loadedEnd-s.loadedEnd))
 	p.commandOffset, p.eventOffset, p.loadedEnd = s.commandOffset, s.eventOffset, loadedEnd
 }

@@ -39,7 +39,6 @@ func (m *Machine) prefetchAllocations() {
 			p.queue.AddIf(m.customers.getEntryCount() != 0, m.customerLinks.getAddress(index))
 		}
 	}
-	m.prefetchChanges()
 	first, count = prefetchInsertions(&p.queue, &p.reservations, &m.reservations)
 	m.reservationActors.queueRange(&p.queue, first, count)
 	first, count = prefetchInsertions(&p.queue, &p.tombstones, &m.tombstones)

@@ -21,8 +21,9 @@ func (m *Machine) prefetchTicketRange(firstIndex, count uint32) {
 	}
 }
 
-// advanceTicketSteps runs each step before those that add to its list.
-func (m *Machine) advanceTicketSteps() {
+// advanceTicketSteps runs each step before those that add to its list. hasUnnamedSeats says that the slots of some
+// endingTickets are not loaded.
+func (m *Machine) advanceTicketSteps(hasUnnamedSeats bool) {
 	p := m.prefetcher
 	p.reservations.advanceChains(&p.queue, &m.reservations.hashIndex)
 	p.customers.advanceChains(&p.queue, &m.customers.hashIndex)
@@ -44,16 +45,24 @@ func (m *Machine) advanceTicketSteps() {
 			p.endingCustomers.add(customerIndex)
 		}
 	}
-	var previous uint32
+	var previous, newer uint32
 	for _, index := range p.endingTickets.takeAll() {
-		reservationIndex := m.tickets.get(index).Reservation
-		p.ticketOwners.addIf(reservationIndex != previous, index)
-		previous = reservationIndex
+		// A release of a part of a reservation unlinks its tickets from the next newer one.
+		p.queue.AddIf(toBit(newer != index)&toBit(newer != 0) != 0, m.tickets.getAddress(newer))
+		t := m.tickets.get(index)
+		p.ticketOwners.addIf(t.Reservation != previous, index)
+		previous, newer = t.Reservation, t.Links.Previous
 	}
 	for _, index := range p.ticketOwners.hints[:p.ticketOwners.count] {
 		t := m.tickets.get(index)
 		m.reservations.entries.queueElement(&p.queue, t.Reservation)
-		p.queue.Add(m.reservationActors.getAddress(t.Reservation))
+	}
+	if m.customers.getEntryCount() == 0 && len(m.seatIndex.sections) == 0 && !hasUnnamedSeats {
+		p.ticketOwners.takeAll()
+	}
+	for _, index := range p.ticketOwners.hints[:p.ticketOwners.count] {
+		t := m.tickets.get(index)
+		p.queue.AddIf(t.Expiry <= m.now, m.reservationActors.getAddress(t.Reservation))
 		m.prefetchSection(t.Section)
 	}
 }
@@ -84,7 +93,7 @@ func (m *Machine) prefetchSweep(cursor *sweepCursor, leaf uint32) {
 				m.prefetchTicketRange(cursor.leaf*deadlineFanOut, deadlineFanOut)
 			}
 		}
-		m.advanceTicketSteps()
+		m.advanceTicketSteps(true)
 		m.prefetchChanges()
 		p.queue.Flush()
 	}
