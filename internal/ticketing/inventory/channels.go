@@ -88,9 +88,14 @@ func (m *Machine) isOtherChannel(reservationIndex uint32) bool {
 	return (isOtherOwner || m.getChannel(reservationIndex) != m.channel) && !m.isPrivileged && reservationIndex != 0
 }
 
+// hasAccessRules reports whether isOtherChannel can be true for the current request.
+func (m *Machine) hasAccessRules() bool {
+	return m.header.elements[0].HasChannels != 0 || m.channel != 0 || m.actorLimits.IsOwnerOnly
+}
+
 // namesOtherChannel reports whether a sales event or a lookup names a reservation that it may not access.
 func (m *Machine) namesOtherChannel(event *reservation.Event) bool {
-	if m.header.get(0).HasChannels == 0 && m.channel == 0 && !m.actorLimits.IsOwnerOnly {
+	if !m.hasAccessRules() {
 		return false
 	}
 	for _, id := range listReservationIDs(event) {

@@ -199,14 +199,17 @@ func (indexed *indexedSection) updateBlockBounds(counter *classCounter, partInde
 	first := bits.Len64(breaks&(changedSeats^(changedSeats-1))) - 1
 	last := bits.TrailingZeros64(breaks&^(1<<bits.Len64(changedSeats)-1)) - 1
 	bound := uint8(last - first + 1)
-	if first == 0 || last == groupSize-1 {
-		// Whether a block fits depends on the seat before it and on its first reservation.MaxQuantity+2 seats.
-		bound = reservation.MaxQuantity
-		for index := max(partIndex, counter.firstPart+2) - 2; index < min(partIndex+2, counter.partEnd); index++ {
-			indexed.parts[index].blockBound, indexed.parts[index].singleSeatQuantity = bound, 0
-		}
+	firstPart, partEnd := partIndex, partIndex+1
+	if first == 0 { // Whether a block fits depends on its first reservation.MaxQuantity+2 seats.
+		bound, firstPart = reservation.MaxQuantity, max(partIndex, counter.firstPart+2)-2
 	}
-	part.blockBound, part.singleSeatQuantity = max(part.blockBound, bound), 0
+	if last == groupSize-1 {
+		bound, partEnd = reservation.MaxQuantity, min(partIndex+2, counter.partEnd)
+	}
+	for index := firstPart; index < partEnd; index++ {
+		changed := &indexed.parts[index]
+		changed.blockBound, changed.singleSeatQuantity = max(changed.blockBound, bound), 0
+	}
 	if group.free&changedSeats != 0 {
 		counter.blockBound = max(counter.blockBound, bound)
 		counter.lowerFirstLeaves(bound)

@@ -47,14 +47,19 @@ func getDate(id *reservation.ID) (date int64, isDated bool) {
 }
 
 // findRecordOwner returns the location of the records of reservation id. It depends only on id and on the seeds.
-func (m *Machine) findRecordOwner(id *reservation.ID) recordOwner {
-	owner := recordOwner{hash: m.hashReservation(id), partition: m.findPartition(id), keySeed: m.hashRecordOwner(id)}
+func (m *Machine) findRecordOwner(id *reservation.ID) (owner recordOwner) {
+	m.locateRecords(&owner, id)
+	return owner
+}
+
+// locateRecords is findRecordOwner without a copy of the zero owner.
+func (m *Machine) locateRecords(owner *recordOwner, id *reservation.ID) {
+	owner.hash, owner.partition, owner.keySeed = m.hashReservation(id), m.findPartition(id), m.hashRecordOwner(id)
 	date, isDated := getDate(id)
 	if age := m.getCurrentDate() - date; isDated && age >= -maxDateLeadSeconds && age < maxDateAgeSeconds {
 		owner.forgettableExpiry = m.now + uint32(maxDateAgeSeconds-age)
 		owner.hasCurrentDate = age >= -minForcedAgeSeconds && age < minForgottenAgeSeconds
 	}
-	return owner
 }
 
 func (m *Machine) findPartition(id *reservation.ID) uint16 {

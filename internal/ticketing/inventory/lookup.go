@@ -52,9 +52,12 @@ func (m *Machine) describeSlot(result *reservation.Result, seatSlot slot, seat u
 		result.State, result.Quantity, result.Seat = m.getSlotState(seatSlot), 1, seat
 		return
 	}
-	m.describeTicket(result, seatSlot.Ticket, 1)
 	t := m.tickets.get(seatSlot.Ticket)
-	if m.isOtherChannel(t.Reservation) {
+	result.State, result.Quantity, result.Seat = t.State, 1, seat
+	if result.ExpiresAt = t.Expiry & -toBit(t.Expiry != expirySold); m.HasUnsettledGap() {
+		result.ExpiresAt = m.getHoldExpiry(seatSlot.Ticket)
+	}
+	if m.hasAccessRules() && m.isOtherChannel(t.Reservation) {
 		return
 	}
 	switch field {

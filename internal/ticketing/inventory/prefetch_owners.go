@@ -98,9 +98,12 @@ func (m *Machine) prefetchOrderTickets(order orderHint) {
 	m.prefetcher.orderTickets.add(order)
 }
 
-// prefetchCustomer belongs to a hold that will probably succeed. idHash is the hashID of the customer.
-func (m *Machine) prefetchCustomer(showIndex, idHash uint32) {
-	if p := m.prefetcher; m.shows.entries.get(showIndex).CustomerLimit != 0 {
+// prefetchCustomer belongs to a hold that will probably succeed.
+func (m *Machine) prefetchCustomer(showIndex, eventOffset uint32) {
+	p := m.prefetcher
+	// The hint may be left from the previous prepare.
+	if m.shows.entries.get(showIndex).CustomerLimit != 0 && int(eventOffset)+eventPrefixSize <= len(p.commands) {
+		idHash := hashID(m.getCurrentSeed(), &viewEventPrefix(p.commands[eventOffset:]).customerID)
 		p.customers.addBucket(&p.queue, &m.customers.hashIndex, m.hashCustomer(m.getCurrentSeed(), showIndex, idHash))
 	}
 }

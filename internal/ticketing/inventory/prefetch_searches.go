@@ -10,16 +10,16 @@ import (
 
 // searchStep is the progress of one prediction.
 type searchStep struct {
-	class                   *indexedClass
-	showIndex, customerHash uint32
-	quantity                uint8
+	class                  *indexedClass
+	showIndex, eventOffset uint32
+	quantity               uint8
 }
 
 // classHint belongs to a hold in a show.
 type classHint struct {
-	number       uint16 // In the classCache.
-	quantity     uint8
-	customerHash uint32
+	number      uint16 // In the classCache.
+	quantity    uint8
+	eventOffset uint32
 }
 
 type counterHint struct {
@@ -48,7 +48,7 @@ func (m *Machine) prefetchResolvedClasses() {
 		event := viewEvent(p.commands[offset:])
 		number := cache.guessNumber(event)
 		p.queue.Add(prefetch.GetElementAddress(cache.entries, uint32(number)))
-		p.resolvedClasses.add(classHint{number, uint8(event.Quantity), hashID(m.getCurrentSeed(), &event.CustomerID)})
+		p.resolvedClasses.add(classHint{number, uint8(event.Quantity), offset})
 	}
 }
 
@@ -71,7 +71,7 @@ func (m *Machine) advanceSearchSteps() {
 			counter := search.class.getFirstCounter(search.quantity)
 			p.queue.AddRange(prefetch.GetAddress(counter), unsafe.Sizeof(*counter))
 			p.counters.add(counterHint{counter, search.quantity})
-			m.prefetchCustomer(search.showIndex, search.customerHash)
+			m.prefetchCustomer(search.showIndex, search.eventOffset)
 		}
 	}
 	for _, hint := range p.resolvedClasses.takeAll() {
@@ -80,7 +80,7 @@ func (m *Machine) advanceSearchSteps() {
 			p.queue.Add(prefetch.GetAddress(entry.class))
 			p.queue.Add(prefetch.GetAddress(entry.class) + unsafe.Offsetof(entry.class.firstCounters))
 			p.classes.addIf(entry.class != nil,
-				searchStep{entry.class, entry.showIndex, hint.customerHash, hint.quantity})
+				searchStep{entry.class, entry.showIndex, hint.eventOffset, hint.quantity})
 		}
 	}
 }

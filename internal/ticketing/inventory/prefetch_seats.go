@@ -29,7 +29,7 @@ var seatUses = [256]seatUse{
 type seatHint struct {
 	// index is in the table after which its list is named.
 	index, firstSeat, seatCount uint32
-	customerHash                uint32
+	eventOffset                 uint32
 }
 
 type seatHints struct {
@@ -40,14 +40,14 @@ type seatHints struct {
 }
 
 func (m *Machine) prefetchSectionIndexes() {
-	p, seed := m.prefetcher, m.getCurrentSeed()
+	p := m.prefetcher
 	for _, offset := range p.seatEvents.takeAll() {
 		event := viewEventPrefix(p.commands[offset:])
 		show := m.shows.entries.get(m.findShow(event.show))
 		position := show.FirstSectionIndex + event.section
 		p.queue.Add(m.sectionIndexes.getAddress(position))
 		p.sectionIndexes[seatUses[event.operation]%seatUseCount].addIf(event.section < show.SectionIndexCount, seatHint{
-			position, event.seat, min(uint32(event.quantity), maxPrefetchedSeatCount), hashID(seed, &event.customerID),
+			position, event.seat, min(uint32(event.quantity), maxPrefetchedSeatCount), offset,
 		})
 	}
 }
@@ -111,7 +111,9 @@ func (m *Machine) prefetchSlots(use seatUse) {
 			m.classGroups.queueElement(&p.queue, seats.firstSeat/groupSize)
 			p.queue.Add(m.classGroups.getAddress(seats.firstSeat/groupSize) + prefetch.LineSize/2)
 		}
-		p.slots[use].add(seats)
+		if use != seatsHeld || len(m.seatIndex.sections) != 0 || m.customers.getEntryCount() != 0 {
+			p.slots[use].add(seats)
+		}
 	}
 }
 
@@ -130,7 +132,7 @@ func (m *Machine) prefetchFreeSeats() {
 	for _, seats := range m.prefetcher.slots[seatsHeld].takeAll() {
 		if m.hasFreeSlot(m.slots.getRange(seats.firstSeat, seats.seatCount)) {
 			s := m.sections.get(seats.index)
-			m.prefetchCustomer(s.Show, seats.customerHash)
+			m.prefetchCustomer(s.Show, seats.eventOffset)
 			m.prefetchIndexedGroup(sectionGroup{seats.index, (seats.firstSeat - s.FirstSlot) / groupSize})
 		}
 	}

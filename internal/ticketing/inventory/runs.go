@@ -182,7 +182,7 @@ type endedSeatGroup struct {
 // countPlainReleases fills group. It returns how many of count releases from first only add their seats to it.
 func (m *Machine) countPlainReleases(group *endedSeatGroup, first *reservation.Event, count int) int {
 	t := &m.endedHolds
-	group.owner = m.findRecordOwner(&first.ReservationID)
+	m.locateRecords(&group.owner, &first.ReservationID)
 	group.key = group.owner.makeKey(recordEndedSeats, makeKey(first.Show, first.Section), first.Seat/seatsPerRecord)
 	home := t.findHome(&group.owner)
 	if group.buckets = home.buckets; home.slots != 0 {

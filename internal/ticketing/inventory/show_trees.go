@@ -101,14 +101,13 @@ func mergeSummaries(first, second *counterSummary) counterSummary {
 
 // getRejection returns the status of a search for quantity seats that has failed in each counter.
 func (summary *counterSummary) getRejection(quantity uint8) reservation.Status {
-	switch {
-	case summary.heldQuantities>>(quantity-1)&1 != 0:
-		return reservation.StatusTemporarilyHeld
-	case summary.freeCount >= quantity:
-		return reservation.StatusNoAdjacentSeats
-	default:
-		return reservation.StatusSoldOut
-	}
+	return rejections[summary.heldQuantities>>((quantity-1)%64)&1][toBit(summary.freeCount >= quantity)]
+}
+
+// rejections is indexed by whether held seats, and whether free seats, would suffice. Neither is predictable.
+var rejections = [2][2]reservation.Status{
+	{reservation.StatusSoldOut, reservation.StatusNoAdjacentSeats},
+	{reservation.StatusTemporarilyHeld, reservation.StatusTemporarilyHeld},
 }
 
 // updateTrees follows each change of the counter.

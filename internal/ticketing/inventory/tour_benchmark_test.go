@@ -23,17 +23,26 @@ func getTourClass(level uint32) reservation.Class {
 	return reservation.Class{PriceLevel: reservation.ClassName{'P', '0' + byte(level%tourLevelCount)}}
 }
 
-func newTourTraffic(b *testing.B, showCount, sectionCount, capacity uint32) *tourTraffic {
-	m := newBenchmarkMachine(b)
-	for index := range showCount * sectionCount {
-		seats := reservation.Seats{Show: index / sectionCount, Section: index % sectionCount, Quantity: 25}
-		creation := reservation.NewCreateSection(seats.Show, seats.Section, capacity)
+// listTourSetup returns the events that create a show whose first section has the price level firstLevel.
+func listTourSetup(show, sectionCount, capacity, firstLevel uint32) []reservation.Event {
+	events := []reservation.Event{reservation.NewCreateShow(show, 8)}
+	for section := range sectionCount {
+		seats := reservation.Seats{Show: show, Section: section, Quantity: 25}
+		creation := reservation.NewCreateSection(show, section, capacity)
 		creation.Quantity = seats.Quantity
-		m.applyEvent(reservation.NewCreateShow(seats.Show, 8))
-		m.applyEvent(creation)
-		for ; seats.Seat < capacity; seats.Seat += uint32(seats.Quantity) {
-			class := getTourClass(seats.Section*tourLevelCount/sectionCount + 2*seats.Seat/capacity)
-			m.applyEvent(reservation.NewSetSeatClass(seats, class, false))
+		for events = append(events, creation); seats.Seat < capacity; seats.Seat += uint32(seats.Quantity) {
+			class := getTourClass(firstLevel + section*tourLevelCount/sectionCount + 2*seats.Seat/capacity)
+			events = append(events, reservation.NewSetSeatClass(seats, class, false))
+		}
+	}
+	return events
+}
+
+func newTourTraffic(b testing.TB, showCount, sectionCount, capacity uint32) *tourTraffic {
+	m := newBenchmarkMachine(b)
+	for show := range showCount {
+		for _, event := range listTourSetup(show, sectionCount, capacity, 0) {
+			m.applyEvent(event)
 		}
 	}
 	return &tourTraffic{

@@ -1,0 +1,153 @@
+package inventory
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// machinePair runs each prepare as the executor does, and on the general path with a new seatIndex.
+type machinePair struct {
+	*tourTraffic
+	general *benchmarkMachine
+}
+
+const pairSectionCount, pairSectionCapacity = 24, 200
+
+func newMachinePair(t *testing.T, showCount uint32) machinePair {
+	p := machinePair{
+		newTourTraffic(t, showCount, pairSectionCount, pairSectionCapacity),
+		newTourTraffic(t, showCount, pairSectionCount, pairSectionCapacity).benchmarkMachine,
+	}
+	p.SetChangeRecording(true)
+	p.general.SetChangeRecording(true)
+	return p
+}
+
+// comparePrepare executes each event as a request, and requires equal results and changes.
+func (p machinePair) comparePrepare(events ...reservation.Event) []reservation.Result {
+	for _, event := range events {
+		p.addRequest(event)
+	}
+	_, results := p.executePrepare()
+	p.general.seatIndex = seatIndex{}
+	p.general.AdvanceTime(int64(p.now), wire.LatestRulesVersion)
+	for index := range events {
+		expected := make([]reservation.Result, 1)
+		commands := appendEvents(nil, commandEvents, events[index:][:1], 0)
+		if p.general.Execute(commands, eventview.ViewResultBytes(expected), true); results[index] != expected[0] {
+			p.Fatalf("event %+v\nresult   %+v\nexpected %+v", events[index], results[index], expected[0])
+		}
+	}
+	if !slices.Equal(p.changes, p.general.changes) {
+		p.Fatalf("the changes differ at time %v", p.now)
+	}
+	return results
+}
+
+// drawFollowUp returns a redelivery of hold, or an operation on its reservation.
+func (p machinePair) drawFollowUp(hold reservation.Event) reservation.Event {
+	event := reservation.NewReleaseReservation(hold.ReservationID).WithOperationID(makeID(1 + p.random.Uint32N(2)))
+	switch p.random.IntN(8) {
+	case 0:
+		return hold
+	case 1:
+		event.Operation, event.UserData[0] = reservation.OperationConfirmReservation, 1
+	case 2, 3:
+		event.Operation = reservation.OperationRefundReservation
+	}
+	return event
+}
+
+func TestCompiledCommandsMatchTheGeneralPath(t *testing.T) {
+	p, counts := newMachinePair(t, 2), map[reservation.Status]int{}
+	var holds []reservation.Event
+	for range 400 {
+		var events []reservation.Event
+		for range p.random.IntN(400) {
+			event := p.drawEvent(0.6)
+			switch choice := p.random.Uint32N(20); {
+			case choice < 4 && len(holds) > 0:
+				event = p.drawFollowUp(holds[len(holds)-1-p.random.IntN(min(len(holds), 2000))])
+			case event.Operation != reservation.OperationHoldInShow:
+			case choice == 4:
+				event = event.WithSectionRange(p.random.Uint32N(pairSectionCount), pairSectionCount)
+			case choice == 5:
+				event = event.WithPriceLevels(getTourClass(0).PriceLevel, getTourClass(1+p.random.Uint32N(5)).PriceLevel)
+			case choice == 6:
+				event = reservation.NewHoldInShow(event.Show, uint16(1+p.random.IntN(26)), p.drawID(), alice, 20)
+			}
+			events = append(events, event)
+		}
+		p.now += 150 * time.Millisecond
+		for index, result := range p.comparePrepare(events...) {
+			counts[result.Status] += int(toBit(events[index].Operation == reservation.OperationHoldInShow))
+			if events[index].Operation.IsHold() && result.Status == reservation.StatusOK {
+				holds = append(holds, events[index])
+			}
+		}
+	}
+	snapshot := p.general.store.BeginSnapshot()
+	defer snapshot.Finish(true)
+	require.NoError(t, snapshot.ForEachDirtyChunk(func(id uint64, expected []byte) error {
+		if !bytes.Equal(p.store.GetChunk(id), expected) {
+			t.Errorf("chunk %#x differs", id)
+		}
+		return nil
+	}))
+	for _, status := range []reservation.Status{
+		reservation.StatusOK, reservation.StatusRepeated, reservation.StatusTemporarilyHeld,
+		reservation.StatusReservationEnded, reservation.StatusCustomerLimitExceeded,
+	} {
+		if counts[status] == 0 {
+			t.Errorf("no hold in a show had status %v", status)
+		}
+	}
+}
+
+func TestCachedClassFollowsItsShow(t *testing.T) {
+	p := newMachinePair(t, 2)
+	search := func(expected reservation.Status, earlierEvents ...reservation.Event) {
+		t.Helper()
+		results := p.comparePrepare(append(earlierEvents,
+			reservation.NewLookupAvailability(0, 0).WithClass(getTourClass(1)),
+			reservation.NewHoldInShow(0, 2, p.drawID(), p.drawID(), 20).WithClass(getTourClass(1)))...)
+		if status := results[len(results)-1].Status; status != expected {
+			t.Fatalf("status %v, expected %v", status, expected)
+		}
+	}
+	search(reservation.StatusOK)
+	search(reservation.StatusOK, reservation.NewSetSectionRanking(0, 5, reservation.SectionRanking{Rank: 1}))
+	search(reservation.StatusOK,
+		reservation.NewSetSeatClass(reservation.Seats{Section: 5, Quantity: 50}, getTourClass(2), false))
+	search(reservation.StatusSaleClosed, reservation.NewSetSaleState(0, reservation.SaleClosed))
+	search(reservation.StatusShowNotFound, reservation.NewDeleteShow(0, true))
+	for p.isReclamationDue() {
+		p.comparePrepare()
+	}
+	search(reservation.StatusShowNotFound, listTourSetup(7, pairSectionCount, pairSectionCapacity, 3)...)
+}
+
+func TestMoreClassesThanTheCacheHolds(t *testing.T) {
+	const showCount = maxCachedClassCount/tourLevelCount + 100
+	p := newMachinePair(t, 2)
+	for show := uint32(2); show < showCount; show++ {
+		p.comparePrepare(listTourSetup(show, tourLevelCount, 25, show)...)
+	}
+	for round := range uint32(2 * tourLevelCount) {
+		var events []reservation.Event
+		for show := range uint32(showCount) {
+			hold := reservation.NewHoldInShow(show, 2, p.drawID(), p.drawID(), 20)
+			events = append(events, hold.WithClass(getTourClass(round)))
+		}
+		if status := p.comparePrepare(events...)[showCount-1].Status; status != reservation.StatusOK {
+			t.Fatalf("status %v in round %d, expected OK", status, round)
+		}
+	}
+}
