@@ -40,6 +40,8 @@ reports, measurements and checks.
 [on backups too](2301-backups-execute-before-the-commit.md),
 [results of a majority](2050-results-of-a-majority.md),
 [compiled commands](121-compiled-commands.md),
+[prefetching between requests](3000-prefetch-pipeline.md),
+[direct paths for a tour](3001-class-commands.md),
 [the admission stage](123-admission-stage.md),
 [snapshots](032-snapshots.md),
 [work budget](231-request-work-budget.md)

@@ -79,7 +79,8 @@ func TestCompiledCommandsMatchTheGeneralPath(t *testing.T) {
 			case choice == 4:
 				event = event.WithSectionRange(p.random.Uint32N(pairSectionCount), pairSectionCount)
 			case choice == 5:
-				event = event.WithPriceLevels(getTourClass(0).PriceLevel, getTourClass(1+p.random.Uint32N(5)).PriceLevel)
+				other := getTourClass(1 + p.random.Uint32N(5))
+				event = event.WithPriceLevels(getTourClass(0).PriceLevel, other.PriceLevel)
 			case choice == 6:
 				event = reservation.NewHoldInShow(event.Show, uint16(1+p.random.IntN(26)), p.drawID(), alice, 20)
 			}

@@ -1,0 +1,59 @@
+# 3001: Direct paths for the tour's events
+
+**Problem.** 70% of a tour's requests are holds in a show and counts. Each passed through ten functions of the general path, resolved
+its names in the prefetcher and again in the event, and looked up its reservation two to four times.
+
+## Changes
+
+None changes the format or a result. All but the last were timed together with the prefetcher (journal 3000), so the table has the
+share of apply that each addressed, in the first 4 s of an opening.
+
+| Change | Share before |
+| --- | --- |
+| The decode stage validates a search or a count. A cache maps its show and names to their numbers in one line. | 8% |
+| Each class remembers the first counter that may fit 1 to 8 seats, so most searches descend no tree. A change that leaves a counter's summary alone reads no tree. | 12% |
+| A hold links its customer once, not per seat. A release, a confirmation and the sweep update the counters once per block. | 4% |
+| A run of taken seats does not look up its customer. | 4% |
+| The decode stage computes the SHA-256 digests of an operation ID, so its tombstones can be prefetched. A Bloom filter answers whether a new reservation has a tombstone. | Not separated |
+| Small arrays start in different cache sets. | Not separated |
+| A release raises a block bound only to the length of the block around it, and the tree's path is prefetched. | Alone: 477 to 446 ns |
+
+`TestCompiledCommandsMatchTheGeneralPath` compares results, changes and state with the general path on a new index.
+
+## Result
+
+Mean ns of apply per request in the replays of journal 3000, on a machine with a load of 60 to 100 on 32 CPUs.
+
+| Seconds of the sale | 0 to 1 | 1 to 5 | 5 to 10 | 10 to 20 | 20 to 22: expiry | 22 to 26 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `tour`'s mix, 703cc24a | 1,065 | 802 | 755 | 748 | 972 | 961 |
+| Now | 686 | 473 | 439 | 471 | 593 | 591 |
+| `tour_pipelined`, 703cc24a | 1,099 | 797 | 682 | 741 | 1,057 | 917 |
+| Now | 717 | 493 | 418 | 468 | 649 | 594 |
+
+In a quieter minute the second row began with 621, 357 and 315. Decoding rose from 115-125 to 135-170 ns.
+**The goals of 500 ns in the first second and in the expiry, and of 250 at the peak, are missed.**
+
+## Not built: one ticket per block
+
+That was the plan. But all of `createTickets` is 17% of the first three seconds, of which the customer's entry, the counters and
+the change records would remain. A hold's tickets are adjacent, so further seats cost instructions and few misses. The estimated gain was
+under 10%, for a second layout of tickets in 25 files, beside the one that released logs need.
+
+## What remains
+
+| Share at the peak | Part |
+| --- | --- |
+| 19% | The prefetcher's steps |
+| 11% | Its prefetch instructions |
+| 24% | Holds in a show: 14% to search and hold, 6% to show that the ID is new |
+| 10% | Releases |
+| 15% | Named holds, lookups and counts |
+| 10% | The executor: digest, reply cache, its loop |
+
+No function but the prefetch loop has over 4%. 6,000,000 requests/s also exceed the thread that decodes and admits (190 ns per request) and the
+replica's event loop (250 ns, mostly system calls and TLS). The next steps, by expected gain:
+
+1. Answer a group's rejections, counts and lookups inside the steps, and again in order only if a write of the group touches them. That saves the second traversal: an estimated 25%.
+2. Move the digest and the reply cache to the encoding thread: at most 14%. Backups would need that thread too, and a snapshot would follow it.
+3. Split the buckets of a growing hash table in bulk: about 5% of the first second.
