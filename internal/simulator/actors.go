@@ -51,12 +51,19 @@ func (s *simulation) setCallerActor(batch *multibatch.Batch, requestIndex int) {
 	}
 }
 
+// senderObserver is a Workload whose results depend on the sender.
+type senderObserver interface {
+	// setSender precedes CheckRequest, with an element of actorHistory.nameNumbers or 0.
+	setSender(nameNumber uint32)
+}
+
 // actorHistory is what the log has recorded about the actors.
 type actorHistory struct {
 	maxPackSize     int
 	hasEarlierRules bool // The log has an op before wire.RulesVersion4, so a gateway may have omitted actors.
-	isNamed         map[uint32]bool
-	keyCounts       map[uint32]int
+	// nameNumbers start at 1, in the order of each actor's first name batch.
+	nameNumbers map[uint32]uint32
+	keyCounts   map[uint32]int
 }
 
 // checkActor requires that the name of an actor precedes its batches, and that the actor gets exactly its keys.
@@ -71,8 +78,10 @@ func (h *actorHistory) checkActor(prepare *wire.Prepare, batch *multibatch.Batch
 		if name := string(bytes.TrimRight(batch.Events, "\x00")); name != newPrincipal(actor).Name {
 			failf("op %d gives actor %d the name %q", op, actor, name)
 		}
-		h.isNamed[actor] = true
-	case !h.isNamed[actor] && namedSize <= h.maxPackSize:
+		if h.nameNumbers[actor] == 0 {
+			h.nameNumbers[actor] = uint32(len(h.nameNumbers) + 1)
+		}
+	case h.nameNumbers[actor] == 0 && namedSize <= h.maxPackSize:
 		failf("op %d has a batch of actor %d before its name", op, actor)
 	case status == multibatch.StatusActorLimit && h.keyCounts[actor] != maxActorKeyCount:
 		failf("op %d refuses actor %d with %d keys, expected %d", op, actor, h.keyCounts[actor], maxActorKeyCount)

@@ -26,7 +26,7 @@ func TestUpgradeWithCredentialsUnderFaults(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		actors := &s.oracle.history.actors
-		hasUpgraded = hasUpgraded || actors.hasEarlierRules && len(actors.isNamed) > 0
+		hasUpgraded = hasUpgraded || actors.hasEarlierRules && len(actors.nameNumbers) > 0
 	}
 	if !hasUpgraded {
 		t.Fatal("no seed has logged an actor after an op under rules version 3")

@@ -47,6 +47,8 @@ func (w *eventLogWorkload) BeginPrepare(prepare *wire.PrepareHeader) {
 	w.next.Op, w.next.Index = prepare.Op, 0
 }
 
+func (w *eventLogWorkload) setSender(nameNumber uint32) { w.next.CredentialNumber = nameNumber }
+
 func (w *eventLogWorkload) CheckRequest(batch packlog.Batch, results []byte) error {
 	for index := range batch.GetEventCount() {
 		if actual := eventlog.DecodeResult((*logclient.Result)(packlog.GetResult(results, index))); actual != w.next {

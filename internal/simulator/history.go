@@ -55,7 +55,7 @@ func newHistory(workload Workload, counters *Counters) history {
 		keyedRequests:   map[requestKey]*requestRecord{},
 		keylessRequests: map[string]*requestRecord{},
 		counters:        counters,
-		actors:          actorHistory{isNamed: map[uint32]bool{}, keyCounts: map[uint32]int{}},
+		actors:          actorHistory{nameNumbers: map[uint32]uint32{}, keyCounts: map[uint32]int{}},
 	}
 }
 
@@ -161,6 +161,9 @@ func (h *history) applyRequest(op uint64, batch *multibatch.Batch, reply *multib
 	applied := packlog.Batch{Events: request.events, IsPrivileged: batch.Privileged, Channel: batch.Channel}
 	if count := applied.GetEventCount(); len(request.results) != count*packlog.ResultSize {
 		failf("P3: op %d answers %d events with %d bytes of results", op, count, len(request.results))
+	}
+	if observer, isObserver := h.workload.(senderObserver); isObserver {
+		observer.setSender(h.actors.nameNumbers[batch.Actor])
 	}
 	if err := h.workload.CheckRequest(applied, request.results); err != nil {
 		failf("op %d, request %#x/%d: %v", op, batch.Session, batch.Sequence, err)
