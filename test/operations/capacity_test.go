@@ -89,3 +89,31 @@ func TestBenchmarkDeletesOnlyItsOwnShows(t *testing.T) {
 		t.Errorf("shows after the benchmark = %s, expected only show 1", shows)
 	}
 }
+
+func TestEventLogRaisesItsLimits(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, eventLogFlag)
+	limits := map[string]uint64{"sessions": 2_000_000, "reply_cache_bytes": 1 << 30, "idempotency_key_bytes": 1 << 29}
+	for table, limit := range limits {
+		for range 2 {
+			d.runCommand(0, "raise-limit", "--table", table, "--limit", fmt.Sprint(limit))
+		}
+		for _, invalid := range []uint64{limit - 1, 1 << 62} {
+			requireText(t, d.runCommand(1, "raise-limit", "--table", table, "--limit", fmt.Sprint(invalid)), "ceiling")
+		}
+	}
+	requireText(t, d.runCommand(1, "raise-limit", "--table", "seats", "--limit", "1"), "expected sessions")
+	d.compareStateHashes()
+	d.terminateEveryNode()
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	d.waitUntilHealthy()
+	d.appendTextEvent("after the restart")
+	for table, limit := range limits {
+		isRaised := func(usage statestore.TableUsage) bool { return usage.Name == table && usage.Limit == limit }
+		if tables := d.getStatus().Tables; !slices.ContainsFunc(tables, isRaised) {
+			t.Errorf("the tables are %+v, expected %s with limit %d", tables, table, limit)
+		}
+	}
+}

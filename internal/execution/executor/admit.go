@@ -30,6 +30,7 @@ func (e *Executor) AdmitBatches(task *Task) {
 	if task.header.HasSystemOp() && task.systemOp.EndsSessions() {
 		e.sessions.RemoveAllSessions()
 	}
+	e.admitLimitRaise(&task.systemRaise)
 	for index := range batches {
 		if ahead := index + sessionPrefetchDistance; ahead < len(batches) {
 			e.sessions.PrefetchSession(batches[ahead].Session)

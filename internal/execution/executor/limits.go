@@ -1,7 +1,10 @@
 package executor
 
 import (
+	"fmt"
+
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -43,6 +46,28 @@ func (e *Executor) admitLimitRaise(raise *limitRaise) {
 		raise.outcome = e.sessions.RaiseReplyCacheBytes(raise.value)
 	case packlog.LimitKeyTableBytes:
 	}
+}
+
+var sessionLimitsByTable = map[string]packlog.SessionLimit{
+	sessionTableName: packlog.LimitSessionCount,
+	replyTableName:   packlog.LimitReplyCacheBytes,
+	KeyTableName:     packlog.LimitKeyTableBytes,
+}
+
+// applySystemRaise is applyLimitRaise for a system op.
+func (e *Executor) applySystemRaise(raise *limitRaise, table string) error {
+	if raise.limit == 0 {
+		return fmt.Errorf("%w: the table is %.80q, expected %s, %s or %s", system.ErrRejected, table,
+			sessionTableName, replyTableName, KeyTableName)
+	}
+	if raise.limit == packlog.LimitKeyTableBytes {
+		raise.outcome = e.keys.RaiseLimit(raise.value)
+	}
+	if raise.outcome == packlog.RaiseOutOfRange {
+		return fmt.Errorf("%w: %d is below the limit of %s, or above its ceiling", system.ErrRejected, raise.value,
+			table)
+	}
+	return nil
 }
 
 // applyLimitRaise belongs to the Apply stage.

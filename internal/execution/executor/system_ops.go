@@ -22,11 +22,16 @@ func (t *Task) decodeSystemOp(prepare *wire.Prepare) {
 	if prepare.HasSystemOp() {
 		t.systemOp, t.systemOpError = system.ParseOp(prepare.GetSystemOp())
 	}
+	if raise := t.systemOp.RaiseLimit; raise != nil {
+		t.systemRaise = limitRaise{limit: sessionLimitsByTable[raise.Table], value: raise.Limit}
+	}
 }
 
 func (e *Executor) applySystemPart(task *Task) {
 	e.system.BeginPrepare(&task.header)
-	if task.header.HasSystemOp() && task.systemOpError == nil {
+	if task.systemOp.RaiseLimit != nil {
+		task.systemOpError = e.applySystemRaise(&task.systemRaise, task.systemOp.RaiseLimit.Table)
+	} else if task.header.HasSystemOp() && task.systemOpError == nil {
 		task.systemOpError = e.system.Apply(task.systemOp, &task.header)
 	}
 }

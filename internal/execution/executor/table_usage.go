@@ -8,8 +8,12 @@ import (
 	"github.com/palomar-seats/packlog/statestore"
 )
 
-// KeyTableName is the name of the table of idempotency keys.
-const KeyTableName = "idempotency_key_bytes"
+// The names of the tables whose limits a system.RaiseLimit raises.
+const (
+	KeyTableName     = "idempotency_key_bytes"
+	sessionTableName = "sessions"
+	replyTableName   = "reply_cache_bytes"
+)
 
 // maxTableCount bounds the 4 tables of the executor and the state machine together.
 const maxTableCount = 4 + packlog.MaxTableCount
@@ -40,8 +44,8 @@ func (e *Executor) collectTableUsages(statistics *Statistics) {
 	keyUsage.HasRecentRejection = e.keys.HasRecentRefusal()
 	rejectionBytes, rejectionLimit := e.keys.GetRejectionBytes()
 	usages := append(statistics.Tables.entries[:0],
-		newTableUsage("sessions", int64(statistics.SessionCount), e.appliedSessions.maxSessionCount),
-		newTableUsage("reply_cache_bytes", statistics.ReplyCacheBytes, e.appliedSessions.maxReplyCacheBytes),
+		newTableUsage(sessionTableName, int64(statistics.SessionCount), e.appliedSessions.maxSessionCount),
+		newTableUsage(replyTableName, statistics.ReplyCacheBytes, e.appliedSessions.maxReplyCacheBytes),
 		keyUsage,
 		newTableUsage("rejected_key_bytes", rejectionBytes, rejectionLimit),
 	)

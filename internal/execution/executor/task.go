@@ -26,6 +26,7 @@ type Task struct {
 	header              wire.PrepareHeader
 	systemOp            system.Op
 	systemOpError       error
+	systemRaise         limitRaise        // Zero unless systemOp raises a limit.
 	rulesVersion        wire.RulesVersion // The log's part.
 	hasReplies          bool
 	hasEventChanges     bool // The changes are the events with their results.

@@ -32,6 +32,13 @@ type Op struct {
 	ConfirmCheckpoint *Checkpoint `json:"confirm_checkpoint,omitzero"`
 	// ChangeMembership ends the stores of the removed members. Package vsr interprets it before its execution.
 	ChangeMembership *wire.Membership `json:"change_membership,omitzero"`
+	RaiseLimit       *RaiseLimit      `json:"raise_limit,omitzero"`
+}
+
+// RaiseLimit raises the limit of a session table, which stores it. The executor applies it.
+type RaiseLimit struct {
+	Table string `json:"table"`
+	Limit uint64 `json:"limit"`
 }
 
 // Barrier changes nothing. The state after it includes every op that was committed before its proposal.
