@@ -70,6 +70,7 @@ reports, measurements and checks.
 [the expected end](2040-expected-end.md),
 [one uploader](2320-one-uploader.md),
 [retention](3100-archive-retention.md),
+[lost log files](3101-lost-log-files.md),
 [S3](2400-s3-stores.md)
 
 ## Gateways

@@ -280,15 +280,34 @@ func (s *simulation) findStall(node *replicaNode) error {
 	return errors.New("a verified majority commits nothing")
 }
 
-func TestKnownBugCorruptRecordStopsAMajorityWithUncommittedOps(t *testing.T) {
+// requireWaitForTheOnlyCopy takes an op that is corrupt on primary, and intact only on a stopped replica.
+func (s *simulation) requireWaitForTheOnlyCopy(primary, lagging *replicaNode, op uint64) {
+	if s.findStall(lagging) == nil {
+		failf("an op is committed, although only %s can compute the state after op %d", primary.name, op)
+	}
+	s.requireMajorityWait(primary, "Start each stopped")
+	s.startServers()
+	s.waitForProgress()
+	s.waitForConvergence()
+	s.requireLogCopies(op, len(s.replicas))
+}
+
+func TestMajorityWithUncommittedOpsNeedsOneIntactCopyOfARecord(t *testing.T) {
 	t.Parallel()
-	var violation error
-	runScript(t, newRepairParameters(), func(s *simulation) {
-		primary, lagging, missedOp := s.leavePrimaryAlone(true)
-		primary.corruptRecord(missedOp)
-		violation = s.findStall(lagging)
-	})
-	knownbug.ExpectFailure(t, violation)
+	for _, archive := range []vfs.FileSystem{nil, vfs.NewMemoryFileSystem(32, 0)} {
+		p := newRepairParameters()
+		p.archive = archive
+		runScript(t, p, func(s *simulation) {
+			primary, lagging, missedOp := s.leavePrimaryAlone(true)
+			primary.storage.Log.FlushArchive()
+			primary.corruptRecord(missedOp)
+			if archive == nil {
+				s.requireWaitForTheOnlyCopy(primary, lagging, missedOp)
+			} else {
+				requireNoError(s.findStall(lagging), "resume with an archive")
+			}
+		})
+	}
 }
 
 // findStallAfterCorruptChunk corrupts the latest checkpoint of a primary with an uncommitted op. isChunkStatic

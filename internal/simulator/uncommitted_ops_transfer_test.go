@@ -6,7 +6,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 // corruptPrimaryWithUncommittedOp stops both backups. Only primary has its last executed op, and lagging needs a
@@ -83,19 +82,13 @@ func TestStateTransferInstallsNoOpThatAViewChangeDiscards(t *testing.T) {
 	})
 }
 
-func TestKnownBugCorruptRecordStopsAMajorityOfAnEventLog(t *testing.T) {
+func TestEventLogWaitsForTheOnlyIntactCopyOfARecord(t *testing.T) {
 	t.Parallel()
 	p := newRepairParameters()
 	p.replica.Protocol.KeepsDataInLog = true
-	var violation error
 	runScript(t, p, func(s *simulation) {
 		primary, lagging, missedOp := s.leavePrimaryAlone(false)
 		primary.corruptRecord(missedOp)
-		violation = s.findStall(lagging)
-		s.startServers()
-		s.waitForProgress()
-		s.waitForConvergence()
-		s.requireLogCopies(missedOp, len(s.replicas))
+		s.requireWaitForTheOnlyCopy(primary, lagging, missedOp)
 	})
-	knownbug.ExpectFailure(t, violation)
 }

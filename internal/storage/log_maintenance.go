@@ -51,8 +51,11 @@ type logMaintenance struct {
 	extentMutex    sync.Mutex
 	extentFile     *mirroredFile
 	recordedExtent logExtent
-	// repairPrepares is the latest argument of RepairRecords, until repairSegment takes it.
+	// repairPrepares is the latest argument of RepairRecords, until applyRepairs takes it.
 	repairPrepares []*wire.Prepare
+	// refill needs no lock. refillOp is the next op that it takes, or 0.
+	refill   segmentRefill
+	refillOp uint64
 	// archivedPrepares is the next result of TakeArchivedRecords.
 	archivedPrepares []*wire.Prepare
 	// releaseTime is when the maintenance last deleted or shortened a file. It is zero without Options.UseGoroutines.
@@ -144,7 +147,7 @@ func (l *Log) wakeMaintenance() {
 // and only lets the log grow, so it is reported in the status.
 func (l *Log) runMaintenance() {
 	var err, recordErr error
-	repairErr := l.repairSegment()
+	repairErr := l.applyRepairs()
 	for hasProgressed, hasErased := true, false; hasProgressed && !l.isStopping(); {
 		// A retired file counts neither as log nor as free space, so a measurement would retire further segments.
 		if !hasErased && !l.isSpaceReleasePending() {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -32,7 +33,7 @@ func (l *Log) GetCorruptOps() (ops []uint64) {
 	return ops
 }
 
-// RepairRecords makes the maintenance replace the corrupt records among prepares, which are committed and
+// RepairRecords makes the maintenance replace the corrupt or lost records among prepares, which are committed and
 // consecutive, in the segment of the first. The appending goroutine calls it. An error is final.
 func (l *Log) RepairRecords(prepares []*wire.Prepare) error {
 	if l.failure == nil && prepares[0].Op >= l.getNewestDescriptor().firstOp {
@@ -48,13 +49,19 @@ func (l *Log) RepairRecords(prepares []*wire.Prepare) error {
 	return l.failure
 }
 
-// repairSegment replaces a whole file, because a write in place could tear the neighbors of a record. It belongs to
-// the maintenance, which alone recycles and truncates files. The intact records keep their offsets for concurrent
-// reads.
-func (l *Log) repairSegment() error {
+func (l *Log) applyRepairs() error {
 	l.mutex.Lock()
 	prepares := l.maintenance.repairPrepares
 	l.maintenance.repairPrepares = nil
+	l.mutex.Unlock()
+	return errors.Join(l.repairSegment(prepares), l.refillLostSegment(prepares))
+}
+
+// repairSegment replaces a whole file, because a write in place could tear the neighbors of a record. It belongs to
+// the maintenance, which alone recycles and truncates files. The intact records keep their offsets for concurrent
+// reads.
+func (l *Log) repairSegment(prepares []*wire.Prepare) error {
+	l.mutex.Lock()
 	var target *segment
 	if len(prepares) > 0 {
 		target = l.findSegment(prepares[0].Op)

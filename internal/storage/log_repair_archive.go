@@ -1,8 +1,13 @@
 package storage
 
-import "github.com/palomar-seats/packlog/internal/protocol/wire"
+import (
+	"slices"
 
-// TakeArchivedRecords returns committed prepares from one of GetCorruptOps on, for RepairRecords, or nil if the
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+// TakeArchivedRecords returns committed prepares from one of GetRepairableOps on, for RepairRecords, or nil if the
 // archive has supplied none. With Options.UseGoroutines it does not block.
 func (l *Log) TakeArchivedRecords() (prepares []*wire.Prepare) {
 	if !l.options.UseGoroutines {
@@ -19,7 +24,11 @@ func (l *Log) TakeArchivedRecords() (prepares []*wire.Prepare) {
 // readArchivedRecords belongs to a pass. After an error the record stays corrupt, and the next pass tries again.
 func (u *uploader) readArchivedRecords() {
 	l := u.log
-	corruptOps := l.GetCorruptOps()
+	corruptOps := slices.DeleteFunc(l.GetRepairableOps(), func(op uint64) bool {
+		// Each attempt lists the store, and a lost file may stay in no store.
+		isStored := func(ops catalog.OpRange) bool { return ops.Contains(op) }
+		return op < l.GetOldestOp() && !slices.ContainsFunc(u.listedRanges, isStored)
+	})
 	if len(corruptOps) == 0 || !u.isListed {
 		return
 	}

@@ -1,21 +1,20 @@
 package operations_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 const firstFileText, laterFileText = "first-file", "later-file"
 
-// deployEventLogWithLostFiles returns an event log without an archive. Replicas 0 and 1 have lost the log file with
-// firstFileText, and replica 2 that with laterFileText. restoreFile returns the file of replica 0.
-func deployEventLogWithLostFiles(t *testing.T) (d *deployment, restoreFile func()) {
+// deployEventLogWithLostFiles returns an event log without an archive. Each replica has lost the log file with its
+// element of lostTexts. restoreFile returns the file of replica 0.
+func deployEventLogWithLostFiles(t *testing.T, lostTexts ...string) (d *deployment, restoreFile func()) {
 	const minEventCount = 40_000 // More than one segment.
 	d = deployCluster(t, 3, 0, eventLogFlag, "retention_bytes=1MiB")
 	d.appendTextEvent(firstFileText)
@@ -30,28 +29,31 @@ func deployEventLogWithLostFiles(t *testing.T) (d *deployment, restoreFile func(
 	fillSegment()
 	load.stopClients()
 	d.compareStateHashes() // It writes a checkpoint.
-	for index, text := range []string{firstFileText, firstFileText, laterFileText} {
+	d.terminateEveryNode()
+	for index, text := range lostTexts {
 		id, movedPath := config.NewReplicaID(index), filepath.Join(t.TempDir(), "log")
-		d.terminateNode(id)
 		path, _ := d.waitForLoggedText(id, text)
 		require.NoError(t, os.Rename(path, movedPath))
 		if index == 0 {
 			restoreFile = func() { require.NoError(t, os.Rename(movedPath, path)) }
 		}
-		d.startAndWaitUntilVerified(id)
 	}
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	d.appendTextEvent("after the loss")
 	return d, restoreFile
 }
 
 func TestReadFromOldestFailsUntilALostLogFileIsBack(t *testing.T) {
 	t.Parallel()
-	d, restoreFile := deployEventLogWithLostFiles(t)
+	d, restoreFile := deployEventLogWithLostFiles(t, firstFileText, firstFileText, firstFileText)
 	requireText(t, d.runCommand(2, "tail"), "not retained")
 	id := config.NewReplicaID(0)
 	d.terminateNode(id)
 	restoreFile()
 	d.startAndWaitUntilVerified(id)
-	d.waitForStatusText(2, "Only replica-0 has the retained log from op 1 on")
+	d.waitForWholeLogs()
 	output := d.runCommand(0, "tail")
 	requireText(t, output, firstFileText)
 	requireText(t, output, laterFileText)
@@ -59,7 +61,7 @@ func TestReadFromOldestFailsUntilALostLogFileIsBack(t *testing.T) {
 
 func TestEventsOfLostLogFilesStayGivenUpAfterARestart(t *testing.T) {
 	t.Parallel()
-	d, _ := deployEventLogWithLostFiles(t)
+	d, _ := deployEventLogWithLostFiles(t, firstFileText, firstFileText, firstFileText)
 	d.giveUpEarlierEvents()
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.terminateNode(id)
@@ -69,14 +71,21 @@ func TestEventsOfLostLogFilesStayGivenUpAfterARestart(t *testing.T) {
 	requireText(t, d.runCommand(0, "tail"), "newest")
 }
 
-// Each op is on at least one disk, but a replica neither serves nor fetches the ops before a gap in its log.
-func TestKnownBugLostLogFileIsNotFetchedFromAPeer(t *testing.T) {
+func (d *deployment) waitForWholeLogs() {
+	d.waitForReplicaStatuses(func(status *replica.Status) bool { return status.OldestOp == 1 })
+	d.waitUntilHealthy()
+}
+
+// Each op is on at least one disk, but no disk has all.
+func TestLostLogFilesAreFetchedFromPeers(t *testing.T) {
 	t.Parallel()
-	d, _ := deployEventLogWithLostFiles(t)
-	var violation error
-	if output, exitCode := runPacklog(t, d.directory, "tail", "--timeout", "2s"); exitCode != 0 {
-		requireText(t, output, "not retained")
-		violation = fmt.Errorf("tail exits with %d: %s", exitCode, output)
+	d, _ := deployEventLogWithLostFiles(t, firstFileText, firstFileText, laterFileText)
+	d.waitForWholeLogs()
+	output := d.runCommand(0, "tail")
+	requireText(t, output, firstFileText)
+	requireText(t, output, laterFileText)
+	d.terminateEveryNode()
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.runCommand(0, "verify", d.getDataDirectory(id))
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -23,6 +23,8 @@ type diskReader struct {
 	peerReadCount int
 	// unreadableOp is the highest op that a reset of the log has discarded.
 	unreadableOp uint64
+	// requestedRefillOp is storage.Log.GetRefillOp at the last requestCorruptRecord.
+	requestedRefillOp uint64
 
 	// lastError is the latest failure to read for a peer, at lastErrorTick.
 	lastError     error

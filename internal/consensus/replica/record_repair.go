@@ -9,14 +9,16 @@ import (
 // recordRepairNonce marks the requests for corrupt records. Those of package vsr have other nonces.
 const recordRepairNonce = 0
 
-// requestCorruptRecord asks a peer for a committed op whose record a read has found corrupt. Successive requests pass
+// requestCorruptRecord asks a peer for a committed op whose record is corrupt or lost. Successive requests pass
 // through all pairs of an op and a peer, so that a damaged or lagging peer blocks no repair. The archive
 // may supply the op too.
 func (r *Replica) requestCorruptRecord() {
 	intervalTicks := r.Limits.Protocol.RepairTicks
-	if r.tick%intervalTicks != 0 {
+	refillOp := r.Storage.Log.GetRefillOp()
+	if r.tick%intervalTicks != 0 && refillOp == r.reader.requestedRefillOp {
 		return
 	}
+	r.reader.requestedRefillOp = refillOp
 	if prepares := r.Storage.Log.TakeArchivedRecords(); len(prepares) > 0 && r.writer.spaceError == nil {
 		r.logger.Warn("repairing a corrupt log record from the archive", "op", prepares[0].Op)
 		r.writer.queueWrite(func() error { return r.Storage.Log.RepairRecords(prepares) }, func() {})
@@ -27,7 +29,7 @@ func (r *Replica) requestCorruptRecord() {
 	}
 	var candidates []candidate
 	_, committedOp := r.reader.getCommittedRange()
-	for _, op := range r.Storage.Log.GetCorruptOps() {
+	for _, op := range r.Storage.Log.GetRepairableOps() {
 		if op <= r.checkpoints.latest.Op && !r.GetSystemState().GetCatalog().RequiresOp(op) {
 			continue
 		}

@@ -1,0 +1,75 @@
+package storage
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
+)
+
+// createReplacedLog returns a closed log with a checkpoint at its head. A view change has replaced its ops after 30.
+// segments are those before the checkpoint's.
+func createReplacedLog(
+	t *testing.T, options Options,
+) (_ *vfs.MemoryFileSystem, prepares []*wire.Prepare, segments []*segment) {
+	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	storage := openStorage(t, fileSystem, options)
+	require.NoError(t, storage.WriteMetadata(Metadata{HistoryID: wire.HistoryID{1}}))
+	prepares = buildChain(newRandom(1), wire.PrepareHeader{}, 1, 30)
+	appendEach(t, storage, prepares)
+	appendEach(t, storage, buildChain(newRandom(2), prepares[29].PrepareHeader, 1, 1))
+	prepares = append(prepares, buildChain(newRandom(3), prepares[29].PrepareHeader, 2, 60)...)
+	appendEach(t, storage, prepares[30:])
+	_, err := writeCheckpoint(storage, prepares[89].PrepareHeader, nil)
+	require.NoError(t, errors.Join(err, storage.Close()))
+	return fileSystem, prepares, storage.Log.segments[:len(storage.Log.segments)-2]
+}
+
+func TestAnyLostSegmentsAreRefilled(t *testing.T) {
+	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30}
+	original, prepares, segments := createReplacedLog(t, options)
+	random, foreign := newRandom(4), buildChain(newRandom(5), wire.PrepareHeader{}, 1, len(prepares))
+	for range 100 {
+		fileSystem := original.Clone()
+		for _, index := range random.Perm(len(segments))[:1+random.IntN(len(segments))] {
+			require.NoError(t, fileSystem.Remove(getSegmentName(segments[index].fileNumber)))
+		}
+		log := openStorage(t, fileSystem, options).Log
+		oldestOp := log.GetOldestOp()
+		if require.NoError(t, log.RepairRecords(foreign)); log.GetOldestOp() != oldestOp {
+			t.Fatalf("the log starts at op %d with the ops of another log, expected op %d", log.GetOldestOp(), oldestOp)
+		}
+		for log.runMaintenance(); log.GetRefillOp() > 0; log.runMaintenance() {
+			op := log.GetRefillOp()
+			require.NoError(t, log.RepairRecords(prepares[op-1:min(int(op)+random.IntN(20), len(prepares))]))
+			if random.IntN(10) == 0 {
+				fileSystem.LosePower()
+				log = openStorage(t, fileSystem, options).Log
+			}
+		}
+		requireReadable(t, log, prepares)
+		fileSystem.LosePower()
+		reopened := openStorage(t, fileSystem, options)
+		requireReadable(t, reopened.Log, prepares)
+		require.NoError(t, reopened.Close())
+		if problems := getProblems(t, fileSystem); len(problems) > 0 {
+			t.Fatalf("Verify reports %q after the refill", problems)
+		}
+	}
+}
+
+func TestLostSegmentIsRefilledFromAStore(t *testing.T) {
+	options := Options{
+		SegmentSize: 4096, RetentionBytes: 1 << 30, Archives: storetest.NewStores(vfs.NewMemoryFileSystem(32, 0)),
+	}
+	fileSystem, prepares, segments := createReplacedLog(t, options)
+	require.NoError(t, fileSystem.Remove(getSegmentName(segments[2].fileNumber)))
+	log := openStorage(t, fileSystem, options).Log
+	for archived := log.TakeArchivedRecords(); archived != nil; archived = log.TakeArchivedRecords() {
+		require.NoError(t, log.RepairRecords(archived))
+	}
+	requireReadable(t, log, prepares)
+}
