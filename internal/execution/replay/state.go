@@ -4,6 +4,7 @@
 package replay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -116,17 +117,23 @@ func (s *State) Apply(prepare *wire.Prepare) error {
 	if err := s.ResumeRestore(prepare.Parent); err != nil {
 		return err
 	}
-	if err := CheckSuccessor(s.Head, prepare.PrepareHeader); err != nil {
+	if err := s.checkIsExecutable(s.Head, prepare.PrepareHeader); err != nil {
 		return err
 	}
-	if err := s.CheckRules(prepare.PrepareHeader); err != nil {
+	return s.executeAndCheck(&prepare.PrepareHeader, func() { s.Executor.Execute(prepare, false) })
+}
+
+func (s *State) checkIsExecutable(head, next wire.PrepareHeader) error {
+	return cmp.Or(CheckSuccessor(head, next), s.CheckRules(next))
+}
+
+// executeAndCheck advances Head to header by execute, and compares the results with the earlier ones.
+func (s *State) executeAndCheck(header *wire.PrepareHeader, execute func()) error {
+	if err := s.CheckLoggedResults(header); err != nil {
 		return err
 	}
-	if err := s.CheckLoggedResults(&prepare.PrepareHeader); err != nil {
-		return err
-	}
-	s.Executor.Execute(prepare, false)
-	s.Head = prepare.PrepareHeader
+	execute()
+	s.Head = *header
 	err := s.EarlierResults.CheckReplay(&s.Head, s.Executor.GetResultsDigest())
 	if err == nil && s.EarlierResults.Checksum == s.Head.Checksum {
 		s.markHeadChecked()

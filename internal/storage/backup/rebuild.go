@@ -69,23 +69,28 @@ func (p StopPoint) applyLog(ctx context.Context, state *replay.State, readLog lo
 	}
 	// The calendar time can step back, so the log after the first later time is searched for earlier ones.
 	var firstExcluded, lastIncluded wire.PrepareHeader
+	pipeline := state.StartPipeline()
 	err := readLog(func(prepare *wire.Prepare) error {
 		switch {
 		case p.isExcluded(prepare.PrepareHeader):
 			firstExcluded = cmp.Or(firstExcluded, prepare.PrepareHeader)
+			if err := pipeline.WaitUntilIdle(); err != nil {
+				return err
+			}
 			if err := state.CheckLoggedResults(&prepare.PrepareHeader); err != nil {
 				return err
 			}
 		case firstExcluded.Op > 0:
 			lastIncluded = prepare.PrepareHeader
 		default:
-			return errors.Join(ctx.Err(), state.Apply(prepare))
+			return errors.Join(ctx.Err(), pipeline.SubmitPrepare(prepare))
 		}
 		if p.LastOp != 0 && prepare.Op > p.LastOp && prepare.Op-uint64(prepare.Results.Distance) >= p.LastOp {
 			return errStopPoint
 		}
 		return ctx.Err()
 	})
+	err = cmp.Or(pipeline.Close(), err)
 	switch requestedTime := p.LastTime.UTC().Format(time.RFC3339Nano); {
 	case errors.Is(err, executor.ErrResultsChanged):
 		return err
