@@ -53,6 +53,11 @@ func ListArchivedCheckpoints(archive objectstore.Store) ([]ArchivedCheckpoint, e
 	return checkpoints, err
 }
 
+// IsRestoreHeader relies on the fact that only a restore writes an op without a body in view 0.
+func IsRestoreHeader(header *wire.PrepareHeader) bool {
+	return header.View == 0 && header.Size == wire.PrepareHeaderSize
+}
+
 // ArchiveCheckpoint copies the latest or a pinned checkpoint to archive at up to bytesPerSecond (0 is unlimited).
 func (s *Storage) ArchiveCheckpoint(
 	ctx context.Context, manifest *Manifest, archive objectstore.Store, bytesPerSecond int64,
@@ -66,8 +71,7 @@ func (s *Storage) ArchiveCheckpoint(
 	}
 	historyID := s.GetHistoryID()
 	name := ArchivedCheckpoint{historyID, manifest.Head.Op, manifest.Head.Offset, s.identity.ReplicaIndex}.GetName()
-	// Only a restore writes an op without requests in view 0.
-	if head := manifest.Head; head.View == 0 && head.Size == wire.PrepareHeaderSize {
+	if head := manifest.Head; IsRestoreHeader(&head) {
 		if err := (StartMarker{historyID, head.Op}).CreateFile(archive); err != nil {
 			return err
 		}

@@ -1,9 +1,6 @@
 package storage
 
 import (
-	"errors"
-	"io"
-	"io/fs"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -40,9 +37,8 @@ func (s *storeScan) scanStore(store objectstore.Store, historyID wire.HistoryID,
 			_ = store.DeleteObject(name) // A failure only wastes space.
 		}
 	}
-	if slices.Contains(names, StoreIDFileName) { // The refusal makes the objects of a crashed uploader durable.
-		err := store.CreateObject(StoreIDFileName, func(io.Writer) error { return ErrWrongStore })
-		if !errors.Is(err, fs.ErrExist) {
+	if slices.Contains(names, StoreIDFileName) { // It also syncs the objects of a crashed uploader.
+		if err := objectstore.SyncObject(store, StoreIDFileName); err != nil {
 			return err
 		}
 	}

@@ -144,7 +144,7 @@ func (f *Feed) findExpiredBase(
 		head, err := retention.readBaseHead(*base.archived)
 		if err != nil {
 			return archive.Base{}, err
-		} else if head.Op == 0 || isRestoreHeader(&head) { // The marker of a restore cannot also record a prune.
+		} else if head.Op == 0 || storage.IsRestoreHeader(&head) { // A restore has its own start marker.
 			continue
 		} else if computeAge(head, f.getCompleted()) < f.options.ArchiveRetention {
 			break

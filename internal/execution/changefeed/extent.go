@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
@@ -29,16 +28,11 @@ func (f *Feed) getExtent() (extent catalog.Catalog, isBinding bool) {
 	return extent, log.KeepsUnarchivedOps() || len(committed.Stores) > 0 || mayHaveUnrecordedStore
 }
 
-// isRestoreHeader relies on the fact that only a restore writes an op without a body in view 0.
-func isRestoreHeader(header *wire.PrepareHeader) bool {
-	return header.View == 0 && header.Size == wire.PrepareHeaderSize
-}
-
 // findRestoreOp returns the op of the restored checkpoint in the data directory, if the application's changes start
 // after it, or 0. The restore of a state without a catalog cannot record that.
 func (f *Feed) findRestoreOp() uint64 {
 	oldest := f.options.Source.Storage.Checkpoints.FindOldest(0)
-	if oldest == nil || !isRestoreHeader(&oldest.Head) || f.options.Executor.RecordsLineage() {
+	if oldest == nil || !storage.IsRestoreHeader(&oldest.Head) || f.options.Executor.RecordsLineage() {
 		return 0
 	}
 	return oldest.Head.Op
@@ -80,7 +74,7 @@ func (l *archiveListing) findPrunedOp(recordsLineage bool) uint64 {
 	for _, base := range l.bases {
 		if base.op == markedOp && base.archived != nil {
 			manifest, err := base.archived.ReadManifest(base.archived.Store)
-			if err == nil && (!recordsLineage || !isRestoreHeader(&manifest.Head)) {
+			if err == nil && (!recordsLineage || !storage.IsRestoreHeader(&manifest.Head)) {
 				return markedOp
 			}
 		}

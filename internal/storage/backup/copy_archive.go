@@ -242,37 +242,28 @@ func isIntactOnlyElsewhere(h *archive.History, source objectstore.Store, name st
 }
 
 func (c archiveCopier) copyObject(source objectstore.Store, name string) error {
-	if !storeurl.IsRemote(source.String()) && !storeurl.IsRemote(c.targetDirectory) {
-		return c.linkOrCopyFile(filepath.Join(source.String(), name))
+	target := objectstore.Open(c.targetDirectory)
+	if extension := filepath.Ext(name); extension == startSuffix || extension == archive.OriginSuffix {
+		return objectstore.CreateIfMissing(target, name, nil)
 	}
-	err := objectstore.CopyObject(sourceStore{source}, name, objectstore.Open(c.targetDirectory), name)
+	if !storeurl.IsRemote(source.String()) && !storeurl.IsRemote(c.targetDirectory) && c.tryLinkFile(source, name) {
+		return vfs.NewArchiveFileSystem(c.targetDirectory).SyncDirectory()
+	}
+	err := objectstore.CopyObject(sourceStore{source}, name, target, name)
 	if errors.Is(err, fs.ErrExist) { // The restore of another replica has copied it.
 		return nil
 	}
 	return err
 }
 
-// linkOrCopyFile can use a hard link, because no file of an archive is changed in place.
-func (c archiveCopier) linkOrCopyFile(sourcePath string) error {
-	target := vfs.NewArchiveFileSystem(c.targetDirectory)
-	if err := target.SyncDirectory(); err != nil { // It creates the directory.
-		return err
-	}
-	if extension := filepath.Ext(sourcePath); extension == startSuffix || extension == archive.OriginSuffix {
-		return objectstore.CreateIfMissing(objectstore.Open(c.targetDirectory), filepath.Base(sourcePath), nil)
-	}
-	targetPath := filepath.Join(c.targetDirectory, filepath.Base(sourcePath))
+// tryLinkFile can use a hard link, because no file of an archive is changed in place.
+func (c archiveCopier) tryLinkFile(source objectstore.Store, name string) (isLinked bool) {
+	_ = vfs.NewArchiveFileSystem(c.targetDirectory).SyncDirectory() // It creates the directory, or the link fails.
+	sourcePath, targetPath := filepath.Join(source.String(), name), filepath.Join(c.targetDirectory, name)
 	tryLink := func(path string) bool {
 		return unix.Linkat(unix.AT_FDCWD, path, unix.AT_FDCWD, targetPath, unix.AT_SYMLINK_FOLLOW) == nil
 	}
-	peerPath := c.peerPaths[filepath.Base(sourcePath)]
-	isLinked := tryLink(sourcePath) || hasEqualContent(peerPath, sourcePath) && tryLink(peerPath)
-	if !isLinked {
-		if err := copyFileAtomically(sourcePath, targetPath); err != nil {
-			return err
-		}
-	}
-	return target.SyncDirectory()
+	return tryLink(sourcePath) || hasEqualContent(c.peerPaths[name], sourcePath) && tryLink(c.peerPaths[name])
 }
 
 // isSameFile takes paths or normalized URLs.
@@ -306,28 +297,11 @@ func hashFile(path string) (xxh3.Uint128, error) {
 	return hasher.Sum128(), err
 }
 
-func copyFileAtomically(sourcePath, targetPath string) error {
-	source, err := os.Open(sourcePath)
-	if err != nil {
-		return wrapSourceError(err)
-	}
-	defer source.Close()
-	temporary, err := os.CreateTemp(filepath.Dir(targetPath), "restore-*.partial")
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(temporary, sourceReader{source})
-	if err := errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
-		return errors.Join(err, os.Remove(temporary.Name()))
-	}
-	return os.Rename(temporary.Name(), targetPath)
-}
-
 var errUnreadableSource = errors.New("the file is unreadable")
 
-// wrapSourceError leaves io.EOF, and the error of a file that a running replica has replaced, unchanged.
+// wrapSourceError leaves the error of a file that a running replica has replaced unchanged.
 func wrapSourceError(err error) error {
-	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", errUnreadableSource, err)
@@ -339,12 +313,4 @@ type sourceStore struct{ objectstore.Store }
 func (s sourceStore) ReadObject(name string, offset int64, size int) ([]byte, error) {
 	data, err := s.Store.ReadObject(name, offset, size)
 	return data, wrapSourceError(err)
-}
-
-// sourceReader distinguishes the read errors of io.Copy from its write errors.
-type sourceReader struct{ file *os.File }
-
-func (r sourceReader) Read(buffer []byte) (int, error) {
-	byteCount, err := r.file.Read(buffer)
-	return byteCount, wrapSourceError(err)
 }

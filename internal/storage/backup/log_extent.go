@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
@@ -177,8 +176,7 @@ func hasRestoredCheckpoint(h *archive.History, op uint64) bool {
 		if base.Op != op {
 			return false
 		}
-		// Only a restore writes an op without requests in view 0.
 		manifest, err := base.ReadManifest(base.Store)
-		return err == nil && manifest.Head.View == 0 && manifest.Head.Size == wire.PrepareHeaderSize
+		return err == nil && storage.IsRestoreHeader(&manifest.Head)
 	})
 }
