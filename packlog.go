@@ -108,6 +108,9 @@ type Admission struct {
 	// IsUrgent selects the requests that an overloaded gateway serves first and refuses last. It is called
 	// concurrently.
 	IsUrgent func(events []byte) bool
+	// IsUrgentHTTP guesses the same from the first bytes of an unparsed HTTP request that waits for a CPU. It affects
+	// only the order among the requests of one credential. It is called concurrently.
+	IsUrgentHTTP func(start []byte) bool
 	// NewHintWeigher is called once for each thread of a gateway.
 	NewHintWeigher func() HintWeigher
 	// PredictHint returns the bits that a privileged request may add to the hint. Its gateway sets them at once, for

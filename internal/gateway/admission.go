@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -89,10 +90,16 @@ func (g *Gateway) classifyRequest(client *Client, frame wire.ClientFrame) {
 	}
 	cost := g.computeRequestWeight(request.Events, client.isPrivileged) + requestBaseCost
 	pipelineCost := client.inFlightWeight + client.inFlightCount*requestBaseCost + cost
-	debtEndTime, isLight := chargeFlow(client.debtEndTime, g.now, cost)
+	// A steady light client has as many requests in flight, or unread, as it sends in the latency of the gateway.
+	var latency time.Duration
+	if pipelineCost > maxLightPipelineCost && client.inFlightCount > 0 && g.now >= client.bulkEndTime {
+		latency = g.getRecentLatency() + client.turn.wait
+	}
+	debtEndTime, isLight := chargeFlow(client.debtEndTime, g.now, latency, cost)
 	client.debtEndTime, client.nextCharge = debtEndTime, charge{cost: cost, lane: laneBulk}
 	hasBulkTurn := client.turn.isBulk && client.turn.remainingCost > 0 && client.turn.pollCount == g.scheduler.pollCount
-	if isLight && !hasBulkTurn && (client.inFlightCount == 0 || pipelineCost <= maxLightPipelineCost) {
+	hasShortPipeline := time.Duration(pipelineCost-maxLightPipelineCost)*lightCostInterval <= latency
+	if isLight && !hasBulkTurn && (client.inFlightCount == 0 || hasShortPipeline) {
 		client.nextCharge.lane, client.nextCharge.isSerial = laneLight, client.inFlightCount == 0
 	}
 }

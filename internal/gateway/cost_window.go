@@ -15,12 +15,12 @@ const (
 	// The target of the queueing delay is minTargetDelay, half of the base latency, and up to extraTargetDelay, which
 	// falls with the square root of the size.
 	// All cores of all gateways see the primary's queue, so they converge to the same size.
-	minTargetDelay   = 3 * time.Millisecond
-	extraTargetDelay = 12 * time.Millisecond
+	minTargetDelay   = time.Millisecond
+	extraTargetDelay = 8 * time.Millisecond
 	// exclusiveTargetDelay is added while a queue delays only those who cause it. Their batches are then larger.
 	exclusiveTargetDelay = 80 * time.Millisecond
 	// syncDelayDivisor reduces the delay of the replicas' disks and links, which mostly varies without any overload.
-	syncDelayDivisor = 4
+	syncDelayDivisor = 2
 
 	// windowGain is the part of the relative latency error that is corrected per round trip.
 	windowGain = 0.35
@@ -29,6 +29,8 @@ const (
 	// confirmationDivisor gives the part of an unconfirmed base latency that each drain confirms.
 	confirmationDivisor = 4
 	maxDrainDuration    = 300 * time.Millisecond
+	// A base latency up to minDrainLatency hides no queue that is worth a drain.
+	minDrainLatency = 3 * time.Millisecond
 
 	// minCostRate is the cost per second that the pipelining clients of a core get at any latency. Delays that vary
 	// without an overload hold the window at minWindowCost, which then admits only a few requests per long round trip.
@@ -144,7 +146,7 @@ func (w *costWindow) drainIfDue(now time.Duration, loggedTime int64) {
 	w.loggedSecond = second
 	unconfirmedLatency := w.baseLatency - w.confirmedBaseLatency
 	w.confirmedBaseLatency += unconfirmedLatency / confirmationDivisor
-	if !w.isExclusive && (unconfirmedLatency > minTargetDelay || w.hasQueue && w.baseLatency > minTargetDelay) {
+	if !w.isExclusive && (unconfirmedLatency > minDrainLatency || w.hasQueue && w.baseLatency > minDrainLatency) {
 		w.drainEndTime, w.isDraining = now+min(3*w.baseLatency, maxDrainDuration), true
 	}
 }

@@ -37,6 +37,8 @@ type overloadDetector struct {
 	congestionEndTime  time.Duration
 	congestionDuration time.Duration
 	updateTime         time.Duration
+	// handlerCongestionEndTime follows HTTP requests whose mean wait for their handler was minCongestionWait.
+	handlerCongestionEndTime time.Duration
 }
 
 func (d *overloadDetector) observeWait(now, wait time.Duration) {
@@ -48,7 +50,10 @@ func (d *overloadDetector) observeWait(now, wait time.Duration) {
 func (g *Gateway) detectOverload() {
 	d, delays := &g.overload, g.readDelays()
 	change := min(g.now-d.updateTime, minOverloadDuration/4)
-	isCongested := g.scheduler.waiterCount > 0 && g.now < d.congestionEndTime ||
+	if g.index == 0 && takeSignal(&g.uplink.handlers.hasLongWait) {
+		d.handlerCongestionEndTime = g.now + 2*usageInterval
+	}
+	isCongested := g.scheduler.waiterCount > 0 && g.now < d.congestionEndTime || g.now < d.handlerCongestionEndTime ||
 		delays.Input >= minCongestionLoopDelay
 	if !isCongested {
 		change *= -recoveryFactor

@@ -29,11 +29,6 @@ const (
 	serialCostFactor = 2
 	// serialCostSmoothing is the reciprocal of a sample's weight in share.meanSerialCost.
 	serialCostSmoothing = 8
-	// lightSubmissionFactor replaces that floor for HTTP, where even light connections can use up the gateway's CPUs.
-	lightSubmissionFactor = 4
-	// While submissions wait, the delays inside the gateway count localDelayFactor more times as latency. HTTP handlers
-	// share the CPUs of the event loops, whose tail latency is far above their mean delay once no CPU is idle.
-	localDelayFactor = 4
 	// bulkTurnCost ends a turn in laneBulk, unless Options.FairShareSize does. Other turns are shorter.
 	bulkTurnCost     = 2048
 	lightTurnDivisor = bulkTurnCost / maxLightPipelineCost
@@ -112,8 +107,6 @@ type scheduler struct {
 	// isQueueFull says that the room in Options.MaxQueueSize is reserved for turns.
 	isQueueFull bool
 	waiterCount int
-	// submissionTurnTime is when a submission has last ended a wait.
-	submissionTurnTime time.Duration
 	// readyShares has every share with a lane that has both a waiter and room.
 	readyShares fifo.Queue[*share]
 
@@ -124,17 +117,13 @@ type scheduler struct {
 }
 
 func (s *scheduler) getLaneLimit(share *share, index laneIndex) int64 {
-	size, minLimit := max(s.window.getSize(), s.minLaneLimit), serialCostFactor*share.meanSerialCost
-	switch index {
-	case laneLight:
+	size := max(s.window.getSize(), s.minLaneLimit)
+	if index != laneBulk {
 		return max(size, minLightWindowCost*s.window.distanceFactor) * share.weight / credentials.DefaultWeight
-	case laneLightSubmissions:
-		size = max(size-minWindowCost, 0)*lightSubmissionFactor + s.minLaneLimit
-	default:
-		// The shares divide this rate, so that it overloads no primary however many they are.
-		minLimit = max(minLimit, s.window.getMinRateCost()/int64(max(len(s.activeShares), 1)))
 	}
-	return max(size*share.weight/credentials.DefaultWeight, minLimit)
+	// The shares divide this rate, so that it overloads no primary however many they are.
+	minRateCost := s.window.getMinRateCost() / int64(max(len(s.activeShares), 1))
+	return max(size*share.weight/credentials.DefaultWeight, serialCostFactor*share.meanSerialCost, minRateCost)
 }
 
 // sampleSerialCosts is called once per Options.MaintenanceInterval.
@@ -274,7 +263,6 @@ func (g *Gateway) grantTurns() (hasGranted bool) {
 		g.overload.observeWait(g.now, wait)
 		switch client := next.client; {
 		case client == nil:
-			s.submissionTurnTime = g.now
 			g.admitSubmission(next.submission)
 		case client.state != clientClosed:
 			g.grantClientTurn(client, isUrgent, wait)

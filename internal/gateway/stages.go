@@ -32,6 +32,9 @@ func (g *Gateway) observeArrival(group *batchGroup, route *route, turnWait time.
 	delays := g.readDelays()
 	if len(group.routes) == 1 {
 		group.arrivals.cpuWaitAtOpen = delays.CPUWait
+		if route.client != nil && delays.Input+delays.Output >= maxClientLoopDelay {
+			g.uplink.handlers.hasDelayedClient.Store(true)
+		}
 	}
 	group.arrivals.socketWait += delays.Input / 2 // Arrivals are spread over the bound.
 	group.arrivals.offset += g.now - group.openTime
@@ -62,9 +65,6 @@ func (g *Gateway) observeResult(group *batchGroup, unansweredCount int) {
 	// StagePackWait is left out, because the pacing of packs causes it at any load.
 	latency := max(g.now-group.firstSendTime, 0) + delays.Input + delays.Output
 	latency = max(latency-g.scheduler.window.discountSync(primary.Sync), 0)
-	if g.scheduler.submissionTurnTime >= group.openTime {
-		latency += localDelayFactor * (delays.Input + delays.Output + delays.CPUWait - group.arrivals.cpuWaitAtOpen)
-	}
 	g.scheduler.window.isExclusive = g.uplink.isExclusive.Load()
 	g.scheduler.window.drainIfDue(g.now, g.uplink.loggedTime.Load())
 	roundFraction := float64(len(group.routes)) / float64(unansweredCount)

@@ -59,6 +59,7 @@ type Uplink struct {
 	// recentLatency covers the recent and the unanswered packs, so that an idle core knows of a slow cluster too.
 	recentLatency atomic.Int64
 	usage         usageTable
+	handlers      handlerLoad
 	// nextSlowRequestTime is the earliest time of the next Options.ReportSlowRequest.
 	nextSlowRequestTime atomic.Int64
 }

@@ -91,20 +91,24 @@ func (t *usageTable) takeCounts(now time.Duration, shares []*share) {
 	defer t.mutex.Unlock()
 	t.advancePeriod(now)
 	for _, share := range shares {
-		if share.counts == (CredentialCounts{}) {
-			continue
+		if share.counts != (CredentialCounts{}) {
+			t.addUsage(share.usage.name, share.counts)
+			share.counts = CredentialCounts{}
 		}
-		name := share.usage.name
-		t.currentCosts[name] += share.counts.Cost
-		seriesLimit := freeSeriesCount
-		if share.counts.RefusalCount > 0 || t.currentCosts[name] >= minSeriesCost {
-			seriesLimit = maxSeriesCount
-		}
-		if _, hasSeries := t.series[name]; !hasSeries && len(t.series) >= seriesLimit {
-			name = OtherCredentialsName
-		}
-		t.series[name], share.counts = addCounts(t.series[name], share.counts), CredentialCounts{}
 	}
+}
+
+// addUsage needs t.mutex.
+func (t *usageTable) addUsage(name string, counts CredentialCounts) {
+	t.currentCosts[name] += counts.Cost
+	seriesLimit := freeSeriesCount
+	if counts.RefusalCount > 0 || t.currentCosts[name] >= minSeriesCost {
+		seriesLimit = maxSeriesCount
+	}
+	if _, hasSeries := t.series[name]; !hasSeries && len(t.series) >= seriesLimit {
+		name = OtherCredentialsName
+	}
+	t.series[name] = addCounts(t.series[name], counts)
 }
 
 // findHeaviest needs t.mutex.

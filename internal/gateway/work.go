@@ -31,10 +31,10 @@ const (
 // Flow tracks the recent cost of one connection's submissions. Its zero value is ready for concurrent use.
 type Flow struct{ debtEndTime atomic.Int64 }
 
-// chargeFlow adds cost to a leaky bucket that is empty at debtEndTime.
-func chargeFlow(debtEndTime, now time.Duration, cost int32) (newDebtEndTime time.Duration, isLight bool) {
+// chargeFlow adds cost to a leaky bucket that is empty at debtEndTime. latency extends its burst.
+func chargeFlow(debtEndTime, now, latency time.Duration, cost int32) (newDebtEndTime time.Duration, isLight bool) {
 	debt := max(debtEndTime-now, 0) + time.Duration(cost)*lightCostInterval
-	return now + min(debt, maxFlowDebt), debt <= lightBurstCost*lightCostInterval
+	return now + min(debt, maxFlowDebt), debt <= min(lightBurstCost*lightCostInterval+latency, maxFlowDebt)
 }
 
 // addCost takes a nil Flow for a new connection.
@@ -42,7 +42,7 @@ func (f *Flow) addCost(now time.Duration, cost int32) (isLight bool) {
 	if f == nil {
 		return cost <= lightBurstCost
 	}
-	debtEndTime, isLight := chargeFlow(time.Duration(f.debtEndTime.Load()), now, cost)
+	debtEndTime, isLight := chargeFlow(time.Duration(f.debtEndTime.Load()), now, 0, cost)
 	f.debtEndTime.Store(int64(debtEndTime))
 	return isLight
 }

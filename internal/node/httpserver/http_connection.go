@@ -47,6 +47,7 @@ type httpConnection struct {
 	remoteAddress string
 	tlsState      *tls.ConnectionState
 	state         atomic.Int32
+	pacing        pacedConnection
 
 	hasUnreadInput, isHijacked bool
 }
@@ -69,6 +70,7 @@ func (c *httpConnection) serveRequests() {
 		}
 	}()
 	for timeout := readHeaderTimeout; c.awaitRequest(timeout); timeout = idleTimeout {
+		c.awaitTurn()
 		request, err := c.readRequest()
 		if refusal, isRefused := errors.AsType[*httpjson.Error](err); isRefused {
 			c.writeLastError(refusal)

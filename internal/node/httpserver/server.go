@@ -36,6 +36,11 @@ type Options struct {
 	HostName string
 	// RefusedConnectionLimit, if positive, replaces MaxRefusedConnectionCount.
 	RefusedConnectionLimit int
+	// LoadObserver, if not nil, turns on the requestPacer, for CoreCount CPUs.
+	LoadObserver LoadObserver
+	CoreCount    int
+	// IsUrgent is packlog.Admission.IsUrgentHTTP.
+	IsUrgent func(start []byte) bool
 }
 
 // Server serves the API on one listener. A nil *Server serves nothing.
@@ -44,6 +49,7 @@ type Server struct {
 	tlsConfig *tls.Config
 	handler   http.Handler
 	logger    *slog.Logger
+	pacer     *requestPacer
 	// ctx is the parent of each request's context. closeConnections cancels it.
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -57,6 +63,7 @@ func StartServer(listener net.Listener, options Options, budget ConnectionBudget
 	s := &Server{
 		listener: newBudgetListener(listener, budget), tlsConfig: options.Credentials.NewClientListenerTLSConfig(),
 		logger: logger, done: make(chan struct{}),
+		pacer: newRequestPacer(options.CoreCount, options.LoadObserver, options.IsUrgent),
 	}
 	if options.RefusedConnectionLimit > 0 {
 		s.listener.refusalSlots = make(chan struct{}, options.RefusedConnectionLimit)
@@ -105,6 +112,7 @@ func (s *Server) Close() {
 
 // awaitShutdown closes the listener, and reports whether all requests have ended within shutdownTimeout.
 func (s *Server) awaitShutdown() bool {
+	s.pacer.stopPacing()
 	_ = s.listener.Close() // A listener has no output to lose.
 	<-s.done
 	for deadline := time.Now().Add(shutdownTimeout); ; time.Sleep(drainPollInterval) {

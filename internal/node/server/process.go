@@ -337,6 +337,9 @@ func (p *process) startHTTPAPI() (*httpserver.Server, error) {
 		HostName:    p.getRequiredHostName(p.addresses.HTTPAddress),
 
 		RefusedConnectionLimit: p.descriptors.refusedHTTPCount,
+		LoadObserver:           p.gateway.uplink,
+		CoreCount:              eventloop.GetCoreCount(),
+		IsUrgent:               p.Application.Admission.IsUrgentHTTP,
 	}
 	return httpserver.StartServer(listener, options, p.httpBudget, p.Logger), nil
 }

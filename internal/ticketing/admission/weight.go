@@ -3,6 +3,8 @@
 package admission
 
 import (
+	"bytes"
+
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
@@ -27,6 +29,7 @@ func New() packlog.Admission {
 		ComputeWeight:     computeWeight,
 		ComputeScanWeight: computeScanWeight,
 		IsUrgent:          isUrgent,
+		IsUrgentHTTP:      isUrgentHTTP,
 		NewHintWeigher:    func() packlog.HintWeigher { return new(scanWeigher).weighScans },
 		PredictHint:       predictHint,
 	}
@@ -44,6 +47,12 @@ func isUrgent(eventBytes []byte) (changesHold bool) {
 			operation == reservation.OperationExtend || operation == reservation.OperationRelease
 	}
 	return changesHold
+}
+
+// isUrgentHTTP reports whether the path or the body names such an operation.
+func isUrgentHTTP(start []byte) bool {
+	return bytes.Contains(start, []byte("confirm")) || bytes.Contains(start, []byte("release")) ||
+		bytes.Contains(start, []byte("extend"))
 }
 
 // computeWeight returns the weight of a request's events, which need not be valid.

@@ -1,0 +1,231 @@
+package httpserver
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/platform/fifo"
+)
+
+// The control of requestPacer.rate (journal/3081-http-pacer.md).
+const (
+	pacingInterval = time.Millisecond
+	// These rates are in requests per second and core. The lowest takes about a sixth of the CPU time.
+	minPacingRate, idlePacingRate = 5_000, 10_000
+	// The factors apply once per pacingInterval. An unused rate returns to idlePacingRate within about idleRateDuration.
+	rateIncreaseFactor, rateDecreaseFactor = 1.02, 0.85
+	idleRateDuration                       = time.Second
+	// An unused rate accumulates for pacingBurstDuration, and to at least minPacingBurstCount requests.
+	pacingBurstDuration = 3 * time.Millisecond
+	minPacingBurstCount = 64
+	// maxPriorityTurnCount is the number of consecutive turns with priority after which another request gets one.
+	maxPriorityTurnCount = 3
+	usageReportInterval  = 200 * time.Millisecond
+)
+
+// LoadObserver is the part of gateway.Uplink that shares the CPUs with the handlers. It is safe for concurrent use.
+type LoadObserver interface {
+	TakeClientDelaySignal() bool
+	AddHandlerUsage(credentialName string, requestCount int, totalWait time.Duration)
+}
+
+// requestPacer shares the CPU time of the handlers, which the gateway's scheduler cannot: a handler runs before its
+// submission, and a cached read has none. Requests start at a rate that falls while they delay the event loops or
+// another credential. Beyond it they wait unparsed, and take turns by credential and then by connection.
+type requestPacer struct {
+	coreCount float64
+	observer  LoadObserver
+	isUrgent  func(start []byte) bool
+	// runnableCount requests have their turn, but no CPU yet.
+	runnableCount atomic.Int32
+
+	mutex                   sync.Mutex
+	rate, tokenCount        float64
+	refillTime, controlTime time.Time
+	shares                  map[uint32]*pacerShare // by credentials.Principal.ID
+	waitingShares           fifo.Queue[*pacerShare]
+	isGranting, isStopped   bool
+}
+
+type pacerShare struct {
+	name string
+	// A turn takes credentials.DefaultWeight from deficit, and a round adds weight.
+	weight, deficit   int64
+	priority, normal  fifo.Queue[*pacedConnection]
+	priorityTurnCount int
+	// These have not been reported yet.
+	requestCount int
+	totalWait    time.Duration
+}
+
+// pacedConnection is the state of one connection. Its zero value is ready.
+type pacedConnection struct {
+	turns chan struct{}
+	// startTime and turnTime bound its last wait.
+	startTime, turnTime time.Time
+}
+
+// newRequestPacer returns nil, which delays nothing, without an observer. isUrgent may be nil.
+func newRequestPacer(coreCount int, observer LoadObserver, isUrgent func(start []byte) bool) *requestPacer {
+	if observer == nil {
+		return nil
+	}
+	return &requestPacer{
+		coreCount: float64(coreCount), observer: observer, isUrgent: isUrgent,
+		rate: idlePacingRate * float64(coreCount), shares: map[uint32]*pacerShare{},
+	}
+}
+
+// awaitTurn precedes a request that begins with the bytes start.
+func (p *requestPacer) awaitTurn(connection *pacedConnection, principal *credentials.Principal, start []byte) {
+	if p != nil && p.enqueueRequest(connection, principal, start) {
+		<-connection.turns
+		p.runnableCount.Add(-1)
+	}
+}
+
+func (p *requestPacer) enqueueRequest(
+	connection *pacedConnection, principal *credentials.Principal, start []byte,
+) (mustWait bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	share, now := p.getShare(principal), time.Now()
+	if !p.isGranting {
+		if p.refillTokens(now); p.tokenCount >= 1 || p.isStopped {
+			p.tokenCount--
+			share.requestCount++
+			return false
+		}
+		p.isGranting = true
+		go p.grantTurnsUntilIdle()
+	}
+	if !share.hasWaiter() {
+		p.waitingShares.Push(share)
+	}
+	if connection.turns == nil {
+		connection.turns = make(chan struct{}, 1)
+	}
+	// A connection that sends without pauses returns sooner than it has waited.
+	isLight := now.Sub(connection.turnTime) >= 2*connection.turnTime.Sub(connection.startTime)
+	share.weight, connection.startTime = int64(principal.GetPolicy().GetWeight()), now
+	if isLight || p.isUrgent != nil && p.isUrgent(start) {
+		share.priority.Push(connection)
+	} else {
+		share.normal.Push(connection)
+	}
+	return true
+}
+
+func (p *requestPacer) getShare(principal *credentials.Principal) *pacerShare {
+	share := p.shares[principal.ID]
+	if share == nil {
+		if len(p.shares) == 0 {
+			time.AfterFunc(usageReportInterval, p.reportUsage)
+		}
+		share = &pacerShare{name: principal.Name}
+		p.shares[principal.ID] = share
+	}
+	return share
+}
+
+func (s *pacerShare) hasWaiter() bool { return s.priority.GetLength()+s.normal.GetLength() > 0 }
+
+func (s *pacerShare) popWaiter() *pacedConnection {
+	if s.normal.GetLength() == 0 || s.priority.GetLength() > 0 && s.priorityTurnCount < maxPriorityTurnCount {
+		s.priorityTurnCount++
+		return s.priority.Pop()
+	}
+	s.priorityTurnCount = 0
+	return s.normal.Pop()
+}
+
+func (p *requestPacer) refillTokens(now time.Time) {
+	if elapsed := now.Sub(p.controlTime); elapsed >= pacingInterval {
+		p.controlTime = now
+		switch isBacklogged := p.runnableCount.Load() > 0 && len(p.shares) > 1; {
+		case p.observer.TakeClientDelaySignal() || isBacklogged:
+			p.rate = max(p.rate*rateDecreaseFactor, minPacingRate*p.coreCount)
+		case p.isGranting:
+			p.rate *= rateIncreaseFactor
+		default:
+			p.rate += (idlePacingRate*p.coreCount - p.rate) * min(float64(elapsed)/float64(idleRateDuration), 1)
+		}
+	}
+	maxTokenCount := max(p.rate*pacingBurstDuration.Seconds(), minPacingBurstCount)
+	p.tokenCount, p.refillTime = p.tokenCount+p.rate*now.Sub(p.refillTime).Seconds(), now
+	if !p.isGranting { // Otherwise a late timer would take the rate below minPacingRate.
+		p.tokenCount = min(p.tokenCount, maxTokenCount)
+	}
+}
+
+func (p *requestPacer) grantTurnsUntilIdle() {
+	for isGranting := true; isGranting; {
+		time.Sleep(pacingInterval)
+		isGranting = p.grantTurns()
+	}
+}
+
+// grantTurns is deficit round robin. It reports whether a request still waits.
+func (p *requestPacer) grantTurns() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	for p.refillTokens(now); p.waitingShares.GetLength() > 0 && (p.tokenCount >= 1 || p.isStopped); {
+		share := p.waitingShares.GetItems()[0]
+		if share.deficit < credentials.DefaultWeight {
+			share.deficit += share.weight
+			p.waitingShares.Push(p.waitingShares.Pop())
+			continue
+		}
+		connection := share.popWaiter()
+		if share.deficit -= credentials.DefaultWeight; !share.hasWaiter() {
+			p.waitingShares.Pop()
+		}
+		share.totalWait, connection.turnTime = share.totalWait+now.Sub(connection.startTime), now
+		share.requestCount++
+		p.tokenCount--
+		p.runnableCount.Add(1)
+		connection.turns <- struct{}{}
+	}
+	p.isGranting = p.waitingShares.GetLength() > 0
+	return p.isGranting
+}
+
+// reportUsage runs once per usageReportInterval while a share exists, and deletes the unused ones.
+func (p *requestPacer) reportUsage() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for id, share := range p.shares {
+		if share.requestCount > 0 {
+			p.observer.AddHandlerUsage(share.name, share.requestCount, share.totalWait)
+			share.requestCount, share.totalWait = 0, 0
+		} else if !share.hasWaiter() {
+			delete(p.shares, id)
+		}
+	}
+	if len(p.shares) > 0 {
+		time.AfterFunc(usageReportInterval, p.reportUsage)
+	}
+}
+
+// stopPacing lets each request of a stopping server start at once.
+func (p *requestPacer) stopPacing() {
+	if p != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.isStopped = true
+	}
+}
+
+// awaitTurn charges the request that has begun to the credential of the previous one. All connections without a valid
+// previous token have one share.
+func (c *httpConnection) awaitTurn() {
+	principal := &credentials.Principal{}
+	if previous := c.socket.bearer.Load(); previous != nil {
+		principal = &previous.principal
+	}
+	start, _ := c.reader.Peek(c.reader.Buffered()) // It reads nothing.
+	c.server.pacer.awaitTurn(&c.pacing, principal, start)
+}
