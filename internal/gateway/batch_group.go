@@ -47,6 +47,13 @@ func (r *route) isRequest() bool {
 	return r.charge.cost > 0 || r.submission != nil && r.submission.share != nil
 }
 
+func (r *route) getLane() laneIndex {
+	if r.submission != nil {
+		return r.submission.charge.lane
+	}
+	return r.charge.lane
+}
+
 // groupDeadline has what the batches of one group must share, because it decides the deadline of their pack.
 type groupDeadline struct {
 	// hasKeyLookups is the multibatch.Batch.IsKeyLookup of every batch.

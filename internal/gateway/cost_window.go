@@ -15,12 +15,16 @@ const (
 	// The target of the queueing delay is minTargetDelay, half of the base latency, and up to extraTargetDelay, which
 	// falls with the square root of the size.
 	// All cores of all gateways see the primary's queue, so they converge to the same size.
-	minTargetDelay   = time.Millisecond
-	extraTargetDelay = 8 * time.Millisecond
+	minTargetDelay   = 3 * time.Millisecond
+	extraTargetDelay = 12 * time.Millisecond
 	// exclusiveTargetDelay is added while a queue delays only those who cause it. Their batches are then larger.
 	exclusiveTargetDelay = 80 * time.Millisecond
 	// syncDelayDivisor reduces the delay of the replicas' disks and links, which mostly varies without any overload.
-	syncDelayDivisor = 2
+	syncDelayDivisor = 4
+	// A queue gains the busy connections throughput and costs the light ones latency. So the target halves, and the
+	// sync delay counts double, as light connections come to send fullLightFraction of the requests
+	// (journal/3080-shorter-queue-in-a-flood.md).
+	fullLightFraction = 0.1
 
 	// windowGain is the part of the relative latency error that is corrected per round trip.
 	windowGain = 0.35
@@ -29,8 +33,6 @@ const (
 	// confirmationDivisor gives the part of an unconfirmed base latency that each drain confirms.
 	confirmationDivisor = 4
 	maxDrainDuration    = 300 * time.Millisecond
-	// A base latency up to minDrainLatency hides no queue that is worth a drain.
-	minDrainLatency = 3 * time.Millisecond
 
 	// minCostRate is the cost per second that the pipelining clients of a core get at any latency. Delays that vary
 	// without an overload hold the window at minWindowCost, which then admits only a few requests per long round trip.
@@ -52,6 +54,8 @@ type costWindow struct {
 	minSync        time.Duration
 	// meanLatency is the moving average over about one round trip.
 	meanLatency time.Duration
+	// lightFraction is the part of the requests that are not in laneBulk, also as a moving average.
+	lightFraction float64
 	// useTime is when a lane has last filled half of its limit.
 	useTime time.Duration
 	// hasQueue says that the last sample, at sampleTime, had a queueing delay in a used window.
@@ -86,6 +90,14 @@ func (w *costWindow) getMinRateCost() int64 {
 	return min(int64(w.meanLatency/(time.Second/minCostRate)), idleWindowCost)
 }
 
+// observeLightFraction takes that of requests which are roundFraction of those in flight.
+func (w *costWindow) observeLightFraction(fraction, roundFraction float64) {
+	w.lightFraction += windowGain * min(roundFraction, 1) * (fraction - w.lightFraction)
+}
+
+// getDelayWeight returns a factor from 1 to 2. See fullLightFraction.
+func (w *costWindow) getDelayWeight() float64 { return 1 + min(w.lightFraction/fullLightFraction, 1) }
+
 // discountSync returns the part of a pack's wire.PackTiming.Sync that does not count as latency.
 func (w *costWindow) discountSync(sync time.Duration) time.Duration {
 	if sync == 0 { // The pack has no timing.
@@ -93,7 +105,7 @@ func (w *costWindow) discountSync(sync time.Duration) time.Duration {
 	}
 	w.minSync = min(cmp.Or(w.minSync, sync), sync)
 	excess := sync - w.minSync
-	return excess - excess/syncDelayDivisor
+	return excess - time.Duration(float64(excess)*w.getDelayWeight()/syncDelayDivisor)
 }
 
 // observeLatency takes the latency of requests that were admitted at admissionTime. They are roundFraction of those
@@ -107,8 +119,8 @@ func (w *costWindow) observeLatency(now, admissionTime, latency time.Duration, r
 	if w.sampleTime = now; admissionTime < w.drainEndTime {
 		return
 	}
-	targetDelay := minTargetDelay + w.baseLatency/2 +
-		time.Duration(float64(extraTargetDelay)*math.Sqrt(minWindowCost/float64(w.size)))
+	queueTarget := float64(minTargetDelay) + float64(extraTargetDelay)*math.Sqrt(minWindowCost/float64(w.size))
+	targetDelay := w.baseLatency/2 + time.Duration(queueTarget/w.getDelayWeight())
 	if w.isExclusive {
 		targetDelay += exclusiveTargetDelay
 	}
@@ -146,7 +158,7 @@ func (w *costWindow) drainIfDue(now time.Duration, loggedTime int64) {
 	w.loggedSecond = second
 	unconfirmedLatency := w.baseLatency - w.confirmedBaseLatency
 	w.confirmedBaseLatency += unconfirmedLatency / confirmationDivisor
-	if !w.isExclusive && (unconfirmedLatency > minDrainLatency || w.hasQueue && w.baseLatency > minDrainLatency) {
+	if !w.isExclusive && (unconfirmedLatency > minTargetDelay || w.hasQueue && w.baseLatency > minTargetDelay) {
 		w.drainEndTime, w.isDraining = now+min(3*w.baseLatency, maxDrainDuration), true
 	}
 }

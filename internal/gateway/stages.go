@@ -15,6 +15,7 @@ type groupArrivals struct {
 	turnWait, maxTurnWait time.Duration
 	slowestIndex          int
 	hasRequest            bool
+	lightCount            int // of the requests outside laneBulk
 }
 
 // SetDelaySource gives the gateway the delays of the event loop that drives it.
@@ -39,6 +40,9 @@ func (g *Gateway) observeArrival(group *batchGroup, route *route, turnWait time.
 	group.arrivals.socketWait += delays.Input / 2 // Arrivals are spread over the bound.
 	group.arrivals.offset += g.now - group.openTime
 	group.arrivals.turnWait += turnWait
+	if route.isRequest() && route.getLane() != laneBulk {
+		group.arrivals.lightCount++
+	}
 	if a := &group.arrivals; (turnWait > a.maxTurnWait || !a.hasRequest) && route.isRequest() {
 		a.hasRequest, a.maxTurnWait, a.slowestIndex = true, turnWait, len(group.routes)-1
 	}
@@ -68,5 +72,6 @@ func (g *Gateway) observeResult(group *batchGroup, unansweredCount int) {
 	g.scheduler.window.isExclusive = g.uplink.isExclusive.Load()
 	g.scheduler.window.drainIfDue(g.now, g.uplink.loggedTime.Load())
 	roundFraction := float64(len(group.routes)) / float64(unansweredCount)
+	g.scheduler.window.observeLightFraction(float64(group.arrivals.lightCount)/float64(requestCount), roundFraction)
 	g.scheduler.window.observeLatency(g.now, group.openTime, latency, roundFraction)
 }

@@ -34,6 +34,16 @@ func ClaimProcessors() { hasClaimedProcessors.Store(true) }
 var runningLoops struct {
 	sync.Mutex
 	count int
+	// omittedSpareCount is subtracted from spareProcessorCount.
+	omittedSpareCount int
+}
+
+// LimitSpareProcessors leaves other goroutines at most one processor per CPU. It precedes the first loop. The kernel
+// shares a CPU equally between threads, so busy goroutines and the collector would otherwise take up to 80% of it.
+func LimitSpareProcessors() {
+	runningLoops.Lock()
+	defer runningLoops.Unlock()
+	runningLoops.omittedSpareCount = max(spareProcessorCount-GetCoreCount(), 0)
 }
 
 // reserveProcessor raises GOMAXPROCS, if necessary, for one more loop. A processor whose loop waits
@@ -42,8 +52,9 @@ func reserveProcessor() (release func()) {
 	runningLoops.Lock()
 	defer runningLoops.Unlock()
 	runningLoops.count++
+	spareCount := spareProcessorCount - runningLoops.omittedSpareCount
 	// Setting even an unchanged value keeps the runtime from lowering it when the CPU limit falls.
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), runningLoops.count+spareProcessorCount))
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), runningLoops.count+spareCount))
 	return func() {
 		runningLoops.Lock()
 		defer runningLoops.Unlock()

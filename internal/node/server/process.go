@@ -146,6 +146,9 @@ func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err e
 	}
 	if p.OwnsProcess {
 		eventloop.ClaimProcessors()
+		if kind == config.KindGateway {
+			eventloop.LimitSpareProcessors()
+		}
 		configureHeap(kind == config.KindReplica)
 	}
 	p.Logger = options.Logger.With("node", p.id.String())
