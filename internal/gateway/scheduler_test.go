@@ -348,3 +348,41 @@ func TestExclusiveWindowOpensWithinTenRoundTrips(t *testing.T) {
 	m.runLoad(10 * m.baseLatency)
 	requireEqual(t, "WaitingClientCount", h.gateway.GetStatistics().WaitingClientCount, 0)
 }
+
+// Each service has 12 requests in flight, although it sends only 150 per second.
+func TestSteadyServicesStayLightAtAHighLatency(t *testing.T) {
+	m := newLoadModel(t, 1, Options{Authenticator: policyAuthenticator{}})
+	m.requestDuration = time.Microsecond
+	services := m.addClients(0, "shop", 100, 64, time.Second/150)
+	m.runLoad(100 * time.Millisecond)
+	m.baseLatency = 80 * time.Millisecond
+	m.runLoad(time.Second)
+	for _, service := range services[len(services)-3:] {
+		requireWithin(t, "the latency", service.maxLatency, m.baseLatency, m.baseLatency+15*time.Millisecond)
+	}
+	requireEqual(t, "PauseCount", m.gateways[0].gateway.GetStatistics().PauseCount, 0)
+}
+
+func TestManyLightRequestsShortenTheQueueOfAFlood(t *testing.T) {
+	m := newLoadModel(t, 1, Options{Authenticator: policyAuthenticator{}})
+	m.addClients(0, "bot", 60, 64, 0)
+	fans := m.addClients(0, "shop", 250, 1, 50*time.Millisecond)
+	for index, fan := range fans {
+		fan.nextSendTime = m.gateways[0].now + fan.interval*time.Duration(index)/250
+	}
+	m.runLoad(300 * time.Millisecond)
+	m.runLoad(time.Second)
+	requireWithin(t, "the latency of a fan", fans[0].maxLatency, m.baseLatency, 8*time.Millisecond)
+	requireWithin(t, "the utilization", sumReplies(m.clients)*m.requestDuration.Seconds(), 0.9, 1.01)
+}
+
+func TestWaitsBeforeHTTPHandlersAreReportedAsAnOverload(t *testing.T) {
+	h := newHarness(t, Options{})
+	for range 2 * minOverloadDuration / usageInterval {
+		h.gateway.uplink.AddHandlerUsage("scraper", 1000, 1000*minCongestionWait)
+		h.advance(usageInterval)
+	}
+	statistics := h.gateway.GetStatistics()
+	requireEqual(t, "IsOverloaded", statistics.IsOverloaded, true)
+	requireEqual(t, "heaviest credential", statistics.HeaviestCredentials[0].Name, "scraper")
+}
