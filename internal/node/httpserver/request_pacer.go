@@ -20,6 +20,8 @@ const (
 	// An unused rate accumulates for pacingBurstDuration, and to at least minPacingBurstCount requests.
 	pacingBurstDuration = 3 * time.Millisecond
 	minPacingBurstCount = 64
+	// minPacingRate holds while the turns are up to maxTimerDelay late.
+	maxTimerDelay = 40 * time.Millisecond
 	// maxPriorityTurnCount is the number of consecutive turns with priority after which another request gets one.
 	maxPriorityTurnCount = 3
 	usageReportInterval  = 200 * time.Millisecond
@@ -154,10 +156,10 @@ func (p *requestPacer) refillTokens(now time.Time) {
 		}
 	}
 	maxTokenCount := max(p.rate*pacingBurstDuration.Seconds(), minPacingBurstCount)
-	p.tokenCount, p.refillTime = p.tokenCount+p.rate*now.Sub(p.refillTime).Seconds(), now
-	if !p.isGranting { // Otherwise a late timer would take the rate below minPacingRate.
-		p.tokenCount = min(p.tokenCount, maxTokenCount)
+	if p.isGranting {
+		maxTokenCount = max(maxTokenCount, minPacingRate*p.coreCount*maxTimerDelay.Seconds())
 	}
+	p.tokenCount, p.refillTime = min(p.tokenCount+p.rate*now.Sub(p.refillTime).Seconds(), maxTokenCount), now
 }
 
 func (p *requestPacer) grantTurnsUntilIdle() {
