@@ -24,7 +24,7 @@ const (
 const (
 	// minLightWindowCost keeps a slow disk or link, which shrinks the window, from delaying light clients further.
 	minLightWindowCost = 1 << 18
-	// serialCostFactor times share.meanSerialCost is the least limit of the other lanes. Light clients alone can hold
+	// serialCostFactor times share.meanSerialCost is the least limit of laneBulk. Light clients alone can hold
 	// the window at its minimum, and would then starve the other connections of their credential.
 	serialCostFactor = 2
 	// serialCostSmoothing is the reciprocal of a sample's weight in share.meanSerialCost.
