@@ -81,7 +81,9 @@ reports, measurements and checks.
 [packing](051-packing-policy.md),
 [pack layout](030-trailer-layout.md),
 [compression](031-pack-compression.md),
-[fair scheduler](2340-fair-scheduler.md)
+[fair scheduler](2340-fair-scheduler.md),
+[its target](3080-shorter-queue-in-a-flood.md),
+[the HTTP pacer](3081-http-pacer.md)
 
 ## Clients and transports
 

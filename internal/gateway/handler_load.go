@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxClientLoopDelay is the delay of a loop from which the HTTP handlers must leave its clients more CPU time.
-	maxClientLoopDelay = 2 * time.Millisecond
+	maxClientLoopDelay = 1500 * time.Microsecond
 	// handlerCost is what each HTTP request adds to CredentialCounts.Cost, apart from its submissions.
 	handlerCost = 128
 )

@@ -12,15 +12,17 @@ import (
 // The control of requestPacer.rate (journal/3081-http-pacer.md).
 const (
 	pacingInterval = time.Millisecond
-	// These rates are in requests per second and core. The lowest takes about a sixth of the CPU time.
-	minPacingRate, idlePacingRate = 5_000, 10_000
+	// These rates are in requests per second and core. minPacingRate applies to the first collectorCoreCount cores,
+	// of which a garbage collection takes half, and furtherMinPacingRate to the others.
+	minPacingRate, furtherMinPacingRate, idlePacingRate = 2_000, 6_000, 10_000
+	collectorCoreCount                                  = 2
 	// The factors apply once per pacingInterval. An unused rate returns to idlePacingRate within about idleRateDuration.
 	rateIncreaseFactor, rateDecreaseFactor = 1.02, 0.85
 	idleRateDuration                       = time.Second
 	// An unused rate accumulates for pacingBurstDuration, and to at least minPacingBurstCount requests.
 	pacingBurstDuration = 3 * time.Millisecond
 	minPacingBurstCount = 64
-	// minPacingRate holds while the turns are up to maxTimerDelay late.
+	// The lowest rate holds while the turns are up to maxTimerDelay late.
 	maxTimerDelay = 40 * time.Millisecond
 	// maxPriorityTurnCount is the number of consecutive turns with priority after which another request gets one.
 	maxPriorityTurnCount = 3
@@ -143,12 +145,17 @@ func (s *pacerShare) popWaiter() *pacedConnection {
 	return s.normal.Pop()
 }
 
+func (p *requestPacer) getMinRate() float64 {
+	furtherCoreCount := max(p.coreCount-collectorCoreCount, 0)
+	return (p.coreCount-furtherCoreCount)*minPacingRate + furtherCoreCount*furtherMinPacingRate
+}
+
 func (p *requestPacer) refillTokens(now time.Time) {
 	if elapsed := now.Sub(p.controlTime); elapsed >= pacingInterval {
 		p.controlTime = now
 		switch isBacklogged := p.runnableCount.Load() > 0 && len(p.shares) > 1; {
 		case p.observer.TakeClientDelaySignal() || isBacklogged:
-			p.rate = max(p.rate*rateDecreaseFactor, minPacingRate*p.coreCount)
+			p.rate = max(p.rate*rateDecreaseFactor, p.getMinRate())
 		case p.isGranting:
 			p.rate *= rateIncreaseFactor
 		default:
@@ -157,7 +164,7 @@ func (p *requestPacer) refillTokens(now time.Time) {
 	}
 	maxTokenCount := max(p.rate*pacingBurstDuration.Seconds(), minPacingBurstCount)
 	if p.isGranting {
-		maxTokenCount = max(maxTokenCount, minPacingRate*p.coreCount*maxTimerDelay.Seconds())
+		maxTokenCount = max(maxTokenCount, p.getMinRate()*maxTimerDelay.Seconds())
 	}
 	p.tokenCount, p.refillTime = min(p.tokenCount+p.rate*now.Sub(p.refillTime).Seconds(), maxTokenCount), now
 }

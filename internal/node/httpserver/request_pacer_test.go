@@ -10,7 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 )
 
-// pacerModel runs connections against a requestPacer of one core, on a fake clock.
+// pacerModel runs connections against a requestPacer of three cores, on a fake clock.
 type pacerModel struct {
 	pacer         *requestPacer
 	delaysClients atomic.Bool
@@ -35,7 +35,7 @@ func runPacerModel(t *testing.T, delaysClients bool, test func(*testing.T, *pace
 	synctest.Test(t, func(t *testing.T) {
 		m := &pacerModel{}
 		m.delaysClients.Store(delaysClients)
-		m.pacer = newRequestPacer(1, m, func(start []byte) bool { return string(start) == "confirm" })
+		m.pacer = newRequestPacer(3, m, func(start []byte) bool { return string(start) == "confirm" })
 		test(t, m)
 		time.Sleep(3 * usageReportInterval)
 		synctest.Wait()
@@ -76,7 +76,7 @@ func requireWithin[T float64 | time.Duration](t *testing.T, name string, actual,
 func TestPacedFloodDelaysOnlyItsOwnConnections(t *testing.T) {
 	runPacerModel(t, true, func(t *testing.T, m *pacerModel) {
 		bot := credentials.Principal{ID: 1}
-		bots := m.startConnections(bot, 500, "hold", time.Microsecond)
+		bots := m.startConnections(bot, 1000, "hold", time.Microsecond)
 		others := map[string]*pacedGroup{
 			"another credential": m.startConnections(credentials.Principal{ID: 2}, 1, "hold", 5*time.Millisecond),
 			"a light connection": m.startConnections(bot, 1, "hold", 300*time.Millisecond),
@@ -87,9 +87,10 @@ func TestPacedFloodDelaysOnlyItsOwnConnections(t *testing.T) {
 			requireWithin(t, "the wait of "+name, group.maxWait, 0, 2*pacingInterval)
 			requireWithin(t, "the request count of "+name, group.requestCount, 3, 1001)
 		}
-		requireWithin(t, "the rate of the bots", bots.requestCount, minPacingRate-1300, minPacingRate)
+		const minRate = 2*minPacingRate + furtherMinPacingRate
+		requireWithin(t, "the rate of the bots", bots.requestCount, minRate-1300, minRate)
 		requireWithin(t, "their wait", bots.maxWait, 100*time.Millisecond, 150*time.Millisecond)
-		requireWithin(t, "the reported count", float64(m.reportedCount.Load()), 1.5*minPacingRate, 2*minPacingRate)
+		requireWithin(t, "the reported count", float64(m.reportedCount.Load()), 1.5*minRate, 2*minRate)
 	})
 }
 
@@ -105,8 +106,8 @@ func TestPacerSharesByWeightAndNotByConnectionCount(t *testing.T) {
 
 func TestPacerLeavesSpareCapacityUsable(t *testing.T) {
 	runPacerModel(t, false, func(t *testing.T, m *pacerModel) {
-		bots := m.startConnections(credentials.Principal{ID: 1}, 1000, "hold", 25*time.Millisecond)
+		bots := m.startConnections(credentials.Principal{ID: 1}, 1000, "hold", 15*time.Millisecond)
 		m.connections.Wait()
-		requireWithin(t, "the rate", bots.requestCount, 3.5*idlePacingRate, 4*idlePacingRate)
+		requireWithin(t, "the rate", bots.requestCount, 2*3*idlePacingRate, 67_000)
 	})
 }
