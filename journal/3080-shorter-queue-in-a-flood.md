@@ -35,7 +35,7 @@ A machine without idle CPUs has a latency that no window lowers, so the window f
 
 ## CPU time without a flood
 
-The second row alternated with a build that skips the scheduler, the pacer, the scopes and the actors. Replicas and gateways, in µs per request:
+The runs "after" alternated with a build that skips the scheduler, the pacer, the scopes and the actors. Replicas and gateways, in µs per request:
 
 | | With them | Without |
 | --- | --- | --- |
