@@ -16,7 +16,7 @@ const (
 	// of which a garbage collection takes half, and furtherMinPacingRate to the others.
 	minPacingRate, furtherMinPacingRate, idlePacingRate = 2_000, 6_000, 10_000
 	collectorCoreCount                                  = 2
-	// The factors apply once per pacingInterval. An unused rate returns to idlePacingRate within about idleRateDuration.
+	// The factors apply once per pacingInterval. An unused rate returns to idlePacingRate in about idleRateDuration.
 	rateIncreaseFactor, rateDecreaseFactor = 1.02, 0.85
 	idleRateDuration                       = time.Second
 	// An unused rate accumulates for pacingBurstDuration, and to at least minPacingBurstCount requests.
