@@ -41,7 +41,7 @@ Six runs on a virtual machine of 32 cores that ran nothing else, but whose host 
 | 151 s | 14,461 | 4,167 | 1,798 |
 | 169 s | 17,672 | 3,479 | 827 |
 
-Java misses its target in the two runs with the longest wait. Python meets it only with asyncio.
+Java misses its target in the two runs with the longest wait. Python met it only with asyncio, until the change in the last section.
 
 **A crash.** In 1 of 17 sell-outs a Python process died at its first calls, with a segmentation fault in msgspec 0.20. Eight threads that decode one type for the
 first time at once reproduced it in 4 of 15 runs. The package now builds every decoder at its import.
@@ -60,4 +60,18 @@ Each variant alone, in three alternating runs of 2 s on the shared machine at a 
 | Both, and no parser of headers (an upper bound) | 1,474 to 3,310 | 333 to 417 µs |
 | As committed, confined to one core | 2,119 to 5,354 | 124 to 183 µs |
 
-Only the confinement helps clearly, and a library must not set its process's affinity. The others would replace the standard library's HTTP code for less, so none was kept.
+Only the confinement helps clearly, and a library must not set its process's affinity.
+
+**Profile.** `perf record` of 16 threads: 52% in the interpreter, 34% in the kernel (21 points in switching and waking threads), 6% in libc, 5% in OpenSSL and 2% in msgspec.
+There were 6 context switches per call. `strace -c` shows 2 writes, 4 reads, 3 polls and 1 `getrandom` per call. `http.client` writes the headers and the body separately,
+and parses a response with the package `email`.
+
+**Kept.** A call is now one write, httptools (llhttp) parses its response, and an ID takes one system call. The feed stays on `http.client`.
+`BenchmarkCalls`, alternately, on 24 cores of the shared machine at a load average near 70:
+
+| 16 threads | Calls/s | CPU time per call | p99 |
+| --- | --- | --- | --- |
+| `http.client` | 1,444; 1,517; 1,336 | 815 to 839 µs | 27 to 32 ms |
+| One write and httptools | 3,090; 3,048; 3,429 | 365 to 418 µs | 14 to 16 ms |
+
+That meets the target with little margin, and was not repeated on an idle machine. A response that only the end of its connection delimits now counts as lost; no node sends one.

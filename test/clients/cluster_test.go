@@ -1,11 +1,17 @@
 package clients
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"maps"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +20,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
+	"github.com/palomar-seats/packlog/tools/localcluster"
 )
 
 var firstGatewayID = config.NodeID{Kind: config.KindGateway}
@@ -106,5 +113,40 @@ func TestIdleConnectionsToARestartedGatewayAreReplaced(t *testing.T) {
 		require.NoError(t, cluster.Restart(firstGatewayID))
 		require.NoError(t, cluster.WaitUntilReady(t.Context()))
 		d.expectAnswer(t, "apply", object{"event": newHold(), "timeout_ms": 15_000}, object{})
+	})
+}
+
+func TestClientRefusesANodeOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		var addresses [2]string
+		for index := range addresses {
+			cluster, err := localcluster.Start(t.Context(),
+				localcluster.Options{Overrides: []string{"retention_bytes=256MiB"}})
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, cluster.Close()) })
+			addresses[index] = cluster.Config.Replicas[0].HTTPAddress
+		}
+		var clusterIndex atomic.Int32
+		var hasClusterID atomic.Bool
+		proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+			hasClusterID.CompareAndSwap(false, request.In.Header.Get("Packlog-Cluster") != "")
+			request.SetURL(&url.URL{Scheme: "http", Host: addresses[clusterIndex.Load()]})
+		}})
+		t.Cleanup(proxy.Close)
+		d := startDriver(t, current, endpoints{httpAddresses: []string{proxy.Listener.Addr().String()}})
+		checkHold := func(timeoutMs int, expectedCode string) error {
+			var answer writeAnswer
+			err := d.getAnswer(t.Context(), "apply", object{"event": newHold(), "timeout_ms": timeoutMs}, &answer)
+			if err == nil && (cmp.Or(answer.Status, answer.Code) != expectedCode || !hasClusterID.Load()) {
+				return fmt.Errorf("a hold returned %+v, expected %s and a cluster ID", answer, expectedCode)
+			}
+			return err
+		}
+		waitUntil(t, func() error { return checkHold(30_000, "show_not_found") })
+		clusterIndex.Store(1)
+		require.NoError(t, checkHold(1000, "timeout"))
+		clusterIndex.Store(0)
+		require.NoError(t, checkHold(30_000, "show_not_found"))
 	})
 }

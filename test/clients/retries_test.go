@@ -70,6 +70,18 @@ func respondWithResult(statusCode int, status string) http.HandlerFunc {
 	return respondWithText(statusCode, fmt.Sprintf(`{"operation":"hold","status":%q,"sequence":1,"newer":1}`, status))
 }
 
+const okHead = "HTTP/1.1 200 OK\r\n"
+
+// respondWithBytes closes the connection after text.
+func respondWithBytes(text string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if connection, _, err := http.NewResponseController(writer).Hijack(); err == nil {
+			_, _ = io.WriteString(connection, text)
+			_ = connection.Close()
+		}
+	}
+}
+
 func closeConnection(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 
 func withholdResponse(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
@@ -104,6 +116,10 @@ func TestOutcomeOfRepeatedAttempts(t *testing.T) {
 		{"rejection after a server timeout", script{respondWithError(504, "timeout", "unknown"), rejection}, nil,
 			describeError("unknown", "sold_out"), false},
 		{"rejection after a proxy error", script{respondWithText(502, "<html>\xff"), rejection}, nil,
+			describeError("unknown", "sold_out"), false},
+		{"rejection after a truncated response", script{respondWithBytes(okHead + "Content-Length: 9\r\n\r\n{"),
+			rejection}, nil, describeError("unknown", "sold_out"), false},
+		{"rejection after another protocol", script{respondWithBytes("SSH-2.0\r\n"), rejection}, nil,
 			describeError("unknown", "sold_out"), false},
 		{"rejection after an empty result", script{respondWithText(200, "{}"), rejection}, nil,
 			describeError("unknown", "sold_out"), false},

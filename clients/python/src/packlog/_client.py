@@ -11,6 +11,7 @@ from uuid import UUID
 import msgspec
 
 from ._connections import ConnectionPool
+from ._exchange import exchange_messages
 from ._feed import ChangeBatch, Feed, FeedOptions
 from ._policy import DEFAULT_TIMEOUT, Attempt, Failure, Policy, Response, Steps, describe_exception
 from ._requests import Request, build_chain, build_list, build_operation, build_read, build_seat_read
@@ -158,8 +159,7 @@ class Client:
         connection = None
         try:
             connection = self._pool.acquire_connection(attempt)
-            connection.request(attempt.method, attempt.path, attempt.body, attempt.headers)
-            response = _read_response(connection.getresponse())
+            response = exchange_messages(connection, attempt)
         except _TRANSPORT_ERRORS as error:
             if connection is not None:
                 connection.close()
