@@ -58,8 +58,8 @@ func (d *database) execute(ctx context.Context, statement string, arguments ...a
 	return err
 }
 
-// claimSchema creates the tables if necessary, and fences every earlier sink.
-func (d *database) claimSchema(ctx context.Context) error {
+// claimSchema creates the tables if necessary, and fences every earlier sink unless checkOffset refuses its offset.
+func (d *database) claimSchema(ctx context.Context, checkOffset func(client.Offset) error) error {
 	if encoding := d.connection.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" {
 		return fmt.Errorf("the database has the encoding %s, expected UTF8", encoding)
 	}
@@ -84,10 +84,20 @@ func (d *database) claimSchema(ctx context.Context) error {
 		var version int
 		err = tx.QueryRow(ctx, d.expandSchema("UPDATE $schema.sink SET owner_token = $1 RETURNING schema_version"),
 			d.ownerToken).Scan(&version)
-		if err == nil && version != schemaVersion {
-			err = fmt.Errorf("its tables have version %d, expected %d", version, schemaVersion)
+		if err != nil {
+			return err
+		} else if version != schemaVersion {
+			return fmt.Errorf("its tables have version %d, expected %d", version, schemaVersion)
 		}
-		return err
+		stored, err := d.lockPosition(ctx)
+		if err == nil {
+			err = checkOffset(stored.nextOffset)
+		}
+		if err != nil {
+			return err
+		}
+		// An earlier run may have stopped because it read another cluster.
+		return d.execute(ctx, "DELETE FROM $schema.kept_histories")
 	})
 }
 

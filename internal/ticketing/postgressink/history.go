@@ -44,6 +44,18 @@ func (e *HistoryError) Error() string {
 
 func formatHistory(id [16]byte) string { return hex.EncodeToString(id[:len(client.Offset{}.Cluster)]) }
 
+// checkCluster refuses a cluster that has never had another history than its own, which is not that of offset.
+func checkCluster(history logclient.History, offset client.Offset, acceptedHistory string) error {
+	name := formatHistory(history.ID)
+	if offset == (client.Offset{}) || offset.Cluster == [4]byte(history.ID[:]) || len(history.Earlier) > 0 ||
+		name == acceptedHistory {
+		return nil
+	}
+	return fmt.Errorf("it is at offset %s of another cluster: this one has history %s, without a restore or a forced "+
+		"quorum. Use another --schema, or add --accept-history %[2]s to move the changes that this cluster lacks to "+
+		"the table abandoned_changes", offset, name)
+}
+
 // findEarlierHistory returns the history of offset, if history descends from it.
 func findEarlierHistory(
 	history logclient.History, offset client.Offset,
@@ -76,6 +88,16 @@ func (d *database) describeLoss(ctx context.Context, history logclient.History) 
 		err := d.execute(ctx, `INSERT INTO $schema.kept_histories
 			SELECT name, min(last_op) FROM unnest($1::text[], $2::bigint[]) AS kept (name, last_op) GROUP BY name`,
 			names, lastOps)
+		if err == nil {
+			// The stored changes are one sequence, so all that precede a kept op are kept. The cluster does not list
+			// their history after a restore to an op before a fork.
+			err = d.execute(ctx, `WITH stored (history, op) AS (
+					SELECT history, max(op) FROM $schema.changes GROUP BY history UNION ALL SELECT $1::text, $2::bigint
+				) INSERT INTO $schema.kept_histories SELECT history, (
+					SELECT coalesce(max(least(op, last_op)), 0) FROM stored JOIN $schema.kept_histories USING (history)
+				) FROM stored ON CONFLICT DO NOTHING`,
+				hex.EncodeToString(loss.nextOffset.Cluster[:]), loss.nextOffset.Op)
+		}
 		if err != nil {
 			return err
 		}

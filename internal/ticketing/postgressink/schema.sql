@@ -36,6 +36,7 @@ CREATE TABLE $schema.changes (
 CREATE INDEX ON $schema.changes USING brin (op) WITH (autosummarize = on);
 -- Without it and before an ANALYZE, the view tickets scans all changes once per ticket.
 CREATE INDEX ON $schema.changes (show) WHERE operation = 'delete_show';
+CREATE INDEX ON $schema.changes (target_reservation_id) WHERE target_reservation_id IS NOT NULL;
 
 CREATE TABLE $schema.snapshot_seats (LIKE $schema.changes);
 CREATE TABLE $schema.abandoned_changes (LIKE $schema.changes);
@@ -64,17 +65,22 @@ WITH updates AS NOT MATERIALIZED (
     SELECT * FROM $schema.snapshot_seats
     UNION ALL
     SELECT * FROM $schema.changes WHERE state IS NOT NULL AND op > (SELECT snapshot_op FROM $schema.sink)
+), sides AS NOT MATERIALIZED (
+    -- A transfer ends the ticket of its source, and begins that of its target. With one branch for each, a condition
+    -- on the view's reservation_id can use an index.
+    SELECT show, section_id, seat_index, reservation_id, CASE operation WHEN 'transfer' THEN 'free' ELSE state END AS state,
+        customer_id, expires_at, price_level, allocation, channel, user_data, op, time, change_index, false AS is_target
+    FROM updates
+    UNION ALL
+    SELECT show, section_id, coalesce(target_seat_index, seat_index), target_reservation_id, state,
+        customer_id, expires_at, price_level, allocation, channel, user_data, op, time, change_index, true
+    FROM updates WHERE target_reservation_id IS NOT NULL
 ), latest AS (
-    -- A transfer ends the ticket of its source, and begins that of its target.
-    SELECT DISTINCT ON (show, section_id, side.seat_index, side.reservation_id)
-        show, section_id, side.seat_index, side.reservation_id, side.state,
+    SELECT DISTINCT ON (show, section_id, seat_index, reservation_id)
+        show, section_id, seat_index, reservation_id, state,
         customer_id, expires_at, price_level, allocation, channel, user_data, op, time
-    FROM updates, LATERAL (VALUES
-        (false, seat_index, reservation_id, CASE operation WHEN 'transfer' THEN 'free' ELSE state END),
-        (true, coalesce(target_seat_index, seat_index), target_reservation_id, state)
-    ) AS side (is_target, seat_index, reservation_id, state)
-    WHERE side.reservation_id IS NOT NULL
-    ORDER BY show, section_id, side.seat_index, side.reservation_id, op DESC, change_index DESC, side.is_target DESC
+    FROM sides
+    ORDER BY show, section_id, seat_index, reservation_id, op DESC, change_index DESC, is_target DESC
 )
 SELECT * FROM latest
 WHERE state IN ('held', 'sold')

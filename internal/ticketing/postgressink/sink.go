@@ -69,10 +69,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		s.Metrics.errorCount.Inc()
 		s.Logger.Warn("the sink retries after an error", "error", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(retryDelay):
-		}
+		waitForRetry(ctx)
 	}
 }
 
@@ -88,7 +85,12 @@ func (s *sink) connectAndCopy(ctx context.Context) (err error) {
 	}
 	defer func() { _ = s.connection.Close(ctx) }() // The server rolls back what is uncommitted.
 	if !s.hasClaimed {
-		if err := s.claimSchema(ctx); err != nil {
+		history, err := s.waitForHistory(ctx)
+		if err != nil {
+			return err
+		}
+		checkOffset := func(offset client.Offset) error { return checkCluster(history, offset, s.AcceptedHistory) }
+		if err := s.claimSchema(ctx, checkOffset); err != nil {
 			return fmt.Errorf("prepare the schema %q: %w", s.SchemaName, err)
 		}
 		s.hasClaimed = true
@@ -96,14 +98,34 @@ func (s *sink) connectAndCopy(ctx context.Context) (err error) {
 	return s.copyFeed(ctx)
 }
 
+// waitForHistory waits for at most the timeout of the feed, as during a view change.
+func (s *sink) waitForHistory(ctx context.Context) (logclient.History, error) {
+	for deadline := time.Now().Add(s.Feed.Timeout); ; {
+		history, err := logclient.FetchHistory(ctx, s.Feed)
+		if err == nil {
+			return history, nil
+		} else if ctx.Err() != nil || time.Now().After(deadline) {
+			return history, fmt.Errorf("read the cluster: %w", err)
+		}
+		waitForRetry(ctx)
+	}
+}
+
+func waitForRetry(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(retryDelay):
+	}
+}
+
 // copyFeed returns nil at the end of a subscription that stops there.
 func (s *sink) copyFeed(ctx context.Context) (err error) {
 	if s.position, err = s.lockPosition(ctx); err != nil {
 		return err
 	}
-	history, err := logclient.FetchHistory(ctx, s.Feed)
+	history, err := s.waitForHistory(ctx)
 	if err != nil {
-		return fmt.Errorf("read the cluster: %w", err)
+		return err
 	}
 	prefix, config := [4]byte(history.ID[:]), s.Feed
 	if config.From = s.position.nextOffset; config.From == (client.Offset{}) {

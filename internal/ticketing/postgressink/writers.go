@@ -73,8 +73,8 @@ func (w *writer) storeChunk(ctx context.Context, previousCommitted <-chan struct
 		if err := w.copyRows(ctx, "changes", w.rows); err != nil {
 			return err
 		}
-		if previousCommitted == nil { // An earlier run may have stopped because it read another cluster.
-			return w.execute(ctx, "DELETE FROM $schema.kept_histories")
+		if previousCommitted == nil {
+			return nil
 		}
 		select {
 		case <-previousCommitted:
