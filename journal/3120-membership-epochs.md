@@ -27,7 +27,8 @@ by 10^10, so positions, watermarks and gateways order epochs without knowing the
 
 ## Details that are needed
 
-- **The empty prepares after the change inherit its flag,** and the commit stops before them. The next primary truncates them.
+- **The empty prepares after the change inherit its flag,** and the commit stops before them. The next epoch
+  may commit them. I first truncated them, until a mutation test showed that rule to be unnecessary.
 - **The change commits only once the metadata has the next membership.** A restart reads no committed prepare.
 - **A seal needs a durable epoch,** or its witnesses could be those of other voters.
 - **A forced quorum cancels an undecided change** by beginning an epoch.
@@ -40,6 +41,9 @@ by 10^10, so positions, watermarks and gateways order epochs without knowing the
 `TestEpochModel` searches one change exhaustively, with reboots, moves, empty and old disks, copied seals and resumed processes on any two
 replicas. Its quorums are atomic. The races within a poll stay with `TestGenerationModel`, because a poll never spans two epochs.
 It omits competing changes, which are ordinary view changes, and a third epoch. The simulator has both.
+
+No state violates the final rules: 31 million in all, with four faults for unchanged voters and for one replacement, three for 3 to 4,
+3 to 5, 4 to 5, 4 to 3 and a switch of all three, and two for 5 to 6, 5 to 3 and 6 to 3 (`-epoch-model-bounds`).
 
 **It refuted three versions of the design,** none of which 1,800 simulator seeds had:
 
@@ -60,8 +64,11 @@ The `-members` applications change members every 5 to 80 ms, and aim faults at e
 - The last message to a removed member was sent before an unnamed process gave up its verification.
 - A replica whose known members were all gone never got the record of a fork, which went only to peers in contact.
 
+After those fixes 8,900 seeds passed. Ten mutations of the rules in package `vsr` each fail a scripted test.
+
 ## What remains
 
+- **The stall of a change** under `tour` is not measured, and `tools/localcluster` cannot add a member.
 - **A standby region.** The primary sends each prepare to each learner, and gateways fan out to learners too. To cross the WAN once,
   mark remote learners, skip them in `prepareSender` and in `transmitPack`, and let one of them relay. Reads, feeds and uploads prefer
   any learner, and must then prefer a near one. A planned switch is `member promote ... --demote ...`. A forced promotion is

@@ -156,6 +156,24 @@ func TestFencedProcessConfirmsNoEnd(t *testing.T) {
 	requireOpCount(t, SubscribeConfig{AdminAddresses: startMockReplicas(t, lagging, lagging, fenced)}, feedOpCount)
 }
 
+func TestOnlyTheVotersOfTheLatestEpochConfirmTheEnd(t *testing.T) {
+	voter := changestream.Status{VoterCount: 3, Epoch: 2, HeadOp: 5}
+	for _, test := range []struct {
+		other      changestream.Status
+		expectedOp uint64
+	}{
+		{changestream.Status{VoterCount: 3, Epoch: 2, HeadOp: 7}, 7},
+		{changestream.Status{VoterCount: 3, Epoch: 2, IsLearner: true}, unknownOp},
+		{changestream.Status{VoterCount: 3, Epoch: 2, IsChangingMembers: true}, unknownOp},
+		{changestream.Status{VoterCount: 3, Epoch: 1}, unknownOp},
+	} {
+		test.other.ReplicaIndex = 13
+		if op := findMajorityHeadOp(map[int]*changestream.Status{0: &voter, 1: &test.other}); op != test.expectedOp {
+			t.Errorf("the end with %+v is op %d, expected op %d", test.other, op, test.expectedOp)
+		}
+	}
+}
+
 func TestSubscriptionFollowsOnlyTheServingHistory(t *testing.T) {
 	t.Parallel()
 	serving := mockReplica{status: changestream.Status{HistoryID: &wire.HistoryID{8}}, serveStream: serveWholeFeed}

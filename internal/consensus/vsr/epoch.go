@@ -10,7 +10,7 @@ import (
 // Each wire.Membership has an epoch of views. No vote, acknowledgement, poll or seal passes from one epoch to another:
 //
 //  1. The change is the last op of its epoch, and a majority of that epoch commits it. A view change appends its
-//     empty prepare only to reach that majority. No such prepare is ever committed.
+//     empty prepare only to reach that majority. The epoch commits no such prepare.
 //  2. Every message carries the sender's membership. A receiver adopts a later one, and ignores the messages of
 //     earlier epochs. So a disk that has forgotten a change learns it from any peer that could verify it.
 //  3. The change names one generation of each member. Any other process of a voter is unverified in the next epoch,

@@ -216,7 +216,7 @@ func TestAllVotersAreReplacedInOneChange(t *testing.T) {
 		Promote: []int{6, 7, 8, 9, 10, 11}, Demote: []int{0, 1, 2, 3, 4, 5},
 	}))
 	c.runUntilIdle()
-	c.nodes[11].reboot(testDisk{})
+	c.nodes[11].reboot(c.nodes[11].disk)
 	c.expectNoCommit(6, 7, 8, 9, 10) // They are a majority, but lack the end of the previous epoch.
 	c.expectStatus(11, wire.StatusRecovering)
 	c.expectVoters(6, 7, 8, 9, 10, 11)
@@ -287,6 +287,8 @@ func TestVerificationInAnEndedEpochIsNotReported(t *testing.T) {
 		if node.IsVerified() {
 			t.Errorf("%s: replica 1 reports a verified disk in epoch %d", name, node.membership.GetEpoch())
 		}
+		node.HandleMessage(c.nodes[3].NewMessage(wire.PeerHeartbeat))
+		c.expectStatus(1, wire.StatusRecovering)
 		c.expectVoters(1, 3, 4)
 		c.waitUntil("replica 1 to report its verification", node.IsVerified)
 	}

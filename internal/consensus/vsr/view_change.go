@@ -140,9 +140,6 @@ func (r *Replica) collectDoViewChanges() {
 	if mustWait {
 		return
 	}
-	if head := r.log.getHead(); r.isFromEarlierEpoch(head.View) && head.Op > r.membership.Start.Op {
-		r.truncateLog(r.membership.Start.Op)
-	}
 	r.clock.StartView(r.view, r.log.getHead(), r.GetCommittedHeader().View)
 	r.enterNormalStatus()
 	r.primary = primaryState{progressTick: r.tick, suppression: r.newTransferSuppression()}
