@@ -1,11 +1,14 @@
 package datagram
 
+import "github.com/palomar-seats/packlog/internal/protocol/wire"
+
 const (
 	// The congestion window is that of RFC 9002, section 7, without slow start.
 	minCongestionWindow     = 2 * maxPayloadSize
 	initialCongestionWindow = 10 * maxPayloadSize
-	// maxRetainedBufferSize bounds the send buffer that an idle connection keeps.
-	maxRetainedBufferSize = 8 << 10
+	// maxRetainedBufferSize bounds the send buffer that an idle connection keeps. Larger ones return to the
+	// pool, or else a backlog would make every connection allocate several.
+	maxRetainedBufferSize = 512
 )
 
 // sender holds the output of a stream until it is acknowledged, and decides how much of it may be in flight.
@@ -13,6 +16,7 @@ type sender struct {
 	// buffer[startIndex:] is the output from acknowledgedOffset on.
 	buffer     []byte
 	startIndex int
+	pool       *wire.BufferPool
 	// acknowledgedOffset <= nextOffset <= highestOffset, modulo 2^32. During a retransmission nextOffset runs up
 	// to retransmissionEnd, and then returns to highestOffset.
 	acknowledgedOffset, nextOffset, highestOffset uint32
@@ -27,7 +31,7 @@ func (s *sender) appendOutput(data []byte) {
 		s.buffer, s.startIndex = s.buffer[:copy(s.buffer, s.buffer[s.startIndex:])], 0
 	}
 	s.hasLargeWrite = len(data) > maxPayloadSize || s.hasLargeWrite && len(s.getUnsentBytes()) > 0
-	s.buffer = append(s.buffer, data...)
+	s.buffer = s.pool.Append(s.buffer, data)
 }
 
 func (s *sender) isEmpty() bool { return len(s.buffer) == 0 }
@@ -77,7 +81,8 @@ func (s *sender) handleAcknowledgement(offset uint32) (hasProgress bool) {
 	s.startIndex += int(count)
 	if s.startIndex == len(s.buffer) {
 		s.buffer, s.startIndex = s.buffer[:0], 0
-		if cap(s.buffer) > maxRetainedBufferSize && count < maxPayloadSize {
+		if cap(s.buffer) > maxRetainedBufferSize {
+			s.pool.Release(s.buffer)
 			s.buffer = nil
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (
@@ -69,6 +70,9 @@ func NewStream(connectionID uint64, aead cipher.AEAD, isClient bool) Stream {
 		receiver: receiver{reportedLimit: WindowSize},
 	}
 }
+
+// SetBufferPool makes the stream share its send buffers with the others of its thread.
+func (s *Stream) SetBufferPool(pool *wire.BufferPool) { s.sender.pool = pool }
 
 // GetConnectionID returns the ID that every packet of the connection starts with.
 func (s *Stream) GetConnectionID() uint64 { return s.codec.connectionID }

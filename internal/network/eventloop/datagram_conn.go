@@ -29,7 +29,7 @@ type datagramSession struct {
 	silentSweepCount uint8
 	isInProbeList    bool
 	probeListIndex   int32
-	// probeTimer runs when the input horizon reaches probeTime.
+	// probeTimer runs when the input horizon reaches probeTime, which is 0 while it is not scheduled.
 	probeTimer    *Timer
 	probeTime     time.Duration
 	sourceControl []byte
@@ -53,6 +53,7 @@ func (c *Conn) exportStream(connectionID uint64, isClient bool) (datagram.Stream
 func (c *Conn) switchToDatagrams(session *datagramSession) {
 	c.releaseSocket()
 	session.conn, c.datagram, c.tls = c, session, nil
+	session.stream.SetBufferPool(&c.loop.buffers)
 	c.isReadable, c.hasPeerClosed, c.isWriteBlocked = false, false, false
 }
 
@@ -75,7 +76,7 @@ func (s *datagramSession) handlePacket(packet []byte, source *rawAddress) {
 		return
 	}
 	if len(payload) > 0 && len(conn.input) > 0 {
-		conn.input = append(conn.input, payload...)
+		conn.input = conn.loop.buffers.Append(conn.input, payload)
 		conn.deliverInput(conn.input, true)
 	} else if len(payload) > 0 {
 		conn.deliverInput(payload, false)

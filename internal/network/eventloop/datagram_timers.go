@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// probeScanInterval is the period at which a loop creates the probe timers of the connections in its probeList.
+	// probeScanInterval is the period at which a loop creates the probe timers that are due before the next scan.
 	probeScanInterval = 20 * time.Millisecond
 
 	// An endpoint visits each of its connections once per keepAliveInterval, in sweepStepCount steps. It sends a
@@ -31,7 +31,7 @@ func (s *datagramSession) watchProbeTimer() {
 	switch {
 	case !isRunning && s.isInProbeList: // The connection's state would be out of the cache at the next scan.
 		loop.probeList.items[s.probeListIndex], s.isInProbeList = nil, false
-	case !isRunning || s.probeTimer != nil && s.probeTime <= deadline:
+	case !isRunning || s.probeTime != 0 && s.probeTime <= deadline:
 	case deadline < loop.now+probeScanInterval:
 		s.scheduleProbeTimer(deadline)
 	case !s.isInProbeList:
@@ -43,11 +43,14 @@ func (s *datagramSession) watchProbeTimer() {
 	}
 }
 
-// scheduleProbeTimer replaces probeTimer.
+// scheduleProbeTimer allocates only once, because each late reply of a backlog calls it.
 func (s *datagramSession) scheduleProbeTimer(deadline time.Duration) {
-	s.probeTimer.Cancel()
 	s.probeTime = deadline
-	s.probeTimer = s.conn.loop.inputTimers.addTimer(deadline, s.checkProbeTimer)
+	if s.probeTimer == nil {
+		s.probeTimer = s.conn.loop.inputTimers.addTimer(deadline, s.checkProbeTimer)
+	} else {
+		s.probeTimer.reschedule(deadline)
+	}
 }
 
 func (l *Loop) scanProbeList() {
@@ -56,9 +59,7 @@ func (l *Loop) scanProbeList() {
 		l.prefetchSessions(group)
 		for _, session := range group {
 			session.isInProbeList = false
-			if deadline, isRunning := session.stream.GetProbeDeadline(); isRunning {
-				session.scheduleProbeTimer(deadline)
-			}
+			session.watchProbeTimer()
 		}
 	}
 	clear(sessions)
@@ -70,7 +71,7 @@ func (s *datagramSession) isAwaitingInput() bool {
 }
 
 func (s *datagramSession) checkProbeTimer() {
-	s.probeTimer = nil
+	s.probeTime = 0
 	if s.conn.state == stateClosed {
 		return
 	}

@@ -19,7 +19,8 @@ func TestProbeTimerRunsAfterInputOnlyIfMoreIsAwaited(t *testing.T) {
 			loop.Post(func() { // It runs before the timers of this iteration.
 				session := conn.datagram
 				_, isRunning := session.stream.GetProbeDeadline()
-				isWatched <- slices.Contains(loop.probeList.items, session) || isRunning && session.probeTimer != nil
+				isScheduled := session.probeTimer != nil && session.probeTimer.index >= 0
+				isWatched <- slices.Contains(loop.probeList.items, session) || isRunning && isScheduled
 			})
 			return len(data)
 		}

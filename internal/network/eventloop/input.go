@@ -14,8 +14,7 @@ const (
 	defaultReadSize     = 1 << 20
 	// largeInputSize is the amount of unconsumed input above which the socket is read directly
 	// behind it, in the connection's own buffer, instead of moving it to the shared buffer.
-	largeInputSize     = 16 << 10
-	maxSpareInputCount = 16
+	largeInputSize = 16 << 10
 )
 
 // SetInputLimits sets the most bytes read from the socket per iteration (default 1 MiB), and the
@@ -120,17 +119,12 @@ func (c *Conn) deliverInput(data []byte, isOwnBuffer bool) {
 	case len(remaining) > int(c.maxInputSize):
 		c.abort(fmt.Errorf("unconsumed input of %d bytes exceeds the limit of %d", len(remaining), c.maxInputSize))
 	case len(remaining) == 0 && cap(c.input) <= sharedReadBufferSize:
-		if c.input != nil && len(c.loop.spareInputs) < maxSpareInputCount {
-			c.loop.spareInputs = append(c.loop.spareInputs, c.input)
-		}
+		c.loop.buffers.Release(c.input)
 		c.input = nil
 	case isOwnBuffer && consumedCount == 0:
 		c.input = data
 	default:
-		if last := len(c.loop.spareInputs) - 1; c.input == nil && last >= 0 {
-			c.input, c.loop.spareInputs = c.loop.spareInputs[last], slices.Delete(c.loop.spareInputs, last, last+1)
-		}
 		// A connection that carries large messages keeps its buffer.
-		c.input = append(c.input[:0], remaining...)
+		c.input = c.loop.buffers.Append(c.input[:0], remaining)
 	}
 }

@@ -24,6 +24,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/network/datagram"
 	"github.com/palomar-seats/packlog/internal/platform/affinity"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // NoDeadline is returned by an iteration hook that needs no wake-up. Zero has the same meaning.
@@ -107,8 +108,8 @@ type Loop struct {
 	readBuffer       []byte
 	plaintextBuffer  []byte
 	ciphertextBuffer []byte
-	// spareInputs saves an allocation for each message that spans two packets or reads.
-	spareInputs  [][]byte
+	// buffers recycles the connections' unconsumed input and the send buffers of datagram streams.
+	buffers      wire.BufferPool
 	prefetchList [maxEventsPerWait]*Conn
 	vectors      [maxVectorCount]unix.Iovec
 

@@ -45,6 +45,13 @@ func (h *timerHeap) addTimer(deadline time.Duration, function func()) *Timer {
 	return timer
 }
 
+// reschedule makes the timer run at deadline, also if it has run or was cancelled.
+func (t *Timer) reschedule(deadline time.Duration) {
+	t.Cancel()
+	t.deadline = deadline
+	heap.Push(t.owner, t)
+}
+
 func (h *timerHeap) runDueTimers(now time.Duration) {
 	for h.getNextDeadline() <= now {
 		timer := (*h)[0].timer

@@ -45,7 +45,17 @@ func (p *BufferPool) takeFreeBuffer(shift int) []byte {
 // Clone returns a copy of data in an acquired buffer.
 func (p *BufferPool) Clone(data []byte) []byte { return append(p.Acquire(len(data)), data...) }
 
-// Release takes back a buffer from Acquire or Clone, or nil. No slice of it may be used afterwards.
+// Append is the built-in function for a buffer of this pool, or nil. It releases buffer if it returns a larger one.
+func (p *BufferPool) Append(buffer, data []byte) []byte {
+	if len(buffer)+len(data) <= cap(buffer) || len(buffer) > 1<<maxBufferShift {
+		return append(buffer, data...)
+	}
+	larger := append(append(p.Acquire(len(buffer)+len(data)), buffer...), data...)
+	p.Release(buffer)
+	return larger
+}
+
+// Release takes back a buffer from Acquire, Clone or Append, or nil. No slice of it may be used afterwards.
 func (p *BufferPool) Release(buffer []byte) {
 	shift := bits.Len(uint(cap(buffer))) - 1
 	if p == nil || shift < minBufferShift || shift > maxBufferShift {
@@ -79,8 +89,15 @@ func (p *BufferPool) ReleasePrepare(prepare *Prepare) {
 
 // ParsePeerMessage is the function of that name for a payload that the caller will reuse.
 func (p *BufferPool) ParsePeerMessage(payload []byte) (*PeerMessage, error) {
-	if len(payload) == 0 || PeerMessageType(payload[0]) != PeerPrepare {
+	if len(payload) == 0 || PeerMessageType(payload[0]) == PeerRepairResponse {
 		return ParsePeerMessage(bytes.Clone(payload))
+	}
+	if PeerMessageType(payload[0]) != PeerPrepare {
+		message, err := ParsePeerMessage(payload)
+		if err == nil {
+			message.Body = bytes.Clone(message.Body)
+		}
+		return message, err
 	}
 	buffer := p.Clone(payload)
 	message, err := ParsePeerMessage(buffer)
