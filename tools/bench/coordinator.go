@@ -209,6 +209,11 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 		return err
 	}
 	c.report.Setup.MissingStandbyCount = int(c.workers.missingStandbyCount.Load())
+	if p.sharedCPUs != nil {
+		if err := c.pipeline.prefaultMemory(ctx); err != nil {
+			return err
+		}
+	}
 	c.cluster.waitForStableMemory(ctx)
 	c.cluster.waitForLogReserves(ctx)
 	return nil

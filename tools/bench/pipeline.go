@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-seats/packlog/internal/platform/fifo"
+	"github.com/palomar-seats/packlog/internal/platform/heap"
 	"github.com/palomar-seats/packlog/tools/bench/measure"
 	"github.com/palomar-seats/packlog/tools/checker"
 	"github.com/palomar-seats/packlog/tools/checker/history"
@@ -19,6 +20,8 @@ const (
 	maxQueuedChunkCount = 8192
 	// checkerNiceness lets the measured processes preempt the checks.
 	checkerNiceness = 5
+	// ballastBytes holds about 3 s of history. The runtime would keep resizing a smaller heap.
+	ballastBytes = 128 << 20
 )
 
 // stage runs tasks on its own goroutine, in arrival order.
@@ -51,6 +54,8 @@ type pipeline struct {
 	maxClockError atomic.Int64
 	stopped       chan struct{}
 	goroutines    sync.WaitGroup
+	// ballast only raises the heap's goal.
+	ballast []byte
 }
 
 // newPipeline with usesIdleTime runs the stages only on CPUs that nothing else wants. That keeps them
@@ -184,6 +189,14 @@ func (p *pipeline) inspectChecker(ctx context.Context, inspect func(*checker.Che
 			inspect(p.checker)
 		}
 	})
+}
+
+// prefaultMemory keeps the page faults of the stages out of the measurement. A virtual CPU that waits for its host to
+// supply a page handles no interrupt, and may be the one that completes the replicas' writes.
+func (p *pipeline) prefaultMemory(ctx context.Context) error {
+	p.ballast = make([]byte, ballastBytes)
+	heap.Prefault(heap.MeasureHeadroom())
+	return p.inspectChecker(ctx, (*checker.Checker).PrefaultModel)
 }
 
 // waitForChecks returns when the checker has every chunk that was added so far.

@@ -12,6 +12,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/platform/prefault"
+	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/reservation"
 	"github.com/palomar-seats/packlog/tools/checker/history"
 )
@@ -73,6 +75,12 @@ func New(shape history.Shape) *Checker {
 		checker.customers = make([]customerState, shape.ClientCount)
 	}
 	return checker
+}
+
+// PrefaultModel makes the memory of the seats resident, without changing them.
+func (checker *Checker) PrefaultModel() {
+	prefault.PopulateMemory(sliceview.Convert[byte](checker.seats.values))
+	prefault.PopulateMemory(sliceview.Convert[byte](checker.seats.expiries))
 }
 
 // AddChunk checks the next chunk of a stream. The chunk must not change afterwards.

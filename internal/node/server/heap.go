@@ -30,6 +30,8 @@ const (
 	// minPrefaultSessionCount sessions announce a load for which a replica keeps its heap resident.
 	minPrefaultSessionCount = 128
 	sessionCheckInterval    = 100 * time.Millisecond
+	// replicaHeapGrowth covers the buffers that a load adds to the live heap, and their share of the headroom.
+	replicaHeapGrowth = 128 << 20
 	// maxIdleEventCount events per sessionCheckInterval count as little traffic.
 	maxIdleEventCount = 1000
 	// prefaultInterval is shorter than the two minutes after which the runtime collects an idle heap.
@@ -93,7 +95,7 @@ func (p *process) keepHeapResident() {
 		status := p.replica.GetStatus()
 		isDue := schedule.isPrefaultDue(time.Now(), status.SessionCount, status.EventCount)
 		if isDue {
-			heap.Prefault(replicaHeadroom)
+			heap.Prefault(replicaHeadroom + replicaHeapGrowth)
 		}
 	}
 }

@@ -24,3 +24,10 @@ func Prefault(size int) {
 	clear(blocks)
 	runtime.GC()
 }
+
+// MeasureHeadroom collects garbage and returns the bytes that can then be allocated before the next collection.
+func MeasureHeadroom() int {
+	runtime.GC()
+	current := takeSample(0)
+	return int(min(current.goalBytes-current.liveBytes, current.liveBytes)) // GOGC may disable collections.
+}
