@@ -71,3 +71,35 @@ func TestSaturatedLoopChecksAProbeTimerOnlyWhenItCanExpire(t *testing.T) {
 		}
 	}
 }
+
+func TestProbeTimerIsReusedAndHasOneEntry(t *testing.T) {
+	loop := createLoop(t)
+	t.Cleanup(loop.Close)
+	session, conn := &datagramSession{stream: datagram.NewStream(1, nil, true)}, newConn(loop)
+	conn.state, conn.handler = stateOpen, newTestHandler()
+	conn.switchToDatagrams(session)
+	session.scheduleProbeTimer(time.Second)
+	timer := session.probeTimer
+	loop.inputTimers.runDueTimers(time.Second)
+	for _, deadline := range []time.Duration{3 * time.Second, 2 * time.Second} {
+		session.scheduleProbeTimer(deadline)
+		if expected := (timerHeap{{deadline, timer}}); !slices.Equal(loop.inputTimers, expected) {
+			t.Fatalf("inputTimers is %v, expected %v", loop.inputTimers, expected)
+		}
+	}
+}
+
+func TestProbeListKeepsAConnectionUntilItsDeadlineIsNear(t *testing.T) {
+	loop := createLoop(t)
+	t.Cleanup(loop.Close)
+	session := &datagramSession{stream: datagram.NewStream(1, nil, true)}
+	newConn(loop).switchToDatagrams(session)
+	session.stream.Write(loop.now, []byte("request"))
+	deadline, _ := session.stream.GetProbeDeadline()
+	for session.watchProbeTimer(); session.isInProbeList && loop.now < deadline; loop.scanProbeList() {
+		loop.now += probeScanInterval
+	}
+	if session.probeTime != deadline || deadline >= loop.now+probeScanInterval {
+		t.Fatalf("probeTime is %v at %v, expected %v from the last scan before it", session.probeTime, loop.now, deadline)
+	}
+}
