@@ -47,9 +47,9 @@ func runComparison(ctx context.Context, options *options, output io.Writer) erro
 	for round := 1; round <= options.roundCount && ctx.Err() == nil; round++ {
 		for _, shapeName := range options.shapeNames {
 			if command := options.packlogCommands[shapeName]; len(command) > 0 {
-				rate, err := measurePacklog(ctx, command, options.dataDirectory)
+				measured, err := measurePacklog(ctx, command, options.dataDirectory)
 				recordRun(runResult{Round: round, System: packlogName, shape: shape{Name: shapeName},
-					measurement: measurement{RequestsPerSecond: rate}}, err)
+					measurement: measured}, err)
 			}
 			for _, peerName := range peerNames {
 				target := knownPeers[peerName]
@@ -117,11 +117,11 @@ func measurePeer(
 }
 
 // measurePacklog runs commandLine with "--json FILE" appended and returns
-// metrics.max_requests_per_s from FILE.
-func measurePacklog(ctx context.Context, commandLine []string, dataDirectory string) (float64, error) {
+// metrics.max_requests_per_s from FILE, with the latency and the CPU use at that rate.
+func measurePacklog(ctx context.Context, commandLine []string, dataDirectory string) (measurement, error) {
 	directory, err := os.MkdirTemp(dataDirectory, "peers-packlog-")
 	if err != nil {
-		return 0, err
+		return measurement{}, err
 	}
 	defer os.RemoveAll(directory)
 	reportPath := filepath.Join(directory, "report.json")
@@ -131,23 +131,32 @@ func measurePacklog(ctx context.Context, commandLine []string, dataDirectory str
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = 30 * time.Second
 	if text, err := command.CombinedOutput(); err != nil {
-		return 0, fmt.Errorf("run %q: %w: %s", commandLine, err, text[max(0, len(text)-1000):])
+		return measurement{}, fmt.Errorf("run %q: %w: %s", commandLine, err, text[max(0, len(text)-1000):])
 	}
 	encodedReport, err := os.ReadFile(reportPath)
 	if err != nil {
-		return 0, err
+		return measurement{}, err
 	}
 	var packlogReport struct {
 		Metrics struct {
-			MaxRate float64 `json:"max_requests_per_s"`
+			MaxRate               float64 `json:"max_requests_per_s"`
+			P50Ms                 float64 `json:"latency_p50_ms"`
+			P99Ms                 float64 `json:"latency_p99_ms"`
+			ServerMicroseconds    float64 `json:"server_cpu_us_per_request"`
+			GeneratorMicroseconds float64 `json:"generator_cpu_us_per_request"`
 		} `json:"metrics"`
 	}
 	if err := json.Unmarshal(encodedReport, &packlogReport); err != nil {
-		return 0, fmt.Errorf("parse the report of %q: %w", commandLine, err)
+		return measurement{}, fmt.Errorf("parse the report of %q: %w", commandLine, err)
 	}
-	if packlogReport.Metrics.MaxRate <= 0 {
-		return 0, fmt.Errorf("the report of %q has no positive metrics.max_requests_per_s; is --find-max-rate set?",
-			commandLine)
+	metrics := packlogReport.Metrics
+	if metrics.MaxRate <= 0 {
+		return measurement{}, fmt.Errorf(
+			"the report of %q has no positive metrics.max_requests_per_s; is --find-max-rate set?", commandLine)
 	}
-	return packlogReport.Metrics.MaxRate, nil
+	return measurement{
+		RequestsPerSecond: metrics.MaxRate, LatencyP50Ms: metrics.P50Ms, LatencyP99Ms: metrics.P99Ms,
+		ServerCores: metrics.ServerMicroseconds * metrics.MaxRate / 1e6,
+		DriverCores: metrics.GeneratorMicroseconds * metrics.MaxRate / 1e6,
+	}, nil
 }

@@ -126,6 +126,20 @@ func TestEachEventSizeHasItsOwnSummaryRow(t *testing.T) {
 	}
 }
 
+func TestSummaryHasTheLatencyAndCoresOfPacklog(t *testing.T) {
+	script := writeScript(t, `echo '{"metrics": {"max_requests_per_s": 500000, "latency_p50_ms": 2.5,
+		"latency_p99_ms": 7.5, "server_cpu_us_per_request": 20, "generator_cpu_us_per_request": 12}}' > "$2"`)
+	measured, err := measurePacklog(t.Context(), []string{script}, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var output bytes.Buffer
+	err = printSummary(&output, report{Summary: summarizeRuns([]runResult{{System: packlogName, measurement: measured}})})
+	if expected := "2.5/7.5     10.0+6.0"; err != nil || !strings.Contains(output.String(), expected) {
+		t.Fatalf("summary is %q with error %v, expected it to contain %q", &output, err, expected)
+	}
+}
+
 func TestMeasurePacklogRejectsFailedRuns(t *testing.T) {
 	for body, expectedText := range map[string]string{
 		`echo '{"metrics": {}}' > "$2"`: "max_requests_per_s",

@@ -37,13 +37,13 @@ type summaryRow struct {
 }
 
 func printRun(output io.Writer, run runResult) {
-	text := fmt.Sprintf("%7.0f requests/s", run.RequestsPerSecond)
+	text := fmt.Sprintf("%7.0f requests/s  p50 %.1f ms  p99 %.1f ms  cores: server %.1f, driver %.1f",
+		run.RequestsPerSecond, run.LatencyP50Ms, run.LatencyP99Ms, run.ServerCores, run.DriverCores)
 	switch {
 	case run.Error != "":
 		text = "FAILED: " + run.Error
 	case run.System != packlogName:
-		text += fmt.Sprintf("  p50 %.0f ms  p99 %.0f ms  cores: server %.1f, driver %.1f  checked %d  rejected %d",
-			run.LatencyP50Ms, run.LatencyP99Ms, run.ServerCores, run.DriverCores, run.CheckedCount, run.RejectionCount)
+		text += fmt.Sprintf("  checked %d  rejected %d", run.CheckedCount, run.RejectionCount)
 	}
 	fmt.Fprintf(output, "round %d  %-11s %-11s %-14s %s\n",
 		run.Round, run.Name, run.System, formatClients(run.shape), text)
@@ -119,11 +119,9 @@ func printSummary(output io.Writer, result report) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nshape\tsystem\tclients, event\trequests/s\tp50/p99 ms\tcores\tpacklog/peer")
 	for _, row := range result.Summary {
-		run, latency, cores := row.MedianRun, "-", "-"
-		if run.System != packlogName {
-			latency = fmt.Sprintf("%.0f/%.0f", run.LatencyP50Ms, run.LatencyP99Ms)
-			cores = fmt.Sprintf("%.1f+%.1f", run.ServerCores, run.DriverCores)
-		}
+		run := row.MedianRun
+		latency := fmt.Sprintf("%.1f/%.1f", run.LatencyP50Ms, run.LatencyP99Ms)
+		cores := fmt.Sprintf("%.1f+%.1f", run.ServerCores, run.DriverCores)
 		cells := []string{
 			run.Name, run.System, formatClients(run.shape),
 			formatRange(row.Rates, 0), latency, cores, formatRange(row.Ratios, 2),
