@@ -135,9 +135,9 @@ func (options *Options) validate() error {
 const (
 	// These rates leave an event loop about a third idle.
 	requestsPerSPerThread, requestsPerSPerTCPThread = 40_000, 33_000
-	// threadsPerFault are added for each failing gateway, or once if only replicas fail. They are for handshakes,
+	// spareThreadCount are added for each failing gateway, or else once, for any stall. They are for handshakes,
 	// probes and the backlog, since real clients do not share a CPU (journal/421-stalls.md).
-	threadsPerFault = 2
+	spareThreadCount = 2
 	// requestsPerSPerGateway leaves the uplink of a gateway process half idle (journal/410-background-writes.md).
 	requestsPerSPerGateway = 650_000
 	// minClientsPerThread applies to few, deeply pipelined clients. More threads would only make
@@ -228,8 +228,8 @@ func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
 		shift = 0
 	}
 	neededThreadCount := neededCount
-	if neededCount >= minPinnedLoopCount && len(options.Workload.Faults) > 0 {
-		neededThreadCount += float64(threadsPerFault * max(options.Workload.CountFailingGateways(), 1))
+	if neededCount >= minPinnedLoopCount && (len(options.Workload.Faults) > 0 || !options.isDeeplyPipelined()) {
+		neededThreadCount += float64(spareThreadCount * max(options.Workload.CountFailingGateways(), 1))
 	}
 	if options.Workload.Clients.CountHTTPClients() > 0 {
 		neededCount *= httpLoopFactor

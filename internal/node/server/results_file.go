@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -79,7 +81,8 @@ func (f *resultsFile) writeUpdates() {
 			f.logger.Warn("cannot record the digest of the results", "error", err)
 		}
 		hasFailed = err != nil
-		time.Sleep(resultsWriteInterval)
+		// time.Sleep would wake up to three threads for each write.
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(resultsWriteInterval))), nil) // A signal only shortens it.
 	}
 }
 
