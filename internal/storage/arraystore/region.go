@@ -132,6 +132,7 @@ func (r *region) markDirty(chunkIndex int) {
 		r.store.writerMutex.Lock()
 		defer r.store.writerMutex.Unlock()
 		r.store.dirtyChunks = append(r.store.dirtyChunks, chunkReference{r, chunkIndex})
+		r.store.dirtySize += r.chunkSize
 		r.prefaultSavedBits(chunkIndex)
 		if len(r.store.dirtyChunks)%chunksPerPrefault == 0 {
 			r.store.prefaultSnapshotBuffers()

@@ -64,7 +64,7 @@ func (s *Store) BeginSnapshot() *Snapshot {
 	}
 	s.hasPendingChunks.Store(true)
 	s.snapshot = &Snapshot{store: s, chunks: s.dirtyChunks, exposedCopies: exposedCopies}
-	s.dirtyChunks = make([]chunkReference, 0, len(s.dirtyChunks))
+	s.dirtyChunks, s.dirtySize = make([]chunkReference, 0, len(s.dirtyChunks)), 0
 	return s.snapshot
 }
 
@@ -106,19 +106,22 @@ func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) e
 	defer s.releaseChunks()
 	s.sortChunks()
 	log := &s.store.undoLog
-	slotCount, slotSize := s.store.copySlotCount, s.store.copySlotSize
-	getSlot := func(index int) []byte {
-		return s.store.copyBuffer.memory[index%slotCount*slotSize:][:s.chunks[index].region.chunkSize]
-	}
-	for index, chunk := range s.chunks {
-		for burstSize := 0; s.copiedCount < min(len(s.chunks), index+slotCount); s.copiedCount++ {
+	visitCursor := ringCursor{memory: s.store.copyBuffer.memory[:s.store.copyBufferSize]}
+	copyCursor := visitCursor
+	for _, chunk := range s.chunks {
+		data := visitCursor.takeRange(chunk.region.chunkSize)
+		maxCopyOffset := visitCursor.offset - len(data) + len(visitCursor.memory)
+		for burstSize := 0; s.copiedCount < len(s.chunks); s.copiedCount++ {
+			next := s.chunks[s.copiedCount]
+			if copyCursor.getRangeEnd(next.region.chunkSize) > maxCopyOffset {
+				break
+			}
 			if burstSize >= CopyBurstSize && s.PauseCopy != nil && !s.IsUrgent() {
 				s.PauseCopy()
 				burstSize = 0
 			}
-			next := s.chunks[s.copiedCount]
 			burstSize += next.region.chunkSize
-			next.region.readChunk(next.index, getSlot(s.copiedCount))
+			next.region.readChunk(next.index, copyCursor.takeRange(next.region.chunkSize))
 			s.store.prefaultBuffer(&log.snapshotBuffer, int(log.highestOffset)+undoPrefaultDistance)
 		}
 		if s.isAbandoned.Load() {
@@ -127,9 +130,9 @@ func (s *Snapshot) ForEachDirtyChunk(visit func(id uint64, data []byte) error) e
 		if s.copiedCount == len(s.chunks) {
 			s.releaseChunks()
 		}
-		copy(getSlot(index), s.exposedCopies[chunk.getID()])
+		copy(data, s.exposedCopies[chunk.getID()])
 		s.visitCount.Add(1)
-		if err := visit(chunk.getID(), getSlot(index)); err != nil {
+		if err := visit(chunk.getID(), data); err != nil {
 			return err
 		}
 	}

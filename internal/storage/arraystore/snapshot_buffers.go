@@ -17,22 +17,41 @@ type snapshotBuffer struct {
 	prefaultedSize atomic.Int64
 }
 
+// ringCursor divides a ring buffer into consecutive ranges. It skips the end of memory if a range does not fit there.
+type ringCursor struct {
+	memory []byte
+	// offset counts the bytes of all taken ranges, and the skipped ones.
+	offset int
+}
+
+// getRangeEnd returns the offset after takeRange(size).
+func (c *ringCursor) getRangeEnd(size int) int {
+	if c.offset%len(c.memory)+size > len(c.memory) {
+		return roundUp(c.offset, len(c.memory)) + size
+	}
+	return c.offset + size
+}
+
+func (c *ringCursor) takeRange(size int) []byte {
+	c.offset = c.getRangeEnd(size)
+	return c.memory[(c.offset-size)%len(c.memory):][:size]
+}
+
 // reserveSnapshotBuffers gives both buffers the address space that the arrays can
 // need. That changes only after NewArray, and so never during a snapshot.
 func (s *Store) reserveSnapshotBuffers() {
-	undoSize, chunkCount, slotSize := firstUndoOffset, 0, 1
+	undoSize, totalSize, maxChunkSize := firstUndoOffset, 0, 1
 	for _, region := range s.regions {
 		undoSize += region.length * getUndoEntrySize(region.elementSize)
-		chunkCount, slotSize = chunkCount+len(region.isPending), max(slotSize, region.chunkSize)
+		totalSize, maxChunkSize = totalSize+len(region.memory), max(maxChunkSize, region.chunkSize)
 	}
 	if size := min(undoSize, 2*s.options.UndoLogLimit); size > len(s.undoLog.memory) {
 		s.replaceBuffer(&s.undoLog.snapshotBuffer, size)
 	}
-	slotCount := max(1, min(chunkCount, s.options.CopyBufferLimit/slotSize))
-	if slotCount != s.copySlotCount || slotSize != s.copySlotSize {
-		s.copySlotCount, s.copySlotSize = slotCount, slotSize
-		s.undoLog.maxEntrySize = getUndoEntrySize(slotSize)
-		s.replaceBuffer(&s.copyBuffer, slotCount*slotSize)
+	size := max(maxChunkSize, min(totalSize, s.options.CopyBufferLimit))
+	if entrySize := getUndoEntrySize(maxChunkSize); size != s.copyBufferSize || entrySize != s.undoLog.maxEntrySize {
+		s.copyBufferSize, s.undoLog.maxEntrySize = size, entrySize
+		s.replaceBuffer(&s.copyBuffer, size)
 	}
 }
 
@@ -57,7 +76,7 @@ func (s *Store) prefaultSnapshotBuffers() {
 		return
 	}
 	s.reserveSnapshotBuffers()
-	dirtySize := max(len(s.dirtyChunks)*s.copySlotSize, s.expectedDirtySize)
+	dirtySize := max(s.dirtySize, s.expectedDirtySize)
 	s.prefaultBuffer(&s.copyBuffer, dirtySize)
 	s.prefaultBuffer(&s.undoLog.snapshotBuffer, min(dirtySize/dirtyBytesPerUndoByte, s.options.UndoLogLimit))
 }

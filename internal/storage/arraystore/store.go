@@ -23,7 +23,7 @@ const (
 	// DefaultUndoLogLimit is the default of Options.UndoLogLimit.
 	DefaultUndoLogLimit = 256 << 20
 	// DefaultCopyBufferLimit is the default of Options.CopyBufferLimit.
-	DefaultCopyBufferLimit = 256 << 20
+	DefaultCopyBufferLimit = 512 << 20
 )
 
 // Options configures a Store. A zero field selects its default.
@@ -53,6 +53,7 @@ type Store struct {
 	// writerMutex orders the writers in dirtyChunks and in what prefaults memory.
 	writerMutex sync.Mutex
 	dirtyChunks []chunkReference // Modified since the last BeginSnapshot.
+	dirtySize   int              // The bytes of dirtyChunks.
 	// expectedDirtySize sums what Array.Prefault has announced.
 	expectedDirtySize int
 	expectsSnapshots  bool
@@ -60,8 +61,8 @@ type Store struct {
 	undoLog           undoLog
 	prefaulter        prefaulter
 
-	copyBuffer                  snapshotBuffer // Only the snapshot reader accesses its content.
-	copySlotCount, copySlotSize int
+	copyBuffer     snapshotBuffer // Only the snapshot reader accesses its content.
+	copyBufferSize int
 
 	scratchBuffers [][]byte
 
@@ -100,7 +101,7 @@ func (s *Store) GetStatistics() Statistics {
 // Reset sets every array to zero and clean, as before LoadChunk calls. No snapshot may be active.
 func (s *Store) Reset() {
 	s.requireNoSnapshot("Reset")
-	s.snapshot, s.dirtyChunks, s.expectedDirtySize = nil, nil, 0
+	s.snapshot, s.dirtyChunks, s.dirtySize, s.expectedDirtySize = nil, nil, 0, 0
 	s.prefaulter.cancelAll()
 	for _, region := range s.regions {
 		region.reset()
