@@ -110,6 +110,28 @@ func TestSnapshotIsUnaffectedByConcurrentWrites(t *testing.T) {
 	}
 }
 
+func TestCopyBufferHoldsChunksByTheirOwnSize(t *testing.T) {
+	// The arrays have 80 chunks of 192 bytes and 10 of 128.
+	const length, totalSize = 640, 80*192 + 10*128
+	for limit, expectedVisitCount := range map[int]int{totalSize: 0, totalSize - 1: 2, totalSize - 2*192: 3} {
+		state := newTestState(t, Options{ChunkSize: 200, CopyBufferLimit: limit}, length)
+		for index := range length {
+			state.large.Mutate(index).values[0], *state.small.Mutate(index) = uint64(index), uint16(index)
+		}
+		expected, snapshot, chunks, visitCount := state.copyContent(), state.store.BeginSnapshot(), checkpoint{}, 0
+		snapshot.Finish(nil == snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+			if !snapshot.IsCopied() {
+				visitCount++
+			}
+			return chunks.storeChunk(id, data)
+		}))
+		chunks.requireContent(t, state, expected)
+		if visitCount != expectedVisitCount {
+			t.Errorf("limit %d: %d visits preceded the last copy, expected %d", limit, visitCount, expectedVisitCount)
+		}
+	}
+}
+
 func TestArraysMayHaveConcurrentWriters(t *testing.T) {
 	options := Options{ChunkSize: 200, CopyBufferLimit: 2000, UndoLogLimit: 4096}
 	state, restored, chunks := newTestState(t, options, 5000), newTestState(t, options, 5000), checkpoint{}
