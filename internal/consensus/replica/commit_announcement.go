@@ -1,32 +1,14 @@
 package replica
 
-import (
-	"time"
+import "github.com/palomar-seats/packlog/internal/protocol/wire"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
-)
-
-// announcementInterval spaces the heartbeats to the backups of a busy cluster. Only their reads and changes wait for
-// those, and one per prepare and pair of replicas would be most of the messages (journal/3040-tail-of-the-on-sale.md).
-const announcementInterval = 2 * time.Millisecond
-
-// announceProgress sends a heartbeat to each peer that waits for this replica's commit or for its digest.
+// announceProgress sends a heartbeat at once to each peer that waits for this replica's commit or for its digest.
 func (r *Replica) announceProgress() {
-	now := r.getMonotonicTime()
-	// The execution or the commit of a later op causes another call.
-	includesBackups := now >= r.nextAnnouncementTime ||
-		r.publisher.agreement.getLatest().header.Op == r.protocol.GetHead().Op
-	isCommitDue := includesBackups && r.takeCommitAnnouncementDue()
+	isCommitDue := r.takeCommitAnnouncementDue()
 	var message *wire.PeerMessage
 	for index := range r.membership.Members.IterateSlots {
 		if index == r.Index || r.failure != nil || !isCommitDue && !r.isReportDue(index) {
 			continue
-		}
-		if index != r.protocol.GetPrimaryIndex() {
-			if !includesBackups {
-				continue
-			}
-			r.nextAnnouncementTime = now + announcementInterval
 		}
 		if message == nil {
 			message = r.publisher.attachReport(r.protocol.NewMessage(wire.PeerHeartbeat))

@@ -4,7 +4,6 @@ package replica
 
 import (
 	"errors"
-	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -59,8 +58,6 @@ type Replica struct {
 	announcedCommit uint64
 	// followedMembership is the last one that followMembership has handled.
 	followedMembership wire.Membership
-	// nextAnnouncementTime is announcementInterval after the last heartbeat of announceProgress to a backup.
-	nextAnnouncementTime time.Duration
 }
 
 // HandlePeerMessage takes a message from a peer, and keeps its slices.
