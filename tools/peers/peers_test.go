@@ -134,7 +134,8 @@ func TestSummaryHasTheLatencyAndCoresOfPacklog(t *testing.T) {
 		t.Fatal(err)
 	}
 	var output bytes.Buffer
-	err = printSummary(&output, report{Summary: summarizeRuns([]runResult{{System: packlogName, measurement: measured}})})
+	runs := []runResult{{System: packlogName, measurement: measured}}
+	err = printSummary(&output, report{Summary: summarizeRuns(runs)})
 	if expected := "2.5/7.5     10.0+6.0"; err != nil || !strings.Contains(output.String(), expected) {
 		t.Fatalf("summary is %q with error %v, expected it to contain %q", &output, err, expected)
 	}

@@ -100,6 +100,6 @@ func TestProbeListKeepsAConnectionUntilItsDeadlineIsNear(t *testing.T) {
 		loop.now += probeScanInterval
 	}
 	if session.probeTime != deadline || deadline >= loop.now+probeScanInterval {
-		t.Fatalf("probeTime is %v at %v, expected %v from the last scan before it", session.probeTime, loop.now, deadline)
+		t.Fatalf("probeTime is %v at %v, expected %v from the last scan", session.probeTime, loop.now, deadline)
 	}
 }
