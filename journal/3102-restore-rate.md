@@ -23,3 +23,6 @@
 
 The target is missed. What remains is the state machine's own time, which also limits a replica. A restore without a backup starts at the newest archived
 checkpoint, so its duration depends on the size of the state and not on the length of the log.
+
+**The archive's cost** in `deployed` at 400,000 requests/s is not settled. On a busy machine, where the generator lagged by 13 to 98 ms, two alternating
+runs had a p99 of 227 and 214 ms without an archive, and of 236 and 185 ms with one. Its lag was 0.5 s in both.

@@ -41,6 +41,7 @@ func deployEventLogWithLostFiles(t *testing.T, lostTexts ...string) (d *deployme
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.startNode(id)
 	}
+	d.waitForReplicaStatuses(func(status *replica.Status) bool { return status.State == "normal" })
 	d.appendTextEvent("after the loss")
 	return d, restoreFile
 }
