@@ -20,5 +20,10 @@
   and 11 columns of `tickets` equal to the cluster's snapshot.
 - Six restores in sequence (of a restore, of an older, a newer and an empty backup), two forks after a snapshot, and a role with only `USAGE` and `CREATE` on the schema.
 - 45 random combinations of start, filters and scope, and 11 invalid filters, against a model.
+- A paused sink that lost its offset to retention stored a snapshot of 400,002 seats and one gap.
+- Blocking Python and Java left a frozen preferred gateway in 0.51 s, and returned at the next discovery.
 
-Not tried: an offset that retention removes while the sink runs, and a snapshot of several chunks.
+## Open
+
+- A list of reservations or tickets waits 4 s for a frozen gateway, as documented, and so exceeds the 2 s of the other calls.
+- A stall of over 0.5 s makes a rejection an unknown outcome, which fails a step of `test/clients` that expects the rejection. No run showed it, also on two busy cores.
