@@ -66,9 +66,15 @@ The `-members` applications change members every 5 to 80 ms, and aim faults at e
 
 After those fixes 8,900 seeds passed. Ten mutations of the rules in package `vsr` each fail a scripted test.
 
+## Under load
+
+One run of `tour` at 300,000 requests/s with 8,000 clients, on 24 busy cores, grew from 3 to 5 voters and removed the primary and one
+more. No request failed. The eight view changes took 2 to 35 ms, and none was among the ten longest stalls, which had 54 to 143 ms.
+The run's p99 was 242 ms, and was not attributed. Its final comparison of the replicas failed, because it asked a removed one.
+
 ## What remains
 
-- **The stall of a change** under `tour` is not measured, and `tools/localcluster` cannot add a member.
+- **`packlog bench` and `tools/localcluster`** neither change members nor follow a change.
 - **A standby region.** The primary sends each prepare to each learner, and gateways fan out to learners too. To cross the WAN once,
   mark remote learners, skip them in `prepareSender` and in `transmitPack`, and let one of them relay. Reads, feeds and uploads prefer
   any learner, and must then prefer a near one. A planned switch is `member promote ... --demote ...`. A forced promotion is
