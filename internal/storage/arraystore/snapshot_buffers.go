@@ -78,7 +78,7 @@ func (s *Store) prefaultSnapshotBuffers() {
 	s.reserveSnapshotBuffers()
 	dirtySize := max(s.dirtySize, s.expectedDirtySize)
 	s.prefaultBuffer(&s.copyBuffer, dirtySize)
-	s.prefaultBuffer(&s.undoLog.snapshotBuffer, min(dirtySize/dirtyBytesPerUndoByte, s.options.UndoLogLimit))
+	s.prefaultBuffer(&s.undoLog.snapshotBuffer, min(dirtySize/dirtyBytesPerUndoByte, s.options.UndoLogLimit/2))
 }
 
 // prefaultBuffer makes the first size bytes of a large buffer resident in the background.

@@ -23,7 +23,7 @@ const (
 	// DefaultUndoLogLimit is the default of Options.UndoLogLimit.
 	DefaultUndoLogLimit = 256 << 20
 	// DefaultCopyBufferLimit is the default of Options.CopyBufferLimit.
-	DefaultCopyBufferLimit = 512 << 20
+	DefaultCopyBufferLimit = 384 << 20
 )
 
 // Options configures a Store. A zero field selects its default.
