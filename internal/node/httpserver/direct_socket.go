@@ -4,13 +4,10 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 )
 
 // directSocket reads and writes a TCP connection with system calls of which the Go scheduler is not notified. They
@@ -22,13 +19,11 @@ type directSocket struct {
 
 // socketCall is the state of one direction. It is a field, so that a call does not allocate.
 type socketCall struct {
-	mutex     sync.Mutex
-	attempt   func(descriptor uintptr) (isDone bool)
-	buffer    []byte
-	size      uintptr
-	errno     unix.Errno
-	wakeState [4][]byte
-	bearer    *atomic.Pointer[bearer]
+	mutex   sync.Mutex
+	attempt func(descriptor uintptr) (isDone bool)
+	buffer  []byte
+	size    uintptr
+	errno   unix.Errno
 }
 
 // newDirectSocket returns connection itself unless it uses TCP.
@@ -49,14 +44,6 @@ func newDirectSocket(connection net.Conn) io.ReadWriter {
 
 func (c *socketCall) bindSystemCall(number, flags uintptr) {
 	c.attempt = func(descriptor uintptr) bool {
-		if c.errno == unix.EAGAIN && c.bearer != nil {
-			for _, memory := range c.wakeState {
-				prefetch.LoadSlice(memory)
-			}
-			if b := c.bearer.Load(); b != nil {
-				prefetch.LoadValue(b)
-			}
-		}
 		for c.errno = unix.EINTR; c.errno == unix.EINTR; {
 			c.size, _, c.errno = unix.RawSyscall6(number, descriptor,
 				uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)), flags, 0, 0)

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
-	"github.com/palomar-seats/packlog/internal/platform/prefetch"
 )
 
 const (
@@ -60,13 +59,6 @@ func newHTTPConnection(server *Server, socket *budgetConnection) *httpConnection
 	}
 	c.input.R, socket.transport = c.stream, newDirectSocket(socket.Conn)
 	c.reader = bufio.NewReaderSize(&c.input, readBufferSize)
-	if direct, isDirect := socket.transport.(*directSocket); isDirect && usesPrefetch {
-		direct.input.wakeState = [...][]byte{
-			prefetch.GetObjectMemory(c), prefetch.GetObjectMemory(socket), prefetch.GetObjectMemory(c.stream),
-			prefetch.GetObjectMemory(c.reader),
-		}
-		direct.input.bearer = &socket.bearer
-	}
 	return c
 }
 
@@ -142,7 +134,7 @@ func (c *httpConnection) completeHandshake() bool {
 func (c *httpConnection) readRequest() (*http.Request, error) {
 	startTime := time.Now()
 	c.socket.readDeadline.deferDeadline(startTime.Add(readHeaderTimeout))
-	request, err := selectParser(c.reader)
+	request, err := http.ReadRequest(c.reader)
 	if err != nil {
 		return nil, c.convertReadError(err)
 	}

@@ -86,7 +86,7 @@ func (r *requestContext) observeContext() context.Context {
 
 // watchInput needs mutex.
 func (r *requestContext) watchInput() {
-	if r.connection.reader == nil || r.observed == nil || !r.isBodyRead || r.isOver || r.watcherDone != nil {
+	if r.observed == nil || !r.isBodyRead || r.isOver || r.watcherDone != nil {
 		return
 	}
 	done := make(chan struct{})

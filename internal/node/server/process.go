@@ -330,7 +330,7 @@ func (p *process) startHTTPAPI() (*httpserver.Server, error) {
 	if p.addresses.HTTPAddress == "" || p.Application.NewHTTPHandler == nil {
 		return nil, nil
 	}
-	listener, err := p.listen(p.getHTTPListenAddress())
+	listener, err := p.listen(p.addresses.HTTPAddress)
 	if err != nil {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
@@ -344,7 +344,7 @@ func (p *process) startHTTPAPI() (*httpserver.Server, error) {
 		CoreCount:              eventloop.GetCoreCount(),
 		IsUrgent:               p.Application.Admission.IsUrgentHTTP,
 	}
-	return p.serveOnLoops(httpserver.StartServer(listener, options, p.httpBudget, p.Logger)), nil
+	return httpserver.StartServer(listener, options, p.httpBudget, p.Logger), nil
 }
 
 func (p *process) newApplicationNode() packlog.Node {
