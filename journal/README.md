@@ -99,6 +99,8 @@ reports, measurements and checks.
 
 [The API](063-http-api.md),
 [its server](2242-http-server.md),
+[its CPU time](3062-http-cpu.md),
+[in a tour](3061-gateway-cpu-in-a-tour.md),
 [seat maps](232-seat-maps.md),
 [cached views](2240-cached-views.md),
 [labels](2241-labels-in-one-request.md)
@@ -118,6 +120,7 @@ reports, measurements and checks.
 [the identity of a sale](220-identity-of-a-sale.md),
 [whole reservations](223-whole-reservations.md),
 [ended holds](2010-ended-holds.md),
+[in a long sale](3063-memory-of-a-long-sale.md),
 [their limit](2261-ended-holds-at-their-limit.md)
 
 ## Access
