@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -249,17 +248,15 @@ func (d *deployment) verifyReleaseFiles() {
 // release. The start of the new rules soon replaces it in the status, but not among the recent checkpoints.
 func (d *deployment) requireReleaseCheckpoint(expected opAndHash) {
 	d.t.Helper()
-	d.waitForReplicaStatuses(func(status *replica.Status) bool {
-		return opAndHash{status.CheckpointOp, status.StateHash} == expected || status.CheckpointOp > expected.Op
-	})
+	d.waitForReplicaStatuses(func(status *replica.Status) bool { return status.CheckpointOp >= expected.Op })
 	adminClient := admin.NewClient(d.cluster, nil)
 	defer adminClient.Close()
-	var checkpoints [3]struct{ Hashes map[string]uint64 }
-	for index := range checkpoints {
+	for index := range d.cluster.Replicas {
+		var actual opAndHash
 		require.NoError(d.t, adminClient.Call(d.t.Context(), config.NewReplicaID(index), http.MethodGet,
-			fmt.Sprint("/v1/array-hashes/", expected.Op), &checkpoints[index]))
-		if hashes := checkpoints[index].Hashes; len(hashes) == 0 || !maps.Equal(hashes, checkpoints[0].Hashes) {
-			d.t.Fatalf("replica %d has the array hashes %v, expected %v", index, hashes, checkpoints[0].Hashes)
+			fmt.Sprint("/v1/array-hashes/", expected.Op), &actual))
+		if actual != expected {
+			d.t.Fatalf("replica %d has the checkpoint %+v, expected %+v", index, actual, expected)
 		}
 	}
 }

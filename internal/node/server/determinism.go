@@ -38,7 +38,8 @@ const (
 
 // arrayHashes describes one checkpoint of a replica.
 type arrayHashes struct {
-	Op uint64 `json:"op"`
+	Op        uint64 `json:"op"`
+	StateHash string `json:"state_hash"`
 	// Hashes has an entry for each part of the state that is not all zero, by executor.DescribeArray.
 	Hashes map[string]uint64 `json:"hashes"`
 
@@ -57,7 +58,7 @@ func (h *replicaHost) computeArrayHashes(manifest *storage.Manifest) arrayHashes
 	for id, hash := range hashesByID {
 		result.Hashes[executor.DescribeArray(h.store, id)] += hash
 	}
-	result.Op = manifest.Head.Op
+	result.Op, result.StateHash = manifest.Head.Op, manifest.StateHash.String()
 	return result
 }
 
