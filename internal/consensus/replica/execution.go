@@ -19,8 +19,6 @@ const (
 	maxExecutionJobCount = 16
 	// resultSizeDivisor estimates the size of the results from the decoded size of a prepare.
 	resultSizeDivisor = 3
-	// replayReadBytes bounds one read of the committed prepares that are no longer in memory.
-	replayReadBytes = 4 << 20
 )
 
 // executionMode is the number of workers that share the stages of a job.
@@ -335,31 +333,4 @@ func (e *executionPipeline) checkpointAppliedState() *checkpointJob {
 		e.checkpoints.startJob(job)
 	}
 	return job
-}
-
-// findNextCommitted returns the prepare after submitted, or nil while it is being read.
-func (e *executionPipeline) findNextCommitted() *wire.Prepare {
-	op := e.submitted.Op + 1
-	for len(e.replayed) > 0 && e.replayed[0].Op < op {
-		e.replayed[0], e.replayed = nil, e.replayed[1:]
-	}
-	if len(e.replayed) > 0 && e.replayed[0].Op == op {
-		return e.replayed[0]
-	}
-	prepare := e.protocol.GetPrepare(op)
-	if prepare == nil && !e.isReading {
-		e.readForReplay(op)
-	}
-	return prepare
-}
-
-func (e *executionPipeline) readForReplay(firstOp uint64) {
-	e.isReading = true
-	e.reader.readForReplay(firstOp, func(prepares []*wire.Prepare, err error) {
-		e.isReading, e.replayed = false, prepares
-		// A checkpoint may have replaced the state and the log in the meantime.
-		if len(prepares) == 0 && !e.isSuspended && e.submitted.Op+1 == firstOp {
-			e.fail(wrapReadError(firstOp, err))
-		}
-	})
 }
