@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"os"
 	"runtime/debug"
 	"sync"
@@ -47,7 +48,15 @@ var processHeap struct {
 
 // configureHeap sets up the garbage collector of the process at its first call.
 func configureHeap(isReplica bool) {
-	processHeap.once.Do(func() { processHeap.ballast = createBallast(isReplica) })
+	processHeap.once.Do(func() {
+		processHeap.ballast = createBallast(isReplica)
+		excludeFromMemoryLimit(int64(len(processHeap.ballast)))
+	})
+}
+
+// excludeFromMemoryLimit raises GOMEMLIMIT by byteCount, which the runtime counts although it is not resident.
+func excludeFromMemoryLimit(byteCount int64) {
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), math.MaxInt64-byteCount) + byteCount)
 }
 
 // createBallast also sets the collector's percentage or the huge pages that go with the result.

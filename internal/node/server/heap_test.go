@@ -1,9 +1,26 @@
 package server
 
 import (
+	"math"
+	"runtime/debug"
+	"sync"
 	"testing"
 	"time"
 )
+
+func TestMemoryLimitExcludesTheBallast(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	t.Setenv("GOGC", "")
+	for limit, expectedLimit := range map[int64]int64{512 << 20: 1 << 30, math.MaxInt64: math.MaxInt64} {
+		processHeap.once = sync.Once{}
+		debug.SetMemoryLimit(limit)
+		configureHeap(true)
+		if actualLimit := debug.SetMemoryLimit(-1); actualLimit != expectedLimit {
+			t.Errorf("GOMEMLIMIT %d gives the limit %d, expected %d", limit, actualLimit, expectedLimit)
+		}
+	}
+}
 
 func TestHeapIsPrefaultedOnlyOutsideASale(t *testing.T) {
 	var schedule prefaultSchedule
