@@ -24,7 +24,8 @@ reports, measurements and checks.
 [a slow primary](206-slow-primary.md),
 [slow backups](209-slow-backups.md),
 [one health state](446-one-health-state.md),
-[catching up](251-catching-up-under-load.md)
+[catching up](251-catching-up-under-load.md),
+[in execution](3020-catching-up-in-execution.md)
 
 ## Time
 
@@ -59,6 +60,7 @@ reports, measurements and checks.
 [log format](041-log-format.md),
 [checkpoint store](042-checkpoint-store.md),
 [pacing](310-checkpoint-pacing.md),
+[large checkpoints](3021-large-checkpoints-in-turn.md),
 [confirmed checkpoints](2051-confirmed-checkpoints.md),
 [catalog](2030-catalog.md)
 

@@ -191,7 +191,7 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 		WindowBytes:           drawOneOf(random, 4, 64) << 10,
 		UncommittedBytes:      8 * prepareBytes,
 		MinWindowBytes:        1 << 10,
-		ReplayTime:            drawOneOf(random, 50*time.Millisecond, time.Hour),
+		ReplayTime:            drawOneOf(random, time.Millisecond, 50*time.Millisecond, time.Hour, time.Hour),
 		MinCheckpointInterval: time.Second,
 		StagedExecutionBytes:  drawOneOf[uint64](random, 0, 2, 1024) << 10,
 		FanOut:                random.IntN(2) == 0,

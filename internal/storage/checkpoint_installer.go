@@ -92,6 +92,7 @@ func (i *Installer) Commit() (*Manifest, error) {
 	if missingCount := len(i.GetMissing()); missingCount > 0 && i.writer.err == nil {
 		return nil, fmt.Errorf("the checkpoint at op %d still lacks %d chunks", i.manifest.Head.Op, missingCount)
 	}
+	i.manifest.segmentSequence = i.writer.checkpoints.log.findSegmentSequence(i.manifest.Head.GetPosition())
 	return i.writer.commit(i.manifest)
 }
 

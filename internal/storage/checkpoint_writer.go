@@ -86,10 +86,10 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 }
 
 // SpreadWrites lowers the rate to what writes byteCount bytes in spreadDuration, because a slower
-// checkpoint delays the log's writes less.
-func (w *CheckpointWriter) SpreadWrites(byteCount int64) {
+// checkpoint delays the log's writes less. It then multiplies the rate by rateFactor.
+func (w *CheckpointWriter) SpreadWrites(byteCount, rateFactor int64) {
 	pacer := &w.writer.pacer
-	pacer.BytesPerSecond = min(pacer.BytesPerSecond,
+	pacer.BytesPerSecond = rateFactor * min(pacer.BytesPerSecond,
 		max(int64(float64(byteCount)/spreadDuration.Seconds()), minSpreadBytesPerSecond))
 }
 

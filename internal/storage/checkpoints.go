@@ -141,6 +141,39 @@ func (c *Checkpoints) ReadStoredChunk(manifest *Manifest, index int) ([]byte, er
 	return stored, nil
 }
 
+// ReadStoredChunks is ReadStoredChunk for valid indexes, with one read for adjacent chunks. With an error it returns
+// the chunks before the failed one.
+func (c *Checkpoints) ReadStoredChunks(manifest *Manifest, indexes []int) ([][]byte, error) {
+	if !c.Pin(manifest) {
+		return nil, fmt.Errorf("the checkpoint is %w", ErrNotRetained)
+	}
+	defer c.Unpin(manifest)
+	selected, chunks := &Manifest{}, make([][]byte, len(indexes))
+	for _, index := range indexes {
+		selected.Chunks = append(selected.Chunks, manifest.Chunks[index])
+		selected.offsets = append(selected.offsets, manifest.offsets[index])
+	}
+	// The single reads below find the chunk to which an error belongs.
+	_ = c.readChunks(selected, func() func(int, []byte) error {
+		return func(position int, stored []byte) error {
+			err := selected.Chunks[position].VerifyStored(stored)
+			if err == nil {
+				chunks[position] = slices.Clone(stored)
+			}
+			return err
+		}
+	})
+	for position, index := range indexes {
+		if chunks[position] == nil {
+			var err error
+			if chunks[position], err = c.ReadStoredChunk(manifest, index); err != nil {
+				return chunks[:position], err
+			}
+		}
+	}
+	return chunks, nil
+}
+
 // Load calls loadChunk with the verified data of each chunk, in no particular
 // order, and with Options.UseGoroutines from several goroutines at once. data
 // is valid during the call. Load stops at the first error, such as ErrCorrupt.

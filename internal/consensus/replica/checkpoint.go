@@ -137,6 +137,7 @@ func (c *checkpointManager) startJob(job *checkpointJob) {
 	if c.isRegularCheckpoint(job.head) {
 		voters := c.membership.Voters
 		job.delay = c.schedule.computeDelay(job.startTime, voters.GetRank(c.index)%voters.GetCount(), voters.GetCount())
+		_, job.groupCount = divideIntoMinorities(voters.GetCount())
 	}
 	var err error
 	c.submit(func() {
@@ -171,8 +172,8 @@ func (c *checkpointManager) finishCheckpoint(err error) {
 			c.setLatest(manifest)
 		}
 	}, JobStage{WorkerCheckpoint, func() {
-		if err == nil {
-			err = c.flushChanges(job)
+		if err == nil && !job.isRewriteOnly {
+			err = c.flushChanges()
 		}
 		if err == nil {
 			manifest, err = job.writer.Commit()
@@ -201,7 +202,9 @@ type checkpointJob struct {
 	isRewriteOnly       bool
 	startTime           time.Duration
 	delay, elapsedDelay time.Duration
-	writer              *storage.CheckpointWriter
+	// groupCount is the number of groups of replicas that write this checkpoint in turn, or 0.
+	groupCount int
+	writer     *storage.CheckpointWriter
 	// manifest is set once all chunks are written.
 	manifest *storage.Manifest
 
@@ -235,7 +238,8 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 			writer.Pause(snapshotCopyPause)
 		}
 	}
-	writer.SpreadWrites(int64(snapshot.GetChunkCount()) * arraystore.DefaultChunkSize)
+	byteCount := int64(snapshot.GetChunkCount()) * arraystore.DefaultChunkSize
+	writer.SpreadWrites(byteCount, computeRateFactor(byteCount, job.groupCount))
 	err = snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
 		c.delayCheckpoint(job, writer)
 		if c.isCanceled.Load() {
@@ -256,8 +260,8 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 	return err
 }
 
-func (c *checkpointManager) flushChanges(job *checkpointJob) error {
-	if c.changeRecorder != nil && !job.isRewriteOnly {
+func (c *checkpointManager) flushChanges() error {
+	if c.changeRecorder != nil {
 		if err := c.changeRecorder.FlushChanges(); err != nil {
 			return fmt.Errorf("%w: %w", errCheckpointCanceled, err)
 		}
@@ -265,10 +269,10 @@ func (c *checkpointManager) flushChanges(job *checkpointJob) error {
 	return nil
 }
 
-// delayCheckpoint waits for the rest of job.delay. It does not wait while execution is slowed by uncopied chunks.
+// delayCheckpoint waits for the rest of job.delay, unless the undo log of the uncopied chunks becomes too large.
 func (c *checkpointManager) delayCheckpoint(job *checkpointJob, writer *storage.CheckpointWriter) {
 	for job.elapsedDelay < job.delay {
-		if !job.snapshot.IsCopied() || c.isAwaited.Load() || c.isCanceled.Load() {
+		if job.snapshot.IsUrgent() || c.isAwaited.Load() || c.isCanceled.Load() {
 			job.delay = 0
 			return
 		}

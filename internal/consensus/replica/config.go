@@ -43,7 +43,7 @@ type Limits struct {
 	// StagedExecutionBytes is the execution backlog from which each stage has its own thread.
 	StagedExecutionBytes uint64
 	// ReplayTime is the execution time after which the primary adds a checkpoint, but not within
-	// MinCheckpointInterval of the last one.
+	// MinCheckpointInterval of the last one. A backup skips no shorter replay (replay_skip.go).
 	ReplayTime, MinCheckpointInterval time.Duration
 
 	// FanOut makes the primary ask the gateways to send their packs to the backups too.

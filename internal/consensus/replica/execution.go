@@ -90,6 +90,7 @@ type executionPipeline struct {
 	replayed       []*wire.Prepare
 	isReading      bool
 	replayEstimate replayEstimate
+	rate           executionRate
 
 	rollbackCount uint64
 	jobLatency    metrics.Histogram

@@ -133,7 +133,7 @@ func (r *Replica) connectComponents() {
 		coreContext: core, protocol: protocol, execution: &r.execution, comparison: &r.comparison,
 	}
 	r.transfer = stateTransfer{
-		coreContext: core, protocol: protocol,
+		coreContext: core, protocol: protocol, execution: &r.execution, reader: &r.reader,
 		checkpoints: &r.checkpoints, random: r.Random, requestReload: r.execution.suspendExecution,
 	}
 	r.transferSource = stateTransferSource{

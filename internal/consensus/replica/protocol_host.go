@@ -85,7 +85,7 @@ func (h protocolHost) ReadLog(first, last uint64, maxBytes int, done func([]*wir
 }
 
 func (h protocolHost) RequestStateTransfer(transfer vsr.StateTransfer) {
-	h.transfer.startAttempt(transfer)
+	h.transfer.tryStartAttempt(transferAttempt{source: transfer.Source, minOp: transfer.MinOp})
 }
 
 func (h protocolHost) IsTransferringState() bool { return h.transfer.attempt != nil }

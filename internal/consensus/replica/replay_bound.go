@@ -18,7 +18,9 @@ type replayEstimate struct {
 // observeExecutionTime takes a job that has completed at now.
 func (e *executionPipeline) observeExecutionTime(job *executionJob, now time.Duration) {
 	estimate := &e.replayEstimate
-	estimate.executionTime += now - max(job.submitTime, estimate.completionTime)
+	duration := now - max(job.submitTime, estimate.completionTime)
+	e.rate.addSample(job.size, duration)
+	estimate.executionTime += duration
 	estimate.completionTime = now
 	isDue := !job.isCheckpointing && e.isReplayTooLong(job, now)
 	if isDue {

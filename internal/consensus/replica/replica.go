@@ -135,6 +135,7 @@ func (r *Replica) Tick() {
 	r.checkpointForBlockedLog()
 	r.requestCorruptRecord()
 	r.appendSalvagedPrepares()
+	r.transfer.skipLongReplay()
 	r.transfer.renewLease()
 	r.transfer.expireRequests()
 	r.compareCheckpoints()

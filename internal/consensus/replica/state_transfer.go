@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -13,7 +14,7 @@ import (
 )
 
 // State transfer installs a peer's checkpoint on a replica that the retained log cannot bring up to
-// date. Only the chunks that differ from the local checkpoint are fetched.
+// date, or only slowly (replay_skip.go). Only the chunks that differ from the local checkpoint are fetched.
 
 const (
 	// maxTransferRequestCount bounds the chunk requests that are in flight or wait for the disk.
@@ -32,6 +33,9 @@ type stateTransfer struct {
 	protocol    *vsr.Replica
 	checkpoints *checkpointManager
 	random      *rand.Rand
+	// execution and reader are only read.
+	execution *executionPipeline
+	reader    *diskReader
 	// requestReload is called once a checkpoint is installed.
 	requestReload func()
 
@@ -44,6 +48,8 @@ type stateTransfer struct {
 	backoffExponent int
 	// isNeededForSpace is set from when a blocked log needs a transfer until the end of the next attempt.
 	isNeededForSpace bool
+	// lastSkipOp is the last checkpoint for which skipLongReplay has started an attempt.
+	lastSkipOp uint64
 	// installedCount is Status.StateTransferCount.
 	installedCount uint64
 }
@@ -53,6 +59,9 @@ type transferAttempt struct {
 	source int
 	// minOp is vsr.StateTransfer.MinOp.
 	minOp uint64
+	// keepsLog is set by skipLongReplay. loadDuration is then the estimated time to load the checkpoint.
+	keepsLog     bool
+	loadDuration time.Duration
 	// installer is nil until the manifest has arrived. It belongs to WorkerCheckpoint.
 	installer *storage.Installer
 	head      wire.PrepareHeader
@@ -75,16 +84,18 @@ type transferRequest struct {
 	sendTick    int
 }
 
-func (t *stateTransfer) startAttempt(transfer vsr.StateTransfer) {
+func (t *stateTransfer) tryStartAttempt(attempt transferAttempt) (isStarted bool) {
 	if t.attempt != nil || t.tick < t.retryTick {
-		return
+		return false
 	}
 	isReserved := t.checkpoints.tryReserve()
 	if !isReserved {
-		return
+		return false
 	}
-	t.attempt = &transferAttempt{source: transfer.Source, minOp: transfer.MinOp, progressTick: t.tick}
+	attempt.progressTick = t.tick
+	t.attempt = &attempt
 	t.addRequest(wire.PeerRequestManifest, nil)
+	return true
 }
 
 func (t *stateTransfer) addRequest(messageType wire.PeerMessageType, indexes []int) {
@@ -168,7 +179,11 @@ func (t *stateTransfer) handleManifest(response *wire.PeerMessage) {
 		return err
 	}, func() {
 		attempt.head = manifest.Head
-		t.beginInstall(response.Body)
+		if attempt.keepsLog {
+			t.beginReplaySkip(manifest, response.Body)
+		} else {
+			t.beginInstall(response.Body)
+		}
 	})
 }
 
@@ -186,7 +201,7 @@ func (t *stateTransfer) beginInstall(encodedManifest []byte) {
 	}, func() {
 		attempt.unrequested = missing
 		t.logger.Info("fetching a checkpoint", "source", t.membership.GetID(attempt.source), "op", attempt.head.Op,
-			"chunk_count", len(missing))
+			"chunk_count", len(missing), "keeps_log", attempt.keepsLog)
 	})
 }
 
@@ -214,8 +229,14 @@ var errTransferObsolete = errors.New("the checkpoint is unavailable or no longer
 
 func (t *stateTransfer) continueAttempt() {
 	attempt := t.attempt
-	if attempt.head.Op <= t.protocol.GetCommit() || t.protocol.IsCommitUnverifiable() {
+	switch {
+	case attempt.isEnding:
+		return
+	case !attempt.keepsLog && attempt.head.Op <= t.protocol.GetCommit() || t.protocol.IsCommitUnverifiable():
 		t.abortAttempt(errTransferObsolete)
+		return
+	case attempt.keepsLog && !t.isReplaySlowerThan(attempt.head.Offset, attempt.loadDuration):
+		t.abortAttempt(errReplayFaster)
 		return
 	}
 	maxRequestCount := max(maxTransferRequestCount>>t.backoffExponent, 1)
@@ -265,7 +286,7 @@ func (t *stateTransfer) expireRequests() {
 
 func isTransferRetryable(err error) bool {
 	return errors.Is(err, errTransferObsolete) || errors.Is(err, storage.ErrCorrupt) ||
-		errors.Is(err, vfs.ErrNoSpace)
+		errors.Is(err, vfs.ErrNoSpace) || errors.Is(err, errReplayFaster) || errors.Is(err, errCheckpointCanceled)
 }
 
 func (t *stateTransfer) abortAttempt(cause error) {
@@ -273,10 +294,12 @@ func (t *stateTransfer) abortAttempt(cause error) {
 		t.fail(fmt.Errorf("install a peer's checkpoint: %w", cause))
 		return
 	}
-	t.logger.Warn("abandoning a state transfer", "source", t.membership.GetID(t.attempt.source), "error", cause)
 	attempt := t.attempt
 	attempt.isEnding = true
-	t.protocol.HandleStateTransferFailure(attempt.source)
+	if !errors.Is(cause, errReplayFaster) {
+		t.logger.Warn("abandoning a state transfer", "source", t.membership.GetID(attempt.source), "error", cause)
+		t.protocol.HandleStateTransferFailure(attempt.source)
+	}
 	if errors.Is(cause, vfs.ErrNoSpace) {
 		t.retryTick = t.tick + checkpointRetryTicks // The log first has to shrink.
 	}
@@ -310,8 +333,16 @@ func (t *stateTransfer) commitAttempt() {
 		t.installedCount++
 		t.backoffExponent = 0
 		t.requestReload()
+		if t.protocol.IsPrimary() {
+			t.protocol.StepDown() // The view has changed during the commit, and clients would wait for the load.
+		}
 		t.endAttempt()
 	}, JobStage{WorkerCheckpoint, func() {
-		manifest, err = attempt.installer.Commit()
+		if attempt.keepsLog {
+			err = t.checkpoints.flushChanges()
+		}
+		if err == nil {
+			manifest, err = attempt.installer.Commit()
+		}
 	}})
 }

@@ -82,15 +82,14 @@ func (s *stateTransferSource) handleRequestChunks(request *wire.PeerMessage) {
 	var damagedChunkID uint64
 	var readErr error
 	s.readForPeer(request, wire.PeerChunks, func() (body []byte) {
-		for _, index := range indexes {
-			stored, err := s.checkpoints.files.ReadStoredChunk(manifest, index)
-			if errors.Is(err, storage.ErrCorrupt) {
-				err = errors.Join(err, s.checkpoints.files.Release(manifest))
-			}
-			if err != nil {
-				damagedChunkID, readErr = manifest.Chunks[index].ID, err
-				break
-			}
+		chunks, err := s.checkpoints.files.ReadStoredChunks(manifest, indexes)
+		if errors.Is(err, storage.ErrCorrupt) {
+			err = errors.Join(err, s.checkpoints.files.Release(manifest))
+		}
+		if err != nil {
+			damagedChunkID, readErr = manifest.Chunks[indexes[len(chunks)]].ID, err
+		}
+		for _, stored := range chunks {
 			body = wire.AppendChunk(body, stored)
 		}
 		return body
