@@ -1,6 +1,6 @@
 # 3063: The memory of a long sale
 
-**Question.** Does `tour_pipelined --rate 500000 --duration 15m` refuse nothing, in flat memory of at most 4 GiB? **Memory is flat and no table fills, but the full rate exceeds 4 GiB.**
+**Question.** Does `tour_pipelined --rate 500000 --duration 15m` refuse nothing, in flat memory of at most 4 GiB? **Memory is flat and no table fills, but at the full rate one replica exceeded 4 GiB after a stall.**
 
 Both runs shared their machine with other work, which caused their dropped requests and probably their view changes. `retention_bytes` was 2 GiB, because with the default
 the three replicas took 24 GB of disk after five minutes. Neither run had a violation.
@@ -10,10 +10,10 @@ the three replicas took 24 GB of disk after five minutes. Neither run had a viol
 | Acknowledged requests/s; in all | 346,000; 625 million | 471,000, then 502,000; 292 million |
 | Checked requests that were not counted as acknowledged, which bounds the refusals | 23, not examined | 0 |
 | Records in `ended_holds`, from the seventh minute | 33 to 39 million | 44 to 46 million |
-| Replica RSS then, MiB | 3,530 to 3,710 | 3,910 to 3,960 |
+| Replica RSS then, MiB | 3,530 to 3,710 | 3,740 to 3,810; after a stall 3,910 to 3,960 |
 | `peak_rss_mib`; `rss_growth_ratio` of the second phase | 3,712; 1.01 | 4,301; 1.05 |
 
-The peak of 4,301 lasted less than the 30 s between two samples, and its cause was not traced. The checkpoint's copy buffer has since grown by 256 MiB.
+Only one replica exceeded 4 GiB, in the minute after stalls of up to 555 ms at 462 s. Which buffer grew was not traced. No undisturbed run at the full rate exists.
 
 | Part of the first run's RSS | MiB | What would reduce it |
 | --- | --- | --- |
