@@ -49,3 +49,5 @@ The sweep uses the same steps, six leaves ahead. It is now 10% of apply in the f
 The rest is the sale of those seats, which is a second opening.
 
 **`pipelined`, whose holds name their seats, gains nothing:** 766 ns before and 786 after. Its profile is flat.
+With prepares of 80 requests it loses: in three concurrent pairs of real runs at 150,000 requests/s, apply took +7, -1 and +12%, and the whole replicas -1 to +1%.
+The likely cause is that the rounds of each prepare's first group have no requests between them.

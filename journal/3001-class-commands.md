@@ -34,6 +34,22 @@ Mean ns of apply per request in the replays of journal 3000, on a machine with a
 In a quieter minute the second row began with 621, 357 and 315. Decoding rose from 115-125 to 135-170 ns.
 **The goals of 500 ns in the first second and in the expiry, and of 250 at the peak, are missed.**
 
+Real runs alternated on an otherwise idle machine of 32 vCPUs: d0f5722d, and the same commit without these changes. Each cell has three
+runs, and none had a violation. The phases were shortened to 4 s, and the opening of `tour` to 8 s. In `tour` the steal was 11, 16 and 0.9 s without, and 6.6, 4.3 and 0.4 s with.
+
+| | Without | With |
+| --- | --- | --- |
+| `tour_pipelined --packs`, opening: thousands of requests/s, of 1,000 | 778, 808, 951 | 999, 999, 1,000 |
+| Its first second | 505, 641, 713 | 779, 737, 951 |
+| Its p99, ms | 1,128, 966, 516 | 248, 302, 96 |
+| Its peak, of 3,000 | 909, 935, 1,024 | 1,379, 1,461, 1,535 |
+| `tour`, opening, of 500 | 443, 466, 498 | 498, 499, 499 |
+| Its p99, ms | 2,804, 1,953, 505 | 405, 526, 405 |
+| The p99 of its peak, ms | 2,415, 2,079, 391 | 234, 208, 169 |
+
+The peak is a third slower than the replays predict, and was not profiled on that machine. `tour` keeps a p99 of hundreds of ms
+at under half of the rate that the replicas now carry alone, so its tail has another cause.
+
 ## Not built: one ticket per block
 
 That was the plan. But all of `createTickets` is 17% of the first three seconds, of which the customer's entry, the counters and
