@@ -60,6 +60,7 @@ reports, measurements and checks.
 [log format](041-log-format.md),
 [checkpoint store](042-checkpoint-store.md),
 [pacing](310-checkpoint-pacing.md),
+[the tail of the on-sale](3040-tail-of-the-on-sale.md),
 [large checkpoints](3021-large-checkpoints-in-turn.md),
 [confirmed checkpoints](2051-confirmed-checkpoints.md),
 [catalog](2030-catalog.md)
@@ -161,5 +162,6 @@ reports, measurements and checks.
 [promise checker](100-promise-checker.md),
 [checking every answer](070-checking-every-answer.md),
 [tour workloads](2130-tour-workloads.md),
+[Aeron Cluster](3041-aeron-on-a-fast-host.md),
 [time around the load, and gaps](3060-time-around-the-load.md),
 [issues without a fix](2081-issues-without-a-fix.md)
