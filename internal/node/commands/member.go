@@ -29,8 +29,9 @@ a learner.
 
 Each change also edits the cluster file. Copy that file to every node, which
 loads it without a restart. A command that has failed may be repeated.`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+		Example: "  packlog member list",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newAddMemberCommand(), newPromoteMemberCommand(), newDemoteMemberCommand(),
 		newRemoveMemberCommand(), newListMembersCommand())
