@@ -142,6 +142,14 @@ groups:
           summary: A replicated table refuses writes, or soon will.
           runbook: docs/reference/runbooks.md#a-table-is-full
 
+      - alert: PacklogStandbyLag
+        expr: packlog_replica_standby_lag_seconds > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica of the standby region is behind, so a promotion may lose more requests.
+          runbook: docs/reference/runbooks.md#a-standby-lags
+
       - alert: PacklogConsumerLag
         expr: min by (job, consumer) (packlog_feed_consumer_retention_used_percent) >= 50
         for: 10s

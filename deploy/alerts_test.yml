@@ -217,6 +217,19 @@ tests:
           - {labels: '{alertname="PacklogReloadFailing"}', value: 1}
           - {labels: '{alertname="PacklogLogLinesDropped"}', value: 1}
 
+  - name: a standby falls behind
+    interval: 1m
+    input_series:
+      - {series: 'up{job="packlog", instance="a"}', values: 1x9}
+      - {series: 'packlog_ready{job="packlog", instance="a"}', values: 1x9}
+      - {series: 'packlog_replica_standby_lag_seconds{job="packlog", instance="a"}', values: 0+60x9}
+      - {series: 'packlog_replica_standby_lag_seconds{job="packlog", instance="b"}', values: 0.1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="PacklogStandbyLag"}', value: 1}
+
   - name: consumers fall behind
     interval: 1m
     input_series:

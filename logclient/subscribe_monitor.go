@@ -397,12 +397,12 @@ func (m *replicaMonitor) getFailure() (err error) {
 	return err
 }
 
-// getCandidates returns the healthy learners and then backups in random order, the primary, and the other replicas
-// that have the next op.
+// getCandidates returns the healthy learners and then backups in random order, the primary, the standbys, and the
+// other replicas that have the next op.
 func (m *replicaMonitor) getCandidates() []int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var learners, backups, primaries, unhealthy []int
+	var learners, backups, primaries, standbys, unhealthy []int
 	nextOp := m.stream.nextOp.Load()
 	for _, index := range rand.Perm(len(m.replicas)) {
 		switch replica := m.replicas[index]; {
@@ -410,6 +410,8 @@ func (m *replicaMonitor) getCandidates() []int {
 		case nextOp == 0 && replica.isLagging: // Its snapshot may be empty, and precede the log that it will keep.
 		case !replica.isHealthy():
 			unhealthy = append(unhealthy, index)
+		case replica.status.IsStandby:
+			standbys = append(standbys, index)
 		case replica.status.IsLearner:
 			learners = append(learners, index)
 		case replica.status.IsPrimary:
@@ -418,5 +420,5 @@ func (m *replicaMonitor) getCandidates() []int {
 			backups = append(backups, index)
 		}
 	}
-	return slices.Concat(learners, backups, primaries, unhealthy)
+	return slices.Concat(learners, backups, primaries, standbys, unhealthy)
 }

@@ -234,6 +234,9 @@ func TestFanOutSkipsLaggingSilentAndBackloggedBackups(t *testing.T) {
 		}
 		h.answerAllPacks(0)
 	}
+	h.setStatus(1, wire.GatewayStatus{FanOut: true})
+	requireFanOutMask(0b010) // Replica 2 is a standby.
+	h.setStatus(2, wire.GatewayStatus{FanOut: true})
 	requireFanOutMask(0b110)
 	h.replicas[1].bufferedCount = 2 << 20
 	requireFanOutMask(0b100)

@@ -141,14 +141,14 @@ func (u *Uplink) getWindowSize() int {
 }
 
 // transmitPack writes a pack to the primary. If the primary asks for fan-out, the first
-// transmission is preceded by a copy to each backup that is responsive, current and not backlogged.
+// transmission is preceded by a copy to each backup that asks too, and is responsive and not backlogged.
 func (u *Uplink) transmitPack(data []byte, mix wire.TrafficMix, isFirstTransmission bool) {
 	primary := &u.replicas[u.primaryIndex]
 	var fanOutMask wire.MemberSet
 	if primary.status.FanOut && isFirstTransmission && !u.forwarding.isActive {
 		for index := range u.replicas {
 			backup := &u.replicas[index]
-			if backup != primary && backup.hasStatus &&
+			if backup != primary && backup.status.FanOut &&
 				u.now-backup.lastReceiveTime < u.options.ReplicaSilenceTimeout &&
 				backup.link.GetBufferedByteCount() <= u.getWindowSize() {
 				fanOutMask |= 1 << index

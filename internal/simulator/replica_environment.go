@@ -16,6 +16,9 @@ const startWallTime = 1_800_000_000 * time.Second
 // SendToPeer implements replica.Environment.
 func (n *replicaNode) SendToPeer(index int, message *wire.PeerMessage) {
 	n.oracle.checkMessage(n, message)
+	if message.Type == wire.PeerPrepare && !n.core.GetRole().IsPrimary {
+		n.counters[CounterRelayedPrepare]++
+	}
 	if message.Type == wire.PeerForwardedResult {
 		n.counters[CounterForwardedResult]++
 		n.sentResults = append(n.sentResults, message.Body)

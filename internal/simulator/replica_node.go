@@ -87,6 +87,7 @@ func (n *replicaNode) start() {
 		n.handleFailure(err)
 		return
 	}
+	n.loadRegions()
 	_, n.hasWatermark = n.watermark.Load()
 	n.watermarkGeneration = watermark.Generations[n.index]
 	n.isWatermarkExpected = hadWatermark && !n.disk.isFaulty() && !n.isEarlierHistory(n.storage.GetHistoryID()) &&

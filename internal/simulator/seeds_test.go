@@ -45,6 +45,9 @@ var optionsByApplication = map[string]Options{
 
 	"ticketing-members": {DrawWorkload: drawTicketingWorkload, ChangesMembers: true},
 	"eventlog-members":  {DrawWorkload: drawEventLogWorkload, ChangesMembers: true},
+
+	"ticketing-regions": {DrawWorkload: drawTicketingWorkload, ChangesMembers: true, HasRegions: true},
+	"eventlog-regions":  {DrawWorkload: drawEventLogWorkload, ChangesMembers: true, HasRegions: true},
 }
 
 // runSeeds runs count seeds from first on, on all cores, and returns the sum of their counters.
@@ -92,6 +95,16 @@ func TestMembershipSeeds(t *testing.T) {
 	counters := runSeeds(t, "ticketing-members", 1, fixedSeedCount/20)
 	counters.Add(new(runSeeds(t, "eventlog-members", 1, fixedSeedCount/50)))
 	for _, counter := range []Counter{CounterVoterChange, CounterReusedSlot} {
+		if counters[counter] == 0 {
+			t.Errorf("no seed reached %s", counter)
+		}
+	}
+}
+
+func TestRegionSeeds(t *testing.T) {
+	counters := runSeeds(t, "ticketing-regions", 1, fixedSeedCount/40)
+	counters.Add(new(runSeeds(t, "eventlog-regions", 1, fixedSeedCount/100)))
+	for _, counter := range []Counter{CounterRelayedPrepare} {
 		if counters[counter] == 0 {
 			t.Errorf("no seed reached %s", counter)
 		}

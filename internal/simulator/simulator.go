@@ -48,6 +48,8 @@ type Options struct {
 	HasCredentials bool
 	// ChangesMembers adds, promotes, demotes and removes replicas during the faults.
 	ChangesMembers bool
+	// HasRegions puts those new members into other regions.
+	HasRegions bool
 }
 
 // Run simulates one seed. The error describes the first violated check or panic.
@@ -64,6 +66,9 @@ func Run(seed uint64, options Options) (result Result, err error) {
 			wire.MaxMemberCount-parameters.replicaCount)
 		parameters.meanFaultInterval *= drawOneOf[time.Duration](random, 1, 2, 4)
 	}
+	if options.HasRegions {
+		parameters.spareSlotCount = max(parameters.spareSlotCount, wire.MinReplicaCount+1)
+	}
 	var s *simulation
 	err = new(simulation).catchFailure(func() { s = newSimulation(parameters, random, options.Trace) })
 	if err != nil {
@@ -71,6 +76,9 @@ func Run(seed uint64, options Options) (result Result, err error) {
 	}
 	defer s.releaseResources()
 	s.hasDatagrams, s.damagesMemory = seed >= firstDatagramSeed, options.DamagesMemory
+	if options.HasRegions {
+		s.drawRegions()
+	}
 	err = s.catchFailure(s.runPhases)
 	if options.AdvanceWallClock != nil {
 		// A determinism error explains any other failure.
@@ -99,6 +107,7 @@ type simulation struct {
 	plan         faultPlan
 	forks        forkState
 	memberships  membershipState
+	regions      wire.Regions
 	isInjecting  bool
 	// hasCorruptedDisk is set by the first bit flip or misdirected write.
 	hasCorruptedDisk bool

@@ -16,8 +16,9 @@ type catalogView struct {
 	isCurrent bool
 	// coveredOp is the op up to which each required op is in a store, by catalog or by an uploader.
 	coveredOp uint64
-	// membership is zero until SetMembership.
+	// membership and standbys are zero until SetMembership.
 	membership wire.Membership
+	standbys   wire.MemberSet
 }
 
 // SetCatalog takes the immutable catalog after the last op that is executed and committed. It does not block.

@@ -76,13 +76,14 @@ func (u *uploader) followUpload(upload catalog.Upload) error {
 }
 
 // SetMembership tells the uploaders which replica to prefer. It does not block.
-func (l *Log) SetMembership(membership wire.Membership) {
+func (l *Log) SetMembership(membership wire.Membership, standbys wire.MemberSet) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.view.membership = membership
+	l.view.membership, l.view.standbys = membership, standbys
 }
 
 // updateIsActive prefers a learner, and then the voter after the primary, because the primary has the most other work.
+// A standby region comes last.
 func (u *uploader) updateIsActive(committed *catalog.Catalog) {
 	l := u.log
 	l.mutex.Lock()
@@ -94,14 +95,20 @@ func (u *uploader) updateIsActive(committed *catalog.Catalog) {
 	ownIndex, primarySlot, voters := l.identity.ReplicaIndex, membership.GetPrimary(l.head.View), membership.Voters
 	rank := (voters.GetRank(wire.GetSlot(ownIndex)) - voters.GetRank(primarySlot) - 1 + voters.GetCount()) %
 		voters.GetCount()
+	isInStandbyRegion := l.view.standbys.Contains(wire.GetSlot(ownIndex))
+	if isInStandbyRegion {
+		rank += voters.GetCount()
+	}
 	timeout := uint64(takeoverPassCount + rank)
 	u.hasTimedOut = u.hasTimedOut || u.passCount >= u.progressPassCount+timeout ||
 		u.passCount >= u.awaitedPassCount+slowUploaderFactor*timeout
 	hasUploader := u.followed.LastOp > 0
 	isChosen := hasUploader && u.followed.ReplicaIndex == ownIndex ||
 		rank == 0 && (!hasUploader || u.followed.ReplicaIndex == membership.GetID(primarySlot)) ||
+		rank == 0 && l.view.standbys.Contains(wire.GetSlot(u.followed.ReplicaIndex)) ||
 		hasUploader && membership.IsVoter(u.followed.ReplicaIndex) && !membership.IsVoter(ownIndex)
-	u.isActive = isChosen || u.hasTimedOut || u.lacksPeerUpload || !committed.IsStoreShared(u.storeID, ownIndex)
+	u.isActive = isChosen && !isInStandbyRegion || u.hasTimedOut || u.lacksPeerUpload ||
+		!committed.IsStoreShared(u.storeID, ownIndex)
 	isActive := func(other *uploader) bool { return other.isActive }
 	l.archiver.recent.isEnabled.Store(slices.ContainsFunc(l.archiver.uploaders, isActive))
 }

@@ -6,7 +6,7 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 func (r *Replica) announceProgress() {
 	isCommitDue := r.takeCommitAnnouncementDue()
 	var message *wire.PeerMessage
-	for index := range r.membership.Members.IterateSlots {
+	for index := range (r.membership.Members &^ r.protocol.FindStandbys()).IterateSlots {
 		if index == r.Index || r.failure != nil || !isCommitDue && !r.isReportDue(index) {
 			continue
 		}

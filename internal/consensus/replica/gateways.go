@@ -96,7 +96,7 @@ func (r *Replica) getGatewayStatus() wire.GatewayStatus {
 		IsExclusive: r.gateways.traffic.isExclusive(),
 		IsLogFull:   r.isLogFull(),
 		CanForward:  r.offersForwarding(),
-		FanOut:      r.Limits.FanOut,
+		FanOut:      r.Limits.FanOut && !r.IsStandby(),
 		HistoryID:   r.protocol.GetHistoryID(),
 		LoggedTime:  r.getDeadlineBaseTime(),
 

@@ -33,6 +33,15 @@ func (r *Replica) GetMembershipStatus() MembershipStatus {
 	}
 }
 
+// SetRegions replaces the regions of the members.
+func (r *Replica) SetRegions(regions wire.Regions) {
+	r.protocol.SetRegions(regions)
+	r.Storage.Log.SetMembership(*r.membership, r.protocol.FindStandbys())
+}
+
+// IsStandby reports whether the replica is a learner in a region without a voter.
+func (r *Replica) IsStandby() bool { return r.protocol.IsStandby() }
+
 // ChangeMembership makes the primary log change. It has taken effect once GetMembership shows it, and a view change
 // may discard it until then.
 func (r *Replica) ChangeMembership(change wire.MembershipChange) error {
@@ -64,7 +73,7 @@ func (r *Replica) followMembership() {
 	r.comparison.mismatchMask &^= changedMask
 	r.monitor.loggedConflictMask &^= changedMask
 	r.followedMembership = *r.membership
-	r.Storage.Log.SetMembership(*r.membership)
+	r.Storage.Log.SetMembership(*r.membership, r.protocol.FindStandbys())
 	if status := r.GetMembershipStatus(); status.Epoch > 0 {
 		r.Logger.Info("members", "epoch", status.Epoch, "voters", status.Voters, "learners", status.Learners)
 	}

@@ -68,6 +68,7 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	r.protocol.ImportTimeEstimate(timeEstimate)
 	r.storeTimeEstimate()
 	r.connectComponents()
+	r.standbyLag.currentTime = r.getMonotonicTime()
 	r.checkpoints.setLatest(recovered.Checkpoint)
 	r.execution.adoptLoadedState(recovered.Checkpoint)
 	r.followMembership()

@@ -31,6 +31,7 @@ type Replica struct {
 	protocol   *vsr.Replica
 	monitor    protocolMonitor
 	comparison stateComparison
+	standbyLag standbyLag
 
 	gateways  gatewayTable
 	forwarder packForwarder
@@ -122,6 +123,7 @@ func (r *Replica) Tick() {
 	r.protocol.Tick()
 	r.storeTimeEstimate()
 	r.sender.updateLaggingMask(r.execution.applied.Offset)
+	r.updateStandbyLag()
 	r.forwarder.updatePath()
 	if r.tick%gatewayHeartbeatTicks == 0 {
 		r.gateways.broadcastStatus(r.getGatewayStatus())

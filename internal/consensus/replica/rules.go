@@ -55,5 +55,5 @@ func (r *Replica) offersPrimaryRoute() bool {
 
 // offersForwarding returns wire.GatewayStatus.CanForward.
 func (r *Replica) offersForwarding() bool {
-	return r.forwarder.canForward() && !r.awaitsDeadlineRules()
+	return r.forwarder.canForward() && !r.IsStandby() && !r.awaitsDeadlineRules()
 }

@@ -23,6 +23,10 @@ type Status struct {
 	// Membership is zero in the status of version 0.4, and until the data directory has joined a history.
 	Membership MembershipStatus `json:"membership,omitzero"`
 	IsLearner  bool             `json:"is_learner,omitzero"`
+	// IsStandby marks a learner in a region without a voter. It has synced and executed every op that was committed
+	// StandbyLagSeconds ago, which is at most its uptime.
+	IsStandby         bool    `json:"is_standby,omitzero"`
+	StandbyLagSeconds float64 `json:"standby_lag_seconds,omitzero"`
 	// IsUnconfirmed marks an unverified disk that reaches its watermark. It needs a majority, not a recovery.
 	IsUnconfirmed bool `json:"is_unconfirmed"`
 	// HasLostLog marks an unverified disk that is empty or damaged.
@@ -184,6 +188,9 @@ func (r *Replica) GetStatus() Status {
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.WaitingReason = cmp.Or(r.protocol.DescribeLogWait(), r.protocol.DescribeWait())
 	status.IsLearner = !r.membership.Voters.Contains(r.index)
+	if status.IsStandby = r.IsStandby(); status.IsStandby {
+		status.StandbyLagSeconds = (r.getMonotonicTime() - r.standbyLag.currentTime).Seconds()
+	}
 	if !status.HistoryID.IsZero() {
 		status.Membership = r.GetMembershipStatus()
 	}

@@ -18,6 +18,8 @@ type primaryState struct {
 	// slowTickCount is how long a backup has been clearly faster (successor.go).
 	slowTickCount int
 	suppression   transferSuppression
+
+	relays relayState
 }
 
 // IsPrimary reports whether the replica is the primary in normal status.
@@ -73,9 +75,7 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags, 
 	prepare := r.Buffers.NewPrepare(header, packs)
 	r.log.append(prepare)
 	r.repair.matchOp = prepare.Op
-	message := r.NewMessage(wire.PeerPrepare)
-	message.Prepares = []*wire.Prepare{prepare}
-	r.sendToPeers(message)
+	r.sendPrepare(prepare)
 }
 
 // hasEventChanges decides wire.PrepareEventChanges, which lasts until the application's next rules version.

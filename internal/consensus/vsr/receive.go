@@ -30,15 +30,18 @@ func (r *Replica) receivePrepares(message *wire.PeerMessage) {
 		r.bufferPrepare(bufferedPrepare{Prepare: prepare, source: source})
 		r.appendBufferedPrepares()
 	}
-	if message.View == r.view && message.Status == wire.StatusNormal && int(message.Sender) == r.GetPrimaryIndex() {
+	if message.View != r.view || message.Status != wire.StatusNormal {
+		return
+	}
+	if int(message.Sender) == r.GetPrimaryIndex() {
 		r.handlePrimaryState(&message.ReplicaState)
 		// A control message that has overtaken the prepares may already have announced their commit.
 		if latest := &r.peers[message.Sender].state; latest.View == r.view && latest.Status == wire.StatusNormal {
 			r.handlePrimaryState(latest)
 		}
-		if message.Type == wire.PeerPrepare && len(message.Prepares) > 0 {
-			r.ExpectPrepare(message.Prepares[0].Op + 1)
-		}
+	}
+	if message.Type == wire.PeerPrepare && len(message.Prepares) > 0 {
+		r.ExpectPrepare(message.Prepares[0].Op + 1)
 	}
 }
 

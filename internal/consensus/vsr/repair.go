@@ -198,6 +198,9 @@ func (r *Replica) selectRepairSource(request repairRequest, latest wire.Position
 		if failuredetector.IsClearlySlower(peer.state.LatencyEstimate, r.GetLatencyEstimate()) {
 			load += 2 * maxRepairRequestCount
 		}
+		if !r.isInOwnRegion(index) {
+			load += 4 * maxRepairRequestCount
+		}
 		for _, other := range r.repair.requests {
 			if other.source == index {
 				load += 2

@@ -38,6 +38,7 @@ type Replica struct {
 	peers  [wire.MaxMemberCount]peer
 	// membership points to metadata.Membership.
 	membership *wire.Membership
+	regions    wire.Regions
 	// viewStartsOp is the last op that recordViewStarts has read.
 	viewStartsOp uint64
 	// sampledCommit is commit at the last call of recordIdleCommit.
@@ -180,6 +181,7 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 		r.recordViewStartCoverage(message)
 	case wire.PeerPrepare:
 		r.receivePrepares(message)
+		r.relayPrepare(message)
 	case wire.PeerRequestDoViewChange, wire.PeerRecovery:
 		r.handlePollRequest(message)
 	case wire.PeerDoViewChange, wire.PeerRecoveryResponse:
@@ -217,6 +219,9 @@ func (r *Replica) Tick() {
 	}
 	if r.tick%idleCommitTicks == 0 {
 		r.recordIdleCommit()
+	}
+	if r.IsPrimary() {
+		r.selectRelays()
 	}
 	r.expireRepairRequests()
 }
@@ -301,10 +306,7 @@ func (r *Replica) getFlags() wire.StateFlags {
 }
 
 func (r *Replica) broadcast(messageType wire.PeerMessageType) {
-	r.sendToPeers(r.NewMessage(messageType))
-}
-
-func (r *Replica) sendToPeers(message *wire.PeerMessage) {
+	message := r.NewMessage(messageType)
 	for index := range r.iteratePeers {
 		r.host.Send(index, message)
 	}

@@ -157,6 +157,9 @@ func (r *Replica) isBetterSource(index, otherIndex int, needsOldest bool) bool {
 	if needsOldest && max(failureCounts[index], failureCounts[otherIndex]) < maxOldestCheckpointAttemptCount {
 		order = cmp.Or(cmp.Compare(state.OldestOp, other.OldestOp), order)
 	}
+	if order == 0 && r.isInOwnRegion(index) != r.isInOwnRegion(otherIndex) {
+		return r.isInOwnRegion(index)
+	}
 	// The primary's disk and link are the busiest, so a backup wins a tie.
 	return order < 0 || order == 0 && otherIndex == r.GetPrimaryIndex()
 }

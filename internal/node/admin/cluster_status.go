@@ -70,7 +70,7 @@ type ClusterStatus struct {
 type NodeReport struct {
 	Node         config.NodeID `json:"node"`
 	AdminAddress string        `json:"admin_address"`
-	// Role is "primary", "backup", "learner", "gateway", "unreachable", "starting", "unknown" after a
+	// Role is "primary", "backup", "learner", "standby", "gateway", "unreachable", "starting", "unknown" after a
 	// credential error, or the state of a replica that is not in normal status.
 	Role string `json:"role"`
 	// DiskState is "verified", "unverified" or "error" for a replica that answers.

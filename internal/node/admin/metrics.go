@@ -91,6 +91,8 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 		status.ArchiveError != "" || status.ArchiveGap != "")
 	w.writeSeconds("replica_archive_lag_seconds", "Age of the oldest committed op that is not archived.",
 		status.ArchiveLagSeconds)
+	w.writeSeconds("replica_standby_lag_seconds", "On a standby, the time since it last had every committed op.",
+		status.StandbyLagSeconds)
 	w.writeSeconds("replica_clock_skew_seconds", "Wall clocks of a majority minus the cluster's time.",
 		status.ClockSkewSeconds)
 	w.writeSeconds("replica_wall_clock_error_seconds", "This wall clock minus the cluster's time.",

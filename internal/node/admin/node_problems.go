@@ -17,6 +17,7 @@ const (
 	minCertificateValidity   = 14 * 24 * time.Hour
 	maxClockErrorSeconds     = 5
 	maxArchiveLagSeconds     = 60
+	maxStandbyLagSeconds     = 5
 )
 
 // evaluateNode completes report and adds the problems of its node.
@@ -40,6 +41,10 @@ func (s *ClusterStatus) evaluateNode(report *NodeReport) {
 		report.DiskState = getDiskState(status.Replica)
 		if wait := status.Replica.MajorityWait; wait != "" {
 			s.addProblem("%s %s", report.Node, wait)
+		}
+		if lagSeconds := status.Replica.StandbyLagSeconds; lagSeconds > maxStandbyLagSeconds && s.Primary != nil {
+			s.addProblem("The standby %s is %.0f s behind. Check the link between the regions.", report.Node,
+				lagSeconds)
 		}
 		s.checkStorage(report.Node, status)
 		s.checkClocks(report.Node, status.Replica)
@@ -132,6 +137,8 @@ func getRole(report *NodeReport) string {
 		return string(config.KindGateway)
 	case status.Replica.IsPrimary:
 		return "primary"
+	case status.Replica.State == stateNormal && status.Replica.IsStandby:
+		return "standby"
 	case status.Replica.State == stateNormal && status.Replica.IsLearner:
 		return string(config.RoleLearner)
 	case status.Replica.State == stateNormal:

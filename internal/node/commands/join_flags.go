@@ -12,8 +12,8 @@ import (
 // joinFlags are those of a gateway that registers itself.
 type joinFlags struct {
 	server.JoinOptions
-	host, listenHost, zone string
-	basePort               int
+	host, listenHost, zone, region string
+	basePort                       int
 }
 
 func (f *joinFlags) addFlags(command *cobra.Command) {
@@ -27,10 +27,11 @@ func (f *joinFlags) addFlags(command *cobra.Command) {
 		"with --join: the client, admin and HTTP ports follow this `port`")
 	flags.StringVar(&f.listenHost, "listen-host", "", "with --join: the `host` to bind instead of --host")
 	flags.StringVar(&f.zone, "zone", "", "with --join: the `name` of this gateway's failure domain")
+	flags.StringVar(&f.region, "region", "", "with --join: the `name` of this gateway's region")
 	command.MarkFlagsOneRequired("index", "join")
 	command.MarkFlagsRequiredTogether("join", "host")
 	command.MarkFlagsMutuallyExclusive("join", "config")
-	for _, name := range []string{"join", "credentials-dir", "base-port", "listen-host", "zone"} {
+	for _, name := range []string{"join", "credentials-dir", "base-port", "listen-host", "zone", "region"} {
 		command.MarkFlagsMutuallyExclusive("index", name)
 	}
 }
@@ -39,7 +40,7 @@ func (f *joinFlags) joinCluster(command *cobra.Command, options *server.ProcessO
 	var layout config.Cluster
 	layout.AddNodes(nil, []string{f.host}, f.basePort)
 	f.Gateway, f.Overrides = layout.Gateways[0], overrides
-	f.Gateway.ListenHost, f.Gateway.Zone = f.listenHost, f.zone
+	f.Gateway.ListenHost, f.Gateway.Zone, f.Gateway.Region = f.listenHost, f.zone, f.region
 	if err := options.JoinCluster(command.Context(), f.JoinOptions); err != nil {
 		return fmt.Errorf("--join: %w", err)
 	}

@@ -68,7 +68,7 @@ func completeMemberCommand(
 
 func newAddMemberCommand() *cobra.Command {
 	var basePort int
-	var zone string
+	var zone, region string
 	command := completeMemberCommand(&cobra.Command{
 		Use:   "add [HOST]",
 		Short: "Add a learner",
@@ -78,11 +78,12 @@ With TLS it needs authority.key.`,
 		Example: "  packlog member add 10.0.0.4",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, editor *memberEditor, hosts []string) error {
-		return editor.addLearners(ctx, hosts, basePort, zone)
+		return editor.addLearners(ctx, hosts, basePort, zone, region)
 	})
 	command.Flags().IntVar(&basePort, "base-port", config.DefaultBasePort,
 		"first of the four ports; it is raised by 10 while another node on HOST has one of them")
 	command.Flags().StringVar(&zone, "zone", "", "failure domain of the replica")
+	command.Flags().StringVar(&region, "region", "", "region of the replica; in one without a voter it is a standby")
 	return command
 }
 
@@ -153,13 +154,13 @@ func newListMembersCommand() *cobra.Command {
 			return json.NewEncoder(editor.output).Encode(membership)
 		}
 		table := tabwriter.NewWriter(editor.output, 0, 0, 2, ' ', 0)
-		fmt.Fprintf(table, "Epoch %d, primary %s.\n\nNODE\tROLE\tPEER ADDRESS\tZONE\n",
+		fmt.Fprintf(table, "Epoch %d, primary %s.\n\nNODE\tROLE\tPEER ADDRESS\tZONE\tREGION\n",
 			membership.Epoch, editor.primary)
 		for _, index := range slices.Sorted(slices.Values(slices.Concat(membership.Voters, membership.Learners))) {
 			id := config.NewReplicaID(index)
 			node, _ := editor.cluster.GetNode(id) // An outdated cluster file has no address.
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n",
-				id, admin.GetMemberRole(membership, index), node.PeerAddress, node.Zone)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n",
+				id, admin.GetMemberRole(membership, index), node.PeerAddress, node.Zone, node.Region)
 		}
 		return table.Flush()
 	})

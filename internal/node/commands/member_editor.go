@@ -101,7 +101,7 @@ func (e *memberEditor) finishEdit(changeErr error) error {
 }
 
 // addLearners records a new host in the cluster file first, so that no member is without an address.
-func (e *memberEditor) addLearners(ctx context.Context, hosts []string, basePort int, zone string) error {
+func (e *memberEditor) addLearners(ctx context.Context, hosts []string, basePort int, zone, region string) error {
 	if err := e.checkFileListsMembers(); err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func (e *memberEditor) addLearners(ctx context.Context, hosts []string, basePort
 	case len(hosts)+len(indexes) == 0:
 		return fmt.Errorf("%s has no new replica; pass a HOST", e.cluster.GetPath())
 	case len(indexes) == 0:
-		index, err := e.appendLearner(hosts[0], basePort, zone)
+		index, err := e.appendLearner(hosts[0], basePort, zone, region)
 		if err != nil {
 			return err
 		}
@@ -148,7 +148,7 @@ func (e *memberEditor) addLearners(ctx context.Context, hosts []string, basePort
 }
 
 // appendLearner skips the indexes whose slots are in use.
-func (e *memberEditor) appendLearner(host string, basePort int, zone string) (index int, _ error) {
+func (e *memberEditor) appendLearner(host string, basePort int, zone, region string) (index int, _ error) {
 	members := slices.Concat(e.membership.Voters, e.membership.Learners)
 	if len(members) == wire.MaxMemberCount {
 		return 0, fmt.Errorf("the cluster has its limit of %d members", wire.MaxMemberCount)
@@ -158,7 +158,7 @@ func (e *memberEditor) appendLearner(host string, basePort int, zone string) (in
 		e.cluster.Replicas, index = append(e.cluster.Replicas, config.Node{Role: config.RoleRemoved}), index+1
 	}
 	node := e.cluster.NewNode(host, basePort)
-	node.Role, node.Zone = config.RoleLearner, zone
+	node.Role, node.Zone, node.Region = config.RoleLearner, zone, region
 	e.cluster.InitialReplicaCount = cmp.Or(e.cluster.InitialReplicaCount, len(members))
 	e.cluster.Replicas = append(e.cluster.Replicas, node)
 	return index, e.cluster.Validate()

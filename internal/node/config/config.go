@@ -92,6 +92,8 @@ type Node struct {
 	ListenHost string `toml:"listen_host,omitempty" json:"listen_host,omitempty"`
 	// Zone, if set, names the failure domain. A client keeps its two connections in different zones.
 	Zone string `toml:"zone,omitempty" json:"zone,omitempty"`
+	// Region, if set, names the group of zones. The learners of a region without a voter are standbys.
+	Region string `toml:"region,omitempty" json:"region,omitempty"`
 	// Role is empty for a gateway.
 	Role MemberRole `toml:"role,omitempty" json:"role,omitempty"`
 }
@@ -145,12 +147,13 @@ func (c *Cluster) GetPeerAddresses() (addresses []string) {
 
 // GetClientAddresses returns the addresses that clients connect to: those of
 // the standalone gateways or, if there are none, those of the replicas, and then those of the registered gateways.
+// It omits the standby regions.
 func (c *Cluster) GetClientAddresses() []string {
-	nodes := c.Gateways
+	nodes := c.omitStandbyRegions(c.Gateways)
 	if len(nodes) == 0 {
 		nodes = c.GetVoters()
 	}
-	nodes = slices.Concat(nodes, c.RegisteredGateways)
+	nodes = slices.Concat(nodes, c.omitStandbyRegions(c.RegisteredGateways))
 	addresses := make([]string, len(nodes))
 	for index, node := range nodes {
 		addresses[index] = node.ClientAddress

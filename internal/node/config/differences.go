@@ -70,7 +70,8 @@ func (c *Cluster) GetPendingChanges(id NodeID) (keys []string) {
 	}
 	initialNode, _ := initial.GetNode(id)
 	reloadedNode, err := reloaded.GetNode(id)
-	reloadedNode.Zone, reloadedNode.Role = initialNode.Zone, initialNode.Role // They are reloaded.
+	// These are reloaded.
+	reloadedNode.Zone, reloadedNode.Region, reloadedNode.Role = initialNode.Zone, initialNode.Region, initialNode.Role
 	if err == nil && initialNode != reloadedNode {
 		keys = append(keys, "addresses")
 	}

@@ -32,10 +32,10 @@ func (c *Cluster) DescribeGateway(clientAddress string) wire.ClientGateway {
 }
 
 // ListHTTPGateways returns the http_address of each standalone gateway that has one. If none has, it returns those of
-// the replicas. Those of the registered gateways follow.
+// the replicas. Those of the registered gateways follow. It omits the standby regions.
 func (c *Cluster) ListHTTPGateways() (gateways []wire.ClientGateway) {
 	appendNodes := func(nodes []Node) {
-		for _, node := range nodes {
+		for _, node := range c.omitStandbyRegions(nodes) {
 			if node.HTTPAddress != "" {
 				gateways = append(gateways, wire.ClientGateway{Address: node.HTTPAddress, Zone: node.Zone})
 			}
@@ -51,11 +51,16 @@ func (c *Cluster) ListHTTPGateways() (gateways []wire.ClientGateway) {
 func (c *Cluster) validateZones() error {
 	var problems []error
 	for _, id := range c.GetNodeIDs() {
-		if node, _ := c.GetNode(id); !zonePattern.MatchString(node.Zone) {
-			problems = append(problems, fmt.Errorf(
-				"%ss[%d].zone is %q, expected at most 32 letters, digits, dots, hyphens or underscores",
-				id.Kind, id.Index, node.Zone))
+		checkName := func(field, name string) {
+			if !zonePattern.MatchString(name) {
+				problems = append(problems, fmt.Errorf(
+					"%ss[%d].%s is %q, expected at most 32 letters, digits, dots, hyphens or underscores",
+					id.Kind, id.Index, field, name))
+			}
 		}
+		node, _ := c.GetNode(id)
+		checkName("zone", node.Zone)
+		checkName("region", node.Region)
 	}
 	return errors.Join(problems...)
 }

@@ -59,6 +59,7 @@ type replicaHost struct {
 	// peers is indexed by slot, and has links for the other members of membership.
 	peers                  [wire.MaxMemberCount]peerLinks
 	membership             wire.Membership
+	regions                wire.Regions
 	links                  map[linkKey]*inboundLink
 	anonymousLinks         []*inboundLink
 	tick, linkTimeoutTicks int

@@ -134,9 +134,18 @@ func (h *replicaHost) followMembership() {
 	h.checkInboundIdentities()
 }
 
+// followRegions follows the reloads of the cluster file.
+func (h *replicaHost) followRegions() {
+	if regions := h.options.Cluster.GetCurrent().GetRegions(); regions != h.regions {
+		h.regions = regions
+		h.core.SetRegions(regions)
+	}
+}
+
 // maintainOutboundLinks dials the links that are down and resets those that are stale.
 func (h *replicaHost) maintainOutboundLinks(now time.Duration) {
 	h.followMembership()
+	h.followRegions()
 	for index := range h.peers {
 		for _, link := range h.peers[index].links {
 			switch {

@@ -120,10 +120,13 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 }
 
 // orderReplicas returns the replica indexes from preferredIndex on. Once in learnerRetryInterval, it starts with a
-// learner instead of a voter.
+// learner instead of a voter. It omits the standbys of other regions.
 func (r *replicaReader) orderReplicas() []int {
 	cluster := r.process.Cluster.GetCurrent()
-	indexes := cluster.GetReplicaIndexes()
+	own, _ := cluster.GetNode(r.process.id)
+	indexes := slices.DeleteFunc(cluster.GetReplicaIndexes(), func(index int) bool {
+		return cluster.Replicas[index].Region != own.Region && cluster.IsInStandbyRegion(cluster.Replicas[index])
+	})
 	first, _ := slices.BinarySearch(indexes, int(r.preferredIndex.Load())%len(cluster.Replicas))
 	learners := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
 		return cluster.Replicas[index].Role != config.RoleLearner

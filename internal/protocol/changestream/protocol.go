@@ -98,6 +98,8 @@ type Status struct {
 	// IsLearner and IsChangingMembers each say that HeadOp counts for no majority.
 	IsLearner         bool `json:"is_learner,omitzero"`
 	IsChangingMembers bool `json:"is_changing_members,omitzero"`
+	// IsStandby marks a learner in a region without a voter.
+	IsStandby bool `json:"is_standby,omitzero"`
 	// HeadOp is the end of the replica's log, which may be uncommitted. Unless IsRecovering, the log includes
 	// every committed op that the replica has acknowledged.
 	HeadOp       uint64 `json:"head_op"`

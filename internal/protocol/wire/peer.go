@@ -25,7 +25,7 @@ const (
 	PeerRequestManifest // Nonce
 	PeerRequestChunks   // Nonce, checkpoint op in First, chunk indexes in Body
 	PeerRequestPacks    // op in First, pack indexes in Body
-	PeerPrepare         // Prepares
+	PeerPrepare         // Prepares; First is the MemberSet to which the receiver relays them
 	PeerCompactPrepare  // Body: a prepare whose packs may be references
 	PeerPacks           // op in First, whole packs in Body
 	PeerRepairResponse  // Nonce, Prepares

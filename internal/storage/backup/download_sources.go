@@ -112,20 +112,23 @@ func (o *DownloadOptions) planStaleBackup(ctx context.Context) (*downloadPlan, e
 	return &downloadPlan{historyID: getHistoryID(first), sources: statuses}, nil
 }
 
-// rankSources returns the replicas of ReplicaIndexes, by descending commit op, with the current learners first and the
-// primary last.
+// rankSources returns the replicas of ReplicaIndexes, by descending commit op, with the current learners first, and the
+// primary and the standbys last.
 func (o *DownloadOptions) rankSources(statuses []*admin.NodeStatus) []*admin.NodeStatus {
 	statuses = slices.DeleteFunc(slices.Clone(statuses), func(status *admin.NodeStatus) bool {
 		return len(o.ReplicaIndexes) > 0 && !slices.Contains(o.ReplicaIndexes, status.Node.Index)
 	})
 	getRank := func(status *admin.NodeStatus) uint64 {
-		if status.Replica.IsPrimary {
+		if status.Replica.IsStandby {
 			return 0
+		}
+		if status.Replica.IsPrimary {
+			return 1
 		}
 		if status.Replica.IsLearner && status.GetUnreadyReason() == "" {
 			return math.MaxUint64
 		}
-		return status.Replica.CommitOp + 1
+		return status.Replica.CommitOp + 2
 	}
 	slices.SortStableFunc(statuses, func(a, b *admin.NodeStatus) int { return cmp.Compare(getRank(b), getRank(a)) })
 	return statuses
