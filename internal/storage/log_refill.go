@@ -20,6 +20,8 @@ type segmentRefill struct {
 	// data holds the records up to head.
 	data []byte
 	head wire.Position
+	// hasUnprovenOps says that data starts with ops of the previous file, which a lost one may have replaced.
+	hasUnprovenOps bool
 	// failure ends the refill of a range that is too large.
 	failure error
 }
@@ -77,16 +79,11 @@ func (l *Log) planRefill(r *segmentRefill) error {
 	if len(next) == 0 { // The failed read has requested the repair of that record.
 		return readErr
 	}
-	if previous.sequence > 0 { // A lost segment may have replaced the ops that previous does not prove committed.
-		data, err := readSegmentFile(l.fileSystem, previous.fileNumber, nil)
-		if err != nil {
-			return err
+	var unproven []*wire.Prepare
+	if previous.sequence > 0 {
+		if truncateOp, unproven, readErr = l.readUnprovenPrepares(&previous); readErr != nil {
+			return readErr
 		}
-		truncateOp = previous.firstOp - 1
-		for _, header := range parseSegment(data, previous.segmentDescriptor).headers {
-			truncateOp = max(truncateOp, min(header.Commit, header.Op))
-		}
-		truncateOp = min(truncateOp, previous.lastOp)
 	}
 	*r = segmentRefill{
 		successor: successor, end: wire.Position{Op: lastOp, Checksum: next[0].Parent},
@@ -101,7 +98,30 @@ func (l *Log) planRefill(r *segmentRefill) error {
 		r.descriptor.previousSequence = previous.previousSequence
 		r.descriptor.previousTruncateOp = previous.previousTruncateOp
 	}
-	return nil
+	// A peer that has lost the previous file serves only the ops after it.
+	r.hasUnprovenOps = len(unproven) > 0
+	return r.addPrepares(unproven)
+}
+
+// readUnprovenPrepares returns the last op that source proves committed, and its intact prepares after that op.
+func (l *Log) readUnprovenPrepares(source *segment) (provenOp uint64, unproven []*wire.Prepare, _ error) {
+	data, err := readSegmentFile(l.fileSystem, source.fileNumber, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	content := parseSegment(data, source.segmentDescriptor)
+	provenOp = source.firstOp - 1
+	for _, header := range content.headers {
+		provenOp = max(provenOp, min(header.Commit, header.Op))
+	}
+	provenOp = min(provenOp, source.lastOp)
+	for index, record := range content.records {
+		if op := content.headers[index].Op; provenOp < op && op <= source.lastOp {
+			prepare, _ := record.parsePrepare(data[record.offset:]) // parseSegment has verified it.
+			unproven = append(unproven, prepare)
+		}
+	}
+	return provenOp, unproven, nil
 }
 
 // addPrepares ignores those that do not follow head. A contradiction restarts the refill.
@@ -112,6 +132,10 @@ func (r *segmentRefill) addPrepares(prepares []*wire.Prepare) error {
 		}
 		if len(r.data) > 0 && prepare.Parent != r.head.Checksum ||
 			prepare.Op == r.end.Op && prepare.Checksum != r.end.Checksum {
+			if r.hasUnprovenOps {
+				r.data, r.head, r.hasUnprovenOps = nil, wire.Position{Op: r.descriptor.truncateOp}, false
+				return nil
+			}
 			*r = segmentRefill{}
 			return fmt.Errorf("the copy of lost op %d does not belong to this log", prepare.Op)
 		}

@@ -73,3 +73,26 @@ func TestLostSegmentIsRefilledFromAStore(t *testing.T) {
 	}
 	requireReadable(t, log, prepares)
 }
+
+// A peer serves only the ops after its own last gap.
+func TestTwoLogsRefillAdjacentSegmentsFromEachOther(t *testing.T) {
+	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30}
+	original, prepares, segments := createReplacedLog(t, options)
+	for index := range len(segments) - 1 {
+		var logs []*Log
+		for _, lost := range segments[index : index+2] {
+			fileSystem := original.Clone()
+			require.NoError(t, fileSystem.Remove(getSegmentName(lost.fileNumber)))
+			logs = append(logs, openStorage(t, fileSystem, options).Log)
+		}
+		for turn := range 8 {
+			log, peer := logs[turn%2], logs[1-turn%2]
+			if log.runMaintenance(); log.GetRefillOp() >= peer.GetOldestOp() {
+				require.NoError(t, log.RepairRecords(prepares[log.GetRefillOp()-1:]))
+			}
+		}
+		for _, log := range logs {
+			requireReadable(t, log, prepares)
+		}
+	}
+}
