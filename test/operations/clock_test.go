@@ -147,3 +147,22 @@ func TestLongOutageSuspendsHoldsUntilTheTimeIsCorrected(t *testing.T) {
 		expectStatus(reservation.NewConfirm(seats, id), expected)
 	}
 }
+
+func TestArchiveRetentionContinuesAfterTheTimeIsSetBack(t *testing.T) {
+	t.Parallel()
+	l := &lifecycle{archiveDirectory: t.TempDir()}
+	l.deployment = initializeCluster(t, 3, 0, getArchiveStoresSetting(l.archiveDirectory), "archive_retention=1s")
+	clockError := &atomic.Int64{}
+	clockError.Store(int64(year))
+	l.runReplicasInProcess(clockError)
+	l.runCommand(0, "bootstrap")
+	l.waitUntilHealthy()
+	load := l.startLoad()
+	l.waitForExpiry()
+	clockError.Store(0)
+	l.waitForClockSkew(-year)
+	requireText(t, l.runCommand(0, "correct-time"), " by 8760h0m0s")
+	l.waitForExpiry()
+	load.isStopping.Store(true)
+	require.NoError(t, load.group.Wait())
+}

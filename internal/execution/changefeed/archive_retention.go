@@ -47,9 +47,9 @@ type storePrune struct {
 	obsolete []archive.Object
 }
 
-// computeAge uses the lower of both clocks of the log, so that a step of the calendar expires nothing.
+// computeAge uses logged time, so that a step of the calendar neither advances nor delays a prune.
 func computeAge(earlier, later wire.PrepareHeader) time.Duration {
-	return time.Duration(min(later.Timestamp-earlier.Timestamp, later.GetCalendarTime()-earlier.GetCalendarTime()))
+	return time.Duration(later.Timestamp - earlier.Timestamp)
 }
 
 // isBaseDue reports whether the retention needs a checkpoint at later, after the one at earlier.
