@@ -248,6 +248,7 @@ func (f *Feed) MaintainArchive() {
 	if err := f.archive.maintain(f.ctx, isListingUsed); f.ctx.Err() == nil {
 		f.logFailure("archiving a checkpoint", err)
 		f.logFailure("pruning the archive", f.applyRetention())
+		f.consumers.resolveTimestamps(f.findArchivedTimestamp)
 	}
 }
 

@@ -238,3 +238,17 @@ func TestNamedConsumersAreLimitedAndForgotten(t *testing.T) {
 	}
 	require.NoError(t, f.feed.ReportConsumer("", "another", 1))
 }
+
+func TestConsumerOfArchivedOpsHasItsShareOfTheRetention(t *testing.T) {
+	f := newArchivingFixture(t, 1, 512<<10, vfs.NewMemoryFileSystem(512, 1))
+	const nextOp = 2
+	f.recycleOp(nextOp, true)
+	lagSeconds := f.State.Head.Op - nextOp // The fixture logs one prepare per second.
+	require.NoError(t, f.feed.ReportConsumer("", "billing", nextOp))
+	f.feed.Maintain()
+	f.feed.MaintainArchive()
+	f.feed.options.ArchiveRetention = 2 * time.Duration(lagSeconds) * time.Second
+	if actual := f.feed.GetStatus().Consumers[0]; actual.LagSeconds != lagSeconds || actual.RetentionUsedPercent != 50 {
+		t.Errorf("the status is %+v, expected a lag of %d s and 50%% of the retention", actual, lagSeconds)
+	}
+}

@@ -94,3 +94,15 @@ func (f *Feed) findTimestamp(op uint64) (timestamp int64, exists bool) {
 	}
 	return prepares[0].GetCalendarTime(), true
 }
+
+// findArchivedTimestamp is findTimestamp for an op that the log has recycled. A stalled store blocks it.
+func (f *Feed) findArchivedTimestamp(op uint64) (timestamp int64, exists bool) {
+	if op >= f.options.Source.Storage.Log.GetOldestOp() {
+		return 0, false
+	}
+	prepares, _ := f.archive.getListing().readPrepares(op) // The consumer's stream reports the error.
+	if len(prepares) == 0 {
+		return 0, false
+	}
+	return prepares[0].GetCalendarTime(), true
+}
