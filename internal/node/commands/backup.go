@@ -139,6 +139,10 @@ Without --index it creates every replica's directory on this machine.`,
 				fmt.Fprintln(output, "Created", directory)
 			}
 			reportRecordError(output, admin.WriteRestoreRecord(options.Cluster))
+			if result.PrunedOp > 0 {
+				fmt.Fprintf(output, "The restored log lacks the prune of the ops up to %d. Once the cluster runs, "+
+					"repeat it:\n  packlog archive set-first-op %d --yes\n", result.PrunedOp, result.PrunedOp+1)
+			}
 			if result.Report.Message != "" {
 				fmt.Fprintln(output, result.Report.Message)
 			}

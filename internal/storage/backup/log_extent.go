@@ -47,6 +47,14 @@ func (e logExtent) findParts(
 	return parts, restoreOps, prunedOp
 }
 
+// findUnloggedPrune returns the last pruned op of histories if the catalog still requires it, or 0.
+func (e logExtent) findUnloggedPrune(histories []*archive.History) uint64 {
+	if _, _, prunedOp := e.findParts(histories); e.catalog.HasStarted() && prunedOp >= e.catalog.GetFirstOp() {
+		return prunedOp
+	}
+	return 0
+}
+
 // appendRange omits an empty range.
 func appendRange(ranges []catalog.OpRange, firstOp, lastOp uint64) []catalog.OpRange {
 	if firstOp > lastOp {

@@ -25,6 +25,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
+const newClusterHint = "create a new cluster with 'packlog init', so that no old replica can join it"
+
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	Application *packlog.Application
@@ -67,6 +69,8 @@ type RestoreResult struct {
 	OmitsBackupOps bool
 	// CheckedOp is less than Head.Op if no digest in the backup or the archive covers the results of the later ops.
 	CheckedOp uint64
+	// PrunedOp is 0 unless the restored catalog requires events up to that op, which a prune after Head has deleted.
+	PrunedOp  uint64
 	StateHash wire.Checksum
 	// Report is zero unless the state machine is a packlog.Restorer.
 	Report      packlog.RestoreReport
@@ -116,6 +120,9 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err := options.restoreEvents(ctx, state.Executor.GetLineage(), history.Listing.GetHistories()); err != nil {
 		return nil, fmt.Errorf("copy the archived events to %s: %w",
 			strings.Join(options.Cluster.GetArchiveRoots(), " and "), err)
+	}
+	if lineage := state.Executor.GetLineage(); len(lineage) > 0 && !omitsEvents {
+		result.PrunedOp = logExtent{lineage, &options.earlierCatalog}.findUnloggedPrune(history.Listing.GetHistories())
 	}
 	head := state.Head
 	for position, directory := range result.Directories {
@@ -261,8 +268,7 @@ func (o *RestoreOptions) rebuildOriginFromBackup(
 
 func (o *RestoreOptions) checkHeader(header Header) error {
 	if header.ClusterID == o.Cluster.ClusterID {
-		return fmt.Errorf("the cluster file has the backup's cluster ID %s; create a new cluster with 'packlog "+
-			"init', so that no old replica can join it", header.ClusterID)
+		return fmt.Errorf("the cluster file has the backup's cluster ID %s; %s", header.ClusterID, newClusterHint)
 	}
 	if header.Application.Normalize() != o.Cluster.Application.Normalize() {
 		return fmt.Errorf("the backup is of application %q, but the cluster file is for %q",

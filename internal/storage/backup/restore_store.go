@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 )
 
@@ -25,12 +26,26 @@ func (o *RestoreOptions) rebuildFromArchive(
 		return nil, nil, fmt.Errorf("the last file of history %s is corrupt, or is of version 0.3 or earlier and "+
 			"names neither its application nor its [limits]; restore it with a backup", history.ID)
 	}
+	if readClusterID(history) == o.Cluster.ClusterID {
+		return nil, nil, fmt.Errorf("the cluster file has the archive's cluster ID %s; %s", o.Cluster.ClusterID,
+			newClusterHint)
+	}
 	o.HistoryID = history.ID
 	if err := o.checkEnd(history, Header{}); err != nil {
 		return nil, nil, err
 	}
 	state, err := o.rebuildCheckedState(ctx, nil, Header{}, history, result)
 	return state, history, err
+}
+
+// readClusterID returns zero if history has no readable checkpoint. No other object names the cluster.
+func readClusterID(history *archive.History) wire.ClusterID {
+	for _, base := range slices.Backward(history.Checkpoints) {
+		if manifest, err := base.ReadManifest(base.Store); err == nil {
+			return manifest.ClusterID
+		}
+	}
+	return wire.ClusterID{}
 }
 
 // selectArchivedHistory returns the history with HistoryID, or the only one.
