@@ -152,6 +152,7 @@ reports, measurements and checks.
 
 [PostgreSQL sink and feed filters](3170-postgresql-sink.md),
 [Check of the sink and the clients](3180-check-of-the-sink-and-the-clients.md),
+[check of the archive's retention](4030-check-of-the-archive-retention.md),
 [libraries of the Python and Java clients](3150-http-client-libraries.md),
 [their retries](3151-http-client-retries.md),
 [conformance suite](3152-conformance-suite.md)

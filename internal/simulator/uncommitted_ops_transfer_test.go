@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 // corruptPrimaryWithUncommittedOp stops both backups. Only primary has its last executed op, and lagging needs a
@@ -91,4 +92,32 @@ func TestEventLogWaitsForTheOnlyIntactCopyOfARecord(t *testing.T) {
 		primary.corruptRecord(missedOp)
 		s.requireWaitForTheOnlyCopy(primary, lagging, missedOp)
 	})
+}
+
+// findRefusedTrustState corrupts a record whose only other copy is on a replica that never returns.
+func findRefusedTrustState(t *testing.T, p parameters, hasUncommittedOp bool) (violation error) {
+	t.Helper()
+	runScript(t, p, func(s *simulation) {
+		primary, lagging, missedOp := s.leavePrimaryAlone(hasUncommittedOp)
+		primary.corruptRecord(missedOp)
+		if s.findStall(lagging) != nil {
+			violation = primary.core.TrustState()
+		}
+		if violation == nil {
+			s.waitForProgress()
+		}
+	})
+	return violation
+}
+
+func TestKnownBugCorruptRecordStopsAMajorityWithUncommittedOps(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, findRefusedTrustState(t, newRepairParameters(), true))
+}
+
+func TestKnownBugCorruptRecordStopsAMajorityOfAnEventLog(t *testing.T) {
+	t.Parallel()
+	p := newRepairParameters()
+	p.replica.Protocol.KeepsDataInLog = true
+	knownbug.ExpectFailure(t, findRefusedTrustState(t, p, false))
 }

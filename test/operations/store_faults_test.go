@@ -119,14 +119,16 @@ func runStoreFaults(t *testing.T, usesS3 bool, random *rand.Rand, workload lifec
 	}
 }
 
-// pruneByAge kills id and fails the store while the cluster prunes. It then ends the retention, so that the first op is
-// constant during the checks.
+// pruneByAge kills id, fails the store and replaces the primary's disk while the cluster prunes. It then ends the
+// retention, so that the first op is constant during the checks.
 func (l *lifecycle) pruneByAge(id config.NodeID) {
 	const setting = "archive_retention = '2s'\n"
 	l.workload.requireAcknowledgedData(l.deployment)
 	l.restartWithClusterFile(func(content string) string { return setting + content })
 	l.waitForExpiry()
 	l.interruptArchives(id)
+	l.waitUntilHealthy()
+	l.replaceReplicaDisk(l.waitForPrimary()[0])
 	l.waitUntilHealthy()
 	l.waitForExpiry()
 	l.restartWithClusterFile(func(content string) string { return strings.TrimPrefix(content, setting) })
