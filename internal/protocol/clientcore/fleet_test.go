@@ -171,6 +171,23 @@ func TestZoneOutageJustAfterMovesDelaysNoRequestForASecond(t *testing.T) {
 	expectAtMost(t, "highest latency", f.getLatency(1, startTime, f.now-startTime), time.Second)
 }
 
+// Short stalls of the replicas use up the budget of many clients before the outage.
+func TestZoneOutageAfterManyProbesDelaysNoRequestForASecond(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, fleetOptions{gatewayCount: 6, clientCount: 600, hasZones: true})
+	for range 20 {
+		f.stallStart, f.stallEnd = f.now, f.now+450*time.Millisecond
+		f.runFor(900 * time.Millisecond)
+	}
+	f.runFor(time.Second)
+	startTime := f.now
+	f.stallStart, f.stallEnd = f.now, f.now+100*time.Millisecond
+	f.gateways[0].pause(10 * time.Second)
+	f.gateways[1].pause(10 * time.Second)
+	f.runFor(10 * time.Second)
+	expectAtMost(t, "highest latency", f.getLatency(1, startTime, 5*time.Second), time.Second)
+}
+
 func TestClientsFindAGatewayThatServes(t *testing.T) {
 	for name, test := range map[string]struct {
 		options    fleetOptions

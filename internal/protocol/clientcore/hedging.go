@@ -12,6 +12,9 @@ import (
 const (
 	// budgetTokenCount is the size of the token bucket from which each probe takes one token.
 	budgetTokenCount = 6
+	// reserveTokenCount further tokens are available only after Config.PingDelay of silence, so that the probes of
+	// earlier stalls do not delay the move from a failed gateway.
+	reserveTokenCount = 2
 	// refillFactor times Config.PingDelay is the time in which the bucket gains one token.
 	refillFactor = 4
 	// A request is late after twice the smoothed latency plus a margin. Each session draws its margin from 1 to 2
@@ -65,17 +68,13 @@ func (s *Session) hasSpareBudget(now time.Duration) bool {
 	return s.hedging.refillTime-now < s.group.getRefillInterval()
 }
 
-// getLateTime returns when the oldest request without a reply becomes late, or NoDeadline without one.
-func (s *Session) getLateTime() time.Duration {
-	h, startTime := &s.hedging, s.window.getOldestStartTime()
-	if startTime == NoDeadline {
-		return NoDeadline
+// getBackoffMargin returns the margin of a request that was submitted at startTime.
+func (s *Session) getBackoffMargin(startTime time.Duration) time.Duration {
+	h := &s.hedging
+	if s.hasSpareBudget(startTime) {
+		return h.probeMargin
 	}
-	margin := h.probeMargin
-	if !s.hasSpareBudget(startTime) {
-		margin <<= min((h.refillTime-startTime)/s.group.getRefillInterval(), budgetTokenCount-1)
-	}
-	return startTime + 2*cmp.Or(h.smoothedLatency, minProbeMargin) + margin
+	return h.probeMargin << min((h.refillTime-startTime)/s.group.getRefillInterval(), budgetTokenCount-1)
 }
 
 // getActivePingDeadline is later with a standby, since only the failure of both gateways then depends on that ping.
@@ -91,13 +90,18 @@ func (s *Session) getProbeDeadline() time.Duration {
 	if !s.isWaiting() {
 		return NoDeadline
 	}
-	deadline := s.getActivePingDeadline()
-	if s.standby != nil && s.standby.pingTime == 0 {
-		deadline = min(deadline, s.getLateTime())
+	h, refillInterval := &s.hedging, s.group.getRefillInterval()
+	tokenTime := h.refillTime - (budgetTokenCount-1)*refillInterval
+	// From reserveTime on, neither the backoff of the margin nor holdOffTime delays a probe.
+	reserveTime := max(s.active.silenceTime+s.group.config.PingDelay, tokenTime-reserveTokenCount*refillInterval)
+	deadline := max(s.getActivePingDeadline(), reserveTime)
+	startTime := s.window.getOldestStartTime()
+	if s.standby != nil && s.standby.pingTime == 0 && startTime != NoDeadline {
+		dueTime := startTime + 2*cmp.Or(h.smoothedLatency, minProbeMargin)
+		deadline = min(deadline, max(dueTime+h.probeMargin, reserveTime),
+			max(dueTime+s.getBackoffMargin(startTime), tokenTime, h.holdOffTime))
 	}
-	tokenTime := s.hedging.refillTime - (budgetTokenCount-1)*s.group.getRefillInterval()
-	holdOffTime := min(s.hedging.holdOffTime, s.active.silenceTime+s.group.config.PingDelay)
-	return max(deadline, tokenTime, holdOffTime, s.hedging.nextProbeTime)
+	return max(deadline, h.nextProbeTime)
 }
 
 // sendProbe consumes one token of the budget. It pings s.standby, and also s.active if that has been silent.

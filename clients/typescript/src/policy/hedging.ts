@@ -5,6 +5,8 @@ import { applyBackoff, PING_DELAY_MS, PONG_TIMEOUT_MS } from './timing.js';
 
 /** The size of the token bucket from which each probe takes one token. */
 const BUDGET_TOKEN_COUNT = 6;
+/** Further tokens that are available only after PING_DELAY_MS of silence, for the move from a failed gateway. */
+const RESERVE_TOKEN_COUNT = 2;
 /** The time in which the bucket gains one token. */
 const REFILL_INTERVAL_MS = 4 * PING_DELAY_MS;
 /** Each session draws its margin from 1 to 2 times this value, and each token that the bucket lacks doubles it. */
@@ -148,19 +150,29 @@ export class Hedging {
   #getProbeDeadline(): number {
     const { active, standby, owner } = this.#policy;
     if (active === undefined || !owner.isWaiting) return Infinity;
-    const canPingStandby = standby !== undefined && standby.pingTime === undefined;
-    const deadline = Math.min(this.#getActivePingDeadline(), canPingStandby ? this.#getLateTime() : Infinity);
     const tokenTime = this.#refillTime - (BUDGET_TOKEN_COUNT - 1) * REFILL_INTERVAL_MS;
-    const holdOffTime = Math.min(this.#holdOffTime, active.silenceTime + PING_DELAY_MS);
-    return Math.max(deadline, tokenTime, holdOffTime, this.#nextProbeTime);
+    // From reserveTime on, neither the backoff of the margin nor holdOffTime delays a probe.
+    const reserveTime = Math.max(
+      active.silenceTime + PING_DELAY_MS,
+      tokenTime - RESERVE_TOKEN_COUNT * REFILL_INTERVAL_MS,
+    );
+    let deadline = Math.max(this.#getActivePingDeadline(), reserveTime);
+    const startTime = owner.lowestStartTime;
+    if (standby !== undefined && standby.pingTime === undefined && startTime !== undefined) {
+      const dueTime = startTime + 2 * (this.#smoothedLatency || MIN_PROBE_MARGIN_MS);
+      deadline = Math.min(
+        deadline,
+        Math.max(dueTime + this.#probeMargin, reserveTime),
+        Math.max(dueTime + this.#getBackoffMargin(startTime), tokenTime, this.#holdOffTime),
+      );
+    }
+    return Math.max(deadline, this.#nextProbeTime);
   }
 
-  #getLateTime(): number {
-    const startTime = this.#policy.owner.lowestStartTime;
-    if (startTime === undefined) return Infinity;
+  /** Returns the margin of a request that was submitted at startTime. */
+  #getBackoffMargin(startTime: number): number {
     const missingTokenCount = Math.max(Math.floor((this.#refillTime - startTime) / REFILL_INTERVAL_MS), 0);
-    const margin = applyBackoff(this.#probeMargin, missingTokenCount, BUDGET_TOKEN_COUNT - 1);
-    return startTime + 2 * (this.#smoothedLatency || MIN_PROBE_MARGIN_MS) + margin;
+    return applyBackoff(this.#probeMargin, missingTokenCount, BUDGET_TOKEN_COUNT - 1);
   }
 
   /** Returns the estimate with which latency is compared. Probes would prolong the backlog of a common stall. */
