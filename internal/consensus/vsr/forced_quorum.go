@@ -31,7 +31,7 @@ func (r *Replica) ForceQuorum() error {
 		if contact.HistoryID == parentID && isInWorkingView(&contact.ReplicaState) {
 			return ErrQuorumNotNeeded
 		}
-		if contact.HistoryID == parentID && !contact.isRefused && head.IsBefore(contact.Head) {
+		if contact.HistoryID == parentID && head.IsBefore(contact.Head) && !areDifferentRestores(head, contact.Head) {
 			return fmt.Errorf("replica %d has a later log than replica %d: op %d of view %d, not op %d of view %d",
 				r.getContactID(index), r.getOwnID(), contact.Head.Op, contact.Head.View, head.Op, head.View)
 		}
