@@ -161,6 +161,7 @@ reports, measurements and checks.
 
 [Simulator](095-simulator.md),
 [promise checker](100-promise-checker.md),
+[check of the speed work](4040-check-of-the-speed-work.md),
 [checking every answer](070-checking-every-answer.md),
 [tour workloads](2130-tour-workloads.md),
 [Aeron Cluster](3041-aeron-on-a-fast-host.md),
