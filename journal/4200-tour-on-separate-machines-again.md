@@ -7,3 +7,9 @@
 3. Does a real power loss at the peak lose an acknowledged request?
 
 The setup is that of [2200](2200-tour-on-separate-machines.md).
+
+## A contended run
+
+The hosts of the first set of machines took 22 to 47% of the CPU time of the four that were sampled, so this run of 987889c7 answers nothing.
+Its opening averaged 748,000 requests/s and ended at 930,000 to 980,000. The clients dropped 66,000 requests after 5 s, and the peak had a median of
+about 250 ms. One replica fell behind and fetched two checkpoints. The run's time limit ended its final check, and the machines were given back.
