@@ -164,6 +164,7 @@ reports, measurements and checks.
 [check of the speed work](4040-check-of-the-speed-work.md),
 [checking every answer](070-checking-every-answer.md),
 [tour workloads](2130-tour-workloads.md),
+[the tour on separate machines](4200-tour-on-separate-machines-again.md),
 [Aeron Cluster](3041-aeron-on-a-fast-host.md),
 [time around the load, and gaps](3060-time-around-the-load.md),
 [issues without a fix](2081-issues-without-a-fix.md)

@@ -73,7 +73,9 @@ func TestConformance(t *testing.T) {
 	require.NoError(t, json.Unmarshal(conformanceSuite, &cases))
 	runForEachClient(t, false, func(t *testing.T, current implementation) {
 		cluster := startCluster(t, 2)
-		d := startDriver(t, current, cluster.getEndpoints("admin", cluster.Config.Gateways...))
+		target := cluster.getEndpoints("admin", cluster.Config.Gateways...)
+		target.silenceTimeout = maxSilenceTimeout
+		d := startDriver(t, current, target)
 		for index, name := range slices.Sorted(maps.Keys(cases)) {
 			show := uint32(index + 1)
 			cluster.importShow(show, conformanceManifest)

@@ -41,6 +41,9 @@ func startDriver(t *testing.T, current implementation, target endpoints) *driver
 	arguments = append(arguments, strings.Join(target.httpAddresses, ","), target.credentialFile)
 	command := exec.CommandContext(t.Context(), current.command[0], arguments...)
 	command.Dir, command.Stderr = t.TempDir(), t.Output()
+	if target.silenceTimeout != 0 {
+		command.Env = append(command.Environ(), fmt.Sprint("SILENCE_TIMEOUT_MS=", target.silenceTimeout.Milliseconds()))
+	}
 	input, inputError := command.StdinPipe()
 	output, outputError := command.StdoutPipe()
 	require.NoError(t, errors.Join(inputError, outputError, command.Start()))

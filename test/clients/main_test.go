@@ -100,9 +100,14 @@ func startCluster(t testing.TB, gatewayCount int) testCluster {
 }
 
 // endpoints is the configuration of a driver.
+// maxSilenceTimeout keeps an HTTP client from repeating an attempt because the machine is busy.
+const maxSilenceTimeout = 12 * time.Second
+
 type endpoints struct {
 	clientAddresses, httpAddresses, adminAddresses []string
 	credentialFile                                 string
+	// silenceTimeout replaces the default of an HTTP client, unless it is 0.
+	silenceTimeout time.Duration
 }
 
 func (c testCluster) getEndpoints(credentialName string, gateways ...config.Node) endpoints {

@@ -47,11 +47,12 @@ func (n *scriptedNode) replaceScript(responses ...http.HandlerFunc) (requests []
 	return requests
 }
 
-func startScriptedNode(t *testing.T, current implementation) (*scriptedNode, *driver) {
+func startScriptedNode(t *testing.T, current implementation, silenceTimeout time.Duration) (*scriptedNode, *driver) {
 	node := &scriptedNode{}
 	server := httptest.NewServer(node)
 	t.Cleanup(server.Close)
-	return node, startDriver(t, current, endpoints{httpAddresses: []string{server.Listener.Addr().String()}})
+	target := endpoints{httpAddresses: []string{server.Listener.Addr().String()}, silenceTimeout: silenceTimeout}
+	return node, startDriver(t, current, target)
 }
 
 func respondWithText(statusCode int, text string) http.HandlerFunc {
@@ -106,7 +107,6 @@ func TestOutcomeOfRepeatedAttempts(t *testing.T) {
 		hasKey              bool
 	}{
 		{"lost response", script{closeConnection, success}, nil, applied, false},
-		{"silent node", script{withholdResponse, success}, nil, applied, false},
 		{"rate limit", script{limit, success}, nil, applied, false},
 		{"first attempt has applied", script{closeConnection, respondWithResult(200, "already_applied")}, nil,
 			object{"result": object{"status": "already_applied"}}, false},
@@ -141,7 +141,7 @@ func TestOutcomeOfRepeatedAttempts(t *testing.T) {
 			describeError("unknown", "timeout"), false},
 	}
 	runForEachClient(t, true, func(t *testing.T, current implementation) {
-		node, d := startScriptedNode(t, current)
+		node, d := startScriptedNode(t, current, maxSilenceTimeout)
 		for _, test := range cases {
 			t.Run(test.name, func(t *testing.T) {
 				arguments := object{"event": newHold()}
@@ -157,13 +157,38 @@ func TestOutcomeOfRepeatedAttempts(t *testing.T) {
 	})
 }
 
+func TestAttemptAtASilentNodeIsRepeated(t *testing.T) {
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		node, d := startScriptedNode(t, current, 0)
+		node.replaceScript(withholdResponse, respondWithResult(200, "ok"))
+		d.expectAnswer(t, "apply", object{"event": newHold()}, object{"result": object{"status": "ok"}})
+		if requests := slices.Compact(node.replaceScript(closeConnection)); len(requests) != 1 || requests[0][1] != "" {
+			t.Errorf("the distinct requests are %q, expected one without a key", requests)
+		}
+	})
+}
+
+func TestSilenceTimeoutDelaysTheNextAttempt(t *testing.T) {
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		node, d := startScriptedNode(t, current, maxSilenceTimeout)
+		node.replaceScript(respondSlowly)
+		d.expectAnswer(t, "apply", object{"event": newHold()}, object{})
+		if requests := node.replaceScript(closeConnection); len(requests) != 1 {
+			t.Errorf("the requests are %q, expected one", requests)
+		}
+	})
+}
+
+// respondSlowly exceeds the default silence timeout.
+func respondSlowly(writer http.ResponseWriter, request *http.Request) {
+	time.Sleep(700 * time.Millisecond)
+	respondWithResult(200, "ok")(writer, request)
+}
+
 func TestCallSucceedsWhileEveryNodeIsSlow(t *testing.T) {
 	runForEachClient(t, true, func(t *testing.T, current implementation) {
-		node, d := startScriptedNode(t, current)
-		node.replaceScript(func(writer http.ResponseWriter, request *http.Request) {
-			time.Sleep(700 * time.Millisecond)
-			respondWithResult(200, "ok")(writer, request)
-		})
+		node, d := startScriptedNode(t, current, 0)
+		node.replaceScript(respondSlowly)
 		d.expectAnswer(t, "apply", object{"event": newHold()}, object{})
 	})
 }
@@ -191,7 +216,7 @@ func TestFeedResumesAfterItsLastCompleteLine(t *testing.T) {
 		return `{` + position + `,"time":"2027-01-06T07:14:12.708146814Z","operation":"hold"}` + "\n"
 	}
 	runForEachClient(t, true, func(t *testing.T, current implementation) {
-		node, d := startScriptedNode(t, current)
+		node, d := startScriptedNode(t, current, 0)
 		node.replaceScript(
 			respondWithText(200, formatChange(`"offset":"a-5-9"`)+`{"offset":"a-6-0","ti`),
 			respondWithText(200, `{"progress":true,"next_offset":"a-7-0"}`+"\n"+`{"error":"unavailable"}`+"\n"),

@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import os
 import sys
 import threading
 from collections.abc import AsyncIterator, Coroutine, Iterator, Sequence
@@ -137,7 +138,10 @@ class Driver:
 def main() -> None:
     mode, addresses, credential_file = sys.argv[1:]
     client_type = packlog.AsyncClient if mode == "asyncio" else packlog.Client
-    driver = Driver(client_type(addresses.split(","), credential_file or None))
+    options: dict[str, Any] = {}
+    if silence_timeout_ms := os.environ.get("SILENCE_TIMEOUT_MS"):
+        options["silence_timeout"] = int(silence_timeout_ms) / 1000
+    driver = Driver(client_type(addresses.split(","), credential_file or None, **options))
     with ThreadPoolExecutor(64) as executor:
         for line in sys.stdin.buffer:
             executor.submit(driver.run_command, line.decode())

@@ -11,6 +11,7 @@ import msgspec
 from yarl import URL
 
 from ._credential import SERVER_NAME
+from ._directory import DEFAULT_SILENCE_TIMEOUT
 from ._errors import NotAppliedError
 from ._feed import ChangeBatch, Feed, FeedOptions
 from ._policy import DEFAULT_TIMEOUT, IDLE_TIMEOUT, Attempt, Failure, Policy, Response, Steps, describe_exception
@@ -41,12 +42,13 @@ class AsyncClient:
         credential_file: str | os.PathLike[str] | None = None,
         *,
         timeout: float = DEFAULT_TIMEOUT,
+        silence_timeout: float = DEFAULT_SILENCE_TIMEOUT,
         disable_discovery: bool = False,
         max_call_count: int = 128,
     ) -> None:
         if max_call_count < 1:
             raise ValueError(f"max_call_count is {max_call_count}, expected at least 1")
-        self._policy = Policy(addresses, credential_file, timeout, disable_discovery)
+        self._policy = Policy(addresses, credential_file, timeout, silence_timeout, disable_discovery)
         self._call_slots = asyncio.Semaphore(max_call_count)
         self._session: aiohttp.ClientSession | None = None  # It needs a running event loop.
 

@@ -11,6 +11,7 @@ from uuid import UUID
 import msgspec
 
 from ._connections import ConnectionPool
+from ._directory import DEFAULT_SILENCE_TIMEOUT
 from ._exchange import exchange_messages
 from ._feed import ChangeBatch, Feed, FeedOptions
 from ._policy import DEFAULT_TIMEOUT, Attempt, Failure, Policy, Response, Steps, describe_exception
@@ -35,7 +36,8 @@ class Client:
     """A blocking client. Share one between the threads of a process; each concurrent call takes a connection.
 
     `addresses` has the http_address of at least one node. `credential_file` enables TLS. `timeout` is the default
-    limit of a call with all its attempts, in seconds. `disable_discovery` confines the client to `addresses`.
+    limit of a call with all its attempts, in seconds. After `silence_timeout` seconds without an answer, a call tries
+    another node. `disable_discovery` confines the client to `addresses`.
     """
 
     def __init__(
@@ -44,9 +46,10 @@ class Client:
         credential_file: str | os.PathLike[str] | None = None,
         *,
         timeout: float = DEFAULT_TIMEOUT,
+        silence_timeout: float = DEFAULT_SILENCE_TIMEOUT,
         disable_discovery: bool = False,
     ) -> None:
-        self._policy = Policy(addresses, credential_file, timeout, disable_discovery)
+        self._policy = Policy(addresses, credential_file, timeout, silence_timeout, disable_discovery)
         self._pool = ConnectionPool(self._policy.tls_context)
 
     def __enter__(self) -> Self:

@@ -7,7 +7,8 @@ from dataclasses import dataclass, field
 
 from .models import Gateway
 
-MIN_SILENCE_TIMEOUT = 0.5
+DEFAULT_SILENCE_TIMEOUT = 0.5
+_MIN_SILENCE_TIMEOUT = 0.1
 _MAX_SILENCE_TIMEOUT = 12.0  # A node answers with 504 after 10 s.
 _RAISED_TIMEOUT_DURATION = 10.0
 _FAILURE_RETENTION = 60.0
@@ -26,7 +27,10 @@ class Node:
 class Directory:
     """Selects the node of each attempt. Threads need no lock: a lost update only costs a further attempt."""
 
-    def __init__(self, addresses: Sequence[str]) -> None:
+    def __init__(self, addresses: Sequence[str], silence_timeout: float = DEFAULT_SILENCE_TIMEOUT) -> None:
+        if not _MIN_SILENCE_TIMEOUT <= silence_timeout <= _MAX_SILENCE_TIMEOUT:
+            expected = f"{_MIN_SILENCE_TIMEOUT:g} to {_MAX_SILENCE_TIMEOUT:g} seconds"
+            raise ValueError(f"silence_timeout is {silence_timeout}, expected {expected}")
         if isinstance(addresses, str) or not addresses:
             raise ValueError(f"addresses is {addresses!r}, expected a list with at least one host:port")
         for address in addresses:
@@ -34,7 +38,8 @@ class Directory:
             if not match or not 0 < int(match[1]) < 65536:
                 raise ValueError(f"address is {address!r}, expected host:port")
         self._configured_nodes = {address: Node(address) for address in addresses}
-        self._raised_timeout = (MIN_SILENCE_TIMEOUT, -math.inf)
+        self._silence_timeout = silence_timeout
+        self._raised_timeout = (silence_timeout, -math.inf)
         self.nodes = self._configured_nodes
         self.current_node = self.get_preferred_node()
 
@@ -60,7 +65,7 @@ class Directory:
 
     def get_silence_timeout(self) -> float:
         timeout, end_time = self._raised_timeout
-        return timeout if time.monotonic() < end_time else MIN_SILENCE_TIMEOUT
+        return timeout if time.monotonic() < end_time else self._silence_timeout
 
     def raise_silence_timeout(self, expired_timeout: float) -> None:
         """Keeps later calls from repeating their requests while the whole cluster is slow."""

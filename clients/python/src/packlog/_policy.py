@@ -88,11 +88,12 @@ class Policy:
         addresses: Sequence[str],
         credential_file: str | os.PathLike[str] | None,
         timeout: float,
+        silence_timeout: float,
         disable_discovery: bool,
     ) -> None:
         self.timeout = timeout
         self.compute_deadline(timeout)
-        self.directory = Directory(addresses)
+        self.directory = Directory(addresses, silence_timeout)
         credential = None if credential_file is None else load_credential(credential_file)
         self.tls_context = credential.tls_context if credential else None
         self.is_closed = False

@@ -10,10 +10,13 @@ import java.util.List;
  * @param addresses the http_address of at least one node
  * @param credentialFile enables TLS unless it is null
  * @param timeout limits a call with all its attempts
+ * @param silenceTimeout the time without an answer after which a call tries another node
  * @param disableDiscovery confines the client to addresses
  */
-public record ClientConfig(List<String> addresses, Path credentialFile, Duration timeout, boolean disableDiscovery) {
+public record ClientConfig(
+    List<String> addresses, Path credentialFile, Duration timeout, Duration silenceTimeout, boolean disableDiscovery) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration DEFAULT_SILENCE_TIMEOUT = Duration.ofMillis(500);
   /** The shortest idempotency_key_window. */
   private static final Duration MAX_TIMEOUT = Duration.ofMinutes(10);
 
@@ -26,22 +29,30 @@ public record ClientConfig(List<String> addresses, Path credentialFile, Duration
     if (timeout.compareTo(MAX_TIMEOUT) > 0 || timeout.toMillis() < 1) {
       throw new IllegalArgumentException("timeout is " + timeout + ", expected 1 ms to 10 minutes");
     }
+    if (silenceTimeout.compareTo(Duration.ofMillis(Directory.MAX_SILENCE_TIMEOUT_MILLIS)) > 0
+        || silenceTimeout.compareTo(Duration.ofMillis(Directory.MIN_SILENCE_TIMEOUT_MILLIS)) < 0) {
+      throw new IllegalArgumentException("silenceTimeout is " + silenceTimeout + ", expected 100 ms to 12 s");
+    }
   }
 
-  /** Selects no TLS, a timeout of 30 seconds, and discovery. */
+  /** Selects no TLS, a timeout of 30 seconds, a silence timeout of 500 ms, and discovery. */
   public ClientConfig(String... addresses) {
-    this(List.of(addresses), null, DEFAULT_TIMEOUT, false);
+    this(List.of(addresses), null, DEFAULT_TIMEOUT, DEFAULT_SILENCE_TIMEOUT, false);
   }
 
   public ClientConfig withCredentialFile(Path value) {
-    return new ClientConfig(addresses, value, timeout, disableDiscovery);
+    return new ClientConfig(addresses, value, timeout, silenceTimeout, disableDiscovery);
   }
 
   public ClientConfig withTimeout(Duration value) {
-    return new ClientConfig(addresses, credentialFile, value, disableDiscovery);
+    return new ClientConfig(addresses, credentialFile, value, silenceTimeout, disableDiscovery);
+  }
+
+  public ClientConfig withSilenceTimeout(Duration value) {
+    return new ClientConfig(addresses, credentialFile, timeout, value, disableDiscovery);
   }
 
   public ClientConfig withDisableDiscovery(boolean value) {
-    return new ClientConfig(addresses, credentialFile, timeout, value);
+    return new ClientConfig(addresses, credentialFile, timeout, silenceTimeout, value);
   }
 }

@@ -10,20 +10,22 @@ import java.util.Objects;
 
 /** Selects the node of each attempt. */
 final class Directory {
-  private static final int MIN_SILENCE_TIMEOUT_MILLIS = 500;
+  static final int MIN_SILENCE_TIMEOUT_MILLIS = 100;
   /** A node answers with 504 after 10 s. */
-  private static final int MAX_SILENCE_TIMEOUT_MILLIS = 12_000;
+  static final int MAX_SILENCE_TIMEOUT_MILLIS = 12_000;
   private static final long RAISED_TIMEOUT_DURATION_MILLIS = 10_000;
   private static final long FAILURE_RETENTION_MILLIS = 60_000;
 
   private record RaisedTimeout(int millis, long endMillis) {}
 
   private final Map<String, Node> configuredNodes = new HashMap<>();
+  private final int silenceTimeoutMillis;
   private volatile Map<String, Node> nodes = configuredNodes;
   private volatile Node currentNode;
   private volatile RaisedTimeout raisedTimeout = new RaisedTimeout(0, 0);
 
-  Directory(List<String> addresses) {
+  Directory(List<String> addresses, int silenceTimeoutMillis) {
+    this.silenceTimeoutMillis = silenceTimeoutMillis;
     addresses.forEach(address -> configuredNodes.put(address, new Node(address)));
     currentNode = getPreferredNode();
   }
@@ -69,7 +71,7 @@ final class Directory {
 
   int getSilenceTimeoutMillis() {
     RaisedTimeout raised = raisedTimeout;
-    return Clock.getMillis() < raised.endMillis() ? raised.millis() : MIN_SILENCE_TIMEOUT_MILLIS;
+    return Clock.getMillis() < raised.endMillis() ? raised.millis() : silenceTimeoutMillis;
   }
 
   /** Keeps later calls from repeating their requests while the whole cluster is slow. */

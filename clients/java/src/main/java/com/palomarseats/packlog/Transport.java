@@ -30,7 +30,7 @@ final class Transport {
   private volatile boolean isClosed;
 
   Transport(ClientConfig config) {
-    directory = new Directory(config.addresses());
+    directory = new Directory(config.addresses(), (int) config.silenceTimeout().toMillis());
     credential = config.credentialFile() == null ? null : new Credential(config.credentialFile());
     discoveryMillis = new AtomicLong(config.disableDiscovery() ? Long.MAX_VALUE : 0);
   }

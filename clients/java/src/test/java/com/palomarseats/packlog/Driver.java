@@ -179,7 +179,12 @@ public final class Driver {
 
   public static void main(String[] arguments) throws IOException {
     Path credentialFile = arguments[1].isEmpty() ? null : Path.of(arguments[1]);
-    var driver = new Driver(new Client(new ClientConfig(arguments[0].split(",")).withCredentialFile(credentialFile)));
+    ClientConfig config = new ClientConfig(arguments[0].split(",")).withCredentialFile(credentialFile);
+    String silenceTimeoutMillis = System.getenv("SILENCE_TIMEOUT_MS");
+    if (silenceTimeoutMillis != null) {
+      config = config.withSilenceTimeout(Duration.ofMillis(Long.parseLong(silenceTimeoutMillis)));
+    }
+    var driver = new Driver(new Client(config));
     ExecutorService executor = Executors.newCachedThreadPool();
     Iterator<JsonNode> commands = MAPPER.readerFor(JsonNode.class).readValues(System.in);
     commands.forEachRemaining(command -> executor.execute(() -> driver.runCommand(command)));
