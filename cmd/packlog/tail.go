@@ -25,6 +25,7 @@ type tailFlags struct {
 	from, after                 string
 	consumerName, forgottenName string
 	follows, allowsStale        bool
+	listsLost                   bool
 	encoding                    eventjson.Encoding
 	filterQuery                 url.Values
 	filter                      logclient.ChangeFilter
@@ -92,6 +93,11 @@ sold seat.`,
 	for _, name := range []string{"from", "after", "follow", "consumer"} {
 		command.MarkFlagsMutuallyExclusive("forget", name)
 	}
+	command.Flags().BoolVar(&flags.listsLost, "lost", false,
+		"print the changes that packlog recover has given up, from the replicas that still have them")
+	for _, name := range []string{"from", "after", "follow", "consumer", "forget", "archive", "admin-addresses"} {
+		command.MarkFlagsMutuallyExclusive("lost", name)
+	}
 	commands.RejectAmbiguousFlags(command)
 	return command
 }
@@ -123,6 +129,9 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 	}
 	if command.Flags().Changed("forget") {
 		return forgetConsumer(command, config, f.forgottenName)
+	}
+	if f.listsLost {
+		return f.printLostChanges(command, config)
 	}
 	if config.Application == "" {
 		config.Application, err = logclient.FetchApplication(ctx, config)

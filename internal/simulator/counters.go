@@ -65,6 +65,7 @@ const (
 	CounterVoterChange
 	CounterReusedSlot
 	CounterRelayedPrepare
+	CounterPromotion
 	counterCount
 )
 
@@ -79,7 +80,7 @@ var counterNames = [counterCount]string{
 	"detected_damage", "reopen", "archived_prepare", "restore", "forced_quorum", "abandoned_disk", "lost_majority",
 	"majority_only",
 	"delivered_change", "snapshot", "resumed_snapshot", "lost_offset", "request_under_earlier_rules",
-	"membership_change", "voter_change", "reused_slot", "relayed_prepare",
+	"membership_change", "voter_change", "reused_slot", "relayed_prepare", "promotion",
 }
 
 // String returns the name of the counter in snake case.

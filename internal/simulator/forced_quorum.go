@@ -86,7 +86,7 @@ func (n *replicaNode) hasLatestEpoch() bool {
 	return n.core.GetMembership() == *n.getMembership() && n.core.GetStatus().CommitOp >= n.getMembership().Start.Op
 }
 
-func (n *replicaNode) tryForceQuorum() (isAccepted bool) {
+func (n *replicaNode) tryForceQuorum(promotedIDs ...int) (isAccepted bool) {
 	parentID := n.forks.historyID
 	if n.isPaused || n.isImpaired || parentID.IsZero() || n.isForkPending() {
 		return false
@@ -103,7 +103,7 @@ func (n *replicaNode) tryForceQuorum() (isAccepted bool) {
 		return false
 	}
 	// Only an accepted call makes the next one fail.
-	if n.core.ForceQuorum(parentID) != nil || n.core.ForceQuorum(parentID) == nil {
+	if n.core.ForceQuorum(parentID, promotedIDs...) != nil || n.core.ForceQuorum(parentID, promotedIDs...) == nil {
 		return false
 	}
 	n.tracef("%s forces a quorum", n.name)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -70,6 +71,11 @@ func (h *history) registerSession(session *sessionRecord, id uint64) {
 // checkPrepare checks the replies to every batch of a newly committed prepare.
 func (h *history) checkPrepare(prepare *wire.Prepare, resultPacks []executor.ResultPack) {
 	h.workload.BeginPrepare(&prepare.PrepareHeader)
+	if observer, isObserver := h.workload.(interface{ applyPromotion() }); isObserver && prepare.HasSystemOp() {
+		if op, _ := system.ParseOp(prepare.GetSystemOp()); op.IsPromotion() {
+			observer.applyPromotion()
+		}
+	}
 	h.appliedEvents = executor.Changes{}
 	h.actors.hasEarlierRules = h.actors.hasEarlierRules || prepare.RulesVersion.GetLogPart() < wire.RulesVersion4
 	packIndex := 0

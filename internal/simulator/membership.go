@@ -151,7 +151,16 @@ func (s *simulation) drawMembershipChange(current *wire.Membership) wire.Members
 		return ids[:min(len(ids), maxCount)]
 	}
 	change, learners := wire.MembershipChange{Epoch: current.GetEpoch()}, current.Members&^current.Voters
-	switch s.random.IntN(6) {
+	kind := s.random.IntN(6)
+	if s.regions != (wire.Regions{}) && s.drawChance(0.9) {
+		if s.drawChance(0.1) { // This is a planned switch.
+			region := s.regions.FindRegion(s.random.IntN(len(s.replicas)))
+			change.Promote, change.Demote = current.GetIDs(learners&region), current.GetIDs(current.Voters&^region)
+			return change
+		}
+		kind = 0
+	}
+	switch kind {
 	case 0:
 		for id := int(current.NextID); id < int(current.NextID)+wire.MaxMemberCount; id++ {
 			slot := wire.GetSlot(id)

@@ -17,6 +17,8 @@ type oracle struct {
 	// positions holds the checksum of the one prepare at each fork number, view and op.
 	positions   map[[3]uint64]wire.Checksum
 	highestView uint64
+	// latestPosition is the last of positions.
+	latestPosition wire.Position
 	// log[op-1] is the committed prepare at op.
 	log         []logEntry
 	stateHashes map[uint64]wire.Checksum
@@ -71,6 +73,9 @@ func (o *oracle) recordPrepare(prepare *wire.Prepare, historyID wire.HistoryID) 
 	o.positions[position], o.prepares[prepare.Checksum] = prepare.Checksum, clonePrepare(prepare)
 	if !o.isEarlierHistory(historyID) {
 		o.highestView = max(o.highestView, prepare.View)
+	}
+	if o.latestPosition.IsBefore(prepare.GetPosition()) {
+		o.latestPosition = prepare.GetPosition()
 	}
 	rawSize := wire.PrepareHeaderSize
 	for header := range prepare.Packs() {

@@ -161,6 +161,9 @@ func (o *oracle) checkEndOfFeed() {
 			if node.core == nil || !membership.HasView(node.core.GetRole().View) {
 				continue
 			}
+			if o.counters[CounterPromotion] > 0 && o.isEarlierHistory(node.storage.GetHistoryID()) {
+				continue // A region that is cut off keeps its majority, and a subscription counts only its own history.
+			}
 			if node.core.GetRole().Status != wire.StatusRecovering && membership.IsVoter(node.id) &&
 				!node.core.GetMembershipStatus().IsChanging {
 				headOps = append(headOps, node.core.GetHeadOp())

@@ -1,6 +1,10 @@
 package simulator
 
-import "github.com/palomar-seats/packlog/internal/protocol/wire"
+import (
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
 
 // drawRegions puts most of the spare slots into a second region.
 func (s *simulation) drawRegions() {
@@ -13,5 +17,55 @@ func (s *simulation) drawRegions() {
 func (n *replicaNode) loadRegions() {
 	if n.regions != (wire.Regions{}) && n.drawChance(0.95) {
 		n.core.SetRegions(n.regions)
+	}
+}
+
+// scheduleRegionLosses stops or cuts off the voters while a region has enough standbys. The operator then
+// tries to promote that region for 1.5 s.
+func (s *simulation) scheduleRegionLosses() {
+	s.scheduleWhileInjecting(s.drawDelay(400*time.Millisecond), func() {
+		s.scheduleRegionLosses()
+		region := s.regions.FindRegion(s.random.IntN(len(s.replicas)))
+		if wire.CheckVoterCount((region & s.regions.FindStandbys(s.getMembership())).GetCount()) != nil {
+			return
+		}
+		s.loseRegion(region)
+		for attempt := range time.Duration(30) {
+			s.scheduleWhileInjecting(attempt*50*time.Millisecond, func() { s.promoteRegion(region) })
+		}
+	})
+}
+
+func (s *simulation) loseRegion(survivors wire.MemberSet) {
+	isPowerLoss, duration := s.drawChance(0.5), s.drawDelay(time.Second)
+	for _, voter := range s.getVoters() {
+		if isPowerLoss {
+			voter.stop(stopPowerLoss)
+			s.scheduleWhileInjecting(duration, voter.start)
+			continue
+		}
+		for _, standby := range s.selectReplicas(func(n *replicaNode) bool { return survivors.Contains(n.index) }) {
+			s.network.isBlocked[voter.node][standby.node], s.network.isBlocked[standby.node][voter.node] = true, true
+		}
+		for _, gateway := range s.gateways {
+			s.network.isBlocked[gateway.node][voter.node] = true
+		}
+		s.scheduleWhileInjecting(duration, s.network.unblockAll)
+	}
+}
+
+// promoteRegion loses no committed op: it calls a standby whose log no voter has exceeded.
+func (s *simulation) promoteRegion(region wire.MemberSet) {
+	next := *s.getMembership()
+	next.Voters = region & s.regions.FindStandbys(&next)
+	if next.Voters == 0 || s.countBadDisks(&next, nil) > next.GetMinority() {
+		return
+	}
+	for slot := range next.Voters.IterateSlots {
+		if node := s.replicas[slot]; node.core != nil && !node.hasBadDisk() && node.hasLatestEpoch() &&
+			!node.getHead().IsBefore(s.oracle.latestPosition) && node.tryForceQuorum(next.GetIDs(next.Voters)...) {
+			s.counters[CounterPromotion]++
+			return
+		}
 	}
 }

@@ -104,7 +104,7 @@ func TestMembershipSeeds(t *testing.T) {
 func TestRegionSeeds(t *testing.T) {
 	counters := runSeeds(t, "ticketing-regions", 1, fixedSeedCount/40)
 	counters.Add(new(runSeeds(t, "eventlog-regions", 1, fixedSeedCount/100)))
-	for _, counter := range []Counter{CounterRelayedPrepare} {
+	for _, counter := range []Counter{CounterRelayedPrepare, CounterPromotion} {
 		if counters[counter] == 0 {
 			t.Errorf("no seed reached %s", counter)
 		}

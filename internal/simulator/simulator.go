@@ -195,6 +195,9 @@ func (s *simulation) runPhases() {
 	if s.parameters.spareSlotCount > 0 {
 		s.scheduleMembershipChanges(drawOneOf[time.Duration](s.random, 5, 20, 80) * time.Millisecond)
 	}
+	if s.regions != (wire.Regions{}) {
+		s.scheduleRegionLosses()
+	}
 	s.runArchiveTimer()
 	s.startConsumers()
 	for _, client := range s.clients {

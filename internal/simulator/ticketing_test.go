@@ -89,6 +89,11 @@ func (w *ticketingWorkload) BeginPrepare(prepare *wire.PrepareHeader) {
 	w.auditor.ApplyCalendarStep(prepare.CalendarStep)
 }
 
+func (w *ticketingWorkload) applyPromotion() {
+	w.model.ApplyPromotion()
+	w.auditor.ApplyPromotion()
+}
+
 func (w *ticketingWorkload) CheckRequest(batch packlog.Batch, results []byte) error {
 	w.model.SetChannel(batch.Channel)
 	w.auditor.SetChannel(batch.Channel)

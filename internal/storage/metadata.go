@@ -56,6 +56,7 @@ type metadataExtension struct {
 	// Generations and SealWitnessMask continue those of metadataLayout.
 	Generations     [wire.MaxMemberCount - wire.LegacySlotCount]uint64
 	SealWitnessMask uint8
+	SuccessorID     wire.HistoryID
 }
 
 func encodeMetadata(stored storedMetadata) []byte {
@@ -67,6 +68,7 @@ func encodeMetadata(stored storedMetadata) []byte {
 		SealWitnessMask: uint8(m.Seal.WitnessMask), SealDurable: m.Seal.Durable, ViewStarts: m.ViewStarts,
 		Extension: metadataExtension{
 			ForkRecord: m.ForkRecord, IdleCommit: m.IdleCommit, SealWitnessMask: uint8(m.Seal.WitnessMask >> 8),
+			SuccessorID: m.SuccessorID,
 		},
 	}
 	copy(layout.Generations[:], m.Generations[:])
@@ -105,7 +107,7 @@ func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error
 			WitnessMask: wire.MemberSet(extension.SealWitnessMask)<<8 | wire.MemberSet(layout.SealWitnessMask),
 			Durable:     layout.SealDurable,
 		},
-		HistoryID: layout.HistoryID, ViewStarts: layout.ViewStarts,
+		HistoryID: layout.HistoryID, ViewStarts: layout.ViewStarts, SuccessorID: extension.SuccessorID,
 		ForkRecord: extension.ForkRecord, IdleCommit: extension.IdleCommit, Membership: extension.Membership,
 	}
 	return storedMetadata{identity, layout.Secret, metadata, layout.HasExtent}, err

@@ -35,6 +35,8 @@ type Status struct {
 	// are the same.
 	ParentHistoryID wire.HistoryID `json:"parent_history_id,omitzero"`
 	ForkOp          uint64         `json:"fork_op,omitzero"`
+	// IsPromotion says that this forced quorum has promoted a region.
+	IsPromotion bool `json:"is_promotion,omitzero"`
 	// HistoryID is zero until the data directory has joined a history. NeedsBootstrap says that the
 	// connected peers are empty too.
 	HistoryID      wire.HistoryID `json:"history_id,omitzero"`
@@ -184,7 +186,7 @@ func (r *Replica) GetStatus() Status {
 	status.IsUnconfirmed = role.Status == wire.StatusRecovering && r.protocol.HasWatermark()
 	fork := r.protocol.GetForkRecord().Forks[0]
 	status.HasLostLog, status.ParentHistoryID, status.ForkOp = r.protocol.HasLostLog(), fork.ParentID, fork.Common.Op
-	status.HeadView = r.protocol.GetHead().View
+	status.IsPromotion, status.HeadView = fork.IsPromotion, r.protocol.GetHead().View
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.WaitingReason = cmp.Or(r.protocol.DescribeLogWait(), r.protocol.DescribeWait())
 	status.IsLearner = !r.membership.Voters.Contains(r.index)

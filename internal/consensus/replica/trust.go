@@ -11,13 +11,13 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
-// ForceQuorum begins a history with the log of this replica, unless that has left the history parentID already. So a
+// ForceQuorum is vsr.Replica.ForceQuorum, unless this replica has left the history parentID already. So a
 // repeated or a delayed call begins no second one. It does nothing if a majority resumes by itself.
-func (r *Replica) ForceQuorum(parentID wire.HistoryID) error {
+func (r *Replica) ForceQuorum(parentID wire.HistoryID, promotedIDs ...int) error {
 	if !r.protocol.IsInHistory(parentID) {
 		return fmt.Errorf("replica %d is not in history %s", r.membership.GetID(r.index), parentID)
 	}
-	if err := r.protocol.ForceQuorum(); !errors.Is(err, vsr.ErrQuorumNotNeeded) {
+	if err := r.protocol.ForceQuorum(promotedIDs...); !errors.Is(err, vsr.ErrQuorumNotNeeded) {
 		return err
 	}
 	return nil
@@ -38,7 +38,7 @@ func (b *prepareBuilder) prepareForks() (isDone bool) {
 			return false
 		}
 		b.systemOps.enqueue(system.Op{EditCatalog: &catalog.Edit{BeginHistory: &catalog.BeginHistory{
-			Earlier: catalog.NewForkedHistory(fork), EndsSessions: true,
+			Earlier: catalog.NewForkedHistory(fork), EndsSessions: true, IsPromotion: fork.IsPromotion,
 		}}})
 	}
 	b.queue.hasProposedForks = true

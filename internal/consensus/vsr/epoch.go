@@ -172,11 +172,12 @@ func (r *Replica) isFromEarlierEpoch(view uint64) bool {
 	return r.membership.Start.Op != 0 && view < r.membership.FirstView
 }
 
-// getForkMembership returns the present members. A fork cancels an undecided change, so it then needs an epoch.
-func (r *Replica) getForkMembership() *wire.Membership {
+// getForkMembership returns the present members with voters. A fork that changes those or cancels an undecided change
+// needs an epoch.
+func (r *Replica) getForkMembership(voters wire.MemberSet) *wire.Membership {
 	fork := *r.membership
-	fork.Start, fork.Generations = wire.Position{}, wire.RecoveryGenerations{}
-	if r.IsEpochEnding() || !fork.HasView(r.view) {
+	fork.Voters, fork.Start, fork.Generations = voters, wire.Position{}, wire.RecoveryGenerations{}
+	if voters != r.membership.Voters || r.IsEpochEnding() || !fork.HasView(r.view) {
 		fork.FirstView = wire.GetNextEpochView(r.view)
 	}
 	return &fork

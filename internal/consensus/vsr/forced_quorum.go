@@ -18,9 +18,15 @@ const idleCommitTicks = 10
 // ErrQuorumNotNeeded means that the replicas resume without ForceQuorum.
 var ErrQuorumNotNeeded = errors.New("a majority of the replicas needs no recovery")
 
-// ForceQuorum begins a history with the log of this replica. After an error nothing has changed.
-func (r *Replica) ForceQuorum() error {
-	if err := r.checkOwnLogForFork(); err != nil {
+// ForceQuorum begins a history with the log of this replica. If there are promotedIDs, those members become its voters,
+// and all others its learners. After an error nothing has changed.
+func (r *Replica) ForceQuorum(promotedIDs ...int) error {
+	voters, err := r.selectForkVoters(promotedIDs)
+	if err != nil {
+		return err
+	}
+	membership := r.getForkMembership(voters)
+	if err := r.checkOwnLogForFork(voters); err != nil {
 		return err
 	}
 	parentID, head := r.metadata.HistoryID, r.log.getHead().GetPosition()
@@ -35,28 +41,55 @@ func (r *Replica) ForceQuorum() error {
 			return fmt.Errorf("replica %d has a later log than replica %d: op %d of view %d, not op %d of view %d",
 				r.getContactID(index), r.getOwnID(), contact.Head.Op, contact.Head.View, head.Op, head.View)
 		}
-		if r.isVoter(index) && r.canBeFounder(contact) {
+		if voters.Contains(index) && r.canBeFounder(contact) {
 			record.Founders[index], founders = contact.Incarnation, append(founders, &contact.ReplicaState)
 		}
 	}
-	if err := r.checkFounders(founders); err != nil {
+	if err := r.checkFounders(founders, membership); err != nil {
 		return err
 	}
-	record.AddFork(wire.Fork{ParentID: parentID, Head: head, Common: r.findCommonPosition(founders)})
+	record.AddFork(wire.Fork{
+		ParentID: parentID, Head: head, Common: r.findCommonPosition(founders), IsPromotion: len(promotedIDs) > 0,
+	})
 	_, wall := r.host.GetTime()
 	id := wire.NewForkHistoryID(drawNonzero(r.Random), parentID, wall)
 	if parentID.IsZero() {
 		id = wire.NewHistoryID(drawNonzero(r.Random), parentID, head.Checksum)
 	}
-	r.enterFork(id, &record, r.getForkMembership())
+	r.enterFork(id, &record, membership)
 	return nil
 }
 
-func (r *Replica) checkOwnLogForFork() error {
+func (r *Replica) selectForkVoters(promotedIDs []int) (voters wire.MemberSet, _ error) {
+	if len(promotedIDs) == 0 {
+		return r.membership.Voters, nil
+	}
+	for _, id := range promotedIDs {
+		if !r.membership.IsMember(id) || r.metadata.HistoryID.IsZero() {
+			return 0, fmt.Errorf("replica %d knows no history with the member %d", r.getOwnID(), id)
+		}
+		voters |= 1 << wire.GetSlot(id)
+	}
+	var verifiedMask wire.MemberSet
+	if r.hasWatermark {
+		verifiedMask = r.getOwnMask()
+	}
+	for index, contact := range r.iterateContacts {
+		if contact.HistoryID == r.metadata.HistoryID && contact.HasFlag(wire.StateWatermark) {
+			verifiedMask |= 1 << index
+		}
+	}
+	if voters != r.membership.Voters && r.membership.HasMajority(verifiedMask) {
+		return 0, errors.New("a majority of the voters runs with verified disks; stop those replicas first")
+	}
+	return voters, wire.CheckVoterCount(voters.GetCount())
+}
+
+func (r *Replica) checkOwnLogForFork(voters wire.MemberSet) error {
 	switch head := r.log.getHead(); {
 	case r.isHalted || r.stop.isStopping:
 		return fmt.Errorf("replica %d is stopping", r.getOwnID())
-	case !r.isVoter(r.Index):
+	case !voters.Contains(r.Index):
 		return fmt.Errorf("replica %d is a learner; start all voters, which then fetch its log", r.getOwnID())
 	case head.Op == 0:
 		return fmt.Errorf("replica %d is empty; start the replicas whose disks survived first", r.getOwnID())
@@ -85,11 +118,11 @@ func (r *Replica) canBeFounder(contact *peerContact) bool {
 	return contact.HistoryID == r.metadata.HistoryID || isAncestor && isWithinFork(fork, contact.Head, contact.Commit)
 }
 
-func (r *Replica) checkFounders(founders []*wire.ReplicaState) error {
-	if len(founders) < r.membership.GetMajority() {
+func (r *Replica) checkFounders(founders []*wire.ReplicaState, membership *wire.Membership) error {
+	if len(founders) < membership.GetMajority() {
 		return fmt.Errorf("%d of the %d replicas that a majority needs can continue the log of replica %d; start "+
 			"more, with empty data directories if their disks are lost",
-			len(founders), r.membership.GetMajority(), r.getOwnID())
+			len(founders), membership.GetMajority(), r.getOwnID())
 	}
 	verifiedCount := 0
 	for _, founder := range founders {
@@ -101,7 +134,8 @@ func (r *Replica) checkFounders(founders []*wire.ReplicaState) error {
 			verifiedCount++
 		}
 	}
-	if verifiedCount >= r.membership.GetMajority() && r.commit >= r.membership.Start.Op {
+	if membership.Voters == r.membership.Voters && verifiedCount >= membership.GetMajority() &&
+		r.commit >= r.membership.Start.Op {
 		return ErrQuorumNotNeeded
 	}
 	return nil

@@ -64,7 +64,11 @@ func (r *Replica) followFork() {
 			r.enterFork(contact.HistoryID, contact.forkRecord, new(contact.Membership))
 		}
 	}
-	if (r.hasWatermark || r.recovery.seal.witnessMask != 0) && r.findServedSuccessor() >= 0 {
+	index := r.findServedSuccessor()
+	if index >= 0 {
+		r.recordSuccessor(&r.peers[index].contact)
+	}
+	if (r.hasWatermark || r.recovery.seal.witnessMask != 0) && (index >= 0 || r.isHistoryReplaced()) {
 		r.revokeVerification()
 		r.discardSeal()
 		r.recovery.hasClaimed = false
@@ -83,7 +87,8 @@ func (r *Replica) canEnterFork(contact *peerContact) bool {
 	}
 	// A damaged disk may still hold readable prepares up to its lost position.
 	return isAncestor && isWithinFork(fork, r.log.getHead().GetPosition(), r.commit) &&
-		(isFounder || !fork.Head.IsBefore(r.metadata.GetLostPosition())) && !r.host.IsTransferringState()
+		(isFounder || !fork.Head.IsBefore(r.metadata.GetLostPosition()) && !r.isHistoryReplaced()) &&
+		!r.host.IsTransferringState()
 }
 
 func (c *peerContact) hasOpOfFork() bool {
@@ -120,7 +125,7 @@ func (r *Replica) enterFork(id wire.HistoryID, record *wire.ForkRecord, membersh
 	r.revokeVerification()
 	r.discardSeal()
 	r.recovery = recoveryState{hasEnteredFork: true, isFounder: record.Founders[r.Index] == r.incarnation}
-	r.metadata.HistoryID, r.metadata.ForkRecord = id, *record
+	r.metadata.HistoryID, r.metadata.ForkRecord, r.metadata.SuccessorID = id, *record, wire.HistoryID{}
 	r.metadata.Generations, r.metadata.LostView, r.metadata.LostOp = wire.RecoveryGenerations{}, 0, 0
 	// A damaged disk may have the view starts of lost ops. DeleteFunc zeroes the freed entries.
 	_ = slices.DeleteFunc(r.getViewStarts(), func(start wire.ViewStart) bool { return start.Op > r.commit })

@@ -20,11 +20,21 @@ type forkSearch struct {
 }
 
 func TestForksKeepTheirCommonOps(t *testing.T) {
-	for seed := range *searchSeedCount / 4 {
+	searchForks(t, *searchSeedCount/4, func(t *testing.T, seed uint64) *testCluster {
+		return newTestCluster(t, 3+int(seed%4))
+	})
+}
+
+func TestPromotionsKeepTheirCommonOps(t *testing.T) {
+	searchForks(t, *searchSeedCount/8, func(t *testing.T, _ uint64) *testCluster { return newClusterWithStandbys(t) })
+}
+
+func searchForks(t *testing.T, seedCount uint64, newCluster func(*testing.T, uint64) *testCluster) {
+	for seed := range seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := &forkSearch{logs: map[wire.HistoryID][]wire.Checksum{}, records: map[wire.HistoryID]wire.ForkRecord{}}
-			s.testCluster, s.random = newTestCluster(t, 3+int(seed%4)), rand.New(rand.NewPCG(seed, 0))
+			s.testCluster, s.random = newCluster(t, seed), rand.New(rand.NewPCG(seed, 0))
 			s.startCount = seed<<32 + 100
 			// The network has no delay, so a ring of one-way links would change views without end within one tick.
 			messageCounts := map[time.Duration]int{}
@@ -61,7 +71,11 @@ func (s *forkSearch) injectForkFault(node *testNode) {
 	case 4, 5:
 		s.drawPartition()
 	default:
-		_ = node.ForceQuorum() // Most calls are refused.
+		var promotedIDs []int
+		if len(s.nodes) > s.initialCount {
+			promotedIDs = [][]int{{0, 1, 2}, {3, 4, 5}}[node.index/3]
+		}
+		_ = node.ForceQuorum(promotedIDs...) // Most calls are refused.
 	}
 }
 

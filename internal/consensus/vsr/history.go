@@ -243,10 +243,7 @@ func (r *Replica) DescribeHistoryWait() string {
 			(contact.forkRecord == nil || r.host.IsTransferringState()):
 			return fmt.Sprintf("it has yet to compare its log with history %s of replica %d", contact.HistoryID, index)
 		case contact.HistoryID.IsSuccessorOf(r.metadata.HistoryID):
-			return fmt.Sprintf("replica %d has history %s, with which recover --trust-disk has replaced history %s, "+
-				"so they refuse each other; this log ends at op %d, and may have the only copy of acknowledged ops; "+
-				"stop this replica, move its data directory away and keep it, and start the replica empty",
-				index, contact.HistoryID, r.metadata.HistoryID, head.Op)
+			return fmt.Sprintf("replica %d has %s", index, r.describeReplacement(contact.HistoryID))
 		case r.metadata.HistoryID.IsSuccessorOf(contact.HistoryID): // That peer reports the remedy.
 		case contact.isRefused && contact.HistoryID != r.metadata.HistoryID:
 			return fmt.Sprintf("this replica has history %s up to op %d and replica %d has history %s up to op %d, "+
@@ -255,6 +252,9 @@ func (r *Replica) DescribeHistoryWait() string {
 	}
 	if r.metadata.HistoryID.IsZero() {
 		return r.describeMissingHistory()
+	}
+	if r.isHistoryReplaced() {
+		return "a peer has had " + r.describeReplacement(r.metadata.SuccessorID)
 	}
 	return ""
 }

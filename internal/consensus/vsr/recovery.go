@@ -34,7 +34,7 @@ type recoveryState struct {
 
 func (r *Replica) continueRecovery() {
 	if r.status != wire.StatusRecovering || r.GetHistoryID().IsZero() || r.metadata.HistoryID != r.GetHistoryID() ||
-		r.findServedSuccessor() >= 0 || r.isForkRecordMissing() {
+		r.findServedSuccessor() >= 0 || r.isHistoryReplaced() || r.isForkRecordMissing() {
 		return
 	}
 	if !r.hasWatermark && !r.recovery.hasClaimed && !r.recovery.isFounder && r.canClaimGeneration() {

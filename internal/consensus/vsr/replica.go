@@ -239,6 +239,7 @@ func (r *Replica) ProcessPendingWork() {
 		r.continueRepair()
 	}
 	r.commitEpochStart()
+	r.commitReplacedLog()
 	r.continueRecovery()
 	r.continueViewChange()
 	r.answerPollRequests()

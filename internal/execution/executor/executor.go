@@ -137,6 +137,9 @@ func (e *Executor) Apply(task *Task) {
 	}
 	e.machine.BeginPrepare(task.info)
 	e.machine.applyCalendarStep(task.header.CalendarStep)
+	if task.header.HasSystemOp() && task.systemOp.IsPromotion() && e.machine.promotionObserver != nil {
+		e.machine.promotionObserver.ApplyPromotion()
+	}
 
 	commandsStart, resultsOffset, openings, events := uint32(0), 0, task.openings, task.events
 	actorNames := task.actorNames

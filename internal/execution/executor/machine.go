@@ -14,18 +14,25 @@ import (
 // machine is a state machine with its optional interfaces. An unimplemented one is nil, except for classifier.
 type machine struct {
 	packlog.StateMachine
-	compiler         packlog.BatchCompiler
-	prefetcher       packlog.Prefetcher
-	pipeline         prefetchPipeline
-	classifier       packlog.KeyClassifier
-	raiser           packlog.SessionLimitRaiser
-	stepper          packlog.CalendarStepper
-	recorder         packlog.ChangeRecorder
-	tableReporter    packlog.TableReporter
-	hinter           packlog.WeightHinter
-	checksumReceiver checksumReceiver
-	keyObserver      keyObserver
-	actorObserver    actorObserver
+	compiler          packlog.BatchCompiler
+	prefetcher        packlog.Prefetcher
+	pipeline          prefetchPipeline
+	classifier        packlog.KeyClassifier
+	raiser            packlog.SessionLimitRaiser
+	stepper           packlog.CalendarStepper
+	recorder          packlog.ChangeRecorder
+	tableReporter     packlog.TableReporter
+	hinter            packlog.WeightHinter
+	checksumReceiver  checksumReceiver
+	keyObserver       keyObserver
+	actorObserver     actorObserver
+	promotionObserver promotionObserver
+}
+
+// promotionObserver is a state machine that guards against the loss of its last requests.
+type promotionObserver interface {
+	// ApplyPromotion follows the BeginPrepare of the op that precedes all new requests of a promoted standby region.
+	ApplyPromotion()
 }
 
 // prefetchPipeline is a state machine that chooses its own distance ahead of the batches, unlike a packlog.Prefetcher.
@@ -72,6 +79,7 @@ func newMachine(stateMachine packlog.StateMachine) machine {
 	m.tableReporter, _ = stateMachine.(packlog.TableReporter)
 	m.hinter, _ = stateMachine.(packlog.WeightHinter)
 	m.checksumReceiver, _ = stateMachine.(checksumReceiver)
+	m.promotionObserver, _ = stateMachine.(promotionObserver)
 	m.keyObserver, _ = stateMachine.(keyObserver)
 	m.actorObserver, _ = stateMachine.(actorObserver)
 	if classifier, exists := stateMachine.(packlog.KeyClassifier); exists {

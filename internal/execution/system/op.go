@@ -49,6 +49,11 @@ func (o Op) EndsSessions() bool {
 	return o.EditCatalog != nil && o.EditCatalog.BeginHistory != nil && o.EditCatalog.BeginHistory.EndsSessions
 }
 
+// IsPromotion reports whether the op begins the history of a promoted standby region.
+func (o Op) IsPromotion() bool {
+	return o.EditCatalog != nil && o.EditCatalog.BeginHistory != nil && o.EditCatalog.BeginHistory.IsPromotion
+}
+
 // Encode returns the body of the prepare that logs the op.
 func (o Op) Encode() ([]byte, error) {
 	data, err := json.Marshal(o)

@@ -52,6 +52,9 @@ func NewClient(cluster *config.Cluster, credential *credentials.Client) *Client 
 // Close closes idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
+// GetCluster returns the argument of NewClient.
+func (c *Client) GetCluster() *config.Cluster { return c.cluster }
+
 // GetReplicaIndexes returns those of the cluster file.
 func (c *Client) GetReplicaIndexes() []int { return c.cluster.GetReplicaIndexes() }
 

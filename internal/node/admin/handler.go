@@ -37,7 +37,7 @@ const (
 type ReplicaControl interface {
 	RequestCheckpoint() error
 	TransferPrimary(ctx context.Context) error
-	ForceQuorum(parentID wire.HistoryID) error
+	ForceQuorum(parentID wire.HistoryID, promotedIDs ...int) error
 	TrustState() error
 	CorrectTime() error
 	ProposeSystemOp(ctx context.Context, op system.Op) (*system.State, error)

@@ -1,11 +1,14 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
@@ -17,6 +20,8 @@ const (
 	forceQuorumPath = "/v1/force-quorum"
 	// parentParameter names the history that a call of forceQuorumPath ends.
 	parentParameter = "parent"
+	// promotedParameter names one voter of a promoted region.
+	promotedParameter = "promoted"
 	// forceQuorumTimeout bounds the wait for the replicas to connect and to sync.
 	forceQuorumTimeout = 5 * time.Second
 	// gatewayRestartTimeout bounds the wait for the gateways of a new history.
@@ -39,9 +44,15 @@ type TrustResult struct {
 
 func (h *Handler) serveForceQuorum(writer http.ResponseWriter, request *http.Request) {
 	var parentID wire.HistoryID
-	if err := parentID.UnmarshalText([]byte(request.URL.Query().Get(parentParameter))); err != nil {
+	var promotedIDs []int
+	err := parentID.UnmarshalText([]byte(request.URL.Query().Get(parentParameter)))
+	for _, text := range request.URL.Query()[promotedParameter] {
+		id, parseErr := strconv.Atoi(text)
+		promotedIDs, err = append(promotedIDs, id), cmp.Or(err, parseErr)
+	}
+	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
-	} else if err := h.options.Replica.ForceQuorum(parentID); err != nil {
+	} else if err := h.options.Replica.ForceQuorum(parentID, promotedIDs...); err != nil {
 		http.Error(writer, err.Error(), http.StatusConflict)
 	}
 }
@@ -66,7 +77,14 @@ func (c *Client) TrustDisk(ctx context.Context, replicaIndex int) (TrustResult, 
 	if err != nil {
 		return TrustResult{}, fmt.Errorf("refusing to trust a disk: %w", err)
 	}
-	if err := c.forceQuorum(ctx, before, parentID); err != nil {
+	return c.beginFork(ctx, before, parentID, nil)
+}
+
+// beginFork forces a quorum among the replicas of before, and waits until it serves.
+func (c *Client) beginFork(
+	ctx context.Context, before *ClusterStatus, parentID wire.HistoryID, promotedIDs []int,
+) (TrustResult, error) {
+	if err := c.forceQuorum(ctx, before, parentID, promotedIDs); err != nil {
 		return TrustResult{}, err
 	}
 	primary, err := c.waitForForcedQuorum(ctx, before)
@@ -129,7 +147,13 @@ func (s *ClusterStatus) supersedesParentLogs(forked *replica.Status) bool {
 }
 
 // forceQuorum calls the replica with the latest log of parentID, until any replica has left that history.
-func (c *Client) forceQuorum(ctx context.Context, before *ClusterStatus, parentID wire.HistoryID) error {
+func (c *Client) forceQuorum(
+	ctx context.Context, before *ClusterStatus, parentID wire.HistoryID, promotedIDs []int,
+) error {
+	query := url.Values{parentParameter: {parentID.String()}}
+	for _, id := range promotedIDs {
+		query.Add(promotedParameter, strconv.Itoa(id))
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, forceQuorumTimeout, errors.New("no quorum was forced"))
 	defer cancel()
 	return RetryUntilSuccess(ctx, func() error {
@@ -147,7 +171,7 @@ func (c *Client) forceQuorum(ctx context.Context, before *ClusterStatus, parentI
 				latest = status
 			}
 		}
-		return c.Call(ctx, latest.Node, http.MethodPost, forceQuorumPath+"?"+parentParameter+"="+parentID.String(), nil)
+		return c.Call(ctx, latest.Node, http.MethodPost, forceQuorumPath+"?"+query.Encode(), nil)
 	})
 }
 
@@ -163,10 +187,11 @@ func (c *Client) waitForForcedQuorum(ctx context.Context, before *ClusterStatus)
 			return err
 		}
 		status, err := c.GetStatus(ctx, config.NewReplicaID(primaryIndex))
-		if err == nil {
-			primary = status.Replica
+		if err != nil || !status.Replica.IsPrimary { // Each node restarts once the fork serves.
+			return cmp.Or(err, fmt.Errorf("replica-%d is no longer the primary", primaryIndex))
 		}
-		return err
+		primary = status.Replica
+		return nil
 	})
 	ctx, cancel := context.WithTimeout(ctx, gatewayRestartTimeout)
 	defer cancel()

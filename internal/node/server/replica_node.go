@@ -218,12 +218,10 @@ func (n *ReplicaNode) TransferPrimary(ctx context.Context) error {
 }
 
 // ForceQuorum is replica.Replica.ForceQuorum.
-func (n *ReplicaNode) ForceQuorum(parentID wire.HistoryID) error {
+func (n *ReplicaNode) ForceQuorum(parentID wire.HistoryID, promotedIDs ...int) error {
 	var refusal error
-	if err := n.callCore(func(core *replica.Replica) { refusal = core.ForceQuorum(parentID) }); err != nil {
-		return err
-	}
-	return refusal
+	err := n.callCore(func(core *replica.Replica) { refusal = core.ForceQuorum(parentID, promotedIDs...) })
+	return cmp.Or(err, refusal)
 }
 
 // TrustState starts a checkpoint that the operator confirms instead of a majority, or says why it cannot.

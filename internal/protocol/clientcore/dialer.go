@@ -147,7 +147,7 @@ func (s *Session) dialBestGateway(now time.Duration) {
 
 func (s *Session) getDialPenalty(now time.Duration, gatewayIndex int32) (total penalty) {
 	d, entries := &s.dialer, s.group.directory.entries
-	entry := &entries[gatewayIndex]
+	entry, total := &entries[gatewayIndex], s.group.directory.getListingPenalty(gatewayIndex)
 	for _, c := range [...]*Connection{s.active, s.standby} {
 		if c == nil || c.gatewayIndex != gatewayIndex {
 			continue
@@ -176,11 +176,11 @@ func (s *Session) getDialPenalty(now time.Duration, gatewayIndex int32) (total p
 // updatePreferredGateway gives each gateway that is new or has returned an equal share of the sessions.
 func (s *Session) updatePreferredGateway() {
 	d, entries := &s.dialer, s.group.directory.entries
-	isRemoved := !entries[d.preferredIndex].isCurrent
+	isRemoved := !entries[d.preferredIndex].isCurrent || entries[d.preferredIndex].isUnlisted
 	if d.knownGatewayCount == s.group.directory.additionCount && !isRemoved {
 		return
 	}
-	drawn := s.group.drawGateway(func(int32) penalty { return 0 })
+	drawn := s.group.drawGateway(s.group.directory.getListingPenalty)
 	if entries[drawn].additionNumber >= d.knownGatewayCount || isRemoved {
 		d.preferredIndex, d.failbackExponent = drawn, 0
 	}

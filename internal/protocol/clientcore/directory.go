@@ -19,6 +19,8 @@ type gatewayEntry struct {
 	isCurrent bool
 	// isVerified is false for a learned gateway until it has sent a welcome. This host may not reach it.
 	isVerified bool
+	// isUnlisted marks a configured gateway that the cluster does not list, as in a standby region.
+	isUnlisted bool
 	// additionNumber is the directory's additionCount when the gateway last became current.
 	additionNumber int32
 }
@@ -90,6 +92,7 @@ func (g *Group) learnGateways(listed []wire.ClientGateway, gatewayIndex int32) {
 	d.hasSeveralZones = slices.ContainsFunc(listed, func(gateway wire.ClientGateway) bool {
 		return gateway.Zone != listed[0].Zone
 	})
+	d.markUnlisted(g.config.GatewayCount)
 	if isProxied {
 		return
 	}
@@ -113,6 +116,27 @@ func (g *Group) learnGateways(listed []wire.ClientGateway, gatewayIndex int32) {
 	}
 }
 
+// markUnlisted marks none of the configured gateways unless the cluster lists one of them.
+func (d *directory) markUnlisted(configuredCount int) {
+	isListed := func(entry gatewayEntry) bool {
+		return slices.ContainsFunc(d.listed, func(other wire.ClientGateway) bool {
+			return other.Address == entry.Address
+		})
+	}
+	configured := d.entries[:configuredCount]
+	hasListed := slices.ContainsFunc(configured, isListed)
+	for index, entry := range configured {
+		configured[index].isUnlisted = hasListed && !isListed(entry)
+	}
+}
+
+func (d *directory) getListingPenalty(gatewayIndex int32) penalty {
+	if d.entries[gatewayIndex].isUnlisted {
+		return penaltyUnlisted
+	}
+	return 0
+}
+
 // penalty is a bit set of reasons to avoid a gateway. It is compared as an integer, so a higher bit dominates.
 type penalty uint8
 
@@ -120,6 +144,7 @@ const (
 	penaltyNotPreferred penalty = 1 << iota
 	penaltyUnverified
 	penaltySameZone
+	penaltyUnlisted
 	penaltyRecentFailure
 	penaltyConnected
 	penaltyExcluded

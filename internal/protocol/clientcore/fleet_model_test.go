@@ -61,6 +61,8 @@ type fleetOptions struct {
 	// configuredCount, if not 0, is the number of gateways whose addresses the clients are given.
 	configuredCount      int
 	hasZones, isBalanced bool
+	// unlistedCount is the number of last gateways that no gateway lists.
+	unlistedCount int
 	// isPassive makes the clients send nothing but one copy of each request.
 	isPassive bool
 	// connectDuration, if not 0, makes the clients connect during the load.
@@ -361,7 +363,7 @@ func (g *fleetGateway) handleFrame(link *fleetLink, frame wire.ClientFrame) {
 
 func (g *fleetGateway) buildTopologyFrame() []byte {
 	topology := wire.ClientTopology{ConnectionCount: uint32(len(g.links)), Sender: g.description}
-	for _, gateway := range g.fleet.gateways {
+	for _, gateway := range g.fleet.gateways[:len(g.fleet.gateways)-g.fleet.unlistedCount] {
 		topology.Gateways = append(topology.Gateways, gateway.description)
 	}
 	return wire.AppendClientTopology(nil, topology)

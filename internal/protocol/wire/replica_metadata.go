@@ -23,6 +23,8 @@ type ReplicaMetadata struct {
 	IdleCommit Position
 	// Membership is the latest of HistoryID that the replica knows to be committed.
 	Membership Membership
+	// SuccessorID is a fork that has served without the end of this log, or zero.
+	SuccessorID HistoryID
 }
 
 // GetLostPosition returns LostView and LostOp.

@@ -199,6 +199,8 @@ type BeginHistory struct {
 	PrunesEarlierOps bool `json:"prunes_earlier_ops,omitzero"`
 	// EndsSessions makes the executor delete every session, also if the edit changes nothing.
 	EndsSessions bool `json:"ends_sessions,omitzero"`
+	// IsPromotion is that of wire.Fork. The executor reports it to the state machine.
+	IsPromotion bool `json:"is_promotion,omitzero"`
 }
 
 func (e *BeginHistory) applyTo(c *Catalog, op uint64) error {

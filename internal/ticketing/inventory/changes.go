@@ -70,6 +70,14 @@ func (m *Machine) recordChange(operation reservation.Operation, ticketIndex uint
 	}
 }
 
+func (m *Machine) recordAdministration(event *reservation.Event, actorIndex uint32) {
+	if m.isRecording {
+		m.changes = append(m.changes, *event)
+		eventview.SetChangeFields(&m.changes[len(m.changes)-1], 0, 0)
+		eventview.SetChangeNames(&m.changes[len(m.changes)-1], eventview.MakeChangeNames(actorIndex))
+	}
+}
+
 func (m *Machine) appendChange(operation reservation.Operation, ticketIndex uint32, state reservation.SeatState) {
 	m.markListedTicket(ticketIndex)
 	m.changes = append(m.changes, reservation.Event{})

@@ -392,10 +392,8 @@ func (m *Machine) executeEvent(event *reservation.Event, result *reservation.Res
 		result.Status = reservation.StatusPermissionDenied
 	default:
 		result.Status = m.executeFencedAdministration(event)
-		if result.Status == reservation.StatusOK && m.isRecording {
-			m.changes = append(m.changes, *event)
-			eventview.SetChangeFields(&m.changes[len(m.changes)-1], 0, 0)
-			eventview.SetChangeNames(&m.changes[len(m.changes)-1], eventview.MakeChangeNames(m.actorIndex))
+		if result.Status == reservation.StatusOK {
+			m.recordAdministration(event, m.actorIndex)
 		}
 	}
 	if len(m.changes) != changeCount && hasOperationID(event) {

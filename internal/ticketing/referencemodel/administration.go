@@ -160,6 +160,16 @@ func raiseLimit(event reservation.Event) reservation.Status {
 	return reservation.StatusLimitOutOfRange
 }
 
+// ApplyPromotion pauses every open sale.
+func (m *Model) ApplyPromotion() {
+	for id, show := range m.shows {
+		if show.SaleState == reservation.SaleOpen {
+			show.SaleState = reservation.SalePaused
+			m.shows[id] = show
+		}
+	}
+}
+
 func (m *Model) configureShow(event reservation.Event) reservation.Status {
 	before, exists := m.shows[event.Show]
 	show, isValid := before, false

@@ -98,6 +98,9 @@ func (a *Auditor) ApplyCalendarStep(step wire.CalendarStep) {
 	a.machine.ApplyCalendarStep(packlog.CalendarStep{Size: size, IsCorrection: step.Cause == wire.StepCorrection})
 }
 
+// ApplyPromotion is inventory.Machine.ApplyPromotion.
+func (a *Auditor) ApplyPromotion() { a.machine.ApplyPromotion() }
+
 // SetChannel sets the sales channel of the following unprivileged requests.
 func (a *Auditor) SetChannel(channel uint8) { a.channel = channel }
 
