@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"slices"
+
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/platform/sliceview"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
@@ -84,6 +86,31 @@ func (m *Machine) appendChange(operation reservation.Operation, ticketIndex uint
 	event := &m.changes[len(m.changes)-1]
 	eventview.SetChangeFields(event, state, m.describeChange(event, operation, ticketIndex, state))
 	eventview.SetChangeNames(event, m.getChangeNames(ticketIndex, state == reservation.SeatExpired))
+}
+
+// recordBlockChanges is a faster recordChange for one or more tickets of one reservation and one section. state is not
+// SeatExpired.
+func (m *Machine) recordBlockChanges(operation reservation.Operation, indexes []uint32, state reservation.SeatState) {
+	if !m.isRecording {
+		return
+	}
+	firstIndex := len(m.changes)
+	m.appendChange(operation, indexes[0], state)
+	m.changes = slices.Grow(m.changes, len(indexes)-1)[:firstIndex+len(indexes)]
+	changes := m.changes[firstIndex:]
+	firstOrigin := m.tickets.get(indexes[0]).Origin
+	mayBeSuspended := state == reservation.SeatHeld && m.HasUnsettledGap()
+	for offset := 1; offset < len(indexes); offset++ {
+		change, t := &changes[offset], m.tickets.get(indexes[offset])
+		*change = changes[0]
+		change.Seat, change.UserData = t.Seat, t.UserData
+		if mayBeSuspended {
+			eventview.SetChangeFields(change, state, m.getHoldExpiry(indexes[offset]))
+		}
+		if (firstOrigin|t.Origin)&originHasClass != 0 {
+			eventview.SetChangeNames(change, m.getChangeNames(indexes[offset], false))
+		}
+	}
 }
 
 // getChangeNames names the current actor, or with namesCreator the one that has created the ticket's reservation.

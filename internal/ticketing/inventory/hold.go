@@ -237,9 +237,7 @@ func (m *Machine) registerTickets(order *holdOrder, event *reservation.Event, fi
 	if order.isLimited {
 		m.linkToCustomer(indexes, order.section.Show, &event.CustomerID)
 	}
-	for offset := 0; m.isRecording && offset < len(indexes); offset++ {
-		m.appendChange(event.Operation, indexes[offset], reservation.SeatHeld)
-	}
+	m.recordBlockChanges(event.Operation, indexes, reservation.SeatHeld)
 }
 
 // checkReservation returns StatusOK if reservation id can take event.Quantity seats from firstSeat

@@ -142,21 +142,26 @@ func (m *Machine) releaseRun(first *reservation.Event, slots []slot, results []r
 	}
 	var owner ticketOwner
 	m.openOwner(&owner, m.lastSection, oldest.Reservation)
-	next, count := oldest.Links.Next, 0
+	next, released := oldest.Links.Next, m.selected[:0]
 	slots = m.slots.mutateRange(s.FirstSlot+first.Seat, uint32(len(slots)))
-	for ; count < len(slots) && slots[count].Ticket == index && m.isHeld(slots[count]); count++ {
-		if m.tickets.get(index).getLine() != 0 && m.hasRule(ruleEndedHolds) {
-			break // admitRelease records its order line.
+	for _, seatSlot := range slots {
+		t := m.tickets.get(index)
+		// admitRelease records an order line.
+		if seatSlot.Ticket != index || !m.isHeld(seatSlot) || t.getLine() != 0 && m.hasRule(ruleEndedHolds) {
+			break
 		}
-		m.recordChange(reservation.OperationRelease, index, reservation.SeatFree)
+		released, index = append(released, index), t.Links.Previous
+	}
+	count := len(released)
+	m.recordBlockChanges(reservation.OperationRelease, released, reservation.SeatFree)
+	for offset, index := range released {
 		t := m.tickets.mutate(index)
 		if t.IsCounted {
 			m.unlinkFromCustomer(index, t)
 		}
 		m.uncountHeldSeat(index)
-		previous := t.Links.Previous
 		m.deallocateTicket(owner.header, index, t, t.Expiry)
-		slots[count], index = slot{}, previous
+		slots[offset] = slot{}
 	}
 	m.unlinkFromReservation(&owner, listLinks{Next: next, Previous: index}, uint16(count))
 	if m.hasRule(ruleEndedHolds) {
