@@ -50,9 +50,27 @@ func (e *Executor) finishChanges() {
 	if !e.isDigestingRecords {
 		return
 	}
-	if e.changes.Records = e.swapRecords(e.changes.Records); len(e.changes.Records) > 0 {
-		e.addToDigest(e.changes.Records)
+	e.changes.Records = e.swapRecords(e.changes.Records)
+	if e.hashRecords(); e.recordsSize > 0 {
+		e.addHashToDigest(e.recordsHasher.Sum64())
+		e.recordsHasher.Reset()
+		e.recordsSize = 0
 	}
+}
+
+const batchesPerRecordsHash = 16
+
+// hashUnusedRecords discards the records that only the digest needs, so that their buffers stay in the CPU cache.
+func (e *Executor) hashUnusedRecords() {
+	if e.isDigestingRecords && !e.isRecording && e.machine.partialRecorder != nil {
+		e.changes.Records = e.machine.partialRecorder.SwapPartialChanges(e.changes.Records)
+		e.hashRecords()
+	}
+}
+
+func (e *Executor) hashRecords() {
+	_, _ = e.recordsHasher.Write(e.changes.Records) // It cannot fail.
+	e.recordsSize += len(e.changes.Records)
 }
 
 func (e *Executor) swapRecords(spare []byte) []byte {

@@ -9,6 +9,7 @@ package executor
 import (
 	"fmt"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/cpu"
 
 	"github.com/palomar-seats/packlog"
@@ -70,6 +71,8 @@ type Executor struct {
 	isDigestingResults   bool                      // For the current prepare.
 	digestsRecords       bool                      // Set by AddRecordsToDigest.
 	isDigestingRecords   bool                      // For the current prepare.
+	recordsHasher        xxh3.Hasher               // Has the recordsSize bytes of the current prepare so far.
+	recordsSize          int
 	prefetchQueue        prefetch.Queue
 	prefetchedResultsEnd int
 	_                    cpu.CacheLinePad
@@ -144,6 +147,9 @@ func (e *Executor) Apply(task *Task) {
 	commandsStart, resultsOffset, openings, events := uint32(0), 0, task.openings, task.events
 	actorNames := task.actorNames
 	for index := range task.batches {
+		if index%batchesPerRecordsHash == batchesPerRecordsHash-1 {
+			e.hashUnusedRecords()
+		}
 		if index%batchesPerPrefetch == 0 {
 			e.prefetchAhead(task, index, int(commandsStart), resultsOffset)
 		}

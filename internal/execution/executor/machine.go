@@ -21,6 +21,7 @@ type machine struct {
 	raiser            packlog.SessionLimitRaiser
 	stepper           packlog.CalendarStepper
 	recorder          packlog.ChangeRecorder
+	partialRecorder   partialRecorder
 	tableReporter     packlog.TableReporter
 	hinter            packlog.WeightHinter
 	checksumReceiver  checksumReceiver
@@ -41,6 +42,12 @@ type prefetchPipeline interface {
 	BeginPrefetch(commands []byte)
 	// PrefetchAhead gets the offset of the next batch in those commands.
 	PrefetchAhead(offset int)
+}
+
+// partialRecorder is a packlog.ChangeRecorder whose records are final after each batch.
+type partialRecorder interface {
+	// SwapPartialChanges is SwapChanges between two batches. Later calls of either omit the returned records.
+	SwapPartialChanges(spare []byte) (records []byte)
 }
 
 // actorObserver is a state machine that records and limits what each credential does.
@@ -76,6 +83,7 @@ func newMachine(stateMachine packlog.StateMachine) machine {
 	m.raiser, _ = stateMachine.(packlog.SessionLimitRaiser)
 	m.stepper, _ = stateMachine.(packlog.CalendarStepper)
 	m.recorder, _ = stateMachine.(packlog.ChangeRecorder)
+	m.partialRecorder, _ = stateMachine.(partialRecorder)
 	m.tableReporter, _ = stateMachine.(packlog.TableReporter)
 	m.hinter, _ = stateMachine.(packlog.WeightHinter)
 	m.checksumReceiver, _ = stateMachine.(checksumReceiver)

@@ -45,8 +45,13 @@ func (m *Machine) GetChanges() []Change {
 
 // SwapChanges implements packlog.ChangeRecorder.
 func (m *Machine) SwapChanges(spare []byte) []byte {
-	changes := m.changes
 	m.publishedOp.Store(m.currentOp)
+	return m.SwapPartialChanges(spare)
+}
+
+// SwapPartialChanges is SwapChanges between two batches of a prepare.
+func (m *Machine) SwapPartialChanges(spare []byte) []byte {
+	changes := m.changes
 	m.changes = eventview.ViewEvents(spare[:cap(spare)])[:0]
 	for index := 0; m.calendarOffset != 0 && index < len(changes); index++ {
 		state, expiresAt := eventview.GetChangeFields(&changes[index])

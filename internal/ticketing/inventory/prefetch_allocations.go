@@ -48,7 +48,7 @@ func (m *Machine) prefetchAllocations() {
 }
 
 func (m *Machine) prefetchChanges() {
-	if p := m.prefetcher; m.isRecording {
+	if p := m.prefetcher; m.isRecording && len(m.changes) > 128 {
 		first, count := p.changes.advanceTo(uint32(len(m.changes)), maxPrefetchedSeatCount)
 		p.queue.AddRange(prefetch.GetElementAddress(m.changes, first), uintptr(count)*reservation.EventSize)
 	}
