@@ -82,10 +82,21 @@ func (m *Machine) advanceOrderSteps() {
 		// This is the first record of the reservation, or else the one that a release would add.
 		slots := m.endedHolds.findTaggedSlots(home.buckets, home.hash)
 		slots |= m.endedHolds.findFreeSlots(home.buckets) & -slotSet(toBit(slots == 0))
+		if slots == 0 {
+			m.prefetchEviction(home.buckets)
+		}
 		m.endedHolds.records.queueElement(&p.queue, home.buckets.getFirstRecord(slots))
 		p.orderChains.addIf(orderOperations>>home.operation&1 != 0,
 			orderHint{value: home.hash, isConfirmation: home.operation == reservation.OperationConfirmReservation})
 	}
+}
+
+// prefetchEviction loads what evictRecord reads.
+func (m *Machine) prefetchEviction(buckets bucketPair) {
+	p, t := m.prefetcher, &m.endedHolds
+	t.tags.queueRange(&p.queue, buckets.first/bucketsPerPage*bucketsPerPage, bucketsPerPage)
+	t.records.queueRange(&p.queue, buckets.first*recordsPerBucket, recordsPerBucket)
+	t.records.queueRange(&p.queue, buckets.second*recordsPerBucket, recordsPerBucket)
 }
 
 // prefetchOrderTickets assumes that the remaining tickets precede the next one in their table, as a hold leaves them.
