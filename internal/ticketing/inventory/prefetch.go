@@ -149,7 +149,7 @@ func (p *prefetcher) scanCommands() {
 		}
 	}
 	// Another core has written the commands.
-	loadedEnd := min(s.eventOffset+eventsPerGroup*(commandHeaderSize+reservation.EventSize), len(s.commands))
+	loadedEnd := min(s.eventOffset+2*eventsPerGroup*(commandHeaderSize+reservation.EventSize), len(s.commands))
 	p.queue.AddRange(prefetch.GetElementAddress(s.commands, uint32(s.loadedEnd)), uintptr(loadedEnd-s.loadedEnd))
 	p.commandOffset, p.eventOffset, p.loadedEnd = s.commandOffset, s.eventOffset, loadedEnd
 }
