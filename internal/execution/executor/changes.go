@@ -58,6 +58,7 @@ func (e *Executor) finishChanges() {
 	}
 }
 
+// batchesPerRecordsHash is the number of batches between two calls of hashUnusedRecords.
 const batchesPerRecordsHash = 16
 
 // hashUnusedRecords discards the records that only the digest needs, so that their buffers stay in the CPU cache.

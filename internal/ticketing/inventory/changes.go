@@ -52,6 +52,7 @@ func (m *Machine) SwapChanges(spare []byte) []byte {
 // SwapPartialChanges is SwapChanges between two batches of a prepare.
 func (m *Machine) SwapPartialChanges(spare []byte) []byte {
 	changes := m.changes
+	m.prefetcher.areChangesCached = true
 	m.changes = eventview.ViewEvents(spare[:cap(spare)])[:0]
 	for index := 0; m.calendarOffset != 0 && index < len(changes); index++ {
 		state, expiresAt := eventview.GetChangeFields(&changes[index])

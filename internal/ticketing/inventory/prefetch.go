@@ -78,6 +78,7 @@ type commandScanner struct {
 func (m *Machine) BeginPrefetch(commands []byte) {
 	p := m.prefetcher
 	p.commandScanner, p.groupOffset, p.roundCount = commandScanner{commands: commands}, 0, maxRoundCount
+	p.areChangesCached = false
 }
 
 // PrefetchAhead precedes every few batches. offset is that of the next batch in the argument of BeginPrefetch.

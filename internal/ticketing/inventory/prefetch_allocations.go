@@ -23,6 +23,8 @@ func (s *allocationStream) advanceTo(position, minLead uint32) (first, count uin
 
 type allocationStreams struct {
 	newTickets, freeTickets, changes allocationStream
+	// areChangesCached is set once the current prepare reuses the buffer of its changes.
+	areChangesCached bool
 }
 
 // prefetchAllocations loads the elements that the next insertions take.
@@ -48,7 +50,7 @@ func (m *Machine) prefetchAllocations() {
 }
 
 func (m *Machine) prefetchChanges() {
-	if p := m.prefetcher; m.isRecording && len(m.changes) > 128 {
+	if p := m.prefetcher; m.isRecording && !p.areChangesCached {
 		first, count := p.changes.advanceTo(uint32(len(m.changes)), maxPrefetchedSeatCount)
 		p.queue.AddRange(prefetch.GetElementAddress(m.changes, first), uintptr(count)*reservation.EventSize)
 	}
