@@ -187,6 +187,7 @@ func (p *parameters) drawReplicaLimits(random *rand.Rand) {
 		PrepareBytes:          prepareBytes,
 		PipelineDepth:         drawOneOf(random, 1, 4, 16),
 		PipelineInterval:      drawOneOf(random, 500*time.Microsecond, time.Second),
+		BusyPrepareBytes:      prepareBytes / 4,
 		PipelineBytes:         drawOneOf[uint64](random, 2, 16, 1024) << 10,
 		WindowBytes:           drawOneOf(random, 4, 64) << 10,
 		UncommittedBytes:      8 * prepareBytes,

@@ -26,6 +26,8 @@ type Limits struct {
 	// PipelineInterval is the age of the last prepare at which another may exceed PipelineDepth, so the depth grows
 	// with the round trip. No timer waits for it.
 	PipelineInterval time.Duration
+	// BusyPrepareBytes is the size up to which packs accumulate while a prepare waits for the primary's execution.
+	BusyPrepareBytes int
 	// PipelineBytes bounds the prepares that the primary has created and a majority has not executed.
 	PipelineBytes uint64
 	// UncommittedBytes is the stored size of the uncommitted prepares from which the primary creates no more. It is
@@ -68,6 +70,7 @@ func GetDefaultLimits() Limits {
 		PrepareBytes:          wire.MaxPrepareSize,
 		PipelineDepth:         defaults.PipelineDepth,
 		PipelineInterval:      500 * time.Microsecond,
+		BusyPrepareBytes:      256 << 10,
 		PipelineBytes:         32 << 20,
 		UncommittedBytes:      15 << 20,
 		WindowBytes:           64 << 20,

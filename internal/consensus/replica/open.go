@@ -106,7 +106,7 @@ func (r *Replica) connectComponents() {
 		coreContext: core, protocol: protocol, publisher: &r.publisher,
 		logsResults: r.Executor.CanResultsDiffer(), logsAllResults: r.Executor.NeedsReplayCheck(),
 		progress: &r.execution.executionProgress, coordinator: &r.coordinator, timingReporter: r.TimingReporter,
-		systemOps: &r.systemOps,
+		systemOps: &r.systemOps, executionJobCount: &r.execution.jobCount,
 	}
 	r.forwarder = packForwarder{
 		coreContext: core, protocol: protocol, queuePack: r.builder.queuePack, routes: map[uint64]gatewayRoute{},

@@ -17,9 +17,10 @@ type prepareBuilder struct {
 	protocol    *vsr.Replica
 	systemOps   *systemOpQueue
 	coordinator *checkpointCoordinator
-	// progress and publisher are only read.
-	progress  *executionProgress
-	publisher *resultPublisher
+	// progress, executionJobCount and publisher are only read.
+	progress          *executionProgress
+	executionJobCount *int
+	publisher         *resultPublisher
 	// timingReporter may be nil.
 	timingReporter TimingReporter
 	// logsResults sets wire.PrepareHeader.Results from wire.RulesVersion4 on. logsAllResults starts that at
@@ -160,6 +161,9 @@ func (b *prepareBuilder) isPrepareDue(now time.Duration) bool {
 	if len(queue.packs) == 0 {
 		return b.isCheckpointDue(0) || b.isExpiryDue() || b.protocol.IsRulesChangeDue() ||
 			b.protocol.IsTimeCorrectionDue() || b.isLoggedResultsDue()
+	}
+	if *b.executionJobCount > 1 && queue.rawSize < b.limits.BusyPrepareBytes {
+		return false // See journal/4070-prepares-paced-by-execution.md.
 	}
 	depth := len(queue.prepareTimes)
 	return depth < b.limits.PipelineDepth ||
