@@ -28,3 +28,13 @@ func TestRequestDoesNotEndBusyPolling(t *testing.T) {
 		t.Errorf("endTime is %v, expected NoDeadline", policy.endTime)
 	}
 }
+
+func TestSpinAfterWorkIsBoundedByItsDuration(t *testing.T) {
+	for _, duration := range []time.Duration{time.Microsecond, time.Second} {
+		var policy spinPolicy
+		policy.observeWork(time.Hour-duration, time.Hour)
+		if expected := time.Hour + min(duration, maxWorkSpinDuration); policy.endTime != expected {
+			t.Errorf("endTime is %v after %v of work, expected %v", policy.endTime, duration, expected)
+		}
+	}
+}

@@ -42,6 +42,9 @@ func (p *workerPool) Submit(done func(), stages ...replica.JobStage) {
 	}
 	p.loops[stages[0].Worker].Post(func() {
 		stages[0].Run()
+		if stages[0].Worker == replica.WorkerApply {
+			p.loops[replica.WorkerApply].ExpectWork()
+		}
 		p.Submit(done, stages[1:]...)
 	})
 }
