@@ -52,7 +52,8 @@ func (q *Queue) AddShortRange(address, size uintptr) {
 // GetCount returns the number of addresses since the last Flush.
 func (q *Queue) GetCount() uint32 { return min(q.count, queueCapacity) }
 
-// Flush starts to load the addresses, and empties the queue.
+// Flush starts to load the addresses, and empties the queue. On amd64 it requests the lines for writing, so that no
+// later store waits for another core that has read them.
 func (q *Queue) Flush() {
 	if q.count != 0 {
 		loadAddresses(q.addresses[:q.GetCount()])

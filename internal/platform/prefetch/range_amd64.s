@@ -53,6 +53,9 @@ check:
 	JGE  loop
 	RET
 
+// PREFETCHW_DX is PREFETCHW (DX), which the assembler lacks.
+#define PREFETCHW_DX BYTE $0x0f; BYTE $0x0d; BYTE $0x0a
+
 // func loadAddresses(addresses []uintptr)
 TEXT ·loadAddresses(SB), NOSPLIT, $0-24
 	MOVQ addresses_base+0(FP), SI
@@ -62,7 +65,7 @@ TEXT ·loadAddresses(SB), NOSPLIT, $0-24
 loop:
 	MOVQ       (SI), DX
 	ADDQ       $8, SI
-	PREFETCHT0 (DX)
+	PREFETCHW_DX
 
 check:
 	DECQ CX
