@@ -86,8 +86,10 @@ func (c *checkpointCoordinator) isMarkDue(offset uint64, isRequested bool) bool 
 		(isRequested || c.isNeeded || offset/interval > c.checkpoints.marked.Offset/interval)
 }
 
-// recordMark follows the creation of a prepare with wire.PrepareCheckpoint.
-func (c *checkpointCoordinator) recordMark() {
-	c.marked, c.markTick, c.readyView = *c.protocol.GetHead(), c.tick, 0
-	c.retryTicks = min(max(2*c.retryTicks, minCheckpointRetryTicks), maxCheckpointRetryTicks)
+// recordMark follows the creation of marked, which has wire.PrepareCheckpoint.
+func (c *checkpointCoordinator) recordMark(marked *wire.PrepareHeader) {
+	c.marked, c.markTick, c.readyView = *marked, c.tick, 0
+	if hasConfirmedCheckpoints(marked) { // Before that, no confirmation resets retryTicks.
+		c.retryTicks = min(max(2*c.retryTicks, minCheckpointRetryTicks), maxCheckpointRetryTicks)
+	}
 }

@@ -241,7 +241,7 @@ func (b *prepareBuilder) prepareNext(now time.Duration) {
 	}
 	b.protocol.Prepare(packs, rawSize, flags, b.getLoggedResults())
 	if flags&wire.PrepareCheckpoint != 0 {
-		b.coordinator.recordMark()
+		b.coordinator.recordMark(b.protocol.GetHead())
 	}
 	for _, pack := range packs {
 		b.buffers.Release(pack)
