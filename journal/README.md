@@ -167,5 +167,6 @@ reports, measurements and checks.
 [tour workloads](2130-tour-workloads.md),
 [the tour on separate machines](4200-tour-on-separate-machines-again.md),
 [Aeron Cluster](3041-aeron-on-a-fast-host.md),
+[prepares paced by execution](4070-prepares-paced-by-execution.md),
 [time around the load, and gaps](3060-time-around-the-load.md),
 [issues without a fix](2081-issues-without-a-fix.md)
