@@ -110,7 +110,7 @@ func (n *replicaNode) selectReceiver(index int) *replicaNode {
 
 // observeLostVerification follows a verified process that has heard of a later generation, or has sealed its disk.
 func (n *replicaNode) observeLostVerification() {
-	if n.core.GetStatus().IsUnconfirmed { // A new epoch repeats a provisional verification.
+	if n.isRepairPending && n.core.GetStatus().IsUnconfirmed { // A new epoch repeats a provisional verification.
 		n.hasWatermark = true
 		return
 	}

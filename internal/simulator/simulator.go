@@ -391,7 +391,7 @@ func (s *simulation) waitForConvergence() {
 		first := members[0]
 		return first.disk.checkpointOp > startOp && !slices.ContainsFunc(members, func(node *replicaNode) bool {
 			return node.role.Status != wire.StatusNormal || node.role.View != first.role.View ||
-				node.disk.checkpointOp != first.disk.checkpointOp
+				node.disk.checkpointOp != first.disk.checkpointOp || !node.core.IsVerified()
 		})
 	})
 	s.waitUntil("every replica has a watermark that no peer can refute", func() bool {
