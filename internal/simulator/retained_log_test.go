@@ -188,3 +188,41 @@ func TestFullLogsOfAMajorityStopRequestsUntilThereIsSpace(t *testing.T) {
 		s.requireLogCopies(1, len(s.replicas))
 	})
 }
+
+func (s *simulation) commitMembershipChange(change wire.MembershipChange) {
+	change.Epoch = s.getMembership().GetEpoch()
+	s.loadUntil("the members have changed", livenessTimeout, func() bool {
+		if primary := s.findPrimary(); primary != nil && primary.core.ChangeMembership(change) == nil {
+			primary.finishCall()
+		}
+		return s.getMembership().GetEpoch() > change.Epoch
+	})
+	s.waitForConvergence()
+}
+
+func TestRetainedLogSurvivesTheReplacementOfAllVoters(t *testing.T) {
+	t.Parallel()
+	p := newRetentionParameters()
+	p.spareSlotCount = 3
+	runScript(t, p, func(s *simulation) {
+		s.measureLongestWait(outageDuration)
+		s.commitMembershipChange(wire.MembershipChange{Add: []int{3, 4, 5}})
+		s.commitMembershipChange(wire.MembershipChange{Promote: []int{3, 4, 5}, Demote: []int{0, 1, 2}})
+		s.requireLogCopies(1, len(s.replicas))
+	})
+}
+
+// That is the remedy which packlog status names for a single copy.
+func TestErasedVoterFetchesTheLogThatOnlyALearnerHas(t *testing.T) {
+	t.Parallel()
+	p := newRetentionParameters()
+	p.replicaCount = 5
+	runScript(t, p, func(s *simulation) {
+		for _, node := range s.replicas[:3] {
+			s.restartAfterOutage(node, true)
+		}
+		s.commitMembershipChange(wire.MembershipChange{Demote: []int{3, 4}})
+		s.restartAfterOutage(s.replicas[0], true)
+		s.requireLogCopies(1, 3)
+	})
+}

@@ -31,8 +31,10 @@ func (d *deployment) changeMembers(arguments ...string) {
 
 func (d *deployment) addLearner() config.NodeID {
 	d.t.Helper()
-	d.changeMembers("add", allocateHost())
+	host := allocateHost()
+	d.changeMembers("add", host)
 	id := config.NewReplicaID(len(d.cluster.Replicas) - 1)
+	requireText(d.t, d.runCommand(0, "member", "add", host, "--timeout", waitTimeout.String()), "start "+id.String())
 	d.provisionMachine(id)
 	d.startNode(id)
 	return id
@@ -100,6 +102,7 @@ func TestRemovedReplicaExitsAndItsCertificateIsRefused(t *testing.T) {
 	d.waitForLogText(stopped, "tls: bad certificate")
 	d.requireVoters(0, 1, 2)
 	requireText(t, d.runCommand(1, "member", "remove", "replica-2"), "would have 2 voters")
+	requireText(t, d.runCommand(1, "member", "add", allocateHost()+":7400"), "expected one name or IP address")
 	requireText(t, d.runCommand(1, "member", "promote", "replica-3"), "replica-3 is no member")
 	if id := d.addLearner(); id.Index != 5 {
 		t.Fatalf("the next member is %s, expected replica-5", id)

@@ -56,6 +56,7 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	}
 	recovered.Headers = nil
 	r.Limits.Protocol.MarksEventChanges = r.Executor.MayGainChangeRecorder()
+	r.Limits.Protocol.HasArchive = r.Storage.Log.HasArchive()
 	r.protocol = vsr.NewReplica(vsr.Config{
 		Index:             r.Index,
 		InitialMembership: r.InitialMembership,

@@ -48,6 +48,8 @@ type Limits struct {
 	RepairBufferBytes int
 	// KeepsDataInLog makes the replica fetch every op that a peer can serve, however long that takes.
 	KeepsDataInLog bool
+	// HasArchive says that the change feed can replay the ops that no replica's log has.
+	HasArchive bool
 	// MarksEventChanges makes a primary set wire.PrepareEventChanges.
 	MarksEventChanges bool
 

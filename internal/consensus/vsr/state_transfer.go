@@ -71,7 +71,7 @@ func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bo
 		return false
 	}
 	// A running peer that has not answered yet may have a longer log, or the second copy.
-	isPeerAwaited := r.membership.CountVoters(responsiveMask) < r.countRunningPeers()
+	isPeerAwaited := r.findRunningPeers()&^responsiveMask != 0
 	if isRetained && !isRedundant {
 		return isPeerAwaited && r.tick-history.startTick <= r.Limits.RepairTicks
 	}
@@ -175,9 +175,10 @@ func (r *Replica) isCheckpointCheaper(source int) bool {
 }
 
 // isLogRedundant reports whether minLogCopyCount peers have the whole retained log. One suffices for a verified
-// replica if no other is running, because the majority then waits for this replica.
+// replica if no other is running, because the majority then waits for this replica. A learner cannot rely on the
+// copies of the voters, because it may replace them.
 func (r *Replica) isLogRedundant() bool {
-	if r.Limits.KeepsDataInLog {
+	if r.Limits.KeepsDataInLog || !r.isVoter(r.Index) && !r.Limits.HasArchive {
 		return false
 	}
 	oldestOp := uint64(math.MaxUint64)
@@ -186,38 +187,28 @@ func (r *Replica) isLogRedundant() bool {
 		r.host.DescribeState(&own)
 		oldestOp = own.OldestOp
 	}
-	for _, peer := range r.iterateRunningPeers {
-		oldestOp = min(oldestOp, peer.state.OldestOp)
+	runningMask := r.findRunningPeers()
+	for index := range runningMask.IterateSlots {
+		oldestOp = min(oldestOp, r.peers[index].state.OldestOp)
 	}
 	if oldestOp == 0 {
 		return false // A running peer has sent no message yet.
 	}
 	copyCount := 0
-	for _, peer := range r.iterateRunningPeers {
-		state := &peer.state
+	for index := range (runningMask & r.membership.Voters).IterateSlots {
+		state := &r.peers[index].state
 		if !state.HasFlag(wire.StateEmpty) && (state.HasFlag(wire.StateLogRecycled) || state.OldestOp == oldestOp) {
 			copyCount++
 		}
 	}
-	return copyCount >= minLogCopyCount || r.status != wire.StatusRecovering && copyCount >= r.countRunningPeers()
+	return copyCount >= minLogCopyCount ||
+		r.status != wire.StatusRecovering && copyCount >= r.membership.CountVoters(runningMask)
 }
 
-// iterateRunningPeers visits the voters that are responsive, or live to a responsive peer.
-func (r *Replica) iterateRunningPeers(yield func(int, *peer) bool) {
-	var mask wire.MemberSet
+// findRunningPeers returns the other members that are responsive, or live to a responsive peer.
+func (r *Replica) findRunningPeers() (mask wire.MemberSet) {
 	for index, peer := range r.iterateResponsivePeers {
 		mask |= 1<<index | peer.state.LivePeerMask
 	}
-	for index, peer := range r.iteratePeers {
-		if (mask & r.membership.Voters).Contains(index) && !yield(index, peer) {
-			return
-		}
-	}
-}
-
-func (r *Replica) countRunningPeers() (count int) {
-	for range r.iterateRunningPeers {
-		count++
-	}
-	return count
+	return mask & r.membership.Members &^ r.getOwnMask()
 }

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"context"
+	"fmt"
 	"math"
 	"slices"
 
@@ -36,6 +38,29 @@ func (s *ClusterStatus) checkLog(id config.NodeID, status *replica.Status) {
 		s.addProblem("Only %s has the retained log from op %d on, so keep its data directory. To make a second "+
 			"copy, stop another replica, erase its data directory and start it.", id, status.OldestReplayableOp)
 	}
+}
+
+// CheckLogOutlivesRemoval fails if only the replicas at indexes have a part of the retained log. It counts no replica
+// that is unreachable or unverified.
+func (c *Client) CheckLogOutlivesRemoval(ctx context.Context, indexes []int) error {
+	var ids []config.NodeID
+	for _, index := range c.GetReplicaIndexes() {
+		ids = append(ids, config.NewReplicaID(index))
+	}
+	return checkLogOutlivesRemoval(c.fetchReports(ctx, ids), indexes)
+}
+
+func checkLogOutlivesRemoval(reports []NodeReport, indexes []int) error {
+	running := ClusterStatus{Replicas: slices.DeleteFunc(reports, func(report NodeReport) bool {
+		return report.Status == nil || !report.Status.Replica.IsVerified
+	})}
+	holders := running.findLogHolders()
+	isKept := func(id config.NodeID) bool { return !slices.Contains(indexes, id.Index) }
+	if len(holders) == 0 || slices.ContainsFunc(holders, isKept) {
+		return nil
+	}
+	return fmt.Errorf("only %v have the oldest changes of the feed; first start every replica or add a learner, "+
+		"which copies them, or stop those replicas to give the changes up", holders)
 }
 
 // findLogHolders returns the replicas that have the unarchived part of the retained log, or nil if that is unknown.

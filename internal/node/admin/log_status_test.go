@@ -38,3 +38,26 @@ func TestStatusReportsProblemsOfTheRetainedLog(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalKeepsACopyOfTheRetainedLog(t *testing.T) {
+	const stopped = 0
+	for _, testCase := range []struct {
+		oldestOps [4]uint64
+		isRefused bool
+	}{
+		{[4]uint64{1, 1, 500, 700}, true}, {[4]uint64{1, 500, 700, stopped}, true},
+		{[4]uint64{1, 1, 500, 1}, false}, {[4]uint64{stopped, stopped, 500, 700}, false},
+	} {
+		var reports []NodeReport
+		for index, oldestOp := range testCase.oldestOps {
+			node := newHealthyNodeStatus(index)
+			node.Replica.OldestReplayableOp = oldestOp
+			if reports = append(reports, NodeReport{Node: node.Node}); oldestOp != stopped {
+				reports[index].Status = node
+			}
+		}
+		if err := checkLogOutlivesRemoval(reports, []int{0, 1}); (err != nil) != testCase.isRefused {
+			t.Errorf("the removal of replicas 0 and 1 returns %v, expected %+v", err, testCase)
+		}
+	}
+}

@@ -8,8 +8,11 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/execution/system"
@@ -113,6 +116,8 @@ func (e *memberEditor) addLearners(ctx context.Context, hosts []string, basePort
 	switch {
 	case len(hosts)+len(indexes) == 0:
 		return fmt.Errorf("%s has no new replica; pass a HOST", e.cluster.GetPath())
+	case len(indexes) == 0 && e.isLastLearnerAt(hosts[0], basePort):
+		return e.finishAddition([]int{len(e.cluster.Replicas) - 1}, nil)
 	case len(indexes) == 0:
 		index, err := e.appendLearner(hosts[0], basePort, zone, region)
 		if err != nil {
@@ -133,7 +138,19 @@ func (e *memberEditor) addLearners(ctx context.Context, hosts []string, basePort
 	if errors.Is(err, system.ErrRejected) {
 		return fmt.Errorf("%w; delete the entry of replica-%d from %s if another operator has added that index", err,
 			indexes[0], e.cluster.GetPath())
-	} else if err := e.finishEdit(err); err != nil {
+	}
+	return e.finishAddition(indexes, err)
+}
+
+// isLastLearnerAt recognizes a repeated addition. The replicas of a trial cluster all have config.LoopbackHost.
+func (e *memberEditor) isLastLearnerAt(host string, basePort int) bool {
+	index := len(e.cluster.Replicas) - 1
+	return host != config.LoopbackHost && e.getRole(index) == config.RoleLearner &&
+		e.cluster.Replicas[index].PeerAddress == net.JoinHostPort(host, strconv.Itoa(basePort))
+}
+
+func (e *memberEditor) finishAddition(indexes []int, changeErr error) error {
+	if err := e.finishEdit(changeErr); err != nil {
 		return err
 	}
 	for _, index := range indexes {
@@ -149,6 +166,9 @@ func (e *memberEditor) addLearners(ctx context.Context, hosts []string, basePort
 
 // appendLearner skips the indexes whose slots are in use.
 func (e *memberEditor) appendLearner(host string, basePort int, zone, region string) (index int, _ error) {
+	if _, err := netip.ParseAddr(host); err != nil && strings.ContainsAny(host, " ,/:") {
+		return 0, fmt.Errorf("HOST is %q, expected one name or IP address; --base-port sets the ports", host)
+	}
 	members := slices.Concat(e.membership.Voters, e.membership.Learners)
 	if len(members) == wire.MaxMemberCount {
 		return 0, fmt.Errorf("the cluster has its limit of %d members", wire.MaxMemberCount)
@@ -182,6 +202,9 @@ func (e *memberEditor) issueCertificates(indexes []int) error {
 
 func (e *memberEditor) removeMembers(ctx context.Context, indexes []int) error {
 	members := e.omitRole(indexes, config.RoleRemoved)
+	if err := e.client.CheckLogOutlivesRemoval(ctx, members); err != nil {
+		return err
+	}
 	err := e.changeVoters(ctx, nil, members)
 	if err == nil && len(members) > 0 {
 		err = e.applyChange(ctx, wire.MembershipChange{Remove: members})
