@@ -23,8 +23,8 @@ const gatewayCount = 2
 // every other node is a proxy.
 type node struct {
 	role    string
-	index   int
-	links   []link // To each node.
+	index   int             // That of its name. The methods of cluster take indexes into cluster.nodes.
+	links   map[*node]*link // To each node.
 	process *os.Process
 	exited  chan struct{}
 	// rollbackCount is the latest count that the current process has reported.
@@ -33,19 +33,21 @@ type node struct {
 
 func (n *node) getName() string { return fmt.Sprintf("%s-%d", n.role, n.index) }
 
-// cluster runs real processes through the documented commands. Its nodes are the replicas, and then
-// the gateways. The first error of any method is kept in err, so that a fault reads as a script.
+// cluster runs real processes through the documented commands. Its nodes are replicaCount voters, the listed
+// gateways, and the learners. The first error of any method is kept in err, so that a fault reads as a script.
 type cluster struct {
 	options
-	ctx         context.Context
-	directory   string
-	subnet      string // Three octets of a loopback network, so that concurrent runs share no address.
-	endpoints   *endpoints
-	nodes       []*node
-	stopProxies context.CancelFunc
-	volumes     []string
-	isFlooded   bool
-	err         error
+	ctx          context.Context
+	directory    string
+	subnet       string // Three octets of a loopback network, so that concurrent runs share no address.
+	endpoints    *endpoints
+	nodes        []*node
+	proxyContext context.Context
+	stopProxies  context.CancelFunc
+	proxies      map[*link]*proxy
+	volumes      []string
+	isFlooded    bool
+	err          error
 	// totalRollbackCount omits the rollbacks of a process that was killed before a status showed them.
 	totalRollbackCount uint64
 }
@@ -65,11 +67,19 @@ func (c *cluster) runCommand(name string, arguments ...string) {
 func (c *cluster) getPath(name string) string { return filepath.Join(c.directory, name) }
 
 func (c *cluster) getDataDirectory(index int) string {
-	return c.getPath(fmt.Sprintf("disk-%d/replica-%d", index, index))
+	return c.getPath(fmt.Sprintf("disk-%d/replica-%[1]d", c.nodes[index].index))
 }
 
 func (c *cluster) getWatermarkPath(index int) string {
-	return fmt.Sprintf("/dev/shm/packlog-%s-%d.watermark", c.endpoints.ClusterID, index)
+	return fmt.Sprintf("/dev/shm/packlog-%s-%d.watermark", c.endpoints.ClusterID, c.nodes[index].index)
+}
+
+func (c *cluster) getLink(sourceIndex, targetIndex int) *link {
+	source, target := c.nodes[sourceIndex], c.nodes[targetIndex]
+	if source.links[target] == nil {
+		source.links[target] = new(link)
+	}
+	return source.links[target]
 }
 
 // startCluster returns a cluster that must be closed even if its err is set.
@@ -80,7 +90,7 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 	var hosts []string
 	for index := range nodeCount {
 		hosts = append(hosts, fmt.Sprintf("%s.%d", c.subnet, 10+index))
-		added := &node{role: "replica", index: index, links: make([]link, nodeCount)}
+		added := &node{role: "replica", index: index, links: map[*node]*link{}}
 		if index >= c.replicaCount {
 			added.role, added.index = "gateway", index-c.replicaCount
 		} else if c.usesVolumes {
@@ -108,7 +118,7 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 		arguments = append(arguments, "--set", setting)
 	}
 	c.runCommand(c.binaryPath, arguments...)
-	c.writeNodeFiles()
+	c.replaceProxies()
 	for index := 0; index < c.replicaCount && c.restoreArguments != nil; index++ {
 		c.runCommand(c.binaryPath, append([]string{"restore", "--config", c.getPath("cluster.toml"),
 			"--index", strconv.Itoa(index), "--set", fmt.Sprintf("data_directory=disk-%d", index)},
@@ -128,7 +138,14 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 	return c
 }
 
-// writeNodeFiles starts new proxies and derives each node's cluster file from cluster.toml.
+func (c *cluster) replaceProxies() {
+	c.stopProxies()
+	c.proxyContext, c.stopProxies = context.WithCancel(c.ctx)
+	c.proxies = map[*link]*proxy{}
+	c.writeNodeFiles()
+}
+
+// writeNodeFiles starts the missing proxies and derives each node's cluster file from cluster.toml.
 func (c *cluster) writeNodeFiles() {
 	text, readError := os.ReadFile(c.getPath("cluster.toml"))
 	target, err := loadEndpoints(c.getPath("cluster.toml"))
@@ -136,23 +153,22 @@ func (c *cluster) writeNodeFiles() {
 	if c.err != nil {
 		return
 	}
-	c.stopProxies()
-	var proxyContext context.Context
-	proxyContext, c.stopProxies = context.WithCancel(c.ctx)
 	c.endpoints = target
 	for sourceIndex, source := range c.nodes {
 		nodeText := string(text)
-		for targetIndex, addresses := range target.Replicas {
-			if targetIndex == sourceIndex {
+		for targetIndex, peer := range c.nodes {
+			if peer == source || peer.role != "replica" {
 				continue
 			}
-			started, err := startProxy(proxyContext, c.subnet+".1", addresses.Peer, &source.links[targetIndex],
-				&c.nodes[targetIndex].links[sourceIndex])
-			c.setError(err)
-			if err != nil {
-				return
+			address, outbound := target.Replicas[peer.index].Peer, c.getLink(sourceIndex, targetIndex)
+			if c.proxies[outbound] == nil {
+				c.proxies[outbound], err = startProxy(c.proxyContext, c.subnet+".1", address, outbound,
+					c.getLink(targetIndex, sourceIndex))
+				if c.setError(err); err != nil {
+					return
+				}
 			}
-			nodeText = strings.Replace(nodeText, addresses.Peer, started.listener.Addr().String(), 1)
+			nodeText = strings.Replace(nodeText, address, c.proxies[outbound].listener.Addr().String(), 1)
 		}
 		path := c.getPath(source.getName() + ".toml")
 		c.setError(errors.Join(os.WriteFile(path+".new", []byte(nodeText), 0o600), os.Rename(path+".new", path)))
@@ -162,29 +178,33 @@ func (c *cluster) writeNodeFiles() {
 func (c *cluster) startNodes(indexes ...int) {
 	for _, index := range indexes {
 		started := c.nodes[index]
-		logFile, err := os.OpenFile(c.getPath(started.getName()+".log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
-		c.setError(err)
-		if err != nil {
-			return
-		}
-		command := exec.Command(c.binaryPath, started.role, "--config", c.getPath(started.getName()+".toml"),
-			"--index", strconv.Itoa(started.index), "--set", fmt.Sprintf("data_directory=disk-%d", index))
-		command.Env = append(os.Environ(), "GOMAXPROCS=2")
-		command.Stdout, command.Stderr = logFile, logFile
-		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-		err = command.Start()
-		logFile.Close()
-		c.setError(err)
-		if err != nil {
-			return
-		}
-		exited := make(chan struct{})
-		started.process, started.exited, started.rollbackCount = command.Process, exited, 0
-		go func() {
-			_ = command.Wait() // Most exits are injected; verifyProcesses finds the others.
-			close(exited)
-		}()
+		c.startProcess(started, "--config", c.getPath(started.getName()+".toml"),
+			"--index", strconv.Itoa(started.index), "--set", fmt.Sprintf("data_directory=disk-%d", started.index))
 	}
+}
+
+func (c *cluster) startProcess(started *node, flags ...string) {
+	logFile, err := os.OpenFile(c.getPath(started.getName()+".log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
+	c.setError(err)
+	if err != nil {
+		return
+	}
+	command := exec.Command(c.binaryPath, append([]string{started.role}, flags...)...)
+	command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	command.Stdout, command.Stderr = logFile, logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	err = command.Start()
+	logFile.Close()
+	c.setError(err)
+	if err != nil {
+		return
+	}
+	exited := make(chan struct{})
+	started.process, started.exited, started.rollbackCount = command.Process, exited, 0
+	go func() {
+		_ = command.Wait() // Most exits are injected; verifyProcesses finds the others.
+		close(exited)
+	}()
 }
 
 func (c *cluster) startStoppedNodes() {
@@ -257,7 +277,7 @@ func (c *cluster) deleteWatermarks(indexes ...int) {
 func (c *cluster) cutLinks(sourceIndexes, targetIndexes []int) {
 	for _, sourceIndex := range sourceIndexes {
 		for _, targetIndex := range targetIndexes {
-			c.nodes[sourceIndex].links[targetIndex].isCut.Store(true)
+			c.getLink(sourceIndex, targetIndex).isCut.Store(true)
 		}
 	}
 }
@@ -269,10 +289,10 @@ func (c *cluster) partitionNodes(firstSide, secondSide []int) {
 
 func (c *cluster) restoreLinks() {
 	for _, source := range c.nodes {
-		for index := range source.links {
-			source.links[index].isCut.Store(false)
-			source.links[index].delay.Store(0)
-			source.links[index].dropsRepair.Store(false)
+		for _, restored := range source.links {
+			restored.isCut.Store(false)
+			restored.delay.Store(0)
+			restored.dropsRepair.Store(false)
 		}
 	}
 }
@@ -290,19 +310,23 @@ type clusterStatus struct {
 			}
 		}
 	}
-	Replicas []struct {
-		Status struct {
-			Replica struct {
-				HeadOp               uint64 `json:"head_op"`
-				OldestOp             uint64 `json:"oldest_op"`
-				RollbackCount        uint64 `json:"rollback_count"`
-				SpooledPrepareCount  uint64 `json:"spooled_prepare_count"`
-				IsVerified           bool   `json:"is_verified"`
-				HasStateHashMismatch bool   `json:"has_state_hash_mismatch"`
-			}
+	// Replicas has the reports of the voters, in the order of cluster.nodes.
+	Replicas []replicaReport
+	text     []byte
+}
+
+type replicaReport struct {
+	Node   string
+	Status struct {
+		Replica struct {
+			HeadOp               uint64 `json:"head_op"`
+			OldestOp             uint64 `json:"oldest_op"`
+			RollbackCount        uint64 `json:"rollback_count"`
+			SpooledPrepareCount  uint64 `json:"spooled_prepare_count"`
+			IsVerified           bool   `json:"is_verified"`
+			HasStateHashMismatch bool   `json:"has_state_hash_mismatch"`
 		}
 	}
-	text []byte
 }
 
 func (s clusterStatus) getMaxHeadOp() (headOp uint64) {
@@ -317,13 +341,23 @@ func (c *cluster) getStatus() (status clusterStatus) {
 	// The exit status only repeats the health.
 	status.text, _ = exec.Command(c.binaryPath, "status", "--json", "--config", c.getPath("cluster.toml")).Output()
 	_ = json.Unmarshal(status.text, &status)
-	for index, replica := range status.Replicas {
+	reports := status.Replicas
+	status.Replicas = make([]replicaReport, min(len(reports), c.replicaCount))
+	for _, replica := range reports {
+		index := c.findNode(replica.Node)
+		if index < 0 {
+			c.setError(fmt.Errorf("status reports the unknown node %q", replica.Node))
+			break
+		}
+		if index < len(status.Replicas) {
+			status.Replicas[index] = replica
+		}
 		if count, reporter := replica.Status.Replica.RollbackCount, c.nodes[index]; count > reporter.rollbackCount {
 			c.totalRollbackCount += count - reporter.rollbackCount
 			reporter.rollbackCount = count
 		}
 		if replica.Status.Replica.HasStateHashMismatch {
-			c.setError(fmt.Errorf("replica-%d reports a state hash mismatch", index))
+			c.setError(fmt.Errorf("%s reports a state hash mismatch", replica.Node))
 		}
 	}
 	return status

@@ -26,7 +26,7 @@ func (w *workload) getSubscribeConfig(replicaIndex int, from client.Offset, star
 	target := w.endpoints.Load()
 	addresses := target.adminAddresses
 	if replicaIndex != allReplicas {
-		addresses = addresses[replicaIndex : replicaIndex+1]
+		addresses = []string{target.Replicas[replicaIndex].Admin}
 	}
 	return client.SubscribeConfig{AdminAddresses: addresses, CredentialFile: target.credentialFile, From: from,
 		Start: start, Timeout: 5 * time.Second}
@@ -62,7 +62,7 @@ func (w *workload) receiveBatches(
 
 func (w *workload) startConsumers(ctx context.Context, from client.Offset) {
 	ctx, w.stopConsumers = context.WithCancel(ctx)
-	w.history.FeedEnd = from
+	w.consumerContext, w.history.FeedEnd = ctx, from
 	w.consumers.Go(func() { w.followFeed(ctx, from) })
 	endReaders := []endReader{w.receiveToEnd}
 	if !w.isEventLog {
@@ -76,15 +76,16 @@ func (w *workload) startConsumers(ctx context.Context, from client.Offset) {
 	for _, readToEnd := range endReaders {
 		w.consumers.Go(func() { w.readToEndRepeatedly(ctx, readToEnd) })
 	}
-	for replicaIndex := range w.endpoints.Load().adminAddresses {
+	for _, replicaIndex := range w.endpoints.Load().memberIndexes {
 		w.consumers.Go(func() { w.followReplica(ctx, replicaIndex) })
 	}
 }
 
-// followFeed records the whole feed, and resumes from its offset after any error.
+// followFeed records the whole feed, and resumes from its offset after any error or a change of the addresses.
 func (w *workload) followFeed(ctx context.Context, from client.Offset) {
 	var receivedCount uint64
 	for hasLogged := false; sleepFor(ctx, 50*time.Millisecond); {
+		target := w.endpoints.Load()
 		err := w.receiveBatches(ctx, w.getSubscribeConfig(allReplicas, from, client.StartOldest),
 			func(batch feedBatch) bool {
 				from, hasLogged = batch.NextOffset, false
@@ -96,9 +97,9 @@ func (w *workload) followFeed(ctx context.Context, from client.Offset) {
 					}
 				})
 				receivedCount += batch.entryCount
-				return true
+				return w.endpoints.Load() == target
 			})
-		if ctx.Err() == nil && !hasLogged {
+		if err != nil && ctx.Err() == nil && !hasLogged {
 			log.Printf("the subscription ended at %s and is resumed: %v", from, err)
 			hasLogged = true
 		}
@@ -163,7 +164,8 @@ func (w *workload) readToEndRepeatedly(ctx context.Context, readToEnd endReader)
 // takeSnapshots reads from all replicas or from a random one, which may be a primary.
 func (w *workload) takeSnapshots(ctx context.Context) {
 	for pause := 200 * time.Millisecond; sleepFor(ctx, pause); pause = min(2*pause, w.options.snapshotInterval) {
-		replicaIndex := allReplicas + rand.IntN(1+len(w.endpoints.Load().adminAddresses))
+		sources := append([]int{allReplicas}, w.endpoints.Load().memberIndexes...)
+		replicaIndex := sources[rand.IntN(len(sources))]
 		var taken snapshot
 		err := w.receiveBatches(ctx, w.getSubscribeConfig(replicaIndex, client.Offset{}, client.StartSnapshot),
 			func(batch feedBatch) bool {

@@ -17,6 +17,7 @@ type nodeAddresses struct {
 	Client string `toml:"client_address"`
 	Admin  string `toml:"admin_address"`
 	HTTP   string `toml:"http_address"`
+	Role   string `toml:"role"`
 }
 
 // clusterFile is the part of docs/reference/configuration.md that a client needs.
@@ -32,6 +33,7 @@ type clusterFile struct {
 type endpoints struct {
 	clusterFile
 	clientAddresses, adminAddresses, httpURLs []string
+	memberIndexes                             []int // Those of the Replicas that are not removed.
 	credentialFile, token                     string
 	tlsConfig                                 *tls.Config
 }
@@ -56,10 +58,14 @@ func loadEndpoints(path string) (*endpoints, error) {
 		}
 		scheme = "https://"
 	}
-	for _, replica := range target.Replicas {
-		target.adminAddresses = append(target.adminAddresses, replica.Admin)
+	var members []nodeAddresses
+	for index, replica := range target.Replicas {
+		if replica.Role != "removed" {
+			members, target.memberIndexes = append(members, replica), append(target.memberIndexes, index)
+			target.adminAddresses = append(target.adminAddresses, replica.Admin)
+		}
 	}
-	for _, addresses := range slices.Concat(target.Replicas, target.Gateways) {
+	for _, addresses := range slices.Concat(members, target.Gateways) {
 		target.clientAddresses = append(target.clientAddresses, addresses.Client)
 		if addresses.HTTP != "" {
 			target.httpURLs = append(target.httpURLs, scheme+addresses.HTTP)
@@ -70,7 +76,7 @@ func loadEndpoints(path string) (*endpoints, error) {
 
 // omitEmbeddedGateways requires an HTTP address on every node.
 func (target *endpoints) omitEmbeddedGateways() {
-	replicaCount := len(target.Replicas)
+	replicaCount := len(target.memberIndexes)
 	target.clientAddresses, target.httpURLs = target.clientAddresses[replicaCount:], target.httpURLs[replicaCount:]
 }
 

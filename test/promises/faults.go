@@ -63,16 +63,28 @@ var randomFaults = map[string]func(*injector){
 	"recreate_all":         (*injector).recreateAllReplicas,
 	"recreate_needed":      (*injector).recreateNeededReplicas,
 	"restore_sealed_copy":  (*injector).restoreSealedCopy,
+	"resize_voters":        (*injector).resizeVoters,
+	"replace_voters":       (*injector).replaceVoters,
+	"restart_removed":      (*injector).restartRemovedVoters,
+	"scale_gateways":       func(f *injector) { f.joinGatewaysDuring(f.killPrimaryAndGateways) },
+}
+
+// shuffleReplicas waits until the cluster is healthy, and sets f.replicas.
+func (f *injector) shuffleReplicas() {
+	primaryIndex := f.waitUntilHealthy()
+	f.replicas = f.random.Perm(f.replicaCount)
+	if position := slices.Index(f.replicas, primaryIndex); position >= 0 {
+		f.replicas[0], f.replicas[position] = primaryIndex, f.replicas[0]
+	} else {
+		f.setError(fmt.Errorf("the primary %s is no voter", f.nodes[primaryIndex].getName()))
+	}
 }
 
 func (f *injector) injectFault(name string, inject func(*injector)) {
-	primaryIndex := f.waitUntilHealthy()
-	if f.err != nil {
+	if f.shuffleReplicas(); f.err != nil {
 		return
 	}
-	f.name, f.replicas = name, f.random.Perm(f.replicaCount)
-	position := slices.Index(f.replicas, primaryIndex)
-	f.replicas[0], f.replicas[position] = primaryIndex, f.replicas[0]
+	f.name = name
 	start, initialRollbackCount := f.load.getTime(), f.totalRollbackCount
 	inject(f)
 	f.restoreLinks()

@@ -45,8 +45,8 @@ func (f *injector) catchUpThroughSpool() {
 			f.stopNodes(syscall.SIGKILL, backup)
 			f.requireSustainedService()
 			for index := range f.replicaCount {
-				f.nodes[backup].links[index].delay.Store(int64(500 * time.Millisecond))
-				f.nodes[index].links[backup].dropsRepair.Store(true)
+				f.getLink(backup, index).delay.Store(int64(500 * time.Millisecond))
+				f.getLink(index, backup).dropsRepair.Store(true)
 			}
 			f.startNodes(backup)
 			f.setError(waitUntil(f.ctx, fmt.Sprintf("replica-%d spools prepares", backup), func() bool {

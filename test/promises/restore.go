@@ -33,7 +33,8 @@ func (f *injector) takeBackups() {
 		path, allowsStale := f.getPath(fmt.Sprintf("backup-%d.packlog", number)), number%2 == 1
 		arguments := []string{"backup", path, "--config", f.getPath("cluster.toml")}
 		if allowsStale {
-			arguments = append(arguments, "--allow-stale", "--index", strconv.Itoa(number/2%f.replicaCount))
+			indexes := w.endpoints.Load().memberIndexes
+			arguments = append(arguments, "--allow-stale", "--index", strconv.Itoa(indexes[number/2%len(indexes)]))
 		}
 		start := w.getTime()
 		output, err := exec.CommandContext(w.loadContext, f.binaryPath, arguments...).Output()

@@ -64,6 +64,7 @@ var scenarios = map[string]scenario{
 	"write_deadline":  {inject: (*injector).pauseBeyondDeadline},
 	"lossy_datagrams": {inject: (*injector).loseDatagrams, settings: []string{"gateway.loop_count=4"}},
 	"resumption":      {inject: (*injector).resumeConnections, needsTLS: true},
+	"grow_and_shrink": {inject: (*injector).growAndShrink, needsTLS: true},
 	"striped_feed":    {inject: (*injector).failStripedFeed, settings: []string{"retention_bytes=1GiB"}},
 	"power_loss": {
 		inject: (*injector).cutPowerRepeatedly, needsVolumes: true, settings: []string{"retention_bytes=64MiB"},
@@ -93,8 +94,8 @@ func (f *injector) pauseBeyondDeadline() {
 // restartAtConnectionLimit restarts a replica while more clients than it accepts keep reconnecting,
 // and while silent connections occupy the peer ports of the others.
 func (f *injector) restartAtConnectionLimit() {
-	for _, addresses := range f.endpoints.Replicas {
-		config := f.load.getClientConfig()
+	for _, index := range f.endpoints.memberIndexes {
+		addresses, config := f.endpoints.Replicas[index], f.load.getClientConfig()
 		config.Addresses = []string{addresses.Client}
 		for range 2 * connectionLimit {
 			session, err := f.load.newSession(config)
@@ -279,7 +280,7 @@ func (f *injector) changeAddresses() {
 		text = strings.ReplaceAll(text, host+":", fmt.Sprintf("%s.%d:", f.subnet, octet^128))
 	}
 	f.setError(os.WriteFile(f.getPath("cluster.toml"), []byte(text), 0o600))
-	f.writeNodeFiles()
+	f.replaceProxies()
 	f.load.endpoints.Store(f.endpoints)
 }
 

@@ -25,7 +25,7 @@ func (f *injector) stutterAllNodes() {
 func (f *injector) delayNodeLinks(index int) {
 	delay := 10 * time.Millisecond << f.random.IntN(5)
 	for targetIndex := range f.nodes {
-		f.nodes[index].links[targetIndex].delay.Store(int64(delay))
+		f.getLink(index, targetIndex).delay.Store(int64(delay))
 	}
 	f.requireService()
 	f.sleepUpTo(4 * time.Second)

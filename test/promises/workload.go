@@ -58,9 +58,9 @@ type workload struct {
 	// pendingEndReaderCount counts the calls of readToEndRepeatedly that have had no complete read yet.
 	pendingEndReaderCount atomic.Int64
 
-	loadContext             context.Context
-	stopLoad, stopConsumers context.CancelFunc
-	load, consumers         sync.WaitGroup
+	loadContext, consumerContext context.Context
+	stopLoad, stopConsumers      context.CancelFunc
+	load, consumers              sync.WaitGroup
 
 	mutex   sync.Mutex
 	history record
