@@ -77,6 +77,7 @@ type batchGroup struct {
 	hasProbe    bool
 	namedActors []uint32
 	groupDeadline
+	hasSubmittedWrite bool
 
 	// The uplink sets these fields.
 	replies       []multibatch.Reply
@@ -155,6 +156,7 @@ func (g *Gateway) appendBatch(batch *multibatch.Batch, route *route, deadline gr
 		group.groupDeadline = deadline
 	}
 	group.routes = append(group.routes, *route)
+	group.hasSubmittedWrite = group.hasSubmittedWrite || isSubmittedWrite(*route)
 	group.mix = group.mix.MergeMix(route.getMix(g.now))
 	g.observeArrival(group, route, turnWait)
 	g.unansweredCount++

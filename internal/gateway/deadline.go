@@ -16,6 +16,9 @@ import (
 // ErrNoKeyLookup refuses a batch with IsKeyLookup while the cluster takes no deadlines.
 var ErrNoKeyLookup = errors.New("the lookup of a key needs rules version 2, which no replica has reported")
 
+// maxSharedDeadlineReduction leaves a client's write 8 s in a pack with HTTP writes. After that the client resends it.
+const maxSharedDeadlineReduction = multibatch.MaxWriteAge - 8*time.Second
+
 // computeDeadlineReduction returns by how much less than multibatch.MaxWriteAge the sender of a batch waits. It is in
 // whole seconds, so that concurrent batches share a pack.
 func computeDeadlineReduction(route *route) time.Duration {
@@ -25,15 +28,32 @@ func computeDeadlineReduction(route *route) time.Duration {
 	return max(multibatch.MaxWriteAge-route.submission.batch.GetRemainingTime().Truncate(time.Second), 0)
 }
 
+// canShareDeadline reports whether group and the open pack may both have the larger of their reductions. Only the
+// senders of submitted writes would notice it. Separate packs for HTTP and for clients would end a pack at each change
+// between them, and so bypass the pacing (journal/4050-tail-of-the-tour.md).
+func (p *packer) canShareDeadline(group *batchGroup) bool {
+	switch {
+	case group.deadlineReduction < p.deadlineReduction:
+		return !group.hasSubmittedWrite && p.deadlineReduction <= maxSharedDeadlineReduction
+	case group.deadlineReduction > p.deadlineReduction:
+		return !p.hasSubmittedWrite && group.deadlineReduction <= maxSharedDeadlineReduction
+	}
+	return true
+}
+
 func (u *Uplink) computeGroupDeadline(group *batchGroup) multibatch.Deadline {
+	return u.computeReducedDeadline(group, group.deadlineReduction)
+}
+
+func (u *Uplink) computeReducedDeadline(group *batchGroup, reduction time.Duration) multibatch.Deadline {
 	if group.hasKeyLookups {
 		return multibatch.ExpiredDeadline
 	}
 	if group.loggedTime != 0 {
-		return multibatch.ComputeDeadline(group.loggedTime - int64(group.deadlineReduction))
+		return multibatch.ComputeDeadline(group.loggedTime - int64(reduction))
 	}
 	if loggedTime := u.loggedTime.Load(); loggedTime != 0 {
-		return multibatch.ComputeDeadline(loggedTime - int64(max(u.now-group.openTime, 0)+group.deadlineReduction))
+		return multibatch.ComputeDeadline(loggedTime - int64(max(u.now-group.openTime, 0)+reduction))
 	}
 	return 0
 }

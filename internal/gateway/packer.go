@@ -32,6 +32,10 @@ type pack struct {
 type packer struct {
 	builder *multibatch.PackBuilder
 	groups  []*batchGroup
+	// The groups have the same unreducedDeadline, and deadlineReduction is their largest.
+	unreducedDeadline multibatch.Deadline
+	deadlineReduction time.Duration
+	hasSubmittedWrite bool
 	// spares are answered packs whose arrays are reused, so that steady traffic allocates nothing.
 	spares []pack
 
@@ -57,13 +61,15 @@ func (u *Uplink) packGroup(group *batchGroup) {
 	if group.hasProbe {
 		u.sendProbePadding()
 	}
-	deadline := u.computeGroupDeadline(group)
+	unreducedDeadline := u.computeReducedDeadline(group, 0)
 	batchCount := p.builder.GetBatchCount() + len(group.routes)
-	if deadline != p.builder.GetDeadline() || batchCount > u.options.MaxPackBatchCount ||
-		!p.builder.HasRoomFor(group.builder) {
+	if unreducedDeadline != p.unreducedDeadline || !p.canShareDeadline(group) ||
+		batchCount > u.options.MaxPackBatchCount || !p.builder.HasRoomFor(group.builder) {
 		u.finishPack()
 	}
-	p.builder.SetDeadline(deadline)
+	p.unreducedDeadline, p.deadlineReduction = unreducedDeadline, max(p.deadlineReduction, group.deadlineReduction)
+	p.hasSubmittedWrite = p.hasSubmittedWrite || group.hasSubmittedWrite
+	p.builder.SetDeadline(u.computeReducedDeadline(group, p.deadlineReduction))
 	p.builder.AddAll(group.builder)
 	p.groups = append(p.groups, group)
 	if p.builder.GetBatchCount() >= u.options.MaxPackBatchCount {
@@ -86,7 +92,7 @@ func (u *Uplink) finishPack() {
 	data := p.builder.FinishInto(spare.data, id, !u.options.DisableCompression)
 	p.packs.Push(pack{data: data, groups: p.groups, batchCount: batchCount, rawSize: rawSize})
 	p.nextSequence++
-	p.groups = spare.groups[:0]
+	p.groups, p.deadlineReduction, p.hasSubmittedWrite = spare.groups[:0], 0, false
 	u.statistics.PackCount++
 	u.statistics.PackRawBytes += uint64(rawSize)
 	u.statistics.PackEncodedBytes += uint64(len(data))

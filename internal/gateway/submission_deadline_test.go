@@ -35,3 +35,32 @@ func TestPackBeforeTheFirstStatusGetsTheEarliestDeadlineOfItsWrites(t *testing.T
 	h.announcePrimaryAtTime(0, 1000)
 	h.requirePackDeadlines(0, 1004)
 }
+
+func TestRequestsOfClientsSharePacksWithSubmittedWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		timeouts []time.Duration
+		expected []multibatch.Deadline
+	}{
+		"equal timeouts":     {[]time.Duration{9 * time.Second, 9 * time.Second}, []multibatch.Deadline{1009}},
+		"different timeouts": {[]time.Duration{9 * time.Second, 8 * time.Second}, []multibatch.Deadline{1009, 1008}},
+		"long timeout":       {[]time.Duration{time.Hour, 9 * time.Second}, []multibatch.Deadline{1030, 1009}},
+		"short timeout":      {[]time.Duration{7 * time.Second}, []multibatch.Deadline{1030, 1007, 1030}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, Options{})
+			client := h.openSession("")
+			h.announcePrimaryAtTime(0, 1000)
+			sendRequest := func() {
+				client.sendRequests(1, 1)
+				client.input = client.input[h.gateway.HandleClientData(h.now, client.client, client.input):]
+			}
+			sendRequest()
+			for _, timeout := range test.timeouts {
+				h.submitWriteWithTimeout(timeout)
+				sendRequest()
+			}
+			h.poll()
+			h.requirePackDeadlines(0, test.expected...)
+		})
+	}
+}

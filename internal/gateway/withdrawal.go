@@ -17,8 +17,7 @@ func isSubmittedWrite(route route) bool {
 func (u *Uplink) withdrawExpiredWrites(pack *pack) {
 	hasChanged := false
 	for _, group := range pack.groups {
-		if u.now-group.openTime >= maxSubmittedWriteAge && !group.isWithdrawn.Load() &&
-			slices.ContainsFunc(group.routes, isSubmittedWrite) {
+		if u.now-group.openTime >= maxSubmittedWriteAge && !group.isWithdrawn.Load() && group.hasSubmittedWrite {
 			group.isWithdrawn.Store(true)
 			group.core.hasWithdrawnGroup.Store(true)
 			hasChanged = true
