@@ -159,7 +159,6 @@ const (
 type plan struct {
 	workerCount, threadsPerWorker int
 	gatewayCount, loopsPerGateway int
-	hasHTTPClients                bool
 	placement
 }
 
@@ -261,7 +260,7 @@ func (options *Options) makePlan() (plan, error) {
 	clientCount := options.Workload.Clients.Count
 	threadCount, loopCount := options.countLoops(eventloop.GetCoreCount())
 
-	p := plan{workerCount: options.WorkerCount, hasHTTPClients: options.Workload.Clients.CountHTTPClients() > 0}
+	p := plan{workerCount: options.WorkerCount}
 	if p.workerCount == 0 {
 		// The margin covers the rounding of the clients per thread.
 		p.workerCount = countProcesses(clientCount, max(1, maxClientsPerProcess-maxClientsPerProcess/64), threadCount)
@@ -274,7 +273,7 @@ func (options *Options) makePlan() (plan, error) {
 	p.gatewayCount = min(divideRoundingUp(clientCount, clientsPerGateway), loopCount)
 	if options.Transport == clientcore.TransportTCP {
 		p.gatewayCount = countProcesses(clientCount, clientsPerGateway, loopCount)
-	} else if p.hasHTTPClients {
+	} else if options.Workload.Clients.CountHTTPClients() > 0 {
 		p.gatewayCount = 1 // Each process decodes every seat map, and has its own garbage collections.
 	}
 	p.gatewayCount = max(p.gatewayCount,

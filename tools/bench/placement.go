@@ -1,8 +1,6 @@
 package bench
 
 import (
-	"slices"
-
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/platform/affinity"
@@ -65,13 +63,8 @@ func assignCPUs(allCPUs []int, p plan, replicaCount int, peakRate float64) place
 	if len(cpus) < minReplicaCPUCount || peakRate > stagedRate && len(cpus) < replicaCount*stagedCPUCount {
 		cpus = allCPUs
 	}
-	if p.hasHTTPClients && len(cpus) < len(allCPUs) {
-		// The replicas need most at the opening of a sale, and the gateways afterwards.
-		cpus = slices.Concat(allCPUs[:gatewayCount], cpus)
-	}
 	ownCPUCount := (len(cpus) - coordinatorCPUCount) / replicaCount
-	hasOwnCPUs := len(cpus) < len(allCPUs) && ownCPUCount >= minOwnCPUCount && peakRate <= stagedRate &&
-		!p.hasHTTPClients
+	hasOwnCPUs := len(cpus) < len(allCPUs) && ownCPUCount >= minOwnCPUCount && peakRate <= stagedRate
 	for index := range replicaCount {
 		result.nodeCPUs[config.NewReplicaID(index)] = cpus
 		if hasOwnCPUs {

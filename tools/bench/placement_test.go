@@ -50,18 +50,6 @@ func TestAssignCPUs(t *testing.T) {
 	}
 }
 
-func TestReplicasShareTheCPUsOfGatewaysWithHTTPClients(t *testing.T) {
-	cpus := make([]int, 32)
-	for cpu := range cpus {
-		cpus[cpu] = cpu
-	}
-	p := plan{workerCount: 10, threadsPerWorker: 1, gatewayCount: 2, loopsPerGateway: 5, hasHTTPClients: true}
-	actual := assignCPUs(cpus, p, 3, 400_000).nodeCPUs[config.NewReplicaID(2)]
-	if expected := slices.Concat(cpus[:10], cpus[20:]); !slices.Equal(actual, expected) {
-		t.Errorf("replica 2 has the CPUs %v, expected %v", actual, expected)
-	}
-}
-
 func TestRoundUpProcessCount(t *testing.T) {
 	for _, test := range []struct {
 		minCount, threadCount, expected int
