@@ -62,6 +62,7 @@ reports, measurements and checks.
 [checkpoint store](042-checkpoint-store.md),
 [pacing](310-checkpoint-pacing.md),
 [the tail of the on-sale](3040-tail-of-the-on-sale.md),
+[the tail of the tour](4050-tail-of-the-tour.md),
 [large checkpoints](3021-large-checkpoints-in-turn.md),
 [confirmed checkpoints](2051-confirmed-checkpoints.md),
 [catalog](2030-catalog.md)

@@ -33,6 +33,7 @@ func computeDeadlineReduction(route *route) time.Duration {
 // between them, and so bypass the pacing (journal/4050-tail-of-the-tour.md).
 func (p *packer) canShareDeadline(group *batchGroup) bool {
 	switch {
+	case p.unreducedDeadline == 0: // updateLoggedTime sets the deadline.
 	case group.deadlineReduction < p.deadlineReduction:
 		return !group.hasSubmittedWrite && p.deadlineReduction <= maxSharedDeadlineReduction
 	case group.deadlineReduction > p.deadlineReduction:

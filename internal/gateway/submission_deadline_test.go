@@ -52,7 +52,7 @@ func TestRequestsOfClientsSharePacksWithSubmittedWrites(t *testing.T) {
 			h.announcePrimaryAtTime(0, 1000)
 			sendRequest := func() {
 				client.sendRequests(1, 1)
-				client.input = client.input[h.gateway.HandleClientData(h.now, client.client, client.input):]
+				client.input = client.input[h.gateway.HandleClientData(h.now, client.handle, client.input):]
 			}
 			sendRequest()
 			for _, timeout := range test.timeouts {
