@@ -38,6 +38,8 @@ type Node struct {
 
 	// stateMutex serializes the writers of state. It is never held during I/O.
 	stateMutex sync.Mutex
+	// verifiedCertificates maps the *x509.Certificate of a connection to the *nodeState that has recently accepted it.
+	verifiedCertificates sync.Map
 
 	reloadMutex sync.Mutex
 	fileInfos   []os.FileInfo
@@ -289,11 +291,19 @@ func (n *Node) VerifyPeer(certificate *x509.Certificate) (config.NodeID, error) 
 	return n.state.Load().verifyNode(certificate)
 }
 
+// verificationLifetime is how long AuthenticateNode reuses a verification, unless the credentials change. It takes
+// about 200 µs, and a gateway reads hundreds of views per second on one connection.
+const verificationLifetime = time.Second
+
 // AuthenticateNode returns the principal of Node.NewMonitorClient or Editor.NewClient. n must not be nil.
 func (n *Node) AuthenticateNode(certificate *x509.Certificate) (Principal, error) {
 	identity, state := &nodeIdentity{certificate: certificate}, n.state.Load()
-	if err := state.verifyCertificate(certificate); err != nil {
-		return Principal{}, err
+	if verifiedState, _ := n.verifiedCertificates.Load(certificate); verifiedState != state {
+		if err := state.verifyCertificate(certificate); err != nil {
+			return Principal{}, err
+		}
+		n.verifiedCertificates.Store(certificate, state)
+		time.AfterFunc(verificationLifetime, func() { n.verifiedCertificates.Delete(certificate) })
 	}
 	identity.verifiedState.Store(state)
 	return Principal{Name: certificate.Subject.CommonName, Role: RoleConsumer, node: identity}, nil
