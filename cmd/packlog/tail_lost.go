@@ -58,6 +58,10 @@ func (f *tailFlags) printLostChanges(command *cobra.Command, subscription logcli
 			return err
 		}
 	}
+	if !history.hasMajority {
+		command.PrintErrln("warning: no majority of the earlier voters has their history, so the list lacks " +
+			"what only a lost or emptied disk had")
+	}
 	return history.checkIsComplete()
 }
 

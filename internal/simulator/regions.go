@@ -65,6 +65,8 @@ func (s *simulation) promoteRegion(region wire.MemberSet) {
 		if node := s.replicas[slot]; node.core != nil && !node.hasBadDisk() && node.hasLatestEpoch() &&
 			!node.getHead().IsBefore(s.oracle.latestPosition) && node.tryForceQuorum(next.GetIDs(next.Voters)...) {
 			s.counters[CounterPromotion]++
+			next.FirstView = wire.GetNextEpochView(next.FirstView)
+			s.memberships.proposed = append(s.memberships.proposed, next)
 			return
 		}
 	}
