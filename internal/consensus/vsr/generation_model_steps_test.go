@@ -17,6 +17,10 @@ const (
 	faultReturn                            // The same, but that process restarts.
 	faultSeal                              // It stops gracefully with any witnesses, and starts.
 	faultSealAndCopy                       // The same, and a copy of the sealed disk replaces the former machine.
+	// faultStopResumed stops an old process that has had a watermark. The current one continues as a good disk.
+	faultStopResumed
+	// faultStopUnverified stops any old process. It shows a known bug, so it occurs only in generationModel.faults.
+	faultStopUnverified
 )
 
 type modelFault struct {
@@ -25,6 +29,14 @@ type modelFault struct {
 }
 
 func (p *modelProcess) isVerified() bool { return p.status == modelVerified }
+
+func (p *modelProcess) hasHadWatermark() bool {
+	return p.isVerified() || p.status == modelUnconfirmed || p.isOld
+}
+
+// canStopResumed reports whether faultCount permits a move, a resumption and a stop, and another replica's move and
+// return. Smaller searches omit that stop and let old processes reply, which keeps their state counts low.
+func (m *generationModel) canStopResumed() bool { return m.faultCount >= 5 }
 
 func (s *modelState) resetRelations(index int) {
 	s.replicas[index].active.isPolling = false
@@ -63,8 +75,9 @@ func (m *generationModel) deliverMessage(s *modelState, from, to int) {
 			receiver.status == modelFounding && m.staysFounderIfSuperseded:
 			receiver.generations[to] = generation + 1
 		default:
+			isOld := receiver.hasHadWatermark()
 			s.beginRecovery(to, generation)
-			isAbandoned = true
+			isAbandoned, receiver.isOld = true, isOld && m.canStopResumed()
 		}
 	}
 	if isAbandoned && !m.keepsPreviousGenerations {
@@ -147,6 +160,7 @@ func (m *generationModel) recordReply(s *modelState, index, peer int) {
 		&s.replicas[peer].relations[index].role
 	isDirectSuccessor := replier.previousGenerations[index] <= process.sealedGeneration || m.ignoresPreviousGeneration
 	switch {
+	case replier.isOld && !process.isOld && !m.oldProcessReplies:
 	case process.status == modelUnsealing && isDirectSuccessor &&
 		(replier.isVerified() || m.acceptsUnverifiedWitness):
 		*role = roleAcceptingReply
@@ -199,7 +213,10 @@ func (m *generationModel) hasQuorum(s *modelState, index int) (hasQuorum, isReco
 		return false, false
 	}
 	hasVerifiedQuorum := verifiedCount > m.replicaCount-m.getMajority() && s.hasPrimaryReply(index)
-	return replyCount == m.replicaCount-1 || hasVerifiedQuorum, true
+	if m.recoversWithOneAbsent {
+		replyCount++
+	}
+	return replyCount >= m.replicaCount-1 || hasVerifiedQuorum, true
 }
 
 // swapProcesses pauses the active process at index, and resumes the former one.
@@ -313,6 +330,18 @@ func (m *generationModel) visitMoves(state *modelState, index int, visit func(mo
 		visit(s, faultResume)
 		s.restartProcess(index, true)
 		visit(s, faultReturn)
+	}
+	s = *state
+	if m.canStopResumed() && replica.former.isVerified() && !replica.former.isSuperseded {
+		s.swapProcesses(index)
+		s.discardFormerProcess(index)
+		replica.isFaulty = false
+		if state.replicas[index].active.hasHadWatermark() {
+			visit(s, faultStopResumed)
+		}
+		if m.faults != nil {
+			visit(s, faultStopUnverified)
+		}
 	}
 }
 

@@ -45,6 +45,8 @@ type modelProcess struct {
 	overlappingGeneration uint8
 	// laterPrimaryMask has the replicas that knew this process's claim when they recovered. See hasPrimaryReply.
 	laterPrimaryMask uint8
+	// isOld is Replica.isOldProcess.
+	isOld bool
 }
 
 // modelRole is the part of a peer in one process's poll.
@@ -106,6 +108,7 @@ type modelWeakenings struct {
 	acceptsAnyWitness, acceptsUnverifiedWitness, ignoresPreviousGeneration                  bool
 	keepsWatermarkAtSeal, countsSealWithoutWitnesses                                        bool
 	copyIsFounder, founderKeepsGeneration, staysFounderIfSuperseded, forkKeepsWatermarks    bool
+	recoversWithOneAbsent, oldProcessReplies                                                bool
 }
 
 func (m *generationModel) getMajority() int { return m.replicaCount/2 + 1 }
@@ -208,6 +211,14 @@ func (m *generationModel) requireNoViolation(t *testing.T) {
 	}
 }
 
+func (m *generationModel) requireViolation(t *testing.T) {
+	t.Helper()
+	violation, stateCount := m.findViolation()
+	if violation != violationStart && violation != violationMajority {
+		t.Errorf("the result of %d states is %q, expected a violation", stateCount, violation)
+	}
+}
+
 // .ci/run passes larger bounds in -model-bounds.
 func TestGenerationModel(t *testing.T) {
 	table := []string{"3,3,3", "4,3,3", "5,2,2", "5,3,1", "6,2,2", "6,3,1"}
@@ -247,6 +258,8 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			[]modelFault{{faultMove, 0}, {faultMove, 1}, {faultReturn, 0}, {faultReturn, 1}}},
 		"superseded process stays verified": {3, modelWeakenings{staysVerifiedIfSuperseded: true},
 			[]modelFault{{faultMoveEmpty, 0}, {faultResume, 0}}},
+		"old process answers a recovery": {3, modelWeakenings{oldProcessReplies: true}, []modelFault{
+			{faultMove, 0}, {faultResume, 0}, {faultSealAndCopy, 1}, {faultStopResumed, 0}, {faultReturn, 1}}},
 		"recovery without the primary": {6, modelWeakenings{recoversWithoutPrimary: true},
 			[]modelFault{{faultMove, 0}, {faultMoveEmpty, 1}, {faultResume, 0}}},
 		"any peers are witnesses": {3, modelWeakenings{acceptsAnyWitness: true},
@@ -266,15 +279,12 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			t.Parallel()
 			model := generationModel{replicaCount: test.replicaCount, faultCount: len(test.faults), disturbedCount: 2}
 			model.faults = test.faults
-			if !test.weakenings.pollsAllPeers {
+			if !test.weakenings.pollsAllPeers && !test.weakenings.oldProcessReplies {
 				model.sequentialFaultCount = max(2, len(test.faults)-1)
 			}
 			model.requireNoViolation(t)
 			model.modelWeakenings = test.weakenings
-			violation, stateCount := model.findViolation()
-			if violation != violationStart && violation != violationMajority {
-				t.Errorf("the result of %d states is %q, expected a violation", stateCount, violation)
-			}
+			model.requireViolation(t)
 		})
 	}
 }

@@ -29,7 +29,9 @@ type recoveryState struct {
 	hasClaimed bool
 	// supersedingGeneration is the highest claim of another process of this replica, or 0.
 	supersedingGeneration uint64
-	seal                  startSeal
+	// isRevoked and isSuperseded are set from revokeVerification and abandonGeneration until the next verification.
+	isRevoked, isSuperseded bool
+	seal                    startSeal
 }
 
 func (r *Replica) continueRecovery() {
@@ -87,6 +89,7 @@ func (r *Replica) becomeVerified() {
 	r.discardSeal()
 	r.status = wire.StatusViewChange
 	r.recovery.verifiedView, r.recovery.isFounder = r.view, false
+	r.recovery.isRevoked, r.recovery.isSuperseded = false, false
 	r.viewChange = viewChangeState{startTick: r.tick}
 	r.poll = poll{}
 	r.storeWatermark()

@@ -17,7 +17,7 @@ const (
 	PeerJoinView                                       // round one of a view change: Incarnation
 	PeerRequestDoViewChange                            // Nonce
 	PeerDoViewChange                                   // round two: Nonce, Durable
-	PeerRecovery                                       // Nonce
+	PeerRecovery                                       // Nonce; First is 1 if a later process has fenced the sender
 	// Nonce, Durable, Lost; First is the requester's previous generation; Last is the view of a log with an undecided
 	// change of the members, or 0
 	PeerRecoveryResponse
