@@ -13,7 +13,7 @@ reports, measurements and checks.
 [seals](167-sealed-stop.md),
 [bootstrap](165-bootstrap-and-history.md),
 [forced quorums](2060-forced-quorums.md),
-[membership](3120-membership-epochs.md),
+[membership](3120-membership-epochs.md) and [its check](4020-independent-check-of-membership.md),
 [recovery with one voter absent](4140-recovery-with-one-absent.md),
 [a standby region](4000-standby-region.md),
 [system ops](2000-system-ops.md),

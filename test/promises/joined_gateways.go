@@ -3,8 +3,10 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // joinGatewaysDuring doubles the gateways while action runs. Each added one gets a writer that knows no other address.
@@ -57,7 +59,15 @@ func (f *injector) joinGatewaysDuring(action func()) {
 	requireReplies()
 }
 
+// gatewayListDelay exceeds the two seconds in which docs/guide/operations.md says that all nodes list a gateway.
+const gatewayListDelay = 3 * time.Second
+
+// killPrimaryAndGateways first lets the clients learn the joined gateways if no configured address remains.
 func (f *injector) killPrimaryAndGateways() {
+	isConfigured := func(backup *node) bool { return backup.index < f.load.options.replicaCount }
+	if !slices.ContainsFunc(f.getNodes(f.replicas[1:]), isConfigured) {
+		sleepFor(f.ctx, gatewayListDelay)
+	}
 	f.stopNodes(syscall.SIGKILL, f.replicas[0], f.replicaCount, f.replicaCount+1)
 	f.requireService()
 	f.startStoppedNodes()
