@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
@@ -86,5 +87,27 @@ func TestDigestCoversTheChangesOfAReplicaWithoutAConsumer(t *testing.T) {
 	}
 	if len(digests) != 2 {
 		t.Fatal("two changes have the same digest")
+	}
+}
+
+func TestDigestIsTheSameWithAndWithoutAConsumer(t *testing.T) {
+	var digests, changeCounts [2]uint64
+	for index, isRecording := range []bool{false, true} {
+		f := newInventoryFixture(t)
+		f.AddResultsDigestFromRules3(f.store)
+		f.rulesVersion = wire.RulesVersion4
+		f.SetChangeRecording(isRecording)
+		traffic := newTraffic(100, 300, f)
+		for batchCount := 1; batchCount <= 200; batchCount++ {
+			batches := traffic.drawBatches(batchCount)
+			traffic.recordReplies(batches, f.executeBatches(batches...))
+			changes := f.SwapChanges(executor.Changes{})
+			changeCounts[index] += uint64(changes.GetCount())
+		}
+		digests[index] = f.GetResultsDigest()
+	}
+	if digests[0] != digests[1] || changeCounts[0] >= changeCounts[1] {
+		t.Fatalf("digests %x, change counts %d; expected equal digests, and more changes with a consumer",
+			digests, changeCounts)
 	}
 }
