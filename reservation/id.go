@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"strings"
 	"time"
 )
 
@@ -35,11 +34,9 @@ func (id *ID) GetUnixMilliseconds() (milliseconds int64, isUUIDv7 bool) {
 
 // ParseID parses 32 hexadecimal digits. It ignores hyphens, so it accepts a UUID.
 func ParseID(text string) (ID, error) {
-	decoded, err := hex.DecodeString(strings.ReplaceAll(text, "-", ""))
-	if err != nil || len(decoded) != len(ID{}) {
-		return ID{}, fmt.Errorf("invalid ID %q: expected 32 hexadecimal digits or a UUID", text)
-	}
-	return ID(decoded), nil
+	var id ID
+	err := id.UnmarshalText([]byte(text))
+	return id, err
 }
 
 // IsZero reports whether every byte of the ID is 0.
@@ -52,7 +49,18 @@ func (id ID) String() string { return hex.EncodeToString(id[:]) }
 func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler with the syntax of [ParseID].
-func (id *ID) UnmarshalText(text []byte) (err error) {
-	*id, err = ParseID(string(text))
-	return err
+func (id *ID) UnmarshalText(text []byte) error {
+	digits := make([]byte, 0, 2*len(ID{}))
+	for _, character := range text {
+		if character != '-' {
+			digits = append(digits, character)
+		}
+	}
+	if len(digits) == 2*len(ID{}) {
+		if _, err := hex.Decode(id[:], digits); err == nil {
+			return nil
+		}
+	}
+	*id = ID{}
+	return fmt.Errorf("invalid ID %q: expected 32 hexadecimal digits or a UUID", string(text))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"reflect"
 	"slices"
@@ -38,6 +39,7 @@ type ObjectCheck func([]Field) error
 
 // bodyDecoder keeps the buffers of DecodeBody between requests.
 type bodyDecoder struct {
+	input   io.LimitedReader
 	body    bytes.Buffer
 	decoder *json.Decoder // Reads body.
 	fields  []Field       // Of all open objects in checkObjects.
@@ -52,13 +54,26 @@ var bodyDecoders = sync.Pool{New: func() any {
 
 // DecodeBody decodes exactly one JSON value without unknown or repeated fields.
 func DecodeBody(request *http.Request, value any, checks ...ObjectCheck) error {
-	return DecodeJSON(http.MaxBytesReader(nil, request.Body, MaxBodySize), value, checks...)
+	return decodeInput(request.Body, MaxBodySize, value, checks)
 }
 
 // DecodeJSON is DecodeBody for an input whose size the caller has bounded.
 func DecodeJSON(input io.Reader, value any, checks ...ObjectCheck) error {
+	return decodeInput(input, math.MaxInt64-1, value, checks)
+}
+
+func (d *bodyDecoder) readBody(input io.Reader, maxSize int64) error {
+	d.input = io.LimitedReader{R: input, N: maxSize + 1}
+	size, err := d.body.ReadFrom(&d.input)
+	if d.input.R = nil; size > maxSize {
+		return &http.MaxBytesError{Limit: maxSize}
+	}
+	return err
+}
+
+func decodeInput(input io.Reader, maxSize int64, value any, checks []ObjectCheck) error {
 	d := bodyDecoders.Get().(*bodyDecoder)
-	if _, err := d.body.ReadFrom(input); err != nil {
+	if err := d.readBody(input, maxSize); err != nil {
 		return ConvertDecodeError(err)
 	}
 	body := bytes.TrimRight(d.body.Bytes(), whiteSpace)

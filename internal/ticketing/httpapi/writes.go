@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
@@ -46,17 +47,22 @@ func (h *handler) postRequest(
 	return apiResults{results}, err
 }
 
+// operationEventPool holds the largest object of a write. Neither a batch nor a result points to it.
+var operationEventPool = sync.Pool{New: func() any { return new([1]jsonapi.Event) }}
+
 // postOperation runs one event. The status code of the response reflects its result.
 func (h *handler) postOperation(
 	ctx context.Context, request *http.Request, principal credentials.Principal,
 ) (any, error) {
-	var operation reservation.Operation
+	events := operationEventPool.Get().(*[1]jsonapi.Event)
+	defer operationEventPool.Put(events)
+	clear(events[:])
 	name := request.PathValue("operation")
-	if operation.UnmarshalText([]byte(name)) != nil || !jsonapi.IsSupported(operation) {
+	if events[0].Operation.UnmarshalText([]byte(name)) != nil || !jsonapi.IsSupported(events[0].Operation) {
 		return nil, httpjson.NewError(http.StatusNotFound, "unknown_path",
 			"operation %q does not exist; see /v1/openapi.json", name)
 	}
-	events := []jsonapi.Event{{Operation: operation}}
+	operation := events[0].Operation
 	if err := httpjson.DecodeBody(request, &events[0], jsonapi.CheckFieldValues); err != nil {
 		return nil, err
 	}
@@ -64,7 +70,7 @@ func (h *handler) postOperation(
 		return nil, jsonapi.NewInputError("operation is %v in the body and %v in the path", events[0].Operation,
 			operation)
 	}
-	results, err := h.execute(ctx, request, principal, events)
+	results, err := h.execute(ctx, request, principal, events[:])
 	if err != nil {
 		return nil, err
 	}

@@ -60,6 +60,9 @@ type Alternatives struct {
 	counts []int // By event of the request.
 }
 
+// countsOfOneEvent is read-only.
+var countsOfOneEvent = []int{1}
+
 // IsOneSearch reports whether all of a.Events are the alternatives of one event.
 func (a Alternatives) IsOneSearch() bool { return len(a.counts) == 1 && len(a.Events) > 1 }
 
@@ -72,7 +75,7 @@ func (e *Event) HasAlternatives() bool {
 // ExpandAlternatives replaces the lists of each event, and keeps the other events. An error is an *InputError.
 func ExpandAlternatives(events []Event) (alternatives Alternatives, err error) {
 	if len(events) == 1 && !events[0].HasAlternatives() {
-		return Alternatives{Events: events, counts: []int{1}}, nil
+		return Alternatives{Events: events, counts: countsOfOneEvent}, nil
 	}
 	for index := range events {
 		expanded := events[index : index+1]

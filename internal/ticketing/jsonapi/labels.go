@@ -100,15 +100,14 @@ func (r *labelReader) readIncarnations(
 	return incarnations, nil
 }
 
-// resolveLabels returns the location of each key. It reads all cache misses together.
-func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]location, error) {
-	locations := make([]location, len(keys))
+// resolveLabels sets the location of each key. It reads all cache misses together.
+func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey, locations []location) error {
 	if r.findIndexedLocations(keys, locations) {
-		return locations, nil
+		return nil
 	}
 	incarnations, err := r.readIncarnations(ctx, len(keys), func(index int) uint32 { return keys[index].show })
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var missIndexes []int
 	var events []reservation.Event
@@ -128,12 +127,12 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 
 	results, err := r.readLabels(ctx, events)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for position, index := range missIndexes {
 		key, result := keys[index], results[position]
 		if !result.Status.IsSuccess() {
-			return nil, fmt.Errorf("%v: %w", key,
+			return fmt.Errorf("%v: %w", key,
 				&client.RejectionError{Operation: events[position].Operation, Status: result.Status})
 		}
 		locations[index] = key.newLocation(result.Seat)
@@ -142,7 +141,7 @@ func (r *labelReader) resolveLabels(ctx context.Context, keys []labelKey) ([]loc
 			r.cache.addLabel(incarnations[index], locations[index], key.label)
 		}
 	}
-	return locations, nil
+	return nil
 }
 
 // readLabels executes events that resolve or look up labels. If only readRemoved fails, it also returns results.
@@ -171,14 +170,19 @@ func (r *labelReader) readLabels(ctx context.Context, events []reservation.Event
 // After an error it still returns one element per location.
 func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]reservation.Label, error) {
 	labels := make([]reservation.Label, len(locations))
+	return labels, r.fillLabels(ctx, locations, labels)
+}
+
+// fillLabels is getLabels into labels, whose elements are zero.
+func (r *labelReader) fillLabels(ctx context.Context, locations []location, labels []reservation.Label) error {
 	if r.findIndexedLabels(ctx, locations, labels) {
-		return labels, nil
+		return nil
 	}
 	incarnations, err := r.readIncarnations(ctx, len(locations), func(index int) uint32 {
 		return locations[index].show
 	})
 	if err != nil {
-		return labels, err
+		return err
 	}
 	var missIndexes []int
 	var events []reservation.Event
@@ -198,7 +202,7 @@ func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]re
 
 	results, err := r.readLabels(ctx, events)
 	if results == nil {
-		return labels, err
+		return err
 	}
 	for position, index := range missIndexes {
 		at := locations[index]
@@ -211,9 +215,9 @@ func (r *labelReader) getLabels(ctx context.Context, locations []location) ([]re
 			r.cache.addPool(incarnations[index], at)
 		case reservation.StatusWorkLimitExceeded:
 			operation := events[position*reservation.LabelPartCount].Operation
-			return labels, &client.RejectionError{Operation: operation, Status: status}
+			return &client.RejectionError{Operation: operation, Status: status}
 		default: // The location has no label.
 		}
 	}
-	return labels, err
+	return err
 }

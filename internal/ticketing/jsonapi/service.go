@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
+
+// usualLabelCount is the number of labels of a request whose buffers stay on the stack: a section and four seats.
+const usualLabelCount = 5
 
 // Service converts between the JSON and the binary forms and runs lookups, for one request or
 // command: it does not notice that a show is deleted and created again. It is safe for concurrent use.
@@ -32,9 +36,12 @@ func (s *Service) SetStateReader(readState StateReader) { s.readState = readStat
 
 // BeginRequest returns the service for another request, which shares the label cache of s.
 func (s *Service) BeginRequest() *Service {
-	next := *s
-	next.labels = &labelReader{reads: s.reads, cache: s.labels.cache, indexFinder: s.labels.indexFinder}
-	return &next
+	next := &struct { // One allocation holds both.
+		service Service
+		labels  labelReader
+	}{*s, labelReader{reads: s.reads, cache: s.labels.cache, indexFinder: s.labels.indexFinder}}
+	next.service.labels = &next.labels
+	return &next.service
 }
 
 // BeginKeyLookup is BeginRequest for events that are compared with an earlier request, and never applied. Its
@@ -143,8 +150,7 @@ func (s *Service) EncodeEvents(ctx context.Context, events []Event) ([]reservati
 
 // resolveLabels sets the section IDs or, with isSeat, the seat indexes of encoded.
 func (s *Service) resolveLabels(ctx context.Context, events []Event, encoded []reservation.Event, isSeat bool) error {
-	var keys []labelKey
-	var targets []*reservation.Event
+	keys, targets := make([]labelKey, 0, usualLabelCount), make([]*reservation.Event, 0, usualLabelCount)
 	for index := range events {
 		event, target := &events[index], &encoded[index]
 		var label reservation.Label
@@ -166,14 +172,17 @@ func (s *Service) resolveLabels(ctx context.Context, events []Event, encoded []r
 	if len(keys) == 0 {
 		return nil
 	}
-	locations, err := s.labels.resolveLabels(ctx, keys)
+	locations := append(make([]location, 0, usualLabelCount), make([]location, len(keys))...)
+	if err := s.labels.resolveLabels(ctx, keys, locations); err != nil {
+		return err
+	}
 	for index, at := range locations {
 		targets[index].Section = at.section
 		if isSeat {
 			targets[index].Seat = at.seat
 		}
 	}
-	return err
+	return nil
 }
 
 // DecodeResults returns the JSON form of the results of events, without labels.
@@ -235,12 +244,14 @@ func (s *Service) AddLabels(ctx context.Context, results []Result) {
 			locations = append(locations, location{*result.Show, *result.SectionID, *result.SeatIndex + offset, true})
 		}
 	}
-	labels, _ := s.labels.getLabels(ctx, locations)
+	labels := append(make([]reservation.Label, 0, usualLabelCount), make([]reservation.Label, len(locations))...)
+	_ = s.labels.fillLabels(ctx, locations, labels)
 	for _, result := range labelledResults {
 		result.Section, labels = labels[0].String(), labels[1:]
 		seatLabels := labels[:result.getLabelledSeatCount()]
 		labels = labels[len(seatLabels):]
 		if len(seatLabels) > 0 && seatLabels[0] != (reservation.Label{}) {
+			result.Seats = slices.Grow(result.Seats, len(seatLabels))
 			for _, label := range seatLabels {
 				result.Seats = append(result.Seats, newSeatLabel(label))
 			}

@@ -7,6 +7,7 @@ package labelindex
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -119,9 +120,10 @@ func (i *Index) FindSeatIndex(sectionID uint32, label *reservation.Label) (seat 
 	if s == nil {
 		return 0, false
 	}
-	seats := s.getSortedSeats()
-	position, isFound := slices.BinarySearchFunc(seats, TrimPadding(label[:]), func(seat uint32, text []byte) int {
-		return bytes.Compare(s.getSeatText(seat), text)
+	seats, text := s.getSortedSeats(), TrimPadding(label[:])
+	// slices.BinarySearchFunc would move label to the heap.
+	position, isFound := sort.Find(len(seats), func(position int) int {
+		return bytes.Compare(text, s.getSeatText(seats[position]))
 	})
 	if !isFound {
 		return 0, false
