@@ -34,8 +34,8 @@ const (
 // expiredDeadline interrupts a read.
 var expiredDeadline = time.Unix(1, 0)
 
-// httpConnection passes the requests of one connection to an http.Handler. It has the parser of net/http, but not the
-// second goroutine, the contexts and the buffers that http.Server adds to each request (journal/2242-http-server.md).
+// httpConnection passes the requests of one connection to an http.Handler. It lacks the second goroutine, the contexts
+// and the buffers that http.Server adds to each request (journal/2242-http-server.md).
 type httpConnection struct {
 	server *Server
 	socket *budgetConnection
@@ -134,7 +134,7 @@ func (c *httpConnection) completeHandshake() bool {
 func (c *httpConnection) readRequest() (*http.Request, error) {
 	startTime := time.Now()
 	c.socket.readDeadline.deferDeadline(startTime.Add(readHeaderTimeout))
-	request, err := http.ReadRequest(c.reader)
+	request, err := parseRequest(c.reader)
 	if err != nil {
 		return nil, c.convertReadError(err)
 	}
@@ -158,7 +158,7 @@ func (c *httpConnection) convertReadError(err error) error {
 	return newProtocolError(http.StatusBadRequest, "%.200v", err)
 }
 
-// validateRequest has the checks that http.ReadRequest leaves to a server.
+// validateRequest has the checks that parseRequest leaves to a server.
 func validateRequest(request *http.Request) error {
 	if request.ProtoMajor != 1 {
 		return newProtocolError(http.StatusHTTPVersionNotSupported, "protocol is %s, expected HTTP/1.1", request.Proto)
@@ -166,13 +166,9 @@ func validateRequest(request *http.Request) error {
 	if request.Host == "" && request.ProtoMinor > 0 || !httpguts.ValidHostHeader(request.Host) {
 		return newProtocolError(http.StatusBadRequest, "the Host header is missing or malformed")
 	}
-	for name, values := range request.Header {
-		if !httpguts.ValidHeaderFieldName(name) {
-			return newProtocolError(http.StatusBadRequest, "header name %q is invalid", name)
-		}
-		if name == "Expect" && values[0] != "" && !httpguts.HeaderValuesContainsToken(values, "100-continue") {
-			return newProtocolError(http.StatusExpectationFailed, "Expect is %q, expected 100-continue", values)
-		}
+	if values := request.Header["Expect"]; values != nil && values[0] != "" &&
+		!httpguts.HeaderValuesContainsToken(values, "100-continue") {
+		return newProtocolError(http.StatusExpectationFailed, "Expect is %q, expected 100-continue", values)
 	}
 	return nil
 }

@@ -1,0 +1,162 @@
+package httpserver
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/textproto"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// usualHeaderCount is the number of header values for which a parsedRequest has room.
+const usualHeaderCount = 8
+
+// parsedRequest is a request with the objects to which it points, so that they take one allocation.
+type parsedRequest struct {
+	request      http.Request
+	headerValues [usualHeaderCount]string
+	sizedBody    sizedBody
+}
+
+// parseRequest is http.ReadRequest with a third of its allocations (journal/4111-http-allocations.md). It also
+// validates the names of headers, and refuses folded ones (RFC 9112, section 5.2).
+func parseRequest(reader *bufio.Reader) (*http.Request, error) {
+	var parsed parsedRequest
+	return &parsed.request, parsed.readRequest(reader)
+}
+
+func (p *parsedRequest) readRequest(reader *bufio.Reader) error {
+	head, err := readUntilEmptyLine(reader, maxHeaderSize+readBufferSize)
+	if err != nil {
+		return err
+	}
+	line, fields := cutLine(head)
+	if err := p.parseRequestLine(line); err != nil {
+		return err
+	}
+	request, values, hasHost := &p.request, p.headerValues[:], false
+	request.Header = make(http.Header, usualHeaderCount)
+	for line, fields = cutLine(fields); line != ""; line, fields = cutLine(fields) {
+		switch name, value, err := parseField(line); {
+		case err != nil:
+			return err
+		case name == "Host" && hasHost:
+			return errors.New("the request has several Host headers")
+		case name == "Host":
+			request.Host, hasHost = value, true
+		case len(values) == 0 || request.Header[name] != nil:
+			request.Header[name] = append(request.Header[name], value)
+		default:
+			values[0] = value
+			request.Header[name], values = values[:1:1], values[1:]
+		}
+	}
+	if request.URL.Host != "" {
+		request.Host = request.URL.Host
+	}
+	options := request.Header["Connection"]
+	request.Close = httpguts.HeaderValuesContainsToken(options, "close") ||
+		!request.ProtoAtLeast(1, 1) && !httpguts.HeaderValuesContainsToken(options, "keep-alive")
+	return p.setBody(reader)
+}
+
+// readUntilEmptyLine returns the lines up to and including an empty one.
+func readUntilEmptyLine(reader *bufio.Reader, maxSize int) (string, error) {
+	var text []byte
+	for size := 0; len(text) <= maxSize; {
+		buffered, _ := reader.Peek(reader.Buffered())
+		lineSize := bytes.IndexByte(buffered[size:], '\n') + 1
+		isLineStart := size > 0 || len(text) == 0 || text[len(text)-1] == '\n'
+		switch {
+		case isLineStart && (lineSize == 1 || lineSize == 2 && buffered[size] == '\r'):
+			_, err := reader.Discard(size + lineSize)
+			return string(text) + string(buffered[:size+lineSize]), err
+		case lineSize > 0:
+			size += lineSize
+		case len(buffered) == reader.Size():
+			if size == 0 {
+				size = len(buffered)
+			}
+			text = append(text, buffered[:size]...)
+			_, _ = reader.Discard(size) // It is buffered.
+			size = 0
+		default:
+			if _, err := reader.Peek(len(buffered) + 1); err != nil {
+				return "", convertEOF(err)
+			}
+		}
+	}
+	return "", fmt.Errorf("the headers exceed %d bytes", maxSize)
+}
+
+func convertEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+func cutLine(text string) (line, rest string) {
+	line, rest, _ = strings.Cut(text, "\n")
+	return strings.TrimSuffix(line, "\r"), rest
+}
+
+func parseField(line string) (canonicalName, value string, err error) {
+	name, value, hasColon := strings.Cut(line, ":")
+	if !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+		return "", "", fmt.Errorf("the header line that begins with %.40q is malformed", name)
+	}
+	return textproto.CanonicalMIMEHeaderKey(name), textproto.TrimString(value), nil
+}
+
+func (p *parsedRequest) parseRequestLine(line string) (err error) {
+	request := &p.request
+	var rest string
+	var isValid bool
+	request.Method, rest, _ = strings.Cut(line, " ")
+	request.RequestURI, request.Proto, _ = strings.Cut(rest, " ")
+	request.ProtoMajor, request.ProtoMinor, isValid = http.ParseHTTPVersion(request.Proto)
+	if !isValid || !httpguts.ValidHeaderFieldName(request.Method) { // Both are tokens.
+		return fmt.Errorf("the request line %.100q is malformed", line)
+	}
+	if request.Method != http.MethodConnect || strings.HasPrefix(request.RequestURI, "/") {
+		request.URL, err = url.ParseRequestURI(request.RequestURI)
+	} else if request.URL, err = url.ParseRequestURI("http://" + request.RequestURI); err == nil {
+		request.URL.Scheme = ""
+	}
+	return err
+}
+
+// setBody follows RFC 9112, section 6.3.
+func (p *parsedRequest) setBody(reader *bufio.Reader) error {
+	request := &p.request
+	request.Body = http.NoBody
+	if values := request.Header["Content-Length"]; values != nil {
+		size, err := strconv.ParseUint(values[0], 10, 63)
+		if err != nil || slices.ContainsFunc(values, func(value string) bool { return value != values[0] }) {
+			return fmt.Errorf("Content-Length is %.40q, expected one number", values)
+		}
+		if request.Header["Content-Length"], request.ContentLength = values[:1], int64(size); size > 0 {
+			p.sizedBody, request.Body = sizedBody{reader, int64(size)}, &p.sizedBody
+		}
+	}
+	encodings := request.Header["Transfer-Encoding"]
+	if encodings == nil {
+		return nil
+	}
+	if delete(request.Header, "Transfer-Encoding"); !request.ProtoAtLeast(1, 1) {
+		return nil
+	}
+	if len(encodings) > 1 || len(encodings[0]) != len("chunked") || !strings.EqualFold(encodings[0], "chunked") {
+		return fmt.Errorf("Transfer-Encoding is %.40q, expected chunked", encodings)
+	}
+	return setChunkedBody(request, reader)
+}
