@@ -60,8 +60,8 @@ type Alternatives struct {
 	counts []int // By event of the request.
 }
 
-// countsOfOneEvent is read-only.
-var countsOfOneEvent = []int{1}
+// unexpandedCounts are the counts of events without alternatives. They are read-only.
+var unexpandedCounts = slices.Repeat([]int{1}, client.MaxEventCount)
 
 // IsOneSearch reports whether all of a.Events are the alternatives of one event.
 func (a Alternatives) IsOneSearch() bool { return len(a.counts) == 1 && len(a.Events) > 1 }
@@ -74,8 +74,12 @@ func (e *Event) HasAlternatives() bool {
 
 // ExpandAlternatives replaces the lists of each event, and keeps the other events. An error is an *InputError.
 func ExpandAlternatives(events []Event) (alternatives Alternatives, err error) {
-	if len(events) == 1 && !events[0].HasAlternatives() {
-		return Alternatives{Events: events, counts: countsOfOneEvent}, nil
+	isUnchanged := len(events) <= len(unexpandedCounts)
+	for index := range events {
+		isUnchanged = isUnchanged && !events[index].HasAlternatives()
+	}
+	if isUnchanged {
+		return Alternatives{Events: events, counts: unexpandedCounts[:len(events)]}, nil
 	}
 	for index := range events {
 		expanded := events[index : index+1]
