@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
@@ -25,12 +26,14 @@ func newSeatMapCommand() *cobra.Command {
 	flags.addShowFlag(command)
 	requireFlags(command, "show")
 	return addHTTPAction(command, func(ctx context.Context, reader *client.HTTPClient, output *userSession) error {
-		layout, err := reader.GetLayout(ctx, *flags.event.Show)
-		if err != nil {
+		var seatMap *reservation.SeatMap
+		var seatMapRead errgroup.Group
+		seatMapRead.Go(func() (err error) {
+			seatMap, err = reader.GetSeatMap(ctx, *flags.event.Show)
 			return err
-		}
-		seatMap, err := reader.GetSeatMap(ctx, *flags.event.Show)
-		if err != nil {
+		})
+		layout, err := reader.GetLayout(ctx, *flags.event.Show)
+		if err := cmp.Or(err, seatMapRead.Wait()); err != nil {
 			return err
 		}
 		value := map[string]any{"seat_map": seatMap, "layout": layout}
@@ -54,7 +57,7 @@ func (t *userTable) addSeatMap(seatMap *reservation.SeatMap, layout *reservation
 			t.rows = append(t.rows, []string{name, "", "", counts})
 			continue
 		}
-		if layouts[section.SectionID].Capacity != section.Capacity { // The layout is older than the map.
+		if layouts[section.SectionID].Capacity != section.Capacity { // The section has changed between the reads.
 			blocks = []reservation.SeatBlock{{SeatCount: section.Capacity}}
 		}
 		for _, block := range blocks {

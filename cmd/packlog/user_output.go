@@ -95,7 +95,8 @@ func quoteUnprintable(text string) string {
 }
 
 func isTerminalControl(character rune) bool {
-	return unicode.In(character, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
+	return unicode.IsControl(character) ||
+		character > unicode.MaxLatin1 && unicode.In(character, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
 }
 
 func (t *userTable) addResults(results []jsonapi.Result) {
