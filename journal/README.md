@@ -171,4 +171,6 @@ reports, measurements and checks.
 [Aeron Cluster](3041-aeron-on-a-fast-host.md),
 [prepares paced by execution](4070-prepares-paced-by-execution.md),
 [time around the load, and gaps](3060-time-around-the-load.md),
+[allocations of an HTTP call](4111-http-allocations.md),
+[calls on three venues](4112-calls-on-three-venues.md),
 [issues without a fix](2081-issues-without-a-fix.md)

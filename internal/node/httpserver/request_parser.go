@@ -26,7 +26,7 @@ type parsedRequest struct {
 	sizedBody    sizedBody
 }
 
-// parseRequest is http.ReadRequest with a third of its allocations (journal/4111-http-allocations.md). It also
+// parseRequest is http.ReadRequest with fewer allocations (journal/4111-http-allocations.md). It also
 // validates the names of headers, and refuses folded ones (RFC 9112, section 5.2).
 func parseRequest(reader *bufio.Reader) (*http.Request, error) {
 	var parsed parsedRequest

@@ -19,7 +19,7 @@ func TestSeatMapRequestAllocatesLittle(t *testing.T) {
 		_, readError := c.Read(response) // The response is one TLS record.
 		require.NoError(t, errors.Join(writeError, readError))
 	})
-	const maxCount = 22 // Most are those of TLS, http.ReadRequest and http.ServeMux.
+	const maxCount = 15 // Most are those of TLS, the parser and http.ServeMux.
 	if count > maxCount {
 		t.Errorf("a request takes %v allocations, expected at most %d", count, maxCount)
 	}
