@@ -11,7 +11,8 @@ if there would otherwise be too few witnesses. Ignoring a peer equals losing its
 
 **Cost.** A stop waits for one sync of its peers, or for 0.5 s and a seal beside a stalled disk.
 
-**Still open.** A disk that has had nothing to write since it stalled looks healthy. That needs a write on every peer at each stop,
-which was not tried. `TestKnownBugStopOfAnIdleClusterCountsAStalledDisk` shows it.
+**An idle disk** that had stalled still looked healthy. Since 0.5 each verified voter rewrites its metadata when a peer stops, and inverts
+a bit of its acknowledgements until that is synced. Only delaying the acknowledgement would lose the fallback. A stopping 0.4 ignores
+the inverted ones, and so lacks that fallback during an upgrade. `TestStopOfAnIdleClusterSealsBesideAStalledDisk` failed before.
 
 **Test.** `TestStopSealsBesideAStalledDisk` failed before. `TestStopSealsAlthoughTheDiskOfItsOnlyWitnessStalls` checks the fallback.

@@ -19,7 +19,7 @@ func (r *Replica) storeWatermark() {
 }
 
 func (r *Replica) writeMetadata() {
-	if r.isWritingMetadata || r.metadata == r.durableMetadata {
+	if r.isWritingMetadata || r.metadata == r.durableMetadata && r.metadataWriteCount >= r.requiredWriteCount {
 		return
 	}
 	r.isWritingMetadata = true
@@ -27,6 +27,7 @@ func (r *Replica) writeMetadata() {
 	r.host.WriteMetadata(metadata, func() {
 		previous := r.durableMetadata
 		r.isWritingMetadata, r.durableMetadata = false, metadata
+		r.metadataWriteCount++
 		r.storeWatermark()
 		if r.status == wire.StatusViewChange && r.isViewDurable() {
 			r.broadcast(wire.PeerJoinView)

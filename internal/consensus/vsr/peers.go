@@ -17,6 +17,8 @@ type peer struct {
 	// previousGeneration is the highest generation of the peer, below the latest, that this replica
 	// may have known. If that is uncertain, it is the latest.
 	previousGeneration uint64
+	// stopWriteCount is the metadataWriteCount at which this replica learned that stoppingIncarnation stops.
+	stoppingIncarnation, stopWriteCount uint64
 }
 
 func (r *Replica) getOwnMask() wire.MemberSet { return 1 << r.Index }

@@ -51,6 +51,8 @@ type Replica struct {
 	// metadata is what the disk should hold, and durableMetadata what it does hold.
 	metadata, durableMetadata wire.ReplicaMetadata
 	isWritingMetadata         bool
+	// metadataWriteCount counts the completed writes. Below requiredWriteCount, even unchanged metadata is written.
+	metadataWriteCount, requiredWriteCount uint64
 	// hasWatermark says that the watermark follows the disk. In StatusRecovering it awaits confirmation.
 	hasWatermark bool
 	// isHalted is final: the replica handles no message, and writes only its metadata.

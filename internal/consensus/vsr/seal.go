@@ -32,6 +32,10 @@ const silentWitnessWaitTicks = 3 * witnessWaitTicks
 // It leaves 0.5 s of the 5 s that a server allows for its seal.
 const sealedStartWaitTicks = 450
 
+// pendingWriteBit is inverted in the acknowledgement of a stop until the sender's disk has completed a write. An idle
+// disk that has stalled would otherwise look healthy.
+const pendingWriteBit = 2
+
 type stopState struct {
 	// isStopping is announced to the peers, so that they do not name this replica as a witness.
 	isStopping      bool
@@ -39,6 +43,8 @@ type stopState struct {
 	requestTick     int
 	// informedMask has bit i set if replica i has acknowledged the stop since requestTick.
 	informedMask wire.MemberSet
+	// writtenMask has those that have also completed a write.
+	writtenMask wire.MemberSet
 	// syncedMask has bit i set if replica i has since been seen with a durable log, or beyond durablePositions[i].
 	syncedMask       wire.MemberSet
 	durablePositions [wire.MaxMemberCount]wire.Position
@@ -104,7 +110,7 @@ func (r *Replica) continueStop() {
 		}
 		durable := peer.state.Durable
 		if durable.Op >= peer.state.Head.Op || durable != r.stop.durablePositions[index] {
-			r.stop.syncedMask |= r.stop.informedMask & (1 << index)
+			r.stop.syncedMask |= r.stop.writtenMask & (1 << index)
 		}
 	}
 	informedMask, witnessCount := candidateMask&r.stop.informedMask, r.membership.GetMajority()-1
@@ -138,13 +144,28 @@ func (r *Replica) handleStopHeartbeat(message *wire.PeerMessage) {
 		r.stop.informedMask &^= 1 << message.Sender // It cannot be a witness, so the stop does not wait for it.
 	}
 	switch {
-	case message.Nonce == r.incarnation && !message.HasFlag(wire.StateStopping):
+	case message.Nonce|pendingWriteBit == r.incarnation|pendingWriteBit && !message.HasFlag(wire.StateStopping):
 		r.stop.informedMask |= 1 << message.Sender
+		if message.Nonce == r.incarnation {
+			r.stop.writtenMask |= 1 << message.Sender
+		}
 	case message.Nonce == 0 && message.HasFlag(wire.StateStopping):
-		reply := r.NewMessage(wire.PeerHeartbeat)
-		reply.Nonce = message.Incarnation
-		r.host.Send(int(message.Sender), reply)
+		r.acknowledgeStop(int(message.Sender), message.Incarnation)
 	}
+}
+
+func (r *Replica) acknowledgeStop(index int, incarnation uint64) {
+	peer := &r.peers[index]
+	if peer.stoppingIncarnation != incarnation && r.hasWatermark && r.isVoter(r.Index) && !r.stop.isStopping {
+		peer.stoppingIncarnation, peer.stopWriteCount = incarnation, r.metadataWriteCount
+		r.requiredWriteCount = r.metadataWriteCount + 1
+	}
+	reply := r.NewMessage(wire.PeerHeartbeat)
+	reply.Nonce = incarnation
+	if peer.stoppingIncarnation == incarnation && peer.stopWriteCount == r.metadataWriteCount {
+		reply.Nonce ^= pendingWriteBit
+	}
+	r.host.Send(index, reply)
 }
 
 // getUnconsumedWitnessMask returns the witnesses of the seal until the replica claims a generation, and then 0.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -53,6 +52,8 @@ func TestStopSealsAlthoughTheDiskOfItsOnlyWitnessStalls(t *testing.T) {
 	c.waitForVerification(node.index)
 }
 
-func TestKnownBugStopOfAnIdleClusterCountsAStalledDisk(t *testing.T) {
-	knownbug.ExpectFailure(t, restartBesideStalledDisks(t, 3, true))
+func TestStopOfAnIdleClusterSealsBesideAStalledDisk(t *testing.T) {
+	for replicaCount := 3; replicaCount <= 6; replicaCount++ {
+		require.NoError(t, restartBesideStalledDisks(t, replicaCount, true))
+	}
 }

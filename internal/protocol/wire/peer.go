@@ -10,6 +10,7 @@ type PeerMessageType uint8
 
 // The messages between replicas. The comments name the fields that each one uses. First and Last of a heartbeat
 // are the Sequence of the last forwarded pack or result to its receiver and from it, or 0. Its Body has view starts.
+// Bit 1 of its Nonce is inverted while the sender's disk has completed no write since the receiver began to stop.
 const (
 	PeerHeartbeat           PeerMessageType = iota + 1 // Nonce: 0, or the Incarnation of a stopping receiver
 	PeerPrepareOK                                      // Durable is the acknowledgement
