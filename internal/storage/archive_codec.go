@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"sort"
 	"sync"
 
@@ -24,6 +25,8 @@ const (
 	kindCompressedArchive = envelopeKind("PLOGARCZ")
 	// archiveBlockSize keeps the compressor in the CPU's cache.
 	archiveBlockSize = 64 << 10
+	// legacyOriginSize is the size of an ArchiveOrigin without its ClusterID, which is all that release 0.4 reads.
+	legacyOriginSize = 16
 )
 
 // With a concurrency of 1, an encoder starts no goroutine.
@@ -36,6 +39,8 @@ type ArchiveOrigin struct {
 	// ConfigurationHash is that of Identity.
 	ConfigurationHash uint64
 	ReplicaCount      uint64
+	// ClusterID is zero if release 0.4 or earlier has archived the ops.
+	ClusterID wire.ClusterID
 }
 
 // Upload stores prepares, which a describes. An existing object counts only if it has them, and is replaced if it is
@@ -72,7 +77,11 @@ func (a ArchiveFile) getEnvelopeKind() envelopeKind {
 }
 
 func (a ArchiveFile) encodePrepares(writer io.Writer, origin ArchiveOrigin, prepares []*wire.Prepare) (err error) {
-	header := encodeEnvelope(a.getEnvelopeKind(), wire.ClusterID(a.HistoryID), appendStruct(nil, origin))
+	payload := appendStruct(nil, origin)
+	if a.IsLegacy() {
+		payload = payload[:legacyOriginSize]
+	}
+	header := encodeEnvelope(a.getEnvelopeKind(), wire.ClusterID(a.HistoryID), payload)
 	if _, err := writer.Write(header); err != nil {
 		return err
 	}
@@ -100,8 +109,8 @@ func (a ArchiveFile) ReadOrigin(store objectstore.Store) (origin ArchiveOrigin, 
 		return origin, err
 	}
 	header, err := parseEnvelope(source.getEnvelopeKind(), data)
-	if err == nil && len(header.payload) > 0 {
-		_, err = parseStruct(header.payload, &origin)
+	if err == nil { // The fields that an earlier release lacks are zero.
+		_, err = parseStruct(slices.Concat(header.payload, make([]byte, binary.Size(origin))), &origin)
 	}
 	return origin, err
 }

@@ -133,7 +133,7 @@ func (u *uploader) uploadFiles(contents ...[]*wire.Prepare) error {
 }
 
 func (l *Log) getArchiveOrigin() ArchiveOrigin {
-	return ArchiveOrigin{l.identity.ConfigurationHash, uint64(l.identity.ReplicaCount)}
+	return ArchiveOrigin{l.identity.ConfigurationHash, uint64(l.identity.ReplicaCount), l.identity.ClusterID}
 }
 
 func (u *uploader) recordUpload(file ArchiveFile, prepares []*wire.Prepare) {

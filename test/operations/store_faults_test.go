@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -124,6 +125,8 @@ func runStoreFaults(t *testing.T, usesS3 bool, random *rand.Rand, workload lifec
 func (l *lifecycle) pruneByAge(id config.NodeID) {
 	const setting = "archive_retention = '2s'\n"
 	l.workload.requireAcknowledgedData(l.deployment)
+	_, earlierFiles, err := l.listSharedStore()
+	require.NoError(l.t, err)
 	l.restartWithClusterFile(func(content string) string { return setting + content })
 	l.waitForExpiry()
 	l.interruptArchives(id)
@@ -132,6 +135,9 @@ func (l *lifecycle) pruneByAge(id config.NodeID) {
 	l.waitUntilHealthy()
 	l.waitForExpiry()
 	l.restartWithClusterFile(func(content string) string { return strings.TrimPrefix(content, setting) })
+	if _, actual, err := l.listSharedStore(); err != nil || !slices.Equal(actual, earlierFiles) {
+		l.t.Fatalf("the earlier histories have the files %v and error %v, expected %v", actual, err, earlierFiles)
+	}
 	output := l.runCommand(0, "archive", "status")
 	firstOp, err := strconv.ParseUint(requireSubmatch(l.t, output, `First op: (\d+)`), 10, 64)
 	require.NoError(l.t, err)
@@ -152,22 +158,47 @@ func (l *lifecycle) restartWithClusterFile(edit func(content string) string) {
 	l.waitUntilHealthy()
 }
 
-// waitForExpiry waits until the shared store has no file, of any history, whose ops were all committed before the call.
+// waitForExpiry waits until checkHasExpired holds for the ops that were committed before the call.
 func (l *lifecycle) waitForExpiry() {
-	var commitOp uint64
+	commitOp := l.getHighestCommitOp()
+	waitUntil(l.t, func() error { return l.checkHasExpired(commitOp) })
+}
+
+func (l *lifecycle) getHighestCommitOp() (commitOp uint64) {
 	l.waitForReplicaStatuses(func(status *replica.Status) bool {
 		commitOp = max(commitOp, status.CommitOp)
 		return true
 	})
-	waitUntil(l.t, func() error {
-		files, err := storage.ListArchive(objectstore.Open(l.archiveDirectory))
-		for _, file := range files {
-			if file.LastOp <= commitOp {
-				return fmt.Errorf("the store has %s, expected only files with ops after %d", file.GetName(), commitOp)
-			}
-		}
-		return err
+	return commitOp
+}
+
+// listSharedStore returns the files of the present history, and those of the others.
+func (l *lifecycle) listSharedStore() (own, others []storage.ArchiveFile, _ error) {
+	var historyID wire.HistoryID
+	l.waitForReplicaStatuses(func(status *replica.Status) bool {
+		historyID = status.HistoryID
+		return !historyID.IsZero()
 	})
+	files, err := storage.ListArchive(objectstore.Open(l.archiveDirectory))
+	for _, file := range files {
+		if file.HistoryID == historyID {
+			own = append(own, file)
+		} else {
+			others = append(others, file)
+		}
+	}
+	return own, others, err
+}
+
+// checkHasExpired fails if the shared store has a file of the present history that ends by commitOp.
+func (l *lifecycle) checkHasExpired(commitOp uint64) error {
+	files, _, err := l.listSharedStore()
+	for _, file := range files {
+		if file.LastOp <= commitOp {
+			return fmt.Errorf("the store has %s, expected only files with ops after %d", file.GetName(), commitOp)
+		}
+	}
+	return err
 }
 
 // mountVolume atomically points the path of the shared store to target.

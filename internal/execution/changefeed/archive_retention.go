@@ -16,6 +16,8 @@ import (
 // The uploader of a store applies Options.ArchiveRetention in three steps: it verifies an expired base of that store,
 // commits the op after it as the first op, and deletes the objects before it. So each store suffices for a restore at
 // any time, and two replicas may prune one store at once. See journal/3100-archive-retention.md.
+//
+// It deletes only objects of the present history. An earlier one may belong to a cluster that still runs.
 
 const (
 	// basesPerRetention is the number of checkpoints that are archived per Options.ArchiveRetention, at least.
@@ -126,7 +128,7 @@ func (f *Feed) advancePrune(storeIndex int, target storage.ArchiveStore, committ
 		*prune = storePrune{}
 		return nil
 	}
-	return f.deleteObsoleteObjects(prune, committed)
+	return f.deleteObsoleteObjects(prune)
 }
 
 // findExpiredBase returns the newest intact base of a store that has reached the retention, and that the store's log
@@ -151,10 +153,11 @@ func (f *Feed) findExpiredBase(
 		}
 		expired = *base.archived
 	}
-	if expired.Op == 0 || len(f.findObsoleteObjects(expired, committed)) == 0 {
+	history := listing.objects.GetHistory(listing.historyID).SelectStore(target.URL)
+	if len(history.FindObjectsBefore(expired.Op)) == 0 {
 		return archive.Base{}, nil
 	}
-	err := listing.objects.GetHistory(listing.historyID).SelectStore(target.URL).VerifyBase(expired)
+	err := history.VerifyBase(expired)
 	if err == nil {
 		err = objectstore.SyncObject(expired.Store, expired.GetName())
 	}
@@ -169,25 +172,7 @@ func (f *Feed) findExpiredBase(
 	return archive.Base{}, err
 }
 
-// findObsoleteObjects returns those before base in its store. An earlier history expires whole, by its own last op: the
-// cluster from which this one was restored may still be writing it.
-func (f *Feed) findObsoleteObjects(base archive.Base, committed *catalog.Catalog) []archive.Object {
-	objects, url := f.archive.getListing().objects, base.Store.String()
-	obsolete := objects.GetHistory(base.HistoryID).SelectStore(url).FindObjectsBefore(base.Op)
-	for _, ended := range committed.Histories {
-		if ended.LastOp >= base.Op {
-			continue
-		}
-		history := objects.GetHistory(ended.ID).SelectStore(url)
-		last, exists := history.ReadHeader(history.GetLastOp())
-		if len(history.Files) == 0 || exists && computeAge(last, f.getCompleted()) >= f.options.ArchiveRetention {
-			obsolete = append(obsolete, history.GetAllObjects()...)
-		}
-	}
-	return obsolete
-}
-
-func (f *Feed) deleteObsoleteObjects(prune *storePrune, committed *catalog.Catalog) error {
+func (f *Feed) deleteObsoleteObjects(prune *storePrune) error {
 	base := prune.base
 	if prune.obsolete == nil {
 		history := f.archive.getListing().objects.GetHistory(base.HistoryID).SelectStore(base.Store.String())
@@ -195,7 +180,7 @@ func (f *Feed) deleteObsoleteObjects(prune *storePrune, committed *catalog.Catal
 		if err != nil {
 			return err
 		}
-		prune.obsolete = append(f.findObsoleteObjects(base, committed), markers...)
+		prune.obsolete = append(history.FindObjectsBefore(base.Op), markers...)
 		f.options.Logger.Info("pruning the archive", "store", base.Store.String(), "first_op", base.Op+1,
 			"object_count", len(prune.obsolete))
 	}

@@ -28,12 +28,15 @@ Check the consumers in 'packlog status' first.`,
 	}
 	flags.AddFlags(command)
 	isOffline := command.Flags().Bool("offline", false, "do not contact the cluster")
+	allowsEarlierHistory := command.Flags().Bool("earlier-history", false,
+		"accept a BACKUP from before a restore or a forced quorum, whose cluster no longer runs")
 	isDryRun := command.Flags().Bool("dry-run", false, "only list the files")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		plan, err := backup.PlanPrune(arguments[0], arguments[1])
 		if err != nil {
 			return err
 		}
+		plan.AllowsEarlierHistory = *allowsEarlierHistory
 		summary := "Deleted files:"
 		if *isDryRun {
 			summary = "Files to delete:"

@@ -2,7 +2,7 @@ package archive
 
 import (
 	"errors"
-	"slices"
+	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
@@ -28,13 +28,6 @@ func (h *History) FindObjectsBefore(op uint64) (objects []Object) {
 		}
 	}
 	return objects
-}
-
-// GetAllObjects returns them in an order in which an interrupted deletion leaves a valid, shorter history.
-func (h *History) GetAllObjects() []Object {
-	objects := h.FindObjectsBefore(^uint64(0))
-	slices.Reverse(objects[:len(h.Files)])
-	return append(objects, h.getMarkerObjects()...)
 }
 
 func (h *History) getMarkerObjects() (objects []Object) {
@@ -64,6 +57,24 @@ func DeleteObjects(objects []Object) error {
 	for _, object := range objects {
 		if err := object.Store.DeleteObject(object.Name); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// findLaterPrune lists the stores of the files with op again. It returns an error if a prune has deleted op there.
+func findLaterPrune(files []File, op uint64) error {
+	for _, file := range files {
+		if !file.GetOps().Contains(op) {
+			continue
+		}
+		names, _ := file.Store.ListObjects() // The caller reports the gap in any case.
+		for _, name := range names {
+			marker, isValid := storage.ParseStartMarkerName(name)
+			if isValid && marker.HistoryID == file.HistoryID && marker.Op >= op {
+				return fmt.Errorf("%w %d: a prune of %s has deleted the ops before op %d during this read", ErrGap, op,
+					file.Store, marker.Op+1)
+			}
 		}
 	}
 	return nil

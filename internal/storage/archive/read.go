@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -68,6 +69,11 @@ func ReadLog(files []File, head wire.PrepareHeader, visit func(*wire.Prepare) er
 		if reader.Wait(); readErr != nil {
 			if missing, isMissing := errors.AsType[missingOpError](readErr); isMissing {
 				readErr = missing.cause
+			}
+			if errors.Is(readErr, fs.ErrNotExist) {
+				if err := findLaterPrune(files, head.Op+1); err != nil {
+					return err
+				}
 			}
 			return errors.Join(fmt.Errorf("%w %d but continues after it; add the other replicas' archives", ErrGap,
 				head.Op+1), readErr)

@@ -254,3 +254,16 @@ func TestRestoreUnderEarlierRulesRecordsItsHistory(t *testing.T) {
 		t.Fatal("the restored state lacks the history of its ops, which the offsets of its keys need")
 	}
 }
+
+func TestReadThatAPruneOvertakesNamesThePrune(t *testing.T) {
+	options := createPrunableArchive(t)
+	options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
+	histories, err := archive.ListHistories(options.ArchiveDirectories)
+	require.NoError(t, err)
+	plan, err := PlanPrune(options.BackupPath, options.ArchiveDirectories[0])
+	require.NoError(t, err)
+	require.NoError(t, plan.DeleteFiles())
+	err = ReadChanges(t.Context(), histories[0], options.newState, 0, 0,
+		func(*wire.PrepareHeader, executor.Changes) error { return nil })
+	require.ErrorText(t, err, "has deleted the ops before op 61 during this read")
+}

@@ -18,6 +18,8 @@ import (
 // PrunePlan is the result of PlanPrune.
 type PrunePlan struct {
 	Files []archive.Object
+	// AllowsEarlierHistory lets CommitAndDeleteFiles prune a history that the cluster has ended.
+	AllowsEarlierHistory bool
 	// commitStart precedes the deletion of the ops up to startOp.
 	commitStart func(startOp uint64) error
 	backupPath  string

@@ -63,6 +63,9 @@ func (p *PrunePlan) checkCatalog(presentID wire.HistoryID, recorded *catalog.Cat
 	case !hasEnded && p.history.ID != presentID:
 		return fmt.Errorf("the backup has history %s, which the cluster with history %s does not record; pass "+
 			"--offline to prune it anyway", p.history.ID, presentID)
+	case hasEnded && !p.AllowsEarlierHistory:
+		return fmt.Errorf("the backup has the earlier history %s, which another cluster may still write; pass "+
+			"--earlier-history if none does", ended.ID)
 	case hasEnded && ended.LastOp+1 < recorded.GetFirstOp():
 		return nil
 	case hasEnded && ended.LastOp < lastPrunedOp:

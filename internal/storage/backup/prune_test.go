@@ -86,6 +86,8 @@ func TestPruneRefusesTheBackupOfAnAbandonedBranch(t *testing.T) {
 	recorded, presentID := &catalog.Catalog{Stores: []catalog.Store{store}}, wire.HistoryID{2}
 	require.ErrorText(t, plan.checkCatalog(presentID, recorded), "does not record")
 	recorded.Histories = []catalog.History{{ID: plan.history.ID, LastOp: 20}}
+	require.ErrorText(t, plan.checkCatalog(presentID, recorded), "--earlier-history")
+	plan.AllowsEarlierHistory = true
 	require.NoError(t, plan.checkCatalog(presentID, recorded))
 	recorded.Stores[0].ID = catalog.StoreID{1}
 	require.ErrorText(t, plan.checkCatalog(presentID, recorded), "the identity of no archive")

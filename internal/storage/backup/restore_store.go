@@ -9,6 +9,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 )
 
@@ -38,8 +39,13 @@ func (o *RestoreOptions) rebuildFromArchive(
 	return state, history, err
 }
 
-// readClusterID returns zero if history has no readable checkpoint. No other object names the cluster.
+// readClusterID returns zero for a history of version 0.4 that has no readable checkpoint.
 func readClusterID(history *archive.History) wire.ClusterID {
+	for _, file := range storage.FindBranchEnds(history.Files) {
+		if origin, err := file.ReadOrigin(file.Store); err == nil && origin.ClusterID != (wire.ClusterID{}) {
+			return origin.ClusterID
+		}
+	}
 	for _, base := range slices.Backward(history.Checkpoints) {
 		if manifest, err := base.ReadManifest(base.Store); err == nil {
 			return manifest.ClusterID
