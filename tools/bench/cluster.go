@@ -44,6 +44,7 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 	overrides := []string{
 		// This is what the default selects for separate machines.
 		fmt.Sprint("replica.replication=", config.ReplicationFanOut),
+		fmt.Sprint("replica.pin_execution=", p.pinsExecution),
 		fmt.Sprint("limits.max_session_count=", max(defaults.MaxSessionCount, 2*w.Clients.Count)),
 	}
 	var application *packlog.Application

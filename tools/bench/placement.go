@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"slices"
+
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/platform/affinity"
@@ -29,6 +31,8 @@ type placement struct {
 	workerCPUs map[int][]int
 	// sharedCPUs are those of the coordinator, the consumers and the replicas that have none of their own.
 	sharedCPUs []int
+	// pinsExecution says that each replica's first CPU is its own, and the others are sharedCPUs.
+	pinsExecution bool
 }
 
 func (options *Options) makePlacement(p plan) (placement, error) {
@@ -65,10 +69,15 @@ func assignCPUs(allCPUs []int, p plan, replicaCount int, peakRate float64) place
 	}
 	ownCPUCount := (len(cpus) - coordinatorCPUCount) / replicaCount
 	hasOwnCPUs := len(cpus) < len(allCPUs) && ownCPUCount >= minOwnCPUCount && peakRate <= stagedRate
+	// Otherwise execution may stay on the CPU of the disk's interrupts (journal/4070-prepares-paced-by-execution.md).
+	result.pinsExecution = !hasOwnCPUs && len(cpus) < len(allCPUs) && len(cpus) >= replicaCount*minOwnCPUCount
+	sharedCPUs := cpus[min(replicaCount, len(cpus)):]
 	for index := range replicaCount {
 		result.nodeCPUs[config.NewReplicaID(index)] = cpus
 		if hasOwnCPUs {
 			result.nodeCPUs[config.NewReplicaID(index)] = takeCPUs(ownCPUCount)
+		} else if result.pinsExecution {
+			result.nodeCPUs[config.NewReplicaID(index)] = slices.Concat(takeCPUs(1), sharedCPUs)
 		}
 	}
 	result.sharedCPUs = cpus

@@ -19,6 +19,7 @@ func TestAssignCPUs(t *testing.T) {
 		expectedReplicaCPUs                     []int
 	}{
 		{"each replica has its own CPUs", 10, 10, 3, 400_000, []int{20, 21, 22}},
+		{"execution has its own CPU", 12, 10, 3, 400_000, slices.Concat(cpus[22:23], cpus[25:])},
 		{"replicas share the remaining CPUs", 12, 12, 6, 400_000, cpus[24:]},
 		{"too few CPUs remain", 13, 16, 3, 400_000, cpus},
 		{"too few remain for the rate", 12, 12, 3, 2_000_000, cpus},
