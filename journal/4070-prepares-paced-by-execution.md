@@ -32,6 +32,21 @@ unexecuted ops, so a prepare that must commit first delays nothing. It ends at 2
 
 The apply thread polls for at most as long as it has just worked, and at most 0.5 ms. A light load therefore pays almost nothing.
 
+## The CPU of the disk's interrupts
+
+Both changes ended the seconds at 17 ms, but several seconds in a row still had a p50 of 4 ms. The last CPU takes all interrupts of the disk, and had eight times the softirq time
+of another. Since [3040](3040-tail-of-the-on-sale.md) the benchmark's replicas share it, and a thread that never sleeps does not move. That is the likely cause; the thread's CPU was not recorded.
+The benchmark now sets `pin_execution` if the replicas share at least 3 CPUs each. In version 0.3 each had 3 of its own, without the last one.
+
+One quiet run each, in a row on one host, with phases of 5 s. In the two other rounds the host took 14 to 58 CPU-seconds per run.
+
+| | p50 / p99 ms | Mean wait for execution, ms | Replicas, µs per request |
+| --- | --- | --- | --- |
+| Version 0.3 | 2.24 / 4.0 | 0.03 | 11.0 |
+| 8c76ac9b | 3.53 / 19.6 | 0.81 | 14.5 |
+| With profile-guided optimization | 3.47 / 10.9 | 0.48 | 14.7 |
+| With `pin_execution` instead | 2.51 / 10.2 | 0.08 | 15.9, including the polling |
+
 ## A bug that the new timing exposed
 
 Seed 25 of `TestUpgradeFromThePreviousRulesUnderFaults` stopped taking checkpoints. Each checkpoint under rules version 3 had doubled the primary's retry interval, which only

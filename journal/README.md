@@ -171,6 +171,7 @@ reports, measurements and checks.
 [the tour on separate machines](4200-tour-on-separate-machines-again.md),
 [Aeron Cluster](3041-aeron-on-a-fast-host.md),
 [prepares paced by execution](4070-prepares-paced-by-execution.md),
+[the cost of named seats](4071-cost-of-named-seats.md),
 [time around the load, and gaps](3060-time-around-the-load.md),
 [allocations of an HTTP call](4111-http-allocations.md),
 [calls on three venues](4112-calls-on-three-venues.md),
