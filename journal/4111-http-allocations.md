@@ -6,7 +6,7 @@
 2. The parser of entry 3062 replaces `http.ReadRequest` after all, because its allocations count too. It refuses folded headers, as RFC 9112 permits.
    Every edit of ten sample requests, and 1.9 million fuzzed inputs, parse as with `net/http`.
 
-Together they leave 35 allocations of 3.1 KB, and 13 for a seat map. `BenchmarkHTTPCPU`, stadium, three alternating rounds, in gateway µs:
+Together they leave 28 allocations of 3.0 KB, and 14 for a seat map. `BenchmarkHTTPCPU`, stadium, three alternating rounds, in gateway µs:
 
 | | Before | 1 | 1 and 2 |
 | --- | --- | --- | --- |
@@ -17,6 +17,9 @@ Together they leave 35 allocations of 3.1 KB, and 13 for a seat map. `BenchmarkH
 
 Each change gains about 3% on the shared machine, and both 9% on the idle one. **Writes miss their target, and on this host reads miss theirs too.**
 The code of the first column took 31 to 40 µs in entry 3062, so the host still matters more than any change.
+
+The timed builds also had an own context type for the caller, which was meant to save one allocation. It added seven, because the `Value` method of
+`context.WithoutCancel` allocates when another package's context calls it. It is removed, and the result was not timed again.
 
 ## Not done
 

@@ -34,28 +34,14 @@ func NewQuerySubmitter(backend httpserver.Backend) client.Submitter { return que
 
 func (s querySubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
 	batch := multibatch.Batch{Kind: multibatch.KindQuery, Events: eventview.ViewEventBytes(events)}
-	if principal, exists := ctx.Value(principalKey{}).(*credentials.Principal); exists {
-		setSender(&batch, *principal)
+	if principal, exists := ctx.Value(principalKey{}).(credentials.Principal); exists {
+		setSender(&batch, principal)
 	}
 	return submitBatch(ctx, s.backend, batch)
 }
 
-// principalKey is the context key of the caller's *credentials.Principal.
+// principalKey is the context key of the caller's credentials.Principal.
 type principalKey struct{}
-
-// principalContext is context.WithValue for principalKey, in one allocation.
-type principalContext struct {
-	context.Context
-	principal credentials.Principal
-}
-
-// Value implements context.Context.
-func (c *principalContext) Value(key any) any {
-	if _, isPrincipal := key.(principalKey); isPrincipal {
-		return &c.principal
-	}
-	return c.Context.Value(key)
-}
 
 // setSender gives batch the rights of principal. A role that reads the log may look up every channel.
 func setSender(batch *multibatch.Batch, principal credentials.Principal) {

@@ -129,7 +129,7 @@ func (r route) serveRequest(ctx context.Context, request *http.Request, principa
 	if err := checkPathScope(request, principal); err != nil {
 		return nil, err
 	}
-	body, err := r.serve(&principalContext{ctx, principal}, request, principal)
+	body, err := r.serve(context.WithValue(ctx, principalKey{}, principal), request, principal)
 	return body, convertRejection(err)
 }
 
