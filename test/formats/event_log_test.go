@@ -15,7 +15,9 @@ import (
 
 // Op 1 of these fixtures opens a session and appends one event with a key. Each later op appends two in the session.
 func runWithEachEventLogFixture(t *testing.T, test func(t *testing.T, source string)) {
-	for _, source := range []string{"testdata/v3-eventlog", "testdata/v4-eventlog", "testdata/v4-final-eventlog"} {
+	for _, source := range []string{
+		"testdata/v3-eventlog", "testdata/v4-eventlog", "testdata/v4-final-eventlog", "testdata/v5-eventlog",
+	} {
 		t.Run(filepath.Base(source), func(t *testing.T) { test(t, source) })
 	}
 }

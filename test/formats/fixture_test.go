@@ -130,9 +130,7 @@ func (w *fixtureWriter) writeExpectedState(session uint64) {
 	writeJSON(w.t, filepath.Join(w.directory, "expected.json"), expected)
 }
 
-// TestWriteFixture writes the ticketing fixture of a new format version:
-//
-//	go test ./test/formats -run WriteFixture -output-directory testdata/v5
+// TestWriteFixture writes the ticketing fixture of a new format version. The script write-samples runs it.
 func TestWriteFixture(t *testing.T) {
 	r := newFixtureWriter(t, wire.DefaultApplication)
 	session := r.commitSale()

@@ -34,11 +34,13 @@ const (
 	thirdFixtureDirectory  = "testdata/v3"       // Version 0.3.
 	fourthFixtureDirectory = "testdata/v4"       // A build shortly before version 0.4.
 	fourthFinalDirectory   = "testdata/v4-final" // Version 0.4.
+	fifthFixtureDirectory  = "testdata/v5"       // Version 0.5.
 )
 
 func runWithEachFixture(t *testing.T, test func(t *testing.T, source string)) {
 	for _, source := range []string{
 		fixtureDirectory, secondFixtureDirectory, thirdFixtureDirectory, fourthFixtureDirectory, fourthFinalDirectory,
+		fifthFixtureDirectory,
 	} {
 		t.Run(filepath.Base(source), func(t *testing.T) { test(t, source) })
 	}
@@ -186,7 +188,7 @@ func TestEveryFileIsIntact(t *testing.T) { runWithEachFixture(t, testEveryFileIs
 
 func testEveryFileIsIntact(t *testing.T, source string) {
 	directory, cluster, _ := copyFixture(t, source)
-	for _, path := range []string{cluster.GetDataDirectory(0), cluster.ArchiveDirectory,
+	for _, path := range []string{cluster.GetDataDirectory(0), cluster.GetArchiveRoots()[0],
 		filepath.Join(directory, backupName)} {
 		if report, err := backup.VerifyPath(path); err != nil || len(report.Problems) > 0 {
 			t.Errorf("%s has report %+v and error %v", path, report, err)

@@ -88,6 +88,14 @@ func newScenarioBatches() (deliveries, redeliveries []multibatch.Batch) {
 		reservation.NewSetAllocationState(redeliveryShow, presale.Allocation, reservation.SaleOpen),
 		reservation.NewHold(seat, id, id, 0).WithClass(presale)), wholeConfirm)
 
+	id = reservation.ID{10, 1}
+	showHold := newQueryBatch(reservation.NewHoldInShow(redeliveryShow, 2, id, id, 0))
+	addScenario(showHold, showHold)
+
+	id = reservation.ID{11, 1}
+	endedHold := newQueryBatch(reservation.NewHold(newPoolTickets(1), id, id, 0))
+	addScenario(endedHold, endedHold, newQueryBatch(reservation.NewReleaseReservation(id)))
+
 	id, seat = reservation.ID{6, 1}, newSeat(reusedShow, 0)
 	deletion := newQueryBatch(reservation.NewSetSaleState(reusedShow, reservation.SaleClosed),
 		reservation.NewDeleteShow(reusedShow, true))
