@@ -96,7 +96,7 @@ func (s *Server) acceptConnections() {
 		s.connections.Store(connection, nil)
 		go func() {
 			defer s.connections.Delete(connection)
-			connection.serveRequests()
+			callWithStackPadding(connection.serveRequests)
 		}()
 	}
 }
