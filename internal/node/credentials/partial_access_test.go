@@ -24,6 +24,9 @@ func TestNodePrincipalEndsWithItsCertificate(t *testing.T) {
 			if isValid := replica.IsValid(principal); isValid == revokesOld {
 				t.Errorf("IsValid is %t after a renewal with revokesOld %t", isValid, revokesOld)
 			}
+			if _, err := replica.AuthenticateNode(certificate.Leaf); (err != nil) != revokesOld {
+				t.Errorf("AuthenticateNode returns %v after a renewal with revokesOld %t", err, revokesOld)
+			}
 		}
 	}
 }
