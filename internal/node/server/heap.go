@@ -23,9 +23,9 @@ const (
 	replicaGCPercent = 50
 )
 
-// gatewayHugeHeapSize covers the heap of a gateway with about 30,000 connections. Each request touches the state of
-// another one, and would miss the TLB several times.
-const gatewayHugeHeapSize = 384 << 20
+// gatewayHugeHeapSize covers the heap of a gateway with about 30,000 clients, and its garbage. Each request touches
+// the state of another client, and would miss the TLB several times.
+const gatewayHugeHeapSize = 1 << 30
 
 const (
 	// minPrefaultSessionCount sessions announce a load for which a replica keeps its heap resident.
@@ -70,6 +70,9 @@ func createBallast(isReplica bool) (ballast []byte) {
 	}
 	ballast = make([]byte, gatewayHeadroom)
 	heap.AdviseHugePages(gatewayHugeHeapSize)
+	if os.Getenv("GOGC") == "" {
+		go heap.CollectEarly(nil)
+	}
 	return ballast
 }
 

@@ -28,6 +28,5 @@ func Prefault(size int) {
 // MeasureHeadroom collects garbage and returns the bytes that can then be allocated before the next collection.
 func MeasureHeadroom() int {
 	runtime.GC()
-	current := takeSample(0)
-	return int(min(current.goalBytes-current.liveBytes, current.liveBytes)) // GOGC may disable collections.
+	return int(takeSample(0).getHeadroom())
 }

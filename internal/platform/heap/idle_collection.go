@@ -35,11 +35,14 @@ func takeSample(eventCount uint64) sample {
 	}
 }
 
+// getHeadroom returns the bytes between two collections, at most liveBytes: GOGC or CollectEarly may raise the goal.
+func (s sample) getHeadroom() int64 { return min(s.goalBytes-s.liveBytes, s.liveBytes) }
+
 func isCollectionDue(previous, current sample) bool {
 	allocatedBytes := current.objectBytes - previous.objectBytes // It is negative after a collection.
 	isIdle := current.eventCount-previous.eventCount <= maxIdleEventCount &&
 		allocatedBytes >= 0 && allocatedBytes <= maxIdleAllocatedBytes
-	return isIdle && current.objectBytes-current.liveBytes > (current.goalBytes-current.liveBytes)/headroomDivisor
+	return isIdle && current.objectBytes-current.liveBytes > current.getHeadroom()/headroomDivisor
 }
 
 // CollectWhileIdle collects garbage early while the result of getEventCount grows slowly, until stop is closed. The
