@@ -92,7 +92,6 @@ type registration struct {
 type Loop struct {
 	poller     poller
 	pin        *affinity.Pin
-	timeSlice  timeSlice
 	wakeFD     int
 	hook       IterationHook
 	now        time.Duration
@@ -231,7 +230,6 @@ func (l *Loop) runUntilStop() error {
 	if hasClaimedProcessors.Load() {
 		l.poller.keepsProcessor = true
 		defer reserveProcessor()()
-		defer l.timeSlice.moveToThread(0)
 	} else if err := l.poller.registerWithRuntime(); err != nil {
 		return err
 	}

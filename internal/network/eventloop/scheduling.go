@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 	_ "unsafe" // for go:linkname
-
-	"golang.org/x/sys/unix"
 )
 
 // After ClaimProcessors a loop keeps its Go processor (P) and its thread, also while it waits. Each
@@ -77,6 +75,5 @@ func (l *Loop) avoidPreemption() {
 	if l.poller.keepsProcessor && l.now-l.yieldTime >= yieldInterval {
 		l.yieldTime = l.now
 		yieldLocally()
-		l.timeSlice.moveToThread(unix.Gettid())
 	}
 }
