@@ -15,6 +15,7 @@ reports, measurements and checks.
 [forced quorums](2060-forced-quorums.md),
 [membership](3120-membership-epochs.md) and [its check](4020-independent-check-of-membership.md),
 [recovery with one voter absent](4140-recovery-with-one-absent.md),
+[the check of the standby region](4150-check-of-the-standby-region.md),
 [a standby region](4000-standby-region.md),
 [system ops](2000-system-ops.md),
 [fan-out](006-pack-fan-out.md),

@@ -3,6 +3,7 @@ package operations_test
 import (
 	"errors"
 	"fmt"
+	"net/http/httputil"
 	"regexp"
 	"strings"
 	"syscall"
@@ -10,7 +11,11 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -219,4 +224,29 @@ func TestEachAcknowledgedHoldIsKeptOrListedAsLost(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPrimaryRejectsTheCatalogEditOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	d, otherID := deployCluster(t, 3, 0), wire.HistoryID{1}
+	adminClient := admin.NewClient(d.cluster, d.loadCredential("admin"))
+	defer adminClient.Close()
+	edit := &catalog.Edit{RecordGap: &catalog.RecordGap{OpRange: catalog.OpRange{FirstOp: 1, LastOp: 1}}}
+	err := adminClient.ProposeReplicaEdit(t.Context(), otherID, edit)
+	requireText(t, fmt.Sprint(err), "the edit is for history "+otherID.String())
+}
+
+func TestKnownBugHTTPCallerCannotRefuseAReplacedHistory(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	historyID := d.getStatus().Replicas[0].Status.Replica.HistoryID.String()
+	response := d.openHTTP("sales", "GET /v1/gateways", "")
+	defer response.Body.Close()
+	text, err := httputil.DumpResponse(response, true)
+	require.NoError(t, err)
+	requireText(t, string(text), "cluster_id")
+	if !strings.Contains(string(text), historyID) {
+		err = fmt.Errorf("the response that identifies the cluster does not name history %s", historyID)
+	}
+	knownbug.ExpectFailure(t, err)
 }

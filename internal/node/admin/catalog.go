@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
@@ -20,16 +21,18 @@ import (
 const catalogEditsPath = "/v1/catalog-edits"
 
 // ProposeReplicaEdit logs an edit with a replica's own credential, and repeats it until it is committed or ctx ends.
-func (c *Client) ProposeReplicaEdit(ctx context.Context, edit *catalog.Edit) error {
+// A primary that is not in the history historyID rejects it, because its ops have the same numbers.
+func (c *Client) ProposeReplicaEdit(ctx context.Context, historyID wire.HistoryID, edit *catalog.Edit) error {
 	body, err := system.Op{EditCatalog: edit}.Encode()
 	if err != nil {
 		return err
 	}
+	path := catalogEditsPath + "?" + changestream.HistoryParameter + "=" + historyID.String()
 	var rejection error
 	err = RetryUntilSuccess(ctx, func() error {
 		primaryIndex, err := c.FindPrimary(ctx)
 		if err == nil {
-			err = c.CallWithBody(ctx, config.NewReplicaID(primaryIndex), http.MethodPost, catalogEditsPath, body, nil)
+			err = c.CallWithBody(ctx, config.NewReplicaID(primaryIndex), http.MethodPost, path, body, nil)
 		}
 		if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal &&
 			refusal.StatusCode == http.StatusUnprocessableEntity {
@@ -52,6 +55,12 @@ func (h *Handler) serveCatalogEdit(writer http.ResponseWriter, request *http.Req
 	edit := op.EditCatalog
 	if readErr != nil || err != nil || edit == nil || edit.RemoveStores != nil || edit.BeginHistory != nil {
 		http.Error(writer, "the body is not a catalog edit that a replica proposes", http.StatusBadRequest)
+		return
+	}
+	ownID := h.options.Replica.GetHistoryID().String()
+	if id := request.URL.Query().Get(changestream.HistoryParameter); id != "" && id != ownID {
+		http.Error(writer, fmt.Sprintf("the edit is for history %s, but this replica has history %s", id, ownID),
+			http.StatusUnprocessableEntity)
 		return
 	}
 	if edit.RecordUploads == nil { // There are several of those per second.

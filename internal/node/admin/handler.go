@@ -44,6 +44,7 @@ type ReplicaControl interface {
 	ChangeMembership(change wire.MembershipChange) error
 	Bootstrap() error
 	FindHistoryTraces() []string
+	GetHistoryID() wire.HistoryID
 }
 
 // HandlerOptions describes the node that a handler serves.

@@ -19,7 +19,7 @@ func newPeerAdminClient(options *ReplicaNodeOptions) *admin.Client {
 func (h *replicaHost) proposeCatalogEdit(ctx context.Context, edit *catalog.Edit) error {
 	client := newPeerAdminClient(&h.options)
 	defer client.Close()
-	return client.ProposeReplicaEdit(ctx, edit)
+	return client.ProposeReplicaEdit(ctx, h.storage.GetHistoryID(), edit)
 }
 
 // watchArchiveGaps sets archiveGap until ctx ends. It asks the peers only while this replica lacks an op.

@@ -50,3 +50,12 @@ func (n *ReplicaNode) ChangeMembership(change wire.MembershipChange) error {
 	}
 	return refusal
 }
+
+// GetHistoryID returns the history whose log takes the ops of ProposeSystemOp, or zero if the replica has stopped.
+func (n *ReplicaNode) GetHistoryID() wire.HistoryID {
+	var id wire.HistoryID
+	if n.callCore(func(core *replica.Replica) { id = core.GetStatus().HistoryID }) != nil {
+		return wire.HistoryID{}
+	}
+	return id
+}
