@@ -248,9 +248,8 @@ func (o *archiveOperator) checkOldestOp(node *replicaNode) {
 	}
 }
 
-// checkExtent requires that the ops which every replica reports as missing are exactly those that none can serve from
-// its archive, and that only a loss causes them.
-func (o *archiveOperator) checkExtent() {
+// checkServedOps reads each required op from a replica that does not report it as missing, and returns the others.
+func (o *archiveOperator) checkServedOps() []catalog.OpRange {
 	lastOp := uint64(len(o.oracle.log))
 	o.waitUntil("each replica has applied the last op", func() bool {
 		return !slices.ContainsFunc(o.replicas, func(node *replicaNode) bool {
@@ -269,8 +268,13 @@ func (o *archiveOperator) checkExtent() {
 		}
 		missing = catalog.SubtractOpRanges(missing, present)
 	}
-	hasLostData := o.hasDeletedFiles ||
-		slices.ContainsFunc(o.replicas, func(node *replicaNode) bool { return node.disk.damageCount > 0 })
+	return missing
+}
+
+// checkExtent requires that the ops which every replica reports as missing are exactly those that none can serve from
+// its archive, and that only a loss causes them.
+func (o *archiveOperator) checkExtent() {
+	missing, hasLostData := o.checkServedOps(), o.hasDeletedFiles || o.hasDamagedDisk()
 	switch {
 	case len(missing) == 0:
 		o.checkRestoresAfterPrunes(hasLostData)

@@ -35,19 +35,21 @@ func (s *simulation) replayHistory(history *archive.History, bases []archive.Bas
 
 // checkPrunedStore requires that volume alone has each op from the first op on, that no younger op than the retention
 // was pruned, and that restores from it give the cluster's state. Only lost data on a disk excuses a gap.
-func (o *storeOperator) checkPrunedStore(volume *vfs.MemoryFileSystem) {
+// It returns the state at the last op, or nil after a gap.
+func (o *storeOperator) checkPrunedStore(volume *vfs.MemoryFileSystem) *replay.State {
 	restorer := &archiveOperator{simulation: o.simulation, actionCounts: o.actionCounts}
 	history := listHistory(volume, o.replicas[0].storage.GetHistoryID()).AddPredecessorFiles()
 	log, firstOp := o.oracle.log, restorer.getCatalog().GetFirstOp()
 	head := log[len(log)-1].prepare.PrepareHeader
-	if firstOp > 1 && head.Timestamp-log[firstOp-2].prepare.Timestamp < int64(o.parameters.archiveRetention) {
+	if firstOp > max(o.restoredFirstOp, 1) &&
+		head.Timestamp-log[firstOp-2].prepare.Timestamp < int64(o.parameters.archiveRetention) {
 		failf("op %d is pruned, but is younger than %v", firstOp-1, o.parameters.archiveRetention)
 	}
+	firstOp = max(firstOp, o.restoreOp+1) // checkRepeatedRestores reads the earlier events.
 	stored := archive.FindRange(history.Files, head.Op)
-	if stored.FirstOp > firstOp &&
-		slices.ContainsFunc(o.replicas, func(node *replicaNode) bool { return node.disk.damageCount > 0 }) {
+	if stored.FirstOp > firstOp && o.hasDamagedDisk() {
 		o.actionCounts["gap after a disk fault"]++
-		return
+		return nil
 	}
 	bases := history.FindBases(stored.FirstOp, firstOp)
 	state := o.replayHistory(history, bases, head.Op)
@@ -63,6 +65,11 @@ func (o *storeOperator) checkPrunedStore(volume *vfs.MemoryFileSystem) {
 		o.actionCounts["pruned store"]++
 	}
 	restorer.checkRepeatedRestores(state, volume)
+	return o.replayHistory(history, bases, head.Op)
+}
+
+func (s *simulation) hasDamagedDisk() bool {
+	return slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.disk.damageCount > 0 })
 }
 
 // TestArchiveRetentionSeeds runs other seeds with -seed and -seed-count.
@@ -70,7 +77,7 @@ func TestArchiveRetentionSeeds(t *testing.T) {
 	t.Parallel()
 	actionCounts := map[string]int{}
 	for index := range cmp.Or(*seedCount, 12) {
-		if err := runSharedStores(*firstSeed+index, true, actionCounts); err != nil {
+		if err := runSharedStores(*firstSeed+index, storeRun{hasRetention: true}, actionCounts); err != nil {
 			t.Errorf("seed %d: %v", *firstSeed+index, err)
 		}
 	}

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -72,9 +74,20 @@ type storeOperator struct {
 	mounts       [][]*faultyVolume
 	actionCounts map[string]int
 	lastUpload   catalog.Upload
+	// restoreOp is the op of the last restore, or 0. restoredFirstOp and earlierFiles, which is indexed like volumes,
+	// are the catalog's first op and the files at that time.
+	restoreOp, restoredFirstOp uint64
+	earlierFiles               [][]storage.ArchiveFile
 }
 
-func runSharedStores(seed uint64, hasRetention bool, actionCounts map[string]int) error {
+// storeRun selects the variant of runSharedStores.
+type storeRun struct {
+	hasRetention bool
+	// restoreCount is the number of further clusters. Each is restored from one store, and gets the faults too.
+	restoreCount int
+}
+
+func runSharedStores(seed uint64, run storeRun, actionCounts map[string]int) error {
 	random := rand.New(rand.NewPCG(seed, 2))
 	p := drawParameters(random, drawOneOf(random, drawTicketingWorkload, drawEventLogWorkload))
 	o := &storeOperator{actionCounts: actionCounts}
@@ -86,11 +99,11 @@ func runSharedStores(seed uint64, hasRetention bool, actionCounts map[string]int
 		}
 		return volumes
 	}
-	if hasRetention {
+	if run.hasRetention {
 		p.archiveRetention = p.injectionDuration / drawOneOf[time.Duration](random, 2, 4, 16)
 	}
 	o.simulation = newSimulation(p, random, nil)
-	defer o.releaseResources()
+	defer func() { o.releaseResources() }()
 	o.mounts = make([][]*faultyVolume, len(o.replicas))
 	for storeIndex := range 1 + random.IntN(2) {
 		volume := vfs.NewMemoryFileSystem(32, seed)
@@ -100,7 +113,16 @@ func runSharedStores(seed uint64, hasRetention bool, actionCounts map[string]int
 			o.mounts[index] = append(o.mounts[index], mount)
 		}
 	}
-	err := o.catchFailure(o.runStorePhases)
+	err := o.catchFailure(func() {
+		for restoreCount := 0; ; restoreCount++ {
+			o.runStorePhases()
+			states := o.checkStores(run)
+			if restoreCount == run.restoreCount || slices.Contains(states, nil) {
+				return
+			}
+			o.restoreCluster(drawOneOf(random, states...))
+		}
+	})
 	for _, node := range o.replicas {
 		if err != nil && node.core != nil {
 			err = fmt.Errorf("%w\n%s: %+v", err, node.name, node.storage.Log.GetStatus())
@@ -127,16 +149,24 @@ func (o *storeOperator) runStorePhases() {
 	o.completeForks()
 	o.waitForProgress()
 	o.waitForConvergence()
+	if o.restoreOp > 0 {
+		o.checkRestoredCluster()
+	}
+}
+
+// checkStores returns the results of checkPrunedStore, unless the stores must have one whole log.
+func (o *storeOperator) checkStores(run storeRun) (states []*replay.State) {
 	o.takeBackup(o.replicas[0])
 	for _, volume := range o.volumes {
 		o.waitUntilArchived(volume)
 		volume.LosePower()
-		if o.parameters.archiveRetention > 0 {
-			o.checkPrunedStore(volume)
+		if run.hasRetention || run.restoreCount > 0 {
+			states = append(states, o.checkPrunedStore(volume))
 		} else {
 			o.checkArchiveContent(volume)
 		}
 	}
+	return states
 }
 
 func (o *storeOperator) runUploaders() {
@@ -178,7 +208,7 @@ func TestSharedStoreSeeds(t *testing.T) {
 	t.Parallel()
 	actionCounts := map[string]int{}
 	for index := range cmp.Or(*seedCount, 16) {
-		if err := runSharedStores(*firstSeed+index, false, actionCounts); err != nil {
+		if err := runSharedStores(*firstSeed+index, storeRun{}, actionCounts); err != nil {
 			t.Errorf("seed %d: %v", *firstSeed+index, err)
 		}
 	}

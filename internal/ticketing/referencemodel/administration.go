@@ -320,3 +320,13 @@ func (m *Model) isUnblockedByOldImporter(seat seatKey) bool {
 	return m.rulesVersion >= wire.RulesVersion4 && len(m.chain) == 2 && m.isBlocked[seat] && !hasLabel &&
 		last.Operation == reservation.OperationUnblock && slices.Contains(listSeats(last), seat)
 }
+
+// PauseOpenSales applies a restore.
+func (m *Model) PauseOpenSales() {
+	for id, show := range m.shows {
+		if show.SaleState == reservation.SaleOpen {
+			show.SaleState = reservation.SalePaused
+			m.shows[id] = show
+		}
+	}
+}

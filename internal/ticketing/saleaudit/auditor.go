@@ -104,6 +104,9 @@ func (a *Auditor) ApplyPromotion() { a.machine.ApplyPromotion() }
 // SetChannel sets the sales channel of the following unprivileged requests.
 func (a *Auditor) SetChannel(channel uint8) { a.channel = channel }
 
+// PauseOpenSales applies a restore.
+func (a *Auditor) PauseOpenSales() { a.machine.PauseOpenSales() }
+
 // Execute applies a request one chain at a time, and inspects the state after each.
 func (a *Auditor) Execute(events []reservation.Event, isPrivileged bool) ([]reservation.Result, []Violation) {
 	var results []reservation.Result

@@ -1,0 +1,7 @@
+# 4131: Faults in restored clusters
+
+Entry 4030 found that no store fault reached a restored cluster in the simulator. `TestRestoredClusterSeeds` runs up to three clusters in a row
+on the same stores, each with all faults. The oracle has one log, so each restore is to the last op, and a run ends at a gap that a disk fault has caused.
+
+A batch of seeds 0 to 1,999 reached its time limit before most of its 16 shards had ended. It found no loss and no wrong result.
+Seeds 96, 1261 and 1266 exceed the liveness timeout while the replicas should adopt the history of a forced quorum. The cause is open.
