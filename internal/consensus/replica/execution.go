@@ -92,6 +92,7 @@ type executionPipeline struct {
 	replayEstimate replayEstimate
 	rate           executionRate
 
+	isFarBehind   bool
 	rollbackCount uint64
 	jobLatency    metrics.Histogram
 }
@@ -262,7 +263,7 @@ func (e *executionPipeline) beginJob(prepare *wire.Prepare) *executionJob {
 	}
 	job := e.acquireJob()
 	job.prepare, job.isReplying = prepare, e.protocol.IsPrimary()
-	if e.checkpoints.isCheckpointOp(prepare) && prepare.Op >= e.minCheckpointOp ||
+	if e.checkpoints.isCheckpointOp(prepare) && prepare.Op >= e.minCheckpointOp && !e.isFarBehind ||
 		e.checkpoints.isNeededAfter(prepare) {
 		job.checkpoint = e.checkpoints.tryCreateJob(&prepare.PrepareHeader)
 	}
