@@ -44,7 +44,6 @@ type checkpointManager struct {
 	// rewriteTick is the first tick for the next attempt of rewriteDamagedChunks.
 	rewriteTick int
 	isCanceled  atomic.Bool
-	isUnpaced   atomic.Bool
 	schedule    checkpointSchedule
 	// isAwaited is set by a failed tryReserve, and ends the delay of the checkpoint that is being written.
 	isAwaited atomic.Bool
@@ -235,7 +234,7 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 	}
 	job.writer, writer.RewrittenIDs, writer.IsRewriteOnly = writer, job.rewrittenIDs, job.isRewriteOnly
 	snapshot.PauseCopy = func() {
-		if !c.isExecutionBehind.Load() && !c.isUnpaced.Load() {
+		if !c.isExecutionBehind.Load() {
 			writer.Pause(snapshotCopyPause)
 		}
 	}
@@ -246,7 +245,7 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 		if c.isCanceled.Load() {
 			return errCheckpointCanceled
 		}
-		if snapshot.IsUrgent() || c.isUnpaced.Load() {
+		if snapshot.IsUrgent() {
 			writer.DisablePacing() // Otherwise the snapshot would soon be abandoned.
 		}
 		// The peers need the state hash also if the disk is full. Commit returns that error.
@@ -273,7 +272,7 @@ func (c *checkpointManager) flushChanges() error {
 // delayCheckpoint waits for the rest of job.delay, unless the undo log of the uncopied chunks becomes too large.
 func (c *checkpointManager) delayCheckpoint(job *checkpointJob, writer *storage.CheckpointWriter) {
 	for job.elapsedDelay < job.delay {
-		if job.snapshot.IsUrgent() || c.isAwaited.Load() || c.isUnpaced.Load() || c.isCanceled.Load() {
+		if job.snapshot.IsUrgent() || c.isAwaited.Load() || c.isCanceled.Load() {
 			job.delay = 0
 			return
 		}

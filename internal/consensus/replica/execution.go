@@ -92,7 +92,6 @@ type executionPipeline struct {
 	replayEstimate replayEstimate
 	rate           executionRate
 
-	isFarBehind   bool
 	rollbackCount uint64
 	jobLatency    metrics.Histogram
 }
@@ -263,7 +262,7 @@ func (e *executionPipeline) beginJob(prepare *wire.Prepare) *executionJob {
 	}
 	job := e.acquireJob()
 	job.prepare, job.isReplying = prepare, e.protocol.IsPrimary()
-	if e.checkpoints.isCheckpointOp(prepare) && prepare.Op >= e.minCheckpointOp && !e.isFarBehind ||
+	if e.checkpoints.isCheckpointOp(prepare) && prepare.Op >= e.minCheckpointOp ||
 		e.checkpoints.isNeededAfter(prepare) {
 		job.checkpoint = e.checkpoints.tryCreateJob(&prepare.PrepareHeader)
 	}

@@ -27,8 +27,7 @@ type prepareBuilder struct {
 	// wire.RulesVersion3, and adds a prepare for the last results of an idle log.
 	logsResults, logsAllResults bool
 
-	queue     packQueue
-	maxOffset uint64
+	queue packQueue
 	// fanOutMasks holds the wire.PackMessage.FanOutMask of each pack of the prepare that is being sent.
 	fanOutMasks []wire.MemberSet
 
@@ -144,7 +143,6 @@ func (b *prepareBuilder) prepareSystemOps() {
 // isPipelineFull bounds the lead of the log over the execution of a majority.
 func (b *prepareBuilder) isPipelineFull() bool {
 	return b.protocol.GetHead().Offset-b.publisher.agreement.agreed.header.Offset >= b.limits.PipelineBytes ||
-		b.maxOffset != 0 && b.protocol.GetHead().Offset >= b.maxOffset ||
 		b.queue.uncommittedBytes >= b.limits.UncommittedBytes
 }
 

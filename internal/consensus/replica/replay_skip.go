@@ -33,9 +33,6 @@ func (t *stateTransfer) skipLongReplay() {
 	source, latest := -1, wire.CheckpointSummary{Op: max(t.lastSkipOp, t.checkpoints.latest.Op)}
 	for index := range t.membership.Members.IterateSlots {
 		state, isLive := t.protocol.GetPeerState(index)
-		if takesFreshCheckpoints && isLive && (state.CheckpointReport.IsBusy || state.CheckpointReport.Op > state.Checkpoint.Op) {
-			return
-		}
 		// The primary's disk and link are the busiest, so a backup wins a tie.
 		if op := state.Checkpoint.Op; isLive && op <= lastOp &&
 			(op > latest.Op || op == latest.Op && source == t.protocol.GetPrimaryIndex()) {

@@ -52,7 +52,6 @@ type Replica struct {
 	blockedLog     blockedLogState
 	transfer       stateTransfer
 	transferSource stateTransferSource
-	catchUp        catchUpState
 
 	// primaryTransferView is the last view that this replica has decided to end as its primary.
 	primaryTransferView uint64
@@ -138,7 +137,6 @@ func (r *Replica) Tick() {
 	r.checkpointForBlockedLog()
 	r.requestCorruptRecord()
 	r.appendSalvagedPrepares()
-	r.updateCatchUp()
 	r.transfer.skipLongReplay()
 	r.transfer.renewLease()
 	r.transfer.expireRequests()
