@@ -47,6 +47,8 @@ type checkpointManager struct {
 	schedule    checkpointSchedule
 	// isAwaited is set by a failed tryReserve, and ends the delay of the checkpoint that is being written.
 	isAwaited atomic.Bool
+	// isAwaitedByPeer also ends its pauses and its rate limit (catch_up_checkpoint.go).
+	isAwaitedByPeer atomic.Bool
 	// isExecutionBehind suspends the pauses of the snapshot copy, because uncopied chunks slow execution.
 	isExecutionBehind atomic.Bool
 	// marked is the last executed prepare with wire.PrepareCheckpoint, or the head of the loaded checkpoint.
@@ -234,7 +236,7 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 	}
 	job.writer, writer.RewrittenIDs, writer.IsRewriteOnly = writer, job.rewrittenIDs, job.isRewriteOnly
 	snapshot.PauseCopy = func() {
-		if !c.isExecutionBehind.Load() {
+		if !c.isExecutionBehind.Load() && !c.isAwaitedByPeer.Load() {
 			writer.Pause(snapshotCopyPause)
 		}
 	}
@@ -245,8 +247,9 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 		if c.isCanceled.Load() {
 			return errCheckpointCanceled
 		}
-		if snapshot.IsUrgent() {
-			writer.DisablePacing() // Otherwise the snapshot would soon be abandoned.
+		// An urgent snapshot would otherwise soon be abandoned.
+		if snapshot.IsUrgent() || c.isAwaitedByPeer.Load() {
+			writer.DisablePacing()
 		}
 		// The peers need the state hash also if the disk is full. Commit returns that error.
 		if err := writer.WriteChunk(id, data); !errors.Is(err, vfs.ErrNoSpace) {
@@ -272,7 +275,7 @@ func (c *checkpointManager) flushChanges() error {
 // delayCheckpoint waits for the rest of job.delay, unless the undo log of the uncopied chunks becomes too large.
 func (c *checkpointManager) delayCheckpoint(job *checkpointJob, writer *storage.CheckpointWriter) {
 	for job.elapsedDelay < job.delay {
-		if job.snapshot.IsUrgent() || c.isAwaited.Load() || c.isCanceled.Load() {
+		if job.snapshot.IsUrgent() || c.isAwaited.Load() || c.isAwaitedByPeer.Load() || c.isCanceled.Load() {
 			job.delay = 0
 			return
 		}

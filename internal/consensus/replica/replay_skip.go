@@ -22,11 +22,25 @@ const (
 
 var errReplayFaster = errors.New("executing the log is faster than loading the checkpoint")
 
+// estimateLoadDuration returns 0 for a nil manifest.
+func estimateLoadDuration(manifest *storage.Manifest) time.Duration {
+	if manifest == nil {
+		return 0
+	}
+	stateBytes, _ := manifest.SumChunkSizes()
+	return time.Duration(stateBytes) * loadTimePerByte
+}
+
+// canSkipReplay is false for an event log, because its readers need the changes of every op.
+func (t *stateTransfer) canSkipReplay() bool {
+	return t.protocol.GetStatus() == wire.StatusNormal && hasConfirmedCheckpoints(&t.execution.applied) &&
+		!t.limits.Protocol.KeepsDataInLog
+}
+
 // skipLongReplay starts a transfer if that reaches a peer's checkpoint sooner than execution. It tries each checkpoint
-// once. An event log skips nothing, because its readers need the changes of every op.
+// once.
 func (t *stateTransfer) skipLongReplay() {
-	if t.protocol.GetStatus() != wire.StatusNormal || !hasConfirmedCheckpoints(&t.execution.applied) ||
-		t.limits.Protocol.KeepsDataInLog {
+	if !t.canSkipReplay() {
 		return
 	}
 	_, lastOp := t.reader.getCommittedRange()
@@ -56,8 +70,7 @@ func (t *stateTransfer) isReplaySlowerThan(offset uint64, duration time.Duration
 // beginReplaySkip installs manifest if that is worth its size, and if the durable log has its head.
 func (t *stateTransfer) beginReplaySkip(manifest *storage.Manifest, encodedManifest []byte) {
 	attempt, head := t.attempt, manifest.Head
-	stateBytes, _ := manifest.SumChunkSizes()
-	attempt.loadDuration = time.Duration(stateBytes) * loadTimePerByte
+	attempt.loadDuration = estimateLoadDuration(manifest)
 	switch _, lastOp := t.reader.getCommittedRange(); {
 	case head.Op > lastOp:
 		t.abortAttempt(fmt.Errorf("%w: the log ends before its op %d", errTransferObsolete, head.Op))

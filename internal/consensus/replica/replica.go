@@ -52,6 +52,7 @@ type Replica struct {
 	blockedLog     blockedLogState
 	transfer       stateTransfer
 	transferSource stateTransferSource
+	catchUp        catchUpCheckpoint
 
 	// primaryTransferView is the last view that this replica has decided to end as its primary.
 	primaryTransferView uint64
@@ -137,7 +138,10 @@ func (r *Replica) Tick() {
 	r.checkpointForBlockedLog()
 	r.requestCorruptRecord()
 	r.appendSalvagedPrepares()
-	r.transfer.skipLongReplay()
+	r.updateCatchUpCheckpoint()
+	if !r.awaitsCatchUpCheckpoint() {
+		r.transfer.skipLongReplay()
+	}
 	r.transfer.renewLease()
 	r.transfer.expireRequests()
 	r.compareCheckpoints()
