@@ -66,6 +66,7 @@ reports, measurements and checks.
 [the tail of the on-sale](3040-tail-of-the-on-sale.md),
 [the tail of the tour](4050-tail-of-the-tour.md),
 [large checkpoints](3021-large-checkpoints-in-turn.md),
+[returning replicas](4090-returning-replicas.md),
 [confirmed checkpoints](2051-confirmed-checkpoints.md),
 [catalog](2030-catalog.md)
 
