@@ -93,10 +93,11 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 		added := &node{role: "replica", index: index, links: map[*node]*link{}}
 		if index >= c.replicaCount {
 			added.role, added.index = "gateway", index-c.replicaCount
-		} else if c.usesVolumes {
-			c.mountVolume(index)
 		}
 		c.nodes = append(c.nodes, added)
+		if c.usesVolumes && index < c.replicaCount {
+			c.mountVolume(index)
+		}
 	}
 	arguments := []string{"init", "--dir", directory, "--base-port", "17400",
 		"--replicas", strings.Join(hosts[:c.replicaCount], ","), "--gateways",
