@@ -20,6 +20,8 @@ var (
 	sequencePattern  = regexp.MustCompile(`"sequence":\d+`) // It depends on the skipped blocks.
 )
 
+const installCommand = "go install ./cmd/packlog"
+
 // tutorialShell runs the tutorial's commands in a temporary directory.
 type tutorialShell struct {
 	t               *testing.T
@@ -57,9 +59,9 @@ func (s *tutorialShell) runBlock(script string) string {
 	return string(output)
 }
 
-// startCluster runs "packlog dev" on free ports until the test ends.
-func (s *tutorialShell) startCluster() {
-	command := s.newCommand("exec packlog dev --base-port 0")
+// startCluster runs a script that ends with "packlog dev", on free ports, until the test ends.
+func (s *tutorialShell) startCluster(script string) {
+	command := s.newCommand(strings.Replace(script, "packlog dev", "exec packlog dev --base-port 0", 1))
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGINT) }
 	command.Stderr = s.t.Output()
 	output, err := command.StdoutPipe()
@@ -90,24 +92,31 @@ func normalizeOutput(text string) string {
 // TestTutorial runs every sh block of the tutorial. A text block must be part of the preceding
 // block's output, and a go or ts block must be part of its example program. The npm commands need
 // Node.js and the npm registry, so they run only if PACKLOG_TEST_TYPESCRIPT is set.
-func TestTutorial(t *testing.T) {
+func TestTutorial(t *testing.T) { runGuide(t, "tutorial.md") }
+
+func TestOnSaleGuide(t *testing.T) { runGuide(t, "on-sale.md") }
+
+func runGuide(t *testing.T, fileName string) {
 	for _, program := range []string{"bash", "curl"} {
 		require.FindProgram(t, program)
 	}
 	root, err := filepath.Abs("../..")
 	require.NoError(t, err)
-	tutorial, err := os.ReadFile(filepath.Join(root, "docs/guide/tutorial.md"))
+	tutorial, err := os.ReadFile(filepath.Join(root, "docs/guide", fileName))
 	require.NoError(t, err)
 	examplePaths := map[string]string{"go": "examples/checkout/main.go",
 		"ts": "clients/typescript/examples/checkout.ts"}
 
 	shell := &tutorialShell{t: t, root: root, directory: t.TempDir()}
+	if !strings.Contains(string(tutorial), installCommand) {
+		shell.runBlock(installCommand)
+	}
 	var output string
 	var isSkipped bool
 	for _, block := range codeBlockPattern.FindAllStringSubmatch(string(tutorial), -1) {
 		switch language, content := block[1], block[2]; {
-		case content == "packlog dev\n":
-			shell.startCluster()
+		case language == "sh" && strings.Contains(content, "packlog dev"):
+			shell.startCluster(content)
 		case language == "sh":
 			isSkipped = strings.HasPrefix(content, "npm ") && os.Getenv("PACKLOG_TEST_TYPESCRIPT") == ""
 			if isSkipped {
@@ -116,7 +125,7 @@ func TestTutorial(t *testing.T) {
 				output = shell.runBlock(content)
 			}
 		case language == "text" && !isSkipped && !strings.Contains(normalizeOutput(output), normalizeOutput(content)):
-			t.Errorf("output is\n%s\nthe tutorial shows\n%s", output, content)
+			t.Errorf("output is\n%s\nthe page shows\n%s", output, content)
 		case examplePaths[language] != "":
 			example, err := os.ReadFile(filepath.Join(root, examplePaths[language]))
 			require.NoError(t, err)
