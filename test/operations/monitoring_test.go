@@ -152,7 +152,13 @@ func TestStatusPageRendersInBrowser(t *testing.T) {
 
 // renderPage returns the DOM after 20 s of the browser's virtual time, unless arguments set another budget.
 func renderPage(t *testing.T, chromium string, arguments ...string) []byte {
-	arguments = append([]string{"--virtual-time-budget=20000"}, arguments...)
+	page, err := runBrowser(t, chromium, append([]string{"--virtual-time-budget=20000"}, arguments...)...)
+	require.NoError(t, err)
+	return page
+}
+
+// runBrowser returns the DOM once the page has loaded and any budget of virtual time is used up.
+func runBrowser(t *testing.T, chromium string, arguments ...string) ([]byte, error) {
 	arguments = append(arguments, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
 		"--no-proxy-server", "--disable-background-networking", "--disable-component-update", "--disable-sync",
 		"--user-data-dir="+t.TempDir(), "--dump-dom")
@@ -161,9 +167,7 @@ func renderPage(t *testing.T, chromium string, arguments ...string) []byte {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	defer cancel()
-	page, err := exec.CommandContext(ctx, chromium, arguments...).Output()
-	require.NoError(t, err)
-	return page
+	return exec.CommandContext(ctx, chromium, arguments...).Output()
 }
 
 func TestStatusPageOfAnIdleClusterAfterItsNodeDies(t *testing.T) {
