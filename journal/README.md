@@ -13,9 +13,8 @@ reports, measurements and checks.
 [seals](167-sealed-stop.md),
 [bootstrap](165-bootstrap-and-history.md),
 [forced quorums](2060-forced-quorums.md),
-[membership](3120-membership-epochs.md) and [its check](4020-independent-check-of-membership.md),
+[membership](3120-membership-epochs.md),
 [recovery with one voter absent](4140-recovery-with-one-absent.md),
-[the check of the standby region](4150-check-of-the-standby-region.md),
 [a standby region](4000-standby-region.md),
 [system ops](2000-system-ops.md),
 [fan-out](006-pack-fan-out.md),
@@ -28,7 +27,7 @@ reports, measurements and checks.
 [slow backups](209-slow-backups.md),
 [one health state](446-one-health-state.md),
 [catching up](251-catching-up-under-load.md),
-[in execution](3020-catching-up-in-execution.md)
+[catching up in execution](3020-catching-up-in-execution.md)
 
 ## Time
 
@@ -46,6 +45,8 @@ reports, measurements and checks.
 [compiled commands](121-compiled-commands.md),
 [prefetching between requests](3000-prefetch-pipeline.md),
 [direct paths for a tour](3001-class-commands.md),
+[prepares paced by execution](4070-prepares-paced-by-execution.md),
+[the cost of named seats](4071-cost-of-named-seats.md),
 [the admission stage](123-admission-stage.md),
 [snapshots](032-snapshots.md),
 [work budget](231-request-work-budget.md)
@@ -61,6 +62,8 @@ reports, measurements and checks.
 
 [Write mode](040-wal-write-mode.md),
 [log format](041-log-format.md),
+[several writes in flight](311-log-writes-in-flight.md),
+[the log reserve](193-log-reserve.md),
 [checkpoint store](042-checkpoint-store.md),
 [pacing](310-checkpoint-pacing.md),
 [the tail of the on-sale](3040-tail-of-the-on-sale.md),
@@ -76,10 +79,10 @@ reports, measurements and checks.
 [checked replays](2115-checked-replays.md),
 [restore](171-archive-and-restore.md),
 [the expected end](2040-expected-end.md),
+[restores and prunes in the catalog](2041-restore-and-prune-in-the-catalog.md),
 [one uploader](2320-one-uploader.md),
 [retention](3100-archive-retention.md),
 [deletion of other histories](4130-a-cluster-deletes-only-its-history.md),
-[faults in restored clusters](4131-faults-in-restored-clusters.md),
 [lost log files](3101-lost-log-files.md),
 [restore rate](3102-restore-rate.md),
 [S3](2400-s3-stores.md)
@@ -87,7 +90,9 @@ reports, measurements and checks.
 ## Gateways
 
 [Registration](3171-registered-gateways.md),
-[Event loop](050-event-loop.md),
+[event loop](050-event-loop.md),
+[one uplink per gateway](300-one-uplink.md),
+[the pack interval](301-pack-interval.md),
 [packing](051-packing-policy.md),
 [pack layout](030-trailer-layout.md),
 [compression](031-pack-compression.md),
@@ -98,6 +103,7 @@ reports, measurements and checks.
 ## Clients and transports
 
 [Frames](060-client-frames.md),
+[standby connections](200-hedging.md),
 [client policy](280-client-policy.md),
 [TypeScript](066-typescript-client-design.md),
 [datagrams](053-datagram-transport.md),
@@ -110,8 +116,10 @@ reports, measurements and checks.
 [The API](063-http-api.md),
 [its server](2242-http-server.md),
 [its CPU time](3062-http-cpu.md),
-[in a tour](3061-gateway-cpu-in-a-tour.md),
+[its allocations](4111-http-allocations.md),
+[a gateway's CPU time in a tour](3061-gateway-cpu-in-a-tour.md),
 [seat maps](232-seat-maps.md),
+[snapshots of lists](2022-list-snapshots-in-steps.md),
 [cached views](2240-cached-views.md),
 [labels](2241-labels-in-one-request.md)
 
@@ -120,6 +128,8 @@ reports, measurements and checks.
 [Layout](020-inventory-layout.md),
 [expiry](021-hold-expiry.md),
 [import](023-manifest-import.md),
+[imports beside an operator](2023-imports-and-operators.md),
+[raising limits](157-raising-limits.md),
 [classes](222-classes-and-allocations.md),
 [deleting shows](230-show-deletion.md),
 [best available in a show](2220-best-available-in-a-show.md)
@@ -129,8 +139,11 @@ reports, measurements and checks.
 [Tombstones](151-tombstones.md),
 [the identity of a sale](220-identity-of-a-sale.md),
 [whole reservations](223-whole-reservations.md),
+[their transfer](2020-whole-transfer.md),
+[the quota of tombstones](221-tombstone-quota.md),
+[labels of deleted shows](2021-pinned-labels.md),
 [ended holds](2010-ended-holds.md),
-[in a long sale](3063-memory-of-a-long-sale.md),
+[their memory in a long sale](3063-memory-of-a-long-sale.md),
 [their limit](2261-ended-holds-at-their-limit.md)
 
 ## Access
@@ -153,13 +166,12 @@ reports, measurements and checks.
 
 [Public interface](430-public-interface.md),
 [determinism errors](432-determinism-errors.md),
+[names of arrays](2072-array-names.md),
 [event log offsets](436-event-log-offsets.md)
 
 ## Integrations
 
 [PostgreSQL sink and feed filters](3170-postgresql-sink.md),
-[Check of the sink and the clients](3180-check-of-the-sink-and-the-clients.md),
-[check of the archive's retention](4030-check-of-the-archive-retention.md),
 [libraries of the Python and Java clients](3150-http-client-libraries.md),
 [their retries](3151-http-client-retries.md),
 [conformance suite](3152-conformance-suite.md)
@@ -167,16 +179,21 @@ reports, measurements and checks.
 ## Testing
 
 [Simulator](095-simulator.md),
+[faults in restored clusters](4131-faults-in-restored-clusters.md),
 [promise checker](100-promise-checker.md),
-[check of the speed work](4040-check-of-the-speed-work.md),
 [checking every answer](070-checking-every-answer.md),
 [tour workloads](2130-tour-workloads.md),
-[the tour on separate machines](4200-tour-on-separate-machines-again.md),
-[Aeron Cluster](3041-aeron-on-a-fast-host.md),
-[prepares paced by execution](4070-prepares-paced-by-execution.md),
-[the cost of named seats](4071-cost-of-named-seats.md),
 [time around the load, and gaps](3060-time-around-the-load.md),
-[allocations of an HTTP call](4111-http-allocations.md),
-[calls on three venues](4112-calls-on-three-venues.md),
-[the promises of 0.5](4170-check-of-the-promises.md),
 [issues without a fix](2081-issues-without-a-fix.md)
+
+## Measurements and checks of 0.5
+
+[The tour on separate machines](4200-tour-on-separate-machines-again.md),
+[Aeron Cluster](3041-aeron-on-a-fast-host.md),
+[calls on three venues](4112-calls-on-three-venues.md),
+[the promises](4170-check-of-the-promises.md),
+[membership](4020-independent-check-of-membership.md),
+[the standby region](4150-check-of-the-standby-region.md),
+[the archive's retention](4030-check-of-the-archive-retention.md),
+[the sink and the clients](3180-check-of-the-sink-and-the-clients.md),
+[the speed work](4040-check-of-the-speed-work.md)
