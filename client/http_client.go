@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -27,10 +28,11 @@ type HTTPClient struct {
 	httpClient *http.Client
 	// addressIndex is the address that answered last.
 	addressIndex atomic.Int64
+	histories    historyheader.Tracker
 }
 
 // NewHTTPClient returns a client for the nodes whose http_address values are config.Addresses. It also uses
-// ClusterID, CredentialFile, TLSConfig, Token, RequestTimeout and Dial.
+// ClusterID, CredentialFile, TLSConfig, Token, RequestTimeout, OnHistoryChange and Dial.
 func NewHTTPClient(config Config) (*HTTPClient, error) {
 	if err := config.Normalize(); err != nil {
 		return nil, err
@@ -44,6 +46,7 @@ func NewHTTPClient(config Config) (*HTTPClient, error) {
 		TLSClientConfig: config.TLSConfig, MaxIdleConnsPerHost: maxConcurrentReadCount,
 		MaxConnsPerHost: maxConcurrentReadCount,
 	}}}
+	c.histories.OnChange = config.OnHistoryChange
 	c.addressIndex.Store(rand.Int64N(int64(len(config.Addresses))))
 	return c, nil
 }
@@ -60,13 +63,17 @@ func (c *HTTPClient) GetShowJSON(ctx context.Context, show uint32) (json.RawMess
 	return *body, nil
 }
 
-// fetchJSON decodes the response to a GET of path. It tries each address once, within RequestTimeout.
+// fetchJSON decodes the response to a GET of path. It tries each address once, and once more after a restore, within
+// RequestTimeout.
 func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout)
 	defer cancel()
 	var failures []error
 	firstIndex := int(c.addressIndex.Load())
-	for offset := 0; offset < len(c.config.Addresses) && ctx.Err() == nil; offset++ {
+	for offset := 0; offset < 2*len(c.config.Addresses) && ctx.Err() == nil; offset++ {
+		if offset == len(c.config.Addresses) && !c.histories.AdoptHistory(failures...) {
+			break
+		}
 		index, value := (firstIndex+offset)%len(c.config.Addresses), new(T)
 		isFinal, err := c.callNode(ctx, c.config.Addresses[index], path, value)
 		for errors.Is(err, ErrLimitExceeded) && waitAfterRefusal(ctx) {
@@ -125,11 +132,15 @@ func (c *HTTPClient) sendRequest(
 	if clusterID := wire.ClusterID(c.config.ClusterID); clusterID != (wire.ClusterID{}) {
 		request.Header.Set(wire.ClusterHeader, clusterID.String())
 	}
+	c.histories.SetHeader(request)
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return 0, nil, err
 	}
 	defer response.Body.Close()
+	if err := c.histories.CheckResponse(response); err != nil {
+		return 0, nil, fmt.Errorf("%s: %w", request.Host, err)
+	}
 	body, err = io.ReadAll(io.LimitReader(response.Body, maxHTTPResponseSize))
 	return response.StatusCode, body, err
 }

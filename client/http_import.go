@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -45,7 +46,8 @@ func (c *HTTPClient) ImportManifest(
 		_, err = convertHTTPError(address, statusCode, body)
 	}
 	c.addressIndex.Store((index + 1) % int64(len(c.config.Addresses)))
-	isOutcomeUnknown := response.Outcome != "not_applied"
+	c.histories.AdoptHistory(err)
+	isOutcomeUnknown := response.Outcome != "not_applied" && !historyheader.IsRefusal(err)
 	if isOutcomeUnknown && GetRejectionStatus(err) != 0 {
 		err = partialRejectionError{err}
 	}

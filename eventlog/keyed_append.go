@@ -10,8 +10,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -28,12 +32,16 @@ const (
 // ErrKeyConflict means that an earlier call of [AppendWithKey] had the same key and other events.
 var ErrKeyConflict = errors.New("idempotency key conflict")
 
+// historyTrackers has a *historyheader.Tracker for each set of addresses.
+var historyTrackers sync.Map
+
 // AppendWithKey is Client.Append with an idempotency key of the HTTP API, so it can be repeated after an unknown
 // outcome, also by another process. While the cluster remembers key for this credential, a repetition returns the first
 // positions and appends nothing, and a call with other events fails with [ErrKeyConflict].
 //
 // config.Addresses are http_address values, which it tries in turn until config.RequestTimeout has passed. It also uses
-// ClusterID, CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError.
+// ClusterID, CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError. The calls of one process
+// with the same addresses never return to a history that a fork has replaced, and log a warning at each change.
 func AppendWithKey(ctx context.Context, config logclient.Config, key string, events ...Event) ([]Position, error) {
 	request, err := newKeyedAppend(config, key, events)
 	if err != nil {
@@ -51,6 +59,9 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 		if errors.Is(err, wire.ErrLimitExceeded) { // A later attempt that times out must not hide the limit.
 			refusal, err = err, nil
 		}
+		if attempt+1 >= len(addresses) {
+			request.histories.AdoptHistory(err)
+		}
 		if !isFinal && (attempt+1)%len(addresses) == 0 {
 			select {
 			case <-time.After(keyedRetryDelay):
@@ -63,9 +74,10 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 }
 
 type keyedAppend struct {
-	config logclient.Config
-	key    string
-	body   []byte
+	config    logclient.Config
+	key       string
+	body      []byte
+	histories *historyheader.Tracker
 	// mayBeApplied is set once an attempt has had a connection, but no answer that proves it unapplied.
 	mayBeApplied bool
 }
@@ -85,7 +97,9 @@ func newKeyedAppend(config logclient.Config, key string, events []Event) (*keyed
 		inputs[index] = map[string][]byte{"base64": events[index][:]}
 	}
 	body, err := json.Marshal(map[string]any{"events": inputs})
-	return &keyedAppend{config: config, key: key, body: body}, err
+	addresses := strings.Join(slices.Sorted(slices.Values(config.Addresses)), " ")
+	tracker, _ := historyTrackers.LoadOrStore(addresses, &historyheader.Tracker{})
+	return &keyedAppend{config: config, key: key, body: body, histories: tracker.(*historyheader.Tracker)}, err
 }
 
 // callNode reports with isFinal that another attempt would fail alike.
@@ -102,7 +116,7 @@ func (a *keyedAppend) callNode(ctx context.Context, address string) (positions [
 		Message, Outcome string
 	}
 	statusCode, err := a.sendRequest(ctx, address, &body)
-	a.mayBeApplied = a.mayBeApplied || isConnected && body.Outcome != "not_applied"
+	a.mayBeApplied = a.mayBeApplied || isConnected && body.Outcome != "not_applied" && !historyheader.IsRefusal(err)
 	if err != nil || statusCode == http.StatusOK && len(body.Results) > 0 {
 		return body.Results, false, err
 	}
@@ -133,6 +147,7 @@ func (a *keyedAppend) sendRequest(ctx context.Context, address string, body any)
 	if clusterID := wire.ClusterID(a.config.ClusterID); clusterID != (wire.ClusterID{}) {
 		request.Header.Set(wire.ClusterHeader, clusterID.String())
 	}
+	a.histories.SetHeader(request)
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return a.config.Dial(ctx, address)
@@ -144,5 +159,8 @@ func (a *keyedAppend) sendRequest(ctx context.Context, address string, body any)
 		return 0, fmt.Errorf("%s: %w", address, err)
 	}
 	defer response.Body.Close()
+	if err := a.histories.CheckResponse(response); err != nil {
+		return 0, fmt.Errorf("%s: %w", address, err)
+	}
 	return response.StatusCode, json.NewDecoder(io.LimitReader(response.Body, maxResponseSize)).Decode(body)
 }

@@ -7,6 +7,6 @@ standbys, an interrupted and a second promotion, a lagging old voter, and an iso
 | Finding | Result |
 | --- | --- |
 | With only the peer links cut, the old region's uploader sent its catalog edits to the promoted primary. Only the op numbers were checked, so a longer new log would have counted its own ops as archived. | An edit names its history. |
-| HTTP callers know no history, so they can return to the old region. | A known issue |
+| HTTP callers know no history, so they can return to the old region. | [Fixed](5000-histories-over-http.md) |
 | `status` blames the network path while the old region still sells, and prints that region's commit op. | Open |
 | A promotion that is repeated while the promoted replicas elect a primary is refused. The next repetition succeeds. | Open |

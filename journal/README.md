@@ -184,6 +184,10 @@ reports, measurements and checks.
 [checking every answer](070-checking-every-answer.md),
 [tour workloads](2130-tour-workloads.md),
 [time around the load, and gaps](3060-time-around-the-load.md),
+[allocations of an HTTP call](4111-http-allocations.md),
+[histories over HTTP](5000-histories-over-http.md),
+[calls on three venues](4112-calls-on-three-venues.md),
+[the promises of 0.5](4170-check-of-the-promises.md),
 [issues without a fix](2081-issues-without-a-fix.md)
 
 ## Measurements and checks of 0.5

@@ -6,13 +6,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/network/resolver"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -144,10 +144,5 @@ func newTCPDialer(addresses []string) func(context.Context, string) (net.Conn, e
 }
 
 func (c *Config) reportHistoryChange(previous, current wire.HistoryID) {
-	if c.OnHistoryChange != nil {
-		go c.OnHistoryChange(previous, current)
-		return
-	}
-	go slog.Warn("the packlog cluster has begun another history, which may lack acknowledged requests",
-		"previous_history_id", previous, "history_id", current)
+	historyheader.ReportChange(c.OnHistoryChange, previous, current)
 }

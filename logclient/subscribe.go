@@ -160,6 +160,7 @@ func SubscribeWithResolver[C any](
 	s.monitor.from, s.monitor.consumerName = config.From, config.ConsumerName
 	s.monitor.allowsAnyHistory, s.reader.findOffsetPrefix = config.AllowsStaleEnd, s.monitor.findOffsetPrefix
 	s.monitor.credentialName = changestream.GetCredentialName(ctx)
+	s.monitor.knownHistoryID = changestream.GetKnownHistory(ctx)
 	if err := s.resolveRange(ctx); err != nil {
 		return nil, fmt.Errorf("subscribe: %w", err)
 	}

@@ -70,6 +70,8 @@ func (h *replicaHealth) canServe(nextOp uint64) bool {
 type replicaMonitor struct {
 	// credentialName is set if a node subscribes on behalf of an HTTP caller.
 	credentialName string
+	// knownHistoryID is the history of that node, or zero.
+	knownHistoryID wire.HistoryID
 
 	access     Config
 	httpClient *http.Client

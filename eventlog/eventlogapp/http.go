@@ -147,7 +147,7 @@ func (a *httpAPI) subscribeToEvents(
 ) (*logclient.Subscription[eventlog.Entry], error) {
 	feed := a.node.GetFeedEndpoints()
 	config.ClusterID, config.AdminAddresses, config.TLSConfig = feed.ClusterID, feed.AdminAddresses, feed.TLSConfig
-	return eventlog.Subscribe(ctx, config)
+	return eventlog.Subscribe(changestream.WithKnownHistory(ctx, a.node.GetHistoryID()), config)
 }
 
 func (s *eventStream) appendEntries(_ context.Context, batch logclient.ChangeBatch[eventlog.Entry]) error {

@@ -3,7 +3,6 @@ package operations_test
 import (
 	"errors"
 	"fmt"
-	"net/http/httputil"
 	"regexp"
 	"strings"
 	"syscall"
@@ -15,7 +14,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -234,19 +232,4 @@ func TestPrimaryRejectsTheCatalogEditOfAnotherHistory(t *testing.T) {
 	edit := &catalog.Edit{RecordGap: &catalog.RecordGap{OpRange: catalog.OpRange{FirstOp: 1, LastOp: 1}}}
 	err := adminClient.ProposeReplicaEdit(t.Context(), otherID, edit)
 	requireText(t, fmt.Sprint(err), "the edit is for history "+otherID.String())
-}
-
-func TestKnownBugHTTPCallerCannotRefuseAReplacedHistory(t *testing.T) {
-	t.Parallel()
-	d := deployCluster(t, 3, 1)
-	historyID := d.getStatus().Replicas[0].Status.Replica.HistoryID.String()
-	response := d.openHTTP("sales", "GET /v1/gateways", "")
-	defer response.Body.Close()
-	text, err := httputil.DumpResponse(response, true)
-	require.NoError(t, err)
-	requireText(t, string(text), "cluster_id")
-	if !strings.Contains(string(text), historyID) {
-		err = fmt.Errorf("the response that identifies the cluster does not name history %s", historyID)
-	}
-	knownbug.ExpectFailure(t, err)
 }

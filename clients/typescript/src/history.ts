@@ -1,6 +1,12 @@
 import type { FrameOfType } from './frames.js';
 
-type History = FrameOfType<'history'>;
+export type History = Pick<FrameOfType<'history'>, 'id' | 'root' | 'forkNumber'>;
+
+/** Parses the HTTP header Packlog-History. */
+export function parseHistoryHeader(value: unknown): History | undefined {
+  const [, id, root, forkNumber] = /^([0-9a-f]{32})-([0-9a-f]{8})-(\d{1,10})$/.exec(String(value)) ?? [];
+  return id === undefined ? undefined : { id, root: Number.parseInt(root ?? '', 16), forkNumber: Number(forkNumber) };
+}
 
 function isSuccessor(later: History, earlier: History): boolean {
   return later.root === earlier.root && later.forkNumber > earlier.forkNumber;

@@ -8,6 +8,7 @@ import { forwardAbort } from './abort.js';
 import { STATUS_CODES } from './codes.js';
 import type { Settings } from './config.js';
 import { type ErrorCode, getErrorMessage, NotAppliedError, PacklogError, RejectionError } from './errors.js';
+import { type History, HistoryTracker, parseHistoryHeader } from './history.js';
 import { createTlsOptions } from './tls.js';
 import type { RequestOptions, Status } from './types.js';
 
@@ -42,9 +43,17 @@ export function requireNodeFailure(error: unknown, signal: AbortSignal | undefin
   return error;
 }
 
+/** The cause of the failure at a node that serves another history, or names none. */
+class HistoryMismatch extends Error {
+  constructor(readonly history: History | undefined) {
+    super(`the node serves history ${history?.id ?? 'unknown'}`);
+  }
+}
+
 /** Sends requests to one node at a time. */
 export class HttpTransport {
   readonly #agent: Agent;
+  readonly #histories = new HistoryTracker();
   #addressIndex: number;
   #isClosed = false;
 
@@ -71,6 +80,33 @@ export class HttpTransport {
     this.#addressIndex = (failedIndex + 1) % this.settings.addresses.length;
   }
 
+  /**
+   * Takes a failure from a round in which no node has served the current history. It moves to the node's history, as
+   * after a restore, unless a fork has replaced that, and returns whether it did.
+   */
+  followRestore({ cause }: Error): boolean {
+    return cause instanceof HistoryMismatch && cause.history !== undefined && this.#adoptHistory(cause.history, false);
+  }
+
+  /** Follows a fork, or destroys response and throws if it belongs to another history. */
+  checkHistory(response: IncomingMessage): void {
+    const history = parseHistoryHeader(response.headers['packlog-history']);
+    const { current } = this.#histories;
+    // A node of release 0.4 cannot show that it has followed a fork.
+    if (history ? this.#adoptHistory(history, true) : !current?.forkNumber || response.statusCode !== 200) return;
+    response.destroy();
+    const cause = new HistoryMismatch(history);
+    const message = `${cause.message}; expected ${String(current?.id)}`;
+    throw response.statusCode === 421 ? new NotAppliedError('unreachable', message, { cause }) : cause;
+  }
+
+  #adoptHistory(history: History, hasService: boolean): boolean {
+    const previousId = this.#histories.current?.id ?? history.id;
+    if (this.#histories.adoptHistory(history, hasService) !== undefined) return false;
+    if (previousId !== history.id) setImmediate(this.settings.onHistoryChange, previousId, history.id);
+    return true;
+  }
+
   /** Closes every connection. */
   close(): void {
     this.#isClosed = true;
@@ -93,7 +129,7 @@ export class HttpTransport {
     }
   }
 
-  /** Tries each node once. */
+  /** Tries each node once, and once more after a restore. */
   async #fetchFromAnyNode(
     path: string,
     signal: AbortSignal | undefined,
@@ -101,6 +137,7 @@ export class HttpTransport {
     deadline: number,
   ): Promise<unknown> {
     const { addresses } = this.settings;
+    const failures: PacklogError[] = [];
     for (let attemptCount = 1; ; attemptCount++) {
       const index = this.#addressIndex;
       const attemptMs = Math.min(
@@ -118,7 +155,9 @@ export class HttpTransport {
         const failure = requireNodeFailure(error, signal);
         this.leaveNode(index);
         if (performance.now() >= deadline) throw new NotAppliedError('timeout', `no answer within ${totalMs} ms`);
-        if (attemptCount === addresses.length) throw failure;
+        failures.push(failure);
+        if (attemptCount === addresses.length && !failures.some((each) => this.followRestore(each))) throw failure;
+        if (attemptCount === 2 * addresses.length) throw failure;
       } finally {
         clearTimeout(timer);
         unsubscribe();
@@ -142,13 +181,16 @@ export class HttpTransport {
     if (this.#isClosed) throw new NotAppliedError('closed', 'the client is closed');
     const { addresses, secureContext, token } = this.settings;
     const address = addresses[this.#addressIndex];
-    const headers = { authorization: `Bearer ${token}`, 'accept-encoding': 'gzip' };
+    const headers: Record<string, string> = { authorization: `Bearer ${token}`, 'accept-encoding': 'gzip' };
+    if (this.#histories.current) headers['packlog-history'] = this.#histories.current.id;
     const options = { host: address?.host, port: address?.port, path, headers, signal, agent: this.#agent };
     const method = body === undefined ? 'GET' : 'POST';
-    return new Promise((resolve, reject) => {
+    const response = await new Promise<IncomingMessage>((resolve, reject) => {
       (secureContext ? requestHttps : requestHttp)({ ...options, method }, resolve)
         .on('error', reject)
         .end(body);
     });
+    this.checkHistory(response);
+    return response;
   }
 }

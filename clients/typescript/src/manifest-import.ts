@@ -62,7 +62,10 @@ export async function postManifest(
     throw new OutcomeUnknownError(response.statusCode === 409 ? 'rejected' : 'unreachable', message);
   } catch (error) {
     transport.leaveNode(index);
-    if (error instanceof PacklogError) throw error;
+    if (error instanceof PacklogError) {
+      transport.followRestore(error);
+      throw error;
+    }
     const code = timeout.aborted ? 'timeout' : 'unreachable';
     throw new OutcomeUnknownError(signal?.aborted ? 'aborted' : code, getErrorMessage(error), { cause: error });
   } finally {

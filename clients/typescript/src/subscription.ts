@@ -82,6 +82,7 @@ async function* readLines(transport: HttpTransport, path: string, signal?: Abort
     let partialLine = '';
     for await (const chunk of response.setEncoding('utf8')) {
       clearTimeout(timer);
+      transport.checkHistory(response); // Another call may have seen a fork.
       const lines = (partialLine + String(chunk)).split('\n');
       partialLine = lines.pop() ?? '';
       yield lines.map((line) => JSON.parse(line) as Line);
@@ -108,6 +109,7 @@ export async function* readChanges(
   let hasYielded = false;
   let firstFailureTime: number | undefined;
   let denialCount = 0;
+  let failureCount = 0;
   for (;;) {
     const addressIndex = transport.addressIndex;
     query.set('from', nextOffset ?? from);
@@ -126,7 +128,7 @@ export async function* readChanges(
         if (last?.end) return;
         if (last?.error !== undefined) throw convertErrorBody(last);
         if (last !== undefined && (changes.length > 0 || !last.waiting)) firstFailureTime = undefined;
-        denialCount = 0;
+        denialCount = failureCount = 0;
       }
     } catch (error) {
       const failure = requireNodeFailure(error, signal);
@@ -137,6 +139,7 @@ export async function* readChanges(
       firstFailureTime ??= performance.now();
       if (failure.code === 'access_denied') denialCount++;
       const { addresses, requestTimeoutMs } = transport.settings;
+      if (++failureCount >= addresses.length) transport.followRestore(failure);
       if (denialCount >= addresses.length || performance.now() - firstFailureTime > requestTimeoutMs) throw failure;
       await sleep(RETRY_DELAY_MS * (1 + Math.random()));
     }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 )
 
 const (
@@ -34,8 +36,9 @@ var responseBufferPool = sync.Pool{New: func() any { return &responseBuffers{hea
 // responseWriter implements http.ResponseWriter and the methods of http.ResponseController.
 type responseWriter struct {
 	*responseBuffers
-	ctx         requestContext
-	requestBody requestBody
+	ctx           requestContext
+	requestBody   requestBody
+	requestHeader http.Header
 
 	statusCode int
 	// declaredSize is the handler's Content-Length, or -1.
@@ -56,7 +59,7 @@ func newResponseWriter(connection *httpConnection, request *http.Request) *respo
 		responseBuffers: responseBufferPool.Get().(*responseBuffers), declaredSize: -1,
 		isHTTP10: request.ProtoMinor == 0, isHeadRequest: request.Method == http.MethodHead, isLast: request.Close,
 	}
-	w.ctx.connection = connection
+	w.ctx.connection, w.requestHeader = connection, request.Header
 	if values := request.Header[requestIDHeader]; values != nil {
 		w.header[requestIDHeader], w.ctx.requestID = values[:1:1], values[0]
 	}
@@ -100,8 +103,14 @@ func (w *responseWriter) WriteHeader(statusCode int) {
 	if isInformational {
 		_, w.err = w.ctx.connection.stream.Write(append(w.output, "\r\n"...))
 		w.statusCode, w.output = 0, w.output[:0]
-	} else if !hasDate {
+		return
+	}
+	if !hasDate {
 		w.output = append(w.output, getDateLine()...)
+	}
+	// The gateway may have got its history only during the request.
+	if value := w.ctx.connection.server.history.getResponseValue(statusCode, w.requestHeader); value != "" {
+		w.appendHeader(historyheader.Name, value)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (
@@ -32,6 +33,9 @@ type Options struct {
 	Handler http.Handler
 	// Credentials is nil in a cluster without TLS.
 	Credentials *credentials.Node
+	// ClusterID and GetHistoryID are those of Node. Without GetHistoryID, the server never has a history.
+	ClusterID    wire.ClusterID
+	GetHistoryID func() wire.HistoryID
 	// HostName is the parameter of RestrictHost.
 	HostName string
 	// RefusedConnectionLimit, if positive, replaces MaxRefusedConnectionCount.
@@ -50,6 +54,7 @@ type Server struct {
 	handler   http.Handler
 	logger    *slog.Logger
 	pacer     *requestPacer
+	history   historyGuard
 	// ctx is the parent of each request's context. closeConnections cancels it.
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -63,8 +68,10 @@ func StartServer(listener net.Listener, options Options, budget ConnectionBudget
 	s := &Server{
 		listener: newBudgetListener(listener, budget), tlsConfig: options.Credentials.NewClientListenerTLSConfig(),
 		logger: logger, done: make(chan struct{}),
-		pacer: newRequestPacer(options.CoreCount, options.LoadObserver, options.IsUrgent),
+		pacer:   newRequestPacer(options.CoreCount, options.LoadObserver, options.IsUrgent),
+		history: historyGuard{clusterID: options.ClusterID, getHistoryID: options.GetHistoryID},
 	}
+	options.Handler = s.history.refuseOtherHistories(options.Handler)
 	if options.RefusedConnectionLimit > 0 {
 		s.listener.refusalSlots = make(chan struct{}, options.RefusedConnectionLimit)
 	}

@@ -339,6 +339,8 @@ func (p *process) startHTTPAPI() (*httpserver.Server, error) {
 		Credentials: p.credentials,
 		HostName:    p.getRequiredHostName(p.addresses.HTTPAddress),
 
+		ClusterID:              p.Cluster.ClusterID,
+		GetHistoryID:           p.gateway.uplink.GetHistoryID,
 		RefusedConnectionLimit: p.descriptors.refusedHTTPCount,
 		LoadObserver:           p.gateway.uplink,
 		CoreCount:              eventloop.GetCoreCount(),

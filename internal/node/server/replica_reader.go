@@ -17,6 +17,7 @@ import (
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (
@@ -139,6 +140,14 @@ func (r *replicaReader) orderReplicas() []int {
 	return slices.Concat(indexes[first:], indexes[:first])
 }
 
+// getHistoryID returns zero until the gateway has started and has reached a primary.
+func (r *replicaReader) getHistoryID() wire.HistoryID {
+	if r.process.gateway == nil {
+		return wire.HistoryID{}
+	}
+	return r.process.gateway.uplink.GetHistoryID()
+}
+
 // queryEachReplica returns after the first answer. wasRefused says that there is none, and that a replica sent 503.
 func (r *replicaReader) queryEachReplica(
 	ctx context.Context, query packlog.StateQuery, timeout time.Duration, answer any,
@@ -151,6 +160,9 @@ func (r *replicaReader) queryEachReplica(
 	isUnsupported, path := false, stateReadPath+"?"
 	if query.IsShort {
 		path += shortReadParameter + "&"
+	}
+	if id := r.getHistoryID(); !id.IsZero() { // Each response names that history.
+		path += stateHistoryParameter + "=" + id.String() + "&"
 	}
 	primaryIndex := -1
 	for _, index := range r.orderReplicas() {

@@ -22,6 +22,7 @@ const (
 	stateReadPath          = "/v1/state"
 	allowsPrimaryParameter = "allows_primary"
 	shortReadParameter     = "is_short"
+	stateHistoryParameter  = "history"
 	maxStateQuerySize      = 4 << 20
 )
 
@@ -107,6 +108,11 @@ func (p *process) serveStateRead(writer http.ResponseWriter, request *http.Reque
 	}
 	var answer any
 	host, err := p.replica.getHost()
+	if expected := parameters.Get(stateHistoryParameter); err == nil && expected != "" {
+		if id := host.storage.GetHistoryID(); id.String() != expected {
+			err = fmt.Errorf("the replica has history %s, expected %s", id, expected)
+		}
+	}
 	if err == nil {
 		state := replicaState{
 			host: host, allowsPrimary: parameters.Has(allowsPrimaryParameter),

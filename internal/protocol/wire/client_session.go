@@ -157,7 +157,7 @@ func ParseClientWelcome(frame ClientFrame) (ClientWelcome, error) {
 
 // AppendClientHistory appends the frame that names the history in which the cluster has executed a hello.
 func AppendClientHistory(buffer []byte, id HistoryID) []byte {
-	root := id.getRootPrefix()
+	root := id.GetRootPrefix()
 	buffer = append(append(appendClientHeader(buffer, clientHistorySize, ClientFrameHistory, 0), id[:]...), root[:]...)
 	return binary.LittleEndian.AppendUint32(buffer, id.GetForkNumber())
 }

@@ -54,7 +54,7 @@ var forkTagValue = [16]byte{'f', 'o', 'r', 'k'}
 func NewForkHistoryID(nonce uint64, parent HistoryID, wallNanoseconds int64) (id HistoryID) {
 	number := max(int64(parent.GetForkNumber())+1, min(wallNanoseconds/int64(time.Second), maxForkSeconds))
 	binary.LittleEndian.PutUint64(id[:], uint64(uint32(nonce>>16))|uint64(number)<<32)
-	*(*[4]byte)(id[8:]), *(*[4]byte)(id[12:]) = parent.getRootPrefix(), id.computeTag(forkTagValue)
+	*(*[4]byte)(id[8:]), *(*[4]byte)(id[12:]) = parent.GetRootPrefix(), id.computeTag(forkTagValue)
 	return id
 }
 
@@ -67,7 +67,8 @@ func (id HistoryID) GetForkNumber() uint32 {
 	return binary.LittleEndian.Uint32(id[4:])
 }
 
-func (id HistoryID) getRootPrefix() [4]byte {
+// GetRootPrefix is the same in all forks of one bootstrap or restore.
+func (id HistoryID) GetRootPrefix() [4]byte {
 	if id.GetForkNumber() == 0 {
 		return [4]byte(id[:])
 	}
@@ -80,7 +81,7 @@ func (id HistoryID) IsSuccessorOf(earlier HistoryID) bool {
 	if id.GetForkNumber() == 0 {
 		return !earlier.IsZero() && [4]byte(id[8:]) == id.computeTag(earlier)
 	}
-	return id.getRootPrefix() == earlier.getRootPrefix() && id.GetForkNumber() > earlier.GetForkNumber()
+	return id.GetRootPrefix() == earlier.GetRootPrefix() && id.GetForkNumber() > earlier.GetForkNumber()
 }
 
 // HasOrigin reports whether the history began with a log that ended with the prepare whose checksum is head.

@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 )
 
@@ -16,7 +17,7 @@ func NewNodeHandler(node packlog.Node) http.Handler {
 		feed := node.GetFeedEndpoints()
 		settings.ClusterID, settings.TLSConfig = feed.ClusterID, feed.TLSConfig
 		settings.AdminAddresses = feed.AdminAddresses
-		return client.Subscribe(ctx, settings)
+		return client.Subscribe(changestream.WithKnownHistory(ctx, node.GetHistoryID()), settings)
 	}
 	parts := node.(*httpserver.Node)
 	return NewHandler(Options{

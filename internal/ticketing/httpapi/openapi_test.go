@@ -159,7 +159,9 @@ func TestOpenAPIDocumentMatchesTheCode(t *testing.T) {
 		"openapi": "3.1.0",
 		"info": object{"title": "packlog HTTP API", "version": "1",
 			"description": "See docs/reference/http-api.md. A request may have the header Packlog-Cluster with a " +
-				"cluster ID. A node of another cluster answers it with status 421 and the error wrong_cluster."},
+				"cluster ID. A node of another cluster answers it with status 421 and the error wrong_cluster. " +
+				"A response names its history in the header Packlog-History. If a request repeats that value, a node " +
+				"that serves neither that history nor a later fork of it answers with status 421 and wrong_history."},
 		"security": []object{{"bearer": []string{}}},
 		"paths":    b.paths,
 		"components": object{

@@ -14,6 +14,7 @@ from ._credential import SERVER_NAME
 from ._directory import DEFAULT_SILENCE_TIMEOUT
 from ._errors import NotAppliedError
 from ._feed import ChangeBatch, Feed, FeedOptions
+from ._history import HISTORY_HEADER
 from ._policy import DEFAULT_TIMEOUT, IDLE_TIMEOUT, Attempt, Failure, Policy, Response, Steps, describe_exception
 from ._requests import Request, build_chain, build_list, build_operation, build_read, build_seat_read
 from ._seat_maps import merge_seat_maps
@@ -26,8 +27,13 @@ _TRANSPORT_ERRORS = (OSError, aiohttp.ClientError, msgspec.DecodeError)
 _CONNECT_ERRORS = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
 
 
+def _get_history(response: aiohttp.ClientResponse) -> str:
+    return response.headers.get(HISTORY_HEADER, "")
+
+
 async def _read_response(response: aiohttp.ClientResponse) -> Response:
-    return Response(response.status, response.headers.get("Retry-After", ""), await response.read())
+    body = await response.read()
+    return Response(response.status, response.headers.get("Retry-After", ""), body, _get_history(response))
 
 
 class AsyncClient:
@@ -134,6 +140,8 @@ class AsyncClient:
                     if response.status != 200:
                         failure = self._policy.describe_response(attempt.node, await _read_response(response))
                     while chunk := await response.content.readany():
+                        if failure := self._policy.check_history(attempt.node, _get_history(response)):
+                            break
                         if batch := feed.parse_chunk(chunk):
                             yield batch
                         if feed.is_complete:

@@ -14,6 +14,7 @@ from ._connections import ConnectionPool
 from ._directory import DEFAULT_SILENCE_TIMEOUT
 from ._exchange import exchange_messages
 from ._feed import ChangeBatch, Feed, FeedOptions
+from ._history import HISTORY_HEADER
 from ._policy import DEFAULT_TIMEOUT, Attempt, Failure, Policy, Response, Steps, describe_exception
 from ._requests import Request, build_chain, build_list, build_operation, build_read, build_seat_read
 from ._seat_maps import merge_seat_maps
@@ -25,11 +26,15 @@ T = TypeVar("T")
 _TRANSPORT_ERRORS = (OSError, HTTPException, EOFError, zlib.error, msgspec.DecodeError)
 
 
+def _get_history(response: HTTPResponse) -> str:
+    return response.headers.get(HISTORY_HEADER, "")
+
+
 def _read_response(response: HTTPResponse) -> Response:
     body = response.read()
     if response.headers.get("Content-Encoding") == "gzip":
         body = gzip.decompress(body)
-    return Response(response.status, response.headers.get("Retry-After", ""), body)
+    return Response(response.status, response.headers.get("Retry-After", ""), body, _get_history(response))
 
 
 class Client:
@@ -135,6 +140,8 @@ class Client:
                         if response.status != 200:
                             failure = self._policy.describe_response(attempt.node, _read_response(response))
                         while chunk := response.read1(1 << 16):
+                            if failure := self._policy.check_history(attempt.node, _get_history(response)):
+                                break
                             if batch := feed.parse_chunk(chunk):
                                 yield batch
                             if feed.is_complete:

@@ -53,4 +53,5 @@ def exchange_messages(connection: HTTPConnection, attempt: Attempt) -> Response:
     body = b"".join(receiver.body_parts)
     if receiver.headers.get(b"content-encoding") == b"gzip":
         body = gzip.decompress(body)
-    return Response(status_code, receiver.headers.get(b"retry-after", b"").decode("latin-1"), body)
+    retry_after, history = receiver.headers.get(b"retry-after", b""), receiver.headers.get(b"packlog-history", b"")
+    return Response(status_code, retry_after.decode("latin-1"), body, history.decode("latin-1"))

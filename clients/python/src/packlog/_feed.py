@@ -126,6 +126,7 @@ class Feed:
         if self._failure_count == 0:
             self._deadline = self._policy.compute_deadline(None)
         self._failure_count += 1
+        self._policy.follow_restore(failure, self._failure_count)
         delay = failure.retry_after or compute_backoff(self._failure_count)
         if time.monotonic() + delay >= self._deadline:
             raise NotAppliedError(failure.code if failure.retry_after else "timeout", failure.message)

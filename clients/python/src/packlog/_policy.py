@@ -13,6 +13,7 @@ import msgspec
 from ._credential import load_credential
 from ._directory import Directory, Node
 from ._errors import NotAppliedError, OutcomeUnknownError, RejectionError, convert_error
+from ._history import HISTORY_HEADER, HistoryTracker
 from ._requests import Request, build_read
 from .models import GatewayList
 
@@ -43,6 +44,7 @@ class Response:
     status_code: int
     retry_after: str
     body: bytes
+    history: str = ""
 
 
 @dataclass(slots=True)
@@ -56,6 +58,8 @@ class Failure:
     is_silence: bool = False
     retry_after: float = 0.0
     """Is positive if the same node takes the request after that many seconds."""
+    history: str = ""
+    """The header of a node that serves another history."""
 
 
 Steps = Generator[Attempt | float, Response | Failure | None, T]
@@ -100,6 +104,7 @@ class Policy:
         self._headers = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
         if credential:
             self._headers["Authorization"] = f"Bearer {credential.token}"
+        self._histories = HistoryTracker()
         self._has_reached_cluster = False
         self._has_discovered = False
         self._discovery_time = math.inf if disable_discovery else -math.inf
@@ -115,11 +120,25 @@ class Policy:
 
     def build_attempt(self, node: Node, request: Request[T], deadline: float) -> Attempt:
         headers = self._headers
+        if history := self._histories.current:
+            headers = headers | {HISTORY_HEADER: history}
         if request.idempotency_key is not None:
             headers = headers | {"Idempotency-Key": request.idempotency_key}
         timeout = max(self.directory.get_silence_timeout(), request.min_silence_timeout)
         timeout = max(min(timeout, deadline - time.monotonic()), 0.001)
         return Attempt(node, "GET" if request.body is None else "POST", request.path, headers, request.body, timeout)
+
+    def check_history(self, node: Node, history: str) -> Failure | None:
+        """Follows a fork, or returns why the client must discard a result whose header is `history`."""
+        if self._histories.adopt_history(history, has_service=True):
+            return None
+        message = f"{node.address} serves history {history[:32]!r}, expected {self._histories.current[:32]}"
+        return Failure("wrong_history", message, may_apply=True, history=history)
+
+    def follow_restore(self, failure: Failure, failure_count: int) -> None:
+        """Moves to the history of `failure` once a whole round of attempts has found no node with the current one."""
+        if failure.history and failure_count >= min(len(self.directory.nodes), _MAX_ROUND_SIZE):
+            self._histories.adopt_history(failure.history, has_service=False)
 
     def describe_response(self, node: Node, response: Response) -> Failure:
         """Takes a response that has no result."""
@@ -131,6 +150,9 @@ class Policy:
         self._has_reached_cluster = True
         is_transient = response.status_code >= 500 or response.status_code in (421, 429)
         failure = Failure(body.error, body.message, body.outcome != "not_applied", is_transient)
+        if (mismatch := self.check_history(node, response.history)) and response.history:
+            mismatch.may_apply = failure.may_apply
+            return mismatch
         if response.status_code == 429:
             seconds = int(response.retry_after) if response.retry_after.isdecimal() else 1
             failure.retry_after = seconds * random.uniform(1, 1.5)
@@ -146,9 +168,11 @@ class Policy:
             return self.describe_response(node, answer)
         except RejectionError:
             self._has_reached_cluster = True
+            if mismatch := self.check_history(node, answer.history):
+                return mismatch
             raise
         self._has_reached_cluster = True
-        return result
+        return self.check_history(node, answer.history) or result
 
     def discover_gateways(self, deadline: float) -> Steps[None]:
         """If it is due, reads the list of gateways from the preferred node, and returns to that node."""
@@ -207,6 +231,7 @@ class Policy:
                     failure_count += 1
                     if failure_count % round_size == 0:
                         delay = compute_backoff(failure_count // round_size)
+                self.follow_restore(answer, failure_count + silence_count)
                 if code == "unreachable" and not self._has_reached_cluster and not self.is_closed:
                     unreachable_addresses.add(node.address)
                     if unreachable_addresses >= self.directory.nodes.keys():

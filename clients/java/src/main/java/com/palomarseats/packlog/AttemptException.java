@@ -25,6 +25,8 @@ final class AttemptException extends Exception {
   final boolean mayApply;
   /** With LIMITED, the same node takes the request after this delay. */
   final long retryAfterMillis;
+  /** The header of a node that serves another history, or "". */
+  String history = "";
 
   AttemptException(Kind kind, String code, String message, boolean mayApply, long retryAfterMillis) {
     super(message, null, false, false);

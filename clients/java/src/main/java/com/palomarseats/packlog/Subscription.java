@@ -35,6 +35,7 @@ public final class Subscription implements AutoCloseable {
   private volatile boolean hasEnded;
   private Node node;
   private InputStream stream;
+  private String streamHistory;
   private AttemptException streamFailure;
   private String nextOffset;
   private boolean hasDelivered;
@@ -90,9 +91,10 @@ public final class Subscription implements AutoCloseable {
     connection.prepareSocket(node, transport.credential, transport.computeSilenceMillis(request, Long.MAX_VALUE));
     ClassicHttpResponse response = connection.sendRequest(transport.buildHttpRequest(node, request));
     if (response.getCode() != 200) {
-      throw AttemptException.describeResponse(node, response, Connection.readBody(response));
+      throw transport.describeResponse(node, response, Connection.readBody(response));
     }
     stream = response.getEntity().getContent();
+    streamHistory = HistoryTracker.getValue(response);
     streamFailure = null;
     bufferedSize = 0;
   }
@@ -121,7 +123,9 @@ public final class Subscription implements AutoCloseable {
     }
     List<Change> changes = new ArrayList<>();
     String offset = nextOffset;
-    for (String line : readLines()) {
+    List<String> lines = readLines();
+    transport.histories.checkHistory(node, streamHistory, false);
+    for (String line : lines) {
       if (!line.contains("\"operation\":")) { // Within a string, the quotation marks would be escaped.
         Notice notice = Json.MAPPER.readValue(line, Notice.class);
         handleNotice(notice);
@@ -169,6 +173,7 @@ public final class Subscription implements AutoCloseable {
     if (failureCount++ == 0) {
       deadlineMillis = Clock.getMillis() + timeout.toMillis();
     }
+    transport.followRestore(failure, failureCount);
     long delayMillis = failure.retryAfterMillis;
     if (failure.kind != AttemptException.Kind.LIMITED) {
       transport.directory.leaveNode(node);

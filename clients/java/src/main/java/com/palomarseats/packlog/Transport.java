@@ -23,6 +23,7 @@ final class Transport {
 
   final Directory directory;
   final Credential credential;
+  final HistoryTracker histories = new HistoryTracker();
   private final AtomicLong discoveryMillis;
   private volatile String clusterId;
   private volatile boolean hasDiscovered;
@@ -91,6 +92,7 @@ final class Transport {
       }
       long delayMillis = failure.kind == AttemptException.Kind.LIMITED
           ? failure.retryAfterMillis : leaveNode(node, failure, silenceMillis);
+      followRestore(failure, failureCount + silenceCount);
       if (failure.kind == AttemptException.Kind.UNREACHABLE && !hasReachedCluster) {
         unreachableNodes.add(node);
         if (unreachableNodes.containsAll(directory.listNodes())) {
@@ -126,6 +128,23 @@ final class Transport {
           ? new OutcomeUnknownException(code, failure.getMessage())
           : NotAppliedException.convertError(code, failure.getMessage());
     }
+  }
+
+  /** Moves to the history of failure once a whole round of attempts has found no node with the current one. */
+  void followRestore(AttemptException failure, int failureCount) {
+    if (!failure.history.isEmpty() && failureCount >= Math.min(directory.listNodes().size(), MAX_ROUND_SIZE)) {
+      histories.adoptHistory(failure.history, false);
+    }
+  }
+
+  /** Takes a response that has no result. It throws instead if the node names another history. */
+  AttemptException describeResponse(Node node, ClassicHttpResponse response, byte[] body) throws AttemptException {
+    AttemptException failure = AttemptException.describeResponse(node, response, body);
+    String history = HistoryTracker.getValue(response);
+    if (!history.isEmpty()) {
+      histories.checkHistory(node, history, failure.mayApply);
+    }
+    return failure;
   }
 
   static long computeBackoffMillis(int roundCount) {
@@ -189,6 +208,9 @@ final class Transport {
     if (clusterId != null) {
       message.addHeader("Packlog-Cluster", clusterId);
     }
+    if (!histories.getCurrent().isEmpty()) {
+      message.addHeader(HistoryTracker.HEADER, histories.getCurrent());
+    }
     if (request.idempotencyKey() != null) {
       message.addHeader("Idempotency-Key", request.idempotencyKey());
     }
@@ -233,9 +255,14 @@ final class Transport {
       throws AttemptException {
     boolean isFromCluster = true;
     try {
-      return request.decoder().decodeBody(body);
+      T result = request.decoder().decodeBody(body);
+      histories.checkHistory(node, HistoryTracker.getValue(response), true);
+      return result;
+    } catch (RejectionException rejection) {
+      histories.checkHistory(node, HistoryTracker.getValue(response), true);
+      throw rejection;
     } catch (IOException error) {
-      AttemptException failure = AttemptException.describeResponse(node, response, body);
+      AttemptException failure = describeResponse(node, response, body);
       isFromCluster = failure.kind != AttemptException.Kind.UNREACHABLE;
       throw failure;
     } finally {

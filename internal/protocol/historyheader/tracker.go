@@ -1,0 +1,106 @@
+package historyheader
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// MismatchError says that a node does not serve the history of a Tracker.
+type MismatchError struct {
+	// ID is zero if the node names no history.
+	ID, ExpectedID wire.HistoryID
+	isRefusal      bool
+}
+
+// IsRefusal reports whether err is the MismatchError of a node that has not executed the request.
+func IsRefusal(err error) bool {
+	mismatch, isMismatch := errors.AsType[*MismatchError](err)
+	return isMismatch && mismatch.isRefusal
+}
+
+func (e *MismatchError) Error() string {
+	return fmt.Sprintf("the node serves history %s, expected %s", e.ID, e.ExpectedID)
+}
+
+// Tracker holds the histories that the nodes have named to one caller. It is safe for concurrent use.
+type Tracker struct {
+	// OnChange is logclient.Config.OnHistoryChange.
+	OnChange func(previousID, currentID [16]byte)
+
+	mutex   sync.Mutex
+	current wire.HistoryID
+	// abandoned holds those that the caller has left for a fork.
+	abandoned []wire.HistoryID
+}
+
+// SetHeader names the current history, if there is one.
+func (t *Tracker) SetHeader(request *http.Request) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.current.IsZero() {
+		request.Header.Set(Name, t.current.String())
+	}
+}
+
+// CheckResponse follows a fork. It returns a *MismatchError if the caller must discard response.
+func (t *Tracker) CheckResponse(response *http.Response) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	id, _ := ParseValue(response.Header.Get(Name))
+	isRefusal := response.StatusCode == http.StatusMisdirectedRequest
+	switch {
+	case id == t.current:
+	case id.IsZero(): // A node of version 0.4 cannot show that it has followed a fork.
+		if t.current.GetForkNumber() > 0 && response.StatusCode == http.StatusOK {
+			return &MismatchError{ExpectedID: t.current}
+		}
+	case t.current.IsZero() || id.IsSuccessorOf(t.current):
+		t.setCurrent(id)
+	default:
+		return &MismatchError{ID: id, ExpectedID: t.current, isRefusal: isRefusal}
+	}
+	return nil
+}
+
+// AdoptHistory takes the failures of a round in which no node has served the current history. It moves to the history
+// of a MismatchError, as after a restore, unless a fork has replaced that. It reports whether it has found one.
+func (t *Tracker) AdoptHistory(failures ...error) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, failure := range failures {
+		mismatch, isMismatch := errors.AsType[*MismatchError](failure)
+		if isMismatch && !mismatch.ID.IsZero() && !t.current.IsSuccessorOf(mismatch.ID) &&
+			!slices.Contains(t.abandoned, mismatch.ID) {
+			t.setCurrent(mismatch.ID)
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Tracker) setCurrent(id wire.HistoryID) {
+	previous := t.current
+	if t.current = id; previous.IsZero() || previous == id {
+		return
+	}
+	if id.GetForkNumber() > 0 {
+		t.abandoned = append(t.abandoned, previous)
+	}
+	ReportChange(t.OnChange, previous, id)
+}
+
+// ReportChange calls onChange on a new goroutine, or logs a warning if it is nil.
+func ReportChange(onChange func(previousID, currentID [16]byte), previous, current wire.HistoryID) {
+	if onChange != nil {
+		go onChange(previous, current)
+		return
+	}
+	go slog.Warn("the packlog cluster has begun another history, which may lack acknowledged requests",
+		"previous_history_id", previous, "history_id", current)
+}
