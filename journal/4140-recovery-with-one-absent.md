@@ -55,6 +55,6 @@ a weakening with a fixed sequence. 140 sequences of six faults around that stop 
 The epoch model does not have the fault. The simulator stops an old process as soon as it is
 fenced, and so never saw this loss.
 
-**Still open:** the same sequence if B0 was unverified when it paused (`TestKnownBugUnverifiedOldProcessAnswersARecovery`). Every
+**Left open, and fixed in [5200](5200-recovered-before-verified.md):** the same sequence if B0 was unverified when it paused (`TestKnownBugUnverifiedOldProcessAnswersARecovery`). Every
 replica then has the inputs of a power loss, or of a return to an old directory, which the assumptions count as bad until it is verified.
 Serving only once all repliers are verified would close it, but each restart after a power loss would then wait for its slowest disk.

@@ -15,6 +15,7 @@ reports, measurements and checks.
 [forced quorums](2060-forced-quorums.md),
 [membership](3120-membership-epochs.md),
 [recovery with one voter absent](4140-recovery-with-one-absent.md),
+[two steps of a recovery](5200-recovered-before-verified.md),
 [a standby region](4000-standby-region.md),
 [system ops](2000-system-ops.md),
 [fan-out](006-pack-fan-out.md),

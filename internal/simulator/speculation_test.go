@@ -51,6 +51,9 @@ func TestResultTakesOneRoundTripBetweenTheReplicas(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		p := newScriptedParameters(replicaCount, 1)
 		p.replica.SpeculativeExecution = true
+		for worker := range p.meanWorkerDelays {
+			p.meanWorkerDelays[worker] = delay / 100 // One sync must not take as long as a link.
+		}
 		runScript(t, p, func(s *simulation) {
 			s.network.filters = []messageFilter{func(int, *wire.PeerMessage) (time.Duration, bool) {
 				return delay, false
@@ -59,9 +62,9 @@ func TestResultTakesOneRoundTripBetweenTheReplicas(t *testing.T) {
 			s.runFor(time.Second)
 			client := s.clients[0]
 			client.submit(s.workload.GenerateRequest(), 0)
-			s.runFor(3 * delay)
+			s.runFor(5 * delay / 2)
 			if client.session.GetPendingCount() != 0 {
-				failf("the request is pending after 1.5 round trips between %d replicas", replicaCount)
+				failf("the request is pending after 1.25 round trips between %d replicas", replicaCount)
 			}
 		})
 	}

@@ -13,12 +13,12 @@ import (
 func TestGenerationModelRefutesRecoveryWithOneAbsent(t *testing.T) {
 	t.Parallel()
 	faults := []modelFault{
-		{faultMove, 0}, {faultMoveEmpty, 0}, {faultMove, 1}, {faultResume, 0}, {faultStopUnverified, 0},
+		{faultMove, 0}, {faultMoveEmpty, 0}, {faultMove, 1}, {faultResume, 0}, {faultStopResumed, 0},
 		{faultMoveEmpty, 1}, {faultReturn, 1},
 	}
 	model := generationModel{replicaCount: 4, faultCount: len(faults), disturbedCount: 2, faults: faults}
 	model.requireNoViolation(t)
-	model.recoversWithOneAbsent = true
+	model.recoversWithOneAbsent, model.countsAnyReplier = true, true
 	model.requireViolation(t)
 }
 

@@ -112,19 +112,13 @@ func (r *Replica) abandonGeneration(generation uint64) {
 		r.revokeVerification()
 	}
 	r.recovery.supersedingGeneration, r.recovery.hasClaimed, r.recovery.isFounder = generation, false, false
-	r.recovery.isSuperseded = true
 	r.discardSeal()
 }
-
-// isOldProcess reports whether this process has lost its watermark and knows of a later process of its replica. That
-// one may still be verified, and would not learn a claim that this one records. So an old process answers only the
-// recoveries of other old processes, which count as bad disks themselves and would otherwise deadlock.
-func (r *Replica) isOldProcess() bool { return r.recovery.isRevoked && r.recovery.isSuperseded }
 
 // revokeVerification ends all voting and acknowledging, and deletes the watermark.
 func (r *Replica) revokeVerification() {
 	r.status, r.viewChange, r.poll = wire.StatusRecovering, viewChangeState{}, poll{}
-	r.hasWatermark, r.recovery.isRevoked = false, true
+	r.hasWatermark = false
 	if r.metadata.Seal.WitnessMask == 0 { // Otherwise StoreSeal has replaced it, or the start has found none.
 		r.host.DeleteWatermark()
 	}

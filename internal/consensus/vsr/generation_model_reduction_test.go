@@ -93,7 +93,7 @@ func (m *generationModel) clearDeadPollFields(s *modelState, index int) {
 	process.status, process.sealedGeneration, process.isSuperseded = modelRecovering, 0, false
 	for peer := range m.replicaCount {
 		relation := &s.replicas[peer].relations[index]
-		*relation = modelRelation{role: min(relation.role, roleVerifiedReply)}
+		relation.role, relation.isSealWitness = min(relation.role, roleVerifiedReply), false
 	}
 }
 

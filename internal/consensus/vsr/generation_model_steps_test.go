@@ -17,10 +17,8 @@ const (
 	faultReturn                            // The same, but that process restarts.
 	faultSeal                              // It stops gracefully with any witnesses, and starts.
 	faultSealAndCopy                       // The same, and a copy of the sealed disk replaces the former machine.
-	// faultStopResumed stops an old process that has had a watermark. The current one continues as a good disk.
+	// faultStopResumed stops an old process that has not recovered. The current one continues as a good disk.
 	faultStopResumed
-	// faultStopUnverified stops any old process. It shows a known bug, so it occurs only in generationModel.faults.
-	faultStopUnverified
 )
 
 type modelFault struct {
@@ -30,16 +28,16 @@ type modelFault struct {
 
 func (p *modelProcess) isVerified() bool { return p.status == modelVerified }
 
-func (p *modelProcess) hasHadWatermark() bool {
-	return p.isVerified() || p.status == modelUnconfirmed || p.isOld
+func (p *modelProcess) announcesCurrent() bool {
+	return p.isVerified() || p.status == modelUnconfirmed || p.hasRecovered
 }
 
 // canStopResumed reports whether faultCount permits a move, a resumption and a stop, and another replica's move and
-// return. Smaller searches omit that stop and let old processes reply, which keeps their state counts low.
+// return. Smaller searches omit that stop and count every replier as current, which keeps their state counts low.
 func (m *generationModel) canStopResumed() bool { return m.faultCount >= 5 }
 
 func (s *modelState) resetRelations(index int) {
-	s.replicas[index].active.isPolling = false
+	s.replicas[index].active.isPolling, s.replicas[index].active.hasRecovered = false, false
 	for peer := range s.replicas {
 		s.replicas[peer].relations[index] = modelRelation{}
 	}
@@ -50,6 +48,7 @@ func (s *modelState) beginRecovery(index int, previous uint8) {
 	active := &s.replicas[index].active
 	*active = modelProcess{
 		generations: active.generations, previousGenerations: active.previousGenerations, status: modelRecovering,
+		isOutranked: active.isOutranked,
 	}
 	active.generations[index] = previous + 1
 	s.resetRelations(index)
@@ -67,17 +66,17 @@ func (m *generationModel) deliverMessage(s *modelState, from, to int) {
 				receiver.previousGenerations[index] = receiver.generations[index]
 			}
 			receiver.generations[index] = generation
+			s.replicas[index].relations[to].isCurrent = false
 			if !m.countsSupersededPeers &&
 				(*role >= roleVerifiedReply || *role > rolePolled && receiver.status == modelUnconfirmed) {
-				*role = roleNone
+				*role, s.replicas[index].relations[to].replier = roleNone, replierNone
 			}
 		case receiver.status == modelVerified && m.staysVerifiedIfSuperseded,
 			receiver.status == modelFounding && m.staysFounderIfSuperseded:
 			receiver.generations[to] = generation + 1
 		default:
-			isOld := receiver.hasHadWatermark()
 			s.beginRecovery(to, generation)
-			isAbandoned, receiver.isOld = true, isOld && m.canStopResumed()
+			isAbandoned = true
 		}
 	}
 	if isAbandoned && !m.keepsPreviousGenerations {
@@ -126,6 +125,12 @@ func (m *generationModel) visitProtocolSteps(state *modelState, index int, visit
 func (m *generationModel) visitPollSteps(state *modelState, index, peer int, visit func(modelState)) {
 	s := *state
 	process, relation := &s.replicas[index].active, &s.replicas[peer].relations[index]
+	if relation.replier == replierActive && !relation.isCurrent && s.replicas[peer].active.announcesCurrent() {
+		m.deliverMessage(&s, peer, index)
+		s.observeReplier(index, peer)
+		visit(s)
+		s = *state
+	}
 	if process.status != modelUnconfirmed && !process.isPolling {
 		m.deliverMessage(&s, index, peer)
 		if !m.isRoundTripEquivalent(&s, index, peer) {
@@ -151,8 +156,29 @@ func (m *generationModel) visitPollSteps(state *modelState, index, peer int, vis
 	}
 	if m.exchangeMessages(&s, index, peer) {
 		m.recordReply(&s, index, peer)
+		if m.canStopResumed() && process.status != modelUnconfirmed {
+			relation.replier = replierActive
+			s.observeReplier(index, peer)
+		}
 	}
 	visit(s)
+}
+
+// observeReplier evaluates findCurrentRepliers at index for the state of the active process of peer.
+func (s *modelState) observeReplier(index, peer int) {
+	relation, replier := &s.replicas[peer].relations[index], &s.replicas[peer].active
+	relation.isCurrent = relation.replier == replierActive && replier.announcesCurrent() &&
+		replier.generations[peer] >= s.replicas[index].active.generations[peer]
+}
+
+// mapRepliers changes the replier of each reply of the replica at index.
+func (s *modelState) mapRepliers(index int, ofActive, ofFormer modelReplier) {
+	replica, replacements := &s.replicas[index], [...]modelReplier{replierNone, ofActive, ofFormer}
+	for peer := range s.replicas {
+		for _, relation := range [...]*modelRelation{&replica.relations[peer], &replica.formerRelations[peer]} {
+			relation.replier = replacements[relation.replier]
+		}
+	}
 }
 
 func (m *generationModel) recordReply(s *modelState, index, peer int) {
@@ -160,7 +186,6 @@ func (m *generationModel) recordReply(s *modelState, index, peer int) {
 		&s.replicas[peer].relations[index].role
 	isDirectSuccessor := replier.previousGenerations[index] <= process.sealedGeneration || m.ignoresPreviousGeneration
 	switch {
-	case replier.isOld && !process.isOld && !m.oldProcessReplies:
 	case process.status == modelUnsealing && isDirectSuccessor &&
 		(replier.isVerified() || m.acceptsUnverifiedWitness):
 		*role = roleAcceptingReply
@@ -181,16 +206,19 @@ func (m *generationModel) recordReply(s *modelState, index, peer int) {
 	}
 }
 
-// hasQuorum also reports whether it is that of a recovery, which does not rely on the disk.
+// hasQuorum also reports whether it is that of a recovery, which does not rely on the disk. It updates hasRecovered.
 func (m *generationModel) hasQuorum(s *modelState, index int) (hasQuorum, isRecovery bool) {
 	if s.replicas[index].active.status == modelVerified {
 		return false, false
 	}
 	var counts [roleAcceptingReply + 1]int
-	haveWitnessesReplied, haveWitnessesAccepted := true, true
+	haveWitnessesReplied, haveWitnessesAccepted, currentCount := true, true, 0
 	for peer := range m.replicaCount {
 		relation := s.replicas[peer].relations[index]
 		counts[relation.role]++
+		if relation.isCurrent {
+			currentCount++
+		}
 		haveWitnessesReplied = haveWitnessesReplied && (!relation.isSealWitness || relation.role >= roleUnverifiedReply)
 		haveWitnessesAccepted = haveWitnessesAccepted &&
 			(!relation.isSealWitness || relation.role == roleAcceptingReply)
@@ -213,16 +241,28 @@ func (m *generationModel) hasQuorum(s *modelState, index int) (hasQuorum, isReco
 		return false, false
 	}
 	hasVerifiedQuorum := verifiedCount > m.replicaCount-m.getMajority() && s.hasPrimaryReply(index)
+	requiredCount := m.replicaCount - 1
 	if m.recoversWithOneAbsent {
-		replyCount++
+		requiredCount--
 	}
-	return replyCount >= m.replicaCount-1 || hasVerifiedQuorum, true
+	hasReplies := replyCount >= requiredCount
+	if !m.canStopResumed() {
+		return hasReplies || hasVerifiedQuorum, true
+	}
+	active, former := &s.replicas[index].active, &s.replicas[index].former
+	active.hasRecovered = hasReplies
+	if hasReplies && former.status != modelAbsent && active.generations[index] > former.generations[index] {
+		former.isOutranked = true
+	}
+	areRepliersCurrent := currentCount >= min(m.getMajority(), requiredCount) || m.countsAnyReplier
+	return hasReplies && areRepliersCurrent || hasVerifiedQuorum, true
 }
 
 // swapProcesses pauses the active process at index, and resumes the former one.
 func (s *modelState) swapProcesses(index int) {
 	replica := &s.replicas[index]
 	replica.active, replica.former = replica.former, replica.active
+	s.mapRepliers(index, replierFormer, replierActive)
 	for peer := range s.replicas {
 		other := &s.replicas[peer]
 		other.relations[index], other.formerRelations[index] = other.formerRelations[index], other.relations[index]
@@ -232,6 +272,7 @@ func (s *modelState) swapProcesses(index int) {
 // copyToFormerMachine leaves the active process at index, as it is now, on the former machine.
 func (s *modelState) copyToFormerMachine(index int) {
 	s.replicas[index].former = s.replicas[index].active
+	s.mapRepliers(index, replierFormer, replierNone)
 	for peer := range s.replicas {
 		s.replicas[peer].formerRelations[index] = s.replicas[peer].relations[index]
 	}
@@ -239,6 +280,7 @@ func (s *modelState) copyToFormerMachine(index int) {
 
 func (s *modelState) discardFormerProcess(index int) {
 	s.replicas[index].former = modelProcess{}
+	s.mapRepliers(index, replierActive, replierNone)
 	for peer := range s.replicas {
 		s.replicas[peer].formerRelations[index] = modelRelation{}
 	}
@@ -248,12 +290,14 @@ func (s *modelState) discardFormerProcess(index int) {
 func (s *modelState) restartProcess(index int, keepsWatermark bool) {
 	active := &s.replicas[index].active
 	active.previousGenerations, active.overlappingGeneration = active.generations, 0
+	s.mapRepliers(index, replierNone, replierFormer)
 	switch {
 	case active.status == modelSealed:
 	case keepsWatermark && active.status == modelUnsealing: // Host.StoreSeal has kept the seal and the claim.
-		active.isPolling = false
+		active.isPolling, active.hasRecovered = false, false
 		for peer := range s.replicas {
-			s.replicas[peer].relations[index].role = roleNone
+			relation := &s.replicas[peer].relations[index]
+			*relation = modelRelation{isSealWitness: relation.isSealWitness}
 		}
 	case keepsWatermark && (active.status == modelVerified || active.status == modelUnconfirmed):
 		active.status = modelUnconfirmed
@@ -332,16 +376,12 @@ func (m *generationModel) visitMoves(state *modelState, index int, visit func(mo
 		visit(s, faultReturn)
 	}
 	s = *state
-	if m.canStopResumed() && replica.former.isVerified() && !replica.former.isSuperseded {
+	if former := &replica.former; m.canStopResumed() && former.isVerified() && !former.isSuperseded &&
+		!former.isOutranked {
 		s.swapProcesses(index)
 		s.discardFormerProcess(index)
 		replica.isFaulty = false
-		if state.replicas[index].active.hasHadWatermark() {
-			visit(s, faultStopResumed)
-		}
-		if m.faults != nil {
-			visit(s, faultStopUnverified)
-		}
+		visit(s, faultStopResumed)
 	}
 }
 
@@ -358,6 +398,7 @@ func (m *generationModel) visitSeals(state *modelState, index int, visit func(mo
 			s.restartProcess(index, true)
 			s.copyToFormerMachine(index)
 		}
+		s.mapRepliers(index, replierNone, replierFormer)
 		active := &s.replicas[index].active
 		active.status, active.sealedGeneration = modelSealed, active.generations[index]
 		active.previousGenerations = active.generations

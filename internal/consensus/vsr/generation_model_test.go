@@ -45,8 +45,9 @@ type modelProcess struct {
 	overlappingGeneration uint8
 	// laterPrimaryMask has the replicas that knew this process's claim when they recovered. See hasPrimaryReply.
 	laterPrimaryMask uint8
-	// isOld is Replica.isOldProcess.
-	isOld bool
+	// hasRecovered is Replica.hasRecovered. isOutranked says that the replica's other process has had that in a later
+	// generation, so that this one is no longer a good disk.
+	hasRecovered, isOutranked bool
 }
 
 // modelRole is the part of a peer in one process's poll.
@@ -61,8 +62,20 @@ const (
 	roleAcceptingReply // verified, and it accepts the seal
 )
 
+// modelReplier says which process of a peer has sent a reply, if that incarnation still exists.
+type modelReplier uint8
+
+const (
+	replierNone modelReplier = iota
+	replierActive
+	replierFormer
+)
+
 type modelRelation struct {
 	role modelRole
+	// replier and isCurrent are the inputs of findCurrentRepliers. They are set only if the model canStopResumed.
+	replier   modelReplier
+	isCurrent bool
 	// isSealWitness refers to the process's own seal or, if it is unconfirmed, to that of its roleSealedReply.
 	isSealWitness bool
 }
@@ -108,7 +121,7 @@ type modelWeakenings struct {
 	acceptsAnyWitness, acceptsUnverifiedWitness, ignoresPreviousGeneration                  bool
 	keepsWatermarkAtSeal, countsSealWithoutWitnesses                                        bool
 	copyIsFounder, founderKeepsGeneration, staysFounderIfSuperseded, forkKeepsWatermarks    bool
-	recoversWithOneAbsent, oldProcessReplies                                                bool
+	recoversWithOneAbsent, countsAnyReplier                                                 bool
 }
 
 func (m *generationModel) getMajority() int { return m.replicaCount/2 + 1 }
@@ -197,6 +210,7 @@ func (s *modelState) verifyProcess(index int, isRecovery bool) string {
 		}
 	}
 	active.status, active.sealedGeneration, active.overlappingGeneration = modelVerified, 0, 0
+	active.hasRecovered, active.isOutranked = false, false
 	active.isSuperseded, replica.isFaulty, active.laterPrimaryMask = isEarlier, isEarlier, 0
 	s.resetRelations(index)
 	return ""
@@ -258,7 +272,7 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			[]modelFault{{faultMove, 0}, {faultMove, 1}, {faultReturn, 0}, {faultReturn, 1}}},
 		"superseded process stays verified": {3, modelWeakenings{staysVerifiedIfSuperseded: true},
 			[]modelFault{{faultMoveEmpty, 0}, {faultResume, 0}}},
-		"old process answers a recovery": {3, modelWeakenings{oldProcessReplies: true}, []modelFault{
+		"old process answers a recovery": {3, modelWeakenings{countsAnyReplier: true}, []modelFault{
 			{faultMove, 0}, {faultResume, 0}, {faultSealAndCopy, 1}, {faultStopResumed, 0}, {faultReturn, 1}}},
 		"recovery without the primary": {6, modelWeakenings{recoversWithoutPrimary: true},
 			[]modelFault{{faultMove, 0}, {faultMoveEmpty, 1}, {faultResume, 0}}},
@@ -279,7 +293,7 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			t.Parallel()
 			model := generationModel{replicaCount: test.replicaCount, faultCount: len(test.faults), disturbedCount: 2}
 			model.faults = test.faults
-			if !test.weakenings.pollsAllPeers && !test.weakenings.oldProcessReplies {
+			if !test.weakenings.pollsAllPeers && !model.canStopResumed() {
 				model.sequentialFaultCount = max(2, len(test.faults)-1)
 			}
 			model.requireNoViolation(t)

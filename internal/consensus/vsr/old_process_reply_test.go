@@ -4,13 +4,14 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // reuseSealAfterAnOldProcess starts replica 2 of 3 from a seal, while an old process runs instead of its witness. The
 // old process stops before it has recovered, and a copy of the sealed disk starts beside the current one.
-func reuseSealAfterAnOldProcess(t *testing.T, replaceNode func(*testCluster, int) *testNode) error {
+func reuseSealAfterAnOldProcess(
+	t *testing.T, replaceNode func(*testCluster, int) *testNode, heldType wire.PeerMessageType,
+) error {
 	c := newTestCluster(t, 3)
 	oldProcess := replaceNode(c, 0)
 	c.expectConvergence()
@@ -20,7 +21,7 @@ func reuseSealAfterAnOldProcess(t *testing.T, replaceNode func(*testCluster, int
 	sealedDisk := c.nodes[2].stopGracefully()
 
 	c.nodes[0] = oldProcess
-	c.shouldHold = func(m envelope) bool { return m.to == 0 && m.Type == wire.PeerRecoveryResponse }
+	c.shouldHold = func(m envelope) bool { return m.to == 0 && m.Type == heldType }
 	c.nodes[1].start()
 	c.nodes[2].reboot(sealedDisk)
 	c.advance(500)
@@ -34,12 +35,44 @@ func reuseSealAfterAnOldProcess(t *testing.T, replaceNode func(*testCluster, int
 	return c.findLostOp(acknowledged)
 }
 
-func TestOldProcessDoesNotAnswerARecoveryForItsReplacement(t *testing.T) {
-	require.NoError(t, reuseSealAfterAnOldProcess(t, (*testCluster).replacePausedNode))
+func TestOldProcessDoesNotVerifyAPeer(t *testing.T) {
+	// The old process lacks either the replies or the log of its own recovery.
+	for _, heldType := range []wire.PeerMessageType{wire.PeerRecoveryResponse, wire.PeerRepairResponse} {
+		require.NoError(t, reuseSealAfterAnOldProcess(t, (*testCluster).replacePausedNode, heldType))
+		require.NoError(t, reuseSealAfterAnOldProcess(t, (*testCluster).replaceUnverifiedNode, heldType))
+	}
 }
 
-func TestKnownBugUnverifiedOldProcessAnswersARecovery(t *testing.T) {
-	knownbug.ExpectFailure(t, reuseSealAfterAnOldProcess(t, (*testCluster).replaceUnverifiedNode))
+// loseAllPower erases the disk of replica 0 too, and holds the log that it fetches.
+func (c *testCluster) loseAllPower() (acknowledged *wire.PrepareHeader) {
+	acknowledged = c.waitForPrimary().prepare()
+	c.shouldHold = func(m envelope) bool { return m.to == 0 && len(m.Prepares) > 0 }
+	for _, node := range c.nodes {
+		node.kill()
+	}
+	c.nodes[0].reboot(testDisk{})
+	for _, node := range c.nodes[1:] {
+		node.reboot(node.disk)
+	}
+	return acknowledged
+}
+
+func TestThreeVotersWaitForTheSlowestRecoveryAfterAPowerLoss(t *testing.T) {
+	c := newTestCluster(t, 3)
+	acknowledged := c.loseAllPower()
+	c.advance(500)
+	c.expectWaitReason(1, "verified once 1 of replicas [0] have recovered too")
+	c.shouldHold = nil
+	c.expectCommittedSurvives(acknowledged)
+}
+
+func TestFiveVotersServeBeforeTheSlowestRecoveryAfterAPowerLoss(t *testing.T) {
+	c := newTestCluster(t, 5)
+	acknowledged := c.loseAllPower()
+	c.expectCommitted(c.waitForPrimary().prepare(), true)
+	c.expectStatus(0, wire.StatusRecovering)
+	c.shouldHold = nil
+	c.expectCommittedSurvives(acknowledged)
 }
 
 func TestOldProcessesRecoverFromEachOther(t *testing.T) {

@@ -33,13 +33,9 @@ type pollRequest struct {
 	nonce     uint64
 	view      uint64
 	// headOp was the head when the request arrived, at tick.
-	headOp           uint64
-	tick             int
-	isFromOldProcess bool
+	headOp uint64
+	tick   int
 }
-
-// oldProcessMarker is the First of a poll request whose sender isOldProcess.
-const oldProcessMarker = 1
 
 func drawNonzero(random *rand.Rand) uint64 { return random.Uint64() | 1 }
 
@@ -67,9 +63,6 @@ func (r *Replica) resendPoll() {
 	}
 	message := r.NewMessage(r.poll.requestType)
 	message.Nonce = r.poll.nonce
-	if r.isOldProcess() {
-		message.First = oldProcessMarker
-	}
 	for index := range r.iteratePeers {
 		if r.poll.incarnations[index] != 0 {
 			r.host.Send(index, message)
@@ -112,7 +105,7 @@ func (r *Replica) handlePollRequest(message *wire.PeerMessage) {
 		return // A later headOp would postpone the reply for as long as the load lasts.
 	}
 	*request = pollRequest{replyType: wire.PeerRecoveryResponse, nonce: message.Nonce, view: message.View,
-		headOp: r.log.getHead().Op, tick: r.tick, isFromOldProcess: message.First == oldProcessMarker}
+		headOp: r.log.getHead().Op, tick: r.tick}
 	if message.Type == wire.PeerRequestDoViewChange {
 		request.replyType = wire.PeerDoViewChange
 	}
@@ -127,9 +120,6 @@ func (r *Replica) answerPollRequests() {
 		request := peer.request
 		if request.replyType == wire.PeerDoViewChange && (r.status != wire.StatusViewChange || request.view != r.view) {
 			peer.request = pollRequest{}
-			continue
-		}
-		if r.isOldProcess() && !request.isFromOldProcess {
 			continue
 		}
 		isLogSynced := r.log.durable.Op >= min(request.headOp, r.log.getHead().Op) &&

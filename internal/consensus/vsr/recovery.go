@@ -29,9 +29,7 @@ type recoveryState struct {
 	hasClaimed bool
 	// supersedingGeneration is the highest claim of another process of this replica, or 0.
 	supersedingGeneration uint64
-	// isRevoked and isSuperseded are set from revokeVerification and abandonGeneration until the next verification.
-	isRevoked, isSuperseded bool
-	seal                    startSeal
+	seal                  startSeal
 }
 
 func (r *Replica) continueRecovery() {
@@ -70,11 +68,16 @@ func (r *Replica) continueRecovery() {
 // that the log must reach, so Tick then repeats the poll slowPollFactor times less often. It still repeats it, because
 // a view change may discard that position.
 func (r *Replica) hasRecoveryTarget() bool {
+	return r.hasRecovered() || r.status == wire.StatusRecovering && r.findRecoveryWaitReason() == waitRepair
+}
+
+// hasRecovered is wire.ReplicaState.HasRecovered.
+func (r *Replica) hasRecovered() bool {
 	if r.status != wire.StatusRecovering {
 		return false
 	}
 	reason := r.findRecoveryWaitReason()
-	return reason == waitNone || reason == waitRepair
+	return reason == waitNone || reason == waitPeerRecoveries
 }
 
 func (r *Replica) becomeVerified() {
@@ -89,7 +92,6 @@ func (r *Replica) becomeVerified() {
 	r.discardSeal()
 	r.status = wire.StatusViewChange
 	r.recovery.verifiedView, r.recovery.isFounder = r.view, false
-	r.recovery.isRevoked, r.recovery.isSuperseded = false, false
 	r.viewChange = viewChangeState{startTick: r.tick}
 	r.poll = poll{}
 	r.storeWatermark()
@@ -105,6 +107,7 @@ const (
 	waitRepair
 	waitInheritedLog
 	waitEpochStart
+	waitPeerRecoveries
 )
 
 func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
@@ -115,6 +118,7 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 		return waitConfirmation
 	}
 	replyMask, latest := r.poll.summarizeReplies()
+	needsPeerRecoveries := false
 	switch {
 	case r.recovery.isFounder:
 		latest = wire.Position{}
@@ -127,6 +131,8 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 		return waitReplies
 	case r.hasMajorityLostItsLog(latest):
 		return waitEmptyMajority
+	default:
+		needsPeerRecoveries = !r.membership.HasMajority(r.findCurrentRepliers())
 	}
 	if r.log.durable.GetPosition().IsBefore(latest) {
 		return waitRepair
@@ -137,7 +143,28 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 	if min(r.commit, r.log.durable.Op) < r.membership.Start.Op {
 		return waitEpochStart
 	}
+	if needsPeerRecoveries {
+		return waitPeerRecoveries
+	}
 	return waitNone
+}
+
+// findCurrentRepliers returns the senders of poll.replies that have shown to be the current process of their replica.
+// Any other may be an old process, whose replacement would not learn the claim that it has recorded. All voters
+// must have replied, so that this replica knows the generation that refutes an old watermark or recovery.
+func (r *Replica) findCurrentRepliers() wire.MemberSet {
+	var currentMask wire.MemberSet
+	for index, reply := range r.poll.iterateReplies {
+		state := &r.peers[index].state
+		if state.Incarnation != reply.Incarnation {
+			state = reply
+		}
+		if r.isLatestGeneration(index, state) &&
+			(state.Status != wire.StatusRecovering || state.HasFlag(wire.StateWatermark) || state.HasRecovered) {
+			currentMask |= 1 << index
+		}
+	}
+	return currentMask
 }
 
 // getVerifiedQuorum is the number of peers that intersects every majority in a replica other than
@@ -237,6 +264,12 @@ func (r *Replica) describeRecovery() string {
 		return fmt.Sprintf("the disk is unverified and is catching up: at op %d of %d", r.log.durable.Op, latest.Op)
 	case waitEpochStart:
 		return r.describeEpochStart()
+	case waitPeerRecoveries:
+		currentMask := r.findCurrentRepliers()
+		return fmt.Sprintf("the disk has recovered, and is verified once %d of replicas %v have recovered too; "+
+			"if they cannot, run packlog recover --trust-disk",
+			r.membership.GetMajority()-r.membership.CountVoters(currentMask),
+			r.membership.GetIDs(r.membership.Voters&^currentMask&^r.getOwnMask()))
 	case waitInheritedLog:
 		return fmt.Sprintf("the disk is unverified and is fetching the log with which its history began: at op %d of "+
 			"%d; if every disk with that log is gone for good, repeat packlog recover --trust-disk",

@@ -275,7 +275,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 		HistoryID:   r.durableMetadata.HistoryID,
 		Membership:  *r.getAnnouncedMembership(),
 	}
-	message.SealWitnessMask = r.getUnconsumedWitnessMask()
+	message.SealWitnessMask, message.HasRecovered = r.getUnconsumedWitnessMask(), r.hasRecovered()
 	committed := r.GetCommittedHeader()
 	message.CommitView, message.CommitChecksum = committed.View, committed.Checksum
 	message.HeadRulesVersion, message.MaxRulesVersion = r.log.getHead().RulesVersion, r.Limits.RulesVersions.Max

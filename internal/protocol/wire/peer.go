@@ -18,7 +18,7 @@ const (
 	PeerJoinView                                       // round one of a view change: Incarnation
 	PeerRequestDoViewChange                            // Nonce
 	PeerDoViewChange                                   // round two: Nonce, Durable
-	PeerRecovery                                       // Nonce; First is 1 if a later process has fenced the sender
+	PeerRecovery                                       // Nonce
 	// Nonce, Durable, Lost; First is the requester's previous generation; Last is the view of a log with an undecided
 	// change of the members, or 0
 	PeerRecoveryResponse
@@ -159,6 +159,9 @@ type ReplicaState struct {
 	// Both are 0 before LinkVersion4.
 	BootID     uint64
 	ProcessAge time.Duration
+	// HasRecovered says that a sender in StatusRecovering has the replies and the log that its recovery needs. It is
+	// false before LinkVersion4, whose replicas leave that status at once instead.
+	HasRecovered bool
 	// Echoes has a zero entry for the sender, and for each peer from which it has received nothing.
 	Echoes [MaxMemberCount]Echo
 	// LatencyEstimate is the latency that the sender would add as the primary.

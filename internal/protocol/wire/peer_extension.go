@@ -14,15 +14,21 @@ import (
 const (
 	// peerExtensionFlag, in byte 6 of the fixed header, says that an extension follows.
 	peerExtensionFlag = 1 << 6
+	// recoveredFlag, in the flags of the extension, is ReplicaState.HasRecovered.
+	recoveredFlag = 1
 	// peerExtensionFieldsSize is the size of the fields that this build knows.
-	peerExtensionFieldsSize = 2*8 + checkpointReportSize + speculationReportSize + memberFieldsSize
+	peerExtensionFieldsSize = 2*8 + 1 + checkpointReportSize + speculationReportSize + memberFieldsSize
 	peerExtensionSize       = 2 + peerExtensionFieldsSize
 )
 
 // encodePeerExtension uses the capacity of buffer, which is empty.
 func encodePeerExtension(buffer []byte, state *ReplicaState) []byte {
 	buffer = appendUint64s(append(buffer, 0, 0), state.BootID, uint64(state.ProcessAge))
-	buffer = appendCheckpointReport(buffer, &state.CheckpointReport)
+	var flags byte
+	if state.HasRecovered {
+		flags |= recoveredFlag
+	}
+	buffer = appendCheckpointReport(append(buffer, flags), &state.CheckpointReport)
 	report := &state.Speculation
 	buffer = append(appendUint64s(buffer, report.Op, report.Digest), report.Checksum[:]...)
 	buffer = appendMemberFields(buffer, state)
@@ -38,6 +44,7 @@ func (c *cursor) readPeerExtension(state *ReplicaState) error {
 	copy(fields[:], c.readBytes(int(c.readUint16())))
 	input := cursor(fields[:])
 	state.BootID, state.ProcessAge = input.readUint64(), time.Duration(input.readUint64())
+	state.HasRecovered = input.readUint8()&recoveredFlag != 0
 	state.CheckpointReport = input.readCheckpointReport()
 	state.Speculation = SpeculationReport{
 		Op: input.readUint64(), Digest: input.readUint64(), Checksum: input.readChecksum(),
