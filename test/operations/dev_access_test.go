@@ -22,10 +22,10 @@ func startDevCluster(t *testing.T) *deployment {
 }
 
 // startDev runs "packlog dev" on free ports until the test ends or calls stopDev.
-func (d *deployment) startDev() (stopDev func()) {
+func (d *deployment) startDev(flags ...string) (stopDev func()) {
 	t := d.t
 	ctx, cancel := context.WithCancel(t.Context())
-	dev := newCommand(ctx, d.directory, "dev", "--base-port", "0")
+	dev := newCommand(ctx, d.directory, append([]string{"dev", "--base-port", "0"}, flags...)...)
 	dev.Stderr = t.Output()
 	dev.Cancel = func() error { return dev.Process.Signal(os.Interrupt) }
 	output, err := dev.StdoutPipe()

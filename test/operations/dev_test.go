@@ -45,6 +45,16 @@ func TestDevKeepsTheShowsOfAnEarlierRun(t *testing.T) {
 	requireText(t, d.runCommand(0, "lookup", "--show", "1"), before)
 }
 
+func TestDevArchivesItsLastOpsWhenInterrupted(t *testing.T) {
+	t.Parallel()
+	d := &deployment{t: t, directory: t.TempDir()}
+	archive := t.TempDir()
+	stopDev := d.startDev("--application", "eventlog", "--set", "archive_stores=['"+archive+"']")
+	d.runCommand(0, "append", "the last event")
+	stopDev()
+	requireText(t, d.runCommand(0, "tail", "--archive", archive), "the last event")
+}
+
 func TestDevSavesNoSettingOfAFailedStart(t *testing.T) {
 	t.Parallel()
 	d := &deployment{t: t, directory: t.TempDir()}

@@ -59,7 +59,8 @@ accept connections only from the user that runs this command.`,
 				return err
 			}
 			reportExits(command, cluster)
-			return nil
+			// Close kills the nodes, which would leave the last ops out of an archive.
+			return cluster.Terminate(cluster.GetNodeIDs()...)
 		},
 	}
 	applicationName = p.addApplicationFlag(command)
