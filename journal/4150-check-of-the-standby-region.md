@@ -8,5 +8,5 @@ standbys, an interrupted and a second promotion, a lagging old voter, and an iso
 | --- | --- |
 | With only the peer links cut, the old region's uploader sent its catalog edits to the promoted primary. Only the op numbers were checked, so a longer new log would have counted its own ops as archived. | An edit names its history. |
 | HTTP callers know no history, so they can return to the old region. | [Fixed](5000-histories-over-http.md) |
-| `status` blames the network path while the old region still sells, and prints that region's commit op. | Open |
+| `status` blames the network path while the old region still sells, and prints that region's commit op. | [Fixed](5000-histories-over-http.md#misleading-answers-of-status) |
 | A promotion that is repeated while the promoted replicas elect a primary is refused. The next repetition succeeds. | Open |

@@ -15,3 +15,13 @@ their state with its own history. Both kinds of read now name the gateway's hist
 
 The Go and TypeScript `HTTPClient` and `eventlog.AppendWithKey` had the same bug. The last has no client object, and starts each call at its first address, so its
 tracker belongs to the process and the set of addresses. The sink reads admin addresses, and a command is a process that has seen nothing.
+
+The first test of those two reads passed without the fix, because a node prefers its own replica. It now leaves a node only the old region's admin addresses.
+
+## Misleading answers of `status`
+
+| Answer | Cause | Now |
+| --- | --- | --- |
+| While both regions sold, it blamed the network path and printed the old region's commit op. With a higher view there, it would have named the old primary. | Views and ops of different histories were compared. | A fork outranks a view, and the old region is one problem. |
+| "The registry is in effect on N of N nodes" omitted registered gateways. | The command knew only the cluster file. | It reads the directories of the replicas that it has reached, and sends the registry to those gateways too. |
+| A selling cluster of 0.1 was `unavailable`. | That release has no test write, and its absence counted as a failure. | `unknown`, with the release as the problem |

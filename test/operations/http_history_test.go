@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -87,14 +88,25 @@ func TestHTTPCallerRefusesAReplacedHistory(t *testing.T) {
 	_, text := d.callInHistory(eastIndex, oldHistory, "POST /v1/operations/hold", hold, http.StatusOK)
 	requireText(t, text, `"status":"ok"`)
 
-	// The nodes of west have the earlier cluster file, and reach the admin addresses of east.
-	for index := westIndex; index < len(d.cluster.Replicas); index++ {
-		for _, call := range []string{"GET /v1/shows/1/reservations", "GET /v1/changes"} {
-			_, text := d.callInHistory(index, newHistory, call, "", http.StatusOK)
-			if strings.Contains(text, `"held"`) {
-				t.Errorf("%s at replica %d has a hold of the replaced history: %s", call, index, text)
+	// One node of west, which has the earlier cluster file, now reaches only the admin addresses of east.
+	const cutOffIndex = westIndex + 1
+	path := filepath.Join(d.machines[config.NewReplicaID(cutOffIndex)].directory, config.FileName)
+	cluster, err := config.Load(path)
+	require.NoError(t, err)
+	for index := westIndex; index < len(cluster.Replicas); index++ {
+		cluster.Replicas[index].AdminAddress = allocateHost() + ":1"
+	}
+	require.NoError(t, cluster.Save(path))
+	for call, expected := range map[string]string{
+		"GET /v1/shows/1/reservations": "the replica has history ", "GET /v1/changes": "it has the earlier history ",
+	} {
+		waitUntil(t, func() error {
+			_, text := d.callInHistory(cutOffIndex, newHistory, call, "", http.StatusServiceUnavailable)
+			if !strings.Contains(text, expected+oldHistory[:32]) {
+				return fmt.Errorf("%s fails with %s, expected %q", call, text, expected)
 			}
-		}
+			return nil
+		})
 	}
 
 	clientConfig := d.getClientConfig("sales")

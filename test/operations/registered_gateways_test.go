@@ -140,3 +140,17 @@ func TestRemovingAListedGatewayRenumbersNoOther(t *testing.T) {
 	_, err = d.connectClient("admin").ApplyAll(t.Context(), reservation.NewCreateShow(1, 0))
 	require.NoError(t, err)
 }
+
+func TestRegistryChangeCountsRegisteredGateways(t *testing.T) {
+	t.Parallel()
+	d, host := deployCluster(t, 3, 0), allocateHost()
+	d.runCommand(0, "credentials", "renew", "gateway-shared")
+	d.startJoinedGateway(host, d.cluster.Replicas[0].AdminAddress)
+	d.waitForGatewayCount(host+":7403", 4)
+	waitUntil(t, func() error { // A busy machine can delay an answer beyond the command's timeout.
+		if output := d.runCommand(0, "credentials", "sync"); !strings.Contains(output, "in effect on 4 of 4 nodes") {
+			return fmt.Errorf("the output does not count the registered gateway: %s", output)
+		}
+		return nil
+	})
+}

@@ -132,6 +132,7 @@ func TestPromotedRegionReplacesAnIsolatedOne(t *testing.T) {
 	d.signalNodes(east, syscall.SIGCONT)
 	requireHoldStatus(t, eastClient, 2, reservation.StatusOK)
 	requireHoldStatus(t, roamingClient, 3, reservation.StatusSalePaused)
+	d.waitForStatusText(exitCodeDegraded, "has replaced the history of replica-0, replica-1, replica-2, which")
 	requireText(t, d.runCommand(0, promotion...), "no history was begun")
 	listCommand := regexp.MustCompile(`tail --from .*`).FindString(output)
 	requireText(t, d.runCommand(0, strings.Fields(listCommand)...), `"paused"`)

@@ -31,7 +31,8 @@ const (
 	// HealthUnavailable means that no primary with a majority was found, or that no gateway receives results.
 	HealthUnavailable Health = "unavailable"
 	// HealthUnknown means that no primary was found, but a replica that refuses
-	// the credential or has another certificate authority may know one.
+	// the credential or has another certificate authority may know one. It is
+	// also the health of a release that has no test writes.
 	HealthUnknown Health = "unknown"
 )
 
@@ -71,7 +72,7 @@ type NodeReport struct {
 	Node         config.NodeID `json:"node"`
 	AdminAddress string        `json:"admin_address"`
 	// Role is "primary", "backup", "learner", "standby", "gateway", "unreachable", "starting", "unknown" after a
-	// credential error, or the state of a replica that is not in normal status.
+	// credential error, "replaced" in a history before a fork, or the state of a replica that is not in normal status.
 	Role string `json:"role"`
 	// DiskState is "verified", "unverified" or "error" for a replica that answers.
 	DiskState string `json:"disk_state,omitempty"`
@@ -81,6 +82,8 @@ type NodeReport struct {
 	Status *NodeStatus `json:"status,omitempty"`
 
 	isAccessDenied, isStarting bool
+	// isReplaced says that the replica still works in a history that the primary's replaces.
+	isReplaced bool
 	// listedRole is that of the cluster file.
 	listedRole config.MemberRole
 }
@@ -191,19 +194,21 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) *C
 func (s *ClusterStatus) evaluate() {
 	statuses := make([]*replica.Status, len(s.Replicas))
 	for index, report := range s.Replicas {
-		if report.Status == nil {
-			continue
+		if report.Status != nil {
+			statuses[index] = report.Status.Replica
 		}
-		status := report.Status.Replica
-		statuses[index] = status
-		if status.CommitOp >= s.CommitOp {
+	}
+	s.Problems = []string{}
+	primaryIndex, voterCount := findPrimary(statuses)
+	allStatuses, statuses := statuses, omitReplacedHistories(statuses, primaryIndex)
+	for index, status := range statuses {
+		s.Replicas[index].isReplaced = status == nil && isFollowing(allStatuses[index])
+		if status != nil && status.CommitOp >= s.CommitOp {
 			s.View, s.CommitOp, s.SessionCount = status.View, status.CommitOp, status.SessionCount
 		}
 	}
-	primaryIndex, voterCount := findPrimary(statuses)
 	s.evaluateMembership(statuses, primaryIndex)
 	s.VoterCount, s.QuorumSize = voterCount, len(s.Membership.Voters)/2+1
-	s.Problems = []string{}
 	isAccessDenied := slices.ContainsFunc(s.Replicas, func(report NodeReport) bool { return report.isAccessDenied })
 	switch {
 	case voterCount >= s.QuorumSize:
@@ -215,13 +220,14 @@ func (s *ClusterStatus) evaluate() {
 	default:
 		s.addProblem("%s", s.explainUnavailability())
 	}
+	s.checkReplacedHistories(allStatuses)
 	s.checkReleases()
 	hasProgress, disagreementOp := s.hasProgress(), findDisagreementOp(statuses)
 	if disagreementOp != 0 {
 		s.addProblem("No majority of the replicas agrees on the state at op %d, so they answer no request. The log is "+
 			"intact: keep every data directory, start each stopped replica, and follow the runbook "+
 			"'No agreeing majority'.", disagreementOp)
-	} else if s.Primary != nil && !hasProgress {
+	} else if s.Primary != nil && !hasProgress && !s.lacksProbes() {
 		s.addProblem("%s has a majority, but no gateway receives results. It has applied op %d of %d. After a "+
 			"restart, wait for the replay; otherwise check its disk and its log.",
 			s.Primary, statuses[primaryIndex].AppliedOp, statuses[primaryIndex].HeadOp)
@@ -242,7 +248,7 @@ func (s *ClusterStatus) evaluate() {
 			voterCount-1, len(s.Membership.Voters)-1)
 	}
 	switch {
-	case s.Primary == nil && isAccessDenied:
+	case s.Primary == nil && isAccessDenied, s.Primary != nil && s.lacksProbes():
 		s.Health = HealthUnknown
 	case s.Primary == nil || !hasProgress:
 		s.Health = HealthUnavailable

@@ -146,18 +146,44 @@ func (c *Client) SendAnnouncement(
 
 // fetchRegisteredReports returns the reports of the gateways that are registered at one of the replicas.
 func (c *Client) fetchRegisteredReports(ctx context.Context, replicas []NodeReport) []NodeReport {
-	extended, cluster := *c, *c.cluster
-	extended.cluster, cluster.RegisteredGateways = &cluster, nil
-	var ids []config.NodeID
+	var gateways []config.Node
 	for _, report := range replicas {
-		if report.Status == nil {
-			continue
-		}
-		for _, gateway := range report.Status.RegisteredGateways {
-			if id := gateway.GetRegisteredID(); !slices.Contains(ids, id) {
-				ids, cluster.RegisteredGateways = append(ids, id), append(cluster.RegisteredGateways, gateway)
-			}
+		if report.Status != nil {
+			gateways = append(gateways, report.Status.RegisteredGateways...)
 		}
 	}
+	extended, ids := c.addRegisteredGateways(gateways)
 	return extended.fetchReports(ctx, ids)
+}
+
+// DiscoverGateways returns the gateways that are registered at one of replicaIDs, and a client that can call them and
+// shares the connections of c. It skips a replica that gives no listing within timeout. c needs a node's certificate.
+func (c *Client) DiscoverGateways(
+	ctx context.Context, replicaIDs []config.NodeID, timeout time.Duration,
+) (*Client, []config.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	gateways := make([][]config.Node, len(replicaIDs))
+	var calls sync.WaitGroup
+	for index, id := range replicaIDs {
+		calls.Go(func() {
+			if listing, err := c.SendAnnouncement(ctx, id, Announcement{}); err == nil {
+				gateways[index] = listing.Gateways
+			}
+		})
+	}
+	calls.Wait()
+	return c.addRegisteredGateways(slices.Concat(gateways...))
+}
+
+// addRegisteredGateways returns a copy of c that knows gateways, and their distinct IDs.
+func (c *Client) addRegisteredGateways(gateways []config.Node) (_ *Client, ids []config.NodeID) {
+	extended, cluster := *c, *c.cluster
+	extended.cluster, cluster.RegisteredGateways = &cluster, nil
+	for _, gateway := range gateways {
+		if id := gateway.GetRegisteredID(); !slices.Contains(ids, id) {
+			ids, cluster.RegisteredGateways = append(ids, id), append(cluster.RegisteredGateways, gateway)
+		}
+	}
+	return &extended, ids
 }

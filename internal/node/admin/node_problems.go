@@ -31,7 +31,7 @@ func (s *ClusterStatus) evaluateNode(report *NodeReport) {
 	switch reason := status.GetUnreadyReason(); {
 	case reason != "":
 		s.addProblem("%s is not ready: %s", report.Node, reason)
-	case s.Primary != nil && status.Replica != nil && status.Replica.View != s.View:
+	case s.Primary != nil && status.Replica != nil && status.Replica.View != s.View && !report.isReplaced:
 		s.addProblem("%s is in view %d, not %d: check its network path to the primary.",
 			report.Node, status.Replica.View, s.View)
 	}
@@ -125,6 +125,8 @@ func (s *ClusterStatus) checkFiles(id config.NodeID, status *NodeStatus) {
 	}
 }
 
+const roleReplaced = "replaced"
+
 func getRole(report *NodeReport) string {
 	switch status := report.Status; {
 	case report.isAccessDenied:
@@ -135,6 +137,8 @@ func getRole(report *NodeReport) string {
 		return "unreachable"
 	case status.Replica == nil:
 		return string(config.KindGateway)
+	case report.isReplaced:
+		return roleReplaced
 	case status.Replica.IsPrimary:
 		return "primary"
 	case status.Replica.State == stateNormal && status.Replica.IsStandby:

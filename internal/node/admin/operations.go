@@ -66,12 +66,12 @@ func (c *Client) FindPrimary(ctx context.Context) (int, error) {
 	return 0, errors.New("no primary has a majority; 'packlog status' says why")
 }
 
-// findPrimary returns the primary of the highest view, or -1, and the number
+// findPrimary returns the primary of the latest fork and then of the highest view, or -1, and the number
 // of replicas that can acknowledge its prepares. Unreachable replicas are nil.
 func findPrimary(statuses []*replica.Status) (primaryIndex, voterCount int) {
 	primaryIndex = -1
 	for index, status := range statuses {
-		if status != nil && status.IsPrimary && (primaryIndex < 0 || status.View > statuses[primaryIndex].View) {
+		if status != nil && status.IsPrimary && (primaryIndex < 0 || isLaterPrimary(status, statuses[primaryIndex])) {
 			primaryIndex = index
 		}
 	}
@@ -80,12 +80,17 @@ func findPrimary(statuses []*replica.Status) (primaryIndex, voterCount int) {
 	}
 	primary := statuses[primaryIndex]
 	for _, status := range statuses {
-		if isVoting(status) && status.View == primary.View {
+		if isVoting(status) && status.View == primary.View && status.HistoryID == primary.HistoryID {
 			voterCount++
 		}
 	}
 	// voterCount includes backups with a one-way link from the primary. ConnectedPeerCount does not.
 	return primaryIndex, min(voterCount, 1+primary.ConnectedPeerCount)
+}
+
+func isLaterPrimary(status, other *replica.Status) bool {
+	return status.HistoryID.IsSuccessorOf(other.HistoryID) ||
+		status.View > other.View && !other.HistoryID.IsSuccessorOf(status.HistoryID)
 }
 
 func isVoting(status *replica.Status) bool { return isFollowing(status) && !status.IsLearner }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/admin"
@@ -55,17 +56,25 @@ func editRegistry(
 		}
 	}
 	failures := adminClient.SyncWithNodes(ctx, ids, registrySyncTimeout, syncNode)
+	var currentReplicaIDs []config.NodeID
+	for index, id := range ids {
+		if id.Kind == config.KindReplica && (failures[index] == nil || errors.Is(failures[index], errNotStored)) {
+			currentReplicaIDs = append(currentReplicaIDs, id)
+		}
+	}
+	gatewayClient, gatewayIDs := adminClient.DiscoverGateways(ctx, currentReplicaIDs, registrySyncTimeout)
+	failures = append(failures, gatewayClient.SyncWithNodes(ctx, gatewayIDs, registrySyncTimeout, syncNode)...)
 	if names := editor.ListNamesWithSharedID(); len(names) > 0 {
 		fmt.Fprintf(output, "Warning: nodes refuse the credentials %v, because each has the ID of another. "+
 			"Revoke one of each pair, and add it again.\n", names)
 	}
-	return reportSync(output, cluster, failures)
+	return reportSync(output, cluster, slices.Concat(ids, gatewayIDs), failures)
 }
 
-// reportSync prints failures, which has one element per node.
-func reportSync(output io.Writer, cluster *config.Cluster, failures []error) error {
+// reportSync prints failures, which has one element for each of ids.
+func reportSync(output io.Writer, cluster *config.Cluster, ids []config.NodeID, failures []error) error {
 	var currentCount, oldCount int
-	for index, id := range cluster.GetNodeIDs() {
+	for index, id := range ids {
 		switch err := failures[index]; {
 		case err == nil:
 			currentCount++
