@@ -102,17 +102,19 @@ func (r *Replica) findRestoredHeads() (heads []wire.Position) {
 	return heads
 }
 
-// canRestoredDiskJoin reports whether a disk that was restored to head belongs to the history id. That must have begun
-// at head. So has an earlier restore of the same backup, hence a history with ops of its own also needs a majority.
+// canRestoredDiskJoin reports whether a disk that was restored to head belongs to the history id. That, or the history
+// from which it is forked, must have begun at head. So has an earlier restore of the same backup, hence a history with
+// ops of its own also needs a majority.
 func (r *Replica) canRestoredDiskJoin(head wire.Position, id wire.HistoryID) bool {
-	memberMask, hasOwnOps := wire.MemberSet(0), false
+	memberMask, hasOwnOps, hasOrigin := wire.MemberSet(0), false, id.HasOrigin(head.Checksum)
 	for index, contact := range r.iterateContacts {
 		if contact.HistoryID == id {
 			memberMask |= 1 << index
 			hasOwnOps = hasOwnOps || contact.Head.View > 0
+			hasOrigin = hasOrigin || contact.forkRecord != nil && contact.forkRecord.HasOrigin(head.Checksum)
 		}
 	}
-	return id.HasOrigin(head.Checksum) && (!hasOwnOps || r.membership.HasMajority(memberMask))
+	return hasOrigin && (!hasOwnOps || r.membership.HasMajority(memberMask))
 }
 
 // haveAllSameRestore reports whether every voter is connected, and is empty or restored to one head,

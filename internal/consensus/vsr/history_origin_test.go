@@ -69,3 +69,48 @@ func TestLateRestoredDiskJoinsOnlyTheHistoryOfItsOwnHead(t *testing.T) {
 	late.reboot(newRestoredDisk(wire.HistoryID{}, 9))
 	c.expectConvergence()
 }
+
+func TestLateRestoredDiskJoinsOnlyAForkOfItsOwnHead(t *testing.T) {
+	c := newRestoredCluster(t, 3, 9)
+	rootID, late := c.nodes[0].GetHistoryID(), c.nodes[2]
+	for forkCount := uint16(1); forkCount <= 2; forkCount++ {
+		acknowledged := c.waitForPrimary().prepare()
+		late.kill()
+		c.nodes[0].reboot(c.nodes[0].disk)
+		c.nodes[1].reboot(c.nodes[1].disk)
+		c.forceQuorum()
+		c.waitForPrimary()
+		late.isDiverged = true
+		for _, opCount := range []int{2, 23} {
+			late.reboot(newRestoredDisk(wire.HistoryID{}, opCount))
+			c.advance(300)
+			if !late.GetHistoryID().IsZero() {
+				t.Fatalf("a disk with %d restored ops has joined a fork of a history that began with 9", opCount)
+			}
+			c.expectWaitReason(2, "refuse each other")
+		}
+		late.reboot(newRestoredDisk(wire.HistoryID{}, 9))
+		late.isDiverged = false
+		c.expectFork(rootID, forkCount)
+		c.expectCommittedSurvives(acknowledged)
+	}
+}
+
+func TestForkedMinorityDoesNotReplaceRestoredDisks(t *testing.T) {
+	c := newRestoredCluster(t, 3, 9)
+	c.nodes[2].kill()
+	c.nodes[0].reboot(c.nodes[0].disk)
+	c.nodes[1].reboot(c.nodes[1].disk)
+	c.forceQuorum()
+	c.waitForPrimary().prepare()
+	for _, node := range c.nodes[1:] {
+		node.reboot(newRestoredDisk(wire.HistoryID{}, 9))
+	}
+	c.advance(300)
+	for _, node := range c.nodes[1:] {
+		if !node.GetHistoryID().IsZero() {
+			t.Fatalf("replica %d has joined the fork of an earlier restore", node.index)
+		}
+		c.expectWaitReason(node.index, "refuse each other")
+	}
+}

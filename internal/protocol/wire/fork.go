@@ -47,6 +47,12 @@ func (r *ForkRecord) FindFork(id HistoryID) (fork Fork, exists bool) {
 	return fork, false
 }
 
+// HasOrigin reports whether HistoryID.HasOrigin holds for the oldest recorded ancestor.
+func (r *ForkRecord) HasOrigin(head Checksum) bool {
+	forks := r.GetForks()
+	return len(forks) > 0 && forks[len(forks)-1].ParentID.HasOrigin(head)
+}
+
 // AddFork makes fork the first of Forks. No ancestor keeps a position after those of fork.
 func (r *ForkRecord) AddFork(fork Fork) {
 	copy(r.Forks[1:], r.Forks[:])
