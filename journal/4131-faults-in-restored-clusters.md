@@ -4,4 +4,11 @@ Entry 4030 found that no store fault reached a restored cluster in the simulator
 on the same stores, each with all faults. The oracle has one log, so each restore is to the last op, and a run ends at a gap that a disk fault has caused.
 
 A batch of seeds 0 to 1,999 reached its time limit before most of its 16 shards had ended. It found no loss and no wrong result.
-Seeds 96, 1261 and 1266 exceed the liveness timeout while the replicas should adopt the history of a forced quorum. The cause is open.
+Seeds 96, 1261 and 1266 exceed the liveness timeout while the replicas should adopt the history of a forced quorum.
+
+**Cause.** A restored disk joins only a history whose ID names its head as the origin, and the ID of a fork names no origin. So a replica
+that was restored with its peers, but had not joined them before they forced a quorum, refused them for good.
+
+**Fix.** The oldest ancestor in the peers' fork record may name the origin instead. The fork still needs a majority, because an earlier
+restore of the same backup has the same origin. After more than 8 forks the record lacks that ancestor, and the disk stays behind as any other does.
+`TestLateRestoredDiskJoinsOnlyAForkOfItsOwnHead` fails without the fix.

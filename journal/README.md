@@ -72,6 +72,7 @@ reports, measurements and checks.
 [large checkpoints](3021-large-checkpoints-in-turn.md),
 [returning replicas](4090-returning-replicas.md),
 [confirmed checkpoints](2051-confirmed-checkpoints.md),
+[a log that blocks its state transfer](5020-log-that-blocks-its-state-transfer.md),
 [catalog](2030-catalog.md)
 
 ## Archive and feed

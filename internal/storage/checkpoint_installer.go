@@ -69,6 +69,14 @@ func (i *Installer) GetMissing() []int {
 	return indexes
 }
 
+// SumMissingBytes returns the stored size of the chunks of GetMissing.
+func (i *Installer) SumMissingBytes() (byteCount int64) {
+	for _, index := range i.GetMissing() {
+		byteCount += int64(i.manifest.Chunks[index].StoredSize)
+	}
+	return byteCount
+}
+
 // WriteStoredChunk stores the result of a peer's ReadStoredChunk. It ignores a
 // duplicate. After ErrCorrupt for a wrong index or wrong bytes, it stays usable.
 func (i *Installer) WriteStoredChunk(index int, stored []byte) error {

@@ -57,6 +57,8 @@ type Log struct {
 	committedOp    uint64
 	reclaimableOp  uint64
 	retentionBytes int64
+	// isRetentionSuspended is the last argument of SuspendRetention.
+	isRetentionSuspended bool
 	// diskLimitBytes is the log size that the disk allows, or 0 if it is unknown.
 	diskLimitBytes int64
 	// oldestReadable is the first segment after the last gap.
@@ -407,7 +409,7 @@ func (l *Log) MarkCommitted(position wire.Position) {
 }
 
 // SetReclaimableOp allows the ops up to op to be recycled when the retention
-// needs it. A durable checkpoint must cover them. It does not block.
+// needs it. Unless a durable checkpoint covers them, Open then reports Damage. It does not block.
 func (l *Log) SetReclaimableOp(op uint64) {
 	l.mutex.Lock()
 	hasChanged := l.reclaimableOp != op

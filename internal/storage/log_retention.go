@@ -34,10 +34,24 @@ func (l *Log) updateDiskLimit() {
 
 // getRetentionBytes returns the size above which segments are recycled. The caller holds mutex.
 func (l *Log) getRetentionBytes() int64 {
+	if l.isRetentionSuspended {
+		return 0
+	}
 	if l.diskLimitBytes == 0 {
 		return l.retentionBytes
 	}
 	return min(l.retentionBytes, l.diskLimitBytes)
+}
+
+// SuspendRetention makes the log free all reclaimable segments and its reserve while isSuspended. It blocks only
+// without Options.UseGoroutines.
+func (l *Log) SuspendRetention(isSuspended bool) {
+	l.mutex.Lock()
+	l.isRetentionSuspended = isSuspended
+	l.mutex.Unlock()
+	if isSuspended {
+		l.requestMaintenance()
+	}
 }
 
 // NeedsCheckpoint reports whether a checkpoint at appliedOp, instead of the one at checkpointOp,

@@ -7,7 +7,13 @@ import (
 )
 
 // releaseLog tells the log up to which op it may recycle its segments.
-func (r *Replica) releaseLog() { r.Storage.Log.SetReclaimableOp(r.transferSource.getReclaimableOp()) }
+func (r *Replica) releaseLog() {
+	op := r.checkpoints.latest.Op
+	if r.isDiscardingLog() {
+		op = max(op, r.logDiscard.lastOp)
+	}
+	r.Storage.Log.SetReclaimableOp(min(op, r.protocol.GetDurableOp(), r.transferSource.findMinLeasedOp()))
+}
 
 // updateCheckpointNeed asks for a checkpoint if the log cannot otherwise fit its retention, or if a peer needs one to
 // pass damaged data. The regular checkpoints may be too far apart for this replica's disk, and an idle cluster has
@@ -28,9 +34,11 @@ func (r *Replica) updateCheckpointNeed() {
 	}
 }
 
-// hasDamagedBase reports whether a read for a peer has failed in the latest checkpoint or in the log after it.
+// hasDamagedBase reports whether a read for a peer has failed in the latest checkpoint or in the log after it, or that
+// log was discarded.
 func (r *Replica) hasDamagedBase() bool {
-	return len(r.checkpoints.damagedChunkIDs) > 0 || r.reader.damagedOp > r.checkpoints.latest.Op
+	return len(r.checkpoints.damagedChunkIDs) > 0 ||
+		max(r.reader.damagedOp, r.logDiscard.lastOp) > r.checkpoints.latest.Op
 }
 
 // isLogOutOfSpace reports whether the log may be unable to take the confirmation of a checkpoint at op.

@@ -50,6 +50,7 @@ type Replica struct {
 	checkpoints    checkpointManager
 	coordinator    checkpointCoordinator
 	blockedLog     blockedLogState
+	logDiscard     logDiscardState
 	transfer       stateTransfer
 	transferSource stateTransferSource
 	catchUp        catchUpCheckpoint

@@ -48,6 +48,8 @@ type stateTransfer struct {
 	backoffExponent int
 	// isNeededForSpace is set from when a blocked log needs a transfer until the end of the next attempt.
 	isNeededForSpace bool
+	// shortage is zero unless the last attempt has found the disk full.
+	shortage spaceShortage
 	// lastSkipOp is the last checkpoint for which skipLongReplay has started an attempt.
 	lastSkipOp uint64
 	// installedCount is Status.StateTransferCount.
@@ -300,19 +302,25 @@ func (t *stateTransfer) abortAttempt(cause error) {
 		t.logger.Warn("abandoning a state transfer", "source", t.membership.GetID(attempt.source), "error", cause)
 		t.protocol.HandleStateTransferFailure(attempt.source)
 	}
-	if errors.Is(cause, vfs.ErrNoSpace) {
+	isDiskFull := errors.Is(cause, vfs.ErrNoSpace)
+	if isDiskFull {
 		t.retryTick = t.tick + checkpointRetryTicks // The log first has to shrink.
 	}
-	t.submit(t.endAttempt, JobStage{WorkerCheckpoint, func() {
-		if attempt.installer != nil {
-			attempt.installer.Abort()
+	var shortage spaceShortage
+	t.submit(func() { t.endAttempt(shortage) }, JobStage{WorkerCheckpoint, func() {
+		if attempt.installer == nil {
+			return
 		}
+		if isDiskFull {
+			shortage = spaceShortage{checkpointOp: attempt.head.Op, missingBytes: attempt.installer.SumMissingBytes()}
+		}
+		attempt.installer.Abort()
 	}})
 }
 
-func (t *stateTransfer) endAttempt() {
+func (t *stateTransfer) endAttempt(shortage spaceShortage) {
 	t.checkpoints.release()
-	t.attempt, t.isNeededForSpace = nil, false
+	t.attempt, t.isNeededForSpace, t.shortage = nil, false, shortage
 	t.retryTick = max(t.retryTick, t.tick+t.limits.Protocol.RetryTicks)
 }
 
@@ -336,7 +344,7 @@ func (t *stateTransfer) commitAttempt() {
 		if t.protocol.IsPrimary() {
 			t.protocol.StepDown() // The view has changed during the commit, and clients would wait for the load.
 		}
-		t.endAttempt()
+		t.endAttempt(spaceShortage{})
 	}, JobStage{WorkerCheckpoint, func() {
 		if attempt.keepsLog {
 			err = t.checkpoints.flushChanges()

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
@@ -129,9 +130,9 @@ func (s *stateTransferSource) endLease(index int) {
 	s.leases[index] = checkpointLease{}
 }
 
-// getReclaimableOp returns the last op that neither a restart nor a lease needs.
-func (s *stateTransferSource) getReclaimableOp() uint64 {
-	op := min(s.checkpoints.latest.Op, s.protocol.GetDurableOp())
+// findMinLeasedOp returns the op of the oldest leased checkpoint, or math.MaxUint64.
+func (s *stateTransferSource) findMinLeasedOp() uint64 {
+	op := uint64(math.MaxUint64)
 	for _, lease := range s.leases {
 		if lease.manifest != nil {
 			op = min(op, lease.manifest.Head.Op)

@@ -1,0 +1,105 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+)
+
+// largeStateDisk accepts checkpoint chunks only while half of its capacity is free, as if the state were that large.
+type largeStateDisk struct{ limitedDisk }
+
+type largeStateFile struct {
+	vfs.File
+	disk largeStateDisk
+}
+
+func (d largeStateDisk) Open(name string, create bool) (vfs.File, error) {
+	file, err := d.limitedDisk.Open(name, create)
+	if err != nil || name != "checkpoint-chunks" {
+		return file, err
+	}
+	return largeStateFile{file, d}, nil
+}
+
+func (f largeStateFile) Write(data []byte, offset int64) error {
+	if f.disk.GetUsedBytes() > *f.disk.capacityBytes/2 {
+		return vfs.ErrNoSpace
+	}
+	return f.File.Write(data, offset)
+}
+
+// runSmallDiskScript calls script with a backup that has just returned, and whose disk cannot hold the missing log.
+func runSmallDiskScript(t *testing.T, hasOwnCheckpoint bool, script func(s *simulation, node *replicaNode)) {
+	t.Helper()
+	p := newRepairParameters()
+	p.replica.Protocol.UnsyncedBytes = 32 << 10
+	capacities := p.limitDisks()
+	p.wrapDisk = func(node *replicaNode) vfs.FileSystem {
+		return largeStateDisk{limitedDisk{node.disk.MemoryFileSystem, &capacities[node.index]}}
+	}
+	runScript(t, p, func(s *simulation) {
+		node := s.getBackup(s.findPrimary(), 1)
+		if hasOwnCheckpoint {
+			s.waitUntil("the backup has a checkpoint", func() bool {
+				s.requestCheckpoint()
+				return node.disk.checkpointOp > 0
+			})
+		}
+		node.stop(stopKill)
+		s.measureLongestWait(8 * outageDuration)
+		capacities[node.index] = 1 << 20
+		node.start()
+		script(s, node)
+	})
+}
+
+func (n *replicaNode) hasDiscardedLog() bool {
+	return n.storage.Log.GetOldestOp() > n.disk.checkpointOp+1
+}
+
+func TestRepairedLogYieldsItsSpaceToAStateTransfer(t *testing.T) {
+	t.Parallel()
+	runSmallDiskScript(t, true, func(s *simulation, node *replicaNode) {
+		s.waitUntil("the checkpoint is installed", node.hasInstalledCheckpoint)
+		s.waitForConvergence()
+		node.stop(stopKill)
+		node.start() // It fails if the disk reports damage.
+		s.getBackup(node, 1).stop(stopKill)
+		s.waitForProgress()
+	})
+}
+
+func TestReplicaThatRestartsWithADiscardedLogRecoversBeforeItVotes(t *testing.T) {
+	for _, kind := range []stopKind{stopClose, stopKill, stopPowerLoss} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			runSmallDiskScript(t, kind != stopClose, func(s *simulation, node *replicaNode) {
+				s.waitUntil("the log is discarded", node.hasDiscardedLog)
+				headOp := node.storage.Log.GetHead().Op
+				node.stop(kind)
+				node.disk.damageCount++
+				node.start()
+				if lostOp := node.storage.Recovered.Metadata.LostOp; lostOp < headOp || node.hasWatermark {
+					failf("LostOp is %d and hasWatermark %t, expected at least %d and false", lostOp, node.hasWatermark,
+						headOp)
+				}
+				s.waitUntil("the checkpoint is installed", node.hasInstalledCheckpoint)
+				s.waitForConvergence()
+			})
+		})
+	}
+}
+
+func TestDiscardedLogContinuesAfterTheLossOfEitherPeer(t *testing.T) {
+	t.Parallel()
+	for distance := 1; distance <= 2; distance++ {
+		runSmallDiskScript(t, true, func(s *simulation, node *replicaNode) {
+			s.waitUntil("the log is discarded", node.hasDiscardedLog)
+			s.getBackup(node, distance).stop(stopKill)
+			s.measureLongestWait(5 * time.Second)
+			s.waitForProgress()
+		})
+	}
+}
