@@ -85,6 +85,8 @@ reports, measurements and checks.
 [one uploader](2320-one-uploader.md),
 [retention](3100-archive-retention.md),
 [deletion of other histories](4130-a-cluster-deletes-only-its-history.md),
+[faults in restored clusters](4131-faults-in-restored-clusters.md),
+[a restore to before a fork](5100-restore-before-a-fork.md),
 [lost log files](3101-lost-log-files.md),
 [restore rate](3102-restore-rate.md),
 [S3](2400-s3-stores.md)

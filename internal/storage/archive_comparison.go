@@ -39,6 +39,8 @@ type Branch struct {
 	log         *Log
 	committedOp uint64
 	files       []LocatedFile
+	// recordedEnd has op 0 unless SetRecordedEnd was called.
+	recordedEnd catalog.History
 	// ranges start one op before each segment and each file, since a prepare has the checksum of its parent.
 	ranges []catalog.OpRange
 	// loadedFile and loadedPrepares cache the last read of files.
@@ -74,6 +76,12 @@ func (b *Branch) AddFiles(files []LocatedFile) {
 		b.ranges = append(b.ranges, catalog.OpRange{FirstOp: file.FirstOp - 1, LastOp: file.LastKeptOp})
 	}
 	b.files, b.ranges = append(b.files, files...), catalog.MergeOpRanges(b.ranges)
+}
+
+// SetRecordedEnd takes the catalog's record of an op that belongs to b.
+func (b *Branch) SetRecordedEnd(end catalog.History) {
+	b.recordedEnd = end
+	b.ranges = catalog.MergeOpRanges(append(b.ranges, catalog.OpRange{FirstOp: end.LastOp, LastOp: end.LastOp}))
 }
 
 func (b *Branch) hasAnyOp(firstOp, lastOp uint64) bool {
@@ -124,6 +132,9 @@ func (b *Branch) readFile(file LocatedFile) []*wire.Prepare {
 }
 
 func (b *Branch) findChecksum(op uint64) (checksum wire.Checksum, exists bool) {
+	if op > 0 && op == b.recordedEnd.LastOp {
+		return b.recordedEnd.LastChecksum, true
+	}
 	if b.log != nil && op <= b.committedOp {
 		if head := b.log.GetHead(); head.Op == op {
 			return head.Checksum, true

@@ -209,7 +209,8 @@ func (a *feedArchive) selectLog(listing *archiveListing) {
 		listing.lineage = listing.extendLineage(log)
 	}
 	for _, earlier := range listing.lineage {
-		log = log.AddEarlierOps(objects.GetHistory(earlier.ID).SelectRestoredOps(earlier.LastOp, forks), earlier.LastOp)
+		restored := objects.GetHistory(earlier.ID).SelectRestoredOps(earlier.LastOp, listing.committed, forks)
+		log = log.AddEarlierOps(restored, earlier.LastOp)
 	}
 	listing.log, listing.readErr = *log, cmp.Or(listing.readErr, objects.GetReadError())
 }

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
@@ -120,8 +122,59 @@ func TestRestoreToAnOpBeforeTheFilesOfAForkKeepsThoseOfItsPredecessor(t *testing
 	require.NoError(t, err)
 
 	restored := catalog.OpRange{FirstOp: 1, LastOp: 5}
-	earlier := newCoverage(objects.GetHistory(forkID).SelectRestoredOps(restored.LastOp, nil))
+	earlier := newCoverage(objects.GetHistory(forkID).SelectRestoredOps(restored.LastOp, &catalog.Catalog{}, nil))
 	if missing := catalog.SubtractOpRanges([]catalog.OpRange{restored}, earlier.ranges); len(missing) > 0 {
 		t.Errorf("the restored history lacks %v", missing)
+	}
+}
+
+// A fork archives only the ops that the logs of its replicas still have, and the restored catalog lacks the fork.
+func TestRestoreToAnOpBeforeAForkKeepsTheOpsOfEachPredecessor(t *testing.T) {
+	const restoredOp = 20
+	kept, abandoned := newFixture(t, 1, 1<<30), newFixture(t, 1, 1<<30)
+	kept.commitPrepares(40)
+	abandoned.commitPrepares(12)
+	abandoned.HasOnlyLookups = true
+	abandoned.commitPrepares(18)
+	for name, test := range map[string]struct {
+		// filesByHistory holds the first and the last op of each file. Each history is a fork of the previous one.
+		filesByHistory [][][2]uint64
+		// isEndRecorded is false for a restored log whose rules have no catalog.
+		isEndRecorded, isFirstAbandoned bool
+		expectedLastOp                  uint64
+	}{
+		"a gap in the fork's files": {[][][2]uint64{{{1, 30}}, {{5, 10}, {25, 40}}}, false, false, restoredOp},
+		"no overlap":                {[][][2]uint64{{{1, 22}}, {{31, 40}}}, true, false, restoredOp},
+		"no file of the fork":       {[][][2]uint64{{{1, 30}}, nil}, true, false, restoredOp},
+		"two forks":                 {[][][2]uint64{{{1, 6}}, {{5, 9}, {13, 30}}, {{10, 12}}}, true, false, restoredOp},
+		"an abandoned branch":       {[][][2]uint64{{{1, 30}}, {{5, 12}, {35, 40}}}, true, true, 12},
+	} {
+		store, id := objectstore.NewDirectory(vfs.NewMemoryFileSystem(32, 0)), wire.HistoryID{1}
+		for index, files := range test.filesByHistory {
+			source := kept
+			if index > 0 {
+				id = wire.NewForkHistoryID(1, id, 0)
+			} else if test.isFirstAbandoned {
+				source = abandoned
+			}
+			for _, ops := range files {
+				prepares := source.Prepares[ops[0]-1 : ops[1]]
+				file := storage.NewArchiveFile(id, prepares)
+				require.NoError(t, file.Upload(store, storage.ArchiveOrigin{}, prepares, nil))
+			}
+		}
+		objects, committed := archive.NewListing(nil), &catalog.Catalog{}
+		_, err := objects.AddStore(store)
+		require.NoError(t, err)
+		if test.isEndRecorded {
+			committed.Histories = []catalog.History{
+				{ID: id, LastOp: restoredOp, LastChecksum: kept.Prepares[restoredOp-1].Checksum, IsRestored: true},
+			}
+		}
+		files := objects.GetHistory(id).SelectRestoredOps(restoredOp, committed, nil).Files
+		actual := archive.GetRanges(storage.TruncateFiles(files, restoredOp))
+		if !slices.Equal(actual, []catalog.OpRange{{FirstOp: 1, LastOp: test.expectedLastOp}}) {
+			t.Errorf("%s: the restored history has %v, expected ops 1 to %d", name, actual, test.expectedLastOp)
+		}
 	}
 }

@@ -46,9 +46,15 @@ func (h *History) AddPredecessors(branch *storage.Branch, requiredOp uint64, for
 }
 
 // SelectRestoredOps returns the latest branch of h, and its predecessors, for a log that was restored to lastOp of h.
-func (h *History) SelectRestoredOps(lastOp uint64, forks []catalog.History) *History {
+// committed lacks the forced quorums after lastOp, so the checksum of lastOp and the files of h prove which ops of
+// those predecessors were kept.
+func (h *History) SelectRestoredOps(lastOp uint64, committed *catalog.Catalog, forks []catalog.History) *History {
 	branch := storage.FindLatestBranch(h.Files, lastOp)
+	if end, isRecorded := committed.FindHistory(h.ID); isRecorded {
+		branch.SetRecordedEnd(end)
+	}
 	selected, _ := h.SelectBranch(branch, lastOp)
+	branch.AddFiles(selected.Files)
 	return selected.AddPredecessors(branch, lastOp, forks)
 }
 

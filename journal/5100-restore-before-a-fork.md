@@ -1,0 +1,22 @@
+# 5100: A restore to an op before a forced quorum
+
+**Problem.** A seed of `TestArchiveLifecycleSeeds` forked an event log at op 177 and restored the fork to op 164. The restored replica
+reported ops 148 to 164 as missing, although the store had them in files of the parent history.
+
+**Cause.** The first guess was that the restored lineage lacks the parent's ID. It does, but the fork's ID names its predecessors. What the
+restored catalog lacks is the op of the fork, so checksums decide how much of the parent was kept. A lagging replica had archived ops 137
+to 147 in the fork too, and the others began at op 167. The feed compared the parent only with the run that begins by the restored op.
+`packlog restore` compares it with all of the fork's files, so it succeeded.
+
+On real processes, with such a file of a lagging replica added by hand, the restored cluster was degraded and asked for files that it
+had. No file was deleted, and the corrected build reads the same archive.
+
+**Fix.** The comparison takes two more inputs. Each has a case in `TestRestoreToAnOpBeforeAForkKeepsTheOpsOfEachPredecessor` that fails
+without it.
+
+| Input | Needed if |
+| --- | --- |
+| The checksum of the restored op, which the catalog already had | No file of the fork overlaps the parent, as after a prune of the fork |
+| All selected files of the fork | The restored op has rules without a catalog |
+
+Adding each predecessor's files for the comparison of the next older one changed no case, and was dropped.
