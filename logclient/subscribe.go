@@ -76,6 +76,8 @@ type SubscribeConfig struct {
 	// AllowsStaleEnd lets StopsAtEnd take the end from any replica. It may then miss the last changes.
 	// It also lets StartOldest take the start from any replica.
 	AllowsStaleEnd bool
+	// MinEndOp makes StopsAtEnd wait for that op, if the replicas report an earlier end.
+	MinEndOp uint64
 	// ConsumerName, if set, makes the replicas track this consumer's offset, also while it is stopped, and
 	// report its lag. A batch counts as processed at the next call of Receive.
 	ConsumerName string
@@ -244,6 +246,9 @@ func (s *Subscription[C]) resolveRange(ctx context.Context) error {
 		}
 	}
 	s.endOp = findHighestOp(statuses)
+	if config.StopsAtEnd {
+		s.endOp = max(s.endOp, config.MinEndOp)
+	}
 	for monitor.getLineage().IsRestoreOp(s.nextOffset.Op) { // That op has no changes, and would need the archive.
 		s.nextOffset.Op, s.nextOffset.Index = s.nextOffset.Op+1, 0
 	}

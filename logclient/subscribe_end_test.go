@@ -78,6 +78,16 @@ func TestEndWithoutAMajorityIsAnErrorUnlessAllowed(t *testing.T) {
 	}
 }
 
+func TestStaleEndIsAtLeastMinEndOp(t *testing.T) {
+	address := startScriptedReplica(t, 0, changestream.Status{Op: 2, HeadOp: feedOpCount},
+		changestream.Status{Op: feedOpCount, HeadOp: feedOpCount})
+	seats, err := receiveSeats(t,
+		SubscribeConfig{AdminAddresses: []string{address}, AllowsStaleEnd: true, MinEndOp: feedOpCount})
+	if expected := feedOpCount * feedChangesPerOp; !errors.Is(err, io.EOF) || len(seats) != expected {
+		t.Errorf("received %d changes and error %v, expected %d and io.EOF", len(seats), err, expected)
+	}
+}
+
 func TestOffsetOfAnotherHistoryIsRefused(t *testing.T) {
 	first := changestream.Status{HistoryID: &wire.HistoryID{7}, Op: 1}
 	second := changestream.Status{HistoryID: &wire.HistoryID{8}, Op: 1}

@@ -34,35 +34,72 @@ type replacedHistory struct {
 	readableOp, headOp uint64
 }
 
-// printLostChanges prints the changes of a replaced history that the present one lacks.
+// trackedWriter records whether anything was written.
+type trackedWriter struct {
+	io.Writer
+	hasWritten bool
+}
+
+func (w *trackedWriter) Write(data []byte) (int, error) {
+	w.hasWritten = true
+	return w.Writer.Write(data)
+}
+
+// printLostChanges prints the changes of a replaced history that the present one lacks. A replica restarts when it
+// hears of the fork, so a failure before the first line is retried until the timeout.
 func (f *tailFlags) printLostChanges(command *cobra.Command, subscription logclient.SubscribeConfig) error {
-	ctx := command.Context()
-	history, err := f.waitForReplacedHistory(ctx)
-	if err != nil {
+	if err := f.checkFormatFlags(subscription.Application); err != nil {
 		return err
 	}
-	if len(history.addresses) > 0 && history.readableOp >= history.start.Op {
-		subscription.AllowsStaleEnd = true
-		current := subscription
-		current.AdminAddresses, current.From = history.currentAddresses, history.currentStart
-		subscription.AdminAddresses, subscription.From = history.addresses, history.start
-		subscription.From, err = skipInheritedChanges(ctx, subscription, current)
-		if errors.Is(err, logclient.ErrOffsetNotRetained) {
-			command.PrintErrln("warning: the first changes may not be lost, because they cannot be compared:", err)
-			err = nil
+	waitCtx, cancel := context.WithTimeout(command.Context(), f.timeout)
+	defer cancel()
+	output := &trackedWriter{Writer: command.OutOrStdout()}
+	var history replacedHistory
+	var err error
+	_ = admin.RetryUntilSuccess(waitCtx, func() error { // err has the last failure.
+		if history, err = f.waitForReplacedHistory(command.Context(), waitCtx); err != nil {
+			return nil //nolint:nilerr // The enclosing function returns err.
 		}
-		if err == nil {
-			err = f.printChanges(ctx, subscription, command.OutOrStdout())
+		err = f.printReplacedChanges(command, &history, subscription, output)
+		if output.hasWritten || errors.Is(err, logclient.ErrOffsetNotRetained) {
+			return nil
 		}
-		if !errors.Is(err, io.EOF) {
-			return err
-		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	if !history.hasMajority {
 		command.PrintErrln("warning: no majority of the earlier voters has their history, so the list lacks " +
 			"what only a lost or emptied disk had")
 	}
 	return history.checkIsComplete()
+}
+
+func (f *tailFlags) printReplacedChanges(
+	command *cobra.Command, history *replacedHistory, subscription logclient.SubscribeConfig, output io.Writer,
+) (err error) {
+	if len(history.addresses) == 0 || history.readableOp < history.start.Op {
+		return nil
+	}
+	subscription.AllowsStaleEnd = true
+	current := subscription
+	current.AdminAddresses, current.From = history.currentAddresses, history.currentStart
+	// A replica that has restarted since its status reports an earlier end until it has replayed its log.
+	subscription.AdminAddresses, subscription.From = history.addresses, history.start
+	subscription.MinEndOp = history.readableOp
+	subscription.From, err = skipInheritedChanges(command.Context(), subscription, current)
+	if errors.Is(err, logclient.ErrOffsetNotRetained) {
+		command.PrintErrln("warning: the first changes may not be lost, because they cannot be compared:", err)
+		err = nil
+	}
+	if err == nil {
+		err = f.printChanges(command.Context(), subscription, output)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
 }
 
 func (h *replacedHistory) checkIsComplete() error {
@@ -83,19 +120,17 @@ func (h *replacedHistory) checkIsComplete() error {
 	return nil
 }
 
-// waitForReplacedHistory waits up to the timeout for its replicas to execute their logs.
-func (f *tailFlags) waitForReplacedHistory(ctx context.Context) (history replacedHistory, err error) {
+// waitForReplacedHistory waits until waitCtx ends for its replicas to answer and to execute their logs.
+func (f *tailFlags) waitForReplacedHistory(ctx, waitCtx context.Context) (history replacedHistory, err error) {
 	cluster, credential, err := f.LoadAccess()
 	if err != nil {
 		return history, err
 	}
 	client := admin.NewClient(cluster, credential)
 	defer client.Close()
-	waitCtx, cancel := context.WithTimeout(ctx, f.timeout)
-	defer cancel()
 	_ = admin.RetryUntilSuccess(waitCtx, func() error { // The caller repeats checkIsComplete.
 		history, err = findReplacedHistory(cluster, fetchFeedStatuses(ctx, cluster, client))
-		if err != nil || !history.hasMajority {
+		if err != nil || !history.hasMajority && len(history.silentIndexes) == 0 {
 			return nil //nolint:nilerr // The enclosing function returns err.
 		}
 		return history.checkIsComplete()

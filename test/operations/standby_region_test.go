@@ -152,15 +152,15 @@ func TestPromotedRegionReplacesAnIsolatedOne(t *testing.T) {
 		d.powerOffMachine(id)
 		d.startNode(id)
 	}
+	requireSameOutput(t, d.runCommand(0, "tail", "--lost"), lostChanges) // It waits for the starting replicas.
 	d.waitUntilFenced(east)
-	requireSameOutput(t, d.runCommand(0, "tail", "--lost"), lostChanges)
 
 	d.loadCluster()
 	d.copyFiles(d.cluster.GetNodeIDs()...)
 	for _, id := range east {
 		d.killNode(id)
 	}
-	requireText(t, d.runCommand(1, "tail", "--lost"), "replicas [0 1 2] do not answer")
+	requireText(t, d.runCommand(1, "tail", "--lost", "--timeout", "1s"), "replicas [0 1 2] do not answer")
 	for _, id := range east {
 		d.replaceDataDirectory(id, t.TempDir())
 		d.startNode(id)
