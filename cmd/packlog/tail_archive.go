@@ -63,7 +63,8 @@ func (f *tailFlags) printArchivedChanges(command *cobra.Command, from logclient.
 	if err != nil {
 		return err
 	}
-	selected, err := selectArchivedHistories(command.Context(), histories, from, application.KeepsDataInLog)
+	selected, err := selectArchivedHistories(command.Context(), histories, from, cluster.ClusterID,
+		application.KeepsDataInLog)
 	if err != nil {
 		return fmt.Errorf("%q %w", f.archiveDirectories, err)
 	}
@@ -160,14 +161,17 @@ func getArchiveOffset(history *archive.History, op uint64) logclient.Offset {
 	return logclient.Offset{Cluster: [4]byte(history.ID[:]), Op: op}
 }
 
-// selectArchivedHistories returns the history of from or, if from is zero, the only chain of histories.
+// selectArchivedHistories returns the history of from or, if from is zero, the only chain of histories. That chain
+// must not continue beyond the cluster with clusterID, because a restore of it may be a rehearsal.
 func selectArchivedHistories(
-	ctx context.Context, histories []*archive.History, from logclient.Offset, continuesAfterRestore bool,
+	ctx context.Context, histories []*archive.History, from logclient.Offset, clusterID wire.ClusterID,
+	continuesAfterRestore bool,
 ) ([]backup.ChainLink, error) {
 	if from == (logclient.Offset{}) {
 		chain := backup.FindHistoryChain(ctx, histories)
 		isRestore := func(link backup.ChainLink) bool { return link.FirstOp == 0 }
-		if len(chain) > 0 && (continuesAfterRestore || !slices.ContainsFunc(chain[1:], isRestore)) {
+		if len(chain) > 0 && (continuesAfterRestore || !slices.ContainsFunc(chain[1:], isRestore)) &&
+			!backup.IsRestoreOfCluster(chain[len(chain)-1].History, clusterID) {
 			return chain, nil
 		}
 	}

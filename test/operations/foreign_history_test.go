@@ -69,6 +69,8 @@ func TestRehearsalDeletesNothingOfTheOriginal(t *testing.T) {
 	rehearsal.expireCommittedOps()
 	requireSameOutput(t, original.runCommand(0, "tail", "--archive", store, "--from", offset,
 		"--to-op", strings.Split(offset, "-")[1]), expectedLine)
+	requireText(t, original.runCommand(1, "tail", "--archive", store, expectAnyOpFlag), "--from with an offset")
+	rehearsal.runCommand(0, "tail", "--archive", store, expectAnyOpFlag)
 	requireText(t, rehearsal.runCommand(1, "prune-archive", backupPath, store), "--earlier-history")
 }
 

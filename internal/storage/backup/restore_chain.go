@@ -49,6 +49,14 @@ func FindHistoryChain(ctx context.Context, histories []*archive.History) (chain 
 	return chain
 }
 
+// IsRestoreOfCluster takes the last history of a chain. It reports whether the cluster with clusterID has written an
+// earlier history, and another cluster has written last.
+func IsRestoreOfCluster(last *archive.History, clusterID wire.ClusterID) bool {
+	isEarlierOfCluster := func(h *archive.History) bool { return h.ID != last.ID && readClusterID(h) == clusterID }
+	return slices.ContainsFunc(last.Listing.GetHistories(), isEarlierOfCluster) &&
+		!slices.Contains([]wire.ClusterID{{}, clusterID}, readClusterID(last))
+}
+
 // RestorePoint says that a restore or a forced quorum has continued the ops of a history up to LastOp as History.
 type RestorePoint struct {
 	History *archive.History
