@@ -203,6 +203,7 @@ reports, measurements and checks.
 [membership](4020-independent-check-of-membership.md),
 [the standby region](4150-check-of-the-standby-region.md),
 [the archive's retention](4030-check-of-the-archive-retention.md),
+[the HTTP parser and other late changes](5040-check-of-the-late-changes.md),
 [the sink and the clients](3180-check-of-the-sink-and-the-clients.md),
 [the manual](4180-check-of-the-manual.md),
 [the speed work](4040-check-of-the-speed-work.md)
