@@ -20,3 +20,9 @@ without it.
 | All selected files of the fork | The restored op has rules without a catalog |
 
 Adding each predecessor's files for the comparison of the next older one changed no case, and was dropped.
+
+**Offsets.** The run on real processes showed a second effect. The restored state records only the selected history, so the parent's events
+get the fork's prefix, and their original offsets are refused. A restore from the parent's backup demanded `--history` and suggested the
+fork. It now needs none if the files prove that the fork follows the stop point, and so records the parent. An explicit selection of the
+fork remains a known issue. Replacing that ID by the parent's would make the state depend on the files that each machine can read, and a
+refusal would block a restore that only the fork's files allow.

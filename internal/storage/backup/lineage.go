@@ -32,7 +32,7 @@ func mayReplace(h *archive.History, earlier *archive.History, backupOp uint64) b
 func checkIsUnambiguous(h *archive.History, backupOp uint64, stopPoint StopPoint) error {
 	var err error
 	for _, other := range h.Listing.GetHistories() {
-		if other != h && mayReplace(other, h, backupOp) && !isRestoredAfter(other, h, stopPoint) {
+		if other != h && mayReplace(other, h, backupOp) && !isBegunAfter(other, h, stopPoint) {
 			err = errors.Join(err, fmt.Errorf("history %s is followed by %s", h.ID, describeForRestore(other)))
 		}
 	}
@@ -42,11 +42,14 @@ func checkIsUnambiguous(h *archive.History, backupOp uint64, stopPoint StopPoint
 	return nil
 }
 
-// isRestoredAfter reports whether h is proven to have the same ops as parent up to stopPoint.
-func isRestoredAfter(h *archive.History, parent *archive.History, stopPoint StopPoint) bool {
-	op, isRestored := h.FindRestoredOp(parent)
+// isBegunAfter reports whether h, a restore or a fork, is proven to have the same ops as parent up to stopPoint.
+func isBegunAfter(h *archive.History, parent *archive.History, stopPoint StopPoint) bool {
+	op, isProven := h.FindRestoredOp(parent)
+	if h.ID.IsSuccessorOf(parent.ID) {
+		op, isProven = findLastCommonOp(h, parent)
+	}
 	head, _ := parent.ReadHeader(op)
-	return isRestored && (stopPoint.isExcluded(head) || stopPoint.isReached(head))
+	return isProven && (stopPoint.isExcluded(head) || stopPoint.isReached(head))
 }
 
 // DescribeEnd names the last archived op of h.

@@ -12,23 +12,56 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
 
+// addFork archives a successor of history 1 that has other ops after forkOp.
+func addFork(t *testing.T, root string, forkOp int) (*replaytest.Replica, wire.HistoryID) {
+	forkID := wire.NewHistoryID(2, wire.HistoryID{1}, wire.Checksum{1})
+	archiveFiles := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-1"))
+	fork := replaytest.NewReplica(t, 1, storage.Options{
+		SegmentSize: 8 << 10, Archives: storetest.NewStores(archiveFiles),
+	})
+	require.NoError(t, fork.Source.Storage.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: forkID}))
+	executePrepares(t, fork, forkOp)
+	fork.HasOnlyLookups = true
+	executePrepares(t, fork, 61-forkOp)
+	fork.Source.Storage.Log.FlushArchive()
+	return fork, forkID
+}
+
+func TestRestoreToAnOpBeforeAForcedQuorumNeedsNoHistoryID(t *testing.T) {
+	const forkOp = 40
+	options := createRestoreOptions(t)
+	addFork(t, options.ArchiveDirectories[0], forkOp)
+	options.LastOp = forkOp
+	requireRestoredOp(t, options, forkOp)
+	options.LastOp++
+	_, err := restoreNewCluster(t, options)
+	require.ErrorIs(t, err, errNoHistoryID, "")
+}
+
+// The offsets of a restored event log start with RestoreResult.HistoryID.
+func TestKnownBugRestoreOfAForkToAnEarlierOpChangesTheOffsets(t *testing.T) {
+	const forkOp = 40
+	options := createRestoreOptions(t)
+	_, options.HistoryID = addFork(t, options.ArchiveDirectories[0], forkOp)
+	options.LastOp = forkOp - 1
+	result, err := restoreNewCluster(t, options)
+	require.NoError(t, err)
+	if expected := (wire.HistoryID{1}); result.HistoryID != expected {
+		err = fmt.Errorf("op %d is restored in history %s, expected %s", options.LastOp, result.HistoryID, expected)
+	}
+	knownbug.ExpectFailure(t, err)
+}
+
 func TestBackupFromBeforeAForcedQuorumRestoresTheFork(t *testing.T) {
 	for _, forkOp := range []int{25, 40} { // The backup ends at op 30.
 		options := createRestoreOptions(t)
-		root, forkID := options.ArchiveDirectories[0], wire.NewHistoryID(2, wire.HistoryID{1}, wire.Checksum{1})
-		archiveFiles := vfs.NewArchiveFileSystem(filepath.Join(root, "replica-1"))
-		fork := replaytest.NewReplica(t, 1, storage.Options{
-			SegmentSize: 8 << 10, Archives: storetest.NewStores(archiveFiles),
-		})
-		require.NoError(t, fork.Source.Storage.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: forkID}))
-		executePrepares(t, fork, forkOp)
-		fork.HasOnlyLookups = true
-		executePrepares(t, fork, 61-forkOp)
-		fork.Source.Storage.Log.FlushArchive()
+		root := options.ArchiveDirectories[0]
+		fork, forkID := addFork(t, root, forkOp)
 		for _, path := range findPaths(t, root, fmt.Sprintf("*-%020d-*.archive", 1)) { // No history has a base.
 			require.NoError(t, os.Remove(path))
 		}
