@@ -12,3 +12,7 @@ that was restored with its peers, but had not joined them before they forced a q
 **Fix.** The oldest ancestor in the peers' fork record may name the origin instead. The fork still needs a majority, because an earlier
 restore of the same backup has the same origin. After more than 8 forks the record lacks that ancestor, and the disk stays behind as any other does.
 `TestLateRestoredDiskJoinsOnlyAForkOfItsOwnHead` fails without the fix.
+
+With the fix, seeds 0 to 3,999 had two failures, 3132 and 3387. In both, replica 0 synced the ID of the restored history, lost its disk before a peer had joined,
+and drew another. That is safe, but the oracle accepts only one ID, and is unchanged. In 3387 replica 0 then returned with the first ID, which the gateway refused,
+and which needs the runbook "Different histories".

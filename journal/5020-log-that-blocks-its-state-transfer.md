@@ -21,3 +21,8 @@ The first attempt is wasted, and the second follows 2.5 s later.
 
 **Result.** On real processes 6 of 6 runs caught up. So did 8 of 8 under load with a kill after the discard, and each then formed a majority with one peer.
 `TestRepairedLogYieldsItsSpaceToAStateTransfer` fails without the fix. The random seeds do not reach the discard, because their disks report no free space.
+
+**What remains.** 400 scripted runs with such a disk, load and random restarts had no loss and no wrong result; 187 reached the discard. In 8, the peers'
+checkpoint was exactly at the blocked log's last op, so there was nothing to fetch, and the replica's own one did not fit. Letting the primary honor
+`IsNeeded` there changed nothing. In 3 more, a peer was unverified beside such a replica, once after the full disk had prevented a start.
+All of that needs a disk below the documented size, and is `TestKnownBugOwnCheckpointDoesNotFitBesideTheLog`.

@@ -1,10 +1,12 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 // largeStateDisk accepts checkpoint chunks only while half of its capacity is free, as if the state were that large.
@@ -30,15 +32,21 @@ func (f largeStateFile) Write(data []byte, offset int64) error {
 	return f.File.Write(data, offset)
 }
 
-// runSmallDiskScript calls script with a backup that has just returned, and whose disk cannot hold the missing log.
-func runSmallDiskScript(t *testing.T, hasOwnCheckpoint bool, script func(s *simulation, node *replicaNode)) {
-	t.Helper()
-	p := newRepairParameters()
+// newLargeStateParameters also returns the result of limitDisks.
+func newLargeStateParameters() (p parameters, capacities []int) {
+	p = newRepairParameters()
 	p.replica.Protocol.UnsyncedBytes = 32 << 10
-	capacities := p.limitDisks()
+	capacities = p.limitDisks()
 	p.wrapDisk = func(node *replicaNode) vfs.FileSystem {
 		return largeStateDisk{limitedDisk{node.disk.MemoryFileSystem, &capacities[node.index]}}
 	}
+	return p, capacities
+}
+
+// runSmallDiskScript calls script with a backup that has just returned, and whose disk cannot hold the missing log.
+func runSmallDiskScript(t *testing.T, hasOwnCheckpoint bool, script func(s *simulation, node *replicaNode)) {
+	t.Helper()
+	p, capacities := newLargeStateParameters()
 	runScript(t, p, func(s *simulation) {
 		node := s.getBackup(s.findPrimary(), 1)
 		if hasOwnCheckpoint {
@@ -102,4 +110,27 @@ func TestDiscardedLogContinuesAfterTheLossOfEitherPeer(t *testing.T) {
 			s.waitForProgress()
 		})
 	}
+}
+
+func TestKnownBugOwnCheckpointDoesNotFitBesideTheLog(t *testing.T) {
+	t.Parallel()
+	var violation error
+	p, capacities := newLargeStateParameters()
+	runScript(t, p, func(s *simulation) {
+		node := s.getBackup(s.findPrimary(), 1)
+		node.stop(stopKill)
+		s.measureLongestWait(8 * outageDuration)
+		s.getBackup(node, 1).stop(stopKill)
+		capacities[node.index] = 1 << 20
+		node.start()
+		s.measureLongestWait(10 * time.Second)
+		opCount := len(s.oracle.log)
+		if s.measureLongestWait(10 * time.Second); len(s.oracle.log) == opCount {
+			violation = fmt.Errorf("%s has synced op %d of %d, and no op commits", node.name,
+				node.storage.Log.GetHead().Op, opCount)
+		}
+		capacities[node.index] *= 8
+		s.waitForProgress()
+	})
+	knownbug.ExpectFailure(t, violation)
 }
