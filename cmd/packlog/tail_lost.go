@@ -22,6 +22,9 @@ import (
 
 const feedStatusTimeout = 3 * time.Second
 
+// errForkUnavailable can end by itself, as after a view change.
+var errForkUnavailable = errors.New("no replica serves a history that packlog recover has begun; see packlog status")
+
 // replacedHistory describes the replicas that have not followed a forced quorum.
 type replacedHistory struct {
 	// start follows the fork. currentStart is the same position in the present history.
@@ -130,6 +133,9 @@ func (f *tailFlags) waitForReplacedHistory(ctx, waitCtx context.Context) (histor
 	defer client.Close()
 	_ = admin.RetryUntilSuccess(waitCtx, func() error { // The caller repeats checkIsComplete.
 		history, err = findReplacedHistory(cluster, fetchFeedStatuses(ctx, cluster, client))
+		if errors.Is(err, errForkUnavailable) {
+			return err
+		}
 		if err != nil || !history.hasMajority && len(history.silentIndexes) == 0 {
 			return nil //nolint:nilerr // The enclosing function returns err.
 		}
@@ -166,7 +172,12 @@ func findReplacedHistory(cluster *config.Cluster, statuses []changestream.Status
 		}
 	}
 	if len(current.Forks) == 0 {
-		return h, errors.New("no replica serves a history that packlog recover has begun; see packlog status")
+		for index := range cluster.IterateReplicas {
+			if len(statuses[index].Forks) > 0 || statuses[index].GetHistoryID().IsZero() {
+				return h, errForkUnavailable
+			}
+		}
+		return h, errors.New("no replica has a history that packlog recover has begun")
 	}
 	fork := current.Forks[max(0, slices.IndexFunc(current.Forks, func(fork changestream.EarlierHistory) bool {
 		return slices.ContainsFunc(statuses, func(s changestream.Status) bool { return s.GetHistoryID() == fork.ID })

@@ -6,6 +6,9 @@ import (
 	"io"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -26,6 +29,19 @@ func TestInheritedChangesAreNotLost(t *testing.T) {
 		if offset.Op != uint64(expectedOp) || errors.Is(err, io.EOF) != (expectedOp == 0) {
 			t.Errorf("the first change that %v lacks is %s with error %v, expected op %d", current, offset, err,
 				expectedOp)
+		}
+	}
+}
+
+func TestOnlyAForkWithoutAPrimaryIsAwaited(t *testing.T) {
+	cluster := &config.Cluster{Replicas: make([]config.Node, 2)}
+	unforked := changestream.Status{HistoryID: &wire.HistoryID{1}}
+	electing := changestream.Status{HistoryID: &wire.HistoryID{2}, IsIsolated: true,
+		Forks: []changestream.EarlierHistory{{ID: wire.HistoryID{1}}}}
+	for index, other := range []changestream.Status{unforked, electing, {}} {
+		_, err := findReplacedHistory(cluster, []changestream.Status{unforked, other})
+		if expected := index > 0; err == nil || errors.Is(err, errForkUnavailable) != expected {
+			t.Errorf("the error with status %+v is %v, expected errForkUnavailable: %t", other, err, expected)
 		}
 	}
 }
