@@ -2,10 +2,9 @@ package simulator
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/clientcore"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // clientConnection is one attempt of a client to reach a gateway.
@@ -29,27 +28,21 @@ func (c *clientConnection) Close() {
 
 func (s *simulation) getGatewayAddresses() (addresses []string) {
 	for _, gateway := range s.gateways {
-		addresses = append(addresses, fmt.Sprint(gateway.name, ":1"))
+		addresses = append(addresses, gateway.getAddress())
 	}
 	return addresses
 }
 
-func (s *simulation) describeGateways() (gateways []wire.ClientGateway) {
-	for _, address := range s.getGatewayAddresses() {
-		gateways = append(gateways, wire.ClientGateway{Address: address})
-	}
-	return gateways
-}
-
-// Dial implements clientcore.Driver. It relies on the gateways being learned in the order of their indexes.
+// Dial implements clientcore.Driver.
 func (c *clientNode) Dial(events *clientcore.Connection) clientcore.Link {
-	connection, gateway := &clientConnection{events: events}, c.gateways[events.GetGatewayIndex()]
+	index := slices.IndexFunc(c.gateways, func(g *gatewayNode) bool { return g.getAddress() == events.GetAddress() })
+	connection, gateway := &clientConnection{events: events}, c.gateways[index]
 	c.post(c.drawDelay(c.network.meanDelay), func() {
 		switch {
 		case connection.isClosed:
-		case canDial(&c.process, &gateway.process):
+		case canDial(&c.process, &gateway.process) && !gateway.isShuttingDown:
 			c.openConnection(connection, gateway)
-		case !gateway.isRunning:
+		case !gateway.isRunning || gateway.isShuttingDown:
 			events.OnDisconnected(c.now, errors.New("connection refused"))
 		}
 		c.setTickTimer()
@@ -61,6 +54,9 @@ func (c *clientNode) openConnection(connection *clientConnection, gateway *gatew
 	dialed, accepted := connect(&c.process, &gateway.process, false)
 	if c.hasDatagrams && c.drawChance(datagramProbability) {
 		dialed.switchToDatagrams(connection.events.IsWaiting)
+	}
+	if slices.Index(c.gateways, gateway) >= len(c.gateways)-c.parameters.spareGatewayCount {
+		c.counters[CounterRegisteredConnection]++
 	}
 	gateway.acceptClient(accepted)
 	dialed.handleData = func(data []byte) int {

@@ -66,6 +66,9 @@ const (
 	CounterReusedSlot
 	CounterRelayedPrepare
 	CounterPromotion
+	CounterRegistration
+	CounterRegisteredConnection
+	CounterDrainedGateway
 	counterCount
 )
 
@@ -81,6 +84,7 @@ var counterNames = [counterCount]string{
 	"majority_only",
 	"delivered_change", "snapshot", "resumed_snapshot", "lost_offset", "request_under_earlier_rules",
 	"membership_change", "voter_change", "reused_slot", "relayed_prepare", "promotion",
+	"registration", "registered_connection", "drained_gateway",
 }
 
 // String returns the name of the counter in snake case.

@@ -25,10 +25,17 @@ type gatewayNode struct {
 	links      []*endpoint
 	forkID     wire.HistoryID
 	pollTimers [maxGatewayCoreCount]timer
+	// isAbsent marks a spare gateway that is not registered.
+	isAbsent       bool
+	isShuttingDown bool
+	// listed is the list that its clients learn.
+	listed []wire.ClientGateway
 }
 
+func (g *gatewayNode) getAddress() string { return g.name + ":1" }
+
 func (g *gatewayNode) start() {
-	if g.isRunning {
+	if g.isRunning || g.isAbsent {
 		return
 	}
 	g.tracef("%s starts", g.name)
@@ -41,9 +48,8 @@ func (g *gatewayNode) start() {
 	for index := range g.random.IntN(maxGatewayCoreCount) {
 		g.cores = append(g.cores, uplink.AddCore(func() { g.wakeCore(index + 1) }))
 	}
-	for _, core := range g.cores {
-		core.SetTopology(wire.ClientGateway{Address: g.name + ":1"}, g.describeGateways())
-	}
+	g.listed = nil
+	g.refreshGatewayList()
 	clear(g.pollTimers[:])
 	g.isRunning, g.links = true, make([]*endpoint, len(g.replicas))
 	g.dialReplicas()
@@ -53,7 +59,7 @@ func (g *gatewayNode) stop(isPowerLoss bool) {
 	if g.isRunning {
 		g.tracef("%s stops, power loss %t", g.name, isPowerLoss)
 		g.terminate(isPowerLoss)
-		g.core = nil
+		g.core, g.isShuttingDown = nil, false
 	}
 }
 

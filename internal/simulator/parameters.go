@@ -20,6 +20,8 @@ var clusterID = wire.ClusterID{1}
 // parameters are the limits, the workload and the fault rates of one run.
 type parameters struct {
 	replicaCount, gatewayCount, clientCount int
+	// The last spareGatewayCount of the gateways are not in the cluster file.
+	spareGatewayCount int
 	// spareSlotCount is the number of slots that new members can take, besides those of the first replicas.
 	spareSlotCount int
 

@@ -190,6 +190,11 @@ func TestFullLogsOfAMajorityStopRequestsUntilThereIsSpace(t *testing.T) {
 }
 
 func (s *simulation) commitMembershipChange(change wire.MembershipChange) {
+	s.waitForMembershipChange(change)
+	s.waitForConvergence()
+}
+
+func (s *simulation) waitForMembershipChange(change wire.MembershipChange) {
 	change.Epoch = s.getMembership().GetEpoch()
 	s.loadUntil("the members have changed", livenessTimeout, func() bool {
 		if primary := s.findPrimary(); primary != nil && primary.core.ChangeMembership(change) == nil {
@@ -197,7 +202,6 @@ func (s *simulation) commitMembershipChange(change wire.MembershipChange) {
 		}
 		return s.getMembership().GetEpoch() > change.Epoch
 	})
-	s.waitForConvergence()
 }
 
 func TestRetainedLogSurvivesTheReplacementOfAllVoters(t *testing.T) {

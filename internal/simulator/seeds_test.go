@@ -48,6 +48,11 @@ var optionsByApplication = map[string]Options{
 
 	"ticketing-regions": {DrawWorkload: drawTicketingWorkload, ChangesMembers: true, HasRegions: true},
 	"eventlog-regions":  {DrawWorkload: drawEventLogWorkload, ChangesMembers: true, HasRegions: true},
+
+	"ticketing-gateways": {
+		DrawWorkload: drawTicketingWorkload, ChangesMembers: true, HasRegions: true, RegistersGateways: true,
+	},
+	"eventlog-gateways": {DrawWorkload: drawEventLogWorkload, ChangesMembers: true, RegistersGateways: true},
 }
 
 // runSeeds runs count seeds from first on, on all cores, and returns the sum of their counters.
@@ -105,6 +110,16 @@ func TestRegionSeeds(t *testing.T) {
 	counters := runSeeds(t, "ticketing-regions", 1, fixedSeedCount/40)
 	counters.Add(new(runSeeds(t, "eventlog-regions", 1, fixedSeedCount/100)))
 	for _, counter := range []Counter{CounterRelayedPrepare, CounterPromotion} {
+		if counters[counter] == 0 {
+			t.Errorf("no seed reached %s", counter)
+		}
+	}
+}
+
+func TestRegistrationSeeds(t *testing.T) {
+	counters := runSeeds(t, "ticketing-gateways", firstDatagramSeed-5, 10)
+	counters.Add(new(runSeeds(t, "eventlog-gateways", firstDatagramSeed-5, 10)))
+	for _, counter := range []Counter{CounterRegisteredConnection, CounterDrainedGateway, CounterVoterChange} {
 		if counters[counter] == 0 {
 			t.Errorf("no seed reached %s", counter)
 		}

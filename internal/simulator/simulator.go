@@ -50,6 +50,8 @@ type Options struct {
 	ChangesMembers bool
 	// HasRegions puts those new members into other regions.
 	HasRegions bool
+	// RegistersGateways adds gateways that join and leave during the faults.
+	RegistersGateways bool
 }
 
 // Run simulates one seed. The error describes the first violated check or panic.
@@ -68,6 +70,10 @@ func Run(seed uint64, options Options) (result Result, err error) {
 	}
 	if options.HasRegions {
 		parameters.spareSlotCount = max(parameters.spareSlotCount, wire.MinReplicaCount+1)
+	}
+	if options.RegistersGateways {
+		parameters.spareGatewayCount = 1 + random.IntN(3)
+		parameters.gatewayCount += parameters.spareGatewayCount
 	}
 	var s *simulation
 	err = new(simulation).catchFailure(func() { s = newSimulation(parameters, random, options.Trace) })
@@ -153,7 +159,8 @@ func newSimulation(parameters parameters, random *rand.Rand, trace io.Writer) *s
 			id: s.getMembership().GetID(index), disk: disk{MemoryFileSystem: s.newFileSystem()}})
 	}
 	for index := range parameters.gatewayCount {
-		s.gateways = append(s.gateways, &gatewayNode{process: newProcess("gateway", index)})
+		s.gateways = append(s.gateways, &gatewayNode{process: newProcess("gateway", index),
+			isAbsent: index >= parameters.gatewayCount-parameters.spareGatewayCount})
 	}
 	for index := range parameters.clientCount {
 		s.clients = append(s.clients, &clientNode{process: newProcess("client", index)})
@@ -197,6 +204,9 @@ func (s *simulation) runPhases() {
 	}
 	if s.regions != (wire.Regions{}) {
 		s.scheduleRegionLosses()
+	}
+	if s.parameters.spareGatewayCount > 0 {
+		s.scheduleRegistrations(drawOneOf[time.Duration](s.random, 20, 80, 300) * time.Millisecond)
 	}
 	s.runArchiveTimer()
 	s.startConsumers()
