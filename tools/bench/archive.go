@@ -36,7 +36,7 @@ func (c *coordinator) getTemporaryPath(name string) string {
 
 func (c *coordinator) saveBackup(ctx context.Context, name string) (lastOp uint64, err error) {
 	result, err := backup.Download(ctx, backup.DownloadOptions{
-		Admin: c.cluster.admin, ReplicaCount: len(c.cluster.getReplicaIndexes()), Path: c.getTemporaryPath(name),
+		Admin: c.cluster.admin, ReplicaCount: len(c.cluster.local.WithSpares.Replicas), Path: c.getTemporaryPath(name),
 	})
 	if err != nil {
 		return 0, fmt.Errorf("save the backup %s: %w", name, err)

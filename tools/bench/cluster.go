@@ -35,6 +35,7 @@ type targetCluster struct {
 	// local is nil for a running cluster.
 	local *localcluster.Cluster
 	// admin is nil, and nodeIDs is empty, for a running cluster that is known only by its addresses.
+	// nodeIDs includes the nodes that the fault schedule adds or removes.
 	admin   *admin.Client
 	nodeIDs []config.NodeID
 }
@@ -62,6 +63,7 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 	local, err := localcluster.Start(ctx, localcluster.Options{
 		Application:  application,
 		ReplicaCount: w.ReplicaCount, GatewayCount: p.gatewayCount, Overrides: append(overrides, options.Overrides...),
+		SpareReplicaCount: w.GetTotalReplicaCount() - w.ReplicaCount, SpareGatewayCount: w.CountJoiningGateways(),
 		HasTLS: options.HasTLS, IsNullServer: options.IsNullServer, CPUs: p.nodeCPUs,
 		HasDiskFaults: w.HasAction(workload.ActionPowerLoss), HasSlowDisks: w.HasAction(workload.ActionSlowDisk),
 	})
@@ -69,8 +71,11 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 		return nil, fmt.Errorf("start the cluster: %w", err)
 	}
 	target := &targetCluster{addresses: local.Config.GetClientAddresses(), firstShow: 1, local: local,
-		admin: local.Admin, nodeIDs: local.GetNodeIDs()}
+		admin: local.Admin, nodeIDs: local.GetAllNodeIDs()}
 	target.readClusterFile(local.Config)
+	for _, spare := range local.WithSpares.Replicas[w.ReplicaCount:] {
+		target.feedAddresses = append(target.feedAddresses, spare.AdminAddress)
+	}
 	if options.HasTLS {
 		target.credentialPath = credentials.GetClientPath(local.Config.CredentialsDirectory,
 			credentials.AdminClientName)
@@ -136,9 +141,17 @@ func (target *targetCluster) close() error {
 	return nil
 }
 
+// getPresentNodeIDs omits the nodes that the fault schedule has yet to add, or has removed.
+func (target *targetCluster) getPresentNodeIDs() []config.NodeID {
+	if target.local == nil {
+		return target.nodeIDs
+	}
+	return target.local.GetNodeIDs()
+}
+
 func (target *targetCluster) getReplicaIndexes() []int {
 	var indexes []int
-	for _, id := range target.nodeIDs {
+	for _, id := range target.getPresentNodeIDs() {
 		if id.Kind == config.KindReplica {
 			indexes = append(indexes, id.Index)
 		}
@@ -159,8 +172,8 @@ func (target *targetCluster) undoFaults() error {
 		return nil
 	}
 	target.local.Heal()
-	return errors.Join(target.local.ClearSlowdowns(target.nodeIDs...),
-		target.local.Resume(target.nodeIDs...), target.local.Restart(target.nodeIDs...))
+	ids := target.getPresentNodeIDs()
+	return errors.Join(target.local.ClearSlowdowns(ids...), target.local.Resume(ids...), target.local.Restart(ids...))
 }
 
 // sampleUsage measures a local node from the outside, and asks a remote one for its metrics.

@@ -27,8 +27,9 @@ type faultInjector struct {
 }
 
 type labeling struct {
-	offset       time.Duration
-	primaryIndex int
+	offset time.Duration
+	// replicaIndexes has the replica of each label.
+	replicaIndexes []int
 }
 
 func newFaultInjector(run *workloadRun) *faultInjector { return &faultInjector{run: run} }
@@ -86,14 +87,13 @@ func (injector *faultInjector) injectFaults(ctx context.Context, drained <-chan 
 
 // resolveReplicaLabelAt returns the replica index that a valid label has after the faults up to offset.
 func (injector *faultInjector) resolveReplicaLabelAt(label string, offset time.Duration) int {
-	primaryIndex := 0
-	for _, labeling := range injector.labelings {
+	number, _ := workload.ParseReplicaLabel(label)
+	for _, labeling := range slices.Backward(injector.labelings) {
 		if labeling.offset <= offset {
-			primaryIndex = labeling.primaryIndex
+			return labeling.replicaIndexes[number]
 		}
 	}
-	number, _ := workload.ParseReplicaLabel(label)
-	return (primaryIndex + number) % injector.run.workload.ReplicaCount
+	return number
 }
 
 func (injector *faultInjector) resolveReplicaLabels(labels []string) []int {
@@ -104,10 +104,12 @@ func (injector *faultInjector) resolveReplicaLabels(labels []string) []int {
 	return indexes
 }
 
-func (injector *faultInjector) resolveTargets(fault workload.Fault) (ids []config.NodeID) {
-	for _, label := range fault.Targets {
+func (injector *faultInjector) resolveTargets(labels []string) (ids []config.NodeID) {
+	for _, label := range labels {
 		if index, err := workload.ParseGatewayLabel(label); err == nil {
 			ids = append(ids, config.NewGatewayID(index))
+		} else if index, err := workload.ParseJoiningGatewayLabel(label); err == nil {
+			ids = append(ids, injector.run.cluster.local.WithSpares.RegisteredGateways[index].GetRegisteredID())
 		} else {
 			ids = append(ids, config.NewReplicaID(injector.resolveReplicaLabelAt(label, time.Duration(math.MaxInt64))))
 		}
@@ -117,14 +119,28 @@ func (injector *faultInjector) resolveTargets(fault workload.Fault) (ids []confi
 
 func isReplica(id config.NodeID) bool { return id.Kind == config.KindReplica }
 
+func getNodeNames(ids []config.NodeID) (names []string) {
+	for _, id := range ids {
+		names = append(names, id.String())
+	}
+	return names
+}
+
 // injectFault returns the names of the nodes that the fault affected.
 func (injector *faultInjector) injectFault(ctx context.Context, fault workload.Fault) (nodeNames []string, err error) {
-	local, ids := injector.run.cluster.local, injector.resolveTargets(fault)
-	switch {
-	case local == nil:
+	local := injector.run.cluster.local
+	if local == nil {
 		return nil, errors.New("faults apply only to a cluster that the benchmark starts")
-	case injector.run.options.IsNullServer && (len(ids) == 0 || slices.ContainsFunc(ids, isReplica)):
+	}
+	ids := injector.resolveTargets(fault.Targets)
+	switch {
+	case injector.run.options.IsNullServer &&
+		(len(ids) == 0 || slices.ContainsFunc(ids, isReplica) || fault.Action == workload.ActionJoinGateway):
 		return nil, errors.New("a null server has no replicas")
+	case fault.Action.ChangesMembers():
+		return injector.changeMembers(ctx, fault, ids)
+	case fault.Action == workload.ActionJoinGateway:
+		return getNodeNames(ids), injector.joinGateways(ctx, ids)
 	case fault.Action == workload.ActionAssignLabels:
 		return injector.assignLabels(ctx, fault)
 	case fault.Action == workload.ActionHeal:
@@ -137,10 +153,7 @@ func (injector *faultInjector) injectFault(ctx context.Context, fault workload.F
 		}
 		return nil, local.Partition(sides, fault.OneWay)
 	}
-	for _, id := range ids {
-		nodeNames = append(nodeNames, id.String())
-	}
-	return nodeNames, injector.applyToNodes(fault, ids)
+	return getNodeNames(ids), injector.applyToNodes(fault, ids)
 }
 
 func (injector *faultInjector) applyToNodes(fault workload.Fault, ids []config.NodeID) error {
@@ -187,10 +200,17 @@ func (injector *faultInjector) applyToNodes(fault workload.Fault, ids []config.N
 func (injector *faultInjector) assignLabels(ctx context.Context, fault workload.Fault) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, primaryTimeout)
 	defer cancel()
-	primaryIndex, err := injector.run.cluster.admin.WaitForPrimary(ctx)
+	primary, membership, err := injector.run.cluster.admin.WaitForMembership(ctx)
 	if err != nil {
 		return nil, err
 	}
-	injector.labelings = append(injector.labelings, labeling{workload.ConvertSeconds(fault.AtS), primaryIndex})
-	return []string{"r0 is " + config.NewReplicaID(primaryIndex).String()}, nil
+	position := slices.Index(membership.Voters, primary.Index)
+	indexes := slices.Concat(membership.Voters[position:], membership.Voters[:position], membership.Learners)
+	for index := range injector.run.workload.GetTotalReplicaCount() {
+		if !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	injector.labelings = append(injector.labelings, labeling{workload.ConvertSeconds(fault.AtS), indexes})
+	return []string{"r0 is " + primary.String()}, nil
 }

@@ -44,7 +44,12 @@ func (options *Options) makePlacement(p plan) (placement, error) {
 	if options.SharesCPUs || options.hasRunningCluster() || eventloop.GetCoreCount() < len(cpus) {
 		return placement{}, nil
 	}
-	return assignCPUs(cpus, p, options.Workload.ReplicaCount, options.Workload.GetPeakRate()), nil
+	result := assignCPUs(cpus, p, options.Workload.GetTotalReplicaCount(), options.Workload.GetPeakRate())
+	// A gateway that joins takes a share of the clients, and so of the CPUs.
+	for index := 0; result.nodeCPUs != nil && index < options.Workload.CountJoiningGateways(); index++ {
+		result.nodeCPUs[config.NewGatewayID(p.gatewayCount+index)] = result.nodeCPUs[config.NewGatewayID(index)]
+	}
+	return result, nil
 }
 
 func assignCPUs(allCPUs []int, p plan, replicaCount int, peakRate float64) placement {

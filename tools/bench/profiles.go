@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -44,7 +45,7 @@ func (c *coordinator) collectProfiles(ctx context.Context, start, duration time.
 	}
 	duration = min(max(duration.Truncate(time.Second), time.Second), maxProfileDuration)
 	var downloads sync.WaitGroup
-	for _, id := range c.cluster.nodeIDs {
+	for _, id := range c.cluster.getPresentNodeIDs() {
 		downloads.Go(func() {
 			if err := c.downloadProfile(ctx, id, duration); err != nil {
 				c.printProgress("No CPU profile of %s: %v", id, err)
@@ -82,7 +83,9 @@ func (c *coordinator) saveNodeLogs() error {
 	}
 	for _, id := range c.cluster.nodeIDs {
 		log, err := os.Open(c.cluster.local.GetLogPath(id))
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) { // The run has ended before the node was added.
+			continue
+		} else if err != nil {
 			return err
 		}
 		err = errors.Join(copyToFile(filepath.Join(c.options.ProfileDirectory, id.String()+".log"), log), log.Close())

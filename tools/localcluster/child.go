@@ -3,6 +3,7 @@ package localcluster
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/logging"
@@ -29,6 +31,8 @@ type childSpecification struct {
 	IsNullServer  bool
 	HasDiskFaults bool
 	HasSlowDisks  bool
+	// Join is nil unless the node is a gateway that registers itself.
+	Join *server.JoinOptions
 }
 
 // RunChildIfRequested runs one node and exits if Start launched this process.
@@ -39,7 +43,9 @@ func RunChildIfRequested(applications ...*packlog.Application) {
 	}
 	if err := runChild(os.Args[2], applications); err != nil {
 		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
+		if !errors.Is(err, replica.ErrRemoved) {
+			os.Exit(1)
+		}
 	}
 	os.Exit(0)
 }
@@ -72,6 +78,11 @@ func runChild(encodedSpecification string, applications []*packlog.Application) 
 	processOptions := server.ProcessOptions{
 		Cluster: cluster, Index: index, HasProfiler: true, Logger: logger, LogQueue: logQueue,
 		Application: application, OwnsProcess: true,
+	}
+	if specification.Join != nil {
+		if err := processOptions.JoinCluster(ctx, *specification.Join); err != nil {
+			return err
+		}
 	}
 	faults, err := openFaultTable(specification.Directory)
 	if err != nil {

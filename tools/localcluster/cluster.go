@@ -27,6 +27,8 @@ import (
 
 const startTimeout = 2 * time.Minute
 
+var zones = []string{"a", "b", "c"}
+
 // Options describes the cluster to start.
 type Options struct {
 	// Application must be among those of RunChildIfRequested. nil selects wire.DefaultApplication.
@@ -35,6 +37,8 @@ type Options struct {
 	ReplicaCount int
 	// GatewayCount is the number of standalone gateways.
 	GatewayCount int
+	// SpareReplicaCount and SpareGatewayCount further nodes get addresses, and run only after StartSpares.
+	SpareReplicaCount, SpareGatewayCount int
 	// Directory holds the cluster file, data and logs, and outlives Close. A
 	// cluster that is already there is started again. If Directory is empty, a
 	// temporary one is used, which Close deletes.
@@ -53,15 +57,17 @@ type Options struct {
 	HasDiskFaults bool
 	// HasSlowDisks routes it through the file system that DelaySyncs needs.
 	HasSlowDisks bool
-	// CPUs confines the process of each node that it lists.
+	// CPUs confines the process of each node that it lists. The spare gateways follow the others in its indexes.
 	CPUs map[config.NodeID][]int
 }
 
 // Cluster is a running local cluster. Its methods are safe for concurrent use.
 type Cluster struct {
-	// Config is the content of the file at ConfigPath.
+	// Config is the content of the file at ConfigPath at the start.
 	Config     *config.Cluster
 	ConfigPath string
+	// WithSpares is Config with the spare replicas as learners, and the spare gateways as RegisteredGateways.
+	WithSpares *config.Cluster
 	// Credential is the admin credential, or nil without TLS.
 	Credential *credentials.Client
 	// Admin reads the status of the nodes and makes operator calls.
@@ -103,8 +109,13 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	c.Admin = admin.NewClient(c.Config, c.Credential)
-	for _, id := range c.GetNodeIDs() {
-		c.nodes[id] = &node{id: id}
+	for _, id := range c.Config.GetNodeIDs() {
+		if !c.options.IsNullServer || id.Kind == config.KindGateway {
+			c.nodes[id] = &node{id: id, cpus: c.options.CPUs[id]}
+		}
+	}
+	if err := c.reserveSpares(); err != nil {
+		return err
 	}
 	var logTraces []string
 	if c.previousConfig != nil {
@@ -118,6 +129,8 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.bootstrap(ctx, logTraces); err != nil {
 		return err
 	}
+	c.Admin.Close() // A bootstrap needs every replica that its client knows.
+	c.Admin = admin.NewClient(c.WithSpares, c.Credential)
 	return c.WaitUntilReady(ctx)
 }
 
@@ -192,7 +205,7 @@ func (c *Cluster) newConfig() (*config.Cluster, error) {
 		return nil, err
 	}
 	cluster.SetApplication(c.options.Application.Name, c.options.Application.DefaultLimits)
-	cluster.AssignZones("a", "b", "c")
+	cluster.AssignZones(zones...)
 	if c.options.HasTLS {
 		cluster.CredentialsDirectory = "credentials"
 	}
@@ -219,12 +232,20 @@ func (c *Cluster) parseExistingConfig(content []byte) (*config.Cluster, error) {
 	return cluster, c.checkReplicasAreStopped()
 }
 
-// GetNodeIDs returns the nodes that have a process: all, or only the gateways
-// of a null server.
+// GetAllNodeIDs returns the nodes that may have a process: all, or only the gateways of a null server.
+func (c *Cluster) GetAllNodeIDs() []config.NodeID {
+	ids := c.WithSpares.GetNodeIDs()
+	for _, gateway := range c.WithSpares.RegisteredGateways {
+		ids = append(ids, gateway.GetRegisteredID())
+	}
+	return slices.DeleteFunc(ids, func(id config.NodeID) bool { return c.nodes[id] == nil })
+}
+
+// GetNodeIDs is GetAllNodeIDs without the removed replicas and the spares that have not started.
 func (c *Cluster) GetNodeIDs() []config.NodeID {
-	return slices.DeleteFunc(c.Config.GetNodeIDs(), func(id config.NodeID) bool {
-		return c.options.IsNullServer && id.Kind == config.KindReplica
-	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(c.GetAllNodeIDs(), func(id config.NodeID) bool { return c.nodes[id].isAbsent })
 }
 
 // GetClientConfig returns the settings of a client with the admin credential.
@@ -279,7 +300,7 @@ func (c *Cluster) retryWhileRunning(
 // replicas that are neither killed nor paused. See admin.Client.CompareStateHashes.
 func (c *Cluster) CompareStateHashes(ctx context.Context) (admin.Checkpoint, error) {
 	var replicaIndexes []int
-	for index := range c.Config.Replicas {
+	for index := range c.WithSpares.Replicas {
 		if c.isExpectedToAnswer(config.NewReplicaID(index)) {
 			replicaIndexes = append(replicaIndexes, index)
 		}
@@ -299,8 +320,8 @@ func (c *Cluster) Close() error {
 	}
 	var problems []error
 	if len(c.nodes) > 0 {
-		problems = append(problems, c.Kill(c.GetNodeIDs()...))
-		for index := range c.Config.Replicas {
+		problems = append(problems, c.Kill(c.GetAllNodeIDs()...))
+		for index := range c.WithSpares.Replicas {
 			if !isReplicaRunning(c.Config, index) { // Somebody may have restarted it by hand.
 				problems = append(problems, server.DeleteWatermark(c.Config, index))
 			}

@@ -144,7 +144,7 @@ func (c *Cluster) checkReplicas(replicaIndexes ...int) error {
 		return errors.New("a null server has no replicas")
 	}
 	for _, index := range replicaIndexes {
-		if _, err := c.Config.GetNode(config.NewReplicaID(index)); err != nil {
+		if _, err := c.WithSpares.GetNode(config.NewReplicaID(index)); err != nil {
 			return err
 		}
 	}

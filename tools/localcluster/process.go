@@ -15,9 +15,14 @@ import (
 	"github.com/palomar-seats/packlog/internal/platform/affinity"
 )
 
+var errNoMember = errors.New("the node has not been added, or has been removed")
+
 // node is the state of one node across its processes. Cluster.mutex guards it.
 type node struct {
-	id config.NodeID
+	id   config.NodeID
+	cpus []int
+	// isAbsent is set for a spare before StartSpares, and for a removed replica.
+	isAbsent bool
 	// process is the latest process, which may have exited.
 	process *process
 	// exitedUsage accumulates the usage of the processes that have exited.
@@ -46,6 +51,9 @@ func (c *Cluster) Restart(ids ...config.NodeID) error {
 		if c.isClosed {
 			return errors.New("the cluster is closed")
 		}
+		if n.isAbsent {
+			return errNoMember
+		}
 		if n.isRunning() {
 			return nil
 		}
@@ -73,7 +81,7 @@ func (c *Cluster) startProcess(n *node) error {
 	specification, err := json.Marshal(childSpecification{
 		Node: n.id, Directory: c.directory, IsNullServer: c.options.IsNullServer,
 		HasDiskFaults: c.options.HasDiskFaults,
-		HasSlowDisks:  c.options.HasSlowDisks,
+		HasSlowDisks:  c.options.HasSlowDisks, Join: c.getJoinOptions(n.id),
 	})
 	if err != nil {
 		return err
@@ -97,7 +105,7 @@ func (c *Cluster) startProcess(n *node) error {
 		// goroutine keeps its thread for as long as the child lives.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := affinity.StartCommand(command, c.options.CPUs[n.id])
+		err := affinity.StartCommand(command, n.cpus)
 		started <- err
 		if err == nil {
 			c.recordExit(n, p, command.Wait(), command)
@@ -236,14 +244,14 @@ func (c *Cluster) isExpectedToAnswer(id config.NodeID) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	n, exists := c.nodes[id]
-	return exists && !n.process.isPaused && !n.process.isExitExpected
+	return exists && !n.isAbsent && !n.process.isPaused && !n.process.isExitExpected
 }
 
 // getExitError returns nil unless the node's latest process exited with an error.
 func (c *Cluster) getExitError(id config.NodeID) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if n, exists := c.nodes[id]; exists {
+	if n, exists := c.nodes[id]; exists && n.process != nil {
 		return n.process.exitError
 	}
 	return nil

@@ -19,7 +19,8 @@ import (
 
 const defaultMemberTimeout = 30 * time.Second
 
-func newMemberCommand() *cobra.Command {
+// NewMemberCommand returns "member" with its subcommands.
+func NewMemberCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "member",
 		Short: "Add, promote, demote, remove and list replicas",

@@ -69,7 +69,7 @@ func (p *Program) NewRootCommand(furtherCommands ...*cobra.Command) *cobra.Comma
 	addGroup(GroupOperate, "Operate a cluster:",
 		p.newStatusCommand(), p.newBackupCommand(), p.newRestoreCommand(), p.newVerifyCommand(),
 		newPruneArchiveCommand(), p.newCredentialsCommand(), newTransferPrimaryCommand(), newRecoverCommand(),
-		newMemberCommand(), newTrustStateCommand(), newArchiveCommand(), newCorrectTimeCommand(),
+		NewMemberCommand(), newTrustStateCommand(), newArchiveCommand(), newCorrectTimeCommand(),
 		newRaiseLimitCommand(), newVersionCommand())
 	return root
 }

@@ -244,12 +244,14 @@ func (samples *Samples) addMemoryMetrics(summary Summary, target int) {
 	}
 }
 
-// sumIncrease returns the increase of a count that restarts at zero with each process.
+// sumIncrease returns the increase of a count that restarts at zero with each process, and when a replica closes its
+// data directory.
 func sumIncrease(series []StatusSample, getCount func(StatusSample) uint64) float64 {
 	var increase uint64
 	for index := 1; index < len(series); index++ {
 		increase += getCount(series[index])
-		if series[index].ProcessStart.Equal(series[index-1].ProcessStart) {
+		if series[index].ProcessStart.Equal(series[index-1].ProcessStart) &&
+			getCount(series[index]) >= getCount(series[index-1]) {
 			increase -= getCount(series[index-1])
 		}
 	}

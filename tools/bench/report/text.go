@@ -155,6 +155,9 @@ func describeBounds(criterion *Criterion) string {
 // Describe returns the action and its targets in one line.
 func (fault *Fault) Describe() string {
 	description := strings.Join(append([]string{string(fault.Action)}, fault.Targets...), " ")
+	if len(fault.Demote) > 0 {
+		description += " in place of " + strings.Join(fault.Demote, " ")
+	}
 	if len(fault.Sides) > 0 {
 		description += fmt.Sprint(" ", fault.Sides)
 	}

@@ -43,6 +43,11 @@ func ParseGatewayLabel(label string) (int, error) {
 	return parseLabel(label, "g", MaxGatewayCount)
 }
 
+// ParseJoiningGatewayLabel returns N for the label jN.
+func ParseJoiningGatewayLabel(label string) (int, error) {
+	return parseLabel(label, "j", MaxGatewayCount)
+}
+
 func parseLabel(label, prefix string, limit int) (int, error) {
 	digits, hasPrefix := strings.CutPrefix(label, prefix)
 	index, err := strconv.Atoi(digits)
@@ -90,6 +95,8 @@ func formatNumber(value float64) string {
 func (workload *Workload) Validate() error {
 	v := &validator{workload: workload}
 	v.requireCount("replica_count", workload.ReplicaCount, MinReplicaCount, MaxReplicaCount)
+	v.requireCount("replica_count plus the add_member actions", workload.GetTotalReplicaCount(), MinReplicaCount,
+		MaxReplicaCount)
 	v.validateInventory(workload.Inventory)
 	v.validateClients(&workload.Clients)
 	v.requireCount("consumers.count", workload.Consumers.Count, 0, MaxConsumerCount)
@@ -275,15 +282,26 @@ func (v *validator) validateCheckout(checkout *Checkout) {
 
 func (v *validator) requireReplicaLabels(path string, labels ...string) {
 	for _, label := range labels {
-		_, err := parseLabel(label, "r", v.workload.ReplicaCount)
+		_, err := parseLabel(label, "r", v.workload.GetTotalReplicaCount())
 		v.require(err == nil, "%s: %v", path, err)
 	}
 }
 
 func (v *validator) validateFault(path string, fault Fault) {
 	v.requireRange(path+".at_s", fault.AtS, 0, MaxDurationS)
+	v.require(fault.Demote == nil || fault.Action == ActionPromoteMember, "%s.demote needs action %q, got %q", path,
+		ActionPromoteMember, fault.Action)
+	v.requireReplicaLabels(path+".demote", fault.Demote...)
 	switch fault.Action {
 	case ActionAssignLabels, ActionHeal:
+	case ActionAddMember:
+		v.require(len(fault.Targets) == 0, "%s.targets must be empty for action %q", path, fault.Action)
+	case ActionJoinGateway:
+		v.require(len(fault.Targets) > 0, "%s.targets must name a gateway for action %q", path, fault.Action)
+		for _, label := range fault.Targets {
+			_, err := ParseJoiningGatewayLabel(label)
+			v.require(err == nil, "%s.targets: %v", path, err)
+		}
 	case ActionPartition:
 		v.require(len(fault.Sides) >= 2, "%s.sides must have at least 2 lists, got %d", path, len(fault.Sides))
 		v.require(!fault.OneWay || len(fault.Sides) == 2, "%s.one_way needs exactly 2 sides, got %d", path,
@@ -294,7 +312,7 @@ func (v *validator) validateFault(path string, fault Fault) {
 		v.require(len(slices.Compact(slices.Clone(labels))) == len(labels), "%s.sides names a replica twice: %v", path,
 			fault.Sides)
 	case ActionKill, ActionTerminate, ActionRestart, ActionPause, ActionResume, ActionPowerLoss, ActionCopyDisk,
-		ActionRestoreDisk, ActionEraseDisk:
+		ActionRestoreDisk, ActionEraseDisk, ActionPromoteMember, ActionRemoveMember:
 		v.require(len(fault.Targets) > 0, "%s.targets must name a replica for action %q", path, fault.Action)
 		v.requireReplicaLabels(path+".targets", fault.Targets...)
 	case ActionStutter, ActionDelay, ActionSlowDisk, ActionClear:
@@ -304,7 +322,8 @@ func (v *validator) validateFault(path string, fault Fault) {
 		v.require(len(fault.Targets) > 0, "%s.targets must name a gateway for action %q", path, fault.Action)
 		for _, label := range fault.Targets {
 			_, err := ParseGatewayLabel(label)
-			v.require(err == nil, "%s.targets: %v", path, err)
+			_, joiningErr := ParseJoiningGatewayLabel(label)
+			v.require(err == nil || joiningErr == nil, "%s.targets: %v", path, err)
 		}
 	}
 }

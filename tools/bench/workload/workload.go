@@ -233,6 +233,12 @@ const (
 	ActionDelay    Action = "delay"
 	ActionSlowDisk Action = "slow_disk"
 	ActionClear    Action = "clear"
+	// These run "packlog member". ActionAddMember has no targets, and starts the next replica.
+	ActionAddMember     Action = "add_member"
+	ActionPromoteMember Action = "promote_member"
+	ActionRemoveMember  Action = "remove_member"
+	// ActionJoinGateway starts gateways that register themselves.
+	ActionJoinGateway Action = "join_gateway"
 )
 
 // TargetsGateways reports whether all targets of the action are gateway labels.
@@ -245,6 +251,11 @@ func (action Action) TargetsGateways() bool {
 	}
 }
 
+// ChangesMembers reports whether the action runs "packlog member".
+func (action Action) ChangesMembers() bool {
+	return action == ActionAddMember || action == ActionPromoteMember || action == ActionRemoveMember
+}
+
 // Fault is one step of the fault schedule.
 type Fault struct {
 	AtS     float64    `json:"at_s"`
@@ -252,6 +263,8 @@ type Fault struct {
 	Targets []string   `json:"targets,omitempty"`
 	Sides   [][]string `json:"sides,omitempty"`
 	OneWay  bool       `json:"one_way,omitempty"`
+	// Demote lists the voters that the targets of ActionPromoteMember replace.
+	Demote []string `json:"demote,omitempty"`
 	// PauseMs and PeriodMs belong to ActionStutter, and DelayMs to ActionDelay and ActionSlowDisk.
 	PauseMs  float64 `json:"pause_ms,omitempty"`
 	PeriodMs float64 `json:"period_ms,omitempty"`
@@ -375,17 +388,36 @@ func (clients *Clients) GetCredentialNames() (names []string) {
 	return names
 }
 
-// GetMinimumGatewayCount returns the number of gateways that the fault schedule names.
+// GetMinimumGatewayCount returns the number of listed gateways that the fault schedule names.
 func (workload *Workload) GetMinimumGatewayCount() int {
-	gatewayCount := 0
+	return workload.countLabels(ParseGatewayLabel)
+}
+
+// CountJoiningGateways returns the number of gateways that register themselves.
+func (workload *Workload) CountJoiningGateways() int {
+	return workload.countLabels(ParseJoiningGatewayLabel)
+}
+
+func (workload *Workload) countLabels(parse func(string) (int, error)) (labelCount int) {
 	for _, fault := range workload.Faults {
 		for _, target := range fault.Targets {
-			if index, err := ParseGatewayLabel(target); err == nil {
-				gatewayCount = max(gatewayCount, index+1)
+			if index, err := parse(target); err == nil {
+				labelCount = max(labelCount, index+1)
 			}
 		}
 	}
-	return gatewayCount
+	return labelCount
+}
+
+// GetTotalReplicaCount returns ReplicaCount plus the replicas that the fault schedule adds.
+func (workload *Workload) GetTotalReplicaCount() int {
+	replicaCount := workload.ReplicaCount
+	for _, fault := range workload.Faults {
+		if fault.Action == ActionAddMember {
+			replicaCount++
+		}
+	}
+	return replicaCount
 }
 
 // CountFailingGateways returns the highest number of gateways that are killed, paused or slow at once.
