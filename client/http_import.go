@@ -46,7 +46,9 @@ func (c *HTTPClient) ImportManifest(
 		_, err = convertHTTPError(address, statusCode, body)
 	}
 	c.addressIndex.Store((index + 1) % int64(len(c.config.Addresses)))
-	c.histories.AdoptHistory(err)
+	if historyheader.IsRefusal(err) { // A read of any route moves to another history if no node serves the current one.
+		_, _ = c.GetShowJSON(ctx, show)
+	}
 	isOutcomeUnknown := response.Outcome != "not_applied" && !historyheader.IsRefusal(err)
 	if isOutcomeUnknown && GetRejectionStatus(err) != 0 {
 		err = partialRejectionError{err}

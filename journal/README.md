@@ -190,6 +190,7 @@ reports, measurements and checks.
 [time around the load, and gaps](3060-time-around-the-load.md),
 [allocations of an HTTP call](4111-http-allocations.md),
 [histories over HTTP](5000-histories-over-http.md),
+[a check of recoveries and histories](5110-check-of-recoveries-and-histories.md),
 [calls on three venues](4112-calls-on-three-venues.md),
 [the promises of 0.5](4170-check-of-the-promises.md),
 [issues without a fix](2081-issues-without-a-fix.md)

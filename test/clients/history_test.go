@@ -61,6 +61,10 @@ func TestClientNeverReturnsToAReplacedHistory(t *testing.T) {
 		{"restore", "apply",
 			script{respondInHistory(restoredID, refusal), requireHistory(restoredID, success)}, applied},
 		{"abandoned history", "apply", script{oldRefusal, requireHistory(restoredID, success)}, applied},
+		{"fork from before the restore", "apply",
+			script{respondInHistory(forkID, refusal), requireHistory(forkID, success)}, applied},
+		{"return to the restored history", "apply",
+			script{respondInHistory(restoredID, refusal), requireHistory(restoredID, success)}, applied},
 		{"restore during a feed", "read_changes", script{respondInHistory(wire.HistoryID{4}, refusal),
 			requireHistory(wire.HistoryID{4}, formatFeed("b-5-0"))}, changes},
 	}

@@ -15,7 +15,7 @@ function isSuccessor(later: History, earlier: History): boolean {
 /** The histories that the gateways have reported to one client. */
 export class HistoryTracker {
   current: History | undefined;
-  /** The IDs of those that the client has left for a fork. */
+  /** The IDs of those that the client has left for a fork of the same root. */
   readonly #abandonedIds = new Set<string>();
 
   /** Makes history the current one, or returns why the client must not move to it. */
@@ -26,7 +26,7 @@ export class HistoryTracker {
       if (isEarlier || (hasService && !isSuccessor(history, current))) {
         return new Error(`the gateway serves history ${history.id}; expected ${current.id}`);
       }
-      if (history.forkNumber > 0) this.#abandonedIds.add(current.id);
+      if (history.forkNumber > 0 && history.root === current.root) this.#abandonedIds.add(current.id);
     }
     this.current = history;
     return undefined;

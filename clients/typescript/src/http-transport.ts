@@ -88,6 +88,11 @@ export class HttpTransport {
     return cause instanceof HistoryMismatch && cause.history !== undefined && this.#adoptHistory(cause.history, false);
   }
 
+  /** Takes the failure at one node. If that serves another history, it follows a restore after a round of reads. */
+  async searchHistory({ cause }: Error, signal: AbortSignal | undefined): Promise<void> {
+    if (cause instanceof HistoryMismatch) await this.fetchJson('/v1/gateways', { signal }).catch(() => undefined);
+  }
+
   /** Follows a fork, or destroys response and throws if it belongs to another history. */
   checkHistory(response: IncomingMessage): void {
     const history = parseHistoryHeader(response.headers['packlog-history']);

@@ -63,7 +63,7 @@ export async function postManifest(
   } catch (error) {
     transport.leaveNode(index);
     if (error instanceof PacklogError) {
-      transport.followRestore(error);
+      await transport.searchHistory(error, signal);
       throw error;
     }
     const code = timeout.aborted ? 'timeout' : 'unreachable';

@@ -11,7 +11,7 @@ import (
 type historyTracker struct {
 	// current is zero until the first report.
 	current wire.HistoryID
-	// abandoned holds those that the Group has left for a fork.
+	// abandoned holds those that the Group has left for a fork of the same root.
 	abandoned []wire.HistoryID
 }
 
@@ -30,7 +30,7 @@ func (c *Connection) handleHistory(id wire.HistoryID) error {
 		s.hasService() && !id.IsSuccessorOf(current):
 		return fmt.Errorf("%w: it serves history %s, expected %s", ErrOtherHistory, id, current)
 	default:
-		if id.GetForkNumber() > 0 {
+		if id.IsRelatedFork(current) {
 			histories.abandoned = append(histories.abandoned, current)
 		}
 		histories.current = id

@@ -43,3 +43,18 @@ func TestSessionEndsWithItsHistoryAndTheGroupNeverReturns(t *testing.T) {
 		t.Fatalf("the reason is %v after the changes %s, expected nil after %s", h.reason, reported, expected)
 	}
 }
+
+func TestForkFromBeforeARestoreDoesNotReplaceTheRestoredHistory(t *testing.T) {
+	restored := wire.NewBootstrapHistoryID(1<<20, wire.LatestRulesVersion)
+	fork := wire.NewForkHistoryID(3<<20, wire.NewBootstrapHistoryID(2<<20, wire.LatestRulesVersion), 0)
+	h := newHarness(t, Config{}, 1)
+	h.connectToHistory(restored)
+	h.session.ResetConnection(h.now)
+	h.connectToHistory(fork)
+	h.session = h.session.group.NewSession(h, [16]byte{2}, 0)
+	h.session.Start(h.now)
+	h.connectToHistory(restored)
+	if id := h.session.group.GetHistoryID(); id != restored {
+		t.Fatalf("the group has history %s after %v, expected %s", id, h.reason, restored)
+	}
+}

@@ -35,7 +35,7 @@ type Tracker struct {
 
 	mutex   sync.Mutex
 	current wire.HistoryID
-	// abandoned holds those that the caller has left for a fork.
+	// abandoned holds those that the caller has left for a fork of the same root.
 	abandoned []wire.HistoryID
 }
 
@@ -89,7 +89,7 @@ func (t *Tracker) setCurrent(id wire.HistoryID) {
 	if t.current = id; previous.IsZero() || previous == id {
 		return
 	}
-	if id.GetForkNumber() > 0 {
+	if id.IsRelatedFork(previous) {
 		t.abandoned = append(t.abandoned, previous)
 	}
 	ReportChange(t.OnChange, previous, id)

@@ -23,6 +23,8 @@ func TestTrackerNeverReturnsToAReplacedHistory(t *testing.T) {
 		{wire.HistoryID{}, forkID, false},
 		{restoredID, restoredID, false},
 		{firstID, restoredID, false},
+		{forkID, forkID, false}, // It has not replaced restoredID.
+		{restoredID, restoredID, false},
 	} {
 		response := &http.Response{StatusCode: http.StatusOK, Header: http.Header{}}
 		if !step.id.IsZero() {

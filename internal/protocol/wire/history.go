@@ -84,6 +84,11 @@ func (id HistoryID) IsSuccessorOf(earlier HistoryID) bool {
 	return id.GetRootPrefix() == earlier.GetRootPrefix() && id.GetForkNumber() > earlier.GetForkNumber()
 }
 
+// IsRelatedFork reports whether id is a fork, and descends from the same bootstrap or restore as other.
+func (id HistoryID) IsRelatedFork(other HistoryID) bool {
+	return id.GetForkNumber() > 0 && id.GetRootPrefix() == other.GetRootPrefix()
+}
+
 // HasOrigin reports whether the history began with a log that ended with the prepare whose checksum is head.
 func (id HistoryID) HasOrigin(head Checksum) bool { return [4]byte(id[12:]) == id.computeTag(head) }
 

@@ -13,8 +13,12 @@ def _get_fork_number(value: str) -> int:
     return int(value.rpartition("-")[2])
 
 
+def _get_root(value: str) -> str:
+    return value.split("-")[1]
+
+
 def _is_successor(later: str, earlier: str) -> bool:
-    return later.split("-")[1] == earlier.split("-")[1] and _get_fork_number(later) > _get_fork_number(earlier)
+    return _get_root(later) == _get_root(earlier) and _get_fork_number(later) > _get_fork_number(earlier)
 
 
 class HistoryTracker:
@@ -41,7 +45,7 @@ class HistoryTracker:
                 is_replaced = _is_successor(previous, value) or value in self._abandoned
                 if is_replaced or (has_service and not _is_successor(value, previous)):
                     return False
-                if _get_fork_number(value) > 0:
+                if _get_fork_number(value) > 0 and _get_root(value) == _get_root(previous):
                     self._abandoned.add(previous)
             self.current = value
         if previous:

@@ -44,7 +44,7 @@ final class HistoryTracker {
       if (isSuccessor(current, value) || abandoned.contains(value) || hasService && !isSuccessor(value, current)) {
         return false;
       }
-      if (getForkNumber(value) > 0) {
+      if (getForkNumber(value) > 0 && getRoot(value).equals(getRoot(current))) {
         abandoned.add(current);
       }
       System.getLogger("packlog").log(System.Logger.Level.WARNING,
@@ -55,11 +55,15 @@ final class HistoryTracker {
     return true;
   }
 
+  private static String getRoot(String value) {
+    return value.split("-")[1];
+  }
+
   private static long getForkNumber(String value) {
     return Long.parseLong(value.split("-")[2]);
   }
 
   private static boolean isSuccessor(String later, String earlier) {
-    return later.split("-")[1].equals(earlier.split("-")[1]) && getForkNumber(later) > getForkNumber(earlier);
+    return getRoot(later).equals(getRoot(earlier)) && getForkNumber(later) > getForkNumber(earlier);
   }
 }
