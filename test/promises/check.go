@@ -41,6 +41,10 @@ const (
 	checkFeedNames    = "feed_names"
 	checkRestore      = "restore"
 	checkDeadline     = "write_deadline"
+	checkLostList     = "lost_list"
+	checkNoReturn     = "no_return"
+	checkSalePause    = "sale_pause"
+	checkArchive      = "archive"
 	checkProgress     = "progress"
 )
 
@@ -98,13 +102,17 @@ func checkRecordUntil(history *record, finalCheck string) violations {
 	for _, failure := range history.Failures {
 		c.addViolation(checkProgress, "%s", failure)
 	}
+	if len(c.Forks) > 0 {
+		c.verifyForks()
+		return c.violations
+	}
 	c.findExecutions()
 	if len(c.executions) == 0 {
 		c.addViolation(checkProgress, "the feed contains no request")
 	}
 	// The cheapest steps are first.
 	steps := []func(){c.verifyOutcomes, c.verifyOrder, c.verifyFeedOrder, c.verifyOutages, c.verifyLoggedTime,
-		c.verifyFeedEnds, c.verifyFeedDuringOutages, c.verifyRestore}
+		c.verifyFeedEnds, c.verifyFeedDuringOutages, c.verifyRestore, c.verifyListings}
 	if c.IsEventLog {
 		steps = append(steps, c.verifySequences, c.verifyAppends)
 	} else {
@@ -207,7 +215,7 @@ func (c *checker) verifyOrder() {
 		}
 
 		// Reads and other applications also advance Sequence, so minSequence is only a lower bound.
-		if len(sent.Results) > 0 {
+		if len(sent.Results) > 0 && !sent.LacksSequence {
 			sequence := sent.Results[0].Sequence
 			isUniform := !slices.ContainsFunc(sent.Results, func(result reservation.Result) bool {
 				return result.Sequence != sequence

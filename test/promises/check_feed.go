@@ -120,8 +120,10 @@ func (c *checker) compareSnapshot(taken snapshot, tickets map[seatKey]ticket) {
 }
 
 // findFeedIndex returns the number of changes before offset.
-func (c *checker) findFeedIndex(offset client.Offset) int {
-	index, _ := slices.BinarySearchFunc(c.Feed, offset, func(change client.Change, target client.Offset) int {
+func (c *checker) findFeedIndex(offset client.Offset) int { return findOffsetIndex(c.Feed, offset) }
+
+func findOffsetIndex(changes []client.Change, offset client.Offset) int {
+	index, _ := slices.BinarySearchFunc(changes, offset, func(change client.Change, target client.Offset) int {
 		return compareOffsets(change.Offset, target)
 	})
 	return index

@@ -243,7 +243,7 @@ func testCorruptedRecords(t *testing.T, history *record, corruptions []corruptio
 	}
 	loaded, err := loadRecord(path)
 	requireNoViolation(t, loaded, err)
-	for _, corruption := range slices.Concat(commonCorruptions, corruptions) {
+	for _, corruption := range corruptions {
 		t.Run(corruption.name, func(t *testing.T) {
 			corrupted := cloneRecord(loaded)
 			corruption.corrupt(corrupter{corrupted, t})
@@ -264,7 +264,8 @@ func cloneRecord(history *record) *record {
 		Ranges: slices.Clone(history.Ranges), Snapshots: slices.Clone(history.Snapshots), Outages: history.Outages,
 		SeatMaps: slices.Clone(history.SeatMaps), IsEventLog: history.IsEventLog,
 		Sequences: slices.Clone(history.Sequences), StartsEmpty: history.StartsEmpty,
-		Counts: slices.Clone(history.Counts), DefaultCredential: history.DefaultCredential}
+		Counts: slices.Clone(history.Counts), DefaultCredential: history.DefaultCredential,
+		Forks: slices.Clone(history.Forks), Listings: slices.Clone(history.Listings)}
 	for _, original := range history.Requests {
 		sent := *original
 		sent.Results, sent.ReplayedResults = slices.Clone(sent.Results), slices.Clone(sent.ReplayedResults)

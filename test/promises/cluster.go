@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,7 @@ type node struct {
 	exited  chan struct{}
 	// rollbackCount is the latest count that the current process has reported.
 	rollbackCount uint64
+	runsRelease   bool // It runs options.releasePath.
 }
 
 func (n *node) getName() string { return fmt.Sprintf("%s-%d", n.role, n.index) }
@@ -90,7 +92,7 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 	var hosts []string
 	for index := range nodeCount {
 		hosts = append(hosts, fmt.Sprintf("%s.%d", c.subnet, 10+index))
-		added := &node{role: "replica", index: index, links: map[*node]*link{}}
+		added := &node{role: "replica", index: index, links: map[*node]*link{}, runsRelease: c.releasePath != ""}
 		if index >= c.replicaCount {
 			added.role, added.index = "gateway", index-c.replicaCount
 		}
@@ -113,12 +115,16 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 		"replica.replication=" + replication}
 	if c.usesArchive {
 		c.setError(os.Mkdir(c.getPath("archive"), 0o700))
-		defaults = append(defaults, fmt.Sprintf("archive_stores=[%q]", c.getPath("archive")))
+		setting := fmt.Sprintf("archive_stores=[%q]", c.getPath("archive"))
+		if c.releasePath != "" {
+			setting = "archive_directory=" + c.getPath("archive")
+		}
+		defaults = append(defaults, setting)
 	}
 	for _, setting := range slices.Concat(defaults, c.settings) {
 		arguments = append(arguments, "--set", setting)
 	}
-	c.runCommand(c.binaryPath, arguments...)
+	c.runCommand(c.getFirstBinary(), arguments...)
 	c.replaceProxies()
 	for index := 0; index < c.replicaCount && c.restoreArguments != nil; index++ {
 		c.runCommand(c.binaryPath, append([]string{"restore", "--config", c.getPath("cluster.toml"),
@@ -128,7 +134,7 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 	if c.err == nil {
 		c.startStoppedNodes()
 		if c.restoreArguments == nil {
-			c.runCommand(c.binaryPath, "bootstrap", "--config", c.getPath("cluster.toml"))
+			c.runCommand(c.getFirstBinary(), "bootstrap", "--config", c.getPath("cluster.toml"))
 		}
 		if c.err != nil {
 			logText, readError := os.ReadFile(c.getPath("replica-0.log"))
@@ -136,8 +142,14 @@ func startCluster(ctx context.Context, settings options, directory string) *clus
 		}
 		c.waitUntilHealthy()
 	}
+	if c.err == nil && c.usesStandbys {
+		c.addStandbys()
+	}
 	return c
 }
+
+// getFirstBinary returns the path of the binary that creates the cluster.
+func (c *cluster) getFirstBinary() string { return cmp.Or(c.releasePath, c.binaryPath) }
 
 func (c *cluster) replaceProxies() {
 	c.stopProxies()
@@ -190,7 +202,11 @@ func (c *cluster) startProcess(started *node, flags ...string) {
 	if err != nil {
 		return
 	}
-	command := exec.Command(c.binaryPath, append([]string{started.role}, flags...)...)
+	path := c.binaryPath
+	if started.runsRelease {
+		path = c.releasePath
+	}
+	command := exec.Command(path, append([]string{started.role}, flags...)...)
 	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
@@ -312,14 +328,18 @@ type clusterStatus struct {
 		}
 	}
 	// Replicas has the reports of the voters, in the order of cluster.nodes.
-	Replicas []replicaReport
-	text     []byte
+	Replicas    []replicaReport
+	allReplicas []replicaReport // With the learners.
+	text        []byte
 }
 
 type replicaReport struct {
 	Node   string
 	Status struct {
 		Replica struct {
+			HistoryID            string `json:"history_id"`
+			WaitingReason        string `json:"waiting_reason"`
+			RulesVersion         int    `json:"rules_version"`
 			HeadOp               uint64 `json:"head_op"`
 			OldestOp             uint64 `json:"oldest_op"`
 			RollbackCount        uint64 `json:"rollback_count"`
@@ -328,6 +348,16 @@ type replicaReport struct {
 			HasStateHashMismatch bool   `json:"has_state_hash_mismatch"`
 		}
 	}
+}
+
+// findReport returns the zero report if the replica has none.
+func (s clusterStatus) findReport(name string) replicaReport {
+	for _, report := range s.allReplicas {
+		if report.Node == name {
+			return report
+		}
+	}
+	return replicaReport{}
 }
 
 func (s clusterStatus) getMaxHeadOp() (headOp uint64) {
@@ -343,6 +373,7 @@ func (c *cluster) getStatus() (status clusterStatus) {
 	status.text, _ = exec.Command(c.binaryPath, "status", "--json", "--config", c.getPath("cluster.toml")).Output()
 	_ = json.Unmarshal(status.text, &status)
 	reports := status.Replicas
+	status.allReplicas = reports
 	status.Replicas = make([]replicaReport, min(len(reports), c.replicaCount))
 	for _, replica := range reports {
 		index := c.findNode(replica.Node)

@@ -99,6 +99,7 @@ func (w *workload) followFeed(ctx context.Context, from client.Offset) {
 				receivedCount += batch.entryCount
 				return w.endpoints.Load() == target
 			})
+		w.rewindFeed(err, &from, &receivedCount)
 		if err != nil && ctx.Err() == nil && !hasLogged {
 			log.Printf("the subscription ended at %s and is resumed: %v", from, err)
 			hasLogged = true
@@ -137,6 +138,32 @@ func (w *workload) receiveToEnd(ctx context.Context, from client.Offset, handleB
 	config := w.getSubscribeConfig(allReplicas, from, client.StartOldest)
 	config.StopsAtEnd = true
 	return w.receiveBatches(ctx, config, handleBatch)
+}
+
+func (w *workload) getFeedEnd() (end client.Offset) {
+	w.updateRecord(func(history *record) { end = history.FeedEnd })
+	return end
+}
+
+// recordRead reads from an offset, or from the oldest change if that is zero, to the end of the feed.
+func (w *workload) recordRead(ctx context.Context, from client.Offset) (feedRange, error) {
+	served := feedRange{Replica: allReplicas, From: from, Next: from, Start: w.getTime(), End: w.getTime()}
+	config := w.getSubscribeConfig(allReplicas, from, client.StartOldest)
+	config.StopsAtEnd, config.Timeout = true, recoveryTimeout
+	err := w.receiveBatches(ctx, config, func(batch feedBatch) bool {
+		if served.From == (client.Offset{}) && len(batch.Changes) > 0 {
+			served.From = batch.Changes[0].Offset
+		}
+		served.addBatch(batch, w.getTime())
+		return true
+	})
+	if served.IsComplete = err == io.EOF; served.IsComplete { //nolint:errorlint // See readToEndRepeatedly.
+		err = nil
+	}
+	if served.From != (client.Offset{}) {
+		w.updateRecord(func(history *record) { history.Ranges = append(history.Ranges, served) })
+	}
+	return served, err
 }
 
 // readToEndRepeatedly records reads from a recent offset to the end of the feed.

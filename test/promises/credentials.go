@@ -89,10 +89,18 @@ func (c *checker) verifyChangeNames() {
 	}
 }
 
+// isBeforeUpgrade reports whether a node of the previous release, which names no credential, may have served change.
+func (c *checker) isBeforeUpgrade(change client.Change) bool {
+	return c.UpgradeTime > 0 && change.Timestamp < c.StartTime.Add(c.UpgradeTime+clockTolerance).UnixNano()
+}
+
 func (c *checker) compareNames(change client.Change, credentials ...string) {
 	var allocation, level string
 	if change.Event.Section >= firstVenueSection {
 		allocation, level = "public", getPriceLevel(change.Event.Section, change.Event.Seat).String()
+	}
+	if c.isBeforeUpgrade(change) {
+		credentials = append(slices.Clone(credentials), "")
 	}
 	hasClass := change.Allocation == allocation && change.PriceLevel == level
 	if !hasClass || !slices.Contains(credentials, change.Credential) {

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ type nodeAddresses struct {
 	Admin  string `toml:"admin_address"`
 	HTTP   string `toml:"http_address"`
 	Role   string `toml:"role"`
+	Region string `toml:"region"`
 }
 
 // clusterFile is the part of docs/reference/configuration.md that a client needs.
@@ -72,6 +74,14 @@ func loadEndpoints(path string) (*endpoints, error) {
 		}
 	}
 	return target, nil
+}
+
+func isRefusingConnections(address string) bool {
+	connection, err := net.Dial("tcp", address)
+	if err == nil {
+		connection.Close()
+	}
+	return err != nil
 }
 
 // omitEmbeddedGateways requires an HTTP address on every node.

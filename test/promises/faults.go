@@ -17,6 +17,8 @@ type injector struct {
 	load   *workload
 	random *rand.Rand
 	name   string
+	// hasRetention says that archive_retention deletes ops, so that backups expire.
+	hasRetention bool
 	// replicas is a random order of the replica indexes that starts with the primary.
 	replicas []int
 }
@@ -101,6 +103,12 @@ func (f *injector) injectFault(name string, inject func(*injector)) {
 	if f.err != nil {
 		f.err = fmt.Errorf("fault %s: %w", name, f.err)
 	}
+}
+
+// injectOneOf injects a random fault within a scenario.
+func (f *injector) injectOneOf(names ...string) {
+	name := names[f.random.IntN(len(names))]
+	f.injectFault(name, randomFaults[name])
 }
 
 func (f *injector) getMinorityCount() int { return (f.replicaCount - 1) / 2 }

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
-	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -18,6 +17,10 @@ type generator struct {
 	show       uint32
 	owners     *ownerTable
 	isEventLog bool
+	// maxEventCount is the number of events that a request can have before addMarker.
+	maxEventCount int
+	// usesOldRules omits the events whose rules have changed since the previous release.
+	usesOldRules bool
 }
 
 // newID returns a reservation ID that encodes its seats, and the show so that runs never collide.
@@ -50,10 +53,7 @@ func (g *generator) addMarker(events []reservation.Event) []reservation.Event {
 func (g *generator) drawRequest(allowsUndefinedOperation bool) []reservation.Event {
 	eventCount := 1 + g.IntN(6)
 	if g.IntN(100) == 0 {
-		eventCount = client.MaxEventCount
-		if !g.isEventLog {
-			eventCount -= 2 // For the marker.
-		}
+		eventCount = g.maxEventCount
 	}
 	events := make([]reservation.Event, eventCount)
 	for index := range events {
@@ -95,6 +95,8 @@ func (g *generator) drawEvent() reservation.Event {
 	switch {
 	case seats.Seat >= seatCount*3/4: // These holds are left to expire.
 		return reservation.NewLookup(g.show, seatedSection, seats.Seat)
+	case g.usesOldRules && (choice < 55 || choice >= 67 && choice < 81):
+		return reservation.NewConfirm(seats, *owner)
 	case choice < 55:
 		return reservation.NewHold(seats, *owner, customerID, timeoutSeconds).WithAttempt(uint32(choice % 3))
 	case choice < 67:

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
@@ -56,8 +59,13 @@ func (r httpResult) convertResult() reservation.Result {
 	return result
 }
 
-func encodeEvents(sent *request) []byte {
+// encodeEvents does what prependSaleOpening does if opensSale is set.
+func encodeEvents(sent *request, opensSale bool) []byte {
 	var objects []map[string]any
+	if opensSale {
+		objects = append(objects, map[string]any{"operation": reservation.OperationSetSaleState,
+			"show": sent.Events[0].Show, "sale_state": "open"})
+	}
 	for _, event := range sent.Events {
 		object := map[string]any{"operation": event.Operation, "show": event.Show, "section_id": event.Section}
 		if event.Flags&reservation.FlagLinked != 0 {
@@ -101,6 +109,26 @@ type httpCaller struct {
 	events    *generator
 	transport *http.Transport
 	token     string
+	index     int
+	// history is the value of historyHeader that the caller repeats, and respondingHistory that of the last response.
+	history           string
+	respondingHistory historyPrefix
+}
+
+const historyHeader = "Packlog-History"
+
+// observeHistory keeps the first value of historyHeader, and then each later fork. It discards no response of an
+// earlier history, because the node must refuse such a call.
+func (c *httpCaller) observeHistory(value string) {
+	parseForkNumber := func(text string) int {
+		number, _ := strconv.Atoi(text[strings.LastIndex(text, "-")+1:]) // An absent header counts as 0.
+		return number
+	}
+	if c.history == "" || parseForkNumber(value) > parseForkNumber(c.history) {
+		c.history = value
+	}
+	c.respondingHistory = historyPrefix{}
+	_, _ = hex.Decode(c.respondingHistory[:], []byte(value[:min(len(value), 8)])) // An absent header leaves it zero.
 }
 
 func (c *httpCaller) startCall(ctx context.Context, method, path, key string, body []byte) (*http.Response, error) {
@@ -118,7 +146,14 @@ func (c *httpCaller) startCall(ctx context.Context, method, path, key string, bo
 	if c.token != "" {
 		call.Header.Set("Authorization", "Bearer "+c.token)
 	}
-	return c.transport.RoundTrip(call)
+	if c.history != "" {
+		call.Header.Set(historyHeader, c.history)
+	}
+	response, err := c.transport.RoundTrip(call)
+	if err == nil {
+		c.observeHistory(response.Header.Get(historyHeader))
+	}
+	return response, err
 }
 
 // sendCall decodes a 200 response into output, and classifies any other.
@@ -140,7 +175,7 @@ func (c *httpCaller) sendCall(ctx context.Context, method, path, key string, bod
 		}
 		return outcomeAcknowledged, nil
 	}
-	var failure struct{ Outcome string }
+	var failure struct{ Error, Outcome string }
 	err = errors.Join(fmt.Errorf("status %d: %s", response.StatusCode, text), json.Unmarshal(text, &failure))
 	switch {
 	case response.StatusCode == http.StatusUnprocessableEntity:
@@ -150,7 +185,8 @@ func (c *httpCaller) sendCall(ctx context.Context, method, path, key string, bod
 	case response.StatusCode == http.StatusTooManyRequests && failure.Outcome == "not_applied" &&
 		c.token != c.endpoints.Load().token:
 		return outcomeNotApplied, errors.Join(client.ErrLimitExceeded, err)
-	case response.StatusCode >= 500 && failure.Outcome == "not_applied":
+	case response.StatusCode >= 500 && failure.Outcome == "not_applied",
+		response.StatusCode == http.StatusMisdirectedRequest && failure.Error == "wrong_history":
 		return outcomeNotApplied, err
 	case response.StatusCode >= 500 && failure.Outcome == "unknown":
 		return outcomeUnknown, err
@@ -167,14 +203,18 @@ func (c *httpCaller) postRequest(ctx context.Context, key string, events []reser
 // postRecorded retries if key is not empty, and returns sent. It is not applied only if every attempt says so.
 func (c *httpCaller) postRecorded(ctx context.Context, key string, sent *request) *request {
 	sent.Client, sent.Start, sent.Outcome = httpClientIndex, c.getTime(), outcomeNotApplied
+	sent.LacksSequence = c.options.releasePath != "" && !c.isEventLog && !sent.IsInVenue
 	path, body := "/v1/events", encodeAppendBody(sent.Events)
 	if !c.isEventLog {
-		path, body = "/v1/requests", encodeEvents(sent)
+		path, body = "/v1/requests", encodeEvents(sent, c.options.usesStandbys)
 	}
 	for range 1 + c.events.IntN(6) {
 		var response struct{ Results []httpResult }
 		attemptOutcome, err := c.sendCall(ctx, http.MethodPost, path, key, body, &response)
 		sent.setError(err)
+		if err == nil {
+			sent.History, sent.HTTPCaller = c.respondingHistory, c.index
+		}
 		isConflict := errors.Is(err, errKeyConflict)
 		if isConflict && !sent.ReusesKey {
 			attemptOutcome = outcomeUnclassified
@@ -182,7 +222,13 @@ func (c *httpCaller) postRecorded(ctx context.Context, key string, sent *request
 		if attemptOutcome != outcomeNotApplied {
 			sent.Outcome = attemptOutcome
 		}
+		if !c.isEventLog && c.options.usesStandbys && err == nil {
+			response.Results = response.Results[1:]
+		}
 		for _, result := range response.Results {
+			if sent.LacksSequence {
+				result.Sequence = 0
+			}
 			if c.isEventLog {
 				sent.Positions = append(sent.Positions, result.Position)
 			} else {
@@ -202,12 +248,12 @@ func (c *httpCaller) postRecorded(ctx context.Context, key string, sent *request
 }
 
 func (w *workload) newHTTPCaller(events *generator) *httpCaller {
-	return &httpCaller{w, events, &http.Transport{
+	return &httpCaller{workload: w, events: events, transport: &http.Transport{
 		TLSClientConfig: w.endpoints.Load().tlsConfig,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return w.dialConnection(ctx, address)
 		},
-	}, w.endpoints.Load().token}
+	}, token: w.endpoints.Load().token, index: int(w.httpCallerCount.Add(1))}
 }
 
 func (w *workload) runHTTPClient(ctx context.Context, events *generator) {
@@ -218,10 +264,11 @@ func (w *workload) runHTTPClient(ctx context.Context, events *generator) {
 	defer c.transport.CloseIdleConnections()
 	var acknowledged []*request
 	for sleepFor(ctx, 2*time.Millisecond) {
-		drawnEvents := events.drawRequest(false)
+		drawnEvents, mayBeLost := events.drawRequest(false), w.isForkPending.Load()
 		sent := c.postRequest(ctx, drawnEvents[0].ReservationID.String(), drawnEvents, false)
 		w.addRequest(sent)
-		if sent.Outcome == outcomeAcknowledged {
+		// A fork that loses a request also forgets its key.
+		if sent.Outcome == outcomeAcknowledged && !mayBeLost && !w.isForkPending.Load() {
 			acknowledged = append(acknowledged, sent)
 		}
 		// The shortest window of a key is 10 minutes.

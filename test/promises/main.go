@@ -33,7 +33,9 @@ type options struct {
 	usesTLS, usesDatagrams, usesVolumes    bool
 	binaryPath, application                string
 	faultNames, settings                   []string
-	usesArchive                            bool
+	usesArchive, usesStandbys              bool
+	// releasePath is the binary of the previous release, with which the cluster starts.
+	releasePath string
 	// restoreArguments, if set, are those of the "packlog restore" that replaces the bootstrap.
 	restoreArguments []string
 }
@@ -63,6 +65,8 @@ func runCommandLine() error {
 		"give the local replicas a shared archive store, take backups, and check a restore at the end")
 	flag.BoolVar(&settings.usesDatagrams, "datagrams", true, "let clients use UDP, as they do by default")
 	flag.StringVar(&settings.binaryPath, "packlog", "", "`path` of the packlog binary (default: build it)")
+	flag.StringVar(&settings.releasePath, "release", "",
+		"`path` of the previous release's packlog binary, for the fault upgrade")
 	names := slices.Concat(slices.Sorted(maps.Keys(randomFaults)), slices.Sorted(maps.Keys(scenarios)))
 	flag.Func("faults", "comma-separated `names` to run once each instead of random faults: "+strings.Join(names, ", "),
 		func(text string) error {
@@ -184,16 +188,22 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 		}
 	}
 	faults := maps.Clone(randomFaults)
-	var avoidsEmbeddedGateways, needsPriority bool
+	var avoidsEmbeddedGateways, needsPriority, needsRelease bool
 	for _, name := range settings.faultNames {
 		if selected, exists := scenarios[name]; exists {
 			faults[name] = selected.inject
 			settings.settings = slices.Concat(selected.settings, settings.settings)
 			settings.usesVolumes = settings.usesVolumes || selected.needsVolumes
 			settings.usesTLS = settings.usesTLS || selected.needsTLS
+			settings.usesStandbys = settings.usesStandbys || selected.needsStandbys
+			settings.usesArchive = settings.usesArchive || selected.needsArchive
+			needsRelease = needsRelease || selected.needsRelease
 			avoidsEmbeddedGateways = avoidsEmbeddedGateways || selected.avoidsEmbeddedGateways
 			needsPriority = needsPriority || selected.needsPriority
 		}
+	}
+	if needsRelease != (settings.releasePath != "") {
+		return nil, errors.New("the fault upgrade and -release need each other")
 	}
 	if needsPriority {
 		if restorePriority, err := priority.RaisePriority(); err != nil {
@@ -216,13 +226,14 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 	}
 	load.updateRecord(func(history *record) { history.StartsEmpty = true })
 	f := &injector{cluster: nodes, load: load, random: rand.New(rand.NewPCG(settings.seed, 0))}
-	if settings.usesTLS {
+	// Restricted clients may not open a sale, and the previous release cannot restrict them.
+	if settings.usesTLS && !settings.usesStandbys && !needsRelease {
 		f.startRestrictedClients()
 	}
 	if settings.usesArchive {
 		load.load.Go(f.takeBackups)
 		f.setError(load.waitForRecord(ctx, "a backup is saved", func(history *record) bool {
-			return len(history.BackupPaths) > 0
+			return len(history.Backups) > 0
 		}))
 	}
 	f.requireService()
@@ -276,7 +287,7 @@ func reportRecord(history *record) error {
 		outcomeCounts[outcomeUnknown], len(history.Reads), len(history.Feed), len(history.Ranges),
 		len(history.Snapshots))
 	log.Printf("%d requests refused by a scope, %d by a limit; %d backups", forbiddenCount, limitedCount,
-		len(history.BackupPaths))
+		len(history.Backups))
 	if !history.IsEventLog {
 		log.Printf("%d seat maps, %d counts; results: %v", len(history.SeatMaps), len(history.Counts), statusCounts)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 var runsScenarios = flag.Bool("scenarios", false,
-	"run TestScenarios and TestRandomFaults, which take minutes and mount file systems if run as root")
+	"run the scenarios and TestRandomFaults, which take minutes and mount file systems if run as root")
 
 var binaryPath string
 
@@ -57,14 +57,14 @@ func TestThreeReplicas(t *testing.T) {
 	history := runAndCheck(t,
 		newTestOptions(1, 3, "kill_primary", "drop_replies", "isolate_primary", "roll_back_witness", "pause_majority",
 			"reinstate_primary", "return_witness", "restore_sealed_copy", "stutter_gateway"))
-	testCorruptedRecords(t, history, slices.Concat(ticketingCorruptions, venueCorruptions))
+	testCorruptedRecords(t, history, slices.Concat(commonCorruptions, ticketingCorruptions, venueCorruptions))
 }
 
 func TestEventLog(t *testing.T) {
 	t.Parallel()
 	settings := newTestOptions(5, 3, "kill_primary", "drop_replies", "reboot_all")
 	settings.application, settings.usesTLS = "eventlog", true
-	testCorruptedRecords(t, runAndCheck(t, settings), eventLogCorruptions)
+	testCorruptedRecords(t, runAndCheck(t, settings), slices.Concat(commonCorruptions, eventLogCorruptions))
 }
 
 func TestFiveReplicasWithTLS(t *testing.T) {
@@ -141,6 +141,9 @@ func TestScenarios(t *testing.T) {
 	requireScenarios(t)
 	for _, name := range slices.Sorted(maps.Keys(scenarios)) {
 		t.Run(name, func(t *testing.T) {
+			if scenarios[name].isLong {
+				t.Skip("CONTRIBUTING.md has the command for the long scenarios")
+			}
 			if scenarios[name].needsVolumes {
 				require.RootUser(t)
 			}
@@ -149,8 +152,25 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
+// TestScenariosWithForks runs three of the long scenarios and their checks on corrupted records.
+func TestScenariosWithForks(t *testing.T) {
+	requireScenarios(t)
+	t.Parallel()
+	t.Run("lost_region", func(t *testing.T) {
+		t.Parallel()
+		testCorruptedRecords(t, runAndCheck(t, newTestOptions(1, 3, "lost_region")), forkCorruptions)
+	})
+	t.Run("trust_old_disks", func(t *testing.T) {
+		t.Parallel()
+		settings := newTestOptions(2, 3, "prune", "trust_old_disks")
+		settings.application = "eventlog"
+		testCorruptedRecords(t, runAndCheck(t, settings), archiveCorruptions)
+	})
+}
+
 func TestRandomFaults(t *testing.T) {
 	requireScenarios(t)
+	t.Parallel()
 	for _, name := range slices.Sorted(maps.Keys(randomFaults)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -50,13 +50,16 @@ func (f *injector) interruptChange(startCommand func()) {
 	f.startStoppedNodes()
 }
 
-// runMemberCommand repeats a command that has failed once, as docs/guide/members.md says.
 func (f *injector) runMemberCommand(inject changeFault, arguments ...string) {
+	f.runRepeatableCommand(inject, slices.Concat([]string{"member"}, arguments,
+		[]string{"--config", f.getPath("cluster.toml"), "--timeout", recoveryTimeout.String()})...)
+}
+
+// runRepeatableCommand repeats a command that has failed once, as the manual says.
+func (f *injector) runRepeatableCommand(inject changeFault, arguments ...string) {
 	if f.err != nil {
 		return
 	}
-	arguments = slices.Concat([]string{"member"}, arguments,
-		[]string{"--config", f.getPath("cluster.toml"), "--timeout", recoveryTimeout.String()})
 	var command sync.WaitGroup
 	var output []byte
 	var err error
@@ -155,11 +158,15 @@ func (f *injector) changeVoters(inject changeFault, promoted, demoted []*node) {
 		}
 	}
 	f.runMemberCommand(inject, arguments...)
-	f.nodes = slices.Concat(omitNodes(f.nodes[:f.replicaCount], demoted), promoted,
-		omitNodes(f.nodes[f.replicaCount:], promoted), demoted)
-	f.replicaCount += len(promoted) - len(demoted)
+	f.reorderNodes(promoted, demoted)
 	f.distributeClusterFile()
 	f.verifyMembers()
+}
+
+func (c *cluster) reorderNodes(promoted, demoted []*node) {
+	c.nodes = slices.Concat(omitNodes(c.nodes[:c.replicaCount], demoted), promoted,
+		omitNodes(c.nodes[c.replicaCount:], promoted), demoted)
+	c.replicaCount += len(promoted) - len(demoted)
 }
 
 // removeLearners kills those that have missed their removal, and so keep running.

@@ -46,6 +46,10 @@ type request struct {
 	Events     []reservation.Event
 	Outcome    outcome
 	Error      string
+	// History is the one that has acknowledged the request, if the response names it.
+	History historyPrefix
+	// HTTPCaller numbers the sender of an acknowledged HTTP request from 1.
+	HTTPCaller int
 	Results    []reservation.Result
 	// ReplayedResults is the response to a repetition with the same Idempotency-Key.
 	ReplayedResults []reservation.Result
@@ -56,7 +60,9 @@ type request struct {
 	// IsForbidden and IsLimited say that the credential's scope or limit has refused an attempt.
 	IsForbidden, IsLimited bool
 	Credential             string // Empty for record.DefaultCredential.
-	IsInVenue              bool
+	// LacksSequence marks an HTTP request that may reach the previous release, whose JSON results have none.
+	LacksSequence bool
+	IsInVenue     bool
 	// Labels has those of each HTTP result in the venue.
 	Labels []resultLabels
 	// An event log returns these instead of Results and ReplayedResults.
@@ -144,8 +150,17 @@ type record struct {
 	// DefaultCredential is "admin", or empty without TLS.
 	DefaultCredential string
 	// A run with an archive sets these.
-	BackupPaths []string
-	Restored    *restoration
+	Backups  []backup // From the oldest that a prune has kept.
+	Restored *restoration
+	Listings []listing
+	// RetainedStart is the first change that a prune or archive_retention must have kept.
+	RetainedStart client.Offset
+	// A run with forks sets these. Feed is then that of the present history, which is HistoryID.
+	Forks       []fork
+	HistoryID   [16]byte
+	RewindCount int // How often the consumer had read beyond a fork.
+	// UpgradeTime is when the last node of the previous release had stopped, or 0 without an upgrade.
+	UpgradeTime time.Duration
 }
 
 var digestTable = crc64.MakeTable(crc64.ECMA)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -20,11 +21,18 @@ import (
 // restoration is what a cluster serves that was restored from the run's first backup and the archive.
 type restoration struct {
 	Next client.Offset // The offset after the restored op.
-	// Changes has the entries of an event log, or a snapshot of the seats.
+	// Changes has the entries of an event log from record.RetainedStart on, or a snapshot of the seats.
 	Changes []client.Change
 }
 
+type backup struct {
+	Path  string
+	Start time.Duration
+	Next  client.Offset // The offset after its last op.
+}
+
 var backupOpPattern = regexp.MustCompile(`op (\d+)`)
+var historyIDPattern = regexp.MustCompile(`history ([0-9a-f]{8})`)
 
 // takeBackups runs until the load stops. Every second backup may be stale, and comes from one replica.
 func (f *injector) takeBackups() {
@@ -36,8 +44,11 @@ func (f *injector) takeBackups() {
 			indexes := w.endpoints.Load().memberIndexes
 			arguments = append(arguments, "--allow-stale", "--index", strconv.Itoa(indexes[number/2%len(indexes)]))
 		}
-		start := w.getTime()
-		output, err := exec.CommandContext(w.loadContext, f.binaryPath, arguments...).Output()
+		start, binaryPath := w.getTime(), f.binaryPath
+		if number == 0 {
+			binaryPath = f.getFirstBinary()
+		}
+		output, err := exec.CommandContext(w.loadContext, binaryPath, arguments...).Output()
 		if err != nil {
 			continue
 		}
@@ -48,24 +59,56 @@ func (f *injector) takeBackups() {
 		}
 		lastOp, _ := strconv.ParseUint(string(match[1]), 10, 64) // The pattern matches only digits.
 		next := client.Offset{Op: lastOp + 1}
+		if match := historyIDPattern.FindSubmatch(output); match != nil {
+			_, _ = hex.Decode(next.Cluster[:], match[1]) // The pattern matches only hexadecimal digits.
+		}
 		// As an empty range, the backup is subject to feed_end and feed_commit.
 		saved := feedRange{Replica: allReplicas, From: next, Next: next, Start: start, End: w.getTime(),
 			IsComplete: !allowsStale}
 		w.updateRecord(func(history *record) {
-			history.Ranges, history.BackupPaths = append(history.Ranges, saved), append(history.BackupPaths, path)
+			history.Ranges = append(history.Ranges, saved)
+			history.Backups = append(history.Backups, backup{path, start, next})
 		})
 	}
 }
 
-// restoreArchive kills every node once the archive has the last complete op of history. The archive must continue each
-// backup. It then restores that op into a new cluster, and sets history.Restored.
+// isAbandoned reports whether a fork has ended the history of saved before its last op.
+func (r *record) isAbandoned(saved backup) bool {
+	return slices.ContainsFunc(r.Forks, func(ended fork) bool {
+		return saved.Next.Cluster == ended.Replaced && saved.Next.Op > ended.LastOp+1
+	})
+}
+
+// verifyBackups requires the archive to continue exactly those backups that no fork has abandoned.
+func (f *injector) verifyBackups(history *record, flags []string) {
+	for _, saved := range history.Backups {
+		if saved.Next.Op < history.Backups[0].Next.Op { // It is stale, so a prune may have passed it.
+			continue
+		}
+		output, err := exec.Command(f.binaryPath, append([]string{"verify", saved.Path}, flags...)...).CombinedOutput()
+		if isAbandoned := history.isAbandoned(saved); isAbandoned != (err != nil) {
+			f.setError(fmt.Errorf("packlog verify of %+v (abandoned: %t) prints %s", saved, isAbandoned, output))
+		}
+	}
+}
+
+// restoreArchive kills every node once the archive has the last complete op of history. It then reads the archive
+// without a cluster, restores that op into a new one, and sets history.Listings and history.Restored.
 func (f *injector) restoreArchive(history *record) {
 	lastOp, store := strconv.FormatUint(history.FeedEnd.Op-1, 10), f.getPath("archive")
+	var historyFlags, backupPaths []string
+	if len(history.Forks) > 0 {
+		historyFlags = []string{"--history", hex.EncodeToString(history.HistoryID[:])}
+	}
+	if !f.hasRetention {
+		backupPaths = []string{history.Backups[0].Path}
+	}
+	verifyFlags := append([]string{store, "--expect-through", lastOp}, historyFlags...)
 	var output []byte
 	if err := waitUntil(f.ctx, "the archive has op "+lastOp, func() bool {
 		var err error
-		output, err = exec.Command(f.binaryPath, "verify", history.BackupPaths[0], store,
-			"--expect-through", lastOp).CombinedOutput()
+		output, err = exec.Command(f.binaryPath,
+			slices.Concat([]string{"verify"}, backupPaths, verifyFlags)...).CombinedOutput()
 		return err == nil
 	}); err != nil {
 		f.setError(fmt.Errorf("%w: %s", err, output))
@@ -74,12 +117,16 @@ func (f *injector) restoreArchive(history *record) {
 	for index := range f.nodes {
 		f.stopNodes(syscall.SIGKILL, index)
 	}
-	for _, path := range history.BackupPaths {
-		f.runCommand(f.binaryPath, "verify", path, store, "--expect-through", lastOp)
+	if f.hasRetention {
+		history.RetainedStart = f.load.getRetainedStart()
+	} else {
+		f.verifyBackups(history, verifyFlags)
 	}
+	f.listArchive(history)
 	settings := f.options
-	settings.usesVolumes = false
-	settings.restoreArguments = []string{history.BackupPaths[0], "--archive", store, "--to-op", lastOp}
+	settings.usesVolumes, settings.usesStandbys, settings.releasePath = false, false, ""
+	settings.restoreArguments = slices.Concat(backupPaths, []string{"--archive", store, "--to-op", lastOp},
+		historyFlags)
 	f.setError(os.Mkdir(f.getPath("restored"), 0o700))
 	nodes := startCluster(f.ctx, settings, f.getPath("restored"))
 	defer nodes.closeCluster()
@@ -87,16 +134,18 @@ func (f *injector) restoreArchive(history *record) {
 		return
 	}
 	f.load.endpoints.Store(nodes.endpoints)
-	changes, err := f.load.readRestoredChanges(f.ctx)
+	changes, err := f.load.readRestoredChanges(f.ctx, history.RetainedStart)
 	f.setError(err)
 	history.Restored = &restoration{client.Offset{Op: history.FeedEnd.Op}, changes}
 }
 
-func (w *workload) readRestoredChanges(ctx context.Context) (changes []client.Change, err error) {
+func (w *workload) readRestoredChanges(
+	ctx context.Context, from client.Offset,
+) (changes []client.Change, err error) {
 	config := w.getSubscribeConfig(allReplicas, client.Offset{}, client.StartSnapshot)
 	config.Timeout = recoveryTimeout
 	if w.isEventLog {
-		config.Start, config.StopsAtEnd = client.StartOldest, true
+		config.From, config.Start, config.StopsAtEnd = from, client.StartOldest, true
 	}
 	err = w.receiveBatches(ctx, config, func(batch feedBatch) bool {
 		changes = append(changes, batch.Changes...)
@@ -115,7 +164,7 @@ func (c *checker) verifyRestore() {
 	}
 	expected, actual := c.Feed[:c.findFeedIndex(c.Restored.Next)], c.Restored.Changes
 	if c.IsEventLog {
-		if !slices.Equal(actual, expected) {
+		if expected = expected[findOffsetIndex(expected, c.RetainedStart):]; !slices.Equal(actual, expected) {
 			c.addViolation(checkRestore, "the %d restored entries differ from the %d before %s", len(actual),
 				len(expected), c.Restored.Next)
 		}

@@ -23,10 +23,13 @@ import (
 
 // scenario is a fault that runs only by name, because it is slow or needs its own configuration.
 type scenario struct {
-	inject       func(*injector)
-	settings     []string
-	needsVolumes bool
-	needsTLS     bool
+	inject                                    func(*injector)
+	settings                                  []string
+	needsVolumes                              bool
+	needsTLS                                  bool
+	needsStandbys, needsArchive, needsRelease bool
+	// isLong excludes a scenario from TestScenarios.
+	isLong bool
 	// avoidsEmbeddedGateways connects all clients to the standalone gateways.
 	avoidsEmbeddedGateways bool
 	// needsPriority is for a scenario that forbids a view change. A primary that other processes starve of CPU time
@@ -69,6 +72,16 @@ var scenarios = map[string]scenario{
 	"power_loss": {
 		inject: (*injector).cutPowerRepeatedly, needsVolumes: true, settings: []string{"retention_bytes=64MiB"},
 	},
+	"trust_intact_disks": {inject: (*injector).forceQuorumOfIntactDisks, isLong: true},
+	"trust_old_disks":    {inject: (*injector).forceQuorumOfOldDisks, isLong: true},
+	"lost_region":        {inject: (*injector).promoteAfterLoss, needsStandbys: true, isLong: true},
+	"isolated_region":    {inject: (*injector).promoteDuringPartition, needsStandbys: true, isLong: true},
+	"switch_regions":     {inject: (*injector).switchRegions, needsStandbys: true, isLong: true},
+	"prune": {inject: (*injector).pruneArchive, needsArchive: true, isLong: true,
+		settings: []string{"retention_bytes=24MiB"}},
+	"retention": {inject: (*injector).expireArchive, needsArchive: true, isLong: true,
+		settings: []string{"retention_bytes=24MiB", "archive_retention=" + archiveRetention.String()}},
+	"upgrade": {inject: (*injector).upgradeNodes, needsRelease: true, isLong: true},
 	"spooled_catch_up": {
 		inject:   (*injector).catchUpThroughSpool,
 		settings: []string{"retention_bytes=1GiB", "replica.checkpoint_interval_bytes=512MiB"},

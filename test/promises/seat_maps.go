@@ -127,13 +127,22 @@ func (c *checker) verifyCachedReads() {
 	}
 	// A request with an unknown outcome has no results, and so no sequence.
 	answered := slices.DeleteFunc(slices.Clone(c.executions), func(executed execution) bool {
-		return len(executed.Results) == 0
+		return len(executed.Results) == 0 || executed.LacksSequence
 	})
 	for _, read := range c.getCachedReads() {
+		// A replica of the previous release has a longer staleness, and no sequence.
+		isOfRelease := read.start < c.UpgradeTime && read.maxStalenessMs == 2000 && read.sequence == 0
 		age := read.start - earliestEnds[countExecutionsBefore(c.executions, read.next)]
-		if age.Milliseconds() > min(int64(read.maxStalenessMs), maxStaleness.Milliseconds()) {
+		maxAgeMs := int64(read.maxStalenessMs)
+		if !isOfRelease {
+			maxAgeMs = min(maxAgeMs, maxStaleness.Milliseconds())
+		}
+		if age.Milliseconds() > maxAgeMs {
 			c.addViolation(read.check, "the read before %s, requested at %v, lacks a write acknowledged %v earlier",
 				read.next, read.start, age)
+		}
+		if isOfRelease {
+			continue
 		}
 		firstMissing := countExecutionsBefore(answered, read.next)
 		for index := max(0, firstMissing-1); index < min(firstMissing+1, len(answered)); index++ {

@@ -5,6 +5,8 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/eventlog"
+	"github.com/palomar-seats/packlog/logclient"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 // writeSession is a Go client of either application.
@@ -16,12 +18,34 @@ type writeSession interface {
 	Close() error
 }
 
-type ticketingSession struct{ *client.Client }
+// A promotion pauses the sales, and a request whose marker is rejected would have no position in the feed. So each
+// request of a run with standbys begins with an event that opens its sale. The record omits it and its result.
+func prependSaleOpening(events []reservation.Event) []reservation.Event {
+	return append([]reservation.Event{reservation.NewSetSaleState(events[0].Show, reservation.SaleOpen)}, events...)
+}
+
+func isPause(change client.Change) bool {
+	return change.Event.Operation == reservation.OperationSetSaleState &&
+		change.Event.Value == uint32(reservation.SalePaused)
+}
+
+type ticketingSession struct {
+	*client.Client
+	opensSales bool
+}
 
 func (s ticketingSession) submitEvents(ctx context.Context, sent *request) func() error {
-	call := s.SubmitAsync(ctx, sent.Events...)
-	return func() (err error) {
-		sent.Results, err = call.Wait()
+	events := sent.Events
+	if s.opensSales {
+		events = prependSaleOpening(events)
+	}
+	call := s.SubmitAsync(ctx, events...)
+	return func() error {
+		results, err := call.Wait()
+		if err == nil {
+			sent.Results = results[len(events)-len(sent.Events):]
+			sent.History = (*logclient.Call)(call).BuildOffset(0, 0).Cluster
+		}
 		return err
 	}
 }
@@ -31,7 +55,9 @@ type eventLogSession struct{ *eventlog.Client }
 func (s eventLogSession) submitEvents(ctx context.Context, sent *request) func() error {
 	call := s.AppendAsync(ctx, encodeLogEvents(sent.Events)...)
 	return func() (err error) {
-		sent.Positions, err = call.Wait()
+		if sent.Positions, err = call.Wait(); err == nil {
+			sent.History = sent.Positions[0].Offset.Cluster
+		}
 		return err
 	}
 }
@@ -43,7 +69,7 @@ func (w *workload) newSession(config client.Config) (writeSession, error) {
 		return eventLogSession{session}, err
 	}
 	session, err := client.New(config)
-	return ticketingSession{session}, err
+	return ticketingSession{session, w.options.usesStandbys}, err
 }
 
 // connectSession returns a registered session.
@@ -53,5 +79,5 @@ func (w *workload) connectSession(ctx context.Context, config client.Config) (wr
 		return eventLogSession{session}, err
 	}
 	session, err := client.Connect(ctx, config)
-	return ticketingSession{session}, err
+	return ticketingSession{session, w.options.usesStandbys}, err
 }

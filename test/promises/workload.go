@@ -49,10 +49,13 @@ type workload struct {
 	owners     ownerTable
 	orders     orderTable
 
+	httpCallerCount    atomic.Int64
 	generatorCount     atomic.Uint64
 	acknowledgedCounts []atomic.Int64 // Per Go client.
 	expiredCount       atomic.Int64   // Requests that failed with ErrSessionExpired.
 	dropsReplies       atomic.Bool
+	// isForkPending is set while a fork may lose the requests that are acknowledged.
+	isForkPending atomic.Bool
 	// acknowledgedStartTime is the submission time of the request that was acknowledged last.
 	acknowledgedStartTime atomic.Int64
 	// pendingEndReaderCount counts the calls of readToEndRepeatedly that have had no complete read yet.
@@ -83,7 +86,19 @@ func (w *workload) addRequest(sent *request) {
 }
 
 func (w *workload) newGenerator() *generator {
-	return &generator{rand.New(rand.NewPCG(w.options.seed, w.generatorCount.Add(1))), w.show, &w.owners, w.isEventLog}
+	return &generator{rand.New(rand.NewPCG(w.options.seed, w.generatorCount.Add(1))), w.show, &w.owners, w.isEventLog,
+		w.getMaxEventCount(), w.options.releasePath != ""}
+}
+
+// getMaxEventCount leaves room for the marker, and for the event of prependSaleOpening.
+func (w *workload) getMaxEventCount() int {
+	switch {
+	case w.isEventLog:
+		return client.MaxEventCount
+	case w.options.usesStandbys:
+		return client.MaxEventCount - 3
+	}
+	return client.MaxEventCount - 2
 }
 
 // lossyConnection loses replies that the cluster has already sent.
@@ -164,17 +179,36 @@ func startWorkload(ctx context.Context, settings options, target *endpoints) (*w
 		}
 	}
 	for _, events := range []*generator{w.newGenerator(), w.newGenerator()} {
-		w.load.Go(func() { w.runRedeliverer(ctx, events) })
+		if w.isEventLog || !events.usesOldRules {
+			w.load.Go(func() { w.runRedeliverer(ctx, events) })
+		}
 		if !w.isEventLog {
 			w.load.Go(func() { w.readSeatMaps(ctx) })
 		}
 	}
-	if !w.isEventLog {
-		w.startVenueClients(w.getClientConfig(), "", target.token)
-		events := w.newGenerator()
-		w.load.Go(func() { w.readReplicaState(ctx, events) })
+	if !w.isEventLog && settings.releasePath == "" {
+		w.startVenueLoad()
 	}
 	return w, nil
+}
+
+func (w *workload) startVenueLoad() {
+	w.startVenueClients(w.getClientConfig(), "", w.endpoints.Load().token)
+	events := w.newGenerator()
+	w.load.Go(func() { w.readReplicaState(w.loadContext, events) })
+}
+
+// openVenue adds the venue to a run that has begun without it.
+func (w *workload) openVenue(ctx context.Context) error {
+	admin, err := client.Connect(ctx, w.getClientConfig())
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	if err = createVenue(ctx, admin, w.getVenueShow()); err == nil {
+		w.startVenueLoad()
+	}
+	return err
 }
 
 // startVenueClients starts a Go client and an HTTP client. credential is as in request.
@@ -212,8 +246,10 @@ func (w *workload) prepareApplication(ctx context.Context) (client.Offset, error
 	if err != nil {
 		return client.Offset{}, fmt.Errorf("create show %d: %w", w.show, err)
 	}
-	if err := createVenue(ctx, admin, w.getVenueShow()); err != nil {
-		return client.Offset{}, err
+	if w.options.releasePath == "" {
+		if err := createVenue(ctx, admin, w.getVenueShow()); err != nil {
+			return client.Offset{}, err
+		}
 	}
 	firstBatch, err := subscription.Receive(ctx)
 	return firstBatch.NextOffset, err
@@ -335,6 +371,13 @@ func (w *workload) runReader(ctx context.Context, events *generator) {
 
 // waitForProgress returns when every Go client has new acknowledgements and the feed has followed.
 func (w *workload) waitForProgress(ctx context.Context) error {
+	if err := w.waitForClients(ctx); err != nil {
+		return err
+	}
+	return w.waitForFeed(ctx, nil)
+}
+
+func (w *workload) waitForClients(ctx context.Context) error {
 	for clientIndex := range w.acknowledgedCounts {
 		count := &w.acknowledgedCounts[clientIndex]
 		initialCount := count.Load()
@@ -345,7 +388,7 @@ func (w *workload) waitForProgress(ctx context.Context) error {
 			return err
 		}
 	}
-	return w.waitForFeed(ctx, nil)
+	return nil
 }
 
 // waitForFeed submits one request from a new session, and waits until the feed has delivered all of it.
@@ -356,13 +399,16 @@ func (w *workload) waitForFeed(ctx context.Context, events []reservation.Event) 
 	}
 	defer session.Close()
 	events = w.newGenerator().addMarker(events)
-	var scannedCount int
-	w.updateRecord(func(history *record) { scannedCount = len(history.Feed) })
+	var scannedCount, rewindCount int
+	w.updateRecord(func(history *record) { scannedCount, rewindCount = len(history.Feed), history.RewindCount })
 	if err := w.submitRequest(ctx, session, w.newClientIndex(), events)(); err != nil {
 		return fmt.Errorf("request from a new session: %w", err)
 	}
 	return waitUntil(ctx, "the feed delivers an acknowledged request", func() (isDelivered bool) {
 		w.updateRecord(func(history *record) {
+			if history.RewindCount != rewindCount {
+				scannedCount, rewindCount = 0, history.RewindCount
+			}
 			isDelivered = slices.ContainsFunc(history.Feed[scannedCount:], func(change client.Change) bool {
 				return change.Event.ReservationID == events[0].ReservationID && w.isRequestEnd(change)
 			})
@@ -400,7 +446,7 @@ func (w *workload) finishRun(ctx context.Context) *record {
 		lookups = append(lookups, reservation.NewLookup(w.show, seatedSection, seat))
 	}
 	lookups = append(lookups, reservation.NewLookupAvailability(w.show, poolSection))
-	for events := range slices.Chunk(lookups, client.MaxEventCount-2) {
+	for events := range slices.Chunk(lookups, min(w.getMaxEventCount(), client.MaxEventCount-2)) {
 		if err := w.waitForFeed(ctx, events); err != nil {
 			w.addFailure(err)
 			break
