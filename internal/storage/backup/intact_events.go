@@ -67,15 +67,24 @@ func findOpsWithoutBase(parts []logPart, run catalog.OpRange, prunedOp uint64) (
 	if run.Contains(prunedOp + 1) {
 		firstOp = prunedOp + 1
 	}
+	type candidate struct {
+		archive.Base
+		history *archive.History
+	}
+	var candidates []candidate
 	for _, part := range parts {
 		for _, base := range part.history.FindBases(run.FirstOp, min(run.LastOp, part.lastOp)+1) {
-			firstOp = cmp.Or(firstOp, base.Op+1)
-			err := part.history.VerifyBase(base)
-			if err == nil {
-				return appendRange(nil, firstOp, base.Op), readErr
-			}
-			readErr = errors.Join(readErr, err)
+			candidates = append(candidates, candidate{base, part.history})
 		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.Op, b.Op) })
+	for _, base := range candidates {
+		firstOp = cmp.Or(firstOp, base.Op+1)
+		err := base.history.VerifyBase(base.Base)
+		if err == nil {
+			return appendRange(nil, firstOp, base.Op), readErr
+		}
+		readErr = errors.Join(readErr, err)
 	}
 	return appendRange(nil, cmp.Or(firstOp, run.FirstOp), run.LastOp), readErr
 }

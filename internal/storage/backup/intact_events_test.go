@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -58,4 +59,19 @@ func TestRestoreRefusesEarlierEventsWithoutAnIntactCheckpoint(t *testing.T) {
 	require.ErrorIs(t, restoreEvents(), storage.ErrNotRetained, "ops 61 to 90")
 	require.NoError(t, os.Remove(basePath))
 	require.ErrorIs(t, restoreEvents(), storage.ErrNotRetained, "ops 61 to 90")
+}
+
+// After two forced quorums, the second history precedes the first among the parts.
+func TestPrunedCheckpointIsFoundInAnyPart(t *testing.T) {
+	options := createPrunableArchive(t)
+	pruneArchive(t, options)
+	histories, err := archive.ListHistories(options.ArchiveDirectories)
+	require.NoError(t, err)
+	pruned := histories[0]
+	forked := &archive.History{ID: pruned.ID, Files: pruned.Files, Checkpoints: pruned.Checkpoints[1:]}
+	ranges, err := findOpsWithoutBase([]logPart{{forked, 120}, {pruned, 90}},
+		catalog.OpRange{FirstOp: 61, LastOp: 120}, 60)
+	if err != nil || len(ranges) > 0 {
+		t.Errorf("the ops %v have no base, with error %v; expected none", ranges, err)
+	}
 }

@@ -25,7 +25,7 @@ type logPart struct {
 	lastOp  uint64
 }
 
-// findParts returns those among histories, oldest first, the ops that restores have added, and the last pruned op.
+// findParts returns those among histories, the ops that restores have added, and the last pruned op.
 func (e logExtent) findParts(
 	histories []*archive.History,
 ) (parts []logPart, restoreOps []catalog.OpRange, prunedOp uint64) {
