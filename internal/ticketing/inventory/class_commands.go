@@ -29,11 +29,9 @@ func (m *Machine) executeSearch(event *reservation.Event, result *reservation.Re
 			result.Status, result.Sequence = class.root.getRejection(quantity), m.sequence
 			return true
 		}
-		if !isAtOrBefore(class.root.earliestExpiry, m.getUnsweptSecond()) {
-			counter, firstSeat := class.findFirstBlock(quantity)
-			m.finishSearch(event, result, counter, firstSeat, &class.root)
-			return true
-		}
+		counter, firstSeat := m.findFirstBlock(class, quantity)
+		m.finishSearch(event, result, counter, firstSeat, &class.root)
+		return true
 	}
 	search := showSearch{class: resolved.code, levels: resolved.levels, quantity: quantity}
 	search.selection, _ = parseSectionSelection(event)
@@ -68,7 +66,7 @@ func (m *Machine) finishSearch(
 	s := m.enterSection(hold, counter.sectionIndex)
 	m.slots.prefetch(s.FirstSlot + firstSeat)
 	m.work.scanWork += getIndexedSearchWork(s)
-	m.expireSlots(s.FirstSlot+firstSeat, uint32(event.Quantity))
+	m.expireSearchedSlots(s.FirstSlot+firstSeat, uint32(event.Quantity))
 	if result.Status = m.checkLimits(s, hold, 0, uint32(event.Quantity)); result.Status != reservation.StatusOK {
 		m.describeFullTable(result)
 		return

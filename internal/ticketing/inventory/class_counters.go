@@ -75,8 +75,17 @@ func (states *seatStates) addSeats(seatBits uint64, expiry, now uint32) {
 
 func (m *Machine) readGroupStates(source sectionGroup) (states seatStates) {
 	firstSlot := m.sections.get(source.sectionIndex).FirstSlot + source.group*groupSize
+	// This is addSeats for each seat, without a branch.
+	nextSecond := m.now + 1
+	minDelay := expiryBlocked - nextSecond // The delay of a free seat wraps around to a higher value.
 	for offset, seatSlot := range m.slots.getRange(firstSlot, groupSize) {
-		states.addSeats(1<<(offset%groupSize), seatSlot.Expiry, m.now)
+		states.free |= uint64(toBit(seatSlot.Expiry <= m.now)) << (offset % groupSize)
+		states.sold |= uint64(toBit(seatSlot.Expiry == expirySold)) << (offset % groupSize)
+		states.blocked |= uint64(toBit(seatSlot.Expiry == expiryBlocked)) << (offset % groupSize)
+		minDelay = min(minDelay, seatSlot.Expiry-nextSecond)
+	}
+	if nextSecond+minDelay != expiryBlocked {
+		states.earliestExpiry = nextSecond + minDelay
 	}
 	return states
 }

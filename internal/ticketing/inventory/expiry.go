@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -9,6 +10,9 @@ import (
 // sweepSharePerHold makes the sweep faster than any sustained rate of holds: a ticket is
 // visited once to expire and once to be forgotten.
 const sweepSharePerHold = 3
+
+// initialSweepBudgetDivisor keeps the sweep of one prepare near 0.2 ms in the second in which the holds expire.
+const initialSweepBudgetDivisor = 4
 
 // listStepsPerSweepUnit charges the sweep for the walks of findRetainingExpiry.
 const listStepsPerSweepUnit = 4
@@ -63,13 +67,29 @@ func (m *Machine) findRetainingExpiry(reservationIndex uint32) uint32 {
 	return 0
 }
 
+// computeSweepBudget returns the number of tickets and leaves that the current prepare visits.
+//
+// All holds of one second expire at once, and their seats are held again at once. A constant budget leaves the time
+// for those holds, because its share falls as prepares grow. A budget per new hold would take that time, so it starts
+// only when the sweep lags by a second. See journal/5120-mass-expiry.md.
+func (m *Machine) computeSweepBudget(newHoldCount int) int {
+	if !m.hasRule(ruleGradualSweep) {
+		return m.limits.SweepBudget + sweepSharePerHold*newHoldCount
+	}
+	lagSeconds := int(m.now - min(m.deadlines.getEarliest(), m.now))
+	if lagSeconds == 0 {
+		return max(m.limits.SweepBudget/initialSweepBudgetDivisor, 1)
+	}
+	return m.limits.SweepBudget + min(lagSeconds, sweepSharePerHold)*newHoldCount
+}
+
 // sweepExpired visits due tickets in index order until its budget is used.
 func (m *Machine) sweepExpired() {
-	budget := m.limits.SweepBudget
-	if newHoldCount := m.header.get(0).NewHoldCount; newHoldCount != 0 {
-		budget += sweepSharePerHold * int(newHoldCount)
+	newHoldCount := m.header.get(0).NewHoldCount
+	if newHoldCount != 0 {
 		m.header.mutate(0).NewHoldCount = 0
 	}
+	budget := m.computeSweepBudget(int(newHoldCount))
 	var cursor sweepCursor
 	m.deferIndexing()
 	for budget > 0 && m.isSweepDue() {
@@ -167,11 +187,29 @@ func (m *Machine) expireSlots(firstSlot, count uint32) {
 	if !m.isSweepDue() {
 		return
 	}
+	m.deferIndexing()
 	for _, seatSlot := range m.slots.getRange(firstSlot, count) {
 		if seatSlot.Ticket != 0 && seatSlot.Expiry <= m.now {
 			m.returnSeatIfDue(seatSlot.Ticket)
 		}
 	}
+	m.resumeIndexing()
+}
+
+// expireSearchedSlots is expireSlots for the result of a search. The next searches take the seats that follow, so it
+// expires the rest of the group too, and overlaps the cache misses of those tickets. A rollback would undo that work.
+func (m *Machine) expireSearchedSlots(firstSlot, count uint32) {
+	if !m.isSweepDue() {
+		return
+	}
+	if m.hasRule(ruleGradualSweep) && m.chain == nil {
+		if !slices.ContainsFunc(m.slots.getRange(firstSlot, count), func(s slot) bool { return s.Ticket != 0 }) {
+			return
+		}
+		count = roundUp(firstSlot+count, groupSize) - firstSlot
+		m.prefetchUnsweptSlots(firstSlot, count)
+	}
+	m.expireSlots(firstSlot, count)
 }
 
 // findRefreshedReservation is findReservation after the due transitions of the reservation's

@@ -116,7 +116,9 @@ func (m *Machine) createHolds(
 	event *reservation.Event, result *reservation.Result, s *section, firstSeat uint32, order *holdOrder,
 ) reservation.Status {
 	quantity := uint32(event.Quantity)
-	if !s.IsPool {
+	if event.Operation == reservation.OperationHoldBestAvailable && !s.IsPool {
+		m.expireSearchedSlots(s.FirstSlot+firstSeat, quantity)
+	} else if !s.IsPool {
 		m.expireSlots(s.FirstSlot+firstSeat, quantity)
 	}
 	reservationIndex, status := m.checkReservation(event, &event.ReservationID, firstSeat)

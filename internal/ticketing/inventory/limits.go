@@ -35,8 +35,7 @@ type Limits struct {
 	MaxEndedHoldCount int
 	// ExpiredRetentionSeconds is how long an ended hold is remembered. The default and largest value is 3600.
 	ExpiredRetentionSeconds int
-	// SweepBudget is the number of tickets that BeginPrepare examines for expiry, in addition to
-	// a share that is proportional to the previous prepare. The default is 2048.
+	// SweepBudget scales the background work of each prepare; see computeSweepBudget. The default is 2048.
 	SweepBudget int
 }
 

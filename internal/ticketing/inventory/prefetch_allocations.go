@@ -39,6 +39,7 @@ func (m *Machine) prefetchAllocations() {
 		for _, index := range m.freeTickets.getRange(end-min(count, end), min(count, end)) {
 			p.queue.Add(m.tickets.getAddress(index))
 			p.queue.AddIf(m.customers.getEntryCount() != 0, m.customerLinks.getAddress(index))
+			p.queue.AddIf(m.classNames.getEntryCount() != 0, m.ticketClasses.getAddress(index))
 		}
 	}
 	first, count = prefetchInsertions(&p.queue, &p.reservations, &m.reservations)

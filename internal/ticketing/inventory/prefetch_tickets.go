@@ -8,6 +8,8 @@ type ticketHints struct {
 	// Each list has ticket indexes, and is named after what is loaded.
 	endingTickets, ticketOwners hintList[uint32]
 	endingCustomers             hintList[uint32]
+	// These are empty outside prefetchUnsweptSlots.
+	unsweptTickets, unsweptCustomers hintList[uint32]
 }
 
 func (m *Machine) prefetchTicketRange(firstIndex, count uint32) {
@@ -65,6 +67,46 @@ func (m *Machine) advanceTicketSteps(hasUnnamedSeats bool) {
 		p.queue.AddIf(t.Expiry <= m.now, m.reservationActors.getAddress(t.Reservation))
 		m.prefetchSection(t.Section)
 	}
+}
+
+// prefetchUnsweptSlots loads what expireSlots needs for at most two groups. It waits once per step, not once per load.
+func (m *Machine) prefetchUnsweptSlots(firstSlot, count uint32) {
+	queue, tickets, customers := &m.prefetcher.queue, &m.prefetcher.unsweptTickets, &m.prefetcher.unsweptCustomers
+	for _, seatSlot := range m.slots.getRange(firstSlot, count) {
+		tickets.addIf(toBit(seatSlot.Ticket != 0)&toBit(seatSlot.Expiry <= m.now) != 0, seatSlot.Ticket)
+	}
+	indexes := tickets.takeAll()
+	for _, index := range indexes {
+		queue.Add(m.tickets.getAddress(index))
+		queue.Add(m.customerLinks.getAddress(index))
+		queue.Add(m.ticketClasses.getAddress(index))
+	}
+	queue.Flush()
+	var previous uint32
+	for _, index := range indexes {
+		if t := m.tickets.get(index); t.Reservation != previous {
+			previous = t.Reservation
+			m.reservations.entries.queueElement(queue, t.Reservation)
+			queue.Add(m.reservationActors.getAddress(t.Reservation))
+			if t.IsCounted {
+				customerIndex := m.customerLinks.get(index).Customer
+				m.customers.entries.queueElement(queue, customerIndex)
+				queue.Add(m.customers.nodes.getAddress(customerIndex))
+				customers.add(customerIndex)
+			}
+		}
+	}
+	queue.Flush()
+	buckets := customers.takeAll()
+	for offset, index := range buckets {
+		buckets[offset] = m.customers.getBucket(m.customers.nodes.get(index).Hash)
+		queue.Add(m.customers.buckets.getAddress(buckets[offset]))
+	}
+	queue.Flush()
+	for _, bucket := range buckets {
+		queue.Add(m.customers.nodes.getAddress(*m.customers.buckets.get(bucket)))
+	}
+	queue.Flush()
 }
 
 // sweepDepth is the number of due leaves by which the prefetcher is ahead of the sweep. Each leaf is one round.

@@ -50,8 +50,9 @@ const (
 const ruleReservationDigests = rule(wire.RulesVersion3)
 
 const (
-	ruleEndedHolds  = rule(wire.RulesVersion4) // Each hold, extension and release applies once.
-	ruleWholeChains = rule(wire.RulesVersion4) // A redelivery has all of its chain's writes without an operation ID.
+	ruleGradualSweep = rule(wire.RulesVersion4) // The sweep's budget follows its lag; a search expires a group.
+	ruleEndedHolds   = rule(wire.RulesVersion4) // Each hold, extension and release applies once.
+	ruleWholeChains  = rule(wire.RulesVersion4) // A redelivery has all of its chain's writes without an operation ID.
 )
 
 // ruleTicketReserve keeps the last tickets from large pools.

@@ -105,20 +105,33 @@ func (counter *classCounter) lowerFirstLeaves(seatCount uint8) {
 	}
 }
 
-// findFirstBlock is searchShow for all sections of one class, whose counters are exact. Without a block it returns nil,
-// and class.root then describes the counters.
-func (class *indexedClass) findFirstBlock(quantity uint8) (*classCounter, uint32) {
-	tree := &class.trees[orderingByRank]
+func (class *indexedClass) resetFirstLeaves() {
+	for index := range class.firstCounters {
+		class.firstLeaves[index], class.firstCounters[index] = 0, class.members[0].counter
+	}
+}
+
+// findFirstBlock is searchShow for all sections of one class. Without a block it returns nil, and class.root then
+// describes the counters.
+func (m *Machine) findFirstBlock(class *indexedClass, quantity uint8) (*classCounter, uint32) {
+	tree, unsweptSecond := &class.trees[orderingByRank], m.getUnsweptSecond()
+	if isAtOrBefore(class.root.earliestExpiry, unsweptSecond) && class.resetSecond != m.now {
+		class.resetFirstLeaves()
+		class.resetSecond = m.now
+	}
 	for counter := class.getFirstCounter(quantity); ; {
+		m.refreshCounter(counter)
 		if firstSeat, isFound := counter.section.findBlock(counter, quantity); isFound {
 			return counter, firstSeat
 		}
-		if class.root.blockBound < quantity {
+		if m.lacksBlock(&class.root, quantity) {
 			return nil, 0
 		}
 		node, leafCount := 1, len(tree.nodes)/2
 		for node < leafCount {
-			node = 2*node + int(toBit(tree.nodes[2*node].blockBound < quantity))
+			left := &tree.nodes[2*node]
+			isUnswept := isAtOrBefore(left.earliestExpiry, unsweptSecond)
+			node = 2*node + int(toBit(left.blockBound < quantity)&^toBit(isUnswept))
 		}
 		if counter = tree.counters[node-leafCount]; quantity <= maxHintedQuantity {
 			class.firstLeaves[quantity-1], class.firstCounters[quantity-1] = uint16(node-leafCount), counter

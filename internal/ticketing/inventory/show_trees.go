@@ -52,8 +52,10 @@ type indexedShow struct {
 type indexedClass struct {
 	// root is a copy of that of the tree of orderingByRank. Without that tree, it rejects nothing.
 	root counterSummary
-	// In that tree, no leaf before firstLeaves[q-1] has a block of q seats.
+	// In that tree, no leaf before firstLeaves[q-1] has a block of q seats. That includes the seats of unswept holds
+	// only in resetSecond.
 	firstLeaves   [maxHintedQuantity]uint16
+	resetSecond   uint32
 	trees         [orderingCount]counterTree       // Each has no nodes until it is needed.
 	members       []classMember                    // In ascending order of position.
 	firstCounters [maxHintedQuantity]*classCounter // Those of firstLeaves.
@@ -233,9 +235,7 @@ func (indexed *indexedShow) getTree(class *indexedClass, ordering ordering) *cou
 		class.trees[ordering] = indexed.buildTree(class.members, ordering)
 		if ordering == orderingByRank {
 			class.root = class.trees[ordering].nodes[1]
-			for index := range class.firstCounters {
-				class.firstCounters[index] = class.members[0].counter
-			}
+			class.resetFirstLeaves()
 		}
 	}
 	return &class.trees[ordering]
