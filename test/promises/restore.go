@@ -72,22 +72,27 @@ func (f *injector) takeBackups() {
 	}
 }
 
-// isAbandoned reports whether a fork has ended the history of saved before its last op.
-func (r *record) isAbandoned(saved backup) bool {
-	return slices.ContainsFunc(r.Forks, func(ended fork) bool {
-		return saved.Next.Cluster == ended.Replaced && saved.Next.Op > ended.LastOp+1
-	})
+// classifyBackup reports whether saved ends after a fork, and whether it has a change that the fork has lost. With only
+// the first, the fork may have inherited its last op.
+func (r *record) classifyBackup(saved backup) (isAfterFork, hasLostChange bool) {
+	for _, ended := range r.Forks {
+		if saved.Next.Cluster == ended.Replaced && saved.Next.Op > ended.LastOp+1 {
+			return true, len(ended.Listed) > 0 && ended.Listed[0].Offset.Op < saved.Next.Op
+		}
+	}
+	return false, false
 }
 
-// verifyBackups requires the archive to continue exactly those backups that no fork has abandoned.
+// verifyBackups requires the archive to continue each backup from before a fork, and none with a lost change.
 func (f *injector) verifyBackups(history *record, flags []string) {
 	for _, saved := range history.Backups {
 		if saved.Next.Op < history.Backups[0].Next.Op { // It is stale, so a prune may have passed it.
 			continue
 		}
 		output, err := exec.Command(f.binaryPath, append([]string{"verify", saved.Path}, flags...)...).CombinedOutput()
-		if isAbandoned := history.isAbandoned(saved); isAbandoned != (err != nil) {
-			f.setError(fmt.Errorf("packlog verify of %+v (abandoned: %t) prints %s", saved, isAbandoned, output))
+		if isAfterFork, hasLostChange := history.classifyBackup(saved); err != nil && !isAfterFork ||
+			err == nil && hasLostChange {
+			f.setError(fmt.Errorf("packlog verify of %+v (lost changes: %t) prints %s", saved, hasLostChange, output))
 		}
 	}
 }
