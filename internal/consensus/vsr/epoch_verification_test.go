@@ -69,3 +69,29 @@ func TestEmptyDiskJoinsAForkWhoseMembersItDoesNotKnow(t *testing.T) {
 	c.nodes[0].reboot(testDisk{})
 	c.expectVoters(0, 3, 4)
 }
+
+// Replica 3 has missed a forced quorum and its removal, and runs on.
+func TestRemovedReplicaOfAnEarlierHistoryDoesNotKeepEmptyDisksFromJoining(t *testing.T) {
+	c := newClusterWithLearners(t, 3, 1)
+	c.nodes[3].kill()
+	c.nodes[1].kill()
+	c.nodes[0].reboot(c.nodes[0].disk)
+	c.advance(2 * GetDefaultLimits().RepairTicks)
+	require.NoError(t, c.nodes[2].ForceQuorum())
+	c.nodes[1].start()
+	c.waitForPrimary()
+	c.advance(100)
+	c.commitChange(change{Remove: []int{3}})
+	c.advance(100)
+
+	c.shouldHold = func(m envelope) bool { return m.to == 3 }
+	c.nodes[3].start()
+	c.nodes[0].reboot(testDisk{})
+	c.nodes[1].reboot(testDisk{})
+	c.advance(100)
+	for _, node := range c.nodes[:2] {
+		if actual, expected := node.GetHistoryID(), c.nodes[2].GetHistoryID(); actual != expected {
+			t.Errorf("replica %d has history %s, expected %s", node.index, actual, expected)
+		}
+	}
+}

@@ -167,16 +167,20 @@ func (r *Replica) joinHistory() {
 	for _, id := range historyIDs {
 		membership := r.findLatestMembership(id)
 		var contactMask, historyMask wire.MemberSet
+		isDisputed := false
 		for index, contact := range r.iterateContacts {
-			if membership.IsMember(r.getContactID(index)) {
+			isMember := membership.IsMember(r.getContactID(index))
+			if isMember {
 				contactMask |= 1 << index
 			}
 			if contact.HistoryID == id {
 				historyMask |= contactMask & (1 << index)
+			} else if !contact.HistoryID.IsZero() && (isMember || !id.IsSuccessorOf(contact.HistoryID)) {
+				isDisputed = true // A removed replica may run on in a history that id has replaced.
 			}
 		}
 		if membership.IntersectsEveryMajority(historyMask) ||
-			len(historyIDs) == 1 && membership.HasAllVoters(contactMask|r.getOwnMask()) {
+			!isDisputed && membership.HasAllVoters(contactMask|r.getOwnMask()) {
 			r.adoptHistory(id, &membership, historyMask)
 			return
 		}
