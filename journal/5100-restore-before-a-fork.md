@@ -24,5 +24,8 @@ Adding each predecessor's files for the comparison of the next older one changed
 **Offsets.** The run on real processes showed a second effect. The restored state records only the selected history, so the parent's events
 get the fork's prefix, and their original offsets are refused. A restore from the parent's backup demanded `--history` and suggested the
 fork. It now needs none if the files prove that the fork follows the stop point, and so records the parent. An explicit selection of the
-fork remains a known issue. Replacing that ID by the parent's would make the state depend on the files that each machine can read, and a
+fork at first remained a known issue. Replacing that ID by the parent's would make the state depend on the files that each machine can read, and a
 refusal would block a restore that only the fork's files allow.
+
+The restore of an event log now refuses that selection, and names the parent. The proof is a common op in the files of both, or a catalog
+that lacks the fork. `--allow-changed-results` keeps the restore possible where only the fork's files have the op.

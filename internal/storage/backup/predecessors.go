@@ -1,10 +1,39 @@
 package backup
 
 import (
+	"fmt"
 	"sort"
 
 	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
+
+// checkIsAfterFork fails if h has inherited op from a predecessor. A restore records h as the history of the ops that
+// state, the catalog at op, assigns to no other. The events among them would therefore get other offsets.
+func checkIsAfterFork(h *archive.History, op uint64, state *catalog.Catalog) error {
+	newError := func(selection string) error {
+		return fmt.Errorf("op %d precedes the forced quorum that began history %s, so its events would get other "+
+			"offsets; give --history %s, or accept that with --allow-changed-results", op, h.ID, selection)
+	}
+	// A fork after assignedOp would be in state.
+	assignedOp, hasFork, logsForks := state.UncataloguedOp, false, h.ID.GetForkNumber() > 0
+	for _, ended := range state.Histories {
+		assignedOp, hasFork = max(assignedOp, ended.LastOp), !ended.IsRestored
+	}
+	for _, predecessor := range archive.FindHistoryWithPredecessors(h.Listing.GetHistories(), h.ID) {
+		if predecessor.ID == h.ID || len(h.Files) == 0 {
+			continue
+		}
+		commonOp, isFound := findLastCommonOp(h, predecessor)
+		if isFound && (commonOp >= op || logsForks && commonOp > assignedOp) {
+			return newError(predecessor.ID.String())
+		}
+	}
+	if logsForks && !hasFork && state.UncataloguedOp == 0 {
+		return newError("the earlier history")
+	}
+	return nil
+}
 
 // isForkAfter reports whether a forced quorum has begun h with a log that had all ops of backup.
 func isForkAfter(h *archive.History, backup *Summary) bool {

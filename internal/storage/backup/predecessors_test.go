@@ -11,8 +11,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
@@ -44,17 +44,38 @@ func TestRestoreToAnOpBeforeAForcedQuorumNeedsNoHistoryID(t *testing.T) {
 }
 
 // The offsets of a restored event log start with RestoreResult.HistoryID.
-func TestKnownBugRestoreOfAForkToAnEarlierOpChangesTheOffsets(t *testing.T) {
+func TestRestoreOfAnEventLogRefusesTheForkForAnEarlierOp(t *testing.T) {
 	const forkOp = 40
+	parentID := wire.HistoryID{1}
 	options := createRestoreOptions(t)
-	_, options.HistoryID = addFork(t, options.ArchiveDirectories[0], forkOp)
-	options.LastOp = forkOp - 1
-	result, err := restoreNewCluster(t, options)
-	require.NoError(t, err)
-	if expected := (wire.HistoryID{1}); result.HistoryID != expected {
-		err = fmt.Errorf("op %d is restored in history %s, expected %s", options.LastOp, result.HistoryID, expected)
+	options.Application.KeepsDataInLog, options.AllowsMissingEvents = true, true
+	_, forkID := addFork(t, options.ArchiveDirectories[0], forkOp)
+	requireHistory := func(expected wire.HistoryID) {
+		t.Helper()
+		result, err := restoreNewCluster(t, options)
+		require.NoError(t, err)
+		if result.HistoryID != expected {
+			t.Errorf("op %d is restored in history %s, expected %s", options.LastOp, result.HistoryID, expected)
+		}
 	}
-	knownbug.ExpectFailure(t, err)
+	options.HistoryID, options.LastOp = forkID, forkOp+1
+	requireHistory(forkID)
+	options.LastOp = forkOp
+	_, err := restoreNewCluster(t, options)
+	require.ErrorText(t, err, "give --history "+parentID.String())
+	options.HistoryID = parentID
+	requireHistory(parentID)
+	options.HistoryID, options.AllowsChangedResults = forkID, true
+	requireHistory(forkID)
+}
+
+func TestCatalogShowsAnOpBeforeAForkWhoseParentHasNoFiles(t *testing.T) {
+	parentID := wire.HistoryID{1}
+	fork := &archive.History{ID: wire.NewForkHistoryID(1, parentID, 1)}
+	state := &catalog.Catalog{Histories: []catalog.History{{ID: wire.HistoryID{9}, LastOp: 5, IsRestored: true}}}
+	require.ErrorText(t, checkIsAfterFork(fork, 50, state), "op 50 precedes the forced quorum")
+	state.Histories = append(state.Histories, catalog.History{ID: parentID, LastOp: 40})
+	require.NoError(t, checkIsAfterFork(fork, 50, state))
 }
 
 func TestBackupFromBeforeAForcedQuorumRestoresTheFork(t *testing.T) {

@@ -41,7 +41,8 @@ type RestoreOptions struct {
 	ArchiveDirectories []string
 	// SkipsArchive restores only the backup, even if its cluster had an archive.
 	SkipsArchive bool
-	// AllowsChangedResults skips the comparison with Header.Results and with the digests in the log.
+	// AllowsChangedResults skips the comparison with Header.Results and with the digests in the log, and
+	// checkIsAfterFork.
 	AllowsChangedResults bool
 	// AllowsMissingEvents accepts a restored event log that lacks ops which no prune has deleted.
 	AllowsMissingEvents bool
@@ -98,6 +99,9 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	}
 	if err == nil {
 		err = options.ExpectedEnd.checkHead(state.Head)
+	}
+	if err == nil && application.KeepsDataInLog && !options.AllowsChangedResults {
+		err = checkIsAfterFork(history, state.Head.Op, state.Executor.GetSystemState().GetCatalog())
 	}
 	if errors.Is(err, executor.ErrResultsChanged) {
 		err = fmt.Errorf("%w; use a build that gives the earlier results, or --allow-changed-results", err)
