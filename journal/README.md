@@ -202,6 +202,7 @@ reports, measurements and checks.
 [Aeron Cluster](3041-aeron-on-a-fast-host.md),
 [calls on three venues](4112-calls-on-three-venues.md),
 [the promises](4170-check-of-the-promises.md),
+[forks, prunes and the upgrade](5070-check-of-forks-prunes-and-the-upgrade.md),
 [membership](4020-independent-check-of-membership.md),
 [the standby region](4150-check-of-the-standby-region.md),
 [the archive's retention](4030-check-of-the-archive-retention.md),
