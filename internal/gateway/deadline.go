@@ -83,10 +83,11 @@ func (u *Uplink) findEarliestDeadline(groups []*batchGroup) multibatch.Deadline 
 	}))
 }
 
-// getClientStatus makes a client resend an expired request if it still waits for the reply.
+// getClientStatus makes a client resend an expired request if it still waits for the reply. After StatusBusy it
+// would resend its pipeline one request at a time.
 func getClientStatus(status multibatch.Status) uint8 {
 	if status == multibatch.StatusExpired {
-		return uint8(multibatch.StatusBusy)
+		return uint8(multibatch.StatusGap)
 	}
 	return uint8(status)
 }

@@ -72,5 +72,5 @@ func TestClientIsToldToResendAnExpiredRequest(t *testing.T) {
 	h.answerOldestPack(0, func(reply *multibatch.Reply) { reply.Status, reply.Results = multibatch.StatusExpired, nil })
 	reply, err := wire.ParseClientReply(client.frames[0])
 	require.NoError(t, err)
-	requireEqual(t, "status", multibatch.Status(reply.Status), multibatch.StatusBusy)
+	requireEqual(t, "status", multibatch.Status(reply.Status), multibatch.StatusGap)
 }

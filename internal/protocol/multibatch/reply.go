@@ -19,7 +19,8 @@ const (
 	StatusDuplicate
 	// StatusStale means that the sequence is below the session's lowest unanswered sequence.
 	StatusStale
-	// StatusGap means that an earlier sequence is missing. The client resends both, in order.
+	// StatusGap means that an earlier sequence is missing. The client resends both, in order. A gateway also sends it
+	// for StatusExpired.
 	StatusGap
 	// StatusUnknownSession means that the session expired, was closed or never
 	// existed, or that the secret of a resumption is wrong.
