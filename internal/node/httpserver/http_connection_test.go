@@ -117,7 +117,7 @@ func TestServerAnswersAsNetHTTPDoes(t *testing.T) {
 	const host, chunks = " HTTP/1.1\r\nHost: a\r\n", "Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n"
 	const echo, body = "POST /echo" + host, "Content-Length: 2\r\n\r\nab"
 	for _, request := range []string{
-		echo + body, echo + body + "\r\n", echo + chunks, echo + "Content-Length: 1\r\n" + chunks,
+		echo + body, echo + body + "\r\n", echo + chunks,
 		echo + "Content-Length: 1\r\n" + body, echo + "Content-Length : 2\r\n\r\nab", echo + "Host: b\r\n" + body,
 		echo + "Expect: 100-continue\r\n" + body, echo + "Expect: a\r\n" + body,
 		echo + "Expect:\r\n" + body, echo + "Connection: close\r\n" + body, echo + "A: \x01\r\n" + body,
@@ -138,6 +138,16 @@ func TestServerAnswersAsNetHTTPDoes(t *testing.T) {
 		actual, expected := exchangeText(dial(), requests), exchangeText(dialReference(), requests)
 		if !slices.Equal(actual, expected) {
 			t.Errorf("%.100q has the responses %.200q, expected %.200q", request, actual, expected)
+		}
+	}
+	// RFC 9112, section 6.1, which net/http does not follow.
+	for request, expectedBody := range map[string]string{
+		echo + "Content-Length: 1\r\n" + chunks:                      "<nil> ab<nil>",
+		"POST /echo HTTP/1.0\r\nConnection: keep-alive\r\n" + chunks: "<nil> <nil>",
+	} {
+		actual := exchangeText(dial(), request+"GET /echo"+host+"\r\n")
+		if len(actual) != 1 || !strings.HasPrefix(actual[0], "200 true") || !strings.Contains(actual[0], expectedBody) {
+			t.Errorf("%q has the responses %q, expected one that closes the connection", request, actual)
 		}
 	}
 }

@@ -152,6 +152,8 @@ func (p *parsedRequest) setBody(reader *bufio.Reader) error {
 	if encodings == nil {
 		return nil
 	}
+	// A proxy may disagree about the end of such a request (section 6.1).
+	request.Close = request.Close || request.Header["Content-Length"] != nil || !request.ProtoAtLeast(1, 1)
 	if delete(request.Header, "Transfer-Encoding"); !request.ProtoAtLeast(1, 1) {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/textproto"
 	"regexp"
 	"strings"
 	"testing"
@@ -57,7 +58,16 @@ func compareParsers(t *testing.T, text string) {
 	if len(text) > readBufferSize { // TestServerAnswersAsNetHTTPDoes covers the limits.
 		t.Skip()
 	}
-	expected := describeParse(http.ReadRequest, bufio.NewReader(strings.NewReader(text)))
+	expected := describeParse(func(reader *bufio.Reader) (*http.Request, error) {
+		request, err := http.ReadRequest(reader)
+		if err == nil { // Unlike net/http, the server closes the connection after an ambiguous framing.
+			_, fields := cutLine(text)
+			header, _ := textproto.NewReader(bufio.NewReader(strings.NewReader(fields))).ReadMIMEHeader()
+			request.Close = request.Close || header["Transfer-Encoding"] != nil &&
+				(header["Content-Length"] != nil || !request.ProtoAtLeast(1, 1))
+		}
+		return request, err
+	}, bufio.NewReader(strings.NewReader(text)))
 	readers := []*bufio.Reader{
 		bufio.NewReader(strings.NewReader(text)), bufio.NewReader(iotest.OneByteReader(strings.NewReader(text))),
 	}
