@@ -66,8 +66,8 @@ type StateQuery struct {
 	Body any
 	// PrimaryBody, unless it is nil, replaces Body for the primary. It can bound a read that delays all writes.
 	PrimaryBody any
-	// IsShort gives each replica 600 ms instead of 3 s to answer. A node runs two short queries and two others at
-	// a time.
+	// IsShort gives each replica 1 s instead of 3 s to answer. A node runs eight short queries and two others at a
+	// time.
 	IsShort bool
 	// IsStateless declares that [Application.AnswerQuery] does not call [StateReader.ReadState], so each replica is
 	// asked only once. A node runs two such queries beside the others.

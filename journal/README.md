@@ -122,6 +122,7 @@ reports, measurements and checks.
 [its server](2242-http-server.md),
 [its CPU time](3062-http-cpu.md),
 [its allocations](4111-http-allocations.md),
+[reads in an overload](5220-reads-in-an-overload.md),
 [a gateway's CPU time in a tour](3061-gateway-cpu-in-a-tour.md),
 [seat maps](232-seat-maps.md),
 [snapshots of lists](2022-list-snapshots-in-steps.md),

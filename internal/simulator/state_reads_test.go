@@ -10,6 +10,10 @@ import (
 
 // checkStateRead starts a read, and requires that it succeeds only with a committed state of at least minOp.
 func (s *simulation) checkStateRead(node *replicaNode, minOp uint64, mustSucceed bool) {
+	s.checkDatedStateRead(node, func(time.Duration) uint64 { return minOp }, mustSucceed)
+}
+
+func (s *simulation) checkDatedStateRead(node *replicaNode, getMinOp func(age time.Duration) uint64, mustSucceed bool) {
 	var head wire.PrepareHeader
 	core := node.core
 	core.ReadState(func(readHead wire.PrepareHeader) {
@@ -18,14 +22,14 @@ func (s *simulation) checkStateRead(node *replicaNode, minOp uint64, mustSucceed
 		if count := core.Executor.GetStatistics().PrepareCount; isFirstExecution && count != head.Op {
 			failf("%s reads at op %d after the execution of %d prepares", node.name, head.Op, count)
 		}
-	}, func(err error) {
+	}, func(age time.Duration, err error) {
 		if mustSucceed {
 			requireNoError(err, "read the state of "+node.name)
 		}
 		if err != nil {
 			return
 		}
-		if head.Op < minOp || head.Op > uint64(len(s.oracle.log)) ||
+		if minOp := getMinOp(age); head.Op < minOp || head.Op > uint64(len(s.oracle.log)) ||
 			head != s.oracle.log[head.Op-1].prepare.PrepareHeader {
 			failf("%s has read op %d of view %d, expected a committed op from %d", node.name, head.Op, head.View, minOp)
 		}
@@ -90,6 +94,47 @@ func TestShortReadOfAMinorityLacksAtMostHalfASecond(t *testing.T) {
 				committedOps = append(committedOps, uint64(len(s.oracle.log)))
 			}
 			s.runFor(time.Second)
+		})
+	}
+}
+
+// A view that is served until 700 ms after its time is then at most 1 s old.
+func TestReadLacksAtMost300MillisecondsBeforeItsTime(t *testing.T) {
+	const interval, maxLagStepCount = 10 * time.Millisecond, 30
+	for _, delay := range []time.Duration{0, 60 * time.Millisecond} {
+		p := newScriptedParameters(5, 10)
+		p.replica.SpeculativeExecution = true
+		runScript(t, p, func(s *simulation) {
+			s.waitForProgress()
+			primaryIndex := s.findPrimary().index
+			backupIndex, isCutOff := (primaryIndex+1)%len(s.replicas), false
+			isInMinority := func(index int) bool { return index == primaryIndex || index == backupIndex }
+			s.network.filters = []messageFilter{func(receiver int, m *wire.PeerMessage) (time.Duration, bool) {
+				if receiver == primaryIndex && int(m.Sender) != backupIndex {
+					return delay, isCutOff
+				}
+				return 0, isCutOff && isInMinority(receiver) != isInMinority(int(m.Sender))
+			}}
+			var committedOps []uint64
+			var minAge time.Duration
+			for step := range 250 {
+				isCutOff, committedOps = step >= 100, append(committedOps, uint64(len(s.oracle.log)))
+				s.clients[step%len(s.clients)].submit(s.workload.GenerateRequest(), 0)
+				for _, node := range s.replicas {
+					s.checkDatedStateRead(node, func(age time.Duration) uint64 {
+						minAge = min(minAge, age)
+						if index := int((time.Duration(step)*interval-age)/interval) - maxLagStepCount; index >= 0 {
+							return committedOps[min(index, len(committedOps)-1)]
+						}
+						return 0
+					}, false)
+				}
+				s.runFor(interval)
+			}
+			s.runFor(time.Second)
+			if minAge > -delay/2 {
+				failf("the lowest age is %v, expected at most %v with a commit delay of %v", minAge, -delay/2, delay)
+			}
 		})
 	}
 }

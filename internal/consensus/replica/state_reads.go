@@ -58,40 +58,47 @@ type stateRead struct {
 	view     uint64
 	deadline time.Duration
 	// op is the lowest op that the state must include, and from readRunning on the op of the state.
-	op       uint64
-	read     func(head wire.PrepareHeader)
-	complete func(error)
+	op uint64
+	// currentTime is the last known time at which the primary's commit was at most op.
+	startTime, currentTime time.Duration
+	read                   func(head wire.PrepareHeader)
+	complete               func(age time.Duration, err error)
 }
 
 // ReadState calls read on WorkerApply between two prepares, with the header of the last one. It writes nothing to
 // the log, so read must not change the state. complete follows on the replica's thread; after an error, whatever
 // read has seen may be uncommitted.
-func (r *Replica) ReadState(read func(head wire.PrepareHeader), complete func(error)) {
+//
+// The state includes each op that the primary had committed age before the call. age is negative if the state was
+// ahead of the commit, so the wait for that commit does not make a cached state older.
+func (r *Replica) ReadState(read func(head wire.PrepareHeader), complete func(age time.Duration, err error)) {
 	r.stateReader.addRead(read, complete)
 }
 
-func (s *stateReader) addRead(read func(head wire.PrepareHeader), complete func(error)) {
-	op, isCurrent := s.getRecentCommit()
+func (s *stateReader) addRead(read func(head wire.PrepareHeader), complete func(time.Duration, error)) {
+	now := s.getMonotonicTime()
+	op, commitTime, isCurrent := s.getRecentCommit(now)
 	if !isCurrent || !s.comparison.canAnswer() {
-		complete(ErrStateNotCurrent)
+		complete(0, ErrStateNotCurrent)
 		return
 	}
 	s.reads = append(s.reads, &stateRead{
-		view: s.protocol.GetView(), deadline: s.getMonotonicTime() + stateReadTimeout,
-		op: op, read: read, complete: complete,
+		view: s.protocol.GetView(), deadline: now + stateReadTimeout,
+		op: op, startTime: now, currentTime: commitTime, read: read, complete: complete,
 	})
 }
 
-// getRecentCommit returns a commit op that the primary had within MaxReadLag.
-func (s *stateReader) getRecentCommit() (op uint64, isCurrent bool) {
+// getRecentCommit returns a commit op that the primary had after commitTime, which is within MaxReadLag.
+func (s *stateReader) getRecentCommit(now time.Duration) (op uint64, commitTime time.Duration, isCurrent bool) {
 	view := s.protocol.GetView()
 	if s.protocol.GetCommittedHeader().View != view {
-		return 0, false
+		return 0, 0, false
 	}
 	if s.protocol.IsPrimary() {
-		return s.protocol.GetCommit(), s.protocol.IsServing() && s.protocol.IsViewCurrent()
+		return s.protocol.GetCommit(), now, s.protocol.IsServing() && s.protocol.IsViewCurrent()
 	}
-	return s.protocol.GetPrimaryCommit(MaxReadLag)
+	op, isCurrent = s.protocol.GetPrimaryCommit(MaxReadLag)
+	return op, s.protocol.GetPrimaryCommitTime(), isCurrent
 }
 
 // advanceReads starts the reads in groups, so that execution.jobCount can reach 0 between two groups.
@@ -108,7 +115,11 @@ func (s *stateReader) advanceReads() {
 	}
 	s.isGroupExpired.Store(s.groupDeadline != 0 && now > s.groupDeadline)
 	var group []*stateRead
+	commit, commitTime, isCurrent := s.getRecentCommit(now)
 	for _, read := range s.reads {
+		if isCurrent && commit <= read.op { // A read of another view fails.
+			read.currentTime = max(read.currentTime, commitTime)
+		}
 		isReady := read.phase == readAwaitingExecution && s.execution.submitted.Op >= read.op
 		switch {
 		case read.phase == readRunning:
@@ -133,7 +144,7 @@ func (s *stateReader) advanceReads() {
 
 func (r *stateRead) finishRead(err error) {
 	r.phase = readFinished
-	r.complete(err)
+	r.complete(r.startTime-r.currentTime, err)
 }
 
 // startReadGroup runs group as one job.

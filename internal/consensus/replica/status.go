@@ -170,7 +170,7 @@ func (r *Replica) GetGenerations() wire.RecoveryGenerations { return r.protocol.
 
 // IsIsolated reports whether the replica lacks a commit op that a serving primary had within MaxReadLag.
 func (r *Replica) IsIsolated() bool {
-	_, isCurrent := r.stateReader.getRecentCommit()
+	_, _, isCurrent := r.stateReader.getRecentCommit(r.getMonotonicTime())
 	return !isCurrent
 }
 

@@ -16,6 +16,12 @@ func (r *Replica) GetPrimaryCommit(maxAge time.Duration) (op uint64, isRecent bo
 	return state.Commit, r.status == wire.StatusNormal && isServing && hasRecentEcho
 }
 
+// GetPrimaryCommitTime returns a time before the primary sent the message of GetPrimaryCommit.
+func (r *Replica) GetPrimaryCommitTime() time.Duration {
+	state, _ := r.GetPeerState(r.GetPrimaryIndex())
+	return state.Echoes[r.Index].SendTime
+}
+
 // IsFollowingPrimary reports whether the replica is a backup that expects its primary to commit what it has prepared.
 // It is false after a pause, during which that primary may have been replaced.
 func (r *Replica) IsFollowingPrimary() bool {

@@ -22,9 +22,9 @@ import (
 
 const (
 	// shortReadTimeout applies to a query with IsShort.
-	shortReadTimeout = 600 * time.Millisecond
-	// laggingReadDuration is the time of a short read after which the next one tries another backup. A commit needs
-	// only a majority, so in an overload a backup may lag although it answers.
+	shortReadTimeout = time.Second
+	// laggingReadDuration after the start of a short read, further ones try another backup. A commit needs only a
+	// majority, so in an overload a backup may lag although it answers.
 	laggingReadDuration = 150 * time.Millisecond
 	// slowReadTimeout bounds every other read from one replica.
 	slowReadTimeout = 3 * time.Second
@@ -32,8 +32,9 @@ const (
 	// refuse reads from a view change to the first commit of the new view.
 	readRetryDelay   = 20 * time.Millisecond
 	readRetryTimeout = time.Second
-	// concurrentReadCount bounds a node's short reads in flight, and separately its stateless and its other reads.
-	concurrentReadCount = 2
+	// concurrentShortReadCount bounds a node's short reads in flight. concurrentReadCount bounds its stateless reads,
+	// and separately the others.
+	concurrentShortReadCount, concurrentReadCount = 8, 2
 	// gatewaysPerBackup consecutive gateways start with the same backup. It computes each shared answer once, and the
 	// other backups, of which a commit needs one, do not interrupt their execution.
 	gatewaysPerBackup = 8
@@ -60,7 +61,7 @@ type replicaReader struct {
 func newReplicaReader(p *process) *replicaReader {
 	reader := &replicaReader{
 		process:            p,
-		shortReadSlots:     semaphore.NewWeighted(concurrentReadCount),
+		shortReadSlots:     semaphore.NewWeighted(concurrentShortReadCount),
 		statelessReadSlots: semaphore.NewWeighted(concurrentReadCount),
 		slowReadSlots:      semaphore.NewWeighted(concurrentReadCount),
 	}
@@ -166,17 +167,22 @@ func (r *replicaReader) queryEachReplica(
 	}
 	primaryIndex := -1
 	for _, index := range r.orderReplicas() {
-		startTime := time.Now()
+		var lagTimer *time.Timer
+		if query.IsShort {
+			lagTimer = time.AfterFunc(laggingReadDuration, func() { r.preferredIndex.Store(int64(index + 1)) })
+		}
 		err := r.callReplica(ctx, index, path, queryText, timeout, answer)
+		isLagging := lagTimer != nil && !lagTimer.Stop()
 		if err == nil {
-			if query.IsShort && time.Since(startTime) > laggingReadDuration {
-				index++
+			if !isLagging {
+				r.preferredIndex.Store(int64(index))
 			}
-			r.preferredIndex.Store(int64(index))
 			return false, nil
 		}
 		// Otherwise callers that cancel before the timeout would all start with the same paused replica.
-		r.preferredIndex.Store(int64(index + 1))
+		if !isLagging {
+			r.preferredIndex.Store(int64(index + 1))
+		}
 		if ctx.Err() != nil {
 			return false, fmt.Errorf("no replica serves its state: %s", errors.Join(append(failures, err)...).Error())
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
@@ -37,7 +38,16 @@ type replicaState struct {
 
 // ReadState implements packlog.StateReader.
 func (s replicaState) ReadState(ctx context.Context, read func(packlog.StateMachine, packlog.PrepareInfo)) error {
-	outcomes := make(chan error, 1)
+	_, err := s.ReadDatedState(ctx, read)
+	return err
+}
+
+// ReadDatedState is ReadState. The state includes each op that the replica's primary had committed at currentTime.
+func (s replicaState) ReadDatedState(
+	ctx context.Context, read func(packlog.StateMachine, packlog.PrepareInfo),
+) (currentTime time.Time, _ error) {
+	startTime, outcomes := time.Now(), make(chan error, 1)
+	var age time.Duration
 	err := s.host.callCore(func(core *replica.Replica) {
 		if core.GetRole().IsPrimary && !s.allowsPrimary {
 			outcomes <- errPrimaryRead
@@ -49,16 +59,19 @@ func (s replicaState) ReadState(ctx context.Context, read func(packlog.StateMach
 		}
 		var panicError error
 		core.ReadState(func(head wire.PrepareHeader) { panicError = s.readMachine(read, head) },
-			func(err error) { outcomes <- cmp.Or(panicError, err) })
+			func(stateAge time.Duration, err error) {
+				age = stateAge
+				outcomes <- cmp.Or(panicError, err)
+			})
 	})
 	if err != nil {
-		return err
+		return time.Time{}, err
 	}
 	select {
 	case err := <-outcomes:
-		return err
+		return startTime.Add(-age), err
 	case <-ctx.Done():
-		return ctx.Err()
+		return time.Time{}, ctx.Err()
 	}
 }
 

@@ -35,9 +35,9 @@ func (s *delayedState) ReadState(ctx context.Context, read func(packlog.StateMac
 	}
 }
 
-// newSource has at most two queries in flight, as that of a node does.
-func (s *delayedState) newSource() stateread.Source {
-	slots := make(chan struct{}, 2)
+// newSource has at most eight queries in flight, as that of a node does.
+func newSource(s packlog.StateReader) stateread.Source {
+	slots := make(chan struct{}, 8)
 	return stateread.NewRemoteSource(func(ctx context.Context, query packlog.StateQuery, answer any) error {
 		slots <- struct{}{}
 		defer func() { <-slots }()
@@ -50,7 +50,7 @@ func (s *delayedState) newSource() stateread.Source {
 }
 
 func (s *delayedState) newCaller(t *testing.T) caller {
-	return caller{t: t, handler: NewHandler(Options{Backend: s.Cluster, ReadState: s.newSource()})}
+	return caller{t: t, handler: NewHandler(Options{Backend: s.Cluster, ReadState: newSource(s)})}
 }
 
 func TestAvailabilityHasTheCountsOfEachClass(t *testing.T) {
@@ -109,7 +109,40 @@ func TestSlowReplicaKeepsTheViewsOfManyShowsCurrent(t *testing.T) {
 			})
 		}
 		readers.Wait()
-		time.Sleep(time.Second) // The last refreshes end.
+		time.Sleep(2 * activeShowTimeout) // The last refreshes end.
+	})
+}
+
+// speculativeState is ahead of the commit, so it is current until its read ends.
+type speculativeState struct{ *delayedState }
+
+func (s speculativeState) ReadDatedState(
+	ctx context.Context, read func(packlog.StateMachine, packlog.PrepareInfo),
+) (time.Time, error) {
+	err := s.ReadState(ctx, read)
+	return time.Now(), err
+}
+
+func TestReadsOfARarelyReadShowDoNotWaitForSlowCommits(t *testing.T) {
+	state := speculativeState{&delayedState{Cluster: fakecluster.New(t), delay: 800 * time.Millisecond}}
+	synctest.Test(t, func(t *testing.T) {
+		c := caller{t: t, handler: NewHandler(Options{Backend: state.Cluster, ReadState: newSource(state)})}
+		paths := []string{"GET /v1/shows/1/seat-map", "GET /v1/shows/1/availability"}
+		for _, path := range paths {
+			c.expect(200, path, "", "")
+		}
+		for index := range 20 {
+			time.Sleep(time.Duration(index) * 97 * time.Millisecond)
+			startTime := time.Now()
+			if c.expect(200, paths[index%2], "", ""); time.Since(startTime) > 0 {
+				t.Errorf("read %d took %v, expected no wait", index, time.Since(startTime))
+			}
+		}
+		time.Sleep(activeShowTimeout + state.delay)
+		readCount := state.readCount.Load()
+		if time.Sleep(time.Minute); state.readCount.Load() != readCount {
+			t.Errorf("an idle cache has made %d reads, expected 0", state.readCount.Load()-readCount)
+		}
 	})
 }
 

@@ -31,7 +31,7 @@ func newCountingCaller(t *testing.T, cluster *fakecluster.Cluster) *countingCall
 			c.requestCount.Add(1)
 			cluster.Submit(gateway.Sender{}, batch, complete)
 		}),
-		ReadState: c.state.newSource(), GetHistoryID: func() [16]byte { return c.historyID },
+		ReadState: newSource(c.state), GetHistoryID: func() [16]byte { return c.historyID },
 	})}
 	return c
 }

@@ -22,7 +22,7 @@ import (
 const (
 	// These two also apply to the counts. maxSeatMapAge is a part of stateread.MaxViewStaleness.
 	seatMapRefreshAge = 250 * time.Millisecond
-	maxSeatMapAge     = 500 * time.Millisecond
+	maxSeatMapAge     = 700 * time.Millisecond
 	layoutRefreshAge  = 5 * time.Second
 	maxLayoutAge      = 8 * time.Second
 
@@ -60,13 +60,15 @@ type earlierMap struct {
 func (h *handler) createShowCaches() {
 	h.seatMapLoader = &stateread.ViewLoader{Source: h.options.ReadState, Kind: stateread.KindSeatMap}
 	h.seatMaps = &showCache[seatMapVersion]{
-		refreshAge: seatMapRefreshAge, maxAge: maxSeatMapAge, load: h.loadSeatMap,
+		refreshAge: seatMapRefreshAge, maxAge: maxSeatMapAge, load: h.loadSeatMap, linkValue: linkSeatMap,
+		maxActiveCount: stateread.MaxViewCount, maxLoadCount: stateread.MaxViewQueryCount,
 		getReadTime: func(version *seatMapVersion) time.Time { return version.readTime },
 		entries:     map[uint32]*showEntry[seatMapVersion]{},
 	}
 	h.countLoader = &stateread.ViewLoader{Source: h.options.ReadState, Kind: stateread.KindAvailability}
 	h.counts = &showCache[cachedView]{
 		refreshAge: seatMapRefreshAge, maxAge: maxSeatMapAge, load: h.loadCounts,
+		maxActiveCount: stateread.MaxViewCount, maxLoadCount: stateread.MaxViewQueryCount,
 		getReadTime: func(view *cachedView) time.Time { return view.readTime },
 		entries:     map[uint32]*showEntry[cachedView]{},
 	}
@@ -150,24 +152,28 @@ func (h *handler) loadCounts(_ context.Context, show uint32, _ *cachedView) (*ca
 	return &cachedView{body, readTime}, body.size, nil
 }
 
-func (h *handler) loadSeatMap(_ context.Context, show uint32, previous *seatMapVersion) (*seatMapVersion, int, error) {
+func (h *handler) loadSeatMap(_ context.Context, show uint32, _ *seatMapVersion) (*seatMapVersion, int, error) {
 	view, readTime, err := h.seatMapLoader.LoadView(show, loadTimeout)
 	if err := checkShowRead(show, view.Status, err); err != nil {
 		return nil, 0, err
 	}
 	h.prefetchLabels(show)
 	whole := newViewBody(view)
-	version := &seatMapVersion{cachedView: cachedView{whole, readTime}}
-	var kept []earlierMap
-	if previous != nil {
-		keptCount := min(len(previous.history), maxEarlierMapCount, maxEarlierMapSize/view.PlainSize)
-		kept = previous.history[len(previous.history)-keptCount:]
-	}
 	getParts := sync.OnceValue(func() *encodedSeatMap { return splitSeatMap(whole.getPlain().data) })
-	version.history = slices.Concat(kept, []earlierMap{{view.Offset, getParts}})
+	history := []earlierMap{{view.Offset, getParts}}
+	return &seatMapVersion{cachedView: cachedView{whole, readTime}, history: history}, whole.size, nil
+}
+
+// linkSeatMap adds the history of previous to that of version.
+func linkSeatMap(version, previous *seatMapVersion) (size int) {
+	whole := version.body
+	if previous != nil {
+		keptCount := min(len(previous.history), maxEarlierMapCount, maxEarlierMapSize/whole.plainSize)
+		version.history = slices.Concat(previous.history[len(previous.history)-keptCount:], version.history)
+	}
 	version.changes = make([]lazyBody, len(version.history))
 	// An earlier map takes the size of whole, and its parts and its changes each about the plain size.
-	return version, (whole.size + 2*whole.plainSize + cachedBodyOverhead) * (1 + len(version.history)), nil
+	return (whole.size + 2*whole.plainSize + cachedBodyOverhead) * (1 + len(version.history))
 }
 
 var changeBuffers = sync.Pool{New: func() any { return new([]byte) }}

@@ -33,9 +33,9 @@ func TestChargedSizeOfASeatMapCoversItsMemory(t *testing.T) {
 		for show := range versions {
 			var size int
 			for range maxEarlierMapCount + 1 {
-				var err error
-				versions[show], size, err = h.loadSeatMap(t.Context(), uint32(show), versions[show])
+				version, _, err := h.loadSeatMap(t.Context(), uint32(show), nil)
 				require.NoError(t, err)
+				versions[show], size = version, linkSeatMap(version, versions[show])
 			}
 			for _, earlier := range versions[show].history {
 				versions[show].getChanges(earlier.offset)

@@ -47,7 +47,7 @@ func TestSeatMapIsCachedWithinItsStalenessBound(t *testing.T) {
 			c.handler.ServeHTTP(response, request)
 			return response.Code
 		}
-		for range 1000 {
+		for range 990 {
 			time.Sleep(time.Millisecond)
 			if code := revalidate(); code != http.StatusNotModified {
 				t.Fatalf("status of an unchanged map = %d, expected 304", code)
@@ -67,6 +67,8 @@ func TestSeatMapIsCachedWithinItsStalenessBound(t *testing.T) {
 		c.expect(200, path+"?since=00000000-99-0", "", "", `"states":"FQAA`)
 		c.expect(400, path+"?since=7", "", "", "since")
 
+		time.Sleep(2 * activeShowTimeout)
+		c.expect(200, path, "", "")
 		replica.isDown.Store(true)
 		time.Sleep(maxSeatMapAge)
 		c.expect(200, path, "", "")

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 )
@@ -15,6 +16,8 @@ const (
 	loadTimeout   = 8 * time.Second
 	// failureLifetime is how long a failed load answers the requests that have no value to use.
 	failureLifetime = 100 * time.Millisecond
+	// A show is active until activeShowTimeout after its last request, or until a load fails.
+	activeShowTimeout = 5 * time.Second
 )
 
 var errCacheFull = errors.New("the cache is full")
@@ -23,10 +26,15 @@ var errCacheFull = errors.New("the cache is full")
 type showCache[T any] struct {
 	// A request starts a load if the value is older than refreshAge, and waits for it beyond maxAge.
 	refreshAge, maxAge time.Duration
+	// maxActiveCount shows get a load in each refreshAge even without a request, beside up to maxLoadCount-1 running
+	// ones. So their requests do not wait for a slow load (journal/5220-reads-in-an-overload.md).
+	maxActiveCount, maxLoadCount int
 	// load returns a new value and its size in bytes. previous may be nil.
 	load func(ctx context.Context, show uint32, previous *T) (value *T, size int, err error)
 	// getReadTime, unless it is nil, replaces the start of the load as the time of a value.
 	getReadTime func(*T) time.Time
+	// linkValue, unless it is nil, completes a value that replaces previous, which may be nil, and returns its size.
+	linkValue func(value, previous *T) (size int)
 	// evictionInterval is the time after an eviction in which a further show gets errCacheFull.
 	evictionInterval time.Duration
 	// isCurrent, unless it is nil, exempts a value from refreshes.
@@ -36,19 +44,25 @@ type showCache[T any] struct {
 	entries      map[uint32]*showEntry[T]
 	totalSize    int
 	evictionTime time.Time
+	// A timer runs while activeEntries is not empty.
+	activeEntries []*showEntry[T]
 }
 
 type showEntry[T any] struct {
+	show        uint32
 	value       *T
 	size        int
 	valueTime   time.Time // The start of the load of value.
 	failure     error
 	failureTime time.Time
-	// loaded is closed when the running load ends. It is nil while none runs.
+	requestTime time.Time
+	isActive    bool
+	loadCount   int
+	// loaded is closed when the next load ends. It is nil while none runs.
 	loaded chan struct{}
 }
 
-// getValue returns a value whose load started at most maxAge before the call.
+// getValue returns a value whose time is at most maxAge before the call.
 func (c *showCache[T]) getValue(ctx context.Context, show uint32) (*T, error) {
 	for requestTime := time.Now(); ; {
 		value, loaded, err := c.pollEntry(show, requestTime)
@@ -72,15 +86,19 @@ func (c *showCache[T]) pollEntry(show uint32, requestTime time.Time) (*T, <-chan
 		if c.evictionInterval > 0 && requestTime.Sub(c.evictionTime) < c.evictionInterval {
 			return nil, nil, errCacheFull
 		}
-		entry = &showEntry[T]{}
+		entry = &showEntry[T]{show: show}
 		c.entries[show] = entry
 	}
 	age, hasFailed := requestTime.Sub(entry.valueTime), requestTime.Sub(entry.failureTime) < failureLifetime
-	isCurrent := age <= c.refreshAge ||
+	isCurrent := age <= c.refreshAge || entry.isActive && age <= c.maxAge ||
 		c.isCurrent != nil && entry.value != nil && c.isCurrent(entry.value, requestTime)
 	if !isCurrent && entry.loaded == nil && !hasFailed {
-		entry.loaded = make(chan struct{})
-		go c.refreshEntry(show, entry, entry.value)
+		c.startLoad(entry)
+	}
+	if entry.requestTime = requestTime; !entry.isActive && !hasFailed && len(c.activeEntries) < c.maxActiveCount {
+		if entry.isActive, c.activeEntries = true, append(c.activeEntries, entry); len(c.activeEntries) == 1 {
+			time.AfterFunc(c.refreshAge, c.refreshActiveShows)
+		}
 	}
 	switch {
 	case age <= c.maxAge:
@@ -92,11 +110,36 @@ func (c *showCache[T]) pollEntry(show uint32, requestTime time.Time) (*T, <-chan
 	}
 }
 
-func (c *showCache[T]) refreshEntry(show uint32, entry *showEntry[T], previous *T) {
+// startLoad needs mutex.
+func (c *showCache[T]) startLoad(entry *showEntry[T]) {
+	if entry.loadCount++; entry.loaded == nil {
+		entry.loaded = make(chan struct{})
+	}
+	go c.refreshEntry(entry, entry.value)
+}
+
+func (c *showCache[T]) refreshActiveShows() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	c.activeEntries = slices.DeleteFunc(c.activeEntries, func(entry *showEntry[T]) bool {
+		entry.isActive = c.entries[entry.show] == entry && now.Sub(entry.requestTime) < activeShowTimeout &&
+			entry.failureTime.Before(entry.requestTime)
+		if entry.isActive && entry.loadCount < c.maxLoadCount {
+			c.startLoad(entry)
+		}
+		return !entry.isActive
+	})
+	if len(c.activeEntries) > 0 {
+		time.AfterFunc(c.refreshAge, c.refreshActiveShows)
+	}
+}
+
+func (c *showCache[T]) refreshEntry(entry *showEntry[T], previous *T) {
 	ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
 	defer cancel()
 	startTime := time.Now()
-	value, size, err := c.load(ctx, show, previous)
+	value, size, err := c.load(ctx, entry.show, previous)
 	if err == nil && c.getReadTime != nil {
 		startTime = c.getReadTime(value)
 	}
@@ -104,15 +147,21 @@ func (c *showCache[T]) refreshEntry(show uint32, entry *showEntry[T], previous *
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.totalSize -= entry.size
-	if err == nil {
-		entry.value, entry.size, entry.valueTime = value, size+showEntrySize, startTime
-	} else {
+	if err != nil {
 		entry.failure, entry.size, entry.failureTime = err, max(entry.size, showEntrySize), time.Now()
+	} else if !startTime.Before(entry.valueTime) { // A later load may have ended first.
+		if c.linkValue != nil {
+			size = c.linkValue(value, entry.value)
+		}
+		entry.value, entry.size, entry.valueTime = value, size+showEntrySize, startTime
 	}
 	c.totalSize += entry.size
 	c.evictEntries()
 	close(entry.loaded)
 	entry.loaded = nil
+	if entry.loadCount--; entry.loadCount > 0 {
+		entry.loaded = make(chan struct{})
+	}
 }
 
 // evictEntries removes random entries without a running load until the cache is within maxShowCacheSize.

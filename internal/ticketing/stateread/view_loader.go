@@ -7,15 +7,24 @@ import (
 	"time"
 )
 
-// ViewLoader reads the views of one kind. It has one query in flight, and the next one names all shows that have waited
-// meanwhile. So a replica that answers slowly in an overload still refreshes every show in each round trip.
+const (
+	// MaxViewQueryCount bounds the queries that a ViewLoader has in flight.
+	MaxViewQueryCount = 4
+	// viewBatchDelay precedes each query, so that the loads which start together share it.
+	viewBatchDelay = time.Millisecond
+)
+
+// ViewLoader reads the views of one kind. Each query names all shows that are waiting, and does not wait for the end
+// of the previous one. So a replica that answers slowly in an overload still refreshes every show as often.
 type ViewLoader struct {
 	Source Source
 	Kind   Kind
 
-	mutex     sync.Mutex
-	queue     []*viewRequest
-	isRunning bool
+	mutex sync.Mutex
+	queue []*viewRequest
+	// queryCount includes a scheduled query.
+	queryCount       int
+	isQueryScheduled bool
 }
 
 type viewRequest struct {
@@ -27,31 +36,40 @@ type viewRequest struct {
 	err      error
 }
 
-// LoadView returns a view whose read began no earlier than readTime. It is safe for concurrent use.
+// LoadView returns a view that was current at readTime. It is safe for concurrent use.
 func (l *ViewLoader) LoadView(show uint32, timeout time.Duration) (view View, readTime time.Time, err error) {
 	request := &viewRequest{show: show, deadline: time.Now().Add(timeout), finished: make(chan struct{})}
 	l.mutex.Lock()
-	if l.queue = append(l.queue, request); !l.isRunning {
-		l.isRunning = true
-		go l.runQueries()
-	}
+	l.queue = append(l.queue, request)
+	l.scheduleQuery()
 	l.mutex.Unlock()
 	<-request.finished
 	return request.view, request.readTime, request.err
 }
 
-func (l *ViewLoader) runQueries() {
-	for answeredCount := 0; ; {
-		l.mutex.Lock()
-		l.queue = slices.Delete(l.queue, 0, answeredCount)
-		requests := slices.Clone(l.queue[:min(len(l.queue), MaxViewCount)])
-		l.isRunning = len(requests) > 0
-		l.mutex.Unlock()
-		if len(requests) == 0 {
-			return
-		}
-		answeredCount = l.answerRequests(requests)
+// scheduleQuery needs mutex.
+func (l *ViewLoader) scheduleQuery() {
+	if len(l.queue) > 0 && !l.isQueryScheduled && l.queryCount < MaxViewQueryCount {
+		l.isQueryScheduled = true
+		l.queryCount++
+		time.AfterFunc(viewBatchDelay, l.runQuery)
 	}
+}
+
+func (l *ViewLoader) runQuery() {
+	l.mutex.Lock()
+	requests := slices.Clone(l.queue[:min(len(l.queue), MaxViewCount)])
+	l.queue, l.isQueryScheduled = slices.Delete(l.queue, 0, len(requests)), false
+	l.scheduleQuery()
+	l.mutex.Unlock()
+
+	answeredCount := l.answerRequests(requests)
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queue = slices.Insert(l.queue, 0, requests[answeredCount:]...)
+	l.queryCount--
+	l.scheduleQuery()
 }
 
 // answerRequests finishes at least the first of requests, and returns how many.
@@ -72,9 +90,10 @@ func (l *ViewLoader) answerRequests(requests []*viewRequest) int {
 	case len(views) == 0:
 		views = []View{{Status: answer.Status}}
 	}
+	duration := time.Since(startTime)
 	for index, view := range views {
 		request := requests[index]
-		request.view, request.readTime, request.err = view, startTime.Add(-view.Age), err
+		request.view, request.readTime, request.err = view, startTime.Add(min(-view.Age, duration)), err
 		close(request.finished)
 	}
 	return len(views)

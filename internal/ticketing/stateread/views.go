@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// MaxViewStaleness is the age up to which a node serves a View, plus replica.MaxShortReadLag and the time in
-	// which a deposed primary notices it.
+	// MaxViewStaleness is the age up to which a node serves a View, plus the time in which a deposed primary
+	// notices it.
 	MaxViewStaleness = time.Second
 	// maxUpgradeStaleness is that of a replica of version 0.4, which allows replica.MaxReadLag.
 	maxUpgradeStaleness = 2 * time.Second
@@ -33,7 +33,7 @@ const (
 // View is the seat map or the counts of a show, as the body of an HTTP response.
 type View struct {
 	Status reservation.Status `json:"status"`
-	// Age is the time by which the start of the read preceded the query.
+	// Age is the time by which the view precedes the query. It is negative if the view was still current afterwards.
 	Age    time.Duration `json:"age,omitempty"`
 	Offset string        `json:"offset,omitempty"`
 	// ContentHash omits the position in the log, so it changes only with the show.
@@ -82,7 +82,32 @@ type viewKey struct {
 	show  uint32
 }
 
-func (k viewKey) readView(ctx context.Context) (View, error) {
+// datedReader is the packlog.StateReader of a replica.
+type datedReader interface {
+	ReadDatedState(context.Context, func(packlog.StateMachine, packlog.PrepareInfo)) (time.Time, error)
+}
+
+// datingReader records in currentTime when the state of its last read was current.
+type datingReader struct {
+	packlog.StateReader
+	currentTime *time.Time
+}
+
+// ReadState implements packlog.StateReader.
+func (r datingReader) ReadState(
+	ctx context.Context, read func(packlog.StateMachine, packlog.PrepareInfo),
+) (err error) {
+	reader, isDated := r.StateReader.(datedReader)
+	if !isDated { // The state is not replicated.
+		*r.currentTime = time.Now()
+		return r.StateReader.ReadState(ctx, read)
+	}
+	*r.currentTime, err = reader.ReadDatedState(ctx, read)
+	return err
+}
+
+func (k viewKey) readView(ctx context.Context, currentTime *time.Time) (View, error) {
+	k.state.StateReader = datingReader{k.state.StateReader, currentTime}
 	if k.kind == KindSeatMap {
 		answer := &Answer{}
 		if err := readSeatMap(ctx, k.state, Query{Kind: k.kind, Show: k.show}, answer); err != nil {
@@ -110,17 +135,17 @@ func (k viewKey) readView(ctx context.Context) (View, error) {
 
 // sharedView is a running or finished read.
 type sharedView struct {
-	startTime time.Time
-	finished  chan struct{}
-	view      View
-	err       error
+	currentTime time.Time
+	finished    chan struct{}
+	view        View
+	err         error
 }
 
 // sharedViews has a *sharedView for each viewKey whose read began within sharedViewLifetime and has not failed.
 var sharedViews sync.Map
 
 func startSharedRead(ctx context.Context, key viewKey) *sharedView {
-	shared := &sharedView{startTime: time.Now(), finished: make(chan struct{})}
+	shared := &sharedView{finished: make(chan struct{})}
 	if existing, exists := sharedViews.LoadOrStore(key, shared); exists {
 		return existing.(*sharedView)
 	}
@@ -129,7 +154,8 @@ func startSharedRead(ctx context.Context, key viewKey) *sharedView {
 	go func() {
 		defer close(shared.finished)
 		// The replica's own timeout ends the read.
-		if shared.view, shared.err = key.readView(context.WithoutCancel(ctx)); shared.view.Compressed == nil {
+		shared.view, shared.err = key.readView(context.WithoutCancel(ctx), &shared.currentTime)
+		if shared.view.Compressed == nil {
 			removeView()
 		}
 	}()
@@ -158,7 +184,7 @@ func readViews(ctx context.Context, state replicaState, query Query, answer *Ans
 			return shared.err
 		}
 		view := shared.view
-		view.Age = max(queryTime.Sub(shared.startTime), 0)
+		view.Age = queryTime.Sub(shared.currentTime)
 		answer.Views = append(answer.Views, view)
 	}
 	return nil
