@@ -103,7 +103,8 @@ reports, measurements and checks.
 [compression](031-pack-compression.md),
 [fair scheduler](2340-fair-scheduler.md),
 [its target](3080-shorter-queue-in-a-flood.md),
-[the HTTP pacer](3081-http-pacer.md)
+[the HTTP pacer](3081-http-pacer.md),
+[whole runs of the floods](5080-acceptance-of-the-floods.md)
 
 ## Clients and transports
 
