@@ -37,3 +37,10 @@ no violation in the one sequence that I tried, because the model syncs what it l
 
 The bootstrap's added heartbeat moved the random numbers of the simulator, which failed two tests. One was a restore before a fork (entry 5100).
 `TestResultTakesOneRoundTripBetweenTheReplicas` allowed 10 ms for a sync whose time is exponential with a mean of 3 ms. Its syncs now take 0.1 ms, and it allows 5 ms.
+
+## Four voters with one absent
+
+The counterexamples of [4140](4140-recovery-with-one-absent.md) need an old process that stops before it has recovered, so they do not apply to the new rule:
+their fixed sequence now passes if all peers but one reply and are current. So did 85 random sequences of six faults, with 196 million states. Counting any replier fails such sequences within minutes.
+That is no proof. The first counterexample took seven faults, an exhaustive search of four voters ends at four, and six voters were not searched.
+The epoch model also lacks the stop. **So four and six voters still wait for all.** `TestGenerationModelRefutesRecoveryWithOneAbsent` now refutes the earlier rule, with both weakenings.

@@ -16,6 +16,9 @@ func (s *simulation) checkArchive() {
 		return
 	}
 	s.takeBackup(s.getMembers()[0])
+	for _, client := range s.clients {
+		client.pause() // With a short idle timeout, their keepalives leave no instant at which 12 members are current.
+	}
 	s.waitUntilArchived(archive)
 	s.checkArchiveContent(archive)
 }
