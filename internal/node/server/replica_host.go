@@ -143,7 +143,7 @@ func (h *replicaHost) openCore() (err error) {
 		return err
 	}
 	resultsPath := filepath.Join(options.Cluster.GetDataDirectory(options.Index), resultsFileName)
-	h.resultsFile = openResultsFile(resultsPath, options.Logger)
+	h.resultsFile = openResultsFile(resultsPath, h.loops[replica.WorkerSpool], options.Logger)
 	h.history.GetResultsRecord = h.getAgreedResults
 	if h.appender, err = storage.NewAsyncAppender(h.loop.GetWakeDescriptor()); err != nil {
 		options.Logger.Warn("log writes take a worker thread, because the kernel offers no AIO", "error", err)
@@ -234,7 +234,7 @@ func (h *replicaHost) close() {
 		h.feed.Close()
 	}
 	if h.resultsFile != nil {
-		h.resultsFile.closeFile()
+		h.resultsFile.flushRecord()
 	}
 	if h.storage != nil {
 		if err := h.storage.Close(); err != nil {

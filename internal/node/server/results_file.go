@@ -9,9 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -25,18 +24,23 @@ const (
 // resultsFile stores the record of the last published results for the next start. Every earlier record stays true,
 // so the writes run in the background, and a lost one only shortens the part of a replay that is checked.
 type resultsFile struct {
-	path    string
-	logger  *slog.Logger
-	updates chan struct{}
-	writer  sync.WaitGroup
+	path   string
+	logger *slog.Logger
+	// worker does the writes. A goroutine that sleeps so often would wake the threads of the Go runtime 4,000 times per
+	// second (journal/5160-on-sale-against-the-earlier-release.md).
+	worker    *eventloop.Loop
+	hasFailed bool
 
 	mutex  sync.Mutex
 	record executor.ResultsRecord
+	// isChanged says that record is not written, and isScheduled that writePeriodically will run.
+	isChanged, isScheduled bool
 }
 
-// openResultsFile reads the record at path, if there is one. The caller must call closeFile.
-func openResultsFile(path string, logger *slog.Logger) *resultsFile {
-	f := &resultsFile{path: path, logger: logger, updates: make(chan struct{}, 1)}
+// openResultsFile reads the record at path, if there is one. The caller must call flushRecord after worker has
+// stopped.
+func openResultsFile(path string, worker *eventloop.Loop, logger *slog.Logger) *resultsFile {
+	f := &resultsFile{path: path, logger: logger, worker: worker}
 	content, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the results of the replay are not checked, because a file is unreadable", "error", err)
@@ -46,7 +50,6 @@ func openResultsFile(path string, logger *slog.Logger) *resultsFile {
 		logger.Warn("the results of the replay are not checked, because a file is corrupt", "path", path)
 		f.record = executor.ResultsRecord{}
 	}
-	f.writer.Go(f.writeUpdates)
 	return f
 }
 
@@ -65,39 +68,44 @@ func (f *resultsFile) getRecord() executor.ResultsRecord {
 // setRecord does not block.
 func (f *resultsFile) setRecord(record executor.ResultsRecord) {
 	f.mutex.Lock()
-	f.record = record
+	wasScheduled := f.isScheduled
+	f.record, f.isChanged, f.isScheduled = record, true, true
 	f.mutex.Unlock()
-	select {
-	case f.updates <- struct{}{}:
-	default:
+	if !wasScheduled {
+		f.worker.Post(f.writePeriodically)
 	}
 }
 
-func (f *resultsFile) writeUpdates() {
-	hasFailed := false
-	for range f.updates {
-		err := f.writeRecord()
-		if err != nil && !hasFailed {
-			f.logger.Warn("cannot record the digest of the results", "error", err)
-		}
-		hasFailed = err != nil
-		// time.Sleep would wake up to three threads for each write.
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(resultsWriteInterval))), nil) // A signal only shortens it.
+// writePeriodically runs on worker, and repeats until record has not changed for resultsWriteInterval.
+func (f *resultsFile) writePeriodically() {
+	if wasChanged := f.flushRecord(); wasChanged {
+		f.worker.ScheduleAfter(resultsWriteInterval, f.writePeriodically)
 	}
+}
+
+// flushRecord runs on worker, or after that has stopped.
+func (f *resultsFile) flushRecord() (wasChanged bool) {
+	f.mutex.Lock()
+	record, wasChanged := f.record, f.isChanged
+	f.isChanged, f.isScheduled = false, wasChanged
+	f.mutex.Unlock()
+	if !wasChanged {
+		return false
+	}
+	err := f.writeRecord(record)
+	if err != nil && !f.hasFailed {
+		f.logger.Warn("cannot record the digest of the results", "error", err)
+	}
+	f.hasFailed = err != nil
+	return true
 }
 
 // writeRecord does not truncate the file, so a kill leaves the previous record or the new one.
-func (f *resultsFile) writeRecord() error {
+func (f *resultsFile) writeRecord(record executor.ResultsRecord) error {
 	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(encodeResultsRecord(f.getRecord()))
+	_, err = file.Write(encodeResultsRecord(record))
 	return errors.Join(err, file.Close())
-}
-
-// closeFile waits for the last write.
-func (f *resultsFile) closeFile() {
-	close(f.updates)
-	f.writer.Wait()
 }
