@@ -1,14 +1,28 @@
 package replica
 
-import "github.com/palomar-seats/packlog/internal/protocol/wire"
+import (
+	"time"
 
-// announceProgress sends a heartbeat at once to each peer that waits for this replica's commit or for its digest.
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// announcementInterval spaces the heartbeats to the backups of a busy cluster. Only their reads and changes wait for
+// those, and each prepare carries the primary's progress too (journal/5160-on-sale-against-the-earlier-release.md).
+const announcementInterval = 2 * time.Millisecond
+
+// announceProgress sends a heartbeat to each peer that waits for this replica's commit or for its digest.
 func (r *Replica) announceProgress() {
-	isCommitDue := r.takeCommitAnnouncementDue()
+	includesBackups := r.canAnnounceToBackups()
+	isCommitDue := includesBackups && r.takeCommitAnnouncementDue()
 	var message *wire.PeerMessage
 	for index := range (r.membership.Members &^ r.protocol.FindStandbys()).IterateSlots {
-		if index == r.Index || r.failure != nil || !isCommitDue && !r.isReportDue(index) {
+		isPrimary := index == r.protocol.GetPrimaryIndex()
+		if index == r.Index || r.failure != nil || !isPrimary && !includesBackups ||
+			!isCommitDue && !r.isReportDue(index) {
 			continue
+		}
+		if !isPrimary {
+			r.deferAnnouncements()
 		}
 		if message == nil {
 			message = r.publisher.attachReport(r.protocol.NewMessage(wire.PeerHeartbeat))
@@ -16,6 +30,19 @@ func (r *Replica) announceProgress() {
 		r.publisher.reportedOps[index] = r.publisher.agreement.getExecutedOp()
 		r.environment.SendToPeer(index, message)
 	}
+}
+
+// canAnnounceToBackups is false only while a later op is in progress, whose commit or execution causes another call.
+// Without speculation the clients wait for the announcement of each commit.
+func (r *Replica) canAnnounceToBackups() bool {
+	head := r.protocol.GetHead()
+	return r.publisher.agreement.getLatest().header.Op >= head.Op || r.getMonotonicTime() >= r.nextAnnouncementTime ||
+		!r.Limits.SpeculativeExecution || !hasSpeculationReports(head)
+}
+
+// deferAnnouncements follows a message that carries this replica's progress to a backup.
+func (r *Replica) deferAnnouncements() {
+	r.nextAnnouncementTime = r.getMonotonicTime() + announcementInterval
 }
 
 // isReportDue reports whether the peer at index may wait for a digest that no message has carried. That of an op that

@@ -14,6 +14,7 @@ type protocolHost struct{ *Replica }
 func (h protocolHost) Send(index int, message *wire.PeerMessage) {
 	switch message.Type {
 	case wire.PeerPrepare:
+		h.deferAnnouncements()
 		h.sender.sendPrepare(index, message, h.builder.fanOutMasks)
 	case wire.PeerHeartbeat:
 		h.environment.SendToPeer(index, h.forwarder.links[index].addDeliveryProgress(h.publisher.attachReport(message)))

@@ -4,6 +4,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -59,6 +60,8 @@ type Replica struct {
 	primaryTransferView uint64
 	// announcedCommit is the last commit that takeCommitAnnouncementDue has handled.
 	announcedCommit uint64
+	// nextAnnouncementTime is set by deferAnnouncements.
+	nextAnnouncementTime time.Duration
 	// followedMembership is the last one that followMembership has handled.
 	followedMembership wire.Membership
 }

@@ -31,7 +31,7 @@ func newOpDigest(header *wire.PrepareHeader, digest uint64) opDigest {
 type peerReports struct {
 	// early holds, in ascending order, the reports of ops that this replica has yet to execute.
 	early fifo.Queue[wire.ResultsReport]
-	// earlySpeculations is the same for the ops that the peer did not know to be committed.
+	// earlySpeculations is the same for wire.ReplicaState.Speculation.
 	earlySpeculations fifo.Queue[wire.SpeculationReport]
 	// matchingOp is that of the last report with this replica's digest.
 	matchingOp uint64

@@ -10,7 +10,14 @@ func (a *resultAgreement) getSpeculation() wire.SpeculationReport {
 	if reports := a.uncommitted.GetItems(); len(reports) > 0 {
 		return reports[len(reports)-1]
 	}
+	if latest := a.getLatest(); hasSpeculationReports(&latest.header) {
+		return latest.getReport()
+	}
 	return wire.SpeculationReport{}
+}
+
+func (d *opDigest) getReport() wire.SpeculationReport {
+	return wire.SpeculationReport{Op: d.header.Op, Digest: d.record.Digest, Checksum: d.header.Checksum}
 }
 
 // getExecutedOp returns the last op that has a digest. It may be uncommitted.
@@ -45,7 +52,7 @@ func (a *resultAgreement) findOwnReport(op uint64) wire.SpeculationReport {
 		return reports[op-reports[0].Op]
 	}
 	if own := a.findDigest(op); own != nil {
-		return wire.SpeculationReport{Op: op, Digest: own.record.Digest, Checksum: own.header.Checksum}
+		return own.getReport()
 	}
 	return wire.SpeculationReport{}
 }

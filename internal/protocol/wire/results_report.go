@@ -10,7 +10,7 @@ type ResultsReport struct {
 	Op, Digest uint64
 }
 
-// SpeculationReport describes the last prepare that a replica has executed without knowing it to be committed.
+// SpeculationReport describes the last prepare that a replica has executed. It may be uncommitted.
 type SpeculationReport struct {
 	// Op is 0 without such a prepare. Digest covers all results up to it.
 	Op, Digest uint64
