@@ -69,6 +69,7 @@ reports, measurements and checks.
 [checkpoint store](042-checkpoint-store.md),
 [pacing](310-checkpoint-pacing.md),
 [the tail of the on-sale](3040-tail-of-the-on-sale.md),
+[the on-sale against version 0.3](5160-on-sale-against-the-earlier-release.md),
 [the tail of the tour](4050-tail-of-the-tour.md),
 [large checkpoints](3021-large-checkpoints-in-turn.md),
 [returning replicas](4090-returning-replicas.md),
