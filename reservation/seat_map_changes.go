@@ -39,8 +39,12 @@ func (m *SeatMap) ComputeChanges(earlier *SeatMap) *SeatMap {
 // AppendChangedRuns appends the seats that differ between two values of SectionMap.States. It appends nothing if their
 // sizes differ, or if the JSON form of the runs would be longer than that of states.
 func AppendChangedRuns(runs []SeatRun, states, earlier []byte) []SeatRun {
+	const wordSize = 8
 	start := len(runs)
 	for index := 0; index < len(states) && len(states) == len(earlier); index++ {
+		for index+wordSize < len(states) && [wordSize]byte(states[index:]) == [wordSize]byte(earlier[index:]) {
+			index += wordSize
+		}
 		for difference := states[index] ^ earlier[index]; difference != 0; {
 			shift := bits.TrailingZeros8(difference) &^ 1
 			difference &^= 3 << shift

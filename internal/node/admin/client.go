@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/network/resolver"
@@ -129,15 +130,23 @@ func (c *Client) CallWithBody(
 		return err
 	}
 	defer body.Close()
-	content, err := io.ReadAll(io.LimitReader(body, maxResponseSize))
-	if err == nil && result != nil {
-		err = json.Unmarshal(content, result)
+	content := responseBuffers.Get().(*bytes.Buffer)
+	if _, err = content.ReadFrom(io.LimitReader(body, maxResponseSize)); err == nil && result != nil {
+		err = json.Unmarshal(content.Bytes(), result)
+	}
+	if content.Reset(); content.Cap() <= maxPooledResponseSize {
+		responseBuffers.Put(content)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: read the response to %s: %w", id, path, err)
 	}
 	return nil
 }
+
+// maxPooledResponseSize covers the seat maps that a gateway reads several times per second.
+const maxPooledResponseSize = 4 << 20
+
+var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // GetStatus returns the status of one node. It gives up two seconds after DNS has answered.
 func (c *Client) GetStatus(ctx context.Context, id config.NodeID) (*NodeStatus, error) {

@@ -19,6 +19,7 @@ type ObjectList interface {
 	// CreateObjects reports whether that field has name, and if so gives it count empty objects.
 	CreateObjects(name []byte, count int) bool
 	GetObject(index int) FieldSetter
+	// RemoveObjects precedes each use of encoding/json.
 	RemoveObjects()
 }
 

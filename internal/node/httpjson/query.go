@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 )
 
 // ParseQuery rejects query parameters that are repeated or not in parameterNames. The result is read-only.
@@ -24,6 +25,16 @@ func ParseQuery(request *http.Request, parameterNames ...string) (query url.Valu
 		}
 	}
 	return query, nil
+}
+
+// ParseOnlyParameter is ParseQuery for a route with one parameter. It allocates nothing unless the value has escapes.
+func ParseOnlyParameter(request *http.Request, name string) (value string, exists bool, err error) {
+	actualName, value, _ := strings.Cut(request.URL.RawQuery, "=")
+	if actualName == name && !strings.ContainsAny(value, "&;%+") {
+		return value, true, nil
+	}
+	query, err := ParseQuery(request, name)
+	return query.Get(name), query.Has(name), err
 }
 
 // ParseBool returns the parameter name, or defaultValue if it is absent.

@@ -19,11 +19,11 @@ type directSocket struct {
 
 // socketCall is the state of one direction. It is a field, so that a call does not allocate.
 type socketCall struct {
-	mutex   sync.Mutex
-	attempt func(descriptor uintptr) (isDone bool)
-	buffer  []byte
-	size    uintptr
-	errno   unix.Errno
+	mutex       sync.Mutex
+	attempt     func(descriptor uintptr) (isDone bool)
+	buffer      []byte
+	flags, size uintptr
+	errno       unix.Errno
 }
 
 // newDirectSocket returns connection itself unless it uses TCP.
@@ -43,10 +43,11 @@ func newDirectSocket(connection net.Conn) io.ReadWriter {
 }
 
 func (c *socketCall) bindSystemCall(number, flags uintptr) {
+	c.flags = flags
 	c.attempt = func(descriptor uintptr) bool {
 		for c.errno = unix.EINTR; c.errno == unix.EINTR; {
 			c.size, _, c.errno = unix.RawSyscall6(number, descriptor,
-				uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)), flags, 0, 0)
+				uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)), c.flags, 0, 0)
 		}
 		return c.errno != unix.EAGAIN
 	}
@@ -63,6 +64,15 @@ func (c *socketCall) transferBytes(name string, retry func(func(uintptr) bool) e
 		return 0, &net.OpError{Op: name, Net: "tcp", Err: c.errno}
 	}
 	return int(c.size), nil
+}
+
+// setCorked makes the kernel combine the following writes with the first one after setCorked(false).
+func (s *directSocket) setCorked(isCorked bool) {
+	s.output.mutex.Lock()
+	defer s.output.mutex.Unlock()
+	if s.output.flags &^= unix.MSG_MORE; isCorked {
+		s.output.flags |= unix.MSG_MORE
+	}
 }
 
 // Read implements io.Reader.

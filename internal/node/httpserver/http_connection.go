@@ -71,12 +71,15 @@ func (c *httpConnection) serveRequests() {
 	}()
 	for timeout := readHeaderTimeout; c.awaitRequest(timeout); timeout = idleTimeout {
 		c.awaitTurn()
-		request, err := c.readRequest()
+		parsed, err := c.readRequest()
 		if refusal, isRefused := errors.AsType[*httpjson.Error](err); isRefused {
 			c.writeLastError(refusal)
 		}
-		if err != nil || !c.answerRequest(request, c.server.handler) {
+		if err != nil || !c.answerRequest(&parsed.request, c.server.handler) {
 			return
+		}
+		if c.server.reusesRequests {
+			parsed.releaseRequest()
 		}
 	}
 }
@@ -131,17 +134,17 @@ func (c *httpConnection) completeHandshake() bool {
 }
 
 // readRequest returns an *httpjson.Error if the caller awaits a response.
-func (c *httpConnection) readRequest() (*http.Request, error) {
+func (c *httpConnection) readRequest() (*parsedRequest, error) {
 	startTime := time.Now()
 	c.socket.readDeadline.deferDeadline(startTime.Add(readHeaderTimeout))
-	request, err := parseRequest(c.reader)
+	parsed, err := parseRequest(c.reader)
 	if err != nil {
 		return nil, c.convertReadError(err)
 	}
 	c.input.N = math.MaxInt64
 	c.socket.readDeadline.deferDeadline(startTime.Add(TransferTimeout))
-	request.RemoteAddr, request.TLS = c.remoteAddress, c.tlsState
-	return request, validateRequest(request)
+	parsed.request.RemoteAddr, parsed.request.TLS = c.remoteAddress, c.tlsState
+	return parsed, validateRequest(&parsed.request)
 }
 
 func newProtocolError(statusCode int, format string, arguments ...any) error {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -21,16 +22,32 @@ const usualHeaderCount = 8
 
 // parsedRequest is a request with the objects to which it points, so that they take one allocation.
 type parsedRequest struct {
-	request      http.Request
+	request http.Request
+	url     url.URL
+	// header is request.Header, unless a handler has replaced that.
+	header       http.Header
 	headerValues [usualHeaderCount]string
 	sizedBody    sizedBody
 }
 
+var parsedRequests = sync.Pool{New: func() any {
+	return &parsedRequest{header: make(http.Header, usualHeaderCount)}
+}}
+
 // parseRequest is http.ReadRequest with fewer allocations (journal/4111-http-allocations.md). It also
 // validates the names of headers, and refuses folded ones (RFC 9112, section 5.2).
-func parseRequest(reader *bufio.Reader) (*http.Request, error) {
-	var parsed parsedRequest
-	return &parsed.request, parsed.readRequest(reader)
+func parseRequest(reader *bufio.Reader) (*parsedRequest, error) {
+	parsed := parsedRequests.Get().(*parsedRequest)
+	return parsed, parsed.readRequest(reader)
+}
+
+// releaseRequest lets parseRequest reuse p. Nothing may point to it any more.
+func (p *parsedRequest) releaseRequest() {
+	if header := p.header; len(header) <= 2*usualHeaderCount {
+		clear(header)
+		*p = parsedRequest{header: header}
+		parsedRequests.Put(p)
+	}
 }
 
 func (p *parsedRequest) readRequest(reader *bufio.Reader) error {
@@ -43,7 +60,7 @@ func (p *parsedRequest) readRequest(reader *bufio.Reader) error {
 		return err
 	}
 	request, values, hasHost := &p.request, p.headerValues[:], false
-	request.Header = make(http.Header, usualHeaderCount)
+	request.Header = p.header
 	for line, fields = cutLine(fields); line != ""; line, fields = cutLine(fields) {
 		switch name, value, err := parseField(line); {
 		case err != nil:
@@ -127,13 +144,25 @@ func (p *parsedRequest) parseRequestLine(line string) (err error) {
 	if !isValid || !httpguts.ValidHeaderFieldName(request.Method) { // Both are tokens.
 		return fmt.Errorf("the request line %.100q is malformed", line)
 	}
-	if request.Method != http.MethodConnect || strings.HasPrefix(request.RequestURI, "/") {
+	if path, query, hasQuery := strings.Cut(request.RequestURI, "?"); isPlainPath(path) &&
+		(!hasQuery || query != "" && !strings.ContainsFunc(query, isQuerySpecial)) {
+		p.url.Path, p.url.RawQuery, request.URL = path, query, &p.url
+	} else if request.Method != http.MethodConnect || strings.HasPrefix(request.RequestURI, "/") {
 		request.URL, err = url.ParseRequestURI(request.RequestURI)
 	} else if request.URL, err = url.ParseRequestURI("http://" + request.RequestURI); err == nil {
 		request.URL.Scheme = ""
 	}
 	return err
 }
+
+// isPlainPath reports whether path is absolute and needs no escaping.
+func isPlainPath(path string) bool {
+	return strings.HasPrefix(path, "/") && !strings.ContainsFunc(path, func(character rune) bool {
+		return (character < '-' || character > '9') && (character < 'a' || character > 'z') && character != '_'
+	})
+}
+
+func isQuerySpecial(character rune) bool { return character <= ' ' || character > '~' }
 
 // setBody follows RFC 9112, section 6.3.
 func (p *parsedRequest) setBody(reader *bufio.Reader) error {

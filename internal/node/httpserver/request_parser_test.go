@@ -47,8 +47,10 @@ func describeParse(parse func(*bufio.Reader) (*http.Request, error), reader *buf
 	}
 	delete(r.Header, "Cache-Control") // net/http derives it from Pragma.
 	rest, _ := io.ReadAll(reader)
+	address := *r.URL
+	address.User = nil
 	return fmt.Sprintf("%q %#v %v", []any{r.Method, r.RequestURI, r.Proto, r.Host, r.Header, r.TransferEncoding,
-		r.Trailer, body, rest, r.URL.User.String()}, r.URL.String(), []any{r.ProtoMinor, r.Close, r.ContentLength})
+		r.Trailer, body, rest, r.URL.User.String()}, address, []any{r.ProtoMinor, r.Close, r.ContentLength})
 }
 
 // obsoleteFormPattern matches a folded line, and a bare LF in a chunked request.
@@ -75,7 +77,12 @@ func compareParsers(t *testing.T, text string) {
 		readers = append(readers, bufio.NewReaderSize(strings.NewReader(text), 16+len(text)%7))
 	}
 	for _, reader := range readers {
-		actual := describeParse(parseRequest, reader)
+		var parsed *parsedRequest
+		actual := describeParse(func(reader *bufio.Reader) (_ *http.Request, err error) {
+			parsed, err = parseRequest(reader)
+			return &parsed.request, err
+		}, reader)
+		parsed.releaseRequest() // Nothing of it may appear in the next request.
 		if actual != expected && (actual != "" || !obsoleteFormPattern.MatchString(text)) {
 			t.Fatalf("%q is parsed as\n%s, expected\n%s", text, actual, expected)
 		}
@@ -86,7 +93,7 @@ func TestEachEditOfARequestParsesAsWithNetHTTP(t *testing.T) {
 	for _, request := range sampleRequests {
 		for index := range len(request) {
 			compareParsers(t, request[:index])
-			for _, insertion := range []string{"", " ", "\t", "\r", "\n", "\r\n", ":", ",", "0", "+", "\x00", "é"} {
+			for _, insertion := range append(strings.Split(" \t\r\n:,0+?#%/\x00é", ""), "", "\r\n") {
 				compareParsers(t, request[:index]+insertion+request[index:]+"GET")
 				compareParsers(t, request[:index]+insertion+request[index+1:]+"GET")
 			}
@@ -105,7 +112,12 @@ func BenchmarkParseRequest(b *testing.B) {
 	text := "GET /v1/shows/1/seat-map HTTP/1.1\r\nHost: localhost\r\nUser-Agent: benchmark\r\n" +
 		"Accept-Encoding: gzip\r\nAuthorization: Bearer " + strings.Repeat("a", 64) + "\r\n\r\n"
 	for name, parse := range map[string]func(*bufio.Reader) (*http.Request, error){
-		"own": parseRequest, "net_http": http.ReadRequest,
+		"net_http": http.ReadRequest,
+		"own": func(reader *bufio.Reader) (*http.Request, error) {
+			parsed, err := parseRequest(reader)
+			parsed.releaseRequest()
+			return nil, err
+		},
 	} {
 		b.Run(name, func(b *testing.B) {
 			source := strings.NewReader("")

@@ -200,6 +200,11 @@ func (w *responseWriter) sendWholeBody(body []byte) (int, error) {
 	}
 	size := min(len(body), max(maxTLSRecordSize-len(w.output), 0))
 	w.output = append(w.output, body[:size]...)
+	if socket, isDirect := w.ctx.connection.socket.transport.(*directSocket); isDirect && size < len(body) {
+		socket.setCorked(true) // Each segment would wake the caller.
+		w.Flush()
+		socket.setCorked(false)
+	}
 	if w.FlushError() == nil && size < len(body) {
 		_, w.err = w.ctx.connection.stream.Write(body[size:])
 	}

@@ -28,9 +28,15 @@ const (
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
+// NonRetainingHandler marks a handler that uses a request, its URL and its header only until it returns. A handler
+// that wraps it, such as http.TimeoutHandler, has no such mark.
+type NonRetainingHandler struct{ http.Handler }
+
 // Options configures StartServer.
 type Options struct {
 	Handler http.Handler
+	// ReusesRequests requires that Handler behaves as a NonRetainingHandler.
+	ReusesRequests bool
 	// Credentials is nil in a cluster without TLS.
 	Credentials *credentials.Node
 	// ClusterID and GetHistoryID are those of Node. Without GetHistoryID, the server never has a history.
@@ -55,6 +61,8 @@ type Server struct {
 	logger    *slog.Logger
 	pacer     *requestPacer
 	history   historyGuard
+	// reusesRequests is Options.ReusesRequests.
+	reusesRequests bool
 	// ctx is the parent of each request's context. closeConnections cancels it.
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -67,7 +75,7 @@ type Server struct {
 func StartServer(listener net.Listener, options Options, budget ConnectionBudget, logger *slog.Logger) *Server {
 	s := &Server{
 		listener: newBudgetListener(listener, budget), tlsConfig: options.Credentials.NewClientListenerTLSConfig(),
-		logger: logger, done: make(chan struct{}),
+		logger: logger, done: make(chan struct{}), reusesRequests: options.ReusesRequests,
 		pacer:   newRequestPacer(options.CoreCount, options.LoadObserver, options.IsUrgent),
 		history: historyGuard{clusterID: options.ClusterID, getHistoryID: options.GetHistoryID},
 	}

@@ -334,10 +334,13 @@ func (p *process) startHTTPAPI() (*httpserver.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
+	handler := p.Application.NewHTTPHandler(p.newApplicationNode())
+	_, isNonRetaining := handler.(httpserver.NonRetainingHandler)
 	options := httpserver.Options{
-		Handler:     httpjson.RefuseCrossOriginWrites(p.Application.NewHTTPHandler(p.newApplicationNode())),
-		Credentials: p.credentials,
-		HostName:    p.getRequiredHostName(p.addresses.HTTPAddress),
+		Handler:        httpjson.RefuseCrossOriginWrites(handler),
+		ReusesRequests: isNonRetaining,
+		Credentials:    p.credentials,
+		HostName:       p.getRequiredHostName(p.addresses.HTTPAddress),
 
 		ClusterID:              p.Cluster.ClusterID,
 		GetHistoryID:           p.gateway.uplink.GetHistoryID,

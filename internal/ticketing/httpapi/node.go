@@ -20,7 +20,7 @@ func NewNodeHandler(node packlog.Node) http.Handler {
 		return client.Subscribe(changestream.WithKnownHistory(ctx, node.GetHistoryID()), settings)
 	}
 	parts := node.(*httpserver.Node)
-	return NewHandler(Options{
+	return httpserver.NonRetainingHandler{Handler: NewHandler(Options{
 		Backend: parts.Backend, Credentials: parts.Credentials, ClusterID: parts.ClusterID,
 		ReadState: stateread.NewRemoteSource(node.QueryState), Subscribe: subscribe,
 		KeyWindow: parts.KeyWindow, GetHistoryID: node.GetHistoryID,
@@ -29,5 +29,5 @@ func NewNodeHandler(node packlog.Node) http.Handler {
 			historyID := node.GetHistoryID()
 			return historyID == parts.ClusterID || historyID == [16]byte{}
 		},
-	})
+	})}
 }

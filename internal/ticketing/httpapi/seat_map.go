@@ -79,21 +79,25 @@ func (h *handler) createShowCaches() {
 }
 
 func (h *handler) getSeatMap(ctx context.Context, request *http.Request, _ credentials.Principal) (any, error) {
-	selector, query, err := parseSelector(request, "since")
+	since, hasSince, err := httpjson.ParseOnlyParameter(request, "since")
 	if err != nil {
 		return nil, err
 	}
-	if query.Has("since") {
-		if _, err := client.ParseOffset(query.Get("since")); err != nil {
+	show, err := parseNumber("show", request.PathValue("show"), nil)
+	if err != nil {
+		return nil, err
+	}
+	if hasSince {
+		if _, err := client.ParseOffset(since); err != nil {
 			return nil, jsonapi.NewInputError("since: %v", err)
 		}
 	}
-	version, err := h.seatMaps.getValue(ctx, *selector.Show)
+	version, err := h.seatMaps.getValue(ctx, *show)
 	if err != nil {
 		return nil, err
 	}
-	if query.Has("since") && !version.body.matchesRequest(request) {
-		return version.getChanges(query.Get("since")), nil
+	if hasSince && !version.body.matchesRequest(request) {
+		return version.getChanges(since), nil
 	}
 	return version.body, nil
 }

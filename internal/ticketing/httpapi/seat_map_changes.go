@@ -31,18 +31,22 @@ func splitSeatMap(plain []byte) *encodedSeatMap {
 	if index := bytes.Index(head, []byte(`,"allocations":`)); index >= 0 {
 		seatMap.head, seatMap.allocations = head[:index], head[index:]
 	}
-	allStates := make([]byte, 0, base64.StdEncoding.DecodedLen(len(rest)))
+	statesSize := 0
 	for index := range seatMap.sections {
 		section := &seatMap.sections[index]
 		section.text, _, _ = bytes.Cut(rest[1:], []byte(","+sectionStart))
 		rest = rest[1+len(section.text):]
 		section.id, section.capacity = findNumber(section.text, sectionStart), findNumber(section.text, `,"capacity":`)
 		if counts, states, isSeated := bytes.Cut(section.text, []byte(","+statesStart)); isSeated {
-			start := len(allStates)
-			// A replica has encoded it.
-			allStates, _ = base64.StdEncoding.AppendDecode(allStates, bytes.TrimSuffix(states, []byte(`"}`)))
-			section.states, section.countsSize = allStates[start:], len(counts)+1
+			section.states, section.countsSize = bytes.TrimSuffix(states, []byte(`"}`)), len(counts)+1
+			statesSize += base64.StdEncoding.DecodedLen(len(section.states))
 		}
+	}
+	allStates := make([]byte, 0, statesSize)
+	for index := range seatMap.sections {
+		section, start := &seatMap.sections[index], len(allStates)
+		allStates, _ = base64.StdEncoding.AppendDecode(allStates, section.states) // A replica has encoded it.
+		section.states = allStates[start:]
 	}
 	return seatMap
 }

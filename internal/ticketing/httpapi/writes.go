@@ -39,16 +39,21 @@ func (r apiResults) AppendJSON(output []byte) []byte {
 func (h *handler) postRequest(
 	ctx context.Context, request *http.Request, principal credentials.Principal,
 ) (any, error) {
-	var body jsonapi.Request
-	if err := httpjson.DecodeBody(request, &body, jsonapi.CheckFieldValues); err != nil {
+	body := requestBodyPool.Get().(*jsonapi.Request)
+	defer requestBodyPool.Put(body)
+	// DecodeBody overwrites or removes body.Events.
+	if err := httpjson.DecodeBody(request, body, jsonapi.CheckFieldValues); err != nil {
 		return nil, err
 	}
 	results, err := h.execute(ctx, request, principal, body.Events)
 	return apiResults{results}, err
 }
 
-// operationEventPool holds the largest object of a write. Neither a batch nor a result points to it.
-var operationEventPool = sync.Pool{New: func() any { return new([1]jsonapi.Event) }}
+// These hold the largest object of a write. Neither a batch nor a result points to it.
+var (
+	operationEventPool = sync.Pool{New: func() any { return new([1]jsonapi.Event) }}
+	requestBodyPool    = sync.Pool{New: func() any { return new(jsonapi.Request) }}
+)
 
 // postOperation runs one event. The status code of the response reflects its result.
 func (h *handler) postOperation(

@@ -7,9 +7,9 @@ type Request struct {
 	Events []Event `json:"events"`
 }
 
-// CreateObjects implements httpjson.ObjectList.
+// CreateObjects implements httpjson.ObjectList. It reuses the array of r.Events.
 func (r *Request) CreateObjects(name []byte, count int) bool {
-	r.Events = make([]Event, count)
+	r.Events = append(r.Events[:0], make([]Event, count)...)
 	return string(name) == "events"
 }
 
