@@ -73,6 +73,7 @@ reports, measurements and checks.
 [the tail of the tour](4050-tail-of-the-tour.md),
 [large checkpoints](3021-large-checkpoints-in-turn.md),
 [returning replicas](4090-returning-replicas.md),
+[faults at the peak](5180-faults-at-the-peak.md),
 [confirmed checkpoints](2051-confirmed-checkpoints.md),
 [a log that blocks its state transfer](5020-log-that-blocks-its-state-transfer.md),
 [catalog](2030-catalog.md)

@@ -3,31 +3,22 @@ package storage
 import (
 	"sync"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
-	hugePageSize = 2 << 20
 	// minHugeBufferSize keeps small buffers, such as the simulator's, in ordinary memory.
 	minHugeBufferSize = 128 << 10
 	// prefaultedBufferCount is the default number of log writes in flight.
 	prefaultedBufferCount = 4
 )
 
-// GrowWriteBuffer is GrowBuffer for a buffer that many writes reuse. A large one is in huge pages,
-// because a direct write takes an entry of the device's queue for each physically contiguous piece:
-// 1 MiB of small pages fills a virtio queue (journal/124-huge-page-writes.md).
+// GrowWriteBuffer is GrowBuffer for a buffer that many writes reuse. A large one is in huge pages.
 func GrowWriteBuffer(buffer []byte, size, blockSize int) []byte {
 	if size <= cap(buffer) || size < minHugeBufferSize {
 		return vfs.GrowBuffer(buffer, size, blockSize)
 	}
-	buffer = vfs.AllocateBuffer(max(size, 2*cap(buffer)), hugePageSize)
-	// The second Madvise drops the small pages that the heap may have used. If either fails, writes are only slower.
-	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE)
-	_ = unix.Madvise(buffer, unix.MADV_DONTNEED)
-	return buffer[:vfs.AlignUp(size, blockSize)]
+	return vfs.AllocateHugeBuffer(max(size, 2*cap(buffer)))[:vfs.AlignUp(size, blockSize)]
 }
 
 // writeBufferPool holds as many buffers as the maximum number of concurrent log writes so far. It is safe for

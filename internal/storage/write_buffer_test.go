@@ -9,7 +9,7 @@ import (
 )
 
 func TestWriteBufferIsAlignedAndReused(t *testing.T) {
-	const blockSize = 4096
+	const blockSize, hugePageSize = 4096, vfs.HugePageSize
 	var buffer []byte
 	for _, size := range []int{1, minHugeBufferSize - 1, minHugeBufferSize + 1, hugePageSize, hugePageSize + 1} {
 		buffer = GrowWriteBuffer(buffer, size, blockSize)

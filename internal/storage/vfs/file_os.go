@@ -87,8 +87,11 @@ func (f *OSFile) Read(buffer []byte, offset int64) (int, error) {
 	// where reading on would be refused as misaligned.
 	for total < len(buffer) && (total%osBlockSize == 0 || f.isBuffered.Load()) {
 		byteCount, err := f.transferBytes(func() (int, error) {
-			return unix.Pread(f.GetDescriptor(), buffer[total:min(total+f.getReadSize(), len(buffer))],
-				offset+int64(total))
+			read := readStaged
+			if f.isBuffered.Load() {
+				read = unix.Pread
+			}
+			return read(f.GetDescriptor(), buffer[total:min(total+f.getReadSize(), len(buffer))], offset+int64(total))
 		})
 		if err != nil || byteCount == 0 {
 			return total, f.WrapError("read", err)
