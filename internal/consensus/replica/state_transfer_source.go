@@ -82,7 +82,7 @@ func (s *stateTransferSource) handleRequestChunks(request *wire.PeerMessage) {
 	}
 	var damagedChunkID uint64
 	var readErr error
-	s.readForPeer(request, wire.PeerChunks, func() (body []byte) {
+	s.readForPeer(request, wire.PeerChunks, func() []byte {
 		chunks, err := s.checkpoints.files.ReadStoredChunks(manifest, indexes)
 		if errors.Is(err, storage.ErrCorrupt) {
 			err = errors.Join(err, s.checkpoints.files.Release(manifest))
@@ -90,10 +90,7 @@ func (s *stateTransferSource) handleRequestChunks(request *wire.PeerMessage) {
 		if err != nil {
 			damagedChunkID, readErr = manifest.Chunks[indexes[len(chunks)]].ID, err
 		}
-		for _, stored := range chunks {
-			body = wire.AppendChunk(body, stored)
-		}
-		return body
+		return wire.EncodeChunks(chunks)
 	}, func(*wire.PeerMessage) {
 		if readErr != nil && !errors.Is(readErr, storage.ErrNotRetained) {
 			s.reader.recordError(fmt.Errorf("read the checkpoint at op %d: %w", manifest.Head.Op, readErr))

@@ -81,6 +81,19 @@ func AppendChunk(body, chunk []byte) []byte {
 	return append(AppendIndex(body, len(chunk)), chunk...)
 }
 
+// EncodeChunks is AppendChunk for each of chunks, with one allocation.
+func EncodeChunks(chunks [][]byte) []byte {
+	size := 0
+	for _, chunk := range chunks {
+		size += 4 + len(chunk)
+	}
+	body := make([]byte, 0, size)
+	for _, chunk := range chunks {
+		body = AppendChunk(body, chunk)
+	}
+	return body
+}
+
 // ParseChunks is the inverse of AppendChunk. It ignores an incomplete last chunk.
 func ParseChunks(body []byte) [][]byte {
 	var chunks [][]byte
