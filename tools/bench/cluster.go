@@ -48,6 +48,9 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 		fmt.Sprint("replica.pin_execution=", p.pinsExecution),
 		fmt.Sprint("limits.max_session_count=", max(defaults.MaxSessionCount, 2*w.Clients.Count)),
 	}
+	if p.gatewaysShareCPUs {
+		overrides = append(overrides, fmt.Sprint("gateway.loop_count=", p.loopsPerGateway))
+	}
 	var application *packlog.Application
 	if options.isEventLog() {
 		application = eventlogapp.NewApplication()

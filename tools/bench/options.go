@@ -135,8 +135,8 @@ func (options *Options) validate() error {
 const (
 	// These rates leave an event loop about a third idle.
 	requestsPerSPerThread, requestsPerSPerTCPThread = 40_000, 33_000
-	// spareThreadCount are added for each failing gateway, or else once, for any stall. They are for handshakes,
-	// probes and the backlog, since real clients do not share a CPU (journal/421-stalls.md).
+	// spareThreadCount are added for each failing gateway while the replicas keep their CPUs, and at least once.
+	// They are for handshakes, probes and the backlog, since real clients do not share a CPU (journal/421-stalls.md).
 	spareThreadCount = 2
 	// requestsPerSPerGateway leaves the uplink of a gateway process half idle (journal/410-background-writes.md).
 	requestsPerSPerGateway = 650_000
@@ -159,6 +159,9 @@ const (
 type plan struct {
 	workerCount, threadsPerWorker int
 	gatewayCount, loopsPerGateway int
+	// neededLoopCount is the number of gateway loops before it is rounded up to a multiple of gatewayCount. It is 0
+	// unless gateways fail.
+	neededLoopCount int
 	placement
 }
 
@@ -228,7 +231,9 @@ func (options *Options) countLoops(coreCount int) (threadCount, loopCount int) {
 	}
 	neededThreadCount := neededCount
 	if neededCount >= minPinnedLoopCount && (len(options.Workload.Faults) > 0 || !options.isDeeplyPipelined()) {
-		neededThreadCount += float64(spareThreadCount * max(options.Workload.CountFailingGateways(), 1))
+		idleCoreCount := float64(coreCount-options.Workload.ReplicaCount*minOwnCPUCount) - 2*neededCount
+		neededThreadCount += max(spareThreadCount,
+			min(float64(spareThreadCount*options.Workload.CountFailingGateways()), idleCoreCount))
 	}
 	if options.Workload.Clients.CountHTTPClients() > 0 {
 		neededCount *= httpLoopFactor
@@ -281,6 +286,7 @@ func (options *Options) makePlan() (plan, error) {
 	// The clients of the gateways that fail must fit the others.
 	if failingCount := options.Workload.CountFailingGateways(); failingCount > 0 || options.HasRandomFaults {
 		p.gatewayCount = max(p.gatewayCount+max(failingCount, 1), options.Workload.GetMinimumGatewayCount())
+		p.neededLoopCount = loopCount
 	}
 	p.gatewayCount = max(p.gatewayCount, divideRoundingUp(loopCount, server.MaxDefaultGatewayLoopCount))
 	if clientCount/minClientsPerThread <= loopCount || options.isDeeplyPipelined() { // They can saturate an uplink.

@@ -33,6 +33,8 @@ type placement struct {
 	sharedCPUs []int
 	// pinsExecution says that each replica's first CPU is its own, and the others are sharedCPUs.
 	pinsExecution bool
+	// gatewaysShareCPUs says that all gateways have the same CPUs, from which they cannot derive their loops.
+	gatewaysShareCPUs bool
 }
 
 func (options *Options) makePlacement(p plan) (placement, error) {
@@ -63,8 +65,18 @@ func assignCPUs(allCPUs []int, p plan, replicaCount int, peakRate float64) place
 		return taken
 	}
 	result := placement{nodeCPUs: map[config.NodeID][]int{}, workerCPUs: map[int][]int{}}
+	// Loops that only round up each gateway's count must not take CPUs that the replicas need
+	// (journal/5180-faults-at-the-peak.md).
+	result.gatewaysShareCPUs = p.neededLoopCount > 0 && p.neededLoopCount < gatewayCount &&
+		len(allCPUs)-generatorCount-gatewayCount < replicaCount*minOwnCPUCount
+	var gatewayCPUs []int
 	for index := range p.gatewayCount {
-		result.nodeCPUs[config.NewGatewayID(index)] = takeCPUs(p.loopsPerGateway)
+		if !result.gatewaysShareCPUs {
+			gatewayCPUs = takeCPUs(p.loopsPerGateway)
+		} else if index == 0 {
+			gatewayCPUs = takeCPUs(p.neededLoopCount)
+		}
+		result.nodeCPUs[config.NewGatewayID(index)] = gatewayCPUs
 	}
 	for index := range p.workerCount {
 		result.workerCPUs[index] = takeCPUs(p.threadsPerWorker)

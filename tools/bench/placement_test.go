@@ -51,6 +51,26 @@ func TestAssignCPUs(t *testing.T) {
 	}
 }
 
+func TestGatewaysShareCPUsIfTheReplicasNeedThem(t *testing.T) {
+	cpus := make([]int, 32)
+	for cpu := range cpus {
+		cpus[cpu] = cpu
+	}
+	p := plan{workerCount: 5, threadsPerWorker: 2, gatewayCount: 6, loopsPerGateway: 2, neededLoopCount: 8}
+	for _, test := range []struct {
+		replicaCount                             int
+		expectedGatewayCPUs, expectedReplicaCPUs []int
+	}{{3, cpus[10:12], slices.Concat(cpus[22:23], cpus[25:])}, {5, cpus[:8], cpus[18:]}} {
+		actual := assignCPUs(cpus, p, test.replicaCount, 300_000)
+		gatewayCPUs, replicaCPUs := actual.nodeCPUs[config.NewGatewayID(5)], actual.nodeCPUs[config.NewReplicaID(0)]
+		if !slices.Equal(gatewayCPUs, test.expectedGatewayCPUs) ||
+			!slices.Equal(replicaCPUs, test.expectedReplicaCPUs) {
+			t.Errorf("%d replicas: gateway 5 has the CPUs %v and replica 0 has %v, expected %v and %v",
+				test.replicaCount, gatewayCPUs, replicaCPUs, test.expectedGatewayCPUs, test.expectedReplicaCPUs)
+		}
+	}
+}
+
 func TestRoundUpProcessCount(t *testing.T) {
 	for _, test := range []struct {
 		minCount, threadCount, expected int
