@@ -123,6 +123,32 @@ func TestSlowExecutionCausesCheckpoints(t *testing.T) {
 	})
 }
 
+// At a rate of 1 byte/s every checkpoint is large, so only the upper bound of the interval applies.
+func TestLargeCheckpointsAreAddedAtThreeTimesTheMinimumInterval(t *testing.T) {
+	p := newScriptedParameters(3, 1)
+	p.replica.Protocol.CheckpointIntervalBytes, p.replica.AddedCheckpointBytesPerSecond = 1<<30, 1
+	p.replica.MinCheckpointInterval = time.Second
+	runScript(t, p, func(s *simulation) {
+		waitForCheckpoint := func() (interval time.Duration) {
+			startTime, startOp := s.now, s.findPrimary().core.GetStatus().CheckpointOp
+			for s.findPrimary().core.GetStatus().CheckpointOp == startOp && s.now-startTime < 10*time.Second {
+				for _, node := range s.replicas {
+					node.stallExecution(200 * time.Millisecond)
+				}
+				s.expectLargeRequestsWithin(500 * time.Millisecond)
+			}
+			return s.now - startTime
+		}
+		waitForCheckpoint()
+		for range 3 {
+			expected := 3 * p.replica.MinCheckpointInterval
+			if interval := waitForCheckpoint(); (interval - expected).Abs() > 750*time.Millisecond {
+				failf("a checkpoint follows the previous one after %v, expected about %v", interval, expected)
+			}
+		}
+	})
+}
+
 // The log grows by intervalBytes in less than twice Limits.MinCheckpointInterval.
 func TestFrequentCheckpointsByLogSizeGetNoAdditionalOnes(t *testing.T) {
 	const intervalBytes, maxPrepareBytes = 104 << 10, 9 << 10

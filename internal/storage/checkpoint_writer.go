@@ -140,5 +140,8 @@ func (w *CheckpointWriter) Commit() (*Manifest, error) {
 	return w.writer.commit(manifest)
 }
 
+// GetStoredBytes returns the disk space that the changed chunks have taken so far.
+func (w *CheckpointWriter) GetStoredBytes() int64 { return w.writer.storedBytes }
+
 // Abort abandons the checkpoint. It does nothing after Commit.
 func (w *CheckpointWriter) Abort() { w.writer.abort() }

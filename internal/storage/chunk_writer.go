@@ -67,6 +67,8 @@ type chunkWriter struct {
 	// pending holds adjacent chunks that belong at pendingOffset.
 	pending       []byte
 	pendingOffset int64
+	// storedBytes counts the arguments of writeStored, with their padding.
+	storedBytes int64
 	// err is the first failure, or errWriterFinished.
 	err error
 }
@@ -106,6 +108,7 @@ func (w *chunkWriter) writeStored(stored []byte) int64 {
 	blockSize := w.checkpoints.fileSystem.GetBlockSize()
 	size := vfs.AlignUp(len(stored), blockSize)
 	offset := w.allocator.allocate(int64(size))
+	w.storedBytes += int64(size)
 	writeSize := min(chunkWriteSize, 64*blockSize)
 	if offset != w.pendingOffset+int64(len(w.pending)) || len(w.pending)+size > min(cap(w.pending), writeSize) {
 		w.flush()

@@ -70,6 +70,8 @@ type checkpointManager struct {
 	retentionTick int
 	// writtenCount is Status.CheckpointCount.
 	writtenCount uint64
+	// lastStoredBytes is the size of the changed chunks of the last checkpoint that this process has computed.
+	lastStoredBytes int64
 }
 
 // isCheckpointOp reports whether a checkpoint is due after prepare, which is the next one to execute.
@@ -149,6 +151,7 @@ func (c *checkpointManager) startJob(job *checkpointJob) {
 		if err != nil {
 			c.finishCheckpoint(err)
 		} else if !job.isRewriteOnly {
+			c.lastStoredBytes = job.writer.GetStoredBytes()
 			c.setComputed(job.manifest)
 		}
 	}, JobStage{WorkerCheckpoint, func() { err = c.storeSnapshot(job) }})

@@ -47,6 +47,9 @@ type Limits struct {
 	// ReplayTime is the execution time after which the primary adds a checkpoint, but not within
 	// MinCheckpointInterval of the last one. A backup skips no shorter replay (replay_skip.go).
 	ReplayTime, MinCheckpointInterval time.Duration
+	// AddedCheckpointBytesPerSecond, if not 0, extends MinCheckpointInterval after a large checkpoint, so that the
+	// added ones write at most this on average (journal/5140-disk-bandwidth.md).
+	AddedCheckpointBytesPerSecond int64
 
 	// FanOut makes the primary ask the gateways to send their packs to the backups too.
 	FanOut bool
@@ -85,6 +88,8 @@ func GetDefaultLimits() Limits {
 		SpoolBytes:            4 << 30,
 		TransferTicks:         200,
 		TransferChunkCount:    16,
+
+		AddedCheckpointBytesPerSecond: 48 << 20,
 	}
 }
 

@@ -5,6 +5,19 @@ import "time"
 // A restart executes the log after the checkpoint again, which takes about as long as the first time. So the primary
 // adds checkpoints by execution time to those by log size. See journal/274-execution-time.md.
 
+// maxIntervalFactor times Limits.MinCheckpointInterval bounds the replay, whatever the size of a checkpoint.
+const maxIntervalFactor = 3
+
+// computeMinInterval returns the time after a checkpoint of storedBytes within which the primary adds none.
+func computeMinInterval(limits *Limits, storedBytes int64) time.Duration {
+	if limits.AddedCheckpointBytesPerSecond == 0 {
+		return limits.MinCheckpointInterval
+	}
+	seconds := float64(storedBytes) / float64(limits.AddedCheckpointBytesPerSecond)
+	interval := time.Duration(seconds * float64(time.Second))
+	return min(max(interval, limits.MinCheckpointInterval), maxIntervalFactor*limits.MinCheckpointInterval)
+}
+
 // replayEstimate describes the prepares that were executed after the last checkpoint.
 type replayEstimate struct {
 	executionTime time.Duration
@@ -31,11 +44,12 @@ func (e *executionPipeline) observeExecutionTime(job *executionJob, now time.Dur
 	}
 }
 
-// isReplayTooLong reports whether the primary has reached ReplayTime and MinCheckpointInterval. It is false if the
+// isReplayTooLong reports whether the primary has reached ReplayTime and computeMinInterval. It is false if the
 // next multiple of CheckpointIntervalBytes is nearer than startOffset, because that checkpoint follows soon.
 func (e *executionPipeline) isReplayTooLong(job *executionJob, now time.Duration) bool {
 	estimate, limits := &e.replayEstimate, e.limits
-	if estimate.executionTime < limits.ReplayTime || now-estimate.startTime < limits.MinCheckpointInterval {
+	if estimate.executionTime < limits.ReplayTime ||
+		now-estimate.startTime < computeMinInterval(limits, e.checkpoints.lastStoredBytes) {
 		return false
 	}
 	offset, intervalBytes := job.prepare.Offset, limits.Protocol.CheckpointIntervalBytes
