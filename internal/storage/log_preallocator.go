@@ -130,6 +130,8 @@ func (l *Log) getReserveBytes() int64 {
 	return int64(len(reserve.names))*int64(l.options.SegmentSize) + reserve.partialSize
 }
 
+// popReserveName takes the newest file. If a write-back cache still holds its zeros, the log replaces them there, and
+// the disk writes those blocks only once (journal/5140-disk-bandwidth.md).
 func (l *Log) popReserveName() (name string, exists bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -137,7 +139,8 @@ func (l *Log) popReserveName() (name string, exists bool) {
 	if len(reserve.names) == 0 {
 		return "", false
 	}
-	name, reserve.names = reserve.names[0], reserve.names[1:]
+	last := len(reserve.names) - 1
+	name, reserve.names = reserve.names[last], reserve.names[:last]
 	return name, true
 }
 
