@@ -56,4 +56,4 @@ Not tried: gateway processes that serve only HTTP, which would keep collections 
 **The p99 of 8 ms is missed, and had only one attempt.** The archive's lag was 0.5 to 0.9 s, against 2.
 The peak had 6.1 / 71 ms in series 1. A peak of 12 s in series 2 had 5.4 / 55, and 7.0 / 71 with the short time slices.
 Its gateways hardly collect. In series 2 the median rose from 4 to 8-24 ms after about 7 s of load, and `sync` was the longest stage.
-That suggests checkpoints or the log reserve on the one shared disk. It was not traced, nor compared with a run without an archive.
+That suggests checkpoints or the log reserve on the one shared disk. It was not traced, nor compared with a run without an archive. [5140](5140-disk-bandwidth.md) has the trace.

@@ -66,6 +66,7 @@ reports, measurements and checks.
 [log format](041-log-format.md),
 [several writes in flight](311-log-writes-in-flight.md),
 [the log reserve](193-log-reserve.md),
+[the disk's bandwidth](5140-disk-bandwidth.md),
 [checkpoint store](042-checkpoint-store.md),
 [pacing](310-checkpoint-pacing.md),
 [the tail of the on-sale](3040-tail-of-the-on-sale.md),
