@@ -62,7 +62,8 @@ Now an added one waits for 1 s per 48 MiB of the last, between 4 and 12 s. At th
 | Before, 34 | 208 | 441 | 39 / 867 | 4.7 |
 | After, 3 | 118 | 349 | 12 / 192 | 1.4 |
 
-The bytes compare, but the latencies also reflect the steal.
+The bytes compare, but the latencies also reflect the steal. The longer replay was not timed. One `tour_faults` on a busy machine acknowledged every request,
+with a longest stall of 228 ms, and missed its latency criteria as before.
 
 ## Wrong guesses, and what remains
 
