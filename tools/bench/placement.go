@@ -46,7 +46,12 @@ func (options *Options) makePlacement(p plan) (placement, error) {
 	if options.SharesCPUs || options.hasRunningCluster() || eventloop.GetCoreCount() < len(cpus) {
 		return placement{}, nil
 	}
-	result := assignCPUs(cpus, p, options.Workload.GetTotalReplicaCount(), options.Workload.GetPeakRate())
+	result := assignCPUs(cpus, p, options.Workload.ReplicaCount, options.Workload.GetPeakRate())
+	// A replica that is added replays at full speed, so it may use every idle CPU.
+	for index := options.Workload.ReplicaCount; result.nodeCPUs != nil &&
+		index < options.Workload.GetTotalReplicaCount(); index++ {
+		result.nodeCPUs[config.NewReplicaID(index)] = cpus
+	}
 	// A gateway that joins takes a share of the clients, and so of the CPUs.
 	for index := 0; result.nodeCPUs != nil && index < options.Workload.CountJoiningGateways(); index++ {
 		result.nodeCPUs[config.NewGatewayID(p.gatewayCount+index)] = result.nodeCPUs[config.NewGatewayID(index)]
