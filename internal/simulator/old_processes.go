@@ -110,13 +110,13 @@ func (n *replicaNode) selectReceiver(index int) *replicaNode {
 
 // observeLostVerification follows a verified process that has heard of a later generation, or has sealed its disk.
 func (n *replicaNode) observeLostVerification() {
-	if n.isRepairPending && n.core.GetStatus().IsUnconfirmed { // A new epoch repeats a provisional verification.
-		n.hasWatermark = true
-		return
-	}
-	if n.isReplaced {
+	if n.isReplaced { // Its next verification would supersede the replacement.
 		n.counters[CounterFencedOldProcess]++
 		n.replicas[n.index].stopOldProcess()
+		return
+	}
+	if n.isRepairPending && n.core.GetStatus().IsUnconfirmed { // A new epoch repeats a provisional verification.
+		n.hasWatermark = true
 		return
 	}
 	if n.isWatermarkExpected && !n.hasEpochEndedWatermark() {
