@@ -14,6 +14,7 @@ reports, measurements and checks.
 [bootstrap](165-bootstrap-and-history.md),
 [forced quorums](2060-forced-quorums.md),
 [membership](3120-membership-epochs.md),
+[member changes in a tour](5050-member-changes-in-a-tour.md),
 [recovery with one voter absent](4140-recovery-with-one-absent.md),
 [two steps of a recovery](5200-recovered-before-verified.md),
 [a standby region](4000-standby-region.md),
