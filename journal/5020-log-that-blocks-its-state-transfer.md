@@ -14,7 +14,7 @@ The log could not shrink: version 0.4 wrote a checkpoint of its own for that, bu
 
 The replica does that only after a transfer has found the disk full, if that checkpoint is after its head, and if the log is larger than the missing
 chunks. A later op is then committed without this replica, so a majority of the others has every discarded op. Segments that the archive awaits stay.
-Repair pauses until an attempt ends for another reason than space, or no live peer has such a checkpoint.
+Repair pauses while a live peer has such a checkpoint (5240).
 
 **Cost.** A restart or a rollback between the discard and the end of the transfer makes the replica unverified, so it needs its peers as any damaged disk does.
 The first attempt is wasted, and the second follows 2.5 s later.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
@@ -133,4 +134,27 @@ func TestKnownBugOwnCheckpointDoesNotFitBesideTheLog(t *testing.T) {
 		s.waitForProgress()
 	})
 	knownbug.ExpectFailure(t, violation)
+}
+
+// A repair would take the space of a checkpoint again, and the replica would acknowledge ops that no restart replays.
+func TestDiscardedLogIsNotRepairedAfterTheLossOfItsSource(t *testing.T) {
+	t.Parallel()
+	runSmallDiskScript(t, true, func(s *simulation, node *replicaNode) {
+		s.waitUntil("the log is discarded", node.hasDiscardedLog)
+		var source *replicaNode
+		s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+			isRequest := message.Type == wire.PeerRequestManifest
+			if isRequest && source == nil {
+				source = s.replicas[receiver]
+			}
+			return 0, isRequest && receiver == source.index
+		}}
+		s.waitUntil("the next transfer has begun", func() bool { return source != nil })
+		source.stop(stopKill)
+		s.waitUntil("a checkpoint replaces the discarded log", func() bool { return !node.hasDiscardedLog() })
+		s.waitForProgress()
+		if count := node.core.GetStatus().StateTransferCount; count != 1 {
+			failf("%s made %d state transfers, expected 1", node.name, count)
+		}
+	})
 }

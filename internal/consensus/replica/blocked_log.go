@@ -41,7 +41,7 @@ func (r *Replica) updateAwaitedOp() {
 	hasStopped := appliedOp == r.protocol.GetCommit() && r.tick-r.blockedLog.appliedTick >= blockedLogTicks
 	// Further repair and checkpoints would take the space of the transfer. An event log accepts that to skip no op.
 	needsTransfer := peerCheckpointOp > r.protocol.GetCommit() &&
-		(r.transfer.isNeededForSpace || r.isDiscardingLog() ||
+		(r.transfer.isNeededForSpace || r.isDiscardingLog() || r.hasDiscardedLog() ||
 			isBlocked && (hasStopped || !r.Limits.Protocol.KeepsDataInLog))
 	r.transfer.isNeededForSpace = needsTransfer && !r.hasUnarchivedData()
 	r.protocol.SetRepairBlocked(r.transfer.isNeededForSpace)

@@ -23,6 +23,10 @@ func (r *Replica) isDiscardingLog() bool {
 	return r.logDiscard.isActive && r.transfer.shortage.checkpointOp > r.protocol.GetHead().Op
 }
 
+// hasDiscardedLog reports whether a restart could not replay the log. Further repair would let this replica acknowledge
+// ops that a restart loses, so the transfer is repeated while any live peer has a later checkpoint.
+func (r *Replica) hasDiscardedLog() bool { return r.logDiscard.lastOp > r.checkpoints.latest.Op }
+
 // updateLogDiscard runs at each tick, after stateTransfer.isNeededForSpace is set. It keeps a log whose space would not
 // suffice for the transfer.
 func (r *Replica) updateLogDiscard() {

@@ -37,8 +37,7 @@ func (r *Replica) updateCheckpointNeed() {
 // hasDamagedBase reports whether a read for a peer has failed in the latest checkpoint or in the log after it, or that
 // log was discarded.
 func (r *Replica) hasDamagedBase() bool {
-	return len(r.checkpoints.damagedChunkIDs) > 0 ||
-		max(r.reader.damagedOp, r.logDiscard.lastOp) > r.checkpoints.latest.Op
+	return len(r.checkpoints.damagedChunkIDs) > 0 || r.reader.damagedOp > r.checkpoints.latest.Op || r.hasDiscardedLog()
 }
 
 // isLogOutOfSpace reports whether the log may be unable to take the confirmation of a checkpoint at op.
