@@ -16,16 +16,26 @@ func checkIsAfterFork(h *archive.History, op uint64, state *catalog.Catalog) err
 			"offsets; give --history %s, or accept that with --allow-changed-results", op, h.ID, selection)
 	}
 	// A fork after assignedOp would be in state.
-	assignedOp, hasFork, logsForks := state.UncataloguedOp, false, h.ID.GetForkNumber() > 0
-	for _, ended := range state.Histories {
-		assignedOp, hasFork = max(assignedOp, ended.LastOp), !ended.IsRestored
+	assignedOp, logsForks := state.UncataloguedOp, h.ID.GetForkNumber() > 0
+	var lastEnded catalog.History
+	for _, lastEnded = range state.Histories {
+		assignedOp = max(assignedOp, lastEnded.LastOp)
+	}
+	hasFork := len(state.Histories) > 0 && !lastEnded.IsRestored
+	// A fork begins a view. So a history that shares no op of a later view than assignedOp is no ancestor of h.
+	isSibling := func(other *archive.History, commonOp uint64) bool {
+		assigned, exists := h.AddPredecessorFiles().ReadHeader(assignedOp)
+		common, hasCommon := other.ReadHeader(commonOp)
+		return hasFork && exists && hasCommon && common.View == assigned.View
 	}
 	for _, predecessor := range archive.FindHistoryWithPredecessors(h.Listing.GetHistories(), h.ID) {
-		if predecessor.ID == h.ID || len(h.Files) == 0 {
+		// An ended history may have archived inherited ops after its LastOp, of whose commit no founder knew.
+		hasEnded := hasFork && !predecessor.ID.IsSuccessorOf(lastEnded.ID)
+		if predecessor.ID == h.ID || len(h.Files) == 0 || hasEnded {
 			continue
 		}
 		commonOp, isFound := findLastCommonOp(h, predecessor)
-		if isFound && (commonOp >= op || logsForks && commonOp > assignedOp) {
+		if isFound && (commonOp >= op || logsForks && commonOp > assignedOp && !isSibling(predecessor, commonOp)) {
 			return newError(predecessor.ID.String())
 		}
 	}
