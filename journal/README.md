@@ -92,6 +92,7 @@ reports, measurements and checks.
 [deletion of other histories](4130-a-cluster-deletes-only-its-history.md),
 [faults in restored clusters](4131-faults-in-restored-clusters.md),
 [a restore to before a fork](5100-restore-before-a-fork.md),
+[a review of discards and restores](5240-review-of-discards-and-restores.md),
 [lost log files](3101-lost-log-files.md),
 [restore rate](3102-restore-rate.md),
 [S3](2400-s3-stores.md)

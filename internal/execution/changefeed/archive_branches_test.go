@@ -147,6 +147,7 @@ func TestRestoreToAnOpBeforeAForkKeepsTheOpsOfEachPredecessor(t *testing.T) {
 		"no overlap":                {[][][2]uint64{{{1, 22}}, {{31, 40}}}, true, false, restoredOp},
 		"no file of the fork":       {[][][2]uint64{{{1, 30}}, nil}, true, false, restoredOp},
 		"two forks":                 {[][][2]uint64{{{1, 6}}, {{5, 9}, {13, 30}}, {{10, 12}}}, true, false, restoredOp},
+		"a filled gap":              {[][][2]uint64{{{1, 4}, {9, 22}}, {{3, 9}}, {{31, 40}}}, true, false, restoredOp},
 		"an abandoned branch":       {[][][2]uint64{{{1, 30}}, {{5, 12}, {35, 40}}}, true, true, 12},
 	} {
 		store, id := objectstore.NewDirectory(vfs.NewMemoryFileSystem(32, 0)), wire.HistoryID{1}

@@ -28,19 +28,23 @@ func (h *History) SelectBranch(branch *storage.Branch, requiredOp uint64) (_ *Hi
 // AddPredecessors returns h with the ops that branch has kept of the histories that forced quorums have replaced by h.
 // forks holds the ends of those histories that are recorded.
 func (h *History) AddPredecessors(branch *storage.Branch, requiredOp uint64, forks []catalog.History) *History {
-	for _, predecessor := range FindHistoryWithPredecessors(h.Listing.GetHistories(), h.ID) {
-		if predecessor.ID == h.ID {
-			break
-		}
-		selected, commonOp := predecessor.SelectBranch(branch, requiredOp)
-		for _, fork := range forks {
-			if fork.ID == predecessor.ID {
-				commonOp = max(commonOp, fork.LastOp)
+	pending := slices.DeleteFunc(FindHistoryWithPredecessors(h.Listing.GetHistories(), h.ID),
+		func(history *History) bool { return history.ID == h.ID })
+	// The files of an older predecessor can connect those of a later one with branch.
+	for previousCount := 0; len(pending) != previousCount; {
+		previousCount = len(pending)
+		pending = slices.DeleteFunc(pending, func(predecessor *History) (isConnected bool) {
+			selected, commonOp := predecessor.SelectBranch(branch, requiredOp)
+			for _, fork := range forks {
+				if fork.ID == predecessor.ID {
+					commonOp = max(commonOp, fork.LastOp)
+				}
 			}
-		}
-		if h = h.AddEarlierOps(selected, commonOp); commonOp == 0 {
-			h.Listing.recordReadError(branch.GetReadError())
-		}
+			if h = h.AddEarlierOps(selected, commonOp); commonOp == 0 {
+				h.Listing.recordReadError(branch.GetReadError())
+			}
+			return commonOp > 0
+		})
 	}
 	return h
 }
