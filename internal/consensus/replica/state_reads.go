@@ -18,8 +18,11 @@ const (
 	// readQueueTimeout is the further wait of a read for the end of earlier reads.
 	readQueueTimeout = 2500 * time.Millisecond
 	// maxReadGroupDuration follows the start of a group's first read. The reads that have not started by then move
-	// to the next group, which bounds the wait of a prepare.
-	maxReadGroupDuration = 20 * time.Millisecond
+	// to the next group. That bounds the wait of a prepare, and so of every request if the majority needs this replica
+	// (journal/5180-faults-at-the-peak.md).
+	maxReadGroupDuration = time.Millisecond
+	// maxBacklogReadGroupDuration replaces it while a backlog of prepares precedes each group, so reads do not starve.
+	maxBacklogReadGroupDuration = 20 * time.Millisecond
 )
 
 // ErrStateNotCurrent means that the replica cannot show that its state is recent, committed and correct.
@@ -109,6 +112,9 @@ func (s *stateReader) advanceReads() {
 	now := s.getMonotonicTime()
 	if s.hasGroupStarted.Swap(false) {
 		s.groupDeadline = now + maxReadGroupDuration
+		if s.execution.isPipelined() {
+			s.groupDeadline = now + maxBacklogReadGroupDuration
+		}
 	}
 	if !s.isGroupSubmitted {
 		s.groupDeadline = 0
