@@ -27,3 +27,16 @@ The wait is the p99 of a simulated queue, with 1.5 times the measured CPU time.
 Attempt 1 alone only moves the work: a hold then expires its own seats, at about nine dependent cache misses. The prediction of 2 misses whenever the first candidate section has no block.
 
 **The price** is 6% more CPU time in those seconds, and later expiry changes in the feed. Until its change, an expired hold counts for `max_held_seats`.
+In a replay of `tour_pipelined`, whose holds expire all the time, apply takes 4% longer.
+
+## Real runs
+
+One shortened `tour` each, on 24 CPUs of a busy machine, with 0.5 and 3.1 s of steal. Neither had a violation. The change was not timed alone on an idle machine.
+
+| | Before | After |
+| --- | --- | --- |
+| Largest delay from a prepare's timestamp to the end of its apply, in the first three waves | 189 ms | 38 ms |
+| Highest p99 of a second in those waves | 403 ms | 93 ms |
+
+**The first 100 ms of a wave still take all of the apply thread.** A fifth of its first 40 ms rereads the groups with an expired hold, and prefetching those gained nothing.
+Only expiry times finer than a second would spread the wave itself, and they are part of the protocol.

@@ -48,6 +48,7 @@ reports, measurements and checks.
 [prefetching between requests](3000-prefetch-pipeline.md),
 [direct paths for a tour](3001-class-commands.md),
 [the mass expiry](5120-mass-expiry.md),
+[the rate and the memory of the pipelined tour](5121-pipelined-tour.md),
 [prepares paced by execution](4070-prepares-paced-by-execution.md),
 [the cost of named seats](4071-cost-of-named-seats.md),
 [the admission stage](123-admission-stage.md),

@@ -48,13 +48,19 @@ func (t *endedHoldTable) isRecordUsed(index uint32) bool {
 	return uint8(*t.tags.get(index / recordsPerBucket)>>(index%recordsPerBucket*8)) != 0
 }
 
+// getTriePath returns the bits that select the page of position, from the highest. Low paths are twice as dense as high
+// ones, so the pages of a partition split at different times, and are two thirds full at any size instead of 47 to 94%.
+func getTriePath(position uint32) uint32 {
+	return position - (position-uint32(uint64(position)*uint64(position)>>32))/3
+}
+
 // findBuckets returns the buckets for an endedHoldRecord.getPosition. They are in page 0 if the partition is empty.
 func (t *endedHoldTable) findBuckets(partition uint16, position uint32) bucketPair {
-	var page uint32
+	page, path := uint32(0), getTriePath(position)
 	// Nearly all leaves have one of two adjacent depths. Reading both saves an unpredictable branch.
 	for depths := t.partitions.elements[partition].DepthMask; page == 0 && depths != 0; depths &= depths - 1 {
 		depth := uint16(bits.TrailingZeros32(depths))
-		prefix := position >> ((31 - depth) % 32)
+		prefix := path >> ((31 - depth) % 32)
 		childMask := -(depths >> ((depth + 1) % 32) & 1)
 		page = t.trieNodes.elements[t.getTrieNode(partition, depth, prefix>>1)] |
 			t.trieNodes.elements[t.getTrieNode(partition, depth+1, prefix)&childMask]&childMask

@@ -79,8 +79,8 @@ func (t *endedHoldTable) splitPage(page uint32) bool {
 	for bucket := range tags {
 		var movedMask uint64
 		for slot := range recordsPerBucket {
-			position := records[bucket*recordsPerBucket+slot].getPosition()
-			movedMask = movedMask>>8 | -uint64(position>>((32-child.Depth)%32)&1)<<56
+			path := getTriePath(records[bucket*recordsPerBucket+slot].getPosition())
+			movedMask = movedMask>>8 | -uint64(path>>((32-child.Depth)%32)&1)<<56
 		}
 		tags[bucket], siblingTags[bucket] = tags[bucket]&^movedMask, tags[bucket]&movedMask
 	}

@@ -76,7 +76,7 @@ type recordValue struct{ Value, Expiry uint32 }
 type endedHoldPage struct {
 	Partition uint16
 	Depth     uint16
-	Prefix    uint32 // The highest Depth bits of the positions of its records.
+	Prefix    uint32 // The highest Depth bits of the getTriePath of its records.
 	// EarliestExpiry is a lower bound for the page's current and future records. It is 0 in a free page.
 	EarliestExpiry uint32
 	NextFree       uint32
