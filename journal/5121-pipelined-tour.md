@@ -1,6 +1,6 @@
 # 5121: The pipelined tour: its rate and its memory
 
-**The target for its rate is missed. That for its memory was met in two disturbed runs and missed in one, and has no quiet run.**
+**The target for its rate is missed. That for its memory is unproven: three disturbed runs stayed below the limit, one exceeded it, and none had the full rate for 30 minutes.**
 
 ## The rate
 
@@ -30,7 +30,7 @@ The two targets leave 333 and 166 ns. Replays of the peak take 315 ns at best, a
 | Profile-guided optimization | 2 to 4%; not kept | [3000](3000-prefetch-pipeline.md), [4071](4071-cost-of-named-seats.md) |
 | Prefetch for writing, and cheaper change records | 3% | [4071](4071-cost-of-named-seats.md) |
 | A paced sweep | A fifth of the backlog in a mass expiry, for 4% more time | [5120](5120-mass-expiry.md) |
-| Prefetch the chains of the key pool, and split buckets later, in a replay of `tour` | 625 to 617 ns, within the noise; not kept | This one |
+| Prefetch the chains of the key pool, and the buckets to be split less far ahead, in a replay of `tour` | 625 to 617 ns, within the noise; not kept | This one |
 
 The last attempt addressed the three loads with the most samples, 6% in all. So a load's samples overstate what its removal gains.
 A replay of `on_sale` has no instruction above 1.5% except the prefetch loop, and got no further attempt after [4071](4071-cost-of-named-seats.md).
@@ -60,7 +60,7 @@ The second run was still growing by 70 MiB per minute at its end, because its la
 | Records instead of expired tickets and tombstones | No table fills. An abandoned order takes 72 to 93 bytes instead of 56 plus 64 per seat. | [2010](2010-ended-holds.md) |
 | Forget dated IDs at the limit | No refusal at up to 1,100,000 releases per second | [2261](2261-ended-holds-at-their-limit.md) |
 | A skewed trie, whose pages split at different times | See below | This one |
-| A collector's percentage of 20 instead of 50 | About 50 MiB between the two runs above. Not kept: it adds a quarter to the collections. | This one |
+| A collector's percentage of 20 instead of 50 | About 50 MiB between the two runs above. Not kept: by calculation it adds a quarter to the collections. | This one |
 
 With uniform hashes all pages of a partition split at nearly the same size, so its memory depends on the rate. `getTriePath` makes one end of the trie twice as dense as the other.
 
