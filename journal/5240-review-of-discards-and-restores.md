@@ -10,6 +10,7 @@ The replica now repeats the transfer from any live peer with a later checkpoint.
 
 It still repairs if no live peer has one, or while an event log awaits its archive, because waiting would stop a majority. It is then in the
 state of a replica with a corrupt checkpoint, and asks for a new one at once.
+That bought availability with safety, since a restart then made a second bad disk. So the log now takes no write until a checkpoint covers the discarded ops.
 
 ## Restores of a fork (5100)
 

@@ -158,3 +158,23 @@ func TestDiscardedLogIsNotRepairedAfterTheLossOfItsSource(t *testing.T) {
 		}
 	})
 }
+
+func TestDiscardedLogDoesNotGrowWithoutAPeerCheckpoint(t *testing.T) {
+	t.Parallel()
+	runSmallDiskScript(t, true, func(s *simulation, node *replicaNode) {
+		s.waitUntil("the log is discarded", node.hasDiscardedLog)
+		committedOp := uint64(len(s.oracle.log))
+		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+			message.Checkpoint = wire.CheckpointSummary{}
+			return 0, message.Type == wire.PeerRequestManifest
+		}}
+		headOp := node.storage.Log.GetHead().Op
+		s.measureLongestWait(5 * time.Second)
+		if op := node.storage.Log.GetHead().Op; op > headOp {
+			failf("the log has grown from op %d to op %d of %d, expected no write before a checkpoint", headOp, op,
+				committedOp)
+		}
+		s.network.filters = nil
+		s.waitForConvergence()
+	})
+}

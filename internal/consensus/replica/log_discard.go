@@ -24,7 +24,7 @@ func (r *Replica) isDiscardingLog() bool {
 }
 
 // hasDiscardedLog reports whether a restart could not replay the log. Further repair would let this replica acknowledge
-// ops that a restart loses, so the transfer is repeated while any live peer has a later checkpoint.
+// ops that a restart loses, so the log stops, and the transfer is repeated from any live peer with a later checkpoint.
 func (r *Replica) hasDiscardedLog() bool { return r.logDiscard.lastOp > r.checkpoints.latest.Op }
 
 // updateLogDiscard runs at each tick, after stateTransfer.isNeededForSpace is set. It keeps a log whose space would not

@@ -49,7 +49,7 @@ func (h protocolHost) AppendLog(prepares []*wire.Prepare, done func()) {
 }
 
 func (h protocolHost) IsLogAwaitingCheckpoint() bool {
-	return h.isLogAwaitingCheckpoint(h.protocol.GetCommit())
+	return h.hasDiscardedLog() || h.isLogAwaitingCheckpoint(h.protocol.GetCommit())
 }
 
 func (h protocolHost) CanOverlapAppend() bool { return h.writer.canOverlapAppend() }
