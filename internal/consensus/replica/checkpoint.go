@@ -301,7 +301,11 @@ func (c *checkpointManager) rewriteDamagedChunks(store *arraystore.Store) {
 	if len(c.damagedChunkIDs) == 0 || c.tick < c.rewriteTick {
 		return
 	}
-	if job := c.tryCreateJob(&c.files.GetLatest().Head); job != nil {
+	latest := c.files.GetLatest()
+	if latest == nil {
+		return // The start has found it unreadable, so store lacks its chunks too.
+	}
+	if job := c.tryCreateJob(&latest.Head); job != nil {
 		job.isRewriteOnly, c.rewriteTick = true, c.tick+checkpointRetryTicks
 		job.beginSnapshot(store, 0)
 		c.startJob(job)
