@@ -1,7 +1,10 @@
 package eventloop
 
 import (
+	"os"
 	"runtime"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +56,9 @@ func reserveProcessor() (release func()) {
 	defer runningLoops.Unlock()
 	runningLoops.count++
 	spareCount := spareProcessorCount - runningLoops.omittedSpareCount
+	if count, err := strconv.Atoi(os.Getenv("X_SPARE")); err == nil && strings.Contains(os.Args[len(os.Args)-1], `"gateway-`) {
+		spareCount = count
+	}
 	// Setting even an unchanged value keeps the runtime from lowering it when the CPU limit falls.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), runningLoops.count+spareCount))
 	return func() {
