@@ -1,10 +1,7 @@
 package eventloop
 
 import (
-	"os"
 	"runtime"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,9 +53,6 @@ func reserveProcessor() (release func()) {
 	defer runningLoops.Unlock()
 	runningLoops.count++
 	spareCount := spareProcessorCount - runningLoops.omittedSpareCount
-	if count, err := strconv.Atoi(os.Getenv("X_SPARE")); err == nil && strings.Contains(os.Args[len(os.Args)-1], `"gateway-`) {
-		spareCount = count
-	}
 	// Setting even an unchanged value keeps the runtime from lowering it when the CPU limit falls.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), runningLoops.count+spareCount))
 	return func() {

@@ -112,36 +112,6 @@ func (p *process) keepHeapResident() {
 	}
 }
 
-// keepGatewayHeapResident prefaults the heap of a gateway whose HTTP callers have connected. Their caches and garbage
-// about triple it in a sale. It returns when the process stops.
-func (p *process) keepGatewayHeapResident() {
-	var schedule prefaultSchedule
-	var previousCount, prefaultedCount int
-	for ticks := time.Tick(sessionCheckInterval); ; {
-		select {
-		case <-p.stopping:
-			return
-		case <-ticks:
-		}
-		httpCount, _ := p.httpBudget.getCounts()
-		if httpCount < minPrefaultSessionCount {
-			continue
-		}
-		statistics := p.gateway.GetStatistics()
-		count := httpCount + statistics.ConnectionCount
-		if count > prefaultedCount+prefaultedCount/4 {
-			schedule.earliestTime = time.Time{}
-		}
-		if count > previousCount {
-			httpCount = 0
-		}
-		if previousCount = count; schedule.isPrefaultDue(time.Now(), uint64(httpCount), statistics.EventCount) {
-			prefaultedCount = count
-			heap.Prefault(3*heap.MeasureHeadroom() - 2*gatewayHeadroom)
-		}
-	}
-}
-
 // getEventCount returns the number of events that the process has executed, or else passed on.
 func (p *process) getEventCount() uint64 {
 	if p.replica != nil {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -241,8 +240,6 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	if p.OwnsProcess {
 		if p.replica != nil {
 			go p.keepHeapResident()
-		} else if os.Getenv("X_PREFAULT") != "" {
-			go p.keepGatewayHeapResident()
 		}
 		go heap.CollectWhileIdle(p.stopping, p.getEventCount)
 	}

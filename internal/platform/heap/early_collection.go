@@ -23,10 +23,8 @@ func CollectEarly(stop <-chan struct{}) {
 			return
 		case <-ticks:
 		}
-		prefaultMutex.Lock()
 		if current := takeSample(0); current.objectBytes > 2*current.liveBytes {
 			runtime.GC()
 		}
-		prefaultMutex.Unlock()
 	}
 }

@@ -4,22 +4,16 @@ package heap
 import (
 	"os"
 	"runtime"
-	"sync"
 )
 
 // blockSize bounds the time for which one allocation delays a collection.
 const blockSize = 1 << 20
-
-// prefaultMutex postpones an early collection, after which the runtime would release the pages of a running Prefault.
-var prefaultMutex sync.Mutex
 
 // Prefault makes size free bytes of the heap resident, and ends with a collection. On a virtual
 // machine the first write to a page takes 3 to 20 µs, so an event loop that allocates new memory at
 // 200 MB/s would spend most of its time in page faults. The runtime returns the pages to the kernel
 // after the next collection, unless they were used (journal/010-page-faults.md).
 func Prefault(size int) {
-	prefaultMutex.Lock()
-	defer prefaultMutex.Unlock()
 	blocks := make([][]byte, size/blockSize)
 	for index := range blocks {
 		blocks[index] = make([]byte, blockSize)
