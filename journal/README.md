@@ -130,6 +130,7 @@ reports, measurements and checks.
 [its CPU time](3062-http-cpu.md),
 [its allocations](4111-http-allocations.md),
 [reads in an overload](5220-reads-in-an-overload.md),
+[the gateway's CPU targets](5221-gateway-cpu-targets.md),
 [a gateway's CPU time in a tour](3061-gateway-cpu-in-a-tour.md),
 [seat maps](232-seat-maps.md),
 [snapshots of lists](2022-list-snapshots-in-steps.md),
