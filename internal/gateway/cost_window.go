@@ -41,6 +41,10 @@ const (
 	// minLightWindowCost applies once per localRoundTrip of latency, up to maxDistanceFactor times.
 	localRoundTrip    = 4 * time.Millisecond
 	maxDistanceFactor = 8
+	// It applies at least slowSyncFactor times while commits take minSlowSync. The limit would otherwise add a queue to
+	// the delay of a slow primary (journal/5180-faults-at-the-peak.md).
+	minSlowSync    = maxDistanceFactor * localRoundTrip
+	slowSyncFactor = 2
 )
 
 // costWindow is the cost that a credential of the default weight may have in flight on one core. It is a delay-based
@@ -51,7 +55,8 @@ type costWindow struct {
 	// distanceFactor is minLatency, the lowest of all samples, in units of localRoundTrip.
 	distanceFactor int64
 	minLatency     time.Duration
-	minSync        time.Duration
+	// minSync and lastSync are the lowest and the last wire.PackTiming.Sync.
+	minSync, lastSync time.Duration
 	// meanLatency is the moving average over about one round trip.
 	meanLatency time.Duration
 	// lightFraction is the part of the requests that are not in laneBulk, also as a moving average.
@@ -85,6 +90,14 @@ func (w *costWindow) getSize() int64 {
 	return w.size
 }
 
+// getMinLightCost returns the least limit of a light lane.
+func (w *costWindow) getMinLightCost() int64 {
+	if w.lastSync >= minSlowSync {
+		return minLightWindowCost * max(w.distanceFactor, slowSyncFactor)
+	}
+	return minLightWindowCost * w.distanceFactor
+}
+
 // getMinRateCost returns the cost in flight that sustains minCostRate.
 func (w *costWindow) getMinRateCost() int64 {
 	return min(int64(w.meanLatency/(time.Second/minCostRate)), idleWindowCost)
@@ -103,7 +116,7 @@ func (w *costWindow) discountSync(sync time.Duration) time.Duration {
 	if sync == 0 { // The pack has no timing.
 		return 0
 	}
-	w.minSync = min(cmp.Or(w.minSync, sync), sync)
+	w.minSync, w.lastSync = min(cmp.Or(w.minSync, sync), sync), sync
 	excess := sync - w.minSync
 	return excess - time.Duration(float64(excess)*w.getDelayWeight()/syncDelayDivisor)
 }

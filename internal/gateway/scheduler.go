@@ -119,7 +119,7 @@ type scheduler struct {
 func (s *scheduler) getLaneLimit(share *share, index laneIndex) int64 {
 	size := max(s.window.getSize(), s.minLaneLimit)
 	if index != laneBulk {
-		return max(size, minLightWindowCost*s.window.distanceFactor) * share.weight / credentials.DefaultWeight
+		return max(size, s.window.getMinLightCost()) * share.weight / credentials.DefaultWeight
 	}
 	// The shares divide this rate, so that it overloads no primary however many they are.
 	minRateCost := s.window.getMinRateCost() / int64(max(len(s.activeShares), 1))

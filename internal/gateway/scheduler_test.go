@@ -253,6 +253,23 @@ func TestLongRoundTripAdmitsMoreLightConnections(t *testing.T) {
 	requireEqual(t, "WaitingClientCount", h.gateway.GetStatistics().WaitingClientCount, 0)
 }
 
+func TestSlowCommitsAdmitMoreLightConnections(t *testing.T) {
+	for baseLatency, expectsWaiters := range map[time.Duration]bool{minSlowSync: true, 2 * minSlowSync: false} {
+		m := newLoadModel(t, 1, Options{Authenticator: policyAuthenticator{}})
+		m.baseLatency, m.reportsSync = baseLatency, true // Half of it is the sync.
+		h := m.gateways[0]
+		clients := h.openSearchingSessions(300) // The harness answers the hellos without latency.
+		m.addClients(0, "shop", 1, 1, time.Second)
+		m.runLoad(2 * m.baseLatency)
+		for _, client := range clients {
+			client.sendEvents(1, repeatEvent(holdEvent, 16)...) // The total cost is 1.5 times minLightWindowCost.
+		}
+		h.poll()
+		requireEqual(t, "waiters at a latency of "+baseLatency.String(),
+			h.gateway.GetStatistics().WaitingClientCount > 0, expectsWaiters)
+	}
+}
+
 func TestConnectionsShareByCost(t *testing.T) {
 	h := newHarness(t, Options{})
 	clients := h.openSearchingSessions(80)
