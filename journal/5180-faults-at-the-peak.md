@@ -11,7 +11,7 @@ Steal is in CPU-seconds, and latencies are in ms. No run had a violation.
 **Profile.** A restart reads 450 to 700 MB in 0.5 s. Then each serving replica reads 130 MB for the repair and writes the added checkpoint, and one reads it again for the
 transfer. The one disk goes from 210 MB/s to 1,600, and the longest log write from 2 to 6 ms to 7 to 14. The serving replicas allocate for those reads and collect once or twice; their loops
 pause for at most 9 ms, and their wait for a CPU grows from 0.2 to 0.4 CPUs. Their backlog of execution makes the longest `sync` stage 20 to 40 ms, and the gateways need up to 0.6 s to drain it.
-Single gateways also stop for 50 to 100 ms. On a busy machine a collection did that once per minute; on the idle one the cause was not recorded.
+Single gateways also stop for 50 to 100 ms. On a busy machine one such stop was a garbage collection; on the idle one the cause was not recorded.
 
 **Roofline.** At 400,000 requests/s the apply threads are 70 to 90% busy, and the generator's threads 75%. A delay of d therefore takes 2 to 9 d to drain, and a bound of 20 ms on
 a second's p99 allows one delay of about 20 ms. The same headroom sets the [duration of the catch-up](3020-catching-up-in-execution.md), so its work cannot be spread.
@@ -56,6 +56,7 @@ There the three serving replicas write the added checkpoint at over 1 GB/s each.
 | Change | Method | Its own gain |
 | --- | --- | --- |
 | A group of state reads ends after 1 ms instead of 20, unless execution has a backlog. | A tour at 200,000 requests/s with one of three replicas down, on a busy machine. The variants alternated every 2 s. | p99 of the whole seconds: 28 to 31 before, and 14 to 21 now |
+| A gateway doubles the limit of its light lanes while commits take 32 ms. With a primary that is delayed by 40 ms, that limit had allowed only 25,000 requests/s per loop, and the wait for a turn grew to 244. | That fault of `slow_nodes` four times at 230,000 requests/s, on a busy machine. One run each, with a steal of 29 and 5.6. | p99 of the fault's second: 233 to 354 before, and 110 to 137 now, with no wait for a turn. An overloaded disk can now have twice the queue. |
 | A direct read of 32 KiB or more goes through a resident huge page. Reads had the defect that [124](124-huge-page-writes.md) fixed for writes. | Log writes of 32 KiB beside a reader of 1 MiB; the variants alternated every 100 ms. Two runs on a busy machine. | Median write: 0.69 and 0.46 alone, 1.35 and 0.87 before, 0.98 and 0.63 now, at the same read rate |
 | The source of a state transfer allocates each response once. | | Not timed |
 | The placement of T17's last row, wherever gateways fail and the replicas would have fewer than 3 CPUs each | Above | Above |
