@@ -16,6 +16,9 @@ import (
 // that is bound to one CPU, and on a busy machine waits there (journal/040-wal-write-mode.md).
 const maxAsyncWriteSize = 8 << 10
 
+// maxLargeAsyncWriteSize applies after AllowLargeWrites. It bounds the time for which the caller encodes a write.
+const maxLargeAsyncWriteSize = 256 << 10
+
 // Constants of linux/aio_abi.h.
 const (
 	aioCommandWrite   = 1
@@ -48,9 +51,10 @@ type aioEvent struct {
 // AsyncAppender lets an event loop run a small LogWrite with Linux AIO, without waking another thread.
 // The kernel queues a direct overwrite without blocking.
 type AsyncAppender struct {
-	context uintptr
-	request aioRequest
-	event   aioEvent
+	maxWriteSize int
+	context      uintptr
+	request      aioRequest
+	event        aioEvent
 	// write is the write in flight, or nil.
 	write     *LogWrite
 	startTime time.Time
@@ -59,8 +63,8 @@ type AsyncAppender struct {
 // NewAsyncAppender returns an appender that signals eventFD at each completion.
 // It fails if the kernel offers no AIO.
 func NewAsyncAppender(eventFD int) (*AsyncAppender, error) {
-	a := &AsyncAppender{request: aioRequest{command: aioCommandWrite, writeFlags: unix.RWF_DSYNC,
-		flags: aioFlagSignalFile, signalledFD: uint32(eventFD)}}
+	a := &AsyncAppender{maxWriteSize: maxAsyncWriteSize, request: aioRequest{command: aioCommandWrite,
+		writeFlags: unix.RWF_DSYNC, flags: aioFlagSignalFile, signalledFD: uint32(eventFD)}}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&a.context)), 0); errno != 0 {
 		return nil, fmt.Errorf("io_setup: %w", errno)
 	}
@@ -72,10 +76,14 @@ func NewAsyncAppender(eventFD int) (*AsyncAppender, error) {
 	return a, nil
 }
 
+// AllowLargeWrites requires that no execution thread uses the CPU of the disk's interrupts. It then saves an on-sale
+// 0.2 ms (journal/5160-on-sale-against-the-earlier-release.md).
+func (a *AsyncAppender) AllowLargeWrites() { a.maxWriteSize = maxLargeAsyncWriteSize }
+
 // TryStart starts write. If it returns false, the caller runs write itself.
 func (a *AsyncAppender) TryStart(write *LogWrite) bool {
 	file, isOSFile := write.file.(*vfs.OSFile)
-	if !isOSFile || a.write != nil || write.size > maxAsyncWriteSize {
+	if !isOSFile || a.write != nil || write.size > a.maxWriteSize {
 		return false
 	}
 	data := write.encode()

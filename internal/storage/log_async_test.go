@@ -11,7 +11,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
+func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) { checkAsyncAppends(t, 2, false) }
+
+func TestLargeAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) { checkAsyncAppends(t, 50, true) }
+
+func checkAsyncAppends(t *testing.T, preparesPerWrite int, allowsLargeWrites bool) {
 	eventFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	require.NoError(t, err)
 	defer unix.Close(eventFD)
@@ -23,6 +27,9 @@ func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
 	appender, err := NewAsyncAppender(eventFD)
 	require.Prerequisite(t, "AIO", err)
 	defer appender.Close()
+	if allowsLargeWrites {
+		appender.AllowLargeWrites()
+	}
 	if fileSystem.IsBuffered() {
 		require.Prerequisite(t, "direct I/O in the temporary directory", unix.EINVAL)
 	}
@@ -30,7 +37,7 @@ func TestAsyncAppendsInterleaveWithBlockingOnes(t *testing.T) {
 
 	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 200)
 	asyncCount := 0
-	for batch := range slices.Chunk(prepares, 2) {
+	for batch := range slices.Chunk(prepares, preparesPerWrite) {
 		write := storage.Log.BeginWrite(batch)
 		if write == nil {
 			require.NoError(t, storage.Log.Append(batch))

@@ -49,7 +49,8 @@ type ReplicaTuning struct {
 	CheckpointIntervalBytes ByteSize `toml:"checkpoint_interval_bytes" comment:"Decoded log bytes between checkpoints; at most half of retention_bytes is used."`
 	PipelineDepth           int      `toml:"pipeline_depth" comment:"Uncommitted prepares from which the primary accumulates packs."`
 	// BusyPoll saves a lone request the wake-ups of the replica's loop. It is off because that loop then occupies a
-	// CPU. Turn it on for a light load on CPUs that nothing else uses (journal/314-lone-request.md).
+	// CPU. Turn it on if nothing else uses the CPUs. It saves an on-sale 0.2 ms too (journal/314-lone-request.md,
+	// journal/5160-on-sale-against-the-earlier-release.md).
 	BusyPoll bool `toml:"busy_poll" comment:"Let the replica's event loop poll instead of sleep."`
 	// PinExecution cuts the executions above 2 ms to a third. It is off because the thread cannot leave a CPU
 	// that something else occupies. Turn it on if the process has CPUs of its own (journal/004-thread-placement.md).

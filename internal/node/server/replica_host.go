@@ -147,6 +147,8 @@ func (h *replicaHost) openCore() (err error) {
 	h.history.GetResultsRecord = h.getAgreedResults
 	if h.appender, err = storage.NewAsyncAppender(h.loop.GetWakeDescriptor()); err != nil {
 		options.Logger.Warn("log writes take a worker thread, because the kernel offers no AIO", "error", err)
+	} else if options.Cluster.Replica.PinExecution {
+		h.appender.AllowLargeWrites()
 	}
 	h.core, err = replica.Open(replica.Config{
 		Index:             wire.GetSlot(options.Index),
