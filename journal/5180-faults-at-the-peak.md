@@ -62,6 +62,18 @@ There the three serving replicas write the added checkpoint at over 1 GB/s each.
 | The placement of T17's last row, wherever gateways fail and the replicas would have fewer than 3 CPUs each | Above | Above |
 | An expired request gets `gap` instead of `busy` ([5040](5040-check-of-the-late-changes.md)). | All replicas paused for 9.5 s, with 64 pipelined clients beside HTTP. Three simultaneous pairs on an overloaded machine. | Longest wait of the requests of the pause's last 0.5 s: 1,763, 2,024 and 1,145 before, and 978, 1,331 and 694 now |
 
+## The other fault workloads
+
+One traced run each on 32 cores, with all changes. None was quiet, and version 0.3 did not run beside them, so the remaining differences may be the host's.
+The whole of `failover` and of T17 was not run there again.
+
+| Workload | Steal | Criteria met | Result | Version 0.3, quiet |
+| --- | --- | --- | --- | --- |
+| `slow_nodes` | 51 | 8 of 13 | Worst second: 108 (105). p99 of 7.6 (5) before any fault, and of 10.5, 10.04 and 24 (10) after the three faults of the primary. | At most 105; 10.5 to 11.8 with a slow disk |
+| `stalls` | 21 | 3 of 8 | p99.9: 115, 511 and 1,364 (175, 425, 1,300). p99 afterwards: 38, 10.5 and 24 (10). The backlog of 1 s drains at about 750,000 requests/s, with saturated apply threads. | Within the bounds, except one 453 |
+| `zone_outage --gateways 6` | 15 | 5 of 6 | Longest wait: 308. Worst later second: 43 (20). | 216 to 505; 21 to 24 |
+| `reconnect_storm` | 34 | 2 of 5 | Longest wait: 1,625 (1,500). p99 of 49 before and 45 after (10). Each gateway collects garbage and has loop delays of 25 to 66 in the storm. | 756 to 926; at most 10.4 after |
+
 ## Not fixed
 
 - One resumed replica repaired nothing for 1 s, which is the timeout of a repair request. Its peers had read the log, and probably dropped the responses because their links were not yet open again.
