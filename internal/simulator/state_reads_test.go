@@ -138,3 +138,40 @@ func TestReadLacksAtMost300MillisecondsBeforeItsTime(t *testing.T) {
 		})
 	}
 }
+
+// The timeouts of a primary exclude its own pause, so it resumes as if it still reached a majority.
+func TestBackupOfAPausedAndReplacedPrimaryLacksAtMost300Milliseconds(t *testing.T) {
+	const interval, maxLagStepCount, pauseStep, resumeStep = 10 * time.Millisecond, 30, 50, 130
+	p := newScriptedParameters(5, 10)
+	p.replica.SpeculativeExecution = true
+	runScript(t, p, func(s *simulation) {
+		s.waitForProgress()
+		primary := s.findPrimary()
+		backup, isCutOff := s.getBackup(primary, 4), false
+		isInMinority := func(index int) bool { return index == primary.index || index == backup.index }
+		s.network.filters = []messageFilter{func(receiver int, m *wire.PeerMessage) (time.Duration, bool) {
+			return 0, isCutOff && isInMinority(receiver) != isInMinority(int(m.Sender))
+		}}
+		s.runFor(time.Second)
+		var committedOps []uint64
+		for step := range 200 {
+			switch step {
+			case pauseStep:
+				isCutOff = true
+				primary.pause()
+			case resumeStep:
+				if oldOp := committedOps[pauseStep]; committedOps[step-maxLagStepCount-1] == oldOp {
+					failf("the majority is still at op %d, expected a commit of a new view", oldOp)
+				}
+				primary.resume()
+			}
+			committedOps = append(committedOps, uint64(len(s.oracle.log)))
+			s.checkDatedStateRead(backup, func(age time.Duration) uint64 {
+				index := int((time.Duration(step)*interval-age)/interval) - maxLagStepCount
+				return committedOps[min(max(index, 0), len(committedOps)-1)]
+			}, step < pauseStep)
+			s.runFor(interval)
+		}
+		s.runFor(time.Second)
+	})
+}

@@ -10,6 +10,6 @@ func (r *Replica) ExceedsShortReadLag() bool {
 	if r.protocol.IsPrimary() {
 		return false
 	}
-	_, isRecent := r.protocol.GetPrimaryCommit(MaxShortReadLag)
+	_, _, isRecent := r.protocol.GetDatedCommit(MaxShortReadLag)
 	return !isRecent
 }

@@ -100,8 +100,7 @@ func (s *stateReader) getRecentCommit(now time.Duration) (op uint64, commitTime 
 	if s.protocol.IsPrimary() {
 		return s.protocol.GetCommit(), now, s.protocol.IsServing() && s.protocol.IsViewCurrent()
 	}
-	op, isCurrent = s.protocol.GetPrimaryCommit(MaxReadLag)
-	return op, s.protocol.GetPrimaryCommitTime(), isCurrent
+	return s.protocol.GetDatedCommit(MaxReadLag)
 }
 
 // advanceReads starts the reads in groups, so that execution.jobCount can reach 0 between two groups.

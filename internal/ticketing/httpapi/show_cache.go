@@ -22,7 +22,7 @@ const (
 
 var errCacheFull = errors.New("the cache is full")
 
-// showCache holds one value per show. Requests drive its refreshes, so an idle cache costs the replicas nothing.
+// showCache holds one value per show. Only recent requests cause refreshes, so an idle cache costs nothing.
 type showCache[T any] struct {
 	// A request starts a load if the value is older than refreshAge, and waits for it beyond maxAge.
 	refreshAge, maxAge time.Duration
