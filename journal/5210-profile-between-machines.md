@@ -24,3 +24,7 @@ An answer needs the results of a majority, so the third fastest apply thread set
 Each replica also took 0.3 cores to compress its own archive, and the tunnel 0.9.
 
 **Roofline.** That thread ends at 1,100,000 requests/s on these processors, so the opening tolerates a steal of about 10%.
+
+## The released code
+
+The contended hosts left questions 1 and 3 open. Since then the sweep, the reads, the checkpoints' interval and the reports to backups have changed, so all three are asked again.
