@@ -37,7 +37,8 @@ func (r *Replica) ForceQuorum(promotedIDs ...int) error {
 		if contact.HistoryID == parentID && isInWorkingView(&contact.ReplicaState) {
 			return ErrQuorumNotNeeded
 		}
-		if contact.HistoryID == parentID && head.IsBefore(contact.Head) && !areDifferentRestores(head, contact.Head) {
+		if (contact.HistoryID == parentID || r.mayHaveInheritedLog(contact)) && head.IsBefore(contact.Head) &&
+			!areDifferentRestores(head, contact.Head) {
 			return fmt.Errorf("replica %d has a later log than replica %d: op %d of view %d, not op %d of view %d",
 				r.getContactID(index), r.getOwnID(), contact.Head.Op, contact.Head.View, head.Op, head.View)
 		}
@@ -103,6 +104,13 @@ func (r *Replica) checkOwnLogForFork(voters wire.MemberSet) error {
 			r.peers[index].contact.HistoryID, r.getContactID(index), r.metadata.HistoryID, r.getOwnID())
 	}
 	return nil
+}
+
+// mayHaveInheritedLog reports whether contact has yet to announce the last fork, and has no op that the fork has lost.
+func (r *Replica) mayHaveInheritedLog(contact *peerContact) bool {
+	forks := r.metadata.ForkRecord.GetForks()
+	return len(forks) > 0 && !contact.HistoryID.IsZero() && contact.HistoryID == forks[0].ParentID &&
+		isWithinFork(forks[0], contact.Head, contact.Commit)
 }
 
 // canBeFounder reports whether the log of this replica may replace that of contact.

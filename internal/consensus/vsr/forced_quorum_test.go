@@ -419,3 +419,22 @@ func TestForceQuorumIsRefusedRightAfterEnteringAForkWithALaterLog(t *testing.T) 
 	c.expectConvergence()
 	c.expectCommittedSurvives(acknowledged)
 }
+
+func TestForceQuorumIsRefusedBeforeTheInitiatorHasAnnouncedItsFork(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.nodes[1].prepare()
+	oldDisk := c.nodes[0].disk.clone()
+	acknowledged := c.nodes[1].prepare()
+	c.nodes[0].reboot(oldDisk)
+	c.nodes[1].reboot(c.nodes[1].disk)
+	c.nodes[2].reboot(testDisk{})
+	c.shouldHold = func(m envelope) bool { return m.Type != wire.PeerHeartbeat }
+	initiator, parentID := c.forceQuorum(), c.nodes[0].GetHistoryID()
+	// Replica 0 learns the fork from replica 2, and its last message from initiator names the parent.
+	c.shouldHold = func(m envelope) bool { return m.from == initiator.index && m.to == 0 || len(m.Prepares) > 0 }
+	c.waitUntil("replica 0 in the fork", func() bool { return c.nodes[0].GetHistoryID() != parentID })
+	require.ErrorText(t, c.nodes[0].ForceQuorum(), "replica 1 has a later log")
+	c.shouldHold = nil
+	c.expectConvergence()
+	c.expectCommittedSurvives(acknowledged)
+}
