@@ -91,6 +91,10 @@ func (n *replicaNode) tryForceQuorum(promotedIDs ...int) (isAccepted bool) {
 	if n.isPaused || n.isImpaired || parentID.IsZero() || n.isForkPending() {
 		return false
 	}
+	// The majority of a repeated command may still be fetching the log that it has inherited.
+	if log := n.oracle.log; len(log) > 0 && n.getHead().IsBefore(log[len(log)-1].prepare.GetPosition()) {
+		return false
+	}
 	for _, node := range n.replicas {
 		if node.getMaxRulesVersion() >= wire.RulesVersion4 {
 			continue
