@@ -17,6 +17,7 @@ reports, measurements and checks.
 [member changes in a tour](5050-member-changes-in-a-tour.md),
 [recovery with one voter absent](4140-recovery-with-one-absent.md),
 [two steps of a recovery](5200-recovered-before-verified.md),
+[the last seeds](5250-seeds-of-the-release.md),
 [a standby region](4000-standby-region.md),
 [system ops](2000-system-ops.md),
 [fan-out](006-pack-fan-out.md),
