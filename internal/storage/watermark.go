@@ -36,6 +36,16 @@ type Watermark struct {
 	Checksum wire.Checksum
 	// Generations is the durable Metadata.Generations.
 	Generations wire.RecoveryGenerations
+	// ForkID is GetForkID of the durable history. Generations restart in each fork, so they do not tell two apart.
+	ForkID uint64
+}
+
+// GetForkID returns the nonce and the fork number of id, or 0 unless a forced quorum has begun that history.
+func GetForkID(id wire.HistoryID) uint64 {
+	if id.GetForkNumber() == 0 {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(id[:])
 }
 
 // WatermarkStore keeps one Watermark across process restarts, but not across
@@ -75,7 +85,7 @@ func (s *MemoryWatermarkStore) Delete() { *s = MemoryWatermarkStore{} }
 // 1 or 2, or with 0. Store fills the other slot and then switches that number
 // atomically, so a process that is killed at any instruction leaves a whole value.
 // StoreSeal adds sealSelectorIncrement to the number, which earlier releases take for no watermark.
-// Two more slots continue slots 1 and 2 with the generations that version 0.4 lacks.
+// Two more slots continue slots 1 and 2 with the fields that version 0.4 lacks.
 const (
 	watermarkSlotSize       = 128
 	watermarkFileSize       = 5 * watermarkSlotSize
@@ -220,10 +230,11 @@ func (s *MappedWatermarkStore) encodeSlot(slot, continuation *[watermarkSlotSize
 	data = append(data, s.clusterID[:]...)
 	data = order.AppendUint32(order.AppendUint32(data, uint32(s.replicaIndex)), watermarkFormatVersion)
 	order.PutUint64(slot[watermarkChecksumOffset:], xxh3.Hash(data))
-	if further := watermark.Generations[wire.LegacySlotCount:]; slices.Max(further) != 0 {
+	if further := watermark.Generations[wire.LegacySlotCount:]; slices.Max(further)|watermark.ForkID != 0 {
 		for index, generation := range further {
 			order.PutUint64(continuation[8*index:], generation)
 		}
+		order.PutUint64(continuation[8*len(further):], watermark.ForkID)
 		order.PutUint64(slot[watermarkChecksumOffset+8:], xxh3.Hash(continuation[:]))
 	}
 }

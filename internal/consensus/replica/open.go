@@ -184,7 +184,7 @@ func wrapReadError(op uint64, err error) error {
 // higher view and a shorter log. A disk of a later generation may be an old copy from another machine.
 func reachesWatermark(recovered *storage.Recovered, watermark storage.Watermark, replicaIndex int) bool {
 	metadata := recovered.Metadata
-	if metadata.View < watermark.View {
+	if metadata.View < watermark.View || storage.GetForkID(metadata.HistoryID) != watermark.ForkID {
 		return false
 	}
 	if metadata.Generations[replicaIndex] != watermark.Generations[replicaIndex] ||

@@ -75,7 +75,7 @@ func (h protocolHost) WriteMetadata(metadata wire.ReplicaMetadata, done func()) 
 func (h protocolHost) StoreWatermark(metadata *wire.ReplicaMetadata, durable wire.Position) {
 	h.Watermark.Store(storage.Watermark{
 		View: metadata.View, LogView: durable.View, Op: durable.Op, Checksum: durable.Checksum,
-		Generations: metadata.Generations,
+		Generations: metadata.Generations, ForkID: storage.GetForkID(metadata.HistoryID),
 	})
 }
 

@@ -10,7 +10,7 @@ func (h protocolHost) StoreSeal(metadata *wire.ReplicaMetadata, seal wire.StopSe
 	h.Watermark.StoreSeal(storage.SealedWatermark{
 		Watermark: storage.Watermark{
 			View: metadata.View, LogView: seal.Durable.View, Op: seal.Durable.Op, Checksum: seal.Durable.Checksum,
-			Generations: metadata.Generations,
+			Generations: metadata.Generations, ForkID: storage.GetForkID(metadata.HistoryID),
 		},
 		WitnessMask: seal.WitnessMask, Claim: claim,
 	})
