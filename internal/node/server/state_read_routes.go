@@ -104,8 +104,17 @@ func (s replicaState) GetLineageRange() (lineage changestream.Lineage, firstKnow
 
 // FindFirstProvenOp is changefeed.Feed.FindFirstProvenOp. Version 0.3 cannot restore an op of rules version 4.
 func (s replicaState) FindFirstProvenOp() uint64 {
-	op := s.host.feed.FindFirstProvenOp()
-	return min(op, cmp.Or(s.host.systemState.Load().FormatOp, op))
+	op := s.host.feed.FindFirstProvenOp() // It is read first, since a new listing can lower it.
+	lineage, _ := s.GetLineageRange()
+	return limitFirstProvenOp(op, s.host.systemState.Load().FormatOp, lineage.FindHistoryID(0, s.GetHistoryID()))
+}
+
+// limitFirstProvenOp adds what the feed lacks: formatOp, and oldestID, which may precede a fork.
+func limitFirstProvenOp(op, formatOp uint64, oldestID wire.HistoryID) uint64 {
+	if oldestID.HasOrigin(wire.Checksum{}) {
+		return 0
+	}
+	return min(op, cmp.Or(formatOp, op))
 }
 
 func (p *process) serveStateRead(writer http.ResponseWriter, request *http.Request) {
