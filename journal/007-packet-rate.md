@@ -1,7 +1,7 @@
 # Latency between machines
 
 **The target is missed.** It is a p99 within 10 ms of the null server's at 400,000 requests/s. The best single runs were 16 to 17 ms above it, and the usual ones 20 to 45.
-[docs/guide/performance.md](../docs/guide/performance.md#separate-machines) has the method and the series. This entry has the reasons and the attempts. Figures are p50 / p99 in ms.
+[docs/guide/performance.md](../docs/guide/performance.md#method) has the method, and the series of version 0.3 is [at the end](#series-of-version-03). This entry has the reasons and the attempts. Figures are p50 / p99 in ms.
 
 ## Profile
 
@@ -67,3 +67,21 @@ connect time was 16 ms at the median and 115 ms at p95, with its apply thread 68
 A jump from idle to 400,000 requests/s has a median of 400 to 600 ms in its first second and is normal by the third. The null server does not show this. A profile of the primary had 1.2 s in prefaulting and 0.5 s in the page faults of
 reply cache segments, which every client needs once it has a second request in flight. Making one segment per session resident, with a separate thread for the snapshot buffers, gave 532 ms against 377 to 528 and cost 270 MiB.
 It was reverted, and the cause is not established.
+
+## Series of version 0.3
+
+| Cluster | p50, ms | p99, ms | Runs |
+| --- | --- | --- | --- |
+| Null server | 3.8 to 4.3 | 19 to 50 | 3 |
+| 3 replicas | 14 to 17 | 34 to 46 | 3 |
+| 3 replicas, 2,000 client processes | 21 | 51 | 1 |
+| 6 replicas | 24 | 46 | 1 |
+| 3 replicas and a feed consumer, for 12 to 80 s | 13 to 22 | 30 to 49 | 3 |
+| 3 replicas, 1,000,000 requests/s for 60 s | 31 | 76 | 1 |
+| 6 replicas, 1,000,000 requests/s for 60 s | 43 | 385 | 1 |
+
+- The target of 8 ms (p50) and 10 ms (p99) above the null server is not met. Replication
+  [adds](302-floor-between-machines.md) two round trips of 3 to 6 ms, a sync, and half a pack interval.
+- The consumer's lag had a p99 of 18 to 37 ms in two runs. In the third it did not keep up, and lagged by 9 s.
+- The replicas' ingress ends near 1,000,000 requests/s. On another set of machines it ended at 963,000.
+- 160 gateways instead of 40 added 10 ms to the median.

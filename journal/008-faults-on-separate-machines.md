@@ -1,6 +1,6 @@
 # Faults on separate machines
 
-The results are in [docs/guide/performance.md](../docs/guide/performance.md#faults-between-machines). No run lost an acknowledged request or applied one twice. This entry holds what went differently from the plan.
+The [results](#results-of-version-03) are at the end. No run lost an acknowledged request or applied one twice. This entry holds what went differently from the plan.
 
 | Run | What happened |
 | --- | --- |
@@ -16,3 +16,18 @@ After the 3/3 split healed, the queued requests ran at up to 1,025,000 per secon
 had not finished after 20 s. Repair with live copies arriving too was slow, which led to `LaggingMask` and the repair links.
 
 A power loss here drops the unsynced writes of the virtual disk and kills the processes without closing their connections. The watermark was deleted before each restart, as a reboot does.
+
+## Results of version 0.3
+
+These are from several runs of the on-sale, with a healthy p99 of 25 to 50 ms. While a replica caught up, the p99 of each
+second was at most 106 ms.
+
+| Fault | Effect | The replica has caught up after |
+| --- | --- | --- |
+| One gateway is delayed by 100 ms | The p99 does not change. | |
+| 1% packet loss on every machine | The p99 is 1.47 to 1.54 times the healthy one; the target is 1.5. | |
+| Power loss on the primary | Stall of 82 ms | 8 s |
+| The same, and its disk is replaced | Stall of 111 ms | 15 s |
+| The primary's zone is cut off for 10 s | Stall of at most 84 ms; longest wait 930 ms | 10 s |
+| The next primary's zone is cut off for 30 s | Stall of at most 84 ms; longest wait 623 ms | 4 s |
+| Power loss on all replicas for 4 s | Stall of up to 7.4 s, and normal latency 5 to 10 s later. Requests that waited 5 s in their client were not sent. | |
