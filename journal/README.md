@@ -208,7 +208,8 @@ reports, measurements and checks.
 
 ## Measurements and checks of 0.5
 
-[The tour on separate machines](4200-tour-on-separate-machines-again.md),
+[The figures of the release](5300-figures-of-the-release.md),
+[the tour on separate machines](4200-tour-on-separate-machines-again.md),
 [Aeron Cluster](3041-aeron-on-a-fast-host.md),
 [calls on three venues](4112-calls-on-three-venues.md),
 [the promises](4170-check-of-the-promises.md),
