@@ -14,3 +14,18 @@ Earlier builds ran about 45,000 new seeds, and a1996d0a began a series of 100,00
 | `ticketing-gateways` 540038860 | With a bare majority of six voters, two stayed in the view change, and one request was pending. | Not traced |
 | 540012677 | The same, but the simulator's limit of bad disks refuses the erasure. | Still a timeout |
 | 540022584 | A founder receives nothing, so it counts as fetching, and a repeated forced quorum does nothing. The operator stops only another process of that replica. | Still a timeout |
+
+An independent review found that the operator's wait is less strict than before: it also suppresses the calls that the product must refuse, such as that of 540022462.
+Only scripted tests now cover that refusal. The wait should apply only to ops that no reachable replica holds.
+
+The model of generations passed `5,4,2` on a1996d0a.
+
+## The promise check
+
+| Commit | Result |
+| --- | --- |
+| a1996d0a | 15 of 16 runs passed. In the other, a repeated idempotency key from version 0.4 returned no offset after an upgrade, a prune and a fork. |
+| 73bd6256 | The same, with other seeds and 2,141,126 acknowledged requests |
+| 3bc32a15, which fixes that | The failing line passed with both seeds and a third. The other 15 were not repeated. |
+
+The offset was omitted because the check for a restore by version 0.3 did not look before the fork.
