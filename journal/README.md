@@ -214,6 +214,7 @@ reports, measurements and checks.
 [calls on three venues](4112-calls-on-three-venues.md),
 [the promises](4170-check-of-the-promises.md),
 [forks, prunes and the upgrade](5070-check-of-forks-prunes-and-the-upgrade.md),
+[the release](5310-check-of-the-release.md),
 [membership](4020-independent-check-of-membership.md),
 [the standby region](4150-check-of-the-standby-region.md),
 [the archive's retention](4030-check-of-the-archive-retention.md),
