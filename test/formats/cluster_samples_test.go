@@ -15,7 +15,10 @@ import (
 
 // Real processes wrote these files, in TestWriteClusterSamples of test/operations.
 func TestClusterSamples(t *testing.T) {
-	for _, source := range []string{"testdata/v5-cluster", "testdata/v5-cluster-eventlog"} {
+	for _, source := range []string{
+		"testdata/v5-cluster", "testdata/v5-cluster-eventlog",
+		"testdata/v5-final-cluster", "testdata/v5-final-cluster-eventlog",
+	} {
 		t.Run(filepath.Base(source), func(t *testing.T) {
 			testEveryFileIsIntact(t, source)
 			testSampleRestores(t, source, testSampleDirectoryOpens(t, source))

@@ -34,13 +34,14 @@ const (
 	thirdFixtureDirectory  = "testdata/v3"       // Version 0.3.
 	fourthFixtureDirectory = "testdata/v4"       // A build shortly before version 0.4.
 	fourthFinalDirectory   = "testdata/v4-final" // Version 0.4.
-	fifthFixtureDirectory  = "testdata/v5"       // Version 0.5.
+	fifthFixtureDirectory  = "testdata/v5"       // A build shortly before version 0.5.
+	fifthFinalDirectory    = "testdata/v5-final" // Version 0.5.
 )
 
 func runWithEachFixture(t *testing.T, test func(t *testing.T, source string)) {
 	for _, source := range []string{
 		fixtureDirectory, secondFixtureDirectory, thirdFixtureDirectory, fourthFixtureDirectory, fourthFinalDirectory,
-		fifthFixtureDirectory,
+		fifthFixtureDirectory, fifthFinalDirectory,
 	} {
 		t.Run(filepath.Base(source), func(t *testing.T) { test(t, source) })
 	}
