@@ -208,7 +208,7 @@ func TestMembersChangeOnlyAfterTheUpgrade(t *testing.T) {
 		d.startNode(id)
 		d.waitUntilHealthy()
 	}
-	d.waitForRulesVersion(wire.RulesVersion4)
+	d.waitForRulesVersion(wire.LatestRulesVersion)
 	d.changeMembers("promote", d.addLearner().String(), "--demote", "replica-0")
 	d.requireVoters(1, 2, 3)
 	load.waitForProgress()

@@ -85,7 +85,7 @@ func TestKeyFromBeforeAnUntracedRestoreReturnsNoOffset(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 	d.upgradeStoppedCluster()
-	d.waitForRulesVersion(wire.RulesVersion4)
+	d.waitForRulesVersion(wire.LatestRulesVersion)
 	requireSameOutput(t, d.runCommand(0, "append", "--idempotency-key=earlier", "--json", "paid"),
 		`{"sequence":0}`+"\n")
 	requireSameOutput(t, d.runCommand(0, "append", "--idempotency-key=earlier", "paid"), "unknown\n")

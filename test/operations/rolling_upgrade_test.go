@@ -138,7 +138,7 @@ func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, last
 		u.rotatePrimary()
 		u.waitForRulesVersion(wire.RulesVersion3)
 	default:
-		u.waitForRulesVersion(wire.RulesVersion4)
+		u.waitForRulesVersion(wire.LatestRulesVersion)
 	}
 }
 
@@ -187,7 +187,7 @@ func TestRollingUpgradeKeepsTheBackupAndTheArchive(t *testing.T) {
 		u.restartNode(id, uninstallRelease)
 	}
 	uninstallRelease(t, d.directory)
-	d.waitForRulesVersion(wire.RulesVersion4)
+	d.waitForRulesVersion(wire.LatestRulesVersion)
 	stopReleaseClient()
 	u.httpLoad.stopAndVerify()
 	u.load.stopAndVerify()
@@ -220,7 +220,7 @@ func TestRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T) {
 		d.waitUntilHealthy()
 		appendWithBothVersions("with " + id.String())
 	}
-	d.waitForRulesVersion(wire.RulesVersion4)
+	d.waitForRulesVersion(wire.LatestRulesVersion)
 	waitUntil(t, func() error { // Each gateway learns the rules version from the primary.
 		if entries := d.readEventLog(logclient.Offset{}); entries[len(entries)-1].Credential != "sales" {
 			return fmt.Errorf("the last of %d events does not name the credential sales", len(entries))

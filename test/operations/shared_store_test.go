@@ -85,7 +85,7 @@ func TestEventLogOfThePreviousReleaseMigratesToASharedStore(t *testing.T) {
 	}
 	restartReplicas(uninstallRelease)
 	uninstallRelease(t, d.directory)
-	d.waitForRulesVersion(wire.RulesVersion4)
+	d.waitForRulesVersion(wire.LatestRulesVersion)
 	content, err := os.ReadFile(d.getConfigPath())
 	require.NoError(t, err)
 	content = regexp.MustCompile(`(?m)^archive_directory.*`).ReplaceAll(content, []byte(getArchiveStoresSetting(store)))

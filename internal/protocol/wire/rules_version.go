@@ -22,11 +22,13 @@ const (
 	RulesVersion2
 	// RulesVersion3 corrects the results of retries and of linked chains.
 	RulesVersion3
-	// RulesVersion4 has system ops and system state, and remembers ended holds.
+	// RulesVersion4 is that of release 0.5. It has system ops and system state, and remembers ended holds.
 	RulesVersion4
+	// RulesVersion5 is that of release 0.6. It corrects results and replicated state of RulesVersion4.
+	RulesVersion5
 
 	// LatestRulesVersion is the highest version that this build can execute.
-	LatestRulesVersion = RulesVersion4
+	LatestRulesVersion = RulesVersion5
 )
 
 // GetLogPart returns v without the application's version.
