@@ -13,11 +13,12 @@ type Node interface {
 	// must call it. In a cluster without credentials every caller is an admin.
 	Authenticate(request *http.Request) (Caller, error)
 	// Submit packs a request with those of the other clients, and returns [ResultSize] bytes per event after the
-	// commit. It waits for at most 10 s. After an error the request is not applied, unless the error wraps
-	// [ErrOutcomeUnknown].
+	// commit. It enforces the scope, the limits and the revocation of the caller's credential, with any ctx. It waits
+	// for at most 10 s. After an error the request is not applied, unless the error wraps [ErrOutcomeUnknown].
 	Submit(ctx context.Context, request Request) (results []byte, err error)
 	// QueryState calls [Application.AnswerQuery] on a backup, or else on the primary, and decodes its JSON into
-	// answer. It adds nothing to the log, and the state may lack the latest acknowledged requests.
+	// answer. It adds nothing to the log, and the state may lack the latest acknowledged requests. It has no caller,
+	// so the route must apply [Credential.GetScope] to query and answer.
 	QueryState(ctx context.Context, query StateQuery, answer any) error
 	// GetFeedEndpoints returns what logclient needs to subscribe to the change feed, apart from a caller's token.
 	GetFeedEndpoints() FeedEndpoints
@@ -43,8 +44,17 @@ type Caller struct {
 	// IsPrivileged and Channel become those of the [Batch].
 	IsPrivileged bool
 	Channel      uint8
-	// CanSubmit permits any [Request], CanQuery one with IsQuery, and CanReadLog the change feed.
+	// CanSubmit permits a [Request] within the scope, CanQuery one with IsQuery, and CanReadLog the whole change feed.
+	// CanReadLog is false for a credential with [Scope.Shows].
 	CanSubmit, CanQuery, CanReadLog bool
+	// Credential is set by [Node.Authenticate].
+	Credential Credential `json:"-"`
+}
+
+// Credential is the registry's entry of a [Caller]. Only a [Node] implements it.
+type Credential interface {
+	// GetScope returns the current scope, whose slices are read-only.
+	GetScope() Scope
 }
 
 // Request is the parameter of [Node.Submit].

@@ -16,6 +16,6 @@ type ScopeChecker interface {
 	// ValidateScope returns an error if scope has a value that CheckEvents would not enforce.
 	ValidateScope(scope *Scope) error
 	// CheckEvents returns an error that names the field of scope that one of the unvalidated events exceeds. The
-	// gateway then refuses the whole request.
+	// gateway then refuses the whole request, of a client or of [Node.Submit].
 	CheckEvents(scope *Scope, events []byte) error
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// maxRefusalCount pauses a client until the sweep visits it, which bounds the work for one that does not back off.
 	maxRefusalCount = 2 * wire.ClientMaxInFlight
 )
+
+var errNoScopeChecker = errors.New("it has a scope, but this node's application has no Admission.Scopes")
 
 // rateRefusal caches the text of the refusals by one rate.
 type rateRefusal struct {
@@ -59,12 +62,27 @@ func (g *Gateway) takeRate(usage *credentialUsage, policy *credentials.Policy, e
 	}
 }
 
+// findScopeRefusal enforces the scope of principal for the events of every protocol and application.
+func (g *Gateway) findScopeRefusal(
+	principal *credentials.Principal, policy *credentials.Policy, events []byte,
+) *wire.Refusal {
+	if !policy.HasEventScope() {
+		return nil
+	}
+	err := errNoScopeChecker
+	if scopes := g.options.Admission.Scopes; scopes != nil {
+		err = scopes.CheckEvents((*packlog.Scope)(&policy.Scope), events)
+	}
+	if err != nil {
+		return principal.NewScopeRefusal(err)
+	}
+	return nil
+}
+
 // findRefusal is called once for each copy of a client's request.
 func (g *Gateway) findRefusal(client *Client, policy *credentials.Policy, request *wire.ClientRequest) *wire.Refusal {
-	if scopes := g.options.Admission.Scopes; policy.HasEventScope() && scopes != nil {
-		if err := scopes.CheckEvents((*packlog.Scope)(&policy.Scope), request.Events); err != nil {
-			return client.principal.NewScopeRefusal(err)
-		}
+	if refusal := g.findScopeRefusal(&client.principal, policy, request.Events); refusal != nil {
+		return refusal
 	}
 	if client.limitRefusal != nil &&
 		request.LowestUnanswered <= client.refusedSequence && client.refusedSequence < request.Sequence {

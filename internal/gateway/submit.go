@@ -78,6 +78,11 @@ func (g *Gateway) Submit(
 	default:
 		return fmt.Errorf("%w: batch kind %d needs a client connection", ErrNotAccepted, batch.Kind)
 	}
+	if principal := &sender.Principal; !batch.IsScopeExempt && !batch.IsKeyLookup {
+		if refusal := g.findScopeRefusal(principal, principal.GetPolicy(), batch.Events); refusal != nil {
+			return fmt.Errorf("%w: %w", ErrNotAccepted, refusal)
+		}
+	}
 	if err := g.validateBatch(&batch); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotAccepted, err)
 	}

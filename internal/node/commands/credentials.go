@@ -91,6 +91,9 @@ func (p *Program) updatePolicy(command *cobra.Command, cluster *config.Cluster, 
 		return err
 	case application.Admission.Scopes == nil:
 		return fmt.Errorf("application %q has no scopes and no holds", application.Name)
+	case cluster.Application.Normalize() != "" && (policy.IsOwnerOnly || policy.MaxHeldSeatCount != 0):
+		return fmt.Errorf("application %q cannot enforce --reservations own or --max-held-seats, because its state "+
+			"machine gets no credential", application.Name)
 	}
 	return application.Admission.Scopes.ValidateScope((*packlog.Scope)(&policy.Scope))
 }

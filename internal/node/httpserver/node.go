@@ -48,8 +48,26 @@ func (n *Node) Authenticate(request *http.Request) (packlog.Caller, error) {
 	role := principal.Role
 	return packlog.Caller{
 		Name: principal.Name, Role: role.String(), IsPrivileged: role.IsPrivileged(), Channel: principal.Channel,
-		CanSubmit: role.CanSendRequests(), CanQuery: role.CanLookUp(), CanReadLog: role.CanReadLog(),
+		CanSubmit: role.CanSendRequests(), CanQuery: role.CanLookUp(),
+		CanReadLog: role.CanReadLog() && len(principal.GetPolicy().Shows) == 0, Credential: callerCredential{principal},
 	}, nil
+}
+
+// callerCredential implements packlog.Credential.
+type callerCredential struct{ principal credentials.Principal }
+
+// GetScope implements packlog.Credential.
+func (c callerCredential) GetScope() packlog.Scope {
+	return packlog.Scope(c.principal.GetPolicy().Scope)
+}
+
+// withCaller returns a context whose bearer is caller, since ctx need not be that of the caller's HTTP request.
+func (n *Node) withCaller(ctx context.Context, caller *packlog.Caller) context.Context {
+	credential, isAuthenticated := caller.Credential.(callerCredential)
+	if !isAuthenticated || credential.principal == GetPrincipal(ctx) {
+		return ctx
+	}
+	return context.WithValue(ctx, bearerKey{}, &bearer{principal: credential.principal, credentials: n.Credentials})
 }
 
 // GetHistoryID implements packlog.Node.
@@ -65,11 +83,14 @@ func (n *Node) Submit(ctx context.Context, request packlog.Request) ([]byte, err
 	if err := CheckRequestAge(ctx, DefaultRequestTimeout+getHandlerDuration(ctx)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, DefaultRequestTimeout)
+	ctx, cancel := context.WithTimeout(n.withCaller(ctx, &request.Caller), DefaultRequestTimeout)
 	defer cancel()
 	results, err := SubmitBatch(ctx, n.Backend, batch)
 	if failure, isFailure := errors.AsType[*logclient.RequestError](err); isFailure && failure.IsOutcomeUnknown {
 		return nil, fmt.Errorf("%w: %w", packlog.ErrOutcomeUnknown, failure.Cause)
+	}
+	if errors.Is(err, wire.ErrForbidden) {
+		return nil, fmt.Errorf("%w: %w", packlog.ErrForbidden, err)
 	}
 	return results, err
 }

@@ -66,6 +66,9 @@ type Batch struct {
 	// IsKeyLookup asks a gateway to send a KindKeyedRequest with ExpiredDeadline, so that it applies and records
 	// nothing. Its status is then StatusExpired unless the key is known. The field is not encoded.
 	IsKeyLookup bool
+	// IsScopeExempt marks events that a node has composed itself and that change no state, so a gateway does not check
+	// them against the sender's scope. The field is not encoded.
+	IsScopeExempt bool
 	// Actor identifies the credential of the sender, or is 0. Other values need wire.RulesVersion4.
 	Actor uint32
 	// Limits are those of Actor, as the gateway knows them.

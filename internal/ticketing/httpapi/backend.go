@@ -15,6 +15,9 @@ import (
 func submitBatch(
 	ctx context.Context, backend httpserver.Backend, batch multibatch.Batch,
 ) ([]reservation.Result, error) {
+	if batch.Kind == multibatch.KindQuery { // The routes check the caller's shows, and filter their own lookups.
+		batch.IsScopeExempt = true
+	}
 	resultBytes, err := httpserver.SubmitBatch(ctx, backend, batch)
 	if err != nil {
 		return nil, err

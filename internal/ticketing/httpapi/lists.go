@@ -45,6 +45,7 @@ func (h *handler) listShows(ctx context.Context, request *http.Request, principa
 	}
 	page, err := h.service.BeginRequest().ListShows(ctx, cursor, limit)
 	page.Shows = filterByShow(principal, page.Shows, func(show reservation.ListedShow) uint32 { return show.ID })
+	page.NextCursor = restrictShowCursor(principal, page.NextCursor)
 	return page, err
 }
 
