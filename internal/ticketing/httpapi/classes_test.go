@@ -19,7 +19,7 @@ func TestBestAvailableTakesListsOfSectionsAndPriceLevels(t *testing.T) {
 	body := `{"show":1,"quantity":2,"allocation":"fans","reservation_id":"` + orderID + `",`
 	misspelled := body + `"operation":"hold_best_available","section_id":0,"price_levels":["Silver","gold"]}`
 	c.expect(404, path, "", misspelled, "class_not_found", `\"gold\"`, "not_applied")
-	c.expect(404, "POST /v1/requests", "key", `{"events":[{"operation":"lookup_availability","show":1,"section_id":0},`+
+	c.expect(404, "POST /v1/requests", "404", `{"events":[{"operation":"lookup_availability","show":1,"section_id":0},`+
 		misspelled+"]}", "class_not_found", "events[1]")
 	for _, status := range []string{`"status":"ok"`, `"status":"repeated"`} {
 		c.expect(200, path, "", body+`"section_ids":[5,0],"price_levels":["Gold","Silver"]}`,

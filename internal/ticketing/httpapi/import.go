@@ -106,7 +106,8 @@ func (h *handler) postManifest(_ context.Context, request *http.Request, princip
 		// If these fail, the server's shorter deadlines stay.
 		_ = controller.SetReadDeadline(deadline)
 		_ = controller.SetWriteDeadline(deadline.Add(httpserver.TransferTimeout))
-		ctx, cancel := context.WithDeadline(request.Context(), deadline)
+		// The request's context ends when the caller half-closes, although it still waits for the response.
+		ctx, cancel := context.WithDeadline(context.WithoutCancel(request.Context()), deadline)
 		defer cancel()
 		body, err := h.importManifest(ctx, request, query)
 		httpjson.WriteResponse(writer, body, convertRejection(err))
@@ -190,7 +191,8 @@ func (h *handler) buildRetryReport(
 // convertImportError reports an unknown outcome, because the earlier requests of the import stay applied.
 func convertImportError(err error) error {
 	converted := httpjson.NewError(http.StatusConflict, "manifest_conflict", "%v", err)
-	if errors.Is(err, client.ErrNotApplied) || errors.Is(err, client.ErrOutcomeUnknown) {
+	if errors.Is(err, client.ErrNotApplied) || errors.Is(err, client.ErrOutcomeUnknown) ||
+		errors.Is(err, context.DeadlineExceeded) {
 		converted = httpjson.ConvertError(convertRejection(err))
 	}
 	converted.Outcome = httpjson.OutcomeUnknown

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,41 +12,89 @@ import (
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// findFirstResults answers a keyed write whose labels or search the current state rejects with rejection. An earlier
-// attempt may have applied it. service is of jsonapi.Service.BeginKeyLookup.
+// recordedStatuses are the rejections that depend on the state, and that a node decides before it logs a write.
+var recordedStatuses = []reservation.Status{
+	reservation.StatusLabelNotFound, reservation.StatusSeatNotFound, reservation.StatusShowNotFound,
+	reservation.StatusSectionNotFound, reservation.StatusClassNotFound, reservation.StatusWrongSectionKind,
+	reservation.StatusWorkLimitExceeded,
+}
+
+// newRejectionMarker returns the event that uses the key of events which a node has rejected with status.
+func newRejectionMarker(events []jsonapi.Event, status reservation.Status) reservation.Event {
+	marker := jsonapi.NewProbe(&events[0])
+	marker.Value, marker.UserData = uint32(status), jsonapi.ComputeRequestDigest(events)
+	return marker
+}
+
+// answerKeyedRejection answers a keyed write whose labels or search the current state rejects with rejection. That is
+// final unless an earlier attempt has used the key. service is of jsonapi.Service.BeginKeyLookup.
+func (s requestSubmitter) answerKeyedRejection(
+	ctx context.Context, service *jsonapi.Service, alternatives jsonapi.Alternatives, rejection error,
+) ([]jsonapi.Result, error) {
+	err := s.submitKeyedEvent(ctx, newRejectionMarker(alternatives.Events, client.GetRejectionStatus(rejection)))
+	if !errors.Is(err, packlog.ErrKeyConflict) {
+		return nil, cmp.Or(err, rejection)
+	}
+	if err := s.findFirstRejection(ctx, alternatives.Events); err != nil {
+		return nil, err
+	}
+	return s.findFirstResults(ctx, service, alternatives, rejection)
+}
+
+// findFirstRejection returns the rejection of events that s.key records, the failure of a lookup, or nil. The cluster
+// keeps only the digest of a keyed request, so each status takes a lookup.
+func (s requestSubmitter) findFirstRejection(ctx context.Context, events []jsonapi.Event) error {
+	s.isKeyLookup = true
+	for _, status := range recordedStatuses {
+		switch err := s.submitKeyedEvent(ctx, newRejectionMarker(events, status)); {
+		case err == nil:
+			return httpjson.NewError(getStatusCode(status), status.String(),
+				"the first request with this Idempotency-Key was rejected: %s", status.GetDescription())
+		case errors.Is(err, httpserver.ErrKeyNotFound), errors.Is(err, gateway.ErrNoKeyLookup):
+			return nil
+		case !errors.Is(err, packlog.ErrKeyConflict):
+			return err
+		}
+	}
+	return nil
+}
+
+// findFirstResults compares a write that the current state rejects with the request that has used its key.
 func (s requestSubmitter) findFirstResults(
 	ctx context.Context, service *jsonapi.Service, alternatives jsonapi.Alternatives, rejection error,
 ) (results []jsonapi.Result, err error) {
 	s.isKeyLookup = true
-	if err = s.probeKey(ctx); errors.Is(err, packlog.ErrKeyConflict) {
-		encoded, encodeError := service.EncodeEvents(ctx, alternatives.Events)
-		switch status := client.GetRejectionStatus(encodeError); {
-		case encodeError == nil:
-			results, err = s.submitAlternatives(ctx, service, alternatives, encoded)
-		case status == reservation.StatusLabelNotFound, status == reservation.StatusClassNotFound:
-			// A show keeps its names, so the first request had other ones.
-		case status != 0:
-			err = markOutcomeUnknown(httpjson.NewError(http.StatusGone, "first_result_unavailable",
-				"a request with this Idempotency-Key was executed, but cannot be compared with this one: %v",
-				rejection))
-		default:
-			err = encodeError
-		}
+	encoded, err := service.EncodeEvents(ctx, alternatives.Events)
+	switch status := client.GetRejectionStatus(err); {
+	case err == nil:
+		results, err = s.submitAlternatives(ctx, service, alternatives, encoded)
+	case status == reservation.StatusLabelNotFound, status == reservation.StatusClassNotFound:
+		// A show keeps its names, so the first request had other ones.
+		err = &client.RequestError{Cause: packlog.ErrKeyConflict}
+	case status != 0:
+		err = newUncomparableError(rejection)
 	}
 	switch {
-	case errors.Is(err, httpserver.ErrKeyNotFound):
-		return nil, rejection
+	case errors.Is(err, httpserver.ErrKeyNotFound): // The key has expired meanwhile.
+		return nil, newUncomparableError(rejection)
 	case errors.Is(err, gateway.ErrNoKeyLookup):
 		return nil, markOutcomeUnknown(convertRejection(rejection))
 	}
 	return results, err
 }
 
-// answerUnkeyedRetry is findFirstResults for a write without a key.
+func newUncomparableError(rejection error) error {
+	return markOutcomeUnknown(httpjson.NewError(http.StatusGone, "first_result_unavailable",
+		"a request with this Idempotency-Key was executed, but cannot be compared with this one: %v", rejection))
+}
+
+// answerUnkeyedRetry is answerKeyedRejection for a write without a key.
 func (s requestSubmitter) answerUnkeyedRetry(
 	ctx context.Context, service *jsonapi.Service, events []jsonapi.Event, rejection error,
 ) ([]jsonapi.Result, error) {
@@ -56,10 +105,10 @@ func (s requestSubmitter) answerUnkeyedRetry(
 		"without an Idempotency-Key may have been applied before the seats changed", rejection)))
 }
 
-// probeKey fails with packlog.ErrKeyConflict if s.key is in use, and httpserver.ErrKeyNotFound if not.
-func (s requestSubmitter) probeKey(ctx context.Context) error {
-	s.isKeyLookup, s.eventCount = true, 1
-	_, err := s.Submit(ctx, reservation.Event{}) // No request has this event.
+// submitKeyedEvent submits event alone under s.key, and discards its result.
+func (s requestSubmitter) submitKeyedEvent(ctx context.Context, event reservation.Event) error {
+	events := eventview.ViewEventBytes([]reservation.Event{event})
+	_, err := s.sendBatch(ctx, multibatch.NewKeyedBatch(s.principal.Name, s.key, events))
 	return err
 }
 

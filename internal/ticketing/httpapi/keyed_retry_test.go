@@ -16,6 +16,10 @@ import (
 
 // newNodeCaller returns the caller of a new node, which also reads the state of cluster.
 func newNodeCaller(t *testing.T, cluster *fakecluster.Cluster, backend httpserver.Backend) caller {
+	return caller{t: t, handler: NewHandler(newNodeOptions(t, cluster, backend))}
+}
+
+func newNodeOptions(t *testing.T, cluster *fakecluster.Cluster, backend httpserver.Backend) Options {
 	source := stateread.NewRemoteSource(func(ctx context.Context, query packlog.StateQuery, answer any) error {
 		queryText, err := json.Marshal(query.Body)
 		require.NoError(t, err)
@@ -25,8 +29,7 @@ func newNodeCaller(t *testing.T, cluster *fakecluster.Cluster, backend httpserve
 		require.NoError(t, err)
 		return json.Unmarshal(answerText, answer)
 	})
-	options := Options{Backend: backend, ReadState: source, GetHistoryID: cluster.GetHistoryID}
-	return caller{t: t, handler: NewHandler(options)}
+	return Options{Backend: backend, ReadState: source, GetHistoryID: cluster.GetHistoryID}
 }
 
 func applyAsAdmin(t *testing.T, cluster *fakecluster.Cluster, events ...reservation.Event) {
@@ -68,7 +71,8 @@ func TestKeyedRetryReturnsItsFirstResultAfterItsSeatsHaveChanged(t *testing.T) {
 		other.expect(422, holdPath, "key", strings.Replace(body, orderID, nextOrderID, 1))
 		other.expect(422, holdPath, "key", strings.Replace(body, `"Z"`, `"Y"`, 1))
 		other.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"held":0`)
-		other.expect(200, holdPath, "new key", seatsBody, `"status":"ok"`)
+		other.expect(422, holdPath, "new key", seatsBody)
+		other.expect(200, holdPath, "third key", seatsBody, `"status":"ok"`)
 	}
 }
 

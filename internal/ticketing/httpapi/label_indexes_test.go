@@ -85,7 +85,7 @@ func TestIndexedLabelOfADeletedShowOrARemovedSeatFailsTheRequest(t *testing.T) {
 			c.expectOneRequest(200, "GET /v1/shows/1/sections/Stalls", "", "")
 			c.expect(200, "POST /v1/requests", "", `{"events":[`+removal+`]}`, `"ok"`)
 			if status == "show_not_found" {
-				c.expect(404, "POST /v1/requests", key, request+`,{"operation":"create_show","show":2}]}`, status)
+				c.expect(404, "POST /v1/requests", key+key, request+`,{"operation":"create_show","show":2}]}`, status)
 				c.expect(404, "GET /v1/shows/2", "", "")
 			}
 			for range 2 {

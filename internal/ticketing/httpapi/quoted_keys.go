@@ -9,11 +9,14 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
+	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
 // selectKeyForm returns s.key, or headerValue if release 0.1, which kept the quotes of a key, has used that.
-func (s requestSubmitter) selectKeyForm(ctx context.Context, headerValue string) (string, error) {
+func (s requestSubmitter) selectKeyForm(
+	ctx context.Context, headerValue string, events []jsonapi.Event,
+) (string, error) {
 	options, endTime := &s.handler.options, s.handler.quotedKeyEndTime.Load()
 	if s.key == "" || s.key == headerValue || endTime != nil && time.Now().After(*endTime) ||
 		options.MayHaveFirstReleaseHistory == nil || !options.MayHaveFirstReleaseHistory() {
@@ -26,8 +29,8 @@ func (s requestSubmitter) selectKeyForm(ctx context.Context, headerValue string)
 		s.handler.quotedKeyEndTime.Store(new(time.Now().Add(options.KeyWindow + session.KeyRetentionMargin)))
 	}
 	quoted := s
-	quoted.key = headerValue
-	switch err := quoted.probeKey(ctx); {
+	quoted.key, quoted.isKeyLookup = headerValue, true
+	switch err := quoted.submitKeyedEvent(ctx, jsonapi.NewProbe(&events[0])); {
 	case errors.Is(err, packlog.ErrKeyConflict):
 		return headerValue, nil
 	case errors.Is(err, httpserver.ErrKeyNotFound), errors.Is(err, gateway.ErrNoKeyLookup):

@@ -122,23 +122,26 @@ func (h *handler) getLayout(ctx context.Context, request *http.Request, _ creden
 	return h.layouts.getValue(ctx, *selector.Show)
 }
 
-// checkShowRead returns the error of a read of a replica's state, or its rejection as an error.
-func checkShowRead(show uint32, status reservation.Status, err error) error {
+// checkShowRead returns the error of a read of a replica's state, or its status at readTime as a *showRejection.
+func checkShowRead(show uint32, status reservation.Status, readTime time.Time, err error) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("read show %d: %w", show, err)
 	case status == reservation.StatusWorkLimitExceeded:
-		return httpjson.NewError(http.StatusConflict, status.String(),
+		err = httpjson.NewError(http.StatusConflict, status.String(),
 			"show %d has more than %d seats; read its sections in pages", show, reservation.MaxSeatMapSeatCount)
 	case status != reservation.StatusOK:
-		return httpjson.NewError(getStatusCode(status), status.String(), "show %d: %s", show, status.GetDescription())
+		err = httpjson.NewError(getStatusCode(status), status.String(), "show %d: %s", show, status.GetDescription())
+	default:
+		return nil
 	}
-	return nil
+	return &showRejection{err, readTime}
 }
 
 func (h *handler) loadLayout(ctx context.Context, show uint32, _ *cachedBody) (*cachedBody, int, error) {
+	readTime := time.Now()
 	answer, err := h.options.ReadState(ctx, stateread.Query{Kind: stateread.KindLayout, Show: show})
-	if err := checkShowRead(show, answer.Status, err); err != nil {
+	if err := checkShowRead(show, answer.Status, readTime, err); err != nil {
 		return nil, 0, err
 	}
 	plain := encodeBody(answer.Layout)
@@ -148,7 +151,7 @@ func (h *handler) loadLayout(ctx context.Context, show uint32, _ *cachedBody) (*
 
 func (h *handler) loadCounts(_ context.Context, show uint32, _ *cachedView) (*cachedView, int, error) {
 	view, readTime, err := h.countLoader.LoadView(show, loadTimeout)
-	if err := checkShowRead(show, view.Status, err); err != nil {
+	if err := checkShowRead(show, view.Status, readTime, err); err != nil {
 		return nil, 0, err
 	}
 	h.prefetchLabels(show)
@@ -158,7 +161,7 @@ func (h *handler) loadCounts(_ context.Context, show uint32, _ *cachedView) (*ca
 
 func (h *handler) loadSeatMap(_ context.Context, show uint32, _ *seatMapVersion) (*seatMapVersion, int, error) {
 	view, readTime, err := h.seatMapLoader.LoadView(show, loadTimeout)
-	if err := checkShowRead(show, view.Status, err); err != nil {
+	if err := checkShowRead(show, view.Status, readTime, err); err != nil {
 		return nil, 0, err
 	}
 	h.prefetchLabels(show)

@@ -22,6 +22,14 @@ const (
 
 var errCacheFull = errors.New("the cache is full")
 
+// showRejection is the error of a load that has read the state at readTime. It becomes stale like a value.
+type showRejection struct {
+	error
+	readTime time.Time
+}
+
+func (r *showRejection) Unwrap() error { return r.error }
+
 // showCache holds one value per show. Only recent requests cause refreshes, so an idle cache costs nothing.
 type showCache[T any] struct {
 	// A request starts a load if the value is older than refreshAge, and waits for it beyond maxAge.
@@ -90,6 +98,9 @@ func (c *showCache[T]) pollEntry(show uint32, requestTime time.Time) (*T, <-chan
 		c.entries[show] = entry
 	}
 	age, hasFailed := requestTime.Sub(entry.valueTime), requestTime.Sub(entry.failureTime) < failureLifetime
+	if rejection, isRejection := errors.AsType[*showRejection](entry.failure); isRejection {
+		hasFailed = hasFailed && requestTime.Sub(rejection.readTime) <= c.maxAge
+	}
 	isCurrent := age <= c.refreshAge || entry.isActive && age <= c.maxAge ||
 		c.isCurrent != nil && entry.value != nil && c.isCurrent(entry.value, requestTime)
 	if !isCurrent && entry.loaded == nil && !hasFailed {

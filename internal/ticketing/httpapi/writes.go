@@ -1,13 +1,16 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
@@ -107,7 +110,8 @@ func (h *handler) execute(
 	}
 	events = alternatives.Events
 	submitter := requestSubmitter{handler: h, principal: principal, key: key, eventCount: len(events)}
-	if submitter.key, err = submitter.selectKeyForm(ctx, httpjson.GetHeader(request, "Idempotency-Key")); err != nil {
+	submitter.key, err = submitter.selectKeyForm(ctx, httpjson.GetHeader(request, "Idempotency-Key"), events)
+	if err != nil {
 		return nil, err
 	}
 	var index *labelindex.Index
@@ -126,10 +130,14 @@ func (s requestSubmitter) submitEvents(
 	if err == nil {
 		results, err = s.submitAlternatives(ctx, service, alternatives, encoded)
 	}
-	if s.key != "" && client.GetRejectionStatus(err) != 0 {
+	switch {
+	case err == nil:
+	case s.key != "" && client.GetRejectionStatus(err) != 0:
 		service = s.handler.service.BeginKeyLookup()
-		results, err = s.findFirstResults(ctx, service, alternatives, err)
-	} else if isWrite && jsonapi.MayFollowAppliedDelivery(err) {
+		results, err = s.answerKeyedRejection(ctx, service, alternatives, err)
+	case errors.Is(err, packlog.ErrKeyConflict):
+		err = cmp.Or(s.findFirstRejection(ctx, events), err)
+	case isWrite && jsonapi.MayFollowAppliedDelivery(err):
 		results, err = s.answerUnkeyedRetry(ctx, service, events, err)
 	}
 	if err != nil {
@@ -180,8 +188,13 @@ func (s requestSubmitter) Submit(ctx context.Context, events ...reservation.Even
 	default:
 		batch.Kind = multibatch.KindRequest
 	}
+	return s.sendBatch(ctx, batch)
+}
+
+// sendBatch submits batch with the rights of s.principal.
+func (s requestSubmitter) sendBatch(ctx context.Context, batch multibatch.Batch) ([]reservation.Result, error) {
 	if batch.Kind != multibatch.KindQuery { // authorize has checked the caller's own lookups.
-		if err := checkEventScope(s.principal, events...); err != nil {
+		if err := checkEventScope(s.principal, eventview.ViewEvents(batch.Events)...); err != nil {
 			return nil, err
 		}
 	}

@@ -109,7 +109,7 @@ func (s *Service) encodeSubset(
 }
 
 // findUsedChains reports for each event whether its chain has a used operation ID. It submits each ID in an event of
-// quantity 0, which conflicts with a used ID and is otherwise invalid.
+// quantity 0, which conflicts with a used ID and is otherwise invalid. The event's show keeps it in the caller's scope.
 func findUsedChains(ctx context.Context, writer client.Submitter, events []Event) ([]bool, error) {
 	var probes []reservation.Event
 	var probeChains []int
@@ -121,8 +121,8 @@ func findUsedChains(ctx context.Context, writer client.Submitter, events []Event
 		if event := events[index].encode(); hasOperationID(event) {
 			probeChains = append(probeChains, chainStarts[index])
 			probes = append(probes, reservation.Event{
-				Operation: event.Operation.GetSeatOperation(), ReservationID: event.ReservationID,
-				OperationID: event.OperationID,
+				Operation: event.Operation.GetSeatOperation(), Show: event.Show,
+				ReservationID: event.ReservationID, OperationID: event.OperationID,
 			})
 		}
 	}
@@ -179,7 +179,8 @@ func (s *Service) FindEndedChainResults(ctx context.Context, writer client.Submi
 	if err != nil {
 		return nil
 	}
-	results, err := writer.Submit(ctx, reservation.LinkEvents(slices.Concat(encoded, []reservation.Event{{}}))...)
+	probe := []reservation.Event{NewProbe(&chain[0])}
+	results, err := writer.Submit(ctx, reservation.LinkEvents(slices.Concat(encoded, probe))...)
 	if err != nil || !slices.ContainsFunc(results, func(result reservation.Result) bool {
 		return result.Status == reservation.StatusReservationEnded ||
 			result.Status == reservation.StatusOperationIDRequired

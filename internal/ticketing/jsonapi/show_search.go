@@ -27,24 +27,32 @@ func (e *Event) validateShowSearch(fields fieldSet) error {
 
 // encodeShowSearch adds the sections and the price levels of a valid event to its binary form.
 func (s *Service) encodeShowSearch(ctx context.Context, event *Event, encoded *reservation.Event) error {
-	if event.SectionGroup != nil {
-		*encoded = encoded.WithSectionGroup(*event.SectionGroup)
+	bounds := []reservation.Event{
+		{Show: encoded.Show, Section: getValue(event.FirstSectionID)},
+		{Show: encoded.Show, Section: getValue(event.LastSectionID)},
 	}
-	if event.FirstSection != "" || event.FirstSectionID != nil {
-		bounds := []reservation.Event{
-			{Show: encoded.Show, Section: getValue(event.FirstSectionID)},
-			{Show: encoded.Show, Section: getValue(event.LastSectionID)},
-		}
+	if event.FirstSection != "" || event.LastSection != "" {
 		labels := []Event{{Section: event.FirstSection}, {Section: event.LastSection}}
 		if err := s.resolveLabels(ctx, labels, bounds, false); err != nil {
 			return err
 		}
-		*encoded = encoded.WithSectionRange(bounds[0].Section, bounds[1].Section)
 	}
-	if event.PriceLevels != nil {
-		*encoded = encoded.WithPriceLevels(event.PriceLevels...)
-	}
+	*encoded = event.encodeSelection(*encoded, bounds[0].Section, bounds[1].Section)
 	return nil
+}
+
+// encodeSelection is encodeShowSearch with the resolved bounds of the range of sections, if e has one.
+func (e *Event) encodeSelection(encoded reservation.Event, firstSectionID, lastSectionID uint32) reservation.Event {
+	if e.SectionGroup != nil {
+		encoded = encoded.WithSectionGroup(*e.SectionGroup)
+	}
+	if e.FirstSection != "" || e.FirstSectionID != nil {
+		encoded = encoded.WithSectionRange(firstSectionID, lastSectionID)
+	}
+	if e.PriceLevels != nil {
+		encoded = encoded.WithPriceLevels(e.PriceLevels...)
+	}
+	return encoded
 }
 
 // isUnlabelledSearch reports whether result is a hold in a show whose section had no label when the index was read.
