@@ -51,6 +51,26 @@ func (h *History) VerifyBase(base Base) error {
 	return err
 }
 
+// FindUnusedName returns checkpoint with a name that store does not have. The replacement of a corrupt copy must not
+// reuse its name, because a delayed request to delete that name would remove the replacement.
+func (h *History) FindUnusedName(store objectstore.Store, checkpoint storage.ArchivedCheckpoint) Base {
+	existing := h.SelectStore(store.String()).Checkpoints
+	for slices.ContainsFunc(existing, func(base Base) bool { return base.ArchivedCheckpoint == checkpoint }) {
+		checkpoint.ReplicaIndex++
+	}
+	return Base{checkpoint, store}
+}
+
+// DeleteOtherCopies deletes the listed checkpoints that have the store and the op of intact.
+func (h *History) DeleteOtherCopies(intact Base) (err error) {
+	for _, base := range h.SelectStore(intact.Store.String()).Checkpoints {
+		if base.Op == intact.Op && base.ArchivedCheckpoint != intact.ArchivedCheckpoint {
+			err = errors.Join(err, intact.Store.DeleteObject(base.GetName()))
+		}
+	}
+	return err
+}
+
 // LoadFirstIntactBase returns a state from newState with one of bases, which is not empty. All its chunks are
 // dirty. The caller closes it.
 func (h *History) LoadFirstIntactBase(

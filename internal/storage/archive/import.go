@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -119,7 +120,7 @@ func (i *importer) copyCheckpoints(ctx context.Context) error {
 		}
 		if err == nil && index >= len(existing) {
 			i.ObjectCount++
-			err = i.replaceObject(base.Store, base.GetName())
+			err = i.copyCheckpoint(base)
 		}
 		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return err
@@ -133,12 +134,17 @@ func (i *importer) copyCheckpoints(ctx context.Context) error {
 	return nil
 }
 
-// replaceObject copies an object that is missing or corrupt in the target.
-func (i *importer) replaceObject(source objectstore.Store, name string) error {
-	if err := i.target.DeleteObject(name); err != nil {
+// copyCheckpoint copies one that is missing or corrupt in the target.
+func (i *importer) copyCheckpoint(source Base) error {
+	copied := i.history.FindUnusedName(i.target, source.ArchivedCheckpoint)
+	err := objectstore.CopyObject(source.Store, source.GetName(), i.target, copied.GetName())
+	if err == nil || errors.Is(err, fs.ErrExist) { // A replica or another import has stored it since the listing.
+		err = i.history.VerifyBase(copied)
+	}
+	if err != nil {
 		return err
 	}
-	return objectstore.CopyObject(source, name, i.target, name)
+	return i.history.DeleteOtherCopies(copied)
 }
 
 func (i *importer) copyMarkers(context.Context) (err error) {

@@ -37,8 +37,6 @@ var copiedSuffixes = []string{startSuffix, archive.OriginSuffix, ".checkpoint", 
 // archiveCopier adds files to the archive directory of one restored replica.
 type archiveCopier struct {
 	targetDirectory string
-	// isTargetUnreadable makes all peerPaths redundant, so that the failed volume of one replica prevents no restore.
-	isTargetUnreadable bool
 	// isPresent holds the file names in targetDirectory, and those from skipRedundantPeerFiles.
 	isPresent map[string]bool
 	// peerPaths holds, by name, the files in the archive directories of the other replicas.
@@ -77,7 +75,10 @@ func (o *RestoreOptions) copyEarlierHistories(
 		targets = append(targets, o.Cluster.GetArchiveStores(index)...)
 	}
 	for _, target := range slices.Compact(slices.Sorted(slices.Values(targets))) {
-		copier := o.newArchiveCopier(target)
+		copier, err := o.newArchiveCopier(target)
+		if err != nil {
+			return err
+		}
 		for _, earlier := range lineage {
 			for _, history := range archive.FindHistoryWithPredecessors(histories, earlier.ID) {
 				copier.skipRedundantPeerFiles(history)
@@ -90,7 +91,7 @@ func (o *RestoreOptions) copyEarlierHistories(
 	return nil
 }
 
-func (o *RestoreOptions) newArchiveCopier(target string) archiveCopier {
+func (o *RestoreOptions) newArchiveCopier(target string) (archiveCopier, error) {
 	copier := archiveCopier{
 		targetDirectory: target,
 		isPresent:       map[string]bool{}, peerPaths: map[string]string{},
@@ -100,9 +101,10 @@ func (o *RestoreOptions) newArchiveCopier(target string) archiveCopier {
 		directories = append(directories, o.Cluster.GetArchiveStores(index)...)
 	}
 	for _, directory := range slices.Compact(slices.Sorted(slices.Values(directories))) {
-		names, err := objectstore.Open(directory).ListObjects() // An unreadable directory supplies no file.
-		if directory == target {
-			copier.isTargetUnreadable = err != nil && !errors.Is(err, fs.ErrNotExist)
+		names, err := objectstore.Open(directory).ListObjects() // An unreadable peer only saves no copy.
+		if directory == target && err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return copier, fmt.Errorf("%w; repeat the restore once that store is readable, or select the other "+
+				"replicas with --index", err)
 		}
 		for _, name := range names {
 			if directory == target {
@@ -112,7 +114,7 @@ func (o *RestoreOptions) newArchiveCopier(target string) archiveCopier {
 			}
 		}
 	}
-	return copier
+	return copier, nil
 }
 
 // skipRedundantPeerFiles adds to isPresent the files of history in peerPaths that targetDirectory does not need.
@@ -134,7 +136,7 @@ func (c archiveCopier) skipRedundantPeerFiles(history *archive.History) {
 	for name := range c.peerPaths {
 		file, isLog := storage.ParseArchiveName(name)
 		if strings.HasPrefix(name, history.ID.String()) &&
-			(c.isTargetUnreadable || isLog && hasOps(file.FirstOp, file.LastOp) || !isLog && hasFirstOp) {
+			(isLog && hasOps(file.FirstOp, file.LastOp) || !isLog && hasFirstOp) {
 			c.isPresent[name] = true
 		}
 	}

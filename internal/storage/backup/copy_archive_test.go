@@ -92,3 +92,14 @@ func TestRestoreOfAnEventLogRefusesAGapAndAMissingStart(t *testing.T) {
 	require.ErrorText(t, checkWithFile(1, 10), "--allow-missing-events")
 	require.NoError(t, checkWithFile(11, 20))
 }
+
+func TestArchiveCopyFailsIfItCannotListATarget(t *testing.T) {
+	options := createRestoreOptions(t)
+	histories, err := archive.ListHistories(options.ArchiveDirectories)
+	require.NoError(t, err)
+	options.Cluster, options.ReplicaIndexes = replaytest.NewCluster(wire.ClusterID{2}), []int{0}
+	unreadablePath := options.BackupPath // A regular file cannot be listed.
+	options.Cluster.ArchiveStores = []string{histories[0].Stores[0].String(), unreadablePath}
+	lineage := changestream.Lineage{{ID: histories[0].ID, LastOp: histories[0].GetLastOp()}}
+	require.ErrorText(t, options.copyEarlierHistories(t.Context(), lineage, histories), unreadablePath)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"regexp"
 	"slices"
 
@@ -50,7 +51,8 @@ func PlanPrune(backupPath, archiveDirectory string) (*PrunePlan, error) {
 	}
 	history, keptOp := archive.FindHistory(histories, report.backup.HistoryID), report.backup.Checkpoint.Op
 	if history == nil || history.GetLastOp() < keptOp {
-		return nil, fmt.Errorf("no file in %s or its replica-N reaches op %d of history %s, the backup's checkpoint",
+		return nil, fmt.Errorf("no file in %s or its replica-N reaches op %d of history %s, the backup's checkpoint; "+
+			"to retire a store that the cluster has left, prune its present stores",
 			archiveDirectory, keptOp, report.backup.HistoryID)
 	}
 	return &PrunePlan{
@@ -123,15 +125,18 @@ func (p *PrunePlan) archiveCheckpoint() error {
 		} else if readErr != nil { // After an interrupted prune it may be the only base.
 			return fmt.Errorf("verify the checkpoint of op %d in %s: %w", p.checkpoint.Op, store, readErr)
 		}
-		base := archive.Base{Store: store, ArchivedCheckpoint: storage.ArchivedCheckpoint{
+		base := p.history.FindUnusedName(store, storage.ArchivedCheckpoint{
 			HistoryID: p.history.ID, Op: p.checkpoint.Op, LogOffset: p.checkpoint.Offset,
 			ReplicaIndex: part.Files[len(part.Files)-1].ReplicaIndex,
-		}}
-		err := cmp.Or(store.DeleteObject(base.GetName()), store.CreateObject(base.GetName(), p.copyCheckpoint))
-		if err == nil {
+		})
+		err := store.CreateObject(base.GetName(), p.copyCheckpoint)
+		if err == nil || errors.Is(err, fs.ErrExist) { // A replica or an earlier call has stored it since the listing.
 			if err = p.history.VerifyBase(base); err != nil && !archive.IsReadFailure(err) {
 				_ = store.DeleteObject(base.GetName())
 			}
+		}
+		if err == nil {
+			err = p.history.DeleteOtherCopies(base)
 		}
 		if err != nil {
 			return fmt.Errorf("copy the backup's checkpoint to %s: %w", store, err)

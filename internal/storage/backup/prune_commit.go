@@ -20,20 +20,31 @@ const catalogTimeout = 20 * time.Second
 
 // CommitAndDeleteFiles is DeleteFiles for the archive of a running cluster, which first commits its new first op.
 func (p *PrunePlan) CommitAndDeleteFiles(ctx context.Context, client *admin.Client) error {
-	// A forced quorum may end the history while the base is copied, so the commit repeats the check.
+	// A forced quorum may end the history while the base is copied, so the commit repeats that check. It cannot repeat
+	// the check of the store, which an earlier commit may have removed from the catalog.
 	p.commitStart = func(startOp uint64) error {
-		if err := p.commitFirstOp(ctx, client, startOp+1); err != nil && !errors.Is(err, system.ErrFormatNotStarted) {
-			return fmt.Errorf("no file was deleted: %w", err)
-		}
-		return nil
+		return wrapCommitError(p.commitFirstOp(ctx, client, startOp+1, p.checkHistory))
 	}
-	if err := p.commitStart(0); err != nil {
-		return err
+	if err := p.commitFirstOp(ctx, client, 0, p.checkCatalog); err != nil {
+		return wrapCommitError(err)
 	}
 	return p.DeleteFiles()
 }
 
-func (p *PrunePlan) commitFirstOp(ctx context.Context, client *admin.Client, firstOp uint64) error {
+func wrapCommitError(err error) error {
+	if errors.Is(err, system.ErrFormatNotStarted) {
+		err = fmt.Errorf("%w; until then the cluster cannot confirm that the backup and the store are its own, so "+
+			"finish the upgrade or, if you know that they are, pass --offline", err)
+	}
+	if err != nil {
+		return fmt.Errorf("no file was deleted: %w", err)
+	}
+	return nil
+}
+
+func (p *PrunePlan) commitFirstOp(
+	ctx context.Context, client *admin.Client, firstOp uint64, check func(wire.HistoryID, *catalog.Catalog) error,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	primaryIndex, err := client.FindPrimaryAfterViewChange(ctx)
@@ -46,7 +57,7 @@ func (p *PrunePlan) commitFirstOp(ctx context.Context, client *admin.Client, fir
 	}
 	state, err := client.ProposeSystemOp(ctx, system.Op{Barrier: &system.Barrier{}})
 	if err == nil {
-		err = p.checkCatalog(getHistoryID(primary), &state.Catalog)
+		err = check(getHistoryID(primary), &state.Catalog)
 	}
 	if err != nil || firstOp <= state.Catalog.GetFirstOp() {
 		return err
@@ -56,8 +67,8 @@ func (p *PrunePlan) commitFirstOp(ctx context.Context, client *admin.Client, fir
 	return err
 }
 
-// checkCatalog fails unless the backup's checkpoint is an op of the cluster's log, and the files are in its stores.
-func (p *PrunePlan) checkCatalog(presentID wire.HistoryID, recorded *catalog.Catalog) error {
+// checkHistory fails unless the cluster's log has the backup's checkpoint, or needs no op of its history.
+func (p *PrunePlan) checkHistory(presentID wire.HistoryID, recorded *catalog.Catalog) error {
 	lastPrunedOp := p.checkpoint.Op
 	switch ended, hasEnded := recorded.FindHistory(p.history.ID); {
 	case !hasEnded && p.history.ID != presentID:
@@ -66,13 +77,17 @@ func (p *PrunePlan) checkCatalog(presentID wire.HistoryID, recorded *catalog.Cat
 	case hasEnded && !p.AllowsEarlierHistory:
 		return fmt.Errorf("the backup has the earlier history %s, which another cluster may still write; pass "+
 			"--earlier-history if none does", ended.ID)
-	case hasEnded && ended.LastOp+1 < recorded.GetFirstOp():
-		return nil
-	case hasEnded && ended.LastOp < lastPrunedOp:
+	case hasEnded && ended.LastOp < lastPrunedOp && ended.LastOp+1 >= recorded.GetFirstOp():
 		return fmt.Errorf("the cluster has abandoned history %s after op %d, before the backup's checkpoint at op "+
 			"%d; prune with a backup of the running cluster", ended.ID, ended.LastOp, lastPrunedOp)
-	case lastPrunedOp < recorded.GetFirstOp():
-		return nil
+	}
+	return nil
+}
+
+// checkCatalog is checkHistory, and also fails unless the files are in the cluster's stores.
+func (p *PrunePlan) checkCatalog(presentID wire.HistoryID, recorded *catalog.Catalog) error {
+	if err := p.checkHistory(presentID, recorded); err != nil {
+		return err
 	}
 	for _, directory := range p.history.Stores {
 		id, err := storage.ReadStoreID(directory)
@@ -87,5 +102,6 @@ func (p *PrunePlan) checkCatalog(presentID wire.HistoryID, recorded *catalog.Cat
 		}
 	}
 	return fmt.Errorf("%s has the path and the identity of no archive in 'packlog archive status'; pass --offline "+
-		"for a copy, or for an archive that has another path on this machine", p.history.Stores[0])
+		"for a copy, for a store that the cluster has left, or for one that has another path on this machine",
+		p.history.Stores[0])
 }

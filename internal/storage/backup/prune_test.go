@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -94,5 +96,36 @@ func TestPruneRefusesTheBackupOfAnAbandonedBranch(t *testing.T) {
 	recorded.Histories[0].LastOp = 19
 	require.ErrorText(t, plan.checkCatalog(presentID, recorded), "has abandoned")
 	recorded.FirstOp = 21
+	require.ErrorText(t, plan.checkCatalog(presentID, recorded), "the identity of no archive")
+	recorded.Stores[0].ID = catalog.StoreID{}
 	require.NoError(t, plan.checkCatalog(presentID, recorded))
+}
+
+// deletionRecorder collects the deleted names, so that a test can repeat the deletions as a delayed request does.
+type deletionRecorder struct {
+	objectstore.Store
+	deleted *[]archive.Object
+}
+
+func (s deletionRecorder) DeleteObject(name string) error {
+	*s.deleted = append(*s.deleted, archive.Object{Store: s.Store, Name: name})
+	return s.Store.DeleteObject(name)
+}
+
+func TestDelayedDeletionsOfAPruneKeepItsBase(t *testing.T) {
+	options := createPrunableArchive(t)
+	root := options.ArchiveDirectories[0]
+	for range 2 { // The second prune replaces a corrupt base.
+		plan, err := PlanPrune(options.BackupPath, root)
+		require.NoError(t, err)
+		var deleted []archive.Object
+		plan.history.Stores[0] = deletionRecorder{plan.history.Stores[0], &deleted}
+		require.NoError(t, plan.archiveCheckpoint())
+		require.NoError(t, archive.DeleteObjects(deleted))
+		paths := findPaths(t, root, "*-00000000000000000060-*.checkpoint")
+		if report, err := VerifyPath(root); err != nil || len(report.Problems) > 0 || len(paths) != 1 {
+			t.Fatalf("verification returned %+v and error %v, with the bases %q", report, err, paths)
+		}
+		require.NoError(t, os.Truncate(paths[0], 100))
+	}
 }

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,8 +16,10 @@ import (
 	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
@@ -49,10 +52,16 @@ func (b *Bucket) readMetadata(name string) (output *s3.HeadObjectOutput, err err
 		output, err = client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.location.Bucket, Key: b.getKey(name)})
 		if getStatusCode(err) == http.StatusNotFound {
 			return nil
+		} else if err != nil {
+			return err
 		}
-		return err
+		return b.checkIsObject(ctx, client, name, output.Metadata,
+			*cmp.Or(output.ContentLength, aws.Int64(unknownSize)))
 	})
-	return output, err
+	if err != nil {
+		return nil, err
+	}
+	return output, nil
 }
 
 // ReadObject implements Store. It repeats a request whose response body was interrupted, which the SDK does not.
@@ -74,6 +83,10 @@ func (b *Bucket) ReadObject(name string, offset int64, size int) (data []byte, e
 			if offset > 0 && !strings.HasPrefix(aws.ToString(output.ContentRange), fmt.Sprintf("bytes %d-", offset)) {
 				return fmt.Errorf("the server ignored the range %s", *input.Range)
 			}
+			objectSize := getObjectSize(output)
+			if err := b.checkIsObject(ctx, client, name, output.Metadata, objectSize); err != nil {
+				return err
+			}
 			var body io.Reader = output.Body
 			if size != WholeObject {
 				body = io.LimitReader(body, int64(size))
@@ -81,7 +94,7 @@ func (b *Bucket) ReadObject(name string, offset int64, size int) (data []byte, e
 			var buffer bytes.Buffer
 			buffer.Grow(min(max(int(aws.ToInt64(output.ContentLength)), 0), byteCount) + bytes.MinRead)
 			if _, err = buffer.ReadFrom(body); err == nil && buffer.Len() != size {
-				err = checkObjectEnd(ctx, client, input, output, offset+int64(buffer.Len()))
+				err = b.checkObjectEnd(name, objectSize, offset+int64(buffer.Len()))
 			}
 			if err == nil {
 				data = buffer.Bytes()
@@ -93,19 +106,24 @@ func (b *Bucket) ReadObject(name string, offset int64, size int) (data []byte, e
 	return data, err
 }
 
+// getObjectSize returns the size of the whole object, or unknownSize.
+func getObjectSize(output *s3.GetObjectOutput) int64 {
+	_, sizeText, isRange := strings.Cut(aws.ToString(output.ContentRange), "/")
+	if objectSize, err := strconv.ParseInt(sizeText, 10, 64); err == nil {
+		return objectSize
+	} else if !isRange && output.ContentLength != nil {
+		return *output.ContentLength
+	}
+	return unknownSize
+}
+
 // checkObjectEnd fails unless the object has endOffset bytes. The HTTP client cannot detect the truncation of a body
 // without Content-Length, and a caller would copy the truncated object, or replace it as corrupt.
-func checkObjectEnd(
-	ctx context.Context, client *s3.Client, input *s3.GetObjectInput, output *s3.GetObjectOutput, endOffset int64,
-) error {
-	_, sizeText, isRange := strings.Cut(aws.ToString(output.ContentRange), "/")
-	objectSize, err := strconv.ParseInt(sizeText, 10, 64)
-	if !isRange && output.ContentLength != nil {
-		objectSize = *output.ContentLength
-	} else if err != nil {
-		metadata, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: input.Bucket, Key: input.Key})
-		if err != nil {
-			return err
+func (b *Bucket) checkObjectEnd(name string, objectSize, endOffset int64) error {
+	if objectSize == unknownSize {
+		metadata, err := b.readMetadata(name)
+		if metadata == nil {
+			return cmp.Or(err, errors.New("the object was deleted during the read"))
 		}
 		objectSize = aws.ToInt64(metadata.ContentLength)
 	}
@@ -117,12 +135,23 @@ func checkObjectEnd(
 
 // DeleteObject implements Store.
 func (b *Bucket) DeleteObject(name string) error {
+	isConfirmed := false
 	err := b.sendRequest(name, 0, func(ctx context.Context, client *s3.Client) error {
-		_, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.location.Bucket, Key: b.getKey(name)})
+		output, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.location.Bucket, Key: b.getKey(name)})
+		if err == nil {
+			response, isHTTP := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response)
+			isConfirmed = isHTTP && response.StatusCode == http.StatusNoContent
+		}
 		return err
 	})
-	if errors.Is(err, fs.ErrNotExist) {
+	if isConfirmed || errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
+	}
+	existing, err := b.readMetadata(name)
+	if existing != nil {
+		return fmt.Errorf("%s: the object exists after its deletion", storeurl.Join(b.String(), name))
 	}
 	return err
 }
@@ -137,18 +166,13 @@ func (b *Bucket) ListObjects() ([]string, error) {
 // fs.ErrNotExist. A missing bucket gives another error, since no upload creates it.
 func (b *Bucket) ListEntries() (objectNames, subdirectoryNames []string, _ error) {
 	prefix := b.location.GetKeyPrefix()
-	input := &s3.ListObjectsV2Input{
-		Bucket: &b.location.Bucket, Prefix: &prefix, Delimiter: aws.String("/"),
-		EncodingType: types.EncodingTypeUrl, // XML cannot represent every key.
-	}
+	input := &s3.ListObjectsV2Input{Bucket: &b.location.Bucket, Prefix: &prefix, Delimiter: aws.String("/")}
 	var keys []string
 	for isTruncated := true; isTruncated; {
 		err := b.sendRequest("", 0, func(ctx context.Context, client *s3.Client) error {
-			page, err := client.ListObjectsV2(ctx, input)
+			page, err := listPage(ctx, client, input)
 			if err != nil {
 				return err
-			} else if page.IsTruncated == nil { // The SDK accepts an empty body, and any XML document.
-				return errors.New("the response is not an S3 listing")
 			}
 			keys, isTruncated = append(keys, decodeKeys(page)...), aws.ToBool(page.IsTruncated)
 			token := aws.ToString(page.NextContinuationToken)

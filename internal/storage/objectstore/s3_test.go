@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -30,6 +31,7 @@ func TestS3Store(t *testing.T) {
 		},
 		"multipart": checkMultipartUpload, "pagination": checkPagination, "retries": checkLostResponses,
 		"errors": checkErrors, "checksum": checkCorruptedUpload, "truncation": checkTruncatedResponses,
+		"pages": checkForeignResponses, "copied": checkObjectWithoutNonce,
 	} {
 		t.Run(name, func(t *testing.T) {
 			server.SetFault(nil)
@@ -172,4 +174,72 @@ func checkErrors(t *testing.T, server *s3test.Server, store objectstore.Store) {
 	requireFailure(store.String(), "SignatureDoesNotMatch")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
 	requireFailure(store.String(), "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+}
+
+// newPageFault answers the selected requests like a web server with one static page.
+func newPageFault(page string, isSelected func(*http.Request) bool) s3test.Fault {
+	return func(response http.ResponseWriter, request *http.Request, backend http.Handler) {
+		if !isSelected(request) {
+			backend.ServeHTTP(response, request)
+			return
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+		request.Header.Del("If-None-Match")
+		response.Header().Set("ETag", `"page"`)
+		http.ServeContent(response, request, "", time.Time{}, strings.NewReader(page))
+	}
+}
+
+func checkForeignResponses(t *testing.T, server *s3test.Server, store objectstore.Store) {
+	require.NoError(t, objectstore.CreateIfMissing(store, "existing", []byte("content")))
+	createSmall := func() error { return objectstore.CreateIfMissing(store, "small", []byte("content")) }
+	createLarge := func() error { return objectstore.CreateIfMissing(store, "large", make([]byte, 17<<20)) }
+	readRange := func() error {
+		_, err := store.ReadObject("existing", 0, 100)
+		return err
+	}
+	for _, page := range []string{"<html>Maintenance</html>", `<?xml version="1.0" encoding="UTF-8"?>  `} {
+		for index, test := range []struct {
+			method, parameter string
+			call              func() error
+		}{
+			{http.MethodHead, "", createSmall}, {http.MethodPut, "", createSmall},
+			{http.MethodPost, "uploads", createLarge}, {http.MethodPost, "uploadId", createLarge},
+			{http.MethodGet, "", readRange},
+			{http.MethodDelete, "", func() error { return store.DeleteObject("existing") }},
+		} {
+			server.SetFault(newPageFault(page, func(request *http.Request) bool {
+				query := request.URL.Query()
+				return request.Method == test.method && !query.Has("list-type") &&
+					(test.parameter == "" || query.Has(test.parameter))
+			}))
+			if err := test.call(); err == nil || errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("call %d with the response %q to %s returned %v, expected a failure", index, page, test.method,
+					err)
+			}
+		}
+	}
+}
+
+// checkObjectWithoutNonce has an object as another program copies it, in a bucket whose ETags are no MD5.
+func checkObjectWithoutNonce(t *testing.T, server *s3test.Server, store objectstore.Store) {
+	setHeaderFault := func(omittedName string) {
+		server.SetFault(func(response http.ResponseWriter, request *http.Request, backend http.Handler) {
+			recorder := httptest.NewRecorder()
+			backend.ServeHTTP(recorder, request)
+			maps.Copy(response.Header(), recorder.Header())
+			response.Header().Del(omittedName)
+			response.WriteHeader(recorder.Code)
+			_, _ = io.Copy(response, recorder.Body)
+		})
+	}
+	setHeaderFault("ETag")
+	for _, name := range []string{"a b", "a b.sha256"} {
+		require.NoError(t, store.CreateObject(name, newContentWriter([]byte(name))))
+	}
+	setHeaderFault("X-Amz-Meta-Packlog-Nonce")
+	require.NoError(t, objectstore.SyncObject(store, "a b"))
+	if data, err := store.ReadObject("a b", 2, 100); err != nil || string(data) != "b" {
+		t.Errorf("the read returned %q with error %v, expected b", data, err)
+	}
 }

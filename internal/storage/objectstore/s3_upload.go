@@ -7,13 +7,18 @@ import (
 	"crypto/md5"
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
 
 const (
@@ -65,8 +70,7 @@ func (u *s3Upload) Write(data []byte) (byteCount int, _ error) {
 	return byteCount, u.err
 }
 
-func (u *s3Upload) computeContentMD5() *string {
-	digest := md5.Sum(u.buffer.Bytes())
+func encodeDigest(digest [md5.Size]byte) *string {
 	return aws.String(base64.StdEncoding.EncodeToString(digest[:]))
 }
 
@@ -82,19 +86,24 @@ func (u *s3Upload) uploadPart() error {
 				&s3.CreateMultipartUploadInput{Bucket: bucket, Key: key, Metadata: u.metadata})
 			if err != nil {
 				return err
+			} else if aws.ToString(created.UploadId) == "" {
+				return errors.New("the response to the start of an upload has no upload ID")
 			}
 			u.uploadID = created.UploadId
 		}
 		partNumber := aws.Int32(int32(len(u.parts) + 1))
 		part, err := client.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: bucket, Key: key, UploadId: u.uploadID, PartNumber: partNumber,
-			Body: bytes.NewReader(u.buffer.Bytes()), ContentMD5: u.computeContentMD5(),
+			Body: bytes.NewReader(u.buffer.Bytes()), ContentMD5: encodeDigest(md5.Sum(u.buffer.Bytes())),
 		})
-		if err == nil {
-			u.parts = append(u.parts, types.CompletedPart{ETag: part.ETag, PartNumber: partNumber})
-			u.buffer.Reset()
+		if err != nil {
+			return err
+		} else if aws.ToString(part.ETag) == "" {
+			return fmt.Errorf("the response to part %d has no ETag", *partNumber)
 		}
-		return err
+		u.parts = append(u.parts, types.CompletedPart{ETag: part.ETag, PartNumber: partNumber})
+		u.buffer.Reset()
+		return nil
 	})
 }
 
@@ -104,14 +113,19 @@ func (u *s3Upload) publishObject() error {
 			return err
 		}
 	}
-	bucket, key, isRefused := &u.bucket.location.Bucket, u.bucket.getKey(u.name), false
+	bucket, key := &u.bucket.location.Bucket, u.bucket.getKey(u.name)
+	var isRefused, isConfirmed bool
 	byteCount := u.buffer.Len() + len(u.parts)*minBytesPerSecond // The server gets a second to join each part.
 	err := u.bucket.sendRequest(u.name, byteCount, func(ctx context.Context, client *s3.Client) (err error) {
 		if u.uploadID == nil {
-			_, err = client.PutObject(ctx, &s3.PutObjectInput{
+			digest := md5.Sum(u.buffer.Bytes())
+			var output *s3.PutObjectOutput
+			output, err = client.PutObject(ctx, &s3.PutObjectInput{
 				Bucket: bucket, Key: key, IfNoneMatch: aws.String("*"), Metadata: u.metadata,
-				Body: bytes.NewReader(u.buffer.Bytes()), ContentMD5: u.computeContentMD5(),
+				Body: bytes.NewReader(u.buffer.Bytes()), ContentMD5: encodeDigest(digest),
 			})
+			// The ETag of an object that the server has encrypted is not its MD5.
+			isConfirmed = err == nil && strings.Trim(aws.ToString(output.ETag), `"`) == hex.EncodeToString(digest[:])
 		} else {
 			_, err = client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 				Bucket: bucket, Key: key, IfNoneMatch: aws.String("*"), UploadId: u.uploadID,
@@ -121,13 +135,17 @@ func (u *s3Upload) publishObject() error {
 		isRefused = getStatusCode(err)/100 == 4
 		return err
 	})
-	if isRefused { // The server also refuses the retry of a successful request whose response was lost.
-		existing, _ := u.bucket.readMetadata(u.name)
-		if existing != nil && existing.Metadata[nonceMetadataKey] == u.metadata[nonceMetadataKey] {
-			return nil
-		}
+	if isConfirmed || err != nil && !isRefused {
+		return err
 	}
-	return err
+	// The server sends status 200 before it has joined the parts. It also refuses the retry of a successful request
+	// whose response was lost.
+	existing, readErr := u.bucket.readMetadata(u.name)
+	if existing != nil && existing.Metadata[nonceMetadataKey] == u.metadata[nonceMetadataKey] {
+		return nil
+	}
+	return cmp.Or(err, readErr, fmt.Errorf("%s: the upload got status 200, but the bucket does not have its object",
+		storeurl.Join(u.bucket.String(), u.name)))
 }
 
 func (u *s3Upload) abortUpload() error {

@@ -41,6 +41,11 @@ func computeTimeout(byteCount int) time.Duration {
 }
 
 func callWithTimeout[T any](s *timeoutStore, byteCount int, call func() (T, error)) (T, error) {
+	return callUntilTimeout(s, time.After(computeTimeout(byteCount)), call)
+}
+
+// callUntilTimeout takes a nil timeout for a call that only the end of the context bounds.
+func callUntilTimeout[T any](s *timeoutStore, timeout <-chan time.Time, call func() (T, error)) (T, error) {
 	var zero, result T
 	var err error
 	if s.abandonedCount.Load() > 0 {
@@ -51,7 +56,6 @@ func callWithTimeout[T any](s *timeoutStore, byteCount int, call func() (T, erro
 		defer close(done)
 		result, err = call()
 	}()
-	timeout := time.After(computeTimeout(byteCount))
 	for closed := s.ctx.Done(); ; {
 		select {
 		case <-done:
@@ -143,5 +147,8 @@ func (s *timeoutStore) DeleteObject(name string) error {
 }
 
 func (s *timeoutStore) ListObjects() ([]string, error) {
+	if _, isBucket := s.Store.(*Bucket); isBucket { // It has a timeout for each page.
+		return callUntilTimeout(s, nil, s.Store.ListObjects)
+	}
 	return callWithTimeout(s, 0, s.Store.ListObjects)
 }
