@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -210,8 +211,11 @@ func (l *lifecycle) restoreFromOneArchive() {
 	l.waitUntilCommitsAreArchived()
 	l.waitForArchivedBase(survivor)
 	l.killAllNodes()
-	l.setArchiveAvailability(false, l.cluster.GetNodeIDs()...)
-	l.setArchiveAvailability(true, survivor)
+	for _, id := range l.cluster.GetNodeIDs() {
+		if link := filepath.Join(l.archiveDirectory, id.String()); id != survivor { // An empty volume replaces it.
+			require.NoError(l.t, errors.Join(os.Remove(link), os.Symlink(l.t.TempDir(), link)))
+		}
+	}
 	l.restoreNextCluster("--history", "--allow-missing-events")
 }
 
