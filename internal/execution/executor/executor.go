@@ -8,6 +8,7 @@ package executor
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/cpu"
@@ -16,6 +17,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/session"
 	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/platform/prefetch"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/arraystore"
@@ -56,6 +58,9 @@ type Executor struct {
 	system   *system.Table
 	machine  machine
 	task     Task // For Execute.
+
+	usesCatalogLineage bool // Set by UseCatalogLineage.
+	catalogLineage     atomic.Pointer[changestream.Lineage]
 
 	// Each stage has its own cache lines. Its buffers hold one pack, so they stay in the CPU cache.
 	decoder              multibatch.PackDecoder
@@ -249,6 +254,7 @@ func (e *Executor) Reload() {
 	e.appliedSessions = e.summarizeSessions()
 	e.keys.Reload()
 	e.system.Reload()
+	e.publishCatalogLineage()
 	e.machine.ReloadState()
 }
 

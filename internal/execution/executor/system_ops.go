@@ -11,6 +11,7 @@ func (e *Executor) GetSystemState() *system.State { return e.system.GetState() }
 // ApplySystemOp changes the system state outside the log, for a restore that stores the result as the checkpoint of
 // header. It belongs to the Apply stage.
 func (e *Executor) ApplySystemOp(op system.Op, header *wire.PrepareHeader) error {
+	defer e.publishCatalogLineage()
 	e.system.BeginPrepare(header)
 	return e.system.Apply(op, header)
 }

@@ -34,8 +34,23 @@ func newGapRestoreHeader(head wire.PrepareHeader) wire.PrepareHeader {
 	return wire.NewPrepare(header, nil).PrepareHeader
 }
 
+// raiseToCatalogLineage returns head with the rules from which a restore keeps the earlier ops of an executor that
+// UsesCatalogLineage. Under earlier rules it has pruned them. The result only serves to derive the op of the restore.
+func raiseToCatalogLineage(head wire.PrepareHeader) wire.PrepareHeader {
+	head.RulesVersion = head.RulesVersion.SelectHigherParts(wire.RulesVersion5)
+	return head
+}
+
 // ComputeRestoreChecksums returns those of all ops with which a history that is restored to head can begin.
 func ComputeRestoreChecksums(head wire.PrepareHeader) []wire.Checksum {
+	checksums := computeChecksumsWithRulesOf(head)
+	if raised := raiseToCatalogLineage(head); raised != head {
+		return append(checksums, computeChecksumsWithRulesOf(raised)...)
+	}
+	return checksums
+}
+
+func computeChecksumsWithRulesOf(head wire.PrepareHeader) []wire.Checksum {
 	return []wire.Checksum{
 		NewRestoreHeader(head, false).Checksum, NewRestoreHeader(head, true).Checksum,
 		newGapRestoreHeader(head).Checksum,
@@ -44,9 +59,11 @@ func ComputeRestoreChecksums(head wire.PrepareHeader) []wire.Checksum {
 
 // pendingRestore is a restore that the catalog lacks so far.
 type pendingRestore struct {
-	earlierID      wire.HistoryID
-	earlierHead    wire.PrepareHeader
-	recordsLineage bool
+	earlierID   wire.HistoryID
+	earlierHead wire.PrepareHeader
+	// parent is earlierHead, with the rules from which those of the restore's op are derived.
+	parent          wire.PrepareHeader
+	keepsEarlierOps bool
 }
 
 // ApplyRestore executes the op with which a restore ends the history earlierID at Head. A packlog.Restorer and an
@@ -56,8 +73,12 @@ func (s *State) ApplyRestore(earlierID wire.HistoryID) (report packlog.RestoreRe
 	if recordsLineage {
 		recorder.RecordEarlierHistory(earlierID, s.Head.Op)
 	}
-	s.pendingRestore = &pendingRestore{earlierID, s.Head, recordsLineage}
-	s.Head = NewRestoreHeader(s.Head, recordsLineage)
+	parent := s.Head
+	if s.Executor.UsesCatalogLineage() {
+		parent = raiseToCatalogLineage(parent)
+	}
+	s.pendingRestore = &pendingRestore{earlierID, s.Head, parent, s.Executor.RecordsLineage()}
+	s.Head = NewRestoreHeader(parent, recordsLineage)
 	restorer, exists := s.Machine.(packlog.Restorer)
 	if !exists {
 		return report
@@ -79,10 +100,10 @@ func (s *State) RecordRestore(acceptsGap bool) error {
 		Earlier: catalog.History{
 			ID: restore.earlierID, LastOp: head.Op, LastChecksum: head.Checksum, IsRestored: true,
 		},
-		PrunesEarlierOps: !restore.recordsLineage,
+		PrunesEarlierOps: !restore.keepsEarlierOps,
 	}}}
 	if acceptsGap && head.Op > 0 {
-		s.Head = newGapRestoreHeader(head)
+		s.Head = newGapRestoreHeader(restore.parent)
 		gap := catalog.RecordGap{OpRange: catalog.OpRange{FirstOp: 1, LastOp: head.Op}}
 		edits = append(edits, catalog.Edit{RecordGap: &gap})
 	}
@@ -99,16 +120,20 @@ func (s *State) RecordRestore(acceptsGap bool) error {
 
 // ResumeRestore completes a pending ApplyRestore as the restore did whose op has checksum. Apply calls it.
 func (s *State) ResumeRestore(checksum wire.Checksum) error {
-	if s.pendingRestore == nil {
+	restore := s.pendingRestore
+	if restore == nil {
 		return nil
 	}
-	head := s.pendingRestore.earlierHead
+	head := restore.earlierHead
 	if s.Head.Op != head.Op+1 || !slices.Contains(ComputeRestoreChecksums(head), checksum) {
 		return nil
 	}
+	if s.Executor.UsesCatalogLineage() && !slices.Contains(computeChecksumsWithRulesOf(restore.parent), checksum) {
+		restore.parent, restore.keepsEarlierOps = head, false
+	}
 	// Version 0.3 keeps the rules of an event log, which changes no later result.
-	if legacyHeader := NewRestoreHeader(head, false); legacyHeader.Checksum == checksum {
+	if legacyHeader := NewRestoreHeader(restore.parent, false); legacyHeader.Checksum == checksum {
 		s.Head = legacyHeader
 	}
-	return s.RecordRestore(newGapRestoreHeader(head).Checksum == checksum)
+	return s.RecordRestore(newGapRestoreHeader(restore.parent).Checksum == checksum)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -56,6 +57,33 @@ func TestReplayRepeatsTheCatalogEditsOfARestore(t *testing.T) {
 		}
 		if actual := replayed.Executor.GetSystemState(); !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%+v replays to %+v, expected %+v", testCase, actual, expected)
+		}
+	}
+}
+
+// Version 0.5 has restored an application with KeepsDataInLog like one without it.
+func TestReplayKeepsTheEarlierOpsOnlyIfTheRestoreHasKeptThem(t *testing.T) {
+	beginRestore := func(keepsDataInLog bool) *replay.State {
+		application := replaytest.NewReplica(t, 1, storage.Options{}).Source.Application
+		application.KeepsDataInLog = keepsDataInLog
+		state, err := replay.NewState(application, replaytest.NewCluster(wire.ClusterID{1}).Limits)
+		require.NoError(t, err)
+		t.Cleanup(state.Close)
+		header := wire.PrepareHeader{Op: 1, Timestamp: 1, RulesVersion: wire.RulesVersion4}
+		require.NoError(t, state.Apply(wire.NewPrepare(header, nil)))
+		state.ApplyRestore(wire.HistoryID{1})
+		return state
+	}
+	for _, keepsEarlierOps := range []bool{false, true} {
+		for _, acceptsGap := range []bool{false, true} {
+			restored, replayed := beginRestore(keepsEarlierOps), beginRestore(true)
+			require.NoError(t, restored.RecordRestore(acceptsGap))
+			require.NoError(t, replayed.Apply(wire.NewPrepare(replay.NewRestoreHeader(restored.Head, false), nil)))
+			expected, actual := restored.Executor.GetSystemState(), replayed.Executor.GetSystemState()
+			if !reflect.DeepEqual(actual, expected) || actual.Catalog.GetFirstOp() == 1 != keepsEarlierOps {
+				t.Errorf("keepsEarlierOps=%t and acceptsGap=%t replay to %+v, expected %+v", keepsEarlierOps,
+					acceptsGap, actual, expected)
+			}
 		}
 	}
 }

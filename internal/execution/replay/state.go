@@ -89,6 +89,9 @@ func (s *State) addArrays(
 		return errors.New("it wrote to an array, which a reset would undo; initialize the state in BeginPrepare")
 	}
 	s.Executor = executor.New(s.Store, sessionLimits, s.Machine)
+	if application.KeepsDataInLog {
+		s.Executor.UseCatalogLineage()
+	}
 	if application.Name == wire.DefaultApplication { // Released builds must be able to load its checkpoints.
 		s.Executor.AddResultsDigestFromRules3(s.Store)
 		return nil
