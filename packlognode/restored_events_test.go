@@ -15,7 +15,8 @@ import (
 // readChanges returns those from the offset from, or from the oldest if that is zero.
 func (f *fixture) readChanges(from logclient.Offset) (changes []logclient.Change) {
 	settings := f.loadAccess().Subscription
-	settings.Start, settings.From, settings.StopsAtEnd, settings.Timeout = logclient.StartOldest, from, true, waitTimeout
+	settings.Start, settings.From = logclient.StartOldest, from
+	settings.StopsAtEnd, settings.Timeout = true, waitTimeout
 	subscription, err := logclient.Subscribe(f.t.Context(), settings)
 	require.NoError(f.t, err)
 	defer subscription.Close()
