@@ -10,12 +10,13 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from ._connector import CheckingConnector
 from ._credential import SERVER_NAME
 from ._directory import DEFAULT_SILENCE_TIMEOUT
 from ._errors import NotAppliedError
 from ._feed import ChangeBatch, Feed, FeedOptions
 from ._history import HISTORY_HEADER
-from ._policy import DEFAULT_TIMEOUT, IDLE_TIMEOUT, Attempt, Failure, Policy, Response, Steps, describe_exception
+from ._policy import DEFAULT_TIMEOUT, Attempt, Failure, Policy, Response, Steps, describe_exception
 from ._requests import Request, build_chain, build_list, build_operation, build_read, build_seat_read
 from ._seat_maps import merge_seat_maps
 from .events import Event
@@ -184,17 +185,17 @@ class AsyncClient:
     async def _open_response(self, attempt: Attempt) -> aiohttp.ClientResponse:
         if self._policy.is_closed:
             raise aiohttp.ClientConnectionError("the client is closed")
-        tls_context = self._policy.tls_context
+        credential = self._policy.credential
         if self._session is None:
-            connector = aiohttp.TCPConnector(ssl=tls_context or True, limit=0, keepalive_timeout=IDLE_TIMEOUT)
+            connector = CheckingConnector(credential)
             self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
         timeout = attempt.silence_timeout
         return await self._session.request(
             attempt.method,
-            URL(f"{'https' if tls_context else 'http'}://{attempt.node.address}{attempt.path}", encoded=True),
+            URL(f"{'https' if credential else 'http'}://{attempt.node.address}{attempt.path}", encoded=True),
             data=attempt.body,
             headers=attempt.headers,
             allow_redirects=False,
-            server_hostname=SERVER_NAME if tls_context else None,
+            server_hostname=SERVER_NAME if credential else None,
             timeout=aiohttp.ClientTimeout(connect=timeout, sock_read=timeout, ceil_threshold=math.inf),
         )

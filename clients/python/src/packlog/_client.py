@@ -55,7 +55,7 @@ class Client:
         disable_discovery: bool = False,
     ) -> None:
         self._policy = Policy(addresses, credential_file, timeout, silence_timeout, disable_discovery)
-        self._pool = ConnectionPool(self._policy.tls_context)
+        self._pool = ConnectionPool(self._policy.credential)
 
     def __enter__(self) -> Self:
         return self

@@ -1,19 +1,18 @@
 import os
-import ssl
 import time
 from collections import defaultdict, deque
 from contextlib import suppress
 from http.client import HTTPConnection
 
-from ._credential import SERVER_NAME
+from ._credential import SERVER_NAME, Credential
 from ._policy import IDLE_TIMEOUT, Attempt
 
 
 class ConnectionPool:
     """Has the idle connections of the blocking client. The operations of a deque are atomic, so it needs no lock."""
 
-    def __init__(self, tls_context: ssl.SSLContext | None) -> None:
-        self._tls_context = tls_context
+    def __init__(self, credential: Credential | None) -> None:
+        self._credential = credential
         # The key has the process ID, because a forked process could read its parent's responses.
         self._idle: defaultdict[tuple[int, str], deque[tuple[HTTPConnection, float]]] = defaultdict(deque)
 
@@ -21,8 +20,13 @@ class ConnectionPool:
         connection = HTTPConnection(attempt.node.address, timeout=attempt.silence_timeout)
         connection.auto_open = 0  # It would reconnect without TLS.
         connection.connect()
-        if self._tls_context:
-            connection.sock = self._tls_context.wrap_socket(connection.sock, server_hostname=SERVER_NAME)
+        if self._credential:
+            try:
+                connection.sock = self._credential.tls_context.wrap_socket(connection.sock, server_hostname=SERVER_NAME)
+                self._credential.check_revocation(connection.sock)
+            except BaseException:
+                connection.close()
+                raise
         return connection
 
     def acquire_connection(self, attempt: Attempt) -> HTTPConnection:

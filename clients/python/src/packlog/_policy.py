@@ -99,7 +99,7 @@ class Policy:
         self.compute_deadline(timeout)
         self.directory = Directory(addresses, silence_timeout)
         credential = None if credential_file is None else load_credential(credential_file)
-        self.tls_context = credential.tls_context if credential else None
+        self.credential = credential
         self.is_closed = False
         self._headers = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
         if credential:
