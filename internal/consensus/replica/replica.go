@@ -78,6 +78,7 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 		r.fail(err)
 		return
 	}
+	r.forwarder.peerRulesVersions[message.Sender] = message.HeadRulesVersion
 	r.publisher.agreement.addSpeculation(int(message.Sender), message.Speculation)
 	switch message.Type {
 	case wire.PeerCompactPrepare:
