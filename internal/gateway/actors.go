@@ -24,6 +24,18 @@ func SetActor(batch *multibatch.Batch, principal *credentials.Principal) {
 	}
 }
 
+// namedActor is the content of a multibatch.KindNameActor batch.
+type namedActor struct {
+	id   uint32
+	name string
+}
+
+// hasCommittedName reports whether the last name that the core has committed for batch's actor is that of batch.
+func (g *Gateway) hasCommittedName(batch *multibatch.Batch) bool {
+	name, exists := g.actorNames[batch.Actor]
+	return exists && name == batch.ActorName
+}
+
 // nameActor adds the name of batch's actor to the group that will take batch. Each group repeats it until one copy is
 // committed, because a primary may drop a pack and log the next one.
 func (g *Gateway) nameActor(batch *multibatch.Batch, deadline groupDeadline) {
@@ -31,19 +43,19 @@ func (g *Gateway) nameActor(batch *multibatch.Batch, deadline groupDeadline) {
 	if deadline != g.openGroup.groupDeadline || g.openGroup.builder.GetRawSize()+maxAddedSize > g.getGroupSizeLimit() {
 		g.finishGroup()
 	}
-	actor := batch.Actor
+	actor := namedActor{batch.Actor, batch.ActorName}
 	if slices.Contains(g.openGroup.namedActors, actor) {
 		return
 	}
 	g.openGroup.namedActors = append(g.openGroup.namedActors, actor)
 	complete := func(reply multibatch.Reply, _ error) {
 		if reply.Status == multibatch.StatusApplied {
-			g.isActorNamed[actor] = true
+			g.actorNames[actor.id] = actor.name
 		}
 	}
-	if g.isActorNamed == nil {
-		g.isActorNamed = map[uint32]bool{}
+	if g.actorNames == nil {
+		g.actorNames = map[uint32]string{}
 	}
-	g.appendBatch(new(multibatch.NewNameBatch(actor, batch.ActorName)),
+	g.appendBatch(new(multibatch.NewNameBatch(actor.id, actor.name)),
 		&route{submission: &submission{complete: complete}, kind: multibatch.KindNameActor}, deadline, 0)
 }

@@ -78,3 +78,12 @@ func TestStatusOfALaggingReplicaRemovesNoActor(t *testing.T) {
 	h.setActorAcceptance(false)
 	requireEqual(t, "batches", h.sendAndDescribeBatches(client), "(6 7)(1 7)")
 }
+
+func TestActorIsNamedAgainWhenItsIDGetsAnotherName(t *testing.T) {
+	h := newHarness(t, Options{})
+	client := h.openKioskSession()
+	h.sendAndDescribeBatches(client)
+	h.answerAllPacks(0)
+	client.handle.principal.Name = "other-kiosk"
+	requireEqual(t, "batches", h.sendAndDescribeBatches(client), "(6 7)(1 7)")
+}

@@ -75,7 +75,7 @@ type batchGroup struct {
 	arrivals    groupArrivals
 	mix         wire.TrafficMix
 	hasProbe    bool
-	namedActors []uint32
+	namedActors []namedActor
 	groupDeadline
 	hasSubmittedWrite bool
 
@@ -131,7 +131,7 @@ func (g *Gateway) addBatch(batch multibatch.Batch, route route, turnWait time.Du
 	deadline := groupDeadline{hasKeyLookups: batch.IsKeyLookup, deadlineReduction: computeDeadlineReduction(&route)}
 	if g.uplink.omitsActors.Load() {
 		batch.Actor = 0 // Rules version 4 may start before its transmission, and the actor would have no name.
-	} else if batch.Actor != 0 && !g.isActorNamed[batch.Actor] {
+	} else if batch.Actor != 0 && !g.hasCommittedName(&batch) {
 		g.nameActor(&batch, deadline)
 	}
 	g.appendBatch(&batch, &route, deadline, turnWait)

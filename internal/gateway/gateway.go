@@ -71,7 +71,7 @@ type Gateway struct {
 	pool           sessionPool
 	weighWithHint  packlog.HintWeigher
 	isDraining     bool
-	isActorNamed   map[uint32]bool // The name is committed.
+	actorNames     map[uint32]string // These are committed.
 
 	uplink *Uplink
 	// index is in Uplink.cores.

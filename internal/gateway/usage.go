@@ -70,8 +70,9 @@ type usageTable struct {
 func (t *usageTable) getUsage(principal *credentials.Principal) *credentialUsage {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.usages[principal.ID] == nil {
-		t.usages[principal.ID] = &credentialUsage{id: principal.ID, name: cmp.Or(principal.Name, OtherCredentialsName)}
+	name := cmp.Or(principal.Name, OtherCredentialsName)
+	if usage := t.usages[principal.ID]; usage == nil || principal.ID != 0 && usage.name != name {
+		t.usages[principal.ID] = &credentialUsage{id: principal.ID, name: name}
 	}
 	return t.usages[principal.ID]
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strconv"
+	"sync"
 )
 
 // computeID returns the first 32 bits of a hexadecimal hash, or 1 in place of 0.
@@ -12,7 +13,27 @@ func computeID(hash string) uint32 {
 	return max(uint32(id), 1)
 }
 
-func (c *mergedCredential) getID() uint32 { return cmp.Or(c.assignedID, computeID(c.TokenHash)) }
+func (c *mergedCredential) getID() uint32 {
+	return cmp.Or(c.assignedID, c.separatedID, computeID(c.TokenHash))
+}
+
+// separateUnsignedIDs gives each credential of version 0.4 whose ID another of them has an ID that is derived from its
+// name. That version drew its tokens without regard to their IDs.
+func (r *mergedRegistry) separateUnsignedIDs() {
+	counts := map[uint32]int{}
+	for _, c := range r.credentials {
+		if c.change == nil {
+			counts[c.getID()]++
+		}
+	}
+	getAllocator := sync.OnceValue(func() *idAllocator { return newIDAllocator(r) })
+	for index := range r.credentials {
+		if c := &r.credentials[index]; c.change == nil && counts[c.getID()] > 1 {
+			c.separatedID = getAllocator().findStableID(c.Name)
+			getAllocator().recordID(c.separatedID, c.Name)
+		}
+	}
+}
 
 // idAllocator knows the IDs of all present and revoked credentials.
 type idAllocator struct {

@@ -81,3 +81,17 @@ func TestNodeRefusesCredentialsWithASharedID(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestUnsignedCredentialsWithOneHashPrefixGetDifferentIDs(t *testing.T) {
+	file := &Registry{}
+	for _, name := range []string{"a", "b"} {
+		file.Clients = append(file.Clients, RegistryEntry{Name: name, Role: RoleSales, TokenHash: "12345678" + name})
+	}
+	registry := mergeRegistry(file)
+	if first, second := registry.credentials[0].getID(), registry.credentials[1].getID(); first == second {
+		t.Errorf("both credentials have ID %d, expected different ones", first)
+	}
+	if exported := registry.exportFile().Clients; !slices.Equal(exported, file.Clients) {
+		t.Errorf("the exported credentials are %v, expected %v", exported, file.Clients)
+	}
+}

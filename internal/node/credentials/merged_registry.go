@@ -39,10 +39,13 @@ type mergedCredential struct {
 	change     *change
 	isInFile   bool
 	assignedID uint32
+	// separatedID is set by separateUnsignedIDs.
+	separatedID uint32
 }
 
 func (c *mergedCredential) copyCredential() Credential {
-	return Credential{RegistryEntry: *c.RegistryEntry, Policy: *c.policy, AssignedID: c.assignedID}
+	id := cmp.Or(c.assignedID, c.separatedID)
+	return Credential{RegistryEntry: *c.RegistryEntry, Policy: *c.policy, AssignedID: id}
 }
 
 // isExportable reports whether registry.toml can express the rights and the ID of c.
@@ -79,6 +82,7 @@ func mergeRegistry(file *Registry, changeLists ...[]*change) *mergedRegistry {
 		}
 		return isDeleted
 	})
+	r.separateUnsignedIDs()
 	r.getVersion = sync.OnceValue(r.computeVersion)
 	return r
 }
