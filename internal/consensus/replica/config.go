@@ -154,6 +154,9 @@ type ChangeRecorder interface {
 	// FlushChanges blocks until the changes that are not withheld are durable. It precedes the commit of each
 	// checkpoint, after which a restart no longer executes them again. Its error cancels that checkpoint.
 	FlushChanges() error
+	// BeginHistory durably removes what is recorded of the ops after commonOp, which the history id may replace. It
+	// runs on a worker, before the metadata names that history. Its error fails that write.
+	BeginHistory(id wire.HistoryID, commonOp uint64) error
 }
 
 // Worker is a worker that runs the stages given to it one at a time, in order.

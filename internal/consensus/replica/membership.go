@@ -63,14 +63,7 @@ func (r *Replica) followMembership() {
 		return
 	}
 	changedMask := r.followedMembership.FindChangedSlots(r.membership)
-	for index := range changedMask.IterateSlots {
-		r.publisher.agreement.peers[index], r.comparison.matchingOps[index] = peerReports{}, 0
-		for position := range r.comparison.checkpoints {
-			r.comparison.checkpoints[position].hashes[index] = wire.Checksum{}
-		}
-	}
-	r.publisher.agreement.mismatchMask &^= changedMask
-	r.comparison.mismatchMask &^= changedMask
+	r.discardPeerReports(changedMask)
 	r.monitor.loggedConflictMask &^= changedMask
 	r.followedMembership = *r.membership
 	r.Storage.Log.SetMembership(*r.membership, r.protocol.FindStandbys())

@@ -73,6 +73,7 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	r.checkpoints.setLatest(recovered.Checkpoint)
 	r.execution.adoptLoadedState(recovered.Checkpoint)
 	r.followMembership()
+	r.followHistory()
 	r.publishCatalog()
 	return r, nil
 }

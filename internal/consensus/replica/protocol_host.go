@@ -69,7 +69,17 @@ func (h protocolHost) ResetLog(head wire.PrepareHeader) {
 }
 
 func (h protocolHost) WriteMetadata(metadata wire.ReplicaMetadata, done func()) {
-	h.writer.queueMetadataWrite(func() error { return h.Storage.WriteMetadata(metadata) }, done)
+	storedID := h.Storage.GetHistoryID()
+	fork, _ := metadata.ForkRecord.FindFork(storedID)
+	commonOp := max(h.storedHistoryCommit, fork.Common.Op)
+	h.writer.queueMetadataWrite(func() error {
+		if metadata.HistoryID != storedID && h.ChangeRecorder != nil {
+			if err := h.ChangeRecorder.BeginHistory(metadata.HistoryID, commonOp); err != nil {
+				return err
+			}
+		}
+		return h.Storage.WriteMetadata(metadata)
+	}, done)
 }
 
 func (h protocolHost) StoreWatermark(metadata *wire.ReplicaMetadata, durable wire.Position) {

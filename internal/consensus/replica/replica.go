@@ -64,6 +64,11 @@ type Replica struct {
 	nextAnnouncementTime time.Duration
 	// followedMembership is the last one that followMembership has handled.
 	followedMembership wire.Membership
+	// followedHistoryID and peerIncarnations are those to which the peers' digests and state hashes belong.
+	followedHistoryID wire.HistoryID
+	peerIncarnations  [wire.MaxMemberCount]uint64
+	// storedHistoryCommit is the last commit of this process in the history that its metadata on disk names.
+	storedHistoryCommit uint64
 }
 
 // HandlePeerMessage takes a message from a peer, and keeps its slices.
@@ -71,6 +76,7 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 	isAccepted := r.spool.deliverMessage(message)
 	r.monitor.reportLostVerification()
 	r.followMembership()
+	r.followHistory()
 	if !isAccepted {
 		return
 	}
@@ -79,6 +85,7 @@ func (r *Replica) HandlePeerMessage(message *wire.PeerMessage) {
 		return
 	}
 	r.forwarder.peerRulesVersions[message.Sender] = message.HeadRulesVersion
+	r.followIncarnation(int(message.Sender), message.Incarnation)
 	r.publisher.agreement.addSpeculation(int(message.Sender), message.Speculation)
 	switch message.Type {
 	case wire.PeerCompactPrepare:
@@ -156,6 +163,7 @@ func (r *Replica) Tick() {
 }
 
 func (r *Replica) compareCheckpoints() {
+	r.followHistory()
 	r.comparison.recordConfirmation(r.checkpoints.confirmed)
 	r.comparison.compareStateHashes(r.checkpoints.computed)
 	if r.comparison.agreement == agreementImpossible && r.tick%r.Limits.TransferTicks == 0 && r.hasIndirectPeer() {
@@ -185,6 +193,7 @@ func (r *Replica) hasIndirectPeer() bool {
 // ProcessPendingWork acts on everything that happened since its last call.
 func (r *Replica) ProcessPendingWork() {
 	r.followMembership()
+	r.followHistory()
 	if r.failure != nil {
 		return
 	}

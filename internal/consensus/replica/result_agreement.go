@@ -94,6 +94,14 @@ func (a *resultAgreement) acceptUpTo(last opDigest) {
 	}
 }
 
+// discardReports discards what the peers in mask have reported. The agreed ops stay agreed.
+func (a *resultAgreement) discardReports(mask wire.MemberSet) {
+	for index := range mask.IterateSlots {
+		a.peers[index] = peerReports{}
+	}
+	a.mismatchMask &^= mask
+}
+
 // addReport keeps a report for the next call of advanceAgreement.
 func (a *resultAgreement) addReport(sender int, report wire.ResultsReport) {
 	early := &a.peers[sender].early
@@ -158,7 +166,7 @@ func (a *resultAgreement) compareReport(sender int, report wire.ResultsReport) {
 // hasLiveMismatch reports whether the last compared report of a live peer has another digest.
 func (a *resultAgreement) hasLiveMismatch() bool {
 	for index := range a.membership.Members.IterateSlots {
-		if _, isLive := a.getPeerState(index); isLive && a.peers[index].mismatchOp != 0 {
+		if a.isPeerLive(index) && a.peers[index].mismatchOp != 0 {
 			return true
 		}
 	}
@@ -166,12 +174,18 @@ func (a *resultAgreement) hasLiveMismatch() bool {
 }
 
 // hasMajority reports whether a majority has computed this replica's results up to op, which it has executed.
+// A silent peer does not count, because its next process may be part of a majority with other results.
 func (a *resultAgreement) hasMajority(op uint64) bool {
 	var matchingMask wire.MemberSet
 	for index := range a.membership.Voters.IterateSlots {
-		if index == a.index || a.peers[index].matchingOp >= op {
+		if index == a.index || a.peers[index].matchingOp >= op && a.isPeerLive(index) {
 			matchingMask |= 1 << index
 		}
 	}
 	return a.membership.HasMajority(matchingMask)
+}
+
+func (a *resultAgreement) isPeerLive(index int) bool {
+	_, isLive := a.getPeerState(index)
+	return isLive
 }

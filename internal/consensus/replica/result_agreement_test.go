@@ -8,7 +8,10 @@ import (
 
 // newResultAgreement returns that of replica 0.
 func newResultAgreement(replicaCount int) *resultAgreement {
-	return &resultAgreement{coreContext: &coreContext{membership: new(wire.NewMembership(replicaCount))}}
+	return &resultAgreement{
+		coreContext:  &coreContext{membership: new(wire.NewMembership(replicaCount))},
+		getPeerState: func(int) (*wire.ReplicaState, bool) { return &wire.ReplicaState{}, true },
+	}
 }
 
 // executeUntil adds the ops up to lastOp, each with its op as the digest.

@@ -15,7 +15,7 @@ func TestSpeculationReportCountsOnlyForTheSameCommittedPrepare(t *testing.T) {
 		{Op: 1, Digest: 7, Checksum: wire.Checksum{2}}: 0,
 	} {
 		for _, isSpeculative := range []bool{false, true} {
-			a := resultAgreement{coreContext: &coreContext{membership: new(wire.NewMembership(3))}}
+			a := newResultAgreement(3)
 			a.addSpeculation(1, report)
 			if isSpeculative {
 				a.uncommitted.Push(own)

@@ -35,6 +35,9 @@ type checkpointHashes struct {
 	hashes [wire.MaxMemberCount]wire.Checksum
 	// confirmedHash is the one that the log confirms.
 	confirmedHash wire.Checksum
+	// outdatedMask has the replicas whose hash is from an earlier process. It can show a disagreement, but it
+	// confirms no checkpoint.
+	outdatedMask wire.MemberSet
 }
 
 // stateComparison decides from the state hashes of checkpoints whether this replica may answer clients.
@@ -77,7 +80,39 @@ func getComputedOp(state *wire.ReplicaState) uint64 {
 // hasMajorityAt reports whether a majority has reported hash for the checkpoint at op.
 func (c *stateComparison) hasMajorityAt(op uint64, hash wire.Checksum) bool {
 	position, exists := c.findPosition(op)
-	return exists && c.membership.HasMajority(c.checkpoints[position].findHash(hash))
+	return exists && c.hasCurrentMajority(&c.checkpoints[position], hash)
+}
+
+// hasCurrentMajority reports whether this process and the running processes of its peers are a majority with hash.
+func (c *stateComparison) hasCurrentMajority(checkpoint *checkpointHashes, hash wire.Checksum) bool {
+	mask := checkpoint.findHash(hash) &^ checkpoint.outdatedMask
+	for index := range mask.IterateSlots {
+		if _, isLive := c.getPeerState(index); !isLive && index != c.index {
+			mask &^= 1 << index
+		}
+	}
+	return c.membership.HasMajority(mask)
+}
+
+// markHashesOutdated follows the start of another process of the peer at index.
+func (c *stateComparison) markHashesOutdated(index int) {
+	for position := range c.checkpoints {
+		c.checkpoints[position].outdatedMask |= 1 << index
+	}
+}
+
+// discardHashes discards the hashes of the slots in mask, and the checkpoints that have no other.
+func (c *stateComparison) discardHashes(mask wire.MemberSet) {
+	for index := range mask.IterateSlots {
+		c.matchingOps[index] = 0
+		for position := range c.checkpoints {
+			c.checkpoints[position].hashes[index] = wire.Checksum{}
+		}
+	}
+	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(checkpoint checkpointHashes) bool {
+		return checkpoint == checkpointHashes{op: checkpoint.op, outdatedMask: checkpoint.outdatedMask}
+	})
+	c.mismatchMask &^= mask
 }
 
 // findMajorityHash returns the latest checkpoint for which a majority has reported one hash, or the zero value.
@@ -85,7 +120,7 @@ func (c *stateComparison) findMajorityHash() system.Checkpoint {
 	for position := range c.checkpoints {
 		checkpoint := &c.checkpoints[position]
 		for _, hash := range checkpoint.hashes {
-			if hash != (wire.Checksum{}) && c.membership.HasMajority(checkpoint.findHash(hash)) {
+			if hash != (wire.Checksum{}) && c.hasCurrentMajority(checkpoint, hash) {
 				return system.Checkpoint{Op: checkpoint.op, StateHash: hash}
 			}
 		}
@@ -234,7 +269,10 @@ func (c *stateComparison) updateCheckpoint(op uint64, update func(*checkpointHas
 }
 
 func (c *stateComparison) recordHash(index int, op uint64, hash wire.Checksum) {
-	c.updateCheckpoint(op, func(checkpoint *checkpointHashes) { checkpoint.hashes[index] = hash })
+	c.updateCheckpoint(op, func(checkpoint *checkpointHashes) {
+		checkpoint.hashes[index] = hash
+		checkpoint.outdatedMask &^= 1 << index
+	})
 }
 
 func (c *stateComparison) recordConfirmation(confirmed system.Checkpoint) {

@@ -114,6 +114,9 @@ func (r *Replica) GetView() uint64 { return r.view }
 // GetIncarnation returns the random ID of this run of the replica.
 func (r *Replica) GetIncarnation() uint64 { return r.incarnation }
 
+// GetEnteredHistoryID returns the history of IsInHistory. The disk may still name an earlier one.
+func (r *Replica) GetEnteredHistoryID() wire.HistoryID { return r.metadata.HistoryID }
+
 // GetStatus returns the current subprotocol.
 func (r *Replica) GetStatus() wire.ReplicaStatus { return r.status }
 

@@ -3,7 +3,9 @@ package changefeed
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -32,7 +34,7 @@ type emptyRangeFile struct {
 	options   *Options
 	stored    []emptyRange
 	storeTime time.Time
-	// loaded is the value of stored at Open.
+	// loaded is the value of stored at Open, without the ops that a fork has replaced.
 	loaded []emptyRange
 }
 
@@ -84,4 +86,25 @@ func (f *emptyRangeFile) store(ranges []emptyRange, minInterval time.Duration) e
 	}
 	f.stored = ranges
 	return nil
+}
+
+// removeLoadedRanges removes firstOp and the later ops from loaded.
+func (f *emptyRangeFile) removeLoadedRanges(firstOp uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	table := emptyRangeTable{ranges: slices.Clone(f.loaded)}
+	table.removeFrom(firstOp)
+	f.loaded = table.ranges
+}
+
+// replaceOrRemove durably leaves no other ranges in the file, also on a full disk. It precedes any call of store.
+func (f *emptyRangeFile) replaceOrRemove(ranges []emptyRange) error {
+	if len(ranges) > 0 && f.store(ranges, 0) == nil {
+		return nil
+	}
+	f.stored = nil
+	if err := f.options.FileSystem.Remove(emptyRangeFileName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return f.options.FileSystem.SyncDirectory()
 }

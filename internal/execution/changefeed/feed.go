@@ -142,15 +142,20 @@ func Open(options Options) (*Feed, error) {
 		streamSlots: changestream.NewSlots(maxTotalStreamCount, maxStreamCount).AddReserve(maxTotalStreamCount),
 		replaySlots: changestream.NewSlots(maxTotalReplayCount, maxReplayCount),
 	}
+	wasRecording := files.getNextOp() > 0
+	f.emptyRangeFile = loadEmptyRangeFile(&f.options)
+	if err := removeReplacedOps(&f.options, files, f.emptyRangeFile); err != nil {
+		return nil, err
+	}
 	f.recorder = newRecorder(&f.options, files.getNextOp())
+	f.isRecording = wasRecording
 	f.archive = &feedArchive{options: &f.options, listSlot: make(chan struct{}, 1), getLimitOp: f.getLimitOp}
 	f.archive.openStores = map[string]objectstore.Store{}
 	f.archive.retention.prunes = make([]storePrune, len(options.Archives))
 	f.archive.retention.baseHeads = map[archive.Base]wire.PrepareHeader{}
 	f.bases = &baseRetention{storage: options.Source.Storage, budget: budget, archive: f.archive}
 	f.consumers = loadConsumerTable(&f.options)
-	f.emptyRangeFile = loadEmptyRangeFile(&f.options)
-	f.recoverEmptyRanges(f.emptyRangeFile.stored)
+	f.recoverEmptyRanges(f.emptyRangeFile.loaded)
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	return f, nil
 }

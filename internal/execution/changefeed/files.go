@@ -73,20 +73,27 @@ type fileSet struct {
 	files []*changeFile
 }
 
-func openFileSet(fileSystem vfs.FileSystem, clusterID wire.ClusterID, budget *diskBudget) (*fileSet, error) {
+// listChangeFiles returns the files in the directory, ordered by their first ops.
+func listChangeFiles(fileSystem vfs.FileSystem) (files []*changeFile, err error) {
 	names, err := fileSystem.List()
-	if err != nil {
-		return nil, err
-	}
-	s := &fileSet{fileSystem: fileSystem, clusterID: clusterID, budget: budget}
 	for _, name := range names {
 		file := &changeFile{}
 		_, err := fmt.Sscanf(name, fileNameFormat, &file.firstOp, &file.runStartOp)
-		if err != nil || file.getName() != name {
-			continue
+		if err == nil && file.getName() == name {
+			files = append(files, file)
 		}
-		file.size, _ = vfs.GetFileSize(fileSystem, name) // An unreadable file is a gap.
-		s.files = append(s.files, file)
+	}
+	return files, err
+}
+
+func openFileSet(fileSystem vfs.FileSystem, clusterID wire.ClusterID, budget *diskBudget) (*fileSet, error) {
+	files, err := listChangeFiles(fileSystem)
+	if err != nil {
+		return nil, err
+	}
+	s := &fileSet{fileSystem: fileSystem, clusterID: clusterID, budget: budget, files: files}
+	for _, file := range files {
+		file.size, _ = vfs.GetFileSize(fileSystem, file.getName()) // An unreadable file is a gap.
 	}
 	for len(s.files) > 0 {
 		last := s.files[len(s.files)-1]

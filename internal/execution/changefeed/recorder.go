@@ -72,14 +72,13 @@ type recorder struct {
 	unconsumedBytes  int64
 }
 
-// newRecorder continues an earlier recording at nextOp, unless that is 0.
+// newRecorder takes the op after the stored changes, or 0.
 func newRecorder(options *Options, nextOp uint64) *recorder {
 	return &recorder{
 		options:          options,
 		pages:            newPageCache(options.PageSize),
 		encoderWake:      make(chan struct{}, 1),
 		idlePrepares:     make(chan *recordedPrepare, maxIdlePrepareCount),
-		isRecording:      nextOp > 0,
 		recordedOp:       max(nextOp, 1) - 1,
 		lastConsumerTime: options.GetTime(),
 	}
