@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -91,10 +92,6 @@ func (n *replicaNode) tryForceQuorum(promotedIDs ...int) (isAccepted bool) {
 	if n.isPaused || n.isImpaired || parentID.IsZero() || n.isForkPending() {
 		return false
 	}
-	// The majority of a repeated command may still be fetching the log that it has inherited.
-	if log := n.oracle.log; len(log) > 0 && n.getHead().IsBefore(log[len(log)-1].prepare.GetPosition()) {
-		return false
-	}
 	for _, node := range n.replicas {
 		if node.getMaxRulesVersion() >= wire.RulesVersion4 {
 			continue
@@ -106,8 +103,7 @@ func (n *replicaNode) tryForceQuorum(promotedIDs ...int) (isAccepted bool) {
 		}
 		return false
 	}
-	// Only an accepted call makes the next one fail.
-	if n.core.ForceQuorum(parentID, promotedIDs...) != nil || n.core.ForceQuorum(parentID, promotedIDs...) == nil {
+	if n.core.ForceQuorum(parentID, vsr.ForkOptions{PromotedIDs: promotedIDs}) != nil {
 		return false
 	}
 	n.tracef("%s forces a quorum", n.name)

@@ -38,7 +38,8 @@ func TestSinkKeepsTheRowsOfARestoreToAnOpBeforeAFork(t *testing.T) {
 	d.runSinkOnce(0)
 	d.compareChanges()
 	historyPrefix := d.queryTexts("SELECT history FROM packlog.changes WHERE show = 4")[0]
-	lastOp := d.queryTexts("SELECT max(op)::text FROM packlog.changes WHERE show = 2")[0]
+	lastOp := d.queryTexts(
+		"SELECT max(op)::text FROM packlog.changes WHERE show = 2 AND history <> '" + historyPrefix + "'")[0]
 	d.terminateEveryNode()
 	paths, err := filepath.Glob(filepath.Join(archive, "*", historyPrefix+"*.archive"))
 	if len(paths) == 0 {
@@ -47,7 +48,7 @@ func TestSinkKeepsTheRowsOfARestoreToAnOpBeforeAFork(t *testing.T) {
 
 	d.deployment = restoreCluster(t, backupPath,
 		"--archive", archive, "--to-op", lastOp, "--history", filepath.Base(paths[0])[:32])
-	d.acceptHistory("3", "4")
+	d.acceptHistory("1", "2", "3", "4") // The fork has paused the first three.
 	d.requireRows("SELECT show || ' ' || count(*) FROM packlog.changes GROUP BY show ORDER BY 1", "1 6", "2 6")
 }
 

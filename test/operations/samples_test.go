@@ -51,6 +51,7 @@ func sellSampleShow(d *deployment, show uint32) {
 		_, err := sales.Apply(ctx, event)
 		require.NoError(d.t, err)
 	}
+	d.runCommand(0, "sale", "open", "--show", "1") // The forced quorum has paused it.
 	// Later rounds repeat these two requests.
 	d.callHTTP(200, "sales", "POST /v1/operations/hold_best_available",
 		fmt.Sprintf(`{"show":1,"section_id":0,"quantity":1,"reservation_id":"%v"}`, reservation.ID{3}),

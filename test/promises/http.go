@@ -206,7 +206,7 @@ func (c *httpCaller) postRecorded(ctx context.Context, key string, sent *request
 	sent.LacksSequence = c.options.releasePath != "" && !c.isEventLog && !sent.IsInVenue
 	path, body := "/v1/events", encodeAppendBody(sent.Events)
 	if !c.isEventLog {
-		path, body = "/v1/requests", encodeEvents(sent, c.options.usesStandbys)
+		path, body = "/v1/requests", encodeEvents(sent, c.options.opensSales)
 	}
 	for range 1 + c.events.IntN(6) {
 		var response struct{ Results []httpResult }
@@ -222,7 +222,7 @@ func (c *httpCaller) postRecorded(ctx context.Context, key string, sent *request
 		if attemptOutcome != outcomeNotApplied {
 			sent.Outcome = attemptOutcome
 		}
-		if !c.isEventLog && c.options.usesStandbys && err == nil {
+		if !c.isEventLog && c.options.opensSales && err == nil {
 			response.Results = response.Results[1:]
 		}
 		for _, result := range response.Results {

@@ -34,6 +34,8 @@ type options struct {
 	binaryPath, application                string
 	faultNames, settings                   []string
 	usesArchive, usesStandbys              bool
+	// opensSales says that a fork may pause the sales. See prependSaleOpening.
+	opensSales bool
 	// releasePath is the binary of the previous release, with which the cluster starts.
 	releasePath string
 	// restoreArguments, if set, are those of the "packlog restore" that replaces the bootstrap.
@@ -196,6 +198,7 @@ func runLocalCluster(ctx context.Context, settings options, directory string) (*
 			settings.usesVolumes = settings.usesVolumes || selected.needsVolumes
 			settings.usesTLS = settings.usesTLS || selected.needsTLS
 			settings.usesStandbys = settings.usesStandbys || selected.needsStandbys
+			settings.opensSales = settings.opensSales || selected.needsStandbys || selected.pausesSales
 			settings.usesArchive = settings.usesArchive || selected.needsArchive
 			needsRelease = needsRelease || selected.needsRelease
 			avoidsEmbeddedGateways = avoidsEmbeddedGateways || selected.avoidsEmbeddedGateways

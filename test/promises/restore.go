@@ -129,7 +129,7 @@ func (f *injector) restoreArchive(history *record) {
 	}
 	f.listArchive(history)
 	settings := f.options
-	settings.usesVolumes, settings.usesStandbys, settings.releasePath = false, false, ""
+	settings.usesVolumes, settings.usesStandbys, settings.opensSales, settings.releasePath = false, false, false, ""
 	settings.restoreArguments = slices.Concat(backupPaths, []string{"--archive", store, "--to-op", lastOp},
 		historyFlags)
 	f.setError(os.Mkdir(f.getPath("restored"), 0o700))

@@ -28,6 +28,8 @@ type scenario struct {
 	needsVolumes                              bool
 	needsTLS                                  bool
 	needsStandbys, needsArchive, needsRelease bool
+	// pausesSales marks a scenario without standbys whose fork may pause the sales.
+	pausesSales bool
 	// isLong excludes a scenario from TestScenarios.
 	isLong bool
 	// avoidsEmbeddedGateways connects all clients to the standalone gateways.
@@ -73,7 +75,7 @@ var scenarios = map[string]scenario{
 		inject: (*injector).cutPowerRepeatedly, needsVolumes: true, settings: []string{"retention_bytes=64MiB"},
 	},
 	"trust_intact_disks": {inject: (*injector).forceQuorumOfIntactDisks, isLong: true},
-	"trust_old_disks":    {inject: (*injector).forceQuorumOfOldDisks, isLong: true},
+	"trust_old_disks":    {inject: (*injector).forceQuorumOfOldDisks, pausesSales: true, isLong: true},
 	"lost_region":        {inject: (*injector).promoteAfterLoss, needsStandbys: true, isLong: true},
 	"isolated_region":    {inject: (*injector).promoteDuringPartition, needsStandbys: true, isLong: true},
 	"switch_regions":     {inject: (*injector).switchRegions, needsStandbys: true, isLong: true},

@@ -18,8 +18,8 @@ type writeSession interface {
 	Close() error
 }
 
-// A promotion pauses the sales, and a request whose marker is rejected would have no position in the feed. So each
-// request of a run with standbys begins with an event that opens its sale. The record omits it and its result.
+// A fork may pause the sales, and a request whose marker is rejected would have no position in the feed. So each
+// request of a run with opensSales begins with an event that opens its sale. The record omits it and its result.
 func prependSaleOpening(events []reservation.Event) []reservation.Event {
 	return append([]reservation.Event{reservation.NewSetSaleState(events[0].Show, reservation.SaleOpen)}, events...)
 }
@@ -69,7 +69,7 @@ func (w *workload) newSession(config client.Config) (writeSession, error) {
 		return eventLogSession{session}, err
 	}
 	session, err := client.New(config)
-	return ticketingSession{session, w.options.usesStandbys}, err
+	return ticketingSession{session, w.options.opensSales}, err
 }
 
 // connectSession returns a registered session.
@@ -79,5 +79,5 @@ func (w *workload) connectSession(ctx context.Context, config client.Config) (wr
 		return eventLogSession{session}, err
 	}
 	session, err := client.Connect(ctx, config)
-	return ticketingSession{session, w.options.usesStandbys}, err
+	return ticketingSession{session, w.options.opensSales}, err
 }

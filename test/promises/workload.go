@@ -95,7 +95,7 @@ func (w *workload) getMaxEventCount() int {
 	switch {
 	case w.isEventLog:
 		return client.MaxEventCount
-	case w.options.usesStandbys:
+	case w.options.opensSales:
 		return client.MaxEventCount - 3
 	}
 	return client.MaxEventCount - 2

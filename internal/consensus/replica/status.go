@@ -35,8 +35,10 @@ type Status struct {
 	// are the same.
 	ParentHistoryID wire.HistoryID `json:"parent_history_id,omitzero"`
 	ForkOp          uint64         `json:"fork_op,omitzero"`
-	// IsPromotion says that this forced quorum has promoted a region.
-	IsPromotion bool `json:"is_promotion,omitzero"`
+	// MayHaveLostRequests is wire.Fork.MayLoseRequests of that forced quorum. Every promotion of a region sets it.
+	MayHaveLostRequests bool `json:"is_promotion,omitzero"`
+	// LastHistoryID is the last history that the replica had entered on this machine before its start, or zero.
+	LastHistoryID wire.HistoryID `json:"last_history_id,omitzero"`
 	// HistoryID is zero until the data directory has joined a history. NeedsBootstrap says that the
 	// connected peers are empty too.
 	HistoryID      wire.HistoryID `json:"history_id,omitzero"`
@@ -186,7 +188,8 @@ func (r *Replica) GetStatus() Status {
 	status.IsUnconfirmed = role.Status == wire.StatusRecovering && r.protocol.HasWatermark()
 	fork := r.protocol.GetForkRecord().Forks[0]
 	status.HasLostLog, status.ParentHistoryID, status.ForkOp = r.protocol.HasLostLog(), fork.ParentID, fork.Common.Op
-	status.IsPromotion, status.HeadView = fork.IsPromotion, r.protocol.GetHead().View
+	status.MayHaveLostRequests, status.HeadView = fork.MayLoseRequests, r.protocol.GetHead().View
+	status.LastHistoryID = r.LastHistoryID
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.WaitingReason = cmp.Or(r.protocol.DescribeLogWait(), r.protocol.DescribeWait())
 	status.IsLearner = !r.membership.Voters.Contains(r.index)

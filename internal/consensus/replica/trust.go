@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,13 +11,26 @@ import (
 )
 
 // ForceQuorum is vsr.Replica.ForceQuorum, unless this replica has left the history parentID already. So a
-// repeated or a delayed call begins no second one. It does nothing if a majority resumes by itself.
-func (r *Replica) ForceQuorum(parentID wire.HistoryID, promotedIDs ...int) error {
-	if !r.protocol.IsInHistory(parentID) {
-		return fmt.Errorf("replica %d is not in history %s", r.membership.GetID(r.index), parentID)
-	}
-	if err := r.protocol.ForceQuorum(promotedIDs...); !errors.Is(err, vsr.ErrQuorumNotNeeded) {
+// repeated or a delayed call begins no second one.
+func (r *Replica) ForceQuorum(parentID wire.HistoryID, options vsr.ForkOptions) error {
+	if err := r.checkIsInHistory(parentID); err != nil {
 		return err
+	}
+	return r.protocol.ForceQuorum(options)
+}
+
+// PrepareFork is vsr.Replica.PrepareFork, unless this replica has another history than parentID.
+func (r *Replica) PrepareFork(parentID wire.HistoryID, selectedHead wire.Position, suspendsVoting bool) error {
+	if err := r.checkIsInHistory(parentID); err != nil && !r.protocol.IsInHistory(wire.HistoryID{}) {
+		return err
+	}
+	r.protocol.PrepareFork(selectedHead, suspendsVoting)
+	return nil
+}
+
+func (r *Replica) checkIsInHistory(id wire.HistoryID) error {
+	if !r.protocol.IsInHistory(id) {
+		return fmt.Errorf("replica %d is not in history %s", r.membership.GetID(r.index), id)
 	}
 	return nil
 }
@@ -38,7 +50,7 @@ func (b *prepareBuilder) prepareForks() (isDone bool) {
 			return false
 		}
 		b.systemOps.enqueue(system.Op{EditCatalog: &catalog.Edit{BeginHistory: &catalog.BeginHistory{
-			Earlier: catalog.NewForkedHistory(fork), EndsSessions: true, IsPromotion: fork.IsPromotion,
+			Earlier: catalog.NewForkedHistory(fork), EndsSessions: true, IsPromotion: fork.MayLoseRequests,
 		}}})
 	}
 	b.queue.hasProposedForks = true

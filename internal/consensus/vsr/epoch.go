@@ -163,7 +163,8 @@ func (r *Replica) commitEpochStart() {
 
 func (r *Replica) describeEpochStart() string {
 	return fmt.Sprintf("it needs the log up to the last change of the members, and is at op %d of %d; start the "+
-		"previous voters, or run packlog recover --trust-disk if they are gone for good",
+		"previous voters, or if they are gone for good, run packlog recover with --trust-disk or --promote-region, "+
+		"which pauses the sales",
 		r.commit, r.membership.Start.Op)
 }
 

@@ -319,8 +319,8 @@ func TestForcedQuorumCancelsAnUndecidedChange(t *testing.T) {
 	c.nodes[0].reboot(c.nodes[0].disk)
 	c.nodes[2].reboot(c.nodes[2].disk)
 	c.advance(2 * GetDefaultLimits().RepairTicks)
-	expectRefusal(t, c.nodes[3].ForceQuorum(), "is a learner")
-	require.NoError(t, c.nodes[0].ForceQuorum())
+	expectRefusal(t, c.nodes[3].ForceQuorum(ForkOptions{}), "is a learner")
+	require.NoError(t, c.nodes[0].ForceQuorum(ForkOptions{}))
 	c.expectVoters(0, 1, 2)
 }
 

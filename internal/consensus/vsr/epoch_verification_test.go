@@ -64,7 +64,7 @@ func TestEmptyDiskJoinsAForkWhoseMembersItDoesNotKnow(t *testing.T) {
 	}
 	c.nodes[3].reboot(c.nodes[3].disk)
 	c.advance(2 * GetDefaultLimits().RepairTicks)
-	require.NoError(t, c.nodes[4].ForceQuorum())
+	require.NoError(t, c.nodes[4].ForceQuorum(ForkOptions{}))
 	c.waitForPrimary()
 	c.nodes[0].reboot(testDisk{})
 	c.expectVoters(0, 3, 4)
@@ -77,7 +77,7 @@ func TestRemovedReplicaOfAnEarlierHistoryDoesNotKeepEmptyDisksFromJoining(t *tes
 	c.nodes[1].kill()
 	c.nodes[0].reboot(c.nodes[0].disk)
 	c.advance(2 * GetDefaultLimits().RepairTicks)
-	require.NoError(t, c.nodes[2].ForceQuorum())
+	require.NoError(t, c.nodes[2].ForceQuorum(ForkOptions{}))
 	c.nodes[1].start()
 	c.waitForPrimary()
 	c.advance(100)

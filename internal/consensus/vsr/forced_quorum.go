@@ -3,7 +3,6 @@ package vsr
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -18,10 +17,21 @@ const idleCommitTicks = 10
 // ErrQuorumNotNeeded means that the replicas resume without ForceQuorum.
 var ErrQuorumNotNeeded = errors.New("a majority of the replicas needs no recovery")
 
-// ForceQuorum begins a history with the log of this replica. If there are promotedIDs, those members become its voters,
-// and all others its learners. After an error nothing has changed.
-func (r *Replica) ForceQuorum(promotedIDs ...int) error {
-	voters, err := r.selectForkVoters(promotedIDs)
+// ForkOptions are the operator's decisions about a forced quorum.
+type ForkOptions struct {
+	// PromotedIDs, if any, become the voters, and all other members the learners.
+	PromotedIDs []int
+	// AbandonsInheritedLog permits a fork before the end of the log that an earlier forced quorum has selected.
+	AbandonsInheritedLog bool
+	// PausesSales sets wire.Fork.MayLoseRequests, as for a disk that is an old copy, which no replica can detect.
+	PausesSales bool
+	// LatestID is the latest related history that any node knows, or zero. The fork replaces it too.
+	LatestID wire.HistoryID
+}
+
+// ForceQuorum begins a history with the log of this replica. After an error nothing has changed.
+func (r *Replica) ForceQuorum(options ForkOptions) error {
+	voters, err := r.selectForkVoters(options.PromotedIDs)
 	if err != nil {
 		return err
 	}
@@ -32,7 +42,7 @@ func (r *Replica) ForceQuorum(promotedIDs ...int) error {
 	parentID, head := r.metadata.HistoryID, r.log.getHead().GetPosition()
 	record := wire.ForkRecord{Forks: r.metadata.ForkRecord.Forks}
 	record.Founders[r.Index] = r.incarnation
-	founders := []*wire.ReplicaState{&r.NewMessage(wire.PeerFork).ReplicaState}
+	founders := []*wire.PeerMessage{r.NewMessage(wire.PeerFork)}
 	for index, contact := range r.iterateContacts {
 		if contact.HistoryID == parentID && isInWorkingView(&contact.ReplicaState) {
 			return ErrQuorumNotNeeded
@@ -43,17 +53,26 @@ func (r *Replica) ForceQuorum(promotedIDs ...int) error {
 				r.getContactID(index), r.getOwnID(), contact.Head.Op, contact.Head.View, head.Op, head.View)
 		}
 		if voters.Contains(index) && r.canBeFounder(contact) {
-			record.Founders[index], founders = contact.Incarnation, append(founders, &contact.ReplicaState)
+			record.Founders[index] = contact.Incarnation
+			founders = append(founders, &wire.PeerMessage{Sender: uint8(index), ReplicaState: contact.ReplicaState})
 		}
 	}
 	if err := r.checkFounders(founders, membership); err != nil {
 		return err
 	}
+	selectedHead := r.findSelectedHead()
+	if head.IsBefore(selectedHead) && !options.AbandonsInheritedLog {
+		return fmt.Errorf("the log of replica %d ends at op %d, but an earlier packlog recover has selected a log "+
+			"up to op %d; start the replica that has it, or pass --abandon-inherited-log if that disk is gone "+
+			"for good", r.getOwnID(), head.Op, selectedHead.Op)
+	}
 	record.AddFork(wire.Fork{
-		ParentID: parentID, Head: head, Common: r.findCommonPosition(founders), IsPromotion: len(promotedIDs) > 0,
+		ParentID: parentID, Head: head, Common: r.findCommonPosition(founders),
+		MayLoseRequests: options.PausesSales || len(options.PromotedIDs) > 0 || head.IsBefore(selectedHead) ||
+			r.mayLackCommittedOps(founders),
 	})
 	_, wall := r.host.GetTime()
-	id := wire.NewForkHistoryID(drawNonzero(r.Random), parentID, wall)
+	id := wire.NewForkHistoryID(drawNonzero(r.Random), r.findLatestHistory(options.LatestID), wall)
 	if parentID.IsZero() {
 		id = wire.NewHistoryID(drawNonzero(r.Random), parentID, head.Checksum)
 	}
@@ -126,7 +145,7 @@ func (r *Replica) canBeFounder(contact *peerContact) bool {
 	return contact.HistoryID == r.metadata.HistoryID || isAncestor && isWithinFork(fork, contact.Head, contact.Commit)
 }
 
-func (r *Replica) checkFounders(founders []*wire.ReplicaState, membership *wire.Membership) error {
+func (r *Replica) checkFounders(founders []*wire.PeerMessage, membership *wire.Membership) error {
 	if len(founders) < membership.GetMajority() {
 		return fmt.Errorf("%d of the %d replicas that a majority needs can continue the log of replica %d; start "+
 			"more, with empty data directories if their disks are lost",
@@ -134,24 +153,62 @@ func (r *Replica) checkFounders(founders []*wire.ReplicaState, membership *wire.
 	}
 	verifiedCount := 0
 	for _, founder := range founders {
-		// A founder of the present history is verified once it has fetched the inherited log from this replica.
-		index := slices.Index(r.metadata.ForkRecord.Founders[:], founder.Incarnation)
-		isFetching := index >= 0 && founder.Generations[index] == 0 && r.metadata.Generations[index] == 0 &&
-			!r.log.durable.GetPosition().IsBefore(r.getInheritedHead())
-		if isFetching || founder.HistoryID == r.metadata.HistoryID && founder.HasFlag(wire.StateWatermark) {
+		if r.isFetchingInheritedLog(founder) ||
+			founder.HistoryID == r.metadata.HistoryID && founder.HasFlag(wire.StateWatermark) {
 			verifiedCount++
 		}
 	}
 	if membership.Voters == r.membership.Voters && verifiedCount >= membership.GetMajority() &&
-		r.commit >= r.membership.Start.Op {
+		r.commit >= r.membership.Start.Op && !r.isVotingSuspended() {
 		return ErrQuorumNotNeeded
 	}
 	return nil
 }
 
+// isFetchingInheritedLog reports whether founder is one of the present history too, and so is verified once it has
+// fetched the inherited log from this replica. One that does not hear this replica fetches nothing.
+func (r *Replica) isFetchingInheritedLog(founder *wire.PeerMessage) bool {
+	index := int(founder.Sender)
+	return r.metadata.ForkRecord.Founders[index] == founder.Incarnation &&
+		founder.Generations[index] == 0 && r.metadata.Generations[index] == 0 &&
+		!r.log.durable.GetPosition().IsBefore(r.getInheritedHead()) &&
+		(index == r.Index || founder.HistoryID == r.metadata.HistoryID && founder.LivePeerMask.Contains(r.Index))
+}
+
+// mayLackCommittedOps is false if the log of this replica has every committed op, provided that no disk of founders
+// is an old copy. Those that have kept their logs must intersect every majority, and no later epoch may have begun.
+func (r *Replica) mayLackCommittedOps(founders []*wire.PeerMessage) bool {
+	head := r.log.getHead().GetPosition()
+	var intactMask wire.MemberSet
+	for _, founder := range founders {
+		if !founder.HasFlag(wire.StateEmpty) && !head.IsBefore(founder.Lost) {
+			intactMask |= 1 << founder.Sender
+		}
+	}
+	return !r.membership.IntersectsEveryMajority(intactMask) || head.IsBefore(r.membership.Start) ||
+		r.IsEpochEnding() || !r.membership.HasView(r.view) || r.isHistoryReplaced() ||
+		head == r.getInheritedHead() && r.metadata.ForkRecord.Forks[0].MayLoseRequests
+}
+
+// findLatestHistory returns the history that a fork must exceed in its fork number, whatever the wall clock says.
+func (r *Replica) findLatestHistory(reportedID wire.HistoryID) wire.HistoryID {
+	latestID := r.metadata.HistoryID
+	raiseLatest := func(id wire.HistoryID) {
+		if id.GetForkNumber() > 0 && id.IsSuccessorOf(latestID) {
+			latestID = id
+		}
+	}
+	raiseLatest(reportedID)
+	raiseLatest(r.metadata.SuccessorID)
+	for index := range r.peers {
+		raiseLatest(r.peers[index].contact.HistoryID)
+	}
+	return latestID
+}
+
 // findCommonPosition returns wire.Fork.Common: the last prepare that a founder knows to be committed. Any disk may be
 // an old copy, so a lost view may have replaced the later ones.
-func (r *Replica) findCommonPosition(founders []*wire.ReplicaState) wire.Position {
+func (r *Replica) findCommonPosition(founders []*wire.PeerMessage) wire.Position {
 	common := r.GetCommittedHeader().GetPosition()
 	raiseCommon := func(commit wire.Position) {
 		if commit.Op > common.Op && r.log.contains(commit.Op, commit.Checksum) {

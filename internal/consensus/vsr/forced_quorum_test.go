@@ -13,9 +13,16 @@ import (
 // forceQuorum returns as soon as a node has accepted ForceQuorum. That node has synced nothing yet.
 func (c *testCluster) forceQuorum() (initiator *testNode) {
 	c.t.Helper()
+	return c.forceQuorumWith(ForkOptions{})
+}
+
+func (c *testCluster) forceQuorumWith(options ForkOptions) (initiator *testNode) {
+	c.t.Helper()
 	c.advance(2 * GetDefaultLimits().FailureTicks)
 	c.waitUntil("a forced quorum", func() bool {
-		index := slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.Replica != nil && n.ForceQuorum() == nil })
+		index := slices.IndexFunc(c.nodes, func(n *testNode) bool {
+			return n.Replica != nil && n.ForceQuorum(options) == nil
+		})
 		initiator = c.nodes[max(index, 0)]
 		return index >= 0
 	})
@@ -149,16 +156,16 @@ func TestForkOfAnAbsentReplicaReplacesTheForksThatItHasMissed(t *testing.T) {
 func TestForceQuorumIsRefused(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.advance(200)
-	require.ErrorIs(t, c.nodes[1].ForceQuorum(), ErrQuorumNotNeeded, "")
+	require.ErrorIs(t, c.nodes[1].ForceQuorum(ForkOptions{}), ErrQuorumNotNeeded, "")
 	c.shouldHold = func(m envelope) bool { return len(m.Prepares) > 0 }
 	c.nodes[1].prepare()
 	c.nodes[2].kill()
 	c.nodes[0].reboot(c.nodes[0].disk)
 	c.advance(200)
-	require.ErrorText(t, c.nodes[0].ForceQuorum(), "replica 1 has a later log")
+	require.ErrorText(t, c.nodes[0].ForceQuorum(ForkOptions{}), "replica 1 has a later log")
 	c.nodes[1].kill()
 	c.advance(200)
-	require.ErrorText(t, c.nodes[0].ForceQuorum(), "1 of the 2 replicas")
+	require.ErrorText(t, c.nodes[0].ForceQuorum(ForkOptions{}), "1 of the 2 replicas")
 	c.nodes[2].start()
 	c.forceQuorum()
 	c.expectConvergence()
@@ -171,7 +178,7 @@ func TestRepeatedForceQuorumBeginsNoHistoryWhileTheFoundersFetchTheLog(t *testin
 	initiator := c.forceQuorum()
 	c.advance(100)
 	c.expectWaitReason(1, "fetching the log with which its history began")
-	require.ErrorIs(t, initiator.ForceQuorum(), ErrQuorumNotNeeded, "")
+	require.ErrorIs(t, initiator.ForceQuorum(ForkOptions{}), ErrQuorumNotNeeded, "")
 	c.expectFork(parentID, 1)
 }
 
@@ -208,7 +215,8 @@ func TestForkDoesNotServeWithoutItsInheritedLog(t *testing.T) {
 	c.shouldHold = nil
 	c.advance(500)
 	c.expectWaitReason(0, "repeat packlog recover")
-	c.forceQuorum()
+	require.ErrorText(t, c.nodes[0].ForceQuorum(ForkOptions{}), "--abandon-inherited-log")
+	c.forceQuorumWith(ForkOptions{AbandonsInheritedLog: true})
 	if fork := c.expectFork(parentID, 2); fork.Common.Op >= last.Op || fork.Head.Op >= last.Op {
 		t.Fatalf("the fork is %+v, expected one before op %d", fork, last.Op)
 	}
@@ -349,7 +357,7 @@ func TestForkThatHasNotServedFencesNoMajority(t *testing.T) {
 	c, _ := newBareMajority(t, 3)
 	c.nodes[0].reboot(c.nodes[0].disk)
 	c.advance(200)
-	require.NoError(t, c.nodes[0].ForceQuorum())
+	require.NoError(t, c.nodes[0].ForceQuorum(ForkOptions{}))
 	c.isolate(0)
 	c.nodes[2].start()
 	c.waitForPrimary()
@@ -396,7 +404,7 @@ func TestForceQuorumIsRefusedBeforeTheFirstOp(t *testing.T) {
 	c.shouldHold = func(m envelope) bool { return m.Type == wire.PeerDoViewChange }
 	c.waitForVerification(0)
 	c.advance(200)
-	require.ErrorText(t, c.nodes[0].ForceQuorum(), "replica 0 is empty")
+	require.ErrorText(t, c.nodes[0].ForceQuorum(ForkOptions{}), "replica 0 is empty")
 }
 
 func TestForceQuorumIsRefusedRightAfterEnteringAForkWithALaterLog(t *testing.T) {
@@ -414,7 +422,7 @@ func TestForceQuorumIsRefusedRightAfterEnteringAForkWithALaterLog(t *testing.T) 
 		return m.from == initiator.index && (m.to != 0 || !c.nodes[0].IsInHistory(parentID))
 	}
 	c.waitUntil("replica 0 in the fork", func() bool { return c.nodes[0].GetHistoryID() != parentID })
-	require.ErrorText(t, c.nodes[0].ForceQuorum(), "replica 1 has a later log")
+	require.ErrorText(t, c.nodes[0].ForceQuorum(ForkOptions{}), "replica 1 has a later log")
 	c.shouldHold = nil
 	c.expectConvergence()
 	c.expectCommittedSurvives(acknowledged)
@@ -433,7 +441,7 @@ func TestForceQuorumIsRefusedBeforeTheInitiatorHasAnnouncedItsFork(t *testing.T)
 	// Replica 0 learns the fork from replica 2, and its last message from initiator names the parent.
 	c.shouldHold = func(m envelope) bool { return m.from == initiator.index && m.to == 0 || len(m.Prepares) > 0 }
 	c.waitUntil("replica 0 in the fork", func() bool { return c.nodes[0].GetHistoryID() != parentID })
-	require.ErrorText(t, c.nodes[0].ForceQuorum(), "replica 1 has a later log")
+	require.ErrorText(t, c.nodes[0].ForceQuorum(ForkOptions{}), "replica 1 has a later log")
 	c.shouldHold = nil
 	c.expectConvergence()
 	c.expectCommittedSurvives(acknowledged)

@@ -69,10 +69,15 @@ func (r *Replica) followFork() {
 		r.recordSuccessor(&r.peers[index].contact)
 	}
 	if (r.hasWatermark || r.recovery.seal.witnessMask != 0) && (index >= 0 || r.isHistoryReplaced()) {
-		r.revokeVerification()
-		r.discardSeal()
-		r.recovery.hasClaimed = false
+		r.stopVoting()
 	}
+}
+
+// stopVoting ends the verification and every shortcut to the next one.
+func (r *Replica) stopVoting() {
+	r.revokeVerification()
+	r.discardSeal()
+	r.recovery.hasClaimed, r.recovery.isFounder = false, false
 }
 
 func (r *Replica) canEnterFork(contact *peerContact) bool {

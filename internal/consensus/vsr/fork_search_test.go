@@ -75,7 +75,8 @@ func (s *forkSearch) injectForkFault(node *testNode) {
 		if len(s.nodes) > s.initialCount {
 			promotedIDs = [][]int{{0, 1, 2}, {3, 4, 5}}[node.index/3]
 		}
-		_ = node.ForceQuorum(promotedIDs...) // Most calls are refused.
+		// Most calls are refused.
+		_ = node.ForceQuorum(ForkOptions{PromotedIDs: promotedIDs, AbandonsInheritedLog: true})
 	}
 }
 

@@ -169,7 +169,7 @@ func TestTrustDoesNotVerifyASupersededWatermark(t *testing.T) {
 	c.expectConvergence()
 	c.nodes[2].returnToMachine(formerDisk)
 	c.expectNoVerification(2)
-	require.ErrorText(t, c.nodes[2].ForceQuorum(), "1 of the 2 replicas")
+	require.ErrorText(t, c.nodes[2].ForceQuorum(ForkOptions{}), "1 of the 2 replicas")
 	c.expectNoVerification(2, 0)
 	c.expectConvergence()
 }

@@ -61,7 +61,7 @@ func TestLateRestoredDiskJoinsOnlyTheHistoryOfItsOwnHead(t *testing.T) {
 	for _, opCount := range []int{2, 23} {
 		late.reboot(newRestoredDisk(wire.HistoryID{}, opCount))
 		c.advance(300)
-		if late.ForceQuorum() == nil || !late.GetHistoryID().IsZero() {
+		if late.ForceQuorum(ForkOptions{}) == nil || !late.GetHistoryID().IsZero() {
 			t.Fatalf("a disk with %d restored ops has joined a history that began with 9", opCount)
 		}
 		c.expectWaitReason(2, "refuse each other")

@@ -31,7 +31,7 @@ func TestEmptyClusterWaitsForBootstrapEvenIfTrusted(t *testing.T) {
 		c := newEmptyCluster(t, replicaCount)
 		c.advance(500)
 		for index := range c.nodes {
-			require.ErrorText(t, c.nodes[index].ForceQuorum(), "is empty")
+			require.ErrorText(t, c.nodes[index].ForceQuorum(ForkOptions{}), "is empty")
 			c.expectStatus(index, wire.StatusRecovering)
 			c.expectWaitReason(index, "packlog bootstrap")
 		}

@@ -10,20 +10,20 @@ import (
 func TestPromotionNeedsALostMajorityAndItsOwn(t *testing.T) {
 	c := newClusterWithStandbys(t)
 	standby := c.nodes[3]
-	expectRefusal(t, standby.ForceQuorum(3, 4, 5), "a majority of the voters runs")
+	expectRefusal(t, standby.ForceQuorum(newPromotion(3, 4, 5)), "a majority of the voters runs")
 	prepare := c.nodes[1].prepare()
 	for _, index := range []int{0, 1, 2, 4, 5} {
 		c.nodes[index].kill()
 	}
 	c.advance(100)
-	expectRefusal(t, standby.ForceQuorum(3, 4, 5), "1 of the 2 replicas")
-	expectRefusal(t, standby.ForceQuorum(3), "would have 1 voters")
-	expectRefusal(t, standby.ForceQuorum(3, 4, 6), "the member 6")
+	expectRefusal(t, standby.ForceQuorum(newPromotion(3, 4, 5)), "1 of the 2 replicas")
+	expectRefusal(t, standby.ForceQuorum(newPromotion(3)), "would have 1 voters")
+	expectRefusal(t, standby.ForceQuorum(newPromotion(3, 4, 6)), "the member 6")
 	c.nodes[4].reboot(testDisk{})
 	c.advance(10)
-	require.NoError(t, standby.ForceQuorum(3, 4, 5))
+	require.NoError(t, standby.ForceQuorum(newPromotion(3, 4, 5)))
 	c.waitForEpoch(2)
-	require.ErrorIs(t, standby.ForceQuorum(3, 4, 5), ErrQuorumNotNeeded, "")
+	require.ErrorIs(t, standby.ForceQuorum(newPromotion(3, 4, 5)), ErrQuorumNotNeeded, "")
 	for _, index := range []int{0, 1, 2, 5} {
 		c.nodes[index].start()
 	}
@@ -42,7 +42,7 @@ func TestReplacedVotersNeverResumeAndKnowTheirLastCommit(t *testing.T) {
 		node.kill()
 	}
 	c.advance(100)
-	require.NoError(t, c.nodes[5].ForceQuorum(3, 4, 5))
+	require.NoError(t, c.nodes[5].ForceQuorum(newPromotion(3, 4, 5)))
 	c.waitForEpoch(2)
 	c.shouldHold = func(m envelope) bool { return m.from < 3 }
 	for _, node := range c.nodes[:3] {
@@ -60,6 +60,8 @@ func TestReplacedVotersNeverResumeAndKnowTheirLastCommit(t *testing.T) {
 			t.Fatalf("replica %d has commit %d, expected the acknowledged op %d", node.index, node.commit, lost.Op)
 		}
 	}
-	require.NoError(t, c.nodes[0].ForceQuorum()) // The promoted region is lost too.
+	require.NoError(t, c.nodes[0].ForceQuorum(ForkOptions{})) // The promoted region is lost too.
 	c.waitForEpoch(1)
 }
+
+func newPromotion(promotedIDs ...int) ForkOptions { return ForkOptions{PromotedIDs: promotedIDs} }

@@ -30,11 +30,12 @@ type recoveryState struct {
 	// supersedingGeneration is the highest claim of another process of this replica, or 0.
 	supersedingGeneration uint64
 	seal                  startSeal
+	preparation           forkPreparation
 }
 
 func (r *Replica) continueRecovery() {
 	if r.status != wire.StatusRecovering || r.GetHistoryID().IsZero() || r.metadata.HistoryID != r.GetHistoryID() ||
-		r.findServedSuccessor() >= 0 || r.isHistoryReplaced() || r.isForkRecordMissing() {
+		r.findServedSuccessor() >= 0 || r.isHistoryReplaced() || r.isForkRecordMissing() || r.isVotingSuspended() {
 		return
 	}
 	if !r.hasWatermark && !r.recovery.hasClaimed && !r.recovery.isFounder && r.canClaimGeneration() {
@@ -219,6 +220,8 @@ func (r *Replica) DescribeWait() string {
 	switch {
 	case r.isHalted:
 		return "the replica has stopped voting and is about to exit"
+	case r.isVotingSuspended():
+		return "packlog recover has suspended its voting, to begin a history"
 	case r.status == wire.StatusRecovering:
 		return cmp.Or(r.DescribeHistoryWait(), r.describeRecovery())
 	case r.status == wire.StatusNormal && !r.viewChange.isVoting() && r.log.getHead().View < r.view:
@@ -272,7 +275,7 @@ func (r *Replica) describeRecovery() string {
 			r.membership.GetIDs(r.membership.Voters&^currentMask&^r.getOwnMask()))
 	case waitInheritedLog:
 		return fmt.Sprintf("the disk is unverified and is fetching the log with which its history began: at op %d of "+
-			"%d; if every disk with that log is gone for good, repeat packlog recover --trust-disk",
+			"%d; if every disk with that log is gone for good, repeat packlog recover with --abandon-inherited-log",
 			r.log.durable.Op, r.getInheritedHead().Op)
 	default:
 		return "recording that the disk is verified"

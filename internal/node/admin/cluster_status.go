@@ -82,6 +82,8 @@ type NodeReport struct {
 	Status *NodeStatus `json:"status,omitempty"`
 
 	isAccessDenied, isStarting bool
+	// isRefusingCredential says that the node has answered, and so runs, although isAccessDenied is set.
+	isRefusingCredential bool
 	// isReplaced says that the replica still works in a history that the primary's replaces.
 	isReplaced bool
 	// listedRole is that of the cluster file.
@@ -137,6 +139,8 @@ func (c *Client) fetchReports(ctx context.Context, ids []config.NodeID) []NodeRe
 				reports[position].Error = strings.TrimPrefix(err.Error(), id.String()+": ")
 			}
 			reports[position].isAccessDenied, reports[position].isStarting = isCredentialError(err), isStartupError(err)
+			_, hasAnswered := errors.AsType[*RefusalError](err)
+			reports[position].isRefusingCredential = hasAnswered && isCredentialError(err)
 		})
 	}
 	group.Wait()

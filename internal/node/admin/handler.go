@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 	"strings"
 
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -37,7 +38,8 @@ const (
 type ReplicaControl interface {
 	RequestCheckpoint() error
 	TransferPrimary(ctx context.Context) error
-	ForceQuorum(parentID wire.HistoryID, promotedIDs ...int) error
+	ForceQuorum(parentID wire.HistoryID, options vsr.ForkOptions) error
+	PrepareFork(parentID wire.HistoryID, selectedHead wire.Position, suspendsVoting bool) error
 	TrustState() error
 	CorrectTime() error
 	ProposeSystemOp(ctx context.Context, op system.Op) (*system.State, error)
@@ -101,6 +103,7 @@ func NewHandler(options HandlerOptions) *Handler {
 		h.addOperation(checkpointPath, func(context.Context) error { return replica.RequestCheckpoint() })
 		h.addOperation(transferPrimaryPath, replica.TransferPrimary)
 		h.AddRoute("POST "+forceQuorumPath, isAdmin, h.serveForceQuorum)
+		h.AddRoute("POST "+prepareForkPath, isAdmin, h.servePrepareFork)
 		h.addOperation(trustStatePath, func(context.Context) error { return replica.TrustState() })
 		h.addOperation(correctTimePath, func(context.Context) error { return replica.CorrectTime() })
 		h.AddRoute("POST "+systemOpsPath, isAdmin, h.serveSystemOp)

@@ -45,6 +45,8 @@ type NodeStatus struct {
 	// Gateway describes the standalone or embedded gateway.
 	Gateway         gateway.Statistics `json:"gateway"`
 	ConnectionPools []ConnectionPool   `json:"connection_pools"`
+	// GatewayHistoryID is the latest history that this gateway has served, or zero.
+	GatewayHistoryID wire.HistoryID `json:"gateway_history_id,omitzero"`
 	// Probe is nil if the caller asked for none, or if the node is not ready for another reason.
 	Probe *ProbeResult `json:"probe,omitempty"`
 	// DroppedLogLineCount counts the lines that a closed or blocked standard error did not take.

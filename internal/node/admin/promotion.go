@@ -6,44 +6,98 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// PromoteRegion is TrustDisk for the replicas of region, which become the only voters.
-func (c *Client) PromoteRegion(ctx context.Context, region string, replicaIndex int) (TrustResult, error) {
+// PromoteRegion is TrustDisk for the replicas of region, which become the only voters. If they are the voters already,
+// it begins a history all the same, unless theirs is known to be the latest: they may have missed the promotion of
+// another region, whose replicas would replace their history on their return.
+func (c *Client) PromoteRegion(ctx context.Context, region string, options RecoveryOptions) (*Recovery, error) {
 	voters := c.cluster.FindRegionReplicas(region)
 	if err := wire.CheckVoterCount(len(voters)); err != nil {
-		return TrustResult{}, fmt.Errorf("the cluster file has %d replicas in region %q, so %w",
-			len(voters), region, err)
+		return nil, fmt.Errorf("the cluster file has %d replicas in region %q, so %w", len(voters), region, err)
 	}
-	regional := c.restrictToRegion(region)
-	if primaryIndex, err := regional.FindPrimary(ctx); err == nil { // The earlier region may serve too.
-		status, err := c.GetStatus(ctx, config.NewReplicaID(primaryIndex))
-		if err == nil && slices.Equal(status.Replica.Membership.Voters, voters) {
-			return TrustResult{Primary: status.Replica}, nil
+	r := &Recovery{
+		client: c.restrictToRegion(region), options: options, promotedIDs: voters, survey: c.surveyReplicas(ctx),
+	}
+	r.nodes = &ClusterStatus{Replicas: slices.DeleteFunc(slices.Clone(r.survey.Replicas), func(report NodeReport) bool {
+		return !slices.Contains(voters, report.Node.Index)
+	})}
+	isComplete, err := r.selectHistoryToPromote(c.getListedVoters())
+	if err != nil {
+		return nil, fmt.Errorf("refusing to promote the region: %w", err)
+	} else if isComplete {
+		return r, nil
+	}
+	return r, r.forceQuorum(ctx)
+}
+
+// selectHistoryToPromote sets parentID and requiresFork. listedVoters are those of the cluster file.
+func (r *Recovery) selectHistoryToPromote(listedVoters []int) (isComplete bool, _ error) {
+	primary := r.survey.getPrimaryStatus()
+	if primary != nil && slices.Equal(primary.Membership.Voters, r.promotedIDs) {
+		r.parentID, r.requiresFork = primary.HistoryID, !r.isKnownToBeLatest(primary, listedVoters)
+		if err := r.survey.checkIsLatest(r.parentID); err != nil || !r.requiresFork {
+			return true, err
+		}
+		return false, r.survey.unknownLogError
+	}
+	err := r.selectParent()
+	if primary != nil && (r.parentID == primary.HistoryID || !r.parentID.IsSuccessorOf(primary.HistoryID)) {
+		return false, fmt.Errorf("%s is the primary of a majority; 'packlog member promote --demote' switches the "+
+			"regions without a loss", r.survey.Primary)
+	} else if err != nil {
+		return false, err
+	}
+	for _, status := range r.nodes.iterateReplicaStatuses {
+		if status.HistoryID == r.parentID && slices.Equal(status.Membership.Voters, r.promotedIDs) {
+			r.requiresFork = !r.isKnownToBeLatest(status, listedVoters)
+			return false, nil
 		}
 	}
-	statuses := make(chan *ClusterStatus, 1)
-	go func() {
-		statuses <- &ClusterStatus{Replicas: regional.fetchReports(ctx, regional.cluster.GetNodeIDs())}
-	}()
-	// Each call to a lost region may take its whole timeout, so this is the only step that calls one.
-	primaryCtx, cancel := context.WithTimeout(ctx, c.getViewChangeTimeout())
-	defer cancel()
-	if primaryIndex, err := c.WaitForPrimary(primaryCtx); err == nil {
-		return TrustResult{}, fmt.Errorf("refusing to promote the region: replica-%d is the primary of a majority; "+
-			"'packlog member promote --demote' switches the regions without a loss", primaryIndex)
+	if r.nodes.hasProgress() {
+		return false, errors.New("test writes succeed, so a majority serves")
 	}
-	before := <-statuses
-	if before.hasProgress() {
-		return TrustResult{}, errors.New("refusing to promote the region: test writes succeed, so a majority serves")
+	return false, nil
+}
+
+// isKnownToBeLatest takes the status of a history whose voters are promotedIDs. That is the latest if it is the
+// promotion that the cluster file records, or if every replica has it.
+func (r *Recovery) isKnownToBeLatest(status *replica.Status, listedVoters []int) bool {
+	hasOtherHistory := func(report NodeReport) bool {
+		return report.Status == nil || report.Status.Replica.HistoryID != status.HistoryID
 	}
-	parentID, err := before.selectTrustedHistory(replicaIndex)
-	if err != nil {
-		return TrustResult{}, fmt.Errorf("refusing to promote the region: %w", err)
-	}
-	return regional.beginFork(ctx, before, parentID, voters)
+	return status.MayHaveLostRequests && slices.Equal(listedVoters, r.promotedIDs) &&
+		r.survey.findLatestKnownHistory(status.HistoryID) == status.HistoryID ||
+		!slices.ContainsFunc(r.survey.Replicas, hasOtherHistory)
+}
+
+// WaitForPromotedMembership returns the members of the promoted history once a majority of the region has synced it.
+// No earlier history can resume in the region then.
+func (r *Recovery) WaitForPromotedMembership(ctx context.Context) (membership replica.MembershipStatus, err error) {
+	err = RetryUntilSuccess(ctx, func() error {
+		enteredCount := 0
+		for id := range r.nodes.iterateReplicaStatuses {
+			if status, err := r.client.GetStatus(ctx, id); err == nil && r.isRequestedHistory(status.Replica) {
+				membership = status.Replica.Membership
+				if enteredCount++; enteredCount > len(r.promotedIDs)/2 {
+					return nil
+				}
+			}
+		}
+		return fmt.Errorf("%d of the %d replicas of the region have entered the history", enteredCount,
+			len(r.promotedIDs))
+	})
+	return membership, err
+}
+
+// getListedVoters returns the indexes of the voters in the cluster file.
+func (c *Client) getListedVoters() []int {
+	return slices.DeleteFunc(c.GetReplicaIndexes(), func(index int) bool {
+		return c.cluster.Replicas[index].GetRole() != config.RoleVoter
+	})
 }
 
 // restrictToRegion returns a client that calls only the replicas of region.

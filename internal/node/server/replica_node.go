@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -218,9 +219,18 @@ func (n *ReplicaNode) TransferPrimary(ctx context.Context) error {
 }
 
 // ForceQuorum is replica.Replica.ForceQuorum.
-func (n *ReplicaNode) ForceQuorum(parentID wire.HistoryID, promotedIDs ...int) error {
+func (n *ReplicaNode) ForceQuorum(parentID wire.HistoryID, options vsr.ForkOptions) error {
 	var refusal error
-	err := n.callCore(func(core *replica.Replica) { refusal = core.ForceQuorum(parentID, promotedIDs...) })
+	err := n.callCore(func(core *replica.Replica) { refusal = core.ForceQuorum(parentID, options) })
+	return cmp.Or(err, refusal)
+}
+
+// PrepareFork is replica.Replica.PrepareFork.
+func (n *ReplicaNode) PrepareFork(parentID wire.HistoryID, selectedHead wire.Position, suspendsVoting bool) error {
+	var refusal error
+	err := n.callCore(func(core *replica.Replica) {
+		refusal = core.PrepareFork(parentID, selectedHead, suspendsVoting)
+	})
 	return cmp.Or(err, refusal)
 }
 

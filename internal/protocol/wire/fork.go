@@ -16,8 +16,8 @@ type Fork struct {
 	Head Position
 	// Common is the last prepare up to Head that ParentID is known to have committed.
 	Common Position
-	// IsPromotion says that the operator has named the voters, so that committed ops are expected to be lost.
-	IsPromotion bool
+	// MayLoseRequests says that ParentID may have committed ops after Head. The next history then pauses the sales.
+	MayLoseRequests bool
 }
 
 // ForkRecord describes the beginning of a history by a forced quorum, and is zero for any other history.

@@ -1,0 +1,47 @@
+package vsr
+
+import "github.com/palomar-seats/packlog/internal/protocol/wire"
+
+// suspensionTicks is how long a replica awaits the fork after PrepareFork. It then recovers as after a reboot.
+const suspensionTicks = 500
+
+// forkPreparation holds the arguments of PrepareFork until the replica enters a fork.
+type forkPreparation struct {
+	selectedHead wire.Position
+	resumeTick   int
+}
+
+// PrepareFork precedes ForceQuorum on every replica that the operator reaches. selectedHead is the end of the log that
+// the fork will inherit, which a repeated command thus knows even if the initiator fails before it announces the fork.
+// With suspendsVoting the replica stops voting, so that the fork can replace a history whose majority works.
+func (r *Replica) PrepareFork(selectedHead wire.Position, suspendsVoting bool) {
+	if r.recovery.preparation.selectedHead.IsBefore(selectedHead) {
+		r.recovery.preparation.selectedHead = selectedHead
+	}
+	if suspendsVoting && !r.isHalted && !r.stop.isStopping {
+		r.recovery.preparation.resumeTick = r.tick + suspensionTicks
+		r.stopVoting()
+	}
+}
+
+func (r *Replica) isVotingSuspended() bool { return r.tick < r.recovery.preparation.resumeTick }
+
+// findSelectedHead returns the end of the latest log with which the operator has begun to continue this history.
+func (r *Replica) findSelectedHead() wire.Position {
+	selected := r.recovery.preparation.selectedHead
+	raiseSelected := func(head wire.Position) {
+		if selected.IsBefore(head) {
+			selected = head
+		}
+	}
+	raiseSelected(r.getInheritedHead())
+	for _, contact := range r.iterateContacts {
+		if contact.forkRecord == nil {
+			continue
+		}
+		if fork, isAncestor := contact.forkRecord.FindFork(r.metadata.HistoryID); isAncestor {
+			raiseSelected(fork.Head)
+		}
+	}
+	return selected
+}

@@ -1,0 +1,195 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+const (
+	// forceQuorumTimeout bounds the wait for the replicas to connect and to sync.
+	forceQuorumTimeout = 5 * time.Second
+	// gatewayRestartTimeout bounds the wait for the gateways of a new history.
+	gatewayRestartTimeout = 5 * time.Second
+)
+
+// RecoveryOptions configures TrustDisk and PromoteRegion.
+type RecoveryOptions struct {
+	// ReplicaIndex selects the history to continue, or is AnyReplica.
+	ReplicaIndex int
+	// AbandonsInheritedLog and PausesSales are those of vsr.ForkOptions.
+	AbandonsInheritedLog, PausesSales bool
+}
+
+// Recovery is one run of TrustDisk or PromoteRegion.
+type Recovery struct {
+	// IsForced says that a replica has begun a history. Otherwise a majority serves or resumes by itself.
+	IsForced bool
+
+	// client and nodes are restricted to the region of a promotion. survey is not.
+	client  *Client
+	nodes   *ClusterStatus
+	survey  replicaSurvey
+	options RecoveryOptions
+	// parentID is the history to continue.
+	parentID    wire.HistoryID
+	promotedIDs []int
+	// requiresFork says that parentID must not resume, because an unknown history may have replaced it.
+	requiresFork bool
+}
+
+// TrustResult describes the history that serves after a Recovery.
+type TrustResult struct {
+	// Primary is the status of its primary.
+	Primary *replica.Status
+	// IsNew says that the Recovery has begun it.
+	IsNew bool
+}
+
+// DescribeAbsentReplicas has one line for each replica whose log the recovery has not seen.
+func (r *Recovery) DescribeAbsentReplicas() string { return r.survey.describeAbsentReplicas() }
+
+// selectParent sets parentID, if the history and the log of every running replica are known.
+func (r *Recovery) selectParent() (err error) {
+	if r.survey.unknownLogError != nil {
+		return r.survey.unknownLogError
+	}
+	if r.parentID, err = r.nodes.selectTrustedHistory(r.options.ReplicaIndex); err != nil {
+		return err
+	}
+	if r.options.ReplicaIndex != AnyReplica {
+		return nil
+	}
+	return r.survey.checkIsLatest(r.parentID)
+}
+
+// forceQuorum calls the replica with the latest log of parentID, until any replica has left that history.
+func (r *Recovery) forceQuorum(ctx context.Context) error {
+	for id, status := range r.nodes.iterateReplicaStatuses {
+		if status.MaxRulesVersion.GetLogPart() < wire.RulesVersion5 {
+			return fmt.Errorf("%s runs version 0.5 or earlier; upgrade it first", id)
+		}
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, forceQuorumTimeout, errors.New("no quorum was forced"))
+	defer cancel()
+	err := RetryUntilSuccess(ctx, func() error {
+		err := r.tryForceQuorum(ctx)
+		if errors.Is(err, vsr.ErrQuorumNotNeeded) && !r.requiresFork {
+			return nil
+		}
+		r.IsForced = err == nil
+		return err
+	})
+	if absent := r.DescribeAbsentReplicas(); err != nil && absent != "" {
+		return fmt.Errorf("%w\nThese replicas give no status:\n%s", err, absent[:len(absent)-1])
+	}
+	return err
+}
+
+func (r *Recovery) tryForceQuorum(ctx context.Context) error {
+	var latest *NodeStatus
+	var preparedIDs []config.NodeID
+	for id, earlier := range r.nodes.iterateReplicaStatuses {
+		if earlier.HistoryID != r.parentID && !earlier.HistoryID.IsZero() {
+			continue
+		}
+		status, err := r.client.GetStatus(ctx, id)
+		if err != nil {
+			return err
+		} else if reason := (NodeReport{Status: status}).describeUnknownLog(); reason != "" {
+			return fmt.Errorf("%s: %s", id, reason)
+		}
+		switch historyID := status.Replica.HistoryID; {
+		case historyID != r.parentID && historyID.IsSuccessorOf(r.parentID):
+			return nil // An earlier call has been accepted.
+		case historyID != r.parentID && earlier.HistoryID == r.parentID:
+			return r.checkForkWithoutParent(id, historyID)
+		case historyID != r.parentID:
+		case latest == nil || getHead(latest.Replica).IsBefore(getHead(status.Replica)) ||
+			latest.Replica.IsLearner && getHead(latest.Replica) == getHead(status.Replica):
+			latest = status
+		}
+		preparedIDs = append(preparedIDs, id)
+	}
+	head := getHead(latest.Replica)
+	for id, status := range r.survey.iterateReplicaStatuses {
+		if status.HistoryID == r.parentID && !slices.Contains(preparedIDs, id) && head.IsBefore(getHead(status)) {
+			return fmt.Errorf("%s has a later log than the region, up to op %d instead of op %d; let the region "+
+				"reach it, or stop it to give up that log", id, status.HeadOp, head.Op)
+		}
+	}
+	for _, id := range preparedIDs {
+		if err := r.client.callPrepareFork(ctx, id, r.parentID, head, r.requiresFork); err != nil {
+			return err
+		}
+	}
+	return r.client.callForceQuorum(ctx, latest.Node, r.parentID, vsr.ForkOptions{
+		PromotedIDs: r.promotedIDs, LatestID: r.survey.findLatestKnownHistory(r.parentID),
+		AbandonsInheritedLog: r.options.AbandonsInheritedLog, PausesSales: r.options.PausesSales,
+	})
+}
+
+// checkForkWithoutParent handles a replica that has left parentID for historyID, which is no successor of it. Only the
+// fork of disks without a history does that.
+func (r *Recovery) checkForkWithoutParent(id config.NodeID, historyID wire.HistoryID) error {
+	if r.parentID.IsZero() {
+		return nil
+	}
+	return fmt.Errorf("%s now has history %s, expected %s", id, historyID, r.parentID)
+}
+
+// isRequestedHistory reports whether the recovery is complete once status belongs to a primary with a majority.
+func (r *Recovery) isRequestedHistory(status *replica.Status) bool {
+	if r.promotedIDs != nil && !slices.Equal(status.Membership.Voters, r.promotedIDs) {
+		return false
+	}
+	if status.HistoryID == r.parentID {
+		return !r.requiresFork
+	}
+	return r.parentID.IsZero() || status.HistoryID.IsSuccessorOf(r.parentID)
+}
+
+// WaitUntilServing returns once the requested history has a primary, and the gateways have restarted.
+func (r *Recovery) WaitUntilServing(ctx context.Context) (result TrustResult, err error) {
+	c := r.client
+	err = RetryUntilSuccess(ctx, func() error {
+		primaryIndex, err := c.FindPrimary(ctx)
+		if err != nil {
+			return err
+		}
+		status, err := c.GetStatus(ctx, config.NewReplicaID(primaryIndex))
+		if err != nil || !status.Replica.IsPrimary { // Each node restarts once the fork serves.
+			return cmp.Or(err, fmt.Errorf("replica-%d is no longer the primary", primaryIndex))
+		}
+		if !r.isRequestedHistory(status.Replica) {
+			return fmt.Errorf("replica-%d serves history %s instead", primaryIndex, status.Replica.HistoryID)
+		}
+		result = TrustResult{Primary: status.Replica, IsNew: status.Replica.HistoryID != r.parentID}
+		return nil
+	})
+	if err != nil || !result.IsNew && r.survey.Primary != nil {
+		return result, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, gatewayRestartTimeout)
+	defer cancel()
+	for _, report := range slices.Concat(r.nodes.Replicas, r.nodes.Gateways) {
+		if report.Status == nil {
+			continue
+		}
+		_ = RetryUntilSuccess(ctx, func() error { // The status reports a gateway that does not serve.
+			if report.Status, _ = c.GetProbedStatus(ctx, report.Node); !report.hasProgress() {
+				return errors.New("the test write has failed")
+			}
+			return nil
+		})
+	}
+	return result, nil
+}

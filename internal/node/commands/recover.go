@@ -1,0 +1,131 @@
+package commands
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// recoverTimeout bounds the wait of the recover command for service. A quorum that it has forced continues without it.
+const recoverTimeout = 30 * time.Second
+
+// exitCodeForkNotServing says that the requested history has no primary after recoverTimeout.
+const exitCodeForkNotServing ExitCodeError = 3
+
+func newRecoverCommand() *cobra.Command {
+	var trustsDisk bool
+	var options admin.RecoveryOptions
+	var region string
+	command := newAdminCommand(&cobra.Command{
+		Use:   "recover (--trust-disk | --promote-region NAME)",
+		Short: "Resume with the running replicas or a standby region, without the missing ones",
+		Long: `After a reboot, a replica votes only once enough peers have confirmed that its
+disk is not an old copy. If those peers are gone for good, or a majority of the
+disks is lost, the cluster stays unavailable. This command makes the running
+replicas, which must be a majority, begin a new history with the latest log
+among them. Offsets and backups from before that fork stay valid. Clients fail
+their pending requests and open new sessions. If empty, damaged or lagging disks
+may lack an acknowledged request, every open sale is paused.
+
+With --promote-region the replicas of a standby region do that, after the loss of
+the voters' region. They become the voters, and every open sale is paused. The
+requests that had not reached them are lost, and a region that is only cut off
+keeps serving until it hears them. The command edits the cluster file.
+
+Start every replica that can be started first: an acknowledged request is lost
+if no running replica has it. The command waits 30 s for replicas that are
+starting, and then refuses. It is safe to repeat: a repetition keeps the log that
+the first run has selected, or refuses. It exits with 3 if the replicas are still
+copying the log after 30 s.`,
+		Example: "  packlog recover --trust-disk\n  packlog recover --promote-region west",
+	}, func(ctx context.Context, output io.Writer, client *admin.Client) (err error) {
+		var recovery *admin.Recovery
+		switch {
+		case trustsDisk:
+			recovery, err = client.TrustDisk(ctx, options)
+		case region != "":
+			recovery, err = client.PromoteRegion(ctx, region, options)
+		default:
+			err = errors.New("pass --trust-disk to give up the requests that no running replica has (see 'packlog " +
+				"recover --help')")
+		}
+		if err != nil {
+			return err
+		}
+		return finishRecovery(ctx, output, client, recovery, region != "")
+	})
+	command.Flags().BoolVar(&trustsDisk, "trust-disk", false,
+		"confirm that the cluster continues with what the disks of the running replicas hold")
+	command.Flags().IntVarP(&options.ReplicaIndex, "index", "i", admin.AnyReplica,
+		"index of a replica with the history to continue, if the running replicas have several")
+	command.Flags().StringVar(&region, "promote-region", "",
+		"make the standbys of the region with this `name` the voters")
+	command.Flags().BoolVar(&options.AbandonsInheritedLog, "abandon-inherited-log", false,
+		"give up the end of the log that an earlier run has selected, because its only disk is gone for good")
+	command.Flags().BoolVar(&options.PausesSales, "pause-sales", false,
+		"pause every open sale in the new history, because a disk may be an old copy")
+	command.MarkFlagsMutuallyExclusive("trust-disk", "promote-region")
+	return command
+}
+
+func finishRecovery(
+	ctx context.Context, output io.Writer, client *admin.Client, recovery *admin.Recovery, isPromotion bool,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, recoverTimeout)
+	defer cancel()
+	if absent := recovery.DescribeAbsentReplicas(); recovery.IsForced && absent != "" {
+		fmt.Fprintf(output, "The new history omits the logs of these replicas:\n%s", absent)
+	}
+	var saveErr error
+	if isPromotion {
+		// The roles in the file tell a repetition that this promotion is the latest, so they precede the long wait.
+		membership, err := recovery.WaitForPromotedMembership(ctx)
+		if err != nil {
+			return reportNotServing(output, recovery, err)
+		}
+		editor := memberEditor{cluster: client.GetCluster(), output: output, membership: membership}
+		saveErr = editor.finishEdit(nil)
+	}
+	result, err := recovery.WaitUntilServing(ctx)
+	if err != nil {
+		return reportNotServing(output, recovery, errors.Join(err, saveErr))
+	}
+	printTrustResult(output, result)
+	if primary := result.Primary; primary.MayHaveLostRequests && !primary.ParentHistoryID.IsZero() &&
+		client.GetCluster().Application.String() == wire.DefaultApplication {
+		fmt.Fprintf(output, "Acknowledged requests may be lost, so that history began with a pause of the open sales, "+
+			"which this lists:\n  packlog tail --from %x-%d-0 --operation set_sale_state\n",
+			primary.HistoryID[:4], primary.ForkOp+1)
+	}
+	return saveErr
+}
+
+func reportNotServing(output io.Writer, recovery *admin.Recovery, cause error) error {
+	state := "No history was begun, because a majority resumes by itself"
+	if recovery.IsForced {
+		state = "The quorum is forced"
+	}
+	fmt.Fprintf(output, "%s, but the replicas do not serve yet: %v. Start any that has stopped, and repeat the "+
+		"command to wait longer.\n", state, cause)
+	return exitCodeForkNotServing
+}
+
+func printTrustResult(output io.Writer, result admin.TrustResult) {
+	switch primary := result.Primary; {
+	case !result.IsNew:
+		fmt.Fprintf(output, "A majority serves history %s, so no history was begun.\n", primary.HistoryID)
+	case primary.ParentHistoryID.IsZero():
+		fmt.Fprintf(output, "History %s has begun after op %d.\n", primary.HistoryID, primary.ForkOp)
+	default:
+		fmt.Fprintf(output, "History %s has begun. It continues history %s after op %d, up to which offsets and "+
+			"backups stay valid.\nRequests that only the missing disks had are lost. Stop any process of a missing "+
+			"replica before you sell again.\n", primary.HistoryID, primary.ParentHistoryID, primary.ForkOp)
+	}
+}

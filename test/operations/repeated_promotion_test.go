@@ -1,0 +1,68 @@
+package operations_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func (d *deployment) createTenSeats() {
+	_, err := d.connectClient("admin").ApplyAll(d.t.Context(),
+		reservation.NewCreateShow(loadShow, 0), reservation.NewCreateSection(loadShow, 0, 10))
+	require.NoError(d.t, err)
+}
+
+// East returns only after the promoted region has failed, so it serves the replaced history.
+func TestPromotionOfARegionThatMissedAPromotionReplacesIt(t *testing.T) {
+	t.Parallel()
+	d, east := deployRegions(t)
+	west := d.cluster.GetNodeIDs()[3:]
+	content, err := os.ReadFile(d.getConfigPath())
+	require.NoError(t, err)
+	text := strings.Replace(string(content), "[[replicas]]\n", "[[replicas]]\nregion = 'east'\n", len(east))
+	require.NoError(t, os.WriteFile(d.getConfigPath(), []byte(text), 0o600))
+	d.createTenSeats()
+	d.waitUntilCommitIsReplicated()
+	for _, id := range east {
+		d.killNode(id)
+	}
+	requireText(t, d.runCommand(0, "recover", "--promote-region", "west"), "omits the logs of these replicas")
+	for _, id := range west {
+		d.killNode(id)
+	}
+	for _, id := range east {
+		d.startNode(id)
+	}
+	session := d.connectToReplicas(east)
+	requireHoldStatus(t, session, 0, reservation.StatusOK)
+
+	requireText(t, d.runCommand(0, "recover", "--promote-region", "east"), "has begun")
+	requireHoldStatus(t, session, 1, reservation.StatusSalePaused)
+	requireText(t, d.runCommand(0, "recover", "--promote-region", "east"), "no history was begun")
+	d.runCommand(0, "sale", "open", "--show", "1")
+	requireHoldStatus(t, session, 1, reservation.StatusOK)
+	for _, id := range west {
+		d.startNode(id)
+	}
+	d.waitUntilFenced(west)
+	changes := d.runCommand(0, "tail", "--operation", "hold")
+	requireText(t, changes, `"seat_index":0`)
+	requireText(t, changes, `"seat_index":1`)
+}
+
+func TestForcedQuorumWithAnEmptyDiskPausesTheSales(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	d.createTenSeats()
+	d.waitUntilCommitIsReplicated()
+	ids := d.waitForPrimary()
+	for _, id := range ids {
+		d.powerOffMachine(id)
+	}
+	require.NoError(t, os.RemoveAll(d.getDataDirectory(ids[1])))
+	d.forceQuorum(ids[:2]...)
+	requireHoldStatus(t, d.connectToReplicas(ids[:2]), 0, reservation.StatusSalePaused)
+}
