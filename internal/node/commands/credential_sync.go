@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,9 @@ import (
 // registrySyncTimeout bounds the wait for the first answer of a node.
 const registrySyncTimeout = 2 * time.Second
 
+const trustFilesNotice = "The files in clients/ and servers.crt now refuse the old certificates. " +
+	"Copy them to their holders."
+
 var (
 	errNoNodeReached = errors.New("no node has answered, so the change is only in this machine's files; " +
 		"once a node is reachable, run 'packlog credentials sync'")
@@ -26,6 +30,13 @@ var (
 // It returns errNoNodeReached only if all else has succeeded.
 func editRegistry(
 	ctx context.Context, output io.Writer, cluster *config.Cluster, edit func(*credentials.Editor) error,
+) error {
+	return editRegistryWithOutputs(ctx, output, output, cluster, edit)
+}
+
+// editRegistryWithOutputs writes the state of the nodes to nodeOutput, and all else to output.
+func editRegistryWithOutputs(
+	ctx context.Context, output, nodeOutput io.Writer, cluster *config.Cluster, edit func(*credentials.Editor) error,
 ) (err error) {
 	editor, err := credentials.OpenEditor(cluster.CredentialsDirectory)
 	if err != nil {
@@ -68,7 +79,15 @@ func editRegistry(
 		fmt.Fprintf(output, "Warning: nodes refuse the credentials %v, because each has the ID of another. "+
 			"Revoke one of each pair, and add it again.\n", names)
 	}
-	return reportSync(output, cluster, slices.Concat(ids, gatewayIDs), failures)
+	syncErr := reportSync(nodeOutput, cluster, slices.Concat(ids, gatewayIDs), failures)
+	if edit != nil && !editor.HasOutdatedTrustFiles() {
+		return syncErr
+	}
+	hasChangedClients, err := editor.RefreshTrustFiles()
+	if hasChangedClients {
+		fmt.Fprintln(output, trustFilesNotice)
+	}
+	return cmp.Or(err, syncErr)
 }
 
 // reportSync prints failures, which has one element for each of ids.
@@ -89,6 +108,9 @@ func reportSync(output io.Writer, cluster *config.Cluster, ids []config.NodeID, 
 			fmt.Fprintf(output, "  %s gets the registry once it reaches a replica that has it (%v).\n", id, err)
 		}
 	}
+	if oldCount > 0 && currentCount > 0 {
+		fmt.Fprintln(output, "  Copy that file to the other nodes too. A node that is reverted to 0.4 reads no other.")
+	}
 	if currentCount+oldCount == 0 {
 		return errNoNodeReached
 	}
@@ -100,6 +122,18 @@ func reportSync(output io.Writer, cluster *config.Cluster, ids []config.NodeID, 
 func tolerateStoppedCluster(output io.Writer, err error) error {
 	if errors.Is(err, errNoNodeReached) {
 		fmt.Fprintf(output, "Note: %v.\n", err)
+		return nil
+	}
+	return err
+}
+
+// fetchRevocations precedes a command that writes certificates or client credentials. That command must work without a
+// node, whose certificate may have expired.
+func fetchRevocations(ctx context.Context, output io.Writer, cluster *config.Cluster) error {
+	err := editRegistryWithOutputs(ctx, output, io.Discard, cluster, nil)
+	if errors.Is(err, errNoNodeReached) {
+		fmt.Fprintln(output, "Note: no node has answered. If another machine has authority.key too, run "+
+			"'packlog credentials sync' before you copy the files in clients/ or servers.crt.")
 		return nil
 	}
 	return err

@@ -165,14 +165,23 @@ func newRevokeCredentialCommand() *cobra.Command {
 }
 
 func newSyncCredentialsCommand() *cobra.Command {
-	return completeCredentialsCommand(&cobra.Command{
+	var revokesDeleted bool
+	command := completeCredentialsCommand(&cobra.Command{
 		Use:     "sync",
 		Short:   "Exchange the changes of the registry between this machine and the nodes",
 		Example: "  packlog credentials sync",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, cluster *config.Cluster, _ []string) error {
+		if revokesDeleted {
+			if err := credentials.RevokeDeletedCredentials(cluster.CredentialsDirectory); err != nil {
+				return err
+			}
+		}
 		return editRegistry(command.Context(), command.OutOrStdout(), cluster, nil)
 	})
+	command.Flags().BoolVar(&revokesDeleted, "revoke-deleted", false,
+		"revoke the credentials that version 0.4 has removed from registry.toml")
+	return command
 }
 
 func newListCredentialsCommand() *cobra.Command {
@@ -211,6 +220,9 @@ func newRenewCertificateCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}, func(command *cobra.Command, cluster *config.Cluster, names []string) error {
 		output := command.OutOrStdout()
+		if err := fetchRevocations(command.Context(), output, cluster); err != nil {
+			return err
+		}
 		for _, name := range names {
 			id, err := config.ParseNodeID(name)
 			if err != nil {
@@ -232,7 +244,7 @@ func newRenewCertificateCommand() *cobra.Command {
 			}
 		}
 		if revokesOld {
-			fmt.Fprintln(output, "The files in clients/ now refuse the old certificates. Copy them to their holders.")
+			fmt.Fprintln(output, trustFilesNotice)
 			return syncRegistry(command, output, cluster)
 		}
 		return nil
@@ -264,7 +276,7 @@ or to make it valid for new hosts. Complete each step before the next:
 		nextStep := "Then renew every node's certificate, and run this command with --finish."
 		if isFinishing {
 			nextStep, err = "They then refuse the old authority.", removeOldAuthorities(command, cluster)
-		} else {
+		} else if err = fetchRevocations(command.Context(), output, cluster); err == nil {
 			err = credentials.AddAuthority(cluster, furtherHosts...)
 		}
 		if err != nil {

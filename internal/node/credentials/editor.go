@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -32,10 +33,24 @@ type Editor struct {
 	// remoteRevision is the highest revision of a node in SyncWith, and nodes has those that have answered.
 	remoteRevision uint64
 	nodes          map[string]ExchangeFunc
+	// refreshedRevocations has the revoked certificates of the client credentials and of servers.crt.
+	refreshedRevocations []string
 }
 
-// OpenEditor locks and reads a credentials directory.
-func OpenEditor(directory string) (_ *Editor, err error) {
+// OpenEditor locks and reads a credentials directory. It fails if registry.toml may hold a revocation of version 0.4
+// that RevokeDeletedCredentials has not signed.
+func OpenEditor(directory string) (*Editor, error) { return openEditor(directory, false) }
+
+// RevokeDeletedCredentials revokes the signed credentials that a command of version 0.4 has removed from registry.toml.
+func RevokeDeletedCredentials(directory string) error {
+	editor, err := openEditor(directory, true)
+	if err != nil {
+		return err
+	}
+	return editor.Close()
+}
+
+func openEditor(directory string, revokesDeleted bool) (_ *Editor, err error) {
 	e := &Editor{directory: directory, nodes: map[string]ExchangeFunc{}}
 	if e.authority, err = loadAuthority(directory); err != nil {
 		return nil, err
@@ -47,7 +62,15 @@ func OpenEditor(directory string) (_ *Editor, err error) {
 		return nil, err
 	}
 	registry, store, err := loadMergedRegistry(directory)
+	if err == nil && !revokesDeleted {
+		err = e.checkDeletions(registry)
+	}
 	if err == nil {
+		// Version 0.4 raises the revision without a signed change. Otherwise this machine has written the file.
+		if count := len(registry.changes); count > 0 && registry.file.Revision <= registry.changes[count-1].Revision {
+			registry.file.isExport = true
+		}
+		e.refreshedRevocations = registry.file.RevokedCertificates
 		e.offer, e.store = newChangeOffer(registry, parseSigners(e.authorityPEM)), store
 		err = errors.Join(e.revokeTokens(registry.deletedTokenHashes), e.renewSignatures(e.offer.signers))
 	}
@@ -55,6 +78,16 @@ func OpenEditor(directory string) (_ *Editor, err error) {
 		return nil, errors.Join(err, os.Remove(e.getLockPath()))
 	}
 	return e, nil
+}
+
+// checkDeletions fails if only the absence of a signed credential from registry.toml says that it is revoked.
+func (e *Editor) checkDeletions(registry *mergedRegistry) error {
+	if len(registry.deletedNames) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s lacks the credentials %v and its first line; if version 0.4 has revoked them, run "+
+		"'packlog credentials sync --revoke-deleted', and otherwise restore the line %q",
+		GetRegistryPath(e.directory), registry.deletedNames, strings.TrimSpace(exportComment))
 }
 
 func editRegistry(directory string, edit func(*Editor) error) error {
@@ -79,12 +112,18 @@ func (e *Editor) lockDirectory() error {
 	return fmt.Errorf("another command is changing the registry; if none is running, delete %s", e.getLockPath())
 }
 
-// Close updates registry.toml and unlocks the directory.
+// Close updates the files that are derived from the registry, and unlocks the directory.
 func (e *Editor) Close() (err error) {
+	if e.HasOutdatedTrustFiles() {
+		_, err = e.RefreshTrustFiles()
+	}
 	registry := e.getOffer().registry
+	if deletionErr := e.checkDeletions(registry); deletionErr != nil { // A new file would undo them.
+		return errors.Join(err, deletionErr, os.Remove(e.getLockPath()))
+	}
 	if file, old := registry.exportFile(), registry.file; file.Revision != old.Revision ||
 		!slices.Equal(file.Clients, old.Clients) || !slices.Equal(file.RevokedCertificates, old.RevokedCertificates) {
-		err = file.save(e.directory)
+		err = errors.Join(err, file.save(e.directory))
 	}
 	return errors.Join(err, os.Remove(e.getLockPath()))
 }

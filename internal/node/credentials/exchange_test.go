@@ -182,6 +182,8 @@ func TestRevocationsOfTheFourthReleaseStayInEffect(t *testing.T) {
 		return errors.Join(err, e.UpdatePolicies([]string{"kiosk"}, func(*Policy) error { return nil }))
 	}), "may be revoked")
 
+	require.ErrorText(t, AddClient(directory, "later", RoleSales), "lacks the credentials [sales kiosk]")
+	require.NoError(t, RevokeDeletedCredentials(directory))
 	require.NoError(t, AddClient(directory, "later", RoleSales))
 	_, err = loadStoringNode(t, directory).Authenticate(token)
 	require.ErrorIs(t, err, ErrUnknownToken, "revoked")

@@ -27,9 +27,9 @@ type mergedRegistry struct {
 	revokedTokenHashes  map[string]bool
 	revokedCertificates []string
 	// deletedTokenHashes has the signed credentials that a command of version 0.4 has removed from file.
-	deletedTokenHashes []string
-	revision           uint64
-	getVersion         func() RegistryVersion
+	deletedTokenHashes, deletedNames []string
+	revision                         uint64
+	getVersion                       func() RegistryVersion
 }
 
 type mergedCredential struct {
@@ -79,6 +79,7 @@ func mergeRegistry(file *Registry, changeLists ...[]*change) *mergedRegistry {
 		isDeleted := !c.isInFile && !file.isExport && file.Revision > c.change.Revision && c.isExportable()
 		if isDeleted {
 			r.deletedTokenHashes = append(r.deletedTokenHashes, c.TokenHash)
+			r.deletedNames = append(r.deletedNames, c.Name)
 		}
 		return isDeleted
 	})

@@ -4,15 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
@@ -103,7 +101,7 @@ func LoadRegistry(directory string) (*Registry, error) {
 	if err != nil {
 		return nil, err
 	}
-	registry := &Registry{ClientCount: -1, isExport: bytes.HasPrefix(content, []byte(exportComment))}
+	registry := &Registry{ClientCount: -1, isExport: bytes.Contains(content, []byte(strings.TrimSpace(exportComment)))}
 	if err := config.DecodeStrict(content, registry); err != nil {
 		return nil, fmt.Errorf("%s: %w", GetRegistryPath(directory), err)
 	}
@@ -145,7 +143,7 @@ func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 		}
 		return updateServerCertificates(cluster.CredentialsDirectory)
 	}
-	err := editRegistry(cluster.CredentialsDirectory, func(editor *Editor) error {
+	return editRegistry(cluster.CredentialsDirectory, func(editor *Editor) error {
 		old, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
 		if err != nil {
 			return fmt.Errorf("load the certificate of %s to revoke it: %w", id, err)
@@ -161,40 +159,6 @@ func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 		revocations := []string{formatSerialNumber(old.Leaf), formatRangeBefore(renewed.Leaf)}
 		return editor.commitChanges([]changeContent{{RevokedCertificates: revocations}})
 	})
-	if err != nil {
-		return err
-	}
-	return refreshClients(cluster.CredentialsDirectory)
-}
-
-// refreshClients copies the authorities and the revoked certificates into the client credentials. It skips
-// those that were moved out of the directory. It also updates servers.crt.
-func refreshClients(directory string) error {
-	registry, _, err := loadMergedRegistry(directory)
-	if err != nil {
-		return err
-	}
-	authority, err := os.ReadFile(GetAuthorityCertificatePath(directory))
-	if err != nil {
-		return err
-	}
-	var writers errgroup.Group
-	writers.SetLimit(fileWriterCount)
-	for _, entry := range registry.credentials {
-		writers.Go(func() error {
-			path := GetClientPath(directory, entry.Name)
-			client, err := LoadClient(path)
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			client.Authority, client.RevokedCertificates, client.RevokedRanges = string(authority), nil, nil
-			client.addRevocations(registry.revokedCertificates)
-			return client.save(path)
-		})
-	}
-	return errors.Join(writers.Wait(), updateServerCertificates(directory))
 }
 
 // hashToken needs no salt or stretching, because a token has 128 random bits.

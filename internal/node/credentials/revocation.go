@@ -79,8 +79,5 @@ func (e *Editor) RevokeReplicas(indexes []int) error {
 			revocations = append(revocations, formatSerialNumber(certificate.Leaf))
 		}
 	}
-	if err := e.commitChanges([]changeContent{{RevokedCertificates: revocations}}); err != nil {
-		return err
-	}
-	return refreshClients(e.directory)
+	return e.commitChanges([]changeContent{{RevokedCertificates: revocations}})
 }

@@ -1,0 +1,68 @@
+package credentials
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// refreshClients is refreshTrustFiles with the stored registry.
+func refreshClients(directory string) error {
+	registry, _, err := loadMergedRegistry(directory)
+	if err == nil {
+		_, err = refreshTrustFiles(directory, registry)
+	}
+	return err
+}
+
+// refreshTrustFiles copies the authorities and the revoked certificates into the client credentials, and updates
+// servers.crt. It skips the credentials that were moved out of the directory.
+func refreshTrustFiles(directory string, registry *mergedRegistry) (hasChangedClients bool, err error) {
+	authority, err := os.ReadFile(GetAuthorityCertificatePath(directory))
+	if err != nil {
+		return false, err
+	}
+	expected := Client{Authority: string(authority)}
+	expected.addRevocations(registry.revokedCertificates)
+	var writers errgroup.Group
+	var hasChanged atomic.Bool
+	writers.SetLimit(fileWriterCount)
+	for _, entry := range registry.credentials {
+		writers.Go(func() error {
+			path := GetClientPath(directory, entry.Name)
+			client, err := LoadClient(path)
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			if err != nil || client.Authority == expected.Authority &&
+				slices.Equal(client.RevokedCertificates, expected.RevokedCertificates) &&
+				slices.Equal(client.RevokedRanges, expected.RevokedRanges) {
+				return err
+			}
+			hasChanged.Store(true)
+			client.Authority = expected.Authority
+			client.RevokedCertificates, client.RevokedRanges = expected.RevokedCertificates, expected.RevokedRanges
+			return client.save(path)
+		})
+	}
+	err = errors.Join(writers.Wait(), updateServerCertificates(directory))
+	return hasChanged.Load(), err
+}
+
+// RefreshTrustFiles makes the client credentials and servers.crt refuse each revoked certificate of the registry.
+func (e *Editor) RefreshTrustFiles() (hasChangedClients bool, err error) {
+	registry := e.getOffer().registry
+	if hasChangedClients, err = refreshTrustFiles(e.directory, registry); err == nil {
+		e.refreshedRevocations = registry.revokedCertificates
+	}
+	return hasChangedClients, err
+}
+
+// HasOutdatedTrustFiles reports whether the registry has gained a revoked certificate since RefreshTrustFiles.
+func (e *Editor) HasOutdatedTrustFiles() bool {
+	return !slices.Equal(e.getOffer().registry.revokedCertificates, e.refreshedRevocations)
+}

@@ -1,0 +1,36 @@
+package operations_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestSecondOperatorsFilesRefuseTheKeyThatTheFirstHasRevoked(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	commands := [][]string{
+		{"renew", "replica-1"}, {"sync"}, {"add", "later", "--role", "monitor"}, {"replace-authority"},
+		{"renew", "replica-1", "--revoke-old"},
+	}
+	operators := make([]*deployment, len(commands))
+	for index := range operators {
+		operators[index] = &deployment{t: t, directory: t.TempDir(), machines: d.machines}
+		require.NoError(t, os.CopyFS(operators[index].directory, os.DirFS(d.directory)))
+		operators[index].loadCluster()
+	}
+	d.replaceWithRecorder(config.NewGatewayID(0))
+	d.runCommand(0, "credentials", "renew", "gateway-0", "--revoke-old")
+	expected := d.loadCredential("sales").RevokedRanges[0]
+	for index, operator := range operators {
+		requireText(t, operator.runCommand(0, append([]string{"credentials"}, commands[index]...)...), "now refuse")
+		if ranges := operator.loadCredential("sales").RevokedRanges; !slices.Contains(ranges, expected) {
+			t.Errorf("after %v the revoked ranges are %v, expected %q among them", commands[index], ranges, expected)
+		}
+		require.ErrorText(t, operator.dialWithServerCertificates(d.cluster.Gateways[0].AdminAddress),
+			"unknown authority")
+	}
+}
