@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/network/httptransport"
 	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -26,7 +26,7 @@ const maxHTTPResponseSize = 128 << 20
 type HTTPClient struct {
 	config     Config
 	httpClient *http.Client
-	// addressIndex is the address that answered last.
+	// addressIndex is the address that answered last, or the one after a failed address.
 	addressIndex atomic.Int64
 	histories    historyheader.Tracker
 }
@@ -40,12 +40,10 @@ func NewHTTPClient(config Config) (*HTTPClient, error) {
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("no address is set, expected the http_address of at least one node")
 	}
-	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) }
-	c := &HTTPClient{config: config, httpClient: &http.Client{Transport: &http.Transport{
-		DialContext:     dial,
-		TLSClientConfig: config.TLSConfig, MaxIdleConnsPerHost: maxConcurrentReadCount,
-		MaxConnsPerHost: maxConcurrentReadCount,
-	}}}
+	transport := httptransport.New(httptransport.Options{
+		Dial: config.Dial, TLSConfig: config.TLSConfig, MaxConnectionCount: maxConcurrentReadCount,
+	})
+	c := &HTTPClient{config: config, httpClient: &http.Client{Transport: transport}}
 	c.histories.OnChange = config.OnHistoryChange
 	c.addressIndex.Store(rand.Int64N(int64(len(config.Addresses))))
 	return c, nil
@@ -70,14 +68,15 @@ func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, erro
 	defer cancel()
 	var failures []error
 	firstIndex := int(c.addressIndex.Load())
+	attemptTimeout := httptransport.GetAttemptTimeout(ctx, len(c.config.Addresses))
 	for offset := 0; offset < 2*len(c.config.Addresses) && ctx.Err() == nil; offset++ {
 		if offset == len(c.config.Addresses) && !c.histories.AdoptHistory(failures...) {
 			break
 		}
 		index, value := (firstIndex+offset)%len(c.config.Addresses), new(T)
-		isFinal, err := c.callNode(ctx, c.config.Addresses[index], path, value)
+		isFinal, err := c.callNode(ctx, attemptTimeout, c.config.Addresses[index], path, value)
 		for errors.Is(err, ErrLimitExceeded) && waitAfterRefusal(ctx) {
-			isFinal, err = c.callNode(ctx, c.config.Addresses[index], path, value)
+			isFinal, err = c.callNode(ctx, attemptTimeout, c.config.Addresses[index], path, value)
 		}
 		if err == nil {
 			c.addressIndex.Store(int64(index))
@@ -87,6 +86,7 @@ func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, erro
 			return nil, &RequestError{Cause: err}
 		}
 		failures = append(failures, err)
+		c.addressIndex.CompareAndSwap(int64(index), int64((index+1)%len(c.config.Addresses)))
 	}
 	return nil, &RequestError{Cause: cmp.Or(errors.Join(failures...), ctx.Err())}
 }
@@ -102,9 +102,10 @@ func waitAfterRefusal(ctx context.Context) bool {
 }
 
 // callNode reports with isFinal that another node would return the same error.
-func (c *HTTPClient) callNode(ctx context.Context, address, path string, value any) (isFinal bool, err error) {
-	// A node that does not answer leaves time for two others.
-	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout/time.Duration(min(len(c.config.Addresses), 3)))
+func (c *HTTPClient) callNode(
+	ctx context.Context, timeout time.Duration, address, path string, value any,
+) (isFinal bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	statusCode, body, err := c.sendRequest(ctx, http.MethodGet, address+path, nil)
 	switch {

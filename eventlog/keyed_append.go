@@ -7,14 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/network/httptransport"
 	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
@@ -32,8 +33,23 @@ const (
 // ErrKeyConflict means that an earlier call of [AppendWithKey] had the same key and other events.
 var ErrKeyConflict = errors.New("idempotency key conflict")
 
-// historyTrackers has a *historyheader.Tracker for each set of addresses.
-var historyTrackers sync.Map
+// addressSets has an *addressSet for each set of addresses.
+var addressSets sync.Map
+
+// addressSet is what the calls of AppendWithKey with the same addresses share.
+type addressSet struct {
+	histories historyheader.Tracker
+	// failedAddress is the last one whose attempt has failed, or nil. The next call starts after it.
+	failedAddress atomic.Pointer[string]
+}
+
+// findFirstIndex returns the index in addresses at which a call starts.
+func (s *addressSet) findFirstIndex(addresses []string) int {
+	if failed := s.failedAddress.Load(); failed != nil {
+		return slices.Index(addresses, *failed) + 1
+	}
+	return 0
+}
 
 // AppendWithKey is Client.Append with an idempotency key of the HTTP API, so it can be repeated after an unknown
 // outcome, also by another process. While the cluster remembers key for this credential, a repetition returns the first
@@ -50,11 +66,17 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 	ctx, cancel := context.WithTimeout(ctx, min(request.config.RequestTimeout, maxKeyedAppendDuration))
 	defer cancel()
 	addresses := request.config.Addresses
+	firstIndex := request.findFirstIndex(addresses)
+	attemptTimeout := httptransport.GetAttemptTimeout(ctx, len(addresses))
 	var refusal error
 	for attempt, isFinal := 0, false; !isFinal && ctx.Err() == nil; attempt++ {
 		var positions []Position
-		if positions, isFinal, err = request.callNode(ctx, addresses[attempt%len(addresses)]); err == nil {
+		address := addresses[(firstIndex+attempt)%len(addresses)]
+		if positions, isFinal, err = request.callNode(ctx, attemptTimeout, address); err == nil {
 			return positions, nil
+		}
+		if !isFinal {
+			request.failedAddress.Store(&address)
 		}
 		if errors.Is(err, wire.ErrLimitExceeded) { // A later attempt that times out must not hide the limit.
 			refusal, err = err, nil
@@ -74,10 +96,10 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 }
 
 type keyedAppend struct {
-	config    logclient.Config
-	key       string
-	body      []byte
-	histories *historyheader.Tracker
+	*addressSet
+	config logclient.Config
+	key    string
+	body   []byte
 	// mayBeApplied is set once an attempt has had a connection, but no answer that proves it unapplied.
 	mayBeApplied bool
 }
@@ -98,14 +120,15 @@ func newKeyedAppend(config logclient.Config, key string, events []Event) (*keyed
 	}
 	body, err := json.Marshal(map[string]any{"events": inputs})
 	addresses := strings.Join(slices.Sorted(slices.Values(config.Addresses)), " ")
-	tracker, _ := historyTrackers.LoadOrStore(addresses, &historyheader.Tracker{})
-	return &keyedAppend{config: config, key: key, body: body, histories: tracker.(*historyheader.Tracker)}, err
+	shared, _ := addressSets.LoadOrStore(addresses, &addressSet{})
+	return &keyedAppend{addressSet: shared.(*addressSet), config: config, key: key, body: body}, err
 }
 
 // callNode reports with isFinal that another attempt would fail alike.
-func (a *keyedAppend) callNode(ctx context.Context, address string) (positions []Position, isFinal bool, err error) {
-	// A node that does not answer leaves time for two others.
-	ctx, cancel := context.WithTimeout(ctx, a.config.RequestTimeout/time.Duration(min(len(a.config.Addresses), 3)))
+func (a *keyedAppend) callNode(
+	ctx context.Context, timeout time.Duration, address string,
+) (positions []Position, isFinal bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var isConnected bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
@@ -148,12 +171,8 @@ func (a *keyedAppend) sendRequest(ctx context.Context, address string, body any)
 		request.Header.Set(wire.ClusterHeader, clusterID.String())
 	}
 	a.histories.SetHeader(request)
-	transport := &http.Transport{
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return a.config.Dial(ctx, address)
-		},
-		TLSClientConfig: a.config.TLSConfig, DisableKeepAlives: true,
-	}
+	transport := httptransport.New(
+		httptransport.Options{Dial: a.config.Dial, TLSConfig: a.config.TLSConfig, DisablesReuse: true})
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", address, err)

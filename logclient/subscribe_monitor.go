@@ -10,7 +10,6 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -19,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/network/httptransport"
 	"github.com/palomar-seats/packlog/internal/network/resolver"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -27,10 +27,9 @@ import (
 const (
 	statusInterval = time.Second
 	// The timeout of a status call grows from statusTimeout to maxStatusTimeout on a slow link.
-	statusTimeout       = time.Second
-	maxStatusTimeout    = 4 * time.Second
-	maxStatusBodySize   = 32 << 10
-	keepAliveProbeCount = 5
+	statusTimeout     = time.Second
+	maxStatusTimeout  = 4 * time.Second
+	maxStatusBodySize = 32 << 10
 )
 
 var (
@@ -108,15 +107,14 @@ type replicaMonitor struct {
 }
 
 func newReplicaMonitor(access Config, clusterID wire.ClusterID) *replicaMonitor {
-	// A stream only receives. Without probes, one whose replica lost power and came back between two
-	// polls would wait on a dead connection while the changes that it needs age out.
-	dialer := &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: statusInterval,
-		Interval: statusInterval, Count: keepAliveProbeCount}}
-	// Idle connections of many consumers would use up the replicas' admin connections.
-	transport := &http.Transport{
-		DialContext: resolver.Default.NewDialFunc(dialer), TLSClientConfig: access.TLSConfig,
-		DisableKeepAlives: true, DisableCompression: true,
-	}
+	transport := httptransport.New(httptransport.Options{
+		TLSConfig: access.TLSConfig,
+		// A stream only receives. Without probes, one whose replica lost power and came back between two
+		// polls would wait on a dead connection while the changes that it needs age out.
+		ProbeInterval: statusInterval,
+		// Idle connections of many consumers would use up the replicas' admin connections.
+		DisablesReuse: true,
+	})
 	return &replicaMonitor{access: access, httpClient: &http.Client{Transport: transport}, clusterID: clusterID,
 		replicas: make([]replicaHealth, len(access.Addresses))}
 }

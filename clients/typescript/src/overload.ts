@@ -13,12 +13,18 @@ const URGENT_OPERATIONS = new Set<number>([
   OPERATION_CODES.extend_reservation,
 ]);
 
+const HOLD_OPERATIONS = new Set<number>([
+  OPERATION_CODES.hold,
+  OPERATION_CODES.hold_best_available,
+  OPERATION_CODES.hold_in_show,
+]);
+
 function listOperations(events: Buffer): number[] {
   return Array.from({ length: events.length / EVENT_SIZE }, (_, index) => events.readUInt8(index * EVENT_SIZE));
 }
 
 function isHold(operation: number): boolean {
-  return operation === OPERATION_CODES.hold || operation === OPERATION_CODES.hold_best_available;
+  return HOLD_OPERATIONS.has(operation);
 }
 
 function isRead(operation: number): boolean {

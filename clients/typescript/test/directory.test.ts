@@ -16,3 +16,19 @@ it('learns only from a list with the dialed address, and drops a gateway that th
   assert.deepEqual(learnAddresses('a:1', 'b:1'), ['a:1', 'b:1']);
   assert.deepEqual(learnAddresses('a:1'), ['a:1']);
 });
+
+it('learns from a list without its sender, unless a proxy is in between', () => {
+  for (const [sender, expected] of [
+    ['a:1', ['a:1', 'b:1']],
+    ['internal:1', ['a:1']],
+  ] as const) {
+    const directory = new GatewayDirectory(['a:1'], true, new Jitter(() => 0));
+    const [configured] = directory.entries;
+    assert.ok(configured);
+    directory.learnGateways([parseGateway('b:1')], configured, parseGateway(sender));
+    assert.deepEqual(
+      directory.entries.map(({ address }) => address),
+      expected,
+    );
+  }
+});

@@ -1,8 +1,9 @@
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
+import { OPERATION_CODES } from '../src/codes.js';
 import { encodeEvents } from '../src/events.js';
 import { createId } from '../src/index.js';
-import { MAX_URGENT_WAIT_MS } from '../src/overload.js';
+import { isUrgent, MAX_URGENT_WAIT_MS } from '../src/overload.js';
 import { RequestWindow, WindowEntry } from '../src/window.js';
 
 /** Queues holds, a release and a confirm. One window of requests is answered after each round trip. */
@@ -39,4 +40,13 @@ it('sheds the holds before a confirm in an overload', () => {
 
 it('sheds nothing after an outage', () => {
   assert.equal(runUntilConfirm(16_000, (round) => (round === 1 ? 20_000 : 2)).shedCount, 0);
+});
+
+it('takes each operation that begins a hold for one', () => {
+  const confirm = encodeEvents([{ operation: 'confirm', show: 1, section: 0, seat: 0, reservationId: createId() }]);
+  for (const [name, code] of Object.entries(OPERATION_CODES)) {
+    const events = Buffer.concat([confirm, confirm]);
+    events.writeUInt8(code, 0);
+    assert.equal(isUrgent(events), !name.startsWith('hold'), name);
+  }
 });

@@ -21,11 +21,6 @@ func (r *Resolver) Dial(ctx context.Context, dialer *net.Dialer, address string)
 	return dialCandidates(ctx, candidates, dialer.DialContext)
 }
 
-// NewDialFunc returns Dial in the form of http.Transport.DialContext.
-func (r *Resolver) NewDialFunc(dialer *net.Dialer) func(context.Context, string, string) (net.Conn, error) {
-	return func(ctx context.Context, _, address string) (net.Conn, error) { return r.Dial(ctx, dialer, address) }
-}
-
 // SelectAddress returns the address to dial for a caller that creates its own socket. If the host has
 // several, it finds one that accepts connections, by a connection that it closes at once.
 func (r *Resolver) SelectAddress(ctx context.Context, address string) (netip.AddrPort, error) {

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/network/httptransport"
 	"github.com/palomar-seats/packlog/internal/network/resolver"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -22,12 +22,10 @@ import (
 const (
 	// statusTimeout bounds one status call, so that a paused node is reported
 	// as unreachable.
-	statusTimeout  = 2 * time.Second
-	connectTimeout = 5 * time.Second
-	// idleConnectionTimeout is below the idle timeout of the admin listener.
-	idleConnectionTimeout = 15 * time.Second
-	maxResponseSize       = 128 << 20 // The answers to state queries are the largest.
-	maxErrorSize          = 4 << 10
+	statusTimeout   = 2 * time.Second
+	connectTimeout  = 5 * time.Second
+	maxResponseSize = 128 << 20 // The answers to state queries are the largest.
+	maxErrorSize    = 4 << 10
 )
 
 // Client calls the admin listeners of a cluster. It is safe for concurrent use.
@@ -42,12 +40,9 @@ func NewClient(cluster *config.Cluster, credential *credentials.Client) *Client 
 	for _, node := range cluster.IterateReplicas {
 		resolver.Default.StartLookups(node.AdminAddress)
 	}
-	return &Client{cluster: cluster, credential: credential, httpClient: &http.Client{Transport: &http.Transport{
-		DialContext:         resolver.Default.NewDialFunc(&net.Dialer{Timeout: connectTimeout}),
-		TLSClientConfig:     credential.NewTLSConfig(),
-		TLSHandshakeTimeout: connectTimeout,
-		IdleConnTimeout:     idleConnectionTimeout,
-	}}}
+	transport := httptransport.New(
+		httptransport.Options{TLSConfig: credential.NewTLSConfig(), ConnectTimeout: connectTimeout})
+	return &Client{cluster: cluster, credential: credential, httpClient: &http.Client{Transport: transport}}
 }
 
 // Close closes idle connections.

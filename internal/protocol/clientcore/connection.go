@@ -252,7 +252,7 @@ func (c *Connection) handleTopology(frame wire.ClientFrame) error {
 	group := c.session.group
 	c.supportsStandby, c.gateway = c.session.isStandbyEnabled, topology.Sender
 	c.handshakeSpread = group.getHandshakeSpread(topology.ConnectionCount)
-	group.learnGateways(topology.Gateways, c.gatewayIndex)
+	group.learnGateways(&topology, c.gatewayIndex)
 	return nil
 }
 

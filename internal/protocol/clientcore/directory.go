@@ -33,7 +33,8 @@ type directory struct {
 	additionCount int32
 	// listed is the last list that a gateway has sent.
 	listed []wire.ClientGateway
-	// isProxied says that listed lacks the address that was dialed: a load balancer, a proxy or NAT is in between.
+	// isProxied says that the dialed address is neither the sender's nor in listed: a load balancer, a proxy or NAT
+	// is in between.
 	isProxied bool
 	// hasSeveralZones describes listed.
 	hasSeveralZones bool
@@ -79,12 +80,11 @@ func (d *directory) countChoices() (count int) {
 }
 
 // learnGateways adopts the list that gatewayIndex has sent, unless the client is behind a proxy: the listed
-// addresses may then be unreachable or name other hosts.
-func (g *Group) learnGateways(listed []wire.ClientGateway, gatewayIndex int32) {
-	d := &g.directory
-	isProxied := !slices.ContainsFunc(listed, func(gateway wire.ClientGateway) bool {
-		return gateway.Address == d.entries[gatewayIndex].Address
-	})
+// addresses may then be unreachable or name other hosts. The list omits its sender if that is a learner or leaves.
+func (g *Group) learnGateways(topology *wire.ClientTopology, gatewayIndex int32) {
+	d, listed := &g.directory, topology.Gateways
+	isDialed := func(gateway wire.ClientGateway) bool { return gateway.Address == d.entries[gatewayIndex].Address }
+	isProxied := !slices.ContainsFunc(listed, isDialed) && (len(listed) == 0 || !isDialed(topology.Sender))
 	if isProxied == d.isProxied && slices.Equal(listed, d.listed) {
 		return
 	}

@@ -107,7 +107,9 @@ func (s *Session) getProbeDeadline() time.Duration {
 // sendProbe consumes one token of the budget. It pings s.standby, and also s.active if that has been silent.
 func (s *Session) sendProbe(now time.Duration, cause probeCause) {
 	h := &s.hedging
-	h.refillTime = max(h.refillTime, now) + s.group.getRefillInterval()
+	// Some probes need no token, and each missing token postpones getProbeDeadline, so the deficit has a bound.
+	interval := s.group.getRefillInterval()
+	h.refillTime = min(max(h.refillTime, now)+interval, now+(budgetTokenCount+reserveTokenCount)*interval)
 	if s.standby != nil && s.standby.pingTime == 0 {
 		h.cause = cause
 		s.standby.sendPing(now, wire.ClientPing{IsStandby: true})

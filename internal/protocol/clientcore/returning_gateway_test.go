@@ -11,7 +11,7 @@ func TestGatewayThatReturnsToTheListGetsItsShareAgain(t *testing.T) {
 	listed, moveCount := []wire.ClientGateway{{Address: "a:1"}, {Address: "b:1"}}, 0
 	for range 1000 {
 		for _, count := range []int{1, 2} {
-			session.group.learnGateways(listed[:count], 0)
+			session.group.learnGateways(&wire.ClientTopology{Gateways: listed[:count]}, 0)
 			session.updatePreferredGateway()
 		}
 		moveCount += int(session.dialer.preferredIndex)

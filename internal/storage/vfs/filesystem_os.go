@@ -85,7 +85,7 @@ func createDirectory(directory string) error {
 
 // SyncDirectory makes the entries of a directory of the operating system durable.
 func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
+	directory, err := openOSFile(path, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
@@ -164,7 +164,7 @@ func (f *OSFileSystem) List() ([]string, error) {
 	if err := f.checkDirectory(); err != nil {
 		return nil, err
 	}
-	directory, err := os.OpenFile(f.directory, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	directory, err := openOSFile(f.directory, os.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +203,7 @@ func (f *OSFileSystem) Open(name string, create bool) (File, error) {
 
 func (f *OSFileSystem) openPath(path string, flags int) (File, error) {
 	if !f.isBuffered.Load() {
-		file, err := os.OpenFile(path, flags|unix.O_DIRECT, 0o600)
+		file, err := openOSFile(path, flags|unix.O_DIRECT)
 		if err == nil {
 			return &OSFile{file: file, fileSystem: f}, nil
 		}
@@ -212,7 +212,7 @@ func (f *OSFileSystem) openPath(path string, flags int) (File, error) {
 		}
 		f.isBuffered.Store(true)
 	}
-	file, err := os.OpenFile(path, flags, 0o600)
+	file, err := openOSFile(path, flags)
 	if err != nil {
 		return nil, ConvertError(err)
 	}

@@ -27,7 +27,7 @@ export class GatewayDirectory {
   additionCount: number;
   readonly #maxEntryCount: number;
   #listed: Gateway[] = [];
-  /** Whether #listed lacks the address that was dialed: a load balancer, a proxy or NAT is in between. */
+  /** Whether the dialed address is neither the sender's nor in #listed: a load balancer or NAT is in between. */
   #isProxied = false;
 
   constructor(
@@ -56,10 +56,14 @@ export class GatewayDirectory {
     return this.mayBeBalanced ? Math.max(count, MAX_ROUND_SIZE) : count;
   }
 
-  /** Adopts the list that source has sent. Behind a proxy, its addresses may be unreachable or name other hosts. */
-  learnGateways(listed: Gateway[], source: GatewayEntry): void {
+  /**
+   * Adopts the list that sender has sent through source. Behind a proxy, its addresses may be unreachable or name
+   * other hosts. The list omits its sender if that is a learner or leaves.
+   */
+  learnGateways(listed: Gateway[], source: GatewayEntry, sender?: Gateway): void {
     this.#listed = listed;
-    this.#isProxied = !listed.some(({ address }) => address === source.address);
+    const isDialed = (gateway?: Gateway) => gateway?.address === source.address;
+    this.#isProxied = !listed.some(isDialed) && (listed.length === 0 || !isDialed(sender));
     if (this.#isProxied) return;
     const addresses = new Set(listed.map(({ address }) => address));
     for (const entry of this.entries) entry.isCurrent &&= !entry.isLearned || addresses.has(entry.address);

@@ -228,7 +228,7 @@ export class ConnectionPolicy {
     connection.supportsStandby = true;
     connection.gateway = sender;
     connection.handshakeSpread = getHandshakeSpread(connectionCount);
-    this.directory.learnGateways(gateways, connection.entry);
+    this.directory.learnGateways(gateways, connection.entry, sender);
   }
 
   #handleHistory(now: number, connection: Connection, history: FrameOfType<'history'>): void {

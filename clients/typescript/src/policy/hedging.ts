@@ -84,7 +84,9 @@ export class Hedging {
   /** Takes a token. It pings the standby, and also the active connection if that has been silent. */
   sendProbe(now: number, cause: ProbeCause): void {
     const { active, standby } = this.#policy;
-    this.#refillTime = Math.max(this.#refillTime, now) + REFILL_INTERVAL_MS;
+    // Some probes need no token, and each missing token postpones the next probe, so the deficit has a bound.
+    const maxRefillTime = now + (BUDGET_TOKEN_COUNT + RESERVE_TOKEN_COUNT) * REFILL_INTERVAL_MS;
+    this.#refillTime = Math.min(Math.max(this.#refillTime, now) + REFILL_INTERVAL_MS, maxRefillTime);
     if (standby !== undefined && standby.pingTime === undefined) {
       this.#cause = cause;
       this.#policy.sendPing(now, standby, PING_FLAGS.standby);
