@@ -3,12 +3,14 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -39,9 +41,53 @@ func TestOnlyAForkWithoutAPrimaryIsAwaited(t *testing.T) {
 	electing := changestream.Status{HistoryID: &wire.HistoryID{2}, IsIsolated: true,
 		Forks: []changestream.EarlierHistory{{ID: wire.HistoryID{1}}}}
 	for index, other := range []changestream.Status{unforked, electing, {}} {
-		_, err := findReplacedHistory(cluster, []changestream.Status{unforked, other})
+		_, err := surveyHistories(cluster, []changestream.Status{unforked, other})
 		if expected := index > 0; err == nil || errors.Is(err, errForkUnavailable) != expected {
 			t.Errorf("the error with status %+v is %v, expected errForkUnavailable: %t", other, err, expected)
+		}
+	}
+}
+
+func TestSurveyHasEachHistoryThatAReplicaHas(t *testing.T) {
+	rootID := wire.HistoryID{1}
+	middleID := wire.NewForkHistoryID(1<<16, rootID, 0)
+	currentID := wire.NewForkHistoryID(2<<16, middleID, 0)
+	newStatus := func(id wire.HistoryID, forks ...changestream.EarlierHistory) changestream.Status {
+		return changestream.Status{
+			HistoryID: &id, Forks: forks, IsIsolated: id != currentID, VoterCount: 1, Op: 50, HeadOp: 50,
+		}
+	}
+	newFork := func(id wire.HistoryID, lastOp uint64) changestream.EarlierHistory {
+		return changestream.EarlierHistory{ID: id, LastOp: lastOp}
+	}
+	root, middle := newStatus(rootID), newStatus(middleID, newFork(rootID, 10))
+	successor := newStatus(currentID, newFork(middleID, 20), newFork(rootID, 10))
+	sibling := newStatus(currentID, newFork(rootID, 5))
+	for name, test := range map[string]struct {
+		statuses         []changestream.Status
+		expectedStartOps string
+		expectedError    string
+	}{
+		"two ancestors":    {[]changestream.Status{root, middle, successor}, "[11 21]", ""},
+		"a sibling":        {[]changestream.Status{middle, sibling}, "[6 6]", ""},
+		"a silent replica": {[]changestream.Status{{}, middle, successor}, "[21]", "replicas [0] do not answer"},
+		"no relation": {
+			[]changestream.Status{root, newStatus(wire.HistoryID{9}), sibling}, "[6]", "replicas [1] have history 09",
+		},
+	} {
+		survey, err := surveyHistories(&config.Cluster{Replicas: make([]config.Node, len(test.statuses))}, test.statuses)
+		require.NoError(t, err)
+		var startOps []uint64
+		for _, history := range survey.replaced {
+			startOps = append(startOps, history.startOp)
+		}
+		if fmt.Sprint(startOps) != test.expectedStartOps {
+			t.Errorf("%s: the lists start at the ops %v, expected %s", name, startOps, test.expectedStartOps)
+		}
+		if test.expectedError == "" {
+			require.NoError(t, survey.checkIsComplete())
+		} else {
+			require.ErrorText(t, survey.checkIsComplete(), test.expectedError)
 		}
 	}
 }

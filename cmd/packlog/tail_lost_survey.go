@@ -1,0 +1,170 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/logclient"
+)
+
+// errForkUnavailable can end by itself, as after a view change.
+var errForkUnavailable = errors.New("no replica serves a history that packlog recover has begun; see packlog status")
+
+// surveyedHistory describes the replicas that have one history.
+type surveyedHistory struct {
+	id    wire.HistoryID
+	forks changestream.Lineage
+	// startOp follows the last op that it is known to share with the present history.
+	startOp   uint64
+	indexes   []int
+	addresses []string
+	// hasMajority says that addresses include a majority of its voters, and so every acknowledged op.
+	hasMajority, isServing bool
+	voterCount             int
+	// readableOp is the end of its feed, and headOp that of its voters' logs.
+	readableOp, headOp uint64
+}
+
+// historySurvey assigns each replica to its history.
+type historySurvey struct {
+	current *surveyedHistory
+	// replaced has the oldest first. It includes the parent of current, even if no replica has it.
+	replaced []*surveyedHistory
+	// unrelated share no recorded ancestor with current.
+	unrelated     []*surveyedHistory
+	silentIndexes []int
+}
+
+// surveyHistories takes the statuses by replica index.
+func surveyHistories(cluster *config.Cluster, statuses []changestream.Status) (survey historySurvey, _ error) {
+	current, err := selectCurrentStatus(cluster, statuses)
+	if err != nil {
+		return survey, err
+	}
+	survey.current = &surveyedHistory{id: current.GetHistoryID(), forks: current.Forks}
+	histories := []*surveyedHistory{survey.current, {id: current.Forks[0].ID}}
+	for index, node := range cluster.IterateReplicas {
+		id := statuses[index].GetHistoryID()
+		if id.IsZero() {
+			survey.silentIndexes = append(survey.silentIndexes, index)
+			continue
+		} else if id.IsSuccessorOf(survey.current.id) {
+			return survey, errForkUnavailable
+		}
+		position := slices.IndexFunc(histories, func(history *surveyedHistory) bool { return history.id == id })
+		if position < 0 {
+			position, histories = len(histories), append(histories, &surveyedHistory{id: id})
+		}
+		histories[position].addReplica(index, node.AdminAddress, &statuses[index])
+	}
+	for _, history := range histories[1:] {
+		if commonOp, isRelated := history.findCommonOp(survey.current); isRelated {
+			history.startOp, survey.replaced = commonOp+1, append(survey.replaced, history)
+		} else {
+			survey.unrelated = append(survey.unrelated, history)
+		}
+	}
+	slices.SortStableFunc(survey.replaced, func(a, b *surveyedHistory) int {
+		return cmp.Compare(a.id.GetForkNumber(), b.id.GetForkNumber())
+	})
+	return survey, nil
+}
+
+// selectCurrentStatus returns that of a replica which serves the latest fork.
+func selectCurrentStatus(cluster *config.Cluster, statuses []changestream.Status) (current changestream.Status, _ error) {
+	for _, status := range statuses {
+		if len(status.Forks) > 0 && !status.IsRecovering && !status.IsIsolated &&
+			status.GetHistoryID().GetForkNumber() > current.GetHistoryID().GetForkNumber() {
+			current = status
+		}
+	}
+	if len(current.Forks) > 0 {
+		return current, nil
+	}
+	for index := range cluster.IterateReplicas {
+		if len(statuses[index].Forks) > 0 || statuses[index].GetHistoryID().IsZero() {
+			return current, errForkUnavailable
+		}
+	}
+	return current, errors.New("no replica has a history that packlog recover has begun")
+}
+
+func (h *surveyedHistory) addReplica(index int, address string, status *changestream.Status) {
+	h.indexes, h.addresses = append(h.indexes, index), append(h.addresses, address)
+	h.readableOp = max(h.readableOp, status.Op)
+	h.isServing = h.isServing || !status.IsRecovering && !status.IsIsolated
+	if len(status.Forks) > len(h.forks) {
+		h.forks = status.Forks
+	}
+	if !status.IsLearner {
+		h.voterCount++
+		h.headOp, h.hasMajority = max(h.headOp, status.HeadOp), h.voterCount > status.GetVoterCount()/2
+	}
+}
+
+// findCommonOp returns the last op that both histories have kept of their latest common ancestor, which may be h.
+func (h *surveyedHistory) findCommonOp(current *surveyedHistory) (op uint64, isRelated bool) {
+	for _, own := range append(changestream.Lineage{{ID: h.id, LastOp: math.MaxUint64}}, h.forks...) {
+		for _, other := range current.forks {
+			if other.ID == own.ID {
+				return min(own.LastOp, other.LastOp), true
+			}
+		}
+	}
+	return 0, false
+}
+
+// selectChanges returns subscription for the changes of h from the op and the index of from.
+func (h *surveyedHistory) selectChanges(
+	subscription logclient.SubscribeConfig, from logclient.Offset,
+) logclient.SubscribeConfig {
+	id := h.forks.FindHistoryID(from.Op, h.id)
+	from.Cluster = [4]byte(id[:])
+	// A replica that has restarted since its status reports an earlier end until it has replayed its log.
+	subscription.AdminAddresses, subscription.From, subscription.MinEndOp = h.addresses, from, h.readableOp
+	return subscription
+}
+
+// checkIsSettled is the part of checkIsComplete that can end by itself.
+func (s *historySurvey) checkIsSettled() (err error) {
+	// A silent replica may have a majority's ops of any ancestor of which no majority answers.
+	lacksMajority := slices.ContainsFunc(s.current.forks, func(fork changestream.EarlierHistory) bool {
+		return !slices.ContainsFunc(s.replaced, func(h *surveyedHistory) bool { return h.id == fork.ID && h.hasMajority })
+	})
+	for _, h := range s.replaced {
+		lacksMajority = lacksMajority || !h.hasMajority
+		if h.isServing {
+			err = errors.Join(err, fmt.Errorf("the list is incomplete: the earlier history %s still serves; let its "+
+				"replicas reach the present ones, and repeat the command", h.id))
+		} else if h.hasMajority && h.readableOp < h.headOp {
+			err = errors.Join(err, fmt.Errorf("the list is incomplete: the earlier history %s is readable up to op %d "+
+				"of %d; start all of its voters, and repeat the command", h.id, h.readableOp, h.headOp))
+		}
+	}
+	if lacksMajority && len(s.silentIndexes) > 0 {
+		err = errors.Join(err, fmt.Errorf("the list may be incomplete: replicas %v do not answer", s.silentIndexes))
+	}
+	return err
+}
+
+func (s *historySurvey) checkIsComplete() error {
+	err := s.checkIsSettled()
+	for _, h := range s.replaced {
+		if !h.hasMajority && h.readableOp < h.headOp {
+			err = errors.Join(err, fmt.Errorf("the ops from %d to %d of history %s are not listed, because only a "+
+				"minority has them; they were never acknowledged, unless a voter of that history has lost its data",
+				max(h.readableOp+1, h.startOp), h.headOp, h.id))
+		}
+	}
+	for _, h := range s.unrelated {
+		err = errors.Join(err, fmt.Errorf("the list is incomplete: replicas %v have history %s, which no recorded fork "+
+			"connects with the present one; read them with --admin-addresses", h.indexes, h.id))
+	}
+	return err
+}
