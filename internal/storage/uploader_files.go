@@ -110,6 +110,10 @@ func (u *uploader) readNextPrepares(ops catalog.OpRange, buffer *[]byte) (prepar
 
 // uploadFiles creates an object of each of contents. They appear in order, so that a crash leaves no gap.
 func (u *uploader) uploadFiles(contents ...[]*wire.Prepare) error {
+	// After a forced quorum during this pass, contents may have ops of the next history. The next pass has its ID.
+	if u.log.getHistoryID() != u.historyID {
+		return nil
+	}
 	waitForPrevious := func() error { return nil }
 	for _, prepares := range contents {
 		file, waitForParent := u.describeFile(prepares), waitForPrevious

@@ -335,3 +335,33 @@ func TestLogKeepsTheOpsOfAGapInAFailingStore(t *testing.T) {
 		t.Fatalf("the store has %v and the log starts at op %d, expected all ops and a recycled log", ranges, oldestOp)
 	}
 }
+
+func TestPassUploadsNoOpOfALaterHistory(t *testing.T) {
+	f := newSharedStoreFixture(t)
+	f.requireOnlyUploader(2)
+	uploader, forkID := f.replicas[2], wire.NewForkHistoryID(1, testHistoryID, 0)
+	const opCount = 5 << 10 // They fill more objects than one step of a pass uploads.
+	for range opCount {
+		f.commitOp(0)
+	}
+	forkOp := f.head.Op
+	f.mounts[2].beforeRename = func() error {
+		if uploader.GetHistoryID() != forkID {
+			require.NoError(t, uploader.WriteMetadata(Metadata{WasVerified: true, HistoryID: forkID}))
+			f.commitOp(0)
+		}
+		return nil
+	}
+	f.runPass(false, 2)
+	f.runPasses(takeoverPassCount+3, false, 2)
+	files, err := ListArchive(objectstore.NewDirectory(f.volume))
+	require.NoError(t, err)
+	for _, file := range files {
+		if file.HistoryID != forkID && file.LastOp > forkOp {
+			t.Errorf("%s has an op of the history that began after op %d", file.GetName(), forkOp)
+		}
+	}
+	if !slices.ContainsFunc(files, func(file ArchiveFile) bool { return file.LastOp > forkOp }) {
+		t.Errorf("the store has %v, expected op %d", files, forkOp+1)
+	}
+}
