@@ -65,6 +65,9 @@ func (f *tailFlags) printArchivedChanges(command *cobra.Command, from logclient.
 	}
 	selected, err := selectArchivedHistories(command.Context(), histories, from, cluster.ClusterID,
 		application.KeepsDataInLog)
+	if len(histories) > 0 && histories[0].Listing.GetReadError() != nil {
+		return histories[0].Listing.GetReadError()
+	}
 	if err != nil {
 		return fmt.Errorf("%q %w", f.archiveDirectories, err)
 	}
@@ -78,14 +81,18 @@ func (f *tailFlags) printArchivedChanges(command *cobra.Command, from logclient.
 			break
 		}
 		last, from.Op = link, link.FirstOp
-		if points, err = backup.FindRestorePoints(command.Context(), link.History); err != nil && f.lastOp == 0 {
+		points, err = backup.FindRestorePoints(command.Context(), link.History)
+		if readErr := link.Listing.GetReadError(); readErr != nil {
+			return readErr
+		} else if err != nil && f.lastOp == 0 {
 			return fmt.Errorf("%w; pass the last op to read as --to-op", err)
 		}
 		if err := f.printHistory(command, application, cluster.Limits, link.History, from, points); err != nil {
 			return err
 		}
 	}
-	return f.checkEnd(command, last, points)
+	err = f.checkEnd(command, last, points)
+	return cmp.Or(last.Listing.GetReadError(), err)
 }
 
 // checkEnd takes the last printed history and its points. Its ops after such a point do not count, because the history

@@ -77,7 +77,9 @@ func surveyHistories(cluster *config.Cluster, statuses []changestream.Status) (s
 }
 
 // selectCurrentStatus returns that of a replica which serves the latest fork.
-func selectCurrentStatus(cluster *config.Cluster, statuses []changestream.Status) (current changestream.Status, _ error) {
+func selectCurrentStatus(
+	cluster *config.Cluster, statuses []changestream.Status,
+) (current changestream.Status, _ error) {
 	for _, status := range statuses {
 		if len(status.Forks) > 0 && !status.IsRecovering && !status.IsIsolated &&
 			status.GetHistoryID().GetForkNumber() > current.GetHistoryID().GetForkNumber() {
@@ -135,7 +137,7 @@ func (h *surveyedHistory) selectChanges(
 func (s *historySurvey) checkIsSettled() (err error) {
 	// A silent replica may have a majority's ops of any ancestor of which no majority answers.
 	lacksMajority := slices.ContainsFunc(s.current.forks, func(fork changestream.EarlierHistory) bool {
-		return !slices.ContainsFunc(s.replaced, func(h *surveyedHistory) bool { return h.id == fork.ID && h.hasMajority })
+		return !slices.ContainsFunc(s.replaced, func(h *surveyedHistory) bool { return h.id == fork.ID })
 	})
 	for _, h := range s.replaced {
 		lacksMajority = lacksMajority || !h.hasMajority
@@ -163,8 +165,8 @@ func (s *historySurvey) checkIsComplete() error {
 		}
 	}
 	for _, h := range s.unrelated {
-		err = errors.Join(err, fmt.Errorf("the list is incomplete: replicas %v have history %s, which no recorded fork "+
-			"connects with the present one; read them with --admin-addresses", h.indexes, h.id))
+		err = errors.Join(err, fmt.Errorf("the list is incomplete: replicas %v have history %s, which no recorded "+
+			"fork connects with the present one; read them with --admin-addresses", h.indexes, h.id))
 	}
 	return err
 }

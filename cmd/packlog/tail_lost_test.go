@@ -75,7 +75,8 @@ func TestSurveyHasEachHistoryThatAReplicaHas(t *testing.T) {
 			[]changestream.Status{root, newStatus(wire.HistoryID{9}), sibling}, "[6]", "replicas [1] have history 09",
 		},
 	} {
-		survey, err := surveyHistories(&config.Cluster{Replicas: make([]config.Node, len(test.statuses))}, test.statuses)
+		cluster := &config.Cluster{Replicas: make([]config.Node, len(test.statuses))}
+		survey, err := surveyHistories(cluster, test.statuses)
 		require.NoError(t, err)
 		var startOps []uint64
 		for _, history := range survey.replaced {

@@ -1,12 +1,15 @@
 package operations_test
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 const shortRetentionSetting = "archive_retention = '1s'\n"
@@ -26,10 +29,10 @@ func startRehearsal(t *testing.T) (original, rehearsal *lifecycle) {
 			t.Fatalf("restore has exit code %d: %s", exitCode, output)
 		}
 	}
-	for _, id := range rehearsal.getReplicaIDs() {
-		rehearsal.startNode(id)
+	if pins := findPins(t, store); len(pins) != 1 {
+		t.Fatalf("the restore has created the pins %q, expected one", pins)
 	}
-	rehearsal.waitUntilHealthy()
+	rehearsal.startReplicas()
 	return original, rehearsal
 }
 
@@ -74,12 +77,66 @@ func TestRehearsalDeletesNothingOfTheOriginal(t *testing.T) {
 	requireText(t, rehearsal.runCommand(1, "prune-archive", backupPath, store), "--earlier-history")
 }
 
-func TestRestoredClusterReportsTheEventsThatTheOriginalPrunes(t *testing.T) {
+func findPins(t *testing.T, store string) []string {
+	paths, err := filepath.Glob(filepath.Join(store, "*.pin"))
+	require.NoError(t, err)
+	return paths
+}
+
+func TestOriginalPrunesNothingThatARestoredClusterNeeds(t *testing.T) {
+	t.Parallel()
+	original, rehearsal := startRehearsal(t)
+	store, backupPath := original.archiveDirectory, filepath.Join(t.TempDir(), "original.packlog")
+	rehearsal.terminateEveryNode()
+	require.NoError(t, os.Remove(findPins(t, store)[0])) // A restore by version 0.5 creates none.
+	rehearsal.startReplicas()
+	waitUntil(t, func() error {
+		if len(findPins(t, store)) == 0 {
+			return errors.New("the store has no pin")
+		}
+		return nil
+	})
+	original.restartWithClusterFile(func(content string) string { return content }) // It begins another file.
+	original.appendTextEvent("only in the original")
+	original.compareStateHashes() // It writes a checkpoint.
+	original.runCommand(0, "backup", backupPath)
+	const refusal = "after a restore or a forced quorum, and needs its files"
+	requireText(t, original.runCommand(1, "prune-archive", backupPath, store), refusal)
+	requireText(t, original.runCommand(1, "prune-archive", backupPath, store, "--offline"), refusal)
+	original.terminateEveryNode()
+	for _, id := range original.getReplicaIDs() {
+		path := filepath.Join(original.machines[id].directory, config.FileName)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, append([]byte(shortRetentionSetting), content...), 0o600))
+		original.startNode(id)
+	}
+	original.waitForStatusText(exitCodeDegraded, refusal)
+	requireText(t, rehearsal.runCommand(0, "tail"), "common")
+
+	rehearsal.expireCommittedOps() // It then needs no inherited op, and releases its pin.
+	original.waitUntilHealthy()
+}
+
+func (d *deployment) startReplicas() {
+	for _, id := range d.getReplicaIDs() {
+		d.startNode(id)
+	}
+	d.waitUntilHealthy()
+}
+
+func TestRestoredClusterReportsTheEventsThatTheOriginalPrunesWithoutAPin(t *testing.T) {
 	t.Parallel()
 	original, rehearsal := startRehearsal(t)
 	requireText(t, rehearsal.runCommand(0, "tail"), "common")
 	laterLine := rehearsal.runCommand(0, "tail", "--from", rehearsal.appendTextEvent("later"))
+	rehearsal.terminateEveryNode()
+	require.NoError(t, os.Remove(findPins(t, original.archiveDirectory)[0]))
 	original.expireCommittedOps()
+	for _, id := range rehearsal.getReplicaIDs() {
+		rehearsal.startNode(id)
+	}
+	rehearsal.waitForPrimary()
 	rehearsal.compareStateHashes() // Each replica lists the store after a checkpoint.
 	rehearsal.waitForStatusText(2, missingOpsText)
 	output, exitCode := runPacklog(t, rehearsal.directory, "tail", "--timeout", "1s")

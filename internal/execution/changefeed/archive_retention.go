@@ -17,7 +17,8 @@ import (
 // commits the op after it as the first op, and deletes the objects before it. So each store suffices for a restore at
 // any time, and two replicas may prune one store at once. See journal/3100-archive-retention.md.
 //
-// It deletes only objects of the present history. An earlier one may belong to a cluster that still runs.
+// It deletes only objects of the present history. An earlier one may belong to a cluster that still runs. It waits
+// while the present history has an archive.Pin.
 
 const (
 	// basesPerRetention is the number of checkpoints that are archived per Options.ArchiveRetention, at least.
@@ -32,6 +33,8 @@ type archiveRetention struct {
 	prunes []storePrune
 	// baseHeads caches the heads of archived checkpoints. That of a corrupt one is zero.
 	baseHeads map[archive.Base]wire.PrepareHeader
+	// pinnedListing is the last one for which each store has had its pins.
+	pinnedListing *archiveListing
 	// prunableOp is the highest op of the bases of prunes.
 	prunableOp atomic.Uint64
 	lastError  sharedError
@@ -75,7 +78,11 @@ func (r *archiveRetention) readBaseHead(base archive.Base) (wire.PrepareHeader, 
 }
 
 // applyRetention follows feedArchive.maintain.
-func (f *Feed) applyRetention() (err error) {
+func (f *Feed) applyRetention() error {
+	return f.archive.retention.lastError.set(errors.Join(f.maintainPins(), f.advancePrunes()))
+}
+
+func (f *Feed) advancePrunes() (err error) {
 	store := f.options.Source.Storage
 	committed, isCurrent := store.Log.GetCatalog()
 	if f.options.ArchiveRetention == 0 || !isCurrent || !committed.HasStarted() ||
@@ -97,7 +104,7 @@ func (f *Feed) applyRetention() (err error) {
 		prunableOp = max(prunableOp, prune.base.Op)
 	}
 	retention.prunableOp.Store(prunableOp)
-	return retention.lastError.set(err)
+	return err
 }
 
 func (f *Feed) advancePrune(storeIndex int, target storage.ArchiveStore, committed *catalog.Catalog) error {
@@ -157,6 +164,9 @@ func (f *Feed) findExpiredBase(
 	if len(history.FindObjectsBefore(expired.Op)) == 0 {
 		return archive.Base{}, nil
 	}
+	if err := history.CheckIsUnpinned(wire.ClusterID{}); err != nil {
+		return archive.Base{}, err
+	}
 	err := history.VerifyBase(expired)
 	if err == nil {
 		err = objectstore.SyncObject(expired.Store, expired.GetName())
@@ -176,8 +186,9 @@ func (f *Feed) deleteObsoleteObjects(prune *storePrune) error {
 	base := prune.base
 	if prune.obsolete == nil {
 		history := f.archive.getListing().objects.GetHistory(base.HistoryID).SelectStore(base.Store.String())
-		markers, err := history.RecordStart(base.Op)
+		markers, err := history.RecordStart(base.Op, wire.ClusterID{})
 		if err != nil {
+			*prune = storePrune{searchedListing: f.archive.getListing(), searchErr: err}
 			return err
 		}
 		prune.obsolete = append(history.FindObjectsBefore(base.Op), markers...)

@@ -41,7 +41,7 @@ func (h *History) AddPredecessors(branch *storage.Branch, requiredOp uint64, for
 				}
 			}
 			if h = h.AddEarlierOps(selected, commonOp); commonOp == 0 {
-				h.Listing.recordReadError(branch.GetReadError())
+				h.Listing.RecordReadError(branch.GetReadError())
 			}
 			return commonOp > 0
 		})

@@ -11,6 +11,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
+// ErrForeignBase means that a checkpoint belongs to another branch than the op after it.
+var ErrForeignBase = errors.New("the log does not continue it")
+
 // Base is a state from which the archived log can be executed. Store is nil for the state at op 0.
 type Base struct {
 	storage.ArchivedCheckpoint
@@ -34,7 +37,9 @@ func (h *History) readBase(
 	}
 	manifest, err := base.ReadManifest(base.Store)
 	if next, exists := h.ReadHeader(base.Op + 1); err == nil && exists {
-		err = replay.CheckSuccessor(manifest.Head, next)
+		if err = replay.CheckSuccessor(manifest.Head, next); err != nil {
+			err = fmt.Errorf("%w: %w", ErrForeignBase, err)
+		}
 	}
 	if err == nil {
 		err = base.Load(base.Store, manifest, loadChunk)

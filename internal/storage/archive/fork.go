@@ -44,7 +44,10 @@ func (h *History) FindFork(ctx context.Context, firstOp uint64) (fork Fork) {
 			continue
 		}
 		maps.DeleteFunc(checksums, func(op uint64, _ []wire.Checksum) bool { return op+1 < file.FirstOp })
-		prepares, _ := file.ReadPrepares() // ReadLog reports an op without an intact copy.
+		prepares, err := file.ReadPrepares() // ReadLog reports an op without an intact copy.
+		if file.IsLegacy() {
+			h.Listing.RecordReadError(err) // Only the releases with such files have begun branches.
+		}
 		if len(prepares) > 0 {
 			addChecksum(file, file.FirstOp-1, prepares[0].Parent, 0)
 		}

@@ -33,6 +33,7 @@ type History struct {
 	// StartOp is the highest op of StartMarkers.
 	StartOp      uint64
 	StartMarkers []StartMarker
+	Pins         []ListedPin
 	Stores       []objectstore.Store
 }
 
@@ -63,6 +64,7 @@ func (h *History) SelectStore(url string) *History {
 			part.StartOp, part.StartMarkers = max(part.StartOp, marker.Op), append(part.StartMarkers, marker)
 		}
 	}
+	part.Pins = slices.DeleteFunc(slices.Clone(h.Pins), func(p ListedPin) bool { return p.Store.String() != url })
 	part.Stores = slices.DeleteFunc(slices.Clone(h.Stores), func(s objectstore.Store) bool { return s.String() != url })
 	return part
 }

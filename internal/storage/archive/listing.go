@@ -64,6 +64,9 @@ func (l *Listing) addObjects(store objectstore.Store, names []string) (hasFiles 
 			history := l.addHistory(marker.HistoryID, store)
 			history.StartOp = max(history.StartOp, marker.Op)
 			history.StartMarkers = append(history.StartMarkers, StartMarker{marker, store})
+		} else if pin, isValid := parsePinName(name); isValid {
+			history := l.addHistory(pin.HistoryID, store)
+			history.Pins = append(history.Pins, ListedPin{pin, store})
 		} else if strings.HasSuffix(name, OriginSuffix) {
 			l.originMarkerNames[name] = true
 		}
@@ -109,11 +112,18 @@ func FindHistory(histories []*History, id wire.HistoryID) *History {
 	return nil
 }
 
-// GetReadError returns a failure that may have hidden the ancestor of a history.
-func (l *Listing) GetReadError() error { return *cmp.Or(l.readErr.Load(), new(error)) }
+// GetReadError returns a failure that may have hidden the ancestor of a history. Each conclusion from l is then void,
+// and so is each error that claims an absence. l may be nil.
+func (l *Listing) GetReadError() error {
+	if l == nil {
+		return nil
+	}
+	return *cmp.Or(l.readErr.Load(), new(error))
+}
 
-func (l *Listing) recordReadError(err error) {
-	if IsReadFailure(err) {
+// RecordReadError takes the error of a read whose caller continues as if the data did not exist. l may be nil.
+func (l *Listing) RecordReadError(err error) {
+	if l != nil && IsReadFailure(err) {
 		l.readErr.Store(&err)
 	}
 }

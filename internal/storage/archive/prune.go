@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
@@ -39,9 +40,10 @@ func (h *History) getMarkerObjects() (objects []Object) {
 
 // RecordStart precedes the deletion of the ops up to op, so that a lagging replica does not archive them again. It
 // returns the markers that it has replaced. A full store gets no marker, since only the deletion frees space.
-func (h *History) RecordStart(op uint64) (replaced []Object, _ error) {
-	if op <= h.StartOp {
-		return nil, nil
+// It fails like CheckIsUnpinned. A restore lists the markers after it has created its pins, so one sees the other.
+func (h *History) RecordStart(op uint64, ignoredID wire.ClusterID) (replaced []Object, _ error) {
+	if err := h.checkIsStillUnpinned(ignoredID); err != nil || op <= h.StartOp {
+		return nil, err
 	}
 	for _, store := range h.Stores {
 		err := storage.StartMarker{HistoryID: h.ID, Op: op}.CreateFile(store)
@@ -49,7 +51,7 @@ func (h *History) RecordStart(op uint64) (replaced []Object, _ error) {
 			return nil, err
 		}
 	}
-	return h.getMarkerObjects(), nil
+	return h.getMarkerObjects(), h.checkIsStillUnpinned(ignoredID)
 }
 
 // DeleteObjects stops at the first failure.

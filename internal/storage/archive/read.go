@@ -67,9 +67,11 @@ func ReadLog(files []File, head wire.PrepareHeader, visit func(*wire.Prepare) er
 	}
 	for startRead(head.Op + 1); len(files) > 0; {
 		if reader.Wait(); readErr != nil {
-			if missing, isMissing := errors.AsType[missingOpError](readErr); isMissing {
-				readErr = missing.cause
+			missing, isMissing := errors.AsType[missingOpError](readErr)
+			if !isMissing {
+				return fmt.Errorf("read archived op %d: %w", head.Op+1, readErr)
 			}
+			readErr = missing.cause
 			if errors.Is(readErr, fs.ErrNotExist) {
 				if err := findLaterPrune(files, head.Op+1); err != nil {
 					return err
@@ -111,7 +113,7 @@ func (h *History) ReadHeader(op uint64) (header wire.PrepareHeader, exists bool)
 		return header, exists
 	}
 	prepares, err := readPrepares(h.Files[index:], op)
-	if listing.recordReadError(err); err != nil {
+	if listing.RecordReadError(err); err != nil {
 		return header, false
 	}
 	listing.headers.Store(key, prepares[0].PrepareHeader)

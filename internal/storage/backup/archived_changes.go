@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,11 +27,14 @@ func ReadChanges(
 	}
 	state, err := loadBaseOrOrigin(ctx, source, firstOp, newState)
 	if err != nil {
-		return err
+		return cmp.Or(h.Listing.GetReadError(), err)
 	}
 	defer state.Close()
 	baseOp := state.Head.Op
 	fork := source.FindFork(ctx, max(firstOp, state.Head.Op+1))
+	if err := h.Listing.GetReadError(); err != nil {
+		return err
+	}
 	var changes executor.Changes
 	err = archive.ReadLog(source.Files, state.Head, func(prepare *wire.Prepare) error {
 		if lastOp > 0 && prepare.Op > lastOp {
@@ -55,7 +59,8 @@ func ReadChanges(
 	if firstOp > 0 {
 		return nil
 	}
-	return checkOldestBase(h, baseOp, state.Executor.GetSystemState().GetCatalog())
+	err = checkOldestBase(h, baseOp, state.Executor.GetSystemState().GetCatalog())
+	return cmp.Or(h.Listing.GetReadError(), err)
 }
 
 // checkOldestBase fails with storage.ErrNotRetained if the changes after baseOp omit an op that the log should have.

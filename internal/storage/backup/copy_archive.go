@@ -45,23 +45,42 @@ type archiveCopier struct {
 	readErrors map[string]error
 }
 
-// restoreEvents checks the archived events of lineage before it copies any of them.
+// restoreEvents checks the archived events of lineage before it copies any of them. It returns
+// RestoreResult.PrunedOp.
 func (o *RestoreOptions) restoreEvents(
 	ctx context.Context, lineage changestream.Lineage, histories []*archive.History,
-) error {
+) (prunedOp uint64, _ error) {
 	if !o.Cluster.HasArchive() || len(lineage) == 0 {
-		return nil
+		return 0, nil
 	}
 	histories, err := o.findEventHistories(lineage, histories)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if !o.AllowsMissingEvents && !o.SkipsArchive {
-		if err := (logExtent{lineage, &o.earlierCatalog}).checkEventsAreIntact(ctx, histories); err != nil {
-			return cmp.Or(ctx.Err(), addMissingEventsHint(err))
+	extent, omitsEvents := logExtent{lineage, &o.earlierCatalog}, o.AllowsMissingEvents || o.SkipsArchive
+	if !omitsEvents {
+		if err := extent.checkEventsAreIntact(ctx, histories); errors.Is(err, storage.ErrNotRetained) {
+			return 0, addMissingEventsHint(err)
+		} else if err != nil {
+			return 0, err
 		}
 	}
-	return o.copyEarlierHistories(ctx, lineage, histories)
+	if err := o.copyEarlierHistories(ctx, lineage, histories); err != nil {
+		return 0, err
+	}
+	pinned, err := o.pinEarlierHistories(lineage, histories)
+	if err == nil && !omitsEvents {
+		prunedOp = max(extent.findUnloggedPrune(histories), extent.findUnloggedPrune(pinned))
+	}
+	return prunedOp, cmp.Or(err, getReadError(histories), getReadError(pinned))
+}
+
+// getReadError is archive.Listing.GetReadError for the listing of histories.
+func getReadError(histories []*archive.History) error {
+	if len(histories) == 0 {
+		return nil
+	}
+	return histories[0].Listing.GetReadError()
 }
 
 // copyEarlierHistories makes the archive files of lineage, and of the predecessors of its histories, readable for each
@@ -70,11 +89,7 @@ func (o *RestoreOptions) copyEarlierHistories(
 	ctx context.Context, lineage changestream.Lineage, histories []*archive.History,
 ) error {
 	lineage = extendLineage(lineage, histories)
-	var targets []string
-	for _, index := range o.ReplicaIndexes {
-		targets = append(targets, o.Cluster.GetArchiveStores(index)...)
-	}
-	for _, target := range slices.Compact(slices.Sorted(slices.Values(targets))) {
+	for _, target := range o.getTargetStores() {
 		copier, err := o.newArchiveCopier(target)
 		if err != nil {
 			return err

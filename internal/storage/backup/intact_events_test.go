@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -51,7 +52,8 @@ func TestRestoreRefusesEarlierEventsWithoutAnIntactCheckpoint(t *testing.T) {
 	restoreEvents := func() error {
 		histories, err := archive.ListHistories(options.ArchiveDirectories)
 		require.NoError(t, err)
-		return options.restoreEvents(t.Context(), deriveLineage(histories[0]), histories)
+		_, err = options.restoreEvents(t.Context(), deriveLineage(histories[0]), histories)
+		return err
 	}
 	require.NoError(t, restoreEvents())
 	basePath := findPaths(t, options.ArchiveDirectories[0], "*.checkpoint")[0]
@@ -69,9 +71,9 @@ func TestPrunedCheckpointIsFoundInAnyPart(t *testing.T) {
 	require.NoError(t, err)
 	pruned := histories[0]
 	forked := &archive.History{ID: pruned.ID, Files: pruned.Files, Checkpoints: pruned.Checkpoints[1:]}
-	ranges, err := findOpsWithoutBase([]logPart{{forked, 120}, {pruned, 90}},
+	ranges, failures := findOpsWithoutBase([]logPart{{forked, 120}, {pruned, 90}},
 		catalog.OpRange{FirstOp: 61, LastOp: 120}, 60)
-	if err != nil || len(ranges) > 0 {
+	if err := errors.Join(failures...); err != nil || len(ranges) > 0 {
 		t.Errorf("the ops %v have no base, with error %v; expected none", ranges, err)
 	}
 }

@@ -185,6 +185,7 @@ func hasRestoredCheckpoint(h *archive.History, op uint64) bool {
 			return false
 		}
 		manifest, err := base.ReadManifest(base.Store)
+		h.Listing.RecordReadError(err)
 		return err == nil && storage.IsRestoreHeader(&manifest.Head)
 	})
 }

@@ -21,7 +21,7 @@ import (
 func createOriginMarkers(h *archive.History) error {
 	first, _ := h.ReadHeader(h.Files[0].FirstOp)
 	if first.Op <= 2 || h.StartOp >= first.Op || h.HasOrigin(first.Parent) || h.HasOrigin(wire.Checksum{}) {
-		return nil
+		return h.Listing.GetReadError()
 	}
 	for _, directory := range h.Stores {
 		err := objectstore.CreateIfMissing(directory, h.GetOriginMarkerName(first.Parent), nil)

@@ -26,6 +26,8 @@ type PrunePlan struct {
 	backupPath  string
 	checkpoint  wire.PrepareHeader
 	history     *archive.History
+	// ignoredPinID is the cluster for which the operator prunes. Its pins protect nothing from that prune.
+	ignoredPinID wire.ClusterID
 }
 
 // replicaDirectoryPattern matches the subdirectories that replicas write. Any other may be a snapshot or a copy.
@@ -58,6 +60,7 @@ func PlanPrune(backupPath, archiveDirectory string) (*PrunePlan, error) {
 	return &PrunePlan{
 		Files: history.FindObjectsBefore(keptOp), commitStart: func(uint64) error { return nil },
 		backupPath: backupPath, checkpoint: report.backup.Checkpoint, history: history,
+		ignoredPinID: report.backup.ClusterID,
 	}, nil
 }
 
@@ -69,6 +72,9 @@ func (p *PrunePlan) DeleteFiles() error {
 	if len(p.Files) == 0 && (firstOp > nextOp || len(history.FindBases(firstOp, nextOp)) > 0) {
 		return nil
 	}
+	if err := history.CheckIsUnpinned(p.ignoredPinID); err != nil {
+		return err
+	}
 	if err := createOriginMarkers(history); err != nil {
 		return err
 	}
@@ -79,7 +85,7 @@ func (p *PrunePlan) DeleteFiles() error {
 	if err != nil {
 		return err
 	}
-	markers, err := history.RecordStart(startOp)
+	markers, err := history.RecordStart(startOp, p.ignoredPinID)
 	if err != nil {
 		return err
 	}
@@ -98,6 +104,9 @@ func (p *PrunePlan) provideBase() (op uint64, err error) {
 		return op, nil
 	}
 	if err := p.commitStart(p.checkpoint.Op); err != nil {
+		return 0, err
+	}
+	if _, err := p.history.RecordStart(0, p.ignoredPinID); err != nil { // It only checks the pins.
 		return 0, err
 	}
 	if err := errors.Join(archive.DeleteObjects(p.Files), p.archiveCheckpoint()); err != nil {

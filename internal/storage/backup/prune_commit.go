@@ -28,6 +28,9 @@ func (p *PrunePlan) CommitAndDeleteFiles(ctx context.Context, client *admin.Clie
 	if err := p.commitFirstOp(ctx, client, 0, p.checkCatalog); err != nil {
 		return wrapCommitError(err)
 	}
+	if p.ignoredPinID = (wire.ClusterID{}); p.AllowsEarlierHistory {
+		p.ignoredPinID = client.GetCluster().ClusterID
+	}
 	return p.DeleteFiles()
 }
 

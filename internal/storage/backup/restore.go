@@ -52,6 +52,8 @@ type RestoreOptions struct {
 	// ExpectedEnd is required for a restore to the end of an archive.
 	ExpectedEnd ExpectedEnd
 
+	// listedHistories is set by listHistories.
+	listedHistories []*archive.History
 	// otherArchives is set by findArchive.
 	otherArchives []otherArchive
 	// earlierCatalog is that of the state at the restored op.
@@ -103,7 +105,7 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err == nil && application.KeepsDataInLog && !options.AllowsChangedResults {
 		err = checkIsAfterFork(history, state.Head.Op, state.Executor.GetSystemState().GetCatalog())
 	}
-	if errors.Is(err, executor.ErrResultsChanged) {
+	if err = cmp.Or(getReadError(options.listedHistories), err); errors.Is(err, executor.ErrResultsChanged) {
 		err = fmt.Errorf("%w; use a build that gives the earlier results, or --allow-changed-results", err)
 	}
 	if err != nil {
@@ -121,12 +123,10 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err := options.checkOtherArchives(state.Executor.GetLineage(), history.Listing.GetHistories()); err != nil {
 		return nil, err
 	}
-	if err := options.restoreEvents(ctx, state.Executor.GetLineage(), history.Listing.GetHistories()); err != nil {
+	result.PrunedOp, err = options.restoreEvents(ctx, state.Executor.GetLineage(), history.Listing.GetHistories())
+	if err = cmp.Or(getReadError(options.listedHistories), err); err != nil {
 		return nil, fmt.Errorf("copy the archived events to %s: %w",
 			strings.Join(options.Cluster.GetArchiveRoots(), " and "), err)
-	}
-	if lineage := state.Executor.GetLineage(); len(lineage) > 0 && !omitsEvents {
-		result.PrunedOp = logExtent{lineage, &options.earlierCatalog}.findUnloggedPrune(history.Listing.GetHistories())
 	}
 	head := state.Head
 	for position, directory := range result.Directories {

@@ -77,9 +77,10 @@ func (o *RestoreOptions) findArchive(header Header) (*archive.History, error) {
 }
 
 // listHistories reads ArchiveDirectories, and the stores of the cluster file that exist.
-func (o *RestoreOptions) listHistories() ([]*archive.History, error) {
+func (o *RestoreOptions) listHistories() (_ []*archive.History, err error) {
 	configured := slices.DeleteFunc(o.Cluster.GetArchiveRoots(), isStoreMissing)
-	return archive.ListHistories(slices.Concat(o.ArchiveDirectories, configured))
+	o.listedHistories, err = archive.ListHistories(slices.Concat(o.ArchiveDirectories, configured))
+	return slices.Clone(o.listedHistories), err
 }
 
 // isStoreMissing is false for a store that is unavailable.

@@ -99,7 +99,7 @@ func FindRestorePoints(ctx context.Context, h *archive.History) (points []Restor
 				"not show its op", other.ID, h.ID)
 		}
 	}
-	return points, err
+	return points, cmp.Or(ctx.Err(), h.Listing.GetReadError(), err)
 }
 
 // mayHavePrunedRestore reports whether h is younger than parent, and nothing else explains its beginning.
@@ -121,7 +121,8 @@ func searchRestoredOp(ctx context.Context, h *archive.History, parent *archive.H
 		if file.LastOp <= op || file.FirstOp >= h.Files[0].FirstOp || ctx.Err() != nil {
 			continue
 		}
-		prepares, _ := file.ReadPrepares() // Another file may have the corrupt ops.
+		prepares, err := file.ReadPrepares() // Another file may have the corrupt ops.
+		parent.Listing.RecordReadError(err)
 		for _, prepare := range prepares {
 			if prepare.Op+1 < h.Files[0].FirstOp &&
 				slices.ContainsFunc(replay.ComputeRestoreChecksums(prepare.PrepareHeader), h.HasOrigin) {

@@ -41,15 +41,21 @@ func (o *RestoreOptions) rebuildFromArchive(
 
 // readClusterID returns zero for a history of version 0.4 that has no readable checkpoint.
 func readClusterID(history *archive.History) wire.ClusterID {
+	var failures []error
 	for _, file := range storage.FindBranchEnds(history.Files) {
-		if origin, err := file.ReadOrigin(file.Store); err == nil && origin.ClusterID != (wire.ClusterID{}) {
+		origin, err := file.ReadOrigin(file.Store)
+		if failures = append(failures, err); err == nil && origin.ClusterID != (wire.ClusterID{}) {
 			return origin.ClusterID
 		}
 	}
 	for _, base := range slices.Backward(history.Checkpoints) {
-		if manifest, err := base.ReadManifest(base.Store); err == nil {
+		manifest, err := base.ReadManifest(base.Store)
+		if failures = append(failures, err); err == nil {
 			return manifest.ClusterID
 		}
+	}
+	for _, err := range failures {
+		history.Listing.RecordReadError(err)
 	}
 	return wire.ClusterID{}
 }

@@ -1,12 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
 
 // archiveCoverage is what the files of one history hold. The files arrive ordered by first op.
@@ -53,10 +57,57 @@ func verifyArchive(path string) (*Report, error) {
 	}
 	report := &Report{isArchive: true}
 	for _, history := range histories {
-		verifyLog(history, report)
-		verifyBases(history, report)
+		v := &historyVerifier{path: path, history: history, report: report, isRead: map[string]bool{}}
+		if err := v.verifyHistory(); err != nil {
+			return nil, err
+		}
 	}
 	return report, nil
+}
+
+// isReadFailure is archive.IsReadFailure, and also takes the error of a base.
+func isReadFailure(err error) bool {
+	return archive.IsReadFailure(err) && !errors.Is(err, archive.ErrForeignBase)
+}
+
+// historyVerifier reads each object of one history, while a running cluster may merge or prune them.
+type historyVerifier struct {
+	path    string
+	history *archive.History
+	report  *Report
+	// isRead holds the URLs of the objects that were read or have vanished.
+	isRead map[string]bool
+}
+
+// readObject calls read once for each object. If the object has vanished, it lists the history again.
+func (v *historyVerifier) readObject(store objectstore.Store, name string, read func() error) (isListed bool, _ error) {
+	url := storeurl.Join(store.String(), name)
+	if v.isRead[url] {
+		return false, nil
+	}
+	v.isRead[url] = true
+	err := read()
+	if isReadFailure(err) {
+		return false, err
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		v.report.addProblems(err)
+		return false, nil
+	}
+	histories, listErr := archive.ListHistories([]string{v.path})
+	if v.history = archive.FindHistory(histories, v.history.ID); v.history == nil {
+		return false, cmp.Or(listErr, err)
+	}
+	return true, nil
+}
+
+func (v *historyVerifier) verifyHistory() error {
+	if err := v.verifyLog(); err != nil {
+		return err
+	}
+	if err := v.verifyBases(); err != nil {
+		return err
+	}
+	return v.history.Listing.GetReadError()
 }
 
 func (r *Report) addProblems(failures ...error) {
@@ -65,27 +116,46 @@ func (r *Report) addProblems(failures ...error) {
 	}
 }
 
-func verifyLog(h *archive.History, report *Report) {
-	firstKeptOp := h.GetKeptFiles()[0].FirstOp
-	coverage := &archiveCoverage{historyID: h.ID, nextOp: h.Files[0].FirstOp}
-	for _, file := range h.Files {
-		prepares, err := file.ReadPrepares()
-		report.addProblems(err)
-		if file.FirstOp <= firstKeptOp && file.FirstOp > coverage.nextOp { // The gap is pruned.
-			coverage.nextOp, coverage.checksums = file.FirstOp, nil
-		}
-		if problem := coverage.addFile(file, prepares); problem != "" {
-			report.Problems = append(report.Problems, problem)
+func (v *historyVerifier) verifyLog() error {
+	firstKeptOp := v.history.GetKeptFiles()[0].FirstOp
+	coverage := &archiveCoverage{historyID: v.history.ID, nextOp: v.history.Files[0].FirstOp}
+	for index := 0; index < len(v.history.Files); index++ {
+		file := v.history.Files[index]
+		isListed, err := v.readObject(file.Store, file.GetName(), func() error {
+			prepares, err := file.ReadPrepares()
+			if errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			if file.FirstOp <= firstKeptOp && file.FirstOp > coverage.nextOp { // The gap is pruned.
+				coverage.nextOp, coverage.checksums = file.FirstOp, nil
+			}
+			if problem := coverage.addFile(file, prepares); problem != "" {
+				v.report.Problems = append(v.report.Problems, problem)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		} else if isListed {
+			index, firstKeptOp = -1, v.history.GetKeptFiles()[0].FirstOp
 		}
 	}
-	report.Contents = append(report.Contents, fmt.Sprintf("archive of history %s from op %d to %s",
-		h.ID, firstKeptOp, DescribePrepare(coverage.head)))
+	v.report.Contents = append(v.report.Contents, fmt.Sprintf("archive of history %s from op %d to %s",
+		v.history.ID, firstKeptOp, DescribePrepare(coverage.head)))
+	return nil
 }
 
-func verifyBases(h *archive.History, report *Report) {
-	for _, checkpoint := range h.Checkpoints {
-		report.addProblems(h.VerifyBase(checkpoint))
+func (v *historyVerifier) verifyBases() error {
+	for index := 0; index < len(v.history.Checkpoints); index++ {
+		base := v.history.Checkpoints[index]
+		isListed, err := v.readObject(base.Store, base.GetName(), func() error { return v.history.VerifyBase(base) })
+		if err != nil {
+			return err
+		} else if isListed {
+			index = -1
+		}
 	}
+	h, report := v.history, v.report
 	bases, err := h.FindOldestBases()
 	if err != nil && !canRebuildOrigin(h) {
 		report.addProblems(err)
@@ -93,4 +163,5 @@ func verifyBases(h *archive.History, report *Report) {
 	if err == nil && bases[0].Op >= h.GetKeptFiles()[0].FirstOp {
 		report.Contents[len(report.Contents)-1] += fmt.Sprintf("; its changes start at op %d", bases[0].Op+1)
 	}
+	return nil
 }

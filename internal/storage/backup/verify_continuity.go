@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/palomar-seats/packlog"
@@ -47,8 +48,10 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 			continue
 		}
 		switch err := options.checkBackup(ctx, report, histories); {
+		case getReadError(histories) != nil:
+			return errors.Join(failure, getReadError(histories))
 		case errors.Is(err, errNoExpectedEnd), errors.Is(err, errUnrelatedHistory), errors.Is(err, errAbandonedBackup),
-			errors.Is(err, errNoHistoryID):
+			errors.Is(err, errNoHistoryID), errors.Is(err, errBackupUnreadable):
 			failure = errors.Join(failure, fmt.Errorf("%s: %w", report.Path, err))
 		default:
 			report.addProblems(err)
@@ -69,8 +72,10 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 		return fmt.Errorf("--expect-through needs an intact backup, an archive with one history, or --history%s",
 			describeAlternatives(histories))
 	}
-	archiveReport.addProblems(CheckExpectedEnd(history, options.ExpectedEnd))
-	return nil
+	if err := CheckExpectedEnd(history, options.ExpectedEnd); getReadError(histories) == nil {
+		archiveReport.addProblems(err)
+	}
+	return getReadError(histories)
 }
 
 // checkBackup is checkSelectedHistory, and adds errNoHistoryID to an error that a HistoryID would avoid.
@@ -132,6 +137,28 @@ func (o ContinuityOptions) checkSelectedHistory(
 	return (&RestoreOptions{HistoryID: o.HistoryID, ExpectedEnd: o.ExpectedEnd}).checkEnd(history, header)
 }
 
+// errBackupUnreadable marks the failure of a second read of an intact backup, which is no problem of its content.
+var errBackupUnreadable = errors.New("the backup is unreadable")
+
+// verifiedBackup adds errBackupUnreadable to the errors of its reads.
+type verifiedBackup struct{ io.ReadSeekCloser }
+
+func openVerifiedBackup(path string) (io.ReadSeekCloser, error) {
+	file, err := objectstore.OpenFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errBackupUnreadable, err)
+	}
+	return verifiedBackup{file}, nil
+}
+
+func (b verifiedBackup) Read(data []byte) (int, error) {
+	byteCount, err := b.ReadSeekCloser.Read(data)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: %w", errBackupUnreadable, err)
+	}
+	return byteCount, err
+}
+
 // findApplication returns nil if Applications lacks that of the backup.
 func (o ContinuityOptions) findApplication(header Header) *packlog.Application {
 	for _, application := range o.Applications {
@@ -143,7 +170,7 @@ func (o ContinuityOptions) findApplication(header Header) *packlog.Application {
 }
 
 func (o ContinuityOptions) checkIsRelated(ctx context.Context, report *Report, history *archive.History) error {
-	file, err := objectstore.OpenFile(report.Path)
+	file, err := openVerifiedBackup(report.Path)
 	if err != nil {
 		return err
 	}
@@ -187,7 +214,7 @@ func checkHasEventsOfBackup(
 	if len(extent.findMissingRanges(h.Listing.GetHistories())) == 0 {
 		return nil
 	}
-	file, err := objectstore.OpenFile(report.Path)
+	file, err := openVerifiedBackup(report.Path)
 	if err != nil {
 		return err
 	}
