@@ -131,13 +131,13 @@ func (s *Storage) openLog(scan *logScan, checkpoints *Checkpoints) (*Log, error)
 	if err := l.initializeMaintenance(scan); err != nil {
 		return nil, err
 	}
-	truncateOp := scan.head.Op
-	// The new segment replaces an empty one, and with it the evidence of a loss.
-	isEmptyAfterLoss := len(l.segments) > 0 && l.segments[0].followsLostSegment && l.segments[0].firstOp > truncateOp
-	if !scan.isConnected || isEmptyAfterLoss {
-		truncateOp = l.getResetTruncateOp(scan.head.Op)
+	var err error
+	if scan.isConnected {
+		err = l.writeMarkerSegment(scan.head, scan.head.Op)
+	} else {
+		err = l.restartAtCheckpoint(scan.head)
 	}
-	if err := l.writeMarkerSegment(scan.head, truncateOp); err != nil {
+	if err != nil {
 		l.close()
 		return nil, err
 	}
@@ -252,6 +252,13 @@ func (l *Log) writeMarkerSegment(head wire.Position, truncateOp uint64) error {
 
 // startSegment writes prepares, or a marker if there are none, to a spare file.
 func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*wire.Prepare) error {
+	return l.startSegmentAfterLoss(parent, truncateOp, l.findInheritedLoss(truncateOp), prepares)
+}
+
+// startSegmentAfterLoss is startSegment for a segment that follows lost, unless that is zero.
+func (l *Log) startSegmentAfterLoss(
+	parent wire.Position, truncateOp uint64, lost lostSegment, prepares []*wire.Prepare,
+) error {
 	if l.startFile == nil {
 		spare, err := l.takeSpareFile()
 		if err != nil {
@@ -263,8 +270,8 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 	if err := vfs.ExtendFile(l.startFile.file, int64(l.options.SegmentSize)); err != nil {
 		return l.recordFailure(err)
 	}
-	next := newSegment(l.buildDescriptor(parent.Op+1, truncateOp), int64(l.options.SegmentSize))
-	next.isIndexed = true
+	next := newSegment(l.buildDescriptor(parent.Op+1, truncateOp, lost), int64(l.options.SegmentSize))
+	next.isIndexed, next.followsLostSegment = true, lost.sequence > 0
 	data := l.encodeRecords(newRecordHeader(next.segmentDescriptor, 0, parent), prepares)
 	defer l.buffers.release(data)
 	if err := l.writeDurably(l.startFile.file, data, 0); err != nil {
@@ -297,7 +304,7 @@ func (l *Log) startSegment(parent wire.Position, truncateOp uint64, prepares []*
 	return nil
 }
 
-func (l *Log) buildDescriptor(firstOp, truncateOp uint64) segmentDescriptor {
+func (l *Log) buildDescriptor(firstOp, truncateOp uint64, lost lostSegment) segmentDescriptor {
 	l.lastSequence++
 	descriptor := segmentDescriptor{
 		clusterID:  l.identity.ClusterID,
@@ -309,7 +316,9 @@ func (l *Log) buildDescriptor(firstOp, truncateOp uint64) segmentDescriptor {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if count := countSurvivors(l.segments, truncateOp); count > 0 {
+	if lost.sequence > 0 {
+		descriptor.previousSequence, descriptor.previousTruncateOp = lost.sequence, lost.truncateOp
+	} else if count := countSurvivors(l.segments, truncateOp); count > 0 {
 		previous := l.segments[count-1]
 		descriptor.previousSequence, descriptor.previousTruncateOp = previous.sequence, previous.truncateOp
 		// lastOp is below truncateOp only if a lost segment truncated previous. The only record of

@@ -60,6 +60,8 @@ type logMaintenance struct {
 	archivedPrepares []*wire.Prepare
 	// releaseTime is when the maintenance last deleted or shortened a file. It is zero without Options.UseGoroutines.
 	releaseTime time.Time
+	// deletedFileCheckTime belongs to detectDeletedFiles.
+	deletedFileCheckTime time.Time
 
 	// The channels are nil unless a goroutine runs the maintenance.
 	wake, stop, done chan struct{}
@@ -147,7 +149,7 @@ func (l *Log) wakeMaintenance() {
 // and only lets the log grow, so it is reported in the status.
 func (l *Log) runMaintenance() {
 	var err, recordErr error
-	repairErr := l.applyRepairs()
+	repairErr := errors.Join(l.detectDeletedFiles(), l.applyRepairs())
 	for hasProgressed, hasErased := true, false; hasProgressed && !l.isStopping(); {
 		// A retired file counts neither as log nor as free space, so a measurement would retire further segments.
 		if !hasErased && !l.isSpaceReleasePending() {

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sort"
 	"syscall"
@@ -103,7 +104,9 @@ func (l *Log) readRecords(firstOp, lastOp uint64, maxBytes int) ([]*wire.Prepare
 		}
 		l.mutex.Lock()
 		isCurrent := l.findSegment(firstOp) == segment
-		if errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) {
+		if errors.Is(err, fs.ErrNotExist) {
+			segment.corruptOp, err = segment.firstOp, fmt.Errorf("%w: the file is deleted", ErrCorrupt)
+		} else if errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) {
 			segment.recordCorruption(firstOp)
 		}
 		l.mutex.Unlock()
@@ -131,6 +134,9 @@ func (l *Log) readFromSegment(segment *segment, firstOp, lastOp uint64, maxBytes
 	for _, entry := range entries {
 		prepare, err := parseRecord(data[min(int(entry.offset-start), len(data)):], segment.segmentDescriptor,
 			entry.offset)
+		if err == nil && prepare.Op != firstOp+uint64(len(prepares)) { // The repair of a whole file moves its records.
+			err = fmt.Errorf("its record holds op %d", prepare.Op)
+		}
 		if err != nil {
 			if len(prepares) == 0 {
 				return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -95,4 +96,84 @@ func TestTwoLogsRefillAdjacentSegmentsFromEachOther(t *testing.T) {
 			requireReadable(t, log, prepares)
 		}
 	}
+}
+
+// refillFromPeer supplies prepares, which start at op 1, until the log needs no further op.
+func refillFromPeer(t *testing.T, log *Log, prepares []*wire.Prepare) {
+	for log.runMaintenance(); len(log.GetRepairableOps()) > 0; log.runMaintenance() {
+		require.NoError(t, log.RepairRecords(prepares[log.GetRepairableOps()[0]-1:]))
+	}
+}
+
+func TestLostSegmentOfTheCheckpointIsRefilledOrPutBack(t *testing.T) {
+	for checkpointOp := uint64(1); checkpointOp <= 60; checkpointOp++ {
+		original, storage, prepares := createLog(t, 1, 60)
+		_, err := writeCheckpoint(storage, prepares[checkpointOp-1].PrepareHeader, nil)
+		name := getSegmentName(storage.Log.findSegment(checkpointOp).fileNumber)
+		require.NoError(t, errors.Join(err, storage.Close()))
+		prepares = append(prepares, buildChain(newRandom(2), prepares[59].PrepareHeader, 1, 2)...)
+		for _, isPutBack := range []bool{false, true} {
+			fileSystem := original.Clone()
+			require.NoError(t, fileSystem.Rename(name, "moved"))
+			require.NoError(t, openStorage(t, fileSystem, testOptions).Close()) // The loss outlasts a restart.
+			storage = openStorage(t, fileSystem, testOptions)
+			appendEach(t, storage, prepares[storage.Log.GetHead().Op:])
+			if !isPutBack {
+				refillFromPeer(t, storage.Log, prepares)
+			} else if require.NoError(t, storage.Close()); slices.Contains(listFiles(t, fileSystem), name) {
+				continue // A new segment has that name.
+			} else {
+				require.NoError(t, errors.Join(fileSystem.Rename("moved", name), fileSystem.SyncDirectory()))
+			}
+			requireReadable(t, reopenAfterPowerLoss(t, fileSystem).Log, prepares)
+		}
+	}
+}
+
+func listFiles(t *testing.T, fileSystem vfs.FileSystem) []string {
+	names, err := fileSystem.List()
+	require.NoError(t, err)
+	return names
+}
+
+func TestLogIsRefilledAfterTheLossOfAllItsFiles(t *testing.T) {
+	fileSystem, storage, prepares := createLog(t, 1, 60)
+	_, err := writeCheckpoint(storage, prepares[49].PrepareHeader, nil)
+	require.NoError(t, errors.Join(err, storage.Close()))
+	for _, name := range listFiles(t, fileSystem) {
+		if _, isSegment := parseSegmentName(name); isSegment {
+			require.NoError(t, fileSystem.Remove(name))
+		}
+	}
+	storage = openStorage(t, fileSystem, testOptions)
+	appendEach(t, storage, prepares[50:])
+	if oldestOp := storage.Log.GetOldestRefillableOp(); oldestOp != 1 {
+		t.Fatalf("GetOldestRefillableOp returns %d, expected 1", oldestOp)
+	}
+	refillFromPeer(t, storage.Log, prepares)
+	requireReadable(t, reopenAfterPowerLoss(t, fileSystem).Log, prepares)
+}
+
+func TestRunningLogRepairsADeletedFile(t *testing.T) {
+	fileSystem, storage, prepares := createLog(t, 1, 60)
+	deleted := storage.Log.segments[1]
+	require.NoError(t, fileSystem.Remove(getSegmentName(deleted.fileNumber)))
+	_, err := storage.Log.Read(deleted.lastOp, deleted.lastOp, 0)
+	require.ErrorIs(t, err, ErrCorrupt, "deleted")
+	refillFromPeer(t, storage.Log, prepares)
+	requireReadable(t, storage.Log, prepares)
+	requireReadable(t, reopenAfterPowerLoss(t, fileSystem).Log, prepares)
+}
+
+func TestMaintenanceNoticesADeletedFileWithoutARead(t *testing.T) {
+	fileSystem, options := vfs.NewMemoryFileSystem(testBlockSize, 1), testOptions
+	options.UseGoroutines = true
+	storage := openStorage(t, fileSystem, options)
+	defer storage.Close()
+	appendEach(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 60))
+	storage.Log.mutex.Lock()
+	name := getSegmentName(storage.Log.findSegment(1).fileNumber)
+	storage.Log.mutex.Unlock()
+	require.NoError(t, fileSystem.Remove(name))
+	waitUntil(t, "op 1 awaits its repair", func() bool { return slices.Contains(storage.Log.GetCorruptOps(), 1) })
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -75,7 +76,7 @@ func (l *Log) repairSegment(prepares []*wire.Prepare) error {
 
 	name := getSegmentName(target.fileNumber)
 	data, err := readSegmentFile(l.fileSystem, target.fileNumber, nil)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	data, isChanged := patchRecords(data, target.segmentDescriptor,

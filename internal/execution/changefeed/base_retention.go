@@ -42,8 +42,8 @@ func (b *baseRetention) isRequired(manifest *storage.Manifest) bool {
 	if !log.KeepsUnarchivedOps() {
 		return false
 	}
-	oldestOp := log.GetOldestOp()
-	unreadableOps := append(log.GetCorruptOps(), oldestOp-1)
+	oldestOp := log.GetOldestRefillableOp()
+	unreadableOps := append(log.GetCorruptOps(), oldestOp-1, log.GetOldestOp()-1)
 	committed, _ := log.GetCatalog()
 	for _, required := range committed.GetRequiredRanges() {
 		unreadableOps = append(unreadableOps, required.FirstOp-1)
@@ -94,7 +94,7 @@ func (b *baseRetention) retainLatestIfDue() error {
 func (b *baseRetention) releaseExcess() (err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	checkpoints, oldestOp := b.storage.Checkpoints, b.storage.Log.GetOldestOp()
+	checkpoints, oldestOp := b.storage.Checkpoints, b.storage.Log.GetOldestRefillableOp()
 	unarchived := b.archive.findUnarchivedBases()
 	for _, manifest := range checkpoints.GetRetained() {
 		if manifest.Head.Op+1 < oldestOp && !slices.Contains(unarchived, manifest) {
