@@ -49,7 +49,7 @@ func TestOtherArchiveVolumeIsAnErrorUntilItsLossIsAccepted(t *testing.T) {
 		return nil
 	})
 	requireText(t, d.runCommand(1, "archive", "remove", archive+"/other"), "has no archive at")
-	d.runCommand(0, "archive", "remove", archive)
+	d.removeArchiveWithItsOps(archive)
 	d.waitForStatusText(2, missingOpsText)
 	d.waitForArchiveErrorMetric("1")
 	d.giveUpEarlierEvents()

@@ -3,12 +3,14 @@ package operations_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-// deployMovedEventLog returns a restored cluster that archives to second. Its event "earlier" is only in first.
+// deployMovedEventLog returns a restored cluster that archives to second. It has copied its event "earlier"
+// from first.
 func deployMovedEventLog(t *testing.T) (d *deployment, first, second string) {
 	first, second = filepath.Join(t.TempDir(), "archive"), t.TempDir()
 	backupPath := filepath.Join(t.TempDir(), "events.packlog")
@@ -23,12 +25,25 @@ func deployMovedEventLog(t *testing.T) (d *deployment, first, second string) {
 	return d, first, second
 }
 
+// deleteFirstHistory deletes the objects of the history with op 1 from an archive_directory.
+func deleteFirstHistory(t *testing.T, archive string) {
+	firstPaths, err := filepath.Glob(filepath.Join(archive, "replica-*", firstFilePattern))
+	require.NoError(t, err)
+	historyID, _, _ := strings.Cut(filepath.Base(firstPaths[0]), "-")
+	paths, err := filepath.Glob(filepath.Join(archive, "replica-*", historyID+"-*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+}
+
 func TestRestoredEventLogReportsAMissingEarlierArchive(t *testing.T) {
 	t.Parallel()
-	d, first, _ := deployMovedEventLog(t)
+	d, first, second := deployMovedEventLog(t)
 	expectedLines := d.runCommand(0, "tail")
 	requireText(t, expectedLines, "earlier")
 	d.terminateEveryNode()
+	deleteFirstHistory(t, second)
 	require.NoError(t, os.Rename(first, first+"-unmounted"))
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.startNode(id)
@@ -45,6 +60,7 @@ func TestRestoreNeedsTheEventsOfAnEarlierArchive(t *testing.T) {
 	backupPath, expectedLines := filepath.Join(t.TempDir(), "events.packlog"), d.runCommand(0, "tail")
 	d.runCommand(0, "backup", backupPath)
 	d.terminateEveryNode()
+	deleteFirstHistory(t, second)
 	third := filepath.Join(filepath.Dir(backupPath), "archive")
 	restored := startRestoredEventLog(t, third, backupPath, "--archive", second)
 	requireText(t, d.runCommand(exitCodeCorrupt, "verify", expectAnyOpFlag, backupPath, second), first)

@@ -52,6 +52,7 @@ func TestReadFromOldestFailsUntilALostEarlierArchiveIsGivenUp(t *testing.T) {
 	d.terminateEveryNode()
 	d = startRestoredEventLog(t, first, backupPath) // No log has the event now.
 	laterOffset := d.appendTextEvent("later")
+	hideFirstFiles(t, filepath.Join(first, "replica-*"))
 	d.setArchiveDirectory(second)
 	for _, id := range d.cluster.GetNodeIDs() { // A new machine has no mount of the earlier archive.
 		d.restartWithEmptyDisk(id, filepath.Join(first, id.String()))
@@ -59,7 +60,7 @@ func TestReadFromOldestFailsUntilALostEarlierArchiveIsGivenUp(t *testing.T) {
 	laterLine := d.runCommand(0, "tail", "--from", laterOffset)
 	d.waitForStatusText(2, "packlog archive remove")
 	d.runCommand(1, "tail", "--timeout", "2s")
-	d.runCommand(0, "archive", "remove", first)
+	d.removeArchiveWithItsOps(first)
 	d.giveUpEarlierEvents()
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.restartWithEmptyDisk(id)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,9 @@ type ownStore struct {
 	coverage
 	// startOp is that of the highest storage.StartMarker of the present history.
 	startOp uint64
+	// stored is the store's part of archiveListing.log. prunedOp is startOp, unless a restore has set that.
+	stored   coverage
+	prunedOp uint64
 }
 
 // archiveListing is the content of the readable archives at one time. It is immutable.
@@ -89,6 +93,8 @@ type feedArchive struct {
 	// openStores holds the results of Options.OpenStore by URL. listSlot guards it.
 	openStores map[string]objectstore.Store
 	retention  archiveRetention
+	// refillErrors maps an index of Options.Archives to the error of its last refill, or to nil.
+	refillErrors sync.Map
 }
 
 // getListing returns the latest listing, which is empty before the first. It does not block.
@@ -139,6 +145,16 @@ func (a *feedArchive) list() (_ *archiveListing, err error) {
 		a.hasListingFailed.Store(err != nil)
 		<-a.listSlot
 	}()
+	committed, _ := a.options.Source.Storage.Log.GetCatalog()
+	listing, err := a.buildListing(committed)
+	if err == nil {
+		a.listing.Store(listing)
+	}
+	return listing, err
+}
+
+// buildListing requires listSlot.
+func (a *feedArchive) buildListing(committed *catalog.Catalog) (*archiveListing, error) {
 	store := a.options.Source.Storage
 	listing := &archiveListing{
 		time: a.options.GetTime(), historyID: store.GetHistoryID(), latest: store.Checkpoints.GetLatest(),
@@ -152,8 +168,7 @@ func (a *feedArchive) list() (_ *archiveListing, err error) {
 	listing.logFirstOp = log.OldestOp
 	unarchived := newOpenRange(max(log.OldestOp, log.ArchivedOp+1))
 	pending := coverage{bases: []replayBase{{}}, ranges: []catalog.OpRange{unarchived}}
-	listing.committed, _ = store.Log.GetCatalog()
-	listing.objects = archive.NewListing(a.getListing().objects)
+	listing.committed, listing.objects = committed, archive.NewListing(a.getListing().objects)
 	failures, err := a.listOwnStores(listing, pending, log.ArchivedOp > 0 || log.ArchiveError != "")
 	if err == nil {
 		listing.legacyStores, err = a.findLegacyStores(listing.committed)
@@ -163,19 +178,14 @@ func (a *feedArchive) list() (_ *archiveListing, err error) {
 	}
 	failures = append(failures, a.listOtherStores(listing)...)
 	a.selectLog(listing)
-	listing.written = newCoverage(&listing.log)
-	for _, earlier := range listing.lineage {
-		restoreOp := earlier.GetRestoreOp()
-		listing.written.ranges = append(listing.written.ranges, catalog.OpRange{FirstOp: restoreOp, LastOp: restoreOp})
-	}
-	listing.written = listing.written.join(coverage{bases: pending.bases})
+	listing.describeOwnStores(a.options.getArchiveURLs())
+	listing.written = newCoverage(&listing.log).join(coverage{bases: pending.bases, ranges: listing.getRestoreRanges()})
 	listing.archived = listing.written.join(coverage{ranges: pending.ranges})
 	listing.coverage = listing.archived.join(coverage{ranges: []catalog.OpRange{newOpenRange(log.OldestOp)}})
 	listing.prunedOp = listing.findLegacyPrunedOp(store.Log.GetReplicaIndex(),
 		a.options.Executor.RecordsLineage())
 	listing.readErr = cmp.Or(listing.findRelevantFailure(failures), listing.readErr)
 	listing.firstHead = listing.readFirstHead(a.getListing())
-	a.listing.Store(listing)
 	return listing, nil
 }
 

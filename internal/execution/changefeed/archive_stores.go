@@ -50,7 +50,7 @@ func (a *feedArchive) listOwnStores(
 			continue
 		}
 		part := listing.objects.GetHistory(listing.historyID).SelectStore(store.String())
-		listing.own[index] = ownStore{pending.join(newCoverage(part)), part.StartOp}
+		listing.own[index] = ownStore{coverage: pending.join(newCoverage(part)), startOp: part.StartOp}
 	}
 	if len(failures) == len(a.options.Archives) {
 		return nil, failures[0].err

@@ -95,31 +95,43 @@ func (c coverage) findReplayableRanges() (replayable []catalog.OpRange) {
 // findKeptRanges returns the replayable ops that the readable archives hold or will receive or, without an archive,
 // those of the log. It returns nil while they are unknown. It does not block.
 func (f *Feed) findKeptRanges() []catalog.OpRange {
-	local, listing := f.getLocalCoverage(), f.archive.getListing()
 	if !f.options.hasArchive() {
-		for _, op := range f.options.Source.Storage.Log.GetCorruptOps() {
-			local.ranges = catalog.SubtractOpRanges(local.ranges, []catalog.OpRange{{FirstOp: op, LastOp: op}})
-		}
-		return local.findReplayableRanges()
+		return f.getIntactLogCoverage().findReplayableRanges()
 	}
+	listing := f.archive.getListing()
 	if listing.historyID != f.options.Source.Storage.GetHistoryID() || !f.archive.isLineageListed() {
 		return nil
 	}
-	kept := listing.archived.join(coverage{bases: local.bases})
+	return f.getIntactArchiveCoverage(listing).findReplayableRanges()
+}
+
+// getIntactLogCoverage is getLocalCoverage without the records that are known to be corrupt.
+func (f *Feed) getIntactLogCoverage() coverage {
+	local := f.getLocalCoverage()
+	for _, op := range f.options.Source.Storage.Log.GetCorruptOps() {
+		local.ranges = catalog.SubtractOpRanges(local.ranges, []catalog.OpRange{{FirstOp: op, LastOp: op}})
+	}
+	return local
+}
+
+// getIntactArchiveCoverage returns what the stores of listing hold or will receive, and is not known to be corrupt.
+func (f *Feed) getIntactArchiveCoverage(listing *archiveListing) coverage {
+	kept := listing.archived.join(coverage{bases: f.getLocalCoverage().bases})
 	kept.ranges = catalog.SubtractOpRanges(kept.ranges, f.archive.corruptOps.getRanges())
 	for _, corrupt := range f.archive.corruptBases.getRanges() {
 		kept.bases = slices.DeleteFunc(kept.bases, func(base replayBase) bool {
 			return base.archived != nil && corrupt.Contains(base.op)
 		})
 	}
-	return kept.findReplayableRanges()
+	return kept
 }
 
 // findMissingRanges returns changestream.FeedStatus.MissingRanges and IsArchiveUnlisted. It does not block.
 func (f *Feed) findMissingRanges() (_ []catalog.OpRange, isUnlisted bool) {
 	extent, isBinding := f.getExtent()
 	kept := f.findKeptRanges()
-	if !isBinding || kept == nil || f.archive.hasListingFailed.Load() {
+	if !isBinding || kept == nil || f.archive.hasListingFailed.Load() ||
+		f.archive.getListing().hasRemovedStore(&extent) {
 		return nil, isBinding && f.options.hasArchive()
 	}
 	return extent.FindMissingRanges(kept, f.getCompletedOp()), false

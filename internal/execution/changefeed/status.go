@@ -16,7 +16,7 @@ const lostPercent = 100
 func (f *Feed) GetStatus() changestream.FeedStatus {
 	completed := f.getCompleted()
 	f.encodePublished()
-	status := changestream.FeedStatus{OldestOp: f.findOldestOp()}
+	status := changestream.FeedStatus{OldestOp: f.findOldestOp(), Stores: f.getStoreStatuses()}
 	status.MissingRanges, status.IsArchiveUnlisted = f.findMissingRanges()
 	if err := cmp.Or(f.checkArchiveIsSet(), f.catalogError.get(), f.checkArchiveIsRecorded()); err != nil {
 		status.CatalogError = err.Error()

@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
@@ -43,11 +44,29 @@ func (c *Client) ProposeReplicaEdit(ctx context.Context, historyID wire.HistoryI
 	return cmp.Or(err, rejection)
 }
 
-func (h *Handler) serveCatalogEdit(writer http.ResponseWriter, request *http.Request) {
+// AddReplicaRoute is AddRoute for the replicas and the admins.
+func (h *Handler) AddReplicaRoute(pattern string, serve http.HandlerFunc) {
+	h.AddRoute(pattern, credentials.Role.CanReadLog, func(writer http.ResponseWriter, request *http.Request) {
+		if _, isAdmitted := h.admitReplica(writer, request); isAdmitted {
+			serve(writer, request)
+		}
+	})
+}
+
+// admitReplica refuses a request that is neither a replica's nor an admin's.
+func (h *Handler) admitReplica(writer http.ResponseWriter, request *http.Request) (name string, isAdmitted bool) {
 	principal, _ := h.authenticate(request) // AddRoute has checked the error.
 	if id, _ := config.ParseNodeID(principal.Name); !principal.Role.IsPrivileged() &&
 		(!principal.IsNode() || id.Kind != config.KindReplica) {
 		http.Error(writer, fmt.Sprintf("credential %q is not that of a replica", principal.Name), http.StatusForbidden)
+		return "", false
+	}
+	return principal.Name, true
+}
+
+func (h *Handler) serveCatalogEdit(writer http.ResponseWriter, request *http.Request) {
+	credentialName, isAdmitted := h.admitReplica(writer, request)
+	if !isAdmitted {
 		return
 	}
 	body, readErr := io.ReadAll(io.LimitReader(request.Body, system.MaxOpSize+1))
@@ -64,7 +83,7 @@ func (h *Handler) serveCatalogEdit(writer http.ResponseWriter, request *http.Req
 		return
 	}
 	if edit.RecordUploads == nil { // There are several of those per second.
-		h.options.Logger.Info("catalog edit", "credential", principal.Name, "remote_address", request.RemoteAddr)
+		h.options.Logger.Info("catalog edit", "credential", credentialName, "remote_address", request.RemoteAddr)
 	}
 	if _, err := h.options.Replica.ProposeSystemOp(request.Context(), op); errors.Is(err, system.ErrRejected) {
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
@@ -73,8 +92,8 @@ func (h *Handler) serveCatalogEdit(writer http.ResponseWriter, request *http.Req
 	}
 }
 
-// FindMissingRanges returns the required ops that no replica has. It fails if a replica does not answer, or if the
-// result depends on an archive that a replica cannot list.
+// FindMissingRanges returns the required ops that no replica had at its last listing. It fails if a replica does not
+// answer, or if the result depends on an archive that a replica cannot list.
 func (c *Client) FindMissingRanges(ctx context.Context) ([]catalog.OpRange, error) {
 	var statuses []*replica.Status
 	var listingErr error
@@ -108,7 +127,7 @@ func findMissingRanges(statuses []*replica.Status) (missing []catalog.OpRange) {
 		case index == 0:
 			missing = status.Feed.MissingRanges
 		default:
-			missing = catalog.SubtractOpRanges(missing, catalog.SubtractOpRanges(missing, status.Feed.MissingRanges))
+			missing = catalog.IntersectOpRanges(missing, status.Feed.MissingRanges)
 		}
 	}
 	return missing

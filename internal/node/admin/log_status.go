@@ -1,13 +1,14 @@
 package admin
 
 import (
-	"context"
-	"fmt"
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 func (s *ClusterStatus) checkLog(id config.NodeID, status *replica.Status) {
@@ -40,27 +41,67 @@ func (s *ClusterStatus) checkLog(id config.NodeID, status *replica.Status) {
 	}
 }
 
-// CheckLogOutlivesRemoval fails if only the replicas at indexes have a part of the retained log. It counts no replica
-// that is unreachable or unverified.
-func (c *Client) CheckLogOutlivesRemoval(ctx context.Context, indexes []int) error {
-	var ids []config.NodeID
-	for _, index := range c.GetReplicaIndexes() {
-		ids = append(ids, config.NewReplicaID(index))
-	}
-	return checkLogOutlivesRemoval(c.fetchReports(ctx, ids), indexes)
-}
-
-func checkLogOutlivesRemoval(reports []NodeReport, indexes []int) error {
+// checkChangesOutliveRemoval fails if only the removed replicas have a part of the retained log, the recorded changes
+// before it, or the offset of a named consumer. The catalog requires none of those unless hasStore. It counts no
+// replica that is unreachable or unverified.
+func checkChangesOutliveRemoval(reports []NodeReport, removal Removal, hasStore bool) error {
 	running := ClusterStatus{Replicas: slices.DeleteFunc(reports, func(report NodeReport) bool {
 		return report.Status == nil || !report.Status.Replica.IsVerified
 	})}
 	holders := running.findLogHolders()
-	isKept := func(id config.NodeID) bool { return !slices.Contains(indexes, id.Index) }
-	if len(holders) == 0 || slices.ContainsFunc(holders, isKept) {
+	var removed, remaining servedChanges
+	for _, report := range running.Replicas {
+		changes := &remaining
+		if slices.Contains(removal.ReplicaIndexes, report.Node.Index) {
+			changes = &removed
+		}
+		changes.addReplica(report.Status.Replica, slices.Contains(holders, report.Node))
+	}
+	var lost []catalog.OpRange
+	addLostOps := func(firstOp, keptOp uint64) {
+		if firstOp < keptOp {
+			lost = append(lost, catalog.OpRange{FirstOp: firstOp, LastOp: keptOp - 1})
+		}
+	}
+	if removed.hasLog && !remaining.hasLog {
+		addLostOps(removed.oldestLogOp, remaining.oldestLogOp)
+	}
+	if removed.hasOlderRecording && !remaining.hasOlderRecording && !hasStore {
+		addLostOps(removed.oldestFeedOp, remaining.oldestFeedOp)
+	}
+	for _, consumer := range removed.consumers {
+		isSame := func(other changestream.ConsumerStatus) bool { return other.Name == consumer.Name }
+		if !slices.ContainsFunc(remaining.consumers, isSame) && !hasStore {
+			addLostOps(consumer.NextOp, remaining.oldestFeedOp)
+		}
+	}
+	lost = catalog.SubtractOpRanges(catalog.MergeOpRanges(lost), []catalog.OpRange{removal.AllowedOps})
+	if len(lost) == 0 {
 		return nil
 	}
-	return fmt.Errorf("only %v have the oldest changes of the feed; first start every replica or add a learner, "+
-		"which copies them, or stop those replicas to give the changes up", holders)
+	return newLossError(lost, "only the removed replicas have the oldest changes of the feed, %s; first start every "+
+		"replica, add a learner, which copies the log, and let each consumer read them")
+}
+
+// servedChanges describes the feeds of some replicas together.
+type servedChanges struct {
+	oldestLogOp, oldestFeedOp uint64
+	// hasLog says that findLogHolders returns one of them, and hasOlderRecording that one serves ops before its log.
+	hasLog, hasOlderRecording bool
+	// consumers are those whose offset one of them serves.
+	consumers []changestream.ConsumerStatus
+}
+
+func (c *servedChanges) addReplica(status *replica.Status, hasLog bool) {
+	c.oldestLogOp = min(cmp.Or(c.oldestLogOp, math.MaxUint64), status.OldestReplayableOp)
+	c.oldestFeedOp = min(cmp.Or(c.oldestFeedOp, math.MaxUint64), status.Feed.OldestOp)
+	c.hasLog = c.hasLog || hasLog
+	c.hasOlderRecording = c.hasOlderRecording || status.Feed.OldestOp < status.OldestReplayableOp
+	for _, consumer := range status.Feed.Consumers {
+		if !consumer.IsLost {
+			c.consumers = append(c.consumers, consumer)
+		}
+	}
 }
 
 // findLogHolders returns the replicas that have the unarchived part of the retained log, or nil if that is unknown.

@@ -56,7 +56,8 @@ func TestRemovalKeepsACopyOfTheRetainedLog(t *testing.T) {
 				reports[index].Status = node
 			}
 		}
-		if err := checkLogOutlivesRemoval(reports, []int{0, 1}); (err != nil) != testCase.isRefused {
+		err := checkChangesOutliveRemoval(reports, Removal{ReplicaIndexes: []int{0, 1}}, false)
+		if (err != nil) != testCase.isRefused {
 			t.Errorf("the removal of replicas 0 and 1 returns %v, expected %+v", err, testCase)
 		}
 	}

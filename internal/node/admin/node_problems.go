@@ -86,6 +86,7 @@ func (s *ClusterStatus) checkStorage(id config.NodeID, status *NodeStatus) {
 	if err := status.Replica.Feed.CatalogError; err != "" {
 		s.addProblem("The cluster's record of the archive of %s is outdated: %s", id, err)
 	}
+	s.checkCopies(id, status.Replica)
 	s.checkLog(id, status.Replica)
 	if status.Replica.LogMaintenanceError != "" {
 		s.addProblem("%s cannot recycle its log, which grows meanwhile: %s", id, status.Replica.LogMaintenanceError)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
+
+// defaultListingTimeout lets each replica list a large archive.
+const defaultListingTimeout = 2 * time.Minute
 
 func newArchiveCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -46,14 +50,18 @@ type catalogSession struct {
 func newCatalogCommand(
 	command *cobra.Command, argumentCount int, run func(context.Context, *catalogSession, []string) error,
 ) *cobra.Command {
+	timeout := command.Flags().Duration("timeout", defaultListingTimeout, "wait up to this long for the replicas")
 	newAdminCommand(command, func(ctx context.Context, output io.Writer, client *admin.Client) error {
-		ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
+		if *timeout <= 0 {
+			return fmt.Errorf("--timeout is %v, expected a positive duration", *timeout)
+		}
+		ctx, cancel := context.WithTimeoutCause(ctx, *timeout, fmt.Errorf("waited %v", *timeout))
 		defer cancel()
-		state, err := client.ProposeSystemOp(ctx, system.Op{Barrier: &system.Barrier{}})
-		if err != nil {
+		session := &catalogSession{client: client, output: output}
+		if err := session.commitOp(ctx, system.Op{Barrier: &system.Barrier{}}); err != nil {
 			return err
 		}
-		return run(ctx, &catalogSession{state.Catalog, client, output}, command.Flags().Args())
+		return run(ctx, session, command.Flags().Args())
 	})
 	command.Args = cobra.ExactArgs(argumentCount)
 	return command
@@ -61,7 +69,13 @@ func newCatalogCommand(
 
 // commitEdit replaces s.Catalog.
 func (s *catalogSession) commitEdit(ctx context.Context, edit catalog.Edit) error {
-	state, err := s.client.ProposeSystemOp(ctx, system.Op{EditCatalog: &edit})
+	return s.commitOp(ctx, system.Op{EditCatalog: &edit})
+}
+
+func (s *catalogSession) commitOp(ctx context.Context, op system.Op) error {
+	ctx, cancel := context.WithTimeout(ctx, maintenanceTimeout)
+	defer cancel()
+	state, err := s.client.ProposeSystemOp(ctx, op)
 	if err == nil {
 		s.Catalog = state.Catalog
 	}
@@ -77,7 +91,7 @@ func newArchiveStatusCommand() *cobra.Command {
 ops. The exit status is 2 if ops are missing, or if a replica does not answer.`,
 		Example: "  packlog archive status --json",
 	}, 0, func(ctx context.Context, s *catalogSession, _ []string) error {
-		missing, err := s.client.FindMissingRanges(ctx)
+		missing, err := s.client.ListMissingRanges(ctx, &s.Catalog)
 		report := archiveReport{Catalog: s.Catalog, MissingRanges: missing}
 		report.FirstOp = s.GetFirstOp()
 		if err != nil {
@@ -136,18 +150,23 @@ func (r *archiveReport) printText(output io.Writer) {
 }
 
 func newArchiveRemoveCommand() *cobra.Command {
-	return newCatalogCommand(&cobra.Command{
+	var allowedOps opRangeFlag
+	command := newCatalogCommand(&cobra.Command{
 		Use:   "remove PATH",
 		Short: "Forget an archive that is gone for good",
 		Long: `Forget the archive at PATH, which is an archive_directory or one replica-N in it,
 as 'packlog archive status' shows it. A replica that still has that path then
-archives to whatever is there, so mount the new volume first. Ops that no other
-archive has are reported as missing. A log that may recycle its ops instead
-starts at its oldest remaining op once its last archive is removed.`,
+archives to whatever is there, so mount the new volume first. A replica that
+still finds its recorded archive there keeps it.
+
+The command refuses unless the remaining logs and archives show a copy of every
+op. Those of --allow-missing-ops are then reported as missing. A log that may
+recycle its ops instead starts at its oldest remaining op once its last archive
+is removed.`,
 		Example: "  packlog archive remove /mnt/archive/replica-2",
 	}, 1, func(ctx context.Context, s *catalogSession, arguments []string) error {
 		path, err := storeurl.Normalize(arguments[0])
-		stores := slices.DeleteFunc(s.Stores, func(store catalog.Store) bool {
+		stores := slices.DeleteFunc(slices.Clone(s.Stores), func(store catalog.Store) bool {
 			replicaPath := filepath.Join(path, config.NewReplicaID(store.ReplicaIndex).String())
 			return store.URL != path && store.URL != replicaPath
 		})
@@ -155,14 +174,44 @@ starts at its oldest remaining op once its last archive is removed.`,
 			return cmp.Or(err,
 				fmt.Errorf("the cluster has no archive at %q; see 'packlog archive status'", arguments[0]))
 		}
-		if err := s.commitEdit(ctx, catalog.Edit{RemoveStores: &catalog.RemoveStores{Stores: stores}}); err != nil {
-			return err
-		}
-		for _, store := range stores {
+		return s.removeStores(ctx, admin.Removal{Stores: stores, AllowedOps: allowedOps.OpRange})
+	})
+	allowedOps.addFlag(command)
+	return command
+}
+
+// removeStores keeps the entries that are in use. Without them, the catalog would take the first store that is added
+// again, which may be an empty one, for the start of the archive.
+func (s *catalogSession) removeStores(ctx context.Context, removal admin.Removal) error {
+	usedStores, err := s.client.CheckRemoval(ctx, &s.Catalog, removal)
+	if err != nil {
+		return err
+	}
+	isUsed := func(store catalog.Store) bool { return slices.Contains(usedStores, store) }
+	edit := catalog.RemoveStores{Stores: slices.DeleteFunc(slices.Clone(removal.Stores), isUsed)}
+	if err := s.commitEdit(ctx, catalog.Edit{RemoveStores: &edit}); err != nil {
+		return err
+	}
+	for _, store := range removal.Stores {
+		if isUsed(store) {
+			fmt.Fprintf(s.output, "Kept the archive %s of replica-%d, which still writes it.\n", store.URL,
+				store.ReplicaIndex)
+		} else {
 			fmt.Fprintf(s.output, "Removed the archive %s of replica-%d.\n", store.URL, store.ReplicaIndex)
 		}
-		return nil
-	})
+	}
+	return nil
+}
+
+// opRangeFlag is the value of --allow-missing-ops.
+type opRangeFlag struct{ catalog.OpRange }
+
+func (f *opRangeFlag) addFlag(command *cobra.Command) {
+	command.Flags().Func("allow-missing-ops", "proceed although the ops `FIRST_OP-LAST_OP` may have no copy afterwards",
+		func(text string) (err error) {
+			f.OpRange, err = parseOpRange(text)
+			return err
+		})
 }
 
 func newAcceptLossCommand() *cobra.Command {
@@ -202,7 +251,7 @@ func parseOpRange(text string) (catalog.OpRange, error) {
 }
 
 func (s *catalogSession) checkIsMissing(ctx context.Context, gap catalog.OpRange) error {
-	missing, err := s.client.FindMissingRanges(ctx)
+	missing, err := s.client.ListMissingRanges(ctx, &s.Catalog)
 	if err != nil {
 		return fmt.Errorf("%w; it may have those ops, so see 'packlog status' or pass --force", err)
 	}

@@ -125,12 +125,13 @@ func newDemoteMemberCommand() *cobra.Command {
 }
 
 func newRemoveMemberCommand() *cobra.Command {
-	return completeMemberCommand(&cobra.Command{
+	var allowedOps opRangeFlag
+	command := completeMemberCommand(&cobra.Command{
 		Use:   "remove REPLICA...",
 		Short: "Remove voters or learners for good",
 		Long: `Remove voters or learners for good, and revoke their certificates. A removed
-replica exits, and its data directory may be deleted. With TLS it needs
-authority.key.`,
+replica exits, and its data directory may be deleted. The command refuses unless
+the remaining replicas show a copy of every op. With TLS it needs authority.key.`,
 		Example: "  packlog member remove replica-0",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, editor *memberEditor, names []string) error {
@@ -138,8 +139,10 @@ authority.key.`,
 		if err != nil {
 			return err
 		}
-		return editor.removeMembers(ctx, indexes)
+		return editor.removeMembers(ctx, indexes, allowedOps.OpRange)
 	})
+	allowedOps.addFlag(command)
+	return command
 }
 
 func newListMembersCommand() *cobra.Command {

@@ -20,6 +20,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 // memberEditor changes the members of a cluster, and makes its file and its certificates follow.
@@ -200,10 +201,17 @@ func (e *memberEditor) issueCertificates(indexes []int) error {
 	return nil
 }
 
-func (e *memberEditor) removeMembers(ctx context.Context, indexes []int) error {
+func (e *memberEditor) removeMembers(ctx context.Context, indexes []int, allowedOps catalog.OpRange) error {
 	members := e.omitRole(indexes, config.RoleRemoved)
-	if err := e.client.CheckLogOutlivesRemoval(ctx, members); err != nil {
-		return err
+	if len(members) > 0 {
+		state, err := e.client.ProposeSystemOp(ctx, system.Op{Barrier: &system.Barrier{}})
+		if err == nil {
+			_, err = e.client.CheckRemoval(ctx, &state.Catalog,
+				admin.Removal{ReplicaIndexes: members, AllowedOps: allowedOps})
+		}
+		if err != nil {
+			return err
+		}
 	}
 	err := e.changeVoters(ctx, nil, members)
 	if err == nil && len(members) > 0 {

@@ -72,6 +72,7 @@ func (p *process) addAdminRoutes() {
 	p.addRegistryRoute(handler)
 	if p.replica != nil {
 		addHistoryRoutes(handler, p.replica)
+		addCopyRoutes(handler, p.replica)
 		p.addGatewayDirectory(handler)
 		handler.AddRoute("GET "+arrayHashesPath+"{op}", credentials.Role.CanMonitor, p.replica.serveArrayHashes)
 	}

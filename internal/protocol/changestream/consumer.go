@@ -41,6 +41,8 @@ type FeedStatus struct {
 	MissingRanges []catalog.OpRange `json:"missing_ranges,omitempty"`
 	// IsArchiveUnlisted says that MissingRanges is unknown, because the replica has no current listing of its archive.
 	IsArchiveUnlisted bool `json:"is_archive_unlisted,omitempty"`
+	// Stores has an element for each store in the replica's cluster file.
+	Stores []StoreStatus `json:"stores,omitempty"`
 	// CatalogError says why the catalog does not describe the replica's archive.
 	CatalogError string `json:"catalog_error,omitempty"`
 	// Consumers is ordered by name.

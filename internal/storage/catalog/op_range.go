@@ -50,3 +50,8 @@ func SubtractOpRanges(ranges, excluded []OpRange) []OpRange {
 	}
 	return ranges
 }
+
+// IntersectOpRanges returns the ops of ranges that others has too. It changes neither argument.
+func IntersectOpRanges(ranges, others []OpRange) []OpRange {
+	return SubtractOpRanges(ranges, SubtractOpRanges(ranges, others))
+}

@@ -1,0 +1,80 @@
+package changefeed
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+// copyCheckLagTimeout bounds the wait of CheckCopies for changestream.CopyQuery.LastOp.
+const copyCheckLagTimeout = 2 * time.Second
+
+// CheckCopies lists the stores of query again, and reports the required ops that this replica lacks with only those.
+func (f *Feed) CheckCopies(
+	ctx context.Context, query changestream.CopyQuery,
+) (report changestream.CopyReport, _ error) {
+	store := f.options.Source.Storage
+	if historyID := store.GetHistoryID(); historyID != query.HistoryID {
+		return report, fmt.Errorf("it has history %s, expected %s", historyID, query.HistoryID)
+	}
+	if err := f.waitUntilCompleted(ctx, query.LastOp); err != nil {
+		return report, err
+	}
+	committed, _ := store.Log.GetCatalog()
+	remaining := committed.Clone()
+	remaining.Stores = slices.DeleteFunc(remaining.Stores, func(recorded catalog.Store) bool {
+		return !slices.ContainsFunc(query.Stores, func(other catalog.Store) bool {
+			return other.Location == recorded.Location && other.ID == recorded.ID
+		})
+	})
+	extent, isBinding := f.getExtent()
+	if !isBinding {
+		return report, nil
+	}
+	replayable := f.getIntactLogCoverage()
+	kept := replayable
+	if f.options.hasArchive() {
+		listing, err := f.archive.listWithCatalog(&remaining)
+		if report.IsArchiveUnlisted = err != nil; err == nil {
+			kept, err = f.getIntactArchiveCoverage(listing), listing.readErr
+			replayable = replayable.join(kept)
+		}
+		if err != nil {
+			report.Error = err.Error()
+		}
+	}
+	report.MissingRanges = extent.FindMissingRanges(kept.findReplayableRanges(), query.LastOp)
+	report.UnreplayableRanges = extent.FindMissingRanges(replayable.findReplayableRanges(), query.LastOp)
+	for _, own := range f.options.Archives {
+		recorded, _ := committed.FindStore(store.Log.GetLocation(own.String()))
+		if !recorded.ID.IsZero() && recorded.IsCurrent() && storage.CheckStore(own, recorded) == nil {
+			report.UsedStores = append(report.UsedStores, recorded)
+		}
+	}
+	return report, nil
+}
+
+func (f *Feed) waitUntilCompleted(ctx context.Context, op uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, copyCheckLagTimeout)
+	defer cancel()
+	for progress := f.getProgressChannel(op); progress != nil; progress = f.getProgressChannel(op) {
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return fmt.Errorf("it has executed op %d, expected op %d", f.getCompletedOp(), op)
+		}
+	}
+	return nil
+}
+
+// listWithCatalog returns the listing that committed would give, and keeps the present one.
+func (a *feedArchive) listWithCatalog(committed *catalog.Catalog) (*archiveListing, error) {
+	a.listSlot <- struct{}{}
+	defer func() { <-a.listSlot }()
+	return a.buildListing(committed)
+}

@@ -1,0 +1,82 @@
+package changefeed
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+// Each store that a replica writes must replay every required op by itself. Its uploader supplies the ops of the log,
+// and RefillStores the earlier ones.
+
+// storeGaps describes one of Options.Archives.
+type storeGaps struct {
+	// present is what the store has, or will receive from the data directory.
+	present coverage
+	// missing are the required ops that present cannot replay.
+	missing []catalog.OpRange
+}
+
+// describeOwnStores sets ownStore.stored and ownStore.prunedOp. It follows selectLog.
+func (l *archiveListing) describeOwnStores(urls []string) {
+	for index, url := range urls {
+		own := &l.own[index]
+		own.stored = newCoverage(l.log.SelectStore(url)).join(coverage{ranges: l.getRestoreRanges()})
+		if !l.lineage.IsRestoreOp(own.startOp) {
+			own.prunedOp = own.startOp
+		}
+	}
+}
+
+// getRestoreRanges returns the ops that restores have added, which no file holds.
+func (l *archiveListing) getRestoreRanges() (ranges []catalog.OpRange) {
+	for _, earlier := range l.lineage {
+		ranges = append(ranges, catalog.OpRange{FirstOp: earlier.GetRestoreOp(), LastOp: earlier.GetRestoreOp()})
+	}
+	return ranges
+}
+
+// findStoreGaps returns isKnown if the last listing describes the store that the uploader writes. It does not block.
+func (f *Feed) findStoreGaps(storeIndex int) (gaps storeGaps, isKnown bool) {
+	store := f.options.Source.Storage
+	// An op or a checkpoint moves from the data directory to the store, so the reads have that order.
+	local, archived := f.getLocalCoverage(), store.Log.GetArchivedRanges(storeIndex)
+	listing := f.archive.getListing()
+	committed, isCurrent := store.Log.GetCatalog()
+	if !isCurrent || listing.own == nil || listing.own[storeIndex].ranges == nil ||
+		store.Log.GetArchiveStores()[storeIndex].ID.IsZero() || listing.historyID != store.GetHistoryID() ||
+		listing.openCount != store.Log.GetArchiveOpenCount() || !f.archive.isLineageListed() {
+		return gaps, false
+	}
+	own := listing.own[storeIndex]
+	sinceListing := catalog.IntersectOpRanges(archived, []catalog.OpRange{newOpenRange(listing.logFirstOp)})
+	gaps.present = own.stored.join(local).join(coverage{ranges: sinceListing})
+	if extent, _ := f.getExtent(); committed.HasStarted() {
+		replayable := append(gaps.present.findReplayableRanges(), catalog.OpRange{FirstOp: 1, LastOp: own.prunedOp})
+		gaps.missing = extent.FindMissingRanges(replayable, f.getCompletedOp())
+	}
+	return gaps, true
+}
+
+// getStoreStatuses returns changestream.FeedStatus.Stores. It does not block.
+func (f *Feed) getStoreStatuses() (statuses []changestream.StoreStatus) {
+	for index, url := range f.options.getArchiveURLs() {
+		gaps, isKnown := f.findStoreGaps(index)
+		status := changestream.StoreStatus{URL: url, MissingRanges: gaps.missing, IsUnlisted: !isKnown}
+		if err, _ := f.archive.refillErrors.Load(index); err != nil && len(gaps.missing) > 0 {
+			status.RefillError = fmt.Sprint(err)
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// hasRemovedStore reports whether l may count the objects of a store that committed lacks.
+func (l *archiveListing) hasRemovedStore(committed *catalog.Catalog) bool {
+	return l.committed != nil && slices.ContainsFunc(l.committed.Stores, func(store catalog.Store) bool {
+		_, exists := committed.FindStore(store.Location)
+		return !exists
+	})
+}

@@ -1,0 +1,269 @@
+package changefeed
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+)
+
+// A refill copies a gap from its end to its start, so that the parent checksum of the next op proves each object. An
+// object keeps the history in its name. Any number of replicas may refill one store at once.
+
+const (
+	// maxRefillDelay bounds the delay between attempts, which doubles while a store stays incomplete.
+	maxRefillDelay = time.Minute
+	// maxRefilledFileSize splits only the uncompressed files of version 0.4 and earlier.
+	maxRefilledFileSize = 32 << 20
+)
+
+var errRefillOutdated = errors.New("the history or the required ops have changed during the copy")
+
+// PeerConnector returns the other replicas, and a function that closes their connections.
+type PeerConnector func() (peers []ArchivePeer, disconnect func())
+
+// StartRefill follows Start, and calls RefillStores until Close.
+func (f *Feed) StartRefill(connectPeers PeerConnector) {
+	f.goroutines.Go(func() { f.runRefiller(connectPeers) })
+}
+
+func (f *Feed) runRefiller(connectPeers PeerConnector) {
+	for delay := maintenanceInterval; f.options.hasArchive(); {
+		select {
+		case <-f.ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		if delay = min(2*delay, maxRefillDelay); !f.RefillStores(connectPeers) {
+			delay = maintenanceInterval
+		}
+	}
+}
+
+// RefillStores copies the required ops that a store of this replica lacks from the other stores that it can read, and
+// then from those of its peers. One goroutine calls it.
+func (f *Feed) RefillStores(connectPeers PeerConnector) (hasFailed bool) {
+	for index, store := range f.options.Archives {
+		err := f.refillStore(index, nil)
+		if gaps, _ := f.findStoreGaps(index); len(gaps.missing) > 0 {
+			peers, disconnect := connectPeers()
+			err = f.refillStore(index, peers)
+			disconnect()
+		}
+		if gaps, _ := f.findStoreGaps(index); len(gaps.missing) == 0 || errors.Is(err, errRefillOutdated) {
+			err = nil
+		} else if err == nil {
+			err = fmt.Errorf("no store has %s and a checkpoint before them", gaps.missing[0])
+		}
+		if f.archive.refillErrors.Store(index, err); err != nil && f.ctx.Err() == nil {
+			f.logFailure("refilling "+store.String(), err)
+			hasFailed = true
+		}
+	}
+	return hasFailed
+}
+
+func (f *Feed) refillStore(storeIndex int, peers []ArchivePeer) (err error) {
+	if gaps, _ := f.findStoreGaps(storeIndex); len(gaps.missing) == 0 {
+		return nil
+	}
+	r := &storeRefill{feed: f, target: f.options.Archives[storeIndex]}
+	r.extent, _ = f.getExtent()
+	if r.listing, err = f.archive.list(); err != nil {
+		return err
+	}
+	r.storeGaps, _ = f.findStoreGaps(storeIndex)
+	own := f.options.Source.Storage.Log.GetArchiveStores()[storeIndex]
+	r.identity = catalog.Store{Location: own.Location, ID: own.ID}
+	r.pacer.BytesPerSecond = f.options.ArchiveBytesPerSecond
+	r.source = &archive.History{
+		ID: r.listing.historyID, Files: slices.Clone(r.listing.log.Files),
+		Checkpoints: slices.Clone(r.listing.log.Checkpoints), StartMarkers: r.listing.findStartMarkers(),
+	}
+	for _, peer := range peers {
+		r.sourceErr = errors.Join(r.sourceErr, addPeerObjects(f.ctx, r.source, peer))
+	}
+	err = r.copyMissingRanges()
+	if r.objectCount > 0 {
+		f.options.Logger.Info("refilled the archive", "store", r.target.String(), "object_count", r.objectCount)
+		_, listErr := f.archive.list()
+		err = cmp.Or(err, listErr)
+	}
+	return cmp.Or(err, r.sourceErr)
+}
+
+// storeRefill is one attempt to complete target.
+type storeRefill struct {
+	feed     *Feed
+	target   objectstore.Store
+	identity catalog.Store
+	storeGaps
+	// extent and listing are those at the start of the attempt.
+	extent  catalog.Catalog
+	listing *archiveListing
+	source  *archive.History
+	// sourceErr holds the failures of source that the attempt has skipped.
+	sourceErr   error
+	pacer       storage.Pacer
+	objectCount int
+}
+
+func (r *storeRefill) copyMissingRanges() error {
+	available := newCoverage(r.source).join(r.present)
+	for _, missing := range slices.Backward(catalog.IntersectOpRanges(r.missing, available.findReplayableRanges())) {
+		bases := available.findBases(missing.FirstOp)
+		replayed := catalog.OpRange{FirstOp: bases[len(bases)-1].op + 1, LastOp: missing.LastOp}
+		// The checkpoints come first, because a store whose ops are complete is not refilled again.
+		if err := r.copyBases(replayed); err != nil {
+			return err
+		}
+		for _, gap := range slices.Backward(catalog.SubtractOpRanges([]catalog.OpRange{replayed}, r.present.ranges)) {
+			if err := r.copyOps(gap); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// createObject calls create unless the ops may have been pruned, or the volume replaced.
+func (r *storeRefill) createObject(byteCount int, create func() error) error {
+	extent, _ := r.feed.getExtent()
+	if extent.FirstOp != r.extent.FirstOp || r.feed.options.Source.Storage.GetHistoryID() != r.source.ID {
+		return errRefillOutdated
+	}
+	err := cmp.Or(r.feed.ctx.Err(), storage.CheckStore(r.target, r.identity))
+	if err == nil {
+		r.objectCount++
+		err = create()
+		r.pacer.WaitForTurn(byteCount)
+	}
+	return err
+}
+
+// copyBases copies one checkpoint for each op that precedes one of ops.
+func (r *storeRefill) copyBases(ops catalog.OpRange) error {
+	isPresent := map[uint64]bool{}
+	for _, base := range r.present.bases {
+		isPresent[base.op] = true
+	}
+	var readErr error
+	for _, base := range r.source.Checkpoints {
+		if !ops.Contains(base.Op+1) || isPresent[base.Op] {
+			continue
+		}
+		if err := r.source.VerifyBase(base); err != nil {
+			if r.sourceErr = errors.Join(r.sourceErr, err); archive.IsReadFailure(err) {
+				readErr = err
+			}
+			continue
+		}
+		if err := r.createObject(0, func() error { return r.copyBase(base) }); err != nil {
+			return fmt.Errorf("copy %s from %s: %w", base.GetName(), base.Store, err)
+		}
+		isPresent[base.Op], readErr = true, nil
+	}
+	return readErr
+}
+
+// copyBase also copies the start marker of a committed prune or of a restore.
+func (r *storeRefill) copyBase(base archive.Base) error {
+	marker := storage.StartMarker{HistoryID: base.HistoryID, Op: base.Op}
+	isMarked := slices.ContainsFunc(r.source.StartMarkers, func(other archive.StartMarker) bool {
+		return other.StartMarker == marker
+	})
+	if isMarked && (base.Op < r.extent.FirstOp || r.listing.lineage.IsRestoreOp(base.Op)) {
+		if err := marker.CreateFile(r.target); err != nil {
+			return err
+		}
+	}
+	name := base.GetName()
+	if err := objectstore.CopyObject(base.Store, name, r.target, name); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// copyOps skips the ops without an intact copy.
+func (r *storeRefill) copyOps(gap catalog.OpRange) error {
+	checksum, err := r.findChecksum(gap.LastOp)
+	for lastOp := gap.LastOp; err == nil && lastOp >= gap.FirstOp; {
+		file, prepares, readErr := r.readPreparesUpTo(lastOp, checksum)
+		if archive.IsReadFailure(readErr) {
+			return readErr
+		} else if readErr != nil {
+			r.sourceErr, lastOp, checksum = errors.Join(r.sourceErr, readErr), file.FirstOp-1, wire.Checksum{}
+			continue
+		}
+		lastOp, checksum, err = prepares[0].Op-1, prepares[0].Parent, r.uploadPrepares(file, prepares)
+	}
+	return err
+}
+
+// findChecksum returns that of op according to this replica, or zero if it has no later op without a gap.
+func (r *storeRefill) findChecksum(op uint64) (wire.Checksum, error) {
+	for _, history := range r.extent.Histories {
+		if history.LastOp == op {
+			return history.LastChecksum, nil
+		}
+	}
+	next, err := r.feed.options.Source.Storage.Log.Read(op+1, op+1, 0)
+	if err != nil {
+		next, err = r.listing.log.ReadPrepares(op + 1)
+	}
+	if err == nil {
+		return next[0].Parent, nil
+	} else if archive.IsReadFailure(err) {
+		return wire.Checksum{}, err
+	}
+	return wire.Checksum{}, nil
+}
+
+// readPreparesUpTo returns the start of a file whose op lastOp has checksum, unless that is zero. With an error it
+// returns the shortest file that has failed.
+func (r *storeRefill) readPreparesUpTo(
+	lastOp uint64, checksum wire.Checksum,
+) (file archive.File, _ []*wire.Prepare, failure error) {
+	file.FirstOp = lastOp
+	for _, candidate := range r.source.Files {
+		if !candidate.GetOps().Contains(lastOp) {
+			continue
+		}
+		prepares, err := candidate.ReadPrepares()
+		if index := lastOp - candidate.FirstOp; index < uint64(len(prepares)) {
+			if checksum == (wire.Checksum{}) || prepares[index].Checksum == checksum {
+				return candidate, prepares[:index+1], nil
+			}
+			// This ends the copy like a read failure, because the earlier files may be of that branch too.
+			err = fmt.Errorf("op %d has checksum %s, expected %s", lastOp, prepares[index].Checksum, checksum)
+		}
+		if file = candidate; !archive.IsReadFailure(failure) {
+			failure = fmt.Errorf("read %s from %s: %w", candidate.GetName(), candidate.Store, err)
+		}
+	}
+	return file, nil, cmp.Or(failure, fmt.Errorf("op %d is %w", lastOp, storage.ErrNotRetained))
+}
+
+// uploadPrepares takes prepares of source.
+func (r *storeRefill) uploadPrepares(source archive.File, prepares []*wire.Prepare) error {
+	origin, err := source.ReadOrigin(source.Store)
+	for end := len(prepares); err == nil && end > 0; {
+		start, byteCount := end, 0
+		for ; start > 0 && byteCount < maxRefilledFileSize; start-- {
+			byteCount += len(prepares[start-1].Bytes)
+		}
+		content := prepares[start:end]
+		end, err = start, r.createObject(byteCount, func() error {
+			return storage.NewArchiveFile(source.HistoryID, content).Upload(r.target, origin, content, nil)
+		})
+	}
+	return err
+}
