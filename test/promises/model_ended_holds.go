@@ -15,15 +15,13 @@ func (m *model) useImplicitIdentity(event reservation.Event, number uint32) bool
 	_, isUsedBefore := m.operations[key]
 	_, isUsedInChain := m.chainOperations[key]
 	m.chainOperations[key] = appliedOperation{}
-	return (isUsedBefore || isUsedInChain) && !m.chainRefunds[event.ReservationID]
+	return (isUsedBefore || isUsedInChain) && (event.Operation.IsHold() || !m.chainRefunds[event.ReservationID])
 }
 
 // hasHoldEnded reports whether a hold of seats that its reservation lacks gets StatusReservationEnded.
 func (m *model) hasHoldEnded(hold reservation.Event) bool {
 	switch history := m.getHistory(hold.ReservationID); {
-	case m.chainRefunds[hold.ReservationID]:
-		return false
-	case history.isEnded, history.isCancelled:
+	case history.isEnded && !m.chainRefunds[hold.ReservationID], history.isCancelled:
 		return true
 	case m.chainReleases[hold.ReservationID]:
 		return false
@@ -47,6 +45,9 @@ func (m *model) executeHoldUpdate(event reservation.Event) expectation {
 		expected = expectSuccess(reservation.StatusOK, event, freeTicket)
 	}
 	switch history := m.getHistory(id); {
+	case isCancellation && expected.statuses[0] == reservation.StatusAlreadyConfirmed && len(m.chain) == 1:
+		history.isCancelled = true
+		m.histories[id] = history
 	case expected.statuses[0] != reservation.StatusOK:
 	case m.mayBeRedelivery:
 		return expectRejection(reservation.StatusOperationIDRequired)

@@ -158,9 +158,10 @@ func (m *model) searchShow(hold reservation.Event) (reservation.Seats, reservati
 	}
 	status := reservation.StatusSoldOut
 	for _, section := range sections {
+		var seats []uint32
 		for _, level := range levels {
 			if seat, isFound := m.findBlock(section, level, quantity); isFound {
-				return reservation.Seats{Section: section, Seat: seat, Quantity: hold.Quantity}, reservation.StatusOK
+				seats = append(seats, seat)
 			}
 			counts := m.countSeats(section, level)
 			if counts.Free < quantity && counts.Free+counts.Held >= quantity {
@@ -168,6 +169,10 @@ func (m *model) searchShow(hold reservation.Event) (reservation.Seats, reservati
 			} else if counts.Free >= quantity && status == reservation.StatusSoldOut {
 				status = reservation.StatusNoAdjacentSeats
 			}
+		}
+		if len(seats) > 0 {
+			best := reservation.Seats{Section: section, Seat: slices.Min(seats), Quantity: hold.Quantity}
+			return best, reservation.StatusOK
 		}
 	}
 	return reservation.Seats{}, status

@@ -23,7 +23,6 @@ const (
 	venueRequestRate = 50
 )
 
-// priceLevels are in the order of their creation.
 var priceLevels = []reservation.ClassName{{'P', '3'}, {'P', '1'}, {'P', '2'}}
 
 func getPriceLevel(section, seat uint32) reservation.ClassName {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -11,11 +12,15 @@ import (
 // into records (abandoned_records.go). It is expanded into tickets again for each event or chain that names it, so no
 // rule of an event knows of compaction. See journal/2010-ended-holds.md.
 
+// maxExpandedTicketCount is the room that the table of tickets keeps for the two reservations of each event of a chain.
+const maxExpandedTicketCount = 2 * packlog.MaxEventCount * reservation.MaxReservationSeatCount
+
 // expandedReservation lasts for one event or chain.
 type expandedReservation struct {
 	id           reservation.ID
 	customerHash uint32
 	ticketCount  uint16
+	hasActor     bool
 }
 
 // compactIfAbandoned compacts the reservation of ticket index if the expired tickets exceed their limit.
@@ -28,7 +33,8 @@ func (m *Machine) compactIfAbandoned(index uint32) {
 	entry := m.reservations.entries.get(t.Reservation)
 	owner := m.findRecordOwner(&entry.ID)
 	if entry.TicketCount == entry.ExpiredCount && m.hasRecordRoom(&owner, useCeiling) {
-		m.writeAbandonedRecords(&owner, t.Reservation, owner.hashCustomer(&entry.CustomerID))
+		hasActor := m.hasRule(ruleExactCompaction) && m.actors.getEntryCount() != 0
+		m.writeAbandonedRecords(&owner, t.Reservation, owner.hashCustomer(&entry.CustomerID), hasActor)
 		m.deleteExpiredReservation(t.Reservation)
 	}
 }
@@ -69,13 +75,13 @@ func (m *Machine) expandReservations(events []reservation.Event) (int, reservati
 
 func (m *Machine) expandReservation(id *reservation.ID) reservation.Status {
 	owner := m.findRecordOwner(id)
-	customerHash, source, seats := m.readAbandonedRecords(&owner)
+	customerHash, source, hasActor, seats := m.readAbandonedRecords(&owner)
 	switch ticketCount := uint64(m.header.get(0).TicketCount) + uint64(len(seats)); {
 	case len(seats) == 0:
 		return reservation.StatusOK
 	case ticketCount > m.ceilings[reservation.TableTickets]+uint64(m.limits.MaxExpiredTicketCount):
 		return m.rejectAsFull(reservation.TableTickets)
-	case len(seats) <= maxUnmeteredTicketCount:
+	case len(seats) <= maxUnmeteredTicketCount, m.work.expandedID == *id:
 	case m.work.scanWork >= m.work.scanWorkLimit:
 		return reservation.StatusWorkLimitExceeded
 	default:
@@ -85,7 +91,11 @@ func (m *Machine) expandReservation(id *reservation.ID) reservation.Status {
 	for _, seat := range seats {
 		m.createExpiredTicket(reservationIndex, seat)
 	}
-	m.expandedReservations = append(m.expandedReservations, expandedReservation{*id, customerHash, uint16(len(seats))})
+	if len(seats) > maxUnmeteredTicketCount && m.hasRule(ruleExactCompaction) { // The expansion counts as its walk.
+		m.work.walkedReservation, m.work.expandedID = reservationIndex, *id
+	}
+	m.expandedReservations = append(m.expandedReservations,
+		expandedReservation{*id, customerHash, uint16(len(seats)), hasActor})
 	return reservation.StatusOK
 }
 
@@ -143,7 +153,7 @@ func (m *Machine) compactExpandedReservations() {
 			continue
 		}
 		if entry.TicketCount != expanded.ticketCount {
-			m.writeAbandonedRecords(&owner, index, expanded.customerHash)
+			m.writeAbandonedRecords(&owner, index, expanded.customerHash, expanded.hasActor)
 		}
 		m.deleteExpiredReservation(index)
 	}

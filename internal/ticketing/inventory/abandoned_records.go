@@ -9,10 +9,11 @@ import (
 
 // A compacted reservation is a sequence of numbered records of kind recordAbandoned. This is part of the checkpoint
 // format. Record 0 has the hash of the customer, and expires the retention time after the base time. The others have 4
-// bytes each of a sequence of varints: creator.channelBits, the actor index if they have ownerOnlyBit, then the ranges
-// of seats, oldest first, then a 0. A range is its seat count,
-// show ID, section ID, first seat, line, and the seconds from its retention start to the base time. A
-// record whose value is 0 is omitted.
+// bytes each of a sequence of varints: creator.channelBits with an optional hasActorBit, the actor index if that or
+// ownerOnlyBit is set, then the ranges of seats, oldest first, then a 0. A range is its seat count, show ID, section
+// ID, first seat, line, and the seconds from its retention start to the base time. A record of value 0 is omitted.
+
+const hasActorBit = 1 << 8 // From ruleExactCompaction.
 
 const bytesPerRecordValue = 4
 
@@ -42,8 +43,8 @@ func (m *Machine) clearAbandonedRecords(owner *recordOwner) {
 	m.setRecord(owner, owner.makeAbandonedKey(0), 0, m.now)
 }
 
-// writeAbandonedRecords encodes a reservation that has only expired tickets.
-func (m *Machine) writeAbandonedRecords(owner *recordOwner, reservationIndex, customerHash uint32) {
+// writeAbandonedRecords encodes a reservation that has only expired tickets. hasActor says that its creator is known.
+func (m *Machine) writeAbandonedRecords(owner *recordOwner, reservationIndex, customerHash uint32, hasActor bool) {
 	seats, baseTime := m.abandonedSeats[:0], m.now
 	for index := m.reservations.entries.get(reservationIndex).FirstTicket; index != 0; index = m.getNextTicket(index) {
 		t := m.tickets.get(index)
@@ -57,9 +58,12 @@ func (m *Machine) writeAbandonedRecords(owner *recordOwner, reservationIndex, cu
 	header := m.endedHolds.header.mutate(0)
 	header.AbandonedUntil = max(header.AbandonedUntil, baseTime+m.endedHolds.retentionSeconds)
 
-	channelBits := m.getChannelBits(reservationIndex)
-	data := binary.AppendUvarint(m.abandonedBytes[:0], uint64(channelBits))
-	if channelBits&ownerOnlyBit != 0 {
+	creatorBits := uint64(m.getChannelBits(reservationIndex))
+	if hasActor && creatorBits&ownerOnlyBit == 0 {
+		creatorBits |= hasActorBit
+	}
+	data := binary.AppendUvarint(m.abandonedBytes[:0], creatorBits)
+	if creatorBits&(ownerOnlyBit|hasActorBit) != 0 {
 		data = binary.AppendUvarint(data, uint64(m.getCreatorActor(reservationIndex)))
 	}
 	m.abandonedBytes = appendSeatRanges(data, seats, baseTime)
@@ -93,10 +97,10 @@ func appendSeatRanges(data []byte, seats []abandonedSeat, baseTime uint32) []byt
 // readAbandonedRecords returns the seats within their retention time, which are valid until the next read or write.
 func (m *Machine) readAbandonedRecords(
 	owner *recordOwner,
-) (customerHash uint32, source creator, seats []abandonedSeat) {
+) (customerHash uint32, source creator, hasActor bool, seats []abandonedSeat) {
 	customerHash, baseTime := m.readAbandonedHeader(owner)
 	if customerHash == 0 {
-		return 0, creator{}, nil
+		return 0, creator{}, false, nil
 	}
 	data, offset := m.abandonedBytes[:0], 0
 	readVarint := func() uint32 {
@@ -108,8 +112,9 @@ func (m *Machine) readAbandonedRecords(
 		offset += size
 		return uint32(value)
 	}
-	source.channelBits, seats = uint8(readVarint()), m.abandonedSeats[:0]
-	if source.channelBits&ownerOnlyBit != 0 {
+	creatorBits := readVarint()
+	source.channelBits, seats = uint8(creatorBits), m.abandonedSeats[:0]
+	if hasActor = creatorBits&(ownerOnlyBit|hasActorBit) != 0; hasActor {
 		source.actorIndex = readVarint()
 	} else if !m.actorLimits.IsOwnerOnly {
 		source.actorIndex = m.actorIndex // It lasts only if this actor adds a seat.
@@ -125,7 +130,7 @@ func (m *Machine) readAbandonedRecords(
 		}
 	}
 	m.abandonedBytes = data
-	return customerHash, source, seats
+	return customerHash, source, hasActor, seats
 }
 
 // abandonedBuffers is not replicated.

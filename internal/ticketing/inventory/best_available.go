@@ -147,6 +147,30 @@ func (m *Machine) isInLine(t *ticket, event *reservation.Event) bool {
 			m.sections.get(t.Section).Show == m.sections.get(m.lastSection).Show
 }
 
+// isLineSplit reports whether the event's order line has expired tickets in several sections. Those are separate holds
+// without reservation.FlagExclusiveLine.
+func (m *Machine) isLineSplit(entry *reservationEntry, event *reservation.Event) bool {
+	if entry.ExpiredCount == 0 || !m.hasRule(ruleOneReplacedLine) {
+		return false
+	}
+	var sectionIndex uint32
+	for index := entry.FirstTicket; index != 0; index = m.getNextTicket(index) {
+		if t := m.tickets.get(index); t.State == reservation.SeatExpired && m.isInLine(t, event) {
+			if sectionIndex != 0 && t.Section != sectionIndex {
+				return true
+			}
+			sectionIndex = t.Section
+		}
+	}
+	return false
+}
+
+// isInReplacedLine reports whether a best available hold in section m.lastSection replaces the expired ticket t.
+// isSplit is the result of isLineSplit.
+func (m *Machine) isInReplacedLine(t *ticket, event *reservation.Event, isSplit bool) bool {
+	return m.isInLine(t, event) && (!isSplit || t.Section == m.lastSection)
+}
+
 // selectOrderLine reports whether the event's order line has a held or sold ticket. It returns the tickets by
 // seat if they are event.Quantity consecutive seats of section m.lastSection, and otherwise nil.
 func (m *Machine) selectOrderLine(event *reservation.Event) (tickets []uint32, exists bool) {

@@ -134,7 +134,8 @@ func (m *Machine) admitNewHold(event *reservation.Event) reservation.Status {
 	switch {
 	case reservationIndex == 0 && m.mayBeForgotten(id):
 		return reservation.StatusReservationIDTooOld
-	case mayHaveEnded && !m.followsRefund(id) && m.hasHoldEnded(&owner, event, reservationIndex):
+	case mayHaveEnded && (m.hasRule(ruleEndedInExchanges) || !m.followsRefund(id)) &&
+		m.hasHoldEnded(&owner, event, reservationIndex):
 		return reservation.StatusReservationEnded
 	}
 	return m.checkRecordRoom(&owner, useLimit)

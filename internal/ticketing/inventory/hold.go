@@ -260,10 +260,11 @@ func (m *Machine) checkReservation(
 	}
 	ticketCount := entry.TicketCount + event.Quantity
 	replacesLine := event.Operation == reservation.OperationHoldBestAvailable && m.hasRule(ruleReplacedLineCount)
+	isSplit := replacesLine && ticketCount > reservation.MaxReservationSeatCount && m.isLineSplit(entry, event)
 	for index := entry.FirstTicket; index != 0 &&
 		ticketCount > reservation.MaxReservationSeatCount; index = m.getNextTicket(index) {
 		if t := m.tickets.get(index); t.isInRange(m.lastSection, firstSeat, uint32(event.Quantity)) ||
-			replacesLine && m.isInLine(t, event) {
+			replacesLine && m.isInReplacedLine(t, event, isSplit) {
 			ticketCount-- // An expired ticket that the new one replaces.
 		}
 	}
@@ -278,10 +279,11 @@ func (m *Machine) checkReservation(
 func (m *Machine) deleteReplacedTickets(reservationIndex uint32, event *reservation.Event, firstSeat uint32) {
 	replacesLine := event.Operation == reservation.OperationHoldBestAvailable && m.hasRule(ruleRetainedExpiry)
 	entry := m.reservations.entries.get(reservationIndex)
+	isSplit := replacesLine && m.isLineSplit(entry, event)
 	for index := entry.FirstTicket; index != 0 && entry.ExpiredCount != 0; {
 		t, next := m.tickets.get(index), m.getNextTicket(index)
 		isReplaced := t.isInRange(m.lastSection, firstSeat, uint32(event.Quantity)) ||
-			replacesLine && m.isInLine(t, event)
+			replacesLine && m.isInReplacedLine(t, event, isSplit)
 		if t.State == reservation.SeatExpired && isReplaced {
 			if m.hasRule(ruleEndedHolds) {
 				m.recordEndedHold(new(m.findRecordOwner(&entry.ID)), t)

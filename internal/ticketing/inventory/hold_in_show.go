@@ -195,8 +195,7 @@ func (m *Machine) findOldestLineTicket(hold *reservation.Event, showIndex uint32
 	return oldestIndex
 }
 
-// answerRepeatedSearch is answerRepeatedHold in the section of a ticket of the hold's order line. It does not compare
-// a group, because the section may have left it since.
+// answerRepeatedSearch is answerRepeatedHold in the section of a ticket of the hold's order line.
 func (m *Machine) answerRepeatedSearch(
 	hold *reservation.Event, result *reservation.Result, ticketIndex uint32, search *showSearch,
 ) reservation.Status {
@@ -207,7 +206,8 @@ func (m *Machine) answerRepeatedSearch(
 		code |= m.getTicketClass(ticketIndex) & reservation.ClassPriceLevelMask
 	}
 	if search.levels>>code.GetPriceLevelNumber()&1 == 0 || selection.ordering == orderingByID &&
-		(uint64(hold.Section) < selection.firstKey || uint64(hold.Section) > selection.lastKey) {
+		(uint64(hold.Section) < selection.firstKey || uint64(hold.Section) > selection.lastKey) ||
+		selection.ordering == orderingByGroup && !m.mayHaveBeenInGroup(m.lastSection, selection.groupHash) {
 		tickets = nil
 	}
 	return m.answerRepeatedHold(hold, result, tickets, selectCounterSeats(code))

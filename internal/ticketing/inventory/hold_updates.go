@@ -27,8 +27,7 @@ func (m *Machine) admitRelease(event *reservation.Event, tickets []uint32) reser
 		m.recordEndedSeats(&owner, makeKey(event.Show, event.Section), event.Seat, uint32(event.Quantity))
 	}
 	if m.endsReservation(event) {
-		key := owner.makeKey(recordEndedReservation, uint64(event.Show), uint32(event.Quantity))
-		m.setRecord(&owner, key, owner.getCheckValue(), m.now)
+		m.endReservation(&owner, event)
 		tickets = nil
 	}
 	for _, index := range tickets {
@@ -48,6 +47,27 @@ func (m *Machine) admitRelease(event *reservation.Event, tickets []uint32) reser
 func (m *Machine) endsReservation(event *reservation.Event) bool {
 	return event.Operation == reservation.OperationReleaseReservation && !event.OperationID.IsZero() &&
 		event.Flags&reservation.FlagExpiredOnly == 0 && !m.hasChainedHold(&event.ReservationID)
+}
+
+func (m *Machine) endReservation(owner *recordOwner, cancellation *reservation.Event) {
+	key := owner.makeKey(recordEndedReservation, uint64(cancellation.Show), uint32(cancellation.Quantity))
+	m.setRecord(owner, key, owner.getCheckValue(), m.now)
+}
+
+// needsUnsoldReservation reports whether the event is a cancellation that a sold seat in its scope rejects.
+func (m *Machine) needsUnsoldReservation(event *reservation.Event) bool {
+	return m.hasRule(ruleWholeCancellation) && m.endsReservation(event)
+}
+
+// rejectCancellation answers a cancellation that finds a sold seat. It changes no seat and leaves its operation ID
+// unused, but ends the reservation: the sale may be an earlier one than the purchase that the caller gives up.
+func (m *Machine) rejectCancellation(event *reservation.Event) reservation.Status {
+	owner := m.findRecordOwner(&event.ReservationID)
+	if status := m.checkRecordRoom(&owner, useCeiling); status != reservation.StatusOK {
+		return status
+	}
+	m.endReservation(&owner, event)
+	return reservation.StatusAlreadyConfirmed
 }
 
 // executeEmptyOrder executes an operation on a whole reservation that addresses no ticket.

@@ -31,7 +31,7 @@ func listEveryWrite() []reservation.Event {
 		newHold(free, bob).WithClass(reservation.Class{Allocation: reservation.PublicAllocation}),
 		reservation.NewRelease(held, alice), reservation.NewExtend(held, alice, 120),
 		reservation.NewRefund(sold, alice), reservation.NewTransfer(sold, alice, makeID(70), makeID(70)),
-		reservation.NewConfirmReservation(alice), reservation.NewReleaseReservation(alice),
+		reservation.NewConfirmReservation(alice), reservation.NewReleaseReservation(bob),
 		reservation.NewExtendReservation(alice, 120), reservation.NewRefundReservation(alice).WithShow(0),
 		reservation.NewTransferReservation(alice, makeID(70), makeID(70)),
 		reservation.NewCreateShow(8, 0), reservation.NewCreateSection(0, 8, 10), reservation.NewCreatePool(0, 8, 10),

@@ -37,6 +37,8 @@ type Machine struct {
 	tombstoneSweep        table[tombstoneSweep]
 	importFences          table[importFence]
 	sectionRankings       table[sectionRanking]
+	formerGroups          table[groupFilter]
+	hasRepairedBlocks     table[bool]
 	seatIndex             seatIndex
 	lossFilter            lossFilter
 	operatorPauses        table[bool]
@@ -137,6 +139,8 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.tombstoneSweep = newTombstoneSweepTable(store, &m.undo)
 	m.operatorPauses = newOperatorPauseTable(store, &m.undo, &m.ceilings)
 	m.sectionRankings = newSectionRankingTable(store, &m.undo, &m.ceilings)
+	m.formerGroups = newFormerGroupTable(store, &m.undo, &m.ceilings)
+	m.hasRepairedBlocks = newBlockRepairTable(store, &m.undo)
 	m.importFences = newImportFenceTable(store, &m.undo, &m.ceilings)
 	m.endedHoldState = newEndedHoldState(store, &m.undo, int(getMaxRecordCount(&m.ceilings)), &limits)
 	m.loadLimits()
@@ -193,6 +197,9 @@ func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	}
 	if m.hasRule(ruleEndedHolds) {
 		m.advanceEndedHolds()
+	}
+	if m.hasRule(ruleRestoredBlocks) && !*m.hasRepairedBlocks.get(0) {
+		m.repairBlockedSeats()
 	}
 	m.repayWorkDebt(timestamp)
 	m.reclaimDeleted()

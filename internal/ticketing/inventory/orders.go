@@ -45,6 +45,9 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 	if status == reservation.StatusReservationNotFound && m.hasRule(ruleEndedHolds) {
 		return m.executeEmptyOrder(&event, result)
 	}
+	if status == reservation.StatusAlreadyConfirmed && m.needsUnsoldReservation(&event) {
+		return m.rejectCancellation(&event)
+	}
 	if status != reservation.StatusOK {
 		return status
 	}
@@ -74,27 +77,27 @@ func (m *Machine) selectOrderTickets(event *reservation.Event) ([]uint32, reserv
 	reservationIndex := m.findRefreshedReservation(&event.ReservationID)
 	needsSale := event.Operation == reservation.OperationRefundReservation ||
 		event.Operation == reservation.OperationTransferReservation
-	tickets, hasTicket := m.orderTickets[:0], false
+	tickets, ticketCount := m.orderTickets[:0], 0
 	for index := m.getFirstTicket(reservationIndex); index != 0; index = m.getNextTicket(index) {
 		t := m.tickets.get(index)
 		if event.Flags&reservation.FlagOneShow != 0 && uint32(m.getSectionKey(t)>>32) != event.Show ||
 			event.Flags&reservation.FlagExpiredOnly != 0 && t.State != reservation.SeatExpired {
 			continue
 		}
-		hasTicket = true
+		ticketCount++
 		if event.Operation == reservation.OperationConfirmReservation ||
 			(t.State == reservation.SeatSold) == needsSale {
 			tickets = append(tickets, index)
 		}
 	}
 	switch {
-	case !hasTicket:
+	case ticketCount == 0:
 		return nil, reservation.StatusReservationNotFound
 	case m.namesOtherCustomer(event, reservationIndex):
 		return nil, reservation.StatusCustomerMismatch
 	case len(tickets) == 0 && needsSale:
 		return nil, reservation.StatusNotConfirmed
-	case len(tickets) == 0:
+	case len(tickets) == 0, len(tickets) < ticketCount && m.needsUnsoldReservation(event):
 		return nil, reservation.StatusAlreadyConfirmed
 	}
 	slices.Reverse(tickets)

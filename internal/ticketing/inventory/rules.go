@@ -58,6 +58,16 @@ const (
 // ruleTicketReserve keeps the last tickets from large pools.
 const ruleTicketReserve = rule(wire.RulesVersion4)
 
+const (
+	ruleRestoredBlocks    = rule(wire.RulesVersion5) // No search takes a seat that has returned blocked.
+	ruleEndedInExchanges  = rule(wire.RulesVersion5) // An exchange passes no ended hold and no cancellation.
+	ruleWholeCancellation = rule(wire.RulesVersion5) // A sold seat rejects a cancellation, which still stops holds.
+	ruleOneReplacedLine   = rule(wire.RulesVersion5) // A hold replaces the expired line of at most one section.
+	ruleLevelsBySeat      = rule(wire.RulesVersion5) // A search in a set of price levels prefers the lowest seat.
+	ruleComparedGroups    = rule(wire.RulesVersion5) // A repeated hold in a show compares its group of sections.
+	ruleExactCompaction   = rule(wire.RulesVersion5) // Compaction changes no creator, scan work or room for tickets.
+)
+
 // hasRule reports whether r applies to the current prepare.
 func (m *Machine) hasRule(r rule) bool { return m.rulesVersion >= wire.RulesVersion(r) }
 

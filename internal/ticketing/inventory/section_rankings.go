@@ -8,7 +8,10 @@ import (
 	"github.com/palomar-seats/packlog/statestore"
 )
 
-const sectionRankingArrayID = 270
+const (
+	sectionRankingArrayID = 270
+	formerGroupArrayID    = 272
+)
 
 // sectionRanking is part of the checkpoint format. It has the index of its section.
 type sectionRanking struct {
@@ -21,6 +24,27 @@ type sectionRanking struct {
 func newSectionRankingTable(store *statestore.Store, undo *undoLog, ceilings *tableLimits) table[sectionRanking] {
 	factory := &tableFactory{store: store, undo: undo, lastID: sectionRankingArrayID - 1}
 	return newTable[sectionRanking](factory, int(ceilings[reservation.TableSections])+1)
+}
+
+// groupFilter is a Bloom filter of the groups that a section has left. It has the index of its section.
+type groupFilter uint64
+
+func newFormerGroupTable(store *statestore.Store, undo *undoLog, ceilings *tableLimits) table[groupFilter] {
+	factory := &tableFactory{store: store, undo: undo, lastID: formerGroupArrayID - 1}
+	return newTable[groupFilter](factory, int(ceilings[reservation.TableSections])+1)
+}
+
+func makeGroupFilter(groupHash uint64) (filter groupFilter) {
+	for byteIndex := range 8 {
+		filter |= 1 << (groupHash >> (8 * byteIndex) % 64)
+	}
+	return filter
+}
+
+// mayHaveBeenInGroup reports whether a search in a group may have chosen a section, which may have left it since.
+func (m *Machine) mayHaveBeenInGroup(sectionIndex uint32, groupHash uint64) bool {
+	return !m.hasRule(ruleComparedGroups) || m.sectionRankings.get(sectionIndex).GroupHash == groupHash ||
+		makeGroupFilter(groupHash)&^*m.formerGroups.get(sectionIndex) == 0
 }
 
 // hashComposedGroup is reservation.HashSectionGroup without its normalization, which may differ between builds.
@@ -45,7 +69,11 @@ func (m *Machine) setSectionRanking(event *reservation.Event) reservation.Status
 	case updated == *m.sectionRankings.get(m.lastSection):
 		return reservation.StatusRepeated
 	}
-	*m.sectionRankings.mutate(m.lastSection) = updated
+	current := m.sectionRankings.mutate(m.lastSection)
+	if current.GroupHash != 0 && current.GroupHash != updated.GroupHash && m.hasRule(ruleComparedGroups) {
+		*m.formerGroups.mutate(m.lastSection) |= makeGroupFilter(current.GroupHash)
+	}
+	*current = updated
 	m.discardIndexedShow(s.Show)
 	return reservation.StatusOK
 }

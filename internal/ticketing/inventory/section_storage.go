@@ -67,6 +67,7 @@ func (m *Machine) allocateSection() uint32 {
 func (m *Machine) releaseSection(index uint32) {
 	m.discardIndexedSection(index)
 	clearElement(&m.sectionRankings, index)
+	clearElement(&m.formerGroups, index)
 	capacity := m.capacity.mutate(0)
 	*m.sections.mutate(index) = section{NextFree: capacity.FreeSection}
 	capacity.FreeSection = index
@@ -172,6 +173,9 @@ func (m *Machine) growSection(s *section, capacity uint32) reservation.Status {
 		if !isMoved {
 			return m.rejectAsFull(reservation.TableSeatSlots)
 		}
+	}
+	if restoredBlockCount != 0 && m.hasRule(ruleRestoredBlocks) {
+		m.markBlockedSlots(s, s.Capacity, capacity)
 	}
 	m.changeSeatCount(s.Show, s.Capacity, capacity)
 	s.Capacity = capacity

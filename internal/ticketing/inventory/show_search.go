@@ -8,7 +8,8 @@ import (
 )
 
 // showSearch finds the best block among the selected sections and price levels. A candidate is a section's position
-// with a price level in the low bits, so the lowest one is the best.
+// with the block's first seat in the low bits, so the lowest one is the best. Before ruleLevelsBySeat those bits have
+// the number of the price level.
 type showSearch struct {
 	selection sectionSelection
 	class     reservation.ClassCode // Without a price level.
@@ -16,29 +17,27 @@ type showSearch struct {
 	levels   uint64
 	quantity uint8
 	// firstCandidate excludes the lower ones.
-	firstCandidate uint32
+	firstCandidate uint64
 
 	// The result. counter is nil without a block, and then rejected describes all counters.
-	counter              *classCounter
-	candidate, firstSeat uint32
-	rejected             counterSummary
+	counter   *classCounter
+	candidate uint64
+	firstSeat uint32
+	rejected  counterSummary
 
 	// These belong to the current tree.
 	tree               *counterTree
-	level              uint32
+	levelBits          uint32 // The low bits of its lowest possible candidates.
 	firstLeaf, leafEnd int
-}
-
-func (search *showSearch) makeCandidate(position uint16) uint32 {
-	return uint32(position)*(reservation.MaxPriceLevelCount+1) + search.level
 }
 
 // searchShow sets the result of search.
 func (m *Machine) searchShow(indexed *indexedShow, search *showSearch) {
-	search.counter, search.candidate = nil, math.MaxUint32
+	search.counter, search.candidate = nil, math.MaxUint64
 	for levels := search.levels; levels != 0; levels &= levels - 1 {
-		search.level = uint32(bits.TrailingZeros64(levels))
-		code := search.class | reservation.ClassCode(search.level<<reservation.ClassPriceLevelShift)
+		level := uint32(bits.TrailingZeros64(levels))
+		search.levelBits = level * toBit(!m.hasRule(ruleLevelsBySeat))
+		code := search.class | reservation.ClassCode(level<<reservation.ClassPriceLevelShift)
 		switch class := indexed.findClass(code); {
 		case class == nil:
 		case search.selection.ordering == orderingByRank && m.lacksBlock(&class.root, search.quantity):
@@ -60,7 +59,7 @@ func (m *Machine) lacksBlock(summary *counterSummary, quantity uint8) bool {
 func (m *Machine) searchNode(search *showSearch, node, firstLeaf, leafCount int) {
 	nodes := search.tree.nodes
 	summary, leafEnd := &nodes[node], min(firstLeaf+leafCount, len(search.tree.counters))
-	candidate := search.makeCandidate(summary.firstPosition)
+	candidate := makeKey(uint32(summary.firstPosition), search.levelBits)
 	switch half := leafCount / 2; {
 	case max(firstLeaf, search.firstLeaf) >= min(leafEnd, search.leafEnd) || candidate > search.candidate:
 	case m.lacksBlock(summary, search.quantity) && firstLeaf >= search.firstLeaf && leafEnd <= search.leafEnd:
@@ -77,12 +76,17 @@ func (m *Machine) searchNode(search *showSearch, node, firstLeaf, leafCount int)
 	}
 }
 
-func (m *Machine) searchCounter(search *showSearch, counter *classCounter, candidate uint32) {
-	if candidate < search.firstCandidate {
+// searchCounter takes the lowest candidate that counter may have.
+func (m *Machine) searchCounter(search *showSearch, counter *classCounter, candidate uint64) {
+	if candidate|math.MaxUint32 < search.firstCandidate {
 		return
 	}
 	m.refreshCounter(counter)
-	if firstSeat, isFound := counter.section.findBlock(counter, search.quantity); isFound {
+	firstSeat, isFound := counter.section.findBlock(counter, search.quantity)
+	if m.hasRule(ruleLevelsBySeat) {
+		candidate |= uint64(firstSeat)
+	}
+	if isFound && search.firstCandidate <= candidate && candidate < search.candidate {
 		search.counter, search.candidate, search.firstSeat = counter, candidate, firstSeat
 	}
 }

@@ -39,6 +39,9 @@ func (m *Machine) countUnlimitedExpiredTickets() uint64 {
 	// The table has this many elements beyond its current limit.
 	spareCount := m.ceilings[reservation.TableTickets] - m.tableLimits[reservation.TableTickets] +
 		uint64(m.limits.MaxExpiredTicketCount)
+	if m.limits.SeatCountCeiling != 0 && m.hasRule(ruleExactCompaction) {
+		spareCount -= min(spareCount, maxExpandedTicketCount)
+	}
 	return min(m.getExpiredTicketLimit(), spareCount)
 }
 

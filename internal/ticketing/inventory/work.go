@@ -47,6 +47,8 @@ type workMeter struct {
 	scanWorkLimit int64
 	// walkedReservation is the latest reservation whose walk was charged.
 	walkedReservation uint32
+	// expandedID is the ID of walkedReservation if that is compacted between its events, and otherwise zero.
+	expandedID reservation.ID
 	// listStepCount counts the visits to the tickets of reservations since the process started.
 	listStepCount int64
 	// deferredWork is what prepareChain has done for the linked event deferredIndex, the last one that needed a scan.
@@ -60,11 +62,15 @@ func (w *workMeter) chargeDeferredWork() {
 	w.deferredWork, w.deferredIndex = 0, 0
 }
 
-func (w *workMeter) beginRequest() { w.scanWork, w.administrationWork, w.walkedReservation = 0, 0, 0 }
+func (w *workMeter) beginRequest() {
+	w.scanWork, w.administrationWork, w.walkedReservation, w.expandedID = 0, 0, 0, reservation.ID{}
+}
 
 func (m *Machine) chargeReservationWalk(reservationIndex uint32) {
 	m.work.scanWork += m.estimateWalkWork(reservationIndex)
-	m.work.walkedReservation = reservationIndex
+	if reservationIndex != m.work.walkedReservation {
+		m.work.walkedReservation, m.work.expandedID = reservationIndex, reservation.ID{}
+	}
 }
 
 func (m *Machine) estimateWalkWork(reservationIndex uint32) int64 {

@@ -23,6 +23,7 @@ type classState struct {
 	isClassified     map[sectionKey]bool
 	limitScopes      map[uint32]reservation.LimitScope
 	rankings         map[sectionKey]reservation.SectionRanking
+	sectionGroups    map[sectionInGroup]bool
 	countedTransfers []countedTransfer
 }
 
@@ -30,7 +31,8 @@ func newClassState() classState {
 	return classState{
 		map[uint32][]reservation.ClassName{}, map[uint32][]reservation.ClassName{},
 		map[allocationKey]reservation.SaleState{}, map[allocationKey]uint32{}, map[seatKey]reservation.Class{},
-		map[sectionKey]bool{}, map[uint32]reservation.LimitScope{}, map[sectionKey]reservation.SectionRanking{}, nil,
+		map[sectionKey]bool{}, map[uint32]reservation.LimitScope{}, map[sectionKey]reservation.SectionRanking{},
+		map[sectionInGroup]bool{}, nil,
 	}
 }
 
@@ -38,7 +40,8 @@ func (s classState) cloneClasses() classState {
 	return classState{
 		maps.Clone(s.allocations), maps.Clone(s.priceLevels), maps.Clone(s.allocationStates),
 		maps.Clone(s.poolCapacities), maps.Clone(s.seatClasses), maps.Clone(s.isClassified),
-		maps.Clone(s.limitScopes), maps.Clone(s.rankings), slices.Clone(s.countedTransfers),
+		maps.Clone(s.limitScopes), maps.Clone(s.rankings), maps.Clone(s.sectionGroups),
+		slices.Clone(s.countedTransfers),
 	}
 }
 

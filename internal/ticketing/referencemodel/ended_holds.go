@@ -116,12 +116,24 @@ func (m *Model) endHold(t *ticket) {
 	}
 }
 
-// replaceExpiredTickets deletes the tickets of reservation id for the event's seats and for its order line, if any.
-func (m *Model) replaceExpiredTickets(event reservation.Event, id reservation.ID, line int) {
-	seats := listSeats(event)
-	isReplaced := func(t *ticket) bool {
+// selectReplacedTickets returns the predicate of the tickets that the event's seats and its order line, if any, replace
+// in reservation id. Of a line in several sections, that is only the part in the event's section.
+func (m *Model) selectReplacedTickets(event reservation.Event, id reservation.ID, line int) func(*ticket) bool {
+	seats, lineSections := listSeats(event), map[uint32]bool{}
+	for _, t := range m.findTickets(func(t *ticket) bool { return t.isInLine(event, line) }) {
+		lineSections[t.section] = true
+	}
+	if len(lineSections) > 1 && m.rulesVersion >= wire.RulesVersion5 {
+		event.Flags &^= reservation.FlagExclusiveLine
+	}
+	return func(t *ticket) bool {
 		return t.reservationID == id && slices.Contains(seats, t.seatKey) || line != noLine && t.isInLine(event, line)
 	}
+}
+
+// replaceExpiredTickets deletes the tickets of reservation id for the event's seats and for its order line, if any.
+func (m *Model) replaceExpiredTickets(event reservation.Event, id reservation.ID, line int) {
+	isReplaced := m.selectReplacedTickets(event, id, line)
 	for _, t := range m.findTickets(isReplaced) {
 		m.endHold(t)
 	}
@@ -137,7 +149,7 @@ func (m *Model) hasHoldEnded(hold reservation.Event) bool {
 		})
 	}
 	switch whole := (reservation.Event{ReservationID: id}); {
-	case !m.remembersEndedHolds(), m.followsRefund(hold):
+	case !m.remembersEndedHolds(), m.rulesVersion < wire.RulesVersion5 && m.followsRefund(hold):
 		return false
 	case m.hasFact(whole), m.hasFact(whole.WithShow(hold.Show)):
 		return true

@@ -28,6 +28,8 @@ type GeneratorOptions struct {
 	HasOrderTransfers bool
 	// HasShowSearches adds holds in a whole show, and the rankings of sections.
 	HasShowSearches bool
+	// HasSeatChanges makes blocks and changes of capacities frequent, from the setup on.
+	HasSeatChanges bool
 }
 
 // NewRandomGeneratorOptions draws the options of a tiny inventory. It has at most 2 shows of
@@ -97,6 +99,11 @@ func (g *Generator) generateShow(show uint32) []reservation.Event {
 			event.Quantity = uint16(g.drawBelow(g.options.SeatsPerSection))
 		}
 		events = append(events, event)
+		if seatCount := g.options.SeatsPerSection; g.options.HasSeatChanges {
+			lastSeat := reservation.Seats{Show: show, Section: section, Seat: uint32(seatCount - 1), Quantity: 1}
+			events = append(events, reservation.NewBlock(lastSeat),
+				reservation.NewSetCapacity(show, section, g.drawBelow(seatCount+1)))
+		}
 	}
 	return events
 }
@@ -264,6 +271,11 @@ var operationPool = func() (pool []reservation.Operation) {
 	return pool
 }()
 
+var seatChangeOperations = []reservation.Operation{
+	reservation.OperationSetCapacity, reservation.OperationSetCapacity, reservation.OperationBlock,
+	reservation.OperationUnblock,
+}
+
 func (g *Generator) generateEvent() reservation.Event {
 	operation := operationPool[g.drawBelow(len(operationPool))]
 	if g.options.HasClasses && g.drawChance(10) {
@@ -271,6 +283,9 @@ func (g *Generator) generateEvent() reservation.Event {
 	}
 	if operation == reservation.OperationTransfer && g.options.HasOrderTransfers && g.drawChance(50) {
 		operation = reservation.OperationTransferReservation
+	}
+	if g.options.HasSeatChanges && g.drawChance(15) {
+		operation = seatChangeOperations[g.drawBelow(len(seatChangeOperations))]
 	}
 	operation = g.drawShowSearchOperation(operation)
 	event := g.drawAddress()

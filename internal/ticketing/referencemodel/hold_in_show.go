@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -46,6 +47,32 @@ func (m *Model) listSearchedLevels(event reservation.Event) (names []reservation
 		}
 	}
 	return nil
+}
+
+// listLevelHolds returns the event as a hold in one section at each of its price levels, best first.
+func (m *Model) listLevelHolds(event reservation.Event, section uint32) (holds []reservation.Event) {
+	for _, priceLevel := range m.listSearchedLevels(event) {
+		holds = append(holds, newSectionHold(event, section, priceLevel))
+	}
+	if m.rulesVersion >= wire.RulesVersion5 {
+		slices.SortStableFunc(holds, func(first, second reservation.Event) int {
+			firstSeat, _ := m.findAdjacentSeats(first, nil)
+			secondSeat, _ := m.findAdjacentSeats(second, nil)
+			return cmp.Compare(firstSeat, secondSeat)
+		})
+	}
+	return holds
+}
+
+// sectionInGroup says that a section is or has been in the group with groupHash.
+type sectionInGroup struct {
+	sectionKey
+	groupHash uint64
+}
+
+func (m *Model) hasBeenInSectionGroup(event reservation.Event, key sectionKey) bool {
+	hash, hasGroup := event.GetSectionGroupHash()
+	return !hasGroup || m.rulesVersion < wire.RulesVersion5 || m.sectionGroups[sectionInGroup{key, hash}]
 }
 
 func isInSectionRange(event reservation.Event, section uint32) bool {
@@ -121,8 +148,7 @@ func (m *Model) searchShow(event, hold reservation.Event) reservation.Result {
 	var statuses []reservation.Status
 	var excludedHolds []reservation.Event // Each of their blocks has a seat that the reservation has had before.
 	for _, key := range m.listSearchedSections(event) {
-		for _, priceLevel := range m.listSearchedLevels(event) {
-			hold = newSectionHold(event, key.section, priceLevel)
+		for _, hold := range m.listLevelHolds(event, key.section) {
 			expired, lost := m.listAvoidedSeats(hold, int(event.Seat))
 			if _, isFound := m.findAdjacentSeats(hold, slices.Concat(expired, lost)); isFound {
 				return m.executeSectionHold(hold)
@@ -161,7 +187,8 @@ func (m *Model) repeatShowSearch(event reservation.Event, oldest *ticket) reserv
 	}
 	for _, priceLevel := range m.listSearchedLevels(event) {
 		hold := newSectionHold(event, oldest.section, priceLevel)
-		if isSelected(hold, oldest.class) && isInSectionRange(event, oldest.section) {
+		if isSelected(hold, oldest.class) && isInSectionRange(event, oldest.section) &&
+			m.hasBeenInSectionGroup(event, oldest.sectionKey) {
 			return m.executeSectionHold(hold)
 		}
 	}
@@ -179,6 +206,7 @@ func (m *Model) setSectionRanking(event reservation.Event) reservation.Status {
 	eventview.ComposeName(ranking.Group[:])
 	isChanged := m.rankings[key] != ranking
 	m.rankings[key] = ranking
+	m.sectionGroups[sectionInGroup{key, reservation.HashSectionGroup(ranking.Group)}] = true
 	return getChangeStatus(isChanged)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -51,6 +52,9 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 		return newResult(reservation.StatusCustomerMismatch)
 	case len(addressed) == 0 && isRefund:
 		return newResult(reservation.StatusNotConfirmed)
+	case m.rulesVersion >= wire.RulesVersion5 && m.endsReservation(event) && containsState(owned, reservation.SeatSold):
+		m.recordRelease(event, nil) // Only the rollback of a chain undoes this.
+		return newResult(reservation.StatusAlreadyConfirmed)
 	case len(addressed) == 0:
 		return newResult(reservation.StatusAlreadyConfirmed)
 	}

@@ -245,10 +245,8 @@ func (m *Model) extendHolds(event reservation.Event, owned []*ticket) reservatio
 func (m *Model) checkRecipient(event reservation.Event, id reservation.ID, addedCount, line int) reservation.Status {
 	seats := listSeats(event)
 	existing := m.findAnyTicket(id)
-	kept := m.findTickets(func(t *ticket) bool {
-		return t.reservationID == id && !slices.Contains(seats, t.seatKey) &&
-			(line == noLine || !t.isInLine(event, line))
-	})
+	isReplaced := m.selectReplacedTickets(event, id, line)
+	kept := m.findTickets(func(t *ticket) bool { return t.reservationID == id && !isReplaced(t) })
 	limit := int(m.shows[event.Show].CustomerLimit)
 	switch {
 	case existing != nil && existing.customerID != event.CustomerID && !m.hasEarlierRules():

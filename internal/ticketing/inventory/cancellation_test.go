@@ -1,0 +1,46 @@
+package inventory
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func TestCancellationStopsALateExchange(t *testing.T) {
+	h, sold := newVenue(t, 10), selectSeats(seatedSection, 0, 1)
+	h.expectOK(reservation.NewCreateShow(2, 0), reservation.NewCreateSection(2, 0, 10))
+	h.sellSeats(sold, alice)
+	h.expectSeatCount(0, reservation.NewReleaseReservation(alice).WithShow(2).WithOperationID(bob))
+	h.expectChain(reservation.StatusReservationEnded,
+		newExchange(sold, reservation.Seats{Show: 2, Quantity: 1}, alice)...)
+	h.expectChain(reservation.StatusOK, newExchange(sold, selectSeats(seatedSection, 1, 1), alice)...)
+}
+
+func TestExchangeNeedsAnAttemptForAnEndedHold(t *testing.T) {
+	h, sold, released := newVenue(t, 10), selectSeats(seatedSection, 0, 1), selectSeats(seatedSection, 1, 1)
+	h.sellSeats(sold, alice)
+	h.expectOK(newHold(released, alice), reservation.NewRelease(released, alice))
+	exchange := newExchange(sold, released, alice)
+	h.expectChain(reservation.StatusReservationEnded, exchange...)
+	exchange[1] = exchange[1].WithAttempt(1)
+	h.expectChain(reservation.StatusOK, exchange...)
+}
+
+func TestCancellationBesideASoldSeatIsRejectedAndStopsHolds(t *testing.T) {
+	cancellation := reservation.NewReleaseReservation(alice).WithOperationID(bob)
+	for _, delay := range []time.Duration{0, time.Minute} { // The other seat is held or expired.
+		h, lateHold := newVenue(t, 10), newHold(selectSeats(seatedSection, 5, 1), alice)
+		h.sellSeats(selectSeats(seatedSection, 0, 2), alice)
+		h.expectOK(newHold(selectSeats(poolSection, 0, 1), alice))
+		h.advanceTime(delay)
+		h.expectChain(reservation.StatusAlreadyConfirmed, cancellation, reservation.NewLookupShow(0))
+		h.expectOK(newHold(selectSeats(seatedSection, 4, 1), alice)) // A failed chain has no effect.
+		for range 2 {
+			h.expectStatus(reservation.StatusAlreadyConfirmed, cancellation)
+			h.expectStatus(reservation.StatusReservationEnded, lateHold)
+		}
+		h.expectSeatCount(2, reservation.NewReleaseReservation(alice))
+		h.expectCounts(seatedSection, 8, 0, 2)
+	}
+}

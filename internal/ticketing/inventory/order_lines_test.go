@@ -1,0 +1,46 @@
+package inventory
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func TestRenewedLineKeepsTheExpiredHoldOfAnotherSection(t *testing.T) {
+	for section := range uint32(3) {
+		h := newHarness(t, Limits{MaxSeatCount: 1024})
+		h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, 0, 8),
+			reservation.NewCreateSection(0, 1, 8), reservation.NewCreateSection(0, 2, 8),
+			newLineOfAlice(0, 0), newLineOfAlice(0, 1))
+		h.advanceTime(time.Minute)
+		h.expectOK(newShowHold(2, alice).WithSectionRange(section, section).WithAttempt(1))
+		h.expectStatus(reservation.StatusHoldExpired, reservation.NewConfirmReservation(alice))
+		h.expectSeatCount(uint16(4+section/2*2), reservation.NewLookupReservation(alice, 0))
+	}
+}
+
+func TestSetOfPriceLevelsPrefersTheFirstSeatsOfASection(t *testing.T) {
+	h := newVenue(t, 8)
+	for _, seat := range []uint32{2, 6, 0, 4} { // The show creates silver first.
+		class := reservation.Class{PriceLevel: []reservation.ClassName{goldLevel, silverLevel}[seat/2%2]}
+		h.expectOK(reservation.NewSetSeatClass(selectSeats(seatedSection, seat, 2), class, false))
+	}
+	for index := range uint32(4) {
+		h.expectSectionSeat(reservation.StatusOK, seatedSection, 2*index,
+			newShowHold(2, makeID(index)).WithPriceLevels(silverLevel, goldLevel))
+	}
+}
+
+func TestHoldInAnotherGroupOfSectionsIsNoRepetition(t *testing.T) {
+	h, hold := newPricedShow(t, 0, 2, 4), newShowHold(2, alice)
+	upper, lower, side := reservation.ClassName{'u'}, reservation.ClassName{'l'}, reservation.ClassName{'s'}
+	h.expectOK(reservation.NewSetSectionRanking(0, 0, reservation.SectionRanking{Group: upper}),
+		reservation.NewSetSectionRanking(0, 1, reservation.SectionRanking{Group: lower}), hold.WithSectionGroup(upper))
+	for _, group := range []reservation.ClassName{side, {}} {
+		h.expectStatus(reservation.StatusRepeated, hold.WithSectionGroup(upper))
+		h.expectStatus(reservation.StatusReservationConflict, hold.WithSectionGroup(lower))
+		h.expectOK(reservation.NewSetSectionRanking(0, 0, reservation.SectionRanking{Group: group}))
+	}
+	h.expectStatus(reservation.StatusRepeated, hold.WithSectionGroup(upper))
+}
