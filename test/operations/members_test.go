@@ -99,7 +99,7 @@ func TestRemovedReplicaExitsAndItsCertificateIsRefused(t *testing.T) {
 		}
 	}
 	d.startNode(stopped)
-	d.waitForLogText(stopped, "tls: bad certificate")
+	d.waitForLogText(stopped, "the certificate of replica-4 is revoked")
 	d.requireVoters(0, 1, 2)
 	requireText(t, d.runCommand(1, "member", "remove", "replica-2"), "would have 2 voters")
 	requireText(t, d.runCommand(1, "member", "add", allocateHost()+":7400"), "expected one name or IP address")

@@ -28,6 +28,12 @@ func (r *Replica) PrepareFork(parentID wire.HistoryID, selectedHead wire.Positio
 	return nil
 }
 
+// GetServedFork is vsr.Replica.GetServedFork.
+func (r *Replica) GetServedFork() wire.HistoryID { return r.protocol.GetServedFork() }
+
+// HandleServedFork is vsr.Replica.HandleServedFork.
+func (r *Replica) HandleServedFork(id wire.HistoryID) { r.protocol.HandleServedFork(id) }
+
 func (r *Replica) checkIsInHistory(id wire.HistoryID) error {
 	if !r.protocol.IsInHistory(id) {
 		return fmt.Errorf("replica %d is not in history %s", r.membership.GetID(r.index), id)

@@ -59,7 +59,7 @@ func (r *Replica) followFork() {
 			r.metadata.ForkRecord = *contact.forkRecord // Version 0.4 joins a history without it.
 		}
 		hasWorkingView := r.status == wire.StatusNormal && !r.viewChange.isVoting()
-		if contact.forkRecord != nil && r.canEnterFork(contact) &&
+		if contact.forkRecord != nil && r.mayFollowFork(contact) && !r.host.IsTransferringState() &&
 			(!hasWorkingView || contact.hasOpOfFork()) {
 			r.enterFork(contact.HistoryID, contact.forkRecord, new(contact.Membership))
 		}
@@ -80,7 +80,8 @@ func (r *Replica) stopVoting() {
 	r.recovery.hasClaimed, r.recovery.isFounder = false, false
 }
 
-func (r *Replica) canEnterFork(contact *peerContact) bool {
+// mayFollowFork reports whether this disk belongs in the history of contact, which has a forkRecord.
+func (r *Replica) mayFollowFork(contact *peerContact) bool {
 	if !contact.Membership.IsMember(r.getOwnID()) || contact.Membership.GetEpoch() < wire.GetEpoch(r.view) {
 		return false // The fork lacks a committed change of the members.
 	}
@@ -92,8 +93,8 @@ func (r *Replica) canEnterFork(contact *peerContact) bool {
 	}
 	// A damaged disk may still hold readable prepares up to its lost position.
 	return isAncestor && isWithinFork(fork, r.log.getHead().GetPosition(), r.commit) &&
-		(isFounder || !fork.Head.IsBefore(r.metadata.GetLostPosition()) && !r.isHistoryReplaced()) &&
-		!r.host.IsTransferringState()
+		(isFounder || !fork.Head.IsBefore(r.metadata.GetLostPosition()) &&
+			(!r.isHistoryReplaced() || r.mayLeaveReplacedHistory(contact.HistoryID, fork)))
 }
 
 func (c *peerContact) hasOpOfFork() bool {

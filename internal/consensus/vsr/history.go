@@ -68,6 +68,9 @@ func (r *Replica) recordContact(message *wire.PeerMessage) (hasSameHistory bool)
 	areBothSet := !ownID.IsZero() && !message.HistoryID.IsZero()
 	isRefused := areBothSet && message.HistoryID != ownID ||
 		areDifferentRestores(r.log.getHead().GetPosition(), message.Head)
+	if areBothSet && !isRefused && r.metadata.HistoryID == ownID && r.isFenced(message) {
+		return true // A superseded process must not stand for its replica, least of all as a founder.
+	}
 	contact := &r.peers[message.Sender].contact
 	if message.HistoryID != contact.HistoryID || message.HistoryID == ownID && r.status == wire.StatusNormal {
 		contact.forkRecord = nil
@@ -165,6 +168,9 @@ func (r *Replica) joinHistory() {
 		}
 	}
 	for _, id := range historyIDs {
+		if r.isKnownToBeReplaced(id) {
+			continue
+		}
 		membership := r.findLatestMembership(id)
 		var contactMask, historyMask wire.MemberSet
 		isDisputed := false
@@ -272,6 +278,13 @@ func (r *Replica) describeMissingHistory() string {
 	if r.NeedsBootstrap() {
 		return "the data directory is empty and no peer with data is connected; if the cluster is new, run packlog " +
 			"bootstrap"
+	}
+	for index, contact := range r.iterateContacts {
+		if contact.IsReplaced && !r.hasServedContact() {
+			return fmt.Sprintf("the disk has no history, and packlog recover has replaced that of replica %d; "+
+				"start the replicas of the later history, or run packlog recover if they are gone for good",
+				r.getContactID(index))
+		}
 	}
 	if silentIndexes := r.findSilentVoters(); len(silentIndexes) > 0 {
 		return fmt.Sprintf("the disk has no history, and joins that of all peers or of %d of them; "+

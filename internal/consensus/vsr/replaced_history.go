@@ -1,22 +1,61 @@
 package vsr
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// A replica whose log ends after a fork records that fork once it has served. The replica then stays unverified, also
-// after a restart or a new partition, unless the operator makes it a founder. See journal/4000-standby-region.md.
+// A replica records a fork that has served without it. It then stays unverified, also after a restart or a new
+// partition, until it enters that fork or a later one. See journal/4000-standby-region.md.
 
 func (r *Replica) isHistoryReplaced() bool { return !r.metadata.SuccessorID.IsZero() }
 
 // recordSuccessor takes the contact of findServedSuccessor.
 func (r *Replica) recordSuccessor(contact *peerContact) {
-	fork, isAncestor := contact.forkRecord.FindFork(r.metadata.HistoryID)
-	if !isAncestor || !isWithinFork(fork, r.log.getHead().GetPosition(), r.commit) {
-		r.metadata.SuccessorID = contact.HistoryID
+	if !r.mayFollowFork(contact) {
+		r.HandleServedFork(contact.HistoryID)
 	}
+}
+
+// GetServedFork returns the latest fork that this replica knows to have an op of its own, or zero.
+func (r *Replica) GetServedFork() wire.HistoryID {
+	if id := r.GetHistoryID(); !r.isHistoryReplaced() && id.GetForkNumber() > 0 && r.IsInHistory(id) &&
+		!r.isForkRecordMissing() && r.getInheritedHead().IsBefore(r.log.getHead().GetPosition()) {
+		return id
+	}
+	return r.metadata.SuccessorID
+}
+
+// HandleServedFork takes the GetServedFork of a peer. No message of the protocol could tell a replica that the fork has
+// removed, or whose address it has given to another machine.
+func (r *Replica) HandleServedFork(id wire.HistoryID) {
+	latestID := cmp.Or(r.metadata.SuccessorID, r.metadata.HistoryID)
+	if id.GetForkNumber() > 0 && !latestID.IsZero() && id.IsSuccessorOf(latestID) {
+		r.metadata.SuccessorID = id
+		r.stopVoting()
+	}
+}
+
+// mayLeaveReplacedHistory reports whether a replica that is no founder may enter the history id, which has left its own
+// at fork. That must be no earlier than the successor. And commitReplacedLog may have committed an op of an earlier
+// view than fork.Head, which the fork may have replaced.
+func (r *Replica) mayLeaveReplacedHistory(id wire.HistoryID, fork wire.Fork) bool {
+	successorID := r.metadata.SuccessorID
+	return (id == successorID || id.IsSuccessorOf(successorID)) &&
+		(r.commit <= fork.Common.Op || r.GetCommittedHeader().View == fork.Head.View)
+}
+
+// isKnownToBeReplaced reports whether a peer has, or has heard of, a fork of the history id that has served.
+func (r *Replica) isKnownToBeReplaced(id wire.HistoryID) bool {
+	for _, contact := range r.iterateContacts {
+		if contact.HistoryID == id && contact.IsReplaced ||
+			contact.hasOpOfFork() && contact.HistoryID.IsSuccessorOf(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // commitReplacedLog commits the latest log once a majority has synced it and has stopped voting. No view change will do
@@ -43,4 +82,14 @@ func (r *Replica) describeReplacement(successorID wire.HistoryID) string {
 		"so they refuse each other; this log ends at op %d, and may have the only copy of acknowledged ops, which "+
 		"packlog tail --lost lists; stop this replica, move its data directory away and keep it, and start the "+
 		"replica empty", successorID, r.metadata.HistoryID, r.log.getHead().Op)
+}
+
+// hasServedContact reports whether a peer has a fork that has served and is not known to be replaced.
+func (r *Replica) hasServedContact() bool {
+	for _, contact := range r.iterateContacts {
+		if contact.hasOpOfFork() && !contact.IsReplaced {
+			return true
+		}
+	}
+	return false
 }

@@ -276,6 +276,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 		Lost:        r.durableMetadata.GetLostPosition(),
 		Generations: r.durableMetadata.Generations,
 		HistoryID:   r.durableMetadata.HistoryID,
+		IsReplaced:  !r.durableMetadata.SuccessorID.IsZero(),
 		Membership:  *r.getAnnouncedMembership(),
 	}
 	message.SealWitnessMask, message.HasRecovered = r.getUnconsumedWitnessMask(), r.hasRecovered()

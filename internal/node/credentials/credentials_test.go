@@ -141,18 +141,26 @@ func TestAddedAndRevokedClientTakeEffectOnReload(t *testing.T) {
 	}
 }
 
+// verifyDialer makes the checks of a peer listener.
+func verifyDialer(t *testing.T, listener *Node, listenerConfig, dialerConfig *tls.Config) error {
+	state, err := runHandshake(t, listenerConfig, dialerConfig)
+	if err == nil {
+		_, err = listener.VerifyPeer(state.PeerCertificates[0])
+	}
+	return err
+}
+
 func TestRenewalAppliesToExistingTLSConfigs(t *testing.T) {
 	cluster := createCluster(t)
 	listener, dialer := loadNode(t, cluster, config.NewReplicaID(0)), loadNode(t, cluster, config.NewReplicaID(1))
 	listenerConfig, dialerConfig := listener.NewPeerListenerTLSConfig(), dialer.NewPeerDialerTLSConfig(0)
 	require.NoError(t, RenewNodeCertificate(cluster, config.NewReplicaID(1), time.Hour, true))
 	reloadNode(t, listener)
-	_, err := runHandshake(t, listenerConfig, dialerConfig)
-	require.ErrorText(t, err, "the certificate of replica-1 is revoked")
+	require.ErrorText(t, verifyDialer(t, listener, listenerConfig, dialerConfig),
+		"the certificate of replica-1 is revoked")
 
 	reloadNode(t, dialer)
-	_, err = runHandshake(t, listenerConfig, dialerConfig)
-	require.NoError(t, err)
+	require.NoError(t, verifyDialer(t, listener, listenerConfig, dialerConfig))
 	if validity := time.Until(dialer.GetCertificateExpiry()); validity > time.Hour {
 		t.Errorf("the certificate is valid for %v, expected at most an hour", validity)
 	}

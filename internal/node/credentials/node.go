@@ -216,10 +216,15 @@ func (n *Node) verifyOwnCertificate(state *nodeState) error {
 
 // verifyCertificate checks a certificate against the authority and the revocations.
 func (s *nodeState) verifyCertificate(certificate *x509.Certificate) error {
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: s.authorities, DNSName: ServerName}); err != nil {
+	if err := s.verifyAuthority(certificate); err != nil {
 		return err
 	}
 	return checkRevocation(certificate, s.registry.revokedCertificates)
+}
+
+func (s *nodeState) verifyAuthority(certificate *x509.Certificate) error {
+	_, err := certificate.Verify(x509.VerifyOptions{Roots: s.authorities, DNSName: ServerName})
+	return err
 }
 
 func (s *nodeState) verifyNode(certificate *x509.Certificate) (config.NodeID, error) {

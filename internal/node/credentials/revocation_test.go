@@ -20,8 +20,7 @@ func TestRevocationCoversEveryEarlierCertificateOfTheNode(t *testing.T) {
 	require.NoError(t, AddClient(cluster.CredentialsDirectory, "later", RoleSales))
 	peer := loadNode(t, cluster, config.NewReplicaID(0))
 	runHandshakes := func(node *Node) []error {
-		_, err := runHandshake(t, peer.NewPeerListenerTLSConfig(), node.NewPeerDialerTLSConfig(0))
-		results := []error{err}
+		results := []error{verifyDialer(t, peer, peer.NewPeerListenerTLSConfig(), node.NewPeerDialerTLSConfig(0))}
 		for _, client := range []*Client{
 			loadClient(t, cluster, "sales"), loadClient(t, cluster, "later"), peer.NewMonitorClient(),
 		} {

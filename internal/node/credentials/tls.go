@@ -2,6 +2,7 @@ package credentials
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 
@@ -42,7 +43,8 @@ func (n *Node) NewAdminListenerTLSConfig() *tls.Config {
 }
 
 // NewPeerListenerTLSConfig returns the configuration of a replica's peer
-// listener, which accepts only nodes of this cluster. See VerifyPeer.
+// listener, which accepts only nodes of this cluster. A revoked replica completes the handshake too, so that it can
+// learn of a fork before it is refused. So the owner must call VerifyPeer before it accepts any input but the hello.
 func (n *Node) NewPeerListenerTLSConfig() *tls.Config {
 	if n == nil {
 		return nil
@@ -52,6 +54,9 @@ func (n *Node) NewPeerListenerTLSConfig() *tls.Config {
 	tlsConfig.ClientAuth = tls.RequireAnyClientCert
 	tlsConfig.VerifyConnection = func(connection tls.ConnectionState) error {
 		_, err := n.verifyConnection(connection)
+		if err != nil && len(connection.PeerCertificates) > 0 && n.hasIssuedToReplica(connection.PeerCertificates[0]) {
+			return nil
+		}
 		return err
 	}
 	return tlsConfig
@@ -88,4 +93,10 @@ func (n *Node) verifyConnection(connection tls.ConnectionState) (config.NodeID, 
 		return config.NodeID{}, errors.New("the peer presented no certificate")
 	}
 	return n.VerifyPeer(connection.PeerCertificates[0])
+}
+
+// hasIssuedToReplica reports whether certificate is a replica's and valid, apart from a revocation.
+func (n *Node) hasIssuedToReplica(certificate *x509.Certificate) bool {
+	id, err := config.ParseNodeID(certificate.Subject.CommonName)
+	return err == nil && id.Kind == config.KindReplica && n.state.Load().verifyAuthority(certificate) == nil
 }

@@ -45,6 +45,9 @@ func (h *replicaHost) maintainLinks(now time.Duration) {
 			link.conn.Reset()
 		case link.key.kind != wire.LinkGateway: // A gateway receives a status every 50 ms.
 			sendKeepAlive(link.conn)
+			if link.needsForkNotice() {
+				link.sendForkNotice(link.key)
+			}
 		}
 	}
 	for _, peer := range h.peers {

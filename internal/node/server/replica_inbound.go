@@ -2,7 +2,6 @@ package server
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -39,6 +38,7 @@ type inboundLink struct {
 	key             linkKey
 	version         wire.LinkVersion
 	helloTimer      *eventloop.Timer
+	helloTick       int
 	lastReceiveTick int
 	hasTimedOut     bool
 	// historyID is that of the replica at the hello.
@@ -152,7 +152,11 @@ func (l *inboundLink) handleHello(payload []byte) error {
 	if key.kind != wire.LinkGateway {
 		key.incarnation = hello.Incarnation
 	}
-	if err := errors.Join(h.checkHello(hello), h.checkIdentity(l.conn, key)); err != nil {
+	if err := h.checkIdentity(l.conn, key); err != nil {
+		l.sendForkNotice(key)
+		return err
+	}
+	if err := h.checkHello(hello); err != nil {
 		return err
 	}
 	version, err := wire.NegotiateLinkVersion(hello.Versions, h.options.LinkVersions)
@@ -164,7 +168,7 @@ func (l *inboundLink) handleHello(payload []byte) error {
 	}
 	l.stopWaitingForHello()
 	l.key, l.version, h.links[key] = key, version, l
-	l.historyID = h.storage.GetHistoryID()
+	l.historyID, l.helloTick = h.storage.GetHistoryID(), h.tick
 	acceptance := wire.LinkAcceptance{Version: version, Incarnation: h.core.GetIncarnation()}
 	l.conn.Write(wire.AppendLinkAcceptance(nil, acceptance))
 	if key.kind == wire.LinkGateway {

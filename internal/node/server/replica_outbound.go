@@ -223,6 +223,7 @@ func (l *outboundLink) HandleData(conn *eventloop.Conn, data []byte) int {
 func (l *outboundLink) handleFrame(frame wire.LinkFrame) (err error) {
 	switch frame.Type {
 	case wire.LinkFrameKeepAlive:
+		l.host.core.HandleServedFork(wire.ParseForkNotice(frame.Payload))
 		return nil
 	case wire.LinkFrameRefusal:
 		return wire.ParseLinkRefusal(frame.Payload)

@@ -79,3 +79,17 @@ func ParseForkRecord(body []byte) (record ForkRecord, err error) {
 	_, err = binary.Decode(body, binary.LittleEndian, &record)
 	return record, err
 }
+
+// AppendForkNotice appends a LinkFrameKeepAlive which tells a dialing replica that the fork id has served. It may
+// precede the acceptance or the refusal of the link. Version 0.5 ignores the payload.
+func AppendForkNotice(buffer []byte, id HistoryID) []byte {
+	return append(AppendLinkFrameHeader(buffer, LinkFrameKeepAlive, len(id)), id[:]...)
+}
+
+// ParseForkNotice returns the argument of AppendForkNotice, or zero for the payload of any other LinkFrameKeepAlive.
+func ParseForkNotice(payload []byte) (id HistoryID) {
+	if len(payload) >= len(id) {
+		copy(id[:], payload)
+	}
+	return id
+}

@@ -34,7 +34,7 @@ const (
 	LinkFrameResult                              // one result pack, replica to gateway
 	LinkFrameStatus                              // GatewayStatus, replica to gateway
 	LinkFrameAcceptance                          // LinkAcceptance
-	LinkFrameKeepAlive                           // empty, in both directions
+	LinkFrameKeepAlive                           // in both directions; see AppendForkNotice
 	LinkFrameTiming                              // PackTiming, replica to gateway
 )
 

@@ -162,6 +162,8 @@ type ReplicaState struct {
 	// HasRecovered says that a sender in StatusRecovering has the replies and the log that its recovery needs. It is
 	// false before LinkVersion4, whose replicas leave that status at once instead.
 	HasRecovered bool
+	// IsReplaced says that the sender has a ReplicaMetadata.SuccessorID. It is false before version 0.6.
+	IsReplaced bool
 	// Echoes has a zero entry for the sender, and for each peer from which it has received nothing.
 	Echoes [MaxMemberCount]Echo
 	// LatencyEstimate is the latency that the sender would add as the primary.

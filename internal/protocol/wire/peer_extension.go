@@ -16,6 +16,8 @@ const (
 	peerExtensionFlag = 1 << 6
 	// recoveredFlag, in the flags of the extension, is ReplicaState.HasRecovered.
 	recoveredFlag = 1
+	// replacedFlag, in the same flags, is ReplicaState.IsReplaced.
+	replacedFlag = 2
 	// peerExtensionFieldsSize is the size of the fields that this build knows.
 	peerExtensionFieldsSize = 2*8 + 1 + checkpointReportSize + speculationReportSize + memberFieldsSize
 	peerExtensionSize       = 2 + peerExtensionFieldsSize
@@ -27,6 +29,9 @@ func encodePeerExtension(buffer []byte, state *ReplicaState) []byte {
 	var flags byte
 	if state.HasRecovered {
 		flags |= recoveredFlag
+	}
+	if state.IsReplaced {
+		flags |= replacedFlag
 	}
 	buffer = appendCheckpointReport(append(buffer, flags), &state.CheckpointReport)
 	report := &state.Speculation
@@ -44,7 +49,8 @@ func (c *cursor) readPeerExtension(state *ReplicaState) error {
 	copy(fields[:], c.readBytes(int(c.readUint16())))
 	input := cursor(fields[:])
 	state.BootID, state.ProcessAge = input.readUint64(), time.Duration(input.readUint64())
-	state.HasRecovered = input.readUint8()&recoveredFlag != 0
+	flags := input.readUint8()
+	state.HasRecovered, state.IsReplaced = flags&recoveredFlag != 0, flags&replacedFlag != 0
 	state.CheckpointReport = input.readCheckpointReport()
 	state.Speculation = SpeculationReport{
 		Op: input.readUint64(), Digest: input.readUint64(), Checksum: input.readChecksum(),

@@ -1,0 +1,87 @@
+package vsr
+
+import (
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// newPromotedCluster returns the promoted replicas 3 to 5. The others are stopped, and have lostCount later ops.
+func newPromotedCluster(t *testing.T, lostCount int) (c *testCluster, forkID wire.HistoryID) {
+	c = newClusterWithStandbys(t)
+	c.isolate(3, 4, 5)
+	for _, node := range c.nodes[:3] {
+		node.isDiverged = true
+	}
+	for range lostCount {
+		c.nodes[1].prepare()
+	}
+	for _, node := range c.nodes[:3] {
+		node.kill()
+	}
+	c.advance(100)
+	require.NoError(t, c.nodes[5].ForceQuorum(newPromotion(3, 4, 5)))
+	return c, c.waitForEpoch(2).GetServedFork()
+}
+
+func TestNoticeOfAForkEndsVotingForGood(t *testing.T) {
+	c, forkID := newPromotedCluster(t, 0)
+	for _, node := range c.nodes[:3] {
+		node.start()
+	}
+	c.waitForEpoch(1)
+	for _, node := range c.nodes[:3] {
+		node.HandleServedFork(forkID)
+	}
+	c.advance(1)
+	for _, node := range c.nodes[:3] {
+		node.reboot(node.disk)
+	}
+	c.advance(300)
+	for _, node := range c.nodes[:3] {
+		c.expectStatus(node.index, wire.StatusRecovering)
+		if actual := node.GetServedFork(); actual != forkID {
+			t.Fatalf("replica %d knows the fork %s, expected %s", node.index, actual, forkID)
+		}
+	}
+}
+
+func TestNotifiedReplicaWithoutLostOpsFollows(t *testing.T) {
+	c, forkID := newPromotedCluster(t, 0)
+	for _, node := range c.nodes[:3] {
+		node.start()
+		node.HandleServedFork(forkID)
+	}
+	c.advance(100)
+	c.expectVoters(3, 4, 5)
+}
+
+// The links of the emptied replica to the promoted region work later than the others.
+func TestEmptyDiskDoesNotJoinAReplacedHistory(t *testing.T) {
+	c, forkID := newPromotedCluster(t, 1)
+	c.shouldHold = nil
+	for _, node := range c.nodes[:3] {
+		node.start()
+	}
+	c.advance(100)
+	c.isolate(3, 4, 5)
+	c.nodes[0].reboot(testDisk{})
+	c.advance(100)
+	c.expectWaitReason(0, "packlog recover has replaced that of replica 1")
+	c.shouldHold = nil
+	if c.advance(100); c.nodes[0].GetHistoryID() != forkID {
+		t.Fatalf("replica 0 has history %s, expected %s", c.nodes[0].GetHistoryID(), forkID)
+	}
+}
+
+// The resumed old process of replica 2 sends to replica 0, which knows that it is superseded.
+func TestSupersededProcessIsNoFounder(t *testing.T) {
+	c := newTestCluster(t, 3)
+	paused := c.replacePausedNode(2)
+	c.nodes[1].kill()
+	c.nodes[2], paused.isDiverged = paused, true
+	c.shouldHold = func(m envelope) bool { return m.to == 2 }
+	c.advance(2 * GetDefaultLimits().RepairTicks)
+	require.ErrorText(t, c.nodes[0].ForceQuorum(ForkOptions{}), "1 of the 2 replicas")
+}
