@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	// These are versions 0.1 to 0.4. Only the last upgrades by rolling.
+	// These are versions 0.1 to 0.5. Only the last two upgrade by rolling.
 	firstReleaseCommit  = "2d8a5a7"
 	secondReleaseCommit = "2924e55"
 	thirdReleaseCommit  = "2c04144"
 	fourthReleaseCommit = "c11c07fd"
+	fifthReleaseCommit  = "7491e622"
 	// releaseLinkName is a link to a release's binary. Commands in a directory with this link run it.
 	releaseLinkName = "packlog-release"
 )
@@ -39,6 +40,7 @@ var releaseBuilders = map[string]func() error{
 	secondReleaseCommit: sync.OnceValue(func() error { return buildRelease(secondReleaseCommit) }),
 	thirdReleaseCommit:  sync.OnceValue(func() error { return buildRelease(thirdReleaseCommit) }),
 	fourthReleaseCommit: sync.OnceValue(func() error { return buildRelease(fourthReleaseCommit) }),
+	fifthReleaseCommit:  sync.OnceValue(func() error { return buildRelease(fifthReleaseCommit) }),
 }
 
 func requireReleaseBuild(t *testing.T, commit string) {
@@ -54,7 +56,7 @@ func buildRelease(commit string) error {
 	if err != nil {
 		return err
 	}
-	if commit == thirdReleaseCommit || commit == fourthReleaseCommit {
+	if commit != firstReleaseCommit && commit != secondReleaseCommit {
 		source = bytes.ReplaceAll(source, []byte("internal/credentials"), []byte("internal/node/credentials"))
 	}
 	err = os.CopyFS(filepath.Join(sourceDirectory, "cmd/release-client"), fstest.MapFS{"main.go": {Data: source}})

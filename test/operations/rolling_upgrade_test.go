@@ -28,6 +28,21 @@ type rollingUpgrade struct {
 	httpLoad *httpLoad
 }
 
+// rollingReleaseRules has the rules version of each release that upgrades by rolling, by its commit.
+var rollingReleaseRules = map[string]wire.RulesVersion{
+	fourthReleaseCommit: wire.RulesVersion3, fifthReleaseCommit: wire.RulesVersion4,
+}
+
+func runWithEachRollingRelease(t *testing.T, test func(t *testing.T, commit string)) {
+	t.Parallel()
+	for commit := range rollingReleaseRules {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, commit)
+		})
+	}
+}
+
 // restartNode calls whileStopped between the node's graceful stop and its start.
 func (u rollingUpgrade) restartNode(id config.NodeID, whileStopped func(t *testing.T, directory string)) {
 	u.t.Logf("restarting %s", id)
@@ -123,27 +138,30 @@ func (u rollingUpgrade) waitForTwoLogCopies() {
 }
 
 // upgradeReplica also tests the mixed cluster. upgradedCount includes this replica.
-func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, lastID config.NodeID) {
+func (u rollingUpgrade) upgradeReplica(id config.NodeID, upgradedCount int, lastID config.NodeID, commit string) {
 	u.restartNode(id, uninstallRelease)
 	switch upgradedCount {
 	case 1:
 		u.replaceDisk(id) // Both donors run the release.
 		u.rotatePrimary()
 		// The release must open what this build has written.
-		u.restartNode(id, func(t *testing.T, directory string) { installRelease(t, directory, fourthReleaseCommit) })
+		u.restartNode(id, func(t *testing.T, directory string) { installRelease(t, directory, commit) })
 		u.restartNode(id, uninstallRelease)
 	case 2:
 		u.waitForTwoLogCopies()
 		u.replaceDisk(lastID) // Both donors run this build.
 		u.rotatePrimary()
-		u.waitForRulesVersion(wire.RulesVersion3)
+		u.waitForRulesVersion(rollingReleaseRules[commit])
 	default:
 		u.waitForRulesVersion(wire.LatestRulesVersion)
 	}
 }
 
 func TestRollingUpgradeFailsNoRequest(t *testing.T) {
-	t.Parallel()
+	runWithEachRollingRelease(t, testRollingUpgradeFailsNoRequest)
+}
+
+func testRollingUpgradeFailsNoRequest(t *testing.T, commit string) {
 	r, g := config.NewReplicaID, config.NewGatewayID
 	for replication, order := range map[string][]config.NodeID{
 		"star":    {r(0), r(1), r(2), g(0), g(1)},
@@ -151,9 +169,9 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 	} {
 		t.Run(replication, func(t *testing.T) {
 			t.Parallel()
-			d := deployReleasedCluster(t, fourthReleaseCommit, 3, 2, frequentCheckpoints,
+			d := deployReleasedCluster(t, commit, 3, 2, frequentCheckpoints,
 				"replica.replication="+replication)
-			waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(fourthReleaseCommit)
+			waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(commit)
 			u := rollingUpgrade{d, d.startLoad(), d.startHTTPLoad()}
 			upgradedCount := 0
 			for index, id := range order {
@@ -164,7 +182,7 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 					u.restartNode(id, uninstallRelease)
 				} else {
 					upgradedCount++
-					u.upgradeReplica(id, upgradedCount, r(2))
+					u.upgradeReplica(id, upgradedCount, r(2), commit)
 				}
 			}
 			stopReleaseClient()
@@ -176,10 +194,13 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 }
 
 func TestRollingUpgradeKeepsTheBackupAndTheArchive(t *testing.T) {
-	t.Parallel()
+	runWithEachRollingRelease(t, testRollingUpgradeKeepsTheBackupAndTheArchive)
+}
+
+func testRollingUpgradeKeepsTheBackupAndTheArchive(t *testing.T, commit string) {
 	backupPath := filepath.Join(t.TempDir(), "backup.packlog")
-	d := deployReleasedCluster(t, fourthReleaseCommit, 3, 0, frequentCheckpoints, "archive_directory="+t.TempDir())
-	waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(fourthReleaseCommit)
+	d := deployReleasedCluster(t, commit, 3, 0, frequentCheckpoints, "archive_directory="+t.TempDir())
+	waitForSales, stopReleaseClient := d.startFeedConsumer(), d.startReleaseClient(commit)
 	u := rollingUpgrade{d, d.startLoad(), d.startHTTPLoad()}
 	u.waitForProgress()
 	d.runCommand(0, "backup", backupPath)
@@ -196,8 +217,11 @@ func TestRollingUpgradeKeepsTheBackupAndTheArchive(t *testing.T) {
 }
 
 func TestRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T) {
-	t.Parallel()
-	d := deployReleasedCluster(t, fourthReleaseCommit, 3, 0, eventLogFlag, "retention_bytes=1MiB",
+	runWithEachRollingRelease(t, testRollingUpgradeOfAnEventLogLosesNoEvent)
+}
+
+func testRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T, commit string) {
+	d := deployReleasedCluster(t, commit, 3, 0, eventLogFlag, "retention_bytes=1MiB",
 		"archive_directory="+t.TempDir())
 	readFollowerOutput, load := d.startTail(), d.startAppendLoad()
 	// The operator's machine keeps the release, so its client appends and consumes throughout.
@@ -227,7 +251,7 @@ func TestRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T) {
 		}
 		return nil
 	})
-	appendWithBothVersions("with rules version 4")
+	appendWithBothVersions("with the new rules")
 	load.stopClients()
 
 	entries := d.readEventLog(logclient.Offset{})
@@ -245,10 +269,12 @@ func TestRollingUpgradeOfAnEventLogLosesNoEvent(t *testing.T) {
 	})
 	uninstallRelease(t, d.directory)
 	d.waitUntilHealthy()
-	// The release's tail prints no credential, and only the events since rules version 4 have one.
 	output := d.runCommand(0, "tail")
-	requireText(t, output, `Z","text":"without replica-0"`)
-	output = strings.NewReplacer(`"credential":"admin",`, "", `"credential":"sales",`, "").Replace(output)
+	if commit == fourthReleaseCommit {
+		// That tail prints no credential, and only the events since rules version 4 have one.
+		requireText(t, output, `Z","text":"without replica-0"`)
+		output = strings.NewReplacer(`"credential":"admin",`, "", `"credential":"sales",`, "").Replace(output)
+	}
 	requireSameOutput(t, output, expectedOutput)
 	d.compareStateHashes()
 }

@@ -5,6 +5,7 @@ import (
 	"log"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -140,15 +141,25 @@ func requireScenarios(t *testing.T) {
 func TestScenarios(t *testing.T) {
 	requireScenarios(t)
 	for _, name := range slices.Sorted(maps.Keys(scenarios)) {
+		if scenarios[name].isLong {
+			continue // See TestPromiseCheckRunsEveryLongScenario.
+		}
 		t.Run(name, func(t *testing.T) {
-			if scenarios[name].isLong {
-				t.Skip("CONTRIBUTING.md has the command for the long scenarios")
-			}
 			if scenarios[name].needsVolumes {
 				require.RootUser(t)
 			}
 			runAndCheck(t, newTestOptions(1, 3, name))
 		})
+	}
+}
+
+func TestPromiseCheckRunsEveryLongScenario(t *testing.T) {
+	script, err := os.ReadFile("../../.ci/promises")
+	require.NoError(t, err)
+	for name, scenario := range scenarios {
+		if scenario.isLong && !regexp.MustCompile(`(?m) ?-faults (\w+,)*`+name+`(,|$)`).Match(script) {
+			t.Errorf(".ci/promises does not run the scenario %s", name)
+		}
 	}
 }
 

@@ -30,7 +30,7 @@ type scenario struct {
 	needsStandbys, needsArchive, needsRelease bool
 	// pausesSales marks a scenario without standbys whose fork may pause the sales.
 	pausesSales bool
-	// isLong excludes a scenario from TestScenarios.
+	// isLong moves a scenario from TestScenarios to .ci/promises.
 	isLong bool
 	// avoidsEmbeddedGateways connects all clients to the standalone gateways.
 	avoidsEmbeddedGateways bool
