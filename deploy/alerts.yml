@@ -200,6 +200,13 @@ groups:
           summary: The gateway reaches the primary only through a backup.
           runbook: docs/reference/runbooks.md#a-gateway-does-not-reach-the-primary
 
+      - alert: PacklogGatewayAdminSilence
+        expr: packlog_gateway_admin_silence_seconds > 5
+        labels: {severity: critical}
+        annotations:
+          summary: The gateway reaches no admin address, so it has no maps, lists, feed or revocations.
+          runbook: docs/reference/runbooks.md#a-gateway-does-not-reach-the-primary
+
       - alert: PacklogConnectionLimit
         expr: packlog_gateway_pool_used >= 0.9 * packlog_gateway_pool_limit
         for: 1m

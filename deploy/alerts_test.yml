@@ -259,6 +259,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="PacklogGatewayForwarding"}', value: 1}
 
+  - name: a gateway reaches no admin address
+    interval: 1m
+    input_series:
+      - {series: 'up{job="packlog", instance="a"}', values: 1x9}
+      - {series: 'packlog_ready{job="packlog", instance="a"}', values: 1x9}
+      - {series: 'packlog_gateway_admin_silence_seconds{job="packlog", instance="a"}', values: 0+60x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="PacklogGatewayAdminSilence"}', value: 1}
+
   - name: an event log is full while its probes succeed
     interval: 1m
     input_series:

@@ -36,6 +36,8 @@ type Options struct {
 	LinkVersions wire.LinkVersionRange
 	// Authenticator, if nil, accepts every client as an administrator.
 	Authenticator Authenticator
+	// CheckRegistry, if not nil, fails while Authenticator may lack a revocation. The gateway then serves no client.
+	CheckRegistry func() error
 	// SessionIdleTimeout is the cluster's limit. Clients refresh their session four times within
 	// it, and a connection that is silent for longer is closed. Zero disables both.
 	SessionIdleTimeout time.Duration
@@ -112,6 +114,9 @@ func (o *Options) applyDefaults() error {
 	o.LinkVersions = cmp.Or(o.LinkVersions, wire.GetSupportedLinkVersions())
 	if o.Authenticator == nil {
 		o.Authenticator = (*credentials.Node)(nil)
+	}
+	if o.CheckRegistry == nil {
+		o.CheckRegistry = func() error { return nil }
 	}
 	tuning := config.NewDefaultGatewayTuning()
 	return errors.Join(

@@ -20,6 +20,10 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 	} else if err != nil {
 		return err
 	}
+	if err := g.options.CheckRegistry(); err != nil {
+		g.failClient(client, wire.ClientErrorUnavailable, err.Error())
+		return nil
+	}
 	client.credentialGeneration = g.options.Authenticator.GetGeneration()
 	client.principal, err = g.options.Authenticator.Authenticate(hello.Token)
 	if err == nil && !hello.IsStandby {

@@ -78,6 +78,9 @@ func (g *Gateway) Submit(
 	default:
 		return fmt.Errorf("%w: batch kind %d needs a client connection", ErrNotAccepted, batch.Kind)
 	}
+	if err := g.options.CheckRegistry(); err != nil && sender.Principal.ID != 0 {
+		return fmt.Errorf("%w: %w", ErrNotAccepted, err)
+	}
 	if principal := &sender.Principal; !batch.IsScopeExempt && !batch.IsKeyLookup {
 		if refusal := g.findScopeRefusal(principal, principal.GetPolicy(), batch.Events); refusal != nil {
 			return fmt.Errorf("%w: %w", ErrNotAccepted, refusal)

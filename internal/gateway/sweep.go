@@ -29,8 +29,8 @@ func (g *Gateway) getSweepPeriod() time.Duration {
 
 // sweepClients visits the next clients in turn. Timeouts cost no timer and no work per request.
 func (g *Gateway) sweepClients() {
-	generation := g.options.Authenticator.GetGeneration()
-	if generation != g.credentialGeneration {
+	generation, registryError := g.options.Authenticator.GetGeneration(), g.options.CheckRegistry()
+	if generation != g.credentialGeneration || registryError != nil {
 		g.credentialGeneration, g.fastSweepEndTime = generation, g.now+2*fastSweepPeriod
 	}
 	visitCount := min(len(g.clients),
@@ -42,7 +42,11 @@ func (g *Gateway) sweepClients() {
 			g.sweepIndex = len(g.clients) - 1
 		}
 		prefetch.LoadValue(g.clients[max(g.sweepIndex-sweepLookahead, 0)])
-		g.checkClient(g.clients[g.sweepIndex], generation)
+		if client := g.clients[g.sweepIndex]; registryError != nil {
+			g.failClient(client, wire.ClientErrorUnavailable, registryError.Error())
+		} else {
+			g.checkClient(client, generation)
+		}
 	}
 }
 

@@ -113,6 +113,9 @@ func (u *Uplink) setPrimaryIndex(index int) {
 	u.hasRoute.Store(index != noPrimary)
 }
 
+// HasPrimary reports whether a primary is reachable. It is safe to call from any thread.
+func (u *Uplink) HasPrimary(now time.Duration) bool { return u.getPrimaryOutage(now) == 0 }
+
 // getPrimaryOutage returns the time since the last contact with a primary, or 0 if one is reachable. It is safe to
 // call from any thread.
 func (u *Uplink) getPrimaryOutage(now time.Duration) time.Duration {

@@ -11,6 +11,8 @@ import (
 	"net/http/pprof"
 	"strings"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/config"
@@ -71,6 +73,8 @@ type HandlerOptions struct {
 type Handler struct {
 	options HandlerOptions
 	mux     *http.ServeMux
+
+	clusterStatusCalls singleflight.Group
 }
 
 // NewHandler returns the handler with all routes.
@@ -152,12 +156,17 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 			http.Error(writer, fmt.Sprintf("this address belongs to %s, but the %s header is %q", ownTarget,
 				targetHeader, target), http.StatusMisdirectedRequest)
 		default:
+			err := httpserver.ClaimConnection(request.Context(), getConnectionOwner(principal, request),
+				principal.Role.IsPrivileged())
+			if err != nil {
+				http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
 			if changesState && request.URL.Path != catalogEditsPath {
 				h.options.Logger.Info("operator call", "path", request.URL.Path, "credential", principal.Name,
 					"remote_address", request.RemoteAddr)
 			}
 			writer.Header().Del("Connection")
-			httpserver.MarkAuthenticated(request.Context())
 			ctx := changestream.WithCredentialName(request.Context(), getCallerName(principal, request))
 			var lease *credentials.Lease
 			if request.URL.Path == changestream.StreamPath {
@@ -186,6 +195,15 @@ func getCallerName(principal credentials.Principal, request *http.Request) strin
 		return name
 	}
 	return principal.Name
+}
+
+// getConnectionOwner returns the credential for which request holds a connection. It returns "" for a node's own
+// request, and in a cluster without TLS.
+func getConnectionOwner(principal credentials.Principal, request *http.Request) string {
+	if name := getCallerName(principal, request); principal.ID != 0 || name != principal.Name {
+		return name
+	}
+	return ""
 }
 
 func (h *Handler) authenticate(request *http.Request) (credentials.Principal, error) {
@@ -225,11 +243,15 @@ func (h *Handler) addOperation(path string, operate func(context.Context) error)
 	})
 }
 
-// serveClusterStatus asks the other nodes with this node's certificate.
+// serveClusterStatus asks the other nodes with this node's certificate. Concurrent callers share one result, so that
+// they cannot take the connections that the other nodes reserve for certificates.
 func (h *Handler) serveClusterStatus(writer http.ResponseWriter, request *http.Request) {
-	adminClient := NewClient(h.options.Cluster.GetCurrent(), h.options.Credentials.NewMonitorClient())
-	defer adminClient.Close()
-	writeJSON(writer, adminClient.GetClusterStatus(request.Context()))
+	status, _, _ := h.clusterStatusCalls.Do("", func() (any, error) {
+		adminClient := NewClient(h.options.Cluster.GetCurrent(), h.options.Credentials.NewMonitorClient())
+		defer adminClient.Close()
+		return adminClient.GetClusterStatus(context.WithoutCancel(request.Context())), nil
+	})
+	writeJSON(writer, status)
 }
 
 // getToken accepts a bearer token or, for browsers, a Basic password.

@@ -54,6 +54,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		status.DroppedLogLineCount)
 	writer.writeFlag("gateway_probe_success", "1 if a test write through the gateway was executed in time.",
 		status.Probe != nil && status.Probe.Error == "")
+	writer.writeSeconds("gateway_admin_silence_seconds",
+		"Time for which a standalone gateway has reached a primary, but no admin address.", status.AdminSilenceSeconds)
 	for _, pool := range status.ConnectionPools {
 		labels := prometheus.Labels{"pool": pool.Name}
 		writer.writeValue(prometheus.GaugeValue, "gateway_pool_used", "Open connections.", uint64(pool.Used), labels)

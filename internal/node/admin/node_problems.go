@@ -67,6 +67,9 @@ func (s *ClusterStatus) checkGateway(id config.NodeID, status *NodeStatus) {
 	if status.Gateway.IsForwarding {
 		s.addProblem("%s reaches the primary only through a backup. Check its path to the primary's peer_address.", id)
 	}
+	if status.AdminSilenceSeconds > RegistrationTimeout.Seconds() {
+		s.addProblem("%s reaches no replica's admin_address, so it has no maps, lists, feed or revocations.", id)
+	}
 	for _, pool := range status.ConnectionPools {
 		if pool.Used >= pool.Limit {
 			s.addProblem("%s refuses new clients at its limit of %d %s connections. Raise the limit, or add a gateway.",

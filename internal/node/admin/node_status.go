@@ -30,6 +30,10 @@ type NodeStatus struct {
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	// Registry is the version of the registry that the node enforces, or nil without TLS.
 	Registry *credentials.RegistryVersion `json:"registry,omitempty"`
+	// RegistryError says why a joined gateway serves no client.
+	RegistryError string `json:"registry_error,omitempty"`
+	// AdminSilenceSeconds is for how long a standalone gateway has reached a primary, but no replica's admin address.
+	AdminSilenceSeconds float64 `json:"admin_silence_seconds,omitempty"`
 	// ReloadError is the current failure to load the cluster file or the credentials again.
 	ReloadError string `json:"reload_error,omitempty"`
 	// Divergence names the ops and the arrays in which this replica's state has come to differ from a peer's.
@@ -81,6 +85,8 @@ func (s *NodeStatus) GetUnreadyReason() string {
 		return fmt.Sprintf("it is catching up, %d MiB of log behind", s.Replica.LagBytes>>20)
 	case !s.Gateway.HasPrimary:
 		return "it reaches no primary"
+	case s.RegistryError != "":
+		return s.RegistryError
 	case s.Probe != nil && !s.Probe.HasProgress:
 		return "a test write through its gateway failed: " + s.Probe.Error
 	default:

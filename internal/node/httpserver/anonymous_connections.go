@@ -65,12 +65,13 @@ func (b fixedBudget) TryAcquire() bool { return b.slots.TryAcquire(1) }
 func (b fixedBudget) Release()         { b.slots.Release(1) }
 
 // LimitConnections returns a listener with at most maxCount open connections. A further one replaces the oldest for
-// which MarkAuthenticated was not called, or waits. The server's ConnContext must be TrackAuthentication.
+// which ClaimConnection has not succeeded, or waits. The server's ConnContext must be TrackAuthentication.
 func LimitConnections(listener net.Listener, maxCount int) net.Listener {
 	ctx, cancel := context.WithCancel(context.Background())
 	budget := fixedBudget{semaphore.NewWeighted(int64(maxCount))}
 	return &budgetListener{
 		Listener: listener, budget: budget, ctx: ctx, cancel: cancel, closeSocket: sync.OnceValue(listener.Close),
+		shares: newConnectionShares(maxCount),
 	}
 }
 
@@ -79,13 +80,6 @@ type anonymityKey struct{}
 // TrackAuthentication is the ConnContext of a server on a listener of LimitConnections.
 func TrackAuthentication(ctx context.Context, connection net.Conn) context.Context {
 	return context.WithValue(ctx, anonymityKey{}, getConnection(attachConnection(ctx, connection)))
-}
-
-// MarkAuthenticated exempts the connection of the request with ctx from eviction.
-func MarkAuthenticated(ctx context.Context) {
-	if connection, isTracked := ctx.Value(anonymityKey{}).(*budgetConnection); isTracked {
-		connection.endAnonymity()
-	}
 }
 
 // authenticateEveryCaller replaces recordBearers in a cluster without credentials.

@@ -39,6 +39,7 @@ type budgetListener struct {
 	closeSocket  func() error  // It closes Listener once, and does not end ctx.
 	isDraining   atomic.Bool
 	watchdog     replyWatchdog
+	shares       *connectionShares // Only LimitConnections sets it.
 
 	anonymousAdmitted, anonymousRefused anonymousConnections
 }
@@ -76,6 +77,7 @@ func (l *budgetListener) Accept() (net.Conn, error) {
 	}
 	connection.listenerCtx, connection.aborted, connection.pauses = l.ctx, l.aborted, l.pauses
 	connection.isDraining, connection.watchdog = &l.isDraining, &l.watchdog
+	connection.shares = l.shares
 	connection.release = sync.OnceFunc(func() {
 		l.connections.Delete(connection)
 		l.budget.Release()
@@ -132,6 +134,9 @@ type budgetConnection struct {
 	// anonymousConnections.addConnection sets these.
 	evictionTime time.Duration
 	endAnonymity func()
+	// These belong to a listener of LimitConnections.
+	shares            *connectionShares
+	isBetweenRequests atomic.Bool
 
 	readDeadline, writeDeadline deferredDeadline
 	isClosed                    atomic.Bool
@@ -142,6 +147,7 @@ func (c *budgetConnection) Close() error {
 	c.isClosed.Store(true)
 	c.unbindBearer()
 	c.endAnonymity()
+	c.releaseShare()
 	defer c.release()
 	return c.Conn.Close()
 }

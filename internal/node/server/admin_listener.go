@@ -49,7 +49,8 @@ func (p *process) startAdminListener() error {
 	return nil
 }
 
-func (p *process) countAdminConnection(_ net.Conn, state http.ConnState) {
+func (p *process) countAdminConnection(connection net.Conn, state http.ConnState) {
+	httpserver.TrackConnectionState(connection, state)
 	switch state {
 	case http.StateNew:
 		p.adminConnectionCount.Add(1)
@@ -109,6 +110,10 @@ func (p *process) getStatus() *admin.NodeStatus {
 		status.CertificateExpiry = p.credentials.GetCertificateExpiry()
 		status.Registry = new(p.credentials.GetRegistryVersion())
 	}
+	if err := p.registryLease.checkLease(); err != nil {
+		status.RegistryError = err.Error()
+	}
+	status.AdminSilenceSeconds = time.Duration(p.adminSilence.Load()).Seconds()
 	if divergence := p.divergence.Load(); divergence != nil {
 		status.Divergence = *divergence
 	}

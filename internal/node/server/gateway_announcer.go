@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -42,6 +43,8 @@ type announcer struct {
 
 	mutex       sync.Mutex
 	directories map[config.NodeID]*directoryState
+	// silenceStartTime is that of the last answer, or of the last check at which the gateway reached no primary.
+	silenceStartTime time.Time
 }
 
 // directoryState is what an announcer knows of one replica's directory.
@@ -53,7 +56,7 @@ type directoryState struct {
 
 // startAnnouncer returns a function that ends the registration.
 func (p *process) startAnnouncer() (leave func()) {
-	a := &announcer{process: p, directories: map[config.NodeID]*directoryState{}}
+	a := &announcer{process: p, directories: map[config.NodeID]*directoryState{}, silenceStartTime: time.Now()}
 	if p.id.IsRegistered() {
 		a.gateway = &p.addresses
 	}
@@ -67,6 +70,7 @@ func (p *process) startAnnouncer() (leave func()) {
 			case <-leaving:
 				return
 			case <-ticks:
+				a.measureSilence()
 			}
 		}
 	})
@@ -116,6 +120,10 @@ func (a *announcer) recordAnswer(state *directoryState, listing admin.DirectoryL
 		refusal.StatusCode < http.StatusNotFound {
 		a.process.Logger.Error("a replica refuses the registration", "error", err)
 	}
+	if err == nil || admin.LacksRegistryRoute(err) {
+		a.silenceStartTime = time.Now()
+		a.process.adminSilence.Store(0)
+	}
 	if err != nil {
 		return
 	}
@@ -123,6 +131,21 @@ func (a *announcer) recordAnswer(state *directoryState, listing admin.DirectoryL
 		state.listing = listing
 	}
 	a.publishListings(state.answerTime.Add(-admin.RegistrationTimeout))
+}
+
+// measureSilence updates process.adminSilence. An outage of the cluster does not count, since it is reported as such.
+func (a *announcer) measureSilence() {
+	hasPrimary := a.process.gateway.uplink.HasPrimary(eventloop.ReadClock())
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !hasPrimary {
+		a.silenceStartTime = time.Now()
+	}
+	silence := time.Since(a.silenceStartTime)
+	previous := time.Duration(a.process.adminSilence.Swap(int64(silence)))
+	if previous <= admin.RegistrationTimeout && silence > admin.RegistrationTimeout {
+		a.process.Logger.Warn("the gateway reaches a primary, but no replica's admin_address", "duration", silence)
+	}
 }
 
 // publishListings combines the answers since minAnswerTime.

@@ -45,6 +45,8 @@ type GatewayNodeOptions struct {
 	ClientAddress string
 	// Credentials, if nil, disables TLS and authentication.
 	Credentials *credentials.Node
+	// CheckRegistry is that of gateway.Options.
+	CheckRegistry func() error
 	// IsEmbedded says that a replica shares the process, and so its descriptors.
 	IsEmbedded bool
 	// ForkID is that of gateway.Options.
@@ -183,6 +185,7 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		Admission:               n.options.Admission,
 		Application:             cluster.Application,
 		Authenticator:           n.options.Credentials,
+		CheckRegistry:           n.options.CheckRegistry,
 		SessionIdleTimeout:      time.Duration(cluster.Limits.SessionIdleTimeout),
 		MaxPackSize:             int(tuning.MaxPackBytes),
 		PipelineDepth:           tuning.PipelineDepth,

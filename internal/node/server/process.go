@@ -118,6 +118,9 @@ type process struct {
 	gateway       *GatewayNode
 	httpBudget    *httpConnectionBudget
 	replicaReader *replicaReader
+	registryLease *registryLease
+	// adminSilence is admin.NodeStatus.AdminSilenceSeconds, as a time.Duration.
+	adminSilence atomic.Int64
 	// adminConnectionCount counts the open connections of the admin listener.
 	adminConnectionCount atomic.Int32
 	// replica and measureDisk are nil in a standalone gateway.
@@ -217,6 +220,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		Cluster: p.Cluster, ListenAddress: p.addresses.GetListenAddress(p.addresses.ClientAddress),
 		ClientAddress: p.addresses.ClientAddress, Admission: p.Application.Admission, ForkID: p.forkID,
 		Credentials: p.credentials, IsEmbedded: p.replica != nil, NullServer: isNullServer, Logger: p.Logger,
+		CheckRegistry: p.registryLease.checkLease,
 	})
 	if err != nil {
 		return err
@@ -337,7 +341,7 @@ func (p *process) startHTTPAPI() (*httpserver.Server, error) {
 	handler := p.Application.NewHTTPHandler(p.newApplicationNode())
 	_, isNonRetaining := handler.(httpserver.NonRetainingHandler)
 	options := httpserver.Options{
-		Handler:        httpjson.RefuseCrossOriginWrites(handler),
+		Handler:        p.registryLease.guardHandler(httpjson.RefuseCrossOriginWrites(handler)),
 		ReusesRequests: isNonRetaining,
 		Credentials:    p.credentials,
 		HostName:       p.getRequiredHostName(p.addresses.HTTPAddress),

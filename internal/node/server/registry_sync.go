@@ -77,6 +77,10 @@ func (p *process) startRegistrySync() error {
 		cancel()
 		return fmt.Errorf("no replica has sent the registry: %w", errors.Join(failures...))
 	}
+	if p.registration != nil {
+		p.registryLease = &registryLease{}
+		p.registryLease.renewLease()
+	}
 	var poller sync.WaitGroup
 	poller.Go(func() { p.pollRegistries(ctx) })
 	p.closers = append(p.closers, poller.Wait, cancel)
@@ -95,7 +99,7 @@ type registryPeer struct {
 }
 
 // pollRegistries asks one responsive replica per interval, and each one before it whose last exchange has failed.
-// Errors are not logged, because the status reports registries that differ.
+// Errors are not logged, because the status reports registries that differ, and registryLease stops a joined gateway.
 func (p *process) pollRegistries(ctx context.Context) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
@@ -116,6 +120,9 @@ func (p *process) pollRegistries(ctx context.Context) {
 			isResponsive := peer.hasSucceeded.Load()
 			exchanges.Go(func() {
 				err := p.credentials.SyncWith(p.replicaReader.getClient().NewExchangeFunc(ctx, id))
+				if err == nil {
+					p.registryLease.renewLease()
+				}
 				// Version 0.4 closes the connection after a 404, so each attempt costs a handshake.
 				peer.hasSucceeded.Store(err == nil || admin.LacksRegistryRoute(err))
 				peer.isBusy.Store(false)
