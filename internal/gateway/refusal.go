@@ -30,8 +30,10 @@ type rateRefusal struct {
 }
 
 // takeRate charges events to the MaxEventRate of policy, or returns their refusal. It is the generic cell rate
-// algorithm, on state that all cores share.
-func (g *Gateway) takeRate(usage *credentialUsage, policy *credentials.Policy, events []byte) *wire.Refusal {
+// algorithm, on state that all cores share. With mayBorrow it charges them beyond the burst.
+func (g *Gateway) takeRate(
+	usage *credentialUsage, policy *credentials.Policy, events []byte, mayBorrow bool,
+) *wire.Refusal {
 	rate := policy.MaxEventRate
 	if rate == 0 {
 		return nil
@@ -53,7 +55,7 @@ func (g *Gateway) takeRate(usage *credentialUsage, policy *credentials.Policy, e
 		if excess >= 0 && g.isUrgent(events) {
 			excess -= rateBurstDuration
 		}
-		if excess >= 0 {
+		if excess >= 0 && !mayBorrow {
 			return &wire.Refusal{Text: cached.text, RetryAfter: min(excess+1, maxRetryAfter)}
 		}
 		if usage.rateDebtEndTime.CompareAndSwap(endTime, int64(g.now+debt+increment)) {
@@ -88,7 +90,7 @@ func (g *Gateway) findRefusal(client *Client, policy *credentials.Policy, reques
 		request.LowestUnanswered <= client.refusedSequence && client.refusedSequence < request.Sequence {
 		return client.limitRefusal // The copy would be logged as a gap.
 	}
-	refusal := g.takeRate(client.share.usage, policy, request.Events)
+	refusal := g.takeRate(client.share.usage, policy, request.Events, false)
 	if refusal != client.limitRefusal {
 		client.limitRefusal, client.refusedSequence = refusal, request.Sequence
 	}

@@ -94,3 +94,16 @@ func TestSubmissionsOfOneCredentialRefuseNoOthers(t *testing.T) {
 	requireEqual(t, "refusals of the flood", series["bot"].RefusalCount, 1)
 	requireEqual(t, "requests of the others", series[OtherCredentialsName].RequestCount, 1001-freeSeriesCount)
 }
+
+func TestBorrowedRateDelaysTheFollowingRequests(t *testing.T) {
+	h := newHarness(t, Options{Authenticator: policyAuthenticator{"agency": {MaxEventRate: 1}}})
+	principal := h.gateway.options.Authenticator.(policyAuthenticator).getPrincipal("agency")
+	batch := multibatch.NewKeyedBatch("agency", "key", eventview.ViewEventBytes([]reservation.Event{holdEvent}))
+	for range 3 {
+		require.NoError(t, h.gateway.Submit(h.now, Sender{Principal: principal, MayBorrowRate: true}, batch,
+			func(multibatch.Reply, error) {}))
+	}
+	h.answerAllPacks(0)
+	h.advance(1500 * time.Millisecond)
+	require.ErrorIs(t, h.submitAs("agency", holdEvent), wire.ErrLimitExceeded, "max-rate")
+}

@@ -61,6 +61,8 @@ type Sender struct {
 	Flow *Flow
 	// RequestID is for SlowRequest.
 	RequestID string
+	// MayBorrowRate admits a batch beyond the credential's rate. The debt delays its following requests.
+	MayBorrowRate bool
 }
 
 // Submit packs a query, a keyed request or a request together with the clients' requests. For a request
@@ -129,7 +131,7 @@ func (g *Gateway) scheduleSubmission(sender *Sender, submission *submission) err
 		s.countRefusal(share)
 		return ErrOverloaded
 	}
-	if refusal := g.takeRate(share.usage, policy, events); refusal != nil {
+	if refusal := g.takeRate(share.usage, policy, events, sender.MayBorrowRate); refusal != nil {
 		s.countRefusal(share)
 		return fmt.Errorf("%w: %w", ErrNotAccepted, refusal)
 	}

@@ -20,6 +20,13 @@ var ErrKeyNotFound = errors.New("the idempotency key is not in use")
 // pack is up to 2 s earlier than the timeout, so a shorter one could leave no time for a commit.
 const MinWriteTimeout = 3 * time.Second
 
+const (
+	overloadRetryDelay = 20 * time.Millisecond
+	// minQueryWaitTimeout is the remaining time below which a query does not wait for the rate. It exceeds
+	// MinWriteTimeout by more than the longest wire.Refusal.RetryAfter, which is 1 s.
+	minQueryWaitTimeout = MinWriteTimeout + 2*time.Second
+)
+
 // Backend is the gateway: it packs a batch together with those of all other clients.
 type Backend interface {
 	// Submit calls complete exactly once, with the committed reply or an error. Only an error that
@@ -41,10 +48,12 @@ func getSender(ctx context.Context) (sender gateway.Sender) {
 	return sender
 }
 
-func awaitReply(ctx context.Context, backend Backend, batch multibatch.Batch) (multibatch.Reply, error) {
+func awaitReply(
+	ctx context.Context, backend Backend, sender gateway.Sender, batch multibatch.Batch,
+) (multibatch.Reply, error) {
 	connection := getConnection(ctx)
 	waiter := replyWaiters.Get().(*replyWaiter)
-	backend.Submit(getSender(ctx), batch, waiter.complete)
+	backend.Submit(sender, batch, waiter.complete)
 	var stopping, aborted <-chan struct{}
 	var timedOut <-chan time.Time
 	if connection != nil {
@@ -70,29 +79,48 @@ func awaitReply(ctx context.Context, backend Backend, batch multibatch.Batch) (m
 }
 
 // awaitReplyWithinRate lets the credential's rate refuse only the first batch of a request, and delay the later ones.
-// Otherwise a request with more events than one burst, such as an import, would fail at each repetition.
+// Otherwise a request with more events than one burst, such as an import, would fail at each repetition. A query
+// that can wait no longer borrows the rate instead.
 func awaitReplyWithinRate(ctx context.Context, backend Backend, batch multibatch.Batch) (multibatch.Reply, error) {
-	request := getRequestContext(ctx)
+	request, sender := getRequestContext(ctx), getSender(ctx)
 	for {
-		reply, err := awaitReply(ctx, backend, batch)
+		deadline, isSet := ctx.Deadline()
+		sender.MayBorrowRate = batch.Kind == multibatch.KindQuery && request != nil && request.hasReply.Load() &&
+			isSet && time.Until(deadline) < minQueryWaitTimeout
+		reply, err := awaitReply(ctx, backend, sender, batch)
 		if err == nil && request != nil {
 			request.hasReply.Store(true)
 		}
-		refusal, isRefusal := errors.AsType[*wire.Refusal](err)
-		if !isRefusal || refusal.RetryAfter == 0 || request == nil || !request.hasReply.Load() {
-			return reply, err
-		}
-		if deadline, isSet := ctx.Deadline(); isSet && time.Until(deadline) < refusal.RetryAfter+MinWriteTimeout {
-			return reply, err
-		}
-		select {
-		case <-time.After(refusal.RetryAfter):
-		case <-ctx.Done():
-		}
-		if ctx.Err() != nil || checkBearer(ctx) != nil || getConnection(ctx).isDraining.Load() {
+		if !waitForRate(ctx, err) {
 			return reply, err
 		}
 	}
+}
+
+// waitForRate reports whether a later batch of a request, which the rate has refused with err, is now due again.
+func waitForRate(ctx context.Context, err error) bool {
+	refusal, isRefusal := errors.AsType[*wire.Refusal](err)
+	return isRefusal && refusal.RetryAfter != 0 && delayLaterBatch(ctx, refusal.RetryAfter)
+}
+
+// WaitToResubmit is for a request whose deadline, that of ctx, exceeds those of its batches. It waits and reports true
+// if err is the refusal of a batch after the first, by the credential's rate or by a full queue.
+func WaitToResubmit(ctx context.Context, err error) bool {
+	return waitForRate(ctx, err) || errors.Is(err, gateway.ErrOverloaded) && delayLaterBatch(ctx, overloadRetryDelay)
+}
+
+// delayLaterBatch reports whether the request has had a reply, and can still submit a batch after delay.
+func delayLaterBatch(ctx context.Context, delay time.Duration) bool {
+	request := getRequestContext(ctx)
+	if deadline, isSet := ctx.Deadline(); request == nil || !request.hasReply.Load() ||
+		isSet && time.Until(deadline) < delay+MinWriteTimeout {
+		return false
+	}
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil && checkBearer(ctx) == nil && !getConnection(ctx).isDraining.Load()
 }
 
 // SubmitBatch returns the verified results of batch or a *logclient.RequestError.

@@ -1,37 +1,10 @@
 package httpserver
 
 import (
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/palomar-seats/packlog/internal/platform/bootclock"
 )
 
-// maxBootTimeError bounds the suspensions that getBootTime may omit.
-const maxBootTimeError = 10 * time.Millisecond
-
-// bootTimeSample is a reading of CLOCK_BOOTTIME.
-type bootTimeSample struct {
-	bootTime time.Duration
-	readTime time.Time
-}
-
-var latestBootTimeSample atomic.Pointer[bootTimeSample]
-
-// getBootTime reads a clock that includes suspensions of the machine. That takes a system call only after the wall
-// clock has moved against Go's monotonic clock, as it does in a suspension.
-func getBootTime() time.Duration {
-	now := time.Now()
-	if sample := latestBootTimeSample.Load(); sample != nil {
-		elapsed, wallElapsed := now.Sub(sample.readTime), time.Duration(now.UnixNano()-sample.readTime.UnixNano())
-		if (wallElapsed - elapsed).Abs() < maxBootTimeError {
-			return sample.bootTime + elapsed
-		}
-	}
-	var reading unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading) // It fails only for an unknown clock.
-	if time.Since(now) < time.Millisecond {
-		latestBootTimeSample.Store(&bootTimeSample{time.Duration(reading.Nano()), now})
-	}
-	return time.Duration(reading.Nano())
-}
+// getBootTime reads a clock that includes suspensions of the machine.
+func getBootTime() time.Duration { return bootclock.GetTime() }

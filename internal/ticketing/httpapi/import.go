@@ -199,12 +199,21 @@ func convertImportError(err error) error {
 	return converted
 }
 
-// importSubmitter sends privileged requests, each within Options.RequestTimeout.
+// importSubmitter sends privileged requests. Each waits for the credential's rate and for room in the gateway's queue
+// until the import's deadline, and then has Options.RequestTimeout.
 type importSubmitter struct{ options *Options }
 
 func (s importSubmitter) Submit(ctx context.Context, events ...reservation.Event) ([]reservation.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.options.RequestTimeout)
-	defer cancel()
 	batch := multibatch.Batch{Kind: multibatch.KindRequest, Privileged: true, Events: eventview.ViewEventBytes(events)}
-	return submitBatch(ctx, s.options.Backend, batch)
+	return s.submitBatch(ctx, batch)
+}
+
+func (s importSubmitter) submitBatch(ctx context.Context, batch multibatch.Batch) ([]reservation.Result, error) {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, s.options.RequestTimeout)
+		results, err := submitBatch(attemptContext, s.options.Backend, batch)
+		if cancel(); !httpserver.WaitToResubmit(ctx, err) {
+			return results, err
+		}
+	}
 }

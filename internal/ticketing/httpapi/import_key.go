@@ -94,10 +94,8 @@ func (k *importKey) buildReportLookups() []reservation.Event {
 func (k *importKey) submitMarker(
 	ctx context.Context, key string, isLookup bool, events ...reservation.Event,
 ) ([]reservation.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, k.options.RequestTimeout)
-	defer cancel()
 	batch := multibatch.NewKeyedBatch(k.principal.Name, key, eventview.ViewEventBytes(events))
 	batch.IsKeyLookup = isLookup
 	setSender(&batch, k.principal)
-	return submitBatch(ctx, k.options.Backend, batch)
+	return importSubmitter{k.options}.submitBatch(ctx, batch)
 }

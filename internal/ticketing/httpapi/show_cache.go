@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/platform/bootclock"
 )
 
 const (
@@ -52,6 +54,7 @@ type showCache[T any] struct {
 	entries      map[uint32]*showEntry[T]
 	totalSize    int
 	evictionTime time.Time
+	jumpCount    uint64 // The bootclock.GetJumpCount of all entries.
 	// A timer runs while activeEntries is not empty.
 	activeEntries []*showEntry[T]
 }
@@ -89,6 +92,10 @@ func (c *showCache[T]) getValue(ctx context.Context, show uint32) (*T, error) {
 func (c *showCache[T]) pollEntry(show uint32, requestTime time.Time) (*T, <-chan struct{}, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if jumpCount := bootclock.GetJumpCount(); jumpCount != c.jumpCount { // The ages are unknown.
+		clear(c.entries)
+		c.jumpCount, c.totalSize = jumpCount, 0
+	}
 	entry := c.entries[show]
 	if entry == nil {
 		if c.evictionInterval > 0 && requestTime.Sub(c.evictionTime) < c.evictionInterval {
@@ -157,7 +164,7 @@ func (c *showCache[T]) refreshEntry(entry *showEntry[T], previous *T) {
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.totalSize -= entry.size
+	previousSize := entry.size
 	if err != nil {
 		entry.failure, entry.size, entry.failureTime = err, max(entry.size, showEntrySize), time.Now()
 	} else if !startTime.Before(entry.valueTime) { // A later load may have ended first.
@@ -166,7 +173,9 @@ func (c *showCache[T]) refreshEntry(entry *showEntry[T], previous *T) {
 		}
 		entry.value, entry.size, entry.valueTime = value, size+showEntrySize, startTime
 	}
-	c.totalSize += entry.size
+	if c.entries[entry.show] == entry {
+		c.totalSize += entry.size - previousSize
+	}
 	c.evictEntries()
 	close(entry.loaded)
 	entry.loaded = nil

@@ -9,21 +9,19 @@ import (
 
 // separateReplacedNeighbors counts the neighbors of the manifest whose indexes are not consecutive. If the index
 // after such a seat belongs to an omitted seat, it sets a gap there, because that seat is no longer its neighbor.
+// It does the same after each new seat, which may fill an index that an interrupted import has left.
 func (im *importer) separateReplacedNeighbors(ctx context.Context) error {
 	for _, plan := range im.plans {
 		slices.Sort(plan.unlistedIndexes)
 		var replacedIndexes []uint32
-		for position := 1; position < len(plan.Seats); position++ {
-			r, nextIndex := seatReference{plan, position}, plan.seatIndexes[position-1]+1
-			if !r.isSeparatedFromPrevious() {
-				continue
+		for position, index := range plan.seatIndexes {
+			next := seatReference{plan, position + 1}
+			if next.index < len(plan.Seats) && next.isSeparatedFromPrevious() {
+				im.report.SeparatedNeighborCount++
 			}
-			im.report.SeparatedNeighborCount++
-			if !r.replacesNeighbor() {
-				continue
-			}
-			if _, isUnlisted := slices.BinarySearch(plan.unlistedIndexes, nextIndex); isUnlisted {
-				replacedIndexes = append(replacedIndexes, nextIndex)
+			_, isUnlisted := slices.BinarySearch(plan.unlistedIndexes, index+1)
+			if isUnlisted && (next.getPrevious().isNew() || next.replacesNeighbor()) {
+				replacedIndexes = append(replacedIndexes, index+1)
 			}
 		}
 		if err := im.setGapsBefore(ctx, plan, replacedIndexes); err != nil {

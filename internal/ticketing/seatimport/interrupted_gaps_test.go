@@ -23,3 +23,15 @@ func TestInterruptedImportSeparatesTheNeighborsOfAnOperatorSeat(t *testing.T) {
 		}
 	}
 }
+
+// The concurrent requests of an interrupted import can leave indexes without a label below labeled ones.
+func TestNewSeatIsNotAdjacentToAnOmittedSeatAtTheNextIndex(t *testing.T) {
+	local := newLocalInventory(t)
+	requireValue(local.importText("section,row,seat\nS,A,1"))
+	local.execute(reservation.NewSetCapacity(testShow, 0, 4),
+		reservation.NewSetSeatLabel(testShow, 0, 3, requireValue(reservation.NewSeatLabel("A", "4")), false))
+	requireValue(local.importText("section,row,seat\nS,Z,8\nS,Z,9"))
+	if actual, expected := local.formatGaps(), "|1|8 9|4"; actual != expected {
+		t.Errorf("gaps = %s, expected %s", actual, expected)
+	}
+}

@@ -152,11 +152,12 @@ func mapHeaders(headerOverrides map[string]string) (map[string]column, error) {
 
 // tableReader reads the records that follow the header.
 type tableReader struct {
-	reader         *csv.Reader
+	reader         *csvReader
 	lineOffset     int // The number of lines before the header.
 	header         []string
 	cellIndexes    [columnCount]int // -1 for an absent column.
 	ignoredColumns []string
+	isNoted        []bool            // By cell index. See noteUnnamedColumns.
 	titles         []record          // The lines above the header.
 	columns        map[string]column // By normalized header.
 }
@@ -171,13 +172,16 @@ func openTable(text []byte, columns map[string]column) (*tableReader, error) {
 		lineText, rest, _ := bytes.Cut(text, []byte("\n"))
 		for _, delimiter := range delimiters {
 			// A line that is not valid CSV with this delimiter is not the header.
-			header, _ := newCSVReader(lineText, delimiter).Read()
+			header, err := newCSVReader(lineText, delimiter).readCells()
+			if errors.Is(err, errTooManyCells) {
+				return nil, &LineError{line, errTooManyCells}
+			}
 			if isHeader(header, columns) {
 				table := &tableReader{reader: newCSVReader(rest, delimiter), lineOffset: line, header: header,
-					columns: columns}
+					isNoted: make([]bool, len(header)), columns: columns}
 				err := table.mapCells()
 				for _, titleLine := range titleLines {
-					cells, _ := newCSVReader(titleLine, delimiter).Read() // A title need not be valid CSV.
+					cells, _ := newCSVReader(titleLine, delimiter).readCells() // A title need not be valid CSV.
 					table.titles = append(table.titles, table.selectCells(cells))
 				}
 				return table, err
@@ -232,13 +236,6 @@ func (t *tableReader) checkOverrides(headerOverrides map[string]string) error {
 	return nil
 }
 
-func newCSVReader(text []byte, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(bytes.NewReader(text))
-	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
-	reader.TrimLeadingSpace = delimiter != '\t' // With tabs it would drop empty cells.
-	return reader
-}
-
 func (t *tableReader) mapCells() error {
 	for c := range t.cellIndexes {
 		t.cellIndexes[c] = -1
@@ -262,7 +259,7 @@ func (t *tableReader) mapCells() error {
 // number. The error is io.EOF or a *LineError, after which reading can continue.
 func (t *tableReader) readRecord() (record, int, error) {
 	for {
-		cells, err := t.reader.Read()
+		cells, err := t.reader.readCells()
 		if parseError, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
 			return record{}, 0, &LineError{t.lineOffset + parseError.StartLine, parseError.Err}
 		} else if err != nil {
@@ -323,11 +320,10 @@ func (t *tableReader) isRepeatedHeader(cells []string) bool {
 // noteUnnamedColumns reports a column without a header as ignored, once it has a value.
 func (t *tableReader) noteUnnamedColumns(cells []string) {
 	for index, cell := range cells {
-		if cell == "" || t.header[index] != "" {
+		if cell == "" || t.header[index] != "" || t.isNoted[index] {
 			continue
 		}
-		if name := fmt.Sprintf("column %d (no header)", index+1); !slices.Contains(t.ignoredColumns, name) {
-			t.ignoredColumns = append(t.ignoredColumns, name)
-		}
+		t.isNoted[index] = true
+		t.ignoredColumns = append(t.ignoredColumns, fmt.Sprintf("column %d (no header)", index+1))
 	}
 }

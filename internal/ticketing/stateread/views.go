@@ -13,6 +13,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/platform/bootclock"
 	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -80,6 +81,8 @@ type viewKey struct {
 	state replicaState
 	kind  Kind
 	show  uint32
+	// jumpCount keeps a read from before a suspension, whose age is unknown, from answering a later query.
+	jumpCount uint64
 }
 
 // datedReader is the packlog.StateReader of a replica.
@@ -172,7 +175,7 @@ func readViews(ctx context.Context, state replicaState, query Query, answer *Ans
 	}
 	queryTime, reads := time.Now(), make([]*sharedView, len(query.Shows))
 	for index, show := range query.Shows {
-		reads[index] = startSharedRead(ctx, viewKey{state, query.Kind, show})
+		reads[index] = startSharedRead(ctx, viewKey{state, query.Kind, show, bootclock.GetJumpCount()})
 	}
 	for _, shared := range reads {
 		select {
