@@ -54,6 +54,7 @@ type Client struct {
 	acceptsRefusals bool
 	// refusalCount counts the refusals since the last visit of the sweep.
 	refusalCount       uint8
+	registration       registrationStep
 	gatewaysGeneration uint32
 	principal          credentials.Principal
 

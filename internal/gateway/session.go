@@ -69,7 +69,7 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 		if hello.IsStandby {
 			g.markStandby(client)
 		}
-		g.addClientBatch(client, multibatch.NewOpenSessionBatch(hello.Session, hello.Secret))
+		g.openClientSession(client, hello.Session)
 	}
 	return nil
 }
@@ -100,6 +100,11 @@ func (g *Gateway) handleOpenSessionReply(client *Client, reply *multibatch.Reply
 	client.isRefreshing = false
 	session, err := multibatch.ParseOpenSessionResult(reply.Results)
 	switch {
+	case client.registration == registrationProvisional && err == nil:
+		client.registration = registrationConfirming
+		g.addClientBatch(client, multibatch.NewOpenSessionBatch(session, client.secret))
+	case client.registration == registrationConfirming && reply.Status == multibatch.StatusUnknownSession:
+		g.openClientSession(client, 0)
 	case reply.Status == multibatch.StatusUnknownSession:
 		if frame := g.appendHistory(g.frame[:0], client); len(frame) > 0 && client.state == clientOpeningSession {
 			g.sendFrame(client, frame)
@@ -115,7 +120,7 @@ func (g *Gateway) handleOpenSessionReply(client *Client, reply *multibatch.Reply
 		g.failClient(client, wire.ClientErrorUnavailable,
 			fmt.Sprintf("opening the session ended with status %s", reply.Status))
 	case client.state == clientOpeningSession:
-		client.state, client.session = clientReady, session
+		client.state, client.session, client.registration = clientReady, session, registrationComplete
 		g.sendGatewaysIfChanged(client)
 		g.sendWelcome(client)
 	}

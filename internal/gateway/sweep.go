@@ -98,6 +98,7 @@ func (g *Gateway) checkClient(client *Client, credentialGeneration uint64) {
 			fmt.Sprintf("a frame was incomplete for %s", options.StallTimeout))
 	case client.state != clientAwaitingHello && client.credentialGeneration != credentialGeneration &&
 		!options.Authenticator.IsValid(client.principal):
+		g.closeRevokedSession(client)
 		g.failClient(client, wire.ClientErrorUnauthenticated,
 			fmt.Sprintf("credential %q is revoked or has expired", client.principal.Name))
 	case client.credentialGeneration != credentialGeneration && client.lease.ReleaseIfOverLimit() != nil:

@@ -121,3 +121,13 @@ func TestGatewayThatReachesNoAdminAddressStopsOrIsNamed(t *testing.T) {
 	waitForCode(":7403", "/v1/shows", d.getBearerHeader("admin"), http.StatusOK)
 	d.waitUntilHealthy()
 }
+
+func TestConsumerCannotQueryTheStateDirectly(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	for name, expected := range map[string]int{"consumer": http.StatusForbidden, "admin": http.StatusBadRequest} {
+		if code, body := d.callAdminListener(http.MethodGet, "/v1/state", d.getBearerHeader(name)); code != expected {
+			t.Errorf("the empty query of %s has status %d and body %q, expected %d", name, code, body, expected)
+		}
+	}
+}

@@ -45,7 +45,11 @@ func (e *Executor) AdmitBatches(task *Task) {
 				e.admitLimitRaise(task.raises[index])
 			}
 		case multibatch.KindOpenSession:
-			openings[0].session, batch.status = e.sessions.Open(batch.Session, openings[0].secretHash, batch.Sender)
+			if opening := &openings[0]; opening.isProvisional {
+				opening.session, batch.status = e.sessions.RegisterProvisionally(opening.secretHash, batch.Sender)
+			} else {
+				opening.session, batch.status = e.sessions.Open(batch.Session, opening.secretHash, batch.Sender)
+			}
 			openings = openings[1:]
 		case multibatch.KindCloseSession:
 			batch.status = e.sessions.Close(batch.Session)

@@ -53,8 +53,9 @@ type decodedPack struct {
 }
 
 type sessionOpening struct {
-	secretHash multibatch.SecretHash
-	session    uint64 // AdmitBatches sets it.
+	secretHash    multibatch.SecretHash
+	session       uint64 // AdmitBatches sets it.
+	isProvisional bool
 }
 
 type decodedBatch struct {
@@ -132,7 +133,8 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpi
 		batch, decoded := &batches[index], &task.batches[firstIndex+index]
 		switch {
 		case batch.Kind == multibatch.KindOpenSession:
-			task.openings = append(task.openings, sessionOpening{secretHash: batch.GetSecretHash()})
+			task.openings = append(task.openings,
+				sessionOpening{secretHash: batch.GetSecretHash(), isProvisional: batch.IsProvisional()})
 		case batch.Kind == multibatch.KindNameActor:
 			task.actorNames = append(task.actorNames, [multibatch.MaxActorNameSize]byte(batch.Events))
 		case len(batch.Events) == 0: // CompileBatch gets only requests and queries.

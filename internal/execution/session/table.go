@@ -78,6 +78,8 @@ type Table struct {
 	accounts        accountTable
 	now             int64
 	hasOverflow     bool // False under wire.RulesVersion0.
+	// hasProvisionalSessions is true from wire.RulesVersion5.
+	hasProvisionalSessions bool
 }
 
 // NewTable adds the arrays of a session table to store. The limits must be valid.
@@ -104,6 +106,7 @@ func NewTable(store *arraystore.Store, limits Limits) *Table {
 // BeginPrepare sets the logged time, in Unix nanoseconds, and reclaims a bounded number of expired sessions.
 func (t *Table) BeginPrepare(timestamp int64, rulesVersion wire.RulesVersion) {
 	t.now, t.hasOverflow = timestamp, rulesVersion >= wire.RulesVersion1
+	t.hasProvisionalSessions = rulesVersion >= wire.RulesVersion5
 	if rulesVersion >= wire.RulesVersion2 {
 		t.widenBuckets()
 	}

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -60,6 +61,8 @@ type SocketOptions struct {
 	ReceiveBufferSize, SendBufferSize int
 	// IsNodeLink marks TCP connections between nodes, which retransmit sooner.
 	IsNodeLink bool
+	// DetectsDeadPeer closes a TCP connection whose peer has acknowledged nothing for deadPeerTimeout.
+	DetectsDeadPeer bool
 }
 
 // createSocket creates a non-blocking socket of socketType for the family of address.
@@ -79,6 +82,9 @@ func createSocket(address netip.Addr, socketType int, options SocketOptions) (in
 	if options.IsNodeLink {
 		lowerMinRetransmissionTimeout(fd)
 	}
+	if err == nil && options.DetectsDeadPeer && socketType == unix.SOCK_STREAM {
+		err = enableKeepAlive(fd)
+	}
 	if err == nil && address == netip.IPv6Unspecified() {
 		err = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0)
 	}
@@ -93,6 +99,19 @@ func createSocket(address netip.Addr, socketType int, options SocketOptions) (in
 		return -1, fmt.Errorf("set socket options %+v: %w", options, err)
 	}
 	return fd, nil
+}
+
+// deadPeerTimeout is about that of a datagram connection.
+const deadPeerTimeout = (maxKeepAliveCount + 2) * keepAliveInterval
+
+// enableKeepAlive also bounds retransmissions, during which TCP sends no keep-alive. Accepted sockets inherit it.
+func enableKeepAlive(fd int) error {
+	intervalSeconds := int(keepAliveInterval.Seconds())
+	return errors.Join(
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 2*intervalSeconds),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, intervalSeconds),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds())))
 }
 
 // SelectCongestionControl avoids BBR where it is the system default. BBR paces packets at a rate

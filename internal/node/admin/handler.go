@@ -181,6 +181,17 @@ func (h *Handler) AddRoute(pattern string, isPermitted func(credentials.Role) bo
 	})
 }
 
+// AddNodeRoute is AddRoute for the holders of a certificate, and for admins.
+func (h *Handler) AddNodeRoute(pattern string, serve http.HandlerFunc) {
+	h.AddRoute(pattern, credentials.Role.CanReadLog, func(writer http.ResponseWriter, request *http.Request) {
+		if principal, _ := h.authenticate(request); !principal.IsNode() && !principal.Role.IsPrivileged() {
+			http.Error(writer, "only nodes and admins may call "+pattern, http.StatusForbidden)
+			return
+		}
+		serve(writer, request)
+	})
+}
+
 // checkAdminScope refuses a credential with a list of shows, because the routes of this listener cover all shows.
 func checkAdminScope(principal credentials.Principal) error {
 	if len(principal.GetPolicy().Shows) == 0 {

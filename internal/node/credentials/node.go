@@ -59,6 +59,8 @@ type nodeState struct {
 	principals map[string]*Principal
 	// nextExpiryTime is the first Policy.ExpiryTime after the creation of the state, or zero.
 	nextExpiryTime time.Time
+	// lastExpiryTime is the last one before it, or zero. A wall clock that steps back may reach it again.
+	lastExpiryTime time.Time
 }
 
 type nodeCertificates struct {
@@ -96,7 +98,8 @@ func (n *Node) Reload() (hasChanged bool, err error) {
 	defer n.reloadMutex.Unlock()
 	defer n.storeChanges()
 	n.updateState(func(state *nodeState) bool {
-		return !state.nextExpiryTime.IsZero() && !time.Now().Before(state.nextExpiryTime)
+		now := time.Now()
+		return !state.nextExpiryTime.IsZero() && !now.Before(state.nextExpiryTime) || now.Before(state.lastExpiryTime)
 	})
 	var fileInfos []os.FileInfo
 	for _, path := range []string{GetNodePath(n.directory, n.id), GetAuthorityCertificatePath(n.directory),
@@ -160,7 +163,8 @@ func (n *Node) updateState(update func(*nodeState) (hasChanged bool)) {
 	}
 	state.generation++
 	state.registry = state.registry.withoutUntrustedCredentials(state.signers)
-	state.offer, state.nextExpiryTime = newChangeOffer(state.registry, state.signers), time.Time{}
+	state.offer = newChangeOffer(state.registry, state.signers)
+	state.nextExpiryTime, state.lastExpiryTime = time.Time{}, time.Time{}
 	state.principals = make(map[string]*Principal, len(state.registry.credentials))
 	now, sharedIDs := time.Now(), state.registry.findSharedIDs()
 	for _, c := range state.registry.credentials {
@@ -171,6 +175,8 @@ func (n *Node) updateState(update func(*nodeState) (hasChanged bool)) {
 		if expiryTime := c.policy.ExpiryTime; expiryTime.After(now) &&
 			(state.nextExpiryTime.IsZero() || expiryTime.Before(state.nextExpiryTime)) {
 			state.nextExpiryTime = expiryTime
+		} else if !expiryTime.After(now) && expiryTime.After(state.lastExpiryTime) {
+			state.lastExpiryTime = expiryTime
 		}
 	}
 	n.state.Store(&state)

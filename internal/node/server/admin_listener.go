@@ -78,7 +78,7 @@ func (p *process) addAdminRoutes() {
 		handler.AddRoute("GET "+arrayHashesPath+"{op}", credentials.Role.CanMonitor, p.replica.serveArrayHashes)
 	}
 	if p.replica != nil && p.Application.AnswerQuery != nil {
-		handler.AddRoute("GET "+stateReadPath, credentials.Role.CanReadLog, p.serveStateRead)
+		handler.AddNodeRoute("GET "+stateReadPath, p.serveStateRead)
 	}
 	if p.Application.NewMonitorRoutes != nil {
 		for pattern, serve := range p.Application.NewMonitorRoutes(p.newApplicationNode()) {

@@ -110,7 +110,7 @@ func (n *GatewayNode) createLoops() (err error) {
 	n.submissions.isLoopBusy = func(index int) bool { return n.loops[index].loop.IsCoalescing() }
 	loopsByTransport := make(map[*eventloop.Loop]*gatewayLoop)
 	listenOptions := eventloop.ListenOptions{
-		SocketOptions:      eventloop.SocketOptions{SendBufferSize: clientSendBufferSize},
+		SocketOptions:      eventloop.SocketOptions{SendBufferSize: clientSendBufferSize, DetectsDeadPeer: true},
 		TLS:                n.options.Credentials.NewClientListenerTLSConfig(),
 		HandshakeTimeout:   time.Duration(tuning.HelloTimeout),
 		IsPermitted:        newOwnerFilter(n.options.Cluster, n.options.Logger),

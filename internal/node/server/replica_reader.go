@@ -12,11 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -45,8 +44,8 @@ const (
 // replicaReader reads the state of a backup, or else of the primary, through its admin address.
 type replicaReader struct {
 	process                       *process
-	shortReadSlots, slowReadSlots *semaphore.Weighted
-	statelessReadSlots            *semaphore.Weighted
+	shortReadSlots, slowReadSlots *readSlots
+	statelessReadSlots            *readSlots
 	// preferredIndex is the backup that answered last or follows the last failure, modulo the replica count.
 	preferredIndex atomic.Int64
 	// learnerRetryTime is the uptime from which a read may return to a learner.
@@ -59,11 +58,14 @@ type replicaReader struct {
 }
 
 func newReplicaReader(p *process) *replicaReader {
+	reportWait := func(credentialName string, wait time.Duration) {
+		p.gateway.uplink.AddHandlerUsage(credentialName, 1, wait)
+	}
 	reader := &replicaReader{
 		process:            p,
-		shortReadSlots:     semaphore.NewWeighted(concurrentShortReadCount),
-		statelessReadSlots: semaphore.NewWeighted(concurrentReadCount),
-		slowReadSlots:      semaphore.NewWeighted(concurrentReadCount),
+		shortReadSlots:     newReadSlots(concurrentShortReadCount, reportWait),
+		statelessReadSlots: newReadSlots(concurrentReadCount, reportWait),
+		slowReadSlots:      newReadSlots(concurrentReadCount, reportWait),
 	}
 	if reader.preferredIndex.Store(int64(p.Index)); p.id.Kind == config.KindGateway {
 		reader.preferredIndex.Store(int64(p.Index / gatewaysPerBackup))
@@ -100,16 +102,14 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 	}
 
 	for deadline := (time.Time{}); ; {
-		if err := slots.Acquire(ctx, 1); err != nil {
+		var wasRefused bool
+		err := slots.runRead(ctx, httpserver.GetPrincipal(ctx), func() (err error) { // Others run between two rounds.
+			if deadline.IsZero() {
+				deadline = time.Now().Add(readRetryTimeout)
+			}
+			wasRefused, err = r.queryEachReplica(ctx, query, timeout, answer)
 			return err
-		}
-		if deadline.IsZero() {
-			deadline = time.Now().Add(readRetryTimeout)
-		}
-		wasRefused, err := func() (bool, error) {
-			defer slots.Release(1) // Other reads run between two rounds.
-			return r.queryEachReplica(ctx, query, timeout, answer)
-		}()
+		})
 		if !wasRefused || query.IsStateless || time.Now().After(deadline) {
 			return err
 		}

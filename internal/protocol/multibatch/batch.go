@@ -96,6 +96,17 @@ func NewOpenSessionBatch(session uint64, secret [SecretSize]byte) Batch {
 	return Batch{Session: session, Kind: KindOpenSession, Events: event}
 }
 
+// NewProvisionalSessionBatch returns a registration whose session expires within seconds unless it is resumed. Before
+// wire.RulesVersion5 it is an ordinary registration.
+func NewProvisionalSessionBatch(secret [SecretSize]byte) Batch {
+	batch := NewOpenSessionBatch(0, secret)
+	batch.Events[sha256.Size] = 1
+	return batch
+}
+
+// IsProvisional reports whether a valid KindOpenSession batch is a result of NewProvisionalSessionBatch.
+func (b *Batch) IsProvisional() bool { return b.Session == 0 && b.Events[sha256.Size] == 1 }
+
 // NewKeyedBatch returns the batch for a request with an idempotency key. Session
 // and Sequence hold 128 bits of the SHA-256 of scope (the caller's identity) and
 // key. The events must be a pure function of the request body: a retry with
