@@ -44,10 +44,10 @@ func FetchHistory(ctx context.Context, config SubscribeConfig) (History, error) 
 		return History{}, errors.New("no replica is in contact with a primary and has executed an op")
 	}
 	history := History{ID: latest.GetHistoryID()}
-	for index, earlier := range slices.Concat(latest.Restores, latest.Forks) {
+	for _, earlier := range slices.Concat(latest.Restores, latest.Forks) {
 		nextOp := earlier.LastOp + 1
-		if index < len(latest.Restores) {
-			nextOp = earlier.GetRestoreOp() + 1
+		if changestream.Lineage(latest.Restores).IsRestoreOp(nextOp) { // A restore can also precede the op of a fork.
+			nextOp++
 		}
 		history.Earlier = append(history.Earlier, EarlierHistory{earlier.ID, earlier.LastOp, nextOp})
 	}

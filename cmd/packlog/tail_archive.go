@@ -87,10 +87,16 @@ func (f *tailFlags) printArchivedChanges(command *cobra.Command, from logclient.
 		} else if err != nil && f.lastOp == 0 {
 			return fmt.Errorf("%w; pass the last op to read as --to-op", err)
 		}
+		for index, point := range points {
+			if from.Op > point.LastOp { // The offset is among the inherited ops, so they keep its history.
+				points[index].LastOp = point.CommonOp
+			}
+		}
 		if err := f.printHistory(command, application, cluster.Limits, link.History, from, points); err != nil {
 			return err
 		}
 	}
+	last.History = last.AddRelatedFiles(command.Context())
 	err = f.checkEnd(command, last, points)
 	return cmp.Or(last.Listing.GetReadError(), err)
 }
@@ -104,7 +110,7 @@ func (f *archiveFlags) checkEnd(command *cobra.Command, last backup.ChainLink, p
 			continue
 		}
 		message := fmt.Sprintf("a restore or a forced quorum ended history %s at op %d; the log continues with "+
-			"--from %s", last.ID, point.LastOp, getNextOffset(point))
+			"--from %s", last.ID, point.LastOp, getNextOffset(command.Context(), point))
 		if expectedEnd.IsZero() {
 			command.PrintErrln("warning:", message)
 		} else if backup.CheckEndAt(last.History, point.LastOp, expectedEnd) != nil {
@@ -147,13 +153,20 @@ func (f *tailFlags) printHistory(
 	}
 	writer := bufio.NewWriterSize(command.OutOrStdout(), pipeSize)
 	appendOp := f.selectOpFormat(application.Name, func() *replay.State { return lastState })
+	ancestry := history.ReadAncestry(command.Context())
 	printOp := func(header *wire.PrepareHeader, changes executor.Changes) error {
+		isInherited := false // The next history prints such an op.
 		for _, point := range points {
-			if from.Op <= point.LastOp && point.LastOp < header.Op && len(changes.Records) > 0 {
-				return newDiscardError(history, point)
+			if from.Op > point.LastOp || header.Op <= point.LastOp {
+				continue
+			} else if isInherited = true; header.Op > point.CommonOp && len(changes.Records) > 0 {
+				return newDiscardError(command.Context(), history, point)
 			}
 		}
-		offset := getArchiveOffset(history, header.Op)
+		if isInherited {
+			return nil
+		}
+		offset := getArchiveOffset(ancestry, header.Op)
 		if header.Op == from.Op {
 			offset.Index = from.Index
 		}
@@ -164,8 +177,9 @@ func (f *tailFlags) printHistory(
 	return errors.Join(err, writer.Flush())
 }
 
-func getArchiveOffset(history *archive.History, op uint64) logclient.Offset {
-	return logclient.Offset{Cluster: [4]byte(history.ID[:]), Op: op}
+func getArchiveOffset(ancestry archive.Ancestry, op uint64) logclient.Offset {
+	id := ancestry.FindHistoryID(op)
+	return logclient.Offset{Cluster: [4]byte(id[:]), Op: op}
 }
 
 // selectArchivedHistories returns the history of from or, if from is zero, the only chain of histories. That chain
@@ -184,22 +198,31 @@ func selectArchivedHistories(
 	}
 	var starts []logclient.Offset
 	for _, history := range histories {
-		start := getArchiveOffset(history, history.Files[0].FirstOp)
+		start := logclient.Offset{Cluster: [4]byte(history.ID[:]), Op: history.Files[0].FirstOp}
 		if start.Cluster == from.Cluster {
 			return []backup.ChainLink{{History: history, FirstOp: from.Op}}, nil
 		}
 		starts = append(starts, start)
 	}
+	for _, history := range histories { // Only its successor may have the ops of the offset's history.
+		if from.Op > 0 && getArchiveOffset(history.ReadAncestry(ctx), from.Op).Cluster == from.Cluster {
+			return []backup.ChainLink{{History: history, FirstOp: from.Op}}, nil
+		}
+	}
 	return nil, fmt.Errorf("has %d histories, which start at %v; expected one, or --from with an offset of one",
 		len(starts), starts)
 }
 
-func getNextOffset(point backup.RestorePoint) logclient.Offset {
-	return getArchiveOffset(point.History, max(point.LastOp+1, point.History.Files[0].FirstOp))
+func getNextOffset(ctx context.Context, point backup.RestorePoint) logclient.Offset {
+	op := max(point.LastOp+1, point.History.Files[0].FirstOp)
+	if point.IsFork {
+		op = max(point.LastOp, point.History.StartOp) + 1
+	}
+	return getArchiveOffset(point.History.ReadAncestry(ctx), op)
 }
 
-func newDiscardError(history *archive.History, point backup.RestorePoint) error {
+func newDiscardError(ctx context.Context, history *archive.History, point backup.RestorePoint) error {
 	return fmt.Errorf("a restore or a forced quorum discarded the events after op %d; the log continues with "+
 		"--from %s, and the discarded events start at --from %s",
-		point.LastOp, getNextOffset(point), getArchiveOffset(history, point.LastOp+1))
+		point.CommonOp, getNextOffset(ctx, point), getArchiveOffset(history.ReadAncestry(ctx), point.CommonOp+1))
 }

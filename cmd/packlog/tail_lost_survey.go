@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
@@ -64,7 +63,7 @@ func surveyHistories(cluster *config.Cluster, statuses []changestream.Status) (s
 		histories[position].addReplica(index, node.AdminAddress, &statuses[index])
 	}
 	for _, history := range histories[1:] {
-		if commonOp, isRelated := history.findCommonOp(survey.current); isRelated {
+		if commonOp, isRelated := history.forks.FindCommonOp(history.id, current.Forks); isRelated {
 			history.startOp, survey.replaced = commonOp+1, append(survey.replaced, history)
 		} else {
 			survey.unrelated = append(survey.unrelated, history)
@@ -108,18 +107,6 @@ func (h *surveyedHistory) addReplica(index int, address string, status *changest
 		h.voterCount++
 		h.headOp, h.hasMajority = max(h.headOp, status.HeadOp), h.voterCount > status.GetVoterCount()/2
 	}
-}
-
-// findCommonOp returns the last op that both histories have kept of their latest common ancestor, which may be h.
-func (h *surveyedHistory) findCommonOp(current *surveyedHistory) (op uint64, isRelated bool) {
-	for _, own := range append(changestream.Lineage{{ID: h.id, LastOp: math.MaxUint64}}, h.forks...) {
-		for _, other := range current.forks {
-			if other.ID == own.ID {
-				return min(own.LastOp, other.LastOp), true
-			}
-		}
-	}
-	return 0, false
 }
 
 // selectChanges returns subscription for the changes of h from the op and the index of from.

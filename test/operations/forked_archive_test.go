@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -64,4 +65,57 @@ func (d *deployment) waitUntilSomeArchiveHas(offset string) {
 		}
 		return nil
 	})
+}
+
+// forkEventLog begins a history without a loss.
+func (d *deployment) forkEventLog() {
+	d.waitUntilCommitsAreArchived()
+	d.terminateEveryNode()
+	for _, id := range d.getReplicaIDs()[1:] {
+		d.powerOffMachine(id)
+		require.NoError(d.t, os.RemoveAll(d.getDataDirectory(id)))
+	}
+	d.forceQuorum(d.getReplicaIDs()...)
+	d.waitUntilHealthy()
+}
+
+func TestArchiveKeepsTheOffsetsOfForksWithoutTheFilesOfTheirParents(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
+	offsets := []string{d.appendTextEvent("first")}
+	for _, text := range []string{"second", "third"} {
+		d.forkEventLog()
+		offsets = append(offsets, d.appendTextEvent(text))
+	}
+	expected, lastOp := d.runCommand(0, "tail"), strings.Split(offsets[2], "-")[1]
+	d.terminateEveryNode()
+	requireSameOutput(t, d.runCommand(0, "tail", "--archive", store, "--expect-through", lastOp), expected)
+
+	paths, err := filepath.Glob(filepath.Join(store, offsets[0][:8]+"*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	requireSameOutput(t, d.runCommand(0, "tail", "--archive", store, "--expect-through", lastOp), expected)
+	requireSameOutput(t, d.runCommand(0, "tail", "--archive", store, "--from", offsets[0], "--to-op",
+		strings.Split(offsets[1], "-")[1]), strings.Join(strings.SplitAfter(expected, "\n")[:2], ""))
+
+	paths, err = filepath.Glob(filepath.Join(store, offsets[2][:8]+"*"))
+	require.NoError(t, err)
+	restored := initializeCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(t.TempDir()))
+	for _, id := range restored.getReplicaIDs() {
+		output, exitCode := runPacklog(t, restored.machines[id].directory, "restore", "--archive", store,
+			"--history", filepath.Base(paths[0])[:32], "--to-op", strings.Split(offsets[0], "-")[1],
+			"--config", config.FileName, "--index", strconv.Itoa(id.Index))
+		if exitCode != 0 {
+			t.Fatalf("restore has exit code %d: %s", exitCode, output)
+		}
+	}
+	restored.startReplicas()
+	expected = strings.SplitAfter(expected, "\n")[0] +
+		restored.runCommand(0, "tail", "--from", restored.appendTextEvent("restored"))
+	requireSameOutput(t, restored.runCommand(0, "tail"), expected)
+	requireSameOutput(t, restored.runCommand(0, "tail", "--from", offsets[0]), expected)
+	restored.runCommand(2, "tail", "--from", offsets[1])
 }

@@ -64,11 +64,13 @@ type pendingRestore struct {
 	// parent is earlierHead, with the rules from which those of the restore's op are derived.
 	parent          wire.PrepareHeader
 	keepsEarlierOps bool
+	forks           []catalog.History
 }
 
 // ApplyRestore executes the op with which a restore ends the history earlierID at Head. A packlog.Restorer and an
 // executor.LineageRecorder may change the state in it. RecordRestore or ResumeRestore completes it.
-func (s *State) ApplyRestore(earlierID wire.HistoryID) (report packlog.RestoreReport) {
+// forks holds the ancestors of earlierID whose end was logged after Head, the oldest first. They change no result.
+func (s *State) ApplyRestore(earlierID wire.HistoryID, forks ...catalog.History) (report packlog.RestoreReport) {
 	recorder, recordsLineage := s.Machine.(executor.LineageRecorder)
 	if recordsLineage {
 		recorder.RecordEarlierHistory(earlierID, s.Head.Op)
@@ -77,7 +79,7 @@ func (s *State) ApplyRestore(earlierID wire.HistoryID) (report packlog.RestoreRe
 	if s.Executor.UsesCatalogLineage() {
 		parent = raiseToCatalogLineage(parent)
 	}
-	s.pendingRestore = &pendingRestore{earlierID, s.Head, parent, s.Executor.RecordsLineage()}
+	s.pendingRestore = &pendingRestore{earlierID, s.Head, parent, s.Executor.RecordsLineage(), forks}
 	s.Head = NewRestoreHeader(parent, recordsLineage)
 	restorer, exists := s.Machine.(packlog.Restorer)
 	if !exists {
@@ -96,12 +98,19 @@ func (s *State) RecordRestore(acceptsGap bool) error {
 	restore := s.pendingRestore
 	s.pendingRestore = nil
 	head := restore.earlierHead
-	edits := []catalog.Edit{{BeginHistory: &catalog.BeginHistory{
+	var edits []catalog.Edit
+	for _, fork := range restore.forks {
+		if fork.LastOp > head.Op {
+			fork.LastOp, fork.LastChecksum = head.Op, head.Checksum
+		}
+		edits = append(edits, catalog.Edit{BeginHistory: &catalog.BeginHistory{Earlier: fork}})
+	}
+	edits = append(edits, catalog.Edit{BeginHistory: &catalog.BeginHistory{
 		Earlier: catalog.History{
 			ID: restore.earlierID, LastOp: head.Op, LastChecksum: head.Checksum, IsRestored: true,
 		},
 		PrunesEarlierOps: !restore.keepsEarlierOps,
-	}}}
+	}})
 	if acceptsGap && head.Op > 0 {
 		s.Head = newGapRestoreHeader(restore.parent)
 		gap := catalog.RecordGap{OpRange: catalog.OpRange{FirstOp: 1, LastOp: head.Op}}

@@ -1,6 +1,7 @@
 package changestream
 
 import (
+	"math"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -41,4 +42,17 @@ func (l Lineage) FindHistoryID(op uint64, presentID wire.HistoryID) wire.History
 		id = l[index].ID
 	}
 	return id
+}
+
+// FindCommonOp takes the forks of the history id in l, and those of a later history. It returns the last op that both
+// have kept of their latest common ancestor, which may be id.
+func (l Lineage) FindCommonOp(id wire.HistoryID, laterForks Lineage) (op uint64, isRelated bool) {
+	for _, own := range append(Lineage{{ID: id, LastOp: math.MaxUint64}}, l...) {
+		for _, other := range laterForks {
+			if other.ID == own.ID {
+				return min(own.LastOp, other.LastOp), true
+			}
+		}
+	}
+	return 0, false
 }

@@ -21,7 +21,7 @@ import (
 const OriginSuffix = ".origin"
 
 // Listing is the content of some stores at one time. After its last AddStore it is safe for concurrent use, except for
-// History.SelectBranch and History.AddPredecessors.
+// History.SelectBranch, History.AddPredecessors and History.ReadAncestry.
 type Listing struct {
 	histories []*History
 	// originMarkerNames holds those of all histories.
@@ -34,13 +34,15 @@ type Listing struct {
 	// headers maps a headerKey to a result of History.ReadHeader.
 	headers *sync.Map
 	readErr atomic.Pointer[error]
+	// ancestries holds the results of History.ReadAncestry.
+	ancestries map[wire.HistoryID]Ancestry
 }
 
 // NewListing returns an empty listing. It reuses what previous, which may be nil, has learned from its reads.
 func NewListing(previous *Listing) *Listing {
 	previous = cmp.Or(previous, &Listing{headers: &sync.Map{}})
 	return &Listing{
-		originMarkerNames: map[string]bool{}, HasFiles: map[string]bool{},
+		originMarkerNames: map[string]bool{}, HasFiles: map[string]bool{}, ancestries: map[wire.HistoryID]Ancestry{},
 		selector: previous.selector.StartListing(), headers: previous.headers,
 	}
 }

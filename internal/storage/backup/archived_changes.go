@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
@@ -21,11 +22,11 @@ func ReadChanges(
 	ctx context.Context, h *archive.History, newState func() (*replay.State, error), firstOp, lastOp uint64,
 	visit func(*wire.PrepareHeader, executor.Changes) error,
 ) error {
-	source := h
-	if firstOp > 0 && len(h.FindBases(h.Files[0].FirstOp, firstOp)) == 0 {
-		source = h.AddPredecessorFiles()
+	source := h.AddRelatedFiles(ctx)
+	if firstOp > 0 || h.StartOp == 0 { // Otherwise the other histories may have pruned ops.
+		h = source
 	}
-	state, err := loadBaseOrOrigin(ctx, source, firstOp, newState)
+	state, err := loadBaseOrOrigin(ctx, h, firstOp, newState)
 	if err != nil {
 		return cmp.Or(h.Listing.GetReadError(), err)
 	}
@@ -47,6 +48,9 @@ func ReadChanges(
 		if err := errors.Join(ctx.Err(), state.Apply(prepare)); err != nil || prepare.Op < firstOp {
 			return err
 		}
+		if _, hasEnded := state.Executor.GetSystemState().GetCatalog().FindHistory(h.ID); hasEnded {
+			return errStopPoint // Version 0.5 has stored the first ops of a successor as h.
+		}
 		changes = state.Executor.SwapChanges(changes)
 		if err := visit(&prepare.PrepareHeader, changes); err != nil || prepare.Op != lastOp {
 			return err
@@ -59,17 +63,23 @@ func ReadChanges(
 	if firstOp > 0 {
 		return nil
 	}
-	err = checkOldestBase(h, baseOp, state.Executor.GetSystemState().GetCatalog())
+	err = checkOldestBase(h, source, baseOp, state.Executor.GetSystemState().GetCatalog())
 	return cmp.Or(h.Listing.GetReadError(), err)
 }
 
 // checkOldestBase fails with storage.ErrNotRetained if the changes after baseOp omit an op that the log should have.
-func checkOldestBase(h *archive.History, baseOp uint64, lastCatalog *catalog.Catalog) error {
+// source is h with its related files.
+func checkOldestBase(h, source *archive.History, baseOp uint64, lastCatalog *catalog.Catalog) error {
 	oldestOp := max(h.Files[0].FirstOp, h.StartOp+1, lastCatalog.GetRequiredRanges()[0].FirstOp)
 	if oldestOp <= baseOp {
 		return h.NewMissingBaseError(oldestOp)
 	}
-	if err := (logExtent{deriveLineage(h), lastCatalog}).checkHasEvents(h.Listing.GetHistories()); err != nil {
+	lineage, histories := deriveLineage(source), slices.Clone(h.Listing.GetHistories())
+	if ended, hasEnded := lastCatalog.FindHistory(h.ID); hasEnded {
+		lineage[0].LastOp = ended.LastOp
+	}
+	histories[slices.IndexFunc(histories, func(other *archive.History) bool { return other.ID == h.ID })] = source
+	if err := (logExtent{lineage, lastCatalog}).checkHasEvents(histories); err != nil {
 		return fmt.Errorf("%w; give --archive once per directory or, to omit those events, start from an offset", err)
 	}
 	return nil

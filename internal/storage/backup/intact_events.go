@@ -37,7 +37,8 @@ func (e logExtent) checkEventsAreIntact(ctx context.Context, histories []*archiv
 		return failures[index]
 	}
 	return errors.Join(errors.Join(failures...), fmt.Errorf("the events of ops %d to %d are %w: those ops, or "+
-		"the checkpoint before them, have no intact copy", missing[0].FirstOp, missing[0].LastOp, storage.ErrNotRetained))
+		"the checkpoint before them, have no intact copy", missing[0].FirstOp, missing[0].LastOp,
+		storage.ErrNotRetained))
 }
 
 // readIntactRanges also returns the errors of the files that it could not read completely.

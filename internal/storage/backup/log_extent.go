@@ -36,7 +36,7 @@ func (e logExtent) findParts(
 		for _, history := range archive.FindHistoryWithPredecessors(histories, earlier.ID) {
 			lastOp := earlier.LastOp
 			if ended, exists := e.catalog.FindHistory(history.ID); exists {
-				lastOp = min(lastOp, ended.LastOp)
+				lastOp = min(lastOp, findLastKeptOp(history, ended, archive.FindHistory(histories, earlier.ID)))
 			}
 			parts = append(parts, logPart{history, lastOp})
 			if history.StartOp > restoreOp { // The prune may be later than the catalog.
@@ -45,6 +45,21 @@ func (e logExtent) findParts(
 		}
 	}
 	return parts, restoreOps, prunedOp
+}
+
+// findLastKeptOp returns the last op in the files of h that successor, which may be nil, has too. A fork inherits ops
+// after the recorded end, and version 0.5 may have stored its first ops in a file of its parent.
+func findLastKeptOp(h *archive.History, ended catalog.History, successor *archive.History) uint64 {
+	lastOp := ended.LastOp
+	if successor == nil || successor.ID == h.ID || h.GetLastOp() <= lastOp {
+		return lastOp
+	}
+	for _, file := range successor.AddPredecessorFiles().Files {
+		if file.HistoryID == h.ID {
+			lastOp = max(lastOp, file.LastKeptOp)
+		}
+	}
+	return lastOp
 }
 
 // findUnloggedPrune returns the last pruned op of histories if the catalog still requires it, or 0.
@@ -68,7 +83,7 @@ func (e logExtent) findMissingRanges(histories []*archive.History) []catalog.OpR
 	parts, explained, prunedOp := e.findParts(histories)
 	for _, part := range parts {
 		for _, file := range part.history.Files {
-			explained = appendRange(explained, file.FirstOp, min(file.LastOp, part.lastOp))
+			explained = appendRange(explained, file.FirstOp, min(file.LastKeptOp, part.lastOp))
 		}
 	}
 	return e.catalog.FindMissingRanges(appendRange(explained, 1, prunedOp), e.lineage[0].LastOp)

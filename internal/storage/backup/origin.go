@@ -44,13 +44,13 @@ func canRebuildOrigin(h *archive.History) bool {
 		firstOp == parent.Files[0].FirstOp && canRebuildOrigin(parent)
 }
 
-// rebuildOrigin returns the state before the first op of h. rebuildParent returns that of the history parentID at
+// rebuildOrigin returns the state before the first op of h. rebuildParent returns that of parent at
 // lastOp, and may return a state together with an error.
 func rebuildOrigin(
-	h *archive.History, parentID wire.HistoryID, rebuildParent func(lastOp uint64) (*replay.State, error),
+	ctx context.Context, h, parent *archive.History, rebuildParent func(lastOp uint64) (*replay.State, error),
 ) (*replay.State, error) {
 	first, _ := h.ReadHeader(h.Files[0].FirstOp)
-	errNoOrigin := fmt.Errorf("the first op of history %s does not follow a restore of history %s", h.ID, parentID)
+	errNoOrigin := fmt.Errorf("the first op of history %s does not follow a restore of history %s", h.ID, parent.ID)
 	if first.Op <= 2 {
 		return nil, errNoOrigin
 	}
@@ -59,7 +59,7 @@ func rebuildOrigin(
 		err = errNoOrigin
 	}
 	if err == nil {
-		state.ApplyRestore(parentID)
+		state.ApplyRestore(parent.ID, findUnrecordedForks(ctx, parent, state.Executor.GetSystemState().GetCatalog())...)
 		err = state.ResumeRestore(first.Parent)
 	}
 	if err != nil {
@@ -77,7 +77,7 @@ func rebuildOriginFromArchive(
 	ctx context.Context, h *archive.History, newState func() (*replay.State, error),
 ) (*replay.State, error) {
 	parent := h.FindParent()
-	return rebuildOrigin(h, parent.ID, func(lastOp uint64) (*replay.State, error) {
+	return rebuildOrigin(ctx, h, parent, func(lastOp uint64) (*replay.State, error) {
 		state, err := loadBaseOrOrigin(ctx, parent, lastOp+1, newState)
 		if err != nil {
 			return nil, err

@@ -1,48 +1,72 @@
 package backup
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
-// checkIsAfterFork fails if h has inherited op from a predecessor. A restore records h as the history of the ops that
-// state, the catalog at op, assigns to no other. The events among them would therefore get other offsets.
-func checkIsAfterFork(h *archive.History, op uint64, state *catalog.Catalog) error {
+// findUnrecordedForks returns, the oldest first, the forks of h that follow the state with the catalog recorded.
+func findUnrecordedForks(ctx context.Context, h *archive.History, recorded *catalog.Catalog) (forks []catalog.History) {
+	for _, fork := range slices.Backward(h.ReadAncestry(ctx).Forks) {
+		if _, isRecorded := recorded.FindHistory(fork.ID); !isRecorded {
+			forks = append(forks, fork)
+		}
+	}
+	return forks
+}
+
+// checkKeepsOffsets fails if a restore of h to op cannot record the history of each op. It would assign the others to
+// h, so their events would get other offsets. recorded is the catalog at op.
+func checkKeepsOffsets(ctx context.Context, h *archive.History, op uint64, recorded *catalog.Catalog) error {
 	newError := func(selection string) error {
 		return fmt.Errorf("op %d precedes the forced quorum that began history %s, so its events would get other "+
 			"offsets; give --history %s, or accept that with --allow-changed-results", op, h.ID, selection)
 	}
-	// A fork after assignedOp would be in state.
-	assignedOp, logsForks := state.UncataloguedOp, h.ID.GetForkNumber() > 0
-	var lastEnded catalog.History
-	for _, lastEnded = range state.Histories {
-		assignedOp = max(assignedOp, lastEnded.LastOp)
-	}
-	hasFork := len(state.Histories) > 0 && !lastEnded.IsRestored
-	// A fork begins a view. So a history that shares no op of a later view than assignedOp is no ancestor of h.
-	isSibling := func(other *archive.History, commonOp uint64) bool {
-		assigned, exists := h.AddPredecessorFiles().ReadHeader(assignedOp)
-		common, hasCommon := other.ReadHeader(commonOp)
-		return hasFork && exists && hasCommon && common.View == assigned.View
+	ancestry, logsForks := h.ReadAncestry(ctx), h.ID.GetForkNumber() > 0
+	if len(ancestry.Forks) > 0 && !recorded.HasStarted() {
+		return newError(ancestry.FindHistoryID(min(op, ancestry.Forks[0].LastOp)).String())
 	}
 	for _, predecessor := range archive.FindHistoryWithPredecessors(h.Listing.GetHistories(), h.ID) {
-		// An ended history may have archived inherited ops after its LastOp, of whose commit no founder knew.
-		hasEnded := hasFork && !predecessor.ID.IsSuccessorOf(lastEnded.ID)
-		if predecessor.ID == h.ID || len(h.Files) == 0 || hasEnded {
+		if _, isRecorded := recorded.FindHistory(predecessor.ID); isRecorded || predecessor.ID == h.ID ||
+			len(h.Files) == 0 {
 			continue
 		}
-		commonOp, isFound := findLastCommonOp(h, predecessor)
-		if isFound && (commonOp >= op || logsForks && commonOp > assignedOp && !isSibling(predecessor, commonOp)) {
+		// Another fork of an ancestor does not have the op that has logged the last fork of h.
+		point, isFound := findForkPoint(ctx, h, predecessor)
+		isUnloggedAncestor := h.ID.IsSuccessorOf(predecessor.ID) && !point.isLogged &&
+			point.CommonOp >= ancestry.LoggedOp
+		if isFound && (logsForks && isUnloggedAncestor || !logsForks && point.CommonOp >= op) {
 			return newError(predecessor.ID.String())
 		}
 	}
-	if logsForks && !hasFork && state.UncataloguedOp == 0 {
+	hasFork := len(recorded.Histories) > 0 && !recorded.Histories[len(recorded.Histories)-1].IsRestored
+	if logsForks && !hasFork && len(ancestry.Forks) == 0 {
 		return newError("the earlier history")
 	}
 	return nil
+}
+
+// findForkPoint returns where h leaves replaced, which is an ancestor or another fork of one. The checksums decide only
+// if the archived log of h lacks the record of that fork.
+func findForkPoint(ctx context.Context, h, replaced *archive.History) (point RestorePoint, isFound bool) {
+	ancestry := h.ReadAncestry(ctx)
+	commonOp, hasCommonOp := findLastCommonOp(h, replaced)
+	point = RestorePoint{History: h, LastOp: commonOp, CommonOp: commonOp, IsFork: true}
+	lastOp, isRelated := replaced.ReadAncestry(ctx).GetLineage().FindCommonOp(replaced.ID, ancestry.GetLineage())
+	// If replaced has logged the last fork of h too, h has archived only ops that it has inherited from replaced.
+	if _, isAncestor := ancestry.FindFork(replaced.ID); !isRelated ||
+		!isAncestor && hasCommonOp && commonOp >= ancestry.LoggedOp {
+		return point, hasCommonOp
+	}
+	if point.LastOp, point.isLogged = lastOp, true; !hasCommonOp || commonOp < lastOp {
+		point.CommonOp = lastOp
+	}
+	return point, true
 }
 
 // isForkAfter reports whether a forced quorum has begun h with a log that had all ops of backup.

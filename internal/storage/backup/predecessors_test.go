@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
@@ -75,55 +73,11 @@ func TestCatalogShowsAnOpBeforeAForkWhoseParentHasNoFiles(t *testing.T) {
 	parentID := wire.HistoryID{1}
 	fork := &archive.History{ID: wire.NewForkHistoryID(1, parentID, 1)}
 	state := &catalog.Catalog{Histories: []catalog.History{{ID: wire.HistoryID{9}, LastOp: 5, IsRestored: true}}}
-	require.ErrorText(t, checkIsAfterFork(fork, 50, state), "op 50 precedes the forced quorum")
+	require.ErrorText(t, checkKeepsOffsets(t.Context(), fork, 50, state), "op 50 precedes the forced quorum")
+	state.UncataloguedOp = 3 // The cluster was upgraded.
+	require.ErrorText(t, checkKeepsOffsets(t.Context(), fork, 50, state), "op 50 precedes the forced quorum")
 	state.Histories = append(state.Histories, catalog.History{ID: parentID, LastOp: 40})
-	require.NoError(t, checkIsAfterFork(fork, 50, state))
-}
-
-func TestRestoreAfterAForkAcceptsOpsThatItSharesBeyondTheRecordedEnd(t *testing.T) {
-	const recordedOp, inheritedOp, lastOp = 5, 8, 20
-	// newLog returns a log that begins a view with other ops after each of forkOps.
-	newLog := func(forkOps ...uint64) (prepares []*wire.Prepare) {
-		header := wire.PrepareHeader{View: 1}
-		for header.Op < lastOp {
-			if slices.Contains(forkOps, header.Op) {
-				header.View++
-			}
-			header.Op++
-			prepares = append(prepares, wire.NewPrepare(header, nil))
-			header.Parent = prepares[header.Op-1].Checksum
-		}
-		return prepares
-	}
-	rootID := wire.HistoryID{1}
-	earlierID := wire.NewForkHistoryID(1, rootID, 0)
-	forkID := wire.NewForkHistoryID(1, earlierID, 0)
-	for name, test := range map[string]struct {
-		// earlierLog is that of earlierID, whose end the catalog lacks.
-		earlierLog []*wire.Prepare
-		isRefused  bool
-	}{
-		"only the parent":     {nil, false},
-		"a sibling":           {newLog(inheritedOp + 1), false},
-		"a second fork ahead": {newLog(inheritedOp)[:12], true},
-	} {
-		store := objectstore.NewDirectory(vfs.NewMemoryFileSystem(32, 0))
-		logs := map[wire.HistoryID][]*wire.Prepare{rootID: newLog(), forkID: newLog(inheritedOp)}
-		if test.earlierLog != nil {
-			logs[earlierID] = test.earlierLog
-		}
-		for id, prepares := range logs {
-			file := storage.NewArchiveFile(id, prepares)
-			require.NoError(t, file.Upload(store, storage.ArchiveOrigin{}, prepares, nil))
-		}
-		listing := archive.NewListing(nil)
-		_, err := listing.AddStore(store)
-		require.NoError(t, err)
-		state := &catalog.Catalog{Histories: []catalog.History{{ID: rootID, LastOp: recordedOp}}}
-		if err := checkIsAfterFork(listing.GetHistory(forkID), lastOp, state); (err != nil) != test.isRefused {
-			t.Errorf("%s: the error is %v, expected a refusal: %t", name, err, test.isRefused)
-		}
-	}
+	require.NoError(t, checkKeepsOffsets(t.Context(), fork, 50, state))
 }
 
 func TestBackupFromBeforeAForcedQuorumRestoresTheFork(t *testing.T) {

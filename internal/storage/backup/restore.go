@@ -42,7 +42,7 @@ type RestoreOptions struct {
 	// SkipsArchive restores only the backup, even if its cluster had an archive.
 	SkipsArchive bool
 	// AllowsChangedResults skips the comparison with Header.Results and with the digests in the log, and
-	// checkIsAfterFork.
+	// checkKeepsOffsets.
 	AllowsChangedResults bool
 	// AllowsMissingEvents accepts a restored event log that lacks ops which no prune has deleted.
 	AllowsMissingEvents bool
@@ -103,7 +103,7 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		err = options.ExpectedEnd.checkHead(state.Head)
 	}
 	if err == nil && application.KeepsDataInLog && !options.AllowsChangedResults {
-		err = checkIsAfterFork(history, state.Head.Op, state.Executor.GetSystemState().GetCatalog())
+		err = checkKeepsOffsets(ctx, history, state.Head.Op, state.Executor.GetSystemState().GetCatalog())
 	}
 	if err = cmp.Or(getReadError(options.listedHistories), err); errors.Is(err, executor.ErrResultsChanged) {
 		err = fmt.Errorf("%w; use a build that gives the earlier results, or --allow-changed-results", err)
@@ -115,7 +115,8 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	result.OmitsBackupOps = result.Backup != nil && history.ID != result.Backup.HistoryID &&
 		omitsOpsOf(history, result.Backup.Head)
 	options.earlierCatalog = *state.Executor.GetSystemState().GetCatalog()
-	result.Report = state.ApplyRestore(history.ID)
+	forks := findUnrecordedForks(ctx, history, &options.earlierCatalog)
+	result.Report = state.ApplyRestore(history.ID, forks...)
 	omitsEvents := options.AllowsMissingEvents || options.SkipsArchive || !options.Cluster.HasArchive()
 	if err := state.RecordRestore(application.KeepsDataInLog && omitsEvents); err != nil {
 		return nil, err
@@ -262,7 +263,7 @@ func (o *RestoreOptions) rebuildOriginFromBackup(
 	ctx context.Context, file io.ReadSeeker, header Header, history *archive.History,
 ) (*replay.State, error) {
 	parent := cmp.Or(history.FindParent(), &archive.History{ID: header.HistoryID})
-	return rebuildOrigin(history, parent.ID, func(lastOp uint64) (*replay.State, error) {
+	return rebuildOrigin(ctx, history, parent, func(lastOp uint64) (*replay.State, error) {
 		parentOptions := *o
 		parentOptions.StopPoint = StopPoint{LastOp: lastOp}
 		state, _, err := parentOptions.rebuildState(ctx, file, header, parent)

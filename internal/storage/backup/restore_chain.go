@@ -20,33 +20,53 @@ type ChainLink struct {
 // FindHistoryChain orders histories so that each is a restore or a fork of the one before it, and omits those before a
 // prune. It returns nil unless all of them form one such chain.
 func FindHistoryChain(ctx context.Context, histories []*archive.History) (chain []ChainLink) {
-	histories = slices.SortedFunc(slices.Values(histories), func(a, b *archive.History) int {
-		return cmp.Or(archive.CompareFirstOps(a.Files[0], b.Files[0]), cmp.Compare(a.ID.GetForkNumber(),
-			b.ID.GetForkNumber()))
-	})
+	histories = sortByDescent(histories)
 	for index, history := range histories {
 		link := ChainLink{History: history}
-		if index > 0 {
-			parent := histories[index-1]
-			op, isFound := history.FindRestoredOp(parent)
-			isPruned := history.StartOp > op+1
-			if history.ID.IsSuccessorOf(parent.ID) {
-				op, isFound = findLastCommonOp(history, parent)
-				link.FirstOp, isPruned = op+1, history.StartOp > op
-			} else if !isFound && history.StartOp+1 >= history.Files[0].FirstOp {
-				op, isFound = searchRestoredOp(ctx, history, parent)
-				isPruned = history.StartOp > op+1
-			}
-			if !isFound {
+		if index == 0 {
+			chain = append(chain, link)
+			continue
+		}
+		parent := histories[index-1]
+		if history.ID.IsSuccessorOf(parent.ID) {
+			point, isFound := findForkPoint(ctx, history, parent)
+			_, isAncestor := history.ReadAncestry(ctx).FindFork(parent.ID)
+			if !isFound || point.isLogged && !isAncestor {
 				return nil
 			}
-			if isPruned {
+			if link.FirstOp = point.LastOp + 1; history.StartOp > point.LastOp {
 				chain, link.FirstOp = nil, 0
+			} else if history.ID.GetForkNumber() == 0 { // A successor of version 0.4 has renamed the inherited ops.
+				chain, link.FirstOp = chain[:len(chain)-1], chain[len(chain)-1].FirstOp
 			}
+			chain = append(chain, link)
+			continue
+		}
+		parent = parent.AddRelatedFiles(ctx)
+		op, isFound := history.FindRestoredOp(parent)
+		if !isFound && history.StartOp+1 >= history.Files[0].FirstOp {
+			op, isFound = searchRestoredOp(ctx, history, parent)
+		}
+		if !isFound {
+			return nil
+		} else if history.StartOp > op+1 {
+			chain = nil
 		}
 		chain = append(chain, link)
 	}
 	return chain
+}
+
+// sortByDescent orders histories by the first op of the bootstrap or the restore from which each descends, and then
+// by their forks. The first op of a fork says nothing, since it archives again what its log has.
+func sortByDescent(histories []*archive.History) []*archive.History {
+	getKey := func(h *archive.History) []uint64 {
+		related := archive.FindHistoryWithPredecessors(histories, h.ID)
+		return []uint64{related[max(len(related)-2, 0)].Files[0].FirstOp, uint64(len(related))}
+	}
+	return slices.SortedStableFunc(slices.Values(histories), func(a, b *archive.History) int {
+		return slices.Compare(getKey(a), getKey(b))
+	})
 }
 
 // IsRestoreOfCluster takes the last history of a chain. It reports whether the cluster with clusterID has written an
@@ -61,35 +81,47 @@ func IsRestoreOfCluster(last *archive.History, clusterID wire.ClusterID) bool {
 type RestorePoint struct {
 	History *archive.History
 	LastOp  uint64
+	// CommonOp is above LastOp if a fork has also inherited ops of whose commit it did not know. They have its ID.
+	CommonOp uint64
+	IsFork   bool
+	// isLogged says that LastOp is from the catalog of History.
+	isLogged bool
 }
 
 // FindRestorePoints returns the listed restores and forks of h. It also returns an error if a history may be one, but
 // the archive does not show at which op. A prune can delete that evidence.
 func FindRestorePoints(ctx context.Context, h *archive.History) (points []RestorePoint, err error) {
-	for _, other := range h.Listing.GetHistories() {
-		if other == h {
+	histories, joined := sortByDescent(h.Listing.GetHistories()), h.AddRelatedFiles(ctx)
+	for _, other := range histories {
+		if archive.FindHistory(archive.FindHistoryWithPredecessors(histories, h.ID), other.ID) != nil {
 			continue
 		}
 		if other.ID.IsSuccessorOf(h.ID) {
-			if op, isFound := findLastCommonOp(other, h); isFound {
-				points = append(points, RestorePoint{other, op})
-			} else {
+			point, isFound := findForkPoint(ctx, other, h)
+			// A later fork adds nothing, unless it has given up ops that the earlier one had kept.
+			isImplied := slices.ContainsFunc(points, func(earlier RestorePoint) bool {
+				_, isAncestor := other.ReadAncestry(ctx).FindFork(earlier.History.ID)
+				return isAncestor && earlier.LastOp == point.LastOp
+			})
+			if isFound && !isImplied {
+				points = append(points, point)
+			} else if !isFound {
 				err = fmt.Errorf("a forced quorum has replaced history %s by %s, and the archive does not show its op",
 					h.ID, other.ID)
 			}
 			continue
 		}
-		op, isRestored := other.FindRestoredOp(h)
+		op, isRestored := other.FindRestoredOp(joined)
 		mayBeRestored := !isRestored && mayHavePrunedRestore(other, h)
 		if mayBeRestored {
-			op, isRestored = searchRestoredOp(ctx, other, h)
+			op, isRestored = searchRestoredOp(ctx, other, joined)
 		}
 		if isRestored {
-			points = append(points, RestorePoint{other, op})
+			points = append(points, RestorePoint{History: other, LastOp: op, CommonOp: op})
 			continue
 		}
 		isOtherParent := func(parent *archive.History) (isParent bool) {
-			if parent != h && parent != other {
+			if parent.ID != h.ID && parent != other {
 				_, isParent = searchRestoredOp(ctx, other, parent)
 			}
 			return isParent

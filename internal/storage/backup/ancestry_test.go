@@ -1,0 +1,145 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/execution/system"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// syntheticLog is the log of one history, with ops 1 to syntheticOpCount.
+type syntheticLog struct {
+	id       wire.HistoryID
+	prepares []*wire.Prepare
+}
+
+const syntheticOpCount = 40
+
+// appendOps begins a view with an op that has body, which may be nil.
+func (l syntheticLog) appendOps(body []byte, lastOp uint64) syntheticLog {
+	var head wire.PrepareHeader
+	if l.prepares = slices.Clip(l.prepares); len(l.prepares) > 0 {
+		head = l.prepares[len(l.prepares)-1].PrepareHeader
+	}
+	for view := head.View + 1; head.Op < lastOp; body = nil {
+		header := wire.PrepareHeader{Parent: head.Checksum, Op: head.Op + 1, View: view, Timestamp: int64(l.id[0])}
+		if body != nil {
+			header.Flags = wire.PrepareSystemOp
+		}
+		l.prepares = append(l.prepares, wire.NewPrepare(header, [][]byte{body}))
+		head = l.prepares[head.Op].PrepareHeader
+	}
+	return l
+}
+
+func newRootLog() syntheticLog { // A view begins after op 6.
+	return syntheticLog{id: wire.HistoryID{1}}.appendOps(nil, 6).appendOps(nil, syntheticOpCount)
+}
+
+// newFork inherits the ops up to inheritedOp, and knows those up to lastOp as committed. seconds orders the forks.
+func (l syntheticLog) newFork(t *testing.T, seconds, lastOp, inheritedOp uint64) syntheticLog {
+	earlier := catalog.History{ID: l.id, LastOp: lastOp, LastChecksum: l.prepares[lastOp-1].Checksum}
+	body, err := system.Op{EditCatalog: &catalog.Edit{BeginHistory: &catalog.BeginHistory{Earlier: earlier}}}.Encode()
+	require.NoError(t, err)
+	id := wire.NewForkHistoryID((seconds+1)<<16, l.id, int64(seconds*1e9))
+	return syntheticLog{id, l.prepares[:inheritedOp]}.appendOps(body, syntheticOpCount)
+}
+
+// selectOps returns the part of l that one file holds.
+func (l syntheticLog) selectOps(firstOp, lastOp int) syntheticLog {
+	return syntheticLog{l.id, l.prepares[firstOp-1 : lastOp]}
+}
+
+func listSyntheticLogs(t *testing.T, files ...syntheticLog) *archive.Listing {
+	store, listing := objectstore.NewDirectory(vfs.NewMemoryFileSystem(32, 0)), archive.NewListing(nil)
+	for _, file := range files {
+		archived := storage.NewArchiveFile(file.id, file.prepares)
+		require.NoError(t, archived.Upload(store, storage.ArchiveOrigin{}, file.prepares, nil))
+	}
+	_, err := listing.AddStore(store)
+	require.NoError(t, err)
+	return listing
+}
+
+func TestForksAreAtTheirLoggedOps(t *testing.T) {
+	root := newRootLog()
+	first := root.newFork(t, 1, 10, 12)
+	second := first.newFork(t, 2, 30, 30)
+	mislabelled := syntheticLog{root.id, first.prepares}
+	for name, test := range map[string]struct {
+		files            []syntheticLog
+		expectedCommonOp uint64
+	}{
+		"the parent ends early":       {[]syntheticLog{root.selectOps(1, 4), first, second}, 10},
+		"the root is far from a fork": {[]syntheticLog{root, first.selectOps(8, 30), second.selectOps(25, 40)}, 12},
+		"a fork begins earlier":       {[]syntheticLog{root.selectOps(5, 40), first, second}, 12},
+		"the parent has the fork's first ops": {
+			[]syntheticLog{mislabelled.selectOps(1, 14), first.selectOps(15, 40), second.selectOps(31, 40)}, 14,
+		},
+	} {
+		listing := listSyntheticLogs(t, test.files...)
+		var firstOps []uint64
+		for _, link := range FindHistoryChain(t.Context(), listing.GetHistories()) {
+			firstOps = append(firstOps, link.FirstOp)
+		}
+		if fmt.Sprint(firstOps) != "[0 11 31]" {
+			t.Errorf("%s: the links start at the ops %v, expected [0 11 31]", name, firstOps)
+		}
+		points, err := FindRestorePoints(t.Context(), listing.GetHistory(root.id))
+		if err != nil || len(points) != 1 || points[0].LastOp != 10 || points[0].CommonOp != test.expectedCommonOp {
+			t.Errorf("%s: the points are %+v with error %v, expected one at op 10", name, points, err)
+		}
+		recorded := &catalog.Catalog{}
+		recorded.Histories = []catalog.History{{ID: root.id, LastOp: 10}, {ID: first.id, LastOp: 30}}
+		extent := logExtent{changestream.Lineage{{ID: second.id, LastOp: syntheticOpCount}}, recorded}
+		if missing := extent.findMissingRanges(listing.GetHistories()); len(missing) > 0 {
+			t.Errorf("%s: the archive lacks %v, expected no op", name, missing)
+		}
+	}
+}
+
+func TestSuccessorOfTheFourthReleaseHasAllOps(t *testing.T) {
+	for nonce := range uint64(4) { // The nonce orders the files.
+		root := newRootLog()
+		successor := syntheticLog{wire.NewHistoryID(nonce, root.id, wire.Checksum{}), root.prepares[:10]}
+		listing := listSyntheticLogs(t, root.selectOps(1, 10), successor.appendOps(nil, syntheticOpCount))
+		chain := FindHistoryChain(t.Context(), listing.GetHistories())
+		if len(chain) != 1 || chain[0].ID != successor.id || chain[0].FirstOp != 0 {
+			t.Errorf("the chain is %+v, expected only history %s from its oldest op", chain, successor.id)
+		}
+	}
+}
+
+func TestRestoreAfterAForkAcceptsOpsThatItSharesBeyondTheRecordedEnd(t *testing.T) {
+	root := newRootLog()
+	earlier, fork := root.newFork(t, 1, 5, 9), root.newFork(t, 2, 5, 8) // The inherited ops span two views.
+	recorded := &catalog.Catalog{Histories: []catalog.History{{ID: root.id, LastOp: 5}}}
+	for name, test := range map[string]struct {
+		files     []syntheticLog
+		isRefused bool
+	}{
+		"only the parent":                 {[]syntheticLog{root, fork}, false},
+		"a sibling":                       {[]syntheticLog{root, earlier, fork}, false},
+		"a sibling without its own op":    {[]syntheticLog{root, earlier.selectOps(1, 9), fork}, false},
+		"a second fork that is not ended": {[]syntheticLog{root, earlier, {fork.id, earlier.prepares[:20]}}, true},
+	} {
+		err := checkKeepsOffsets(t.Context(), listSyntheticLogs(t, test.files...).GetHistory(fork.id), 20, recorded)
+		if (err != nil) != test.isRefused {
+			t.Errorf("%s: the error is %v, expected a refusal: %t", name, err, test.isRefused)
+		}
+	}
+	second := earlier.newFork(t, 2, 25, 25)
+	forks := findUnrecordedForks(t.Context(), listSyntheticLogs(t, second).GetHistory(second.id), recorded)
+	if len(forks) != 1 || forks[0].ID != earlier.id || forks[0].LastOp != 25 {
+		t.Errorf("a restore to op 20 records the forks %+v, expected that of %s at op 25", forks, earlier.id)
+	}
+}
