@@ -16,8 +16,8 @@ To fork a working majority, `PrepareFork` suspends the voting of its replicas fo
 primary races with the view change that its own silence starts. A history ID in the cluster file would make 0.5 refuse that file, and the
 promotions of 0.5 have not recorded one.
 
-**Remains.** With a cluster file from before the other region's promotion, and with none of that region's replicas running, an *earlier
-promotion* of the same region still looks like the latest. Nothing that the command can reach says otherwise.
+**Remains.** With a cluster file from before the other region's promotion, without the record of journal 6108, and with no running node that
+has seen that promotion, an *earlier promotion* of the same region still looks like the latest. Nothing that the command can reach says otherwise.
 
 **Tests.** `TestPromotionOfARegionThatMissedAPromotionReplacesIt`, `TestSuspendedMajorityForksOrResumes`,
 `TestPromotionCanBeRepeatedDuringItsElection`.

@@ -1,10 +1,14 @@
 package operations_test
 
 import (
+	"bytes"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -65,4 +69,27 @@ func TestForcedQuorumWithAnEmptyDiskPausesTheSales(t *testing.T) {
 	require.NoError(t, os.RemoveAll(d.getDataDirectory(ids[1])))
 	d.forceQuorum(ids[:2]...)
 	requireHoldStatus(t, d.connectToReplicas(ids[:2]), 0, reservation.StatusSalePaused)
+}
+
+// Only the record on the operator's machine knows a fork, whose wall clock was one day ahead.
+func TestForcedQuorumReplacesTheForkOfTheOperatorsRecord(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	d.createTenSeats()
+	parentID := d.getStatus().Replicas[0].Status.Replica.HistoryID
+	missedID := wire.NewForkHistoryID(1<<20, parentID, time.Now().Add(24*time.Hour).UnixNano())
+	path := filepath.Join(filepath.Dir(d.getConfigPath()), "recovered-"+d.cluster.ClusterID.String())
+	require.NoError(t, os.WriteFile(path, []byte(missedID.String()), 0o600))
+
+	requireText(t, d.runCommand(1, "recover", "--trust-disk"), "with history "+missedID.String())
+	requireText(t, d.runCommand(0, "recover", "--trust-disk", "--abandon-inherited-log"), "has begun")
+	requireText(t, d.runCommand(0, "recover", "--trust-disk"), "no history was begun")
+	requireHoldStatus(t, d.connectToReplicas(d.getReplicaIDs()), 0, reservation.StatusSalePaused)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var recordedID wire.HistoryID
+	require.NoError(t, recordedID.UnmarshalText(bytes.TrimSpace(content)))
+	if !recordedID.IsSuccessorOf(missedID) {
+		t.Fatalf("the record has history %s, expected a successor of %s", recordedID, missedID)
+	}
 }

@@ -66,13 +66,14 @@ func (r *Replica) ForceQuorum(options ForkOptions) error {
 			"up to op %d; start the replica that has it, or pass --abandon-inherited-log if that disk is gone "+
 			"for good", r.getOwnID(), head.Op, selectedHead.Op)
 	}
+	latestID := r.findLatestHistory(options.LatestID)
 	record.AddFork(wire.Fork{
 		ParentID: parentID, Head: head, Common: r.findCommonPosition(founders),
 		MayLoseRequests: options.PausesSales || len(options.PromotedIDs) > 0 || head.IsBefore(selectedHead) ||
-			r.mayLackCommittedOps(founders),
+			latestID != parentID || r.mayLackCommittedOps(founders),
 	})
 	_, wall := r.host.GetTime()
-	id := wire.NewForkHistoryID(drawNonzero(r.Random), r.findLatestHistory(options.LatestID), wall)
+	id := wire.NewForkHistoryID(drawNonzero(r.Random), latestID, wall)
 	if parentID.IsZero() {
 		id = wire.NewHistoryID(drawNonzero(r.Random), parentID, head.Checksum)
 	}
@@ -186,7 +187,7 @@ func (r *Replica) mayLackCommittedOps(founders []*wire.PeerMessage) bool {
 		}
 	}
 	return !r.membership.IntersectsEveryMajority(intactMask) || head.IsBefore(r.membership.Start) ||
-		r.IsEpochEnding() || !r.membership.HasView(r.view) || r.isHistoryReplaced() ||
+		r.IsEpochEnding() || !r.membership.HasView(r.view) ||
 		head == r.getInheritedHead() && r.metadata.ForkRecord.Forks[0].MayLoseRequests
 }
 

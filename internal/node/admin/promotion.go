@@ -63,14 +63,14 @@ func (r *Recovery) selectHistoryToPromote(listedVoters []int) (isComplete bool, 
 	return false, nil
 }
 
-// isKnownToBeLatest takes the status of a history whose voters are promotedIDs. That is the latest if it is the
-// promotion that the cluster file records, or if every replica has it.
+// isKnownToBeLatest takes the status of a history whose voters are promotedIDs. That is the latest if every replica has
+// it, or if it is the promotion that the cluster file records and no successor is known.
 func (r *Recovery) isKnownToBeLatest(status *replica.Status, listedVoters []int) bool {
 	hasOtherHistory := func(report NodeReport) bool {
 		return report.Status == nil || report.Status.Replica.HistoryID != status.HistoryID
 	}
 	return status.MayHaveLostRequests && slices.Equal(listedVoters, r.promotedIDs) &&
-		r.survey.findLatestKnownHistory(status.HistoryID) == status.HistoryID ||
+		r.findLatestKnownHistory(status.HistoryID) == status.HistoryID ||
 		!slices.ContainsFunc(r.survey.Replicas, hasOtherHistory)
 }
 

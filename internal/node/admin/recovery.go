@@ -25,6 +25,8 @@ const (
 type RecoveryOptions struct {
 	// ReplicaIndex selects the history to continue, or is AnyReplica.
 	ReplicaIndex int
+	// RecordedID is the history of the operator's last recovery, or zero.
+	RecordedID wire.HistoryID
 	// AbandonsInheritedLog and PausesSales are those of vsr.ForkOptions.
 	AbandonsInheritedLog, PausesSales bool
 }
@@ -56,6 +58,16 @@ type TrustResult struct {
 
 // DescribeAbsentReplicas has one line for each replica whose log the recovery has not seen.
 func (r *Recovery) DescribeAbsentReplicas() string { return r.survey.describeAbsentReplicas() }
+
+// findLatestKnownHistory returns the latest successor of historyID that the operator or any node knows, or historyID.
+func (r *Recovery) findLatestKnownHistory(historyID wire.HistoryID) wire.HistoryID {
+	for _, id := range append(r.survey.listKnownHistories(), r.options.RecordedID) {
+		if id.GetForkNumber() > 0 && id.IsSuccessorOf(historyID) {
+			historyID = id
+		}
+	}
+	return historyID
+}
 
 // selectParent sets parentID, if the history and the log of every running replica are known.
 func (r *Recovery) selectParent() (err error) {
@@ -132,7 +144,7 @@ func (r *Recovery) tryForceQuorum(ctx context.Context) error {
 		}
 	}
 	return r.client.callForceQuorum(ctx, latest.Node, r.parentID, vsr.ForkOptions{
-		PromotedIDs: r.promotedIDs, LatestID: r.survey.findLatestKnownHistory(r.parentID),
+		PromotedIDs: r.promotedIDs, LatestID: r.findLatestKnownHistory(r.parentID),
 		AbandonsInheritedLog: r.options.AbandonsInheritedLog, PausesSales: r.options.PausesSales,
 	})
 }

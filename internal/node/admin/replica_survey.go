@@ -93,23 +93,18 @@ func (s *ClusterStatus) checkIsLatest(historyID wire.HistoryID) error {
 	return nil
 }
 
-// findLatestKnownHistory returns the latest successor of historyID that any node knows, or historyID.
-func (s *ClusterStatus) findLatestKnownHistory(historyID wire.HistoryID) wire.HistoryID {
+// listKnownHistories returns those that the nodes have or have had. It includes zeros.
+func (s *ClusterStatus) listKnownHistories() (ids []wire.HistoryID) {
 	for _, report := range slices.Concat(s.Replicas, s.Gateways) {
 		if report.Status == nil {
 			continue
 		}
-		knownIDs := []wire.HistoryID{report.Status.GatewayHistoryID}
+		ids = append(ids, report.Status.GatewayHistoryID)
 		if status := report.Status.Replica; status != nil {
-			knownIDs = append(knownIDs, status.HistoryID, status.LastHistoryID)
-		}
-		for _, id := range knownIDs {
-			if id.GetForkNumber() > 0 && id.IsSuccessorOf(historyID) {
-				historyID = id
-			}
+			ids = append(ids, status.HistoryID, status.LastHistoryID)
 		}
 	}
-	return historyID
+	return ids
 }
 
 // describeAbsentReplicas has one line for each replica that has not answered.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,27 +15,34 @@ import (
 const AnyReplica = -1
 
 // TrustDisk makes a majority of the running replicas begin a history, with the latest log among those that have the
-// history of options.ReplicaIndex. It begins none while a majority serves, or can resume by itself.
+// history of options.ReplicaIndex. It begins none while a majority serves or can resume by itself, unless the operator
+// gives up a fork that has replaced their history.
 func (c *Client) TrustDisk(ctx context.Context, options RecoveryOptions) (*Recovery, error) {
 	r := &Recovery{client: c, options: options, survey: c.surveyReplicas(ctx)}
 	r.nodes = r.survey.ClusterStatus
 	if err := r.selectHistoryToTrust(); err != nil {
 		return nil, fmt.Errorf("refusing to trust a disk: %w", err)
 	}
-	if r.survey.Primary != nil {
+	if r.survey.Primary != nil && !r.requiresFork {
 		return r, nil
 	}
 	return r, r.forceQuorum(ctx)
 }
 
-func (r *Recovery) selectHistoryToTrust() (err error) {
+func (r *Recovery) selectHistoryToTrust() error {
 	primary := r.survey.getPrimaryStatus()
 	switch {
 	case primary == nil && r.survey.hasProgress():
 		return errors.New("test writes succeed, so a majority serves; check the admin_address of the replicas that " +
 			"do not answer")
 	case primary == nil:
-		return r.selectParent()
+		if err := r.selectParent(); err != nil || !r.isReplacedByAbsentFork(r.parentID) {
+			return err
+		}
+		return r.abandonAbsentFork()
+	case r.isReplacedByAbsentFork(primary.HistoryID):
+		r.parentID = primary.HistoryID
+		return cmp.Or(r.survey.unknownLogError, r.abandonAbsentFork())
 	case primary.ForkOp == 0:
 		return fmt.Errorf("%s is the primary of a majority, which verifies the other replicas without that risk",
 			r.survey.Primary)
@@ -45,6 +53,20 @@ func (r *Recovery) selectHistoryToTrust() (err error) {
 	}
 	r.parentID = primary.HistoryID
 	return r.survey.checkIsLatest(r.parentID)
+}
+
+func (r *Recovery) isReplacedByAbsentFork(historyID wire.HistoryID) bool {
+	return r.findLatestKnownHistory(historyID) != historyID && r.survey.checkIsLatest(historyID) == nil
+}
+
+// abandonAbsentFork needs the operator's consent, because the command may only be a repetition of that fork's.
+func (r *Recovery) abandonAbsentFork() error {
+	if r.requiresFork = true; r.options.AbandonsInheritedLog {
+		return nil
+	}
+	return fmt.Errorf("an earlier packlog recover has replaced history %s with history %s, which no running replica "+
+		"has; start its replicas, or pass --abandon-inherited-log if their disks are gone for good",
+		r.parentID, r.findLatestKnownHistory(r.parentID))
 }
 
 // selectTrustedHistory returns the history of replicaIndex. If that is AnyReplica or empty, it returns the history

@@ -46,6 +46,9 @@ the first run has selected, or refuses. It exits with 3 if the replicas are stil
 copying the log after 30 s.`,
 		Example: "  packlog recover --trust-disk\n  packlog recover --promote-region west",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) (err error) {
+		if options.RecordedID, err = readRecoveryRecord(client.GetCluster()); err != nil {
+			return err
+		}
 		var recovery *admin.Recovery
 		switch {
 		case trustsDisk:
@@ -68,7 +71,7 @@ copying the log after 30 s.`,
 	command.Flags().StringVar(&region, "promote-region", "",
 		"make the standbys of the region with this `name` the voters")
 	command.Flags().BoolVar(&options.AbandonsInheritedLog, "abandon-inherited-log", false,
-		"give up the end of the log that an earlier run has selected, because its only disk is gone for good")
+		"give up the log that an earlier run has selected or begun, because its disks are gone for good")
 	command.Flags().BoolVar(&options.PausesSales, "pause-sales", false,
 		"pause every open sale in the new history, because a disk may be an old copy")
 	command.MarkFlagsMutuallyExclusive("trust-disk", "promote-region")
@@ -98,6 +101,9 @@ func finishRecovery(
 		return reportNotServing(output, recovery, errors.Join(err, saveErr))
 	}
 	printTrustResult(output, result)
+	if err := writeRecoveryRecord(client.GetCluster(), result.Primary.HistoryID); err != nil {
+		fmt.Fprintf(output, "A later recovery cannot learn of this one from this machine: %v\n", err)
+	}
 	if primary := result.Primary; primary.MayHaveLostRequests && !primary.ParentHistoryID.IsZero() &&
 		client.GetCluster().Application.String() == wire.DefaultApplication {
 		fmt.Fprintf(output, "Acknowledged requests may be lost, so that history began with a pause of the open sales, "+

@@ -1,0 +1,78 @@
+package vsr
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+)
+
+// findRefusedReplica returns an error unless the replica at index joins the history of the primary by itself.
+func (c *testCluster) findRefusedReplica(index int) error {
+	c.advance(500)
+	if node := c.nodes[index]; node.GetHistoryID() != c.waitForPrimary().GetHistoryID() {
+		return fmt.Errorf("replica %d has no acknowledged op that its peers lack, but: %s", index, node.DescribeWait())
+	}
+	return nil
+}
+
+func TestKnownBugUncommittedOpKeepsAReplicaFromFollowingAFork(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.isolate(1)
+	c.nodes[1].prepare()
+	c.nodes[1].kill()
+	c.shouldHold = nil
+	c.nodes[0].reboot(c.nodes[0].disk)
+	c.nodes[2].reboot(c.nodes[2].disk)
+	c.forceQuorum()
+	c.waitForPrimary()
+	c.nodes[1].start()
+	knownbug.ExpectFailure(t, c.findRefusedReplica(1))
+}
+
+func TestKnownBugReplicaThatMissedNineForksIsRefused(t *testing.T) {
+	c, _, _ := newRebootedMajority(t)
+	for range wire.MaxForkCount + 1 {
+		c.nodes[0].reboot(c.nodes[0].disk)
+		c.forceQuorum()
+		c.waitForPrimary()
+	}
+	c.nodes[2].start()
+	knownbug.ExpectFailure(t, c.findRefusedReplica(2))
+}
+
+func TestKnownBugFirstHistoryIDOfARestoredDiskIsRefused(t *testing.T) {
+	c := newEmptyCluster(t, 3)
+	c.shouldHold = func(m envelope) bool { return m.from == 0 }
+	for _, node := range c.nodes {
+		node.reboot(newRestoredDisk(wire.HistoryID{}, 9))
+	}
+	c.waitUntil("a history ID", func() bool { return !c.nodes[0].GetHistoryID().IsZero() })
+	firstDisk := c.nodes[0].disk.clone()
+	c.nodes[0].reboot(testDisk{})
+	c.expectConvergence()
+	c.nodes[0].reboot(firstDisk)
+	knownbug.ExpectFailure(t, c.findRefusedReplica(0))
+}
+
+// No running node knows the first fork, whose initiator had a wall clock that was one hour ahead.
+func TestKnownBugForkDoesNotReplaceAnUnknownForkWithALaterWallClock(t *testing.T) {
+	c, _, _ := newRebootedMajority(t)
+	c.nodes[0].clockOffset, c.nodes[1].clockOffset = time.Hour, time.Hour
+	c.forceQuorum()
+	missedID := c.waitForPrimary().GetHistoryID()
+	c.commitAndForget()
+	for _, node := range c.nodes[:2] {
+		node.clockOffset = 0
+		node.reboot(testDisk{})
+	}
+	c.nodes[2].start()
+	c.forceQuorum()
+	var violation error
+	if id := c.waitForPrimary().GetHistoryID(); !id.IsSuccessorOf(missedID) {
+		violation = fmt.Errorf("history %s does not replace the earlier history %s", id, missedID)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
