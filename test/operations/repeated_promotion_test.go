@@ -40,6 +40,7 @@ func TestPromotionOfARegionThatMissedAPromotionReplacesIt(t *testing.T) {
 	for _, id := range east {
 		d.startNode(id)
 	}
+	d.waitForPrimary()
 	session := d.connectToReplicas(east)
 	requireHoldStatus(t, session, 0, reservation.StatusOK)
 

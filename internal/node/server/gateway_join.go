@@ -32,6 +32,10 @@ type registration struct {
 	gateway config.Node
 	// clusterFile is the one that most of the responsive replicas have.
 	clusterFile atomic.Pointer[string]
+	// credentials and lease are set once a replica has sent the registry. They outlast the restart at a fork, during
+	// which the replicas restart too.
+	credentials *credentials.Node
+	lease       *registryLease
 }
 
 // JoinCluster sets Cluster and Index for RunGateway, from the cluster file of the first replica that answers.

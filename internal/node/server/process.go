@@ -160,9 +160,7 @@ func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err e
 	} else if p.addresses, err = p.Cluster.GetNode(p.id); err != nil {
 		return nil, err
 	}
-	p.credentials, err = credentials.LoadNode(p.Cluster.CredentialsDirectory, p.id.GetCertificateID(),
-		p.getRegistryStorePaths()...)
-	if err != nil {
+	if p.credentials, err = p.loadCredentials(); err != nil {
 		return nil, err
 	}
 	if p.Cluster.IsRestrictedToOwner() {
@@ -181,6 +179,13 @@ func newProcess(options ProcessOptions, kind config.NodeKind) (p *process, err e
 	}
 	p.replicaReader = newReplicaReader(p)
 	return p, nil
+}
+
+func (p *process) loadCredentials() (*credentials.Node, error) {
+	if p.registration != nil && p.registration.credentials != nil {
+		return p.registration.credentials, nil
+	}
+	return credentials.LoadNode(p.Cluster.CredentialsDirectory, p.id.GetCertificateID(), p.getRegistryStorePaths()...)
 }
 
 func checkLoopbackOnly(node config.Node) error {

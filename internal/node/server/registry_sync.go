@@ -64,8 +64,8 @@ func (p *process) startRegistrySync() error {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	timeout := registryStartTimeout
-	if p.registration != nil {
+	timeout, isJoining := registryStartTimeout, p.registration != nil && p.registration.lease == nil
+	if isJoining {
 		timeout = joinTimeout
 	}
 	failures := p.replicaReader.getClient().SyncWithResponsiveNodes(ctx, peers, timeout,
@@ -73,12 +73,17 @@ func (p *process) startRegistrySync() error {
 			return p.credentials.SyncWith(exchange)
 		})
 	// A joined gateway stores no changes, so it would accept every revoked credential.
-	if p.registration != nil && !slices.Contains(failures, nil) {
+	if isJoining && !slices.Contains(failures, nil) {
 		cancel()
 		return fmt.Errorf("no replica has sent the registry: %w", errors.Join(failures...))
 	}
+	if isJoining {
+		p.registration.credentials, p.registration.lease = p.credentials, &registryLease{}
+	}
 	if p.registration != nil {
-		p.registryLease = &registryLease{}
+		p.registryLease = p.registration.lease
+	}
+	if slices.Contains(failures, nil) {
 		p.registryLease.renewLease()
 	}
 	var poller sync.WaitGroup
