@@ -12,10 +12,18 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func TestManualListsExactlyTheTestsOfKnownBugs(t *testing.T) {
-	page, err := os.ReadFile("../../docs/known-issues.md")
+func TestReadmeListsExactlyTheTestsOfKnownBugs(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
 	require.NoError(t, err)
-	listedNames := regexp.MustCompile(`TestKnownBug\w+`).FindAllString(string(page), -1)
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	_, table, _ := strings.Cut(section, " --- |\n")
+	for row := range strings.Lines(table) {
+		if strings.HasPrefix(row, "|") && !strings.Contains(row, "TestKnownBug") {
+			t.Errorf("a known issue names no test: %s", row)
+		}
+	}
+	listedNames := regexp.MustCompile(`TestKnownBug\w+`).FindAllString(section, -1)
 	declarationPattern := regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
 	var declaredNames []string
 	require.NoError(t, filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
@@ -30,12 +38,12 @@ func TestManualListsExactlyTheTestsOfKnownBugs(t *testing.T) {
 	}))
 	for _, name := range declaredNames {
 		if !slices.Contains(listedNames, name) {
-			t.Errorf("docs/known-issues.md lacks %s", name)
+			t.Errorf("the known issues of README.md lack %s", name)
 		}
 	}
 	for _, name := range listedNames {
 		if !slices.Contains(declaredNames, name) {
-			t.Errorf("docs/known-issues.md lists %s, which does not exist", name)
+			t.Errorf("the known issues of README.md list %s, which does not exist", name)
 		}
 	}
 }

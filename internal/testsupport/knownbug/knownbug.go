@@ -1,5 +1,5 @@
 // Package knownbug marks a test as one that shows an open bug. The name of such a test begins with
-// TestKnownBug, and docs/known-issues.md lists it.
+// TestKnownBug, and the README lists it.
 package knownbug
 
 import "testing"

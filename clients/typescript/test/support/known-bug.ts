@@ -8,6 +8,6 @@ export function expectFailure(assertCorrectBehavior: () => void): void {
   assert.throws(
     assertCorrectBehavior,
     AssertionError,
-    'the known bug no longer shows: assert the correct behavior, and remove it from docs/known-issues.md',
+    'the known bug no longer shows: assert the correct behavior, and remove it from the README',
   );
 }
