@@ -62,7 +62,8 @@ func (c *Clock) GetWallClockError(offset wire.CalendarOffset) time.Duration {
 // slewTowardWallClocks changes offset by at most MaxSlewPerTick, and only if the skew is within MaxTrustedSkew.
 func (c *Clock) slewTowardWallClocks() {
 	if skew := c.GetClockSkew(c.calendarOffset); skew.Abs() <= MaxTrustedSkew {
-		c.offset += clamp(int64(skew), -MaxSlewPerTick, MaxSlewPerTick)
+		slew := clamp(int64(skew), -MaxSlewPerTick, MaxSlewPerTick)
+		c.offset, c.totalSlew = c.offset+slew, c.totalSlew+time.Duration(slew)
 	}
 	c.updateWallClockLead()
 }

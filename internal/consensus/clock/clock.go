@@ -15,6 +15,9 @@ import (
 // TickInterval is the time between two calls of Clock.Tick.
 const TickInterval = 10 * time.Millisecond
 
+// maxSlewWithinTimeViews is the slew of one view after which the estimates from earlier views are too imprecise.
+const maxSlewWithinTimeViews = time.Second
+
 // withheldEstimate is the TimeEstimate of a replica whose estimate may include a jump. Its TimeView is then 0.
 const withheldEstimate = -1
 
@@ -56,6 +59,10 @@ type estimate struct {
 	view uint64
 	// adoptionTime is the monotonic time of adoptEstimate.
 	adoptionTime time.Duration
+	// firstView is the wire.PrepareHeader.GetFirstTimeView of this primary's prepares, and totalSlew the time by which
+	// it has followed the wall clocks.
+	firstView uint64
+	totalSlew time.Duration
 	// omitsGap says that this replica has started view with a wire.StepUncountedGap.
 	omitsGap bool
 	// unconfirmedInterval is the part of the estimate that may be a jump, and ends at intervalEndTime.
@@ -124,6 +131,9 @@ func (c *Clock) StampPrepare(header, parent *wire.PrepareHeader) {
 		header.CalendarStep = c.calendarStep
 	}
 	c.calendarStep = wire.CalendarStep{}
+	if c.totalSlew.Abs() <= maxSlewWithinTimeViews {
+		header.SetFirstTimeView(c.firstView)
+	}
 }
 
 // getTimeView returns the view of the estimate that a new primary may use, or 0. An estimate that omits a gap is

@@ -68,10 +68,14 @@ func (c *Clock) StartView(view uint64, head *wire.PrepareHeader, commitView uint
 	monotonic, wall := c.config.GetTime()
 	c.recordJump(monotonic, false)
 	bounds, _ := c.getWallBounds(monotonic, wall)
-	startTime, next := head.Timestamp, estimate{view: view, calendarOffset: head.CalendarOffset}
+	startTime, next := head.Timestamp, estimate{view: view, firstView: view, calendarOffset: head.CalendarOffset}
 	estimates, gap := c.collectEstimates(monotonic, max(head.View, 1), commitView), measureGap(head, bounds)
+	if len(estimates) == 0 { // The only clock that has kept running may have missed the last views.
+		estimates = c.collectEstimates(monotonic, max(head.GetFirstTimeView(), 1), commitView)
+	}
 	switch {
 	case len(estimates) > 0:
+		next.firstView = head.GetFirstTimeView()
 		// wallTime counts only within the range of the estimates.
 		wallTime := bounds.lower - head.CalendarOffset.ConvertTimestamp(int64(head.WallClockLead))
 		startTime = max(clamp(wallTime, slices.Min(estimates), slices.Max(estimates)), head.Timestamp)
@@ -93,7 +97,7 @@ func (c *Clock) StartView(view uint64, head *wire.PrepareHeader, commitView uint
 	c.updateWallClockLead()
 }
 
-// collectEstimates omits those from before minView, the view of the last op, which may have left a gap uncounted.
+// collectEstimates omits those from before minView, which may have started from the wall clocks.
 func (c *Clock) collectEstimates(monotonic time.Duration, minView, commitView uint64) (estimates []int64) {
 	hasOwnEstimate, ownOffset := c.getTimeView(commitView) >= minView, c.offset-c.unconfirmedInterval
 	if hasOwnEstimate {

@@ -78,11 +78,17 @@ func (r *Replica) Prepare(packs [][]byte, rawSize int, flags wire.PrepareFlags, 
 	r.sendPrepare(prepare)
 }
 
-// hasEventChanges decides wire.PrepareEventChanges, which lasts until the application's next rules version.
+// hasEventChanges decides wire.PrepareEventChanges, which lasts until the application's next rules version. A
+// build keeps the recorder of an earlier one, so a version has none if any member lacks it.
 func (r *Replica) hasEventChanges(version wire.RulesVersion, parent *wire.PrepareHeader) bool {
+	lacksRecorder := r.Limits.MarksEventChanges
+	for _, peer := range r.iteratePeers {
+		lacksRecorder = lacksRecorder || peer.state.LacksChangeRecorder &&
+			peer.state.MaxRulesVersion.GetApplicationPart() >= version.GetApplicationPart()
+	}
 	isInherited := parent.Flags&wire.PrepareEventChanges != 0 &&
 		parent.RulesVersion.GetApplicationPart() == version.GetApplicationPart()
-	return isInherited || r.Limits.MarksEventChanges && version.GetLogPart() >= wire.RulesVersion3
+	return isInherited || lacksRecorder && version.GetLogPart() >= wire.RulesVersion3
 }
 
 // acknowledgeDurablePrepares runs after each sync of the log.

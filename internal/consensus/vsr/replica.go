@@ -283,6 +283,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 	committed := r.GetCommittedHeader()
 	message.CommitView, message.CommitChecksum = committed.View, committed.Checksum
 	message.HeadRulesVersion, message.MaxRulesVersion = r.log.getHead().RulesVersion, r.Limits.RulesVersions.Max
+	message.LacksChangeRecorder = r.Limits.MarksEventChanges
 	r.clock.DescribeState(&message.ReplicaState)
 	if r.IsPrimary() && !r.clock.CheckPrimaryTime(message.Monotonic) {
 		message.TimeView = 0 // The backups keep their own estimates.

@@ -47,6 +47,8 @@ type Cursor struct {
 	// checkedOp is the end of the last trial replay. trialEnd is set while replayer runs one.
 	checkedOp uint64
 	trialEnd  *knownResults
+	// trial has the digests of the running trial, or of the last one up to checkedOp.
+	trial trialDigests
 	// needsTrial is set until the end of a trial for ops that no digest in the log covers.
 	needsTrial bool
 	// snapshotResults, if not nil, are those that the state of the snapshot must have.
@@ -200,6 +202,9 @@ func (c *Cursor) advanceReplay(op uint64) (hasArrived, mustWait bool, err error)
 		if isApplied, err := c.replayer.applyNext(false); !isApplied || err != nil {
 			return false, true, err
 		}
+		if c.trialEnd != nil {
+			c.trial.addState(c.replayer.state)
+		}
 	}
 	return false, false, nil
 }
@@ -243,6 +248,9 @@ func (c *Cursor) replayPage(completedOp uint64) (mustWait bool, err error) {
 		if isApplied, err := c.replayer.applyNext(true); !isApplied || err != nil {
 			return true, err
 		}
+		if err := c.trial.checkState(c.replayer.state); err != nil {
+			return true, err
+		}
 		c.queueReplayedOp()
 		if len(c.replayer.unapplied) == 0 {
 			break // The ops so far are delivered even if the next read fails.
@@ -274,6 +282,9 @@ func (c *Cursor) readSnapshotBlocks(completedOp uint64) (blocks []byte, mustWait
 		}
 		if known := c.snapshotResults; known != nil && !known.isReproducedBy(c.replayer.state) {
 			return nil, false, executor.NewResultsChangedError(known.op)
+		}
+		if err := c.trial.checkState(c.replayer.state); err != nil {
+			return nil, false, err
 		}
 		c.readSnapshot, c.stopSnapshot = iter.Pull(c.encodeSnapshot)
 	}

@@ -11,10 +11,36 @@ import (
 
 // A replay delivers no change until it has reproduced a majority's digest of the results at that op or a later one.
 // Ticketing withholds the changes until a later prepare has that digest. Where none has, and in other applications, a
-// trial replay precedes the delivery. See journal/792-replay-with-other-results.md and journal/2115-checked-replays.md.
+// trial replay precedes the delivery, which must then repeat the trial's digest after each op.
+// See journal/792-replay-with-other-results.md and journal/2115-checked-replays.md.
 
 // maxUncheckedPageCount bounds the changes that a replay withholds. A prepare's digest is up to 32 MiB of log old.
 const maxUncheckedPageCount = 256
+
+// maxTrialDigestCount bounds the ops that one trial checks, to 8 MiB of digests.
+const maxTrialDigestCount = 1 << 20
+
+// trialDigests holds the digests of a trial after firstOp and the following ops.
+type trialDigests struct {
+	firstOp uint64
+	digests []uint64
+}
+
+// addState follows each op of the trial.
+func (t *trialDigests) addState(state *replay.State) {
+	if state.Head.Op == t.firstOp+uint64(len(t.digests)) && len(t.digests) < maxTrialDigestCount {
+		t.digests = append(t.digests, state.Executor.GetResultsDigest())
+	}
+}
+
+// checkState fails if the trial had another digest at the head of state.
+func (t *trialDigests) checkState(state *replay.State) error {
+	index := state.Head.Op - t.firstOp
+	if index < uint64(len(t.digests)) && t.digests[index] != state.Executor.GetResultsDigest() {
+		return executor.NewResultsChangedError(state.Head.Op)
+	}
+	return nil
+}
 
 // knownResults identifies the results of the replica's own execution up to op.
 type knownResults struct {
@@ -106,7 +132,9 @@ func (c *Cursor) advanceTrial(op uint64) (mustWait bool, err error) {
 		return false, err
 	}
 	if c.trialEnd == nil {
-		c.trialEnd = c.feed.findKnownResults(op)
+		c.trialEnd, c.checkedOp = c.feed.findKnownResults(op), 0
+		c.trial = trialDigests{firstOp: op, digests: c.trial.digests[:0]}
+		c.trial.addState(c.replayer.state)
 	}
 	state, end := c.replayer.state, c.trialEnd
 	hasArrived, mustWait, err := c.advanceReplay(end.op)
@@ -118,7 +146,7 @@ func (c *Cursor) advanceTrial(op uint64) (mustWait bool, err error) {
 	case !end.isReproducedBy(state):
 		return false, executor.NewResultsChangedError(end.op)
 	}
-	c.checkedOp, c.trialEnd, c.needsTrial = state.Head.Op, nil, false
+	c.checkedOp, c.trialEnd, c.needsTrial = min(state.Head.Op, c.trial.firstOp+maxTrialDigestCount-1), nil, false
 	if state.Head.Op >= c.nextOp {
 		c.stopReplay()
 	}

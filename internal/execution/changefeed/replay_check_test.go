@@ -100,3 +100,23 @@ func TestTicketingReplayNeedsATrialOnlyWithoutLoggedDigests(t *testing.T) {
 		}
 	}
 }
+
+func TestReplayAfterATrialIsCheckedToo(t *testing.T) {
+	// The stream begins with a replay that finds no logged digest.
+	for from, trialNumber := range map[string]int{"1": 2, changestream.FromSnapshotAtPrefix + "299": 1} {
+		f, replayCount := newAgreedFixture(t, 0, 0)
+		application := f.Source.Application
+		newStateMachine := application.NewStateMachine
+		application.NewStateMachine = func(s *statestore.Store, l packlog.Limits) (packlog.StateMachine, error) {
+			machine, err := newStateMachine(s, l)
+			if *replayCount > trialNumber {
+				machine.(*omittingMachine).firstOmittedOp = 100
+			}
+			return machine, err
+		}
+		actual, err := f.readToEnd(from)
+		if !errors.Is(err, executor.ErrResultsChanged) || !bytes.HasPrefix(bytes.Join(f.expected, nil), actual) {
+			t.Errorf("the stream from %s ends with %v after %d bytes", from, err, len(actual))
+		}
+	}
+}

@@ -164,6 +164,8 @@ type ReplicaState struct {
 	HasRecovered bool
 	// IsReplaced says that the sender has a ReplicaMetadata.SuccessorID. It is false before version 0.6.
 	IsReplaced bool
+	// LacksChangeRecorder says that the sender's build makes the events the changes. It is false before version 0.6.
+	LacksChangeRecorder bool
 	// Echoes has a zero entry for the sender, and for each peer from which it has received nothing.
 	Echoes [MaxMemberCount]Echo
 	// LatencyEstimate is the latency that the sender would add as the primary.

@@ -18,6 +18,8 @@ const (
 	recoveredFlag = 1
 	// replacedFlag, in the same flags, is ReplicaState.IsReplaced.
 	replacedFlag = 2
+	// noRecorderFlag is ReplicaState.LacksChangeRecorder.
+	noRecorderFlag = 4
 	// peerExtensionFieldsSize is the size of the fields that this build knows.
 	peerExtensionFieldsSize = 2*8 + 1 + checkpointReportSize + speculationReportSize + memberFieldsSize
 	peerExtensionSize       = 2 + peerExtensionFieldsSize
@@ -32,6 +34,9 @@ func encodePeerExtension(buffer []byte, state *ReplicaState) []byte {
 	}
 	if state.IsReplaced {
 		flags |= replacedFlag
+	}
+	if state.LacksChangeRecorder {
+		flags |= noRecorderFlag
 	}
 	buffer = appendCheckpointReport(append(buffer, flags), &state.CheckpointReport)
 	report := &state.Speculation
@@ -51,6 +56,7 @@ func (c *cursor) readPeerExtension(state *ReplicaState) error {
 	state.BootID, state.ProcessAge = input.readUint64(), time.Duration(input.readUint64())
 	flags := input.readUint8()
 	state.HasRecovered, state.IsReplaced = flags&recoveredFlag != 0, flags&replacedFlag != 0
+	state.LacksChangeRecorder = flags&noRecorderFlag != 0
 	state.CheckpointReport = input.readCheckpointReport()
 	state.Speculation = SpeculationReport{
 		Op: input.readUint64(), Digest: input.readUint64(), Checksum: input.readChecksum(),

@@ -35,6 +35,25 @@ const PrepareSystemOp PrepareFlags = 4
 // PrepareEndsEpoch marks the system op with the next Membership, and each later prepare of the same epoch.
 const PrepareEndsEpoch PrepareFlags = 1 << 8
 
+// The high bits of the flags hold the distance from View to the result of GetFirstTimeView, from RulesVersion5 on.
+const (
+	timeViewDistanceShift = 9
+	maxTimeViewDistance   = 127
+)
+
+// GetFirstTimeView returns a view from which on monotonic clocks have measured the logged time up to this prepare.
+// Any clock that has followed the primary of that view or a later one can continue it.
+func (h *PrepareHeader) GetFirstTimeView() uint64 {
+	return h.View - uint64(h.Flags>>timeViewDistanceShift)
+}
+
+// SetFirstTimeView stores view, which is at most View, or the earliest later one that the flags can hold.
+func (h *PrepareHeader) SetFirstTimeView(view uint64) {
+	if h.RulesVersion.GetLogPart() >= RulesVersion5 {
+		h.Flags |= PrepareFlags(min(h.View-view, maxTimeViewDistance)) << timeViewDistanceShift
+	}
+}
+
 // PrepareHeader describes one entry of the log. The zero value is op 0, the parent of the first
 // prepare.
 type PrepareHeader struct {
