@@ -31,6 +31,7 @@ func FetchHistory(ctx context.Context, config SubscribeConfig) (History, error) 
 		return History{}, err
 	}
 	monitor := newReplicaMonitor(access, config.ClusterID)
+	monitor.knownHistoryID = changestream.GetKnownHistory(ctx)
 	if err := monitor.waitForAnswer(ctx, access.RequestTimeout); err != nil {
 		return History{}, err
 	}

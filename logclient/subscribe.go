@@ -81,6 +81,9 @@ type SubscribeConfig struct {
 	// ConsumerName, if set, makes the replicas track this consumer's offset, also while it is stopped, and
 	// report its lag. A batch counts as processed at the next call of Receive.
 	ConsumerName string
+	// ReportsExplicitly makes only Subscription.ReportOffset advance that offset, for a consumer that receives
+	// ahead of what it has stored.
+	ReportsExplicitly bool
 	// Timeout is how long the subscription retries while no replica serves it. The default is
 	// DefaultRequestTimeout.
 	Timeout time.Duration
@@ -268,7 +271,7 @@ func (s *Subscription[C]) resolveRange(ctx context.Context) error {
 		s.nextOffset.Op = s.endOp + 1
 	}
 	s.nextOffset.Cluster = monitor.findOffsetPrefix(s.nextOffset.Op)
-	if config.ConsumerName == "" {
+	if config.ConsumerName == "" || config.ReportsExplicitly && config.Start == StartSnapshot {
 		return nil
 	}
 	monitor.consumerOp.Store(cmp.Or(s.nextOffset.Op, s.endOp+1))
@@ -281,7 +284,7 @@ func (s *Subscription[C]) GetStartOffset() Offset { return s.startOffset }
 // Receive returns the next batch, which the caller owns. After an error of ctx it may be called again;
 // every other error is final.
 func (s *Subscription[C]) Receive(ctx context.Context) (ChangeBatch[C], error) {
-	if s.receivedOp > 0 {
+	if s.receivedOp > 0 && !s.config.ReportsExplicitly {
 		s.monitor.consumerOp.Store(s.receivedOp)
 	}
 	select {
@@ -295,6 +298,10 @@ func (s *Subscription[C]) Receive(ctx context.Context) (ChangeBatch[C], error) {
 		return ChangeBatch[C]{}, ctx.Err()
 	}
 }
+
+// ReportOffset tells the replicas that a named consumer with ReportsExplicitly has processed the changes before
+// nextOffset. Any goroutine may call it.
+func (s *Subscription[C]) ReportOffset(nextOffset Offset) { s.monitor.consumerOp.Store(nextOffset.Op) }
 
 // Release lets the subscription reuse the memory of batch.Changes, which the caller must no longer use or
 // release again. It is optional, and saves a fast consumer most of its CPU time.

@@ -3,33 +3,24 @@ package postgressink
 import (
 	"bytes"
 	"context"
-	_ "embed" // For schema.sql.
 	"errors"
-	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
-
-const (
-	schemaVersion = 1
-	// maxSchemaNameSize is the size at which PostgreSQL truncates an identifier.
-	maxSchemaNameSize = 63
-	connectTimeout    = 10 * time.Second
-	// writeTimeout bounds one chunk, so that the sink replaces a connection to a server that has disappeared.
-	writeTimeout = time.Minute
-)
-
-//go:embed schema.sql
-var schemaDefinition string
 
 // shortTransaction ends on the server if this process is paused, which frees the table sink for a successor.
 var shortTransaction = pgx.TxOptions{
 	BeginQuery: "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '10s'",
+}
+
+// snapshotTransaction waits for the replay that produces the snapshot.
+var snapshotTransaction = pgx.TxOptions{
+	BeginQuery: "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5min'",
 }
 
 // position is the row of the table sink.
@@ -38,6 +29,8 @@ type position struct {
 	nextOffset    client.Offset
 	needsSnapshot bool
 	snapshotOp    uint64
+	// historyID is the latest history that the sink has followed, or zero. It reads none that this has replaced.
+	historyID wire.HistoryID
 }
 
 // database is one connection of a sink.
@@ -45,6 +38,8 @@ type database struct {
 	connection *pgx.Conn
 	schemaName string
 	ownerToken string
+	// ownerGeneration is 0 until the sink has claimed the schema.
+	ownerGeneration int64
 	// position is the last one that this connection has read or committed.
 	position position
 }
@@ -58,66 +53,30 @@ func (d *database) execute(ctx context.Context, statement string, arguments ...a
 	return err
 }
 
-// claimSchema creates the tables if necessary, and fences every earlier sink unless checkOffset refuses its offset.
-func (d *database) claimSchema(ctx context.Context, checkOffset func(client.Offset) error) error {
-	if encoding := d.connection.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" {
-		return fmt.Errorf("the database has the encoding %s, expected UTF8", encoding)
+// readPosition reads the table sink. It waits for a commit of an earlier connection that is still in progress.
+func (d *database) readPosition(ctx context.Context) (stored position, ownerToken string, err error) {
+	var offsetText string
+	var historyID []byte
+	err = d.connection.QueryRow(ctx, d.expandSchema(
+		"SELECT owner_token, next_offset, needs_snapshot, snapshot_op, history_id FROM $schema.sink FOR UPDATE"),
+	).Scan(&ownerToken, &offsetText, &stored.needsSnapshot, &stored.snapshotOp, &historyID)
+	if copy(stored.historyID[:], historyID); err == nil && offsetText != "" {
+		stored.nextOffset, err = client.ParseOffset(offsetText)
 	}
-	return pgx.BeginTxFunc(ctx, d.connection, shortTransaction, func(tx pgx.Tx) error {
-		// The lock orders sinks that start together on an empty database.
-		if err := d.execute(ctx, "SELECT pg_advisory_xact_lock(hashtext($1))", "packlog "+d.schemaName); err != nil {
-			return err
-		}
-		var hasSchema, hasTables bool
-		err := tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
-			EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'sink')`,
-			d.schemaName).Scan(&hasSchema, &hasTables)
-		if err == nil && !hasSchema {
-			_, err = tx.Exec(ctx, "CREATE SCHEMA "+pgx.Identifier{d.schemaName}.Sanitize())
-		}
-		if err == nil && !hasTables {
-			err = d.execute(ctx, schemaDefinition)
-		}
-		if err != nil {
-			return err
-		}
-		var version int
-		err = tx.QueryRow(ctx, d.expandSchema("UPDATE $schema.sink SET owner_token = $1 RETURNING schema_version"),
-			d.ownerToken).Scan(&version)
-		if err != nil {
-			return err
-		} else if version != schemaVersion {
-			return fmt.Errorf("its tables have version %d, expected %d", version, schemaVersion)
-		}
-		stored, err := d.lockPosition(ctx)
-		if err == nil {
-			err = checkOffset(stored.nextOffset)
-		}
-		if err != nil {
-			return err
-		}
-		// An earlier run may have stopped because it read another cluster.
-		return d.execute(ctx, "DELETE FROM $schema.kept_histories")
-	})
+	return stored, ownerToken, err
 }
 
-// lockPosition reads the table sink. It waits for a commit of an earlier connection that is still in progress.
-func (d *database) lockPosition(ctx context.Context) (stored position, err error) {
-	var ownerToken, offsetText string
-	err = d.connection.QueryRow(ctx,
-		d.expandSchema("SELECT owner_token, next_offset, needs_snapshot, snapshot_op FROM $schema.sink FOR UPDATE"),
-	).Scan(&ownerToken, &offsetText, &stored.needsSnapshot, &stored.snapshotOp)
-	switch {
-	case err != nil:
-	case ownerToken != d.ownerToken:
+// lockPosition is readPosition for the owner of the schema.
+func (d *database) lockPosition(ctx context.Context) (position, error) {
+	stored, ownerToken, err := d.readPosition(ctx)
+	if err == nil && ownerToken != d.ownerToken {
 		err = ErrFenced
-	case offsetText != "":
-		stored.nextOffset, err = client.ParseOffset(offsetText)
 	}
 	return stored, err
 }
 
 // runTransaction commits the writes of update with the position that it sets, unless the sink has been fenced.
+// That position is in the cluster's history, so it empties the view lost_changes.
 func (d *database) runTransaction(ctx context.Context, options pgx.TxOptions, update func(*position) error) error {
 	next := d.position
 	err := pgx.BeginTxFunc(ctx, d.connection, options, func(pgx.Tx) error {
@@ -129,8 +88,9 @@ func (d *database) runTransaction(ctx context.Context, options pgx.TxOptions, up
 		} else if stored != d.position {
 			return errors.New("the table sink has changed during a transaction")
 		}
-		return d.execute(ctx, "UPDATE $schema.sink SET next_offset = $1, needs_snapshot = $2, snapshot_op = $3",
-			next.nextOffset.String(), next.needsSnapshot, next.snapshotOp)
+		return d.execute(ctx, `WITH cleared AS (DELETE FROM $schema.kept_histories)
+			UPDATE $schema.sink SET next_offset = $1, needs_snapshot = $2, snapshot_op = $3, history_id = $4`,
+			next.nextOffset.String(), next.needsSnapshot, next.snapshotOp, next.historyID[:])
 	})
 	if err == nil {
 		d.position = next

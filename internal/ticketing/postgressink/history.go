@@ -7,7 +7,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -69,36 +72,58 @@ func findEarlierHistory(
 	return history.Earlier[index], true
 }
 
-// describeLoss fills the view lost_changes for history.
-func (d *database) describeLoss(ctx context.Context, history logclient.History) (*HistoryError, error) {
+// isInherited reports whether history has every change before offset, with no restore in between.
+func isInherited(history logclient.History, offset client.Offset) bool {
+	if offset == (client.Offset{}) || offset.Cluster == [4]byte(history.ID[:]) {
+		return true
+	}
+	earlier, isRelated := findEarlierHistory(history, offset)
+	return isRelated && wire.HistoryID(history.ID).IsRelatedFork(earlier.ID) &&
+		(offset.Op <= earlier.LastOp || offset.Op == earlier.LastOp+1 && offset.Index == 0)
+}
+
+// fillKeptHistories fills the view lost_changes for history. It locks the table sink until the end of the transaction.
+func (d *database) fillKeptHistories(ctx context.Context, history logclient.History) error {
 	names, lastOps := []string{formatHistory(history.ID)}, []int64{math.MaxInt64}
 	for _, earlier := range history.Earlier {
 		names, lastOps = append(names, formatHistory(earlier.ID)), append(lastOps, int64(earlier.LastOp))
 	}
+	stored, _, err := d.readPosition(ctx)
+	if err != nil {
+		return err
+	}
+	if err := d.execute(ctx, "DELETE FROM $schema.kept_histories"); err != nil {
+		return err
+	}
+	err = d.execute(ctx, `INSERT INTO $schema.kept_histories
+		SELECT name, min(last_op) FROM unnest($1::text[], $2::bigint[]) AS kept (name, last_op) GROUP BY name`,
+		names, lastOps)
+	if err == nil {
+		// The stored changes are one sequence, so all that precede a kept op are kept. The cluster does not list
+		// their history after a restore to an op before a fork.
+		err = d.execute(ctx, `WITH stored (history, op) AS (
+				SELECT history, max(op) FROM $schema.changes GROUP BY history UNION ALL SELECT $1::text, $2::bigint
+			) INSERT INTO $schema.kept_histories SELECT history, (
+				SELECT coalesce(max(least(op, last_op)), 0) FROM stored JOIN $schema.kept_histories USING (history)
+			) FROM stored ON CONFLICT DO NOTHING`,
+			hex.EncodeToString(stored.nextOffset.Cluster[:]), stored.nextOffset.Op)
+	}
+	return err
+}
+
+// describeLoss calls fillKeptHistories. It needs no claim of the schema, so that the sink of a trial restore fences
+// no other. The next transaction of that other sink empties the view.
+func (d *database) describeLoss(ctx context.Context, history logclient.History) (*HistoryError, error) {
 	earlier, isRelated := findEarlierHistory(history, d.position.nextOffset)
 	loss := &HistoryError{
-		History: names[0], nextOffset: d.position.nextOffset, isRelated: isRelated,
+		History: formatHistory(history.ID), nextOffset: d.position.nextOffset, isRelated: isRelated,
 		losesSnapshot: d.position.snapshotOp > earlier.LastOp,
 		query:         d.expandSchema("SELECT * FROM $schema.lost_changes ORDER BY op, change_index"),
 	}
-	return loss, d.runTransaction(ctx, shortTransaction, func(*position) error {
-		if err := d.execute(ctx, "DELETE FROM $schema.kept_histories"); err != nil {
-			return err
-		}
-		err := d.execute(ctx, `INSERT INTO $schema.kept_histories
-			SELECT name, min(last_op) FROM unnest($1::text[], $2::bigint[]) AS kept (name, last_op) GROUP BY name`,
-			names, lastOps)
-		if err == nil {
-			// The stored changes are one sequence, so all that precede a kept op are kept. The cluster does not list
-			// their history after a restore to an op before a fork.
-			err = d.execute(ctx, `WITH stored (history, op) AS (
-					SELECT history, max(op) FROM $schema.changes GROUP BY history UNION ALL SELECT $1::text, $2::bigint
-				) INSERT INTO $schema.kept_histories SELECT history, (
-					SELECT coalesce(max(least(op, last_op)), 0) FROM stored JOIN $schema.kept_histories USING (history)
-				) FROM stored ON CONFLICT DO NOTHING`,
-				hex.EncodeToString(loss.nextOffset.Cluster[:]), loss.nextOffset.Op)
-		}
-		if err != nil {
+	return loss, pgx.BeginTxFunc(ctx, d.connection, shortTransaction, func(pgx.Tx) error {
+		ctx, cancel := context.WithTimeout(ctx, scanTimeout)
+		defer cancel()
+		if err := d.fillKeptHistories(ctx, history); err != nil {
 			return err
 		}
 		return d.connection.QueryRow(ctx, d.expandSchema(`
@@ -108,12 +133,16 @@ func (d *database) describeLoss(ctx context.Context, history logclient.History) 
 	})
 }
 
-// acceptHistory follows describeLoss. It moves the lost changes, and the offset into history.
+// acceptHistory moves the lost changes, and the offset into history.
 func (d *database) acceptHistory(ctx context.Context, history logclient.History) error {
 	return d.runTransaction(ctx, shortTransaction, func(next *position) error {
+		ctx, cancel := context.WithTimeout(ctx, scanTimeout)
+		defer cancel()
+		if err := d.fillKeptHistories(ctx, history); err != nil {
+			return err
+		}
 		err := d.execute(ctx, `WITH lost AS (DELETE FROM $schema.lost_changes RETURNING *)
-			INSERT INTO $schema.abandoned_changes SELECT * FROM lost;
-			DELETE FROM $schema.kept_histories`)
+			INSERT INTO $schema.abandoned_changes SELECT * FROM lost`)
 		earlier, isRelated := findEarlierHistory(history, next.nextOffset)
 		if err == nil && !isRelated {
 			err = d.connection.QueryRow(ctx,
@@ -126,7 +155,7 @@ func (d *database) acceptHistory(ctx context.Context, history logclient.History)
 		if next.nextOffset.Op > earlier.LastOp {
 			next.nextOffset = client.Offset{Op: earlier.NextOp}
 		}
-		next.nextOffset.Cluster = [4]byte(history.ID[:])
+		next.nextOffset.Cluster, next.historyID = [4]byte(history.ID[:]), history.ID
 		if err := d.execute(ctx, "DELETE FROM $schema.gaps WHERE first_op >= $1", next.nextOffset.Op); err != nil {
 			return err
 		}

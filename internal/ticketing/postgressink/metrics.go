@@ -67,6 +67,12 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 // trackLag samples the end of the feed until stop is called.
 func (m *Metrics) trackLag(subscription *client.Subscription, nextOp uint64) (stop func()) {
 	m.recordChunk(chunk{nextOffset: client.Offset{Op: nextOp}})
+	takeSample := func(now time.Time) {
+		if op := subscription.GetHighestOp(); op > 0 && !subscription.IsCutOff() {
+			m.recordSample(lagSample{op, now})
+		}
+	}
+	takeSample(time.Now()) // An error may end the subscription before the first tick.
 	stopped := make(chan struct{})
 	go func() {
 		for ticks := time.Tick(lagSampleInterval); ; {
@@ -74,9 +80,7 @@ func (m *Metrics) trackLag(subscription *client.Subscription, nextOp uint64) (st
 			case <-stopped:
 				return
 			case now := <-ticks:
-				if op := subscription.GetHighestOp(); op > 0 && !subscription.IsCutOff() {
-					m.recordSample(lagSample{op, now})
-				}
+				takeSample(now)
 			}
 		}
 	}()

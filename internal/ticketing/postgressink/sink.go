@@ -3,6 +3,7 @@
 package postgressink
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -40,7 +42,6 @@ type sink struct {
 	Config
 	database
 	connectionConfig *pgx.ConnConfig
-	hasClaimed       bool
 }
 
 // Run copies changes until ctx ends. Once it has claimed the schema, it retries after every error but ErrFenced and a
@@ -49,12 +50,11 @@ func Run(ctx context.Context, config Config) error {
 	if name := config.SchemaName; name == "" || len(name) > maxSchemaNameSize || strings.Contains(name, "\x00") {
 		return fmt.Errorf("the schema name is %q, expected 1 to %d bytes", name, maxSchemaNameSize)
 	}
-	connectionConfig, err := pgx.ParseConfig(config.DatabaseURL)
+	connectionConfig, err := parseDatabaseURL(config.DatabaseURL)
 	if err != nil {
 		return err
 	}
-	connectionConfig.RuntimeParams["client_encoding"] = "UTF8"
-	config.Feed.Application = wire.DefaultApplication
+	config.Feed.Application, config.Feed.ReportsExplicitly = wire.DefaultApplication, true
 	// A sink that cannot read the cluster must not fence one that can.
 	if _, err := logclient.FetchApplication(ctx, config.Feed); err != nil {
 		return fmt.Errorf("read the cluster: %w", err)
@@ -64,7 +64,8 @@ func Run(ctx context.Context, config Config) error {
 	for {
 		err := s.connectAndCopy(ctx)
 		_, isHistoryError := errors.AsType[*HistoryError](err)
-		if !s.hasClaimed || s.Feed.StopsAtEnd || isHistoryError || errors.Is(err, ErrFenced) || ctx.Err() != nil {
+		isFinal := isHistoryError || errors.Is(err, ErrFenced) || ctx.Err() != nil
+		if s.ownerGeneration == 0 || s.Feed.StopsAtEnd || isFinal {
 			return err
 		}
 		s.Metrics.errorCount.Inc()
@@ -73,35 +74,48 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func (s *sink) openConnection(ctx context.Context) (*pgx.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	return pgx.ConnectConfig(ctx, s.connectionConfig)
-}
-
 func (s *sink) connectAndCopy(ctx context.Context) (err error) {
-	if s.connection, err = s.openConnection(ctx); err != nil {
+	if s.connection, err = pgx.ConnectConfig(ctx, s.connectionConfig); err != nil {
 		return err
 	}
 	defer func() { _ = s.connection.Close(ctx) }() // The server rolls back what is uncommitted.
-	if !s.hasClaimed {
-		history, err := s.waitForHistory(ctx)
-		if err != nil {
-			return err
-		}
-		checkOffset := func(offset client.Offset) error { return checkCluster(history, offset, s.AcceptedHistory) }
-		if err := s.claimSchema(ctx, checkOffset); err != nil {
-			return fmt.Errorf("prepare the schema %q: %w", s.SchemaName, err)
-		}
-		s.hasClaimed = true
+	if err := s.prepareSchema(ctx); err != nil {
+		return fmt.Errorf("prepare the schema %q: %w", s.SchemaName, err)
+	}
+	if s.ownerGeneration == 0 {
+		err = s.checkAndClaim(ctx)
+	} else {
+		err = s.restoreClaim(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	return s.copyFeed(ctx)
+}
+
+// checkAndClaim fences the earlier sinks only if this one can continue their tables.
+func (s *sink) checkAndClaim(ctx context.Context) (err error) {
+	if s.position, _, err = s.readPosition(ctx); err != nil {
+		return err
+	}
+	history, err := s.waitForHistory(ctx)
+	if err != nil {
+		return err
+	}
+	if err := checkCluster(history, s.position.nextOffset, s.AcceptedHistory); err != nil {
+		return fmt.Errorf("prepare the schema %q: %w", s.SchemaName, err)
+	}
+	if !isInherited(history, s.position.nextOffset) && formatHistory(history.ID) != s.AcceptedHistory {
+		loss, err := s.describeLoss(ctx, history)
+		return cmp.Or[error](err, loss)
+	}
+	return s.claimSchema(ctx)
 }
 
 // waitForHistory waits for at most the timeout of the feed, as during a view change.
 func (s *sink) waitForHistory(ctx context.Context) (logclient.History, error) {
 	for deadline := time.Now().Add(s.Feed.Timeout); ; {
-		history, err := logclient.FetchHistory(ctx, s.Feed)
+		history, err := logclient.FetchHistory(changestream.WithKnownHistory(ctx, s.position.historyID), s.Feed)
 		if err == nil {
 			return history, nil
 		} else if ctx.Err() != nil || time.Now().After(deadline) {
@@ -131,18 +145,24 @@ func (s *sink) copyFeed(ctx context.Context) (err error) {
 	if config.From = s.position.nextOffset; config.From == (client.Offset{}) {
 		config.From = client.Offset{Cluster: prefix, Op: 1}
 	}
+	isValid := isInherited(history, s.position.nextOffset)
+	if isValid { // An earlier run may have stopped because it read another cluster.
+		if err := s.execute(ctx, "DELETE FROM $schema.kept_histories"); err != nil {
+			return err
+		}
+	}
 	if !s.position.needsSnapshot {
 		startPosition := s.position
-		if err := s.copySubscription(ctx, config, prefix); !errors.Is(err, client.ErrOffsetNotRetained) {
+		if err := s.copySubscription(ctx, config, history); !errors.Is(err, client.ErrOffsetNotRetained) {
 			return err
 		}
 		if s.position != startPosition {
 			return s.copyFeed(ctx) // The history may have changed meanwhile.
 		}
 	}
-	if config.From.Cluster == prefix {
+	if isValid {
 		config.From, config.Start = client.Offset{}, client.StartSnapshot
-		if err := s.copySubscription(ctx, config, prefix); !errors.Is(err, client.ErrOffsetNotRetained) {
+		if err := s.copySubscription(ctx, config, history); !errors.Is(err, client.ErrOffsetNotRetained) {
 			return err
 		}
 		return errors.New("the feed does not continue the snapshot")
@@ -161,33 +181,33 @@ func (s *sink) copyFeed(ctx context.Context) (err error) {
 	return s.copyFeed(ctx)
 }
 
-// copySubscription stores a snapshot only if that is in the history with expectedPrefix.
-func (s *sink) copySubscription(ctx context.Context, config client.SubscribeConfig, expectedPrefix [4]byte) error {
-	subscription, err := client.Subscribe(ctx, config)
+// copySubscription stores a snapshot only if that is in history.
+func (s *sink) copySubscription(ctx context.Context, config client.SubscribeConfig, history logclient.History) error {
+	subscription, err := client.Subscribe(changestream.WithKnownHistory(ctx, history.ID), config)
 	if err != nil {
 		return err
 	}
 	defer subscription.Close()
 	defer s.Metrics.trackLag(subscription, config.From.Op)()
 	if config.Start == client.StartSnapshot {
-		if err := s.storeSnapshot(ctx, subscription, expectedPrefix); err != nil {
+		if err := s.storeSnapshot(ctx, subscription, history.ID); err != nil {
 			return fmt.Errorf("store a snapshot: %w", err)
 		}
 	}
-	return s.storeChanges(ctx, subscription)
+	return s.storeChanges(ctx, subscription, history)
 }
 
 // storeSnapshot replaces the table snapshot_seats in one transaction, and records the ops that the sink has skipped.
-func (s *sink) storeSnapshot(ctx context.Context, subscription *client.Subscription, expectedPrefix [4]byte) error {
+func (s *sink) storeSnapshot(ctx context.Context, subscription *client.Subscription, historyID wire.HistoryID) error {
+	expectedPrefix := [4]byte(historyID[:])
 	firstMissingOp := max(s.position.nextOffset.Op, 1)
-	err := s.runTransaction(ctx, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(next *position) error {
-		err := s.execute(ctx,
-			"SET LOCAL idle_in_transaction_session_timeout = '5min'; DELETE FROM $schema.snapshot_seats")
+	err := s.runTransaction(ctx, snapshotTransaction, func(next *position) error {
+		err := s.clearSnapshot(ctx)
 		var encoder rowEncoder
 		var received chunk
 		for err == nil && received.nextOffset.Op == 0 {
 			received.rows = received.rows[:0]
-			if err = received.receiveBatches(ctx, subscription, &encoder); err == nil {
+			if err = received.receiveBatches(ctx, subscription, &encoder, snapshotChunkSize); err == nil {
 				err = s.copyRows(ctx, "snapshot_seats", received.rows)
 			}
 		}
@@ -198,11 +218,12 @@ func (s *sink) storeSnapshot(ctx context.Context, subscription *client.Subscript
 			return fmt.Errorf("it ends at %s, expected history %x and at least op %d", received.nextOffset,
 				expectedPrefix, firstMissingOp)
 		}
-		*next = position{nextOffset: received.nextOffset, snapshotOp: received.nextOffset.Op - 1}
+		*next = position{nextOffset: received.nextOffset, snapshotOp: received.nextOffset.Op - 1, historyID: historyID}
 		return s.execute(ctx, "INSERT INTO $schema.gaps SELECT $1::bigint, $2::bigint WHERE $1::bigint <= $2::bigint",
 			firstMissingOp, next.snapshotOp)
 	})
 	if err == nil {
+		subscription.ReportOffset(s.position.nextOffset)
 		s.Metrics.snapshotCount.Inc()
 		s.Metrics.recordChunk(chunk{nextOffset: s.position.nextOffset})
 		s.Logger.Warn("the sink has stored a snapshot instead of changes that the cluster does not retain",

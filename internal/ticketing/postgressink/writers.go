@@ -2,11 +2,16 @@ package postgressink
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"time"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/logclient"
 )
 
 // writerCount is the number of connections. One process of the server copies about 500,000 rows/s.
@@ -16,14 +21,16 @@ const writerCount = 3
 type writer struct {
 	database
 	chunk
+	// duration is that of the last storeChunk.
+	duration time.Duration
 }
 
 // storeChanges returns nil at the end of subscription. After an error of the feed, s.position is committed and
 // s.connection remains usable.
-func (s *sink) storeChanges(ctx context.Context, subscription *client.Subscription) error {
+func (s *sink) storeChanges(ctx context.Context, subscription *client.Subscription, history logclient.History) error {
 	idleWriters := make(chan *writer, writerCount)
 	for idleWriters <- (&writer{database: s.database}); len(idleWriters) < writerCount; {
-		connection, err := s.openConnection(ctx)
+		connection, err := pgx.ConnectConfig(ctx, s.connectionConfig)
 		if err != nil {
 			return err
 		}
@@ -36,21 +43,31 @@ func (s *sink) storeChanges(ctx context.Context, subscription *client.Subscripti
 	var encoder rowEncoder
 	var lastCommitted chan struct{}
 	var feedError error
-	for feedError == nil {
+	for chunkSize := minChunkSize; feedError == nil; {
 		w := <-idleWriters
+		chunkSize = getNextChunkSize(chunkSize, len(w.rows), w.duration)
 		w.chunk = chunk{rows: w.rows[:0]}
-		if feedError = w.receiveBatches(groupContext, subscription, &encoder); w.nextOffset == (client.Offset{}) {
+		feedError = w.receiveBatches(groupContext, subscription, &encoder, chunkSize)
+		if w.nextOffset == (client.Offset{}) {
+			break
+		}
+		if err := s.followHistory(groupContext, &history, w.nextOffset); err != nil {
+			feedError = err
 			break
 		}
 		w.position = s.position
-		s.position.nextOffset = w.nextOffset
+		s.position.nextOffset, s.position.historyID = w.nextOffset, history.ID
+		historyID := history.ID
 		previousCommitted, committed := lastCommitted, make(chan struct{})
 		lastCommitted = committed
 		group.Go(func() error {
 			defer func() { idleWriters <- w }()
-			if err := w.storeChunk(groupContext, previousCommitted); err != nil {
+			startTime := time.Now()
+			if err := w.storeChunk(groupContext, historyID, previousCommitted); err != nil {
 				return err
 			}
+			w.duration = time.Since(startTime)
+			subscription.ReportOffset(w.nextOffset)
 			if s.Metrics.recordChunk(w.chunk); previousCommitted == nil {
 				s.Logger.Info("the sink is copying changes", "schema", s.SchemaName, "next_offset", w.nextOffset)
 			}
@@ -64,12 +81,28 @@ func (s *sink) storeChanges(ctx context.Context, subscription *client.Subscripti
 	return feedError
 }
 
+// followHistory replaces history if the subscription has followed a fork to offset, which has only a part of its ID.
+func (s *sink) followHistory(ctx context.Context, history *logclient.History, offset client.Offset) (err error) {
+	if hasOffset(*history, offset) {
+		return nil
+	}
+	if *history, err = s.waitForHistory(ctx); err == nil && !hasOffset(*history, offset) {
+		err = fmt.Errorf("the feed is at offset %s, but the replicas report history %x", offset, history.ID)
+	}
+	return err
+}
+
+func hasOffset(history logclient.History, offset client.Offset) bool {
+	_, isEarlier := findEarlierHistory(history, offset)
+	return isEarlier || offset.Cluster == [4]byte(history.ID[:])
+}
+
 // storeChunk commits after previousCommitted is closed. That is nil for the first chunk of a subscription.
-func (w *writer) storeChunk(ctx context.Context, previousCommitted <-chan struct{}) error {
+func (w *writer) storeChunk(ctx context.Context, historyID wire.HistoryID, previousCommitted <-chan struct{}) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	return w.runTransaction(ctx, shortTransaction, func(next *position) error {
-		next.nextOffset = w.nextOffset
+		next.nextOffset, next.historyID = w.nextOffset, historyID
 		if err := w.copyRows(ctx, "changes", w.rows); err != nil {
 			return err
 		}

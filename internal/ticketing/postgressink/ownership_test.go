@@ -1,0 +1,68 @@
+package postgressink
+
+import (
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/pgtest"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestLostClaimIsRepeatedUnlessALaterSinkHasStarted(t *testing.T) {
+	t.Parallel()
+	url, ctx := pgtest.StartServer(t).URL, t.Context()
+	first, second := openDatabase(t, url, "first"), openDatabase(t, url, "second")
+	loseClaims := func() {
+		require.NoError(t, first.execute(ctx, "UPDATE $schema.sink SET owner_token = 'old', owner_generation = 1"))
+	}
+	require.NoError(t, first.claimSchema(ctx))
+	loseClaims()
+	require.NoError(t, first.restoreClaim(ctx))
+	_, err := first.lockPosition(ctx)
+	require.NoError(t, err)
+
+	loseClaims()
+	require.NoError(t, second.claimSchema(ctx))
+	require.NoError(t, first.restoreClaim(ctx))
+	_, err = first.lockPosition(ctx)
+	require.ErrorIs(t, err, ErrFenced, "")
+}
+
+func TestSnapshotEndsTheCopyOfAFrozenSink(t *testing.T) {
+	t.Parallel()
+	url := pgtest.StartServer(t).URL
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	frozen, successor := openDatabase(t, url, "first"), openDatabase(t, url, "second")
+	require.NoError(t, frozen.execute(ctx, `INSERT INTO $schema.snapshot_seats
+		(op, time, change_index, history, operation) VALUES (0, now(), 0, '', '')`))
+	require.NoError(t, frozen.execute(ctx, "BEGIN"))
+	require.NoError(t, frozen.clearSnapshot(ctx))
+	input, output := io.Pipe()
+	copyEnd := make(chan struct{})
+	go func() {
+		defer close(copyEnd)
+		_, _ = frozen.connection.PgConn().CopyFrom(ctx, input, "COPY packlog.snapshot_seats FROM STDIN")
+	}()
+	_, err := output.Write([]byte("1"))
+	require.NoError(t, err)
+	err = successor.clearSnapshot(ctx)
+	require.NoError(t, output.Close())
+	<-copyEnd
+	require.NoError(t, err)
+}
+
+func TestTablesOfTheLastReleaseAcceptDeletionsBesideAPublication(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t)
+	earlier := openDatabase(t, server.URL, "")
+	earlier.schemaName = "released"
+	require.NoError(t, earlier.execute(t.Context(), "CREATE PUBLICATION everything FOR ALL TABLES"))
+	require.NoError(t, earlier.execute(t.Context(), "CREATE SCHEMA released; "+schemaDefinition))
+	require.NoError(t, earlier.prepareSchema(t.Context()))
+	for _, table := range []string{"changes", "snapshot_seats", "abandoned_changes", "gaps", "kept_histories"} {
+		require.NoError(t, earlier.execute(t.Context(), "DELETE FROM $schema."+table))
+	}
+}

@@ -1,0 +1,12 @@
+-- What version 0.6 adds to schema.sql. A sink of 0.5 still works with these tables.
+
+-- A publication of all tables lets no row be deleted from a table without a key or this setting.
+ALTER TABLE $schema.changes REPLICA IDENTITY FULL;
+ALTER TABLE $schema.snapshot_seats REPLICA IDENTITY FULL;
+ALTER TABLE $schema.abandoned_changes REPLICA IDENTITY FULL;
+
+ALTER TABLE $schema.sink
+    -- It ascends with each sink, and is at least the time of its start in microseconds.
+    ADD COLUMN owner_generation bigint NOT NULL DEFAULT 0,
+    -- The latest history that a sink has followed.
+    ADD COLUMN history_id       bytea  NOT NULL DEFAULT '';
