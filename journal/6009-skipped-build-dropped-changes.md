@@ -1,6 +1,6 @@
 # 6009: A rollout that skipped a build dropped changes (L2)
 
-Found by a model-run test of the library.
+Found by a model-run test of the library. One of the operator's tools found the same loss after a restore during a rollout.
 
 **Effect.** With one replica at version 1 and the others at version 2, which adds a `ChangeRecorder`, version 1 started with that recorder. It has no
 records for version 1, so acknowledged events never reached the feed.

@@ -47,6 +47,7 @@ func startGatewayFixture(t *testing.T, hasTLS bool, configure func(*config.Gatew
 	for range maxPortCount {
 		f.node, err = StartGatewayNode(GatewayNodeOptions{
 			Cluster: cluster, ListenAddress: "127.0.0.1:0", Credentials: nodeCredentials, NullServer: true,
+			ClientAddress: cluster.Gateways[0].ClientAddress, // The clients then ignore the list, with its port 0.
 		})
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			break
