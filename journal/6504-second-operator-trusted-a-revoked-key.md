@@ -5,7 +5,7 @@
 
 **Cause.** `renew` and `replace-authority` wrote those files before any exchange, and no exchange rewrote them.
 
-**Fix.** Both commands exchange first. An `Editor` refreshes the files whenever its registry has gained a revoked certificate, from
+**Fix.** Both commands exchange first, as does `member add`. An `Editor` refreshes the files whenever its registry has gained a revoked certificate, from
 whichever source, and `sync` always compares them. If no node answers, `renew` still works, because the nodes' certificates may
 have expired; it says that `sync` must precede the copying.
 

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
+	"github.com/palomar-seats/packlog/packlognode"
 )
 
 // amountChecker takes Scope.Shows for the amounts that a credential may add.
@@ -63,6 +64,14 @@ func TestSubmitEnforcesTheCallersCredential(t *testing.T) {
 	waitUntil(t, "the node accepts a request", func() bool {
 		return submitRequest(packlog.Request{IdempotencyKey: "key"}, 1) == nil
 	})
+	access, err := packlognode.LoadAccess(application, f.configPath,
+		credentials.GetClientPath(f.cluster.CredentialsDirectory, "tenant"))
+	require.NoError(t, err)
+	tenant, err := logclient.Connect(t.Context(), access.Client)
+	require.NoError(t, err)
+	_, err = tenant.Submit(t.Context(), logclient.Event{2})
+	require.ErrorIs(t, err, logclient.ErrForbidden, "amount 2")
+	require.NoError(t, tenant.Close())
 	requireEqual(t, "the sum", f.submitAmount(client, 0)[sumOffset], 1)
 
 	reader, err := f.authenticateCaller(node, "reader")

@@ -247,6 +247,8 @@ func newRenewCertificateCommand() *cobra.Command {
 			fmt.Fprintln(output, trustFilesNotice)
 			return syncRegistry(command, output, cluster)
 		}
+		fmt.Fprintf(output, "Before that, copy %s to the callers that have it, such as Prometheus.\n",
+			credentials.GetServerCertificatesPath(cluster.CredentialsDirectory))
 		return nil
 	})
 	command.Flags().DurationVar(&validity, "validity", credentials.DefaultCertificateValidity,

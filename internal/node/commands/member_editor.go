@@ -129,7 +129,7 @@ func (e *memberEditor) addLearners(ctx context.Context, hosts []string, basePort
 		return fmt.Errorf("replica-%d of %s is no member yet; add it by omitting HOST, or delete its entry", indexes[0],
 			e.cluster.GetPath())
 	}
-	if err := e.issueCertificates(indexes); err != nil {
+	if err := e.issueCertificates(ctx, indexes); err != nil {
 		return err
 	}
 	if err := config.SaveReplicas(e.cluster.GetPath(), e.cluster.Replicas); err != nil {
@@ -186,12 +186,15 @@ func (e *memberEditor) appendLearner(host string, basePort int, zone, region str
 }
 
 // issueCertificates keeps those of an earlier attempt, which may have been distributed.
-func (e *memberEditor) issueCertificates(indexes []int) error {
+func (e *memberEditor) issueCertificates(ctx context.Context, indexes []int) error {
 	for _, index := range indexes {
 		id, directory := config.NewReplicaID(index), e.cluster.CredentialsDirectory
 		_, err := os.Stat(credentials.GetNodePath(directory, id))
 		if directory == "" || !errors.Is(err, fs.ErrNotExist) {
 			continue
+		}
+		if err := fetchRevocations(ctx, e.output, e.cluster); err != nil {
+			return err
 		}
 		err = credentials.RenewNodeCertificate(e.cluster, id, credentials.DefaultCertificateValidity, false)
 		if err != nil {
@@ -226,6 +229,5 @@ func (e *memberEditor) removeMembers(ctx context.Context, indexes []int, allowed
 	if err != nil {
 		return fmt.Errorf("the replicas are removed, but their certificates are not revoked yet: %w", err)
 	}
-	fmt.Fprintln(e.output, "The files in clients/ now refuse the removed certificates. Copy them to their holders.")
 	return nil
 }
