@@ -92,6 +92,7 @@ type checker struct {
 	finalCheck string
 	executions []execution
 	versions   [seatCount][]seatVersion
+	layouts    []layoutVersion // verifyResults collects them for verifyFeed.
 }
 
 func checkRecord(history *record) violations { return checkRecordUntil(history, "") }
@@ -116,7 +117,7 @@ func checkRecordUntil(history *record, finalCheck string) violations {
 	if c.IsEventLog {
 		steps = append(steps, c.verifySequences, c.verifyAppends)
 	} else {
-		steps = append(steps, c.verifyLabels, c.verifyCachedReads, c.verifyChangeNames, c.verifyFeed, c.verifyResults,
+		steps = append(steps, c.verifyLabels, c.verifyCachedReads, c.verifyChangeNames, c.verifyResults, c.verifyFeed,
 			c.verifyReads)
 	}
 	for _, verifyStep := range append(steps, c.verifyRanges) {
@@ -246,7 +247,11 @@ func (c *checker) verifyResults() {
 		if executed.IsInVenue {
 			executeRequest = state.executeVenueRequest
 		}
+		previousLayout := state.layout
 		expectations := executeRequest(executed.Events)
+		if state.layout != previousLayout {
+			c.layouts = append(c.layouts, layoutVersion{executed.changes[0].Offset, state.layout})
+		}
 		for _, expected := range expectations {
 			expectedChanges = append(expectedChanges, expected.changes...)
 		}

@@ -61,6 +61,22 @@ func (c *httpCaller) readReservations(ctx context.Context) {
 	}
 }
 
+// layoutVersion is the venue's layout after the request whose first change has offset.
+type layoutVersion struct {
+	offset client.Offset
+	layout venueLayout
+}
+
+func (c *checker) findLayoutBefore(next client.Offset) venueLayout {
+	index, _ := slices.BinarySearchFunc(c.layouts, next, func(version layoutVersion, next client.Offset) int {
+		return compareOffsets(version.offset, next)
+	})
+	if index == 0 {
+		return venueLayout{}
+	}
+	return c.layouts[index-1].layout
+}
+
 // compareCounts is compareSeatMap for the counts of each section, class and price level.
 func (c *checker) compareCounts(read countsRead, tickets map[seatKey]ticket, nextTimestamp int64) {
 	// A zero field of a selection selects every seat.
@@ -79,14 +95,20 @@ func (c *checker) compareCounts(read countsRead, tickets map[seatKey]ticket, nex
 			actualCounts[selection{section.SectionID, class.PriceLevel}] = class.SeatCounts
 		}
 	}
-	expectedCounts := map[selection]struct{ capacity, held, sold, expired uint32 }{}
+	expectedCounts := map[selection]struct{ capacity, held, sold, blocked, expired uint32 }{}
+	layout := c.findLayoutBefore(read.Next)
 	for index := range uint32(venueSectionCount * venueSeatCount) {
 		section, seat := firstVenueSection+index/venueSeatCount, index%venueSeatCount
+		if seat >= layout.getCapacity(section) {
+			continue
+		}
 		current, level := tickets[seatKey{section: section, seat: seat}], getPriceLevel(section, seat)
 		for _, selected := range []selection{{section, level}, {section: section}, {level: level}} {
 			expected := expectedCounts[selected]
 			expected.capacity++
 			switch {
+			case layout.isBlocked(section, seat):
+				expected.blocked++
 			case current.state == reservation.SeatSold:
 				expected.sold++
 			case hasExpired(current.expiresAt, nextTimestamp):
@@ -99,8 +121,9 @@ func (c *checker) compareCounts(read countsRead, tickets map[seatKey]ticket, nex
 	}
 	for selected, expected := range expectedCounts {
 		if actual := actualCounts[selected]; actual.Capacity != expected.capacity || actual.Sold != expected.sold ||
-			actual.Held < expected.held || actual.Held > expected.held+expected.expired || actual.Blocked != 0 ||
-			actual.Free+actual.Held+actual.Sold != actual.Capacity {
+			actual.Held < expected.held || actual.Held > expected.held+expected.expired ||
+			actual.Blocked != expected.blocked ||
+			actual.Free+actual.Held+actual.Sold+actual.Blocked != actual.Capacity {
 			c.addViolation(checkCounts, "section %d and price level %q have %+v before %s, expected %+v",
 				selected.section, selected.level, actual, read.Next, expected)
 		}

@@ -65,6 +65,7 @@ type model struct {
 	// orders and ranks, by section ID, are those of the venue.
 	orders map[reservation.ID]venueOrder
 	ranks  [firstVenueSection + venueSectionCount]uint32
+	layout venueLayout
 }
 
 // reservationHistory is what earlier events of a reservation still determine.
@@ -225,6 +226,9 @@ func (m *model) getSeatConflicts(hold reservation.Event) (statuses []reservation
 			statuses = append(statuses, reservation.StatusSeatHeld)
 		case reservation.SeatSold:
 			statuses = append(statuses, reservation.StatusSeatSold)
+		}
+		if m.layout.isBlocked(hold.Section, hold.Seat+offset) {
+			statuses = append(statuses, reservation.StatusSeatBlocked)
 		}
 	}
 	return statuses

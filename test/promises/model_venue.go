@@ -65,6 +65,8 @@ func (m *model) executeVenueEvent(event reservation.Event) expectation {
 	case reservation.OperationLookupAvailability:
 		return expectation{statuses: []reservation.Status{reservation.StatusOK},
 			result: m.countSeats(event.Section, event.GetClass().PriceLevel).EncodeResult()}
+	case reservation.OperationSetCapacity, reservation.OperationBlock, reservation.OperationUnblock:
+		return expectation{statuses: m.changeLayout(event)}
 	case reservation.OperationHold, reservation.OperationHoldInShow:
 		return m.executeVenueHold(event)
 	}
@@ -186,8 +188,9 @@ func hasPriceLevel(section, seat uint32, level reservation.ClassName) bool {
 // findBlock returns the start of the first block of adjacent free seats in which quantity leaves no single seat, or
 // else of the first that is large enough.
 func (m *model) findBlock(section uint32, level reservation.ClassName, quantity uint32) (seat uint32, isFound bool) {
-	for start, end := uint32(0), uint32(0); start < venueSeatCount; start = max(end, start+1) {
+	for start, end := uint32(0), uint32(0); start < m.layout.getCapacity(section); start = max(end, start+1) {
 		for end = start; end/venueRowLength == start/venueRowLength && hasPriceLevel(section, end, level) &&
+			end < m.layout.getCapacity(section) && !m.layout.isBlocked(section, end) &&
 			m.getTicket(seatKey{section: section, seat: end}) == freeTicket; {
 			end++
 		}
@@ -201,15 +204,17 @@ func (m *model) findBlock(section uint32, level reservation.ClassName, quantity 
 }
 
 func (m *model) countSeats(section uint32, level reservation.ClassName) (counts reservation.Availability) {
-	for seat := range uint32(venueSeatCount) {
+	for seat := range m.layout.getCapacity(section) {
 		if !hasPriceLevel(section, seat, level) {
 			continue
 		}
 		counts.Capacity++
-		switch m.getTicket(seatKey{section: section, seat: seat}).state {
-		case reservation.SeatHeld:
+		switch state := m.getTicket(seatKey{section: section, seat: seat}).state; {
+		case m.layout.isBlocked(section, seat):
+			counts.Blocked++
+		case state == reservation.SeatHeld:
 			counts.Held++
-		case reservation.SeatSold:
+		case state == reservation.SeatSold:
 			counts.Sold++
 		default:
 			counts.Free++

@@ -18,7 +18,9 @@ const (
 	firstVenueSection = markerSection + 1
 	venueSectionCount = 4
 	venueRowLength    = 8
-	venueSeatCount    = 2 * venueRowLength // Per section.
+	// A section always has minVenueCapacity of its venueSeatCount seats.
+	minVenueCapacity = 2 * venueRowLength
+	venueSeatCount   = 3 * venueRowLength
 	// venueRequestRate is in requests per second and client.
 	venueRequestRate = 50
 )
@@ -66,6 +68,7 @@ func createVenue(ctx context.Context, admin *client.Client, show uint32) error {
 				reservation.NewSetSeatClass(reservation.Seats{Show: show, Section: section, Seat: seat, Quantity: 1},
 					reservation.Class{PriceLevel: getPriceLevel(section, seat)}, false))
 		}
+		events = append(events, reservation.NewSetCapacity(show, section, minVenueCapacity))
 	}
 	for chunk := range slices.Chunk(events, client.MaxEventCount) {
 		if _, err := admin.ApplyAll(ctx, chunk...); err != nil {
@@ -101,6 +104,8 @@ type venueGenerator struct {
 	*generator
 	orders     *orderTable
 	credential string
+	// changesSeats adds blocks and changes of capacities.
+	changesSeats bool
 	// recentEvents are redelivered, whatever their outcome was.
 	recentEvents []reservation.Event
 }
@@ -137,6 +142,9 @@ func (g *venueGenerator) drawVenueRequest() *request {
 func (g *venueGenerator) drawVenueEvent() reservation.Event {
 	section, hold := firstVenueSection+g.Uint32N(venueSectionCount), g.orders[g.IntN(len(g.orders))].Load()
 	var event reservation.Event
+	if g.changesSeats && g.IntN(12) == 0 {
+		return g.drawSeatChange(section)
+	}
 	switch choice := g.IntN(100); {
 	case choice < 3 && g.credential == "":
 		return newRanking(g.show, section, g.Uint32N(3))
@@ -158,10 +166,28 @@ func (g *venueGenerator) drawVenueEvent() reservation.Event {
 	return event.WithShow(g.show)
 }
 
+// drawSeatChange keeps most seats unblocked, and most sections at their lowest capacity.
+func (g *venueGenerator) drawSeatChange(section uint32) reservation.Event {
+	seats := reservation.Seats{Show: g.show, Section: section, Seat: g.Uint32N(venueSeatCount), Quantity: 1}
+	switch g.IntN(6) {
+	case 0:
+		return reservation.NewSetCapacity(g.show, section, minVenueCapacity+1+g.Uint32N(venueRowLength))
+	case 1, 2:
+		return reservation.NewSetCapacity(g.show, section, minVenueCapacity)
+	case 3:
+		return reservation.NewBlock(seats)
+	}
+	seats.Seat, seats.Quantity = seats.Seat/venueRowLength*venueRowLength, uint16(1+g.IntN(venueRowLength))
+	if seats.Seat < minVenueCapacity {
+		seats.Quantity = venueRowLength
+	}
+	return reservation.NewUnblock(seats)
+}
+
 func (g *venueGenerator) drawVenueHold(section uint32) reservation.Event {
 	quantity, timeoutSeconds, id := 1+g.Uint32N(4), 1+g.Uint32N(2), g.newID(reservation.Seats{})
 	if g.IntN(4) == 0 {
-		seat := g.Uint32N(venueSeatCount/venueRowLength)*venueRowLength + g.Uint32N(venueRowLength-quantity+1)
+		seat := g.Uint32N(minVenueCapacity/venueRowLength)*venueRowLength + g.Uint32N(venueRowLength-quantity+1)
 		seats := reservation.Seats{Show: g.show, Section: section, Seat: seat, Quantity: uint16(quantity)}
 		return reservation.NewHold(seats, id, reservation.ID{}, timeoutSeconds)
 	}

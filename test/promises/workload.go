@@ -214,6 +214,7 @@ func (w *workload) openVenue(ctx context.Context) error {
 // startVenueClients starts a Go client and an HTTP client. credential is as in request.
 func (w *workload) startVenueClients(config client.Config, credential, token string) {
 	events, httpEvents := w.newVenueGenerator(credential), w.newVenueGenerator(credential)
+	events.changesSeats = credential == ""
 	w.startWriter(writer{config, w.newClientIndex(), venueRequestRate, events.generator, events.drawVenueRequest})
 	w.load.Go(func() { w.runVenueHTTPClient(w.loadContext, httpEvents, token) })
 }

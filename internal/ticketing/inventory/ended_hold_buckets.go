@@ -57,8 +57,12 @@ func getTriePath(position uint32) uint32 {
 // findBuckets returns the buckets for an endedHoldRecord.getPosition. They are in page 0 if the partition is empty.
 func (t *endedHoldTable) findBuckets(partition uint16, position uint32) bucketPair {
 	page, path := uint32(0), getTriePath(position)
+	depthMask, shallowMask := t.partitions.elements[partition].DepthMask, uint32(2)<<(t.maxDepth%32)-1
+	if depthMask > shallowMask {
+		page = t.findDeepPage(partition, path, depthMask&^shallowMask)
+	}
 	// Nearly all leaves have one of two adjacent depths. Reading both saves an unpredictable branch.
-	for depths := t.partitions.elements[partition].DepthMask; page == 0 && depths != 0; depths &= depths - 1 {
+	for depths := depthMask & shallowMask; page == 0 && depths != 0; depths &= depths - 1 {
 		depth := uint16(bits.TrailingZeros32(depths))
 		prefix := path >> ((31 - depth) % 32)
 		childMask := -(depths >> ((depth + 1) % 32) & 1)

@@ -10,10 +10,9 @@ const maxMergedRecordCount = recordsPerPage / 2
 // linkPage makes page the leaf that description names.
 func (t *endedHoldTable) linkPage(page uint32, description endedHoldPage) {
 	*t.pages.mutate(page) = description
-	*t.trieNodes.mutate(t.getTrieNode(description.Partition, description.Depth, description.Prefix)) = page
-	partition := t.partitions.mutate(uint32(description.Partition))
-	partition.PageCounts[description.Depth]++
-	partition.DepthMask |= 1 << description.Depth
+	t.setLeafPage(&description, page)
+	*t.mutatePageCount(&description)++
+	t.partitions.mutate(uint32(description.Partition)).DepthMask |= 1 << description.Depth
 	t.scheduleSweep(description.EarliestExpiry)
 }
 
@@ -26,10 +25,10 @@ func (t *endedHoldTable) scheduleSweep(second uint32) {
 // unlinkPage is the inverse of linkPage.
 func (t *endedHoldTable) unlinkPage(page uint32) (description endedHoldPage) {
 	description = *t.pages.get(page)
-	*t.trieNodes.mutate(t.getTrieNode(description.Partition, description.Depth, description.Prefix)) = 0
-	partition := t.partitions.mutate(uint32(description.Partition))
-	if partition.PageCounts[description.Depth]--; partition.PageCounts[description.Depth] == 0 {
-		partition.DepthMask &^= 1 << description.Depth
+	t.setLeafPage(&description, 0)
+	pageCount := t.mutatePageCount(&description)
+	if *pageCount--; *pageCount == 0 {
+		t.partitions.mutate(uint32(description.Partition)).DepthMask &^= 1 << description.Depth
 	}
 	return description
 }
@@ -64,7 +63,7 @@ func (t *endedHoldTable) releasePage(page uint32) {
 
 // splitPage moves about half of the records of page to a new one. It reports false if the table cannot grow.
 func (t *endedHoldTable) splitPage(page uint32) bool {
-	if t.pages.get(page).Depth == t.maxDepth || !t.hasFreePage() {
+	if t.pages.get(page).Depth == t.depthLimit || !t.hasFreePage() {
 		return false
 	}
 	child := t.unlinkPage(page)
@@ -109,7 +108,7 @@ func (t *endedHoldTable) mergeSibling(page uint32) bool {
 	if description.Depth == 0 {
 		return false
 	}
-	sibling := *t.trieNodes.get(t.getTrieNode(description.Partition, description.Depth, description.Prefix^1))
+	sibling := t.findLeafPage(description.Partition, description.Depth, description.Prefix^1)
 	if sibling == 0 || !t.canMerge(page, sibling, maxMergedRecordCount) {
 		return false
 	}

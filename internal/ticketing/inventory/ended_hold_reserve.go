@@ -28,7 +28,8 @@ const (
 
 func (m *Machine) hasRecordRoom(owner *recordOwner, use recordUse) bool {
 	partition := m.endedHolds.partitions.get(uint32(owner.partition))
-	limit, partitionLimit := m.tableLimits[reservation.TableEndedHolds], uint32(maxPartitionRecordCount)
+	limit := m.tableLimits[reservation.TableEndedHolds]
+	partitionLimit := uint32(minRecordsPerPage) << m.endedHolds.depthLimit
 	if use == useCeiling {
 		limit, partitionLimit = getMaxRecordCount(&m.ceilings), math.MaxUint32
 	}

@@ -31,8 +31,7 @@ const (
 	datedPerUndatedPartition = 64
 	maxTrieDepth             = 17
 	// minRecordsPerPage sizes the reserved address space. A page splits at about 240 records.
-	minRecordsPerPage       = 64
-	maxPartitionRecordCount = minRecordsPerPage << maxTrieDepth
+	minRecordsPerPage = 64
 )
 
 // The low bits of a record's key.
@@ -93,7 +92,7 @@ type endedHoldPartition struct {
 	Counts recordCounts
 	// IncompleteUntil is the latest Expiry of a record that found no room. Until then the partition answers nothing.
 	IncompleteUntil uint32
-	DepthMask       uint32 // The depths whose element of PageCounts is not 0.
+	DepthMask       uint32 // The depths that have a page.
 	PageCounts      [maxTrieDepth + 1]uint32
 }
 
@@ -116,7 +115,9 @@ type endedHoldTable struct {
 	pages      table[endedHoldPage]
 	tags       table[uint64] // By bucket, the getTag of each record in one byte. Page 0 is empty.
 	records    table[endedHoldRecord]
-	maxDepth   uint16
+	deepPages
+	// maxDepth is the last depth of trieNodes, and depthLimit that of the current rules.
+	maxDepth, depthLimit uint16
 	// A dated partition covers one period of 2^periodBitCount seconds.
 	periodBitCount             uint8
 	datedCount, partitionCount uint32
@@ -137,7 +138,8 @@ func newEndedHoldTable(factory *tableFactory, maxRecordCount int, retentionSecon
 		pages:      newTable[endedHoldPage](factory, pageCount),
 		tags:       newTable[uint64](factory, pageCount*bucketsPerPage),
 		records:    newTable[endedHoldRecord](factory, pageCount*recordsPerPage),
-		maxDepth:   maxDepth, periodBitCount: uint8(periodBitCount), retentionSeconds: retentionSeconds,
+		maxDepth:   maxDepth, depthLimit: maxDepth,
+		periodBitCount: uint8(periodBitCount), retentionSeconds: retentionSeconds,
 		datedCount: uint32(datedCount), partitionCount: uint32(partitionCount),
 	}
 }
@@ -159,8 +161,10 @@ type endedHoldState struct {
 
 func newEndedHoldState(store *statestore.Store, undo *undoLog, maxRecordCount int, limits *Limits) endedHoldState {
 	factory := &tableFactory{store: store, undo: undo, lastID: firstEndedHoldArrayID - 1}
+	endedHolds := newEndedHoldTable(factory, maxRecordCount, uint32(limits.ExpiredRetentionSeconds))
+	endedHolds.deepPages = newDeepPages(store, undo, &endedHolds)
 	return endedHoldState{
-		endedHolds:      newEndedHoldTable(factory, maxRecordCount, uint32(limits.ExpiredRetentionSeconds)),
+		endedHolds:      endedHolds,
 		endedHoldDates:  newTable[endedHoldDates](factory, 1),
 		reservationSeed: newTable[reservationSeed](factory, 1),
 		legacyOrders:    newTable[legacyOrders](factory, 1),

@@ -45,6 +45,7 @@ func (m *Machine) advanceEndedHolds() {
 		m.drawReservationSeed()
 		m.markLegacyOrders()
 	}
+	m.endedHolds.depthLimit = m.endedHolds.maxDepth + uint16(extraDepthCount*toBit(m.hasRule(ruleDeepPartitions)))
 	m.rehashReservations()
 	m.followCalendarOffset()
 	m.copyEndedHoldConstants()
