@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
 // archiveCloseTimeout bounds the last pass, which a backlog or a stalled store could prolong without limit. The next
@@ -77,6 +78,20 @@ func (u *uploader) uploadFinalPrepares() error {
 	return u.uploadFiles(slices.Collect(slices.Chunk(prepares, maxArchiveRawSize/wire.MaxPrepareSize))...)
 }
 
+// fillFinalGaps uploads the ops of the objects that were deleted since the last listing.
+func (u *uploader) fillFinalGaps() error {
+	if err := u.listFiles(); err != nil {
+		return fmt.Errorf("list %s: %w", u.store, err)
+	}
+	for previous := []catalog.OpRange(nil); !slices.Equal(previous, u.ranges); {
+		previous = u.ranges
+		if err := u.fillGaps(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // CheckArchiveIsComplete follows Storage.Close. It returns nil or ErrUnarchived.
 func (l *Log) CheckArchiveIsComplete() error {
 	if !l.HasArchive() || l.getHistoryID().IsZero() {
@@ -86,6 +101,9 @@ func (l *Log) CheckArchiveIsComplete() error {
 	defer l.mutex.Unlock()
 	a, lastOp := &l.archiver, l.committedOp
 	firstOp := l.findCommittedRange(a.archivedOp + 1).FirstOp
+	if index := slices.IndexFunc(l.segments, l.awaitsGapFill); index >= 0 {
+		firstOp = l.segments[index].firstOp
+	}
 	for _, prepare := range a.finalPrepares {
 		if prepare.Op > a.archivedOp {
 			firstOp, lastOp = cmp.Or(firstOp, prepare.Op), prepare.Op

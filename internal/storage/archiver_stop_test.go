@@ -50,6 +50,26 @@ func TestCloseReportsUnarchivedOps(t *testing.T) {
 	require.ErrorIs(t, storage.Log.CheckArchiveIsComplete(), ErrUnarchived, "ops 3 to 5")
 }
 
+func TestCloseReplacesOrReportsADeletedObject(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+		storage := openArchivedStorage(t, archive, false)
+		prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 5)
+		commitAndArchive(t, storage, prepares[:2])
+		commitAndArchive(t, storage, prepares[2:])
+		require.NoError(t, archive.Remove(listArchive(t, archive)[0].GetName()))
+		if isFull {
+			archive.SetCapacity(1)
+		}
+		require.NoError(t, storage.Close())
+		if err := storage.Log.CheckArchiveIsComplete(); isFull {
+			require.ErrorIs(t, err, ErrUnarchived, "ops 1 to 5")
+		} else if firstOp := listArchive(t, archive)[0].FirstOp; err != nil || firstOp != 1 {
+			t.Fatalf("the error is %v and the archive starts at op %d, expected none and op 1", err, firstOp)
+		}
+	}
+}
+
 // renameHookFileSystem calls beforeRename before it gives an archive file its name.
 type renameHookFileSystem struct {
 	vfs.FileSystem

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -69,12 +70,12 @@ func (l *Log) GetOldestRefillableOp() uint64 {
 	return l.segments[0].firstOp
 }
 
-// detectDeletedFiles requests the repair of each older segment whose file is missing. It belongs to the maintenance,
-// which alone deletes those files.
+// detectDeletedFiles requests the repair of each older segment whose file is missing, and fails while the file of the
+// checkpoints is. It belongs to the maintenance, which alone deletes segment files.
 func (l *Log) detectDeletedFiles() error {
 	m := &l.maintenance
 	if !l.options.UseGoroutines || time.Since(m.deletedFileCheckTime) < deletedFileCheckInterval {
-		return nil
+		return m.deletedFileError
 	}
 	m.deletedFileCheckTime = time.Now()
 	l.mutex.Lock()
@@ -92,5 +93,10 @@ func (l *Log) detectDeletedFiles() error {
 			l.mutex.Unlock()
 		}
 	}
-	return nil
+	// An exit would discard the open file, which may be the only copy of the state.
+	if m.deletedFileError = nil; !slices.Contains(names, chunkFileName) {
+		m.deletedFileError = fmt.Errorf("%s is deleted, so the next start finds no checkpoint; take a backup, and "+
+			"then restart this replica while the others run", chunkFileName)
+	}
+	return m.deletedFileError
 }

@@ -60,8 +60,9 @@ type logMaintenance struct {
 	archivedPrepares []*wire.Prepare
 	// releaseTime is when the maintenance last deleted or shortened a file. It is zero without Options.UseGoroutines.
 	releaseTime time.Time
-	// deletedFileCheckTime belongs to detectDeletedFiles.
+	// deletedFileCheckTime and deletedFileError belong to detectDeletedFiles.
 	deletedFileCheckTime time.Time
+	deletedFileError     error
 
 	// The channels are nil unless a goroutine runs the maintenance.
 	wake, stop, done chan struct{}

@@ -3,10 +3,12 @@ package storage
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
@@ -176,4 +178,21 @@ func TestMaintenanceNoticesADeletedFileWithoutARead(t *testing.T) {
 	storage.Log.mutex.Unlock()
 	require.NoError(t, fileSystem.Remove(name))
 	waitUntil(t, "op 1 awaits its repair", func() bool { return slices.Contains(storage.Log.GetCorruptOps(), 1) })
+	require.NoError(t, fileSystem.Remove(chunkFileName))
+	waitUntil(t, "the status names the checkpoint", func() bool {
+		return strings.Contains(storage.Log.GetStatus().MaintenanceError, chunkFileName)
+	})
+}
+
+func TestKnownBugLogNeverRefillsTheGapOfAStateTransfer(t *testing.T) {
+	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30, KeepsUnarchivedOps: true}
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
+	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 90)
+	appendEach(t, storage, prepares[:30])
+	_, err := writeCheckpoint(storage, prepares[59].PrepareHeader, nil)
+	require.NoError(t, errors.Join(err, storage.Log.Reset(prepares[59].PrepareHeader)))
+	appendEach(t, storage, prepares[60:])
+	refillFromPeer(t, storage.Log, prepares)
+	_, err = storage.Log.Read(40, 40, 0)
+	knownbug.ExpectFailure(t, err)
 }

@@ -152,11 +152,13 @@ func (u *uploader) completeStore(kind passKind, targetOp uint64) error {
 			break
 		}
 	}
-	if err := errors.Join(u.uploadFinalPrepares(), u.fillGaps()); err != nil || kind != passPeriodic {
-		return err
+	err := errors.Join(u.uploadFinalPrepares(), u.fillGaps())
+	if err == nil && kind == passFinal {
+		return u.fillFinalGaps()
+	} else if err == nil && kind == passPeriodic {
+		u.compactFiles()
 	}
-	u.compactFiles()
-	return nil
+	return err
 }
 
 // sampleCommit requires Log.mutex.

@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/s3test"
@@ -36,16 +37,20 @@ func (d *deployment) removeArchiveWithItsOps(path string) {
 
 // deployRecycledEventLog returns a cluster whose first events are in no log, if it has an archive.
 func deployRecycledEventLog(t *testing.T, settings ...string) (*deployment, *appendLoad) {
-	const minEventCount = 40_000 // More than one segment.
 	d := deployCluster(t, 3, 0, append(settings, eventLogFlag, "retention_bytes=1MiB")...)
+	return d, d.appendBeyondRetention(len(settings) > 0)
+}
+
+func (d *deployment) appendBeyondRetention(hasArchive bool) *appendLoad {
+	const minEventCount = 40_000 // More than one segment.
 	load := d.startAppendLoad()
-	for oldestLogOp := uint64(0); load.getEventCount() < minEventCount || len(settings) > 0 && oldestLogOp <= 10; {
+	for oldestLogOp := uint64(0); load.getEventCount() < minEventCount || hasArchive && oldestLogOp <= 10; {
 		load.waitForProgress()
 		_, oldestLogOp = d.getFeedStatuses()
 	}
 	load.stopClients()
 	d.waitUntilHealthy()
-	return d, load
+	return load
 }
 
 // replaceVoters adds a learner for each of the first three replicas, and promotes them.
@@ -123,6 +128,26 @@ func TestEveryEventSurvivesTheReplacementOfEachSharedStore(t *testing.T) {
 	entries := d.readEventLog(logclient.Offset{})
 	load.requireWholeLog(entries)
 	d.requireStoreHasEvents(bucket, len(entries))
+}
+
+func TestRollingUpgradeFillsTheStoreThatTheReleaseLeftIncomplete(t *testing.T) {
+	t.Parallel()
+	d := deployReleasedCluster(t, fifthReleaseCommit, 3, 0, eventLogFlag, "retention_bytes=1MiB",
+		getArchiveStoresSetting(machineStore))
+	load, replaced := d.appendBeyondRetention(true), config.NewReplicaID(0)
+	d.restartWithEmptyDisk(replaced, d.getMachineStore(replaced))
+	d.runCommand(0, "archive", "remove", machineStore)
+	d.waitUntilHealthy()
+	uninstallRelease(t, d.directory)
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.terminateNode(id)
+		uninstallRelease(t, d.machines[id].directory)
+		d.startNode(id)
+		d.waitUntilHealthy()
+	}
+	d.waitForRulesVersion(wire.RulesVersion5)
+	d.waitUntilHealthy()
+	d.requireStoreHasEvents(d.getMachineStore(replaced), load.getEventCount())
 }
 
 func TestReplacementOfOneStoreAcceptsNoLoss(t *testing.T) {

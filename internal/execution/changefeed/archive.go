@@ -95,6 +95,7 @@ type feedArchive struct {
 	retention  archiveRetention
 	// refillErrors maps an index of Options.Archives to the error of its last refill, or to nil.
 	refillErrors sync.Map
+	damaged      damagedObjectSet
 }
 
 // getListing returns the latest listing, which is empty before the first. It does not block.
@@ -178,7 +179,7 @@ func (a *feedArchive) buildListing(committed *catalog.Catalog) (*archiveListing,
 	}
 	failures = append(failures, a.listOtherStores(listing)...)
 	a.selectLog(listing)
-	listing.describeOwnStores(a.options.getArchiveURLs())
+	listing.describeOwnStores(a.options.getArchiveURLs(), &a.damaged)
 	listing.written = newCoverage(&listing.log).join(coverage{bases: pending.bases, ranges: listing.getRestoreRanges()})
 	listing.archived = listing.written.join(coverage{ranges: pending.ranges})
 	listing.coverage = listing.archived.join(coverage{ranges: []catalog.OpRange{newOpenRange(log.OldestOp)}})

@@ -85,7 +85,7 @@ func addPeerObjects(ctx context.Context, source *archive.History, peer ArchivePe
 		return fmt.Errorf("%s has history %s, expected %s", peer, index.HistoryID, source.ID)
 	}
 	for _, url := range slices.Sorted(maps.Keys(index.Stores)) {
-		store := &peerStore{ctx, peer, url}
+		store := &peerStore{ctx: ctx, peer: peer, url: url}
 		for _, object := range index.Stores[url] {
 			if file, isValid := storage.ParseArchiveName(object.Name); isValid && object.LastKeptOp >= file.FirstOp {
 				source.Files = append(source.Files,
@@ -109,10 +109,19 @@ type peerStore struct {
 	ctx  context.Context
 	peer ArchivePeer
 	url  string
+	// failure ends the use of the store, so that a paused peer delays an attempt once and not for each object.
+	failure error
 }
 
 func (s *peerStore) ReadObject(name string, offset int64, size int) ([]byte, error) {
-	return s.peer.ReadArchivedObject(s.ctx, s.url, name, offset, size)
+	if s.failure != nil {
+		return nil, s.failure
+	}
+	data, err := s.peer.ReadArchivedObject(s.ctx, s.url, name, offset, size)
+	if archive.IsReadFailure(err) {
+		s.failure = err
+	}
+	return data, err
 }
 
 func (s *peerStore) CreateObject(string, func(io.Writer) error) error { return errors.ErrUnsupported }

@@ -89,6 +89,8 @@ func (f *Feed) findExtentEdit() (*catalog.Edit, error) {
 		return &catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: restoreOp + 1}}, nil
 	case prunableOp >= committed.GetFirstOp():
 		return &catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: prunableOp + 1}}, nil
+	case !f.options.KeepsDataInLog && !isBinding && mayHaveUnrecordedOps(committed):
+		return f.findRecycledOpsEdit(committed), nil
 	case !f.options.KeepsDataInLog:
 		return nil, nil
 	case isBinding:
@@ -138,7 +140,31 @@ func (f *Feed) findStoreEdit(committed *catalog.Catalog) (_ *catalog.Edit, isCom
 			added.FirstOp = kept[0].FirstOp
 		}
 	}
+	if edit := f.findUpgradedGapEdit(committed, added.FirstOp); edit != nil {
+		return edit, false, nil
+	}
 	return &catalog.Edit{AddStore: added}, false, nil
+}
+
+// mayHaveUnrecordedOps reports whether the first op precedes the catalog, and no replica has recorded that it has
+// recycled that op without an archive.
+func mayHaveUnrecordedOps(committed *catalog.Catalog) bool {
+	return committed.UncataloguedOp >= committed.GetFirstOp() && committed.RequiresOp(committed.GetFirstOp())
+}
+
+// findUpgradedGapEdit returns the gap before the first store, which starts at firstOp, if catalog.AddStore omits it
+// because the log was upgraded. That needs a proof that the log has recycled ops without a store.
+func (f *Feed) findUpgradedGapEdit(committed *catalog.Catalog, firstOp uint64) *catalog.Edit {
+	if firstOp <= 1 || committed.UncataloguedOp < committed.GetFirstOp() ||
+		len(committed.FindMissingRanges(nil, firstOp-1)) == 0 {
+		return nil
+	}
+	log := f.options.Source.Storage.Log
+	hasRecycledCataloguedOp := log.GetSpace().HasRecycled && firstOp-1 > committed.UncataloguedOp
+	if mayHaveUnrecordedOps(committed) && !hasRecycledCataloguedOp {
+		return nil
+	}
+	return &catalog.Edit{RecordGap: &catalog.RecordGap{OpRange: catalog.OpRange{FirstOp: 1, LastOp: firstOp - 1}}}
 }
 
 // findArchivedOpsEdit lets a state transfer skip the archived ops, also from a replica that cannot read their store.

@@ -42,7 +42,12 @@ func (f *Feed) CheckCopies(
 		listing, err := f.archive.listWithCatalog(&remaining)
 		if report.IsArchiveUnlisted = err != nil; err == nil {
 			kept, err = f.getIntactArchiveCoverage(listing), listing.readErr
-			replayable = replayable.join(kept)
+			// Only the removed store may have an intact copy of a damaged object.
+			intact := newCoverage(f.archive.damaged.omitObjects(&listing.log))
+			intact.ranges = append(intact.ranges, newOpenRange(listing.logFirstOp))
+			intact = intact.join(coverage{ranges: listing.getRestoreRanges()})
+			intact.ranges = catalog.IntersectOpRanges(intact.ranges, kept.ranges)
+			replayable = replayable.join(intact)
 		}
 		if err != nil {
 			report.Error = err.Error()

@@ -313,6 +313,22 @@ func TestFirstArchiveOfARecycledLogNeedsNoConfirmation(t *testing.T) {
 	f.requireWholeLog(oldestOp)
 }
 
+func TestFirstArchiveOfAnUpgradedRecycledLogNeedsNoConfirmation(t *testing.T) {
+	for _, hasRecycledCataloguedOps := range []bool{false, true} {
+		late, oldestOp := newFixtureWithLateArchive(t)
+		f := &catalogFixture{fixture: late, catalog: catalog.Catalog{UncataloguedOp: 1}}
+		if archive := f.archive; !hasRecycledCataloguedOps {
+			f.archive, f.catalog.UncataloguedOp = nil, f.State.Head.Op
+			f.openFeed()
+			f.commitDueEdits()
+			f.archive = archive
+			f.openFeed()
+		}
+		f.commitDueEdits()
+		f.requireWholeLog(oldestOp)
+	}
+}
+
 func TestRemovedArchiveSettingOmitsNoEvent(t *testing.T) {
 	f := newCatalogFixture(t)
 	f.archive = nil

@@ -20,10 +20,11 @@ type storeGaps struct {
 }
 
 // describeOwnStores sets ownStore.stored and ownStore.prunedOp. It follows selectLog.
-func (l *archiveListing) describeOwnStores(urls []string) {
+func (l *archiveListing) describeOwnStores(urls []string, damaged *damagedObjectSet) {
 	for index, url := range urls {
 		own := &l.own[index]
-		own.stored = newCoverage(l.log.SelectStore(url)).join(coverage{ranges: l.getRestoreRanges()})
+		intact := damaged.omitObjects(l.log.SelectStore(url))
+		own.stored = newCoverage(intact).join(coverage{ranges: l.getRestoreRanges()})
 		if !l.lineage.IsRestoreOp(own.startOp) {
 			own.prunedOp = own.startOp
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,23 +26,19 @@ const (
 	maxRefilledFileSize = 32 << 20
 )
 
-var errRefillOutdated = errors.New("the history or the required ops have changed during the copy")
+var errRefillOutdated = errors.New("the store, the history or the required ops have changed during the copy")
 
 // PeerConnector returns the other replicas, and a function that closes their connections.
 type PeerConnector func() (peers []ArchivePeer, disconnect func())
 
-// StartRefill follows Start, and calls RefillStores until Close.
+// StartRefill follows Start, and scrubs and refills the stores until Close.
 func (f *Feed) StartRefill(connectPeers PeerConnector) {
 	f.goroutines.Go(func() { f.runRefiller(connectPeers) })
+	f.goroutines.Go(f.runScrubber)
 }
 
 func (f *Feed) runRefiller(connectPeers PeerConnector) {
-	for delay := maintenanceInterval; f.options.hasArchive(); {
-		select {
-		case <-f.ctx.Done():
-			return
-		case <-time.After(delay):
-		}
+	for delay := maintenanceInterval; f.options.hasArchive() && f.sleepUnlessClosed(delay); {
 		if delay = min(2*delay, maxRefillDelay); !f.RefillStores(connectPeers) {
 			delay = maintenanceInterval
 		}
@@ -51,6 +48,7 @@ func (f *Feed) runRefiller(connectPeers PeerConnector) {
 // RefillStores copies the required ops that a store of this replica lacks from the other stores that it can read, and
 // then from those of its peers. One goroutine calls it.
 func (f *Feed) RefillStores(connectPeers PeerConnector) (hasFailed bool) {
+	f.checkFailedReads()
 	for index, store := range f.options.Archives {
 		err := f.refillStore(index, nil)
 		if gaps, _ := f.findStoreGaps(index); len(gaps.missing) > 0 {
@@ -75,6 +73,7 @@ func (f *Feed) refillStore(storeIndex int, peers []ArchivePeer) (err error) {
 	if gaps, _ := f.findStoreGaps(storeIndex); len(gaps.missing) == 0 {
 		return nil
 	}
+	f.recheckDamage()
 	r := &storeRefill{feed: f, target: f.options.Archives[storeIndex]}
 	r.extent, _ = f.getExtent()
 	if r.listing, err = f.archive.list(); err != nil {
@@ -82,22 +81,26 @@ func (f *Feed) refillStore(storeIndex int, peers []ArchivePeer) (err error) {
 	}
 	r.storeGaps, _ = f.findStoreGaps(storeIndex)
 	own := f.options.Source.Storage.Log.GetArchiveStores()[storeIndex]
-	r.identity = catalog.Store{Location: own.Location, ID: own.ID}
+	if r.identity = (catalog.Store{Location: own.Location, ID: own.ID}); own.ID.IsZero() {
+		return errRefillOutdated
+	}
 	r.pacer.BytesPerSecond = f.options.ArchiveBytesPerSecond
 	r.source = &archive.History{
 		ID: r.listing.historyID, Files: slices.Clone(r.listing.log.Files),
 		Checkpoints: slices.Clone(r.listing.log.Checkpoints), StartMarkers: r.listing.findStartMarkers(),
 	}
+	var peerErr error
 	for _, peer := range peers {
-		r.sourceErr = errors.Join(r.sourceErr, addPeerObjects(f.ctx, r.source, peer))
+		peerErr = errors.Join(peerErr, addPeerObjects(f.ctx, r.source, peer))
 	}
 	err = r.copyMissingRanges()
 	if r.objectCount > 0 {
 		f.options.Logger.Info("refilled the archive", "store", r.target.String(), "object_count", r.objectCount)
 		_, listErr := f.archive.list()
 		err = cmp.Or(err, listErr)
+		f.recheckDamage()
 	}
-	return cmp.Or(err, r.sourceErr)
+	return cmp.Or(err, r.copyErr, peerErr)
 }
 
 // storeRefill is one attempt to complete target.
@@ -110,8 +113,8 @@ type storeRefill struct {
 	extent  catalog.Catalog
 	listing *archiveListing
 	source  *archive.History
-	// sourceErr holds the failures of source that the attempt has skipped.
-	sourceErr   error
+	// copyErr is the last failure of an object that the attempt has skipped.
+	copyErr     error
 	pacer       storage.Pacer
 	objectCount int
 }
@@ -155,23 +158,24 @@ func (r *storeRefill) copyBases(ops catalog.OpRange) error {
 	for _, base := range r.present.bases {
 		isPresent[base.op] = true
 	}
-	var readErr error
+	// Only offline readers need the checkpoint of a restore, so its absence would cause no further attempt.
+	restoreErrors := map[uint64]error{}
 	for _, base := range r.source.Checkpoints {
 		if !ops.Contains(base.Op+1) || isPresent[base.Op] {
 			continue
 		}
 		if err := r.source.VerifyBase(base); err != nil {
-			if r.sourceErr = errors.Join(r.sourceErr, err); archive.IsReadFailure(err) {
-				readErr = err
+			if r.copyErr = err; archive.IsReadFailure(err) && r.listing.lineage.IsRestoreOp(base.Op) {
+				restoreErrors[base.Op] = err
 			}
 			continue
 		}
 		if err := r.createObject(0, func() error { return r.copyBase(base) }); err != nil {
 			return fmt.Errorf("copy %s from %s: %w", base.GetName(), base.Store, err)
 		}
-		isPresent[base.Op], readErr = true, nil
+		isPresent[base.Op], restoreErrors[base.Op] = true, nil
 	}
-	return readErr
+	return errors.Join(slices.Collect(maps.Values(restoreErrors))...)
 }
 
 // copyBase also copies the start marker of a committed prune or of a restore.
@@ -186,6 +190,12 @@ func (r *storeRefill) copyBase(base archive.Base) error {
 		}
 	}
 	name := base.GetName()
+	existing := archive.Base{ArchivedCheckpoint: base.ArchivedCheckpoint, Store: r.target}
+	if r.feed.archive.damaged.hasObject(storedObject{base: existing}) && base.Store != r.target {
+		if err := r.target.DeleteObject(name); err != nil {
+			return err
+		}
+	}
 	if err := objectstore.CopyObject(base.Store, name, r.target, name); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -200,7 +210,7 @@ func (r *storeRefill) copyOps(gap catalog.OpRange) error {
 		if archive.IsReadFailure(readErr) {
 			return readErr
 		} else if readErr != nil {
-			r.sourceErr, lastOp, checksum = errors.Join(r.sourceErr, readErr), file.FirstOp-1, wire.Checksum{}
+			r.copyErr, lastOp, checksum = readErr, file.FirstOp-1, wire.Checksum{}
 			continue
 		}
 		lastOp, checksum, err = prepares[0].Op-1, prepares[0].Parent, r.uploadPrepares(file, prepares)

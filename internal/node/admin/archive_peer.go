@@ -15,8 +15,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
 
-// archivePeerTimeout covers the listing of a large archive, and the transfer of an object between regions.
-const archivePeerTimeout = 5 * time.Minute
+const (
+	// peerListingTimeout covers a large archive, and peerReadTimeout the transfer of an object between regions.
+	peerListingTimeout = 10 * time.Minute
+	peerReadTimeout    = time.Minute
+)
 
 // ArchivePeer reads the stores of one replica through its admin listener.
 type ArchivePeer struct {
@@ -26,7 +29,7 @@ type ArchivePeer struct {
 
 // ListArchivedLog fails within statusTimeout if the replica is paused or cut off.
 func (p ArchivePeer) ListArchivedLog(ctx context.Context) (index changestream.ArchiveIndex, err error) {
-	ctx, cancel := context.WithTimeout(ctx, archivePeerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerListingTimeout)
 	defer cancel()
 	if _, err = p.Client.GetStatus(ctx, p.NodeID); err == nil {
 		err = p.Client.Call(ctx, p.NodeID, http.MethodGet, changestream.ArchiveIndexPath, &index)
@@ -38,7 +41,7 @@ func (p ArchivePeer) ListArchivedLog(ctx context.Context) (index changestream.Ar
 func (p ArchivePeer) ReadArchivedObject(
 	ctx context.Context, storeURL, name string, offset int64, size int,
 ) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, archivePeerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
 	defer cancel()
 	query := url.Values{
 		"store": {storeURL}, "name": {name}, "offset": {strconv.FormatInt(offset, 10)}, "size": {strconv.Itoa(size)},

@@ -3,11 +3,19 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
+
+func hasRefillFailed(status *replica.Status) bool {
+	return slices.ContainsFunc(status.Feed.Stores, func(store changestream.StoreStatus) bool {
+		return store.RefillError != ""
+	})
+}
 
 // checkCopies names each store of a replica, or its log if that must keep every op, unless it is known to be a whole
 // copy. Peers of version 0.5 supply no archived ops, so a problem would stop the upgrade that settles it.

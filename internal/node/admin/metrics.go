@@ -90,7 +90,7 @@ func (w metricWriter) writeReplicaMetrics(status *replica.Status) {
 	w.writeFlag("replica_log_full", "1 while unarchived events keep the log over its disk limit.", status.IsLogFull)
 	w.writeFlag("replica_needs_bootstrap", "1 while this replica and its peers are empty.", status.NeedsBootstrap)
 	w.writeFlag("replica_archive_error", "1 while the log cannot be archived, or after a gap in the archive.",
-		status.ArchiveError != "" || status.ArchiveGap != "")
+		status.ArchiveError != "" || status.ArchiveGap != "" || hasRefillFailed(status))
 	w.writeSeconds("replica_archive_lag_seconds", "Age of the oldest committed op that is not archived.",
 		status.ArchiveLagSeconds)
 	w.writeSeconds("replica_standby_lag_seconds", "On a standby, the time since it last had every committed op.",

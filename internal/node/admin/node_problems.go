@@ -92,7 +92,7 @@ func (s *ClusterStatus) checkStorage(id config.NodeID, status *NodeStatus) {
 	s.checkCopies(id, status.Replica)
 	s.checkLog(id, status.Replica)
 	if status.Replica.LogMaintenanceError != "" {
-		s.addProblem("%s cannot recycle its log, which grows meanwhile: %s", id, status.Replica.LogMaintenanceError)
+		s.addProblem("%s cannot maintain its log, which may grow: %s", id, status.Replica.LogMaintenanceError)
 	}
 	if status.Replica.Feed.Error != "" {
 		s.addProblem("%s cannot store its change feed: %s", id, status.Replica.Feed.Error)

@@ -1,0 +1,232 @@
+package changefeed
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// directoryPeer offers each object of a store, whichever branch it belongs to.
+type directoryPeer struct {
+	objectstore.Store
+	historyID wire.HistoryID
+}
+
+func (p directoryPeer) ListArchivedLog(context.Context) (changestream.ArchiveIndex, error) {
+	names, err := p.ListObjects()
+	var objects []changestream.IndexedObject
+	for _, name := range names {
+		file, _ := storage.ParseArchiveName(name)
+		objects = append(objects, changestream.IndexedObject{Name: name, LastKeptOp: file.LastOp})
+	}
+	stores := map[string][]changestream.IndexedObject{p.String(): objects}
+	return changestream.ArchiveIndex{HistoryID: p.historyID, Stores: stores}, err
+}
+
+func (p directoryPeer) ReadArchivedObject(_ context.Context, _, name string, offset int64, size int) ([]byte, error) {
+	return p.ReadObject(name, offset, size)
+}
+
+// refillFromPeers returns the status of the store afterwards.
+func (f *catalogFixture) refillFromPeers(paths ...string) changestream.StoreStatus {
+	var peers []ArchivePeer
+	for _, path := range paths {
+		peers = append(peers, directoryPeer{objectstore.Open(path), f.Source.Storage.GetHistoryID()})
+	}
+	f.feed.RefillStores(func() ([]ArchivePeer, func()) { return peers, func() {} })
+	return f.feed.GetStatus().Stores[0]
+}
+
+func (f *catalogFixture) requireRefill(firstOp uint64, peerPaths ...string) {
+	f.t.Helper()
+	if status := f.feed.GetStatus().Stores[0]; len(status.MissingRanges) == 0 {
+		f.t.Fatalf("the status is %+v before the refill, expected missing ops", status)
+	}
+	if status := f.refillFromPeers(peerPaths...); len(status.MissingRanges) > 0 || status.IsUnlisted {
+		f.t.Fatalf("the status is %+v after the refill, expected no missing op", status)
+	}
+	f.restartReplica()
+	f.requireWholeLog(firstOp)
+}
+
+func (f *catalogFixture) copyStore() (path string) {
+	path = f.t.TempDir()
+	require.NoError(f.t, os.CopyFS(path, os.DirFS(f.archive.String())))
+	return path
+}
+
+// replaceStore returns a copy of the store, which it empties.
+func (f *catalogFixture) replaceStore() (copyPath string) {
+	copyPath = f.copyStore()
+	f.currentArchive.FileSystem = vfs.NewArchiveFileSystem(f.t.TempDir())
+	f.catalog.Stores[0].LastOp = f.State.Head.Op
+	require.NoError(f.t, os.RemoveAll(f.catalog.Stores[0].URL))
+	f.restartReplica()
+	f.commitEdit(catalog.Edit{RemoveStores: &catalog.RemoveStores{Stores: f.catalog.Stores[:1]}})
+	return copyPath
+}
+
+func TestNewStoreIsRefilledFromAnEarlierOne(t *testing.T) {
+	f := newCatalogFixture(t)
+	earlierPath := f.moveArchive(t.TempDir())
+	f.requireRefill(1)
+	require.NoError(t, os.RemoveAll(earlierPath))
+	f.restartReplica()
+	f.requireWholeLog(1)
+}
+
+func TestRefillJoinsTheIntactObjectsOfSeveralPeers(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.recycleOp(f.State.Head.Op, true)
+	files, err := storage.ListArchive(f.getStore())
+	require.NoError(t, err)
+	peerPaths := []string{f.copyStore(), f.replaceStore()}
+	for index, file := range files {
+		require.NoError(t, os.Truncate(filepath.Join(peerPaths[index%2], file.GetName()), 100))
+	}
+	f.requireRefill(1, peerPaths...)
+}
+
+func TestRefillCopiesTheCheckpointOfAPruneAndNoPrunedOp(t *testing.T) {
+	f := newCatalogFixture(t)
+	unprunedPath := f.copyStore()
+	op := f.pruneFiles()
+	f.commitEdit(catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: op + 1}})
+	f.requireRefill(op+1, unprunedPath, f.replaceStore())
+	names, err := f.getStore().ListObjects()
+	require.NoError(t, err)
+	isPruned := func(name string) bool {
+		file, isFile := storage.ParseArchiveName(name)
+		return isFile && file.LastOp < op
+	}
+	marker := storage.StartMarker{HistoryID: f.Source.Storage.GetHistoryID(), Op: op}
+	if slices.ContainsFunc(names, isPruned) || !slices.Contains(names, marker.GetName()) {
+		t.Fatalf("the store has %q, expected %s and no earlier file", names, marker.GetName())
+	}
+}
+
+func TestRefillCopiesNoOpOfAnotherBranch(t *testing.T) {
+	f := newCatalogFixture(t)
+	otherPath := t.TempDir()
+	other := newArchivingFixture(t, 1, 64<<10, vfs.NewArchiveFileSystem(otherPath))
+	other.HasOnlyLookups = true
+	other.commitPrepares(int(f.State.Head.Op))
+	other.Source.Storage.Log.FlushArchive()
+	copyPath := f.replaceStore()
+	status := f.refillFromPeers(otherPath)
+	require.ErrorText(t, errors.New(status.RefillError), "has checksum")
+	files, err := storage.ListArchive(f.getStore())
+	if err != nil || files[0].FirstOp <= status.MissingRanges[0].FirstOp {
+		t.Fatalf("the store has %v (error %v), expected none of %v", files, err, status.MissingRanges)
+	}
+	f.requireRefill(1, otherPath, copyPath)
+}
+
+func TestRefillKeepsTheHistoryOfInheritedOps(t *testing.T) {
+	f := newCatalogFixture(t)
+	store, head := f.Source.Storage, f.State.Head.GetPosition()
+	parentID := store.GetHistoryID()
+	metadata := storage.Metadata{WasVerified: true, HistoryID: wire.NewForkHistoryID(1, parentID, 0)}
+	metadata.ForkRecord.AddFork(wire.Fork{ParentID: parentID, Head: head, Common: head})
+	require.NoError(t, store.WriteMetadata(metadata))
+	f.recycleOp(head.Op+20, true)
+	f.requireRefill(1, f.replaceStore())
+	if files, err := storage.ListArchive(f.getStore()); err != nil || files[0].HistoryID != parentID {
+		t.Fatalf("the store has %v (error %v), expected op 1 in history %s", files, err, parentID)
+	}
+}
+
+func (f *catalogFixture) truncateObjects(pattern string) {
+	paths, err := filepath.Glob(filepath.Join(f.archive.String(), pattern))
+	require.NoError(f.t, err)
+	for _, path := range paths {
+		require.NoError(f.t, os.Truncate(path, 100))
+	}
+}
+
+func (f *catalogFixture) scrubStore() { f.feed.scrubStores(func(int64) bool { return true }) }
+
+func TestScrubRepairsCorruptObjectsFromTheLogAndFromAPeer(t *testing.T) {
+	f := newCatalogFixture(t)
+	op := f.pruneFiles()
+	f.commitEdit(catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: op + 1}})
+	peerPath := f.copyStore()
+	for _, pattern := range []string{"*.archive", "*.checkpoint"} {
+		f.truncateObjects(pattern)
+		f.scrubStore()
+		if missing := f.feed.GetStatus().MissingRanges; len(missing) == 0 {
+			t.Fatalf("no op is missing after the corruption of %s", pattern)
+		}
+		f.requireRefill(op+1, peerPath)
+		files, err := storage.ListArchive(f.getStore())
+		require.NoError(t, err)
+		_, err = files[len(files)-1].Read(f.getStore())
+		require.NoError(t, err)
+	}
+}
+
+func TestFailedReadStartsARefill(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.recycleOp(f.State.Head.Op, true)
+	peerPath := f.copyStore()
+	f.truncateObjects("*-00000000000000000001-*.archive")
+	_, err := f.readToEnd(changestream.FromOldest)
+	require.ErrorIs(t, err, storage.ErrNotRetained, "op 1 ")
+	f.refillFromPeers(peerPath)
+	f.requireWholeLog(1)
+}
+
+func TestCopyCheckCountsNeitherARemovedStoreNorADamagedObject(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.moveArchive(t.TempDir())
+	requireLackingOps := func(stores []catalog.Store, isExpected bool) {
+		t.Helper()
+		report, err := f.feed.CheckCopies(t.Context(), changestream.CopyQuery{
+			HistoryID: f.Source.Storage.GetHistoryID(), LastOp: f.State.Head.Op, Stores: stores,
+		})
+		if require.NoError(t, err); len(report.UnreplayableRanges) > 0 != isExpected {
+			t.Fatalf("the report is %+v for %v, expected lacking ops: %t", report, stores, isExpected)
+		}
+	}
+	requireLackingOps(f.catalog.Stores, false)
+	requireLackingOps(f.catalog.Stores[1:], true)
+	f.requireRefill(1)
+	requireLackingOps(f.catalog.Stores[1:], false)
+	f.truncateObjects("*-00000000000000000001-*.archive")
+	f.scrubStore()
+	requireLackingOps(f.catalog.Stores[1:], true)
+}
+
+// pausedPeer lists its objects, and then times out.
+type pausedPeer struct {
+	directoryPeer
+	readCount *int
+}
+
+func (p pausedPeer) ReadArchivedObject(context.Context, string, string, int64, int) ([]byte, error) {
+	*p.readCount++
+	return nil, context.DeadlineExceeded
+}
+
+func TestRefillWaitsOnceForAPausedPeer(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.recycleOp(f.State.Head.Op, true)
+	peer, readCount := directoryPeer{objectstore.Open(f.replaceStore()), f.Source.Storage.GetHistoryID()}, 0
+	f.feed.RefillStores(func() ([]ArchivePeer, func()) {
+		return []ArchivePeer{pausedPeer{peer, &readCount}, peer}, func() {}
+	})
+	if f.requireWholeLog(1); readCount != 1 {
+		t.Fatalf("the paused peer got %d reads, expected 1", readCount)
+	}
+}
