@@ -75,7 +75,7 @@ func TestForcedQuorumWithAnEmptyDiskPausesTheSales(t *testing.T) {
 // Only the record on the operator's machine knows a fork, whose wall clock was one day ahead.
 func TestForcedQuorumReplacesTheForkOfTheOperatorsRecord(t *testing.T) {
 	t.Parallel()
-	d := deployCluster(t, 3, 0)
+	d := deployCluster(t, 3, 1)
 	d.createTenSeats()
 	parentID := d.getStatus().Replicas[0].Status.Replica.HistoryID
 	missedID := wire.NewForkHistoryID(1<<20, parentID, time.Now().Add(24*time.Hour).UnixNano())
@@ -90,6 +90,10 @@ func TestForcedQuorumReplacesTheForkOfTheOperatorsRecord(t *testing.T) {
 	require.NoError(t, err)
 	var recordedID wire.HistoryID
 	require.NoError(t, recordedID.UnmarshalText(bytes.TrimSpace(content)))
+	d.waitUntilHealthy()
+	if actual := d.getStatus().Gateways[0].Status.GatewayHistoryID; actual != recordedID {
+		t.Fatalf("the gateway reports history %s, expected %s", actual, recordedID)
+	}
 	if !recordedID.IsSuccessorOf(missedID) {
 		t.Fatalf("the record has history %s, expected a successor of %s", recordedID, missedID)
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -95,6 +96,7 @@ func (p *process) getStatus() *admin.NodeStatus {
 		Release:             admin.Release,
 		LinkVersions:        wire.GetSupportedLinkVersions(),
 		Gateway:             p.gateway.GetStatistics(),
+		GatewayHistoryID:    cmp.Or(p.gateway.uplink.GetHistoryID(), p.forkID),
 		UptimeSeconds:       time.Since(p.startTime).Seconds(),
 		DroppedLogLineCount: p.LogQueue.GetDroppedLineCount(),
 		PendingChanges:      p.Cluster.GetPendingChanges(p.id),
