@@ -133,3 +133,10 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 	}
 	checkCommand()
 }
+
+func TestInitNamesTheZoneOfAnAddress(t *testing.T) {
+	t.Parallel()
+	command := newCommand(t.Context(), t.TempDir(), "init", "--replicas", "fe80::1%eth0,db2,db3")
+	output, _ := command.CombinedOutput() // The text shows the failure.
+	requireText(t, string(output), "expected an address without a zone")
+}

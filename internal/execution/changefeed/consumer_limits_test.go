@@ -50,3 +50,15 @@ func TestTwoCredentialsLeaveAStreamForEachOfManyOthers(t *testing.T) {
 	}
 	require.ErrorIs(t, openCursor("last"), ErrBusy, "128 of 128")
 }
+
+func TestNamedOffsetTakesNoReportOfAnotherCredential(t *testing.T) {
+	f := newFixture(t, 1, 1<<30)
+	require.NoError(t, f.feed.ReportConsumer("billing", "postgres", 17))
+	require.ErrorText(t, f.feed.ReportConsumer("analytics", "postgres", 41), "another credential")
+	if nextOp := f.feed.consumers.list()[0].NextOp; nextOp != 17 {
+		t.Fatalf("the consumer is at op %d, expected 17", nextOp)
+	}
+	_, err := f.feed.ForgetConsumer("postgres")
+	require.NoError(t, err)
+	require.NoError(t, f.feed.ReportConsumer("analytics", "postgres", 41))
+}

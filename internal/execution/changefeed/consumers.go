@@ -27,7 +27,8 @@ type consumerRecord struct {
 	// It is 0 while that is unknown.
 	Timestamp   int64  `json:"timestamp"`
 	TimestampOp uint64 `json:"timestamp_op"`
-	// CredentialName is that of the first report. The record counts toward its limit.
+	// CredentialName is that of the first report. The record counts toward its limit, and takes no report
+	// of another credential.
 	CredentialName string `json:"credential_name,omitempty"`
 }
 
@@ -107,6 +108,10 @@ func (f *Feed) ReportConsumer(credentialName, name string, nextOp uint64) error 
 		t.records = slices.Insert(t.records, index, consumerRecord{Name: name, CredentialName: credentialName})
 	}
 	record := &t.records[index]
+	if owner := record.CredentialName; owner != credentialName && owner != "" {
+		return fmt.Errorf("the consumer name %s belongs to another credential; use another name, or remove it with "+
+			"packlog tail --forget %[1]s", name)
+	}
 	t.isDirty = t.isDirty || record.NextOp != nextOp
 	record.NextOp, record.ReportTime = nextOp, f.options.GetTime()
 	if nextOp > f.getCompletedOp() {

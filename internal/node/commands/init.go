@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -92,6 +93,10 @@ func parseHosts(flagName, value string) ([]string, error) {
 		hosts[index] = host
 		if len(strings.Fields(host)) > 1 {
 			return nil, fmt.Errorf("%s contains %q, expected hosts separated by commas", flagName, host)
+		}
+		if address, err := netip.ParseAddr(strings.Trim(host, "[]")); err == nil && address.Zone() != "" {
+			return nil, fmt.Errorf("%s contains %q, expected an address without a zone, which other machines and "+
+				"certificates cannot name", flagName, host)
 		}
 		if strings.Contains(host, ":") && net.ParseIP(host) == nil {
 			return nil, fmt.Errorf("%s contains %q, expected a host without a port (see --base-port)", flagName, host)

@@ -43,7 +43,7 @@ func (c *Cluster) ValidateRegistration(gateway Node) error {
 			return fmt.Errorf("the address is %.80q, expected one at which clients reach the gateway", address)
 		}
 		for _, node := range slices.Concat(c.Replicas, c.Gateways) {
-			if slices.Contains(node.GetAddresses(), address) {
+			if node.Role != RoleRemoved && slices.Contains(node.GetAddresses(), address) {
 				return fmt.Errorf("the address %s belongs to a node of the cluster file", address)
 			}
 		}

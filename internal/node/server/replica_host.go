@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -143,8 +142,10 @@ func (h *replicaHost) openCore() (err error) {
 	if err := h.openFeed(state.Executor); err != nil {
 		return err
 	}
-	resultsPath := filepath.Join(options.Cluster.GetDataDirectory(options.Index), resultsFileName)
-	h.resultsFile = openResultsFile(resultsPath, h.loops[replica.WorkerSpool], options.Logger)
+	directory := options.Cluster.GetDataDirectory(options.Index)
+	if h.resultsFile, err = openResultsFile(directory, h.loops[replica.WorkerSpool], options.Logger); err != nil {
+		return err
+	}
 	h.history.GetResultsRecord = h.getAgreedResults
 	if h.appender, err = storage.NewAsyncAppender(h.loop.GetWakeDescriptor()); err != nil {
 		options.Logger.Warn("log writes take a worker thread, because the kernel offers no AIO", "error", err)
@@ -237,7 +238,7 @@ func (h *replicaHost) close() {
 		h.feed.Close()
 	}
 	if h.resultsFile != nil {
-		h.resultsFile.flushRecord()
+		h.resultsFile.close()
 	}
 	if h.storage != nil {
 		if err := h.storage.Close(); err != nil {

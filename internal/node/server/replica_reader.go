@@ -37,7 +37,7 @@ const (
 	// gatewaysPerBackup consecutive gateways start with the same backup. It computes each shared answer once, and the
 	// other backups, of which a commit needs one, do not interrupt their execution.
 	gatewaysPerBackup = 8
-	// learnerRetryInterval bounds how often a failed learner delays a read.
+	// learnerRetryInterval separates the returns from a voter to a learner, and the probes of a failed one.
 	learnerRetryInterval = 10 * time.Second
 )
 
@@ -50,6 +50,8 @@ type replicaReader struct {
 	preferredIndex atomic.Int64
 	// learnerRetryTime is the uptime from which a read may return to a learner.
 	learnerRetryTime atomic.Int64
+	// silentLearners has the index of each learner that has answered no call since one timed out.
+	silentLearners sync.Map
 
 	mutex      sync.Mutex
 	client     *admin.Client
@@ -122,7 +124,7 @@ func (r *replicaReader) QueryState(ctx context.Context, query packlog.StateQuery
 }
 
 // orderReplicas returns the replica indexes from preferredIndex on. Once in learnerRetryInterval, it starts with a
-// learner instead of a voter. It omits the standbys of other regions.
+// learner instead of a voter. The voters precede every other learner, and it omits the standbys of other regions.
 func (r *replicaReader) orderReplicas() []int {
 	cluster := r.process.Cluster.GetCurrent()
 	own, _ := cluster.GetNode(r.process.id)
@@ -130,15 +132,44 @@ func (r *replicaReader) orderReplicas() []int {
 		return cluster.Replicas[index].Region != own.Region && cluster.IsInStandbyRegion(cluster.Replicas[index])
 	})
 	first, _ := slices.BinarySearch(indexes, int(r.preferredIndex.Load())%len(cluster.Replicas))
-	learners := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
-		return cluster.Replicas[index].Role != config.RoleLearner
-	})
-	if uptime := time.Since(r.process.startTime); len(learners) > 0 && int64(uptime) >= r.learnerRetryTime.Load() &&
-		!slices.Contains(learners, indexes[first%len(indexes)]) {
+	isLearner := func(index int) bool { return cluster.Replicas[index].Role == config.RoleLearner }
+	isUnusable := func(index int) bool { return !isLearner(index) || r.isSilent(index) }
+	learners := slices.DeleteFunc(slices.Clone(indexes), isUnusable)
+	if uptime := time.Since(r.process.startTime); int64(uptime) >= r.learnerRetryTime.Load() {
 		r.learnerRetryTime.Store(int64(uptime + learnerRetryInterval))
-		first = slices.Index(indexes, learners[r.process.Index/gatewaysPerBackup%len(learners)])
+		r.probeSilentLearners(cluster)
+		if len(learners) > 0 && !slices.Contains(learners, indexes[first%len(indexes)]) {
+			first = slices.Index(indexes, learners[r.process.Index/gatewaysPerBackup%len(learners)])
+		}
 	}
-	return slices.Concat(indexes[first:], indexes[:first])
+	rotated := slices.Concat(indexes[first:], indexes[:first])
+	var early, late []int
+	for position, index := range rotated {
+		if !isLearner(index) || position == 0 && !r.isSilent(index) {
+			early = append(early, index)
+		} else {
+			late = append(late, index)
+		}
+	}
+	return append(early, late...)
+}
+
+func (r *replicaReader) isSilent(index int) bool {
+	_, isSilent := r.silentLearners.Load(index)
+	return isSilent
+}
+
+// probeSilentLearners does not wait for the answers.
+func (r *replicaReader) probeSilentLearners(cluster *config.Cluster) {
+	for index := range cluster.IterateReplicas {
+		if r.isSilent(index) {
+			go func(client *admin.Client) {
+				if _, err := client.GetStatus(context.Background(), config.NewReplicaID(index)); err == nil {
+					r.silentLearners.Delete(index)
+				}
+			}(r.getClient())
+		}
+	}
 }
 
 // getHistoryID returns zero until the gateway has started and has reached a primary.
@@ -221,7 +252,12 @@ func (r *replicaReader) callReplica(
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return r.getClient().CallWithBody(ctx, config.NewReplicaID(index), http.MethodGet, path, queryText, answer)
+	err := r.getClient().CallWithBody(ctx, config.NewReplicaID(index), http.MethodGet, path, queryText, answer)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) &&
+		r.process.Cluster.GetCurrent().Replicas[index].Role == config.RoleLearner {
+		r.silentLearners.Store(index, true)
+	}
+	return err
 }
 
 // GetFeedEndpoints implements httpserver.Replicas.

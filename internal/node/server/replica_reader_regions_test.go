@@ -1,8 +1,10 @@
 package server
 
 import (
+	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 )
@@ -15,5 +17,20 @@ func TestOnlyItsOwnRegionReadsFromAStandby(t *testing.T) {
 		if actual := reader.orderReplicas(); !slices.Equal(actual, expected) {
 			t.Errorf("replica %d reads from %v, expected %v", index, actual, expected)
 		}
+	}
+}
+
+func TestAtMostOneLearnerPrecedesTheVotersAndNoSilentOne(t *testing.T) {
+	learner := config.Node{Role: config.RoleLearner}
+	reader := replicaReader{process: &process{id: config.NewReplicaID(0), startTime: time.Now()}}
+	reader.process.Cluster = &config.Cluster{Replicas: []config.Node{{}, {}, {}, learner, learner, learner}}
+	if actual, expected := reader.orderReplicas(), []int{3, 0, 1, 2, 4, 5}; !slices.Equal(actual, expected) {
+		t.Errorf("the order is %v, expected %v", actual, expected)
+	}
+	reader.learnerRetryTime.Store(math.MaxInt64)
+	reader.preferredIndex.Store(4)
+	reader.silentLearners.Store(4, true)
+	if actual, expected := reader.orderReplicas(), []int{0, 1, 2, 4, 5, 3}; !slices.Equal(actual, expected) {
+		t.Errorf("the order with a silent learner is %v, expected %v", actual, expected)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -24,8 +25,10 @@ const (
 // resultsFile stores the record of the last published results for the next start. Every earlier record stays true,
 // so the writes run in the background, and a lost one only shortens the part of a replay that is checked.
 type resultsFile struct {
-	path   string
-	logger *slog.Logger
+	path string
+	// directory stays the data directory if another volume is mounted at its path.
+	directory *os.Root
+	logger    *slog.Logger
 	// worker does the writes. A goroutine that sleeps so often would wake the threads of the Go runtime 4,000 times per
 	// second (journal/5160-on-sale-against-the-earlier-release.md).
 	worker    *eventloop.Loop
@@ -37,11 +40,16 @@ type resultsFile struct {
 	isChanged, isScheduled bool
 }
 
-// openResultsFile reads the record at path, if there is one. The caller must call flushRecord after worker has
+// openResultsFile reads the record in directoryPath, if there is one. The caller must call close after worker has
 // stopped.
-func openResultsFile(path string, worker *eventloop.Loop, logger *slog.Logger) *resultsFile {
-	f := &resultsFile{path: path, logger: logger, worker: worker}
-	content, err := os.ReadFile(path)
+func openResultsFile(directoryPath string, worker *eventloop.Loop, logger *slog.Logger) (*resultsFile, error) {
+	directory, err := os.OpenRoot(directoryPath)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directoryPath, resultsFileName)
+	f := &resultsFile{path: path, directory: directory, logger: logger, worker: worker}
+	content, err := directory.ReadFile(resultsFileName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the results of the replay are not checked, because a file is unreadable", "error", err)
 	}
@@ -50,7 +58,12 @@ func openResultsFile(path string, worker *eventloop.Loop, logger *slog.Logger) *
 		logger.Warn("the results of the replay are not checked, because a file is corrupt", "path", path)
 		f.record = executor.ResultsRecord{}
 	}
-	return f
+	return f, nil
+}
+
+func (f *resultsFile) close() {
+	f.flushRecord()
+	_ = f.directory.Close() // It holds no data.
 }
 
 func encodeResultsRecord(record executor.ResultsRecord) []byte {
@@ -102,7 +115,7 @@ func (f *resultsFile) flushRecord() (wasChanged bool) {
 
 // writeRecord does not truncate the file, so a kill leaves the previous record or the new one.
 func (f *resultsFile) writeRecord(record executor.ResultsRecord) error {
-	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := f.directory.OpenFile(resultsFileName, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

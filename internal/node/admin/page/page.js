@@ -23,6 +23,8 @@ const samples = [];
 let previousCluster = null;
 let lastStatusTime = null;
 let renderedShow = null;
+// Until the URL or the user selects a show, the first one of the list replaces the default.
+let isShowSelected = new URLSearchParams(location.search).has("show");
 
 const getElement = (id) => document.getElementById(id);
 
@@ -192,7 +194,8 @@ async function refreshCluster() {
   renderHealth(cluster.health, [...cluster.problems, ...(cluster.notices ?? [])], false);
   getElement("show-card").hidden = (cluster.application ?? "ticketing") !== "ticketing";
   updateElement("cluster-id", `cluster ${cluster.cluster_id}`);
-  updateElement("summary", [
+  const hasReplica = cluster.replicas.some(({ status }) => status);
+  updateElement("summary", !hasReplica ? "no replica answers" : [
     cluster.primary ? `primary ${cluster.primary}` : "no primary",
     `view ${cluster.view}`,
     `commit op ${formatNumber(cluster.commit_op)}`,
@@ -247,6 +250,8 @@ function createShowLink(show, cursor, text) {
 async function refreshShowList() {
   if (getElement("show-card").hidden) return;
   const page = await fetchWithDelayHandler(`v1/shows?cursor=${showCursor}`, () => setStale(true, "shows"));
+  if (!isShowSelected && page.shows.length > 0) getElement("show").value = page.shows[0].show;
+  isShowSelected ||= page.shows.length > 0;
   const links = page.shows.map(({ show, sale_state }) => createShowLink(show, showCursor, `Show ${show} (${sale_state})`));
   if (showCursor > 0) links.unshift(createShowLink(getElement("show").value, 0, "First shows"));
   if (page.next_cursor) links.push(createShowLink(page.next_cursor, page.next_cursor, "Next shows"));
@@ -285,6 +290,7 @@ async function pollForever(refresh, renderError) {
 
 getElement("show").value = new URLSearchParams(location.search).get("show") ?? 1;
 getElement("show").addEventListener("input", ({ target }) => {
+  isShowSelected = true;
   history.replaceState(null, "", `?show=${Number(target.value)}&cursor=${showCursor}`);
   renderMissingCounts("Waiting for the cluster.");
 });
