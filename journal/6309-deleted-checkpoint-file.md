@@ -1,6 +1,6 @@
-# 6309: A deleted `checkpoint-chunks` was noticed only at the next start
+# 6309: N-core-5: a deleted `checkpoint-chunks` was noticed only at the next start
 
-**Found by:** A model-run test of disk faults, by reading.
+**Found by:** A model-run test of disk faults.
 
 **Symptom.** The replica wrote its checkpoints to the unlinked file and recycled its log, while `status` was healthy.
 

@@ -35,9 +35,8 @@ type ownStore struct {
 	coverage
 	// startOp is that of the highest storage.StartMarker of the present history.
 	startOp uint64
-	// stored is the store's part of archiveListing.log. prunedOp is startOp, unless a restore has set that.
-	stored   coverage
-	prunedOp uint64
+	// stored is the store's part of archiveListing.log.
+	stored coverage
 }
 
 // archiveListing is the content of the readable archives at one time. It is immutable.
@@ -212,8 +211,10 @@ func (a *feedArchive) selectLog(listing *archiveListing) {
 	store, objects := a.options.Source.Storage, listing.objects
 	branch, forks := store.Log.GetCommittedBranch(), store.GetForkedHistories()
 	log, _ := objects.GetHistory(listing.historyID).SelectBranch(branch, listing.logFirstOp-1)
-	// A prune deletes no file of a predecessor.
-	if !slices.ContainsFunc(listing.own, func(own ownStore) bool { return own.startOp > 0 }) {
+	// A prune deletes no file of a predecessor. A marker that the catalog lacks may be that of a pruned copy.
+	maxPrunedOp := max(listing.committed.GetFirstOp()-1, listing.committed.UncataloguedOp)
+	isPruned := func(own ownStore) bool { return own.startOp > 0 && own.startOp <= maxPrunedOp }
+	if !slices.ContainsFunc(listing.own, isPruned) {
 		log = log.AddPredecessors(branch, listing.logFirstOp-1, forks)
 	}
 	if a.options.Executor.RecordsLineage() {

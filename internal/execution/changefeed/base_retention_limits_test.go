@@ -1,10 +1,14 @@
 package changefeed
 
 import (
+	"bytes"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -20,6 +24,35 @@ func TestLogThatKeepsUnarchivedOpsKeepsItsOldestBase(t *testing.T) {
 	f.reopenKeepingUnarchivedOps()
 	f.commitCheckpoints(5)
 	f.requireStream(oldestOp)
+}
+
+func TestLostLogFileReleasesNoBaseBeforeItsRefill(t *testing.T) {
+	for lostIndex := range 3 {
+		f := newFixture(t, 1, 2<<20)
+		f.commitCheckpoints(1)
+		require.NoError(t, f.Source.Storage.Log.Reset(f.State.Head))
+		f.reopenKeepingUnarchivedOps()
+		firstOp := f.State.Head.Op + 1
+		f.commitCheckpoints(20)
+		lostName := f.findLogFileName(f.Prepares[firstOp+uint64(50*lostIndex)])
+		require.NoError(t, errors.Join(f.Source.Storage.Close(), f.FileSystem.Remove(lostName)))
+		f.reopenKeepingUnarchivedOps()
+		f.feed.Maintain()
+		f.commitCheckpoints(2)
+		log := f.Source.Storage.Log
+		for require.NoError(t, log.RepairRecords(f.Prepares)); log.GetRefillOp() > 0; {
+			require.NoError(t, log.RepairRecords(f.Prepares[log.GetRefillOp()-1:]))
+		}
+		f.requireStream(firstOp)
+	}
+}
+
+func (f *fixture) findLogFileName(prepare *wire.Prepare) string {
+	names, err := f.FileSystem.List()
+	require.NoError(f.t, err)
+	return names[slices.IndexFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, "log-") && bytes.Contains(f.FileSystem.GetContent(name), prepare.Bytes)
+	})]
 }
 
 func TestLogBeyondItsRetentionGetsRecentBases(t *testing.T) {

@@ -19,15 +19,11 @@ type storeGaps struct {
 	missing []catalog.OpRange
 }
 
-// describeOwnStores sets ownStore.stored and ownStore.prunedOp. It follows selectLog.
+// describeOwnStores sets ownStore.stored. It follows selectLog.
 func (l *archiveListing) describeOwnStores(urls []string, damaged *damagedObjectSet) {
 	for index, url := range urls {
-		own := &l.own[index]
 		intact := damaged.omitObjects(l.log.SelectStore(url))
-		own.stored = newCoverage(intact).join(coverage{ranges: l.getRestoreRanges()})
-		if !l.lineage.IsRestoreOp(own.startOp) {
-			own.prunedOp = own.startOp
-		}
+		l.own[index].stored = newCoverage(intact).join(coverage{ranges: l.getRestoreRanges()})
 	}
 }
 
@@ -55,8 +51,7 @@ func (f *Feed) findStoreGaps(storeIndex int) (gaps storeGaps, isKnown bool) {
 	sinceListing := catalog.IntersectOpRanges(archived, []catalog.OpRange{newOpenRange(listing.logFirstOp)})
 	gaps.present = own.stored.join(local).join(coverage{ranges: sinceListing})
 	if extent, _ := f.getExtent(); committed.HasStarted() {
-		replayable := append(gaps.present.findReplayableRanges(), catalog.OpRange{FirstOp: 1, LastOp: own.prunedOp})
-		gaps.missing = extent.FindMissingRanges(replayable, f.getCompletedOp())
+		gaps.missing = extent.FindMissingRanges(gaps.present.findReplayableRanges(), f.getCompletedOp())
 	}
 	return gaps, true
 }

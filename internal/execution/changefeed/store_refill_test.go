@@ -116,6 +116,19 @@ func TestRefillCopiesTheCheckpointOfAPruneAndNoPrunedOp(t *testing.T) {
 	}
 }
 
+func TestStartMarkerThatTheCatalogLacksHidesNoGap(t *testing.T) {
+	f := newCatalogFixture(t)
+	op, peerPath := f.pruneFiles(), t.TempDir()
+	lacking := f.Prepares[:op]
+	require.NoError(t, storage.NewArchiveFile(f.Source.Storage.GetHistoryID(), lacking).Upload(
+		objectstore.Open(peerPath), storage.ArchiveOrigin{}, lacking, nil))
+	f.commitDueEdits()
+	if missing := f.feed.GetStatus().Stores[0].MissingRanges; len(missing) != 1 || missing[0].LastOp != op {
+		t.Fatalf("the store lacks %v, expected the ops up to %d", missing, op)
+	}
+	f.requireRefill(1, peerPath)
+}
+
 func TestRefillCopiesNoOpOfAnotherBranch(t *testing.T) {
 	f := newCatalogFixture(t)
 	otherPath := t.TempDir()
