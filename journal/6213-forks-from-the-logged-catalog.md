@@ -9,7 +9,7 @@
 | U6 | It refused one with a prune before a fork | A fork's first file follows its parent's. |
 | U5 | It refused one with a fork by 0.4, or printed offsets that the cluster refuses | That too, and that such a fork keeps the offsets. |
 | K19 | `restore` took a sibling for an ancestor | Inherited ops have one view. |
-| A lead | In an upgraded cluster, `restore` changed offsets without a refusal | Only a cluster that began with a catalog logs its forks. |
+| N-operator-3 | In an upgraded cluster, `restore` changed offsets without a refusal | Only a cluster that began with a catalog logs its forks. |
 
 **Fix.** `History.ReadAncestry` reads the catalog of the newest archived checkpoint, and the edits after it. Offsets, the order of histories, the op of a fork and the check of a restore come from that.
 A history's ops are read from any related history's files. Checksums decide only for forks of 0.4, and for a fork that has archived none of its own ops.

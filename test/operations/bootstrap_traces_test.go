@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -79,4 +80,34 @@ func TestSecondBootstrapIsRefusedByAnArchive(t *testing.T) {
 	d.startLoad().stopAndVerify()
 	d.eraseHistory()
 	d.requireRefusedBootstrap("has an archive")
+}
+
+func TestSecondBootstrapIsRefusedByAnUnreadableArchive(t *testing.T) {
+	t.Parallel()
+	store := filepath.Join(t.TempDir(), "archive")
+	d := deployCluster(t, 3, 0, getArchiveStoresSetting(store))
+	d.eraseHistory()
+	require.NoError(t, os.Rename(store, store+"-unmounted"))
+	require.NoError(t, os.Symlink(store, store)) // Each access fails with ELOOP.
+	d.requireRefusedBootstrap("cannot list its archive")
+}
+
+func TestSecondBootstrapIsRefusedByARegisteredGateway(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	d.runCommand(0, "credentials", "renew", "gateway-shared")
+	d.startJoinedGateway(allocateHost(), d.cluster.Replicas[0].AdminAddress)
+	waitUntilGatewayHasServed := func() {
+		waitUntil(t, func() error {
+			reports := d.getStatus().Gateways
+			if len(reports) == 0 || reports[0].Status.Gateway.PrimaryChangeCount == 0 {
+				return errors.New("status lists no gateway that has known a primary")
+			}
+			return nil
+		})
+	}
+	waitUntilGatewayHasServed()
+	d.eraseHistory()
+	waitUntilGatewayHasServed()
+	d.requireRefusedBootstrap("the registered gateway at")
 }

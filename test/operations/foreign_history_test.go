@@ -146,3 +146,18 @@ func TestRestoredClusterReportsTheEventsThatTheOriginalPrunesWithoutAPin(t *test
 	rehearsal.giveUpEarlierEvents()
 	requireSameOutput(t, rehearsal.runCommand(0, "tail"), laterLine)
 }
+
+func TestImportTakesOnlyTheHistoriesThatTheClusterContinues(t *testing.T) {
+	t.Parallel()
+	original, rehearsal := startRehearsal(t)
+	rehearsal.waitUntilCommitsAreArchived()
+	copied, store := t.TempDir(), t.TempDir()
+	other := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
+	other.appendTextEvent("other")
+	other.terminateEveryNode()
+	requireText(t, original.runCommand(exitCodeCorrupt, "archive", "import", store), "FOREIGN")
+	original.terminateEveryNode()
+	rehearsal.terminateEveryNode()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(original.archiveDirectory)))
+	rehearsal.runCommand(0, "archive", "import", copied)
+}

@@ -75,7 +75,7 @@ func (c *Client) findHistoryTraces(ctx context.Context) (traces []string, err er
 	return append(traces, c.findGatewayTraces(ctx)...), nil
 }
 
-// findGatewayTraces names the first running standalone gateway that has known a primary.
+// findGatewayTraces names the first running standalone or registered gateway that has known a primary.
 func (c *Client) findGatewayTraces(ctx context.Context) []string {
 	hasServed := make([]bool, len(c.cluster.Gateways))
 	var calls sync.WaitGroup
@@ -88,6 +88,15 @@ func (c *Client) findGatewayTraces(ctx context.Context) []string {
 	calls.Wait()
 	if index := slices.Index(hasServed, true); index >= 0 {
 		return []string{fmt.Sprintf("%s has served it", c.cluster.GetGatewayID(index))}
+	}
+	var replicaIDs []config.NodeID
+	for index := range c.cluster.IterateReplicas {
+		replicaIDs = append(replicaIDs, config.NewReplicaID(index))
+	}
+	for _, report := range c.fetchRegisteredReports(ctx, c.fetchReports(ctx, replicaIDs)) {
+		if report.Status != nil && report.Status.Gateway.PrimaryChangeCount > 0 {
+			return []string{fmt.Sprintf("the registered gateway at %s has served it", report.AdminAddress)}
+		}
 	}
 	return nil
 }

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
@@ -25,8 +28,8 @@ verifies what it copies, changes no DIRECTORY, needs no running cluster and may
 be repeated.
 
 It prints the ops of each history, with each gap and fork. It copies the ops
-around a gap, but nothing of a history whose files contradict each other.
-The exit status is 2 after either.`,
+around a gap, but nothing of a history whose files contradict each other, or of
+another cluster's that this one does not continue. The exit status is then 2.`,
 		Example: "  packlog archive import /mnt/old-archive",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, directories []string) (result error) {
@@ -43,7 +46,7 @@ The exit status is 2 after either.`,
 				}
 			}
 			for _, url := range cluster.ArchiveStores {
-				isComplete, err := importArchives(command, directories, url)
+				isComplete, err := importArchives(command, directories, url, cluster.ClusterID)
 				if err != nil {
 					return fmt.Errorf("import into %s: %w", url, err)
 				} else if !isComplete {
@@ -59,7 +62,9 @@ The exit status is 2 after either.`,
 	return command
 }
 
-func importArchives(command *cobra.Command, directories []string, url string) (isComplete bool, _ error) {
+func importArchives(
+	command *cobra.Command, directories []string, url string, clusterID wire.ClusterID,
+) (isComplete bool, _ error) {
 	if id, err := storage.ReadStoreID(objectstore.Open(url)); id.IsZero() {
 		return false, cmp.Or(err, fmt.Errorf("it has no %s; %s, or first start a replica with this store",
 			storage.StoreIDFileName, storeurl.GetAccessHint(url)))
@@ -68,8 +73,19 @@ func importArchives(command *cobra.Command, directories []string, url string) (i
 	if err != nil {
 		return false, err
 	}
+	foreign := backup.FindForeignHistories(command.Context(), histories, clusterID)
 	isComplete = true
 	for _, history := range histories {
+		if err := history.Listing.GetReadError(); err != nil {
+			return false, err
+		} else if slices.Contains(foreign, history) {
+			if len(history.SelectStore(objectstore.Open(url).String()).Files) < len(history.Files) {
+				fmt.Fprintf(command.OutOrStdout(), "%s: history %s: FOREIGN, not imported: another cluster has "+
+					"written it, and this one does not continue it\n", url, history.ID)
+				isComplete = false
+			}
+			continue
+		}
 		result, err := history.Import(command.Context(), objectstore.Open(url))
 		if err != nil {
 			return false, err

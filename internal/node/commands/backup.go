@@ -181,7 +181,8 @@ func addHistoryFlag(command *cobra.Command, historyID *wire.HistoryID) {
 
 // AddExpectedEndFlag adds --expect-through.
 func AddExpectedEndFlag(command *cobra.Command, expectedEnd *backup.ExpectedEnd) {
-	command.Flags().Func("expect-through", "fail unless the log reaches this `op or time`: 1042, 2027-01-06T09:30:00Z",
+	command.Flags().Func("expect-through",
+		"fail unless the log reaches this `offset, op or time`: 5f3a9c01-1042-7, 1042, 2027-01-06T09:30:00Z",
 		func(text string) (err error) {
 			*expectedEnd, err = backup.ParseExpectedEnd(text)
 			return err

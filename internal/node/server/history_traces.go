@@ -2,9 +2,12 @@ package server
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
@@ -49,6 +52,11 @@ func (n *ReplicaNode) hasHistory() bool {
 	return err == nil && !host.storage.GetHistoryID().IsZero()
 }
 
+// isAbsent reports whether err proves that nothing exists at a path.
+func isAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
 // FindHistoryTraces describes what this replica's machine has of a history, outside the data directory.
 func (n *ReplicaNode) FindHistoryTraces() []string {
 	traces, id := []string{}, config.NewReplicaID(n.options.Index)
@@ -58,12 +66,16 @@ func (n *ReplicaNode) FindHistoryTraces() []string {
 	path := getJoinRecordPath(n.options.Cluster)
 	if _, err := os.Stat(path); err == nil {
 		traces = append(traces, fmt.Sprintf("%s has the file %s", id, path))
+	} else if !isAbsent(err) {
+		traces = append(traces, fmt.Sprintf("%s may have the record of a history (%v)", id, err))
 	}
 	for _, archive := range n.options.Archives {
-		// The directory need not exist yet, and the status reports one that is unreadable.
-		logs, _ := storage.ListArchive(archive)
-		checkpoints, _ := storage.ListArchivedCheckpoints(archive)
-		if len(logs)+len(checkpoints) > 0 {
+		logs, err := storage.ListArchive(archive)
+		checkpoints, checkpointsErr := storage.ListArchivedCheckpoints(archive)
+		if err = cmp.Or(err, checkpointsErr); err != nil && !isAbsent(err) {
+			traces = append(traces, fmt.Sprintf("%s cannot list its archive, so that counts as used until the store "+
+				"is repaired (%v)", id, err))
+		} else if len(logs)+len(checkpoints) > 0 {
 			traces = append(traces,
 				fmt.Sprintf("%s has an archive in %s, which a new cluster must not use", id, archive))
 		}

@@ -118,6 +118,20 @@ func (h *History) visitIntactOps(ctx context.Context, nextOp uint64, visit func(
 	h.Listing.RecordReadError(ctx.Err())
 }
 
+// FindRelatedRanges returns the ops of h that the files of other histories have.
+func (h *History) FindRelatedRanges(ctx context.Context) []catalog.OpRange {
+	return GetRanges(slices.DeleteFunc(slices.Clone(h.AddRelatedFiles(ctx).Files), func(file File) bool {
+		return file.HistoryID == h.ID
+	}))
+}
+
+// ReadEndedHistories returns the histories that h continues by restores or forced quorums, as far as its newest
+// checkpoint and ReadAncestry record them.
+func (h *History) ReadEndedHistories(ctx context.Context) []catalog.History {
+	logged, _ := h.Listing.GetHistory(h.ID).AddPredecessorFiles().readNewestCatalog()
+	return slices.Concat(h.ReadAncestry(ctx).Forks, logged.Histories)
+}
+
 // AddRelatedFiles returns h with its ops from the files of the histories that it continues by forced quorums, and of
 // those that continue it.
 func (h *History) AddRelatedFiles(ctx context.Context) *History {

@@ -45,7 +45,7 @@ func (h *History) Import(ctx context.Context, target objectstore.Store) (*Import
 			return nil, err
 		}
 	}
-	return &i.ImportResult, nil
+	return &i.ImportResult, h.Listing.GetReadError()
 }
 
 type importer struct {
@@ -77,7 +77,7 @@ func (i *importer) copyOps(ctx context.Context) error {
 		}
 		missing = catalog.SubtractOpRanges(missing, []catalog.OpRange{read})
 	}
-	i.Gaps = missing
+	i.Gaps = catalog.SubtractOpRanges(missing, i.history.FindRelatedRanges(ctx))
 	return i.flushPrepares()
 }
 
@@ -147,13 +147,15 @@ func (i *importer) copyCheckpoint(source Base) error {
 	return i.history.DeleteOtherCopies(copied)
 }
 
+// copyMarkers omits the start marker of a copy if another store has the ops that its prune has deleted.
 func (i *importer) copyMarkers(context.Context) (err error) {
 	for name := range i.history.Listing.originMarkerNames {
 		if strings.HasPrefix(name, i.HistoryID.String()) {
 			err = errors.Join(err, objectstore.CreateIfMissing(i.target, name, nil))
 		}
 	}
-	if i.history.StartOp == 0 || err != nil {
+	isPruned := func(file File) bool { return file.LastOp < i.history.StartOp }
+	if i.history.StartOp == 0 || err != nil || slices.ContainsFunc(i.history.GetKeptFiles(), isPruned) {
 		return err
 	}
 	return storage.StartMarker{HistoryID: i.HistoryID, Op: i.history.StartOp}.CreateFile(i.target)

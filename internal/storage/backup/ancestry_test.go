@@ -143,3 +143,43 @@ func TestRestoreAfterAForkAcceptsOpsThatItSharesBeyondTheRecordedEnd(t *testing.
 		t.Errorf("a restore to op 20 records the forks %+v, expected that of %s at op 25", forks, earlier.id)
 	}
 }
+
+func TestGapOfAForkIsNoneIfItsParentHasTheOps(t *testing.T) {
+	root := newRootLog()
+	fork := root.newFork(t, 1, 30, 32)
+	for parentOp, expectedCount := range map[int]int{40: 0, 15: 1} {
+		listing := listSyntheticLogs(t, root.selectOps(1, parentOp), fork.selectOps(1, 5), fork.selectOps(25, 40))
+		history := listing.GetHistory(fork.id)
+		verifier := &historyVerifier{history: history, report: &Report{}, isRead: map[string]bool{}}
+		require.NoError(t, verifier.verifyHistory())
+		result, err := history.Import(t.Context(), objectstore.Open(t.TempDir()))
+		require.NoError(t, err)
+		if problems := verifier.report.Problems; len(problems) != expectedCount || len(result.Gaps) != expectedCount {
+			t.Errorf("the problems are %q and the gaps %v, expected %d each", problems, result.Gaps, expectedCount)
+		}
+		op, isFound := findLastCommonOp(history, listing.GetHistory(root.id))
+		if parentOp == 40 && (op != 32 || !isFound) {
+			t.Errorf("the last common op is %d with isFound=%t, expected 32", op, isFound)
+		}
+	}
+}
+
+func TestExpectedOffsetNeedsItsHistory(t *testing.T) {
+	root := newRootLog()
+	fork := root.newFork(t, 1, 10, 10)
+	listing := listSyntheticLogs(t, root, fork)
+	for _, test := range []struct {
+		logID, offsetID wire.HistoryID
+		op              uint64
+		isAccepted      bool
+	}{
+		{root.id, root.id, 20, true}, {root.id, fork.id, 20, false},
+		{fork.id, root.id, 10, true}, {fork.id, root.id, 11, false},
+	} {
+		expected, err := ParseExpectedEnd(fmt.Sprintf("%x-%d-0", test.offsetID[:4], test.op))
+		require.NoError(t, err)
+		if err := CheckExpectedEnd(listing.GetHistory(test.logID), expected); (err == nil) != test.isAccepted {
+			t.Errorf("%+v gives the error %v", test, err)
+		}
+	}
+}

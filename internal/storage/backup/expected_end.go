@@ -1,13 +1,17 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/logclient"
 )
 
 // An old copy of an archive, or one that the cluster has left, looks like a complete one. So only the operator can say
@@ -16,18 +20,20 @@ import (
 // errNoExpectedEnd is the refusal of an archive for which the operator has given neither an ExpectedEnd nor a
 // StopPoint.
 var errNoExpectedEnd = errors.New("an archive cannot show that it is complete: pass --expect-through with the last " +
-	"op or time that the cluster is known to have served, from your monitoring or a consumer's offset")
+	"offset, op or time that the cluster is known to have served, from a consumer or your monitoring")
 
 // ExpectedEnd is an op or a time that a log must reach. The zero value expects nothing.
 type ExpectedEnd struct {
 	Op   uint64
 	Time time.Time
+	// HistoryPrefix is that of an offset with Op, or zero. An op alone may also be one of an abandoned history.
+	HistoryPrefix [4]byte
 }
 
 // IsZero reports whether e expects nothing.
 func (e ExpectedEnd) IsZero() bool { return e.Op == 0 && e.Time.IsZero() }
 
-// ParseExpectedEnd parses a positive op or a time in RFC 3339.
+// ParseExpectedEnd parses a positive op, an offset, or a time in RFC 3339.
 func ParseExpectedEnd(text string) (ExpectedEnd, error) {
 	if op, err := strconv.ParseUint(text, 10, 64); err == nil && op > 0 {
 		return ExpectedEnd{Op: op}, nil
@@ -35,7 +41,23 @@ func ParseExpectedEnd(text string) (ExpectedEnd, error) {
 	if parsed, err := time.Parse(time.RFC3339Nano, text); err == nil && !parsed.IsZero() {
 		return ExpectedEnd{Time: parsed}, nil
 	}
-	return ExpectedEnd{}, errors.New("expected an op of at least 1, or a time such as 2027-01-06T09:30:00Z")
+	if offset, err := logclient.ParseOffset(text); err == nil && offset.Op > 0 {
+		return ExpectedEnd{Op: offset.Op, HistoryPrefix: offset.Cluster}, nil
+	}
+	return ExpectedEnd{}, errors.New("expected an op of at least 1, an offset such as 5f3a9c01-1042-7, or a time " +
+		"such as 2027-01-06T09:30:00Z")
+}
+
+// checkHistory fails if e is an offset that is neither of the history id nor among the kept ops of ended.
+func (e ExpectedEnd) checkHistory(id wire.HistoryID, ended []catalog.History) error {
+	hasOffset := func(history catalog.History) bool {
+		return [4]byte(history.ID[:]) == e.HistoryPrefix && e.Op <= history.LastOp
+	}
+	if e.HistoryPrefix == [4]byte{} || [4]byte(id[:]) == e.HistoryPrefix || slices.ContainsFunc(ended, hasOffset) {
+		return nil
+	}
+	return fmt.Errorf("the log is of history %s, which is not known to have op %d of the expected history %x; add the "+
+		"archives of that history or, to accept its loss, pass an earlier end", id, e.Op, e.HistoryPrefix)
 }
 
 // checkHead fails unless the log up to head has every op that was logged through e.
@@ -72,6 +94,11 @@ func CheckExpectedEnd(h *archive.History, expected ExpectedEnd) error {
 func CheckEndAt(h *archive.History, lastOp uint64, expected ExpectedEnd) error {
 	if expected.IsZero() {
 		return nil
+	}
+	if expected.HistoryPrefix != [4]byte{} {
+		if err := expected.checkHistory(h.ID, h.ReadEndedHistories(context.Background())); err != nil {
+			return err
+		}
 	}
 	head, exists := h.ReadHeader(lastOp)
 	if !exists {

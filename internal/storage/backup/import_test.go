@@ -52,3 +52,19 @@ func TestImportCopiesNothingOfAHistoryWithTwoBranches(t *testing.T) {
 		t.Fatalf("the target has %v with error %v, expected neither", entries, err)
 	}
 }
+
+func TestPrunedCopyMarksNoCompleteStoreAsPruned(t *testing.T) {
+	options, store := createPrunableArchive(t), t.TempDir()
+	pruned := options.ArchiveDirectories[0]
+	require.NoError(t, os.CopyFS(store, os.DirFS(filepath.Join(pruned, "replica-0"))))
+	pruneArchive(t, options)
+	importArchive(t, store, pruned)
+	for index, directories := range [][]string{0: {store}, 1: {store, pruned}, 2: {pruned}} {
+		histories, err := archive.ListHistories(directories)
+		require.NoError(t, err)
+		prunedOp := logExtent{deriveLineage(histories[0]), &catalog.Catalog{}}.findUnloggedPrune(histories)
+		if histories[0].StartOp > 0 != (index > 0) || prunedOp > 0 != (index == 2) {
+			t.Errorf("%q has the start op %d and lacks the ops up to %d", directories, histories[0].StartOp, prunedOp)
+		}
+	}
+}

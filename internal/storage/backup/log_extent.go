@@ -62,12 +62,23 @@ func findLastKeptOp(h *archive.History, ended catalog.History, successor *archiv
 	return lastOp
 }
 
-// findUnloggedPrune returns the last pruned op of histories if the catalog still requires it, or 0.
+// findUnloggedPrune returns the last pruned op of histories if the catalog still requires an absent op up to it, or 0.
+// A start marker alone proves no absence, since it may have come from a pruned copy.
 func (e logExtent) findUnloggedPrune(histories []*archive.History) uint64 {
-	if _, _, prunedOp := e.findParts(histories); e.catalog.HasStarted() && prunedOp >= e.catalog.GetFirstOp() {
+	parts, stored, prunedOp := e.findParts(histories)
+	if e.catalog.HasStarted() && len(e.catalog.FindMissingRanges(appendStoredRanges(stored, parts), prunedOp)) > 0 {
 		return prunedOp
 	}
 	return 0
+}
+
+func appendStoredRanges(ranges []catalog.OpRange, parts []logPart) []catalog.OpRange {
+	for _, part := range parts {
+		for _, file := range part.history.Files {
+			ranges = appendRange(ranges, file.FirstOp, min(file.LastKeptOp, part.lastOp))
+		}
+	}
+	return ranges
 }
 
 // appendRange omits an empty range.
@@ -81,11 +92,7 @@ func appendRange(ranges []catalog.OpRange, firstOp, lastOp uint64) []catalog.OpR
 // findMissingRanges returns the ops that histories lack, and that neither a prune nor an accepted gap explains.
 func (e logExtent) findMissingRanges(histories []*archive.History) []catalog.OpRange {
 	parts, explained, prunedOp := e.findParts(histories)
-	for _, part := range parts {
-		for _, file := range part.history.Files {
-			explained = appendRange(explained, file.FirstOp, min(file.LastKeptOp, part.lastOp))
-		}
-	}
+	explained = appendStoredRanges(explained, parts)
 	return e.catalog.FindMissingRanges(appendRange(explained, 1, prunedOp), e.lineage[0].LastOp)
 }
 

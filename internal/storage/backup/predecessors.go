@@ -55,9 +55,9 @@ func checkKeepsOffsets(ctx context.Context, h *archive.History, op uint64, recor
 // if the archived log of h lacks the record of that fork.
 func findForkPoint(ctx context.Context, h, replaced *archive.History) (point RestorePoint, isFound bool) {
 	ancestry := h.ReadAncestry(ctx)
+	lastOp, isRelated := replaced.ReadAncestry(ctx).GetLineage().FindCommonOp(replaced.ID, ancestry.GetLineage())
 	commonOp, hasCommonOp := findLastCommonOp(h, replaced)
 	point = RestorePoint{History: h, LastOp: commonOp, CommonOp: commonOp, IsFork: true}
-	lastOp, isRelated := replaced.ReadAncestry(ctx).GetLineage().FindCommonOp(replaced.ID, ancestry.GetLineage())
 	// If replaced has logged the last fork of h too, h has archived only ops that it has inherited from replaced.
 	if _, isAncestor := ancestry.FindFork(replaced.ID); !isRelated ||
 		!isAncestor && hasCommonOp && commonOp >= ancestry.LoggedOp {
@@ -77,17 +77,27 @@ func isForkAfter(h *archive.History, backup *Summary) bool {
 
 // findLastCommonOp returns the last op of predecessor that h has kept, if their files prove it.
 func findLastCommonOp(h *archive.History, predecessor *archive.History) (op uint64, isFound bool) {
-	firstOp := max(h.Files[0].FirstOp, predecessor.Files[0].FirstOp) - 1
-	lastOp := min(h.GetLastOp(), predecessor.GetLastOp())
-	if lastOp < firstOp {
-		return 0, false
+	// Each file also has the checksum of the op before its first.
+	getRanges := func(history *archive.History) (ranges []catalog.OpRange) {
+		for _, stored := range archive.GetRanges(history.Files) {
+			ranges = append(ranges, catalog.OpRange{FirstOp: stored.FirstOp - 1, LastOp: stored.LastOp})
+		}
+		return ranges
 	}
-	isFound = true
-	commonCount := sort.Search(int(lastOp-firstOp+1), func(index int) bool {
-		checksum, exists := h.ReadChecksum(firstOp + uint64(index))
-		otherChecksum, otherExists := predecessor.ReadChecksum(firstOp + uint64(index))
-		isFound = isFound && exists && otherExists
-		return checksum != otherChecksum
-	})
-	return firstOp + uint64(commonCount) - 1, isFound && commonCount > 0
+	own := getRanges(h)
+	for _, shared := range catalog.SubtractOpRanges(own, catalog.SubtractOpRanges(own, getRanges(predecessor))) {
+		isIntact, opCount := true, int(shared.LastOp-shared.FirstOp+1)
+		commonCount := sort.Search(opCount, func(index int) bool {
+			checksum, exists := h.ReadChecksum(shared.FirstOp + uint64(index))
+			otherChecksum, otherExists := predecessor.ReadChecksum(shared.FirstOp + uint64(index))
+			isIntact = isIntact && exists && otherExists
+			return checksum != otherChecksum
+		})
+		// The op of the fork is unknown if it precedes shared.
+		op, isFound = shared.FirstOp+uint64(commonCount)-1, isIntact && commonCount > 0
+		if commonCount < opCount {
+			break
+		}
+	}
+	return op, isFound
 }

@@ -62,12 +62,23 @@ func (p *PrunePlan) commitFirstOp(
 	if err == nil {
 		err = check(getHistoryID(primary), &state.Catalog)
 	}
-	if err != nil || firstOp <= state.Catalog.GetFirstOp() {
+	if err != nil {
 		return err
+	}
+	if firstOp = p.limitFirstOp(firstOp, &state.Catalog); firstOp <= state.Catalog.GetFirstOp() {
+		return nil
 	}
 	edit := catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: firstOp}}
 	_, err = client.ProposeSystemOp(ctx, system.Op{EditCatalog: &edit})
 	return err
+}
+
+// limitFirstOp excludes the ops after the end of the backup's history, whose numbers the cluster has used again.
+func (p *PrunePlan) limitFirstOp(firstOp uint64, recorded *catalog.Catalog) uint64 {
+	if ended, hasEnded := recorded.FindHistory(p.history.ID); hasEnded {
+		return min(firstOp, ended.LastOp+1)
+	}
+	return firstOp
 }
 
 // checkHistory fails unless the cluster's log has the backup's checkpoint, or needs no op of its history.

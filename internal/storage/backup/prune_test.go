@@ -129,3 +129,13 @@ func TestDelayedDeletionsOfAPruneKeepItsBase(t *testing.T) {
 		require.NoError(t, os.Truncate(paths[0], 100))
 	}
 }
+
+func TestPruneOfAnAbandonedBranchCommitsNoLaterFirstOp(t *testing.T) {
+	options := createRestoreOptions(t) // The checkpoint is at op 20.
+	plan, err := PlanPrune(options.BackupPath, options.ArchiveDirectories[0])
+	require.NoError(t, err)
+	recorded := &catalog.Catalog{FirstOp: 7, Histories: []catalog.History{{ID: plan.history.ID, LastOp: 5}}}
+	if firstOp := plan.limitFirstOp(21, recorded); firstOp > recorded.FirstOp {
+		t.Errorf("the prune commits the first op %d, expected at most %d", firstOp, recorded.FirstOp)
+	}
+}

@@ -75,6 +75,29 @@ func omitsOpsOf(h *archive.History, head wire.PrepareHeader) bool {
 	return false
 }
 
+// FindForeignHistories returns those of histories that another cluster than clusterID has written, and that no history
+// of clusterID continues. A failure sets archive.Listing.GetReadError.
+func FindForeignHistories(
+	ctx context.Context, histories []*archive.History, clusterID wire.ClusterID,
+) (foreign []*archive.History) {
+	isContinued := map[wire.HistoryID]bool{}
+	for _, history := range histories {
+		if id := readClusterID(history); id != clusterID && id != (wire.ClusterID{}) {
+			foreign = append(foreign, history)
+			continue
+		}
+		for _, ended := range history.ReadEndedHistories(ctx) {
+			isContinued[ended.ID] = true
+		}
+		for _, earlier := range deriveLineage(history) { // The catalog lacks the restores of version 0.4.
+			for _, predecessor := range archive.FindHistoryWithPredecessors(histories, earlier.ID) {
+				isContinued[predecessor.ID] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(foreign, func(history *archive.History) bool { return isContinued[history.ID] })
+}
+
 func isSameOrFork(id, other wire.HistoryID) bool {
 	return id == other || id.IsSuccessorOf(other) || other.IsSuccessorOf(id)
 }

@@ -100,7 +100,8 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		defer state.Close()
 	}
 	if err == nil {
-		err = options.ExpectedEnd.checkHead(state.Head)
+		ended := slices.Concat(history.ReadAncestry(ctx).Forks, state.Executor.GetSystemState().GetCatalog().Histories)
+		err = cmp.Or(options.ExpectedEnd.checkHistory(history.ID, ended), options.ExpectedEnd.checkHead(state.Head))
 	}
 	if err == nil && application.KeepsDataInLog && !options.AllowsChangedResults {
 		err = checkKeepsOffsets(ctx, history, state.Head.Op, state.Executor.GetSystemState().GetCatalog())

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
@@ -116,6 +118,12 @@ func (r *Report) addProblems(failures ...error) {
 	}
 }
 
+// hasRelatedOps reports whether the files of a parent or a fork have ops. A fork need not archive inherited ops.
+func (v *historyVerifier) hasRelatedOps(ops catalog.OpRange) bool {
+	related := v.history.FindRelatedRanges(context.Background())
+	return len(catalog.SubtractOpRanges([]catalog.OpRange{ops}, related)) == 0
+}
+
 func (v *historyVerifier) verifyLog() error {
 	firstKeptOp := v.history.GetKeptFiles()[0].FirstOp
 	coverage := &archiveCoverage{historyID: v.history.ID, nextOp: v.history.Files[0].FirstOp}
@@ -126,7 +134,9 @@ func (v *historyVerifier) verifyLog() error {
 			if errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
-			if file.FirstOp <= firstKeptOp && file.FirstOp > coverage.nextOp { // The gap is pruned.
+			gap := catalog.OpRange{FirstOp: coverage.nextOp, LastOp: file.FirstOp - 1}
+			isPruned := file.FirstOp <= firstKeptOp
+			if gap.FirstOp <= gap.LastOp && (isPruned || v.hasRelatedOps(gap)) {
 				coverage.nextOp, coverage.checksums = file.FirstOp, nil
 			}
 			if problem := coverage.addFile(file, prepares); problem != "" {

@@ -44,7 +44,8 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 			continue
 		}
 		if hasBackup = true; archiveReport == nil {
-			report.addProblems(options.ExpectedEnd.checkHead(report.backup.Head))
+			report.addProblems(cmp.Or(options.ExpectedEnd.checkHistory(report.backup.HistoryID, nil),
+				options.ExpectedEnd.checkHead(report.backup.Head)))
 			continue
 		}
 		switch err := options.checkBackup(ctx, report, histories); {
