@@ -9,7 +9,10 @@
 **Fix.** From rules version 5, each section has a Bloom filter of the groups that it has left, and the repetition needs a present or former group.
 A hash of the group per hold would have been exact, but a ticket has no room for it, and every search would have paid.
 
-**Test.** `TestHoldInAnotherGroupOfSectionsIsNoRepetition`.
+The first version had two faults. The model took "no group" for a group, which a simulator seed showed. And a section that had left its group
+before the upgrade made a true retry conflict, so holds that may be older than the upgrade are not compared.
 
-**Cost.** Array 272, with 8 bytes per regrouped section. If a section left its group between a hold and the upgrade, a later retry of that hold
-gets `reservation_conflict`.
+**Tests.** `TestHoldInAnotherGroupOfSectionsIsNoRepetition`, `TestRetryIsRepeatedIfItsSectionLeftItsGroupBeforeTheUpgrade`,
+`TestNoSectionHasBeenInTheEmptyGroup`.
+
+**Cost.** Arrays 272 and 273. A sold ticket has no start time, so its group is compared only from 7 days and an hour after an upgrade.

@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"cmp"
+
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/statestore"
@@ -40,6 +42,8 @@ type actorState struct {
 	reservationActors table[uint32]
 	// ticketHolders has, by ticket index, 1 + the index of an actor that holds the ticket under a limit of seats.
 	ticketHolders table[uint32]
+	// countingActors has, by actor index, the earlier actor of the same name that counts its held seats, or 0.
+	countingActors table[uint32]
 
 	// The sender of the current request.
 	actorIndex  uint32
@@ -56,6 +60,7 @@ func newActorState(store *statestore.Store, undo *undoLog, s *state, limits *Lim
 		actors:            newHashTable[actorEntry](factory, actorCount),
 		reservationActors: newTable[uint32](factory, len(s.reservationChannels.elements)),
 		ticketHolders:     newTable[uint32](factory, len(s.tickets.elements)),
+		countingActors:    newTable[uint32](factory, actorCount+1),
 	}
 }
 
@@ -82,7 +87,24 @@ func (m *Machine) SetActorName(name *[multibatch.MaxActorNameSize]byte) {
 	if m.actorIndex != 0 && m.actors.entries.get(m.actorIndex).Name != *name {
 		m.actors.entries.mutate(m.actorIndex).Name = *name
 		m.publishActorName(m.actorIndex)
+		if m.hasRule(ruleHeldSeatsByName) {
+			m.inheritHeldSeatCount(name)
+		}
 	}
+}
+
+// inheritHeldSeatCount runs once per actor, when it gets its name. See isCurrentActor.
+func (m *Machine) inheritHeldSeatCount(name *[multibatch.MaxActorNameSize]byte) {
+	for index := m.actorIndex - 1; index != 0; index-- {
+		if m.actors.entries.get(index).Name == *name {
+			*m.countingActors.mutate(m.actorIndex) = m.getCountingActor(index)
+			return
+		}
+	}
+}
+
+func (m *Machine) getCountingActor(actorIndex uint32) uint32 {
+	return cmp.Or(*m.countingActors.get(actorIndex), actorIndex)
 }
 
 // isCurrentActor compares the names too, since a credential may have another ID after a restore or with a new token.
@@ -101,15 +123,16 @@ func (m *Machine) getHoldLimit(s *show) uint32 {
 
 func (m *Machine) fitsHeldSeatLimit(quantity uint32) bool {
 	limit := m.actorLimits.MaxHeldSeatCount
-	return limit == 0 || m.actors.entries.get(m.actorIndex).HeldSeatCount+quantity <= limit
+	return limit == 0 || m.actors.entries.get(m.getCountingActor(m.actorIndex)).HeldSeatCount+quantity <= limit
 }
 
 // countHeldSeats charges new tickets to the current actor, which has a limit of seats.
 func (m *Machine) countHeldSeats(ticketIndexes []uint32) {
 	m.actorHeader.mutate(0).HeldSeatCount += uint32(len(ticketIndexes))
-	m.actors.entries.mutate(m.actorIndex).HeldSeatCount += uint32(len(ticketIndexes))
+	actorIndex := m.getCountingActor(m.actorIndex)
+	m.actors.entries.mutate(actorIndex).HeldSeatCount += uint32(len(ticketIndexes))
 	for _, index := range ticketIndexes {
-		*m.ticketHolders.mutate(index) = m.actorIndex + 1
+		*m.ticketHolders.mutate(index) = actorIndex + 1
 	}
 }
 

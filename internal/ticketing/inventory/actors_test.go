@@ -184,3 +184,18 @@ func TestOwnerKeepsItsReservationsUnderAnotherActorID(t *testing.T) {
 		h.expectStatusAs(second, reservation.StatusChannelMismatch, confirmSold)
 	}
 }
+
+func TestHeldSeatsCountUnderAnotherActorIDOfTheSameName(t *testing.T) {
+	h := newVenueWithLimits(t, Limits{})
+	nameKiosk := func(id uint32, name byte) testActor {
+		h.machine.SetActor(id, &multibatch.ActorLimits{})
+		h.machine.SetActorName(&[multibatch.MaxActorNameSize]byte{name})
+		return testActor{id: id, limits: multibatch.ActorLimits{MaxHeldSeatCount: 3}}
+	}
+	h.expectStatusAs(nameKiosk(1, 'a'), reservation.StatusOK, newOrderLine(0, 2, alice))
+	h.expectStatusAs(nameKiosk(2, 'a'), reservation.StatusOK, newOrderLine(1, 1, alice))
+	h.expectStatusAs(nameKiosk(1, 'b'), reservation.StatusOK, newOrderLine(0, 3, bob))
+	kiosk := nameKiosk(3, 'a')
+	h.expectStatusAs(kiosk, reservation.StatusHeldSeatLimitExceeded, newOrderLine(0, 1, carol))
+	h.expectStatusAs(kiosk, reservation.StatusOK, reservation.NewReleaseReservation(alice), newOrderLine(0, 3, carol))
+}

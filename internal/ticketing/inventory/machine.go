@@ -38,6 +38,7 @@ type Machine struct {
 	importFences          table[importFence]
 	sectionRankings       table[sectionRanking]
 	formerGroups          table[groupFilter]
+	groupUpgradeTime      table[uint32]
 	hasRepairedBlocks     table[bool]
 	seatIndex             seatIndex
 	lossFilter            lossFilter
@@ -140,6 +141,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.operatorPauses = newOperatorPauseTable(store, &m.undo, &m.ceilings)
 	m.sectionRankings = newSectionRankingTable(store, &m.undo, &m.ceilings)
 	m.formerGroups = newFormerGroupTable(store, &m.undo, &m.ceilings)
+	m.groupUpgradeTime = newGroupUpgradeTable(store, &m.undo)
 	m.hasRepairedBlocks = newBlockRepairTable(store, &m.undo)
 	m.importFences = newImportFenceTable(store, &m.undo, &m.ceilings)
 	m.endedHoldState = newEndedHoldState(store, &m.undo, int(getMaxRecordCount(&m.ceilings)), &limits)
@@ -200,6 +202,9 @@ func (m *Machine) AdvanceTime(timestamp int64, rulesVersion wire.RulesVersion) {
 	}
 	if m.hasRule(ruleRestoredBlocks) && !*m.hasRepairedBlocks.get(0) {
 		m.repairBlockedSeats()
+		if m.header.get(0).EventCount != 0 { // ruleComparedGroups starts in the same prepare.
+			*m.groupUpgradeTime.mutate(0) = m.nowCeiling
+		}
 	}
 	m.repayWorkDebt(timestamp)
 	m.reclaimDeleted()

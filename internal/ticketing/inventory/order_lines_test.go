@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -43,4 +44,25 @@ func TestHoldInAnotherGroupOfSectionsIsNoRepetition(t *testing.T) {
 		h.expectOK(reservation.NewSetSectionRanking(0, 0, reservation.SectionRanking{Group: group}))
 	}
 	h.expectStatus(reservation.StatusRepeated, hold.WithSectionGroup(upper))
+}
+
+func TestRetryIsRepeatedIfItsSectionLeftItsGroupBeforeTheUpgrade(t *testing.T) {
+	h, upper := newPricedShow(t, wire.RulesVersion4, 1, 8), reservation.ClassName{'u'}
+	held, sold := newShowHold(2, alice).WithSectionGroup(upper), newShowHold(2, bob).WithSectionGroup(upper)
+	h.expectOK(reservation.NewSetSectionRanking(0, 0, reservation.SectionRanking{Group: upper}), held, sold,
+		reservation.NewConfirmReservation(bob), reservation.NewSetSectionRanking(0, 0, reservation.SectionRanking{}))
+	h.rulesVersion = wire.RulesVersion5
+	h.restartMachine()
+	h.advanceTime(time.Second)
+	h.expectStatus(reservation.StatusRepeated, held)
+	h.expectStatus(reservation.StatusRepeated, sold)
+	h.expectOK(newShowHold(2, carol))
+	h.expectStatus(reservation.StatusReservationConflict, newShowHold(2, carol).WithSectionGroup(upper))
+}
+
+func TestNoSectionHasBeenInTheEmptyGroup(t *testing.T) {
+	h := newVenue(t, 8)
+	h.expectOK(reservation.NewSetSectionRanking(0, 0, reservation.SectionRanking{Rank: 1}), newShowHold(2, alice))
+	h.expectStatus(reservation.StatusReservationConflict,
+		newShowHold(2, alice).WithSectionGroup(reservation.ClassName{}))
 }

@@ -11,6 +11,7 @@ import (
 const (
 	sectionRankingArrayID = 270
 	formerGroupArrayID    = 272
+	groupUpgradeArrayID   = 273
 )
 
 // sectionRanking is part of the checkpoint format. It has the index of its section.
@@ -41,10 +42,26 @@ func makeGroupFilter(groupHash uint64) (filter groupFilter) {
 	return filter
 }
 
-// mayHaveBeenInGroup reports whether a search in a group may have chosen a section, which may have left it since.
-func (m *Machine) mayHaveBeenInGroup(sectionIndex uint32, groupHash uint64) bool {
-	return !m.hasRule(ruleComparedGroups) || m.sectionRankings.get(sectionIndex).GroupHash == groupHash ||
-		makeGroupFilter(groupHash)&^*m.formerGroups.get(sectionIndex) == 0
+// newGroupUpgradeTable returns one element: the Unix second, rounded up, in which ruleComparedGroups has started in a
+// state with earlier events, or 0.
+func newGroupUpgradeTable(store *statestore.Store, undo *undoLog) table[uint32] {
+	return newTable[uint32](&tableFactory{store: store, undo: undo, lastID: groupUpgradeArrayID - 1}, 1)
+}
+
+// mayPrecedeGroupFilters reports whether a hold may be so old that its section has left a group without a record.
+// A sold ticket lacks the start of its hold, whose retry is recognized until the retention time after its end.
+func (m *Machine) mayPrecedeGroupFilters(t *ticket) bool {
+	upgradeTime := *m.groupUpgradeTime.get(0)
+	if t.State == reservation.SeatHeld {
+		return t.getHoldStart() <= upgradeTime
+	}
+	return upgradeTime != 0 && m.now <= upgradeTime+reservation.MaxTimeoutSeconds+m.GetRetentionSeconds()
+}
+
+// mayHaveBeenInGroup reports whether a search in a group may have chosen t, whose section may have left it since.
+func (m *Machine) mayHaveBeenInGroup(t *ticket, groupHash uint64) bool {
+	return !m.hasRule(ruleComparedGroups) || m.sectionRankings.get(t.Section).GroupHash == groupHash ||
+		makeGroupFilter(groupHash)&^*m.formerGroups.get(t.Section) == 0 || m.mayPrecedeGroupFilters(t)
 }
 
 // hashComposedGroup is reservation.HashSectionGroup without its normalization, which may differ between builds.

@@ -72,7 +72,8 @@ type sectionInGroup struct {
 
 func (m *Model) hasBeenInSectionGroup(event reservation.Event, key sectionKey) bool {
 	hash, hasGroup := event.GetSectionGroupHash()
-	return !hasGroup || m.rulesVersion < wire.RulesVersion5 || m.sectionGroups[sectionInGroup{key, hash}]
+	return !hasGroup || m.rulesVersion < wire.RulesVersion5 || m.sectionGroups[sectionInGroup{key, hash}] ||
+		m.isTakenForEarlierSearch()
 }
 
 func isInSectionRange(event reservation.Event, section uint32) bool {
@@ -206,7 +207,7 @@ func (m *Model) setSectionRanking(event reservation.Event) reservation.Status {
 	eventview.ComposeName(ranking.Group[:])
 	isChanged := m.rankings[key] != ranking
 	m.rankings[key] = ranking
-	m.sectionGroups[sectionInGroup{key, reservation.HashSectionGroup(ranking.Group)}] = true
+	m.sectionGroups[sectionInGroup{key, reservation.HashSectionGroup(ranking.Group)}] = !ranking.Group.IsZero()
 	return getChangeStatus(isChanged)
 }
 

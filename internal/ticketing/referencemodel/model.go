@@ -117,6 +117,7 @@ type Model struct {
 	hasUnidentifiedOrder map[reservation.ID]bool
 	// hasUnknownOrders says that a deleted show may have had further ones.
 	hasUnknownOrders, mayHaveVersion1Record bool
+	hasUnrecordedGroups                     bool // See isTakenForEarlierSearch.
 }
 
 // New returns an empty inventory that remembers an expired hold for expiredRetentionSeconds.

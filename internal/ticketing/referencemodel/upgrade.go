@@ -23,6 +23,9 @@ func (m *Model) SetRulesVersion(version wire.RulesVersion) {
 	if m.rulesVersion < wire.RulesVersion4 && version >= wire.RulesVersion4 {
 		m.recordUnidentifiedOrders()
 	}
+	if m.rulesVersion < wire.RulesVersion5 && version >= wire.RulesVersion5 {
+		m.hasUnrecordedGroups = m.eventCount != 0
+	}
 	m.rulesVersion = version
 }
 
@@ -160,6 +163,13 @@ func (m *Model) isTakenForPartOfAHold(first, last *ticket) bool {
 	}
 	return first.isOfRulesVersion1 && m.hasReportedStatus(reservation.StatusReservationConflict) &&
 		slices.ContainsFunc(m.tickets, isNeighbor)
+}
+
+// isTakenForEarlierSearch reports whether the machine may have accepted the group of a repeated hold in a show because
+// the rules before wire.RulesVersion5 did not record the groups that a section left.
+func (m *Model) isTakenForEarlierSearch() bool {
+	return m.hasUnrecordedGroups && m.reportedResults != nil &&
+		!m.hasReportedStatus(reservation.StatusReservationConflict)
 }
 
 func (m *Model) hasReportedStatus(status reservation.Status) bool {
