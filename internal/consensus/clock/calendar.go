@@ -11,6 +11,8 @@ import (
 const (
 	// MaxTrustedSkew is the largest difference from the wall clocks that the slew makes up for.
 	MaxTrustedSkew = time.Minute
+	// minMinorityLead exceeds the delays of messages, which separate the bounds of synchronized clocks.
+	minMinorityLead = time.Second
 	// MaxSlewPerTick is 500 ppm, the rate of the kernel's own slew: 0.45 s of a hold of 15 minutes.
 	MaxSlewPerTick = int64(TickInterval / 2000)
 )
@@ -19,6 +21,8 @@ const (
 // majority has not passed. If a minority of the clocks is wrong, the true time lies between them.
 type wallBounds struct {
 	lower, upper int64
+	// latest is that of any live voter.
+	latest int64
 }
 
 // getSkew returns the distance from calendarTime to the bounds.
@@ -36,7 +40,7 @@ func (c *Clock) getWallBounds(monotonic time.Duration, wall int64) (_ wallBounds
 	}
 	slices.Sort(clocks)
 	majority := c.config.Membership.GetMajority()
-	return wallBounds{lower: clocks[len(clocks)-majority], upper: clocks[majority-1]}, true
+	return wallBounds{lower: clocks[len(clocks)-majority], upper: clocks[majority-1], latest: slices.Max(clocks)}, true
 }
 
 // GetClockSkew returns how far the wall clocks of a majority are ahead of the calendar time that offset
@@ -77,6 +81,7 @@ func (c *Clock) updateWallClockLead() {
 		calendarTime := c.calendarOffset.ConvertTimestamp(c.offset + int64(monotonic))
 		upper := max(bounds.upper, min(wall, c.getMaxUpperBound(monotonic, wall)))
 		c.wallClockLead = time.Duration(upper - calendarTime)
+		c.isMinorityLead = c.wallClockLead > minMinorityLead && bounds.lower <= calendarTime+int64(maxGapError)
 	}
 }
 

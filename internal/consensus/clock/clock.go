@@ -74,6 +74,8 @@ type estimate struct {
 	calendarOffset wire.CalendarOffset
 	calendarStep   wire.CalendarStep
 	wallClockLead  time.Duration
+	// isMinorityLead is wire.PrepareMinorityLead.
+	isMinorityLead bool
 }
 
 // peerClocks describes the last message of a peer.
@@ -131,6 +133,9 @@ func (c *Clock) StampPrepare(header, parent *wire.PrepareHeader) {
 		header.CalendarStep = c.calendarStep
 	}
 	c.calendarStep = wire.CalendarStep{}
+	if c.isMinorityLead && header.RulesVersion.GetLogPart() >= wire.RulesVersion5 {
+		header.Flags |= wire.PrepareMinorityLead
+	}
 	if c.totalSlew.Abs() <= maxSlewWithinTimeViews {
 		header.SetFirstTimeView(c.firstView)
 	}

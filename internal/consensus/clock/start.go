@@ -124,11 +124,17 @@ func (c *Clock) collectEstimates(monotonic time.Duration, minView, commitView ui
 // measureGap returns a lower bound of the time since head by the wall clocks. It is needed when no monotonic clock
 // spans the gap: after a reboot of all running machines, or a restore.
 func measureGap(head *wire.PrepareHeader, bounds wallBounds) time.Duration {
-	gap := time.Duration(bounds.lower - head.GetCalendarTime())
-	if head.WallClockLead.Abs() > MaxTrustedSkew {
-		// The slew is off beyond MaxTrustedSkew, so an overestimate would remain and end timeouts early.
-		return gap - head.WallClockLead - maxGapError
+	gap, lead := time.Duration(bounds.lower-head.GetCalendarTime()), head.WallClockLead
+	if head.Flags&wire.PrepareMinorityLead != 0 {
+		// The lead was not the majority's if a single clock still has it, or if the majority cannot have it.
+		if lead = max(lead-time.Duration(bounds.latest-bounds.lower), 0); gap-lead < -MaxTrustedSkew {
+			lead = 0
+		}
 	}
-	// A negative WallClockLead is not added back, so calendar time does not stay ahead of the wall clocks.
-	return gap - max(head.WallClockLead, 0)
+	if lead.Abs() > MaxTrustedSkew {
+		// The slew is off beyond MaxTrustedSkew, so an overestimate would remain and end timeouts early.
+		return gap - lead - maxGapError
+	}
+	// A negative lead is not added back, so calendar time does not stay ahead of the wall clocks.
+	return gap - max(lead, 0)
 }

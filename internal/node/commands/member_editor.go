@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
@@ -146,8 +145,9 @@ func (e *memberEditor) addLearners(ctx context.Context, hosts []string, basePort
 // isLastLearnerAt recognizes a repeated addition. The replicas of a trial cluster all have config.LoopbackHost.
 func (e *memberEditor) isLastLearnerAt(host string, basePort int) bool {
 	index := len(e.cluster.Replicas) - 1
+	earlier := config.Cluster{Replicas: e.cluster.Replicas[:index], Gateways: e.cluster.Gateways}
 	return host != config.LoopbackHost && e.getRole(index) == config.RoleLearner &&
-		e.cluster.Replicas[index].PeerAddress == net.JoinHostPort(host, strconv.Itoa(basePort))
+		e.cluster.Replicas[index].PeerAddress == earlier.NewNode(host, basePort).PeerAddress
 }
 
 func (e *memberEditor) finishAddition(indexes []int, changeErr error) error {

@@ -32,6 +32,10 @@ const PrepareEventChanges PrepareFlags = 2
 // PrepareSystemOp says that the body is one system op instead of packs. It is not set before RulesVersion4.
 const PrepareSystemOp PrepareFlags = 4
 
+// PrepareMinorityLead says that only a minority's wall clocks are known to have PrepareClock.WallClockLead, because
+// the others are absent or not ahead. It is not set before RulesVersion5.
+const PrepareMinorityLead PrepareFlags = 8
+
 // PrepareEndsEpoch marks the system op with the next Membership, and each later prepare of the same epoch.
 const PrepareEndsEpoch PrepareFlags = 1 << 8
 

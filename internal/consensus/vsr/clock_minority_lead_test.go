@@ -1,0 +1,44 @@
+package vsr
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// Node 2 is down, so the fast clock of node 0 is one of only two. All then reboot.
+func TestFastClockOfABareMajorityHidesNoOutage(t *testing.T) {
+	for name, test := range map[string]struct {
+		lead, outage time.Duration
+		// laterOffsets are the errors of the wall clocks after the reboot.
+		laterOffsets [3]time.Duration
+		isCounted    bool
+	}{
+		"short outage":            {10 * time.Minute, 12 * time.Second, [3]time.Duration{10 * time.Minute}, true},
+		"small lead":              {45 * time.Second, time.Minute, [3]time.Duration{45 * time.Second}, true},
+		"corrected at the reboot": {10 * time.Minute, 12 * time.Second, [3]time.Duration{}, true},
+		"long outage":             {10 * time.Minute, 12 * time.Minute, [3]time.Duration{10 * time.Minute}, false},
+		"absent clock is fast too": {
+			3 * time.Minute, 12 * time.Second, [3]time.Duration{3 * time.Minute, 0, 3 * time.Minute}, true,
+		},
+	} {
+		c := newTestCluster(t, 3)
+		c.nodes[2].kill()
+		c.nodes[0].clockOffset = test.lead
+		c.advance(2 * GetDefaultLimits().FailureTicks)
+		before, startTime := c.nodes[1].prepare(), c.now
+		c.runUntilIdle()
+		c.now += test.outage
+		for index, node := range c.nodes {
+			node.clockOffset = test.laterOffsets[index]
+			node.reboot(node.disk)
+		}
+		primary := c.waitForPrimary()
+		isCounted := primary.GetPrepare(before.Op+1).CalendarStep.Cause != wire.StepUncountedGap
+		lag := c.now - startTime - time.Duration(primary.prepare().Timestamp-before.Timestamp)
+		if isCounted != test.isCounted || isCounted && (lag < -TickInterval || lag > time.Second) {
+			t.Errorf("%s: isCounted is %t, and logged time lags by %v", name, isCounted, lag)
+		}
+	}
+}
