@@ -36,13 +36,9 @@ func (g *Gateway) hasCommittedName(batch *multibatch.Batch) bool {
 	return exists && name == batch.ActorName
 }
 
-// nameActor adds the name of batch's actor to the group that will take batch. Each group repeats it until one copy is
-// committed, because a primary may drop a pack and log the next one.
+// nameActor adds the name of batch's actor to the open group, which has space for batch too. Each group repeats it
+// until one copy is committed, because a primary may drop a pack and log the next one.
 func (g *Gateway) nameActor(batch *multibatch.Batch, deadline groupDeadline) {
-	maxAddedSize := (len(g.openGroup.routes)+2)*multibatch.MaxBatchEntrySize + multibatch.EventSize + len(batch.Events)
-	if deadline != g.openGroup.groupDeadline || g.openGroup.builder.GetRawSize()+maxAddedSize > g.getGroupSizeLimit() {
-		g.finishGroup()
-	}
 	actor := namedActor{batch.Actor, batch.ActorName}
 	if slices.Contains(g.openGroup.namedActors, actor) {
 		return

@@ -99,9 +99,18 @@ func (b *batchGroup) copyReplies(replies []multibatch.Reply) {
 	}
 }
 
+// countEntries returns the number of entries that batch takes in a pack, with its check of a fence.
+func countEntries(batch *multibatch.Batch) int {
+	if batch.FenceID != 0 {
+		return 2
+	}
+	return 1
+}
+
 // validateBatch returns an error if batch cannot be packed.
 func (g *Gateway) validateBatch(batch *multibatch.Batch) error {
-	if multibatch.PackHeaderSize+multibatch.MaxBatchEntrySize+len(batch.Events) > g.options.MaxPackSize {
+	if multibatch.PackHeaderSize+countEntries(batch)*multibatch.MaxBatchEntrySize+len(batch.Events) >
+		g.options.MaxPackSize {
 		return fmt.Errorf("request of %d events exceeds the pack size limit of %d bytes",
 			batch.GetEventCount(), g.options.MaxPackSize)
 	}
@@ -131,11 +140,29 @@ func (g *Gateway) addBatch(batch multibatch.Batch, route route, turnWait time.Du
 	deadline := groupDeadline{hasKeyLookups: batch.IsKeyLookup, deadlineReduction: computeDeadlineReduction(&route)}
 	if g.uplink.omitsActors.Load() {
 		batch.Actor = 0 // Rules version 4 may start before its transmission, and the actor would have no name.
-	} else if batch.Actor != 0 && !g.hasCommittedName(&batch) {
+	}
+	if batch.Actor != 0 && !g.hasCommittedName(&batch) {
+		g.reserveSpace(countEntries(&batch)+1, multibatch.EventSize+len(batch.Events), deadline)
 		g.nameActor(&batch, deadline)
+	}
+	if batch.FenceID != 0 {
+		g.reserveSpace(countEntries(&batch), len(batch.Events), deadline)
+		g.appendBatch(new(multibatch.NewFenceCheck(batch.FenceID)), &fenceCheckRoute, deadline, 0)
 	}
 	g.appendBatch(&batch, &route, deadline, turnWait)
 	if len(g.openGroup.routes) >= g.options.MaxPackBatchCount {
+		g.finishGroup()
+	}
+}
+
+// fenceCheckRoute discards its reply.
+var fenceCheckRoute = route{submission: &submission{}, kind: multibatch.KindCloseSession}
+
+// reserveSpace finishes the open group, unless that can take entryCount batches with eventsSize bytes in any format.
+func (g *Gateway) reserveSpace(entryCount, eventsSize int, deadline groupDeadline) {
+	builder := g.openGroup.builder
+	size := builder.GetMaxRawSize() + entryCount*multibatch.MaxBatchEntrySize + eventsSize
+	if deadline != g.openGroup.groupDeadline || size > g.getGroupSizeLimit() {
 		g.finishGroup()
 	}
 }
@@ -160,7 +187,9 @@ func (g *Gateway) appendBatch(batch *multibatch.Batch, route *route, deadline gr
 	group.mix = group.mix.MergeMix(route.getMix(g.now))
 	g.observeArrival(group, route, turnWait)
 	g.unansweredCount++
-	g.statistics.RequestCount++
+	if route != &fenceCheckRoute {
+		g.statistics.RequestCount++
+	}
 	g.statistics.EventCount += uint64(batch.GetEventCount())
 }
 

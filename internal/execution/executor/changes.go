@@ -115,7 +115,7 @@ func (e *Executor) recordEvents(batch *decodedBatch, events, results []byte) []b
 	}
 	size := int(batch.eventCount) * packlog.EventSize
 	isRequest := batch.kind == multibatch.KindRequest || batch.kind == multibatch.KindKeyedRequest
-	if isRequest && batch.status == multibatch.StatusApplied {
+	if isRequest && batch.status == multibatch.StatusApplied && !batch.isFenced {
 		e.changes.Records = append(e.changes.Records, events[:size]...)
 		e.changes.Results = append(e.changes.Results, results...)
 	}

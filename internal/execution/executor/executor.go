@@ -174,6 +174,8 @@ func (e *Executor) Apply(task *Task) {
 			actorNames = actorNames[1:]
 		case task.isLimitRaise(index):
 			e.applyLimitRaise(batch, task.raises[index], commands, results)
+		case e.isFenced(task, index):
+			e.applyFencedBatch(batch, commands, results)
 		default:
 			e.applyBatch(batch, commands, results)
 		}
@@ -188,7 +190,9 @@ func (e *Executor) Apply(task *Task) {
 			resultsOffset += size
 		}
 		commandsStart = batch.commandsEnd
-		e.statistics.StatusCounts[batch.status]++
+		if batch.getCheckedFenceID() == 0 {
+			e.statistics.StatusCounts[batch.status]++
+		}
 	}
 
 	e.finishChanges()
@@ -230,11 +234,8 @@ func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte
 		clear(results)
 	}
 	e.machine.ApplyBatch(batch.describe(commands), results)
-	if e.isDigestingResults {
-		resultsHash = e.addToDigest(results)
-	}
 	e.statistics.EventCount += uint64(batch.eventCount)
-	return resultsHash
+	return e.addToDigestIfEnabled(results)
 }
 
 // GetNextDeadline returns the logged time, in Unix nanoseconds, from which a prepare

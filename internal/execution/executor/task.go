@@ -69,6 +69,7 @@ type decodedBatch struct {
 	isPrivileged bool
 	channel      uint8
 	isExpired    bool              // The deadline of its pack has passed.
+	isFenced     bool              // Apply sets it.
 	status       multibatch.Status // AdmitBatches sets it, and Apply corrects it for a duplicate or a key.
 }
 

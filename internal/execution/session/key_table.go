@@ -86,6 +86,12 @@ func (t *KeyTable) PrefetchKey(request *Request) {
 	t.pool.buckets.Prefetch(t.pool.getBucketIndex(request.getKey()))
 }
 
+// HasFence reports whether the key of multibatch.NewFenceBatch is remembered.
+func (t *KeyTable) HasFence(id multibatch.FenceID) bool {
+	_, exists := t.pool.findEntry(poolUnit{uint64(id), uint64(id)}, t.now)
+	return exists
+}
+
 // Admit decides the outcome of a keyed request. After StatusApplied the caller must execute the events
 // and call Record before any other method. With StatusDuplicate, results holds the cached results.
 // With isExpired the request is not applied.

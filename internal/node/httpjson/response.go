@@ -33,6 +33,9 @@ var (
 	NoStore = []string{"no-store"}
 )
 
+// ErrNoKeySpace is wrapped by the refusal of a keyed write for which the cluster has no space.
+var ErrNoKeySpace = errors.New("the idempotency key has no space")
+
 // Appender is a frequent response body, which needs no reflection.
 type Appender interface {
 	// AppendJSON appends the output of encoding/json without HTML escapes.
@@ -51,6 +54,8 @@ type StatusBody struct {
 type Error struct {
 	statusCode int
 	retryAfter time.Duration
+	// isNodeFailure excludes an overload and a lack of space, which further handshakes would worsen.
+	isNodeFailure bool
 
 	Code    string `json:"error"`
 	Message string `json:"message"`
@@ -109,6 +114,8 @@ func ConvertError(err error) *Error {
 		statusCode, code = http.StatusGatewayTimeout, "timeout"
 	}
 	converted := NewError(statusCode, code, "%v", err)
+	converted.isNodeFailure = code == "unavailable" && !errors.Is(err, gateway.ErrLogFull) &&
+		!errors.Is(err, ErrNoKeySpace)
 	if refusal, isRefusal := errors.AsType[*wire.Refusal](err); isRefusal {
 		converted.retryAfter = refusal.RetryAfter
 	}
@@ -125,6 +132,9 @@ func WriteResponse(writer http.ResponseWriter, body any, err error) {
 	if err != nil {
 		converted := ConvertError(err)
 		statusCode, body, retryAfter = converted.statusCode, converted, max(converted.retryAfter, retryAfter)
+		if converted.isNodeFailure { // A load balancer moves only new connections.
+			writer.Header()["Connection"] = CloseConnection
+		}
 	} else if withStatus, ok := body.(StatusBody); ok {
 		statusCode, body = withStatus.StatusCode, withStatus.Body
 	}

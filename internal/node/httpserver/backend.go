@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
@@ -177,15 +178,14 @@ func describeKeyRefusal(batch *multibatch.Batch, reply *multibatch.Reply) error 
 	default:
 	}
 	if !reply.IsOnlyCopy { // A later copy may find space.
-		return &logclient.RequestError{
-			IsOutcomeUnknown: true, Cause: errors.New("the write was resent, and one copy was refused: " + text),
-		}
+		cause := fmt.Errorf("%w: the write was resent, and one copy was refused: %s", httpjson.ErrNoKeySpace, text)
+		return &logclient.RequestError{IsOutcomeUnknown: true, Cause: cause}
 	}
 	text += "; send the write later, or without an Idempotency-Key"
 	if reply.Status == multibatch.StatusActorLimit {
 		return &logclient.RequestError{Cause: &wire.Refusal{Text: text}}
 	}
-	return &logclient.RequestError{Cause: errors.New(text)}
+	return &logclient.RequestError{Cause: fmt.Errorf("%w: %s", httpjson.ErrNoKeySpace, text)}
 }
 
 func isReplyValid(batch *multibatch.Batch, reply *multibatch.Reply) bool {

@@ -69,6 +69,8 @@ type Batch struct {
 	// IsScopeExempt marks events that a node has composed itself and that change no state, so a gateway does not check
 	// them against the sender's scope. The field is not encoded.
 	IsScopeExempt bool
+	// FenceID asks a gateway to put NewFenceCheck before a write. The field is not encoded.
+	FenceID FenceID
 	// Actor identifies the credential of the sender, or is 0. Other values need wire.RulesVersion4.
 	Actor uint32
 	// Limits are those of Actor, as the gateway knows them.

@@ -79,6 +79,11 @@ func NewPackBuilder(maxRawSize int) *PackBuilder {
 // GetBatchCount returns the number of batches added since the last Finish or Reset.
 func (b *PackBuilder) GetBatchCount() int { return len(b.trailer) / b.format.entrySize }
 
+// GetMaxRawSize is GetRawSize in the widest format, which a later batch may require.
+func (b *PackBuilder) GetMaxRawSize() int {
+	return PackHeaderSize + len(b.elements) + b.GetBatchCount()*MaxBatchEntrySize
+}
+
 // GetDeadline returns the deadline that Finish writes.
 func (b *PackBuilder) GetDeadline() Deadline { return b.deadline }
 

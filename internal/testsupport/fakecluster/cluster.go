@@ -108,13 +108,16 @@ func (c *Cluster) Execute(batch multibatch.Batch) multibatch.Reply {
 	if batch.IsKeyLookup {
 		c.builder.SetDeadline(multibatch.ExpiredDeadline)
 	}
+	if batch.FenceID != 0 {
+		c.builder.TryAdd(multibatch.NewFenceCheck(batch.FenceID))
+	}
 	c.builder.TryAdd(batch)
 	pack := c.builder.Finish(multibatch.PackID{Gateway: 1, Sequence: c.header.Op}, false)
 	_, replies, err := c.decoder.Decode(c.executor.Execute(wire.NewPrepare(c.header, [][]byte{pack}), true)[0].Bytes)
 	if err != nil {
 		panic(err)
 	}
-	reply := replies[0]
+	reply := replies[len(replies)-1]
 	reply.Results = slices.Clone(reply.Results)
 	return reply
 }

@@ -79,6 +79,7 @@ func (h *handler) getRoutes() []route {
 		{http.MethodPost, "/v1/requests", h.postRequest},
 		{http.MethodPost, "/v1/operations/{operation}", h.postOperation},
 		{http.MethodPost, "/v1/shows/{show}/manifest", h.postManifest},
+		{http.MethodPost, "/v1/fences", h.postFence},
 		{http.MethodGet, "/v1/gateways", h.listGateways},
 		{http.MethodGet, "/v1/changes", h.getChanges},
 		{http.MethodGet, "/v1/reservations/{reservation_id}", h.getReservation},

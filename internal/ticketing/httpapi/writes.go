@@ -99,7 +99,11 @@ func (h *handler) execute(
 		return nil, err
 	}
 	var key string
+	var fenceID multibatch.FenceID
 	if isWrite {
+		if fenceID, err = parseFencingHeader(&principal, request.Header); err != nil {
+			return nil, err
+		}
 		if key, err = httpjson.ParseIdempotencyKey(request.Header); err != nil {
 			return nil, err
 		}
@@ -109,7 +113,7 @@ func (h *handler) execute(
 		return nil, err
 	}
 	events = alternatives.Events
-	submitter := requestSubmitter{handler: h, principal: principal, key: key, eventCount: len(events)}
+	submitter := requestSubmitter{handler: h, principal: principal, key: key, fenceID: fenceID, eventCount: len(events)}
 	submitter.key, err = submitter.selectKeyForm(ctx, httpjson.GetHeader(request, "Idempotency-Key"), events)
 	if err != nil {
 		return nil, err
@@ -169,6 +173,7 @@ type requestSubmitter struct {
 	handler     *handler
 	principal   credentials.Principal
 	key         string
+	fenceID     multibatch.FenceID
 	eventCount  int
 	isKeyLookup bool
 }
@@ -209,7 +214,14 @@ func (s requestSubmitter) sendBatch(ctx context.Context, batch multibatch.Batch)
 		return nil, &client.RequestError{Cause: fmt.Errorf("the lookups have left less than %v for the write: %w",
 			httpserver.MinWriteTimeout, context.DeadlineExceeded)}
 	}
-	return submitBatch(ctx, s.handler.options.Backend, batch)
+	if batch.Kind != multibatch.KindQuery && !batch.IsKeyLookup {
+		batch.FenceID = s.fenceID
+	}
+	results, err := submitBatch(ctx, s.handler.options.Backend, batch)
+	if err == nil && batch.FenceID != 0 && multibatch.AreResultsFenced(eventview.ViewResultBytes(results)) {
+		return nil, newFencedError()
+	}
+	return results, err
 }
 
 // submitAlternatives returns one result per event of the request. A search that is its only event may take
