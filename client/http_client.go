@@ -86,6 +86,7 @@ func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, erro
 			return nil, &RequestError{Cause: err}
 		}
 		failures = append(failures, err)
+		c.httpClient.CloseIdleConnections() // Behind a load balancer, they may lead to the failed node too.
 		c.addressIndex.CompareAndSwap(int64(index), int64((index+1)%len(c.config.Addresses)))
 	}
 	return nil, &RequestError{Cause: cmp.Or(errors.Join(failures...), ctx.Err())}

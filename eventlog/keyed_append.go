@@ -33,6 +33,9 @@ const (
 // ErrKeyConflict means that an earlier call of [AppendWithKey] had the same key and other events.
 var ErrKeyConflict = errors.New("idempotency key conflict")
 
+// errNodeRefusal may be the fault of one node, which lacks a new credential or belongs to another cluster.
+var errNodeRefusal = errors.New("refused by the node")
+
 // addressSets has an *addressSet for each set of addresses.
 var addressSets sync.Map
 
@@ -69,6 +72,7 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 	firstIndex := request.findFirstIndex(addresses)
 	attemptTimeout := httptransport.GetAttemptTimeout(ctx, len(addresses))
 	var refusal error
+	failedCount := 0 // Of the last attempts, each of which was refused by its node or had no connection.
 	for attempt, isFinal := 0, false; !isFinal && ctx.Err() == nil; attempt++ {
 		var positions []Position
 		address := addresses[(firstIndex+attempt)%len(addresses)]
@@ -78,6 +82,15 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 		if !isFinal {
 			request.failedAddress.Store(&address)
 		}
+		switch {
+		case errors.Is(err, errNodeRefusal):
+			failedCount, refusal, err = failedCount+1, err, nil
+		case !request.wasConnected:
+			failedCount++
+		default:
+			failedCount = 0
+		}
+		isFinal = isFinal || failedCount >= len(addresses) && errors.Is(refusal, errNodeRefusal)
 		if errors.Is(err, wire.ErrLimitExceeded) { // A later attempt that times out must not hide the limit.
 			refusal, err = err, nil
 		}
@@ -102,6 +115,8 @@ type keyedAppend struct {
 	body   []byte
 	// mayBeApplied is set once an attempt has had a connection, but no answer that proves it unapplied.
 	mayBeApplied bool
+	// wasConnected describes the last attempt.
+	wasConnected bool
 }
 
 func newKeyedAppend(config logclient.Config, key string, events []Event) (*keyedAppend, error) {
@@ -130,22 +145,27 @@ func (a *keyedAppend) callNode(
 ) (positions []Position, isFinal bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var isConnected bool
+	a.wasConnected = false
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { isConnected = true },
+		GotConn: func(httptrace.GotConnInfo) { a.wasConnected = true },
 	})
 	var body struct {
 		Results          []Position
 		Message, Outcome string
 	}
 	statusCode, err := a.sendRequest(ctx, address, &body)
-	a.mayBeApplied = a.mayBeApplied || isConnected && body.Outcome != "not_applied" && !historyheader.IsRefusal(err)
+	a.mayBeApplied = a.mayBeApplied ||
+		a.wasConnected && body.Outcome != "not_applied" && !historyheader.IsRefusal(err)
 	if err != nil || statusCode == http.StatusOK && len(body.Results) > 0 {
 		return body.Results, false, err
 	}
 	err = fmt.Errorf("%s answered with status %d: %s", address, statusCode, body.Message)
 	switch statusCode {
-	case http.StatusUnauthorized, http.StatusForbidden:
+	case http.StatusUnauthorized:
+		return nil, false, fmt.Errorf("%w: %w: %w", logclient.ErrAccessDenied, errNodeRefusal, err)
+	case http.StatusMisdirectedRequest:
+		return nil, false, fmt.Errorf("%w: %w", errNodeRefusal, err)
+	case http.StatusForbidden:
 		err = fmt.Errorf("%w: %w", logclient.ErrAccessDenied, err)
 	case http.StatusUnprocessableEntity:
 		err = fmt.Errorf("%w: %w", ErrKeyConflict, err)

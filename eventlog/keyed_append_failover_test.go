@@ -43,3 +43,22 @@ func TestKeyedAppendLeavesASilentNodeWithinTheDeadlineOfItsContext(t *testing.T)
 		t.Errorf("%d further calls have dialed the silent node, expected 0", len(dialEnds))
 	}
 }
+
+func TestKeyedAppendFailsAtARefusalOnlyAfterARoundOfNodes(t *testing.T) {
+	startNode := func(statusCode int, body string) string {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			http.Error(writer, body, statusCode)
+		}))
+		t.Cleanup(server.Close)
+		return server.Listener.Addr().String()
+	}
+	const refusal = `{"outcome":"not_applied"}`
+	config := logclient.Config{RequestTimeout: time.Hour, Addresses: []string{
+		startNode(http.StatusMisdirectedRequest, refusal), startNode(http.StatusUnauthorized, refusal),
+	}}
+	_, err := eventlog.AppendWithKey(t.Context(), config, "key", eventlog.Event{1})
+	require.ErrorIs(t, err, logclient.ErrAccessDenied, "401")
+	config.Addresses = append(config.Addresses, startNode(http.StatusOK, `{"results":[{"sequence":0}]}`))
+	_, err = eventlog.AppendWithKey(t.Context(), config, "key", eventlog.Event{1})
+	require.NoError(t, err)
+}

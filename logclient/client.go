@@ -62,7 +62,10 @@ type Client struct {
 
 // New returns a client that connects in the background and retries without limit. Requests wait for
 // the connection. Use it where a process must start during an outage.
-func New(config Config) (*Client, error) {
+// It stops only if every gateway refuses it, for example its credential.
+func New(config Config) (*Client, error) { return startClient(config, true) }
+
+func startClient(config Config, needsUnanimousRefusal bool) (*Client, error) {
 	if err := config.Normalize(); err != nil {
 		return nil, err
 	}
@@ -70,6 +73,7 @@ func New(config Config) (*Client, error) {
 		Addresses: config.Addresses, ClusterID: config.ClusterID, Token: []byte(config.Token),
 		Transport: config.Transport, LearnsGateways: config.canLearnGateways(),
 		Application: wire.ApplicationName(config.Application), ObserveHistoryChange: config.reportHistoryChange,
+		NeedsUnanimousRefusal: needsUnanimousRefusal,
 	}, mathrand.Uint64())
 	if err != nil {
 		return nil, err
@@ -93,7 +97,7 @@ func New(config Config) (*Client, error) {
 // every address has shown a wrong configuration, such as a closed port or another certificate, twice on average.
 // ctx has no effect on the returned client.
 func Connect(ctx context.Context, config Config) (*Client, error) {
-	c, err := New(config)
+	c, err := startClient(config, false)
 	if err != nil {
 		return nil, err
 	}

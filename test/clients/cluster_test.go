@@ -145,7 +145,7 @@ func TestClientRefusesANodeOfAnotherCluster(t *testing.T) {
 		}
 		waitUntil(t, func() error { return checkHold(30_000, "show_not_found") })
 		clusterIndex.Store(1)
-		require.NoError(t, checkHold(1000, "timeout"))
+		require.NoError(t, checkHold(30_000, "wrong_cluster"))
 		clusterIndex.Store(0)
 		require.NoError(t, checkHold(30_000, "show_not_found"))
 	})

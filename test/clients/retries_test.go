@@ -10,9 +10,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -22,12 +24,17 @@ type scriptedNode struct {
 	mutex     sync.Mutex
 	responses []http.HandlerFunc
 	// requests has the query, the Idempotency-Key and the body of each.
-	requests [][3]string
+	requests      [][3]string
+	refusesFences atomic.Bool
 }
 
 func (n *scriptedNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == "/v1/gateways" { // As in release 0.4.
 		respondWithError(404, "unknown_path", "not_applied")(writer, request)
+		return
+	}
+	if request.URL.Path == "/v1/fences" {
+		n.answerFence(writer, request)
 		return
 	}
 	body, _ := io.ReadAll(request.Body)
@@ -37,6 +44,16 @@ func (n *scriptedNode) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		[3]string{request.URL.RawQuery, request.Header.Get("Idempotency-Key"), string(body)})
 	n.mutex.Unlock()
 	respond(writer, request)
+}
+
+// answerFence names the history that the client expects.
+func (n *scriptedNode) answerFence(writer http.ResponseWriter, request *http.Request) {
+	writer.Header()[historyheader.Name] = request.Header[historyheader.Name]
+	if n.refusesFences.Load() {
+		respondWithError(403, "forbidden", "not_applied")(writer, request)
+	} else {
+		respondWithText(200, `{"fenced":true}`)(writer, request)
+	}
 }
 
 // replaceScript returns the requests of the previous script.

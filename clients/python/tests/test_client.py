@@ -1,6 +1,8 @@
 """Tests what is specific to Python. test/clients has the conformance suite and the fault tests."""
 
 import asyncio
+import json
+import math
 import os
 import pickle
 import socket
@@ -10,13 +12,24 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import aiohttp
 import pytest
 from msgspec.structs import replace
 
-from packlog import AsyncClient, Client, NotAppliedError, OutcomeUnknownError, RejectionError, create_id, get_seat_state
+from packlog import (
+    AsyncClient,
+    Client,
+    FeedOptions,
+    NotAppliedError,
+    OutcomeUnknownError,
+    RejectionError,
+    create_id,
+    get_seat_state,
+)
 from packlog._connections import ConnectionPool
 from packlog._directory import Directory, Node
-from packlog._policy import Attempt
+from packlog._policy import Attempt, Failure, Policy, Response
+from packlog._requests import build_operation
 from packlog._seat_maps import merge_seat_maps
 from packlog.events import HoldInShow
 from packlog.models import Gateway, SaleState, SeatMap, SeatRun, SeatState, SectionMap, Status
@@ -147,3 +160,81 @@ def test_queued_call_is_not_applied_and_running_call_is_unknown_after_close() ->
             writer.close()
 
     asyncio.run(run_calls())
+
+
+def test_close_ends_the_running_calls_of_the_asyncio_client() -> None:
+    async def run_test() -> None:
+        arrivals = asyncio.Semaphore(0)
+
+        async def send_partial_response(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n{")
+            arrivals.release()
+            await reader.read()
+            writer.close()
+
+        async with await asyncio.start_server(send_partial_response, "127.0.0.1", 0) as server:
+            address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            client = AsyncClient([address], disable_discovery=True, silence_timeout=12)
+            calls = asyncio.gather(anext(client.subscribe(FeedOptions())), client.get_show(1), return_exceptions=True)
+            for _ in range(2):
+                await arrivals.acquire()
+            await asyncio.sleep(0.1)  # The calls begin to read the bodies.
+            await client.close()
+            assert [getattr(error, "code", error) for error in await calls] == ["closed", "closed"]
+
+    asyncio.run(asyncio.wait_for(run_test(), 30))
+
+
+def test_close_does_not_cancel_a_caller_that_resolves_a_host(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def run_test() -> None:
+        has_started = asyncio.Event()
+
+        async def resolve_forever(*_: object, **__: object) -> None:
+            has_started.set()
+            await asyncio.Event().wait()
+
+        monkeypatch.setattr(aiohttp.DefaultResolver, "resolve", resolve_forever)
+        client = AsyncClient(["gateway.test:1"], disable_discovery=True, silence_timeout=12)
+        call = asyncio.gather(client.get_show(1), return_exceptions=True)
+        await has_started.wait()
+        await client.close()
+        assert [getattr(error, "code", error) for error in await call] == ["closed"]
+
+    asyncio.run(asyncio.wait_for(run_test(), 30))
+
+
+def test_cancelled_write_is_fenced_before_the_next_call() -> None:
+    policy = Policy(["a:1"], None, 30, 0.5, disable_discovery=True)
+    write = policy.run_call(build_operation(HOLD, None), math.inf)
+    attempt = next(write)
+    write.close()
+    fence = next(policy.run_call(build_operation(HOLD, None), math.inf))
+    assert isinstance(attempt, Attempt)
+    assert isinstance(fence, Attempt)
+    assert fence.path == "/v1/fences"
+    assert json.loads(fence.body or b"") == {"token": attempt.headers["Packlog-Fencing-Token"]}
+
+
+def test_learns_gateways_after_the_preferred_one_is_removed(monkeypatch: pytest.MonkeyPatch) -> None:
+    policy = Policy(["a:1", "b:1"], None, 30, 0.5, disable_discovery=False)
+    clock = [time.monotonic()]
+    monkeypatch.setattr(time, "monotonic", lambda: clock[0])
+
+    def discover_gateways(addresses: set[str]) -> None:
+        clock[0] += 61
+        steps = policy.discover_gateways(math.inf)
+        attempt = next(steps)
+        assert isinstance(attempt, Attempt)
+        gateways = [{"address": address} for address in addresses]
+        body = json.dumps({"cluster_id": "1", "own_address": attempt.node.address, "gateways": gateways}).encode()
+        is_running = attempt.node.address in addresses
+        with pytest.raises(StopIteration):
+            steps.send(Response(200, "", body) if is_running else Failure("unreachable", "", may_apply=False))
+
+    discover_gateways({"a:1", "b:1"})
+    addresses = {"a:1", "b:1", "c:1"} - {policy.directory.get_preferred_node().address}
+    for _ in range(2):
+        discover_gateways(addresses)
+    assert "c:1" in policy.directory.nodes
+    assert policy.directory.get_preferred_node().address in addresses

@@ -31,7 +31,10 @@ export class Client extends Operations {
     this.#session = new Session(settings, hasher);
   }
 
-  /** Returns a client that connects in the background without limit, for a process that starts during an outage. */
+  /**
+   * Returns a client that connects in the background without limit, for a process that starts during an outage.
+   * It stops only if every gateway refuses it, for example its credential.
+   */
   static async create(config: ClientConfig): Promise<Client> {
     return new Client(await loadSettings(config), await ReplyHasher.create());
   }

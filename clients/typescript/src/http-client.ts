@@ -45,7 +45,10 @@ export class HttpClient {
 
   /** Returns a client for the nodes whose http_address values are config.addresses. */
   static async create(
-    config: Pick<ClientConfig, 'addresses' | 'credential' | 'credentialFile' | 'requestTimeoutMs' | 'onHistoryChange'>,
+    config: Pick<
+      ClientConfig,
+      'addresses' | 'clusterId' | 'credential' | 'credentialFile' | 'requestTimeoutMs' | 'onHistoryChange'
+    >,
   ): Promise<HttpClient> {
     return new HttpClient(new HttpTransport(await loadSettings(config)));
   }

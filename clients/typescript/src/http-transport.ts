@@ -43,6 +43,12 @@ export function requireNodeFailure(error: unknown, signal: AbortSignal | undefin
   return error;
 }
 
+/** Returns the pause after error in milliseconds if that is a limit of the credential, and otherwise undefined. */
+export function drawLimitPause(error: unknown): number | undefined {
+  const isLimited = error instanceof PacklogError && error.code === 'limit_exceeded';
+  return isLimited ? REFUSAL_PAUSE_MS * (1 + Math.random() / 2) : undefined;
+}
+
 /** The cause of the failure at a node that serves another history, or names none. */
 class HistoryMismatch extends Error {
   constructor(readonly history: History | undefined) {
@@ -75,8 +81,9 @@ export class HttpTransport {
     return this.#addressIndex;
   }
 
-  /** Makes later requests use the node after failedIndex. */
+  /** Makes later requests use the node after failedIndex, and new connections, which a load balancer can move. */
   leaveNode(failedIndex: number): void {
+    for (const socket of Object.values(this.#agent.freeSockets).flat()) socket?.destroy();
     this.#addressIndex = (failedIndex + 1) % this.settings.addresses.length;
   }
 
@@ -126,9 +133,8 @@ export class HttpTransport {
       try {
         return await this.#fetchFromAnyNode(path, signal, totalMs, deadline);
       } catch (error) {
-        const pauseMs = REFUSAL_PAUSE_MS * (1 + Math.random() / 2);
-        const isLimited = error instanceof PacklogError && error.code === 'limit_exceeded';
-        if (!isLimited || performance.now() + pauseMs >= deadline) throw error;
+        const pauseMs = drawLimitPause(error);
+        if (pauseMs === undefined || performance.now() + pauseMs >= deadline) throw error;
         await sleep(pauseMs, undefined, { signal }).catch((reason: unknown) => requireNodeFailure(reason, signal));
       }
     }
@@ -184,9 +190,10 @@ export class HttpTransport {
   /** Sends a GET, or a POST of body, to the current node. */
   async sendRequest(path: string, signal: AbortSignal, body?: string | Uint8Array): Promise<IncomingMessage> {
     if (this.#isClosed) throw new NotAppliedError('closed', 'the client is closed');
-    const { addresses, secureContext, token } = this.settings;
+    const { addresses, clusterId, secureContext, token } = this.settings;
     const address = addresses[this.#addressIndex];
     const headers: Record<string, string> = { authorization: `Bearer ${token}`, 'accept-encoding': 'gzip' };
+    if (clusterId !== undefined) headers['packlog-cluster'] = clusterId;
     if (this.#histories.current) headers['packlog-history'] = this.#histories.current.id;
     const options = { host: address?.host, port: address?.port, path, headers, signal, agent: this.#agent };
     const method = body === undefined ? 'GET' : 'POST';

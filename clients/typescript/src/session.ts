@@ -256,6 +256,10 @@ export class Session implements PolicyOwner {
     this.onConnect?.(new PacklogError('unreachable', message, { cause: reason }));
   }
 
+  needsUnanimousRefusal(): boolean {
+    return this.onConnect === undefined;
+  }
+
   handleSessionEnd(reason?: GatewayError): void {
     if (reason === undefined || this.isCloseSent) {
       this.stop(new PacklogError('closed', 'the client is closed'));

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { forwardAbort } from './abort.js';
 import { NotAppliedError } from './errors.js';
-import { convertErrorBody, type HttpTransport, requireNodeFailure } from './http-transport.js';
+import { convertErrorBody, drawLimitPause, type HttpTransport, requireNodeFailure } from './http-transport.js';
 import type { Id, Operation, SeatState } from './types.js';
 
 /** A node sends a line every second, and needs up to two seconds to replace a failed replica. */
@@ -131,6 +131,13 @@ export async function* readChanges(
         denialCount = failureCount = 0;
       }
     } catch (error) {
+      const pauseMs = drawLimitPause(error); // The node may still count the stream that has failed.
+      if (pauseMs !== undefined) {
+        firstFailureTime ??= performance.now();
+        if (performance.now() + pauseMs - firstFailureTime > transport.settings.requestTimeoutMs) throw error;
+        await sleep(pauseMs, undefined, { signal }).catch((reason: unknown) => requireNodeFailure(reason, signal));
+        continue;
+      }
       const failure = requireNodeFailure(error, signal);
       transport.leaveNode(addressIndex);
       if (hasYielded && nextOffset === undefined) {

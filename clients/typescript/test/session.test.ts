@@ -40,6 +40,21 @@ describe('a client of scripted gateways', { concurrency: true }, () => {
     await Promise.all(requests);
   });
 
+  it('keeps connecting in the background after one gateway has refused it while the other is down', async (context) => {
+    const gateways = await MockGateways.start(context);
+    const client = await Client.create({ addresses: gateways.addresses });
+    context.after(() => client.close(0));
+    const request = client.submit(EVENTS);
+    (await gateways.acceptConnection()).sendError(ERROR_CODES.unauthenticated);
+    (await gateways.acceptConnection()).socket.resetAndDestroy();
+    const answerRequest = async () => {
+      const connection = await gateways.acceptConnection();
+      await connection.acceptHello(7n);
+      connection.sendReply(await connection.readRequest(1, 1));
+    };
+    await Promise.all([request, answerRequest()]);
+  });
+
   const failures: Record<string, (connection: MockConnection) => void> = {
     'a disconnect': (connection) => connection.socket.resetAndDestroy(),
     'a transient error': (connection) => connection.sendError(ERROR_CODES.shutting_down),

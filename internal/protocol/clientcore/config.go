@@ -19,6 +19,8 @@ type Config struct {
 	// LearnsGateways adds the gateways that the cluster lists to Addresses. The driver must verify a learned
 	// gateway as strictly as a configured one, whatever its address.
 	LearnsGateways bool
+	// NeedsUnanimousRefusal keeps a new client from stopping at a refusal while another gateway is down.
+	NeedsUnanimousRefusal bool
 	// ClusterID is the expected cluster. If it is all zero, that is the first one to answer.
 	ClusterID [16]byte
 	// Application is the one that every hello names.

@@ -197,3 +197,22 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestBackgroundClientStopsOnlyWhenEveryGatewayRefusesIt(t *testing.T) {
+	const outageAttemptCount = 20
+	h := newHarness(t, Config{GatewayCount: 2, NeedsUnanimousRefusal: true}, 1)
+	for len(h.connections) < 2*outageAttemptCount && h.session.GetState() != StateFinished {
+		switch c := h.getConnection(); {
+		case c == nil:
+			h.runNextTimer()
+		case c.GetGatewayIndex() == 0 || len(h.connections) > outageAttemptCount:
+			c.OnConnected(h.now)
+			h.receive(newErrorFrame(wire.ClientErrorUnauthenticated))
+		default:
+			c.OnDisconnected(h.now, errors.New("connection refused"))
+		}
+	}
+	if len(h.connections) != outageAttemptCount+2 {
+		t.Errorf("the session made %d attempts, expected %d", len(h.connections), outageAttemptCount+2)
+	}
+}

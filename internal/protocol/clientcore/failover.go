@@ -197,7 +197,10 @@ func (s *Session) handleRefusal(c *Connection, refusal wire.ClientError) {
 func (s *Session) isRefusedByCluster() bool {
 	d := &s.dialer
 	if !s.group.directory.hasSeenWelcome {
-		return d.refusalCount > 0
+		refusalCount := int(d.refusalCount)
+		d.refusalCount = 0 // Each round counts alone.
+		return refusalCount >= min(s.group.directory.countChoices(), maxRoundSize) ||
+			refusalCount > 0 && !s.group.config.NeedsUnanimousRefusal
 	}
 	return d.roundCount >= refusedRoundCount && 2*d.refusalCount > d.failureCount
 }

@@ -2,7 +2,7 @@ import asyncio
 import math
 import os
 import time
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from typing import Self, TypeVar, cast
 from uuid import UUID
 
@@ -22,6 +22,7 @@ from ._seat_maps import merge_seat_maps
 from .events import Event
 from .models import Layout, Page, Reservation, Result, SeatDetail, SeatMap, Show, ShowAvailability, ShowPage
 
+A = TypeVar("A")
 T = TypeVar("T")
 
 _TRANSPORT_ERRORS = (OSError, aiohttp.ClientError, msgspec.DecodeError)
@@ -58,6 +59,8 @@ class AsyncClient:
         self._policy = Policy(addresses, credential_file, timeout, silence_timeout, disable_discovery)
         self._call_slots = asyncio.Semaphore(max_call_count)
         self._session: aiohttp.ClientSession | None = None  # It needs a running event loop.
+        self._connector: CheckingConnector | None = None
+        self._io_timeouts: set[asyncio.Timeout] = set()
 
     async def __aenter__(self) -> Self:
         return self
@@ -68,6 +71,9 @@ class AsyncClient:
     async def close(self) -> None:
         """Closes the connections. Running calls fail."""
         self._policy.is_closed = True
+        while self._io_timeouts:
+            self._io_timeouts.pop().reschedule(asyncio.get_running_loop().time())
+        await asyncio.sleep(0)  # The timeouts expire.
         if self._session is not None:
             await self._session.close()
 
@@ -137,10 +143,11 @@ class AsyncClient:
             attempt = await self._run_steps(feed.begin_stream())
             failure = None
             try:
-                async with await self._open_response(attempt) as response:
+                async with await self._await_until_close(self._open_response, attempt) as response:
                     if response.status != 200:
-                        failure = self._policy.describe_response(attempt.node, await _read_response(response))
-                    while chunk := await response.content.readany():
+                        answer = await self._await_until_close(_read_response, response)
+                        failure = self._policy.describe_response(attempt.node, answer)
+                    while chunk := await self._await_until_close(aiohttp.StreamReader.readany, response.content):
                         if failure := self._policy.check_history(attempt.node, _get_history(response)):
                             break
                         if batch := feed.parse_chunk(chunk):
@@ -174,21 +181,37 @@ class AsyncClient:
                     step = next(steps)
         except StopIteration as end:
             return cast(T, end.value)
+        finally:
+            steps.close()
 
     async def _send_attempt(self, attempt: Attempt) -> Response | Failure:
         try:
-            async with await self._open_response(attempt) as response:
-                return await _read_response(response)
+            return await self._await_until_close(self._exchange_messages, attempt)
         except _TRANSPORT_ERRORS as error:
+            if self._connector is not None:
+                self._connector.expire_connections(attempt.node.address)
             return describe_exception(attempt, error, may_apply=not isinstance(error, _CONNECT_ERRORS))
 
-    async def _open_response(self, attempt: Attempt) -> aiohttp.ClientResponse:
+    async def _await_until_close(self, function: Callable[[A], Awaitable[T]], argument: A) -> T:
+        """Raises TimeoutError at `close`. aiohttp would leave a read pending, and cancel the caller of a lookup."""
         if self._policy.is_closed:
             raise aiohttp.ClientConnectionError("the client is closed")
+        async with asyncio.timeout(None) as timeout:
+            self._io_timeouts.add(timeout)
+            try:
+                return await function(argument)
+            finally:
+                self._io_timeouts.discard(timeout)
+
+    async def _exchange_messages(self, attempt: Attempt) -> Response:
+        async with await self._open_response(attempt) as response:
+            return await _read_response(response)
+
+    async def _open_response(self, attempt: Attempt) -> aiohttp.ClientResponse:
         credential = self._policy.credential
         if self._session is None:
-            connector = CheckingConnector(credential)
-            self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
+            self._connector = CheckingConnector(credential)
+            self._session = aiohttp.ClientSession(connector=self._connector, cookie_jar=aiohttp.DummyCookieJar())
         timeout = attempt.silence_timeout
         return await self._session.request(
             attempt.method,

@@ -164,6 +164,8 @@ class Client:
                     step = next(steps)
         except StopIteration as end:
             return cast(T, end.value)
+        finally:
+            steps.close()
 
     def _send_attempt(self, attempt: Attempt) -> Response | Failure:
         connection = None
@@ -173,8 +175,7 @@ class Client:
         except _TRANSPORT_ERRORS as error:
             if connection is not None:
                 connection.close()
-            if not isinstance(error, TimeoutError):
-                self._pool.close_node_connections(attempt)
+            self._pool.close_node_connections(attempt)
             return describe_exception(attempt, error, may_apply=connection is not None)
         self._pool.release_connection(attempt, connection)
         if self._policy.is_closed:

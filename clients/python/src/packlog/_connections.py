@@ -48,7 +48,7 @@ class ConnectionPool:
             self._idle[os.getpid(), attempt.node.address].append((connection, time.monotonic() + IDLE_TIMEOUT))
 
     def close_node_connections(self, attempt: Attempt) -> None:
-        """A node that has closed one connection may have restarted. Each of the others would then cost an attempt."""
+        """After one connection has failed, each of the others would cost an attempt, also behind a load balancer."""
         _close_connections(self._idle[os.getpid(), attempt.node.address])
 
     def close(self) -> None:

@@ -22,6 +22,8 @@ class Node:
     priority: float = field(default_factory=random.SystemRandom().random)
     """Spreads the clients over the nodes. The lowest is preferred."""
     failure_time: float = -math.inf
+    is_listed: bool = False
+    """Whether the last list of gateways has the node."""
 
 
 class Directory:
@@ -44,13 +46,16 @@ class Directory:
         self.current_node = self.get_preferred_node()
 
     def get_preferred_node(self) -> Node:
-        return min(self.nodes.values(), key=lambda node: node.priority)
+        return min(self.nodes.values(), key=lambda node: (not node.is_listed, node.priority))
 
     def set_gateways(self, gateways: Sequence[Gateway]) -> None:
         nodes = dict(self._configured_nodes)
         for gateway in gateways:
             node = nodes[gateway.address] = self.nodes.get(gateway.address) or Node(gateway.address)
             node.zone = gateway.zone
+        listed_addresses = {gateway.address for gateway in gateways}
+        for node in nodes.values():
+            node.is_listed = node.address in listed_addresses
         self.nodes = nodes
 
     def leave_node(self, failed_node: Node) -> None:

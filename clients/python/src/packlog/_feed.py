@@ -9,6 +9,7 @@ import msgspec
 
 from ._errors import NotAppliedError, convert_error
 from ._policy import Attempt, Failure, Policy, Steps, compute_backoff
+from ._refusals import RefusalTracker
 from ._requests import Request, format_path
 from .models import Change
 
@@ -66,6 +67,7 @@ class Feed:
         self._has_delivered = False
         self._partial_line = b""
         self._failure_count = 0
+        self._refusals = RefusalTracker()
         self._deadline = math.inf
         self._stream_failure: Failure | None = None
         self.is_complete = False
@@ -116,6 +118,7 @@ class Feed:
 
     def handle_failure(self, attempt: Attempt, failure: Failure | None) -> float:
         """Returns the seconds until the next stream, or raises. `failure` is None if the node ended the stream."""
+        self._policy.check_open()
         failure = self._stream_failure or failure or Failure("unreachable", "the node ended the stream", False)
         if not failure.is_transient:
             raise convert_error(failure.code, failure.message)
@@ -125,9 +128,15 @@ class Feed:
             raise NotAppliedError("snapshot_interrupted", failure.message)
         if self._failure_count == 0:
             self._deadline = self._policy.compute_deadline(None)
+            self._refusals = RefusalTracker()
         self._failure_count += 1
         self._policy.follow_restore(failure, self._failure_count)
+        refusals = self._refusals
+        refusals.record_failure(attempt.node.address, failure.code, failure.message)
         delay = failure.retry_after or compute_backoff(self._failure_count)
-        if time.monotonic() + delay >= self._deadline:
+        is_overdue = time.monotonic() + delay >= self._deadline
+        if refusals.refusal and (is_overdue or refusals.have_all_failed(self._policy.directory.nodes)):
+            raise NotAppliedError(*refusals.refusal)
+        if is_overdue:
             raise NotAppliedError(failure.code if failure.retry_after else "timeout", failure.message)
         return delay

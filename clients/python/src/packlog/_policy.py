@@ -13,8 +13,10 @@ import msgspec
 from ._credential import load_credential
 from ._directory import Directory, Node
 from ._errors import NotAppliedError, OutcomeUnknownError, RejectionError, convert_error
+from ._fencing import TOKEN_HEADER, FencingToken, TokenSource
 from ._history import HISTORY_HEADER, HistoryTracker
-from ._requests import Request, build_read
+from ._refusals import RefusalTracker
+from ._requests import Request, build_fence, build_read
 from .models import GatewayList
 
 T = TypeVar("T")
@@ -23,7 +25,7 @@ DEFAULT_TIMEOUT = 30.0
 IDLE_TIMEOUT = 60.0  # A node closes an idle connection after 120 s.
 _MAX_TIMEOUT = 600.0  # The shortest idempotency_key_window.
 _DISCOVERY_INTERVAL = 60.0
-_FIRST_DISCOVERY_INTERVAL = 1.0
+_DISCOVERY_RETRY_INTERVAL = 1.0
 _MAX_ROUND_SIZE = 3
 _MIN_BACKOFF = 0.05
 _MAX_BACKOFF = 1.0
@@ -66,6 +68,12 @@ Steps = Generator[Attempt | float, Response | Failure | None, T]
 """A call. It yields each attempt to send, or the seconds to sleep."""
 
 
+@dataclass(slots=True)
+class _CallState:
+    open_token: FencingToken | None = None
+    """The token of the last attempt that may apply later. Any earlier token has been fenced."""
+
+
 class _ErrorBody(msgspec.Struct):
     error: str
     message: str
@@ -105,6 +113,7 @@ class Policy:
         if credential:
             self._headers["Authorization"] = f"Bearer {credential.token}"
         self._histories = HistoryTracker()
+        self._tokens = TokenSource()
         self._has_reached_cluster = False
         self._has_discovered = False
         self._discovery_time = math.inf if disable_discovery else -math.inf
@@ -148,7 +157,7 @@ class Policy:
             message = f"{node.address} answered with status {response.status_code} and {response.body[:200]!r}"
             return Failure("unreachable", message, may_apply=True)
         self._has_reached_cluster = True
-        is_transient = response.status_code >= 500 or response.status_code in (421, 429)
+        is_transient = response.status_code >= 500 or response.status_code in (401, 421, 429)
         failure = Failure(body.error, body.message, body.outcome != "not_applied", is_transient)
         if (mismatch := self.check_history(node, response.history)) and response.history:
             mismatch.may_apply = failure.may_apply
@@ -175,7 +184,10 @@ class Policy:
         return self.check_history(node, answer.history) or result
 
     def discover_gateways(self, deadline: float) -> Steps[None]:
-        """If it is due, reads the list of gateways from the preferred node, and returns to that node."""
+        """If it is due, reads the list of gateways from the preferred node, and returns to that node.
+
+        After a failure, the next read comes soon and uses the current node.
+        """
         if time.monotonic() < self._discovery_time:
             return
         self._discovery_time = time.monotonic() + _DISCOVERY_INTERVAL
@@ -190,58 +202,91 @@ class Policy:
                 self.directory.set_gateways(answer.gateways)
         elif answer.is_transient:
             self.directory.leave_node(node)
-            if not self._has_discovered:
-                self._discovery_time = time.monotonic() + _FIRST_DISCOVERY_INTERVAL
+            self._has_discovered = False
+            self._discovery_time = time.monotonic() + _DISCOVERY_RETRY_INTERVAL
             return
         self._has_discovered = True
         self.directory.current_node = node
 
     def run_call(self, request: Request[T], deadline: float) -> Steps[T]:
+        """The caller must close the generator if it stops early."""
         self.check_open()
         yield from self.discover_gateways(deadline)
+        if not request.is_cached and (token := self._tokens.current).needs_fence:
+            yield from self._fence_token(token, deadline)
+        state = _CallState()
+        try:
+            return (yield from self._send_attempts(request, deadline, state))
+        finally:
+            if state.open_token:
+                state.open_token.needs_fence = True
+
+    def _fence_token(self, token: FencingToken, deadline: float) -> Steps[None]:
+        try:
+            yield from self._send_attempts(build_fence(token.value), deadline, _CallState())
+        except NotAppliedError as error:
+            if error.code != "unknown_path":  # A node of release 0.5 has no fences.
+                raise
+        self._tokens.replace_token(token)
+
+    def _send_attempts(self, request: Request[T], deadline: float, state: _CallState) -> Steps[T]:
         may_apply = False
         failure_count = silence_count = 0
-        unreachable_addresses: set[str] = set()
-        while True:
-            node = self.directory.current_node
+        refusals = RefusalTracker()
+        code, message = "timeout", "the timeout passed before the first attempt"
+        delay = 0.0
+        while not self.is_closed and time.monotonic() + delay < deadline:
+            if delay:
+                yield delay
+                delay = 0
+                continue  # The process may have been paused.
+            node, token, earlier_token = self.directory.current_node, self._tokens.current, state.open_token
             attempt = self.build_attempt(node, request, deadline)
+            if request.is_write:
+                attempt.headers = attempt.headers | {TOKEN_HEADER: token.value}
+                state.open_token = token
             try:
                 answer = self._decode_answer(node, request, (yield attempt))
             except RejectionError as rejection:
-                # Without a key, a rejection leaves no record that would stop the earlier copy.
+                state.open_token = None if request.idempotency_key else earlier_token
+                # Without a key, a rejection says nothing about the earlier copy.
                 if may_apply and request.idempotency_key is None:
-                    message = f"an earlier attempt may apply, although {rejection.message}"
+                    message = f"an earlier attempt may have applied, although {rejection.message}"
                     raise OutcomeUnknownError(rejection.code, message) from None
                 raise
             if not isinstance(answer, Failure):
+                state.open_token = None if request.idempotency_key else earlier_token
                 return answer
+            if not answer.may_apply:
+                state.open_token = earlier_token
             may_apply |= request.is_write and answer.may_apply
-            code = answer.code
+            if answer.code == "fenced":
+                self._tokens.replace_token(token)
+                code, message = "timeout", answer.message
+                continue
+            code, message, delay = answer.code, answer.message, answer.retry_after
             if not answer.is_transient:
                 break
-            delay = answer.retry_after
-            if not delay:
-                self.directory.leave_node(node)
-                round_size = min(len(self.directory.nodes), _MAX_ROUND_SIZE)
-                if answer.is_silence:
-                    silence_count += 1
-                    if silence_count % round_size == 0:
-                        self.directory.raise_silence_timeout(attempt.silence_timeout)
-                else:
-                    failure_count += 1
-                    if failure_count % round_size == 0:
-                        delay = compute_backoff(failure_count // round_size)
-                self.follow_restore(answer, failure_count + silence_count)
-                if code == "unreachable" and not self._has_reached_cluster and not self.is_closed:
-                    unreachable_addresses.add(node.address)
-                    if unreachable_addresses >= self.directory.nodes.keys():
-                        break
-                code = "timeout"
-            if time.monotonic() + delay >= deadline:
-                break
             if delay:
-                yield delay
+                continue
+            self.directory.leave_node(node)
+            round_size = min(len(self.directory.nodes), _MAX_ROUND_SIZE)
+            if answer.is_silence:
+                silence_count += 1
+                if silence_count % round_size == 0:
+                    self.directory.raise_silence_timeout(attempt.silence_timeout)
+            else:
+                failure_count += 1
+                if failure_count % round_size == 0:
+                    delay = compute_backoff(failure_count // round_size)
+            self.follow_restore(answer, failure_count + silence_count)
+            refusals.record_failure(node.address, code, message)
+            if refusals.have_all_failed(self.directory.nodes) and (refusals.refusal or not self._has_reached_cluster):
+                code, message = refusals.refusal or (code, message)
+                if not self.is_closed:
+                    break
+            code, message = refusals.refusal or ("timeout", message)
+        else:
             if self.is_closed:
-                code = "closed"
-                break
-        raise OutcomeUnknownError(code, answer.message) if may_apply else convert_error(code, answer.message)
+                code, message = "closed", "the client is closed"
+        raise OutcomeUnknownError(code, message) if may_apply else convert_error(code, message)

@@ -18,6 +18,7 @@ T = TypeVar("T")
 
 _LIST_SILENCE_TIMEOUT = 4.0  # A replica may copy the snapshot of a list for 3 s.
 _KEY_PATTERN = re.compile(r"[!-~]{1,255}")
+_CACHED_TYPES = (models.Layout, models.SeatMap, models.ShowAvailability)
 # linked_event_failed only accompanies the status that decides a chain.
 _NON_REJECTIONS = frozenset({Status.OK, Status.REPEATED, Status.ALREADY_APPLIED, Status.LINKED_EVENT_FAILED})
 # All decoders of the package are built at its import, because msgspec 0.20 crashes the interpreter if several threads
@@ -37,6 +38,14 @@ class Request(Generic[T]):
     is_write: bool = False
     idempotency_key: str | None = None
     min_silence_timeout: float = 0.0
+    is_cached: bool = False
+
+
+class _Fence(msgspec.Struct):
+    fenced: bool
+
+
+_FENCE_DECODER = msgspec.json.Decoder(_Fence)
 
 
 def _check_result(result: Result, event_index: int) -> Result:
@@ -76,6 +85,10 @@ def build_chain(events: Sequence[Event], idempotency_key: str | None) -> Request
     return _build_post("/v1/requests", _decode_results, body, events, idempotency_key)
 
 
+def build_fence(token: str) -> Request[object]:
+    return Request("/v1/fences", _FENCE_DECODER.decode, msgspec.json.encode({"token": token}))
+
+
 def format_path(*segments: object, **parameters: object) -> str:
     """Omits each parameter that is None. It encodes periods too, because `..` is a valid label."""
     path = "/v1/" + "/".join(quote(str(segment), safe="").replace(".", "%2E") for segment in segments)
@@ -84,7 +97,8 @@ def format_path(*segments: object, **parameters: object) -> str:
 
 
 def build_read(response_type: type[T], *segments: object, **parameters: object) -> Request[T]:
-    return Request(format_path(*segments, **parameters), _DECODERS[response_type].decode)
+    path = format_path(*segments, **parameters)
+    return Request(path, _DECODERS[response_type].decode, is_cached=response_type in _CACHED_TYPES)
 
 
 def build_seat_read(show: int, section: str | int, seat: str | int, row: str | None) -> Request[SeatDetail]:

@@ -59,10 +59,14 @@ export class Dialer {
   recordFailure(entry: GatewayEntry): boolean {
     this.#failedEntries.push(entry);
     this.failureCount++;
-    if (this.#failedEntries.length < Math.min(this.#policy.directory.countChoices(), MAX_ROUND_SIZE)) return false;
+    if (this.#failedEntries.length < this.getRoundSize()) return false;
     this.#failedEntries = [];
     this.roundCount++;
     return true;
+  }
+
+  getRoundSize(): number {
+    return Math.min(this.#policy.directory.countChoices(), MAX_ROUND_SIZE);
   }
 
   forgetFailures(): void {

@@ -47,6 +47,8 @@ export interface PolicyOwner {
   handleDisconnection(reason: Error): void;
   /** The cluster has deleted the session, or has refused it with reason. The owner must call finish. */
   handleSessionEnd(reason?: GatewayError): void;
+  /** Whether a new client keeps connecting after a refusal while another gateway is down. */
+  needsUnanimousRefusal?(): boolean;
 }
 
 /**
@@ -359,8 +361,9 @@ export class ConnectionPolicy {
   /** It is evaluated after a round in which no gateway has served. */
   #isRefusedByCluster(): boolean {
     const { refusalCount, failureCount, roundCount } = this.dialer;
-    if (!this.directory.hasSeenWelcome) return refusalCount > 0;
-    return roundCount >= REFUSED_ROUND_COUNT && 2 * refusalCount > failureCount;
+    if (this.directory.hasSeenWelcome) return roundCount >= REFUSED_ROUND_COUNT && 2 * refusalCount > failureCount;
+    this.dialer.refusalCount = 0; // Each round counts alone.
+    return refusalCount >= (this.owner.needsUnanimousRefusal?.() ? this.dialer.getRoundSize() : 1);
   }
 
   /** Rates connection as the standby of the active connection. */

@@ -13,7 +13,7 @@ import org.apache.hc.core5.http.Header;
 final class AttemptException extends Exception {
   private static final long serialVersionUID = 1;
 
-  enum Kind { SILENCE, UNREACHABLE, UNAVAILABLE, LIMITED, FINAL }
+  enum Kind { SILENCE, UNREACHABLE, UNAVAILABLE, LIMITED, FENCED, FINAL }
 
   private record ErrorBody(
       @JsonProperty(value = "error", required = true) String error,
@@ -50,7 +50,10 @@ final class AttemptException extends Exception {
       String text = new String(body, 0, Math.min(body.length, 200), UTF_8);
       return describeException(node, new IOException("the response has status " + statusCode + " and " + text), true);
     }
-    Kind kind = statusCode >= 500 || statusCode == 421 ? Kind.UNAVAILABLE : Kind.FINAL;
+    Kind kind = statusCode >= 500 || statusCode == 401 || statusCode == 421 ? Kind.UNAVAILABLE : Kind.FINAL;
+    if ("fenced".equals(content.error())) {
+      kind = Kind.FENCED;
+    }
     long delayMillis = 0;
     if (statusCode == 429) {
       Header header = response.getFirstHeader("Retry-After");

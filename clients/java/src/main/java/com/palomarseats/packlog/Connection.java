@@ -4,8 +4,10 @@ import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.zip.GZIPInputStream;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -19,17 +21,40 @@ import org.apache.hc.core5.http.protocol.HttpCoreContext;
 /** One HTTP connection. Another thread may close it. */
 final class Connection implements Closeable {
   long expiryMillis;
-  private final Socket socket = new Socket();
+  private volatile Socket socket = new Socket();
+  private volatile boolean isClosed;
   private final DefaultBHttpClientConnection http = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
 
   /** Connects if necessary, and sends no request. credential may be null. */
   void prepareSocket(Node node, Credential credential, int silenceTimeoutMillis) throws IOException {
+    boolean isNew = !socket.isConnected();
+    if (isNew) {
+      connectSocket(node, silenceTimeoutMillis);
+    }
     socket.setSoTimeout(silenceTimeoutMillis);
-    if (!socket.isConnected()) {
-      socket.setTcpNoDelay(true);
-      socket.connect(new InetSocketAddress(node.host, node.port), silenceTimeoutMillis);
+    if (isNew) {
       http.bind(credential == null ? socket : credential.performHandshake(socket));
     }
+  }
+
+  /** Tries each IP address of the node's host. */
+  private void connectSocket(Node node, int timeoutMillis) throws IOException {
+    IOException failure = new SocketException("the connection is closed");
+    for (InetAddress address : InetAddress.getAllByName(node.host)) {
+      socket = new Socket();
+      if (isClosed) {
+        break;
+      }
+      try {
+        socket.setTcpNoDelay(true);
+        socket.connect(new InetSocketAddress(address, node.port), timeoutMillis);
+        return;
+      } catch (IOException error) {
+        socket.close();
+        failure = error;
+      }
+    }
+    throw failure;
   }
 
   /** Avoids HttpRequestExecutor, which closes the SSLSocket after a timeout; see {@link #close}. */
@@ -70,6 +95,7 @@ final class Connection implements Closeable {
   /** Closes the socket below TLS, because closing an SSLSocket can wait for a frozen node. */
   @Override
   public void close() {
+    isClosed = true;
     try {
       socket.close();
     } catch (IOException error) {

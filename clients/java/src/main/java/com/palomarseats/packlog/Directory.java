@@ -39,7 +39,8 @@ final class Directory {
   }
 
   Node getPreferredNode() {
-    return Collections.min(nodes.values(), Comparator.comparingDouble(node -> node.priority));
+    return Collections.min(nodes.values(),
+        Comparator.<Node, Boolean>comparing(node -> !node.isListed).thenComparingDouble(node -> node.priority));
   }
 
   List<Node> listNodes() {
@@ -54,6 +55,8 @@ final class Directory {
       updated.put(node.address, node);
     }
     nodes.values().stream().filter(node -> !updated.containsKey(node.address)).forEach(Node::closeIdleConnections);
+    List<String> listedAddresses = gateways.stream().map(Gateway::address).toList();
+    updated.values().forEach(node -> node.isListed = listedAddresses.contains(node.address));
     nodes = updated;
   }
 

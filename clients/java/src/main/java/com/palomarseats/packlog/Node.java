@@ -20,6 +20,8 @@ final class Node {
   // The lock of the Directory guards these two.
   String zone;
   long failureMillis = Long.MIN_VALUE;
+  /** Whether the last list of gateways has the node. */
+  volatile boolean isListed;
 
   private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
 

@@ -2,6 +2,7 @@ package com.palomarseats.packlog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.palomarseats.packlog.Models.Result;
 import com.palomarseats.packlog.Models.Results;
 import com.palomarseats.packlog.Models.Status;
@@ -17,11 +18,16 @@ import java.util.regex.Pattern;
 
 /** The HTTP request of a call, with the decoder of its response. body and idempotencyKey may be null. */
 record Request<T>(
-    String path, Decoder<T> decoder, byte[] body, boolean isWrite, String idempotencyKey, int minSilenceMillis) {
+    String path, Decoder<T> decoder, byte[] body, boolean isWrite, String idempotencyKey, int minSilenceMillis,
+    boolean isCached) {
+  private static final Set<Class<?>> CACHED_TYPES =
+      Set.of(Models.Layout.class, Models.SeatMap.class, Models.ShowAvailability.class);
   private static final Pattern KEY_PATTERN = Pattern.compile("[!-~]{1,255}");
   /** linked_event_failed only accompanies the status that decides a chain. */
   private static final Set<Status> NON_REJECTIONS =
       EnumSet.of(Status.OK, Status.REPEATED, Status.ALREADY_APPLIED, Status.LINKED_EVENT_FAILED);
+
+  private record Fence(@JsonProperty(value = "fenced", required = true) boolean fenced) {}
 
   interface Decoder<T> {
     T decodeBody(byte[] body) throws IOException;
@@ -41,7 +47,13 @@ record Request<T>(
   }
 
   static <T> Request<T> buildRead(Class<T> type, String path, int minSilenceMillis) {
-    return new Request<>(path, body -> Json.decodeValue(body, type), null, false, null, minSilenceMillis);
+    Decoder<T> decoder = body -> Json.decodeValue(body, type);
+    return new Request<>(path, decoder, null, false, null, minSilenceMillis, CACHED_TYPES.contains(type));
+  }
+
+  static Request<?> buildFence(FencingToken token) {
+    Decoder<Fence> decoder = body -> Json.decodeValue(body, Fence.class);
+    return new Request<>("/v1/fences", decoder, Json.encodeValue(Map.of("token", token.value)), false, null, 0, false);
   }
 
   /** Encodes periods too, because ".." is a valid label. */
@@ -69,7 +81,8 @@ record Request<T>(
     // The cluster recognizes a redelivered sale, but a late copy of an administrative event could undo a later one.
     boolean needsKey = key == null && events.stream().anyMatch(event -> event.kind == Event.Kind.ADMINISTRATION);
     boolean isWrite = events.stream().anyMatch(event -> event.kind != Event.Kind.LOOKUP);
-    return new Request<>(path, decoder, Json.encodeValue(body), isWrite, needsKey ? Ids.createId().toString() : key, 0);
+    String sentKey = needsKey ? Ids.createId().toString() : key;
+    return new Request<>(path, decoder, Json.encodeValue(body), isWrite, sentKey, 0, false);
   }
 
   private static List<Result> decodeResults(byte[] body) throws IOException {

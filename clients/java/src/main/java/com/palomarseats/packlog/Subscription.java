@@ -40,6 +40,7 @@ public final class Subscription implements AutoCloseable {
   private String nextOffset;
   private boolean hasDelivered;
   private int failureCount;
+  private RefusalTracker refusals;
   private long deadlineMillis;
 
   Subscription(Transport transport, FeedOptions options, Duration timeout) {
@@ -172,6 +173,7 @@ public final class Subscription implements AutoCloseable {
     }
     if (failureCount++ == 0) {
       deadlineMillis = Clock.getMillis() + timeout.toMillis();
+      refusals = new RefusalTracker();
     }
     transport.followRestore(failure, failureCount);
     long delayMillis = failure.retryAfterMillis;
@@ -179,7 +181,12 @@ public final class Subscription implements AutoCloseable {
       transport.directory.leaveNode(node);
       delayMillis = Transport.computeBackoffMillis(failureCount);
     }
-    if (Clock.getMillis() + delayMillis >= deadlineMillis) {
+    refusals.recordFailure(node, failure);
+    boolean isOverdue = Clock.getMillis() + delayMillis >= deadlineMillis;
+    if (refusals.refusal != null && (isOverdue || refusals.haveAllFailed(transport.directory.listNodes()))) {
+      throw new NotAppliedException(refusals.refusal.code, refusals.refusal.getMessage());
+    }
+    if (isOverdue) {
       throw new NotAppliedException(failure.getTimeoutCode(), failure.getMessage());
     }
     Transport.sleepUnlessInterrupted(delayMillis);

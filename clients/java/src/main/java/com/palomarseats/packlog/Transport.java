@@ -2,12 +2,10 @@ package com.palomarseats.packlog;
 
 import com.palomarseats.packlog.Models.GatewayList;
 import java.io.IOException;
-import java.net.SocketTimeoutException;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
@@ -16,7 +14,7 @@ import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 /** Runs calls: it repeats their attempts, moves between nodes, and decides the outcome. */
 final class Transport {
   private static final long DISCOVERY_INTERVAL_MILLIS = 60_000;
-  private static final long FIRST_DISCOVERY_INTERVAL_MILLIS = 1000;
+  private static final long DISCOVERY_RETRY_INTERVAL_MILLIS = 1000;
   private static final int MAX_ROUND_SIZE = 3;
   private static final long MIN_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 1000;
@@ -24,7 +22,9 @@ final class Transport {
   final Directory directory;
   final Credential credential;
   final HistoryTracker histories = new HistoryTracker();
-  private final AtomicLong discoveryMillis;
+  /** When the next read of the gateways is due. */
+  final AtomicLong discoveryMillis;
+  private final AtomicReference<FencingToken> currentToken = new AtomicReference<>(new FencingToken());
   private volatile String clusterId;
   private volatile boolean hasDiscovered;
   private volatile boolean hasReachedCluster;
@@ -51,21 +51,56 @@ final class Transport {
     checkOpen();
     long deadlineMillis = Clock.getMillis() + timeout.toMillis();
     discoverGateways(deadlineMillis);
+    FencingToken token = currentToken.get();
+    if (token.needsFence && !request.isCached()) {
+      fenceToken(token, deadlineMillis);
+    }
+    return sendAttempts(request, deadlineMillis);
+  }
+
+  private void fenceToken(FencingToken token, long deadlineMillis) {
+    try {
+      sendAttempts(Request.buildFence(token), deadlineMillis);
+    } catch (NotAppliedException error) {
+      if (!"unknown_path".equals(error.getCode())) { // A node of release 0.5 has no fences.
+        throw error;
+      }
+    }
+    currentToken.compareAndSet(token, new FencingToken());
+  }
+
+  private <T> T sendAttempts(Request<T> request, long deadlineMillis) {
+    if (Clock.getMillis() >= deadlineMillis) {
+      throw new NotAppliedException("timeout", "the timeout passed before the first attempt");
+    }
     var failures = new CallFailures(request.isWrite(), deadlineMillis);
-    while (true) {
-      Node node = directory.getCurrentNode();
-      int silenceMillis = computeSilenceMillis(request, deadlineMillis);
-      try {
-        return sendAttempt(node, request, silenceMillis);
-      } catch (RejectionException rejection) {
-        // Without a key, a rejection leaves no record that would stop the earlier copy.
-        if (failures.mayApply && request.idempotencyKey() == null) {
-          throw new OutcomeUnknownException(
-              rejection.getCode(), "an earlier attempt may apply, although the last got " + rejection.getMessage());
+    // The token of the last attempt that may apply later. Any earlier token has been fenced.
+    FencingToken openToken = null;
+    try {
+      while (true) {
+        Node node = directory.getCurrentNode();
+        int silenceMillis = computeSilenceMillis(request, deadlineMillis);
+        FencingToken token = request.isWrite() ? currentToken.get() : null;
+        FencingToken earlierToken = openToken;
+        openToken = token;
+        try {
+          T result = sendAttempt(node, request, token, silenceMillis);
+          openToken = request.idempotencyKey() == null ? earlierToken : null;
+          return result;
+        } catch (RejectionException rejection) {
+          openToken = request.idempotencyKey() == null ? earlierToken : null;
+          throw failures.convertRejection(request, rejection);
+        } catch (AttemptException failure) {
+          openToken = failure.mayApply ? token : earlierToken;
+          if (failure.kind == AttemptException.Kind.FENCED) {
+            currentToken.compareAndSet(token, new FencingToken());
+          }
+          failures.prepareRetry(node, failure, silenceMillis);
         }
-        throw rejection;
-      } catch (AttemptException failure) {
-        failures.prepareRetry(node, failure, silenceMillis);
+      }
+    } finally {
+      if (openToken != null) {
+        openToken.needsFence = true;
       }
     }
   }
@@ -74,7 +109,7 @@ final class Transport {
   private final class CallFailures {
     private final boolean isWrite;
     private final long deadlineMillis;
-    private final Set<Node> unreachableNodes = new HashSet<>();
+    private final RefusalTracker refusals = new RefusalTracker();
     private boolean mayApply;
     private int silenceCount;
     private int failureCount;
@@ -84,26 +119,35 @@ final class Transport {
       this.deadlineMillis = deadlineMillis;
     }
 
+    /** Without a key, a rejection says nothing about an earlier copy. */
+    PacklogException convertRejection(Request<?> request, RejectionException rejection) {
+      if (!mayApply || request.idempotencyKey() != null) {
+        return rejection;
+      }
+      return new OutcomeUnknownException(
+          rejection.getCode(), "an earlier attempt may have applied, although the last got " + rejection.getMessage());
+    }
+
     /** Returns when the next attempt is due, or throws the exception of the call. */
     void prepareRetry(Node node, AttemptException failure, int silenceMillis) {
       mayApply |= isWrite && failure.mayApply;
-      if (failure.kind == AttemptException.Kind.FINAL) {
-        throw createException(failure.code, failure);
-      }
-      long delayMillis = failure.kind == AttemptException.Kind.LIMITED
-          ? failure.retryAfterMillis : leaveNode(node, failure, silenceMillis);
+      long delayMillis = switch (failure.kind) {
+        case FINAL -> throw createException(failure.code, failure);
+        case LIMITED, FENCED -> failure.retryAfterMillis;
+        default -> leaveNode(node, failure, silenceMillis);
+      };
       followRestore(failure, failureCount + silenceCount);
-      if (failure.kind == AttemptException.Kind.UNREACHABLE && !hasReachedCluster) {
-        unreachableNodes.add(node);
-        if (unreachableNodes.containsAll(directory.listNodes())) {
-          throw createException(failure.code, failure);
-        }
+      refusals.recordFailure(node, failure);
+      AttemptException cause = refusals.refusal == null ? failure : refusals.refusal;
+      if ((refusals.refusal != null || !hasReachedCluster) && refusals.haveAllFailed(directory.listNodes())) {
+        throw createException(cause.code, cause);
       }
-      if (Clock.getMillis() + delayMillis >= deadlineMillis) {
-        throw createException(failure.getTimeoutCode(), failure);
-      }
-      if (!sleepUnlessInterrupted(delayMillis)) {
+      boolean hasTime = Clock.getMillis() + delayMillis < deadlineMillis;
+      if (hasTime && !sleepUnlessInterrupted(delayMillis)) {
         throw createException("interrupted", failure);
+      }
+      if (!hasTime || Clock.getMillis() >= deadlineMillis) { // The process may have been paused in its sleep.
+        throw createException(cause == refusals.refusal ? cause.code : cause.getTimeoutCode(), cause);
       }
       if (isClosed) {
         throw createException("closed", failure);
@@ -163,7 +207,10 @@ final class Transport {
     }
   }
 
-  /** If it is due, reads the list of gateways from the preferred node, and returns to that node. */
+  /**
+   * If it is due, reads the list of gateways from the preferred node, and returns to that node. After a failure, the
+   * next read comes soon and uses the current node.
+   */
   void discoverGateways(long deadlineMillis) {
     long dueMillis = discoveryMillis.get();
     long nowMillis = Clock.getMillis();
@@ -175,7 +222,7 @@ final class Transport {
     try {
       // The call keeps at least half of its time.
       int silenceMillis = computeSilenceMillis(request, nowMillis / 2 + deadlineMillis / 2);
-      GatewayList list = sendAttempt(node, request, silenceMillis);
+      GatewayList list = sendAttempt(node, request, null, silenceMillis);
       clusterId = list.clusterId();
       if (node.address.equals(list.ownAddress())) { // Otherwise a proxy or NAT may hide the listed addresses.
         directory.setGateways(list.gateways());
@@ -183,9 +230,8 @@ final class Transport {
     } catch (AttemptException failure) {
       if (failure.kind != AttemptException.Kind.FINAL) {
         directory.leaveNode(node);
-        if (!hasDiscovered) {
-          discoveryMillis.set(Clock.getMillis() + FIRST_DISCOVERY_INTERVAL_MILLIS);
-        }
+        hasDiscovered = false;
+        discoveryMillis.set(Clock.getMillis() + DISCOVERY_RETRY_INTERVAL_MILLIS);
         return;
       }
     }
@@ -222,7 +268,13 @@ final class Transport {
     return message;
   }
 
-  private <T> T sendAttempt(Node node, Request<T> request, int silenceMillis) throws AttemptException {
+  /** token may be null. */
+  private <T> T sendAttempt(Node node, Request<T> request, FencingToken token, int silenceMillis)
+      throws AttemptException {
+    ClassicHttpRequest message = buildHttpRequest(node, request);
+    if (token != null) {
+      message.addHeader(FencingToken.HEADER, token.value);
+    }
     Connection connection = node.acquireConnection();
     boolean mayApply = false;
     ClassicHttpResponse response;
@@ -230,13 +282,11 @@ final class Transport {
     try {
       connection.prepareSocket(node, credential, silenceMillis);
       mayApply = true;
-      response = connection.sendRequest(buildHttpRequest(node, request));
+      response = connection.sendRequest(message);
       body = Connection.readBody(response);
     } catch (IOException error) {
       connection.close();
-      if (!(error instanceof SocketTimeoutException)) {
-        node.closeIdleConnections(); // After a restart of the node, each would cost an attempt.
-      }
+      node.closeIdleConnections(); // Each would cost an attempt, also behind a load balancer.
       throw AttemptException.describeException(node, error, mayApply);
     }
     boolean isReusable = Connection.isReusable(response);

@@ -1,0 +1,24 @@
+from collections.abc import Iterable
+
+_REFUSAL_CODES = ("unauthenticated", "wrong_cluster")
+
+
+class RefusalTracker:
+    """Decides when a refusal ends a call. One node may lack a new credential, or belong to another cluster."""
+
+    def __init__(self) -> None:
+        self.refusal: tuple[str, str] | None = None
+        """The code and the message of the last refusal."""
+        self._failed_addresses: set[str] = set()
+
+    def record_failure(self, address: str, code: str, message: str) -> None:
+        if code in _REFUSAL_CODES:
+            self.refusal = (code, message)
+        if code in _REFUSAL_CODES or code == "unreachable":
+            self._failed_addresses.add(address)
+        else:
+            self._failed_addresses.discard(address)
+
+    def have_all_failed(self, addresses: Iterable[str]) -> bool:
+        """Returns whether the last attempt at each address was refused or found it unreachable."""
+        return self._failed_addresses.issuperset(addresses)
