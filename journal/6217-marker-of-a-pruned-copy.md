@@ -4,6 +4,6 @@
 
 **Cause.** The import copied the highest start marker of any source, and the readers took it for a prune of the cluster.
 
-**Fix.** The import omits a marker if a store has the ops before it. `restore` advises a new first op only if a required op is absent.
+**Fix.** The import omits a marker if a store has the ops before it. The feed honors one only if the catalog has its prune. `restore` advises a new first op only if a required op is absent.
 
-**Test.** `TestPrunedCopyMarksNoCompleteStoreAsPruned`. **Cost.** None.
+**Test.** `TestPrunedCopyMarksNoCompleteStoreAsPruned`, `TestMarkerOfAPrunedCopyHidesNoOpOfAPredecessor`. **Cost.** None.

@@ -56,13 +56,17 @@ func (f *tailFlags) printLostChanges(command *cobra.Command, subscription logcli
 	if err != nil {
 		return err
 	}
+	err = f.printUnconfirmedChanges(command, &survey, subscription)
+	if len(survey.removedIndexes) > 0 {
+		command.PrintErrf("warning: the list lacks what only the removed replicas %v have\n", survey.removedIndexes)
+	}
 	for _, history := range survey.replaced {
 		if !history.hasMajority {
 			command.PrintErrf("warning: no majority of the earlier voters has their history %s, so the list lacks "+
 				"what only a lost or emptied disk had\n", history.id)
 		}
 	}
-	return survey.checkIsComplete()
+	return errors.Join(survey.checkIsComplete(), err)
 }
 
 // printReplacedChanges prints those of survey.replaced[index] that neither the present history nor an earlier element

@@ -28,6 +28,9 @@ type surveyedHistory struct {
 	voterCount             int
 	// readableOp is the end of its feed, and headOp that of its voters' logs.
 	readableOp, headOp uint64
+	// headOps has the end of the log of each of indexes.
+	headOps                 []uint64
+	hasListedUnconfirmedOps bool
 }
 
 // historySurvey assigns each replica to its history.
@@ -38,6 +41,8 @@ type historySurvey struct {
 	// unrelated share no recorded ancestor with current.
 	unrelated     []*surveyedHistory
 	silentIndexes []int
+	// removedIndexes are not asked, since the cluster file has removed them.
+	removedIndexes []int
 }
 
 // surveyHistories takes the statuses by replica index.
@@ -61,6 +66,11 @@ func surveyHistories(cluster *config.Cluster, statuses []changestream.Status) (s
 			position, histories = len(histories), append(histories, &surveyedHistory{id: id})
 		}
 		histories[position].addReplica(index, node.AdminAddress, &statuses[index])
+	}
+	for index, node := range cluster.Replicas {
+		if node.Role == config.RoleRemoved {
+			survey.removedIndexes = append(survey.removedIndexes, index)
+		}
 	}
 	for _, history := range histories[1:] {
 		if commonOp, isRelated := history.forks.FindCommonOp(history.id, current.Forks); isRelated {
@@ -98,7 +108,7 @@ func selectCurrentStatus(
 
 func (h *surveyedHistory) addReplica(index int, address string, status *changestream.Status) {
 	h.indexes, h.addresses = append(h.indexes, index), append(h.addresses, address)
-	h.readableOp = max(h.readableOp, status.Op)
+	h.readableOp, h.headOps = max(h.readableOp, status.Op), append(h.headOps, status.HeadOp)
 	h.isServing = h.isServing || !status.IsRecovering && !status.IsIsolated
 	if len(status.Forks) > len(h.forks) {
 		h.forks = status.Forks
@@ -145,7 +155,7 @@ func (s *historySurvey) checkIsSettled() (err error) {
 func (s *historySurvey) checkIsComplete() error {
 	err := s.checkIsSettled()
 	for _, h := range s.replaced {
-		if !h.hasMajority && h.readableOp < h.headOp {
+		if !h.hasMajority && !h.hasListedUnconfirmedOps && h.readableOp < h.headOp {
 			err = errors.Join(err, fmt.Errorf("the ops from %d to %d of history %s are not listed, because only a "+
 				"minority has them; they were never acknowledged, unless a voter of that history has lost its data",
 				max(h.readableOp+1, h.startOp), h.headOp, h.id))

@@ -341,6 +341,9 @@ func TestPassUploadsNoOpOfALaterHistory(t *testing.T) {
 	f.requireOnlyUploader(2)
 	uploader, forkID := f.replicas[2], wire.NewForkHistoryID(1, testHistoryID, 0)
 	const opCount = 5 << 10 // They fill more objects than one step of a pass uploads.
+	for _, mount := range f.mounts {
+		mount.beforeRename = func() error { return vfs.ErrNoSpace }
+	}
 	for range opCount {
 		f.commitOp(0)
 	}

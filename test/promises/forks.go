@@ -133,6 +133,12 @@ func (f *injector) finishFork(started *fork, absentees []int) {
 	started.End = f.load.getTime()
 	f.load.isForkPending.Store(false)
 	listed, warnings, err := f.listChanges("--lost", "--timeout", recoveryTimeout.String())
+	// No replica serves the unconfirmed changes, which follow all others, so the record cannot have them.
+	if match := unconfirmedPattern.FindStringSubmatch(warnings); match != nil {
+		first, parseErr := client.ParseOffset(match[1])
+		f.setError(parseErr)
+		listed = slices.DeleteFunc(listed, func(change listedChange) bool { return change.Offset.Op >= first.Op })
+	}
 	started.Listed, started.IsListComplete = listed, err == nil && warnings == ""
 	if len(diverged) > f.getMinorityCount() && !started.IsListComplete {
 		f.setError(fmt.Errorf("packlog tail --lost has %d diverged replicas, and reports: %s", len(diverged), warnings))
@@ -151,6 +157,8 @@ func (f *injector) finishFork(started *fork, absentees []int) {
 	f.requireService()
 	f.readAcrossFork(started)
 }
+
+var unconfirmedPattern = regexp.MustCompile(`from offset (\S+) on are unconfirmed`)
 
 func (f *injector) readAbandonedChanges(started *fork, diverged []int) {
 	config := f.getReplicasConfig(diverged, started.AbandonedEnd)

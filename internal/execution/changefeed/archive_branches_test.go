@@ -179,3 +179,17 @@ func TestRestoreToAnOpBeforeAForkKeepsTheOpsOfEachPredecessor(t *testing.T) {
 		}
 	}
 }
+
+func TestMarkerOfAPrunedCopyHidesNoOpOfAPredecessor(t *testing.T) {
+	f := newArchivingFixture(t, 1, 64<<10, vfs.NewArchiveFileSystem(t.TempDir()))
+	f.recycleOp(10, true)
+	forkID := wire.NewForkHistoryID(1, f.Source.Storage.GetHistoryID(), 0)
+	require.NoError(t, f.Source.Storage.WriteMetadata(storage.Metadata{WasVerified: true, HistoryID: forkID}))
+	markedOp := f.State.Head.Op + 1
+	f.recycleOp(markedOp, true)
+	require.NoError(t, storage.StartMarker{HistoryID: forkID, Op: markedOp}.CreateFile(f.getStore()))
+	f.restartAfterPowerLoss()
+	f.Source.Storage.Log.SetCatalog(&catalog.Catalog{}, true)
+	f.feed.MaintainArchive()
+	f.requireStream(1)
+}

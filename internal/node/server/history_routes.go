@@ -106,6 +106,14 @@ func addHistoryRoutes(handler *admin.Handler, node *ReplicaNode) {
 			defer backupMutex.Unlock()
 			return backup.Write(request.Context(), host.history, minOp, output)
 		})
+	addRoute("GET "+backup.UnconfirmedPath, credentials.Role.IsPrivileged,
+		func(host *replicaHost, request *http.Request, output io.Writer) error {
+			if !backupMutex.TryLock() {
+				return errBackupInProgress
+			}
+			defer backupMutex.Unlock()
+			return backup.WriteUnconfirmed(request.Context(), host.history, output)
+		})
 }
 
 func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) error {

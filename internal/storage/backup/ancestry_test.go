@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -182,4 +183,15 @@ func TestExpectedOffsetNeedsItsHistory(t *testing.T) {
 			t.Errorf("%+v gives the error %v", test, err)
 		}
 	}
+}
+
+// The cluster was restored to op 10, and was lost after op 20. Only a copy from before the restore remains.
+func TestKnownBugAbandonedOpSatisfiesAnExpectedOp(t *testing.T) {
+	root := newRootLog()
+	var violation error
+	if expected, err := ParseExpectedEnd("20"); err == nil &&
+		CheckExpectedEnd(listSyntheticLogs(t, root).GetHistory(root.id), expected) == nil {
+		violation = fmt.Errorf("history %s counts as complete up to the op 20 of a later history", root.id)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
