@@ -13,10 +13,10 @@ The selected head is the latest of the replica's own inherited head, that in a p
 sends the latter to every replica before it calls the initiator. The first draft lacked that step: an initiator that died before its
 first announcement left no trace. The simulator's guard is removed.
 
-**Remains.** `PrepareFork` is kept in memory. A repetition does not know the selected head if the initiator fails before it announces
-the fork *and* every other replica restarts. It then names the initiator as omitted.
+`PrepareFork` is kept in memory, so the command also writes the selected head to `recovered-CLUSTER_ID` beside the cluster file. It is
+unknown only to a repetition from another machine, after the initiator has failed before its announcement and every other replica has restarted.
 
-**Tests.** `TestRepeatedForceQuorumKeepsTheSelectedLog`, `TestForkDoesNotServeWithoutItsInheritedLog`; the seeds 540021323 and 540025602 of
-`ticketing-regions`.
+**Tests.** `TestRepeatedForceQuorumKeepsTheSelectedLog`, `TestForkDoesNotServeWithoutItsInheritedLog`,
+`TestRepeatedForcedQuorumKeepsTheLogOfTheOperatorsRecord`; the seeds 540021323 and 540025602 of `ticketing-regions`.
 
 **Cost.** One admin call per replica. The command needs 0.6 on the replicas that it forks, because earlier ones cannot refuse.

@@ -12,7 +12,8 @@ the same. It is set unless the founders with complete disks intersect every majo
 undecided change, the history is not replaced, and no selected log is given up.
 
 **Remains.** An old copy of a disk looks complete; `--trust-disk` is the operator's statement that there is none, and `--pause-sales` covers
-the opposite. Pausing after *every* forced quorum would need no such statement. It was not chosen, because it would also stop the sales
+the opposite (`TestKnownBugForkOfAnOldDiskPausesNoSale`).
+Pausing after *every* forced quorum would need no such statement. It was not chosen, because it would also stop the sales
 after the lossless recovery from a reboot with one machine absent.
 
 **Tests.** `TestForkSaysWhetherRequestsMayBeLost`, `TestForcedQuorumWithAnEmptyDiskPausesTheSales`.

@@ -1,13 +1,15 @@
 package operations_test
 
 import (
-	"bytes"
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
@@ -80,7 +82,7 @@ func TestForcedQuorumReplacesTheForkOfTheOperatorsRecord(t *testing.T) {
 	parentID := d.getStatus().Replicas[0].Status.Replica.HistoryID
 	missedID := wire.NewForkHistoryID(1<<20, parentID, time.Now().Add(24*time.Hour).UnixNano())
 	path := filepath.Join(filepath.Dir(d.getConfigPath()), "recovered-"+d.cluster.ClusterID.String())
-	require.NoError(t, os.WriteFile(path, []byte(missedID.String()), 0o600))
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"history_id": "%s"}`, missedID), 0o600))
 
 	requireText(t, d.runCommand(1, "recover", "--trust-disk"), "with history "+missedID.String())
 	requireText(t, d.runCommand(0, "recover", "--trust-disk", "--abandon-inherited-log"), "has begun")
@@ -88,8 +90,9 @@ func TestForcedQuorumReplacesTheForkOfTheOperatorsRecord(t *testing.T) {
 	requireHoldStatus(t, d.connectToReplicas(d.getReplicaIDs()), 0, reservation.StatusSalePaused)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	var recordedID wire.HistoryID
-	require.NoError(t, recordedID.UnmarshalText(bytes.TrimSpace(content)))
+	var record admin.RecoveryRecord
+	require.NoError(t, json.Unmarshal(content, &record))
+	recordedID := record.HistoryID
 	d.waitUntilHealthy()
 	if actual := d.getStatus().Gateways[0].Status.GatewayHistoryID; actual != recordedID {
 		t.Fatalf("the gateway reports history %s, expected %s", actual, recordedID)
@@ -97,4 +100,27 @@ func TestForcedQuorumReplacesTheForkOfTheOperatorsRecord(t *testing.T) {
 	if !recordedID.IsSuccessorOf(missedID) {
 		t.Fatalf("the record has history %s, expected a successor of %s", recordedID, missedID)
 	}
+}
+
+// The first run selects the log of a replica that has no majority. No replica of the second run has heard of that.
+func TestRepeatedForcedQuorumKeepsTheLogOfTheOperatorsRecord(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, eventLogFlag)
+	ids := d.waitForPrimary()
+	source, lagging, emptied := ids[0], ids[1], ids[2]
+	d.runAppend(0, "first\n")
+	d.waitUntilCommitIsReplicated()
+	d.powerOffMachine(lagging)
+	d.runAppend(0, "second\n")
+	d.powerOffMachine(emptied)
+	require.NoError(t, os.RemoveAll(d.getDataDirectory(emptied)))
+	requireText(t, d.runCommand(1, "recover", "--trust-disk"), "1 of the 2 replicas")
+
+	d.powerOffMachine(source)
+	d.startNode(lagging)
+	d.startNode(emptied)
+	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s is not ready", lagging))
+	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s is not ready", emptied))
+	requireText(t, d.runCommand(1, "recover", "--trust-disk"), "has selected a log up to op")
+	requireText(t, d.runCommand(0, "recover", "--trust-disk", "--abandon-inherited-log"), "has begun")
 }

@@ -25,10 +25,21 @@ const (
 type RecoveryOptions struct {
 	// ReplicaIndex selects the history to continue, or is AnyReplica.
 	ReplicaIndex int
-	// RecordedID is the history of the operator's last recovery, or zero.
-	RecordedID wire.HistoryID
+	// Record is that of the operator's earlier recoveries. SaveRecord, if set, stores a new one before a fork.
+	Record     RecoveryRecord
+	SaveRecord func(RecoveryRecord)
 	// AbandonsInheritedLog and PausesSales are those of vsr.ForkOptions.
 	AbandonsInheritedLog, PausesSales bool
+}
+
+// RecoveryRecord is what a recovery leaves for later ones, in case no replica that runs then has kept it.
+type RecoveryRecord struct {
+	// HistoryID is the last history that has served after a recovery, or zero.
+	HistoryID wire.HistoryID `json:"history_id,omitzero"`
+	// A recovery that has not ended yet has selected the log of ParentID up to SelectedOp of SelectedView.
+	ParentID     wire.HistoryID `json:"parent_history_id,omitzero"`
+	SelectedView uint64         `json:"selected_view,omitzero"`
+	SelectedOp   uint64         `json:"selected_op,omitzero"`
 }
 
 // Recovery is one run of TrustDisk or PromoteRegion.
@@ -61,7 +72,7 @@ func (r *Recovery) DescribeAbsentReplicas() string { return r.survey.describeAbs
 
 // findLatestKnownHistory returns the latest successor of historyID that the operator or any node knows, or historyID.
 func (r *Recovery) findLatestKnownHistory(historyID wire.HistoryID) wire.HistoryID {
-	for _, id := range append(r.survey.listKnownHistories(), r.options.RecordedID) {
+	for _, id := range append(r.survey.listKnownHistories(), r.options.Record.HistoryID) {
 		if id.GetForkNumber() > 0 && id.IsSuccessorOf(historyID) {
 			historyID = id
 		}
@@ -138,8 +149,9 @@ func (r *Recovery) tryForceQuorum(ctx context.Context) error {
 				"reach it, or stop it to give up that log", id, status.HeadOp, head.Op)
 		}
 	}
+	selectedHead := r.recordSelectedHead(head)
 	for _, id := range preparedIDs {
-		if err := r.client.callPrepareFork(ctx, id, r.parentID, head, r.requiresFork); err != nil {
+		if err := r.client.callPrepareFork(ctx, id, r.parentID, selectedHead, r.requiresFork); err != nil {
 			return err
 		}
 	}
@@ -147,6 +159,22 @@ func (r *Recovery) tryForceQuorum(ctx context.Context) error {
 		PromotedIDs: r.promotedIDs, LatestID: r.findLatestKnownHistory(r.parentID),
 		AbandonsInheritedLog: r.options.AbandonsInheritedLog, PausesSales: r.options.PausesSales,
 	})
+}
+
+// recordSelectedHead returns head, or the later one that an earlier run has selected.
+func (r *Recovery) recordSelectedHead(head wire.Position) wire.Position {
+	record := &r.options.Record
+	recorded := wire.Position{View: record.SelectedView, Op: record.SelectedOp}
+	if r.parentID.IsZero() { // Each restore has that parent.
+		return head
+	} else if record.ParentID == r.parentID && !recorded.IsBefore(head) {
+		return recorded
+	}
+	record.ParentID, record.SelectedView, record.SelectedOp = r.parentID, head.View, head.Op
+	if r.options.SaveRecord != nil {
+		r.options.SaveRecord(*record)
+	}
+	return head
 }
 
 // checkForkWithoutParent handles a replica that has left parentID for historyID, which is no successor of it. Only the

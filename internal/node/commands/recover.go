@@ -46,8 +46,11 @@ the first run has selected, or refuses. It exits with 3 if the replicas are stil
 copying the log after 30 s.`,
 		Example: "  packlog recover --trust-disk\n  packlog recover --promote-region west",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) (err error) {
-		if options.RecordedID, err = readRecoveryRecord(client.GetCluster()); err != nil {
+		if options.Record, err = readRecoveryRecord(client.GetCluster()); err != nil {
 			return err
+		}
+		options.SaveRecord = func(record admin.RecoveryRecord) {
+			saveRecoveryRecord(output, client.GetCluster(), record)
 		}
 		var recovery *admin.Recovery
 		switch {
@@ -101,9 +104,7 @@ func finishRecovery(
 		return reportNotServing(output, recovery, errors.Join(err, saveErr))
 	}
 	printTrustResult(output, result)
-	if err := writeRecoveryRecord(client.GetCluster(), result.Primary.HistoryID); err != nil {
-		fmt.Fprintf(output, "A later recovery cannot learn of this one from this machine: %v\n", err)
-	}
+	saveRecoveryRecord(output, client.GetCluster(), admin.RecoveryRecord{HistoryID: result.Primary.HistoryID})
 	if primary := result.Primary; primary.MayHaveLostRequests && !primary.ParentHistoryID.IsZero() &&
 		client.GetCluster().Application.String() == wire.DefaultApplication {
 		fmt.Fprintf(output, "Acknowledged requests may be lost, so that history began with a pause of the open sales, "+

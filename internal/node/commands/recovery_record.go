@@ -1,18 +1,19 @@
 package commands
 
 import (
-	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// A file beside the cluster file has the history of the last recovery. If all replicas of that history are lost, it
+// A file beside the cluster file has the admin.RecoveryRecord. If all replicas of its history are lost, it
 // may be the only proof that the surviving ones have an earlier history.
 
 func getRecoveryRecordPath(cluster *config.Cluster) string {
@@ -20,20 +21,24 @@ func getRecoveryRecordPath(cluster *config.Cluster) string {
 }
 
 // readRecoveryRecord returns zero if the file does not exist.
-func readRecoveryRecord(cluster *config.Cluster) (id wire.HistoryID, _ error) {
+func readRecoveryRecord(cluster *config.Cluster) (record admin.RecoveryRecord, _ error) {
 	path := getRecoveryRecordPath(cluster)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return id, nil
+		return record, nil
 	} else if err == nil {
-		err = id.UnmarshalText(bytes.TrimSpace(content))
+		err = json.Unmarshal(config.TrimByteOrderMark(content), &record)
 	}
 	if err != nil {
-		return id, fmt.Errorf("read the history of the last recovery: %w; repair or delete %s", err, path)
+		return record, fmt.Errorf("read the record of the last recovery: %w; repair or delete %s", err, path)
 	}
-	return id, nil
+	return record, nil
 }
 
-func writeRecoveryRecord(cluster *config.Cluster, id wire.HistoryID) error {
-	return config.WriteFileAtomically(getRecoveryRecordPath(cluster), []byte(id.String()+"\n"), 0o644)
+// saveRecoveryRecord only reports a failure, because the replicas keep the same facts.
+func saveRecoveryRecord(output io.Writer, cluster *config.Cluster, record admin.RecoveryRecord) {
+	content, _ := json.Marshal(record) // Every field has an encoding.
+	if err := config.WriteFileAtomically(getRecoveryRecordPath(cluster), append(content, '\n'), 0o644); err != nil {
+		fmt.Fprintf(output, "A later recovery cannot learn of this one from this machine: %v\n", err)
+	}
 }
