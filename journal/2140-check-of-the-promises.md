@@ -1,6 +1,6 @@
 # 2140: An independent check of the promises
 
-**No run on real processes violated a promise.** The [known issues](../docs/known-issues.md) remain.
+**No run on real processes violated a promise.** The [known issues](../README.md#known-issues) remain.
 
 Checked: P1 to P5, linearizable reads, *not applied*, idempotency keys, expiry, one owner per seat, redeliveries from new sessions, whole
 transfers, catch-up of old, empty and damaged disks, an event log's offsets and bytes, and the feed's order, end, snapshots and archive replay.

@@ -326,7 +326,7 @@ func (o *archiveOperator) checkRestoresAfterPrunes(hasLostData bool) {
 func TestArchiveLifecycleSeeds(t *testing.T) {
 	t.Parallel()
 	actionCounts := map[string]int{}
-	for index := range cmp.Or(*seedCount, 32) {
+	for index := range cmp.Or(*seedCount, 60) {
 		if err := runArchiveLifecycle(*firstSeed+index, actionCounts); err != nil {
 			t.Errorf("seed %d: %v", *firstSeed+index, err)
 		}

@@ -86,9 +86,6 @@ func (s *simulation) eraseUnverifiableDisks() {
 	}
 }
 
-// isAwaitingRecoveries reports whether n has recovered, but waits for a peer's recovery, which may need the runbook.
-func (n *replicaNode) isAwaitingRecoveries() bool { return n.hasWaitingReason("have recovered too") }
-
 func (n *replicaNode) hasWaitingReason(substring string) bool {
 	return n.core != nil && strings.Contains(n.core.GetStatus().WaitingReason, substring)
 }

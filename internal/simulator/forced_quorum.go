@@ -25,6 +25,8 @@ type forkState struct {
 	// initiator has accepted ForceQuorum in its process initiatorGeneration, and may not have synced the fork.
 	initiator           *replicaNode
 	initiatorGeneration int
+	// promoted is the membership of that fork if it is a promotion.
+	promoted *wire.Membership
 }
 
 func (n *replicaNode) getHead() wire.Position {
@@ -107,7 +109,7 @@ func (n *replicaNode) tryForceQuorum(promotedIDs ...int) (isAccepted bool) {
 		return false
 	}
 	n.tracef("%s forces a quorum", n.name)
-	n.forks.inheritedHeads[parentID] = n.getHead()
+	n.forks.inheritedHeads[parentID], n.forks.promoted = n.getHead(), nil
 	n.forks.initiator, n.forks.initiatorGeneration, n.isWatermarkExpected = n, n.generation, false
 	n.post(0, n.finishCall)
 	return true

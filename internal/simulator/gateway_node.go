@@ -74,7 +74,11 @@ func (g *gatewayNode) pollCore(index int) {
 }
 
 func (g *gatewayNode) wakeCore(index int) {
-	g.post(time.Duration(g.random.Int64N(int64(maxThreadWakeDelay))), func() { g.pollCore(index) })
+	var delay time.Duration
+	if !g.parameters.hasInstantThreadWakes {
+		delay = time.Duration(g.random.Int64N(int64(maxThreadWakeDelay)))
+	}
+	g.post(delay, func() { g.pollCore(index) })
 }
 
 func (g *gatewayNode) dialReplicas() {

@@ -22,6 +22,14 @@ func (s *simulation) getMembership() *wire.Membership {
 	return &s.memberships.committed[len(s.memberships.committed)-1]
 }
 
+// listPendingMemberships returns those that may yet begin. A promotion ends with the process that has not synced it.
+func (s *simulation) listPendingMemberships() []wire.Membership {
+	if s.isForkPending() && s.forks.promoted != nil {
+		return append(slices.Clip(s.memberships.proposed), *s.forks.promoted)
+	}
+	return s.memberships.proposed
+}
+
 // findMembership returns that of view.
 func (s *simulation) findMembership(view uint64) *wire.Membership {
 	for _, membership := range slices.Backward(s.memberships.committed) {
@@ -201,7 +209,7 @@ func (s *simulation) isDiskFaultTolerated(target *replicaNode) bool {
 	if log := s.oracle.log; len(log) > 0 {
 		executedEpoch = wire.GetEpoch(log[len(log)-1].prepare.View)
 	}
-	return !slices.ContainsFunc(slices.Concat(s.memberships.committed, s.memberships.proposed),
+	return !slices.ContainsFunc(slices.Concat(s.memberships.committed, s.listPendingMemberships()),
 		func(membership wire.Membership) bool {
 			hasMissedChange := func(node *replicaNode) bool {
 				return membership.IsVoter(node.id) && node != target && !node.hasBadDisk() &&
@@ -232,5 +240,6 @@ func (n *replicaNode) hasEpochEndedWatermark() bool {
 // isMembershipChanging reports whether a change may yet commit, or its epoch has executed no op.
 func (s *simulation) isMembershipChanging() bool {
 	log := s.oracle.log
-	return len(s.memberships.proposed) > 0 || len(log) > 0 && log[len(log)-1].prepare.View < s.getMembership().FirstView
+	return len(s.listPendingMemberships()) > 0 ||
+		len(log) > 0 && log[len(log)-1].prepare.View < s.getMembership().FirstView
 }

@@ -110,16 +110,19 @@ func (n *replicaNode) selectReceiver(index int) *replicaNode {
 
 // observeLostVerification follows a verified process that has heard of a later generation, or has sealed its disk.
 func (n *replicaNode) observeLostVerification() {
-	if n.isReplaced { // Its next verification would supersede the replacement.
+	if n.isRepairPending && n.core.GetStatus().IsUnconfirmed { // A new epoch repeats a provisional verification.
+		n.hasWatermark = true
+		if n.isReplaced {
+			n.replicas[n.index].mayBeSuperseded = true
+		}
+		return
+	}
+	if n.isReplaced {
 		n.counters[CounterFencedOldProcess]++
 		n.replicas[n.index].stopOldProcess()
 		return
 	}
-	if n.isRepairPending && n.core.GetStatus().IsUnconfirmed { // A new epoch repeats a provisional verification.
-		n.hasWatermark = true
-		return
-	}
-	if n.isWatermarkExpected && !n.hasEpochEndedWatermark() {
+	if n.isWatermarkExpected && !n.mayBeSuperseded && !n.hasEpochEndedWatermark() {
 		failf("%s has an intact disk and its latest generation, but is no longer verified", n.name)
 	}
 	n.hasWatermark = false

@@ -48,6 +48,8 @@ type parameters struct {
 	meanWorkerDelays          [replica.WorkerCount]time.Duration
 	workerStallProbability    float64
 	lateFlushProbability      float64
+	// hasInstantThreadWakes removes the delay between the cores of a gateway.
+	hasInstantThreadWakes bool
 
 	// advanceWallClock is Options.AdvanceWallClock.
 	advanceWallClock func(time.Duration)

@@ -66,7 +66,7 @@ func (s *simulation) promoteRegion(region wire.MemberSet) {
 			!node.getHead().IsBefore(s.oracle.latestPosition) && node.tryForceQuorum(next.GetIDs(next.Voters)...) {
 			s.counters[CounterPromotion]++
 			next.FirstView = wire.GetNextEpochView(next.FirstView)
-			s.memberships.proposed = append(s.memberships.proposed, next)
+			s.forks.promoted = &next
 			return
 		}
 	}

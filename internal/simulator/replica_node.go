@@ -63,6 +63,8 @@ type incarnation struct {
 	recoveryCount                uint64
 	// hasWatermark is the last observed state. isWatermarkExpected says that no peer can refute it.
 	hasWatermark, isWatermarkExpected bool
+	// mayBeSuperseded says that the old process of this replica has claimed a new generation.
+	mayBeSuperseded bool
 	// watermarkGeneration is that of the watermark at the start.
 	watermarkGeneration uint64
 	// sealedGeneration is that of the disk at the start, or the one before it if that continues a sealed start.
@@ -306,7 +308,7 @@ func (n *replicaNode) observeWatermark() {
 	if n.hasWatermark {
 		return
 	}
-	if n.isWatermarkExpected && !n.hasEpochEndedWatermark() {
+	if n.isWatermarkExpected && !n.mayBeSuperseded && !n.hasEpochEndedWatermark() {
 		failf("%s has an intact disk and its latest generation, but deletes its watermark", n.name)
 	}
 }

@@ -34,7 +34,12 @@ func newScriptedParameters(replicaCount, clientCount int) parameters {
 // runScript calls script once every client has had a request applied, with all the checks of Run.
 func runScript(t *testing.T, p parameters, script func(s *simulation)) {
 	t.Helper()
-	s := newSimulation(p, rand.New(rand.NewPCG(1, 0)), nil)
+	runSeededScript(t, p, max(*firstSeed, 1), script)
+}
+
+func runSeededScript(t *testing.T, p parameters, seed uint64, script func(s *simulation)) {
+	t.Helper()
+	s := newSimulation(p, rand.New(rand.NewPCG(seed, 0)), nil)
 	err := s.catchFailure(func() {
 		s.startServers()
 		for _, client := range s.clients {
@@ -46,7 +51,7 @@ func runScript(t *testing.T, p parameters, script func(s *simulation)) {
 		script(s)
 	})
 	if err != nil {
-		t.Fatal(err)
+		t.Fatalf("seed %d: %v", seed, err)
 	}
 }
 
@@ -144,8 +149,11 @@ func (scenario halfReplicatedScenario) replicatePartially(s *simulation, primary
 	for _, distance := range scenario.holders {
 		isHolder[s.getBackup(primary, distance).index] = true
 	}
+	// The primary answers no backup, so their votes are dropped until its crash.
+	view := primary.role.View
 	s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
-		return 0, receiver == primary.index || message.Type.IsBulk() && !isHolder[receiver]
+		return 0, receiver == primary.index || message.Type.IsBulk() && !isHolder[receiver] ||
+			message.HasFlag(wire.StateViewFailed)
 	}}
 	primary.pause()
 	for index := range halfReplicatedRequestCount {
@@ -165,6 +173,9 @@ func (scenario halfReplicatedScenario) replicatePartially(s *simulation, primary
 		failf("op %d has %d requests, expected %d", prepare.Op, count, halfReplicatedRequestCount)
 	}
 	for _, node := range s.replicas {
+		if node.role.View != view {
+			failf("%s is in view %d before the crash, expected %d", node.name, node.role.View, view)
+		}
 		if node.disk.hasSynced(prepare) != isHolder[node.index] {
 			failf("%s has synced op %d: %t, expected %t", node.name, prepare.Op, !isHolder[node.index],
 				isHolder[node.index])
@@ -176,19 +187,21 @@ func (scenario halfReplicatedScenario) replicatePartially(s *simulation, primary
 // TestLoneRequestIsPreparedAtOnce is F1 at a low rate: no timer lies between a client and the log.
 func TestLoneRequestIsPreparedAtOnce(t *testing.T) {
 	p := newScriptedParameters(3, 1)
-	p.network.meanDelay = 0
-	runScript(t, p, func(s *simulation) {
-		for range 50 {
-			s.runFor(20 * time.Millisecond)
-			primary := s.findPrimary()
-			op := primary.core.GetStatus().HeadOp + 1
-			s.clients[0].submit(eventview.ViewEventBytes([]reservation.Event{reservation.NewLookupShow(0)}), 0)
-			s.runFor(0)
-			if prepare := primary.core.GetPrepare(op); prepare == nil || countBatches(prepare) != 1 {
-				failf("op %d does not hold the request at the time of its submission", op)
+	p.network.meanDelay, p.hasInstantThreadWakes = 0, true
+	for seed := range uint64(20) { // A seed selects the number of the gateway's cores, and the client's core.
+		runSeededScript(t, p, 1+seed, func(s *simulation) {
+			for range 50 {
+				s.runFor(20 * time.Millisecond)
+				primary := s.findPrimary()
+				op := primary.core.GetStatus().HeadOp + 1
+				s.clients[0].submit(eventview.ViewEventBytes([]reservation.Event{reservation.NewLookupShow(0)}), 0)
+				s.runFor(0)
+				if prepare := primary.core.GetPrepare(op); prepare == nil || countBatches(prepare) != 1 {
+					failf("op %d does not hold the request at the time of its submission", op)
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 // TestFloodStaysWithinThePrimarysBounds is F1 at a high rate, from a gateway that ignores its window.

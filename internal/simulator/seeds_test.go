@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeedRange")
+	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeedRange, and the seed of the scripted tests")
 	seedCount       = flag.Uint64("seed-count", 0, "number of seeds of TestSeedRange; 1 if only -seed is given")
 	applicationName = flag.String("application", "ticketing", "for TestSeedRange: a key of optionsByApplication")
 	traceFile       = flag.String("trace-file", "", "file that receives the trace of -seed")

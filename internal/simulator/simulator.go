@@ -369,9 +369,6 @@ func (s *simulation) waitUntil(description string, isDone func() bool) {
 		if s.now > deadline {
 			failf("liveness: timeout of %v while waiting until %s\n%s", livenessTimeout, description, s.describeNodes())
 		}
-		if s.now > deadline-livenessTimeout/2 && slices.ContainsFunc(s.replicas, (*replicaNode).isAwaitingRecoveries) {
-			s.eraseUnverifiableDisks()
-		}
 	}
 }
 

@@ -72,25 +72,35 @@ func (f *injector) takeBackups() {
 	}
 }
 
-// classifyBackup reports whether saved ends after a fork, and whether it has a change that the fork has lost. With only
-// the first, the fork may have inherited its last op.
-func (r *record) classifyBackup(saved backup) (isAfterFork, hasLostChange bool) {
+// classifyBackup reports whether the present history has every op of saved, and whether it lacks one. Neither is known
+// if saved ends after a fork that may lose ops, and no replica has served a lost change up to its end.
+func (r *record) classifyBackup(saved backup) (isKept, hasLostChange bool) {
 	for _, ended := range r.Forks {
-		if saved.Next.Cluster == ended.Replaced && saved.Next.Op > ended.LastOp+1 {
-			return true, len(ended.Listed) > 0 && ended.Listed[0].Offset.Op < saved.Next.Op
+		if saved.Next.Cluster != ended.Replaced || saved.Next.Op <= ended.LastOp+1 {
+			continue
 		}
+		isLost := func(change client.Change) bool {
+			return change.Offset.Op < saved.Next.Op && !slices.ContainsFunc(r.Feed, func(kept client.Change) bool {
+				return kept.Offset.Op == change.Offset.Op && kept.Timestamp == change.Timestamp
+			})
+		}
+		isListed := len(ended.Listed) > 0 && ended.Listed[0].Offset.Op < saved.Next.Op
+		firstOfEachOp := slices.CompactFunc(slices.Clone(ended.Abandoned), func(a, b client.Change) bool {
+			return a.Offset.Op == b.Offset.Op
+		})
+		return ended.IsLossless, isListed || slices.ContainsFunc(firstOfEachOp, isLost)
 	}
-	return false, false
+	return true, false
 }
 
-// verifyBackups requires the archive to continue each backup from before a fork, and none with a lost change.
+// verifyBackups requires the archive to continue each backup whose ops are kept, and none with a lost change.
 func (f *injector) verifyBackups(history *record, flags []string) {
 	for _, saved := range history.Backups {
 		if saved.Next.Op < history.Backups[0].Next.Op { // It is stale, so a prune may have passed it.
 			continue
 		}
 		output, err := exec.Command(f.binaryPath, append([]string{"verify", saved.Path}, flags...)...).CombinedOutput()
-		if isAfterFork, hasLostChange := history.classifyBackup(saved); err != nil && !isAfterFork ||
+		if isKept, hasLostChange := history.classifyBackup(saved); err != nil && isKept ||
 			err == nil && hasLostChange {
 			f.setError(fmt.Errorf("packlog verify of %+v (lost changes: %t) prints %s", saved, hasLostChange, output))
 		}

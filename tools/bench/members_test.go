@@ -8,13 +8,9 @@ import (
 	"github.com/palomar-seats/packlog/tools/bench/workload"
 )
 
-// Its nine nodes would starve the parallel tests on two cores.
 func TestTourSurvivesChangesOfTheMembersAndGateways(t *testing.T) {
+	t.Parallel()
 	w := loadShortTour(t)
-	// An HTTP client has one request in flight, so its queue would outlast the drain on a slow machine.
-	for index := range w.Phases {
-		w.Phases[index].RequestsPerS, w.Phases[index].RequestFractions = 200, nil
-	}
 	w.Faults = loadScaledWorkload(t, "tour_members", 0.045, 0).Faults
 	result := requirePass(t, Options{Workload: w, HasTLS: true})
 	requireEveryCheck(t, result)

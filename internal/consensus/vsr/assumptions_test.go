@@ -24,13 +24,7 @@ func (c *testCluster) expectReportedLoss(acknowledged *wire.PrepareHeader, holde
 }
 
 func TestLossAfterAMachineIsRestoredWithItsMemoryIsReported(t *testing.T) {
-	c, _ := newBareMajority(t, 3)
-	snapshot := c.nodes[0].disk.clone()
-	acknowledged := c.commitAndForget()
-	c.nodes[1].kill()
-	c.nodes[0].disk = snapshot // The watermark is restored with it.
-	c.nodes[0].start()
-	c.nodes[2].start()
+	c, acknowledged := restoreMachineWithItsMemory(t)
 	c.expectReportedLoss(acknowledged, c.nodes[1])
 }
 

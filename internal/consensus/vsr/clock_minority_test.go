@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 // slowLinkDelay makes each round trip too long for an estimate of the peer's logged time.
 const slowLinkDelay = 8 * TickInterval
+
+var clockSeedCount = flag.Uint64("clock-seed-count", 50, "seeds of TestRandomJumpsOfAMinorityShortenNoTimeout")
 
 var testJumps = []time.Duration{3 * TickInterval, 12 * TickInterval, 900 * time.Millisecond, 200 * time.Second}
 
@@ -109,7 +112,7 @@ func TestSlowClockThatJoinsABareMajorityDoesNotSetLoggedTimeBack(t *testing.T) {
 
 // The jumps fall between any two messages, also those of a view change.
 func TestRandomJumpsOfAMinorityShortenNoTimeout(t *testing.T) {
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 22, 42, 44, 47} {
+	for seed := range *clockSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))

@@ -61,3 +61,20 @@ func TestLostRepairRequestIsRepeatedWithoutATimeout(t *testing.T) {
 			c.nodes[0].GetHead().Op, len(c.held), last.Op)
 	}
 }
+
+func TestRepairRequestThatItsSendersClaimOvertakesIsAnswered(t *testing.T) {
+	c := newTestCluster(t, 3)
+	committed := c.nodes[1].prepare()
+	isRequest := func(m envelope) bool { return m.Type == wire.PeerRequestPrepares }
+	c.shouldHold = isRequest
+	c.nodes[0].reboot(testDisk{})
+	c.waitUntil("a repair request and a claim", func() bool {
+		return len(c.held) > 0 && c.nodes[0].recovery.hasClaimed
+	})
+	for _, request := range c.held {
+		request.Generations[0] = 0
+	}
+	if c.release(isRequest); !c.nodes[0].hasSynced(committed) {
+		t.Fatalf("replica 0 lacks op %d after the delivery of its requests", committed.Op)
+	}
+}

@@ -159,6 +159,9 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 	}
 	r.mergeGenerations(&message.Generations)
 	if r.isFenced(message) {
+		if message.Type == wire.PeerRequestPrepares && message.Incarnation == r.peers[sender].state.Incarnation {
+			r.handleRequestPrepares(message) // The sender's own claim has overtaken its request.
+		}
 		return false
 	}
 	r.detectDivergence(message)

@@ -3,6 +3,8 @@ package wire
 import (
 	"bytes"
 	"errors"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -102,13 +104,33 @@ func TestInvalidClientFramesNameTheValue(t *testing.T) {
 	}
 }
 
+var (
+	emptyZonePattern = regexp.MustCompile(`(?m)^([^ \n]*) $`)
+	zonePattern      = regexp.MustCompile(`(?m) .*$`)
+)
+
+// getCanonicalBody returns the body of a frame without the zones that its encoder omits.
+func getCanonicalBody(frame ClientFrame) []byte {
+	switch frame.GetType() {
+	case ClientFrameGateways:
+		return zonePattern.ReplaceAll(frame[ClientHeaderSize:], nil)
+	case ClientFrameTopology:
+		lines := emptyZonePattern.ReplaceAll(frame[clientTopologyFixedSize:], []byte("$1"))
+		return slices.Concat([]byte(frame[ClientHeaderSize:clientTopologyFixedSize]), lines)
+	default:
+		return frame[ClientHeaderSize:]
+	}
+}
+
 func FuzzClientFrame(f *testing.F) {
+	f.Add(AppendClientTopology(nil, ClientTopology{Sender: ClientGateway{Address: "host:1 "}}))
+	f.Add(AppendClientGateways(nil, []ClientGateway{{Address: "host:1 zone"}}))
 	for _, data := range newSampleClientFrames() {
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		encoded, err := reencodeClientFrame(data)
-		if err == nil && encoded != nil && !bytes.HasPrefix(data[ClientHeaderSize:], encoded[ClientHeaderSize:]) {
+		if err == nil && encoded != nil && !bytes.HasPrefix(getCanonicalBody(data), encoded[ClientHeaderSize:]) {
 			t.Errorf("body %x is reencoded as %x", data, encoded)
 		}
 	})

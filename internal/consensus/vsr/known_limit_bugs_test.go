@@ -1,0 +1,106 @@
+package vsr
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// restoreMachineWithItsMemory returns an op that only the stopped replica 1 has afterwards.
+func restoreMachineWithItsMemory(t *testing.T) (*testCluster, *wire.PrepareHeader) {
+	c, _ := newBareMajority(t, 3)
+	snapshot := c.nodes[0].disk.clone()
+	acknowledged := c.commitAndForget()
+	c.nodes[1].kill()
+	c.nodes[0].disk = snapshot // The watermark is restored with it.
+	c.nodes[0].start()
+	c.nodes[2].start()
+	return c, acknowledged
+}
+
+func TestKnownBugMachineRestoredWithItsMemoryForgetsAnOp(t *testing.T) {
+	c, acknowledged := restoreMachineWithItsMemory(t)
+	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
+}
+
+func TestKnownBugTwoBadDisksOfFiveLoseAnOpIfAVoterMissedTheGrowth(t *testing.T) {
+	c := newClusterWithLearners(t, 3, 2)
+	c.commitChange(change{Promote: []int{3}})
+	c.expectConvergence()
+	c.advance(2)
+	formerDisks := []testDisk{c.nodes[0].disk.clone(), c.nodes[1].disk.clone()}
+	require.NoError(t, c.waitForPrimary().prepareChange(change{Promote: []int{4}}))
+	c.isolate(2)
+	c.waitForEpoch(3)
+	for index := range formerDisks {
+		c.advance(100)
+		c.nodes[index].moveToNewMachine(c.nodes[index].disk)
+		c.waitForVerification(index)
+	}
+	acknowledged := c.commitAndForget()
+	c.nodes[3].kill()
+	c.nodes[4].kill()
+	c.shouldHold = nil
+	for index, disk := range formerDisks {
+		c.nodes[index].returnToMachine(disk)
+	}
+	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
+}
+
+func TestKnownBugIntactMajorityWaitsForTheRecoveryOfAThirdVoter(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.loseAllPower()
+	knownbug.ExpectFailure(t, c.findOutage())
+}
+
+func TestKnownBugRingOfOneWayLinksChangesViewsWithoutAPause(t *testing.T) {
+	const maxMessageCountPerTick, maxViewCountPerTick = 10_000, 64
+	c := newTestCluster(t, 3)
+	var messageCount int
+	c.shouldHold = func(m envelope) bool {
+		messageCount++
+		return m.to != (m.from+1)%len(c.nodes) || messageCount > maxMessageCountPerTick
+	}
+	var violation error
+	for tick := 0; tick < 1000 && violation == nil; tick++ {
+		view := c.nodes[0].view
+		messageCount, c.held = 0, nil
+		if c.advance(1); c.nodes[0].view-view > maxViewCountPerTick {
+			violation = fmt.Errorf("the view rises from %d to %d within one tick", view, c.nodes[0].view)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// findLoggedTimeError returns an error if the logged duration of script differs from the true one by over a second.
+func (c *testCluster) findLoggedTimeError(script func()) error {
+	if logged, elapsed := c.measureLoggedTime(script); (logged - elapsed).Abs() > time.Second {
+		return fmt.Errorf("logged time has advanced by %v in %v", logged, elapsed)
+	}
+	return nil
+}
+
+func TestKnownBugClockFaultShortensTimeouts(t *testing.T) {
+	const clockError = 200 * time.Second
+	for name, injectFault := range map[string]func(node *testNode){
+		"all monotonic clocks jump": func(node *testNode) { node.monotonicOffset += clockError },
+		"all wall clocks are wrong at a reboot": func(node *testNode) {
+			node.clockOffset = clockError
+			node.reboot(node.disk)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 3)
+			c.advance(10)
+			knownbug.ExpectFailure(t, c.findLoggedTimeError(func() {
+				for _, node := range c.nodes {
+					injectFault(node)
+				}
+			}))
+		})
+	}
+}
