@@ -61,14 +61,29 @@ func (c *HTTPClient) GetShowJSON(ctx context.Context, show uint32) (json.RawMess
 	return *body, nil
 }
 
-// fetchJSON decodes the response to a GET of path. It tries each address once, and once more after a restore, within
-// RequestTimeout.
+// errUnavailable is wrapped by the error of a node that may serve the call later, as after a view change.
+var errUnavailable = errors.New("unavailable")
+
+// fetchJSON decodes the response to a GET of path. Within RequestTimeout, it repeats a round of attempts in which a
+// node was unavailable.
 func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout)
 	defer cancel()
+	attemptTimeout := httptransport.GetAttemptTimeout(ctx, len(c.config.Addresses))
+	for {
+		value, err := fetchFromAnyNode[T](ctx, c, path, attemptTimeout)
+		if !errors.Is(err, errUnavailable) || !waitAfterRefusal(ctx) {
+			return value, err
+		}
+	}
+}
+
+// fetchFromAnyNode tries each address once, and once more after a restore.
+func fetchFromAnyNode[T any](
+	ctx context.Context, c *HTTPClient, path string, attemptTimeout time.Duration,
+) (*T, error) {
 	var failures []error
 	firstIndex := int(c.addressIndex.Load())
-	attemptTimeout := httptransport.GetAttemptTimeout(ctx, len(c.config.Addresses))
 	for offset := 0; offset < 2*len(c.config.Addresses) && ctx.Err() == nil; offset++ {
 		if offset == len(c.config.Addresses) && !c.histories.AdoptHistory(failures...) {
 			break
@@ -161,6 +176,8 @@ func convertHTTPError(address string, statusCode int, body []byte) (isFinal bool
 		return false, fmt.Errorf("%w: %w", ErrAccessDenied, err)
 	case statusCode == http.StatusTooManyRequests:
 		return true, &wire.Refusal{Text: err.Error()}
+	case failure.Error == "unavailable":
+		return false, fmt.Errorf("%w: %w", errUnavailable, err)
 	default:
 		return statusCode == http.StatusBadRequest, err
 	}

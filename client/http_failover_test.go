@@ -38,3 +38,20 @@ func TestHTTPClientLeavesASilentNodeWithinTheDeadlineOfItsContext(t *testing.T) 
 	_, err = c.GetShowJSON(ctx, 1)
 	require.NoError(t, err)
 }
+
+func TestHTTPClientRepeatsAReadAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	var hasFailed atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if !hasFailed.Swap(true) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, _ = io.WriteString(writer, `{"error":"unavailable"}`)
+	}))
+	defer server.Close()
+	c, err := client.NewHTTPClient(client.Config{Addresses: []string{server.Listener.Addr().String()}})
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.GetShowJSON(t.Context(), 1)
+	require.NoError(t, err)
+}

@@ -44,6 +44,8 @@ type addressSet struct {
 	histories historyheader.Tracker
 	// failedAddress is the last one whose attempt has failed, or nil. The next call starts after it.
 	failedAddress atomic.Pointer[string]
+	// abandonedAppends maps each *keyedAppend with an unknown outcome to the time of its last attempt.
+	abandonedAppends sync.Map
 }
 
 // findFirstIndex returns the index in addresses at which a call starts.
@@ -61,6 +63,8 @@ func (s *addressSet) findFirstIndex(addresses []string) int {
 // config.Addresses are http_address values, which it tries in turn until config.RequestTimeout has passed. It also uses
 // ClusterID, CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError. The calls of one process
 // with the same addresses never return to a history that a fork has replaced, and log a warning at each change.
+// After an unknown outcome, the next of those calls with the same credential first repeats that append, so that it
+// cannot apply later.
 func AppendWithKey(ctx context.Context, config logclient.Config, key string, events ...Event) ([]Position, error) {
 	request, err := newKeyedAppend(config, key, events)
 	if err != nil {
@@ -68,24 +72,38 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(request.config.RequestTimeout, maxKeyedAppendDuration))
 	defer cancel()
-	addresses := request.config.Addresses
-	firstIndex := request.findFirstIndex(addresses)
+	if err := request.completeAbandonedAppends(ctx); err != nil {
+		return nil, &logclient.RequestError{Cause: err}
+	}
+	positions, isDecided, err := request.sendAttempts(ctx)
+	if err == nil {
+		return positions, nil
+	}
+	if request.mayBeApplied && !isDecided {
+		request.abandonedAppends.Store(request, time.Now())
+	}
+	return nil, &logclient.RequestError{IsOutcomeUnknown: request.mayBeApplied, Cause: err}
+}
+
+// sendAttempts reports with isDecided that no attempt can append the events from now on.
+func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, isDecided bool, err error) {
+	addresses := a.config.Addresses
+	firstIndex := a.findFirstIndex(addresses)
 	attemptTimeout := httptransport.GetAttemptTimeout(ctx, len(addresses))
 	var refusal error
 	failedCount := 0 // Of the last attempts, each of which was refused by its node or had no connection.
 	for attempt, isFinal := 0, false; !isFinal && ctx.Err() == nil; attempt++ {
-		var positions []Position
 		address := addresses[(firstIndex+attempt)%len(addresses)]
-		if positions, isFinal, err = request.callNode(ctx, attemptTimeout, address); err == nil {
-			return positions, nil
+		if positions, isFinal, err = a.callNode(ctx, attemptTimeout, address); err == nil {
+			return positions, true, nil
 		}
-		if !isFinal {
-			request.failedAddress.Store(&address)
+		if isDecided = isFinal; !isFinal {
+			a.failedAddress.Store(&address)
 		}
 		switch {
 		case errors.Is(err, errNodeRefusal):
 			failedCount, refusal, err = failedCount+1, err, nil
-		case !request.wasConnected:
+		case !a.wasConnected:
 			failedCount++
 		default:
 			failedCount = 0
@@ -95,7 +113,7 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 			refusal, err = err, nil
 		}
 		if attempt+1 >= len(addresses) {
-			request.histories.AdoptHistory(err)
+			a.histories.AdoptHistory(err)
 		}
 		if !isFinal && (attempt+1)%len(addresses) == 0 {
 			select {
@@ -104,15 +122,15 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 			}
 		}
 	}
-	cause := errors.Join(refusal, err, ctx.Err())
-	return nil, &logclient.RequestError{IsOutcomeUnknown: request.mayBeApplied, Cause: cause}
+	return nil, isDecided, errors.Join(refusal, err, ctx.Err())
 }
 
 type keyedAppend struct {
 	*addressSet
-	config logclient.Config
-	key    string
-	body   []byte
+	config    logclient.Config
+	key       string
+	body      []byte
+	startTime time.Time
 	// mayBeApplied is set once an attempt has had a connection, but no answer that proves it unapplied.
 	mayBeApplied bool
 	// wasConnected describes the last attempt.
@@ -136,7 +154,9 @@ func newKeyedAppend(config logclient.Config, key string, events []Event) (*keyed
 	body, err := json.Marshal(map[string]any{"events": inputs})
 	addresses := strings.Join(slices.Sorted(slices.Values(config.Addresses)), " ")
 	shared, _ := addressSets.LoadOrStore(addresses, &addressSet{})
-	return &keyedAppend{addressSet: shared.(*addressSet), config: config, key: key, body: body}, err
+	return &keyedAppend{
+		addressSet: shared.(*addressSet), config: config, key: key, body: body, startTime: time.Now(),
+	}, err
 }
 
 // callNode reports with isFinal that another attempt would fail alike.

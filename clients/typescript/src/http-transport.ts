@@ -28,9 +28,13 @@ const ERROR_CODES: Partial<Record<string, ErrorCode>> = {
   snapshot_interrupted: 'snapshot_interrupted',
 };
 
+/** The cause of the failure at a node that may serve the call later, as after a view change. */
+class Unavailability extends Error {}
+
 /** Returns the error for an error body of the HTTP API. */
 export function convertErrorBody({ error = '', message = error }: { error?: string; message?: string }): PacklogError {
   if (Object.hasOwn(STATUS_CODES, error)) return new RejectionError('lookup_show', error as Status, 0);
+  if (error === 'unavailable') return new NotAppliedError('unreachable', message, { cause: new Unavailability(error) });
   return new NotAppliedError(ERROR_CODES[error] ?? 'unreachable', message);
 }
 
@@ -46,7 +50,15 @@ export function requireNodeFailure(error: unknown, signal: AbortSignal | undefin
 /** Returns the pause after error in milliseconds if that is a limit of the credential, and otherwise undefined. */
 export function drawLimitPause(error: unknown): number | undefined {
   const isLimited = error instanceof PacklogError && error.code === 'limit_exceeded';
-  return isLimited ? REFUSAL_PAUSE_MS * (1 + Math.random() / 2) : undefined;
+  return isLimited ? drawRefusalPause() : undefined;
+}
+
+function drawRefusalPause(): number {
+  return REFUSAL_PAUSE_MS * (1 + Math.random() / 2);
+}
+
+function isUnavailability(error: unknown): boolean {
+  return error instanceof PacklogError && error.cause instanceof Unavailability;
 }
 
 /** The cause of the failure at a node that serves another history, or names none. */
@@ -125,7 +137,7 @@ export class HttpTransport {
     this.#agent.destroy();
   }
 
-  /** Returns the body of a successful response. After status 429 it pauses and retries within the timeout. */
+  /** Returns the body of a successful response. After a limit or an outage it retries within the timeout. */
   async fetchJson(path: string, { signal, timeoutMs }: RequestOptions = {}): Promise<unknown> {
     const totalMs = timeoutMs ?? this.settings.requestTimeoutMs;
     const deadline = performance.now() + totalMs;
@@ -133,7 +145,7 @@ export class HttpTransport {
       try {
         return await this.#fetchFromAnyNode(path, signal, totalMs, deadline);
       } catch (error) {
-        const pauseMs = drawLimitPause(error);
+        const pauseMs = isUnavailability(error) ? drawRefusalPause() : drawLimitPause(error);
         if (pauseMs === undefined || performance.now() + pauseMs >= deadline) throw error;
         await sleep(pauseMs, undefined, { signal }).catch((reason: unknown) => requireNodeFailure(reason, signal));
       }
@@ -167,8 +179,8 @@ export class HttpTransport {
         this.leaveNode(index);
         if (performance.now() >= deadline) throw new NotAppliedError('timeout', `no answer within ${totalMs} ms`);
         failures.push(failure);
-        if (attemptCount === addresses.length && !failures.some((each) => this.followRestore(each))) throw failure;
-        if (attemptCount === 2 * addresses.length) throw failure;
+        const isRoundFinal = attemptCount === addresses.length && !failures.some((each) => this.followRestore(each));
+        if (isRoundFinal || attemptCount === 2 * addresses.length) throw failures.find(isUnavailability) ?? failure;
       } finally {
         clearTimeout(timer);
         unsubscribe();

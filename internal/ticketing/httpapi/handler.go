@@ -21,6 +21,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
+	"github.com/palomar-seats/packlog/logclient"
 )
 
 //go:embed openapi.json
@@ -35,6 +36,8 @@ type Options struct {
 	ReadState stateread.Source
 	// Subscribe is client.Subscribe with the addresses of the replicas and the credential of the node.
 	Subscribe func(context.Context, client.SubscribeConfig) (*client.Subscription, error)
+	// FetchHistory is logclient.FetchHistory with the same settings.
+	FetchHistory func(context.Context) (logclient.History, error)
 	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.
 	Credentials *credentials.Node
 	// RequestTimeout bounds the wait for the cluster. 0 selects httpserver.DefaultRequestTimeout.
@@ -63,6 +66,7 @@ type handler struct {
 
 	streamSlots *changestream.Slots
 	importMutex sync.Mutex
+	lineage     atomic.Pointer[apiLineage]
 	// quotedKeyEndTime is a time at which every key of release 0.1 has expired, once one is known.
 	quotedKeyEndTime atomic.Pointer[time.Time]
 }
@@ -81,6 +85,7 @@ func (h *handler) getRoutes() []route {
 		{http.MethodPost, "/v1/shows/{show}/manifest", h.postManifest},
 		{http.MethodPost, "/v1/fences", h.postFence},
 		{http.MethodGet, "/v1/gateways", h.listGateways},
+		{http.MethodGet, "/v1/lineage", h.getLineage},
 		{http.MethodGet, "/v1/changes", h.getChanges},
 		{http.MethodGet, "/v1/reservations/{reservation_id}", h.getReservation},
 		{http.MethodGet, "/v1/shows", h.listShows},

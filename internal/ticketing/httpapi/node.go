@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
+	"github.com/palomar-seats/packlog/logclient"
 )
 
 // NewNodeHandler is packlog.Application.NewHTTPHandler.
@@ -19,10 +20,17 @@ func NewNodeHandler(node packlog.Node) http.Handler {
 		settings.AdminAddresses = feed.AdminAddresses
 		return client.Subscribe(changestream.WithKnownHistory(ctx, node.GetHistoryID()), settings)
 	}
+	fetchHistory := func(ctx context.Context) (logclient.History, error) {
+		feed := node.GetFeedEndpoints()
+		ctx = changestream.WithKnownHistory(ctx, node.GetHistoryID())
+		return logclient.FetchHistory(ctx, logclient.SubscribeConfig{
+			ClusterID: feed.ClusterID, TLSConfig: feed.TLSConfig, AdminAddresses: feed.AdminAddresses,
+		})
+	}
 	parts := node.(*httpserver.Node)
 	return httpserver.NonRetainingHandler{Handler: NewHandler(Options{
 		Backend: parts.Backend, Credentials: parts.Credentials, ClusterID: parts.ClusterID,
-		ReadState: stateread.NewRemoteSource(node.QueryState), Subscribe: subscribe,
+		ReadState: stateread.NewRemoteSource(node.QueryState), Subscribe: subscribe, FetchHistory: fetchHistory,
 		KeyWindow: parts.KeyWindow, GetHistoryID: node.GetHistoryID,
 		OwnAddress: parts.OwnAddress, ListGateways: parts.ListGateways,
 		MayHaveFirstReleaseHistory: func() bool {

@@ -36,6 +36,7 @@ func (b documentBuilder) addReads() {
 	const show = "/v1/shows/{show}"
 	b.addRoute("GET /v1/reservations/{reservation_id}", "getReservation", jsonapi.Reservation{})
 	b.addRoute("GET /v1/gateways", "listGateways", apiGatewayList{})
+	b.addRoute("GET /v1/lineage", "getLineage", apiLineage{})
 	b.addRoute("GET /v1/shows", "listShows", jsonapi.ShowPage{}, "cursor", "limit")
 	b.addRoute("GET "+show, "getShow", jsonapi.Show{})
 	b.addRoute("GET "+show+"/seat-map", "getSeatMap", reservation.SeatMap{}, "since")

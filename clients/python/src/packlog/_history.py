@@ -3,6 +3,7 @@
 import logging
 import re
 import threading
+from collections.abc import Iterable
 
 HISTORY_HEADER = "Packlog-History"
 _VALUE_PATTERN = re.compile(r"[0-9a-f]{32}-[0-9a-f]{8}-\d{1,10}", re.ASCII)
@@ -27,6 +28,11 @@ class HistoryTracker:
         """The header value of the latest history, or empty before the first."""
         self._abandoned: set[str] = set()
         self._lock = threading.Lock()
+
+    def is_continued_by(self, earlier_values: Iterable[str]) -> bool:
+        """Returns whether one of the values has the root of the current history, which may be a later fork."""
+        roots = {_get_root(value) for value in earlier_values if _VALUE_PATTERN.fullmatch(value)}
+        return bool(self.current) and _get_root(self.current) in roots
 
     def adopt_history(self, value: str, *, has_service: bool) -> bool:
         """Returns False if the client must discard a result whose header is `value`, which is empty if absent.

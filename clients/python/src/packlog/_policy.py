@@ -16,7 +16,7 @@ from ._errors import NotAppliedError, OutcomeUnknownError, RejectionError, conve
 from ._fencing import TOKEN_HEADER, FencingToken, TokenSource
 from ._history import HISTORY_HEADER, HistoryTracker
 from ._refusals import RefusalTracker
-from ._requests import Request, build_fence, build_read
+from ._requests import LINEAGE_REQUEST, Lineage, Request, build_fence, build_read
 from .models import GatewayList
 
 T = TypeVar("T")
@@ -26,6 +26,7 @@ IDLE_TIMEOUT = 60.0  # A node closes an idle connection after 120 s.
 _MAX_TIMEOUT = 600.0  # The shortest idempotency_key_window.
 _DISCOVERY_INTERVAL = 60.0
 _DISCOVERY_RETRY_INTERVAL = 1.0
+_CLUSTER_HEADER = "Packlog-Cluster"
 _MAX_ROUND_SIZE = 3
 _MIN_BACKOFF = 0.05
 _MAX_BACKOFF = 1.0
@@ -157,6 +158,8 @@ class Policy:
             message = f"{node.address} answered with status {response.status_code} and {response.body[:200]!r}"
             return Failure("unreachable", message, may_apply=True)
         self._has_reached_cluster = True
+        if body.error == "wrong_cluster" and _CLUSTER_HEADER in self._headers:  # A discovery checks for a restore.
+            self._discovery_time = min(self._discovery_time, time.monotonic() + _DISCOVERY_RETRY_INTERVAL)
         is_transient = response.status_code >= 500 or response.status_code in (401, 421, 429)
         failure = Failure(body.error, body.message, body.outcome != "not_applied", is_transient)
         if (mismatch := self.check_history(node, response.history)) and response.history:
@@ -197,16 +200,48 @@ class Policy:
         attempt = self.build_attempt(node, request, (time.monotonic() + deadline) / 2)
         answer = self._decode_answer(node, request, (yield attempt))
         if isinstance(answer, GatewayList):
-            self._headers = self._headers | {"Packlog-Cluster": answer.cluster_id}
+            self._headers = self._headers | {_CLUSTER_HEADER: answer.cluster_id}
             if answer.own_address == node.address:  # Otherwise a proxy or NAT may hide the listed addresses.
                 self.directory.set_gateways(answer.gateways)
         elif answer.is_transient:
+            if answer.code == "wrong_cluster":
+                yield from self._follow_restored_cluster((time.monotonic() + deadline) / 2)
             self.directory.leave_node(node)
             self._has_discovered = False
             self._discovery_time = time.monotonic() + _DISCOVERY_RETRY_INTERVAL
             return
         self._has_discovered = True
         self.directory.current_node = node
+
+    def _follow_restored_cluster(self, deadline: float) -> Steps[None]:
+        """Pins a cluster that was restored from the pinned one, if it has the address of every listed gateway.
+
+        An address that is merely down is no proof, so a rehearsal of a restore cannot capture the client.
+        """
+        nodes = list(self.directory.nodes.values())
+        if not any(node.is_listed for node in nodes):  # A proxy hides which gateways there are.
+            return
+        lineages: list[Lineage] = []
+        for node in nodes:
+            attempt = self.build_attempt(node, LINEAGE_REQUEST, deadline)
+            attempt.headers = {
+                name: value for name, value in attempt.headers.items() if name not in (_CLUSTER_HEADER, HISTORY_HEADER)
+            }
+            answer = yield attempt
+            if isinstance(answer, Response):
+                try:
+                    lineages.append(LINEAGE_REQUEST.decode(answer.body))
+                except (msgspec.DecodeError, UnicodeDecodeError):
+                    return
+            elif node.is_listed:
+                return
+        if (
+            len({lineage.cluster_id for lineage in lineages}) == 1
+            and lineages[0].cluster_id != self._headers.get(_CLUSTER_HEADER)
+            and self._histories.is_continued_by(lineages[0].earlier_histories)
+            and self._histories.adopt_history(lineages[0].history, has_service=False)
+        ):
+            self._headers = self._headers | {_CLUSTER_HEADER: lineages[0].cluster_id}
 
     def run_call(self, request: Request[T], deadline: float) -> Steps[T]:
         """The caller must close the generator if it stops early."""

@@ -45,7 +45,16 @@ class _Fence(msgspec.Struct):
     fenced: bool
 
 
+class Lineage(msgspec.Struct):
+    cluster_id: str
+    history: str
+    earlier_histories: list[str]
+
+
 _FENCE_DECODER = msgspec.json.Decoder(_Fence)
+LINEAGE_REQUEST = Request(
+    "/v1/lineage", msgspec.json.Decoder(Lineage).decode, min_silence_timeout=_LIST_SILENCE_TIMEOUT
+)
 
 
 def _check_result(result: Result, event_index: int) -> Result:

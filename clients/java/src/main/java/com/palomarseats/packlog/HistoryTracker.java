@@ -1,6 +1,7 @@
 package com.palomarseats.packlog;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.hc.core5.http.Header;
@@ -33,6 +34,12 @@ final class HistoryTracker {
       failure.history = value;
       throw failure;
     }
+  }
+
+  /** Returns whether one of the values has the root of the current history, which may be a later fork. */
+  boolean isContinuedBy(List<String> earlierValues) {
+    return !current.isEmpty() && earlierValues.stream()
+        .anyMatch(value -> VALUE_PATTERN.matcher(value).matches() && getRoot(value).equals(getRoot(current)));
   }
 
   /** Without hasService, it also moves to a history that is no fork of the current one, as after a restore. */

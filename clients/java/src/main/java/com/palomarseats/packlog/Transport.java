@@ -13,6 +13,7 @@ import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 
 /** Runs calls: it repeats their attempts, moves between nodes, and decides the outcome. */
 final class Transport {
+  static final String CLUSTER_HEADER = "Packlog-Cluster";
   private static final long DISCOVERY_INTERVAL_MILLIS = 60_000;
   private static final long DISCOVERY_RETRY_INTERVAL_MILLIS = 1000;
   private static final int MAX_ROUND_SIZE = 3;
@@ -184,6 +185,9 @@ final class Transport {
   /** Takes a response that has no result. It throws instead if the node names another history. */
   AttemptException describeResponse(Node node, ClassicHttpResponse response, byte[] body) throws AttemptException {
     AttemptException failure = AttemptException.describeResponse(node, response, body);
+    if ("wrong_cluster".equals(failure.code) && clusterId != null) { // A discovery checks for a restore.
+      discoveryMillis.accumulateAndGet(Clock.getMillis() + DISCOVERY_RETRY_INTERVAL_MILLIS, Math::min);
+    }
     String history = HistoryTracker.getValue(response);
     if (!history.isEmpty()) {
       histories.checkHistory(node, history, failure.mayApply);
@@ -228,6 +232,9 @@ final class Transport {
         directory.setGateways(list.gateways());
       }
     } catch (AttemptException failure) {
+      if ("wrong_cluster".equals(failure.code)) {
+        followRestoredCluster(Clock.getMillis() / 2 + deadlineMillis / 2);
+      }
       if (failure.kind != AttemptException.Kind.FINAL) {
         directory.leaveNode(node);
         hasDiscovered = false;
@@ -237,6 +244,15 @@ final class Transport {
     }
     hasDiscovered = true;
     directory.setCurrentNode(node);
+  }
+
+  /** Pins a cluster that was restored from the pinned one, and has replaced it. */
+  private void followRestoredCluster(long deadlineMillis) {
+    Lineage lineage = Lineage.fetchCommonLineage(this, deadlineMillis);
+    if (lineage != null && !lineage.clusterId().equals(clusterId) && histories.isContinuedBy(lineage.earlierHistories())
+        && histories.adoptHistory(lineage.history(), false)) {
+      clusterId = lineage.clusterId();
+    }
   }
 
   int computeSilenceMillis(Request<?> request, long deadlineMillis) {
@@ -252,7 +268,7 @@ final class Transport {
       message.addHeader("Authorization", "Bearer " + credential.token);
     }
     if (clusterId != null) {
-      message.addHeader("Packlog-Cluster", clusterId);
+      message.addHeader(CLUSTER_HEADER, clusterId);
     }
     if (!histories.getCurrent().isEmpty()) {
       message.addHeader(HistoryTracker.HEADER, histories.getCurrent());

@@ -1,0 +1,94 @@
+package clients
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// mockCluster refuses the callers that expect another cluster, as a node does.
+type mockCluster struct {
+	id              string
+	history, source wire.HistoryID
+	writeCount      atomic.Int32
+}
+
+func (c *mockCluster) serveRequest(writer http.ResponseWriter, request *http.Request, addresses []string) {
+	if expected := request.Header.Get(wire.ClusterHeader); expected != "" && expected != c.id {
+		respondWithError(421, "wrong_cluster", "not_applied")(writer, request)
+		return
+	}
+	writer.Header().Set(historyheader.Name, historyheader.FormatValue(c.history))
+	switch request.URL.Path {
+	case "/v1/gateways":
+		gateways := []object{{"address": addresses[0]}, {"address": addresses[1]}}
+		_ = json.NewEncoder(writer).Encode(object{
+			"cluster_id": c.id, "own_address": request.Host, "gateways": gateways,
+		})
+	case "/v1/lineage":
+		_ = json.NewEncoder(writer).Encode(object{
+			"cluster_id": c.id, "history": historyheader.FormatValue(c.history),
+			"earlier_histories": []string{historyheader.FormatValue(c.source)},
+		})
+	default:
+		c.writeCount.Add(1)
+		serveCall(writer, request)
+	}
+}
+
+func TestClientFollowsOnlyARestoreThatHasReplacedEveryGateway(t *testing.T) {
+	t.Parallel()
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		first := &mockCluster{id: "first", history: wire.HistoryID{1}}
+		unrelated := &mockCluster{id: "unrelated", history: wire.HistoryID{2}, source: wire.HistoryID{9}}
+		restored := &mockCluster{id: "restored", history: wire.HistoryID{3}, source: first.history}
+		var probeCount atomic.Int32
+		var addresses atomic.Pointer[[]string]
+		var clusters atomic.Pointer[[2]*mockCluster] // A nil element is down.
+		clusters.Store(&[2]*mockCluster{first, first})
+		addresses.Store(new(startNodes(t, 2, func(writer http.ResponseWriter, request *http.Request) {
+			cluster := clusters.Load()[slices.Index(*addresses.Load(), request.Host)]
+			if request.URL.Path == "/v1/lineage" {
+				probeCount.Add(1)
+			}
+			if cluster == nil {
+				closeConnection(writer, request)
+			}
+			cluster.serveRequest(writer, request, *addresses.Load())
+		})))
+		d := startDriver(t, current, endpoints{httpAddresses: *addresses.Load()})
+		arguments := object{"event": newHold()}
+		checkHold := func() error {
+			_, err := d.checkAnswer(t.Context(), "apply", arguments, object{})
+			return err
+		}
+		require.NoError(t, checkHold())
+		for _, layout := range [][2]*mockCluster{{unrelated, unrelated}, {restored, nil}, {nil, restored}} {
+			clusters.Store(&layout)
+			probeCount.Store(0)
+			waitUntil(t, func() error {
+				var answer writeAnswer
+				require.NoError(t, d.getAnswer(t.Context(), "apply", arguments, &answer))
+				if answer.Code != "wrong_cluster" {
+					t.Fatalf("a hold returned %+v, expected wrong_cluster", answer)
+				}
+				if probeCount.Load() == 0 {
+					return errors.New("the client has not asked for the lineage")
+				}
+				return nil
+			})
+		}
+		if unrelated.writeCount.Load()+restored.writeCount.Load() > 0 {
+			t.Error("another cluster has received a write")
+		}
+		clusters.Store(&[2]*mockCluster{restored, restored})
+		waitUntil(t, checkHold)
+	})
+}

@@ -1,0 +1,109 @@
+package operations_test
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/server"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func allocateReplicaHosts() string {
+	return allocateHost() + "," + allocateHost() + "," + allocateHost()
+}
+
+// initializePlainCluster returns a cluster without TLS, whose clients need no new credentials after a restore.
+func initializePlainCluster(t *testing.T, hosts string) *deployment {
+	d := &deployment{t: t, directory: t.TempDir(), machines: map[config.NodeID]*machine{}}
+	d.runCommand(0, "init", "--no-tls", "--replicas", hosts, "--set", "retention_bytes=64MiB", "--set",
+		"gateway.loop_count=1")
+	d.loadCluster()
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.machines[id] = &machine{directory: filepath.Dir(d.getConfigPath())}
+		t.Cleanup(func() {
+			d.machines[id].killProcess()
+			require.NoError(t, server.DeleteWatermark(d.cluster, id.Index))
+		})
+	}
+	return d
+}
+
+// restoreOnHosts replaces the cluster of initializePlainCluster.
+func (d *deployment) restoreOnHosts(hosts string) *deployment {
+	backupPath := filepath.Join(d.t.TempDir(), "sale.packlog")
+	d.runCommand(0, "backup", backupPath)
+	d.terminateEveryNode()
+	restored := initializePlainCluster(d.t, hosts)
+	for _, id := range restored.cluster.GetNodeIDs() {
+		restored.runCommand(0, "restore", backupPath, "--index", strconv.Itoa(id.Index), expectAnyOpFlag)
+	}
+	for _, id := range restored.cluster.GetNodeIDs() {
+		restored.startNode(id)
+	}
+	restored.waitUntilHealthy()
+	return restored
+}
+
+type lineage struct {
+	History          string
+	EarlierHistories []string `json:"earlier_histories"`
+}
+
+func (d *deployment) fetchLineage() (result lineage) {
+	url := "http://" + d.cluster.Replicas[0].HTTPAddress + "/v1/lineage"
+	waitUntil(d.t, func() error {
+		request, err := http.NewRequestWithContext(d.t.Context(), http.MethodGet, url, nil)
+		require.NoError(d.t, err)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return errors.New(response.Status)
+		}
+		return json.NewDecoder(response.Body).Decode(&result)
+	})
+	return result
+}
+
+func TestRestoredClusterNamesItsSourceToHTTPCallers(t *testing.T) {
+	t.Parallel()
+	hosts := allocateReplicaHosts()
+	d := initializePlainCluster(t, hosts)
+	d.startAndBootstrap()
+	source := d.fetchLineage()
+	restored := d.restoreOnHosts(hosts).fetchLineage()
+	if len(source.EarlierHistories) > 0 || !slices.Equal(restored.EarlierHistories, []string{source.History}) {
+		t.Errorf("the restored cluster has %+v, expected the history of %+v", restored, source)
+	}
+}
+
+func TestKnownBugBinaryClientStopsAtARestore(t *testing.T) {
+	t.Parallel()
+	hosts := allocateReplicaHosts()
+	d := initializePlainCluster(t, hosts)
+	d.startAndBootstrap()
+	session, err := client.Connect(t.Context(),
+		client.Config{Addresses: d.cluster.GetClientAddresses(), RequestTimeout: waitTimeout})
+	require.NoError(t, err)
+	defer func() { _ = session.Shutdown(t.Context()) }() // It returns the refusal.
+	d.restoreOnHosts(hosts)
+	if _, err = session.Submit(t.Context(), reservation.NewLookupShow(1)); errors.Is(err, client.ErrHistoryChanged) {
+		_, err = session.Submit(t.Context(), reservation.NewLookupShow(1))
+	}
+	if err != nil && !strings.Contains(err.Error(), "wrong_cluster") {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, err)
+}
