@@ -52,3 +52,37 @@ func TestRepairOverASlowLinkRepeatsFewRequests(t *testing.T) {
 		}
 	})
 }
+
+// saturateLink limits the bulk messages to node, and delays all others for half of each second while those flow, as
+// the retransmissions do on a link that drops packets.
+func (s *simulation) saturateLink(node *replicaNode, bytesPerSecond float64) (byteCount *int) {
+	byteCount = s.limitRepairLinks(bytesPerSecond)
+	limitRate := s.network.filters[0]
+	var idleTime time.Duration
+	s.network.filters[0] = func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+		if delay, _ := limitRate(receiver, message); delay > 0 {
+			idleTime = s.now + delay
+			return delay, false
+		}
+		if receiver != node.index || s.now > idleTime {
+			return 0, false
+		}
+		return max(time.Second/2-s.now%time.Second, 0), false
+	}
+	return byteCount
+}
+
+func TestStateTransferEndsOnALinkThatDelaysTheHeartbeats(t *testing.T) {
+	t.Parallel()
+	runScript(t, newTransferParameters(), func(s *simulation) {
+		lagging, other := s.stopBackupBeyondRetention()
+		manifest := other.storage.Checkpoints.GetLatest()
+		_, storedBytes := manifest.SumChunkSizes()
+		fetchedBytes := s.saturateLink(lagging, float64(storedBytes)/float64(len(manifest.Chunks)))
+		for lagging.start(); !lagging.hasInstalledCheckpoint(); s.runFor(time.Second) {
+			if int64(*fetchedBytes) > 3*storedBytes {
+				failf("%d bytes are fetched, and a checkpoint of %d is not installed", *fetchedBytes, storedBytes)
+			}
+		}
+	})
+}

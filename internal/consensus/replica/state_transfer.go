@@ -46,6 +46,9 @@ type stateTransfer struct {
 	// backoffExponent counts the needless resends and the timeouts of a live source since the last success. Each
 	// doubles the timeouts and halves the requests in flight.
 	backoffExponent int
+	// abandonedSource is that of the last attempt that has ended by its silence. If it is live again before
+	// abandonedUntilTick, that was needless.
+	abandonedSource, abandonedUntilTick int
 	// isNeededForSpace is set from when a blocked log needs a transfer until the end of the next attempt.
 	isNeededForSpace bool
 	// shortage is zero unless the last attempt has found the disk full.
@@ -73,6 +76,11 @@ type transferAttempt struct {
 	// jobCount counts the jobs on WorkerCheckpoint.
 	jobCount     int
 	progressTick int
+	// promptCount is the number of responses that have arrived before any resend. Each allows a further request in
+	// flight, so a slow link is not filled with resends before its first response.
+	promptCount int
+	// silentTicks counts the consecutive ticks in which source was not live.
+	silentTicks int
 	// hasResent is set from the resend of a request until a duplicate response shows that it was needless.
 	hasResent bool
 	// isEnding is set once the transfer is being committed or aborted.
@@ -84,6 +92,8 @@ type transferRequest struct {
 	nonce       uint64
 	indexes     []int
 	sendTick    int
+	// creationTick is the first sendTick.
+	creationTick int
 }
 
 func (t *stateTransfer) tryStartAttempt(attempt transferAttempt) (isStarted bool) {
@@ -102,6 +112,7 @@ func (t *stateTransfer) tryStartAttempt(attempt transferAttempt) (isStarted bool
 
 func (t *stateTransfer) addRequest(messageType wire.PeerMessageType, indexes []int) {
 	request := &transferRequest{messageType: messageType, nonce: t.random.Uint64(), indexes: indexes}
+	request.creationTick = t.tick
 	t.attempt.requests = append(t.attempt.requests, request)
 	t.sendRequest(request)
 }
@@ -130,6 +141,9 @@ func (t *stateTransfer) takeRequest(response *wire.PeerMessage, requestType wire
 		return nil
 	}
 	request := attempt.requests[index]
+	if len(request.indexes) > 0 && t.tick-request.creationTick <= t.limits.TransferTicks/transferRetryCount {
+		attempt.promptCount++
+	}
 	attempt.requests, attempt.progressTick = slices.Delete(attempt.requests, index, index+1), t.tick
 	return request
 }
@@ -241,7 +255,7 @@ func (t *stateTransfer) continueAttempt() {
 		t.abortAttempt(errReplayFaster)
 		return
 	}
-	maxRequestCount := max(maxTransferRequestCount>>t.backoffExponent, 1)
+	maxRequestCount := min(max(maxTransferRequestCount>>t.backoffExponent, 1), 1+attempt.promptCount)
 	for len(attempt.unrequested) > 0 && len(attempt.requests)+attempt.jobCount < maxRequestCount {
 		count := min(len(attempt.unrequested), t.limits.TransferChunkCount)
 		t.addRequest(wire.PeerRequestChunks, attempt.unrequested[:count])
@@ -261,17 +275,28 @@ func (t *stateTransfer) renewLease() {
 
 // expireRequests resends what may have been lost, and aborts the attempt if its source stays silent.
 func (t *stateTransfer) expireRequests() {
+	if _, isLive := t.protocol.GetPeerState(t.abandonedSource); isLive && t.tick < t.abandonedUntilTick {
+		t.abandonedUntilTick = 0
+		t.increaseBackoff()
+	}
 	attempt := t.attempt
 	if attempt == nil || attempt.isEnding {
 		return
 	}
 	silentTicks := t.tick - attempt.progressTick
 	// A live source gets all of TransferTicks, because the requests may be delayed by more than FailureTicks.
-	_, isSourceLive := t.protocol.GetPeerState(attempt.source)
-	hasSourceFailed := !isSourceLive && silentTicks > t.limits.Protocol.FailureTicks
+	attempt.silentTicks++
+	if _, isSourceLive := t.protocol.GetPeerState(attempt.source); isSourceLive {
+		attempt.silentTicks = 0
+	}
+	// On a slow link the responses themselves delay the heartbeats of their source.
+	failureTicks := t.limits.Protocol.FailureTicks
+	hasSourceFailed := silentTicks > failureTicks && attempt.silentTicks > 2*failureTicks*(1<<t.backoffExponent-1)
 	timeoutTicks := t.limits.TransferTicks << t.backoffExponent
 	if attempt.jobCount == 0 && (hasSourceFailed || silentTicks > timeoutTicks) {
-		if !hasSourceFailed {
+		if hasSourceFailed {
+			t.abandonedSource, t.abandonedUntilTick = attempt.source, t.tick+t.limits.TransferTicks
+		} else {
 			t.increaseBackoff()
 		}
 		t.abortAttempt(fmt.Errorf("%w: replica %d does not answer", errTransferObsolete,
