@@ -69,3 +69,21 @@ func TestKnownBugChangeOfRulesVersion3LacksItsOperationID(t *testing.T) {
 	require.NoError(t, findMissingID(wire.LatestRulesVersion))
 	knownbug.ExpectFailure(t, findMissingID(wire.RulesVersion3))
 }
+
+func TestKnownBugSearchInAnotherGroupRepeatsASaleAfterAnUpgrade(t *testing.T) {
+	h := newPricedShow(t, wire.RulesVersion4, 2, 4)
+	upper, lower := reservation.ClassName{'u'}, reservation.ClassName{'l'}
+	h.expectOK(reservation.NewSetSectionRanking(0, 0, reservation.SectionRanking{Group: upper}),
+		reservation.NewSetSectionRanking(0, 1, reservation.SectionRanking{Group: lower}))
+	h.rulesVersion = wire.RulesVersion5
+	h.restartMachine()
+	h.advanceTime(time.Second)
+	hold := newShowHold(2, alice)
+	h.expectOK(hold.WithSectionGroup(upper), reservation.NewConfirmReservation(alice))
+	results := h.executeRequest([]reservation.Event{hold.WithSectionGroup(lower)}, true)
+	var violation error
+	if results[0].Status == reservation.StatusRepeated {
+		violation = errors.New("a search in the lower group returns the seats of the upper group")
+	}
+	knownbug.ExpectFailure(t, violation)
+}

@@ -38,15 +38,14 @@ func (s *simulation) findCongestionCollapse(
 	return nil
 }
 
-func TestKnownBugStateTransferNeverEndsOnACongestedLink(t *testing.T) {
+func TestStateTransferEndsOnALinkWithRetransmissions(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runScript(t, newTransferParameters(), func(s *simulation) {
 		lagging, other := s.stopBackupBeyondRetention()
-		violation = s.findCongestionCollapse(lagging, wire.PeerChunks,
-			len(other.storage.Checkpoints.GetLatest().Chunks), 3*time.Second, lagging.hasInstalledCheckpoint)
+		chunkCount := len(other.storage.Checkpoints.GetLatest().Chunks)
+		requireNoError(s.findCongestionCollapse(lagging, wire.PeerChunks, chunkCount, 3*time.Second,
+			lagging.hasInstalledCheckpoint), "transfer the state")
 	})
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestKnownBugLogRepairNeverEndsOnACongestedLink(t *testing.T) {

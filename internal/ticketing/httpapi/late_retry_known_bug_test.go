@@ -1,0 +1,33 @@
+package httpapi
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/gateway"
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
+	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+)
+
+func TestKnownBugRetryAfterTheKeyWindowAppliesAgain(t *testing.T) {
+	cluster := fakecluster.New(t)
+	c := newCaller(t, cluster)
+	c.expect(200, holdPath, "key", seatsBody)
+	c.expect(200, "POST /v1/operations/release", "", seatsBody)
+	cluster.AdvanceTime(3 * time.Hour)
+	c.send(holdPath, "key", seatsBody)
+	knownbug.ExpectFailure(t, c.checkNoSeatIsHeld("the retry holds the seats again"))
+}
+
+func TestKnownBugAbandonedWriteWithoutAFenceAppliesAfterALaterOne(t *testing.T) {
+	const body = `{"show":1,"section_id":0,"seat_index":0,"reservation_id":"` + orderID + `"}`
+	cluster := fakecluster.New(t)
+	c := newCaller(t, cluster)
+	delayed := backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+		c.send("POST /v1/operations/release", "release", body)
+		cluster.Submit(gateway.Sender{}, batch, complete)
+	})
+	newCaller(t, delayed).send(holdPath, "hold", body)
+	knownbug.ExpectFailure(t, c.checkNoSeatIsHeld("the abandoned hold has applied after the caller's release"))
+}
