@@ -69,9 +69,9 @@ var errUnavailable = errors.New("unavailable")
 func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout)
 	defer cancel()
-	attemptTimeout := httptransport.GetAttemptTimeout(ctx, len(c.config.Addresses))
+	ctx = httptransport.ShareConnectTime(ctx, len(c.config.Addresses))
 	for {
-		value, err := fetchFromAnyNode[T](ctx, c, path, attemptTimeout)
+		value, err := fetchFromAnyNode[T](ctx, c, path)
 		if !errors.Is(err, errUnavailable) || !waitAfterRefusal(ctx) {
 			return value, err
 		}
@@ -79,9 +79,7 @@ func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, erro
 }
 
 // fetchFromAnyNode tries each address once, and once more after a restore.
-func fetchFromAnyNode[T any](
-	ctx context.Context, c *HTTPClient, path string, attemptTimeout time.Duration,
-) (*T, error) {
+func fetchFromAnyNode[T any](ctx context.Context, c *HTTPClient, path string) (*T, error) {
 	var failures []error
 	firstIndex := int(c.addressIndex.Load())
 	for offset := 0; offset < 2*len(c.config.Addresses) && ctx.Err() == nil; offset++ {
@@ -89,9 +87,9 @@ func fetchFromAnyNode[T any](
 			break
 		}
 		index, value := (firstIndex+offset)%len(c.config.Addresses), new(T)
-		isFinal, err := c.callNode(ctx, attemptTimeout, c.config.Addresses[index], path, value)
+		isFinal, err := c.callNode(ctx, c.config.Addresses[index], path, value)
 		for errors.Is(err, ErrLimitExceeded) && waitAfterRefusal(ctx) {
-			isFinal, err = c.callNode(ctx, attemptTimeout, c.config.Addresses[index], path, value)
+			isFinal, err = c.callNode(ctx, c.config.Addresses[index], path, value)
 		}
 		if err == nil {
 			c.addressIndex.Store(int64(index))
@@ -118,10 +116,9 @@ func waitAfterRefusal(ctx context.Context) bool {
 }
 
 // callNode reports with isFinal that another node would return the same error.
-func (c *HTTPClient) callNode(
-	ctx context.Context, timeout time.Duration, address, path string, value any,
-) (isFinal bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (c *HTTPClient) callNode(ctx context.Context, address, path string, value any) (isFinal bool, err error) {
+	// A node that does not answer leaves time for two others.
+	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout/time.Duration(min(len(c.config.Addresses), 3)))
 	defer cancel()
 	statusCode, body, err := c.sendRequest(ctx, http.MethodGet, address+path, nil)
 	switch {

@@ -55,3 +55,22 @@ func TestHTTPClientRepeatsAReadAfterAnOutage(t *testing.T) {
 	_, err = c.GetShowJSON(t.Context(), 1)
 	require.NoError(t, err)
 }
+
+func TestHTTPClientWaitsForASlowResponseUntilTheDeadlineOfItsContext(t *testing.T) {
+	t.Parallel()
+	const timeout = 12 * time.Second
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		time.Sleep(timeout/3 + time.Second)
+		_, _ = io.WriteString(writer, "{}")
+	}))
+	defer server.Close()
+	address := server.Listener.Addr().String()
+	c, err := client.NewHTTPClient(
+		client.Config{Addresses: []string{address, address, address}, RequestTimeout: time.Minute})
+	require.NoError(t, err)
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	_, err = c.GetShowJSON(ctx, 1)
+	require.NoError(t, err)
+}

@@ -89,12 +89,12 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, isDecided bool, err error) {
 	addresses := a.config.Addresses
 	firstIndex := a.findFirstIndex(addresses)
-	attemptTimeout := httptransport.GetAttemptTimeout(ctx, len(addresses))
+	ctx = httptransport.ShareConnectTime(ctx, len(addresses))
 	var refusal error
 	failedCount := 0 // Of the last attempts, each of which was refused by its node or had no connection.
 	for attempt, isFinal := 0, false; !isFinal && ctx.Err() == nil; attempt++ {
 		address := addresses[(firstIndex+attempt)%len(addresses)]
-		if positions, isFinal, err = a.callNode(ctx, attemptTimeout, address); err == nil {
+		if positions, isFinal, err = a.callNode(ctx, address); err == nil {
 			return positions, true, nil
 		}
 		if isDecided = isFinal; !isFinal {
@@ -160,10 +160,9 @@ func newKeyedAppend(config logclient.Config, key string, events []Event) (*keyed
 }
 
 // callNode reports with isFinal that another attempt would fail alike.
-func (a *keyedAppend) callNode(
-	ctx context.Context, timeout time.Duration, address string,
-) (positions []Position, isFinal bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (a *keyedAppend) callNode(ctx context.Context, address string) (positions []Position, isFinal bool, err error) {
+	// A node that does not answer leaves time for two others.
+	ctx, cancel := context.WithTimeout(ctx, a.config.RequestTimeout/time.Duration(min(len(a.config.Addresses), 3)))
 	defer cancel()
 	a.wasConnected = false
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{

@@ -25,4 +25,5 @@ A block has no checksum of its prepare, so the comparison uses the timestamp in 
 `TestRecordingOfAForkIsCheckedOnce`.
 
 **Cost.** A fork reads up to two files of 32 MiB before its metadata is written. A forked cluster of 0.5 reads its recording once, and loses the part that
-follows the fork and is older than the log. There is a new file, `recording-history`.
+follows the fork and is older than the log. A model-run test of the fix showed such a loss of right changes. Keeping the files that are younger than
+the fork was rejected, because a cut-off region still records the replaced history then; the changelog has consumers catch up first. There is a new file, `recording-history`.

@@ -8,6 +8,7 @@ Found by a model-run test of the feed and the sink.
 
 **Fix.** A claim has a generation, and a sink repeats its claim if the stored one is lower. A plain counter was rejected: after two lost claims, a new
 sink would get a lower number than the one that it replaces. So the generation is at least the database's time.
+At first only a new connection compared the generations, and a model-run test of the fix showed that one to a pooler outlasts the failover.
 
 **Tests.** `TestLostClaimIsRepeatedUnlessALaterSinkHasStarted`.
 

@@ -6,8 +6,9 @@ Found by a model-run test of mixed features.
 
 **Cause.** The record had the first credential, but no report was compared with it.
 
-**Fix.** Another credential's report is refused. Two records with one name were rejected: the status and the metrics identify a consumer by its name.
+**Fix.** Another credential gets its own record, `NAME@CREDENTIAL`, and takes the name once the first is revoked or has expired. The first attempt
+refused its report. A model-run test of that fix showed that the rotation of a credential then stopped the sink for good.
 
-**Tests.** `TestNamedOffsetTakesNoReportOfAnotherCredential`.
+**Tests.** `TestNameOfAConsumerPassesOnlyFromAnInvalidCredential`.
 
-**Cost.** A consumer that changes to a credential with another name needs `tail --forget` first.
+**Cost.** None.

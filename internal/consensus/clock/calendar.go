@@ -21,8 +21,8 @@ const (
 // majority has not passed. If a minority of the clocks is wrong, the true time lies between them.
 type wallBounds struct {
 	lower, upper int64
-	// latest is that of any live voter.
-	latest int64
+	// earliest is the lowest clock of all voters, or 0 unless each is live.
+	earliest int64
 }
 
 // getSkew returns the distance from calendarTime to the bounds.
@@ -40,7 +40,11 @@ func (c *Clock) getWallBounds(monotonic time.Duration, wall int64) (_ wallBounds
 	}
 	slices.Sort(clocks)
 	majority := c.config.Membership.GetMajority()
-	return wallBounds{lower: clocks[len(clocks)-majority], upper: clocks[majority-1], latest: slices.Max(clocks)}, true
+	bounds := wallBounds{lower: clocks[len(clocks)-majority], upper: clocks[majority-1]}
+	if len(clocks) >= c.config.Membership.Voters.GetCount() {
+		bounds.earliest = clocks[0]
+	}
+	return bounds, true
 }
 
 // GetClockSkew returns how far the wall clocks of a majority are ahead of the calendar time that offset

@@ -125,11 +125,9 @@ func (c *Clock) collectEstimates(monotonic time.Duration, minView, commitView ui
 // spans the gap: after a reboot of all running machines, or a restore.
 func measureGap(head *wire.PrepareHeader, bounds wallBounds) time.Duration {
 	gap, lead := time.Duration(bounds.lower-head.GetCalendarTime()), head.WallClockLead
-	if head.Flags&wire.PrepareMinorityLead != 0 {
-		// The lead was not the majority's if a single clock still has it, or if the majority cannot have it.
-		if lead = max(lead-time.Duration(bounds.latest-bounds.lower), 0); gap-lead < -MaxTrustedSkew {
-			lead = 0
-		}
+	if head.Flags&wire.PrepareMinorityLead != 0 && bounds.earliest != 0 {
+		// Some clock had no lead, so the earliest one overestimates nothing.
+		lead = min(lead, time.Duration(bounds.lower-bounds.earliest)+maxGapError)
 	}
 	if lead.Abs() > MaxTrustedSkew {
 		// The slew is off beyond MaxTrustedSkew, so an overestimate would remain and end timeouts early.

@@ -19,6 +19,10 @@ func TestFastClockOfABareMajorityHidesNoOutage(t *testing.T) {
 		"small lead":              {45 * time.Second, time.Minute, [3]time.Duration{45 * time.Second}, true},
 		"corrected at the reboot": {10 * time.Minute, 12 * time.Second, [3]time.Duration{}, true},
 		"long outage":             {10 * time.Minute, 12 * time.Minute, [3]time.Duration{10 * time.Minute}, false},
+		"small lead is corrected": {45 * time.Second, time.Minute, [3]time.Duration{}, true},
+		"absent clock is faster": {
+			100 * time.Second, 3 * time.Second, [3]time.Duration{100 * time.Second, 0, 200 * time.Second}, true,
+		},
 		"absent clock is fast too": {
 			3 * time.Minute, 12 * time.Second, [3]time.Duration{3 * time.Minute, 0, 3 * time.Minute}, true,
 		},

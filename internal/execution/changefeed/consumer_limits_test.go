@@ -51,14 +51,28 @@ func TestTwoCredentialsLeaveAStreamForEachOfManyOthers(t *testing.T) {
 	require.ErrorIs(t, openCursor("last"), ErrBusy, "128 of 128")
 }
 
-func TestNamedOffsetTakesNoReportOfAnotherCredential(t *testing.T) {
-	f := newFixture(t, 1, 1<<30)
-	require.NoError(t, f.feed.ReportConsumer("billing", "postgres", 17))
-	require.ErrorText(t, f.feed.ReportConsumer("analytics", "postgres", 41), "another credential")
-	if nextOp := f.feed.consumers.list()[0].NextOp; nextOp != 17 {
-		t.Fatalf("the consumer is at op %d, expected 17", nextOp)
+func TestNameOfAConsumerPassesOnlyFromAnInvalidCredential(t *testing.T) {
+	f, isRevoked := newFixture(t, 1, 1<<30), false
+	f.feed.options.HasCredential = func(string) bool { return !isRevoked }
+	f.feed.consumers.records = []consumerRecord{{Name: "postgres", CredentialName: "stored by version 0.5"}}
+	requireOffsets := func(credentialName string, nextOp uint64, expected string) {
+		t.Helper()
+		require.NoError(t, f.feed.ReportConsumer(credentialName, "postgres", nextOp))
+		actual := ""
+		for _, record := range f.feed.consumers.list() {
+			actual += fmt.Sprintf("%s=%d ", record.Name, record.NextOp)
+		}
+		if actual != expected {
+			t.Fatalf("the offsets are %q, expected %q", actual, expected)
+		}
 	}
+	requireOffsets("billing", 17, "postgres=17 ")
+	requireOffsets("analytics", 41, "postgres=17 postgres@analytics=41 ")
+	isRevoked = true
+	requireOffsets("analytics", 42, "postgres=42 ")
+	isRevoked = false
+	requireOffsets("billing", 18, "postgres=42 postgres@billing=18 ")
 	_, err := f.feed.ForgetConsumer("postgres")
 	require.NoError(t, err)
-	require.NoError(t, f.feed.ReportConsumer("analytics", "postgres", 41))
+	requireOffsets("billing", 19, "postgres=19 ")
 }

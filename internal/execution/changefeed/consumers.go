@@ -16,7 +16,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
-const consumerFileName = "consumers.json"
+const (
+	consumerFileName = "consumers.json"
+	// credentialSeparator is in no consumer's own name.
+	credentialSeparator = "@"
+)
 
 // consumerRecord is the last report of a named consumer.
 type consumerRecord struct {
@@ -27,9 +31,10 @@ type consumerRecord struct {
 	// It is 0 while that is unknown.
 	Timestamp   int64  `json:"timestamp"`
 	TimestampOp uint64 `json:"timestamp_op"`
-	// CredentialName is that of the first report. The record counts toward its limit, and takes no report
-	// of another credential.
+	// CredentialName is that of the first report. The record counts toward its limit.
 	CredentialName string `json:"credential_name,omitempty"`
+	// IsOwned says that only that credential has reported. Version 0.5 took the reports of any.
+	IsOwned bool `json:"is_owned,omitempty"`
 }
 
 // consumerTable holds the named consumers. Each reports to every replica, so the table is not replicated.
@@ -92,6 +97,21 @@ func (t *consumerTable) list() []consumerRecord {
 	return slices.Clone(t.records)
 }
 
+// selectRecordName returns name, unless that belongs to another credential that is still valid. It requires mutex.
+func (t *consumerTable) selectRecordName(credentialName, name string) string {
+	qualifiedName := name + credentialSeparator + credentialName
+	if index, exists := t.findRecord(name); exists {
+		record := &t.records[index]
+		if record.IsOwned && record.CredentialName != credentialName && t.options.HasCredential(record.CredentialName) {
+			return qualifiedName
+		}
+	}
+	if index, exists := t.findRecord(qualifiedName); exists {
+		t.records, t.isDirty = slices.Delete(t.records, index, index+1), true
+	}
+	return name
+}
+
 // ReportConsumer records that the consumer called name has processed the changes before nextOp.
 func (f *Feed) ReportConsumer(credentialName, name string, nextOp uint64) error {
 	if err := changestream.CheckConsumerName(name); err != nil {
@@ -100,6 +120,7 @@ func (f *Feed) ReportConsumer(credentialName, name string, nextOp uint64) error 
 	t := f.consumers
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	name = t.selectRecordName(credentialName, name)
 	index, exists := t.findRecord(name)
 	if !exists {
 		if err := t.checkLimits(credentialName); err != nil {
@@ -108,11 +129,8 @@ func (f *Feed) ReportConsumer(credentialName, name string, nextOp uint64) error 
 		t.records = slices.Insert(t.records, index, consumerRecord{Name: name, CredentialName: credentialName})
 	}
 	record := &t.records[index]
-	if owner := record.CredentialName; owner != credentialName && owner != "" {
-		return fmt.Errorf("the consumer name %s belongs to another credential; use another name, or remove it with "+
-			"packlog tail --forget %[1]s", name)
-	}
-	t.isDirty = t.isDirty || record.NextOp != nextOp
+	t.isDirty = t.isDirty || record.NextOp != nextOp || !record.IsOwned
+	record.CredentialName, record.IsOwned = credentialName, true
 	record.NextOp, record.ReportTime = nextOp, f.options.GetTime()
 	if nextOp > f.getCompletedOp() {
 		record.Timestamp, record.TimestampOp = 0, 0 // nextOp is not executed yet, so it has no timestamp.
@@ -120,14 +138,16 @@ func (f *Feed) ReportConsumer(credentialName, name string, nextOp uint64) error 
 	return nil
 }
 
-// ForgetConsumer durably ends the tracking of a named consumer, and reports whether it was tracked.
+// ForgetConsumer durably ends the tracking of a name under every credential, and reports whether it was tracked.
 func (f *Feed) ForgetConsumer(name string) (existed bool, err error) {
 	t := f.consumers
 	t.mutex.Lock()
-	index, existed := t.findRecord(name)
-	if existed {
-		t.records, t.isDirty = slices.Delete(t.records, index, index+1), true
-	}
+	recordCount := len(t.records)
+	t.records = slices.DeleteFunc(t.records, func(record consumerRecord) bool {
+		return record.Name == name || strings.HasPrefix(record.Name, name+credentialSeparator)
+	})
+	existed = len(t.records) < recordCount
+	t.isDirty = t.isDirty || existed
 	t.mutex.Unlock()
 	return existed, t.store()
 }

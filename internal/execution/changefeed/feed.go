@@ -63,6 +63,9 @@ type Options struct {
 	// RequestCheckpoint is required with ArchiveRetention. It has no effect on a backup.
 	RequestCheckpoint func()
 
+	// HasCredential reports whether a valid credential has name. By default every name has one.
+	HasCredential func(name string) bool
+
 	// Tests and the simulator set the remaining fields.
 	PageSize              int
 	OpenStore             func(url string) objectstore.Store
@@ -89,6 +92,9 @@ func (o *Options) applyDefaults() {
 	}
 	if o.OpenStore == nil {
 		o.OpenStore = objectstore.Open
+	}
+	if o.HasCredential == nil {
+		o.HasCredential = func(string) bool { return true }
 	}
 	if o.GetTime == nil {
 		o.GetTime = time.Now

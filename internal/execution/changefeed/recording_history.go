@@ -69,7 +69,7 @@ func removeReplacedOps(options *Options, files *fileSet, ranges *emptyRangeFile)
 	if !exists {
 		return nil
 	}
-	log := options.Source.Storage.Log
+	log, previousBytes := options.Source.Storage.Log, files.getTotalSize()
 	err := files.truncateFiles(func(data []byte) uint64 {
 		return max(commonOp, findConfirmedOp(log, files, data))
 	})
@@ -80,6 +80,8 @@ func removeReplacedOps(options *Options, files *fileSet, ranges *emptyRangeFile)
 	if err != nil {
 		return fmt.Errorf("remove the recorded changes of a replaced history after op %d: %w", commonOp, err)
 	}
+	options.Logger.Info("removed the recorded changes after a fork that the log does not confirm", "fork_op", commonOp,
+		"removed_bytes", previousBytes-files.getTotalSize())
 	storeRecordingHistory(options, options.Source.Storage.GetHistoryID())
 	return nil
 }

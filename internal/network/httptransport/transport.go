@@ -18,6 +18,8 @@ import (
 const (
 	// defaultConnectTimeout also ends a dial whose request has succeeded on another connection.
 	defaultConnectTimeout = 30 * time.Second
+	// minConnectShare suffices for a handshake on a distant link.
+	minConnectShare = time.Second
 	// idleConnectionTimeout is below the idle timeouts of a node's listeners.
 	idleConnectionTimeout = 15 * time.Second
 	keepAliveProbeCount   = 5
@@ -28,7 +30,7 @@ const (
 type Options struct {
 	// Dial opens a connection below TLS. The default dials TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-	// TLSConfig is required for https URLs.
+	// TLSConfig applies to https URLs, and may be nil.
 	TLSConfig *tls.Config
 	// ConnectTimeout bounds a dial together with its handshake.
 	ConnectTimeout time.Duration
@@ -48,6 +50,9 @@ type Transport struct {
 
 // requestFailureKey is the key of a context that ends when the request fails. A dial gets its request's values.
 type requestFailureKey struct{}
+
+// connectTimeoutKey is the key of the time.Duration that replaces Options.ConnectTimeout.
+type connectTimeoutKey struct{}
 
 // New returns a Transport. The caller must call CloseIdleConnections, unless it sets Options.DisablesReuse.
 func New(options Options) *Transport {
@@ -88,7 +93,8 @@ func (t *Transport) RoundTrip(request *http.Request) (_ *http.Response, err erro
 func (t *Transport) CloseIdleConnections() { t.transport.CloseIdleConnections() }
 
 func (t *Transport) openConnection(ctx context.Context, address string, usesTLS bool) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, t.options.ConnectTimeout)
+	share, _ := ctx.Value(connectTimeoutKey{}).(time.Duration)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(share, t.options.ConnectTimeout))
 	defer cancel()
 	defer context.AfterFunc(ctx.Value(requestFailureKey{}).(context.Context), cancel)()
 	connection, err := t.options.Dial(ctx, address)
@@ -104,7 +110,7 @@ func (t *Transport) openConnection(ctx context.Context, address string, usesTLS 
 	if !usesTLS {
 		return connection, nil
 	}
-	config := t.options.TLSConfig.Clone()
+	config := cmp.Or(t.options.TLSConfig.Clone(), &tls.Config{})
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address) // net/http always passes a port.
 	}
@@ -116,9 +122,10 @@ func (t *Transport) openConnection(ctx context.Context, address string, usesTLS 
 	return secured, nil
 }
 
-// GetAttemptTimeout returns the time for one of addressCount nodes, so that one which does not answer leaves time for
-// two others before the deadline of ctx, which must have one.
-func GetAttemptTimeout(ctx context.Context, addressCount int) time.Duration {
+// ShareConnectTime returns a context in which a node that accepts no connection leaves time for two others of
+// addressCount before the deadline of ctx, which must have one. It shortens no wait for a response.
+func ShareConnectTime(ctx context.Context, addressCount int) context.Context {
 	deadline, _ := ctx.Deadline()
-	return time.Until(deadline) / time.Duration(min(addressCount, 3))
+	timeout := max(time.Until(deadline)/time.Duration(min(addressCount, 3)), minConnectShare)
+	return context.WithValue(ctx, connectTimeoutKey{}, timeout)
 }

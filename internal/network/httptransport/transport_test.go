@@ -2,7 +2,6 @@ package httptransport
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -17,7 +16,7 @@ func TestFailedRequestReleasesItsConnection(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	transport := New(Options{TLSConfig: &tls.Config{}, MaxConnectionCount: 1, ConnectTimeout: time.Hour})
+	transport := New(Options{MaxConnectionCount: 1, ConnectTimeout: time.Hour})
 	defer transport.CloseIdleConnections()
 	for range 3 { // Each needs the only slot.
 		ctx, cancel := context.WithCancel(t.Context())

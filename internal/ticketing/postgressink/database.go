@@ -33,6 +33,12 @@ type position struct {
 	historyID wire.HistoryID
 }
 
+// owner is the sink that has last claimed the schema.
+type owner struct {
+	token      string
+	generation int64
+}
+
 // database is one connection of a sink.
 type database struct {
 	connection *pgx.Conn
@@ -54,22 +60,27 @@ func (d *database) execute(ctx context.Context, statement string, arguments ...a
 }
 
 // readPosition reads the table sink. It waits for a commit of an earlier connection that is still in progress.
-func (d *database) readPosition(ctx context.Context) (stored position, ownerToken string, err error) {
+func (d *database) readPosition(ctx context.Context) (stored position, storedOwner owner, err error) {
 	var offsetText string
 	var historyID []byte
-	err = d.connection.QueryRow(ctx, d.expandSchema(
-		"SELECT owner_token, next_offset, needs_snapshot, snapshot_op, history_id FROM $schema.sink FOR UPDATE"),
-	).Scan(&ownerToken, &offsetText, &stored.needsSnapshot, &stored.snapshotOp, &historyID)
+	err = d.connection.QueryRow(ctx, d.expandSchema(`SELECT owner_token, owner_generation, next_offset, needs_snapshot,
+		snapshot_op, history_id FROM $schema.sink FOR UPDATE`),
+	).Scan(&storedOwner.token, &storedOwner.generation, &offsetText, &stored.needsSnapshot, &stored.snapshotOp,
+		&historyID)
 	if copy(stored.historyID[:], historyID); err == nil && offsetText != "" {
 		stored.nextOffset, err = client.ParseOffset(offsetText)
 	}
-	return stored, ownerToken, err
+	return stored, storedOwner, err
 }
 
 // lockPosition is readPosition for the owner of the schema.
 func (d *database) lockPosition(ctx context.Context) (position, error) {
-	stored, ownerToken, err := d.readPosition(ctx)
-	if err == nil && ownerToken != d.ownerToken {
+	stored, storedOwner, err := d.readPosition(ctx)
+	switch {
+	case err != nil || storedOwner.token == d.ownerToken:
+	case storedOwner.generation < d.ownerGeneration: // A connection to a pooler outlasts a failover.
+		err = errors.New("the database has lost the sink's claim of the schema")
+	default:
 		err = ErrFenced
 	}
 	return stored, err

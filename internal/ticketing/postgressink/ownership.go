@@ -3,9 +3,11 @@ package postgressink
 import (
 	"context"
 	_ "embed" // For the schema.
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 const (
@@ -56,6 +58,12 @@ func (d *database) prepareSchema(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+func isLockTimeout(err error) bool {
+	const lockNotAvailableCode = "55P03"
+	failure, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && failure.Code == lockNotAvailableCode
 }
 
 // claimSchema fences every earlier sink, and sets ownerGeneration.

@@ -19,8 +19,10 @@ func TestLostClaimIsRepeatedUnlessALaterSinkHasStarted(t *testing.T) {
 	}
 	require.NoError(t, first.claimSchema(ctx))
 	loseClaims()
-	require.NoError(t, first.restoreClaim(ctx))
 	_, err := first.lockPosition(ctx)
+	require.ErrorText(t, err, "has lost the sink's claim")
+	require.NoError(t, first.restoreClaim(ctx))
+	_, err = first.lockPosition(ctx)
 	require.NoError(t, err)
 
 	loseClaims()
@@ -65,4 +67,18 @@ func TestTablesOfTheLastReleaseAcceptDeletionsBesideAPublication(t *testing.T) {
 	for _, table := range []string{"changes", "snapshot_seats", "abandoned_changes", "gaps", "kept_histories"} {
 		require.NoError(t, earlier.execute(t.Context(), "DELETE FROM $schema."+table))
 	}
+}
+
+func TestUpgradeOfTheTablesDoesNotQueueBehindAReader(t *testing.T) {
+	t.Parallel()
+	url := pgtest.StartServer(t).URL
+	reader, upgrading := openDatabase(t, url, ""), openDatabase(t, url, "")
+	reader.schemaName, upgrading.schemaName = "released", "released"
+	require.NoError(t, reader.execute(t.Context(), "CREATE SCHEMA released; "+schemaDefinition))
+	require.NoError(t, reader.execute(t.Context(), "BEGIN; SELECT FROM $schema.tickets"))
+	if err := upgrading.prepareSchema(t.Context()); !isLockTimeout(err) {
+		t.Fatalf("the upgrade ends with %v, expected a lock timeout", err)
+	}
+	require.NoError(t, reader.execute(t.Context(), "COMMIT"))
+	require.NoError(t, upgrading.prepareSchema(t.Context()))
 }

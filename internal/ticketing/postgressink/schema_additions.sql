@@ -1,5 +1,8 @@
 -- What version 0.6 adds to schema.sql. A sink of 0.5 still works with these tables.
 
+-- Every later query of these tables waits behind a statement that waits for its lock.
+SET LOCAL lock_timeout = '100ms';
+
 -- A publication of all tables lets no row be deleted from a table without a key or this setting.
 ALTER TABLE $schema.changes REPLICA IDENTITY FULL;
 ALTER TABLE $schema.snapshot_seats REPLICA IDENTITY FULL;

@@ -79,7 +79,11 @@ func (s *sink) connectAndCopy(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { _ = s.connection.Close(ctx) }() // The server rolls back what is uncommitted.
-	if err := s.prepareSchema(ctx); err != nil {
+	for err = s.prepareSchema(ctx); isLockTimeout(err); err = s.prepareSchema(ctx) {
+		s.Logger.Warn("the sink waits for the end of the transactions that use its tables, to upgrade them")
+		waitForRetry(ctx)
+	}
+	if err != nil {
 		return fmt.Errorf("prepare the schema %q: %w", s.SchemaName, err)
 	}
 	if s.ownerGeneration == 0 {
