@@ -28,12 +28,13 @@ type linkFixture struct {
 func newLinkFixture(t *testing.T) *linkFixture {
 	f, cluster := &linkFixture{t: t}, config.NewDefault()
 	cluster.ClusterID, cluster.RetentionBytes = wire.ClusterID{1}, 64<<20
+	cluster.DataDirectory = t.TempDir()
 	for index := range f.nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		defer listener.Close()
 		cluster.Replicas = append(cluster.Replicas, config.Node{PeerAddress: listener.Addr().String()})
-		fileSystem, err := vfs.NewOSFileSystem(t.TempDir())
+		fileSystem, err := vfs.NewOSFileSystem(cluster.GetDataDirectory(index))
 		require.NoError(t, err)
 		f.options[index] = ReplicaNodeOptions{
 			Application: ticketing.NewApplication(),
