@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -86,17 +87,20 @@ func (l *Log) detectDeletedFiles() error {
 		return err
 	}
 	slices.Sort(names)
+	var partialNames []string
 	for _, segment := range segments {
 		if _, exists := slices.BinarySearch(names, getSegmentName(segment.fileNumber)); !exists {
 			l.mutex.Lock()
-			segment.corruptOp = segment.firstOp
+			segment.recordDeletion()
 			l.mutex.Unlock()
+			partialNames = append(partialNames, getPartialCopyName(segment.fileNumber))
 		}
 	}
+	removalErr := l.removePartialCopies(names, partialNames)
 	// An exit would discard the open file, which may be the only copy of the state.
 	if m.deletedFileError = nil; !slices.Contains(names, chunkFileName) {
 		m.deletedFileError = fmt.Errorf("%s is deleted, so the next start finds no checkpoint; take a backup, and "+
 			"then restart this replica while the others run", chunkFileName)
 	}
-	return m.deletedFileError
+	return errors.Join(m.deletedFileError, removalErr)
 }

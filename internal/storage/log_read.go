@@ -105,7 +105,8 @@ func (l *Log) readRecords(firstOp, lastOp uint64, maxBytes int) ([]*wire.Prepare
 		l.mutex.Lock()
 		isCurrent := l.findSegment(firstOp) == segment
 		if errors.Is(err, fs.ErrNotExist) {
-			segment.corruptOp, err = segment.firstOp, fmt.Errorf("%w: the file is deleted", ErrCorrupt)
+			segment.recordDeletion()
+			err = fmt.Errorf("%w: the file is deleted", ErrCorrupt)
 		} else if errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) {
 			segment.recordCorruption(firstOp)
 		}

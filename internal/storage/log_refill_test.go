@@ -167,6 +167,31 @@ func TestRunningLogRepairsADeletedFile(t *testing.T) {
 	requireReadable(t, reopenAfterPowerLoss(t, fileSystem).Log, prepares)
 }
 
+func TestRestartDuringTheRepairOfADeletedFileLosesNoOp(t *testing.T) {
+	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30}
+	original, prepares, segments := createReplacedLog(t, options)
+	deleted := segments[1]
+	for restartOp := deleted.firstOp; restartOp <= deleted.lastOp; restartOp++ {
+		fileSystem := original.Clone()
+		log := openStorage(t, fileSystem, options).Log
+		require.NoError(t, errors.Join(fileSystem.Remove(getSegmentName(deleted.fileNumber)), fileSystem.SyncDirectory()))
+		for op := deleted.firstOp; op <= restartOp; op++ {
+			_, err := log.Read(deleted.lastOp, deleted.lastOp, 0) // A failed read keeps the progress of the repair.
+			if require.ErrorIs(t, err, ErrCorrupt, ""); !slices.Equal(log.GetCorruptOps(), []uint64{op}) {
+				t.Fatalf("the corrupt ops are %v, expected op %d", log.GetCorruptOps(), op)
+			}
+			require.NoError(t, log.RepairRecords(prepares[op-1:op]))
+		}
+		fileSystem.LosePower()
+		log = openStorage(t, fileSystem, options).Log
+		refillFromPeer(t, log, prepares)
+		requireReadable(t, log, prepares)
+		if names := listFiles(t, fileSystem); slices.Contains(names, getPartialCopyName(deleted.fileNumber)) {
+			t.Fatalf("the files are %q after a restart at op %d, expected no partial copy", names, restartOp)
+		}
+	}
+}
+
 func TestMaintenanceNoticesADeletedFileWithoutARead(t *testing.T) {
 	fileSystem, options := vfs.NewMemoryFileSystem(testBlockSize, 1), testOptions
 	options.UseGoroutines = true
@@ -195,4 +220,22 @@ func TestKnownBugLogNeverRefillsTheGapOfAStateTransfer(t *testing.T) {
 	refillFromPeer(t, storage.Log, prepares)
 	_, err = storage.Log.Read(40, 40, 0)
 	knownbug.ExpectFailure(t, err)
+}
+
+func TestKnownBugLogRefillsAtMostOneGibibyteOfAdjacentLostFiles(t *testing.T) {
+	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30}
+	fileSystem, prepares, segments := createReplacedLog(t, options)
+	require.NoError(t, fileSystem.Remove(getSegmentName(segments[0].fileNumber)))
+	log := openStorage(t, fileSystem, options).Log
+	log.runMaintenance()
+	require.NoError(t, log.RepairRecords(prepares[:1]))
+	// The zeros stand for the records that the refill has received, and occupy no memory while they are untouched.
+	log.maintenance.refill.data = make([]byte, 1<<30)
+	require.NoError(t, log.RepairRecords(prepares[1:2]))
+	var violation error
+	if log.GetRefillOp() != 3 {
+		violation = errors.New(log.GetStatus().MaintenanceError)
+		require.ErrorText(t, violation, "exceed")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

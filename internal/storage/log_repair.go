@@ -5,12 +5,29 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // repairFileName is the temporary name of a repaired segment.
 const repairFileName = "repaired-segment.partial"
+
+// partialCopySuffix follows the name of a deleted segment file until its repair is complete. A start would take a
+// partial copy under the final name for a whole file, whereas it refills a missing one.
+const partialCopySuffix = ".incomplete"
+
+func getPartialCopyName(fileNumber uint32) string {
+	return getSegmentName(fileNumber) + partialCopySuffix
+}
+
+// recordDeletion notes that the file is missing, and keeps the progress of its repair. The caller holds Log.mutex.
+func (s *segment) recordDeletion() {
+	s.deletedRepairOp = max(min(s.deletedRepairOp, s.lastOp), s.firstOp)
+	s.corruptOp = s.deletedRepairOp
+}
 
 // recordCorruption notes that a read of op has failed. The caller holds Log.mutex.
 func (s *segment) recordCorruption(op uint64) {
@@ -32,6 +49,20 @@ func (l *Log) GetCorruptOps() (ops []uint64) {
 		}
 	}
 	return ops
+}
+
+// GetUnreadableRanges returns GetCorruptOps, and all ops of the deleted files. It does not block.
+func (l *Log) GetUnreadableRanges() (ranges []catalog.OpRange) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, segment := range l.segments {
+		if segment.deletedRepairOp != 0 && segment.firstOp <= segment.lastOp {
+			ranges = append(ranges, catalog.OpRange{FirstOp: segment.firstOp, LastOp: min(segment.lastOp, catalog.MaxOp)})
+		} else if segment.corruptOp != 0 && segment.corruptOp <= segment.lastOp {
+			ranges = append(ranges, catalog.OpRange{FirstOp: segment.corruptOp, LastOp: segment.corruptOp})
+		}
+	}
+	return ranges
 }
 
 // RepairRecords makes the maintenance replace the corrupt or lost records among prepares, which are committed and
@@ -76,7 +107,11 @@ func (l *Log) repairSegment(prepares []*wire.Prepare) error {
 
 	name := getSegmentName(target.fileNumber)
 	data, err := readSegmentFile(l.fileSystem, target.fileNumber, nil)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	isDeleted := errors.Is(err, fs.ErrNotExist)
+	if isDeleted {
+		name = getPartialCopyName(target.fileNumber)
+		data, _ = vfs.ReadFile(l.fileSystem, name, nil) // The repair of an unreadable copy starts again.
+	} else if err != nil {
 		return err
 	}
 	data, isChanged := patchRecords(data, target.segmentDescriptor,
@@ -87,14 +122,44 @@ func (l *Log) repairSegment(prepares []*wire.Prepare) error {
 		}
 	}
 	content := parseSegment(data, target.segmentDescriptor)
+	if isDeleted {
+		if isComplete, err := l.publishPartialCopy(target, content.findMissingOp(target.firstOp)); !isComplete {
+			return err
+		}
+	}
 	missingOp := content.findMissingOp(prepares[0].Op)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	target.index, target.isIndexed, target.corruptOp = content.index, true, 0
+	target.index, target.isIndexed, target.corruptOp, target.deletedRepairOp = content.index, true, 0, 0
 	if missingOp <= target.lastOp {
 		target.recordCorruption(missingOp)
 	}
 	return nil
+}
+
+// publishPartialCopy gives the copy of a deleted file its final name, unless target has missingOp.
+func (l *Log) publishPartialCopy(target *segment, missingOp uint64) (isComplete bool, err error) {
+	l.mutex.Lock()
+	isComplete, target.deletedRepairOp = missingOp > target.lastOp, missingOp
+	target.recordDeletion()
+	l.mutex.Unlock()
+	if isComplete {
+		if err = l.fileSystem.Rename(getPartialCopyName(target.fileNumber), getSegmentName(target.fileNumber)); err == nil {
+			err = l.fileSystem.SyncDirectory()
+		}
+	}
+	return isComplete && err == nil, err
+}
+
+// removePartialCopies deletes the partial copies among names, except keptNames.
+func (l *Log) removePartialCopies(names, keptNames []string) (err error) {
+	for _, name := range names {
+		segmentName, isPartial := strings.CutSuffix(name, partialCopySuffix)
+		if _, isSegment := parseSegmentName(segmentName); isPartial && isSegment && !slices.Contains(keptNames, name) {
+			err = errors.Join(err, l.fileSystem.Remove(name))
+		}
+	}
+	return err
 }
 
 // findMissingOp returns the first op from firstOp on that has no intact record.
@@ -151,5 +216,5 @@ func (l *Log) removeRepairFile() error {
 	if slices.Contains(names, repairFileName) {
 		err = l.fileSystem.Remove(repairFileName)
 	}
-	return err
+	return errors.Join(err, l.removePartialCopies(names, nil))
 }

@@ -33,6 +33,8 @@ type segment struct {
 	hasMinFormatVersion bool
 	// corruptOp is where the next repair starts, or 0.
 	corruptOp uint64
+	// deletedRepairOp is the first op that the partial copy of a deleted file lacks, or 0 if no deletion is known.
+	deletedRepairOp uint64
 	// repairEndPassCount is the archiver.passCount at which the archive stops waiting for a repair, or 0.
 	repairEndPassCount uint64
 }

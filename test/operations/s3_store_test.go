@@ -96,7 +96,9 @@ func TestEventLogMovesBetweenDirectoriesAndS3(t *testing.T) {
 		d.runCommand(0, "backup", backupURL)
 		requireText(t, d.runCommand(0, "archive", "import", store), "new objects")
 		d.runCommand(0, "verify", target)
-		requireText(t, d.runCommand(0, "archive", "remove", target), "Kept the archive "+target)
+		requireText(t, d.runCommand(1, "archive", "remove", target), "still writes the archive "+target)
+		d.moveArchiveStore(t.TempDir(), d.cluster.GetNodeIDs()...)
+		requireText(t, d.runCommand(0, "archive", "remove", target), "Removed the archive "+target)
 		d.killAllNodes()
 		store = target
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -167,6 +168,37 @@ func TestReplacementOfOneStoreAcceptsNoLoss(t *testing.T) {
 		t.Fatalf("the catalog has a gap:\n%s", output)
 	}
 	requireSameOutput(t, d.runCommand(0, "tail", "--archive", d.getMachineStore(id), expectAnyOpFlag), expected)
+}
+
+// moveArchiveStore makes url the only element of archive_stores, and restarts the nodes ids.
+func (d *deployment) moveArchiveStore(url string, ids ...config.NodeID) {
+	content, err := os.ReadFile(d.getConfigPath())
+	require.NoError(d.t, err)
+	content = regexp.MustCompile(`(?m)^archive_stores.*`).ReplaceAllLiteral(content, []byte(getArchiveStoresSetting(url)))
+	require.NoError(d.t, os.WriteFile(d.getConfigPath(), content, 0o600))
+	d.copyFiles(ids...)
+	for _, id := range ids {
+		d.terminateNode(id)
+		d.startNode(id)
+		d.waitUntilHealthy()
+	}
+}
+
+func TestArchiveRemoveRefusesAStoreThatAReplicaStillWrites(t *testing.T) {
+	t.Parallel()
+	for name, oldStore := range map[string]string{"shared store": t.TempDir(), "store on each machine": machineStore} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d, newStore := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(oldStore)), t.TempDir()
+			d.appendTextEvent("before the move")
+			for _, id := range d.cluster.GetNodeIDs() {
+				requireText(t, d.runCommand(1, "archive", "remove", oldStore), id.String()+" still writes the archive")
+				requireText(t, d.runCommand(0, "archive", "status"), "Archive of replica-0: "+oldStore)
+				d.moveArchiveStore(newStore, id)
+			}
+			requireText(t, d.runCommand(0, "archive", "remove", oldStore), "Removed the archive "+oldStore+" of replica-2")
+		})
+	}
 }
 
 func TestArchiveStatusCountsNoRemovedStore(t *testing.T) {

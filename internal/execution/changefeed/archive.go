@@ -146,7 +146,7 @@ func (a *feedArchive) list() (_ *archiveListing, err error) {
 		<-a.listSlot
 	}()
 	committed, _ := a.options.Source.Storage.Log.GetCatalog()
-	listing, err := a.buildListing(committed)
+	listing, err := a.buildListing(committed, a.options.PeerArchives)
 	if err == nil {
 		a.listing.Store(listing)
 	}
@@ -154,7 +154,9 @@ func (a *feedArchive) list() (_ *archiveListing, err error) {
 }
 
 // buildListing requires listSlot.
-func (a *feedArchive) buildListing(committed *catalog.Catalog) (*archiveListing, error) {
+func (a *feedArchive) buildListing(
+	committed *catalog.Catalog, peerArchives []objectstore.Store,
+) (*archiveListing, error) {
 	store := a.options.Source.Storage
 	listing := &archiveListing{
 		time: a.options.GetTime(), historyID: store.GetHistoryID(), latest: store.Checkpoints.GetLatest(),
@@ -176,7 +178,7 @@ func (a *feedArchive) buildListing(committed *catalog.Catalog) (*archiveListing,
 	if err != nil {
 		return nil, err
 	}
-	failures = append(failures, a.listOtherStores(listing)...)
+	failures = append(failures, a.listOtherStores(listing, peerArchives)...)
 	a.selectLog(listing)
 	listing.describeOwnStores(a.options.getArchiveURLs(), &a.damaged)
 	listing.written = newCoverage(&listing.log).join(coverage{bases: pending.bases, ranges: listing.getRestoreRanges()})

@@ -60,8 +60,10 @@ func (a *feedArchive) listOwnStores(
 
 // listOtherStores adds the current stores of the peers, and the earlier stores of all replicas. A peer's directory that
 // is missing or forbidden on this machine counts as empty, since that peer serves it.
-func (a *feedArchive) listOtherStores(listing *archiveListing) (failures []storeFailure) {
-	for _, store := range a.findOtherStores(listing) {
+func (a *feedArchive) listOtherStores(
+	listing *archiveListing, peerArchives []objectstore.Store,
+) (failures []storeFailure) {
+	for _, store := range a.findOtherStores(listing, peerArchives) {
 		hasLogs, err := listing.addStore(store)
 		if !store.recorded.IsCurrent() {
 			if archive.IsReadFailure(err) && store.isOwn {
@@ -80,8 +82,8 @@ func (a *feedArchive) listOtherStores(listing *archiveListing) (failures []store
 	return failures
 }
 
-func (a *feedArchive) findOtherStores(listing *archiveListing) (stores []archiveStore) {
-	for _, store := range slices.Concat(a.options.Archives, a.options.PeerArchives) {
+func (a *feedArchive) findOtherStores(listing *archiveListing, peerArchives []objectstore.Store) (stores []archiveStore) {
+	for _, store := range slices.Concat(a.options.Archives, peerArchives) {
 		stores = append(stores, archiveStore{Store: store})
 	}
 	for _, recorded := range slices.Backward(slices.Concat(listing.legacyStores, listing.committed.Stores)) {

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 // copyCheckLagTimeout bounds the wait of CheckCopies for changestream.CopyQuery.LastOp.
@@ -77,9 +78,13 @@ func (f *Feed) waitUntilCompleted(ctx context.Context, op uint64) error {
 	return nil
 }
 
-// listWithCatalog returns the listing that committed would give, and keeps the present one.
+// listWithCatalog returns the listing of the own stores and those of committed, and keeps the present one.
 func (a *feedArchive) listWithCatalog(committed *catalog.Catalog) (*archiveListing, error) {
 	a.listSlot <- struct{}{}
 	defer func() { <-a.listSlot }()
-	return a.buildListing(committed)
+	// Options.PeerArchives also has the directories of removed members, which committed may have dropped.
+	peerArchives := slices.DeleteFunc(slices.Clone(a.options.PeerArchives), func(peer objectstore.Store) bool {
+		return !slices.ContainsFunc(committed.Stores, func(store catalog.Store) bool { return store.URL == peer.String() })
+	})
+	return a.buildListing(committed, peerArchives)
 }

@@ -105,12 +105,10 @@ func (f *Feed) findKeptRanges() []catalog.OpRange {
 	return f.getIntactArchiveCoverage(listing).findReplayableRanges()
 }
 
-// getIntactLogCoverage is getLocalCoverage without the records that are known to be corrupt.
+// getIntactLogCoverage is getLocalCoverage without the records that are known to be corrupt or deleted.
 func (f *Feed) getIntactLogCoverage() coverage {
 	local := f.getLocalCoverage()
-	for _, op := range f.options.Source.Storage.Log.GetCorruptOps() {
-		local.ranges = catalog.SubtractOpRanges(local.ranges, []catalog.OpRange{{FirstOp: op, LastOp: op}})
-	}
+	local.ranges = catalog.SubtractOpRanges(local.ranges, f.options.Source.Storage.Log.GetUnreadableRanges())
 	return local
 }
 

@@ -156,6 +156,7 @@ func Open(options Options) (*Feed, error) {
 	f.recorder = newRecorder(&f.options, files.getNextOp())
 	f.isRecording = wasRecording
 	f.archive = &feedArchive{options: &f.options, listSlot: make(chan struct{}, 1), getLimitOp: f.getLimitOp}
+	f.archive.damaged.loadKeys(&f.options)
 	f.archive.openStores = map[string]objectstore.Store{}
 	f.archive.retention.prunes = make([]storePrune, len(options.Archives))
 	f.archive.retention.baseHeads = map[archive.Base]wire.PrepareHeader{}

@@ -24,6 +24,9 @@ const (
 	maxRefillDelay = time.Minute
 	// maxRefilledFileSize splits only the uncompressed files of version 0.4 and earlier.
 	maxRefilledFileSize = 32 << 20
+	// A refill leaves 1/uploadReserveDivisor of a volume, up to maxUploadReserveBytes, to the uploads of new ops.
+	uploadReserveDivisor  = 4
+	maxUploadReserveBytes = 4 << 30
 )
 
 var errRefillOutdated = errors.New("the store, the history or the required ops have changed during the copy")
@@ -65,7 +68,12 @@ func (f *Feed) RefillStores(connectPeers PeerConnector) (hasFailed bool) {
 			f.logFailure("refilling "+store.String(), err)
 			hasFailed = true
 		}
+		if err := f.removeReplacedObjects(index); err != nil && f.ctx.Err() == nil {
+			f.logFailure("deleting a damaged object of "+store.String(), err)
+			hasFailed = true
+		}
 	}
+	f.forgetAbsentObjects()
 	return hasFailed
 }
 
@@ -137,7 +145,7 @@ func (r *storeRefill) copyMissingRanges() error {
 	return nil
 }
 
-// createObject calls create unless the ops may have been pruned, or the volume replaced.
+// createObject calls create unless the ops may have been pruned, or the volume is replaced or too full.
 func (r *storeRefill) createObject(byteCount int, create func() error) error {
 	extent, _ := r.feed.getExtent()
 	if extent.FirstOp != r.extent.FirstOp || r.feed.options.Source.Storage.GetHistoryID() != r.source.ID {
@@ -145,9 +153,23 @@ func (r *storeRefill) createObject(byteCount int, create func() error) error {
 	}
 	err := cmp.Or(r.feed.ctx.Err(), storage.CheckStore(r.target, r.identity))
 	if err == nil {
+		err = r.checkUploadReserve(byteCount)
+	}
+	if err == nil {
 		r.objectCount++
 		err = create()
 		r.pacer.WaitForTurn(byteCount)
+	}
+	return err
+}
+
+// checkUploadReserve fails if an object of byteCount would take space that is reserved for new ops.
+func (r *storeRefill) checkUploadReserve(byteCount int) error {
+	volume, err := objectstore.MeasureVolume(r.target)
+	reserveBytes := min(volume.CapacityBytes/uploadReserveDivisor, maxUploadReserveBytes)
+	if err == nil && volume.CapacityBytes > 0 && volume.AvailableBytes-int64(byteCount) < reserveBytes {
+		return fmt.Errorf("its volume has %d MiB available, of which %d MiB are reserved for new ops; enlarge it, or "+
+			"prune the archive", volume.AvailableBytes>>20, reserveBytes>>20)
 	}
 	return err
 }
@@ -164,13 +186,18 @@ func (r *storeRefill) copyBases(ops catalog.OpRange) error {
 		if !ops.Contains(base.Op+1) || isPresent[base.Op] {
 			continue
 		}
-		if err := r.source.VerifyBase(base); err != nil {
+		manifest, err := base.ReadManifest(base.Store)
+		if err == nil {
+			err = r.source.VerifyBase(base)
+		}
+		if err != nil {
 			if r.copyErr = err; archive.IsReadFailure(err) && r.listing.lineage.IsRestoreOp(base.Op) {
 				restoreErrors[base.Op] = err
 			}
 			continue
 		}
-		if err := r.createObject(0, func() error { return r.copyBase(base) }); err != nil {
+		_, storedSize := manifest.SumChunkSizes()
+		if err := r.createObject(int(storedSize), func() error { return r.copyBase(base) }); err != nil {
 			return fmt.Errorf("copy %s from %s: %w", base.GetName(), base.Store, err)
 		}
 		isPresent[base.Op], restoreErrors[base.Op] = true, nil

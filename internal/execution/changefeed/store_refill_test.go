@@ -3,6 +3,7 @@ package changefeed
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,9 +12,11 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -158,6 +161,8 @@ func TestRefillKeepsTheHistoryOfInheritedOps(t *testing.T) {
 	if files, err := storage.ListArchive(f.getStore()); err != nil || files[0].HistoryID != parentID {
 		t.Fatalf("the store has %v (error %v), expected op 1 in history %s", files, err, parentID)
 	}
+	pin := archive.Pin{HistoryID: parentID, ClusterID: f.Source.ClusterID}
+	require.NoError(t, objectstore.SyncObject(f.getStore(), pin.GetName()))
 }
 
 func (f *catalogFixture) truncateObjects(pattern string) {
@@ -242,4 +247,157 @@ func TestRefillWaitsOnceForAPausedPeer(t *testing.T) {
 	if f.requireWholeLog(1); readCount != 1 {
 		t.Fatalf("the paused peer got %d reads, expected 1", readCount)
 	}
+}
+
+// findUnreplayableRanges returns the result of CheckCopies if only stores remain.
+func (f *catalogFixture) findUnreplayableRanges(stores []catalog.Store) []catalog.OpRange {
+	report, err := f.feed.CheckCopies(f.t.Context(), changestream.CopyQuery{
+		HistoryID: f.Source.Storage.GetHistoryID(), LastOp: f.State.Head.Op, Stores: stores,
+	})
+	require.NoError(f.t, err)
+	return report.UnreplayableRanges
+}
+
+func TestCopyCheckCountsTheDirectoryOfAPeerOnlyIfItRemains(t *testing.T) {
+	f := newCatalogFixture(t)
+	location := catalog.Location{ReplicaIndex: 1, URL: f.replaceStore()}
+	f.commitEdit(catalog.Edit{AddStore: &catalog.AddStore{Location: location, ID: catalog.StoreID{1}}})
+	f.feed.options.PeerArchives = []objectstore.Store{objectstore.Open(location.URL)}
+	if lacking := f.findUnreplayableRanges(f.catalog.Stores); len(lacking) > 0 {
+		t.Fatalf("%v are unreplayable with the directory of the peer, expected none", lacking)
+	}
+	if len(f.findUnreplayableRanges(f.catalog.Stores[:1])) == 0 {
+		t.Fatal("every op is replayable without the directory of the peer, which has the only copy of op 1")
+	}
+}
+
+func TestNoOpOfADeletedLogFileCountsAsACopy(t *testing.T) {
+	f := newCatalogFixture(t)
+	log := f.Source.Storage.Log
+	names, err := f.FileSystem.List()
+	require.NoError(t, err)
+	for _, name := range names {
+		if isSegment, _ := filepath.Match("log-[0-9]*", name); isSegment {
+			require.NoError(t, f.FileSystem.Remove(name))
+		}
+	}
+	var unreadableOps []uint64
+	for op := log.GetOldestOp(); op <= f.State.Head.Op; op++ {
+		if _, err := log.Read(op, op, 0); err != nil {
+			unreadableOps = append(unreadableOps, op)
+		}
+	}
+	if len(unreadableOps) <= len(log.GetCorruptOps()) {
+		t.Fatalf("ops %v are unreadable, expected several of one file", unreadableOps)
+	}
+	for _, intact := range f.feed.getIntactLogCoverage().ranges {
+		if slices.ContainsFunc(unreadableOps, intact.Contains) {
+			t.Fatalf("%s count as intact, expected none of ops %v", intact, unreadableOps)
+		}
+	}
+}
+
+func TestRestartKeepsTheDamagedObjectsUntilTheirRepair(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.recycleOp(f.State.Head.Op, true)
+	peerPath := f.copyStore()
+	f.truncateObjects("*-00000000000000000001-*.archive")
+	f.scrubStore()
+	if f.restartReplica(); len(f.findUnreplayableRanges(f.catalog.Stores)) == 0 {
+		t.Fatal("every op is replayable after the restart, although the only copy of op 1 is corrupt")
+	}
+	if f.requireRefill(1, peerPath); len(f.feed.archive.damaged.listKeys()) > 0 {
+		t.Fatalf("%v are damaged after the refill, expected none", f.feed.archive.damaged.listKeys())
+	}
+}
+
+func TestDamagedObjectIsDeletedOnlyOnceOthersReplaceIt(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.recycleOp(f.State.Head.Op, true)
+	require.NoError(t, f.Source.Storage.ArchiveCheckpoint(t.Context(), f.Source.Storage.Checkpoints.GetLatest(),
+		f.getStore(), 0))
+	f.recycleOp(f.State.Head.Op, true)
+	files, err := storage.ListArchive(f.getStore())
+	require.NoError(t, err)
+	peerPath := t.TempDir()
+	for op := range files[0].LastOp { // The peer's objects have other names.
+		prepares := f.Prepares[op : op+1]
+		require.NoError(t, storage.NewArchiveFile(files[0].HistoryID, prepares).Upload(objectstore.Open(peerPath),
+			storage.ArchiveOrigin{}, prepares, nil))
+	}
+	f.truncateObjects(files[0].GetName())
+	f.truncateObjects("*.checkpoint")
+	f.scrubStore()
+	damagedKeys := f.feed.archive.damaged.listKeys()
+	if len(damagedKeys) < 2 {
+		t.Fatalf("%v are damaged, expected a file and a checkpoint", damagedKeys)
+	}
+	f.refillFromPeers()
+	for _, key := range damagedKeys {
+		require.NoError(t, objectstore.SyncObject(f.getStore(), key.Name))
+	}
+	f.requireRefill(1, peerPath)
+	for _, key := range damagedKeys {
+		require.ErrorIs(t, objectstore.SyncObject(f.getStore(), key.Name), os.ErrNotExist, "")
+	}
+	if keys := f.feed.archive.damaged.listKeys(); len(keys) > 0 {
+		t.Fatalf("%v are damaged after their deletion, expected none", keys)
+	}
+}
+
+// sizedFileSystem reports volume.
+type sizedFileSystem struct {
+	vfs.FileSystem
+	volume *vfs.Volume
+}
+
+func (s sizedFileSystem) MeasureVolume() (vfs.Volume, error) { return *s.volume, nil }
+
+func TestRefillLeavesTheReservedSpaceToNewOps(t *testing.T) {
+	f := newCatalogFixture(t)
+	peerPath, volume := f.replaceStore(), &vfs.Volume{CapacityBytes: 32 << 20, AvailableBytes: 8 << 20}
+	f.feed.options.Archives[0] = objectstore.WithTimeouts(t.Context(),
+		objectstore.NewDirectory(sizedFileSystem{f.archive, volume}))
+	require.ErrorText(t, errors.New(f.refillFromPeers(peerPath).RefillError), "8 MiB are reserved for new ops")
+	volume.AvailableBytes = 9 << 20
+	f.requireRefill(1, peerPath)
+}
+
+// bucketFileSystem has the URL of an S3 store.
+type bucketFileSystem struct{ vfs.FileSystem }
+
+func (bucketFileSystem) String() string { return "s3://bucket/archive" }
+
+func TestKnownBugScrubOmitsAnS3Store(t *testing.T) {
+	path := t.TempDir()
+	f := &catalogFixture{fixture: newArchivingFixture(t, 1, 64<<10, bucketFileSystem{vfs.NewArchiveFileSystem(path)})}
+	f.commitDueEdits()
+	f.recycleOp(1, true)
+	files, err := storage.ListArchive(f.getStore())
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(filepath.Join(path, files[0].GetName()), 100))
+	f.scrubStore()
+	var violation error
+	if len(f.feed.GetStatus().Stores[0].MissingRanges) == 0 {
+		violation = fmt.Errorf("the store lacks no op after a scrub, although %s is corrupt", files[0].GetName())
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugLogRecyclesTheOpsOfAnObjectDeletedSinceTheLastListing(t *testing.T) {
+	f := newCatalogFixture(t)
+	op := f.Source.Storage.Log.GetOldestOp()
+	files, err := storage.ListArchive(f.getStore())
+	require.NoError(t, err)
+	index := slices.IndexFunc(files, func(file storage.ArchiveFile) bool { return file.LastOp >= op })
+	require.NoError(t, f.archive.Remove(files[index].GetName()))
+	f.recycleOp(op, false)
+	f.commitDueEdits()
+	var violation error
+	if missing := f.feed.GetStatus().MissingRanges; slices.ContainsFunc(missing, func(r catalog.OpRange) bool {
+		return r.Contains(op)
+	}) {
+		violation = fmt.Errorf("%v are missing, although the log had op %d after the deletion", missing, op)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -30,46 +29,6 @@ const (
 type storedObject struct {
 	file archive.File
 	base archive.Base
-}
-
-type objectKey struct{ url, name string }
-
-func (o storedObject) getKey() objectKey {
-	if o.file.Store != nil {
-		return objectKey{o.file.Store.String(), o.file.GetName()}
-	}
-	return objectKey{o.base.Store.String(), o.base.GetName()}
-}
-
-// damagedObjectSet holds the objects of Options.Archives that are corrupt or have a bad sector. They count as missing.
-type damagedObjectSet struct{ objects sync.Map }
-
-func (s *damagedObjectSet) hasObject(object storedObject) bool {
-	_, exists := s.objects.Load(object.getKey())
-	return exists
-}
-
-func (s *damagedObjectSet) listObjects() (objects []storedObject) {
-	for _, value := range s.objects.Range {
-		object, _ := value.(storedObject)
-		objects = append(objects, object)
-	}
-	return objects
-}
-
-// omitObjects returns the other files and checkpoints of history.
-func (s *damagedObjectSet) omitObjects(history *archive.History) *archive.History {
-	if len(s.listObjects()) == 0 {
-		return history
-	}
-	return &archive.History{
-		Files: slices.DeleteFunc(slices.Clone(history.Files), func(file archive.File) bool {
-			return s.hasObject(storedObject{file: file})
-		}),
-		Checkpoints: slices.DeleteFunc(slices.Clone(history.Checkpoints), func(base archive.Base) bool {
-			return s.hasObject(storedObject{base: base})
-		}),
-	}
 }
 
 func (l *archiveListing) findStoredObjects(url string) (objects []storedObject) {
@@ -138,8 +97,10 @@ func (f *Feed) checkFailedReads() {
 
 // recheckDamage follows a refill, or a repair by the operator.
 func (f *Feed) recheckDamage() {
-	for _, object := range f.archive.damaged.listObjects() {
-		f.checkObject(object)
+	for _, url := range f.options.getArchiveURLs() {
+		for _, object := range f.archive.damaged.findObjects(f.archive.getListing(), url) {
+			f.checkObject(object)
+		}
 	}
 	f.archive.corruptOps.recheckRanges(f.archive.getListing().hasCorruptOps)
 	f.archive.corruptBases.recheckRanges(f.archive.getListing().hasOnlyCorruptBases)
@@ -155,12 +116,11 @@ func (f *Feed) checkObject(object storedObject) (byteCount int64) {
 	}
 	key, hasChanged := object.getKey(), false
 	if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, syscall.EIO) {
-		_, wasDamaged := f.archive.damaged.objects.Swap(key, object)
-		if hasChanged = !wasDamaged; hasChanged {
-			f.options.Logger.Warn("an archived object is damaged", "store", key.url, "name", key.name, "error", err)
+		if hasChanged = f.archive.damaged.setDamage(key, true); hasChanged {
+			f.options.Logger.Warn("an archived object is damaged", "store", key.URL, "name", key.Name, "error", err)
 		}
 	} else if !archive.IsReadFailure(err) {
-		_, hasChanged = f.archive.damaged.objects.LoadAndDelete(key)
+		hasChanged = f.archive.damaged.setDamage(key, false)
 	}
 	if hasChanged {
 		_, _ = f.archive.list() // After a failure, maintain lists again and reports that.

@@ -156,8 +156,9 @@ func newArchiveRemoveCommand() *cobra.Command {
 		Short: "Forget an archive that is gone for good",
 		Long: `Forget the archive at PATH, which is an archive_directory or one replica-N in it,
 as 'packlog archive status' shows it. A replica that still has that path then
-archives to whatever is there, so mount the new volume first. A replica that
-still finds its recorded archive there keeps it.
+archives to whatever is there, so mount the new volume first. The command
+refuses an archive that a replica still writes. If each machine has its own
+archive at PATH, it removes the lost ones and keeps the others.
 
 The command refuses unless the remaining logs and archives show a copy of every
 op. Those of --allow-missing-ops are then reported as missing. A log that may
@@ -189,6 +190,10 @@ func (s *catalogSession) removeStores(ctx context.Context, removal admin.Removal
 	}
 	isUsed := func(store catalog.Store) bool { return slices.Contains(usedStores, store) }
 	edit := catalog.RemoveStores{Stores: slices.DeleteFunc(slices.Clone(removal.Stores), isUsed)}
+	keptStores := slices.DeleteFunc(slices.Clone(removal.Stores), func(store catalog.Store) bool { return !isUsed(store) })
+	if err := checkKeptStores(keptStores, edit.Stores, s.client.GetReplicaIndexes()); err != nil {
+		return err
+	}
 	if err := s.commitEdit(ctx, catalog.Edit{RemoveStores: &edit}); err != nil {
 		return err
 	}
@@ -198,6 +203,22 @@ func (s *catalogSession) removeStores(ctx context.Context, removal admin.Removal
 				store.ReplicaIndex)
 		} else {
 			fmt.Fprintf(s.output, "Removed the archive %s of replica-%d.\n", store.URL, store.ReplicaIndex)
+		}
+	}
+	return nil
+}
+
+// checkKeptStores fails unless keptStores is empty, or removedStores are lost stores of other machines. The kept
+// stores have counted as remaining copies, so no success may suggest that they can be deleted.
+func checkKeptStores(keptStores, removedStores []catalog.Store, memberIndexes []int) error {
+	isMove := slices.ContainsFunc(removedStores, func(removed catalog.Store) bool {
+		return !removed.IsCurrent() && slices.Contains(memberIndexes, removed.ReplicaIndex)
+	})
+	for _, kept := range keptStores {
+		isShared := slices.ContainsFunc(removedStores, func(removed catalog.Store) bool { return removed.ID == kept.ID })
+		if len(removedStores) == 0 || isMove || isShared {
+			return fmt.Errorf("replica-%d still writes the archive %s, so nothing is removed; to give that archive up, "+
+				"restart the replica with a cluster file that does not name it", kept.ReplicaIndex, kept.URL)
 		}
 	}
 	return nil

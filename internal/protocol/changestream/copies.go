@@ -12,7 +12,7 @@ const CopyCheckPath = "/v1/copy-check"
 type CopyQuery struct {
 	HistoryID wire.HistoryID `json:"history_id"`
 	LastOp    uint64         `json:"last_op"`
-	// Stores are the entries of the catalog that count. The stores in the replica's cluster file always count.
+	// Stores are the entries of the catalog that count. The stores that the replica writes always count.
 	Stores []catalog.Store `json:"stores"`
 }
 

@@ -97,3 +97,10 @@ func (d directory) DeleteObject(name string) error {
 func (d directory) ListObjects() ([]string, error) { return d.fileSystem.List() }
 
 func (d directory) String() string { return d.fileSystem.String() }
+
+func (d directory) MeasureVolume() (vfs.Volume, error) {
+	if reporter, hasVolume := d.fileSystem.(vfs.VolumeReporter); hasVolume {
+		return reporter.MeasureVolume()
+	}
+	return vfs.Volume{}, nil
+}

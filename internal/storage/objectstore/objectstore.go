@@ -72,3 +72,11 @@ func CopyObject(source Store, sourceName string, target Store, targetName string
 		}
 	})
 }
+
+// MeasureVolume returns the zero vfs.Volume for a store without a size, such as a bucket.
+func MeasureVolume(store Store) (vfs.Volume, error) {
+	if reporter, hasVolume := store.(vfs.VolumeReporter); hasVolume {
+		return reporter.MeasureVolume()
+	}
+	return vfs.Volume{}, nil
+}

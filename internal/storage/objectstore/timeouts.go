@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"sync/atomic"
 	"time"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 const (
@@ -151,4 +153,8 @@ func (s *timeoutStore) ListObjects() ([]string, error) {
 		return callUntilTimeout(s, nil, s.Store.ListObjects)
 	}
 	return callWithTimeout(s, 0, s.Store.ListObjects)
+}
+
+func (s *timeoutStore) MeasureVolume() (vfs.Volume, error) {
+	return callWithTimeout(s, 0, func() (vfs.Volume, error) { return MeasureVolume(s.Store) })
 }

@@ -47,6 +47,15 @@ type SpaceReporter interface {
 	GetAvailableBytes() (int64, error)
 }
 
+// Volume is the size of a file system, and the part that this process can still allocate. It is zero if the file system
+// reports no size.
+type Volume struct{ CapacityBytes, AvailableBytes int64 }
+
+// VolumeReporter is a FileSystem, or a store, that knows its Volume.
+type VolumeReporter interface {
+	MeasureVolume() (Volume, error)
+}
+
 // File is an open file. Offsets, lengths and buffers are block-aligned; see
 // AllocateBuffer. Its methods are safe for concurrent use.
 type File interface {

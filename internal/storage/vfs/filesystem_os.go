@@ -242,14 +242,20 @@ func (f *OSFileSystem) SyncDirectory() error { return SyncDirectory(f.directory)
 
 // GetAvailableBytes implements SpaceReporter.
 func (f *OSFileSystem) GetAvailableBytes() (int64, error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(f.directory, &status); err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: f.directory, Err: err}
-	}
-	if status.Blocks == 0 {
+	volume, err := f.MeasureVolume()
+	if err == nil && volume.CapacityBytes == 0 {
 		return 0, fmt.Errorf("the file system of %s reports no size", f.directory)
 	}
-	return int64(status.Bavail) * status.Frsize, nil
+	return volume.AvailableBytes, err
+}
+
+// MeasureVolume implements VolumeReporter.
+func (f *OSFileSystem) MeasureVolume() (Volume, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(f.directory, &status); err != nil {
+		return Volume{}, &fs.PathError{Op: "statfs", Path: f.directory, Err: err}
+	}
+	return Volume{int64(status.Blocks) * status.Frsize, int64(status.Bavail) * status.Frsize}, nil
 }
 
 // GetBlockSize implements FileSystem.

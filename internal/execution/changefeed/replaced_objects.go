@@ -1,0 +1,113 @@
+package changefeed
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+// removeReplacedObjects deletes each damaged object of an own store whose content the intact objects of that store
+// supply. The copies from a peer have other names than the object, so they do not overwrite it.
+func (f *Feed) removeReplacedObjects(storeIndex int) (err error) {
+	store, listing, damaged := f.options.Archives[storeIndex], f.archive.getListing(), &f.archive.damaged
+	objects := damaged.findObjects(listing, store.String())
+	if len(objects) == 0 {
+		return nil
+	}
+	if gaps, isKnown := f.findStoreGaps(storeIndex); !isKnown || len(gaps.missing) > 0 {
+		return nil
+	}
+	extent, _ := f.getExtent()
+	intact, hasDeleted := damaged.omitObjects(listing.log.SelectStore(store.String())), false
+	recorded, _ := extent.FindStore(f.options.Source.Storage.Log.GetLocation(store.String()))
+	for _, object := range objects {
+		replacements, isReplaced := findFileReplacements(object.file, intact, extent.FirstOp)
+		if object.file.Store == nil {
+			replacements, isReplaced = findBaseReplacements(object.base, intact, extent.FirstOp)
+		}
+		if !isReplaced {
+			continue
+		}
+		deletionErr := verifyObjects(replacements, &listing.log)
+		if deletionErr == nil {
+			if f.checkObject(object); !damaged.hasObject(object) {
+				continue
+			}
+			deletionErr = storage.CheckStore(store, recorded)
+		}
+		if deletionErr == nil {
+			deletionErr = store.DeleteObject(object.getKey().Name)
+		}
+		if deletionErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", object.getKey().Name, deletionErr))
+			continue
+		}
+		f.options.Logger.Warn("deleted a damaged object that others replace", "store", store.String(), "name",
+			object.getKey().Name)
+		hasDeleted = true
+	}
+	if hasDeleted {
+		_, listErr := f.archive.list()
+		err = errors.Join(err, listErr)
+	}
+	return err
+}
+
+// findFileReplacements returns the files of intact with the ops of file from firstOp on. It keeps a file with an
+// abandoned suffix, of which there may be no other copy.
+func findFileReplacements(
+	file archive.File, intact *archive.History, firstOp uint64,
+) (replacements []storedObject, isReplaced bool) {
+	ops := catalog.OpRange{FirstOp: max(file.FirstOp, firstOp), LastOp: file.LastOp}
+	if ops.LastOp < ops.FirstOp || file.LastKeptOp < file.LastOp {
+		return nil, false
+	}
+	lacking := []catalog.OpRange{ops}
+	for _, other := range intact.Files {
+		if other.HistoryID == file.HistoryID && other.FirstOp <= ops.LastOp && ops.FirstOp <= other.LastKeptOp {
+			replacements = append(replacements, storedObject{file: other})
+			lacking = catalog.SubtractOpRanges(lacking, []catalog.OpRange{other.GetOps()})
+		}
+	}
+	// A replay of firstOp may also need the earlier ops of file.
+	return replacements, len(lacking) == 0 && len(findIntactBases(intact, ops.FirstOp)) > 0
+}
+
+// findBaseReplacements returns another checkpoint with the op of base, or an earlier one whose replay gives its state.
+// An op without a file, such as that of a restore, ends a replay.
+func findBaseReplacements(
+	base archive.Base, intact *archive.History, firstOp uint64,
+) (replacements []storedObject, isReplaced bool) {
+	bases := findIntactBases(intact, base.Op+1)
+	if len(bases) == 0 {
+		return nil, false
+	}
+	latest := bases[len(bases)-1]
+	if latest.archived != nil {
+		replacements = append(replacements, storedObject{base: *latest.archived})
+	}
+	return replacements, latest.op == base.Op || latest.op+1 >= firstOp // A prune deletes an earlier one.
+}
+
+// findIntactBases is coverage.findBases for the objects of intact and the state at op 0.
+func findIntactBases(intact *archive.History, op uint64) []replayBase {
+	return newCoverage(intact).join(coverage{bases: []replayBase{{}}}).findBases(op)
+}
+
+// verifyObjects reads all of objects, which belong to history.
+func verifyObjects(objects []storedObject, history *archive.History) (err error) {
+	for _, object := range objects {
+		if object.file.Store != nil {
+			_, err = object.file.Read(object.file.Store)
+		} else {
+			err = history.VerifyBase(object.base)
+		}
+		if err != nil {
+			return fmt.Errorf("read its replacement %s: %w", object.getKey().Name, err)
+		}
+	}
+	return nil
+}
