@@ -174,7 +174,8 @@ func TestRestartDuringTheRepairOfADeletedFileLosesNoOp(t *testing.T) {
 	for restartOp := deleted.firstOp; restartOp <= deleted.lastOp; restartOp++ {
 		fileSystem := original.Clone()
 		log := openStorage(t, fileSystem, options).Log
-		require.NoError(t, errors.Join(fileSystem.Remove(getSegmentName(deleted.fileNumber)), fileSystem.SyncDirectory()))
+		require.NoError(t, fileSystem.Remove(getSegmentName(deleted.fileNumber)))
+		require.NoError(t, fileSystem.SyncDirectory())
 		for op := deleted.firstOp; op <= restartOp; op++ {
 			_, err := log.Read(deleted.lastOp, deleted.lastOp, 0) // A failed read keeps the progress of the repair.
 			if require.ErrorIs(t, err, ErrCorrupt, ""); !slices.Equal(log.GetCorruptOps(), []uint64{op}) {

@@ -57,7 +57,8 @@ func (l *Log) GetUnreadableRanges() (ranges []catalog.OpRange) {
 	defer l.mutex.Unlock()
 	for _, segment := range l.segments {
 		if segment.deletedRepairOp != 0 && segment.firstOp <= segment.lastOp {
-			ranges = append(ranges, catalog.OpRange{FirstOp: segment.firstOp, LastOp: min(segment.lastOp, catalog.MaxOp)})
+			lastOp := min(segment.lastOp, catalog.MaxOp)
+			ranges = append(ranges, catalog.OpRange{FirstOp: segment.firstOp, LastOp: lastOp})
 		} else if segment.corruptOp != 0 && segment.corruptOp <= segment.lastOp {
 			ranges = append(ranges, catalog.OpRange{FirstOp: segment.corruptOp, LastOp: segment.corruptOp})
 		}
@@ -144,7 +145,8 @@ func (l *Log) publishPartialCopy(target *segment, missingOp uint64) (isComplete 
 	target.recordDeletion()
 	l.mutex.Unlock()
 	if isComplete {
-		if err = l.fileSystem.Rename(getPartialCopyName(target.fileNumber), getSegmentName(target.fileNumber)); err == nil {
+		err = l.fileSystem.Rename(getPartialCopyName(target.fileNumber), getSegmentName(target.fileNumber))
+		if err == nil {
 			err = l.fileSystem.SyncDirectory()
 		}
 	}

@@ -174,7 +174,8 @@ func TestReplacementOfOneStoreAcceptsNoLoss(t *testing.T) {
 func (d *deployment) moveArchiveStore(url string, ids ...config.NodeID) {
 	content, err := os.ReadFile(d.getConfigPath())
 	require.NoError(d.t, err)
-	content = regexp.MustCompile(`(?m)^archive_stores.*`).ReplaceAllLiteral(content, []byte(getArchiveStoresSetting(url)))
+	setting := []byte(getArchiveStoresSetting(url))
+	content = regexp.MustCompile(`(?m)^archive_stores.*`).ReplaceAllLiteral(content, setting)
 	require.NoError(d.t, os.WriteFile(d.getConfigPath(), content, 0o600))
 	d.copyFiles(ids...)
 	for _, id := range ids {
@@ -196,7 +197,8 @@ func TestArchiveRemoveRefusesAStoreThatAReplicaStillWrites(t *testing.T) {
 				requireText(t, d.runCommand(0, "archive", "status"), "Archive of replica-0: "+oldStore)
 				d.moveArchiveStore(newStore, id)
 			}
-			requireText(t, d.runCommand(0, "archive", "remove", oldStore), "Removed the archive "+oldStore+" of replica-2")
+			output := d.runCommand(0, "archive", "remove", oldStore)
+			requireText(t, output, "Removed the archive "+oldStore+" of replica-2")
 		})
 	}
 }

@@ -82,7 +82,9 @@ func (a *feedArchive) listOtherStores(
 	return failures
 }
 
-func (a *feedArchive) findOtherStores(listing *archiveListing, peerArchives []objectstore.Store) (stores []archiveStore) {
+func (a *feedArchive) findOtherStores(
+	listing *archiveListing, peerArchives []objectstore.Store,
+) (stores []archiveStore) {
 	for _, store := range slices.Concat(a.options.Archives, peerArchives) {
 		stores = append(stores, archiveStore{Store: store})
 	}

@@ -84,7 +84,9 @@ func (a *feedArchive) listWithCatalog(committed *catalog.Catalog) (*archiveListi
 	defer func() { <-a.listSlot }()
 	// Options.PeerArchives also has the directories of removed members, which committed may have dropped.
 	peerArchives := slices.DeleteFunc(slices.Clone(a.options.PeerArchives), func(peer objectstore.Store) bool {
-		return !slices.ContainsFunc(committed.Stores, func(store catalog.Store) bool { return store.URL == peer.String() })
+		return !slices.ContainsFunc(committed.Stores, func(store catalog.Store) bool {
+			return store.URL == peer.String()
+		})
 	})
 	return a.buildListing(committed, peerArchives)
 }

@@ -69,7 +69,7 @@ func (s *damagedObjectSet) setDamage(key objectKey, isDamaged bool) (hasChanged 
 		err = storage.ReplaceFile(s.options.FileSystem, damagedObjectsFileName, content)
 	}
 	if err != nil {
-		s.options.Logger.Warn("writing the list of damaged objects failed", "file", damagedObjectsFileName, "error", err)
+		s.options.Logger.Warn("writing the damaged objects failed", "file", damagedObjectsFileName, "error", err)
 	}
 	return true
 }
@@ -92,7 +92,9 @@ func (s *damagedObjectSet) findObjects(listing *archiveListing, url string) []st
 	if len(s.listKeys()) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(listing.findStoredObjects(url), func(object storedObject) bool { return !s.hasObject(object) })
+	return slices.DeleteFunc(listing.findStoredObjects(url), func(object storedObject) bool {
+		return !s.hasObject(object)
+	})
 }
 
 // omitObjects returns the other files and checkpoints of history.

@@ -190,7 +190,9 @@ func (s *catalogSession) removeStores(ctx context.Context, removal admin.Removal
 	}
 	isUsed := func(store catalog.Store) bool { return slices.Contains(usedStores, store) }
 	edit := catalog.RemoveStores{Stores: slices.DeleteFunc(slices.Clone(removal.Stores), isUsed)}
-	keptStores := slices.DeleteFunc(slices.Clone(removal.Stores), func(store catalog.Store) bool { return !isUsed(store) })
+	keptStores := slices.DeleteFunc(slices.Clone(removal.Stores), func(store catalog.Store) bool {
+		return !isUsed(store)
+	})
 	if err := checkKeptStores(keptStores, edit.Stores, s.client.GetReplicaIndexes()); err != nil {
 		return err
 	}
@@ -214,14 +216,17 @@ func checkKeptStores(keptStores, removedStores []catalog.Store, memberIndexes []
 	isMove := slices.ContainsFunc(removedStores, func(removed catalog.Store) bool {
 		return !removed.IsCurrent() && slices.Contains(memberIndexes, removed.ReplicaIndex)
 	})
+	isRefused, reasons := len(removedStores) == 0 || isMove, ""
 	for _, kept := range keptStores {
-		isShared := slices.ContainsFunc(removedStores, func(removed catalog.Store) bool { return removed.ID == kept.ID })
-		if len(removedStores) == 0 || isMove || isShared {
-			return fmt.Errorf("replica-%d still writes the archive %s, so nothing is removed; to give that archive up, "+
-				"restart the replica with a cluster file that does not name it", kept.ReplicaIndex, kept.URL)
-		}
+		hasSameID := func(removed catalog.Store) bool { return removed.ID == kept.ID }
+		isRefused = isRefused || slices.ContainsFunc(removedStores, hasSameID)
+		reasons += fmt.Sprintf("\nreplica-%d still writes the archive %s", kept.ReplicaIndex, kept.URL)
 	}
-	return nil
+	if len(keptStores) == 0 || !isRefused {
+		return nil
+	}
+	return fmt.Errorf("nothing is removed; first restart these replicas with a cluster file that does not name the "+
+		"archive:%s", reasons)
 }
 
 // opRangeFlag is the value of --allow-missing-ops.
