@@ -13,7 +13,8 @@ welcomes the client. A refusal at the limit starts the sweep. The gateway also c
 | Count the connections of a session | A resent pack would count twice. |
 | Evict a session that has had no request | A live, idle client looks the same. |
 
-The session of a killed client still counts until it expires, as documented.
+The session of a killed client still counts until it expires, as documented. So does that of a client without a connection at its
+revocation (`TestKnownBugRotationKeepsTheSessionOfADisconnectedClient`). That needs a token per session in the replicated table, which was not built.
 
 **Tests.** `TestOnlyAResumedProvisionalSessionKeepsCounting`, `TestRegistrationIsConfirmedOnlyForAConnectedClient`, `TestRevocationClosesALimitedSession`.
 

@@ -34,3 +34,18 @@ func TestSecondOperatorsFilesRefuseTheKeyThatTheFirstHasRevoked(t *testing.T) {
 			"unknown authority")
 	}
 }
+
+func TestSecondOperatorsServerCertificatesGainThoseOfTheRunningNodes(t *testing.T) {
+	t.Parallel()
+	d, id := deployCluster(t, 3, 1), config.NewGatewayID(0)
+	second := &deployment{t: t, directory: t.TempDir(), machines: d.machines}
+	require.NoError(t, os.CopyFS(second.directory, os.DirFS(d.directory)))
+	second.loadCluster()
+	d.runCommand(0, "credentials", "renew", id.String(), "--revoke-old")
+	requireText(t, second.runCommand(0, "credentials", "sync"), "servers.crt lacks [gateway-0]")
+	d.copyFiles(id)
+	waitUntil(t, func() error {
+		second.runCommand(0, "credentials", "sync")
+		return second.dialWithServerCertificates(d.cluster.Gateways[0].AdminAddress)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -83,6 +84,30 @@ func TestKnownBugSeatsHeldBeforeALimitDoNotCount(t *testing.T) {
 		violation = errors.New("the credential holds 2 seats with --max-held-seats 1")
 	} else {
 		require.ErrorText(t, err, "held_seat_limit_exceeded")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugRotationKeepsTheSessionOfADisconnectedClient(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	addKiosk := func(id config.NodeID, address string) client.Config {
+		d.runCommand(0, "credentials", "add", "kiosk", "--reservations", "own", "--max-sessions", "1")
+		d.waitForStatusCode(http.StatusForbidden, d.getBearerHeader("kiosk"), id)
+		settings := d.getClientConfig("kiosk")
+		settings.Addresses, settings.DisableDiscovery = []string{address}, true
+		return settings
+	}
+	session, err := client.Connect(t.Context(), addKiosk(config.NewGatewayID(0), d.cluster.Gateways[0].ClientAddress))
+	require.NoError(t, err)
+	d.killNode(config.NewGatewayID(0))
+	d.runCommand(0, "credentials", "revoke", "kiosk")
+	_ = session.Close() // It reaches no gateway.
+	session, violation := client.Connect(t.Context(), addKiosk(config.NewReplicaID(0), d.cluster.Replicas[0].ClientAddress))
+	if violation == nil {
+		require.NoError(t, session.Close())
+	} else {
+		require.ErrorText(t, violation, "max_sessions")
 	}
 	knownbug.ExpectFailure(t, violation)
 }

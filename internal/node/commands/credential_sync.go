@@ -17,7 +17,7 @@ import (
 // registrySyncTimeout bounds the wait for the first answer of a node.
 const registrySyncTimeout = 2 * time.Second
 
-const trustFilesNotice = "The files in clients/ and servers.crt now refuse the old certificates. " +
+const trustFilesNotice = "The files in clients/ and servers.crt now refuse every revoked certificate. " +
 	"Copy them to their holders."
 
 var (
@@ -86,6 +86,14 @@ func editRegistryWithOutputs(
 	hasChangedClients, err := editor.RefreshTrustFiles()
 	if hasChangedClients {
 		fmt.Fprintln(output, trustFilesNotice)
+	}
+	if err != nil {
+		return err
+	}
+	unlistedIDs, err := credentials.FindUnlistedServers(cluster.CredentialsDirectory, slices.Concat(ids, gatewayIDs))
+	if len(unlistedIDs) > 0 {
+		fmt.Fprintf(nodeOutput, "Warning: servers.crt lacks %v. Before you copy it, run 'packlog credentials sync' "+
+			"while each runs with a valid certificate.\n", unlistedIDs)
 	}
 	return cmp.Or(err, syncErr)
 }

@@ -37,6 +37,8 @@ type Client struct {
 	getRegistryVersion func() RegistryVersion
 	// nodeCertificates replaces Token in the result of Node.NewMonitorClient.
 	nodeCertificates []tls.Certificate
+	// observeServer, unless it is nil, gets the certificate of each handshake.
+	observeServer func(*x509.Certificate)
 }
 
 // GetClientPath returns the path at which AddClient writes a credential.
@@ -106,6 +108,9 @@ func (c *Client) NewTLSConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: c.authorities, ServerName: ServerName, Certificates: c.nodeCertificates,
 		VerifyConnection: func(connection tls.ConnectionState) error {
+			if c.observeServer != nil {
+				c.observeServer(connection.PeerCertificates[0])
+			}
 			return checkRevocation(connection.PeerCertificates[0],
 				slices.Concat(c.RevokedCertificates, c.RevokedRanges))
 		},

@@ -35,6 +35,8 @@ type Editor struct {
 	nodes          map[string]ExchangeFunc
 	// refreshedRevocations has the revoked certificates of the client credentials and of servers.crt.
 	refreshedRevocations []string
+	// serverCertificates has those that nodes have presented, in PEM. Another machine may have issued them.
+	serverCertificates []byte
 }
 
 // OpenEditor locks and reads a credentials directory. It fails if registry.toml may hold a revocation of version 0.4
@@ -141,13 +143,13 @@ func (e *Editor) NewClient() (*Client, error) {
 	authorities, parseErr := parseAuthorities(e.authorityPEM)
 	return &Client{
 		Name: operatorName, Role: RoleConsumer, RevokedCertificates: e.getOffer().registry.revokedCertificates,
-		authorities: authorities, nodeCertificates: []tls.Certificate{certificate},
+		authorities: authorities, nodeCertificates: []tls.Certificate{certificate}, observeServer: e.recordServer,
 	}, errors.Join(err, parseErr)
 }
 
 // SyncWith exchanges the signed changes with a node. storeError is that of ExchangeMessage.
 func (e *Editor) SyncWith(nodeName string, exchange ExchangeFunc) (storeError string, err error) {
-	response, err := runExchange(e, exchange)
+	response, err := runExchange(e, exchange, false)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if err == nil {

@@ -84,7 +84,8 @@ func receiveChanges(party exchangeParty, lines [][]byte) (firstErr error) {
 }
 
 // runExchange sends requests until neither side lacks a change of the other, and returns the last response.
-func runExchange(party exchangeParty, exchange ExchangeFunc) (ExchangeMessage, error) {
+// With isFetchOnly it sends no change.
+func runExchange(party exchangeParty, exchange ExchangeFunc, isFetchOnly bool) (ExchangeMessage, error) {
 	for request := (ExchangeMessage{Digest: party.getOffer().digest}); ; {
 		response, err := exchange(request)
 		if err == nil {
@@ -101,7 +102,9 @@ func runExchange(party exchangeParty, exchange ExchangeFunc) (ExchangeMessage, e
 			}
 		}
 		isRemote := func(id string) bool { return remoteIDs[id] }
-		next.Changes = offer.encodeChanges(slices.DeleteFunc(slices.Clone(offer.ids), isRemote))
+		if !isFetchOnly {
+			next.Changes = offer.encodeChanges(slices.DeleteFunc(slices.Clone(offer.ids), isRemote))
+		}
 		switch {
 		case len(next.IDs) == 0 && len(next.Changes) == 0:
 			return response, nil

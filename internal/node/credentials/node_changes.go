@@ -5,9 +5,17 @@ import (
 	"slices"
 )
 
-// SyncWith exchanges the signed changes of the registry with another node.
+// SyncWith exchanges the signed changes of the registry with another node. It succeeds if n then has all changes of
+// that node, which refuses those of an authority that it has removed.
 func (n *Node) SyncWith(exchange ExchangeFunc) error {
-	_, err := runExchange(n, exchange)
+	hasSentChanges := false
+	_, err := runExchange(n, func(request ExchangeMessage) (ExchangeMessage, error) {
+		hasSentChanges = len(request.Changes) > 0
+		return exchange(request)
+	}, false)
+	if err != nil && hasSentChanges {
+		_, err = runExchange(n, exchange, true)
+	}
 	return err
 }
 

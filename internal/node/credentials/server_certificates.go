@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 )
@@ -18,8 +19,8 @@ func GetServerCertificatesPath(directory string) string {
 }
 
 // updateServerCertificates adds the certificates of the nodes' files, and removes the invalid ones. It keeps one that
-// was only renewed, since its node uses it until it has the new file.
-func updateServerCertificates(directory string) error {
+// was only renewed, since its node uses it until it has the new file. furtherPEM has further candidates.
+func updateServerCertificates(directory string, furtherPEM ...byte) error {
 	registry, _, err := loadMergedRegistry(directory)
 	if err != nil {
 		return err
@@ -36,6 +37,7 @@ func updateServerCertificates(directory string) error {
 	if err != nil {
 		return err
 	}
+	candidates = append(candidates, furtherPEM...)
 	var content []byte
 	isListed := map[string]bool{}
 	for block, rest := pem.Decode(candidates); block != nil; block, rest = pem.Decode(rest) {
@@ -65,4 +67,23 @@ func readServerCertificates(directory string) (content []byte, err error) {
 		content = append(append(content, fileContent...), '\n')
 	}
 	return content, nil
+}
+
+func (e *Editor) recordServer(certificate *x509.Certificate) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	block := &pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}
+	e.serverCertificates = append(e.serverCertificates, pem.EncodeToMemory(block)...)
+}
+
+// FindUnlistedServers returns those of ids for which servers.crt has no certificate.
+func FindUnlistedServers(directory string, ids []config.NodeID) ([]config.NodeID, error) {
+	content, err := os.ReadFile(GetServerCertificatesPath(directory))
+	ids = slices.Clone(ids)
+	for _, certificate := range parseSigners(content) {
+		ids = slices.DeleteFunc(ids, func(id config.NodeID) bool {
+			return id.GetCertificateID().String() == certificate.Subject.CommonName
+		})
+	}
+	return ids, err
 }

@@ -14,14 +14,16 @@ import (
 func refreshClients(directory string) error {
 	registry, _, err := loadMergedRegistry(directory)
 	if err == nil {
-		_, err = refreshTrustFiles(directory, registry)
+		_, err = refreshTrustFiles(directory, registry, nil)
 	}
 	return err
 }
 
 // refreshTrustFiles copies the authorities and the revoked certificates into the client credentials, and updates
 // servers.crt. It skips the credentials that were moved out of the directory.
-func refreshTrustFiles(directory string, registry *mergedRegistry) (hasChangedClients bool, err error) {
+func refreshTrustFiles(
+	directory string, registry *mergedRegistry, serverCertificates []byte,
+) (hasChangedClients bool, err error) {
 	authority, err := os.ReadFile(GetAuthorityCertificatePath(directory))
 	if err != nil {
 		return false, err
@@ -49,14 +51,16 @@ func refreshTrustFiles(directory string, registry *mergedRegistry) (hasChangedCl
 			return client.save(path)
 		})
 	}
-	err = errors.Join(writers.Wait(), updateServerCertificates(directory))
+	err = errors.Join(writers.Wait(), updateServerCertificates(directory, serverCertificates...))
 	return hasChanged.Load(), err
 }
 
 // RefreshTrustFiles makes the client credentials and servers.crt refuse each revoked certificate of the registry.
 func (e *Editor) RefreshTrustFiles() (hasChangedClients bool, err error) {
-	registry := e.getOffer().registry
-	if hasChangedClients, err = refreshTrustFiles(e.directory, registry); err == nil {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	registry := e.offer.registry
+	if hasChangedClients, err = refreshTrustFiles(e.directory, registry, e.serverCertificates); err == nil {
 		e.refreshedRevocations = registry.revokedCertificates
 	}
 	return hasChangedClients, err

@@ -2,101 +2,34 @@ package server
 
 import (
 	"context"
-	"fmt"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 )
 
-const (
-	// maxReadTurnWait is the wait behind the reads of its own credential after which a read is refused, unless fewer
-	// than minCompletedRoundCount rounds of those have ended. Then a replica has stalled, and they try the next.
-	maxReadTurnWait        = 2 * time.Second
-	minCompletedRoundCount = 2
-	// minReportedReadWait is the shortest such wait that counts toward an overload.
-	minReportedReadWait = 100 * time.Millisecond
-)
-
-// readSlots bounds a node's reads of one class. A credential has at most slotCount reads in the slots or in their
-// queue, so the credentials take turns.
+// readSlots bounds a node's reads of one class. A credential has at most as many reads in the slots and their queue as
+// there are slots.
 type readSlots struct {
 	*semaphore.Weighted
-	slotCount  int64
-	reportWait func(credentialName string, wait time.Duration)
-
-	mutex  sync.Mutex
-	queues map[uint32]*readQueue // By the ID of the credential.
-}
-
-// readQueue has the reads of one credential.
-type readQueue struct {
-	turns          *semaphore.Weighted
-	completedCount atomic.Int64
-	readCount      int // It needs readSlots.mutex.
+	turns httpserver.ReadTurns
 }
 
 func newReadSlots(slotCount int64, reportWait func(string, time.Duration)) *readSlots {
 	return &readSlots{
-		Weighted: semaphore.NewWeighted(slotCount), slotCount: slotCount, reportWait: reportWait,
-		queues: map[uint32]*readQueue{},
+		semaphore.NewWeighted(slotCount), httpserver.ReadTurns{TurnCount: slotCount, ReportWait: reportWait},
 	}
 }
 
-// runRead calls read in a slot. A read without a credential, which fills a cache for all, needs no turn.
+// runRead calls read in a slot.
 func (s *readSlots) runRead(ctx context.Context, principal credentials.Principal, read func() error) error {
-	if principal.ID != 0 {
-		queue := s.addReadCount(principal.ID, 1)
-		defer s.addReadCount(principal.ID, -1)
-		if err := s.waitForTurn(ctx, queue, principal.Name); err != nil {
+	return s.turns.RunRead(ctx, principal, func() error {
+		if err := s.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer queue.turns.Release(1)
-		defer queue.completedCount.Add(1)
-	}
-	if err := s.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.Release(1)
-	return read()
-}
-
-func (s *readSlots) addReadCount(id uint32, change int) *readQueue {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.queues[id] == nil {
-		s.queues[id] = &readQueue{turns: semaphore.NewWeighted(s.slotCount)}
-	}
-	queue := s.queues[id]
-	if queue.readCount += change; queue.readCount == 0 {
-		delete(s.queues, id)
-	}
-	return queue
-}
-
-func (s *readSlots) waitForTurn(ctx context.Context, queue *readQueue, credentialName string) error {
-	if queue.turns.TryAcquire(1) {
-		return nil
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	startTime, initialCount := time.Now(), queue.completedCount.Load()
-	timer := time.AfterFunc(maxReadTurnWait, func() {
-		if queue.completedCount.Load()-initialCount >= minCompletedRoundCount*s.slotCount {
-			cancel(fmt.Errorf("credential %q has too many reads waiting: %w", credentialName, gateway.ErrOverloaded))
-		}
+		defer s.Release(1)
+		return read()
 	})
-	defer timer.Stop()
-	err := queue.turns.Acquire(ctx, 1)
-	if wait := time.Since(startTime); wait >= minReportedReadWait {
-		s.reportWait(credentialName, wait)
-	}
-	if err != nil {
-		return context.Cause(ctx)
-	}
-	return nil
 }

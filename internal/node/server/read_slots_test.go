@@ -46,9 +46,10 @@ func TestReadsOfOneCredentialDelayOnlyItself(t *testing.T) {
 		if wait := time.Since(startTime); wait > readDuration {
 			t.Errorf("the other credential has waited for %v of simulated time, expected %v", wait, readDuration)
 		}
-		if count := waitForRefusals(); count != 86 || reportedName.Load() != "agency" || len(slots.queues) != 0 {
+		count := waitForRefusals()
+		if count != 86 || reportedName.Load() != "agency" || slots.turns.GetQueueCount() != 0 {
 			t.Errorf("%d reads are refused, %v is reported and %d queues remain, expected 86, agency and 0", count,
-				reportedName.Load(), len(slots.queues))
+				reportedName.Load(), slots.turns.GetQueueCount())
 		}
 	})
 }

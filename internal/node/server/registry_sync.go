@@ -104,7 +104,7 @@ type registryPeer struct {
 }
 
 // pollRegistries asks one responsive replica per interval, and each one before it whose last exchange has failed.
-// Errors are not logged, because the status reports registries that differ, and registryLease stops a joined gateway.
+// Only a joined gateway logs errors. For the other nodes, the status reports registries that differ.
 func (p *process) pollRegistries(ctx context.Context) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
@@ -127,6 +127,8 @@ func (p *process) pollRegistries(ctx context.Context) {
 				err := p.credentials.SyncWith(p.replicaReader.getClient().NewExchangeFunc(ctx, id))
 				if err == nil {
 					p.registryLease.renewLease()
+				} else if isResponsive && p.registryLease != nil && ctx.Err() == nil {
+					p.Logger.Warn("cannot fetch the registry", "error", err)
 				}
 				// Version 0.4 closes the connection after a 404, so each attempt costs a handshake.
 				peer.hasSucceeded.Store(err == nil || admin.LacksRegistryRoute(err))

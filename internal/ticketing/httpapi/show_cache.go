@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/platform/bootclock"
 )
 
@@ -20,6 +22,8 @@ const (
 	failureLifetime = 100 * time.Millisecond
 	// A show is active until activeShowTimeout after its last request, or until a load fails.
 	activeShowTimeout = 5 * time.Second
+	// firstLoadTurnCount bounds the loads of shows without a value that one credential has started.
+	firstLoadTurnCount = 8
 )
 
 var errCacheFull = errors.New("the cache is full")
@@ -56,7 +60,8 @@ type showCache[T any] struct {
 	evictionTime time.Time
 	jumpCount    uint64 // The bootclock.GetJumpCount of all entries.
 	// A timer runs while activeEntries is not empty.
-	activeEntries []*showEntry[T]
+	activeEntries  []*showEntry[T]
+	firstLoadTurns *httpserver.ReadTurns
 }
 
 type showEntry[T any] struct {
@@ -75,6 +80,37 @@ type showEntry[T any] struct {
 
 // getValue returns a value whose time is at most maxAge before the call.
 func (c *showCache[T]) getValue(ctx context.Context, show uint32) (*T, error) {
+	return c.getValueFor(ctx, httpserver.GetPrincipal(ctx), show)
+}
+
+// getValueFor starts the first load of a show only in a turn of principal, since any number of shows may not exist.
+func (c *showCache[T]) getValueFor(ctx context.Context, principal credentials.Principal, show uint32) (*T, error) {
+	turns := c.findFirstLoadTurns(show)
+	if turns == nil {
+		return c.waitForValue(ctx, show)
+	}
+	var value *T
+	err := turns.RunRead(ctx, principal, func() (err error) {
+		value, err = c.waitForValue(ctx, show)
+		return err
+	})
+	return value, err
+}
+
+// findFirstLoadTurns returns nil if show has a value or a running load.
+func (c *showCache[T]) findFirstLoadTurns(show uint32) *httpserver.ReadTurns {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry := c.entries[show]; entry != nil && (entry.value != nil || entry.loaded != nil) {
+		return nil
+	}
+	if c.firstLoadTurns == nil {
+		c.firstLoadTurns = &httpserver.ReadTurns{TurnCount: firstLoadTurnCount}
+	}
+	return c.firstLoadTurns
+}
+
+func (c *showCache[T]) waitForValue(ctx context.Context, show uint32) (*T, error) {
 	for requestTime := time.Now(); ; {
 		value, loaded, err := c.pollEntry(show, requestTime)
 		if loaded == nil {
