@@ -61,7 +61,7 @@ func TestCheckoutIsRedeliveredWithAnotherCredentialOfItsChannel(t *testing.T) {
 	d.createSeats()
 	seats, order := reservation.Seats{Show: 1, Quantity: 1}, reservation.NewID()
 	for _, name := range []string{"server-1", "server-2"} {
-		d.runCommand(0, "credentials", "add", name, "--role", "sales")
+		d.runCommand(0, "credentials", "add", name, "--reservations", "any")
 		server := d.connectClient(name)
 		_, err := server.Hold(t.Context(), seats, order, order, 600)
 		require.NoError(t, err)

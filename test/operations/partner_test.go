@@ -20,7 +20,7 @@ import (
 // Its customer has the same ID.
 func deployTwoShows(t *testing.T) (d *deployment, agency *client.Client, order reservation.ID) {
 	d, order = deployCluster(t, 3, 1), reservation.NewID()
-	d.runCommand(0, "credentials", "add", "agency", "--channel", "0")
+	d.runCommand(0, "credentials", "add", "agency", "--channel", "0", "--reservations", "any")
 	agency = d.connectClient("agency")
 	for _, show := range []uint32{1, 2} {
 		d.callHTTP(200, "admin", fmt.Sprintf("POST /v1/shows/%d/manifest", show), smallManifest)
@@ -130,7 +130,7 @@ func TestPartnerIsThrottledScopedAndRevokedDuringASale(t *testing.T) {
 	d, order := deployCluster(t, 3, 1), reservation.NewID()
 	load, seats := d.startLoad(), reservation.Seats{Show: show, Quantity: 1}
 	d.callHTTP(200, "admin", fmt.Sprintf("POST /v1/shows/%d/manifest", show), smallManifest)
-	d.runCommand(0, "credentials", "add", "agency", "--channel", "3")
+	d.runCommand(0, "credentials", "add", "agency", "--channel", "3", "--reservations", "any")
 	agency, agencyHeader := d.connectClient("agency"), d.getBearerHeader("agency")
 	_, err := agency.ApplyAll(t.Context(),
 		reservation.NewHold(reservation.Seats{Show: show, Quantity: 2}, order, order, 600),

@@ -66,7 +66,7 @@ func TestGatewaysRegisterAndLeaveUnderLoad(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
 	d.runCommand(0, "credentials", "renew", "gateway-shared")
-	d.runCommand(0, "credentials", "add", "partner")
+	d.runCommand(0, "credentials", "add", "partner", "--reservations", "any")
 	revokedConfig := d.getClientConfig("partner")
 	var hosts []string
 	var processes []*exec.Cmd

@@ -28,22 +28,6 @@ func TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-func TestKnownBugSalesCredentialChangesAnyReservationOfItsChannel(t *testing.T) {
-	t.Parallel()
-	d := deployCluster(t, 3, 0)
-	d.createSeats()
-	d.runCommand(0, "credentials", "add", "kiosk")
-	d.waitUntilHealthy()
-	seats, order := reservation.Seats{Show: 1, Quantity: 1}, reservation.NewID()
-	_, err := d.connectClient("sales").Hold(t.Context(), seats, order, order, 600)
-	require.NoError(t, err)
-	var violation error
-	if _, err := d.connectClient("kiosk").Apply(t.Context(), reservation.NewRelease(seats, order)); err == nil {
-		violation = errors.New("credential kiosk has released a hold of credential sales")
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
 func TestKnownBugListedNodeWithoutAnAdminPathAcceptsARevokedToken(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
@@ -103,7 +87,8 @@ func TestKnownBugRotationKeepsTheSessionOfADisconnectedClient(t *testing.T) {
 	d.killNode(config.NewGatewayID(0))
 	d.runCommand(0, "credentials", "revoke", "kiosk")
 	_ = session.Close() // It reaches no gateway.
-	session, violation := client.Connect(t.Context(), addKiosk(config.NewReplicaID(0), d.cluster.Replicas[0].ClientAddress))
+	settings := addKiosk(config.NewReplicaID(0), d.cluster.Replicas[0].ClientAddress)
+	session, violation := client.Connect(t.Context(), settings)
 	if violation == nil {
 		require.NoError(t, session.Close())
 	} else {

@@ -47,7 +47,8 @@ func (f *injector) resumeUntilDenied(denyAccess func(credentialName string)) {
 	defer cancel()
 	clientIndex := f.load.newClientIndex()
 	name := fmt.Sprintf("client-%d", clientIndex)
-	f.runCommand(f.binaryPath, "credentials", "add", name, "--config", f.getPath("cluster.toml"))
+	f.runCommand(f.binaryPath, "credentials", "add", name, "--config", f.getPath("cluster.toml"),
+		"--reservations", "any")
 	f.waitUntilHealthy()
 	gatewayProxy, err := startDatagramProxy(ctx, f.subnet+".1", f.endpoints.Gateways[0].Client)
 	f.setError(err)

@@ -394,7 +394,7 @@ for (const usesTls of [false, true]) {
           { operation: 'create_show', show: 46 },
           { operation: 'create_section', show: 46, section: 0, value: 10 },
         ]);
-        await cluster.runCommand('credentials', 'add', 'agency', '--channel', '3');
+        await cluster.runCommand('credentials', 'add', 'agency', '--channel', '3', '--reservations', 'any');
         const connectAgency = () => connectClient(context, cluster.getClientConfig('agency'));
         await waitUntil('a gateway accepts the new credential', () => connectAgency().then(Boolean, () => false));
         await cluster.waitUntilHealthy();

@@ -66,7 +66,7 @@ var policyFlags = []policyFlag{
 	newCountFlag("max-streams", "`number` of change feed streams per node",
 		func(p *credentials.Policy) *uint32 { return &p.MaxStreamCount }),
 	newPolicyFlag("reservations",
-		"`own` for only those that it creates, as for a kiosk (default: any of its channel)",
+		"`own` for only those that it creates, as for a kiosk, or any of its channel",
 		func(p *credentials.Policy) *bool { return &p.IsOwnerOnly }, parseOwnership, formatOwnership),
 	newPolicyFlag("max-hold-time", "longest `duration` of a hold",
 		func(p *credentials.Policy) *uint32 { return &p.MaxHoldSeconds }, parseSeconds, formatSeconds),

@@ -105,7 +105,7 @@ func (p *Program) newAddCredentialCommand() *cobra.Command {
 		Use:   "add NAME...",
 		Short: "Create client credentials",
 		Example: `  packlog credentials add prometheus --role monitor
-  packlog credentials add agency --channel 3 --shows 1,2 --expires 720h
+  packlog credentials add agency --reservations any --channel 3 --shows 1,2
   packlog credentials add --names-from kiosks.txt --reservations own \
     --operations hold,confirm,release`,
 	}
@@ -113,6 +113,11 @@ func (p *Program) newAddCredentialCommand() *cobra.Command {
 		var policy credentials.Policy
 		if err := p.updatePolicy(command, cluster, &policy); err != nil {
 			return err
+		}
+		if role == credentials.RoleSales && cluster.Application.Normalize() == "" &&
+			!command.Flags().Changed("reservations") {
+			return errors.New("role sales needs --reservations: 'own' for only those that the credential creates, as " +
+				"for a kiosk, or 'any' for all of its channel, as for servers that retry each other's checkouts")
 		}
 		if err := editor.AddCredentials(names, role, channel, policy); err != nil {
 			return err
