@@ -49,3 +49,10 @@ func TestSecondOperatorsServerCertificatesGainThoseOfTheRunningNodes(t *testing.
 		return second.dialWithServerCertificates(d.cluster.Gateways[0].AdminAddress)
 	})
 }
+
+func TestDamagedClientFileBlocksNoRenewal(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	require.NoError(t, os.Truncate(d.getCredentialPath("monitor"), 0))
+	requireText(t, d.runCommand(0, "credentials", "renew", "replica-0"), "monitor.credential is not a client")
+}

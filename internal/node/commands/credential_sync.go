@@ -23,7 +23,8 @@ const trustFilesNotice = "The files in clients/ and servers.crt now refuse every
 var (
 	errNoNodeReached = errors.New("no node has answered, so the change is only in this machine's files; " +
 		"once a node is reachable, run 'packlog credentials sync'")
-	errNotStored = errors.New("it enforces the registry, but cannot store it; set PACKLOG_RECORD_DIRECTORY")
+	errNotRefreshed = errors.New("the revoked certificates of clients/ or servers.crt may be outdated")
+	errNotStored    = errors.New("it enforces the registry, but cannot store it; set PACKLOG_RECORD_DIRECTORY")
 )
 
 // editRegistry fetches the changes of other operators, calls edit unless it is nil, and sends the result to every node.
@@ -88,7 +89,7 @@ func editRegistryWithOutputs(
 		fmt.Fprintln(output, trustFilesNotice)
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errNotRefreshed, err)
 	}
 	unlistedIDs, err := credentials.FindUnlistedServers(cluster.CredentialsDirectory, slices.Concat(ids, gatewayIDs))
 	if len(unlistedIDs) > 0 {
@@ -139,6 +140,10 @@ func tolerateStoppedCluster(output io.Writer, err error) error {
 // node, whose certificate may have expired.
 func fetchRevocations(ctx context.Context, output io.Writer, cluster *config.Cluster) error {
 	err := editRegistryWithOutputs(ctx, output, io.Discard, cluster, nil)
+	if errors.Is(err, errNotRefreshed) { // One damaged file must not let a certificate expire.
+		fmt.Fprintf(output, "Warning: %v.\n", err)
+		return nil
+	}
 	if errors.Is(err, errNoNodeReached) {
 		fmt.Fprintln(output, "Note: no node has answered. If another machine has authority.key too, run "+
 			"'packlog credentials sync' before you copy the files in clients/ or servers.crt.")
