@@ -130,14 +130,18 @@ func (h *surveyedHistory) selectChanges(
 	return subscription
 }
 
+// lacksMajority reports whether a replica that gives no status may have acknowledged ops that no other one has: those
+// of any ancestor of which no majority answers.
+func (s *historySurvey) lacksMajority() bool {
+	return slices.ContainsFunc(s.replaced, func(h *surveyedHistory) bool { return !h.hasMajority }) ||
+		slices.ContainsFunc(s.current.forks, func(fork changestream.EarlierHistory) bool {
+			return !slices.ContainsFunc(s.replaced, func(h *surveyedHistory) bool { return h.id == fork.ID })
+		})
+}
+
 // checkIsSettled is the part of checkIsComplete that can end by itself.
 func (s *historySurvey) checkIsSettled() (err error) {
-	// A silent replica may have a majority's ops of any ancestor of which no majority answers.
-	lacksMajority := slices.ContainsFunc(s.current.forks, func(fork changestream.EarlierHistory) bool {
-		return !slices.ContainsFunc(s.replaced, func(h *surveyedHistory) bool { return h.id == fork.ID })
-	})
 	for _, h := range s.replaced {
-		lacksMajority = lacksMajority || !h.hasMajority
 		if h.isServing {
 			err = errors.Join(err, fmt.Errorf("the list is incomplete: the earlier history %s still serves; let its "+
 				"replicas reach the present ones, and repeat the command", h.id))
@@ -146,7 +150,7 @@ func (s *historySurvey) checkIsSettled() (err error) {
 				"of %d; start all of its voters, and repeat the command", h.id, h.readableOp, h.headOp))
 		}
 	}
-	if lacksMajority && len(s.silentIndexes) > 0 {
+	if s.lacksMajority() && len(s.silentIndexes) > 0 {
 		err = errors.Join(err, fmt.Errorf("the list may be incomplete: replicas %v do not answer", s.silentIndexes))
 	}
 	return err
@@ -154,6 +158,10 @@ func (s *historySurvey) checkIsSettled() (err error) {
 
 func (s *historySurvey) checkIsComplete() error {
 	err := s.checkIsSettled()
+	if s.lacksMajority() && len(s.removedIndexes) > 0 {
+		err = errors.Join(err, fmt.Errorf("the list may be incomplete: the removed replicas %v are not asked",
+			s.removedIndexes))
+	}
 	for _, h := range s.replaced {
 		if !h.hasMajority && !h.hasListedUnconfirmedOps && h.readableOp < h.headOp {
 			err = errors.Join(err, fmt.Errorf("the ops from %d to %d of history %s are not listed, because only a "+

@@ -92,3 +92,17 @@ func TestSurveyHasEachHistoryThatAReplicaHas(t *testing.T) {
 		}
 	}
 }
+
+func TestListIsIncompleteIfOnlyRemovedReplicasMayHaveTheReplacedHistory(t *testing.T) {
+	rootID := wire.HistoryID{1}
+	currentID := wire.NewForkHistoryID(1<<16, rootID, 0)
+	current := changestream.Status{HistoryID: &currentID, Forks: []changestream.EarlierHistory{{ID: rootID}}}
+	replaced := changestream.Status{HistoryID: &rootID, IsIsolated: true, VoterCount: 1}
+	cluster := &config.Cluster{Replicas: []config.Node{{Role: config.RoleRemoved}, {}, {}}}
+	survey, err := surveyHistories(cluster, []changestream.Status{{}, current, current})
+	require.NoError(t, err)
+	require.ErrorText(t, survey.checkIsComplete(), "the removed replicas [0]")
+	survey, err = surveyHistories(cluster, []changestream.Status{{}, replaced, current})
+	require.NoError(t, err)
+	require.NoError(t, survey.checkIsComplete())
+}

@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/admin"
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
@@ -123,4 +125,35 @@ func TestRepeatedForcedQuorumKeepsTheLogOfTheOperatorsRecord(t *testing.T) {
 	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s is not ready", emptied))
 	requireText(t, d.runCommand(1, "recover", "--trust-disk"), "has selected a log up to op")
 	requireText(t, d.runCommand(0, "recover", "--trust-disk", "--abandon-inherited-log"), "has begun")
+}
+
+// The replicas of east record the promotion, and restart. The second command has neither the record nor the new roles.
+func TestForcedQuorumOfNotifiedReplicasNeedsTheFlag(t *testing.T) {
+	t.Parallel()
+	d, east := deployRegions(t)
+	setBlocked := d.installRegionFirewalls()
+	d.createTenSeats()
+	d.waitUntilCommitIsReplicated()
+	outdatedPath := filepath.Join(filepath.Dir(d.getConfigPath()), "earlier-"+config.FileName)
+	require.NoError(t, d.cluster.Save(outdatedPath))
+	setBlocked(true)
+	requireHoldStatus(t, d.connectToReplicas(east), 0, reservation.StatusOK) // East then cannot follow the fork.
+	d.signalNodes(east, syscall.SIGSTOP)
+	d.runCommand(0, "recover", "--promote-region", "west")
+	d.signalNodes(east, syscall.SIGCONT)
+	setBlocked(false)
+	d.waitUntilFenced(east)
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.killNode(id)
+	}
+	for _, id := range east {
+		d.startNode(id)
+	}
+	d.waitUntilFenced(east)
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(outdatedPath), "recovered-"+d.cluster.ClusterID.String())))
+	requireText(t, d.runCommand(1, "recover", "--trust-disk", "--config", outdatedPath), "has replaced history")
+
+	requireText(t, d.runCommand(0, "recover", "--trust-disk", "--abandon-inherited-log"), "the voters [0 1 2]")
+	requireHoldStatus(t, d.connectToReplicas(east), 1, reservation.StatusSalePaused)
+	requireText(t, d.runCommand(0, "recover", "--trust-disk"), "no history was begun")
 }

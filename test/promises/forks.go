@@ -254,12 +254,19 @@ func (f *injector) forceQuorumOfOldDisks() {
 	f.requireService()
 	f.crashMachines(f.replicas...)
 	f.restoreDisks(survivors...)
-	if f.random.IntN(2) == 0 {
+	isErased := f.random.IntN(2) == 0
+	if isErased {
 		f.eraseDisks(survivors[f.random.IntN(len(survivors))])
 	}
 	f.startNodes(survivors...)
 	f.recordOutage()
-	f.recoverQuorum(started, survivors, "--trust-disk")
+	flags := []string{"--trust-disk"}
+	if !isErased || len(f.replicas)%2 == 0 { // The disks that look complete then intersect every majority.
+		flags = append(flags, "--pause-sales")
+	}
+	f.recoverQuorum(started, survivors, flags...)
+	// An old disk may have ops that the replaced history has truncated, so LastPause cannot be compared with that.
+	f.waitForPauses(started, survivors)
 	f.requireService()
 	f.startNodes(absentees...)
 	f.finishFork(started, absentees)
@@ -317,11 +324,16 @@ func (f *injector) cutStandbys() (started *fork, standbys []int) {
 // promoteStandbys promotes the replicas at survivors, and records where that has paused the sales.
 func (f *injector) promoteStandbys(started *fork, survivors []int) {
 	f.recoverQuorum(started, survivors, "--promote-region", f.endpoints.Replicas[f.nodes[survivors[0]].index].Region)
-	if f.err != nil || f.load.isEventLog {
-		return
+	started.LastPause = f.waitForPauses(started, survivors)
+}
+
+// waitForPauses requires the fork to have paused both shows, and returns the offset of the last pause.
+func (f *injector) waitForPauses(started *fork, survivors []int) (offset client.Offset) {
+	if f.err == nil && !f.load.isEventLog {
+		from := client.Offset{Cluster: started.Replaced, Op: started.LastOp}
+		offset, f.err = f.load.findLastPause(f.ctx, f.getReplicasConfig(survivors, from))
 	}
-	from := client.Offset{Cluster: started.Replaced, Op: started.LastOp}
-	started.LastPause, f.err = f.load.findLastPause(f.ctx, f.getReplicasConfig(survivors, from))
+	return offset
 }
 
 // finishPromotion follows the runbook "Lost region" from its third step. It invalidates every index into f.nodes.

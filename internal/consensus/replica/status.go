@@ -39,6 +39,8 @@ type Status struct {
 	MayHaveLostRequests bool `json:"is_promotion,omitzero"`
 	// LastHistoryID is the last history that the replica had entered on this machine before its start, or zero.
 	LastHistoryID wire.HistoryID `json:"last_history_id,omitzero"`
+	// SuccessorID is a fork that has served without this replica, or zero.
+	SuccessorID wire.HistoryID `json:"successor_history_id,omitzero"`
 	// HistoryID is zero until the data directory has joined a history. NeedsBootstrap says that the
 	// connected peers are empty too.
 	HistoryID      wire.HistoryID `json:"history_id,omitzero"`
@@ -189,7 +191,7 @@ func (r *Replica) GetStatus() Status {
 	fork := r.protocol.GetForkRecord().Forks[0]
 	status.HasLostLog, status.ParentHistoryID, status.ForkOp = r.protocol.HasLostLog(), fork.ParentID, fork.Common.Op
 	status.MayHaveLostRequests, status.HeadView = fork.MayLoseRequests, r.protocol.GetHead().View
-	status.LastHistoryID = r.LastHistoryID
+	status.LastHistoryID, status.SuccessorID = r.LastHistoryID, r.protocol.GetSuccessorID()
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.WaitingReason = cmp.Or(r.protocol.DescribeLogWait(), r.protocol.DescribeWait())
 	status.IsLearner = !r.membership.Voters.Contains(r.index)

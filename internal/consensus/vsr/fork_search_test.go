@@ -3,13 +3,18 @@ package vsr
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-const maxMessageCountPerTick = 5000
+const (
+	maxMessageCountPerTick = 5000
+	forkSearchStepCount    = 150
+)
 
 // forkSearch erases any number of disks and forces quorums on any side of a partition. Unlike in the simulator,
 // committed ops are lost, and several histories serve at once.
@@ -17,6 +22,10 @@ type forkSearch struct {
 	generationSearch
 	logs    map[wire.HistoryID][]wire.Checksum
 	records map[wire.HistoryID]wire.ForkRecord
+	// blocksBulkMessages keeps founders from fetching the inherited log.
+	blocksBulkMessages bool
+	// refusalCount counts the forks that needed ForkOptions.AbandonsInheritedLog.
+	refusalCount int
 }
 
 func TestForksKeepTheirCommonOps(t *testing.T) {
@@ -29,26 +38,51 @@ func TestPromotionsKeepTheirCommonOps(t *testing.T) {
 	searchForks(t, *searchSeedCount/8, func(t *testing.T, _ uint64) *testCluster { return newClusterWithStandbys(t) })
 }
 
+func TestForksGiveUpAnInheritedLogOnlyWithTheOption(t *testing.T) {
+	refusalCount := 0
+	for seed := range uint64(8) {
+		s := newForkSearch(newTestCluster(t, 3+int(seed%4)), seed)
+		for stepIndex := range forkSearchStepCount {
+			s.blocksBulkMessages = stepIndex%30 >= 10
+			s.runStep()
+		}
+		refusalCount += s.refusalCount
+	}
+	if refusalCount == 0 {
+		t.Fatal("no fork needed AbandonsInheritedLog, expected at least 1")
+	}
+}
+
 func searchForks(t *testing.T, seedCount uint64, newCluster func(*testing.T, uint64) *testCluster) {
 	for seed := range seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &forkSearch{logs: map[wire.HistoryID][]wire.Checksum{}, records: map[wire.HistoryID]wire.ForkRecord{}}
-			s.testCluster, s.random = newCluster(t, seed), rand.New(rand.NewPCG(seed, 0))
-			s.startCount = seed<<32 + 100
-			// The network has no delay, so a ring of one-way links would change views without end within one tick.
-			messageCounts := map[time.Duration]int{}
-			s.shouldHold = func(m envelope) bool {
-				messageCounts[s.now]++
-				return s.isBlocked[m.from][m.to] || messageCounts[s.now] > maxMessageCountPerTick
-			}
-			for range 150 {
-				s.injectForkFault(s.nodes[s.random.IntN(len(s.nodes))])
-				s.advance(s.random.IntN(20))
-				s.checkHistories()
+			s := newForkSearch(newCluster(t, seed), seed)
+			for range forkSearchStepCount {
+				s.runStep()
 			}
 		})
 	}
+}
+
+func newForkSearch(cluster *testCluster, seed uint64) *forkSearch {
+	s := &forkSearch{logs: map[wire.HistoryID][]wire.Checksum{}, records: map[wire.HistoryID]wire.ForkRecord{}}
+	s.testCluster, s.random = cluster, rand.New(rand.NewPCG(seed, 0))
+	s.startCount = seed<<32 + 100
+	// The network has no delay, so a ring of one-way links would change views without end within one tick.
+	messageCounts := map[time.Duration]int{}
+	s.shouldHold = func(m envelope) bool {
+		messageCounts[s.now]++
+		return s.isBlocked[m.from][m.to] || messageCounts[s.now] > maxMessageCountPerTick ||
+			s.blocksBulkMessages && m.Type.IsBulk()
+	}
+	return s
+}
+
+func (s *forkSearch) runStep() {
+	s.injectForkFault(s.nodes[s.random.IntN(len(s.nodes))])
+	s.advance(s.random.IntN(20))
+	s.checkHistories()
 }
 
 func (s *forkSearch) injectForkFault(node *testNode) {
@@ -75,9 +109,23 @@ func (s *forkSearch) injectForkFault(node *testNode) {
 		if len(s.nodes) > s.initialCount {
 			promotedIDs = [][]int{{0, 1, 2}, {3, 4, 5}}[node.index/3]
 		}
-		// Most calls are refused.
-		_ = node.ForceQuorum(ForkOptions{PromotedIDs: promotedIDs, AbandonsInheritedLog: true})
+		s.requestFork(node, promotedIDs)
 	}
+}
+
+// requestFork gives up an inherited log only after the refusal to do so. Most calls are refused for other reasons.
+func (s *forkSearch) requestFork(node *testNode, promotedIDs []int) {
+	head, inheritedHead := node.log.getHead().GetPosition(), node.GetForkRecord().Forks[0].Head
+	err := node.ForceQuorum(ForkOptions{PromotedIDs: promotedIDs})
+	if err == nil && head.IsBefore(inheritedHead) {
+		s.t.Fatalf("replica %d forks at op %d, before the inherited op %d", node.index, head.Op, inheritedHead.Op)
+	}
+	if err == nil || !strings.Contains(err.Error(), "--abandon-inherited-log") {
+		return
+	}
+	s.refusalCount++
+	require.NoError(s.t, node.ForceQuorum(ForkOptions{PromotedIDs: promotedIDs, AbandonsInheritedLog: true}))
+	s.expectLossFlag(node, true)
 }
 
 func (s *forkSearch) checkHistories() {

@@ -12,6 +12,9 @@ import (
 
 func (r *Replica) isHistoryReplaced() bool { return !r.metadata.SuccessorID.IsZero() }
 
+// GetSuccessorID returns the fork that has served without this replica, or zero.
+func (r *Replica) GetSuccessorID() wire.HistoryID { return r.metadata.SuccessorID }
+
 // recordSuccessor takes the contact of findServedSuccessor.
 func (r *Replica) recordSuccessor(contact *peerContact) {
 	if !r.mayFollowFork(contact) {

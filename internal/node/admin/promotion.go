@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,12 +21,13 @@ func (c *Client) PromoteRegion(ctx context.Context, region string, options Recov
 		return nil, fmt.Errorf("the cluster file has %d replicas in region %q, so %w", len(voters), region, err)
 	}
 	r := &Recovery{
-		client: c.restrictToRegion(region), options: options, promotedIDs: voters, survey: c.surveyReplicas(ctx),
+		client: c.restrictToRegion(region), options: options, promotedIDs: voters, listedVoters: c.getListedVoters(),
+		survey: c.surveyReplicas(ctx),
 	}
 	r.nodes = &ClusterStatus{Replicas: slices.DeleteFunc(slices.Clone(r.survey.Replicas), func(report NodeReport) bool {
 		return !slices.Contains(voters, report.Node.Index)
 	})}
-	isComplete, err := r.selectHistoryToPromote(c.getListedVoters())
+	isComplete, err := r.selectHistoryToPromote()
 	if err != nil {
 		return nil, fmt.Errorf("refusing to promote the region: %w", err)
 	} else if isComplete {
@@ -34,15 +36,15 @@ func (c *Client) PromoteRegion(ctx context.Context, region string, options Recov
 	return r, r.forceQuorum(ctx)
 }
 
-// selectHistoryToPromote sets parentID and requiresFork. listedVoters are those of the cluster file.
-func (r *Recovery) selectHistoryToPromote(listedVoters []int) (isComplete bool, _ error) {
+// selectHistoryToPromote sets parentID and requiresFork.
+func (r *Recovery) selectHistoryToPromote() (isComplete bool, _ error) {
 	primary := r.survey.getPrimaryStatus()
 	if primary != nil && slices.Equal(primary.Membership.Voters, r.promotedIDs) {
-		r.parentID, r.requiresFork = primary.HistoryID, !r.isKnownToBeLatest(primary, listedVoters)
+		r.parentID, r.requiresFork = primary.HistoryID, !r.isKnownToBeLatest(primary)
 		if err := r.survey.checkIsLatest(r.parentID); err != nil || !r.requiresFork {
 			return true, err
 		}
-		return false, r.survey.unknownLogError
+		return false, cmp.Or(r.survey.unknownLogError, r.checkAbsentForkOfRegion())
 	}
 	err := r.selectParent()
 	if primary != nil && (r.parentID == primary.HistoryID || !r.parentID.IsSuccessorOf(primary.HistoryID)) {
@@ -51,9 +53,12 @@ func (r *Recovery) selectHistoryToPromote(listedVoters []int) (isComplete bool, 
 	} else if err != nil {
 		return false, err
 	}
+	if err := r.checkAbsentForkOfRegion(); err != nil {
+		return false, err
+	}
 	for _, status := range r.nodes.iterateReplicaStatuses {
 		if status.HistoryID == r.parentID && slices.Equal(status.Membership.Voters, r.promotedIDs) {
-			r.requiresFork = !r.isKnownToBeLatest(status, listedVoters)
+			r.requiresFork = r.requiresFork || !r.isKnownToBeLatest(status)
 			return false, nil
 		}
 	}
@@ -63,14 +68,29 @@ func (r *Recovery) selectHistoryToPromote(listedVoters []int) (isComplete bool, 
 	return false, nil
 }
 
+// checkAbsentForkOfRegion fails if the promotion may give up an absent history of the region itself. The operator has
+// given up those of the other regions by naming this one.
+func (r *Recovery) checkAbsentForkOfRegion() error {
+	parent := r.getParentStatus()
+	evidence := r.describeAbsentFork(parent)
+	isListedPromotion := slices.Equal(r.listedVoters, r.promotedIDs) && r.DiffersFromListedVoters(parent)
+	if evidence != "" && (isListedPromotion || r.mayHaveServedSuccessor(r.promotedIDs, r.parentID)) {
+		return r.abandonAbsentFork(evidence)
+	}
+	return nil
+}
+
 // isKnownToBeLatest takes the status of a history whose voters are promotedIDs. That is the latest if every replica has
-// it, or if it is the promotion that the cluster file records and no successor is known.
-func (r *Recovery) isKnownToBeLatest(status *replica.Status, listedVoters []int) bool {
+// it, or if it is the result of the last recovery in the record and nothing shows a successor.
+func (r *Recovery) isKnownToBeLatest(status *replica.Status) bool {
 	hasOtherHistory := func(report NodeReport) bool {
 		return report.Status == nil || report.Status.Replica.HistoryID != status.HistoryID
 	}
-	return status.MayHaveLostRequests && slices.Equal(listedVoters, r.promotedIDs) &&
-		r.findLatestKnownHistory(status.HistoryID) == status.HistoryID ||
+	record := r.options.Record
+	isRecorded := record.HistoryID == status.HistoryID ||
+		slices.ContainsFunc(record.PendingForks, func(fork PendingFork) bool { return fork.isOriginOf(status) })
+	return status.MayHaveLostRequests && isRecorded && !r.DiffersFromListedVoters(status) &&
+		r.describeAbsentFork(status) == "" && r.survey.checkIsLatest(status.HistoryID) == nil ||
 		!slices.ContainsFunc(r.survey.Replicas, hasOtherHistory)
 }
 

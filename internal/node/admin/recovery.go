@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"reflect"
 	"slices"
 	"time"
 
@@ -40,6 +42,8 @@ type RecoveryRecord struct {
 	ParentID     wire.HistoryID `json:"parent_history_id,omitzero"`
 	SelectedView uint64         `json:"selected_view,omitzero"`
 	SelectedOp   uint64         `json:"selected_op,omitzero"`
+	// PendingForks were requested after HistoryID had served.
+	PendingForks []PendingFork `json:"pending_forks,omitempty"`
 }
 
 // Recovery is one run of TrustDisk or PromoteRegion.
@@ -55,6 +59,8 @@ type Recovery struct {
 	// parentID is the history to continue.
 	parentID    wire.HistoryID
 	promotedIDs []int
+	// listedVoters are those of the cluster file.
+	listedVoters []int
 	// requiresFork says that parentID must not resume, because an unknown history may have replaced it.
 	requiresFork bool
 }
@@ -69,16 +75,6 @@ type TrustResult struct {
 
 // DescribeAbsentReplicas has one line for each replica whose log the recovery has not seen.
 func (r *Recovery) DescribeAbsentReplicas() string { return r.survey.describeAbsentReplicas() }
-
-// findLatestKnownHistory returns the latest successor of historyID that the operator or any node knows, or historyID.
-func (r *Recovery) findLatestKnownHistory(historyID wire.HistoryID) wire.HistoryID {
-	for _, id := range append(r.survey.listKnownHistories(), r.options.Record.HistoryID) {
-		if id.GetForkNumber() > 0 && id.IsSuccessorOf(historyID) {
-			historyID = id
-		}
-	}
-	return historyID
-}
 
 // selectParent sets parentID, if the history and the log of every running replica are known.
 func (r *Recovery) selectParent() (err error) {
@@ -155,10 +151,45 @@ func (r *Recovery) tryForceQuorum(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.client.callForceQuorum(ctx, latest.Node, r.parentID, vsr.ForkOptions{
-		PromotedIDs: r.promotedIDs, LatestID: r.findLatestKnownHistory(r.parentID),
-		AbandonsInheritedLog: r.options.AbandonsInheritedLog, PausesSales: r.options.PausesSales,
-	})
+	return r.requestFork(ctx, latest.Node)
+}
+
+// requestFork records the fork before the call, because it may serve although this process never sees that.
+func (r *Recovery) requestFork(ctx context.Context, initiatorID config.NodeID) error {
+	parent, earlierForks := r.getParentStatus(), r.options.Record.PendingForks
+	fork := PendingFork{
+		LatestID: r.findLatestKnownHistory(r.parentID), InitiatorIndex: initiatorID.Index, Voters: r.promotedIDs,
+	}
+	if fork.Voters == nil {
+		fork.Voters = parent.Membership.Voters
+	}
+	options := vsr.ForkOptions{
+		PromotedIDs: r.promotedIDs, LatestID: fork.LatestID, AbandonsInheritedLog: r.options.AbandonsInheritedLog,
+		PausesSales: r.options.PausesSales || r.requiresFork || r.DiffersFromListedVoters(parent),
+	}
+	if len(r.listPossibleForks(parent)) > 0 { // The ID of such a fork is unknown, but has at least this fork number.
+		options.LatestID = wire.NewForkHistoryID(0, fork.LatestID, 0)
+	}
+	if r.parentID.IsZero() || slices.ContainsFunc(earlierForks, func(earlier PendingFork) bool {
+		return reflect.DeepEqual(earlier, fork)
+	}) {
+		return r.client.callForceQuorum(ctx, initiatorID, r.parentID, options)
+	}
+	r.options.Record.PendingForks = append(slices.Clone(earlierForks), fork)
+	r.saveRecord()
+	err := r.client.callForceQuorum(ctx, initiatorID, r.parentID, options)
+	if refusal, isRefusal := errors.AsType[*RefusalError](err); errors.Is(err, vsr.ErrQuorumNotNeeded) ||
+		isRefusal && refusal.StatusCode == http.StatusConflict {
+		r.options.Record.PendingForks = earlierForks
+		r.saveRecord()
+	}
+	return err
+}
+
+func (r *Recovery) saveRecord() {
+	if r.options.SaveRecord != nil {
+		r.options.SaveRecord(r.options.Record)
+	}
 }
 
 // recordSelectedHead returns head, or the later one that an earlier run has selected.
@@ -171,9 +202,7 @@ func (r *Recovery) recordSelectedHead(head wire.Position) wire.Position {
 		return recorded
 	}
 	record.ParentID, record.SelectedView, record.SelectedOp = r.parentID, head.View, head.Op
-	if r.options.SaveRecord != nil {
-		r.options.SaveRecord(*record)
-	}
+	r.saveRecord()
 	return head
 }
 

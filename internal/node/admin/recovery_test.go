@@ -25,6 +25,8 @@ type recoveryFixture struct {
 	getStatus     func(index, probeCount int) *replica.Status
 	probeCounts   [6]int
 	forcedIndexes []int
+	// pausesSales is the parameter of the last forced quorum. refusesFork makes each one fail.
+	pausesSales, refusesFork bool
 }
 
 func newRecoveryFixture(t *testing.T, listedVoters, stoppedIndexes []int) *recoveryFixture {
@@ -60,7 +62,10 @@ func (f *recoveryFixture) serveRequest(index int, writer http.ResponseWriter, re
 	switch {
 	case status == nil:
 		new(StartupHandler).ServeHTTP(writer, request)
+	case request.URL.Path == forceQuorumPath && f.refusesFork:
+		http.Error(writer, "no majority", http.StatusConflict)
 	case request.URL.Path == forceQuorumPath:
+		f.pausesSales = isTrue(request.URL.Query(), pauseParameter)
 		f.forcedIndexes = append(f.forcedIndexes, index)
 		writeJSON(writer, forceQuorumResponse{IsForced: true})
 	case request.URL.Path == statusPath:
@@ -161,7 +166,9 @@ func TestPromotionCanBeRepeatedDuringItsElection(t *testing.T) {
 		}
 		return status
 	}
-	recovery, err := f.client.PromoteRegion(t.Context(), "west", RecoveryOptions{ReplicaIndex: AnyReplica})
+	options := RecoveryOptions{ReplicaIndex: AnyReplica}
+	options.Record.PendingForks = []PendingFork{{LatestID: recoveryHistoryID, InitiatorIndex: 3, Voters: westIndexes}}
+	recovery, err := f.client.PromoteRegion(t.Context(), "west", options)
 	require.NoError(t, err)
 	if result, err := recovery.WaitUntilServing(t.Context()); err != nil || result.IsNew {
 		t.Fatalf("the result is %+v with the error %v, expected the serving history", result, err)

@@ -101,7 +101,7 @@ func (s *ClusterStatus) listKnownHistories() (ids []wire.HistoryID) {
 		}
 		ids = append(ids, report.Status.GatewayHistoryID)
 		if status := report.Status.Replica; status != nil {
-			ids = append(ids, status.HistoryID, status.LastHistoryID)
+			ids = append(ids, status.HistoryID, status.LastHistoryID, status.SuccessorID)
 		}
 	}
 	return ids

@@ -18,7 +18,7 @@ const AnyReplica = -1
 // history of options.ReplicaIndex. It begins none while a majority serves or can resume by itself, unless the operator
 // gives up a fork that has replaced their history.
 func (c *Client) TrustDisk(ctx context.Context, options RecoveryOptions) (*Recovery, error) {
-	r := &Recovery{client: c, options: options, survey: c.surveyReplicas(ctx)}
+	r := &Recovery{client: c, options: options, listedVoters: c.getListedVoters(), survey: c.surveyReplicas(ctx)}
 	r.nodes = r.survey.ClusterStatus
 	if err := r.selectHistoryToTrust(); err != nil {
 		return nil, fmt.Errorf("refusing to trust a disk: %w", err)
@@ -36,37 +36,22 @@ func (r *Recovery) selectHistoryToTrust() error {
 		return errors.New("test writes succeed, so a majority serves; check the admin_address of the replicas that " +
 			"do not answer")
 	case primary == nil:
-		if err := r.selectParent(); err != nil || !r.isReplacedByAbsentFork(r.parentID) {
+		if err := r.selectParent(); err != nil {
 			return err
 		}
-		return r.abandonAbsentFork()
-	case r.isReplacedByAbsentFork(primary.HistoryID):
+	default:
 		r.parentID = primary.HistoryID
-		return cmp.Or(r.survey.unknownLogError, r.abandonAbsentFork())
+	}
+	switch evidence := r.describeAbsentFork(r.getParentStatus()); {
+	case evidence != "":
+		return cmp.Or(r.survey.unknownLogError, r.abandonAbsentFork(evidence))
+	case primary == nil:
+		return nil
 	case primary.ForkOp == 0:
 		return fmt.Errorf("%s is the primary of a majority, which verifies the other replicas without that risk",
 			r.survey.Primary)
-	case !slices.Equal(primary.Membership.Voters, r.client.getListedVoters()):
-		return fmt.Errorf("history %s serves with the voters %v, but the cluster file has the voters %v, so a "+
-			"promotion may have replaced it; see --promote-region", primary.HistoryID, primary.Membership.Voters,
-			r.client.getListedVoters())
 	}
-	r.parentID = primary.HistoryID
 	return r.survey.checkIsLatest(r.parentID)
-}
-
-func (r *Recovery) isReplacedByAbsentFork(historyID wire.HistoryID) bool {
-	return r.findLatestKnownHistory(historyID) != historyID && r.survey.checkIsLatest(historyID) == nil
-}
-
-// abandonAbsentFork needs the operator's consent, because the command may only be a repetition of that fork's.
-func (r *Recovery) abandonAbsentFork() error {
-	if r.requiresFork = true; r.options.AbandonsInheritedLog {
-		return nil
-	}
-	return fmt.Errorf("an earlier packlog recover has replaced history %s with history %s, which no running replica "+
-		"has; start its replicas, or pass --abandon-inherited-log if their disks are gone for good",
-		r.parentID, r.findLatestKnownHistory(r.parentID))
 }
 
 // selectTrustedHistory returns the history of replicaIndex. If that is AnyReplica or empty, it returns the history

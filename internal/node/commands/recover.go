@@ -42,8 +42,9 @@ keeps serving until it hears them. The command edits the cluster file.
 Start every replica that can be started first: an acknowledged request is lost
 if no running replica has it. The command waits 30 s for replicas that are
 starting, and then refuses. It is safe to repeat: a repetition keeps the log that
-the first run has selected, or refuses. It exits with 3 if the replicas are still
-copying the log after 30 s.`,
+the first run has selected, or refuses. Repeat it beside the same cluster file,
+where it keeps its record: elsewhere a promotion forks and pauses the sales again.
+It exits with 3 if the replicas are still copying the log after 30 s.`,
 		Example: "  packlog recover --trust-disk\n  packlog recover --promote-region west",
 	}, func(ctx context.Context, output io.Writer, client *admin.Client) (err error) {
 		if options.Record, err = readRecoveryRecord(client.GetCluster()); err != nil {
@@ -102,6 +103,11 @@ func finishRecovery(
 	result, err := recovery.WaitUntilServing(ctx)
 	if err != nil {
 		return reportNotServing(output, recovery, errors.Join(err, saveErr))
+	}
+	// A repetition would take other roles in the file for those of a later promotion.
+	if !isPromotion && recovery.DiffersFromListedVoters(result.Primary) {
+		editor := memberEditor{cluster: client.GetCluster(), output: output, membership: result.Primary.Membership}
+		saveErr = editor.finishEdit(nil)
 	}
 	printTrustResult(output, result)
 	saveRecoveryRecord(output, client.GetCluster(), admin.RecoveryRecord{HistoryID: result.Primary.HistoryID})

@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+)
+
+// A replica that has missed a fork looks like one of the latest history. Every path of a recovery asks
+// describeAbsentFork whether it continues such a history.
+
+// PendingFork is a forced quorum that a recovery has requested, and has seen neither refused nor serving.
+type PendingFork struct {
+	// LatestID is the latest history that the fork replaces.
+	LatestID       wire.HistoryID `json:"latest_history_id"`
+	InitiatorIndex int            `json:"initiator_index"`
+	Voters         []int          `json:"voters"`
+}
+
+// isOriginOf reports whether the history of status is that of the fork, or continues it with the same voters.
+func (f PendingFork) isOriginOf(status *replica.Status) bool {
+	return status.HistoryID.IsSuccessorOf(f.LatestID) && slices.Equal(status.Membership.Voters, f.Voters)
+}
+
+// describeAbsentFork names the evidence that a history which no running replica has may have replaced that of status,
+// or returns "".
+func (r *Recovery) describeAbsentFork(status *replica.Status) string {
+	id := status.HistoryID
+	if id.IsZero() || r.survey.checkIsLatest(id) != nil {
+		return ""
+	}
+	if latestID := r.findLatestKnownHistory(id); latestID != id {
+		return fmt.Sprintf("an earlier packlog recover has replaced history %s with history %s", id, latestID)
+	}
+	if forks := r.listPossibleForks(status); len(forks) > 0 {
+		return fmt.Sprintf("an unfinished packlog recover may have replaced history %s with one of the voters %v",
+			id, forks[0].Voters)
+	}
+	if r.DiffersFromListedVoters(status) && r.mayHaveServedSuccessor(r.listedVoters, id) {
+		return fmt.Sprintf("history %s has the voters %v, but the cluster file has the voters %v (correct its roles "+
+			"if they are outdated), so a promotion may have begun a later history", id, status.Membership.Voters,
+			r.listedVoters)
+	}
+	return ""
+}
+
+// abandonAbsentFork needs the operator's consent, because the command may only be a repetition of that fork's.
+func (r *Recovery) abandonAbsentFork(evidence string) error {
+	if r.requiresFork = true; r.options.AbandonsInheritedLog {
+		return nil
+	}
+	return fmt.Errorf("%s, which no running replica has; start its replicas, or pass --abandon-inherited-log if "+
+		"their disks are gone for good", evidence)
+}
+
+// findLatestKnownHistory returns the latest successor of historyID that the operator or any node knows, or historyID.
+func (r *Recovery) findLatestKnownHistory(historyID wire.HistoryID) wire.HistoryID {
+	ids := append(r.survey.listKnownHistories(), r.options.Record.HistoryID)
+	for _, fork := range r.options.Record.PendingForks {
+		ids = append(ids, fork.LatestID)
+	}
+	for _, id := range ids {
+		if id.GetForkNumber() > 0 && id.IsSuccessorOf(historyID) {
+			historyID = id
+		}
+	}
+	return historyID
+}
+
+// listPossibleForks returns the pending forks that may have served after the history of status.
+func (r *Recovery) listPossibleForks(status *replica.Status) []PendingFork {
+	return slices.DeleteFunc(slices.Clone(r.options.Record.PendingForks), func(fork PendingFork) bool {
+		return fork.LatestID.GetRootPrefix() != status.HistoryID.GetRootPrefix() || fork.isOriginOf(status) ||
+			!r.mayHaveServedSuccessor([]int{fork.InitiatorIndex}, status.HistoryID) ||
+			!r.mayHaveServedSuccessor(fork.Voters, status.HistoryID)
+	})
+}
+
+// mayHaveServedSuccessor is false if so many of voters run with a complete log of no successor of historyID that the
+// others are no majority.
+func (r *Recovery) mayHaveServedSuccessor(voters []int, historyID wire.HistoryID) bool {
+	unknownCount := len(voters)
+	for id, status := range r.survey.iterateReplicaStatuses {
+		if slices.Contains(voters, id.Index) && status.HeadOp > 0 && !status.HasLostLog &&
+			!status.HistoryID.IsSuccessorOf(historyID) {
+			unknownCount--
+		}
+	}
+	return unknownCount > len(voters)/2
+}
+
+// DiffersFromListedVoters reports whether status has other voters than the cluster file had at the start.
+func (r *Recovery) DiffersFromListedVoters(status *replica.Status) bool {
+	return len(status.Membership.Voters) > 0 && !slices.Equal(status.Membership.Voters, r.listedVoters)
+}
+
+// getParentStatus returns the status with the latest epoch of parentID.
+func (r *Recovery) getParentStatus() (latest *replica.Status) {
+	for _, status := range r.nodes.iterateReplicaStatuses {
+		if status.HistoryID == r.parentID && (latest == nil || status.Membership.Epoch > latest.Membership.Epoch) {
+			latest = status
+		}
+	}
+	return latest
+}

@@ -1,0 +1,148 @@
+package admin
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+var (
+	eastIndexes, westIndexes = []int{0, 1, 2}, []int{3, 4, 5}
+	westHistoryID            = wire.NewForkHistoryID(2<<20, recoveryHistoryID, 0)
+)
+
+// runRecovery promotes region, or trusts the disks if that is "". It keeps the record in options.
+func (f *recoveryFixture) runRecovery(t *testing.T, region string, options *RecoveryOptions) (err error) {
+	options.ReplicaIndex, options.SaveRecord = AnyReplica, func(record RecoveryRecord) { options.Record = record }
+	if region == "" {
+		_, err = f.client.TrustDisk(t.Context(), *options)
+	} else {
+		_, err = f.client.PromoteRegion(t.Context(), region, *options)
+	}
+	return err
+}
+
+// newParentFixture has running replicas of the first history, whose voters are in east.
+func newParentFixture(t *testing.T, listedVoters, stoppedIndexes []int, emptyIndexes ...int) *recoveryFixture {
+	f := newRecoveryFixture(t, listedVoters, stoppedIndexes)
+	f.getStatus = func(index, _ int) *replica.Status {
+		if slices.Contains(emptyIndexes, index) {
+			return &replica.Status{State: "recovering", HasLostLog: true, MaxRulesVersion: wire.RulesVersion5}
+		}
+		return newRecoveringStatus(10)
+	}
+	return f
+}
+
+// newPromotedFixture has a serving promotion of west, which the cluster file lists. East is stopped.
+func newPromotedFixture(t *testing.T) *recoveryFixture {
+	f := newRecoveryFixture(t, westIndexes, eastIndexes)
+	f.getStatus = func(index, _ int) *replica.Status {
+		status := newRecoveringStatus(10)
+		status.HistoryID, status.ParentHistoryID, status.MayHaveLostRequests = westHistoryID, recoveryHistoryID, true
+		status.Membership = replica.MembershipStatus{Voters: westIndexes, Learners: eastIndexes}
+		status.State, status.IsVerified, status.IsPrimary, status.ConnectedPeerCount = stateNormal, true, index == 3, 2
+		return status
+	}
+	return f
+}
+
+// West was promoted, and no replica with that history runs. Each case has one kind of evidence for it.
+func TestRecoveryGivesUpAnAbsentForkOnlyWithTheFlag(t *testing.T) {
+	t.Parallel()
+	forks := []PendingFork{{LatestID: recoveryHistoryID, InitiatorIndex: 3, Voters: westIndexes}}
+	for name, evidence := range map[string]struct {
+		listedVoters []int
+		record       RecoveryRecord
+		successorID  wire.HistoryID
+	}{
+		"cluster file":     {listedVoters: westIndexes},
+		"finished run":     {listedVoters: eastIndexes, record: RecoveryRecord{HistoryID: westHistoryID}},
+		"unfinished run":   {listedVoters: eastIndexes, record: RecoveryRecord{PendingForks: forks}},
+		"notified replica": {listedVoters: eastIndexes, successorID: westHistoryID},
+	} {
+		for _, region := range []string{"", "west"} {
+			t.Run(name+"/"+region, func(t *testing.T) {
+				t.Parallel()
+				stoppedIndexes, initiatorIndex := []int{2, 3, 4, 5}, 0
+				if region != "" {
+					stoppedIndexes, initiatorIndex = []int{0, 1, 2, 3}, 5
+				}
+				f := newParentFixture(t, evidence.listedVoters, stoppedIndexes, 4)
+				getStatus := f.getStatus
+				f.getStatus = func(index, probeCount int) *replica.Status {
+					status := getStatus(index, probeCount)
+					status.SuccessorID = evidence.successorID
+					return status
+				}
+				options := RecoveryOptions{Record: evidence.record}
+				require.ErrorText(t, f.runRecovery(t, region, &options), "--abandon-inherited-log")
+				f.requireForcedIndexes(t)
+				options.AbandonsInheritedLog = true
+				require.NoError(t, f.runRecovery(t, region, &options))
+				if f.requireForcedIndexes(t, initiatorIndex); !f.pausesSales {
+					t.Fatal("the fork does not pause the sales")
+				}
+			})
+		}
+	}
+}
+
+// The promotion of east ends before it sees its fork, and so changes no role in the cluster file.
+func TestPromotionReplacesTheForkOfAnUnfinishedPromotion(t *testing.T) {
+	t.Parallel()
+	options := RecoveryOptions{Record: RecoveryRecord{HistoryID: westHistoryID}}
+	require.NoError(t, newParentFixture(t, westIndexes, westIndexes).runRecovery(t, "east", &options))
+	f := newPromotedFixture(t)
+	require.NoError(t, f.runRecovery(t, "west", &options))
+	f.requireForcedIndexes(t, 3)
+}
+
+func TestRefusedForkIsNoEvidenceOfASuccessor(t *testing.T) {
+	t.Parallel()
+	var options RecoveryOptions
+	f := newParentFixture(t, eastIndexes, eastIndexes)
+	f.refusesFork = true
+	require.ErrorText(t, f.runRecovery(t, "west", &options), "no majority")
+	if forks := options.Record.PendingForks; len(forks) > 0 {
+		t.Fatalf("the record has the pending forks %v, expected none", forks)
+	}
+}
+
+// The initiator has restarted before it synced the fork.
+func TestForkThatItsInitiatorLacksIsRepeatedWithoutTheFlag(t *testing.T) {
+	t.Parallel()
+	var options RecoveryOptions
+	f := newParentFixture(t, eastIndexes, []int{2, 3, 4, 5}, 1)
+	require.NoError(t, f.runRecovery(t, "", &options))
+	require.NoError(t, f.runRecovery(t, "", &options))
+	f.requireForcedIndexes(t, 0, 0)
+}
+
+// The cluster file may be from before a later promotion of east.
+func TestPromotionWithoutARecordIsNoRepetition(t *testing.T) {
+	t.Parallel()
+	f := newPromotedFixture(t)
+	require.NoError(t, f.runRecovery(t, "west", &RecoveryOptions{}))
+	f.requireForcedIndexes(t, 3)
+}
+
+// One machine has promoted west, and another one east. The first then promotes west again.
+func TestKnownBugPromotionWithAnOutdatedFileAndRecordBeginsNoHistory(t *testing.T) {
+	t.Parallel()
+	east := newParentFixture(t, westIndexes, westIndexes)
+	require.NoError(t, east.runRecovery(t, "east", &RecoveryOptions{Record: RecoveryRecord{HistoryID: westHistoryID}}))
+	east.requireForcedIndexes(t, 0)
+	west := newPromotedFixture(t)
+	var violation error
+	err := west.runRecovery(t, "west", &RecoveryOptions{Record: RecoveryRecord{HistoryID: westHistoryID}})
+	if err == nil && len(west.forcedIndexes) == 0 {
+		violation = errors.New("the promotion succeeds without a fork, although east has replaced its history")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
