@@ -247,6 +247,7 @@ func (f *injector) forceQuorumOfIntactDisks() {
 // forceQuorumOfOldDisks rolls back the disks of a majority, and half of the time erases one of them.
 func (f *injector) forceQuorumOfOldDisks() {
 	absentees, survivors := f.replicas[:f.getMinorityCount()], f.replicas[f.getMinorityCount():]
+	f.load.stopRestrictedClients() // They cannot reopen the sales that the fork pauses.
 	started := f.beginFork(survivors)
 	for _, index := range survivors {
 		f.copyDisks(index)

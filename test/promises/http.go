@@ -204,9 +204,10 @@ func (c *httpCaller) postRequest(ctx context.Context, key string, events []reser
 func (c *httpCaller) postRecorded(ctx context.Context, key string, sent *request) *request {
 	sent.Client, sent.Start, sent.Outcome = httpClientIndex, c.getTime(), outcomeNotApplied
 	sent.LacksSequence = c.options.releasePath != "" && !c.isEventLog && !sent.IsInVenue
+	opensSale := !c.isEventLog && c.options.opensSales && sent.mayOpenSale()
 	path, body := "/v1/events", encodeAppendBody(sent.Events)
 	if !c.isEventLog {
-		path, body = "/v1/requests", encodeEvents(sent, c.options.opensSales)
+		path, body = "/v1/requests", encodeEvents(sent, opensSale)
 	}
 	for range 1 + c.events.IntN(6) {
 		var response struct{ Results []httpResult }
@@ -222,7 +223,7 @@ func (c *httpCaller) postRecorded(ctx context.Context, key string, sent *request
 		if attemptOutcome != outcomeNotApplied {
 			sent.Outcome = attemptOutcome
 		}
-		if !c.isEventLog && c.options.opensSales && err == nil {
+		if opensSale && err == nil {
 			response.Results = response.Results[1:]
 		}
 		for _, result := range response.Results {

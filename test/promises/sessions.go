@@ -24,6 +24,9 @@ func prependSaleOpening(events []reservation.Event) []reservation.Event {
 	return append([]reservation.Event{reservation.NewSetSaleState(events[0].Show, reservation.SaleOpen)}, events...)
 }
 
+// mayOpenSale is false for a request with the role sales.
+func (r *request) mayOpenSale() bool { return r.Credential == "" }
+
 func isPause(change client.Change) bool {
 	return change.Event.Operation == reservation.OperationSetSaleState &&
 		change.Event.Value == uint32(reservation.SalePaused)
@@ -36,7 +39,7 @@ type ticketingSession struct {
 
 func (s ticketingSession) submitEvents(ctx context.Context, sent *request) func() error {
 	events := sent.Events
-	if s.opensSales {
+	if s.opensSales && sent.mayOpenSale() {
 		events = prependSaleOpening(events)
 	}
 	call := s.SubmitAsync(ctx, events...)
