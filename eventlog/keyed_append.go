@@ -44,8 +44,6 @@ type addressSet struct {
 	histories historyheader.Tracker
 	// failedAddress is the last one whose attempt has failed, or nil. The next call starts after it.
 	failedAddress atomic.Pointer[string]
-	// abandonedAppends maps each *keyedAppend with an unknown outcome to the time of its last attempt.
-	abandonedAppends sync.Map
 }
 
 // findFirstIndex returns the index in addresses at which a call starts.
@@ -63,8 +61,7 @@ func (s *addressSet) findFirstIndex(addresses []string) int {
 // config.Addresses are http_address values, which it tries in turn until config.RequestTimeout has passed. It also uses
 // ClusterID, CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError. The calls of one process
 // with the same addresses never return to a history that a fork has replaced, and log a warning at each change.
-// After an unknown outcome, the next of those calls with the same credential first repeats that append, so that it
-// cannot apply later.
+// An append with an unknown outcome can apply after a later one, unless a repetition has returned its positions.
 func AppendWithKey(ctx context.Context, config logclient.Config, key string, events ...Event) ([]Position, error) {
 	request, err := newKeyedAppend(config, key, events)
 	if err != nil {
@@ -72,21 +69,14 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(request.config.RequestTimeout, maxKeyedAppendDuration))
 	defer cancel()
-	if err := request.completeAbandonedAppends(ctx); err != nil {
-		return nil, &logclient.RequestError{Cause: err}
-	}
-	positions, isDecided, err := request.sendAttempts(ctx)
+	positions, err := request.sendAttempts(ctx)
 	if err == nil {
 		return positions, nil
-	}
-	if request.mayBeApplied && !isDecided {
-		request.abandonedAppends.Store(request, time.Now())
 	}
 	return nil, &logclient.RequestError{IsOutcomeUnknown: request.mayBeApplied, Cause: err}
 }
 
-// sendAttempts reports with isDecided that no attempt can append the events from now on.
-func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, isDecided bool, err error) {
+func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, err error) {
 	addresses := a.config.Addresses
 	firstIndex := a.findFirstIndex(addresses)
 	ctx = httptransport.ShareConnectTime(ctx, len(addresses))
@@ -95,9 +85,9 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, i
 	for attempt, isFinal := 0, false; !isFinal && ctx.Err() == nil; attempt++ {
 		address := addresses[(firstIndex+attempt)%len(addresses)]
 		if positions, isFinal, err = a.callNode(ctx, address); err == nil {
-			return positions, true, nil
+			return positions, nil
 		}
-		if isDecided = isFinal; !isFinal {
+		if !isFinal {
 			a.failedAddress.Store(&address)
 		}
 		switch {
@@ -122,15 +112,14 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, i
 			}
 		}
 	}
-	return nil, isDecided, errors.Join(refusal, err, ctx.Err())
+	return nil, errors.Join(refusal, err, ctx.Err())
 }
 
 type keyedAppend struct {
 	*addressSet
-	config    logclient.Config
-	key       string
-	body      []byte
-	startTime time.Time
+	config logclient.Config
+	key    string
+	body   []byte
 	// mayBeApplied is set once an attempt has had a connection, but no answer that proves it unapplied.
 	mayBeApplied bool
 	// wasConnected describes the last attempt.
@@ -154,9 +143,7 @@ func newKeyedAppend(config logclient.Config, key string, events []Event) (*keyed
 	body, err := json.Marshal(map[string]any{"events": inputs})
 	addresses := strings.Join(slices.Sorted(slices.Values(config.Addresses)), " ")
 	shared, _ := addressSets.LoadOrStore(addresses, &addressSet{})
-	return &keyedAppend{
-		addressSet: shared.(*addressSet), config: config, key: key, body: body, startTime: time.Now(),
-	}, err
+	return &keyedAppend{addressSet: shared.(*addressSet), config: config, key: key, body: body}, err
 }
 
 // callNode reports with isFinal that another attempt would fail alike.
