@@ -28,7 +28,10 @@ func (c *mockCluster) serveRequest(writer http.ResponseWriter, request *http.Req
 	writer.Header().Set(historyheader.Name, historyheader.FormatValue(c.history))
 	switch request.URL.Path {
 	case "/v1/gateways":
-		gateways := []object{{"address": addresses[0]}, {"address": addresses[1]}}
+		var gateways []object
+		for _, address := range addresses {
+			gateways = append(gateways, object{"address": address})
+		}
 		_ = json.NewEncoder(writer).Encode(object{
 			"cluster_id": c.id, "own_address": request.Host, "gateways": gateways,
 		})
@@ -89,6 +92,50 @@ func TestClientFollowsOnlyARestoreThatHasReplacedEveryGateway(t *testing.T) {
 			t.Error("another cluster has received a write")
 		}
 		clusters.Store(&[2]*mockCluster{restored, restored})
+		waitUntil(t, checkHold)
+		restoredAgain := &mockCluster{id: "restored again", history: wire.HistoryID{4}, source: first.history}
+		for _, cluster := range []*mockCluster{restoredAgain, first} {
+			clusters.Store(&[2]*mockCluster{cluster, cluster})
+			waitUntil(t, checkHold)
+		}
+	})
+}
+
+func TestRehearsalAtTheOnlyGatewayCapturesNoClient(t *testing.T) {
+	t.Parallel()
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		first := &mockCluster{id: "first", history: wire.HistoryID{1}}
+		rehearsal := &mockCluster{id: "rehearsal", history: wire.HistoryID{2}, source: first.history}
+		var cluster atomic.Pointer[mockCluster]
+		var discoveryCount atomic.Int32
+		cluster.Store(first)
+		addresses := startNodes(t, 1, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/gateways" {
+				discoveryCount.Add(1)
+			}
+			cluster.Load().serveRequest(writer, request, []string{request.Host})
+		})
+		d := startDriver(t, current, endpoints{httpAddresses: addresses})
+		arguments := object{"event": newHold()}
+		checkHold := func() error {
+			_, err := d.checkAnswer(t.Context(), "apply", arguments, object{})
+			return err
+		}
+		require.NoError(t, checkHold())
+		cluster.Store(rehearsal)
+		discoveryCount.Store(0)
+		waitUntil(t, func() error {
+			var answer writeAnswer
+			require.NoError(t, d.getAnswer(t.Context(), "apply", arguments, &answer))
+			if answer.Code != "wrong_cluster" {
+				t.Fatalf("a hold returned %+v, expected wrong_cluster", answer)
+			}
+			if discoveryCount.Load() < 2 {
+				return errors.New("the client has not repeated its discovery")
+			}
+			return nil
+		})
+		cluster.Store(first)
 		waitUntil(t, checkHold)
 	})
 }

@@ -27,12 +27,12 @@ class HistoryTracker:
         self.current = ""
         """The header value of the latest history, or empty before the first."""
         self._abandoned: set[str] = set()
+        self._roots: set[str] = set()
         self._lock = threading.Lock()
 
-    def is_continued_by(self, earlier_values: Iterable[str]) -> bool:
-        """Returns whether one of the values has the root of the current history, which may be a later fork."""
-        roots = {_get_root(value) for value in earlier_values if _VALUE_PATTERN.fullmatch(value)}
-        return bool(self.current) and _get_root(self.current) in roots
+    def is_continued_by(self, values: Iterable[str]) -> bool:
+        """Returns whether one of the values has the root of a history that the client has used."""
+        return any(_VALUE_PATTERN.fullmatch(value) and _get_root(value) in self._roots for value in values)
 
     def adopt_history(self, value: str, *, has_service: bool) -> bool:
         """Returns False if the client must discard a result whose header is `value`, which is empty if absent.
@@ -53,6 +53,7 @@ class HistoryTracker:
                     return False
                 if _get_fork_number(value) > 0 and _get_root(value) == _get_root(previous):
                     self._abandoned.add(previous)
+            self._roots.add(_get_root(value))
             self.current = value
         if previous:
             _LOGGER.warning("history %.32s has replaced %.32s, and may lack acknowledged requests", value, previous)

@@ -214,12 +214,13 @@ class Policy:
         self.directory.current_node = node
 
     def _follow_restored_cluster(self, deadline: float) -> Steps[None]:
-        """Pins a cluster that was restored from the pinned one, if it has the address of every listed gateway.
+        """Pins a cluster that continues a history of this client, if it has the address of every listed gateway.
 
         An address that is merely down is no proof, so a rehearsal of a restore cannot capture the client.
         """
         nodes = list(self.directory.nodes.values())
-        if not any(node.is_listed for node in nodes):  # A proxy hides which gateways there are.
+        # A proxy hides which gateways there are, and a rehearsal may reuse the address of a single one.
+        if sum(node.is_listed for node in nodes) < 2:
             return
         lineages: list[Lineage] = []
         for node in nodes:
@@ -238,7 +239,7 @@ class Policy:
         if (
             len({lineage.cluster_id for lineage in lineages}) == 1
             and lineages[0].cluster_id != self._headers.get(_CLUSTER_HEADER)
-            and self._histories.is_continued_by(lineages[0].earlier_histories)
+            and self._histories.is_continued_by([lineages[0].history, *lineages[0].earlier_histories])
             and self._histories.adopt_history(lineages[0].history, has_service=False)
         ):
             self._headers = self._headers | {_CLUSTER_HEADER: lineages[0].cluster_id}

@@ -1,9 +1,9 @@
 package com.palomarseats.packlog;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpResponse;
 
@@ -13,6 +13,7 @@ final class HistoryTracker {
   private static final Pattern VALUE_PATTERN = Pattern.compile("[0-9a-f]{32}-[0-9a-f]{8}-\\d{1,10}");
 
   private final Set<String> abandoned = new HashSet<>();
+  private final Set<String> roots = new HashSet<>();
   private volatile String current = "";
 
   /** Returns the header value of the latest history, or "" before the first. */
@@ -36,10 +37,10 @@ final class HistoryTracker {
     }
   }
 
-  /** Returns whether one of the values has the root of the current history, which may be a later fork. */
-  boolean isContinuedBy(List<String> earlierValues) {
-    return !current.isEmpty() && earlierValues.stream()
-        .anyMatch(value -> VALUE_PATTERN.matcher(value).matches() && getRoot(value).equals(getRoot(current)));
+  /** Returns whether a history of lineage has the root of one that the client has used. */
+  synchronized boolean isContinuedBy(Lineage lineage) {
+    return Stream.concat(Stream.of(lineage.history()), lineage.earlierHistories().stream())
+        .anyMatch(value -> VALUE_PATTERN.matcher(value).matches() && roots.contains(getRoot(value)));
   }
 
   /** Without hasService, it also moves to a history that is no fork of the current one, as after a restore. */
@@ -58,6 +59,7 @@ final class HistoryTracker {
           "history {0} has replaced {1}, and may lack acknowledged requests",
           value.split("-")[0], current.split("-")[0]);
     }
+    roots.add(getRoot(value));
     current = value;
     return true;
   }

@@ -19,7 +19,8 @@ record Lineage(
    */
   static Lineage fetchCommonLineage(Transport transport, long deadlineMillis) {
     List<Node> nodes = transport.directory.listNodes();
-    if (nodes.stream().noneMatch(node -> node.isListed)) { // A proxy hides which gateways there are.
+    // A proxy hides which gateways there are, and a rehearsal may reuse the address of a single one.
+    if (nodes.stream().filter(node -> node.isListed).count() < 2) {
       return null;
     }
     List<Lineage> lineages = new ArrayList<>();

@@ -246,10 +246,10 @@ final class Transport {
     directory.setCurrentNode(node);
   }
 
-  /** Pins a cluster that was restored from the pinned one, and has replaced it. */
+  /** Pins a cluster that continues a history of this client, and has replaced the pinned one. */
   private void followRestoredCluster(long deadlineMillis) {
     Lineage lineage = Lineage.fetchCommonLineage(this, deadlineMillis);
-    if (lineage != null && !lineage.clusterId().equals(clusterId) && histories.isContinuedBy(lineage.earlierHistories())
+    if (lineage != null && !lineage.clusterId().equals(clusterId) && histories.isContinuedBy(lineage)
         && histories.adoptHistory(lineage.history(), false)) {
       clusterId = lineage.clusterId();
     }
