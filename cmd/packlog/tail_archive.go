@@ -216,7 +216,7 @@ func selectArchivedHistories(
 func getNextOffset(ctx context.Context, point backup.RestorePoint) logclient.Offset {
 	op := max(point.LastOp+1, point.History.Files[0].FirstOp)
 	if point.IsFork {
-		op = max(point.LastOp, point.History.StartOp) + 1
+		op = max(point.LastOp, point.History.FindPrunedOp()) + 1
 	}
 	return getArchiveOffset(point.History.ReadAncestry(ctx), op)
 }

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -104,18 +107,58 @@ func TestArchiveKeepsTheOffsetsOfForksWithoutTheFilesOfTheirParents(t *testing.T
 	paths, err = filepath.Glob(filepath.Join(store, offsets[2][:8]+"*"))
 	require.NoError(t, err)
 	restored := initializeCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(t.TempDir()))
-	for _, id := range restored.getReplicaIDs() {
-		output, exitCode := runPacklog(t, restored.machines[id].directory, "restore", "--archive", store,
-			"--history", filepath.Base(paths[0])[:32], "--to-op", strings.Split(offsets[0], "-")[1],
-			"--config", config.FileName, "--index", strconv.Itoa(id.Index))
-		if exitCode != 0 {
-			t.Fatalf("restore has exit code %d: %s", exitCode, output)
-		}
-	}
-	restored.startReplicas()
+	restored.restoreEachReplica("--archive", store, "--history", filepath.Base(paths[0])[:32], "--to-op",
+		strings.Split(offsets[0], "-")[1])
 	expected = strings.SplitAfter(expected, "\n")[0] +
 		restored.runCommand(0, "tail", "--from", restored.appendTextEvent("restored"))
 	requireSameOutput(t, restored.runCommand(0, "tail"), expected)
 	requireSameOutput(t, restored.runCommand(0, "tail", "--from", offsets[0]), expected)
 	restored.runCommand(2, "tail", "--from", offsets[1])
+}
+
+func TestArchiveOmitsAForkThatARestoreHasUndone(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
+	keptOffset := strings.Split(d.appendTextEvent("kept"), "-")
+	d.forkEventLog()
+	d.appendTextEvent("discarded")
+	d.terminateEveryNode()
+	paths, err := filepath.Glob(filepath.Join(store, keptOffset[0]+"*"))
+	require.NoError(t, err)
+	restored := initializeCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
+	restored.restoreEachReplica("--history", filepath.Base(paths[0])[:32], "--to-op", keptOffset[1])
+	lastOffset := restored.appendTextEvent("restored")
+	expected := restored.runCommand(0, "tail")
+	restored.terminateEveryNode()
+	requireSameOutput(t, restored.runCommand(0, "tail", "--archive", store, "--expect-through", lastOffset), expected)
+}
+
+func TestMarkerOfAPrunedCopyHidesNoArchivedEvent(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
+	d.appendTextEvent("first")
+	d.forkEventLog()
+	d.appendTextEvent("second")
+	lastOffset := d.appendTextEvent("third")
+	expected := d.runCommand(0, "tail")
+	d.terminateEveryNode()
+	histories, err := archive.ListHistories([]string{store})
+	require.NoError(t, err)
+	fork := histories[slices.IndexFunc(histories, func(h *archive.History) bool { return h.ID.GetForkNumber() > 0 })]
+	require.NoError(t, storage.StartMarker{HistoryID: fork.ID, Op: fork.GetLastOp() - 1}.CreateFile(fork.Stores[0]))
+	requireSameOutput(t, d.runCommand(0, "tail", "--archive", store, "--expect-through", lastOffset), expected)
+}
+
+// restoreEachReplica runs restore with arguments on each machine, and starts the replicas.
+func (d *deployment) restoreEachReplica(arguments ...string) {
+	for _, id := range d.getReplicaIDs() {
+		output, exitCode := runPacklog(d.t, d.machines[id].directory, slices.Concat([]string{"restore", "--config",
+			config.FileName, "--index", strconv.Itoa(id.Index)}, arguments)...)
+		if exitCode != 0 {
+			d.t.Fatalf("restore has exit code %d: %s", exitCode, output)
+		}
+	}
+	d.startReplicas()
 }

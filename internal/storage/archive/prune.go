@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
@@ -52,6 +53,31 @@ func (h *History) RecordStart(op uint64, ignoredID wire.ClusterID) (replaced []O
 		}
 	}
 	return h.getMarkerObjects(), h.checkIsStillUnpinned(ignoredID)
+}
+
+// FindPrunedOp returns the op up to which a prune explains absent or corrupt ops, or 0. That is below StartOp if the
+// listing still has the ops that the prune would have deleted, since a marker may have come from a pruned copy.
+func (h *History) FindPrunedOp() uint64 {
+	related := FindHistoryWithPredecessors(h.Listing.GetHistories(), h.ID)
+	var files []File
+	var markers []StartMarker
+	for _, history := range related {
+		files, markers = append(files, history.Files...), append(markers, history.StartMarkers...)
+	}
+	firstOp, prunedOp := FindRange(files, h.StartOp).FirstOp, h.StartOp
+	if firstOp == 0 || prunedOp < firstOp {
+		return prunedOp
+	}
+	continuesParent := func(root *History) bool { return root.Files[0].FirstOp == firstOp && root.FindParent() != nil }
+	if firstOp == 1 || slices.ContainsFunc(related, continuesParent) {
+		return 0
+	}
+	for _, marker := range markers {
+		if marker.Op+1 >= firstOp {
+			prunedOp = min(prunedOp, marker.Op)
+		}
+	}
+	return prunedOp
 }
 
 // DeleteObjects stops at the first failure.

@@ -23,7 +23,7 @@ func ReadChanges(
 	visit func(*wire.PrepareHeader, executor.Changes) error,
 ) error {
 	source := h.AddRelatedFiles(ctx)
-	if firstOp > 0 || h.StartOp == 0 { // Otherwise the other histories may have pruned ops.
+	if firstOp > 0 || h.FindPrunedOp() == 0 { // Otherwise the other histories may have pruned ops.
 		h = source
 	}
 	state, err := loadBaseOrOrigin(ctx, h, firstOp, newState)
@@ -70,7 +70,7 @@ func ReadChanges(
 // checkOldestBase fails with storage.ErrNotRetained if the changes after baseOp omit an op that the log should have.
 // source is h with its related files.
 func checkOldestBase(h, source *archive.History, baseOp uint64, lastCatalog *catalog.Catalog) error {
-	oldestOp := max(h.Files[0].FirstOp, h.StartOp+1, lastCatalog.GetRequiredRanges()[0].FirstOp)
+	oldestOp := max(h.Files[0].FirstOp, h.FindPrunedOp()+1, lastCatalog.GetRequiredRanges()[0].FirstOp)
 	if oldestOp <= baseOp {
 		return h.NewMissingBaseError(oldestOp)
 	}

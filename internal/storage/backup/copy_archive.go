@@ -219,7 +219,7 @@ func (c archiveCopier) copyFiles(
 			return fmt.Errorf("%s is corrupt, and another archive has an intact copy; move it away",
 				storeurl.Join(c.targetDirectory, name))
 		}
-		if c.isPresent[name] || isIntactOnlyElsewhere(history, source, name) {
+		if c.isPresent[name] || isMarkerOfPrunedCopy(history, name) || isIntactOnlyElsewhere(history, source, name) {
 			continue
 		}
 		switch err := cmp.Or(ctx.Err(), c.copyObject(source, name)); {
@@ -232,6 +232,12 @@ func (c archiveCopier) copyFiles(
 		}
 	}
 	return err
+}
+
+// isMarkerOfPrunedCopy reports whether name is a start marker whose earlier ops another directory of h still has.
+func isMarkerOfPrunedCopy(h *archive.History, name string) bool {
+	marker, isValid := storage.ParseStartMarkerName(name)
+	return isValid && len(h.Files) > 0 && marker.Op >= h.Files[0].FirstOp && marker.Op > h.FindPrunedOp()
 }
 
 // isIntactOnlyElsewhere reports whether the log file or checkpoint name is corrupt in source, and intact in another

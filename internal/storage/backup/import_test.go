@@ -68,3 +68,20 @@ func TestPrunedCopyMarksNoCompleteStoreAsPruned(t *testing.T) {
 		}
 	}
 }
+
+func TestMarkerOfAPrunedCopyExcusesNoCorruptFile(t *testing.T) {
+	options, store, target := createPrunableArchive(t), t.TempDir(), t.TempDir()
+	pruned, firstName := options.ArchiveDirectories[0], listFiles(t, options)[0].GetName()
+	require.NoError(t, os.CopyFS(store, os.DirFS(filepath.Join(pruned, "replica-0"))))
+	pruneArchive(t, options)
+	histories, err := archive.ListHistories([]string{store, pruned})
+	require.NoError(t, err)
+	copier := archiveCopier{targetDirectory: target, isPresent: map[string]bool{}}
+	require.NoError(t, copier.copyHistory(t.Context(), histories[0]))
+	if paths, err := filepath.Glob(filepath.Join(target, "*"+startSuffix)); len(paths) > 0 || err != nil {
+		t.Errorf("the complete copy has the markers %q with error %v, expected neither", paths, err)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(store, firstName), []byte("corrupt"), 0o600))
+	err = logExtent{deriveLineage(histories[0]), &catalog.Catalog{}}.checkEventsAreIntact(t.Context(), histories)
+	require.ErrorText(t, err, "no intact copy")
+}

@@ -39,8 +39,8 @@ func (e logExtent) findParts(
 				lastOp = min(lastOp, findLastKeptOp(history, ended, archive.FindHistory(histories, earlier.ID)))
 			}
 			parts = append(parts, logPart{history, lastOp})
-			if history.StartOp > restoreOp { // The prune may be later than the catalog.
-				prunedOp = max(prunedOp, min(history.StartOp, lastOp))
+			if op := history.FindPrunedOp(); op > restoreOp { // The prune may be later than the catalog.
+				prunedOp = max(prunedOp, min(op, lastOp))
 			}
 		}
 	}

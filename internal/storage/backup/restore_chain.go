@@ -18,7 +18,7 @@ type ChainLink struct {
 }
 
 // FindHistoryChain orders histories so that each is a restore or a fork of the one before it, and omits those before a
-// prune. It returns nil unless all of them form one such chain.
+// prune and the forks that a restore has undone. It returns nil unless all of them form one such chain.
 func FindHistoryChain(ctx context.Context, histories []*archive.History) (chain []ChainLink) {
 	histories = sortByDescent(histories)
 	for index, history := range histories {
@@ -34,7 +34,7 @@ func FindHistoryChain(ctx context.Context, histories []*archive.History) (chain 
 			if !isFound || point.isLogged && !isAncestor {
 				return nil
 			}
-			if link.FirstOp = point.LastOp + 1; history.StartOp > point.LastOp {
+			if link.FirstOp = point.LastOp + 1; history.FindPrunedOp() > point.LastOp {
 				chain, link.FirstOp = nil, 0
 			} else if history.ID.GetForkNumber() == 0 { // A successor of version 0.4 has renamed the inherited ops.
 				chain, link.FirstOp = chain[:len(chain)-1], chain[len(chain)-1].FirstOp
@@ -49,9 +49,10 @@ func FindHistoryChain(ctx context.Context, histories []*archive.History) (chain 
 		}
 		if !isFound {
 			return nil
-		} else if history.StartOp > op+1 {
+		} else if history.FindPrunedOp() > op+1 {
 			chain = nil
 		}
+		chain = slices.DeleteFunc(chain, func(fork ChainLink) bool { return fork.FirstOp > op })
 		chain = append(chain, link)
 	}
 	return chain

@@ -44,8 +44,12 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 			continue
 		}
 		if hasBackup = true; archiveReport == nil {
-			report.addProblems(cmp.Or(options.ExpectedEnd.checkHistory(report.backup.HistoryID, nil),
-				options.ExpectedEnd.checkHead(report.backup.Head)))
+			// Only a replay shows which histories the backup continues, so another one is no corruption.
+			if err := options.ExpectedEnd.checkHistory(report.backup.HistoryID, nil); err != nil {
+				failure = errors.Join(failure, fmt.Errorf("%s: %w", report.Path, err))
+			} else {
+				report.addProblems(options.ExpectedEnd.checkHead(report.backup.Head))
+			}
 			continue
 		}
 		switch err := options.checkBackup(ctx, report, histories); {
