@@ -40,6 +40,7 @@ type budgetListener struct {
 	isDraining   atomic.Bool
 	watchdog     replyWatchdog
 	shares       *connectionShares // Only LimitConnections sets it.
+	observer     LoadObserver      // It may be nil.
 
 	anonymousAdmitted, anonymousRefused anonymousConnections
 }
@@ -77,7 +78,7 @@ func (l *budgetListener) Accept() (net.Conn, error) {
 	}
 	connection.listenerCtx, connection.aborted, connection.pauses = l.ctx, l.aborted, l.pauses
 	connection.isDraining, connection.watchdog = &l.isDraining, &l.watchdog
-	connection.shares = l.shares
+	connection.shares, connection.observer = l.shares, l.observer
 	connection.release = sync.OnceFunc(func() {
 		l.connections.Delete(connection)
 		l.budget.Release()
@@ -127,6 +128,7 @@ type budgetConnection struct {
 	isDraining  *atomic.Bool
 	phase       atomic.Int32
 	watchdog    *replyWatchdog
+	observer    LoadObserver
 	// inputTime is a getBootTime at or after which the last input has arrived.
 	inputTime atomic.Int64
 	// handlerStartTime is the getBootTime at which the handler of the last request started.

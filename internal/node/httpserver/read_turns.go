@@ -25,7 +25,7 @@ const (
 // ReadTurns lets each credential run TurnCount reads at a time, so that a queue behind it serves them in turn.
 type ReadTurns struct {
 	TurnCount int64
-	// ReportWait may be nil.
+	// ReportWait, if nil, is replaced by the LoadObserver of the read's Server.
 	ReportWait func(credentialName string, wait time.Duration)
 
 	mutex  sync.Mutex
@@ -91,8 +91,12 @@ func (s *ReadTurns) waitForTurn(ctx context.Context, queue *readQueue, credentia
 	})
 	defer timer.Stop()
 	err := queue.turns.Acquire(ctx, 1)
-	if wait := time.Since(startTime); wait >= minReportedReadWait && s.ReportWait != nil {
-		s.ReportWait(credentialName, wait)
+	if wait := time.Since(startTime); wait >= minReportedReadWait {
+		if s.ReportWait != nil {
+			s.ReportWait(credentialName, wait)
+		} else if connection := getConnection(ctx); connection != nil && connection.observer != nil {
+			connection.observer.AddHandlerUsage(credentialName, 1, wait)
+		}
 	}
 	if err != nil {
 		return context.Cause(ctx)

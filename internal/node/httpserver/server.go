@@ -80,6 +80,7 @@ func StartServer(listener net.Listener, options Options, budget ConnectionBudget
 		history: historyGuard{clusterID: options.ClusterID, getHistoryID: options.GetHistoryID},
 	}
 	options.Handler = s.history.refuseOtherHistories(options.Handler)
+	s.listener.observer = options.LoadObserver
 	if options.RefusedConnectionLimit > 0 {
 		s.listener.refusalSlots = make(chan struct{}, options.RefusedConnectionLimit)
 	}

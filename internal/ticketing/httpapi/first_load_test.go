@@ -6,8 +6,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/ticketing/stateread"
 )
 
 func TestCredentialStartsFewFirstLoadsAtATime(t *testing.T) {
@@ -31,5 +33,26 @@ func TestCredentialStartsFewFirstLoadsAtATime(t *testing.T) {
 		}
 		close(released)
 		requests.Wait()
+	})
+}
+
+func TestWaitForALabelIndexIncludesTheTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &handler{}
+		h.options.ReadState = func(ctx context.Context, _ stateread.Query) (stateread.Answer, error) {
+			<-ctx.Done()
+			return stateread.Answer{}, ctx.Err()
+		}
+		h.createLabelCache()
+		var requests sync.WaitGroup
+		startTime := time.Now()
+		for show := range uint32(100) {
+			requests.Go(func() { _, _ = h.labels.getValueFor(t.Context(), credentials.Principal{ID: 1}, show) })
+		}
+		if requests.Wait(); time.Since(startTime) > firstLabelLoadTimeout {
+			t.Errorf("a request has waited %v of simulated time, expected %v", time.Since(startTime),
+				firstLabelLoadTimeout)
+		}
+		time.Sleep(2 * firstLabelLoadTimeout) // The last loads end.
 	})
 }

@@ -29,7 +29,7 @@ type cachedLabels struct {
 func (h *handler) createLabelCache() {
 	h.labels = &showCache[cachedLabels]{
 		maxAge: math.MaxInt64 - 1, load: h.loadLabels, entries: map[uint32]*showEntry[cachedLabels]{},
-		evictionInterval: labelEvictionInterval,
+		evictionInterval: labelEvictionInterval, firstValueTimeout: firstLabelLoadTimeout,
 		isCurrent: func(labels *cachedLabels, now time.Time) bool {
 			return !labels.index.IsOutdated() || now.Before(labels.refreshTime)
 		},

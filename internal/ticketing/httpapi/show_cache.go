@@ -51,6 +51,8 @@ type showCache[T any] struct {
 	linkValue func(value, previous *T) (size int)
 	// evictionInterval is the time after an eviction in which a further show gets errCacheFull.
 	evictionInterval time.Duration
+	// firstValueTimeout, unless it is 0, bounds the wait for a turn and the first load together.
+	firstValueTimeout time.Duration
 	// isCurrent, unless it is nil, exempts a value from refreshes.
 	isCurrent func(value *T, now time.Time) bool
 
@@ -88,6 +90,11 @@ func (c *showCache[T]) getValueFor(ctx context.Context, principal credentials.Pr
 	turns := c.findFirstLoadTurns(show)
 	if turns == nil {
 		return c.waitForValue(ctx, show)
+	}
+	if c.firstValueTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.firstValueTimeout)
+		defer cancel()
 	}
 	var value *T
 	err := turns.RunRead(ctx, principal, func() (err error) {
