@@ -61,6 +61,13 @@ func TestKnownBugVerifyAcceptsAnArchiveWithoutItsNewestFiles(t *testing.T) {
 		}
 		return err
 	}))
+	// A merge may have replaced earlier files by one of the removed ones.
+	require.NoError(t, fs.WalkDir(os.DirFS(earlierCopy), ".", func(name string, entry fs.DirEntry, err error) error {
+		if _, statError := os.Stat(filepath.Join(archive, name)); err == nil && statError != nil && !entry.IsDir() {
+			return os.Rename(filepath.Join(earlierCopy, name), filepath.Join(archive, name))
+		}
+		return err
+	}))
 	var violation error
 	if output, exitCode := runPacklog(t, d.directory, "verify", archive); exitCode == 0 {
 		violation = errors.New("verify succeeds without the newest files: " + output)
