@@ -47,7 +47,11 @@ func startDriver(t *testing.T, current implementation, target endpoints) *driver
 	input, inputError := command.StdinPipe()
 	output, outputError := command.StdoutPipe()
 	require.NoError(t, errors.Join(inputError, outputError, command.Start()))
-	t.Cleanup(func() { _ = command.Wait() }) // The end of the context kills it.
+	t.Cleanup(func() {
+		if err := command.Wait(); t.Failed() { // The end of the context kills it.
+			t.Logf("the driver has ended with %v: %v", command.ProcessState, err)
+		}
+	})
 
 	var answerChannels sync.Map
 	var lastID atomic.Int64

@@ -10,8 +10,6 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -132,23 +130,6 @@ func TestArchiveOmitsAForkThatARestoreHasUndone(t *testing.T) {
 	expected := restored.runCommand(0, "tail")
 	restored.terminateEveryNode()
 	requireSameOutput(t, restored.runCommand(0, "tail", "--archive", store, "--expect-through", lastOffset), expected)
-}
-
-func TestMarkerOfAPrunedCopyHidesNoArchivedEvent(t *testing.T) {
-	t.Parallel()
-	store := t.TempDir()
-	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
-	d.appendTextEvent("first")
-	d.forkEventLog()
-	d.appendTextEvent("second")
-	lastOffset := d.appendTextEvent("third")
-	expected := d.runCommand(0, "tail")
-	d.terminateEveryNode()
-	histories, err := archive.ListHistories([]string{store})
-	require.NoError(t, err)
-	fork := histories[slices.IndexFunc(histories, func(h *archive.History) bool { return h.ID.GetForkNumber() > 0 })]
-	require.NoError(t, storage.StartMarker{HistoryID: fork.ID, Op: fork.GetLastOp() - 1}.CreateFile(fork.Stores[0]))
-	requireSameOutput(t, d.runCommand(0, "tail", "--archive", store, "--expect-through", lastOffset), expected)
 }
 
 // restoreEachReplica runs restore with arguments on each machine, and starts the replicas.

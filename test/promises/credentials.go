@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -37,13 +38,23 @@ func (f *injector) startCredentialClients(name string, flags ...string) {
 	w, config := f.load, f.load.getClientConfig()
 	config.CredentialFile = credential.credentialFile
 	if !w.isEventLog {
-		w.startVenueClients(config, name, credential.token)
+		startClients := func() { w.startVenueClients(config, name, credential.token) }
+		f.restrictedStarts = append(f.restrictedStarts, startClients)
+		startClients()
 		return
 	}
 	events := w.newGenerator()
 	w.startWriter(writer{config, w.newClientIndex(), venueRequestRate, events, func() *request {
 		return &request{Events: events.drawRequest(true), Credential: name}
 	}})
+}
+
+// restartRestrictedClients follows workload.stopRestrictedClients.
+func (f *injector) restartRestrictedClients() {
+	f.load.restrictedContext, f.load.stopRestrictedClients = context.WithCancel(f.load.loadContext)
+	for _, startClients := range f.restrictedStarts {
+		startClients()
+	}
 }
 
 // verifyChangeNames requires each change to name its sender and its class. An expiry and a snapshot name the creator

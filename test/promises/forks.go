@@ -271,6 +271,8 @@ func (f *injector) forceQuorumOfOldDisks() {
 	f.requireService()
 	f.startNodes(absentees...)
 	f.finishFork(started, absentees)
+	f.restartRestrictedClients()
+	f.requireService()
 }
 
 const standbyCount = 3

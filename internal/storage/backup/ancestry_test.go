@@ -108,6 +108,28 @@ func TestForksAreAtTheirLoggedOps(t *testing.T) {
 	}
 }
 
+func TestMarkerOfAPrunedCopyHidesNoArchivedEvent(t *testing.T) {
+	root := newRootLog()
+	fork := root.newFork(t, 1, 10, 10)
+	for _, firstOp := range []int{11, 20} {
+		listing := listSyntheticLogs(t, root.selectOps(1, 10), fork.selectOps(firstOp, syntheticOpCount))
+		markers := objectstore.Open(t.TempDir())
+		require.NoError(t, storage.StartMarker{HistoryID: fork.id, Op: 30}.CreateFile(markers))
+		_, err := listing.AddStore(markers)
+		require.NoError(t, err)
+		if prunedOp := listing.GetHistory(fork.id).FindPrunedOp(); (prunedOp == 30) != (firstOp == 20) {
+			t.Errorf("a fork with the first op %d is pruned up to op %d", firstOp, prunedOp)
+		}
+		var firstOps []uint64
+		for _, link := range FindHistoryChain(t.Context(), listing.GetHistories()) {
+			firstOps = append(firstOps, link.FirstOp)
+		}
+		if firstOp == 11 && fmt.Sprint(firstOps) != "[0 11]" {
+			t.Errorf("the links start at the ops %v, expected [0 11]", firstOps)
+		}
+	}
+}
+
 func TestSuccessorOfTheFourthReleaseHasAllOps(t *testing.T) {
 	for nonce := range uint64(4) { // The nonce orders the files.
 		root := newRootLog()
