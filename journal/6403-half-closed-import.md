@@ -9,4 +9,4 @@ no request error for a conflict.
 
 **Fix.** The import detaches its context as the other writes do, and its timeout is reported as 504.
 
-**Test.** `TestImportOutlastsTheContextOfItsRequest`. **Cost.** An import whose caller has left runs to its end, for at most five minutes.
+**Test.** `TestImportOutlastsTheContextOfItsRequest`. **Cost.** An import whose caller has left ran to its end, which [6430](6430-abandoned-import.md) corrects.

@@ -172,7 +172,8 @@ func (s *userSession) printResults(ctx context.Context, results []jsonapi.Result
 	case applyError == nil, status == reservation.StatusAlreadyApplied:
 		return convertOutputError(printError)
 	case status == reservation.StatusOperationIDRequired:
-		applyError = fmt.Errorf("%w with --operation-id", applyError)
+		applyError = fmt.Errorf("%w with --operation-id%s", applyError,
+			jsonapi.GetCancellationWarning(results[0].Operation, status))
 	}
 	return errors.Join(applyError, printError)
 }

@@ -30,7 +30,8 @@ type rateRefusal struct {
 }
 
 // takeRate charges events to the MaxEventRate of policy, or returns their refusal. It is the generic cell rate
-// algorithm, on state that all cores share. With mayBorrow it charges them beyond the burst.
+// algorithm, on state that all cores share. With mayBorrow it charges them beyond the burst. That debt has no
+// bound, so urgent events ignore it.
 func (g *Gateway) takeRate(
 	usage *credentialUsage, policy *credentials.Policy, events []byte, mayBorrow bool,
 ) *wire.Refusal {
@@ -44,21 +45,27 @@ func (g *Gateway) takeRate(
 			fmt.Sprintf("credential %q exceeds its max-rate of %d events per second and gateway", usage.name, rate)}
 		if usage.rateRefusal.CompareAndSwap(cached, next) {
 			usage.rateDebtEndTime.Store(0)
+			usage.borrowedDebtEndTime.Store(0)
 		}
 		cached = next
 	}
 	increment := time.Duration(len(events)/multibatch.EventSize) * time.Second / time.Duration(rate)
+	chargedEndTime, otherEndTime := &usage.rateDebtEndTime, &usage.borrowedDebtEndTime
+	if mayBorrow {
+		chargedEndTime, otherEndTime = otherEndTime, chargedEndTime
+	}
 	for {
-		endTime := usage.rateDebtEndTime.Load()
-		debt := max(time.Duration(endTime)-g.now, 0)
+		endTime := chargedEndTime.Load()
+		debt := max(time.Duration(max(endTime, otherEndTime.Load()))-g.now, 0)
 		excess := debt - rateBurstDuration
-		if excess >= 0 && g.isUrgent(events) {
-			excess -= rateBurstDuration
+		if excess >= 0 && !mayBorrow && g.isUrgent(events) {
+			debt = max(time.Duration(endTime)-g.now, 0)
+			excess = debt - 2*rateBurstDuration
 		}
 		if excess >= 0 && !mayBorrow {
 			return &wire.Refusal{Text: cached.text, RetryAfter: min(excess+1, maxRetryAfter)}
 		}
-		if usage.rateDebtEndTime.CompareAndSwap(endTime, int64(g.now+debt+increment)) {
+		if chargedEndTime.CompareAndSwap(endTime, int64(g.now+debt+increment)) {
 			return nil
 		}
 	}

@@ -107,3 +107,21 @@ func TestBorrowedRateDelaysTheFollowingRequests(t *testing.T) {
 	h.advance(1500 * time.Millisecond)
 	require.ErrorIs(t, h.submitAs("agency", holdEvent), wire.ErrLimitExceeded, "max-rate")
 }
+
+func TestBorrowedRateRefusesNoConfirmation(t *testing.T) {
+	h := newHarness(t, Options{Authenticator: policyAuthenticator{"agency": {MaxEventRate: 1}}})
+	principal := h.gateway.options.Authenticator.(policyAuthenticator).getPrincipal("agency")
+	batch := multibatch.NewKeyedBatch("agency", "key", eventview.ViewEventBytes([]reservation.Event{holdEvent}))
+	for range 10 {
+		require.NoError(t, h.gateway.Submit(h.now, Sender{Principal: principal, MayBorrowRate: true}, batch,
+			func(multibatch.Reply, error) {}))
+	}
+	h.answerAllPacks(0)
+	for range 2 {
+		require.NoError(t, h.submitAs("agency", confirmEvent))
+	}
+	require.ErrorIs(t, h.submitAs("agency", confirmEvent), wire.ErrLimitExceeded, "max-rate")
+	h.advance(3 * time.Second)
+	require.ErrorIs(t, h.submitAs("agency", holdEvent), wire.ErrLimitExceeded, "max-rate")
+	require.NoError(t, h.submitAs("agency", confirmEvent))
+}

@@ -55,6 +55,8 @@ type credentialUsage struct {
 	name            string
 	rateDebtEndTime atomic.Int64
 	rateRefusal     atomic.Pointer[rateRefusal]
+	// borrowedDebtEndTime is rateDebtEndTime for the batches with Sender.MayBorrowRate.
+	borrowedDebtEndTime atomic.Int64
 }
 
 // usageTable has the credentials that have used the process. It is safe for concurrent use.

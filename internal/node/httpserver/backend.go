@@ -53,7 +53,7 @@ func awaitReply(
 	ctx context.Context, backend Backend, sender gateway.Sender, batch multibatch.Batch,
 ) (multibatch.Reply, error) {
 	connection := getConnection(ctx)
-	waiter := replyWaiters.Get().(*replyWaiter)
+	waiter := acquireReplyWaiter(connection)
 	backend.Submit(sender, batch, waiter.complete)
 	var stopping, aborted <-chan struct{}
 	var timedOut <-chan time.Time
@@ -85,6 +85,11 @@ func awaitReply(
 func awaitReplyWithinRate(ctx context.Context, backend Backend, batch multibatch.Batch) (multibatch.Reply, error) {
 	request, sender := getRequestContext(ctx), getSender(ctx)
 	for {
+		if request != nil && request.callerProbe != nil {
+			if err := request.callerProbe.checkConnection(ctx); err != nil {
+				return multibatch.Reply{}, err
+			}
+		}
 		deadline, isSet := ctx.Deadline()
 		sender.MayBorrowRate = batch.Kind == multibatch.KindQuery && request != nil && request.hasReply.Load() &&
 			isSet && time.Until(deadline) < minQueryWaitTimeout

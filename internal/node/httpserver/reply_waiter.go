@@ -27,13 +27,24 @@ type replyWaiter struct {
 	waitNumber atomic.Uint64
 }
 
-var replyWaiters = sync.Pool{New: func() any {
+var replyWaiters = sync.Pool{New: func() any { return newReplyWaiter() }}
+
+func newReplyWaiter() *replyWaiter {
 	waiter := &replyWaiter{completions: make(chan completion, 2)}
 	waiter.complete = func(reply multibatch.Reply, err error) {
 		waiter.completions <- completion{reply: reply, err: err}
 	}
 	return waiter
-}}
+}
+
+// acquireReplyWaiter uses replyWaiters only for a request with a connection, since no other returns its waiter. A
+// channel from outside a synctest bubble would stop that bubble's clock.
+func acquireReplyWaiter(connection *budgetConnection) *replyWaiter {
+	if connection == nil {
+		return newReplyWaiter()
+	}
+	return replyWaiters.Get().(*replyWaiter)
+}
 
 // awaitUsualReply returns w to replyWaiters, unless watchdog sends a notice. The reply then follows a returned notice.
 func (w *replyWaiter) awaitUsualReply(watchdog *replyWatchdog) completion {

@@ -109,6 +109,7 @@ func (h *handler) postManifest(_ context.Context, request *http.Request, princip
 		// The request's context ends when the caller half-closes, although it still waits for the response.
 		ctx, cancel := context.WithDeadline(context.WithoutCancel(request.Context()), deadline)
 		defer cancel()
+		httpserver.RequireConnectedCaller(ctx)
 		body, err := h.importManifest(ctx, request, query)
 		httpjson.WriteResponse(writer, body, convertRejection(err))
 	}), err

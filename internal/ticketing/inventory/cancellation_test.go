@@ -1,9 +1,13 @@
 package inventory
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -43,4 +47,32 @@ func TestCancellationBesideASoldSeatIsRejectedAndStopsHolds(t *testing.T) {
 		h.expectSeatCount(2, reservation.NewReleaseReservation(alice))
 		h.expectCounts(seatedSection, 8, 0, 2)
 	}
+}
+
+// The table of keys may report a request without a success as not applied.
+func TestRejectedCancellationCountsAsASuccessForItsKey(t *testing.T) {
+	for version, isExpected := range map[wire.RulesVersion]bool{wire.RulesVersion4: false, wire.RulesVersion5: true} {
+		h := newPricedShow(t, version, 1, 4)
+		h.expectOK(newShowHold(1, alice), reservation.NewConfirmReservation(alice))
+		result := h.expectStatus(reservation.StatusAlreadyConfirmed,
+			reservation.NewReleaseReservation(alice).WithOperationID(bob))
+		hasSuccess := h.machine.HasSuccess(eventview.ViewResultBytes([]reservation.Result{result}))
+		if hasSuccess != isExpected {
+			t.Errorf("HasSuccess is %t under rules version %d, expected %t", hasSuccess, version, isExpected)
+		}
+	}
+}
+
+func TestKnownBugSecondWholeReleaseBesideASaleFreesNothing(t *testing.T) {
+	h, release := newVenue(t, 10), reservation.NewReleaseReservation(alice)
+	h.sellSeats(selectSeats(seatedSection, 0, 1), alice)
+	h.expectOK(newHold(selectSeats(seatedSection, 1, 1), alice), release,
+		newHold(selectSeats(seatedSection, 2, 1), alice))
+	results := h.executeRequest([]reservation.Event{release, release.WithOperationID(bob)}, true)
+	var violation error
+	if !results[0].Status.IsSuccess() && !results[1].Status.IsSuccess() {
+		violation = fmt.Errorf("the release gets %v without an operation ID and %v with one",
+			results[0].Status, results[1].Status)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"math/bits"
+
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -139,29 +141,36 @@ func (m *Machine) enterSection(hold *reservation.Event, sectionIndex uint32) *se
 }
 
 // chooseCandidate continues a successful search while its candidate has only seats that avoidEarlierSeats excludes. If
-// that is true of all, it returns the outcome of the first. It enters the section of its result.
+// that is true of all, it returns the outcome of the first. If a section's best block has such a seat, the section's
+// price levels are compared again by their remaining blocks. It enters the section of its result.
 func (m *Machine) chooseCandidate(
 	hold *reservation.Event, indexed *indexedShow, search *showSearch,
-) (firstSeat uint32, firstStatus reservation.Status) {
-	firstSection := search.counter.sectionIndex
+) (chosenSeat uint32, chosenStatus reservation.Status) {
+	var chosenSection, previousSection uint32
+	hasAvoidedBlock, comparesLevels := false, m.hasRule(ruleLevelsBySeat) && bits.OnesCount64(search.levels) > 1
 	for ; search.counter != nil; m.searchShow(indexed, search) {
-		if firstStatus != 0 && m.work.scanWork >= m.work.scanWorkLimit {
+		sectionIndex := search.counter.sectionIndex
+		if hasAvoidedBlock && sectionIndex != chosenSection {
+			break
+		}
+		if chosenStatus != 0 && m.work.scanWork >= m.work.scanWorkLimit {
 			return 0, reservation.StatusWorkLimitExceeded
 		}
-		s := m.enterSection(hold, search.counter.sectionIndex)
+		s := m.enterSection(hold, sectionIndex)
 		m.work.scanWork += getIndexedSearchWork(s)
 		filter := selectCounterSeats(search.counter.code)
 		seat, status, isAvoided := m.avoidEarlierSeats(hold, s, search.firstSeat, filter)
-		if isAvoided {
+		isSectionBest := sectionIndex != previousSection && seat == search.firstSeat
+		if isAvoided && (isSectionBest || !comparesLevels) {
 			return seat, status
 		}
-		if firstStatus == 0 {
-			firstSeat, firstStatus = seat, status
+		if chosenStatus == 0 || isAvoided && (!hasAvoidedBlock || seat < chosenSeat) {
+			chosenSection, chosenSeat, chosenStatus, hasAvoidedBlock = sectionIndex, seat, status, isAvoided
 		}
-		search.firstCandidate = search.candidate + 1
+		previousSection, search.firstCandidate = sectionIndex, search.candidate+1
 	}
-	m.enterSection(hold, firstSection)
-	return firstSeat, firstStatus
+	m.enterSection(hold, chosenSection)
+	return chosenSeat, chosenStatus
 }
 
 // getIndexedSearchWork returns the scan work of a successful indexedSection.findBlock.

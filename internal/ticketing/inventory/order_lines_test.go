@@ -66,3 +66,17 @@ func TestNoSectionHasBeenInTheEmptyGroup(t *testing.T) {
 	h.expectStatus(reservation.StatusReservationConflict,
 		newShowHold(2, alice).WithSectionGroup(reservation.ClassName{}))
 }
+
+func TestSetOfPriceLevelsIsComparedAgainWithoutAvoidedSeats(t *testing.T) {
+	for quantity, expectedSeat := range map[uint16]uint32{4: 4, 1: 1} {
+		h := newVenue(t, 12)
+		for row, level := range []reservation.ClassName{goldLevel, silverLevel, goldLevel} {
+			seats := selectSeats(seatedSection, 4*uint32(row), 4)
+			h.expectOK(reservation.NewSetSeatClass(seats, reservation.Class{PriceLevel: level}, false))
+		}
+		h.expectOK(newHold(selectSeats(seatedSection, 0, 1), alice))
+		h.advanceTime(time.Minute)
+		h.expectSectionSeat(reservation.StatusOK, seatedSection, expectedSeat,
+			newShowHold(quantity, alice).WithPriceLevels(silverLevel, goldLevel))
+	}
+}

@@ -46,6 +46,7 @@ func (m *Machine) repairBlockedSeats() {
 			continue
 		}
 		m.markBlockedSlots(s, 0, s.Capacity)
+		m.resetSearchHints(s, 0, s.Capacity)
 		if blockedCount := m.countBlockedSlots(s, 0, s.Capacity); blockedCount != s.BlockedCount {
 			m.sections.mutate(index).BlockedCount = blockedCount
 		}

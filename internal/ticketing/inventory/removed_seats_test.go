@@ -82,3 +82,24 @@ func TestChangingCapacitiesAndBlocksMatchModel(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairOfBlockedSeatsResetsTheSearchHints(t *testing.T) {
+	h := newHarnessBeforeUpgrade(t, Limits{MaxSeatCount: 8192}, wire.RulesVersion4)
+	h.reference = nil
+	h.expectOK(reservation.NewCreateShow(0, 0), reservation.NewCreateSection(0, seatedSection, 2*spanSize),
+		reservation.NewBlock(selectSeats(seatedSection, 66, 1)), reservation.NewSetCapacity(0, seatedSection, 64),
+		newOrderLine(0, 64, carol), reservation.NewSetCapacity(0, seatedSection, 2*spanSize))
+	nextFreeSeat := uint32(67)
+	for ; nextFreeSeat < spanSize+2*groupSize; nextFreeSeat += 64 { // A hold nearer to the first span resets its hint.
+		h.expectOK(reservation.NewBlock(selectSeats(seatedSection, nextFreeSeat, 64)))
+	}
+	// Rules version 4 takes seats 64 to 66 for a block of three, and records that the first span has no fit for two.
+	if seat := h.expectStatus(reservation.StatusOK, newOrderLine(0, 2, alice)).Seat; seat != nextFreeSeat {
+		t.Fatalf("rules version 4 took seat %d, expected %d", seat, nextFreeSeat)
+	}
+	h.rulesVersion = wire.RulesVersion5
+	h.restartMachine()
+	if seat := h.expectStatus(reservation.StatusOK, newOrderLine(0, 2, bob)).Seat; seat != 64 {
+		t.Errorf("the search took seat %d, expected 64", seat)
+	}
+}

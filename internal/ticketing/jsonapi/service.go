@@ -206,7 +206,8 @@ func DecodeResults(events []reservation.Event, results []reservation.Result) []R
 		switch {
 		case !result.Status.IsSuccess():
 			output.Table = result.GetFullTable()
-			output.Message = result.Status.Describe(output.Table)
+			output.Message = result.Status.Describe(output.Table) +
+				GetCancellationWarning(event.Operation, result.Status)
 			if fields&fieldSeat != 0 {
 				output.SeatIndex, output.Quantity = &event.Seat, event.Quantity
 			}
@@ -264,4 +265,13 @@ func (r *Result) getLabelledSeatCount() uint32 {
 		return 0
 	}
 	return uint32(r.Quantity)
+}
+
+// GetCancellationWarning returns the suffix of a rejection's message whose advice would end the reservation, or "".
+func GetCancellationWarning(operation reservation.Operation, status reservation.Status) string {
+	if operation != reservation.OperationReleaseReservation || status != reservation.StatusOperationIDRequired {
+		return ""
+	}
+	return "; to keep the order open or to free seats beside a sold one, also name the seats, " +
+		"because a whole release with an ID is a cancellation"
 }

@@ -49,19 +49,41 @@ func (m *Model) listSearchedLevels(event reservation.Event) (names []reservation
 	return nil
 }
 
-// listLevelHolds returns the event as a hold in one section at each of its price levels, best first.
+// listLevelHolds returns the event as a hold in one section at each of its price levels, best first. If the best seats
+// include one that the reservation avoids, the levels are ordered by the seats that each would take instead.
 func (m *Model) listLevelHolds(event reservation.Event, section uint32) (holds []reservation.Event) {
 	for _, priceLevel := range m.listSearchedLevels(event) {
 		holds = append(holds, newSectionHold(event, section, priceLevel))
 	}
-	if m.rulesVersion >= wire.RulesVersion5 {
+	if m.rulesVersion < wire.RulesVersion5 {
+		return holds
+	}
+	sortHolds := func(avoided []uint32) {
 		slices.SortStableFunc(holds, func(first, second reservation.Event) int {
-			firstSeat, _ := m.findAdjacentSeats(first, nil)
-			secondSeat, _ := m.findAdjacentSeats(second, nil)
-			return cmp.Compare(firstSeat, secondSeat)
+			return cmp.Compare(m.findBestSeat(first, avoided), m.findBestSeat(second, avoided))
 		})
 	}
+	sortHolds(nil)
+	avoided := slices.Concat(m.listAvoidedSeats(holds[0], int(event.Seat)))
+	bestSeat := m.findBestSeat(holds[0], nil)
+	canAvoid := func(hold reservation.Event) bool { return m.findBestSeat(hold, avoided) != math.MaxUint32 }
+	if m.findBestSeat(holds[0], avoided) != bestSeat && slices.ContainsFunc(holds, canAvoid) {
+		sortHolds(avoided)
+	}
 	return holds
+}
+
+// findBestSeat returns the first seat of a best available hold that takes no avoided seat, or math.MaxUint32.
+func (m *Model) findBestSeat(hold reservation.Event, avoided []uint32) uint32 {
+	firstSeat, isFound := m.findAdjacentSeats(hold, nil)
+	isChosen := func(seat uint32) bool { return seat >= firstSeat && seat < firstSeat+uint32(hold.Quantity) }
+	if slices.ContainsFunc(avoided, isChosen) {
+		firstSeat, isFound = m.findAdjacentSeats(hold, avoided)
+	}
+	if !isFound {
+		return math.MaxUint32
+	}
+	return firstSeat
 }
 
 // sectionInGroup says that a section is or has been in the group with groupHash.
@@ -70,10 +92,10 @@ type sectionInGroup struct {
 	groupHash uint64
 }
 
-func (m *Model) hasBeenInSectionGroup(event reservation.Event, key sectionKey) bool {
+func (m *Model) hasBeenInSectionGroup(event reservation.Event, t *ticket) bool {
 	hash, hasGroup := event.GetSectionGroupHash()
-	return !hasGroup || m.rulesVersion < wire.RulesVersion5 || m.sectionGroups[sectionInGroup{key, hash}] ||
-		m.isTakenForEarlierSearch()
+	return !hasGroup || m.rulesVersion < wire.RulesVersion5 || m.sectionGroups[sectionInGroup{t.sectionKey, hash}] ||
+		m.isTakenForEarlierSearch(t)
 }
 
 func isInSectionRange(event reservation.Event, section uint32) bool {
@@ -189,7 +211,7 @@ func (m *Model) repeatShowSearch(event reservation.Event, oldest *ticket) reserv
 	for _, priceLevel := range m.listSearchedLevels(event) {
 		hold := newSectionHold(event, oldest.section, priceLevel)
 		if isSelected(hold, oldest.class) && isInSectionRange(event, oldest.section) &&
-			m.hasBeenInSectionGroup(event, oldest.sectionKey) {
+			m.hasBeenInSectionGroup(event, oldest) {
 			return m.executeSectionHold(hold)
 		}
 	}

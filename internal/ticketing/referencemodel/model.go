@@ -117,7 +117,8 @@ type Model struct {
 	hasUnidentifiedOrder map[reservation.ID]bool
 	// hasUnknownOrders says that a deleted show may have had further ones.
 	hasUnknownOrders, mayHaveVersion1Record bool
-	hasUnrecordedGroups                     bool // See isTakenForEarlierSearch.
+	hasUnrecordedGroups                     bool   // See isTakenForEarlierSearch.
+	groupUpgradeTime                        uint32 // The Unix second at which wire.RulesVersion5 started.
 }
 
 // New returns an empty inventory that remembers an expired hold for expiredRetentionSeconds.
@@ -144,6 +145,9 @@ func (m *Model) SetTime(timestamp int64) {
 		m.nowCeiling++
 	}
 	m.nowCeiling = max(m.nowCeiling, m.minHeldAt)
+	if m.hasUnrecordedGroups && m.groupUpgradeTime == 0 {
+		m.groupUpgradeTime = m.nowCeiling
+	}
 	for index := range m.tickets {
 		if t := &m.tickets[index]; t.state == reservation.SeatHeld && t.expiresAt <= now {
 			t.state = reservation.SeatExpired
