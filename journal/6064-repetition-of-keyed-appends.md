@@ -1,4 +1,4 @@
-# 6064: The repetition of abandoned keyed appends is undone (N-order-1, N-order-4, N-order-5)
+# 6064: The repetition of abandoned keyed appends is undone (N-order-1, N-order-4 to N-order-6)
 
 Found by a model-run test of the clients' fixes.
 

@@ -1,4 +1,4 @@
-# 6066: Forked Python workers shared a fencing token (N-order-6)
+# 6066: Forked Python workers shared a fencing token
 
 Found by a model-run test of the clients' fixes.
 

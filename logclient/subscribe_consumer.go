@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
+	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 )
@@ -25,8 +27,10 @@ func (m *replicaMonitor) registerConsumer(ctx context.Context, statuses map[int]
 
 // ForgetConsumer makes every replica stop tracking config.ConsumerName, which ends its alerts. Stop the consumer
 // first. It fails if a replica does not answer, and may then be repeated. wasTracked is false for an unknown name.
-// It needs the admin role.
+// NAME@CREDENTIAL forgets only the record that status prints so. It needs the admin role.
 func ForgetConsumer(ctx context.Context, config SubscribeConfig) (wasTracked bool, err error) {
+	name := config.ConsumerName
+	config.ConsumerName, _, _ = strings.Cut(name, changestream.CredentialSeparator)
 	if err := changestream.CheckConsumerName(config.ConsumerName); err != nil {
 		return false, err
 	}
@@ -36,9 +40,9 @@ func ForgetConsumer(ctx context.Context, config SubscribeConfig) (wasTracked boo
 	}
 	monitor := newReplicaMonitor(access, config.ClusterID)
 	for index, address := range access.Addresses {
-		existed, deleteErr := monitor.deleteConsumer(ctx, index, config.ConsumerName)
+		existed, deleteErr := monitor.deleteConsumer(ctx, index, name)
 		if deleteErr != nil {
-			err = errors.Join(err, fmt.Errorf("%s may still track %s: %w", address, config.ConsumerName, deleteErr))
+			err = errors.Join(err, fmt.Errorf("%s may still track %s: %w", address, name, deleteErr))
 		}
 		wasTracked = wasTracked || existed
 	}
@@ -54,7 +58,7 @@ func (m *replicaMonitor) deleteConsumer(ctx context.Context, index int, name str
 	}
 	nodeName := fmt.Sprint("replica-", status.ReplicaIndex)
 	target := changestream.FormatTarget(cmp.Or(m.clusterID, status.ClusterID), nodeName)
-	body, err := m.sendRequest(ctx, http.MethodDelete, index, changestream.ConsumersPath+name,
+	body, err := m.sendRequest(ctx, http.MethodDelete, index, changestream.ConsumersPath+url.PathEscape(name),
 		[2]string{changestream.TargetHeader, target})
 	if err != nil {
 		return false, err

@@ -16,11 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
-const (
-	consumerFileName = "consumers.json"
-	// credentialSeparator is in no consumer's own name.
-	credentialSeparator = "@"
-)
+const consumerFileName = "consumers.json"
 
 // consumerRecord is the last report of a named consumer.
 type consumerRecord struct {
@@ -99,7 +95,7 @@ func (t *consumerTable) list() []consumerRecord {
 
 // selectRecordName returns name, unless that belongs to another credential that is still valid. It requires mutex.
 func (t *consumerTable) selectRecordName(credentialName, name string) string {
-	qualifiedName := name + credentialSeparator + credentialName
+	qualifiedName := name + changestream.CredentialSeparator + credentialName
 	if index, exists := t.findRecord(name); exists {
 		record := &t.records[index]
 		if record.IsOwned && record.CredentialName != credentialName && t.options.HasCredential(record.CredentialName) {
@@ -144,7 +140,7 @@ func (f *Feed) ForgetConsumer(name string) (existed bool, err error) {
 	t.mutex.Lock()
 	recordCount := len(t.records)
 	t.records = slices.DeleteFunc(t.records, func(record consumerRecord) bool {
-		return record.Name == name || strings.HasPrefix(record.Name, name+credentialSeparator)
+		return record.Name == name || strings.HasPrefix(record.Name, name+changestream.CredentialSeparator)
 	})
 	existed = len(t.records) < recordCount
 	t.isDirty = t.isDirty || existed

@@ -19,6 +19,9 @@ const (
 	MaxTotalConsumerCount = 2 * SharedConsumerCount
 )
 
+// CredentialSeparator joins a consumer's name and its credential, if another credential has that name.
+const CredentialSeparator = "@"
+
 var consumerNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // CheckConsumerName returns an error unless name is a valid name of a consumer.
