@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/s3test"
 	"github.com/palomar-seats/packlog/logclient"
@@ -269,4 +271,39 @@ func TestOnlyAReplicaOrAnAdminReadsTheStoresOfAReplica(t *testing.T) {
 	defer peer.Client.Close()
 	_, err = peer.ReadArchivedObject(t.Context(), machineStore, "../"+config.FileName, 0, 100)
 	require.ErrorIs(t, err, os.ErrNotExist, "")
+}
+
+func TestArchiveRemoveRefusesAStoreInUseBesideAStoppedReplica(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(machineStore))
+	d.appendTextEvent("before the move")
+	d.terminateNode(d.waitForPrimary()[2])
+	d.moveArchiveStore(t.TempDir())
+	requireText(t, d.runCommand(1, "archive", "remove", machineStore), "still writes the archive")
+}
+
+func TestKnownBugStoreWithTheDirectoriesOfTheReplicasCannotBeRemoved(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
+	d.appendTextEvent("before the move")
+	content, err := os.ReadFile(d.getConfigPath())
+	require.NoError(t, err)
+	setting := []byte("archive_directory = " + strconv.Quote(store) + "\narchive_stores = []")
+	content = regexp.MustCompile(`(?m)^archive_directory.*\n`).ReplaceAll(content, nil)
+	content = regexp.MustCompile(`(?m)^archive_stores.*`).ReplaceAllLiteral(content, setting)
+	require.NoError(t, os.WriteFile(d.getConfigPath(), content, 0o600))
+	for _, id := range d.getReplicaIDs() {
+		d.copyFiles(id)
+		d.terminateNode(id)
+		d.startNode(id)
+		d.waitUntilHealthy()
+	}
+	var violation error
+	output, exitCode := runPacklog(t, d.directory, "archive", "remove", store, "--config", d.getConfigPath())
+	if exitCode != 0 {
+		requireText(t, output, "still writes the archive")
+		violation = errors.New(output)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -44,7 +44,10 @@ func (f *Feed) CheckCopies(
 		if report.IsArchiveUnlisted = err != nil; err == nil {
 			kept, err = f.getIntactArchiveCoverage(listing), listing.readErr
 			// Only the removed store may have an intact copy of a damaged object.
-			intact := newCoverage(f.archive.damaged.omitObjects(&listing.log))
+			undamaged := f.archive.damaged.omitObjects(&listing.log)
+			report.HasDamagedObjects = len(undamaged.Files) < len(listing.log.Files) ||
+				len(undamaged.Checkpoints) < len(listing.log.Checkpoints)
+			intact := newCoverage(undamaged)
 			intact.ranges = append(intact.ranges, newOpenRange(listing.logFirstOp))
 			intact = intact.join(coverage{ranges: listing.getRestoreRanges()})
 			intact.ranges = catalog.IntersectOpRanges(intact.ranges, kept.ranges)

@@ -3,14 +3,15 @@ package changefeed
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
-// removeReplacedObjects deletes each damaged object of an own store whose content the intact objects of that store
-// supply. The copies from a peer have other names than the object, so they do not overwrite it.
+// removeReplacedObjects deletes each corrupt object of the present history in an own store whose content the intact
+// objects of that store supply. An object that cannot be read may be intact, so it stays.
 func (f *Feed) removeReplacedObjects(storeIndex int) (err error) {
 	store, listing, damaged := f.options.Archives[storeIndex], f.archive.getListing(), &f.archive.damaged
 	objects := damaged.findObjects(listing, store.String())
@@ -25,17 +26,20 @@ func (f *Feed) removeReplacedObjects(storeIndex int) (err error) {
 	recorded, _ := extent.FindStore(f.options.Source.Storage.Log.GetLocation(store.String()))
 	for _, object := range objects {
 		replacements, isReplaced := findFileReplacements(object.file, intact, extent.FirstOp)
+		historyID := object.file.HistoryID
 		if object.file.Store == nil {
 			replacements, isReplaced = findBaseReplacements(object.base, intact, extent.FirstOp)
+			historyID = object.base.HistoryID
 		}
-		if !isReplaced {
+		if !isReplaced || historyID != listing.historyID {
+			continue
+		}
+		readErr := verifyObjects([]storedObject{object}, &listing.log)
+		if !errors.Is(readErr, storage.ErrCorrupt) || errors.Is(readErr, syscall.EIO) {
 			continue
 		}
 		deletionErr := verifyObjects(replacements, &listing.log)
 		if deletionErr == nil {
-			if f.checkObject(object); !damaged.hasObject(object) {
-				continue
-			}
 			deletionErr = storage.CheckStore(store, recorded)
 		}
 		if deletionErr == nil {
@@ -76,8 +80,8 @@ func findFileReplacements(
 	return replacements, len(lacking) == 0 && len(findIntactBases(intact, ops.FirstOp)) > 0
 }
 
-// findBaseReplacements returns another checkpoint with the op of base, or an earlier one whose replay gives its state.
-// An op without a file, such as that of a restore, ends a replay.
+// findBaseReplacements returns another checkpoint with the op of base, or an earlier one and the files whose replay
+// gives its state. An op without a file, such as that of a restore, ends a replay.
 func findBaseReplacements(
 	base archive.Base, intact *archive.History, firstOp uint64,
 ) (replacements []storedObject, isReplaced bool) {
@@ -88,6 +92,11 @@ func findBaseReplacements(
 	latest := bases[len(bases)-1]
 	if latest.archived != nil {
 		replacements = append(replacements, storedObject{base: *latest.archived})
+	}
+	for _, file := range intact.Files {
+		if file.LastKeptOp > latest.op && file.FirstOp <= base.Op && latest.op < base.Op {
+			replacements = append(replacements, storedObject{file: file})
+		}
 	}
 	return replacements, latest.op == base.Op || latest.op+1 >= firstOp // A prune deletes an earlier one.
 }

@@ -216,14 +216,9 @@ func (r *storeRefill) copyBase(base archive.Base) error {
 			return err
 		}
 	}
-	name := base.GetName()
-	existing := archive.Base{ArchivedCheckpoint: base.ArchivedCheckpoint, Store: r.target}
-	if r.feed.archive.damaged.hasObject(storedObject{base: existing}) && base.Store != r.target {
-		if err := r.target.DeleteObject(name); err != nil {
-			return err
-		}
-	}
-	if err := objectstore.CopyObject(base.Store, name, r.target, name); !errors.Is(err, fs.ErrExist) {
+	// The damaged object of that name stays, since it may be the very file that a peer reads without an error.
+	name := r.listing.log.FindUnusedName(r.target, base.ArchivedCheckpoint).GetName()
+	if err := objectstore.CopyObject(base.Store, base.GetName(), r.target, name); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil

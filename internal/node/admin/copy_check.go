@@ -61,6 +61,13 @@ func (c *Client) CheckRemoval(
 }
 
 func checkRemainingCopies(required []catalog.OpRange, answers []copyAnswer) error {
+	for _, answer := range answers {
+		lost := catalog.IntersectOpRanges(required, answer.UnreplayableRanges)
+		if answer.HasDamagedObjects && len(lost) > 0 {
+			return newLossError(lost, answer.node.String()+" has found damaged objects in a remaining store, and no "+
+				"intact copy of %s; wait until 'packlog status' is healthy")
+		}
+	}
 	var failures error
 	for _, answer := range answers {
 		if failures = errors.Join(failures, answer.err); answer.err == nil {

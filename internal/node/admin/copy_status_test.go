@@ -84,4 +84,7 @@ func TestRemovalNeedsOnlyTheAnswersThatShowACopy(t *testing.T) {
 	err := checkRemainingCopies(required, []copyAnswer{newAnswer(1, 20), failed, newAnswer(11, 40)})
 	require.ErrorText(t, err, "--allow-missing-ops 11-20\nno answer")
 	require.ErrorText(t, checkRemainingCopies(required, []copyAnswer{failed}), "ops 1 to 100")
+	damaged := newAnswer(1, 20)
+	damaged.HasDamagedObjects = true
+	require.ErrorText(t, checkRemainingCopies(required, []copyAnswer{{}, damaged}), "damaged objects")
 }

@@ -193,7 +193,7 @@ func (s *catalogSession) removeStores(ctx context.Context, removal admin.Removal
 	keptStores := slices.DeleteFunc(slices.Clone(removal.Stores), func(store catalog.Store) bool {
 		return !isUsed(store)
 	})
-	if err := checkKeptStores(keptStores, edit.Stores, s.client.GetReplicaIndexes()); err != nil {
+	if err := checkKeptStores(keptStores, edit.Stores, s.client); err != nil {
 		return err
 	}
 	if err := s.commitEdit(ctx, catalog.Edit{RemoveStores: &edit}); err != nil {
@@ -212,14 +212,15 @@ func (s *catalogSession) removeStores(ctx context.Context, removal admin.Removal
 
 // checkKeptStores fails unless keptStores is empty, or removedStores are lost stores of other machines. The kept
 // stores have counted as remaining copies, so no success may suggest that they can be deleted.
-func checkKeptStores(keptStores, removedStores []catalog.Store, memberIndexes []int) error {
+func checkKeptStores(keptStores, removedStores []catalog.Store, client *admin.Client) error {
 	isMove := slices.ContainsFunc(removedStores, func(removed catalog.Store) bool {
-		return !removed.IsCurrent() && slices.Contains(memberIndexes, removed.ReplicaIndex)
+		return !removed.IsCurrent() && slices.Contains(client.GetReplicaIndexes(), removed.ReplicaIndex)
 	})
 	isRefused, reasons := len(removedStores) == 0 || isMove, ""
 	for _, kept := range keptStores {
 		hasSameID := func(removed catalog.Store) bool { return removed.ID == kept.ID }
-		isRefused = isRefused || slices.ContainsFunc(removedStores, hasSameID)
+		isConfigured := slices.Contains(client.GetCluster().GetArchiveStores(kept.ReplicaIndex), kept.URL)
+		isRefused = isRefused || !isConfigured || slices.ContainsFunc(removedStores, hasSameID)
 		reasons += fmt.Sprintf("\nreplica-%d still writes the archive %s", kept.ReplicaIndex, kept.URL)
 	}
 	if len(keptStores) == 0 || !isRefused {

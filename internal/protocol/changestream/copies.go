@@ -23,6 +23,8 @@ type CopyReport struct {
 	IsArchiveUnlisted bool              `json:"is_archive_unlisted,omitempty"`
 	// UnreplayableRanges are the required ops that neither a readable store nor the log has.
 	UnreplayableRanges []catalog.OpRange `json:"unreplayable_ranges,omitempty"`
+	// HasDamagedObjects says that a remaining store has one. Other replicas may count it, if they read that store.
+	HasDamagedObjects bool `json:"has_damaged_objects,omitempty"`
 	// Error is the failure of a store that may have some of those.
 	Error string `json:"error,omitempty"`
 	// UsedStores are the entries of the catalog that the replica writes, and whose ID it still finds.
