@@ -1,8 +1,8 @@
 # 6066: Forked Python workers shared a fencing token
 
-Found by a model-run test of the clients' fixes.
+Found by reading, in a model-run test of the clients' fixes. Two runs on real processes did not show it.
 
-**Effect.** A worker could rely on a sibling's old fence of their common token. Once that expired, its abandoned attempt applied after its next call.
+**Effect.** A worker could rely on a sibling's old fence of their common token. Once that expired, its abandoned attempt could apply after its next call.
 
 **Cause.** A forked process inherited the token.
 

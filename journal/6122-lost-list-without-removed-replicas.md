@@ -11,3 +11,4 @@
 **Test.** `TestListIsIncompleteIfOnlyRemovedReplicasMayHaveTheReplacedHistory`.
 
 **Cost.** The cluster file does not say when a replica was removed, so one that left before the fork has the same effect.
+A model-run test has confirmed that (N-refork-4). The fix stays, since a false failure is better than an incomplete list with exit code 0.

@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -105,4 +106,15 @@ func TestListIsIncompleteIfOnlyRemovedReplicasMayHaveTheReplacedHistory(t *testi
 	survey, err = surveyHistories(cluster, []changestream.Status{{}, replaced, current})
 	require.NoError(t, err)
 	require.NoError(t, survey.checkIsComplete())
+}
+
+// Replica 0 was removed before the fork, which every other replica has followed.
+func TestKnownBugEarlierRemovalMakesTheListOfLostChangesIncomplete(t *testing.T) {
+	rootID := wire.HistoryID{1}
+	currentID := wire.NewForkHistoryID(1<<16, rootID, 0)
+	current := changestream.Status{HistoryID: &currentID, Forks: []changestream.EarlierHistory{{ID: rootID}}}
+	cluster := &config.Cluster{Replicas: []config.Node{{Role: config.RoleRemoved}, {}, {}, {}}}
+	survey, err := surveyHistories(cluster, []changestream.Status{{}, current, current, current})
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, survey.checkIsComplete())
 }

@@ -39,11 +39,15 @@ func (r *Recovery) describeAbsentFork(status *replica.Status) string {
 			id, forks[0].Voters)
 	}
 	if r.DiffersFromListedVoters(status) && r.mayHaveServedSuccessor(r.listedVoters, id) {
-		return fmt.Sprintf("history %s has the voters %v, but the cluster file has the voters %v (correct its roles "+
-			"if they are outdated), so a promotion may have begun a later history", id, status.Membership.Voters,
-			r.listedVoters)
+		return r.describeListedVoters(status)
 	}
 	return ""
+}
+
+func (r *Recovery) describeListedVoters(status *replica.Status) string {
+	return fmt.Sprintf("history %s has the voters %v, but the cluster file has the voters %v (correct its roles if "+
+		"they are outdated), so a promotion may have begun a later history", status.HistoryID,
+		status.Membership.Voters, r.listedVoters)
 }
 
 // abandonAbsentFork needs the operator's consent, because the command may only be a repetition of that fork's.
@@ -81,6 +85,11 @@ func (r *Recovery) listPossibleForks(status *replica.Status) []PendingFork {
 // mayHaveServedSuccessor is false if so many of voters run with a complete log of no successor of historyID that the
 // others are no majority.
 func (r *Recovery) mayHaveServedSuccessor(voters []int, historyID wire.HistoryID) bool {
+	return r.countUnknownLogs(voters, historyID) > len(voters)/2
+}
+
+// countUnknownLogs counts the voters that may have, or may have lost, a successor of historyID.
+func (r *Recovery) countUnknownLogs(voters []int, historyID wire.HistoryID) int {
 	unknownCount := len(voters)
 	for id, status := range r.survey.iterateReplicaStatuses {
 		if slices.Contains(voters, id.Index) && status.HeadOp > 0 && !status.HasLostLog &&
@@ -88,7 +97,7 @@ func (r *Recovery) mayHaveServedSuccessor(voters []int, historyID wire.HistoryID
 			unknownCount--
 		}
 	}
-	return unknownCount > len(voters)/2
+	return unknownCount
 }
 
 // DiffersFromListedVoters reports whether status has other voters than the cluster file had at the start.

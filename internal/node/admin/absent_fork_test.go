@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -130,6 +131,79 @@ func TestPromotionWithoutARecordIsNoRepetition(t *testing.T) {
 	f := newPromotedFixture(t)
 	require.NoError(t, f.runRecovery(t, "west", &RecoveryOptions{}))
 	f.requireForcedIndexes(t, 3)
+}
+
+// interruptPromotion promotes west, whose first enteredCount replicas enter enteredID. It returns the record.
+func interruptPromotion(t *testing.T, enteredID wire.HistoryID, enteredCount int) (record RecoveryRecord) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	f := newParentFixture(t, eastIndexes, eastIndexes)
+	recovery, err := f.client.PromoteRegion(ctx, "west", RecoveryOptions{
+		ReplicaIndex: AnyReplica, SaveRecord: func(saved RecoveryRecord) { record = saved },
+	})
+	require.NoError(t, err)
+	f.mutex.Lock()
+	f.getStatus = func(index, _ int) *replica.Status {
+		status := newRecoveringStatus(10)
+		if index < westIndexes[0]+enteredCount {
+			status.HistoryID, status.Membership.Voters = enteredID, westIndexes
+		} else {
+			cancel()
+		}
+		return status
+	}
+	f.mutex.Unlock()
+	if _, err = recovery.WaitForPromotedMembership(ctx); (err == nil) != (enteredCount > 1) {
+		t.Fatalf("the wait for %d entered replicas returns %v", enteredCount, err)
+	}
+	return record
+}
+
+func TestPromotionOutranksAnInterruptedOneWithALaterWallClock(t *testing.T) {
+	t.Parallel()
+	enteredID := wire.NewForkHistoryID(2<<20, recoveryHistoryID, 4e18)
+	for _, enteredCount := range []int{1, 2} {
+		options := RecoveryOptions{Record: interruptPromotion(t, enteredID, enteredCount)}
+		if (options.Record.HistoryID == enteredID) != (enteredCount == 2) {
+			t.Errorf("the record is %+v after %d replicas have entered %s", options.Record, enteredCount, enteredID)
+		}
+		f := newParentFixture(t, westIndexes, westIndexes)
+		require.NoError(t, f.runRecovery(t, "east", &options))
+		var latestID wire.HistoryID
+		require.NoError(t, latestID.UnmarshalText([]byte(f.latestID)))
+		if latestID.GetForkNumber() < enteredID.GetForkNumber() {
+			t.Errorf("the fork replaces history %s, expected at least %s", latestID, enteredID)
+		}
+	}
+}
+
+// Replicas 3 and 4 were promoted. Replica 4 has a new machine, which has copied the replaced history.
+func TestRefilledStandbyDisprovesNoListedPromotion(t *testing.T) {
+	t.Parallel()
+	f := newParentFixture(t, westIndexes, []int{0, 1, 2, 3})
+	require.ErrorText(t, f.runRecovery(t, "west", &RecoveryOptions{}), "--abandon-inherited-log")
+}
+
+// Only replica 3 has the first fork. The second has served on the others, and its command has never seen it.
+func TestKnownBugUnservedForkHidesAForkThatNoCommandHasSeen(t *testing.T) {
+	t.Parallel()
+	f := newParentFixture(t, westIndexes, []int{0, 1, 2, 5}, 4)
+	getStatus := f.getStatus
+	f.getStatus = func(index, probeCount int) *replica.Status {
+		status := getStatus(index, probeCount)
+		if index == 3 {
+			status.HistoryID, status.Membership.Voters, status.MayHaveLostRequests = westHistoryID, westIndexes, true
+		}
+		return status
+	}
+	var violation error
+	if f.runRecovery(t, "west", &RecoveryOptions{Record: RecoveryRecord{PendingForks: []PendingFork{
+		{LatestID: recoveryHistoryID, InitiatorIndex: 3, Voters: westIndexes},
+		{LatestID: recoveryHistoryID, InitiatorIndex: 5, Voters: westIndexes},
+	}}}) == nil {
+		violation = errors.New("the promotion gives up the fork of replica 5 without --abandon-inherited-log")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 // One machine has promoted west, and another one east. The first then promotes west again.

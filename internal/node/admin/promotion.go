@@ -74,6 +74,10 @@ func (r *Recovery) checkAbsentForkOfRegion() error {
 	parent := r.getParentStatus()
 	evidence := r.describeAbsentFork(parent)
 	isListedPromotion := slices.Equal(r.listedVoters, r.promotedIDs) && r.DiffersFromListedVoters(parent)
+	// A running replica is no proof against that promotion, since it may have been replaced and refilled afterwards.
+	if evidence == "" && isListedPromotion && r.countUnknownLogs(r.promotedIDs, r.parentID) > 0 {
+		evidence = r.describeListedVoters(parent)
+	}
 	if evidence != "" && (isListedPromotion || r.mayHaveServedSuccessor(r.promotedIDs, r.parentID)) {
 		return r.abandonAbsentFork(evidence)
 	}
@@ -102,7 +106,9 @@ func (r *Recovery) WaitForPromotedMembership(ctx context.Context) (membership re
 		for id := range r.nodes.iterateReplicaStatuses {
 			if status, err := r.client.GetStatus(ctx, id); err == nil && r.isRequestedHistory(status.Replica) {
 				membership = status.Replica.Membership
-				if enteredCount++; enteredCount > len(r.promotedIDs)/2 {
+				enteredCount++
+				hasMajority := enteredCount > len(r.promotedIDs)/2
+				if r.recordEnteredHistory(status.Replica.HistoryID, hasMajority); hasMajority {
 					return nil
 				}
 			}
@@ -111,6 +117,18 @@ func (r *Recovery) WaitForPromotedMembership(ctx context.Context) (membership re
 			len(r.promotedIDs))
 	})
 	return membership, err
+}
+
+// recordEnteredHistory lets later recoveries know id, since that history may serve although this process never sees it.
+func (r *Recovery) recordEnteredHistory(id wire.HistoryID, hasMajority bool) {
+	record := &r.options.Record
+	if id == r.parentID || id == record.EnteredID && (!hasMajority || id == record.HistoryID) {
+		return
+	}
+	if record.EnteredID = id; hasMajority {
+		record.HistoryID = id
+	}
+	r.saveRecord()
 }
 
 // getListedVoters returns the indexes of the voters in the cluster file.

@@ -36,8 +36,10 @@ type RecoveryOptions struct {
 
 // RecoveryRecord is what a recovery leaves for later ones, in case no replica that runs then has kept it.
 type RecoveryRecord struct {
-	// HistoryID is the last history that has served after a recovery, or zero.
+	// HistoryID is the last history that a majority has entered after a recovery, or zero.
 	HistoryID wire.HistoryID `json:"history_id,omitzero"`
+	// EnteredID is the last history that any replica has entered during an unfinished promotion, or zero.
+	EnteredID wire.HistoryID `json:"entered_history_id,omitzero"`
 	// A recovery that has not ended yet has selected the log of ParentID up to SelectedOp of SelectedView.
 	ParentID     wire.HistoryID `json:"parent_history_id,omitzero"`
 	SelectedView uint64         `json:"selected_view,omitzero"`
@@ -169,6 +171,10 @@ func (r *Recovery) requestFork(ctx context.Context, initiatorID config.NodeID) e
 	}
 	if len(r.listPossibleForks(parent)) > 0 { // The ID of such a fork is unknown, but has at least this fork number.
 		options.LatestID = wire.NewForkHistoryID(0, fork.LatestID, 0)
+	}
+	if enteredID := r.options.Record.EnteredID; enteredID.GetForkNumber() > 0 &&
+		enteredID.IsSuccessorOf(options.LatestID) {
+		options.LatestID = enteredID
 	}
 	if r.parentID.IsZero() || slices.ContainsFunc(earlierForks, func(earlier PendingFork) bool {
 		return reflect.DeepEqual(earlier, fork)

@@ -27,6 +27,8 @@ type recoveryFixture struct {
 	forcedIndexes []int
 	// pausesSales is the parameter of the last forced quorum. refusesFork makes each one fail.
 	pausesSales, refusesFork bool
+	// latestID is that parameter of the last forced quorum.
+	latestID string
 }
 
 func newRecoveryFixture(t *testing.T, listedVoters, stoppedIndexes []int) *recoveryFixture {
@@ -66,6 +68,7 @@ func (f *recoveryFixture) serveRequest(index int, writer http.ResponseWriter, re
 		http.Error(writer, "no majority", http.StatusConflict)
 	case request.URL.Path == forceQuorumPath:
 		f.pausesSales = isTrue(request.URL.Query(), pauseParameter)
+		f.latestID = request.URL.Query().Get(latestParameter)
 		f.forcedIndexes = append(f.forcedIndexes, index)
 		writeJSON(writer, forceQuorumResponse{IsForced: true})
 	case request.URL.Path == statusPath:
