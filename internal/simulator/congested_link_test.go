@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // findCongestionCollapse starts node behind a link that takes responseDuration for each message of responseType. While
@@ -60,4 +61,37 @@ func TestKnownBugLogRepairNeverEndsOnACongestedLink(t *testing.T) {
 			int(gapBytes)/p.replica.Protocol.RepairResponseBytes, 2*time.Second, returning.isCurrent)
 	})
 	knownbug.ExpectFailure(t, violation)
+}
+
+// findEndlessTransfer stalls the link to a backup for stallDuration after every ten chunk responses.
+func findEndlessTransfer(t *testing.T, stallDuration time.Duration) (violation error) {
+	runScript(t, newTransferParameters(), func(s *simulation) {
+		lagging, other := s.stopBackupBeyondRetention()
+		responseCount, chunkCount := 0, len(other.storage.Checkpoints.GetLatest().Chunks)
+		var stallEndTime time.Duration
+		s.network.filters = []messageFilter{func(receiver int, message *wire.PeerMessage) (time.Duration, bool) {
+			if receiver != lagging.index {
+				return 0, false
+			}
+			if message.Type == wire.PeerChunks && s.now >= stallEndTime {
+				if responseCount++; responseCount%10 == 0 {
+					stallEndTime = s.now + stallDuration
+				}
+			}
+			return max(stallEndTime-s.now, 0), false
+		}}
+		lagging.start()
+		for ; violation == nil && !lagging.hasInstalledCheckpoint(); s.runFor(time.Second) {
+			if responseCount > 5*chunkCount {
+				violation = fmt.Errorf("%d responses have not installed %d chunks", responseCount, chunkCount)
+			}
+		}
+	})
+	return violation
+}
+
+func TestKnownBugStateTransferNeverEndsOnALinkWithLongStalls(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, findEndlessTransfer(t, time.Second))
+	knownbug.ExpectFailure(t, findEndlessTransfer(t, 5*time.Second))
 }
