@@ -68,7 +68,9 @@ func (h *History) FindPrunedOp() uint64 {
 	if firstOp == 0 || prunedOp < firstOp {
 		return prunedOp
 	}
-	continuesParent := func(root *History) bool { return root.Files[0].FirstOp == firstOp && root.FindParent() != nil }
+	continuesParent := func(root *History) bool {
+		return root.Files[0].FirstOp == firstOp && len(root.FindBases(firstOp, firstOp)) > 0 && root.FindParent() != nil
+	}
 	if firstOp == 1 || slices.ContainsFunc(related, continuesParent) {
 		return 0
 	}

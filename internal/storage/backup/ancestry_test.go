@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -127,6 +128,24 @@ func TestMarkerOfAPrunedCopyHidesNoArchivedEvent(t *testing.T) {
 		if firstOp == 11 && fmt.Sprint(firstOps) != "[0 11]" {
 			t.Errorf("the links start at the ops %v, expected [0 11]", firstOps)
 		}
+	}
+}
+
+func TestPruneInTheFirstFileOfARestoreEndsItsParent(t *testing.T) {
+	root := newRootLog()
+	head := replay.NewRestoreHeader(root.prepares[9].PrepareHeader, false)
+	restored := syntheticLog{id: wire.HistoryID{2}}
+	for head.Op < syntheticOpCount {
+		prepare := wire.NewPrepare(wire.PrepareHeader{Parent: head.Checksum, Op: head.Op + 1, View: head.View}, nil)
+		restored.prepares, head = append(restored.prepares, prepare), prepare.PrepareHeader
+	}
+	history := listSyntheticLogs(t, root, restored).GetHistory(restored.id)
+	if history.StartOp = 20; history.FindParent() == nil || history.FindPrunedOp() != 20 {
+		t.Errorf("the parent is %v and the pruned op %d, expected op 20", history.FindParent(), history.FindPrunedOp())
+	}
+	history.Checkpoints = []archive.Base{{ArchivedCheckpoint: storage.ArchivedCheckpoint{Op: 11}}}
+	if prunedOp := history.FindPrunedOp(); prunedOp != 0 {
+		t.Errorf("the pruned op is %d beside the checkpoint of the restore, expected 0", prunedOp)
 	}
 }
 
