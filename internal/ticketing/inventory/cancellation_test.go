@@ -63,6 +63,16 @@ func TestRejectedCancellationCountsAsASuccessForItsKey(t *testing.T) {
 	}
 }
 
+func TestRejectedExtensionOfASaleIsNoSuccessForItsKey(t *testing.T) {
+	h := newPricedShow(t, wire.RulesVersion5, 1, 4)
+	h.expectOK(newShowHold(1, alice), reservation.NewConfirmReservation(alice))
+	h.expectStatus(reservation.StatusAlreadyConfirmed, reservation.NewReleaseReservation(alice).WithOperationID(bob))
+	result := h.expectStatus(reservation.StatusAlreadyConfirmed, reservation.NewExtendReservation(alice, 60))
+	if h.machine.HasSuccess(eventview.ViewResultBytes([]reservation.Result{result})) {
+		t.Error("HasSuccess is true for a rejection without an effect")
+	}
+}
+
 func TestKnownBugSecondWholeReleaseBesideASaleFreesNothing(t *testing.T) {
 	h, release := newVenue(t, 10), reservation.NewReleaseReservation(alice)
 	h.sellSeats(selectSeats(seatedSection, 0, 1), alice)

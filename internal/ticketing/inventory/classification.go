@@ -39,11 +39,11 @@ func classifyOperation(operation reservation.Operation, privileged bool) packlog
 	}
 }
 
-// HasSuccess reports whether any event of a request has succeeded, or may have had an effect through
-// rejectCancellation. The table of keys reports a request without either as not applied if it lacks space.
+// HasSuccess reports whether any event of the last executed request has succeeded, or may have had an effect
+// through rejectCancellation. The table of keys reports a request without either as not applied if it lacks space.
 func (m *Machine) HasSuccess(results []byte) bool {
 	return slices.ContainsFunc(eventview.ViewResults(results), func(result reservation.Result) bool {
 		return result.Status.IsSuccess() ||
-			result.Status == reservation.StatusAlreadyConfirmed && m.hasRule(ruleWholeCancellation)
+			result.Status == reservation.StatusAlreadyConfirmed && m.hasRejectedCancellation
 	})
 }

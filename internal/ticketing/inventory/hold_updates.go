@@ -67,6 +67,7 @@ func (m *Machine) rejectCancellation(event *reservation.Event) reservation.Statu
 		return status
 	}
 	m.endReservation(&owner, event)
+	m.hasRejectedCancellation = true
 	return reservation.StatusAlreadyConfirmed
 }
 

@@ -65,6 +65,8 @@ type Machine struct {
 	// The sender of the current request.
 	channel      uint8
 	isPrivileged bool
+	// hasRejectedCancellation says that rejectCancellation has ended a reservation in the current request.
+	hasRejectedCancellation bool
 
 	// These belong to the current linked chain.
 	chainChannels       map[reservation.ID]uint8 // See saveChainChannels.
@@ -259,7 +261,7 @@ func (m *Machine) ApplyBatch(batch packlog.Batch, results []byte) {
 func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 	results, eventCount := eventview.ViewResults(resultBytes), 0
 	m.sequence = uint32(m.header.get(0).EventCount)
-	m.isPrivileged = isPrivileged
+	m.isPrivileged, m.hasRejectedCancellation = isPrivileged, false
 	m.work.beginRequest()
 	for len(commands) > 0 {
 		header := viewCommandHeader(commands)
