@@ -15,3 +15,4 @@ batches would go on during the probe's round trip.
 **Cost.** One system call per batch. HTTP/1.0 has no interim response, so a half-close there stops the import again, now with 503
 (`TestKnownBugHalfCloseAbortsAnImportOverHTTP10`). As in 0.5, an import takes no fence: submitted batches still apply, and it goes on
 if the close never reaches the node.
+[6072](6072-abandoned-import-behind-a-proxy.md) has removed the probe.

@@ -85,10 +85,8 @@ func awaitReply(
 func awaitReplyWithinRate(ctx context.Context, backend Backend, batch multibatch.Batch) (multibatch.Reply, error) {
 	request, sender := getRequestContext(ctx), getSender(ctx)
 	for {
-		if request != nil && request.callerProbe != nil {
-			if err := request.callerProbe.checkConnection(ctx); err != nil {
-				return multibatch.Reply{}, err
-			}
+		if err := checkCallerConnection(request); err != nil {
+			return multibatch.Reply{}, err
 		}
 		deadline, isSet := ctx.Deadline()
 		sender.MayBorrowRate = batch.Kind == multibatch.KindQuery && request != nil && request.hasReply.Load() &&

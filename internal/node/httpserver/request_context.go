@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"sync"
@@ -23,9 +24,8 @@ type requestContext struct {
 	requestID string
 	// hasReply says that a batch of the request has been answered.
 	hasReply atomic.Bool
-	// callerProbe is nil without RequireConnectedCaller.
-	callerProbe *callerProbe
-	isHTTP10    bool
+	// requiredSocket is nil without RequireConnectedCaller.
+	requiredSocket *net.TCPConn
 
 	mutex              sync.Mutex
 	observed           context.Context // It is nil until the first call of Done or Err.
@@ -147,7 +147,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	}
 	ctx := &b.writer.ctx
 	if b.expectsContinue && !b.writer.hasSentHead.Load() {
-		_, _ = io.WriteString(ctx.connection.stream, continueResponse) // The read fails too.
+		_, _ = io.WriteString(ctx.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n") // The read fails too.
 	}
 	size, err := b.source.Read(buffer)
 	b.unreadSize -= int64(size)
