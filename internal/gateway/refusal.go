@@ -30,10 +30,10 @@ type rateRefusal struct {
 }
 
 // takeRate charges events to the MaxEventRate of policy, or returns their refusal. It is the generic cell rate
-// algorithm, on state that all cores share. With mayBorrow it charges them beyond the burst. That debt has no
-// bound, so urgent events ignore it.
+// algorithm, on state that all cores share. With Sender.MayBorrowRate it charges them beyond the burst. That debt
+// has no bound, so urgent events ignore it, as do the lookups that may precede them.
 func (g *Gateway) takeRate(
-	usage *credentialUsage, policy *credentials.Policy, events []byte, mayBorrow bool,
+	usage *credentialUsage, policy *credentials.Policy, events []byte, mayBorrow, isLookupOfWrite bool,
 ) *wire.Refusal {
 	rate := policy.MaxEventRate
 	if rate == 0 {
@@ -61,6 +61,9 @@ func (g *Gateway) takeRate(
 		if excess >= 0 && !mayBorrow && g.isUrgent(events) {
 			debt = max(time.Duration(endTime)-g.now, 0)
 			excess = debt - 2*rateBurstDuration
+		} else if excess >= 0 && !mayBorrow && isLookupOfWrite {
+			debt = max(time.Duration(endTime)-g.now, 0)
+			excess = debt - rateBurstDuration
 		}
 		if excess >= 0 && !mayBorrow {
 			return &wire.Refusal{Text: cached.text, RetryAfter: min(excess+1, maxRetryAfter)}
@@ -97,7 +100,7 @@ func (g *Gateway) findRefusal(client *Client, policy *credentials.Policy, reques
 		request.LowestUnanswered <= client.refusedSequence && client.refusedSequence < request.Sequence {
 		return client.limitRefusal // The copy would be logged as a gap.
 	}
-	refusal := g.takeRate(client.share.usage, policy, request.Events, false)
+	refusal := g.takeRate(client.share.usage, policy, request.Events, false, false)
 	if refusal != client.limitRefusal {
 		client.limitRefusal, client.refusedSequence = refusal, request.Sequence
 	}

@@ -63,6 +63,8 @@ type Sender struct {
 	RequestID string
 	// MayBorrowRate admits a batch beyond the credential's rate. The debt delays its following requests.
 	MayBorrowRate bool
+	// IsLookupOfWrite says that the batch is a query that precedes a write, such as one for its labels.
+	IsLookupOfWrite bool
 }
 
 // Submit packs a query, a keyed request or a request together with the clients' requests. For a request
@@ -131,7 +133,8 @@ func (g *Gateway) scheduleSubmission(sender *Sender, submission *submission) err
 		s.countRefusal(share)
 		return ErrOverloaded
 	}
-	if refusal := g.takeRate(share.usage, policy, events, sender.MayBorrowRate); refusal != nil {
+	refusal := g.takeRate(share.usage, policy, events, sender.MayBorrowRate, sender.IsLookupOfWrite)
+	if refusal != nil {
 		s.countRefusal(share)
 		return fmt.Errorf("%w: %w", ErrNotAccepted, refusal)
 	}

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
@@ -159,35 +158,6 @@ func TestKnownBugLostListOmitsTheFormerMachinesOfMovedReplicas(t *testing.T) {
 	if output, exitCode := runPacklog(t, d.directory, "tail", "--lost"); exitCode == 0 &&
 		!strings.Contains(output+d.runCommand(0, "tail"), `"acknowledged"`) {
 		violation = errors.New("tail --lost omits a lost event, and exits with 0: " + output)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugBorrowedRateRefusesAConfirmationByLabel(t *testing.T) {
-	t.Parallel()
-	d, manifestPath := deployCluster(t, 3, 1), filepath.Join(t.TempDir(), "venue.csv")
-	manifest := "section,row,first_seat,last_seat,price_level\n"
-	for row := range 100 {
-		manifest += fmt.Sprintf("Stalls,R%d,1,50,L%d\n", row, row%3)
-	}
-	require.NoError(t, os.WriteFile(manifestPath, []byte(manifest+"Circle,R1,1,50,L0\n"), 0o600))
-	d.runCommand(0, "import", manifestPath, "--show", "1")
-	order := reservation.NewID()
-	_, err := d.connectClient("sales").Hold(t.Context(), reservation.Seats{Show: 1, Section: 1, Quantity: 1},
-		order, order, 600)
-	require.NoError(t, err)
-	d.runCommand(0, "credentials", "set", "sales", "--max-rate", "5")
-	d.waitUntilHealthy()
-	d.waitForResponse(http.StatusOK, "sales", "GET /v1/shows/1/sections/Stalls/seats?limit=4096")
-	time.Sleep(5 * time.Second) // A debt of the burst alone ends within 2 s.
-	response := d.openHTTP("sales", "POST /v1/operations/confirm",
-		fmt.Sprintf(`{"show":1,"section":"Circle","row":"R1","seat":"1","reservation_id":"%s"}`, order))
-	require.NoError(t, response.Body.Close())
-	var violation error
-	if response.StatusCode == http.StatusTooManyRequests {
-		violation = errors.New("the confirmation gets 429 after one read")
-	} else if response.StatusCode != http.StatusOK {
-		t.Fatalf("the confirmation gets status %d, expected 200 or 429", response.StatusCode)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

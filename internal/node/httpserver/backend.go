@@ -84,6 +84,7 @@ func awaitReply(
 // that can wait no longer borrows the rate instead.
 func awaitReplyWithinRate(ctx context.Context, backend Backend, batch multibatch.Batch) (multibatch.Reply, error) {
 	request, sender := getRequestContext(ctx), getSender(ctx)
+	sender.IsLookupOfWrite = batch.Kind == multibatch.KindQuery && request != nil && request.isWrite
 	for {
 		if err := checkCallerConnection(request); err != nil {
 			return multibatch.Reply{}, err

@@ -22,6 +22,7 @@ type requestContext struct {
 	// bearer is set before the application's handler runs.
 	bearer    *bearer
 	requestID string
+	isWrite   bool
 	// hasReply says that a batch of the request has been answered.
 	hasReply atomic.Bool
 	// requiredSocket is nil without RequireConnectedCaller.

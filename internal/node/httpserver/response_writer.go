@@ -59,7 +59,7 @@ func newResponseWriter(connection *httpConnection, request *http.Request) *respo
 		responseBuffers: responseBufferPool.Get().(*responseBuffers), declaredSize: -1,
 		isHTTP10: request.ProtoMinor == 0, isHeadRequest: request.Method == http.MethodHead, isLast: request.Close,
 	}
-	w.ctx.connection, w.requestHeader = connection, request.Header
+	w.ctx.connection, w.ctx.isWrite, w.requestHeader = connection, request.Method == http.MethodPost, request.Header
 	if values := request.Header[requestIDHeader]; values != nil {
 		w.header[requestIDHeader], w.ctx.requestID = values[:1:1], values[0]
 	}
