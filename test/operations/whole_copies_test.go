@@ -307,3 +307,17 @@ func TestKnownBugStoreWithTheDirectoriesOfTheReplicasCannotBeRemoved(t *testing.
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestArchiveRemoveAfterAMoveNeedsEveryReplica(t *testing.T) {
+	t.Parallel()
+	oldStore := t.TempDir()
+	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(oldStore))
+	d.appendTextEvent("before the move")
+	d.moveArchiveStore(t.TempDir(), d.getReplicaIDs()...)
+	stopped := d.waitForPrimary()[2]
+	d.terminateNode(stopped)
+	requireText(t, d.runCommand(1, "archive", "remove", oldStore), stopped.String()+" has left the archive")
+	d.startNode(stopped)
+	d.waitUntilHealthy()
+	d.runCommand(0, "archive", "remove", oldStore)
+}

@@ -51,13 +51,31 @@ func (c *Client) CheckRemoval(
 		return nil, err
 	}
 	required := committed.FindMissingRanges([]catalog.OpRange{removal.AllowedOps}, query.LastOp)
-	answers := c.fetchCopyAnswers(ctx, c.getReplicaIDs(removal.ReplicaIndexes), query, func(answers []copyAnswer) bool {
-		return checkRemainingCopies(required, answers) == nil
+	ids := c.getReplicaIDs(removal.ReplicaIndexes)
+	checkAnswers := func(answers []copyAnswer) error {
+		return cmp.Or(checkMovedReplicasAnswer(removal.Stores, ids, answers), checkRemainingCopies(required, answers))
+	}
+	answers := c.fetchCopyAnswers(ctx, ids, query, func(answers []copyAnswer) bool {
+		return checkAnswers(answers) == nil
 	})
 	for _, answer := range answers {
 		usedStores = append(usedStores, answer.UsedStores...)
 	}
-	return usedStores, checkRemainingCopies(required, answers)
+	return usedStores, checkAnswers(answers)
+}
+
+// checkMovedReplicasAnswer needs the answer of each of ids that has left one of removedStores for another store,
+// because only that replica may know that the other store is damaged.
+func checkMovedReplicasAnswer(removedStores []catalog.Store, ids []config.NodeID, answers []copyAnswer) error {
+	for _, store := range removedStores {
+		id := config.NewReplicaID(store.ReplicaIndex)
+		hasAnswered := func(answer copyAnswer) bool { return answer.node == id && answer.err == nil }
+		if !store.IsCurrent() && slices.Contains(ids, id) && !slices.ContainsFunc(answers, hasAnswered) {
+			return fmt.Errorf("%s has left the archive %s, but does not report whether its present stores are intact; "+
+				"wait until 'packlog status' is healthy, or remove that member first", id, store.URL)
+		}
+	}
+	return nil
 }
 
 func checkRemainingCopies(required []catalog.OpRange, answers []copyAnswer) error {
