@@ -10,6 +10,6 @@ Found by a model-run test of ticketing's fixes.
 
 **Tests.** `TestBorrowedRateRefusesNoConfirmationByLabel`.
 
-**Cost.** Such queries can exceed the rate; see 6082.
+**Cost.** Such queries could exceed the rate, which 6082 corrects.
 
 The earlier expected-to-fail test was wrong: its one show needed no lookup, and its 429 came from the read's first batch. The test now has two shows.

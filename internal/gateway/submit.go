@@ -133,7 +133,8 @@ func (g *Gateway) scheduleSubmission(sender *Sender, submission *submission) err
 		s.countRefusal(share)
 		return ErrOverloaded
 	}
-	refusal := g.takeRate(share.usage, policy, events, sender.MayBorrowRate, sender.IsLookupOfWrite)
+	mayBorrow := sender.MayBorrowRate && !sender.IsLookupOfWrite // It would never repay a debt that it ignores.
+	refusal := g.takeRate(share.usage, policy, events, mayBorrow, sender.IsLookupOfWrite)
 	if refusal != nil {
 		s.countRefusal(share)
 		return fmt.Errorf("%w: %w", ErrNotAccepted, refusal)

@@ -2,20 +2,18 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// Each write has a first lookup within the rate, and a later one that borrows it.
-func TestKnownBugLookupsOfWritesExceedTheRate(t *testing.T) {
+// Each write has a first lookup within the rate, and a later one that asks to borrow it.
+func TestLookupsOfWritesStayWithinTheRate(t *testing.T) {
 	const rate, durationSeconds, borrowedEventCount = 2, 60, 16
 	authenticator := policyAuthenticator{"agency": {MaxEventRate: rate}}
 	h, admittedEventCount := newHarness(t, Options{Authenticator: authenticator}), 0
@@ -39,10 +37,7 @@ func TestKnownBugLookupsOfWritesExceedTheRate(t *testing.T) {
 		h.answerAllPacks(0)
 		h.advance(time.Second)
 	}
-	var violation error
 	if admittedEventCount > 2*rate*durationSeconds {
-		violation = fmt.Errorf("the gateway admits %d events in %d s at a max-rate of %d", admittedEventCount,
-			durationSeconds, rate)
+		t.Errorf("the gateway admits %d events in %d s at a max-rate of %d", admittedEventCount, durationSeconds, rate)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
