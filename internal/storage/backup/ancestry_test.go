@@ -173,6 +173,9 @@ func TestRestoreAfterAForkAcceptsOpsThatItSharesBeyondTheRecordedEnd(t *testing.
 		"a sibling":                       {[]syntheticLog{root, earlier, fork}, false},
 		"a sibling without its own op":    {[]syntheticLog{root, earlier.selectOps(1, 9), fork}, false},
 		"a second fork that is not ended": {[]syntheticLog{root, earlier, {fork.id, earlier.prepares[:20]}}, true},
+		"a second fork ahead": {
+			[]syntheticLog{root, earlier.selectOps(1, 12), {fork.id, earlier.prepares[:20]}}, true,
+		},
 	} {
 		err := checkKeepsOffsets(t.Context(), listSyntheticLogs(t, test.files...).GetHistory(fork.id), 20, recorded)
 		if (err != nil) != test.isRefused {
