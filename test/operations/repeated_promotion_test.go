@@ -76,6 +76,26 @@ func TestForcedQuorumWithAnEmptyDiskPausesTheSales(t *testing.T) {
 	requireHoldStatus(t, d.connectToReplicas(ids[:2]), 0, reservation.StatusSalePaused)
 }
 
+func TestForcedQuorumWithAnOldDiskSellsNoSeatTwice(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	d.createTenSeats()
+	d.waitUntilCommitIsReplicated()
+	ids := d.waitForPrimary()
+	d.killNode(ids[1])
+	oldCopy := d.copyDataDirectory(ids[1])
+	d.startNode(ids[1])
+	d.waitUntilHealthy()
+	d.killNode(ids[2])
+	requireHoldStatus(t, d.connectToReplicas(ids[:2]), 0, reservation.StatusOK)
+	for _, id := range ids[:2] {
+		d.powerOffMachine(id)
+	}
+	d.replaceDataDirectory(ids[1], oldCopy)
+	d.forceQuorum(ids[1:]...)
+	requireHoldStatus(t, d.connectToReplicas(ids[1:]), 0, reservation.StatusSalePaused)
+}
+
 // Only the record on the operator's machine knows a fork, whose wall clock was one day ahead.
 func TestForcedQuorumReplacesTheForkOfTheOperatorsRecord(t *testing.T) {
 	t.Parallel()

@@ -210,7 +210,7 @@ func TestTrustDiskEndsBlockedRecovery(t *testing.T) {
 	d.waitForStatusText(exitCodeUnavailable, fmt.Sprintf("%s cannot be verified without %s", rebooted, ids[0]))
 	requireText(t, d.runCommand(1, "recover", "--index", rebootedIndex), "pass --trust-disk")
 	load.expectsFork.Store(true)
-	d.runCommand(0, "recover", "--trust-disk", "--index", rebootedIndex)
+	d.runCommand(0, "recover", "--trust-disk", "--no-old-disk", "--index", rebootedIndex)
 	load.stopAndVerify()
 }
 

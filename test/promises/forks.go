@@ -238,7 +238,7 @@ func (f *injector) forceQuorumOfIntactDisks() {
 	f.startNodes(survivors...)
 	f.recordOutage()
 	started.IsLossless = true
-	f.recoverQuorum(started, survivors, "--trust-disk")
+	f.recoverQuorum(started, survivors, "--trust-disk", "--no-old-disk")
 	f.requireService()
 	f.startNodes(absentees...)
 	f.finishFork(started, absentees)
@@ -255,17 +255,12 @@ func (f *injector) forceQuorumOfOldDisks() {
 	f.requireService()
 	f.crashMachines(f.replicas...)
 	f.restoreDisks(survivors...)
-	isErased := f.random.IntN(2) == 0
-	if isErased {
+	if f.random.IntN(2) == 0 {
 		f.eraseDisks(survivors[f.random.IntN(len(survivors))])
 	}
 	f.startNodes(survivors...)
 	f.recordOutage()
-	flags := []string{"--trust-disk"}
-	if !isErased || len(f.replicas)%2 == 0 { // The disks that look complete then intersect every majority.
-		flags = append(flags, "--pause-sales")
-	}
-	f.recoverQuorum(started, survivors, flags...)
+	f.recoverQuorum(started, survivors, "--trust-disk")
 	// An old disk may have ops that the replaced history has truncated, so LastPause cannot be compared with that.
 	f.waitForPauses(started, survivors)
 	f.requireService()

@@ -23,8 +23,9 @@ type ForkOptions struct {
 	PromotedIDs []int
 	// AbandonsInheritedLog permits a fork before the end of the log that an earlier forced quorum has selected.
 	AbandonsInheritedLog bool
-	// PausesSales sets wire.Fork.MayLoseRequests, as for a disk that is an old copy, which no replica can detect.
-	PausesSales bool
+	// ExcludesOldDisks states that no disk is an old copy, which no replica can detect. Without it every fork has
+	// wire.Fork.MayLoseRequests.
+	ExcludesOldDisks bool
 	// LatestID is the latest related history that any node knows, or zero. The fork replaces it too.
 	LatestID wire.HistoryID
 }
@@ -69,7 +70,7 @@ func (r *Replica) ForceQuorum(options ForkOptions) error {
 	latestID := r.findLatestHistory(options.LatestID)
 	record.AddFork(wire.Fork{
 		ParentID: parentID, Head: head, Common: r.findCommonPosition(founders),
-		MayLoseRequests: options.PausesSales || len(options.PromotedIDs) > 0 || head.IsBefore(selectedHead) ||
+		MayLoseRequests: !options.ExcludesOldDisks || len(options.PromotedIDs) > 0 || head.IsBefore(selectedHead) ||
 			latestID != parentID || r.mayLackCommittedOps(founders),
 	})
 	_, wall := r.host.GetTime()

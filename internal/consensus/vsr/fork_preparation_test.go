@@ -52,32 +52,29 @@ func TestRepeatedForceQuorumKeepsTheSelectedLog(t *testing.T) {
 }
 
 func TestForkSaysWhetherRequestsMayBeLost(t *testing.T) {
+	options := ForkOptions{ExcludesOldDisks: true}
 	t.Run("intact majority", func(t *testing.T) {
 		c, _, _ := newRebootedMajority(t)
-		c.expectLossFlag(c.forceQuorum(), false)
-	})
-	t.Run("operator", func(t *testing.T) {
-		c, _, _ := newRebootedMajority(t)
-		c.expectLossFlag(c.forceQuorumWith(ForkOptions{PausesSales: true}), true)
+		c.expectLossFlag(c.forceQuorumWith(options), false)
 	})
 	t.Run("empty disk", func(t *testing.T) {
 		c, _, _ := newRebootedMajority(t)
 		c.nodes[1].reboot(testDisk{})
-		c.expectLossFlag(c.forceQuorum(), true)
+		c.expectLossFlag(c.forceQuorumWith(options), true)
 	})
 	t.Run("damaged disk", func(t *testing.T) {
 		c, _, last := newRebootedMajority(t)
 		disk := c.nodes[1].disk
 		disk.metadata.LostView, disk.metadata.LostOp = last.View, last.Op+1
 		c.nodes[1].reboot(disk)
-		c.expectLossFlag(c.forceQuorum(), true)
+		c.expectLossFlag(c.forceQuorumWith(options), true)
 	})
 	t.Run("abandoned log", func(t *testing.T) {
 		c, _ := newClusterWithOneLatestLog(t)
-		c.forceQuorum()
+		c.forceQuorumWith(options)
 		c.advance(20)
 		c.nodes[1].kill()
-		c.expectLossFlag(c.forceQuorumWith(ForkOptions{AbandonsInheritedLog: true}), true)
+		c.expectLossFlag(c.forceQuorumWith(ForkOptions{AbandonsInheritedLog: true, ExcludesOldDisks: true}), true)
 	})
 	t.Run("interrupted switch of the regions", func(t *testing.T) {
 		c := newClusterWithStandbys(t)
@@ -88,8 +85,22 @@ func TestForkSaysWhetherRequestsMayBeLost(t *testing.T) {
 		for _, node := range c.nodes[:3] {
 			node.kill()
 		}
-		c.expectLossFlag(c.forceQuorum(), true)
+		c.expectLossFlag(c.forceQuorumWith(options), true)
 	})
+}
+
+func TestForkOfAnOldDiskPausesTheSales(t *testing.T) {
+	c, _ := newBareMajority(t, 3)
+	oldDisk := c.nodes[0].disk.clone()
+	acknowledged := c.commitAndForget()
+	c.nodes[1].kill()
+	c.nodes[0].reboot(oldDisk)
+	c.nodes[2].start()
+	initiator := c.forceQuorum()
+	if head := initiator.getInheritedHead(); head.Op >= acknowledged.Op {
+		t.Fatalf("the fork inherits op %d, expected the loss of op %d", head.Op, acknowledged.Op)
+	}
+	c.expectLossFlag(initiator, true)
 }
 
 // Replica 1 is empty and receives nothing, so it never fetches the log as a founder.

@@ -76,17 +76,3 @@ func TestKnownBugForkDoesNotReplaceAnUnknownForkWithALaterWallClock(t *testing.T
 	}
 	knownbug.ExpectFailure(t, violation)
 }
-
-func TestKnownBugForkOfAnOldDiskPausesNoSale(t *testing.T) {
-	c, _ := newBareMajority(t, 3)
-	oldDisk := c.nodes[0].disk.clone()
-	acknowledged := c.commitAndForget()
-	c.nodes[1].kill()
-	c.nodes[0].reboot(oldDisk)
-	c.nodes[2].start()
-	var violation error
-	if fork := c.forceQuorum().metadata.ForkRecord.Forks[0]; fork.Head.Op < acknowledged.Op && !fork.MayLoseRequests {
-		violation = fmt.Errorf("the fork loses op %d, and does not pause the sales", acknowledged.Op)
-	}
-	knownbug.ExpectFailure(t, violation)
-}

@@ -81,7 +81,7 @@ func TestRecoveryGivesUpAnAbsentForkOnlyWithTheFlag(t *testing.T) {
 					status.SuccessorID = evidence.successorID
 					return status
 				}
-				options := RecoveryOptions{Record: evidence.record}
+				options := RecoveryOptions{Record: evidence.record, ExcludesOldDisks: true}
 				require.ErrorText(t, f.runRecovery(t, region, &options), "--abandon-inherited-log")
 				f.requireForcedIndexes(t)
 				options.AbandonsInheritedLog = true

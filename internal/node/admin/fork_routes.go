@@ -25,10 +25,10 @@ const (
 	suspendParameter  = "suspend"
 
 	// These are the vsr.ForkOptions. promotedParameter names one voter of a promoted region.
-	promotedParameter = "promoted"
-	abandonParameter  = "abandon_inherited_log"
-	pauseParameter    = "pause_sales"
-	latestParameter   = "latest"
+	promotedParameter  = "promoted"
+	abandonParameter   = "abandon_inherited_log"
+	noOldDiskParameter = "no_old_disk"
+	latestParameter    = "latest"
 )
 
 type forceQuorumResponse struct {
@@ -66,7 +66,7 @@ func (c *Client) callPrepareFork(
 func (h *Handler) serveForceQuorum(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
 	options := vsr.ForkOptions{
-		AbandonsInheritedLog: isTrue(query, abandonParameter), PausesSales: isTrue(query, pauseParameter),
+		AbandonsInheritedLog: isTrue(query, abandonParameter), ExcludesOldDisks: isTrue(query, noOldDiskParameter),
 	}
 	var parentID wire.HistoryID
 	err := parentID.UnmarshalText([]byte(query.Get(parentParameter)))
@@ -93,10 +93,10 @@ func (c *Client) callForceQuorum(
 	ctx context.Context, id config.NodeID, parentID wire.HistoryID, options vsr.ForkOptions,
 ) error {
 	query := url.Values{
-		parentParameter:  {parentID.String()},
-		abandonParameter: {strconv.FormatBool(options.AbandonsInheritedLog)},
-		pauseParameter:   {strconv.FormatBool(options.PausesSales)},
-		latestParameter:  {options.LatestID.String()},
+		parentParameter:    {parentID.String()},
+		abandonParameter:   {strconv.FormatBool(options.AbandonsInheritedLog)},
+		noOldDiskParameter: {strconv.FormatBool(options.ExcludesOldDisks)},
+		latestParameter:    {options.LatestID.String()},
 	}
 	for _, id := range options.PromotedIDs {
 		query.Add(promotedParameter, strconv.Itoa(id))

@@ -30,8 +30,8 @@ type RecoveryOptions struct {
 	// Record is that of the operator's earlier recoveries. SaveRecord, if set, stores a new one before a fork.
 	Record     RecoveryRecord
 	SaveRecord func(RecoveryRecord)
-	// AbandonsInheritedLog and PausesSales are those of vsr.ForkOptions.
-	AbandonsInheritedLog, PausesSales bool
+	// AbandonsInheritedLog and ExcludesOldDisks are those of vsr.ForkOptions.
+	AbandonsInheritedLog, ExcludesOldDisks bool
 }
 
 // RecoveryRecord is what a recovery leaves for later ones, in case no replica that runs then has kept it.
@@ -167,7 +167,7 @@ func (r *Recovery) requestFork(ctx context.Context, initiatorID config.NodeID) e
 	}
 	options := vsr.ForkOptions{
 		PromotedIDs: r.promotedIDs, LatestID: fork.LatestID, AbandonsInheritedLog: r.options.AbandonsInheritedLog,
-		PausesSales: r.options.PausesSales || r.requiresFork || r.DiffersFromListedVoters(parent),
+		ExcludesOldDisks: r.options.ExcludesOldDisks && !r.requiresFork && !r.DiffersFromListedVoters(parent),
 	}
 	if len(r.listPossibleForks(parent)) > 0 { // The ID of such a fork is unknown, but has at least this fork number.
 		options.LatestID = wire.NewForkHistoryID(0, fork.LatestID, 0)

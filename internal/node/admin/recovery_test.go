@@ -67,7 +67,7 @@ func (f *recoveryFixture) serveRequest(index int, writer http.ResponseWriter, re
 	case request.URL.Path == forceQuorumPath && f.refusesFork:
 		http.Error(writer, "no majority", http.StatusConflict)
 	case request.URL.Path == forceQuorumPath:
-		f.pausesSales = isTrue(request.URL.Query(), pauseParameter)
+		f.pausesSales = !isTrue(request.URL.Query(), noOldDiskParameter)
 		f.latestID = request.URL.Query().Get(latestParameter)
 		f.forcedIndexes = append(f.forcedIndexes, index)
 		writeJSON(writer, forceQuorumResponse{IsForced: true})

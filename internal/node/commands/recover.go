@@ -31,8 +31,8 @@ disk is not an old copy. If those peers are gone for good, or a majority of the
 disks is lost, the cluster stays unavailable. This command makes the running
 replicas, which must be a majority, begin a new history with the latest log
 among them. Offsets and backups from before that fork stay valid. Clients fail
-their pending requests and open new sessions. If empty, damaged or lagging disks
-may lack an acknowledged request, every open sale is paused.
+their pending requests and open new sessions. Every open sale is paused, because
+a disk that is an old copy lacks acknowledged requests, and looks intact.
 
 With --promote-region the replicas of a standby region do that, after the loss of
 the voters' region. They become the voters, and every open sale is paused. The
@@ -76,9 +76,10 @@ It exits with 3 if the replicas are still copying the log after 30 s.`,
 		"make the standbys of the region with this `name` the voters")
 	command.Flags().BoolVar(&options.AbandonsInheritedLog, "abandon-inherited-log", false,
 		"give up the log that an earlier run has selected or begun, because its disks are gone for good")
-	command.Flags().BoolVar(&options.PausesSales, "pause-sales", false,
-		"pause every open sale in the new history, because a disk may be an old copy")
+	command.Flags().BoolVar(&options.ExcludesOldDisks, "no-old-disk", false,
+		"confirm that no disk is an old copy, so that the sales stay open if enough disks are intact")
 	command.MarkFlagsMutuallyExclusive("trust-disk", "promote-region")
+	command.MarkFlagsMutuallyExclusive("no-old-disk", "promote-region")
 	return command
 }
 
