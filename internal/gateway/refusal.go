@@ -31,7 +31,7 @@ type rateRefusal struct {
 
 // takeRate charges events to the MaxEventRate of policy, or returns their refusal. It is the generic cell rate
 // algorithm, on state that all cores share. With Sender.MayBorrowRate it charges them beyond the burst. That debt
-// has no bound, so urgent events ignore it, as do the lookups that may precede them.
+// has no bound, so urgent events and the lookups that may precede them postpone its end instead of waiting for it.
 func (g *Gateway) takeRate(
 	usage *credentialUsage, policy *credentials.Policy, events []byte, mayBorrow, isLookupOfWrite bool,
 ) *wire.Refusal {
@@ -68,9 +68,13 @@ func (g *Gateway) takeRate(
 		if excess >= 0 && !mayBorrow {
 			return &wire.Refusal{Text: cached.text, RetryAfter: min(excess+1, maxRetryAfter)}
 		}
-		if chargedEndTime.CompareAndSwap(endTime, int64(g.now+debt+increment)) {
-			return nil
+		if !chargedEndTime.CompareAndSwap(endTime, int64(g.now+debt+increment)) {
+			continue
 		}
+		if !mayBorrow && time.Duration(usage.borrowedDebtEndTime.Load()) > g.now {
+			usage.borrowedDebtEndTime.Add(int64(increment))
+		}
+		return nil
 	}
 }
 

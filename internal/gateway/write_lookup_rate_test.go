@@ -2,14 +2,12 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -55,19 +53,25 @@ func TestLookupsOfWritesStayWithinTheRate(t *testing.T) {
 	}
 }
 
-func TestKnownBugLookupsOfWritesUseTheRateThatAReadHasBorrowed(t *testing.T) {
-	const rate, durationSeconds = 2, 30
+// A read borrows whenever its first step is admitted, and the lookups of writes take the whole rate.
+func TestLookupsOfWritesRepayNoRateThatAReadHasBorrowed(t *testing.T) {
+	const rate, durationSeconds, borrowedEventCount = 2, 600, 60
 	c := newLookupCounter(t, policyAuthenticator{"agency": {MaxEventRate: rate}})
-	c.submitLookup(t, rate*durationSeconds, Sender{MayBorrowRate: true})
 	for range durationSeconds {
+		if c.submitLookup(t, 1, Sender{}) {
+			c.submitLookup(t, borrowedEventCount, Sender{MayBorrowRate: true})
+		}
 		c.submitLookup(t, rate, Sender{IsLookupOfWrite: true})
 		c.answerAllPacks(0)
 		c.advance(time.Second)
 	}
-	var violation error
-	if c.admittedEventCount > 3*rate*durationSeconds/2 {
-		violation = fmt.Errorf("the gateway admits %d events in %d s at a max-rate of %d", c.admittedEventCount,
-			durationSeconds, rate)
+	if limit := rate*(durationSeconds+1) + borrowedEventCount; c.admittedEventCount > limit {
+		t.Errorf("the gateway admits %d events in %d s at a max-rate of %d, expected at most %d",
+			c.admittedEventCount, durationSeconds, rate, limit)
 	}
-	knownbug.ExpectFailure(t, violation)
+	for attemptCount := 0; !c.submitLookup(t, 1, Sender{}); attemptCount++ {
+		if c.advance(time.Second); attemptCount > borrowedEventCount/rate+1 {
+			t.Fatalf("a read is refused %d s after the last lookup", attemptCount)
+		}
+	}
 }
