@@ -159,3 +159,24 @@ func TestReplyCacheReturnsItsMemoryAfterAnOverload(t *testing.T) {
 		t.Errorf("%d of %d pages of an empty reply cache are resident", residentCount, len(pages))
 	}
 }
+
+func TestEachCredentialHasKeysAfterTheFloodsOfAllOthers(t *testing.T) {
+	const guaranteedKeyCount = 63 // Admit needs space for the largest result.
+	for rulesVersion, isGuaranteed := range map[wire.RulesVersion]bool{
+		wire.RulesVersion4: false, wire.RulesVersion5: true,
+	} {
+		limits := NewDefaultLimits()
+		limits.KeyTableBytes, limits.IsRaisable = floodKeyCount*2*keyCellSize, true
+		limits.CriticalKeyBytes, limits.OverflowKeyBytes = limits.KeyTableBytes, limits.KeyTableBytes
+		store := arraystore.New(arraystore.Options{})
+		t.Cleanup(store.Close)
+		table, minCount := NewKeyTable(store, limits), floodKeyCount
+		table.BeginPrepare(1, rulesVersion)
+		for name := 'A'; name <= 'z'; name++ {
+			minCount = min(minCount, recordHolds(table, string(name), 2*floodKeyCount, true))
+		}
+		if isGuaranteed && minCount != guaranteedKeyCount || !isGuaranteed && minCount != 0 {
+			t.Errorf("rules version %d gives a credential %d keys", rulesVersion, minCount)
+		}
+	}
+}

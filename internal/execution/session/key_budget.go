@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // No key is evicted before it expires, so a full pool must refuse. It does so by priority, so that a flood refuses no
@@ -18,6 +19,10 @@ const (
 
 // rejectionLimitFactor derives the space for rejections from the limit. Most holds of a busy sale are rejected.
 const rejectionLimitFactor = 2
+
+// guaranteedKeyBytes is what each actor may use from rules version 5 on, whatever the others use. It holds 64 keys of
+// one-event requests, or one of the largest request.
+const guaranteedKeyBytes = 4 << 10
 
 // keyBudget has the sizes in bytes from which the thresholds of the pool derive.
 type keyBudget struct{ limit, criticalBytes, overflowBytes int64 }
@@ -60,10 +65,23 @@ func (t *KeyTable) hasSpace(actor uint32, class packlog.KeyClass, hasSuccess boo
 	freeBytes := budget.getPoolBytes() - header.successBytes - header.rejectionBytes - size
 	switch {
 	case freeBytes < 0:
-		return false
+		return t.hasGuaranteedSpace(actor, size)
 	case hasSuccess && header.successBytes+size <= budget.getSuccessLimit(class),
 		!hasSuccess && header.rejectionBytes+size <= budget.getRejectionLimit(class):
 		return true
 	}
-	return t.pool.accounts.getAccount(actor).size+size <= min(budget.limit, freeBytes)
+	return t.pool.accounts.getAccount(actor).size+size <= min(budget.limit, freeBytes) ||
+		t.hasGuaranteedSpace(actor, size)
+}
+
+// hasGuaranteedSpace uses the part of the pool that is reserved for raises of the limit.
+func (t *KeyTable) hasGuaranteedSpace(actor uint32, size int64) bool {
+	header := t.pool.headers.Get(0)
+	return t.rulesVersion >= wire.RulesVersion5 &&
+		t.pool.accounts.getAccount(actor).size+size <= min(guaranteedKeyBytes, t.GetLimit()) &&
+		header.successBytes+header.rejectionBytes+size <= t.limits.getMaxPoolBytes()
+}
+
+func (l Limits) getMaxPoolBytes() int64 {
+	return l.makeKeyBudget(l.getCeilings().KeyTableBytes).getPoolBytes()
 }

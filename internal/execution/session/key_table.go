@@ -42,7 +42,7 @@ func (t *KeyTable) HasRecentRefusal() bool {
 func NewKeyTable(store *arraystore.Store, limits Limits) *KeyTable {
 	return &KeyTable{
 		limits: limits, window: int64(limits.KeyWindow), legacyKeyRings: newLegacyKeyRings(store, limits),
-		pool: newKeyPool(store, limits, limits.makeKeyBudget(limits.getCeilings().KeyTableBytes).getPoolBytes()),
+		pool: newKeyPool(store, limits, limits.getMaxPoolBytes()),
 	}
 }
 
