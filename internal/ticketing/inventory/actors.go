@@ -40,7 +40,7 @@ type actorState struct {
 	actors      hashTable[actorEntry]
 	// reservationActors has the actor index of the creator, by reservation index.
 	reservationActors table[uint32]
-	// ticketHolders has, by ticket index, 1 + the index of an actor that holds the ticket under a limit of seats.
+	// ticketHolders has, by ticket index, 1 + the index of the actor that holds the ticket, if countsHeldSeats was true.
 	ticketHolders table[uint32]
 	// countingActors has, by actor index, the earlier actor of the same name that counts its held seats, or 0.
 	countingActors table[uint32]
@@ -126,7 +126,11 @@ func (m *Machine) fitsHeldSeatLimit(quantity uint32) bool {
 	return limit == 0 || m.actors.entries.get(m.getCountingActor(m.actorIndex)).HeldSeatCount+quantity <= limit
 }
 
-// countHeldSeats charges new tickets to the current actor, which has a limit of seats.
+func (m *Machine) countsHeldSeats() bool {
+	return m.actorLimits.MaxHeldSeatCount != 0 || m.actorIndex != 0 && m.hasRule(ruleHeldSeatsByName)
+}
+
+// countHeldSeats charges new tickets to the current actor.
 func (m *Machine) countHeldSeats(ticketIndexes []uint32) {
 	m.actorHeader.mutate(0).HeldSeatCount += uint32(len(ticketIndexes))
 	actorIndex := m.getCountingActor(m.actorIndex)

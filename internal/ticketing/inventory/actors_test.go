@@ -199,3 +199,22 @@ func TestHeldSeatsCountUnderAnotherActorIDOfTheSameName(t *testing.T) {
 	h.expectStatusAs(kiosk, reservation.StatusHeldSeatLimitExceeded, newOrderLine(0, 1, carol))
 	h.expectStatusAs(kiosk, reservation.StatusOK, reservation.NewReleaseReservation(alice), newOrderLine(0, 3, carol))
 }
+
+func TestSeatsHeldBeforeALimitCountFromRulesVersion5(t *testing.T) {
+	for rulesVersion, expected := range map[wire.RulesVersion]reservation.Status{
+		wire.RulesVersion4: reservation.StatusOK, wire.RulesVersion5: reservation.StatusHeldSeatLimitExceeded,
+	} {
+		h := newHarnessWithRules(t, Limits{}, rulesVersion)
+		h.expectOK(reservation.NewCreateShow(1, 0), reservation.NewCreateSection(1, 0, 10))
+		holdSeat := func(seat uint32) reservation.Event {
+			return newHold(reservation.Seats{Show: 1, Seat: seat, Quantity: 1}, makeID(1000+seat))
+		}
+		limited := testActor{id: 1, limits: multibatch.ActorLimits{MaxHeldSeatCount: 1}}
+		h.expectStatusAs(testActor{id: 1}, reservation.StatusOK, holdSeat(0))
+		h.expectStatusAs(limited, expected, holdSeat(1))
+		h.expectOK(reservation.NewReleaseReservation(makeID(1000)))
+		if rulesVersion == wire.RulesVersion5 {
+			h.expectStatusAs(limited, reservation.StatusOK, holdSeat(2))
+		}
+	}
+}

@@ -188,7 +188,7 @@ func (m *Machine) createTickets(
 ) {
 	s, entry, expiry := order.section, order.entry, order.expiry
 	indexes := m.allocateTickets(order.header, count)
-	if m.actorLimits.MaxHeldSeatCount != 0 {
+	if m.countsHeldSeats() {
 		m.countHeldSeats(indexes[:count])
 	}
 	var slots []slot

@@ -40,6 +40,7 @@ func (m *Machine) prefetchAllocations() {
 			p.queue.Add(m.tickets.getAddress(index))
 			p.queue.AddIf(m.customers.getEntryCount() != 0, m.customerLinks.getAddress(index))
 			p.queue.AddIf(m.classNames.getEntryCount() != 0, m.ticketClasses.getAddress(index))
+			p.queue.AddIf(m.actorHeader.get(0).HeldSeatCount != 0, m.ticketHolders.getAddress(index))
 		}
 	}
 	first, count = prefetchInsertions(&p.queue, &p.reservations, &m.reservations)

@@ -21,6 +21,9 @@ func (m *Machine) prefetchTicketRange(firstIndex, count uint32) {
 	if m.classNames.getEntryCount() != 0 {
 		m.ticketClasses.queueRange(queue, firstIndex, count)
 	}
+	if m.actorHeader.get(0).HeldSeatCount != 0 {
+		m.ticketHolders.queueRange(queue, firstIndex, count)
+	}
 }
 
 // advanceTicketSteps runs each step before those that add to its list. hasUnnamedSeats says that the slots of some
@@ -80,6 +83,7 @@ func (m *Machine) prefetchUnsweptSlots(firstSlot, count uint32) {
 		queue.Add(m.tickets.getAddress(index))
 		queue.Add(m.customerLinks.getAddress(index))
 		queue.Add(m.ticketClasses.getAddress(index))
+		queue.AddIf(m.actorHeader.get(0).HeldSeatCount != 0, m.ticketHolders.getAddress(index))
 	}
 	queue.Flush()
 	var previous uint32

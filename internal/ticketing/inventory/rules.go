@@ -65,7 +65,7 @@ const (
 	ruleOneReplacedLine   = rule(wire.RulesVersion5) // A hold replaces the expired line of at most one section.
 	ruleLevelsBySeat      = rule(wire.RulesVersion5) // A search in a set of price levels prefers the lowest seat.
 	ruleComparedGroups    = rule(wire.RulesVersion5) // A repeated hold in a show compares its group of sections.
-	ruleHeldSeatsByName   = rule(wire.RulesVersion5) // The actors of one name share their count of held seats.
+	ruleHeldSeatsByName   = rule(wire.RulesVersion5) // The actors of one name count all their held seats together.
 	ruleDeepPartitions    = rule(wire.RulesVersion5) // The IDs of one date can have 2^26 records of ended holds.
 	ruleExactCompaction   = rule(wire.RulesVersion5) // Compaction changes no creator, scan work or room for tickets.
 )
