@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -17,7 +18,7 @@ func SetActor(batch *multibatch.Batch, principal *credentials.Principal) {
 	}
 	switch batch.Kind {
 	case multibatch.KindOpenSession:
-		batch.Limits.MaxEntryCount = policy.MaxSessionCount
+		batch.Actor, batch.Limits.MaxEntryCount = cmp.Or(principal.SessionOwnerID, principal.ID), policy.MaxSessionCount
 	case multibatch.KindKeyedRequest:
 		batch.Limits.MaxEntryCount = policy.MaxKeyCount
 	default:

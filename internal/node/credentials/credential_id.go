@@ -17,6 +17,31 @@ func (c *mergedCredential) getID() uint32 {
 	return cmp.Or(c.assignedID, c.separatedID, computeID(c.TokenHash))
 }
 
+// getSessionOwnerID omits the sessions of earlier tokens from the count of c, since their clients cannot close them.
+func (c *mergedCredential) getSessionOwnerID() uint32 {
+	if c.replacesToken {
+		return computeID(c.TokenHash)
+	}
+	return c.getID()
+}
+
+// markReplacingTokens runs while r.credentials includes the revoked ones.
+func (r *mergedRegistry) markReplacingTokens() {
+	revokedIDs := map[uint32]bool{}
+	for tokenHash := range r.revokedTokenHashes {
+		revokedIDs[computeID(tokenHash)] = true
+	}
+	for _, c := range r.credentials {
+		if r.revokedTokenHashes[c.TokenHash] {
+			revokedIDs[c.getID()] = true
+		}
+	}
+	for index := range r.credentials {
+		c := &r.credentials[index]
+		c.replacesToken = c.assignedID != 0 && revokedIDs[c.assignedID]
+	}
+}
+
 // separateUnsignedIDs gives each credential of version 0.4 whose ID another of them has an ID that is derived from its
 // name. That version drew its tokens without regard to their IDs.
 func (r *mergedRegistry) separateUnsignedIDs() {
@@ -53,11 +78,19 @@ func newIDAllocator(registry *mergedRegistry) *idAllocator {
 		a.recordID(c.getID(), c.Name)
 	}
 	for tokenHash := range registry.revokedTokenHashes {
-		if id := computeID(tokenHash); !a.isUsed(id) {
-			a.namesByID[id] = ""
-		}
+		a.reserveTokenID(tokenHash)
+	}
+	for _, c := range registry.credentials {
+		a.reserveTokenID(c.TokenHash)
 	}
 	return a
+}
+
+// reserveTokenID keeps other credentials from the ID of a token, which may own sessions.
+func (a *idAllocator) reserveTokenID(tokenHash string) {
+	if id := computeID(tokenHash); !a.isUsed(id) {
+		a.namesByID[id] = ""
+	}
 }
 
 func (a *idAllocator) isUsed(id uint32) bool {

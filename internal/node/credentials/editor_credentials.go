@@ -56,10 +56,11 @@ func (e *Editor) AddCredentials(names []string, role Role, channel uint8, policy
 			entry.TokenHash = hashToken([]byte(client.Token))
 		}
 		credential := Credential{RegistryEntry: entry, Policy: policy}
-		if policy.IsOwnerOnly { // Its counts of seats, keys and sessions outlast its token.
+		if policy.IsOwnerOnly { // Its counts of seats and keys outlast its token.
 			credential.AssignedID = ids.findStableID(name)
 		}
 		ids.recordID(credential.GetID(), name)
+		ids.reserveTokenID(entry.TokenHash)
 		added = append(added, credential)
 		client.addRevocations(registry.revokedCertificates)
 		clients = append(clients, client)

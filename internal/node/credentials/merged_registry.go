@@ -41,6 +41,8 @@ type mergedCredential struct {
 	assignedID uint32
 	// separatedID is set by separateUnsignedIDs.
 	separatedID uint32
+	// replacesToken says that a revoked token had assignedID.
+	replacesToken bool
 }
 
 func (c *mergedCredential) copyCredential() Credential {
@@ -72,6 +74,7 @@ func mergeRegistry(file *Registry, changeLists ...[]*change) *mergedRegistry {
 	for _, c := range r.changes {
 		r.applyChange(c, indexes)
 	}
+	r.markReplacingTokens()
 	r.credentials = slices.DeleteFunc(r.credentials, func(c mergedCredential) bool {
 		if r.revokedTokenHashes[c.TokenHash] {
 			return true

@@ -186,10 +186,10 @@ func (n *Node) updateState(update func(*nodeState) (hasChanged bool)) {
 func updatePrincipal(previous *Principal, c mergedCredential) *Principal {
 	principal := previous
 	if previous == nil || previous.Name != c.Name || previous.Role != c.Role || previous.Channel != c.Channel ||
-		previous.ID != c.getID() {
+		previous.ID != c.getID() || previous.SessionOwnerID != c.getSessionOwnerID() {
 		principal = &Principal{
 			Name: c.Name, ID: c.getID(), Role: c.Role, Channel: c.Channel, tokenHash: c.TokenHash,
-			account: &account{name: c.Name},
+			SessionOwnerID: c.getSessionOwnerID(), account: &account{name: c.Name},
 		}
 	}
 	principal.account.policy.Store(c.policy)

@@ -12,8 +12,10 @@ import (
 type Principal struct {
 	Name string
 	// ID is the credential's multibatch.Batch.Actor. It is 0 for a node, and in a cluster without TLS.
-	ID   uint32
-	Role Role
+	ID uint32
+	// SessionOwnerID replaces ID in the registration of a session, unless it is 0.
+	SessionOwnerID uint32
+	Role           Role
 	// Channel is 0 except in RoleSales.
 	Channel uint8
 
