@@ -12,6 +12,6 @@ a problem of `status`, a metric, an alert and a log line.
 
 **Not built.** A digest of the registry on the gateway link needs a link version, and the gateway could still not fetch what it lacks.
 
-**Test.** `TestGatewayThatReachesNoAdminAddressStopsOrIsNamed`.
+**Test.** `TestGatewayThatReachesNoAdminAddressStops`. 7003 stops a listed gateway too.
 
 **Cost.** A joined gateway stops selling while it reaches no admin address, and for up to 250 ms after a pause of over 5 s.

@@ -74,7 +74,7 @@ func (d *deployment) installAdminFirewalls() (firewalls []*firewall) {
 	return firewalls
 }
 
-func TestGatewayThatReachesNoAdminAddressStopsOrIsNamed(t *testing.T) {
+func TestGatewayThatReachesNoAdminAddressStops(t *testing.T) {
 	t.Parallel()
 	d, host := deployCluster(t, 3, 1), allocateHost()
 	d.runCommand(0, "credentials", "renew", "gateway-shared")
@@ -106,6 +106,10 @@ func TestGatewayThatReachesNoAdminAddressStopsOrIsNamed(t *testing.T) {
 	waitForCode(":7403", "/v1/shows", header, http.StatusServiceUnavailable)
 	waitForCode(":7402", "/readyz", http.Header{}, http.StatusServiceUnavailable)
 	d.waitForStatusText(exitCodeDegraded, "gateway-0 reaches no replica's admin_address")
+	listed := d.cluster.Gateways[0].HTTPAddress
+	if code, _ := d.callListener(listed, http.MethodGet, "/v1/gateways", header); code != http.StatusServiceUnavailable {
+		t.Errorf("the gateway of the cluster file answers with status %d, expected 503", code)
+	}
 	d.runCommand(0, "credentials", "revoke", "sales")
 	waitUntil(t, func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -30,7 +30,7 @@ type NodeStatus struct {
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	// Registry is the version of the registry that the node enforces, or nil without TLS.
 	Registry *credentials.RegistryVersion `json:"registry,omitempty"`
-	// RegistryError says why a joined gateway serves no client.
+	// RegistryError says why a standalone gateway serves no client.
 	RegistryError string `json:"registry_error,omitempty"`
 	// AdminSilenceSeconds is for how long a standalone gateway has reached a primary, but no replica's admin address.
 	AdminSilenceSeconds float64 `json:"admin_silence_seconds,omitempty"`

@@ -112,7 +112,7 @@ func (p *process) getStatus() *admin.NodeStatus {
 		status.CertificateExpiry = p.credentials.GetCertificateExpiry()
 		status.Registry = new(p.credentials.GetRegistryVersion())
 	}
-	if err := p.registryLease.checkLease(); err != nil {
+	if err := p.checkRegistry(); err != nil {
 		status.RegistryError = err.Error()
 	}
 	status.AdminSilenceSeconds = time.Duration(p.adminSilence.Load()).Seconds()

@@ -138,7 +138,8 @@ func (a *announcer) measureSilence() {
 	hasPrimary := a.process.gateway.uplink.HasPrimary(eventloop.ReadClock())
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !hasPrimary {
+	// Only an answer ends a silence that has stopped the gateway.
+	if !hasPrimary && time.Duration(a.process.adminSilence.Load()) <= admin.RegistrationTimeout {
 		a.silenceStartTime = time.Now()
 	}
 	silence := time.Since(a.silenceStartTime)

@@ -225,7 +225,7 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 		Cluster: p.Cluster, ListenAddress: p.addresses.GetListenAddress(p.addresses.ClientAddress),
 		ClientAddress: p.addresses.ClientAddress, Admission: p.Application.Admission, ForkID: p.forkID,
 		Credentials: p.credentials, IsEmbedded: p.replica != nil, NullServer: isNullServer, Logger: p.Logger,
-		CheckRegistry: p.registryLease.checkLease,
+		CheckRegistry: p.checkRegistry,
 	})
 	if err != nil {
 		return err
@@ -346,7 +346,7 @@ func (p *process) startHTTPAPI() (*httpserver.Server, error) {
 	handler := p.Application.NewHTTPHandler(p.newApplicationNode())
 	_, isNonRetaining := handler.(httpserver.NonRetainingHandler)
 	options := httpserver.Options{
-		Handler:        p.registryLease.guardHandler(httpjson.RefuseCrossOriginWrites(handler)),
+		Handler:        p.guardWithRegistry(httpjson.RefuseCrossOriginWrites(handler)),
 		ReusesRequests: isNonRetaining,
 		Credentials:    p.credentials,
 		HostName:       p.getRequiredHostName(p.addresses.HTTPAddress),

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/network/eventloop"
 	"github.com/palomar-seats/packlog/internal/node/admin"
@@ -33,13 +34,19 @@ func (l *registryLease) checkLease() error {
 	return nil
 }
 
-// guardHandler answers each request with status 503 while the lease has expired.
-func (l *registryLease) guardHandler(handler http.Handler) http.Handler {
-	if l == nil {
-		return handler
+// checkRegistry fails while a standalone gateway may serve a credential that the replicas know as revoked. One of the
+// cluster file keeps its clients during an outage of the cluster.
+func (p *process) checkRegistry() error {
+	if p.credentials != nil && time.Duration(p.adminSilence.Load()) > admin.RegistrationTimeout {
+		return errRegistryOutdated
 	}
+	return p.registryLease.checkLease()
+}
+
+// guardWithRegistry answers each request with status 503 while checkRegistry fails.
+func (p *process) guardWithRegistry(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := l.checkLease(); err != nil {
+		if err := p.checkRegistry(); err != nil {
 			writer.Header()["Connection"] = httpjson.CloseConnection
 			httpjson.WriteResponse(writer, nil,
 				httpjson.NewError(http.StatusServiceUnavailable, "unavailable", "%v", err))
