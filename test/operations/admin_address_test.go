@@ -107,7 +107,8 @@ func TestGatewayThatReachesNoAdminAddressStops(t *testing.T) {
 	waitForCode(":7402", "/readyz", http.Header{}, http.StatusServiceUnavailable)
 	d.waitForStatusText(exitCodeDegraded, "gateway-0 reaches no replica's admin_address")
 	listed := d.cluster.Gateways[0].HTTPAddress
-	if code, _ := d.callListener(listed, http.MethodGet, "/v1/gateways", header); code != http.StatusServiceUnavailable {
+	code, _ := d.callListener(listed, http.MethodGet, "/v1/gateways", header)
+	if code != http.StatusServiceUnavailable {
 		t.Errorf("the gateway of the cluster file answers with status %d, expected 503", code)
 	}
 	d.runCommand(0, "credentials", "revoke", "sales")

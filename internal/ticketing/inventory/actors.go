@@ -40,7 +40,7 @@ type actorState struct {
 	actors      hashTable[actorEntry]
 	// reservationActors has the actor index of the creator, by reservation index.
 	reservationActors table[uint32]
-	// ticketHolders has, by ticket index, 1 + the index of the actor that holds the ticket, if countsHeldSeats was true.
+	// ticketHolders has, by ticket index, 1 + the index of the actor that holds the ticket. See countsHeldSeats.
 	ticketHolders table[uint32]
 	// countingActors has, by actor index, the earlier actor of the same name that counts its held seats, or 0.
 	countingActors table[uint32]
