@@ -29,6 +29,8 @@ type archiver struct {
 	unsignaledBytes int
 	// openCount counts the successful calls of uploader.openStore.
 	openCount uint64
+	// isListingDue says that the recycling of the oldest segment waits only for a new listing.
+	isListingDue bool
 	// finalPrepares are committed, and follow the committed ops of the log.
 	finalPrepares []*wire.Prepare
 	isAbandoned   bool
@@ -81,10 +83,14 @@ func (l *Log) runUploaders(kind passKind) {
 
 func (l *Log) wakeUploaders() {
 	for _, u := range l.archiver.uploaders {
-		select {
-		case u.wake <- struct{}{}:
-		default:
-		}
+		u.requestPass()
+	}
+}
+
+func (u *uploader) requestPass() {
+	select {
+	case u.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -130,11 +136,27 @@ func (l *Log) getArchiveError() (err error) {
 // getArchiveLag returns LogStatus.ArchiveLag. The caller holds mutex.
 func (l *Log) getArchiveLag() (lag time.Duration) {
 	for _, u := range l.archiver.uploaders {
-		if len(u.commitSamples) > 0 && l.findCommittedRange(u.archivedOp+1).FirstOp > 0 {
-			lag = max(lag, time.Since(u.commitSamples[0].time))
-		}
+		lag = max(lag, u.getLag())
 	}
 	return lag
+}
+
+// getLag requires Log.mutex.
+func (u *uploader) getLag() time.Duration {
+	if len(u.commitSamples) == 0 || u.log.findCommittedRange(u.archivedOp+1).FirstOp == 0 {
+		return 0
+	}
+	return time.Since(u.commitSamples[0].time)
+}
+
+// countFailingStores returns how many stores have an error or are stalled. The caller holds mutex.
+func (l *Log) countFailingStores() (count int) {
+	for _, u := range l.archiver.uploaders {
+		if u.lastError != nil || u.getLag() > maxArchiveLag {
+			count++
+		}
+	}
+	return count
 }
 
 // findCommittedRange returns the committed ops from minOp on of the first segment that has any, or zero. The caller

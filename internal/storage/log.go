@@ -90,7 +90,7 @@ type LogStatus struct {
 	ArchiveLag time.Duration `json:"archive_lag"`
 	// DiskLimitBytes is the log size that the disk allows, or 0 if it is unknown.
 	DiskLimitBytes int64 `json:"disk_limit_bytes"`
-	// RetentionBytes is the lower of the configured retention and DiskLimitBytes.
+	// RetentionBytes is the configured retention, or less if DiskLimitBytes requires that.
 	RetentionBytes int64 `json:"retention_bytes"`
 	// IsReserveIncomplete reports that the log lacks part of the space for SetExpectedBytes.
 	IsReserveIncomplete bool `json:"is_reserve_incomplete"`
@@ -343,7 +343,10 @@ func (l *Log) extendSegment(prepares []*wire.Prepare) error {
 
 func (l *Log) writeDurably(file vfs.File, data []byte, offset int64) error {
 	defer l.syncs.finishWrite(l.syncs.startWrite())
-	return file.WriteDurably(data, offset)
+	if err := file.WriteDurably(data, offset); err != nil {
+		return err
+	}
+	return vfs.CheckFilePath(file)
 }
 
 func (l *Log) getNewestDescriptor() segmentDescriptor {

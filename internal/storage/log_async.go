@@ -118,6 +118,8 @@ func (a *AsyncAppender) Poll() (isComplete bool, err error) {
 		err = write.file.(*vfs.OSFile).WrapError("write", unix.Errno(-result))
 	case uint64(result) != a.request.size:
 		err = errors.New("short write to the log")
+	default:
+		err = vfs.CheckFilePath(write.file)
 	}
 	return true, write.finish(err)
 }

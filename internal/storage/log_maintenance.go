@@ -157,7 +157,11 @@ func (l *Log) runMaintenance() {
 			l.updateDiskLimit()
 		}
 		truncateErr := l.truncateShortSegments()
-		l.retireSegments()
+		if l.options.UseGoroutines {
+			l.retireSegments()
+		} else {
+			l.listAndRetireSegments()
+		}
 		recordErr = errors.Join(truncateErr, l.recordExtent(false))
 		hasErased, err = l.eraseRetiredFile()
 		hasProgressed = hasErased

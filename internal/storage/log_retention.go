@@ -11,6 +11,9 @@ import (
 // change feed and to the log's growth while a checkpoint is written.
 const diskReserveDivisor = 5
 
+// archiveOutageDivisor leaves a quarter of the disk limit to the ops that arrive while no store can be listed.
+const archiveOutageDivisor = 4
+
 // updateDiskLimit derives diskLimitBytes from the free space. Replicas share one cluster file but
 // not one disk size, and other files may grow on the disk.
 func (l *Log) updateDiskLimit() {
@@ -39,6 +42,9 @@ func (l *Log) getRetentionBytes() int64 {
 	}
 	if l.diskLimitBytes == 0 {
 		return l.retentionBytes
+	}
+	if l.HasArchive() {
+		return min(l.retentionBytes, l.diskLimitBytes-l.diskLimitBytes/archiveOutageDivisor)
 	}
 	return min(l.retentionBytes, l.diskLimitBytes)
 }
@@ -78,7 +84,7 @@ type LogSpace struct {
 	IsOverDiskLimit bool
 	// IsNearDiskLimit reports that the log has three quarters of that limit, and that a checkpoint may shrink it.
 	IsNearDiskLimit bool
-	// IsFull reports that Options.KeepsUnarchivedOps keeps the log over that limit.
+	// IsFull reports that ops which no store is known to have keep the log over that limit.
 	IsFull bool
 }
 
@@ -98,7 +104,9 @@ func (l *Log) CanCheckpointFreeSpace(checkpointOp, op uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	lastOp := l.segments[0].lastOp
-	return checkpointOp < lastOp && lastOp <= op && l.shouldRetireOldest(l.sumSegmentSizes())
+	totalBytes := l.sumSegmentSizes()
+	return checkpointOp < lastOp && lastOp <= op && l.shouldRetireOldest(totalBytes) &&
+		(l.options.KeepsUnarchivedOps || !l.isAwaitingAnyStore(totalBytes))
 }
 
 // hasUnarchivedOps requires mutex.
@@ -125,12 +133,9 @@ func (l *Log) isAwaitingArchive() bool {
 }
 
 // shouldRetireOldest reports whether a log of segmentBytes exceeds its retention, and may lose its oldest segment
-// once a checkpoint covers that. The caller holds mutex.
+// once a checkpoint covers that and needsListing is satisfied. The caller holds mutex.
 func (l *Log) shouldRetireOldest(segmentBytes int64) bool {
-	totalBytes := segmentBytes
-	if l.options.UseGoroutines {
-		totalBytes += maxSpareCount * int64(l.options.SegmentSize)
-	}
+	totalBytes := l.addSpareBytes(segmentBytes)
 	awaitsRepair := l.archiver.passCount < l.segments[0].repairEndPassCount &&
 		(l.diskLimitBytes == 0 || totalBytes <= l.diskLimitBytes || l.options.KeepsUnarchivedOps)
 	if totalBytes <= l.getRetentionBytes() || awaitsRepair {
@@ -145,20 +150,46 @@ func (l *Log) shouldRetireOldest(segmentBytes int64) bool {
 	return !l.hasUnarchivedOps(l.segments[0]) || !l.HasArchive() || l.mustSkipArchiving(totalBytes)
 }
 
+func (l *Log) addSpareBytes(segmentBytes int64) int64 {
+	if l.options.UseGoroutines {
+		return segmentBytes + maxSpareCount*int64(l.options.SegmentSize)
+	}
+	return segmentBytes
+}
+
+// needsListing reports whether a store must show the ops of the oldest segment before that is recycled. A state
+// transfer replaces only ops that the peers keep by the same rule. The caller holds mutex.
+func (l *Log) needsListing(segmentBytes int64) bool {
+	isReplaced := l.isRetentionSuspended ||
+		l.segments[0].lastOp < l.findOldestOp() && !l.oldestReadable.followsLostSegment
+	maySkip := !l.options.KeepsUnarchivedOps && (l.options.RecyclesUnarchivedOps || isReplaced)
+	return l.HasArchive() && (!maySkip || !l.mustSkipArchiving(l.addSpareBytes(segmentBytes)))
+}
+
+// isAwaitingAnyStore reports whether the oldest segment stays until one of the stores is repaired. The caller holds
+// mutex.
+func (l *Log) isAwaitingAnyStore(segmentBytes int64) bool {
+	return l.needsListing(segmentBytes) && l.countFailingStores() == len(l.archiver.uploaders)
+}
+
 // retireSegments removes the oldest segments from the log while it exceeds the retention.
 func (l *Log) retireSegments() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	m := &l.maintenance
 	total := l.sumSegmentSizes()
-	segmentCount := len(l.segments)
+	segmentCount, isListingDue := len(l.segments), false
 	for len(l.segments) > 1 && l.segments[0].lastOp <= l.reclaimableOp && l.shouldRetireOldest(total) {
 		oldest := l.segments[0]
+		if isListingDue = l.needsListing(total) && !l.isListedInStore(oldest); isListingDue {
+			break
+		}
 		total -= oldest.size
 		l.segments[0] = nil
 		l.segments = l.segments[1:]
 		m.retiredFileNumbers = append(m.retiredFileNumbers, oldest.fileNumber)
 	}
+	l.setIsListingDue(isListingDue)
 	if len(l.segments) < segmentCount {
 		l.recycledArchivedOp = max(l.recycledArchivedOp, l.archiver.archivedOp)
 		l.updateOldestReadable()
@@ -166,7 +197,7 @@ func (l *Log) retireSegments() {
 	l.space.IsOverDiskLimit = l.diskLimitBytes != 0 && total > l.diskLimitBytes
 	awaitsArchive := l.isAwaitingArchive()
 	l.space.IsNearDiskLimit = l.diskLimitBytes != 0 && total > l.diskLimitBytes/4*3 && !awaitsArchive
-	l.space.IsFull = l.space.IsOverDiskLimit && awaitsArchive
+	l.space.IsFull = l.space.IsOverDiskLimit && (awaitsArchive || l.isAwaitingAnyStore(total))
 	for _, segment := range l.segments[:max(0, len(l.segments)-maxIndexedSegmentCount)] {
 		if segment.lastOp <= l.reclaimableOp && segment.indexExpiry <= l.indexLoadCount {
 			segment.index, segment.isIndexed = nil, false
@@ -175,10 +206,9 @@ func (l *Log) retireSegments() {
 }
 
 // mustSkipArchiving reports whether a log of totalBytes that waits for its archive would soon fill the disk.
-// All replicas may share that archive, so this would stop the cluster. The caller holds mutex.
+// The other stores then suffice. The caller holds mutex.
 func (l *Log) mustSkipArchiving(totalBytes int64) bool {
-	isArchiveFailing := l.getArchiveError() != nil || l.getArchiveLag() > maxArchiveLag
-	return isArchiveFailing && l.diskLimitBytes != 0 && totalBytes > l.diskLimitBytes
+	return l.countFailingStores() > 0 && l.diskLimitBytes != 0 && totalBytes > l.diskLimitBytes
 }
 
 // deleteExcessSegments applies the retention before the log is open. It writes only to the archive, because a full
@@ -206,7 +236,7 @@ func (s *Storage) deleteExcessSegments() error {
 	if len(l.segments) > 0 {
 		l.updateOldestReadable()
 		l.archiveOldestSegments()
-		l.retireSegments()
+		l.listAndRetireSegments()
 	}
 	for _, number := range l.maintenance.retiredFileNumbers {
 		if err := cmp.Or(s.fileSystem.Remove(getSegmentName(number)), s.fileSystem.SyncDirectory()); err != nil {

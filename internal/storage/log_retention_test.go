@@ -72,6 +72,7 @@ func TestFailingArchiveLeavesAReportedGapInsteadOfAFullDisk(t *testing.T) {
 	archive := unreadableArchive{vfs.NewMemoryFileSystem(testBlockSize, 2)}
 	log := openStorage(t, disk, Options{
 		SegmentSize: 4096, RetentionBytes: 16 << 10, Archives: storetest.NewStores(archive),
+		RecyclesUnarchivedOps: true,
 	}).Log
 	for _, prepare := range buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000) {
 		require.NoError(t, log.Append([]*wire.Prepare{prepare}))

@@ -63,6 +63,9 @@ type Options struct {
 	// KeepsUnarchivedOps forbids recycling an op that a store lacks, also without Archives. The log then exceeds
 	// RetentionBytes, and reports LogSpace.IsFull at the limit of the disk.
 	KeepsUnarchivedOps bool
+	// RecyclesUnarchivedOps lets a log at the limit of its disk recycle ops that no store has, while Archives fail.
+	// Otherwise it reports LogSpace.IsFull. KeepsUnarchivedOps overrides it.
+	RecyclesUnarchivedOps bool
 	// UseGoroutines moves segment preparation, recycling and archiving to
 	// goroutines, and makes Open and Load parallel. Servers set it. Without it
 	// Append does that work, and every call is deterministic.

@@ -53,6 +53,7 @@ type uploader struct {
 	// Only a pass uses these fields.
 	passCount uint64
 	storeListing
+	recyclingListing
 	takeover
 	compaction
 	legacySizes map[ArchiveFile]int
@@ -126,13 +127,8 @@ func (u *uploader) completeStore(kind passKind, targetOp uint64) error {
 	if err := u.openStore(); err != nil {
 		return fmt.Errorf("open archive %s: %w", u.store, err)
 	}
-	if err := u.refreshListing(); err != nil {
-		return fmt.Errorf("list %s: %w", u.store, err)
-	}
-	if u.hasTwoBranches {
-		if err := u.excludeAbandonedFiles(); err != nil {
-			return err
-		}
+	if err := u.updateListedFiles(); err != nil {
+		return err
 	}
 	if kind == passWoken && u.lastError != nil { // Only an upload shows that the store works again.
 		kind = passPeriodic
@@ -151,6 +147,11 @@ func (u *uploader) completeStore(kind passKind, targetOp uint64) error {
 		if u.archivedOp == previousOp {
 			break
 		}
+		if u.log.options.UseGoroutines && u.log.isListingDue() { // The recycling must not wait for a whole backlog.
+			if err := u.updateListedFiles(); err != nil {
+				return err
+			}
+		}
 	}
 	err := errors.Join(u.uploadFinalPrepares(), u.fillGaps())
 	if err == nil && kind == passFinal {
@@ -159,6 +160,16 @@ func (u *uploader) completeStore(kind passKind, targetOp uint64) error {
 		u.compactFiles()
 	}
 	return err
+}
+
+func (u *uploader) updateListedFiles() error {
+	if err := u.refreshListing(); err != nil {
+		return fmt.Errorf("list %s: %w", u.store, err)
+	}
+	if u.hasTwoBranches {
+		return u.excludeAbandonedFiles()
+	}
+	return nil
 }
 
 // sampleCommit requires Log.mutex.

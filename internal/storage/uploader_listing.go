@@ -21,7 +21,7 @@ type storeListing struct {
 	// newestObjectName is that of the last upload since the store was opened, by any replica, or "".
 	newestObjectName string
 	storeScan
-	// scanResult is nil unless a periodic listing is in progress. addedRanges have been uploaded since it began.
+	// scanResult is nil unless a listing is in progress. addedRanges have been uploaded since it began.
 	scanResult  chan scanResult
 	addedRanges []catalog.OpRange
 }
@@ -31,6 +31,8 @@ type scanResult struct {
 	// groups is the result of groupCoveredFiles.
 	groups []coveredFiles
 	err    error
+	// isPeriodic allows a compaction, and isForRecycling is archiver.isListingDue at the start.
+	isPeriodic, isForRecycling bool
 }
 
 // openStore checks the identity of the store. It lists it before the first upload, after a failure, and if it has
@@ -78,16 +80,23 @@ func (u *uploader) hasObject(name string) (bool, error) {
 // refreshListing lists the store when that is due, and accepts the listed ops that the log has committed since.
 func (u *uploader) refreshListing() error {
 	interval := cmp.Or(u.log.options.ArchiveListingPassCount, defaultListingPassCount)
-	if u.scanResult == nil && u.passCount >= u.listedPassCount+interval {
-		u.startScan()
+	isPeriodic := u.passCount >= u.listedPassCount+interval
+	if u.scanResult == nil && (isPeriodic || u.shouldListForRecycling()) {
+		u.startScan(isPeriodic)
 	}
 	select {
 	case result := <-u.scanResult:
-		if u.scanResult, u.listedPassCount = nil, u.passCount; result.err != nil {
+		if u.scanResult = nil; result.isPeriodic {
+			u.listedPassCount = u.passCount
+		}
+		if result.err != nil {
 			return result.err
 		}
 		u.storeScan = result.storeScan
-		if u.acceptListedRanges(u.addedRanges); !u.hasTwoBranches {
+		if u.acceptListedRanges(u.addedRanges); result.isForRecycling {
+			u.confirmListedRanges()
+		}
+		if result.isPeriodic && !u.hasTwoBranches {
 			u.planCompaction(result.groups)
 		}
 	default:
@@ -102,15 +111,18 @@ func (u *uploader) refreshListing() error {
 }
 
 // startScan does the work that grows with the number of objects beside the uploads.
-func (u *uploader) startScan() {
+func (u *uploader) startScan(isPeriodic bool) {
 	results, result := make(chan scanResult, 1), scanResult{storeScan: storeScan{selector: u.selector}}
 	u.scanResult, u.addedRanges = results, nil
+	result.isPeriodic, result.isForRecycling = isPeriodic, u.log.isListingDue()
 	historyID, archivedOp, legacySizes := u.historyID, u.archivedOp, maps.Clone(u.legacySizes)
 	scan := func() {
-		if result.err = result.scanStore(u.store, historyID, u.log); result.err == nil {
+		if result.err = result.scanStore(u.store, historyID, u.log); result.err == nil && isPeriodic {
 			result.groups = result.groupCoveredFiles(max(archivedOp, result.comparedOp), legacySizes)
 		}
-		results <- result
+		if results <- result; result.isForRecycling {
+			u.requestPass()
+		}
 	}
 	if u.log.options.UseGoroutines {
 		u.scans.Go(scan)
@@ -122,11 +134,14 @@ func (u *uploader) startScan() {
 // listFiles replaces ranges, and discards the result of a listing in progress.
 func (u *uploader) listFiles() error {
 	u.scanResult = nil
-	err := u.scanStore(u.store, u.historyID, u.log)
-	if err == nil {
-		u.acceptListedRanges(nil)
+	isForRecycling := u.log.isListingDue()
+	if err := u.scanStore(u.store, u.historyID, u.log); err != nil {
+		return err
 	}
-	return err
+	if u.acceptListedRanges(nil); isForRecycling {
+		u.confirmListedRanges()
+	}
+	return nil
 }
 
 // acceptListedRanges sets ranges to known and the listed ops that the log has committed.

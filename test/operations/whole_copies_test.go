@@ -321,3 +321,18 @@ func TestArchiveRemoveAfterAMoveNeedsEveryReplica(t *testing.T) {
 	d.waitUntilHealthy()
 	d.runCommand(0, "archive", "remove", oldStore)
 }
+
+func TestArchiveRemoveReadsTheRemainingStore(t *testing.T) {
+	t.Parallel()
+	oldStore, newStore := t.TempDir(), t.TempDir()
+	d, load := deployRecycledEventLog(t, getArchiveStoresSetting(oldStore))
+	d.moveArchiveStore(newStore, d.getReplicaIDs()...)
+	restoreOldFiles := hideFirstFiles(t, oldStore)
+	hideFirstFiles(t, newStore)
+	requireText(t, d.runCommand(1, "archive", "remove", oldStore), "--allow-missing-ops 1-")
+	restoreOldFiles()
+	d.waitUntilHealthy()
+	d.runCommand(0, "archive", "remove", oldStore)
+	require.NoError(t, os.RemoveAll(oldStore))
+	load.requireWholeLog(d.readEventLog(logclient.Offset{}))
+}

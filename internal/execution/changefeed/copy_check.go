@@ -36,6 +36,8 @@ func (f *Feed) CheckCopies(
 	extent, isBinding := f.getExtent()
 	if !isBinding {
 		return report, nil
+	} else if len(query.RangesToRead) > 0 {
+		return f.verifyCopies(ctx, query, &remaining)
 	}
 	replayable := f.getIntactLogCoverage()
 	kept := replayable

@@ -10,8 +10,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
-// removeReplacedObjects deletes each corrupt object of the present history in an own store whose content the intact
-// objects of that store supply. An object that cannot be read may be intact, so it stays.
+// removeReplacedObjects deletes each corrupt object in an own store whose content the intact objects of that store
+// supply. An object that cannot be read may be intact, so it stays.
 func (f *Feed) removeReplacedObjects(storeIndex int) (err error) {
 	store, listing, damaged := f.options.Archives[storeIndex], f.archive.getListing(), &f.archive.damaged
 	objects := damaged.findObjects(listing, store.String())
@@ -26,12 +26,13 @@ func (f *Feed) removeReplacedObjects(storeIndex int) (err error) {
 	recorded, _ := extent.FindStore(f.options.Source.Storage.Log.GetLocation(store.String()))
 	for _, object := range objects {
 		replacements, isReplaced := findFileReplacements(object.file, intact, extent.FirstOp)
-		historyID := object.file.HistoryID
 		if object.file.Store == nil {
 			replacements, isReplaced = findBaseReplacements(object.base, intact, extent.FirstOp)
-			historyID = object.base.HistoryID
+			// An earlier history may still run, and prune whatever precedes its checkpoint.
+			isReplaced = isReplaced && (object.base.HistoryID == listing.historyID || len(replacements) == 1 &&
+				replacements[0].base.HistoryID == object.base.HistoryID && replacements[0].base.Op == object.base.Op)
 		}
-		if !isReplaced || historyID != listing.historyID {
+		if !isReplaced {
 			continue
 		}
 		readErr := verifyObjects([]storedObject{object}, &listing.log)

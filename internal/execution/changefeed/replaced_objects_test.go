@@ -1,7 +1,7 @@
 package changefeed
 
 import (
-	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,7 +12,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -98,7 +97,7 @@ func TestCopyCheckReportsDamagedObjects(t *testing.T) {
 	}
 }
 
-func TestKnownBugCorruptCheckpointOfAnEarlierHistoryIsNotReplaced(t *testing.T) {
+func TestCorruptCheckpointOfAnEarlierHistoryIsReplacedOnlyByItsCopy(t *testing.T) {
 	f := newCatalogFixture(t)
 	f.archiveLatestCheckpoint()
 	store, head := f.Source.Storage, f.State.Head.GetPosition()
@@ -110,10 +109,45 @@ func TestKnownBugCorruptCheckpointOfAnEarlierHistoryIsNotReplaced(t *testing.T) 
 	peerPath := f.copyStore()
 	f.truncateObjects(parentID.String() + "*.checkpoint")
 	f.scrubStore()
-	var violation error
-	status := f.refillFromPeers(peerPath)
-	if keys := f.feed.archive.damaged.listKeys(); len(keys) > 0 && len(status.MissingRanges) == 0 {
-		violation = fmt.Errorf("%v stay corrupt in a store whose status is %+v", keys, status)
+	name := f.feed.archive.damaged.listKeys()[0].Name
+	if status := f.refillFromPeers(); status.DamagedObjectName == "" {
+		t.Fatalf("the status is %+v, expected the name of a damaged object", status)
 	}
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, objectstore.SyncObject(f.getStore(), name))
+	if status := f.refillFromPeers(peerPath); status.DamagedObjectName != "" || len(status.MissingRanges) > 0 {
+		t.Fatalf("the status is %+v, expected a whole store", status)
+	}
+	require.ErrorIs(t, objectstore.SyncObject(f.getStore(), name), os.ErrNotExist, "")
+	listing := f.feed.archive.getListing()
+	require.NoError(t, verifyObjects(listing.findStoredObjects(f.getStore().String()), &listing.log))
+	if len(listing.objects.GetHistory(parentID).Checkpoints) == 0 {
+		t.Fatalf("the store has no checkpoint of history %s, expected the copy of %s", parentID, name)
+	}
+}
+
+func TestVerificationCountsNoUnreadCopy(t *testing.T) {
+	for _, pattern := range []string{"*.archive", "*.checkpoint"} {
+		f := newCatalogFixture(t)
+		firstOp := f.pruneFiles() + 1
+		f.commitEdit(catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: firstOp}})
+		query := changestream.CopyQuery{
+			HistoryID: f.Source.Storage.GetHistoryID(), LastOp: f.State.Head.Op, Stores: f.catalog.Stores,
+			RangesToRead: []catalog.OpRange{{FirstOp: firstOp, LastOp: f.State.Head.Op}},
+		}
+		requireFirstOp := func(isExpected bool) {
+			t.Helper()
+			report, err := f.feed.CheckCopies(t.Context(), query)
+			require.NoError(t, err)
+			if missing := report.UnreplayableRanges; isExpected != (len(missing) == 0) ||
+				!isExpected && (missing[0].FirstOp != firstOp || report.Error == "") {
+				t.Fatalf("%s: the report is %+v, expected a copy of op %d: %t", pattern, report, firstOp, isExpected)
+			}
+		}
+		requireFirstOp(true)
+		peerPath := f.copyStore()
+		f.truncateObjects(pattern)
+		requireFirstOp(false)
+		f.requireRefill(firstOp, peerPath)
+		requireFirstOp(true)
+	}
 }

@@ -64,6 +64,11 @@ func (f *Feed) getStoreStatuses() (statuses []changestream.StoreStatus) {
 		if err, _ := f.archive.refillErrors.Load(index); err != nil && len(gaps.missing) > 0 {
 			status.RefillError = fmt.Sprint(err)
 		}
+		for _, key := range f.archive.damaged.listKeys() {
+			if key.URL == url {
+				status.DamagedObjectName = max(status.DamagedObjectName, key.Name)
+			}
+		}
 		statuses = append(statuses, status)
 	}
 	return statuses

@@ -54,7 +54,7 @@ func (f *Feed) RefillStores(connectPeers PeerConnector) (hasFailed bool) {
 	f.checkFailedReads()
 	for index, store := range f.options.Archives {
 		err := f.refillStore(index, nil)
-		if gaps, _ := f.findStoreGaps(index); len(gaps.missing) > 0 {
+		if f.needsRefill(index) {
 			peers, disconnect := connectPeers()
 			err = f.refillStore(index, peers)
 			disconnect()
@@ -72,13 +72,21 @@ func (f *Feed) RefillStores(connectPeers PeerConnector) (hasFailed bool) {
 			f.logFailure("deleting a damaged object of "+store.String(), err)
 			hasFailed = true
 		}
+		hasFailed = hasFailed || f.needsRefill(index)
 	}
 	f.forgetAbsentObjects()
 	return hasFailed
 }
 
+// needsRefill reports whether a store is known to lack an op, or to have a damaged object.
+func (f *Feed) needsRefill(storeIndex int) bool {
+	gaps, isKnown := f.findStoreGaps(storeIndex)
+	url := f.options.Archives[storeIndex].String()
+	return isKnown && (len(gaps.missing) > 0 || len(f.archive.damaged.findObjects(f.archive.getListing(), url)) > 0)
+}
+
 func (f *Feed) refillStore(storeIndex int, peers []ArchivePeer) (err error) {
-	if gaps, _ := f.findStoreGaps(storeIndex); len(gaps.missing) == 0 {
+	if !f.needsRefill(storeIndex) {
 		return nil
 	}
 	f.recheckDamage()
@@ -101,7 +109,7 @@ func (f *Feed) refillStore(storeIndex int, peers []ArchivePeer) (err error) {
 	for _, peer := range peers {
 		peerErr = errors.Join(peerErr, addPeerObjects(f.ctx, r.source, peer))
 	}
-	err = r.copyMissingRanges()
+	err = errors.Join(r.copyMissingRanges(), r.copyDamagedBases())
 	if r.objectCount > 0 {
 		f.options.Logger.Info("refilled the archive", "store", r.target.String(), "object_count", r.objectCount)
 		_, listErr := f.archive.list()
@@ -201,8 +209,19 @@ func (r *storeRefill) copyBases(ops catalog.OpRange) error {
 			return fmt.Errorf("copy %s from %s: %w", base.GetName(), base.Store, err)
 		}
 		isPresent[base.Op], restoreErrors[base.Op] = true, nil
+		r.present = r.present.join(coverage{bases: []replayBase{{op: base.Op, archived: &base}}})
 	}
 	return errors.Join(slices.Collect(maps.Values(restoreErrors))...)
+}
+
+// copyDamagedBases gives each damaged checkpoint of target an intact copy there, also if no required op needs it.
+func (r *storeRefill) copyDamagedBases() (err error) {
+	for _, object := range r.feed.archive.damaged.findObjects(r.listing, r.target.String()) {
+		if op := object.base.Op; object.file.Store == nil && op+1 >= r.extent.FirstOp {
+			err = errors.Join(err, r.copyBases(catalog.OpRange{FirstOp: op + 1, LastOp: op + 1}))
+		}
+	}
+	return err
 }
 
 // copyBase also copies the start marker of a committed prune or of a restore.

@@ -3,7 +3,6 @@ package changefeed
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -368,7 +366,7 @@ type bucketFileSystem struct{ vfs.FileSystem }
 
 func (bucketFileSystem) String() string { return "s3://bucket/archive" }
 
-func TestKnownBugScrubOmitsAnS3Store(t *testing.T) {
+func TestScrubReadsAnS3Store(t *testing.T) {
 	path := t.TempDir()
 	f := &catalogFixture{fixture: newArchivingFixture(t, 1, 64<<10, bucketFileSystem{vfs.NewArchiveFileSystem(path)})}
 	f.commitDueEdits()
@@ -377,14 +375,12 @@ func TestKnownBugScrubOmitsAnS3Store(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(filepath.Join(path, files[0].GetName()), 100))
 	f.scrubStore()
-	var violation error
 	if len(f.feed.GetStatus().Stores[0].MissingRanges) == 0 {
-		violation = fmt.Errorf("the store lacks no op after a scrub, although %s is corrupt", files[0].GetName())
+		t.Fatalf("the store lacks no op after a scrub, although %s is corrupt", files[0].GetName())
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
-func TestKnownBugLogRecyclesTheOpsOfAnObjectDeletedSinceTheLastListing(t *testing.T) {
+func TestLogKeepsTheOpsOfAnObjectDeletedSinceTheLastListing(t *testing.T) {
 	f := newCatalogFixture(t)
 	op := f.Source.Storage.Log.GetOldestOp()
 	files, err := storage.ListArchive(f.getStore())
@@ -393,11 +389,9 @@ func TestKnownBugLogRecyclesTheOpsOfAnObjectDeletedSinceTheLastListing(t *testin
 	require.NoError(t, f.archive.Remove(files[index].GetName()))
 	f.recycleOp(op, false)
 	f.commitDueEdits()
-	var violation error
 	if missing := f.feed.GetStatus().MissingRanges; slices.ContainsFunc(missing, func(r catalog.OpRange) bool {
 		return r.Contains(op)
 	}) {
-		violation = fmt.Errorf("%v are missing, although the log had op %d after the deletion", missing, op)
+		t.Fatalf("%v are missing, although the log had op %d after the deletion", missing, op)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

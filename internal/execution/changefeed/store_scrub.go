@@ -10,11 +10,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
-	"github.com/palomar-seats/packlog/internal/storage/storeurl"
 )
 
-// A scrub reads the objects of this replica's directories, so that a corrupt one is refilled while another copy exists.
-// An S3 server checks its objects itself, and charges for reads.
+// A scrub reads the objects of this replica's stores, so that a corrupt one is refilled while another copy exists.
 
 const (
 	scrubStartDelay = time.Minute
@@ -65,7 +63,7 @@ func (f *Feed) sleepUnlessClosed(delay time.Duration) (isOpen bool) {
 // scrubStores reads in random order, so that frequent restarts omit no object.
 func (f *Feed) scrubStores(waitAfterRead func(byteCount int64) (isOpen bool)) {
 	var objects []storedObject
-	for _, url := range slices.DeleteFunc(f.options.getArchiveURLs(), storeurl.IsRemote) {
+	for _, url := range f.options.getArchiveURLs() {
 		objects = append(objects, f.archive.getListing().findStoredObjects(url)...)
 	}
 	for _, index := range rand.Perm(len(objects)) {

@@ -24,6 +24,12 @@ type Removal struct {
 	AllowedOps catalog.OpRange
 }
 
+func (r Removal) findRemainingStores(committed *catalog.Catalog) []catalog.Store {
+	return slices.DeleteFunc(slices.Clone(committed.Stores), func(store catalog.Store) bool {
+		return slices.Contains(r.Stores, store)
+	})
+}
+
 // copyAnswer is the changestream.CopyReport of a replica, or the reason why there is none.
 type copyAnswer struct {
 	changestream.CopyReport
@@ -44,9 +50,7 @@ func (c *Client) CheckRemoval(
 			return nil, err
 		}
 	}
-	query, err := c.newCopyQuery(ctx, slices.DeleteFunc(slices.Clone(committed.Stores), func(store catalog.Store) bool {
-		return slices.Contains(removal.Stores, store)
-	}))
+	query, err := c.newCopyQuery(ctx, removal.findRemainingStores(committed))
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +59,7 @@ func (c *Client) CheckRemoval(
 	checkAnswers := func(answers []copyAnswer) error {
 		return cmp.Or(checkMovedReplicasAnswer(removal.Stores, ids, answers), checkRemainingCopies(required, answers))
 	}
-	answers := c.fetchCopyAnswers(ctx, ids, query, func(answers []copyAnswer) bool {
+	answers := fetchCopyAnswers(ctx, ids, c.bindCopyQuery(query), func(answers []copyAnswer) bool {
 		return checkAnswers(answers) == nil
 	})
 	for _, answer := range answers {
@@ -119,7 +123,8 @@ func (c *Client) ListMissingRanges(ctx context.Context, committed *catalog.Catal
 	}
 	missing := committed.FindMissingRanges(nil, query.LastOp)
 	var listingErr error
-	answers := c.fetchCopyAnswers(ctx, c.getReplicaIDs(nil), query, func([]copyAnswer) bool { return false })
+	answers := fetchCopyAnswers(ctx, c.getReplicaIDs(nil), c.bindCopyQuery(query),
+		func([]copyAnswer) bool { return false })
 	for _, answer := range answers {
 		switch {
 		case !answer.isRunning:
@@ -163,9 +168,15 @@ func (c *Client) newCopyQuery(ctx context.Context, stores []catalog.Store) (quer
 	return query, err
 }
 
+type copyAnswerFetcher func(context.Context, config.NodeID) copyAnswer
+
+func (c *Client) bindCopyQuery(query changestream.CopyQuery) copyAnswerFetcher {
+	return func(ctx context.Context, id config.NodeID) copyAnswer { return c.fetchCopyAnswer(ctx, id, query) }
+}
+
 // fetchCopyAnswers returns an element for each of ids. Once isSufficient, it waits at most statusTimeout for the rest.
-func (c *Client) fetchCopyAnswers(
-	ctx context.Context, ids []config.NodeID, query changestream.CopyQuery, isSufficient func([]copyAnswer) bool,
+func fetchCopyAnswers(
+	ctx context.Context, ids []config.NodeID, fetchAnswer copyAnswerFetcher, isSufficient func([]copyAnswer) bool,
 ) (answers []copyAnswer) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -173,7 +184,7 @@ func (c *Client) fetchCopyAnswers(
 	var group sync.WaitGroup
 	for _, id := range ids {
 		group.Go(func() {
-			answer := c.fetchCopyAnswer(ctx, id, query)
+			answer := fetchAnswer(ctx, id)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if answers = append(answers, answer); isSufficient(answers) {

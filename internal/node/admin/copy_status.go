@@ -29,6 +29,10 @@ func (s *ClusterStatus) checkCopies(id config.NodeID, status *replica.Status) {
 			texts = append(texts, fmt.Sprintf("The store %s of %s lacks %s, and copies them from the other stores. "+
 				"Keep those until it has finished. Its last failure: %s", store.URL, id, store.MissingRanges[0],
 				cmp.Or(store.RefillError, "none")))
+		} else if store.DamagedObjectName != "" {
+			texts = append(texts, fmt.Sprintf("The store %s of %s has the damaged object %s, but lacks no op. If this "+
+				"persists, replace that object by an intact copy, or delete it.", store.URL, id,
+				store.DamagedObjectName))
 		}
 	}
 	// checkLog reports a log that starts too late.

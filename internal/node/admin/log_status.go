@@ -13,8 +13,8 @@ import (
 
 func (s *ClusterStatus) checkLog(id config.NodeID, status *replica.Status) {
 	if status.IsLogFull {
-		s.addProblem("The log of %s is full of unarchived events. Appends are refused unless a majority has space. "+
-			"Enlarge its disk, set or repair archive_directory, or set delete_unarchived_events.", id)
+		s.addProblem("The log of %s is full of unarchived ops. Writes are refused unless a majority has space. "+
+			"Enlarge its disk, set or repair the archive, or set delete_unarchived_events.", id)
 	}
 	if status.ReadError != "" {
 		s.addProblem("%s cannot read what a peer needs to catch up. Check its disk, and start every other replica: %s",

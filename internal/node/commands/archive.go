@@ -45,6 +45,7 @@ type catalogSession struct {
 	catalog.Catalog
 	client *admin.Client
 	output io.Writer
+	commandTimeout
 }
 
 func newCatalogCommand(
@@ -55,9 +56,9 @@ func newCatalogCommand(
 		if *timeout <= 0 {
 			return fmt.Errorf("--timeout is %v, expected a positive duration", *timeout)
 		}
-		ctx, cancel := context.WithTimeoutCause(ctx, *timeout, fmt.Errorf("waited %v", *timeout))
+		session := &catalogSession{client: client, output: output, commandTimeout: commandTimeout{ctx, *timeout}}
+		ctx, cancel := session.startTimeout()
 		defer cancel()
-		session := &catalogSession{client: client, output: output}
 		if err := session.commitOp(ctx, system.Op{Barrier: &system.Barrier{}}); err != nil {
 			return err
 		}
@@ -160,10 +161,11 @@ archives to whatever is there, so mount the new volume first. The command
 refuses an archive that a replica still writes. If each machine has its own
 archive at PATH, it removes the lost ones and keeps the others.
 
-The command refuses unless the remaining logs and archives show a copy of every
-op. Those of --allow-missing-ops are then reported as missing. A log that may
-recycle its ops instead starts at its oldest remaining op once its last archive
-is removed.`,
+The command refuses unless the replicas read an intact copy of every op from the
+remaining logs and archives. That runs at up to 256 MiB/s, and --timeout does
+not limit it. Those of --allow-missing-ops are then reported as missing. A log
+that may recycle its ops instead starts at its oldest remaining op once its last
+archive is removed.`,
 		Example: "  packlog archive remove /mnt/archive/replica-2",
 	}, 1, func(ctx context.Context, s *catalogSession, arguments []string) error {
 		path, err := storeurl.Normalize(arguments[0])
@@ -196,7 +198,14 @@ func (s *catalogSession) removeStores(ctx context.Context, removal admin.Removal
 	if err := checkKeptStores(keptStores, edit.Stores, s.client); err != nil {
 		return err
 	}
-	if err := s.commitEdit(ctx, catalog.Edit{RemoveStores: &edit}); err != nil {
+	ctx, cancel, err := s.verifyCopies(s.client, &s.Catalog, admin.Removal{
+		Stores: edit.Stores, AllowedOps: removal.AllowedOps,
+	})
+	defer cancel()
+	if err == nil {
+		err = s.commitEdit(ctx, catalog.Edit{RemoveStores: &edit})
+	}
+	if err != nil {
 		return err
 	}
 	for _, store := range removal.Stores {

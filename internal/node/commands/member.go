@@ -53,11 +53,12 @@ func completeMemberCommand(
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout, fmt.Errorf("waited %v", *timeout))
-		defer cancel()
 		editor := &memberEditor{
 			cluster: cluster, client: admin.NewClient(cluster, credential), output: command.OutOrStdout(),
+			commandTimeout: commandTimeout{command.Context(), *timeout},
 		}
+		ctx, cancel := editor.startTimeout()
+		defer cancel()
 		defer editor.client.Close()
 		if editor.primary, editor.membership, err = editor.client.WaitForMembership(ctx); err != nil {
 			return err
@@ -131,7 +132,8 @@ func newRemoveMemberCommand() *cobra.Command {
 		Short: "Remove voters or learners for good",
 		Long: `Remove voters or learners for good, and revoke their certificates. A removed
 replica exits, and its data directory may be deleted. The command refuses unless
-the remaining replicas show a copy of every op. With TLS it needs authority.key.`,
+the remaining replicas read an intact copy of every op. That runs at up to
+256 MiB/s, and --timeout does not limit it. With TLS it needs authority.key.`,
 		Example: "  packlog member remove replica-0",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, editor *memberEditor, names []string) error {

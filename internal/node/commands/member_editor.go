@@ -30,6 +30,7 @@ type memberEditor struct {
 	primary config.NodeID
 	// membership is the latest that the primary has reported.
 	membership replica.MembershipStatus
+	commandTimeout
 }
 
 func (e *memberEditor) getRole(index int) config.MemberRole {
@@ -208,10 +209,16 @@ func (e *memberEditor) removeMembers(ctx context.Context, indexes []int, allowed
 	members := e.omitRole(indexes, config.RoleRemoved)
 	if len(members) > 0 {
 		state, err := e.client.ProposeSystemOp(ctx, system.Op{Barrier: &system.Barrier{}})
+		removal := admin.Removal{ReplicaIndexes: members, AllowedOps: allowedOps}
 		if err == nil {
-			_, err = e.client.CheckRemoval(ctx, &state.Catalog,
-				admin.Removal{ReplicaIndexes: members, AllowedOps: allowedOps})
+			_, err = e.client.CheckRemoval(ctx, &state.Catalog, removal)
 		}
+		if err != nil {
+			return err
+		}
+		var cancel context.CancelFunc
+		ctx, cancel, err = e.verifyCopies(e.client, &state.Catalog, removal)
+		defer cancel()
 		if err != nil {
 			return err
 		}

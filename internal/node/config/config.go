@@ -44,8 +44,9 @@ type Cluster struct {
 	// neither a restore nor a consumer needs older ones (journal/3100-archive-retention.md).
 	ArchiveRetention Duration `toml:"archive_retention,omitempty" comment:"Age from which the cluster deletes ops from its archive, such as 720h. If absent, it deletes none."`
 
-	// DeleteUnarchivedEvents lets an application with KeepsDataInLog recycle ops that no archive has. It is off
-	// because that deletes acknowledged events; turn it on if only the latest RetentionBytes of them are needed.
+	// DeleteUnarchivedEvents lets an application with KeepsDataInLog recycle ops that no archive has, and any other at
+	// the limit of the disk while its stores fail. It is off because that deletes acknowledged events; turn it on if
+	// only the latest RetentionBytes of them are needed.
 	DeleteUnarchivedEvents bool `toml:"delete_unarchived_events,omitempty" comment:"Delete the oldest events beyond retention_bytes, although no archive has them."`
 
 	// AllowVolatileDataDirectory accepts a DataDirectory on tmpfs or ramfs, which takes the disk out of a

@@ -129,6 +129,7 @@ func (h *replicaHost) openCore() (err error) {
 			Archives:                 options.Archives,
 			DecodeCatalog:            system.DecodeCatalog,
 			KeepsUnarchivedOps:       options.Application.KeepsDataInLog && !options.Cluster.DeleteUnarchivedEvents,
+			RecyclesUnarchivedOps:    options.Cluster.DeleteUnarchivedEvents,
 			UseGoroutines:            true,
 			ObserveHistory:           func(id wire.HistoryID) { writeHistoryRecord(&options, id) },
 			CheckpointBytesPerSecond: checkpointBytesPerSecond,

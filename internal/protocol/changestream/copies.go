@@ -14,6 +14,9 @@ type CopyQuery struct {
 	LastOp    uint64         `json:"last_op"`
 	// Stores are the entries of the catalog that count. The stores that the replica writes always count.
 	Stores []catalog.Store `json:"stores"`
+	// RangesToRead, if not empty, makes the replica count only what it reads now without an error. The report then has
+	// only the UnreplayableRanges among those, and an Error.
+	RangesToRead []catalog.OpRange `json:"ranges_to_read,omitempty"`
 }
 
 // CopyReport results from a listing that began after its CopyQuery had arrived.
@@ -62,4 +65,6 @@ type StoreStatus struct {
 	IsUnlisted bool `json:"is_unlisted,omitempty"`
 	// RefillError is the last failure to copy MissingRanges from other stores.
 	RefillError string `json:"refill_error,omitempty"`
+	// DamagedObjectName names one of the objects that are corrupt or have a bad sector.
+	DamagedObjectName string `json:"damaged_object_name,omitempty"`
 }

@@ -28,6 +28,37 @@ type OSFile struct {
 
 	syncFlagProbe sync.Once
 	hasSyncFlag   bool
+	// checkedID is the fileID at the path after the last successful CheckFilePath, or nil.
+	checkedID atomic.Pointer[fileID]
+}
+
+type fileID struct {
+	deviceMajor, deviceMinor uint32
+	inode                    uint64
+}
+
+// CheckFilePath fails if the path of file no longer names it, so that the next process would not find its data. A write
+// succeeds even then. It does nothing on another FileSystem than OSFileSystem.
+func CheckFilePath(file File) error {
+	f, isOSFile := file.(*OSFile)
+	if !isOSFile {
+		return nil
+	}
+	// This asks for no time, since the next write would then have to update the inode.
+	var status unix.Statx_t
+	statxErr := unix.Statx(unix.AT_FDCWD, f.file.Name(), 0, unix.STATX_INO, &status)
+	id := fileID{status.Dev_major, status.Dev_minor, status.Ino}
+	if checked := f.checkedID.Load(); statxErr == nil && checked != nil && *checked == id {
+		return nil
+	}
+	info, err := f.file.Stat()
+	if err == nil {
+		err = checkPath(f.file.Name(), info)
+	}
+	if err == nil && statxErr == nil {
+		f.checkedID.Store(new(id))
+	}
+	return err
 }
 
 // GetDescriptor returns the file descriptor.

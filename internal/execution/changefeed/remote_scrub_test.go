@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -16,7 +15,7 @@ type remoteFileSystem struct{ vfs.FileSystem }
 
 func (remoteFileSystem) String() string { return "s3://bucket/archive" }
 
-func TestKnownBugCorruptObjectOfARemoteStoreIsNotNoticed(t *testing.T) {
+func TestCorruptObjectOfARemoteStoreIsNoticed(t *testing.T) {
 	findUnnoticedCorruption := func(wrapStore func(vfs.FileSystem) vfs.FileSystem) error {
 		directory := t.TempDir()
 		archive := &struct{ vfs.FileSystem }{wrapStore(vfs.NewArchiveFileSystem(directory))}
@@ -33,7 +32,7 @@ func TestKnownBugCorruptObjectOfARemoteStoreIsNotNoticed(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, findUnnoticedCorruption(func(store vfs.FileSystem) vfs.FileSystem { return store }))
-	knownbug.ExpectFailure(t, findUnnoticedCorruption(func(store vfs.FileSystem) vfs.FileSystem {
+	require.NoError(t, findUnnoticedCorruption(func(store vfs.FileSystem) vfs.FileSystem {
 		return remoteFileSystem{store}
 	}))
 }

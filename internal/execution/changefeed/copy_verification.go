@@ -1,0 +1,157 @@
+package changefeed
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+const (
+	// verificationBytesPerSecond limits the reads of a copyVerification, which may share a disk with the log.
+	verificationBytesPerSecond = 256 << 20
+	verificationReadSize       = 1 << 20
+	// maxVerificationRoundCount bounds the listings that follow a merge, a prune or a recycling during the reads.
+	maxVerificationRoundCount = 4
+	// maxFailedLogReadCount ends the reads of a log in one round.
+	maxFailedLogReadCount = 64
+)
+
+// copyVerification reads one copy of each required op, and of a checkpoint from which that can be replayed.
+type copyVerification struct {
+	feed *Feed
+	// verified has been read without an error.
+	verified coverage
+	firstErr error
+	pacer    storage.Pacer
+}
+
+// verifyCopies answers a query with RangesToRead. remaining has the stores that count.
+func (f *Feed) verifyCopies(
+	ctx context.Context, query changestream.CopyQuery, remaining *catalog.Catalog,
+) (report changestream.CopyReport, _ error) {
+	v := &copyVerification{feed: f, verified: coverage{bases: []replayBase{{}}}}
+	v.pacer.BytesPerSecond = verificationBytesPerSecond
+	for round := range maxVerificationRoundCount {
+		previousRanges := report.UnreplayableRanges
+		v.firstErr = nil
+		v.readCopies(ctx, query, remaining, round == 0)
+		extent, _ := f.getExtent()
+		missing := extent.FindMissingRanges(v.verified.findReplayableRanges(), query.LastOp)
+		report.UnreplayableRanges = catalog.IntersectOpRanges(query.RangesToRead, missing)
+		if len(report.UnreplayableRanges) == 0 || slices.Equal(previousRanges, report.UnreplayableRanges) {
+			break
+		}
+	}
+	if v.firstErr != nil && len(report.UnreplayableRanges) > 0 {
+		report.Error = v.firstErr.Error()
+	}
+	if historyID := f.options.Source.Storage.GetHistoryID(); historyID != query.HistoryID {
+		return report, fmt.Errorf("it has history %s, expected %s", historyID, query.HistoryID)
+	}
+	return report, ctx.Err()
+}
+
+// readCopies starts at the last checkpoint before the first op of query if isFirstRound, and otherwise at the first.
+func (v *copyVerification) readCopies(
+	ctx context.Context, query changestream.CopyQuery, remaining *catalog.Catalog, isFirstRound bool,
+) {
+	f, listing := v.feed, &archiveListing{}
+	if f.options.hasArchive() {
+		if current, err := f.archive.listWithCatalog(remaining); err == nil {
+			listing, v.firstErr = current, current.readErr
+		} else {
+			v.firstErr = err
+		}
+	}
+	listed := f.getLocalCoverage().join(newCoverage(&listing.log)).join(coverage{ranges: listing.getRestoreRanges()})
+	ops := catalog.OpRange{FirstOp: 1, LastOp: query.LastOp}
+	if bases := listed.findBases(query.RangesToRead[0].FirstOp); len(bases) > 0 && isFirstRound {
+		ops.FirstOp = bases[len(bases)-1].op + 1
+	}
+	v.addRanges(listing.getRestoreRanges()...)
+	v.readLog(ctx, ops) // The log comes first, because it may be recycled.
+	// The stores may have an abandoned branch from the oldest op of the log on.
+	for _, file := range storage.TruncateFiles(listing.log.Files, max(listing.logFirstOp, 1)-1) {
+		if ctx.Err() != nil || len(v.findUnread(catalog.IntersectOpRanges([]catalog.OpRange{ops},
+			[]catalog.OpRange{file.GetOps()}))) == 0 {
+			continue
+		}
+		prepares, err := file.ReadPrepares()
+		if v.recordObjectError(storedObject{file: file}, err); len(prepares) > 0 {
+			v.addRanges(catalog.OpRange{FirstOp: file.FirstOp, LastOp: prepares[len(prepares)-1].Op})
+		}
+		v.pacer.WaitForTurn(file.RawSize)
+	}
+	for _, base := range listed.bases {
+		isUseful := len(v.findUnread([]catalog.OpRange{{FirstOp: base.op + 1, LastOp: base.op + 1}})) == 0 &&
+			len(v.verified.findBases(base.op+1)) == 0
+		if isUseful && base.op < query.LastOp && ctx.Err() == nil {
+			v.readBase(listing, base)
+		}
+	}
+}
+
+func (v *copyVerification) addRanges(ranges ...catalog.OpRange) {
+	v.verified = v.verified.join(coverage{ranges: ranges})
+}
+
+func (v *copyVerification) findUnread(ranges []catalog.OpRange) []catalog.OpRange {
+	return catalog.SubtractOpRanges(ranges, v.verified.ranges)
+}
+
+func (v *copyVerification) readLog(ctx context.Context, ops catalog.OpRange) {
+	log := v.feed.options.Source.Storage.Log
+	headOp := log.GetHead().Op
+	if headOp < ops.LastOp { // The replica has just executed these ops from its memory.
+		v.addRanges(catalog.OpRange{FirstOp: headOp + 1, LastOp: ops.LastOp})
+	}
+	for failureCount := 0; failureCount < maxFailedLogReadCount && ctx.Err() == nil; {
+		unread := v.findUnread(catalog.IntersectOpRanges([]catalog.OpRange{ops}, v.feed.getIntactLogCoverage().ranges))
+		if len(unread) == 0 {
+			return
+		}
+		prepares, err := log.Read(unread[0].FirstOp, unread[0].LastOp, verificationReadSize)
+		if err != nil {
+			v.firstErr, ops.FirstOp = cmp.Or(v.firstErr, err), unread[0].FirstOp+1
+			failureCount++
+			continue
+		}
+		v.addRanges(catalog.OpRange{FirstOp: unread[0].FirstOp, LastOp: prepares[len(prepares)-1].Op})
+		byteCount := 0
+		for _, prepare := range prepares {
+			byteCount += len(prepare.Bytes)
+		}
+		v.pacer.WaitForTurn(byteCount)
+	}
+}
+
+func (v *copyVerification) readBase(listing *archiveListing, base replayBase) {
+	var err error
+	if base.archived != nil {
+		err = listing.log.VerifyBase(*base.archived)
+		v.recordObjectError(storedObject{base: *base.archived}, err)
+	} else {
+		err = v.feed.options.Source.Storage.Checkpoints.Load(base.manifest, func(uint64, []byte) error { return nil })
+		v.firstErr = cmp.Or(v.firstErr, err)
+	}
+	if err == nil {
+		v.verified = v.verified.join(coverage{bases: []replayBase{base}})
+	}
+}
+
+// recordObjectError starts the refill of a damaged object in an own store, while the removed copy still exists.
+func (v *copyVerification) recordObjectError(object storedObject, err error) {
+	if err == nil {
+		return
+	}
+	key := object.getKey()
+	v.firstErr = cmp.Or(v.firstErr, fmt.Errorf("read %s from %s: %w", key.Name, key.URL, err))
+	if slices.Contains(v.feed.options.getArchiveURLs(), key.URL) {
+		v.feed.checkObject(object)
+	}
+}
