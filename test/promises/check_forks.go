@@ -120,13 +120,14 @@ func (c *checker) verifyForks() {
 		c.verifyLostList(&c.Forks[index])
 	}
 	c.verifyClientHistories()
-	isRepeated := c.verifyLosses(branches)
+	isPaused := c.verifyPausedRequests(branches)
+	isRepeated := c.verifyLosses(branches, isPaused)
 	for index, b := range branches {
 		b.Requests = nil
 		for _, original := range c.Requests {
 			sent := *original
-			if _, isExecuted := b.timestamps[original]; sent.Outcome == outcomeAcknowledged &&
-				(!isExecuted || isRepeated[original] && c.findBranchIndex(sent.History) != index) {
+			if _, isExecuted := b.timestamps[original]; sent.Outcome == outcomeAcknowledged && (!isExecuted ||
+				isPaused[original] || isRepeated[original] && c.findBranchIndex(sent.History) != index) {
 				sent.Outcome, sent.Results, sent.Positions, sent.Labels = outcomeUnknown, nil, nil, nil
 			}
 			if sent.Outcome != outcomeAcknowledged {
@@ -161,7 +162,7 @@ func (c *checker) convertPositions(feed []client.Change, positions []eventlog.Po
 
 // verifyLosses requires each acknowledged request to be kept, or to be lost as the guarantees allow. It returns the
 // requests that two histories have executed, which only the retry of an HTTP call may cause.
-func (c *checker) verifyLosses(branches []branch) (isRepeated map[*request]bool) {
+func (c *checker) verifyLosses(branches []branch, isPaused map[*request]bool) (isRepeated map[*request]bool) {
 	isRepeated = map[*request]bool{}
 	var listedCount, unlistedCount int
 	for _, sent := range c.Requests {
@@ -175,7 +176,8 @@ func (c *checker) verifyLosses(branches []branch) (isRepeated map[*request]bool)
 		if isRepeated[sent] && sent.Client != httpClientIndex {
 			c.addViolation(checkAtMostOnce, "%v was applied in two histories", sent)
 		}
-		if _, isKept := branches[len(c.Forks)].timestamps[sent]; isKept || sent.Outcome != outcomeAcknowledged {
+		_, isKept := branches[len(c.Forks)].timestamps[sent]
+		if isKept || sent.Outcome != outcomeAcknowledged || isPaused[sent] {
 			continue
 		}
 		index := slices.IndexFunc(c.Forks, func(ended fork) bool {
@@ -192,8 +194,9 @@ func (c *checker) verifyLosses(branches []branch) (isRepeated map[*request]bool)
 		}
 	}
 	if c.finalCheck == "" {
-		log.Printf("%d forks, %d rewinds of the consumer; lost acknowledged requests: %d listed, %d beyond a list "+
-			"that says it is incomplete", len(c.Forks), c.RewindCount, listedCount, unlistedCount)
+		log.Printf("%d forks, %d rewinds of the consumer, %d requests in a paused sale; lost acknowledged requests: "+
+			"%d listed, %d beyond a list that says it is incomplete", len(c.Forks), c.RewindCount, len(isPaused),
+			listedCount, unlistedCount)
 	}
 	return isRepeated
 }

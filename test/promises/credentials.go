@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 
@@ -38,9 +37,8 @@ func (f *injector) startCredentialClients(name string, flags ...string) {
 	w, config := f.load, f.load.getClientConfig()
 	config.CredentialFile = credential.credentialFile
 	if !w.isEventLog {
-		startClients := func() { w.startVenueClients(config, name, credential.token) }
-		f.restrictedStarts = append(f.restrictedStarts, startClients)
-		startClients()
+		f.restrictedNames = append(f.restrictedNames, name)
+		w.startVenueClients(config, name, credential.token)
 		return
 	}
 	events := w.newGenerator()
@@ -49,12 +47,62 @@ func (f *injector) startCredentialClients(name string, flags ...string) {
 	}})
 }
 
-// restartRestrictedClients follows workload.stopRestrictedClients.
-func (f *injector) restartRestrictedClients() {
-	f.load.restrictedContext, f.load.stopRestrictedClients = context.WithCancel(f.load.loadContext)
-	for _, startClients := range f.restrictedStarts {
-		startClients()
+// prepareForPause makes the restricted clients send only requests that change nothing in a paused sale, since a request
+// whose marker is rejected has no position in the feed. It returns once their earlier requests have ended.
+func (f *injector) prepareForPause() {
+	start := f.load.getTime()
+	f.load.isPausePending.Store(true)
+	for _, name := range f.restrictedNames {
+		for _, isHTTP := range []bool{false, true} {
+			f.setError(waitUntil(f.ctx, "a client of "+name+" is served", func() (isServed bool) {
+				f.load.updateRecord(func(history *record) {
+					isServed = slices.ContainsFunc(history.Requests, func(sent *request) bool {
+						return sent.MayMeetPause && sent.Credential == name && sent.Start > start &&
+							sent.Outcome == outcomeAcknowledged && (sent.Client == httpClientIndex) == isHTTP
+					})
+				})
+				return isServed
+			}))
+		}
 	}
+}
+
+// finishPause returns once the venue's sale is open again.
+func (f *injector) finishPause() {
+	start := f.load.getTime()
+	f.setError(waitUntil(f.ctx, "the venue's sale is open", func() (isOpen bool) {
+		f.load.updateRecord(func(history *record) {
+			isOpen = slices.ContainsFunc(history.Requests, func(sent *request) bool {
+				return sent.IsInVenue && sent.mayOpenSale() && sent.Start > start && sent.Outcome == outcomeAcknowledged
+			})
+		})
+		return isOpen || len(f.restrictedNames) == 0
+	}))
+	f.load.isPausePending.Store(false)
+}
+
+// verifyPausedRequests checks each request whose marker has met a paused sale, and returns those. An earlier
+// attempt of one may have applied in a replaced history.
+func (c *checker) verifyPausedRequests(branches []branch) (isPaused map[*request]bool) {
+	isPaused = map[*request]bool{}
+	for _, sent := range c.Requests {
+		if !sent.MayMeetPause || len(sent.Results) == 0 || sent.Results[0].Status != reservation.StatusSalePaused {
+			continue
+		}
+		isPaused[sent] = true
+		_, isExecuted := branches[c.findBranchIndex(sent.History)].timestamps[sent]
+		isAfterFork := slices.ContainsFunc(c.Forks, func(ended fork) bool {
+			return !ended.IsLossless && sent.End >= ended.Start && sent.History != ended.Replaced
+		})
+		for index, result := range sent.Results {
+			isExecuted = isExecuted || sent.Events[index].Operation.IsHold() && result.Status.IsSuccess()
+		}
+		if isExecuted || !isAfterFork {
+			c.addViolation(checkSalePause, "%v has the results %+v, with isExecuted=%t and isAfterFork=%t", sent,
+				sent.Results, isExecuted, isAfterFork)
+		}
+	}
+	return isPaused
 }
 
 // verifyChangeNames requires each change to name its sender and its class. An expiry and a snapshot name the creator

@@ -21,8 +21,8 @@ type injector struct {
 	hasRetention bool
 	// replicas is a random order of the replica indexes that starts with the primary.
 	replicas []int
-	// restrictedStarts has a function for each restricted credential that starts its clients.
-	restrictedStarts []func()
+	// restrictedNames has the credentials whose clients in the venue may not open its sale.
+	restrictedNames []string
 }
 
 // randomFaults are the faults that a seed draws from. After each, stopped nodes are started and cut

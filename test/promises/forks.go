@@ -247,12 +247,12 @@ func (f *injector) forceQuorumOfIntactDisks() {
 // forceQuorumOfOldDisks rolls back the disks of a majority, and half of the time erases one of them.
 func (f *injector) forceQuorumOfOldDisks() {
 	absentees, survivors := f.replicas[:f.getMinorityCount()], f.replicas[f.getMinorityCount():]
-	f.load.stopRestrictedClients() // They cannot reopen the sales that the fork pauses.
 	started := f.beginFork(survivors)
 	for _, index := range survivors {
 		f.copyDisks(index)
 	}
 	f.requireService()
+	f.prepareForPause()
 	f.crashMachines(f.replicas...)
 	f.restoreDisks(survivors...)
 	if f.random.IntN(2) == 0 {
@@ -263,11 +263,10 @@ func (f *injector) forceQuorumOfOldDisks() {
 	f.recoverQuorum(started, survivors, "--trust-disk")
 	// An old disk may have ops that the replaced history has truncated, so LastPause cannot be compared with that.
 	f.waitForPauses(started, survivors)
+	f.finishPause()
 	f.requireService()
 	f.startNodes(absentees...)
 	f.finishFork(started, absentees)
-	f.restartRestrictedClients()
-	f.requireService()
 }
 
 const standbyCount = 3

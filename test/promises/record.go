@@ -63,6 +63,8 @@ type request struct {
 	// LacksSequence marks an HTTP request that may reach the previous release, whose JSON results have none.
 	LacksSequence bool
 	IsInVenue     bool
+	// MayMeetPause marks a request of a restricted credential that a paused sale must reject as a whole.
+	MayMeetPause bool
 	// Labels has those of each HTTP result in the venue.
 	Labels []resultLabels
 	// An event log returns these instead of Results and ReplayedResults.

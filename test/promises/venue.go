@@ -102,8 +102,9 @@ func (table *orderTable) learnOrders(sent *request) {
 // venueGenerator draws the venue's requests of one goroutine.
 type venueGenerator struct {
 	*generator
-	orders     *orderTable
-	credential string
+	orders         *orderTable
+	credential     string
+	isPausePending *atomic.Bool
 	// changesSeats adds blocks and changes of capacities.
 	changesSeats bool
 	// recentEvents are redelivered, whatever their outcome was.
@@ -113,17 +114,24 @@ type venueGenerator struct {
 func (w *workload) newVenueGenerator(credential string) *venueGenerator {
 	events := w.newGenerator()
 	events.show = w.getVenueShow()
-	return &venueGenerator{generator: events, orders: &w.orders, credential: credential}
+	return &venueGenerator{generator: events, orders: &w.orders, credential: credential,
+		isPausePending: &w.isPausePending}
 }
 
 func (g *venueGenerator) drawVenueRequest() *request {
 	const maxRedeliveryDistance = 32
 	sent := &request{IsInVenue: true, Credential: g.credential}
+	sent.MayMeetPause = !sent.mayOpenSale() && g.isPausePending.Load()
 	for range 1 + g.IntN(4) {
 		event := g.drawVenueEvent()
 		g.recentEvents = append(g.recentEvents[max(0, len(g.recentEvents)-maxRedeliveryDistance):], event)
 		if g.IntN(5) == 0 {
 			event = g.recentEvents[g.IntN(len(g.recentEvents))]
+		}
+		isForbidden := g.credential == scopedCredential && event.Operation == reservation.OperationRefundReservation
+		if sent.MayMeetPause && !isForbidden {
+			event = g.drawVenueHold(firstVenueSection + g.Uint32N(venueSectionCount))
+			g.recentEvents = append(g.recentEvents, event)
 		}
 		chain := []reservation.Event{event}
 		if event.Operation.IsHold() && g.IntN(8) == 0 {
@@ -131,9 +139,7 @@ func (g *venueGenerator) drawVenueRequest() *request {
 			chain = append(chain, reservation.NewLookup(g.show, firstVenueSection, venueSeatCount))
 		}
 		sent.Events = append(sent.Events, reservation.LinkEvents(chain)...)
-		if g.credential == scopedCredential && event.Operation == reservation.OperationRefundReservation {
-			sent.IsUnauthorized = true
-		}
+		sent.IsUnauthorized = sent.IsUnauthorized || isForbidden
 	}
 	sent.Events = g.addMarker(sent.Events)
 	return sent

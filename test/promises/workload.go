@@ -64,9 +64,8 @@ type workload struct {
 	loadContext, consumerContext context.Context
 	stopLoad, stopConsumers      context.CancelFunc
 	load, consumers              sync.WaitGroup
-	// restrictedContext is that of the venue's clients with a restricted credential.
-	restrictedContext     context.Context
-	stopRestrictedClients context.CancelFunc
+	// isPausePending makes restricted clients set request.MayMeetPause.
+	isPausePending atomic.Bool
 
 	mutex   sync.Mutex
 	history record
@@ -167,7 +166,6 @@ func startWorkload(ctx context.Context, settings options, target *endpoints) (*w
 
 	ctx, w.stopLoad = context.WithCancel(ctx)
 	w.loadContext = ctx
-	w.restrictedContext, w.stopRestrictedClients = context.WithCancel(ctx)
 	rate := float64(settings.requestRate) / float64(settings.clientCount)
 	for clientIndex := range settings.clientCount {
 		events := w.newGenerator()
@@ -219,13 +217,8 @@ func (w *workload) openVenue(ctx context.Context) error {
 func (w *workload) startVenueClients(config client.Config, credential, token string) {
 	events, httpEvents := w.newVenueGenerator(credential), w.newVenueGenerator(credential)
 	events.changesSeats = credential == ""
-	ctx := w.loadContext
-	if credential != "" {
-		ctx = w.restrictedContext
-	}
-	settings := writer{config, w.newClientIndex(), venueRequestRate, events.generator, events.drawVenueRequest}
-	w.load.Go(func() { w.runWriter(ctx, settings) })
-	w.load.Go(func() { w.runVenueHTTPClient(ctx, httpEvents, token) })
+	w.startWriter(writer{config, w.newClientIndex(), venueRequestRate, events.generator, events.drawVenueRequest})
+	w.load.Go(func() { w.runVenueHTTPClient(w.loadContext, httpEvents, token) })
 }
 
 // prepareApplication creates the shows of a ticketing run, and returns the offset at which the record's feed starts.
