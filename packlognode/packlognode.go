@@ -62,7 +62,7 @@ func RunReplica(ctx context.Context, application *packlog.Application, options O
 	return server.RunReplica(ctx, server.ReplicaOptions{ProcessOptions: processOptions})
 }
 
-// RunGateway is RunReplica for a standalone gateway, which serves clients and stores nothing.
+// RunGateway is RunReplica for a standalone gateway, which serves clients and has no part of the log.
 func RunGateway(ctx context.Context, application *packlog.Application, options Options) error {
 	processOptions, err := options.load(application)
 	if err != nil {

@@ -35,7 +35,7 @@ func (p *Program) newGatewayCommand() *cobra.Command {
 	return p.newNodeCommand(&cobra.Command{
 		Use:   "gateway",
 		Short: "Run one standalone gateway",
-		Long: `Run one standalone gateway in the foreground. It stores nothing.
+		Long: `Run one standalone gateway in the foreground. It has no part of the log.
 
 With --index it is an entry of the cluster file. With --join it needs no entry
 and no file: it registers itself, and clients learn it within seconds.
