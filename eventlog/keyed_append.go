@@ -22,6 +22,7 @@ import (
 )
 
 const (
+	eventsPath = "/v1/events"
 	// maxResponseSize exceeds the positions of logclient.MaxEventCount events.
 	maxResponseSize = 64 << 10
 	// keyedRetryDelay separates two rounds through the addresses.
@@ -44,6 +45,8 @@ type addressSet struct {
 	histories historyheader.Tracker
 	// failedAddress is the last one whose attempt has failed, or nil. The next call starts after it.
 	failedAddress atomic.Pointer[string]
+	// tokenSources has a *tokenSource for each logclient.Config.Token.
+	tokenSources sync.Map
 }
 
 // findFirstIndex returns the index in addresses at which a call starts.
@@ -61,7 +64,9 @@ func (s *addressSet) findFirstIndex(addresses []string) int {
 // config.Addresses are http_address values, which it tries in turn until config.RequestTimeout has passed. It also uses
 // ClusterID, CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError. The calls of one process
 // with the same addresses never return to a history that a fork has replaced, and log a warning at each change.
-// An append with an unknown outcome can apply after a later one, unless a repetition has returned its positions.
+//
+// Those that also have the same credential keep their order: a call whose outcome is unknown never applies after a
+// later one. For that, the later call first logs a fence, and is not applied if it cannot.
 func AppendWithKey(ctx context.Context, config logclient.Config, key string, events ...Event) ([]Position, error) {
 	request, err := newKeyedAppend(config, key, events)
 	if err != nil {
@@ -69,11 +74,17 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(request.config.RequestTimeout, maxKeyedAppendDuration))
 	defer cancel()
+	if err := request.fenceEarlierCalls(ctx); err != nil {
+		return nil, &logclient.RequestError{Cause: err}
+	}
 	positions, err := request.sendAttempts(ctx)
+	if request.openToken != nil {
+		request.openToken.needsFence.Store(true)
+	}
 	if err == nil {
 		return positions, nil
 	}
-	return nil, &logclient.RequestError{IsOutcomeUnknown: request.mayBeApplied, Cause: err}
+	return nil, &logclient.RequestError{IsOutcomeUnknown: request.openToken != nil, Cause: err}
 }
 
 func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, err error) {
@@ -84,7 +95,11 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 	failedCount := 0 // Of the last attempts, each of which was refused by its node or had no connection.
 	for attempt, isFinal := 0, false; !isFinal && ctx.Err() == nil; attempt++ {
 		address := addresses[(firstIndex+attempt)%len(addresses)]
-		if positions, isFinal, err = a.callNode(ctx, address); err == nil {
+		positions, isFinal, err = a.callNode(ctx, address)
+		for errors.Is(err, errFenced) && ctx.Err() == nil {
+			positions, isFinal, err = a.callNode(ctx, address)
+		}
+		if err == nil {
 			return positions, nil
 		}
 		if !isFinal {
@@ -117,11 +132,14 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 
 type keyedAppend struct {
 	*addressSet
+	tokens *tokenSource
 	config logclient.Config
-	key    string
-	body   []byte
-	// mayBeApplied is set once an attempt has had a connection, but no answer that proves it unapplied.
-	mayBeApplied bool
+	// path is eventsPath, or wire.FencesPath with an empty key.
+	path, key string
+	body      []byte
+	// openToken is that of the last attempt that has had a connection, but neither positions nor an answer that proves
+	// it unapplied. Any earlier token has been fenced.
+	openToken *fencingToken
 	// wasConnected describes the last attempt.
 	wasConnected bool
 }
@@ -143,7 +161,11 @@ func newKeyedAppend(config logclient.Config, key string, events []Event) (*keyed
 	body, err := json.Marshal(map[string]any{"events": inputs})
 	addresses := strings.Join(slices.Sorted(slices.Values(config.Addresses)), " ")
 	shared, _ := addressSets.LoadOrStore(addresses, &addressSet{})
-	return &keyedAppend{addressSet: shared.(*addressSet), config: config, key: key, body: body}, err
+	set := shared.(*addressSet)
+	tokens, _ := set.tokenSources.LoadOrStore(config.Token, &tokenSource{})
+	return &keyedAppend{
+		addressSet: set, tokens: tokens.(*tokenSource), config: config, path: eventsPath, key: key, body: body,
+	}, err
 }
 
 // callNode reports with isFinal that another attempt would fail alike.
@@ -156,14 +178,28 @@ func (a *keyedAppend) callNode(ctx context.Context, address string) (positions [
 		GotConn: func(httptrace.GotConnInfo) { a.wasConnected = true },
 	})
 	var body struct {
-		Results          []Position
-		Message, Outcome string
+		Results                 []Position
+		Fenced                  bool
+		Error, Message, Outcome string
 	}
-	statusCode, err := a.sendRequest(ctx, address, &body)
-	a.mayBeApplied = a.mayBeApplied ||
-		a.wasConnected && body.Outcome != "not_applied" && !historyheader.IsRefusal(err)
-	if err != nil || statusCode == http.StatusOK && len(body.Results) > 0 {
-		return body.Results, false, err
+	token := a.tokens.getToken()
+	statusCode, err := a.sendRequest(ctx, address, token, &body)
+	isSuccess := statusCode == http.StatusOK && len(body.Results) > 0
+	if a.path == wire.FencesPath {
+		isSuccess = body.Fenced || body.Error == "unknown_path" // A node of version 0.5 has no fences.
+	}
+	if err == nil && isSuccess {
+		return body.Results, false, nil
+	}
+	if a.wasConnected && body.Outcome != "not_applied" && !historyheader.IsRefusal(err) {
+		a.openToken = token
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	if body.Error == "fenced" {
+		a.tokens.replaceToken(token)
+		return nil, false, errFenced
 	}
 	err = fmt.Errorf("%s answered with status %d: %s", address, statusCode, body.Message)
 	switch statusCode {
@@ -181,18 +217,22 @@ func (a *keyedAppend) callNode(ctx context.Context, address string) (positions [
 	return nil, statusCode < http.StatusInternalServerError, err
 }
 
-func (a *keyedAppend) sendRequest(ctx context.Context, address string, body any) (statusCode int, err error) {
+func (a *keyedAppend) sendRequest(
+	ctx context.Context, address string, token *fencingToken, body any,
+) (statusCode int, err error) {
 	scheme := "http://"
 	if a.config.TLSConfig != nil {
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+address+"/v1/events",
-		bytes.NewReader(a.body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+address+a.path, bytes.NewReader(a.body))
 	if err != nil {
 		return 0, err
 	}
 	request.Header.Set("Authorization", "Bearer "+a.config.Token)
-	request.Header.Set("Idempotency-Key", a.key)
+	if a.path == eventsPath {
+		request.Header.Set("Idempotency-Key", a.key)
+		request.Header.Set(wire.FencingTokenHeader, token.value)
+	}
 	if clusterID := wire.ClusterID(a.config.ClusterID); clusterID != (wire.ClusterID{}) {
 		request.Header.Set(wire.ClusterHeader, clusterID.String())
 	}

@@ -3,16 +3,20 @@ package eventlog_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/packlogtest"
@@ -29,8 +33,9 @@ func (c delayedConnection) Write(request []byte) (int, error) {
 	return len(request), nil
 }
 
-func TestKnownBugAbandonedKeyedAppendAppliesAfterALaterOne(t *testing.T) {
+func TestAbandonedKeyedAppendNeverAppliesAfterALaterOne(t *testing.T) {
 	cluster := packlogtest.StartCluster(t, eventlogapp.NewApplication(), packlogtest.ClusterOptions{})
+	subscription := cluster.Subscribe()
 	address := strings.TrimPrefix(cluster.GetHTTPURL(0), "http://")
 	config := logclient.Config{Addresses: []string{address}, RequestTimeout: time.Minute}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -58,9 +63,70 @@ func TestKnownBugAbandonedKeyedAppendAppliesAfterALaterOne(t *testing.T) {
 	defer response.Body.Close()
 	last, err := eventlog.AppendWithKey(t.Context(), config, "last", eventlog.Event{3})
 	require.NoError(t, err)
-	var violation error
-	if last[0].Sequence != later[0].Sequence+1 {
-		violation = fmt.Errorf("the abandoned append has applied after the one with sequence %d", later[0].Sequence)
+	if later[0].Sequence != 0 || last[0].Sequence != 1 || response.StatusCode != http.StatusConflict {
+		t.Fatalf("the sequences are %d and %d and the abandoned append has status %d, expected 0, 1 and 409",
+			later[0].Sequence, last[0].Sequence, response.StatusCode)
 	}
-	knownbug.ExpectFailure(t, violation)
+	repeated, err := eventlog.AppendWithKey(t.Context(), config, "abandoned", eventlog.Event{1})
+	require.NoError(t, err)
+
+	var events []eventlog.Event
+	for len(events) <= int(repeated[0].Sequence) {
+		batch, err := subscription.Receive(t.Context())
+		require.NoError(t, err)
+		for _, change := range batch.Changes {
+			events = append(events, change.Record)
+		}
+	}
+	if !slices.Equal(events, []eventlog.Event{{2}, {3}, {1}}) {
+		t.Errorf("the log has %v, expected the events 2, 3 and 1", events)
+	}
+}
+
+func TestKeyedAppendIsSentOnlyAfterThePendingFence(t *testing.T) {
+	type exchange struct {
+		path       string
+		statusCode int
+		body       string
+	}
+	const positions, unknown = `{"results":[{"sequence":0}]}`, `{"outcome":"unknown"}`
+	exchanges := []exchange{
+		{"/v1/events", 504, unknown}, {"/v1/events", 200, positions},
+		{"/v1/fences", 403, unknown},
+		{"/v1/fences", 200, `{"fenced":true}`}, {"/v1/events", 409, `{"error":"fenced","outcome":"not_applied"}`},
+		{"/v1/events", 504, unknown}, {"/v1/events", 200, positions},
+		{"/v1/fences", 404, `{"error":"unknown_path","outcome":"not_applied"}`}, {"/v1/events", 200, positions},
+		{"/v1/events", 200, positions},
+	}
+	var mutex sync.Mutex
+	var tokens []string
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		expected := exchanges[0]
+		if exchanges = exchanges[1:]; request.URL.Path != expected.path {
+			t.Errorf("path is %s, expected %s", request.URL.Path, expected.path)
+		}
+		if token := request.Header.Get("Packlog-Fencing-Token"); token != "" && !slices.Contains(tokens, token) {
+			tokens = append(tokens, token)
+		}
+		writer.WriteHeader(expected.statusCode)
+		_, _ = io.WriteString(writer, expected.body)
+	}))
+	defer server.Close()
+	config := logclient.Config{Addresses: []string{"fenced:1"}}
+	config.Dial = func(ctx context.Context, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", server.Listener.Addr().String())
+	}
+	for callIndex, expected := range []error{nil, logclient.ErrNotApplied, nil, nil, nil} {
+		_, err := eventlog.AppendWithKey(t.Context(), config, fmt.Sprint(callIndex), eventlog.Event{1})
+		if !errors.Is(err, expected) {
+			t.Fatalf("call %d has error %v, expected %v", callIndex, err, expected)
+		}
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	if len(exchanges) != 0 || len(tokens) != 4 {
+		t.Errorf("%d exchanges remain after %d tokens, expected 0 and 4", len(exchanges), len(tokens))
+	}
 }

@@ -20,20 +20,25 @@ import (
 const eventsPath = "/v1/events"
 
 type httpAPI struct {
-	node        packlog.Node
+	node        httpserver.FencingNode
 	streamSlots *changestream.Slots
 	lineages    lineageCache
 	clusterID   wire.ClusterID
 }
 
 func newHTTPHandler(node packlog.Node) http.Handler {
-	api := &httpAPI{node: node, streamSlots: httpjson.NewStreamSlots(), clusterID: node.GetFeedEndpoints().ClusterID}
+	api := &httpAPI{
+		node: node.(httpserver.FencingNode), streamSlots: httpjson.NewStreamSlots(),
+		clusterID: node.GetFeedEndpoints().ClusterID,
+	}
 	router := &httpjson.Router[packlog.Caller]{
 		Authenticate: api.authenticateCaller, RequestTimeout: httpserver.DefaultRequestTimeout,
 	}
 	router.AddRoute(http.MethodPost, eventsPath, api.appendEvents)
 	router.AddRoute(http.MethodGet, eventsPath, api.readEvents)
-	router.RefuseOtherPaths("this cluster is an event log, whose only path is " + eventsPath)
+	router.AddRoute(http.MethodPost, wire.FencesPath, api.fenceToken)
+	router.RefuseOtherPaths("this cluster is an event log, whose only paths are " + eventsPath + " and " +
+		wire.FencesPath)
 	return router
 }
 
@@ -55,11 +60,13 @@ type appendResponse struct {
 func (a *httpAPI) appendEvents(ctx context.Context, request *http.Request, caller packlog.Caller) (any, error) {
 	_, queryError := httpjson.ParseQuery(request)
 	key, keyError := httpjson.ParseIdempotencyKey(request.Header)
+	fenceID, tokenError := httpjson.ParseFencingHeader(caller.Name, request.Header)
 	events, bodyError := decodeEvents(request)
-	if err := cmp.Or(queryError, keyError, bodyError); err != nil {
+	if err := cmp.Or(queryError, keyError, tokenError, bodyError); err != nil {
 		return nil, err
 	}
-	results, err := a.node.Submit(ctx, packlog.Request{Caller: caller, Events: events, IdempotencyKey: key})
+	results, err := a.node.SubmitUnlessFenced(ctx,
+		packlog.Request{Caller: caller, Events: events, IdempotencyKey: key}, fenceID)
 	if key == "" && errors.Is(err, packlog.ErrOutcomeUnknown) {
 		failure := httpjson.ConvertError(err)
 		failure.Message = fmt.Sprintf("%v; without an Idempotency-Key, a repetition may append the events again", err)
@@ -86,6 +93,14 @@ func (a *httpAPI) appendEvents(ctx context.Context, request *http.Request, calle
 		positions[index].Offset = logclient.Offset{Cluster: [4]byte(historyID[:]), Op: result.Op, Index: result.Index}
 	}
 	return appendResponse{positions}, nil
+}
+
+func (a *httpAPI) fenceToken(ctx context.Context, request *http.Request, caller packlog.Caller) (any, error) {
+	id, err := httpjson.ParseFenceRequest(caller.Name, request)
+	if err != nil {
+		return nil, err
+	}
+	return httpjson.Fence{IsFenced: true}, a.node.SubmitFence(ctx, caller, id)
 }
 
 func decodeEvents(request *http.Request) ([]byte, error) {

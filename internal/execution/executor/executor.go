@@ -174,6 +174,8 @@ func (e *Executor) Apply(task *Task) {
 			actorNames = actorNames[1:]
 		case task.isLimitRaise(index):
 			e.applyLimitRaise(batch, task.raises[index], commands, results)
+		case batch.isFence() && task.rulesVersion >= wire.RulesVersion5:
+			e.applyFence(batch, commands, results)
 		case e.isFenced(task, index):
 			e.applyFencedBatch(batch, commands, results)
 		default:

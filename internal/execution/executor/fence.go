@@ -22,6 +22,22 @@ func (b *decodedBatch) getCheckedFenceID() multibatch.FenceID {
 	return batch.GetCheckedFenceID()
 }
 
+func (b *decodedBatch) isFence() bool {
+	batch := multibatch.Batch{Kind: b.kind, Session: b.Session, Sequence: b.Sequence}
+	return batch.IsFence()
+}
+
+// applyFence records the key of a fence with zero results, and executes nothing.
+func (e *Executor) applyFence(batch *decodedBatch, commands, results []byte) {
+	class := e.machine.classifier.ClassifyBatch(batch.describe(commands))
+	batch.isFenced, batch.status = true, e.keys.Admit(&batch.Request, results, class, false)
+	if batch.status == multibatch.StatusApplied {
+		clear(results)
+		e.addToDigestIfEnabled(results)
+		batch.status = e.keys.Record(&batch.Request, results, class, e.machine.classifier.HasSuccess(results))
+	}
+}
+
 // applyFencedBatch is applyBatch without the execution of a write. A duplicate keeps its first results.
 func (e *Executor) applyFencedBatch(batch *decodedBatch, commands, results []byte) {
 	batch.isFenced, batch.isExpired = true, true

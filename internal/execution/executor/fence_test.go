@@ -40,3 +40,17 @@ func TestFenceStopsOnlyTheNewWritesOfItsToken(t *testing.T) {
 		checkWrite("request with another token", otherID, newRequest(id, 3, 3, newEvents(6, 1)), false)
 	}
 }
+
+func TestExpiredFenceExecutesNothingUnderAnyRules(t *testing.T) {
+	for rulesVersion, expected := range map[wire.RulesVersion]multibatch.Status{
+		wire.RulesVersion4: multibatch.StatusExpired, wire.RulesVersion5: multibatch.StatusApplied,
+	} {
+		f := newFixture(t, newSmallLimits(), newCounterMachine)
+		f.rulesVersion = rulesVersion
+		fence := multibatch.NewFenceBatch(multibatch.ComputeFenceID("a", "token"), newEvents(1, 1))
+		f.executeWithDeadline(fence, f.now-2*int64(multibatch.MaxWriteAge), expected)
+		if eventCount := f.GetStatistics().EventCount; eventCount != 0 {
+			t.Errorf("rules %d have executed %d events, expected 0", rulesVersion, eventCount)
+		}
+	}
+}

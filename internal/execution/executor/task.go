@@ -153,7 +153,7 @@ func (e *Executor) compileBatches(task *Task, batches []multibatch.Batch, isExpi
 		decoded.Digest, decoded.commandsEnd = multibatch.ComputeEventsDigest(batch.Events), uint32(len(commands))
 		decoded.kind, decoded.eventCount, decoded.isPrivileged = batch.Kind, uint8(batch.GetEventCount()),
 			batch.Privileged
-		decoded.isExpired, decoded.channel = isExpired, batch.Channel
+		decoded.isExpired, decoded.isFenced, decoded.channel = isExpired, false, batch.Channel
 		decoded.Actor, decoded.MaxEntryCount, decoded.limitsIndex = batch.Actor, batch.Limits.MaxEntryCount, 0
 		if batch.Limits != (multibatch.ActorLimits{}) {
 			decoded.limitsIndex = uint32(len(task.actorLimits))

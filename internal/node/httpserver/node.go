@@ -75,15 +75,15 @@ func (n *Node) GetHistoryID() [16]byte { return n.GetBackendHistoryID() }
 
 // Submit implements packlog.Node.
 func (n *Node) Submit(ctx context.Context, request packlog.Request) ([]byte, error) {
-	batch, err := buildBatch(&request)
-	if err != nil {
-		return nil, err
-	}
+	return n.SubmitUnlessFenced(ctx, request, 0)
+}
+
+func (n *Node) submitAsCaller(ctx context.Context, caller *packlog.Caller, batch multibatch.Batch) ([]byte, error) {
 	// A route may run for any time before it submits, so only the wait in the socket counts.
 	if err := CheckRequestAge(ctx, DefaultRequestTimeout+getHandlerDuration(ctx)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(n.withCaller(ctx, &request.Caller), DefaultRequestTimeout)
+	ctx, cancel := context.WithTimeout(n.withCaller(ctx, caller), DefaultRequestTimeout)
 	defer cancel()
 	results, err := SubmitBatch(ctx, n.Backend, batch)
 	if failure, isFailure := errors.AsType[*logclient.RequestError](err); isFailure && failure.IsOutcomeUnknown {

@@ -11,12 +11,16 @@ func ComputeFenceID(scope, token string) FenceID {
 	return FenceID(NewKeyedBatch(scope, token, nil).Session | 1)
 }
 
-// NewFenceBatch returns the fence of id. Its events must change nothing.
+// NewFenceBatch returns the fence of id. From wire.RulesVersion5 it is recorded whatever its deadline, and its events
+// only select the class of its key. Earlier rules execute them, unless the batch has IsKeyLookup.
 func NewFenceBatch(id FenceID, events []byte) Batch {
 	return Batch{
 		Kind: KindKeyedRequest, Session: uint64(id), Sequence: uint64(id), LowestUnanswered: uint64(id), Events: events,
 	}
 }
+
+// IsFence reports whether the batch has the key of NewFenceBatch.
+func (b *Batch) IsFence() bool { return b.Kind == KindKeyedRequest && b.Session == b.Sequence }
 
 // NewFenceCheck returns the batch that directly precedes a write with id in its pack. Before wire.RulesVersion5 it
 // has no effect, because no session has ID 0.

@@ -9,6 +9,10 @@ import (
 const (
 	// ClusterHeader has the ClusterID of the only cluster that may execute an HTTP request.
 	ClusterHeader = "Packlog-Cluster"
+	// FencingTokenHeader has the fencing token of a write.
+	FencingTokenHeader = "Packlog-Fencing-Token"
+	// FencesPath is the route that fences a token.
+	FencesPath = "/v1/fences"
 	// MaxIdempotencyKeySize is in bytes.
 	MaxIdempotencyKeySize = 255
 )

@@ -12,7 +12,7 @@ import (
 func (c caller) withFencingToken(token string) caller {
 	handler := c.handler
 	c.handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		request.Header.Set(fencingTokenHeader, token)
+		request.Header.Set("Packlog-Fencing-Token", token)
 		handler.ServeHTTP(writer, request)
 	})
 	return c

@@ -87,7 +87,8 @@ func (b documentBuilder) addWrites() {
 			"unevaluatedProperties": false,
 		}))
 	}
-	b.addWrite("/v1/fences", "createFence", apiFence{}, b.describeValue(apiFenceRequest{}))["parameters"] = []object{}
+	b.addWrite("/v1/fences", "createFence", httpjson.Fence{},
+		b.describeValue(httpjson.FenceRequest{}))["parameters"] = []object{}
 	b.addWrite("/v1/requests", "submitRequest", apiResults{}, wrapSchema("events", object{
 		"type": "array", "items": b.addSchema("Event", object{"oneOf": events}),
 		"minItems": 1, "maxItems": client.MaxEventCount,
@@ -97,7 +98,7 @@ func (b documentBuilder) addWrites() {
 func (b documentBuilder) addWrite(path, operationID string, response any, bodySchema object) object {
 	call := b.addRoute("POST "+path, operationID, response)
 	call["parameters"] = []object{
-		b.describeParameter("Idempotency-Key", "header"), b.describeParameter(fencingTokenHeader, "header"),
+		b.describeParameter("Idempotency-Key", "header"), b.describeParameter("Packlog-Fencing-Token", "header"),
 	}
 	call["requestBody"] = object{"required": true, "content": object{"application/json": object{"schema": bodySchema}}}
 	return call

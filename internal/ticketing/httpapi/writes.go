@@ -101,7 +101,7 @@ func (h *handler) execute(
 	var key string
 	var fenceID multibatch.FenceID
 	if isWrite {
-		if fenceID, err = parseFencingHeader(&principal, request.Header); err != nil {
+		if fenceID, err = httpjson.ParseFencingHeader(principal.Name, request.Header); err != nil {
 			return nil, err
 		}
 		if key, err = httpjson.ParseIdempotencyKey(request.Header); err != nil {
@@ -219,7 +219,7 @@ func (s requestSubmitter) sendBatch(ctx context.Context, batch multibatch.Batch)
 	}
 	results, err := submitBatch(ctx, s.handler.options.Backend, batch)
 	if err == nil && batch.FenceID != 0 && multibatch.AreResultsFenced(eventview.ViewResultBytes(results)) {
-		return nil, newFencedError()
+		return nil, httpjson.NewFencedError()
 	}
 	return results, err
 }
