@@ -50,7 +50,7 @@ func TestPromotionOfARegionThatMissedAPromotionReplacesIt(t *testing.T) {
 
 	requireText(t, d.runCommand(0, "recover", "--promote-region", "east"), "has begun")
 	requireHoldStatus(t, session, 1, reservation.StatusSalePaused)
-	requireText(t, d.runCommand(0, "recover", "--promote-region", "east"), "no history was begun")
+	requireText(t, d.runCommand(1, "recover", "--promote-region", "east"), "no history was begun")
 	d.runCommand(0, "sale", "open", "--show", "1")
 	requireHoldStatus(t, session, 1, reservation.StatusOK)
 	for _, id := range west {
@@ -175,5 +175,37 @@ func TestForcedQuorumOfNotifiedReplicasNeedsTheFlag(t *testing.T) {
 
 	requireText(t, d.runCommand(0, "recover", "--trust-disk", "--abandon-inherited-log"), "the voters [0 1 2]")
 	requireHoldStatus(t, d.connectToReplicas(east), 1, reservation.StatusSalePaused)
-	requireText(t, d.runCommand(0, "recover", "--trust-disk"), "no history was begun")
+	requireText(t, d.runCommand(1, "recover", "--trust-disk"), "no history was begun")
+}
+
+// The record is that of a command that was killed after its request.
+func TestRepetitionOfAnUnfinishedPromotionBeginsTheLatestHistory(t *testing.T) {
+	t.Parallel()
+	d, east := deployRegions(t)
+	d.createTenSeats()
+	requireHoldStatus(t, d.connectToReplicas(east), 0, reservation.StatusOK)
+	d.waitUntilCommitIsReplicated()
+	parentID := d.getStatus().Replicas[0].Status.Replica.HistoryID
+	for _, id := range east {
+		d.killNode(id)
+	}
+	d.runCommand(0, "recover", "--promote-region", "west")
+	d.loadCluster()
+	firstID := d.getStatus().Replicas[3].Status.Replica.HistoryID
+	content, err := json.Marshal(admin.RecoveryRecord{PendingForks: []admin.PendingFork{
+		{ID: firstID, LatestID: parentID, InitiatorIndex: 3, Voters: []int{3, 4, 5}},
+	}})
+	require.NoError(t, err)
+	path := filepath.Join(filepath.Dir(d.getConfigPath()), "recovered-"+d.cluster.ClusterID.String())
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	requireText(t, d.runCommand(0, "recover", "--promote-region", "west"), "It continues history "+firstID.String())
+	requireText(t, d.runCommand(0, "tail", "--operation", "hold"), `"seat_index":0`)
+	requireText(t, d.runCommand(1, "recover", "--promote-region", "west"), "no history was begun")
+	d.copyFiles(d.cluster.GetNodeIDs()...)
+	for _, id := range east { // Their logs may end with a test write that the fork lacks.
+		d.replaceDataDirectory(id, t.TempDir())
+		d.startNode(id)
+	}
+	d.waitUntilHealthy()
+	requireText(t, d.runCommand(0, "recover", "--promote-region", "west"), "no history was begun")
 }

@@ -41,6 +41,10 @@ type Status struct {
 	LastHistoryID wire.HistoryID `json:"last_history_id,omitzero"`
 	// SuccessorID is a fork that has served without this replica, or zero.
 	SuccessorID wire.HistoryID `json:"successor_history_id,omitzero"`
+	// LatestHistoryID is the latest related history that the replica or one of its peers has, served or not.
+	LatestHistoryID wire.HistoryID `json:"latest_history_id,omitzero"`
+	// HasServedFork says that HistoryID is a fork, and that the log has an op of it.
+	HasServedFork bool `json:"has_served_fork,omitzero"`
 	// HistoryID is zero until the data directory has joined a history. NeedsBootstrap says that the
 	// connected peers are empty too.
 	HistoryID      wire.HistoryID `json:"history_id,omitzero"`
@@ -193,6 +197,8 @@ func (r *Replica) GetStatus() Status {
 	status.MayHaveLostRequests, status.HeadView = fork.MayLoseRequests, r.protocol.GetHead().View
 	status.LastHistoryID, status.SuccessorID = r.LastHistoryID, r.protocol.GetSuccessorID()
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
+	status.LatestHistoryID = r.protocol.FindLatestHistory(wire.HistoryID{})
+	status.HasServedFork = !status.HistoryID.IsZero() && r.protocol.GetServedFork() == status.HistoryID
 	status.WaitingReason = cmp.Or(r.protocol.DescribeLogWait(), r.protocol.DescribeWait())
 	status.IsLearner = !r.membership.Voters.Contains(r.index)
 	if status.IsStandby = r.IsStandby(); status.IsStandby {

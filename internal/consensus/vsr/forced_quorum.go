@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -28,6 +29,9 @@ type ForkOptions struct {
 	ExcludesOldDisks bool
 	// LatestID is the latest related history that any node knows, or zero. The fork replaces it too.
 	LatestID wire.HistoryID
+	// ID is that of the fork, which the caller has recorded and passes to no other call. If it is zero, the replica
+	// draws one.
+	ID wire.HistoryID
 }
 
 // ForceQuorum begins a history with the log of this replica. After an error nothing has changed.
@@ -67,14 +71,17 @@ func (r *Replica) ForceQuorum(options ForkOptions) error {
 			"up to op %d; start the replica that has it, or pass --abandon-inherited-log if that disk is gone "+
 			"for good", r.getOwnID(), head.Op, selectedHead.Op)
 	}
-	latestID := r.findLatestHistory(options.LatestID)
+	latestID := r.FindLatestHistory(options.LatestID)
+	if !options.ID.IsZero() && (!options.ID.IsRelatedFork(parentID) || !options.ID.IsSuccessorOf(latestID)) {
+		return fmt.Errorf("the requested history %s does not replace history %s", options.ID, latestID)
+	}
 	record.AddFork(wire.Fork{
 		ParentID: parentID, Head: head, Common: r.findCommonPosition(founders),
 		MayLoseRequests: !options.ExcludesOldDisks || len(options.PromotedIDs) > 0 || head.IsBefore(selectedHead) ||
 			latestID != parentID || r.mayLackCommittedOps(founders),
 	})
 	_, wall := r.host.GetTime()
-	id := wire.NewForkHistoryID(drawNonzero(r.Random), latestID, wall)
+	id := cmp.Or(options.ID, wire.NewForkHistoryID(drawNonzero(r.Random), latestID, wall))
 	if parentID.IsZero() {
 		id = wire.NewHistoryID(drawNonzero(r.Random), parentID, head.Checksum)
 	}
@@ -192,8 +199,8 @@ func (r *Replica) mayLackCommittedOps(founders []*wire.PeerMessage) bool {
 		head == r.getInheritedHead() && r.metadata.ForkRecord.Forks[0].MayLoseRequests
 }
 
-// findLatestHistory returns the history that a fork must exceed in its fork number, whatever the wall clock says.
-func (r *Replica) findLatestHistory(reportedID wire.HistoryID) wire.HistoryID {
+// FindLatestHistory returns the history that a fork must exceed in its fork number, whatever the wall clock says.
+func (r *Replica) FindLatestHistory(reportedID wire.HistoryID) wire.HistoryID {
 	latestID := r.metadata.HistoryID
 	raiseLatest := func(id wire.HistoryID) {
 		if id.GetForkNumber() > 0 && id.IsSuccessorOf(latestID) {

@@ -145,3 +145,19 @@ func TestForkReplacesEveryKnownHistoryDespiteASlowWallClock(t *testing.T) {
 		t.Fatalf("history %s is no successor of the missed history %s", id, missedID)
 	}
 }
+
+func TestForkHasTheRequestedIDOnlyIfThatIsTheLatest(t *testing.T) {
+	c, parentID, _ := newRebootedMajority(t)
+	c.advance(2 * GetDefaultLimits().RepairTicks)
+	missedID := wire.NewForkHistoryID(1<<20, parentID, 0)
+	for _, id := range []wire.HistoryID{
+		wire.NewForkHistoryID(2<<20, parentID, 0), wire.NewForkHistoryID(2<<20, wire.HistoryID{9}, 9e9),
+	} {
+		require.ErrorText(t, c.nodes[1].ForceQuorum(ForkOptions{LatestID: missedID, ID: id}), "does not replace")
+	}
+	expectedID := wire.NewForkHistoryID(2<<20, missedID, 0)
+	c.forceQuorumWith(ForkOptions{LatestID: missedID, ID: expectedID})
+	if id := c.waitForPrimary().GetHistoryID(); id != expectedID {
+		t.Fatalf("the fork has the ID %s, expected %s", id, expectedID)
+	}
+}

@@ -57,7 +57,7 @@ func TestKnownBugFirstHistoryIDOfARestoredDiskIsRefused(t *testing.T) {
 	knownbug.ExpectFailure(t, c.findRefusedReplica(0))
 }
 
-// No running node knows the first fork, whose initiator had a wall clock that was one hour ahead.
+// Neither a running node nor a record knows the first fork, whose ID is from a wall clock that was one hour ahead.
 func TestKnownBugForkDoesNotReplaceAnUnknownForkWithALaterWallClock(t *testing.T) {
 	c, _, _ := newRebootedMajority(t)
 	c.nodes[0].clockOffset, c.nodes[1].clockOffset = time.Hour, time.Hour

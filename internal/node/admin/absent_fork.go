@@ -13,15 +13,22 @@ import (
 
 // PendingFork is a forced quorum that a recovery has requested, and has seen neither refused nor serving.
 type PendingFork struct {
-	// LatestID is the latest history that the fork replaces.
+	ID wire.HistoryID `json:"history_id"`
+	// LatestID is the latest history that a node or a finished recovery knew at the request.
 	LatestID       wire.HistoryID `json:"latest_history_id"`
 	InitiatorIndex int            `json:"initiator_index"`
 	Voters         []int          `json:"voters"`
 }
 
-// isOriginOf reports whether the history of status is that of the fork, or continues it with the same voters.
-func (f PendingFork) isOriginOf(status *replica.Status) bool {
-	return status.HistoryID.IsSuccessorOf(f.LatestID) && slices.Equal(status.Membership.Voters, f.Voters)
+// isSettledBy reports whether the history of status is the fork, continues it, or has replaced it and served.
+func (f PendingFork) isSettledBy(status *replica.Status) bool {
+	return status.HistoryID == f.ID || status.ParentHistoryID == f.ID ||
+		status.HasServedFork && status.HistoryID.IsSuccessorOf(f.ID)
+}
+
+// isPending reports whether an unfinished recovery has requested the history id.
+func (record *RecoveryRecord) isPending(id wire.HistoryID) bool {
+	return slices.ContainsFunc(record.PendingForks, func(fork PendingFork) bool { return fork.ID == id })
 }
 
 // describeAbsentFork names the evidence that a history which no running replica has may have replaced that of status,
@@ -65,6 +72,11 @@ func (r *Recovery) findLatestKnownHistory(historyID wire.HistoryID) wire.History
 	for _, fork := range r.options.Record.PendingForks {
 		ids = append(ids, fork.LatestID)
 	}
+	return selectLatestFork(historyID, ids...)
+}
+
+// selectLatestFork returns the latest of ids that is a fork and replaces historyID, or historyID.
+func selectLatestFork(historyID wire.HistoryID, ids ...wire.HistoryID) wire.HistoryID {
 	for _, id := range ids {
 		if id.GetForkNumber() > 0 && id.IsSuccessorOf(historyID) {
 			historyID = id
@@ -73,10 +85,42 @@ func (r *Recovery) findLatestKnownHistory(historyID wire.HistoryID) wire.History
 	return historyID
 }
 
+// findSilentRegion returns the replicas of a region, or the learners, if a majority of them may have served a successor
+// of the history of status. A recovery on another machine leaves no evidence of that here.
+func (r *Recovery) findSilentRegion(status *replica.Status) []int {
+	groups := [][]int{status.Membership.Learners}
+	for _, node := range r.cluster.IterateReplicas {
+		groups = append(groups, r.cluster.FindRegionReplicas(node.Region))
+	}
+	for _, indexes := range groups {
+		if wire.CheckVoterCount(len(indexes)) == nil && r.mayHaveServedSuccessor(indexes, status.HistoryID) {
+			return indexes
+		}
+	}
+	return nil
+}
+
+// checkRepetition takes the primary of the requested history, of which no successor is known. If there may be one,
+// only a new fork is sure to be the latest. After a finished recovery that needs consent, since it pauses the sales.
+func (r *Recovery) checkRepetition(primary *replica.Status) error {
+	indexes := r.findSilentRegion(primary)
+	if indexes == nil {
+		return nil
+	}
+	if r.RepeatsFork = r.options.Record.isPending(primary.HistoryID); r.RepeatsFork || r.options.AbandonsInheritedLog {
+		r.requiresFork = true
+		return r.survey.unknownLogError
+	}
+	return fmt.Errorf("a majority serves history %s, so no history was begun; but most of the replicas %v give no "+
+		"log, and a later packlog recover on another machine may have made them the voters; if there was none, "+
+		"nothing remains to be done; otherwise pass --abandon-inherited-log to replace their history",
+		primary.HistoryID, indexes)
+}
+
 // listPossibleForks returns the pending forks that may have served after the history of status.
 func (r *Recovery) listPossibleForks(status *replica.Status) []PendingFork {
 	return slices.DeleteFunc(slices.Clone(r.options.Record.PendingForks), func(fork PendingFork) bool {
-		return fork.LatestID.GetRootPrefix() != status.HistoryID.GetRootPrefix() || fork.isOriginOf(status) ||
+		return fork.LatestID.GetRootPrefix() != status.HistoryID.GetRootPrefix() || fork.isSettledBy(status) ||
 			!r.mayHaveServedSuccessor([]int{fork.InitiatorIndex}, status.HistoryID) ||
 			!r.mayHaveServedSuccessor(fork.Voters, status.HistoryID)
 	})

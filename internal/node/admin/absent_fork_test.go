@@ -2,13 +2,11 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -16,6 +14,10 @@ var (
 	eastIndexes, westIndexes = []int{0, 1, 2}, []int{3, 4, 5}
 	westHistoryID            = wire.NewForkHistoryID(2<<20, recoveryHistoryID, 0)
 )
+
+func newWestFork(id wire.HistoryID, initiatorIndex int) PendingFork {
+	return PendingFork{ID: id, LatestID: recoveryHistoryID, InitiatorIndex: initiatorIndex, Voters: westIndexes}
+}
 
 // runRecovery promotes region, or trusts the disks if that is "". It keeps the record in options.
 func (f *recoveryFixture) runRecovery(t *testing.T, region string, options *RecoveryOptions) (err error) {
@@ -46,7 +48,7 @@ func newPromotedFixture(t *testing.T) *recoveryFixture {
 	f.getStatus = func(index, _ int) *replica.Status {
 		status := newRecoveringStatus(10)
 		status.HistoryID, status.ParentHistoryID, status.MayHaveLostRequests = westHistoryID, recoveryHistoryID, true
-		status.Membership = replica.MembershipStatus{Voters: westIndexes, Learners: eastIndexes}
+		status.Membership, status.ForkOp = replica.MembershipStatus{Voters: westIndexes, Learners: eastIndexes}, 5
 		status.State, status.IsVerified, status.IsPrimary, status.ConnectedPeerCount = stateNormal, true, index == 3, 2
 		return status
 	}
@@ -56,7 +58,7 @@ func newPromotedFixture(t *testing.T) *recoveryFixture {
 // West was promoted, and no replica with that history runs. Each case has one kind of evidence for it.
 func TestRecoveryGivesUpAnAbsentForkOnlyWithTheFlag(t *testing.T) {
 	t.Parallel()
-	forks := []PendingFork{{LatestID: recoveryHistoryID, InitiatorIndex: 3, Voters: westIndexes}}
+	forks := []PendingFork{newWestFork(westHistoryID, 3)}
 	for name, evidence := range map[string]struct {
 		listedVoters []int
 		record       RecoveryRecord
@@ -133,16 +135,20 @@ func TestPromotionWithoutARecordIsNoRepetition(t *testing.T) {
 	f.requireForcedIndexes(t, 3)
 }
 
-// interruptPromotion promotes west, whose first enteredCount replicas enter enteredID. It returns the record.
-func interruptPromotion(t *testing.T, enteredID wire.HistoryID, enteredCount int) (record RecoveryRecord) {
+// interruptPromotion promotes west after a fork with a later wall clock. The first enteredCount replicas enter it.
+func interruptPromotion(t *testing.T, enteredCount int) (record RecoveryRecord, enteredID wire.HistoryID) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	f := newParentFixture(t, eastIndexes, eastIndexes)
 	recovery, err := f.client.PromoteRegion(ctx, "west", RecoveryOptions{
 		ReplicaIndex: AnyReplica, SaveRecord: func(saved RecoveryRecord) { record = saved },
+		Record: RecoveryRecord{PendingForks: []PendingFork{
+			newWestFork(wire.NewForkHistoryID(2<<20, recoveryHistoryID, 4e18), 4),
+		}},
 	})
 	require.NoError(t, err)
 	f.mutex.Lock()
+	enteredID = f.forkID
 	f.getStatus = func(index, _ int) *replica.Status {
 		status := newRecoveringStatus(10)
 		if index < westIndexes[0]+enteredCount {
@@ -156,25 +162,55 @@ func interruptPromotion(t *testing.T, enteredID wire.HistoryID, enteredCount int
 	if _, err = recovery.WaitForPromotedMembership(ctx); (err == nil) != (enteredCount > 1) {
 		t.Fatalf("the wait for %d entered replicas returns %v", enteredCount, err)
 	}
-	return record
+	return record, enteredID
 }
 
 func TestPromotionOutranksAnInterruptedOneWithALaterWallClock(t *testing.T) {
 	t.Parallel()
-	enteredID := wire.NewForkHistoryID(2<<20, recoveryHistoryID, 4e18)
 	for _, enteredCount := range []int{1, 2} {
-		options := RecoveryOptions{Record: interruptPromotion(t, enteredID, enteredCount)}
+		record, enteredID := interruptPromotion(t, enteredCount)
+		options := RecoveryOptions{Record: record}
 		if (options.Record.HistoryID == enteredID) != (enteredCount == 2) {
 			t.Errorf("the record is %+v after %d replicas have entered %s", options.Record, enteredCount, enteredID)
 		}
 		f := newParentFixture(t, westIndexes, westIndexes)
 		require.NoError(t, f.runRecovery(t, "east", &options))
-		var latestID wire.HistoryID
-		require.NoError(t, latestID.UnmarshalText([]byte(f.latestID)))
-		if latestID.GetForkNumber() < enteredID.GetForkNumber() {
-			t.Errorf("the fork replaces history %s, expected at least %s", latestID, enteredID)
+		if !f.forkID.IsSuccessorOf(enteredID) {
+			t.Errorf("the fork has the ID %s, expected a successor of %s", f.forkID, enteredID)
 		}
 	}
+}
+
+// No command sees a replica in its fork. The record has a fork of a wall clock that is decades ahead.
+func TestForkOutranksEveryRequestedFork(t *testing.T) {
+	t.Parallel()
+	previousID := wire.NewForkHistoryID(2<<20, recoveryHistoryID, 4e18)
+	options := RecoveryOptions{
+		Record: RecoveryRecord{PendingForks: []PendingFork{newWestFork(previousID, 3)}}, AbandonsInheritedLog: true,
+	}
+	for range 2 {
+		f := newParentFixture(t, eastIndexes, []int{2, 3, 4, 5}, 1)
+		require.NoError(t, f.runRecovery(t, "", &options))
+		if !f.forkID.IsSuccessorOf(previousID) || !options.Record.isPending(f.forkID) {
+			t.Fatalf("the fork has the ID %s, expected a successor of %s in the record %+v", f.forkID, previousID,
+				options.Record)
+		}
+		previousID = f.forkID
+	}
+}
+
+// The fork has served, although its command has never seen that. Its voters have been replaced since.
+func TestPendingForkIsRecognizedAfterAChangeOfTheMembers(t *testing.T) {
+	t.Parallel()
+	f := newRecoveryFixture(t, eastIndexes, []int{2, 3, 4, 5})
+	f.getStatus = func(int, int) *replica.Status {
+		status := newRecoveringStatus(10)
+		status.HistoryID, status.ParentHistoryID = westHistoryID, recoveryHistoryID
+		return status
+	}
+	record := RecoveryRecord{PendingForks: []PendingFork{newWestFork(westHistoryID, 3)}}
+	require.NoError(t, f.runRecovery(t, "", &RecoveryOptions{Record: record}))
+	f.requireForcedIndexes(t, 0)
 }
 
 // Replicas 3 and 4 were promoted. Replica 4 has a new machine, which has copied the replaced history.
@@ -184,8 +220,8 @@ func TestRefilledStandbyDisprovesNoListedPromotion(t *testing.T) {
 	require.ErrorText(t, f.runRecovery(t, "west", &RecoveryOptions{}), "--abandon-inherited-log")
 }
 
-// Only replica 3 has the first fork. The second has served on the others, and its command has never seen it.
-func TestKnownBugUnservedForkHidesAForkThatNoCommandHasSeen(t *testing.T) {
+// Only replica 3 has one fork. The other has served on its peers, and no command has seen that.
+func TestUnservedForkDoesNotHideAForkThatNoCommandHasSeen(t *testing.T) {
 	t.Parallel()
 	f := newParentFixture(t, westIndexes, []int{0, 1, 2, 5}, 4)
 	getStatus := f.getStatus
@@ -196,27 +232,46 @@ func TestKnownBugUnservedForkHidesAForkThatNoCommandHasSeen(t *testing.T) {
 		}
 		return status
 	}
-	var violation error
-	if f.runRecovery(t, "west", &RecoveryOptions{Record: RecoveryRecord{PendingForks: []PendingFork{
-		{LatestID: recoveryHistoryID, InitiatorIndex: 3, Voters: westIndexes},
-		{LatestID: recoveryHistoryID, InitiatorIndex: 5, Voters: westIndexes},
-	}}}) == nil {
-		violation = errors.New("the promotion gives up the fork of replica 5 without --abandon-inherited-log")
+	for _, wallNanoseconds := range []int64{0, 4e18} {
+		servedID := wire.NewForkHistoryID(3<<20, recoveryHistoryID, wallNanoseconds)
+		record := RecoveryRecord{PendingForks: []PendingFork{newWestFork(westHistoryID, 3), newWestFork(servedID, 5)}}
+		require.ErrorText(t, f.runRecovery(t, "west", &RecoveryOptions{Record: record}), "--abandon-inherited-log")
 	}
-	knownbug.ExpectFailure(t, violation)
+	f.requireForcedIndexes(t)
 }
 
-// One machine has promoted west, and another one east. The first then promotes west again.
-func TestKnownBugPromotionWithAnOutdatedFileAndRecordBeginsNoHistory(t *testing.T) {
+// One machine has promoted west, and another one may have promoted east since. The first then runs a command again.
+func TestRepetitionSucceedsOnlyWithAForkWhileAnotherRegionIsSilent(t *testing.T) {
 	t.Parallel()
-	east := newParentFixture(t, westIndexes, westIndexes)
-	require.NoError(t, east.runRecovery(t, "east", &RecoveryOptions{Record: RecoveryRecord{HistoryID: westHistoryID}}))
-	east.requireForcedIndexes(t, 0)
-	west := newPromotedFixture(t)
-	var violation error
-	err := west.runRecovery(t, "west", &RecoveryOptions{Record: RecoveryRecord{HistoryID: westHistoryID}})
-	if err == nil && len(west.forcedIndexes) == 0 {
-		violation = errors.New("the promotion succeeds without a fork, although east has replaced its history")
+	finished := RecoveryRecord{HistoryID: westHistoryID}
+	unfinished := RecoveryRecord{PendingForks: []PendingFork{newWestFork(westHistoryID, 3)}}
+	for _, region := range []string{"", "west"} {
+		f := newPromotedFixture(t)
+		require.ErrorText(t, f.runRecovery(t, region, &RecoveryOptions{Record: finished}), "replicas [0 1 2] give no")
+		f.requireForcedIndexes(t)
+		require.NoError(t, f.runRecovery(t, region, &RecoveryOptions{Record: finished, AbandonsInheritedLog: true}))
+		require.NoError(t, f.runRecovery(t, region, &RecoveryOptions{Record: unfinished}))
+		f.requireForcedIndexes(t, 3, 3)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestHistoryThatResumesWhileAnotherRegionIsSilentRequiresARepetition(t *testing.T) {
+	t.Parallel()
+	f := newPromotedFixture(t)
+	getServingStatus := f.getStatus
+	f.needsNoFork, f.getStatus = true, func(index, probeCount int) *replica.Status {
+		status := getServingStatus(index, probeCount)
+		status.State, status.IsPrimary = "view_change", false
+		return status
+	}
+	record := RecoveryRecord{PendingForks: []PendingFork{newWestFork(westHistoryID, 3)}}
+	options := RecoveryOptions{ReplicaIndex: AnyReplica, Record: record}
+	recovery, err := f.client.PromoteRegion(t.Context(), "west", options)
+	require.NoError(t, err)
+	f.mutex.Lock()
+	f.getStatus = getServingStatus
+	f.mutex.Unlock()
+	if result, err := recovery.WaitUntilServing(t.Context()); err != nil || !result.RequiresRepetition {
+		t.Fatalf("the result is %+v with the error %v, expected RequiresRepetition", result, err)
+	}
 }

@@ -29,6 +29,7 @@ const (
 	abandonParameter   = "abandon_inherited_log"
 	noOldDiskParameter = "no_old_disk"
 	latestParameter    = "latest"
+	forkIDParameter    = "id"
 )
 
 type forceQuorumResponse struct {
@@ -73,6 +74,9 @@ func (h *Handler) serveForceQuorum(writer http.ResponseWriter, request *http.Req
 	if query.Has(latestParameter) {
 		err = cmp.Or(err, options.LatestID.UnmarshalText([]byte(query.Get(latestParameter))))
 	}
+	if query.Has(forkIDParameter) {
+		err = cmp.Or(err, options.ID.UnmarshalText([]byte(query.Get(forkIDParameter))))
+	}
 	for _, text := range query[promotedParameter] {
 		id, parseErr := strconv.Atoi(text)
 		options.PromotedIDs, err = append(options.PromotedIDs, id), cmp.Or(err, parseErr)
@@ -97,6 +101,7 @@ func (c *Client) callForceQuorum(
 		abandonParameter:   {strconv.FormatBool(options.AbandonsInheritedLog)},
 		noOldDiskParameter: {strconv.FormatBool(options.ExcludesOldDisks)},
 		latestParameter:    {options.LatestID.String()},
+		forkIDParameter:    {options.ID.String()},
 	}
 	for _, id := range options.PromotedIDs {
 		query.Add(promotedParameter, strconv.Itoa(id))

@@ -22,7 +22,7 @@ func (c *Client) PromoteRegion(ctx context.Context, region string, options Recov
 	}
 	r := &Recovery{
 		client: c.restrictToRegion(region), options: options, promotedIDs: voters, listedVoters: c.getListedVoters(),
-		survey: c.surveyReplicas(ctx),
+		survey: c.surveyReplicas(ctx), cluster: c.cluster,
 	}
 	r.nodes = &ClusterStatus{Replicas: slices.DeleteFunc(slices.Clone(r.survey.Replicas), func(report NodeReport) bool {
 		return !slices.Contains(voters, report.Node.Index)
@@ -41,7 +41,11 @@ func (r *Recovery) selectHistoryToPromote() (isComplete bool, _ error) {
 	primary := r.survey.getPrimaryStatus()
 	if primary != nil && slices.Equal(primary.Membership.Voters, r.promotedIDs) {
 		r.parentID, r.requiresFork = primary.HistoryID, !r.isKnownToBeLatest(primary)
-		if err := r.survey.checkIsLatest(r.parentID); err != nil || !r.requiresFork {
+		err := r.survey.checkIsLatest(r.parentID)
+		if err == nil && !r.requiresFork {
+			err = r.checkRepetition(primary)
+		}
+		if err != nil || !r.requiresFork {
 			return true, err
 		}
 		return false, cmp.Or(r.survey.unknownLogError, r.checkAbsentForkOfRegion())
@@ -91,8 +95,7 @@ func (r *Recovery) isKnownToBeLatest(status *replica.Status) bool {
 		return report.Status == nil || report.Status.Replica.HistoryID != status.HistoryID
 	}
 	record := r.options.Record
-	isRecorded := record.HistoryID == status.HistoryID ||
-		slices.ContainsFunc(record.PendingForks, func(fork PendingFork) bool { return fork.isOriginOf(status) })
+	isRecorded := record.HistoryID == status.HistoryID || record.isPending(status.HistoryID)
 	return status.MayHaveLostRequests && isRecorded && !r.DiffersFromListedVoters(status) &&
 		r.describeAbsentFork(status) == "" && r.survey.checkIsLatest(status.HistoryID) == nil ||
 		!slices.ContainsFunc(r.survey.Replicas, hasOtherHistory)
@@ -106,9 +109,8 @@ func (r *Recovery) WaitForPromotedMembership(ctx context.Context) (membership re
 		for id := range r.nodes.iterateReplicaStatuses {
 			if status, err := r.client.GetStatus(ctx, id); err == nil && r.isRequestedHistory(status.Replica) {
 				membership = status.Replica.Membership
-				enteredCount++
-				hasMajority := enteredCount > len(r.promotedIDs)/2
-				if r.recordEnteredHistory(status.Replica.HistoryID, hasMajority); hasMajority {
+				if enteredCount++; enteredCount > len(r.promotedIDs)/2 {
+					r.recordEnteredHistory(status.Replica.HistoryID)
 					return nil
 				}
 			}
@@ -120,15 +122,11 @@ func (r *Recovery) WaitForPromotedMembership(ctx context.Context) (membership re
 }
 
 // recordEnteredHistory lets later recoveries know id, since that history may serve although this process never sees it.
-func (r *Recovery) recordEnteredHistory(id wire.HistoryID, hasMajority bool) {
-	record := &r.options.Record
-	if id == r.parentID || id == record.EnteredID && (!hasMajority || id == record.HistoryID) {
-		return
+func (r *Recovery) recordEnteredHistory(id wire.HistoryID) {
+	if id != r.parentID {
+		r.options.Record.HistoryID = id
+		r.saveRecord()
 	}
-	if record.EnteredID = id; hasMajority {
-		record.HistoryID = id
-	}
-	r.saveRecord()
 }
 
 // getListedVoters returns the indexes of the voters in the cluster file.

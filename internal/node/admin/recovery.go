@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
-	"reflect"
 	"slices"
 	"time"
 
@@ -38,8 +38,6 @@ type RecoveryOptions struct {
 type RecoveryRecord struct {
 	// HistoryID is the last history that a majority has entered after a recovery, or zero.
 	HistoryID wire.HistoryID `json:"history_id,omitzero"`
-	// EnteredID is the last history that any replica has entered during an unfinished promotion, or zero.
-	EnteredID wire.HistoryID `json:"entered_history_id,omitzero"`
 	// A recovery that has not ended yet has selected the log of ParentID up to SelectedOp of SelectedView.
 	ParentID     wire.HistoryID `json:"parent_history_id,omitzero"`
 	SelectedView uint64         `json:"selected_view,omitzero"`
@@ -52,9 +50,12 @@ type RecoveryRecord struct {
 type Recovery struct {
 	// IsForced says that a replica has begun a history. Otherwise a majority serves or resumes by itself.
 	IsForced bool
+	// RepeatsFork says that it replaces the serving history of an unfinished run (checkRepetition).
+	RepeatsFork bool
 
-	// client and nodes are restricted to the region of a promotion. survey is not.
+	// client and nodes are restricted to the region of a promotion. cluster and survey are not.
 	client  *Client
+	cluster *config.Cluster
 	nodes   *ClusterStatus
 	survey  replicaSurvey
 	options RecoveryOptions
@@ -73,6 +74,9 @@ type TrustResult struct {
 	Primary *replica.Status
 	// IsNew says that the Recovery has begun it.
 	IsNew bool
+	// RequiresRepetition says that it has resumed by itself, and that a promotion may have replaced it. Another
+	// Recovery, which finds it serving, decides that (checkRepetition).
+	RequiresRepetition bool
 }
 
 // DescribeAbsentReplicas has one line for each replica whose log the recovery has not seen.
@@ -153,37 +157,35 @@ func (r *Recovery) tryForceQuorum(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.requestFork(ctx, latest.Node)
+	return r.requestFork(ctx, latest)
 }
 
-// requestFork records the fork before the call, because it may serve although this process never sees that.
-func (r *Recovery) requestFork(ctx context.Context, initiatorID config.NodeID) error {
+// requestFork records the fork before the call, because it may serve although this process never sees that. Each call
+// has its own ID, so no two logs begin one history.
+func (r *Recovery) requestFork(ctx context.Context, initiator *NodeStatus) error {
 	parent, earlierForks := r.getParentStatus(), r.options.Record.PendingForks
+	options := vsr.ForkOptions{
+		PromotedIDs: r.promotedIDs, LatestID: r.findLatestKnownHistory(r.parentID),
+		AbandonsInheritedLog: r.options.AbandonsInheritedLog,
+		ExcludesOldDisks:     r.options.ExcludesOldDisks && !r.requiresFork && !r.DiffersFromListedVoters(parent),
+	}
+	if r.parentID.IsZero() {
+		return r.client.callForceQuorum(ctx, initiator.Node, r.parentID, options)
+	}
+	latestID := selectLatestFork(options.LatestID, initiator.Replica.LatestHistoryID)
+	for _, fork := range earlierForks {
+		latestID = selectLatestFork(latestID, fork.ID)
+	}
+	options.ID = wire.NewForkHistoryID(rand.Uint64(), latestID, time.Now().UnixNano())
 	fork := PendingFork{
-		LatestID: r.findLatestKnownHistory(r.parentID), InitiatorIndex: initiatorID.Index, Voters: r.promotedIDs,
+		ID: options.ID, LatestID: options.LatestID, InitiatorIndex: initiator.Node.Index, Voters: r.promotedIDs,
 	}
 	if fork.Voters == nil {
 		fork.Voters = parent.Membership.Voters
 	}
-	options := vsr.ForkOptions{
-		PromotedIDs: r.promotedIDs, LatestID: fork.LatestID, AbandonsInheritedLog: r.options.AbandonsInheritedLog,
-		ExcludesOldDisks: r.options.ExcludesOldDisks && !r.requiresFork && !r.DiffersFromListedVoters(parent),
-	}
-	if len(r.listPossibleForks(parent)) > 0 { // The ID of such a fork is unknown, but has at least this fork number.
-		options.LatestID = wire.NewForkHistoryID(0, fork.LatestID, 0)
-	}
-	if enteredID := r.options.Record.EnteredID; enteredID.GetForkNumber() > 0 &&
-		enteredID.IsSuccessorOf(options.LatestID) {
-		options.LatestID = enteredID
-	}
-	if r.parentID.IsZero() || slices.ContainsFunc(earlierForks, func(earlier PendingFork) bool {
-		return reflect.DeepEqual(earlier, fork)
-	}) {
-		return r.client.callForceQuorum(ctx, initiatorID, r.parentID, options)
-	}
 	r.options.Record.PendingForks = append(slices.Clone(earlierForks), fork)
 	r.saveRecord()
-	err := r.client.callForceQuorum(ctx, initiatorID, r.parentID, options)
+	err := r.client.callForceQuorum(ctx, initiator.Node, r.parentID, options)
 	if refusal, isRefusal := errors.AsType[*RefusalError](err); errors.Is(err, vsr.ErrQuorumNotNeeded) ||
 		isRefusal && refusal.StatusCode == http.StatusConflict {
 		r.options.Record.PendingForks = earlierForks
@@ -248,6 +250,8 @@ func (r *Recovery) WaitUntilServing(ctx context.Context) (result TrustResult, er
 			return fmt.Errorf("replica-%d serves history %s instead", primaryIndex, status.Replica.HistoryID)
 		}
 		result = TrustResult{Primary: status.Replica, IsNew: status.Replica.HistoryID != r.parentID}
+		result.RequiresRepetition = !result.IsNew && r.survey.Primary == nil &&
+			r.findSilentRegion(status.Replica) != nil
 		return nil
 	})
 	if err != nil || !result.IsNew && r.survey.Primary != nil {

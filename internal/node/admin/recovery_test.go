@@ -27,8 +27,10 @@ type recoveryFixture struct {
 	forcedIndexes []int
 	// pausesSales is the parameter of the last forced quorum. refusesFork makes each one fail.
 	pausesSales, refusesFork bool
-	// latestID is that parameter of the last forced quorum.
-	latestID string
+	// needsNoFork makes each one return vsr.ErrQuorumNotNeeded.
+	needsNoFork bool
+	// forkID is that parameter of the last forced quorum.
+	forkID wire.HistoryID
 }
 
 func newRecoveryFixture(t *testing.T, listedVoters, stoppedIndexes []int) *recoveryFixture {
@@ -66,9 +68,11 @@ func (f *recoveryFixture) serveRequest(index int, writer http.ResponseWriter, re
 		new(StartupHandler).ServeHTTP(writer, request)
 	case request.URL.Path == forceQuorumPath && f.refusesFork:
 		http.Error(writer, "no majority", http.StatusConflict)
+	case request.URL.Path == forceQuorumPath && f.needsNoFork:
+		writeJSON(writer, forceQuorumResponse{})
 	case request.URL.Path == forceQuorumPath:
 		f.pausesSales = !isTrue(request.URL.Query(), noOldDiskParameter)
-		f.latestID = request.URL.Query().Get(latestParameter)
+		_ = f.forkID.UnmarshalText([]byte(request.URL.Query().Get(forkIDParameter)))
 		f.forcedIndexes = append(f.forcedIndexes, index)
 		writeJSON(writer, forceQuorumResponse{IsForced: true})
 	case request.URL.Path == statusPath:
@@ -156,11 +160,14 @@ func TestPromotionIsRefusedWhileAnotherRegionHasALaterLog(t *testing.T) {
 // The promoted replicas have elected a primary only after the first status calls of the command.
 func TestPromotionCanBeRepeatedDuringItsElection(t *testing.T) {
 	t.Parallel()
-	f := newRecoveryFixture(t, []int{3, 4, 5}, []int{0, 1, 2})
+	f := newRecoveryFixture(t, []int{3, 4, 5}, []int{0})
 	forkID := wire.NewForkHistoryID(2<<20, recoveryHistoryID, 0)
 	callCount := 0
 	f.getStatus = func(index, _ int) *replica.Status {
 		status := newRecoveringStatus(10)
+		if index < 3 {
+			return status
+		}
 		status.HistoryID, status.ParentHistoryID, status.MayHaveLostRequests = forkID, recoveryHistoryID, true
 		status.Membership = replica.MembershipStatus{Voters: []int{3, 4, 5}, Learners: []int{0, 1, 2}}
 		if callCount++; callCount > 9 {
@@ -170,10 +177,10 @@ func TestPromotionCanBeRepeatedDuringItsElection(t *testing.T) {
 		return status
 	}
 	options := RecoveryOptions{ReplicaIndex: AnyReplica}
-	options.Record.PendingForks = []PendingFork{{LatestID: recoveryHistoryID, InitiatorIndex: 3, Voters: westIndexes}}
+	options.Record.PendingForks = []PendingFork{newWestFork(forkID, 3)}
 	recovery, err := f.client.PromoteRegion(t.Context(), "west", options)
 	require.NoError(t, err)
-	if result, err := recovery.WaitUntilServing(t.Context()); err != nil || result.IsNew {
+	if result, err := recovery.WaitUntilServing(t.Context()); err != nil || result.IsNew || result.RequiresRepetition {
 		t.Fatalf("the result is %+v with the error %v, expected the serving history", result, err)
 	}
 	f.requireForcedIndexes(t)

@@ -18,7 +18,10 @@ const AnyReplica = -1
 // history of options.ReplicaIndex. It begins none while a majority serves or can resume by itself, unless the operator
 // gives up a fork that has replaced their history.
 func (c *Client) TrustDisk(ctx context.Context, options RecoveryOptions) (*Recovery, error) {
-	r := &Recovery{client: c, options: options, listedVoters: c.getListedVoters(), survey: c.surveyReplicas(ctx)}
+	r := &Recovery{
+		client: c, cluster: c.cluster, options: options, listedVoters: c.getListedVoters(),
+		survey: c.surveyReplicas(ctx),
+	}
 	r.nodes = r.survey.ClusterStatus
 	if err := r.selectHistoryToTrust(); err != nil {
 		return nil, fmt.Errorf("refusing to trust a disk: %w", err)
@@ -51,7 +54,7 @@ func (r *Recovery) selectHistoryToTrust() error {
 		return fmt.Errorf("%s is the primary of a majority, which verifies the other replicas without that risk",
 			r.survey.Primary)
 	}
-	return r.survey.checkIsLatest(r.parentID)
+	return cmp.Or(r.survey.checkIsLatest(r.parentID), r.checkRepetition(primary))
 }
 
 // selectTrustedHistory returns the history of replicaIndex. If that is AnyReplica or empty, it returns the history

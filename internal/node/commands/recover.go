@@ -16,6 +16,11 @@ import (
 // recoverTimeout bounds the wait of the recover command for service. A quorum that it has forced continues without it.
 const recoverTimeout = 30 * time.Second
 
+// repeatedForkTimeout replaces it for admin.Recovery.RepeatsFork, because each further repetition would fork again.
+const repeatedForkTimeout = 10 * time.Minute
+
+var errRepetitionRequired = errors.New("the replicas have resumed without a new history; repeat the command")
+
 // exitCodeForkNotServing says that the requested history has no primary after recoverTimeout.
 const exitCodeForkNotServing ExitCodeError = 3
 
@@ -44,29 +49,20 @@ if no running replica has it. The command waits 30 s for replicas that are
 starting, and then refuses. It is safe to repeat: a repetition keeps the log that
 the first run has selected, or refuses. Repeat it beside the same cluster file,
 where it keeps its record: elsewhere a promotion forks and pauses the sales again.
+While another region does not answer, and so may have been promoted since, the
+repetition of an unfinished run does that too, and that of a finished one refuses.
 It exits with 3 if the replicas are still copying the log after 30 s.`,
 		Example: "  packlog recover --trust-disk\n  packlog recover --promote-region west",
-	}, func(ctx context.Context, output io.Writer, client *admin.Client) (err error) {
-		if options.Record, err = readRecoveryRecord(client.GetCluster()); err != nil {
-			return err
-		}
-		options.SaveRecord = func(record admin.RecoveryRecord) {
-			saveRecoveryRecord(output, client.GetCluster(), record)
-		}
-		var recovery *admin.Recovery
-		switch {
-		case trustsDisk:
-			recovery, err = client.TrustDisk(ctx, options)
-		case region != "":
-			recovery, err = client.PromoteRegion(ctx, region, options)
-		default:
-			err = errors.New("pass --trust-disk to give up the requests that no running replica has (see 'packlog " +
+	}, func(ctx context.Context, output io.Writer, client *admin.Client) error {
+		if !trustsDisk && region == "" {
+			return errors.New("pass --trust-disk to give up the requests that no running replica has (see 'packlog " +
 				"recover --help')")
 		}
-		if err != nil {
-			return err
+		err := runRecovery(ctx, output, client, region, options)
+		if errors.Is(err, errRepetitionRequired) {
+			err = runRecovery(ctx, output, client, region, options)
 		}
-		return finishRecovery(ctx, output, client, recovery, region != "")
+		return err
 	})
 	command.Flags().BoolVar(&trustsDisk, "trust-disk", false,
 		"confirm that the cluster continues with what the disks of the running replicas hold")
@@ -83,10 +79,34 @@ It exits with 3 if the replicas are still copying the log after 30 s.`,
 	return command
 }
 
+// runRecovery promotes region, or trusts the disks if that is "".
+func runRecovery(
+	ctx context.Context, output io.Writer, client *admin.Client, region string, options admin.RecoveryOptions,
+) (err error) {
+	if options.Record, err = readRecoveryRecord(client.GetCluster()); err != nil {
+		return err
+	}
+	options.SaveRecord = func(record admin.RecoveryRecord) { saveRecoveryRecord(output, client.GetCluster(), record) }
+	var recovery *admin.Recovery
+	if region == "" {
+		recovery, err = client.TrustDisk(ctx, options)
+	} else {
+		recovery, err = client.PromoteRegion(ctx, region, options)
+	}
+	if err != nil {
+		return err
+	}
+	return finishRecovery(ctx, output, client, recovery, region != "")
+}
+
 func finishRecovery(
 	ctx context.Context, output io.Writer, client *admin.Client, recovery *admin.Recovery, isPromotion bool,
 ) error {
-	ctx, cancel := context.WithTimeout(ctx, recoverTimeout)
+	timeout := recoverTimeout
+	if recovery.RepeatsFork {
+		timeout = repeatedForkTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if absent := recovery.DescribeAbsentReplicas(); recovery.IsForced && absent != "" {
 		fmt.Fprintf(output, "The new history omits the logs of these replicas:\n%s", absent)
@@ -104,6 +124,8 @@ func finishRecovery(
 	result, err := recovery.WaitUntilServing(ctx)
 	if err != nil {
 		return reportNotServing(output, recovery, errors.Join(err, saveErr))
+	} else if result.RequiresRepetition {
+		return errRepetitionRequired
 	}
 	// A repetition would take other roles in the file for those of a later promotion.
 	if !isPromotion && recovery.DiffersFromListedVoters(result.Primary) {
