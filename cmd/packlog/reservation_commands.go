@@ -101,8 +101,8 @@ the command addresses the whole reservation; --show or the seat flags select a p
 		hasLocation := flags.hasSection() || flags.hasSeat() || flags.event.Quantity != nil ||
 			command.Flags().Changed("row")
 		switch {
-		case (hasLocation || flags.event.Show != nil) && isExpiredOnly:
-			return errors.New("--expired excludes the show, section and seat flags")
+		case hasLocation && isExpiredOnly:
+			return errors.New("--expired excludes the section and seat flags")
 		case hasLocation:
 			return session.applyEvents(ctx, flags.getEvents()...)
 		case isExpiredOnly:

@@ -107,6 +107,18 @@ func TestUserCommandsNameBadInput(t *testing.T) {
 	s.expect(exitCodeRejected, "hold --show 1 --section Stall", `section "Stall" of show 1`)
 }
 
+func TestReleaseOfExpiredHoldsTakesAShow(t *testing.T) {
+	cluster := fakecluster.New(t)
+	s := userShell{t, cluster.StartGateway(t, fakecluster.GatewayOptions{}).Address}
+	s.expect(0, "hold ORDER --show 1 --section Stalls --row A --seat 1 --hold-timeout 1m")
+	s.expect(0, "hold ORDER --show 1 --section Stalls --row A --seat 2 --hold-timeout 24h")
+	cluster.AdvanceTime(2 * time.Minute)
+	s.expect(1, "release ORDER --expired --show 1 --section Stalls", "excludes the section")
+	s.expect(exitCodeRejected, "release ORDER --expired --show 2")
+	s.expect(0, "release ORDER --expired --show 1", "A-1 expired")
+	s.expect(0, "confirm ORDER --show 1", "A-2 sold")
+}
+
 func TestOrderWithAnExpiredHoldIsSoldInPartOnlyOnPurpose(t *testing.T) {
 	cluster := fakecluster.New(t)
 	s := userShell{t, cluster.StartGateway(t, fakecluster.GatewayOptions{}).Address}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"os"
 	"os/exec"
@@ -54,9 +55,18 @@ func (d *deployment) waitForGatewayCount(address string, expectedCount int) {
 			return err
 		}
 		defer response.Body.Close()
-		var list struct{ Gateways []any }
+		var list struct{ Gateways []struct{ Address string } }
 		if require.NoError(d.t, json.NewDecoder(response.Body).Decode(&list)); len(list.Gateways) != expectedCount {
 			return fmt.Errorf("%s lists %v, expected %d gateways", address, list.Gateways, expectedCount)
+		}
+		var addresses []string
+		for _, gateway := range list.Gateways {
+			addresses = append(addresses, gateway.Address)
+		}
+		slices.Sort(addresses)
+		expectedDigest := fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Append(nil, addresses)))
+		if digest := response.Header.Get("Packlog-Gateways"); digest != expectedDigest {
+			return fmt.Errorf("%s lists %v with the digest %q, expected %s", address, addresses, digest, expectedDigest)
 		}
 		return nil
 	})

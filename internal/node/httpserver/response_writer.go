@@ -112,6 +112,9 @@ func (w *responseWriter) WriteHeader(statusCode int) {
 	if value := w.ctx.connection.server.history.getResponseValue(statusCode, w.requestHeader); value != "" {
 		w.appendHeader(historyheader.Name, value)
 	}
+	if getDigest := w.ctx.connection.server.getGatewayDigest; getDigest != nil {
+		w.appendHeader("Packlog-Gateways", getDigest())
+	}
 }
 
 // interpretHeader reports whether the handler's header is sent as it is.

@@ -42,6 +42,8 @@ type Options struct {
 	// ClusterID and GetHistoryID are those of Node. Without GetHistoryID, the server never has a history.
 	ClusterID    wire.ClusterID
 	GetHistoryID func() wire.HistoryID
+	// GetGatewayDigest, if not nil, returns the value of the header Packlog-Gateways for each response.
+	GetGatewayDigest func() string
 	// HostName is the parameter of RestrictHost.
 	HostName string
 	// RefusedConnectionLimit, if positive, replaces MaxRefusedConnectionCount.
@@ -61,6 +63,8 @@ type Server struct {
 	logger    *slog.Logger
 	pacer     *requestPacer
 	history   historyGuard
+	// getGatewayDigest is Options.GetGatewayDigest.
+	getGatewayDigest func() string
 	// reusesRequests is Options.ReusesRequests.
 	reusesRequests bool
 	// ctx is the parent of each request's context. closeConnections cancels it.
@@ -78,6 +82,8 @@ func StartServer(listener net.Listener, options Options, budget ConnectionBudget
 		logger: logger, done: make(chan struct{}), reusesRequests: options.ReusesRequests,
 		pacer:   newRequestPacer(options.CoreCount, options.LoadObserver, options.IsUrgent),
 		history: historyGuard{clusterID: options.ClusterID, getHistoryID: options.GetHistoryID},
+
+		getGatewayDigest: options.GetGatewayDigest,
 	}
 	options.Handler = s.history.refuseOtherHistories(options.Handler)
 	s.listener.observer = options.LoadObserver

@@ -353,6 +353,7 @@ func (p *process) startHTTPAPI() (*httpserver.Server, error) {
 
 		ClusterID:              p.Cluster.ClusterID,
 		GetHistoryID:           p.gateway.uplink.GetHistoryID,
+		GetGatewayDigest:       (&gatewayDigest{cluster: p.Cluster}).getValue,
 		RefusedConnectionLimit: p.descriptors.refusedHTTPCount,
 		LoadObserver:           p.gateway.uplink,
 		CoreCount:              eventloop.GetCoreCount(),

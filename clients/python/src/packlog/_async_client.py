@@ -16,7 +16,7 @@ from ._directory import DEFAULT_SILENCE_TIMEOUT
 from ._errors import NotAppliedError
 from ._feed import ChangeBatch, Feed, FeedOptions
 from ._history import HISTORY_HEADER
-from ._policy import DEFAULT_TIMEOUT, Attempt, Failure, Policy, Response, Steps, describe_exception
+from ._policy import DEFAULT_TIMEOUT, GATEWAYS_HEADER, Attempt, Failure, Policy, Response, Steps, describe_exception
 from ._requests import Request, build_chain, build_list, build_operation, build_read, build_seat_read
 from ._seat_maps import merge_seat_maps
 from .events import Event
@@ -35,7 +35,8 @@ def _get_history(response: aiohttp.ClientResponse) -> str:
 
 async def _read_response(response: aiohttp.ClientResponse) -> Response:
     body = await response.read()
-    return Response(response.status, response.headers.get("Retry-After", ""), body, _get_history(response))
+    retry_after, gateway_digest = response.headers.get("Retry-After", ""), response.headers.get(GATEWAYS_HEADER, "")
+    return Response(response.status, retry_after, body, _get_history(response), gateway_digest)
 
 
 class AsyncClient:
@@ -154,6 +155,7 @@ class AsyncClient:
                             yield batch
                         if feed.is_complete:
                             return
+                        await self._run_steps(self._policy.refresh_gateways(attempt.node, math.inf))
             except _TRANSPORT_ERRORS as error:
                 failure = describe_exception(attempt, error, may_apply=False)
             await asyncio.sleep(feed.handle_failure(attempt, failure))

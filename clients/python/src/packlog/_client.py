@@ -1,4 +1,5 @@
 import gzip
+import math
 import os
 import time
 import zlib
@@ -146,6 +147,7 @@ class Client:
                                 yield batch
                             if feed.is_complete:
                                 return
+                            self._run_steps(self._policy.refresh_gateways(attempt.node, math.inf))
             except _TRANSPORT_ERRORS as error:
                 failure = describe_exception(attempt, error, may_apply=False)
             time.sleep(feed.handle_failure(attempt, failure))

@@ -53,5 +53,8 @@ def exchange_messages(connection: HTTPConnection, attempt: Attempt) -> Response:
     body = b"".join(receiver.body_parts)
     if receiver.headers.get(b"content-encoding") == b"gzip":
         body = gzip.decompress(body)
-    retry_after, history = receiver.headers.get(b"retry-after", b""), receiver.headers.get(b"packlog-history", b"")
-    return Response(status_code, retry_after.decode("latin-1"), body, history.decode("latin-1"))
+    retry_after, history, gateway_digest = [
+        receiver.headers.get(name, b"").decode("latin-1")
+        for name in (b"retry-after", b"packlog-history", b"packlog-gateways")
+    ]
+    return Response(status_code, retry_after, body, history, gateway_digest)

@@ -26,6 +26,9 @@ IDLE_TIMEOUT = 60.0  # A node closes an idle connection after 120 s.
 _MAX_TIMEOUT = 600.0  # The shortest idempotency_key_window.
 _DISCOVERY_INTERVAL = 60.0
 _DISCOVERY_RETRY_INTERVAL = 1.0
+_REFRESH_INTERVAL = 2.0
+GATEWAYS_HEADER = "Packlog-Gateways"
+_GATEWAYS_REQUEST = build_read(GatewayList, "gateways")
 _CLUSTER_HEADER = "Packlog-Cluster"
 _MAX_ROUND_SIZE = 3
 _MIN_BACKOFF = 0.05
@@ -48,6 +51,7 @@ class Response:
     retry_after: str
     body: bytes
     history: str = ""
+    gateway_digest: str = ""
 
 
 @dataclass(slots=True)
@@ -118,6 +122,9 @@ class Policy:
         self._has_reached_cluster = False
         self._has_discovered = False
         self._discovery_time = math.inf if disable_discovery else -math.inf
+        self._refresh_time = math.inf if disable_discovery else time.monotonic() + _REFRESH_INTERVAL
+        self._gateway_digest = ""
+        self._node_with_other_gateways: Node | None = None
 
     def compute_deadline(self, timeout: float | None) -> float:
         if timeout is not None and not 0 < timeout <= _MAX_TIMEOUT:
@@ -174,6 +181,8 @@ class Policy:
         assert answer is not None
         if isinstance(answer, Failure):
             return answer
+        if answer.gateway_digest and answer.gateway_digest != self._gateway_digest:
+            self._node_with_other_gateways = node
         try:
             result = request.decode(answer.body)
         except (msgspec.DecodeError, UnicodeDecodeError):
@@ -195,16 +204,9 @@ class Policy:
             return
         self._discovery_time = time.monotonic() + _DISCOVERY_INTERVAL
         node = self.directory.get_preferred_node() if self._has_discovered else self.directory.current_node
-        request = build_read(GatewayList, "gateways")
-        # The call keeps at least half of its time.
-        attempt = self.build_attempt(node, request, (time.monotonic() + deadline) / 2)
-        answer = self._decode_answer(node, request, (yield attempt))
-        if isinstance(answer, GatewayList):
-            self._headers = self._headers | {_CLUSTER_HEADER: answer.cluster_id}
-            if answer.own_address == node.address:  # Otherwise a proxy or NAT may hide the listed addresses.
-                self.directory.set_gateways(answer.gateways)
-        elif answer.is_transient:
-            if answer.code == "wrong_cluster":
+        failure = yield from self._read_gateways(node, deadline)
+        if failure and failure.is_transient:
+            if failure.code == "wrong_cluster":
                 yield from self._follow_restored_cluster((time.monotonic() + deadline) / 2)
             self.directory.leave_node(node)
             self._has_discovered = False
@@ -212,6 +214,26 @@ class Policy:
             return
         self._has_discovered = True
         self.directory.current_node = node
+
+    def refresh_gateways(self, node: Node, deadline: float) -> Steps[None]:
+        """Reads the list of gateways from a node that has just answered, unless it has done so recently."""
+        if time.monotonic() >= self._refresh_time:
+            self._refresh_time = time.monotonic() + _REFRESH_INTERVAL
+            yield from self._read_gateways(node, deadline)
+
+    def _read_gateways(self, node: Node, deadline: float) -> Steps[Failure | None]:
+        # The call keeps at least half of its time.
+        response = yield self.build_attempt(node, _GATEWAYS_REQUEST, (time.monotonic() + deadline) / 2)
+        answer = self._decode_answer(node, _GATEWAYS_REQUEST, response)
+        self._node_with_other_gateways = None
+        if isinstance(answer, Failure):
+            return answer
+        assert isinstance(response, Response)
+        self._gateway_digest = response.gateway_digest
+        self._headers = self._headers | {_CLUSTER_HEADER: answer.cluster_id}
+        if answer.own_address == node.address:  # Otherwise a proxy or NAT may hide the listed addresses.
+            self.directory.set_gateways(answer.gateways)
+        return None
 
     def _follow_restored_cluster(self, deadline: float) -> Steps[None]:
         """Pins a cluster that continues a history of this client, if it has the address of every listed gateway.
@@ -248,6 +270,8 @@ class Policy:
         """The caller must close the generator if it stops early."""
         self.check_open()
         yield from self.discover_gateways(deadline)
+        if node := self._node_with_other_gateways:
+            yield from self.refresh_gateways(node, deadline)
         if not request.is_cached and (token := self._tokens.current).needs_fence:
             yield from self._fence_token(token, deadline)
         state = _CallState()

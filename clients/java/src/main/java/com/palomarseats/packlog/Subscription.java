@@ -59,6 +59,8 @@ public final class Subscription implements AutoCloseable {
       try {
         if (stream == null) {
           openStream();
+        } else if (streamFailure == null) {
+          transport.refreshGateways(node, Long.MAX_VALUE);
         }
         ChangeBatch batch = readBatch();
         if (batch != null) {

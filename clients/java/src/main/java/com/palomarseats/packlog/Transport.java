@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 
@@ -16,6 +17,9 @@ final class Transport {
   static final String CLUSTER_HEADER = "Packlog-Cluster";
   private static final long DISCOVERY_INTERVAL_MILLIS = 60_000;
   private static final long DISCOVERY_RETRY_INTERVAL_MILLIS = 1000;
+  private static final long REFRESH_INTERVAL_MILLIS = 2000;
+  private static final String GATEWAYS_HEADER = "Packlog-Gateways";
+  private static final Request<GatewayList> GATEWAYS_REQUEST = Request.buildRead(GatewayList.class, "/v1/gateways", 0);
   private static final int MAX_ROUND_SIZE = 3;
   private static final long MIN_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 1000;
@@ -26,6 +30,9 @@ final class Transport {
   /** When the next read of the gateways is due. */
   final AtomicLong discoveryMillis;
   private final AtomicReference<FencingToken> currentToken = new AtomicReference<>(new FencingToken());
+  private final AtomicLong refreshMillis;
+  private volatile String gatewayDigest = "";
+  private volatile Node nodeWithOtherGateways;
   private volatile String clusterId;
   private volatile boolean hasDiscovered;
   private volatile boolean hasReachedCluster;
@@ -35,6 +42,8 @@ final class Transport {
     directory = new Directory(config.addresses(), (int) config.silenceTimeout().toMillis());
     credential = config.credentialFile() == null ? null : new Credential(config.credentialFile());
     discoveryMillis = new AtomicLong(config.disableDiscovery() ? Long.MAX_VALUE : 0);
+    refreshMillis =
+        new AtomicLong(config.disableDiscovery() ? Long.MAX_VALUE : Clock.getMillis() + REFRESH_INTERVAL_MILLIS);
   }
 
   void close() {
@@ -52,6 +61,10 @@ final class Transport {
     checkOpen();
     long deadlineMillis = Clock.getMillis() + timeout.toMillis();
     discoverGateways(deadlineMillis);
+    Node node = nodeWithOtherGateways;
+    if (node != null) {
+      refreshGateways(node, deadlineMillis);
+    }
     FencingToken token = currentToken.get();
     if (token.needsFence && !request.isCached()) {
       fenceToken(token, deadlineMillis);
@@ -222,15 +235,8 @@ final class Transport {
       return;
     }
     Node node = hasDiscovered ? directory.getPreferredNode() : directory.getCurrentNode();
-    Request<GatewayList> request = Request.buildRead(GatewayList.class, "/v1/gateways", 0);
     try {
-      // The call keeps at least half of its time.
-      int silenceMillis = computeSilenceMillis(request, nowMillis / 2 + deadlineMillis / 2);
-      GatewayList list = sendAttempt(node, request, null, silenceMillis);
-      clusterId = list.clusterId();
-      if (node.address.equals(list.ownAddress())) { // Otherwise a proxy or NAT may hide the listed addresses.
-        directory.setGateways(list.gateways());
-      }
+      readGateways(node, deadlineMillis);
     } catch (AttemptException failure) {
       if ("wrong_cluster".equals(failure.code)) {
         followRestoredCluster(Clock.getMillis() / 2 + deadlineMillis / 2);
@@ -244,6 +250,34 @@ final class Transport {
     }
     hasDiscovered = true;
     directory.setCurrentNode(node);
+  }
+
+  /** Reads the list of gateways from a node that has just answered, unless it has done so recently. */
+  void refreshGateways(Node node, long deadlineMillis) {
+    long dueMillis = refreshMillis.get();
+    long nowMillis = Clock.getMillis();
+    if (nowMillis < dueMillis || !refreshMillis.compareAndSet(dueMillis, nowMillis + REFRESH_INTERVAL_MILLIS)) {
+      return;
+    }
+    try {
+      readGateways(node, deadlineMillis);
+    } catch (AttemptException expected) {
+      // The next response with another digest repeats the read.
+    }
+  }
+
+  private void readGateways(Node node, long deadlineMillis) throws AttemptException {
+    // The call keeps at least half of its time.
+    int silenceMillis = computeSilenceMillis(GATEWAYS_REQUEST, Clock.getMillis() / 2 + deadlineMillis / 2);
+    try {
+      GatewayList list = sendAttempt(node, GATEWAYS_REQUEST, null, silenceMillis);
+      clusterId = list.clusterId();
+      if (node.address.equals(list.ownAddress())) { // Otherwise a proxy or NAT may hide the listed addresses.
+        directory.setGateways(list.gateways());
+      }
+    } finally {
+      nodeWithOtherGateways = null;
+    }
   }
 
   /** Pins a cluster that continues a history of this client, and has replaced the pinned one. */
@@ -319,10 +353,17 @@ final class Transport {
 
   private <T> T decodeResponse(Node node, Request<T> request, ClassicHttpResponse response, byte[] body)
       throws AttemptException {
+    Header digest = response.getFirstHeader(GATEWAYS_HEADER);
+    if (digest != null && !gatewayDigest.equals(digest.getValue())) {
+      nodeWithOtherGateways = node;
+    }
     boolean isFromCluster = true;
     try {
       T result = request.decoder().decodeBody(body);
       histories.checkHistory(node, HistoryTracker.getValue(response), true);
+      if (result instanceof GatewayList && digest != null) {
+        gatewayDigest = digest.getValue();
+      }
       return result;
     } catch (RejectionException rejection) {
       histories.checkHistory(node, HistoryTracker.getValue(response), true);
