@@ -118,8 +118,7 @@ func (f *archiveFlags) checkEnd(command *cobra.Command, last backup.ChainLink, p
 		}
 	}
 	if expectedEnd.IsZero() {
-		command.PrintErrf("These archives have history %s up to %s. The log may continue elsewhere; "+
-			"--expect-through checks that.\n", last.ID, backup.DescribeEnd(last.History))
+		return fmt.Errorf("the log may continue elsewhere, since %w", backup.ErrNoExpectedEnd)
 	}
 	return backup.CheckExpectedEnd(last.History, expectedEnd)
 }

@@ -51,12 +51,14 @@ func TestSecondRestoreKeepsTheEventsOfTheRestoredCluster(t *testing.T) {
 	secondOffset := second.appendTextEvent("second")
 	second.terminateEveryNode()
 
-	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", secondOffset), "second")
+	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", secondOffset, expectAnyOpFlag),
+		"second")
 	output := second.runCommand(1, "tail", "--archive", archive, "--from", keptOffset)
 	if !strings.Contains(output, "kept") || strings.Contains(output, "mistake") {
 		t.Errorf("expected only the restored event in:\n%s", output)
 	}
-	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", discardedOffset), "mistake")
+	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", discardedOffset, expectAnyOpFlag),
+		"mistake")
 	requireSameOutput(t, second.runCommand(1, "tail", "--archive", archive), output)
 	keptLine := strings.SplitAfter(output, "\n")[0]
 	requireSameOutput(t,
@@ -150,14 +152,14 @@ func TestRestoredEventLogServesEarlierEvents(t *testing.T) {
 	}
 	second.terminateEveryNode()
 	requireSameOutput(t, second.runCommand(0, "tail", "--archive", archive, "--expect-through", lastOp), output)
-	requireText(t, second.runCommand(0, "tail", "--archive", archive), "may continue elsewhere")
+	requireText(t, second.runCommand(1, "tail", "--archive", archive), "may continue elsewhere")
 	requireText(t, second.runCommand(1, "tail", "--archive", archive, "--expect-through", "1000000"), "ends before")
 }
 
 func TestTailNeedsAConfirmationForAnArchiveThatNamesNoApplication(t *testing.T) {
 	t.Parallel()
 	const fixture = "../formats/testdata/v3-eventlog"
-	arguments := []string{"tail", "--config", config.FileName, "--archive"}
+	arguments := []string{"tail", "--config", config.FileName, expectAnyOpFlag, "--archive"}
 	output, exitCode := runPacklog(t, fixture, append(arguments, "../v3/archive")...) // It is of ticketing.
 	if exitCode != 1 || strings.Contains(output, "sequence") || !strings.Contains(output, "--trust-cluster-file") {
 		t.Errorf("tail exited with %d, expected a refusal:\n%s", exitCode, output)

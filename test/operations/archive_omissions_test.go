@@ -78,9 +78,10 @@ func TestCorruptRecordLeavesNoGapInTheArchive(t *testing.T) {
 	require.NoError(t, os.Remove(volume))
 	d.waitUntilCommitsAreArchived()
 
-	d.runCommand(0, "verify", d.cluster.ArchiveDirectory)
+	d.runCommand(0, "verify", d.cluster.ArchiveDirectory, expectAnyOpFlag)
 	waitUntil(t, func() error {
-		if output, exitCode := runPacklog(t, d.directory, "verify", d.cluster.GetArchiveDirectory(0)); exitCode != 0 {
+		output, exitCode := runPacklog(t, d.directory, "verify", d.cluster.GetArchiveDirectory(0), expectAnyOpFlag)
+		if exitCode != 0 {
 			return fmt.Errorf("the archive of %s lacks an op that its peers have:\n%s", id, output)
 		}
 		return nil

@@ -52,7 +52,7 @@ func TestDevArchivesItsLastOpsWhenInterrupted(t *testing.T) {
 	stopDev := d.startDev("--application", "eventlog", "--set", "archive_stores=['"+archive+"']")
 	d.runCommand(0, "append", "the last event")
 	stopDev()
-	requireText(t, d.runCommand(0, "tail", "--archive", archive), "the last event")
+	requireText(t, d.runCommand(0, "tail", "--archive", archive, expectAnyOpFlag), "the last event")
 }
 
 func TestDevSavesNoSettingOfAFailedStart(t *testing.T) {

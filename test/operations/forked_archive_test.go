@@ -22,7 +22,7 @@ func TestToolsFollowAForcedQuorum(t *testing.T) {
 	d.waitUntilCommitsAreArchived()
 	d.terminateNode(ids[2])
 	lostOffset := d.appendTextEvent("lost")
-	d.waitUntilSomeArchiveHas(lostOffset)
+	d.waitUntilSomeStoreHas(archive, lostOffset)
 	abandonedPath := filepath.Join(t.TempDir(), "abandoned.packlog")
 	d.runCommand(0, "backup", abandonedPath)
 	for _, id := range ids[:2] {
@@ -45,7 +45,7 @@ func TestToolsFollowAForcedQuorum(t *testing.T) {
 	forkedLines := d.runCommand(0, "tail", "--archive", archive, expectedEnd,
 		"--from", requireSubmatch(t, message, `continues with --from (\S+),`))
 	requireSameOutput(t, keptLines+forkedLines, expected)
-	requireText(t, d.runCommand(0, "tail", "--archive", archive, "--from", lostOffset), `"lost"`)
+	requireText(t, d.runCommand(0, "tail", "--archive", archive, "--from", lostOffset, expectAnyOpFlag), `"lost"`)
 
 	output = d.runCommand(1, "verify", backupPath, archive, expectedEnd)
 	forkID := requireSubmatch(t, output, "--history ([0-9a-f]{32})")
@@ -57,9 +57,9 @@ func TestToolsFollowAForcedQuorum(t *testing.T) {
 	requireSameOutput(t, d.runCommand(0, "tail", "--from", keptOffset), expected)
 }
 
-func (d *deployment) waitUntilSomeArchiveHas(offset string) {
+func (d *deployment) waitUntilSomeStoreHas(archive, offset string) {
 	waitUntil(d.t, func() error {
-		output, exitCode := runPacklog(d.t, d.directory, "verify", d.cluster.ArchiveDirectory,
+		output, exitCode := runPacklog(d.t, d.directory, "verify", archive,
 			"--expect-through", strings.Split(offset, "-")[1])
 		if exitCode != 0 {
 			return errors.New(output)
@@ -142,4 +142,40 @@ func (d *deployment) restoreEachReplica(arguments ...string) {
 		}
 	}
 	d.startReplicas()
+}
+
+func TestOfflinePruneOfAnAbandonedBranchRespectsThePinOfTheFork(t *testing.T) {
+	t.Parallel()
+	store, backupPaths := t.TempDir(), map[string]string{}
+	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
+	takeBackup := func(text string) {
+		d.waitUntilSomeStoreHas(store, d.appendTextEvent(text))
+		d.compareStateHashes() // It writes a checkpoint.
+		backupPaths[text] = filepath.Join(t.TempDir(), text)
+		d.runCommand(0, "backup", backupPaths[text])
+	}
+	takeBackup("kept")
+	ids := d.waitForPrimary()
+	d.terminateNode(ids[2])
+	takeBackup("lost")
+	for _, id := range ids[:2] {
+		d.powerOffMachine(id)
+		require.NoError(t, os.RemoveAll(d.getDataDirectory(id)))
+	}
+	for _, id := range ids {
+		d.startNode(id)
+	}
+	d.waitForStatusText(exitCodeUnavailable, "a majority of the disks is empty")
+	d.runCommand(0, "recover", "--trust-disk", "--index", strconv.Itoa(ids[2].Index))
+	d.waitUntilHealthy()
+	d.appendTextEvent("forked")
+	d.waitUntilCommitsAreArchived()
+	waitUntil(t, func() error {
+		if len(findPins(t, store)) == 0 {
+			return errors.New("the store has no pin")
+		}
+		return nil
+	})
+	requireText(t, d.runCommand(1, "prune-archive", backupPaths["lost"], store, "--offline"), ".pin")
+	d.runCommand(0, "prune-archive", backupPaths["kept"], store, "--offline")
 }

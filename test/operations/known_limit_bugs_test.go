@@ -4,9 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -53,41 +51,6 @@ func TestKnownBugNewProcessWritesToAReplacedRegion(t *testing.T) {
 	if _, exitCode := runPacklog(t, d.directory, "hold", "--config", earlierPath, "--timeout", waitTimeout.String(),
 		"--show", "1", "--section-id", "0", "--seat-index", "0"); exitCode == 0 {
 		violation = errors.New("the replaced region acknowledges the hold of a new process")
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-func TestKnownBugVerifyAcceptsAnArchiveWithoutItsNewestFiles(t *testing.T) {
-	t.Parallel()
-	archive := t.TempDir()
-	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(archive))
-	d.appendTextEvent("first")
-	d.terminateEveryNode()
-	earlierCopy := t.TempDir()
-	require.NoError(t, os.CopyFS(earlierCopy, os.DirFS(archive)))
-	for _, id := range d.cluster.GetNodeIDs() {
-		d.startNode(id)
-	}
-	d.waitUntilHealthy()
-	d.appendTextEvent("second")
-	d.terminateEveryNode()
-	requireText(t, d.runCommand(0, "tail", "--archive", archive), "second")
-	require.NoError(t, fs.WalkDir(os.DirFS(archive), ".", func(name string, entry fs.DirEntry, err error) error {
-		if _, statError := os.Stat(filepath.Join(earlierCopy, name)); err == nil && statError != nil && !entry.IsDir() {
-			return os.Remove(filepath.Join(archive, name))
-		}
-		return err
-	}))
-	// A merge may have replaced earlier files by one of the removed ones.
-	require.NoError(t, fs.WalkDir(os.DirFS(earlierCopy), ".", func(name string, entry fs.DirEntry, err error) error {
-		if _, statError := os.Stat(filepath.Join(archive, name)); err == nil && statError != nil && !entry.IsDir() {
-			return os.Rename(filepath.Join(earlierCopy, name), filepath.Join(archive, name))
-		}
-		return err
-	}))
-	var violation error
-	if output, exitCode := runPacklog(t, d.directory, "verify", archive); exitCode == 0 {
-		violation = errors.New("verify succeeds without the newest files: " + output)
 	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -105,7 +105,7 @@ func TestRestoredHistoryNeedsNoArchivedCheckpoint(t *testing.T) {
 		requireSameOutput(t, d.runCommand(0, "tail", expectAnyOpFlag, "--archive", archive, "--from", offset), line)
 	}
 	requireSameOutput(t, d.runCommand(0, "tail"), expectedLines)
-	d.runCommand(0, "verify", archive)
+	d.runCommand(0, "verify", archive, expectAnyOpFlag)
 }
 
 func TestRestoredEventLogServesEarlierEventsFromItsNewArchive(t *testing.T) {
@@ -119,5 +119,5 @@ func TestRestoredEventLogServesEarlierEventsFromItsNewArchive(t *testing.T) {
 	second := startRestoredEventLog(t, newArchive, backupPath, "--archive", oldArchive)
 	require.NoError(t, os.RemoveAll(oldArchive))
 	requireSameOutput(t, second.runCommand(0, "tail"), expectedLine)
-	second.runCommand(0, "verify", newArchive)
+	second.runCommand(0, "verify", newArchive, expectAnyOpFlag)
 }

@@ -95,7 +95,7 @@ func TestEventLogMovesBetweenDirectoriesAndS3(t *testing.T) {
 		backupURL = server.GetURL(strconv.Itoa(index) + ".packlog")
 		d.runCommand(0, "backup", backupURL)
 		requireText(t, d.runCommand(0, "archive", "import", store), "new objects")
-		d.runCommand(0, "verify", target)
+		d.runCommand(0, "verify", target, expectAnyOpFlag)
 		requireText(t, d.runCommand(1, "archive", "remove", target), "still writes the archive "+target)
 		d.moveArchiveStore(t.TempDir(), d.cluster.GetNodeIDs()...)
 		requireText(t, d.runCommand(0, "archive", "remove", target), "Removed the archive "+target)

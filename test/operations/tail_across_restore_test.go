@@ -24,7 +24,7 @@ func TestTailFromAnOffsetChecksNoEndAfterARestore(t *testing.T) {
 	second.runCommand(0, "tail", "--archive", archive, "--from", firstOffset, "--expect-through", restoredOp)
 	output := second.runCommand(1, "tail", "--archive", archive, "--from", firstOffset, expectedEnd)
 	nextOffset := requireSubmatch(t, output, `continues with --from (\S+)`)
-	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", firstOffset), nextOffset)
+	requireText(t, second.runCommand(1, "tail", "--archive", archive, "--from", firstOffset), nextOffset)
 	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", nextOffset, expectedEnd), `"second"`)
 }
 

@@ -18,7 +18,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/s3test"
 	"github.com/palomar-seats/packlog/logclient"
@@ -102,7 +101,7 @@ func TestEveryEventSurvivesTheReplacementOfEachMachine(t *testing.T) {
 
 func (d *deployment) requireStoreHasEvents(store string, expectedCount int) {
 	d.t.Helper()
-	d.runCommand(0, "verify", store)
+	d.runCommand(0, "verify", store, expectAnyOpFlag)
 	output := d.runCommand(0, "tail", "--archive", store, expectAnyOpFlag)
 	if count := strings.Count(output, "\n"); count != expectedCount {
 		d.t.Fatalf("%s has %d events, expected %d", store, count, expectedCount)
@@ -172,13 +171,18 @@ func TestReplacementOfOneStoreAcceptsNoLoss(t *testing.T) {
 	requireSameOutput(t, d.runCommand(0, "tail", "--archive", d.getMachineStore(id), expectAnyOpFlag), expected)
 }
 
-// moveArchiveStore makes url the only element of archive_stores, and restarts the nodes ids.
-func (d *deployment) moveArchiveStore(url string, ids ...config.NodeID) {
+// setArchiveStore makes url the only element of archive_stores in the operator's cluster file.
+func (d *deployment) setArchiveStore(url string) {
 	content, err := os.ReadFile(d.getConfigPath())
 	require.NoError(d.t, err)
 	setting := []byte(getArchiveStoresSetting(url))
 	content = regexp.MustCompile(`(?m)^archive_stores.*`).ReplaceAllLiteral(content, setting)
 	require.NoError(d.t, os.WriteFile(d.getConfigPath(), content, 0o600))
+}
+
+// moveArchiveStore is setArchiveStore with a restart of the nodes ids.
+func (d *deployment) moveArchiveStore(url string, ids ...config.NodeID) {
+	d.setArchiveStore(url)
 	d.copyFiles(ids...)
 	for _, id := range ids {
 		d.terminateNode(id)
@@ -282,7 +286,7 @@ func TestArchiveRemoveRefusesAStoreInUseBesideAStoppedReplica(t *testing.T) {
 	requireText(t, d.runCommand(1, "archive", "remove", machineStore), "still writes the archive")
 }
 
-func TestKnownBugStoreWithTheDirectoriesOfTheReplicasCannotBeRemoved(t *testing.T) {
+func TestStoreIsRemovedWithoutTheDirectoriesOfTheReplicasInIt(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()
 	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
@@ -299,13 +303,13 @@ func TestKnownBugStoreWithTheDirectoriesOfTheReplicasCannotBeRemoved(t *testing.
 		d.startNode(id)
 		d.waitUntilHealthy()
 	}
-	var violation error
-	output, exitCode := runPacklog(t, d.directory, "archive", "remove", store, "--config", d.getConfigPath())
-	if exitCode != 0 {
-		requireText(t, output, "still writes the archive")
-		violation = errors.New(output)
+	// A success would suggest that the whole directory can be deleted.
+	requireText(t, d.runCommand(1, "archive", "remove", store), "pass --keep-subdirectories")
+	d.runCommand(0, "archive", "remove", store, "--keep-subdirectories")
+	output := d.runCommand(0, "archive", "status")
+	if strings.Count(output, "Archive of") != 3 || strings.Count(output, store+"/replica-") != 3 {
+		t.Fatalf("expected only the directories of the replicas:\n%s", output)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestArchiveRemoveAfterAMoveNeedsEveryReplica(t *testing.T) {
@@ -335,4 +339,81 @@ func TestArchiveRemoveReadsTheRemainingStore(t *testing.T) {
 	d.runCommand(0, "archive", "remove", oldStore)
 	require.NoError(t, os.RemoveAll(oldStore))
 	load.requireWholeLog(d.readEventLog(logclient.Offset{}))
+}
+
+func TestEventsOfARestoredGapSurviveAMoveAndNewMachines(t *testing.T) {
+	t.Parallel()
+	oldStore := t.TempDir()
+	original, _ := deployRecycledEventLog(t, getArchiveStoresSetting(oldStore))
+	original.terminateEveryNode()
+	d := initializeCluster(t, 3, 0, eventLogFlag, "retention_bytes=1MiB", getArchiveStoresSetting(oldStore))
+	d.restoreEachReplica(expectAnyOpFlag, "--allow-missing-events")
+	d.appendTextEvent("restored")
+	expected := d.runCommand(0, "tail")
+
+	restoreFiles := hideFirstFiles(t, oldStore) // The refill cannot finish.
+	d.setArchiveStore(machineStore)
+	d.terminateEveryNode()
+	for _, id := range d.getReplicaIDs() {
+		d.copyFiles(id)
+		d.startNode(id)
+	}
+	d.waitForStatusText(2, "lacks ops 1 to")
+	restoreFiles()
+	d.waitUntilHealthy()
+	d.runCommand(0, "archive", "remove", oldStore)
+	require.NoError(t, os.RemoveAll(oldStore))
+	for _, id := range d.getReplicaIDs() {
+		d.replaceMachine(id, machineStore)
+	}
+	requireSameOutput(t, d.runCommand(0, "tail"), expected)
+}
+
+func TestRemovalProtectsTheExistingEventsOfARestoredGap(t *testing.T) {
+	t.Parallel()
+	oldStore, newStore := t.TempDir(), t.TempDir()
+	original := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(oldStore))
+	original.appendTextEvent("earlier")
+	original.terminateEveryNode()
+	d := initializeCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(oldStore))
+	d.restoreEachReplica(expectAnyOpFlag, "--allow-missing-events")
+	d.moveArchiveStore(newStore, d.getReplicaIDs()...)
+	hideFirstFiles(t, oldStore)
+	hideFirstFiles(t, newStore)
+	requireText(t, d.runCommand(1, "archive", "remove", oldStore), "--allow-missing-ops 1-")
+}
+
+// replaceMachine follows the runbook. lostStore is the store on that machine, or "".
+func (d *deployment) replaceMachine(id config.NodeID, lostStore string) {
+	d.powerOffMachine(id)
+	d.provisionMachine(id)
+	d.startNode(id)
+	if lostStore != "" {
+		d.runCommand(0, "archive", "remove", lostStore)
+	}
+	d.waitUntilHealthy()
+}
+
+func TestLostCopyOfAStoreIsFilledOnceItHasItsID(t *testing.T) {
+	t.Parallel()
+	d := initializeCluster(t, 3, 0, eventLogFlag, "retention_bytes=1MiB", getArchiveStoresSetting(machineStore))
+	original := deployCluster(t, 3, 0, getArchiveStoresSetting(machineStore))
+	storeID, err := os.ReadFile(filepath.Join(original.getMachineStore(config.NewReplicaID(0)), "store-id"))
+	require.NoError(t, err)
+	copyStoreID := func(id config.NodeID) {
+		require.NoError(t, os.MkdirAll(d.getMachineStore(id), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(d.getMachineStore(id), "store-id"), storeID, 0o600))
+	}
+	for _, id := range d.getReplicaIDs() {
+		copyStoreID(id)
+	}
+	d.startAllNodes()
+	load, id := d.appendBeyondRetention(true), config.NewReplicaID(0)
+	d.restartWithEmptyDisk(id, d.getMachineStore(id))
+	d.waitForStatusText(2, "packlog archive remove")
+	requireText(t, d.runCommand(1, "archive", "remove", machineStore), "copy a peer's file store-id")
+	copyStoreID(id)
+	d.waitUntilHealthy()
+	d.waitUntilCommitsAreArchived()
+	d.requireStoreHasEvents(d.getMachineStore(id), load.getEventCount())
 }

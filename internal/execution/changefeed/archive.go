@@ -54,6 +54,8 @@ type archiveListing struct {
 	// objects is the content of all stores, and log the part that belongs to this replica's log.
 	objects *archive.Listing
 	log     archive.History
+	// intactRanges is findIntactRanges for log, if committed has a restored gap.
+	intactRanges []catalog.OpRange
 	// logFirstOp is the oldest op of the log. log may have an abandoned branch from there on.
 	logFirstOp uint64
 	time       time.Time
@@ -95,6 +97,7 @@ type feedArchive struct {
 	// refillErrors maps an index of Options.Archives to the error of its last refill, or to nil.
 	refillErrors sync.Map
 	damaged      damagedObjectSet
+	peerSurvey   atomic.Pointer[peerSurvey]
 }
 
 // getListing returns the latest listing, which is empty before the first. It does not block.
@@ -181,6 +184,9 @@ func (a *feedArchive) buildListing(
 	failures = append(failures, a.listOtherStores(listing, peerArchives)...)
 	a.selectLog(listing)
 	listing.describeOwnStores(a.options.getArchiveURLs(), &a.damaged)
+	if len(committed.FindRestoredGaps()) > 0 {
+		listing.intactRanges = listing.findIntactRanges(&listing.log, &a.damaged)
+	}
 	listing.written = newCoverage(&listing.log).join(coverage{bases: pending.bases, ranges: listing.getRestoreRanges()})
 	listing.archived = listing.written.join(coverage{ranges: pending.ranges})
 	listing.coverage = listing.archived.join(coverage{ranges: []catalog.OpRange{newOpenRange(log.OldestOp)}})
@@ -215,9 +221,16 @@ func (a *feedArchive) selectLog(listing *archiveListing) {
 	log, _ := objects.GetHistory(listing.historyID).SelectBranch(branch, listing.logFirstOp-1)
 	// A prune deletes no file of a predecessor. A marker that the catalog lacks may be that of a pruned copy.
 	maxPrunedOp := max(listing.committed.GetFirstOp()-1, listing.committed.UncataloguedOp)
-	isPruned := func(own ownStore) bool { return own.startOp > 0 && own.startOp <= maxPrunedOp }
-	if !slices.ContainsFunc(listing.own, isPruned) {
+	var prunedOp uint64
+	for _, own := range listing.own {
+		if own.startOp <= maxPrunedOp {
+			prunedOp = max(prunedOp, own.startOp)
+		}
+	}
+	if prunedOp == 0 {
 		log = log.AddPredecessors(branch, listing.logFirstOp-1, forks)
+	} else if len(forks) > 0 && forks[0].LastOp > prunedOp { // Only a predecessor may have some of the kept ops.
+		log = log.AddPredecessors(branch, listing.logFirstOp-1, forks).OmitInheritedObjectsBefore(prunedOp)
 	}
 	if a.options.Executor.RecordsLineage() {
 		listing.lineage = listing.extendLineage(log)

@@ -60,7 +60,8 @@ func (f *Feed) CheckCopies(
 		}
 	}
 	report.MissingRanges = extent.FindMissingRanges(kept.findReplayableRanges(), query.LastOp)
-	report.UnreplayableRanges = extent.FindMissingRanges(replayable.findReplayableRanges(), query.LastOp)
+	report.UnreplayableRanges = extent.OmitRestoredGaps().FindMissingRanges(replayable.findReplayableRanges(),
+		query.LastOp)
 	for _, own := range f.options.Archives {
 		recorded, _ := committed.FindStore(store.Log.GetLocation(own.String()))
 		if !recorded.ID.IsZero() && recorded.IsCurrent() && storage.CheckStore(own, recorded) == nil {

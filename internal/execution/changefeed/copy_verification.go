@@ -41,7 +41,7 @@ func (f *Feed) verifyCopies(
 		v.firstErr = nil
 		v.readCopies(ctx, query, remaining, round == 0)
 		extent, _ := f.getExtent()
-		missing := extent.FindMissingRanges(v.verified.findReplayableRanges(), query.LastOp)
+		missing := extent.OmitRestoredGaps().FindMissingRanges(v.verified.findReplayableRanges(), query.LastOp)
 		report.UnreplayableRanges = catalog.IntersectOpRanges(query.RangesToRead, missing)
 		if len(report.UnreplayableRanges) == 0 || slices.Equal(previousRanges, report.UnreplayableRanges) {
 			break

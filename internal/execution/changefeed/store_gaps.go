@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
@@ -15,7 +16,7 @@ import (
 type storeGaps struct {
 	// present is what the store has, or will receive from the data directory.
 	present coverage
-	// missing are the required ops that present cannot replay.
+	// missing are the required ops, and those of findExistingGapOps, that present cannot replay.
 	missing []catalog.OpRange
 }
 
@@ -23,6 +24,11 @@ type storeGaps struct {
 func (l *archiveListing) describeOwnStores(urls []string, damaged *damagedObjectSet) {
 	for index, url := range urls {
 		intact := damaged.omitObjects(l.log.SelectStore(url))
+		// A reader of only this store would not find the checkpoints of a history without a file there.
+		intact.Checkpoints = slices.DeleteFunc(intact.Checkpoints, func(base archive.Base) bool {
+			return base.HistoryID != l.historyID && !slices.ContainsFunc(l.objects.GetHistory(base.HistoryID).Files,
+				func(file archive.File) bool { return file.Store.String() == url })
+		})
 		l.own[index].stored = newCoverage(intact).join(coverage{ranges: l.getRestoreRanges()})
 	}
 }
@@ -51,7 +57,9 @@ func (f *Feed) findStoreGaps(storeIndex int) (gaps storeGaps, isKnown bool) {
 	sinceListing := catalog.IntersectOpRanges(archived, []catalog.OpRange{newOpenRange(listing.logFirstOp)})
 	gaps.present = own.stored.join(local).join(coverage{ranges: sinceListing})
 	if extent, _ := f.getExtent(); committed.HasStarted() {
-		gaps.missing = extent.FindMissingRanges(gaps.present.findReplayableRanges(), f.getCompletedOp())
+		replayable := gaps.present.findReplayableRanges()
+		gaps.missing = catalog.MergeOpRanges(append(extent.FindMissingRanges(replayable, f.getCompletedOp()),
+			catalog.SubtractOpRanges(f.findExistingGapOps(&extent, listing), replayable)...))
 	}
 	return gaps, true
 }
@@ -61,6 +69,9 @@ func (f *Feed) getStoreStatuses() (statuses []changestream.StoreStatus) {
 	for index, url := range f.options.getArchiveURLs() {
 		gaps, isKnown := f.findStoreGaps(index)
 		status := changestream.StoreStatus{URL: url, MissingRanges: gaps.missing, IsUnlisted: !isKnown}
+		if isKnown && len(gaps.missing) == 0 {
+			status.IsUnlisted = f.needsPeerSurvey(gaps)
+		}
 		if err, _ := f.archive.refillErrors.Load(index); err != nil && len(gaps.missing) > 0 {
 			status.RefillError = fmt.Sprint(err)
 		}

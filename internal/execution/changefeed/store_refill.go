@@ -16,8 +16,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
-// A refill copies a gap from its end to its start, so that the parent checksum of the next op proves each object. An
-// object keeps the history in its name. Any number of replicas may refill one store at once.
+// A refill copies a gap from its end to its start, so that the parent checksum of the next op proves each object. A
+// file keeps the history in its name. Any number of replicas may refill one store at once.
 
 const (
 	// maxRefillDelay bounds the delay between attempts, which doubles while a store stays incomplete.
@@ -53,10 +53,10 @@ func (f *Feed) runRefiller(connectPeers PeerConnector) {
 func (f *Feed) RefillStores(connectPeers PeerConnector) (hasFailed bool) {
 	f.checkFailedReads()
 	for index, store := range f.options.Archives {
-		err := f.refillStore(index, nil)
+		err := f.refillStore(index, nil, false)
 		if f.needsRefill(index) {
 			peers, disconnect := connectPeers()
-			err = f.refillStore(index, peers)
+			err = f.refillStore(index, peers, true)
 			disconnect()
 		}
 		if gaps, _ := f.findStoreGaps(index); len(gaps.missing) == 0 || errors.Is(err, errRefillOutdated) {
@@ -78,14 +78,15 @@ func (f *Feed) RefillStores(connectPeers PeerConnector) (hasFailed bool) {
 	return hasFailed
 }
 
-// needsRefill reports whether a store is known to lack an op, or to have a damaged object.
+// needsRefill reports whether a store is known to lack an op or to have a damaged object, or needs a peerSurvey.
 func (f *Feed) needsRefill(storeIndex int) bool {
 	gaps, isKnown := f.findStoreGaps(storeIndex)
 	url := f.options.Archives[storeIndex].String()
-	return isKnown && (len(gaps.missing) > 0 || len(f.archive.damaged.findObjects(f.archive.getListing(), url)) > 0)
+	return isKnown && (len(gaps.missing) > 0 || f.needsPeerSurvey(gaps) ||
+		len(f.archive.damaged.findObjects(f.archive.getListing(), url)) > 0)
 }
 
-func (f *Feed) refillStore(storeIndex int, peers []ArchivePeer) (err error) {
+func (f *Feed) refillStore(storeIndex int, peers []ArchivePeer, isSurvey bool) (err error) {
 	if !f.needsRefill(storeIndex) {
 		return nil
 	}
@@ -95,7 +96,6 @@ func (f *Feed) refillStore(storeIndex int, peers []ArchivePeer) (err error) {
 	if r.listing, err = f.archive.list(); err != nil {
 		return err
 	}
-	r.storeGaps, _ = f.findStoreGaps(storeIndex)
 	own := f.options.Source.Storage.Log.GetArchiveStores()[storeIndex]
 	if r.identity = (catalog.Store{Location: own.Location, ID: own.ID}); own.ID.IsZero() {
 		return errRefillOutdated
@@ -109,6 +109,10 @@ func (f *Feed) refillStore(storeIndex int, peers []ArchivePeer) (err error) {
 	for _, peer := range peers {
 		peerErr = errors.Join(peerErr, addPeerObjects(f.ctx, r.source, peer))
 	}
+	if isSurvey {
+		f.recordPeerSurvey(r.source, r.listing, peerErr == nil)
+	}
+	r.storeGaps, _ = f.findStoreGaps(storeIndex)
 	err = errors.Join(r.copyMissingRanges(), r.copyDamagedBases())
 	if r.objectCount > 0 {
 		f.options.Logger.Info("refilled the archive", "store", r.target.String(), "object_count", r.objectCount)
@@ -141,7 +145,7 @@ func (r *storeRefill) copyMissingRanges() error {
 		bases := available.findBases(missing.FirstOp)
 		replayed := catalog.OpRange{FirstOp: bases[len(bases)-1].op + 1, LastOp: missing.LastOp}
 		// The checkpoints come first, because a store whose ops are complete is not refilled again.
-		if err := r.copyBases(replayed); err != nil {
+		if err := r.copyBases(replayed, r.findBaseHistoryID); err != nil {
 			return err
 		}
 		for _, gap := range slices.Backward(catalog.SubtractOpRanges([]catalog.OpRange{replayed}, r.present.ranges)) {
@@ -182,8 +186,43 @@ func (r *storeRefill) checkUploadReserve(byteCount int) error {
 	return err
 }
 
+// findBaseHistoryID returns the history of the file in which target has, or will have, the op after base. Readers look
+// for the checkpoint there, and a fork may have the only files with the inherited ops.
+func (r *storeRefill) findBaseHistoryID(base archive.Base) wire.HistoryID {
+	nextOp := base.Op + 1
+	own := r.feed.archive.damaged.omitObjects(r.listing.log.SelectStore(r.target.String()))
+	files := findFilesWithOp(own.Files, nextOp)
+	hasNextOp := func(ops catalog.OpRange) bool { return ops.Contains(nextOp) }
+	switch {
+	case len(files) > 0:
+	case r.listing.lineage.IsRestoreOp(nextOp):
+		files = findFilesWithOp(r.source.Files, base.Op)
+	case slices.ContainsFunc(r.present.ranges, hasNextOp): // The uploader takes it from the log.
+		return r.source.ID
+	default:
+		files = findFilesWithOp(r.source.Files, nextOp)
+	}
+	if len(files) == 0 {
+		return base.HistoryID
+	}
+	return files[0].HistoryID
+}
+
+// findFilesWithOp puts a fork after its parent, so that a copy does not alternate between their files.
+func findFilesWithOp(files []archive.File, op uint64) (found []archive.File) {
+	for _, file := range files {
+		if file.GetOps().Contains(op) {
+			found = append(found, file)
+		}
+	}
+	slices.SortStableFunc(found, func(a, b archive.File) int {
+		return cmp.Compare(a.HistoryID.GetForkNumber(), b.HistoryID.GetForkNumber())
+	})
+	return found
+}
+
 // copyBases copies one checkpoint for each op that precedes one of ops.
-func (r *storeRefill) copyBases(ops catalog.OpRange) error {
+func (r *storeRefill) copyBases(ops catalog.OpRange, getHistoryID func(archive.Base) wire.HistoryID) error {
 	isPresent := map[uint64]bool{}
 	for _, base := range r.present.bases {
 		isPresent[base.op] = true
@@ -205,7 +244,8 @@ func (r *storeRefill) copyBases(ops catalog.OpRange) error {
 			continue
 		}
 		_, storedSize := manifest.SumChunkSizes()
-		if err := r.createObject(int(storedSize), func() error { return r.copyBase(base) }); err != nil {
+		err = r.createObject(int(storedSize), func() error { return r.copyBase(base, getHistoryID(base)) })
+		if err != nil {
 			return fmt.Errorf("copy %s from %s: %w", base.GetName(), base.Store, err)
 		}
 		isPresent[base.Op], restoreErrors[base.Op] = true, nil
@@ -218,17 +258,19 @@ func (r *storeRefill) copyBases(ops catalog.OpRange) error {
 func (r *storeRefill) copyDamagedBases() (err error) {
 	for _, object := range r.feed.archive.damaged.findObjects(r.listing, r.target.String()) {
 		if op := object.base.Op; object.file.Store == nil && op+1 >= r.extent.FirstOp {
-			err = errors.Join(err, r.copyBases(catalog.OpRange{FirstOp: op + 1, LastOp: op + 1}))
+			getHistoryID := func(archive.Base) wire.HistoryID { return object.base.HistoryID }
+			err = errors.Join(err, r.copyBases(catalog.OpRange{FirstOp: op + 1, LastOp: op + 1}, getHistoryID))
 		}
 	}
 	return err
 }
 
 // copyBase also copies the start marker of a committed prune or of a restore.
-func (r *storeRefill) copyBase(base archive.Base) error {
-	marker := storage.StartMarker{HistoryID: base.HistoryID, Op: base.Op}
+func (r *storeRefill) copyBase(base archive.Base, historyID wire.HistoryID) error {
+	marker, copied := storage.StartMarker{HistoryID: historyID, Op: base.Op}, base.ArchivedCheckpoint
+	copied.HistoryID = historyID
 	isMarked := slices.ContainsFunc(r.source.StartMarkers, func(other archive.StartMarker) bool {
-		return other.StartMarker == marker
+		return other.Op == base.Op
 	})
 	if isMarked && (base.Op < r.extent.FirstOp || r.listing.lineage.IsRestoreOp(base.Op)) {
 		if err := marker.CreateFile(r.target); err != nil {
@@ -236,7 +278,7 @@ func (r *storeRefill) copyBase(base archive.Base) error {
 		}
 	}
 	// The damaged object of that name stays, since it may be the very file that a peer reads without an error.
-	name := r.listing.log.FindUnusedName(r.target, base.ArchivedCheckpoint).GetName()
+	name := r.listing.log.FindUnusedName(r.target, copied).GetName()
 	if err := objectstore.CopyObject(base.Store, base.GetName(), r.target, name); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -284,10 +326,7 @@ func (r *storeRefill) readPreparesUpTo(
 	lastOp uint64, checksum wire.Checksum,
 ) (file archive.File, _ []*wire.Prepare, failure error) {
 	file.FirstOp = lastOp
-	for _, candidate := range r.source.Files {
-		if !candidate.GetOps().Contains(lastOp) {
-			continue
-		}
+	for _, candidate := range findFilesWithOp(r.source.Files, lastOp) {
 		prepares, err := candidate.ReadPrepares()
 		if index := lastOp - candidate.FirstOp; index < uint64(len(prepares)) {
 			if checksum == (wire.Checksum{}) || prepares[index].Checksum == checksum {

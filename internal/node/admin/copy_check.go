@@ -54,7 +54,7 @@ func (c *Client) CheckRemoval(
 	if err != nil {
 		return nil, err
 	}
-	required := committed.FindMissingRanges([]catalog.OpRange{removal.AllowedOps}, query.LastOp)
+	required := c.findProtectedRanges(ctx, committed, removal, query)
 	ids := c.getReplicaIDs(removal.ReplicaIndexes)
 	checkAnswers := func(answers []copyAnswer) error {
 		return cmp.Or(checkMovedReplicasAnswer(removal.Stores, ids, answers), checkRemainingCopies(required, answers))
@@ -66,6 +66,23 @@ func (c *Client) CheckRemoval(
 		usedStores = append(usedStores, answer.UsedStores...)
 	}
 	return usedStores, checkAnswers(answers)
+}
+
+// findProtectedRanges returns the ops up to query.LastOp that must outlast removal. Those include the ops of restored
+// gaps that a replica serves now.
+func (c *Client) findProtectedRanges(
+	ctx context.Context, committed *catalog.Catalog, removal Removal, query changestream.CopyQuery,
+) []catalog.OpRange {
+	absent := committed.FindRestoredGaps()
+	if query.Stores = committed.Stores; len(absent) > 0 {
+		isSufficient := func([]copyAnswer) bool { return false }
+		for _, answer := range fetchCopyAnswers(ctx, c.getReplicaIDs(nil), c.bindCopyQuery(query), isSufficient) {
+			if answer.err == nil {
+				absent = catalog.IntersectOpRanges(absent, answer.UnreplayableRanges)
+			}
+		}
+	}
+	return committed.OmitRestoredGaps().FindMissingRanges(append(absent, removal.AllowedOps), query.LastOp)
 }
 
 // checkMovedReplicasAnswer needs the answer of each of ids that has left one of removedStores for another store,

@@ -22,9 +22,11 @@ func (c *Client) VerifyRemainingCopies(
 	queryCtx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("waited %v", timeout))
 	defer cancel()
 	query, err := c.newCopyQuery(queryCtx, removal.findRemainingStores(committed))
-	query.RangesToRead = committed.FindMissingRanges([]catalog.OpRange{removal.AllowedOps}, query.LastOp)
-	if err != nil || len(query.RangesToRead) == 0 {
+	if err != nil {
 		return err
+	}
+	if query.RangesToRead = c.findProtectedRanges(queryCtx, committed, removal, query); len(query.RangesToRead) == 0 {
+		return nil
 	}
 	answers := fetchCopyAnswers(ctx, c.getReplicaIDs(removal.ReplicaIndexes),
 		func(ctx context.Context, id config.NodeID) copyAnswer {

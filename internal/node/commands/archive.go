@@ -152,6 +152,7 @@ func (r *archiveReport) printText(output io.Writer) {
 
 func newArchiveRemoveCommand() *cobra.Command {
 	var allowedOps opRangeFlag
+	var keepsSubdirectories bool
 	command := newCatalogCommand(&cobra.Command{
 		Use:   "remove PATH",
 		Short: "Forget an archive that is gone for good",
@@ -171,15 +172,23 @@ archive is removed.`,
 		path, err := storeurl.Normalize(arguments[0])
 		stores := slices.DeleteFunc(slices.Clone(s.Stores), func(store catalog.Store) bool {
 			replicaPath := filepath.Join(path, config.NewReplicaID(store.ReplicaIndex).String())
-			return store.URL != path && store.URL != replicaPath
+			return store.URL != path && (store.URL != replicaPath || keepsSubdirectories)
 		})
 		if err != nil || arguments[0] == "" || len(stores) == 0 {
 			return cmp.Or(err,
 				fmt.Errorf("the cluster has no archive at %q; see 'packlog archive status'", arguments[0]))
 		}
-		return s.removeStores(ctx, admin.Removal{Stores: stores, AllowedOps: allowedOps.OpRange})
+		err = s.removeStores(ctx, admin.Removal{Stores: stores, AllowedOps: allowedOps.OpRange})
+		if slices.ContainsFunc(stores, func(store catalog.Store) bool { return store.URL != stores[0].URL }) &&
+			slices.ContainsFunc(stores, func(store catalog.Store) bool { return store.URL == path }) && err != nil {
+			return fmt.Errorf("%w\nto keep the archives in its replica-N, pass --keep-subdirectories, and then delete "+
+				"only the files directly in %s", err, path)
+		}
+		return err
 	})
 	allowedOps.addFlag(command)
+	command.Flags().BoolVar(&keepsSubdirectories, "keep-subdirectories", false,
+		"remove only the store at PATH itself, and none in its replica-N")
 	return command
 }
 
@@ -234,6 +243,13 @@ func checkKeptStores(keptStores, removedStores []catalog.Store, client *admin.Cl
 	}
 	if len(keptStores) == 0 || !isRefused {
 		return nil
+	}
+	if len(removedStores) > 0 && !isMove && slices.ContainsFunc(keptStores, func(kept catalog.Store) bool {
+		return kept.ID == removedStores[0].ID
+	}) {
+		reasons += fmt.Sprintf("\nreplica-%d does not find that store. If it is shared, mount it there. If that "+
+			"machine had a copy of its own, copy a peer's file store-id to %s, which the replica then fills",
+			removedStores[0].ReplicaIndex, removedStores[0].URL)
 	}
 	return fmt.Errorf("nothing is removed; first restart these replicas with a cluster file that does not name the "+
 		"archive:%s", reasons)

@@ -159,6 +159,8 @@ Without --index it creates every replica's directory on this machine.`,
 		"continue if this build replays the backup's log to other results than the acknowledged ones")
 	command.Flags().BoolVar(&options.AllowsMissingEvents, "allow-missing-events", false,
 		"continue if the restored event log would lack earlier events that were not pruned")
+	command.Flags().StringArrayVar(&options.LostArchives, "lost-archive", nil,
+		"unreadable `store` of the backup's cluster that is gone for good, as the error names it; repeatable")
 	command.Flags().BoolVar(&options.SkipsArchive, "no-archive", false,
 		"omit every op after the backup, even if it is archived")
 	addHistoryFlag(command, &options.HistoryID)
@@ -196,8 +198,8 @@ func (p *Program) newVerifyCommand() *cobra.Command {
 		Short: "Check a backup, a stopped replica's data directory or an archive",
 		Long: `Read all of a backup file, of a stopped replica's data directory or of an archive
 directory, and check every checksum. It needs no cluster and changes nothing.
-Given a backup and an archive, it also checks that the archive continues it
-through --expect-through, which is then required.
+An archive must reach --expect-through, which it requires. Given a backup too,
+the command also checks that the archive continues it.
 
 The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
 1 if the command failed, as when it needs --expect-through or --history.`,

@@ -24,7 +24,8 @@ type CopyReport struct {
 	// MissingRanges and IsArchiveUnlisted are those of FeedStatus.
 	MissingRanges     []catalog.OpRange `json:"missing_ranges,omitempty"`
 	IsArchiveUnlisted bool              `json:"is_archive_unlisted,omitempty"`
-	// UnreplayableRanges are the required ops that neither a readable store nor the log has.
+	// UnreplayableRanges are the required ops, and those of restored gaps, that neither a readable store nor the log
+	// has.
 	UnreplayableRanges []catalog.OpRange `json:"unreplayable_ranges,omitempty"`
 	// HasDamagedObjects says that a remaining store has one. Other replicas may count it, if they read that store.
 	HasDamagedObjects bool `json:"has_damaged_objects,omitempty"`

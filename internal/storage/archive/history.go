@@ -52,6 +52,18 @@ func (h *History) AddEarlierOps(earlier *History, lastOp uint64) *History {
 	return &joined
 }
 
+// OmitInheritedObjectsBefore returns h without the objects of other histories that a replay from op does not need.
+func (h *History) OmitInheritedObjectsBefore(op uint64) *History {
+	kept := *h
+	kept.Files = slices.DeleteFunc(slices.Clone(h.Files), func(file File) bool {
+		return file.HistoryID != h.ID && file.LastKeptOp <= op
+	})
+	kept.Checkpoints = slices.DeleteFunc(slices.Clone(h.Checkpoints), func(base Base) bool {
+		return base.HistoryID != h.ID && base.Op < op
+	})
+	return &kept
+}
+
 // SelectStore returns the part of h that is in the store at url.
 func (h *History) SelectStore(url string) *History {
 	part := &History{ID: h.ID, Listing: h.Listing}

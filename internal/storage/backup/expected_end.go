@@ -17,9 +17,9 @@ import (
 // An old copy of an archive, or one that the cluster has left, looks like a complete one. So only the operator can say
 // where the log must end. No error names the archive's own end, because a value that is copied from it checks nothing.
 
-// errNoExpectedEnd is the refusal of an archive for which the operator has given neither an ExpectedEnd nor a
+// ErrNoExpectedEnd is the refusal of an archive for which the operator has given neither an ExpectedEnd nor a
 // StopPoint.
-var errNoExpectedEnd = errors.New("an archive cannot show that it is complete: pass --expect-through with the last " +
+var ErrNoExpectedEnd = errors.New("an archive cannot show that it is complete: pass --expect-through with the last " +
 	"offset, op or time that the cluster is known to have served, from a consumer or your monitoring")
 
 // ExpectedEnd is an op or a time that a log must reach. The zero value expects nothing.

@@ -44,7 +44,7 @@ func TestOldCopyOfTheArchiveIsRefused(t *testing.T) {
 		}
 		return err
 	}
-	require.ErrorIs(t, runRestore(oldCopy, ExpectedEnd{}, StopPoint{}), errNoExpectedEnd, "")
+	require.ErrorIs(t, runRestore(oldCopy, ExpectedEnd{}, StopPoint{}), ErrNoExpectedEnd, "")
 	for _, expectedEnd := range []ExpectedEnd{{Op: 6}, {Op: 10}, {Time: time.Unix(6, 0)}, {Time: time.Unix(10, 0)}} {
 		require.ErrorText(t, runRestore(oldCopy, expectedEnd, StopPoint{}), "before the expected")
 		require.ErrorText(t, runRestore(oldCopy, ExpectedEnd{}, StopPoint{expectedEnd.Op, expectedEnd.Time}),

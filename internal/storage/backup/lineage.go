@@ -52,14 +52,6 @@ func isBegunAfter(h *archive.History, parent *archive.History, stopPoint StopPoi
 	return isProven && (stopPoint.isExcluded(head) || stopPoint.isReached(head))
 }
 
-// DescribeEnd names the last archived op of h.
-func DescribeEnd(h *archive.History) string {
-	if last, exists := h.ReadHeader(h.GetLastOp()); exists {
-		return DescribePrepare(last)
-	}
-	return fmt.Sprintf("op %d", h.GetLastOp())
-}
-
 func describeForRestore(h *archive.History) string {
 	start := fmt.Sprintf("op %d", h.Files[0].FirstOp)
 	if first, exists := h.ReadHeader(h.Files[0].FirstOp); exists {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -127,16 +128,27 @@ func (e logExtent) checkHasEvents(histories []*archive.History) error {
 		missing[0].LastOp, storage.ErrNotRetained, cause)
 }
 
-// addUnlistedPaths repeats the listing of histories with the available stores, as long as it lacks ops.
-func (e logExtent) addUnlistedPaths(histories []*archive.History) (_ []*archive.History, err error) {
-	var addedPaths []string
+// addUnlistedPaths repeats the listing of histories with the available stores, as long as it lacks ops. If it
+// still does, it fails for each unreadable store that is not among lostPaths.
+func (e logExtent) addUnlistedPaths(
+	histories []*archive.History, lostPaths []string,
+) (_ []*archive.History, err error) {
+	addedPaths := slices.Clone(lostPaths)
 	for err == nil && len(histories) > 0 && len(e.findMissingRanges(histories)) > 0 {
+		var listErr error
 		paths := slices.DeleteFunc(e.findUnlistedPaths(histories), func(path string) bool {
-			names, _ := objectstore.Open(path).ListObjects()
-			return len(names) == 0 || slices.Contains(addedPaths, path)
+			if slices.Contains(addedPaths, path) {
+				return true
+			}
+			names, err := objectstore.Open(path).ListObjects()
+			if archive.IsReadFailure(err) {
+				listErr = errors.Join(listErr, fmt.Errorf("the archive %q may have missing events: %w; repair it or, "+
+					"if it is gone for good, pass --lost-archive %[1]q", path, err))
+			}
+			return err != nil || len(names) == 0
 		})
 		if len(paths) == 0 {
-			break
+			return histories, listErr
 		}
 		addedPaths = append(addedPaths, paths...)
 		histories, err = archive.ListHistories(append(slices.Sorted(maps.Keys(histories[0].Listing.HasFiles)),
@@ -151,7 +163,7 @@ func (o *RestoreOptions) findEventHistories(
 	lineage changestream.Lineage, histories []*archive.History,
 ) ([]*archive.History, error) {
 	extent := logExtent{lineage, &o.earlierCatalog}
-	histories, err := extent.addUnlistedPaths(histories)
+	histories, err := extent.addUnlistedPaths(histories, o.LostArchives)
 	if err != nil || o.AllowsMissingEvents || o.SkipsArchive {
 		return histories, err
 	}

@@ -46,7 +46,7 @@ func requireProblem(t *testing.T, expectedText string, paths ...string) {
 		reports = append(reports, report)
 	}
 	var options ContinuityOptions
-	if len(paths) > 1 {
+	if len(paths) > 1 || reports[0].isArchive {
 		options.ExpectedEnd.Op = 1
 	}
 	require.NoError(t, CheckContinuity(t.Context(), reports, options))

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -28,6 +29,8 @@ type PrunePlan struct {
 	history     *archive.History
 	// ignoredPinID is the cluster for which the operator prunes. Its pins protect nothing from that prune.
 	ignoredPinID wire.ClusterID
+	// presentID is the history of the running cluster, or zero for a prune without it.
+	presentID wire.HistoryID
 }
 
 // replicaDirectoryPattern matches the subdirectories that replicas write. Any other may be a snapshot or a copy.
@@ -72,7 +75,10 @@ func (p *PrunePlan) DeleteFiles() error {
 	if len(p.Files) == 0 && (firstOp > nextOp || len(history.FindBases(firstOp, nextOp)) > 0) {
 		return nil
 	}
-	if err := history.CheckIsUnpinned(p.ignoredPinID); err != nil {
+	if !p.isCheckpointOfLatestFork() {
+		p.ignoredPinID = wire.ClusterID{}
+	}
+	if err := cmp.Or(history.CheckIsUnpinned(p.ignoredPinID), history.Listing.GetReadError()); err != nil {
 		return err
 	}
 	if err := createOriginMarkers(history); err != nil {
@@ -90,6 +96,22 @@ func (p *PrunePlan) DeleteFiles() error {
 		return err
 	}
 	return archive.DeleteObjects(slices.Concat(p.Files, markers))
+}
+
+// isCheckpointOfLatestFork reports whether the latest history of the backup's cluster is known to accept the prune. A
+// fork has the cluster ID of its parent, so that ID does not tell it from the replaced region that took the backup.
+func (p *PrunePlan) isCheckpointOfLatestFork() bool {
+	latest := p.history
+	for _, other := range p.history.Listing.GetHistories() {
+		if other.ID.IsSuccessorOf(latest.ID) {
+			latest = other
+		}
+	}
+	if len(p.history.Pins) == 0 || !p.presentID.IsZero() && !latest.ID.IsSuccessorOf(p.presentID) {
+		return true // checkHistory has decided.
+	}
+	fork, isAncestor := latest.ReadAncestry(context.Background()).FindFork(p.history.ID)
+	return isAncestor && fork.LastOp >= p.checkpoint.Op
 }
 
 // provideBase returns the op of the backup's checkpoint, which it archives, or on a full volume that of an earlier

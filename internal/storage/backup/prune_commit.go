@@ -60,7 +60,8 @@ func (p *PrunePlan) commitFirstOp(
 	}
 	state, err := client.ProposeSystemOp(ctx, system.Op{Barrier: &system.Barrier{}})
 	if err == nil {
-		err = check(getHistoryID(primary), &state.Catalog)
+		p.presentID = getHistoryID(primary)
+		err = check(p.presentID, &state.Catalog)
 	}
 	if err != nil {
 		return err

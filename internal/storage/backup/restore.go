@@ -46,6 +46,8 @@ type RestoreOptions struct {
 	AllowsChangedResults bool
 	// AllowsMissingEvents accepts a restored event log that lacks ops which no prune has deleted.
 	AllowsMissingEvents bool
+	// LostArchives are stores of the restored catalog that count as empty.
+	LostArchives []string
 	// HistoryID selects one of the archive's histories. If it is zero, that of the backup must be the latest.
 	HistoryID wire.HistoryID
 	StopPoint

@@ -142,7 +142,7 @@ func (o *RestoreOptions) checkEnd(history *archive.History, header Header) error
 		return err
 	}
 	if o.ExpectedEnd.IsZero() {
-		return errNoExpectedEnd
+		return ErrNoExpectedEnd
 	}
 	return CheckExpectedEnd(history, o.ExpectedEnd)
 }

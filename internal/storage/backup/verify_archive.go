@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -167,11 +168,19 @@ func (v *historyVerifier) verifyBases() error {
 	}
 	h, report := v.history, v.report
 	bases, err := h.FindOldestBases()
-	if err != nil && !canRebuildOrigin(h) {
+	if err != nil && !canRebuildOrigin(h) && !hasRelatedBase(h) {
 		report.addProblems(err)
 	}
 	if err == nil && bases[0].Op >= h.GetKeptFiles()[0].FirstOp {
 		report.Contents[len(report.Contents)-1] += fmt.Sprintf("; its changes start at op %d", bases[0].Op+1)
 	}
 	return nil
+}
+
+// hasRelatedBase reports whether the objects of a parent or a fork lead to the first kept op of h.
+func hasRelatedBase(h *archive.History) bool {
+	firstOp, related := max(h.GetKeptFiles()[0].FirstOp, h.StartOp+1), h.AddRelatedFiles(context.Background())
+	isRelated := func(file archive.File) bool { return file.HistoryID != h.ID }
+	return slices.ContainsFunc(related.Files, isRelated) &&
+		len(related.FindBases(archive.FindRange(related.Files, firstOp).FirstOp, firstOp)) > 0
 }

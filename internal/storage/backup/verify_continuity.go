@@ -55,7 +55,7 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 		switch err := options.checkBackup(ctx, report, histories); {
 		case getReadError(histories) != nil:
 			return errors.Join(failure, getReadError(histories))
-		case errors.Is(err, errNoExpectedEnd), errors.Is(err, errUnrelatedHistory), errors.Is(err, errAbandonedBackup),
+		case errors.Is(err, ErrNoExpectedEnd), errors.Is(err, errUnrelatedHistory), errors.Is(err, errAbandonedBackup),
 			errors.Is(err, errNoHistoryID), errors.Is(err, errBackupUnreadable):
 			failure = errors.Join(failure, fmt.Errorf("%s: %w", report.Path, err))
 		default:
@@ -63,8 +63,7 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 		}
 	}
 	if !hasBackup && archiveReport != nil && options.ExpectedEnd.IsZero() {
-		archiveReport.Contents = append(archiveReport.Contents,
-			"later ops may be missing; --expect-through checks that")
+		return ErrNoExpectedEnd
 	}
 	if hasBackup || options.ExpectedEnd.IsZero() {
 		return failure
@@ -72,6 +71,11 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 	history := archive.FindHistory(histories, options.HistoryID)
 	if options.HistoryID.IsZero() && len(histories) == 1 {
 		history = histories[0]
+	}
+	isTooShort := func(h *archive.History) bool { return CheckExpectedEnd(h, options.ExpectedEnd) != nil }
+	if history == nil && options.HistoryID.IsZero() && len(histories) > 0 &&
+		!slices.ContainsFunc(histories, isTooShort) {
+		return getReadError(histories) // The choice of a history changes nothing.
 	}
 	if history == nil {
 		return fmt.Errorf("--expect-through needs an intact backup, an archive with one history, or --history%s",
@@ -86,7 +90,7 @@ func CheckContinuity(ctx context.Context, reports []*Report, options ContinuityO
 // checkBackup is checkSelectedHistory, and adds errNoHistoryID to an error that a HistoryID would avoid.
 func (o ContinuityOptions) checkBackup(ctx context.Context, report *Report, histories []*archive.History) error {
 	err := o.checkSelectedHistory(ctx, report, histories)
-	if err == nil || !o.HistoryID.IsZero() || errors.Is(err, errNoHistoryID) || errors.Is(err, errNoExpectedEnd) {
+	if err == nil || !o.HistoryID.IsZero() || errors.Is(err, errNoHistoryID) || errors.Is(err, ErrNoExpectedEnd) {
 		return err
 	}
 	var usable []*archive.History
@@ -95,7 +99,7 @@ func (o ContinuityOptions) checkBackup(ctx context.Context, report *Report, hist
 			continue // It ends before the backup.
 		}
 		o.HistoryID = history.ID
-		if err := o.checkSelectedHistory(ctx, report, histories); err == nil || errors.Is(err, errNoExpectedEnd) {
+		if err := o.checkSelectedHistory(ctx, report, histories); err == nil || errors.Is(err, ErrNoExpectedEnd) {
 			usable = append(usable, history)
 		}
 	}

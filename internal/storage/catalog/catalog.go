@@ -80,6 +80,28 @@ func (c *Catalog) GetRequiredRanges() []OpRange {
 	return SubtractOpRanges([]OpRange{{c.GetFirstOp(), MaxOp}}, excluded)
 }
 
+// FindRestoredGaps returns the unpruned ops of Gaps that precede a restore, many of which may exist.
+func (c *Catalog) FindRestoredGaps() []OpRange {
+	var lastOp uint64
+	for _, history := range c.Histories {
+		if history.IsRestored {
+			lastOp = history.LastOp
+		}
+	}
+	if len(c.Gaps) == 0 || lastOp < c.GetFirstOp() {
+		return nil
+	}
+	gapless := Catalog{FirstOp: c.FirstOp, Histories: c.Histories}
+	return IntersectOpRanges(gapless.FindMissingRanges(nil, lastOp), c.Gaps)
+}
+
+// OmitRestoredGaps returns a shallow copy of c that requires the ops of FindRestoredGaps.
+func (c *Catalog) OmitRestoredGaps() *Catalog {
+	widened := *c
+	widened.Gaps = SubtractOpRanges(c.Gaps, c.FindRestoredGaps())
+	return &widened
+}
+
 // RequiresOp reports whether op is in GetRequiredRanges.
 func (c *Catalog) RequiresOp(op uint64) bool {
 	return slices.ContainsFunc(c.GetRequiredRanges(), func(required OpRange) bool { return required.Contains(op) })
