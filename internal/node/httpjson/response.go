@@ -61,6 +61,8 @@ type Error struct {
 	Message string `json:"message"`
 	// Outcome describes this attempt only, not earlier ones with the same Idempotency-Key.
 	Outcome string `json:"outcome"`
+	// IsFinal says that the Idempotency-Key records this rejection, so no attempt with that key applies.
+	IsFinal bool `json:"final,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -28,12 +28,12 @@ func TestKeyedRejectionOfALabelIsFinal(t *testing.T) {
 		t.Run(test.expectedError, func(t *testing.T) {
 			cluster := fakecluster.New(t)
 			c := newNodeCaller(t, cluster, cluster)
-			first := c.expect(404, test.path, "key", test.body, test.expectedError)
+			first := c.expect(404, test.path, "key", test.body, test.expectedError, `"final":true`)
 			c.expect(404, test.path, "key", test.body, first)
 			c.expect(200, "POST /v1/shows/"+test.showID+"/manifest", "", test.manifest)
 			for _, node := range []caller{c, newNodeCaller(t, cluster, cluster)} {
 				node.expect(404, test.path, "key", addFields(test.body, `"timeout_seconds":0`), test.expectedError,
-					`"outcome":"not_applied"`)
+					`"outcome":"not_applied"`, `"final":true`)
 				node.expect(422, test.path, "key", strings.Replace(test.body, orderID, nextOrderID, 1))
 			}
 			c.expect(404, "GET /v1/reservations/"+orderID, "", "")

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,8 +37,10 @@ func (s requestSubmitter) answerKeyedRejection(
 	ctx context.Context, service *jsonapi.Service, alternatives jsonapi.Alternatives, rejection error,
 ) ([]jsonapi.Result, error) {
 	err := s.submitKeyedEvent(ctx, newRejectionMarker(alternatives.Events, client.GetRejectionStatus(rejection)))
-	if !errors.Is(err, packlog.ErrKeyConflict) {
-		return nil, cmp.Or(err, rejection)
+	if err == nil {
+		return nil, markFinal(convertRejection(rejection))
+	} else if !errors.Is(err, packlog.ErrKeyConflict) {
+		return nil, err
 	}
 	if err := s.findFirstRejection(ctx, alternatives.Events); err != nil {
 		return nil, err
@@ -54,8 +55,8 @@ func (s requestSubmitter) findFirstRejection(ctx context.Context, events []jsona
 	for _, status := range recordedStatuses {
 		switch err := s.submitKeyedEvent(ctx, newRejectionMarker(events, status)); {
 		case err == nil:
-			return httpjson.NewError(getStatusCode(status), status.String(),
-				"the first request with this Idempotency-Key was rejected: %s", status.GetDescription())
+			return markFinal(httpjson.NewError(getStatusCode(status), status.String(),
+				"the first request with this Idempotency-Key was rejected: %s", status.GetDescription()))
 		case errors.Is(err, httpserver.ErrKeyNotFound), errors.Is(err, gateway.ErrNoKeyLookup):
 			return nil
 		case !errors.Is(err, packlog.ErrKeyConflict):
@@ -115,5 +116,11 @@ func (s requestSubmitter) submitKeyedEvent(ctx context.Context, event reservatio
 func markOutcomeUnknown(err error) error {
 	converted := httpjson.ConvertError(err)
 	converted.Outcome = httpjson.OutcomeUnknown
+	return converted
+}
+
+func markFinal(err error) error {
+	converted := httpjson.ConvertError(err)
+	converted.IsFinal = true
 	return converted
 }

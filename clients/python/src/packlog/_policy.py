@@ -67,6 +67,8 @@ class Failure:
     """Is positive if the same node takes the request after that many seconds."""
     history: str = ""
     """The header of a node that serves another history."""
+    excludes_earlier_attempts: bool = False
+    """Whether the idempotency key records this rejection."""
 
 
 Steps = Generator[Attempt | float, Response | Failure | None, T]
@@ -83,6 +85,7 @@ class _ErrorBody(msgspec.Struct):
     error: str
     message: str
     outcome: str
+    final: bool = False
 
 
 _ERROR_DECODER = msgspec.json.Decoder(_ErrorBody)
@@ -169,6 +172,7 @@ class Policy:
             self._discovery_time = min(self._discovery_time, time.monotonic() + _DISCOVERY_RETRY_INTERVAL)
         is_transient = response.status_code >= 500 or response.status_code in (401, 421, 429)
         failure = Failure(body.error, body.message, body.outcome != "not_applied", is_transient)
+        failure.excludes_earlier_attempts = body.final
         if (mismatch := self.check_history(node, response.history)) and response.history:
             mismatch.may_apply = failure.may_apply
             return mismatch
@@ -317,6 +321,9 @@ class Policy:
             if not isinstance(answer, Failure):
                 state.open_token = None if request.idempotency_key else earlier_token
                 return answer
+            if answer.excludes_earlier_attempts:
+                state.open_token = None
+                raise convert_error(answer.code, answer.message)
             if not answer.may_apply:
                 state.open_token = earlier_token
             may_apply |= request.is_write and answer.may_apply

@@ -18,7 +18,8 @@ final class AttemptException extends Exception {
   private record ErrorBody(
       @JsonProperty(value = "error", required = true) String error,
       @JsonProperty(value = "message", required = true) String message,
-      @JsonProperty(value = "outcome", required = true) String outcome) {}
+      @JsonProperty(value = "outcome", required = true) String outcome,
+      @JsonProperty("final") Boolean isFinal) {}
 
   final Kind kind;
   final String code;
@@ -27,6 +28,8 @@ final class AttemptException extends Exception {
   final long retryAfterMillis;
   /** The header of a node that serves another history, or "". */
   String history = "";
+  /** Whether the idempotency key records this rejection. */
+  boolean excludesEarlierAttempts;
 
   AttemptException(Kind kind, String code, String message, boolean mayApply, long retryAfterMillis) {
     super(message, null, false, false);
@@ -63,7 +66,9 @@ final class AttemptException extends Exception {
       delayMillis = seconds * ThreadLocalRandom.current().nextLong(1000, 1500);
     }
     boolean mayApply = !"not_applied".equals(content.outcome());
-    return new AttemptException(kind, content.error(), content.message(), mayApply, delayMillis);
+    var failure = new AttemptException(kind, content.error(), content.message(), mayApply, delayMillis);
+    failure.excludesEarlierAttempts = Boolean.TRUE.equals(content.isFinal());
+    return failure;
   }
 
   /** Returns the code of a call that has no time for another attempt. */

@@ -105,6 +105,10 @@ final class Transport {
           openToken = request.idempotencyKey() == null ? earlierToken : null;
           throw failures.convertRejection(request, rejection);
         } catch (AttemptException failure) {
+          if (failure.excludesEarlierAttempts) {
+            openToken = null;
+            throw NotAppliedException.convertError(failure.code, failure.getMessage());
+          }
           openToken = failure.mayApply ? token : earlierToken;
           if (failure.kind == AttemptException.Kind.FENCED) {
             currentToken.compareAndSet(token, new FencingToken());
