@@ -29,7 +29,8 @@
 //
 // A checkpoint also records which field of the state machine holds each array and map, and refuses a build that gives
 // that field another ID. So keep those with the same length and element in fields, directly or in structs, slices,
-// maps and interfaces. A closure hides them, and the replica then refuses to start.
+// maps and interfaces. A closure hides them, and the replica then refuses to start. It also refuses a renamed field
+// if another new name could hold the same array, unless the field has the tag `statestore:"EARLIER_NAME"`.
 package statestore
 
 import (

@@ -62,6 +62,10 @@ type model struct {
 	isWholeReservation bool
 	// mayBeRedelivery is the result of useImplicitIdentity for the current event.
 	mayBeRedelivery bool
+	// holdCounts counts the holds of a reservation since its first rejected confirmation, and rejectedConfirmations has
+	// that count at each rejection.
+	holdCounts            map[reservation.ID]int
+	rejectedConfirmations map[confirmationKey]int
 	// orders and ranks, by section ID, are those of the venue.
 	orders map[reservation.ID]venueOrder
 	ranks  [firstVenueSection + venueSectionCount]uint32
@@ -70,10 +74,11 @@ type model struct {
 
 // reservationHistory is what earlier events of a reservation still determine.
 type reservationHistory struct {
-	heldAt     uint32 // The start of its latest hold.
-	expiredAt  uint32 // Of its hold, or 0.
-	isEnded    bool   // By a refund or a transfer.
-	isReceived bool   // Its tickets come from a transfer.
+	heldAt         uint32 // The start of its latest hold.
+	expiredAt      uint32 // Of its hold, or 0.
+	isEnded        bool   // By a refund or a transfer.
+	isReceived     bool   // Its tickets come from a transfer.
+	hasTransferred bool
 	// Whether it has had a refund outside an exchange, and one in an exchange.
 	wasRefunded, wasExchanged bool
 	// Whether a hold was released or replaced, and whether a whole release with an operation ID has ended it.
@@ -84,7 +89,8 @@ const expiredRetentionSeconds = 3600
 
 func newModel() *model {
 	return &model{tickets: map[seatKey]ticket{}, histories: map[reservation.ID]reservationHistory{},
-		operations: map[operationKey]appliedOperation{}, orders: map[reservation.ID]venueOrder{}}
+		operations: map[operationKey]appliedOperation{}, orders: map[reservation.ID]venueOrder{},
+		holdCounts: map[reservation.ID]int{}, rejectedConfirmations: map[confirmationKey]int{}}
 }
 
 func (m *model) getHistory(id reservation.ID) reservationHistory {
@@ -138,14 +144,21 @@ func (m *model) executeChain(events []reservation.Event) []expectation {
 	if index, status := m.findUsedOperationID(); index >= 0 {
 		return m.rejectChain(index, expectRejection(status))
 	}
+	if index := slices.IndexFunc(events, m.precedesHold); index >= 0 {
+		return m.rejectChain(index, expectRejection(reservation.StatusReservationEnded))
+	}
 	var expectations []expectation
 	for index, event := range events {
 		expected := m.executeOnce(event)
 		if !expected.statuses[0].IsSuccess() {
 			m.tickets = previousTickets
+			m.updateRejections(event, expected.statuses[0])
 			return m.rejectChain(index, expected)
 		}
 		expectations = append(expectations, expected)
+	}
+	for index, event := range events {
+		m.updateRejections(event, expectations[index].statuses[0])
 	}
 	maps.Copy(m.histories, m.chainHistories)
 	maps.Copy(m.operations, m.chainOperations)
@@ -294,6 +307,7 @@ func (m *model) endSale(event reservation.Event) {
 	id := event.ReservationID
 	history := m.getHistory(id)
 	history.isEnded, history.isReceived = true, false
+	history.hasTransferred = history.hasTransferred || event.Operation == reservation.OperationTransfer
 	if event.Operation == reservation.OperationRefund {
 		m.chainRefunds[id] = true
 		history.wasExchanged = history.wasExchanged || m.isExchange(id) && !m.isWholeReservation

@@ -40,7 +40,10 @@ func (m *model) executeHoldUpdate(event reservation.Event) expectation {
 	}
 	isCancellation := event.Operation == reservation.OperationReleaseReservation && !event.OperationID.IsZero() &&
 		!m.isExchange(id)
-	expected := m.executeSeatsOrReservation(event)
+	expected := expectRejection(reservation.StatusAlreadyConfirmed)
+	if !isCancellation || !m.getHistory(id).hasTransferred {
+		expected = m.executeSeatsOrReservation(event)
+	}
 	if isCancellation && expected.statuses[0] == reservation.StatusReservationNotFound {
 		expected = expectSuccess(reservation.StatusOK, event, freeTicket)
 	}

@@ -22,6 +22,7 @@ func (m *model) executeVenueRequest(events []reservation.Event) []expectation {
 		expected := m.executeVenueEvent(event)
 		switch chainFailure := expectRejection(reservation.StatusLinkedEventFailed); {
 		case event.Flags&reservation.FlagLinked == 0:
+			m.updateRejections(event, expected.statuses[0])
 			expectations = append(expectations, expected)
 		case expected.statuses[0].IsSuccess():
 			expectations = append(expectations, chainFailure, expectRejection(reservation.StatusSeatNotFound))
@@ -75,6 +76,8 @@ func (m *model) executeVenueEvent(event reservation.Event) expectation {
 	switch {
 	case slices.Contains(order.appliedOperations, event.Operation):
 		return expectRejection(reservation.StatusAlreadyApplied)
+	case m.precedesHold(event):
+		return expectRejection(reservation.StatusReservationEnded)
 	case event.Operation == reservation.OperationReleaseReservation:
 		if current.state == reservation.SeatSold {
 			return expectRejection(reservation.StatusAlreadyConfirmed)

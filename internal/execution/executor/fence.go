@@ -27,14 +27,14 @@ func (b *decodedBatch) isFence() bool {
 	return batch.IsFence()
 }
 
-// applyFence records the key of a fence with zero results, and executes nothing.
+// applyFence records the key of a fence as a success with zero results, and executes nothing.
 func (e *Executor) applyFence(batch *decodedBatch, commands, results []byte) {
 	class := e.machine.classifier.ClassifyBatch(batch.describe(commands))
 	batch.isFenced, batch.status = true, e.keys.Admit(&batch.Request, results, class, false)
 	if batch.status == multibatch.StatusApplied {
 		clear(results)
 		e.addToDigestIfEnabled(results)
-		batch.status = e.keys.Record(&batch.Request, results, class, e.machine.classifier.HasSuccess(results))
+		batch.status = e.keys.Record(&batch.Request, results, class, true)
 	}
 }
 

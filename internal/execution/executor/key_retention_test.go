@@ -108,6 +108,20 @@ func TestFloodOfRejectionsRefusesNoSuccessfulHold(t *testing.T) {
 	f.requireDuplicate(rejectedConfirm, f.requireStatus(rejectedConfirm, multibatch.StatusApplied))
 }
 
+func TestFloodOfRejectedPurchasesRefusesNoFence(t *testing.T) {
+	f := newReserveFixture(t)
+	f.requireSuccess(newKeyedHold("first", 0, 1))
+	_, replies := f.floodWithKeys("rejections", newPurchaseEvents(0, 2)...)
+	if status := replies[len(replies)-1].Status; status != multibatch.StatusUnrecorded {
+		t.Fatalf("the last rejection has status %v, expected a full table", status)
+	}
+	marker := eventview.ViewEventBytes([]reservation.Event{{Operation: reservation.OperationConfirm}})
+	for index := range 10 {
+		fence := multibatch.NewFenceBatch(multibatch.ComputeFenceID("a", fmt.Sprint(index)), marker)
+		f.requireStatus(fence, multibatch.StatusApplied)
+	}
+}
+
 func TestFullReserveRefusesWithoutExecutingUntilItsKeysExpire(t *testing.T) {
 	f := newReserveFixture(t)
 	f.floodWithKeys("repeated purchases", newPurchaseEvents(0, 1)...)

@@ -3,6 +3,7 @@ package arraystore
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"reflect"
 	"regexp"
 	"slices"
@@ -11,6 +12,9 @@ import (
 
 // Only their use tells two arrays with the same layout apart. So the layout of an array includes its name: the path of
 // the field that holds it, such as ".accounts.balances". See journal/2072-array-names.md.
+
+// nameTagKey is that of a struct tag whose value replaces the name of its field.
+const nameTagKey = "statestore"
 
 // libraryTypePattern matches the types whose private fields are no part of a name.
 var libraryTypePattern = regexp.MustCompile(`^(statestore|arraystore)\.(Array|Map)\[`)
@@ -114,7 +118,8 @@ func (v namedValue) appendParts(parts []namedValue) []namedValue {
 		for index := range v.NumField() {
 			part := namedValue{v.name, v.Field(index)}
 			if !isLibraryType {
-				part.name += "." + v.Type().Field(index).Name
+				field := v.Type().Field(index)
+				part.name += "." + cmp.Or(field.Tag.Get(nameTagKey), field.Name)
 			}
 			parts = append(parts, part)
 		}
@@ -143,6 +148,32 @@ func checkDistinguishable(regions map[uintptr]*region) error {
 func (s *Store) findArrayWithName(saved savedLayout) (id uint32, exists bool) {
 	for id, region := range s.regions {
 		if saved.Name != "" && region.name == saved.Name && id != saved.ID && region.findDifference(saved) == "" {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// hasNameOf reports whether r has the name of saved, also if a struct now wraps the machine or no longer does.
+func (r *region) hasNameOf(saved savedLayout) bool {
+	return r.name != "" && saved.Name != "" &&
+		(strings.HasSuffix(r.name, saved.Name) || strings.HasSuffix(saved.Name, r.name))
+}
+
+// findPossibleSuccessor returns another array that may be saved under a new name, if saved.ID has a new name too.
+func (s *Store) findPossibleSuccessor(saved savedLayout, layouts []savedLayout) (id uint32, exists bool) {
+	renamed := s.regions[saved.ID]
+	if renamed == nil || saved.Name == "" || renamed.hasNameOf(saved) {
+		return 0, false
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.regions)) {
+		other := s.regions[id]
+		isUnchanged := slices.ContainsFunc(layouts, func(layout savedLayout) bool {
+			return layout.ID == id && (layout.Name == other.name || other.hasNameOf(layout))
+		})
+		if id != saved.ID && !IsReservedID(id) && !isUnchanged && other.name != saved.Name &&
+			other.findDifference(saved) == "" &&
+			(other.buildLayout().hasFieldsOf(saved) || !renamed.buildLayout().hasFieldsOf(saved)) {
 			return id, true
 		}
 	}

@@ -94,6 +94,13 @@ func (s *Store) CheckLayouts() error {
 				fmt.Sprintf("machine%s held it, and now holds array %d", saved.Name, id))
 		}
 	}
+	for _, saved := range layouts {
+		if id, exists := s.findPossibleSuccessor(saved, layouts); exists {
+			return fmt.Errorf("machine%s held %s in the checkpoint, and may now be machine%s or machine%s; give the "+
+				"renamed field the tag `%s:\"EARLIER_NAME\"`", saved.Name, s.DescribeArray(saved.ID),
+				s.regions[saved.ID].name, s.regions[id].name, nameTagKey)
+		}
+	}
 	return nil
 }
 

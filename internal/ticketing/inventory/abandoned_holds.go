@@ -2,7 +2,10 @@ package inventory
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/reservation"
@@ -18,7 +21,7 @@ const maxExpandedTicketCount = 2 * packlog.MaxEventCount * reservation.MaxReserv
 // expandedReservation lasts for one event or chain.
 type expandedReservation struct {
 	id           reservation.ID
-	customerHash uint32
+	customerHash uint64
 	ticketCount  uint16
 	hasActor     bool
 }
@@ -34,7 +37,11 @@ func (m *Machine) compactIfAbandoned(index uint32) {
 	owner := m.findRecordOwner(&entry.ID)
 	if entry.TicketCount == entry.ExpiredCount && m.hasRecordRoom(&owner, useCeiling) {
 		hasActor := m.hasRule(ruleExactCompaction) && m.actors.getEntryCount() != 0
-		m.writeAbandonedRecords(&owner, t.Reservation, owner.hashCustomer(&entry.CustomerID), hasActor)
+		customerHash := owner.hashCustomer(&entry.CustomerID)
+		if !m.hasRule(ruleWideCustomerHash) {
+			customerHash &= math.MaxUint32
+		}
+		m.writeAbandonedRecords(&owner, t.Reservation, customerHash, hasActor)
 		m.deleteExpiredReservation(t.Reservation)
 	}
 }
@@ -117,14 +124,16 @@ func (m *Machine) createExpiredTicket(reservationIndex uint32, seat abandonedSea
 	m.deadlines.addDeadline(index, m.getDeadline(t))
 }
 
-// hashCustomer does not return 0.
-func (o *recordOwner) hashCustomer(id *reservation.ID) uint32 { return max(hashID(o.keySeed, id), 1) }
+// hashCustomer returns two halves that are not 0. Records from before ruleWideCustomerHash have only the low one.
+func (o *recordOwner) hashCustomer(id *reservation.ID) uint64 {
+	return makeKey(max(uint32(xxh3.HashSeed(id[:], o.keySeed)), 1), max(hashID(o.keySeed, id), 1))
+}
 
 // makeCustomerPlaceholder returns the customer ID of an expanded reservation until an event supplies the real one. It
 // depends on the secret seed, so it equals that of no event.
-func (o *recordOwner) makeCustomerPlaceholder(customerHash uint32) (id reservation.ID) {
+func (o *recordOwner) makeCustomerPlaceholder(customerHash uint64) (id reservation.ID) {
 	binary.LittleEndian.PutUint64(id[:], o.keySeed)
-	binary.LittleEndian.PutUint32(id[8:], customerHash)
+	binary.LittleEndian.PutUint64(id[8:], customerHash)
 	return computeDigest(id[:])
 }
 
@@ -136,8 +145,9 @@ func (m *Machine) restoreCustomer(event *reservation.Event) {
 			continue
 		}
 		owner, index := m.findRecordOwner(id), m.findReservation(id)
-		if m.reservations.entries.get(index).CustomerID ==
-			owner.makeCustomerPlaceholder(owner.hashCustomer(&event.CustomerID)) {
+		placeholder, hash := m.reservations.entries.get(index).CustomerID, owner.hashCustomer(&event.CustomerID)
+		if placeholder == owner.makeCustomerPlaceholder(hash) ||
+			placeholder == owner.makeCustomerPlaceholder(hash&math.MaxUint32) {
 			m.reservations.entries.mutate(index).CustomerID = event.CustomerID
 		}
 	}

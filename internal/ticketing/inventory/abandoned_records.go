@@ -12,6 +12,7 @@ import (
 // bytes each of a sequence of varints: creator.channelBits with an optional hasActorBit, the actor index if that or
 // ownerOnlyBit is set, then the ranges of seats, oldest first, then a 0. A range is its seat count, show ID, section
 // ID, first seat, line, and the seconds from its retention start to the base time. A record of value 0 is omitted.
+// From ruleWideCustomerHash, the record of makeCustomerKey has the high half of the hash.
 
 const hasActorBit = 1 << 8 // From ruleExactCompaction.
 
@@ -32,6 +33,8 @@ func (o *recordOwner) makeAbandonedKey(number int) uint64 {
 	return o.makeKey(recordAbandoned, 0, uint32(number))
 }
 
+func (o *recordOwner) makeCustomerKey() uint64 { return o.makeKey(recordAbandoned, 1, 0) }
+
 // readAbandonedHeader returns customerHash 0 unless the reservation is compacted.
 func (m *Machine) readAbandonedHeader(owner *recordOwner) (customerHash, baseTime uint32) {
 	t := &m.endedHolds
@@ -44,7 +47,9 @@ func (m *Machine) clearAbandonedRecords(owner *recordOwner) {
 }
 
 // writeAbandonedRecords encodes a reservation that has only expired tickets. hasActor says that its creator is known.
-func (m *Machine) writeAbandonedRecords(owner *recordOwner, reservationIndex, customerHash uint32, hasActor bool) {
+func (m *Machine) writeAbandonedRecords(
+	owner *recordOwner, reservationIndex uint32, customerHash uint64, hasActor bool,
+) {
 	seats, baseTime := m.abandonedSeats[:0], m.now
 	for index := m.reservations.entries.get(reservationIndex).FirstTicket; index != 0; index = m.getNextTicket(index) {
 		t := m.tickets.get(index)
@@ -53,8 +58,11 @@ func (m *Machine) writeAbandonedRecords(owner *recordOwner, reservationIndex, cu
 		baseTime = max(baseTime, start)
 	}
 	slices.Reverse(seats)
-	m.setRecord(owner, owner.makeAbandonedKey(0), customerHash, baseTime)
+	m.setRecord(owner, owner.makeAbandonedKey(0), uint32(customerHash), baseTime)
 	_, baseTime = m.readAbandonedHeader(owner) // An earlier record 0 may have had a later expiry.
+	if highHash := uint32(customerHash >> 32); highHash != 0 {
+		m.setRecord(owner, owner.makeCustomerKey(), highHash, baseTime)
+	}
 	header := m.endedHolds.header.mutate(0)
 	header.AbandonedUntil = max(header.AbandonedUntil, baseTime+m.endedHolds.retentionSeconds)
 
@@ -97,11 +105,12 @@ func appendSeatRanges(data []byte, seats []abandonedSeat, baseTime uint32) []byt
 // readAbandonedRecords returns the seats within their retention time, which are valid until the next read or write.
 func (m *Machine) readAbandonedRecords(
 	owner *recordOwner,
-) (customerHash uint32, source creator, hasActor bool, seats []abandonedSeat) {
-	customerHash, baseTime := m.readAbandonedHeader(owner)
-	if customerHash == 0 {
+) (customerHash uint64, source creator, hasActor bool, seats []abandonedSeat) {
+	lowHash, baseTime := m.readAbandonedHeader(owner)
+	if lowHash == 0 {
 		return 0, creator{}, false, nil
 	}
+	customerHash = makeKey(m.endedHolds.getValue(owner, owner.makeCustomerKey(), m.now), lowHash)
 	data, offset := m.abandonedBytes[:0], 0
 	readVarint := func() uint32 {
 		for len(data) < offset+binary.MaxVarintLen32 {

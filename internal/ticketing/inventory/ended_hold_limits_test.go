@@ -180,7 +180,7 @@ func TestExistingReservationKeepsItsRecordsInAFullTable(t *testing.T) {
 
 func TestAbandonedHoldsDoNotFillTheTickets(t *testing.T) {
 	const orderCount, roundCount = 250, 20
-	h := newVenueWithLimits(t, Limits{MaxExpiredTicketCount: 4, MaxEndedHoldCount: 1 << 14})
+	h := newVenueWithLimits(t, Limits{MaxExpiredTicketCount: 4, MaxEndedHoldCount: (1 << 14) * 4 / 3})
 	for round := range uint32(roundCount) {
 		for number := range uint32(orderCount) {
 			h.expectOK(newOrderLine(0, 4, makeID(round*orderCount+number)))
@@ -189,8 +189,8 @@ func TestAbandonedHoldsDoNotFillTheTickets(t *testing.T) {
 	}
 	tickets, records := h.getUsage(reservation.TableTickets), h.getUsage(reservation.TableEndedHolds)
 	const maxSpillMarkerCount = orderCount * roundCount / 50
-	if tickets.Used != 0 || records.Used > 3*orderCount*roundCount+maxSpillMarkerCount {
-		t.Errorf("usages = %+v and %+v, expected no ticket and at most 3 records per order", tickets, records)
+	if tickets.Used != 0 || records.Used > 4*orderCount*roundCount+maxSpillMarkerCount {
+		t.Errorf("usages = %+v and %+v, expected no ticket and at most 4 records per order", tickets, records)
 	}
 	for number := range uint32(orderCount * roundCount) {
 		h.expectStatus(reservation.StatusReservationEnded, newOrderLine(0, 4, makeID(number)))

@@ -18,8 +18,10 @@ const (
 	recordEndedLine                          // One order line of a show.
 	recordEndedReservation                   // In one show, or in all. See endReservation.
 	recordAbandoned                          // See abandoned_records.go.
-	recordGeneration                         // The others are those of hold_identities.go.
+	recordGeneration                         // This and the next are those of hold_identities.go.
 	recordIdentity
+	recordHoldEpoch // This and the next are those of rejected_confirmations.go.
+	recordRejection
 )
 
 const seatsPerRecord = 32

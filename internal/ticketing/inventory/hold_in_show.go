@@ -217,7 +217,7 @@ func (m *Machine) answerRepeatedSearch(
 	if search.levels>>code.GetPriceLevelNumber()&1 == 0 || selection.ordering == orderingByID &&
 		(uint64(hold.Section) < selection.firstKey || uint64(hold.Section) > selection.lastKey) ||
 		selection.ordering == orderingByGroup &&
-			!m.mayHaveBeenInGroup(m.tickets.get(ticketIndex), selection.groupHash) {
+			!m.mayHaveBeenInGroup(ticketIndex, selection.groupHash) {
 		tickets = nil
 	}
 	return m.answerRepeatedHold(hold, result, tickets, selectCounterSeats(code))

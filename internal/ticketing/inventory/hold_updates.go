@@ -59,8 +59,8 @@ func (m *Machine) needsUnsoldReservation(event *reservation.Event) bool {
 	return m.hasRule(ruleWholeCancellation) && m.endsReservation(event)
 }
 
-// rejectCancellation answers a cancellation that finds a sold seat. It changes no seat and leaves its operation ID
-// unused, but ends the reservation: the sale may be an earlier one than the purchase that the caller gives up.
+// rejectCancellation answers a cancellation that finds a sold or transferred seat. It changes no seat and leaves its
+// operation ID unused, but ends the reservation: the sale may precede the purchase that the caller gives up.
 func (m *Machine) rejectCancellation(event *reservation.Event) reservation.Status {
 	owner := m.findRecordOwner(&event.ReservationID)
 	if status := m.checkRecordRoom(&owner, useCeiling); status != reservation.StatusOK {
@@ -122,6 +122,7 @@ func (m *Machine) lacksIdentity(event *reservation.Event) bool {
 
 // recordHold follows a successful hold whose seats are held until the Unix second holdEnd at most.
 func (m *Machine) recordHold(event *reservation.Event, holdEnd uint32) {
+	m.advanceHoldEpoch(&event.ReservationID)
 	if !m.hasRule(ruleEndedHolds) || event.GetAttempt() == 0 && !m.followsRelease(&event.ReservationID) {
 		return
 	}

@@ -28,32 +28,36 @@ func TestKnownBugHoldAppliesAgainAnHourAfterItsRelease(t *testing.T) {
 	knownbug.ExpectFailure(t, h.findAppliedEvent(hold, "the redelivered hold takes its seats again"))
 }
 
-func TestKnownBugRedeliveryOfARejectedConfirmationSellsALaterHold(t *testing.T) {
-	h, seats := newVenue(t, 10), selectSeats(seatedSection, 0, 2)
+func TestKnownBugRejectedCallAppliesAtItsRedelivery(t *testing.T) {
+	seats := selectSeats(seatedSection, 0, 2)
 	confirmation := reservation.NewConfirm(seats, alice).WithOperationID(carol)
-	h.expectOK(newHold(seats, alice))
-	h.advanceTime(time.Minute)
-	h.expectStatus(reservation.StatusHoldExpired, confirmation)
-	h.expectOK(newHold(seats, alice).WithAttempt(1))
-	knownbug.ExpectFailure(t, h.findAppliedEvent(confirmation, "the confirmation of a voided payment sells the seats"))
-}
-
-func TestKnownBugCustomerWithAnEqualHashRenewsACompactedReservation(t *testing.T) {
-	h := newCompactingVenue(t, 1)
-	h.reference = nil // The model compares whole IDs.
-	owner, customersByHash := h.machine.findRecordOwner(&alice), map[uint32]reservation.ID{}
-	var first, second reservation.ID
-	for number := uint32(1); first == (reservation.ID{}) && number < 1<<20; number++ {
-		second = makeID(number)
-		hash := owner.hashCustomer(&second)
-		first, customersByHash[hash] = customersByHash[hash], second
-	}
-	hold := reservation.NewHold(selectSeats(seatedSection, 0, 1), alice, first, 60)
-	h.abandonHolds(hold)
-	hold.CustomerID = bob
-	h.expectStatus(reservation.StatusCustomerMismatch, hold.WithAttempt(1))
-	hold.CustomerID = second
-	knownbug.ExpectFailure(t, h.findAppliedEvent(hold.WithAttempt(1), "another customer takes over the reservation"))
+	t.Run("a purchase whose hold was rejected", func(t *testing.T) {
+		h := newVenue(t, 10)
+		purchase := reservation.LinkEvents([]reservation.Event{newHold(seats, alice), confirmation})
+		h.expectOK(newHold(seats, bob))
+		if status := h.executeRequest(purchase, true)[0].Status; status != reservation.StatusSeatHeld {
+			t.Fatalf("the purchase has status %v, expected seat_held", status)
+		}
+		h.expectOK(reservation.NewRelease(seats, bob))
+		var violation error
+		if h.executeRequest(purchase, true)[1].Status == reservation.StatusOK {
+			violation = errors.New("the purchase of a voided payment sells the seats")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+	t.Run("a confirmation without an operation ID", func(t *testing.T) {
+		h, confirmation := newVenue(t, 10), reservation.NewConfirm(seats, alice)
+		h.expectStatus(reservation.StatusReservationNotFound, confirmation)
+		h.expectOK(newHold(seats, alice))
+		knownbug.ExpectFailure(t, h.findAppliedEvent(confirmation, "a voided payment buys the seats"))
+	})
+	t.Run("a confirmation after an hour", func(t *testing.T) {
+		h := newVenue(t, 10)
+		h.expectStatus(reservation.StatusReservationNotFound, confirmation)
+		h.advanceIdleTime(2 * time.Hour)
+		h.expectOK(newHold(seats, alice))
+		knownbug.ExpectFailure(t, h.findAppliedEvent(confirmation, "a voided payment buys the seats"))
+	})
 }
 
 func TestKnownBugChangeOfRulesVersion3LacksItsOperationID(t *testing.T) {
@@ -70,17 +74,11 @@ func TestKnownBugChangeOfRulesVersion3LacksItsOperationID(t *testing.T) {
 	knownbug.ExpectFailure(t, findMissingID(wire.RulesVersion3))
 }
 
-func TestKnownBugSearchInAnotherGroupRepeatsASaleAfterAnUpgrade(t *testing.T) {
-	h := newPricedShow(t, wire.RulesVersion4, 2, 4)
-	upper, lower := reservation.ClassName{'u'}, reservation.ClassName{'l'}
-	h.expectOK(reservation.NewSetSectionRanking(0, 0, reservation.SectionRanking{Group: upper}),
-		reservation.NewSetSectionRanking(0, 1, reservation.SectionRanking{Group: lower}))
-	h.rulesVersion = wire.RulesVersion5
-	h.restartMachine()
-	h.advanceTime(time.Second)
-	hold := newShowHold(2, alice)
-	h.expectOK(hold.WithSectionGroup(upper), reservation.NewConfirmReservation(alice))
-	results := h.executeRequest([]reservation.Event{hold.WithSectionGroup(lower)}, true)
+func TestKnownBugSearchInAnotherGroupRepeatsAHoldOfRulesVersion4(t *testing.T) {
+	h, hold := newGroupedShow(t), newShowHold(2, alice)
+	h.expectOK(hold.WithSectionGroup(upperGroup), reservation.NewConfirmReservation(alice))
+	h.startRulesVersion5()
+	results := h.executeRequest([]reservation.Event{hold.WithSectionGroup(lowerGroup)}, true)
 	var violation error
 	if results[0].Status == reservation.StatusRepeated {
 		violation = errors.New("a search in the lower group returns the seats of the upper group")

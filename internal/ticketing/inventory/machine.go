@@ -39,6 +39,7 @@ type Machine struct {
 	sectionRankings       table[sectionRanking]
 	formerGroups          table[groupFilter]
 	groupUpgradeTime      table[uint32]
+	hasComparedGroup      table[bool]
 	hasRepairedBlocks     table[bool]
 	seatIndex             seatIndex
 	lossFilter            lossFilter
@@ -144,6 +145,7 @@ func New(store *statestore.Store, limits Limits) *Machine {
 	m.sectionRankings = newSectionRankingTable(store, &m.undo, &m.ceilings)
 	m.formerGroups = newFormerGroupTable(store, &m.undo, &m.ceilings)
 	m.groupUpgradeTime = newGroupUpgradeTable(store, &m.undo)
+	m.hasComparedGroup = newComparedGroupTable(store, &m.undo, &m.state)
 	m.hasRepairedBlocks = newBlockRepairTable(store, &m.undo)
 	m.importFences = newImportFenceTable(store, &m.undo, &m.ceilings)
 	m.endedHoldState = newEndedHoldState(store, &m.undo, int(getMaxRecordCount(&m.ceilings)), &limits)
@@ -328,6 +330,9 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 	if status == reservation.StatusOK { // The status of a redelivery precedes a failure of the expansion.
 		index, status = expansionIndex, expansionStatus
 	}
+	if status == reservation.StatusOK {
+		index, status = m.checkRejectedConfirmations(events[:length])
+	}
 	switch {
 	case status != reservation.StatusOK:
 		m.rejectChain(results[:length], index, status)
@@ -336,6 +341,7 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 	default:
 		m.applyChain(events[:length], results[:length])
 	}
+	m.recordRejectedConfirmation(events[:length], results[:length])
 	m.compactExpandedReservations()
 	m.chainContext = chainContext{}
 	return length

@@ -38,6 +38,10 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 		return m.transferOrder(event, result)
 	}
 	tickets, status := m.selectOrderTickets(&event)
+	if status != reservation.StatusCustomerMismatch && m.needsUnsoldReservation(&event) &&
+		m.hasTransferredSeat(&event) {
+		return m.rejectCancellation(&event)
+	}
 	if status == reservation.StatusReservationNotFound && m.hasRule(ruleRetriesBeforeState) &&
 		m.mayRepeatConfirmation(&event) {
 		return reservation.StatusOperationIDRequired

@@ -70,6 +70,11 @@ const (
 	ruleExactCompaction   = rule(wire.RulesVersion5) // Compaction changes no creator, scan work or room for tickets.
 )
 
+const (
+	ruleRejectedConfirmations = rule(wire.RulesVersion5) // A rejected confirmation sells no later hold.
+	ruleWideCustomerHash      = rule(wire.RulesVersion5) // A compacted reservation has 64 bits of its customer.
+)
+
 // hasRule reports whether r applies to the current prepare.
 func (m *Machine) hasRule(r rule) bool { return m.rulesVersion >= wire.RulesVersion(r) }
 

@@ -273,6 +273,7 @@ func (m *Machine) sellTickets(event *reservation.Event, tickets []uint32) reserv
 			continue
 		}
 		status = reservation.StatusOK
+		m.saveGroupComparison(index)
 		t := m.tickets.mutate(index)
 		s := m.sections.mutate(t.Section)
 		s.HeldCount--

@@ -12,6 +12,7 @@ const (
 	sectionRankingArrayID = 270
 	formerGroupArrayID    = 272
 	groupUpgradeArrayID   = 273
+	comparedGroupArrayID  = 274
 )
 
 // sectionRanking is part of the checkpoint format. It has the index of its section.
@@ -48,20 +49,39 @@ func newGroupUpgradeTable(store *statestore.Store, undo *undoLog) table[uint32] 
 	return newTable[uint32](&tableFactory{store: store, undo: undo, lastID: groupUpgradeArrayID - 1}, 1)
 }
 
-// mayPrecedeGroupFilters reports whether a hold may be so old that its section has left a group without a record.
-// A sold ticket lacks the start of its hold, whose retry is recognized until the retention time after its end.
-func (m *Machine) mayPrecedeGroupFilters(t *ticket) bool {
+// newComparedGroupTable has the index of a sold ticket, which lacks the start of its hold. While isGroupUpgradeRecent,
+// an element says that the hold followed the upgrade.
+func newComparedGroupTable(store *statestore.Store, undo *undoLog, s *state) table[bool] {
+	factory := &tableFactory{store: store, undo: undo, lastID: comparedGroupArrayID - 1}
+	return newTable[bool](factory, len(s.tickets.elements))
+}
+
+// isGroupUpgradeRecent reports whether the retry of a hold from before ruleComparedGroups may still be recognized.
+func (m *Machine) isGroupUpgradeRecent() bool {
 	upgradeTime := *m.groupUpgradeTime.get(0)
-	if t.State == reservation.SeatHeld {
-		return t.getHoldStart() <= upgradeTime
-	}
 	return upgradeTime != 0 && m.now <= upgradeTime+reservation.MaxTimeoutSeconds+m.GetRetentionSeconds()
 }
 
-// mayHaveBeenInGroup reports whether a search in a group may have chosen t, whose section may have left it since.
-func (m *Machine) mayHaveBeenInGroup(t *ticket, groupHash uint64) bool {
+// saveGroupComparison precedes the sale of a held ticket.
+func (m *Machine) saveGroupComparison(ticketIndex uint32) {
+	if m.tickets.get(ticketIndex).getLine() != 0 && m.isGroupUpgradeRecent() {
+		*m.hasComparedGroup.mutate(ticketIndex) = !m.mayPrecedeGroupFilters(ticketIndex)
+	}
+}
+
+// mayPrecedeGroupFilters reports whether a hold may be so old that its section has left a group without a record.
+func (m *Machine) mayPrecedeGroupFilters(ticketIndex uint32) bool {
+	if t := m.tickets.get(ticketIndex); t.State == reservation.SeatHeld {
+		return t.getHoldStart() <= *m.groupUpgradeTime.get(0)
+	}
+	return m.isGroupUpgradeRecent() && !*m.hasComparedGroup.get(ticketIndex)
+}
+
+// mayHaveBeenInGroup reports whether a search in a group may have chosen a ticket, whose section may have left it.
+func (m *Machine) mayHaveBeenInGroup(ticketIndex uint32, groupHash uint64) bool {
+	t := m.tickets.get(ticketIndex)
 	return !m.hasRule(ruleComparedGroups) || m.sectionRankings.get(t.Section).GroupHash == groupHash ||
-		makeGroupFilter(groupHash)&^*m.formerGroups.get(t.Section) == 0 || m.mayPrecedeGroupFilters(t)
+		makeGroupFilter(groupHash)&^*m.formerGroups.get(t.Section) == 0 || m.mayPrecedeGroupFilters(ticketIndex)
 }
 
 // hashComposedGroup is reservation.HashSectionGroup without its normalization, which may differ between builds.

@@ -179,7 +179,8 @@ func (m *Machine) moveTickets(
 	case !fitsLimit:
 		return reservation.StatusCustomerLimitExceeded
 	case m.hasRule(ruleTombstones) &&
-		!m.fitsTombstoneQuota(showIndex, transferQuotaDivisor, 2*uint64(event.Quantity)):
+		!m.fitsTombstoneQuota(showIndex, transferQuotaDivisor,
+			2*uint64(event.Quantity)+uint64(toBit(m.hasRule(ruleWholeCancellation)))):
 		return m.rejectAsFull(reservation.TableTombstones)
 	}
 	if !isSameCustomer && m.saleSettings.get(showIndex).CountsTransfers {
@@ -206,6 +207,7 @@ func (m *Machine) moveTicket(event *reservation.Event, source, target *ticketOwn
 	if m.hasRule(ruleTombstones) {
 		m.recordLoss(source, t, lossAny)
 		m.addTransferTombstone(event, showIndex, sourceSeat, targetSeat)
+		m.addTransferMarker(&event.ReservationID, showIndex)
 		t.setTransferHash(hashTransfer(event, sourceSeat))
 		origin = originTransfer
 	}

@@ -55,6 +55,7 @@ type ticket struct {
 	hasDefaultTimeout      bool
 	isDetached             bool // Its show is deleted.
 	isOfRulesVersion1      bool // Those rules have executed its hold.
+	isMarkedTransfer       bool // Only in state.lostTickets: it was transferred from wire.RulesVersion5 on.
 }
 
 // transferKey is the transfer of one seat.
@@ -115,6 +116,8 @@ type Model struct {
 	reportedResults []reservation.Result
 	// hasUnidentifiedOrder has the reservations to which isRejectedAsEarlierOrder applies.
 	hasUnidentifiedOrder map[reservation.ID]bool
+	// rejectedConfirmations changes only between chains.
+	rejectedConfirmations map[confirmationKey]rejectedConfirmation
 	// hasUnknownOrders says that a deleted show may have had further ones.
 	hasUnknownOrders, mayHaveVersion1Record bool
 	hasUnrecordedGroups                     bool   // See isTakenForEarlierSearch.
@@ -126,6 +129,7 @@ func New(expiredRetentionSeconds int) *Model {
 	return &Model{
 		retentionSeconds: uint32(expiredRetentionSeconds),
 		rulesVersion:     wire.LatestRulesVersion, hasUnidentifiedOrder: map[reservation.ID]bool{},
+		rejectedConfirmations: map[confirmationKey]rejectedConfirmation{},
 		state: state{
 			classState: newClassState(),
 			shows:      map[uint32]reservation.Show{}, sections: map[sectionKey]section{},
@@ -211,6 +215,10 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 		rejections[index].Status = status
 		return rejections
 	}
+	if index := m.findVoidedConfirmation(); index >= 0 {
+		rejections[index].Status = reservation.StatusReservationEnded
+		return rejections
+	}
 	if len(chain) > 1 || chain[0].Operation == reservation.OperationTransferReservation {
 		before = m.clone()
 	}
@@ -228,11 +236,13 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 		result := executeEvent(event)
 		if !result.Status.IsSuccess() {
 			m.state = before
+			m.recordRejection(event, result.Status)
 			rejections[index] = result
 			return rejections
 		}
 		results = append(results, result)
 	}
+	m.updateRejections(results)
 	m.forgetExpiredTickets()
 	return results
 }

@@ -39,22 +39,25 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 		return event.Operation != reservation.OperationConfirmReservation &&
 			(t.state == reservation.SeatSold) != isRefund
 	})
+	hasSale := containsState(owned, reservation.SeatSold) || slices.ContainsFunc(m.lostTickets, func(t ticket) bool {
+		return t.isMarkedTransfer && t.reservationID == event.ReservationID && (!hasShow || t.show == event.Show)
+	})
 	switch {
 	case event.ReservationID.IsZero():
 		return newResult(reservation.StatusInvalidReservationID)
+	case len(owned) != 0 && !event.CustomerID.IsZero() && event.CustomerID != owned[0].customerID:
+		return newResult(reservation.StatusCustomerMismatch)
+	case m.rulesVersion >= wire.RulesVersion5 && m.endsReservation(event) && hasSale:
+		m.recordRelease(event, nil) // Only the rollback of a chain undoes this.
+		return newResult(reservation.StatusAlreadyConfirmed)
 	case len(owned) == 0 && m.mayRepeatConfirmation(event):
 		return newResult(reservation.StatusOperationIDRequired)
 	case len(owned) == 0 && m.endsReservation(event):
 		return m.endEmptyReservation(event)
 	case len(owned) == 0:
 		return newResult(reservation.StatusReservationNotFound)
-	case !event.CustomerID.IsZero() && event.CustomerID != owned[0].customerID:
-		return newResult(reservation.StatusCustomerMismatch)
 	case len(addressed) == 0 && isRefund:
 		return newResult(reservation.StatusNotConfirmed)
-	case m.rulesVersion >= wire.RulesVersion5 && m.endsReservation(event) && containsState(owned, reservation.SeatSold):
-		m.recordRelease(event, nil) // Only the rollback of a chain undoes this.
-		return newResult(reservation.StatusAlreadyConfirmed)
 	case len(addressed) == 0:
 		return newResult(reservation.StatusAlreadyConfirmed)
 	}

@@ -3,6 +3,7 @@ package referencemodel
 import (
 	"slices"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -98,6 +99,7 @@ func (m *Model) transferSeats(event reservation.Event) reservation.Result {
 		if scope := m.limitScopes[event.Show]; scope.CountsTransfers && addedCount != 0 {
 			m.countedTransfers = append(m.countedTransfers, countedTransfer{*t, scope.Group})
 		}
+		t.isMarkedTransfer = m.rulesVersion >= wire.RulesVersion5
 		m.recordLoss(*t, lossOther)
 		m.transfers[copied.transfer] = copied.seat
 	}

@@ -167,11 +167,12 @@ func (m *Model) isTakenForPartOfAHold(first, last *ticket) bool {
 
 // isTakenForEarlierSearch reports whether the machine may have accepted the group of a repeated hold in a show because
 // the rules before wire.RulesVersion5 did not record the groups that a section left. That applies to a hold from before
-// the upgrade, and to any sold ticket for the longest hold and its retention time.
+// the upgrade, and once it is sold only for the longest hold and its retention time.
 func (m *Model) isTakenForEarlierSearch(t *ticket) bool {
 	mayPrecedeUpgrade := t.heldAt <= m.groupUpgradeTime
 	if t.state == reservation.SeatSold {
-		mayPrecedeUpgrade = m.now <= m.groupUpgradeTime+reservation.MaxTimeoutSeconds+m.retentionSeconds
+		mayPrecedeUpgrade = mayPrecedeUpgrade &&
+			m.now <= m.groupUpgradeTime+reservation.MaxTimeoutSeconds+m.retentionSeconds
 	}
 	return m.hasUnrecordedGroups && mayPrecedeUpgrade && m.reportedResults != nil &&
 		!m.hasReportedStatus(reservation.StatusReservationConflict)

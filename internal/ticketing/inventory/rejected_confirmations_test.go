@@ -1,0 +1,72 @@
+package inventory
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+func TestRejectedConfirmationSellsNoLaterHold(t *testing.T) {
+	seats := selectSeats(seatedSection, 0, 2)
+	for _, confirmation := range []reservation.Event{
+		reservation.NewConfirm(seats, alice).WithOperationID(carol),
+		reservation.NewConfirmReservation(alice).WithOperationID(carol),
+	} {
+		for version, expected := range map[wire.RulesVersion]reservation.Status{
+			wire.RulesVersion4: reservation.StatusOK, wire.RulesVersion5: reservation.StatusReservationEnded,
+		} {
+			h := newVenueWithRules(t, version)
+			h.expectOK(newHold(seats, alice))
+			h.advanceTime(time.Minute)
+			h.expectStatus(reservation.StatusHoldExpired, confirmation)
+			h.expectOK(newHold(seats, alice).WithAttempt(1))
+			h.restartMachine()
+			h.expectStatus(expected, confirmation)
+		}
+	}
+}
+
+func TestConfirmationThatOvertakesTheFirstHoldNeedsANewIdentity(t *testing.T) {
+	h, seat := newVenue(t, 10), selectSeats(seatedSection, 0, 1)
+	confirmation := reservation.NewConfirm(seat, alice).WithOperationID(carol)
+	h.expectStatus(reservation.StatusReservationNotFound, confirmation)
+	h.expectOK(newHold(seat, alice))
+	h.expectStatus(reservation.StatusReservationEnded, confirmation)
+	h.expectOK(confirmation.WithOperationID(bob))
+	h.expectStatus(reservation.StatusReservationEnded, confirmation)
+}
+
+func TestRejectedConfirmationSucceedsInAChainWithItsHold(t *testing.T) {
+	h, seat := newVenue(t, 10), selectSeats(seatedSection, 0, 1)
+	confirmation := reservation.NewConfirm(seat, alice).WithOperationID(carol)
+	h.expectOK(newHold(seat, alice))
+	h.advanceTime(time.Minute)
+	h.expectStatus(reservation.StatusHoldExpired, confirmation)
+	h.expectChain(reservation.StatusOK, newHold(seat, alice).WithAttempt(1), confirmation)
+}
+
+func TestRejectedConfirmationWithoutALaterHoldSellsTheRest(t *testing.T) {
+	h, confirmation := newVenue(t, 10), reservation.NewConfirmReservation(alice).WithOperationID(carol)
+	longHold, release := newHold(selectSeats(seatedSection, 1, 1), alice), reservation.NewReleaseReservation(alice)
+	longHold.TimeoutSeconds, release.Flags = 600, reservation.FlagExpiredOnly
+	h.expectOK(newHold(selectSeats(seatedSection, 0, 1), alice), longHold)
+	h.advanceTime(time.Minute)
+	h.expectStatus(reservation.StatusHoldExpired, confirmation)
+	h.expectOK(release, confirmation, newHold(selectSeats(seatedSection, 2, 1), alice))
+	// StatusReservationEnded would make the caller void the payment of the sold seat.
+	h.expectStatus(reservation.StatusAlreadyApplied, confirmation)
+}
+
+func TestConfirmationWhoseRejectionCannotBeRecordedGetsStateFull(t *testing.T) {
+	h := newVenueWithLimits(t, Limits{MaxEndedHoldCount: 100, SeatCountCeiling: 1024})
+	confirmation := reservation.NewConfirmReservation(alice).WithOperationID(carol)
+	h.expectStatus(reservation.StatusReservationNotFound, confirmation)
+	for number := range uint32(100) {
+		h.executeRequest([]reservation.Event{confirmation.WithOperationID(makeID(number + 100))}, false)
+		h.holdAndRelease(makeID(number + 100))
+	}
+	h.expectFull(reservation.TableEndedHolds, confirmation.WithOperationID(bob))
+	h.expectStatus(reservation.StatusReservationNotFound, confirmation)
+}
