@@ -32,7 +32,7 @@ type HTTPClient struct {
 }
 
 // NewHTTPClient returns a client for the nodes whose http_address values are config.Addresses. It also uses
-// ClusterID, CredentialFile, TLSConfig, Token, RequestTimeout, OnHistoryChange and Dial.
+// ClusterID, MinHistoryID, CredentialFile, TLSConfig, Token, RequestTimeout, OnHistoryChange and Dial.
 func NewHTTPClient(config Config) (*HTTPClient, error) {
 	if err := config.Normalize(); err != nil {
 		return nil, err
@@ -45,6 +45,7 @@ func NewHTTPClient(config Config) (*HTTPClient, error) {
 	})
 	c := &HTTPClient{config: config, httpClient: &http.Client{Transport: transport}}
 	c.histories.OnChange = config.OnHistoryChange
+	c.histories.RequireHistory(config.MinHistoryID)
 	c.addressIndex.Store(rand.Int64N(int64(len(config.Addresses))))
 	return c, nil
 }

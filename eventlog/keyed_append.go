@@ -62,8 +62,9 @@ func (s *addressSet) findFirstIndex(addresses []string) int {
 // positions and appends nothing, and a call with other events fails with [ErrKeyConflict].
 //
 // config.Addresses are http_address values, which it tries in turn until config.RequestTimeout has passed. It also uses
-// ClusterID, CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError. The calls of one process
-// with the same addresses never return to a history that a fork has replaced, and log a warning at each change.
+// ClusterID, MinHistoryID, CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError. The calls
+// of one process with the same addresses never return to a history that a fork has replaced, and log a warning at each
+// change.
 //
 // Those that also have the same credential keep their order: a call whose outcome is unknown never applies after a
 // later one. For that, the later call first logs a fence, and is not applied if it cannot.
@@ -162,6 +163,7 @@ func newKeyedAppend(config logclient.Config, key string, events []Event) (*keyed
 	addresses := strings.Join(slices.Sorted(slices.Values(config.Addresses)), " ")
 	shared, _ := addressSets.LoadOrStore(addresses, &addressSet{})
 	set := shared.(*addressSet)
+	set.histories.RequireHistory(config.MinHistoryID)
 	tokens, _ := set.tokenSources.LoadOrStore(config.Token, &tokenSource{})
 	return &keyedAppend{
 		addressSet: set, tokens: tokens.(*tokenSource), config: config, path: eventsPath, key: key, body: body,

@@ -73,7 +73,7 @@ func startClient(config Config, needsUnanimousRefusal bool) (*Client, error) {
 		Addresses: config.Addresses, ClusterID: config.ClusterID, Token: []byte(config.Token),
 		Transport: config.Transport, LearnsGateways: config.canLearnGateways(),
 		Application: wire.ApplicationName(config.Application), ObserveHistoryChange: config.reportHistoryChange,
-		NeedsUnanimousRefusal: needsUnanimousRefusal,
+		NeedsUnanimousRefusal: needsUnanimousRefusal, MinHistoryID: config.MinHistoryID,
 	}, mathrand.Uint64())
 	if err != nil {
 		return nil, err

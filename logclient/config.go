@@ -48,6 +48,8 @@ type Config struct {
 	Token string
 	// ClusterID is the only cluster that the client accepts. If it is all zero, that is the first one to answer.
 	ClusterID [16]byte
+	// MinHistoryID, if set, makes the client refuse each history that a forced quorum has replaced with this one.
+	MinHistoryID [16]byte
 	// RequestTimeout bounds every request, including its time in the queue and its retries, even if
 	// its context has a later deadline. The default is DefaultRequestTimeout.
 	RequestTimeout time.Duration

@@ -58,12 +58,13 @@ type SubscribeConfig struct {
 	// AdminAddresses lists the admin addresses (host:port) of all replicas. A replica records
 	// changes only while some consumer lists it.
 	AdminAddresses []string
-	// CredentialFile, TLSConfig, Token and ClusterID are as in Config. The credential needs the
+	// CredentialFile, TLSConfig, Token, ClusterID and MinHistoryID are as in Config. The credential needs the
 	// consumer or admin role.
 	CredentialFile string
 	TLSConfig      *tls.Config
 	Token          string
 	ClusterID      [16]byte
+	MinHistoryID   [16]byte
 
 	// From is the offset of the first change to deliver. If it is zero, Start applies.
 	From  Offset
@@ -203,7 +204,7 @@ func (c *SubscribeConfig) getAccess() (Config, error) {
 	access := Config{
 		Application: c.Application,
 		Addresses:   c.AdminAddresses, CredentialFile: c.CredentialFile, TLSConfig: c.TLSConfig, Token: c.Token,
-		RequestTimeout: c.Timeout,
+		RequestTimeout: c.Timeout, MinHistoryID: c.MinHistoryID,
 	}
 	err := access.Normalize()
 	if err == nil && len(access.Addresses) == 0 {

@@ -22,7 +22,8 @@ func (m *replicaMonitor) checkIdentity(status *changestream.Status) error {
 			m.access.Application, status.Application)
 	case status.HistoryID == nil:
 		return errors.New("it runs packlog 0.1, whose offsets name no history: upgrade it")
-	case m.knownHistoryID.IsSuccessorOf(status.GetHistoryID()):
+	case m.knownHistoryID.IsSuccessorOf(status.GetHistoryID()),
+		wire.HistoryID(m.access.MinHistoryID).IsSuccessorOf(status.GetHistoryID()):
 		return fmt.Errorf("it has the earlier history %s", status.GetHistoryID())
 	case status.GetHistoryID().IsZero():
 		return errors.New("it has not joined a history yet; a new cluster waits for packlog bootstrap")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,8 +25,9 @@ func (f *feedFlags) addFeedFlags(command *cobra.Command) {
 		"how long to retry while no replica serves the feed")
 }
 
-// setAccess sets the addresses, credential and timeout of config, and with a cluster file also its Application.
-func (f *feedFlags) setAccess(config *logclient.SubscribeConfig) error {
+// setAccess sets the addresses, credential and timeout of config, and with a cluster file also its Application and
+// its MinHistoryID.
+func (f *feedFlags) setAccess(ctx context.Context, config *logclient.SubscribeConfig) error {
 	config.Timeout = f.timeout
 	if len(f.adminAddresses) > 0 {
 		config.AdminAddresses, config.CredentialFile = f.adminAddresses, f.CredentialPath
@@ -42,5 +44,6 @@ func (f *feedFlags) setAccess(config *logclient.SubscribeConfig) error {
 	}
 	config.Application, config.ClusterID = cluster.Application.String(), cluster.ClusterID
 	config.TLSConfig, config.Token = credential.NewTLSConfig(), credential.GetToken()
+	config.MinHistoryID = findMinHistoryID(ctx, cluster, credential, f.timeout/2)
 	return nil
 }

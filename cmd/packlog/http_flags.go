@@ -35,7 +35,7 @@ func (f *httpFlags) buildClientConfig() (client.Config, error) {
 			config.Addresses = append(config.Addresses, node.HTTPAddress)
 		}
 	}
-	config.ClusterID = cluster.ClusterID
+	config.ClusterID, config.MinHistoryID = cluster.ClusterID, cluster.GetRecoveredHistoryID()
 	config.TLSConfig, config.Token = credential.NewTLSConfig(), credential.GetToken()
 	return config, nil
 }

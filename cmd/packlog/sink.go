@@ -54,7 +54,7 @@ rows that the cluster has lost, and 3 if a later sink has taken over the schema.
   packlog sink postgres --database-url 'dbname=sales' --once`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := feed.setAccess(&config.Feed); err != nil {
+			if err := feed.setAccess(command.Context(), &config.Feed); err != nil {
 				return err
 			}
 			registry := prometheus.NewRegistry()

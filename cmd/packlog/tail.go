@@ -124,7 +124,7 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 	case f.lastOp > 0 || !f.expectedEnd.IsZero() || f.trustsClusterFile:
 		return errors.New("--to-op, --expect-through and --trust-cluster-file need --archive")
 	}
-	if err := f.setAccess(&config); err != nil {
+	if err := f.setAccess(ctx, &config); err != nil {
 		return err
 	}
 	if command.Flags().Changed("forget") {

@@ -36,6 +36,7 @@ func (f *tailFlags) printLostChanges(command *cobra.Command, subscription logcli
 	if err := f.checkFormatFlags(subscription.Application); err != nil {
 		return err
 	}
+	subscription.MinHistoryID = [16]byte{}
 	waitCtx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
 	output := &trackedWriter{Writer: command.OutOrStdout()}

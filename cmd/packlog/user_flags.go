@@ -87,6 +87,7 @@ func (f *userFlags) buildClientConfig() (client.Config, error) {
 		return config, err
 	}
 	config.Addresses, config.ClusterID = cluster.GetClientAddresses(), cluster.ClusterID
+	config.MinHistoryID = cluster.GetRecoveredHistoryID()
 	config.TLSConfig, config.Token = credential.NewTLSConfig(), credential.GetToken()
 	return config, nil
 }

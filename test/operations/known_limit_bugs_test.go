@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,9 +36,10 @@ func deployReplacedRegion(t *testing.T) (d *deployment, earlierPath string) {
 
 func TestKnownBugNewProcessReadsTheFeedOfAReplacedRegion(t *testing.T) {
 	t.Parallel()
-	d, _ := deployReplacedRegion(t)
+	d, earlierPath := deployReplacedRegion(t)
+	require.NoError(t, os.Remove(d.getRecoveryRecordPath()))
 	var violation error
-	output, exitCode := runPacklog(t, d.directory, "tail", "--timeout", waitTimeout.String())
+	output, exitCode := runPacklog(t, d.directory, "tail", "--config", earlierPath, "--timeout", waitTimeout.String())
 	if exitCode == 0 && !strings.Contains(output, "set_sale_state") {
 		violation = errors.New("tail succeeds without the pause with which the new history has begun: " + output)
 	}
@@ -47,6 +49,7 @@ func TestKnownBugNewProcessReadsTheFeedOfAReplacedRegion(t *testing.T) {
 func TestKnownBugNewProcessWritesToAReplacedRegion(t *testing.T) {
 	t.Parallel()
 	d, earlierPath := deployReplacedRegion(t)
+	require.NoError(t, os.Remove(d.getRecoveryRecordPath()))
 	var violation error
 	if _, exitCode := runPacklog(t, d.directory, "hold", "--config", earlierPath, "--timeout", waitTimeout.String(),
 		"--show", "1", "--section-id", "0", "--seat-index", "0"); exitCode == 0 {

@@ -96,6 +96,33 @@ func TestForcedQuorumWithAnOldDiskSellsNoSeatTwice(t *testing.T) {
 	requireHoldStatus(t, d.connectToReplicas(ids[1:]), 0, reservation.StatusSalePaused)
 }
 
+func TestForcedQuorumWithoutMetadataPausesTheSalesOnce(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	d.createTenSeats()
+	d.waitUntilCommitIsReplicated()
+	ids := d.waitForPrimary()
+	for _, id := range ids {
+		d.powerOffMachine(id)
+		if id != ids[0] {
+			d.replaceDataDirectory(id, t.TempDir())
+		}
+	}
+	paths, err := filepath.Glob(filepath.Join(d.getDataDirectory(ids[0]), "metadata-*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.WriteFile(path, make([]byte, 4096), 0o600))
+	}
+	d.forceQuorum(ids[:2]...)
+	d.startNode(ids[2])
+	session := d.connectToReplicas(ids)
+	requireHoldStatus(t, session, 0, reservation.StatusSalePaused)
+	d.runCommand(0, "sale", "open", "--show", "1")
+	d.waitUntilHealthy()
+	d.runCommand(0, "transfer-primary")
+	requireHoldStatus(t, session, 0, reservation.StatusOK)
+}
+
 // Only the record on the operator's machine knows a fork, whose wall clock was one day ahead.
 func TestForcedQuorumReplacesTheForkOfTheOperatorsRecord(t *testing.T) {
 	t.Parallel()

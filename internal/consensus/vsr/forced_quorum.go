@@ -75,10 +75,12 @@ func (r *Replica) ForceQuorum(options ForkOptions) error {
 	if !options.ID.IsZero() && (!options.ID.IsRelatedFork(parentID) || !options.ID.IsSuccessorOf(latestID)) {
 		return fmt.Errorf("the requested history %s does not replace history %s", options.ID, latestID)
 	}
+	mayLoseRequests := !options.ExcludesOldDisks || len(options.PromotedIDs) > 0 || head.IsBefore(selectedHead) ||
+		latestID != parentID || r.mayLackCommittedOps(founders)
+	isPausedByRestore := parentID.IsZero() && isRestoredHead(head)
 	record.AddFork(wire.Fork{
 		ParentID: parentID, Head: head, Common: r.findCommonPosition(founders),
-		MayLoseRequests: !options.ExcludesOldDisks || len(options.PromotedIDs) > 0 || head.IsBefore(selectedHead) ||
-			latestID != parentID || r.mayLackCommittedOps(founders),
+		MayLoseRequests: mayLoseRequests && !isPausedByRestore,
 	})
 	_, wall := r.host.GetTime()
 	id := cmp.Or(options.ID, wire.NewForkHistoryID(drawNonzero(r.Random), latestID, wall))

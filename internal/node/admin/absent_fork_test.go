@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -273,5 +274,22 @@ func TestHistoryThatResumesWhileAnotherRegionIsSilentRequiresARepetition(t *test
 	f.mutex.Unlock()
 	if result, err := recovery.WaitUntilServing(t.Context()); err != nil || !result.RequiresRepetition {
 		t.Fatalf("the result is %+v with the error %v, expected RequiresRepetition", result, err)
+	}
+}
+
+// The replaced region answers first, and has a majority of its own.
+func TestPrimaryOfAReplacedRegionIsNotFound(t *testing.T) {
+	t.Parallel()
+	f := newRecoveryFixture(t, westIndexes, nil)
+	f.westDelay, f.getStatus = 200*time.Millisecond, func(index, _ int) *replica.Status {
+		status := newRecoveringStatus(10)
+		status.State, status.IsVerified, status.IsPrimary = stateNormal, true, index%3 == 0
+		if status.ConnectedPeerCount = 2; index >= 3 {
+			status.HistoryID, status.Membership.Voters = westHistoryID, westIndexes
+		}
+		return status
+	}
+	if index, err := f.client.FindPrimary(t.Context()); index != 3 || err != nil {
+		t.Fatalf("the primary is replica %d with the error %v, expected replica 3", index, err)
 	}
 }

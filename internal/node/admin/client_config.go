@@ -10,7 +10,8 @@ import (
 func NewClientConfig(cluster *config.Cluster, credential *credentials.Client) logclient.Config {
 	return logclient.Config{
 		Application: cluster.Application.String(), ClusterID: cluster.ClusterID,
-		Addresses: cluster.GetClientAddresses(), TLSConfig: credential.NewTLSConfig(), Token: credential.GetToken(),
+		MinHistoryID: cluster.GetRecoveredHistoryID(),
+		Addresses:    cluster.GetClientAddresses(), TLSConfig: credential.NewTLSConfig(), Token: credential.GetToken(),
 	}
 }
 
@@ -18,7 +19,8 @@ func NewClientConfig(cluster *config.Cluster, credential *credentials.Client) lo
 func NewSubscribeConfig(cluster *config.Cluster, credential *credentials.Client) logclient.SubscribeConfig {
 	settings := logclient.SubscribeConfig{
 		Application: cluster.Application.String(), ClusterID: cluster.ClusterID,
-		TLSConfig: credential.NewTLSConfig(), Token: credential.GetToken(),
+		MinHistoryID: cluster.GetRecoveredHistoryID(),
+		TLSConfig:    credential.NewTLSConfig(), Token: credential.GetToken(),
 	}
 	for _, node := range cluster.IterateReplicas {
 		settings.AdminAddresses = append(settings.AdminAddresses, node.AdminAddress)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
@@ -41,7 +42,8 @@ func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
 
 // FindPrimary returns the index of the primary of the highest view that a
 // majority reports. It returns as soon as that is known, so an unresponsive
-// minority does not delay it.
+// minority does not delay it. A primary with other voters than the cluster file
+// may be that of a replaced region, so it counts only after all answers.
 func (c *Client) FindPrimary(ctx context.Context) (int, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -54,13 +56,29 @@ func (c *Client) FindPrimary(ctx context.Context) (int, error) {
 		}()
 	}
 	statuses := make([]*replica.Status, len(c.cluster.Replicas))
-	for range indexes {
+	for answerCount := 1; answerCount <= len(indexes); answerCount++ {
 		if status := <-answers; status != nil {
 			statuses[status.Node.Index] = status.Replica
 		}
 		primaryIndex, voterCount := findPrimary(statuses)
-		if primaryIndex >= 0 && voterCount > getVoterCount(statuses[primaryIndex], len(c.cluster.GetVoters()))/2 {
+		if primaryIndex < 0 || voterCount <= getVoterCount(statuses[primaryIndex], len(c.cluster.GetVoters()))/2 {
+			continue
+		}
+		primary := statuses[primaryIndex]
+		latestID := selectLatestFork(primary.HistoryID, c.cluster.GetRecoveredHistoryID())
+		for _, status := range statuses {
+			if status != nil && status.HasServedFork {
+				latestID = selectLatestFork(latestID, status.HistoryID)
+			}
+		}
+		voters := primary.Membership.Voters
+		switch isComplete := answerCount == len(indexes); {
+		case latestID == primary.HistoryID &&
+			(isComplete || len(voters) == 0 || slices.Equal(voters, c.getListedVoters())):
 			return primaryIndex, nil
+		case isComplete:
+			return 0, fmt.Errorf("replica-%d is the primary of history %s, which packlog recover has replaced with "+
+				"history %s", primaryIndex, primary.HistoryID, latestID)
 		}
 	}
 	return 0, errors.New("no primary has a majority; 'packlog status' says why")

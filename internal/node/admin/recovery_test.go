@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
@@ -27,6 +28,8 @@ type recoveryFixture struct {
 	forcedIndexes []int
 	// pausesSales is the parameter of the last forced quorum. refusesFork makes each one fail.
 	pausesSales, refusesFork bool
+	// westDelay precedes each response of west.
+	westDelay time.Duration
 	// needsNoFork makes each one return vsr.ErrQuorumNotNeeded.
 	needsNoFork bool
 	// forkID is that parameter of the last forced quorum.
@@ -57,6 +60,9 @@ func newRecoveryFixture(t *testing.T, listedVoters, stoppedIndexes []int) *recov
 }
 
 func (f *recoveryFixture) serveRequest(index int, writer http.ResponseWriter, request *http.Request) {
+	if index >= 3 {
+		time.Sleep(f.westDelay)
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	status := f.getStatus(index, f.probeCounts[index])

@@ -73,7 +73,7 @@ It exits with 3 if the replicas are still copying the log after 30 s.`,
 	command.Flags().BoolVar(&options.AbandonsInheritedLog, "abandon-inherited-log", false,
 		"give up the log that an earlier run has selected or begun, because its disks are gone for good")
 	command.Flags().BoolVar(&options.ExcludesOldDisks, "no-old-disk", false,
-		"confirm that no disk is an old copy, so that the sales stay open if enough disks are intact")
+		"confirm that no disk is an old copy or has lost a synced write, so that a lossless fork pauses no sale")
 	command.MarkFlagsMutuallyExclusive("trust-disk", "promote-region")
 	command.MarkFlagsMutuallyExclusive("no-old-disk", "promote-region")
 	return command
@@ -134,7 +134,7 @@ func finishRecovery(
 	}
 	printTrustResult(output, result)
 	saveRecoveryRecord(output, client.GetCluster(), admin.RecoveryRecord{HistoryID: result.Primary.HistoryID})
-	if primary := result.Primary; primary.MayHaveLostRequests && !primary.ParentHistoryID.IsZero() &&
+	if primary := result.Primary; primary.MayHaveLostRequests &&
 		client.GetCluster().Application.String() == wire.DefaultApplication {
 		fmt.Fprintf(output, "Acknowledged requests may be lost, so that history began with a pause of the open sales, "+
 			"which this lists:\n  packlog tail --from %x-%d-0 --operation set_sale_state\n",

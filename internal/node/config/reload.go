@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // source remembers where a configuration came from, and its newest node lists.
@@ -20,6 +22,8 @@ type source struct {
 	// initial is the file at the start, and reloaded the last valid one since.
 	initial  Cluster
 	reloaded atomic.Pointer[Cluster]
+	// recoveredID is the result of GetRecoveredHistoryID.
+	recoveredID wire.HistoryID
 }
 
 func loadSource(path string, load func() (*Cluster, string, error)) (*Cluster, error) {
@@ -30,6 +34,11 @@ func loadSource(path string, load func() (*Cluster, string, error)) (*Cluster, e
 	cluster.source = &source{path: path, load: load, initial: *cluster}
 	cluster.source.content.Store(&content)
 	cluster.source.current.Store(cluster)
+	if path != "" {
+		if err := cluster.loadRecoveredHistoryID(); err != nil {
+			return nil, err
+		}
+	}
 	return cluster, nil
 }
 

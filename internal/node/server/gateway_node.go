@@ -181,7 +181,7 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		CountExcessConnections:  func() int { return n.listener.AdjustConnectionCount(0) - n.connectionLimit },
 		ReportSlowRequest:       n.logSlowRequest,
 		ClusterID:               cluster.ClusterID,
-		ForkID:                  n.options.ForkID,
+		ForkID:                  cmp.Or(n.options.ForkID, n.options.Cluster.GetRecoveredHistoryID()),
 		Admission:               n.options.Admission,
 		Application:             cluster.Application,
 		Authenticator:           n.options.Credentials,

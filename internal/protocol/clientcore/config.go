@@ -23,6 +23,8 @@ type Config struct {
 	NeedsUnanimousRefusal bool
 	// ClusterID is the expected cluster. If it is all zero, that is the first one to answer.
 	ClusterID [16]byte
+	// MinHistoryID, if set, excludes the histories that it replaces.
+	MinHistoryID wire.HistoryID
 	// Application is the one that every hello names.
 	Application wire.ApplicationName
 	// Token is the credential that every hello carries.

@@ -24,6 +24,8 @@ func (c *Connection) handleHistory(id wire.HistoryID) error {
 	histories, statistics := &s.group.histories, &s.group.statistics
 	switch current := histories.current; {
 	case id.IsZero() || id == current:
+	case s.group.config.MinHistoryID.IsSuccessorOf(id):
+		return fmt.Errorf("%w: it serves history %s, expected %s", ErrOtherHistory, id, s.group.config.MinHistoryID)
 	case current.IsZero():
 		histories.current = id
 	case current.IsSuccessorOf(id) || slices.Contains(histories.abandoned, id),

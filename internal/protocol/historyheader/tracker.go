@@ -35,8 +35,23 @@ type Tracker struct {
 
 	mutex   sync.Mutex
 	current wire.HistoryID
+	// isPreset says that current is from RequireHistory, and that no node has served the caller yet.
+	isPreset bool
 	// abandoned holds those that the caller has left for a fork of the same root.
 	abandoned []wire.HistoryID
+}
+
+// RequireHistory refuses the histories that id replaces. id may be zero.
+func (t *Tracker) RequireHistory(id wire.HistoryID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case id.GetForkNumber() == 0:
+	case t.current.IsZero():
+		t.current, t.isPreset = id, true
+	case id.IsSuccessorOf(t.current):
+		t.setCurrent(id)
+	}
 }
 
 // SetHeader names the current history, if there is one.
@@ -56,6 +71,7 @@ func (t *Tracker) CheckResponse(response *http.Response) error {
 	isRefusal := response.StatusCode == http.StatusMisdirectedRequest
 	switch {
 	case id == t.current:
+		t.isPreset = false
 	case id.IsZero(): // A node of version 0.4 cannot show that it has followed a fork.
 		if t.current.GetForkNumber() > 0 && response.StatusCode == http.StatusOK {
 			return &MismatchError{ExpectedID: t.current}
@@ -85,8 +101,8 @@ func (t *Tracker) AdoptHistory(failures ...error) bool {
 }
 
 func (t *Tracker) setCurrent(id wire.HistoryID) {
-	previous := t.current
-	if t.current = id; previous.IsZero() || previous == id {
+	previous, wasPreset := t.current, t.isPreset
+	if t.current, t.isPreset = id, false; previous.IsZero() || previous == id || wasPreset {
 		return
 	}
 	if id.IsRelatedFork(previous) {
