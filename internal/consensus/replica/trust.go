@@ -59,8 +59,8 @@ func (b *prepareBuilder) prepareForks() (isDone bool) {
 			Earlier: catalog.NewForkedHistory(fork), EndsSessions: true, IsPromotion: fork.MayLoseRequests,
 		}}})
 	}
-	// The catalog refuses a history without an ID, so only the pause and the end of the sessions take effect. Before the
-	// first request a repetition of those changes nothing.
+	// The catalog refuses a history without an ID, so only the pause and the end of the sessions take effect. Before
+	// the first request a repetition of those changes nothing.
 	if b.protocol.IsUnparentedForkIdle() {
 		b.systemOps.enqueue(system.Op{EditCatalog: &catalog.Edit{BeginHistory: &catalog.BeginHistory{
 			EndsSessions: true, IsPromotion: true,
