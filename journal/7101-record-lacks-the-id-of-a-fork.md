@@ -31,3 +31,9 @@ both, so every ID, disk and later message is the same, and any rule selects the 
 
 Selecting none saves no request: both histories have acknowledged some, and only one can continue. The replaced one keeps its logs for
 `tail --lost` and for a forced quorum. Refusing B is no option either, since its inputs are also those of a cluster without A.
+
+## A refusal that came too late
+
+The end of the 5 s of retries canceled the last request, so a refused fork stayed pending, and the next run demanded the flag.
+`TestRepeatedForcedQuorumKeepsTheLogOfTheOperatorsRecord` showed that in 1 of 3 runs. The request now has a timeout of its own
+(`TestForkThatIsRefusedAfterTheLastRetryIsWithdrawn`).
