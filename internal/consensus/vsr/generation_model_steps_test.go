@@ -254,7 +254,7 @@ func (m *generationModel) hasQuorum(s *modelState, index int) (hasQuorum, isReco
 	if hasReplies && former.status != modelAbsent && active.generations[index] > former.generations[index] {
 		former.isOutranked = true
 	}
-	areRepliersCurrent := currentCount >= min(m.getMajority(), requiredCount) || m.countsAnyReplier
+	areRepliersCurrent := currentCount >= min(m.getCurrentReplierQuorum(), requiredCount) || m.countsAnyReplier
 	return hasReplies && areRepliersCurrent || hasVerifiedQuorum, true
 }
 

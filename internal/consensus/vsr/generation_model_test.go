@@ -121,10 +121,22 @@ type modelWeakenings struct {
 	acceptsAnyWitness, acceptsUnverifiedWitness, ignoresPreviousGeneration                  bool
 	keepsWatermarkAtSeal, countsSealWithoutWitnesses                                        bool
 	copyIsFounder, founderKeepsGeneration, staysFounderIfSuperseded, forkKeepsWatermarks    bool
-	recoversWithOneAbsent, countsAnyReplier                                                 bool
+	recoversWithOneAbsent, countsAnyReplier, isOneCurrentReplierShort                       bool
 }
 
 func (m *generationModel) getMajority() int { return m.replicaCount/2 + 1 }
+
+// getCurrentReplierQuorum is the method of Replica.
+func (m *generationModel) getCurrentReplierQuorum() int {
+	quorum := m.replicaCount - m.getMajority() + 1
+	if m.replicaCount == wire.MaxReplicaCount {
+		quorum = m.getMajority()
+	}
+	if m.isOneCurrentReplierShort {
+		quorum--
+	}
+	return quorum
+}
 
 // needsPrimaryReply is true only for the cluster size that is unsafe without that condition of a recovery.
 func (m *generationModel) needsPrimaryReply() bool {
@@ -301,4 +313,16 @@ func TestGenerationModelFindsTheViolationOfEachWeakening(t *testing.T) {
 			model.requireViolation(t)
 		})
 	}
+}
+
+// Copies of two disks answer the recovery of a third replica and stop, and its former process returns.
+func TestGenerationModelNeedsTwoCurrentRepliersOfFourVoters(t *testing.T) {
+	t.Parallel()
+	faults := []modelFault{
+		{faultMove, 0}, {faultMove, 1}, {faultMove, 2}, {faultStopResumed, 0}, {faultStopResumed, 1}, {faultReturn, 2},
+	}
+	model := generationModel{replicaCount: 4, faultCount: len(faults), disturbedCount: 3, faults: faults}
+	model.requireNoViolation(t)
+	model.isOneCurrentReplierShort = true
+	model.requireViolation(t)
 }

@@ -66,13 +66,15 @@ func TestThreeVotersWaitForTheSlowestRecoveryAfterAPowerLoss(t *testing.T) {
 	c.expectCommittedSurvives(acknowledged)
 }
 
-func TestFiveVotersServeBeforeTheSlowestRecoveryAfterAPowerLoss(t *testing.T) {
-	c := newTestCluster(t, 5)
-	acknowledged := c.loseAllPower()
-	c.expectCommitted(c.waitForPrimary().prepare(), true)
-	c.expectStatus(0, wire.StatusRecovering)
-	c.shouldHold = nil
-	c.expectCommittedSurvives(acknowledged)
+func TestFourAndFiveVotersServeBeforeTheSlowestRecoveryAfterAPowerLoss(t *testing.T) {
+	for _, replicaCount := range []int{4, 5} {
+		c := newTestCluster(t, replicaCount)
+		acknowledged := c.loseAllPower()
+		c.expectCommitted(c.waitForPrimary().prepare(), true)
+		c.expectStatus(0, wire.StatusRecovering)
+		c.shouldHold = nil
+		c.expectCommittedSurvives(acknowledged)
+	}
 }
 
 func TestOldProcessesRecoverFromEachOther(t *testing.T) {

@@ -133,7 +133,7 @@ func (r *Replica) findRecoveryWaitReason() recoveryWaitReason {
 	case r.hasMajorityLostItsLog(latest):
 		return waitEmptyMajority
 	default:
-		needsPeerRecoveries = !r.membership.HasMajority(r.findCurrentRepliers())
+		needsPeerRecoveries = r.membership.CountVoters(r.findCurrentRepliers()) < r.getCurrentReplierQuorum()
 	}
 	if r.log.durable.GetPosition().IsBefore(latest) {
 		return waitRepair
@@ -166,6 +166,15 @@ func (r *Replica) findCurrentRepliers() wire.MemberSet {
 		}
 	}
 	return currentMask
+}
+
+// getCurrentReplierQuorum is the number of findCurrentRepliers that a recovery from all peers needs. Six voters
+// tolerate two old processes, and need more than an intersection with every majority (journal entry 5200).
+func (r *Replica) getCurrentReplierQuorum() int {
+	if r.membership.Voters.GetCount() == wire.MaxReplicaCount {
+		return r.membership.GetMajority()
+	}
+	return r.getVerifiedQuorum()
 }
 
 // getVerifiedQuorum is the number of peers that intersects every majority in a replica other than
@@ -249,17 +258,7 @@ func (r *Replica) describeRecovery() string {
 		return fmt.Sprintf("the disk reaches its watermark, and needs %d of the peers, verified or reaching theirs, "+
 			"to confirm that this replica has not run on another machine since", r.membership.GetMajority()-1)
 	case waitReplies:
-		var silent []int
-		for index := range r.iteratePeers {
-			if r.isVoter(index) && r.poll.replies[index] == nil &&
-				(r.recovery.hasClaimed || !r.detector.IsLive(index)) {
-				silent = append(silent, r.membership.GetID(index))
-			}
-		}
-		return r.describeSeal() + fmt.Sprintf("the disk is unverified and needs replies from all peers, "+
-			"or from %d verified peers including the primary; "+
-			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk",
-			r.getVerifiedQuorum(), silent)
+		return r.describeSeal() + r.describeMissingReplies()
 	case waitEmptyMajority:
 		return LostMajorityReason
 	case waitRepair:
@@ -268,11 +267,7 @@ func (r *Replica) describeRecovery() string {
 	case waitEpochStart:
 		return r.describeEpochStart()
 	case waitPeerRecoveries:
-		currentMask := r.findCurrentRepliers()
-		return fmt.Sprintf("the disk has recovered, and is verified once %d of replicas %v have recovered too; "+
-			"if they cannot, run packlog recover --trust-disk",
-			r.membership.GetMajority()-r.membership.CountVoters(currentMask),
-			r.membership.GetIDs(r.membership.Voters&^currentMask&^r.getOwnMask()))
+		return r.describePeerRecoveries()
 	case waitInheritedLog:
 		return fmt.Sprintf("the disk is unverified and is fetching the log with which its history began: at op %d of "+
 			"%d; if every disk with that log is gone for good, repeat packlog recover with --abandon-inherited-log",
