@@ -27,7 +27,10 @@ func TestGenerationModelRefutesRecoveryWithOneAbsent(t *testing.T) {
 func (c *testCluster) replaceUnverifiedNode(index int) (paused *testNode) {
 	node := c.nodes[index]
 	node.clockOffset = time.Hour
-	c.shouldHold = func(m envelope) bool { return m.from == index }
+	c.shouldHold = func(m envelope) bool {
+		m.RecordsReservations = false // As beside version 0.5, no reservation orders the two claims.
+		return m.from == index
+	}
 	node.reboot(node.disk)
 	c.waitUntil("the claim", func() bool { return node.recovery.hasClaimed })
 	c.shouldHold = nil

@@ -31,7 +31,8 @@ func (r *Replica) writeMetadata() {
 		r.storeWatermark()
 		if r.status == wire.StatusViewChange && r.isViewDurable() {
 			r.broadcast(wire.PeerJoinView)
-		} else if metadata.Generations != previous.Generations || metadata.HistoryID != previous.HistoryID {
+		} else if metadata.Generations != previous.Generations || metadata.Reservations != previous.Reservations ||
+			metadata.HistoryID != previous.HistoryID {
 			r.broadcast(wire.PeerHeartbeat)
 		}
 	})

@@ -133,6 +133,7 @@ func (r *Replica) enterFork(id wire.HistoryID, record *wire.ForkRecord, membersh
 	r.recovery = recoveryState{hasEnteredFork: true, isFounder: record.Founders[r.Index] == r.incarnation}
 	r.metadata.HistoryID, r.metadata.ForkRecord, r.metadata.SuccessorID = id, *record, wire.HistoryID{}
 	r.metadata.Generations, r.metadata.LostView, r.metadata.LostOp = wire.RecoveryGenerations{}, 0, 0
+	r.metadata.Reservations = wire.RecoveryGenerations{}
 	// A damaged disk may have the view starts of lost ops. DeleteFunc zeroes the freed entries.
 	_ = slices.DeleteFunc(r.getViewStarts(), func(start wire.ViewStart) bool { return start.Op > r.commit })
 	r.repair = newRepairState(r.log.getHead().Op)

@@ -55,12 +55,17 @@ func (r *Replica) isClaimPending() bool {
 	return r.recovery.supersedingGeneration > r.durableMetadata.Generations[r.Index] && r.canClaimGeneration()
 }
 
-// claimGeneration starts a generation above latest, which has no watermark yet.
-func (r *Replica) claimGeneration(latest uint64) {
+// drawGeneration returns a generation above latest.
+func (r *Replica) drawGeneration(latest uint64) uint64 {
 	_, wall := r.host.GetTime()
 	timeCounter := uint64(min(max(wall/int64(generationTimeUnit), 0), maxTimeCounter))
 	counter := max(latest>>generationRandomBits+1, timeCounter)
-	r.metadata.Generations[r.Index] = counter<<generationRandomBits | uint64(r.Random.Uint32())
+	return counter<<generationRandomBits | uint64(r.Random.Uint32())
+}
+
+// claimGeneration starts generation, which has no watermark yet.
+func (r *Replica) claimGeneration(generation uint64) {
+	r.metadata.Generations[r.Index], r.recovery.reservedGeneration = generation, 0
 	if r.metadata.Seal.WitnessMask != 0 {
 		r.host.StoreSeal(&r.durableMetadata, r.metadata.Seal, r.metadata.Generations[r.Index])
 	}

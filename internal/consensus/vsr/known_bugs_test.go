@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
@@ -37,29 +36,6 @@ func (c *testCluster) findOutage() error {
 		return errors.New("a running majority with current disks commits nothing")
 	}
 	return nil
-}
-
-// recordClaimOnOnePeer reboots replica 4 of 5 with a fast clock, and lets only replica 3 receive its claim.
-func recordClaimOnOnePeer(t *testing.T) *testCluster {
-	c := newTestCluster(t, 5)
-	c.nodes[4].clockOffset = time.Hour
-	c.shouldHold = func(m envelope) bool { return m.from >= 3 && m.to < 3 }
-	c.nodes[4].reboot(c.nodes[4].disk)
-	c.waitUntil("the claim to be recorded", func() bool {
-		return c.nodes[3].disk.metadata.Generations[4] > c.nodes[0].disk.metadata.Generations[4]
-	})
-	c.nodes[3].kill()
-	return c
-}
-
-func TestKnownBugRecordedClaimOfADeadProcessFencesItsSuccessor(t *testing.T) {
-	c := recordClaimOnOnePeer(t)
-	c.shouldHold = nil
-	c.replacePausedNode(4)
-	c.nodes[1].kill()
-	c.nodes[2].kill()
-	c.nodes[3].start()
-	knownbug.ExpectFailure(t, c.findOutage())
 }
 
 func TestKnownBugRunningMajorityWaits(t *testing.T) {

@@ -27,6 +27,8 @@ type recoveryState struct {
 	hasEnteredFork bool
 	// hasClaimed says that this process has chosen its entry in metadata.Generations, and knows of no later one.
 	hasClaimed bool
+	// reservedGeneration is the number that this process is about to claim (reservation.go), or 0.
+	reservedGeneration uint64
 	// supersedingGeneration is the highest claim of another process of this replica, or 0.
 	supersedingGeneration uint64
 	seal                  startSeal
@@ -39,7 +41,7 @@ func (r *Replica) continueRecovery() {
 		return
 	}
 	if !r.hasWatermark && !r.recovery.hasClaimed && !r.recovery.isFounder && r.canClaimGeneration() {
-		r.claimGeneration(r.getLatestOwnGeneration())
+		r.continueClaim()
 	}
 	var incarnations incarnationSet
 	for index, peer := range r.iterateReachablePeers {

@@ -33,7 +33,10 @@ func TestReplyFromBeforeThePrimaryRestartedDoesNotCount(t *testing.T) {
 		return m.Type == wire.PeerPrepareOK || m.to == b.index && m.Type.IsBulk()
 	}
 	prepare := primary.prepare()
-	c.shouldHold = func(m envelope) bool { return m.Type.IsBulk() }
+	c.shouldHold = func(m envelope) bool {
+		m.RecordsReservations = false // As beside version 0.5, the claim does not await the primary's disk.
+		return m.Type.IsBulk()
+	}
 	a.reboot(oldDisk)
 	c.advance(5) // B answers the recovery of A, without the op.
 

@@ -158,6 +158,7 @@ func (r *Replica) HandleMessage(message *wire.PeerMessage) (isAccepted bool) {
 		return false
 	}
 	r.mergeGenerations(&message.Generations)
+	r.mergeReservations(&message.Reservations)
 	if r.isFenced(message) {
 		if message.Type == wire.PeerRequestPrepares && message.Incarnation == r.peers[sender].state.Incarnation {
 			r.handleRequestPrepares(message) // The sender's own claim has overtaken its request.
@@ -283,6 +284,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 		Membership:  *r.getAnnouncedMembership(),
 	}
 	message.SealWitnessMask, message.HasRecovered = r.getUnconsumedWitnessMask(), r.hasRecovered()
+	r.describeReservations(&message.ReplicaState)
 	committed := r.GetCommittedHeader()
 	message.CommitView, message.CommitChecksum = committed.View, committed.Checksum
 	message.HeadRulesVersion, message.MaxRulesVersion = r.log.getHead().RulesVersion, r.Limits.RulesVersions.Max

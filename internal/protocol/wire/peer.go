@@ -166,6 +166,8 @@ type ReplicaState struct {
 	IsReplaced bool
 	// LacksChangeRecorder says that the sender's build makes the events the changes. It is false before version 0.6.
 	LacksChangeRecorder bool
+	// RecordsReservations says that the sender's build merges Reservations. It is false before version 0.6.
+	RecordsReservations bool
 	// Echoes has a zero entry for the sender, and for each peer from which it has received nothing.
 	Echoes [MaxMemberCount]Echo
 	// LatencyEstimate is the latency that the sender would add as the primary.
@@ -180,6 +182,8 @@ type ReplicaState struct {
 	Speculation      SpeculationReport
 	// Generations are those that the sender's disk records, its own included.
 	Generations RecoveryGenerations
+	// Reservations are those that the sender's disk records, and the generation that it is about to claim, or 0.
+	Reservations RecoveryGenerations
 	// HistoryID is the history that the sender's disk records.
 	HistoryID HistoryID
 	// CommitView and CommitChecksum are those of the prepare at Commit.

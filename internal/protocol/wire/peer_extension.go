@@ -20,9 +20,12 @@ const (
 	replacedFlag = 2
 	// noRecorderFlag is ReplicaState.LacksChangeRecorder.
 	noRecorderFlag = 4
+	// reservationsFlag is ReplicaState.RecordsReservations.
+	reservationsFlag = 8
 	// peerExtensionFieldsSize is the size of the fields that this build knows.
-	peerExtensionFieldsSize = 2*8 + 1 + checkpointReportSize + speculationReportSize + memberFieldsSize
-	peerExtensionSize       = 2 + peerExtensionFieldsSize
+	peerExtensionFieldsSize = 2*8 + 1 + checkpointReportSize + speculationReportSize + memberFieldsSize +
+		MaxMemberCount*8
+	peerExtensionSize = 2 + peerExtensionFieldsSize
 )
 
 // encodePeerExtension uses the capacity of buffer, which is empty.
@@ -38,10 +41,13 @@ func encodePeerExtension(buffer []byte, state *ReplicaState) []byte {
 	if state.LacksChangeRecorder {
 		flags |= noRecorderFlag
 	}
+	if state.RecordsReservations {
+		flags |= reservationsFlag
+	}
 	buffer = appendCheckpointReport(append(buffer, flags), &state.CheckpointReport)
 	report := &state.Speculation
 	buffer = append(appendUint64s(buffer, report.Op, report.Digest), report.Checksum[:]...)
-	buffer = appendMemberFields(buffer, state)
+	buffer = appendReservations(appendMemberFields(buffer, state), &state.Reservations)
 	binary.LittleEndian.PutUint16(buffer, uint16(len(buffer)-2))
 	return buffer
 }
@@ -56,12 +62,15 @@ func (c *cursor) readPeerExtension(state *ReplicaState) error {
 	state.BootID, state.ProcessAge = input.readUint64(), time.Duration(input.readUint64())
 	flags := input.readUint8()
 	state.HasRecovered, state.IsReplaced = flags&recoveredFlag != 0, flags&replacedFlag != 0
-	state.LacksChangeRecorder = flags&noRecorderFlag != 0
+	state.LacksChangeRecorder, state.RecordsReservations = flags&noRecorderFlag != 0, flags&reservationsFlag != 0
 	state.CheckpointReport = input.readCheckpointReport()
 	state.Speculation = SpeculationReport{
 		Op: input.readUint64(), Digest: input.readUint64(), Checksum: input.readChecksum(),
 	}
 	input.readMemberFields(state)
+	for slot := range state.Reservations {
+		state.Reservations[slot] = input.readUint64()
+	}
 	return nil
 }
 
@@ -124,4 +133,13 @@ func (c *cursor) readMemberFields(state *ReplicaState) {
 			echo.SendTime, echo.HoldTime = time.Duration(c.readUint64()), time.Duration(c.readUint64())
 		}
 	}
+}
+
+// appendReservations omits the trailing zeros, and so appends nothing unless a replica is recovering.
+func appendReservations(buffer []byte, reservations *RecoveryGenerations) []byte {
+	count := len(reservations)
+	for count > 0 && reservations[count-1] == 0 {
+		count--
+	}
+	return appendUint64s(buffer, reservations[:count]...)
 }

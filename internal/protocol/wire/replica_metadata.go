@@ -11,6 +11,8 @@ type ReplicaMetadata struct {
 	LostView, LostOp uint64
 	// Generations holds the replica's own recovery generation, and the latest that it knows of each peer.
 	Generations RecoveryGenerations
+	// Reservations holds the highest generation that each peer has reserved, if that is above its Generations, or 0.
+	Reservations RecoveryGenerations
 	// HistoryID is zero until the directory has joined a cluster history.
 	HistoryID HistoryID
 	// Seal is set from a graceful stop until the next claim of a recovery generation.
