@@ -57,25 +57,6 @@ func TestKnownBugIntactMajorityWaitsForTheRecoveryOfAThirdVoter(t *testing.T) {
 	knownbug.ExpectFailure(t, c.findOutage())
 }
 
-func TestKnownBugRingOfOneWayLinksChangesViewsWithoutAPause(t *testing.T) {
-	const maxMessageCountPerTick, maxViewCountPerTick = 10_000, 64
-	c := newTestCluster(t, 3)
-	var messageCount int
-	c.shouldHold = func(m envelope) bool {
-		messageCount++
-		return m.to != (m.from+1)%len(c.nodes) || messageCount > maxMessageCountPerTick
-	}
-	var violation error
-	for tick := 0; tick < 1000 && violation == nil; tick++ {
-		view := c.nodes[0].view
-		messageCount, c.held = 0, nil
-		if c.advance(1); c.nodes[0].view-view > maxViewCountPerTick {
-			violation = fmt.Errorf("the view rises from %d to %d within one tick", view, c.nodes[0].view)
-		}
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
 // findLoggedTimeError returns an error if the logged duration of script differs from the true one by over a second.
 func (c *testCluster) findLoggedTimeError(script func()) error {
 	if logged, elapsed := c.measureLoggedTime(script); (logged - elapsed).Abs() > time.Second {

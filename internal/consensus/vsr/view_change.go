@@ -18,6 +18,13 @@ import (
 // maxViewChangeBackoff bounds the multiplier of Limits.ViewChangeTicks.
 const maxViewChangeBackoff = 16
 
+// After maxImmediateViewCount views without a normal status, each further one lasts a tick longer, up to
+// maxViewDelayTicks. Over one-way links, votes can otherwise end every view at once.
+const (
+	maxImmediateViewCount = 2 * wire.MaxReplicaCount
+	maxViewDelayTicks     = 10
+)
+
 type viewChangeState struct {
 	// voteReason is that of the replica's current start_view_change vote, or "" without one.
 	voteReason string
@@ -29,6 +36,8 @@ type viewChangeState struct {
 	startTick            int
 	// timeoutCount counts the view changes that timed out since the last normal status.
 	timeoutCount int
+	// enteredViewCount counts the views that the replica has entered since then.
+	enteredViewCount int
 	// clockDeadlineTick ends the wait of awaitClocks, and is 0 before it.
 	clockDeadlineTick int
 }
@@ -59,7 +68,10 @@ func (r *Replica) enterView(view uint64) {
 	reason := cmp.Or(r.viewChange.voteReason, reasonPeersVoted)
 	now, _ := r.host.GetTime()
 	cause := ViewChangeCause{Reason: reason, LongestPause: r.detector.GetLongestPause(now)}
-	r.viewChange = viewChangeState{startTick: r.tick, timeoutCount: timeoutCount, cause: cause}
+	r.viewChange = viewChangeState{
+		startTick: r.tick, timeoutCount: timeoutCount, cause: cause,
+		enteredViewCount: r.viewChange.enteredViewCount + 1,
+	}
 	r.repair.expireRequestsOfOldView()
 	if r.status != wire.StatusRecovering {
 		r.status = wire.StatusViewChange
@@ -69,7 +81,7 @@ func (r *Replica) enterView(view uint64) {
 
 func (r *Replica) enterNormalStatus() {
 	r.status = wire.StatusNormal
-	r.viewChange.timeoutCount = 0
+	r.viewChange.timeoutCount, r.viewChange.enteredViewCount = 0, 0
 	r.poll = poll{}
 	r.statistics.ViewChangeCount++
 }
@@ -79,7 +91,9 @@ func (r *Replica) continueViewChange() {
 		return
 	}
 	r.updateVote()
-	if r.isVoter(r.Index) && r.countVotes() >= r.membership.GetMajority() {
+	delayTicks := min(r.viewChange.enteredViewCount-maxImmediateViewCount, maxViewDelayTicks)
+	if r.isVoter(r.Index) && r.countVotes() >= r.membership.GetMajority() &&
+		r.tick-r.viewChange.startTick >= delayTicks {
 		r.enterView(r.selectNextView())
 		r.viewChange.voteReason = r.findViewFailure()
 		r.broadcast(wire.PeerStartViewChange)
