@@ -139,6 +139,16 @@ func (r *Replica) AdoptPeerCommit(index int) {
 	}
 }
 
+// adoptCommitsWithoutThePrimary lets a backup that has lost only its link from the primary execute the last ops. The
+// others may need its results for a majority, and then prepare no op that would carry the commit.
+func (r *Replica) adoptCommitsWithoutThePrimary() {
+	if r.status == wire.StatusNormal && !r.IsPrimary() && r.viewChange.isVoting() {
+		for index := range r.iterateLivePeers {
+			r.AdoptPeerCommit(index)
+		}
+	}
+}
+
 func (r *Replica) advanceCommit(op uint64) {
 	r.commit = max(r.commit, op)
 	r.repair.matchOp = max(r.repair.matchOp, r.commit)

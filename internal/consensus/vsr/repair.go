@@ -35,6 +35,8 @@ type repairState struct {
 	buffer        map[uint64]bufferedPrepare
 	bufferedBytes int
 	requests      []repairRequest
+	// expiredRequests have been given up since the last response.
+	expiredRequests []repairRequest
 	// opCount is the estimated number of ops that fill one response.
 	opCount uint64
 	// isActive is set from the detection of a gap until nothing is left to request.
@@ -56,11 +58,15 @@ type repairState struct {
 }
 
 type repairRequest struct {
-	nonce          uint64
-	source         int
-	first, last    uint64
-	tick           int
+	nonce       uint64
+	source      int
+	incarnation uint64
+	first, last uint64
+	// The timeout runs from tick, which a backoff moves beyond sendTick.
+	sendTick, tick int
 	overtakenCount int
+	// retryCount counts the expiredRequests that this one repeats. Each doubles its timeout.
+	retryCount int
 }
 
 func newRepairState(headOp uint64) repairState {
@@ -142,7 +148,7 @@ func (r *Replica) requestMissingRanges(latest wire.Position) {
 	if repair.bufferedBytes+r.Limits.RepairResponseBytes > r.Limits.RepairBufferBytes {
 		lastOp = min(lastOp, repair.matchOp+repair.opCount)
 	}
-	maxRequestCount := max(maxRepairRequestCount>>repair.backoffExponent, 1)
+	maxRequestCount := repair.getMaxRequestCount()
 	for op := repair.matchOp + 1; op <= lastOp && op < endOp && len(repair.requests) < maxRequestCount; op++ {
 		index := slices.IndexFunc(repair.requests, func(request repairRequest) bool {
 			return request.first <= op && op <= request.last
@@ -154,7 +160,7 @@ func (r *Replica) requestMissingRanges(latest wire.Position) {
 		if !repair.isMissing(op) {
 			continue
 		}
-		request := repairRequest{nonce: drawNonzero(r.Random), first: op, last: op, tick: r.tick}
+		request := repairRequest{nonce: drawNonzero(r.Random), first: op, last: op, sendTick: r.tick, tick: r.tick}
 		for request.last+1 < min(endOp, op+repair.opCount) && repair.isMissing(request.last+1) {
 			request.last++
 		}
@@ -162,6 +168,7 @@ func (r *Replica) requestMissingRanges(latest wire.Position) {
 		if request.source < 0 {
 			return
 		}
+		request.incarnation, request.retryCount = r.peers[request.source].state.Incarnation, repair.countRetries(op)
 		repair.requests = append(repair.requests, request)
 		message := r.NewMessage(wire.PeerRequestPrepares)
 		message.Nonce, message.First, message.Last = request.nonce, request.first, request.last
@@ -215,15 +222,7 @@ func (r *Replica) selectRepairSource(request repairRequest, latest wire.Position
 
 func (r *Replica) handleRepairResponse(message *wire.PeerMessage) {
 	repair := &r.repair
-	index := slices.IndexFunc(repair.requests, func(request repairRequest) bool {
-		return request.nonce == message.Nonce
-	})
-	if index >= 0 {
-		repair.removeAnswered(index)
-	} else if repair.hasExpiredRequest {
-		repair.backoffExponent = min(repair.backoffExponent+1, maxRepairBackoffExponent)
-		repair.backoffTick, repair.hasExpiredRequest = r.tick, false
-	}
+	r.recordRepairResponse(message)
 	size := 0
 	for _, prepare := range message.Prepares {
 		size += len(prepare.Bytes)
@@ -238,44 +237,6 @@ func (r *Replica) handleRepairResponse(message *wire.PeerMessage) {
 	r.receivePrepares(message)
 	if size == 0 || message.Prepares[0].Op == previousMatchOp+1 && repair.matchOp == previousMatchOp {
 		repair.retryTicks[message.Sender] = r.tick + 1 // An immediate retry would get the same response.
-	}
-}
-
-// removeAnswered removes the request at index, and the earlier ones that now count as lost.
-func (s *repairState) removeAnswered(index int) {
-	for earlier := range index {
-		s.requests[earlier].overtakenCount++
-	}
-	s.requests = slices.DeleteFunc(slices.Delete(s.requests, index, index+1), func(request repairRequest) bool {
-		return request.overtakenCount >= maxOvertakenCount
-	})
-}
-
-// expireRepairRequests gives up the requests whose source has failed or not answered.
-func (r *Replica) expireRepairRequests() {
-	repair := &r.repair
-	repair.requests = slices.DeleteFunc(repair.requests, func(request repairRequest) bool {
-		isOverdue := r.tick-request.tick > r.Limits.RepairTicks<<repair.backoffExponent
-		if isOverdue {
-			repair.hasExpiredRequest = true
-			repair.retryTicks[request.source] = r.tick + r.Limits.RetryTicks
-		}
-		isSourceResponsive := r.detector.GetHealth(request.source) == failuredetector.Responsive
-		return isOverdue || request.last <= r.commit || !isSourceResponsive
-	})
-	if r.tick-repair.backoffTick > backoffDecayFactor*r.Limits.RepairTicks {
-		repair.backoffExponent, repair.backoffTick = max(repair.backoffExponent-1, 0), r.tick
-	}
-	if r.tick%r.Limits.RepairTicks == 0 {
-		repair.discardBuffered(func(op uint64) bool { return op <= r.commit })
-	}
-}
-
-// expireRequestsOfOldView keeps a lost response from delaying the first commit of a view by Limits.RepairTicks. After
-// a late response the requests stay, so repeated view changes do not lengthen the queue of a slow link.
-func (s *repairState) expireRequestsOfOldView() {
-	if len(s.requests) > 0 && s.backoffExponent == 0 {
-		s.requests, s.hasExpiredRequest = nil, true
 	}
 }
 

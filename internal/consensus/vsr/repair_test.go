@@ -78,3 +78,13 @@ func TestRepairRequestThatItsSendersClaimOvertakesIsAnswered(t *testing.T) {
 		t.Fatalf("replica 0 lacks op %d after the delivery of its requests", committed.Op)
 	}
 }
+
+func TestBackupThatHearsOnlyAnotherBackupLearnsTheLastCommit(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.shouldHold = func(m envelope) bool { return m.from == 1 && m.to == 0 && m.Type != wire.PeerPrepare }
+	last := c.nodes[1].prepare()
+	c.waitUntil("the commit", func() bool { return c.nodes[0].commit >= last.Op })
+	if view := c.nodes[0].view; view != last.View {
+		t.Fatalf("the view is %d, expected %d", view, last.View)
+	}
+}

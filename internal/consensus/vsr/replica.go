@@ -232,6 +232,7 @@ func (r *Replica) Tick() {
 	if r.IsPrimary() {
 		r.selectRelays()
 	}
+	r.adoptCommitsWithoutThePrimary()
 	r.expireRepairRequests()
 }
 
