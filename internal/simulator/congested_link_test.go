@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -49,7 +48,7 @@ func TestStateTransferEndsOnALinkWithRetransmissions(t *testing.T) {
 	})
 }
 
-func TestKnownBugLogRepairNeverEndsOnACongestedLink(t *testing.T) {
+func TestLogRepairEndsOnACongestedLink(t *testing.T) {
 	t.Parallel()
 	p := newRepairParameters()
 	var violation error
@@ -60,7 +59,7 @@ func TestKnownBugLogRepairNeverEndsOnACongestedLink(t *testing.T) {
 		violation = s.findCongestionCollapse(returning, wire.PeerRepairResponse,
 			int(gapBytes)/p.replica.Protocol.RepairResponseBytes, 2*time.Second, returning.isCurrent)
 	})
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, violation)
 }
 
 // findEndlessTransfer stalls the link to a backup for stallDuration after every ten chunk responses.
@@ -90,8 +89,8 @@ func findEndlessTransfer(t *testing.T, stallDuration time.Duration) (violation e
 	return violation
 }
 
-func TestKnownBugStateTransferNeverEndsOnALinkWithLongStalls(t *testing.T) {
+func TestStateTransferEndsOnALinkWithLongStalls(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, findEndlessTransfer(t, time.Second))
-	knownbug.ExpectFailure(t, findEndlessTransfer(t, 5*time.Second))
+	require.NoError(t, findEndlessTransfer(t, 5*time.Second))
 }

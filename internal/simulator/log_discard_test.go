@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
@@ -113,24 +114,113 @@ func TestDiscardedLogContinuesAfterTheLossOfEitherPeer(t *testing.T) {
 	}
 }
 
-func TestKnownBugOwnCheckpointDoesNotFitBesideTheLog(t *testing.T) {
+// The replica executes a confirmed checkpoint after its discarded log has stopped. That job excludes a state transfer.
+func TestCheckpointAfterTheEndOfADiscardedLogDoesNotAwaitThatLog(t *testing.T) {
+	t.Parallel()
+	const markedOp = 1640
+	p, capacities := newLargeStateParameters()
+	p.replica.Protocol.UnsyncedBytes = 512 << 10
+	runScript(t, p, func(s *simulation) {
+		node := s.getBackup(s.findPrimary(), 1)
+		node.stop(stopKill)
+		for _, op := range []int{markedOp, 2 * markedOp} {
+			for len(s.oracle.log) < op {
+				s.measureLongestWait(50 * time.Millisecond)
+			}
+			s.requestCheckpoint()
+		}
+		s.measureLongestWait(time.Second)
+		capacities[node.index] = 1 << 20
+		node.start()
+		// The transfer fails shortly before the execution of markedOp.
+		s.network.filters = []messageFilter{func(_ int, message *wire.PeerMessage) (time.Duration, bool) {
+			message.Checkpoint = wire.CheckpointSummary{}
+			return 0, false
+		}}
+		for node.core.GetStatus().AppliedOp < markedOp-300 {
+			s.runFor(time.Millisecond)
+		}
+		s.network.filters, node.workerTimes[replica.WorkerApply] = nil, s.now+time.Second
+		s.waitUntil("the log is discarded", node.hasDiscardedLog)
+		if op := node.storage.Log.GetHead().Op; op >= markedOp {
+			failf("the log has synced op %d, expected it to stop before op %d", op, markedOp)
+		}
+		s.waitUntil("the replica has caught up", node.isCurrent)
+		s.waitForConvergence()
+	})
+}
+
+// runOwnCheckpointScript calls script with a backup that has just returned to a bare majority. Its disk cannot hold the
+// missing log, and the primary has no later checkpoint.
+func runOwnCheckpointScript(t *testing.T, script func(s *simulation, node, stopped *replicaNode)) {
+	t.Helper()
+	p, capacities := newLargeStateParameters()
+	runScript(t, p, func(s *simulation) {
+		node := s.getBackup(s.findPrimary(), 1)
+		stopped := s.getBackup(node, 1)
+		node.stop(stopKill)
+		s.measureLongestWait(8 * outageDuration)
+		stopped.stop(stopKill)
+		capacities[node.index] = 1 << 20
+		node.start()
+		script(s, node, stopped)
+	})
+}
+
+func TestRepairedLogYieldsItsSpaceToItsOwnCheckpoint(t *testing.T) {
+	t.Parallel()
+	runOwnCheckpointScript(t, func(s *simulation, node, _ *replicaNode) {
+		s.measureLongestWait(10 * time.Second)
+		for range 6 { // The log would fill the disk several times.
+			opCount := len(s.oracle.log)
+			if s.measureLongestWait(10 * time.Second); len(s.oracle.log) == opCount {
+				failf("%s has synced op %d of %d, and no op commits", node.name, node.storage.Log.GetHead().Op, opCount)
+			}
+		}
+		node.stop(stopKill)
+		node.start() // It fails if the disk reports damage.
+		s.waitForProgress()
+	})
+}
+
+func TestRestartBeforeTheOwnCheckpointOfADiscardedLogLosesNoOp(t *testing.T) {
+	for _, kind := range []stopKind{stopKill, stopPowerLoss} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			runOwnCheckpointScript(t, func(s *simulation, node, stopped *replicaNode) {
+				s.waitUntil("the log is discarded", node.hasDiscardedLog)
+				node.stop(kind)
+				node.disk.damageCount++
+				node.start()
+				if node.storage.Recovered.Metadata.LostOp == 0 || node.hasWatermark {
+					failf("%s starts as an intact disk", node.name)
+				}
+				stopped.start()
+				s.waitForConvergence()
+			})
+		})
+	}
+}
+
+// Only the primary has another copy of the ops in that log, so it must not be discarded.
+func TestKnownBugFirstLargeCheckpointDoesNotFitInABareMajority(t *testing.T) {
 	t.Parallel()
 	var violation error
 	p, capacities := newLargeStateParameters()
 	runScript(t, p, func(s *simulation) {
 		node := s.getBackup(s.findPrimary(), 1)
-		node.stop(stopKill)
-		s.measureLongestWait(8 * outageDuration)
 		s.getBackup(node, 1).stop(stopKill)
 		capacities[node.index] = 1 << 20
-		node.start()
-		s.measureLongestWait(10 * time.Second)
+		s.measureLongestWait(20 * time.Second)
 		opCount := len(s.oracle.log)
 		if s.measureLongestWait(10 * time.Second); len(s.oracle.log) == opCount {
-			violation = fmt.Errorf("%s has synced op %d of %d, and no op commits", node.name,
-				node.storage.Log.GetHead().Op, opCount)
+			violation = fmt.Errorf("%s has synced op %d, and no op commits", node.name, node.storage.Log.GetHead().Op)
+		}
+		if node.hasDiscardedLog() {
+			failf("%s has discarded ops that a majority needs", node.name)
 		}
 		capacities[node.index] *= 8
+		node.disk.SetCapacity(capacities[node.index])
 		s.waitForProgress()
 	})
 	knownbug.ExpectFailure(t, violation)

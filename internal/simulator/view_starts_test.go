@@ -74,27 +74,6 @@ func TestReplicaWithAnIntactDiskRejoinsAfterManyViews(t *testing.T) {
 	}
 }
 
-// The peers reserve no view starts for an old copy, so it cannot be told from a diverged log.
-func TestOldDiskFromBeforeManyViewsIsKeptUntilTheOperatorErasesIt(t *testing.T) {
-	t.Parallel()
-	runScript(t, newViewStartParameters(), func(s *simulation) {
-		node := s.replicas[0]
-		node.disk.images = append(node.disk.images, node.disk.Clone())
-		s.evictViewStarts()
-		s.restoreOldDisk(node)
-		node.start()
-		expectedOp := node.core.GetHeadOp()
-		s.runFor(5 * time.Second)
-		if headOp := node.core.GetHeadOp(); headOp != expectedOp {
-			failf("the head of %s is op %d, expected %d", node.name, headOp, expectedOp)
-		}
-		s.waitForConvergence()
-		if count := s.counters[CounterEmptyDisk]; count != 1 {
-			failf("the operator has erased %d disks, expected 1", count)
-		}
-	})
-}
-
 // The replica repairs ops of views whose starts the peers have evicted, and they then recycle its next op.
 func TestReplacedReplicaResumesAnInterruptedCatchUpAfterManyViews(t *testing.T) {
 	t.Parallel()

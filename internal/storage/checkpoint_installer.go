@@ -31,16 +31,41 @@ func (c *Checkpoints) BeginInstall(encodedManifest []byte) (*Installer, error) {
 		return nil, err
 	}
 	manifest.offsets = slices.Repeat([]int64{missingOffset}, len(manifest.Chunks))
+	for _, local := range []*Manifest{writer.base, c.takeAbortedInstall()} {
+		if err := c.reuseChunks(manifest, local); err != nil {
+			writer.abort()
+			return nil, err
+		}
+	}
+	installer := &Installer{writer: writer, manifest: manifest}
+	writer.retained = append(writer.retained, installer.getStoredPart())
+	writer.allocator = newExtentAllocator(writer.retained, c.fileSystem.GetBlockSize())
+	return installer, nil
+}
+
+func (c *Checkpoints) takeAbortedInstall() (stored *Manifest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stored, c.abortedInstall = c.abortedInstall, nil
+	return stored
+}
+
+// reuseChunks gives each missing chunk of manifest the offset of an equal and intact one of local, which may be nil.
+func (c *Checkpoints) reuseChunks(manifest, local *Manifest) error {
+	if local == nil {
+		return nil
+	}
 	shared := &Manifest{}
 	var sharedIndexes []int
 	for index, chunk := range manifest.Chunks {
-		if baseIndex, ok := writer.findInBase(chunk.ID); ok && writer.base.Chunks[baseIndex] == chunk {
+		localIndex, isFound := local.findChunk(chunk.ID)
+		if isFound && local.Chunks[localIndex] == chunk && manifest.offsets[index] == missingOffset {
 			shared.Chunks = append(shared.Chunks, chunk)
-			shared.offsets = append(shared.offsets, writer.base.offsets[baseIndex])
+			shared.offsets = append(shared.offsets, local.offsets[localIndex])
 			sharedIndexes = append(sharedIndexes, index)
 		}
 	}
-	err = c.readChunks(shared, func() func(int, []byte) error {
+	return c.readChunks(shared, func() func(int, []byte) error {
 		return func(index int, stored []byte) error {
 			if shared.Chunks[index].VerifyStored(stored) == nil {
 				manifest.offsets[sharedIndexes[index]] = shared.offsets[index]
@@ -48,11 +73,18 @@ func (c *Checkpoints) BeginInstall(encodedManifest []byte) (*Installer, error) {
 			return nil
 		}
 	})
-	if err != nil {
-		writer.abort()
-		return nil, err
+}
+
+// getStoredPart returns the chunks that are not missing.
+func (i *Installer) getStoredPart() *Manifest {
+	stored := &Manifest{}
+	for index, offset := range i.manifest.offsets {
+		if offset != missingOffset {
+			stored.Chunks = append(stored.Chunks, i.manifest.Chunks[index])
+			stored.offsets = append(stored.offsets, offset)
+		}
 	}
-	return &Installer{writer: writer, manifest: manifest}, nil
+	return stored
 }
 
 // GetManifest returns the checkpoint that is being installed.
@@ -104,5 +136,15 @@ func (i *Installer) Commit() (*Manifest, error) {
 	return i.writer.commit(i.manifest)
 }
 
-// Abort abandons the installation. It does nothing after Commit.
-func (i *Installer) Abort() { i.writer.abort() }
+// Abort abandons the installation. The next BeginInstall reuses the chunks that nothing has overwritten since. It does
+// nothing after Commit.
+func (i *Installer) Abort() {
+	if i.writer.err == nil {
+		i.writer.flush()
+		c := i.writer.checkpoints
+		c.mutex.Lock()
+		c.abortedInstall = i.getStoredPart()
+		c.mutex.Unlock()
+	}
+	i.writer.abort()
+}

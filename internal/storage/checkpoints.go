@@ -30,7 +30,8 @@ type Checkpoints struct {
 	file         vfs.File
 	manifestFile *mirroredFile
 	// log is set by openLog.
-	log *Log
+	log   *Log
+	space checkpointSpace
 
 	mutex  sync.Mutex
 	latest *Manifest
@@ -39,7 +40,9 @@ type Checkpoints struct {
 	retained retainedCheckpoints
 	// unconfirmed holds the manifests of failed commits, which a restart might find.
 	unconfirmed []*Manifest
-	isWriting   bool
+	// abortedInstall has the chunks that the last aborted Installer had stored. Their blocks count as free.
+	abortedInstall *Manifest
+	isWriting      bool
 	// failure is final: after a failed sync the file's content is unknown.
 	failure error
 }
@@ -69,6 +72,7 @@ func openCheckpoints(
 		c.close()
 		return nil, err
 	}
+	c.updateGrowthBytes(latest)
 	return c, nil
 }
 

@@ -60,7 +60,9 @@ func (a *extentAllocator) allocate(size int64) int64 {
 type chunkWriter struct {
 	checkpoints *Checkpoints
 	// base is the checkpoint that was the latest when the writer began, or nil.
-	base      *Manifest
+	base *Manifest
+	// retained has the checkpoints whose blocks the writer must not use.
+	retained  []*Manifest
 	allocator *extentAllocator
 	pacer     Pacer
 
@@ -89,8 +91,10 @@ func (c *Checkpoints) beginWriting(bytesPerSecond int64) (*chunkWriter, error) {
 		retained = append(retained, base)
 	}
 	allocator := newExtentAllocator(retained, c.fileSystem.GetBlockSize())
-	return &chunkWriter{checkpoints: c, base: base, allocator: allocator, pacer: Pacer{BytesPerSecond: bytesPerSecond}},
-		nil
+	return &chunkWriter{
+		checkpoints: c, base: base, retained: retained, allocator: allocator,
+		pacer: Pacer{BytesPerSecond: bytesPerSecond},
+	}, nil
 }
 
 // findInBase returns the index in base of the chunk with id.
@@ -98,7 +102,12 @@ func (w *chunkWriter) findInBase(id uint64) (int, bool) {
 	if w.base == nil {
 		return 0, false
 	}
-	return slices.BinarySearchFunc(w.base.Chunks, id, func(chunk Chunk, id uint64) int {
+	return w.base.findChunk(id)
+}
+
+// findChunk returns the index of the chunk with id.
+func (m *Manifest) findChunk(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(m.Chunks, id, func(chunk Chunk, id uint64) int {
 		return cmp.Compare(chunk.ID, id)
 	})
 }
@@ -126,6 +135,9 @@ func (w *chunkWriter) flush() {
 	if len(w.pending) > 0 && w.err == nil {
 		w.pacer.WaitForTurn(len(w.pending))
 		w.err = w.checkpoints.file.Write(w.pending, w.pendingOffset)
+		if errors.Is(w.err, vfs.ErrNoSpace) {
+			w.checkpoints.recordUnusableBytes()
+		}
 	}
 	w.pending = w.pending[:0]
 }
@@ -151,6 +163,7 @@ func (w *chunkWriter) commit(manifest *Manifest) (*Manifest, error) {
 	if w.err != nil {
 		return nil, fmt.Errorf("commit the checkpoint at op %d: %w", manifest.Head.Op, w.err)
 	}
+	c.updateGrowthBytes(manifest)
 	return manifest, nil
 }
 

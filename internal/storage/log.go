@@ -61,6 +61,8 @@ type Log struct {
 	isRetentionSuspended bool
 	// diskLimitBytes is the log size that the disk allows, or 0 if it is unknown.
 	diskLimitBytes int64
+	// retentionLimitBytes is the same without the space of the next checkpoint.
+	retentionLimitBytes int64
 	// oldestReadable is the first segment after the last gap.
 	oldestReadable *segment
 	space          LogSpace

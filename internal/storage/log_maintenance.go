@@ -229,6 +229,9 @@ func (l *Log) eraseRetiredFile() (bool, error) {
 		return false, nil
 	}
 	name := getSegmentName(retired[0])
+	if err := l.unlinkSharedFile(name); err != nil {
+		return false, err
+	}
 	file, err := l.fileSystem.Open(name, false)
 	var size int64
 	if err == nil {

@@ -33,6 +33,8 @@ func (l *Log) updateDiskLimit() {
 		usableBytes += spare.size
 	}
 	l.diskLimitBytes = max(usableBytes-usableBytes/diskReserveDivisor, 1)
+	usableBytes = l.subtractCheckpointSpace(usableBytes)
+	l.retentionLimitBytes = max(usableBytes-usableBytes/diskReserveDivisor, 1)
 }
 
 // getRetentionBytes returns the size above which segments are recycled. The caller holds mutex.
@@ -44,9 +46,9 @@ func (l *Log) getRetentionBytes() int64 {
 		return l.retentionBytes
 	}
 	if l.HasArchive() {
-		return min(l.retentionBytes, l.diskLimitBytes-l.diskLimitBytes/archiveOutageDivisor)
+		return min(l.retentionBytes, l.retentionLimitBytes, l.diskLimitBytes-l.diskLimitBytes/archiveOutageDivisor)
 	}
-	return min(l.retentionBytes, l.diskLimitBytes)
+	return min(l.retentionBytes, l.retentionLimitBytes)
 }
 
 // SuspendRetention makes the log free all reclaimable segments and its reserve while isSuspended. It blocks only
@@ -82,7 +84,8 @@ type LogSpace struct {
 	HasRecycled bool
 	// IsOverDiskLimit reports that the log has taken part of the space that diskReserveDivisor leaves free.
 	IsOverDiskLimit bool
-	// IsNearDiskLimit reports that the log has three quarters of that limit, and that a checkpoint may shrink it.
+	// IsNearDiskLimit reports that the log has three quarters of that limit without the space of the next checkpoint,
+	// and that a checkpoint may shrink it.
 	IsNearDiskLimit bool
 	// IsFull reports that ops which no store is known to have keep the log over that limit.
 	IsFull bool
@@ -196,7 +199,7 @@ func (l *Log) retireSegments() {
 	}
 	l.space.IsOverDiskLimit = l.diskLimitBytes != 0 && total > l.diskLimitBytes
 	awaitsArchive := l.isAwaitingArchive()
-	l.space.IsNearDiskLimit = l.diskLimitBytes != 0 && total > l.diskLimitBytes/4*3 && !awaitsArchive
+	l.space.IsNearDiskLimit = l.diskLimitBytes != 0 && total > l.retentionLimitBytes/4*3 && !awaitsArchive
 	l.space.IsFull = l.space.IsOverDiskLimit && (awaitsArchive || l.isAwaitingAnyStore(total))
 	for _, segment := range l.segments[:max(0, len(l.segments)-maxIndexedSegmentCount)] {
 		if segment.lastOp <= l.reclaimableOp && segment.indexExpiry <= l.indexLoadCount {

@@ -21,6 +21,8 @@ type mirroredFile struct {
 	name       string
 	kind       envelopeKind
 	clusterID  wire.ClusterID
+	// minValueSize is the size for which each write allocates space, so that no later one finds the disk full.
+	minValueSize int
 
 	sequence uint64
 	// intactCopy is the copy that holds the value; write overwrites it last.
@@ -96,7 +98,7 @@ func (m *mirroredFile) writeCopies(value []byte) error {
 	}
 	m.sequence++
 	encoded := encodeEnvelope(m.kind, m.clusterID, append(binary.LittleEndian.AppendUint64(nil, m.sequence), value...))
-	buffer := vfs.AllocateBuffer(len(encoded), m.fileSystem.GetBlockSize())
+	buffer := vfs.AllocateBuffer(len(encoded)+max(m.minValueSize-len(value), 0), m.fileSystem.GetBlockSize())
 	copy(buffer, encoded)
 	first := 1 - m.intactCopy
 	if err := m.writeVerifiedCopy(first, buffer); err != nil {

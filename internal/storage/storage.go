@@ -6,6 +6,7 @@ package storage
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -237,6 +238,9 @@ func (s *Storage) WriteMetadata(metadata Metadata) error {
 	s.metadataMutex.Lock()
 	defer s.metadataMutex.Unlock()
 	stored := storedMetadata{s.identity, s.secret, metadata, s.hasExtent}
+	if !metadata.HistoryID.IsZero() {
+		s.metadataFile.minValueSize = binary.Size(metadataLayout{}) // The extension may appear at any time.
+	}
 	if err := s.metadataFile.write(encodeMetadata(stored)); err != nil {
 		return fmt.Errorf("write metadata: %w", err)
 	}

@@ -20,7 +20,7 @@ type blockedLogState struct {
 
 func (r *Replica) isLogBlocked() bool {
 	commit := r.protocol.GetCommit()
-	return hasConfirmedCheckpoints(r.protocol.GetCommittedHeader()) &&
+	return r.isDiscardedForOwnCheckpoint() || hasConfirmedCheckpoints(r.protocol.GetCommittedHeader()) &&
 		(r.writer.spaceError != nil || r.protocol.GetDurableOp() < commit && r.isLogAwaitingCheckpoint(commit)) &&
 		r.Storage.Log.NeedsCheckpoint(r.checkpoints.latest.Op, commit)
 }

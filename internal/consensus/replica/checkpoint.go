@@ -66,6 +66,8 @@ type checkpointManager struct {
 	targetOp uint64
 	// spaceRetryTick is the first tick at which isNeeded may be set after a skipped checkpoint.
 	spaceRetryTick int
+	// shortage is that of the last checkpoint that has found the disk full, with all its changed chunks as missing.
+	shortage spaceShortage
 	// retentionTick is when latest last changed, or the log last fitted its retention without a new checkpoint.
 	retentionTick int
 	// writtenCount is Status.CheckpointCount.
@@ -169,6 +171,9 @@ func (c *checkpointManager) finishCheckpoint(err error) {
 			errors.Is(err, storage.ErrChunkChanged) || errors.Is(err, arraystore.ErrSnapshotAbandoned):
 			c.logger.Warn("skipping a checkpoint", "op", job.head.Op, "error", err)
 			c.spaceRetryTick = c.tick + checkpointRetryTicks
+			if errors.Is(err, vfs.ErrNoSpace) && !job.isRewriteOnly {
+				c.shortage = spaceShortage{checkpointOp: job.head.Op, missingBytes: c.lastStoredBytes}
+			}
 		case err != nil:
 			c.fail(fmt.Errorf("write the checkpoint at op %d: %w", job.head.Op, err))
 		default:

@@ -9,7 +9,7 @@ import (
 // releaseLog tells the log up to which op it may recycle its segments.
 func (r *Replica) releaseLog() {
 	op := r.checkpoints.latest.Op
-	if r.isDiscardingLog() {
+	if r.isDiscardingLog() || r.logDiscard.isActiveForOwn {
 		op = max(op, r.logDiscard.lastOp)
 	}
 	r.Storage.Log.SetReclaimableOp(min(op, r.protocol.GetDurableOp(), r.transferSource.findMinLeasedOp()))
@@ -45,10 +45,12 @@ func (r *Replica) isLogOutOfSpace(op uint64) bool {
 	return r.writer.spaceError != nil || r.isLogAwaitingCheckpoint(op)
 }
 
-// isLogAwaitingCheckpoint reports whether the disk is mostly filled by segments that a checkpoint at op would free.
+// isLogAwaitingCheckpoint reports whether the disk is mostly filled by segments that a checkpoint at op would free,
+// or was before their discard.
 func (r *Replica) isLogAwaitingCheckpoint(op uint64) bool {
 	log := r.Storage.Log
-	return log.GetSpace().IsNearDiskLimit && log.NeedsCheckpoint(r.checkpoints.latest.Op, op)
+	return r.isDiscardedForOwnCheckpoint() ||
+		log.GetSpace().IsNearDiskLimit && log.NeedsCheckpoint(r.checkpoints.latest.Op, op)
 }
 
 // continueCheckpoint commits a confirmed checkpoint once the log is durable up to its op. A restart that finds a
@@ -60,7 +62,7 @@ func (r *Replica) continueCheckpoint() {
 		return
 	}
 	switch {
-	case r.protocol.GetDurableOp() >= job.head.Op, r.isLogAwaitingCheckpoint(job.head.Op):
+	case r.protocol.GetDurableOp() >= job.head.Op, r.isLogAwaitingCheckpoint(job.head.Op), r.hasDiscardedLog():
 		r.checkpoints.finishCheckpoint(nil)
 	case r.writer.spaceError == nil:
 	case r.Storage.Log.CanCheckpointFreeSpace(r.checkpoints.latest.Op, job.head.Op):

@@ -69,6 +69,9 @@ func Open(config Config, environment Environment) (*Replica, error) {
 	r.protocol.ImportTimeEstimate(timeEstimate)
 	r.storeTimeEstimate()
 	r.connectComponents()
+	if r.transfer.uncompared.headOps, err = r.Storage.FindUncomparedLogs(); err != nil {
+		return nil, err
+	}
 	r.standbyLag.currentTime = r.getMonotonicTime()
 	r.checkpoints.setLatest(recovered.Checkpoint)
 	r.execution.adoptLoadedState(recovered.Checkpoint)
@@ -138,6 +141,7 @@ func (r *Replica) connectComponents() {
 	r.transfer = stateTransfer{
 		coreContext: core, protocol: protocol, execution: &r.execution, reader: &r.reader,
 		checkpoints: &r.checkpoints, random: r.Random, requestReload: r.execution.suspendExecution,
+		uncompared: uncomparedLogs{directory: r.Storage},
 	}
 	r.transferSource = stateTransferSource{
 		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader,

@@ -156,6 +156,7 @@ func (r *Replica) Tick() {
 	}
 	r.transfer.renewLease()
 	r.transfer.expireRequests()
+	r.transfer.refreshUncomparedLogs()
 	r.compareCheckpoints()
 	r.monitor.logFork()
 	r.monitor.logHistoryWait()

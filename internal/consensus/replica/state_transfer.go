@@ -57,6 +57,7 @@ type stateTransfer struct {
 	lastSkipOp uint64
 	// installedCount is Status.StateTransferCount.
 	installedCount uint64
+	uncompared     uncomparedLogs
 }
 
 // transferAttempt holds the reservation of the checkpointManager from start to end.
@@ -83,6 +84,8 @@ type transferAttempt struct {
 	silentTicks int
 	// hasResent is set from the resend of a request until a duplicate response shows that it was needless.
 	hasResent bool
+	// isKeepingFiles is set by keepUncomparedLog, whose failure ends the attempt.
+	isKeepingFiles bool
 	// isEnding is set once the transfer is being committed or aborted.
 	isEnding bool
 }
@@ -195,9 +198,12 @@ func (t *stateTransfer) handleManifest(response *wire.PeerMessage) {
 		return err
 	}, func() {
 		attempt.head = manifest.Head
-		if attempt.keepsLog {
+		switch {
+		case attempt.keepsLog:
 			t.beginReplaySkip(manifest, response.Body)
-		} else {
+		case t.protocol.IsCommitUnverifiable():
+			t.keepUncomparedLog(func() { t.beginInstall(response.Body) })
+		default:
 			t.beginInstall(response.Body)
 		}
 	})
@@ -248,7 +254,8 @@ func (t *stateTransfer) continueAttempt() {
 	switch {
 	case attempt.isEnding:
 		return
-	case !attempt.keepsLog && attempt.head.Op <= t.protocol.GetCommit() || t.protocol.IsCommitUnverifiable():
+	case !attempt.keepsLog && attempt.head.Op <= t.protocol.GetCommit(),
+		t.protocol.IsCommitUnverifiable() && !attempt.isKeepingFiles:
 		t.abortAttempt(errTransferObsolete)
 		return
 	case attempt.keepsLog && !t.isReplaySlowerThan(attempt.head.Offset, attempt.loadDuration):
@@ -312,7 +319,7 @@ func (t *stateTransfer) expireRequests() {
 }
 
 func isTransferRetryable(err error) bool {
-	return errors.Is(err, errTransferObsolete) || errors.Is(err, storage.ErrCorrupt) ||
+	return errors.Is(err, errTransferObsolete) || errors.Is(err, storage.ErrCorrupt) || errors.Is(err, errLogNotKept) ||
 		errors.Is(err, vfs.ErrNoSpace) || errors.Is(err, errReplayFaster) || errors.Is(err, errCheckpointCanceled)
 }
 
@@ -328,6 +335,9 @@ func (t *stateTransfer) abortAttempt(cause error) {
 		t.protocol.HandleStateTransferFailure(attempt.source)
 	}
 	isDiskFull := errors.Is(cause, vfs.ErrNoSpace)
+	if errors.Is(cause, errLogNotKept) {
+		t.uncompared.lastError, t.retryTick = cause, t.tick+checkpointRetryTicks
+	}
 	if isDiskFull {
 		t.retryTick = t.tick + checkpointRetryTicks // The log first has to shrink.
 	}

@@ -83,6 +83,8 @@ type Status struct {
 	OldestReplayableOp uint64 `json:"oldest_replayable_op"`
 	// ReadError is the current failure to read an op or a checkpoint chunk that a peer needs.
 	ReadError string `json:"read_error,omitempty"`
+	// UncomparedLogOps has the head of each log that was too old to compare, and whose files are kept.
+	UncomparedLogOps []uint64 `json:"uncompared_log_ops,omitempty"`
 
 	OldestOp  uint64 `json:"oldest_op"`
 	HeadOp    uint64 `json:"head_op"`
@@ -199,7 +201,9 @@ func (r *Replica) GetStatus() Status {
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
 	status.LatestHistoryID = r.protocol.FindLatestHistory(wire.HistoryID{})
 	status.HasServedFork = !status.HistoryID.IsZero() && r.protocol.GetServedFork() == status.HistoryID
-	status.WaitingReason = cmp.Or(r.protocol.DescribeLogWait(), r.protocol.DescribeWait())
+	status.WaitingReason = cmp.Or(r.transfer.describeUncomparedLog(), r.protocol.DescribeLogWait(),
+		r.protocol.DescribeWait())
+	status.UncomparedLogOps = r.transfer.uncompared.headOps
 	status.IsLearner = !r.membership.Voters.Contains(r.index)
 	if status.IsStandby = r.IsStandby(); status.IsStandby {
 		status.StandbyLagSeconds = (r.getMonotonicTime() - r.standbyLag.currentTime).Seconds()

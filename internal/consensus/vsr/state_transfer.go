@@ -53,9 +53,6 @@ func (r *Replica) SetRepairBlocked(isBlocked bool) { r.repair.transfers.isRepair
 
 // continueStateTransfer requests a checkpoint if that replaces the repair towards latest.
 func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bool) {
-	if r.IsCommitUnverifiable() {
-		return false
-	}
 	history, nextOp := &r.repair.transfers, r.repair.matchOp+1
 	isRetained, responsiveMask := false, wire.MemberSet(0)
 	for index, peer := range r.iterateResponsivePeers {
@@ -63,6 +60,10 @@ func (r *Replica) continueStateTransfer(latest wire.Position) (replacesRepair bo
 		responsiveMask |= 1 << index
 	}
 	isRetained = isRetained && !history.isRepairBlocked
+	// A repair compares the logs, and another peer may yet send the view starts.
+	if r.IsCommitUnverifiable() && (isRetained || r.tick-r.repair.progressTick <= r.Limits.RepairTicks) {
+		return false
+	}
 	isRedundant := r.isLogRedundant()
 	// A second transfer means that the peers recycle their logs faster than this replica fetches them.
 	needsOldest := r.Limits.KeepsDataInLog || !isRedundant && !history.hasInstalled
@@ -131,11 +132,6 @@ func (r *Replica) findLongerLog(source int, nextOp uint64) int {
 
 // DescribeLogWait says why the log cannot grow without an operator, or returns "".
 func (r *Replica) DescribeLogWait() string {
-	if r.IsCommitUnverifiable() && r.tick-r.repair.progressTick > r.Limits.RepairTicks {
-		return fmt.Sprintf("its committed log ends at op %d of view %d, which is too old to compare with the peers' "+
-			"logs; move its data directory away and keep it, and start it with an empty one",
-			r.commit, r.GetCommittedHeader().View)
-	}
 	nextOp := r.repair.matchOp + 1
 	if r.selectStateTransferSource(nextOp, true) >= 0 {
 		return ""

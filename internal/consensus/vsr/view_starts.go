@@ -11,7 +11,7 @@ import (
 // A state transfer fetches no prepare that could be compared with the local log. But one primary creates all prepares
 // of a view, so the start of a view and that of the next determine which of them are committed. Each replica keeps the
 // latest starts in its metadata, and its heartbeats carry those that the receiver needs for detectDivergence. If the
-// peers have evicted those, the receiver keeps its log (IsCommitUnverifiable).
+// peers have evicted those, the receiver keeps the files of its log (IsCommitUnverifiable).
 
 // viewStartSyncTicks is the interval at which a heartbeat has all view starts, for peers whose logs never had them.
 const viewStartSyncTicks = 500
@@ -182,8 +182,8 @@ func (r *Replica) recordViewStartCoverage(message *wire.PeerMessage) {
 }
 
 // IsCommitUnverifiable reports whether the peers have evicted the view starts that would show a divergence of the
-// committed log. A state transfer must not replace that log, which may have the only copy of acknowledged ops. A disk
-// that was never verified has acknowledged none.
+// committed log. The Host must then keep its files before a state transfer, because after a broken assumption they may
+// have the only copy of acknowledged ops. A disk that was never verified has acknowledged none.
 func (r *Replica) IsCommitUnverifiable() bool {
 	return r.metadata.WasVerified && r.repair.transfers.isViewStartEvicted && !r.repair.transfers.isCommitVerified
 }

@@ -3,7 +3,6 @@ package vsr
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -13,10 +12,16 @@ import (
 // transferRecorder is the Host of a node that may request a state transfer.
 type transferRecorder struct {
 	*testNode
-	requestCount int
+	// unverifiableCount counts the requests during IsCommitUnverifiable.
+	requestCount, unverifiableCount int
 }
 
-func (h *transferRecorder) RequestStateTransfer(StateTransfer) { h.requestCount++ }
+func (h *transferRecorder) RequestStateTransfer(StateTransfer) {
+	h.requestCount++
+	if h.IsCommitUnverifiable() {
+		h.unverifiableCount++
+	}
+}
 
 // newDivergedCluster leaves replica 1 isolated with a committed op that the others have lost with an old disk.
 func newDivergedCluster(t *testing.T, lostViewCount, newViewCount int) *testCluster {
@@ -111,7 +116,7 @@ func TestStateTransferReplacesNoLogAfterARollbackAndManyViews(t *testing.T) {
 }
 
 // Replicas 0 and 2 are rolled back to disks on which replica 1 lags, so they keep the view starts of the wrong commit.
-func TestLogThatTheViewStartsDoNotCoverIsKept(t *testing.T) {
+func TestLogThatTheViewStartsDoNotCoverIsUnverifiableAtItsTransfer(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.isolate(1)
 	c.advance(500)
@@ -130,8 +135,9 @@ func TestLogThatTheViewStartsDoNotCoverIsKept(t *testing.T) {
 		t.Fatal("the only replica with a committed op replaces its log with a checkpoint")
 	}
 	c.advance(GetDefaultLimits().RepairTicks)
-	if reason := c.nodes[1].DescribeLogWait(); !strings.Contains(reason, "too old to compare") {
-		t.Fatalf("DescribeLogWait is %q, expected it to name the old log", reason)
+	host := c.nodes[1].host.(*transferRecorder)
+	if host.requestCount == 0 || host.unverifiableCount != host.requestCount {
+		t.Fatalf("%d of %d transfers would keep the files, expected all", host.unverifiableCount, host.requestCount)
 	}
 	require.NoError(t, c.findOutage())
 }

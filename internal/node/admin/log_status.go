@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 
@@ -19,6 +20,11 @@ func (s *ClusterStatus) checkLog(id config.NodeID, status *replica.Status) {
 	if status.ReadError != "" {
 		s.addProblem("%s cannot read what a peer needs to catch up. Check its disk, and start every other replica: %s",
 			id, status.ReadError)
+	}
+	for _, op := range status.UncomparedLogOps {
+		s.addProblem("%s has replaced a log that was too old to compare, and keeps it in the files %s* of its data "+
+			"directory. Delete them, unless a majority of the disks may have been rolled back (runbook \"Diverged "+
+			"replica\").", id, storage.GetUncomparedPrefix(op))
 	}
 	holders := s.findLogHolders()
 	if status.KeepsUnarchivedOps && len(holders) > 0 && !slices.ContainsFunc(s.Replicas, func(report NodeReport) bool {

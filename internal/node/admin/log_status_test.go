@@ -19,7 +19,10 @@ func TestStatusReportsProblemsOfTheRetainedLog(t *testing.T) {
 		"at the retention": {[4]uint64{9, 1, 5, 7}, func(s *replica.Status) { s.HasRecycledLog = true }, ""},
 		"archive":          {[4]uint64{900, 1, 500, 700}, func(s *replica.Status) { s.ArchivedOp = 950 }, ""},
 		"full log":         {[4]uint64{1, 1, 1, 1}, func(s *replica.Status) { s.IsLogFull = true }, "is full"},
-		"read error":       {[4]uint64{1, 1, 1, 1}, func(s *replica.Status) { s.ReadError = "EIO" }, "EIO"},
+		"uncompared log": {
+			[4]uint64{1, 1, 1, 1}, func(s *replica.Status) { s.UncomparedLogOps = []uint64{7} }, "uncompared-7-*",
+		},
+		"read error": {[4]uint64{1, 1, 1, 1}, func(s *replica.Status) { s.ReadError = "EIO" }, "EIO"},
 	} {
 		var cluster ClusterStatus
 		for index, oldestOp := range testCase.oldestOps {

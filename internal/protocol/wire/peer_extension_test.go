@@ -39,7 +39,8 @@ func TestPeerExtensionOfAnySizeLeavesTheBodyIntact(t *testing.T) {
 func TestPeerExtensionCarriesTheReservations(t *testing.T) {
 	for _, reservations := range []RecoveryGenerations{{}, {1}, {3: 4}, {MaxMemberCount - 1: 5}} {
 		state := ReplicaState{
-			Status: StatusRecovering, Membership: NewMembership(3), RecordsReservations: true, Reservations: reservations,
+			Status: StatusRecovering, Membership: NewMembership(3),
+			RecordsReservations: true, Reservations: reservations,
 		}
 		header := AppendPeerMessageHeader(nil, &PeerMessage{Type: PeerHeartbeat, ReplicaState: state}, LinkVersion4)
 		if parsed, err := ParsePeerMessage(header[LinkFrameHeaderSize:]); err != nil || parsed.ReplicaState != state {

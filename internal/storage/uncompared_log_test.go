@@ -1,0 +1,61 @@
+package storage
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestUncomparedLogSharesItsSegmentsAndSurvivesTheirRecycling(t *testing.T) {
+	directory, keptDirectory, random := t.TempDir(), t.TempDir(), newRandom(1)
+	fileSystem, err := vfs.NewOSFileSystem(directory)
+	require.NoError(t, err)
+	options := Options{RetentionBytes: 1, SegmentSize: 16 << 10}
+	storage := openStorage(t, fileSystem, options)
+	prepares, chunks := buildChain(random, wire.PrepareHeader{}, 1, 20), drawChunks(random, 8)
+	appendEach(t, storage, prepares)
+	_, err = writeCheckpoint(storage, prepares[4].PrepareHeader, chunks)
+	require.NoError(t, err)
+	headOp, err := storage.KeepUncomparedLog()
+	require.NoError(t, err)
+	firstName := getSegmentName(storage.Log.getSegmentNumbers()[0])
+	if linkCount, err := fileSystem.CountLinks(firstName); linkCount != 2 {
+		t.Fatalf("%s has %d links and the error %v, expected 2 links", firstName, linkCount, err)
+	}
+
+	head := buildChain(random, wire.PrepareHeader{}, 2, 30)[29].PrepareHeader
+	for range 3 {
+		_, err = writeCheckpoint(storage, head, drawChunks(random, 8))
+		require.NoError(t, err)
+	}
+	require.NoError(t, storage.Log.Reset(head))
+	require.NoError(t, storage.Close())
+	storage = openStorage(t, fileSystem, options)
+	defer vfs.CloseFile(storage)
+	storage.Log.SetReclaimableOp(head.Op + 100)
+	appendEach(t, storage, buildChain(random, head, 2, 100))
+	if headOps, err := storage.FindUncomparedLogs(); !slices.Equal(headOps, []uint64{20}) {
+		t.Fatalf("FindUncomparedLogs returns %v and %v, expected op 20", headOps, err)
+	}
+
+	names, err := fileSystem.List()
+	require.NoError(t, err)
+	for _, name := range names {
+		if keptName, isKept := strings.CutPrefix(name, GetUncomparedPrefix(headOp)); isKept {
+			require.NoError(t, os.Rename(filepath.Join(directory, name), filepath.Join(keptDirectory, keptName)))
+		}
+	}
+	keptFileSystem, err := vfs.NewOSFileSystem(keptDirectory)
+	require.NoError(t, err)
+	kept := openStorage(t, keptFileSystem, testOptions)
+	defer vfs.CloseFile(kept)
+	requireChunks(t, kept, kept.Recovered.Checkpoint, chunks)
+	requireReadable(t, kept.Log, prepares)
+	requireRecovered(t, kept, prepares[5:], false)
+}
