@@ -11,7 +11,8 @@ as does one with a small disk ([7503](7503-own-checkpoint-did-not-fit.md)) or a 
 one, `status` advises an empty data directory if the known bad disks then stay a minority, and names a conflicting log.
 
 **Model.** With one awaited peer, four voters have a violation: copies of two disks answer a third replica and stop, and its former process returns.
-With two, that sequence passes in 2,930,851 states, and 11 random sequences of six or seven faults on three replicas in 235 million. That is no proof.
+With two, that sequence passes in 2,930,851 states, and 11 random sequences of six or seven faults on three replicas in 235 million. That is no proof:
+the exhaustive search `4,5,2` did not end within 15 minutes on four busy cores.
 
 **Tests.** `TestGenerationModelNeedsTwoCurrentRepliersOfFourVoters`, `TestFourAndFiveVotersServeBeforeTheSlowestRecoveryAfterAPowerLoss`,
 `recovery_advice_test.go`, `TestPowerLossBesideAReplicaThatIsTooOldToCompareNeedsNoOperator`.
