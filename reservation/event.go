@@ -49,13 +49,14 @@ func (event Event) WithOperationID(id ID) Event {
 }
 
 // WithAttempt returns a hold with the attempt number (Event.Value), which is 0 by default. A hold that was released or
-// has expired gets StatusReservationEnded. To hold its seats or its order line again, use a new number.
+// has expired gets StatusReservationEnded. To hold its seats or its order line again, use a new number. The release of
+// a whole reservation without an operation ID applies once per number too.
 func (event Event) WithAttempt(attempt uint32) Event {
 	event.Value = attempt
 	return event
 }
 
-// GetAttempt returns the attempt number of a hold; see [Event.WithAttempt].
+// GetAttempt returns the attempt number of a hold or a whole release; see [Event.WithAttempt].
 func (event *Event) GetAttempt() uint32 { return event.Value }
 
 // Flags modify an event.

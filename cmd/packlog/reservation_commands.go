@@ -92,6 +92,7 @@ the command addresses the whole reservation; --show or the seat flags select a p
 	if operation == reservation.OperationRelease {
 		command.Flags().BoolVar(&isExpiredOnly, "expired", false,
 			"remove only the expired holds, so that the rest can be confirmed")
+		addNumberFlag(command, &flags.event.Attempt, "attempt", "new `number` that releases a whole reservation again")
 	}
 	if addFlags != nil {
 		addFlags(command, &flags.event)

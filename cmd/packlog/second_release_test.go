@@ -17,4 +17,6 @@ func TestSecondReleaseBesideASaleAdvisesToNameTheSeats(t *testing.T) {
 	s.expect(exitCodeRejected, "release ORDER", "with --operation-id; to keep the order open", "name the seats")
 	s.expect(0, "release"+seatFlags+"3 --operation-id GIFT", "A-3 free")
 	s.expect(0, "hold"+seatFlags+"4")
+	s.expect(0, "release ORDER --attempt 1", "A-4 free")
+	s.expect(0, "hold"+seatFlags+"5")
 }

@@ -446,8 +446,11 @@ export abstract class Operations {
     return this.#changeReservation('confirm_reservation', order, options);
   }
 
-  /** Frees the held seats of a reservation, and removes its expired holds. */
-  releaseReservation(order: ReservationArguments, options?: RequestOptions): Promise<ReservationResult> {
+  /** Frees the held seats of a reservation, and removes its expired holds. It applies once per ID or attempt. */
+  releaseReservation(
+    order: ReservationArguments & { attempt?: number },
+    options?: RequestOptions,
+  ): Promise<ReservationResult> {
     return this.#changeReservation('release_reservation', order, options);
   }
 

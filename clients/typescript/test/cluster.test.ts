@@ -196,6 +196,10 @@ for (const usesTls of [false, true]) {
       const foundAgain = await client.holdBestAvailableInSections({ ...search, attempt: 1 });
       await assert.rejects(client.release(foundAgain), { status: 'operation_id_required' });
       await client.release({ ...foundAgain, operationId: createId() });
+      for (const attempt of [2, 3]) {
+        await client.holdBestAvailableInSections({ ...search, attempt });
+        await client.releaseReservation({ reservationId: search.reservationId, attempt });
+      }
       assert.match(search.reservationId, /^[0-9a-f]{12}7[0-9a-f]{3}[89ab][0-9a-f]{15}$/);
       assert.ok(Math.abs(Date.now() - parseInt(search.reservationId.slice(0, 12), 16)) < 600_000);
       await assert.rejects(client.holdBestAvailableInSections({ ...search, sections: [9] }), RejectionError);

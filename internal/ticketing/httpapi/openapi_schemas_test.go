@@ -31,7 +31,7 @@ var annotations = map[string]object{
 	"quantity":           {"description": "Number of consecutive seat indexes. 1 if absent."},
 	"line_index":         {"description": "Distinguishes the groups of a reservation in a section.", "maximum": 255},
 	"exclusive_line":     {"description": "Makes line_index unique among the sections of the show."},
-	"attempt":            {"description": "A new number holds seats again after their release or expiry. 0 if absent."},
+	"attempt":            {"description": "A new number repeats an ended hold or a whole release. 0 if absent."},
 	"expired_only":       {"description": "Removes only the expired holds, so that the rest can be confirmed."},
 	"operation_id":       {"description": "Identifies the operation, so that a repetition applies nothing."},
 	"timeout_seconds":    {"description": "Duration of the hold."},

@@ -1,12 +1,10 @@
 package inventory
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -73,16 +71,22 @@ func TestRejectedExtensionOfASaleIsNoSuccessForItsKey(t *testing.T) {
 	}
 }
 
-func TestKnownBugSecondWholeReleaseBesideASaleFreesNothing(t *testing.T) {
+func TestSecondWholeReleaseBesideASaleAppliesOncePerAttempt(t *testing.T) {
 	h, release := newVenue(t, 10), reservation.NewReleaseReservation(alice)
 	h.sellSeats(selectSeats(seatedSection, 0, 1), alice)
 	h.expectOK(newHold(selectSeats(seatedSection, 1, 1), alice), release,
 		newHold(selectSeats(seatedSection, 2, 1), alice))
-	results := h.executeRequest([]reservation.Event{release, release.WithOperationID(bob)}, true)
-	var violation error
-	if !results[0].Status.IsSuccess() && !results[1].Status.IsSuccess() {
-		violation = fmt.Errorf("the release gets %v without an operation ID and %v with one",
-			results[0].Status, results[1].Status)
-	}
-	knownbug.ExpectFailure(t, violation)
+	h.expectStatus(reservation.StatusOperationIDRequired, release)
+	h.expectSeatCount(1, release.WithAttempt(1))
+	h.expectOK(newHold(selectSeats(seatedSection, 3, 1), alice))
+	h.expectStatus(reservation.StatusOperationIDRequired, release.WithAttempt(1))
+	h.expectSeatCount(1, release.WithAttempt(2))
+}
+
+func TestWholeReleaseOfRulesVersion4StandsForAnyAttempt(t *testing.T) {
+	h, release := newVenueWithRules(t, wire.RulesVersion4), reservation.NewReleaseReservation(alice).WithAttempt(1)
+	h.expectOK(newHold(selectSeats(seatedSection, 0, 1), alice), release,
+		newHold(selectSeats(seatedSection, 1, 1), alice))
+	h.startRulesVersion5()
+	h.expectStatus(reservation.StatusOperationIDRequired, release)
 }

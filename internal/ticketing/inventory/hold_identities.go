@@ -67,9 +67,25 @@ func (m *Machine) addIdentity(owner *recordOwner, identity uint64, value, genera
 	}
 }
 
+// The values of the identity of a release or an extension without an operation ID.
+const (
+	valueOfAnyAttempt = 1 // Before ruleReleaseAttempts.
+	valueOfOneAttempt = 2
+)
+
+// hashUpdate returns the identity of a release or an extension without an operation ID.
+func (m *Machine) hashUpdate(owner *recordOwner, event *reservation.Event, attempt uint32) uint64 {
+	arguments := clearIgnoredFields(event)
+	if event.Operation == reservation.OperationReleaseReservation && m.hasRule(ruleReleaseAttempts) {
+		arguments.Value = attempt
+	}
+	return hashEvent(owner.keySeed, arguments)
+}
+
 // hasEqualUpdate reports whether a release or an extension without an operation ID has applied with these arguments.
 func (m *Machine) hasEqualUpdate(owner *recordOwner, event *reservation.Event) bool {
-	return m.findIdentity(owner, hashEvent(owner.keySeed, clearIgnoredFields(event))) != 0
+	return m.findIdentity(owner, m.hashUpdate(owner, event, event.GetAttempt())) != 0 ||
+		event.GetAttempt() != 0 && m.findIdentity(owner, m.hashUpdate(owner, event, 0)) == valueOfAnyAttempt
 }
 
 // makeIdentityValue combines the hash of an event's arguments and chain with the channel of its reservation.
@@ -87,7 +103,11 @@ func (m *Machine) recordUpdateIdentity(
 		generation = m.renewGeneration(owner, holdEnd)
 	}
 	if event.OperationID.IsZero() {
-		m.addIdentity(owner, hashEvent(owner.keySeed, clearIgnoredFields(event)), 1, generation, holdEnd)
+		value := uint32(valueOfAnyAttempt)
+		if m.hasRule(ruleReleaseAttempts) {
+			value = valueOfOneAttempt
+		}
+		m.addIdentity(owner, m.hashUpdate(owner, event, event.GetAttempt()), value, generation, holdEnd)
 		return
 	}
 	argumentHash := hashEvent(owner.keySeed^m.chainContext.getStoredHash(true), clearIgnoredFields(event))

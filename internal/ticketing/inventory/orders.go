@@ -38,8 +38,7 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 		return m.transferOrder(event, result)
 	}
 	tickets, status := m.selectOrderTickets(&event)
-	if status != reservation.StatusCustomerMismatch && m.needsUnsoldReservation(&event) &&
-		m.hasTransferredSeat(&event) {
+	if status != reservation.StatusCustomerMismatch && m.needsUnsoldReservation(&event) && m.hasMovedSale(&event) {
 		return m.rejectCancellation(&event)
 	}
 	if status == reservation.StatusReservationNotFound && m.hasRule(ruleRetriesBeforeState) &&

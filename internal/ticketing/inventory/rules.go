@@ -72,6 +72,7 @@ const (
 
 const (
 	ruleRejectedConfirmations = rule(wire.RulesVersion5) // A rejected confirmation sells no later hold.
+	ruleReleaseAttempts       = rule(wire.RulesVersion5) // A whole release without an ID applies once per attempt.
 	ruleWideCustomerHash      = rule(wire.RulesVersion5) // A compacted reservation has 64 bits of its customer.
 )
 

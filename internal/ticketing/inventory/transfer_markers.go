@@ -34,9 +34,19 @@ func (m *Machine) addTransferMarker(id *reservation.ID, showIndex uint32) {
 	}
 }
 
-// hasTransferredSeat reports whether the reservation of a normalized event has transferred a seat in its scope.
-func (m *Machine) hasTransferredSeat(event *reservation.Event) bool {
-	return m.hasTransferMarker(&event.ReservationID, func(showIndex uint32) bool {
-		return event.Flags&reservation.FlagOneShow == 0 || showIndex == m.findShow(event.Show)
-	})
+// hasMovedSale reports whether a sale in the scope of a normalized event may last elsewhere: after a transfer, or after
+// an exchange into another show.
+func (m *Machine) hasMovedSale(event *reservation.Event) bool {
+	id := &event.ReservationID
+	if event.Flags&reservation.FlagOneShow != 0 {
+		if showIndex := m.findShow(event.Show); showIndex == 0 || !m.hasTombstone(id, showIndex) {
+			return false
+		}
+		for index := m.getFirstTicket(m.findReservation(id)); index != 0; index = m.getNextTicket(index) {
+			if m.tickets.get(index).State == reservation.SeatSold {
+				return true
+			}
+		}
+	}
+	return m.hasTransferMarker(id, func(uint32) bool { return true })
 }

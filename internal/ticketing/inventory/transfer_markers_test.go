@@ -23,3 +23,15 @@ func TestTransferredSeatRejectsACancellation(t *testing.T) {
 		h.expectStatus(expected, cancellation.WithOperationID(makeID(3)))
 	}
 }
+
+func TestExchangeIntoAnotherShowRejectsTheCancellationOfTheFirst(t *testing.T) {
+	h, seats := newVenue(t, 10), selectSeats(seatedSection, 0, 2)
+	otherSeats := reservation.Seats{Show: 7, Quantity: 2}
+	h.expectOK(reservation.NewCreateShow(otherSeats.Show, 0), reservation.NewCreateSection(otherSeats.Show, 0, 10))
+	h.sellSeats(seats, alice)
+	h.expectChain(reservation.StatusOK, reservation.NewRefund(seats, alice), newHold(otherSeats, alice),
+		reservation.NewConfirm(otherSeats, alice))
+	cancellation := reservation.NewReleaseReservation(alice).WithOperationID(bob).WithShow(seats.Show)
+	h.expectStatus(reservation.StatusAlreadyConfirmed, cancellation)
+	h.expectOK(reservation.NewRefund(otherSeats, alice), cancellation)
+}

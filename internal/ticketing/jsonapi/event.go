@@ -31,7 +31,8 @@ type Event struct {
 	LineIndex *uint32 `json:"line_index,omitempty"`
 	// IsExclusiveLine makes LineIndex unique among the show's sections.
 	IsExclusiveLine bool `json:"exclusive_line,omitempty"`
-	// Attempt distinguishes a hold from an ended one of the same seats or order line.
+	// Attempt distinguishes a hold from an ended one of the same seats or order line, or a whole release from an
+	// earlier one.
 	Attempt *uint32 `json:"attempt,omitempty"`
 	// IsExpiredOnly restricts release_reservation to expired holds.
 	IsExpiredOnly bool `json:"expired_only,omitempty"`
@@ -193,7 +194,7 @@ var operationFields = [256]struct{ required, optional fieldSet }{
 	reservation.OperationLookupSectionRanking: {fieldsOfSection, 0},
 
 	reservation.OperationConfirmReservation: {fieldReservationID, fieldsOfOrder | fieldUserData},
-	reservation.OperationReleaseReservation: {fieldReservationID, fieldsOfOrder | fieldExpiredOnly},
+	reservation.OperationReleaseReservation: {fieldReservationID, fieldsOfOrder | fieldExpiredOnly | fieldAttempt},
 	reservation.OperationExtendReservation:  {fieldReservationID | fieldTimeout, fieldsOfOrder},
 	reservation.OperationRefundReservation:  {fieldReservationID, fieldsOfOrder},
 	reservation.OperationTransferReservation: {fieldReservationID | fieldTargetReservationID | fieldCustomerID,

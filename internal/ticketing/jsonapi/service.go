@@ -272,6 +272,6 @@ func GetCancellationWarning(operation reservation.Operation, status reservation.
 	if operation != reservation.OperationReleaseReservation || status != reservation.StatusOperationIDRequired {
 		return ""
 	}
-	return "; to keep the order open or to free seats beside a sold one, also name the seats, " +
-		"because a whole release with an ID is a cancellation"
+	return "; to keep the order open or to free seats beside a sold one, set a new attempt instead, or " +
+		"also name the seats, because a whole release with an ID is a cancellation"
 }

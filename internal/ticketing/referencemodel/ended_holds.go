@@ -183,11 +183,21 @@ func (m *Model) recordHold(hold reservation.Event, firstSeat uint32, isRepeated 
 	}
 }
 
+// describeUpdate returns the arguments of a release or an extension. Those alone stand for any attempt.
+func (m *Model) describeUpdate(event reservation.Event) reservation.Event {
+	arguments := getArguments(event)
+	if event.Operation == reservation.OperationReleaseReservation && m.rulesVersion >= wire.RulesVersion5 {
+		arguments.Value, arguments.TimeoutSeconds = event.GetAttempt(), 1
+	}
+	return arguments
+}
+
 // mayRepeatUpdate reports whether a release or an extension may have applied before.
 func (m *Model) mayRepeatUpdate(event reservation.Event) bool {
 	isFirstRelease := func(seat seatKey) bool { return !m.hasFact(describeEndedSeat(event.ReservationID, seat)) }
-	return !m.isKnownToBeNew(event) && (m.hasFact(getArguments(event)) ||
-		event.Operation == reservation.OperationRelease && !slices.ContainsFunc(listSeats(event), isFirstRelease))
+	return !m.isKnownToBeNew(event) &&
+		(m.hasFact(m.describeUpdate(event)) || m.hasFact(getArguments(event)) ||
+			event.Operation == reservation.OperationRelease && !slices.ContainsFunc(listSeats(event), isFirstRelease))
 }
 
 func (m *Model) endsReservation(event reservation.Event) bool {
@@ -212,7 +222,7 @@ func (m *Model) recordRelease(event reservation.Event, tickets []*ticket) {
 		m.renewFacts(id, m.now)
 	}
 	if !hasOperationID(event) && (hasHold || event.Operation.IsWholeReservation()) {
-		m.addFact(getArguments(event), hasHold)
+		m.addFact(m.describeUpdate(event), hasHold)
 	}
 }
 

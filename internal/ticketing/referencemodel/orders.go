@@ -39,9 +39,7 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 		return event.Operation != reservation.OperationConfirmReservation &&
 			(t.state == reservation.SeatSold) != isRefund
 	})
-	hasSale := containsState(owned, reservation.SeatSold) || slices.ContainsFunc(m.lostTickets, func(t ticket) bool {
-		return t.isMarkedTransfer && t.reservationID == event.ReservationID && (!hasShow || t.show == event.Show)
-	})
+	hasSale := containsState(owned, reservation.SeatSold) || m.hasMovedSale(event)
 	switch {
 	case event.ReservationID.IsZero():
 		return newResult(reservation.StatusInvalidReservationID)
@@ -70,6 +68,19 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 		result.ExpiresAt = slices.MinFunc(addressed, compareExpiries).getShownExpiry()
 	}
 	return result
+}
+
+// hasMovedSale reports whether the reservation has lost a seat in the event's scope, and has sold or transferred any.
+func (m *Model) hasMovedSale(event reservation.Event) bool {
+	isSale := func(t ticket) bool { return t.reservationID == event.ReservationID && t.state == reservation.SeatSold }
+	hasTransfer := slices.ContainsFunc(m.lostTickets, func(t ticket) bool {
+		return t.isMarkedTransfer && t.reservationID == event.ReservationID
+	})
+	if event.Flags&reservation.FlagOneShow == 0 {
+		return hasTransfer
+	}
+	return m.hasLost(event, func(ticket) bool { return true }) &&
+		(hasTransfer || slices.ContainsFunc(m.tickets, isSale))
 }
 
 func (m *Model) endEmptyReservation(event reservation.Event) reservation.Result {

@@ -23,7 +23,7 @@ class Hold(Event, frozen=True, kw_only=True, tag="hold"):
     accessible: bool | None = None
     allocation: str | None = None
     attempt: int | None = None
-    """A new number holds seats again after their release or expiry. 0 if absent."""
+    """A new number repeats an ended hold or a whole release. 0 if absent."""
     customer_id: UUID | None = None
     price_level: str | None = None
     quantity: int | None = None
@@ -148,7 +148,7 @@ class HoldBestAvailable(Event, frozen=True, kw_only=True, tag="hold_best_availab
     accessible: bool | None = None
     allocation: str | None = None
     attempt: int | None = None
-    """A new number holds seats again after their release or expiry. 0 if absent."""
+    """A new number repeats an ended hold or a whole release. 0 if absent."""
     customer_id: UUID | None = None
     exclusive_line: bool | None = None
     """Makes line_index unique among the sections of the show."""
@@ -180,6 +180,8 @@ class ConfirmReservation(Event, frozen=True, kw_only=True, tag="confirm_reservat
 
 class ReleaseReservation(Event, frozen=True, kw_only=True, tag="release_reservation"):
     reservation_id: UUID
+    attempt: int | None = None
+    """A new number repeats an ended hold or a whole release. 0 if absent."""
     customer_id: UUID | None = None
     expired_only: bool | None = None
     """Removes only the expired holds, so that the rest can be confirmed."""
@@ -222,7 +224,7 @@ class HoldInShow(Event, frozen=True, kw_only=True, tag="hold_in_show"):
     accessible: bool | None = None
     allocation: str | None = None
     attempt: int | None = None
-    """A new number holds seats again after their release or expiry. 0 if absent."""
+    """A new number repeats an ended hold or a whole release. 0 if absent."""
     customer_id: UUID | None = None
     first_section: str | None = None
     first_section_id: int | None = None

@@ -27,7 +27,7 @@ public final class Events {
       return (Hold) copyWithField("allocation", value);
     }
 
-    /** A new number holds seats again after their release or expiry. 0 if absent. */
+    /** A new number repeats an ended hold or a whole release. 0 if absent. */
     public Hold withAttempt(long value) {
       return (Hold) copyWithField("attempt", value);
     }
@@ -343,7 +343,7 @@ public final class Events {
       return (HoldBestAvailable) copyWithField("allocation", value);
     }
 
-    /** A new number holds seats again after their release or expiry. 0 if absent. */
+    /** A new number repeats an ended hold or a whole release. 0 if absent. */
     public HoldBestAvailable withAttempt(long value) {
       return (HoldBestAvailable) copyWithField("attempt", value);
     }
@@ -435,6 +435,11 @@ public final class Events {
     public ReleaseReservation(UUID reservationId) {
       super("release_reservation", Kind.SALE);
       setField("reservation_id", reservationId);
+    }
+
+    /** A new number repeats an ended hold or a whole release. 0 if absent. */
+    public ReleaseReservation withAttempt(long value) {
+      return (ReleaseReservation) copyWithField("attempt", value);
     }
 
     public ReleaseReservation withCustomerId(UUID value) {
@@ -542,7 +547,7 @@ public final class Events {
       return (HoldInShow) copyWithField("allocation", value);
     }
 
-    /** A new number holds seats again after their release or expiry. 0 if absent. */
+    /** A new number repeats an ended hold or a whole release. 0 if absent. */
     public HoldInShow withAttempt(long value) {
       return (HoldInShow) copyWithField("attempt", value);
     }

@@ -1,0 +1,61 @@
+package changefeed
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/internal/ticketing/inventory"
+	"github.com/palomar-seats/packlog/statestore"
+)
+
+func (f *fixture) findWrongChanges() error {
+	if actual, _ := f.readToEnd("1"); !bytes.HasPrefix(bytes.Join(f.expected, nil), actual) {
+		return errors.New("the stream has changes that no majority has computed")
+	}
+	return nil
+}
+
+func TestKnownBugReplayBeforeAGapIsUnchecked(t *testing.T) {
+	const lastOpBeforeGap, firstOpAfterGap = 280, 290
+	f, _ := newAgreedFixture(t, 40, 260)
+	require.NoError(t, f.findWrongChanges())
+
+	f, _ = newAgreedFixture(t, 40, 260)
+	replayed, newStateMachine := &omittingMachine{}, f.Source.Application.NewStateMachine
+	f.Source.Application.NewStateMachine = func(s *statestore.Store, l packlog.Limits) (packlog.StateMachine, error) {
+		machine, err := newStateMachine(s, l)
+		replayed = machine.(*omittingMachine)
+		return machine, err
+	}
+	f.Source.GetCommittedRange = func() (uint64, uint64, error) {
+		if replayed.op < lastOpBeforeGap {
+			return 1, lastOpBeforeGap, nil
+		}
+		return firstOpAfterGap, f.State.Head.Op, nil
+	}
+	knownbug.ExpectFailure(t, f.findWrongChanges())
+}
+
+func TestKnownBugNoMajorityChecksTheChangesOfRulesVersion3(t *testing.T) {
+	findWrongChanges := func(version wire.RulesVersion) error {
+		f := newFixture(t, 1, 1<<30)
+		f.CompleteHeader = func(header *wire.PrepareHeader) { header.RulesVersion = version }
+		f.commitPrepares(30)
+		f.feed.LimitChanges(&f.State.Head, f.State.Executor.GetResultsDigest())
+		application := *f.Source.Application
+		application.NewStateMachine = func(s *statestore.Store, l packlog.Limits) (packlog.StateMachine, error) {
+			machine, err := inventory.NewStateMachine(s, l)
+			require.NoError(t, err)
+			return &omittingMachine{Machine: machine.(*inventory.Machine), firstOmittedOp: 10}, nil
+		}
+		f.Source.Application = &application
+		return f.findWrongChanges()
+	}
+	require.NoError(t, findWrongChanges(wire.RulesVersion4))
+	knownbug.ExpectFailure(t, findWrongChanges(wire.RulesVersion3))
+}
