@@ -59,10 +59,6 @@ type Executor struct {
 	machine  machine
 	task     Task // For Execute.
 
-	// Rejected holds the requests that Apply skips. Current is the one that it executes.
-	Rejected map[system.RejectRequest]bool
-	Current  system.RejectRequest
-
 	usesCatalogLineage bool // Set by UseCatalogLineage.
 	catalogLineage     atomic.Pointer[changestream.Lineage]
 
@@ -163,7 +159,6 @@ func (e *Executor) Apply(task *Task) {
 			e.prefetchAhead(task, index, int(commandsStart), resultsOffset)
 		}
 		batch := &task.batches[index]
-		e.Current = system.RejectRequest{Checksum: task.header.Checksum, BatchIndex: index}
 		size := batch.getResultsSize()
 		results := task.results[resultsOffset:][:size:size]
 		if e.machine.actorObserver != nil {
@@ -237,12 +232,6 @@ func (e *Executor) applyKeyedBatch(batch *decodedBatch, commands, results []byte
 }
 
 func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte) (resultsHash uint64) {
-	if e.Rejected[e.Current] {
-		for index := range results {
-			results[index] = 0xff
-		}
-		return e.addToDigestIfEnabled(results)
-	}
 	if e.machine.compiler == nil {
 		clear(results)
 	}

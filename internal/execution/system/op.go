@@ -33,13 +33,6 @@ type Op struct {
 	// ChangeMembership ends the stores of the removed members. Package vsr interprets it before its execution.
 	ChangeMembership *wire.Membership `json:"change_membership,omitzero"`
 	RaiseLimit       *RaiseLimit      `json:"raise_limit,omitzero"`
-	RejectRequest    *RejectRequest   `json:"reject_request,omitzero"`
-}
-
-// RejectRequest names a request of an earlier prepare that has panicked.
-type RejectRequest struct {
-	Checksum   wire.Checksum `json:"checksum"`
-	BatchIndex int           `json:"batch_index"`
 }
 
 // RaiseLimit raises the limit of a session table, which stores it. The executor applies it.

@@ -33,7 +33,7 @@ func (s *State) startFormat(header *wire.PrepareHeader) {
 // apply executes the op of the prepare with header. After an error the caller discards s.
 func (s *State) apply(op Op, header *wire.PrepareHeader) error {
 	switch {
-	case op.Barrier != nil, op.RejectRequest != nil:
+	case op.Barrier != nil:
 		return nil
 	case op.ChangeMembership != nil:
 		for index, store := range s.Catalog.Stores {
