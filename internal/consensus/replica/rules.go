@@ -23,6 +23,12 @@ func (r *Replica) checkRecoveredRules(recovered *storage.Recovered) error {
 // checkPeerRules covers every prepare and checkpoint that message can carry or refer to. A failed
 // replica writes and executes nothing more.
 func (r *Replica) checkPeerRules(message *wire.PeerMessage) error {
+	// The committed log has every op of an earlier view that ever commits, and this replica takes no other from it.
+	committed := r.protocol.GetCommittedHeader()
+	if message.Head.View < committed.View &&
+		r.Limits.Protocol.RulesVersions.CheckExecutable(committed.Op, committed.RulesVersion) == nil {
+		return nil
+	}
 	if err := r.Limits.Protocol.RulesVersions.CheckExecutable(message.Head.Op, message.HeadRulesVersion); err != nil {
 		return fmt.Errorf("the log of replica %d: %w", r.membership.GetID(int(message.Sender)), err)
 	}
