@@ -92,6 +92,7 @@ func (p *Program) newNodeCommand(
 		if err != nil {
 			return fmt.Errorf("standard error: %w", err)
 		}
+		logging.StartCrashWatchdog()
 		options.LogQueue = logging.NewQueue(logOutput)
 		defer options.LogQueue.Close()
 		if options.Logger, err = options.LogQueue.NewLogger(logFormat, logLevel); err != nil {

@@ -3,7 +3,6 @@ package logging
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -71,17 +69,4 @@ func TestSocketKeepsItsModeAndIsReplacedOnlyWhileFull(t *testing.T) {
 	if _, err := output.Write([]byte("line\n")); !errors.Is(err, unix.EPIPE) {
 		t.Fatalf("Write without a reader returned %v, expected EPIPE", err)
 	}
-}
-
-func TestKnownBugCrashTraceThatFillsASocketBlocks(t *testing.T) {
-	_, writer, _ := createSocketOutput(t)
-	var err error
-	for err == nil { // The runtime writes a trace directly to the descriptor.
-		err = unix.Send(int(writer.Fd()), []byte("goroutine "), unix.MSG_DONTWAIT)
-	}
-	var violation error
-	if errors.Is(err, unix.EAGAIN) && isBlockingSocket(t, writer) {
-		violation = fmt.Errorf("descriptor %d is a full socket without O_NONBLOCK", writer.Fd())
-	}
-	knownbug.ExpectFailure(t, violation)
 }
