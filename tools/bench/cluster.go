@@ -38,6 +38,8 @@ type targetCluster struct {
 	// nodeIDs includes the nodes that the fault schedule adds or removes.
 	admin   *admin.Client
 	nodeIDs []config.NodeID
+	// unreachableIDs are the replicas of a running cluster that have not answered before the load.
+	unreachableIDs []config.NodeID
 }
 
 func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCluster, error) {
@@ -160,6 +162,27 @@ func (target *targetCluster) getReplicaIndexes() []int {
 		}
 	}
 	return indexes
+}
+
+// findUnreachableReplicas returns the replicas among ids that give no status within 5 s.
+func (target *targetCluster) findUnreachableReplicas(ctx context.Context, ids []config.NodeID) []config.NodeID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id config.NodeID) bool {
+		if id.Kind != config.KindReplica {
+			return true
+		}
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		_, err := target.admin.GetStatus(ctx, id)
+		return err == nil
+	})
+}
+
+// selectComparedReplicas omits those of unreachableIDs that still do not answer.
+func (target *targetCluster) selectComparedReplicas(ctx context.Context) (indexes []int, omittedIDs []config.NodeID) {
+	omittedIDs = target.findUnreachableReplicas(ctx, target.unreachableIDs)
+	return slices.DeleteFunc(target.getReplicaIndexes(), func(index int) bool {
+		return slices.Contains(omittedIDs, config.NewReplicaID(index))
+	}), omittedIDs
 }
 
 func (target *targetCluster) getUnexpectedExits() []error {

@@ -167,6 +167,9 @@ func (c *coordinator) prepareRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.cluster.local == nil {
+		c.cluster.unreachableIDs = c.cluster.findUnreachableReplicas(ctx, c.cluster.nodeIDs)
+	}
 	if (options.hasReaders() || w.Clients.CountHTTPClients() > 0) && len(c.cluster.httpAddresses) == 0 {
 		return errors.New("readers and protocol http need the http_address of a gateway: pass a cluster file that " +
 			"has one with --config")
@@ -416,7 +419,12 @@ func (c *coordinator) runFinalChecks(ctx context.Context) error {
 	default:
 		agreementContext, cancel := context.WithTimeout(ctx, agreementTimeout)
 		defer cancel()
-		checkpoint, err := c.cluster.admin.CompareStateHashes(agreementContext, c.cluster.getReplicaIndexes())
+		indexes, omittedIDs := c.cluster.selectComparedReplicas(agreementContext)
+		if len(omittedIDs) > 0 {
+			skipReasons[checker.CheckReplicas] = fmt.Sprintf("%v: no answer before and after the load", omittedIDs)
+		}
+		c.printProgress("Comparing the state hashes of replicas %v, for up to %v", indexes, agreementTimeout)
+		checkpoint, err := c.cluster.admin.CompareStateHashes(agreementContext, indexes)
 		if lastOp = checkpoint.Op; ctx.Err() != nil {
 			skipChecks("the run was interrupted", checker.CheckReplicas, checker.CheckReplicas)
 			skipReasons[checker.CheckRestore] = "the run was interrupted"
