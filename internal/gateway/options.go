@@ -38,6 +38,8 @@ type Options struct {
 	Authenticator Authenticator
 	// CheckRegistry, if not nil, fails while Authenticator may lack a revocation. The gateway then serves no client.
 	CheckRegistry func() error
+	// GetLineageRoots, if not nil, returns wire.ClientLineage.Roots. Any core calls it, so it must not block.
+	GetLineageRoots func() [][4]byte
 	// SessionIdleTimeout is the cluster's limit. Clients refresh their session four times within
 	// it, and a connection that is silent for longer is closed. Zero disables both.
 	SessionIdleTimeout time.Duration

@@ -31,6 +31,9 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 	}
 	switch clusterID := wire.ClusterID(hello.ClusterID); {
 	case clusterID != wire.ClusterID{} && clusterID != g.options.ClusterID:
+		if err == nil {
+			g.sendLineage(client, &hello)
+		}
 		g.failClient(client, wire.ClientErrorWrongCluster,
 			fmt.Sprintf("the client expects cluster %s, but the gateway belongs to cluster %s", clusterID,
 				g.options.ClusterID))
@@ -72,6 +75,15 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 		g.openClientSession(client, hello.Session)
 	}
 	return nil
+}
+
+// sendLineage lets an authenticated client decide whether this cluster is a restore of the one that hello names.
+func (g *Gateway) sendLineage(client *Client, hello *wire.ClientHello) {
+	if hello.AcceptsLineage && g.options.GetLineageRoots != nil && client.principal.Role.CanSendRequests() &&
+		hello.Application.Normalize() == g.options.Application.Normalize() {
+		lineage := wire.ClientLineage{ClusterID: g.options.ClusterID, Roots: g.options.GetLineageRoots()}
+		g.sendFrame(client, wire.AppendClientLineage(g.frame[:0], lineage))
+	}
 }
 
 func (g *Gateway) handlePing(client *Client, frame wire.ClientFrame) error {

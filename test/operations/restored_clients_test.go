@@ -89,19 +89,33 @@ func TestRestoredClusterNamesItsSourceToHTTPCallers(t *testing.T) {
 	}
 }
 
-func TestKnownBugBinaryClientStopsAtARestore(t *testing.T) {
-	t.Parallel()
+// submitAfterRestore returns the error of the first call that a running client makes in a new session.
+func submitAfterRestore(t *testing.T, configure func(*client.Config)) error {
 	hosts := allocateReplicaHosts()
 	d := initializePlainCluster(t, hosts)
 	d.startAndBootstrap()
-	session, err := client.Connect(t.Context(),
-		client.Config{Addresses: d.cluster.GetClientAddresses(), RequestTimeout: waitTimeout})
+	settings := client.Config{Addresses: d.cluster.GetClientAddresses(), RequestTimeout: waitTimeout}
+	configure(&settings)
+	session, err := client.Connect(t.Context(), settings)
 	require.NoError(t, err)
-	defer func() { _ = session.Shutdown(t.Context()) }() // It returns the refusal.
+	defer func() { _ = session.Shutdown(t.Context()) }() // It may return a refusal.
 	d.restoreOnHosts(hosts)
 	if _, err = session.Submit(t.Context(), reservation.NewLookupShow(1)); errors.Is(err, client.ErrHistoryChanged) {
 		_, err = session.Submit(t.Context(), reservation.NewLookupShow(1))
 	}
+	return err
+}
+
+func TestBinaryClientFollowsARestore(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, submitAfterRestore(t, func(*client.Config) {}))
+}
+
+func TestKnownBugClientWithOneKnownGatewayStopsAtARestore(t *testing.T) {
+	t.Parallel()
+	err := submitAfterRestore(t, func(settings *client.Config) {
+		settings.Addresses, settings.DisableDiscovery = settings.Addresses[:1], true
+	})
 	if err != nil && !strings.Contains(err.Error(), "wrong_cluster") {
 		t.Fatal(err)
 	}

@@ -16,6 +16,7 @@ export const FRAME_TYPES = {
   topology: 11,
   history: 12,
   refusal: 13,
+  lineage: 14,
 } as const;
 
 /** The flags of a hello. */
@@ -25,6 +26,7 @@ export const HELLO_FLAGS = {
   acceptsTopology: 4,
   acceptsHistory: 8,
   acceptsRefusals: 16,
+  acceptsLineage: 32,
 } as const;
 /** The flags of a ping. */
 export const PING_FLAGS = { refreshSession: 1, standby: 2 } as const;
@@ -37,6 +39,9 @@ const HEADER_SIZE = 8;
 const REPLY_HEADER_SIZE = 24;
 const REFUSAL_HEADER_SIZE = 20;
 const TOPOLOGY_HEADER_SIZE = 12;
+const LINEAGE_HEADER_SIZE = 24;
+const ROOT_SIZE = 4;
+const MAX_ROOT_COUNT = 256;
 const MAX_FRAME_SIZE = 8216;
 const MAX_ERROR_TEXT_SIZE = 1024;
 
@@ -73,6 +78,7 @@ export type GatewayFrame =
   | { type: 'pong'; outageMs: number; recentLatencyMs?: number }
   | { type: 'topology'; connectionCount: number; sender: Gateway | undefined; gateways: Gateway[] }
   | { type: 'history'; id: string; root: number; forkNumber: number }
+  | { type: 'lineage'; clusterId: string; roots: number[] }
   | { type: 'close' };
 
 /** The GatewayFrame of one type. */
@@ -127,6 +133,10 @@ function isValidHeader(type: number, size: number): boolean {
     case FRAME_TYPES.reply: {
       const resultCount = (size - REPLY_HEADER_SIZE) / RESULT_SIZE;
       return Number.isInteger(resultCount) && resultCount >= 0 && resultCount <= MAX_EVENT_COUNT;
+    }
+    case FRAME_TYPES.lineage: {
+      const rootCount = (size - LINEAGE_HEADER_SIZE) / ROOT_SIZE;
+      return Number.isInteger(rootCount) && rootCount >= 0 && rootCount <= MAX_ROOT_COUNT;
     }
     case FRAME_TYPES.error:
       return size >= HEADER_SIZE && size <= HEADER_SIZE + MAX_ERROR_TEXT_SIZE;
@@ -184,6 +194,14 @@ function decodeFrame(frame: Buffer): GatewayFrame {
         sequence: Number(frame.readBigUInt64LE(8)),
         retryAfterMs: frame.readUInt32LE(16),
         text: frame.toString('utf8', REFUSAL_HEADER_SIZE),
+      };
+    case FRAME_TYPES.lineage:
+      return {
+        type: 'lineage',
+        clusterId: frame.toString('hex', HEADER_SIZE, LINEAGE_HEADER_SIZE),
+        roots: Array.from({ length: (frame.length - LINEAGE_HEADER_SIZE) / ROOT_SIZE }, (_, index) =>
+          frame.readUInt32LE(LINEAGE_HEADER_SIZE + index * ROOT_SIZE),
+        ),
       };
     case FRAME_TYPES.error:
       return { type: 'error', code: frame.readUInt8(5), text: frame.toString('utf8', HEADER_SIZE) };

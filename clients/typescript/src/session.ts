@@ -50,6 +50,7 @@ export class Session implements PolicyOwner {
   /** Receives undefined for each welcome, and an error when connecting has failed. */
   onConnect: ((error?: PacklogError) => void) | undefined;
   isCloseSent = false;
+  readonly usedRoots: Set<number> | undefined;
   readonly counts: Counts = {
     failedCount: 0,
     moveCount: 0,
@@ -94,6 +95,7 @@ export class Session implements PolicyOwner {
     this.#settings = settings;
     this.#hasher = hasher;
     this.#clusterId = settings.clusterId;
+    this.usedRoots = settings.clusterId === undefined ? new Set() : undefined;
     const addresses = settings.addresses.map(({ text }) => text);
     const directory = new GatewayDirectory(addresses, !settings.disableDiscovery, new Jitter(Math.random));
     this.#policy = this.#startPolicy(directory, directory.entries[randomInt(addresses.length)] as GatewayEntry);
@@ -220,7 +222,12 @@ export class Session implements PolicyOwner {
     }
     this.#id = session;
     this.#clusterId = clusterId;
+    if (this.#histories.current !== undefined) this.usedRoots?.add(this.#histories.current.root);
     return undefined;
+  }
+
+  pinCluster(clusterId: string): void {
+    this.#clusterId = clusterId;
   }
 
   acceptHistory(history: FrameOfType<'history'>, entry: GatewayEntry): Error | undefined {
@@ -384,7 +391,11 @@ export class Session implements PolicyOwner {
     const { token, disableStandby } = this.#settings;
     const listFlags = disableStandby ? 0 : HELLO_FLAGS.acceptsGateways | HELLO_FLAGS.acceptsTopology;
     const flags =
-      listFlags | HELLO_FLAGS.acceptsHistory | HELLO_FLAGS.acceptsRefusals | (isStandby ? HELLO_FLAGS.standby : 0);
+      listFlags |
+      HELLO_FLAGS.acceptsHistory |
+      HELLO_FLAGS.acceptsRefusals |
+      HELLO_FLAGS.acceptsLineage |
+      (isStandby ? HELLO_FLAGS.standby : 0);
     return encodeHello({ clusterId: this.#clusterId, session: this.#id, secret: this.#secret, token, flags });
   }
 

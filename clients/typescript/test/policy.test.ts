@@ -55,7 +55,8 @@ class TraceReplay implements PolicyOwner {
       HELLO_FLAGS.acceptsGateways |
       HELLO_FLAGS.acceptsTopology |
       HELLO_FLAGS.acceptsHistory |
-      HELLO_FLAGS.acceptsRefusals;
+      HELLO_FLAGS.acceptsRefusals |
+      HELLO_FLAGS.acceptsLineage;
     this.outputs.push(`dial ${connection.entry.address}`);
     return {
       sendHello: (isStandby) => this.outputs.push(`hello ${number} ${flags | (isStandby ? HELLO_FLAGS.standby : 0)}`),

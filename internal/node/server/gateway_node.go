@@ -47,6 +47,8 @@ type GatewayNodeOptions struct {
 	Credentials *credentials.Node
 	// CheckRegistry is that of gateway.Options.
 	CheckRegistry func() error
+	// GetLineageRoots is that of gateway.Options.
+	GetLineageRoots func() [][4]byte
 	// IsEmbedded says that a replica shares the process, and so its descriptors.
 	IsEmbedded bool
 	// ForkID is that of gateway.Options.
@@ -186,6 +188,7 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		Application:             cluster.Application,
 		Authenticator:           n.options.Credentials,
 		CheckRegistry:           n.options.CheckRegistry,
+		GetLineageRoots:         n.options.GetLineageRoots,
 		SessionIdleTimeout:      time.Duration(cluster.Limits.SessionIdleTimeout),
 		MaxPackSize:             int(tuning.MaxPackBytes),
 		PipelineDepth:           tuning.PipelineDepth,

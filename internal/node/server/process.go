@@ -221,16 +221,20 @@ func (p *process) serve(ctx context.Context, isNullServer bool) (err error) {
 	if err := p.startRegistrySync(); err != nil {
 		return err
 	}
+	lineage := newLineageCache()
 	p.gateway, err = StartGatewayNode(GatewayNodeOptions{
 		Cluster: p.Cluster, ListenAddress: p.addresses.GetListenAddress(p.addresses.ClientAddress),
 		ClientAddress: p.addresses.ClientAddress, Admission: p.Application.Admission, ForkID: p.forkID,
 		Credentials: p.credentials, IsEmbedded: p.replica != nil, NullServer: isNullServer, Logger: p.Logger,
-		CheckRegistry: p.checkRegistry,
+		CheckRegistry: p.checkRegistry, GetLineageRoots: lineage.getRoots,
 	})
 	if err != nil {
 		return err
 	}
 	p.superviseNode(p.gateway)
+	lineageContext, cancelLineage := context.WithCancel(ctx)
+	defer cancelLineage()
+	go lineage.serveRequests(lineageContext, p)
 	p.httpBudget = p.gateway.newHTTPConnectionBudget()
 	httpServer, err := p.startHTTPAPI()
 	if err != nil {

@@ -49,6 +49,8 @@ type Connection struct {
 	handshakeSpread time.Duration
 	// ticket is the one to redeem until SetTicket, and then its successor. It may be nil.
 	ticket *datagram.Ticket
+	// lineage is nil unless the gateway has described another cluster.
+	lineage *wire.ClientLineage
 }
 
 // health says whether an open connection is expected to serve requests.
@@ -87,6 +89,7 @@ func (c *Connection) OnConnected(now time.Duration) {
 		ClusterID: s.group.config.ClusterID, Session: s.id, Secret: s.secret, Token: s.group.config.Token,
 		AcceptsGateways: s.isStandbyEnabled, AcceptsTopology: s.isStandbyEnabled, IsStandby: s.hasService(),
 		Application: s.group.config.Application, AcceptsHistory: true, AcceptsRefusals: true,
+		AcceptsLineage: true,
 	}
 	if s.group.directory.hasSeenWelcome {
 		hello.ClusterID = s.group.directory.clusterID
@@ -144,6 +147,12 @@ func (c *Connection) handleFrame(now time.Duration, frame wire.ClientFrame) erro
 			return err
 		}
 		return c.handleHistory(id)
+	case frameType == wire.ClientFrameLineage && c.state == StateHandshaking:
+		lineage, err := wire.ParseClientLineage(frame)
+		if err == nil {
+			c.lineage = &lineage
+		}
+		return err
 	case frameType == wire.ClientFramePong:
 		return c.handlePong(now, frame)
 	case frameType == wire.ClientFrameGateways || frameType == wire.ClientFrameTopology:
@@ -193,7 +202,8 @@ func (c *Connection) handleWelcome(now time.Duration, frame wire.ClientFrame) er
 	c.state, c.outageDeadline, c.hasServed = StateReady, 0, s.hasService() || s.window.pendingCount == 0
 	c.endPing()
 	s.id = welcome.Session
-	s.group.directory.recordWelcome(c.gatewayIndex, welcome.ClusterID)
+	s.group.directory.recordWelcome(c.gatewayIndex, welcome.ClusterID, s.group.histories.current)
+	s.dialer.restoreCheck = nil
 	s.refreshTime, s.keepAliveInterval = now, welcome.KeepAliveInterval
 	s.promoteCandidate(now)
 	return nil

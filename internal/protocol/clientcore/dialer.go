@@ -25,6 +25,8 @@ type dialer struct {
 	checkTime time.Duration
 	// failedIndexes lists the gateways that have failed in the current round.
 	failedIndexes []int32
+	// restoreCheck is nil unless one is in progress.
+	restoreCheck *restoreCheck
 	// preferredIndex is the gateway that the session uses while all are healthy. It keeps the load even.
 	preferredIndex    int32
 	knownGatewayCount int32
@@ -160,6 +162,9 @@ func (s *Session) getDialPenalty(now time.Duration, gatewayIndex int32) (total p
 	}
 	if slices.Contains(d.failedIndexes, gatewayIndex) {
 		total |= penaltyRecentFailure
+	}
+	if d.restoreCheck != nil && slices.Contains(d.restoreCheck.checkedIndexes, gatewayIndex) {
+		total |= penaltyRestoreChecked
 	}
 	if entry.Zone != "" && entry.Zone == entries[s.gatewayIndex].Zone {
 		total |= penaltySameZone

@@ -38,9 +38,11 @@ type directory struct {
 	isProxied bool
 	// hasSeveralZones describes listed.
 	hasSeveralZones bool
-	// clusterID is that of the last welcome. Every later connection must match it.
+	// clusterID is that of the last welcome, or from Session.checkRestore. Every later connection must match it.
 	clusterID      [16]byte
 	hasSeenWelcome bool
+	// roots has wire.HistoryID.GetRootPrefix of each history in which a session was open.
+	roots [][4]byte
 }
 
 func newDirectory(config *Config) directory {
@@ -59,8 +61,11 @@ func (g *Group) GetAddress(gatewayIndex int) string { return g.directory.entries
 
 func (g *Group) isLearned(gatewayIndex int32) bool { return int(gatewayIndex) >= g.config.GatewayCount }
 
-func (d *directory) recordWelcome(gatewayIndex int32, clusterID [16]byte) {
+func (d *directory) recordWelcome(gatewayIndex int32, clusterID [16]byte, historyID wire.HistoryID) {
 	d.entries[gatewayIndex].isVerified, d.clusterID, d.hasSeenWelcome = true, clusterID, true
+	if root := historyID.GetRootPrefix(); !historyID.IsZero() && !slices.Contains(d.roots, root) {
+		d.roots = append(d.roots, root)
+	}
 }
 
 // mayBeBalanced reports whether two connections to one address may reach different gateways.
@@ -118,15 +123,10 @@ func (g *Group) learnGateways(topology *wire.ClientTopology, gatewayIndex int32)
 
 // markUnlisted marks none of the configured gateways unless the cluster lists one of them.
 func (d *directory) markUnlisted(configuredCount int) {
-	isListed := func(entry gatewayEntry) bool {
-		return slices.ContainsFunc(d.listed, func(other wire.ClientGateway) bool {
-			return other.Address == entry.Address
-		})
-	}
 	configured := d.entries[:configuredCount]
-	hasListed := slices.ContainsFunc(configured, isListed)
+	hasListed := slices.ContainsFunc(configured, d.isListed)
 	for index, entry := range configured {
-		configured[index].isUnlisted = hasListed && !isListed(entry)
+		configured[index].isUnlisted = hasListed && !d.isListed(entry)
 	}
 }
 
@@ -147,6 +147,7 @@ const (
 	penaltyUnlisted
 	penaltyRecentFailure
 	penaltyConnected
+	penaltyRestoreChecked
 	penaltyExcluded
 )
 

@@ -151,6 +151,7 @@ func (s *Session) handleLostConnection(now time.Duration, c *Connection, reason 
 		s.handleRefusal(c, clientError)
 	}
 	isRoundComplete := s.recordFailure(c.gatewayIndex)
+	s.checkRestore(c)
 	switch {
 	case s.isFinished:
 	case s.active != nil:
@@ -182,7 +183,8 @@ func (s *Session) handleLostConnection(now time.Duration, c *Connection, reason 
 // misconfigured or outdated gateway.
 func (s *Session) handleRefusal(c *Connection, refusal wire.ClientError) {
 	switch {
-	case refusal.Code == wire.ClientErrorWrongCluster && s.group.isLearned(c.gatewayIndex):
+	case refusal.Code == wire.ClientErrorWrongCluster &&
+		(s.group.isLearned(c.gatewayIndex) || c.mayBeRestoredGateway()):
 	case refusal.Code != wire.ClientErrorSessionExpired:
 		s.refusal = refusal
 		s.dialer.refusalCount++

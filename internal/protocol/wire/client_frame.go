@@ -48,11 +48,13 @@ const (
 	ClientFrameHistory ClientFrameType = 12
 	// ClientFrameRefusal goes to a client whose hello has AcceptsRefusals.
 	ClientFrameRefusal ClientFrameType = 13
+	// ClientFrameLineage goes to a client whose hello has AcceptsLineage.
+	ClientFrameLineage ClientFrameType = 14
 )
 
 var clientFrameNames = [...]string{
 	"", "hello", "welcome", "request", "reply", "", "error", "ping", "pong", "close", "gateways", "topology", "history",
-	"refusal",
+	"refusal", "lineage",
 }
 
 // String returns the name of the frame type.
@@ -81,7 +83,7 @@ func SplitClientFrame(data []byte) (ClientFrame, error) {
 		return nil, fmt.Errorf("%w: size %d is outside %d..%d bytes (a request has at most %d events)",
 			ErrClientFrame, size, ClientHeaderSize, ClientMaxFrameSize, multibatch.MaxEventCount)
 	}
-	if frameType := ClientFrameType(data[4]); frameType < ClientFrameHello || frameType > ClientFrameRefusal {
+	if frameType := ClientFrameType(data[4]); frameType < ClientFrameHello || frameType > ClientFrameLineage {
 		return nil, fmt.Errorf("%w: unknown frame type %d", ErrClientFrame, data[4])
 	}
 	if len(data) < int(size) {

@@ -32,6 +32,7 @@ const (
 	clientHelloAcceptsTopology = 4
 	clientHelloAcceptsHistory  = 8
 	clientHelloAcceptsRefusals = 16
+	clientHelloAcceptsLineage  = 32
 )
 
 // ErrClientVersion is wrapped by the error for a hello of another format version.
@@ -57,6 +58,8 @@ type ClientHello struct {
 	AcceptsHistory bool
 	// AcceptsRefusals asks for a refusal frame instead of the reply to a refused request.
 	AcceptsRefusals bool
+	// AcceptsLineage asks for a lineage frame before the error for another ClusterID.
+	AcceptsLineage bool
 	// IsStandby marks a connection that the gateway may refuse or close in favor of others, until it
 	// carries a request.
 	IsStandby bool
@@ -67,7 +70,8 @@ func AppendClientHello(buffer []byte, hello ClientHello) []byte {
 	flags := encodeBool(hello.AcceptsGateways)*clientHelloAcceptsGateways |
 		encodeBool(hello.IsStandby)*clientFlagStandby | encodeBool(hello.AcceptsTopology)*clientHelloAcceptsTopology |
 		encodeBool(hello.AcceptsHistory)*clientHelloAcceptsHistory |
-		encodeBool(hello.AcceptsRefusals)*clientHelloAcceptsRefusals
+		encodeBool(hello.AcceptsRefusals)*clientHelloAcceptsRefusals |
+		encodeBool(hello.AcceptsLineage)*clientHelloAcceptsLineage
 	application := hello.Application.Normalize()
 	buffer = appendClientHeader(buffer, clientHelloFixedSize+len(application)+len(hello.Token), ClientFrameHello, flags)
 	buffer = append(buffer, clientMagic...)
@@ -108,6 +112,7 @@ func ParseClientHello(frame ClientFrame) (ClientHello, error) {
 		AcceptsTopology: frame.getCode()&clientHelloAcceptsTopology != 0,
 		AcceptsHistory:  frame.getCode()&clientHelloAcceptsHistory != 0,
 		AcceptsRefusals: frame.getCode()&clientHelloAcceptsRefusals != 0,
+		AcceptsLineage:  frame.getCode()&clientHelloAcceptsLineage != 0,
 		IsStandby:       frame.getCode()&clientFlagStandby != 0,
 	}, nil
 }

@@ -1,4 +1,4 @@
-import type { Gateway } from '../frames.js';
+import type { FrameOfType, Gateway } from '../frames.js';
 import type { GatewayEntry } from './directory.js';
 
 /** The I/O of a Connection. Its methods must not call the policy. */
@@ -29,6 +29,9 @@ export class Connection {
   gateway: Gateway | undefined;
   /** The time over which the clients of this gateway spread their optional handshakes. */
   handshakeSpread = 0;
+  hasReceivedFrame = false;
+  /** Set if the gateway has described another cluster. */
+  lineage: FrameOfType<'lineage'> | undefined;
 
   /** deadline ends the wait for the dial, the welcome or a pong. It is Infinity without such a wait. */
   constructor(

@@ -141,6 +141,7 @@ export class Dialer {
       if (connection.isResponsive(now) && !canReachOtherGateway) total |= PENALTIES.excluded;
     }
     if (this.#failedEntries.includes(entry)) total |= PENALTIES.recentFailure;
+    if (policy.restoreDetector.isChecked(entry)) total |= PENALTIES.restoreChecked;
     if (entry.zone !== '' && entry.zone === policy.entry.zone) total |= PENALTIES.sameZone;
     if (!entry.isVerified && !policy.hasService) total |= PENALTIES.unverified;
     if (entry !== this.preferred || this.#departureCount > 0) total |= PENALTIES.notPreferred;

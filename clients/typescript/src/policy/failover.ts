@@ -4,6 +4,7 @@ import { Connection, type Link } from './connection.js';
 import { Dialer, getHandshakeSpread } from './dialer.js';
 import { type GatewayDirectory, type GatewayEntry, PENALTIES } from './directory.js';
 import { Hedging } from './hedging.js';
+import { RestoreDetector } from './restore.js';
 import { applyBackoff, type Jitter, PONG_TIMEOUT_MS, PRIMARY_OUTAGE_TIMEOUT_MS } from './timing.js';
 
 const MAX_OUTAGE_EXPONENT = 3;
@@ -49,6 +50,10 @@ export interface PolicyOwner {
   handleSessionEnd(reason?: GatewayError): void;
   /** Whether a new client keeps connecting after a refusal while another gateway is down. */
   needsUnanimousRefusal?(): boolean;
+  /** The root of each history in which a session was open, or undefined if the cluster ID is configured. */
+  readonly usedRoots?: ReadonlySet<number> | undefined;
+  /** Every later hello must name this cluster. */
+  pinCluster?(clusterId: string): void;
 }
 
 /**
@@ -65,6 +70,7 @@ export class ConnectionPolicy {
   readonly jitter: Jitter;
   readonly hedging: Hedging;
   readonly dialer: Dialer;
+  readonly restoreDetector = new RestoreDetector(this);
   #keepAliveInterval = 0;
   #refusal: GatewayError | undefined;
   #isFinished = false;
@@ -166,6 +172,7 @@ export class ConnectionPolicy {
 
   handleFrame(now: number, connection: Connection, frame: GatewayFrame): void {
     connection.silenceTime = now;
+    connection.hasReceivedFrame = true;
     if (connection === this.active) connection.endPing(); // Any frame shows that the gateway is alive.
     if (frame.type === 'reply' && connection.state === 'ready') this.#handleReply(connection, frame);
     else if (frame.type === 'refusal' && connection === this.active) this.owner.handleRequestRefusal(frame);
@@ -173,6 +180,7 @@ export class ConnectionPolicy {
     else if (frame.type === 'refusal' && connection.state === 'ready') return;
     else if (frame.type === 'welcome' && connection === this.candidate) this.#handleWelcome(now, connection, frame);
     else if (frame.type === 'history') this.#handleHistory(now, connection, frame);
+    else if (frame.type === 'lineage' && connection === this.candidate) connection.lineage = frame;
     else if (frame.type === 'pong') this.#handlePong(now, connection, frame);
     else if (frame.type === 'topology') this.#handleTopology(connection, frame);
     else if (frame.type === 'error') this.handleLostConnection(now, connection, new GatewayError(frame));
@@ -188,6 +196,7 @@ export class ConnectionPolicy {
     if (reason instanceof GatewayError && !this.hasService) this.#handleRefusal(connection, reason);
     const isRoundComplete = dialer.recordFailure(connection.entry);
     if (this.#isFinished) return;
+    this.restoreDetector.checkRestore(connection);
     if (this.active !== undefined) {
       const wasRefused = !connection.hasServed || code === ERROR_CODES.too_many_connections;
       if (wasRefused && (this.needsStandby(now) || !this.hasService)) dialer.standbyFailureCount++;
@@ -249,6 +258,7 @@ export class ConnectionPolicy {
     connection.recordPrimary();
     connection.endPing();
     connection.entry.isVerified = this.directory.hasSeenWelcome = true;
+    this.restoreDetector.cancelCheck();
     this.refreshTime = now;
     this.#keepAliveInterval = welcome.keepAliveIntervalMs;
     this.#promoteCandidate(now, connection);
@@ -349,7 +359,9 @@ export class ConnectionPolicy {
 
   /** An error about the credential, the cluster, the version or a frame may be one gateway's fault. */
   #handleRefusal(connection: Connection, error: GatewayError): void {
-    const isWrongAddress = error.code === ERROR_CODES.wrong_cluster && connection.entry.isLearned;
+    const isWrongAddress =
+      error.code === ERROR_CODES.wrong_cluster &&
+      (connection.entry.isLearned || this.restoreDetector.mayBeRestoredGateway(connection));
     if (error.code === ERROR_CODES.session_expired) {
       this.owner.handleSessionEnd(error);
     } else if (error.code < FIRST_TRANSIENT_ERROR_CODE && !isWrongAddress) {
