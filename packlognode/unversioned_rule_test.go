@@ -94,7 +94,7 @@ func TestRestoreRefusesArchivedOpsWithOtherResults(t *testing.T) {
 		return status.ArchivedOp > loggedOp
 	})
 	arguments := []string{"restore", backupPath, "--archive", archiveDirectory}
-	expectedEnd := fmt.Sprint("--expect-through=", loggedOp)
+	expectedEnd := fmt.Sprintf("--expect-through=%x-%d-0", change.Offset.Cluster, loggedOp)
 	_, err = newFixture(t, f.application).runCommand(append(arguments, expectedEnd)...)
 	require.NoError(t, err)
 

@@ -52,7 +52,7 @@ func (f *archiveFlags) addArchiveFlags(command *cobra.Command) {
 // printArchivedChanges prints the changes of an archived log, starting at from unless that is zero.
 func (f *tailFlags) printArchivedChanges(command *cobra.Command, from logclient.Offset) error {
 	cluster, err := f.LoadCluster()
-	if err != nil {
+	if err = cmp.Or(f.expectedEnd.CheckIsUnambiguous(wire.HistoryID{}), err); err != nil {
 		return err
 	}
 	application, err := server.FindApplication(newApplications(), cluster.Application.String())

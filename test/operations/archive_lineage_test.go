@@ -145,15 +145,16 @@ func TestRestoredEventLogServesEarlierEvents(t *testing.T) {
 	first.runCommand(0, "backup", backupPath)
 	first.terminateEveryNode()
 	second := startRestoredEventLog(t, archive, backupPath)
-	lastOp := strings.Split(second.appendTextEvent("later"), "-")[1]
+	offset := second.appendTextEvent("later")
 	output := second.runCommand(0, "tail")
 	if !strings.Contains(output, "earlier") {
 		t.Errorf("tail omits the event from before the restore:\n%s", output)
 	}
 	second.terminateEveryNode()
-	requireSameOutput(t, second.runCommand(0, "tail", "--archive", archive, "--expect-through", lastOp), output)
+	requireSameOutput(t, second.runCommand(0, "tail", "--archive", archive, "--expect-through", offset), output)
 	requireText(t, second.runCommand(1, "tail", "--archive", archive), "may continue elsewhere")
-	requireText(t, second.runCommand(1, "tail", "--archive", archive, "--expect-through", "1000000"), "ends before")
+	requireText(t, second.runCommand(1, "tail", "--archive", archive, "--expect-through", offset[:8]+"-1000000-0"),
+		"ends before")
 }
 
 func TestTailNeedsAConfirmationForAnArchiveThatNamesNoApplication(t *testing.T) {

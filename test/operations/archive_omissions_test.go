@@ -117,7 +117,7 @@ func TestVerifyRefusesAnArchiveThatTheClusterLeftDuringAFullStop(t *testing.T) {
 	require.NoError(t, os.Rename(first, first+"-unmounted")) // No replica can record there that it has left.
 	first += "-unmounted"
 	d.startWithArchiveDirectory(second)
-	expectedEnd := "--expect-through=" + strings.Split(d.appendTextEvent("later"), "-")[1]
+	expectedEnd := "--expect-through=" + d.appendTextEvent("later")
 	d.terminateEveryNode()
 	d.runCommand(0, "verify", expectedEnd, backupPath, first, second)
 	requireText(t, d.runCommand(exitCodeCorrupt, "verify", expectedEnd, backupPath, first), "before the expected op")

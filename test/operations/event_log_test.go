@@ -218,7 +218,7 @@ func TestEventLogIsReadFromItsArchiveAndRestored(t *testing.T) {
 	restored := initializeCluster(t, 3, 0, eventLogFlag)
 	for _, id := range restored.cluster.GetNodeIDs() {
 		output, exitCode := runPacklog(t, restored.machines[id].directory, "restore", backupPath,
-			"--allow-missing-events", fmt.Sprint("--expect-through=", entries[len(entries)-1].Offset.Op),
+			"--allow-missing-events", fmt.Sprint("--expect-through=", entries[len(entries)-1].Offset),
 			"--archive", archiveDirectory, "--config", config.FileName, "--index", strconv.Itoa(id.Index))
 		if exitCode != 0 {
 			t.Fatalf("restore exited with %d, expected 0:\n%s", exitCode, output)

@@ -35,7 +35,7 @@ func TestToolsFollowAForcedQuorum(t *testing.T) {
 	d.waitForStatusText(exitCodeUnavailable, "a majority of the disks is empty")
 	d.runCommand(0, "recover", "--trust-disk", "--index", strconv.Itoa(ids[2].Index))
 	d.waitUntilHealthy()
-	expectedEnd := "--expect-through=" + strings.Split(d.appendTextEvent("forked"), "-")[1]
+	expectedEnd := "--expect-through=" + d.appendTextEvent("forked")
 	expected := d.runCommand(0, "tail")
 	d.terminateEveryNode()
 
@@ -59,8 +59,7 @@ func TestToolsFollowAForcedQuorum(t *testing.T) {
 
 func (d *deployment) waitUntilSomeStoreHas(archive, offset string) {
 	waitUntil(d.t, func() error {
-		output, exitCode := runPacklog(d.t, d.directory, "verify", archive,
-			"--expect-through", strings.Split(offset, "-")[1])
+		output, exitCode := runPacklog(d.t, d.directory, "verify", archive, "--expect-through", offset)
 		if exitCode != 0 {
 			return errors.New(output)
 		}
@@ -89,16 +88,16 @@ func TestArchiveKeepsTheOffsetsOfForksWithoutTheFilesOfTheirParents(t *testing.T
 		d.forkEventLog()
 		offsets = append(offsets, d.appendTextEvent(text))
 	}
-	expected, lastOp := d.runCommand(0, "tail"), strings.Split(offsets[2], "-")[1]
+	expected := d.runCommand(0, "tail")
 	d.terminateEveryNode()
-	requireSameOutput(t, d.runCommand(0, "tail", "--archive", store, "--expect-through", lastOp), expected)
+	requireSameOutput(t, d.runCommand(0, "tail", "--archive", store, "--expect-through", offsets[2]), expected)
 
 	paths, err := filepath.Glob(filepath.Join(store, offsets[0][:8]+"*"))
 	require.NoError(t, err)
 	for _, path := range paths {
 		require.NoError(t, os.Remove(path))
 	}
-	requireSameOutput(t, d.runCommand(0, "tail", "--archive", store, "--expect-through", lastOp), expected)
+	requireSameOutput(t, d.runCommand(0, "tail", "--archive", store, "--expect-through", offsets[2]), expected)
 	requireSameOutput(t, d.runCommand(0, "tail", "--archive", store, "--from", offsets[0], "--to-op",
 		strings.Split(offsets[1], "-")[1]), strings.Join(strings.SplitAfter(expected, "\n")[:2], ""))
 

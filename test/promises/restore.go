@@ -118,7 +118,8 @@ func (f *injector) restoreArchive(history *record) {
 	if !f.hasRetention {
 		backupPaths = []string{history.Backups[0].Path}
 	}
-	verifyFlags := append([]string{store, "--expect-through", lastOp}, historyFlags...)
+	verifyFlags := append([]string{store, "--expect-through", fmt.Sprintf("%x-%s-0", history.FeedEnd.Cluster, lastOp)},
+		historyFlags...)
 	var output []byte
 	if err := waitUntil(f.ctx, "the archive has op "+lastOp, func() bool {
 		var err error

@@ -104,6 +104,9 @@ Without --index it creates every replica's directory on this machine.`,
 			if options.Cluster, err = flags.LoadCluster(); err != nil {
 				return err
 			}
+			if err := options.ExpectedEnd.CheckIsUnambiguous(options.HistoryID); err != nil {
+				return err
+			}
 			if command.Flags().Changed("to-op") && options.LastOp == 0 {
 				return errors.New("--to-op is 0, expected at least 1")
 			}
@@ -184,7 +187,7 @@ func addHistoryFlag(command *cobra.Command, historyID *wire.HistoryID) {
 // AddExpectedEndFlag adds --expect-through.
 func AddExpectedEndFlag(command *cobra.Command, expectedEnd *backup.ExpectedEnd) {
 	command.Flags().Func("expect-through",
-		"fail unless the log reaches this `offset, op or time`: 5f3a9c01-1042-7, 1042, 2027-01-06T09:30:00Z",
+		"fail unless the log reaches this `offset or time`, or op of --history: 5f3a9c01-1042-7, 2027-01-06T09:30:00Z",
 		func(text string) (err error) {
 			*expectedEnd, err = backup.ParseExpectedEnd(text)
 			return err
@@ -208,6 +211,9 @@ The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
   packlog verify packlog-data/data/replica-0`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (result error) {
+			if err := options.ExpectedEnd.CheckIsUnambiguous(options.HistoryID); err != nil {
+				return err
+			}
 			output := command.OutOrStdout()
 			var failures []error
 			var reports []*backup.Report

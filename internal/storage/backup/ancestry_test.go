@@ -14,7 +14,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -229,13 +228,15 @@ func TestExpectedOffsetNeedsItsHistory(t *testing.T) {
 	}
 }
 
-// The cluster was restored to op 10, and was lost after op 20. Only a copy from before the restore remains.
-func TestKnownBugAbandonedOpSatisfiesAnExpectedOp(t *testing.T) {
-	root := newRootLog()
-	var violation error
-	if expected, err := ParseExpectedEnd("20"); err == nil &&
-		CheckExpectedEnd(listSyntheticLogs(t, root).GetHistory(root.id), expected) == nil {
-		violation = fmt.Errorf("history %s counts as complete up to the op 20 of a later history", root.id)
+func TestExpectedOpNeedsAHistory(t *testing.T) {
+	for text, isAccepted := range map[string]bool{
+		"20": false, "1": true, "5f3a9c01-20-0": true, "2027-01-06T09:30:00Z": true,
+	} {
+		expected, err := ParseExpectedEnd(text)
+		require.NoError(t, err)
+		if err := expected.CheckIsUnambiguous(wire.HistoryID{}); (err == nil) != isAccepted {
+			t.Errorf("%s gives the error %v", text, err)
+		}
+		require.NoError(t, expected.CheckIsUnambiguous(wire.HistoryID{1}))
 	}
-	knownbug.ExpectFailure(t, violation)
 }

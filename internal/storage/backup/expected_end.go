@@ -48,6 +48,16 @@ func ParseExpectedEnd(text string) (ExpectedEnd, error) {
 		"such as 2027-01-06T09:30:00Z")
 }
 
+// CheckIsUnambiguous fails if e is an op, and neither it nor selectedID names its history. A restore or a fork gives
+// the numbers of abandoned ops to new ones, of which an older copy of the archive has no trace. Each log keeps op 1.
+func (e ExpectedEnd) CheckIsUnambiguous(selectedID wire.HistoryID) error {
+	if e.Op <= 1 || e.HistoryPrefix != [4]byte{} || !selectedID.IsZero() {
+		return nil
+	}
+	return fmt.Errorf("--expect-through %[1]d names no history, so an op that a restore or a fork has abandoned could "+
+		"satisfy it; pass a time, or the offset HISTORY-%[1]d-0 with the first 8 digits of the last history ID", e.Op)
+}
+
 // checkHistory fails if e is an offset that is neither of the history id nor among the kept ops of ended.
 func (e ExpectedEnd) checkHistory(id wire.HistoryID, ended []catalog.History) error {
 	hasOffset := func(history catalog.History) bool {
