@@ -8,6 +8,6 @@ makes a reverted peer exit instead.
 
 **Cause.** `checkRecoveredRules` and `checkPeerRules` check the last op of a log, whether it is committed or not.
 
-**Fix.** None yet. The replica joins with an empty data directory.
+**Fix.** Entry 7602 fixes the exit of the peers. The replica joins with an empty data directory.
 
 **Tests.** `TestKnownBugUncommittedOpWithNewRulesPreventsARevert`.

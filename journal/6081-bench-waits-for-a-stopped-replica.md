@@ -1,4 +1,4 @@
-# 6081: `bench --config` waits for a stopped replica (open)
+# 6081: `bench --config` waits for a stopped replica
 
 Found by a model-run test of the operator's procedures.
 
@@ -7,6 +7,6 @@ although the running replicas agree.
 
 **Cause.** For a running cluster, `getReplicaIndexes` returns every replica of the cluster file. `CompareStateHashes` retries a refused connection until its timeout.
 
-**Fix.** None yet.
+**Fix.** See entry 7604.
 
 **Tests.** `TestKnownBugStoppedReplicaFailsTheComparisonOfARunningCluster` makes that comparison with a timeout of 5 s, without a load.

@@ -12,7 +12,7 @@ then its calls fail with `wrong_cluster`. Forgetting the ID after a round of ref
 the client while the real gateways restart. For the same reason, a client behind a proxy does not follow.
 
 **Not fixed.** The Go and TypeScript clients of the binary protocol stop with `wrong_cluster`, which is safe. To follow, they need a frame with the
-lineage, which a gateway's event loop does not have. That was not attempted.
+lineage, which a gateway's event loop does not have. Entry 7601 adds it.
 
 **Test.** `TestClientFollowsOnlyARestoreThatHasReplacedEveryGateway`, `TestRestoredClusterNamesItsSourceToHTTPCallers`, and
 `TestKnownBugBinaryClientStopsAtARestore`.

@@ -15,8 +15,8 @@ sequence. Such refusals do not stop the client, since the gateways of a restore 
 A mark on each gateway, kept until its next attempt, was not built: a rehearsal that moves between addresses would leave outdated marks.
 
 **Tests.** `TestBinaryClientFollowsARestore` was the expected failure. `TestSessionFollowsARestoreThatHasReplacedEveryGateway`,
-`TestSessionStopsAtAClusterThatItCannotCheck`, `TestOnlyAPermittedClientThatAsksGetsTheLineage` and `restore.test.ts` check the limits. The TypeScript client was run
-only against scripted gateways. In `policy-vectors.json` only the flags of the hello changed.
+`TestSessionStopsAtAClusterThatItCannotCheck`, `TestOnlyAPermittedClientThatAsksGetsTheLineage` and `restore.test.ts` check the limits. The TypeScript client also followed
+two restores on real processes, in a run that is not in the suite. In `policy-vectors.json` only the flags of the hello changed.
 
 **Cost.** A frame type and a flag, which 0.5 ignores. Beside a rehearsal, or a cluster that has never served, calls time out with the last
 attempt's failure, where the client used to stop.

@@ -8,7 +8,7 @@
 
 ## Why it stays open
 
-No code was written. The store keeps old values only during a snapshot. `WriteGuard` permits writes that it never sees,
+Entry 7600 has the attempt that is proposed below. The store keeps old values only during a snapshot. `WriteGuard` permits writes that it never sees,
 and a pointer from `Mutate` stays valid for later requests of the prepare, so an undo per request would break both
 contracts. A panic may also be local to one replica. The replica therefore still stops, and a corrected build continues
 at that op.
