@@ -82,6 +82,8 @@ func (l *Log) recordExtent(isClosed bool) error {
 	}
 	if oldest := l.segments[0]; oldest.followsLostSegment {
 		extent.OldestSequence = oldest.previousSequence // The next start must detect the loss too.
+	} else if oldest.isLaterPart() { // The recycled parts are no loss.
+		extent.OldestSequence++
 	}
 	if l.options.KeepsUnarchivedOps && l.findOldestOp() > 1 {
 		if base := l.checkpoints.FindOldest(l.findOldestOp() - 1); slices.Contains(l.checkpoints.GetRetained(), base) {
@@ -142,7 +144,8 @@ func (v *Verification) verifyExtent(fileSystem vfs.FileSystem, scan *logScan, ha
 		v.addProblem("the log file before %s is missing", getSegmentName(oldest.fileNumber))
 	}
 	for index, segment := range scan.segments[1:] {
-		if segment.previousSequence != scan.segments[index].sequence {
+		if previous := scan.segments[index]; segment.previousSequence != previous.sequence &&
+			segment.sequence != previous.sequence {
 			v.addProblem("the log file before %s is missing", getSegmentName(segment.fileNumber))
 		}
 	}

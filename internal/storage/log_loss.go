@@ -63,9 +63,9 @@ func (l *Log) GetOldestRefillableOp() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch {
-	case !l.oldestReadable.followsLostSegment:
+	case !l.oldestReadable.followsLostSegment && !l.isResetGapRefillable():
 		return l.findOldestOp()
-	case l.segments[0].followsLostSegment:
+	case l.segments[0].followsLostSegment || l.segments[0] == l.oldestReadable:
 		return 1
 	}
 	return l.segments[0].firstOp

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,9 +10,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
-// segmentRefill rebuilds the lost files before successor as one segment, from committed prepares. It takes the sequence
-// of the last lost one, and joins the log only once it is complete. It belongs to the maintenance.
-// See journal/3101-lost-log-files.md.
+// segmentRefill rebuilds the ops before successor as one segment, from committed prepares. It takes the sequence of the
+// last lost file, or in the gap of a Reset that of successor, and joins the log only once it is complete. A gap that
+// exceeds one segment is filled in parts with that sequence, from its end. It belongs to the maintenance.
+// See journal/3101-lost-log-files.md and journal/7309-refill-of-any-gap.md.
 type segmentRefill struct {
 	successor *segment
 	// end is the parent of the first op of successor.
@@ -22,8 +24,15 @@ type segmentRefill struct {
 	head wire.Position
 	// hasUnprovenOps says that data starts with ops of the previous file, which a lost one may have replaced.
 	hasUnprovenOps bool
-	// failure ends the refill of a range that is too large.
-	failure error
+	// limit outlasts each refill.
+	limit refillLimit
+}
+
+// refillLimit bounds one refilled segment. The zero value means maxSegmentSize, and any number of ops.
+type refillLimit struct {
+	byteCount int
+	// opCount is derived from the last refill that has exceeded byteCount.
+	opCount uint64
 }
 
 // GetRefillOp returns the next op that the copy of a lost file needs, or 0. It does not block.
@@ -45,7 +54,7 @@ func (l *Log) refillLostSegment(prepares []*wire.Prepare) error {
 	if err == nil && r.successor != nil {
 		if err = r.addPrepares(prepares); err == nil && r.head.Op == r.end.Op {
 			err = l.insertRefilledSegment(r)
-			*r = segmentRefill{}
+			*r = segmentRefill{limit: r.limit}
 		}
 	}
 	l.mutex.Lock()
@@ -56,24 +65,51 @@ func (l *Log) refillLostSegment(prepares []*wire.Prepare) error {
 	return err
 }
 
-// planRefill leaves r zero unless the last gap of the log is a loss, and has ops that the catalog requires.
+// isResetGapRefillable reports whether the last gap is that of a Reset in a log that is the only copy of its ops. The
+// catalog must require all of them, and an earlier segment or op 0 must supply the state before them. The caller holds
+// mutex.
+func (l *Log) isResetGapRefillable() bool {
+	successor := l.oldestReadable
+	if !successor.followsReset() || !l.options.KeepsUnarchivedOps || l.HasArchive() {
+		return false
+	}
+	gap := []catalog.OpRange{{FirstOp: 1, LastOp: successor.firstOp - 1}}
+	if index := slices.Index(l.segments, successor); index > 0 {
+		gap[0].FirstOp = l.segments[index-1].lastOp + 1
+	}
+	return len(catalog.SubtractOpRanges(gap, l.view.catalog.GetRequiredRanges())) == 0
+}
+
+// planRefill leaves r without a successor unless the last gap of the log is a loss with ops that the catalog
+// requires, or isResetGapRefillable.
 func (l *Log) planRefill(r *segmentRefill) error {
 	l.mutex.Lock()
 	successor, committedOp, view := l.oldestReadable, l.committedOp, l.view
-	isLoss := successor.followsLostSegment && successor.truncateOp+1 == successor.firstOp
+	isLoss := successor.followsLostSegment && !successor.followsReset()
+	isResetGap := l.isResetGapRefillable()
 	var previous segment
 	if index := slices.Index(l.segments, successor); index > 0 {
 		previous = *l.segments[index-1]
 	}
 	l.mutex.Unlock()
-	if r.successor == successor && isLoss && (previous.sequence > 0 || len(r.data) > 0 || r.failure != nil) {
-		return r.failure
-	}
-	*r = segmentRefill{}
-	truncateOp, lastOp := min(successor.previousTruncateOp, view.coveredOp), successor.truncateOp
-	isRequired := len(view.catalog.FindMissingRanges([]catalog.OpRange{{FirstOp: 1, LastOp: truncateOp}}, lastOp)) > 0
-	if !isLoss || !isRequired || successor.firstOp > committedOp {
+	if r.successor == successor && (isResetGap || isLoss && (previous.sequence > 0 || len(r.data) > 0)) {
 		return nil
+	}
+	*r = segmentRefill{limit: r.limit}
+	truncateOp, lastOp := min(successor.previousTruncateOp, view.coveredOp), successor.firstOp-1
+	sequence := successor.previousSequence
+	if isResetGap {
+		truncateOp, sequence = 0, successor.sequence
+	}
+	isRequired := len(view.catalog.FindMissingRanges([]catalog.OpRange{{FirstOp: 1, LastOp: truncateOp}}, lastOp)) > 0
+	if !isLoss && !isResetGap || !isRequired || successor.firstOp > committedOp {
+		return nil
+	}
+	if isResetGap { // Version 0.5 would let the new segment void successor, but cannot read a log with these rules.
+		last, err := l.readRecords(committedOp, committedOp, 0)
+		if len(last) == 0 || last[0].RulesVersion.GetLogPart() < wire.RulesVersion5 {
+			return err
+		}
 	}
 	next, readErr := l.readRecords(successor.firstOp, successor.firstOp, 0)
 	if len(next) == 0 { // The failed read has requested the repair of that record.
@@ -85,22 +121,54 @@ func (l *Log) planRefill(r *segmentRefill) error {
 			return readErr
 		}
 	}
+	descriptor := l.describeRefilledSegment(successor, truncateOp)
+	descriptor.sequence, descriptor.fileNumber, truncateOp = sequence, l.allocateFileNumber(), descriptor.truncateOp
 	*r = segmentRefill{
 		successor: successor, end: wire.Position{Op: lastOp, Checksum: next[0].Parent},
-		head: wire.Position{Op: truncateOp},
-		descriptor: segmentDescriptor{
-			clusterID: l.identity.ClusterID, secret: l.secret, fileNumber: l.allocateFileNumber(),
-			sequence: successor.previousSequence, firstOp: truncateOp + 1, truncateOp: truncateOp,
-			previousSequence: previous.sequence, previousTruncateOp: previous.truncateOp,
-		},
+		head: wire.Position{Op: truncateOp}, limit: r.limit,
+		descriptor: descriptor,
 	}
-	if truncateOp <= previous.truncateOp { // The new segment makes previous redundant.
-		r.descriptor.previousSequence = previous.previousSequence
-		r.descriptor.previousTruncateOp = previous.previousTruncateOp
+	if r.limit.opCount > 0 && lastOp-truncateOp > r.limit.opCount {
+		r.restartAsPart(r.limit.opCount)
+		return nil
 	}
 	// A peer that has lost the previous file serves only the ops after it.
 	r.hasUnprovenOps = len(unproven) > 0
 	return r.addPrepares(unproven)
+}
+
+// describeRefilledSegment returns the position in the log of a segment that ends before successor. It starts after
+// truncateOp, or earlier if that op is in the gap of another Reset.
+func (l *Log) describeRefilledSegment(successor *segment, truncateOp uint64) segmentDescriptor {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	earlier := l.segments[:slices.Index(l.segments, successor)]
+	count := countSurvivors(earlier, truncateOp)
+	for count > 0 && truncateOp+1 < earlier[count-1].firstOp {
+		truncateOp = earlier[count-1].truncateOp
+		count = countSurvivors(earlier[:count], truncateOp)
+	}
+	d := segmentDescriptor{
+		clusterID: l.identity.ClusterID, secret: l.secret, firstOp: truncateOp + 1, truncateOp: truncateOp,
+	}
+	if count < len(earlier) { // The new segment makes that one redundant.
+		d.previousSequence, d.previousTruncateOp = earlier[count].previousSequence, earlier[count].previousTruncateOp
+	} else if count > 0 {
+		d.previousSequence, d.previousTruncateOp = earlier[count-1].sequence, earlier[count-1].truncateOp
+	}
+	return d
+}
+
+// restartAsPart limits r to its last opCount ops. Its segment then follows a lost one with its own sequence.
+func (r *segmentRefill) restartAsPart(opCount uint64) {
+	d, keptOp := &r.descriptor, r.successor.previousTruncateOp
+	if r.successor.followsReset() {
+		keptOp = r.successor.truncateOp
+	}
+	d.truncateOp = r.end.Op - opCount
+	// Without a gap before it, the segments before the lost ones would seem to reach it.
+	d.firstOp, d.previousSequence, d.previousTruncateOp = d.truncateOp+1, d.sequence, min(keptOp, d.truncateOp-1)
+	r.data, r.head, r.hasUnprovenOps = nil, wire.Position{Op: d.truncateOp}, false
 }
 
 // readUnprovenPrepares returns the last op that source proves committed, and its intact prepares after that op.
@@ -136,13 +204,13 @@ func (r *segmentRefill) addPrepares(prepares []*wire.Prepare) error {
 				r.data, r.head, r.hasUnprovenOps = nil, wire.Position{Op: r.descriptor.truncateOp}, false
 				return nil
 			}
-			*r = segmentRefill{}
+			*r = segmentRefill{limit: r.limit}
 			return fmt.Errorf("the copy of lost op %d does not belong to this log", prepare.Op)
 		}
-		if len(r.data)+len(prepare.Bytes) > maxSegmentSize {
-			r.data, r.failure = nil, fmt.Errorf("the lost log files with ops %d to %d exceed %d bytes; replace the "+
-				"disk of this replica", r.descriptor.firstOp, r.end.Op, maxSegmentSize)
-			return r.failure
+		if len(r.data) > 0 && len(r.data)+len(prepare.Bytes) > cmp.Or(r.limit.byteCount, maxSegmentSize) {
+			r.limit.opCount = max((r.head.Op-r.descriptor.truncateOp)/4*3, 1)
+			r.restartAsPart(r.limit.opCount)
+			return nil
 		}
 		record := newRecordHeader(r.descriptor, len(r.data), r.head)
 		record.prepareSize, record.position, r.head = prepare.Size, prepare.GetPosition(), prepare.GetPosition()
@@ -164,7 +232,10 @@ func (l *Log) insertRefilledSegment(r *segmentRefill) error {
 	// A committed op keeps successor in segments, and only the maintenance retires it.
 	index := slices.Index(l.segments, r.successor)
 	earlier, redundant := addSegment(slices.Clone(l.segments[:index]), refilled)
-	refilled.followsLostSegment = len(redundant) > 0 && redundant[0].followsLostSegment
+	refilled.followsLostSegment = refilled.isLaterPart() || len(redundant) > 0 && redundant[0].followsLostSegment
+	if !refilled.isLaterPart() {
+		r.limit.opCount = 0
+	}
 	l.maintenance.retiredFileNumbers = appendFileNumbers(l.maintenance.retiredFileNumbers, redundant)
 	l.segments, r.successor.followsLostSegment = append(earlier, l.segments[index:]...), false
 	l.updateOldestReadable()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
@@ -208,35 +207,4 @@ func TestMaintenanceNoticesADeletedFileWithoutARead(t *testing.T) {
 	waitUntil(t, "the status names the checkpoint", func() bool {
 		return strings.Contains(storage.Log.GetStatus().MaintenanceError, chunkFileName)
 	})
-}
-
-func TestKnownBugLogNeverRefillsTheGapOfAStateTransfer(t *testing.T) {
-	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30, KeepsUnarchivedOps: true}
-	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), options)
-	prepares := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 90)
-	appendEach(t, storage, prepares[:30])
-	_, err := writeCheckpoint(storage, prepares[59].PrepareHeader, nil)
-	require.NoError(t, errors.Join(err, storage.Log.Reset(prepares[59].PrepareHeader)))
-	appendEach(t, storage, prepares[60:])
-	refillFromPeer(t, storage.Log, prepares)
-	_, err = storage.Log.Read(40, 40, 0)
-	knownbug.ExpectFailure(t, err)
-}
-
-func TestKnownBugLogRefillsAtMostOneGibibyteOfAdjacentLostFiles(t *testing.T) {
-	options := Options{SegmentSize: 4096, RetentionBytes: 1 << 30}
-	fileSystem, prepares, segments := createReplacedLog(t, options)
-	require.NoError(t, fileSystem.Remove(getSegmentName(segments[0].fileNumber)))
-	log := openStorage(t, fileSystem, options).Log
-	log.runMaintenance()
-	require.NoError(t, log.RepairRecords(prepares[:1]))
-	// The zeros stand for the records that the refill has received, and occupy no memory while they are untouched.
-	log.maintenance.refill.data = make([]byte, 1<<30)
-	require.NoError(t, log.RepairRecords(prepares[1:2]))
-	var violation error
-	if log.GetRefillOp() != 3 {
-		violation = errors.New(log.GetStatus().MaintenanceError)
-		require.ErrorText(t, violation, "exceed")
-	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -197,7 +198,8 @@ func patchRecords(data []byte, descriptor segmentDescriptor, prepares []*wire.Pr
 				isValid = isValid && record.getEndOffset() <= next.offset
 			}
 		}
-		if !isValid {
+		// The file of a refilled part takes the ops of the lost parts after it, as far as its offsets allow.
+		if !isValid || record.offset > math.MaxInt32 {
 			break
 		}
 		previous, previousEnd, isChanged = record.position, record.getEndOffset(), true

@@ -86,7 +86,7 @@ func listSegments(fileSystem vfs.FileSystem, clusterID wire.ClusterID, secret ui
 		return nil, err
 	}
 
-	slices.SortStableFunc(found, func(a, b *segment) int { return cmp.Compare(a.sequence, b.sequence) })
+	slices.SortStableFunc(found, compareSegments)
 	for _, next := range found {
 		var redundant []*segment
 		scan.segments, redundant = addSegment(scan.segments, next)

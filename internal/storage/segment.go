@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
@@ -58,6 +59,25 @@ func newSegment(descriptor segmentDescriptor, size int64) *segment {
 	return &segment{segmentDescriptor: descriptor, lastOp: math.MaxUint64, size: size}
 }
 
+// followsReset reports whether the ops between truncateOp and firstOp were skipped.
+func (d *segmentDescriptor) followsReset() bool { return d.truncateOp+1 < d.firstOp }
+
+// isLaterPart reports whether a refill has given this segment and its predecessor one sequence.
+func (d *segmentDescriptor) isLaterPart() bool { return d.previousSequence == d.sequence }
+
+// compareSegments is the order of the log. Only a refill gives several segments one sequence.
+func compareSegments(a, b *segment) int {
+	getPartOp := func(s *segment) uint64 {
+		if s.isLaterPart() || s.followsReset() {
+			return s.firstOp
+		}
+		return 0
+	}
+	// A lost file that is put back precedes its refill, which voids it.
+	return cmp.Or(cmp.Compare(a.sequence, b.sequence), cmp.Compare(getPartOp(a), getPartOp(b)),
+		cmp.Compare(b.truncateOp, a.truncateOp), cmp.Compare(a.fileNumber, b.fileNumber))
+}
+
 // countSurvivors returns how many of segments still matter after a truncation at truncateOp.
 func countSurvivors(segments []*segment, truncateOp uint64) int {
 	count := len(segments)
@@ -72,7 +92,9 @@ func countSurvivors(segments []*segment, truncateOp uint64) int {
 func addSegment(segments []*segment, next *segment) (live, redundant []*segment) {
 	truncateOp := next.truncateOp
 	liveCount := countSurvivors(segments, truncateOp)
-	switch {
+	switch last := len(segments) - 1; {
+	case last >= 0 && next.followsReset() && segments[last].sequence == next.sequence: // A refill has closed its gap.
+		truncateOp, liveCount = next.firstOp-1, len(segments)
 	case next.previousSequence == 0:
 		// All earlier segments were retired. One whose erasure was lost may hold replaced ops.
 		liveCount = 0
@@ -81,9 +103,9 @@ func addSegment(segments []*segment, next *segment) (live, redundant []*segment)
 		liveCount = countSurvivors(segments, truncateOp)
 	}
 	redundant = append(redundant, segments[liveCount:]...)
-	if liveCount > 0 {
-		previous := segments[liveCount-1]
-		previous.lastOp = min(previous.lastOp, truncateOp)
+	// Only the refill of a Reset's gap puts ops after the truncateOp of a survivor into the segments before it.
+	for index := liveCount - 1; index >= 0 && segments[index].lastOp > truncateOp; index-- {
+		segments[index].lastOp = truncateOp
 	}
 	return append(segments[:liveCount], next), redundant
 }

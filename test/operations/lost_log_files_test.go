@@ -90,3 +90,28 @@ func TestLostLogFilesAreFetchedFromPeers(t *testing.T) {
 		d.runCommand(0, "verify", d.getDataDirectory(id))
 	}
 }
+
+// Version 0.5 restarts its log at the checkpoint if the file with that op is lost, as after a state transfer.
+func TestUpgradeFillsTheGapThatTheFifthReleaseHasLeftInALog(t *testing.T) {
+	t.Parallel()
+	d := deployReleasedCluster(t, fifthReleaseCommit, 3, 0, eventLogFlag, "retention_bytes=1MiB")
+	d.appendBeyondRetention(false)
+	d.appendTextEvent(laterFileText)
+	d.compareStateHashes() // It writes a checkpoint.
+	damagedID := config.NewReplicaID(0)
+	d.waitForReplicaStatuses(func(status *replica.Status) bool { return status.CheckpointOp+2 >= status.CommitOp })
+	d.terminateNode(damagedID)
+	path, _ := d.waitForLoggedText(damagedID, laterFileText)
+	require.NoError(t, os.Remove(path))
+	d.startAndWaitUntilVerified(damagedID)
+	d.waitForStatusText(2, "lacks unarchived events")
+	uninstallRelease(t, d.directory)
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.terminateNode(id)
+		uninstallRelease(t, d.machines[id].directory)
+		d.startAndWaitUntilVerified(id)
+	}
+	d.waitForWholeLogs()
+	d.terminateEveryNode()
+	d.runCommand(0, "verify", d.getDataDirectory(damagedID))
+}

@@ -70,8 +70,28 @@ func (h *History) ReadAncestry(ctx context.Context) Ancestry {
 			ancestry.Forks = append(ancestry.Forks, history)
 		}
 	}
+	ancestry = h.completeAncestry(ctx, ancestry)
 	h.Listing.ancestries[h.ID] = ancestry
 	return ancestry
+}
+
+// completeAncestry takes the forks from a successor if the files of h end before the op that has logged its own, as
+// they can in a refilled store.
+func (h *History) completeAncestry(ctx context.Context, own Ancestry) Ancestry {
+	for _, other := range h.Listing.GetHistories() {
+		if !other.ID.IsSuccessorOf(h.ID) {
+			continue
+		}
+		later := other.ReadAncestry(ctx)
+		index := slices.IndexFunc(later.Forks, func(fork catalog.History) bool { return fork.ID == h.ID })
+		if index < 0 || index+1 == len(later.Forks) {
+			continue
+		}
+		if _, hasParent := own.FindFork(later.Forks[index+1].ID); !hasParent {
+			return Ancestry{ID: h.ID, Forks: later.Forks[index+1:], LoggedOp: later.LoggedOp}
+		}
+	}
+	return own
 }
 
 // readNewestCatalog returns an empty catalog at op 0 if no checkpoint is readable.

@@ -38,3 +38,14 @@ func TestUnreadableEarlierStoreIsNotEmpty(t *testing.T) {
 	_, err = options.findEventHistories(lineage, histories)
 	require.NoError(t, err)
 }
+
+func TestSuccessorSuppliesAForkThatOnlyItsFilesHaveLogged(t *testing.T) {
+	root := newRootLog()
+	second := root.newFork(t, 1, 10, 14)
+	third := second.newFork(t, 2, 30, 30)
+	listing := listSyntheticLogs(t, second.selectOps(1, 12), third.selectOps(13, 40))
+	ancestry := listing.GetHistory(second.id).ReadAncestry(t.Context())
+	if ancestry.FindHistoryID(10) != root.id || ancestry.FindHistoryID(11) != second.id {
+		t.Fatalf("the ancestry is %+v, expected a fork of %s after op 10", ancestry, root.id)
+	}
+}
