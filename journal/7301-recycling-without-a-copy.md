@@ -14,6 +14,10 @@ and a new replica with a small disk could otherwise never catch up, which it mus
 
 A log whose retention equalled its disk limit would be full at a store's first error. So with an archive it keeps three quarters of that limit.
 
+A model-run test of the runbooks (O7) lost events in the same way after `archive remove` of the only store, while the new volume was read-only. The rule covers that. The
+uploader now also forgets the ops of a removed store, and `archive status` calls no op missing that a log has (`TestOpsOfARemovedStoreAreNotArchived`,
+`TestCopyCheckCallsNoOpOfTheLogMissing`).
+
 Not built: a read of each object by name. A replica that follows another's uploads knows only the last name, and merges change the names.
 
 **Tests:** `TestLogKeepsTheOpsOfAnObjectDeletedSinceTheLastListing`, `TestRunningLogArchivesADeletedObjectAgainBeforeItRecyclesItsOps`,

@@ -81,3 +81,21 @@ func TestRunningLogArchivesADeletedObjectAgainBeforeItRecyclesItsOps(t *testing.
 	waitUntil(t, "op 50 is recycled", func() bool { return log.GetOldestOp() > 50 })
 	requireArchivedPrefix(t, archive, 100)
 }
+
+func TestOpsOfARemovedStoreAreNotArchived(t *testing.T) {
+	archive := &struct{ vfs.FileSystem }{vfs.NewMemoryFileSystem(testBlockSize, 2)}
+	storage := openStorage(t, vfs.NewMemoryFileSystem(testBlockSize, 1), newCatalogOptions(archive))
+	log := storage.Log
+	log.SetCatalog(&catalog.Catalog{}, true)
+	commitAndArchive(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 60))
+	own := log.GetArchiveStores()[0]
+	stores := []catalog.Store{{Location: own.Location, ID: own.ID}}
+	archive.FileSystem = uncreatableDisk{vfs.NewMemoryFileSystem(testBlockSize, 3)}
+	for _, expectedOp := range []uint64{60, 0} {
+		log.SetCatalog(&catalog.Catalog{Stores: stores}, true)
+		if log.FlushArchive(); log.GetStatus().ArchivedOp != expectedOp {
+			t.Fatalf("status is %+v with the stores %v, expected archived op %d", log.GetStatus(), stores, expectedOp)
+		}
+		stores = nil
+	}
+}

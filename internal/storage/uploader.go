@@ -52,6 +52,8 @@ type uploader struct {
 
 	// Only a pass uses these fields.
 	passCount uint64
+	// listedStoreID is the last storeID that was not zero, until the catalog has removed that store.
+	listedStoreID catalog.StoreID
 	storeListing
 	recyclingListing
 	takeover

@@ -54,6 +54,12 @@ func (u *uploader) openStore() error {
 	u.storeID, u.loggableFile = catalog.StoreID{}, ArchiveFile{}
 	committed := l.view.catalog
 	l.mutex.Unlock()
+	isRecorded := func(store catalog.Store) bool { return store.ID == u.listedStoreID }
+	if err != nil && committed.HasStarted() && !u.listedStoreID.IsZero() &&
+		!slices.ContainsFunc(committed.Stores, isRecorded) { // The ops of a removed store are no longer archived.
+		u.listedStoreID = catalog.StoreID{}
+		u.setRanges(nil, 0)
+	}
 	if err != nil {
 		return err
 	}
@@ -63,7 +69,7 @@ func (u *uploader) openStore() error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	u.isListed, u.storeID = true, storeID
+	u.isListed, u.storeID, u.listedStoreID = true, storeID, storeID
 	u.followed = u.findLoggedUpload(committed)
 	l.archiver.openCount++
 	return nil

@@ -59,7 +59,9 @@ func (f *Feed) CheckCopies(
 			report.Error = err.Error()
 		}
 	}
-	report.MissingRanges = extent.FindMissingRanges(kept.findReplayableRanges(), query.LastOp)
+	// The log keeps the ops that a store has lost until the uploader has written them again.
+	report.MissingRanges = extent.FindMissingRanges(
+		append(kept.findReplayableRanges(), replayable.findReplayableRanges()...), query.LastOp)
 	report.UnreplayableRanges = extent.OmitRestoredGaps().FindMissingRanges(replayable.findReplayableRanges(),
 		query.LastOp)
 	for _, own := range f.options.Archives {

@@ -395,3 +395,17 @@ func TestLogKeepsTheOpsOfAnObjectDeletedSinceTheLastListing(t *testing.T) {
 		t.Fatalf("%v are missing, although the log had op %d after the deletion", missing, op)
 	}
 }
+
+func TestCopyCheckCallsNoOpOfTheLogMissing(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.commitDueEdits()
+	files, err := storage.ListArchive(f.getStore())
+	require.NoError(t, err)
+	require.NoError(t, f.archive.Remove(files[len(files)-1].GetName()))
+	report, err := f.feed.CheckCopies(t.Context(), changestream.CopyQuery{
+		HistoryID: f.Source.Storage.GetHistoryID(), LastOp: f.State.Head.Op, Stores: f.catalog.Stores,
+	})
+	if require.NoError(t, err); len(report.MissingRanges) > 0 {
+		t.Fatalf("%v are missing, although the log has them", report.MissingRanges)
+	}
+}
