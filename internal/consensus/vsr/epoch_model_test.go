@@ -50,6 +50,7 @@ type epochState struct {
 
 type epochWeakenings struct {
 	keepsUnnamedVerified, keepsSeal, countsOtherEpochs, reportsEachRecovery, ignoresMissedChange bool
+	growsBeforeAllRecord, recoversWithoutAllVoters                                               bool
 }
 
 type epochModel struct {
@@ -88,12 +89,27 @@ func (m *epochModel) isAssumed(s *epochState) bool {
 	previous, next := &m.memberships[0], &m.memberships[1]
 	var current wire.MemberSet
 	for index := range (next.Voters &^ s.faulty).IterateSlots {
-		if s.active[index].epoch == 1 || m.ignoresMissedChange {
+		if s.active[index].epoch == 1 || m.ignoresMissedChange || m.isGrowthFromFour() {
 			current |= 1 << index
 		}
 	}
 	hasGrown := s.committedLog == logOfNextEpoch && previous.HasAllVoters(next.Voters) && next.HasMajority(current)
 	return (!s.isProposed || next.HasMajority(^s.faulty)) && (previous.HasMajority(^s.faulty) || hasGrown)
+}
+
+func (m *epochModel) isGrowthFromFour() bool {
+	return m.memberships[0].Voters.GetCount() == 4 && m.memberships[1].Voters.GetCount() == 5
+}
+
+// proposeChange is Replica.PrepareMembership at index.
+func (m *epochModel) proposeChange(s epochState, index int) {
+	if voters := m.memberships[0].Voters; m.isGrowthFromFour() && !m.growsBeforeAllRecord {
+		if _, isValid := m.exchangeMessages(&s, voters, 0); !isValid || voters&^s.findVerified() != 0 {
+			return
+		}
+	}
+	s.isProposed, s.named, s.active[index].log = true, s.active[index].generations, logWithChange
+	m.visit(s)
 }
 
 // exchangeMessages merges the generations of set. It fails if set is of several epochs, or counts a superseded process.
@@ -190,6 +206,10 @@ func (m *epochModel) visitRecoveries(state *epochState, index int) {
 		s.highestGenerations[rank]++
 		process.generations[rank] = s.highestGenerations[rank]
 		if latestLog, isValid := m.exchangeMessages(&s, peers|1<<index, before.epoch); isValid {
+			if !isSealAccepted && before.epoch == 0 && latestLog > logBeforeChange && m.isGrowthFromFour() &&
+				!membership.HasAllVoters(peers|1<<index) && !m.recoversWithoutAllVoters {
+				continue
+			}
 			if !isSealAccepted {
 				process.log = latestLog
 			}
@@ -259,7 +279,7 @@ func (m *epochModel) visitSteps(state *epochState) {
 		s := *state
 		switch process := &s.active[index]; {
 		case !s.isProposed && process.status == modelVerified && m.memberships[0].Voters.Contains(index):
-			s.isProposed, s.named, process.log = true, process.generations, logWithChange
+			m.proposeChange(s, index)
 		case s.committedLog >= logWithChange && process.epoch == 0:
 			m.enterEpoch(&s, index)
 		}
@@ -320,6 +340,24 @@ func TestEpochModel(t *testing.T) {
 				isSearched[roles], stateCount = true, stateCount+len(model.visited)
 			}
 			t.Logf("%d states", stateCount)
+		})
+	}
+}
+
+func TestEpochModelNeedsBothRulesOfTheGrowthToFive(t *testing.T) {
+	for name, weakenings := range map[string]epochWeakenings{
+		"both rules":             {},
+		"an unrecorded recovery": {growsBeforeAllRecord: true},
+		"a partial recovery":     {recoversWithoutAllVoters: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			model := newEpochModel(0b1111, 0b11111, 0b11, 3)
+			model.epochWeakenings = weakenings
+			if violation := model.findViolation(); (violation == "") != (weakenings == epochWeakenings{}) {
+				t.Errorf("%d states have the violation %q, expected one only with a weakening", len(model.visited),
+					violation)
+			}
 		})
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
-	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // restoreMachineWithItsMemory returns an op that only the stopped replica 1 has afterwards.
@@ -24,30 +23,6 @@ func restoreMachineWithItsMemory(t *testing.T) (*testCluster, *wire.PrepareHeade
 
 func TestKnownBugMachineRestoredWithItsMemoryForgetsAnOp(t *testing.T) {
 	c, acknowledged := restoreMachineWithItsMemory(t)
-	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
-}
-
-func TestKnownBugTwoBadDisksOfFiveLoseAnOpIfAVoterMissedTheGrowth(t *testing.T) {
-	c := newClusterWithLearners(t, 3, 2)
-	c.commitChange(change{Promote: []int{3}})
-	c.expectConvergence()
-	c.advance(2)
-	formerDisks := []testDisk{c.nodes[0].disk.clone(), c.nodes[1].disk.clone()}
-	require.NoError(t, c.waitForPrimary().prepareChange(change{Promote: []int{4}}))
-	c.isolate(2)
-	c.waitForEpoch(3)
-	for index := range formerDisks {
-		c.advance(100)
-		c.nodes[index].moveToNewMachine(c.nodes[index].disk)
-		c.waitForVerification(index)
-	}
-	acknowledged := c.commitAndForget()
-	c.nodes[3].kill()
-	c.nodes[4].kill()
-	c.shouldHold = nil
-	for index, disk := range formerDisks {
-		c.nodes[index].returnToMachine(disk)
-	}
 	knownbug.ExpectFailure(t, c.findLostOp(acknowledged))
 }
 

@@ -48,6 +48,15 @@ func (r *Replica) PrepareMembership(change wire.MembershipChange, results wire.L
 	return nil
 }
 
+// mayTolerateMoreBadDisks reports whether a recovery has seen an undecided change that may be the growth from four
+// voters to five. It then needs every voter, so that one which misses the change still refuses the superseded process.
+// Those two could otherwise verify a second bad disk, and continue this epoch. checkNextVoters covers the earlier
+// recoveries.
+func (r *Replica) mayTolerateMoreBadDisks() bool {
+	const voterCountBeforeGrowth = 4
+	return r.membership.Voters.GetCount() == voterCountBeforeGrowth && max(r.poll.endingView, r.getEndingView()) != 0
+}
+
 // findReadyMembers returns the members that could vote, commit and lead at once.
 func (r *Replica) findReadyMembers() (readyMask wire.MemberSet) {
 	if !r.stop.isStopping {
@@ -79,6 +88,16 @@ func (r *Replica) checkNextVoters(next *wire.Membership, readyMask wire.MemberSe
 	if mask := r.membership.Voters &^ readyMask; mask != 0 && next.GetMinority() > r.membership.GetMinority() {
 		return fmt.Errorf("growing to %d voters needs every voter, but replicas %v %s; start or remove them",
 			next.Voters.GetCount(), next.GetIDs(mask), notReady)
+	}
+	for voter := range (r.membership.Voters &^ r.getOwnMask()).IterateSlots {
+		for other := range r.membership.Voters.IterateSlots {
+			if next.GetMinority() > r.membership.GetMinority() &&
+				r.peers[voter].state.Generations[other] < r.metadata.Generations[other] {
+				return fmt.Errorf("growing to %d voters needs every voter, but replica %d has yet to record the "+
+					"recovery of replica %d", next.Voters.GetCount(), r.membership.GetID(voter),
+					r.membership.GetID(other))
+			}
+		}
 	}
 	for learner := range promotedMask.IterateSlots {
 		for voter := range (next.Voters & readyMask &^ r.getOwnMask() &^ (1 << learner)).IterateSlots {

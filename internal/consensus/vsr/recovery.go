@@ -187,6 +187,9 @@ func (r *Replica) getVerifiedQuorum() int { return r.membership.GetMinority() + 
 // normal-status primary of the highest view in any reply. That primary may still count an
 // acknowledgement that this replica has forgotten, so only its log is sure to cover them all.
 func (r *Replica) hasVerifiedQuorum() bool {
+	if r.mayTolerateMoreBadDisks() {
+		return false
+	}
 	verifiedMask, highestView := wire.MemberSet(0), uint64(0)
 	for index, reply := range r.poll.iterateReplies {
 		highestView = max(highestView, reply.View)
