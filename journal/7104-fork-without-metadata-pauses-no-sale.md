@@ -13,3 +13,8 @@ records it, so each new primary repeats it until the log has a request after the
 CORE1 ended with journal 7100. After a reboot a corrupt last write equals a torn one, so `--no-old-disk` also states that there is none.
 
 **Test.** `TestForcedQuorumWithoutMetadataPausesTheSalesOnce`. **Cost.** None.
+
+## Empty founders that joined first
+
+With two empty replicas that test exited with 3. The ID of such a fork has no fork number, so both joined it as ordinary empty disks before its
+record had named them as founders, and then waited as a majority of empty disks. For 5 s after `prepare-fork` a disk now joins only with the record.

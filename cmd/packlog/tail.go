@@ -26,6 +26,7 @@ type tailFlags struct {
 	consumerName, forgottenName string
 	follows, allowsStale        bool
 	listsLost                   bool
+	firstLostHistory            string
 	encoding                    eventjson.Encoding
 	filterQuery                 url.Values
 	filter                      logclient.ChangeFilter
@@ -95,6 +96,8 @@ sold seat.`,
 	}
 	command.Flags().BoolVar(&flags.listsLost, "lost", false,
 		"print the changes that packlog recover has given up, from the replicas that still have them")
+	command.Flags().StringVar(&flags.firstLostHistory, "since-history", "",
+		"with --lost, omit the histories before the one whose `ID` starts with this")
 	for _, name := range []string{"from", "after", "follow", "consumer", "forget", "archive", "admin-addresses"} {
 		command.MarkFlagsMutuallyExclusive("lost", name)
 	}
@@ -117,6 +120,8 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 	switch {
 	case f.encoding != "" && f.encoding != encodingRaw && !f.encoding.IsValid():
 		return fmt.Errorf("--encoding is %q, expected text, hex, base64 or raw", f.encoding)
+	case f.firstLostHistory != "" && !f.listsLost:
+		return errors.New("--since-history needs --lost")
 	case len(f.archiveDirectories) > 0 && config.Start != logclient.StartOldest:
 		return fmt.Errorf("--from is %s, expected oldest or an offset with --archive", f.from)
 	case len(f.archiveDirectories) > 0:

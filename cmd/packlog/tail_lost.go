@@ -58,15 +58,6 @@ func (f *tailFlags) printLostChanges(command *cobra.Command, subscription logcli
 		return err
 	}
 	err = f.printUnconfirmedChanges(command, &survey, subscription)
-	if len(survey.removedIndexes) > 0 {
-		command.PrintErrf("warning: the list lacks what only the removed replicas %v have\n", survey.removedIndexes)
-	}
-	for _, history := range survey.replaced {
-		if !history.hasMajority {
-			command.PrintErrf("warning: no majority of the earlier voters has their history %s, so the list lacks "+
-				"what only a lost or emptied disk had\n", history.id)
-		}
-	}
 	return errors.Join(survey.checkIsComplete(), err)
 }
 
@@ -115,6 +106,9 @@ func (f *tailFlags) waitForSurvey(ctx, waitCtx context.Context) (survey historyS
 		survey, err = surveyHistories(cluster, fetchFeedStatuses(ctx, cluster, client))
 		if errors.Is(err, errForkUnavailable) {
 			return err
+		}
+		if err == nil && f.firstLostHistory != "" {
+			err = survey.omitHistoriesBefore(f.firstLostHistory)
 		}
 		if err != nil {
 			return nil //nolint:nilerr // The enclosing function returns err.

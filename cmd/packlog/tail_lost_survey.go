@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
@@ -43,6 +44,9 @@ type historySurvey struct {
 	silentIndexes []int
 	// removedIndexes are not asked, since the cluster file has removed them.
 	removedIndexes []int
+	// unaccountedIDs are the replaced histories in which a majority can have acknowledged an op that is neither
+	// inherited nor on a replica that answers.
+	unaccountedIDs []wire.HistoryID
 }
 
 // surveyHistories takes the statuses by replica index.
@@ -82,7 +86,47 @@ func surveyHistories(cluster *config.Cluster, statuses []changestream.Status) (s
 	slices.SortStableFunc(survey.replaced, func(a, b *surveyedHistory) int {
 		return cmp.Compare(a.id.GetForkNumber(), b.id.GetForkNumber())
 	})
+	var ids []wire.HistoryID
+	for _, history := range survey.replaced {
+		ids = append(ids, history.id)
+	}
+	for _, fork := range current.Forks {
+		if !slices.Contains(ids, fork.ID) {
+			ids = append(ids, fork.ID)
+		}
+	}
+	survey.unaccountedIDs = slices.DeleteFunc(ids, func(id wire.HistoryID) bool { return isAccounted(id, statuses) })
 	return survey, nil
+}
+
+// isAccounted reports whether every majority of the history id has a voter that still has it, or whose log a fork has.
+func isAccounted(id wire.HistoryID, statuses []changestream.Status) bool {
+	var accountedCount, voterCount int
+	for _, status := range statuses {
+		count := status.InheritedLogs[id]
+		if status.GetHistoryID() == id && !status.IsLearner {
+			count = status.GetVoterCount()
+		}
+		if count > 0 {
+			accountedCount, voterCount = accountedCount+1, max(voterCount, count)
+		}
+	}
+	return accountedCount > 0 && voterCount-accountedCount <= voterCount/2
+}
+
+// omitHistoriesBefore restricts the survey to the history whose ID starts with prefix, and those with a later fork.
+func (s *historySurvey) omitHistoriesBefore(prefix string) error {
+	index := slices.IndexFunc(s.current.forks, func(fork changestream.EarlierHistory) bool {
+		return strings.HasPrefix(fork.ID.String(), prefix)
+	})
+	if index < 0 {
+		return fmt.Errorf("--since-history is %q, expected the start of a history that %s continues", prefix,
+			s.current.id)
+	}
+	isEarlier := s.current.forks[index].ID.IsSuccessorOf
+	s.unaccountedIDs = slices.DeleteFunc(s.unaccountedIDs, isEarlier)
+	s.replaced = slices.DeleteFunc(s.replaced, func(h *surveyedHistory) bool { return isEarlier(h.id) })
+	return nil
 }
 
 // selectCurrentStatus returns that of a replica which serves the latest fork.
@@ -130,15 +174,6 @@ func (h *surveyedHistory) selectChanges(
 	return subscription
 }
 
-// lacksMajority reports whether a replica that gives no status may have acknowledged ops that no other one has: those
-// of any ancestor of which no majority answers.
-func (s *historySurvey) lacksMajority() bool {
-	return slices.ContainsFunc(s.replaced, func(h *surveyedHistory) bool { return !h.hasMajority }) ||
-		slices.ContainsFunc(s.current.forks, func(fork changestream.EarlierHistory) bool {
-			return !slices.ContainsFunc(s.replaced, func(h *surveyedHistory) bool { return h.id == fork.ID })
-		})
-}
-
 // checkIsSettled is the part of checkIsComplete that can end by itself.
 func (s *historySurvey) checkIsSettled() (err error) {
 	for _, h := range s.replaced {
@@ -150,7 +185,7 @@ func (s *historySurvey) checkIsSettled() (err error) {
 				"of %d; start all of its voters, and repeat the command", h.id, h.readableOp, h.headOp))
 		}
 	}
-	if s.lacksMajority() && len(s.silentIndexes) > 0 {
+	if len(s.unaccountedIDs) > 0 && len(s.silentIndexes) > 0 {
 		err = errors.Join(err, fmt.Errorf("the list may be incomplete: replicas %v do not answer", s.silentIndexes))
 	}
 	return err
@@ -158,9 +193,13 @@ func (s *historySurvey) checkIsSettled() (err error) {
 
 func (s *historySurvey) checkIsComplete() error {
 	err := s.checkIsSettled()
-	if s.lacksMajority() && len(s.removedIndexes) > 0 {
-		err = errors.Join(err, fmt.Errorf("the list may be incomplete: the removed replicas %v are not asked",
-			s.removedIndexes))
+	if len(s.unaccountedIDs) > 0 {
+		err = errors.Join(err, fmt.Errorf("the list may be incomplete: too few voters of the histories %s still have "+
+			"them or have kept a verified log, so it lacks what only a lost, emptied or old disk or a former machine "+
+			"had; --since-history omits the histories that were listed before", s.unaccountedIDs))
+		if len(s.removedIndexes) > 0 {
+			err = errors.Join(err, fmt.Errorf("the removed replicas %v are not asked", s.removedIndexes))
+		}
 	}
 	for _, h := range s.replaced {
 		if !h.hasMajority && !h.hasListedUnconfirmedOps && h.readableOp < h.headOp {

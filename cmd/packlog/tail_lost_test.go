@@ -10,7 +10,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -64,6 +63,7 @@ func TestSurveyHasEachHistoryThatAReplicaHas(t *testing.T) {
 	root, middle := newStatus(rootID), newStatus(middleID, newFork(rootID, 10))
 	successor := newStatus(currentID, newFork(middleID, 20), newFork(rootID, 10))
 	sibling := newStatus(currentID, newFork(rootID, 5))
+	sibling.InheritedLogs = map[wire.HistoryID]int{rootID: 1}
 	for name, test := range map[string]struct {
 		statuses         []changestream.Status
 		expectedStartOps string
@@ -109,12 +109,33 @@ func TestListIsIncompleteIfOnlyRemovedReplicasMayHaveTheReplacedHistory(t *testi
 }
 
 // Replica 0 was removed before the fork, which every other replica has followed.
-func TestKnownBugEarlierRemovalMakesTheListOfLostChangesIncomplete(t *testing.T) {
+func TestEarlierRemovalLeavesTheListOfLostChangesComplete(t *testing.T) {
 	rootID := wire.HistoryID{1}
 	currentID := wire.NewForkHistoryID(1<<16, rootID, 0)
-	current := changestream.Status{HistoryID: &currentID, Forks: []changestream.EarlierHistory{{ID: rootID}}}
+	emptied := changestream.Status{HistoryID: &currentID, Forks: []changestream.EarlierHistory{{ID: rootID}}}
+	follower := emptied
+	follower.InheritedLogs = map[wire.HistoryID]int{rootID: 3}
 	cluster := &config.Cluster{Replicas: []config.Node{{Role: config.RoleRemoved}, {}, {}, {}}}
-	survey, err := surveyHistories(cluster, []changestream.Status{{}, current, current, current})
+	survey, err := surveyHistories(cluster, []changestream.Status{{}, follower, follower, emptied})
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, survey.checkIsComplete())
+	require.NoError(t, survey.checkIsComplete())
+	survey, err = surveyHistories(cluster, []changestream.Status{{}, follower, emptied, emptied})
+	require.NoError(t, err)
+	require.ErrorText(t, survey.checkIsComplete(), "too few voters")
+}
+
+func TestLosslessForkDoesNotHideTheLossOfAnEarlierOne(t *testing.T) {
+	rootID := wire.HistoryID{1}
+	middleID := wire.NewForkHistoryID(1<<16, rootID, 0)
+	status := changestream.Status{
+		HistoryID: new(wire.NewForkHistoryID(2<<16, middleID, 0)), InheritedLogs: map[wire.HistoryID]int{middleID: 3},
+		Forks: []changestream.EarlierHistory{{ID: middleID}, {ID: rootID}},
+	}
+	survey, err := surveyHistories(&config.Cluster{Replicas: make([]config.Node, 2)},
+		[]changestream.Status{status, status})
+	require.NoError(t, err)
+	require.ErrorText(t, survey.checkIsComplete(), rootID.String())
+	require.ErrorText(t, survey.omitHistoriesBefore("ff"), "--since-history")
+	require.NoError(t, survey.omitHistoriesBefore(middleID.String()[:8]))
+	require.NoError(t, survey.checkIsComplete())
 }

@@ -9,8 +9,9 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// Without Options.LosesOps the oracle has one log, so the operator forces a quorum only where that loses no committed
-// op. recover_command.go has the other operator. Both then cut the links within the earlier histories.
+// The oracle has one log. So the operator forces a quorum only where that loses no committed op, and then cuts the
+// links within the earlier histories. TestLaterHistorySeeds and TestForksKeepTheirCommonOps in package vsr have
+// the other cases.
 
 // operatorInterval is the time between two actions of the operator after the faults.
 const operatorInterval = 2 * time.Second
@@ -26,9 +27,6 @@ type forkState struct {
 	initiatorGeneration int
 	// promoted is the membership of that fork if it is a promotion.
 	promoted *wire.Membership
-	// parentID is the history that this fork continues. It and record need Options.LosesOps.
-	parentID wire.HistoryID
-	record   recoveryRecord
 }
 
 func (n *replicaNode) getHead() wire.Position {
@@ -44,10 +42,6 @@ func (s *simulation) isEarlierHistory(id wire.HistoryID) bool {
 
 // isCutByOperator reports whether message would let an earlier history make progress.
 func (n *replicaNode) isCutByOperator(message *wire.PeerMessage) bool {
-	if n.parameters.losesOps() && n.isEarlierHistory(message.HistoryID) && message.Status == wire.StatusRecovering &&
-		(message.Type == wire.PeerHeartbeat || message.Type == wire.PeerRecovery) {
-		return false // Those replicas may found another fork.
-	}
 	return message.HistoryID == n.storage.GetHistoryID() && (n.isEarlierHistory(message.HistoryID) || n.isForkPending())
 }
 
@@ -72,10 +66,6 @@ func (s *simulation) runTrustCommand(node *replicaNode) {
 // forceQuorum calls the first replica that has the latest log among a majority with intact disks, or among all
 // replicas once the operator has erased a disk.
 func (s *simulation) forceQuorum() {
-	if s.parameters.losesOps() {
-		s.startRecoverCommand(vsr.ForkOptions{})
-		return
-	}
 	voters := s.getVoters()
 	countsAllDisks := slices.ContainsFunc(voters, func(node *replicaNode) bool { return node.disk.isAbandoned }) &&
 		!slices.ContainsFunc(voters, func(node *replicaNode) bool { return node.core == nil })
@@ -118,16 +108,11 @@ func (n *replicaNode) tryForceQuorum(promotedIDs ...int) (isAccepted bool) {
 	if n.core.ForceQuorum(parentID, vsr.ForkOptions{PromotedIDs: promotedIDs}) != nil {
 		return false
 	}
-	n.recordPendingFork()
-	return true
-}
-
-// recordPendingFork follows an accepted call of ForceQuorum.
-func (n *replicaNode) recordPendingFork() {
 	n.tracef("%s forces a quorum", n.name)
-	n.forks.inheritedHeads[n.forks.historyID], n.forks.promoted = n.getHead(), nil
+	n.forks.inheritedHeads[parentID], n.forks.promoted = n.getHead(), nil
 	n.forks.initiator, n.forks.initiatorGeneration, n.isWatermarkExpected = n, n.generation, false
 	n.post(0, n.finishCall)
+	return true
 }
 
 // observeSyncedHistory requires that only the bootstrap and the operator begin a history.
@@ -145,10 +130,6 @@ func (n *replicaNode) observeSyncedHistory(id wire.HistoryID) {
 	}
 	n.counters[CounterForcedQuorum]++
 	n.observeForkMembership(n.core.GetMembership())
-	if n.parameters.losesOps() {
-		n.beginForkOracle(id)
-		n.releaseAbsentReplicas()
-	}
 	forks.historyID, forks.initiator, n.oracle.highestView = id, nil, 0
 	for _, node := range n.replicas {
 		node.commitments, node.isWatermarkExpected, node.disk.wasVerified = commitments{}, false, false
@@ -159,7 +140,7 @@ func (n *replicaNode) observeSyncedHistory(id wire.HistoryID) {
 func (s *simulation) hasMajorityOfFork() bool {
 	verifiedCount := 0
 	for _, node := range s.getVoters() {
-		if node.disk.wasVerified && !node.isAwaitingFork {
+		if node.disk.wasVerified {
 			verifiedCount++
 		}
 	}
@@ -169,10 +150,6 @@ func (s *simulation) hasMajorityOfFork() bool {
 // completeForks follows the runbook on a healed cluster: it repeats an interrupted command, and erases the disks that
 // stay in an earlier history.
 func (s *simulation) completeForks() {
-	if s.parameters.losesOps() {
-		s.completeLossyForks()
-		return
-	}
 	nextActionTime := s.now + operatorInterval
 	s.waitUntil("every replica has the latest history", func() bool {
 		if s.now >= nextActionTime {
@@ -192,7 +169,7 @@ func (s *simulation) completeForks() {
 func (s *simulation) eraseAbandonedDisks() {
 	for _, node := range s.getMembers() {
 		// A stalled disk may not have synced that the replica follows.
-		if node.core == nil || !s.isEarlierHistory(node.storage.GetHistoryID()) && !node.isRefusedWithoutMetadata() ||
+		if node.core == nil || !s.isEarlierHistory(node.storage.GetHistoryID()) ||
 			node.role.Status == wire.StatusRecovering && !node.hasWaitingReason("refuse each other") {
 			continue
 		}

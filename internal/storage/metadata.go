@@ -57,6 +57,8 @@ type metadataExtension struct {
 	Generations     [wire.MaxMemberCount - wire.LegacySlotCount]uint64
 	SealWitnessMask uint8
 	SuccessorID     wire.HistoryID
+	// Version 0.5 ignores the remaining field.
+	InheritedVoterCounts [wire.MaxForkCount]uint8
 }
 
 func encodeMetadata(stored storedMetadata) []byte {
@@ -68,7 +70,7 @@ func encodeMetadata(stored storedMetadata) []byte {
 		SealWitnessMask: uint8(m.Seal.WitnessMask), SealDurable: m.Seal.Durable, ViewStarts: m.ViewStarts,
 		Extension: metadataExtension{
 			ForkRecord: m.ForkRecord, IdleCommit: m.IdleCommit, SealWitnessMask: uint8(m.Seal.WitnessMask >> 8),
-			SuccessorID: m.SuccessorID,
+			SuccessorID: m.SuccessorID, InheritedVoterCounts: m.InheritedVoterCounts,
 		},
 	}
 	copy(layout.Generations[:], m.Generations[:])
@@ -109,6 +111,7 @@ func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error
 		},
 		HistoryID: layout.HistoryID, ViewStarts: layout.ViewStarts, SuccessorID: extension.SuccessorID,
 		ForkRecord: extension.ForkRecord, IdleCommit: extension.IdleCommit, Membership: extension.Membership,
+		InheritedVoterCounts: extension.InheritedVoterCounts,
 	}
 	return storedMetadata{identity, layout.Secret, metadata, layout.HasExtent}, err
 }
@@ -148,6 +151,3 @@ func (s *Storage) GetForkedHistories() []catalog.History {
 	committed, _ := s.Log.GetCatalog()
 	return committed.GetForkedHistories(s.metadata.Load().ForkRecord.GetForks())
 }
-
-// GetForkRecord returns that of the history of GetHistoryID. It may be called from any goroutine.
-func (s *Storage) GetForkRecord() wire.ForkRecord { return s.metadata.Load().ForkRecord }

@@ -122,25 +122,3 @@ func TestKnownBugNodeRevertedToTheFourthReleaseAcceptsARevokedToken(t *testing.T
 	}
 	knownbug.ExpectFailure(t, violation)
 }
-
-func TestKnownBugLostListOmitsTheFormerMachinesOfMovedReplicas(t *testing.T) {
-	t.Parallel()
-	d := deployCluster(t, 3, 0, eventLogFlag)
-	d.appendTextEvent("kept")
-	d.waitUntilCommitIsReplicated()
-	ids := d.waitForPrimary()
-	d.terminateNode(ids[2])
-	d.appendTextEvent("acknowledged")
-	for _, id := range ids[:2] {
-		d.powerOffMachine(id)
-		d.provisionMachine(id)
-	}
-	d.forceQuorum(ids...)
-	d.waitUntilHealthy()
-	var violation error
-	if output, exitCode := runPacklog(t, d.directory, "tail", "--lost"); exitCode == 0 &&
-		!strings.Contains(output+d.runCommand(0, "tail"), `"acknowledged"`) {
-		violation = errors.New("tail --lost omits a lost event, and exits with 0: " + output)
-	}
-	knownbug.ExpectFailure(t, violation)
-}

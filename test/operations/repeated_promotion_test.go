@@ -113,8 +113,7 @@ func TestForcedQuorumWithoutMetadataPausesTheSalesOnce(t *testing.T) {
 	for _, path := range paths {
 		require.NoError(t, os.WriteFile(path, make([]byte, 4096), 0o600))
 	}
-	d.forceQuorum(ids[:2]...)
-	d.startNode(ids[2])
+	d.forceQuorum(ids...)
 	session := d.connectToReplicas(ids)
 	requireHoldStatus(t, session, 0, reservation.StatusSalePaused)
 	d.runCommand(0, "sale", "open", "--show", "1")

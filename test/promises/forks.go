@@ -132,7 +132,8 @@ func (f *injector) finishFork(started *fork, absentees []int) {
 	}
 	started.End = f.load.getTime()
 	f.load.isForkPending.Store(false)
-	listed, warnings, err := f.listChanges("--lost", "--timeout", recoveryTimeout.String())
+	listed, warnings, err := f.listChanges("--lost", "--since-history", replacedPrefix, "--timeout",
+		recoveryTimeout.String())
 	// No replica serves the unconfirmed changes, which follow all others, so the record cannot have them.
 	if match := unconfirmedPattern.FindStringSubmatch(warnings); match != nil {
 		first, parseErr := client.ParseOffset(match[1])

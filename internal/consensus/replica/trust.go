@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/consensus/vsr"
@@ -28,23 +29,13 @@ func (r *Replica) PrepareFork(parentID wire.HistoryID, selectedHead wire.Positio
 	return nil
 }
 
-// IntersectsEveryMajority reports whether every majority of the voters of initiator includes a replica that has
-// answered with its history and a complete disk. statuses is indexed by member ID. The initiator cannot decide that
-// alone, because the last message that it has from a peer may be outdated, or that of a dead process.
-func IntersectsEveryMajority(statuses map[int]*Status, initiator *Status) bool {
-	voters := initiator.Membership.Voters
-	others := slices.DeleteFunc(slices.Clone(voters), func(id int) bool {
-		status := statuses[id]
-		return status != nil && status.HistoryID == initiator.HistoryID && !status.HasLostLog
-	})
-	return len(others) <= len(voters)/2
-}
-
-// IsInHistory is vsr.Replica.IsInHistory.
-func (r *Replica) IsInHistory(id wire.HistoryID) bool { return r.protocol.IsInHistory(id) }
-
 // GetServedFork is vsr.Replica.GetServedFork.
 func (r *Replica) GetServedFork() wire.HistoryID { return r.protocol.GetServedFork() }
+
+// GetInheritedLogs collects vsr.Replica.IterateInheritedLogs.
+func (r *Replica) GetInheritedLogs() map[wire.HistoryID]int {
+	return maps.Collect(r.protocol.IterateInheritedLogs)
+}
 
 // HandleServedFork is vsr.Replica.HandleServedFork.
 func (r *Replica) HandleServedFork(id wire.HistoryID) { r.protocol.HandleServedFork(id) }

@@ -128,6 +128,7 @@ func (r *Replica) findResumedParent() int {
 }
 
 func (r *Replica) enterFork(id wire.HistoryID, record *wire.ForkRecord, membership *wire.Membership) {
+	r.recordInheritedLog(record)
 	r.revokeVerification()
 	r.discardSeal()
 	r.recovery = recoveryState{hasEnteredFork: true, isFounder: record.Founders[r.Index] == r.incarnation}

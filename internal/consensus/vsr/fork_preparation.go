@@ -9,6 +9,10 @@ const suspensionTicks = 500
 type forkPreparation struct {
 	selectedHead wire.Position
 	resumeTick   int
+	// joinTick ends the time in which a disk without a history joins one only with its wire.ForkRecord.
+	joinTick int
+	// hadWatermark says that a suspension has ended the verification.
+	hadWatermark bool
 }
 
 // PrepareFork precedes ForceQuorum on every replica that the operator reaches. selectedHead is the end of the log that
@@ -18,8 +22,10 @@ func (r *Replica) PrepareFork(selectedHead wire.Position, suspendsVoting bool) {
 	if r.recovery.preparation.selectedHead.IsBefore(selectedHead) {
 		r.recovery.preparation.selectedHead = selectedHead
 	}
+	r.recovery.preparation.joinTick = r.tick + suspensionTicks
 	if suspendsVoting && !r.isHalted && !r.stop.isStopping {
 		r.recovery.preparation.resumeTick = r.tick + suspensionTicks
+		r.recovery.preparation.hadWatermark = r.recovery.preparation.hadWatermark || r.hasWatermark
 		r.stopVoting()
 	}
 }

@@ -118,6 +118,21 @@ func TestRefusedForkIsNoEvidenceOfASuccessor(t *testing.T) {
 	}
 }
 
+func TestForkThatIsRefusedAfterTheLastRetryIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var record RecoveryRecord
+	f := newParentFixture(t, eastIndexes, eastIndexes)
+	f.refusesFork, f.beforeRefusal = true, cancel
+	_, err := f.client.PromoteRegion(ctx, "west", RecoveryOptions{
+		ReplicaIndex: AnyReplica, SaveRecord: func(saved RecoveryRecord) { record = saved },
+	})
+	if err == nil || len(record.PendingForks) > 0 {
+		t.Fatalf("the error is %v and the record %+v, expected a refusal without a pending fork", err, record)
+	}
+}
+
 // The initiator has restarted before it synced the fork.
 func TestForkThatItsInitiatorLacksIsRepeatedWithoutTheFlag(t *testing.T) {
 	t.Parallel()

@@ -122,7 +122,6 @@ func (r *Recovery) forceQuorum(ctx context.Context) error {
 func (r *Recovery) tryForceQuorum(ctx context.Context) error {
 	var latest *NodeStatus
 	var preparedIDs []config.NodeID
-	statuses := map[int]*replica.Status{}
 	for id, earlier := range r.nodes.iterateReplicaStatuses {
 		if earlier.HistoryID != r.parentID && !earlier.HistoryID.IsZero() {
 			continue
@@ -143,7 +142,7 @@ func (r *Recovery) tryForceQuorum(ctx context.Context) error {
 			latest.Replica.IsLearner && getHead(latest.Replica) == getHead(status.Replica):
 			latest = status
 		}
-		preparedIDs, statuses[id.Index] = append(preparedIDs, id), status.Replica
+		preparedIDs = append(preparedIDs, id)
 	}
 	head := getHead(latest.Replica)
 	for id, status := range r.survey.iterateReplicaStatuses {
@@ -158,18 +157,17 @@ func (r *Recovery) tryForceQuorum(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.requestFork(ctx, latest, replica.IntersectsEveryMajority(statuses, latest.Replica))
+	return r.requestFork(ctx, latest)
 }
 
 // requestFork records the fork before the call, because it may serve although this process never sees that. Each call
 // has its own ID, so no two logs begin one history.
-func (r *Recovery) requestFork(ctx context.Context, initiator *NodeStatus, hasSeenEveryOp bool) error {
+func (r *Recovery) requestFork(ctx context.Context, initiator *NodeStatus) error {
 	parent, earlierForks := r.getParentStatus(), r.options.Record.PendingForks
 	options := vsr.ForkOptions{
 		PromotedIDs: r.promotedIDs, LatestID: r.findLatestKnownHistory(r.parentID),
 		AbandonsInheritedLog: r.options.AbandonsInheritedLog,
-		ExcludesOldDisks: r.options.ExcludesOldDisks && hasSeenEveryOp && !r.requiresFork &&
-			!r.DiffersFromListedVoters(parent),
+		ExcludesOldDisks:     r.options.ExcludesOldDisks && !r.requiresFork && !r.DiffersFromListedVoters(parent),
 	}
 	if r.parentID.IsZero() {
 		return r.client.callForceQuorum(ctx, initiator.Node, r.parentID, options)
@@ -187,6 +185,9 @@ func (r *Recovery) requestFork(ctx context.Context, initiator *NodeStatus, hasSe
 	}
 	r.options.Record.PendingForks = append(slices.Clone(earlierForks), fork)
 	r.saveRecord()
+	// The end of the retries must not cancel the call, whose refusal withdraws the fork.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forceQuorumTimeout)
+	defer cancel()
 	err := r.client.callForceQuorum(ctx, initiator.Node, r.parentID, options)
 	if refusal, isRefusal := errors.AsType[*RefusalError](err); errors.Is(err, vsr.ErrQuorumNotNeeded) ||
 		isRefusal && refusal.StatusCode == http.StatusConflict {

@@ -28,6 +28,7 @@ type recoveryFixture struct {
 	forcedIndexes []int
 	// pausesSales is the parameter of the last forced quorum. refusesFork makes each one fail.
 	pausesSales, refusesFork bool
+	beforeRefusal            func()
 	// westDelay precedes each response of west.
 	westDelay time.Duration
 	// needsNoFork makes each one return vsr.ErrQuorumNotNeeded.
@@ -73,6 +74,9 @@ func (f *recoveryFixture) serveRequest(index int, writer http.ResponseWriter, re
 	case status == nil:
 		new(StartupHandler).ServeHTTP(writer, request)
 	case request.URL.Path == forceQuorumPath && f.refusesFork:
+		if f.beforeRefusal != nil {
+			f.beforeRefusal()
+		}
 		http.Error(writer, "no majority", http.StatusConflict)
 	case request.URL.Path == forceQuorumPath && f.needsNoFork:
 		writeJSON(writer, forceQuorumResponse{})

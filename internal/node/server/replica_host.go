@@ -173,8 +173,7 @@ func (h *replicaHost) openCore() (err error) {
 		ChangeRecorder:    h.feed,
 		TryStartWrite:     h.tryStartWrite,
 
-		ChecksLoggedResults: !h.resultsFile.wasAbsent,
-		ObserveSystemState:  h.systemState.Store,
+		ObserveSystemState: h.systemState.Store,
 	}, h)
 	return err
 }

@@ -27,6 +27,9 @@ type ReplicaMetadata struct {
 	Membership Membership
 	// SuccessorID is a fork that has served without the end of this log, or zero.
 	SuccessorID HistoryID
+	// InheritedVoterCounts has the number of voters of each ParentID of ForkRecord, if this disk was one of them and
+	// has brought its complete log into the fork. Otherwise the element is 0.
+	InheritedVoterCounts [MaxForkCount]uint8
 }
 
 // GetLostPosition returns LostView and LostOp.
