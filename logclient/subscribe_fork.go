@@ -32,6 +32,18 @@ func (m *replicaMonitor) getForks() []changestream.EarlierHistory {
 	return nil
 }
 
+// listForks returns the Forks of status. If its history has replaced the subscription's without continuing it, the
+// result also has that one, up to their last common op.
+func (m *replicaMonitor) listForks(status *changestream.Status) []changestream.EarlierHistory {
+	ownID := m.getHistoryID()
+	commonOp, isRelated := changestream.Lineage(m.getForks()).FindCommonOp(ownID, status.Forks)
+	if _, isAncestor := findFork(status.Forks, [4]byte(ownID[:])); isAncestor || !isRelated ||
+		!status.GetHistoryID().IsSuccessorOf(ownID) {
+		return status.Forks
+	}
+	return append(slices.Clip(status.Forks), changestream.EarlierHistory{ID: ownID, LastOp: commonOp})
+}
+
 // followFork moves the subscription to the history that a forced quorum has begun, if that has every op that the
 // subscription has delivered or must deliver.
 func (s *Subscription[C]) followFork() (hasMoved bool) {
@@ -46,7 +58,7 @@ func (s *Subscription[C]) followFork() (hasMoved bool) {
 		position = Offset{Op: s.endOp + 1}
 	}
 	position.Cluster = [4]byte(historyID[:])
-	if !isOffsetInherited(position, m.successor.Forks) {
+	if !isOffsetInherited(position, m.listForks(m.successor)) {
 		return false
 	}
 	m.historyID.Store(m.successor.HistoryID)

@@ -37,7 +37,7 @@ func (m *replicaMonitor) checkHistory(status *changestream.Status) error {
 	if !ownID.IsZero() {
 		prefix = [4]byte(ownID[:])
 	}
-	switch fork, isForked := findFork(status.Forks, prefix); {
+	switch fork, isForked := findFork(m.listForks(status), prefix); {
 	case historyID == ownID:
 		return nil
 	case ownID.IsZero() && (m.from == Offset{} || prefix == [4]byte(historyID[:]) ||
@@ -53,7 +53,12 @@ func (m *replicaMonitor) checkHistory(status *changestream.Status) error {
 	case status.Op == 0 && status.IsRecovering && status.Application != "" && len(status.Lineage) == 0:
 		return fmt.Errorf("it has yet to load the state, and %w %s", errHistoryUnconfirmed, historyID)
 	}
-	return describeForeignOffset(m.from, status.ClusterID, historyID)
+	err := describeForeignOffset(m.from, status.ClusterID, historyID)
+	if len(status.Forks) > 0 {
+		return fmt.Errorf("%w; if it is of a fork that packlog recover has given up, discard the changes whose "+
+			"offsets start with %x, and resume after the last other one", err, m.from.Cluster)
+	}
+	return err
 }
 
 // isOffsetInherited reports whether offset is in a history of lineage, and follows no op that the next history lacks.
