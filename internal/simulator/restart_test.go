@@ -66,21 +66,34 @@ func (n *replicaNode) corruptStoredPrepare(prepare *wire.Prepare) {
 
 func TestLogsThatAreDamagedAtDifferentOpsAreMerged(t *testing.T) {
 	t.Parallel()
-	if err := findStallAfterDamageAtDifferentOps(t, false); err != nil {
+	if err := findStallAfterDamageAtDifferentOps(t, false, 0); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestRestartBeforeTheMergeOfDamagedLogsKeepsTheirEnds(t *testing.T) {
 	t.Parallel()
-	if err := findStallAfterDamageAtDifferentOps(t, true); err != nil {
+	if err := findStallAfterDamageAtDifferentOps(t, true, 0); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func findStallAfterDamageAtDifferentOps(t *testing.T, isStartedTwice bool) (violation error) {
+func TestDamagedLogsAreMergedBeyondTheSalvageInMemory(t *testing.T) {
+	t.Parallel()
+	for _, isStartedTwice := range []bool{false, true} {
+		for _, maxSalvagedBytes := range []int{1, 1 << 10} {
+			if err := findStallAfterDamageAtDifferentOps(t, isStartedTwice, maxSalvagedBytes); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func findStallAfterDamageAtDifferentOps(t *testing.T, isStartedTwice bool, maxSalvagedBytes int) (violation error) {
 	t.Helper()
-	runScript(t, newScriptedParameters(3, 2), func(s *simulation) {
+	p := newScriptedParameters(3, 2)
+	p.storage.MaxSalvagedBytes = maxSalvagedBytes
+	runScript(t, p, func(s *simulation) {
 		startOp := len(s.oracle.log)
 		for range 10 {
 			s.waitForProgress()

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxSalvagedBytes bounds Recovered.Salvaged.
+	// maxSalvagedBytes is the default of Options.MaxSalvagedBytes.
 	maxSalvagedBytes = 256 << 20
 	// salvageFileName has the concatenated prepares of Recovered.Salvaged while Metadata.LostOp is not 0.
 	salvageFileName = "salvaged-prepares"
@@ -20,34 +20,48 @@ const (
 
 // recoverSalvage sets state.Salvaged, and stores it before the metadata records state.Damage.
 func (s *Storage) recoverSalvage(state *directoryState) (err error) {
-	if state.Salvaged, err = state.log.salvagePrepares(); err != nil {
+	if !state.hasEarlierDamage || s.isDiskFull {
+		if err := s.removeSalvageOverflow(); err != nil {
+			return err
+		}
+	}
+	if state.Salvaged, err = state.log.salvagePrepares(s.getMaxSalvagedBytes(), s.storeSalvageOverflow); err != nil {
 		return err
 	}
 	hasNewPrepares := len(state.Salvaged) > 0
 	if state.hasEarlierDamage {
-		state.Salvaged = mergeSalvaged(state.Salvaged, readSalvageFile(s.fileSystem), state.log.head.Op)
+		var overflow []*wire.Prepare
+		state.Salvaged, overflow = mergeSalvaged(state.Salvaged, readSalvageFile(s.fileSystem, salvageFileName),
+			state.log.head.Op, s.getMaxSalvagedBytes())
+		if err := s.storeSalvageOverflow(overflow); err != nil {
+			return err
+		}
 	}
-	s.hasSalvageFile = len(state.Salvaged) > 0
-	if !state.hasEarlierDamage || !s.hasSalvageFile || s.isDiskFull {
+	s.hasSalvageFile = state.hasEarlierDamage || state.log.isDamaged
+	if !state.hasEarlierDamage || len(state.Salvaged) == 0 || s.isDiskFull {
 		err = s.removeSalvageFile()
 	}
 	if err != nil || !hasNewPrepares || s.isDiskFull {
 		return err
 	}
+	return s.writeSalvageFile(salvageFileName, state.Salvaged)
+}
+
+func (s *Storage) writeSalvageFile(name string, prepares []*wire.Prepare) error {
 	var parts [][]byte
-	for _, prepare := range state.Salvaged {
+	for _, prepare := range prepares {
 		parts = append(parts, prepare.Bytes)
 	}
-	err = writeFileAtomically(s.fileSystem, salvageFileName+".partial", salvageFileName, parts...)
+	err := writeFileAtomically(s.fileSystem, salvageFileName+".partial", name, parts...)
 	if errors.Is(err, vfs.ErrReadBackMismatch) {
-		return nil // Corruption fails no start, and this process has the prepares in memory.
+		return nil // Corruption fails no start.
 	}
 	return err
 }
 
 // readSalvageFile returns the prepares before the first corrupt one, and none after an error.
-func readSalvageFile(fileSystem vfs.FileSystem) (prepares []*wire.Prepare) {
-	data, err := vfs.ReadFile(fileSystem, salvageFileName, nil)
+func readSalvageFile(fileSystem vfs.FileSystem, name string) (prepares []*wire.Prepare) {
+	data, err := vfs.ReadFile(fileSystem, name, nil)
 	for err == nil {
 		var prepare *wire.Prepare
 		if prepare, err = wire.ParsePrepare(data); err == nil {
@@ -60,7 +74,8 @@ func readSalvageFile(fileSystem vfs.FileSystem) (prepares []*wire.Prepare) {
 }
 
 // mergeSalvaged returns the distinct prepares after headOp in ascending order, and for one op the latest view first.
-func mergeSalvaged(first, second []*wire.Prepare, headOp uint64) (merged []*wire.Prepare) {
+// overflow has those beyond maxBytes, but never the first.
+func mergeSalvaged(first, second []*wire.Prepare, headOp uint64, maxBytes int) (merged, overflow []*wire.Prepare) {
 	prepares := slices.Concat(first, second)
 	slices.SortStableFunc(prepares, func(a, b *wire.Prepare) int {
 		return cmp.Or(cmp.Compare(a.Op, b.Op), cmp.Compare(b.View, a.View))
@@ -70,12 +85,13 @@ func mergeSalvaged(first, second []*wire.Prepare, headOp uint64) (merged []*wire
 		if prepare.Op <= headOp || index > 0 && prepare.Checksum == prepares[index-1].Checksum {
 			continue
 		}
-		if byteCount += len(prepare.Bytes); byteCount > maxSalvagedBytes {
-			break
+		if byteCount += len(prepare.Bytes); byteCount > maxBytes && len(merged) > 0 {
+			overflow = append(overflow, prepare)
+		} else {
+			merged = append(merged, prepare)
 		}
-		merged = append(merged, prepare)
 	}
-	return merged
+	return merged, overflow
 }
 
 func (s *Storage) removeSalvageFile() error {
@@ -86,8 +102,11 @@ func (s *Storage) removeSalvageFile() error {
 	return cmp.Or(err, s.fileSystem.SyncDirectory())
 }
 
-// salvagePrepares returns the intact prepares after the first unreadable op, which openLog is about to void.
-func (s *logScan) salvagePrepares() (prepares []*wire.Prepare, err error) {
+// salvagePrepares returns the intact prepares after the first unreadable op, which openLog is about to void. It
+// passes those beyond maxBytes to storeOverflow, by segment.
+func (s *logScan) salvagePrepares(
+	maxBytes int, storeOverflow func([]*wire.Prepare) error,
+) (prepares []*wire.Prepare, err error) {
 	var data []byte
 	byteCount := 0
 	for _, segment := range s.segments {
@@ -98,15 +117,20 @@ func (s *logScan) salvagePrepares() (prepares []*wire.Prepare, err error) {
 			return nil, err
 		}
 		content := parseSegment(data, segment.segmentDescriptor)
+		var overflow []*wire.Prepare
 		for index, header := range content.headers {
 			if header.Op <= s.head.Op || header.Op > segment.lastOp {
 				continue
 			}
-			if byteCount += int(header.Size) + recordHeaderSize; byteCount > maxSalvagedBytes {
-				return prepares, nil
-			}
 			stored := data[content.records[index].offset+recordHeaderSize:][:header.Size]
-			prepares = append(prepares, &wire.Prepare{PrepareHeader: header, Bytes: bytes.Clone(stored)})
+			if byteCount += int(header.Size) + recordHeaderSize; byteCount > maxBytes {
+				overflow = append(overflow, &wire.Prepare{PrepareHeader: header, Bytes: stored})
+			} else {
+				prepares = append(prepares, &wire.Prepare{PrepareHeader: header, Bytes: bytes.Clone(stored)})
+			}
+		}
+		if err := storeOverflow(overflow); err != nil {
+			return nil, err
 		}
 	}
 	return prepares, nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -48,7 +49,7 @@ func TestSalvagedPreparesLastUntilTheLostPositionIsCleared(t *testing.T) {
 	requireSalvaged(t, reopenWithUnreadableOp(t, storage, fileSystem, 20), prepares[20:29])
 }
 
-func TestKnownBugSalvageOmitsTheEndOfALongLog(t *testing.T) {
+func TestSalvageKeepsTheEndOfALongLog(t *testing.T) {
 	const bodySize = 1<<20 - wire.PrepareHeaderSize
 	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	storage, body := openStorage(t, fileSystem, testOptions), bytes.Repeat([]byte{1}, bodySize)
@@ -60,26 +61,63 @@ func TestKnownBugSalvageOmitsTheEndOfALongLog(t *testing.T) {
 	}
 	name := getSegmentName(storage.Log.findSegment(1).fileNumber)
 	require.NoError(t, storage.Close())
-	salvaged := openStorage(t, badSectorDisk{fileSystem, name, bodySize / 2}, testOptions).Recovered.Salvaged
-	var violation error
-	if lastOp := salvaged[len(salvaged)-1].Op; lastOp != head.Op {
-		violation = fmt.Errorf("the salvaged prepares end at op %d of %d", lastOp, head.Op)
+	storage = openStorage(t, badSectorDisk{fileSystem, name, bodySize / 2}, testOptions)
+	if lastOp := findLastSalvagedOp(t, storage); lastOp != head.Op {
+		t.Fatalf("the salvaged prepares end at op %d of %d", lastOp, head.Op)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
-func TestCorruptCheckpointIsDiscardedWithoutSpaceForTheSalvageFile(t *testing.T) {
-	fileSystem, storage, prepares := createLog(t, 1, 100)
-	name := getSegmentName(storage.Log.findSegment(1).fileNumber)
-	_, err := writeCheckpoint(storage, prepares[89].PrepareHeader, nil)
-	require.NoError(t, err)
-	require.NoError(t, storage.Close())
-	require.NoError(t, fileSystem.Remove(name))
-	storage = openStorage(t, fileSystem, testOptions)
-	fileSystem.SetCapacity(fileSystem.GetUsedBytes() + 32*testBlockSize)
-	require.NoError(t, storage.DiscardCheckpoint())
-	if recovered := storage.Recovered; recovered.Metadata.LostOp < 100 || len(recovered.Salvaged) == 0 {
-		t.Fatalf("LostOp is %d with %d salvaged prepares, expected at least 100 and 1",
-			recovered.Metadata.LostOp, len(recovered.Salvaged))
+// findLastSalvagedOp follows the salvaged prepares from the op after the first unreadable one, and skips skippedOps.
+func findLastSalvagedOp(t *testing.T, storage *Storage, skippedOps ...uint64) uint64 {
+	t.Helper()
+	lastOp := storage.Log.GetHead().Op + 1
+	for prepares, previousOp := storage.Recovered.Salvaged, uint64(0); lastOp != previousOp; {
+		previousOp = lastOp
+		overflow, err := storage.ReadSalvageOverflow(lastOp)
+		require.NoError(t, err)
+		for _, prepare := range slices.Concat(prepares, overflow) {
+			if prepare.Op == lastOp+1 {
+				lastOp++
+			}
+		}
+		if slices.Contains(skippedOps, lastOp+1) {
+			lastOp++
+		}
 	}
+	return lastOp
+}
+
+func TestSalvageOverflowSurvivesASecondDamageUntilTheLostPositionIsCleared(t *testing.T) {
+	fileSystem, storage, _ := createLog(t, 1, 100)
+	options := testOptions
+	options.MaxSalvagedBytes = 4 << 10
+	for _, op := range []uint64{60, 30} {
+		disk := badSectorDisk{
+			fileSystem, getSegmentName(storage.Log.findSegment(op).fileNumber), int64(storage.Log.findEntry(op).offset),
+		}
+		require.NoError(t, storage.Close())
+		openStorage(t, disk, options)
+		fileSystem.LosePower()
+		storage = openStorage(t, fileSystem, options)
+	}
+	if lastOp := findLastSalvagedOp(t, storage, 60); lastOp != 100 {
+		t.Fatalf("the salvaged prepares end at op %d, expected 100", lastOp)
+	}
+	require.NoError(t, storage.WriteMetadata(Metadata{WasVerified: true}))
+	names, err := fileSystem.List()
+	require.NoError(t, err)
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, salvageFileName) }) {
+		t.Errorf("the files are %v without a LostOp, expected no salvage", names)
+	}
+}
+
+func TestKnownBugSalvageOfAFullDiskEndsWithItsProcess(t *testing.T) {
+	fileSystem, storage, _ := createLog(t, 1, 100)
+	fileSystem.SetCapacity(fileSystem.GetUsedBytes() + 2*testOptions.SegmentSize)
+	reopenWithUnreadableOp(t, storage, fileSystem, 10)
+	var violation error
+	if lastOp := findLastSalvagedOp(t, reopenAfterPowerLoss(t, fileSystem)); lastOp != 100 {
+		violation = fmt.Errorf("the salvaged prepares end at op %d of 100", lastOp)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

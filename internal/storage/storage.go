@@ -76,6 +76,8 @@ type Options struct {
 	// CheckpointBytesPerSecond paces checkpoint writes by sleeping, so that they
 	// leave the disk to the log. 0 disables pacing.
 	CheckpointBytesPerSecond int64
+	// MaxSalvagedBytes bounds Recovered.Salvaged. 0 selects 256 MiB.
+	MaxSalvagedBytes int
 	// Secret, if not 0, replaces the random secret of a new directory. Whether a
 	// torn record is intact can depend on it, so a simulation must set it.
 	Secret uint64
@@ -114,6 +116,7 @@ type Recovered struct {
 	// remains in Metadata until the replica clears it.
 	Damage *Damage
 	// Salvaged holds, in order, intact prepares that this or an earlier damage has separated from Headers.
+	// ReadSalvageOverflow returns further ones.
 	Salvaged []*wire.Prepare
 }
 
@@ -141,10 +144,12 @@ type Storage struct {
 	metadataMutex sync.Mutex
 	metadataFile  *mirroredFile
 	metadata      atomic.Pointer[Metadata]
-	// hasSalvageFile says that salvageFileName may exist. After Open, metadataMutex guards it.
+	// hasSalvageFile says that salvageFileName or its overflow may exist. After Open, metadataMutex guards it.
 	hasSalvageFile bool
 	// isDiskFull says that recoverDirectory has had ErrNoSpace, and keeps no salvageFileName.
 	isDiskFull bool
+	// isOverflowTooLarge says the same of the salvage overflow alone.
+	isOverflowTooLarge bool
 	// secret is random and never leaves the directory, so that client bytes
 	// inside a log record cannot pass for a record header.
 	secret uint64
@@ -249,7 +254,7 @@ func (s *Storage) WriteMetadata(metadata Metadata) error {
 	}
 	if s.hasSalvageFile && metadata.LostOp == 0 {
 		s.hasSalvageFile = false
-		_ = s.fileSystem.Remove(salvageFileName) // The next Open repeats it.
+		_, _ = s.fileSystem.Remove(salvageFileName), s.removeSalvageOverflow() // The next Open repeats them.
 	}
 	return nil
 }

@@ -50,23 +50,24 @@ func (s *Storage) KeepUncomparedLog() (headOp uint64, err error) {
 		return headOp, cmp.Or(err, s.fileSystem.SyncDirectory())
 	}
 	prefix := GetUncomparedPrefix(headOp)
-	if err = s.removeFilesWithPrefix(prefix); err == nil {
+	if _, err = s.removeFilesWithPrefix(prefix); err == nil {
 		err = s.copyDirectory(prefix)
 	}
 	if err != nil {
-		return headOp, errors.Join(err, s.removeFilesWithPrefix(prefix))
+		_, removalErr := s.removeFilesWithPrefix(prefix)
+		return headOp, errors.Join(err, removalErr)
 	}
 	return headOp, nil
 }
 
-func (s *Storage) removeFilesWithPrefix(prefix string) error {
+func (s *Storage) removeFilesWithPrefix(prefix string) (removedCount int, err error) {
 	names, err := s.fileSystem.List()
 	for _, name := range slices.Backward(names) { // The marker precedes the segments and the checkpoint.
 		if err == nil && strings.HasPrefix(name, prefix) {
-			err = s.fileSystem.Remove(name)
+			removedCount, err = removedCount+1, s.fileSystem.Remove(name)
 		}
 	}
-	return err
+	return removedCount, err
 }
 
 func (s *Storage) copyDirectory(prefix string) error {
@@ -75,15 +76,15 @@ func (s *Storage) copyDirectory(prefix string) error {
 			return err
 		}
 	}
+	var used []extent
 	if latest := s.Checkpoints.GetLatest(); latest != nil {
-		var used []extent
 		var start int64
 		for _, free := range newExtentAllocator([]*Manifest{latest}, s.fileSystem.GetBlockSize()).free {
 			used, start = append(used, extent{start, free.start}), free.end
 		}
-		if err := copyFile(s.fileSystem, chunkFileName, prefix+chunkFileName, used...); err != nil {
-			return err
-		}
+	}
+	if err := copyFile(s.fileSystem, chunkFileName, prefix+chunkFileName, used...); err != nil {
+		return err
 	}
 	s.metadataMutex.Lock()
 	defer s.metadataMutex.Unlock()

@@ -59,3 +59,11 @@ func TestUncomparedLogSharesItsSegmentsAndSurvivesTheirRecycling(t *testing.T) {
 	requireReadable(t, kept.Log, prepares)
 	requireRecovered(t, kept, prepares[5:], false)
 }
+
+func TestUncomparedLogWithoutACheckpointHasAChunkFile(t *testing.T) {
+	fileSystem, storage, _ := createLog(t, 1, 5)
+	headOp, err := storage.KeepUncomparedLog()
+	require.NoError(t, err)
+	_, err = vfs.GetFileSize(fileSystem, GetUncomparedPrefix(headOp)+chunkFileName) // Verify needs it.
+	require.NoError(t, err)
+}

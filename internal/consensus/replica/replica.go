@@ -51,6 +51,7 @@ type Replica struct {
 	checkpoints    checkpointManager
 	coordinator    checkpointCoordinator
 	blockedLog     blockedLogState
+	salvage        salvageState
 	logDiscard     logDiscardState
 	transfer       stateTransfer
 	transferSource stateTransferSource

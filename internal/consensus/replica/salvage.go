@@ -7,11 +7,11 @@ import "github.com/palomar-seats/packlog/internal/protocol/wire"
 // each is a delayed message from the primary that created it.
 func (r *Replica) appendSalvagedPrepares() {
 	recovered, protocol := &r.Storage.Recovered, r.protocol
-	if len(recovered.Salvaged) == 0 {
+	if recovered.Metadata.LostOp == 0 {
 		return
 	}
 	if protocol.GetStatus() != wire.StatusRecovering || !protocol.HasLostLog() || protocol.HasEnteredFork() {
-		recovered.Salvaged = nil
+		recovered.Salvaged, r.salvage.overflow, r.salvage.isFinished = nil, nil, true
 		return
 	}
 	for index := range r.membership.Members.IterateSlots {
@@ -20,10 +20,42 @@ func (r *Replica) appendSalvagedPrepares() {
 			return
 		}
 	}
-	for len(recovered.Salvaged) > 0 && recovered.Salvaged[0].Op <= protocol.GetHead().Op+1 {
-		if prepare := recovered.Salvaged[0]; prepare.Parent == protocol.GetHead().Checksum {
-			protocol.ReceiveSpooled(prepare)
+	recovered.Salvaged = r.appendSalvagedPrefix(recovered.Salvaged)
+	r.salvage.overflow = r.appendSalvagedPrefix(r.salvage.overflow)
+	r.readSalvageOverflow()
+}
+
+// appendSalvagedPrefix returns the prepares that are after the next op.
+func (r *Replica) appendSalvagedPrefix(prepares []*wire.Prepare) []*wire.Prepare {
+	for len(prepares) > 0 && prepares[0].Op <= r.protocol.GetHead().Op+1 {
+		if prepare := prepares[0]; prepare.Parent == r.protocol.GetHead().Checksum {
+			r.protocol.ReceiveSpooled(prepare)
 		}
-		recovered.Salvaged[0], recovered.Salvaged = nil, recovered.Salvaged[1:]
+		prepares[0], prepares = nil, prepares[1:]
 	}
+	return prepares
+}
+
+// salvageState describes the salvaged prepares that are read on demand.
+type salvageState struct {
+	overflow []*wire.Prepare
+	// nextOp is the op for which the last successful read has looked.
+	nextOp                uint64
+	isReading, isFinished bool
+}
+
+// readSalvageOverflow reads the stored prepares after the head, once for each head.
+func (r *Replica) readSalvageOverflow() {
+	salvage, headOp := &r.salvage, r.protocol.GetHead().Op
+	if salvage.isReading || salvage.isFinished || salvage.nextOp == headOp+1 {
+		return
+	}
+	salvage.isReading = true
+	var prepares []*wire.Prepare
+	var err error
+	r.submit(func() {
+		if salvage.isReading = false; err == nil && !salvage.isFinished {
+			salvage.overflow, salvage.nextOp = prepares, headOp+1
+		}
+	}, JobStage{WorkerRead, func() { prepares, err = r.Storage.ReadSalvageOverflow(headOp) }})
 }
