@@ -75,17 +75,6 @@ func (s *simulation) eraseDisk(node *replicaNode) {
 	}
 }
 
-// eraseUnverifiableDisks is an operator who follows the runbook for a log that is too old to compare. An intact disk
-// must rejoin without that.
-func (s *simulation) eraseUnverifiableDisks() {
-	for _, node := range s.replicas {
-		if node.disk.isFaulty() && node.hasWaitingReason("too old to compare") {
-			s.eraseDisk(node)
-			node.start()
-		}
-	}
-}
-
 func (n *replicaNode) hasWaitingReason(substring string) bool {
 	return n.core != nil && strings.Contains(n.core.GetStatus().WaitingReason, substring)
 }

@@ -395,7 +395,6 @@ func (s *simulation) waitForConvergence() {
 		if s.now >= nextRequestTime {
 			nextRequestTime = s.now + 10*pollInterval
 			s.requestCheckpoint()
-			s.eraseUnverifiableDisks()
 		}
 		members := s.getMembers()
 		first := members[0]

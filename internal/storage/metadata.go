@@ -57,8 +57,9 @@ type metadataExtension struct {
 	Generations     [wire.MaxMemberCount - wire.LegacySlotCount]uint64
 	SealWitnessMask uint8
 	SuccessorID     wire.HistoryID
-	// Version 0.5 ignores the remaining field.
+	// Version 0.5 ignores the remaining fields.
 	InheritedVoterCounts [wire.MaxForkCount]uint8
+	Reservations         wire.RecoveryGenerations
 }
 
 func encodeMetadata(stored storedMetadata) []byte {
@@ -70,7 +71,7 @@ func encodeMetadata(stored storedMetadata) []byte {
 		SealWitnessMask: uint8(m.Seal.WitnessMask), SealDurable: m.Seal.Durable, ViewStarts: m.ViewStarts,
 		Extension: metadataExtension{
 			ForkRecord: m.ForkRecord, IdleCommit: m.IdleCommit, SealWitnessMask: uint8(m.Seal.WitnessMask >> 8),
-			SuccessorID: m.SuccessorID, InheritedVoterCounts: m.InheritedVoterCounts,
+			SuccessorID: m.SuccessorID, Reservations: m.Reservations, InheritedVoterCounts: m.InheritedVoterCounts,
 		},
 	}
 	copy(layout.Generations[:], m.Generations[:])
@@ -111,7 +112,7 @@ func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error
 		},
 		HistoryID: layout.HistoryID, ViewStarts: layout.ViewStarts, SuccessorID: extension.SuccessorID,
 		ForkRecord: extension.ForkRecord, IdleCommit: extension.IdleCommit, Membership: extension.Membership,
-		InheritedVoterCounts: extension.InheritedVoterCounts,
+		InheritedVoterCounts: extension.InheritedVoterCounts, Reservations: extension.Reservations,
 	}
 	return storedMetadata{identity, layout.Secret, metadata, layout.HasExtent}, err
 }
