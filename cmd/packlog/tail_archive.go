@@ -109,8 +109,8 @@ func (f *archiveFlags) checkEnd(command *cobra.Command, last backup.ChainLink, p
 		if point.LastOp < last.FirstOp {
 			continue
 		}
-		message := fmt.Sprintf("a restore or a forced quorum ended history %s at op %d; the log continues with "+
-			"--from %s", last.ID, point.LastOp, getNextOffset(command.Context(), point))
+		message := fmt.Sprintf("a restore or a forced quorum ended history %s at op %d; %s", last.ID, point.LastOp,
+			describeContinuation(command.Context(), point))
 		if expectedEnd.IsZero() {
 			command.PrintErrln("warning:", message)
 		} else if backup.CheckEndAt(last.History, point.LastOp, expectedEnd) != nil {
@@ -212,16 +212,20 @@ func selectArchivedHistories(
 		len(starts), starts)
 }
 
-func getNextOffset(ctx context.Context, point backup.RestorePoint) logclient.Offset {
-	op := max(point.LastOp+1, point.History.Files[0].FirstOp)
+// describeContinuation names the next offset that the archives have, and the ops that it skips.
+func describeContinuation(ctx context.Context, point backup.RestorePoint) (text string) {
+	op, firstOp := max(point.LastOp+1, point.History.Files[0].FirstOp), point.LastOp+2 // The restore has an op.
 	if point.IsFork {
-		op = max(point.LastOp, point.History.FindPrunedOp()) + 1
+		op, firstOp = max(point.LastOp, point.History.FindPrunedOp())+1, point.LastOp+1
 	}
-	return getArchiveOffset(point.History.ReadAncestry(ctx), op)
+	if op > firstOp {
+		text = fmt.Sprintf("the events of ops %d to %d are pruned or missing, and ", firstOp, op-1)
+	}
+	return fmt.Sprint(text, "the log continues with --from ", getArchiveOffset(point.History.ReadAncestry(ctx), op))
 }
 
 func newDiscardError(ctx context.Context, history *archive.History, point backup.RestorePoint) error {
-	return fmt.Errorf("a restore or a forced quorum discarded the events after op %d; the log continues with "+
-		"--from %s, and the discarded events start at --from %s",
-		point.CommonOp, getNextOffset(ctx, point), getArchiveOffset(history.ReadAncestry(ctx), point.CommonOp+1))
+	return fmt.Errorf("a restore or a forced quorum discarded the events after op %d; %s, and the discarded "+
+		"events start at --from %s", point.CommonOp, describeContinuation(ctx, point),
+		getArchiveOffset(history.ReadAncestry(ctx), point.CommonOp+1))
 }

@@ -175,6 +175,25 @@ func TestOfflinePruneOfAnAbandonedBranchRespectsThePinOfTheFork(t *testing.T) {
 		}
 		return nil
 	})
-	requireText(t, d.runCommand(1, "prune-archive", backupPaths["lost"], store, "--offline"), ".pin")
-	d.runCommand(0, "prune-archive", backupPaths["kept"], store, "--offline")
+	requireText(t, d.runCommand(1, "prune-archive", backupPaths["kept"], store, "--offline"), "--earlier-history")
+	requireText(t, d.runCommand(1, "prune-archive", backupPaths["lost"], store, "--offline", "--earlier-history"),
+		".pin")
+	d.runCommand(0, "prune-archive", backupPaths["kept"], store, "--offline", "--earlier-history")
+}
+
+func TestContinuationOfAnArchivedHistoryNamesThePrunedOps(t *testing.T) {
+	t.Parallel()
+	store, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "fork.packlog")
+	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
+	offset := d.appendTextEvent("first")
+	d.forkEventLog()
+	for range 2 { // Each begins another file.
+		d.appendTextEvent("pruned")
+		d.waitUntilCommitsAreArchived()
+	}
+	d.compareStateHashes() // It writes a checkpoint.
+	d.runCommand(0, "backup", backupPath)
+	d.runCommand(0, "prune-archive", backupPath, store)
+	d.terminateEveryNode()
+	requireText(t, d.runCommand(1, "tail", "--archive", store, "--from", offset), "are pruned or missing, and the log")
 }

@@ -60,7 +60,7 @@ func (o *RestoreOptions) restoreEvents(
 	extent, omitsEvents := logExtent{lineage, &o.earlierCatalog}, o.AllowsMissingEvents || o.SkipsArchive
 	if !omitsEvents {
 		if err := extent.checkEventsAreIntact(ctx, histories); errors.Is(err, storage.ErrNotRetained) {
-			return 0, addMissingEventsHint(err)
+			return 0, cmp.Or(extent.checkHasNoLaterPrune(histories), addMissingEventsHint(err))
 		} else if err != nil {
 			return 0, err
 		}
@@ -73,6 +73,20 @@ func (o *RestoreOptions) restoreEvents(
 		prunedOp = max(extent.findUnloggedPrune(histories), extent.findUnloggedPrune(pinned))
 	}
 	return prunedOp, cmp.Or(err, getReadError(histories), getReadError(pinned))
+}
+
+// checkHasNoLaterPrune fails if a new listing of histories has a later start, so that their absent events are no loss.
+func (e logExtent) checkHasNoLaterPrune(histories []*archive.History) error {
+	if len(histories) == 0 {
+		return nil
+	}
+	current, err := archive.ListHistories(slices.Sorted(maps.Keys(histories[0].Listing.HasFiles)))
+	_, _, listedOp := e.findParts(histories)
+	if _, _, prunedOp := e.findParts(current); err == nil && prunedOp > listedOp {
+		err = fmt.Errorf("a running cluster has pruned the ops up to %d during the restore; stop it, or repeat the "+
+			"restore", prunedOp)
+	}
+	return err
 }
 
 // getReadError is archive.Listing.GetReadError for the listing of histories.

@@ -20,7 +20,7 @@ import (
 // PrunePlan is the result of PlanPrune.
 type PrunePlan struct {
 	Files []archive.Object
-	// AllowsEarlierHistory lets CommitAndDeleteFiles prune a history that the cluster has ended.
+	// AllowsEarlierHistory allows the prune of a history that the cluster has ended.
 	AllowsEarlierHistory bool
 	// commitStart precedes the deletion of the ops up to startOp.
 	commitStart func(startOp uint64) error
@@ -75,7 +75,12 @@ func (p *PrunePlan) DeleteFiles() error {
 	if len(p.Files) == 0 && (firstOp > nextOp || len(history.FindBases(firstOp, nextOp)) > 0) {
 		return nil
 	}
-	if !p.isCheckpointOfLatestFork() {
+	latest := findLatestFork(history)
+	if latest != history && p.presentID.IsZero() && !p.AllowsEarlierHistory {
+		return fmt.Errorf("the backup has history %s, which a forced quorum has replaced by %s; pass "+
+			"--earlier-history if no cluster still writes it", history.ID, latest.ID)
+	}
+	if !p.isCheckpointOfLatestFork(latest) {
 		p.ignoredPinID = wire.ClusterID{}
 	}
 	if err := cmp.Or(history.CheckIsUnpinned(p.ignoredPinID), history.Listing.GetReadError()); err != nil {
@@ -98,15 +103,19 @@ func (p *PrunePlan) DeleteFiles() error {
 	return archive.DeleteObjects(slices.Concat(p.Files, markers))
 }
 
-// isCheckpointOfLatestFork reports whether the latest history of the backup's cluster is known to accept the prune. A
-// fork has the cluster ID of its parent, so that ID does not tell it from the replaced region that took the backup.
-func (p *PrunePlan) isCheckpointOfLatestFork() bool {
-	latest := p.history
-	for _, other := range p.history.Listing.GetHistories() {
+// findLatestFork returns latest if no listed history is its successor.
+func findLatestFork(latest *archive.History) *archive.History {
+	for _, other := range latest.Listing.GetHistories() {
 		if other.ID.IsSuccessorOf(latest.ID) {
 			latest = other
 		}
 	}
+	return latest
+}
+
+// isCheckpointOfLatestFork reports whether the latest history of the backup's cluster is known to accept the prune. A
+// fork has the cluster ID of its parent, so that ID does not tell it from the replaced region that took the backup.
+func (p *PrunePlan) isCheckpointOfLatestFork(latest *archive.History) bool {
 	if len(p.history.Pins) == 0 || !p.presentID.IsZero() && !latest.ID.IsSuccessorOf(p.presentID) {
 		return true // checkHistory has decided.
 	}

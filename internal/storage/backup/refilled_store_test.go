@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/execution/replay/replaytest"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/archive"
@@ -48,4 +49,16 @@ func TestSuccessorSuppliesAForkThatOnlyItsFilesHaveLogged(t *testing.T) {
 	if ancestry.FindHistoryID(10) != root.id || ancestry.FindHistoryID(11) != second.id {
 		t.Fatalf("the ancestry is %+v, expected a fork of %s after op 10", ancestry, root.id)
 	}
+}
+
+func TestRestoreThatAPruneOvertakesGivesUpNoEvents(t *testing.T) {
+	options := createPrunableArchive(t)
+	histories, err := archive.ListHistories(options.ArchiveDirectories)
+	require.NoError(t, err)
+	lineage := deriveLineage(histories[0])
+	pruneArchive(t, options)
+	options.Cluster = replaytest.NewCluster(wire.ClusterID{2})
+	options.Cluster.ArchiveDirectory = t.TempDir()
+	_, err = options.restoreEvents(t.Context(), lineage, histories)
+	require.ErrorText(t, err, "has pruned the ops up to 60 during the restore")
 }
