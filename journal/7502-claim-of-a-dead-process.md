@@ -12,7 +12,9 @@ nobody, and the fencing is unchanged. Ignoring a claim because its process seems
 **Model.** `TestReservationModelOrdersTheClaimsAndRefutesEachWeakening` searches three processes for three to six voters. It finds a violation with one peer fewer,
 with an unsynced reservation, and if a higher reservation counts.
 
-**Tests.** `reservation_test.go`. Two older tests need a claim that no quorum knows, and now run their peers as version 0.5: `replaceUnverifiedNode` and
+**Regression.** The first commit kept the reservations out of the metadata file. A model-run test on real processes then showed the bug after a restart of the peers.
+
+**Tests.** `reservation_test.go`, `TestFullDiskStoresReservationsDurably` and `TestMetadataFileHasEveryField`. Two older tests need a claim that no quorum knows, and now run their peers as version 0.5: `replaceUnverifiedNode` and
 `TestReplyFromBeforeThePrimaryRestartedDoesNotCount`.
 
 **Cost.** One round trip and one sync per recovery or sealed start. Peer messages grow only while a reservation is pending. A peer of 0.5 counts as having reserved.
