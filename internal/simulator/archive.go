@@ -20,13 +20,21 @@ func (s *simulation) checkArchive() {
 		client.pause() // With a short idle timeout, their keepalives leave no instant at which 12 members are current.
 	}
 	s.waitUntilArchived(archive)
-	s.checkArchiveContent(archive)
+	if len(s.earlierOracles) > 0 {
+		s.checkArchivedHistories(archive)
+	} else {
+		s.checkArchiveContent(archive)
+	}
+}
+
+func (s *simulation) hasAnyDiskLostData() bool {
+	return slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.disk.damageCount > 0 })
 }
 
 func (s *simulation) checkArchiveContent(archive vfs.FileSystem) {
 	files, err := storage.ListArchive(objectstore.NewDirectory(archive))
 	requireNoError(err, "list the archive")
-	hasLostData := slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.disk.damageCount > 0 })
+	hasLostData := s.hasAnyDiskLostData()
 	log := s.oracle.log
 	isArchived := make([]bool, len(log)+1)
 	var archiveFiles []storage.LocatedFile

@@ -106,7 +106,7 @@ func (c *clientNode) OnStateChange(state clientcore.State, reason error) {
 	case errors.Is(reason, wire.ErrClientFrame):
 		failf("%s leaves its gateway: %v", c.name, reason)
 	case state == clientcore.StateReady:
-		c.oracle.history.registerSession(c.record, c.session.GetID())
+		c.getOracle(c.group.GetHistoryID()).history.registerSession(c.record, c.session.GetID())
 	case state != clientcore.StateFinished:
 	case reason == nil || errors.Is(reason, clientcore.ErrClosed) || errors.Is(reason, clientcore.ErrSessionExpired):
 		c.post(0, c.openSession)

@@ -60,10 +60,16 @@ func (s *simulation) finishConsumers() {
 	if s.isArchiveComplete() {
 		s.addConsumer(0, false)
 	}
+	if s.oracle.parent != nil {
+		for range s.getMembers() { // Any replica may have recorded the lost ops.
+			s.addConsumer(0, false)
+			s.consumers[len(s.consumers)-1].checker.nextOp = s.oracle.fork.Common.Op + 1
+		}
+	}
 	endOp := uint64(len(s.oracle.log))
 	s.waitUntil("every consumer has every change", func() bool {
 		return !slices.ContainsFunc(s.consumers, func(c *consumer) bool {
-			return c.checker.isInSnapshot || c.checker.nextOp <= endOp
+			return c.checker.oracle != s.oracle || c.checker.isInSnapshot || c.checker.nextOp <= endOp
 		})
 	})
 	for _, c := range s.consumers {
@@ -73,8 +79,7 @@ func (s *simulation) finishConsumers() {
 }
 
 func (s *simulation) isArchiveComplete() bool {
-	return s.parameters.archive != nil &&
-		!slices.ContainsFunc(s.replicas, func(node *replicaNode) bool { return node.disk.damageCount > 0 })
+	return s.parameters.archive != nil && !s.hasAnyDiskLostData()
 }
 
 func (c *consumer) runStep() {
@@ -89,7 +94,8 @@ func (c *consumer) runStep() {
 	if c.drawChance(0.1) {
 		c.pollReplicas()
 	}
-	if c.cursor != nil && (c.node.generation != c.generation || c.node.isPaused || c.drawChance(0.03)) {
+	if c.cursor != nil && (c.node.generation != c.generation || c.node.isPaused || c.drawChance(0.03) ||
+		c.getOracle(c.node.storage.GetHistoryID()) != c.checker.oracle) {
 		c.disconnect()
 	}
 	if c.cursor == nil {
@@ -105,8 +111,11 @@ func (c *consumer) runStep() {
 // pollReplicas stands in for the status calls, each of which may be lost.
 func (c *consumer) pollReplicas() {
 	for _, node := range c.replicas {
-		if node.core != nil && !node.isPaused && c.drawChance(0.8) {
-			node.feed.ProlongRecording()
+		if node.core == nil || node.isPaused || !c.drawChance(0.8) {
+			continue
+		}
+		node.feed.ProlongRecording()
+		if c.getOracle(node.storage.GetHistoryID()) == c.checker.oracle {
 			requireNoError(node.feed.ReportConsumer("", c.name, c.checker.nextOp), "report a consumer")
 		}
 	}
@@ -118,7 +127,7 @@ func (c *consumer) connect() {
 	if old := node.oldProcess.node; old != nil && c.drawChance(0.5) {
 		node = old
 	}
-	if node.core == nil || node.isPaused || node.storage.GetHistoryID().IsZero() {
+	if node.core == nil || node.isPaused || node.storage.GetHistoryID().IsZero() || !c.followHistory(node) {
 		return
 	}
 	from := strconv.FormatUint(c.checker.nextOp, 10)
@@ -134,6 +143,34 @@ func (c *consumer) connect() {
 	requireNoError(err, "open a cursor")
 	c.cursor, c.node, c.generation = cursor, node, node.generation
 	c.checker.startStream()
+}
+
+// followHistory moves the consumer to the history of node, unless that is an earlier one. It keeps the changes that
+// node reports as inherited, as a subscription does. After a later one it resumes at the offset that the error names.
+func (c *consumer) followHistory(node *replicaNode) (hasHistory bool) {
+	checker := &c.checker
+	previous, next := checker.oracle, c.getOracle(node.storage.GetHistoryID())
+	if next == previous || !next.historyID.IsSuccessorOf(previous.historyID) {
+		return next == previous
+	}
+	var lastOp uint64
+	for _, forked := range node.storage.GetForkedHistories() {
+		if forked.ID == previous.historyID {
+			lastOp = forked.LastOp
+		}
+	}
+	if keptOp := min(lastOp, uint64(len(previous.log))); keptOp > next.findLastCommonOp(previous) {
+		failf("%s reports that history %s has the ops of history %s up to op %d, expected at most op %d", node.name,
+			next.historyID, previous.historyID, lastOp, next.findLastCommonOp(previous))
+	}
+	checker.oracle = next
+	if checker.isInSnapshot {
+		checker.expectSnapshot()
+	} else if checker.nextOp > lastOp {
+		checker.nextOp, checker.nextIndex = lastOp+1, 0
+		c.counters[CounterRewoundConsumer]++
+	}
+	return true
 }
 
 func (c *consumer) disconnect() {

@@ -69,6 +69,12 @@ const (
 	CounterRegistration
 	CounterRegisteredConnection
 	CounterDrainedGateway
+	CounterLossyFork
+	CounterRefusedCommand
+	CounterInterruptedCommand
+	CounterAbandonedLog
+	CounterRewoundConsumer
+	CounterRefusedRestore
 	counterCount
 )
 
@@ -85,6 +91,7 @@ var counterNames = [counterCount]string{
 	"delivered_change", "snapshot", "resumed_snapshot", "lost_offset", "request_under_earlier_rules",
 	"membership_change", "voter_change", "reused_slot", "relayed_prepare", "promotion",
 	"registration", "registered_connection", "drained_gateway",
+	"lossy_fork", "refused_command", "interrupted_command", "abandoned_log", "rewound_consumer", "refused_restore",
 }
 
 // String returns the name of the counter in snake case.

@@ -19,6 +19,8 @@ type disk struct {
 	wasVerified                                         bool
 	// isAbandoned says that the operator has erased the disk since its last verification, outside the fault model.
 	isAbandoned bool
+	// abandonedDamageCount is the value of damageCount after the last call of abandonDisk.
+	abandonedDamageCount int
 
 	// syncedLog is the log as far as its bytes were seen synced: syncedLog[op] is a checksum, or
 	// zero where the checkpoint stands in for the prepare.
@@ -29,6 +31,11 @@ type disk struct {
 // isFaulty reports whether the disk may lack something that it has synced. Corruption can stay
 // unnoticed until the next start, so only a verified restart ends the fault.
 func (d *disk) isFaulty() bool { return d.repairedDamageCount < d.damageCount }
+
+// isFaultyWithData reports whether the fault of the disk may be another than the erasure by abandonDisk.
+func (d *disk) isFaultyWithData() bool {
+	return d.isFaulty() && d.damageCount != d.abandonedDamageCount
+}
 
 // markOpened precedes each start, which examines all the damage that has happened so far.
 func (d *disk) markOpened() {
@@ -54,7 +61,7 @@ func (n *replicaNode) recordSyncedState() {
 	disk.checkpointOp = 0
 	if manifest := n.storage.Checkpoints.GetLatest(); manifest != nil {
 		disk.checkpointOp = manifest.Head.Op
-		n.oracle.checkCheckpoint(n, manifest)
+		n.getOwnOracle().checkCheckpoint(n, manifest)
 	}
 	if disk.checkpointOp < previousCheckpointOp {
 		disk.syncedLog = nil // It is not valid up to previousCheckpointOp.

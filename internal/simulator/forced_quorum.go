@@ -9,9 +9,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// The oracle has one log. So the operator forces a quorum only where that loses no committed op, and then cuts the
-// links within the earlier histories. TestLaterHistorySeeds and TestForksKeepTheirCommonOps in package vsr have
-// the other cases.
+// Without Options.LosesOps the oracle has one log, so the operator forces a quorum only where that loses no committed
+// op. recover_command.go has the other operator. Both then cut the links within the earlier histories.
 
 // operatorInterval is the time between two actions of the operator after the faults.
 const operatorInterval = 2 * time.Second
@@ -27,6 +26,9 @@ type forkState struct {
 	initiatorGeneration int
 	// promoted is the membership of that fork if it is a promotion.
 	promoted *wire.Membership
+	// parentID is the history that this fork continues. It and record need Options.LosesOps.
+	parentID wire.HistoryID
+	record   recoveryRecord
 }
 
 func (n *replicaNode) getHead() wire.Position {
@@ -42,6 +44,10 @@ func (s *simulation) isEarlierHistory(id wire.HistoryID) bool {
 
 // isCutByOperator reports whether message would let an earlier history make progress.
 func (n *replicaNode) isCutByOperator(message *wire.PeerMessage) bool {
+	if n.parameters.losesOps() && n.isEarlierHistory(message.HistoryID) && message.Status == wire.StatusRecovering &&
+		(message.Type == wire.PeerHeartbeat || message.Type == wire.PeerRecovery) {
+		return false // Those replicas may found another fork.
+	}
 	return message.HistoryID == n.storage.GetHistoryID() && (n.isEarlierHistory(message.HistoryID) || n.isForkPending())
 }
 
@@ -66,6 +72,10 @@ func (s *simulation) runTrustCommand(node *replicaNode) {
 // forceQuorum calls the first replica that has the latest log among a majority with intact disks, or among all
 // replicas once the operator has erased a disk.
 func (s *simulation) forceQuorum() {
+	if s.parameters.losesOps() {
+		s.startRecoverCommand(vsr.ForkOptions{})
+		return
+	}
 	voters := s.getVoters()
 	countsAllDisks := slices.ContainsFunc(voters, func(node *replicaNode) bool { return node.disk.isAbandoned }) &&
 		!slices.ContainsFunc(voters, func(node *replicaNode) bool { return node.core == nil })
@@ -108,11 +118,16 @@ func (n *replicaNode) tryForceQuorum(promotedIDs ...int) (isAccepted bool) {
 	if n.core.ForceQuorum(parentID, vsr.ForkOptions{PromotedIDs: promotedIDs}) != nil {
 		return false
 	}
+	n.recordPendingFork()
+	return true
+}
+
+// recordPendingFork follows an accepted call of ForceQuorum.
+func (n *replicaNode) recordPendingFork() {
 	n.tracef("%s forces a quorum", n.name)
-	n.forks.inheritedHeads[parentID], n.forks.promoted = n.getHead(), nil
+	n.forks.inheritedHeads[n.forks.historyID], n.forks.promoted = n.getHead(), nil
 	n.forks.initiator, n.forks.initiatorGeneration, n.isWatermarkExpected = n, n.generation, false
 	n.post(0, n.finishCall)
-	return true
 }
 
 // observeSyncedHistory requires that only the bootstrap and the operator begin a history.
@@ -130,6 +145,10 @@ func (n *replicaNode) observeSyncedHistory(id wire.HistoryID) {
 	}
 	n.counters[CounterForcedQuorum]++
 	n.observeForkMembership(n.core.GetMembership())
+	if n.parameters.losesOps() {
+		n.beginForkOracle(id)
+		n.releaseAbsentReplicas()
+	}
 	forks.historyID, forks.initiator, n.oracle.highestView = id, nil, 0
 	for _, node := range n.replicas {
 		node.commitments, node.isWatermarkExpected, node.disk.wasVerified = commitments{}, false, false
@@ -140,7 +159,7 @@ func (n *replicaNode) observeSyncedHistory(id wire.HistoryID) {
 func (s *simulation) hasMajorityOfFork() bool {
 	verifiedCount := 0
 	for _, node := range s.getVoters() {
-		if node.disk.wasVerified {
+		if node.disk.wasVerified && !node.isAwaitingFork {
 			verifiedCount++
 		}
 	}
@@ -150,6 +169,10 @@ func (s *simulation) hasMajorityOfFork() bool {
 // completeForks follows the runbook on a healed cluster: it repeats an interrupted command, and erases the disks that
 // stay in an earlier history.
 func (s *simulation) completeForks() {
+	if s.parameters.losesOps() {
+		s.completeLossyForks()
+		return
+	}
 	nextActionTime := s.now + operatorInterval
 	s.waitUntil("every replica has the latest history", func() bool {
 		if s.now >= nextActionTime {
@@ -169,7 +192,7 @@ func (s *simulation) completeForks() {
 func (s *simulation) eraseAbandonedDisks() {
 	for _, node := range s.getMembers() {
 		// A stalled disk may not have synced that the replica follows.
-		if node.core == nil || !s.isEarlierHistory(node.storage.GetHistoryID()) ||
+		if node.core == nil || !s.isEarlierHistory(node.storage.GetHistoryID()) && !node.isRefusedWithoutMetadata() ||
 			node.role.Status == wire.StatusRecovering && !node.hasWaitingReason("refuse each other") {
 			continue
 		}

@@ -36,6 +36,8 @@ type sessionRecord struct {
 	// requests[sequence-1] is the request with that sequence.
 	requests            []*requestRecord
 	lastAppliedSequence uint64
+	// isLogged says that a committed op has one of requests.
+	isLogged bool
 }
 
 type requestRecord struct {
@@ -129,6 +131,7 @@ func (h *history) checkRequest(op uint64, batch *multibatch.Batch, reply *multib
 		failf("P3: op %d holds request %#x/%d, which no client has sent", op, batch.Session, batch.Sequence)
 	}
 	request := session.requests[batch.Sequence-1]
+	session.isLogged = true
 	if reply.Status == multibatch.StatusApplied {
 		session.checkOrder(op, batch.Sequence)
 		request.actor = session.actor

@@ -19,10 +19,14 @@ func (s *simulation) submitKeylessRequest() {
 	}
 	batch := multibatch.Batch{Kind: multibatch.KindRequest, Events: events}
 	s.setCallerActor(&batch, len(history.keylessRequests))
-	request := &requestRecord{events: events, actor: batch.Actor}
-	history.keylessRequests[string(events)] = request
-	complete := func(reply multibatch.Reply, err error) { checkKeylessCompletion(request, &reply, err) }
+	for _, o := range s.listOracles() {
+		o.history.keylessRequests[string(events)] = &requestRecord{events: events, actor: batch.Actor}
+	}
 	node := drawOneOf(s.random, s.gateways...)
+	complete := func(reply multibatch.Reply, err error) {
+		request := s.getOracle(node.uplink.GetHistoryID()).history.keylessRequests[string(events)]
+		checkKeylessCompletion(request, &reply, err)
+	}
 	node.dispatch(func() {
 		err := node.core.Submit(s.now, gateway.Sender{}, batch, complete)
 		if err != nil {

@@ -60,10 +60,17 @@ func (s *simulation) getVotersAfter(node *replicaNode, count int) []*replicaNode
 
 // getInitialMembership returns what the cluster file of the replica would list.
 func (n *replicaNode) getInitialMembership() wire.Membership {
-	if n.id < n.parameters.replicaCount {
+	if n.listedMembership.Members == 0 {
 		return wire.NewMembership(n.parameters.replicaCount)
 	}
 	return n.listedMembership
+}
+
+// listMembership returns the part of membership that a cluster file has.
+func listMembership(membership *wire.Membership) wire.Membership {
+	return wire.Membership{
+		Members: membership.Members, Voters: membership.Voters, IDs: membership.IDs, NextID: membership.NextID,
+	}
 }
 
 // observeMembership requires one membership for each epoch of a history, and provides the machines of new members.
@@ -100,10 +107,8 @@ func (s *simulation) provideMachine(previous *replicaNode, membership *wire.Memb
 	node := &replicaNode{
 		process: process{simulation: s, name: previous.name, node: previous.node},
 		index:   previous.index, id: membership.GetID(previous.index), disk: disk{MemoryFileSystem: s.newFileSystem()},
-		listedMembership: wire.Membership{
-			Members: membership.Members, Voters: membership.Voters, IDs: membership.IDs, NextID: membership.NextID,
-		},
-		commitments: commitments{highestGeneration: previous.commitments.highestGeneration},
+		listedMembership: listMembership(membership),
+		commitments:      commitments{highestGeneration: previous.commitments.highestGeneration},
 	}
 	// The checks of the feed and the archive ask whether any disk has ever lost data.
 	node.disk.damageCount, node.disk.repairedDamageCount = previous.disk.damageCount, previous.disk.damageCount
@@ -122,6 +127,10 @@ func (s *simulation) provideMachine(previous *replicaNode, membership *wire.Memb
 // scheduleMembershipChanges is an operator who asks every primary, also a replaced one, for random changes.
 func (s *simulation) scheduleMembershipChanges(meanInterval time.Duration) {
 	s.scheduleWhileInjecting(s.drawDelay(meanInterval), func() {
+		defer s.scheduleMembershipChanges(meanInterval)
+		if s.parameters.losesOps() && s.hasStandbyRegion() && s.drawChance(0.95) {
+			return // A promotion that loses ops needs standbys which lag within one epoch.
+		}
 		for _, node := range s.replicas {
 			if old := node.oldProcess.node; old != nil && s.drawChance(0.5) {
 				node = old
@@ -130,7 +139,6 @@ func (s *simulation) scheduleMembershipChanges(meanInterval time.Duration) {
 				node.changeMembership()
 			}
 		}
-		s.scheduleMembershipChanges(meanInterval)
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 // oracle checks what the replicas do. The first execution of an op anywhere defines the log.
 type oracle struct {
 	*simulation
+	oracleOrigin
 	// prepares holds every prepare that a primary has sent, committed or not.
 	prepares map[wire.Checksum]*wire.Prepare
 	// positions holds the checksum of the one prepare at each fork number, view and op.
@@ -22,6 +23,8 @@ type oracle struct {
 	// log[op-1] is the committed prepare at op.
 	log         []logEntry
 	stateHashes map[uint64]wire.Checksum
+	// highestCommitOp may exceed the length of log. It needs Options.LosesOps.
+	highestCommitOp uint64
 
 	// reference never restarts, so its replies are those that every replica must give. The history
 	// has the Workload check them.
@@ -54,7 +57,7 @@ func (o *oracle) checkMessage(sender *replicaNode, message *wire.PeerMessage) {
 	o.observeMembership(message)
 	o.recordCommitments(sender, message)
 	if report := &message.CheckpointReport; report.Op != 0 && !sender.hasDamagedState {
-		o.checkStateHash(sender, report.Op, report.StateHash)
+		sender.getOwnOracle().checkStateHash(sender, report.Op, report.StateHash)
 	}
 	durable := message.Durable
 	if durable.Op > 0 && !sender.disk.isFaulty() && !sender.disk.hasSynced(o.prepares[durable.Checksum]) {
@@ -119,7 +122,7 @@ func (o *oracle) checkResults(node *replicaNode, op uint64, sentResults [][]byte
 // commitPrepare appends prepare to the log, and checks its reference execution.
 func (o *oracle) commitPrepare(prepare *wire.Prepare) {
 	o.reference.applyPrepare(prepare)
-	stateError := o.workload.CheckState(o.reference.Machine)
+	stateError := o.history.workload.CheckState(o.reference.Machine)
 	entry := logEntry{prepare: prepare, outcome: o.reference.collectOutcome()}
 	o.log = append(o.log, entry)
 	o.counters[CounterOp]++
@@ -135,7 +138,7 @@ func (o *oracle) commitPrepare(prepare *wire.Prepare) {
 // checkDurability requires, at all times, that a majority has synced the last executed op. Results
 // are sent only after execution, so this covers P1 and P5. A faulty disk may have lost its copy.
 func (o *oracle) checkDurability() {
-	if len(o.log) == 0 {
+	if !o.hasOwnOp() || !o.isLatest() {
 		return
 	}
 	prepare := o.log[len(o.log)-1].prepare

@@ -109,7 +109,7 @@ func (c *feedChecker) finishOp() {
 
 func (c *feedChecker) checkSnapshot() {
 	check := c.oracle.compareListedState
-	if model, hasModel := c.oracle.workload.(FeedModel); hasModel {
+	if model, hasModel := c.oracle.history.workload.(FeedModel); hasModel {
 		check = model.CheckSnapshot
 	}
 	if err := check(c.nextOp, c.snapshot); err != nil {
@@ -138,7 +138,7 @@ func (o *oracle) compareListedState(op uint64, records []byte) error {
 
 // checkChanges checks the changes that the reference execution has recorded for the last op.
 func (o *oracle) checkChanges(changes executor.Changes) {
-	if model, hasModel := o.workload.(FeedModel); hasModel {
+	if model, hasModel := o.history.workload.(FeedModel); hasModel {
 		if err := model.CheckChanges(changes.Records); err != nil {
 			failf("op %d: %v", len(o.log), err)
 		}
@@ -161,7 +161,8 @@ func (o *oracle) checkEndOfFeed() {
 			if node.core == nil || !membership.HasView(node.core.GetRole().View) {
 				continue
 			}
-			if o.counters[CounterPromotion] > 0 && o.isEarlierHistory(node.storage.GetHistoryID()) {
+			if (o.counters[CounterPromotion] > 0 || o.parameters.losesOps()) &&
+				o.isEarlierHistory(node.storage.GetHistoryID()) {
 				continue // A region that is cut off keeps its majority, and a subscription counts only its own history.
 			}
 			if node.core.GetRole().Status != wire.StatusRecovering && membership.IsVoter(node.id) &&

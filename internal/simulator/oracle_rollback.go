@@ -25,10 +25,15 @@ func (n *replicaNode) checkRollbackCount(prepare *wire.Prepare) {
 	if parent.Checksum != prepare.Parent || parent.View == prepare.View {
 		return
 	}
+	own := n.getOwnOracle()
+	if own.parent != nil && parent.Op <= own.fork.Head.Op {
+		return // A fork has selected that log.
+	}
 	var names []string
 	membership := n.findMembership(parent.View)
 	for _, node := range n.replicas {
-		if membership.IsVoter(node.id) && node.executions.submittedOps[parent.View] > parent.Op {
+		if membership.IsVoter(node.id) && node.executions.submittedOps[parent.View] > parent.Op &&
+			node.getOwnOracle() == own {
 			names = append(names, node.name)
 		}
 	}

@@ -53,6 +53,8 @@ type parameters struct {
 
 	// advanceWallClock is Options.AdvanceWallClock.
 	advanceWallClock func(time.Duration)
+	// redrawWorkload is nil without Options.LosesOps. It returns a new Workload that equals workload before its Start.
+	redrawWorkload func() Workload
 	// wrapDisk, if set, returns the file system through which the storage of a replica uses its disk.
 	wrapDisk func(node *replicaNode) vfs.FileSystem
 	// archive, if set, is a store that all replicas share.
@@ -125,6 +127,17 @@ func drawParameters(random *rand.Rand, drawWorkload func(*rand.Rand) Workload) p
 	p.drawGatewayAndClientOptions(random)
 	p.drawReplicaLimits(random)
 	return p
+}
+
+func (p *parameters) losesOps() bool { return p.redrawWorkload != nil }
+
+// adaptToLossyForks lets more ops commit between the faults, and gives half of the runs an archive.
+func (p *parameters) adaptToLossyForks(random *rand.Rand) {
+	p.meanFaultInterval *= drawOneOf[time.Duration](random, 1, 2, 4, 8)
+	p.injectionDuration += time.Second
+	if random.IntN(5) < 2 {
+		p.archive = vfs.NewMemoryFileSystem(32, 0)
+	}
 }
 
 func (p *parameters) drawGatewayAndClientOptions(random *rand.Rand) {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -26,7 +27,11 @@ func (s *simulation) scheduleRegionLosses() {
 	s.scheduleWhileInjecting(s.drawDelay(400*time.Millisecond), func() {
 		s.scheduleRegionLosses()
 		region := s.regions.FindRegion(s.random.IntN(len(s.replicas)))
-		if wire.CheckVoterCount((region & s.regions.FindStandbys(s.getMembership())).GetCount()) != nil {
+		if !s.canPromote(region) {
+			return
+		}
+		if s.parameters.losesOps() {
+			s.loseRegionAfterLag(region)
 			return
 		}
 		s.loseRegion(region)
@@ -34,6 +39,51 @@ func (s *simulation) scheduleRegionLosses() {
 			s.scheduleWhileInjecting(attempt*50*time.Millisecond, func() { s.promoteRegion(region) })
 		}
 	})
+}
+
+func (s *simulation) canPromote(region wire.MemberSet) bool {
+	return wire.CheckVoterCount((region & s.regions.FindStandbys(s.getMembership())).GetCount()) == nil
+}
+
+func (s *simulation) hasStandbyRegion() bool {
+	return slices.ContainsFunc(s.replicas, func(node *replicaNode) bool {
+		return s.canPromote(s.regions.FindRegion(node.index))
+	})
+}
+
+// loseRegionAfterLag lets the standbys lag first. The operator then promotes them, whatever their logs lack.
+func (s *simulation) loseRegionAfterLag(region wire.MemberSet) {
+	standbys, duration := region&s.regions.FindStandbys(s.getMembership()), s.drawDelay(100*time.Millisecond)
+	promotedIDs := s.getMembership().GetIDs(standbys)
+	for slot := range standbys.IterateSlots {
+		s.replicas[slot].delayLog(duration)
+	}
+	s.scheduleWhileInjecting(duration, func() {
+		s.loseRegion(region)
+		for slot := range standbys.IterateSlots {
+			if node := s.replicas[slot]; s.drawChance(0.3) {
+				node.stop(stopPowerLoss)
+				node.start()
+			}
+		}
+		s.repeatRecoverCommand(promotedIDs)
+	})
+}
+
+// findPromotedMembership returns nil unless promotedIDs are members of which at most a minority has a bad disk.
+func (s *simulation) findPromotedMembership(promotedIDs []int) *wire.Membership {
+	next := *s.getMembership()
+	next.Voters, next.FirstView = 0, wire.GetNextEpochView(next.FirstView)
+	for _, id := range promotedIDs {
+		if !next.IsMember(id) {
+			return nil
+		}
+		next.Voters |= 1 << wire.GetSlot(id)
+	}
+	if s.countBadDisks(&next, nil) > next.GetMinority() {
+		return nil
+	}
+	return &next
 }
 
 func (s *simulation) loseRegion(survivors wire.MemberSet) {

@@ -24,7 +24,7 @@ type replicaNode struct {
 	process
 	// index is the slot of the replica, and id its member ID, or -1 if the slot has had no member.
 	index, id int
-	// listedMembership is that at the addition of a later member.
+	// listedMembership is that at the addition of a later member, or at the last abandonDisk.
 	listedMembership wire.Membership
 	disk             disk
 	watermark        storage.MemoryWatermarkStore
@@ -35,6 +35,8 @@ type replicaNode struct {
 	maxRulesVersion wire.RulesVersion
 	// isKeptStopped prevents restarts.
 	isKeptStopped bool
+	// isAwaitingFork prevents restarts until the next fork.
+	isAwaitingFork bool
 	// isImpaired is set from injectLastingFault to stopFaults.
 	isImpaired  bool
 	commitments commitments
@@ -76,7 +78,7 @@ type incarnation struct {
 
 // start opens the disk and runs the replica. If an injected fault prevents that, it tries again later.
 func (n *replicaNode) start() {
-	if n.isRunning || n.isKeptStopped || n.id < 0 {
+	if n.isRunning || n.isKeptStopped || n.isAwaitingFork || n.id < 0 {
 		return
 	}
 	n.tracef("%s starts", n.name)
@@ -153,7 +155,7 @@ func (n *replicaNode) openCore() (err error) {
 		return err
 	}
 	config.Store, config.Executor, config.ChangeRecorder = state.Store, state.Executor, n.feed
-	config.ObserveResults = n.observeResults
+	config.ObserveResults, config.ChecksLoggedResults = n.observeResults, parameters.losesOps()
 	n.gatewayLinks = map[uint64]*endpoint{}
 	n.core, err = replica.Open(config, n)
 	return err
@@ -293,6 +295,7 @@ func (n *replicaNode) flush() {
 		n.handleFailure(err)
 	} else {
 		n.executions.recordSubmission(n.core.GetSubmittedPosition())
+		n.observeCommit()
 		n.observeWatermark()
 		n.observeRole()
 		n.observeRepair()
@@ -358,11 +361,11 @@ func (n *replicaNode) observeExecution(prepare *wire.Prepare) {
 	if n.trace != nil {
 		n.tracef("%s executes op %d of view %d", n.name, prepare.Op, prepare.View)
 	}
-	n.oracle.checkExecution(n, prepare)
+	n.getOwnOracle().checkExecution(n, prepare)
 	n.checkRollbackCount(prepare)
 }
 
 func (n *replicaNode) observeResults(op uint64) {
-	n.oracle.checkResults(n, op, n.sentResults)
+	n.getOwnOracle().checkResults(n, op, n.sentResults)
 	n.sentResults = n.sentResults[:0]
 }

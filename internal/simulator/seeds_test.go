@@ -43,6 +43,13 @@ var optionsByApplication = map[string]Options{
 	"ticketing-diverging": {DrawWorkload: drawTicketingWorkload, DamagesMemory: true},
 	"eventlog-diverging":  {DrawWorkload: drawEventLogWorkload, DamagesMemory: true},
 
+	"ticketing-forks": {DrawWorkload: drawTicketingWorkload, LosesOps: true},
+	"eventlog-forks":  {DrawWorkload: drawEventLogWorkload, LosesOps: true},
+
+	"ticketing-promotions": {
+		DrawWorkload: drawTicketingWorkload, ChangesMembers: true, HasRegions: true, LosesOps: true,
+	},
+
 	"ticketing-members": {DrawWorkload: drawTicketingWorkload, ChangesMembers: true},
 	"eventlog-members":  {DrawWorkload: drawEventLogWorkload, ChangesMembers: true},
 
@@ -116,6 +123,20 @@ func TestRegionSeeds(t *testing.T) {
 	}
 }
 
+func TestLossyForkSeeds(t *testing.T) {
+	counters := runSeeds(t, "ticketing-forks", 1, 60)
+	counters.Add(new(runSeeds(t, "eventlog-forks", firstDatagramSeed, 20)))
+	counters.Add(new(runSeeds(t, "ticketing-promotions", 1, 10)))
+	for _, counter := range []Counter{
+		CounterLossyFork, CounterRefusedCommand, CounterInterruptedCommand, CounterAbandonedLog, CounterRewoundConsumer,
+		CounterRestore, CounterPromotion,
+	} {
+		if counters[counter] == 0 {
+			t.Errorf("no seed reached %s", counter)
+		}
+	}
+}
+
 func TestRegistrationSeeds(t *testing.T) {
 	counters := runSeeds(t, "ticketing-gateways", firstDatagramSeed-5, 10)
 	counters.Add(new(runSeeds(t, "eventlog-gateways", firstDatagramSeed-5, 10)))
@@ -140,7 +161,7 @@ func TestEventLogSeeds(t *testing.T) {
 
 func TestBuiltInApplicationsAreDeterministic(t *testing.T) {
 	for name, options := range optionsByApplication {
-		if options.DamagesMemory || options.ChangesMembers {
+		if options.DamagesMemory || options.ChangesMembers || options.LosesOps {
 			continue
 		}
 		options.AdvanceWallClock = time.Sleep

@@ -52,6 +52,8 @@ type Options struct {
 	HasRegions bool
 	// RegistersGateways adds gateways that join and leave during the faults.
 	RegistersGateways bool
+	// LosesOps adds losses of a majority of the voters, after which forced quorums lose committed ops.
+	LosesOps bool
 }
 
 // Run simulates one seed. The error describes the first violated check or panic.
@@ -74,6 +76,12 @@ func Run(seed uint64, options Options) (result Result, err error) {
 	if options.RegistersGateways {
 		parameters.spareGatewayCount = 1 + random.IntN(3)
 		parameters.gatewayCount += parameters.spareGatewayCount
+	}
+	if options.LosesOps {
+		parameters.adaptToLossyForks(random)
+		parameters.redrawWorkload = func() Workload {
+			return drawParameters(rand.New(rand.NewPCG(seed, 0)), options.DrawWorkload).workload
+		}
 	}
 	var s *simulation
 	err = new(simulation).catchFailure(func() { s = newSimulation(parameters, random, options.Trace) })
@@ -131,8 +139,10 @@ type simulation struct {
 	// mappedStates holds the states that the garbage collector does not release.
 	mappedStates []*replay.State
 
-	oracle   *oracle
-	counters Counters
+	oracle *oracle
+	// earlierOracles are those of the replaced histories, the oldest first. It needs Options.LosesOps.
+	earlierOracles []*oracle
+	counters       Counters
 	// scratch holds a frame while it is encoded.
 	scratch []byte
 }
@@ -208,6 +218,10 @@ func (s *simulation) runPhases() {
 	if s.parameters.spareGatewayCount > 0 {
 		s.scheduleRegistrations(drawOneOf[time.Duration](s.random, 20, 80, 300) * time.Millisecond)
 	}
+	if s.parameters.losesOps() {
+		s.scheduleMajorityLosses()
+		s.addConsumer(0, false)
+	}
 	s.runArchiveTimer()
 	s.startConsumers()
 	for _, client := range s.clients {
@@ -217,7 +231,8 @@ func (s *simulation) runPhases() {
 	s.runFor(s.parameters.injectionDuration)
 
 	s.stopFaults()
-	if s.drawChance(0.5) && s.hasEveryReplicaJoined() && len(s.oracle.log) > 0 && !s.isMembershipChanging() {
+	if s.drawChance(0.5) && s.hasEveryReplicaJoined() && len(s.oracle.log) > 0 && !s.isMembershipChanging() &&
+		!s.parameters.losesOps() {
 		s.runWithMajorityOnly()
 	}
 	s.startServers()
@@ -248,6 +263,7 @@ func (s *simulation) runPhases() {
 	s.finishConsumers()
 	s.checkArchive()
 	s.stopReplicas(stopClose)
+	s.checkForkRecords()
 }
 
 func (s *simulation) startServers() {

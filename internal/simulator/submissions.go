@@ -25,14 +25,15 @@ func (s *simulation) addKeyedBatch() {
 	batch.Channel = uint8(index % 4 / 3)
 	s.setCallerActor(&batch, index)
 	s.keyedBatches = append(s.keyedBatches, batch)
-	request := &requestRecord{events: batch.Events, actor: batch.Actor}
-	s.oracle.history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = request
+	for _, o := range s.listOracles() {
+		request := &requestRecord{events: batch.Events, actor: batch.Actor}
+		o.history.keyedRequests[requestKey{batch.Session, batch.Sequence}] = request
+	}
 }
 
 // submitKeyedRequest acts like an HTTP caller: it gives any gateway a new request with an
 // idempotency key, or repeats a recent one.
 func (s *simulation) submitKeyedRequest() {
-	history := &s.oracle.history
 	index := len(s.keyedBatches) - s.random.IntN(repeatedKeyCount+1)
 	if index < 0 || index == len(s.keyedBatches) {
 		index = len(s.keyedBatches)
@@ -50,7 +51,7 @@ func (s *simulation) submitKeyedRequest() {
 			if age := s.now - submitTime; reply.Status == multibatch.StatusExpired && age < minAbortAge {
 				failf("a keyed write expires after %v, expected at least %v", age, minAbortAge)
 			}
-			history.checkKeyedReply(&batch, &reply)
+			s.getOracle(node.uplink.GetHistoryID()).history.checkKeyedReply(&batch, &reply)
 		})
 		node.poll()
 	})

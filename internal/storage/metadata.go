@@ -152,3 +152,6 @@ func (s *Storage) GetForkedHistories() []catalog.History {
 	committed, _ := s.Log.GetCatalog()
 	return committed.GetForkedHistories(s.metadata.Load().ForkRecord.GetForks())
 }
+
+// GetForkRecord returns that of the history of GetHistoryID. It may be called from any goroutine.
+func (s *Storage) GetForkRecord() wire.ForkRecord { return s.metadata.Load().ForkRecord }

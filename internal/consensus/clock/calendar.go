@@ -85,7 +85,10 @@ func (c *Clock) updateWallClockLead() {
 		calendarTime := c.calendarOffset.ConvertTimestamp(c.offset + int64(monotonic))
 		upper := max(bounds.upper, min(wall, c.getMaxUpperBound(monotonic, wall)))
 		c.wallClockLead = time.Duration(upper - calendarTime)
-		c.isMinorityLead = c.wallClockLead > minMinorityLead && bounds.lower <= calendarTime+int64(maxGapError)
+		hasLead, lowerLead := c.wallClockLead > minMinorityLead, time.Duration(bounds.lower-calendarTime)
+		c.hasLeadSinceStart = c.hasLeadSinceStart && hasLead
+		// If bounds.lower is far before calendarTime, that clock is the wrong one, and the lead is real.
+		c.isMinorityLead = hasLead && !c.hasLeadSinceStart && lowerLead <= maxGapError && lowerLead >= -minMinorityLead
 	}
 }
 

@@ -76,6 +76,9 @@ type estimate struct {
 	wallClockLead  time.Duration
 	// isMinorityLead is wire.PrepareMinorityLead.
 	isMinorityLead bool
+	// hasLeadSinceStart says that wallClockLead has existed since the time was last taken from the wall clocks, so a
+	// slow one may have set that time.
+	hasLeadSinceStart bool
 }
 
 // peerClocks describes the last message of a peer.

@@ -94,6 +94,8 @@ func (c *Clock) StartView(view uint64, head *wire.PrepareHeader, commitView uint
 	next.offset = startTime - int64(monotonic)
 	c.adoptEstimate(next)
 	c.continuousTime = monotonic
+	c.hasLeadSinceStart = len(estimates) == 0 ||
+		head.WallClockLead > minMinorityLead && head.Flags&wire.PrepareMinorityLead == 0
 	c.updateWallClockLead()
 }
 

@@ -119,6 +119,8 @@ type Config struct {
 
 	// EarlierResults is the last argument of RecordResults before this start. A replay must reproduce it.
 	EarlierResults executor.ResultsRecord
+	// ChecksLoggedResults makes it also reproduce the last digest in the log, if that covers a later op.
+	ChecksLoggedResults bool
 	// RecordResults, if set, is called on the replica's thread before the results of a later op are published.
 	RecordResults func(executor.ResultsRecord)
 
@@ -157,6 +159,8 @@ type ChangeRecorder interface {
 	// BeginHistory durably removes what is recorded of the ops after commonOp, which the history id may replace. It
 	// runs on a worker, before the metadata names that history. Its error fails that write.
 	BeginHistory(id wire.HistoryID, commonOp uint64) error
+	// GetRecordedForkID returns the last fork for which an earlier process has called BeginHistory, or zero.
+	GetRecordedForkID() wire.HistoryID
 }
 
 // Worker is a worker that runs the stages given to it one at a time, in order.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -57,7 +58,8 @@ type executionPipeline struct {
 	observeExecution func(*wire.Prepare)
 	// earlierResults is from Config.
 	earlierResults executor.ResultsRecord
-	// minCheckpointOp is earlierResults.Op, because an earlier checkpoint could store the state of a wrong replay.
+	loggedDigest   loggedDigest
+	// minCheckpointOp is the later of their ops, because an earlier checkpoint could store the state of a wrong replay.
 	// It is at most the log's last op at the start, because the later ops may be lost.
 	minCheckpointOp uint64
 	// requestCheckpoint is called when a replay from the last checkpoint would exceed Limits.ReplayTime.
@@ -305,7 +307,9 @@ func (e *executionPipeline) publishCommitted() {
 	for e.failure == nil && e.outcomes.GetLength() > 0 && e.applied.Op < e.confirmedOp {
 		outcome := e.outcomes.Pop()
 		header := &outcome.prepare.PrepareHeader
-		if err := e.earlierResults.CheckReplay(header, outcome.statistics.ResultsDigest); err != nil {
+		digest := outcome.statistics.ResultsDigest
+		if err := cmp.Or(e.earlierResults.CheckReplay(header, digest),
+			e.loggedDigest.checkReplay(header, digest)); err != nil {
 			e.fail(err)
 			return
 		}

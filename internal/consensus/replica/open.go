@@ -119,11 +119,13 @@ func (r *Replica) connectComponents() {
 	r.sender = prepareSender{coreContext: core, protocol: protocol}
 	r.spool = prepareSpool{coreContext: core, protocol: protocol, file: r.SpoolFile}
 	r.assembler = prepareAssembler{coreContext: core, protocol: protocol, spool: &r.spool}
+	logged := r.findUnrecordedDigest()
 	r.execution = executionPipeline{
 		coreContext: core, protocol: protocol, checkpoints: &r.checkpoints, reader: &r.reader,
 		executor: r.Executor, store: r.Store, changeRecorder: r.ChangeRecorder, observeExecution: r.ObserveExecution,
 		earlierResults: r.EarlierResults, publisher: &r.publisher, systemOps: &r.systemOps,
-		minCheckpointOp:   min(r.EarlierResults.Op, protocol.GetHead().Op),
+		loggedDigest:      logged,
+		minCheckpointOp:   max(min(r.EarlierResults.Op, protocol.GetHead().Op), logged.op),
 		requestCheckpoint: r.builder.requestCheckpoint,
 	}
 	r.publisher = resultPublisher{

@@ -82,6 +82,13 @@ func (h protocolHost) WriteMetadata(metadata wire.ReplicaMetadata, done func()) 
 	}, done)
 }
 
+func (h protocolHost) GetRecordedForkID() wire.HistoryID {
+	if h.ChangeRecorder == nil {
+		return wire.HistoryID{}
+	}
+	return h.ChangeRecorder.GetRecordedForkID()
+}
+
 func (h protocolHost) StoreWatermark(metadata *wire.ReplicaMetadata, durable wire.Position) {
 	h.Watermark.Store(storage.Watermark{
 		View: metadata.View, LogView: durable.View, Op: durable.Op, Checksum: durable.Checksum,

@@ -29,6 +29,21 @@ func (r *Replica) PrepareFork(parentID wire.HistoryID, selectedHead wire.Positio
 	return nil
 }
 
+// IntersectsEveryMajority reports whether every majority of the voters of initiator includes a replica that has
+// answered with its history and a complete disk. statuses is indexed by member ID. The initiator cannot decide that
+// alone, because the last message that it has from a peer may be outdated, or that of a dead process.
+func IntersectsEveryMajority(statuses map[int]*Status, initiator *Status) bool {
+	voters := initiator.Membership.Voters
+	others := slices.DeleteFunc(slices.Clone(voters), func(id int) bool {
+		status := statuses[id]
+		return status != nil && status.HistoryID == initiator.HistoryID && !status.HasLostLog
+	})
+	return len(others) <= len(voters)/2
+}
+
+// IsInHistory is vsr.Replica.IsInHistory.
+func (r *Replica) IsInHistory(id wire.HistoryID) bool { return r.protocol.IsInHistory(id) }
+
 // GetServedFork is vsr.Replica.GetServedFork.
 func (r *Replica) GetServedFork() wire.HistoryID { return r.protocol.GetServedFork() }
 

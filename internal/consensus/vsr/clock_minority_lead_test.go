@@ -7,6 +7,35 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
+// The slow clock of node 0 hides a first outage, because node 2 is down. If a second outage counted that time, the
+// timeouts that have begun since would end early.
+func TestSlowClockOfABareMajorityShortensNoLaterTimeout(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, -time.Minute} {
+		checkTimeAfterSlowClock(t, offset)
+	}
+}
+
+func checkTimeAfterSlowClock(t *testing.T, offset time.Duration) {
+	c := newTestCluster(t, 3)
+	c.nodes[0].clockOffset = offset
+	c.now += 2 * time.Minute
+	c.nodes[2].kill()
+	for _, node := range c.nodes[:2] {
+		node.reboot(node.disk)
+	}
+	c.forceQuorum()
+	before, startTime := c.waitForPrimary().prepare(), c.now
+	c.runUntilIdle()
+	c.nodes[0].clockOffset = 0
+	for _, node := range c.nodes {
+		node.reboot(node.disk)
+	}
+	after := c.waitForPrimary().prepare()
+	if gain := time.Duration(after.Timestamp-before.Timestamp) - (c.now - startTime); gain > TickInterval {
+		t.Errorf("offset %v: logged time has gained %v, expected at most %v", offset, gain, TickInterval)
+	}
+}
+
 // Node 2 is down, so the fast clock of node 0 is one of only two. All then reboot.
 func TestFastClockOfABareMajorityHidesNoOutage(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -153,4 +153,6 @@ type Host interface {
 	RequestStateTransfer(transfer StateTransfer)
 	// IsTransferringState reports whether such a transfer is under way.
 	IsTransferringState() bool
+	// GetRecordedForkID returns the fork that the disk named outside its metadata at the start, or zero.
+	GetRecordedForkID() wire.HistoryID
 }

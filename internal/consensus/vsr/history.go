@@ -218,7 +218,7 @@ func (r *Replica) adoptHistory(id wire.HistoryID, membership *wire.Membership, h
 	for _, contact := range r.iterateContacts {
 		// The ID of a fork without a parent has no fork number, and its record may name this process as a founder.
 		mayBeFork := id.GetForkNumber() > 0 || r.tick < r.recovery.preparation.joinTick
-		if contact.HistoryID != id || contact.forkRecord == nil && mayBeFork {
+		if contact.HistoryID != id || contact.forkRecord == nil && mayBeFork || r.mayHaveLostOpsOfFork(contact) {
 			continue
 		}
 		if r.metadata.HistoryID = id; contact.forkRecord != nil {
@@ -231,6 +231,23 @@ func (r *Replica) adoptHistory(id wire.HistoryID, membership *wire.Membership, h
 	if r.metadata.HistoryID == id {
 		r.enterEpoch(membership)
 	}
+}
+
+// mayHaveLostOpsOfFork reports whether a disk without metadata may have ops that the fork of contact has lost. Its
+// feed, its backups and its archive would give those out as ops of that fork. If the disk names no history of the
+// record, it may have the oldest one.
+func (r *Replica) mayHaveLostOpsOfFork(contact *peerContact) bool {
+	head, recordedID := r.log.getHead().GetPosition(), r.host.GetRecordedForkID()
+	if contact.forkRecord == nil || len(contact.forkRecord.GetForks()) == 0 || isRestoredHead(head) ||
+		recordedID == contact.HistoryID {
+		return false
+	}
+	fork, isAncestor := contact.forkRecord.FindFork(recordedID)
+	if forks := contact.forkRecord.GetForks(); !isAncestor {
+		fork = forks[len(forks)-1]
+	}
+	// The host salvages the readable prepares up to the lost position.
+	return !isWithinFork(fork, head, r.commit) || fork.Head.IsBefore(r.metadata.GetLostPosition())
 }
 
 // DescribeHistoryWait says why an unverified replica has no history or refuses a peer's, or returns "".
@@ -253,6 +270,10 @@ func (r *Replica) DescribeHistoryWait() string {
 			return fmt.Sprintf("this replica was restored to op %d and replica %d has history %s up to op %d, "+
 				remedy+"and restore them with the same arguments as the others, or start them empty beside a majority",
 				head.Op-1, index, contact.HistoryID, contact.Head.Op)
+		case r.metadata.HistoryID.IsZero() && r.mayHaveLostOpsOfFork(contact):
+			return fmt.Sprintf("the disk has lost its metadata, and history %s of replica %d may lack its ops up to "+
+				"op %d, so they refuse each other; stop this replica, move its data directory away and keep it, and "+
+				"start the replica empty", contact.HistoryID, index, head.Op)
 		case contact.HistoryID.IsSuccessorOf(r.metadata.HistoryID) && contact.HistoryID.GetForkNumber() > 0 &&
 			(contact.forkRecord == nil || r.host.IsTransferringState()):
 			return fmt.Sprintf("it has yet to compare its log with history %s of replica %d", contact.HistoryID, index)

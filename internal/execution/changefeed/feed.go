@@ -115,6 +115,8 @@ type Feed struct {
 	bases     *baseRetention
 	archive   *feedArchive
 	consumers *consumerTable
+	// recordedForkID is the content of recordingHistoryFileName at Open.
+	recordedForkID wire.HistoryID
 	// emptyRangeFile belongs to storeEmptyRanges.
 	emptyRangeFile *emptyRangeFile
 	// catalogError is the last result of proposeDueEdit.
@@ -153,6 +155,7 @@ func Open(options Options) (*Feed, error) {
 	if err := removeReplacedOps(&f.options, files, f.emptyRangeFile); err != nil {
 		return nil, err
 	}
+	f.recordedForkID = loadRecordingHistory(&f.options)
 	f.recorder = newRecorder(&f.options, files.getNextOp())
 	f.isRecording = wasRecording
 	f.archive = &feedArchive{options: &f.options, listSlot: make(chan struct{}, 1), getLimitOp: f.getLimitOp}

@@ -37,6 +37,18 @@ func (f *Feed) BeginHistory(id wire.HistoryID, commonOp uint64) error {
 	return nil
 }
 
+// GetRecordedForkID implements replica.ChangeRecorder.
+func (f *Feed) GetRecordedForkID() wire.HistoryID { return f.recordedForkID }
+
+// loadRecordingHistory returns zero for an unreadable file, which proves nothing.
+func loadRecordingHistory(options *Options) (id wire.HistoryID) {
+	content, _ := vfs.ReadFile(options.FileSystem, recordingHistoryFileName, nil)
+	if id.UnmarshalText(bytes.TrimRight(content, "\x00")) != nil {
+		return wire.HistoryID{}
+	}
+	return id
+}
+
 // storeRecordingHistory only logs a failure, which makes the next start call removeReplacedOps.
 func storeRecordingHistory(options *Options, id wire.HistoryID) {
 	if id.GetForkNumber() == 0 {
@@ -50,13 +62,12 @@ func storeRecordingHistory(options *Options, id wire.HistoryID) {
 // findUncheckedFork reports whether the recording may have ops of a replaced history, which then follow commonOp.
 func findUncheckedFork(options *Options) (commonOp uint64, exists bool) {
 	metadata := &options.Source.Storage.Recovered.Metadata
-	content, _ := vfs.ReadFile(options.FileSystem, recordingHistoryFileName, nil) // An unreadable file proves nothing.
-	checkedID := string(bytes.TrimRight(content, "\x00"))
-	if metadata.HistoryID.GetForkNumber() == 0 || checkedID == metadata.HistoryID.String() {
+	checkedID := loadRecordingHistory(options)
+	if metadata.HistoryID.GetForkNumber() == 0 || checkedID == metadata.HistoryID {
 		return 0, false
 	}
 	for _, fork := range metadata.ForkRecord.GetForks() {
-		if fork.ParentID.String() == checkedID || fork.ParentID.GetForkNumber() == 0 {
+		if fork.ParentID == checkedID || fork.ParentID.GetForkNumber() == 0 {
 			return fork.Common.Op, true
 		}
 	}

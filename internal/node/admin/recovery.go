@@ -122,6 +122,7 @@ func (r *Recovery) forceQuorum(ctx context.Context) error {
 func (r *Recovery) tryForceQuorum(ctx context.Context) error {
 	var latest *NodeStatus
 	var preparedIDs []config.NodeID
+	statuses := map[int]*replica.Status{}
 	for id, earlier := range r.nodes.iterateReplicaStatuses {
 		if earlier.HistoryID != r.parentID && !earlier.HistoryID.IsZero() {
 			continue
@@ -142,7 +143,7 @@ func (r *Recovery) tryForceQuorum(ctx context.Context) error {
 			latest.Replica.IsLearner && getHead(latest.Replica) == getHead(status.Replica):
 			latest = status
 		}
-		preparedIDs = append(preparedIDs, id)
+		preparedIDs, statuses[id.Index] = append(preparedIDs, id), status.Replica
 	}
 	head := getHead(latest.Replica)
 	for id, status := range r.survey.iterateReplicaStatuses {
@@ -157,17 +158,18 @@ func (r *Recovery) tryForceQuorum(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.requestFork(ctx, latest)
+	return r.requestFork(ctx, latest, replica.IntersectsEveryMajority(statuses, latest.Replica))
 }
 
 // requestFork records the fork before the call, because it may serve although this process never sees that. Each call
 // has its own ID, so no two logs begin one history.
-func (r *Recovery) requestFork(ctx context.Context, initiator *NodeStatus) error {
+func (r *Recovery) requestFork(ctx context.Context, initiator *NodeStatus, hasSeenEveryOp bool) error {
 	parent, earlierForks := r.getParentStatus(), r.options.Record.PendingForks
 	options := vsr.ForkOptions{
 		PromotedIDs: r.promotedIDs, LatestID: r.findLatestKnownHistory(r.parentID),
 		AbandonsInheritedLog: r.options.AbandonsInheritedLog,
-		ExcludesOldDisks:     r.options.ExcludesOldDisks && !r.requiresFork && !r.DiffersFromListedVoters(parent),
+		ExcludesOldDisks: r.options.ExcludesOldDisks && hasSeenEveryOp && !r.requiresFork &&
+			!r.DiffersFromListedVoters(parent),
 	}
 	if r.parentID.IsZero() {
 		return r.client.callForceQuorum(ctx, initiator.Node, r.parentID, options)

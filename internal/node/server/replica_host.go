@@ -173,7 +173,8 @@ func (h *replicaHost) openCore() (err error) {
 		ChangeRecorder:    h.feed,
 		TryStartWrite:     h.tryStartWrite,
 
-		ObserveSystemState: h.systemState.Store,
+		ChecksLoggedResults: !h.resultsFile.wasAbsent,
+		ObserveSystemState:  h.systemState.Store,
 	}, h)
 	return err
 }

@@ -33,6 +33,8 @@ type resultsFile struct {
 	// second (journal/5160-on-sale-against-the-earlier-release.md).
 	worker    *eventloop.Loop
 	hasFailed bool
+	// wasAbsent says that the directory is new, or that the operator has deleted the file to accept other results.
+	wasAbsent bool
 
 	mutex  sync.Mutex
 	record executor.ResultsRecord
@@ -50,15 +52,30 @@ func openResultsFile(directoryPath string, worker *eventloop.Loop, logger *slog.
 	path := filepath.Join(directoryPath, resultsFileName)
 	f := &resultsFile{path: path, directory: directory, logger: logger, worker: worker}
 	content, err := directory.ReadFile(resultsFileName)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("the results of the replay are not checked, because a file is unreadable", "error", err)
+	if f.wasAbsent = errors.Is(err, fs.ErrNotExist); f.wasAbsent {
+		err = f.createFile()
+	}
+	if err != nil {
+		logger.Warn("only the log checks the results of a replay, because a file is inaccessible", "error", err)
 	}
 	_, err = binary.Decode(content, binary.LittleEndian, &f.record)
 	if len(content) > 0 && (err != nil || string(encodeResultsRecord(f.record)) != string(content)) {
-		logger.Warn("the results of the replay are not checked, because a file is corrupt", "path", path)
+		logger.Warn("only the log checks the results of the replay, because a file is corrupt", "path", path)
 		f.record = executor.ResultsRecord{}
 	}
 	return f, nil
+}
+
+// createFile syncs the name of an empty file, so that a power loss cannot pass for its deletion.
+func (f *resultsFile) createFile() error {
+	if err := f.directory.WriteFile(resultsFileName, nil, 0o600); err != nil {
+		return err
+	}
+	directory, err := f.directory.Open(".")
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (f *resultsFile) close() {
