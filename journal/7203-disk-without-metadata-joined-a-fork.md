@@ -16,6 +16,6 @@ The first version compared only the head. A seed with a promotion then showed a 
 | Compare the view starts before joining | They are lost with the metadata, and two histories reuse the view numbers. |
 | Discard the log | It may be the only copy of acknowledged ops. |
 
-**Test.** `TestDiskWithoutMetadataJoinsAForkOnlyWithoutLostOps`.
+**Tests.** `TestDiskWithoutMetadataJoinsAForkOnlyWithoutLostOps`, `TestDiskWithoutMetadataFoundsNoLaterForkWithLostOps`.
 
 **Cost.** A member of a fork that loses its metadata and `recording-history` must be emptied. Its status says so, and the simulated operator does that.

@@ -19,6 +19,8 @@ type recoverCommand struct {
 	// selectedHead is the end of the latest log with which this or an earlier run has begun to continue parentID.
 	selectedHead wire.Position
 	initiator    *replicaNode
+	// endsWithFaults keeps a delayed call from beginning a fork after completeLossyForks.
+	endsWithFaults bool
 }
 
 // recoveryRecord is the operator's admin.RecoveryRecord.
@@ -59,7 +61,7 @@ func (s *simulation) startRecoverCommand(options vsr.ForkOptions) {
 		return
 	}
 	c := &recoverCommand{simulation: s, parentID: initiator.storage.GetHistoryID(), options: options,
-		initiator: initiator}
+		initiator: initiator, endsWithFaults: s.isInjecting}
 	isReplaced := c.parentID != s.forks.historyID
 	if isReplaced && s.oracle.hasOwnOp() && !options.AbandonsInheritedLog {
 		return // admin.Recovery refuses that because of its record.
@@ -108,6 +110,9 @@ func (s *simulation) startRecoverCommand(options vsr.ForkOptions) {
 // callInitiator runs in the process of c.initiator.
 func (c *recoverCommand) callInitiator() {
 	n := c.initiator
+	if c.endsWithFaults && !c.isInjecting {
+		return
+	}
 	if c.options.LatestID != c.forks.historyID && n.core.IsInHistory(c.parentID) ||
 		c.isForkPending() && c.forks.initiator != n || n.isReplaced ||
 		c.isInjecting && c.hasCorruptedDisk && n.disk.isFaultyWithData() {
@@ -202,6 +207,17 @@ func (s *simulation) runOperatorStep(attemptCount int) {
 	}
 	if !s.hasMajorityOfFork() {
 		s.startRecoverCommand(vsr.ForkOptions{AbandonsInheritedLog: s.isSelectedLogLost()})
+	}
+}
+
+// eraseRefusedDisks follows the runbook for a refusal at the first start after a corruption, which may follow
+// completeForks.
+func (s *simulation) eraseRefusedDisks() {
+	for _, node := range s.getMembers() {
+		if node.isRefusedWithoutMetadata() {
+			node.abandonDisk()
+			node.start()
+		}
 	}
 }
 

@@ -89,7 +89,7 @@ func (r *Replica) mayFollowFork(contact *peerContact) bool {
 	isFounder := record.Founders[r.Index] == r.incarnation
 	fork, isAncestor := record.FindFork(r.metadata.HistoryID)
 	if r.metadata.HistoryID.IsZero() {
-		fork, isAncestor = record.Forks[0], isFounder
+		fork, isAncestor = record.Forks[0], isFounder && !r.mayHaveLostOpsOfFork(contact)
 	}
 	// A damaged disk may still hold readable prepares up to its lost position.
 	return isAncestor && isWithinFork(fork, r.log.getHead().GetPosition(), r.commit) &&

@@ -38,3 +38,23 @@ func TestDiskWithoutMetadataJoinsAForkOnlyWithoutLostOps(t *testing.T) {
 		})
 	}
 }
+
+func TestDiskWithoutMetadataFoundsNoLaterForkWithLostOps(t *testing.T) {
+	c, _ := newBareMajority(t, 3)
+	parentID, earlierDisk := c.nodes[0].GetHistoryID(), c.nodes[0].disk.clone()
+	c.commitAndForget()
+	c.nodes[1].kill()
+	c.nodes[0].reboot(earlierDisk)
+	c.nodes[2].start()
+	c.forceQuorum()
+	c.expectFork(parentID, 1)
+
+	c.nodes[2].kill()
+	c.nodes[0].reboot(c.nodes[0].disk)
+	c.nodes[1].reboot(testDisk{log: c.nodes[1].disk.log})
+	c.forceQuorum()
+	c.advance(300)
+	if id := c.nodes[1].GetHistoryID(); !id.IsZero() {
+		t.Fatalf("the disk with a lost op has founded history %s, expected none", id)
+	}
+}
