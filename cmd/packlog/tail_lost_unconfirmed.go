@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
@@ -73,6 +74,17 @@ func (l *unconfirmedLister) printReplicaLog(history *surveyedHistory, index int,
 	if err != nil || application.Name != wire.DefaultApplication && application.Name != eventlog.ApplicationName {
 		return fmt.Errorf("this program cannot execute the log of application %q", l.cluster.Application)
 	}
+	// A replica restarts when it hears of the fork. isListed keeps a repetition from printing an op twice.
+	ctx, cancel := context.WithTimeout(l.command.Context(), l.timeout)
+	defer cancel()
+	return admin.RetryUntilSuccess(ctx, func() error {
+		return l.tryPrintReplicaLog(application, history, index, headOp)
+	})
+}
+
+func (l *unconfirmedLister) tryPrintReplicaLog(
+	application *packlog.Application, history *surveyedHistory, index int, headOp uint64,
+) error {
 	file, err := os.CreateTemp("", "packlog-unconfirmed-*")
 	if err != nil {
 		return err
@@ -104,8 +116,8 @@ func (l *unconfirmedLister) printReplicaLog(history *surveyedHistory, index int,
 			l.command.PrintErrf("warning: the changes from offset %s on are unconfirmed: only a minority has them, "+
 				"so they may never have been acknowledged\n", offset)
 		}
-		l.isListed[header.Checksum] = true
 		_, err = l.command.OutOrStdout().Write(lines)
+		l.isListed[header.Checksum] = err == nil
 		return err
 	}
 	summary, err := backup.ReadBackupChanges(ctx, file, state, firstOp, printOp)

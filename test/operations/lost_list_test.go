@@ -1,8 +1,16 @@
 package operations_test
 
 import (
+	"io"
+	"net"
+	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestLostListFailsWithoutTheFormerMachinesOfMovedReplicas(t *testing.T) {
@@ -44,4 +52,49 @@ func TestLostListIsCompleteIfTheVotersHaveKeptTheirLogs(t *testing.T) {
 	if output := d.runCommand(0, "tail", "--lost"); strings.TrimSpace(output) != "" {
 		t.Fatalf("the list is %q, expected none", output)
 	}
+}
+
+// startTruncatingProxy returns the address of a proxy that closes the first long responses of target.
+func startTruncatingProxy(t *testing.T, target string) string {
+	const maxByteCount, truncationCount = 12 << 10, 8
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	var longCount atomic.Int64
+	forward := func(downstream net.Conn) {
+		defer downstream.Close()
+		upstream, err := net.Dial("tcp", target)
+		if err != nil {
+			return
+		}
+		go func() {
+			_, _ = io.Copy(upstream, downstream)
+			_ = upstream.Close()
+		}()
+		if _, err := io.CopyN(downstream, upstream, maxByteCount); err == nil && longCount.Add(1) > truncationCount {
+			_, _ = io.Copy(downstream, upstream)
+		}
+	}
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go forward(connection)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestLostListRepeatsAnInterruptedDownload(t *testing.T) {
+	t.Parallel()
+	d, _, ids := crashOnlyBackupUnderLoad(t)
+	d.loseMachine(ids[0])
+	d.forceQuorum(ids[0], ids[2])
+	d.startNode(ids[1])
+	d.waitUntilFenced(ids[1:2])
+	expected := d.runCommand(0, "tail", "--lost")
+	cluster, path := *d.cluster, filepath.Join(t.TempDir(), config.FileName)
+	cluster.Replicas = slices.Clone(cluster.Replicas)
+	address := &cluster.Replicas[ids[1].Index].AdminAddress
+	*address = startTruncatingProxy(t, *address)
+	require.NoError(t, cluster.Save(path))
+	requireSameOutput(t, d.runCommand(0, "tail", "--lost", "--config", path), expected)
 }
