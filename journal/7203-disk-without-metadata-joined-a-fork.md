@@ -9,6 +9,7 @@ joined the fork like an empty disk, and kept its state. Until it detected the di
 
 **Fix.** Such a disk is compared too. `recording-history` tells which fork it had. If that names none of the fork record, the oldest ancestor is assumed.
 The first version compared only the head. A seed with a promotion then showed a damaged log that joined, and salvaged the lost ops from behind its damage. So the lost position counts too.
+Another seed corrupted `recording-history` as well, and after a power loss the whole cluster waited for the refused disk. So a log that has a peer's head or commit from after the fork joins too.
 
 | Rejected | Why |
 | --- | --- |
@@ -16,6 +17,8 @@ The first version compared only the head. A seed with a promotion then showed a 
 | Compare the view starts before joining | They are lost with the metadata, and two histories reuse the view numbers. |
 | Discard the log | It may be the only copy of acknowledged ops. |
 
-**Tests.** `TestDiskWithoutMetadataJoinsAForkOnlyWithoutLostOps`, `TestDiskWithoutMetadataFoundsNoLaterForkWithLostOps`.
+**Tests.** `TestDiskWithoutMetadataJoinsAForkOnlyWithoutLostOps`, `TestDiskWithoutMetadataFoundsNoLaterForkWithLostOps`,
+`TestDiskWithoutMetadataRejoinsTheForkOfItsLastOp`.
 
-**Cost.** A member of a fork that loses its metadata and `recording-history` must be emptied. Its status says so, and the simulated operator does that.
+**Cost.** A lagging member of a fork that loses its metadata and `recording-history` must be emptied (`TestKnownBugLaggingDiskWithoutMetadataIsRefusedByItsFork`).
+Its status says so, and the simulated operator does that in every application.

@@ -385,6 +385,9 @@ func (s *simulation) waitUntil(description string, isDone func() bool) {
 		if s.now > deadline {
 			failf("liveness: timeout of %v while waiting until %s\n%s", livenessTimeout, description, s.describeNodes())
 		}
+		if s.now > deadline-livenessTimeout/2 {
+			s.eraseRefusedDisks()
+		}
 	}
 }
 
@@ -406,14 +409,11 @@ func (s *simulation) waitForProgress() {
 // waitForConvergence waits until all replicas are in normal status with the same new checkpoint,
 // whose state hashes the oracle has compared, and none would need a recovery after a restart.
 func (s *simulation) waitForConvergence() {
-	startOp, startTime, nextRequestTime := uint64(len(s.oracle.log)), s.now, s.now
+	startOp, nextRequestTime := uint64(len(s.oracle.log)), s.now
 	s.waitUntil("every replica has converged", func() bool {
 		if s.now >= nextRequestTime {
 			nextRequestTime = s.now + 10*pollInterval
 			s.requestCheckpoint()
-			if s.now > startTime+livenessTimeout/2 {
-				s.eraseRefusedDisks()
-			}
 		}
 		members := s.getMembers()
 		first := members[0]

@@ -242,6 +242,11 @@ func (r *Replica) mayHaveLostOpsOfFork(contact *peerContact) bool {
 		recordedID == contact.HistoryID {
 		return false
 	}
+	for _, position := range [...]wire.Position{contact.Head, contact.GetCommitPosition()} {
+		if contact.forkRecord.Forks[0].Head.IsBefore(position) && r.log.contains(position.Op, position.Checksum) {
+			return false // Only a member of the fork has received that prepare.
+		}
+	}
 	fork, isAncestor := contact.forkRecord.FindFork(recordedID)
 	if forks := contact.forkRecord.GetForks(); !isAncestor {
 		fork = forks[len(forks)-1]

@@ -1,9 +1,11 @@
 package vsr
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func (*testNode) GetRecordedForkID() wire.HistoryID { return wire.HistoryID{} }
@@ -57,4 +59,37 @@ func TestDiskWithoutMetadataFoundsNoLaterForkWithLostOps(t *testing.T) {
 	if id := c.nodes[1].GetHistoryID(); !id.IsZero() {
 		t.Fatalf("the disk with a lost op has founded history %s, expected none", id)
 	}
+}
+
+// newForkWithOwnOps returns three replicas that have committed an op of their fork.
+func newForkWithOwnOps(t *testing.T) *testCluster {
+	c, parentID, _ := newRebootedMajority(t)
+	c.forceQuorum()
+	c.nodes[2].start()
+	c.expectFork(parentID, 1)
+	return c
+}
+
+func TestDiskWithoutMetadataRejoinsTheForkOfItsLastOp(t *testing.T) {
+	c := newForkWithOwnOps(t)
+	c.nodes[2].disk.metadata = wire.ReplicaMetadata{}
+	for _, node := range c.nodes {
+		node.reboot(node.disk)
+	}
+	c.expectConvergence()
+}
+
+// GetRecordedForkID is zero, as if recording-history were corrupt too.
+func TestKnownBugLaggingDiskWithoutMetadataIsRefusedByItsFork(t *testing.T) {
+	c := newForkWithOwnOps(t)
+	c.nodes[2].kill()
+	c.expectConvergence()
+	c.expectConvergence()
+	c.nodes[2].reboot(testDisk{log: c.nodes[2].disk.log})
+	c.advance(300)
+	var violation error
+	if c.nodes[2].GetHistoryID().IsZero() {
+		violation = errors.New(c.nodes[2].DescribeWait())
+	}
+	knownbug.ExpectFailure(t, violation)
 }
