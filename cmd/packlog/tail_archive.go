@@ -111,10 +111,10 @@ func (f *archiveFlags) checkEnd(command *cobra.Command, last backup.ChainLink, p
 		}
 		message := fmt.Sprintf("a restore or a forced quorum ended history %s at op %d; %s", last.ID, point.LastOp,
 			describeContinuation(command.Context(), point))
-		if expectedEnd.IsZero() {
-			command.PrintErrln("warning:", message)
-		} else if backup.CheckEndAt(last.History, point.LastOp, expectedEnd) != nil {
+		if backup.CheckEndAt(last.History, point.LastOp, expectedEnd) != nil {
 			return errors.New(message)
+		} else if f.lastOp == 0 {
+			command.PrintErrln("warning:", message)
 		}
 	}
 	if expectedEnd.IsZero() {

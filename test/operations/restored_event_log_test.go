@@ -102,7 +102,9 @@ func TestRestoredHistoryNeedsNoArchivedCheckpoint(t *testing.T) {
 		}
 		file, _ := storage.ParseArchiveName(filepath.Base(findHistoryFiles(t, archive, offset, ".archive")[0]))
 		d = startRestoredEventLog(t, archive, backupPath, "--history", file.HistoryID.String())
-		requireSameOutput(t, d.runCommand(0, "tail", expectAnyOpFlag, "--archive", archive, "--from", offset), line)
+		output := d.runCommand(0, "tail", expectAnyOpFlag, "--archive", archive, "--from", offset)
+		events, _, _ := strings.Cut(output, "warning: a restore") // The new history may have a file by now.
+		requireSameOutput(t, events, line)
 	}
 	requireSameOutput(t, d.runCommand(0, "tail"), expectedLines)
 	d.runCommand(0, "verify", archive, expectAnyOpFlag)

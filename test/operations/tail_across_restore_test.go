@@ -28,6 +28,8 @@ func TestTailFromAnOffsetChecksNoEndAfterARestore(t *testing.T) {
 	output := second.runCommand(1, "tail", "--archive", archive, "--from", firstOffset, expectedEnd)
 	nextOffset := requireSubmatch(t, output, `continues with --from (\S+)`)
 	requireText(t, second.runCommand(1, "tail", "--archive", archive, "--from", firstOffset), nextOffset)
+	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", firstOffset, expectAnyOpFlag),
+		nextOffset)
 	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", nextOffset, expectedEnd), `"second"`)
 }
 
