@@ -13,6 +13,7 @@ nobody, and the fencing is unchanged. Ignoring a claim because its process seems
 with an unsynced reservation, and if a higher reservation counts.
 
 **Regression.** The first commit kept the reservations out of the metadata file. A model-run test on real processes then showed the bug after a restart of the peers.
+It also found that `status` named no peer and advised a fork while a reservation awaited a stalled disk (`TestRecoveryNamesThePeerThatSyncsNoReservation`).
 
 **Tests.** `reservation_test.go`, `TestFullDiskStoresReservationsDurably` and `TestMetadataFileHasEveryField`. Two older tests need a claim that no quorum knows, and now run their peers as version 0.5: `replaceUnverifiedNode` and
 `TestReplyFromBeforeThePrimaryRestartedDoesNotCount`.

@@ -30,10 +30,15 @@ func (r *Replica) canEmptyDisks(count int, candidateMask wire.MemberSet) bool {
 
 // describeMissingReplies describes waitReplies.
 func (r *Replica) describeMissingReplies() string {
-	var silentMask, conflictMask wire.MemberSet
+	var silentMask, conflictMask, liveMask wire.MemberSet
 	for index, peer := range r.iteratePeers {
-		if !r.isVoter(index) || r.poll.replies[index] != nil || !r.recovery.hasClaimed && r.detector.IsLive(index) {
+		isLive := r.detector.IsLive(index)
+		isAwaited := r.recovery.hasClaimed || r.recovery.reservedGeneration != 0 && !r.hasReserved(&peer.contact)
+		if !r.isVoter(index) || r.poll.replies[index] != nil || isLive && !isAwaited {
 			continue
+		}
+		if isLive {
+			liveMask |= 1 << index
 		}
 		silentMask |= 1 << index
 		if conflict := peer.conflictingCommit; conflict.Op != 0 && r.isInContact(peer) &&
@@ -49,7 +54,11 @@ func (r *Replica) describeMissingReplies() string {
 	case conflictMask != 0:
 		advice = fmt.Sprintf("the committed logs of replicas %v conflict with this one; see their reasons",
 			r.membership.GetIDs(conflictMask))
-	case silentMask != 0 && canEmpty:
+	case silentMask == 0:
+		advice = "the peers are running, so see their reasons"
+	case silentMask == liveMask:
+		advice = "they are running, so check their disks and links"
+	case canEmpty:
 		advice = "start them, with empty data directories if their disks are lost; " +
 			"only if no machine can run them, run packlog recover --trust-disk"
 	}

@@ -65,3 +65,12 @@ func TestAbsentReplicaIsEmptiedOnlyBesideIntactDisks(t *testing.T) {
 	c.nodes[2].reboot(testDisk{})
 	c.expectCommittedSurvives(acknowledged)
 }
+
+func TestRecoveryNamesThePeerThatSyncsNoReservation(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.nodes[2].isDiskPaused = true
+	c.nodes[0].reboot(c.nodes[0].disk)
+	c.advance(100)
+	c.expectWaitReason(0, "replicas [2] have not replied; they are running, so check their disks and links")
+	c.expectNoForkAdvice(0)
+}

@@ -20,10 +20,10 @@ func (r *Replica) continueClaim() {
 		if contact.HistoryID != r.GetHistoryID() || contact.isRefused {
 			continue
 		}
-		if reservation := contact.Reservations[r.Index]; reservation == reserved || !contact.RecordsReservations {
+		if r.hasReserved(contact) {
 			recordedMask |= 1 << index
 		} else {
-			latest = max(latest, reservation)
+			latest = max(latest, contact.Reservations[r.Index])
 		}
 	}
 	if reserved <= latest {
@@ -33,6 +33,11 @@ func (r *Replica) continueClaim() {
 		r.membership.IntersectsEveryMajority(recordedMask&^r.getOwnMask()) {
 		r.claimGeneration(reserved)
 	}
+}
+
+// hasReserved reports whether reservedGeneration is the highest reservation at contact, or its build records none.
+func (r *Replica) hasReserved(contact *peerContact) bool {
+	return contact.Reservations[r.Index] == r.recovery.reservedGeneration || !contact.RecordsReservations
 }
 
 // mergeReservations follows mergeGenerations. It discards the reservations that a generation has reached.
