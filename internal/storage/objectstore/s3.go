@@ -133,12 +133,12 @@ func (b *Bucket) checkObjectEnd(name string, objectSize, endOffset int64) error 
 	return nil
 }
 
-// DeleteObject implements Store.
+// DeleteObject implements Store. Status 403 gives fs.ErrPermission, as a write-once directory does.
 func (b *Bucket) DeleteObject(name string) error {
-	isConfirmed := false
+	isConfirmed, isForbidden := false, false
 	err := b.sendRequest(name, 0, func(ctx context.Context, client *s3.Client) error {
 		output, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.location.Bucket, Key: b.getKey(name)})
-		if err == nil {
+		if isForbidden = getStatusCode(err) == http.StatusForbidden; err == nil {
 			response, isHTTP := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response)
 			isConfirmed = isHTTP && response.StatusCode == http.StatusNoContent
 		}
@@ -146,6 +146,8 @@ func (b *Bucket) DeleteObject(name string) error {
 	})
 	if isConfirmed || errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if isForbidden {
+		return fmt.Errorf("%w (%w)", err, fs.ErrPermission)
 	} else if err != nil {
 		return err
 	}

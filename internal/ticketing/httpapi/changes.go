@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
@@ -19,8 +20,9 @@ type changeStream struct {
 	hasLabels bool
 
 	encoder jsonapi.ChangeEncoder
-	// snapshotSequence is the Result.Sequence of a lookup after the snapshot.
+	// snapshotSequence is the Result.Sequence of a lookup after the snapshot, at sequenceTime.
 	snapshotSequence *uint32
+	sequenceTime     time.Time
 }
 
 func (h *handler) getChanges(ctx context.Context, request *http.Request, principal credentials.Principal) (any, error) {

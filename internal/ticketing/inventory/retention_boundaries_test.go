@@ -49,7 +49,9 @@ func TestFullTableRefusesEachRedeliveryForAnHourAcrossCorrections(t *testing.T) 
 					}
 					ended = append(ended, endedHold{hold, endTime})
 				}
-				ended = slices.DeleteFunc(ended, func(e endedHold) bool { return h.now >= e.endTime+time.Hour-time.Second })
+				ended = slices.DeleteFunc(ended, func(e endedHold) bool {
+					return h.now >= e.endTime+time.Hour-time.Second
+				})
 				for _, index := range []int{0, random.IntN(len(ended) + 1)} {
 					if index == len(ended) {
 						continue
@@ -97,12 +99,12 @@ func TestSequenceWrapsAround(t *testing.T) {
 	h.machine.header.mutate(0).EventCount = math.MaxUint32 - 1
 	for number, expected := range []uint32{math.MaxUint32 - 1, math.MaxUint32, 0, 1} {
 		if h.machine.HasExecuted(expected) || h.machine.GetNextSequence() != expected {
-			t.Fatalf("the next sequence is %d, expected %d, which has not executed", h.machine.GetNextSequence(), expected)
+			t.Fatalf("next sequence = %d, expected %d and not executed", h.machine.GetNextSequence(), expected)
 		}
 		result := h.expectStatus(reservation.StatusOK, newOrderLine(0, 1, makeID(uint32(number))))
 		h.restartMachine()
 		if result.Sequence != expected || !h.machine.HasExecuted(expected) || !h.machine.HasExecuted(math.MaxUint32-1) {
-			t.Fatalf("sequence = %d, expected %d, and that it and the first one have executed", result.Sequence, expected)
+			t.Fatalf("sequence = %d, expected %d, executed like the first", result.Sequence, expected)
 		}
 	}
 }

@@ -1,0 +1,32 @@
+package changefeed
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
+)
+
+func TestKnownBugStalledStoreDelaysReadsOfAHealthyOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newArchivingFixture(t, 1, 64<<10, vfs.NewMemoryFileSystem(512, 1))
+		f.commitCheckpoints(20)
+		f.restartAfterPowerLoss()
+		resume := make(chan struct{})
+		defer close(resume)
+		f.feed.options.PeerArchives = storetest.NewStores(stalledFileSystem{vfs.NewMemoryFileSystem(512, 2), resume})
+		f.feed.Start()
+		defer f.feed.Close()
+		startTime := time.Now()
+		f.requireStream(1)
+		var violation error
+		if duration := time.Since(startTime); duration > 10*time.Second {
+			violation = fmt.Errorf("the read took %v of simulated time, expected at most 10 s", duration)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
