@@ -93,6 +93,7 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 	firstIndex := a.findFirstIndex(addresses)
 	ctx = httptransport.ShareConnectTime(ctx, len(addresses))
 	var refusal error
+	lastFailures := make([]error, len(addresses))
 	failedCount := 0 // Of the last attempts, each of which was refused by its node or had no connection.
 	for attempt, isFinal := 0, false; !isFinal && ctx.Err() == nil; attempt++ {
 		address := addresses[(firstIndex+attempt)%len(addresses)]
@@ -103,7 +104,7 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 		if err == nil {
 			return positions, nil
 		}
-		if !isFinal {
+		if lastFailures[attempt%len(addresses)] = err; !isFinal {
 			a.failedAddress.Store(&address)
 		}
 		switch {
@@ -118,9 +119,7 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 		if errors.Is(err, wire.ErrLimitExceeded) { // A later attempt that times out must not hide the limit.
 			refusal, err = err, nil
 		}
-		if attempt+1 >= len(addresses) {
-			a.histories.AdoptHistory(err)
-		}
+		a.histories.AdoptHistory(lastFailures...)
 		if !isFinal && (attempt+1)%len(addresses) == 0 {
 			select {
 			case <-time.After(keyedRetryDelay):

@@ -30,3 +30,8 @@ was undone.
 - **A chain whose hold was rejected.** Repeating a purchase after `seat_held`, `temporarily_held` or `sale_paused` is how a buyer waits for a seat. It equals the
   redelivery, and no event of the caller lies between the deliveries. A caller that wants the first rejection to be final says so with an `Idempotency-Key`.
 - **After an hour.** See [7406](7406-late-redeliveries.md): a rejection needs no seat, so no finite table remembers all.
+
+## A fourth case
+
+A model-run test of the fix showed that the redelivery also sells if no hold lies between: after `release --expired`, or after a cancelled show is opened again.
+The expected-to-fail test has that case. A final rejection is still to try; the rest of an order would then need a new operation ID.

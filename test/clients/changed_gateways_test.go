@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -20,8 +19,9 @@ import (
 // replacedGateway is the only node that a client knows. It lists either itself or its successor.
 type replacedGateway struct {
 	*httptest.Server
-	successorAddress                               string
-	hasStream, listsSuccessor, hasSentItsSuccessor atomic.Bool
+	successorAddress                    string
+	listsSuccessor, hasSentItsSuccessor atomic.Bool
+	progressCount, listCount            atomic.Int32
 }
 
 func startReplacedGateway(t *testing.T, current implementation) (*replacedGateway, *driver) {
@@ -37,11 +37,16 @@ func (g *replacedGateway) stopServer() {
 	g.Close()
 }
 
-func (g *replacedGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	listed := request.Host
+// getListedAddress is also the digest of the list.
+func (g *replacedGateway) getListedAddress() string {
 	if g.listsSuccessor.Load() {
-		listed = g.successorAddress
+		return g.successorAddress
 	}
+	return g.Listener.Addr().String()
+}
+
+func (g *replacedGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	listed := g.getListedAddress()
 	writer.Header().Set("Packlog-Gateways", listed)
 	switch request.URL.Path {
 	case "/v1/gateways":
@@ -50,11 +55,13 @@ func (g *replacedGateway) ServeHTTP(writer http.ResponseWriter, request *http.Re
 		})
 		respondWithText(200, string(body))(writer, request)
 		_ = http.NewResponseController(writer).Flush()
+		g.listCount.Add(1)
 		g.hasSentItsSuccessor.Store(listed == g.successorAddress)
 	case "/v1/changes":
-		g.hasStream.Store(true)
 		for ticks := time.Tick(100 * time.Millisecond); request.Context().Err() == nil; <-ticks {
-			_, _ = io.WriteString(writer, `{"progress":true,"next_offset":"a-1-0"}`+"\n")
+			_, _ = fmt.Fprintf(writer, `{"progress":true,"next_offset":"a-1-0","gateways":%q}`+"\n",
+				g.getListedAddress())
+			g.progressCount.Add(1)
 			_ = http.NewResponseController(writer).Flush()
 		}
 	default:
@@ -95,11 +102,23 @@ func TestSubscriptionLearnsAChangedListOfGateways(t *testing.T) {
 			_, err := d.checkAnswer(t.Context(), "read_changes", writeAndFeedCalls["read_changes"], object{})
 			return err
 		})
-		waitUntil(t, func() error { return requireFlag(&g.hasStream, "hasStream") })
+		waitForProgress := func(count int32) {
+			expected := g.progressCount.Load() + count
+			waitUntil(t, func() error {
+				if g.progressCount.Load() < expected {
+					return fmt.Errorf("the stream has fewer than %d progress lines", expected)
+				}
+				return nil
+			})
+		}
+		waitForProgress(30)
+		listCount := g.listCount.Load()
+		if waitForProgress(30); g.listCount.Load() != listCount {
+			t.Error("the subscription takes a second connection to read an unchanged list")
+		}
 		g.listsSuccessor.Store(true)
 		waitUntil(t, func() error { return requireFlag(&g.hasSentItsSuccessor, "hasSentItsSuccessor") })
-		g.hasSentItsSuccessor.Store(false) // The next read proves that the client has received this one.
-		waitUntil(t, func() error { return requireFlag(&g.hasSentItsSuccessor, "hasSentItsSuccessor") })
+		waitForProgress(30) // A read that has timed out is repeated meanwhile.
 		g.stopServer()
 		require.NoError(t, reader.Wait())
 	})

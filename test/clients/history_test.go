@@ -3,6 +3,7 @@ package clients
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
@@ -78,6 +79,40 @@ func TestClientNeverReturnsToAReplacedHistory(t *testing.T) {
 			}
 			node.replaceScript(step.responses...)
 			d.expectAnswer(t, step.call, arguments, step.expected)
+		}
+	})
+}
+
+func TestRehearsalAtOneAddressCapturesNoClientWithoutAPinnedCluster(t *testing.T) {
+	firstID, rehearsalID := wire.NewBootstrapHistoryID(1<<20, 4), wire.NewBootstrapHistoryID(2<<20, 4)
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		var isDown atomic.Bool
+		var refusalCount atomic.Int32
+		original := startNodes(t, 1, func(writer http.ResponseWriter, request *http.Request) {
+			if isDown.Load() && refusalCount.Load() < 3 {
+				closeConnection(writer, request)
+			}
+			respondInHistory(firstID, serveCall)(writer, request)
+		})
+		reused := startNodes(t, 1, func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case !isDown.Load():
+				respondInHistory(firstID, serveCall)(writer, request)
+			case request.Header.Get(historyheader.Name) == historyheader.FormatValue(firstID):
+				refusalCount.Add(1)
+				refusal := respondWithError(421, historyheader.ErrorCode, "not_applied")
+				respondInHistory(rehearsalID, refusal)(writer, request)
+			default:
+				t.Errorf("the rehearsal gets %s", request.URL.Path)
+				respondInHistory(rehearsalID, serveCall)(writer, request)
+			}
+		})
+		d := startDriver(t, current, endpoints{httpAddresses: append(original, reused...)})
+		d.expectAnswer(t, "apply", object{"event": newHold()}, object{})
+		for call, arguments := range writeAndFeedCalls {
+			refusalCount.Store(0)
+			isDown.Store(true)
+			d.expectAnswer(t, call, arguments, object{})
 		}
 	})
 }

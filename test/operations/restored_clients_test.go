@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/config"
@@ -118,6 +120,25 @@ func TestKnownBugClientWithOneKnownGatewayStopsAtARestore(t *testing.T) {
 	})
 	if err != nil && !strings.Contains(err.Error(), "wrong_cluster") {
 		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, err)
+}
+
+func TestKnownBugClientNeverFollowsARestoreThatLacksAGateway(t *testing.T) {
+	t.Parallel()
+	keptHosts := allocateHost() + "," + allocateHost() + ","
+	d := initializePlainCluster(t, keptHosts+allocateHost())
+	d.startAndBootstrap()
+	session, err := client.Connect(t.Context(), client.Config{Addresses: d.cluster.GetClientAddresses()[:2]})
+	require.NoError(t, err)
+	defer session.Close()
+	_, err = session.Submit(t.Context(), reservation.NewLookupShow(1))
+	require.NoError(t, err)
+	d.restoreOnHosts(keptHosts + allocateHost())
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if _, err = session.Submit(ctx, reservation.NewLookupShow(1)); errors.Is(err, client.ErrHistoryChanged) {
+		err = nil
 	}
 	knownbug.ExpectFailure(t, err)
 }

@@ -100,11 +100,16 @@ export class HttpTransport {
   }
 
   /**
-   * Takes a failure from a round in which no node has served the current history. It moves to the node's history, as
-   * after a restore, unless a fork has replaced that, and returns whether it did.
+   * Takes the last failures by address index. If every address serves one other history, it moves there, as after a
+   * restore, unless a fork has replaced that, and returns whether it did. A rehearsal may have only some addresses.
    */
-  followRestore({ cause }: Error): boolean {
-    return cause instanceof HistoryMismatch && cause.history !== undefined && this.#adoptHistory(cause.history, false);
+  followRestore(failures: ReadonlyMap<number, Error>): boolean {
+    const histories = this.settings.addresses.map((_, index) => {
+      const cause = failures.get(index)?.cause;
+      return cause instanceof HistoryMismatch ? cause.history : undefined;
+    });
+    const [first] = histories;
+    return first !== undefined && histories.every((each) => each?.id === first.id) && this.#adoptHistory(first, false);
   }
 
   /** Takes the failure at one node. If that serves another history, it follows a restore after a round of reads. */
@@ -161,6 +166,7 @@ export class HttpTransport {
   ): Promise<unknown> {
     const { addresses } = this.settings;
     const failures: PacklogError[] = [];
+    const lastFailures = new Map<number, Error>();
     for (let attemptCount = 1; ; attemptCount++) {
       const index = this.#addressIndex;
       const attemptMs = Math.min(
@@ -179,7 +185,8 @@ export class HttpTransport {
         this.leaveNode(index);
         if (performance.now() >= deadline) throw new NotAppliedError('timeout', `no answer within ${totalMs} ms`);
         failures.push(failure);
-        const isRoundFinal = attemptCount === addresses.length && !failures.some((each) => this.followRestore(each));
+        lastFailures.set(index, failure);
+        const isRoundFinal = attemptCount === addresses.length && !this.followRestore(lastFailures);
         if (isRoundFinal || attemptCount === 2 * addresses.length) throw failures.find(isUnavailability) ?? failure;
       } finally {
         clearTimeout(timer);

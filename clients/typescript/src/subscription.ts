@@ -109,7 +109,7 @@ export async function* readChanges(
   let hasYielded = false;
   let firstFailureTime: number | undefined;
   let denialCount = 0;
-  let failureCount = 0;
+  const lastFailures = new Map<number, Error>();
   for (;;) {
     const addressIndex = transport.addressIndex;
     query.set('from', nextOffset ?? from);
@@ -128,7 +128,8 @@ export async function* readChanges(
         if (last?.end) return;
         if (last?.error !== undefined) throw convertErrorBody(last);
         if (last !== undefined && (changes.length > 0 || !last.waiting)) firstFailureTime = undefined;
-        denialCount = failureCount = 0;
+        denialCount = 0;
+        lastFailures.clear();
       }
     } catch (error) {
       const pauseMs = drawLimitPause(error); // The node may still count the stream that has failed.
@@ -146,7 +147,7 @@ export async function* readChanges(
       firstFailureTime ??= performance.now();
       if (failure.code === 'access_denied') denialCount++;
       const { addresses, requestTimeoutMs } = transport.settings;
-      if (++failureCount >= addresses.length) transport.followRestore(failure);
+      transport.followRestore(lastFailures.set(addressIndex, failure));
       if (denialCount >= addresses.length || performance.now() - firstFailureTime > requestTimeoutMs) throw failure;
       await sleep(RETRY_DELAY_MS * (1 + Math.random()));
     }

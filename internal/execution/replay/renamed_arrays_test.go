@@ -21,7 +21,7 @@ type renamedLedgerMachine struct {
 	taggedBalances                         *statestore.Array[uint64] `statestore:"balances"`
 	owners, limits                         *statestore.Map[uint32, uint32]
 	// inner has the arrays of an earlier build that is now wrapped.
-	inner struct{ balances, counts *statestore.Array[uint64] }
+	inner, outer struct{ balances, counts *statestore.Array[uint64] }
 }
 
 func (*renamedLedgerMachine) ReloadState() {}
@@ -77,6 +77,9 @@ func TestRenamedArrayCannotBeTakenForAnother(t *testing.T) {
 		"a tag with exchanged IDs": {func(m *machine, newArray newArrayFunc) {
 			m.taggedBalances, m.accountCounts = newArray(2), newArray(1)
 		}, "machine.balances held it, and now holds array 2"},
+		"a wrapper type that is used twice": {func(m *machine, newArray newArrayFunc) {
+			m.inner.balances, m.outer.balances, m.counts = newArray(9), newArray(1), newArray(2)
+		}, ambiguity},
 		"one rename": {func(m *machine, newArray newArrayFunc) {
 			m.accountBalances, m.counts = newArray(1), newArray(2)
 		}, ""},

@@ -13,6 +13,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -41,6 +42,8 @@ type Progress struct {
 	IsEnd bool `json:"end,omitempty"`
 	// IsWaiting says that no replica serves the stream or its labels at present.
 	IsWaiting bool `json:"waiting,omitempty"`
+	// GatewayDigest is the present value of the header Packlog-Gateways.
+	GatewayDigest string `json:"gateways,omitempty"`
 }
 
 // NewStreamSlots returns the limit of one node's streams.
@@ -59,6 +62,8 @@ type FeedStream[C any] struct {
 	// AppendBatch appends the lines of a batch to Output, each between BeginEvent and EndEvent.
 	AppendBatch func(context.Context, logclient.ChangeBatch[C]) error
 	Output      []byte
+	// ListGateways, if not nil, gives the periodic progress lines their GatewayDigest.
+	ListGateways func() []wire.ClientGateway
 	// Config is set by ParseRequest.
 	Config logclient.SubscribeConfig
 
@@ -198,7 +203,11 @@ func (s *FeedStream[C]) copyChanges(inputContext context.Context, writer http.Re
 					"the node reaches neither a primary nor a majority of the replicas; resume on another node")
 			}
 			progressTime = now.Add(progressInterval)
-			s.appendProgress(Progress{IsWaiting: !s.subscription.IsConnected()})
+			progress := Progress{IsWaiting: !s.subscription.IsConnected()}
+			if s.ListGateways != nil {
+				progress.GatewayDigest = ComputeGatewayDigest(s.ListGateways())
+			}
+			s.appendProgress(progress)
 		}
 	}
 }

@@ -1,12 +1,10 @@
 package server
 
 import (
-	"fmt"
-	"hash/crc32"
-	"slices"
 	"sync/atomic"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/httpjson"
 )
 
 // gatewayDigest tells HTTP clients, which have no lasting connection, that the list of gateways has changed.
@@ -20,16 +18,10 @@ type cachedGatewayDigest struct {
 	value  string
 }
 
-// getValue does not depend on the order of the list, which may differ between nodes.
 func (d *gatewayDigest) getValue() string {
 	current, cached := d.cluster.GetCurrent(), d.cached.Load()
 	if cached == nil || cached.source != current {
-		var addresses []string
-		for _, gateway := range current.ListHTTPGateways() {
-			addresses = append(addresses, gateway.Address)
-		}
-		slices.Sort(addresses)
-		cached = &cachedGatewayDigest{current, fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Append(nil, addresses)))}
+		cached = &cachedGatewayDigest{current, httpjson.ComputeGatewayDigest(current.ListHTTPGateways())}
 		d.cached.Store(cached)
 	}
 	return cached.value

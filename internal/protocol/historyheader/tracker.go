@@ -84,20 +84,25 @@ func (t *Tracker) CheckResponse(response *http.Response) error {
 	return nil
 }
 
-// AdoptHistory takes the failures of a round in which no node has served the current history. It moves to the history
-// of a MismatchError, as after a restore, unless a fork has replaced that. It reports whether it has found one.
+// AdoptHistory takes the last failure at each address. If all name one other history, it moves there, as after a
+// restore, unless a fork has replaced that. An address that is merely down is no proof, since a rehearsal may have
+// taken another. It reports whether it has moved.
 func (t *Tracker) AdoptHistory(failures ...error) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, failure := range failures {
+	var id wire.HistoryID
+	for index, failure := range failures {
 		mismatch, isMismatch := errors.AsType[*MismatchError](failure)
-		if isMismatch && !mismatch.ID.IsZero() && !t.current.IsSuccessorOf(mismatch.ID) &&
-			!slices.Contains(t.abandoned, mismatch.ID) {
-			t.setCurrent(mismatch.ID)
-			return true
+		if !isMismatch || index > 0 && mismatch.ID != id {
+			return false
 		}
+		id = mismatch.ID
 	}
-	return false
+	if id.IsZero() || t.current.IsSuccessorOf(id) || slices.Contains(t.abandoned, id) {
+		return false
+	}
+	t.setCurrent(id)
+	return true
 }
 
 func (t *Tracker) setCurrent(id wire.HistoryID) {

@@ -1,10 +1,12 @@
 package historyheader
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func TestTrackerNeverReturnsToAReplacedHistory(t *testing.T) {
@@ -36,4 +38,34 @@ func TestTrackerNeverReturnsToAReplacedHistory(t *testing.T) {
 			t.Fatalf("step %d has error %v and history %s, expected %+v", index, err, tracker.current, step)
 		}
 	}
+}
+
+func TestTrackerAdoptsOnlyAHistoryThatEveryAddressServes(t *testing.T) {
+	firstID := wire.NewBootstrapHistoryID(1<<20, 4)
+	restored := &MismatchError{ID: wire.NewBootstrapHistoryID(2<<20, 4)}
+	other := &MismatchError{ID: wire.NewBootstrapHistoryID(3<<20, 4)}
+	for name, test := range map[string]struct {
+		failures  []error
+		isAdopted bool
+	}{
+		"every address":      {[]error{restored, restored}, true},
+		"one that is down":   {[]error{restored, http.ErrServerClosed}, false},
+		"one without a call": {[]error{nil, restored}, false},
+		"two histories":      {[]error{restored, other}, false},
+	} {
+		tracker := Tracker{current: firstID, OnChange: func(_, _ [16]byte) {}}
+		if tracker.AdoptHistory(test.failures...) != test.isAdopted || (tracker.current != firstID) != test.isAdopted {
+			t.Errorf("%s: the history is %s, expected an adoption: %t", name, tracker.current, test.isAdopted)
+		}
+	}
+}
+
+// The caller cannot tell this rehearsal from a restore, which it must follow.
+func TestKnownBugRehearsalAtTheOnlyAddressCapturesAnUnpinnedCaller(t *testing.T) {
+	tracker := Tracker{current: wire.NewBootstrapHistoryID(1<<20, 4), OnChange: func(_, _ [16]byte) {}}
+	var violation error
+	if tracker.AdoptHistory(&MismatchError{ID: wire.NewBootstrapHistoryID(2<<20, 4)}) {
+		violation = errors.New("the caller moves to the history of the rehearsal")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -154,22 +154,30 @@ func (s *Store) findArrayWithName(saved savedLayout) (id uint32, exists bool) {
 	return 0, false
 }
 
-// hasNameOf reports whether r has the name of saved, also if a struct now wraps the machine or no longer does.
-func (r *region) hasNameOf(saved savedLayout) bool {
-	return r.name != "" && saved.Name != "" &&
-		(strings.HasSuffix(r.name, saved.Name) || strings.HasSuffix(saved.Name, r.name))
+// measureCommonName returns the length of the shorter name if it ends the other one, as when a struct now wraps the
+// field or no longer does, and otherwise 0.
+func (r *region) measureCommonName(saved savedLayout) int {
+	if !strings.HasSuffix(r.name, saved.Name) && !strings.HasSuffix(saved.Name, r.name) {
+		return 0
+	}
+	return min(len(r.name), len(saved.Name))
 }
 
 // findPossibleSuccessor returns another array that may be saved under a new name, if saved.ID has a new name too.
 func (s *Store) findPossibleSuccessor(saved savedLayout, layouts []savedLayout) (id uint32, exists bool) {
 	renamed := s.regions[saved.ID]
-	if renamed == nil || saved.Name == "" || renamed.hasNameOf(saved) {
+	if renamed == nil || saved.Name == "" || renamed.name == saved.Name {
 		return 0, false
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.regions)) {
 		other := s.regions[id]
+		commonSize := other.measureCommonName(saved)
+		if commonSize < renamed.measureCommonName(saved) {
+			continue
+		}
 		isUnchanged := slices.ContainsFunc(layouts, func(layout savedLayout) bool {
-			return layout.ID == id && (layout.Name == other.name || other.hasNameOf(layout))
+			return layout.ID == id &&
+				(layout.Name == other.name || other.measureCommonName(layout) >= max(commonSize, 1))
 		})
 		if id != saved.ID && !IsReservedID(id) && !isUnchanged && other.name != saved.Name &&
 			other.findDifference(saved) == "" &&

@@ -97,7 +97,8 @@ func (s *Store) CheckLayouts() error {
 	for _, saved := range layouts {
 		if id, exists := s.findPossibleSuccessor(saved, layouts); exists {
 			return fmt.Errorf("machine%s held %s in the checkpoint, and may now be machine%s or machine%s; give the "+
-				"renamed field the tag `%s:\"EARLIER_NAME\"`", saved.Name, s.DescribeArray(saved.ID),
+				"renamed field the tag `%s:\"EARLIER_NAME\"`, or add the other one in a later build", saved.Name,
+				s.DescribeArray(saved.ID),
 				s.regions[saved.ID].name, s.regions[id].name, nameTagKey)
 		}
 	}

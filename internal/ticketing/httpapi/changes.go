@@ -33,7 +33,7 @@ func (h *handler) getChanges(ctx context.Context, request *http.Request, princip
 	stream.FeedStream = httpjson.FeedStream[client.Change]{
 		Slots: h.streamSlots, Principal: principal,
 		IsAuthenticated: func() bool { return h.options.Credentials.IsValid(principal) },
-		Subscribe:       h.options.Subscribe, AppendBatch: stream.appendBatch,
+		Subscribe:       h.options.Subscribe, AppendBatch: stream.appendBatch, ListGateways: h.options.ListGateways,
 	}
 	query, err := stream.ParseRequest(request, "show", "operation", "partition", "labels")
 	if err != nil {

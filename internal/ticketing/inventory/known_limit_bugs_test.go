@@ -51,6 +51,13 @@ func TestKnownBugRejectedCallAppliesAtItsRedelivery(t *testing.T) {
 		h.expectOK(newHold(seats, alice))
 		knownbug.ExpectFailure(t, h.findAppliedEvent(confirmation, "a voided payment buys the seats"))
 	})
+	t.Run("no hold lies between", func(t *testing.T) {
+		h := newVenue(t, 10)
+		h.expectOK(newHold(seats, alice), reservation.NewSetSaleState(seats.Show, reservation.SaleCancelled))
+		h.expectStatus(reservation.StatusShowCancelled, confirmation)
+		h.expectOK(reservation.NewSetSaleState(seats.Show, reservation.SaleOpen))
+		knownbug.ExpectFailure(t, h.findAppliedEvent(confirmation, "a voided payment buys the seats"))
+	})
 	t.Run("a confirmation after an hour", func(t *testing.T) {
 		h := newVenue(t, 10)
 		h.expectStatus(reservation.StatusReservationNotFound, confirmation)

@@ -39,6 +39,9 @@ func (m *Machine) executeOrder(original *reservation.Event, result *reservation.
 	}
 	tickets, status := m.selectOrderTickets(&event)
 	if status != reservation.StatusCustomerMismatch && m.needsUnsoldReservation(&event) && m.hasMovedSale(&event) {
+		if index := m.findReservation(&event.ReservationID); index != 0 && m.namesOtherCustomer(&event, index) {
+			return reservation.StatusCustomerMismatch
+		}
 		return m.rejectCancellation(&event)
 	}
 	if status == reservation.StatusReservationNotFound && m.hasRule(ruleRetriesBeforeState) &&

@@ -10,9 +10,30 @@ import (
 // an operation ID therefore sells nothing once its reservation has a later hold. Its record has the reservation's hold
 // epoch, which each hold advances. See journal/7401-rejected-confirmation.md.
 
-func (m *Machine) remembersRejection(event *reservation.Event) bool {
-	return event.Operation.GetSeatOperation() == reservation.OperationConfirm && hasOperationID(event) &&
-		m.hasRule(ruleRejectedConfirmations)
+func isConfirmation(event *reservation.Event) bool {
+	return event.Operation.GetSeatOperation() == reservation.OperationConfirm
+}
+
+// findRejectionIdentity returns the event whose operation ID identifies a rejection of chain[index], or nil if that
+// is not recorded. In a chain with a confirmation, any event but a hold can void the payment.
+func (m *Machine) findRejectionIdentity(chain []reservation.Event, index int) (identity *reservation.Event) {
+	event := &chain[index]
+	if !event.Operation.TakesOperationID() || !m.hasRule(ruleRejectedConfirmations) {
+		return nil
+	} else if isConfirmation(event) && hasOperationID(event) {
+		return event
+	}
+	hasConfirmation := false
+	for otherIndex := range slices.Backward(chain) {
+		other := &chain[otherIndex]
+		if hasConfirmation = hasConfirmation || isConfirmation(other); hasOperationID(other) {
+			identity = other
+		}
+	}
+	if !hasConfirmation {
+		return nil
+	}
+	return identity
 }
 
 // voidsPayment reports whether status rejects a valid confirmation for the state of its seats.
@@ -26,12 +47,12 @@ func voidsPayment(status reservation.Status) bool {
 	}
 }
 
-// makeRejectionKey separates a confirmation in a chain that holds seats for its reservation from one outside it.
-func (o *recordOwner) makeRejectionKey(chain []reservation.Event, confirmation *reservation.Event) uint64 {
+// makeRejectionKey separates a rejected event in a chain that holds seats for its reservation from one outside it.
+func (o *recordOwner) makeRejectionKey(chain []reservation.Event, rejected, identity *reservation.Event) uint64 {
 	hasHold := slices.ContainsFunc(chain, func(event reservation.Event) bool {
-		return event.Operation.IsHold() && event.ReservationID == confirmation.ReservationID
+		return event.Operation.IsHold() && event.ReservationID == rejected.ReservationID
 	})
-	return o.makeKey(recordRejection, hashEvent(o.keySeed, clearIgnoredFields(confirmation)), toBit(hasHold))
+	return o.makeKey(recordRejection, hashEvent(o.keySeed, clearIgnoredFields(identity)), toBit(hasHold))
 }
 
 // getHoldEpoch returns 0 only if the reservation has no record of a rejection.
@@ -54,12 +75,12 @@ func (m *Machine) advanceHoldEpoch(id *reservation.ID) {
 	}
 }
 
-// checkRejectedConfirmations returns the index and the status of the first confirmation of chain that was rejected
+// checkRejectedConfirmations returns the index and the status of the first event of chain that was rejected
 // before a hold of its reservation, or StatusOK. It follows checkChainIdentities, which finds an applied one.
 func (m *Machine) checkRejectedConfirmations(chain []reservation.Event) (int, reservation.Status) {
 	for index := range chain {
-		event := &chain[index]
-		if !m.remembersRejection(event) {
+		event, identity := &chain[index], m.findRejectionIdentity(chain, index)
+		if identity == nil {
 			continue
 		}
 		owner := m.findRecordOwner(&event.ReservationID)
@@ -67,7 +88,7 @@ func (m *Machine) checkRejectedConfirmations(chain []reservation.Event) (int, re
 		if epoch == 0 {
 			continue
 		}
-		rejectionEpoch := m.endedHolds.getValue(&owner, owner.makeRejectionKey(chain, event), m.now)
+		rejectionEpoch := m.endedHolds.getValue(&owner, owner.makeRejectionKey(chain, event, identity), m.now)
 		if rejectionEpoch != 0 && rejectionEpoch != epoch && !m.namesOtherChannel(event) {
 			return index, reservation.StatusReservationEnded
 		}
@@ -75,14 +96,18 @@ func (m *Machine) checkRejectedConfirmations(chain []reservation.Event) (int, re
 	return 0, reservation.StatusOK
 }
 
-// recordRejectedConfirmation records a confirmation that has broken chain, or else replaces its status.
+// recordRejectedConfirmation records the event that has broken chain, or else replaces its status.
 func (m *Machine) recordRejectedConfirmation(chain []reservation.Event, results []reservation.Result) {
 	index := slices.IndexFunc(results, func(result reservation.Result) bool { return voidsPayment(result.Status) })
-	if index < 0 || !m.remembersRejection(&chain[index]) {
+	if index < 0 {
+		return
+	}
+	identity := m.findRejectionIdentity(chain, index)
+	if identity == nil {
 		return
 	}
 	owner := m.findRecordOwner(&chain[index].ReservationID)
-	key := owner.makeRejectionKey(chain, &chain[index])
+	key := owner.makeRejectionKey(chain, &chain[index], identity)
 	if m.endedHolds.getValue(&owner, key, m.now) == 0 && !m.hasRecordRoom(&owner, useReserve) {
 		m.rejectChain(results, index, m.rejectAsFull(reservation.TableEndedHolds))
 		return

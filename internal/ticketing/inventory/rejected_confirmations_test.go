@@ -70,3 +70,33 @@ func TestConfirmationWhoseRejectionCannotBeRecordedGetsStateFull(t *testing.T) {
 	h.expectFull(reservation.TableEndedHolds, confirmation.WithOperationID(bob))
 	h.expectStatus(reservation.StatusReservationNotFound, confirmation)
 }
+
+func TestRejectedChainWithAnOperationIDSellsNoLaterHold(t *testing.T) {
+	sold, held := selectSeats(seatedSection, 0, 1), selectSeats(seatedSection, 1, 1)
+	other := selectSeats(seatedSection, 2, 1)
+	for name, chain := range map[string][]reservation.Event{
+		"an extension fails": {
+			reservation.NewExtend(held, alice, 300), reservation.NewConfirm(held, alice).WithOperationID(carol),
+		},
+		"an exchange": {reservation.NewRefund(sold, alice).WithOperationID(carol), reservation.NewConfirm(held, alice)},
+		"another reservation": {
+			reservation.NewConfirm(other, bob).WithOperationID(carol), reservation.NewConfirm(held, alice),
+		},
+	} {
+		h, chain := newVenue(t, 10), reservation.LinkEvents(chain)
+		h.sellSeats(sold, alice)
+		otherHold := newHold(other, bob)
+		otherHold.TimeoutSeconds = 600
+		h.expectOK(newHold(held, alice), otherHold)
+		h.advanceTime(time.Minute)
+		for _, expected := range []reservation.Status{
+			reservation.StatusHoldExpired, reservation.StatusReservationEnded,
+		} {
+			results := h.executeRequest(chain, true)
+			if results[0].Status != expected && results[1].Status != expected {
+				t.Errorf("%s: the results are %+v, expected %v", name, results, expected)
+			}
+			h.executeRequest([]reservation.Event{newHold(held, alice).WithAttempt(1)}, true)
+		}
+	}
+}

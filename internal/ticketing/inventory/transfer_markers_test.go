@@ -35,3 +35,16 @@ func TestExchangeIntoAnotherShowRejectsTheCancellationOfTheFirst(t *testing.T) {
 	h.expectStatus(reservation.StatusAlreadyConfirmed, cancellation)
 	h.expectOK(reservation.NewRefund(otherSeats, alice), cancellation)
 }
+
+func TestCancellationOfAnotherCustomerEndsNoExchangedReservation(t *testing.T) {
+	h, seats := newVenue(t, 10), selectSeats(seatedSection, 0, 2)
+	otherSeats := reservation.Seats{Show: 7, Quantity: 2}
+	h.expectOK(reservation.NewCreateShow(otherSeats.Show, 0), reservation.NewCreateSection(otherSeats.Show, 0, 10))
+	h.sellSeats(seats, alice)
+	h.expectChain(reservation.StatusOK, reservation.NewRefund(seats, alice), newHold(otherSeats, alice),
+		reservation.NewConfirm(otherSeats, alice))
+	cancellation := reservation.NewReleaseReservation(alice).WithOperationID(bob).WithShow(seats.Show)
+	cancellation.CustomerID = makeID(999)
+	h.expectStatus(reservation.StatusCustomerMismatch, cancellation)
+	h.expectOK(newHold(selectSeats(seatedSection, 4, 1), alice))
+}

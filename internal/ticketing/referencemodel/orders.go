@@ -46,6 +46,10 @@ func (m *Model) executeOrder(event reservation.Event) reservation.Result {
 	case len(owned) != 0 && !event.CustomerID.IsZero() && event.CustomerID != owned[0].customerID:
 		return newResult(reservation.StatusCustomerMismatch)
 	case m.rulesVersion >= wire.RulesVersion5 && m.endsReservation(event) && hasSale:
+		all := m.findTickets(func(t *ticket) bool { return t.reservationID == event.ReservationID })
+		if len(all) != 0 && !event.CustomerID.IsZero() && event.CustomerID != all[0].customerID {
+			return newResult(reservation.StatusCustomerMismatch)
+		}
 		m.recordRelease(event, nil) // Only the rollback of a chain undoes this.
 		return newResult(reservation.StatusAlreadyConfirmed)
 	case len(owned) == 0 && m.mayRepeatConfirmation(event):

@@ -1,12 +1,15 @@
 package referencemodel
 
 import (
+	"slices"
+
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
 // confirmationKey identifies the deliveries of one confirmation.
 type confirmationKey struct {
+	reservationID  reservation.ID
 	arguments      reservation.Event
 	hasChainedHold bool
 }
@@ -16,8 +19,19 @@ type rejectedConfirmation struct {
 	hasLaterHold bool
 }
 
+// describeConfirmation returns the zero key unless the rejection of event, which is in the current chain, voids a
+// payment that has an operation ID.
 func (m *Model) describeConfirmation(event reservation.Event) confirmationKey {
-	return confirmationKey{getArguments(event), m.hasChainedHold(event)}
+	isConfirmation := func(event reservation.Event) bool {
+		return event.Operation.GetSeatOperation() == reservation.OperationConfirm
+	}
+	identity, index := event, slices.IndexFunc(m.chain, hasOperationID)
+	if index < 0 || !event.Operation.TakesOperationID() || !slices.ContainsFunc(m.chain, isConfirmation) {
+		return confirmationKey{}
+	} else if !isConfirmation(event) || !hasOperationID(event) {
+		identity = m.chain[index]
+	}
+	return confirmationKey{event.ReservationID, getArguments(identity), m.hasChainedHold(event)}
 }
 
 // findVoidedConfirmation returns the index of the current chain's first confirmation that was rejected before a hold
@@ -34,8 +48,7 @@ func (m *Model) findVoidedConfirmation() int {
 
 // recordRejection follows the rollback of the chain that event has broken.
 func (m *Model) recordRejection(event reservation.Event, status reservation.Status) {
-	if event.Operation.GetSeatOperation() != reservation.OperationConfirm || !hasOperationID(event) ||
-		m.rulesVersion < wire.RulesVersion5 {
+	if m.describeConfirmation(event) == (confirmationKey{}) || m.rulesVersion < wire.RulesVersion5 {
 		return
 	}
 	switch status {
@@ -53,7 +66,7 @@ func (m *Model) updateRejections(results []reservation.Result) {
 	for index, event := range m.chain {
 		for key, rejection := range m.rejectedConfirmations {
 			if event.Operation.IsHold() && results[index].Status == reservation.StatusOK &&
-				key.arguments.ReservationID == event.ReservationID {
+				key.reservationID == event.ReservationID {
 				m.rejectedConfirmations[key] = rejectedConfirmation{rejection.expiresAt, true}
 			}
 		}

@@ -151,11 +151,11 @@ class AsyncClient:
                     while chunk := await self._await_until_close(aiohttp.StreamReader.readany, response.content):
                         if failure := self._policy.check_history(attempt.node, _get_history(response)):
                             break
-                        if batch := feed.parse_chunk(chunk):
+                        if batch := feed.parse_chunk(attempt, chunk):
                             yield batch
                         if feed.is_complete:
                             return
-                        await self._run_steps(self._policy.refresh_gateways(attempt.node, math.inf))
+                        await self._run_steps(self._policy.refresh_gateways(math.inf))
             except _TRANSPORT_ERRORS as error:
                 failure = describe_exception(attempt, error, may_apply=False)
             await asyncio.sleep(feed.handle_failure(attempt, failure))

@@ -143,11 +143,11 @@ class Client:
                         while chunk := response.read1(1 << 16):
                             if failure := self._policy.check_history(attempt.node, _get_history(response)):
                                 break
-                            if batch := feed.parse_chunk(chunk):
+                            if batch := feed.parse_chunk(attempt, chunk):
                                 yield batch
                             if feed.is_complete:
                                 return
-                            self._run_steps(self._policy.refresh_gateways(attempt.node, math.inf))
+                            self._run_steps(self._policy.refresh_gateways(math.inf))
             except _TRANSPORT_ERRORS as error:
                 failure = describe_exception(attempt, error, may_apply=False)
             time.sleep(feed.handle_failure(attempt, failure))

@@ -47,6 +47,7 @@ class _Notice(msgspec.Struct):
     next_offset: str | None = None
     end: bool = False
     waiting: bool = False
+    gateways: str = ""
     error: str | None = None
     message: str = ""
 
@@ -90,7 +91,7 @@ class Feed:
         request = Request(path, bytes, min_silence_timeout=_SILENCE_TIMEOUT)
         return policy.build_attempt(policy.directory.current_node, request, math.inf)
 
-    def parse_chunk(self, chunk: bytes) -> ChangeBatch | None:
+    def parse_chunk(self, attempt: Attempt, chunk: bytes) -> ChangeBatch | None:
         self._policy.check_open()
         *lines, self._partial_line = (self._partial_line + chunk).split(b"\n")
         changes = []
@@ -107,6 +108,7 @@ class Feed:
             notice = _NOTICE_DECODER.decode(line)
             next_offset = notice.next_offset or next_offset
             self.is_complete = notice.end
+            self._policy.compare_gateway_digest(attempt.node, notice.gateways)
             if notice.error is not None:
                 self._stream_failure = Failure(notice.error, notice.message, False, notice.error not in _FINAL_CODES)
             elif not notice.waiting:
@@ -130,9 +132,9 @@ class Feed:
             self._deadline = self._policy.compute_deadline(None)
             self._refusals = RefusalTracker()
         self._failure_count += 1
-        self._policy.follow_restore(failure, self._failure_count)
         refusals = self._refusals
-        refusals.record_failure(attempt.node.address, failure.code, failure.message)
+        refusals.record_failure(attempt.node.address, failure.code, failure.message, failure.history)
+        self._policy.follow_restore(refusals)
         delay = failure.retry_after or compute_backoff(self._failure_count)
         is_overdue = time.monotonic() + delay >= self._deadline
         if refusals.refusal and (is_overdue or refusals.have_all_failed(self._policy.directory.nodes)):

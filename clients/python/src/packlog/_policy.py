@@ -155,10 +155,10 @@ class Policy:
         message = f"{node.address} serves history {history[:32]!r}, expected {self._histories.current[:32]}"
         return Failure("wrong_history", message, may_apply=True, history=history)
 
-    def follow_restore(self, failure: Failure, failure_count: int) -> None:
-        """Moves to the history of `failure` once a whole round of attempts has found no node with the current one."""
-        if failure.history and failure_count >= min(len(self.directory.nodes), _MAX_ROUND_SIZE):
-            self._histories.adopt_history(failure.history, has_service=False)
+    def follow_restore(self, refusals: RefusalTracker) -> None:
+        """Moves to another history that every node serves. A rehearsal may have the address of only some."""
+        if history := refusals.find_common_history(self.directory.nodes):
+            self._histories.adopt_history(history, has_service=False)
 
     def describe_response(self, node: Node, response: Response) -> Failure:
         """Takes a response that has no result."""
@@ -185,8 +185,7 @@ class Policy:
         assert answer is not None
         if isinstance(answer, Failure):
             return answer
-        if answer.gateway_digest and answer.gateway_digest != self._gateway_digest:
-            self._node_with_other_gateways = node
+        self.compare_gateway_digest(node, answer.gateway_digest)
         try:
             result = request.decode(answer.body)
         except (msgspec.DecodeError, UnicodeDecodeError):
@@ -219,9 +218,13 @@ class Policy:
         self._has_discovered = True
         self.directory.current_node = node
 
-    def refresh_gateways(self, node: Node, deadline: float) -> Steps[None]:
-        """Reads the list of gateways from a node that has just answered, unless it has done so recently."""
-        if time.monotonic() >= self._refresh_time:
+    def compare_gateway_digest(self, node: Node, digest: str) -> None:
+        if digest and digest != self._gateway_digest:
+            self._node_with_other_gateways = node
+
+    def refresh_gateways(self, deadline: float) -> Steps[None]:
+        """Reads the list of gateways from a node whose digest has differed, unless it has done so recently."""
+        if (node := self._node_with_other_gateways) and time.monotonic() >= self._refresh_time:
             self._refresh_time = time.monotonic() + _REFRESH_INTERVAL
             yield from self._read_gateways(node, deadline)
 
@@ -274,8 +277,7 @@ class Policy:
         """The caller must close the generator if it stops early."""
         self.check_open()
         yield from self.discover_gateways(deadline)
-        if node := self._node_with_other_gateways:
-            yield from self.refresh_gateways(node, deadline)
+        yield from self.refresh_gateways(deadline)
         if not request.is_cached and (token := self._tokens.current).needs_fence:
             yield from self._fence_token(token, deadline)
         state = _CallState()
@@ -346,8 +348,8 @@ class Policy:
                 failure_count += 1
                 if failure_count % round_size == 0:
                     delay = compute_backoff(failure_count // round_size)
-            self.follow_restore(answer, failure_count + silence_count)
-            refusals.record_failure(node.address, code, message)
+            refusals.record_failure(node.address, code, message, answer.history)
+            self.follow_restore(refusals)
             if refusals.have_all_failed(self.directory.nodes) and (refusals.refusal or not self._has_reached_cluster):
                 code, message = refusals.refusal or (code, message)
                 if not self.is_closed:

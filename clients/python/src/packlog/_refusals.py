@@ -10,8 +10,11 @@ class RefusalTracker:
         self.refusal: tuple[str, str] | None = None
         """The code and the message of the last refusal."""
         self._failed_addresses: set[str] = set()
+        self._histories: dict[str, str] = {}
 
-    def record_failure(self, address: str, code: str, message: str) -> None:
+    def record_failure(self, address: str, code: str, message: str, history: str) -> None:
+        """`history` is that of a node that serves another one, or else empty."""
+        self._histories[address] = history
         if code in _REFUSAL_CODES:
             self.refusal = (code, message)
         if code in _REFUSAL_CODES or code == "unreachable":
@@ -22,3 +25,8 @@ class RefusalTracker:
     def have_all_failed(self, addresses: Iterable[str]) -> bool:
         """Returns whether the last attempt at each address was refused or found it unreachable."""
         return self._failed_addresses.issuperset(addresses)
+
+    def find_common_history(self, addresses: Iterable[str]) -> str:
+        """Returns the other history that the last attempt at each address has met, or an empty string."""
+        histories = {self._histories.get(address, "") for address in addresses}
+        return histories.pop() if len(histories) == 1 else ""

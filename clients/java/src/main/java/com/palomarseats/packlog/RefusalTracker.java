@@ -1,7 +1,10 @@
 package com.palomarseats.packlog;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Decides when a refusal ends a call. One node may lack a new credential, or belong to another cluster. */
@@ -11,8 +14,16 @@ final class RefusalTracker {
   /** The last refusal, or null. */
   AttemptException refusal;
   private final Set<Node> failedNodes = new HashSet<>();
+  private final Map<Node, String> histories = new HashMap<>();
+
+  /** Returns the other history that the last attempt at each node has met, or "". */
+  String findCommonHistory(Collection<Node> nodes) {
+    List<String> distinct = nodes.stream().map(node -> histories.getOrDefault(node, "")).distinct().toList();
+    return distinct.size() == 1 ? distinct.get(0) : "";
+  }
 
   void recordFailure(Node node, AttemptException failure) {
+    histories.put(node, failure.history);
     if (REFUSAL_CODES.contains(failure.code)) {
       refusal = failure;
     }

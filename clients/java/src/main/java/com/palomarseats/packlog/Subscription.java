@@ -23,7 +23,8 @@ public final class Subscription implements AutoCloseable {
   private static final Set<String> FINAL_CODES = Set.of("offset_not_retained", "snapshot_interrupted");
 
   private record Notice(
-      @JsonProperty("next_offset") String nextOffset, boolean end, boolean waiting, String error, String message) {}
+      @JsonProperty("next_offset") String nextOffset, boolean end, boolean waiting, String error, String message,
+      String gateways) {}
 
   private final Transport transport;
   private final FeedOptions options;
@@ -60,7 +61,7 @@ public final class Subscription implements AutoCloseable {
         if (stream == null) {
           openStream();
         } else if (streamFailure == null) {
-          transport.refreshGateways(node, Long.MAX_VALUE);
+          transport.refreshGateways(Long.MAX_VALUE);
         }
         ChangeBatch batch = readBatch();
         if (batch != null) {
@@ -154,6 +155,7 @@ public final class Subscription implements AutoCloseable {
   }
 
   private void handleNotice(Notice notice) {
+    transport.compareGatewayDigest(node, notice.gateways());
     if (notice.error() != null) {
       var kind = FINAL_CODES.contains(notice.error()) ? AttemptException.Kind.FINAL : AttemptException.Kind.UNAVAILABLE;
       streamFailure = new AttemptException(kind, notice.error(), notice.message(), false, 0);
@@ -177,13 +179,13 @@ public final class Subscription implements AutoCloseable {
       deadlineMillis = Clock.getMillis() + timeout.toMillis();
       refusals = new RefusalTracker();
     }
-    transport.followRestore(failure, failureCount);
     long delayMillis = failure.retryAfterMillis;
     if (failure.kind != AttemptException.Kind.LIMITED) {
       transport.directory.leaveNode(node);
       delayMillis = Transport.computeBackoffMillis(failureCount);
     }
     refusals.recordFailure(node, failure);
+    transport.followRestore(refusals);
     boolean isOverdue = Clock.getMillis() + delayMillis >= deadlineMillis;
     if (refusals.refusal != null && (isOverdue || refusals.haveAllFailed(transport.directory.listNodes()))) {
       throw new NotAppliedException(refusals.refusal.code, refusals.refusal.getMessage());

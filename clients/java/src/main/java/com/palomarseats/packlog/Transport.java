@@ -61,10 +61,7 @@ final class Transport {
     checkOpen();
     long deadlineMillis = Clock.getMillis() + timeout.toMillis();
     discoverGateways(deadlineMillis);
-    Node node = nodeWithOtherGateways;
-    if (node != null) {
-      refreshGateways(node, deadlineMillis);
-    }
+    refreshGateways(deadlineMillis);
     FencingToken token = currentToken.get();
     if (token.needsFence && !request.isCached()) {
       fenceToken(token, deadlineMillis);
@@ -154,8 +151,8 @@ final class Transport {
         case LIMITED, FENCED -> failure.retryAfterMillis;
         default -> leaveNode(node, failure, silenceMillis);
       };
-      followRestore(failure, failureCount + silenceCount);
       refusals.recordFailure(node, failure);
+      followRestore(refusals);
       AttemptException cause = refusals.refusal == null ? failure : refusals.refusal;
       if ((refusals.refusal != null || !hasReachedCluster) && refusals.haveAllFailed(directory.listNodes())) {
         throw createException(cause.code, cause);
@@ -192,10 +189,11 @@ final class Transport {
     }
   }
 
-  /** Moves to the history of failure once a whole round of attempts has found no node with the current one. */
-  void followRestore(AttemptException failure, int failureCount) {
-    if (!failure.history.isEmpty() && failureCount >= Math.min(directory.listNodes().size(), MAX_ROUND_SIZE)) {
-      histories.adoptHistory(failure.history, false);
+  /** Moves to another history that every node serves. A rehearsal may have the address of only some. */
+  void followRestore(RefusalTracker refusals) {
+    String history = refusals.findCommonHistory(directory.listNodes());
+    if (!history.isEmpty()) {
+      histories.adoptHistory(history, false);
     }
   }
 
@@ -256,8 +254,19 @@ final class Transport {
     directory.setCurrentNode(node);
   }
 
-  /** Reads the list of gateways from a node that has just answered, unless it has done so recently. */
-  void refreshGateways(Node node, long deadlineMillis) {
+  /** digest may be null. */
+  void compareGatewayDigest(Node node, String digest) {
+    if (digest != null && !gatewayDigest.equals(digest)) {
+      nodeWithOtherGateways = node;
+    }
+  }
+
+  /** Reads the list of gateways from a node whose digest has differed, unless it has done so recently. */
+  void refreshGateways(long deadlineMillis) {
+    Node node = nodeWithOtherGateways;
+    if (node == null) {
+      return;
+    }
     long dueMillis = refreshMillis.get();
     long nowMillis = Clock.getMillis();
     if (nowMillis < dueMillis || !refreshMillis.compareAndSet(dueMillis, nowMillis + REFRESH_INTERVAL_MILLIS)) {
@@ -358,9 +367,7 @@ final class Transport {
   private <T> T decodeResponse(Node node, Request<T> request, ClassicHttpResponse response, byte[] body)
       throws AttemptException {
     Header digest = response.getFirstHeader(GATEWAYS_HEADER);
-    if (digest != null && !gatewayDigest.equals(digest.getValue())) {
-      nodeWithOtherGateways = node;
-    }
+    compareGatewayDigest(node, digest == null ? null : digest.getValue());
     boolean isFromCluster = true;
     try {
       T result = request.decoder().decodeBody(body);
