@@ -98,10 +98,20 @@ func (s *simulation) loseMajority(survivors []*replicaNode) {
 	isAwaitingFork := s.countBadDisks(s.getMembership(), nil) > s.getMembership().GetMinority()
 	for _, node := range absent {
 		node.isAwaitingFork = isAwaitingFork
-		s.schedule(s.drawDelay(time.Second), node.start)
+		node.scheduleStart(s.drawDelay(time.Second))
 	}
 	s.tracef("a majority is lost; %d replicas survive and %d are absent", len(survivors), len(absent))
 	s.repeatRecoverCommand(nil)
+}
+
+// scheduleStart starts an absent replica after delay, unless a step after the faults has stopped it again.
+func (n *replicaNode) scheduleStart(delay time.Duration) {
+	generation := n.generation
+	n.schedule(delay, func() {
+		if n.isInjecting || n.generation == generation {
+			n.start()
+		}
+	})
 }
 
 // repeatRecoverCommand runs the command commandCount times, whatever its results are.
@@ -150,7 +160,7 @@ func (s *simulation) releaseAbsentReplicas() {
 	for _, node := range s.replicas {
 		if node.isAwaitingFork {
 			node.isAwaitingFork = false
-			s.schedule(s.drawDelay(300*time.Millisecond), node.start)
+			node.scheduleStart(s.drawDelay(300 * time.Millisecond))
 		}
 	}
 }
