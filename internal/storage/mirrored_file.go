@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -83,11 +84,29 @@ func (m *mirroredFile) write(value []byte) error {
 	if m.failure != nil {
 		return m.failure
 	}
+	isFirstValue := m.intactSequence == 0 && !m.isLost
 	err := m.writeCopies(value)
+	if isFirstValue && errors.Is(err, vfs.ErrNoSpace) {
+		err = cmp.Or(m.removeCopies(), err)
+	}
 	if err != nil && !errors.Is(err, vfs.ErrNoSpace) {
 		m.failure = err
 	}
 	return err
+}
+
+// removeCopies undoes a first write, whose incomplete copy would look corrupt. Copy 1 never exists without copy 0.
+func (m *mirroredFile) removeCopies() error {
+	for _, index := range []int{1, 0} {
+		if err := m.fileSystem.Remove(getCopyName(m.name, index)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := m.fileSystem.SyncDirectory(); err != nil {
+			return err
+		}
+	}
+	m.intactCopy, m.intactSequence = 1, 0
+	return nil
 }
 
 // writeCopies overwrites a copy only after it has read the other one back. If the disk had lost or
@@ -144,6 +163,17 @@ func (m *mirroredFile) writeCopy(index int, buffer []byte) error {
 		return err
 	}
 	defer vfs.CloseFile(file)
+	size, err := file.GetSize()
+	if err != nil {
+		return err
+	}
+	// The file grows first, so that a full disk leaves its value intact.
+	blockSize := m.fileSystem.GetBlockSize()
+	if end := vfs.AlignUp(int(size), blockSize); end > 0 && end < len(buffer) {
+		if err := file.WriteDurably(vfs.AllocateBuffer(len(buffer)-end, blockSize), int64(end)); err != nil {
+			return err
+		}
+	}
 	if err := file.WriteDurably(buffer, 0); err != nil {
 		return err
 	}
