@@ -102,9 +102,7 @@ function writeEvent(bytes: Buffer, offset: number, event: Event): void {
   writeU32(bytes, offset + 16, 'timeoutSeconds', event.timeoutSeconds);
   writeU32(bytes, offset + 20, 'value', event.value);
   // Other operations ignore attempt, so that a hold's arguments can be passed to its confirm.
-  if (event.operation.startsWith('hold') || event.operation === 'release_reservation') {
-    writeU32(bytes, offset + 20, 'attempt', event.attempt);
-  }
+  if (event.operation.startsWith('hold')) writeU32(bytes, offset + 20, 'attempt', event.attempt);
   writeId(bytes, offset + 24, 'reservationId', event.reservationId);
   writeId(bytes, offset + 40, 'customerId', event.customerId);
   writeId(bytes, offset + 88, 'targetReservationId', event.targetReservationId);

@@ -446,12 +446,15 @@ export abstract class Operations {
     return this.#changeReservation('confirm_reservation', order, options);
   }
 
-  /** Frees the held seats of a reservation, and removes its expired holds. It applies once per ID or attempt. */
+  /** Frees the held seats of a reservation, and removes its expired holds. It applies once per ID or releaseAttempt. */
   releaseReservation(
-    order: ReservationArguments & { attempt?: number },
+    order: ReservationArguments & { releaseAttempt?: number },
     options?: RequestOptions,
   ): Promise<ReservationResult> {
-    return this.#changeReservation('release_reservation', order, options);
+    // The field attempt is ignored, so that a hold's arguments can be passed.
+    const { releaseAttempt: value } = order;
+    const fields = value === undefined ? order : { ...copyEventFields(order), value };
+    return this.#changeReservation('release_reservation', fields, options);
   }
 
   /** Makes all held seats of a reservation expire timeoutSeconds from now, or none. */

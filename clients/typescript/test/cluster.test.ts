@@ -198,8 +198,15 @@ for (const usesTls of [false, true]) {
       await client.release({ ...foundAgain, operationId: createId() });
       for (const attempt of [2, 3]) {
         await client.holdBestAvailableInSections({ ...search, attempt });
-        await client.releaseReservation({ reservationId: search.reservationId, attempt });
+        await client.releaseReservation({ reservationId: search.reservationId, releaseAttempt: attempt });
       }
+      const firstOrder = { reservationId: search.reservationId, attempt: 4 };
+      const secondOrder = { ...firstOrder, attempt: 5 };
+      await client.holdBestAvailableInSections({ ...search, ...firstOrder });
+      await client.releaseReservation(firstOrder);
+      await client.holdBestAvailableInSections({ ...search, ...secondOrder });
+      await assert.rejects(client.releaseReservation(secondOrder), { status: 'operation_id_required' });
+      await client.releaseReservation({ ...secondOrder, releaseAttempt: 1 });
       assert.match(search.reservationId, /^[0-9a-f]{12}7[0-9a-f]{3}[89ab][0-9a-f]{15}$/);
       assert.ok(Math.abs(Date.now() - parseInt(search.reservationId.slice(0, 12), 16)) < 600_000);
       await assert.rejects(client.holdBestAvailableInSections({ ...search, sections: [9] }), RejectionError);

@@ -8,6 +8,9 @@ import (
 
 // A forced quorum begins another history, so DescribeWait advises it only where no empty data directory ends the wait.
 
+// oldCopyCaveat follows each such advice: an old copy looks intact, and beside an empty disk it can lose ops unnoticed.
+const oldCopyCaveat = "; but if another disk is an old copy, empty none and force a quorum"
+
 // findBadDisks returns the voters whose disks are known to be empty, damaged or superseded.
 func (r *Replica) findBadDisks() (mask wire.MemberSet) {
 	if r.HasLostLog() || r.recovery.supersedingGeneration != 0 {
@@ -50,7 +53,7 @@ func (r *Replica) describeMissingReplies() string {
 	switch canEmpty := r.canEmptyDisks(silentMask.GetCount(), silentMask); {
 	case conflictMask != 0 && canEmpty:
 		advice = fmt.Sprintf("the committed logs of replicas %v conflict with this one; move their data directories "+
-			"away and keep them, and start them empty", r.membership.GetIDs(conflictMask))
+			"away and keep them, and start them empty", r.membership.GetIDs(conflictMask)) + oldCopyCaveat
 	case conflictMask != 0:
 		advice = fmt.Sprintf("the committed logs of replicas %v conflict with this one; see their reasons",
 			r.membership.GetIDs(conflictMask))
@@ -60,7 +63,7 @@ func (r *Replica) describeMissingReplies() string {
 		advice = "they are running, so check their disks and links"
 	case canEmpty:
 		advice = "start them, with empty data directories if their disks are lost; " +
-			"only if no machine can run them, run packlog recover --trust-disk"
+			"only if no machine can run them, run packlog recover --trust-disk" + oldCopyCaveat
 	}
 	return fmt.Sprintf("the disk is unverified and needs replies from all peers, "+
 		"or from %d verified peers including the primary; replicas %v have not replied; %s",
@@ -74,7 +77,8 @@ func (r *Replica) describePeerRecoveries() string {
 	awaitedCount := r.getCurrentReplierQuorum() - r.membership.CountVoters(currentMask)
 	advice := "if they cannot, run packlog recover --trust-disk"
 	if r.canEmptyDisks(awaitedCount, awaitedMask) {
-		advice = "if one cannot, repair its disk or its links, or move its data directory away and start it empty"
+		advice = "if one cannot, repair its disk or its links, or move its data directory away and start it empty" +
+			oldCopyCaveat
 	}
 	return fmt.Sprintf("the disk has recovered, and is verified once %d of replicas %v have recovered too; %s",
 		awaitedCount, r.membership.GetIDs(awaitedMask), advice)

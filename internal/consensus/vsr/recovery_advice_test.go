@@ -24,7 +24,7 @@ func TestEmptyingTheAwaitedReplicaEndsTheWaitForItsRecovery(t *testing.T) {
 	}
 	c.shouldHold = func(m envelope) bool { return m.to == 0 && len(m.Prepares) > 0 }
 	c.advance(500)
-	c.expectWaitReason(1, "move its data directory away and start it empty")
+	c.expectWaitReason(1, "move its data directory away and start it empty; but if another disk is an old copy")
 	c.expectNoForkAdvice(0, 1, 2)
 	c.nodes[0].reboot(testDisk{})
 	c.shouldHold = nil
@@ -62,6 +62,7 @@ func TestAbsentReplicaIsEmptiedOnlyBesideIntactDisks(t *testing.T) {
 	c.nodes[1].reboot(intactDisk)
 	c.advance(100)
 	c.expectWaitReason(0, emptyAdvice)
+	c.expectWaitReason(0, "but if another disk is an old copy, empty none")
 	c.nodes[2].reboot(testDisk{})
 	c.expectCommittedSurvives(acknowledged)
 }

@@ -92,3 +92,17 @@ func TestKnownBugSearchInAnotherGroupRepeatsAHoldOfRulesVersion4(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// The table of keys answers a request without a success as not applied while the keys of rejections have no space.
+func TestKnownBugUnappliedConfirmationIsRecordedAsRejected(t *testing.T) {
+	h, seats := newVenue(t, 10), selectSeats(seatedSection, 0, 1)
+	confirmation := reservation.NewConfirm(seats, alice).WithOperationID(carol)
+	result := h.expectStatus(reservation.StatusReservationNotFound, confirmation)
+	mayBeUnapplied := !h.machine.HasSuccess(viewBytes([]reservation.Result{result}))
+	h.expectOK(newHold(seats, alice))
+	var violation error
+	if mayBeUnapplied && h.executeRequest([]reservation.Event{confirmation}, true)[0].Status != reservation.StatusOK {
+		violation = errors.New("a request that may be reported as not applied has used its operation ID")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
