@@ -24,6 +24,8 @@ both recorded. No ID is sent twice, because two logs would then begin one histor
 
 ## Why no fix exists
 
+An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+
 `TestKnownBugForkDoesNotReplaceAnUnknownForkWithALaterWallClock` remains, for a run without the record. Let A and B be forks of one parent,
 such that no node, disk or file that the run of one reads was written after the other began. Take two executions. In the first, A precedes B. In
 the second, B precedes A, and the wall clocks are wrong so that each run reads the same times as in the first. Each run has the same inputs in

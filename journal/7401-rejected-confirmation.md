@@ -24,6 +24,8 @@ was undone.
 
 ## Why no fix exists
 
+An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+
 `TestKnownBugRejectedCallAppliesAtItsRedelivery` has three remaining cases.
 
 - **No operation ID.** A new payment's confirmation and the redelivery of the voided one are equal events after equal logs. Refusing both is the failed attempt.

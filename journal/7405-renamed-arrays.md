@@ -15,6 +15,8 @@ one build can still rename any number of fields and read every earlier checkpoin
 
 ## Why no fix exists
 
+An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+
 A checkpoint of 0.4 has no names (`TestKnownBugArraysExchangeTheirIDsAfterTheFourthRelease`). Take two builds for 0.4 that differ only in which of two equal arrays is
 the balances, and a log for each that leaves the same bytes. One later build is the correct successor of the first and misreads the second, from equal inputs.
 Refusing both would keep every program with two equal arrays from opening its data.

@@ -4,6 +4,8 @@ Found by model-run readings of the manual, which states them. [2081](2081-issues
 
 ## Why no fix exists
 
+An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+
 **A retry after the key window** (`TestKnownBugRetryAfterTheKeyWindowAppliesAgain`), **and a hold an hour after its release**
 (`TestKnownBugHoldAppliesAgainAnHourAfterItsRelease`). A key is any 1 to 255 bytes, and a reservation ID any 16. The state is finite, while a hold and its release
 can be repeated without end on one seat. So there are two different sets of used IDs that give one state, and an ID that is in only one of them. Its next request must be refused

@@ -12,6 +12,8 @@ Found by the author of [6409](6409-repeated-search-in-a-group.md), a model, whic
 
 ## Why no fix exists
 
+An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+
 For a hold of 0.5 (`TestKnownBugSearchInAnotherGroupRepeatsAHoldOfRulesVersion4`), take two logs. In one, the section is in `upper` and the hold names `upper`. In the other,
 the section is in `lower`, the hold names `lower`, and the section then moves to `upper`. Both leave the same state under rules version 4, and the ops may be recycled. A hold
 in `lower` is a new search after the first, and a retry after the second, which must get `repeated`. The first version of 6409 refused both, and so failed true retries.

@@ -10,6 +10,8 @@ no program by default, and it never sees a package variable or a closure.
 
 ## Why no fix exists
 
+An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+
 Take two machines that add each amount to a field outside the store. One returns the field for a certain event, and the other only exports it as a statistic. On a log without that event they have the
 same types, results, changes, arrays and fields, before and after any restart or trial replay. The first must be refused before its restart, and the second must run. Telling them apart
 means deciding whether arbitrary code can ever read the field. Saving the fields instead is impossible for pointers into other packages, variables and closures.

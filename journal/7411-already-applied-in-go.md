@@ -4,6 +4,8 @@ Found by a model-run comparison of the clients ([3152](3152-conformance-suite.md
 
 ## Why no fix exists
 
+An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+
 The manual of 0.5 says of `Apply` that "a rejection is an error", whose status `GetRejectionStatus` returns, and TypeScript's that "a later call throws already_applied". This program follows it:
 
 ```go

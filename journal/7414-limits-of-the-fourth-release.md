@@ -11,6 +11,8 @@ changes that it had given. One offset would have had two contents, by whether a 
 
 ## Why no fix exists
 
+An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+
 - **Changes.** A recorded change outlasts the log of its op, and then nothing has its operation ID. Before that, adding it breaks the equality above.
 - **A list through a node of 0.4** (`TestKnownBugListThroughANodeOfTheFourthReleaseRepeatsASeat`). The caller's requests can reach only a gateway and a replica of 0.4, as they do before any node is upgraded.
   No code of a later release runs, and stopping those nodes would end the rolling upgrade.
