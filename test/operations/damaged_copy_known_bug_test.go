@@ -1,0 +1,114 @@
+package operations_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/reservation"
+)
+
+// stateMappingPattern matches the mappings without reserved swap space, which are the arrays of the state.
+var stateMappingPattern = regexp.MustCompile(`(?m)^(\w+)-\w+ rw-p.*\n(?:[A-UW-Z].*\n)*VmFlags:.* nr `)
+
+// replaceInState overwrites original in each block of the state of a running replica.
+func (d *deployment) replaceInState(id config.NodeID, original, replacement []byte) {
+	directory := fmt.Sprint("/proc/", d.machines[id].process.Process.Pid)
+	mappings, err := os.ReadFile(directory + "/smaps")
+	require.NoError(d.t, err)
+	memory, err := os.OpenFile(directory+"/mem", os.O_RDWR, 0)
+	require.NoError(d.t, err)
+	defer memory.Close()
+	const blockSize, pageSize, isPresentBit = 2 << 20, 4096, 0x80
+	pageMap, err := os.Open(directory + "/pagemap")
+	require.NoError(d.t, err)
+	defer pageMap.Close()
+	block, entry, isReplaced := make([]byte, blockSize), make([]byte, 8), false
+	for _, match := range stateMappingPattern.FindAll(mappings, -1) {
+		var start, end int64
+		_, err := fmt.Sscanf(string(match), "%x-%x", &start, &end)
+		require.NoError(d.t, err)
+		for address := start; address < end; address += blockSize {
+			if _, err := pageMap.ReadAt(entry, address/pageSize*8); err != nil || entry[7]&isPresentBit == 0 {
+				continue
+			}
+			size, _ := memory.ReadAt(block[:min(blockSize, end-address)], address)
+			if offset := bytes.Index(block[:size], original); offset >= 0 {
+				_, err := memory.WriteAt(replacement, address+int64(offset))
+				require.NoError(d.t, err)
+				isReplaced = true
+			}
+		}
+	}
+	if !isReplaced {
+		d.t.Fatalf("the state of %s lacks %x", id, original)
+	}
+}
+
+// Version 0.4 marks the checkpoint of replica 2 as a copy, which completes no majority. This build ignores that mark.
+func TestKnownBugCopyOfADamagedStateOutvotesAReplicaAfterTheFourthRelease(t *testing.T) {
+	t.Parallel()
+	d := deployReleasedCluster(t, fourthReleaseCommit, 3, 1, "retention_bytes=1MiB",
+		"replica.checkpoint_interval_bytes=256KiB")
+	ids, manifestPath := d.getReplicaIDs(), filepath.Join(t.TempDir(), "venue.csv")
+	manifest := []byte("section,row,first_seat,last_seat\n")
+	for row := range 600 {
+		manifest = fmt.Appendf(manifest, "S,%d,1,100\n", row+1)
+	}
+	require.NoError(t, os.WriteFile(manifestPath, manifest, 0o600))
+	d.createSeats()
+	d.killNode(ids[2])
+	for show := 2; show < 10; show++ {
+		d.runCommand(0, "import", manifestPath, "--show", strconv.Itoa(show))
+	}
+	customer := reservation.NewID()
+	damaged := customer
+	damaged[9] ^= 1
+	d.holdSeat(0, "--customer", customer.String(), "--hold-timeout", "1h")
+	commitOp := d.getStatus().CommitOp
+	waitUntil(t, func() error {
+		if status := d.getStatus().Replicas[0].Status; status == nil || status.Replica.AppliedOp < commitOp {
+			return fmt.Errorf("%s lacks op %d", ids[0], commitOp)
+		}
+		return nil
+	})
+	d.replaceInState(ids[0], customer[:], damaged[:])
+	d.holdSeat(1) // It adds the damaged chunk to the next checkpoint, whose mismatch ends the import.
+	runPacklog(t, d.directory, "import", manifestPath, "--show", "10", "--config", d.getConfigPath(), "--timeout", "3s")
+	d.waitForStatusText(exitCodeUnavailable, "No majority of the replicas agrees")
+	d.killNode(ids[1])
+	d.startNode(ids[2])
+	d.waitForLogText(ids[2], "fetching a checkpoint")
+	waitUntil(t, func() error {
+		if status := d.getStatus().Replicas[2].Status; status == nil || status.Replica.CheckpointOp <= commitOp {
+			return fmt.Errorf("%s has no checkpoint after op %d", ids[2], commitOp)
+		}
+		return nil
+	})
+	d.killNode(ids[0])
+	d.killNode(d.cluster.GetNodeIDs()[3])
+	d.killNode(ids[2])
+	d.upgradeStoppedCluster()
+	waitUntil(t, func() error {
+		if status := d.getStatus(); status.Primary == nil || status.Gateways[0].Status == nil {
+			return errors.New("the cluster lacks a primary or its gateway")
+		}
+		return nil
+	})
+	var violation error
+	if list := d.waitForResponse(http.StatusOK, "admin", "GET /v1/shows/1/reservations"); strings.Contains(list,
+		damaged.String()) {
+		violation = errors.New("the list has the customer that only the damaged replica has computed: " + list)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
