@@ -7,6 +7,6 @@
 **Cause.** No peer sends to it, so it stays in `StatusRecovering`. Its messages overwrite the `peer.state` of the running process.
 
 **Attempt.** `isDelayedClaim` ignored every message of a recovering process with an earlier echo than the live one's, not only those with a new generation. Both runs then had no view change, and the
-tests of `vsr` passed. It also delays the first messages of a restarted replica whose old link has not closed. The simulator's tests did not finish with it, so it was not kept. That remains to be tried.
+tests of `vsr` passed. It also delays the first messages of a restarted replica whose old link has not closed. No test of the simulator failed with it, but no run of them was complete, so it was not kept.
 
 **Test.** `TestKnownBugDuplicateProcessCausesViewChanges`.
