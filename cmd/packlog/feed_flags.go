@@ -31,8 +31,8 @@ func (f *feedFlags) setAccess(ctx context.Context, config *logclient.SubscribeCo
 	config.Timeout = f.timeout
 	if len(f.adminAddresses) > 0 {
 		config.AdminAddresses, config.CredentialFile = f.adminAddresses, f.CredentialPath
-		clusterID, err := f.LoadExpectedClusterID(true)
-		config.ClusterID = clusterID
+		clusterID, minHistoryID, err := f.LoadExpectedClusterID(true)
+		config.ClusterID, config.MinHistoryID = clusterID, minHistoryID
 		return err
 	}
 	cluster, credential, err := f.LoadAccess()

@@ -22,8 +22,8 @@ type httpFlags struct {
 func (f *httpFlags) buildClientConfig() (client.Config, error) {
 	config := client.Config{Addresses: f.addresses, RequestTimeout: f.timeout}
 	if len(f.addresses) > 0 {
-		clusterID, err := f.LoadExpectedClusterID(true)
-		config.ClusterID, config.CredentialFile = clusterID, f.CredentialPath
+		clusterID, minHistoryID, err := f.LoadExpectedClusterID(true)
+		config.ClusterID, config.MinHistoryID, config.CredentialFile = clusterID, minHistoryID, f.CredentialPath
 		return config, err
 	}
 	cluster, credential, err := f.LoadAccess()

@@ -25,7 +25,7 @@ type tailFlags struct {
 	from, after                 string
 	consumerName, forgottenName string
 	follows, allowsStale        bool
-	listsLost                   bool
+	listsLost, excludesOldDisks bool
 	firstLostHistory            string
 	encoding                    eventjson.Encoding
 	filterQuery                 url.Values
@@ -98,6 +98,8 @@ sold seat.`,
 		"print the changes that packlog recover has given up, from the replicas that still have them")
 	command.Flags().StringVar(&flags.firstLostHistory, "since-history", "",
 		"with --lost, omit the histories before the one whose `ID` starts with this")
+	command.Flags().BoolVar(&flags.excludesOldDisks, "no-old-disk", false,
+		"with --lost, confirm that no rebooted disk is an old copy or has lost a synced write")
 	for _, name := range []string{"from", "after", "follow", "consumer", "forget", "archive", "admin-addresses"} {
 		command.MarkFlagsMutuallyExclusive("lost", name)
 	}
@@ -122,6 +124,8 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 		return fmt.Errorf("--encoding is %q, expected text, hex, base64 or raw", f.encoding)
 	case f.firstLostHistory != "" && !f.listsLost:
 		return errors.New("--since-history needs --lost")
+	case f.excludesOldDisks && !f.listsLost:
+		return errors.New("--no-old-disk needs --lost")
 	case len(f.archiveDirectories) > 0 && config.Start != logclient.StartOldest:
 		return fmt.Errorf("--from is %s, expected oldest or an offset with --archive", f.from)
 	case len(f.archiveDirectories) > 0:

@@ -100,10 +100,15 @@ func (f *tailFlags) waitForSurvey(ctx, waitCtx context.Context) (survey historyS
 	if err != nil {
 		return survey, err
 	}
+	var record admin.RecoveryRecord
+	if err := cluster.ReadRecoveryRecord(&record); err != nil {
+		return survey, err
+	}
+	options := surveyOptions{abandonedIDs: record.AbandonedIDs, excludesOldDisks: f.excludesOldDisks}
 	client := admin.NewClient(cluster, credential)
 	defer client.Close()
 	_ = admin.RetryUntilSuccess(waitCtx, func() error { // The caller repeats checkIsComplete.
-		survey, err = surveyHistories(cluster, fetchFeedStatuses(ctx, cluster, client))
+		survey, err = surveyHistories(cluster, fetchFeedStatuses(ctx, cluster, client), options)
 		if errors.Is(err, errForkUnavailable) {
 			return err
 		}

@@ -42,6 +42,8 @@ type historySurvey struct {
 	// unrelated share no recorded ancestor with current.
 	unrelated     []*surveyedHistory
 	silentIndexes []int
+	// hasSilentRegion says that silentIndexes are most of a region, which may have had a history of its own.
+	hasSilentRegion bool
 	// removedIndexes are not asked, since the cluster file has removed them.
 	removedIndexes []int
 	// unaccountedIDs are the replaced histories in which a majority can have acknowledged an op that is neither
@@ -49,8 +51,18 @@ type historySurvey struct {
 	unaccountedIDs []wire.HistoryID
 }
 
+// surveyOptions has what no replica knows.
+type surveyOptions struct {
+	// abandonedIDs is admin.RecoveryRecord.AbandonedIDs.
+	abandonedIDs []wire.HistoryID
+	// excludesOldDisks is the operator's statement that no disk is an old copy.
+	excludesOldDisks bool
+}
+
 // surveyHistories takes the statuses by replica index.
-func surveyHistories(cluster *config.Cluster, statuses []changestream.Status) (survey historySurvey, _ error) {
+func surveyHistories(
+	cluster *config.Cluster, statuses []changestream.Status, options surveyOptions,
+) (survey historySurvey, _ error) {
 	current, err := selectCurrentStatus(cluster, statuses)
 	if err != nil {
 		return survey, err
@@ -74,6 +86,8 @@ func surveyHistories(cluster *config.Cluster, statuses []changestream.Status) (s
 	for index, node := range cluster.Replicas {
 		if node.Role == config.RoleRemoved {
 			survey.removedIndexes = append(survey.removedIndexes, index)
+		} else if isSilentRegion(cluster.FindRegionReplicas(node.Region), survey.silentIndexes) {
+			survey.hasSilentRegion = true
 		}
 	}
 	for _, history := range histories[1:] {
@@ -95,20 +109,40 @@ func surveyHistories(cluster *config.Cluster, statuses []changestream.Status) (s
 			ids = append(ids, fork.ID)
 		}
 	}
-	survey.unaccountedIDs = slices.DeleteFunc(ids, func(id wire.HistoryID) bool { return isAccounted(id, statuses) })
+	for _, id := range options.abandonedIDs {
+		if survey.current.id.IsSuccessorOf(id) && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	survey.unaccountedIDs = slices.DeleteFunc(ids, func(id wire.HistoryID) bool {
+		return isAccounted(id, statuses, options.excludesOldDisks)
+	})
 	return survey, nil
 }
 
-// isAccounted reports whether every majority of the history id has a voter that still has it, or whose log a fork has.
-func isAccounted(id wire.HistoryID, statuses []changestream.Status) bool {
+func isSilentRegion(indexes, silentIndexes []int) bool {
+	silentCount := 0
+	for _, index := range indexes {
+		if slices.Contains(silentIndexes, index) {
+			silentCount++
+		}
+	}
+	return wire.CheckVoterCount(len(indexes)) == nil && silentCount > len(indexes)/2
+}
+
+// isAccounted reports whether every majority of the last epoch of the history id has a voter that still has its
+// current log, or whose current log a fork has.
+func isAccounted(id wire.HistoryID, statuses []changestream.Status, excludesOldDisks bool) bool {
+	var lastEpoch uint64
+	for _, status := range statuses {
+		if lastEpoch = max(lastEpoch, status.VoterLogs[id].Epoch); status.GetHistoryID() == id {
+			lastEpoch = max(lastEpoch, status.Epoch)
+		}
+	}
 	var accountedCount, voterCount int
 	for _, status := range statuses {
-		count := status.InheritedLogs[id]
-		if status.GetHistoryID() == id && !status.IsLearner {
-			count = status.GetVoterCount()
-		}
-		if count > 0 {
-			accountedCount, voterCount = accountedCount+1, max(voterCount, count)
+		if log, exists := status.VoterLogs[id]; exists && log.Epoch == lastEpoch && (log.IsCurrent || excludesOldDisks) {
+			accountedCount, voterCount = accountedCount+1, int(log.VoterCount)
 		}
 	}
 	return accountedCount > 0 && voterCount-accountedCount <= voterCount/2
@@ -185,7 +219,7 @@ func (s *historySurvey) checkIsSettled() (err error) {
 				"of %d; start all of its voters, and repeat the command", h.id, h.readableOp, h.headOp))
 		}
 	}
-	if len(s.unaccountedIDs) > 0 && len(s.silentIndexes) > 0 {
+	if s.hasSilentRegion || len(s.unaccountedIDs) > 0 && len(s.silentIndexes) > 0 {
 		err = errors.Join(err, fmt.Errorf("the list may be incomplete: replicas %v do not answer", s.silentIndexes))
 	}
 	return err
@@ -196,7 +230,8 @@ func (s *historySurvey) checkIsComplete() error {
 	if len(s.unaccountedIDs) > 0 {
 		err = errors.Join(err, fmt.Errorf("the list may be incomplete: too few voters of the histories %s still have "+
 			"them or have kept a verified log, so it lacks what only a lost, emptied or old disk or a former machine "+
-			"had; --since-history omits the histories that were listed before", s.unaccountedIDs))
+			"had; a disk that has rebooted counts only with --no-old-disk, and --since-history omits the histories "+
+			"that were listed before", s.unaccountedIDs))
 		if len(s.removedIndexes) > 0 {
 			err = errors.Join(err, fmt.Errorf("the removed replicas %v are not asked", s.removedIndexes))
 		}
@@ -210,7 +245,8 @@ func (s *historySurvey) checkIsComplete() error {
 	}
 	for _, h := range s.unrelated {
 		err = errors.Join(err, fmt.Errorf("the list is incomplete: replicas %v have history %s, which no recorded "+
-			"fork connects with the present one; read them with --admin-addresses", h.indexes, h.id))
+			"fork connects with the present one; read them with --admin-addresses and without --config", h.indexes,
+			h.id))
 	}
 	return err
 }

@@ -25,6 +25,10 @@ func newChangeSource(history byte, timestamps ...int64) func(context.Context) (l
 	}
 }
 
+func newVoterLogs(id wire.HistoryID, voterCount uint8) map[wire.HistoryID]wire.VoterLog {
+	return map[wire.HistoryID]wire.VoterLog{id: {VoterCount: voterCount, IsCurrent: true}}
+}
+
 func TestInheritedChangesAreNotLost(t *testing.T) {
 	for expectedOp, current := range [][]int64{0: {10, 20, 30, 40}, 1: {15, 20}, 2: {10, 25, 30}, 3: {10, 20}} {
 		offset, err := findFirstDifference(t.Context(), newChangeSource(1, 10, 20, 30), newChangeSource(2, current...))
@@ -41,7 +45,7 @@ func TestOnlyAForkWithoutAPrimaryIsAwaited(t *testing.T) {
 	electing := changestream.Status{HistoryID: &wire.HistoryID{2}, IsIsolated: true,
 		Forks: []changestream.EarlierHistory{{ID: wire.HistoryID{1}}}}
 	for index, other := range []changestream.Status{unforked, electing, {}} {
-		_, err := surveyHistories(cluster, []changestream.Status{unforked, other})
+		_, err := surveyHistories(cluster, []changestream.Status{unforked, other}, surveyOptions{})
 		if expected := index > 0; err == nil || errors.Is(err, errForkUnavailable) != expected {
 			t.Errorf("the error with status %+v is %v, expected errForkUnavailable: %t", other, err, expected)
 		}
@@ -55,6 +59,7 @@ func TestSurveyHasEachHistoryThatAReplicaHas(t *testing.T) {
 	newStatus := func(id wire.HistoryID, forks ...changestream.EarlierHistory) changestream.Status {
 		return changestream.Status{
 			HistoryID: &id, Forks: forks, IsIsolated: id != currentID, VoterCount: 1, Op: 50, HeadOp: 50,
+			VoterLogs: newVoterLogs(id, 1),
 		}
 	}
 	newFork := func(id wire.HistoryID, lastOp uint64) changestream.EarlierHistory {
@@ -63,7 +68,7 @@ func TestSurveyHasEachHistoryThatAReplicaHas(t *testing.T) {
 	root, middle := newStatus(rootID), newStatus(middleID, newFork(rootID, 10))
 	successor := newStatus(currentID, newFork(middleID, 20), newFork(rootID, 10))
 	sibling := newStatus(currentID, newFork(rootID, 5))
-	sibling.InheritedLogs = map[wire.HistoryID]int{rootID: 1}
+	sibling.VoterLogs = newVoterLogs(rootID, 1)
 	for name, test := range map[string]struct {
 		statuses         []changestream.Status
 		expectedStartOps string
@@ -77,7 +82,7 @@ func TestSurveyHasEachHistoryThatAReplicaHas(t *testing.T) {
 		},
 	} {
 		cluster := &config.Cluster{Replicas: make([]config.Node, len(test.statuses))}
-		survey, err := surveyHistories(cluster, test.statuses)
+		survey, err := surveyHistories(cluster, test.statuses, surveyOptions{})
 		require.NoError(t, err)
 		var startOps []uint64
 		for _, history := range survey.replaced {
@@ -98,12 +103,12 @@ func TestListIsIncompleteIfOnlyRemovedReplicasMayHaveTheReplacedHistory(t *testi
 	rootID := wire.HistoryID{1}
 	currentID := wire.NewForkHistoryID(1<<16, rootID, 0)
 	current := changestream.Status{HistoryID: &currentID, Forks: []changestream.EarlierHistory{{ID: rootID}}}
-	replaced := changestream.Status{HistoryID: &rootID, IsIsolated: true, VoterCount: 1}
+	replaced := changestream.Status{HistoryID: &rootID, IsIsolated: true, VoterCount: 1, VoterLogs: newVoterLogs(rootID, 1)}
 	cluster := &config.Cluster{Replicas: []config.Node{{Role: config.RoleRemoved}, {}, {}}}
-	survey, err := surveyHistories(cluster, []changestream.Status{{}, current, current})
+	survey, err := surveyHistories(cluster, []changestream.Status{{}, current, current}, surveyOptions{})
 	require.NoError(t, err)
 	require.ErrorText(t, survey.checkIsComplete(), "the removed replicas [0]")
-	survey, err = surveyHistories(cluster, []changestream.Status{{}, replaced, current})
+	survey, err = surveyHistories(cluster, []changestream.Status{{}, replaced, current}, surveyOptions{})
 	require.NoError(t, err)
 	require.NoError(t, survey.checkIsComplete())
 }
@@ -114,12 +119,12 @@ func TestEarlierRemovalLeavesTheListOfLostChangesComplete(t *testing.T) {
 	currentID := wire.NewForkHistoryID(1<<16, rootID, 0)
 	emptied := changestream.Status{HistoryID: &currentID, Forks: []changestream.EarlierHistory{{ID: rootID}}}
 	follower := emptied
-	follower.InheritedLogs = map[wire.HistoryID]int{rootID: 3}
+	follower.VoterLogs = newVoterLogs(rootID, 3)
 	cluster := &config.Cluster{Replicas: []config.Node{{Role: config.RoleRemoved}, {}, {}, {}}}
-	survey, err := surveyHistories(cluster, []changestream.Status{{}, follower, follower, emptied})
+	survey, err := surveyHistories(cluster, []changestream.Status{{}, follower, follower, emptied}, surveyOptions{})
 	require.NoError(t, err)
 	require.NoError(t, survey.checkIsComplete())
-	survey, err = surveyHistories(cluster, []changestream.Status{{}, follower, emptied, emptied})
+	survey, err = surveyHistories(cluster, []changestream.Status{{}, follower, emptied, emptied}, surveyOptions{})
 	require.NoError(t, err)
 	require.ErrorText(t, survey.checkIsComplete(), "too few voters")
 }
@@ -128,11 +133,11 @@ func TestLosslessForkDoesNotHideTheLossOfAnEarlierOne(t *testing.T) {
 	rootID := wire.HistoryID{1}
 	middleID := wire.NewForkHistoryID(1<<16, rootID, 0)
 	status := changestream.Status{
-		HistoryID: new(wire.NewForkHistoryID(2<<16, middleID, 0)), InheritedLogs: map[wire.HistoryID]int{middleID: 3},
+		HistoryID: new(wire.NewForkHistoryID(2<<16, middleID, 0)), VoterLogs: newVoterLogs(middleID, 3),
 		Forks: []changestream.EarlierHistory{{ID: middleID}, {ID: rootID}},
 	}
 	survey, err := surveyHistories(&config.Cluster{Replicas: make([]config.Node, 2)},
-		[]changestream.Status{status, status})
+		[]changestream.Status{status, status}, surveyOptions{})
 	require.NoError(t, err)
 	require.ErrorText(t, survey.checkIsComplete(), rootID.String())
 	require.ErrorText(t, survey.omitHistoriesBefore("ff"), "--since-history")

@@ -78,8 +78,8 @@ func (f *userFlags) buildClientConfig() (client.Config, error) {
 	// A command sends too few requests, or too many at once, to gain from UDP.
 	config.Transport = client.TransportTCP
 	if len(config.Addresses) > 0 {
-		clusterID, err := f.LoadExpectedClusterID(len(f.addresses) > 0)
-		config.ClusterID, config.CredentialFile = clusterID, f.CredentialPath
+		clusterID, minHistoryID, err := f.LoadExpectedClusterID(len(f.addresses) > 0)
+		config.ClusterID, config.MinHistoryID, config.CredentialFile = clusterID, minHistoryID, f.CredentialPath
 		return config, err
 	}
 	cluster, credential, err := f.LoadAccess()

@@ -58,8 +58,9 @@ type metadataExtension struct {
 	SealWitnessMask uint8
 	SuccessorID     wire.HistoryID
 	// Version 0.5 ignores the remaining fields.
-	InheritedVoterCounts [wire.MaxForkCount]uint8
-	Reservations         wire.RecoveryGenerations
+	InheritedLogs             [wire.MaxForkCount]wire.VoterLog
+	HadWatermarkAtReplacement bool
+	Reservations              wire.RecoveryGenerations
 }
 
 func encodeMetadata(stored storedMetadata) []byte {
@@ -71,7 +72,8 @@ func encodeMetadata(stored storedMetadata) []byte {
 		SealWitnessMask: uint8(m.Seal.WitnessMask), SealDurable: m.Seal.Durable, ViewStarts: m.ViewStarts,
 		Extension: metadataExtension{
 			ForkRecord: m.ForkRecord, IdleCommit: m.IdleCommit, SealWitnessMask: uint8(m.Seal.WitnessMask >> 8),
-			SuccessorID: m.SuccessorID, Reservations: m.Reservations, InheritedVoterCounts: m.InheritedVoterCounts,
+			SuccessorID: m.SuccessorID, Reservations: m.Reservations, InheritedLogs: m.InheritedLogs,
+			HadWatermarkAtReplacement: m.HadWatermarkAtReplacement,
 		},
 	}
 	copy(layout.Generations[:], m.Generations[:])
@@ -112,7 +114,8 @@ func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error
 		},
 		HistoryID: layout.HistoryID, ViewStarts: layout.ViewStarts, SuccessorID: extension.SuccessorID,
 		ForkRecord: extension.ForkRecord, IdleCommit: extension.IdleCommit, Membership: extension.Membership,
-		InheritedVoterCounts: extension.InheritedVoterCounts, Reservations: extension.Reservations,
+		InheritedLogs: extension.InheritedLogs, Reservations: extension.Reservations,
+		HadWatermarkAtReplacement: extension.HadWatermarkAtReplacement,
 	}
 	return storedMetadata{identity, layout.Secret, metadata, layout.HasExtent}, err
 }

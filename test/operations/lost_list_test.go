@@ -90,11 +90,11 @@ func TestLostListRepeatsAnInterruptedDownload(t *testing.T) {
 	d.forceQuorum(ids[0], ids[2])
 	d.startNode(ids[1])
 	d.waitUntilFenced(ids[1:2])
-	expected := d.runCommand(0, "tail", "--lost")
+	expected := d.runCommand(0, "tail", "--lost", "--no-old-disk")
 	cluster, path := *d.cluster, filepath.Join(t.TempDir(), config.FileName)
 	cluster.Replicas = slices.Clone(cluster.Replicas)
 	address := &cluster.Replicas[ids[1].Index].AdminAddress
 	*address = startTruncatingProxy(t, *address)
 	require.NoError(t, cluster.Save(path))
-	requireSameOutput(t, d.runCommand(0, "tail", "--lost", "--config", path), expected)
+	requireSameOutput(t, d.runCommand(0, "tail", "--lost", "--no-old-disk", "--config", path), expected)
 }

@@ -20,7 +20,10 @@ var firstSeatHoldArguments = []string{"hold", "--show", "1", "--section-id", "0"
 func TestCommandWithTheRecordRefusesAReplacedRegion(t *testing.T) {
 	t.Parallel()
 	d, earlierPath := deployReplacedRegion(t)
+	node, credentialPath := d.cluster.Replicas[0], d.getCredentialPath("admin")
 	for _, arguments := range [][]string{
+		append([]string{"--timeout", "3s", "--addresses", node.ClientAddress, "--credential", credentialPath},
+			firstSeatHoldArguments...),
 		append([]string{"--timeout", "3s"}, firstSeatHoldArguments...),
 		{"tail", "--timeout", "3s"},
 		{"list", "shows", "--timeout", "3s"},

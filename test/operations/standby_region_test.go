@@ -214,7 +214,8 @@ func TestEachAcknowledgedHoldIsKeptOrListedAsLost(t *testing.T) {
 		d.startNode(id)
 	}
 	d.waitUntilFenced(east)
-	changes := d.runCommand(0, "tail") + d.runCommand(0, "tail", "--lost")
+	requireText(t, d.runCommand(1, "tail", "--lost"), "only with --no-old-disk")
+	changes := d.runCommand(0, "tail") + d.runCommand(0, "tail", "--lost", "--no-old-disk")
 	for section := range loadClientCount {
 		for seat := range load.acknowledgedCount[section].Load() {
 			text := fmt.Sprintf(`"section_id":%d,"seat_index":%d,"state":"held"`, section, seat)

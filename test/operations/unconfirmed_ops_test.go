@@ -36,7 +36,7 @@ func TestLostListHasTheUnconfirmedOpsOfAMinority(t *testing.T) {
 	d.forceQuorum(ids[0], ids[2])
 	d.startNode(ids[1])
 	d.waitUntilFenced(ids[1:2])
-	changes := d.runCommand(0, "tail") + d.runCommand(0, "tail", "--lost")
+	changes := d.runCommand(0, "tail") + d.runCommand(0, "tail", "--lost", "--no-old-disk")
 	for section := range loadClientCount {
 		for seat := range load.acknowledgedCount[section].Load() {
 			text := fmt.Sprintf(`"section_id":%d,"seat_index":%d,"state":"held"`, section, seat)

@@ -47,9 +47,9 @@ func (r *Replica) IsInHistory(id wire.HistoryID) bool { return r.protocol.IsInHi
 // GetServedFork is vsr.Replica.GetServedFork.
 func (r *Replica) GetServedFork() wire.HistoryID { return r.protocol.GetServedFork() }
 
-// GetInheritedLogs collects vsr.Replica.IterateInheritedLogs.
-func (r *Replica) GetInheritedLogs() map[wire.HistoryID]int {
-	return maps.Collect(r.protocol.IterateInheritedLogs)
+// GetVoterLogs collects vsr.Replica.IterateVoterLogs.
+func (r *Replica) GetVoterLogs() map[wire.HistoryID]wire.VoterLog {
+	return maps.Collect(r.protocol.IterateVoterLogs)
 }
 
 // HandleServedFork is vsr.Replica.HandleServedFork.

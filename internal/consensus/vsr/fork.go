@@ -75,6 +75,9 @@ func (r *Replica) followFork() {
 
 // stopVoting ends the verification and every shortcut to the next one.
 func (r *Replica) stopVoting() {
+	if r.hasWatermark && r.isHistoryReplaced() {
+		r.metadata.HadWatermarkAtReplacement = true
+	}
 	r.revokeVerification()
 	r.discardSeal()
 	r.recovery.hasClaimed, r.recovery.isFounder = false, false

@@ -11,27 +11,42 @@ import (
 
 // recordInheritedLog precedes each other change of enterFork.
 func (r *Replica) recordInheritedLog(record *wire.ForkRecord) {
-	earlierCounts, counts := r.metadata.InheritedVoterCounts, &r.metadata.InheritedVoterCounts
-	clear(counts[:])
+	ownLog, earlierLogs, logs := r.getVoterLog(), r.metadata.InheritedLogs, &r.metadata.InheritedLogs
+	clear(logs[:])
+	r.metadata.HadWatermarkAtReplacement = false
 	index := slices.IndexFunc(record.GetForks(), func(fork wire.Fork) bool {
 		return fork.ParentID == r.metadata.HistoryID
 	})
 	if index < 0 {
 		return
 	}
-	copy(counts[index+1:], earlierCounts[:])
-	// A founder is the disk that the operator has chosen without its verification, so it may be an old copy.
-	isCurrent := record.Founders[r.Index] != r.incarnation || r.hasWatermark || r.recovery.preparation.hadWatermark ||
-		!record.Forks[index].MayLoseRequests
-	if r.isVoter(r.Index) && !r.HasLostLog() && isCurrent {
-		counts[index] = uint8(r.membership.Voters.GetCount())
+	copy(logs[index+1:], earlierLogs[:])
+	ownLog.IsCurrent = ownLog.IsCurrent || !record.Forks[index].MayLoseRequests
+	// For a founder, the operator has had the choice to exclude an old copy.
+	if ownLog.VoterCount > 0 && (ownLog.IsCurrent || record.Founders[r.Index] != r.incarnation) {
+		logs[index] = ownLog
 	}
 }
 
-// IterateInheritedLogs visits each ancestor as whose voter this disk has kept every op, with its number of voters.
-func (r *Replica) IterateInheritedLogs(yield func(id wire.HistoryID, voterCount int) bool) {
+// getVoterLog describes the log of the present history. It is zero for a learner, for a damaged log, and if a later
+// epoch with other voters may have begun.
+func (r *Replica) getVoterLog() wire.VoterLog {
+	if !r.isVoter(r.Index) || r.HasLostLog() || r.IsEpochEnding() {
+		return wire.VoterLog{}
+	}
+	return wire.VoterLog{
+		Epoch: r.membership.GetEpoch(), VoterCount: uint8(r.membership.Voters.GetCount()),
+		IsCurrent: r.hasWatermark || r.recovery.preparation.hadWatermark || r.metadata.HadWatermarkAtReplacement,
+	}
+}
+
+// IterateVoterLogs visits the present history and each ancestor, if this disk has kept every op as its voter.
+func (r *Replica) IterateVoterLogs(yield func(id wire.HistoryID, log wire.VoterLog) bool) {
+	if log := r.getVoterLog(); log.VoterCount > 0 && !yield(r.metadata.HistoryID, log) {
+		return
+	}
 	for index, fork := range r.GetForkRecord().GetForks() {
-		if count := r.durableMetadata.InheritedVoterCounts[index]; count > 0 && !yield(fork.ParentID, int(count)) {
+		if log := r.durableMetadata.InheritedLogs[index]; log.VoterCount > 0 && !yield(fork.ParentID, log) {
 			return
 		}
 	}

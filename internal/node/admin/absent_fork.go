@@ -11,6 +11,9 @@ import (
 // A replica that has missed a fork looks like one of the latest history. Every path of a recovery asks
 // describeAbsentFork whether it continues such a history.
 
+// maxAbandonedIDCount limits RecoveryRecord.AbandonedIDs to the latest ones.
+const maxAbandonedIDCount = 64
+
 // PendingFork is a forced quorum that a recovery has requested, and has seen neither refused nor serving.
 type PendingFork struct {
 	ID wire.HistoryID `json:"history_id"`
@@ -18,6 +21,43 @@ type PendingFork struct {
 	LatestID       wire.HistoryID `json:"latest_history_id"`
 	InitiatorIndex int            `json:"initiator_index"`
 	Voters         []int          `json:"voters"`
+	// EarlierPauseOp, unless 0, is the first op of the earliest fork that this one continues and no run has reported.
+	EarlierPauseOp uint64 `json:"earlier_pause_op,omitzero"`
+}
+
+// findEarlierPauseOp returns the EarlierPauseOp of a fork of the history of parent.
+func (record *RecoveryRecord) findEarlierPauseOp(parent *replica.Status) uint64 {
+	if !record.isPending(parent.HistoryID) {
+		return 0
+	}
+	return record.FindFirstPauseOp(parent)
+}
+
+// FindFirstPauseOp returns the op from which the history of status has the pauses that no run has reported, or 0.
+func (record *RecoveryRecord) FindFirstPauseOp(status *replica.Status) uint64 {
+	for _, fork := range record.PendingForks {
+		if fork.ID == status.HistoryID && fork.EarlierPauseOp > 0 {
+			return min(fork.EarlierPauseOp, status.ForkOp+1)
+		}
+	}
+	if status.MayHaveLostRequests {
+		return status.ForkOp + 1
+	}
+	return 0
+}
+
+// addAbandonedIDs records latestID and the pending forks, except those that a fork of parent continues.
+func (record *RecoveryRecord) addAbandonedIDs(parent *replica.Status, latestID wire.HistoryID) {
+	ids := []wire.HistoryID{latestID}
+	for _, fork := range record.PendingForks {
+		ids = append(ids, fork.ID)
+	}
+	for _, id := range ids {
+		if id != parent.HistoryID && id != parent.ParentHistoryID && !slices.Contains(record.AbandonedIDs, id) {
+			record.AbandonedIDs = append(slices.Clip(record.AbandonedIDs), id)
+		}
+	}
+	record.AbandonedIDs = record.AbandonedIDs[max(len(record.AbandonedIDs)-maxAbandonedIDCount, 0):]
 }
 
 // isSettledBy reports whether the history of status is the fork, continues it, or has replaced it and served.
@@ -29,6 +69,11 @@ func (f PendingFork) isSettledBy(status *replica.Status) bool {
 // isPending reports whether an unfinished recovery has requested the history id.
 func (record *RecoveryRecord) isPending(id wire.HistoryID) bool {
 	return slices.ContainsFunc(record.PendingForks, func(fork PendingFork) bool { return fork.ID == id })
+}
+
+// hasPendingSuccessor reports whether an unfinished recovery has requested a history that replaces id.
+func (record *RecoveryRecord) hasPendingSuccessor(id wire.HistoryID) bool {
+	return slices.ContainsFunc(record.PendingForks, func(fork PendingFork) bool { return fork.ID.IsSuccessorOf(id) })
 }
 
 // describeAbsentFork names the evidence that a history which no running replica has may have replaced that of status,

@@ -88,17 +88,20 @@ func (r *Recovery) checkAbsentForkOfRegion() error {
 	return nil
 }
 
-// isKnownToBeLatest takes the status of a history whose voters are promotedIDs. That is the latest if every replica has
-// it, or if it is the result of the last recovery in the record and nothing shows a successor.
+// isKnownToBeLatest takes the status of a history whose voters are promotedIDs. That is the latest if nothing shows a
+// successor, and it is the result of the last recovery in the record or every replica has it. The replicas refute no
+// evidence of a successor, because they may have lost that one and been refilled.
 func (r *Recovery) isKnownToBeLatest(status *replica.Status) bool {
+	if r.DiffersFromListedVoters(status) || r.describeAbsentFork(status) != "" ||
+		r.options.Record.hasPendingSuccessor(status.HistoryID) || r.survey.checkIsLatest(status.HistoryID) != nil {
+		return false
+	}
 	hasOtherHistory := func(report NodeReport) bool {
 		return report.Status == nil || report.Status.Replica.HistoryID != status.HistoryID
 	}
 	record := r.options.Record
 	isRecorded := record.HistoryID == status.HistoryID || record.isPending(status.HistoryID)
-	return status.MayHaveLostRequests && isRecorded && !r.DiffersFromListedVoters(status) &&
-		r.describeAbsentFork(status) == "" && r.survey.checkIsLatest(status.HistoryID) == nil ||
-		!slices.ContainsFunc(r.survey.Replicas, hasOtherHistory)
+	return status.MayHaveLostRequests && isRecorded || !slices.ContainsFunc(r.survey.Replicas, hasOtherHistory)
 }
 
 // WaitForPromotedMembership returns the members of the promoted history once a majority of the region has synced it.

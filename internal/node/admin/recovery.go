@@ -44,6 +44,8 @@ type RecoveryRecord struct {
 	SelectedOp   uint64         `json:"selected_op,omitzero"`
 	// PendingForks were requested after HistoryID had served.
 	PendingForks []PendingFork `json:"pending_forks,omitempty"`
+	// AbandonedIDs may have served, and a requested fork replaces them without continuing them.
+	AbandonedIDs []wire.HistoryID `json:"abandoned_history_ids,omitempty"`
 }
 
 // Recovery is one run of TrustDisk or PromoteRegion.
@@ -81,6 +83,9 @@ type TrustResult struct {
 
 // DescribeAbsentReplicas has one line for each replica whose log the recovery has not seen.
 func (r *Recovery) DescribeAbsentReplicas() string { return r.survey.describeAbsentReplicas() }
+
+// GetRecord returns the record with the forks that the recovery has requested.
+func (r *Recovery) GetRecord() *RecoveryRecord { return &r.options.Record }
 
 // selectParent sets parentID, if the history and the log of every running replica are known.
 func (r *Recovery) selectParent() (err error) {
@@ -181,10 +186,12 @@ func (r *Recovery) requestFork(ctx context.Context, initiator *NodeStatus, hasSe
 	options.ID = wire.NewForkHistoryID(rand.Uint64(), latestID, time.Now().UnixNano())
 	fork := PendingFork{
 		ID: options.ID, LatestID: options.LatestID, InitiatorIndex: initiator.Node.Index, Voters: r.promotedIDs,
+		EarlierPauseOp: r.options.Record.findEarlierPauseOp(parent),
 	}
 	if fork.Voters == nil {
 		fork.Voters = parent.Membership.Voters
 	}
+	r.options.Record.addAbandonedIDs(parent, options.LatestID)
 	r.options.Record.PendingForks = append(slices.Clone(earlierForks), fork)
 	r.saveRecord()
 	// The end of the retries must not cancel the call, whose refusal withdraws the fork.

@@ -53,6 +53,13 @@ func (r *Recovery) selectHistoryToTrust() error {
 	case primary.ForkOp == 0:
 		return fmt.Errorf("%s is the primary of a majority, which verifies the other replicas without that risk",
 			r.survey.Primary)
+	// The replicas of a promotion may have lost it and been refilled, so they do not refute the cluster file.
+	case r.DiffersFromListedVoters(primary) && !r.options.Record.isPending(r.parentID) &&
+		r.survey.checkIsLatest(r.parentID) == nil:
+		return cmp.Or(r.survey.unknownLogError, r.abandonAbsentFork(r.describeListedVoters(primary)))
+	case r.options.Record.hasPendingSuccessor(r.parentID) && r.survey.checkIsLatest(r.parentID) == nil:
+		return cmp.Or(r.survey.unknownLogError,
+			r.abandonAbsentFork("an unfinished packlog recover may have begun a later history"))
 	}
 	return cmp.Or(r.survey.checkIsLatest(r.parentID), r.checkRepetition(primary))
 }

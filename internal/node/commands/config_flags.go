@@ -68,20 +68,21 @@ func (f *configFlags) checkDefaultCluster(cluster *config.Cluster) error {
 	return nil
 }
 
-// LoadExpectedClusterID returns the ID that the nodes at explicit addresses must have, or zero for any. It is that of
-// a cluster file that is named at least as explicitly as the addresses. Only that of the environment may be absent.
-func (f *configFlags) LoadExpectedClusterID(hasAddressFlag bool) (clusterID [16]byte, err error) {
+// LoadExpectedClusterID returns the ID that the nodes at explicit addresses must have and their earliest history, or
+// zeros for any. They are those of a cluster file that is named at least as explicitly as the addresses. Only that of
+// the environment may be absent.
+func (f *configFlags) LoadExpectedClusterID(hasAddressFlag bool) (clusterID, minHistoryID [16]byte, err error) {
 	if !f.HasConfigFlag() && (hasAddressFlag || os.Getenv(configVariable) == "") {
-		return clusterID, nil
+		return clusterID, minHistoryID, nil
 	}
 	cluster, err := f.LoadCluster()
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && !f.HasConfigFlag():
-		return clusterID, nil
+		return clusterID, minHistoryID, nil
 	case err != nil:
-		return clusterID, err
+		return clusterID, minHistoryID, err
 	}
-	return cluster.ClusterID, nil
+	return cluster.ClusterID, cluster.GetRecoveredHistoryID(), nil
 }
 
 func (f *configFlags) addOverrideFlag(command *cobra.Command) {

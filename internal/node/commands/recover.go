@@ -133,13 +133,14 @@ func finishRecovery(
 		saveErr = editor.finishEdit(nil)
 	}
 	printTrustResult(output, result)
-	saveRecoveryRecord(output, client.GetCluster(), admin.RecoveryRecord{HistoryID: result.Primary.HistoryID})
-	if primary := result.Primary; primary.MayHaveLostRequests &&
+	record, historyID := recovery.GetRecord(), result.Primary.HistoryID
+	if pauseOp := record.FindFirstPauseOp(result.Primary); pauseOp > 0 &&
 		client.GetCluster().Application.String() == wire.DefaultApplication {
 		fmt.Fprintf(output, "Acknowledged requests may be lost, so that history began with a pause of the open sales, "+
-			"which this lists:\n  packlog tail --from %x-%d-0 --operation set_sale_state\n",
-			primary.HistoryID[:4], primary.ForkOp+1)
+			"which this lists:\n  packlog tail --from %x-%d-0 --operation set_sale_state\n", historyID[:4], pauseOp)
 	}
+	saveRecoveryRecord(output, client.GetCluster(),
+		admin.RecoveryRecord{HistoryID: historyID, AbandonedIDs: record.AbandonedIDs})
 	return saveErr
 }
 

@@ -130,7 +130,7 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 		status.HeadOp, status.IsIsolated = core.GetHeadOp(), core.IsIsolated()
 		status.Generations = new(core.GetGenerations())
 		members := core.GetMembershipStatus()
-		status.IsStandby, status.InheritedLogs = core.IsStandby(), core.GetInheritedLogs()
+		status.IsStandby, status.VoterLogs = core.IsStandby(), core.GetVoterLogs()
 		status.Epoch, status.IsChangingMembers = members.Epoch, members.IsChanging
 		status.VoterCount, status.ReplicaCount = len(members.Voters), len(members.Voters)
 		if status.IsLearner = !slices.Contains(members.Voters, h.options.Index); status.IsLearner {

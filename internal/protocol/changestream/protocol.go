@@ -85,9 +85,8 @@ type Status struct {
 	// Forks holds the histories that forced quorums have ended, the latest first, and at most MaxForkCount. Unlike a
 	// restore, a fork adds no op.
 	Forks []EarlierHistory `json:"forks,omitempty"`
-	// InheritedLogs has the number of voters of each of those histories, if this disk was one of them and has brought
-	// its complete log into the fork.
-	InheritedLogs map[wire.HistoryID]int `json:"inherited_logs,omitempty"`
+	// VoterLogs has those of HistoryID and Forks as whose voter this disk has kept every op. Version 0.5 omits it.
+	VoterLogs map[wire.HistoryID]wire.VoterLog `json:"voter_logs,omitempty"`
 	// Restores holds the histories that the catalog has as restored, the latest first, and at most MaxForkCount.
 	Restores []EarlierHistory `json:"restores,omitempty"`
 

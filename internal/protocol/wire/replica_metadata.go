@@ -27,9 +27,20 @@ type ReplicaMetadata struct {
 	Membership Membership
 	// SuccessorID is a fork that has served without the end of this log, or zero.
 	SuccessorID HistoryID
-	// InheritedVoterCounts has the number of voters of each ParentID of ForkRecord, if this disk was one of them and
-	// has brought its complete log into the fork. Otherwise the element is 0.
-	InheritedVoterCounts [MaxForkCount]uint8
+	// HadWatermarkAtReplacement says that the disk was no old copy when it stopped voting for SuccessorID.
+	HadWatermarkAtReplacement bool
+	// InheritedLogs has an element for each ParentID of ForkRecord. It is zero unless this disk was a voter of that
+	// history and has brought its complete log into the fork.
+	InheritedLogs [MaxForkCount]VoterLog
+}
+
+// VoterLog describes the undamaged log of a voter of a replaced history.
+type VoterLog struct {
+	// Epoch is the last that the disk knew, and VoterCount is that of Epoch.
+	Epoch      uint64 `json:"epoch"`
+	VoterCount uint8  `json:"voter_count"`
+	// IsCurrent says that the disk is known to be no old copy.
+	IsCurrent bool `json:"is_current"`
 }
 
 // GetLostPosition returns LostView and LostOp.

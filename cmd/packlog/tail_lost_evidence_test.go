@@ -1,0 +1,70 @@
+package main
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+var (
+	lostRootID    = wire.HistoryID{1}
+	lostSiblingID = wire.NewForkHistoryID(1<<16, lostRootID, 0)
+	lostCurrentID = wire.NewForkHistoryID(2<<16, lostSiblingID, 0)
+)
+
+// newFollowerStatus is that of a replica which has brought log, unless it is zero, into the fork of lostRootID.
+func newFollowerStatus(log wire.VoterLog) changestream.Status {
+	status := changestream.Status{HistoryID: &lostCurrentID, Forks: []changestream.EarlierHistory{{ID: lostRootID}}}
+	if log.VoterCount > 0 {
+		status.VoterLogs = map[wire.HistoryID]wire.VoterLog{lostRootID: log}
+	}
+	return status
+}
+
+// checkLostList takes the statuses of regions of 3 replicas.
+func checkLostList(t *testing.T, options surveyOptions, statuses ...changestream.Status) error {
+	cluster := &config.Cluster{}
+	for index := range statuses {
+		cluster.Replicas = append(cluster.Replicas, config.Node{Region: []string{"east", "west"}[index/3]})
+	}
+	survey, err := surveyHistories(cluster, statuses, options)
+	require.NoError(t, err)
+	return survey.checkIsComplete()
+}
+
+func TestLostListCountsOnlyCurrentUndamagedLogsOfTheLastEpoch(t *testing.T) {
+	current := newFollowerStatus(wire.VoterLog{Epoch: 2, VoterCount: 3, IsCurrent: true})
+	rebooted := newFollowerStatus(wire.VoterLog{Epoch: 2, VoterCount: 3})
+	demoted := newFollowerStatus(wire.VoterLog{Epoch: 1, VoterCount: 3, IsCurrent: true})
+	damaged := changestream.Status{HistoryID: &lostRootID, IsRecovering: true, Epoch: 2, VoterCount: 3}
+	withFlag := surveyOptions{excludesOldDisks: true}
+	require.NoError(t, checkLostList(t, surveyOptions{}, current, current))
+	require.NoError(t, checkLostList(t, withFlag, current, rebooted))
+	require.ErrorText(t, checkLostList(t, surveyOptions{}, current, rebooted), "too few voters")
+	require.ErrorText(t, checkLostList(t, withFlag, current, demoted), "too few voters")
+	require.ErrorText(t, checkLostList(t, withFlag, current, damaged), "too few voters")
+}
+
+func TestLostListFailsWithoutTheReplicasOfAReplacedPromotion(t *testing.T) {
+	east, refilled := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true}), newFollowerStatus(wire.VoterLog{})
+	var silent changestream.Status
+	require.ErrorText(t, checkLostList(t, surveyOptions{}, east, east, east, refilled, silent, silent), "do not answer")
+	options := surveyOptions{abandonedIDs: []wire.HistoryID{lostSiblingID}}
+	require.ErrorText(t, checkLostList(t, options, east, east, east, refilled, refilled, refilled),
+		lostSiblingID.String())
+}
+
+// West has served lostSiblingID, has lost its disks, and was refilled. The command has no record.
+func TestKnownBugLostListOmitsAnUnrecordedPromotion(t *testing.T) {
+	east, refilled := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true}), newFollowerStatus(wire.VoterLog{})
+	var violation error
+	if checkLostList(t, surveyOptions{}, east, east, east, refilled, refilled, refilled) == nil {
+		violation = errors.New("the list counts as complete without the changes of the promotion")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
