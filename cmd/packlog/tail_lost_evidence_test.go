@@ -51,7 +51,8 @@ func TestLostListCountsOnlyCurrentUndamagedLogsOfTheLastEpoch(t *testing.T) {
 }
 
 func TestLostListFailsWithoutTheReplicasOfAReplacedPromotion(t *testing.T) {
-	east, refilled := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true}), newFollowerStatus(wire.VoterLog{})
+	east := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true})
+	refilled := newFollowerStatus(wire.VoterLog{})
 	var silent changestream.Status
 	require.ErrorText(t, checkLostList(t, surveyOptions{}, east, east, east, refilled, silent, silent), "do not answer")
 	options := surveyOptions{abandonedIDs: []wire.HistoryID{lostSiblingID}}
@@ -61,7 +62,8 @@ func TestLostListFailsWithoutTheReplicasOfAReplacedPromotion(t *testing.T) {
 
 // West has served lostSiblingID, has lost its disks, and was refilled. The command has no record.
 func TestKnownBugLostListOmitsAnUnrecordedPromotion(t *testing.T) {
-	east, refilled := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true}), newFollowerStatus(wire.VoterLog{})
+	east := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true})
+	refilled := newFollowerStatus(wire.VoterLog{})
 	var violation error
 	if checkLostList(t, surveyOptions{}, east, east, east, refilled, refilled, refilled) == nil {
 		violation = errors.New("the list counts as complete without the changes of the promotion")

@@ -141,7 +141,8 @@ func isAccounted(id wire.HistoryID, statuses []changestream.Status, excludesOldD
 	}
 	var accountedCount, voterCount int
 	for _, status := range statuses {
-		if log, exists := status.VoterLogs[id]; exists && log.Epoch == lastEpoch && (log.IsCurrent || excludesOldDisks) {
+		log, exists := status.VoterLogs[id]
+		if exists && log.Epoch == lastEpoch && (log.IsCurrent || excludesOldDisks) {
 			accountedCount, voterCount = accountedCount+1, int(log.VoterCount)
 		}
 	}

@@ -103,7 +103,9 @@ func TestListIsIncompleteIfOnlyRemovedReplicasMayHaveTheReplacedHistory(t *testi
 	rootID := wire.HistoryID{1}
 	currentID := wire.NewForkHistoryID(1<<16, rootID, 0)
 	current := changestream.Status{HistoryID: &currentID, Forks: []changestream.EarlierHistory{{ID: rootID}}}
-	replaced := changestream.Status{HistoryID: &rootID, IsIsolated: true, VoterCount: 1, VoterLogs: newVoterLogs(rootID, 1)}
+	replaced := changestream.Status{
+		HistoryID: &rootID, IsIsolated: true, VoterCount: 1, VoterLogs: newVoterLogs(rootID, 1),
+	}
 	cluster := &config.Cluster{Replicas: []config.Node{{Role: config.RoleRemoved}, {}, {}}}
 	survey, err := surveyHistories(cluster, []changestream.Status{{}, current, current}, surveyOptions{})
 	require.NoError(t, err)
