@@ -63,7 +63,7 @@ func (l *Log) GetOldestRefillableOp() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch {
-	case !l.oldestReadable.followsLostSegment && !l.isResetGapRefillable():
+	case !l.isLastGapALoss() && !l.isResetGapRefillable():
 		return l.findOldestOp()
 	case l.segments[0].followsLostSegment || l.segments[0] == l.oldestReadable:
 		return 1

@@ -80,12 +80,26 @@ func (l *Log) isResetGapRefillable() bool {
 	return len(catalog.SubtractOpRanges(gap, l.view.catalog.GetRequiredRanges())) == 0
 }
 
+// isLastGapALoss reports whether oldestReadable follows a lost segment, or the recycled marker of a Reset. In a log
+// that is the only copy of the required ops, no other segment is recycled. The caller holds mutex.
+func (l *Log) isLastGapALoss() bool {
+	successor := l.oldestReadable
+	if successor.followsLostSegment {
+		return true
+	} else if successor != l.segments[0] || successor.previousSequence == 0 || successor.truncateOp == 0 ||
+		successor.followsReset() || !l.options.KeepsUnarchivedOps || l.HasArchive() {
+		return false
+	}
+	gap := []catalog.OpRange{{FirstOp: 1, LastOp: successor.truncateOp}}
+	return len(catalog.SubtractOpRanges(gap, l.view.catalog.GetRequiredRanges())) == 0
+}
+
 // planRefill leaves r without a successor unless the last gap of the log is a loss with ops that the catalog
 // requires, or isResetGapRefillable.
 func (l *Log) planRefill(r *segmentRefill) error {
 	l.mutex.Lock()
 	successor, committedOp, view := l.oldestReadable, l.committedOp, l.view
-	isLoss := successor.followsLostSegment && !successor.followsReset()
+	isLoss := l.isLastGapALoss() && !successor.followsReset()
 	isResetGap := l.isResetGapRefillable()
 	var previous segment
 	if index := slices.Index(l.segments, successor); index > 0 {

@@ -134,3 +134,24 @@ func TestRecycledPartOfARefillIsNoLoss(t *testing.T) {
 		t.Fatal("the log counts as shortened by a loss")
 	}
 }
+
+func TestLogRefillsAGapWhoseMarkerIsRecycled(t *testing.T) {
+	for seed := range uint64(20) {
+		random, fileSystem := newRandom(seed), vfs.NewMemoryFileSystem(testBlockSize, seed)
+		options := Options{SegmentSize: 4096, KeepsUnarchivedOps: true}
+		storage := openStorage(t, fileSystem, options)
+		require.NoError(t, storage.WriteMetadata(Metadata{HistoryID: wire.HistoryID{1}}))
+		prepares := buildChainWithRules(random, wire.RulesVersion4+wire.RulesVersion(seed%2), 90)
+		installCheckpoint(t, storage, prepares[39].PrepareHeader)
+		require.NoError(t, storage.Close())
+		storage = openStorage(t, fileSystem, options)
+		appendEach(t, storage, prepares[40:])
+		storage.Log.SetReclaimableOp(40)
+		if storage.Log.runMaintenance(); storage.Log.segments[0].followsReset() {
+			t.Fatalf("the oldest segment is %+v, expected no marker", storage.Log.segments[0].segmentDescriptor)
+		}
+		require.NoError(t, storage.Close())
+		storage = refillWithRestarts(t, random, fileSystem, prepares, []int{0, 2000}[seed/2%2])
+		requireIntactDirectory(t, storage, fileSystem)
+	}
+}

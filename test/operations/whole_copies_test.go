@@ -7,16 +7,19 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/s3test"
@@ -416,4 +419,21 @@ func TestLostCopyOfAStoreIsFilledOnceItHasItsID(t *testing.T) {
 	d.waitUntilHealthy()
 	d.waitUntilCommitsAreArchived()
 	d.requireStoreHasEvents(d.getMachineStore(id), load.getEventCount())
+}
+
+func TestRemovalNoticesThatACountedStoreIsRemoved(t *testing.T) {
+	t.Parallel()
+	first, second := t.TempDir(), t.TempDir()
+	d := deployCluster(t, 3, 0, eventLogFlag, fmt.Sprintf("archive_stores=[%q,%q]", first, second))
+	d.appendTextEvent("before the move")
+	d.moveArchiveStore(t.TempDir(), d.getReplicaIDs()...)
+	adminClient := admin.NewClient(d.cluster, d.loadCredential(credentials.AdminClientName))
+	defer adminClient.Close()
+	state, err := adminClient.ProposeSystemOp(t.Context(), system.Op{Barrier: &system.Barrier{}})
+	require.NoError(t, err)
+	removal := admin.Removal{Stores: slices.DeleteFunc(slices.Clone(state.Catalog.Stores),
+		func(store catalog.Store) bool { return store.URL != second })}
+	require.NoError(t, adminClient.CheckCountedStores(t.Context(), &state.Catalog, removal))
+	d.runCommand(0, "archive", "remove", first)
+	require.ErrorText(t, adminClient.CheckCountedStores(t.Context(), &state.Catalog, removal), first)
 }

@@ -24,24 +24,29 @@ const (
 // copyVerification reads one copy of each required op, and of a checkpoint from which that can be replayed.
 type copyVerification struct {
 	feed *Feed
-	// verified has been read without an error.
-	verified coverage
-	firstErr error
-	pacer    storage.Pacer
+	// verified has been read without an error, and stored is what has been read from the stores.
+	verified, stored coverage
+	// listedRanges are replayable by the names in the stores. The log may recycle those, so it is no copy of them.
+	listedRanges []catalog.OpRange
+	firstErr     error
+	pacer        storage.Pacer
 }
 
 // verifyCopies answers a query with RangesToRead. remaining has the stores that count.
 func (f *Feed) verifyCopies(
 	ctx context.Context, query changestream.CopyQuery, remaining *catalog.Catalog,
 ) (report changestream.CopyReport, _ error) {
-	v := &copyVerification{feed: f, verified: coverage{bases: []replayBase{{}}}}
+	empty := coverage{bases: []replayBase{{}}}
+	v := &copyVerification{feed: f, verified: empty, stored: empty}
 	v.pacer.BytesPerSecond = verificationBytesPerSecond
 	for round := range maxVerificationRoundCount {
 		previousRanges := report.UnreplayableRanges
 		v.firstErr = nil
 		v.readCopies(ctx, query, remaining, round == 0)
 		extent, _ := f.getExtent()
-		missing := extent.OmitRestoredGaps().FindMissingRanges(v.verified.findReplayableRanges(), query.LastOp)
+		damaged := catalog.SubtractOpRanges(v.listedRanges, v.stored.findReplayableRanges())
+		intact := catalog.SubtractOpRanges(v.verified.findReplayableRanges(), damaged)
+		missing := extent.OmitRestoredGaps().FindMissingRanges(intact, query.LastOp)
 		report.UnreplayableRanges = catalog.IntersectOpRanges(query.RangesToRead, missing)
 		if len(report.UnreplayableRanges) == 0 || slices.Equal(previousRanges, report.UnreplayableRanges) {
 			break
@@ -68,31 +73,44 @@ func (v *copyVerification) readCopies(
 			v.firstErr = err
 		}
 	}
-	listed := f.getLocalCoverage().join(newCoverage(&listing.log)).join(coverage{ranges: listing.getRestoreRanges()})
+	restored := coverage{ranges: listing.getRestoreRanges()}
+	archived := newCoverage(&listing.log).join(restored).join(coverage{bases: []replayBase{{}}})
+	listed := f.getLocalCoverage().join(archived)
+	v.listedRanges = archived.findReplayableRanges()
 	ops := catalog.OpRange{FirstOp: 1, LastOp: query.LastOp}
 	if bases := listed.findBases(query.RangesToRead[0].FirstOp); len(bases) > 0 && isFirstRound {
 		ops.FirstOp = bases[len(bases)-1].op + 1
 	}
-	v.addRanges(listing.getRestoreRanges()...)
+	v.verified, v.stored = v.verified.join(restored), v.stored.join(restored)
 	v.readLog(ctx, ops) // The log comes first, because it may be recycled.
-	// The stores may have an abandoned branch from the oldest op of the log on.
-	for _, file := range storage.TruncateFiles(listing.log.Files, max(listing.logFirstOp, 1)-1) {
-		if ctx.Err() != nil || len(v.findUnread(catalog.IntersectOpRanges([]catalog.OpRange{ops},
-			[]catalog.OpRange{file.GetOps()}))) == 0 {
+	v.readFiles(ctx, listing, ops)
+	readBases := func(bases []replayBase, read *coverage) {
+		for _, base := range bases {
+			next := []catalog.OpRange{{FirstOp: base.op + 1, LastOp: base.op + 1}}
+			isUseful := len(catalog.SubtractOpRanges(next, read.ranges)) == 0 && len(read.findBases(base.op+1)) == 0
+			if isUseful && base.op < query.LastOp && ctx.Err() == nil {
+				v.readBase(listing, base)
+			}
+		}
+	}
+	readBases(archived.bases, &v.stored)
+	readBases(listed.bases, &v.verified)
+}
+
+func (v *copyVerification) readFiles(ctx context.Context, listing *archiveListing, ops catalog.OpRange) {
+	for _, file := range listing.log.Files {
+		needed := catalog.IntersectOpRanges([]catalog.OpRange{ops}, []catalog.OpRange{file.GetOps()})
+		if ctx.Err() != nil || len(catalog.SubtractOpRanges(needed, v.stored.ranges)) == 0 {
 			continue
 		}
 		prepares, err := file.ReadPrepares()
 		if v.recordObjectError(storedObject{file: file}, err); len(prepares) > 0 {
-			v.addRanges(catalog.OpRange{FirstOp: file.FirstOp, LastOp: prepares[len(prepares)-1].Op})
+			read := []catalog.OpRange{{FirstOp: file.FirstOp, LastOp: prepares[len(prepares)-1].Op}}
+			v.stored = v.stored.join(coverage{ranges: read})
+			// The stores may have an abandoned branch from the oldest op of the log on.
+			v.addRanges(catalog.SubtractOpRanges(read, []catalog.OpRange{newOpenRange(listing.logFirstOp)})...)
 		}
 		v.pacer.WaitForTurn(file.RawSize)
-	}
-	for _, base := range listed.bases {
-		isUseful := len(v.findUnread([]catalog.OpRange{{FirstOp: base.op + 1, LastOp: base.op + 1}})) == 0 &&
-			len(v.verified.findBases(base.op+1)) == 0
-		if isUseful && base.op < query.LastOp && ctx.Err() == nil {
-			v.readBase(listing, base)
-		}
 	}
 }
 
@@ -140,7 +158,10 @@ func (v *copyVerification) readBase(listing *archiveListing, base replayBase) {
 		v.firstErr = cmp.Or(v.firstErr, err)
 	}
 	if err == nil {
-		v.verified = v.verified.join(coverage{bases: []replayBase{base}})
+		read := coverage{bases: []replayBase{base}}
+		if v.verified = v.verified.join(read); base.archived != nil {
+			v.stored = v.stored.join(read)
+		}
 	}
 }
 

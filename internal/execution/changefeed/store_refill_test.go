@@ -409,3 +409,45 @@ func TestCopyCheckCallsNoOpOfTheLogMissing(t *testing.T) {
 		t.Fatalf("%v are missing, although the log has them", report.MissingRanges)
 	}
 }
+
+func TestVerificationReadsTheObjectsWhoseOpsTheLogHas(t *testing.T) {
+	f := newCatalogFixture(t)
+	files, err := storage.ListArchive(f.getStore())
+	require.NoError(t, err)
+	file := files[len(files)-1]
+	if oldestOp := f.Source.Storage.Log.GetOldestOp(); oldestOp > file.FirstOp {
+		t.Fatalf("the log starts at op %d, expected it to have the ops of %s", oldestOp, file.GetName())
+	}
+	require.NoError(t, os.Truncate(filepath.Join(f.archive.String(), file.GetName()), 100))
+	report, err := f.feed.CheckCopies(t.Context(), changestream.CopyQuery{
+		HistoryID: f.Source.Storage.GetHistoryID(), LastOp: f.State.Head.Op, Stores: f.catalog.Stores,
+		RangesToRead: []catalog.OpRange{{FirstOp: 1, LastOp: f.State.Head.Op}},
+	})
+	require.NoError(t, err)
+	if _, err := file.Read(f.getStore()); err != nil || len(report.UnreplayableRanges) > 0 {
+		t.Fatalf("the report is %+v and the read fails with %v, expected a repaired object", report, err)
+	}
+}
+
+func TestVerificationCountsNoLocalCopyInPlaceOfACorruptCheckpoint(t *testing.T) {
+	f := newCatalogFixture(t)
+	f.commitPrepares(1)
+	f.flushChanges()
+	f.WriteCheckpoint()
+	base := storage.ArchivedCheckpoint{HistoryID: f.Source.Storage.GetHistoryID(), Op: f.State.Head.Op}
+	f.commitPrepares(3)
+	f.flushChanges()
+	f.commitDueEdits()
+	files, err := storage.ListArchive(f.getStore())
+	require.NoError(t, err)
+	require.NoError(t, f.getStore().DeleteObject(files[0].GetName()))
+	require.NoError(t, os.WriteFile(filepath.Join(f.archive.String(), base.GetName()), []byte("corrupt"), 0o600))
+	report, err := f.feed.CheckCopies(t.Context(), changestream.CopyQuery{
+		HistoryID: base.HistoryID, LastOp: f.State.Head.Op, Stores: f.catalog.Stores,
+		RangesToRead: []catalog.OpRange{{FirstOp: base.Op + 1, LastOp: f.State.Head.Op}},
+	})
+	require.NoError(t, err)
+	if missing := report.UnreplayableRanges; len(missing) != 1 || missing[0].FirstOp != base.Op+1 {
+		t.Fatalf("the report is %+v, expected no copy of op %d", report, base.Op+1)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/execution/system"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/storeurl"
@@ -36,6 +37,26 @@ func (c *Client) VerifyRemainingCopies(
 			return c.fetchCopyAnswer(ctx, id, query)
 		}, func(answers []copyAnswer) bool { return checkRemainingCopies(query.RangesToRead, answers) == nil })
 	return checkRemainingCopies(query.RangesToRead, answers)
+}
+
+// CheckCountedStores fails if the cluster has forgotten a store of counted that removal keeps. Of two removals that
+// overlap, the later one notices the other if it calls this after its commit.
+func (c *Client) CheckCountedStores(ctx context.Context, counted *catalog.Catalog, removal Removal) error {
+	if len(counted.Stores) == 0 {
+		return nil
+	}
+	state, err := c.ProposeSystemOp(ctx, system.Op{Barrier: &system.Barrier{}})
+	if err != nil {
+		return err
+	}
+	for _, store := range removal.findRemainingStores(counted) {
+		present, exists := state.Catalog.FindStore(store.Location)
+		isKept := exists && (present.ID == store.ID || store.ID.IsZero())
+		if !isKept && !slices.Contains(removal.ReplicaIndexes, store.ReplicaIndex) {
+			return fmt.Errorf("another command has removed the archive %s, which this one has counted", store.URL)
+		}
+	}
+	return nil
 }
 
 // waitForSilence returns once id has given no status for timeout, or ctx has ended.

@@ -195,6 +195,10 @@ archive is removed.`,
 // removeStores keeps the entries that are in use. Without them, the catalog would take the first store that is added
 // again, which may be an empty one, for the start of the archive.
 func (s *catalogSession) removeStores(ctx context.Context, removal admin.Removal) error {
+	_, membership, err := s.client.WaitForMembership(ctx)
+	if err != nil {
+		return err
+	}
 	usedStores, err := s.client.CheckRemoval(ctx, &s.Catalog, removal)
 	if err != nil {
 		return err
@@ -207,13 +211,19 @@ func (s *catalogSession) removeStores(ctx context.Context, removal admin.Removal
 	if err := checkKeptStores(keptStores, edit.Stores, s.client); err != nil {
 		return err
 	}
-	ctx, cancel, err := s.verifyCopies(s.client, &s.Catalog, admin.Removal{
-		Stores: edit.Stores, AllowedOps: removal.AllowedOps,
-	})
+	counted, verified := s.Catalog, admin.Removal{Stores: edit.Stores, AllowedOps: removal.AllowedOps}
+	ctx, cancel, err := s.verifyCopies(s.client, &counted, verified)
 	defer cancel()
-	if err == nil {
-		err = s.commitEdit(ctx, catalog.Edit{RemoveStores: &edit})
+	if err != nil {
+		return err
 	}
+	err = commitRemoval(func() error { return s.commitEdit(ctx, catalog.Edit{RemoveStores: &edit}) }, func() error {
+		_, present, err := s.client.WaitForMembership(ctx)
+		if err == nil && present.Epoch != membership.Epoch {
+			err = fmt.Errorf("the members have changed from epoch %d to %d", membership.Epoch, present.Epoch)
+		}
+		return cmp.Or(err, s.client.CheckCountedStores(ctx, &counted, verified))
+	})
 	if err != nil {
 		return err
 	}

@@ -207,6 +207,7 @@ func (e *memberEditor) issueCertificates(ctx context.Context, indexes []int) err
 
 func (e *memberEditor) removeMembers(ctx context.Context, indexes []int, allowedOps catalog.OpRange) error {
 	members := e.omitRole(indexes, config.RoleRemoved)
+	checkCopies := func() error { return nil }
 	if len(members) > 0 {
 		state, err := e.client.ProposeSystemOp(ctx, system.Op{Barrier: &system.Barrier{}})
 		removal := admin.Removal{ReplicaIndexes: members, AllowedOps: allowedOps}
@@ -222,11 +223,15 @@ func (e *memberEditor) removeMembers(ctx context.Context, indexes []int, allowed
 		if err != nil {
 			return err
 		}
+		// The epoch of each change excludes another removal of members.
+		checkCopies = func() error { return e.client.CheckCountedStores(ctx, &state.Catalog, removal) }
 	}
-	err := e.changeVoters(ctx, nil, members)
-	if err == nil && len(members) > 0 {
-		err = e.applyChange(ctx, wire.MembershipChange{Remove: members})
-	}
+	err := commitRemoval(func() error {
+		if err := e.changeVoters(ctx, nil, members); err != nil || len(members) == 0 {
+			return err
+		}
+		return e.applyChange(ctx, wire.MembershipChange{Remove: members})
+	}, checkCopies)
 	if err := e.finishEdit(err); err != nil || e.cluster.CredentialsDirectory == "" {
 		return err
 	}
