@@ -31,6 +31,8 @@ type archiver struct {
 	openCount uint64
 	// isListingDue says that the recycling of the oldest segment waits only for a new listing.
 	isListingDue bool
+	// listingDueTime is the start of that wait, or the last recycling during it.
+	listingDueTime time.Time
 	// finalPrepares are committed, and follow the committed ops of the log.
 	finalPrepares []*wire.Prepare
 	isAbandoned   bool

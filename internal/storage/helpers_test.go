@@ -40,6 +40,7 @@ func buildChain(random *rand.Rand, parent wire.PrepareHeader, view uint64, count
 	var prepares []*wire.Prepare
 	for range count {
 		header := wire.PrepareHeader{Parent: parent.Checksum, View: view, Op: parent.Op + 1, Commit: parent.Op}
+		header.RulesVersion = parent.RulesVersion
 		prepare := wire.NewPrepare(header, [][]byte{drawBytes(random, 1+random.IntN(400))})
 		prepares, parent = append(prepares, prepare), prepare.PrepareHeader
 	}

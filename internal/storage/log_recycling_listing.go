@@ -15,6 +15,8 @@ const (
 	// minRecyclingListingInterval and listedObjectsPerSecond bound the work of those listings.
 	minRecyclingListingInterval = 100 * time.Millisecond
 	listedObjectsPerSecond      = 5000
+	// maxRecyclingListingWait is how long a log over its disk limit accepts writes while it waits for a listing.
+	maxRecyclingListingWait = time.Second
 )
 
 // recyclingListing is the part of an uploader that serves archiver.isListingDue.
@@ -37,14 +39,23 @@ func (l *Log) isListedInStore(s *segment) bool {
 }
 
 // setIsListingDue ends the use of all confirmedRanges. The caller holds mutex.
-func (l *Log) setIsListingDue(isDue bool) {
+func (l *Log) setIsListingDue(isDue, hasRecycled bool) {
 	for _, u := range l.archiver.uploaders {
 		u.confirmedRanges = nil
 	}
 	if isDue && !l.archiver.isListingDue {
 		l.wakeUploaders()
 	}
+	if l.options.UseGoroutines && (hasRecycled || !l.archiver.isListingDue) {
+		l.archiver.listingDueTime = time.Now()
+	}
 	l.archiver.isListingDue = isDue
+}
+
+// isListingOverdue reports that no listing has allowed a recycling in time. The caller holds mutex.
+func (l *Log) isListingOverdue() bool {
+	return l.options.UseGoroutines && l.archiver.isListingDue &&
+		time.Since(l.archiver.listingDueTime) > maxRecyclingListingWait
 }
 
 func (l *Log) isListingDue() bool {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -97,5 +98,55 @@ func TestOpsOfARemovedStoreAreNotArchived(t *testing.T) {
 			t.Fatalf("status is %+v with the stores %v, expected archived op %d", log.GetStatus(), stores, expectedOp)
 		}
 		stores = nil
+	}
+}
+
+// slowListingArchive blocks each listing while listingMutex is locked.
+type slowListingArchive struct {
+	vfs.FileSystem
+	listingMutex sync.RWMutex
+}
+
+func (a *slowListingArchive) List() ([]string, error) {
+	a.listingMutex.RLock()
+	defer a.listingMutex.RUnlock()
+	return a.FileSystem.List()
+}
+
+func TestLogIsFullWhileAListingKeepsItOverItsDiskLimit(t *testing.T) {
+	archive := &slowListingArchive{FileSystem: vfs.NewMemoryFileSystem(testBlockSize, 2)}
+	storage := openStorage(t, &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10},
+		Options{SegmentSize: 4096, Archives: storetest.NewStores(archive), UseGoroutines: true})
+	defer storage.Close()
+	log, prepares := storage.Log, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000)
+	for ; log.GetStatus().Bytes < 170<<10; prepares = prepares[1:] {
+		require.NoError(t, log.Append(prepares[:1]))
+	}
+	head := log.GetHead()
+	log.MarkCommitted(head)
+	waitUntil(t, "the log is archived", func() bool { return log.GetStatus().ArchivedOp == head.Op })
+	func() {
+		archive.listingMutex.Lock()
+		defer archive.listingMutex.Unlock()
+		log.SetReclaimableOp(head.Op)
+		waitUntil(t, "the log is full", func() bool { return log.GetSpace().IsFull })
+	}()
+	waitUntil(t, "the log has space", func() bool { return !log.GetSpace().IsFull && log.GetOldestOp() > 1 })
+}
+
+func TestLogIsFullBeforeAStalledStoreCountsAsFailing(t *testing.T) {
+	archive := &slowListingArchive{FileSystem: vfs.NewMemoryFileSystem(testBlockSize, 2)}
+	archive.listingMutex.Lock()
+	storage := openStorage(t, &smallDisk{vfs.NewMemoryFileSystem(testBlockSize, 1), 200 << 10},
+		Options{SegmentSize: 4096, Archives: storetest.NewStores(archive), UseGoroutines: true})
+	defer storage.Close()
+	defer archive.listingMutex.Unlock()
+	log, prepares := storage.Log, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 3000)
+	for ; log.GetStatus().Bytes < 170<<10; prepares = prepares[1:] {
+		require.NoError(t, log.Append(prepares[:1]))
+	}
+	waitUntil(t, "the log is over its disk limit", func() bool { return log.GetSpace().IsOverDiskLimit })
+	if space := log.GetSpace(); !space.IsFull {
+		t.Fatalf("the space is %+v, expected a full log", space)
 	}
 }

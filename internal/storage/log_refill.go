@@ -24,6 +24,8 @@ type segmentRefill struct {
 	head wire.Position
 	// hasUnprovenOps says that data starts with ops of the previous file, which a lost one may have replaced.
 	hasUnprovenOps bool
+	// canShareSequence says that the log has wire.RulesVersion5, which allows parts.
+	canShareSequence bool
 	// limit outlasts each refill.
 	limit refillLimit
 }
@@ -119,11 +121,11 @@ func (l *Log) planRefill(r *segmentRefill) error {
 	if !isLoss && !isResetGap || !isRequired || successor.firstOp > committedOp {
 		return nil
 	}
-	if isResetGap { // Version 0.5 would let the new segment void successor, but cannot read a log with these rules.
-		last, err := l.readRecords(committedOp, committedOp, 0)
-		if len(last) == 0 || last[0].RulesVersion.GetLogPart() < wire.RulesVersion5 {
-			return err
-		}
+	// Version 0.5 would let a segment void the later ones with its sequence, but cannot read a log with these rules.
+	last, lastErr := l.readRecords(committedOp, committedOp, 0)
+	canShareSequence := len(last) > 0 && last[0].RulesVersion.GetLogPart() >= wire.RulesVersion5
+	if isResetGap && !canShareSequence {
+		return lastErr
 	}
 	next, readErr := l.readRecords(successor.firstOp, successor.firstOp, 0)
 	if len(next) == 0 { // The failed read has requested the repair of that record.
@@ -140,11 +142,10 @@ func (l *Log) planRefill(r *segmentRefill) error {
 	*r = segmentRefill{
 		successor: successor, end: wire.Position{Op: lastOp, Checksum: next[0].Parent},
 		head: wire.Position{Op: truncateOp}, limit: r.limit,
-		descriptor: descriptor,
+		descriptor: descriptor, canShareSequence: canShareSequence,
 	}
 	if r.limit.opCount > 0 && lastOp-truncateOp > r.limit.opCount {
-		r.restartAsPart(r.limit.opCount)
-		return nil
+		return r.restartAsPart(r.limit.opCount)
 	}
 	// A peer that has lost the previous file serves only the ops after it.
 	r.hasUnprovenOps = len(unproven) > 0
@@ -174,7 +175,13 @@ func (l *Log) describeRefilledSegment(successor *segment, truncateOp uint64) seg
 }
 
 // restartAsPart limits r to its last opCount ops. Its segment then follows a lost one with its own sequence.
-func (r *segmentRefill) restartAsPart(opCount uint64) {
+func (r *segmentRefill) restartAsPart(opCount uint64) error {
+	if !r.canShareSequence {
+		err := fmt.Errorf("the lost ops %d to %d exceed one log file, so their refill waits for rules version %d",
+			r.descriptor.firstOp, r.end.Op, wire.RulesVersion5)
+		*r = segmentRefill{limit: r.limit}
+		return err
+	}
 	d, keptOp := &r.descriptor, r.successor.previousTruncateOp
 	if r.successor.followsReset() {
 		keptOp = r.successor.truncateOp
@@ -183,6 +190,7 @@ func (r *segmentRefill) restartAsPart(opCount uint64) {
 	// Without a gap before it, the segments before the lost ones would seem to reach it.
 	d.firstOp, d.previousSequence, d.previousTruncateOp = d.truncateOp+1, d.sequence, min(keptOp, d.truncateOp-1)
 	r.data, r.head, r.hasUnprovenOps = nil, wire.Position{Op: d.truncateOp}, false
+	return nil
 }
 
 // readUnprovenPrepares returns the last op that source proves committed, and its intact prepares after that op.
@@ -223,8 +231,7 @@ func (r *segmentRefill) addPrepares(prepares []*wire.Prepare) error {
 		}
 		if len(r.data) > 0 && len(r.data)+len(prepare.Bytes) > cmp.Or(r.limit.byteCount, maxSegmentSize) {
 			r.limit.opCount = max((r.head.Op-r.descriptor.truncateOp)/4*3, 1)
-			r.restartAsPart(r.limit.opCount)
-			return nil
+			return r.restartAsPart(r.limit.opCount)
 		}
 		record := newRecordHeader(r.descriptor, len(r.data), r.head)
 		record.prepareSize, record.position, r.head = prepare.Size, prepare.GetPosition(), prepare.GetPosition()

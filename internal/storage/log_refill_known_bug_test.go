@@ -28,7 +28,7 @@ func TestKnownBugGapWithoutItsCheckpointIsNotRefilled(t *testing.T) {
 }
 
 func TestKnownBugLostPartOfARefillShowsOnlyWhenItIsRead(t *testing.T) {
-	fileSystem, prepares, segments := createReplacedLog(t, keptLogOptions)
+	fileSystem, prepares, segments := createReplacedLogWithRules(t, keptLogOptions, wire.RulesVersion5)
 	for _, segment := range segments {
 		require.NoError(t, fileSystem.Remove(getSegmentName(segment.fileNumber)))
 	}

@@ -97,7 +97,7 @@ func TestGapOfAStateTransferStaysIfItsRefillIsUselessOrPreventsARevert(t *testin
 }
 
 func TestLostFilesBeyondOneSegmentAreRefilledInParts(t *testing.T) {
-	original, prepares, segments := createReplacedLog(t, keptLogOptions)
+	original, prepares, segments := createReplacedLogWithRules(t, keptLogOptions, wire.RulesVersion5)
 	for seed := range uint64(100) {
 		random, fileSystem := newRandom(seed), original.Clone()
 		lostIndexes := random.Perm(len(segments))[:1+random.IntN(len(segments))]
@@ -117,7 +117,7 @@ func TestLostFilesBeyondOneSegmentAreRefilledInParts(t *testing.T) {
 }
 
 func TestRecycledPartOfARefillIsNoLoss(t *testing.T) {
-	fileSystem, prepares, segments := createReplacedLog(t, keptLogOptions)
+	fileSystem, prepares, segments := createReplacedLogWithRules(t, keptLogOptions, wire.RulesVersion5)
 	for _, segment := range segments {
 		require.NoError(t, fileSystem.Remove(getSegmentName(segment.fileNumber)))
 	}
@@ -151,7 +151,30 @@ func TestLogRefillsAGapWhoseMarkerIsRecycled(t *testing.T) {
 			t.Fatalf("the oldest segment is %+v, expected no marker", storage.Log.segments[0].segmentDescriptor)
 		}
 		require.NoError(t, storage.Close())
-		storage = refillWithRestarts(t, random, fileSystem, prepares, []int{0, 2000}[seed/2%2])
+		storage = refillWithRestarts(t, random, fileSystem, prepares, []int{0, 0, 0, 2000}[seed%4])
 		requireIntactDirectory(t, storage, fileSystem)
+	}
+}
+
+func TestRefillInPartsWaitsWhileARevertIsPossible(t *testing.T) {
+	fileSystem, prepares, segments := createReplacedLogWithRules(t, keptLogOptions, wire.RulesVersion4)
+	for _, segment := range segments {
+		require.NoError(t, fileSystem.Remove(getSegmentName(segment.fileNumber)))
+	}
+	storage := openStorage(t, fileSystem, keptLogOptions)
+	log := storage.Log
+	log.maintenance.refill.limit.byteCount = 2000
+	oldestOp := log.GetOldestOp()
+	refillFromPeer(t, log, prepares)
+	if log.GetOldestOp() != oldestOp {
+		t.Fatalf("the log starts at op %d with rules version 4, expected op %d", log.GetOldestOp(), oldestOp)
+	}
+	require.ErrorText(t, errors.New(log.GetStatus().MaintenanceError), "waits for rules version 5")
+	parent := prepares[len(prepares)-1].PrepareHeader
+	parent.RulesVersion = wire.RulesVersion5
+	appendEach(t, storage, buildChain(newRandom(4), parent, 2, 2))
+	refillFromPeer(t, log, prepares)
+	if log.GetOldestOp() != 1 {
+		t.Fatalf("the log starts at op %d with rules version 5, expected op 1", log.GetOldestOp())
 	}
 }

@@ -17,10 +17,16 @@ import (
 func createReplacedLog(
 	t *testing.T, options Options,
 ) (_ *vfs.MemoryFileSystem, prepares []*wire.Prepare, segments []*segment) {
+	return createReplacedLogWithRules(t, options, 0)
+}
+
+func createReplacedLogWithRules(
+	t *testing.T, options Options, rules wire.RulesVersion,
+) (_ *vfs.MemoryFileSystem, prepares []*wire.Prepare, segments []*segment) {
 	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
 	storage := openStorage(t, fileSystem, options)
 	require.NoError(t, storage.WriteMetadata(Metadata{HistoryID: wire.HistoryID{1}}))
-	prepares = buildChain(newRandom(1), wire.PrepareHeader{}, 1, 30)
+	prepares = buildChain(newRandom(1), wire.PrepareHeader{RulesVersion: rules}, 1, 30)
 	appendEach(t, storage, prepares)
 	appendEach(t, storage, buildChain(newRandom(2), prepares[29].PrepareHeader, 1, 1))
 	prepares = append(prepares, buildChain(newRandom(3), prepares[29].PrepareHeader, 2, 60)...)

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
@@ -175,6 +176,14 @@ func (l *Log) isAwaitingAnyStore(segmentBytes int64) bool {
 	return l.needsListing(segmentBytes) && l.countFailingStores() == len(l.archiver.uploaders)
 }
 
+// isAwaitingUpload reports whether no store has the oldest segment. A stalled store counts as failing only after
+// maxArchiveLag, which may be too late for the disk. The caller holds mutex.
+func (l *Log) isAwaitingUpload(segmentBytes int64) bool {
+	hasOldest := func(u *uploader) bool { return u.archivedOp >= l.segments[0].lastOp }
+	return len(l.segments) > 1 && !l.options.RecyclesUnarchivedOps && l.needsListing(segmentBytes) &&
+		!slices.ContainsFunc(l.archiver.uploaders, hasOldest)
+}
+
 // retireSegments removes the oldest segments from the log while it exceeds the retention.
 func (l *Log) retireSegments() {
 	l.mutex.Lock()
@@ -192,7 +201,7 @@ func (l *Log) retireSegments() {
 		l.segments = l.segments[1:]
 		m.retiredFileNumbers = append(m.retiredFileNumbers, oldest.fileNumber)
 	}
-	l.setIsListingDue(isListingDue)
+	l.setIsListingDue(isListingDue, len(l.segments) < segmentCount)
 	if len(l.segments) < segmentCount {
 		l.recycledArchivedOp = max(l.recycledArchivedOp, l.archiver.archivedOp)
 		l.updateOldestReadable()
@@ -200,7 +209,8 @@ func (l *Log) retireSegments() {
 	l.space.IsOverDiskLimit = l.diskLimitBytes != 0 && total > l.diskLimitBytes
 	awaitsArchive := l.isAwaitingArchive()
 	l.space.IsNearDiskLimit = l.diskLimitBytes != 0 && total > l.retentionLimitBytes/4*3 && !awaitsArchive
-	l.space.IsFull = l.space.IsOverDiskLimit && (awaitsArchive || l.isAwaitingAnyStore(total))
+	l.space.IsFull = l.space.IsOverDiskLimit &&
+		(awaitsArchive || l.isAwaitingAnyStore(total) || l.isListingOverdue() || l.isAwaitingUpload(total))
 	for _, segment := range l.segments[:max(0, len(l.segments)-maxIndexedSegmentCount)] {
 		if segment.lastOp <= l.reclaimableOp && segment.indexExpiry <= l.indexLoadCount {
 			segment.index, segment.isIndexed = nil, false
