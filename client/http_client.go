@@ -83,8 +83,9 @@ func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, erro
 func fetchFromAnyNode[T any](ctx context.Context, c *HTTPClient, path string) (*T, error) {
 	var failures []error
 	firstIndex := int(c.addressIndex.Load())
+	isClusterPinned := c.config.TLSConfig != nil || c.config.ClusterID != [16]byte{}
 	for offset := 0; offset < 2*len(c.config.Addresses) && ctx.Err() == nil; offset++ {
-		if offset == len(c.config.Addresses) && !c.histories.AdoptHistory(failures...) {
+		if offset == len(c.config.Addresses) && !c.histories.AdoptHistory(isClusterPinned, failures...) {
 			break
 		}
 		index, value := (firstIndex+offset)%len(c.config.Addresses), new(T)

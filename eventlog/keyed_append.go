@@ -119,7 +119,7 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 		if errors.Is(err, wire.ErrLimitExceeded) { // A later attempt that times out must not hide the limit.
 			refusal, err = err, nil
 		}
-		a.histories.AdoptHistory(lastFailures...)
+		a.histories.AdoptHistory(a.config.TLSConfig != nil || a.config.ClusterID != [16]byte{}, lastFailures...)
 		if !isFinal && (attempt+1)%len(addresses) == 0 {
 			select {
 			case <-time.After(keyedRetryDelay):

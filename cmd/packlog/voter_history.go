@@ -41,13 +41,21 @@ func findMinHistoryID(
 	return minID
 }
 
-// waitForFeedStatus repeats each call that has timed out. Its result names no history after a failure.
+// waitForFeedStatus repeats each call that has timed out, or has found a fork that does not serve yet, as just after
+// a pause. Its result names no history after a failure.
 func waitForFeedStatus(ctx context.Context, client *admin.Client, id config.NodeID) (status changestream.Status) {
+	const idleForkPollInterval = 100 * time.Millisecond
 	for {
 		startTime := time.Now()
+		status = changestream.Status{}
 		err := client.Call(ctx, id, http.MethodGet, changestream.StatusPath, &status)
-		if err == nil || ctx.Err() != nil || time.Since(startTime) < feedStatusTimeout {
+		isIdleFork := status.GetHistoryID().GetForkNumber() > 0 && (status.IsRecovering || status.IsIsolated)
+		if ctx.Err() != nil || !isIdleFork && (err == nil || time.Since(startTime) < feedStatusTimeout) {
 			return status
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(idleForkPollInterval):
 		}
 	}
 }

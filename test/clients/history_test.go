@@ -116,3 +116,32 @@ func TestRehearsalAtOneAddressCapturesNoClientWithoutAPinnedCluster(t *testing.T
 		}
 	})
 }
+
+// A forced quorum of a disk without metadata begins a history with another root in the same cluster.
+func TestClientWithAPinnedClusterFollowsANewRootBesideADeadNode(t *testing.T) {
+	firstID, laterID := wire.NewBootstrapHistoryID(1<<20, 4), wire.NewBootstrapHistoryID(2<<20, 4)
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		var hasForked atomic.Bool
+		var survivor atomic.Pointer[string]
+		addresses := startNodes(t, 2, func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.URL.Path == "/v1/gateways" && !hasForked.Load():
+				respondWithText(200, `{"cluster_id":"1","own_address":"","gateways":[]}`)(writer, request)
+			case !hasForked.Load():
+				respondInHistory(firstID, serveCall)(writer, request)
+			case request.Host != *survivor.Load():
+				closeConnection(writer, request)
+			case request.Header.Get(historyheader.Name) == historyheader.FormatValue(firstID):
+				refusal := respondWithError(421, historyheader.ErrorCode, "not_applied")
+				respondInHistory(laterID, refusal)(writer, request)
+			default:
+				respondInHistory(laterID, serveCall)(writer, request)
+			}
+		})
+		survivor.Store(&addresses[0])
+		d := startDriver(t, current, endpoints{httpAddresses: addresses, silenceTimeout: maxSilenceTimeout})
+		d.expectAnswer(t, "apply", object{"event": newHold()}, object{})
+		hasForked.Store(true)
+		d.expectAnswer(t, "apply", object{"event": newHold()}, object{})
+	})
+}

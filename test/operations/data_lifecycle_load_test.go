@@ -219,7 +219,7 @@ func (w *eventWorkload) requireAcknowledgedData(d *deployment) {
 	}
 	d.waitUntilCommitsAreArchived()
 	for _, expected := range recordsByHistory {
-		d.requireTailRecords(expected, "--archive", d.cluster.GetArchiveRoots()[0])
+		d.requireTailRecords(expected, "--archive", d.cluster.GetArchiveRoots()[0], expectAnyOpFlag)
 	}
 	d.requireTailRecords(recordsByHistory[newest.Offset.Cluster])
 	d.t.Logf("checked %d events", len(records))

@@ -108,6 +108,11 @@ export class HttpTransport {
       const cause = failures.get(index)?.cause;
       return cause instanceof HistoryMismatch ? cause.history : undefined;
     });
+    const { addresses, clusterId, secureContext } = this.settings;
+    // No rehearsal answers a caller that has TLS or a pinned cluster.
+    if ((secureContext ?? clusterId) !== undefined && failures.size === addresses.length) {
+      return histories.some((each) => each !== undefined && this.#adoptHistory(each, false));
+    }
     const [first] = histories;
     return first !== undefined && histories.every((each) => each?.id === first.id) && this.#adoptHistory(first, false);
   }

@@ -86,23 +86,31 @@ func (t *Tracker) CheckResponse(response *http.Response) error {
 
 // AdoptHistory takes the last failure at each address. If all name one other history, it moves there, as after a
 // restore, unless a fork has replaced that. An address that is merely down is no proof, since a rehearsal may have
-// taken another. It reports whether it has moved.
-func (t *Tracker) AdoptHistory(failures ...error) bool {
+// taken another. With isClusterPinned, by TLS or by its ID, no rehearsal answers, so such an address is ignored.
+// It reports whether it has moved.
+func (t *Tracker) AdoptHistory(isClusterPinned bool, failures ...error) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var id wire.HistoryID
-	for index, failure := range failures {
+	for _, failure := range failures {
 		mismatch, isMismatch := errors.AsType[*MismatchError](failure)
-		if !isMismatch || index > 0 && mismatch.ID != id {
+		if isMismatch = isMismatch && !mismatch.ID.IsZero(); isClusterPinned && failure != nil &&
+			(!isMismatch || t.isReplaced(mismatch.ID)) {
+			continue
+		} else if !isMismatch || !id.IsZero() && mismatch.ID != id {
 			return false
 		}
 		id = mismatch.ID
 	}
-	if id.IsZero() || t.current.IsSuccessorOf(id) || slices.Contains(t.abandoned, id) {
+	if id.IsZero() || t.isReplaced(id) {
 		return false
 	}
 	t.setCurrent(id)
 	return true
+}
+
+func (t *Tracker) isReplaced(id wire.HistoryID) bool {
+	return t.current.IsSuccessorOf(id) || slices.Contains(t.abandoned, id)
 }
 
 func (t *Tracker) setCurrent(id wire.HistoryID) {

@@ -33,7 +33,7 @@ func TestTrackerNeverReturnsToAReplacedHistory(t *testing.T) {
 			response.Header.Set(Name, FormatValue(step.id))
 		}
 		err := tracker.CheckResponse(response)
-		tracker.AdoptHistory(err)
+		tracker.AdoptHistory(false, err)
 		if (err == nil) != step.isAccepted || IsRefusal(err) || tracker.current != step.expectedID {
 			t.Fatalf("step %d has error %v and history %s, expected %+v", index, err, tracker.current, step)
 		}
@@ -45,16 +45,18 @@ func TestTrackerAdoptsOnlyAHistoryThatEveryAddressServes(t *testing.T) {
 	restored := &MismatchError{ID: wire.NewBootstrapHistoryID(2<<20, 4)}
 	other := &MismatchError{ID: wire.NewBootstrapHistoryID(3<<20, 4)}
 	for name, test := range map[string]struct {
-		failures  []error
-		isAdopted bool
+		failures            []error
+		isPinned, isAdopted bool
 	}{
-		"every address":      {[]error{restored, restored}, true},
-		"one that is down":   {[]error{restored, http.ErrServerClosed}, false},
-		"one without a call": {[]error{nil, restored}, false},
-		"two histories":      {[]error{restored, other}, false},
+		"every address":      {[]error{restored, restored}, false, true},
+		"one that is down":   {[]error{restored, http.ErrServerClosed}, false, false},
+		"one without a call": {[]error{nil, restored}, true, false},
+		"two histories":      {[]error{restored, other}, false, false},
+		"a pinned cluster":   {[]error{restored, http.ErrServerClosed}, true, true},
 	} {
 		tracker := Tracker{current: firstID, OnChange: func(_, _ [16]byte) {}}
-		if tracker.AdoptHistory(test.failures...) != test.isAdopted || (tracker.current != firstID) != test.isAdopted {
+		isAdopted := tracker.AdoptHistory(test.isPinned, test.failures...)
+		if isAdopted != test.isAdopted || (tracker.current != firstID) != test.isAdopted {
 			t.Errorf("%s: the history is %s, expected an adoption: %t", name, tracker.current, test.isAdopted)
 		}
 	}
@@ -64,7 +66,7 @@ func TestTrackerAdoptsOnlyAHistoryThatEveryAddressServes(t *testing.T) {
 func TestKnownBugRehearsalAtTheOnlyAddressCapturesAnUnpinnedCaller(t *testing.T) {
 	tracker := Tracker{current: wire.NewBootstrapHistoryID(1<<20, 4), OnChange: func(_, _ [16]byte) {}}
 	var violation error
-	if tracker.AdoptHistory(&MismatchError{ID: wire.NewBootstrapHistoryID(2<<20, 4)}) {
+	if tracker.AdoptHistory(false, &MismatchError{ID: wire.NewBootstrapHistoryID(2<<20, 4)}) {
 		violation = errors.New("the caller moves to the history of the rehearsal")
 	}
 	knownbug.ExpectFailure(t, violation)

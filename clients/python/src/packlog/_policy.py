@@ -156,8 +156,15 @@ class Policy:
         return Failure("wrong_history", message, may_apply=True, history=history)
 
     def follow_restore(self, refusals: RefusalTracker) -> None:
-        """Moves to another history that every node serves. A rehearsal may have the address of only some."""
-        if history := refusals.find_common_history(self.directory.nodes):
+        """Moves to another history that every node serves. A rehearsal may have the address of only some.
+
+        No rehearsal answers a client that has TLS or a pinned cluster, so one round of failures suffices for that.
+        """
+        if self.credential or _CLUSTER_HEADER in self._headers:
+            for history in refusals.list_histories(min(len(self.directory.nodes), _MAX_ROUND_SIZE)):
+                if self._histories.adopt_history(history, has_service=False):
+                    return
+        elif history := refusals.find_common_history(self.directory.nodes):
             self._histories.adopt_history(history, has_service=False)
 
     def describe_response(self, node: Node, response: Response) -> Failure:

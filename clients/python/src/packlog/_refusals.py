@@ -30,3 +30,7 @@ class RefusalTracker:
         """Returns the other history that the last attempt at each address has met, or an empty string."""
         histories = {self._histories.get(address, "") for address in addresses}
         return histories.pop() if len(histories) == 1 else ""
+
+    def list_histories(self, min_address_count: int) -> list[str]:
+        """Returns the other histories that the last attempts have met, once that many addresses have failed."""
+        return list(filter(None, self._histories.values())) if len(self._histories) >= min_address_count else []

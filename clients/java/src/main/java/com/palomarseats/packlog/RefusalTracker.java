@@ -22,6 +22,12 @@ final class RefusalTracker {
     return distinct.size() == 1 ? distinct.get(0) : "";
   }
 
+  /** Returns the other histories that the last attempts have met, once minNodeCount nodes have failed. */
+  List<String> listHistories(int minNodeCount) {
+    return histories.size() < minNodeCount
+        ? List.of() : histories.values().stream().filter(history -> !history.isEmpty()).toList();
+  }
+
   void recordFailure(Node node, AttemptException failure) {
     histories.put(node, failure.history);
     if (REFUSAL_CODES.contains(failure.code)) {

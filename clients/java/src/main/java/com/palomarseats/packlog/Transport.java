@@ -189,8 +189,19 @@ final class Transport {
     }
   }
 
-  /** Moves to another history that every node serves. A rehearsal may have the address of only some. */
+  /**
+   * Moves to another history that every node serves. A rehearsal may have the address of only some. None answers a
+   * client that has TLS or a pinned cluster, so one round of failures suffices for that.
+   */
   void followRestore(RefusalTracker refusals) {
+    if (credential != null || clusterId != null) {
+      for (String history : refusals.listHistories(Math.min(directory.listNodes().size(), MAX_ROUND_SIZE))) {
+        if (histories.adoptHistory(history, false)) {
+          break;
+        }
+      }
+      return;
+    }
     String history = refusals.findCommonHistory(directory.listNodes());
     if (!history.isEmpty()) {
       histories.adoptHistory(history, false);
