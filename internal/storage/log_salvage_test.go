@@ -121,3 +121,19 @@ func TestKnownBugSalvageOfAFullDiskEndsWithItsProcess(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestCorruptCheckpointIsDiscardedWithoutSpaceForTheSalvageFile(t *testing.T) {
+	fileSystem, storage, prepares := createLog(t, 1, 100)
+	name := getSegmentName(storage.Log.findSegment(1).fileNumber)
+	_, err := writeCheckpoint(storage, prepares[89].PrepareHeader, nil)
+	require.NoError(t, err)
+	require.NoError(t, storage.Close())
+	require.NoError(t, fileSystem.Remove(name))
+	storage = openStorage(t, fileSystem, testOptions)
+	fileSystem.SetCapacity(fileSystem.GetUsedBytes() + 32*testBlockSize)
+	require.NoError(t, storage.DiscardCheckpoint())
+	if recovered := storage.Recovered; recovered.Metadata.LostOp < 100 || len(recovered.Salvaged) == 0 {
+		t.Fatalf("LostOp is %d with %d salvaged prepares, expected at least 100 and 1",
+			recovered.Metadata.LostOp, len(recovered.Salvaged))
+	}
+}

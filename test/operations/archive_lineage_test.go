@@ -53,13 +53,13 @@ func TestSecondRestoreKeepsTheEventsOfTheRestoredCluster(t *testing.T) {
 
 	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", secondOffset, expectAnyOpFlag),
 		"second")
-	output := second.runCommand(1, "tail", "--archive", archive, "--from", keptOffset)
+	output := second.runCommand(1, "tail", "--archive", archive, "--from", keptOffset, expectAnyOpFlag)
 	if !strings.Contains(output, "kept") || strings.Contains(output, "mistake") {
 		t.Errorf("expected only the restored event in:\n%s", output)
 	}
 	requireText(t, second.runCommand(0, "tail", "--archive", archive, "--from", discardedOffset, expectAnyOpFlag),
 		"mistake")
-	requireSameOutput(t, second.runCommand(1, "tail", "--archive", archive), output)
+	requireSameOutput(t, second.runCommand(1, "tail", "--archive", archive, expectAnyOpFlag), output)
 	keptLine := strings.SplitAfter(output, "\n")[0]
 	requireSameOutput(t,
 		second.runCommand(0, "tail", "--archive", archive, "--to-op", strings.Split(keptOffset, "-")[1]), keptLine)

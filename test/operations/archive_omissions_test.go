@@ -32,7 +32,7 @@ func TestTailOmitsDiscardedEventsAfterAPruneOfTheRestoredHistory(t *testing.T) {
 	second.runCommand(0, "backup", backupPath+"2")
 	second.runCommand(0, "prune-archive", backupPath+"2", archive)
 
-	output := second.runCommand(1, "tail", "--archive", archive, "--from", keptOffset)
+	output := second.runCommand(1, "tail", "--archive", archive, "--from", keptOffset, expectAnyOpFlag)
 	if !strings.Contains(output, "kept") || strings.Contains(output, "mistake") {
 		t.Errorf("expected only the restored event in:\n%s", output)
 	}

@@ -1,7 +1,9 @@
 package operations_test
 
 import (
+	"bytes"
 	"net/http"
+	"os"
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
@@ -9,6 +11,17 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
+
+func TestStatusReportsChangedLimitsAsAProblem(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0)
+	content, err := os.ReadFile(d.getConfigPath())
+	require.NoError(t, err)
+	content = bytes.Replace(content, []byte("= 33554432"), []byte("= 67108864"), 1)
+	require.NoError(t, os.WriteFile(d.getConfigPath(), content, 0o600))
+	d.copyFiles(config.NewReplicaID(0))
+	d.waitForStatusText(exitCodeDegraded, "other [limits]")
+}
 
 func TestSeatsHeldBeforeALimitCount(t *testing.T) {
 	t.Parallel()

@@ -17,6 +17,11 @@ import (
 
 func (d *deployment) forceQuorum(ids ...config.NodeID) {
 	d.t.Helper()
+	d.forceQuorumWithFlags(ids)
+}
+
+func (d *deployment) forceQuorumWithFlags(ids []config.NodeID, flags ...string) {
+	d.t.Helper()
 	for _, id := range ids {
 		d.startNode(id)
 	}
@@ -28,7 +33,7 @@ func (d *deployment) forceQuorum(ids ...config.NodeID) {
 		}
 		return nil
 	})
-	requireText(d.t, d.runCommand(0, "recover", "--trust-disk"), "has begun")
+	requireText(d.t, d.runCommand(0, append([]string{"recover", "--trust-disk"}, flags...)...), "has begun")
 }
 
 // One disk is lost, one machine is absent, and the survivor starts last.

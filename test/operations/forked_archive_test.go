@@ -39,8 +39,8 @@ func TestToolsFollowAForcedQuorum(t *testing.T) {
 	expected := d.runCommand(0, "tail")
 	d.terminateEveryNode()
 
-	output := d.runCommand(1, "tail", "--archive", archive)
-	requireSameOutput(t, d.runCommand(1, "tail", "--archive", archive, "--from", keptOffset), output)
+	output := d.runCommand(1, "tail", "--archive", archive, expectAnyOpFlag)
+	requireSameOutput(t, d.runCommand(1, "tail", "--archive", archive, "--from", keptOffset, expectAnyOpFlag), output)
 	keptLines, message, _ := strings.Cut(output, "packlog:")
 	forkedLines := d.runCommand(0, "tail", "--archive", archive, expectedEnd,
 		"--from", requireSubmatch(t, message, `continues with --from (\S+),`))

@@ -72,7 +72,7 @@ func TestForcedQuorumWithAnEmptyDiskPausesTheSales(t *testing.T) {
 		d.powerOffMachine(id)
 	}
 	require.NoError(t, os.RemoveAll(d.getDataDirectory(ids[1])))
-	d.forceQuorum(ids[:2]...)
+	d.forceQuorumWithFlags(ids[:2], "--no-old-disk")
 	requireHoldStatus(t, d.connectToReplicas(ids[:2]), 0, reservation.StatusSalePaused)
 }
 
@@ -133,7 +133,8 @@ func TestForcedQuorumReplacesTheForkOfTheOperatorsRecord(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"history_id": "%s"}`, missedID), 0o600))
 
 	requireText(t, d.runCommand(1, "recover", "--trust-disk"), "with history "+missedID.String())
-	requireText(t, d.runCommand(0, "recover", "--trust-disk", "--abandon-inherited-log"), "has begun")
+	requireText(t, d.runCommand(0, "recover", "--trust-disk", "--abandon-inherited-log", "--no-old-disk"),
+		"has begun")
 	requireText(t, d.runCommand(0, "recover", "--trust-disk"), "no history was begun")
 	requireHoldStatus(t, d.connectToReplicas(d.getReplicaIDs()), 0, reservation.StatusSalePaused)
 	content, err := os.ReadFile(path)
@@ -199,7 +200,8 @@ func TestForcedQuorumOfNotifiedReplicasNeedsTheFlag(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(outdatedPath), "recovered-"+d.cluster.ClusterID.String())))
 	requireText(t, d.runCommand(1, "recover", "--trust-disk", "--config", outdatedPath), "has replaced history")
 
-	requireText(t, d.runCommand(0, "recover", "--trust-disk", "--abandon-inherited-log"), "the voters [0 1 2]")
+	requireText(t, d.runCommand(0, "recover", "--trust-disk", "--abandon-inherited-log", "--no-old-disk"),
+		"the voters [0 1 2]")
 	requireHoldStatus(t, d.connectToReplicas(east), 1, reservation.StatusSalePaused)
 	requireText(t, d.runCommand(1, "recover", "--trust-disk"), "no history was begun")
 }

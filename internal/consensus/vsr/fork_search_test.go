@@ -124,7 +124,9 @@ func (s *forkSearch) requestFork(node *testNode, promotedIDs []int) {
 		return
 	}
 	s.refusalCount++
-	require.NoError(s.t, node.ForceQuorum(ForkOptions{PromotedIDs: promotedIDs, AbandonsInheritedLog: true}))
+	require.NoError(s.t, node.ForceQuorum(ForkOptions{
+		PromotedIDs: promotedIDs, AbandonsInheritedLog: true, ExcludesOldDisks: true,
+	}))
 	s.expectLossFlag(node, true)
 }
 
