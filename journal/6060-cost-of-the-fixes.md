@@ -17,5 +17,19 @@ In the run with 244 ms, the load generator lagged by 79 ms, and the vCPUs waited
 | Peak, p50 / p99, ms | 33.4 / 705, 9.49 / 111, 8.04 / 190 | 9.46 / 116, 13.0 / 163, 5.43 / 153 |
 | Replica CPU per request at the peak, µs | 11.5, 12.1, 12.7 | 12.3, 11.8, 12.9 |
 
-**Result.** The ratio of the median CPU time of a whole run is 1.004 for `on_sale` and 0.99 for `tour`. The ranges of the latencies overlap, and are
+The later fixes were timed in the same way, with both workloads in each run:
+
+| Figure | 7491e622 | 16f38e71 |
+| --- | --- | --- |
+| Seconds that the vCPUs waited for the host | 104, 1.9, 8.1 | 73, 14, 2.0 |
+| `on_sale`, p50 / p99, ms | 5.08 / 45.7, 2.20 / 8.46, 2.26 / 11.0 | 3.94 / 92.6, 3.15 / 41.0, 2.73 / 13.8 |
+| `on_sale`, replica CPU per request, µs | 13.3, 14.7, 14.5 | 13.5, 14.0, 14.2 |
+| `tour`, opening, p50 / p99, ms | 45.9 / 639, 8.73 / 63.3, 8.23 / 42.0 | 26.9 / 449, 17.9 / 171, 7.51 / 36.1 |
+| `tour`, peak, p50 / p99, ms | 19.2 / 2406, 6.75 / 57.2, 6.24 / 57.0 | 10.8 / 120, 7.12 / 133, 5.48 / 127 |
+| `tour`, replica CPU per request at the peak, µs | 11.9, 12.4, 12.8 | 12.2, 12.7, 13.0 |
+
+No run had a violation, and the ratio of the median CPU time is 1.01. In the quiet runs the peak's p99 of the tour is about 127 ms instead of 57, and the p50 of
+`on_sale` 2.7 ms instead of 2.2. Neither is traced. The expiry of a hold has gained a record (7404) and a count (7001), and each log write a `statx` (7300).
+
+**Result of the first comparison.** The ratio of the median CPU time of a whole run is 1.004 for `on_sale` and 0.99 for `tour`. The ranges of the latencies overlap, and are
 too wide to show a small cost. Both scenarios use the Go client, so the fencing token of the Python and Java clients is not measured.

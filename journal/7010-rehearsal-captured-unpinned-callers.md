@@ -8,6 +8,8 @@ Found by a model-run test of the clients that follow a restore.
 **Cause.** The HTTP callers of all four languages took any other history after one round of failures, although the other addresses were merely down.
 
 **Fix.** They move only if the last attempt at every address has met the same other history.
+The first version required that of every caller. A model-run test then found that none followed a forced quorum of a disk without metadata, which has a new root and usually a dead address.
+No rehearsal answers a caller with TLS or a pinned cluster, so those keep the earlier rule (`TestClientWithAPinnedClusterFollowsANewRootBesideADeadNode`).
 
 **Tests.** `TestTrackerAdoptsOnlyAHistoryThatEveryAddressServes`, `TestRehearsalAtOneAddressCapturesNoClientWithoutAPinnedCluster`.
 

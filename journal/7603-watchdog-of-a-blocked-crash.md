@@ -17,5 +17,5 @@ the two expected failures. `TestWatchdogSparesARunningProcessWithABlockedStandar
 
 **Cost.** One thread, and two wakeups per second. A node also exits if a garbage collection stops it for 10 s while the reader of its log is stalled.
 
-**Not covered.** A regular file always polls as writable, so a trace to a stalled disk still waits for that disk. No test shows that. Like a stalled archive
+**Not covered.** A regular file always polls as writable, so a trace to a stalled disk still waits for that disk. `TestKnownBugCrashTraceToAStalledDiskBlocks` shows that. Like a stalled archive
 mount (553), such a wait is usually uninterruptible, and then `exit_group` would not end the process either.
