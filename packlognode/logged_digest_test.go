@@ -1,15 +1,25 @@
 package packlognode_test
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
+
+func moveCheckpoints(t *testing.T, sourceDirectory, targetDirectory string) {
+	paths, err := filepath.Glob(filepath.Join(sourceDirectory, "checkpoint-*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Rename(path, filepath.Join(targetDirectory, filepath.Base(path))))
+	}
+}
 
 // A power loss discards the unsynced content of results-digest on every replica, and the next build changes a rule.
 func TestReplicasCheckTheDigestInTheirLogsAfterAPowerLoss(t *testing.T) {
@@ -26,7 +36,14 @@ func TestReplicasCheckTheDigestInTheirLogsAfterAPowerLoss(t *testing.T) {
 	})
 	images := []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	for index, image := range images { // A graceful stop would write a checkpoint.
-		require.NoError(t, os.CopyFS(image, os.DirFS(f.cluster.GetDataDirectory(index))))
+		waitUntil(t, "no file is renamed during the copy", func() bool {
+			err := errors.Join(os.RemoveAll(image), os.CopyFS(image, os.DirFS(f.cluster.GetDataDirectory(index))))
+			if !errors.Is(err, os.ErrNotExist) {
+				require.NoError(t, err)
+			}
+			return err == nil
+		})
+		moveCheckpoints(t, image, t.TempDir()) // A checkpoint after the first event would leave no digest to compare.
 		require.NoError(t, os.Truncate(filepath.Join(image, "results-digest"), 0))
 	}
 	for index, process := range f.replicas {
@@ -49,5 +66,53 @@ func TestReplicasCheckTheDigestInTheirLogsAfterAPowerLoss(t *testing.T) {
 			}
 		}
 		return exitCount >= 2
+	})
+}
+
+// A start accepts changed results only without the file, so an interrupted replay must not create it.
+func TestDeletedResultsFileStaysAbsentUntilTheReplayEnds(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newApplication(sumMachine{}))
+	client := f.bootstrapAndConnect()
+	f.waitUntilAllVote()
+	f.submitAmount(client, 1)
+	f.compareStateHashes()
+	// The replay will start at these checkpoints, whose digest must not become the first record.
+	savedDirectories := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	for index, process := range f.replicas {
+		require.NoError(t, process.stop())
+		require.NoError(t, os.CopyFS(savedDirectories[index], os.DirFS(f.cluster.GetDataDirectory(index))))
+	}
+	for index := range f.replicas {
+		f.startReplica(index, f.application)
+	}
+	for range 3 {
+		f.submitAmount(client, 1)
+	}
+	f.compareStateHashes()
+	for index, process := range f.replicas {
+		directory := f.cluster.GetDataDirectory(index)
+		require.NoError(t, errors.Join(process.stop(), os.Remove(filepath.Join(directory, "results-digest"))))
+		moveCheckpoints(t, directory, t.TempDir())
+		moveCheckpoints(t, savedDirectories[index], directory)
+	}
+	f.startReplica(0, f.application)
+	waitUntil(t, "replica 0 has started", func() bool {
+		output, _ := f.runCommand("status", "--json") // The error is the health.
+		var status admin.ClusterStatus
+		require.NoError(t, json.Unmarshal([]byte(output), &status))
+		return status.Replicas[0].Status != nil && status.Replicas[0].Status.Replica != nil
+	})
+	require.NoError(t, f.replicas[0].stop())
+	path := filepath.Join(f.cluster.GetDataDirectory(0), "results-digest")
+	_, err := os.Stat(path)
+	require.ErrorIs(t, err, os.ErrNotExist, "")
+
+	for index := range f.replicas {
+		f.startReplica(index, f.application)
+	}
+	waitUntil(t, "replica 0 has recorded the results", func() bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Size() > 0
 	})
 }

@@ -119,7 +119,8 @@ type Config struct {
 
 	// EarlierResults is the last argument of RecordResults before this start. A replay must reproduce it.
 	EarlierResults executor.ResultsRecord
-	// ChecksLoggedResults makes it also reproduce the last digest in the log, if that covers a later op.
+	// ChecksLoggedResults makes it also reproduce the digest in the log that covers the highest op, if that is later.
+	// Without it, RecordResults is first called when the replay has reached the head of the log.
 	ChecksLoggedResults bool
 	// RecordResults, if set, is called on the replica's thread before the results of a later op are published.
 	RecordResults func(executor.ResultsRecord)

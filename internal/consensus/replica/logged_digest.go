@@ -1,11 +1,8 @@
 package replica
 
 import (
-	"math"
-
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage"
 )
 
 // loggedDigest is a wire.LoggedResults, and the op to which it refers. Unlike Config.EarlierResults it is synced.
@@ -15,11 +12,19 @@ type loggedDigest struct {
 	digest   uint32
 }
 
-// findLoggedDigest returns the last digest in log if it refers to an op after minOp, and otherwise zero. A digest
-// covers all earlier results, so a replay needs no other. It skips the unreadable records, which a repair replaces.
-func findLoggedDigest(log *storage.Log, minOp uint64) loggedDigest {
-	headOp := log.GetHead().Op
-	for op := headOp; op > minOp && headOp-op <= math.MaxUint8; op-- {
+// readableLog is the part of storage.Log that findLoggedDigest uses.
+type readableLog interface {
+	GetHead() wire.Position
+	GetOldestOp() uint64
+	Read(firstOp, lastOp uint64, maxBytes int) ([]*wire.Prepare, error)
+}
+
+// findLoggedDigest returns the digest in log that refers to the highest op after minOp, or zero. A digest covers all
+// earlier results, so a replay needs no other. It need not be the last one: during its own replay a primary logs
+// the digest of an earlier op, or none. The search skips the unreadable records, which a repair replaces.
+func findLoggedDigest(log readableLog, minOp uint64) (found loggedDigest) {
+	oldestOp := log.GetOldestOp()
+	for op := log.GetHead().Op; op > max(minOp+1, oldestOp); op-- {
 		witness, err := log.Read(op, op, 1)
 		if err != nil || witness[0].Results.Distance == 0 {
 			continue
@@ -27,13 +32,13 @@ func findLoggedDigest(log *storage.Log, minOp uint64) loggedDigest {
 		results := witness[0].Results
 		coveredOp := op - uint64(results.Distance)
 		if coveredOp <= minOp {
-			break
+			continue
 		}
 		if covered, err := log.Read(coveredOp, coveredOp, 1); err == nil {
-			return loggedDigest{op: coveredOp, checksum: covered[0].Checksum, digest: results.Digest}
+			found, minOp = loggedDigest{op: coveredOp, checksum: covered[0].Checksum, digest: results.Digest}, coveredOp
 		}
 	}
-	return loggedDigest{}
+	return found
 }
 
 // checkReplay is executor.ResultsRecord.CheckReplay for d.
@@ -57,4 +62,13 @@ func (r *Replica) findUnrecordedDigest() loggedDigest {
 		minOp = max(minOp, r.EarlierResults.Op)
 	}
 	return findLoggedDigest(r.Storage.Log, minOp)
+}
+
+// getMinRecordOp returns resultPublisher.minRecordOp. The next start compares the digests of the ops after the record,
+// so a replay that may differ from them must pass them before its first record.
+func (r *Replica) getMinRecordOp() uint64 {
+	if r.ChecksLoggedResults || r.RecordResults == nil || !r.Executor.CanResultsDiffer() {
+		return 0
+	}
+	return r.Storage.Log.GetHead().Op
 }

@@ -39,6 +39,8 @@ type resultPublisher struct {
 	recorded executor.ResultsRecord
 	// replayCheckOp is executionPipeline.minCheckpointOp. Before it, all replicas may agree on a changed rule.
 	replayCheckOp uint64
+	// minRecordOp is the lowest op of the first call of recordResults, unless the log ends earlier.
+	minRecordOp uint64
 
 	agreement resultAgreement
 	withheld  fifo.Queue[prepareResults]
@@ -100,8 +102,13 @@ func (p *resultPublisher) publishAgreed() {
 		p.agreement.getLatest().header.Op >= min(p.replayCheckOp, p.protocol.GetHead().Op) {
 		p.agreement.advanceAgreement()
 	}
-	if record := p.agreement.agreed.record; record.Op > p.recorded.Op && record.Digest != p.recorded.Digest {
-		p.recorded = record
+	record := p.agreement.agreed.record
+	if p.minRecordOp != 0 { // record.Op is that of the last result, which may precede an op with a logged digest.
+		record = newOpDigest(&p.agreement.agreed.header, record.Digest).record
+	}
+	if record.Op > p.recorded.Op && record.Digest != p.recorded.Digest &&
+		record.Op >= min(p.minRecordOp, p.protocol.GetHead().Op) {
+		p.recorded, p.minRecordOp = record, 0
 		if p.recordResults != nil {
 			p.recordResults(record)
 		}

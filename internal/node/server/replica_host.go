@@ -144,7 +144,9 @@ func (h *replicaHost) openCore() (err error) {
 		return err
 	}
 	directory := options.Cluster.GetDataDirectory(options.Index)
-	if h.resultsFile, err = openResultsFile(directory, h.loops[replica.WorkerSpool], options.Logger); err != nil {
+	isLogEmpty := h.storage.Log.GetHead().Op == 0
+	h.resultsFile, err = openResultsFile(directory, isLogEmpty, h.loops[replica.WorkerSpool], options.Logger)
+	if err != nil {
 		return err
 	}
 	h.history.GetResultsRecord = h.getAgreedResults

@@ -35,6 +35,8 @@ type resultsFile struct {
 	hasFailed bool
 	// wasAbsent says that the directory is new, or that the operator has deleted the file to accept other results.
 	wasAbsent bool
+	// isCreationPending says that the file stays absent until the first record, so that a restart accepts them too.
+	isCreationPending bool
 
 	mutex  sync.Mutex
 	record executor.ResultsRecord
@@ -44,7 +46,9 @@ type resultsFile struct {
 
 // openResultsFile reads the record in directoryPath, if there is one. The caller must call close after worker has
 // stopped.
-func openResultsFile(directoryPath string, worker *eventloop.Loop, logger *slog.Logger) (*resultsFile, error) {
+func openResultsFile(
+	directoryPath string, isLogEmpty bool, worker *eventloop.Loop, logger *slog.Logger,
+) (*resultsFile, error) {
 	directory, err := os.OpenRoot(directoryPath)
 	if err != nil {
 		return nil, err
@@ -53,7 +57,10 @@ func openResultsFile(directoryPath string, worker *eventloop.Loop, logger *slog.
 	f := &resultsFile{path: path, directory: directory, logger: logger, worker: worker}
 	content, err := directory.ReadFile(resultsFileName)
 	if f.wasAbsent = errors.Is(err, fs.ErrNotExist); f.wasAbsent {
-		err = f.createFile()
+		err, f.isCreationPending = nil, !isLogEmpty
+		if isLogEmpty {
+			err = f.createFile(nil)
+		}
 	}
 	if err != nil {
 		logger.Warn("only the log checks the results of a replay, because a file is inaccessible", "error", err)
@@ -66,9 +73,14 @@ func openResultsFile(directoryPath string, worker *eventloop.Loop, logger *slog.
 	return f, nil
 }
 
-// createFile syncs the name of an empty file, so that a power loss cannot pass for its deletion.
-func (f *resultsFile) createFile() error {
-	if err := f.directory.WriteFile(resultsFileName, nil, 0o600); err != nil {
+// createFile syncs the file and its name, so that a power loss neither passes for its deletion nor undoes one.
+func (f *resultsFile) createFile(content []byte) error {
+	file, err := f.directory.OpenFile(resultsFileName, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	directory, err := f.directory.Open(".")
@@ -132,6 +144,11 @@ func (f *resultsFile) flushRecord() (wasChanged bool) {
 
 // writeRecord does not truncate the file, so a kill leaves the previous record or the new one.
 func (f *resultsFile) writeRecord(record executor.ResultsRecord) error {
+	if f.isCreationPending {
+		err := f.createFile(encodeResultsRecord(record))
+		f.isCreationPending = err != nil
+		return err
+	}
 	file, err := f.directory.OpenFile(resultsFileName, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 
 func TestResultsAreNotWrittenToADirectoryThatReplacesTheirOwn(t *testing.T) {
 	directory, moved := t.TempDir(), filepath.Join(t.TempDir(), "moved")
-	file, err := openResultsFile(directory, nil, slog.New(slog.DiscardHandler))
+	file, err := openResultsFile(directory, true, nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer file.close()
 	require.NoError(t, os.Rename(directory, moved))
