@@ -48,11 +48,13 @@ func TestTrackerAdoptsOnlyAHistoryThatEveryAddressServes(t *testing.T) {
 		failures            []error
 		isPinned, isAdopted bool
 	}{
-		"every address":      {[]error{restored, restored}, false, true},
-		"one that is down":   {[]error{restored, http.ErrServerClosed}, false, false},
-		"one without a call": {[]error{nil, restored}, true, false},
-		"two histories":      {[]error{restored, other}, false, false},
-		"a pinned cluster":   {[]error{restored, http.ErrServerClosed}, true, true},
+		"every address":                {[]error{restored, restored}, false, true},
+		"one that is down":             {[]error{restored, http.ErrServerClosed}, false, false},
+		"one without a call":           {[]error{nil, restored}, true, false},
+		"two histories":                {[]error{restored, other}, false, false},
+		"unpinned, one without a call": {[]error{nil, restored}, false, false},
+		"pinned, two histories":        {[]error{restored, other}, true, false},
+		"a pinned cluster":             {[]error{restored, http.ErrServerClosed}, true, true},
 	} {
 		tracker := Tracker{current: firstID, OnChange: func(_, _ [16]byte) {}}
 		isAdopted := tracker.AdoptHistory(test.isPinned, test.failures...)
