@@ -1,4 +1,4 @@
-# 7507: The salvage omitted the end of a long log (K30; partly open)
+# 7507: The salvage omitted the end of a long log (K30)
 
 Found by a model-run test of logs that are damaged at different ops.
 
@@ -8,8 +8,7 @@ Found by a model-run test of logs that are damaged at different ops.
 
 **Fix.** The start writes the rest to one file per segment. The replica reads the file with its next op when its log has reached that.
 
-**What remains.** A disk without space for those files keeps only the first 256 MiB, and one without space for that only in memory.
-`TestKnownBugSalvageOfAFullDiskEndsWithItsProcess` shows the second. Not tried: hard links to the voided segments, as in [7501](7501-too-old-to-compare.md).
+A disk without space for those files is the subject of [8400](8400-salvage-of-a-full-disk.md).
 
 **Tests.** `TestSalvageKeepsTheEndOfALongLog`, `TestDamagedLogsAreMergedBeyondTheSalvageInMemory`, `TestSalvageOverflowSurvivesASecondDamageUntilTheLostPositionIsCleared`.
 

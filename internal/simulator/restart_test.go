@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,10 +90,15 @@ func TestDamagedLogsAreMergedBeyondTheSalvageInMemory(t *testing.T) {
 	}
 }
 
-func findStallAfterDamageAtDifferentOps(t *testing.T, isStartedTwice bool, maxSalvagedBytes int) (violation error) {
+func findStallAfterDamageAtDifferentOps(t *testing.T, isStartedTwice bool, maxSalvagedBytes int) error {
 	t.Helper()
 	p := newScriptedParameters(3, 2)
 	p.storage.MaxSalvagedBytes = maxSalvagedBytes
+	return findStallWithParameters(t, p, isStartedTwice)
+}
+
+func findStallWithParameters(t *testing.T, p parameters, isStartedTwice bool) (violation error) {
+	t.Helper()
 	runScript(t, p, func(s *simulation) {
 		startOp := len(s.oracle.log)
 		for range 10 {
@@ -132,4 +138,24 @@ func TestShortRebootAfterAnIdlePeriodProlongsNoTimeout(t *testing.T) {
 		s.startServers()
 		s.waitForProgress()
 	})
+}
+
+func TestDamagedLogsAreMergedOnFullDisksAfterASecondStart(t *testing.T) {
+	t.Parallel()
+	p := newScriptedParameters(3, 2)
+	p.storage.SegmentSize, p.storage.RetentionBytes = 4<<10, 1<<30
+	p.wrapDisk = func(node *replicaNode) vfs.FileSystem { return salvageRefusingDisk{node.disk.MemoryFileSystem} }
+	if err := findStallWithParameters(t, p, true); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// salvageRefusingDisk has no space for a copy of the salvaged prepares.
+type salvageRefusingDisk struct{ *vfs.MemoryFileSystem }
+
+func (d salvageRefusingDisk) Open(name string, create bool) (vfs.File, error) {
+	if create && strings.HasPrefix(name, "salvaged-") {
+		return nil, vfs.ErrNoSpace
+	}
+	return d.MemoryFileSystem.Open(name, create)
 }

@@ -48,11 +48,15 @@ func (s *logScan) moveUnreadableFile() error {
 // readSegmentFile is vfs.ReadFile with zeros in place of bad sectors, which makes their records corrupt. A start voids
 // the log after such a record, so an error that may pass, or that affects the whole device, is returned instead.
 func readSegmentFile(fileSystem vfs.FileSystem, fileNumber uint32, buffer []byte) ([]byte, error) {
-	data, err := vfs.ReadFile(fileSystem, getSegmentName(fileNumber), buffer)
+	return readFileWithBadSectors(fileSystem, getSegmentName(fileNumber), buffer)
+}
+
+func readFileWithBadSectors(fileSystem vfs.FileSystem, name string, buffer []byte) ([]byte, error) {
+	data, err := vfs.ReadFile(fileSystem, name, buffer)
 	if !errors.Is(err, syscall.EIO) {
 		return data, err
 	}
-	file, openErr := fileSystem.Open(getSegmentName(fileNumber), false)
+	file, openErr := fileSystem.Open(name, false)
 	if openErr != nil {
 		return nil, err
 	}

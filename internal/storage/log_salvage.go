@@ -20,10 +20,14 @@ const (
 
 // recoverSalvage sets state.Salvaged, and stores it before the metadata records state.Damage.
 func (s *Storage) recoverSalvage(state *directoryState) (err error) {
-	if !state.hasEarlierDamage || s.isDiskFull {
-		if err := s.removeSalvageOverflow(); err != nil {
+	s.hasSalvageFile = state.hasEarlierDamage || state.log.isDamaged
+	if !state.hasEarlierDamage {
+		if err := cmp.Or(s.removeSalvageOverflow(), s.removeSalvageFile()); err != nil {
 			return err
 		}
+	}
+	if s.isDiskFull && s.hasSalvageFile {
+		return s.linkSalvage(state)
 	}
 	if state.Salvaged, err = state.log.salvagePrepares(s.getMaxSalvagedBytes(), s.storeSalvageOverflow); err != nil {
 		return err
@@ -36,13 +40,12 @@ func (s *Storage) recoverSalvage(state *directoryState) (err error) {
 		if err := s.storeSalvageOverflow(overflow); err != nil {
 			return err
 		}
+		if len(state.Salvaged) == 0 {
+			return s.removeSalvageFile()
+		}
 	}
-	s.hasSalvageFile = state.hasEarlierDamage || state.log.isDamaged
-	if !state.hasEarlierDamage || len(state.Salvaged) == 0 || s.isDiskFull {
-		err = s.removeSalvageFile()
-	}
-	if err != nil || !hasNewPrepares || s.isDiskFull {
-		return err
+	if !hasNewPrepares {
+		return nil
 	}
 	return s.writeSalvageFile(salvageFileName, state.Salvaged)
 }
@@ -66,11 +69,14 @@ func readSalvageFile(fileSystem vfs.FileSystem, name string) (prepares []*wire.P
 		var prepare *wire.Prepare
 		if prepare, err = wire.ParsePrepare(data); err == nil {
 			data = data[prepare.Size:]
-			prepare.Bytes = bytes.Clone(prepare.Bytes)
-			prepares = append(prepares, prepare)
+			prepares = append(prepares, clonePrepare(prepare))
 		}
 	}
 	return prepares
+}
+
+func clonePrepare(prepare *wire.Prepare) *wire.Prepare {
+	return &wire.Prepare{PrepareHeader: prepare.PrepareHeader, Bytes: bytes.Clone(prepare.Bytes)}
 }
 
 // mergeSalvaged returns the distinct prepares after headOp in ascending order, and for one op the latest view first.
@@ -102,36 +108,49 @@ func (s *Storage) removeSalvageFile() error {
 	return cmp.Or(err, s.fileSystem.SyncDirectory())
 }
 
-// salvagePrepares returns the intact prepares after the first unreadable op, which openLog is about to void. It
-// passes those beyond maxBytes to storeOverflow, by segment.
+// salvagePrepares returns the prepares of forEachSalvagedSegment. It passes those beyond maxBytes to storeOverflow, by
+// segment.
 func (s *logScan) salvagePrepares(
 	maxBytes int, storeOverflow func([]*wire.Prepare) error,
-) (prepares []*wire.Prepare, err error) {
-	var data []byte
+) (salvaged []*wire.Prepare, err error) {
 	byteCount := 0
+	err = s.forEachSalvagedSegment(func(_ *segment, prepares []*wire.Prepare) error {
+		for index, prepare := range prepares {
+			if byteCount += len(prepare.Bytes) + recordHeaderSize; byteCount > maxBytes {
+				return storeOverflow(prepares[index:])
+			}
+			salvaged = append(salvaged, clonePrepare(prepare))
+		}
+		return nil
+	})
+	return salvaged, err
+}
+
+// forEachSalvagedSegment visits each segment with intact prepares after the first unreadable op, which openLog is about
+// to void. Their bytes are valid only during the call.
+func (s *logScan) forEachSalvagedSegment(visit func(*segment, []*wire.Prepare) error) (err error) {
+	var data []byte
 	for _, segment := range s.segments {
 		if !s.isDamaged || segment.lastOp <= s.head.Op {
 			continue
 		}
 		if data, err = readSegmentFile(s.fileSystem, segment.fileNumber, data); err != nil {
-			return nil, err
+			return err
 		}
 		content := parseSegment(data, segment.segmentDescriptor)
-		var overflow []*wire.Prepare
+		var prepares []*wire.Prepare
 		for index, header := range content.headers {
-			if header.Op <= s.head.Op || header.Op > segment.lastOp {
-				continue
-			}
-			stored := data[content.records[index].offset+recordHeaderSize:][:header.Size]
-			if byteCount += int(header.Size) + recordHeaderSize; byteCount > maxBytes {
-				overflow = append(overflow, &wire.Prepare{PrepareHeader: header, Bytes: stored})
-			} else {
-				prepares = append(prepares, &wire.Prepare{PrepareHeader: header, Bytes: bytes.Clone(stored)})
+			if header.Op > s.head.Op && header.Op <= segment.lastOp {
+				stored := data[content.records[index].offset+recordHeaderSize:][:header.Size]
+				prepares = append(prepares, &wire.Prepare{PrepareHeader: header, Bytes: stored})
 			}
 		}
-		if err := storeOverflow(overflow); err != nil {
-			return nil, err
+		if len(prepares) == 0 {
+			continue
+		}
+		if err := visit(segment, prepares); err != nil {
+			return err
 		}
 	}
-	return prepares, nil
+	return nil
 }

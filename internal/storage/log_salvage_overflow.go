@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
 // The salvaged prepares that exceed Options.MaxSalvagedBytes are only on disk, in one file for each segment or start.
@@ -16,17 +15,17 @@ const salvageOverflowFormat = salvageFileName + "-%d-%d-%d"
 
 // storeSalvageOverflow takes prepares in ascending order.
 func (s *Storage) storeSalvageOverflow(prepares []*wire.Prepare) error {
-	if len(prepares) == 0 || s.isDiskFull || s.isOverflowTooLarge {
+	if len(prepares) == 0 {
 		return nil
 	}
 	last := prepares[len(prepares)-1]
-	name := fmt.Sprintf(salvageOverflowFormat, prepares[0].Op, last.Op, last.View)
-	err := s.writeSalvageFile(name, prepares)
-	if errors.Is(err, vfs.ErrNoSpace) {
-		s.isOverflowTooLarge = true
-		return s.removeSalvageOverflow() // salvageFileName may still fit.
-	}
-	return err
+	return s.writeSalvageFile(fmt.Sprintf(salvageOverflowFormat, prepares[0].Op, last.Op, last.View), prepares)
+}
+
+func parseSalvageOverflowName(name string) (firstOp, lastOp uint64, isValid bool) {
+	var view uint64
+	_, err := fmt.Sscanf(name, salvageOverflowFormat, &firstOp, &lastOp, &view)
+	return firstOp, lastOp, err == nil
 }
 
 // ReadSalvageOverflow returns those of the prepares after headOp that Recovered.Salvaged omits, from the files that
@@ -34,10 +33,16 @@ func (s *Storage) storeSalvageOverflow(prepares []*wire.Prepare) error {
 func (s *Storage) ReadSalvageOverflow(headOp uint64) (prepares []*wire.Prepare, err error) {
 	names, err := s.fileSystem.List()
 	for _, name := range names {
-		var firstOp, lastOp, view uint64
-		if _, err := fmt.Sscanf(name, salvageOverflowFormat, &firstOp, &lastOp, &view); err == nil &&
-			firstOp <= headOp+1 && headOp < lastOp {
+		firstOp, lastOp, isValid := parseSalvageOverflowName(name)
+		if isValid && firstOp <= headOp+1 && headOp < lastOp {
 			prepares, _ = mergeSalvaged(prepares, readSalvageFile(s.fileSystem, name), headOp, s.getMaxSalvagedBytes())
+		}
+	}
+	for _, link := range parseSalvageLinks(names) {
+		if link.firstOp <= headOp+1 && headOp < link.lastOp {
+			linked, readErr := s.readSalvageLink(link)
+			prepares, _ = mergeSalvaged(prepares, linked, headOp, s.getMaxSalvagedBytes())
+			err = errors.Join(err, readErr)
 		}
 	}
 	return prepares, err

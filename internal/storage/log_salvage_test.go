@@ -2,14 +2,13 @@ package storage
 
 import (
 	"bytes"
-	"fmt"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -111,15 +110,63 @@ func TestSalvageOverflowSurvivesASecondDamageUntilTheLostPositionIsCleared(t *te
 	}
 }
 
-func TestKnownBugSalvageOfAFullDiskEndsWithItsProcess(t *testing.T) {
-	fileSystem, storage, _ := createLog(t, 1, 100)
+// closeWithCorruptOp closes storage, inverts a bit in the record of op, and leaves space for two segments.
+func closeWithCorruptOp(t *testing.T, storage *Storage, fileSystem *vfs.MemoryFileSystem, op uint64) {
+	t.Helper()
+	name, offset := getSegmentName(storage.Log.findSegment(op).fileNumber), storage.Log.findEntry(op).offset
+	require.NoError(t, storage.Close())
+	fileSystem.GetContent(name)[offset+recordHeaderSize] ^= 1
 	fileSystem.SetCapacity(fileSystem.GetUsedBytes() + 2*testOptions.SegmentSize)
-	reopenWithUnreadableOp(t, storage, fileSystem, 10)
-	var violation error
-	if lastOp := findLastSalvagedOp(t, reopenAfterPowerLoss(t, fileSystem)); lastOp != 100 {
-		violation = fmt.Errorf("the salvaged prepares end at op %d of 100", lastOp)
+}
+
+func TestSalvageOfAFullDiskSurvivesACrashAtEachCall(t *testing.T) {
+	for callCount, hasCrashed := 1, true; hasCrashed; callCount++ {
+		fileSystem, storage, _ := createLog(t, uint64(callCount), 100)
+		closeWithCorruptOp(t, storage, fileSystem, 10)
+		fileSystem.CrashAtCall(fileSystem.GetCallCount() + callCount)
+		_, _ = Open(fileSystem, testIdentity, testOptions) // It fails at the crash.
+		hasCrashed = fileSystem.HasCrashed()
+		if lastOp := findLastSalvagedOp(t, reopenAfterPowerLoss(t, fileSystem)); lastOp != 100 {
+			t.Fatalf("after a crash at call %d the salvaged prepares end at op %d, expected 100", callCount, lastOp)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestFullDiskKeepsTheSalvageOfAnEarlierDamage(t *testing.T) {
+	fileSystem, storage, _ := createLog(t, 1, 100)
+	closeWithCorruptOp(t, reopenWithUnreadableOp(t, storage, fileSystem, 60), fileSystem, 10)
+	openStorage(t, fileSystem, testOptions)
+	if lastOp := findLastSalvagedOp(t, reopenAfterPowerLoss(t, fileSystem), 60); lastOp != 100 {
+		t.Fatalf("the salvaged prepares end at op %d, expected 100", lastOp)
+	}
+}
+
+func TestFullDiskWithoutHardLinksVoidsNoRecord(t *testing.T) {
+	fileSystem, storage, prepares := createLog(t, 1, 100)
+	closeWithCorruptOp(t, storage, fileSystem, 10)
+	_, err := Open(struct{ vfs.FileSystem }{fileSystem}, testIdentity, testOptions)
+	if !errors.Is(err, vfs.ErrNoSpace) {
+		t.Fatalf("Open returns %v, expected ErrNoSpace", err)
+	}
+	requireSalvaged(t, reopenAfterPowerLoss(t, fileSystem), prepares[10:])
+}
+
+func TestFullDiskTakesTheOpsThatReplaceItsSalvageLinks(t *testing.T) {
+	for _, peerCommitOp := range []uint64{0, 100} {
+		fileSystem, storage, prepares := createLog(t, 1, 100)
+		closeWithCorruptOp(t, storage, fileSystem, 10)
+		fileSystem.SetCapacity(fileSystem.GetUsedBytes() + 4*testOptions.SegmentSize)
+		storage = openStorage(t, fileSystem, testOptions)
+		for index := 9; index < len(prepares); index++ {
+			remainingCount, err := storage.ReleaseSalvageLinks(peerCommitOp)
+			require.NoError(t, err)
+			if (remainingCount == 0) != (peerCommitOp == 100) {
+				t.Fatalf("%d links remain at op %d with peerCommitOp %d", remainingCount, index, peerCommitOp)
+			}
+			require.NoError(t, storage.Log.Append(prepares[index:index+1]))
+		}
+		requireReadable(t, storage.Log, prepares)
+	}
 }
 
 func TestCorruptCheckpointIsDiscardedWithoutSpaceForTheSalvageFile(t *testing.T) {

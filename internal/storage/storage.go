@@ -146,10 +146,8 @@ type Storage struct {
 	metadata      atomic.Pointer[Metadata]
 	// hasSalvageFile says that salvageFileName or its overflow may exist. After Open, metadataMutex guards it.
 	hasSalvageFile bool
-	// isDiskFull says that recoverDirectory has had ErrNoSpace, and keeps no salvageFileName.
+	// isDiskFull says that recoverDirectory has had ErrNoSpace, and so links the salvaged segments.
 	isDiskFull bool
-	// isOverflowTooLarge says the same of the salvage overflow alone.
-	isOverflowTooLarge bool
 	// secret is random and never leaves the directory, so that client bytes
 	// inside a log record cannot pass for a record header.
 	secret uint64

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )
 
@@ -43,15 +44,17 @@ func (s *Storage) FindUncomparedLogs() (headOps []uint64, err error) {
 }
 
 // KeepUncomparedLog durably keeps the log, the latest checkpoint and the metadata, unless it has done so at this head.
-// No checkpoint may be written meanwhile. After an error it has kept nothing.
-func (s *Storage) KeepUncomparedLog() (headOp uint64, err error) {
+// No checkpoint may be written meanwhile. After an error it has kept nothing. committedRules is that of the last
+// committed op. Before RulesVersion5 the segments are copied, because release 0.5 may still run on the directory, and
+// it overwrites a retired segment file under all its names.
+func (s *Storage) KeepUncomparedLog(committedRules wire.RulesVersion) (headOp uint64, err error) {
 	headOp = s.Log.GetHead().Op
 	if keptOps, err := s.FindUncomparedLogs(); err != nil || slices.Contains(keptOps, headOp) {
 		return headOp, cmp.Or(err, s.fileSystem.SyncDirectory())
 	}
 	prefix := GetUncomparedPrefix(headOp)
 	if _, err = s.removeFilesWithPrefix(prefix); err == nil {
-		err = s.copyDirectory(prefix)
+		err = s.copyDirectory(prefix, committedRules.GetLogPart() >= wire.RulesVersion5)
 	}
 	if err != nil {
 		_, removalErr := s.removeFilesWithPrefix(prefix)
@@ -70,9 +73,9 @@ func (s *Storage) removeFilesWithPrefix(prefix string) (removedCount int, err er
 	return removedCount, err
 }
 
-func (s *Storage) copyDirectory(prefix string) error {
+func (s *Storage) copyDirectory(prefix string, allowsLinks bool) error {
 	for _, number := range s.Log.getSegmentNumbers() {
-		if err := s.keepSegment(number, prefix); err != nil {
+		if err := s.keepSegment(number, prefix, allowsLinks); err != nil {
 			return err
 		}
 	}
@@ -108,11 +111,11 @@ func (s *Storage) copyDirectory(prefix string) error {
 	return nil
 }
 
-// keepSegment links a segment file, or copies it on a file system without hard links. It omits one that the log has
+// keepSegment links a segment file, or copies it if that fails or is not allowed. It omits one that the log has
 // retired meanwhile, whose file may already hold another segment.
-func (s *Storage) keepSegment(number uint32, prefix string) (err error) {
+func (s *Storage) keepSegment(number uint32, prefix string, allowsLink bool) (err error) {
 	name := getSegmentName(number)
-	if linker, canLink := s.fileSystem.(vfs.Linker); !canLink || linker.Link(name, prefix+name) != nil {
+	if linker, canLink := s.fileSystem.(vfs.Linker); !allowsLink || !canLink || linker.Link(name, prefix+name) != nil {
 		err = copyFile(s.fileSystem, name, prefix+name, extent{0, math.MaxInt64})
 	}
 	if err == nil && !slices.Contains(s.Log.getSegmentNumbers(), number) {

@@ -10,6 +10,7 @@ func (r *Replica) appendSalvagedPrepares() {
 	if recovered.Metadata.LostOp == 0 {
 		return
 	}
+	r.releaseSalvageLinks()
 	if protocol.GetStatus() != wire.StatusRecovering || !protocol.HasLostLog() || protocol.HasEnteredFork() {
 		recovered.Salvaged, r.salvage.overflow, r.salvage.isFinished = nil, nil, true
 		return
@@ -42,6 +43,28 @@ type salvageState struct {
 	// nextOp is the op for which the last successful read has looked.
 	nextOp                uint64
 	isReading, isFinished bool
+	// isReleasing and hasNoLinks belong to releaseSalvageLinks.
+	isReleasing, hasNoLinks bool
+}
+
+// releaseSalvageLinks lets a full disk take the ops that replace its voided segments.
+func (r *Replica) releaseSalvageLinks() {
+	salvage := &r.salvage
+	if salvage.isReleasing || salvage.hasNoLinks {
+		return
+	}
+	var peerCommitOp uint64
+	for index := range r.membership.Members.IterateSlots {
+		if state, isLive := r.protocol.GetPeerState(index); isLive && state.Status == wire.StatusNormal {
+			peerCommitOp = max(peerCommitOp, min(state.Commit, state.Head.Op))
+		}
+	}
+	salvage.isReleasing = true
+	var remainingCount int
+	var err error
+	r.submit(func() {
+		salvage.isReleasing, salvage.hasNoLinks = false, err == nil && remainingCount == 0
+	}, JobStage{WorkerRead, func() { remainingCount, err = r.Storage.ReleaseSalvageLinks(peerCommitOp) }})
 }
 
 // readSalvageOverflow reads the stored prepares after the head, once for each head.

@@ -27,6 +27,8 @@ type MemoryFileSystem struct {
 	faults     memoryFaults
 	// lastMatchName is the file that ContainsSynced searches first.
 	lastMatchName string
+	// sumCount counts the calls of sumFileSizes, which marks each inode with it to count hard links once.
+	sumCount int
 }
 
 // directoryChange is an unsynced create (no removedName), remove (no addedName) or rename.
@@ -43,6 +45,7 @@ type memoryInode struct {
 	durableBlocks map[int][]byte
 	// holeEnd, if it exceeds len(data), is the size of a file that ends with a hole.
 	holeEnd, durableHoleEnd int
+	sumCount                int
 }
 
 func (n *memoryInode) getSize() int { return max(len(n.data), n.holeEnd) }
@@ -134,6 +137,35 @@ func (m *MemoryFileSystem) Rename(oldName, newName string) error {
 // Remove implements FileSystem.
 func (m *MemoryFileSystem) Remove(name string) error { return m.Rename(name, "") }
 
+// Link implements Linker.
+func (m *MemoryFileSystem) Link(name, newName string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case m.files[name] == nil:
+		return &fs.PathError{Op: "link", Path: name, Err: fs.ErrNotExist}
+	case m.files[newName] != nil:
+		return &fs.PathError{Op: "link", Path: newName, Err: fs.ErrExist}
+	}
+	return m.changeDirectory(directoryChange{addedName: newName, inode: m.files[name]})
+}
+
+// CountLinks implements Linker.
+func (m *MemoryFileSystem) CountLinks(name string) (linkCount int, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	target := m.files[name]
+	if target == nil {
+		return 0, &fs.PathError{Op: "stat", Path: name, Err: fs.ErrNotExist}
+	}
+	for _, inode := range m.files {
+		if inode == target {
+			linkCount++
+		}
+	}
+	return linkCount, nil
+}
+
 func (m *MemoryFileSystem) changeDirectory(change directoryChange) error {
 	if err := m.faults.countCall(); err != nil {
 		return err
@@ -179,8 +211,11 @@ func (m *MemoryFileSystem) GetUsedBytes() int {
 
 func (m *MemoryFileSystem) sumFileSizes() int {
 	total := 0
+	m.sumCount++
 	for _, inode := range m.files {
-		total += len(inode.data)
+		if inode.sumCount != m.sumCount {
+			total, inode.sumCount = total+len(inode.data), m.sumCount
+		}
 	}
 	return total
 }
