@@ -1,4 +1,4 @@
-# 7010: A rehearsal captured HTTP callers without a pinned cluster (partly open)
+# 7010: A rehearsal captured HTTP callers without a pinned cluster
 
 Found by a model-run test of the clients that follow a restore.
 
@@ -17,4 +17,4 @@ No rehearsal answers a caller with TLS or a pinned cluster, so those keep the ea
 (`TestKnownBugClientNeverFollowsARestoreThatLacksAGateway`).
 
 **Open.** A rehearsal with all its addresses looks like a restore, which the manual of 0.5 promises to follow
-(`TestKnownBugRehearsalAtTheOnlyAddressCapturesAnUnpinnedCaller`). A flag of `restore` that marks a rehearsal is still to try.
+(`TestKnownBugRehearsalAtTheOnlyAddressCapturesAnUnpinnedCaller`). A flag of `restore` that marks a rehearsal was still to try; 8500 has the fix.

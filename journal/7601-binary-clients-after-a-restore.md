@@ -1,4 +1,4 @@
-# 7601: The Go and TypeScript clients never followed a restore (H3, partly open)
+# 7601: The Go and TypeScript clients never followed a restore (H3)
 
 **Found by** a model-run test of the HTTP clients (6611).
 
@@ -25,4 +25,4 @@ attempt's failure, where the client used to stop.
 
 A client does not follow if it knows fewer than two gateways, or not all (`TestKnownBugClientWithOneKnownGatewayStopsAtARestore`): with one gateway, behind
 a proxy, or with discovery or the standby connection turned off. It cannot check the other addresses then, and a rehearsal at its one address
-sends the same bytes as a restore (6065). A mark that the operator gives a restore would tell them apart. That was not built.
+sends the same bytes as a restore (6065). A mark that the operator gives a restore would tell them apart. 8500 adds it.

@@ -40,6 +40,8 @@ type Options struct {
 	CheckRegistry func() error
 	// GetLineageRoots, if not nil, returns wire.ClientLineage.Roots. Any core calls it, so it must not block.
 	GetLineageRoots func() [][4]byte
+	// ReplacedClusterIDs decides wire.ClientLineage.IsSuccessor.
+	ReplacedClusterIDs []wire.ClusterID
 	// SessionIdleTimeout is the cluster's limit. Clients refresh their session four times within
 	// it, and a connection that is silent for longer is closed. Zero disables both.
 	SessionIdleTimeout time.Duration

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
@@ -81,7 +82,10 @@ func (g *Gateway) handleHello(client *Client, frame wire.ClientFrame) error {
 func (g *Gateway) sendLineage(client *Client, hello *wire.ClientHello) {
 	if hello.AcceptsLineage && g.options.GetLineageRoots != nil && client.principal.Role.CanSendRequests() &&
 		hello.Application.Normalize() == g.options.Application.Normalize() {
-		lineage := wire.ClientLineage{ClusterID: g.options.ClusterID, Roots: g.options.GetLineageRoots()}
+		lineage := wire.ClientLineage{
+			ClusterID: g.options.ClusterID, Roots: g.options.GetLineageRoots(),
+			IsSuccessor: slices.Contains(g.options.ReplacedClusterIDs, hello.ClusterID),
+		}
 		g.sendFrame(client, wire.AppendClientLineage(g.frame[:0], lineage))
 	}
 }

@@ -17,6 +17,7 @@ import (
 type mockCluster struct {
 	id              string
 	history, source wire.HistoryID
+	replacedID      string
 	writeCount      atomic.Int32
 }
 
@@ -38,7 +39,8 @@ func (c *mockCluster) serveRequest(writer http.ResponseWriter, request *http.Req
 	case "/v1/lineage":
 		_ = json.NewEncoder(writer).Encode(object{
 			"cluster_id": c.id, "history": historyheader.FormatValue(c.history),
-			"earlier_histories": []string{historyheader.FormatValue(c.source)},
+			"earlier_histories":    []string{historyheader.FormatValue(c.source)},
+			"replaced_cluster_ids": []string{c.replacedID},
 		})
 	default:
 		c.writeCount.Add(1)
@@ -46,12 +48,14 @@ func (c *mockCluster) serveRequest(writer http.ResponseWriter, request *http.Req
 	}
 }
 
-func TestClientFollowsOnlyARestoreThatHasReplacedEveryGateway(t *testing.T) {
+func TestClientFollowsOnlyASuccessorOfItsCluster(t *testing.T) {
 	t.Parallel()
 	runForEachClient(t, true, func(t *testing.T, current implementation) {
-		first := &mockCluster{id: "first", history: wire.HistoryID{1}}
-		unrelated := &mockCluster{id: "unrelated", history: wire.HistoryID{2}, source: wire.HistoryID{9}}
-		restored := &mockCluster{id: "restored", history: wire.HistoryID{3}, source: first.history}
+		first := &mockCluster{id: "first", history: wire.HistoryID{1}, replacedID: "restored again"}
+		unrelated := &mockCluster{id: "unrelated", history: wire.HistoryID{2}, source: wire.HistoryID{9},
+			replacedID: "first"}
+		rehearsal := &mockCluster{id: "rehearsal", history: wire.HistoryID{5}, source: first.history}
+		restored := &mockCluster{id: "restored", history: wire.HistoryID{3}, source: first.history, replacedID: "first"}
 		var probeCount atomic.Int32
 		var addresses atomic.Pointer[[]string]
 		var clusters atomic.Pointer[[2]*mockCluster] // A nil element is down.
@@ -73,7 +77,9 @@ func TestClientFollowsOnlyARestoreThatHasReplacedEveryGateway(t *testing.T) {
 			return err
 		}
 		require.NoError(t, checkHold())
-		for _, layout := range [][2]*mockCluster{{unrelated, unrelated}, {restored, nil}, {nil, restored}} {
+		for _, layout := range [][2]*mockCluster{
+			{unrelated, unrelated}, {rehearsal, rehearsal}, {rehearsal, nil}, {restored, rehearsal},
+		} {
 			clusters.Store(&layout)
 			probeCount.Store(0)
 			waitUntil(t, func() error {
@@ -82,18 +88,19 @@ func TestClientFollowsOnlyARestoreThatHasReplacedEveryGateway(t *testing.T) {
 				if answer.Code != "wrong_cluster" {
 					t.Fatalf("a hold returned %+v, expected wrong_cluster", answer)
 				}
-				if probeCount.Load() == 0 {
+				if probeCount.Load() < 2 {
 					return errors.New("the client has not asked for the lineage")
 				}
 				return nil
 			})
 		}
-		if unrelated.writeCount.Load()+restored.writeCount.Load() > 0 {
+		if unrelated.writeCount.Load()+rehearsal.writeCount.Load()+restored.writeCount.Load() > 0 {
 			t.Error("another cluster has received a write")
 		}
-		clusters.Store(&[2]*mockCluster{restored, restored})
+		clusters.Store(&[2]*mockCluster{restored, nil})
 		waitUntil(t, checkHold)
-		restoredAgain := &mockCluster{id: "restored again", history: wire.HistoryID{4}, source: first.history}
+		restoredAgain := &mockCluster{id: "restored again", history: wire.HistoryID{4}, source: first.history,
+			replacedID: "restored"}
 		for _, cluster := range []*mockCluster{restoredAgain, first} {
 			clusters.Store(&[2]*mockCluster{cluster, cluster})
 			waitUntil(t, checkHold)

@@ -4,18 +4,18 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/eventlog"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/node/server"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -25,10 +25,10 @@ func allocateReplicaHosts() string {
 }
 
 // initializePlainCluster returns a cluster without TLS, whose clients need no new credentials after a restore.
-func initializePlainCluster(t *testing.T, hosts string) *deployment {
+func initializePlainCluster(t *testing.T, hosts string, flags ...string) *deployment {
 	d := &deployment{t: t, directory: t.TempDir(), machines: map[config.NodeID]*machine{}}
-	d.runCommand(0, "init", "--no-tls", "--replicas", hosts, "--set", "retention_bytes=64MiB", "--set",
-		"gateway.loop_count=1")
+	d.runCommand(0, append([]string{"init", "--no-tls", "--replicas", hosts, "--set", "retention_bytes=64MiB", "--set",
+		"gateway.loop_count=1"}, flags...)...)
 	d.loadCluster()
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.machines[id] = &machine{directory: filepath.Dir(d.getConfigPath())}
@@ -41,11 +41,17 @@ func initializePlainCluster(t *testing.T, hosts string) *deployment {
 }
 
 // restoreOnHosts replaces the cluster of initializePlainCluster.
-func (d *deployment) restoreOnHosts(hosts string) *deployment {
+func (d *deployment) restoreOnHosts(hosts string, flags ...string) *deployment {
+	flags = append(flags, "--set", fmt.Sprintf("replaced_cluster_ids=[%q]", d.cluster.ClusterID))
+	return d.rehearseOnHosts(hosts, flags...)
+}
+
+// rehearseOnHosts stops the cluster of initializePlainCluster, and starts a restore of it.
+func (d *deployment) rehearseOnHosts(hosts string, flags ...string) *deployment {
 	backupPath := filepath.Join(d.t.TempDir(), "sale.packlog")
 	d.runCommand(0, "backup", backupPath)
 	d.terminateEveryNode()
-	restored := initializePlainCluster(d.t, hosts)
+	restored := initializePlainCluster(d.t, hosts, flags...)
 	for _, id := range restored.cluster.GetNodeIDs() {
 		restored.runCommand(0, "restore", backupPath, "--index", strconv.Itoa(id.Index), expectAnyOpFlag)
 	}
@@ -113,18 +119,15 @@ func TestBinaryClientFollowsARestore(t *testing.T) {
 	require.NoError(t, submitAfterRestore(t, func(*client.Config) {}))
 }
 
-func TestKnownBugClientWithOneKnownGatewayStopsAtARestore(t *testing.T) {
+func TestClientWithOneKnownGatewayFollowsARestore(t *testing.T) {
 	t.Parallel()
 	err := submitAfterRestore(t, func(settings *client.Config) {
 		settings.Addresses, settings.DisableDiscovery = settings.Addresses[:1], true
 	})
-	if err != nil && !strings.Contains(err.Error(), "wrong_cluster") {
-		t.Fatal(err)
-	}
-	knownbug.ExpectFailure(t, err)
+	require.NoError(t, err)
 }
 
-func TestKnownBugClientNeverFollowsARestoreThatLacksAGateway(t *testing.T) {
+func TestClientFollowsARestoreThatLacksAGateway(t *testing.T) {
 	t.Parallel()
 	keptHosts := allocateHost() + "," + allocateHost() + ","
 	d := initializePlainCluster(t, keptHosts+allocateHost())
@@ -140,5 +143,37 @@ func TestKnownBugClientNeverFollowsARestoreThatLacksAGateway(t *testing.T) {
 	if _, err = session.Submit(ctx, reservation.NewLookupShow(1)); errors.Is(err, client.ErrHistoryChanged) {
 		err = nil
 	}
-	knownbug.ExpectFailure(t, err)
+	require.NoError(t, err)
+}
+
+func TestKeyedAppendFollowsARestoreButNoRehearsal(t *testing.T) {
+	t.Parallel()
+	keptHosts := allocateHost() + "," + allocateHost() + ","
+	hosts := keptHosts + allocateHost()
+	stores := fmt.Sprintf("archive_stores=[%q]", t.TempDir())
+	flags := []string{"--application", eventlog.ApplicationName, "--set", stores}
+	d := initializePlainCluster(t, hosts, flags...)
+	d.startAndBootstrap()
+	settings := client.Config{RequestTimeout: waitTimeout}
+	for _, replica := range d.cluster.Replicas {
+		settings.Addresses = append(settings.Addresses, replica.HTTPAddress)
+	}
+	appendEvent := func(key string) error {
+		_, err := eventlog.AppendWithKey(t.Context(), settings, key, eventlog.Event{1})
+		return err
+	}
+	require.NoError(t, appendEvent("original"))
+
+	rehearsal := d.rehearseOnHosts(hosts, flags...)
+	err := appendEvent("rehearsal")
+	require.ErrorIs(t, err, client.ErrNotApplied, "")
+	require.ErrorText(t, err, "the caller expects cluster")
+	rehearsal.terminateEveryNode()
+
+	for _, id := range d.cluster.GetNodeIDs() {
+		d.startNode(id)
+	}
+	require.NoError(t, appendEvent("returned"))
+	d.restoreOnHosts(keptHosts+allocateHost(), flags...)
+	waitUntil(t, func() error { return appendEvent("restored") })
 }

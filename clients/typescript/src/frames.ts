@@ -78,7 +78,7 @@ export type GatewayFrame =
   | { type: 'pong'; outageMs: number; recentLatencyMs?: number }
   | { type: 'topology'; connectionCount: number; sender: Gateway | undefined; gateways: Gateway[] }
   | { type: 'history'; id: string; root: number; forkNumber: number }
-  | { type: 'lineage'; clusterId: string; roots: number[] }
+  | { type: 'lineage'; clusterId: string; roots: number[]; isSuccessor: boolean }
   | { type: 'close' };
 
 /** The GatewayFrame of one type. */
@@ -198,6 +198,7 @@ function decodeFrame(frame: Buffer): GatewayFrame {
     case FRAME_TYPES.lineage:
       return {
         type: 'lineage',
+        isSuccessor: (frame.readUInt8(5) & 1) !== 0,
         clusterId: frame.toString('hex', HEADER_SIZE, LINEAGE_HEADER_SIZE),
         roots: Array.from({ length: (frame.length - LINEAGE_HEADER_SIZE) / ROOT_SIZE }, (_, index) =>
           frame.readUInt32LE(LINEAGE_HEADER_SIZE + index * ROOT_SIZE),

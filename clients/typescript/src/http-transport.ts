@@ -63,9 +63,18 @@ function isUnavailability(error: unknown): boolean {
 
 /** The cause of the failure at a node that serves another history, or names none. */
 class HistoryMismatch extends Error {
-  constructor(readonly history: History | undefined) {
+  constructor(
+    readonly history: History | undefined,
+    readonly clusterId: string | undefined,
+  ) {
     super(`the node serves history ${history?.id ?? 'unknown'}`);
   }
+}
+
+/** Returns undefined unless the node's cluster has replaced the one that the request has named. */
+function parseSuccessor(response: IncomingMessage): HistoryMismatch | undefined {
+  const [clusterId, value] = response.headers['packlog-successor']?.toString().split(' ') ?? [];
+  return value === undefined ? undefined : new HistoryMismatch(parseHistoryHeader(value), clusterId);
 }
 
 /** Sends requests to one node at a time. */
@@ -73,6 +82,8 @@ export class HttpTransport {
   readonly #agent: Agent;
   readonly #histories = new HistoryTracker();
   #addressIndex: number;
+  /** The cluster of the current history, once a node has named it. */
+  #learnedClusterId: string | undefined;
   #isClosed = false;
 
   constructor(readonly settings: Settings) {
@@ -104,17 +115,23 @@ export class HttpTransport {
    * restore, unless a fork has replaced that, and returns whether it did. A rehearsal may have only some addresses.
    */
   followRestore(failures: ReadonlyMap<number, Error>): boolean {
-    const histories = this.settings.addresses.map((_, index) => {
-      const cause = failures.get(index)?.cause;
-      return cause instanceof HistoryMismatch ? cause.history : undefined;
-    });
     const { addresses, clusterId, secureContext } = this.settings;
-    // No rehearsal answers a caller that has TLS or a pinned cluster.
-    if ((secureContext ?? clusterId) !== undefined && failures.size === addresses.length) {
-      return histories.some((each) => each !== undefined && this.#adoptHistory(each, false));
+    const mismatches = addresses.map((_, index) => {
+      const cause = failures.get(index)?.cause;
+      return cause instanceof HistoryMismatch ? cause : undefined;
+    });
+    // No rehearsal names its history to a caller that has TLS or a pinned cluster.
+    if ((secureContext ?? clusterId ?? this.#learnedClusterId) !== undefined && failures.size === addresses.length) {
+      return mismatches.some((each) => this.#followMismatch(each));
     }
-    const [first] = histories;
-    return first !== undefined && histories.every((each) => each?.id === first.id) && this.#adoptHistory(first, false);
+    const [first] = mismatches;
+    return mismatches.every((each) => each?.history?.id === first?.history?.id) && this.#followMismatch(first);
+  }
+
+  #followMismatch(mismatch: HistoryMismatch | undefined): boolean {
+    if (mismatch?.history === undefined || !this.#adoptHistory(mismatch.history, false)) return false;
+    this.#learnedClusterId = mismatch.clusterId ?? this.#learnedClusterId;
+    return true;
   }
 
   /** Takes the failure at one node. If that serves another history, it follows a restore after a round of reads. */
@@ -126,10 +143,18 @@ export class HttpTransport {
   checkHistory(response: IncomingMessage): void {
     const history = parseHistoryHeader(response.headers['packlog-history']);
     const { current } = this.#histories;
+    const clusterId = response.headers['packlog-cluster']?.toString();
+    const successor = this.settings.clusterId === undefined ? parseSuccessor(response) : undefined;
     // A node of release 0.4 cannot show that it has followed a fork.
-    if (history ? this.#adoptHistory(history, true) : !current?.forkNumber || response.statusCode !== 200) return;
+    const isAccepted = history
+      ? this.#adoptHistory(history, true)
+      : !current?.forkNumber || response.statusCode !== 200;
+    if (isAccepted && successor === undefined) {
+      this.#learnedClusterId ??= clusterId;
+      return;
+    }
     response.destroy();
-    const cause = new HistoryMismatch(history);
+    const cause = successor ?? new HistoryMismatch(history, clusterId);
     const message = `${cause.message}; expected ${String(current?.id)}`;
     throw response.statusCode === 421 ? new NotAppliedError('unreachable', message, { cause }) : cause;
   }
@@ -214,7 +239,7 @@ export class HttpTransport {
   /** Sends a GET, or a POST of body, to the current node. */
   async sendRequest(path: string, signal: AbortSignal, body?: string | Uint8Array): Promise<IncomingMessage> {
     if (this.#isClosed) throw new NotAppliedError('closed', 'the client is closed');
-    const { addresses, clusterId, secureContext, token } = this.settings;
+    const { addresses, clusterId = this.#learnedClusterId, secureContext, token } = this.settings;
     const address = addresses[this.#addressIndex];
     const headers: Record<string, string> = { authorization: `Bearer ${token}`, 'accept-encoding': 'gzip' };
     if (clusterId !== undefined) headers['packlog-cluster'] = clusterId;

@@ -27,14 +27,19 @@ async function startClient(context: TestContext, config: Partial<ClientConfig> =
 }
 
 /** Answers the next hello, and returns its cluster ID. The gateway at an index without roots is down. */
-async function refuseHello(gateways: MockGateways, rootsByIndex: number[][]): Promise<string> {
+async function refuseHello(gateways: MockGateways, rootsByIndex: number[][], isSuccessor = true): Promise<string> {
   const connection = await gateways.acceptConnection();
   const hello = await connection.readFrame('hello');
   const roots = rootsByIndex[gateways.addresses.indexOf(`127.0.0.1:${connection.socket.localPort}`)];
   if (roots === undefined) {
     connection.socket.resetAndDestroy();
   } else {
-    const frame = createFrame(FRAME_TYPES.lineage, 24 + 4 * roots.length).fill(RESTORED_ID, 8, 24, 'hex');
+    const frame = createFrame(FRAME_TYPES.lineage, 24 + 4 * roots.length, Number(isSuccessor)).fill(
+      RESTORED_ID,
+      8,
+      24,
+      'hex',
+    );
     roots.forEach((root, index) => frame.writeUInt32LE(root, 24 + 4 * index));
     connection.socket.write(frame);
     connection.sendError(ERROR_CODES.wrong_cluster);
@@ -45,16 +50,15 @@ async function refuseHello(gateways: MockGateways, rootsByIndex: number[][]): Pr
 describe('a client after a restore', { concurrency: true }, () => {
   const restoredRoots = [5, ORIGINAL_ROOT];
 
-  it('follows once the restored cluster has every address, and not before', async (context) => {
+  it('follows a successor once no address answers otherwise, and never a rehearsal', async (context) => {
     const { gateways, client } = await startClient(context);
-    for (const rootsByIndex of [[restoredRoots], [restoredRoots, []]]) {
-      for (let attempt = 0; attempt < 4; attempt++)
-        assert.equal(await refuseHello(gateways, rootsByIndex), ORIGINAL_ID);
-    }
+    for (let attempt = 0; attempt < 4; attempt++)
+      assert.equal(await refuseHello(gateways, [restoredRoots, restoredRoots], false), ORIGINAL_ID);
+    for (let attempt = 0; attempt < 4; attempt++)
+      assert.equal(await refuseHello(gateways, [restoredRoots, []]), ORIGINAL_ID);
     // The rest of a failed check, and a whole check.
     let attemptCount = 0;
-    while ((await refuseHello(gateways, [restoredRoots, restoredRoots])) === ORIGINAL_ID)
-      assert.ok(++attemptCount <= 3);
+    while ((await refuseHello(gateways, [restoredRoots])) === ORIGINAL_ID) assert.ok(++attemptCount <= 3);
     const resumption = await gateways.acceptConnection();
     await resumption.readFrame('hello');
     resumption.sendHistory(1);

@@ -142,6 +142,10 @@ Without --index it creates every replica's directory on this machine.`,
 				fmt.Fprintln(output, "Created", directory)
 			}
 			reportRecordError(output, admin.WriteRestoreRecord(options.Cluster))
+			if options.Cluster.CredentialsDirectory == "" && len(options.Cluster.ReplacedClusterIDs) == 0 {
+				fmt.Fprintln(output, "Running clients will refuse this cluster. Unless it is a rehearsal, put the old "+
+					"cluster_id into replaced_cluster_ids of each node's cluster file.")
+			}
 			if result.PrunedOp > 0 {
 				fmt.Fprintf(output, "The restored log lacks the prune of the ops up to %d. Once the cluster runs, "+
 					"repeat it:\n  packlog archive set-first-op %d --yes\n", result.PrunedOp, result.PrunedOp+1)

@@ -59,6 +59,9 @@ type Cluster struct {
 	// (journal/183-access-and-revocation.md).
 	OwnerOnly bool `toml:"owner_only,omitempty" comment:"Without credentials, accept only the user that runs the node."`
 
+	// ReplacedClusterIDs is the operator's statement that this cluster is no rehearsal of a restore.
+	ReplacedClusterIDs []wire.ClusterID `toml:"replaced_cluster_ids,omitempty" comment:"Stopped clusters whose running clients move to this restored one. Never set it for a rehearsal."`
+
 	// InitialReplicaCount is 0 while it equals the length of Replicas. Data directories and links compare it.
 	InitialReplicaCount int `toml:"initial_replica_count,omitempty" comment:"The number of replicas before the first change of the members. Never change it."`
 
@@ -75,6 +78,9 @@ type Cluster struct {
 	// source is nil unless Load made this value.
 	source *source
 }
+
+// maxReplacedClusterCount bounds Cluster.ReplacedClusterIDs.
+const maxReplacedClusterCount = 64
 
 // Node holds the addresses (host:port) of one replica or standalone gateway.
 // A host may be a name, which is resolved at each connection attempt.
@@ -167,6 +173,10 @@ func (c *Cluster) Validate() error {
 	var problems []error
 	if c.ClusterID == (wire.ClusterID{}) {
 		problems = append(problems, errors.New("cluster_id is missing or zero"))
+	}
+	if len(c.ReplacedClusterIDs) > maxReplacedClusterCount {
+		problems = append(problems, fmt.Errorf("replaced_cluster_ids has %d IDs, expected at most %d",
+			len(c.ReplacedClusterIDs), maxReplacedClusterCount))
 	}
 	if c.DataDirectory == "" {
 		problems = append(problems, errors.New("data_directory is empty"))

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 // historyGuard names the gateway's history in responses, and refuses the callers that expect another one.
 type historyGuard struct {
 	clusterID    wire.ClusterID
+	clusterText  string
+	replacedIDs  []wire.ClusterID
+	hasTLS       bool
 	getHistoryID func() wire.HistoryID
 	// value is nil until the gateway has a history, which then never changes.
 	value atomic.Pointer[string]
@@ -39,10 +43,33 @@ func (g *historyGuard) getValue() string {
 
 // getResponseValue returns "" to a caller that expects another cluster, whose history it must not adopt.
 func (g *historyGuard) getResponseValue(statusCode int, requestHeader http.Header) string {
-	if statusCode == http.StatusMisdirectedRequest && httpjson.CheckClusterHeader(requestHeader, g.clusterID) != nil {
+	if statusCode == http.StatusMisdirectedRequest && g.checkCluster(requestHeader) != nil {
 		return ""
 	}
 	return g.getValue()
+}
+
+// isSuccessorOf is false until the gateway has a history.
+func (g *historyGuard) isSuccessorOf(clusterText string) bool {
+	return g.getValue() != "" &&
+		slices.ContainsFunc(g.replacedIDs, func(id wire.ClusterID) bool { return id.String() == clusterText })
+}
+
+// checkCluster also refuses a caller that names no cluster, but a history with another root. That caller would adopt
+// the history of a rehearsal. With TLS it has verified the cluster.
+func (g *historyGuard) checkCluster(header http.Header) error {
+	if len(header[wire.ClusterHeader]) > 0 || g.hasTLS || len(g.replacedIDs) > 0 || g.getValue() == "" {
+		return httpjson.CheckClusterHeader(header, g.clusterID)
+	}
+	for _, expected := range header[historyheader.Name] {
+		id, err := historyheader.ParseValue(expected)
+		if err == nil && id.GetRootPrefix() != g.getHistoryID().GetRootPrefix() {
+			return httpjson.NewError(http.StatusMisdirectedRequest, "wrong_cluster",
+				"the caller expects history %s, but the node serves history %s of cluster %s, which has no "+
+					"replaced_cluster_ids", id, g.getHistoryID(), g.clusterID)
+		}
+	}
+	return nil
 }
 
 func (g *historyGuard) refuseOtherHistories(handler http.Handler) http.Handler {
@@ -75,6 +102,9 @@ func (g *historyGuard) checkValue(request *http.Request, expected string) error 
 			return httpjson.NewError(http.StatusServiceUnavailable, "unavailable",
 				"the caller expects history %s, but the node has not reached a primary since its start", expectedID)
 		}
+	}
+	if err := g.checkCluster(request.Header); err != nil {
+		return err
 	}
 	if id := g.getHistoryID(); id != expectedID && !id.IsSuccessorOf(expectedID) {
 		return httpjson.NewError(http.StatusMisdirectedRequest, historyheader.ErrorCode,

@@ -29,6 +29,7 @@ func TestServerNamesItsHistoryAndRefusesOthers(t *testing.T) {
 	formatHeader := func(id wire.HistoryID) string {
 		return historyheader.Name + ": " + historyheader.FormatValue(id) + "\r\n"
 	}
+	ownCluster := wire.ClusterHeader + ": " + wire.ClusterID{}.String() + "\r\n"
 	for _, test := range []struct {
 		name, headers, expectedError string
 		hasHistory                   bool
@@ -40,8 +41,9 @@ func TestServerNamesItsHistoryAndRefusesOthers(t *testing.T) {
 		{"ancestor", formatHeader(rootID), "", true},
 		{"later fork", formatHeader(wire.NewForkHistoryID(3<<20, forkID, 0)), "wrong_history", true},
 		{"concurrent fork", formatHeader(wire.NewForkHistoryID(4<<20, rootID, 0)), "wrong_history", true},
-		{"restore", formatHeader(wire.NewBootstrapHistoryID(5<<20, 4)), "wrong_history", true},
-		{"second value", formatHeader(forkID) + formatHeader(wire.HistoryID{6}), "wrong_history", true},
+		{"new root", formatHeader(wire.NewBootstrapHistoryID(5<<20, 4)) + ownCluster, "wrong_history", true},
+		{"rehearsal", formatHeader(wire.NewBootstrapHistoryID(5<<20, 4)), "wrong_cluster", false},
+		{"second value", formatHeader(forkID) + formatHeader(wire.HistoryID{6}) + ownCluster, "wrong_history", true},
 		{"other cluster", formatHeader(wire.HistoryID{6}) + wire.ClusterHeader + ": 7\r\n", "wrong_cluster", false},
 		{"invalid value", historyheader.Name + ": latest\r\n", "invalid_request", true},
 	} {

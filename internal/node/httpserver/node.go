@@ -33,6 +33,8 @@ type Node struct {
 	KeyWindow time.Duration
 	// OwnAddress is the node's http_address.
 	OwnAddress string
+	// ReplacedClusterIDs is replaced_cluster_ids of the cluster file.
+	ReplacedClusterIDs []wire.ClusterID
 	// ListGateways is config.Cluster.ListHTTPGateways of the current cluster file.
 	ListGateways func() []wire.ClientGateway
 	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.

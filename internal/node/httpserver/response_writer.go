@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const (
@@ -109,8 +110,14 @@ func (w *responseWriter) WriteHeader(statusCode int) {
 		w.output = append(w.output, getDateLine()...)
 	}
 	// The gateway may have got its history only during the request.
-	if value := w.ctx.connection.server.history.getResponseValue(statusCode, w.requestHeader); value != "" {
+	history := &w.ctx.connection.server.history
+	if value := history.getResponseValue(statusCode, w.requestHeader); value != "" {
 		w.appendHeader(historyheader.Name, value)
+		if len(w.requestHeader[wire.ClusterHeader]) == 0 {
+			w.appendHeader(wire.ClusterHeader, history.clusterText)
+		}
+	} else if history.isSuccessorOf(w.requestHeader.Get(wire.ClusterHeader)) {
+		w.appendHeader(wire.SuccessorHeader, history.clusterText+" "+history.getValue())
 	}
 	if getDigest := w.ctx.connection.server.getGatewayDigest; getDigest != nil {
 		w.appendHeader("Packlog-Gateways", getDigest())

@@ -42,6 +42,8 @@ type Options struct {
 	// ClusterID and GetHistoryID are those of Node. Without GetHistoryID, the server never has a history.
 	ClusterID    wire.ClusterID
 	GetHistoryID func() wire.HistoryID
+	// ReplacedClusterIDs is that of Node.
+	ReplacedClusterIDs []wire.ClusterID
 	// GetGatewayDigest, if not nil, returns the value of the header Packlog-Gateways for each response.
 	GetGatewayDigest func() string
 	// HostName is the parameter of RestrictHost.
@@ -80,8 +82,11 @@ func StartServer(listener net.Listener, options Options, budget ConnectionBudget
 	s := &Server{
 		listener: newBudgetListener(listener, budget), tlsConfig: options.Credentials.NewClientListenerTLSConfig(),
 		logger: logger, done: make(chan struct{}), reusesRequests: options.ReusesRequests,
-		pacer:   newRequestPacer(options.CoreCount, options.LoadObserver, options.IsUrgent),
-		history: historyGuard{clusterID: options.ClusterID, getHistoryID: options.GetHistoryID},
+		pacer: newRequestPacer(options.CoreCount, options.LoadObserver, options.IsUrgent),
+		history: historyGuard{
+			clusterID: options.ClusterID, clusterText: options.ClusterID.String(), getHistoryID: options.GetHistoryID,
+			replacedIDs: options.ReplacedClusterIDs, hasTLS: options.Credentials != nil,
+		},
 
 		getGatewayDigest: options.GetGatewayDigest,
 	}

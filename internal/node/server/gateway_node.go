@@ -189,6 +189,7 @@ func (n *GatewayNode) getCoreOptions(loopCount int) gateway.Options {
 		Authenticator:           n.options.Credentials,
 		CheckRegistry:           n.options.CheckRegistry,
 		GetLineageRoots:         n.options.GetLineageRoots,
+		ReplacedClusterIDs:      n.options.Cluster.ReplacedClusterIDs,
 		SessionIdleTimeout:      time.Duration(cluster.Limits.SessionIdleTimeout),
 		MaxPackSize:             int(tuning.MaxPackBytes),
 		PipelineDepth:           tuning.PipelineDepth,

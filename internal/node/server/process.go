@@ -356,6 +356,7 @@ func (p *process) startHTTPAPI() (*httpserver.Server, error) {
 		HostName:       p.getRequiredHostName(p.addresses.HTTPAddress),
 
 		ClusterID:              p.Cluster.ClusterID,
+		ReplacedClusterIDs:     p.Cluster.ReplacedClusterIDs,
 		GetHistoryID:           p.gateway.uplink.GetHistoryID,
 		GetGatewayDigest:       (&gatewayDigest{cluster: p.Cluster}).getValue,
 		RefusedConnectionLimit: p.descriptors.refusedHTTPCount,
@@ -372,6 +373,8 @@ func (p *process) newApplicationNode() packlog.Node {
 		GetBackendHistoryID: p.gateway.uplink.GetHistoryID, ClusterID: p.Cluster.ClusterID,
 		KeyWindow: time.Duration(p.Cluster.Limits.IdempotencyKeyWindow), OwnAddress: p.addresses.HTTPAddress,
 		ListGateways: func() []wire.ClientGateway { return p.Cluster.GetCurrent().ListHTTPGateways() },
+
+		ReplacedClusterIDs: p.Cluster.ReplacedClusterIDs,
 	}
 }
 

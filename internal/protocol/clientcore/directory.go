@@ -169,3 +169,8 @@ func (g *Group) drawGateway(getPenalty func(gatewayIndex int32) penalty) int32 {
 	}
 	return selected
 }
+
+// isListed reports whether the last list of the cluster has the address of entry.
+func (d *directory) isListed(entry gatewayEntry) bool {
+	return slices.ContainsFunc(d.listed, func(other wire.ClientGateway) bool { return other.Address == entry.Address })
+}

@@ -14,8 +14,9 @@ var (
 	originalHistory = wire.NewBootstrapHistoryID(1<<20, wire.LatestRulesVersion)
 	restoredHistory = wire.NewBootstrapHistoryID(2<<20, wire.LatestRulesVersion)
 	restoredLineage = &wire.ClientLineage{
-		ClusterID: wire.ClusterID{2},
-		Roots:     [][4]byte{restoredHistory.GetRootPrefix(), originalHistory.GetRootPrefix()},
+		ClusterID:   wire.ClusterID{2},
+		Roots:       [][4]byte{restoredHistory.GetRootPrefix(), originalHistory.GetRootPrefix()},
+		IsSuccessor: true,
 	}
 )
 
@@ -51,7 +52,7 @@ func (h *harness) refuseHellos(getLineage func(address string) *wire.ClientLinea
 	return hasFollowed
 }
 
-func TestSessionFollowsARestoreThatHasReplacedEveryGateway(t *testing.T) {
+func TestSessionFollowsASuccessorOnceNoAddressAnswersOtherwise(t *testing.T) {
 	for seed := range uint64(60) {
 		config := Config{Addresses: []string{"g0:1", "standby:1"}, LearnsGateways: true}
 		h := newDisconnectedHarness(t, config, 2+int(seed%12), seed)
@@ -62,8 +63,10 @@ func TestSessionFollowsARestoreThatHasReplacedEveryGateway(t *testing.T) {
 			}
 			return restoredLineage
 		}
-		otherRestore := &wire.ClientLineage{ClusterID: wire.ClusterID{3}, Roots: restoredLineage.Roots}
-		for _, lineage := range []*wire.ClientLineage{nil, otherRestore, {ClusterID: restoredLineage.ClusterID}} {
+		otherRestore := &wire.ClientLineage{ClusterID: wire.ClusterID{3}, Roots: restoredLineage.Roots,
+			IsSuccessor: true}
+		rehearsal := &wire.ClientLineage{ClusterID: wire.ClusterID{4}, Roots: restoredLineage.Roots}
+		for _, lineage := range []*wire.ClientLineage{rehearsal, otherRestore, {ClusterID: restoredLineage.ClusterID}} {
 			if lineages["g1:1"] = lineage; h.refuseHellos(getLineage) || h.session.isFinished {
 				t.Fatalf("seed %d: the session has left its cluster while g1:1 has lineage %v", seed, lineage)
 			}
@@ -85,7 +88,8 @@ func TestSessionFollowsARestoreThatHasReplacedEveryGateway(t *testing.T) {
 }
 
 func TestSessionStopsAtAClusterThatItCannotCheck(t *testing.T) {
-	unrelated := &wire.ClientLineage{ClusterID: wire.ClusterID{2}, Roots: slices.Clone(restoredLineage.Roots[:1])}
+	unrelated := &wire.ClientLineage{ClusterID: wire.ClusterID{2}, Roots: slices.Clone(restoredLineage.Roots[:1]),
+		IsSuccessor: true}
 	both := []string{"g0:1", "g1:1"}
 	for name, test := range map[string]struct {
 		config      Config
@@ -94,14 +98,41 @@ func TestSessionStopsAtAClusterThatItCannotCheck(t *testing.T) {
 	}{
 		"unrelated cluster":  {Config{Addresses: both}, 2, unrelated},
 		"configured cluster": {Config{Addresses: both, ClusterID: [16]byte{9}}, 2, restoredLineage},
-		"one gateway":        {Config{Addresses: both[:1], LearnsGateways: true}, 1, restoredLineage},
-		"proxy":              {Config{Addresses: []string{"proxy:1"}, LearnsGateways: true}, 2, restoredLineage},
-		"unknown gateway":    {Config{Addresses: both}, 3, restoredLineage},
 	} {
 		h := newDisconnectedHarness(t, test.config, test.listedCount, 1)
 		if h.refuseHellos(func(string) *wire.ClientLineage { return test.lineage }) || !h.session.isFinished {
 			t.Errorf("%s: the session has not stopped", name)
 		}
 		require.ErrorText(t, h.reason, "wrong_cluster")
+	}
+}
+
+func TestSessionFollowsASuccessorButNoRehearsal(t *testing.T) {
+	rehearsal := &wire.ClientLineage{ClusterID: wire.ClusterID{4}, Roots: restoredLineage.Roots}
+	both := []string{"g0:1", "g1:1"}
+	for name, test := range map[string]struct {
+		config         Config
+		listedCount    int
+		stoppedAddress string
+	}{
+		"every gateway":   {Config{Addresses: both}, 2, ""},
+		"stopped gateway": {Config{Addresses: both}, 2, "g1:1"},
+		"one gateway":     {Config{Addresses: both[:1], LearnsGateways: true}, 1, ""},
+		"proxy":           {Config{Addresses: []string{"proxy:1"}, LearnsGateways: true}, 2, ""},
+		"unknown gateway": {Config{Addresses: both}, 3, ""},
+	} {
+		h := newDisconnectedHarness(t, test.config, test.listedCount, 1)
+		for _, lineage := range []*wire.ClientLineage{rehearsal, restoredLineage} {
+			hasFollowed := h.refuseHellos(func(address string) *wire.ClientLineage {
+				if address == test.stoppedAddress {
+					return nil
+				}
+				return lineage
+			})
+			if hasFollowed != lineage.IsSuccessor || h.session.isFinished {
+				t.Errorf("%s: hasFollowed is %t at %+v, and the session's error is %v", name, hasFollowed, lineage,
+					h.reason)
+			}
+		}
 	}
 }

@@ -1,11 +1,13 @@
 package historyheader
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -16,6 +18,8 @@ type MismatchError struct {
 	// ID is zero if the node names no history.
 	ID, ExpectedID wire.HistoryID
 	isRefusal      bool
+	// clusterID is that of the node, or empty if the request has named it.
+	clusterID string
 }
 
 // IsRefusal reports whether err is the MismatchError of a node that has not executed the request.
@@ -35,6 +39,8 @@ type Tracker struct {
 
 	mutex   sync.Mutex
 	current wire.HistoryID
+	// clusterID is that of current, or empty until a node has named it.
+	clusterID string
 	// isPreset says that current is from RequireHistory, and that no node has served the caller yet.
 	isPreset bool
 	// abandoned holds those that the caller has left for a fork of the same root.
@@ -54,12 +60,15 @@ func (t *Tracker) RequireHistory(id wire.HistoryID) {
 	}
 }
 
-// SetHeader names the current history, if there is one.
+// SetHeader names the current history, and its cluster unless request has one.
 func (t *Tracker) SetHeader(request *http.Request) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.current.IsZero() {
 		request.Header.Set(Name, t.current.String())
+	}
+	if t.clusterID != "" && request.Header.Get(wire.ClusterHeader) == "" {
+		request.Header.Set(wire.ClusterHeader, t.clusterID)
 	}
 }
 
@@ -69,7 +78,12 @@ func (t *Tracker) CheckResponse(response *http.Response) error {
 	defer t.mutex.Unlock()
 	id, _ := ParseValue(response.Header.Get(Name))
 	isRefusal := response.StatusCode == http.StatusMisdirectedRequest
+	clusterID := response.Header.Get(wire.ClusterHeader)
+	successorID, value, hasSuccessor := strings.Cut(response.Header.Get(wire.SuccessorHeader), " ")
 	switch {
+	case hasSuccessor && response.Request.Header.Get(wire.ClusterHeader) == t.clusterID:
+		id, _ = ParseValue(value)
+		return &MismatchError{ID: id, ExpectedID: t.current, isRefusal: isRefusal, clusterID: successorID}
 	case id == t.current:
 		t.isPreset = false
 	case id.IsZero(): // A node of version 0.4 cannot show that it has followed a fork.
@@ -79,19 +93,22 @@ func (t *Tracker) CheckResponse(response *http.Response) error {
 	case t.current.IsZero() || id.IsSuccessorOf(t.current):
 		t.setCurrent(id)
 	default:
-		return &MismatchError{ID: id, ExpectedID: t.current, isRefusal: isRefusal}
+		return &MismatchError{ID: id, ExpectedID: t.current, isRefusal: isRefusal, clusterID: clusterID}
 	}
+	t.clusterID = cmp.Or(t.clusterID, clusterID)
 	return nil
 }
 
 // AdoptHistory takes the last failure at each address. If all name one other history, it moves there, as after a
-// restore, unless a fork has replaced that. An address that is merely down is no proof, since a rehearsal may have
-// taken another. With isClusterPinned, by TLS or by its ID, no rehearsal answers, so such an address is ignored.
-// It reports whether it has moved.
+// restore, unless a fork has replaced that. An address that is merely down is no proof, since a rehearsal of version
+// 0.5 may have taken another. If the cluster is pinned, by isClusterPinned or by a response, no rehearsal names its
+// history, so such an address is ignored. It reports whether it has moved.
 func (t *Tracker) AdoptHistory(isClusterPinned bool, failures ...error) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var id wire.HistoryID
+	clusterID := t.clusterID
+	isClusterPinned = isClusterPinned || clusterID != ""
 	for _, failure := range failures {
 		mismatch, isMismatch := errors.AsType[*MismatchError](failure)
 		if isMismatch = isMismatch && !mismatch.ID.IsZero(); isClusterPinned && failure != nil &&
@@ -100,12 +117,13 @@ func (t *Tracker) AdoptHistory(isClusterPinned bool, failures ...error) bool {
 		} else if !isMismatch || !id.IsZero() && mismatch.ID != id {
 			return false
 		}
-		id = mismatch.ID
+		id, clusterID = mismatch.ID, cmp.Or(mismatch.clusterID, clusterID)
 	}
 	if id.IsZero() || t.isReplaced(id) {
 		return false
 	}
 	t.setCurrent(id)
+	t.clusterID = clusterID
 	return true
 }
 

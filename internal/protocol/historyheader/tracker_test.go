@@ -1,12 +1,10 @@
 package historyheader
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func TestTrackerNeverReturnsToAReplacedHistory(t *testing.T) {
@@ -62,14 +60,4 @@ func TestTrackerAdoptsOnlyAHistoryThatEveryAddressServes(t *testing.T) {
 			t.Errorf("%s: the history is %s, expected an adoption: %t", name, tracker.current, test.isAdopted)
 		}
 	}
-}
-
-// The caller cannot tell this rehearsal from a restore, which it must follow.
-func TestKnownBugRehearsalAtTheOnlyAddressCapturesAnUnpinnedCaller(t *testing.T) {
-	tracker := Tracker{current: wire.NewBootstrapHistoryID(1<<20, 4), OnChange: func(_, _ [16]byte) {}}
-	var violation error
-	if tracker.AdoptHistory(false, &MismatchError{ID: wire.NewBootstrapHistoryID(2<<20, 4)}) {
-		violation = errors.New("the caller moves to the history of the rehearsal")
-	}
-	knownbug.ExpectFailure(t, violation)
 }

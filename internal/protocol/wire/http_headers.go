@@ -8,7 +8,11 @@ import (
 
 const (
 	// ClusterHeader has the ClusterID of the only cluster that may execute an HTTP request.
+	// The response to a request without it has the node's.
 	ClusterHeader = "Packlog-Cluster"
+	// SuccessorHeader has the ClusterID and, after a space, the history of a node whose cluster has replaced the one
+	// that the request names.
+	SuccessorHeader = "Packlog-Successor"
 	// FencingTokenHeader has the fencing token of a write.
 	FencingTokenHeader = "Packlog-Fencing-Token"
 	// FencesPath is the route that fences a token.

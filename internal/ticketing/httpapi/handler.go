@@ -32,6 +32,8 @@ type Options struct {
 	Backend httpserver.Backend
 	// ClusterID is compared with the wire.ClusterHeader of a request.
 	ClusterID [16]byte
+	// ReplacedClusterIDs is replaced_cluster_ids of the cluster file.
+	ReplacedClusterIDs []wire.ClusterID
 	// ReadState serves seat maps and lists of reservations.
 	ReadState stateread.Source
 	// Subscribe is client.Subscribe with the addresses of the replicas and the credential of the node.

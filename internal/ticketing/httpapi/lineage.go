@@ -12,9 +12,10 @@ import (
 
 // apiLineage has histories as values of the header historyheader.Name.
 type apiLineage struct {
-	ClusterID        string   `json:"cluster_id"`
-	History          string   `json:"history"`
-	EarlierHistories []string `json:"earlier_histories"`
+	ClusterID          string   `json:"cluster_id"`
+	History            string   `json:"history"`
+	EarlierHistories   []string `json:"earlier_histories"`
+	ReplacedClusterIDs []string `json:"replaced_cluster_ids"`
 }
 
 // getLineage asks the replicas until one answer has the node's own history, whose ancestors never change.
@@ -31,7 +32,10 @@ func (h *handler) getLineage(ctx context.Context, request *http.Request, _ crede
 	}
 	lineage := &apiLineage{
 		ClusterID: wire.ClusterID(h.options.ClusterID).String(), History: historyheader.FormatValue(history.ID),
-		EarlierHistories: []string{},
+		EarlierHistories: []string{}, ReplacedClusterIDs: []string{},
+	}
+	for _, id := range h.options.ReplacedClusterIDs {
+		lineage.ReplacedClusterIDs = append(lineage.ReplacedClusterIDs, id.String())
 	}
 	for _, earlier := range history.Earlier {
 		lineage.EarlierHistories = append(lineage.EarlierHistories, historyheader.FormatValue(earlier.ID))

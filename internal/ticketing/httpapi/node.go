@@ -32,7 +32,7 @@ func NewNodeHandler(node packlog.Node) http.Handler {
 		Backend: parts.Backend, Credentials: parts.Credentials, ClusterID: parts.ClusterID,
 		ReadState: stateread.NewRemoteSource(node.QueryState), Subscribe: subscribe, FetchHistory: fetchHistory,
 		KeyWindow: parts.KeyWindow, GetHistoryID: node.GetHistoryID,
-		OwnAddress: parts.OwnAddress, ListGateways: parts.ListGateways,
+		OwnAddress: parts.OwnAddress, ListGateways: parts.ListGateways, ReplacedClusterIDs: parts.ReplacedClusterIDs,
 		MayHaveFirstReleaseHistory: func() bool {
 			historyID := node.GetHistoryID()
 			return historyID == parts.ClusterID || historyID == [16]byte{}

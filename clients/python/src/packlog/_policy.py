@@ -250,17 +250,12 @@ class Policy:
         return None
 
     def _follow_restored_cluster(self, deadline: float) -> Steps[None]:
-        """Pins a cluster that continues a history of this client, if it has the address of every listed gateway.
-
-        An address that is merely down is no proof, so a rehearsal of a restore cannot capture the client.
-        """
+        """Pins a cluster that has replaced the pinned one and continues its history, unless an address has another."""
         nodes = list(self.directory.nodes.values())
-        # A proxy hides which gateways there are, and a rehearsal may reuse the address of a single one.
-        if sum(node.is_listed for node in nodes) < 2:
-            return
         lineages: list[Lineage] = []
-        for node in nodes:
-            attempt = self.build_attempt(node, LINEAGE_REQUEST, deadline)
+        for index, node in enumerate(nodes):
+            now = time.monotonic()  # A silent node leaves time for the others.
+            attempt = self.build_attempt(node, LINEAGE_REQUEST, now + (deadline - now) / (len(nodes) - index))
             attempt.headers = {
                 name: value for name, value in attempt.headers.items() if name not in (_CLUSTER_HEADER, HISTORY_HEADER)
             }
@@ -270,11 +265,9 @@ class Policy:
                     lineages.append(LINEAGE_REQUEST.decode(answer.body))
                 except (msgspec.DecodeError, UnicodeDecodeError):
                     return
-            elif node.is_listed:
-                return
         if (
             len({lineage.cluster_id for lineage in lineages}) == 1
-            and lineages[0].cluster_id != self._headers.get(_CLUSTER_HEADER)
+            and self._headers.get(_CLUSTER_HEADER) in lineages[0].replaced_cluster_ids
             and self._histories.is_continued_by([lineages[0].history, *lineages[0].earlier_histories])
             and self._histories.adopt_history(lineages[0].history, has_service=False)
         ):

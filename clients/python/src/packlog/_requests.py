@@ -49,6 +49,7 @@ class Lineage(msgspec.Struct):
     cluster_id: str
     history: str
     earlier_histories: list[str]
+    replaced_cluster_ids: list[str]
 
 
 _FENCE_DECODER = msgspec.json.Decoder(_Fence)

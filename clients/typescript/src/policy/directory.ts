@@ -4,8 +4,6 @@ import type { Jitter } from './timing.js';
 /** Bounds a round: the attempts, each at another gateway, after which the backoff grows. */
 export const MAX_ROUND_SIZE = 8;
 const MAX_LEARNED_COUNT = 2048;
-/** Excludes a rehearsal of a restore that reuses the address of a single gateway. */
-const MIN_RESTORED_GATEWAY_COUNT = 2;
 
 /** Reasons to avoid a gateway. Each outweighs all lower ones. */
 export const PENALTIES = {
@@ -58,17 +56,6 @@ export class GatewayDirectory {
 
   get hasSeveralZones(): boolean {
     return this.#listed.some(({ zone }) => zone !== this.#listed[0]?.zone);
-  }
-
-  /** Whether the client can dial every gateway of its cluster. */
-  get canCheckRestore(): boolean {
-    const isKnown = (gateway: Gateway) => this.entries.some(({ address }) => address === gateway.address);
-    return !this.#isProxied && this.#listed.length >= MIN_RESTORED_GATEWAY_COUNT && this.#listed.every(isKnown);
-  }
-
-  /** Returns whether the last list of the cluster has the address of entry. */
-  isListed(entry: GatewayEntry): boolean {
-    return this.#listed.some(({ address }) => address === entry.address);
   }
 
   /** Returns the number of gateways that a dial may reach. A load balancer may select one several times. */

@@ -28,16 +28,16 @@ export class RestoreDetector {
     this.#check = undefined;
   }
 
-  /** Is also true for a gateway that does not know its lineage yet. */
-  mayBeRestoredGateway(connection: Connection): boolean {
-    return (
-      this.#getRestoredId(connection) !== undefined || (connection.lineage?.roots.length === 0 && this.#canCheck())
-    );
+  /** Is also true for a rehearsal, and for a gateway that does not know its lineage yet. */
+  mayBeRestoredGateway({ lineage }: Connection): boolean {
+    const { usedRoots } = this.#policy.owner;
+    if (lineage === undefined || usedRoots === undefined) return false;
+    return lineage.roots.length === 0 || lineage.roots.some((root) => usedRoots.has(root));
   }
 
   /**
-   * Takes a connection that has ended. Pins the restored cluster once that has answered at every listed address, and no
-   * other address has answered otherwise. The history frame of that cluster then ends the session.
+   * Takes a connection that has ended. Pins the restored cluster once that has answered, and no address has answered
+   * otherwise. The history frame of that cluster then ends the session.
    */
   checkRestore(connection: Connection): void {
     const { active, standby, directory, dialer, owner } = this.#policy;
@@ -47,10 +47,7 @@ export class RestoreDetector {
     const check = this.#check;
     if (check === undefined) return;
     check.checkedEntries.add(connection.entry);
-    check.hasFailed ||=
-      clusterId === undefined
-        ? connection.hasReceivedFrame || directory.isListed(connection.entry)
-        : clusterId !== check.clusterId;
+    check.hasFailed ||= clusterId === undefined ? connection.hasReceivedFrame : clusterId !== check.clusterId;
     if (directory.entries.some((entry) => entry.isCurrent && !check.checkedEntries.has(entry))) return;
     this.cancelCheck();
     if (check.hasFailed) return;
@@ -58,13 +55,10 @@ export class RestoreDetector {
     dialer.forgetFailures();
   }
 
-  #canCheck(): boolean {
-    return this.#policy.owner.usedRoots !== undefined && this.#policy.directory.canCheckRestore;
-  }
-
-  /** Returns the cluster of connection if that has named a history that the client has used. */
-  #getRestoredId({ lineage }: Connection): string | undefined {
-    const isContinued = lineage?.roots.some((root) => this.#policy.owner.usedRoots?.has(root)) === true;
-    return isContinued && this.#canCheck() ? lineage.clusterId : undefined;
+  /** Returns the cluster of connection if that has named a history that the client has used, and has replaced it. */
+  #getRestoredId(connection: Connection): string | undefined {
+    const { lineage } = connection;
+    const isSuccessor = lineage?.isSuccessor === true && lineage.roots.length > 0;
+    return isSuccessor && this.mayBeRestoredGateway(connection) ? lineage.clusterId : undefined;
   }
 }

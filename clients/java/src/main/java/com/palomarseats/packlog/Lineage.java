@@ -10,31 +10,27 @@ import org.apache.hc.core5.http.ClassicHttpRequest;
 record Lineage(
     @JsonProperty(value = "cluster_id", required = true) String clusterId,
     @JsonProperty(value = "history", required = true) String history,
-    @JsonProperty(value = "earlier_histories", required = true) List<String> earlierHistories) {
+    @JsonProperty(value = "earlier_histories", required = true) List<String> earlierHistories,
+    @JsonProperty(value = "replaced_cluster_ids", required = true) List<String> replacedClusterIds) {
   private static final Request<Lineage> REQUEST = Request.buildRead(Lineage.class, "/v1/lineage", 4000);
 
-  /**
-   * Returns the lineage of the cluster that has the address of every listed gateway, or null. An address that is merely
-   * down is no proof, so a rehearsal of a restore cannot capture the client.
-   */
+  /** Returns the lineage of the only cluster that answers at a known address, or null. */
   static Lineage fetchCommonLineage(Transport transport, long deadlineMillis) {
     List<Node> nodes = transport.directory.listNodes();
-    // A proxy hides which gateways there are, and a rehearsal may reuse the address of a single one.
-    if (nodes.stream().filter(node -> node.isListed).count() < 2) {
-      return null;
-    }
     List<Lineage> lineages = new ArrayList<>();
     for (Node node : nodes) {
       ClassicHttpRequest message = transport.buildHttpRequest(node, REQUEST);
       message.removeHeaders(Transport.CLUSTER_HEADER);
       message.removeHeaders(HistoryTracker.HEADER);
+      long nowMillis = Clock.getMillis(); // A silent node leaves time for the others.
+      long endMillis = nowMillis + (deadlineMillis - nowMillis) / (nodes.size() - nodes.indexOf(node));
       byte[] body = null;
       try (var connection = new Connection()) {
-        connection.prepareSocket(node, transport.credential, transport.computeSilenceMillis(REQUEST, deadlineMillis));
+        connection.prepareSocket(node, transport.credential, transport.computeSilenceMillis(REQUEST, endMillis));
         body = Connection.readBody(connection.sendRequest(message));
         lineages.add(REQUEST.decoder().decodeBody(body));
       } catch (IOException error) {
-        if (node.isListed || body != null) {
+        if (body != null) {
           return null;
         }
       }

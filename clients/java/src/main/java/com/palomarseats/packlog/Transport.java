@@ -307,7 +307,7 @@ final class Transport {
   /** Pins a cluster that continues a history of this client, and has replaced the pinned one. */
   private void followRestoredCluster(long deadlineMillis) {
     Lineage lineage = Lineage.fetchCommonLineage(this, deadlineMillis);
-    if (lineage != null && !lineage.clusterId().equals(clusterId) && histories.isContinuedBy(lineage)
+    if (lineage != null && lineage.replacedClusterIds().contains(clusterId) && histories.isContinuedBy(lineage)
         && histories.adoptHistory(lineage.history(), false)) {
       clusterId = lineage.clusterId();
     }
