@@ -16,4 +16,4 @@ A lease also proves nothing there: a revocation needs no majority, so the peer t
 **Cost.** A gateway without that path stops selling, and its clients move to other nodes.
 
 **Open.** A model-run test of the fix showed that a gateway which reaches only such a replica keeps selling too, and that no command names it if it has joined.
-The expected-to-fail test has that gateway. Counting only the answers of a majority is still to try.
+The expected-to-fail test has that gateway. Counting only the answers of a majority was still to try; 8501 has the fix.

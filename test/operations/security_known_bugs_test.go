@@ -3,16 +3,12 @@ package operations_test
 import (
 	"crypto/tls"
 	"errors"
-	"fmt"
+	"net"
 	"net/http"
-	"path/filepath"
 	"testing"
-	"time"
 
-	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
-	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers(t *testing.T) {
@@ -30,43 +26,26 @@ func TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-// The gateway reaches the admin address of only that replica.
-func TestKnownBugReplicaWithoutAnAdminPathAcceptsARevokedToken(t *testing.T) {
+func TestKnownBugIsolatedReplicaAcceptsARevokedToken(t *testing.T) {
 	t.Parallel()
-	d := deployCluster(t, 3, 1)
-	header, firewalls := d.getBearerHeader("sales"), d.installAdminFirewalls()
-	gatewayPath := filepath.Join(d.machines[config.NewGatewayID(0)].directory, config.FileName)
-	gatewayView, err := config.Load(gatewayPath)
-	require.NoError(t, err)
-	openFirewall := d.startFirewall(d.cluster.Replicas[0].AdminAddress, time.Hour)
-	gatewayView.Replicas[0].AdminAddress = openFirewall.address
-	require.NoError(t, gatewayView.Save(gatewayPath))
-	d.killNode(config.NewGatewayID(0))
-	d.startNode(config.NewGatewayID(0))
-	d.waitUntilHealthy()
-	for _, f := range firewalls {
-		f.isBlocked.Store(true)
-	}
-	operatorView, err := config.Load(d.getConfigPath())
-	require.NoError(t, err)
-	operatorView.Replicas[0].AdminAddress = allocateHost() + ":7402"
-	operatorView.Gateways[0].AdminAddress = allocateHost() + ":7402"
-	require.NoError(t, operatorView.Save(d.getConfigPath()+".operator"))
-	requireText(t, d.runCommand(0, "credentials", "revoke", "sales", "--config", d.getConfigPath()+".operator"),
-		"replica-0 gets the registry once")
-	time.Sleep(admin.RegistrationTimeout + admin.AnnouncementInterval) // A gateway without a path stops by then.
-	for _, node := range []config.Node{d.cluster.Replicas[0], d.cluster.Gateways[0]} {
-		var violation error
-		var code int
-		waitUntil(t, func() error {
-			if code, _ = d.callListener(node.HTTPAddress, http.MethodGet, "/v1/gateways", header); code >= 500 {
-				return fmt.Errorf("%s answers with status %d", node.HTTPAddress, code)
-			}
-			return nil
-		})
-		if code == http.StatusOK {
-			violation = fmt.Errorf("%s accepts the revoked token", node.HTTPAddress)
+	d, isolated := deployCluster(t, 3, 0), config.NewReplicaID(0)
+	header := d.getBearerHeader("sales")
+	d.killNode(isolated)
+	requireText(t, d.runCommand(0, "credentials", "revoke", "sales"), "replica-0 gets the registry once")
+	d.killNode(config.NewReplicaID(1))
+	d.killNode(config.NewReplicaID(2))
+	d.startNode(isolated)
+	address := d.cluster.Replicas[0].HTTPAddress
+	waitUntil(t, func() error {
+		connection, err := (&net.Dialer{}).DialContext(t.Context(), "tcp", address)
+		if err != nil {
+			return err
 		}
-		knownbug.ExpectFailure(t, violation)
+		return connection.Close()
+	})
+	var violation error
+	if code, _ := d.callListener(address, http.MethodGet, "/v1/gateways", header); code < 400 {
+		violation = errors.New("the replica accepts the revoked token")
 	}
+	knownbug.ExpectFailure(t, violation)
 }

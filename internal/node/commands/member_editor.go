@@ -232,14 +232,22 @@ func (e *memberEditor) removeMembers(ctx context.Context, indexes []int, allowed
 		}
 		return e.applyChange(ctx, wire.MembershipChange{Remove: members})
 	}, checkCopies)
-	if err := e.finishEdit(err); err != nil || e.cluster.CredentialsDirectory == "" {
-		return err
+	return errors.Join(e.finishEdit(err), e.revokeRemovedReplicas(indexes))
+}
+
+// revokeRemovedReplicas depends only on the members, since an error or the timeout may follow the commit of a removal.
+func (e *memberEditor) revokeRemovedReplicas(indexes []int) error {
+	if e.cluster.CredentialsDirectory == "" || len(e.omitRole(indexes, config.RoleRemoved)) > 0 {
+		return nil
 	}
-	err = editRegistry(ctx, e.output, e.cluster, func(editor *credentials.Editor) error {
+	ctx, cancel := e.startTimeout()
+	defer cancel()
+	err := editRegistry(ctx, e.output, e.cluster, func(editor *credentials.Editor) error {
 		return editor.RevokeReplicas(indexes)
 	})
 	if err != nil {
-		return fmt.Errorf("the replicas are removed, but their certificates are not revoked yet: %w", err)
+		return fmt.Errorf("the replicas are removed, but their certificates are not revoked yet; repeat the "+
+			"command: %w", err)
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ const (
 	registrySyncInterval = 250 * time.Millisecond
 	// registryStartTimeout bounds the delay of a start at which no replica answers.
 	registryStartTimeout = time.Second
+	// peerSyncInterval is the time between two exchanges with the peer address of a replica whose admin address fails.
+	peerSyncInterval = time.Second
 )
 
 // getRegistryStorePaths returns the files in which the node keeps the signed changes. The one in the record directory
@@ -68,10 +70,7 @@ func (p *process) startRegistrySync() error {
 	if isJoining {
 		timeout = joinTimeout
 	}
-	failures := p.replicaReader.getClient().SyncWithResponsiveNodes(ctx, peers, timeout,
-		func(_ config.NodeID, exchange credentials.ExchangeFunc) error {
-			return p.credentials.SyncWith(exchange)
-		})
+	failures := p.syncAtStart(ctx, peers, timeout)
 	// A joined gateway stores no changes, so it would accept every revoked credential.
 	if isJoining && !slices.Contains(failures, nil) {
 		cancel()
@@ -92,6 +91,22 @@ func (p *process) startRegistrySync() error {
 	return nil
 }
 
+// syncAtStart returns the error of each admin address. If all fail, it uses the peer addresses.
+func (p *process) syncAtStart(ctx context.Context, peers []config.NodeID, timeout time.Duration) []error {
+	failures := p.replicaReader.getClient().SyncWithResponsiveNodes(ctx, peers, timeout,
+		func(_ config.NodeID, exchange credentials.ExchangeFunc) error {
+			return p.credentials.SyncWith(exchange)
+		})
+	if !slices.Contains(failures, nil) {
+		var exchanges sync.WaitGroup
+		for _, id := range peers {
+			exchanges.Go(func() { _ = p.syncOverPeerPort(ctx, id, registryStartTimeout/2) }) // The poller repeats it.
+		}
+		exchanges.Wait()
+	}
+	return failures
+}
+
 func (p *process) listOtherReplicas() []config.NodeID {
 	return slices.DeleteFunc(p.Cluster.GetCurrent().GetNodeIDs(), func(id config.NodeID) bool {
 		return id.Kind != config.KindReplica || id == p.id
@@ -101,6 +116,22 @@ func (p *process) listOtherReplicas() []config.NodeID {
 // registryPeer is the state of the exchanges with one replica.
 type registryPeer struct {
 	isBusy, hasSucceeded atomic.Bool
+	// isUsingPeerPort is true during syncOverPeerPort.
+	isUsingPeerPort atomic.Bool
+	// peerSyncTime, when that is due, belongs to the poller.
+	peerSyncTime time.Time
+}
+
+// isPeerSyncDue is true once per peerSyncInterval while the admin address fails or is silent.
+func (r *registryPeer) isPeerSyncDue(now time.Time) bool {
+	if !r.isBusy.Load() && r.hasSucceeded.Load() || r.peerSyncTime.IsZero() {
+		r.peerSyncTime = now.Add(peerSyncInterval)
+	}
+	if now.Before(r.peerSyncTime) || r.isUsingPeerPort.Swap(true) {
+		return false
+	}
+	r.peerSyncTime = now.Add(peerSyncInterval)
+	return true
 }
 
 // pollRegistries asks one responsive replica per interval, and each one before it whose last exchange has failed.
@@ -116,6 +147,15 @@ func (p *process) pollRegistries(ctx context.Context) {
 		case <-ticks:
 		}
 		ids := p.listOtherReplicas()
+		for _, id := range ids {
+			if peer := &peers[wire.GetSlot(id.Index)]; peer.isPeerSyncDue(time.Now()) {
+				exchanges.Go(func() {
+					// It renews no lease, since the replicas learn of a joined gateway only at their admin addresses.
+					_ = p.syncOverPeerPort(ctx, id, linkHelloTimeout)
+					peer.isUsingPeerPort.Store(false)
+				})
+			}
+		}
 		for range ids {
 			index = (index + 1) % len(ids)
 			peer, id := &peers[wire.GetSlot(ids[index].Index)], ids[index]

@@ -43,6 +43,8 @@ type inboundLink struct {
 	hasTimedOut     bool
 	// historyID is that of the replica at the hello.
 	historyID wire.HistoryID
+	// registry is nil unless the hello has wire.LinkRegistry. key then stays zero, so helloTimer ends the link.
+	registry *registryRequest
 }
 
 func (h *replicaHost) acceptLink(conn *eventloop.Conn) eventloop.Handler {
@@ -102,6 +104,8 @@ func (l *inboundLink) handleFrame(frame wire.LinkFrame) error {
 	l.host.receivedMessageCount.Add(1)
 	isGateway := l.key.kind == wire.LinkGateway
 	switch {
+	case l.registry != nil:
+		return l.handleRegistryFrame(frame)
 	case l.key.kind == 0 && frame.Type == wire.LinkFrameHello:
 		return l.handleHello(frame.Payload)
 	case isGateway && frame.Type == wire.LinkFramePack:
@@ -148,6 +152,9 @@ func (l *inboundLink) handleHello(payload []byte) error {
 	if err != nil {
 		return err
 	}
+	if hello.Kind == wire.LinkRegistry {
+		return l.acceptRegistryLink(hello)
+	}
 	key := linkKey{kind: hello.Kind, sender: hello.Sender}
 	if key.kind != wire.LinkGateway {
 		key.incarnation = hello.Incarnation
@@ -193,6 +200,8 @@ func (h *replicaHost) checkHello(hello wire.LinkHello) error {
 		return fmt.Errorf("the dialer has cluster_id %s, but this replica has %s", hello.ClusterID, cluster.ClusterID)
 	case int(hello.Target) != index:
 		return fmt.Errorf("the dialer expects replica %d at this address, but this is replica %d", hello.Target, index)
+	case hello.Kind == wire.LinkRegistry:
+		return nil
 	case hello.Kind == wire.LinkGateway && hello.ConfigurationHash != cluster.Application.ComputeHash():
 		return fmt.Errorf("replica %d runs application %q, and the gateway another one", index, cluster.Application)
 	case hello.Kind == wire.LinkGateway && len(h.links) >= h.descriptors.linkCount:

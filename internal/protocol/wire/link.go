@@ -36,6 +36,7 @@ const (
 	LinkFrameAcceptance                          // LinkAcceptance
 	LinkFrameKeepAlive                           // in both directions; see AppendForkNotice
 	LinkFrameTiming                              // PackTiming, replica to gateway
+	LinkFrameRegistry                            // credentials.ExchangeMessage as JSON, in both directions of a LinkRegistry
 )
 
 // LinkFrame is one parsed frame.
@@ -85,6 +86,8 @@ const (
 	LinkGateway
 	// LinkRepair is the first of RepairLinkCount kinds.
 	LinkRepair
+	// LinkRegistry carries one request and its response, and has no acceptance. Version 0.5 refuses it.
+	LinkRegistry = LinkRepair + RepairLinkCount
 )
 
 // RepairLinkCount links to each peer share the repair responses and checkpoint chunks. Where a network

@@ -97,7 +97,7 @@ func ParseLinkHello(payload []byte) (LinkHello, error) {
 		Versions:          LinkVersionRange{Min: LinkVersion(input.readUint8()), Max: LinkVersion(input.readUint8())},
 		Incarnation:       input.readUint64(),
 	}
-	if hello.Kind < LinkControl || hello.Kind >= LinkRepair+RepairLinkCount {
+	if hello.Kind < LinkControl || hello.Kind > LinkRegistry {
 		return LinkHello{}, fmt.Errorf("link hello has unknown kind %d", hello.Kind)
 	}
 	return hello, nil

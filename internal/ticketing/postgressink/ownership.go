@@ -54,10 +54,25 @@ func (d *database) prepareSchema(ctx context.Context) error {
 		case version != schemaVersion:
 			return fmt.Errorf("its tables have version %d, expected %d", version, schemaVersion)
 		case !hasAdditions:
-			return d.execute(ctx, schemaAdditions)
+			return d.addToSchema(ctx)
 		}
 		return nil
 	})
+}
+
+// addToSchema first ends each statement of this role that has a write lock on the tables to alter, and still waits for
+// its client after the timeout of shortTransaction. PostgreSQL applies no timeout to the COPY of a frozen sink.
+func (d *database) addToSchema(ctx context.Context) error {
+	err := d.execute(ctx, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+		WHERE datname = current_database() AND usename = session_user AND state = 'active' AND wait_event = 'ClientRead'
+		AND query_start < now() - interval '10s' AND pid IN (SELECT pid FROM pg_locks
+			JOIN pg_class ON pg_class.oid = relation JOIN pg_namespace ON pg_namespace.oid = relnamespace
+			WHERE mode = 'RowExclusiveLock' AND nspname = $1
+			AND relname IN ('changes', 'snapshot_seats', 'abandoned_changes', 'sink'))`, d.schemaName)
+	if err != nil {
+		return err
+	}
+	return d.execute(ctx, schemaAdditions)
 }
 
 func isLockTimeout(err error) bool {

@@ -82,3 +82,31 @@ func TestUpgradeOfTheTablesDoesNotQueueBehindAReader(t *testing.T) {
 	require.NoError(t, reader.execute(t.Context(), "COMMIT"))
 	require.NoError(t, upgrading.prepareSchema(t.Context()))
 }
+
+func TestUpgradeOfTheTablesEndsTheCopyOfAFrozenSink(t *testing.T) {
+	t.Parallel()
+	url := pgtest.StartServer(t).URL
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	frozen, upgrading := openDatabase(t, url, ""), openDatabase(t, url, "")
+	frozen.schemaName, upgrading.schemaName = "released", "released"
+	require.NoError(t, frozen.execute(ctx, "CREATE SCHEMA released; "+schemaDefinition))
+	require.NoError(t, frozen.execute(ctx, shortTransaction.BeginQuery+"; DELETE FROM $schema.changes"))
+	input, output := io.Pipe()
+	copyEnd := make(chan struct{})
+	go func() {
+		defer close(copyEnd)
+		_, _ = frozen.connection.PgConn().CopyFrom(t.Context(), input, "COPY released.changes FROM STDIN")
+	}()
+	_, err := output.Write([]byte("1"))
+	require.NoError(t, err)
+	if err = upgrading.prepareSchema(ctx); !isLockTimeout(err) {
+		t.Errorf("the upgrade beside a recent COPY ends with %v, expected a lock timeout", err)
+	}
+	for isLockTimeout(err) {
+		err = upgrading.prepareSchema(ctx)
+	}
+	require.NoError(t, output.Close())
+	<-copyEnd
+	require.NoError(t, err)
+}
