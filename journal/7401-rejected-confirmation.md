@@ -24,7 +24,7 @@ was undone.
 
 ## Why no fix exists
 
-An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, and [8300](8300-final-rejections.md) has fixed the chain and the fourth case.
 
 `TestKnownBugRejectedCallAppliesAtItsRedelivery` has three remaining cases.
 

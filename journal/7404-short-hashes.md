@@ -16,5 +16,5 @@ Found by a model-run reading of the guarantees, which stated it.
 
 The operation ID of a release or an extension has 32 bits of its arguments (`TestKnownBugReusedOperationIDWithAnEqualHashIsAlreadyApplied`). A second record, keyed by
 the arguments, detected the collision. But every cancelled order then took three records instead of two. The table sustained a third fewer orders, so
-`TestSaleThatFillsTheEndedHoldsWithinFiveMinutesContinues` and two other tests of its capacity refused correct callers, to detect one in 2^32 errors of an incorrect one. It was undone.
+`TestSaleThatFillsTheEndedHoldsWithinFiveMinutesContinues` and two other tests of its capacity refused correct callers, to detect one in 2^32 errors of an incorrect one. It was undone, and [8303](8303-wide-update-hash.md) has redone it.
 No width removes the case, since an event has 128 bytes and a record 20.

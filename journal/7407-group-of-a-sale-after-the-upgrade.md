@@ -12,7 +12,7 @@ Found by the author of [6409](6409-repeated-search-in-a-group.md), a model, whic
 
 ## Why no fix exists
 
-An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, and [8304](8304-unknown-group.md) has the fix.
 
 For a hold of 0.5 (`TestKnownBugSearchInAnotherGroupRepeatsAHoldOfRulesVersion4`), take two logs. In one, the section is in `upper` and the hold names `upper`. In the other,
 the section is in `lower`, the hold names `lower`, and the section then moves to `upper`. Both leave the same state under rules version 4, and the ops may be recycled. A hold

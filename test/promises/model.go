@@ -61,11 +61,8 @@ type model struct {
 	// isWholeReservation is set during an event that names no seats, and so has no identity by seats.
 	isWholeReservation bool
 	// mayBeRedelivery is the result of useImplicitIdentity for the current event.
-	mayBeRedelivery bool
-	// holdCounts counts the holds of a reservation since its first rejected confirmation, and rejectedConfirmations has
-	// that count at each rejection.
-	holdCounts            map[reservation.ID]int
-	rejectedConfirmations map[confirmationKey]int
+	mayBeRedelivery       bool
+	rejectedConfirmations map[confirmationKey]bool
 	// orders and ranks, by section ID, are those of the venue.
 	orders map[reservation.ID]venueOrder
 	ranks  [firstVenueSection + venueSectionCount]uint32
@@ -90,7 +87,7 @@ const expiredRetentionSeconds = 3600
 func newModel() *model {
 	return &model{tickets: map[seatKey]ticket{}, histories: map[reservation.ID]reservationHistory{},
 		operations: map[operationKey]appliedOperation{}, orders: map[reservation.ID]venueOrder{},
-		holdCounts: map[reservation.ID]int{}, rejectedConfirmations: map[confirmationKey]int{}}
+		rejectedConfirmations: map[confirmationKey]bool{}}
 }
 
 func (m *model) getHistory(id reservation.ID) reservationHistory {
@@ -136,16 +133,14 @@ func (m *model) executeRequest(events []reservation.Event) []expectation {
 
 func (m *model) executeChain(events []reservation.Event) []expectation {
 	previousTickets := m.tickets
-	if len(events) > 1 || events[0].Operation.IsWholeReservation() || m.mayRollBack(events[0]) {
+	if len(events) > 1 || events[0].Operation.IsWholeReservation() || m.mayRollBack(events[0]) ||
+		hasOperationID(events[0]) && isConfirmation(events[0]) {
 		m.tickets = maps.Clone(m.tickets)
 	}
 	m.chainHistories, m.chainRefunds = map[reservation.ID]reservationHistory{}, map[reservation.ID]bool{}
 	m.chain, m.chainOperations, m.chainReleases = events, map[operationKey]appliedOperation{}, map[reservation.ID]bool{}
 	if index, status := m.findUsedOperationID(); index >= 0 {
 		return m.rejectChain(index, expectRejection(status))
-	}
-	if index := slices.IndexFunc(events, m.precedesHold); index >= 0 {
-		return m.rejectChain(index, expectRejection(reservation.StatusReservationEnded))
 	}
 	var expectations []expectation
 	for index, event := range events {
@@ -157,8 +152,9 @@ func (m *model) executeChain(events []reservation.Event) []expectation {
 		}
 		expectations = append(expectations, expected)
 	}
-	for index, event := range events {
-		m.updateRejections(event, expectations[index].statuses[0])
+	if index := slices.IndexFunc(events, m.wasRejected); index >= 0 {
+		m.tickets = previousTickets
+		return m.rejectChain(index, expectRejection(reservation.StatusReservationEnded))
 	}
 	maps.Copy(m.histories, m.chainHistories)
 	maps.Copy(m.operations, m.chainOperations)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/palomar-seats/packlog/reservation"
@@ -8,9 +9,9 @@ import (
 
 // confirmationKey identifies the deliveries of one confirmation.
 type confirmationKey struct {
-	reservationID  reservation.ID
-	event          reservation.Event
-	hasChainedHold bool
+	reservationID reservation.ID
+	event         reservation.Event
+	chainedHolds  string
 }
 
 func isConfirmation(event reservation.Event) bool {
@@ -27,29 +28,40 @@ func (m *model) describeConfirmation(event reservation.Event) confirmationKey {
 	identity := event
 	if !isConfirmation(event) || !hasOperationID(event) {
 		index := slices.IndexFunc(m.chain, hasOperationID)
-		if index < 0 || !event.Operation.TakesOperationID() || !slices.Contains(m.chain, event) ||
-			!slices.ContainsFunc(m.chain, isConfirmation) {
+		if index < 0 || !event.Operation.TakesOperationID() && !event.Operation.IsHold() ||
+			!slices.Contains(m.chain, event) || !slices.ContainsFunc(m.chain, isConfirmation) {
 			return confirmationKey{}
 		}
 		identity = m.chain[index]
 	}
-	return confirmationKey{event.ReservationID, selectArguments(identity), m.isExchange(event.ReservationID)}
+	key := confirmationKey{reservationID: event.ReservationID, event: selectArguments(identity)}
+	for _, hold := range m.chain {
+		if hold.Operation.IsHold() && slices.Contains(m.chain, event) {
+			hold.TimeoutSeconds = 0
+			key.chainedHolds += fmt.Sprint(selectArguments(hold))
+		}
+	}
+	return key
 }
 
-// precedesHold reports whether event is a confirmation that was rejected before a hold of its reservation.
-func (m *model) precedesHold(event reservation.Event) bool {
-	holdCount, isRejected := m.rejectedConfirmations[m.describeConfirmation(event)]
-	return isRejected && holdCount != m.holdCounts[event.ReservationID]
+// wasRejected reports whether event has got a status that voids a payment with an operation ID.
+func (m *model) wasRejected(event reservation.Event) bool {
+	return m.rejectedConfirmations[m.describeConfirmation(event)]
 }
 
-// updateRejections takes an event of the current chain with the status of its final result.
+// updateRejections takes an event of the current chain with the status of its final result, after any rollback.
 func (m *model) updateRejections(event reservation.Event, status reservation.Status) {
-	holdCount, hasRejection := m.holdCounts[event.ReservationID]
-	switch {
-	case event.Operation.IsHold() && status == reservation.StatusOK && hasRejection:
-		m.holdCounts[event.ReservationID]++
-	case m.describeConfirmation(event) == confirmationKey{}:
-	case status == reservation.StatusHoldExpired, status == reservation.StatusReservationNotFound:
-		m.holdCounts[event.ReservationID], m.rejectedConfirmations[m.describeConfirmation(event)] = holdCount, holdCount
+	if key := m.describeConfirmation(event); key != (confirmationKey{}) && !status.IsSuccess() &&
+		status != reservation.StatusAlreadyApplied && status != reservation.StatusOperationIDRequired {
+		m.rejectedConfirmations[key] = true
+	}
+	if event.Operation == reservation.OperationRelease && status == reservation.StatusReservationNotFound &&
+		!m.isExchange(event.ReservationID) {
+		history := m.histories[event.ReservationID]
+		if history.expiredAt == 0 && m.getTicket(newSeatKey(event.Section, event.Seat, event.ReservationID)).owner !=
+			event.ReservationID {
+			history.hasEndedHold = true
+			m.histories[event.ReservationID] = history
+		}
 	}
 }

@@ -76,8 +76,6 @@ func (m *model) executeVenueEvent(event reservation.Event) expectation {
 	switch {
 	case slices.Contains(order.appliedOperations, event.Operation):
 		return expectRejection(reservation.StatusAlreadyApplied)
-	case m.precedesHold(event):
-		return expectRejection(reservation.StatusReservationEnded)
 	case event.Operation == reservation.OperationReleaseReservation:
 		if current.state == reservation.SeatSold {
 			return expectRejection(reservation.StatusAlreadyConfirmed)
@@ -90,6 +88,8 @@ func (m *model) executeVenueEvent(event reservation.Event) expectation {
 		}
 	case current == freeTicket:
 		return expectRejection(reservation.StatusHoldExpired)
+	case m.wasRejected(event):
+		return expectRejection(reservation.StatusReservationEnded)
 	default:
 		next = ticket{state: reservation.SeatSold, owner: event.ReservationID}
 	}

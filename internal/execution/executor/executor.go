@@ -228,7 +228,11 @@ func (e *Executor) applyKeyedBatch(batch *decodedBatch, commands, results []byte
 		e.machine.keyObserver.ObserveKeyedBatch(batch.describe(commands), e.keys.GetNewKeyExpiry())
 	}
 	e.executeCommands(batch, commands, results)
-	return e.keys.Record(&batch.Request, results, class, e.machine.classifier.HasSuccess(results))
+	status = e.keys.Record(&batch.Request, results, class, e.machine.classifier.HasSuccess(results))
+	if status == multibatch.StatusUnrecorded && e.machine.keyObserver != nil {
+		e.machine.keyObserver.RevertRejections()
+	}
+	return status
 }
 
 func (e *Executor) executeCommands(batch *decodedBatch, commands, results []byte) (resultsHash uint64) {

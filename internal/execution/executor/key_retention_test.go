@@ -206,3 +206,19 @@ func TestDelayedCopiesDoNotReviveAnEndedSession(t *testing.T) {
 		})
 	}
 }
+
+func TestUnappliedRequestLeavesNoRecordOfItsRejection(t *testing.T) {
+	id := reservation.ID{3}
+	confirm := reservation.NewConfirm(newSeat(5), id).WithOperationID(reservation.ID{4})
+	for name, rejected := range map[string]reservation.Event{
+		"confirm": confirm, "release": reservation.NewRelease(newSeat(5), id),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newReserveFixture(t)
+			f.floodWithKeys("rejections", reservation.NewConfirm(newSeat(0), reservation.ID{2}))
+			f.requireStatus(newKeyedEvents("rejected", rejected), multibatch.StatusUnrecorded)
+			f.requireSuccess(newKeyedEvents("hold", newHoldEvent(5, 3)))
+			f.requireSuccess(newKeyedEvents("confirm", confirm))
+		})
+	}
+}

@@ -67,6 +67,8 @@ func (m *machine) setActorName(name *[multibatch.MaxActorNameSize]byte) {
 // keyObserver is a state machine that keeps what a node needs to rebuild the events of a keyed retry.
 type keyObserver interface {
 	ObserveKeyedBatch(batch packlog.Batch, expirySeconds uint32)
+	// RevertRejections follows a keyed batch without a success whose key has no space, so that it has no effect.
+	RevertRejections()
 }
 
 // checksumReceiver is a state machine that derives a secret from the log. The interface is not public, because no

@@ -90,3 +90,16 @@ func TestWholeReleaseOfRulesVersion4StandsForAnyAttempt(t *testing.T) {
 	h.startRulesVersion5()
 	h.expectStatus(reservation.StatusOperationIDRequired, release)
 }
+
+func TestExchangeOutOfADeletedShowRejectsItsCancellation(t *testing.T) {
+	h, seats := newVenue(t, 10), selectSeats(seatedSection, 0, 2)
+	otherSeats := reservation.Seats{Show: 7, Quantity: 2}
+	h.expectOK(reservation.NewCreateShow(otherSeats.Show, 0), reservation.NewCreateSection(otherSeats.Show, 0, 10))
+	h.sellSeats(seats, alice)
+	h.expectChain(reservation.StatusOK, newExchange(seats, otherSeats, alice)...)
+	h.expectOK(reservation.NewSetSaleState(seats.Show, reservation.SaleClosed),
+		reservation.NewDeleteShow(seats.Show, false))
+	cancellation := reservation.NewReleaseReservation(alice).WithOperationID(bob).WithShow(seats.Show)
+	h.expectStatus(reservation.StatusAlreadyConfirmed, cancellation)
+	h.expectOK(cancellation.WithShow(8).WithOperationID(carol), reservation.NewRefund(otherSeats, alice), cancellation)
+}

@@ -18,7 +18,7 @@ func TestIDsOfOneDateFillEightTimesTheDirectlyIndexedPages(t *testing.T) {
 		// The failed chain rolls back each split once.
 		h.expectChain(reservation.StatusShowNotFound,
 			reservation.NewReleaseReservation(ids[number]).WithOperationID(bob), reservation.NewLookupShow(9))
-		if status := h.holdAndRelease(ids[number]).Status; status != reservation.StatusOK {
+		if status := h.holdAndReleaseWithID(ids[number], reservation.ID{}).Status; status != reservation.StatusOK {
 			t.Fatalf("order %d has status %v, expected ok", number, status)
 		}
 	}

@@ -82,9 +82,15 @@ func TestRecordWithoutRoomRefusesItsReservation(t *testing.T) {
 
 // holdAndRelease executes a hold of reservation id, and its release if it succeeds.
 func (h *harness) holdAndRelease(id reservation.ID) reservation.Result {
+	return h.holdAndReleaseWithID(id, carol)
+}
+
+// holdAndReleaseWithID adds exactly two records if operationID is zero. Otherwise it adds three, and now and then a
+// spill marker.
+func (h *harness) holdAndReleaseWithID(id, operationID reservation.ID) reservation.Result {
 	result := h.executeRequest([]reservation.Event{newOrderLine(0, 2, id)}, false)[0]
 	if result.Status == reservation.StatusOK {
-		h.expectOK(reservation.NewReleaseReservation(id).WithOperationID(carol))
+		h.expectOK(reservation.NewReleaseReservation(id).WithOperationID(operationID))
 	}
 	return result
 }
@@ -108,7 +114,7 @@ func TestFullTableRefusesHoldsRatherThanForgetUndatedIDs(t *testing.T) {
 			var ids []reservation.ID
 			for number := range uint32(orderCount) {
 				ids = append(ids, drawID(h, number))
-				h.holdAndRelease(ids[number])
+				h.holdAndReleaseWithID(ids[number], reservation.ID{})
 			}
 			h.advanceTime(59 * time.Minute)
 			h.advanceIdleTime(0)

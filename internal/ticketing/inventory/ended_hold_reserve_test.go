@@ -35,10 +35,39 @@ func TestCredentialThatFillsTheEndedHoldsStopsNoOther(t *testing.T) {
 	}
 }
 
-// The table holds the records of 55 s, as the default one does at 1,200,000 records per second.
+func TestCredentialThatFillsTheEndedHoldsWithRejectionsStopsNoOther(t *testing.T) {
+	const limit = 3200
+	seat := selectSeats(seatedSection, 0, 1)
+	for name, buildRequest := range map[string]func(reservation.ID) []reservation.Event{
+		"releases": func(id reservation.ID) []reservation.Event {
+			return []reservation.Event{reservation.NewRelease(seat, id)}
+		},
+		"purchases": func(id reservation.ID) []reservation.Event {
+			confirmation := reservation.NewConfirm(seat, id).WithOperationID(carol)
+			return reservation.LinkEvents([]reservation.Event{newHold(seat, id), confirmation})
+		},
+	} {
+		h := newVenueWithLimits(t, Limits{MaxEndedHoldCount: limit})
+		h.sellSeats(seat, bob)
+		var status reservation.Status
+		for number := range uint32(limit * 5 / 4) {
+			h.advanceTime(time.Millisecond)
+			status = h.executeAs(testActor{id: 1}, buildRequest(makeID(number+100))...)[0].Status
+		}
+		if status != reservation.StatusStateFull {
+			t.Fatalf("the last of the %s has status %v, expected state_full", name, status)
+		}
+		status = h.executeAs(testActor{id: 2}, newHold(selectSeats(seatedSection, 1, 1), alice))[0].Status
+		if status != reservation.StatusOK {
+			t.Fatalf("after the %s, the hold of another credential has status %v, expected ok", name, status)
+		}
+	}
+}
+
+// The table holds the records of 55 s, as the default one does at 1,800,000 records per second.
 func TestSaleThatFillsTheEndedHoldsWithinFiveMinutesContinues(t *testing.T) {
 	const ordersPerSecond = 40
-	h := newVenueWithLimits(t, Limits{MaxEndedHoldCount: 55 * 2 * ordersPerSecond, SeatCountCeiling: 1024})
+	h := newVenueWithLimits(t, Limits{MaxEndedHoldCount: 55 * 3 * ordersPerSecond, SeatCountCeiling: 1024})
 	var ids []reservation.ID
 	for number := range uint32(600 * ordersPerSecond) {
 		h.advanceTime(time.Second / ordersPerSecond)

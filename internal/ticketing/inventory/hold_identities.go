@@ -33,6 +33,11 @@ func hashOperationID(owner *recordOwner, event *reservation.Event) uint64 {
 	return xxh3.HashSeed(event.OperationID[:], owner.keySeed+uint64(event.Operation.GetSeatOperation()))
 }
 
+// hashWideOperationID is the identity that says, with ruleWideUpdateHash, only that the operation ID is used.
+func hashWideOperationID(owner *recordOwner, event *reservation.Event) uint64 {
+	return ^hashOperationID(owner, event)
+}
+
 // getGeneration returns the current generation, or 0.
 func (m *Machine) getGeneration(owner *recordOwner) uint32 {
 	return m.endedHolds.getValue(owner, owner.makeKey(recordGeneration, 0, 0), m.now)
@@ -93,8 +98,8 @@ func makeIdentityValue(argumentHash uint64, channel uint8) uint32 {
 	return max(uint32(argumentHash), math.MaxUint8+1) ^ uint32(channel)
 }
 
-// recordUpdateIdentity records a release or an extension. The first event with an operation ID is stored under that
-// ID. Further ones of its chain, and events without an ID, are stored under their arguments.
+// recordUpdateIdentity records a release or an extension under its arguments, and its operation ID as used. Before
+// ruleWideUpdateHash, the first event of a chain with that ID is stored only under the ID.
 func (m *Machine) recordUpdateIdentity(
 	owner *recordOwner, event *reservation.Event, holdEnd uint32, outlastsHold bool,
 ) {
@@ -112,7 +117,10 @@ func (m *Machine) recordUpdateIdentity(
 	}
 	argumentHash := hashEvent(owner.keySeed^m.chainContext.getStoredHash(true), clearIgnoredFields(event))
 	identity := hashOperationID(owner, event)
-	if m.chain != nil && m.findIdentity(owner, identity) != 0 {
+	if m.hasRule(ruleWideUpdateHash) {
+		m.addIdentity(owner, hashWideOperationID(owner, event), 1, generation, holdEnd)
+		identity = argumentHash
+	} else if m.chain != nil && m.findIdentity(owner, identity) != 0 {
 		identity = argumentHash
 	}
 	m.addIdentity(owner, identity, makeIdentityValue(argumentHash, m.findEventChannel(event)), generation, holdEnd)
@@ -125,7 +133,8 @@ func (m *Machine) compareWithIdentities(event *reservation.Event) reservation.St
 		return reservation.StatusOK
 	}
 	firstValue := m.findIdentity(&owner, hashOperationID(&owner, event))
-	if firstValue == 0 {
+	if firstValue == 0 && (!m.hasRule(ruleWideUpdateHash) ||
+		m.findIdentity(&owner, hashWideOperationID(&owner, event)) == 0) {
 		return reservation.StatusOK
 	}
 	for _, contextHash := range m.chainContext.listStoredHashes(true) {

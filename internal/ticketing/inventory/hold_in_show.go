@@ -215,9 +215,15 @@ func (m *Machine) answerRepeatedSearch(
 		code |= m.getTicketClass(ticketIndex) & reservation.ClassPriceLevelMask
 	}
 	if search.levels>>code.GetPriceLevelNumber()&1 == 0 || selection.ordering == orderingByID &&
-		(uint64(hold.Section) < selection.firstKey || uint64(hold.Section) > selection.lastKey) ||
-		selection.ordering == orderingByGroup &&
-			!m.mayHaveBeenInGroup(ticketIndex, selection.groupHash) {
+		(uint64(hold.Section) < selection.firstKey || uint64(hold.Section) > selection.lastKey) {
+		tickets = nil
+	}
+	if selection.ordering == orderingByGroup && !m.hasBeenInGroup(ticketIndex, selection.groupHash) {
+		// StatusRepeated would be false for a search in another group, and a conflict for a retry.
+		if m.mayPrecedeGroupFilters(ticketIndex) &&
+			m.compareRepeatedHold(hold, tickets, selectCounterSeats(code)) == reservation.StatusOK {
+			return reservation.StatusOperationIDRequired
+		}
 		tickets = nil
 	}
 	return m.answerRepeatedHold(hold, result, tickets, selectCounterSeats(code))

@@ -122,7 +122,6 @@ func (m *Machine) lacksIdentity(event *reservation.Event) bool {
 
 // recordHold follows a successful hold whose seats are held until the Unix second holdEnd at most.
 func (m *Machine) recordHold(event *reservation.Event, holdEnd uint32) {
-	m.advanceHoldEpoch(&event.ReservationID)
 	if !m.hasRule(ruleEndedHolds) || event.GetAttempt() == 0 && !m.followsRelease(&event.ReservationID) {
 		return
 	}

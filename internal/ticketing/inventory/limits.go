@@ -9,6 +9,8 @@ import (
 const (
 	maxExpiredTicketCount = 1 << 21
 	defaultEndedHoldCount = 1 << 26
+	// wideEndedHoldCount replaces that default with ruleWideUpdateHash, which gives a cancellation a third record.
+	wideEndedHoldCount    = defaultEndedHoldCount * 3 / 2
 	endedHoldCountCeiling = 1 << 28
 )
 
@@ -31,7 +33,7 @@ type Limits struct {
 	// on, a SeatCountCeiling raises the number to 2^21.
 	MaxExpiredTicketCount int
 	// MaxEndedHoldCount bounds the records of ended holds. The default is 2^26 with a SeatCountCeiling, and otherwise
-	// twice MaxTicketCount, between 2^13 and 2^26.
+	// twice MaxTicketCount, between 2^13 and 2^26. See wideEndedHoldCount.
 	MaxEndedHoldCount int
 	// ExpiredRetentionSeconds is how long an ended hold is remembered. The default and largest value is 3600.
 	ExpiredRetentionSeconds int

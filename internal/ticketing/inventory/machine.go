@@ -68,6 +68,7 @@ type Machine struct {
 	isPrivileged bool
 	// hasRejectedCancellation says that rejectCancellation has ended a reservation in the current request.
 	hasRejectedCancellation bool
+	previousRecords         []previousRecord // See RevertRejections.
 
 	// These belong to the current linked chain.
 	chainChannels       map[reservation.ID]uint8 // See saveChainChannels.
@@ -264,6 +265,7 @@ func (m *Machine) Execute(commands, resultBytes []byte, isPrivileged bool) {
 	results, eventCount := eventview.ViewResults(resultBytes), 0
 	m.sequence = uint32(m.header.get(0).EventCount)
 	m.isPrivileged, m.hasRejectedCancellation = isPrivileged, false
+	m.previousRecords = m.previousRecords[:0]
 	m.work.beginRequest()
 	for len(commands) > 0 {
 		header := viewCommandHeader(commands)
@@ -303,10 +305,12 @@ func (m *Machine) executeEvents(events []reservation.Event, results []reservatio
 func (m *Machine) executeUnlinkedEvent(event *reservation.Event, result *reservation.Result) {
 	if !m.mayHaveCompactedReservations() {
 		m.executeEvent(event, result)
+		m.recordUnlinkedRejection(event, result)
 		return
 	}
 	if _, status := m.expandReservations([]reservation.Event{*event}); status == reservation.StatusOK {
 		m.executeEvent(event, result)
+		m.recordUnlinkedRejection(event, result)
 	} else {
 		*result = reservation.Result{Status: status, Sequence: m.sequence}
 		m.describeFullTable(result)
@@ -330,25 +334,23 @@ func (m *Machine) executeChain(events []reservation.Event, results []reservation
 	if status == reservation.StatusOK { // The status of a redelivery precedes a failure of the expansion.
 		index, status = expansionIndex, expansionStatus
 	}
-	if status == reservation.StatusOK {
-		index, status = m.checkRejectedConfirmations(events[:length])
-	}
-	switch {
+	switch rejectedIndex := m.findRecordedRejection(events[:length]); {
 	case status != reservation.StatusOK:
 		m.rejectChain(results[:length], index, status)
-	case length == 1:
+	case length == 1 && rejectedIndex < 0:
 		m.executeEvent(&events[0], &results[0])
 	default:
-		m.applyChain(events[:length], results[:length])
+		m.applyChain(events[:length], results[:length], rejectedIndex)
 	}
-	m.recordRejectedConfirmation(events[:length], results[:length])
+	m.recordRejection(events[:length], results[:length])
 	m.compactExpandedReservations()
 	m.chainContext = chainContext{}
 	return length
 }
 
-// applyChain applies all of the linked events, or none.
-func (m *Machine) applyChain(events []reservation.Event, results []reservation.Result) {
+// applyChain applies all of the linked events, or none. Unless rejectedIndex is -1, it applies none, and that event
+// gets StatusReservationEnded if all would succeed.
+func (m *Machine) applyChain(events []reservation.Event, results []reservation.Result, rejectedIndex int) {
 	m.prepareChain(events)
 	m.saveChainChannels(events)
 	changeCount := len(m.changes)
@@ -357,7 +359,11 @@ func (m *Machine) applyChain(events []reservation.Event, results []reservation.R
 	for index := range events {
 		m.chainIndex = index
 		m.executeEvent(&events[index], &results[index])
-		if status := results[index].Status; !status.IsSuccess() {
+		status := results[index].Status
+		if status.IsSuccess() && index == len(events)-1 && rejectedIndex >= 0 {
+			index, status = rejectedIndex, reservation.StatusReservationEnded
+		}
+		if !status.IsSuccess() {
 			m.rollBackChain()
 			m.loadLimits()
 			m.changes = m.changes[:changeCount]

@@ -46,7 +46,7 @@ func TestHoldInAnotherGroupOfSectionsIsNoRepetition(t *testing.T) {
 	h.expectStatus(reservation.StatusRepeated, hold.WithSectionGroup(upper))
 }
 
-func TestRetryIsRepeatedIfItsSectionLeftItsGroupBeforeTheUpgrade(t *testing.T) {
+func TestRetryIsNoConflictIfItsSectionLeftItsGroupBeforeTheUpgrade(t *testing.T) {
 	h, upper := newPricedShow(t, wire.RulesVersion4, 1, 8), reservation.ClassName{'u'}
 	held, sold := newShowHold(2, alice).WithSectionGroup(upper), newShowHold(2, bob).WithSectionGroup(upper)
 	h.expectOK(reservation.NewSetSectionRanking(0, 0, reservation.SectionRanking{Group: upper}), held, sold,
@@ -54,8 +54,8 @@ func TestRetryIsRepeatedIfItsSectionLeftItsGroupBeforeTheUpgrade(t *testing.T) {
 	h.rulesVersion = wire.RulesVersion5
 	h.restartMachine()
 	h.advanceTime(time.Second)
-	h.expectStatus(reservation.StatusRepeated, held)
-	h.expectStatus(reservation.StatusRepeated, sold)
+	h.expectStatus(reservation.StatusOperationIDRequired, held)
+	h.expectStatus(reservation.StatusOperationIDRequired, sold)
 	h.expectOK(newShowHold(2, carol))
 	h.expectStatus(reservation.StatusReservationConflict, newShowHold(2, carol).WithSectionGroup(upper))
 }

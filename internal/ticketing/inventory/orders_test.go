@@ -144,6 +144,10 @@ func TestOrderWithASuspendedHoldCanOnlyBeReleased(t *testing.T) {
 		h.expectSeatCount(3, reservation.NewExtendReservation(alice, 400).WithShow(1))
 		h.expectCounts(seatedSection, 8, 2, 0)
 		h.expectSeatCount(2, reservation.NewReleaseReservation(alice).WithShow(0))
+		if !operationID.IsZero() {
+			h.expectStatus(reservation.StatusReservationEnded, confirmation)
+			confirmation.OperationID = bob
+		}
 		h.expectSeatCount(3, confirmation)
 	}
 }

@@ -6,19 +6,19 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// The caller of a rejected confirmation voids its payment. With ruleRejectedConfirmations, the redelivery of one with
-// an operation ID therefore sells nothing once its reservation has a later hold. Its record has the reservation's hold
-// epoch, which each hold advances. See journal/7401-rejected-confirmation.md.
+// The caller of a rejected confirmation or purchase voids its payment. With ruleRejectedConfirmations, one with an
+// operation ID therefore leaves a record, and its redelivery is rolled back if it would succeed.
+// See journal/8300-final-rejections.md.
 
 func isConfirmation(event *reservation.Event) bool {
 	return event.Operation.GetSeatOperation() == reservation.OperationConfirm
 }
 
 // findRejectionIdentity returns the event whose operation ID identifies a rejection of chain[index], or nil if that
-// is not recorded. In a chain with a confirmation, any event but a hold can void the payment.
+// is not recorded. In a chain with a confirmation, any sales event can void the payment.
 func (m *Machine) findRejectionIdentity(chain []reservation.Event, index int) (identity *reservation.Event) {
 	event := &chain[index]
-	if !event.Operation.TakesOperationID() || !m.hasRule(ruleRejectedConfirmations) {
+	if !event.Operation.TakesOperationID() && !event.Operation.IsHold() || !m.hasRule(ruleRejectedConfirmations) {
 		return nil
 	} else if isConfirmation(event) && hasOperationID(event) {
 		return event
@@ -36,83 +36,64 @@ func (m *Machine) findRejectionIdentity(chain []reservation.Event, index int) (i
 	return identity
 }
 
-// voidsPayment reports whether status rejects a valid confirmation for the state of its seats.
+// voidsPayment reports whether status rejects a well-formed event of the sender's own channel, and asks for no
+// repetition, and does not say that an earlier delivery may have applied.
 func voidsPayment(status reservation.Status) bool {
 	switch status {
-	case reservation.StatusHoldExpired, reservation.StatusReservationNotFound, reservation.StatusNotOwner,
-		reservation.StatusHoldSuspended, reservation.StatusShowCancelled, reservation.StatusAlreadyConfirmed:
+	case reservation.StatusLinkedEventFailed, reservation.StatusChannelMismatch, reservation.StatusStateFull,
+		reservation.StatusWorkLimitExceeded, reservation.StatusHeldSeatLimitExceeded,
+		reservation.StatusReservationIDTooOld, reservation.StatusAlreadyApplied, reservation.StatusOperationIDRequired,
+		reservation.StatusOperationIDConflict:
+		return false
+	case reservation.StatusInvalidTimeout, reservation.StatusShowNotFound, reservation.StatusSectionNotFound,
+		reservation.StatusSeatNotFound, reservation.StatusClassNotFound: // An administrator can end these.
 		return true
 	default:
+		return !status.IsSuccess() && !status.IsValidationError()
+	}
+}
+
+// makeRejectionKey includes the holds of chain, in any order and without their timeouts, so that the payment can buy
+// other seats or those of another attempt.
+func (o *recordOwner) makeRejectionKey(chain []reservation.Event, identity *reservation.Event) uint64 {
+	hash := hashEvent(o.keySeed, clearIgnoredFields(identity))
+	for index := range chain {
+		if event := &chain[index]; event.Operation.IsHold() {
+			hold := clearIgnoredFields(event).WithAttempt(event.GetAttempt())
+			hold.TimeoutSeconds = 0
+			hash += hashEvent(o.keySeed, hold)
+		}
+	}
+	return o.makeKey(recordRejection, hash, 0)
+}
+
+// findRecordedRejection returns the index of the first event of chain that was rejected before, or -1.
+func (m *Machine) findRecordedRejection(chain []reservation.Event) int {
+	for index := range chain {
+		if identity := m.findRejectionIdentity(chain, index); identity != nil {
+			owner := m.findRecordOwner(&chain[index].ReservationID)
+			if m.endedHolds.mayHaveRecords(&owner) && m.hasRecord(&owner, owner.makeRejectionKey(chain, identity)) {
+				return index
+			}
+		}
+	}
+	return -1
+}
+
+// recordRejectedConfirmation records that chain[index] got status. It returns false if the record has no room.
+func (m *Machine) recordRejectedConfirmation(chain []reservation.Event, index int, status reservation.Status) bool {
+	identity := m.findRejectionIdentity(chain, index)
+	if identity == nil || !voidsPayment(status) {
+		return true
+	}
+	owner, use := m.findRecordOwner(&chain[index].ReservationID), useReserve
+	if chain[index].Operation.IsHold() {
+		use = useLimit
+	}
+	key := owner.makeRejectionKey(chain, identity)
+	if !m.hasRecord(&owner, key) && !m.hasRecordRoom(&owner, use) {
 		return false
 	}
-}
-
-// makeRejectionKey separates a rejected event in a chain that holds seats for its reservation from one outside it.
-func (o *recordOwner) makeRejectionKey(chain []reservation.Event, rejected, identity *reservation.Event) uint64 {
-	hasHold := slices.ContainsFunc(chain, func(event reservation.Event) bool {
-		return event.Operation.IsHold() && event.ReservationID == rejected.ReservationID
-	})
-	return o.makeKey(recordRejection, hashEvent(o.keySeed, clearIgnoredFields(identity)), toBit(hasHold))
-}
-
-// getHoldEpoch returns 0 only if the reservation has no record of a rejection.
-func (m *Machine) getHoldEpoch(owner *recordOwner) uint32 {
-	return m.endedHolds.getValue(owner, owner.makeKey(recordHoldEpoch, 0, 0), m.now)
-}
-
-func (m *Machine) setHoldEpoch(owner *recordOwner, epoch uint32) {
-	m.setRecord(owner, owner.makeKey(recordHoldEpoch, 0, 0), epoch, m.now)
-}
-
-// advanceHoldEpoch follows a hold that has taken seats for reservation id.
-func (m *Machine) advanceHoldEpoch(id *reservation.ID) {
-	if !m.hasRule(ruleRejectedConfirmations) {
-		return
-	}
-	owner := m.findRecordOwner(id)
-	if epoch := m.getHoldEpoch(&owner); epoch != 0 {
-		m.setHoldEpoch(&owner, max(epoch+1, 1))
-	}
-}
-
-// checkRejectedConfirmations returns the index and the status of the first event of chain that was rejected
-// before a hold of its reservation, or StatusOK. It follows checkChainIdentities, which finds an applied one.
-func (m *Machine) checkRejectedConfirmations(chain []reservation.Event) (int, reservation.Status) {
-	for index := range chain {
-		event, identity := &chain[index], m.findRejectionIdentity(chain, index)
-		if identity == nil {
-			continue
-		}
-		owner := m.findRecordOwner(&event.ReservationID)
-		epoch := m.getHoldEpoch(&owner)
-		if epoch == 0 {
-			continue
-		}
-		rejectionEpoch := m.endedHolds.getValue(&owner, owner.makeRejectionKey(chain, event, identity), m.now)
-		if rejectionEpoch != 0 && rejectionEpoch != epoch && !m.namesOtherChannel(event) {
-			return index, reservation.StatusReservationEnded
-		}
-	}
-	return 0, reservation.StatusOK
-}
-
-// recordRejectedConfirmation records the event that has broken chain, or else replaces its status.
-func (m *Machine) recordRejectedConfirmation(chain []reservation.Event, results []reservation.Result) {
-	index := slices.IndexFunc(results, func(result reservation.Result) bool { return voidsPayment(result.Status) })
-	if index < 0 {
-		return
-	}
-	identity := m.findRejectionIdentity(chain, index)
-	if identity == nil {
-		return
-	}
-	owner := m.findRecordOwner(&chain[index].ReservationID)
-	key := owner.makeRejectionKey(chain, &chain[index], identity)
-	if m.endedHolds.getValue(&owner, key, m.now) == 0 && !m.hasRecordRoom(&owner, useReserve) {
-		m.rejectChain(results, index, m.rejectAsFull(reservation.TableEndedHolds))
-		return
-	}
-	epoch := max(m.getHoldEpoch(&owner), 1)
-	m.setHoldEpoch(&owner, epoch)
-	m.setRecord(&owner, key, epoch, m.now)
+	m.addRejectionBits(&owner, key, owner.getCheckValue())
+	return true
 }

@@ -47,14 +47,17 @@ func TestRejectedConfirmationSucceedsInAChainWithItsHold(t *testing.T) {
 	h.expectChain(reservation.StatusOK, newHold(seat, alice).WithAttempt(1), confirmation)
 }
 
-func TestRejectedConfirmationWithoutALaterHoldSellsTheRest(t *testing.T) {
+func TestRestOfAnOrderNeedsANewOperationIDAfterARejection(t *testing.T) {
 	h, confirmation := newVenue(t, 10), reservation.NewConfirmReservation(alice).WithOperationID(carol)
 	longHold, release := newHold(selectSeats(seatedSection, 1, 1), alice), reservation.NewReleaseReservation(alice)
 	longHold.TimeoutSeconds, release.Flags = 600, reservation.FlagExpiredOnly
 	h.expectOK(newHold(selectSeats(seatedSection, 0, 1), alice), longHold)
 	h.advanceTime(time.Minute)
 	h.expectStatus(reservation.StatusHoldExpired, confirmation)
-	h.expectOK(release, confirmation, newHold(selectSeats(seatedSection, 2, 1), alice))
+	h.expectOK(release)
+	h.expectStatus(reservation.StatusReservationEnded, confirmation)
+	confirmation = confirmation.WithOperationID(bob)
+	h.expectOK(confirmation, newHold(selectSeats(seatedSection, 2, 1), alice))
 	// StatusReservationEnded would make the caller void the payment of the sold seat.
 	h.expectStatus(reservation.StatusAlreadyApplied, confirmation)
 }
@@ -98,5 +101,35 @@ func TestRejectedChainWithAnOperationIDSellsNoLaterHold(t *testing.T) {
 			}
 			h.executeRequest([]reservation.Event{newHold(held, alice).WithAttempt(1)}, true)
 		}
+	}
+}
+
+func TestRejectedConfirmationSellsNothingInAReopenedShow(t *testing.T) {
+	h, seats := newVenue(t, 10), selectSeats(seatedSection, 0, 2)
+	confirmation := reservation.NewConfirm(seats, alice).WithOperationID(carol)
+	h.expectOK(newHold(seats, alice), reservation.NewSetSaleState(seats.Show, reservation.SaleCancelled))
+	h.expectStatus(reservation.StatusShowCancelled, confirmation)
+	h.expectStatus(reservation.StatusShowCancelled, confirmation)
+	h.expectOK(reservation.NewSetSaleState(seats.Show, reservation.SaleOpen))
+	h.expectStatus(reservation.StatusReservationEnded, confirmation)
+	h.expectOK(confirmation.WithOperationID(bob))
+}
+
+func TestPurchaseWhoseHoldWasRejectedNeedsANewAttemptOrOtherSeats(t *testing.T) {
+	seats, otherSeats := selectSeats(seatedSection, 0, 2), selectSeats(seatedSection, 4, 2)
+	hold, confirmation := newHold(seats, alice), reservation.NewConfirmReservation(alice).WithOperationID(carol)
+	for _, nextHold := range []reservation.Event{hold.WithAttempt(1), newHold(otherSeats, alice)} {
+		h, purchase := newVenue(t, 10), reservation.LinkEvents([]reservation.Event{hold, confirmation})
+		expectRejection := func(expected reservation.Status) {
+			if status := h.executeRequest(purchase, true)[0].Status; status != expected {
+				t.Fatalf("the purchase has status %v, expected %v", status, expected)
+			}
+		}
+		h.expectOK(newHold(seats, bob))
+		expectRejection(reservation.StatusSeatHeld)
+		h.expectOK(reservation.NewRelease(seats, bob))
+		h.restartMachine()
+		expectRejection(reservation.StatusReservationEnded)
+		h.expectChain(reservation.StatusOK, nextHold, confirmation)
 	}
 }

@@ -58,6 +58,21 @@ func (m *Machine) matchesHoldUserData(index uint32, data *userData) bool {
 func (m *Machine) answerRepeatedHold(
 	event *reservation.Event, result *reservation.Result, tickets []uint32, filter classFilter,
 ) reservation.Status {
+	status := m.compareRepeatedHold(event, tickets, filter)
+	if status == reservation.StatusOK {
+		status = m.admitRepeatedHold(event, tickets)
+	}
+	if status != reservation.StatusOK {
+		return status
+	}
+	m.describeTicket(result, tickets[0], event.Quantity)
+	return reservation.StatusRepeated
+}
+
+// compareRepeatedHold returns StatusOK if the tickets of answerRepeatedHold are what the event asks for.
+func (m *Machine) compareRepeatedHold(
+	event *reservation.Event, tickets []uint32, filter classFilter,
+) reservation.Status {
 	if m.hasRule(ruleExactRetries) {
 		if m.reservations.entries.get(m.findReservation(&event.ReservationID)).CustomerID != event.CustomerID {
 			return reservation.StatusCustomerMismatch
@@ -69,11 +84,7 @@ func (m *Machine) answerRepeatedHold(
 	if tickets == nil || m.hasRule(ruleSaleIdentities) && m.mayBeAnotherHold(event, tickets) {
 		return reservation.StatusReservationConflict
 	}
-	if status := m.admitRepeatedHold(event, tickets); status != reservation.StatusOK {
-		return status
-	}
-	m.describeTicket(result, tickets[0], event.Quantity)
-	return reservation.StatusRepeated
+	return reservation.StatusOK
 }
 
 // isSameHold reports whether the tickets are whole holds of their reservation with the event's user data and class.

@@ -77,11 +77,11 @@ func (m *Machine) mayPrecedeGroupFilters(ticketIndex uint32) bool {
 	return m.isGroupUpgradeRecent() && !*m.hasComparedGroup.get(ticketIndex)
 }
 
-// mayHaveBeenInGroup reports whether a search in a group may have chosen a ticket, whose section may have left it.
-func (m *Machine) mayHaveBeenInGroup(ticketIndex uint32, groupHash uint64) bool {
+// hasBeenInGroup reports whether the section of a ticket is in a group, or has left it with a record.
+func (m *Machine) hasBeenInGroup(ticketIndex uint32, groupHash uint64) bool {
 	t := m.tickets.get(ticketIndex)
 	return !m.hasRule(ruleComparedGroups) || m.sectionRankings.get(t.Section).GroupHash == groupHash ||
-		makeGroupFilter(groupHash)&^*m.formerGroups.get(t.Section) == 0 || m.mayPrecedeGroupFilters(ticketIndex)
+		makeGroupFilter(groupHash)&^*m.formerGroups.get(t.Section) == 0
 }
 
 // hashComposedGroup is reservation.HashSectionGroup without its normalization, which may differ between builds.

@@ -63,6 +63,10 @@ func computeCeilings(configured *Limits) tableLimits {
 // loadLimits derives the current limits from the state.
 func (m *Machine) loadLimits() {
 	m.tableLimits = deriveLimits(&m.limits, &m.capacity.get(0).RaisedLimits)
+	if m.hasRule(ruleWideUpdateHash) && m.limits.MaxEndedHoldCount == defaultEndedHoldCount {
+		limit := &m.tableLimits[reservation.TableEndedHolds]
+		*limit = min(max(*limit, wideEndedHoldCount), m.ceilings[reservation.TableEndedHolds])
+	}
 }
 
 func (m *Machine) raiseLimit(event *reservation.Event) reservation.Status {

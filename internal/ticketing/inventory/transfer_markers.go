@@ -39,7 +39,11 @@ func (m *Machine) addTransferMarker(id *reservation.ID, showIndex uint32) {
 func (m *Machine) hasMovedSale(event *reservation.Event) bool {
 	id := &event.ReservationID
 	if event.Flags&reservation.FlagOneShow != 0 {
-		if showIndex := m.findShow(event.Show); showIndex == 0 || !m.hasTombstone(id, showIndex) {
+		mayHaveLostSeat := m.containsID(deletedShowIDs, event.Show) // The deletion has removed its tombstones.
+		if showIndex := m.findShow(event.Show); showIndex != 0 {
+			mayHaveLostSeat = m.hasTombstone(id, showIndex)
+		}
+		if !mayHaveLostSeat {
 			return false
 		}
 		for index := m.getFirstTicket(m.findReservation(id)); index != 0; index = m.getNextTicket(index) {

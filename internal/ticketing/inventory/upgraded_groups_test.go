@@ -34,5 +34,14 @@ func TestGroupOfASaleIsComparedIfItsHoldFollowsTheUpgrade(t *testing.T) {
 	h.restartMachine()
 	h.expectStatus(reservation.StatusReservationConflict, laterHold.WithSectionGroup(upperGroup))
 	h.expectStatus(reservation.StatusRepeated, laterHold.WithSectionGroup(lowerGroup))
-	h.expectStatus(reservation.StatusRepeated, earlierHold)
+	h.expectStatus(reservation.StatusOperationIDRequired, earlierHold)
+}
+
+func TestSearchInAnotherGroupDoesNotRepeatAHoldOfRulesVersion4(t *testing.T) {
+	h, hold := newGroupedShow(t), newShowHold(2, alice)
+	h.expectOK(hold.WithSectionGroup(upperGroup), reservation.NewConfirmReservation(alice))
+	h.startRulesVersion5()
+	h.expectStatus(reservation.StatusOperationIDRequired, hold.WithSectionGroup(lowerGroup))
+	h.expectStatus(reservation.StatusReservationConflict, newShowHold(1, alice).WithSectionGroup(lowerGroup))
+	h.expectStatus(reservation.StatusRepeated, hold.WithSectionGroup(upperGroup))
 }

@@ -1,11 +1,9 @@
 package inventory
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -45,7 +43,7 @@ func TestCustomerRenewsAReservationThatRulesVersion4HasCompacted(t *testing.T) {
 	h.expectOK(hold.WithAttempt(1))
 }
 
-func TestKnownBugReusedOperationIDWithAnEqualHashIsAlreadyApplied(t *testing.T) {
+func TestReusedOperationIDWithAnEqualShortHashIsAConflict(t *testing.T) {
 	h, seats := newVenue(t, 10), selectSeats(seatedSection, 0, 1)
 	seed := h.machine.findRecordOwner(&alice).keySeed ^ new(chainContext).getStoredHash(true)
 	buildRelease := func(customerID reservation.ID) reservation.Event {
@@ -57,12 +55,29 @@ func TestKnownBugReusedOperationIDWithAnEqualHashIsAlreadyApplied(t *testing.T) 
 		return uint32(hashEvent(seed, clearIgnoredFields(new(buildRelease(id)))))
 	})
 	h.expectOK(reservation.NewHold(seats, alice, first, 60), buildRelease(first))
-	h.reference = nil // The model compares whole events.
 	h.expectStatus(reservation.StatusOperationIDConflict, buildRelease(bob))
-	var violation error
-	results := h.executeRequest([]reservation.Event{buildRelease(second)}, false)
-	if results[0].Status == reservation.StatusAlreadyApplied {
-		violation = errors.New("a release for another customer gets already_applied")
+	h.expectStatus(reservation.StatusOperationIDConflict, buildRelease(second))
+	h.expectStatus(reservation.StatusAlreadyApplied, buildRelease(first))
+}
+
+func TestReleaseOfRulesVersion4IsRecognizedAfterTheUpgrade(t *testing.T) {
+	h, seats := newVenueWithRules(t, wire.RulesVersion4), selectSeats(seatedSection, 0, 2)
+	release := reservation.NewRelease(seats, alice).WithOperationID(carol)
+	h.expectOK(newHold(seats, alice), release)
+	h.startRulesVersion5()
+	h.expectStatus(reservation.StatusAlreadyApplied, release)
+	release.Quantity = 1
+	h.expectStatus(reservation.StatusOperationIDConflict, release)
+}
+
+func TestRulesVersion5EnlargesTheDefaultTableOfEndedHolds(t *testing.T) {
+	h := newVenueWithLimits(t, Limits{SeatCountCeiling: 1024})
+	for version, expected := range map[wire.RulesVersion]uint64{
+		wire.RulesVersion4: 2 << 25, wire.RulesVersion5: 3 << 25,
+	} {
+		h.machine.AdvanceTime(int64(h.now), version)
+		if limit := h.machine.tableLimits[reservation.TableEndedHolds]; limit != expected {
+			t.Errorf("the limit is %d under rules version %d, expected %d", limit, version, expected)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
 }

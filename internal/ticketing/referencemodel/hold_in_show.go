@@ -94,8 +94,7 @@ type sectionInGroup struct {
 
 func (m *Model) hasBeenInSectionGroup(event reservation.Event, t *ticket) bool {
 	hash, hasGroup := event.GetSectionGroupHash()
-	return !hasGroup || m.rulesVersion < wire.RulesVersion5 || m.sectionGroups[sectionInGroup{t.sectionKey, hash}] ||
-		m.isTakenForEarlierSearch(t)
+	return !hasGroup || m.rulesVersion < wire.RulesVersion5 || m.sectionGroups[sectionInGroup{t.sectionKey, hash}]
 }
 
 func isInSectionRange(event reservation.Event, section uint32) bool {
@@ -214,6 +213,9 @@ func (m *Model) repeatShowSearch(event reservation.Event, oldest *ticket) reserv
 			m.hasBeenInSectionGroup(event, oldest) {
 			return m.executeSectionHold(hold)
 		}
+	}
+	if !m.hasBeenInSectionGroup(event, oldest) && m.isTakenForEarlierSearch(oldest) {
+		return newResult(reservation.StatusOperationIDRequired)
 	}
 	return newResult(reservation.StatusReservationConflict)
 }

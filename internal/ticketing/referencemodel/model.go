@@ -116,8 +116,8 @@ type Model struct {
 	reportedResults []reservation.Result
 	// hasUnidentifiedOrder has the reservations to which isRejectedAsEarlierOrder applies.
 	hasUnidentifiedOrder map[reservation.ID]bool
-	// rejectedConfirmations changes only between chains.
-	rejectedConfirmations map[confirmationKey]rejectedConfirmation
+	// rejectedConfirmations has the time at which each is forgotten. It changes only between chains.
+	rejectedConfirmations map[confirmationKey]uint32
 	// hasUnknownOrders says that a deleted show may have had further ones.
 	hasUnknownOrders, mayHaveVersion1Record bool
 	hasUnrecordedGroups                     bool   // See isTakenForEarlierSearch.
@@ -129,7 +129,7 @@ func New(expiredRetentionSeconds int) *Model {
 	return &Model{
 		retentionSeconds: uint32(expiredRetentionSeconds),
 		rulesVersion:     wire.LatestRulesVersion, hasUnidentifiedOrder: map[reservation.ID]bool{},
-		rejectedConfirmations: map[confirmationKey]rejectedConfirmation{},
+		rejectedConfirmations: map[confirmationKey]uint32{},
 		state: state{
 			classState: newClassState(),
 			shows:      map[uint32]reservation.Show{}, sections: map[sectionKey]section{},
@@ -215,11 +215,8 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 		rejections[index].Status = status
 		return rejections
 	}
-	if index := m.findVoidedConfirmation(); index >= 0 {
-		rejections[index].Status = reservation.StatusReservationEnded
-		return rejections
-	}
-	if len(chain) > 1 || chain[0].Operation == reservation.OperationTransferReservation {
+	voidedIndex := m.findVoidedConfirmation()
+	if len(chain) > 1 || chain[0].Operation == reservation.OperationTransferReservation || voidedIndex >= 0 {
 		before = m.clone()
 	}
 	executeEvent := m.executeEvent
@@ -234,6 +231,9 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 			}
 		}
 		result := executeEvent(event)
+		if result.Status.IsSuccess() && index == len(chain)-1 && voidedIndex >= 0 {
+			index, event, result = voidedIndex, chain[voidedIndex], newResult(reservation.StatusReservationEnded)
+		}
 		if !result.Status.IsSuccess() {
 			m.state = before
 			m.recordRejection(event, result.Status)
@@ -242,7 +242,6 @@ func (m *Model) executeChain(chain []reservation.Event) []reservation.Result {
 		}
 		results = append(results, result)
 	}
-	m.updateRejections(results)
 	m.forgetExpiredTickets()
 	return results
 }

@@ -83,7 +83,7 @@ func (m *Model) hasMovedSale(event reservation.Event) bool {
 	if event.Flags&reservation.FlagOneShow == 0 {
 		return hasTransfer
 	}
-	return m.hasLost(event, func(ticket) bool { return true }) &&
+	return (m.hasLost(event, func(ticket) bool { return true }) || slices.Contains(m.deletedShows, event.Show)) &&
 		(hasTransfer || slices.ContainsFunc(m.tickets, isSale))
 }
 

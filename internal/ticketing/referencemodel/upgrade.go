@@ -165,8 +165,8 @@ func (m *Model) isTakenForPartOfAHold(first, last *ticket) bool {
 		slices.ContainsFunc(m.tickets, isNeighbor)
 }
 
-// isTakenForEarlierSearch reports whether the machine may have accepted the group of a repeated hold in a show because
-// the rules before wire.RulesVersion5 did not record the groups that a section left. That applies to a hold from before
+// isTakenForEarlierSearch reports whether the machine may not know the group of a repeated hold in a show because the
+// rules before wire.RulesVersion5 did not record the groups that a section left. That applies to a hold from before
 // the upgrade, and once it is sold only for the longest hold and its retention time.
 func (m *Model) isTakenForEarlierSearch(t *ticket) bool {
 	mayPrecedeUpgrade := t.heldAt <= m.groupUpgradeTime

@@ -1,0 +1,22 @@
+# 8300: A rejected purchase or confirmation applied at its redelivery
+
+Found by model-run tests of [7401](7401-rejected-confirmation.md). [7017](7017-check-of-the-arguments.md) named the fix.
+
+**Effect.** A chain of a hold and a confirmation got `seat_held`, the caller voided the payment, and a redelivery bought the seats once they were free. So did a
+confirmation after `release --expired`, or after a cancelled show was opened again.
+
+**Cause.** 7401 recorded six statuses of events other than holds, and used the record only after a later hold.
+
+**Fix.** From rules version 5, each rejection of a chain with a confirmation and an operation ID is recorded, unless it is malformed, is of another channel, asks for
+a repetition or reports an earlier delivery. The hold epoch is gone. A redelivery runs as a chain that is always rolled back: it gets its present rejection, so a
+caller that has lost the first response still sees `hold_expired`, or else `reservation_ended`. The record's key has the chain's holds with their attempts, so the
+same payment can buy other seats.
+
+**Tests.** `TestPurchaseWhoseHoldWasRejectedNeedsANewAttemptOrOtherSeats`, `TestRejectedConfirmationSellsNothingInAReopenedShow`,
+`TestRestOfAnOrderNeedsANewOperationIDAfterARejection`, `TestRejectedPurchaseAndEarlyReleaseOutlastARestart`, and both models.
+`TestOrderWithASuspendedHoldCanOnlyBeReleased` sold the rest under the rejected ID, and now expects the refusal and uses a new one.
+
+**Cost.** A buyer who waits for a seat by repeating a purchase needs a new `attempt`, and the rest of an order a new operation ID. One record per rejected
+purchase, and one instead of two per rejected confirmation. A hold no longer probes for an epoch.
+
+A confirmation without an operation ID ([7401](7401-rejected-confirmation.md)) and one after an hour ([7406](7406-late-redeliveries.md)) remain.
