@@ -3,6 +3,8 @@ package storage
 import (
 	"fmt"
 	"slices"
+
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 const missingOffset = -1
@@ -133,6 +135,7 @@ func (i *Installer) Commit() (*Manifest, error) {
 		return nil, fmt.Errorf("the checkpoint at op %d still lacks %d chunks", i.manifest.Head.Op, missingCount)
 	}
 	i.manifest.segmentSequence = i.writer.checkpoints.log.findSegmentSequence(i.manifest.Head.GetPosition())
+	i.manifest.isUnconfirmedCopy = i.manifest.Head.RulesVersion.GetLogPart() < wire.RulesVersion4
 	return i.writer.commit(i.manifest)
 }
 

@@ -28,6 +28,8 @@ type CheckpointWriter struct {
 	RewrittenIDs []uint64
 	// IsRewriteOnly makes WriteChunk ignore the other chunks, and return ErrChunkChanged for other data.
 	IsRewriteOnly bool
+	// IsUnconfirmedCopy is wire.CheckpointSummary.IsUnconfirmedCopy. It may change until Commit.
+	IsUnconfirmedCopy bool
 
 	writer *chunkWriter
 	head   wire.PrepareHeader
@@ -136,6 +138,7 @@ func (w *CheckpointWriter) FinishChunks() *Manifest {
 // finds this checkpoint or the previous one. Only ErrNoSpace allows another Begin.
 func (w *CheckpointWriter) Commit() (*Manifest, error) {
 	manifest := new(*w.FinishChunks())
+	manifest.isUnconfirmedCopy = w.IsUnconfirmedCopy
 	manifest.segmentSequence = w.writer.checkpoints.log.findSegmentSequence(w.head.GetPosition())
 	return w.writer.commit(manifest)
 }

@@ -39,8 +39,13 @@ type Manifest struct {
 	// offsets holds each chunk's offset in this replica's chunk file.
 	offsets []int64
 	// segmentSequence names the local log segment in which Head was durable before the checkpoint was, or is 0.
-	segmentSequence uint64
+	segmentSequence   uint64
+	isUnconfirmedCopy bool
 }
+
+// IsUnconfirmedCopy reports whether the checkpoint precedes wire.RulesVersion4 and was installed, or was written with
+// CheckpointWriter.IsUnconfirmedCopy.
+func (m *Manifest) IsUnconfirmedCopy() bool { return m.isUnconfirmedCopy }
 
 func newManifest(clusterID wire.ClusterID, head wire.PrepareHeader, chunks []Chunk, offsets []int64) *Manifest {
 	hashed := slices.DeleteFunc(slices.Clone(chunks), Chunk.IsLayout)
@@ -83,11 +88,11 @@ func parseManifestPrefix(data []byte) (manifest *Manifest, rest []byte, err erro
 	return newManifest(parsed.clusterID, head, chunks, nil), data[envelopeHeaderSize+len(parsed.payload):], nil
 }
 
-// manifestTrailer has two unused bytes, in which version 0.4 stored flags.
+// manifestTrailer ends with an unused byte, in which version 0.4 stored a flag.
 type manifestTrailer struct {
-	_               byte
-	SegmentSequence uint64
-	_               byte
+	IsUnconfirmedCopy bool
+	SegmentSequence   uint64
+	_                 byte
 }
 
 // encodeStoredManifest adds the local chunk offsets, and a manifestTrailer, which released builds ignore.
@@ -97,7 +102,9 @@ func encodeStoredManifest(manifest *Manifest) []byte {
 		return nil
 	}
 	encoded := appendStruct(manifest.Encode(), manifest.offsets)
-	return appendStruct(encoded, manifestTrailer{SegmentSequence: manifest.segmentSequence})
+	return appendStruct(encoded, manifestTrailer{
+		IsUnconfirmedCopy: manifest.isUnconfirmedCopy, SegmentSequence: manifest.segmentSequence,
+	})
 }
 
 func parseStoredManifest(data []byte) (*Manifest, error) {
@@ -112,7 +119,7 @@ func parseStoredManifest(data []byte) (*Manifest, error) {
 	rest, err = parseStruct(rest, manifest.offsets)
 	var trailer manifestTrailer
 	_, _ = parseStruct(rest, &trailer) // Released builds write none.
-	manifest.segmentSequence = trailer.SegmentSequence
+	manifest.isUnconfirmedCopy, manifest.segmentSequence = trailer.IsUnconfirmedCopy, trailer.SegmentSequence
 	return manifest, err
 }
 

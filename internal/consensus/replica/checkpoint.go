@@ -163,6 +163,9 @@ func (c *checkpointManager) startJob(job *checkpointJob) {
 func (c *checkpointManager) finishCheckpoint(err error) {
 	job := c.uncommittedJob
 	c.currentJob, c.uncommittedJob = nil, nil
+	if err == nil {
+		job.writer.IsUnconfirmedCopy = c.isUnconfirmedCopy && !job.isTrusted
+	}
 	var manifest *storage.Manifest
 	c.submit(func() {
 		c.isBusy, c.isNeeded = false, false
@@ -346,6 +349,7 @@ func (c *checkpointManager) setLatest(manifest *storage.Manifest) {
 		return
 	}
 	c.latest, c.retentionTick = summarizeCheckpoint(manifest), c.tick
+	c.isUnconfirmedCopy = manifest.IsUnconfirmedCopy()
 	if c.latest.Op > c.computed.Op {
 		c.setComputed(manifest)
 	}

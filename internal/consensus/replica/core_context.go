@@ -18,6 +18,8 @@ type coreContext struct {
 	buffers     *wire.BufferPool
 	environment Environment
 
+	// isUnconfirmedCopy is this replica's wire.CheckpointSummary.IsUnconfirmedCopy.
+	isUnconfirmedCopy bool
 	// tick counts the calls of Replica.Tick.
 	tick int
 	// failure is the first argument of fail.

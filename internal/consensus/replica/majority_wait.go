@@ -54,6 +54,8 @@ func (r *Replica) describeCheckpointNeed() string {
 		return "has a full disk"
 	case r.hasDamagedBase() && r.reader.hasRecentError():
 		return "cannot read data that a peer needs"
+	case r.checkpoints.isUnconfirmedCopy:
+		return "has copied its state from a peer before rules version 4"
 	default:
 		return ""
 	}

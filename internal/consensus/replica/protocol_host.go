@@ -41,6 +41,7 @@ func (h protocolHost) DescribeState(state *wire.ReplicaState) {
 	state.ExecutedOffset = h.execution.getExecutedOffset()
 	state.PrimaryPathLength = h.forwarder.getPrimaryPathLength()
 	state.Checkpoint, state.CheckpointReport = h.checkpoints.latest, h.checkpoints.getReport()
+	state.Checkpoint.IsUnconfirmedCopy = h.checkpoints.isUnconfirmedCopy
 	state.Speculation = h.publisher.agreement.getSpeculation()
 }
 

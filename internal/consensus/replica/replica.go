@@ -168,6 +168,7 @@ func (r *Replica) compareCheckpoints() {
 	r.followHistory()
 	r.comparison.recordConfirmation(r.checkpoints.confirmed)
 	r.comparison.compareStateHashes(r.checkpoints.computed)
+	r.confirmCopy()
 	if r.comparison.agreement == agreementImpossible && r.tick%r.Limits.TransferTicks == 0 && r.hasIndirectPeer() {
 		r.protocol.StepDown() // Another primary may reach an agreeing majority.
 	}
@@ -177,7 +178,8 @@ func (r *Replica) compareCheckpoints() {
 	}
 	if r.tick%mismatchCheckpointTicks == 0 && !r.checkpoints.isOccupied() {
 		hasMismatch := r.publisher.agreement.hasLiveMismatch() || r.comparison.hasLiveMismatch()
-		r.comparison.retryComparison(r.protocol.GetHead().Offset, hasMismatch, r.builder.prepareCheckpoint)
+		hasCopy := r.comparison.findUnconfirmedCopies(r.protocol.GetPeerState) != 0
+		r.comparison.retryComparison(r.protocol.GetHead().Offset, hasMismatch || hasCopy, r.builder.prepareCheckpoint)
 	}
 }
 

@@ -182,7 +182,7 @@ func (a *resultAgreement) hasMajority(op uint64) bool {
 			matchingMask |= 1 << index
 		}
 	}
-	return a.membership.HasMajority(matchingMask)
+	return a.membership.HasMajority(a.omitContestedCopies(matchingMask, a.findUnconfirmedCopies(a.getPeerState)))
 }
 
 func (a *resultAgreement) isPeerLive(index int) bool {

@@ -91,7 +91,7 @@ func (c *stateComparison) hasCurrentMajority(checkpoint *checkpointHashes, hash 
 			mask &^= 1 << index
 		}
 	}
-	return c.membership.HasMajority(mask)
+	return c.membership.HasMajority(c.omitContestedCopies(mask, c.findUnconfirmedCopies(c.getPeerState)))
 }
 
 // markHashesOutdated follows the start of another process of the peer at index.
@@ -303,12 +303,16 @@ func (c *stateComparison) compareWithPeer(index int) {
 // evaluateAgreement counts the hashes of the voters.
 func (c *stateComparison) evaluateAgreement(checkpoint *checkpointHashes, liveMask wire.MemberSet) stateAgreement {
 	unknownMask := checkpoint.findHash(wire.Checksum{})
-	knownVoters, maxCount := c.membership.Voters&^unknownMask, 0
-	for index := range knownVoters.IterateSlots {
-		maxCount = max(maxCount, (checkpoint.findHash(checkpoint.hashes[index]) & knownVoters).GetCount())
+	knownVoters, copyMask := c.membership.Voters&^unknownMask, c.findUnconfirmedCopies(c.getPeerState)
+	countVoters := func(hash wire.Checksum) int {
+		return c.omitContestedCopies(checkpoint.findHash(hash)&knownVoters, copyMask).GetCount()
 	}
-	ownCount := (checkpoint.findHash(checkpoint.hashes[c.index]) & knownVoters).GetCount()
-	pendingCount, hasMismatch := c.membership.CountVoters(unknownMask&liveMask), maxCount < knownVoters.GetCount()
+	maxCount, hasMismatch := 0, false
+	for index := range knownVoters.IterateSlots {
+		maxCount = max(maxCount, countVoters(checkpoint.hashes[index]))
+		hasMismatch = hasMismatch || knownVoters&^checkpoint.findHash(checkpoint.hashes[index]) != 0
+	}
+	ownCount, pendingCount := countVoters(checkpoint.hashes[c.index]), c.membership.CountVoters(unknownMask&liveMask)
 	switch majority := c.membership.GetMajority(); {
 	case ownCount >= majority:
 		return agreementConfirmed

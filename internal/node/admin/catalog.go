@@ -140,15 +140,39 @@ func (s *ClusterStatus) checkMissingRanges(statuses []*replica.Status) {
 			missing[0])
 		return
 	}
-	// A replica of version 0.4 does not report what it lacks. A problem would stop the upgrade that settles it.
+	// A replica of version 0.4 reports only what it has.
+	var legacyRanges []catalog.OpRange
 	upgraded := slices.DeleteFunc(slices.Clone(statuses), func(status *replica.Status) bool {
-		return status != nil && !reportsMissingRanges(status)
+		isLegacy := status != nil && !reportsMissingRanges(status)
+		if isLegacy {
+			legacyRanges = append(legacyRanges, getLegacyRanges(status)...)
+		}
+		return isLegacy
 	})
-	if missing := findMissingRanges(upgraded); len(missing) > 0 {
+	missing := findMissingRanges(upgraded)
+	if lost := catalog.SubtractOpRanges(missing, catalog.MergeOpRanges(legacyRanges)); len(lost) > 0 {
+		text := fmt.Sprintf("No replica's archive or kept log holds %s. Put their files back or attach their store. "+
+			"If they are gone for good, finish the upgrade with 'packlog status --allow-missing-ops', and then see "+
+			"'packlog archive --help'.", lost[0])
+		if s.allowsMissingOps {
+			s.Notices = append(s.Notices, text)
+		} else {
+			s.addProblem("%s", text)
+		}
+	} else if len(missing) > 0 {
 		s.Notices = append(s.Notices, fmt.Sprintf("No upgraded replica's archive or kept log holds %s, so their reads "+
-			"from 'oldest' fail. Keep every data directory and archive, and finish the upgrade: version 0.4 does "+
-			"not report whether it has those ops.", missing[0]))
+			"from 'oldest' fail. A replica of version 0.4 has those ops: keep every data directory and archive, and "+
+			"finish the upgrade.", missing[0]))
 	}
+}
+
+// getLegacyRanges returns the ops that a replica of version 0.4 reports in its archive or its log.
+func getLegacyRanges(status *replica.Status) []catalog.OpRange {
+	logRange := catalog.OpRange{FirstOp: status.OldestReplayableOp, LastOp: status.HeadOp}
+	if logRange.FirstOp == 0 || logRange.FirstOp > logRange.LastOp {
+		return status.LegacyArchiveRanges
+	}
+	return append(slices.Clip(status.LegacyArchiveRanges), logRange)
 }
 
 func reportsMissingRanges(status *replica.Status) bool {

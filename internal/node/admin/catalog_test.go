@@ -31,7 +31,8 @@ func TestStatusNamesMissingOpsDuringAnUpgrade(t *testing.T) {
 	for upgradedCount := 1; upgradedCount <= 3; upgradedCount++ {
 		var statuses []*replica.Status
 		for index := range 3 {
-			statuses = append(statuses, &replica.Status{MaxRulesVersion: wire.RulesVersion3})
+			statuses = append(statuses,
+				&replica.Status{MaxRulesVersion: wire.RulesVersion3, OldestReplayableOp: 1, HeadOp: 50})
 			if index < upgradedCount {
 				statuses[index].MaxRulesVersion = wire.RulesVersion4
 				statuses[index].Feed.MissingRanges = []catalog.OpRange{{FirstOp: 1, LastOp: 19}}

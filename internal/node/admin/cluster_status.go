@@ -65,6 +65,8 @@ type ClusterStatus struct {
 
 	// localRegistry is nil unless the caller's machine has a registry.
 	localRegistry *credentials.RegistryVersion
+	// allowsMissingOps is Client.AllowsMissingOps.
+	allowsMissingOps bool
 }
 
 // NodeReport is the status of one node, or the reason why there is none.
@@ -152,7 +154,7 @@ func (c *Client) fetchClusterStatus(ctx context.Context) *ClusterStatus {
 	replicaCount := len(c.GetReplicaIndexes())
 	status := &ClusterStatus{ClusterID: c.cluster.ClusterID, Time: time.Now(), Replicas: reports[:replicaCount],
 		Application: c.cluster.Application.String(),
-		Gateways:    reports[replicaCount:]}
+		Gateways:    reports[replicaCount:], allowsMissingOps: c.AllowsMissingOps}
 	for _, report := range c.fetchRegisteredReports(ctx, status.Replicas) {
 		// A registered gateway may leave at any time.
 		if report.Status == nil {

@@ -107,7 +107,13 @@ type CheckpointSummary struct {
 	// Offset is the PrepareHeader.Offset of Op.
 	Offset    uint64
 	StateHash Checksum
+	// IsUnconfirmedCopy says that the state derives from a peer's checkpoint before RulesVersion4, and that the replica
+	// has not yet seen a majority with its state hash. Version 0.5 neither sets nor reads it.
+	IsUnconfirmedCopy bool
 }
+
+// unconfirmedCopyFlag encodes CheckpointSummary.IsUnconfirmedCopy, beside peerExtensionFlag.
+const unconfirmedCopyFlag = 1 << 7
 
 // CheckpointReport describes a replica's progress towards its next checkpoint.
 type CheckpointReport struct {
@@ -226,6 +232,9 @@ func AppendPeerMessageHeader(buffer []byte, m *PeerMessage, version LinkVersion)
 		extension = encodePeerExtension(make([]byte, 0, peerExtensionSize), &m.ReplicaState)
 		size, headerFlags = size+len(extension), peerExtensionFlag
 	}
+	if m.Checkpoint.IsUnconfirmedCopy {
+		headerFlags |= unconfirmedCopyFlag
+	}
 	for _, prepare := range m.Prepares {
 		size += len(prepare.Bytes)
 	}
@@ -287,7 +296,7 @@ func ParsePeerMessage(payload []byte) (*PeerMessage, error) {
 			Durable:         input.readPosition(),
 			Lost:            input.readPosition(),
 			Checkpoint: CheckpointSummary{Op: input.readUint64(), Offset: input.readUint64(),
-				StateHash: input.readChecksum()},
+				StateHash: input.readChecksum(), IsUnconfirmedCopy: prefix[6]&unconfirmedCopyFlag != 0},
 			Generations:    input.readGenerations(),
 			HistoryID:      HistoryID(input.readChecksum()),
 			CommitView:     input.readUint64(),

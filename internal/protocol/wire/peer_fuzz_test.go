@@ -51,7 +51,7 @@ func TestPeerMessageKeepsEveryField(t *testing.T) {
 			ExecutedOffset: 11, Clock: -12, Head: Position{13, 14, Checksum{15}},
 			Durable:          Position{16, 17, Checksum{18}},
 			Lost:             Position{19, 20, Checksum{21}},
-			Checkpoint:       CheckpointSummary{22, 23, Checksum{24}},
+			Checkpoint:       CheckpointSummary{22, 23, Checksum{24}, true},
 			CheckpointReport: CheckpointReport{29, Checksum{30}, 31, true, true},
 			SealWitnessMask:  25, HistoryID: HistoryID{26}, CommitView: 27, CommitChecksum: Checksum{28},
 		},

@@ -2,18 +2,15 @@ package operations_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -55,8 +52,8 @@ func (d *deployment) replaceInState(id config.NodeID, original, replacement []by
 	}
 }
 
-// Version 0.4 marks the checkpoint of replica 2 as a copy, which completes no majority. This build ignores that mark.
-func TestKnownBugCopyOfADamagedStateOutvotesAReplicaAfterTheFourthRelease(t *testing.T) {
+// Version 0.4 marks the checkpoint of replica 2 as a copy, which completes no majority.
+func TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease(t *testing.T) {
 	t.Parallel()
 	d := deployReleasedCluster(t, fourthReleaseCommit, 3, 1, "retention_bytes=1MiB",
 		"replica.checkpoint_interval_bytes=256KiB")
@@ -99,16 +96,19 @@ func TestKnownBugCopyOfADamagedStateOutvotesAReplicaAfterTheFourthRelease(t *tes
 	d.killNode(d.cluster.GetNodeIDs()[3])
 	d.killNode(ids[2])
 	d.upgradeStoppedCluster()
-	waitUntil(t, func() error {
-		if status := d.getStatus(); status.Primary == nil || status.Gateways[0].Status == nil {
-			return errors.New("the cluster lacks a primary or its gateway")
+	d.waitForStatusText(exitCodeUnavailable, "No majority of the replicas agrees")
+	for index, report := range d.getStatus().Replicas {
+		if report.Status == nil {
+			t.Fatalf("%s does not run: %s", ids[index], report.Error)
 		}
-		return nil
-	})
-	var violation error
-	if list := d.waitForResponse(http.StatusOK, "admin", "GET /v1/shows/1/reservations"); strings.Contains(list,
-		damaged.String()) {
-		violation = errors.New("the list has the customer that only the damaged replica has computed: " + list)
 	}
-	knownbug.ExpectFailure(t, violation)
+
+	d.killNode(ids[0])
+	d.killNode(ids[2])
+	for _, id := range []config.NodeID{ids[0], ids[2]} {
+		require.NoError(t, os.RemoveAll(d.getDataDirectory(id)))
+		d.startNode(id)
+	}
+	d.runCommand(0, "recover", "--trust-disk")
+	requireText(t, d.waitForResponse(http.StatusOK, "admin", "GET /v1/shows/1/reservations"), customer.String())
 }
