@@ -24,6 +24,11 @@ type Application struct {
 	// at once, each with its own store, and they must share nothing. An error means that limits is invalid.
 	NewStateMachine func(store *statestore.Store, limits Limits) (StateMachine, error)
 
+	// LegacyArrayNames has, by ID, the field that held each array or map in the build for packlog 0.4 or earlier,
+	// such as "accounts.balances". Its checkpoints have no names, so they are refused if an array that has the length
+	// and the fields of another one is not listed.
+	LegacyArrayNames map[uint32]string
+
 	// RulesVersion is the highest [PrepareInfo.RulesVersion] that this build executes. A log must always replay to
 	// the results that it gave. So to change what an event does, raise RulesVersion, and keep the previous behavior
 	// for prepares with a lower version. A cluster starts to use a version once all its replicas run a build that

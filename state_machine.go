@@ -15,7 +15,8 @@ const (
 //
 // It must be deterministic: its results and its writes may depend only on its arguments and on the arrays of its
 // statestore.Store. So it must not use the wall clock, random numbers, the iteration order of a map, or I/O.
-// Those arrays are all that a checkpoint saves. Any other field must follow from them or from the current prepare.
+// Those arrays are all that a checkpoint saves. Any other field must be constant, or follow from them or from the
+// current prepare. A replica refuses to start unless the tag `statestore:",derived"` declares that for each such field.
 //
 // A primary applies a prepare before the commit and may discard the outcome, and a restart applies prepares again,
 // so no method may have an external effect. Consume the change feed for that.

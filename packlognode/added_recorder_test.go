@@ -13,9 +13,9 @@ import (
 // markerRecorder has one record for each request, which starts with marker.
 type markerRecorder struct {
 	*sumMachine
-	marker      uint8
-	isRecording bool
-	records     []byte
+	marker      uint8  `statestore:",derived"`
+	isRecording bool   `statestore:",derived"`
+	records     []byte `statestore:",derived"`
 }
 
 func (m *markerRecorder) SetChangeRecording(isRecording bool) { m.isRecording = isRecording }

@@ -27,10 +27,10 @@ const waitTimeout = time.Minute
 type sumMachine struct {
 	sum     *statestore.Array[uint64]
 	padding *statestore.Array[uint16]
-	limit   int64
+	limit   int64 `statestore:",derived"`
 	// stateError and resultError are written to padding and to each result. They are 0 in a correct replica.
-	stateError, resultError uint8
-	rulesVersion            uint8
+	stateError, resultError uint8 `statestore:",derived"`
+	rulesVersion            uint8 `statestore:",derived"`
 }
 
 const sumOffset, rulesVersionOffset, limitOffset, errorOffset = 0, 1, 2, 3

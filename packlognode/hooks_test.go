@@ -31,8 +31,8 @@ func wrapMachine(wrap func(*sumMachine, *statestore.Store) packlog.StateMachine)
 // hookMachine implements optional interfaces, and passes their events to checkEvents.
 type hookMachine struct {
 	*sumMachine
-	checkEvents func([]byte) bool
-	prepareTime time.Time
+	checkEvents func([]byte) bool `statestore:",derived"`
+	prepareTime time.Time         `statestore:",derived"`
 }
 
 func (m *hookMachine) BeginPrepare(prepare packlog.PrepareInfo) { m.prepareTime = prepare.Time }

@@ -18,7 +18,7 @@ import (
 	"github.com/palomar-seats/packlog/statestore"
 )
 
-func TestKnownBugStateOutsideTheStoreIsLostWithoutAnError(t *testing.T) {
+func TestKnownBugStateThatIsWronglyTaggedAsDerivedIsLost(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, wrapMachine(func(base *sumMachine, _ *statestore.Store) packlog.StateMachine {
 		return &unstoredMachine{sumMachine: base}

@@ -17,7 +17,7 @@ import (
 type layoutMachine[T any] struct {
 	packlog.StateMachine
 	array   *statestore.Array[T]
-	element T
+	element T `statestore:",derived"`
 }
 
 func (m *layoutMachine[T]) ApplyBatch(batch packlog.Batch, results []byte) {

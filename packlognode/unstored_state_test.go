@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -28,10 +30,10 @@ func (f *fixture) restartAtCheckpoint(application *packlog.Application) {
 	f.waitUntilAllVote()
 }
 
-// unstoredMachine keeps its sum outside the store.
+// unstoredMachine keeps its sum outside the store, and wrongly declares it as derived.
 type unstoredMachine struct {
 	*sumMachine
-	unstoredSum uint8
+	unstoredSum uint8 `statestore:",derived"`
 }
 
 func (m *unstoredMachine) ApplyBatch(batch packlog.Batch, results []byte) {
@@ -48,4 +50,15 @@ func TestCheckpointOmitsStateOutsideTheStore(t *testing.T) {
 	f.submitAmount(client, 5)
 	f.restartAtCheckpoint(f.application)
 	require.NoError(t, describeDifference("the sum", f.submitAmount(client, 1)[sumOffset], 1))
+}
+
+func TestStateOutsideTheStoreIsRefused(t *testing.T) {
+	t.Parallel()
+	_, err := replay.NewState(wrapMachine(func(base *sumMachine, _ *statestore.Store) packlog.StateMachine {
+		return &struct {
+			*sumMachine
+			unstoredSum uint8
+		}{sumMachine: base}
+	}), config.NewDefault().Limits)
+	require.ErrorText(t, err, "a restart would lose machine.unstoredSum;")
 }

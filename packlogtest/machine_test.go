@@ -15,10 +15,10 @@ const sumsArrayID = 7
 type adder struct {
 	sums *statestore.Array[uint64]
 	// computeResult is where a test injects its defect.
-	computeResult func(machine *adder, key int) uint64
+	computeResult func(machine *adder, key int) uint64 `statestore:",derived"`
 	// field is outside the Store.
-	field uint64
-	cache map[int]uint64
+	field uint64         `statestore:",derived"`
+	cache map[int]uint64 `statestore:",derived"`
 }
 
 func (m *adder) BeginPrepare(packlog.PrepareInfo)   {}

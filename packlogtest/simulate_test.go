@@ -47,7 +47,7 @@ func (wallClockDeadliner) GetNextDeadline() (time.Time, bool) {
 // listingAdder lists the sums, each plus the result of getError.
 type listingAdder struct {
 	*adder
-	getError func() uint64
+	getError func() uint64 `statestore:",derived"`
 }
 
 func (m listingAdder) ListState(_ packlog.PrepareInfo, visit func([]byte)) {

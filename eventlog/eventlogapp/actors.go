@@ -23,9 +23,9 @@ type actorTable struct {
 	// names has the name of number n at index n - 1, and is zero after the last one.
 	names *statestore.Array[actorName]
 	// publishedNames is the content of names for other goroutines. Only appends reuse its array.
-	publishedNames atomic.Pointer[[]string]
+	publishedNames atomic.Pointer[[]string] `statestore:",derived"`
 	// The sender of the current batch.
-	currentActor, currentNumber uint32
+	currentActor, currentNumber uint32 `statestore:",derived"`
 }
 
 func newActorTable(store *statestore.Store) *actorTable {

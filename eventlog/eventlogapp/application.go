@@ -30,10 +30,10 @@ type stateMachine struct {
 	// earlierHistories starts with the latest, and is all zero before the first restore.
 	earlierHistories *statestore.Array[earlierHistory]
 	// loadedLineage is the content of earlierHistories for other goroutines.
-	loadedLineage atomic.Pointer[changestream.Lineage]
+	loadedLineage atomic.Pointer[changestream.Lineage] `statestore:",derived"`
 	// op and nextIndex are the offset of the next event of the current prepare.
-	op        uint64
-	nextIndex uint32
+	op        uint64 `statestore:",derived"`
+	nextIndex uint32 `statestore:",derived"`
 }
 
 func newStateMachine(store *statestore.Store, _ packlog.Limits) (packlog.StateMachine, error) {

@@ -2,14 +2,12 @@ package replay
 
 import (
 	"bytes"
-	"errors"
 	"regexp"
 	"testing"
 
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/statestore"
 )
@@ -26,11 +24,15 @@ type renamedLedgerMachine struct {
 
 func (*renamedLedgerMachine) ReloadState() {}
 
+type newArrayFunc = func(uint32) *statestore.Array[uint64]
+
 // loadLedger loads a checkpoint of ledgerMachine, with the balances in array 1 and the counts in array 2.
+// The checkpoint has no names unless legacyNames is nil.
 func loadLedger(
-	t *testing.T, omitsNames bool, addArrays func(*renamedLedgerMachine, func(id uint32) *statestore.Array[uint64]),
+	t *testing.T, legacyNames map[uint32]string,
+	addArrays func(*renamedLedgerMachine, func(id uint32) *statestore.Array[uint64]),
 ) error {
-	application := &packlog.Application{Name: "ledger"}
+	application := &packlog.Application{Name: "ledger", LegacyArrayNames: legacyNames}
 	application.NewStateMachine = func(store *statestore.Store, _ packlog.Limits) (packlog.StateMachine, error) {
 		machine := &renamedLedgerMachine{
 			owners: statestore.NewMap[uint32, uint32](store, 3, 1),
@@ -47,7 +49,7 @@ func loadLedger(
 	snapshot := newLedgerState(t, [4]uint32{1, 2, 3, 4}).Store.BeginSnapshot()
 	defer snapshot.Finish(true)
 	require.NoError(t, snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
-		if omitsNames {
+		if legacyNames != nil {
 			data = regexp.MustCompile(`,"name":"[^"]*"`).ReplaceAllFunc(data, func(name []byte) []byte {
 				return bytes.Repeat([]byte(" "), len(name))
 			})
@@ -59,7 +61,6 @@ func loadLedger(
 
 func TestRenamedArrayCannotBeTakenForAnother(t *testing.T) {
 	type machine = renamedLedgerMachine
-	type newArrayFunc = func(uint32) *statestore.Array[uint64]
 	const ambiguity = "machine.balances held array 1 of uint64 in the checkpoint, and may now be"
 	for name, test := range map[string]struct {
 		addArrays    func(*machine, newArrayFunc)
@@ -91,7 +92,7 @@ func TestRenamedArrayCannotBeTakenForAnother(t *testing.T) {
 		}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if err := loadLedger(t, false, test.addArrays); test.expectedText == "" {
+			if err := loadLedger(t, nil, test.addArrays); test.expectedText == "" {
 				require.NoError(t, err)
 			} else {
 				require.ErrorText(t, err, test.expectedText)
@@ -100,12 +101,16 @@ func TestRenamedArrayCannotBeTakenForAnother(t *testing.T) {
 	}
 }
 
-func TestKnownBugArraysExchangeTheirIDsAfterTheFourthRelease(t *testing.T) {
-	var violation error
-	if loadLedger(t, true, func(m *renamedLedgerMachine, newArray func(uint32) *statestore.Array[uint64]) {
-		m.taggedBalances, m.counts = newArray(2), newArray(1)
-	}) == nil {
-		violation = errors.New("the counts of a checkpoint without names are loaded as the balances")
+func TestEqualArraysOfTheFourthReleaseNeedTheirNames(t *testing.T) {
+	load := func(legacyNames map[uint32]string, balancesID, countsID uint32) error {
+		return loadLedger(t, legacyNames, func(m *renamedLedgerMachine, newArray newArrayFunc) {
+			m.taggedBalances, m.counts = newArray(balancesID), newArray(countsID)
+		})
 	}
-	knownbug.ExpectFailure(t, violation)
+	require.ErrorText(t, load(map[uint32]string{}, 2, 1), "Application.LegacyArrayNames")
+	names := map[uint32]string{1: "balances", 2: "counts", 3: "owners", 4: "limits"}
+	require.ErrorText(t, load(names, 2, 1), "machine.balances held it, and now holds array 2")
+	require.NoError(t, load(names, 1, 2))
+	delete(names, 4)
+	require.ErrorText(t, load(names, 1, 2), "which field held array 4")
 }

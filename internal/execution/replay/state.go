@@ -98,7 +98,8 @@ func (s *State) addArrays(
 	}
 	s.Executor.AddResultsDigest(s.Store)
 	s.Store.LimitHugePages()
-	if err := arraystore.NameArrays(s.Store, s.Machine); err != nil {
+	s.Store.SetLegacyNames(application.LegacyArrayNames)
+	if err := cmp.Or(arraystore.NameArrays(s.Store, s.Machine), arraystore.CheckFields(s.Machine)); err != nil {
 		return err
 	}
 	return s.Store.RecordLayouts()

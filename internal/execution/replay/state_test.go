@@ -19,7 +19,7 @@ import (
 // flagMachine derives freeCount in ReloadState alone.
 type flagMachine struct {
 	flags     *statestore.Array[byte]
-	freeCount int
+	freeCount int `statestore:",derived"`
 }
 
 func (*flagMachine) BeginPrepare(packlog.PrepareInfo)   {}

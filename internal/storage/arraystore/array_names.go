@@ -13,11 +13,14 @@ import (
 // Only their use tells two arrays with the same layout apart. So the layout of an array includes its name: the path of
 // the field that holds it, such as ".accounts.balances". See journal/2072-array-names.md.
 
-// nameTagKey is that of a struct tag whose value replaces the name of its field.
+// nameTagKey is that of a struct tag whose value, up to a comma, replaces the name of its field.
 const nameTagKey = "statestore"
 
 // libraryTypePattern matches the types whose private fields are no part of a name.
 var libraryTypePattern = regexp.MustCompile(`^(statestore|arraystore)\.(Array|Map)\[`)
+
+// storeTypePattern also matches the other types that refer only to a store.
+var storeTypePattern = regexp.MustCompile(`^(statestore|arraystore)\.(Array\[|Map\[|Store$|WriteGuard$)`)
 
 // namedValue is a part of a state machine, and its path from there.
 type namedValue struct {
@@ -63,18 +66,24 @@ func nameReachableArrays[Machine any](machine Machine, unnamed map[uintptr]*regi
 			!canHoldType(value.Type(), isTarget, map[reflect.Type]bool{}) {
 			continue
 		}
-		if kind == reflect.Pointer || kind == reflect.Map || kind == reflect.Slice {
-			key := [3]any{value.Type(), value.Pointer()}
-			if kind == reflect.Slice {
-				key[2] = value.Len() // A prefix has the same pointer.
-			}
-			if isVisited[key] {
-				continue
-			}
-			isVisited[key] = true
+		if value.markVisited(isVisited) {
+			queue = value.appendParts(queue)
 		}
-		queue = value.appendParts(queue)
 	}
+}
+
+// markVisited reports false if v is a pointer, a map or a slice that isVisited already has.
+func (v namedValue) markVisited(isVisited map[[3]any]bool) (isNew bool) {
+	kind := v.Kind()
+	if kind != reflect.Pointer && kind != reflect.Map && kind != reflect.Slice || v.IsNil() {
+		return true
+	}
+	key := [3]any{v.Type(), v.Pointer()}
+	if kind == reflect.Slice {
+		key[2] = v.Len() // A prefix has the same pointer.
+	}
+	isNew, isVisited[key] = !isVisited[key], true
+	return isNew
 }
 
 // canHoldType follows no interface, and no Store.
@@ -119,7 +128,8 @@ func (v namedValue) appendParts(parts []namedValue) []namedValue {
 			part := namedValue{v.name, v.Field(index)}
 			if !isLibraryType {
 				field := v.Type().Field(index)
-				part.name += "." + cmp.Or(field.Tag.Get(nameTagKey), field.Name)
+				tagName, _ := parseFieldTag(field)
+				part.name += "." + cmp.Or(tagName, field.Name)
 			}
 			parts = append(parts, part)
 		}
@@ -138,6 +148,32 @@ func checkDistinguishable(regions map[uintptr]*region) error {
 			return fmt.Errorf("arrays %d and %d have the same length and fields, and no field of the state machine "+
 				"holds them; add one for each, so that a checkpoint can record which is which",
 				unnamed[otherIndex].ID, layout.ID)
+		}
+	}
+	return nil
+}
+
+// SetLegacyNames supplies, by ID, the names that a checkpoint before version 0.5 lacks, without their leading ".".
+func (s *Store) SetLegacyNames(names map[uint32]string) { s.legacyNames = names }
+
+// addLegacyNames completes layouts if none has a name. It fails if one remains without a name, and a second array of
+// this build has its fields.
+func (s *Store) addLegacyNames(layouts []savedLayout) error {
+	if slices.ContainsFunc(layouts, func(saved savedLayout) bool { return saved.Name != "" }) {
+		return nil
+	}
+	for index, saved := range layouts {
+		name, isDeclared := s.legacyNames[saved.ID]
+		if name != "" {
+			layouts[index].Name = "." + name
+		}
+		for _, id := range slices.Sorted(maps.Keys(s.regions)) {
+			if !isDeclared && s.regions[saved.ID] != nil && id != saved.ID && !IsReservedID(id) &&
+				s.regions[id].buildLayout().hasFieldsOf(saved) {
+				return fmt.Errorf("the checkpoint precedes version 0.5 and does not say which field held %s, "+
+					"which equals array %d; look that up in the build that wrote it, and add it to "+
+					"Application.LegacyArrayNames", s.DescribeArray(saved.ID), id)
+			}
 		}
 	}
 	return nil

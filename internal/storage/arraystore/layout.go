@@ -69,14 +69,14 @@ func (s *Store) writeLayouts() {
 
 // CheckLayouts follows the LoadChunk calls. It returns an error if this build would misread a loaded array.
 func (s *Store) CheckLayouts() error {
-	if s.layoutArray == nil || *s.layoutArray.Get(0) == 0 {
+	if s.layoutArray == nil {
 		return nil
 	}
-	encoded, _, _ := bytes.Cut(s.layoutArray.elements, []byte{0})
-	var layouts []savedLayout
-	if err := json.Unmarshal(encoded, &layouts); err != nil {
-		return fmt.Errorf("decode the array layouts of the checkpoint: %w", err)
+	layouts, err := s.readLayouts()
+	if err != nil {
+		return err
 	}
+	legacyErr := s.addLegacyNames(layouts)
 	for _, saved := range layouts {
 		region, exists := s.regions[saved.ID]
 		if !exists {
@@ -102,7 +102,26 @@ func (s *Store) CheckLayouts() error {
 				s.regions[saved.ID].name, s.regions[id].name, nameTagKey)
 		}
 	}
-	return nil
+	return legacyErr
+}
+
+// readLayouts returns those of the loaded checkpoint. For one before version 0.4, which has none, it returns this
+// build's layouts of the loaded arrays, without names.
+func (s *Store) readLayouts() (layouts []savedLayout, err error) {
+	if encoded, _, _ := bytes.Cut(s.layoutArray.elements, []byte{0}); len(encoded) > 0 {
+		if err := json.Unmarshal(encoded, &layouts); err != nil {
+			return nil, fmt.Errorf("decode the array layouts of the checkpoint: %w", err)
+		}
+		return layouts, nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.regions)) {
+		if region := s.regions[id]; !IsReservedID(id) && slices.Contains(region.isUsed, true) {
+			layout := region.buildLayout()
+			layout.Name = ""
+			layouts = append(layouts, layout)
+		}
+	}
+	return layouts, nil
 }
 
 // findMovedArray returns an array that has gained the field names which the array saved.ID has lost.

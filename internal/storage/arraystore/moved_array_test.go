@@ -25,6 +25,7 @@ func (l arrayList) newStore(t *testing.T) *Store {
 func (l arrayList) loadInto(t *testing.T, next arrayList) error {
 	snapshot, target := l.newStore(t).BeginSnapshot(), next.newStore(t)
 	defer snapshot.Finish(true)
+	target.SetLegacyNames(map[uint32]string{1: "", 2: ""}) // These stores have no names.
 	require.NoError(t, snapshot.ForEachDirtyChunk(target.LoadChunk))
 	return target.CheckLayouts()
 }

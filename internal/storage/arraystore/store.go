@@ -69,6 +69,8 @@ type Store struct {
 	// encodedLayouts is what this build writes to layoutArray. Both are nil without RecordLayouts.
 	encodedLayouts []byte
 	layoutArray    *Array[byte]
+	// legacyNames is the argument of SetLegacyNames.
+	legacyNames map[uint32]string
 
 	hasPendingChunks       atomic.Bool
 	abandonedSnapshotCount atomic.Uint64

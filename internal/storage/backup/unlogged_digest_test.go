@@ -77,8 +77,8 @@ func TestRestoreToAnOpWithoutALoggedDigestRefusesOtherResults(t *testing.T) {
 
 // changedMachine has other results from firstChangedOp on, and panics at panicOp. Zero disables each.
 type changedMachine struct {
-	constantMachine
-	firstChangedOp, panicOp uint64
+	constantMachine         `statestore:",derived"`
+	firstChangedOp, panicOp uint64 `statestore:",derived"`
 	lastOp                  *statestore.Array[uint64]
 }
 
