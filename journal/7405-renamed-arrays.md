@@ -13,10 +13,14 @@ one build can still rename any number of fields and read every earlier checkpoin
 
 **Cost.** A correct build that renames two such arrays, or renames one and adds another, is refused until it has the tag.
 
-## Why no fix exists
+## Checkpoints without names
 
-An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+A checkpoint of 0.4 has no names, so the first later build could exchange two equal arrays. This entry argued that refusing it would lock out every such program, and an
+[independent check](7017-check-of-the-arguments.md) refuted that: the refusal can be an upgrade step.
 
-A checkpoint of 0.4 has no names (`TestKnownBugArraysExchangeTheirIDsAfterTheFourthRelease`). Take two builds for 0.4 that differ only in which of two equal arrays is
-the balances, and a log for each that leaves the same bytes. One later build is the correct successor of the first and misreads the second, from equal inputs.
-Refusing both would keep every program with two equal arrays from opening its data.
+**Fix.** Such a checkpoint is refused if two arrays of this build could read one of its arrays, unless `Application.LegacyArrayNames` says which field held it. The names are then checked like
+stored ones. That includes the checkpoints that have no layouts. A tag with the ID was not built, because it cannot name the elements of a slice of arrays.
+
+**Test.** `TestEqualArraysOfTheFourthReleaseNeedTheirNames`.
+
+**Cost.** A program with equal arrays needs the list until its last checkpoint and backup from before 0.5 are gone.
