@@ -122,21 +122,7 @@ func (h *handler) execute(
 	if show, hasLabels := jsonapi.FindLabelledShow(events); hasLabels {
 		index = h.findLabelIndex(ctx, show)
 	}
-	submitter.isKeyLookup = isKeyOlderThanItsWindow(key)
-	results, err := submitter.submitEvents(ctx, alternatives, index, isWrite)
-	if submitter.isKeyLookup && errors.Is(err, httpserver.ErrKeyNotFound) {
-		return nil, markOutcomeUnknown(httpjson.NewError(http.StatusGone, "first_result_unavailable",
-			"the Idempotency-Key is a UUIDv7 that is older than %v, so it may have been used", datedKeyWindow))
-	}
-	return results, err
-}
-
-const datedKeyWindow = 10 * time.Minute
-
-func isKeyOlderThanItsWindow(key string) bool {
-	id, err := reservation.ParseID(key)
-	milliseconds, isDated := id.GetUnixMilliseconds()
-	return err == nil && isDated && time.Since(time.UnixMilli(milliseconds)) > datedKeyWindow
+	return submitter.submitEvents(ctx, alternatives, index, isWrite)
 }
 
 // submitEvents resolves the labels, with index unless it is nil, and returns the results with their labels.

@@ -73,9 +73,6 @@ func (m *Machine) findPartition(id *reservation.ID) uint16 {
 // mayBeForgotten reports whether the table may lack a record of reservation id, which does not exist.
 func (m *Machine) mayBeForgotten(id *reservation.ID) bool {
 	date, isDated := getDate(id)
-	if isDated && m.hasRule(ruleDatedIDs) && m.getCurrentDate()-date >= int64(m.GetRetentionSeconds())*5/6 {
-		return true // The last sixth of the retention time allows for maxDateLeadSeconds.
-	}
 	return isDated && date < m.currentDates.ForgottenBefore && m.getCurrentDate()-date < maxDateAgeSeconds
 }
 

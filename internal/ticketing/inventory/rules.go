@@ -75,7 +75,6 @@ const (
 	ruleEarlyReleases         = rule(wire.RulesVersion5) // A release that overtakes its hold ends it.
 	ruleReleaseAttempts       = rule(wire.RulesVersion5) // A whole release without an ID applies once per attempt.
 	ruleWideUpdateHash        = rule(wire.RulesVersion5) // A release or an extension has 64 bits of its arguments.
-	ruleDatedIDs              = rule(wire.RulesVersion5) // A UUIDv7 that may be older than its records starts nothing.
 	ruleWideCustomerHash      = rule(wire.RulesVersion5) // A compacted reservation has 64 bits of its customer.
 )
 
