@@ -4,7 +4,7 @@ Found by model-run readings of the manual, which states them. [2081](2081-issues
 
 ## Why no fix exists
 
-An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, and [8302](8302-early-release.md) and [8306](8306-dated-requests.md) have the attempts.
 
 **A retry after the key window** (`TestKnownBugRetryAfterTheKeyWindowAppliesAgain`), **and a hold an hour after its release**
 (`TestKnownBugHoldAppliesAgainAnHourAfterItsRelease`). A key is any 1 to 255 bytes, and a reservation ID any 16. The state is finite, while a hold and its release
