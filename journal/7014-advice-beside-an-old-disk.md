@@ -9,6 +9,6 @@ an acknowledged sale, and without a pause. The forced quorum that 0.5 advised pa
 
 **Fix.** Each such advice, and the runbook, names that condition. Only the operator knows it after a reboot.
 
-**Still to try.** Without a reboot the watermark proves the old copy, but the start deletes it. Storing it as the lost position would make the cluster wait.
+Without a reboot the watermark proves the old copy, and the cluster waits ([8104](8104-start-forgot-a-proved-old-copy.md)).
 
 **Tests.** `TestAbsentReplicaIsEmptiedOnlyBesideIntactDisks` and the other tests of the advice.

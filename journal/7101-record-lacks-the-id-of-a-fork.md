@@ -24,7 +24,7 @@ both recorded. No ID is sent twice, because two logs would then begin one histor
 
 ## Why no fix exists
 
-An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+An [independent check](7017-check-of-the-arguments.md) has refuted the second paragraph, and [8100](8100-forks-that-did-not-know-each-other.md) has its fix.
 
 `TestKnownBugForkDoesNotReplaceAnUnknownForkWithALaterWallClock` remains, for a run without the record. Let A and B be forks of one parent,
 such that no node, disk or file that the run of one reads was written after the other began. Take two executions. In the first, A precedes B. In

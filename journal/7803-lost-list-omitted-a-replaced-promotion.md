@@ -9,8 +9,8 @@
 **Fix.** It fails while most of a region is silent. And the record keeps the last 64 histories that a fork has replaced without continuing them,
 each of which the list must account for.
 
-**Remains.** If west returns empty and the record lacks its history, nothing shows that it existed. The fork would have to store that in its
-`ForkRecord`, which was not tried (`TestKnownBugLostListOmitsAnUnrecordedPromotion`).
+**Remains.** If west returns empty and the record lacks its history, nothing shows that it existed. [8101](8101-lost-list-without-a-record.md) stores more in the
+`ForkRecord`.
 
 **Test.** `TestLostListFailsWithoutTheReplicasOfAReplacedPromotion`.
 

@@ -20,6 +20,8 @@ func init() { registerCommand(groupUse, newTailCommand) }
 const exitCodeNotRetained commands.ExitCodeError = 2
 
 type tailFlags struct {
+	// nextOffset follows the last batch that printChanges has formatted.
+	nextOffset logclient.Offset
 	feedFlags
 	archiveFlags
 	from, after                 string
@@ -61,7 +63,8 @@ sold seat.`,
 				errors.Is(err, storage.ErrNotRetained):
 				command.PrintErrln("packlog:", err)
 				return exitCodeNotRetained
-			case errors.Is(err, io.EOF) || flags.follows && command.Context().Err() != nil:
+			// An io.EOF in the error of --lost is that of a closed connection.
+			case errors.Is(err, io.EOF) && !flags.listsLost || flags.follows && command.Context().Err() != nil:
 				return nil
 			}
 			return err

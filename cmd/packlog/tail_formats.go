@@ -27,11 +27,20 @@ func (f *tailFlags) printChanges(ctx context.Context, config logclient.Subscribe
 	}
 	switch config.Application {
 	case eventlog.ApplicationName:
-		return writeChanges(ctx, eventlog.Subscribe, config, output, selectEventFormat(f.encoding))
+		return writeChanges(ctx, eventlog.Subscribe, config, output, trackOffset(f, selectEventFormat(f.encoding)))
 	case wire.DefaultApplication:
-		return writeChanges(ctx, client.Subscribe, config, output, new(jsonapi.ChangeEncoder).AppendBatch)
+		return writeChanges(ctx, client.Subscribe, config, output,
+			trackOffset(f, new(jsonapi.ChangeEncoder).AppendBatch))
 	}
-	return writeChanges(ctx, logclient.Subscribe, config, output, appendHexChanges)
+	return writeChanges(ctx, logclient.Subscribe, config, output, trackOffset(f, appendHexChanges))
+}
+
+// trackOffset returns a format that sets f.nextOffset.
+func trackOffset[C any](f *tailFlags, appendBatch batchFormat[C]) batchFormat[C] {
+	return func(output []byte, batch logclient.ChangeBatch[C]) []byte {
+		f.nextOffset = batch.NextOffset
+		return appendBatch(output, batch)
+	}
 }
 
 func (f *tailFlags) checkFormatFlags(application string) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -84,7 +85,15 @@ func (f *tailFlags) printReplacedChanges(
 			return ignoreEOF(err)
 		}
 	}
-	return ignoreEOF(f.printChanges(command.Context(), replaced, output))
+	f.nextOffset = logclient.Offset{}
+	err = f.printChanges(command.Context(), replaced, output)
+	// A replica that replays its log has served more than it reported. No such op is listed again as unconfirmed.
+	if next := f.nextOffset; next.Index > 0 {
+		history.readableOp = max(history.readableOp, next.Op)
+	} else if next.Op > 0 {
+		history.readableOp = max(history.readableOp, next.Op-1)
+	}
+	return ignoreEOF(err)
 }
 
 func ignoreEOF(err error) error {
@@ -117,6 +126,9 @@ func (f *tailFlags) waitForSurvey(ctx, waitCtx context.Context) (survey historyS
 		}
 		if err != nil {
 			return nil //nolint:nilerr // The enclosing function returns err.
+		}
+		if slices.ContainsFunc(survey.replaced, func(h *surveyedHistory) bool { return h.isReplaying }) {
+			return errors.New("a replica is replaying committed ops, which would be listed as unconfirmed")
 		}
 		return survey.checkIsSettled()
 	})

@@ -61,12 +61,48 @@ func TestLostListFailsWithoutTheReplicasOfAReplacedPromotion(t *testing.T) {
 }
 
 // West has served lostSiblingID, has lost its disks, and was refilled. The command has no record.
+func TestLostListFailsForAPromotionThatOnlyTheForkHasRecorded(t *testing.T) {
+	east := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true})
+	refilled := newFollowerStatus(wire.VoterLog{})
+	east.AbandonedIDs = []wire.HistoryID{lostSiblingID}
+	require.ErrorText(t, checkLostList(t, surveyOptions{}, east, east, east, refilled, refilled, refilled),
+		lostSiblingID.String())
+}
+
+// Nothing has recorded the promotion of west, which was silent at the fork.
+func TestLostListFailsUnlessASilentRegionReturnsWithItsLogs(t *testing.T) {
+	east := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true})
+	east.UnknownMembers = map[wire.HistoryID][]int{lostRootID: {3, 4, 5}}
+	refilled, follower := newFollowerStatus(wire.VoterLog{}), newFollowerStatus(wire.VoterLog{})
+	follower.FirstForkedID = lostRootID
+	require.ErrorText(t, checkLostList(t, surveyOptions{}, east, east, east, refilled, refilled, follower),
+		`region "west"`)
+	require.NoError(t, checkLostList(t, surveyOptions{}, east, east, east, refilled, follower, follower))
+}
+
+// West has served lostSiblingID and has lost its disks. East, which has not heard of that, has refilled them before its
+// own fork. Neither command has the record.
 func TestKnownBugLostListOmitsAnUnrecordedPromotion(t *testing.T) {
 	east := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true})
 	refilled := newFollowerStatus(wire.VoterLog{})
+	refilled.FirstForkedID = lostRootID
 	var violation error
 	if checkLostList(t, surveyOptions{}, east, east, east, refilled, refilled, refilled) == nil {
 		violation = errors.New("the list counts as complete without the changes of the promotion")
 	}
 	knownbug.ExpectFailure(t, violation)
+}
+
+// West was promoted, and has forced a quorum after the loss of two disks. East was promoted later.
+func TestLostListFailsWithoutTheParentOfAReplacedSibling(t *testing.T) {
+	east := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true})
+	secondID := wire.NewForkHistoryID(3<<16, lostSiblingID, 0)
+	currentID := wire.NewForkHistoryID(4<<16, secondID, 0)
+	east.HistoryID = &currentID
+	west := changestream.Status{
+		HistoryID: &secondID, IsRecovering: true, VoterCount: 3,
+		Forks:     []changestream.EarlierHistory{{ID: lostSiblingID}, {ID: lostRootID}},
+		VoterLogs: map[wire.HistoryID]wire.VoterLog{secondID: {VoterCount: 3, IsCurrent: true}},
+	}
+	require.ErrorText(t, checkLostList(t, surveyOptions{}, east, east, east, west, west, west), lostSiblingID.String())
 }

@@ -32,6 +32,8 @@ type surveyedHistory struct {
 	// headOps has the end of the log of each of indexes.
 	headOps                 []uint64
 	hasListedUnconfirmedOps bool
+	// isReplaying says that readableOp may still rise.
+	isReplaying bool
 }
 
 // historySurvey assigns each replica to its history.
@@ -49,6 +51,7 @@ type historySurvey struct {
 	// unaccountedIDs are the replaced histories in which a majority can have acknowledged an op that is neither
 	// inherited nor on a replica that answers.
 	unaccountedIDs []wire.HistoryID
+	unseenRegions  []unseenRegion
 }
 
 // surveyOptions has what no replica knows.
@@ -104,12 +107,14 @@ func surveyHistories(
 	for _, history := range survey.replaced {
 		ids = append(ids, history.id)
 	}
-	for _, fork := range current.Forks {
-		if !slices.Contains(ids, fork.ID) {
-			ids = append(ids, fork.ID)
+	for _, history := range append([]*surveyedHistory{survey.current}, survey.replaced...) {
+		for _, fork := range history.forks {
+			if !slices.Contains(ids, fork.ID) {
+				ids = append(ids, fork.ID)
+			}
 		}
 	}
-	for _, id := range options.abandonedIDs {
+	for _, id := range slices.Concat(current.AbandonedIDs, options.abandonedIDs) {
 		if survey.current.id.IsSuccessorOf(id) && !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
@@ -117,6 +122,7 @@ func surveyHistories(
 	survey.unaccountedIDs = slices.DeleteFunc(ids, func(id wire.HistoryID) bool {
 		return isAccounted(id, statuses, options.excludesOldDisks)
 	})
+	survey.unseenRegions = findUnseenRegions(cluster, statuses, &current)
 	return survey, nil
 }
 
@@ -160,6 +166,7 @@ func (s *historySurvey) omitHistoriesBefore(prefix string) error {
 	}
 	isEarlier := s.current.forks[index].ID.IsSuccessorOf
 	s.unaccountedIDs = slices.DeleteFunc(s.unaccountedIDs, isEarlier)
+	s.unseenRegions = slices.DeleteFunc(s.unseenRegions, func(r unseenRegion) bool { return isEarlier(r.parentID) })
 	s.replaced = slices.DeleteFunc(s.replaced, func(h *surveyedHistory) bool { return isEarlier(h.id) })
 	return nil
 }
@@ -189,6 +196,7 @@ func (h *surveyedHistory) addReplica(index int, address string, status *changest
 	h.indexes, h.addresses = append(h.indexes, index), append(h.addresses, address)
 	h.readableOp, h.headOps = max(h.readableOp, status.Op), append(h.headOps, status.HeadOp)
 	h.isServing = h.isServing || !status.IsRecovering && !status.IsIsolated
+	h.isReplaying = h.isReplaying || status.IsReplaying
 	if len(status.Forks) > len(h.forks) {
 		h.forks = status.Forks
 	}
@@ -220,7 +228,7 @@ func (s *historySurvey) checkIsSettled() (err error) {
 				"of %d; start all of its voters, and repeat the command", h.id, h.readableOp, h.headOp))
 		}
 	}
-	if s.hasSilentRegion || len(s.unaccountedIDs) > 0 && len(s.silentIndexes) > 0 {
+	if s.hasSilentRegion || len(s.unaccountedIDs)+len(s.unseenRegions) > 0 && len(s.silentIndexes) > 0 {
 		err = errors.Join(err, fmt.Errorf("the list may be incomplete: replicas %v do not answer", s.silentIndexes))
 	}
 	return err
@@ -236,6 +244,11 @@ func (s *historySurvey) checkIsComplete() error {
 		if len(s.removedIndexes) > 0 {
 			err = errors.Join(err, fmt.Errorf("the removed replicas %v are not asked", s.removedIndexes))
 		}
+	}
+	for _, region := range s.unseenRegions {
+		err = errors.Join(err, fmt.Errorf("the list may be incomplete: most replicas of region %q gave no log when "+
+			"packlog recover ended history %s, and have shown none since, so it lacks the changes of any earlier "+
+			"promotion of that region", region.name, region.parentID))
 	}
 	for _, h := range s.replaced {
 		if !h.hasMajority && !h.hasListedUnconfirmedOps && h.readableOp < h.headOp {

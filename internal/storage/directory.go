@@ -86,6 +86,10 @@ func readDirectory(
 			lost.Op = wire.UnprovenLogEndOp
 		}
 	}
+	if missing := state.findMissingWatermark(options.Watermark, lost); missing.Op > 0 {
+		lost = missing
+		reasons = append(reasons, fmt.Sprintf("the log is an old copy, which lacks its watermark at op %d", lost.Op))
+	}
 	if len(reasons) > 0 {
 		state.Damage = &Damage{Reason: strings.Join(reasons, "; "), View: highest.View, Op: highest.Op}
 		if state.Metadata.GetLostPosition().IsBefore(lost) {

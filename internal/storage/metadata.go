@@ -49,7 +49,9 @@ type metadataLayout struct {
 
 // metadataExtension holds what version 0.4 lacks.
 type metadataExtension struct {
-	ForkRecord wire.ForkRecord
+	// Founders, Forks and ForkOmissions are the wire.ForkRecord.
+	Founders   [wire.MaxMemberCount]uint64
+	Forks      [wire.MaxForkCount]wire.Fork
 	IdleCommit wire.Position
 	// Membership is zero without a history, and in place of wire.NewMembership(ReplicaCount).
 	Membership wire.Membership
@@ -61,6 +63,9 @@ type metadataExtension struct {
 	InheritedLogs             [wire.MaxForkCount]wire.VoterLog
 	HadWatermarkAtReplacement bool
 	Reservations              wire.RecoveryGenerations
+	ForkOmissions             wire.ForkOmissions
+	HasForkConflict           bool
+	FirstForkedID             wire.HistoryID
 }
 
 func encodeMetadata(stored storedMetadata) []byte {
@@ -71,7 +76,9 @@ func encodeMetadata(stored storedMetadata) []byte {
 		View: m.View, WasVerified: m.WasVerified, LostView: m.LostView, LostOp: m.LostOp, HistoryID: m.HistoryID,
 		SealWitnessMask: uint8(m.Seal.WitnessMask), SealDurable: m.Seal.Durable, ViewStarts: m.ViewStarts,
 		Extension: metadataExtension{
-			ForkRecord: m.ForkRecord, IdleCommit: m.IdleCommit, SealWitnessMask: uint8(m.Seal.WitnessMask >> 8),
+			Founders: m.ForkRecord.Founders, Forks: m.ForkRecord.Forks, ForkOmissions: m.ForkRecord.Omissions,
+			HasForkConflict: m.HasForkConflict, FirstForkedID: m.FirstForkedID,
+			IdleCommit: m.IdleCommit, SealWitnessMask: uint8(m.Seal.WitnessMask >> 8),
 			SuccessorID: m.SuccessorID, Reservations: m.Reservations, InheritedLogs: m.InheritedLogs,
 			HadWatermarkAtReplacement: m.HadWatermarkAtReplacement,
 		},
@@ -113,7 +120,11 @@ func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error
 			Durable:     layout.SealDurable,
 		},
 		HistoryID: layout.HistoryID, ViewStarts: layout.ViewStarts, SuccessorID: extension.SuccessorID,
-		ForkRecord: extension.ForkRecord, IdleCommit: extension.IdleCommit, Membership: extension.Membership,
+		ForkRecord: wire.ForkRecord{
+			Founders: extension.Founders, Forks: extension.Forks, Omissions: extension.ForkOmissions,
+		},
+		HasForkConflict: extension.HasForkConflict, FirstForkedID: extension.FirstForkedID,
+		IdleCommit: extension.IdleCommit, Membership: extension.Membership,
 		InheritedLogs: extension.InheritedLogs, Reservations: extension.Reservations,
 		HadWatermarkAtReplacement: extension.HadWatermarkAtReplacement,
 	}

@@ -205,6 +205,9 @@ func (d *deployment) copyFiles(ids ...config.NodeID) {
 		for _, name := range []string{config.FileName, "credentials/authority.crt", "credentials/registry.toml",
 			"credentials/" + id.String() + ".pem"} {
 			content, err := os.ReadFile(filepath.Join(filepath.Dir(d.getConfigPath()), name))
+			if name != config.FileName && d.cluster.CredentialsDirectory == "" {
+				continue
+			}
 			require.NoError(d.t, err)
 			require.NoError(d.t,
 				config.WriteFileAtomically(filepath.Join(d.machines[id].directory, name), content, 0o600))

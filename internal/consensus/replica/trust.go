@@ -52,6 +52,12 @@ func (r *Replica) GetVoterLogs() map[wire.HistoryID]wire.VoterLog {
 	return maps.Collect(r.protocol.IterateVoterLogs)
 }
 
+// GetFirstForkedID is vsr.Replica.GetFirstForkedID.
+func (r *Replica) GetFirstForkedID() wire.HistoryID { return r.protocol.GetFirstForkedID() }
+
+// HasUnappliedCommits reports whether the replica has yet to execute an op that it knows to be committed.
+func (r *Replica) HasUnappliedCommits() bool { return r.execution.applied.Op < r.protocol.GetCommit() }
+
 // HandleServedFork is vsr.Replica.HandleServedFork.
 func (r *Replica) HandleServedFork(id wire.HistoryID) { r.protocol.HandleServedFork(id) }
 

@@ -29,6 +29,8 @@ type ForkOptions struct {
 	ExcludesOldDisks bool
 	// LatestID is the latest related history that any node knows, or zero. The fork replaces it too.
 	LatestID wire.HistoryID
+	// KnownIDs are further histories that the operator or any node knows. None of them conflicts with the fork.
+	KnownIDs []wire.HistoryID
 	// ID is that of the fork, which the caller has recorded and passes to no other call. If it is zero, the replica
 	// draws one.
 	ID wire.HistoryID
@@ -45,7 +47,7 @@ func (r *Replica) ForceQuorum(options ForkOptions) error {
 		return err
 	}
 	parentID, head := r.metadata.HistoryID, r.log.getHead().GetPosition()
-	record := wire.ForkRecord{Forks: r.metadata.ForkRecord.Forks}
+	record := wire.ForkRecord{Forks: r.metadata.ForkRecord.Forks, Omissions: r.metadata.ForkRecord.Omissions}
 	record.Founders[r.Index] = r.incarnation
 	founders := []*wire.PeerMessage{r.NewMessage(wire.PeerFork)}
 	for index, contact := range r.iterateContacts {
@@ -76,12 +78,13 @@ func (r *Replica) ForceQuorum(options ForkOptions) error {
 		return fmt.Errorf("the requested history %s does not replace history %s", options.ID, latestID)
 	}
 	mayLoseRequests := !options.ExcludesOldDisks || len(options.PromotedIDs) > 0 || head.IsBefore(selectedHead) ||
-		latestID != parentID || r.mayLackCommittedOps(founders)
+		latestID != parentID || r.isHistoryReplaced() || r.mayLackCommittedOps(founders)
 	isPausedByRestore := parentID.IsZero() && isRestoredHead(head)
 	record.AddFork(wire.Fork{
 		ParentID: parentID, Head: head, Common: r.findCommonPosition(founders),
 		MayLoseRequests: mayLoseRequests && !isPausedByRestore,
 	})
+	r.recordOmissions(&record, append([]wire.HistoryID{options.LatestID}, options.KnownIDs...))
 	_, wall := r.host.GetTime()
 	id := cmp.Or(options.ID, wire.NewForkHistoryID(drawNonzero(r.Random), latestID, wall))
 	if parentID.IsZero() {
@@ -170,7 +173,7 @@ func (r *Replica) checkFounders(founders []*wire.PeerMessage, membership *wire.M
 		}
 	}
 	if membership.Voters == r.membership.Voters && verifiedCount >= membership.GetMajority() &&
-		r.commit >= r.membership.Start.Op && !r.isVotingSuspended() {
+		r.commit >= r.membership.Start.Op && !r.isVotingSuspended() && !r.isHistoryReplaced() {
 		return ErrQuorumNotNeeded
 	}
 	return nil

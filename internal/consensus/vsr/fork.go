@@ -55,8 +55,9 @@ func isWithinFork(fork wire.Fork, head wire.Position, commit uint64) bool {
 // followFork is step 1. A replica that stays behind stops voting once it hears that a later history has served.
 func (r *Replica) followFork() {
 	for _, contact := range r.iterateContacts {
-		if contact.forkRecord != nil && contact.HistoryID == r.metadata.HistoryID {
-			r.metadata.ForkRecord = *contact.forkRecord // Version 0.4 joins a history without it.
+		if contact.forkRecord != nil && contact.HistoryID == r.metadata.HistoryID &&
+			r.metadata.ForkRecord.Omissions.MinForkNumber == 0 {
+			r.metadata.ForkRecord = *contact.forkRecord // Version 0.4 stores none, and version 0.5 no Omissions.
 		}
 		hasWorkingView := r.status == wire.StatusNormal && !r.viewChange.isVoting()
 		if contact.forkRecord != nil && r.mayFollowFork(contact) && !r.host.IsTransferringState() &&
@@ -68,6 +69,7 @@ func (r *Replica) followFork() {
 	if index >= 0 {
 		r.recordSuccessor(&r.peers[index].contact)
 	}
+	r.detectForkConflict()
 	if (r.hasWatermark || r.recovery.seal.witnessMask != 0) && (index >= 0 || r.isHistoryReplaced()) {
 		r.stopVoting()
 	}
@@ -137,7 +139,7 @@ func (r *Replica) enterFork(id wire.HistoryID, record *wire.ForkRecord, membersh
 	r.recovery = recoveryState{hasEnteredFork: true, isFounder: record.Founders[r.Index] == r.incarnation}
 	r.metadata.HistoryID, r.metadata.ForkRecord, r.metadata.SuccessorID = id, *record, wire.HistoryID{}
 	r.metadata.Generations, r.metadata.LostView, r.metadata.LostOp = wire.RecoveryGenerations{}, 0, 0
-	r.metadata.Reservations = wire.RecoveryGenerations{}
+	r.metadata.Reservations, r.metadata.HasForkConflict = wire.RecoveryGenerations{}, false
 	// A damaged disk may have the view starts of lost ops. DeleteFunc zeroes the freed entries.
 	_ = slices.DeleteFunc(r.getViewStarts(), func(start wire.ViewStart) bool { return start.Op > r.commit })
 	r.repair = newRepairState(r.log.getHead().Op)

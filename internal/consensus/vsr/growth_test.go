@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -82,4 +83,24 @@ func TestTwoFormerMachinesOfFiveLoseNoOpIfAVoterMissedTheGrowth(t *testing.T) {
 		c.nodes[index].returnToMachine(disk)
 	}
 	require.NoError(t, c.findLostOp(acknowledged))
+}
+
+// The former primary answers the recovery while its log still has the change, and fails.
+func TestRecoveryAfterADiscardedChangeToleratesAnAbsentVoter(t *testing.T) {
+	c, former, backups := newClusterBeforeGrowth(t)
+	c.isolate(former.index)
+	require.NoError(t, former.prepareChange(change{Promote: []int{4}}))
+	c.waitUntil("another primary", func() bool {
+		return slices.ContainsFunc(backups, func(node *testNode) bool {
+			return node.IsServing() && node.GetCommittedHeader().View == node.view
+		})
+	})
+	rebooted := backups[slices.IndexFunc(backups, func(node *testNode) bool { return !node.IsPrimary() })]
+	c.shouldHold = func(m envelope) bool { return len(m.Prepares) > 0 }
+	rebooted.reboot(testDisk{})
+	c.waitUntil("a reply with the change", func() bool { return rebooted.poll.endingView != 0 })
+	former.kill()
+	c.advance(2 * GetDefaultLimits().FailureTicks)
+	c.shouldHold = nil
+	c.waitForVerification(rebooted.index)
 }

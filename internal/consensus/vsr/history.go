@@ -259,6 +259,8 @@ func (r *Replica) mayHaveLostOpsOfFork(contact *peerContact) bool {
 func (r *Replica) DescribeHistoryWait() string {
 	if r.status != wire.StatusRecovering {
 		return ""
+	} else if r.HasForkConflict() {
+		return r.describeForkConflict()
 	}
 	const remedy = "so they refuse each other; stop the replicas that have the wrong history, " +
 		"move their data directories away, "

@@ -20,6 +20,9 @@ func (r *Replica) recordInheritedLog(record *wire.ForkRecord) {
 	if index < 0 {
 		return
 	}
+	if r.metadata.FirstForkedID.IsZero() && !r.HasLostLog() {
+		r.metadata.FirstForkedID = r.metadata.HistoryID
+	}
 	copy(logs[index+1:], earlierLogs[:])
 	ownLog.IsCurrent = ownLog.IsCurrent || !record.Forks[index].MayLoseRequests
 	// For a founder, the operator has had the choice to exclude an old copy.
@@ -28,10 +31,11 @@ func (r *Replica) recordInheritedLog(record *wire.ForkRecord) {
 	}
 }
 
-// getVoterLog describes the log of the present history. It is zero for a learner, for a damaged log, and if a later
-// epoch with other voters may have begun.
+// getVoterLog describes the log of the present history. It is zero for a learner, for a damaged log, for one that
+// lacks ops of the previous voters, and if a later epoch with other voters may have begun.
 func (r *Replica) getVoterLog() wire.VoterLog {
-	if !r.isVoter(r.Index) || r.HasLostLog() || r.IsEpochEnding() {
+	if !r.isVoter(r.Index) || r.HasLostLog() || r.IsEpochEnding() ||
+		r.log.getHead().GetPosition().IsBefore(r.membership.Start) {
 		return wire.VoterLog{}
 	}
 	return wire.VoterLog{
@@ -51,3 +55,6 @@ func (r *Replica) IterateVoterLogs(yield func(id wire.HistoryID, log wire.VoterL
 		}
 	}
 }
+
+// GetFirstForkedID returns wire.ReplicaMetadata.FirstForkedID.
+func (r *Replica) GetFirstForkedID() wire.HistoryID { return r.durableMetadata.FirstForkedID }

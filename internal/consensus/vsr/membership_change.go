@@ -54,7 +54,9 @@ func (r *Replica) PrepareMembership(change wire.MembershipChange, results wire.L
 // recoveries.
 func (r *Replica) mayTolerateMoreBadDisks() bool {
 	const voterCountBeforeGrowth = 4
-	return r.membership.Voters.GetCount() == voterCountBeforeGrowth && max(r.poll.endingView, r.getEndingView()) != 0
+	endingView := max(r.poll.endingView, r.getEndingView())
+	isDiscarded := r.poll.commitView > endingView // The epoch has committed an op of a later view.
+	return r.membership.Voters.GetCount() == voterCountBeforeGrowth && endingView != 0 && !isDiscarded
 }
 
 // findReadyMembers returns the members that could vote, commit and lead at once.

@@ -22,8 +22,8 @@ type poll struct {
 	replies      [wire.MaxMemberCount]*wire.ReplicaState
 	// previousGenerations holds the peer.previousGeneration that each reply reports for this replica.
 	previousGenerations wire.RecoveryGenerations
-	// endingView is the highest getEndingView in any reply.
-	endingView uint64
+	// endingView is the highest getEndingView in any reply, and commitView the highest CommitView.
+	endingView, commitView uint64
 }
 
 // pollRequest is a peer's request, held until the reply can report synced state.
@@ -76,7 +76,7 @@ func (p *poll) recordReply(message *wire.PeerMessage) {
 	}
 	if previous := p.replies[message.Sender]; previous == nil || previous.Sequence < message.Sequence {
 		p.replies[message.Sender], p.previousGenerations[message.Sender] = &message.ReplicaState, message.First
-		p.endingView = max(p.endingView, message.Last)
+		p.endingView, p.commitView = max(p.endingView, message.Last), max(p.commitView, message.CommitView)
 	}
 }
 

@@ -1,7 +1,6 @@
 package vsr
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -24,19 +23,25 @@ func (r *Replica) recordSuccessor(contact *peerContact) {
 
 // GetServedFork returns the latest fork that this replica knows to have an op of its own, or zero.
 func (r *Replica) GetServedFork() wire.HistoryID {
-	if id := r.GetHistoryID(); !r.isHistoryReplaced() && id.GetForkNumber() > 0 && r.IsInHistory(id) &&
-		!r.isForkRecordMissing() && r.getInheritedHead().IsBefore(r.log.getHead().GetPosition()) {
-		return id
+	if !r.isHistoryReplaced() && r.hasOwnOpOfFork() {
+		return r.GetHistoryID()
 	}
 	return r.metadata.SuccessorID
+}
+
+func (r *Replica) hasOwnOpOfFork() bool {
+	id := r.GetHistoryID()
+	return id.GetForkNumber() > 0 && r.IsInHistory(id) && !r.isForkRecordMissing() &&
+		r.getInheritedHead().IsBefore(r.log.getHead().GetPosition())
 }
 
 // HandleServedFork takes the GetServedFork of a peer. No message of the protocol could tell a replica that the fork has
 // removed, or whose address it has given to another machine.
 func (r *Replica) HandleServedFork(id wire.HistoryID) {
-	latestID := cmp.Or(r.metadata.SuccessorID, r.metadata.HistoryID)
-	if id.GetForkNumber() > 0 && !latestID.IsZero() && id.IsSuccessorOf(latestID) {
-		r.metadata.SuccessorID = id
+	ownID, isConflict := r.metadata.HistoryID, r.isUnknownEarlierFork(id)
+	isSuccessor := id.GetForkNumber() > 0 && !ownID.IsZero() && id.IsSuccessorOf(ownID)
+	if (isSuccessor || isConflict) && (!r.isHistoryReplaced() || id.IsSuccessorOf(r.metadata.SuccessorID)) {
+		r.metadata.SuccessorID, r.metadata.HasForkConflict = id, isConflict
 		r.stopVoting()
 	}
 }

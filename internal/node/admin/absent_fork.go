@@ -11,7 +11,7 @@ import (
 // A replica that has missed a fork looks like one of the latest history. Every path of a recovery asks
 // describeAbsentFork whether it continues such a history.
 
-// maxAbandonedIDCount limits RecoveryRecord.AbandonedIDs to the latest ones.
+// maxAbandonedIDCount limits RecoveryRecord.AbandonedIDs and RecoveryRecord.KnownIDs to the latest ones.
 const maxAbandonedIDCount = 64
 
 // PendingFork is a forced quorum that a recovery has requested, and has seen neither refused nor serving.
@@ -60,6 +60,20 @@ func (record *RecoveryRecord) addAbandonedIDs(parent *replica.Status, latestID w
 	record.AbandonedIDs = record.AbandonedIDs[max(len(record.AbandonedIDs)-maxAbandonedIDCount, 0):]
 }
 
+// addKnownIDs records the forks among surveyedIDs and in the other fields. It follows addAbandonedIDs.
+func (record *RecoveryRecord) addKnownIDs(surveyedIDs []wire.HistoryID) {
+	ids := slices.Concat(record.AbandonedIDs, []wire.HistoryID{record.HistoryID}, surveyedIDs)
+	for _, fork := range record.PendingForks {
+		ids = append(ids, fork.ID)
+	}
+	for _, id := range ids {
+		if id.GetForkNumber() > 0 && !slices.Contains(record.KnownIDs, id) {
+			record.KnownIDs = append(slices.Clip(record.KnownIDs), id)
+		}
+	}
+	record.KnownIDs = record.KnownIDs[max(len(record.KnownIDs)-maxAbandonedIDCount, 0):]
+}
+
 // isSettledBy reports whether the history of status is the fork, continues it, or has replaced it and served.
 func (f PendingFork) isSettledBy(status *replica.Status) bool {
 	return status.HistoryID == f.ID || status.ParentHistoryID == f.ID ||
@@ -86,6 +100,9 @@ func (r *Recovery) describeAbsentFork(status *replica.Status) string {
 	if latestID := r.findLatestKnownHistory(id); latestID != id {
 		return fmt.Sprintf("an earlier packlog recover has replaced history %s with history %s", id, latestID)
 	}
+	if conflictingID := r.findConflictingFork(id); !conflictingID.IsZero() {
+		return fmt.Sprintf("history %s did not know of history %s", id, conflictingID)
+	}
 	if forks := r.listPossibleForks(status); len(forks) > 0 {
 		return fmt.Sprintf("an unfinished packlog recover may have replaced history %s with one of the voters %v",
 			id, forks[0].Voters)
@@ -94,6 +111,16 @@ func (r *Recovery) describeAbsentFork(status *replica.Status) string {
 		return r.describeListedVoters(status)
 	}
 	return ""
+}
+
+// findConflictingFork returns a fork that has stopped a replica of historyID, or zero.
+func (r *Recovery) findConflictingFork(historyID wire.HistoryID) wire.HistoryID {
+	for _, status := range r.survey.iterateReplicaStatuses {
+		if status.HistoryID == historyID && !status.SuccessorID.IsZero() {
+			return status.SuccessorID
+		}
+	}
+	return wire.HistoryID{}
 }
 
 func (r *Recovery) describeListedVoters(status *replica.Status) string {

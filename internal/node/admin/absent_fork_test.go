@@ -165,11 +165,13 @@ func interruptPromotion(t *testing.T, enteredCount int) (record RecoveryRecord, 
 	require.NoError(t, err)
 	f.mutex.Lock()
 	enteredID = f.forkID
+	callCount := 0
 	f.getStatus = func(index, _ int) *replica.Status {
 		status := newRecoveringStatus(10)
 		if index < westIndexes[0]+enteredCount {
 			status.HistoryID, status.Membership.Voters = enteredID, westIndexes
-		} else {
+		}
+		if callCount++; callCount > len(westIndexes) { // The first answer of each replica has not ended the wait.
 			cancel()
 		}
 		return status

@@ -65,6 +65,8 @@ type ClusterStatus struct {
 
 	// localRegistry is nil unless the caller's machine has a registry.
 	localRegistry *credentials.RegistryVersion
+	// recoveredID is config.Cluster.GetRecoveredHistoryID.
+	recoveredID wire.HistoryID
 	// allowsMissingOps is Client.AllowsMissingOps.
 	allowsMissingOps bool
 }
@@ -164,7 +166,7 @@ func (c *Client) fetchClusterStatus(ctx context.Context) *ClusterStatus {
 			status.Gateways = append(status.Gateways, report)
 		}
 	}
-	status.localRegistry = c.credential.GetRegistryVersion()
+	status.localRegistry, status.recoveredID = c.credential.GetRegistryVersion(), c.cluster.GetRecoveredHistoryID()
 	status.evaluate()
 	return status
 }
@@ -243,7 +245,9 @@ func (s *ClusterStatus) evaluate() {
 	s.evaluateConsumers(statuses)
 	s.checkMissingRanges(statuses)
 	s.compareRegistries()
-	s.checkListedMembers()
+	if !s.checkRecordedHistory() {
+		s.checkListedMembers()
+	}
 	for _, reports := range [][]NodeReport{s.Replicas, s.Gateways} {
 		for index := range reports {
 			s.evaluateNode(&reports[index])

@@ -24,11 +24,12 @@ const (
 	headOpParameter   = "head_op"
 	suspendParameter  = "suspend"
 
-	// These are the vsr.ForkOptions. promotedParameter names one voter of a promoted region.
+	// These are the vsr.ForkOptions. promotedParameter and knownParameter are repeated.
 	promotedParameter  = "promoted"
 	abandonParameter   = "abandon_inherited_log"
 	noOldDiskParameter = "no_old_disk"
 	latestParameter    = "latest"
+	knownParameter     = "known"
 	forkIDParameter    = "id"
 )
 
@@ -77,6 +78,10 @@ func (h *Handler) serveForceQuorum(writer http.ResponseWriter, request *http.Req
 	if query.Has(forkIDParameter) {
 		err = cmp.Or(err, options.ID.UnmarshalText([]byte(query.Get(forkIDParameter))))
 	}
+	options.KnownIDs = make([]wire.HistoryID, len(query[knownParameter]))
+	for index, text := range query[knownParameter] {
+		err = cmp.Or(err, options.KnownIDs[index].UnmarshalText([]byte(text)))
+	}
 	for _, text := range query[promotedParameter] {
 		id, parseErr := strconv.Atoi(text)
 		options.PromotedIDs, err = append(options.PromotedIDs, id), cmp.Or(err, parseErr)
@@ -102,6 +107,9 @@ func (c *Client) callForceQuorum(
 		noOldDiskParameter: {strconv.FormatBool(options.ExcludesOldDisks)},
 		latestParameter:    {options.LatestID.String()},
 		forkIDParameter:    {options.ID.String()},
+	}
+	for _, id := range options.KnownIDs {
+		query.Add(knownParameter, id.String())
 	}
 	for _, id := range options.PromotedIDs {
 		query.Add(promotedParameter, strconv.Itoa(id))

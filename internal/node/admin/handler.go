@@ -42,6 +42,7 @@ type ReplicaControl interface {
 	TransferPrimary(ctx context.Context) error
 	ForceQuorum(parentID wire.HistoryID, options vsr.ForkOptions) error
 	PrepareFork(parentID wire.HistoryID, selectedHead wire.Position, suspendsVoting bool) error
+	HandleServedFork(id wire.HistoryID) error
 	TrustState() error
 	CorrectTime() error
 	ProposeSystemOp(ctx context.Context, op system.Op) (*system.State, error)
@@ -108,6 +109,7 @@ func NewHandler(options HandlerOptions) *Handler {
 		h.addOperation(transferPrimaryPath, replica.TransferPrimary)
 		h.AddRoute("POST "+forceQuorumPath, isAdmin, h.serveForceQuorum)
 		h.AddRoute("POST "+prepareForkPath, isAdmin, h.servePrepareFork)
+		h.AddRoute("POST "+servedForkPath, isAdmin, h.serveServedFork)
 		h.addOperation(trustStatePath, func(context.Context) error { return replica.TrustState() })
 		h.addOperation(correctTimePath, func(context.Context) error { return replica.CorrectTime() })
 		h.AddRoute("POST "+systemOpsPath, isAdmin, h.serveSystemOp)

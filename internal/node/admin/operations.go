@@ -48,13 +48,7 @@ func (c *Client) FindPrimary(ctx context.Context) (int, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	indexes := c.GetReplicaIndexes()
-	answers := make(chan *NodeStatus, len(indexes))
-	for _, index := range indexes {
-		go func() {
-			status, _ := c.GetStatus(ctx, config.NewReplicaID(index))
-			answers <- status
-		}()
-	}
+	answers := c.requestStatuses(ctx, indexes)
 	statuses := make([]*replica.Status, len(c.cluster.Replicas))
 	for answerCount := 1; answerCount <= len(indexes); answerCount++ {
 		if status := <-answers; status != nil {
@@ -82,6 +76,18 @@ func (c *Client) FindPrimary(ctx context.Context) (int, error) {
 		}
 	}
 	return 0, errors.New("no primary has a majority; 'packlog status' says why")
+}
+
+// requestStatuses calls the replicas concurrently. The channel gets one element for each, which is nil after an error.
+func (c *Client) requestStatuses(ctx context.Context, indexes []int) <-chan *NodeStatus {
+	answers := make(chan *NodeStatus, len(indexes))
+	for _, index := range indexes {
+		go func() {
+			status, _ := c.GetStatus(ctx, config.NewReplicaID(index))
+			answers <- status
+		}()
+	}
+	return answers
 }
 
 // findPrimary returns the primary of the latest fork and then of the highest view, or -1, and the number

@@ -108,9 +108,12 @@ func (r *Recovery) isKnownToBeLatest(status *replica.Status) bool {
 // No earlier history can resume in the region then.
 func (r *Recovery) WaitForPromotedMembership(ctx context.Context) (membership replica.MembershipStatus, err error) {
 	err = RetryUntilSuccess(ctx, func() error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		answers := r.client.requestStatuses(ctx, r.promotedIDs)
 		enteredCount := 0
-		for id := range r.nodes.iterateReplicaStatuses {
-			if status, err := r.client.GetStatus(ctx, id); err == nil && r.isRequestedHistory(status.Replica) {
+		for range r.promotedIDs {
+			if status := <-answers; status != nil && r.isRequestedHistory(status.Replica) {
 				membership = status.Replica.Membership
 				if enteredCount++; enteredCount > len(r.promotedIDs)/2 {
 					r.recordEnteredHistory(status.Replica.HistoryID)

@@ -46,6 +46,8 @@ type RecoveryRecord struct {
 	PendingForks []PendingFork `json:"pending_forks,omitempty"`
 	// AbandonedIDs may have served, and a requested fork replaces them without continuing them.
 	AbandonedIDs []wire.HistoryID `json:"abandoned_history_ids,omitempty"`
+	// KnownIDs are the forks that the record or a node had at a request. No later fork conflicts with them.
+	KnownIDs []wire.HistoryID `json:"known_history_ids,omitempty"`
 }
 
 // Recovery is one run of TrustDisk or PromoteRegion.
@@ -174,7 +176,7 @@ func (r *Recovery) requestFork(ctx context.Context, initiator *NodeStatus, hasSe
 		PromotedIDs: r.promotedIDs, LatestID: r.findLatestKnownHistory(r.parentID),
 		AbandonsInheritedLog: r.options.AbandonsInheritedLog,
 		ExcludesOldDisks: r.options.ExcludesOldDisks && hasSeenEveryOp && !r.requiresFork &&
-			!r.DiffersFromListedVoters(parent),
+			!r.DiffersFromListedVoters(parent) && r.findSilentRegion(parent) == nil,
 	}
 	if r.parentID.IsZero() {
 		return r.client.callForceQuorum(ctx, initiator.Node, r.parentID, options)
@@ -192,6 +194,8 @@ func (r *Recovery) requestFork(ctx context.Context, initiator *NodeStatus, hasSe
 		fork.Voters = parent.Membership.Voters
 	}
 	r.options.Record.addAbandonedIDs(parent, options.LatestID)
+	r.options.Record.addKnownIDs(r.survey.listKnownHistories())
+	options.KnownIDs = r.options.Record.KnownIDs
 	r.options.Record.PendingForks = append(slices.Clone(earlierForks), fork)
 	r.saveRecord()
 	// The end of the retries must not cancel the call, whose refusal withdraws the fork.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
 // isReplaced reports whether one of statuses, which may be nil, has a later fork of the history of status.
@@ -39,4 +40,23 @@ func (s *ClusterStatus) checkReplacedHistories(statuses []*replica.Status) {
 			"requests. Those are lost. Stop these replicas or their clients' access, or let them reach the "+
 			"peer_address of the others: see the runbook 'Lost region'.", strings.Join(names, ", "))
 	}
+}
+
+// checkRecordedHistory reports whether the operator's record has a fork that replaces the history of every replica that
+// answers. Their members are then outdated.
+func (s *ClusterStatus) checkRecordedHistory() (isReplaced bool) {
+	var replacedID wire.HistoryID
+	for _, status := range s.iterateReplicaStatuses {
+		if s.recoveredID.IsSuccessorOf(status.HistoryID) {
+			replacedID = status.HistoryID
+		} else if !status.HistoryID.IsZero() {
+			return false
+		}
+	}
+	if !replacedID.IsZero() {
+		s.addProblem("The file recovered-%s has history %s, which replaces history %s of the replicas that answer. "+
+			"Requests that they acknowledge are lost, and processes with that file refuse them. Start or reach the "+
+			"replicas of that history, or run 'packlog recover' again.", s.ClusterID, s.recoveredID, replacedID)
+	}
+	return !replacedID.IsZero()
 }

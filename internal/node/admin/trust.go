@@ -50,7 +50,7 @@ func (r *Recovery) selectHistoryToTrust() error {
 		return cmp.Or(r.survey.unknownLogError, r.abandonAbsentFork(evidence))
 	case primary == nil:
 		return nil
-	case primary.ForkOp == 0:
+	case primary.ForkOp == 0 && !r.options.Record.hasPendingSuccessor(r.parentID):
 		return fmt.Errorf("%s is the primary of a majority, which verifies the other replicas without that risk",
 			r.survey.Primary)
 	// The replicas of a promotion may have lost it and been refilled, so they do not refute the cluster file.

@@ -86,6 +86,7 @@ func runRecovery(
 	if options.Record, err = readRecoveryRecord(client.GetCluster()); err != nil {
 		return err
 	}
+	client.GetCluster().IgnorePendingFork()
 	options.SaveRecord = func(record admin.RecoveryRecord) { saveRecoveryRecord(output, client.GetCluster(), record) }
 	var recovery *admin.Recovery
 	if region == "" {
@@ -140,7 +141,15 @@ func finishRecovery(
 			"which this lists:\n  packlog tail --from %x-%d-0 --operation set_sale_state\n", historyID[:4], pauseOp)
 	}
 	saveRecoveryRecord(output, client.GetCluster(),
-		admin.RecoveryRecord{HistoryID: historyID, AbandonedIDs: record.AbandonedIDs})
+		admin.RecoveryRecord{HistoryID: historyID, AbandonedIDs: record.AbandonedIDs, KnownIDs: record.KnownIDs})
+	stoppedIDs, err := recovery.StopReplacedReplicas(context.WithoutCancel(ctx), result.Primary)
+	if len(stoppedIDs) > 0 {
+		fmt.Fprintf(output, "The replicas %v have an earlier history and do not reach this one. They and their peers "+
+			"now stop voting.\n", stoppedIDs)
+	}
+	if err != nil {
+		fmt.Fprintf(output, "Stop these replicas, which may still serve an earlier history: %v\n", err)
+	}
 	return saveErr
 }
 

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,21 +33,37 @@ func (c *Cluster) ReadRecoveryRecord(record any) error {
 }
 
 // GetRecoveredHistoryID returns the last fork that the file had at Load, or zero. Whoever has it refuses the histories
-// that it replaces.
+// that it replaces. The fork of an unfinished recovery counts, because it may serve.
 func (c *Cluster) GetRecoveredHistoryID() wire.HistoryID {
 	if c.source == nil {
 		return wire.HistoryID{}
 	}
-	return c.source.recoveredID
+	return cmp.Or(c.source.pendingID, c.source.recoveredID)
+}
+
+// IgnorePendingFork makes GetRecoveredHistoryID omit the fork of an unfinished recovery, for its repetition.
+func (c *Cluster) IgnorePendingFork() {
+	if c.source != nil {
+		c.source.pendingID = wire.HistoryID{}
+	}
 }
 
 func (c *Cluster) loadRecoveredHistoryID() error {
+	type fork struct {
+		ID wire.HistoryID `json:"history_id"`
+	}
 	var record struct {
-		HistoryID wire.HistoryID `json:"history_id"`
+		fork
+		PendingForks []fork `json:"pending_forks"`
 	}
 	err := c.ReadRecoveryRecord(&record)
-	if record.HistoryID.GetForkNumber() > 0 {
-		c.source.recoveredID = record.HistoryID
+	if record.ID.GetForkNumber() > 0 {
+		c.source.recoveredID = record.ID
+	}
+	for _, pending := range record.PendingForks { // They ascend.
+		if !record.ID.IsSuccessorOf(pending.ID) {
+			c.source.pendingID = pending.ID
+		}
 	}
 	return err
 }

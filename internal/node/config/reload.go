@@ -22,8 +22,8 @@ type source struct {
 	// initial is the file at the start, and reloaded the last valid one since.
 	initial  Cluster
 	reloaded atomic.Pointer[Cluster]
-	// recoveredID is the result of GetRecoveredHistoryID.
-	recoveredID wire.HistoryID
+	// recoveredID and pendingID are the forks of the last finished and unfinished recovery.
+	recoveredID, pendingID wire.HistoryID
 }
 
 func loadSource(path string, load func() (*Cluster, string, error)) (*Cluster, error) {

@@ -131,6 +131,8 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 		status.Generations = new(core.GetGenerations())
 		members := core.GetMembershipStatus()
 		status.IsStandby, status.VoterLogs = core.IsStandby(), core.GetVoterLogs()
+		status.FirstForkedID = core.GetFirstForkedID()
+		status.IsReplaying = status.IsRecovering && core.HasUnappliedCommits()
 		status.Epoch, status.IsChangingMembers = members.Epoch, members.IsChanging
 		status.VoterCount, status.ReplicaCount = len(members.Voters), len(members.Voters)
 		if status.IsLearner = !slices.Contains(members.Voters, h.options.Index); status.IsLearner {
@@ -149,6 +151,7 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 			status.OldestOp)
 	}
 	status.Forks, status.Restores = h.getForkedHistories(), h.getRestoredHistories()
+	h.describeForkOmissions(&status)
 	if id := request.URL.Query().Get(changestream.StreamIDParameter); id != "" {
 		status.IsStreamPending = new(h.feedStripes.IsPending(id))
 	}
@@ -166,6 +169,16 @@ func (h *replicaHost) getForkedHistories() (histories changestream.Lineage) {
 		histories = append(histories, changestream.EarlierHistory{ID: history.ID, LastOp: history.LastOp})
 	}
 	return histories
+}
+
+func (h *replicaHost) describeForkOmissions(status *changestream.Status) {
+	record := h.storage.GetForkRecord()
+	status.AbandonedIDs, status.UnknownMembers = record.Omissions.ListAbandonedIDs(), map[wire.HistoryID][]int{}
+	for index, fork := range record.GetForks() {
+		if ids := record.Omissions.UnknownMembers[index].ListIDs(); len(ids) > 0 {
+			status.UnknownMembers[fork.ParentID] = ids
+		}
+	}
 }
 
 func (h *replicaHost) getRestoredHistories() (histories []changestream.EarlierHistory) {

@@ -234,6 +234,11 @@ func (n *ReplicaNode) PrepareFork(parentID wire.HistoryID, selectedHead wire.Pos
 	return cmp.Or(err, refusal)
 }
 
+// HandleServedFork is replica.Replica.HandleServedFork.
+func (n *ReplicaNode) HandleServedFork(id wire.HistoryID) error {
+	return n.callCore(func(core *replica.Replica) { core.HandleServedFork(id) })
+}
+
 // TrustState starts a checkpoint that the operator confirms instead of a majority, or says why it cannot.
 func (n *ReplicaNode) TrustState() error {
 	var refusal error

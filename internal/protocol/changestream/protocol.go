@@ -87,6 +87,13 @@ type Status struct {
 	Forks []EarlierHistory `json:"forks,omitempty"`
 	// VoterLogs has those of HistoryID and Forks as whose voter this disk has kept every op. Version 0.5 omits it.
 	VoterLogs map[wire.HistoryID]wire.VoterLog `json:"voter_logs,omitempty"`
+	// AbandonedIDs and UnknownMembers are the wire.ForkOmissions. The keys of the latter are IDs of Forks.
+	AbandonedIDs   []wire.HistoryID         `json:"abandoned_history_ids,omitempty"`
+	UnknownMembers map[wire.HistoryID][]int `json:"unknown_members,omitempty"`
+	// FirstForkedID is that of wire.ReplicaMetadata.
+	FirstForkedID wire.HistoryID `json:"first_forked_history_id,omitzero"`
+	// IsReplaying says that a recovering replica has yet to execute committed ops of its log.
+	IsReplaying bool `json:"is_replaying,omitzero"`
 	// Restores holds the histories that the catalog has as restored, the latest first, and at most MaxForkCount.
 	Restores []EarlierHistory `json:"restores,omitempty"`
 

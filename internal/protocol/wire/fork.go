@@ -27,6 +27,8 @@ type ForkRecord struct {
 	Founders [MaxMemberCount]uint64
 	// Forks has the history's own fork first, then those of its ancestors, and then zeros.
 	Forks [MaxForkCount]Fork
+	// Omissions is the last field, which version 0.5 ignores.
+	Omissions ForkOmissions
 }
 
 // GetForks returns the Forks that have a ParentID.
@@ -55,6 +57,8 @@ func (r *ForkRecord) HasOrigin(head Checksum) bool {
 
 // AddFork makes fork the first of Forks. No ancestor keeps a position after those of fork.
 func (r *ForkRecord) AddFork(fork Fork) {
+	r.Omissions.forgetFork(r.Forks[MaxForkCount-1].ParentID)
+	copy(r.Omissions.UnknownMembers[1:], r.Omissions.UnknownMembers[:])
 	copy(r.Forks[1:], r.Forks[:])
 	r.Forks[0] = fork
 	for index := range r.Forks {
@@ -76,6 +80,9 @@ func (r *ForkRecord) Encode() []byte {
 
 // ParseForkRecord is the inverse of Encode.
 func ParseForkRecord(body []byte) (record ForkRecord, err error) {
+	if len(body) == binary.Size(record)-binary.Size(record.Omissions) { // The sender has version 0.5.
+		body = slices.Concat(body, make([]byte, binary.Size(record.Omissions)))
+	}
 	_, err = binary.Decode(body, binary.LittleEndian, &record)
 	return record, err
 }

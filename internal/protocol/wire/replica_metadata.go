@@ -27,6 +27,10 @@ type ReplicaMetadata struct {
 	Membership Membership
 	// SuccessorID is a fork that has served without the end of this log, or zero.
 	SuccessorID HistoryID
+	// HasForkConflict says that neither of SuccessorID and HistoryID knew the other. Either may have the higher number.
+	HasForkConflict bool
+	// FirstForkedID is the earliest history whose undamaged log this disk has brought into a fork, or zero.
+	FirstForkedID HistoryID
 	// HadWatermarkAtReplacement says that the disk was no old copy when it stopped voting for SuccessorID.
 	HadWatermarkAtReplacement bool
 	// InheritedLogs has an element for each ParentID of ForkRecord. It is zero unless this disk was a voter of that
