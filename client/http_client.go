@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/network/httptransport"
+	"github.com/palomar-seats/packlog/internal/protocol/gatewaylist"
 	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
@@ -26,13 +27,17 @@ const maxHTTPResponseSize = 128 << 20
 type HTTPClient struct {
 	config     Config
 	httpClient *http.Client
-	// addressIndex is the address that answered last, or the one after a failed address.
+	// addressIndex is the one of listAddresses that answered last, or the one after a failed address.
 	addressIndex atomic.Int64
 	histories    historyheader.Tracker
+	gateways     gatewaylist.Directory
+	// gatewayDigest is that of the last response.
+	gatewayDigest atomic.Pointer[string]
 }
 
 // NewHTTPClient returns a client for the nodes whose http_address values are config.Addresses. It also uses
-// ClusterID, MinHistoryID, CredentialFile, TLSConfig, Token, RequestTimeout, OnHistoryChange and Dial.
+// ClusterID, MinHistoryID, DisableDiscovery, CredentialFile, TLSConfig, Token, RequestTimeout, OnHistoryChange and
+// Dial.
 func NewHTTPClient(config Config) (*HTTPClient, error) {
 	if err := config.Normalize(); err != nil {
 		return nil, err
@@ -53,6 +58,28 @@ func NewHTTPClient(config Config) (*HTTPClient, error) {
 // Close closes the idle connections.
 func (c *HTTPClient) Close() { c.httpClient.CloseIdleConnections() }
 
+func (c *HTTPClient) listAddresses() []string { return c.gateways.ListAddresses(c.config.Addresses) }
+
+// selectAddress returns listAddresses, and the index of the current one.
+func (c *HTTPClient) selectAddress() (addresses []string, index int) {
+	addresses, stored := c.listAddresses(), c.addressIndex.Load()
+	index = int(stored) % len(addresses) // The list may have become shorter.
+	c.addressIndex.CompareAndSwap(stored, int64(index))
+	return addresses, index
+}
+
+// refreshGateways follows a final response from address.
+func (c *HTTPClient) refreshGateways(ctx context.Context, address string) {
+	if c.config.DisableDiscovery || !gatewaylist.CanVerifyGateways(c.config.TLSConfig) {
+		return
+	}
+	fetchList := func(ctx context.Context, list *gatewaylist.GatewayList) error {
+		_, err := c.callNode(ctx, address, gatewaylist.Path, list)
+		return err
+	}
+	c.gateways.RefreshList(ctx, address, *c.gatewayDigest.Load(), fetchList)
+}
+
 // GetShowJSON returns the body of GET /v1/shows/{show}: the settings and the counts of all sections, from one state.
 func (c *HTTPClient) GetShowJSON(ctx context.Context, show uint32) (json.RawMessage, error) {
 	body, err := fetchJSON[json.RawMessage](ctx, c, fmt.Sprint("/v1/shows/", show))
@@ -70,7 +97,7 @@ var errUnavailable = errors.New("unavailable")
 func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.RequestTimeout)
 	defer cancel()
-	ctx = httptransport.ShareConnectTime(ctx, len(c.config.Addresses))
+	ctx = httptransport.ShareConnectTime(ctx, len(c.listAddresses()))
 	for {
 		value, err := fetchFromAnyNode[T](ctx, c, path)
 		if !errors.Is(err, errUnavailable) || !waitAfterRefusal(ctx) {
@@ -82,27 +109,29 @@ func fetchJSON[T any](ctx context.Context, c *HTTPClient, path string) (*T, erro
 // fetchFromAnyNode tries each address once, and once more after a restore.
 func fetchFromAnyNode[T any](ctx context.Context, c *HTTPClient, path string) (*T, error) {
 	var failures []error
-	firstIndex := int(c.addressIndex.Load())
+	addresses, firstIndex := c.selectAddress()
 	isClusterPinned := c.config.TLSConfig != nil || c.config.ClusterID != [16]byte{}
-	for offset := 0; offset < 2*len(c.config.Addresses) && ctx.Err() == nil; offset++ {
-		if offset == len(c.config.Addresses) && !c.histories.AdoptHistory(isClusterPinned, failures...) {
+	for offset := 0; offset < 2*len(addresses) && ctx.Err() == nil; offset++ {
+		if offset == len(addresses) && !c.histories.AdoptHistory(isClusterPinned, failures...) {
 			break
 		}
-		index, value := (firstIndex+offset)%len(c.config.Addresses), new(T)
-		isFinal, err := c.callNode(ctx, c.config.Addresses[index], path, value)
+		index, value := (firstIndex+offset)%len(addresses), new(T)
+		isFinal, err := c.callNode(ctx, addresses[index], path, value)
 		for errors.Is(err, ErrLimitExceeded) && waitAfterRefusal(ctx) {
-			isFinal, err = c.callNode(ctx, c.config.Addresses[index], path, value)
+			isFinal, err = c.callNode(ctx, addresses[index], path, value)
 		}
 		if err == nil {
 			c.addressIndex.Store(int64(index))
+			c.refreshGateways(ctx, addresses[index])
 			return value, nil
 		}
 		if isFinal {
+			c.refreshGateways(ctx, addresses[index])
 			return nil, &RequestError{Cause: err}
 		}
 		failures = append(failures, err)
 		c.httpClient.CloseIdleConnections() // Behind a load balancer, they may lead to the failed node too.
-		c.addressIndex.CompareAndSwap(int64(index), int64((index+1)%len(c.config.Addresses)))
+		c.addressIndex.CompareAndSwap(int64(index), int64((index+1)%len(addresses)))
 	}
 	return nil, &RequestError{Cause: cmp.Or(errors.Join(failures...), ctx.Err())}
 }
@@ -157,12 +186,16 @@ func (c *HTTPClient) sendRequest(
 	if err := c.histories.CheckResponse(response); err != nil {
 		return 0, nil, fmt.Errorf("%s: %w", request.Host, err)
 	}
+	c.gatewayDigest.Store(new(response.Header.Get(gatewaylist.DigestHeader)))
 	body, err = io.ReadAll(io.LimitReader(response.Body, maxHTTPResponseSize))
 	return response.StatusCode, body, err
 }
 
 func convertHTTPError(address string, statusCode int, body []byte) (isFinal bool, err error) {
-	var failure struct{ Error, Message string }
+	var failure struct {
+		Error, Message string
+		IsOutOfScope   bool `json:"out_of_scope"`
+	}
 	_ = json.Unmarshal(body, &failure) // A proxy's error has only its status code.
 	err = fmt.Errorf("%s answered with status %d: %s", address, statusCode, failure.Message)
 	var status reservation.Status
@@ -171,6 +204,8 @@ func convertHTTPError(address string, statusCode int, body []byte) (isFinal bool
 	case isRejection:
 		rejection := &RejectionError{Operation: reservation.OperationLookupShow, Status: status}
 		return true, fmt.Errorf("%w (%w)", err, rejection)
+	case failure.IsOutOfScope:
+		return true, &wire.Refusal{Text: err.Error(), IsForbidden: true}
 	case statusCode == http.StatusUnauthorized || statusCode == http.StatusForbidden:
 		return false, fmt.Errorf("%w: %w", ErrAccessDenied, err)
 	case statusCode == http.StatusTooManyRequests:

@@ -28,8 +28,8 @@ func (c *HTTPClient) ImportManifest(
 ) (*reservation.ImportReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, importTimeout)
 	defer cancel()
-	index := c.addressIndex.Load()
-	address, path := c.config.Addresses[index], fmt.Sprintf("/v1/shows/%d/manifest?%s", show, parameters.Encode())
+	addresses, index := c.selectAddress()
+	address, path := addresses[index], fmt.Sprintf("/v1/shows/%d/manifest?%s", show, parameters.Encode())
 	var response struct {
 		Report  *reservation.ImportReport
 		Outcome string
@@ -39,13 +39,14 @@ func (c *HTTPClient) ImportManifest(
 	switch {
 	case err != nil:
 	case statusCode == http.StatusOK && decodeError == nil:
+		c.refreshGateways(ctx, address)
 		return response.Report, nil
 	case statusCode == http.StatusConflict && response.Report != nil:
 		return response.Report, &RequestError{IsOutcomeUnknown: true, Cause: ErrBlockConflict}
 	default:
 		_, err = convertHTTPError(address, statusCode, body)
 	}
-	c.addressIndex.Store((index + 1) % int64(len(c.config.Addresses)))
+	c.addressIndex.Store(int64((index + 1) % len(addresses)))
 	if historyheader.IsRefusal(err) { // A read of any route moves to another history if no node serves the current one.
 		_, _ = c.GetShowJSON(ctx, show)
 	}

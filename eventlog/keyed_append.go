@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/network/httptransport"
+	"github.com/palomar-seats/packlog/internal/protocol/gatewaylist"
 	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
@@ -23,8 +24,8 @@ import (
 
 const (
 	eventsPath = "/v1/events"
-	// maxResponseSize exceeds the positions of logclient.MaxEventCount events.
-	maxResponseSize = 64 << 10
+	// maxResponseSize exceeds the positions of logclient.MaxEventCount events, and the list of gateways.
+	maxResponseSize = 1 << 20
 	// keyedRetryDelay separates two rounds through the addresses.
 	keyedRetryDelay = 250 * time.Millisecond
 	// maxKeyedAppendDuration keeps every attempt of a call within the shortest window of a key.
@@ -43,6 +44,7 @@ var addressSets sync.Map
 // addressSet is what the calls of AppendWithKey with the same addresses share.
 type addressSet struct {
 	histories historyheader.Tracker
+	gateways  gatewaylist.Directory
 	// failedAddress is the last one whose attempt has failed, or nil. The next call starts after it.
 	failedAddress atomic.Pointer[string]
 	// tokenSources has a *tokenSource for each logclient.Config.Token.
@@ -62,9 +64,9 @@ func (s *addressSet) findFirstIndex(addresses []string) int {
 // positions and appends nothing, and a call with other events fails with [ErrKeyConflict].
 //
 // config.Addresses are http_address values, which it tries in turn until config.RequestTimeout has passed. It also uses
-// ClusterID, MinHistoryID, CredentialFile, TLSConfig, Token and Dial. An error is a *logclient.RequestError. The calls
-// of one process with the same addresses never return to a history that a fork has replaced, and log a warning at each
-// change.
+// ClusterID, MinHistoryID, DisableDiscovery, CredentialFile, TLSConfig, Token and Dial. An error is a
+// *logclient.RequestError. The calls of one process with the same addresses share the gateways that they have learned,
+// never return to a history that a fork has replaced, and log a warning at each change.
 //
 // Those that also have the same credential keep their order: a call whose outcome is unknown never applies after a
 // later one. For that, the later call first logs a fence, and is not applied if it cannot.
@@ -90,6 +92,10 @@ func AppendWithKey(ctx context.Context, config logclient.Config, key string, eve
 
 func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, err error) {
 	addresses := a.config.Addresses
+	learnsGateways := !a.config.DisableDiscovery && gatewaylist.CanVerifyGateways(a.config.TLSConfig)
+	if learnsGateways {
+		addresses = a.gateways.ListAddresses(addresses)
+	}
 	firstIndex := a.findFirstIndex(addresses)
 	ctx = httptransport.ShareConnectTime(ctx, len(addresses))
 	var refusal error
@@ -102,6 +108,9 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 			positions, isFinal, err = a.callNode(ctx, address)
 		}
 		if err == nil {
+			if learnsGateways {
+				a.refreshGateways(ctx, address)
+			}
 			return positions, nil
 		}
 		if lastFailures[attempt%len(addresses)] = err; !isFinal {
@@ -130,18 +139,31 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 	return nil, errors.Join(refusal, err, ctx.Err())
 }
 
+func (a *keyedAppend) refreshGateways(ctx context.Context, address string) {
+	fetchList := func(ctx context.Context, list *gatewaylist.GatewayList) error {
+		read := keyedAppend{addressSet: a.addressSet, config: a.config, path: gatewaylist.Path}
+		statusCode, err := read.sendRequest(ctx, address, nil, list)
+		if err == nil && statusCode != http.StatusOK {
+			return fmt.Errorf("%s answered with status %d", address, statusCode)
+		}
+		return err
+	}
+	a.gateways.RefreshList(ctx, address, a.gatewayDigest, fetchList)
+}
+
 type keyedAppend struct {
 	*addressSet
 	tokens *tokenSource
 	config logclient.Config
-	// path is eventsPath, or wire.FencesPath with an empty key.
+	// path is eventsPath, or wire.FencesPath or gatewaylist.Path with an empty key.
 	path, key string
 	body      []byte
 	// openToken is that of the last attempt that has had a connection, but neither positions nor an answer that proves
 	// it unapplied. Any earlier token has been fenced.
 	openToken *fencingToken
-	// wasConnected describes the last attempt.
-	wasConnected bool
+	// wasConnected and gatewayDigest describe the last attempt.
+	wasConnected  bool
+	gatewayDigest string
 }
 
 func newKeyedAppend(config logclient.Config, key string, events []Event) (*keyedAppend, error) {
@@ -225,7 +247,11 @@ func (a *keyedAppend) sendRequest(
 	if a.config.TLSConfig != nil {
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+address+a.path, bytes.NewReader(a.body))
+	method := http.MethodPost
+	if a.path == gatewaylist.Path {
+		method = http.MethodGet
+	}
+	request, err := http.NewRequestWithContext(ctx, method, scheme+address+a.path, bytes.NewReader(a.body))
 	if err != nil {
 		return 0, err
 	}
@@ -248,5 +274,6 @@ func (a *keyedAppend) sendRequest(
 	if err := a.histories.CheckResponse(response); err != nil {
 		return 0, fmt.Errorf("%s: %w", address, err)
 	}
+	a.gatewayDigest = response.Header.Get(gatewaylist.DigestHeader)
 	return response.StatusCode, json.NewDecoder(io.LimitReader(response.Body, maxResponseSize)).Decode(body)
 }

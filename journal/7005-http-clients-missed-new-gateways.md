@@ -16,7 +16,7 @@ never learned an added gateway, and failed once the old ones were gone.
 | Learners as further addresses | It covers no standalone gateway, and each failover would try a learner that may not run yet. |
 | `member remove` waits a minute | The same, and it delays an urgent removal. |
 
-**Open.** An idle client has no thread and no connection, so it hears nothing. A thread was not built, because the Python client must survive `fork`.
+**Open.** An idle client has no thread and no connection, so it hears nothing. A thread was not built, because the Python client must survive `fork`. 8505 adds one.
 
 **Tests.** `TestCallingClientLearnsAChangedListOfGateways`, `TestSubscriptionLearnsAChangedListOfGateways`, `waitForGatewayCount` for the header, and
 `TestKnownBugIdleHTTPClientMissesTheReplacementOfAllGateways`.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/network/resolver"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
+	"github.com/palomar-seats/packlog/internal/protocol/gatewaylist"
 	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -122,10 +123,8 @@ func (c *Config) Normalize() error {
 	return nil
 }
 
-// canLearnGateways is false if TLS would verify a learned gateway only against the learned name, or not at all.
 func (c *Config) canLearnGateways() bool {
-	return !c.DisableDiscovery &&
-		(c.TLSConfig == nil || c.TLSConfig.ServerName != "" && !c.TLSConfig.InsecureSkipVerify)
+	return !c.DisableDiscovery && gatewaylist.CanVerifyGateways(c.TLSConfig)
 }
 
 // newTCPDialer returns the default of Config.Dial. If DNS is slow, it looks up all of addresses

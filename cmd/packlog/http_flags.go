@@ -23,6 +23,7 @@ func (f *httpFlags) buildClientConfig() (client.Config, error) {
 	config := client.Config{Addresses: f.addresses, RequestTimeout: f.timeout}
 	if len(f.addresses) > 0 {
 		clusterID, minHistoryID, err := f.LoadExpectedClusterID(true)
+		config.DisableDiscovery = true // The cluster file lists the gateways.
 		config.ClusterID, config.MinHistoryID, config.CredentialFile = clusterID, minHistoryID, f.CredentialPath
 		return config, err
 	}

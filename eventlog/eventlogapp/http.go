@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
 	"github.com/palomar-seats/packlog/internal/node/httpserver"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/protocol/gatewaylist"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -37,8 +38,11 @@ func newHTTPHandler(node packlog.Node) http.Handler {
 	router.AddRoute(http.MethodPost, eventsPath, api.appendEvents)
 	router.AddRoute(http.MethodGet, eventsPath, api.readEvents)
 	router.AddRoute(http.MethodPost, wire.FencesPath, api.fenceToken)
-	router.RefuseOtherPaths("this cluster is an event log, whose only paths are " + eventsPath + " and " +
-		wire.FencesPath)
+	if server, isServer := node.(*httpserver.Node); isServer {
+		router.AddRoute(http.MethodGet, gatewaylist.Path, server.ServeGatewayList)
+	}
+	router.RefuseOtherPaths("this cluster is an event log, whose only paths are " + eventsPath + ", " +
+		wire.FencesPath + " and " + gatewaylist.Path)
 	return router
 }
 

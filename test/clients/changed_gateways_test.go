@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -124,6 +125,26 @@ func TestSubscriptionLearnsAChangedListOfGateways(t *testing.T) {
 	})
 }
 
+func TestIdleClientLearnsAChangedListOfGateways(t *testing.T) {
+	t.Parallel()
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		t.Parallel()
+		g, d := startReplacedGateway(t, current)
+		d.expectAnswer(t, "apply", object{"event": newHold()}, object{})
+		g.listsSuccessor.Store(true)
+		// The second read proves that the client has processed the first.
+		expectedCount := g.listCount.Load() + 2
+		waitUntil(t, func() error {
+			if count := g.listCount.Load(); count < expectedCount {
+				return fmt.Errorf("the client has read the list %d times, expected %d", count, expectedCount)
+			}
+			return nil
+		})
+		g.stopServer()
+		d.expectAnswer(t, "apply", object{"event": newHold()}, object{})
+	})
+}
+
 func TestKnownBugIdleHTTPClientMissesTheReplacementOfAllGateways(t *testing.T) {
 	runForEachClient(t, true, func(t *testing.T, current implementation) {
 		g, d := startReplacedGateway(t, current)
@@ -136,4 +157,21 @@ func TestKnownBugIdleHTTPClientMissesTheReplacementOfAllGateways(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, violation)
 	})
+}
+
+func TestKnownBugIdleGoHTTPClientMissesTheReplacementOfAllGateways(t *testing.T) {
+	t.Parallel()
+	g := &replacedGateway{successorAddress: startNodes(t, 1, serveCall)[0]}
+	g.Server = httptest.NewServer(g)
+	t.Cleanup(g.stopServer)
+	reader, err := client.NewHTTPClient(client.Config{Addresses: []string{g.Listener.Addr().String()}})
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = reader.GetShowJSON(t.Context(), 1)
+	require.NoError(t, err)
+	g.listsSuccessor.Store(true)
+	time.Sleep(12 * time.Second) // An idle Python or Java client learns the list within 10 s.
+	g.stopServer()
+	_, err = reader.GetShowJSON(t.Context(), 1)
+	knownbug.ExpectFailure(t, err)
 }

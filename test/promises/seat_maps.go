@@ -28,6 +28,7 @@ func (w *workload) readSeatMaps(ctx context.Context) {
 		config, urls := w.getClientConfig(), w.endpoints.Load().httpURLs
 		_, address, _ := strings.Cut(urls[rand.IntN(len(urls))], "://")
 		config.Addresses, config.RequestTimeout = []string{address}, time.Second
+		config.DisableDiscovery = true
 		reader, err := client.NewHTTPClient(config)
 		if err != nil {
 			w.addFailure(err)

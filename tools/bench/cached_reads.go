@@ -34,6 +34,7 @@ func (c *coordinator) startSamplingReads(ctx context.Context) (stopSampling func
 	}
 	for index, address := range c.cluster.httpAddresses {
 		config := client.Config{Addresses: []string{address}, CredentialFile: c.cluster.credentialPath}
+		config.DisableDiscovery = true
 		node, err := client.NewHTTPClient(config)
 		if err != nil {
 			stopSampling()

@@ -5,10 +5,12 @@ import { json } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { createGunzip } from 'node:zlib';
 import { forwardAbort } from './abort.js';
+import type { Address } from './address.js';
 import { STATUS_CODES } from './codes.js';
 import type { Settings } from './config.js';
 import { type ErrorCode, getErrorMessage, NotAppliedError, PacklogError, RejectionError } from './errors.js';
 import { type History, HistoryTracker, parseHistoryHeader } from './history.js';
+import { type GatewayList, HttpDirectory } from './http-directory.js';
 import { createTlsOptions } from './tls.js';
 import type { RequestOptions, Status } from './types.js';
 
@@ -18,6 +20,8 @@ const ADDRESS_TIMEOUT_MS = 1000;
 /** A node that does not answer leaves time for two others. */
 const TIMED_ATTEMPT_COUNT = 3;
 const REFUSAL_PAUSE_MS = 1000;
+/** Bounds the delay of the call that reads the list of gateways. */
+const GATEWAY_LIST_TIMEOUT_MS = 1000;
 
 const ERROR_CODES: Partial<Record<string, ErrorCode>> = {
   invalid_request: 'invalid_request',
@@ -32,7 +36,9 @@ const ERROR_CODES: Partial<Record<string, ErrorCode>> = {
 class Unavailability extends Error {}
 
 /** Returns the error for an error body of the HTTP API. */
-export function convertErrorBody({ error = '', message = error }: { error?: string; message?: string }): PacklogError {
+export function convertErrorBody(body: { error?: string; message?: string; out_of_scope?: boolean }): PacklogError {
+  const { error = '', message = error } = body;
+  if (body.out_of_scope === true) return new NotAppliedError('forbidden', message);
   if (Object.hasOwn(STATUS_CODES, error)) return new RejectionError('lookup_show', error as Status, 0);
   if (error === 'unavailable') return new NotAppliedError('unreachable', message, { cause: new Unavailability(error) });
   return new NotAppliedError(ERROR_CODES[error] ?? 'unreachable', message);
@@ -71,6 +77,11 @@ class HistoryMismatch extends Error {
   }
 }
 
+function readJson(response: IncomingMessage): Promise<unknown> {
+  const isCompressed = response.headers['content-encoding'] === 'gzip';
+  return json(isCompressed ? pipeline(response, createGunzip(), () => undefined) : response);
+}
+
 /** Returns undefined unless the node's cluster has replaced the one that the request has named. */
 function parseSuccessor(response: IncomingMessage): HistoryMismatch | undefined {
   const [clusterId, value] = response.headers['packlog-successor']?.toString().split(' ') ?? [];
@@ -81,6 +92,8 @@ function parseSuccessor(response: IncomingMessage): HistoryMismatch | undefined 
 export class HttpTransport {
   readonly #agent: Agent;
   readonly #histories = new HistoryTracker();
+  readonly #directory: HttpDirectory;
+  readonly #sources = new WeakMap<IncomingMessage, Address>();
   #addressIndex: number;
   /** The cluster of the current history, once a node has named it. */
   #learnedClusterId: string | undefined;
@@ -96,18 +109,34 @@ export class HttpTransport {
     this.#agent = settings.secureContext
       ? new TlsAgent({ ...options, ...createTlsOptions(settings) })
       : new Agent(options);
+    this.#directory = new HttpDirectory(settings.addresses);
     this.#addressIndex = Math.floor(Math.random() * settings.addresses.length);
   }
 
   /** The node that the next request uses. */
   get addressIndex(): number {
-    return this.#addressIndex;
+    return this.#addressIndex % this.addresses.length; // The list may have become shorter.
+  }
+
+  get addresses(): readonly Address[] {
+    return this.#directory.addresses;
+  }
+
+  /** Takes a successful response, and reads the list of gateways from its node if digest has changed. */
+  async refreshGateways(response: IncomingMessage, digest = response.headers['packlog-gateways']): Promise<void> {
+    const source = this.#sources.get(response);
+    const { disableDiscovery, disableStandby } = this.settings;
+    if (source === undefined || digest === undefined || disableDiscovery || disableStandby) return;
+    await this.#directory.refreshList(source, digest.toString(), async () => {
+      const signal = AbortSignal.timeout(GATEWAY_LIST_TIMEOUT_MS);
+      return (await readJson(await this.sendRequest('/v1/gateways', signal, undefined, source))) as GatewayList;
+    });
   }
 
   /** Makes later requests use the node after failedIndex, and new connections, which a load balancer can move. */
   leaveNode(failedIndex: number): void {
     for (const socket of Object.values(this.#agent.freeSockets).flat()) socket?.destroy();
-    this.#addressIndex = (failedIndex + 1) % this.settings.addresses.length;
+    this.#addressIndex = (failedIndex + 1) % this.addresses.length;
   }
 
   /**
@@ -115,13 +144,14 @@ export class HttpTransport {
    * restore, unless a fork has replaced that, and returns whether it did. A rehearsal may have only some addresses.
    */
   followRestore(failures: ReadonlyMap<number, Error>): boolean {
-    const { addresses, clusterId, secureContext } = this.settings;
+    const { addresses } = this;
+    const { clusterId, secureContext } = this.settings;
     const mismatches = addresses.map((_, index) => {
       const cause = failures.get(index)?.cause;
       return cause instanceof HistoryMismatch ? cause : undefined;
     });
     // No rehearsal names its history to a caller that has TLS or a pinned cluster.
-    if ((secureContext ?? clusterId ?? this.#learnedClusterId) !== undefined && failures.size === addresses.length) {
+    if ((secureContext ?? clusterId ?? this.#learnedClusterId) !== undefined && failures.size >= addresses.length) {
       return mismatches.some((each) => this.#followMismatch(each));
     }
     const [first] = mismatches;
@@ -194,13 +224,13 @@ export class HttpTransport {
     totalMs: number,
     deadline: number,
   ): Promise<unknown> {
-    const { addresses } = this.settings;
+    const { addresses } = this;
     const failures: PacklogError[] = [];
     const lastFailures = new Map<number, Error>();
     for (let attemptCount = 1; ; attemptCount++) {
-      const index = this.#addressIndex;
+      const index = this.addressIndex;
       const attemptMs = Math.min(
-        totalMs / Math.min(addresses.length, TIMED_ATTEMPT_COUNT),
+        totalMs / Math.min(this.settings.addresses.length, TIMED_ATTEMPT_COUNT),
         deadline - performance.now(),
       );
       const controller = new AbortController();
@@ -208,8 +238,9 @@ export class HttpTransport {
       const unsubscribe = forwardAbort(signal, controller);
       try {
         const response = await this.openResponse(path, controller.signal);
-        const isCompressed = response.headers['content-encoding'] === 'gzip';
-        return await json(isCompressed ? pipeline(response, createGunzip(), () => undefined) : response);
+        const body = await readJson(response);
+        await this.refreshGateways(response);
+        return body;
       } catch (error) {
         const failure = requireNodeFailure(error, signal);
         this.leaveNode(index);
@@ -227,7 +258,7 @@ export class HttpTransport {
 
   /** Returns a response with the status 200 from the current node. */
   async openResponse(path: string, signal: AbortSignal): Promise<IncomingMessage> {
-    const address = this.settings.addresses[this.#addressIndex];
+    const address = this.addresses[this.addressIndex];
     const response = await this.sendRequest(path, signal);
     if (response.statusCode === 200) return response;
     const body = await json(response).catch(() => undefined);
@@ -236,11 +267,15 @@ export class HttpTransport {
     );
   }
 
-  /** Sends a GET, or a POST of body, to the current node. */
-  async sendRequest(path: string, signal: AbortSignal, body?: string | Uint8Array): Promise<IncomingMessage> {
+  /** Sends a GET, or a POST of body, by default to the current node. */
+  async sendRequest(
+    path: string,
+    signal: AbortSignal,
+    body?: string | Uint8Array,
+    address = this.addresses[this.addressIndex],
+  ): Promise<IncomingMessage> {
     if (this.#isClosed) throw new NotAppliedError('closed', 'the client is closed');
-    const { addresses, clusterId = this.#learnedClusterId, secureContext, token } = this.settings;
-    const address = addresses[this.#addressIndex];
+    const { clusterId = this.#learnedClusterId, secureContext, token } = this.settings;
     const headers: Record<string, string> = { authorization: `Bearer ${token}`, 'accept-encoding': 'gzip' };
     if (clusterId !== undefined) headers['packlog-cluster'] = clusterId;
     if (this.#histories.current) headers['packlog-history'] = this.#histories.current.id;
@@ -252,6 +287,7 @@ export class HttpTransport {
         .end(body);
     });
     this.checkHistory(response);
+    if (address !== undefined) this.#sources.set(response, address);
     return response;
   }
 }

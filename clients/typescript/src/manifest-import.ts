@@ -54,7 +54,10 @@ export async function postManifest(
   try {
     const response = await transport.sendRequest(path, controller.signal, manifest);
     const body = (await json(response)) as ImportBody;
-    if (response.statusCode === 200) return body;
+    if (response.statusCode === 200) {
+      await transport.refreshGateways(response);
+      return body;
+    }
     if (body.outcome === 'not_applied') throw convertErrorBody(body);
     const message = body.report
       ? `some seats contradict the column blocked: ${JSON.stringify(body.report)}`

@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { forwardAbort } from './abort.js';
-import { NotAppliedError } from './errors.js';
+import { getErrorMessage, NotAppliedError } from './errors.js';
 import { convertErrorBody, drawLimitPause, type HttpTransport, requireNodeFailure } from './http-transport.js';
 import type { Id, Operation, SeatState } from './types.js';
 
@@ -65,7 +65,14 @@ export interface ChangeBatch {
   nextOffset: string | undefined;
 }
 
-type Line = Partial<Change> & { next_offset?: string; end?: true; waiting?: true; error?: string; message?: string };
+type Line = Partial<Change> & {
+  next_offset?: string;
+  end?: true;
+  waiting?: true;
+  gateways?: string;
+  error?: string;
+  message?: string;
+};
 
 function getOffsetAfter(offset: string): string {
   return offset.replace(/\d+$/, (index) => String(Number(index) + 1));
@@ -85,7 +92,10 @@ async function* readLines(transport: HttpTransport, path: string, signal?: Abort
       transport.checkHistory(response); // Another call may have seen a fork.
       const lines = (partialLine + String(chunk)).split('\n');
       partialLine = lines.pop() ?? '';
-      yield lines.map((line) => JSON.parse(line) as Line);
+      const parsedLines = lines.map((line) => JSON.parse(line) as Line);
+      yield parsedLines;
+      const digest = parsedLines.findLast((line) => line.gateways !== undefined)?.gateways;
+      if (digest !== undefined) await transport.refreshGateways(response, digest);
       timer = startTimer();
     }
     throw new Error('the node has closed the stream');
@@ -133,6 +143,13 @@ export async function* readChanges(
       }
     } catch (error) {
       const pauseMs = drawLimitPause(error); // The node may still count the stream that has failed.
+      if (hasYielded && nextOffset === undefined) {
+        if (pauseMs === undefined) {
+          requireNodeFailure(error, signal);
+          transport.leaveNode(addressIndex);
+        }
+        throw new NotAppliedError('snapshot_interrupted', `the snapshot was interrupted: ${getErrorMessage(error)}`);
+      }
       if (pauseMs !== undefined) {
         firstFailureTime ??= performance.now();
         if (performance.now() + pauseMs - firstFailureTime > transport.settings.requestTimeoutMs) throw error;
@@ -141,12 +158,10 @@ export async function* readChanges(
       }
       const failure = requireNodeFailure(error, signal);
       transport.leaveNode(addressIndex);
-      if (hasYielded && nextOffset === undefined) {
-        throw new NotAppliedError('snapshot_interrupted', `the snapshot was interrupted: ${failure.message}`);
-      }
       firstFailureTime ??= performance.now();
       if (failure.code === 'access_denied') denialCount++;
-      const { addresses, requestTimeoutMs } = transport.settings;
+      const { addresses } = transport;
+      const { requestTimeoutMs } = transport.settings;
       transport.followRestore(lastFailures.set(addressIndex, failure));
       if (denialCount >= addresses.length || performance.now() - firstFailureTime > requestTimeoutMs) throw failure;
       await sleep(RETRY_DELAY_MS * (1 + Math.random()));

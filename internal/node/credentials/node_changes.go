@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 )
@@ -8,6 +9,8 @@ import (
 // SyncWith exchanges the signed changes of the registry with another node. It succeeds if n then has all changes of
 // that node, which refuses those of an authority that it has removed.
 func (n *Node) SyncWith(exchange ExchangeFunc) error {
+	unverifiable := map[string]*change{}
+	exchange = n.omitUnverifiableChanges(exchange, unverifiable)
 	hasSentChanges := false
 	_, err := runExchange(n, func(request ExchangeMessage) (ExchangeMessage, error) {
 		hasSentChanges = len(request.Changes) > 0
@@ -16,7 +19,39 @@ func (n *Node) SyncWith(exchange ExchangeFunc) error {
 	if err != nil && hasSentChanges {
 		_, err = runExchange(n, exchange, true)
 	}
-	return err
+	if err != nil || len(unverifiable) == 0 {
+		return err
+	}
+	offer, isVerified := n.getOffer(), map[string]bool{}
+	for _, id := range offer.ids {
+		isVerified[offer.registry.changesByID[id].contentID] = true
+	}
+	for _, c := range unverifiable {
+		if !isVerified[c.contentID] {
+			return cmp.Or(offer.signers.verifyChange(c), errors.New("the authorities have changed during the exchange"))
+		}
+	}
+	return nil
+}
+
+// omitUnverifiableChanges moves the changes of an unknown authority from the responses to unverifiable. During the
+// replacement of an authority, another node may have the same content with both signatures.
+func (n *Node) omitUnverifiableChanges(exchange ExchangeFunc, unverifiable map[string]*change) ExchangeFunc {
+	return func(request ExchangeMessage) (ExchangeMessage, error) {
+		response, err := exchange(request)
+		signers := n.getOffer().signers
+		response.Changes = slices.DeleteFunc(response.Changes, func(line []byte) bool {
+			c, err := parseChange(line)
+			if err != nil || signers[c.signer] != nil {
+				return false
+			}
+			unverifiable[c.id] = c
+			return true
+		})
+		isUnverifiable := func(id string) bool { return unverifiable[id] != nil }
+		response.IDs = slices.DeleteFunc(slices.Clone(response.IDs), isUnverifiable)
+		return response, err
+	}
 }
 
 // ServeExchange answers a request of SyncWith, after its changes have taken effect and have been stored.

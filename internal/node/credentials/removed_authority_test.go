@@ -49,3 +49,24 @@ func TestChangesOfARemovedAuthorityNeedANewSignature(t *testing.T) {
 	_, err = authenticateByName(t, node, secondOperator, "late")
 	require.NoError(t, err)
 }
+
+func TestNodeWithOnlyTheNewAuthoritySyncsWithOneThatHasBoth(t *testing.T) {
+	cluster := createCluster(t)
+	directory := cluster.CredentialsDirectory
+	secondOperator := copyDirectory(t, directory)
+	require.NoError(t, AddAuthority(cluster))
+	for _, id := range cluster.GetNodeIDs() {
+		require.NoError(t, RenewNodeCertificate(cluster, id, DefaultCertificateValidity, false))
+	}
+	replica := loadStoringNode(t, copyDirectory(t, directory))
+	require.NoError(t, errors.Join(RemoveOldAuthorities(cluster), syncDirectory(directory, replica)))
+	gatewayDirectory := copyDirectory(t, directory)
+	require.NoError(t, os.Remove(getChangesPath(gatewayDirectory)))
+	gateway := loadStoringNode(t, gatewayDirectory)
+	require.NoError(t, gateway.SyncWith(replica.ServeExchange))
+
+	// The gateway cannot verify this revocation, so it must not count as current.
+	require.NoError(t, RevokeClient(secondOperator, "sales"))
+	require.ErrorText(t, syncDirectory(secondOperator, replica), "signed by an authority that")
+	require.ErrorText(t, gateway.SyncWith(replica.ServeExchange), "signed by an authority that")
+}

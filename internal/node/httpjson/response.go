@@ -63,6 +63,8 @@ type Error struct {
 	Outcome string `json:"outcome"`
 	// IsFinal says that the Idempotency-Key records this rejection, so no attempt with that key applies.
 	IsFinal bool `json:"final,omitempty"`
+	// IsOutOfScope distinguishes a scope from the other reasons for status 403, such as the role.
+	IsOutOfScope bool `json:"out_of_scope,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -118,6 +120,7 @@ func ConvertError(err error) *Error {
 	converted := NewError(statusCode, code, "%v", err)
 	converted.isNodeFailure = code == "unavailable" && !errors.Is(err, gateway.ErrLogFull) &&
 		!errors.Is(err, ErrNoKeySpace)
+	converted.IsOutOfScope = errors.Is(err, wire.ErrForbidden)
 	if refusal, isRefusal := errors.AsType[*wire.Refusal](err); isRefusal {
 		converted.retryAfter = refusal.RetryAfter
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/protocol/gatewaylist"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
@@ -39,6 +40,12 @@ type Node struct {
 	ListGateways func() []wire.ClientGateway
 	// Credentials authenticates bearer tokens. If it is nil, every caller is an admin.
 	Credentials *credentials.Node
+}
+
+// ServeGatewayList is the route at gatewaylist.Path.
+func (n *Node) ServeGatewayList(_ context.Context, request *http.Request, _ packlog.Caller) (any, error) {
+	_, err := httpjson.ParseQuery(request)
+	return gatewaylist.NewList(n.ClusterID, n.OwnAddress, n.ListGateways()), err
 }
 
 // Authenticate implements packlog.Node.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/palomar-seats/packlog/internal/protocol/gatewaylist"
 	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
@@ -120,7 +121,7 @@ func (w *responseWriter) WriteHeader(statusCode int) {
 		w.appendHeader(wire.SuccessorHeader, history.clusterText+" "+history.getValue())
 	}
 	if getDigest := w.ctx.connection.server.getGatewayDigest; getDigest != nil {
-		w.appendHeader("Packlog-Gateways", getDigest())
+		w.appendHeader(gatewaylist.DigestHeader, getDigest())
 	}
 }
 

@@ -36,7 +36,7 @@ const (
 	LinkFrameAcceptance                          // LinkAcceptance
 	LinkFrameKeepAlive                           // in both directions; see AppendForkNotice
 	LinkFrameTiming                              // PackTiming, replica to gateway
-	LinkFrameRegistry                            // credentials.ExchangeMessage as JSON, in both directions of a LinkRegistry
+	LinkFrameRegistry                            // credentials.ExchangeMessage as JSON, on a LinkRegistry
 )
 
 // LinkFrame is one parsed frame.

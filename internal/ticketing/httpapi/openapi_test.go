@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/httpjson"
+	"github.com/palomar-seats/packlog/internal/protocol/gatewaylist"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
 	"github.com/palomar-seats/packlog/reservation"
@@ -35,7 +36,7 @@ type documentBuilder struct {
 func (b documentBuilder) addReads() {
 	const show = "/v1/shows/{show}"
 	b.addRoute("GET /v1/reservations/{reservation_id}", "getReservation", jsonapi.Reservation{})
-	b.addRoute("GET /v1/gateways", "listGateways", apiGatewayList{})
+	b.addRoute("GET /v1/gateways", "listGateways", gatewaylist.GatewayList{})
 	b.addRoute("GET /v1/lineage", "getLineage", apiLineage{})
 	b.addRoute("GET /v1/shows", "listShows", jsonapi.ShowPage{}, "cursor", "limit")
 	b.addRoute("GET "+show, "getShow", jsonapi.Show{})

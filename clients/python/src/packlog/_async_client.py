@@ -2,6 +2,7 @@ import asyncio
 import math
 import os
 import time
+import weakref
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from typing import Self, TypeVar, cast
 from uuid import UUID
@@ -62,6 +63,8 @@ class AsyncClient:
         self._session: aiohttp.ClientSession | None = None  # It needs a running event loop.
         self._connector: CheckingConnector | None = None
         self._io_timeouts: set[asyncio.Timeout] = set()
+        self._idle_timer: asyncio.TimerHandle | None = None
+        self._idle_task: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
         return self
@@ -75,6 +78,8 @@ class AsyncClient:
         while self._io_timeouts:
             self._io_timeouts.pop().reschedule(asyncio.get_running_loop().time())
         await asyncio.sleep(0)  # The timeouts expire.
+        if self._idle_task is not None and not self._idle_task.done():
+            await asyncio.wait([self._idle_task])
         if self._session is not None:
             await self._session.close()
 
@@ -162,6 +167,8 @@ class AsyncClient:
 
     async def _call(self, request: Request[T], timeout: float | None) -> T:
         deadline = self._policy.compute_deadline(timeout)
+        if self._idle_timer is None:
+            self._schedule_idle_refresh()
         try:
             async with asyncio.timeout(deadline - time.monotonic() if self._call_slots.locked() else None):
                 await self._call_slots.acquire()
@@ -171,6 +178,19 @@ class AsyncClient:
             return await self._run_steps(self._policy.run_call(request, deadline))
         finally:
             self._call_slots.release()
+
+    def _schedule_idle_refresh(self) -> None:
+        reference = weakref.ref(self)
+
+        def start_task() -> None:
+            if (client := reference()) is not None and not client._policy.is_closed:
+                client._idle_task = asyncio.create_task(client._refresh_while_idle())
+
+        self._idle_timer = asyncio.get_running_loop().call_later(self._policy.compute_idle_delay(), start_task)
+
+    async def _refresh_while_idle(self) -> None:
+        await self._run_steps(self._policy.refresh_idle_gateways())
+        self._schedule_idle_refresh()
 
     async def _run_steps(self, steps: Steps[T]) -> T:
         try:

@@ -1,10 +1,12 @@
 import gzip
 import math
 import os
+import threading
 import time
+import weakref
 import zlib
 from collections.abc import Generator, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPException, HTTPResponse
 from typing import Self, TypeVar, cast
 from uuid import UUID
@@ -57,6 +59,8 @@ class Client:
     ) -> None:
         self._policy = Policy(addresses, credential_file, timeout, silence_timeout, disable_discovery)
         self._pool = ConnectionPool(self._policy.credential)
+        self._disable_discovery = disable_discovery
+        self._refreshing_process_id = 0
 
     def __enter__(self) -> Self:
         return self
@@ -153,7 +157,19 @@ class Client:
             time.sleep(feed.handle_failure(attempt, failure))
 
     def _call(self, request: Request[T], timeout: float | None) -> T:
+        if self._refreshing_process_id != os.getpid() and not self._disable_discovery:  # A fork inherits no thread.
+            self._refreshing_process_id = os.getpid()
+            with suppress(RuntimeError):  # The process cannot start a thread, as during its exit.
+                threading.Thread(target=Client._refresh_while_idle, args=(weakref.ref(self),), daemon=True).start()
         return self._run_steps(self._policy.run_call(request, self._policy.compute_deadline(timeout)))
+
+    @staticmethod
+    def _refresh_while_idle(reference: "weakref.ref[Client]") -> None:
+        while (client := reference()) is not None and not client._policy.is_closed:
+            client._run_steps(client._policy.refresh_idle_gateways())
+            delay = client._policy.compute_idle_delay()
+            del client
+            time.sleep(max(delay, 0))
 
     def _run_steps(self, steps: Steps[T]) -> T:
         try:

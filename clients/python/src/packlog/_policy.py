@@ -27,6 +27,7 @@ _MAX_TIMEOUT = 600.0  # The shortest idempotency_key_window.
 _DISCOVERY_INTERVAL = 60.0
 _DISCOVERY_RETRY_INTERVAL = 1.0
 _REFRESH_INTERVAL = 2.0
+_IDLE_REFRESH_INTERVAL = 10.0
 GATEWAYS_HEADER = "Packlog-Gateways"
 _GATEWAYS_REQUEST = build_read(GatewayList, "gateways")
 _CLUSTER_HEADER = "Packlog-Cluster"
@@ -127,6 +128,7 @@ class Policy:
         self._discovery_time = math.inf if disable_discovery else -math.inf
         self._refresh_time = math.inf if disable_discovery else time.monotonic() + _REFRESH_INTERVAL
         self._gateway_digest = ""
+        self._activity_time = time.monotonic()
         self._node_with_other_gateways: Node | None = None
 
     def compute_deadline(self, timeout: float | None) -> float:
@@ -226,6 +228,7 @@ class Policy:
         self.directory.current_node = node
 
     def compare_gateway_digest(self, node: Node, digest: str) -> None:
+        self._activity_time = time.monotonic()
         if digest and digest != self._gateway_digest:
             self._node_with_other_gateways = node
 
@@ -235,9 +238,29 @@ class Policy:
             self._refresh_time = time.monotonic() + _REFRESH_INTERVAL
             yield from self._read_gateways(node, deadline)
 
-    def _read_gateways(self, node: Node, deadline: float) -> Steps[Failure | None]:
+    def compute_idle_delay(self) -> float:
+        """Returns the seconds until `refresh_idle_gateways` is due."""
+        return self._activity_time + _IDLE_REFRESH_INTERVAL - time.monotonic()
+
+    def refresh_idle_gateways(self) -> Steps[None]:
+        """Reads the list of gateways from the first node that answers, if that is due."""
+        if self.compute_idle_delay() > 0:
+            return
+        self._activity_time = time.monotonic()
+        # A client without a digest has no discovery, or has not reached a node of release 0.6.
+        for _ in range(min(len(self.directory.nodes), _MAX_ROUND_SIZE) if self._gateway_digest else 0):
+            node = self.directory.current_node
+            failure = yield from self._read_gateways(node, math.inf, is_idle=True)
+            if failure is None or failure.retry_after or self.is_closed:
+                return
+            self.directory.leave_node(node)
+
+    def _read_gateways(self, node: Node, deadline: float, *, is_idle: bool = False) -> Steps[Failure | None]:
         # The call keeps at least half of its time.
-        response = yield self.build_attempt(node, _GATEWAYS_REQUEST, (time.monotonic() + deadline) / 2)
+        attempt = self.build_attempt(node, _GATEWAYS_REQUEST, (time.monotonic() + deadline) / 2)
+        if is_idle:  # An idle client must not count toward a limit of connections.
+            attempt.headers = attempt.headers | {"Connection": "close"}
+        response = yield attempt
         answer = self._decode_answer(node, _GATEWAYS_REQUEST, response)
         self._node_with_other_gateways = None
         if isinstance(answer, Failure):
@@ -276,6 +299,7 @@ class Policy:
     def run_call(self, request: Request[T], deadline: float) -> Steps[T]:
         """The caller must close the generator if it stops early."""
         self.check_open()
+        self._activity_time = time.monotonic()
         yield from self.discover_gateways(deadline)
         yield from self.refresh_gateways(deadline)
         if not request.is_cached and (token := self._tokens.current).needs_fence:

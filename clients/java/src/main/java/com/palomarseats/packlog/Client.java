@@ -31,6 +31,9 @@ public class Client implements AutoCloseable {
   public Client(ClientConfig config) {
     this(config, new Transport(config));
     transport.discoverGateways(Long.MAX_VALUE);
+    if (!config.disableDiscovery()) {
+      transport.startIdleRefresh();
+    }
   }
 
   private Client(ClientConfig config, Transport transport) {

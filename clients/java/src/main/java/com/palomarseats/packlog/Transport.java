@@ -2,6 +2,7 @@ package com.palomarseats.packlog;
 
 import com.palomarseats.packlog.Models.GatewayList;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,6 +19,7 @@ final class Transport {
   private static final long DISCOVERY_INTERVAL_MILLIS = 60_000;
   private static final long DISCOVERY_RETRY_INTERVAL_MILLIS = 1000;
   private static final long REFRESH_INTERVAL_MILLIS = 2000;
+  private static final long IDLE_REFRESH_INTERVAL_MILLIS = 10_000;
   private static final String GATEWAYS_HEADER = "Packlog-Gateways";
   private static final Request<GatewayList> GATEWAYS_REQUEST = Request.buildRead(GatewayList.class, "/v1/gateways", 0);
   private static final int MAX_ROUND_SIZE = 3;
@@ -31,6 +33,7 @@ final class Transport {
   final AtomicLong discoveryMillis;
   private final AtomicReference<FencingToken> currentToken = new AtomicReference<>(new FencingToken());
   private final AtomicLong refreshMillis;
+  private volatile long activityMillis = Clock.getMillis();
   private volatile String gatewayDigest = "";
   private volatile Node nodeWithOtherGateways;
   private volatile String clusterId;
@@ -46,6 +49,50 @@ final class Transport {
         new AtomicLong(config.disableDiscovery() ? Long.MAX_VALUE : Clock.getMillis() + REFRESH_INTERVAL_MILLIS);
   }
 
+  /** Starts a thread that ends once the transport is closed or unreachable. */
+  void startIdleRefresh() {
+    var reference = new WeakReference<>(this);
+    var thread = new Thread(() -> {
+      long delayMillis = IDLE_REFRESH_INTERVAL_MILLIS;
+      while (delayMillis >= 0 && sleepUnlessInterrupted(delayMillis)) {
+        delayMillis = refreshIdleGateways(reference.get());
+      }
+    }, "packlog-gateways");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Returns the delay of its next call, or -1 if transport is null or closed. */
+  private static long refreshIdleGateways(Transport transport) {
+    if (transport == null || transport.isClosed) {
+      return -1;
+    }
+    if (Clock.getMillis() - transport.activityMillis >= IDLE_REFRESH_INTERVAL_MILLIS) {
+      transport.activityMillis = Clock.getMillis();
+      if (!transport.gatewayDigest.isEmpty()) { // Otherwise it has not reached a node of release 0.6.
+        transport.readGatewaysFromAnyNode();
+      }
+    }
+    return Math.max(transport.activityMillis + IDLE_REFRESH_INTERVAL_MILLIS - Clock.getMillis(), 0);
+  }
+
+  private void readGatewaysFromAnyNode() {
+    for (int count = Math.min(directory.listNodes().size(), MAX_ROUND_SIZE); count > 0; count--) {
+      Node node = directory.getCurrentNode();
+      try {
+        readGateways(node, Long.MAX_VALUE);
+        return;
+      } catch (AttemptException failure) {
+        if (failure.kind == AttemptException.Kind.LIMITED) {
+          return;
+        }
+        directory.leaveNode(node);
+      } finally {
+        node.closeIdleConnections(); // An idle client must not count toward a limit of connections.
+      }
+    }
+  }
+
   void close() {
     isClosed = true;
     directory.listNodes().forEach(Node::closeIdleConnections);
@@ -59,6 +106,7 @@ final class Transport {
 
   <T> T runCall(Request<T> request, Duration timeout) {
     checkOpen();
+    activityMillis = Clock.getMillis();
     long deadlineMillis = Clock.getMillis() + timeout.toMillis();
     discoverGateways(deadlineMillis);
     refreshGateways(deadlineMillis);
@@ -267,6 +315,7 @@ final class Transport {
 
   /** digest may be null. */
   void compareGatewayDigest(Node node, String digest) {
+    activityMillis = Clock.getMillis();
     if (digest != null && !gatewayDigest.equals(digest)) {
       nodeWithOtherGateways = node;
     }

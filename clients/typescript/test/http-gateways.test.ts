@@ -1,0 +1,79 @@
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { createServer, type Server } from 'node:http';
+import type { AddressInfo } from 'node:net';
+import { it, type TestContext } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { type ClientConfig, HttpClient } from '../src/index.js';
+
+function getAddress(server: Server): string {
+  return `127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+/** Returns a client that knows only the first of two gateways. Their list is at first that one alone. */
+async function startClient(context: TestContext, config: Partial<ClientConfig> = {}, ownAddress?: string) {
+  const state = { listed: '', sentList: '' };
+  const startServer = async () => {
+    const server = createServer((request, response) => {
+      response.setHeader('Packlog-Gateways', state.listed);
+      if (request.url === '/v1/gateways') {
+        state.sentList = state.listed;
+        const gateways = [{ address: state.listed }];
+        response.end(JSON.stringify({ own_address: ownAddress ?? request.headers.host, gateways }));
+      } else if (!request.url?.startsWith('/v1/changes')) {
+        response.end('{"sections":[]}');
+      } else if (server === second) {
+        response.end('{"progress":true,"end":true}\n');
+      } else {
+        let op = 0;
+        const sendProgress = () =>
+          response.write(`${JSON.stringify({ next_offset: `a-${++op}-0`, gateways: state.listed })}\n`);
+        const timer = setInterval(sendProgress, 50);
+        response.on('close', () => clearInterval(timer));
+      }
+    });
+    await once(server.listen(0, '127.0.0.1'), 'listening');
+    context.after(() => server.close());
+    return server;
+  };
+  const first: Server = await startServer();
+  const second: Server = await startServer();
+  state.listed = getAddress(first);
+  const client = await HttpClient.create({ addresses: [state.listed], ...config });
+  context.after(() => client.close());
+  const stopFirst = () => first.close().closeAllConnections();
+  return { client, state, successor: getAddress(second), stopFirst };
+}
+
+it('learns a changed list of gateways during HTTP calls', async (context) => {
+  const { client, state, successor, stopFirst } = await startClient(context);
+  await client.getLayout(1);
+  state.listed = successor;
+  for (let count = 0; state.sentList !== successor; count++) {
+    assert.ok(count < 300, 'the client has not read the changed list');
+    await sleep(50);
+    await client.getLayout(1);
+  }
+  stopFirst();
+  await client.getLayout(1);
+});
+
+it('learns a changed list of gateways during a subscription', async (context) => {
+  const { client, state, successor, stopFirst } = await startClient(context);
+  let count = 0;
+  for await (const batch of client.subscribe({})) {
+    assert.ok(++count < 300, `the client has not read the changed list at ${String(batch.nextOffset)}`);
+    state.listed = successor;
+    if (state.sentList === successor) stopFirst();
+  }
+});
+
+it('learns no HTTP gateways behind a proxy or with disableDiscovery', async (context) => {
+  for (const [config, ownAddress] of [[{ disableDiscovery: true }], [{}, '127.0.0.1:1']] as const) {
+    const { client, state, successor, stopFirst } = await startClient(context, config, ownAddress);
+    state.listed = successor;
+    await client.getLayout(1);
+    stopFirst();
+    await assert.rejects(client.getLayout(1), { code: 'unreachable' });
+  }
+});
