@@ -84,6 +84,9 @@ func (b *Branch) SetRecordedEnd(end catalog.History) {
 	b.ranges = catalog.MergeOpRanges(append(b.ranges, catalog.OpRange{FirstOp: end.LastOp, LastOp: end.LastOp}))
 }
 
+// HasOp reports whether the log or an added file has op.
+func (b *Branch) HasOp(op uint64) bool { return b.hasAnyOp(op, op) }
+
 func (b *Branch) hasAnyOp(firstOp, lastOp uint64) bool {
 	return slices.ContainsFunc(b.ranges, func(r catalog.OpRange) bool {
 		return r.FirstOp <= lastOp && firstOp <= r.LastOp

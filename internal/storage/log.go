@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -29,6 +30,9 @@ type Log struct {
 	getHistoryID func() wire.HistoryID
 	// checkpoints is nil in a log that is not opened.
 	checkpoints *Checkpoints
+
+	// uncomparedOp is the highest result of the last findUncomparedLogs, or 0.
+	uncomparedOp atomic.Uint64
 
 	buffers writeBufferPool
 	// syncs is nil without Options.UseGoroutines.
@@ -133,7 +137,10 @@ func (s *Storage) openLog(scan *logScan, checkpoints *Checkpoints) (*Log, error)
 	if err := l.initializeMaintenance(scan); err != nil {
 		return nil, err
 	}
-	var err error
+	_, err := l.findUncomparedLogs()
+	if err != nil {
+		return nil, err
+	}
 	if scan.isConnected {
 		err = l.writeMarkerSegment(scan.head, scan.head.Op)
 	} else {
@@ -239,10 +246,13 @@ func (l *Log) Reset(head wire.PrepareHeader) error {
 }
 
 // getResetTruncateOp leaves a gap before headOp+1, since the old ops are not
-// known to be its ancestors.
+// known to be its ancestors. Those of an uncompared log must neither enter an archive nor confirm its files.
 func (l *Log) getResetTruncateOp(headOp uint64) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.HasArchive() && l.committedOp <= l.GetUncomparedOp() {
+		return 0
+	}
 	return min(l.committedOp, max(headOp, 1)-1)
 }
 

@@ -206,8 +206,13 @@ func (l *Log) truncateShortSegments() error {
 	l.mutex.Unlock()
 	// Only the maintenance recycles files, so each of these still belongs to its segment.
 	for _, segment := range shortSegments {
-		size := vfs.AlignUp(segment.usedSize, l.fileSystem.GetBlockSize())
-		if err := vfs.TruncateFile(l.fileSystem, getSegmentName(segment.fileNumber), size); err != nil {
+		name, size := getSegmentName(segment.fileNumber), vfs.AlignUp(segment.usedSize, l.fileSystem.GetBlockSize())
+		if isShared, err := l.isFileShared(name); err != nil {
+			return err
+		} else if isShared { // It may be the last file of an uncompared log, which has recorded its size.
+			continue
+		}
+		if err := vfs.TruncateFile(l.fileSystem, name, size); err != nil {
 			return err
 		}
 		l.recordSpaceRelease()

@@ -32,7 +32,17 @@ func GetUncomparedPrefix(headOp uint64) string { return fmt.Sprintf("%s%d-", unc
 
 // FindUncomparedLogs returns the head op of each complete result of KeepUncomparedLog.
 func (s *Storage) FindUncomparedLogs() (headOps []uint64, err error) {
-	names, err := s.fileSystem.List()
+	return s.Log.findUncomparedLogs()
+}
+
+// GetUncomparedOp returns the highest result of the last FindUncomparedLogs, or 0. It does not block.
+func (l *Log) GetUncomparedOp() uint64 { return l.uncomparedOp.Load() }
+
+func (l *Log) findUncomparedLogs() (headOps []uint64, err error) {
+	names, err := l.fileSystem.List()
+	if err != nil {
+		return nil, err
+	}
 	for _, name := range names {
 		number, _, _ := strings.Cut(strings.TrimPrefix(name, uncomparedPrefix), "-")
 		if op, err := strconv.ParseUint(number, 10, 64); err == nil &&
@@ -40,7 +50,8 @@ func (s *Storage) FindUncomparedLogs() (headOps []uint64, err error) {
 			headOps = append(headOps, op)
 		}
 	}
-	return headOps, err
+	l.uncomparedOp.Store(slices.Max(append([]uint64{0}, headOps...)))
+	return headOps, nil
 }
 
 // KeepUncomparedLog durably keeps the log, the latest checkpoint and the metadata, unless it has done so at this head.
@@ -136,18 +147,23 @@ func (l *Log) getSegmentNumbers() []uint32 {
 // unlinkSharedFile durably removes the name of a retired segment file that has another name, and so must not be
 // overwritten.
 func (l *Log) unlinkSharedFile(name string) error {
-	linker, canLink := l.fileSystem.(vfs.Linker)
-	if !canLink {
-		return nil
-	}
-	linkCount, err := linker.CountLinks(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil || linkCount == 1 {
+	if isShared, err := l.isFileShared(name); !isShared {
 		return err
 	}
 	return cmp.Or(l.removeFile(name), l.fileSystem.SyncDirectory())
+}
+
+// isFileShared reports whether the file called name has another name.
+func (l *Log) isFileShared(name string) (bool, error) {
+	linker, canLink := l.fileSystem.(vfs.Linker)
+	if !canLink {
+		return false, nil
+	}
+	linkCount, err := linker.CountLinks(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil && linkCount > 1, err
 }
 
 // copyFile copies the block-aligned extents of a file to the same offsets of a new one, and syncs that.

@@ -160,6 +160,9 @@ type ChangeRecorder interface {
 	// BeginHistory durably removes what is recorded of the ops after commonOp, which the history id may replace. It
 	// runs on a worker, before the metadata names that history. Its error fails that write.
 	BeginHistory(id wire.HistoryID, commonOp uint64) error
+	// DiscardUncomparedOps durably removes what is derived from the log, which ends by lastOp and may have diverged. It
+	// runs on a worker, before a peer's checkpoint replaces that log.
+	DiscardUncomparedOps(lastOp uint64) error
 	// GetRecordedForkID returns the last fork for which an earlier process has called BeginHistory, or zero.
 	GetRecordedForkID() wire.HistoryID
 }

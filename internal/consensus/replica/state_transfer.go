@@ -365,6 +365,7 @@ func (t *stateTransfer) commitAttempt() {
 	attempt.isEnding = true
 	var manifest *storage.Manifest
 	var err error
+	commitOp, recorder := t.protocol.GetCommit(), t.execution.changeRecorder
 	t.submit(func() {
 		if err != nil {
 			t.abortAttempt(err)
@@ -383,6 +384,8 @@ func (t *stateTransfer) commitAttempt() {
 	}, JobStage{WorkerCheckpoint, func() {
 		if attempt.keepsLog {
 			err = t.checkpoints.flushChanges()
+		} else if attempt.isKeepingFiles && recorder != nil {
+			err = recorder.DiscardUncomparedOps(commitOp)
 		}
 		if err == nil {
 			manifest, err = attempt.installer.Commit()

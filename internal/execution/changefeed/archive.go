@@ -235,11 +235,28 @@ func (a *feedArchive) selectLog(listing *archiveListing) {
 	if a.options.Executor.RecordsLineage() {
 		listing.lineage = listing.extendLineage(log)
 	}
+	log = omitUnconnectedObjects(log, branch, store.Log.GetUncomparedOp())
 	for _, earlier := range listing.lineage {
 		restored := objects.GetHistory(earlier.ID).SelectRestoredOps(earlier.LastOp, listing.committed, forks)
 		log = log.AddEarlierOps(restored, earlier.LastOp)
 	}
 	listing.log, listing.readErr = *log, cmp.Or(listing.readErr, objects.GetReadError())
+}
+
+// omitUnconnectedObjects returns log without the objects up to uncomparedOp that no checksums connect with branch. This
+// replica may have archived them from a diverged log. A refill of the later ops connects or contradicts them.
+func omitUnconnectedObjects(log *archive.History, branch *storage.Branch, uncomparedOp uint64) *archive.History {
+	if uncomparedOp == 0 {
+		return log
+	}
+	kept := *log
+	kept.Files = slices.DeleteFunc(slices.Clone(log.Files), func(file archive.File) bool {
+		return file.FirstOp <= uncomparedOp && !branch.HasOp(file.LastKeptOp)
+	})
+	kept.Checkpoints = slices.DeleteFunc(slices.Clone(log.Checkpoints), func(base archive.Base) bool {
+		return base.Op <= uncomparedOp && !branch.HasOp(base.Op)
+	})
+	return &kept
 }
 
 // extendLineage takes the files of the present history.

@@ -97,7 +97,7 @@ func (f *emptyRangeFile) removeLoadedRanges(firstOp uint64) {
 	f.loaded = table.ranges
 }
 
-// replaceOrRemove durably leaves no other ranges in the file, also on a full disk. It precedes any call of store.
+// replaceOrRemove durably leaves no other ranges in the file, also on a full disk. It requires mutex.
 func (f *emptyRangeFile) replaceOrRemove(ranges []emptyRange) error {
 	if len(ranges) > 0 && f.store(ranges, 0) == nil {
 		return nil

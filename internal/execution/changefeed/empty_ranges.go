@@ -35,6 +35,8 @@ type emptyRangeTable struct {
 	mutex sync.Mutex
 	// ranges is ordered by EndOp. The last one grows until the next change.
 	ranges []emptyRange
+	// excludedOp is that of the recorder. No replayed range starts by it.
+	excludedOp uint64
 }
 
 // addOp records the number of changes of a committed op.
@@ -49,7 +51,9 @@ func (t *emptyRangeTable) addOp(op uint64, changeCount int) {
 func (t *emptyRangeTable) addReplayedRange(added emptyRange) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.insertRange(added)
+	if t.excludedOp == 0 || added.FirstOp > t.excludedOp {
+		t.insertRange(added)
+	}
 }
 
 // insertRange joins added with the ranges that it meets. It requires mutex.

@@ -64,6 +64,8 @@ type recorder struct {
 	isRecording bool
 	// recordedOp is the last recorded op. A restart or a rollback executes some ops again.
 	recordedOp uint64
+	// excludedOp is the argument of excludeOpsUpTo, or 0.
+	excludedOp uint64
 	// backlog holds the published prepares that are not in pages yet.
 	backlog     []*recordedPrepare
 	backlogCost int
@@ -87,7 +89,7 @@ func newRecorder(options *Options, nextOp uint64) *recorder {
 // BeginApply implements replica.ChangeRecorder.
 func (r *recorder) BeginApply(header *wire.PrepareHeader) {
 	r.mutex.Lock()
-	r.isRecordingPrepare = r.isRecording && header.Op > r.recordedOp
+	r.isRecordingPrepare = r.isRecording && header.Op > max(r.recordedOp, r.excludedOp)
 	if r.isRecordingPrepare {
 		// After a rollback, unrecordedOp can be at or above header.Op.
 		r.unrecordedOp = min(r.unrecordedOp, header.Op-1)
@@ -130,7 +132,7 @@ func (r *recorder) releasePrepare(prepare *recordedPrepare) {
 // PublishChanges implements replica.ChangeRecorder.
 func (r *recorder) PublishChanges(header *wire.PrepareHeader, changes any) {
 	r.mutex.Lock()
-	if prepare, isRecorded := changes.(*recordedPrepare); isRecorded && r.isRecording {
+	if prepare, isRecorded := changes.(*recordedPrepare); isRecorded && r.isRecording && header.Op > r.excludedOp {
 		r.backlog, r.recordedOp = append(r.backlog, prepare), header.Op
 		r.backlogCost += prepareCost + prepare.changes.GetCount()
 	}
@@ -163,6 +165,16 @@ func (r *recorder) LimitChanges(head *wire.PrepareHeader, digest uint64) {
 	if progress != nil {
 		close(progress)
 	}
+}
+
+// excludeOpsUpTo keeps an execution or a replay in progress from adding lastOp or an earlier op.
+func (r *recorder) excludeOpsUpTo(lastOp uint64) {
+	r.mutex.Lock()
+	r.excludedOp = lastOp
+	r.mutex.Unlock()
+	r.emptyRanges.mutex.Lock()
+	defer r.emptyRanges.mutex.Unlock()
+	r.emptyRanges.excludedOp = lastOp
 }
 
 // removeChangesFrom removes firstOp and the later ops from memory, so that their next execution is recorded.

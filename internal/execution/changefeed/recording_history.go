@@ -19,21 +19,56 @@ const recordingHistoryFileName = "recording-history"
 func (f *Feed) BeginHistory(id wire.HistoryID, commonOp uint64) error {
 	f.writer.mutex.Lock()
 	defer f.writer.mutex.Unlock()
+	// The retained checkpoints outlast a corrupt latest checkpoint and its log.
+	if err := f.releaseCheckpointsAfter(commonOp); err != nil {
+		return err
+	}
+	if err := f.removeRecordingAfter(commonOp); err != nil {
+		return err
+	}
+	storeRecordingHistory(&f.options, id)
+	return nil
+}
+
+// DiscardUncomparedOps implements replica.ChangeRecorder.
+func (f *Feed) DiscardUncomparedOps(lastOp uint64) error {
+	f.writer.mutex.Lock()
+	defer f.writer.mutex.Unlock()
+	// A log that is the only copy of its ops needs its checkpoints. No replay reads it until a refill has connected it.
+	if !f.options.KeepsDataInLog || f.options.hasArchive() {
+		if err := f.releaseCheckpointsAfter(0); err != nil {
+			return err
+		}
+	}
+	f.excludeOpsUpTo(lastOp)
+	if err := f.removeRecordingAfter(0); err != nil {
+		return err
+	}
+	f.emptyRangeFile.mutex.Lock()
+	defer f.emptyRangeFile.mutex.Unlock()
+	return f.emptyRangeFile.replaceOrRemove(nil)
+}
+
+func (f *Feed) releaseCheckpointsAfter(op uint64) error {
 	checkpoints := f.options.Source.Storage.Checkpoints
-	for _, manifest := range checkpoints.GetRetained() { // These outlast a corrupt latest checkpoint and its log.
-		if manifest.Head.Op > commonOp {
+	for _, manifest := range checkpoints.GetRetained() {
+		if manifest.Head.Op > op {
 			if err := checkpoints.Release(manifest); err != nil {
 				return fmt.Errorf("release the checkpoint at op %d: %w", manifest.Head.Op, err)
 			}
 		}
 	}
+	return nil
+}
+
+// removeRecordingAfter requires writer.mutex.
+func (f *Feed) removeRecordingAfter(commonOp uint64) error {
 	if err := f.files.removeOpsAfter(commonOp); err != nil {
 		return fmt.Errorf("remove the recorded changes after op %d: %w", commonOp, err)
 	}
 	f.removeChangesFrom(commonOp + 1)
 	f.emptyRanges.removeFrom(commonOp + 1) // A replay or an earlier recording can have added later ranges.
 	f.emptyRangeFile.removeLoadedRanges(commonOp + 1)
-	storeRecordingHistory(&f.options, id)
 	return nil
 }
 

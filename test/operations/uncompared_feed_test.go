@@ -1,0 +1,121 @@
+package operations_test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+// hideDirectory moves the directory at path away, which it first creates if necessary.
+func hideDirectory(t *testing.T, path string) (restoreDirectory func()) {
+	require.NoError(t, os.MkdirAll(path, 0o700))
+	require.NoError(t, os.Rename(path, path+"-hidden"))
+	return func() {
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, os.Rename(path+"-hidden", path))
+	}
+}
+
+// rejoinWithLostOps returns a serving replica that had diverged, the offset before the changes that only this replica
+// has committed, and the time after the last of them.
+func (d *deployment) rejoinWithLostOps() (survivor config.NodeID, from client.Offset, lossTime time.Time) {
+	_, from = d.receiveToEnd(client.SubscribeConfig{})
+	ids := d.waitForPrimary()
+	survivor, rolledBack, lagging := ids[0], ids[1], ids[2]
+	d.killNode(rolledBack)
+	restoreMachine := d.snapshotMachine(rolledBack)
+	d.startNode(rolledBack)
+	d.waitUntilHealthy()
+	d.killNode(lagging)
+	d.startLoad().stopAndVerify()
+	lostOp := d.getStatus().Replicas[survivor.Index].Status.Replica.HeadOp
+	d.killNode(rolledBack)
+	d.terminateNode(survivor) // It stores its recording, and completes its archive.
+	lossTime = time.Now()
+
+	restoreMachine()
+	d.startNode(rolledBack)
+	d.startNode(lagging)
+	// The peers keep the view starts that an absent replica needs, so it runs with another disk meanwhile.
+	d.waitForPrimary()
+	divergedDisk := d.copyDataDirectory(survivor)
+	d.loseMachine(survivor)
+	restoreStore := hideDirectory(d.t, d.getMachineStore(survivor))
+	d.startAndWaitUntilVerified(survivor)
+	d.newSeatCycler().cycleUntil(func() bool {
+		replicas := d.getStatus().Replicas
+		return !slices.ContainsFunc(ids[1:], func(id config.NodeID) bool {
+			return replicas[id.Index].Status == nil || replicas[id.Index].Status.Replica.OldestOp <= lostOp+1
+		})
+	})
+	for range wire.MaxViewStartCount + 5 {
+		d.runCommand(0, "transfer-primary")
+	}
+	d.powerOffMachine(survivor)
+	d.replaceDataDirectory(survivor, divergedDisk)
+	restoreStore()
+	d.startAndWaitUntilVerified(survivor)
+	d.waitForLogText(survivor, "too old to compare")
+	d.waitUntilCommitsAreExecuted()
+	return survivor, from, lossTime
+}
+
+// requireNoLostChange reads from the replica id alone, and reports whether that has reached the end of the feed.
+func (d *deployment) requireNoLostChange(id config.NodeID, from client.Offset, lossTime time.Time) (isComplete bool) {
+	subscription := d.subscribe(client.SubscribeConfig{
+		AdminAddresses: []string{d.cluster.Replicas[id.Index].AdminAddress},
+		From:           from, StopsAtEnd: true, AllowsStaleEnd: true,
+	})
+	defer subscription.Close()
+	for {
+		batch, err := subscription.Receive(d.t.Context())
+		if errors.Is(err, io.EOF) || errors.Is(err, client.ErrOffsetNotRetained) {
+			return errors.Is(err, io.EOF)
+		}
+		require.NoError(d.t, err)
+		for _, change := range batch.Changes {
+			if change.Timestamp < lossTime.UnixNano() {
+				d.t.Fatalf("%s serves the lost change at %s", id, change.Offset)
+			}
+		}
+	}
+}
+
+func TestDivergedReplicaThatIsTooOldToCompareServesNoLostChange(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, "retention_bytes=1MiB")
+	survivor, from, lossTime := d.rejoinWithLostOps()
+	d.requireNoLostChange(survivor, from, lossTime)
+	d.terminateNode(survivor)
+	d.startAndWaitUntilVerified(survivor)
+	d.requireNoLostChange(survivor, from, lossTime)
+}
+
+func TestDivergedReplicaThatIsTooOldToCompareReplacesItsArchivedOps(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, "retention_bytes=1MiB", "archive_directory="+machineStore)
+	survivor, from, lossTime := d.rejoinWithLostOps()
+	waitUntil(t, func() error {
+		if isComplete := d.requireNoLostChange(survivor, from, lossTime); !isComplete {
+			return errors.New("the store is not refilled")
+		}
+		return nil
+	})
+	d.terminateNode(survivor) // A running uploader compares its store with the log only every few minutes.
+	d.startAndWaitUntilVerified(survivor)
+	waitUntil(t, func() error {
+		output, exitCode := runPacklog(t, d.directory, "verify", d.getMachineStore(survivor), expectAnyOpFlag)
+		if exitCode != 0 {
+			return errors.New(output)
+		}
+		return nil
+	})
+}
