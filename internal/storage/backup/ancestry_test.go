@@ -240,3 +240,41 @@ func TestExpectedOpNeedsAHistory(t *testing.T) {
 		require.NoError(t, expected.CheckIsUnambiguous(wire.HistoryID{1}))
 	}
 }
+
+func TestChainOmitsAForkThatItsSiblingHasReplaced(t *testing.T) {
+	root := newRootLog()
+	abandoned, present := root.newFork(t, 1, 10, 10), root.newFork(t, 3, 20, 20)
+	listing := listSyntheticLogs(t, root, abandoned, abandoned.newFork(t, 2, 15, 15), present)
+	chain := FindHistoryChain(t.Context(), listing.GetHistories())
+	if len(chain) != 2 || chain[1].ID != present.id || chain[1].FirstOp != 21 {
+		t.Errorf("the chain is %+v, expected the root and history %s from op 21", chain, present.id)
+	}
+	for _, replaced := range []syntheticLog{root, abandoned} {
+		points, err := FindRestorePoints(t.Context(), listing.GetHistory(replaced.id))
+		if err != nil || len(points) != 1 || points[0].History.ID != present.id {
+			t.Errorf("the points of %s are %+v with error %v, expected only %s", replaced.id, points, err, present.id)
+		}
+	}
+}
+
+func TestChainStartsAfterAPruneWithinTheInheritedOps(t *testing.T) {
+	root := newRootLog()
+	first := root.newFork(t, 1, 10, 10)
+	second := first.newFork(t, 2, 30, 30)
+	for prunedOp, expected := range map[uint64]string{
+		8: "[9 11 31]", 10: "[11 31]", 20: "[21 31]", 30: "[0]", 35: "[0]",
+	} {
+		listing := listSyntheticLogs(t, root.selectOps(4, 10), first.selectOps(11, 24), second.selectOps(25, 40))
+		markers := objectstore.Open(t.TempDir())
+		require.NoError(t, storage.StartMarker{HistoryID: second.id, Op: prunedOp}.CreateFile(markers))
+		_, err := listing.AddStore(markers)
+		require.NoError(t, err)
+		var firstOps []uint64
+		for _, link := range FindHistoryChain(t.Context(), listing.GetHistories()) {
+			firstOps = append(firstOps, link.FirstOp)
+		}
+		if fmt.Sprint(firstOps) != expected {
+			t.Errorf("after a prune up to op %d the links start at %v, expected %s", prunedOp, firstOps, expected)
+		}
+	}
+}

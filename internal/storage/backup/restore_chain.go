@@ -18,9 +18,9 @@ type ChainLink struct {
 }
 
 // FindHistoryChain orders histories so that each is a restore or a fork of the one before it, and omits those before a
-// prune and the forks that a restore has undone. It returns nil unless all of them form one such chain.
+// prune and the forks that a restore or another fork has undone. It returns nil unless all of them form one such chain.
 func FindHistoryChain(ctx context.Context, histories []*archive.History) (chain []ChainLink) {
-	histories = sortByDescent(histories)
+	histories = omitAbandonedForks(ctx, sortByDescent(histories))
 	for index, history := range histories {
 		link := ChainLink{History: history}
 		if index == 0 {
@@ -34,10 +34,13 @@ func FindHistoryChain(ctx context.Context, histories []*archive.History) (chain 
 			if !isFound || point.isLogged && !isAncestor {
 				return nil
 			}
-			if link.FirstOp = point.LastOp + 1; history.FindPrunedOp() > point.LastOp {
+			prunedOp := history.FindPrunedOp()
+			if link.FirstOp = point.LastOp + 1; prunedOp >= max(point.LastOp, 1) {
 				chain, link.FirstOp = nil, 0
 			} else if history.ID.GetForkNumber() == 0 { // A successor of version 0.4 has renamed the inherited ops.
 				chain, link.FirstOp = chain[:len(chain)-1], chain[len(chain)-1].FirstOp
+			} else {
+				chain = omitPrunedOps(chain, prunedOp)
 			}
 			chain = append(chain, link)
 			continue
@@ -56,6 +59,39 @@ func FindHistoryChain(ctx context.Context, histories []*archive.History) (chain 
 		chain = append(chain, link)
 	}
 	return chain
+}
+
+// omitPrunedOps takes the prune of a fork that ends within the ops of chain, whose files it has left in the store.
+func omitPrunedOps(chain []ChainLink, prunedOp uint64) []ChainLink {
+	for index, link := range slices.Backward(chain) {
+		if link.FirstOp > prunedOp+1 {
+			continue
+		} else if prunedOp > link.FindPrunedOp() {
+			chain = chain[index:]
+			chain[0].FirstOp = prunedOp + 1
+		}
+		break
+	}
+	return chain
+}
+
+// omitAbandonedForks returns histories without each fork that the latest fork of its root has replaced and does not
+// continue, according to its catalog.
+func omitAbandonedForks(ctx context.Context, histories []*archive.History) []*archive.History {
+	return slices.DeleteFunc(slices.Clone(histories), func(h *archive.History) bool {
+		latest := h
+		for _, other := range histories {
+			if other.ID.GetForkNumber() > 0 && other.ID.IsSuccessorOf(latest.ID) {
+				latest = other
+			}
+		}
+		if _, isAncestor := latest.ReadAncestry(ctx).FindFork(h.ID); isAncestor || latest == h ||
+			h.ID.GetForkNumber() == 0 {
+			return false
+		}
+		point, _ := findForkPoint(ctx, latest, h)
+		return point.isLogged
+	})
 }
 
 // sortByDescent orders histories by the first op of the bootstrap or the restore from which each descends, and then
@@ -93,7 +129,7 @@ type RestorePoint struct {
 // the archive does not show at which op. A prune can delete that evidence.
 func FindRestorePoints(ctx context.Context, h *archive.History) (points []RestorePoint, err error) {
 	histories, joined := sortByDescent(h.Listing.GetHistories()), h.AddRelatedFiles(ctx)
-	for _, other := range histories {
+	for _, other := range omitAbandonedForks(ctx, histories) {
 		if archive.FindHistory(archive.FindHistoryWithPredecessors(histories, h.ID), other.ID) != nil {
 			continue
 		}
