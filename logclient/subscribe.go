@@ -361,7 +361,7 @@ func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 			isLost = !s.monitor.hasFork()
 		}
 		isLost = isLost || s.monitor.hasReplacedHistory()
-		if hasMoved := s.followFork(); hasMoved {
+		if hasMoved := s.followFork() || s.followComparedFork(ctx); hasMoved {
 			lastServedTime, hasAdvanced = time.Now(), true
 		}
 		if hasAdvanced {

@@ -61,10 +61,21 @@ func (s *Subscription[C]) followFork() (hasMoved bool) {
 	if !isOffsetInherited(position, m.listForks(m.successor)) {
 		return false
 	}
-	m.historyID.Store(m.successor.HistoryID)
-	m.forks.Store(new(m.successor.Forks))
-	m.successor, m.isHistoryReplaced = nil, false
+	m.enterFork(m.successor)
 	return true
+}
+
+// enterFork requires mutex.
+func (m *replicaMonitor) enterFork(status *changestream.Status) {
+	m.historyID.Store(status.HistoryID)
+	m.forks.Store(new(status.Forks))
+	m.successor, m.isHistoryReplaced = nil, false
+}
+
+func (m *replicaMonitor) getSuccessor() *changestream.Status {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.successor
 }
 
 func (m *replicaMonitor) hasFork() bool {

@@ -44,6 +44,9 @@ func (m *replicaMonitor) checkHistory(status *changestream.Status) error {
 		isOffsetInherited(m.from, slices.Concat(status.Forks, status.Lineage))):
 		return nil
 	case isForked:
+		if compared := m.comparison.Load(); compared != nil && compared.ownID == ownID && compared.forkID == historyID {
+			fork.LastOp = compared.lastEqualOp
+		}
 		return fmt.Errorf("%w: a forced quorum has abandoned the offsets of history %s after op %d; the changes "+
 			"after that op, which may differ, start at offset %s", ErrOffsetNotRetained, fork.ID, fork.LastOp,
 			Offset{Cluster: [4]byte(historyID[:]), Op: fork.LastOp + 1})

@@ -78,6 +78,8 @@ type replicaMonitor struct {
 	clusterID wire.ClusterID
 	historyID atomic.Pointer[wire.HistoryID]
 	forks     atomic.Pointer[[]changestream.EarlierHistory]
+	// comparison is the last result of followComparedFork, or nil.
+	comparison atomic.Pointer[forkComparison]
 	// lineage is that of historyID. It is nil until a replica has reported one.
 	lineage atomic.Pointer[changestream.Lineage]
 	// from, if not zero, restricts the first poll to the replicas with its history.

@@ -38,6 +38,8 @@ type blockReader[C any] struct {
 	lastOp       uint64 // Of the last block.
 	// spareBuffers receives the Changes of released batches.
 	spareBuffers chan []C
+	// recentBlocks outlasts each stream, and omits snapshots.
+	recentBlocks recentBlocks
 }
 
 func (r *blockReader[C]) startStream(input io.Reader, clusterID wire.ClusterID, from Offset, startsWithSnapshot bool) {
@@ -115,26 +117,38 @@ func (r *blockReader[C]) waitForBlocks() (blockCount, changeCount int, err error
 	}
 }
 
-// readBlock appends the changes of the first buffered block to changes, which has the capacity for them.
-func (r *blockReader[C]) readBlock(changes []C) ([]C, error) {
+// decodeBlock consumes the first buffered block, which must be the expected one. finishBlock follows it.
+func (r *blockReader[C]) decodeBlock() (changestream.Header, blockIdentity, error) {
 	data, _ := r.input.Peek(r.input.Buffered()) // It cannot fail.
 	header, err := r.decoder.Decode(data)
 	if err != nil {
-		return nil, err
+		return header, blockIdentity{}, err
 	}
+	identity := newBlockIdentity(&header, data)
 	_, _ = r.input.Discard(header.Size) // These bytes are buffered.
 	if r.expected.Op == 0 {
 		r.expected.Op = header.Op
 	}
 	if header.ClusterID != r.clusterID || header.Op != r.expected.Op || header.FirstIndex != r.expected.Index ||
 		header.IsSnapshot != r.isInSnapshot {
-		return nil, fmt.Errorf("the stream has op %d, index %d of cluster %s, expected %s",
+		return header, identity, fmt.Errorf("the stream has op %d, index %d of cluster %s, expected %s",
 			header.Op, header.FirstIndex, header.ClusterID, r.expected)
+	}
+	return header, identity, nil
+}
+
+// readBlock appends the changes of the first buffered block to changes, which has the capacity for them.
+func (r *blockReader[C]) readBlock(changes []C) ([]C, error) {
+	header, identity, err := r.decodeBlock()
+	if err != nil {
+		return nil, err
 	}
 	offset := r.getPosition()
 	skippedCount := int(offset.Index - r.expected.Index)
 	if r.isInSnapshot {
 		offset = r.getSnapshotOffset()
+	} else {
+		r.recentBlocks.addBlock(identity)
 	}
 	records, results := r.decoder.GetRecords(), sliceview.Convert[Result](r.decoder.GetResults())
 	if !header.HasResults {
@@ -153,11 +167,15 @@ func (r *blockReader[C]) readBlock(changes []C) ([]C, error) {
 		}
 		records, results = records[1:], results[1:]
 	}
+	r.finishBlock(&header)
+	return changes, nil
+}
+
+func (r *blockReader[C]) finishBlock(header *changestream.Header) {
 	r.lastOp = header.Op
 	r.expected.Index += uint32(header.ChangeCount)
 	if header.IsLast {
 		r.expected.Op, r.expected.Index, r.isInSnapshot = header.Op+1, 0, false
 		r.expected.Cluster = r.findOffsetPrefix(r.expected.Op)
 	}
-	return changes, nil
 }

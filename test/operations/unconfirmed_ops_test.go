@@ -16,12 +16,16 @@ import (
 func crashOnlyBackupUnderLoad(t *testing.T) (*deployment, *load, []config.NodeID) {
 	d := deployCluster(t, 3, 0)
 	load := d.startLoad()
+	return d, load, d.crashOnlyBackup(load)
+}
+
+func (d *deployment) crashOnlyBackup(load *load) []config.NodeID {
 	ids := d.waitForPrimary()
 	d.terminateNode(ids[2])
 	load.waitForProgress()
 	d.powerOffMachine(ids[1])
 	load.isStopping.Store(true)
-	return d, load, ids
+	return ids
 }
 
 func (d *deployment) loseMachine(id config.NodeID) {

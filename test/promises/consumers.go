@@ -88,6 +88,7 @@ func (w *workload) followFeed(ctx context.Context, from client.Offset) {
 		target := w.endpoints.Load()
 		err := w.receiveBatches(ctx, w.getSubscribeConfig(allReplicas, from, client.StartOldest),
 			func(batch feedBatch) bool {
+				previous := from
 				from, hasLogged = batch.NextOffset, false
 				w.updateRecord(func(history *record) {
 					history.Feed, history.FeedEnd = append(history.Feed, batch.Changes...), from
@@ -97,9 +98,12 @@ func (w *workload) followFeed(ctx context.Context, from client.Offset) {
 					}
 				})
 				receivedCount += batch.entryCount
+				w.relabelInheritedChanges(ctx, previous.Cluster, from.Cluster)
 				return w.endpoints.Load() == target
 			})
+		previous := from
 		w.rewindFeed(err, &from, &receivedCount)
+		w.relabelInheritedChanges(ctx, previous.Cluster, from.Cluster)
 		if err != nil && ctx.Err() == nil && !hasLogged {
 			log.Printf("the subscription ended at %s and is resumed: %v", from, err)
 			hasLogged = true

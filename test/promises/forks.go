@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -221,6 +222,38 @@ func (w *workload) rewindFeed(err error, from *client.Offset, receivedCount *uin
 		history.RewindCount++
 	})
 	*from = resumed
+}
+
+// relabelInheritedChanges follows the step of the consumer from the history previous to next. The changes that it has
+// kept beyond the fork get their present offsets, so that the later reads of the fork must have exactly those.
+func (w *workload) relabelInheritedChanges(ctx context.Context, previous, next historyPrefix) {
+	if previous == next {
+		return
+	}
+	config := w.getSubscribeConfig(allReplicas, client.Offset{}, client.StartOldest)
+	present, err := logclient.FetchHistory(ctx, config)
+	for err != nil && sleepFor(ctx, 50*time.Millisecond) {
+		present, err = logclient.FetchHistory(ctx, config)
+	}
+	slices.SortFunc(present.Earlier, func(a, b logclient.EarlierHistory) int { return cmp.Compare(a.LastOp, b.LastOp) })
+	isPrevious := func(earlier logclient.EarlierHistory) bool { return historyPrefix(earlier.ID[:]) == previous }
+	index := slices.IndexFunc(present.Earlier, isPrevious)
+	if index < 0 {
+		return
+	}
+	w.updateRecord(func(history *record) {
+		kept := history.Feed[findOffsetIndex(history.Feed, client.Offset{Op: present.Earlier[index].LastOp + 1}):]
+		for position := range kept {
+			if offset := &kept[position].Offset; offset.Cluster == previous {
+				offset.Cluster = historyPrefix(present.ID[:])
+				for _, earlier := range slices.Backward(present.Earlier) {
+					if offset.Op <= earlier.LastOp {
+						offset.Cluster = historyPrefix(earlier.ID[:])
+					}
+				}
+			}
+		}
+	})
 }
 
 // forceQuorumOfIntactDisks reboots every machine, of which a minority does not return. No request may be lost.

@@ -178,6 +178,9 @@ func ParseHeader(data []byte) (Header, error) {
 	return header, nil
 }
 
+// GetChecksum returns the checksum in the header of block.
+func GetChecksum(block []byte) uint64 { return binary.LittleEndian.Uint64(block) }
+
 // ParseBlock is ParseHeader for a whole block, and verifies its checksum.
 func ParseBlock(data []byte) (Header, error) {
 	header, err := ParseHeader(data)
@@ -186,7 +189,7 @@ func ParseBlock(data []byte) (Header, error) {
 		return Header{}, err
 	case header.Size > len(data):
 		return Header{}, fmt.Errorf("change block of op %d has %d of its %d bytes", header.Op, len(data), header.Size)
-	case xxh3.Hash(data[checksumSize:header.Size]) != binary.LittleEndian.Uint64(data):
+	case xxh3.Hash(data[checksumSize:header.Size]) != GetChecksum(data):
 		return Header{}, fmt.Errorf("change block of op %d has a wrong checksum", header.Op)
 	}
 	return header, nil

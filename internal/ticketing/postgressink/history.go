@@ -82,6 +82,36 @@ func isInherited(history logclient.History, offset client.Offset) bool {
 		(offset.Op <= earlier.LastOp || offset.Op == earlier.LastOp+1 && offset.Index == 0)
 }
 
+// relabelInheritedChanges precedes the step of the position to nextOffset. A subscription can follow a fork from beyond
+// its LastOp, if the fork has the same changes. Under their earlier history, those would count as lost at the next one.
+func (d *database) relabelInheritedChanges(
+	ctx context.Context, history logclient.History, nextOffset client.Offset,
+) error {
+	if d.position.nextOffset.Cluster == nextOffset.Cluster {
+		return nil
+	}
+	left, _ := findEarlierHistory(history, d.position.nextOffset)
+	for _, earlier := range history.Earlier {
+		if earlier.LastOp < left.LastOp || earlier.LastOp >= nextOffset.Op ||
+			!wire.HistoryID(history.ID).IsRelatedFork(earlier.ID) {
+			continue
+		}
+		// A published table without a replica identity refuses even an update of no row.
+		const condition = " WHERE history = $1 AND op > $2"
+		name, exists := formatHistory(earlier.ID), false
+		err := d.connection.QueryRow(ctx, d.expandSchema("SELECT EXISTS (SELECT FROM $schema.changes"+condition+")"),
+			name, earlier.LastOp).Scan(&exists)
+		if exists {
+			err = d.execute(ctx, "UPDATE $schema.changes SET history = $3"+condition, name, earlier.LastOp,
+				hex.EncodeToString(nextOffset.Cluster[:]))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // fillKeptHistories fills the view lost_changes for history. It locks the table sink until the end of the transaction.
 func (d *database) fillKeptHistories(ctx context.Context, history logclient.History) error {
 	names, lastOps := []string{formatHistory(history.ID)}, []int64{math.MaxInt64}

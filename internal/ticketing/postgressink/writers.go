@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/logclient"
 )
 
@@ -57,13 +56,13 @@ func (s *sink) storeChanges(ctx context.Context, subscription *client.Subscripti
 		}
 		w.position = s.position
 		s.position.nextOffset, s.position.historyID = w.nextOffset, history.ID
-		historyID := history.ID
+		chunkHistory := history
 		previousCommitted, committed := lastCommitted, make(chan struct{})
 		lastCommitted = committed
 		group.Go(func() error {
 			defer func() { idleWriters <- w }()
 			startTime := time.Now()
-			if err := w.storeChunk(groupContext, historyID, previousCommitted); err != nil {
+			if err := w.storeChunk(groupContext, chunkHistory, previousCommitted); err != nil {
 				return err
 			}
 			w.duration = time.Since(startTime)
@@ -98,22 +97,21 @@ func hasOffset(history logclient.History, offset client.Offset) bool {
 }
 
 // storeChunk commits after previousCommitted is closed. That is nil for the first chunk of a subscription.
-func (w *writer) storeChunk(ctx context.Context, historyID wire.HistoryID, previousCommitted <-chan struct{}) error {
+func (w *writer) storeChunk(ctx context.Context, history logclient.History, previousCommitted <-chan struct{}) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	return w.runTransaction(ctx, shortTransaction, func(next *position) error {
-		next.nextOffset, next.historyID = w.nextOffset, historyID
+		next.nextOffset, next.historyID = w.nextOffset, history.ID
 		if err := w.copyRows(ctx, "changes", w.rows); err != nil {
 			return err
 		}
-		if previousCommitted == nil {
-			return nil
+		if previousCommitted != nil {
+			select {
+			case <-previousCommitted:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
-		select {
-		case <-previousCommitted:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return w.relabelInheritedChanges(ctx, history, w.nextOffset)
 	})
 }
