@@ -1,14 +1,9 @@
 package vsr
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
-)
+import "testing"
 
 // The peers send only to the original process, so the duplicate never recovers.
-func TestKnownBugDuplicateProcessCausesViewChanges(t *testing.T) {
+func TestDuplicateProcessCausesNoViewChange(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.nodes[2].kill()
 	duplicate := &testNode{cluster: c, index: 0, disk: c.nodes[0].disk.clone()}
@@ -18,9 +13,7 @@ func TestKnownBugDuplicateProcessCausesViewChanges(t *testing.T) {
 		duplicate.ProcessPendingWork()
 		c.advance(1)
 	}
-	var violation error
 	if primary := c.waitForPrimary(); primary.view != 1 {
-		violation = fmt.Errorf("view = %d, expected 1", primary.view)
+		t.Errorf("view = %d, expected 1", primary.view)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -133,14 +133,15 @@ func (r *Replica) revokeVerification() {
 	}
 }
 
-// isDelayedClaim reports whether message has an unrecorded claim that was sent before the last message of the
-// sender's live, verified process. The claim of a killed process can exceed that of its successor, and would fence it.
-// Ignoring a message is safe, and a real replacement repeats its claim with a later echo.
+// isDelayedClaim reports whether message is from an unverified process, and has an earlier echo than the last message
+// of the sender's live, verified process. The claim of a killed process can exceed that of its successor, and would
+// fence it. A duplicate that no peer addresses would overwrite peer.state, and cause view changes.
+// Ignoring a message is safe, and a real replacement repeats it with a later echo.
 func (r *Replica) isDelayedClaim(message *wire.PeerMessage) bool {
-	sender := int(message.Sender)
-	if message.Status != wire.StatusRecovering || message.Generations[sender] <= r.metadata.Generations[sender] {
+	if message.Status != wire.StatusRecovering {
 		return false
 	}
+	sender := int(message.Sender)
 	current := &r.peers[sender].state
 	if current.Incarnation == message.Incarnation {
 		return false
