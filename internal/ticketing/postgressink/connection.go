@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 const (
@@ -24,6 +25,7 @@ func parseDatabaseURL(url string) (*pgx.ConnConfig, error) {
 	}
 	config.RuntimeParams["client_encoding"] = "UTF8"
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, defaultConnectTimeout)
+	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite // Skips the standbys among the hosts.
 	// A pooler may give each transaction another connection, which lacks a prepared statement or has it already.
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec
 	config.Tracer = statementDeadline{writeTimeout}

@@ -35,6 +35,18 @@ func TestSilentFirstHostLeavesTimeForTheSecond(t *testing.T) {
 	openDatabase(t, "user=test dbname=postgres sslmode=disable host=127.0.0.1,"+directory+" port="+port+",5432", "")
 }
 
+// After a switchover, the first host of the URL is a standby.
+func TestReadOnlyFirstHostIsSkipped(t *testing.T) {
+	t.Parallel()
+	standby, primary := pgtest.StartServer(t), pgtest.StartServer(t)
+	const statement = "ALTER DATABASE postgres SET default_transaction_read_only = on"
+	require.NoError(t, openDatabase(t, standby.URL, "").execute(t.Context(), statement))
+	_, primaryDirectory, _ := strings.Cut(primary.URL, "host=")
+	_, standbyDirectory, _ := strings.Cut(standby.URL, "host=")
+	url := "user=test dbname=postgres sslmode=disable host=" + standbyDirectory + "," + primaryDirectory
+	require.NoError(t, openDatabase(t, url, "first").claimSchema(t.Context()))
+}
+
 // A statement waits as a commit does without its synchronous standby.
 func TestEveryStatementHasADeadline(t *testing.T) {
 	t.Parallel()
