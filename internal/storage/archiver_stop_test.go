@@ -108,3 +108,19 @@ func TestPrunedOpsAreNotArchivedAgain(t *testing.T) {
 		t.Fatalf("the archive has %v, expected ops 4 to 5", ranges)
 	}
 }
+
+// The marker has come with a pruned copy of the store.
+func TestOpsBeforeAMarkerThatTheCurrentCatalogLacksAreArchived(t *testing.T) {
+	for firstOp := uint64(1); firstOp <= 4; firstOp++ {
+		archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+		require.NoError(t, StartMarker{testHistoryID, 3}.CreateFile(objectstore.NewDirectory(archive)))
+		storage := openArchivedStorage(t, archive, false)
+		commitAndArchive(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 5))
+		storage.Log.SetCatalog(&catalog.Catalog{FirstOp: firstOp}, true)
+		storage.Log.FlushArchive()
+		expected := []catalog.OpRange{{FirstOp: firstOp, LastOp: 5}}
+		if ranges := listArchivedRanges(t, archive); !slices.Equal(ranges, expected) {
+			t.Errorf("the archive has %v, expected %v", ranges, expected)
+		}
+	}
+}

@@ -104,7 +104,7 @@ func (u *uploader) confirmListedRanges() {
 		u.confirmationTime = time.Now()
 	}
 	l.mutex.Lock()
-	u.confirmedRanges = append(slices.Clip(u.listedRanges), catalog.OpRange{FirstOp: 0, LastOp: u.startOp})
+	u.confirmedRanges = append(slices.Clip(u.listedRanges), catalog.OpRange{FirstOp: 0, LastOp: u.prunedOp})
 	l.mutex.Unlock()
 	l.wakeMaintenance()
 }

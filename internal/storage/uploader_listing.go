@@ -21,6 +21,8 @@ type storeListing struct {
 	// newestObjectName is that of the last upload since the store was opened, by any replica, or "".
 	newestObjectName string
 	storeScan
+	// prunedOp is the result of findPrunedOp that uploader.ranges includes.
+	prunedOp uint64
 	// scanResult is nil unless a listing is in progress. addedRanges have been uploaded since it began.
 	scanResult  chan scanResult
 	addedRanges []catalog.OpRange
@@ -106,6 +108,9 @@ func (u *uploader) refreshListing() error {
 			u.planCompaction(result.groups)
 		}
 	default:
+		if u.findPrunedOp() < u.prunedOp {
+			return u.listFiles()
+		}
 		if u.comparedOp < u.listedOp && u.archivedOp < u.listedOp {
 			if err := u.compareWithLog(u.log); err != nil {
 				return err
@@ -150,9 +155,22 @@ func (u *uploader) listFiles() error {
 	return nil
 }
 
+// findPrunedOp returns the op up to which the listed marker stands in for files. A marker may have come with a pruned
+// copy of the store, so it covers no required op of the log, unless the catalog may be too old to have its prune.
+func (u *uploader) findPrunedOp() uint64 {
+	l := u.log
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.view.isCurrent || l.committedOp < u.listedOp {
+		return u.startOp
+	}
+	return min(u.startOp, max(l.view.catalog.GetMaxPrunedOp(), l.findOldestOp()-1))
+}
+
 // acceptListedRanges sets ranges to known and the listed ops that the log has committed.
 func (u *uploader) acceptListedRanges(known []catalog.OpRange) {
-	known, archivedOp := slices.Clone(known), u.startOp
+	u.prunedOp = u.findPrunedOp()
+	known, archivedOp := slices.Clone(known), u.prunedOp
 	if u.isListed {
 		archivedOp = max(archivedOp, u.archivedOp)
 	}
@@ -162,8 +180,8 @@ func (u *uploader) acceptListedRanges(known []catalog.OpRange) {
 			known, archivedOp = append(known, ops), max(archivedOp, ops.LastOp)
 		}
 	}
-	if u.startOp > 0 {
-		known = append(known, catalog.OpRange{FirstOp: 1, LastOp: u.startOp})
+	if u.prunedOp > 0 {
+		known = append(known, catalog.OpRange{FirstOp: 1, LastOp: u.prunedOp})
 	}
 	u.setRanges(known, archivedOp)
 }

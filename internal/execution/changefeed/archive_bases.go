@@ -32,6 +32,9 @@ func (a *feedArchive) getOwnStore(index int) ownStore {
 // findMissingBases is findUnarchivedBases for one store.
 func (a *feedArchive) findMissingBases(own ownStore) (manifests []*storage.Manifest) {
 	checkpoints := a.options.Source.Storage.Checkpoints
+	if committed, isCurrent := a.options.Source.Storage.Log.GetCatalog(); isCurrent { // It may be a copy's marker.
+		own.startOp = min(own.startOp, committed.GetMaxPrunedOp())
+	}
 	if own.ranges == nil { // An unlisted store may hold any op and no base.
 		own.ranges = []catalog.OpRange{newOpenRange(1)}
 	}
@@ -50,8 +53,32 @@ func (a *feedArchive) findMissingBases(own ownStore) (manifests []*storage.Manif
 func (a *feedArchive) archiveBases(ctx context.Context, latest *storage.Manifest) (err error) {
 	for index, store := range a.options.Source.Storage.Log.GetArchiveStores() {
 		if !store.ID.IsZero() && a.getOwnStore(index).ranges != nil {
-			err = errors.Join(err, a.uploadBases(ctx, index, latest, store.IsUploader))
+			err = errors.Join(err, a.uploadBases(ctx, index, latest, store.IsUploader), a.markPrunedStart(index))
 		}
+	}
+	return err
+}
+
+// markPrunedStart gives a store that began after a prune the marker of its oldest base. The catalog of an earlier
+// backup lacks that prune, so only the marker explains the absent ops to its readers.
+func (a *feedArchive) markPrunedStart(storeIndex int) error {
+	listing, store := a.getListing(), a.options.Archives[storeIndex]
+	bases := listing.own[storeIndex].stored.findBases(listing.committed.GetFirstOp())
+	if len(bases) == 0 || bases[0].archived == nil {
+		return nil
+	}
+	marker := storage.StartMarker{HistoryID: bases[0].archived.HistoryID, Op: bases[0].op}
+	isPresent := listing.objects.GetHistory(marker.HistoryID).SelectStore(store.String()).StartOp >= marker.Op
+	if isPresent || listing.own[storeIndex].stored.ranges[0].FirstOp == 1 {
+		return nil
+	}
+	own := a.options.Source.Storage.Log.GetArchiveStores()[storeIndex]
+	err := storage.CheckStore(store, catalog.Store{Location: own.Location, ID: own.ID})
+	if err == nil {
+		err = marker.CreateFile(store)
+	}
+	if err == nil {
+		_, err = a.list()
 	}
 	return err
 }

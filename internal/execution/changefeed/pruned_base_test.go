@@ -1,9 +1,11 @@
 package changefeed
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -18,5 +20,23 @@ func TestPrunedBaseIsNotArchivedAgain(t *testing.T) {
 	checkpoints, err := storage.ListArchivedCheckpoints(f.getStore())
 	if err != nil || len(checkpoints) == 0 || checkpoints[0].Op < startOp {
 		t.Fatalf("the archive has checkpoints %v and error %v, expected some from op %d on", checkpoints, err, startOp)
+	}
+}
+
+func TestStoreWithoutTheMarkerOfALoggedPruneGetsIt(t *testing.T) {
+	f := newCatalogFixture(t)
+	op := f.pruneFiles()
+	marker := storage.StartMarker{HistoryID: f.Source.Storage.GetHistoryID(), Op: op}
+	require.NoError(t, f.archive.Remove(marker.GetName()))
+	hasMarker := func() bool {
+		names, err := f.archive.List()
+		require.NoError(t, err)
+		return slices.Contains(names, marker.GetName())
+	}
+	if f.commitDueEdits(); hasMarker() {
+		t.Fatal("the store has a marker, although the catalog has no prune")
+	}
+	if f.commitEdit(catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: op + 1}}); !hasMarker() {
+		t.Fatalf("the store lacks %s", marker.GetName())
 	}
 }

@@ -66,6 +66,9 @@ func NewForkedHistory(fork wire.Fork) History {
 	return History{ID: fork.ParentID, LastOp: fork.Common.Op, LastChecksum: fork.Common.Checksum}
 }
 
+// GetMaxPrunedOp returns the last op that a prune of this cluster may have deleted. Version 0.4 logged none.
+func (c *Catalog) GetMaxPrunedOp() uint64 { return max(c.GetFirstOp()-1, c.UncataloguedOp) }
+
 // GetFirstOp returns the first op that has not been pruned.
 func (c *Catalog) GetFirstOp() uint64 { return max(c.FirstOp, 1) }
 
