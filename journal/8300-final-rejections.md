@@ -10,10 +10,10 @@ confirmation after `release --expired`, or after a cancelled show was opened aga
 **Fix.** From rules version 5, each rejection of a chain with a confirmation and an operation ID is recorded, unless it is malformed, is of another channel, asks for
 a repetition or reports an earlier delivery. The hold epoch is gone. A redelivery runs as a chain that is always rolled back: it gets its present rejection, so a
 caller that has lost the first response still sees `hold_expired`, or else `reservation_ended`. The record's key has the chain's holds with their attempts, so the
-same payment can buy other seats.
+same payment can buy other seats. The first version left no record if a linked lookup broke the chain; the first event with an operation ID now takes it.
 
 **Tests.** `TestPurchaseWhoseHoldWasRejectedNeedsANewAttemptOrOtherSeats`, `TestRejectedConfirmationSellsNothingInAReopenedShow`,
-`TestRestOfAnOrderNeedsANewOperationIDAfterARejection`, `TestRejectedPurchaseAndEarlyReleaseOutlastARestart`, and both models.
+`TestRestOfAnOrderNeedsANewOperationIDAfterARejection`, `TestConfirmationWhoseLinkedLookupFailedStaysRejected`, `TestRejectedPurchaseAndEarlyReleaseOutlastARestart`, and both models.
 `TestOrderWithASuspendedHoldCanOnlyBeReleased` sold the rest under the rejected ID, and now expects the refusal and uses a new one.
 
 **Cost.** A buyer who waits for a seat by repeating a purchase needs a new `attempt`, and the rest of an order a new operation ID. One record per rejected

@@ -82,8 +82,12 @@ func (m *Machine) findRecordedRejection(chain []reservation.Event) int {
 
 // recordRejectedConfirmation records that chain[index] got status. It returns false if the record has no room.
 func (m *Machine) recordRejectedConfirmation(chain []reservation.Event, index int, status reservation.Status) bool {
+	if operation := chain[index].Operation; operation.IsReadOnly() || operation.IsPrivileged() {
+		// It names no reservation, so the first event with an operation ID takes the record.
+		index = max(slices.IndexFunc(chain, func(event reservation.Event) bool { return hasOperationID(&event) }), 0)
+	}
 	identity := m.findRejectionIdentity(chain, index)
-	if identity == nil || !voidsPayment(status) {
+	if identity == nil || !voidsPayment(status) || m.namesOtherChannel(&chain[index]) {
 		return true
 	}
 	owner, use := m.findRecordOwner(&chain[index].ReservationID), useReserve

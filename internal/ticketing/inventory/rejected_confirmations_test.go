@@ -133,3 +133,12 @@ func TestPurchaseWhoseHoldWasRejectedNeedsANewAttemptOrOtherSeats(t *testing.T) 
 		h.expectChain(reservation.StatusOK, nextHold, confirmation)
 	}
 }
+
+func TestConfirmationWhoseLinkedLookupFailedStaysRejected(t *testing.T) {
+	h, seat := newVenue(t, 10), selectSeats(seatedSection, 0, 1)
+	confirmation, lookup := reservation.NewConfirm(seat, alice).WithOperationID(carol), reservation.NewLookupShow(7)
+	h.expectOK(newHold(seat, alice))
+	h.expectChain(reservation.StatusShowNotFound, confirmation, lookup)
+	h.expectOK(reservation.NewCreateShow(7, 0))
+	h.expectChain(reservation.StatusReservationEnded, confirmation, lookup)
+}

@@ -59,6 +59,9 @@ var finalStatuses = []reservation.Status{
 	reservation.StatusNotConfirmed, reservation.StatusExtensionLimitExceeded, reservation.StatusReservationConflict,
 	reservation.StatusCustomerMismatch, reservation.StatusReservationFull, reservation.StatusReservationEnded,
 	reservation.StatusClassMismatch, reservation.StatusShowCancelled, reservation.StatusHoldSuspended,
+	reservation.StatusCapacityInUse, reservation.StatusSectionConflict, reservation.StatusLabelConflict,
+	reservation.StatusShowInUse, reservation.StatusShowConflict, reservation.StatusSaleNotClosed,
+	reservation.StatusShowDeleted,
 }
 
 // recordRejection follows the rollback of the chain that event has broken.
@@ -66,7 +69,13 @@ func (m *Model) recordRejection(event reservation.Event, status reservation.Stat
 	if m.rulesVersion < wire.RulesVersion5 {
 		return
 	}
-	if key := m.describeConfirmation(event); key != (confirmationKey{}) && slices.Contains(finalStatuses, status) {
+	recorded := event
+	if index := slices.IndexFunc(m.chain, hasOperationID); index >= 0 &&
+		(event.Operation.IsReadOnly() || event.Operation.IsPrivileged()) {
+		recorded = m.chain[index]
+	}
+	if key := m.describeConfirmation(recorded); key != (confirmationKey{}) && slices.Contains(finalStatuses, status) &&
+		!m.namesOtherChannel(recorded) {
 		m.rejectedConfirmations[key] = m.now + m.retentionSeconds
 	}
 	if event.Operation == reservation.OperationRelease && !m.hasChainedHold(event) &&
