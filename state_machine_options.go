@@ -130,6 +130,8 @@ type WeightHinter interface {
 type Restorer interface {
 	// FinishRestore may change the state, deterministically, before the new cluster starts. It follows the
 	// BeginPrepare of an op without batches, which has the time and the rules version of the last restored op.
+	// The change feed omits that op. So with [Application.KeepsDataInLog], the restore fails if a [ChangeRecorder] adds
+	// a record in it. Set a flag in an array instead, and make the change in the next prepare.
 	FinishRestore() RestoreReport
 }
 

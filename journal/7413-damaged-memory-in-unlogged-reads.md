@@ -1,7 +1,7 @@
 # 7413: A replica with damaged memory serves wrong unlogged reads (K20, open)
 
-Found by a model-run test of the majority's results ([2115](2115-checked-replays.md)). `TestKnownBugUnloggedReadServesDamagedState`,
-`TestKnownBugCheckpointMissesDamageOfAnUnwrittenChunk` and `TestKnownBugReplayBeforeAGapIsUnchecked` show its parts.
+Found by a model-run test of the majority's results ([2115](2115-checked-replays.md)). `TestKnownBugUnloggedReadServesDamagedState`
+shows it. Its other parts are in [8402](8402-damage-of-an-unwritten-chunk.md) and [8403](8403-second-replay.md).
 
 ## Failed attempts
 
@@ -11,6 +11,4 @@ client holding seats, 3 of 6 seat maps got 503, because each replica had compute
 A working design needs two replicas that compute each read at one agreed op, and list snapshots that both keep under one cursor. It would also make every read depend on the primary while a backup is down. It was not built, so
 this is no proof that no fix exists.
 
-**Withhold the last ops before a gap.** That ended the third test's bug. But no digest will ever cover those ops, so their confirmed changes would be unreadable on every replica with that gap, with intact memory too.
-
-Hashing the unwritten chunks at each checkpoint would only shorten the time for which damage is served, and was not tried.
+**Withhold the last ops before a gap.** That ended the bug of `TestKnownBugReplayBeforeAGapIsUnchecked`. But no digest will ever cover those ops, so their confirmed changes would be unreadable on every replica with that gap, with intact memory too.

@@ -66,11 +66,8 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 	if w.writer.err != nil && !errors.Is(w.writer.err, vfs.ErrNoSpace) || w.IsRewriteOnly && !isRewritten {
 		return w.writer.err
 	}
-	bound := getEncodingBound(len(data))
-	w.buffer = slices.Grow(w.buffer[:0], bound)[:bound]
-	stored := removeZeroRuns(data, w.buffer)
-	change := locatedChunk{Chunk: Chunk{ID: id, Size: uint32(len(data)), StoredSize: uint32(len(stored)),
-		Checksum: wire.ComputeChecksum(stored)}}
+	chunk, stored := w.encodeChunk(id, data)
+	change := locatedChunk{Chunk: chunk}
 	index, ok := w.writer.findInBase(id)
 	isUnchanged := ok && w.writer.base.Chunks[index] == change.Chunk
 	if w.IsRewriteOnly && !isUnchanged {
@@ -85,6 +82,30 @@ func (w *CheckpointWriter) WriteChunk(id uint64, data []byte) error {
 	}
 	w.changes[id] = change
 	return w.writer.err
+}
+
+// encodeChunk returns the stored form of data, which is valid until the next call.
+func (w *CheckpointWriter) encodeChunk(id uint64, data []byte) (chunk Chunk, stored []byte) {
+	bound := getEncodingBound(len(data))
+	w.buffer = slices.Grow(w.buffer[:0], bound)[:bound]
+	stored = removeZeroRuns(data, w.buffer)
+	return Chunk{ID: id, Size: uint32(len(data)), StoredSize: uint32(len(stored)),
+		Checksum: wire.ComputeChecksum(stored)}, stored
+}
+
+// IsStored implements arraystore.StoredChunks for the latest checkpoint.
+func (w *CheckpointWriter) IsStored(id uint64) bool {
+	_, isStored := w.writer.findInBase(id)
+	return isStored
+}
+
+// IsUnchanged implements arraystore.StoredChunks for the latest checkpoint.
+func (w *CheckpointWriter) IsUnchanged(id uint64, data []byte) bool {
+	chunk, stored := w.encodeChunk(id, data)
+	if index, isStored := w.writer.findInBase(id); isStored {
+		return w.writer.base.Chunks[index] == chunk
+	}
+	return len(stored) == 0
 }
 
 // SpreadWrites lowers the rate to what writes byteCount bytes in spreadDuration, because a slower

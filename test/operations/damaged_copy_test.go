@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -9,8 +10,11 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+	"time"
 
+	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/node/credentials"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -111,4 +115,23 @@ func TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease(t *testing.T)
 	}
 	d.runCommand(0, "recover", "--trust-disk")
 	requireText(t, d.waitForResponse(http.StatusOK, "admin", "GET /v1/shows/1/reservations"), customer.String())
+}
+
+func TestReplicaWithDamageOfAnUnwrittenChunkIsOutvoted(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	d.createSeats()
+	customer := reservation.NewID()
+	damaged := customer
+	damaged[9] ^= 1
+	d.holdSeat(0, "--customer", customer.String(), "--hold-timeout", "1h")
+	d.compareStateHashes()
+	backupID := d.waitForPrimary()[1]
+	d.replaceInState(backupID, customer[:], damaged[:])
+	adminClient := admin.NewClient(d.cluster, d.loadCredential(credentials.AdminClientName))
+	defer adminClient.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, _ = adminClient.CompareStateHashes(ctx, []int{0, 1, 2}) // It starts a checkpoint, at which the backup exits.
+	d.waitForLogText(backupID, "a majority of the replicas has another state hash")
 }

@@ -253,7 +253,7 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 	}
 	byteCount := int64(snapshot.GetChunkCount()) * arraystore.DefaultChunkSize
 	writer.SpreadWrites(byteCount, computeRateFactor(byteCount, job.groupCount))
-	err = snapshot.ForEachDirtyChunk(func(id uint64, data []byte) error {
+	writeChunk := func(id uint64, data []byte) error {
 		c.delayCheckpoint(job, writer)
 		if c.isCanceled.Load() {
 			return errCheckpointCanceled
@@ -267,7 +267,14 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 			return err
 		}
 		return nil
-	})
+	}
+	if err = snapshot.ForEachDirtyChunk(writeChunk); err == nil && !job.isRewriteOnly {
+		isAwaited := func() bool { return c.isCanceled.Load() || c.isAwaited.Load() || c.isAwaitedByPeer.Load() }
+		err = snapshot.ForEachDamagedChunk(writer, isAwaited, func(id uint64, data []byte) error {
+			c.logger.Error("a chunk of the state has changed without a write; check this machine's memory", "chunk", id)
+			return writeChunk(id, data)
+		})
+	}
 	if err == nil {
 		job.manifest = writer.FinishChunks()
 	}

@@ -199,11 +199,14 @@ func (c *Cursor) advanceReplay(op uint64) (hasArrived, mustWait bool, err error)
 		if c.replayer.state.Head.Op == op {
 			return true, false, nil
 		}
-		if isApplied, err := c.replayer.applyNext(false); !isApplied || err != nil {
-			return false, true, err
-		}
+		var isApplied bool
 		if c.trialEnd != nil {
-			c.trial.addState(c.replayer.state)
+			isApplied, err = c.applyTrialOp()
+		} else {
+			isApplied, err = c.replayer.applyNext(false)
+		}
+		if !isApplied || err != nil {
+			return false, true, err
 		}
 	}
 	return false, false, nil
@@ -221,22 +224,23 @@ func (c *Cursor) readReplayed(completedOp uint64) (blocks []byte, mustWait bool,
 		}
 	}
 	mustWait, err = c.replayPage(completedOp)
-	if errors.Is(err, storage.ErrNotRetained) && c.replayed.ops.GetLength() > 0 {
-		return c.takeReplayedBlocks(completedOp), false, nil // No digest covers the last ops before a gap.
+	isAtGap := errors.Is(err, storage.ErrNotRetained) && c.replayed.ops.GetLength() > 0
+	if errors.Is(err, errTrialNeeded) {
+		c.restartWithTrial()
+		return nil, false, nil
 	}
-	if err != nil {
+	if err != nil && !isAtGap {
 		return nil, true, err
 	}
 	lastOp, err := c.findDeliverableOp()
 	if err != nil {
 		return nil, false, err
 	}
-	if lastOp < c.nextOp && c.replayed.getSize() > maxUncheckedPageCount*c.feed.options.PageSize {
-		c.stopReplay()
-		c.needsTrial = true
+	if lastOp < c.nextOp && (isAtGap || c.replayed.getSize() > maxUncheckedPageCount*c.feed.options.PageSize) {
+		c.restartWithTrial()
 		return nil, false, nil
 	}
-	return c.takeReplayedBlocks(lastOp), mustWait, nil
+	return c.takeReplayedBlocks(lastOp), mustWait && !isAtGap, nil
 }
 
 // replayPage adds about one page to c.replayed. mustWait says that no op is available.
@@ -251,7 +255,13 @@ func (c *Cursor) replayPage(completedOp uint64) (mustWait bool, err error) {
 		if err := c.trial.checkState(c.replayer.state); err != nil {
 			return true, err
 		}
+		if head.Op > c.checkedOp && c.feed.lacksChangeDigest(head) {
+			return false, errTrialNeeded
+		}
 		c.queueReplayedOp()
+		if err := c.checkReplayedChanges(); err != nil {
+			return true, err
+		}
 		if len(c.replayer.unapplied) == 0 {
 			break // The ops so far are delivered even if the next read fails.
 		}

@@ -3,6 +3,8 @@ package changefeed
 import (
 	"errors"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -12,6 +14,7 @@ import (
 // A replay delivers no change until it has reproduced a majority's digest of the results at that op or a later one.
 // Ticketing withholds the changes until a later prepare has that digest. Where none has, and in other applications, a
 // trial replay precedes the delivery, which must then repeat the trial's digest after each op.
+// That also covers the last ops before a gap, and the changes before wire.RulesVersion4, which are in no digest.
 // See journal/792-replay-with-other-results.md and journal/2115-checked-replays.md.
 
 // maxUncheckedPageCount bounds the changes that a replay withholds. A prepare's digest is up to 32 MiB of log old.
@@ -20,10 +23,15 @@ const maxUncheckedPageCount = 256
 // maxTrialDigestCount bounds the ops that one trial checks, to 8 MiB of digests.
 const maxTrialDigestCount = 1 << 20
 
+// errTrialNeeded ends a replay at an op whose changes only a trial can check.
+var errTrialNeeded = errors.New("the replay needs a trial")
+
 // trialDigests holds the digests of a trial after firstOp and the following ops.
 type trialDigests struct {
 	firstOp uint64
 	digests []uint64
+	// changeHashes has those of the first ops, as far as lacksChangeDigest.
+	changeHashes []uint64
 }
 
 // addState follows each op of the trial.
@@ -40,6 +48,43 @@ func (t *trialDigests) checkState(state *replay.State) error {
 		return executor.NewResultsChangedError(state.Head.Op)
 	}
 	return nil
+}
+
+// lacksChangeDigest reports whether the digest of the results omits the changes of the prepare with header.
+func (f *Feed) lacksChangeDigest(header *wire.PrepareHeader) bool {
+	return header.RulesVersion.GetLogPart() < wire.RulesVersion4 && f.checksWithoutTrial()
+}
+
+// applyTrialOp is replayer.applyNext during a trial.
+func (c *Cursor) applyTrialOp() (isApplied bool, err error) {
+	state, trial := c.replayer.state, &c.trial
+	isRecording := state.Head.Op+1 == trial.firstOp+uint64(len(trial.changeHashes)) &&
+		len(trial.changeHashes) < maxTrialDigestCount && c.feed.lacksChangeDigest(&state.Head)
+	if isApplied, err = c.replayer.applyNext(isRecording); !isApplied || err != nil {
+		return isApplied, err
+	}
+	trial.addState(state)
+	if isRecording {
+		c.changes = state.Executor.SwapChanges(c.changes)
+		trial.changeHashes = append(trial.changeHashes, xxh3.Hash(c.changes.Records))
+	}
+	return true, nil
+}
+
+// checkReplayedChanges fails if the trial had other changes than c.changes at the head of the replay.
+func (c *Cursor) checkReplayedChanges() error {
+	op := c.replayer.state.Head.Op
+	index := op - c.trial.firstOp
+	if index < uint64(len(c.trial.changeHashes)) && c.trial.changeHashes[index] != xxh3.Hash(c.changes.Records) {
+		return executor.NewResultsChangedError(op)
+	}
+	return nil
+}
+
+// restartWithTrial discards the withheld changes.
+func (c *Cursor) restartWithTrial() {
+	c.stopReplay()
+	c.needsTrial = true
 }
 
 // knownResults identifies the results of the replica's own execution up to op.
@@ -98,11 +143,12 @@ func (f *Feed) checksWithoutTrial() bool {
 // findDeliverableOp returns the last op whose replayed changes may be delivered.
 func (c *Cursor) findDeliverableOp() (uint64, error) {
 	state := c.replayer.state
-	// Ticketing's digest covers its changes only from wire.RulesVersion4 on.
-	if !c.feed.checksWithoutTrial() || state.Head.RulesVersion.GetLogPart() < wire.RulesVersion4 {
+	if !c.feed.checksWithoutTrial() {
 		return state.Head.Op, nil
 	}
 	switch limit := c.feed.getLimitResults(); {
+	case c.feed.lacksChangeDigest(&state.Head):
+		return c.checkedOp, nil
 	case limit.op != state.Head.Op:
 		return max(state.GetReproducedOp(), c.checkedOp), nil
 	case !limit.isReproducedBy(state):
@@ -146,7 +192,8 @@ func (c *Cursor) advanceTrial(op uint64) (mustWait bool, err error) {
 	case !end.isReproducedBy(state):
 		return false, executor.NewResultsChangedError(end.op)
 	}
-	c.checkedOp, c.trialEnd, c.needsTrial = min(state.Head.Op, c.trial.firstOp+maxTrialDigestCount-1), nil, false
+	c.checkedOp, c.trialEnd = min(state.Head.Op, c.trial.firstOp+maxTrialDigestCount-1), nil
+	c.needsTrial = c.checkedOp < state.Head.Op || c.feed.lacksChangeDigest(&state.Head)
 	if state.Head.Op >= c.nextOp {
 		c.stopReplay()
 	}

@@ -73,12 +73,10 @@ func (s *Store) copyExposedChunks() map[uint64][]byte {
 
 // markModifiedChunks skips an unused chunk without a resident page, because reading a sparse array would map all of it.
 func (r *region) markModifiedChunks() {
-	zeroHash, residency, pageSize := xxh3.Hash(make([]byte, r.chunkSize)), r.readResidency(), os.Getpagesize()
+	zeroHash, residency := xxh3.Hash(make([]byte, r.chunkSize)), r.readResidency()
 	for index, previousHash := range r.chunkHashes {
 		if !r.isUsed[index] {
-			firstPage, endPage := index*r.chunkSize/pageSize, roundUp((index+1)*r.chunkSize, pageSize)/pageSize
-			isResident := func(flags byte) bool { return flags&1 != 0 }
-			if residency != nil && !slices.ContainsFunc(residency[firstPage:endPage], isResident) {
+			if residency != nil && !r.hasResidentPage(residency, index) {
 				continue
 			}
 			previousHash = zeroHash
@@ -89,13 +87,28 @@ func (r *region) markModifiedChunks() {
 	}
 }
 
-// readResidency returns the result of mincore, or nil after an error, or if a written page may be in the swap space.
+func (r *region) hasResidentPage(residency []byte, chunkIndex int) bool {
+	pageSize := os.Getpagesize()
+	firstPage, endPage := chunkIndex*r.chunkSize/pageSize, roundUp((chunkIndex+1)*r.chunkSize, pageSize)/pageSize
+	return slices.ContainsFunc(residency[firstPage:endPage], func(flags byte) bool { return flags&1 != 0 })
+}
+
+// readResidency is readResidentPages, but returns nil if a written page may be in the swap space.
 func (r *region) readResidency() []byte {
+	residency := r.readResidentPages()
+	var system unix.Sysinfo_t
+	if unix.Sysinfo(&system) != nil || system.Freeswap != system.Totalswap {
+		return nil
+	}
+	return residency
+}
+
+// readResidentPages returns the result of mincore, or nil after an error.
+func (r *region) readResidentPages() []byte {
 	residency := make([]byte, roundUp(len(r.memory), os.Getpagesize())/os.Getpagesize())
 	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&r.memory[0])), uintptr(len(r.memory)),
 		uintptr(unsafe.Pointer(&residency[0])))
-	var system unix.Sysinfo_t
-	if errno != 0 || unix.Sysinfo(&system) != nil || system.Freeswap != system.Totalswap {
+	if errno != 0 {
 		return nil
 	}
 	return residency

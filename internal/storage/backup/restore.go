@@ -119,8 +119,12 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 		omitsOpsOf(history, result.Backup.Head)
 	options.earlierCatalog = *state.Executor.GetSystemState().GetCatalog()
 	forks := findUnrecordedForks(ctx, history, &options.earlierCatalog)
-	result.Report = state.ApplyRestore(history.ID, forks...)
+	recordCount := state.CountRecords(func() { result.Report = state.ApplyRestore(history.ID, forks...) })
 	omitsEvents := options.AllowsMissingEvents || options.SkipsArchive || !options.Cluster.HasArchive()
+	if recordCount > 0 && !omitsEvents {
+		return nil, fmt.Errorf("the state machine has added %d records in the op of the restore, which a consumer "+
+			"that resumes through it would miss; use a build that defers those changes to the next prepare", recordCount)
+	}
 	if err := state.RecordRestore(application.KeepsDataInLog && omitsEvents); err != nil {
 		return nil, err
 	}
