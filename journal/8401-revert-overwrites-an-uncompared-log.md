@@ -9,3 +9,8 @@ Found by a model-run review of [7501](7501-too-old-to-compare.md), by reading th
 **Test.** `TestUncomparedLogSharesNoSegmentWhileARevertIsPossible`.
 
 **Cost.** During the upgrade, a replica that is too old to compare needs space for a copy of its log, and otherwise waits as in 0.5.
+
+## The newest segment
+
+Once the simulated disk had hard links, `TestInterruptedCatchUpKeepsItsFilesAndRejoins` failed. The log shortens its newest file when it starts another, and the kept
+directory then reported that file as damaged, although it had every op. The newest segment is now always copied.

@@ -85,8 +85,10 @@ func (s *Storage) removeFilesWithPrefix(prefix string) (removedCount int, err er
 }
 
 func (s *Storage) copyDirectory(prefix string, allowsLinks bool) error {
-	for _, number := range s.Log.getSegmentNumbers() {
-		if err := s.keepSegment(number, prefix, allowsLinks); err != nil {
+	numbers := s.Log.getSegmentNumbers()
+	for index, number := range numbers {
+		// The log shortens its newest file when it starts another, which the kept extent would take for damage.
+		if err := s.keepSegment(number, prefix, allowsLinks && index < len(numbers)-1); err != nil {
 			return err
 		}
 	}
