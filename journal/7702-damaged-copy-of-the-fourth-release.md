@@ -17,6 +17,6 @@ could serve before the intact replica had started. The mark ends when a majority
 
 In the case above no replica is outvoted, and `status` reports no agreeing majority. A forced quorum with the intact disk then serves the right customer.
 
-**Test.** `TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease`, on real processes.
+**Test.** `TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease`, on real processes. `TestConfirmedCopyCompletesAMajorityUnderRulesVersion3` covers the end of the mark.
 
 **Cost.** Before rules version 4, a source and its copy wait for the third voter. Version 0.5 still ignores the mark.

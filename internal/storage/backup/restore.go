@@ -123,7 +123,7 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	omitsEvents := options.AllowsMissingEvents || options.SkipsArchive || !options.Cluster.HasArchive()
 	if recordCount > 0 && !omitsEvents {
 		return nil, fmt.Errorf("the state machine has added %d records in the op of the restore, which a consumer "+
-			"that resumes through it would miss; use a build that defers those changes to the next prepare", recordCount)
+			"that resumes through it would miss; use a build that defers them to the next prepare", recordCount)
 	}
 	if err := state.RecordRestore(application.KeepsDataInLog && omitsEvents); err != nil {
 		return nil, err
