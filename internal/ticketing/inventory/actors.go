@@ -42,8 +42,10 @@ type actorState struct {
 	reservationActors table[uint32]
 	// ticketHolders has, by ticket index, 1 + the index of the actor that holds the ticket. See countsHeldSeats.
 	ticketHolders table[uint32]
-	// countingActors has, by actor index, the earlier actor of the same name that counts its held seats, or 0.
+	// countingActors has, by actor index, the other actor of the same name that counts its held seats, or 0.
 	countingActors table[uint32]
+	// lastActorsByName has the highest actor index of each name. It is derived from actors; see publishActorName.
+	lastActorsByName map[[multibatch.MaxActorNameSize]byte]uint32
 
 	// The sender of the current request.
 	actorIndex  uint32
@@ -61,6 +63,7 @@ func newActorState(store *statestore.Store, undo *undoLog, s *state, limits *Lim
 		reservationActors: newTable[uint32](factory, len(s.reservationChannels.elements)),
 		ticketHolders:     newTable[uint32](factory, len(s.tickets.elements)),
 		countingActors:    newTable[uint32](factory, actorCount+1),
+		lastActorsByName:  map[[multibatch.MaxActorNameSize]byte]uint32{},
 	}
 }
 
@@ -86,20 +89,10 @@ func (m *Machine) SetActorName(name *[multibatch.MaxActorNameSize]byte) {
 	}
 	if m.actorIndex != 0 && m.actors.entries.get(m.actorIndex).Name != *name {
 		m.actors.entries.mutate(m.actorIndex).Name = *name
+		if otherIndex := m.lastActorsByName[*name]; otherIndex != 0 && m.hasRule(ruleHeldSeatsByName) {
+			*m.countingActors.mutate(m.actorIndex) = m.getCountingActor(otherIndex) // See isCurrentActor.
+		}
 		m.publishActorName(m.actorIndex)
-		if m.hasRule(ruleHeldSeatsByName) {
-			m.inheritHeldSeatCount(name)
-		}
-	}
-}
-
-// inheritHeldSeatCount runs once per actor, when it gets its name. See isCurrentActor.
-func (m *Machine) inheritHeldSeatCount(name *[multibatch.MaxActorNameSize]byte) {
-	for index := m.actorIndex - 1; index != 0; index-- {
-		if m.actors.entries.get(index).Name == *name {
-			*m.countingActors.mutate(m.actorIndex) = m.getCountingActor(index)
-			return
-		}
 	}
 }
 

@@ -218,3 +218,32 @@ func TestSeatsHeldBeforeALimitCountFromRulesVersion5(t *testing.T) {
 		}
 	}
 }
+
+// A scan of the earlier actors would make the first requests of all credentials take quadratic time.
+// The test overwrites a stored name, which only such a scan would read.
+func TestNamingAnActorReadsNoOtherActorsName(t *testing.T) {
+	h := newVenueWithLimits(t, Limits{})
+	nameActor := func(id uint32, name byte) uint32 {
+		h.machine.SetActor(id, &multibatch.ActorLimits{})
+		h.machine.SetActorName(&[multibatch.MaxActorNameSize]byte{name})
+		return h.machine.actorIndex
+	}
+	first, other := nameActor(1, 'a'), nameActor(2, 'b')
+	h.restartMachine()
+	h.machine.actors.entries.mutate(other).Name[0] = 'a'
+	if counting := h.machine.getCountingActor(nameActor(3, 'a')); counting != first {
+		t.Errorf("the counting actor has index %d, expected %d", counting, first)
+	}
+}
+
+func TestActorThatIsNamedLateSharesTheCountOfALaterOne(t *testing.T) {
+	h, name := newVenueWithLimits(t, Limits{}), &[multibatch.MaxActorNameSize]byte{'a'}
+	limits := multibatch.ActorLimits{MaxHeldSeatCount: 2}
+	h.machine.SetActor(1, &limits)
+	h.machine.SetActor(2, &limits)
+	h.machine.SetActorName(name)
+	h.expectStatusAs(testActor{id: 2, limits: limits}, reservation.StatusOK, newOrderLine(0, 2, alice))
+	h.machine.SetActor(1, &limits)
+	h.machine.SetActorName(name)
+	h.expectStatusAs(testActor{id: 1, limits: limits}, reservation.StatusHeldSeatLimitExceeded, newOrderLine(0, 1, bob))
+}

@@ -58,7 +58,9 @@ func (m *Machine) FindNames(op uint64, keys []uint64) []string {
 }
 
 func (m *Machine) publishActorName(actorIndex uint32) {
-	if name := bytes.TrimRight(m.actors.entries.get(actorIndex).Name[:], "\x00"); len(name) != 0 {
+	paddedName := &m.actors.entries.get(actorIndex).Name
+	if name := bytes.TrimRight(paddedName[:], "\x00"); len(name) != 0 {
+		m.lastActorsByName[*paddedName] = max(m.lastActorsByName[*paddedName], actorIndex)
 		m.publishedNames.Store(eventview.MakeNameKey(eventview.NameCredential, 0, actorIndex), string(name))
 	}
 }
@@ -90,6 +92,7 @@ func (m *Machine) publishAllNames() {
 	m.publishedOp.Store(0)
 	m.currentOp = 0
 	m.publishedNames.Clear()
+	clear(m.lastActorsByName)
 	deletedCount := min(*m.deletedNameCount.get(0), uint64(len(m.deletedNames.elements)))
 	for _, deleted := range m.deletedNames.elements[:deletedCount] {
 		m.publishedNames.Store(deleted.Key, deleted.Name.String())
