@@ -136,9 +136,7 @@ func (r *Replica) enterFork(id wire.HistoryID, record *wire.ForkRecord, membersh
 	r.recordInheritedLog(record)
 	r.revokeVerification()
 	r.discardSeal()
-	r.recovery = recoveryState{
-		hasEnteredFork: true, isFounder: record.Founders[r.Index] == r.incarnation, forkTick: r.tick,
-	}
+	r.recovery = recoveryState{hasEnteredFork: true, isFounder: record.Founders[r.Index] == r.incarnation}
 	r.metadata.HistoryID, r.metadata.ForkRecord, r.metadata.SuccessorID = id, *record, wire.HistoryID{}
 	r.metadata.Generations, r.metadata.LostView, r.metadata.LostOp = wire.RecoveryGenerations{}, 0, 0
 	r.metadata.Reservations, r.metadata.HasForkConflict = wire.RecoveryGenerations{}, false

@@ -33,7 +33,7 @@ func (r *Replica) IsServing() bool { return r.IsPrimary() && !r.viewChange.isVot
 // CanPrepare reports whether Prepare may be called.
 func (r *Replica) CanPrepare() bool {
 	if !r.IsServing() || r.log.getUnsyncedBytes() >= r.Limits.UnsyncedBytes || !r.hasLiveMajority() ||
-		r.IsEpochEnding() || !r.hasStandbyLease() {
+		r.IsEpochEnding() {
 		return false
 	}
 	now, _ := r.host.GetTime()

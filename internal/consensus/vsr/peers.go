@@ -83,7 +83,7 @@ func (r *Replica) IsViewCurrent() bool {
 			currentMask |= 1 << index
 		}
 	}
-	return r.membership.HasMajority(currentMask) && r.hasStandbyLease()
+	return r.membership.HasMajority(currentMask)
 }
 
 func (r *Replica) observePeer(index int, state *wire.ReplicaState) {

@@ -27,7 +27,7 @@ func (r *Replica) GetDatedCommit(maxAge time.Duration) (op uint64, commitTime ti
 	majorityTime, hasMajority := r.findMajorityEchoTime(now)
 	commitTime = min(r.peers[r.GetPrimaryIndex()].state.Echoes[r.Index].SendTime,
 		majorityTime+time.Duration(r.Limits.FailureTicks)*TickInterval)
-	return op, commitTime, isRecent && hasMajority && now-commitTime <= maxAge && r.hasStandbyLease()
+	return op, commitTime, isRecent && hasMajority && now-commitTime <= maxAge
 }
 
 // findMajorityEchoTime returns the latest time at which a majority is known not to have left this view.

@@ -25,8 +25,6 @@ type recoveryState struct {
 	// isFounder is set from enterFork until the verification, if this process needs no recovery (fork.go).
 	isFounder      bool
 	hasEnteredFork bool
-	// forkTick is that of enterFork, or 0.
-	forkTick int
 	// hasClaimed says that this process has chosen its entry in metadata.Generations, and knows of no later one.
 	hasClaimed bool
 	// reservedGeneration is the number that this process is about to claim (reservation.go), or 0.
