@@ -66,6 +66,7 @@ type metadataExtension struct {
 	ForkOmissions             wire.ForkOmissions
 	HasForkConflict           bool
 	FirstForkedID             wire.HistoryID
+	ReplacedHead              wire.Position
 }
 
 func encodeMetadata(stored storedMetadata) []byte {
@@ -77,7 +78,7 @@ func encodeMetadata(stored storedMetadata) []byte {
 		SealWitnessMask: uint8(m.Seal.WitnessMask), SealDurable: m.Seal.Durable, ViewStarts: m.ViewStarts,
 		Extension: metadataExtension{
 			Founders: m.ForkRecord.Founders, Forks: m.ForkRecord.Forks, ForkOmissions: m.ForkRecord.Omissions,
-			HasForkConflict: m.HasForkConflict, FirstForkedID: m.FirstForkedID,
+			HasForkConflict: m.HasForkConflict, FirstForkedID: m.FirstForkedID, ReplacedHead: m.ReplacedHead,
 			IdleCommit: m.IdleCommit, SealWitnessMask: uint8(m.Seal.WitnessMask >> 8),
 			SuccessorID: m.SuccessorID, Reservations: m.Reservations, InheritedLogs: m.InheritedLogs,
 			HadWatermarkAtReplacement: m.HadWatermarkAtReplacement,
@@ -124,7 +125,8 @@ func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error
 			Founders: extension.Founders, Forks: extension.Forks, Omissions: extension.ForkOmissions,
 		},
 		HasForkConflict: extension.HasForkConflict, FirstForkedID: extension.FirstForkedID,
-		IdleCommit: extension.IdleCommit, Membership: extension.Membership,
+		ReplacedHead: extension.ReplacedHead,
+		IdleCommit:   extension.IdleCommit, Membership: extension.Membership,
 		InheritedLogs: extension.InheritedLogs, Reservations: extension.Reservations,
 		HadWatermarkAtReplacement: extension.HadWatermarkAtReplacement,
 	}

@@ -210,10 +210,10 @@ func TestEachAcknowledgedHoldIsKeptOrListedAsLost(t *testing.T) {
 	d.runCommand(0, "recover", "--promote-region", "west")
 	d.loadCluster()
 	d.copyFiles(d.cluster.GetNodeIDs()...)
-	for _, id := range east {
+	for index, id := range east { // Started together, they may verify each other before they hear of the fork.
 		d.startNode(id)
+		d.waitUntilFenced(east[:index+1])
 	}
-	d.waitUntilFenced(east)
 	requireText(t, d.runCommand(1, "tail", "--lost"), "only with --no-old-disk")
 	changes := d.runCommand(0, "tail") + d.runCommand(0, "tail", "--lost", "--no-old-disk")
 	for section := range loadClientCount {

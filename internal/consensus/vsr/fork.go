@@ -80,6 +80,9 @@ func (r *Replica) stopVoting() {
 	if r.hasWatermark && r.isHistoryReplaced() {
 		r.metadata.HadWatermarkAtReplacement = true
 	}
+	if durable := r.log.durable.GetPosition(); r.isHistoryReplaced() && r.metadata.ReplacedHead.IsBefore(durable) {
+		r.metadata.ReplacedHead = durable
+	}
 	r.revokeVerification()
 	r.discardSeal()
 	r.recovery.hasClaimed, r.recovery.isFounder = false, false

@@ -13,7 +13,7 @@ import (
 func (r *Replica) recordInheritedLog(record *wire.ForkRecord) {
 	ownLog, earlierLogs, logs := r.getVoterLog(), r.metadata.InheritedLogs, &r.metadata.InheritedLogs
 	clear(logs[:])
-	r.metadata.HadWatermarkAtReplacement = false
+	r.metadata.HadWatermarkAtReplacement, r.metadata.ReplacedHead = false, wire.Position{}
 	index := slices.IndexFunc(record.GetForks(), func(fork wire.Fork) bool {
 		return fork.ParentID == r.metadata.HistoryID
 	})
@@ -34,8 +34,9 @@ func (r *Replica) recordInheritedLog(record *wire.ForkRecord) {
 // getVoterLog describes the log of the present history. It is zero for a learner, for a damaged log, for one that
 // lacks ops of the previous voters, and if a later epoch with other voters may have begun.
 func (r *Replica) getVoterLog() wire.VoterLog {
-	if !r.isVoter(r.Index) || r.HasLostLog() || r.IsEpochEnding() ||
-		r.log.getHead().GetPosition().IsBefore(r.membership.Start) {
+	head := r.log.getHead().GetPosition()
+	if !r.isVoter(r.Index) || r.HasLostLog() || head.IsBefore(r.metadata.ReplacedHead) || r.IsEpochEnding() ||
+		head.IsBefore(r.membership.Start) {
 		return wire.VoterLog{}
 	}
 	return wire.VoterLog{

@@ -85,3 +85,19 @@ func TestSupersededProcessIsNoFounder(t *testing.T) {
 	c.advance(2 * GetDefaultLimits().RepairTicks)
 	require.ErrorText(t, c.nodes[0].ForceQuorum(ForkOptions{}), "1 of the 2 replicas")
 }
+
+// A corrupt last record looks like a torn write.
+func TestReplacedLogThatHasLostItsEndProvesNothing(t *testing.T) {
+	c, _ := newPromotedCluster(t, 2)
+	c.shouldHold = nil
+	node := c.nodes[1]
+	node.start()
+	c.advance(100)
+	if node.reboot(node.disk); !node.getVoterLog().IsCurrent {
+		t.Fatal("the intact log is not current")
+	}
+	node.disk.log = node.disk.log[:len(node.disk.log)-1]
+	if node.reboot(node.disk); node.getVoterLog() != (wire.VoterLog{}) {
+		t.Fatalf("the shortened log counts as %+v", node.getVoterLog())
+	}
+}

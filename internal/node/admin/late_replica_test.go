@@ -2,9 +2,11 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -22,4 +24,20 @@ func TestPromotionCountsAReplicaThatHasMissedItsSurvey(t *testing.T) {
 	defer cancel()
 	_, err := recovery.WaitForPromotedMembership(ctx)
 	require.NoError(t, err)
+}
+
+// The addition of replica 6 to west has not reached that region.
+func TestPromotionOmitsAListedReplicaThatIsNoMember(t *testing.T) {
+	t.Parallel()
+	f := newRecoveryFixture(t, eastIndexes, eastIndexes)
+	cluster := f.client.cluster
+	stoppedAddress := cluster.Replicas[0].AdminAddress
+	cluster.Replicas = append(cluster.Replicas,
+		config.Node{AdminAddress: stoppedAddress, Region: "west", Role: config.RoleLearner})
+	f.getStatus = func(int, int) *replica.Status { return newRecoveringStatus(10) }
+	var options RecoveryOptions
+	require.NoError(t, f.runRecovery(t, "west", &options))
+	if voters := options.Record.PendingForks[0].Voters; !slices.Equal(voters, westIndexes) {
+		t.Fatalf("the requested voters are %v, expected %v", voters, westIndexes)
+	}
 }

@@ -27,6 +27,9 @@ func (c *Client) PromoteRegion(ctx context.Context, region string, options Recov
 	r.nodes = &ClusterStatus{Replicas: slices.DeleteFunc(slices.Clone(r.survey.Replicas), func(report NodeReport) bool {
 		return !slices.Contains(voters, report.Node.Index)
 	})}
+	if members := r.omitUnaddedReplicas(voters); wire.CheckVoterCount(len(members)) == nil {
+		r.promotedIDs = members
+	}
 	isComplete, err := r.selectHistoryToPromote()
 	if err != nil {
 		return nil, fmt.Errorf("refusing to promote the region: %w", err)
@@ -34,6 +37,18 @@ func (c *Client) PromoteRegion(ctx context.Context, region string, options Recov
 		return r, nil
 	}
 	return r, r.forceQuorum(ctx)
+}
+
+// omitUnaddedReplicas returns indexes without those of whose addition no running replica of the region knows.
+func (r *Recovery) omitUnaddedReplicas(indexes []int) []int {
+	return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+		for _, status := range r.nodes.iterateReplicaStatuses {
+			if GetMemberRole(&status.Membership, index) != "" {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // selectHistoryToPromote sets parentID and requiresFork.

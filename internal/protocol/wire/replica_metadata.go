@@ -33,6 +33,8 @@ type ReplicaMetadata struct {
 	FirstForkedID HistoryID
 	// HadWatermarkAtReplacement says that the disk was no old copy when it stopped voting for SuccessorID.
 	HadWatermarkAtReplacement bool
+	// ReplacedHead is the end of the synced log when the replica recorded SuccessorID, and deleted its watermark.
+	ReplacedHead Position
 	// InheritedLogs has an element for each ParentID of ForkRecord. It is zero unless this disk was a voter of that
 	// history and has brought its complete log into the fork.
 	InheritedLogs [MaxForkCount]VoterLog
