@@ -24,7 +24,7 @@ primary takes 2 s, and `tail` starts up to 15 s later. The clients' check is one
 
 ## Why no fix exists
 
-An [independent check](7017-check-of-the-arguments.md) has refuted some or all of this, so a fix remains to try.
+An [independent check](7017-check-of-the-arguments.md) has refuted this, because a lease costs only availability. [8109](8109-lease-from-the-standbys.md) has that attempt.
 
 The two `TestKnownBugNewProcess*` tests remain for a process without the record, which reaches only the old region. Compare two executions. In
 one, the standby region is down. In the other, it is cut off and has been promoted. The process, its files, the old region's nodes and all

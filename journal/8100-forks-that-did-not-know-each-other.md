@@ -29,4 +29,4 @@ The two cases have equal inputs ([7101](7101-record-lacks-the-id-of-a-fork.md)).
 
 **Remains.** The order of the IDs, for which the argument of 7101 holds (`TestKnownBugForkDoesNotReplaceAnUnknownForkWithALaterWallClock`). So
 clients prefer the earlier fork until its replicas hear the later one. They never do if they have removed all of its members, because a
-refused dialer gets a notice and sends none. A notice in that direction was not tried.
+refused dialer gets a notice and sends none. A notice in that direction was not tried: it would let a revoked key stop the cluster.
