@@ -5,7 +5,8 @@ The bug is that of [7103](7103-new-process-in-a-replaced-region.md): a new proce
 **Attempt.** The commit "Serve only under a lease from each standby region" has it, and the next one reverts it. A voter prepared and answered reads only
 while enough standbys to intersect every majority of their region had echoed one of its messages within 2 s. A fork waited 3 s before its first request.
 
-**Result.** It failed `TestVotersServeWithoutTheirStandbyRegion`: three running voters accepted no request once the standbys were gone. That breaks the
+**Result.** On real processes the replaced region no longer acknowledged the hold of `TestKnownBugNewProcessWritesToAReplacedRegion`.
+But it failed `TestVotersServeWithoutTheirStandbyRegion`: three running voters accepted no request once the standbys were gone. That breaks the
 promises that a standby delays no request, and that a majority of the voters serves. `TestKnownBugNewProcessReadsTheFeedOfAReplacedRegion` still showed its bug.
 
 **Not built.** A command that detaches lost standbys shortens that outage, and does not remove it. A witness at a third site removes it, but is a further
