@@ -93,10 +93,14 @@ func (w *CheckpointWriter) encodeChunk(id uint64, data []byte) (chunk Chunk, sto
 		Checksum: wire.ComputeChecksum(stored)}, stored
 }
 
-// IsStored implements arraystore.StoredChunks for the latest checkpoint.
-func (w *CheckpointWriter) IsStored(id uint64) bool {
-	_, isStored := w.writer.findInBase(id)
-	return isStored
+// ListStoredIndexes implements arraystore.StoredChunks for the latest checkpoint.
+func (w *CheckpointWriter) ListStoredIndexes(arrayID uint32) (indexes []int) {
+	base := w.writer.base
+	position, _ := w.writer.findInBase(uint64(arrayID) << 32)
+	for ; base != nil && position < len(base.Chunks) && uint32(base.Chunks[position].ID>>32) == arrayID; position++ {
+		indexes = append(indexes, int(uint32(base.Chunks[position].ID)))
+	}
+	return indexes
 }
 
 // IsUnchanged implements arraystore.StoredChunks for the latest checkpoint.

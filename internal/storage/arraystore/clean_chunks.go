@@ -1,7 +1,9 @@
 package arraystore
 
 import (
+	"bytes"
 	"maps"
+	"os"
 	"slices"
 )
 
@@ -9,8 +11,8 @@ import (
 
 // StoredChunks describes the last committed snapshot.
 type StoredChunks interface {
-	// IsStored reports whether the chunk was not all zero.
-	IsStored(id uint64) bool
+	// ListStoredIndexes returns the indexes of the chunks of an array that were not all zero.
+	ListStoredIndexes(arrayID uint32) []int
 	// IsUnchanged reports whether data is its content.
 	IsUnchanged(id uint64, data []byte) bool
 }
@@ -39,7 +41,7 @@ func (s *Snapshot) ForEachDamagedChunk(
 	var data []byte
 	for _, arrayID := range slices.Sorted(maps.Keys(store.regions)) {
 		region := store.regions[arrayID]
-		for index := range region.iterateOccupiedChunks(stored) {
+		for _, index := range region.listOccupiedChunks(stored) {
 			id := chunkReference{region, index}.getID()
 			if shouldStop() {
 				return nil
@@ -60,19 +62,28 @@ func (s *Snapshot) ForEachDamagedChunk(
 	return nil
 }
 
-// iterateOccupiedChunks yields the index of each chunk that is stored or has a resident page.
-func (r *region) iterateOccupiedChunks(stored StoredChunks) func(yield func(int) bool) {
-	return func(yield func(int) bool) {
-		var residency []byte
-		if len(r.isPending) > 1 && !r.store.options.UseHeap {
-			residency = r.readResidentPages()
+// listOccupiedChunks returns the ascending indexes of the chunks that are stored or have a resident page.
+func (r *region) listOccupiedChunks(stored StoredChunks) []int {
+	if len(r.isPending) == 1 {
+		return []int{0}
+	}
+	indexes, pageSize := stored.ListStoredIndexes(r.id), os.Getpagesize()
+	var residency []byte
+	if len(r.isPending) > 0 && !r.store.options.UseHeap {
+		residency = r.readResidentPages()
+	}
+	for page := 0; ; page++ {
+		distance := bytes.IndexByte(residency[page:], 1)
+		if distance < 0 {
+			break
 		}
-		for index := range r.isPending {
-			isOccupied := len(r.isPending) == 1 || residency != nil && r.hasResidentPage(residency, index) ||
-				stored.IsStored(chunkReference{r, index}.getID())
-			if isOccupied && !yield(index) {
-				return
+		page += distance
+		for index := page * pageSize / r.chunkSize; index*r.chunkSize < (page+1)*pageSize; index++ {
+			if len(indexes) == 0 || indexes[len(indexes)-1] != index {
+				indexes = append(indexes, index)
 			}
 		}
 	}
+	slices.Sort(indexes)
+	return slices.DeleteFunc(slices.Compact(indexes), func(index int) bool { return index >= len(r.isPending) })
 }

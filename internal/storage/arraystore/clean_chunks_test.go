@@ -11,7 +11,14 @@ import (
 // chunkMap implements StoredChunks.
 type chunkMap map[uint64][]byte
 
-func (m chunkMap) IsStored(id uint64) bool { return m[id] != nil }
+func (m chunkMap) ListStoredIndexes(arrayID uint32) (indexes []int) {
+	for id := range m {
+		if uint32(id>>32) == arrayID {
+			indexes = append(indexes, int(uint32(id)))
+		}
+	}
+	return indexes
+}
 
 func (m chunkMap) IsUnchanged(id uint64, data []byte) bool {
 	return bytes.Equal(m[id], data) || m[id] == nil && bytes.Count(data, []byte{0}) == len(data)
