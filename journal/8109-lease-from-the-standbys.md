@@ -2,7 +2,7 @@
 
 The bug is that of [7103](7103-new-process-in-a-replaced-region.md): a new process without the record writes to a replaced region.
 
-**Attempt.** The commit "Serve only under a lease from each standby region" has it, and the next one reverts it. A voter prepared and answered reads only
+**Attempt.** Commit f53563e9 has it, and 1906abc1 reverts it. A voter prepared and answered reads only
 while enough standbys to intersect every majority of their region had echoed one of its messages within 2 s. A fork waited 3 s before its first request.
 
 **Result.** On real processes the replaced region no longer acknowledged the hold of `TestKnownBugNewProcessWritesToAReplacedRegion`.
