@@ -15,6 +15,9 @@ const startWallTime = 24 * time.Hour
 
 // testCluster runs replicas step by step, with scripted control of each message and disk write.
 type testCluster struct {
+	// recycledOp is the last op that ReadLog does not return.
+	recycledOp uint64
+
 	t     *testing.T
 	nodes []*testNode
 	now   time.Duration
@@ -154,6 +157,9 @@ func (n *testNode) WriteMetadata(metadata wire.ReplicaMetadata, done func()) {
 }
 
 func (n *testNode) ReadLog(first, last uint64, _ int, done func([]*wire.Prepare)) {
+	if first <= n.cluster.recycledOp {
+		last = first - 1
+	}
 	n.diskQueue = append(n.diskQueue, func() { done(n.disk.log[first-1 : last]) })
 }
 
@@ -234,7 +240,10 @@ func (c *testCluster) release(matches func(envelope) bool) {
 func (c *testCluster) checkCommitted(node *testNode) {
 	c.t.Helper()
 	for op := uint64(1); op <= node.commit && !node.isDiverged; op++ {
-		checksum := node.log.getHeader(op).Checksum
+		checksum := node.log.getHeader(max(op, node.log.base.Op)).Checksum
+		if op < node.log.base.Op {
+			checksum = node.disk.log[op-1].Checksum
+		}
 		if expected, exists := c.committed[op]; exists && expected != checksum {
 			c.t.Fatalf("replica %d commits %s at op %d, but %s is committed", node.index, checksum, op, expected)
 		}

@@ -21,6 +21,8 @@ type peerContact struct {
 	receiveTick int
 	// forkRecord is that of HistoryID, or nil until a wire.PeerFork has arrived.
 	forkRecord *wire.ForkRecord
+	// committedHead is a head of this replica's log that the sender has committed in HistoryID, or zero.
+	committedHead wire.Position
 	// isRefused says that the sender has another history than this replica.
 	isRefused bool
 }
@@ -73,13 +75,14 @@ func (r *Replica) recordContact(message *wire.PeerMessage) (hasSameHistory bool)
 	}
 	contact := &r.peers[message.Sender].contact
 	if message.HistoryID != contact.HistoryID || message.HistoryID == ownID && r.status == wire.StatusNormal {
-		contact.forkRecord = nil
+		contact.forkRecord, contact.committedHead = nil, wire.Position{}
 	}
 	contact.ReplicaState, contact.exists, contact.receiveTick = message.ReplicaState, true, r.tick
 	contact.isRefused = isRefused
 	if message.Type == wire.PeerFork {
 		if record, err := wire.ParseForkRecord(message.Body); err == nil {
 			contact.forkRecord = &record
+			r.recordPrefixProof(contact, message)
 		}
 	}
 	return areBothSet && !isRefused && r.metadata.HistoryID == ownID
@@ -239,17 +242,20 @@ func (r *Replica) adoptHistory(id wire.HistoryID, membership *wire.Membership, h
 func (r *Replica) mayHaveLostOpsOfFork(contact *peerContact) bool {
 	head, recordedID := r.log.getHead().GetPosition(), r.host.GetRecordedForkID()
 	if contact.forkRecord == nil || len(contact.forkRecord.GetForks()) == 0 || isRestoredHead(head) ||
-		recordedID == contact.HistoryID {
+		recordedID == contact.HistoryID || head.Op > 0 && r.hasPrefixProof(contact) {
 		return false
 	}
 	for _, position := range [...]wire.Position{contact.Head, contact.GetCommitPosition()} {
-		if contact.forkRecord.Forks[0].Head.IsBefore(position) && r.log.contains(position.Op, position.Checksum) {
+		if contact.forkRecord.Forks[0].Head.IsBefore(position) && position.Op >= r.log.base.Op &&
+			r.log.contains(position.Op, position.Checksum) {
 			return false // Only a member of the fork has received that prepare.
 		}
 	}
 	fork, isAncestor := contact.forkRecord.FindFork(recordedID)
 	if forks := contact.forkRecord.GetForks(); !isAncestor {
-		fork = forks[len(forks)-1]
+		if fork = forks[len(forks)-1]; len(forks) == wire.MaxForkCount && fork.ParentID.GetForkNumber() > 0 {
+			return true // The record has dropped the oldest one.
+		}
 	}
 	// The host salvages the readable prepares up to the lost position.
 	return !isWithinFork(fork, head, r.commit) || fork.Head.IsBefore(r.metadata.GetLostPosition())

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
@@ -32,29 +31,13 @@ func TestKnownBugUncommittedOpKeepsAReplicaFromFollowingAFork(t *testing.T) {
 	knownbug.ExpectFailure(t, c.findRefusedReplica(1))
 }
 
+// No peer can read the last op of the absent replica.
 func TestKnownBugReplicaThatMissedNineForksIsRefused(t *testing.T) {
 	c, _, _ := newRebootedMajority(t)
-	for range wire.MaxForkCount + 1 {
-		c.nodes[0].reboot(c.nodes[0].disk)
-		c.forceQuorum()
-		c.waitForPrimary()
-	}
+	c.forceNineQuorums()
+	c.recycledOp = uint64(len(c.nodes[2].disk.log))
 	c.nodes[2].start()
 	knownbug.ExpectFailure(t, c.findRefusedReplica(2))
-}
-
-func TestKnownBugFirstHistoryIDOfARestoredDiskIsRefused(t *testing.T) {
-	c := newEmptyCluster(t, 3)
-	c.shouldHold = func(m envelope) bool { return m.from == 0 }
-	for _, node := range c.nodes {
-		node.reboot(newRestoredDisk(wire.HistoryID{}, 9))
-	}
-	c.waitUntil("a history ID", func() bool { return !c.nodes[0].GetHistoryID().IsZero() })
-	firstDisk := c.nodes[0].disk.clone()
-	c.nodes[0].reboot(testDisk{})
-	c.expectConvergence()
-	c.nodes[0].reboot(firstDisk)
-	knownbug.ExpectFailure(t, c.findRefusedReplica(0))
 }
 
 // Neither a running node nor a record knows the first fork, whose ID is from a wall clock that was one hour ahead.

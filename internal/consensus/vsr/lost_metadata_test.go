@@ -79,13 +79,27 @@ func TestDiskWithoutMetadataRejoinsTheForkOfItsLastOp(t *testing.T) {
 	c.expectConvergence()
 }
 
-// GetRecordedForkID is zero, as if recording-history were corrupt too.
-func TestKnownBugLaggingDiskWithoutMetadataIsRefusedByItsFork(t *testing.T) {
-	c := newForkWithOwnOps(t)
+// newForkWithALaggingDisk stops replica 2. GetRecordedForkID is zero, as if recording-history were corrupt too.
+func newForkWithALaggingDisk(t *testing.T) (c *testCluster, withoutMetadata testDisk) {
+	c = newForkWithOwnOps(t)
 	c.nodes[2].kill()
 	c.expectConvergence()
 	c.expectConvergence()
-	c.nodes[2].reboot(testDisk{log: c.nodes[2].disk.log})
+	c.evictCommittedPrepares()
+	return c, testDisk{log: c.nodes[2].disk.log}
+}
+
+func TestLaggingDiskWithoutMetadataRejoinsItsFork(t *testing.T) {
+	c, disk := newForkWithALaggingDisk(t)
+	c.nodes[2].reboot(disk)
+	c.expectConvergence()
+}
+
+// No peer can read the last op of that disk.
+func TestKnownBugLaggingDiskWithoutMetadataIsRefusedByItsFork(t *testing.T) {
+	c, disk := newForkWithALaggingDisk(t)
+	c.recycledOp = uint64(len(disk.log))
+	c.nodes[2].reboot(disk)
 	c.advance(300)
 	var violation error
 	if c.nodes[2].GetHistoryID().IsZero() {

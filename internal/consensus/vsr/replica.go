@@ -225,6 +225,7 @@ func (r *Replica) Tick() {
 	}
 	if r.tick%r.Limits.RetryTicks == 0 {
 		r.announceFork()
+		r.sendPrefixProofs()
 	}
 	if r.tick%idleCommitTicks == 0 {
 		r.recordIdleCommit()
@@ -244,6 +245,8 @@ func (r *Replica) ProcessPendingWork() {
 		return
 	}
 	r.followFork()
+	r.followDistantFork()
+	r.leaveUnusedHistory()
 	r.joinHistory()
 	if !r.isClaimPending() {
 		r.continueRepair()
