@@ -17,29 +17,11 @@ type Offset struct {
 	// Inside a snapshot Op is 0 and Index is positive.
 	Op    uint64
 	Index uint32
-	// Origin is zero unless the offset is that of a change which a subscription has delivered.
-	Origin OffsetOrigin
-}
-
-// OffsetOrigin lets a later fork decide whether it has the op of an Offset, and where it has left that history.
-type OffsetOrigin struct {
-	// Timestamp is that of the op.
-	Timestamp int64
-	// Parent is the history that the offset's own has continued after ForkOp, or zero.
-	Parent [4]byte
-	ForkOp uint64
 }
 
 // ParseOffset is the inverse of Offset.String.
 func ParseOffset(text string) (Offset, error) {
-	if position, originText, hasOrigin := strings.Cut(text, "."); hasOrigin {
-		offset, err := ParseOffset(position)
-		var parent []byte
-		_, scanErr := fmt.Sscanf(originText, "%x.%x.%d", &offset.Origin.Timestamp, &parent, &offset.Origin.ForkOp)
-		if err == nil && scanErr == nil && copy(offset.Origin.Parent[:], parent) == len(parent) {
-			return offset, nil
-		}
-	} else if parts := strings.Split(text, "-"); len(parts) == 3 {
+	if parts := strings.Split(text, "-"); len(parts) == 3 {
 		cluster, clusterErr := hex.DecodeString(parts[0])
 		op, opErr := strconv.ParseUint(parts[1], 10, 63)
 		index, indexErr := strconv.ParseUint(parts[2], 10, 31)
@@ -52,10 +34,7 @@ func ParseOffset(text string) (Offset, error) {
 }
 
 // GetNext returns the offset from which a subscription delivers the changes after this one.
-func (o Offset) GetNext() Offset {
-	o.Index++
-	return o
-}
+func (o Offset) GetNext() Offset { return Offset{Cluster: o.Cluster, Op: o.Op, Index: o.Index + 1} }
 
 // IsInSnapshot reports whether the offset lies before the end of a snapshot. A consumer that has saved such an
 // offset holds only a part of that snapshot, so Subscribe refuses it with ErrSnapshotInterrupted.
@@ -70,11 +49,7 @@ func (o Offset) String() string {
 // AppendText implements encoding.TextAppender.
 func (o Offset) AppendText(text []byte) ([]byte, error) {
 	text = strconv.AppendUint(append(hex.AppendEncode(text, o.Cluster[:]), '-'), o.Op, 10)
-	text = strconv.AppendUint(append(text, '-'), uint64(o.Index), 10)
-	if origin := o.Origin; origin != (OffsetOrigin{}) {
-		text = fmt.Appendf(text, ".%x.%x.%d", origin.Timestamp, origin.Parent, origin.ForkOp)
-	}
-	return text, nil
+	return strconv.AppendUint(append(text, '-'), uint64(o.Index), 10), nil
 }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -148,7 +148,6 @@ func SubscribeWithResolver[C any](
 		return nil, err
 	}
 	config.Timeout = access.RequestTimeout
-	config.From = resolveInheritedOffset(ctx, access, &config)
 	s := &Subscription[C]{
 		config:       config,
 		monitor:      newReplicaMonitor(access, config.ClusterID),
@@ -164,7 +163,6 @@ func SubscribeWithResolver[C any](
 		}
 		s.filterQuery = "&" + changestream.FilterParameter + "=" + url.QueryEscape(query.Encode())
 	}
-	s.reader.findOrigin = s.monitor.findOrigin
 	s.monitor.from, s.monitor.consumerName = config.From, config.ConsumerName
 	s.monitor.allowsAnyHistory, s.reader.findOffsetPrefix = config.AllowsStaleEnd, s.monitor.findOffsetPrefix
 	s.monitor.credentialName = changestream.GetCredentialName(ctx)

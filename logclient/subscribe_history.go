@@ -56,12 +56,6 @@ func (m *replicaMonitor) checkHistory(status *changestream.Status) error {
 	case status.Op == 0 && status.IsRecovering && status.Application != "" && len(status.Lineage) == 0:
 		return fmt.Errorf("it has yet to load the state, and %w %s", errHistoryUnconfirmed, historyID)
 	}
-	if parent, isSibling := findFork(status.Forks, m.from.Origin.Parent); isSibling {
-		commonOp := min(parent.LastOp, m.from.Origin.ForkOp)
-		return fmt.Errorf("%w: a forced quorum has abandoned the history of %s; the changes after op %d, which may "+
-			"differ, start at offset %s", ErrOffsetNotRetained, m.from, commonOp,
-			Offset{Cluster: [4]byte(historyID[:]), Op: commonOp + 1})
-	}
 	err := describeForeignOffset(m.from, status.ClusterID, historyID)
 	if len(status.Forks) > 0 {
 		return fmt.Errorf("%w; if it is of a fork that packlog recover has given up, discard the changes whose "+

@@ -26,8 +26,6 @@ type blockReader[C any] struct {
 	filter       ChangeFilter
 	// findOffsetPrefix returns the Offset.Cluster of an op.
 	findOffsetPrefix func(op uint64) [4]byte
-	// findOrigin returns the Offset.Origin of an op.
-	findOrigin func(op uint64, timestamp int64) OffsetOrigin
 
 	input     *bufio.Reader
 	decoder   changestream.Decoder
@@ -151,9 +149,6 @@ func (r *blockReader[C]) readBlock(changes []C) ([]C, error) {
 		offset = r.getSnapshotOffset()
 	} else {
 		r.recentBlocks.addBlock(identity)
-		if r.findOrigin != nil {
-			offset.Origin = r.findOrigin(header.Op, header.Timestamp)
-		}
 	}
 	records, results := r.decoder.GetRecords(), sliceview.Convert[Result](r.decoder.GetResults())
 	if !header.HasResults {

@@ -47,7 +47,6 @@ func TestErrorOfASiblingForkNamesAValidOffset(t *testing.T) {
 
 func TestKnownBugSavedOffsetOfASiblingForkGetsNoOffsetToResumeAt(t *testing.T) {
 	monitor := &replicaMonitor{from: Offset{Cluster: [4]byte(lostForkID[:]), Op: 15}}
-	monitor.from.Origin = OffsetOrigin{Timestamp: 1, Parent: [4]byte(siblingRootID[:]), ForkOp: 10}
 	err := monitor.checkHistory(&presentStatus)
 	require.ErrorIs(t, err, ErrOffsetNotRetained, "")
 	var violation error

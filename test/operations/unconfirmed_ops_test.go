@@ -60,7 +60,7 @@ func findRefusedInheritedOffset(t *testing.T) error {
 	offset := requireSubmatch(t, lastLine, `"offset":"([^"]+)"`)
 	d.loseMachine(ids[0])
 	d.forceQuorum(ids[:2]...)
-	requireText(t, d.runCommand(0, "tail"), requireSubmatch(t, lastLine, `"offset":"[^"]+(".*)`))
+	requireText(t, d.runCommand(0, "tail"), requireSubmatch(t, lastLine, `"offset":"\w+(-.*)`))
 	if output, exitCode := runPacklog(t, d.directory, "tail", "--after", offset); exitCode != 0 {
 		return fmt.Errorf("the fork has the change at %s, and tail exits with %d: %s", offset, exitCode, output)
 	}
