@@ -16,6 +16,14 @@ The consumer of `test/promises` relabels them too, so the later reads of the for
 **Remains.** A consumer that has only a saved offset, or whose subscription began after the first inherited op (`TestKnownBugOffsetOfAnInheritedOpIsRefused`).
 A feed that waits for a synced commit was not built: a standby counts for no majority, so promotions would keep the bug.
 
+**Attempt.** The commit "Try offsets that name their timestamp and their fork" appended the op's timestamp, the history's parent and the op of its fork to the offset of each change.
+That test then passed 34 forks without the bug, and a saved offset of a sibling fork ([7107](7107-consumer-of-a-sibling-fork.md)) got its offset to resume at. The next commit reverts it:
+
+- An append no longer returned the offset at which its event is read, because its reply has no such fields. `TestEventLogSurvivesFailoversAndARestart` failed.
+- Version 0.5 refuses such an offset as malformed, so a consumer could not resume at a node that is not upgraded yet.
+
+Neither shows that no fix exists. The reply could carry the fields, and the new form could wait for rules version 5. Two views can also give one op the same timestamp.
+
 **Tests.** `TestSubscriptionFollowsAForkThatHasInheritedItsChanges`, `TestErrorAfterAForkNamesTheFirstOpThatMayDiffer`, `TestRunningSinkFollowsAForkFromAnInheritedOp`.
 
 **Cost.** Up to 400 KiB per subscription. A change in such an op has another offset when it is read again.

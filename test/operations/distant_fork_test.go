@@ -35,6 +35,6 @@ func TestReplicaFollowsAfterNineForksAndAfterTheLossOfItsMetadata(t *testing.T) 
 	d.startNode(absent)
 	d.waitUntilHealthy()
 	d.compareStateHashes()
-	requireSameOutput(t, d.runCommand(0, "tail", "--allow-stale", "--admin-addresses",
-		d.cluster.Replicas[absent.Index].AdminAddress), d.runCommand(0, "tail"))
+	requireSameOutput(t, d.runCommand(0, "tail", "--allow-stale", "--credential", d.getCredentialPath("consumer"),
+		"--admin-addresses", d.cluster.Replicas[absent.Index].AdminAddress), d.runCommand(0, "tail"))
 }
