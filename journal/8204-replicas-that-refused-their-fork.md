@@ -10,7 +10,7 @@
 all earlier ops, so the disk follows. A restored disk in view 0 has promised nothing, and joins a history with its origin that a majority has served.
 
 The test of the opposite case found a loss: after nine forks, a disk without metadata was compared with the oldest recorded fork, and entered with an op that a dropped one had lost.
-It now needs the proof. That comparison could also index the log before its first prepare in memory.
+It now needs the proof, unless it is empty: the first version refused empty disks too, which seed 4 of `ticketing-forks` showed. That comparison could also index the log before its first prepare in memory.
 
 **Remains.** No peer can prove a head that its log has recycled (`TestKnownBugReplicaThatMissedNineForksIsRefused`, `TestKnownBugLaggingDiskWithoutMetadataIsRefusedByItsFork`).
 

@@ -254,7 +254,7 @@ func (r *Replica) mayHaveLostOpsOfFork(contact *peerContact) bool {
 	fork, isAncestor := contact.forkRecord.FindFork(recordedID)
 	if forks := contact.forkRecord.GetForks(); !isAncestor {
 		if fork = forks[len(forks)-1]; len(forks) == wire.MaxForkCount && fork.ParentID.GetForkNumber() > 0 {
-			return true // The record has dropped the oldest one.
+			return head.Op > 0 || r.metadata.LostOp > 0 // The record has dropped the oldest one.
 		}
 	}
 	// The host salvages the readable prepares up to the lost position.

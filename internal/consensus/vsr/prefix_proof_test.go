@@ -89,3 +89,10 @@ func TestRestoredDiskKeepsItsHistoryIDBesideAnotherRestore(t *testing.T) {
 		t.Error("a disk that was restored to op 9 has joined the history of a restore to op 7")
 	}
 }
+
+func TestEmptyReplicaJoinsAfterNineForks(t *testing.T) {
+	c, _, _ := newRebootedMajority(t)
+	c.forceNineQuorums()
+	c.nodes[2].reboot(testDisk{})
+	require.NoError(t, c.findRefusedReplica(2))
+}
