@@ -107,3 +107,19 @@ func TestKnownBugLaggingDiskWithoutMetadataIsRefusedByItsFork(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestDiskWithoutMetadataHearsAPeerThatEndsBeforeItsCheckpoint(t *testing.T) {
+	c := newForkWithOwnOps(t)
+	c.nodes[1].kill()
+	c.expectConvergence()
+	c.expectConvergence()
+	c.nodes[0].kill()
+	node := c.nodes[2]
+	node.reboot(testDisk{log: node.disk.log})
+	node.advanceCommit(node.GetHead().Op) // With the eviction, that is the state after a start from a checkpoint.
+	c.evictCommittedPrepares()
+	c.nodes[1].start()
+	c.advance(100)
+	c.nodes[0].start()
+	c.expectConvergence()
+}
