@@ -106,3 +106,12 @@ func TestRemovalRevokesTheCertificateAlthoughItsLastCheckFails(t *testing.T) {
 		t.Errorf("servers.crt has %d certificates, expected those of the 3 remaining replicas", count)
 	}
 }
+
+func TestDamagedClientFileDoesNotWithholdTheRevocationOfANode(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	require.NoError(t, os.WriteFile(credentials.GetClientPath(d.cluster.CredentialsDirectory, "sales"), nil, 0o600))
+	output := d.runCommand(1, "credentials", "renew", "gateway-0", "--revoke-old")
+	requireText(t, output, "The registry is in effect on")
+	requireText(t, output, "sales.credential")
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
+// The caller trusts the authority as it was before the revocation.
 func TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers(t *testing.T) {
 	t.Parallel()
 	d, revoked := deployCluster(t, 3, 0), config.NewReplicaID(2)

@@ -3,6 +3,7 @@ package commands
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -225,32 +226,17 @@ func newRenewCertificateCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}, func(command *cobra.Command, cluster *config.Cluster, names []string) error {
 		output := command.OutOrStdout()
+		if revokesOld {
+			return replaceCertificates(command.Context(), output, cluster, names, validity)
+		}
 		if err := fetchRevocations(command.Context(), output, cluster); err != nil {
 			return err
 		}
-		for _, name := range names {
-			id, err := config.ParseNodeID(name)
-			if err != nil {
-				return err
-			}
-			if err := credentials.RenewNodeCertificate(cluster, id, validity, revokesOld); err != nil {
-				return err
-			}
-			fmt.Fprintf(output, "Wrote %s. Copy it to the machine of %s.\n",
-				credentials.GetNodePath(cluster.CredentialsDirectory, id), id)
-			unlistedHosts, err := credentials.FindUnlistedHosts(cluster, id)
-			if err != nil {
-				return err
-			}
-			for _, host := range unlistedHosts {
-				fmt.Fprintf(output, "  The authority is not valid for %s. Browsers and other HTTP callers must reach "+
-					"this node as %s; packlog's own programs and clients do. To add the host, see "+
-					"'packlog credentials replace-authority --help'.\n", host, credentials.ServerName)
-			}
-		}
-		if revokesOld {
-			fmt.Fprintln(output, trustFilesNotice)
-			return syncRegistry(command, output, cluster)
+		err := renewCertificates(output, cluster, names, func(id config.NodeID) error {
+			return credentials.RenewNodeCertificate(cluster, id, validity, false)
+		})
+		if err != nil {
+			return err
 		}
 		fmt.Fprintf(output, "Before that, copy %s to the callers that have it, such as Prometheus.\n",
 			credentials.GetServerCertificatesPath(cluster.CredentialsDirectory))
@@ -260,6 +246,46 @@ func newRenewCertificateCommand() *cobra.Command {
 		"lifetime of the new certificate")
 	command.Flags().BoolVar(&revokesOld, "revoke-old", false, "revoke all earlier certificates of the node")
 	return command
+}
+
+// replaceCertificates sends the revocations before it rewrites the client files, and also if a later name fails.
+func replaceCertificates(
+	ctx context.Context, output io.Writer, cluster *config.Cluster, names []string, validity time.Duration,
+) error {
+	var renewalErr error
+	err := editRegistry(ctx, output, cluster, func(editor *credentials.Editor) error {
+		renewalErr = renewCertificates(output, cluster, names, func(id config.NodeID) error {
+			return editor.ReplaceNodeCertificate(cluster, id, validity)
+		})
+		return nil
+	})
+	return errors.Join(renewalErr, tolerateStoppedCluster(output, err))
+}
+
+func renewCertificates(
+	output io.Writer, cluster *config.Cluster, names []string, renew func(config.NodeID) error,
+) error {
+	for _, name := range names {
+		id, err := config.ParseNodeID(name)
+		if err != nil {
+			return err
+		}
+		if err := renew(id); err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "Wrote %s. Copy it to the machine of %s.\n",
+			credentials.GetNodePath(cluster.CredentialsDirectory, id), id)
+		unlistedHosts, err := credentials.FindUnlistedHosts(cluster, id)
+		if err != nil {
+			return err
+		}
+		for _, host := range unlistedHosts {
+			fmt.Fprintf(output, "  The authority is not valid for %s. Browsers and other HTTP callers must reach "+
+				"this node as %s; packlog's own programs and clients do. To add the host, see "+
+				"'packlog credentials replace-authority --help'.\n", host, credentials.ServerName)
+		}
+	}
+	return nil
 }
 
 func newReplaceAuthorityCommand() *cobra.Command {

@@ -114,10 +114,10 @@ func writeAuthority(cluster *config.Cluster, furtherHosts []string, oldCertifica
 	return config.WriteFileAtomically(keyPath, key, secretFileMode)
 }
 
-// loadMatchingKeyPair is tls.LoadX509KeyPair, but tries each key in keyPath.
-func loadMatchingKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
-	certificates, certificateErr := os.ReadFile(certificatePath)
-	keys, keyErr := os.ReadFile(keyPath)
+// loadMatchingKeyPair is tls.LoadX509KeyPair for the authority, but tries each key in its file.
+func loadMatchingKeyPair(directory string) (tls.Certificate, error) {
+	certificates, certificateErr := readAuthorities(directory)
+	keys, keyErr := os.ReadFile(getAuthorityKeyPath(directory))
 	if err := cmp.Or(certificateErr, keyErr); err != nil {
 		return tls.Certificate{}, err
 	}
@@ -131,7 +131,7 @@ func loadMatchingKeyPair(certificatePath, keyPath string) (tls.Certificate, erro
 
 // loadAuthority returns the newest authority with its key.
 func loadAuthority(directory string) (tls.Certificate, error) {
-	authority, err := loadMatchingKeyPair(GetAuthorityCertificatePath(directory), getAuthorityKeyPath(directory))
+	authority, err := loadMatchingKeyPair(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return authority, fmt.Errorf("load the certificate authority: %w; %s", err, operatorMachineHint)
 	} else if err != nil {
@@ -193,6 +193,7 @@ func issueNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
+	template.DNSNames = append(template.DNSNames, formatIssueDomain(id.String(), template.NotBefore.Unix(), 0))
 	certificate, key, err := createCertificate(template, validity, &authority)
 	if err != nil {
 		return err

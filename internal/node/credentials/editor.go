@@ -57,7 +57,7 @@ func openEditor(directory string, revokesDeleted bool) (_ *Editor, err error) {
 	if e.authority, err = loadAuthority(directory); err != nil {
 		return nil, err
 	}
-	if e.authorityPEM, err = os.ReadFile(GetAuthorityCertificatePath(directory)); err != nil {
+	if e.authorityPEM, err = readAuthorities(directory); err != nil {
 		return nil, err
 	}
 	if err := e.lockDirectory(); err != nil {

@@ -198,7 +198,7 @@ func updatePrincipal(previous *Principal, c mergedCredential) *Principal {
 
 func (n *Node) loadCertificates() (certificates nodeCertificates, err error) {
 	authorityPath := GetAuthorityCertificatePath(n.directory)
-	authority, err := os.ReadFile(authorityPath)
+	authority, err := readAuthorities(n.directory)
 	if err != nil {
 		return certificates, err
 	}

@@ -144,21 +144,29 @@ func RenewNodeCertificate(cluster *config.Cluster, id config.NodeID, validity ti
 		return updateServerCertificates(cluster.CredentialsDirectory)
 	}
 	return editRegistry(cluster.CredentialsDirectory, func(editor *Editor) error {
-		old, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
-		if err != nil {
-			return fmt.Errorf("load the certificate of %s to revoke it: %w", id, err)
-		}
-		if err := issueNodeCertificate(cluster, id, validity); err != nil {
-			return err
-		}
-		renewed, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
-		if err != nil {
-			return err
-		}
-		// Nodes and clients of earlier releases know only the serial number.
-		revocations := []string{formatSerialNumber(old.Leaf), formatRangeBefore(renewed.Leaf)}
-		return editor.commitChanges([]changeContent{{RevokedCertificates: revocations}})
+		return editor.ReplaceNodeCertificate(cluster, id, validity)
 	})
+}
+
+// ReplaceNodeCertificate issues a certificate with a positive validity, and revokes all earlier ones of the node.
+func (e *Editor) ReplaceNodeCertificate(cluster *config.Cluster, id config.NodeID, validity time.Duration) error {
+	if validity <= 0 {
+		return fmt.Errorf("validity is %v, expected a positive duration", validity)
+	}
+	old, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
+	if err != nil {
+		return fmt.Errorf("load the certificate of %s to revoke it: %w", id, err)
+	}
+	if err := issueNodeCertificate(cluster, id, validity); err != nil {
+		return err
+	}
+	renewed, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
+	if err != nil {
+		return err
+	}
+	// Nodes and clients of earlier releases know only the serial number.
+	revocations := []string{formatSerialNumber(old.Leaf), formatRangeBefore(renewed.Leaf)}
+	return e.commitChanges([]changeContent{{RevokedCertificates: revocations}})
 }
 
 // hashToken needs no salt or stretching, because a token has 128 random bits.

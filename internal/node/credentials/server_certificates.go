@@ -25,7 +25,7 @@ func updateServerCertificates(directory string, furtherPEM ...byte) error {
 	if err != nil {
 		return err
 	}
-	authorityPEM, err := os.ReadFile(GetAuthorityCertificatePath(directory))
+	authorityPEM, err := readAuthorities(directory)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package credentials
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"slices"
 	"sync/atomic"
 
@@ -20,11 +19,11 @@ func refreshClients(directory string) error {
 }
 
 // refreshTrustFiles copies the authorities and the revoked certificates into the client credentials, and updates
-// servers.crt. It skips the credentials that were moved out of the directory.
+// servers.crt and authority.crt. It skips the credentials that were moved out of the directory.
 func refreshTrustFiles(
 	directory string, registry *mergedRegistry, serverCertificates []byte,
 ) (hasChangedClients bool, err error) {
-	authority, err := os.ReadFile(GetAuthorityCertificatePath(directory))
+	authority, err := readAuthorities(directory)
 	if err != nil {
 		return false, err
 	}
@@ -51,7 +50,8 @@ func refreshTrustFiles(
 			return client.save(path)
 		})
 	}
-	err = errors.Join(writers.Wait(), updateServerCertificates(directory, serverCertificates...))
+	err = errors.Join(writers.Wait(), updateServerCertificates(directory, serverCertificates...),
+		excludeRevokedRanges(directory, registry.revokedCertificates))
 	return hasChanged.Load(), err
 }
 
