@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/pgtest"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 func TestSinkReportsOnlyTheOffsetThatItHasStored(t *testing.T) {
@@ -92,4 +93,45 @@ func TestSinkNeverReturnsToAReplacedHistory(t *testing.T) {
 	})
 	d.signalNodes(west, syscall.SIGCONT)
 	d.requireRows("SELECT op::text FROM packlog.lost_changes")
+}
+
+func TestSinkDoesNotDependOnTheDefaultsOfItsDatabase(t *testing.T) {
+	t.Parallel()
+	d := deploySink(t)
+	d.queryTexts("ALTER DATABASE postgres SET bytea_output = 'escape'")
+	d.queryTexts("ALTER DATABASE postgres SET default_transaction_isolation = 'serializable'")
+	d.sellShow(1)
+	d.runSinkOnce(0)
+	d.sellShow(2)
+
+	// Like an earlier sink, this transaction updates the row while the next sink waits for it.
+	updateResult := make(chan error, 1)
+	go func() {
+		_, err := d.database.QueryTexts(`DO $$ BEGIN
+			UPDATE packlog.sink SET owner_token = 'earlier';
+			PERFORM pg_advisory_xact_lock(1);
+			FOR attempt IN 1..12000 LOOP
+				EXIT WHEN EXISTS (SELECT FROM pg_locks WHERE NOT granted);
+				PERFORM pg_sleep(0.01);
+			END LOOP;
+		END $$`)
+		updateResult <- err
+	}()
+	d.waitForCondition("SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory')::text")
+	d.runSinkOnce(0)
+	require.NoError(t, <-updateResult)
+	d.compareTickets()
+}
+
+func TestSinkCopiesEveryChangeOfAnAcceptedOtherCluster(t *testing.T) {
+	t.Parallel()
+	d := deploySink(t)
+	d.sellShow(1)
+	d.runSinkOnce(0)
+	d.deployment = deployCluster(t, 3, 0)
+	d.sellShow(2)
+	d.runSinkOnce(0, findAcceptFlag(d.runSinkOnce(1))...)
+	d.compareChanges()
+	d.compareTickets()
+	d.requireRows("SELECT first_op::text FROM packlog.gaps")
 }

@@ -1,9 +1,11 @@
 package operations_test
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/pgtest"
 )
 
@@ -74,4 +76,24 @@ func TestSinkOfAnotherClusterLeavesTheSchemaIntact(t *testing.T) {
 	other.runSinkOnce(0, findAcceptFlag(other.runSinkOnce(1))...)
 	other.compareTickets()
 	d.requireRows("SELECT count(*)::text FROM packlog.abandoned_changes", "12")
+}
+
+func TestKnownBugSinkBehindARestoreSkipsArchivedChanges(t *testing.T) {
+	t.Parallel()
+	archive, backupPath, database := t.TempDir(), filepath.Join(t.TempDir(), "backup"), pgtest.StartServer(t)
+	d := sinkDeployment{deployCluster(t, 3, 0, "archive_directory="+archive), database}
+	d.sellShow(1)
+	d.runSinkOnce(0)
+	d.sellShow(2)
+	d.runCommand(0, "backup", backupPath)
+	d.terminateEveryNode()
+
+	d.deployment = restoreCluster(t, backupPath, "--archive", archive)
+	d.runSinkOnce(0, findAcceptFlag(d.runSinkOnce(exitCodeNewHistory))...)
+	d.compareTickets()
+	var violation error
+	if count := d.queryTexts("SELECT count(*)::text FROM packlog.changes WHERE show = 2")[0]; count == "0" {
+		violation = errors.New("the table changes has no row of show 2")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -242,6 +242,10 @@ func TestSinkNamesTheRowsThatARestoreLacks(t *testing.T) {
 	output := d.runSinkOnce(exitCodeNewHistory)
 	requireText(t, output, "lacks 6 stored changes")
 	requireText(t, output, "with 2 sold seats")
+	const gapText = "a snapshot will replace the unstored ones"
+	if strings.Contains(output, gapText) {
+		t.Errorf("a sink that has stored every restored change announces a gap:\n%s", output)
+	}
 	d.runSinkOnce(exitCodeNewHistory, "--accept-history", "00000000")
 	d.requireRows("SELECT DISTINCT show::text FROM packlog.lost_changes", "3")
 	for range 2 {
@@ -254,7 +258,9 @@ func TestSinkNamesTheRowsThatARestoreLacks(t *testing.T) {
 	}
 
 	// The restored cluster has no changes before the restore, so these two sinks need a snapshot.
-	requireText(t, d.runSinkOnce(exitCodeNewHistory, "--schema", "behind"), "lacks 0 stored changes")
+	behindOutput := d.runSinkOnce(exitCodeNewHistory, "--schema", "behind")
+	requireText(t, behindOutput, "lacks 0 stored changes")
+	requireText(t, behindOutput, gapText)
 	for _, schemaName := range []string{"behind", "fresh"} {
 		requireText(t, d.runSinkOnce(0, append(findAcceptFlag(output), "--schema", schemaName)...), "snapshot")
 	}

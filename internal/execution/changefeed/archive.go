@@ -220,10 +220,9 @@ func (a *feedArchive) selectLog(listing *archiveListing) {
 	branch, forks := store.Log.GetCommittedBranch(), store.GetForkedHistories()
 	log, _ := objects.GetHistory(listing.historyID).SelectBranch(branch, listing.logFirstOp-1)
 	// A prune deletes no file of a predecessor. A marker that the catalog lacks may be that of a pruned copy.
-	maxPrunedOp := max(listing.committed.GetFirstOp()-1, listing.committed.UncataloguedOp)
 	var prunedOp uint64
 	for _, own := range listing.own {
-		if own.startOp <= maxPrunedOp {
+		if own.startOp <= listing.committed.GetMaxPrunedOp() {
 			prunedOp = max(prunedOp, own.startOp)
 		}
 	}

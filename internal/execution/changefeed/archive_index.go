@@ -31,6 +31,7 @@ func (f *Feed) ListArchivedLog() (changestream.ArchiveIndex, error) {
 		return index, err
 	}
 	index.HistoryID, index.Stores = listing.historyID, map[string][]changestream.IndexedObject{}
+	index.FirstOp = f.findFirstArchivableOp(listing)
 	addObject := func(store objectstore.Store, object changestream.IndexedObject) {
 		index.Stores[store.String()] = append(index.Stores[store.String()], object)
 	}
@@ -44,6 +45,15 @@ func (f *Feed) ListArchivedLog() (changestream.ArchiveIndex, error) {
 		addObject(marker.Store, changestream.IndexedObject{Name: marker.GetName()})
 	}
 	return index, nil
+}
+
+// findFirstArchivableOp returns changestream.ArchiveIndex.FirstOp for a replica with an archive.
+func (f *Feed) findFirstArchivableOp(listing *archiveListing) uint64 {
+	kept := f.getIntactArchiveCoverage(listing).join(f.getIntactLogCoverage()).findReplayableRanges()
+	if len(kept) == 0 {
+		return 0
+	}
+	return kept[0].FirstOp
 }
 
 // findStartMarkers returns those at the checkpoints of l.log.

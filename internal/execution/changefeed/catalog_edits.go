@@ -1,7 +1,9 @@
 package changefeed
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -136,14 +138,37 @@ func (f *Feed) findStoreEdit(committed *catalog.Catalog) (_ *catalog.Edit, isCom
 		return &catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: listing.prunedOp + 1}}, false, nil
 	}
 	if !log.KeepsUnarchivedOps() && len(committed.Stores) == 0 {
-		if kept := f.findKeptRanges(); len(kept) > 0 {
-			added.FirstOp = kept[0].FirstOp
+		if added.FirstOp, err = f.findArchiveStart(committed, listing); err != nil {
+			return nil, false, err
 		}
 	}
 	if edit := f.findUpgradedGapEdit(committed, added.FirstOp); edit != nil {
 		return edit, false, nil
 	}
 	return &catalog.Edit{AddStore: added}, false, nil
+}
+
+// findArchiveStart returns the first op that any replica with an archive can give the first store. The catalog gives
+// the earlier ones up, so every peer must answer.
+func (f *Feed) findArchiveStart(committed *catalog.Catalog, listing *archiveListing) (uint64, error) {
+	firstOp := f.findFirstArchivableOp(listing)
+	if firstOp <= 1 || f.options.ConnectPeers == nil || len(committed.FindMissingRanges(nil, firstOp-1)) == 0 {
+		return firstOp, nil
+	}
+	peers, disconnect := f.options.ConnectPeers()
+	defer disconnect()
+	for _, peer := range peers {
+		index, err := peer.ListArchivedLog(f.ctx)
+		if err == nil && index.HistoryID != listing.historyID {
+			err = fmt.Errorf("it has history %s, expected %s", index.HistoryID, listing.historyID)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("the first store is recorded once %s tells whether it has ops before op %d: %w", peer,
+				firstOp, err)
+		}
+		firstOp = min(firstOp, cmp.Or(index.FirstOp, firstOp))
+	}
+	return firstOp, nil
 }
 
 // mayHaveUnrecordedOps reports whether the first op precedes the catalog, and no replica has recorded that it has

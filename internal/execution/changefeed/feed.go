@@ -54,6 +54,8 @@ type Options struct {
 	PeerArchives []objectstore.Store
 	// ProposeEdit, if not nil, logs a result of FindDueEdit and waits for its commit.
 	ProposeEdit func(context.Context, *catalog.Edit) error
+	// ConnectPeers is nil for a replica that asks no peer.
+	ConnectPeers PeerConnector
 	// KeepsDataInLog is that of the packlog.Application.
 	KeepsDataInLog bool
 	// ArchiveBytesPerSecond paces the copy of a checkpoint to a store by sleeping. 0 is unlimited.

@@ -35,8 +35,8 @@ var errRefillOutdated = errors.New("the store, the history or the required ops h
 type PeerConnector func() (peers []ArchivePeer, disconnect func())
 
 // StartRefill follows Start, and scrubs and refills the stores until Close.
-func (f *Feed) StartRefill(connectPeers PeerConnector) {
-	f.goroutines.Go(func() { f.runRefiller(connectPeers) })
+func (f *Feed) StartRefill() {
+	f.goroutines.Go(func() { f.runRefiller(f.options.ConnectPeers) })
 	f.goroutines.Go(f.runScrubber)
 }
 

@@ -53,6 +53,7 @@ func (h *replicaHost) openFeed(stateExecutor *executor.Executor) (err error) {
 		Executor: stateExecutor, Logger: h.options.Logger, KeepsDataInLog: h.options.Application.KeepsDataInLog,
 		Archives: h.options.Archives, ArchiveBytesPerSecond: archivedCheckpointBytesPerSecond,
 		ProposeEdit: h.proposeCatalogEdit, ArchiveRetention: time.Duration(cluster.ArchiveRetention),
+		ConnectPeers:      h.connectArchivePeers,
 		HasCredential:     h.options.Credentials.HasCredential,
 		RequestCheckpoint: func() { _ = h.callCore(func(core *replica.Replica) { core.RequestCheckpoint() }) },
 	}

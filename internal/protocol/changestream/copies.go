@@ -48,6 +48,8 @@ type ArchiveIndex struct {
 	HistoryID wire.HistoryID `json:"history_id"`
 	// Stores maps the URL of a store to its objects.
 	Stores map[string][]IndexedObject `json:"stores"`
+	// FirstOp is the first op that the stores can replay once they have the replica's log, or 0 without an archive.
+	FirstOp uint64 `json:"first_op,omitempty"`
 }
 
 // IndexedObject is a file of prepares, a checkpoint or the start marker of a checkpoint.

@@ -3,6 +3,7 @@ package postgressink
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"io"
 	"strings"
@@ -59,14 +60,19 @@ func (d *database) execute(ctx context.Context, statement string, arguments ...a
 	return err
 }
 
+// runShortTransaction makes the statements of run independent of default_transaction_isolation.
+func (d *database) runShortTransaction(ctx context.Context, run func() error) error {
+	return pgx.BeginTxFunc(ctx, d.connection, shortTransaction, func(pgx.Tx) error { return run() })
+}
+
 // readPosition reads the table sink. It waits for a commit of an earlier connection that is still in progress.
 func (d *database) readPosition(ctx context.Context) (stored position, storedOwner owner, err error) {
-	var offsetText string
-	var historyID []byte
+	var offsetText, historyText string
 	err = d.connection.QueryRow(ctx, d.expandSchema(`SELECT owner_token, owner_generation, next_offset, needs_snapshot,
-		snapshot_op, history_id FROM $schema.sink FOR UPDATE`),
+		snapshot_op, coalesce(encode(history_id, 'hex'), '') FROM $schema.sink FOR UPDATE`),
 	).Scan(&storedOwner.token, &storedOwner.generation, &offsetText, &stored.needsSnapshot, &stored.snapshotOp,
-		&historyID)
+		&historyText)
+	historyID, _ := hex.DecodeString(historyText) // The text of a bytea would depend on bytea_output.
 	if copy(stored.historyID[:], historyID); err == nil && offsetText != "" {
 		stored.nextOffset, err = client.ParseOffset(offsetText)
 	}

@@ -23,7 +23,9 @@ type HistoryError struct {
 	isRelated, losesSnapshot bool
 	lostCount, lostSaleCount int64
 	firstLostOp, lastLostOp  uint64
-	query                    string
+	// lastSkippedOp is 0, or the last op before a restore that the sink has not reached.
+	lastSkippedOp uint64
+	query         string
 }
 
 func (e *HistoryError) Error() string {
@@ -41,7 +43,11 @@ func (e *HistoryError) Error() string {
 	if e.losesSnapshot {
 		message += "It may also lack seats of the table snapshot_seats, which the sink will replace: copy that first.\n"
 	}
-	return message + "To move those changes to the table abandoned_changes and continue, add --accept-history " +
+	if e.lastSkippedOp > 0 {
+		message += fmt.Sprintf("It serves no change before its restore, so a snapshot will replace the unstored ones "+
+			"through op %d. Read those with packlog tail --archive STORE --from %s.\n", e.lastSkippedOp, e.nextOffset)
+	}
+	return message + "To move the lost changes to the table abandoned_changes and continue, add --accept-history " +
 		e.History
 }
 
@@ -112,6 +118,18 @@ func (d *database) relabelInheritedChanges(
 	return nil
 }
 
+// findLastSkippedOp returns HistoryError.lastSkippedOp for a sink at offset.
+func findLastSkippedOp(history logclient.History, offset client.Offset) (lastOp uint64) {
+	own, isRelated := findEarlierHistory(history, offset)
+	for _, earlier := range history.Earlier {
+		if isRelated && !wire.HistoryID(history.ID).IsRelatedFork(earlier.ID) &&
+			earlier.LastOp >= min(offset.Op, own.NextOp) {
+			lastOp = max(lastOp, earlier.LastOp)
+		}
+	}
+	return lastOp
+}
+
 // fillKeptHistories fills the view lost_changes for history. It locks the table sink until the end of the transaction.
 func (d *database) fillKeptHistories(ctx context.Context, history logclient.History) error {
 	names, lastOps := []string{formatHistory(history.ID)}, []int64{math.MaxInt64}
@@ -148,6 +166,7 @@ func (d *database) describeLoss(ctx context.Context, history logclient.History) 
 	loss := &HistoryError{
 		History: formatHistory(history.ID), nextOffset: d.position.nextOffset, isRelated: isRelated,
 		losesSnapshot: d.position.snapshotOp > earlier.LastOp,
+		lastSkippedOp: findLastSkippedOp(history, d.position.nextOffset),
 		query:         d.expandSchema("SELECT * FROM $schema.lost_changes ORDER BY op, change_index"),
 	}
 	return loss, pgx.BeginTxFunc(ctx, d.connection, shortTransaction, func(pgx.Tx) error {
@@ -188,6 +207,10 @@ func (d *database) acceptHistory(ctx context.Context, history logclient.History)
 		next.nextOffset.Cluster, next.historyID = [4]byte(history.ID[:]), history.ID
 		if err := d.execute(ctx, "DELETE FROM $schema.gaps WHERE first_op >= $1", next.nextOffset.Op); err != nil {
 			return err
+		}
+		if next.needsSnapshot && next.nextOffset.Op == 1 { // No row is kept, so it starts like a new sink.
+			next.needsSnapshot, next.snapshotOp = false, 0
+			return d.clearSnapshot(ctx)
 		}
 		return d.execute(ctx, "UPDATE $schema.gaps SET last_op = least(last_op, $1)", next.nextOffset.Op-1)
 	})

@@ -89,7 +89,7 @@ func (s *sink) connectAndCopy(ctx context.Context) (err error) {
 	if s.ownerGeneration == 0 {
 		err = s.checkAndClaim(ctx)
 	} else {
-		err = s.restoreClaim(ctx)
+		err = s.runShortTransaction(ctx, func() error { return s.restoreClaim(ctx) })
 	}
 	if err != nil {
 		return err
@@ -98,8 +98,12 @@ func (s *sink) connectAndCopy(ctx context.Context) (err error) {
 }
 
 // checkAndClaim fences the earlier sinks only if this one can continue their tables.
-func (s *sink) checkAndClaim(ctx context.Context) (err error) {
-	if s.position, _, err = s.readPosition(ctx); err != nil {
+func (s *sink) checkAndClaim(ctx context.Context) error {
+	err := s.runShortTransaction(ctx, func() (err error) {
+		s.position, _, err = s.readPosition(ctx)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	history, err := s.waitForHistory(ctx)
@@ -137,8 +141,12 @@ func waitForRetry(ctx context.Context) {
 }
 
 // copyFeed returns nil at the end of a subscription that stops there.
-func (s *sink) copyFeed(ctx context.Context) (err error) {
-	if s.position, err = s.lockPosition(ctx); err != nil {
+func (s *sink) copyFeed(ctx context.Context) error {
+	err := s.runShortTransaction(ctx, func() (err error) {
+		s.position, err = s.lockPosition(ctx)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	history, err := s.waitForHistory(ctx)
@@ -151,7 +159,8 @@ func (s *sink) copyFeed(ctx context.Context) (err error) {
 	}
 	isValid := isInherited(history, s.position.nextOffset)
 	if isValid { // An earlier run may have stopped because it read another cluster.
-		if err := s.execute(ctx, "DELETE FROM $schema.kept_histories"); err != nil {
+		err := s.runShortTransaction(ctx, func() error { return s.execute(ctx, "DELETE FROM $schema.kept_histories") })
+		if err != nil {
 			return err
 		}
 	}
