@@ -9,6 +9,9 @@
 | New voters that had not received the ops before their promotion made an empty list complete | `getVoterLog` counted any voter of the last epoch | It needs the log up to the start of that epoch |
 | A replica that replayed its log had its changes printed twice | The feed served more than the survey had seen, and the unconfirmed ops began at the surveyed end | They begin after the last printed batch. The survey also waits for a replay, so that committed ops are not called unconfirmed |
 
+By reading, the same test found that inherited changes were listed as lost if no replica of the fork had executed them yet. The comparison now waits for the
+inherited log (`TestLostListWaitsUntilTheForkHasExecutedItsInheritedLog`). That was not shown on real processes.
+
 **Tests.** `TestLostListOfAMinorityRepeatsNoOpAndFailsAtAClosedConnection`, `TestLostListFailsWithoutTheParentOfAReplacedSibling`,
 `TestVoterLogBeforeTheStartOfItsEpochProvesNothing`. The missing wait had also failed `TestLostListRepeatsAnInterruptedDownload` on a busy machine.
 

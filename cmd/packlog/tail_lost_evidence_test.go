@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/logclient"
 )
 
 var (
@@ -105,4 +106,16 @@ func TestLostListFailsWithoutTheParentOfAReplacedSibling(t *testing.T) {
 		VoterLogs: map[wire.HistoryID]wire.VoterLog{secondID: {VoterCount: 3, IsCurrent: true}},
 	}
 	require.ErrorText(t, checkLostList(t, surveyOptions{}, east, east, east, west, west, west), lostSiblingID.String())
+}
+
+// The comparison would otherwise take the inherited changes for lost ones.
+func TestLostListWaitsUntilTheForkHasExecutedItsInheritedLog(t *testing.T) {
+	status := newFollowerStatus(wire.VoterLog{})
+	status.Op, status.InheritedOp = 5, 9
+	survey, err := surveyHistories(&config.Cluster{Replicas: make([]config.Node, 1)}, []changestream.Status{status},
+		surveyOptions{})
+	require.NoError(t, err)
+	if op := survey.current.selectChanges(logclient.SubscribeConfig{}, logclient.Offset{Op: 1}).MinEndOp; op != 9 {
+		t.Fatalf("the changes of the fork are read up to op %d, expected 9", op)
+	}
 }

@@ -70,7 +70,8 @@ func surveyHistories(
 	if err != nil {
 		return survey, err
 	}
-	survey.current = &surveyedHistory{id: current.GetHistoryID(), forks: current.Forks}
+	// Its feed is read up to the end of the inherited log, even if no replica has executed that yet.
+	survey.current = &surveyedHistory{id: current.GetHistoryID(), forks: current.Forks, readableOp: current.InheritedOp}
 	histories := []*surveyedHistory{survey.current, {id: current.Forks[0].ID}}
 	for index, node := range cluster.IterateReplicas {
 		id := statuses[index].GetHistoryID()

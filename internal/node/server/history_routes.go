@@ -174,6 +174,7 @@ func (h *replicaHost) getForkedHistories() (histories changestream.Lineage) {
 
 func (h *replicaHost) describeForkOmissions(status *changestream.Status) {
 	record := h.storage.GetForkRecord()
+	status.InheritedOp = record.Forks[0].Head.Op
 	status.AbandonedIDs, status.UnknownMembers = record.Omissions.ListAbandonedIDs(), map[wire.HistoryID][]int{}
 	for index, fork := range record.GetForks() {
 		if ids := record.Omissions.UnknownMembers[index].ListIDs(); len(ids) > 0 {

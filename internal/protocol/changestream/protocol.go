@@ -90,6 +90,8 @@ type Status struct {
 	// AbandonedIDs and UnknownMembers are the wire.ForkOmissions. The keys of the latter are IDs of Forks.
 	AbandonedIDs   []wire.HistoryID         `json:"abandoned_history_ids,omitempty"`
 	UnknownMembers map[wire.HistoryID][]int `json:"unknown_members,omitempty"`
+	// InheritedOp is the end of the log with which the last of Forks has begun HistoryID.
+	InheritedOp uint64 `json:"inherited_op,omitzero"`
 	// FirstForkedID is that of wire.ReplicaMetadata.
 	FirstForkedID wire.HistoryID `json:"first_forked_history_id,omitzero"`
 	// IsReplaying says that a recovering replica has yet to execute committed ops of its log.
