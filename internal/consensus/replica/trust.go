@@ -25,7 +25,7 @@ func (r *Replica) PrepareFork(parentID wire.HistoryID, selectedHead wire.Positio
 	if err := r.checkIsInHistory(parentID); err != nil && !r.protocol.IsInHistory(wire.HistoryID{}) {
 		return err
 	}
-	r.protocol.PrepareFork(selectedHead, suspendsVoting)
+	r.protocol.PrepareFork(parentID, selectedHead, suspendsVoting)
 	return nil
 }
 

@@ -7,6 +7,8 @@ const suspensionTicks = 500
 
 // forkPreparation holds the arguments of PrepareFork until the replica enters a fork.
 type forkPreparation struct {
+	// selectedHead is in the log of parentID. An empty disk may since have joined another history.
+	parentID     wire.HistoryID
 	selectedHead wire.Position
 	resumeTick   int
 	// joinTick ends the time in which a disk without a history joins one only with its wire.ForkRecord.
@@ -18,9 +20,9 @@ type forkPreparation struct {
 // PrepareFork precedes ForceQuorum on every replica that the operator reaches. selectedHead is the end of the log that
 // the fork will inherit, which a repeated command thus knows even if the initiator fails before it announces the fork.
 // With suspendsVoting the replica stops voting, so that the fork can replace a history whose majority works.
-func (r *Replica) PrepareFork(selectedHead wire.Position, suspendsVoting bool) {
-	if r.recovery.preparation.selectedHead.IsBefore(selectedHead) {
-		r.recovery.preparation.selectedHead = selectedHead
+func (r *Replica) PrepareFork(parentID wire.HistoryID, selectedHead wire.Position, suspendsVoting bool) {
+	if p := &r.recovery.preparation; p.parentID != parentID || p.selectedHead.IsBefore(selectedHead) {
+		p.parentID, p.selectedHead = parentID, selectedHead
 	}
 	r.recovery.preparation.joinTick = r.tick + suspensionTicks
 	if suspendsVoting && !r.isHalted && !r.stop.isStopping {
@@ -34,7 +36,10 @@ func (r *Replica) isVotingSuspended() bool { return r.tick < r.recovery.preparat
 
 // findSelectedHead returns the end of the latest log with which the operator has begun to continue this history.
 func (r *Replica) findSelectedHead() wire.Position {
-	selected := r.recovery.preparation.selectedHead
+	var selected wire.Position
+	if r.recovery.preparation.parentID == r.metadata.HistoryID {
+		selected = r.recovery.preparation.selectedHead
+	}
 	raiseSelected := func(head wire.Position) {
 		if selected.IsBefore(head) {
 			selected = head

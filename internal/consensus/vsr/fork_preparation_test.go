@@ -33,7 +33,7 @@ func TestRepeatedForceQuorumKeepsTheSelectedLog(t *testing.T) {
 			c, last := newClusterWithOneLatestLog(t)
 			if announcementTicks < 0 {
 				for _, node := range c.nodes {
-					node.PrepareFork(last.GetPosition(), false)
+					node.PrepareFork(node.GetHistoryID(), last.GetPosition(), false)
 				}
 			}
 			require.NoError(t, c.nodes[1].ForceQuorum(ForkOptions{}))
@@ -121,7 +121,7 @@ func TestSuspendedMajorityForksOrResumes(t *testing.T) {
 	parentID, acknowledged := c.nodes[0].GetHistoryID(), c.nodes[1].prepare()
 	suspendVoting := func() {
 		for _, node := range c.nodes {
-			node.PrepareFork(wire.Position{}, true)
+			node.PrepareFork(parentID, wire.Position{}, true)
 		}
 		if c.advance(suspensionTicks / 2); c.findPrimary() != nil {
 			t.Fatal("suspended replicas have a primary")
@@ -159,5 +159,16 @@ func TestForkHasTheRequestedIDOnlyIfThatIsTheLatest(t *testing.T) {
 	c.forceQuorumWith(ForkOptions{LatestID: missedID, ID: expectedID})
 	if id := c.waitForPrimary().GetHistoryID(); id != expectedID {
 		t.Fatalf("the fork has the ID %s, expected %s", id, expectedID)
+	}
+}
+
+func TestSelectedLogOfTheParentDoesNotBindAnEmptyDiskThatJoinsTheFork(t *testing.T) {
+	c, parentID, _ := newRebootedMajority(t)
+	c.forceQuorum()
+	c.nodes[2].reboot(testDisk{})
+	c.nodes[2].PrepareFork(parentID, wire.Position{View: 1 << 20, Op: 1 << 20}, false)
+	c.expectFork(parentID, 1)
+	if selected, expected := c.nodes[2].findSelectedHead(), c.nodes[0].getInheritedHead(); selected != expected {
+		t.Fatalf("the selected log ends at %+v, expected %+v", selected, expected)
 	}
 }
