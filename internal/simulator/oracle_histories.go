@@ -18,6 +18,11 @@ type oracleOrigin struct {
 	// parent is nil for the history of the bootstrap.
 	parent *oracle
 	fork   wire.Fork
+	// parentOpCount is the length of the parent's log at the fork.
+	parentOpCount uint64
+	// selectedHead ends the latest log with which a command has begun to continue this history. Its replicas remember
+	// that, also once the operator's record describes another history.
+	selectedHead wire.Position
 }
 
 // getOracle returns that of the latest history if id is zero.
@@ -95,6 +100,7 @@ func (o *oracle) findLastCommonOp(other *oracle) uint64 {
 // beginOracle adds the oracle of a fork. A new reference execution and a new model execute the inherited log.
 func (s *simulation) beginOracle(origin oracleOrigin) {
 	previous, next := s.oracle, newOracle(s)
+	origin.parentOpCount = uint64(len(origin.parent.log))
 	workload := s.parameters.redrawWorkload()
 	workload.Start(rand.New(rand.NewPCG(0, 0)), new(Counters))
 	next.oracleOrigin, next.history = origin, origin.parent.history.cloneRequests(workload)
@@ -157,13 +163,24 @@ func (s *simulation) checkForkRecords() {
 			failf("history %s has Common op %d, but only %d ops in common with its parent", o.historyID, common.Op,
 				commonOp)
 		}
-		if commonOp == uint64(len(o.parent.log)) {
-			continue
+		if commonOp < uint64(len(o.parent.log)) {
+			s.counters[CounterLossyFork]++
 		}
-		s.counters[CounterLossyFork]++
-		if !o.fork.MayLoseRequests {
-			failf("history %s has lost the ops %d to %d of its parent, but MayLoseRequests is false", o.historyID,
-				commonOp+1, len(o.parent.log))
+		// A majority of the parent may resume after the fork, which then cannot serve without a further one.
+		isDue := o.hasOwnOp() || commonOp < o.parentOpCount
+		if lossy := o.findUnflaggedLoss(); lossy != nil && isDue {
+			failf("history %s has lost the ops %d to %d of history %s, but MayLoseRequests is false", o.historyID,
+				lossy.findLastCommonOp(lossy.parent)+1, len(lossy.parent.log), lossy.parent.historyID)
 		}
 	}
+}
+
+// findUnflaggedLoss returns o or an ancestor that lacks ops of its parent, if no fork since has MayLoseRequests.
+func (o *oracle) findUnflaggedLoss() *oracle {
+	for ; o.parent != nil && !o.fork.MayLoseRequests; o = o.parent {
+		if o.findLastCommonOp(o.parent) < uint64(len(o.parent.log)) {
+			return o
+		}
+	}
+	return nil
 }

@@ -77,6 +77,9 @@ func (s *simulation) startRecoverCommand(options vsr.ForkOptions) {
 		*record = recoveryRecord{c.parentID, initiator.getHead()}
 	}
 	c.selectedHead = s.forks.record.selectedHead
+	if parent := s.getOracle(c.parentID); parent.selectedHead.IsBefore(c.selectedHead) {
+		parent.selectedHead = c.selectedHead
+	}
 	var delay time.Duration
 	for _, node := range nodes {
 		if id := node.storage.GetHistoryID(); id != c.parentID && !id.IsZero() {
@@ -225,11 +228,13 @@ func (n *replicaNode) isRefusedWithoutMetadata() bool {
 	return n.disk.isFaulty() && n.hasWaitingReason("has lost its metadata, and history")
 }
 
-// isSelectedLogLost reports whether no disk has the log that the last command has selected.
+// isSelectedLogLost reports whether no disk has the log that a command has selected.
 func (s *simulation) isSelectedLogLost() bool {
 	selected := s.oracle.fork.Head
-	if record := s.forks.record; selected.IsBefore(record.selectedHead) {
-		selected = record.selectedHead
+	for _, head := range []wire.Position{s.forks.record.selectedHead, s.oracle.selectedHead} {
+		if selected.IsBefore(head) {
+			selected = head
+		}
 	}
 	return !slices.ContainsFunc(s.listAnsweringReplicas(), func(node *replicaNode) bool {
 		return node.storage.GetHistoryID() == s.forks.historyID && !node.getHead().IsBefore(selected)
