@@ -115,11 +115,21 @@ func (n *replicaNode) tryForceQuorum(promotedIDs ...int) (isAccepted bool) {
 		}
 		return false
 	}
-	if n.core.ForceQuorum(parentID, vsr.ForkOptions{PromotedIDs: promotedIDs}) != nil {
+	options := vsr.ForkOptions{PromotedIDs: promotedIDs, AbandonsInheritedLog: n.isInheritedLogAbsent()}
+	if n.core.ForceQuorum(parentID, options) != nil {
 		return false
 	}
 	n.recordPendingFork()
 	return true
+}
+
+// isInheritedLogAbsent reports whether only a replica that the operator keeps stopped after the faults may have the
+// end of the log with which the history of n began. Those ops are uncommitted, or the oracle reports their loss.
+func (n *replicaNode) isInheritedLogAbsent() bool {
+	head := n.storage.GetForkRecord().Forks[0].Head
+	hasHead := func(node *replicaNode) bool { return node.core != nil && !node.getHead().IsBefore(head) }
+	return !n.isInjecting && !slices.ContainsFunc(n.replicas, hasHead) &&
+		slices.ContainsFunc(n.replicas, func(node *replicaNode) bool { return node.isKeptStopped })
 }
 
 // recordPendingFork follows an accepted call of ForceQuorum.
