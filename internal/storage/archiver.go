@@ -33,6 +33,8 @@ type archiver struct {
 	isListingDue bool
 	// listingDueTime is the start of that wait, or the last recycling during it.
 	listingDueTime time.Time
+	// confirmedOp is the last result of Log.ConfirmCommit.
+	confirmedOp uint64
 	// finalPrepares are committed, and follow the committed ops of the log.
 	finalPrepares []*wire.Prepare
 	isAbandoned   bool

@@ -59,3 +59,20 @@ func TestReplacedDiskKeepsTheArchiveFilesThatItsLogConfirms(t *testing.T) {
 		t.Fatalf("archive is %+v, expected %+v", files, expected)
 	}
 }
+
+func TestUnconfirmedLogChangesNoStoreThatContradictsIt(t *testing.T) {
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	present := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 15)
+	commitAndArchive(t, openArchivedStorage(t, archive, false), present)
+	expected := listArchive(t, archive)
+	lost := slices.Concat(present[:5], buildChain(newRandom(2), present[4].PrepareHeader, 2, 3))
+	diverged := openArchivedStorage(t, archive, false)
+	appendEach(t, diverged, lost)
+	for _, prepare := range lost[5:] { // The commit of a recovering replica also advances.
+		diverged.Log.MarkCommitted(prepare.GetPosition())
+		diverged.Log.FlushArchive()
+	}
+	if files := listArchive(t, archive); !slices.Equal(files, expected) {
+		t.Fatalf("archive is %+v, expected %+v", files, expected)
+	}
+}

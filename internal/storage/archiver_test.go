@@ -29,6 +29,7 @@ func commitAndArchive(t *testing.T, storage *Storage, prepares []*wire.Prepare) 
 	for _, prepare := range prepares {
 		require.NoError(t, storage.Log.Append([]*wire.Prepare{prepare}))
 		storage.Log.MarkCommitted(prepare.GetPosition())
+		storage.Log.ConfirmCommit()
 		storage.Log.FlushArchive()
 	}
 }

@@ -10,17 +10,38 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
+// ConfirmCommit records that the committed ops are those of a primary that serves now. Without it, an object that
+// contradicts the log is no evidence against the object, because this replica may be the one that has diverged.
+func (l *Log) ConfirmCommit() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.archiver.confirmedOp = l.committedOp
+}
+
+func (l *Log) getConfirmedOp() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return min(l.archiver.confirmedOp, l.committedOp)
+}
+
 // excludeAbandonedFiles renames the objects from the first op on that contradicts the log, after a majority of the
-// disks was rolled back. In a shared store it waits for a further commit, which shows that this log is the cluster's.
+// disks was rolled back. That op must be confirmed. In a shared store it also waits for a confirmed commit after the
+// listing, which shows that this log is still the cluster's.
 func (u *uploader) excludeAbandonedFiles() error {
 	committed, _ := u.log.GetCatalog()
-	branch := u.log.GetCommittedBranch()
-	if committed.IsStoreShared(u.storeID, u.log.identity.ReplicaIndex) && branch.committedOp <= u.comparedOp {
+	confirmedOp, branch := u.log.getConfirmedOp(), u.log.GetCommittedBranch()
+	if confirmedOp == 0 { // The error also keeps the ops of this log out of the store.
+		return fmt.Errorf("%s contradicts the log, which no serving primary has confirmed since the start", u.store)
+	}
+	if committed.IsStoreShared(u.storeID, u.log.identity.ReplicaIndex) && confirmedOp <= u.comparedOp {
 		return nil
 	}
 	selection := BranchSelector{}.SelectFiles(branch, u.files, branch.committedOp)
 	if selection.ConflictOp == 0 {
 		return u.listFiles()
+	}
+	if selection.ConflictOp > confirmedOp {
+		return nil
 	}
 	if err := u.excludeAbandonedCheckpoints(branch, selection); err != nil {
 		return err

@@ -147,6 +147,9 @@ func (r *Replica) Tick() {
 	r.releaseLog()
 	r.Storage.Log.SetExpectedBytes(int64(r.execution.statistics.SessionCount) * expectedBytesPerSession)
 	r.Storage.Log.MarkCommitted(r.protocol.GetCommittedHeader().GetPosition())
+	if r.protocol.GetStatus() == wire.StatusNormal && !r.IsIsolated() {
+		r.Storage.Log.ConfirmCommit()
+	}
 	r.updateCheckpointNeed()
 	r.checkpointForBlockedLog()
 	r.requestCorruptRecord()
