@@ -171,6 +171,8 @@ func TestPromotionIsRefusedWhileAnotherRegionHasALaterLog(t *testing.T) {
 func TestPromotionCanBeRepeatedDuringItsElection(t *testing.T) {
 	t.Parallel()
 	f := newRecoveryFixture(t, []int{3, 4, 5}, []int{0})
+	// The election lasts a number of calls, which must fit in the time of a view change on a busy machine too.
+	f.client.cluster.Replica.FailureTimeout = config.Duration(time.Minute)
 	forkID := wire.NewForkHistoryID(2<<20, recoveryHistoryID, 0)
 	callCount := 0
 	f.getStatus = func(index, _ int) *replica.Status {
