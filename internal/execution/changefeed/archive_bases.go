@@ -59,8 +59,8 @@ func (a *feedArchive) archiveBases(ctx context.Context, latest *storage.Manifest
 	return err
 }
 
-// markPrunedStart gives a store that began after a prune the marker of its oldest base. The catalog of an earlier
-// backup lacks that prune, so only the marker explains the absent ops to its readers.
+// markPrunedStart gives a store that began after a prune, or missed it, the marker of its base. The catalog of an
+// earlier backup lacks that prune, so only the marker explains the absent ops to its readers.
 func (a *feedArchive) markPrunedStart(storeIndex int) error {
 	listing, store := a.getListing(), a.options.Archives[storeIndex]
 	bases := listing.own[storeIndex].stored.findBases(listing.committed.GetFirstOp())
@@ -69,7 +69,8 @@ func (a *feedArchive) markPrunedStart(storeIndex int) error {
 	}
 	marker := storage.StartMarker{HistoryID: bases[0].archived.HistoryID, Op: bases[0].op}
 	isPresent := listing.objects.GetHistory(marker.HistoryID).SelectStore(store.String()).StartOp >= marker.Op
-	if isPresent || listing.own[storeIndex].stored.ranges[0].FirstOp == 1 {
+	isComplete := func(ops catalog.OpRange) bool { return ops.FirstOp == 1 && ops.LastOp >= marker.Op }
+	if isPresent || slices.ContainsFunc(listing.own[storeIndex].stored.ranges, isComplete) {
 		return nil
 	}
 	own := a.options.Source.Storage.Log.GetArchiveStores()[storeIndex]

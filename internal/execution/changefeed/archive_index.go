@@ -26,6 +26,7 @@ type ArchivePeer interface {
 // ListArchivedLog lists the stores again, and returns the objects that belong to this replica's log.
 func (f *Feed) ListArchivedLog() (changestream.ArchiveIndex, error) {
 	index := changestream.ArchiveIndex{HistoryID: f.options.Source.Storage.GetHistoryID()}
+	index.HasRecycled = f.options.Source.Storage.Log.GetSpace().HasRecycled
 	listing, err := f.archive.list()
 	if err != nil || !f.options.hasArchive() {
 		return index, err
@@ -50,10 +51,10 @@ func (f *Feed) ListArchivedLog() (changestream.ArchiveIndex, error) {
 // findFirstArchivableOp returns changestream.ArchiveIndex.FirstOp for a replica with an archive.
 func (f *Feed) findFirstArchivableOp(listing *archiveListing) uint64 {
 	kept := f.getIntactArchiveCoverage(listing).join(f.getIntactLogCoverage()).findReplayableRanges()
-	if len(kept) == 0 {
+	if _, isCurrent := f.options.Source.Storage.Log.GetCatalog(); !isCurrent || len(kept) == 0 {
 		return 0
 	}
-	return kept[0].FirstOp
+	return kept[len(kept)-1].FirstOp
 }
 
 // findStartMarkers returns those at the checkpoints of l.log.

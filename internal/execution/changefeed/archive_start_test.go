@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -31,18 +32,42 @@ func TestFirstStoreGivesUpNoOpThatAPeerCanArchive(t *testing.T) {
 	if require.NoError(t, err); own.FirstOp != oldestOp {
 		t.Fatalf("the index starts at op %d, expected %d", own.FirstOp, oldestOp)
 	}
-	peer := &indexPeer{index: own, err: os.ErrDeadlineExceeded}
+	peer := &indexPeer{index: own}
 	f.feed.options.ConnectPeers = func() ([]ArchivePeer, func()) { return []ArchivePeer{peer}, func() {} }
-	_, err = f.feed.findExtentEdit()
-	require.ErrorIs(t, err, os.ErrDeadlineExceeded, "replica-1")
-
-	peer.err = nil
 	for peerOp, expectedOp := range map[uint64]uint64{0: oldestOp, 1: 1, 2: 2, oldestOp + 1: oldestOp} {
 		peer.index.FirstOp = peerOp
-		edit, err := f.feed.findExtentEdit()
-		if require.NoError(t, err); edit.AddStore.FirstOp != expectedOp {
-			t.Errorf("beside a peer from op %d the store starts at op %d, expected %d", peerOp, edit.AddStore.FirstOp,
-				expectedOp)
-		}
+		f.requireArchiveStart(expectedOp)
 	}
+	peer.err = os.ErrDeadlineExceeded
+	f.requireArchiveStart(oldestOp) // The retention has dropped the earlier ops.
+}
+
+func (f *fixture) requireArchiveStart(expectedOp uint64) {
+	f.t.Helper()
+	edit, err := f.feed.findExtentEdit()
+	if require.NoError(f.t, err); edit.AddStore.FirstOp != expectedOp {
+		f.t.Errorf("the store starts at op %d, expected %d", edit.AddStore.FirstOp, expectedOp)
+	}
+}
+
+func TestFirstStoreOfAShortLogGivesUpNoOpBesideASilentPeer(t *testing.T) {
+	f := newArchivingFixture(t, 1, 2<<20, vfs.NewMemoryFileSystem(512, 1))
+	f.commitCheckpoints(1)
+	f.Source.Storage.Log.FlushArchive() // These ops become a stale part of the store.
+	f.commitPrepares(5)
+	log := f.Source.Storage.Log
+	head := f.WriteCheckpoint().Head
+	require.NoError(t, log.Reset(head))
+	f.commitPrepares(1)
+	log.SetCatalog(&catalog.Catalog{}, true)
+	log.FlushArchive()
+	own, err := f.feed.ListArchivedLog()
+	if require.NoError(t, err); own.HasRecycled || own.FirstOp != head.Op+1 {
+		t.Fatalf("the index is %+v, expected a log from op %d that has not recycled", own, head.Op+1)
+	}
+	silent, answering := &indexPeer{err: os.ErrDeadlineExceeded}, &indexPeer{index: own}
+	f.feed.options.ConnectPeers = func() ([]ArchivePeer, func()) { return []ArchivePeer{silent, answering}, func() {} }
+	f.requireArchiveStart(0)
+	answering.index.HasRecycled = true
+	f.requireArchiveStart(own.FirstOp)
 }

@@ -3,7 +3,6 @@ package changefeed
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -138,9 +137,7 @@ func (f *Feed) findStoreEdit(committed *catalog.Catalog) (_ *catalog.Edit, isCom
 		return &catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: listing.prunedOp + 1}}, false, nil
 	}
 	if !log.KeepsUnarchivedOps() && len(committed.Stores) == 0 {
-		if added.FirstOp, err = f.findArchiveStart(committed, listing); err != nil {
-			return nil, false, err
-		}
+		added.FirstOp = f.findArchiveStart(committed, listing)
 	}
 	if edit := f.findUpgradedGapEdit(committed, added.FirstOp); edit != nil {
 		return edit, false, nil
@@ -149,26 +146,27 @@ func (f *Feed) findStoreEdit(committed *catalog.Catalog) (_ *catalog.Edit, isCom
 }
 
 // findArchiveStart returns the first op that any replica with an archive can give the first store. The catalog gives
-// the earlier ones up, so every peer must answer.
-func (f *Feed) findArchiveStart(committed *catalog.Catalog, listing *archiveListing) (uint64, error) {
+// the earlier ones up. It returns 0 if a silent peer may have those, and no retention has dropped them.
+func (f *Feed) findArchiveStart(committed *catalog.Catalog, listing *archiveListing) uint64 {
 	firstOp := f.findFirstArchivableOp(listing)
 	if firstOp <= 1 || f.options.ConnectPeers == nil || len(committed.FindMissingRanges(nil, firstOp-1)) == 0 {
-		return firstOp, nil
+		return firstOp
 	}
 	peers, disconnect := f.options.ConnectPeers()
 	defer disconnect()
+	hasRecycled, hasSilentPeer := f.options.Source.Storage.Log.GetSpace().HasRecycled, false
 	for _, peer := range peers {
 		index, err := peer.ListArchivedLog(f.ctx)
-		if err == nil && index.HistoryID != listing.historyID {
-			err = fmt.Errorf("it has history %s, expected %s", index.HistoryID, listing.historyID)
+		if err != nil || index.HistoryID != listing.historyID || index.Stores != nil && index.FirstOp == 0 {
+			hasSilentPeer = true
+			continue
 		}
-		if err != nil {
-			return 0, fmt.Errorf("the first store is recorded once %s tells whether it has ops before op %d: %w", peer,
-				firstOp, err)
-		}
-		firstOp = min(firstOp, cmp.Or(index.FirstOp, firstOp))
+		firstOp, hasRecycled = min(firstOp, cmp.Or(index.FirstOp, firstOp)), hasRecycled || index.HasRecycled
 	}
-	return firstOp, nil
+	if hasSilentPeer && !hasRecycled {
+		return 0
+	}
+	return firstOp
 }
 
 // mayHaveUnrecordedOps reports whether the first op precedes the catalog, and no replica has recorded that it has

@@ -24,19 +24,25 @@ func TestPrunedBaseIsNotArchivedAgain(t *testing.T) {
 }
 
 func TestStoreWithoutTheMarkerOfALoggedPruneGetsIt(t *testing.T) {
-	f := newCatalogFixture(t)
-	op := f.pruneFiles()
-	marker := storage.StartMarker{HistoryID: f.Source.Storage.GetHistoryID(), Op: op}
-	require.NoError(t, f.archive.Remove(marker.GetName()))
-	hasMarker := func() bool {
-		names, err := f.archive.List()
-		require.NoError(t, err)
-		return slices.Contains(names, marker.GetName())
-	}
-	if f.commitDueEdits(); hasMarker() {
-		t.Fatal("the store has a marker, although the catalog has no prune")
-	}
-	if f.commitEdit(catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: op + 1}}); !hasMarker() {
-		t.Fatalf("the store lacks %s", marker.GetName())
+	for _, keepsFirstOp := range []bool{false, true} { // A store that has missed the prune keeps its first files.
+		f := newCatalogFixture(t)
+		op, historyID := f.pruneFiles(), f.Source.Storage.GetHistoryID()
+		marker := storage.StartMarker{HistoryID: historyID, Op: op}
+		require.NoError(t, f.archive.Remove(marker.GetName()))
+		if first := f.Prepares[:1]; keepsFirstOp {
+			file := storage.NewArchiveFile(historyID, first)
+			require.NoError(t, file.Upload(f.getStore(), storage.ArchiveOrigin{}, first, nil))
+		}
+		hasMarker := func() bool {
+			names, err := f.archive.List()
+			require.NoError(t, err)
+			return slices.Contains(names, marker.GetName())
+		}
+		if f.commitDueEdits(); hasMarker() {
+			t.Fatal("the store has a marker, although the catalog has no prune")
+		}
+		if f.commitEdit(catalog.Edit{PruneLog: &catalog.PruneLog{FirstOp: op + 1}}); !hasMarker() {
+			t.Fatalf("with keepsFirstOp=%t the store lacks %s", keepsFirstOp, marker.GetName())
+		}
 	}
 }

@@ -86,12 +86,19 @@ func (c *Client) findProtectedRanges(
 }
 
 // checkMovedReplicasAnswer needs the answer of each of ids that has left one of removedStores for another store,
-// because only that replica may know that the other store is damaged.
+// because only that replica may know that the other store is damaged. During such a move the other writers must answer
+// too, since they may still have the store.
 func checkMovedReplicasAnswer(removedStores []catalog.Store, ids []config.NodeID, answers []copyAnswer) error {
 	for _, store := range removedStores {
 		id := config.NewReplicaID(store.ReplicaIndex)
 		hasAnswered := func(answer copyAnswer) bool { return answer.node == id && answer.err == nil }
-		if !store.IsCurrent() && slices.Contains(ids, id) && !slices.ContainsFunc(answers, hasAnswered) {
+		isLeft := func(other catalog.Store) bool { return other.URL == store.URL && !other.IsCurrent() }
+		switch {
+		case !slices.Contains(ids, id) || slices.ContainsFunc(answers, hasAnswered):
+		case store.IsCurrent() && slices.ContainsFunc(removedStores, isLeft):
+			return fmt.Errorf("%s may still write the archive %s, and does not answer; restart it with the new store, "+
+				"or remove that member first", id, store.URL)
+		case !store.IsCurrent():
 			return fmt.Errorf("%s has left the archive %s, but does not report whether its present stores are intact; "+
 				"wait until 'packlog status' is healthy, or remove that member first", id, store.URL)
 		}

@@ -48,8 +48,11 @@ type ArchiveIndex struct {
 	HistoryID wire.HistoryID `json:"history_id"`
 	// Stores maps the URL of a store to its objects.
 	Stores map[string][]IndexedObject `json:"stores"`
-	// FirstOp is the first op that the stores can replay once they have the replica's log, or 0 without an archive.
+	// FirstOp is the op from which the stores can replay every later one, once they have the replica's log. It is 0
+	// without an archive, and until the replica has caught up.
 	FirstOp uint64 `json:"first_op,omitempty"`
+	// HasRecycled says that the retention has determined the oldest op of the replica's log.
+	HasRecycled bool `json:"has_recycled,omitempty"`
 }
 
 // IndexedObject is a file of prepares, a checkpoint or the start marker of a checkpoint.
