@@ -13,8 +13,12 @@ caller that has lost the first response still sees `hold_expired`, or else `rese
 same payment can buy other seats. The first version left no record if a linked lookup broke the chain; the first event with an operation ID now takes it.
 
 **Tests.** `TestPurchaseWhoseHoldWasRejectedNeedsANewAttemptOrOtherSeats`, `TestRejectedConfirmationSellsNothingInAReopenedShow`,
-`TestRestOfAnOrderNeedsANewOperationIDAfterARejection`, `TestConfirmationWhoseLinkedLookupFailedStaysRejected`, `TestRejectedPurchaseAndEarlyReleaseOutlastARestart`, and both models.
+`TestRestOfAnOrderNeedsANewOperationIDAfterARejection`, `TestConfirmationWhoseLinkedLookupFailedStaysRejected`, `TestRejectedPurchaseOutlastsARestart`, and both models.
 `TestOrderWithASuspendedHoldCanOnlyBeReleased` sold the rest under the rejected ID, and now expects the refusal and uses a new one.
+
+**Repairs.** A model-run test of the fix found three faults of the key. It had the chain's first event with an operation ID, so a reordered exchange sold for a voided payment, and one with a
+new payment was refused. It now has the confirmations with an ID, in any order (`TestRejectedExchangeIsIdentifiedByItsConfirmationInAnyOrder`). It lacked the sender, so a kiosk that knew both IDs could block
+another channel's sale (`TestRejectedConfirmationOfAnotherScopeBlocksNoSale`). And `invalid_timeout` blocked the corrected purchase; it is now malformed like the other validation errors (`TestPurchaseWithACorrectedTimeoutSucceeds`).
 
 **Cost.** A buyer who waits for a seat by repeating a purchase needs a new `attempt`, and the rest of an order a new operation ID. One record per rejected
 purchase, and one instead of two per rejected confirmation. A hold no longer probes for an epoch.

@@ -1,22 +1,19 @@
-# 8302: An abandoned hold applied after the release of its seats
+# 8302: An abandoned hold applies after the release of its seats (open)
 
-Found by a model-run reading of the manual ([7406](7406-late-redeliveries.md)). [7017](7017-check-of-the-arguments.md) named the fix.
+Found by a model-run reading of the manual ([7406](7406-late-redeliveries.md)). [7017](7017-check-of-the-arguments.md) named a fix.
 
-**Effect.** An HTTP caller without a fence gave up a hold and released its seats. The release got `reservation_not_found`, and the delayed hold then took them.
+**Effect.** An HTTP caller without a fence gives up a hold and releases its seats. The release gets `reservation_not_found`, and the delayed hold then takes them until it expires.
 
-**Cause.** A release that found nothing left no record.
+**Cause.** A release that finds nothing leaves no record.
 
-**Fix.** From rules version 5, a release that gets `reservation_not_found` or `not_owner` ends the holds of its seats, if its reservation has none of them and its chain
-no hold. A release of more seats than the reservation has leaves no record, since the corrected one would then need an operation ID. The record is admitted like a hold, so the
-reserve of `ended_holds` protects the other credentials.
+**Attempt (0f5b995c, since undone).** A release that got `reservation_not_found` or `not_owner` ended the holds of its seats. That ended the example, but a model-run test then found four wrong answers in plain use:
 
-**Tests.** `early_releases_test.go`, `TestCredentialThatFillsTheEndedHoldsWithRejectionsStopsNoOther`, `TestAbandonedHoldDoesNotApplyAfterTheReleaseOfItsSeat`,
-which replaces a test that expected the late hold, and both models. `TestRejectedCallLeavesNoRecord` counts the records after an extension instead of a release.
+- After a rejected hold and its cleanup, the release of the reservation's first real hold got `operation_id_required`, and the seats stayed held.
+- The HTTP node's dry run of a refused release ended holds, also of a seat beyond an aisle.
+- A release of several listed seats ended only the first one's holds.
+- Another channel's rejected release ended the owner's holds.
 
-**Cost.** A caller that releases seats after a rejected hold needs a new `attempt` to try them again. Such a release takes a record, or gets `state_full`.
+Each has a repair, but the rule itself refuses every caller of 0.5 that releases after a rejected hold and then tries the same seats again. The two callers send equal requests.
+That is worse than a hold which expires by itself, and which a fence, each client or a cancellation prevents.
 
-## What remains
-
-A release of seats names neither an `attempt` nor an order line, and a whole release without an operation ID names nothing. Ending all holds after those would refuse the first
-hold of each caller that empties an order before it fills it; a cancellation says so explicitly. The expected-to-fail test now uses the whole release, and the argument
-of 7406 for arbitrary writes applies to it.
+**Test.** `TestKnownBugAbandonedWriteWithoutAFenceAppliesAfterALaterOne`.

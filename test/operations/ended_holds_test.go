@@ -46,27 +46,26 @@ func TestEndedHoldsStayEndedThroughEachInterfaceAndARestart(t *testing.T) {
 	d.compareStateHashes()
 }
 
-func TestRejectedPurchaseAndEarlyReleaseOutlastARestart(t *testing.T) {
+func TestRejectedPurchaseOutlastsARestart(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, 3, 1)
 	d.createSeats()
 	d.waitForRulesVersion(wire.LatestRulesVersion)
-	owner, buyer, abandoned := reservation.NewID(), reservation.NewID(), reservation.NewID()
+	owner, buyer := reservation.NewID(), reservation.NewID()
 	describeSeat := func(id reservation.ID) string {
 		return fmt.Sprintf(`"reservation_id":"%v","show":1,"section_id":0,"seat_index":0`, id)
 	}
-	postOperation := func(statusCode int, operation string, id reservation.ID) string {
-		return d.callHTTP(statusCode, "sales", "POST /v1/operations/"+operation, "{"+describeSeat(id)+"}")
+	postOperation := func(operation string, id reservation.ID) {
+		d.callHTTP(200, "sales", "POST /v1/operations/"+operation, "{"+describeSeat(id)+"}")
 	}
 	postPurchase := func(attempt int) string {
 		return d.callHTTP(200, "sales", "POST /v1/requests", fmt.Sprintf(`{"events":[
 			{"operation":"hold",%s,"attempt":%d,"linked":true},{"operation":"confirm",%[1]s,"operation_id":"%[3]v"}]}`,
 			describeSeat(buyer), attempt, buyer))
 	}
-	postOperation(404, "release", abandoned)
-	postOperation(200, "hold", owner)
+	postOperation("hold", owner)
 	requireText(t, postPurchase(0), "seat_held")
-	postOperation(200, "release", owner)
+	postOperation("release", owner)
 
 	for _, id := range d.cluster.GetNodeIDs() {
 		d.killNode(id)
@@ -75,7 +74,6 @@ func TestRejectedPurchaseAndEarlyReleaseOutlastARestart(t *testing.T) {
 		d.startNode(id)
 	}
 	d.waitUntilHealthy()
-	requireText(t, postOperation(409, "hold", abandoned), "reservation_ended")
 	requireText(t, postPurchase(0), "reservation_ended")
 	requireText(t, postPurchase(1), `"state":"sold"`)
 	d.compareStateHashes()

@@ -27,7 +27,12 @@ func hasOperationID(event reservation.Event) bool {
 func (m *model) describeConfirmation(event reservation.Event) confirmationKey {
 	identity := event
 	if !isConfirmation(event) || !hasOperationID(event) {
-		index := slices.IndexFunc(m.chain, hasOperationID)
+		index := slices.IndexFunc(m.chain, func(other reservation.Event) bool {
+			return isConfirmation(other) && hasOperationID(other)
+		})
+		if index < 0 {
+			index = slices.IndexFunc(m.chain, hasOperationID)
+		}
 		if index < 0 || !event.Operation.TakesOperationID() && !event.Operation.IsHold() ||
 			!slices.Contains(m.chain, event) || !slices.ContainsFunc(m.chain, isConfirmation) {
 			return confirmationKey{}
@@ -54,14 +59,5 @@ func (m *model) updateRejections(event reservation.Event, status reservation.Sta
 	if key := m.describeConfirmation(event); key != (confirmationKey{}) && !status.IsSuccess() &&
 		status != reservation.StatusAlreadyApplied && status != reservation.StatusOperationIDRequired {
 		m.rejectedConfirmations[key] = true
-	}
-	if event.Operation == reservation.OperationRelease && status == reservation.StatusReservationNotFound &&
-		!m.isExchange(event.ReservationID) {
-		history := m.histories[event.ReservationID]
-		if history.expiredAt == 0 && m.getTicket(newSeatKey(event.Section, event.Seat, event.ReservationID)).owner !=
-			event.ReservationID {
-			history.hasEndedHold = true
-			m.histories[event.ReservationID] = history
-		}
 	}
 }

@@ -25,7 +25,7 @@ func TestKnownBugAbandonedWriteWithoutAFenceAppliesAfterALaterOne(t *testing.T) 
 	cluster := fakecluster.New(t)
 	c := newCaller(t, cluster)
 	delayed := backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
-		c.expect(404, "POST /v1/operations/release_reservation", "release", `{"reservation_id":"`+orderID+`"}`)
+		c.send("POST /v1/operations/release", "release", body)
 		cluster.Submit(gateway.Sender{}, batch, complete)
 	})
 	newCaller(t, delayed).send(holdPath, "hold", body)

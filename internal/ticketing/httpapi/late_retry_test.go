@@ -33,7 +33,7 @@ func TestRequestAfterTheKeyWindowIsANewRequest(t *testing.T) {
 }
 
 // The node cannot recall a pack that it has transmitted.
-func TestAbandonedHoldDoesNotApplyAfterTheReleaseOfItsSeat(t *testing.T) {
+func TestAbandonedWriteIsConcurrentWithLaterOnes(t *testing.T) {
 	const body = `{"show":1,"section_id":0,"seat_index":0,"reservation_id":"` + orderID + `"}`
 	cluster := fakecluster.New(t)
 	c := newCaller(t, cluster)
@@ -42,8 +42,8 @@ func TestAbandonedHoldDoesNotApplyAfterTheReleaseOfItsSeat(t *testing.T) {
 		c.expect(404, "POST /v1/operations/release", "release", body)
 		cluster.Submit(gateway.Sender{}, batch, complete)
 	})
-	newCaller(t, delayed).expect(409, holdPath, "hold", body, "reservation_ended")
-	require.NoError(t, c.checkNoSeatIsHeld("the abandoned hold has applied after the release of its seat"))
+	newCaller(t, delayed).send(holdPath, "hold", body)
+	c.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"held":1`)
 }
 
 func TestWriteIsNotSentShortlyBeforeItsTimeout(t *testing.T) {

@@ -39,9 +39,6 @@ func TestCredentialThatFillsTheEndedHoldsWithRejectionsStopsNoOther(t *testing.T
 	const limit = 3200
 	seat := selectSeats(seatedSection, 0, 1)
 	for name, buildRequest := range map[string]func(reservation.ID) []reservation.Event{
-		"releases": func(id reservation.ID) []reservation.Event {
-			return []reservation.Event{reservation.NewRelease(seat, id)}
-		},
 		"purchases": func(id reservation.ID) []reservation.Event {
 			confirmation := reservation.NewConfirm(seat, id).WithOperationID(carol)
 			return reservation.LinkEvents([]reservation.Event{newHold(seat, id), confirmation})

@@ -76,18 +76,10 @@ func (m *Machine) hasRecord(owner *recordOwner, key uint64) bool {
 
 // recordEndedSeats records the end of the holds of count seats from firstSeat. sectionKey is a section.Key.
 func (m *Machine) recordEndedSeats(owner *recordOwner, sectionKey uint64, firstSeat, count uint32) {
-	owner.forEachSeatRecord(sectionKey, firstSeat, count, func(key uint64, seatBits uint32) {
-		m.addRecordBits(owner, key, seatBits)
-	})
-}
-
-// forEachSeatRecord visits each record of kind recordEndedSeats that has bits for count seats from firstSeat.
-func (o *recordOwner) forEachSeatRecord(
-	sectionKey uint64, firstSeat, count uint32, visit func(key uint64, seatBits uint32),
-) {
 	for seat, end := firstSeat, firstSeat+count; seat < end; seat = roundUp(seat+1, seatsPerRecord) {
 		seatBits := uint32(1)<<(end-seat) - 1
-		visit(o.makeKey(recordEndedSeats, sectionKey, seat/seatsPerRecord), seatBits<<(seat%seatsPerRecord))
+		key := owner.makeKey(recordEndedSeats, sectionKey, seat/seatsPerRecord)
+		m.addRecordBits(owner, key, seatBits<<(seat%seatsPerRecord))
 	}
 }
 
@@ -198,11 +190,9 @@ func (m *Machine) followsRelease(id *reservation.ID) bool {
 }
 
 // hasChainedHold reports whether the current chain holds a seat for reservation id.
-func (m *Machine) hasChainedHold(id *reservation.ID) bool { return containsHold(m.chain, id) }
-
-func containsHold(chain []reservation.Event, id *reservation.ID) bool {
-	for index := range chain {
-		if event := &chain[index]; event.Operation.IsHold() && event.ReservationID == *id {
+func (m *Machine) hasChainedHold(id *reservation.ID) bool {
+	for index := range m.chain {
+		if event := &m.chain[index]; event.Operation.IsHold() && event.ReservationID == *id {
 			return true
 		}
 	}

@@ -138,12 +138,11 @@ func TestRejectedCallLeavesNoRecord(t *testing.T) {
 	h.expectOK(newHold(seats, bob))
 	hold, release := newHold(seats, alice).WithAttempt(1), reservation.NewRelease(seats, alice).WithOperationID(carol)
 	h.expectStatus(reservation.StatusSeatHeld, hold)
-	h.expectStatus(reservation.StatusNotOwner, reservation.NewExtend(seats, alice, 60).WithOperationID(carol))
+	h.expectStatus(reservation.StatusNotOwner, release)
 	h.expectChainStatus(reservation.StatusLinkedEventFailed, reservation.NewRelease(seats, bob), reservation.Event{})
 	if usage := h.getUsage(reservation.TableEndedHolds); usage.Used != 0 {
 		t.Errorf("usage = %+v, expected no record", usage)
 	}
-	h.expectStatus(reservation.StatusNotOwner, release) // It records its seats, but not its operation ID.
 	h.expectOK(reservation.NewRelease(seats, bob), hold, release)
 }
 

@@ -305,12 +305,10 @@ func (m *Machine) executeEvents(events []reservation.Event, results []reservatio
 func (m *Machine) executeUnlinkedEvent(event *reservation.Event, result *reservation.Result) {
 	if !m.mayHaveCompactedReservations() {
 		m.executeEvent(event, result)
-		m.recordUnlinkedRejection(event, result)
 		return
 	}
 	if _, status := m.expandReservations([]reservation.Event{*event}); status == reservation.StatusOK {
 		m.executeEvent(event, result)
-		m.recordUnlinkedRejection(event, result)
 	} else {
 		*result = reservation.Result{Status: status, Sequence: m.sequence}
 		m.describeFullTable(result)

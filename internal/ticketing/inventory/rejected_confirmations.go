@@ -3,6 +3,8 @@ package inventory
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -14,26 +16,31 @@ func isConfirmation(event *reservation.Event) bool {
 	return event.Operation.GetSeatOperation() == reservation.OperationConfirm
 }
 
-// findRejectionIdentity returns the event whose operation ID identifies a rejection of chain[index], or nil if that
-// is not recorded. In a chain with a confirmation, any sales event can void the payment.
-func (m *Machine) findRejectionIdentity(chain []reservation.Event, index int) (identity *reservation.Event) {
+func isIdentifiedConfirmation(event *reservation.Event) bool {
+	return isConfirmation(event) && hasOperationID(event)
+}
+
+// findRejectionIdentity returns what selects the events that identify a rejection of chain[index], or nil if that is
+// not recorded. In a chain with a confirmation, any sales event can void the payment.
+func (m *Machine) findRejectionIdentity(chain []reservation.Event, index int) func(*reservation.Event) bool {
 	event := &chain[index]
 	if !event.Operation.TakesOperationID() && !event.Operation.IsHold() || !m.hasRule(ruleRejectedConfirmations) {
 		return nil
-	} else if isConfirmation(event) && hasOperationID(event) {
-		return event
+	} else if isIdentifiedConfirmation(event) {
+		return func(other *reservation.Event) bool { return other == event }
 	}
-	hasConfirmation := false
-	for otherIndex := range slices.Backward(chain) {
+	hasConfirmation, hasID := false, false
+	for otherIndex := range chain {
 		other := &chain[otherIndex]
-		if hasConfirmation = hasConfirmation || isConfirmation(other); hasOperationID(other) {
-			identity = other
+		if isIdentifiedConfirmation(other) {
+			return isIdentifiedConfirmation
 		}
+		hasConfirmation, hasID = hasConfirmation || isConfirmation(other), hasID || hasOperationID(other)
 	}
-	if !hasConfirmation {
+	if !hasConfirmation || !hasID {
 		return nil
 	}
-	return identity
+	return hasOperationID
 }
 
 // voidsPayment reports whether status rejects a well-formed event of the sender's own channel, and asks for no
@@ -45,8 +52,8 @@ func voidsPayment(status reservation.Status) bool {
 		reservation.StatusReservationIDTooOld, reservation.StatusAlreadyApplied, reservation.StatusOperationIDRequired,
 		reservation.StatusOperationIDConflict:
 		return false
-	case reservation.StatusInvalidTimeout, reservation.StatusShowNotFound, reservation.StatusSectionNotFound,
-		reservation.StatusSeatNotFound, reservation.StatusClassNotFound: // An administrator can end these.
+	case reservation.StatusShowNotFound, reservation.StatusSectionNotFound, reservation.StatusSeatNotFound,
+		reservation.StatusClassNotFound: // An administrator can end these.
 		return true
 	default:
 		return !status.IsSuccess() && !status.IsValidationError()
@@ -54,17 +61,24 @@ func voidsPayment(status reservation.Status) bool {
 }
 
 // makeRejectionKey includes the holds of chain, in any order and without their timeouts, so that the payment can buy
-// other seats or those of another attempt.
-func (o *recordOwner) makeRejectionKey(chain []reservation.Event, identity *reservation.Event) uint64 {
-	hash := hashEvent(o.keySeed, clearIgnoredFields(identity))
+// other seats or those of another attempt. It includes the sender's scope, so that no other one can block a sale.
+func (m *Machine) makeRejectionKey(
+	owner *recordOwner, chain []reservation.Event, isIdentity func(*reservation.Event) bool,
+) uint64 {
+	var hash uint64
+	if m.actorLimits.IsOwnerOnly && m.actorIndex != 0 {
+		hash = xxh3.HashSeed(m.actors.entries.get(m.actorIndex).Name[:], owner.keySeed)
+	}
 	for index := range chain {
 		if event := &chain[index]; event.Operation.IsHold() {
 			hold := clearIgnoredFields(event).WithAttempt(event.GetAttempt())
 			hold.TimeoutSeconds = 0
-			hash += hashEvent(o.keySeed, hold)
+			hash += hashEvent(owner.keySeed, hold)
+		} else if isIdentity(event) {
+			hash += hashEvent(owner.keySeed, clearIgnoredFields(event))
 		}
 	}
-	return o.makeKey(recordRejection, hash, 0)
+	return owner.makeKey(recordRejection, hash, uint32(m.channel))
 }
 
 // findRecordedRejection returns the index of the first event of chain that was rejected before, or -1.
@@ -72,7 +86,7 @@ func (m *Machine) findRecordedRejection(chain []reservation.Event) int {
 	for index := range chain {
 		if identity := m.findRejectionIdentity(chain, index); identity != nil {
 			owner := m.findRecordOwner(&chain[index].ReservationID)
-			if m.endedHolds.mayHaveRecords(&owner) && m.hasRecord(&owner, owner.makeRejectionKey(chain, identity)) {
+			if m.endedHolds.mayHaveRecords(&owner) && m.hasRecord(&owner, m.makeRejectionKey(&owner, chain, identity)) {
 				return index
 			}
 		}
@@ -94,7 +108,7 @@ func (m *Machine) recordRejectedConfirmation(chain []reservation.Event, index in
 	if chain[index].Operation.IsHold() {
 		use = useLimit
 	}
-	key := owner.makeRejectionKey(chain, identity)
+	key := m.makeRejectionKey(&owner, chain, identity)
 	if !m.hasRecord(&owner, key) && !m.hasRecordRoom(&owner, use) {
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -141,4 +142,49 @@ func TestConfirmationWhoseLinkedLookupFailedStaysRejected(t *testing.T) {
 	h.expectChain(reservation.StatusShowNotFound, confirmation, lookup)
 	h.expectOK(reservation.NewCreateShow(7, 0))
 	h.expectChain(reservation.StatusReservationEnded, confirmation, lookup)
+}
+
+func TestPurchaseWithACorrectedTimeoutSucceeds(t *testing.T) {
+	h, seat := newVenue(t, 10), selectSeats(seatedSection, 0, 1)
+	hold, confirmation := newHold(seat, alice), reservation.NewConfirm(seat, alice).WithOperationID(carol)
+	invalid := hold
+	invalid.TimeoutSeconds = 1 << 30
+	h.expectFirstStatus(reservation.StatusInvalidTimeout, invalid, confirmation)
+	h.expectChain(reservation.StatusOK, hold, confirmation)
+}
+
+// expectFirstStatus sends events as a chain.
+func (h *harness) expectFirstStatus(expected reservation.Status, events ...reservation.Event) {
+	h.Helper()
+	if status := h.executeRequest(reservation.LinkEvents(events), true)[0].Status; status != expected {
+		h.Fatalf("the first event has status %v, expected %v", status, expected)
+	}
+}
+
+func TestRejectedExchangeIsIdentifiedByItsConfirmationInAnyOrder(t *testing.T) {
+	h, creditNote := newVenue(t, 10), makeID(100)
+	first, second := selectSeats(seatedSection, 0, 1), selectSeats(seatedSection, 2, 1)
+	target := selectSeats(seatedSection, 5, 1)
+	h.sellSeats(first, alice)
+	h.expectOK(newHold(second, alice), reservation.NewConfirm(second, alice).WithOperationID(makeID(101)))
+	h.expectOK(newHold(target, bob))
+	firstRefund := reservation.NewRefund(first, alice).WithOperationID(creditNote)
+	secondRefund := reservation.NewRefund(second, alice).WithOperationID(creditNote)
+	hold, confirmation := newHold(target, alice), reservation.NewConfirm(target, alice).WithOperationID(carol)
+	h.expectFirstStatus(reservation.StatusLinkedEventFailed, firstRefund, secondRefund, hold, confirmation)
+	h.expectOK(reservation.NewRelease(target, bob))
+	h.expectFirstStatus(reservation.StatusReservationEnded, secondRefund, firstRefund, hold, confirmation)
+	h.expectChain(reservation.StatusOK, firstRefund, secondRefund, hold, confirmation.WithOperationID(makeID(102)))
+}
+
+func TestRejectedConfirmationOfAnotherScopeBlocksNoSale(t *testing.T) {
+	seat, confirmation := selectSeats(seatedSection, 0, 1), reservation.NewConfirmReservation(alice).WithOperationID(carol)
+	h := newVenueWithLimits(t, Limits{})
+	kiosk := testActor{id: 1, limits: multibatch.ActorLimits{IsOwnerOnly: true}}
+	h.expectStatusAs(kiosk, reservation.StatusReservationNotFound, confirmation)
+	h.expectStatusAs(testActor{id: 2}, reservation.StatusOK, newHold(seat, alice), confirmation)
+
+	h = newVenueWithLimits(t, Limits{})
+	h.expectChainInChannel(3, reservation.StatusReservationNotFound, confirmation)
+	h.expectOK(newHold(seat, alice), confirmation)
 }

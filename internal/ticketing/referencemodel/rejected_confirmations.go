@@ -12,8 +12,9 @@ import (
 // confirmationKey identifies the deliveries of one confirmation.
 type confirmationKey struct {
 	reservationID reservation.ID
-	arguments     reservation.Event
-	chainedHolds  string // Their sorted arguments and attempts, without timeouts.
+	channel       uint8
+	// events has the sorted arguments of the identifying events, and of the holds with attempts but without timeouts.
+	events string
 }
 
 // describeConfirmation returns the zero key unless the rejection of event, which is in the current chain, voids a
@@ -22,23 +23,31 @@ func (m *Model) describeConfirmation(event reservation.Event) confirmationKey {
 	isConfirmation := func(event reservation.Event) bool {
 		return event.Operation.GetSeatOperation() == reservation.OperationConfirm
 	}
-	identity, index := event, slices.IndexFunc(m.chain, hasOperationID)
-	if index < 0 || !event.Operation.TakesOperationID() && !event.Operation.IsHold() ||
-		!slices.ContainsFunc(m.chain, isConfirmation) {
+	if !slices.ContainsFunc(m.chain, hasOperationID) || !slices.ContainsFunc(m.chain, isConfirmation) ||
+		!event.Operation.TakesOperationID() && !event.Operation.IsHold() {
 		return confirmationKey{}
-	} else if !isConfirmation(event) || !hasOperationID(event) {
-		identity = m.chain[index]
 	}
-	var holds []string
+	events := slices.DeleteFunc(slices.Clone(m.chain), func(other reservation.Event) bool {
+		return !hasOperationID(other)
+	})
+	if isConfirmation(event) && hasOperationID(event) {
+		events = []reservation.Event{event}
+	} else if slices.ContainsFunc(events, isConfirmation) {
+		events = slices.DeleteFunc(events, func(other reservation.Event) bool { return !isConfirmation(other) })
+	}
+	var texts []string
+	for _, identity := range events {
+		texts = append(texts, string(eventview.ViewEventBytes([]reservation.Event{getArguments(identity)})))
+	}
 	for _, hold := range m.chain {
 		if hold.Operation.IsHold() {
 			hold = getArguments(hold).WithAttempt(hold.GetAttempt())
 			hold.TimeoutSeconds = 0
-			holds = append(holds, string(eventview.ViewEventBytes([]reservation.Event{hold})))
+			texts = append(texts, string(eventview.ViewEventBytes([]reservation.Event{hold})))
 		}
 	}
-	slices.Sort(holds)
-	return confirmationKey{event.ReservationID, getArguments(identity), strings.Join(holds, "")}
+	slices.Sort(texts)
+	return confirmationKey{event.ReservationID, m.channel, strings.Join(texts, "")}
 }
 
 // findVoidedConfirmation returns the index of the current chain's first event whose rejection is remembered, or -1.
@@ -50,7 +59,7 @@ func (m *Model) findVoidedConfirmation() int {
 
 // finalStatuses are those after which a caller voids its payment.
 var finalStatuses = []reservation.Status{
-	reservation.StatusInvalidTimeout, reservation.StatusShowNotFound, reservation.StatusSectionNotFound,
+	reservation.StatusShowNotFound, reservation.StatusSectionNotFound,
 	reservation.StatusSeatNotFound, reservation.StatusClassNotFound, reservation.StatusSeatHeld,
 	reservation.StatusSeatSold, reservation.StatusSeatBlocked, reservation.StatusSoldOut,
 	reservation.StatusTemporarilyHeld, reservation.StatusNoAdjacentSeats, reservation.StatusSalePaused,
@@ -77,24 +86,5 @@ func (m *Model) recordRejection(event reservation.Event, status reservation.Stat
 	if key := m.describeConfirmation(recorded); key != (confirmationKey{}) && slices.Contains(finalStatuses, status) &&
 		!m.namesOtherChannel(recorded) {
 		m.rejectedConfirmations[key] = m.now + m.retentionSeconds
-	}
-	if event.Operation == reservation.OperationRelease && !m.hasChainedHold(event) &&
-		(status == reservation.StatusReservationNotFound || status == reservation.StatusNotOwner) {
-		m.recordEarlyRelease(event)
-	}
-}
-
-// recordEarlyRelease ends the holds that a rejected release may have overtaken.
-func (m *Model) recordEarlyRelease(release reservation.Event) {
-	id, seats := release.ReservationID, listSeats(release)
-	preventsRecord := func(t ticket) bool {
-		return t.reservationID == id &&
-			(slices.Contains(seats, t.seatKey) || !release.CustomerID.IsZero() && t.customerID != release.CustomerID)
-	}
-	isNew := func(seat seatKey) bool { return !m.hasFact(describeEndedSeat(id, seat)) }
-	if !slices.ContainsFunc(m.tickets, preventsRecord) && slices.ContainsFunc(seats, isNew) {
-		for _, seat := range seats {
-			m.endSeat(id, seat)
-		}
 	}
 }
