@@ -7,11 +7,12 @@
 
 **Cause.** The first store gives up the ops before its start, and one replica decided that start from its own log.
 
-**Fix.** It asks every peer for the first op that the peer can archive, and takes the lowest. It asks only if it would give up a required op.
-A peer without an archive does not count: it recycles its log before a rolling restart reaches it, and those ops would stay missing.
+**Fix.** It asks the peers for the op from which each can archive the whole rest, and takes the lowest. A peer without an archive does not count: it recycles its log before a rolling restart reaches it.
+If a peer is silent and no answering log has been cut by its retention, nothing is given up.
 
-Considered: only a replica whose retention has determined its oldest op proposes a gap. A small disk has such a log too, and it may be far shorter.
+**Failed first version.** It recorded the store only once every peer had answered. A model-run test showed that an unmounted volume was then taken for the unrecorded store, which lost
+archived sales, and that the stale log of a returning replica made recycled ops required for good.
 
-**Test.** `TestFirstStoreGivesUpNoOpThatAPeerCanArchive`.
+**Tests.** `TestFirstStoreGivesUpNoOpThatAPeerCanArchive`, `TestFirstStoreOfAShortLogGivesUpNoOpBesideASilentPeer`.
 
-**Cost.** While a member is down or runs 0.5, a log that has recycled ops does not record its first store, and `status` says so. The uploads continue.
+**Cost.** If only short logs answer, `status` reports the earlier ops as missing until the silent replica uploads them or the operator accepts their loss.

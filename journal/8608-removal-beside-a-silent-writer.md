@@ -1,0 +1,13 @@
+# 8608: `archive remove` passed beside a silent replica that still wrote the store
+
+**Found by** a model-run test of the stores.
+
+**Effect.** During a move, one replica was paused before its restart. The removal succeeded, and that replica later recreated the deleted directory and filled it.
+
+**Cause.** Only a replica that had left the store had to answer, because a store that is gone must be removable beside a dead machine.
+
+**Fix.** Once any replica has left that path for another store, all its writers must answer.
+
+**Test.** `TestArchiveRemoveRefusesBesideASilentReplicaThatHasNotMoved`.
+
+**Cost.** Such a member must return or be removed first.
