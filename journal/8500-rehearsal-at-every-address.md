@@ -23,5 +23,8 @@ A new process that is configured with only a rehearsal's addresses and no ID is 
 processes, and replace the three expected failures. `TestSessionFollowsASuccessorButNoRehearsal`, `TestClientFollowsOnlyASuccessorOfItsCluster`, `restore.test.ts` and
 `TestServerNamesItsHistoryAndRefusesOthers` check each client and the node.
 
+**Repair.** A model-run test found that `AppendWithKey` kept the learned cluster with TLS too, and so failed after a restore with new credentials. A Go caller with a token over TLS now pins
+nothing (`TestTrackerPinsNoClusterThatItsCredentialSelects`).
+
 **Cost.** One setting per restore, a bit in the lineage frame, and 51 bytes in the response to a request without `Packlog-Cluster`. Without TLS, a caller that
 pins nothing no longer follows a forced quorum with another root, and no HTTP caller follows a newly initialized cluster at the same addresses.

@@ -146,7 +146,7 @@ var statusDescriptions = [256]string{
 	StatusLabelConflict:          "the label names something else, or the section or seat has another label",
 	StatusShowInUse:              "held or sold seats prevent a first customer limit, or a deletion without force",
 	StatusStateFull:              "a table of the cluster has reached its limit",
-	StatusReservationEnded:       "this hold, or the whole reservation, has ended",
+	StatusReservationEnded:       "this hold, or the whole reservation, has ended, or this call was rejected before",
 	StatusReservationIDTooOld:    "the reservation may have ended; start it again with a new ID",
 	StatusHeldSeatLimitExceeded:  "the credential would hold more seats than its max_held_seats",
 	StatusAlreadyApplied:         "an earlier request has applied this event with its operation ID",

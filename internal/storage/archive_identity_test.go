@@ -117,6 +117,8 @@ func TestDeletedArchiveFilesAreWrittenAgainUnlessTheirOpsAreGivenUp(t *testing.T
 	for _, file := range listArchive(t, archive) {
 		require.NoError(t, archive.Remove(file.GetName()))
 	}
+	base := ArchivedCheckpoint{HistoryID: testHistoryID, Op: 4} // Without it, no replay would reach op 5.
+	require.NoError(t, objectstore.CreateIfMissing(objectstore.NewDirectory(archive), base.GetName(), nil))
 	storage.Log.SetCatalog(&catalog.Catalog{FirstOp: 5}, true)
 	for range defaultListingPassCount {
 		storage.Log.FlushArchive()

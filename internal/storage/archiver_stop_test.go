@@ -124,3 +124,19 @@ func TestOpsBeforeAMarkerThatTheCurrentCatalogLacksAreArchived(t *testing.T) {
 		}
 	}
 }
+
+// A replica with a short log has begun the store after the first op, whose checkpoint no replica has retained.
+func TestStoreWithoutTheCheckpointOfAPruneGetsTheOpsSinceALocalState(t *testing.T) {
+	archive, prepares := vfs.NewMemoryFileSystem(testBlockSize, 1), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 6)
+	later := prepares[4:]
+	require.NoError(t, NewArchiveFile(testHistoryID, later).Upload(objectstore.NewDirectory(archive), ArchiveOrigin{},
+		later, nil))
+	storage := openArchivedStorage(t, archive, false)
+	require.NoError(t, storage.Log.Append(prepares))
+	storage.Log.MarkCommitted(prepares[5].GetPosition())
+	storage.Log.SetCatalog(&catalog.Catalog{FirstOp: 3}, true)
+	storage.Log.FlushArchive()
+	if ranges := listArchivedRanges(t, archive); !slices.Equal(ranges, []catalog.OpRange{{FirstOp: 1, LastOp: 6}}) {
+		t.Fatalf("the archive has %v, expected ops 1 to 6", ranges)
+	}
+}

@@ -43,6 +43,8 @@ type uploader struct {
 	// ranges are the ops that the store has, or that were pruned. Any other op up to archivedOp is a gap.
 	ranges     []catalog.OpRange
 	archivedOp uint64
+	// baseOps is the last storeScan.listedBaseOps.
+	baseOps []uint64
 	// loggableFile is the last uploaded object that has a request.
 	loggableFile ArchiveFile
 	isActive     bool
@@ -261,9 +263,28 @@ func (u *uploader) findFillableGaps() (gaps []catalog.OpRange) {
 	return gaps
 }
 
-// findGaps returns the required ops up to archivedOp that the store lacks. The caller holds Log.mutex.
+// findGaps returns the required ops up to archivedOp that the store lacks, and those that their replay needs. The
+// caller holds Log.mutex.
 func (u *uploader) findGaps() []catalog.OpRange {
-	return u.log.view.catalog.FindMissingRanges(u.ranges, min(u.archivedOp, u.log.committedOp))
+	required := *u.log.view.catalog
+	required.FirstOp = u.findReplayStart(required.GetFirstOp())
+	return required.FindMissingRanges(u.ranges, min(u.archivedOp, u.log.committedOp))
+}
+
+// findReplayStart returns the op after the last state before op that the store has, or from which the log continues.
+// Without one it returns op. The caller holds Log.mutex.
+func (u *uploader) findReplayStart(op uint64) uint64 {
+	l, baseOps := u.log, append([]uint64{0}, u.baseOps...)
+	for _, base := range append(l.checkpoints.GetRetained(), l.checkpoints.GetLatest()) {
+		if base != nil {
+			baseOps = append(baseOps, base.Head.Op)
+		}
+	}
+	baseOps = slices.DeleteFunc(baseOps, func(baseOp uint64) bool { return baseOp >= op || baseOp+1 < l.findOldestOp() })
+	if len(baseOps) == 0 {
+		return op
+	}
+	return slices.Max(baseOps) + 1
 }
 
 // awaitsGapFill reports whether fillGaps has yet to upload ops of s. A corrupt record may never be repaired, so

@@ -183,5 +183,8 @@ func (u *uploader) acceptListedRanges(known []catalog.OpRange) {
 	if u.prunedOp > 0 {
 		known = append(known, catalog.OpRange{FirstOp: 1, LastOp: u.prunedOp})
 	}
+	u.log.mutex.Lock()
+	u.baseOps = u.listedBaseOps
+	u.log.mutex.Unlock()
 	u.setRanges(known, archivedOp)
 }

@@ -12,8 +12,10 @@ import (
 type storeScan struct {
 	files []LocatedFile
 	// startOp is that of the highest StartMarker.
-	startOp  uint64
-	selector BranchSelector
+	startOp uint64
+	// listedBaseOps are those of the checkpoints.
+	listedBaseOps []uint64
+	selector      BranchSelector
 	// listedRanges are the ops of files that do not contradict the log.
 	listedRanges []catalog.OpRange
 	// comparedOp is the last committed op when files was compared with the log, and listedOp the last op of files.
@@ -27,12 +29,14 @@ func (s *storeScan) scanStore(store objectstore.Store, historyID wire.HistoryID,
 	if err != nil {
 		return err
 	}
-	s.files, s.startOp = nil, 0
+	s.files, s.startOp, s.listedBaseOps = nil, 0, nil
 	for _, name := range names {
 		if file, isValid := ParseArchiveName(name); isValid && file.HistoryID == historyID {
 			s.files = append(s.files, LocatedFile{file, store, file.LastOp})
 		} else if marker, isValid := ParseStartMarkerName(name); isValid && marker.HistoryID == historyID {
 			s.startOp = max(s.startOp, marker.Op)
+		} else if base, isValid := ParseArchivedCheckpointName(name); isValid && base.HistoryID == historyID {
+			s.listedBaseOps = append(s.listedBaseOps, base.Op)
 		} else if objectstore.IsAbandonedUpload(name) {
 			_ = store.DeleteObject(name) // A failure only wastes space.
 		}

@@ -3,6 +3,7 @@ package operations_test
 import (
 	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
@@ -89,7 +90,10 @@ func TestKnownBugSinkBehindARestoreSkipsArchivedChanges(t *testing.T) {
 	d.terminateEveryNode()
 
 	d.deployment = restoreCluster(t, backupPath, "--archive", archive)
-	d.runSinkOnce(0, findAcceptFlag(d.runSinkOnce(exitCodeNewHistory))...)
+	output := d.runSinkOnce(exitCodeNewHistory)
+	tailFlags := strings.Fields(requireSubmatch(t, output, `packlog tail --archive STORE (.*)`))
+	requireText(t, d.runCommand(0, append([]string{"tail", "--archive", archive}, tailFlags...)...), `"show":2`)
+	d.runSinkOnce(0, findAcceptFlag(output)...)
 	d.compareTickets()
 	var violation error
 	if count := d.queryTexts("SELECT count(*)::text FROM packlog.changes WHERE show = 2")[0]; count == "0" {

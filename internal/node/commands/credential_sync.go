@@ -18,7 +18,8 @@ import (
 const registrySyncTimeout = 2 * time.Second
 
 const trustFilesNotice = "The files in clients/ and servers.crt now refuse every revoked certificate. " +
-	"Copy them to their holders, and authority.crt to the browsers and proxies that have it."
+	"Copy them to their holders, and authority.crt to the browsers and proxies that have it. " +
+	"Delete its earlier import from their certificate stores."
 
 var (
 	errNoNodeReached = errors.New("no node has answered, so the change is only in this machine's files; " +

@@ -79,6 +79,9 @@ func (t *Tracker) CheckResponse(response *http.Response) error {
 	id, _ := ParseValue(response.Header.Get(Name))
 	isRefusal := response.StatusCode == http.StatusMisdirectedRequest
 	clusterID := response.Header.Get(wire.ClusterHeader)
+	if response.TLS != nil && len(strings.Fields(response.Request.Header.Get("Authorization"))) > 1 {
+		clusterID = "" // The credential selects the cluster, and a restore replaces it.
+	}
 	successorID, value, hasSuccessor := strings.Cut(response.Header.Get(wire.SuccessorHeader), " ")
 	switch {
 	case hasSuccessor && response.Request.Header.Get(wire.ClusterHeader) == t.clusterID:

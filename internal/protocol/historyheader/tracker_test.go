@@ -1,6 +1,7 @@
 package historyheader
 
 import (
+	"crypto/tls"
 	"net/http"
 	"testing"
 
@@ -58,6 +59,21 @@ func TestTrackerAdoptsOnlyAHistoryThatEveryAddressServes(t *testing.T) {
 		isAdopted := tracker.AdoptHistory(test.isPinned, test.failures...)
 		if isAdopted != test.isAdopted || (tracker.current != firstID) != test.isAdopted {
 			t.Errorf("%s: the history is %s, expected an adoption: %t", name, tracker.current, test.isAdopted)
+		}
+	}
+}
+
+func TestTrackerPinsNoClusterThatItsCredentialSelects(t *testing.T) {
+	for token, isPinned := range map[string]bool{"": true, "secret": false} {
+		var tracker Tracker
+		request := &http.Request{Header: http.Header{"Authorization": {"Bearer " + token}}}
+		response := &http.Response{Header: http.Header{}, Request: request, TLS: &tls.ConnectionState{}}
+		response.Header.Set(Name, FormatValue(wire.NewBootstrapHistoryID(1<<20, 4)))
+		response.Header.Set(wire.ClusterHeader, wire.ClusterID{1}.String())
+		err := tracker.CheckResponse(response)
+		if tracker.SetHeader(request); err != nil || (request.Header.Get(wire.ClusterHeader) != "") != isPinned {
+			t.Errorf("with token %q the error is %v and the header %v, expected a cluster: %t", token, err,
+				request.Header, isPinned)
 		}
 	}
 }

@@ -45,7 +45,8 @@ func (e *HistoryError) Error() string {
 	}
 	if e.lastSkippedOp > 0 {
 		message += fmt.Sprintf("It serves no change before its restore, so a snapshot will replace the unstored ones "+
-			"through op %d. Read those with packlog tail --archive STORE --from %s.\n", e.lastSkippedOp, e.nextOffset)
+			"through op %d. Read those with:\n  packlog tail --archive STORE --from %s --to-op %[1]d\n",
+			e.lastSkippedOp, e.nextOffset)
 	}
 	return message + "To move the lost changes to the table abandoned_changes and continue, add --accept-history " +
 		e.History
