@@ -20,27 +20,37 @@ func isIdentifiedConfirmation(event *reservation.Event) bool {
 	return isConfirmation(event) && hasOperationID(event)
 }
 
-// findRejectionIdentity returns what selects the events that identify a rejection of chain[index], or nil if that is
-// not recorded. In a chain with a confirmation, any sales event can void the payment.
-func (m *Machine) findRejectionIdentity(chain []reservation.Event, index int) func(*reservation.Event) bool {
+// rejectionIdentity selects the events of a chain that identify a rejection.
+type rejectionIdentity uint8
+
+const (
+	identityNone          rejectionIdentity = iota // The rejection is not recorded.
+	identityRejectedEvent                          // It is a confirmation with an operation ID.
+	identityConfirmations                          // Those with an operation ID.
+	identityOperationIDs                           // The events with one, since no confirmation has one.
+)
+
+// findRejectionIdentity takes the index of the rejected event. In a chain with a confirmation, any sales event can void
+// the payment.
+func (m *Machine) findRejectionIdentity(chain []reservation.Event, index int) rejectionIdentity {
 	event := &chain[index]
 	if !event.Operation.TakesOperationID() && !event.Operation.IsHold() || !m.hasRule(ruleRejectedConfirmations) {
-		return nil
+		return identityNone
 	} else if isIdentifiedConfirmation(event) {
-		return func(other *reservation.Event) bool { return other == event }
+		return identityRejectedEvent
 	}
 	hasConfirmation, hasID := false, false
 	for otherIndex := range chain {
 		other := &chain[otherIndex]
 		if isIdentifiedConfirmation(other) {
-			return isIdentifiedConfirmation
+			return identityConfirmations
 		}
 		hasConfirmation, hasID = hasConfirmation || isConfirmation(other), hasID || hasOperationID(other)
 	}
 	if !hasConfirmation || !hasID {
-		return nil
+		return identityNone
 	}
-	return hasOperationID
+	return identityOperationIDs
 }
 
 // voidsPayment reports whether status rejects a well-formed event of the sender's own channel, and asks for no
@@ -63,7 +73,7 @@ func voidsPayment(status reservation.Status) bool {
 // makeRejectionKey includes the holds of chain, in any order and without their timeouts, so that the payment can buy
 // other seats or those of another attempt. It includes the sender's scope, so that no other one can block a sale.
 func (m *Machine) makeRejectionKey(
-	owner *recordOwner, chain []reservation.Event, isIdentity func(*reservation.Event) bool,
+	owner *recordOwner, chain []reservation.Event, rejectedIndex int, identity rejectionIdentity,
 ) uint64 {
 	var hash uint64
 	if m.actorLimits.IsOwnerOnly && m.actorIndex != 0 {
@@ -74,7 +84,9 @@ func (m *Machine) makeRejectionKey(
 			hold := clearIgnoredFields(event).WithAttempt(event.GetAttempt())
 			hold.TimeoutSeconds = 0
 			hash += hashEvent(owner.keySeed, hold)
-		} else if isIdentity(event) {
+		} else if identity == identityRejectedEvent && index == rejectedIndex ||
+			identity == identityConfirmations && isIdentifiedConfirmation(event) ||
+			identity == identityOperationIDs && hasOperationID(event) {
 			hash += hashEvent(owner.keySeed, clearIgnoredFields(event))
 		}
 	}
@@ -84,9 +96,10 @@ func (m *Machine) makeRejectionKey(
 // findRecordedRejection returns the index of the first event of chain that was rejected before, or -1.
 func (m *Machine) findRecordedRejection(chain []reservation.Event) int {
 	for index := range chain {
-		if identity := m.findRejectionIdentity(chain, index); identity != nil {
+		if identity := m.findRejectionIdentity(chain, index); identity != identityNone {
 			owner := m.findRecordOwner(&chain[index].ReservationID)
-			if m.endedHolds.mayHaveRecords(&owner) && m.hasRecord(&owner, m.makeRejectionKey(&owner, chain, identity)) {
+			if m.endedHolds.mayHaveRecords(&owner) &&
+				m.hasRecord(&owner, m.makeRejectionKey(&owner, chain, index, identity)) {
 				return index
 			}
 		}
@@ -101,14 +114,14 @@ func (m *Machine) recordRejectedConfirmation(chain []reservation.Event, index in
 		index = max(slices.IndexFunc(chain, func(event reservation.Event) bool { return hasOperationID(&event) }), 0)
 	}
 	identity := m.findRejectionIdentity(chain, index)
-	if identity == nil || !voidsPayment(status) || m.namesOtherChannel(&chain[index]) {
+	if identity == identityNone || !voidsPayment(status) || m.namesOtherChannel(&chain[index]) {
 		return true
 	}
 	owner, use := m.findRecordOwner(&chain[index].ReservationID), useReserve
 	if chain[index].Operation.IsHold() {
 		use = useLimit
 	}
-	key := m.makeRejectionKey(&owner, chain, identity)
+	key := m.makeRejectionKey(&owner, chain, index, identity)
 	if !m.hasRecord(&owner, key) && !m.hasRecordRoom(&owner, use) {
 		return false
 	}
