@@ -20,6 +20,8 @@ same payment can buy other seats. The first version left no record if a linked l
 new payment was refused. It now has the confirmations with an ID, in any order (`TestRejectedExchangeIsIdentifiedByItsConfirmationInAnyOrder`). It lacked the sender, so a kiosk that knew both IDs could block
 another channel's sale (`TestRejectedConfirmationOfAnotherScopeBlocksNoSale`). And `invalid_timeout` blocked the corrected purchase; it is now malformed like the other validation errors (`TestPurchaseWithACorrectedTimeoutSucceeds`).
 
+A confirmation that is rejected beside the label of a removed seat is recorded too, although its caller sees only the request's 404. That caller has had a rejection, so the later refusal is true.
+
 **Cost.** A buyer who waits for a seat by repeating a purchase needs a new `attempt`, and the rest of an order a new operation ID. One record per rejected
 purchase, and one instead of two per rejected confirmation. A hold no longer probes for an epoch.
 
