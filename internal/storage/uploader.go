@@ -280,8 +280,8 @@ func (u *uploader) findReplayStart(op uint64) uint64 {
 			baseOps = append(baseOps, base.Head.Op)
 		}
 	}
-	baseOps = slices.DeleteFunc(baseOps, func(baseOp uint64) bool { return baseOp >= op || baseOp+1 < l.findOldestOp() })
-	if len(baseOps) == 0 {
+	isUnusable := func(baseOp uint64) bool { return baseOp >= op || baseOp+1 < l.findOldestOp() }
+	if baseOps = slices.DeleteFunc(baseOps, isUnusable); len(baseOps) == 0 {
 		return op
 	}
 	return slices.Max(baseOps) + 1

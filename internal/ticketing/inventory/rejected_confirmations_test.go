@@ -178,8 +178,8 @@ func TestRejectedExchangeIsIdentifiedByItsConfirmationInAnyOrder(t *testing.T) {
 }
 
 func TestRejectedConfirmationOfAnotherScopeBlocksNoSale(t *testing.T) {
-	seat, confirmation := selectSeats(seatedSection, 0, 1), reservation.NewConfirmReservation(alice).WithOperationID(carol)
-	h := newVenueWithLimits(t, Limits{})
+	h, seat := newVenueWithLimits(t, Limits{}), selectSeats(seatedSection, 0, 1)
+	confirmation := reservation.NewConfirmReservation(alice).WithOperationID(carol)
 	kiosk := testActor{id: 1, limits: multibatch.ActorLimits{IsOwnerOnly: true}}
 	h.expectStatusAs(kiosk, reservation.StatusReservationNotFound, confirmation)
 	h.expectStatusAs(testActor{id: 2}, reservation.StatusOK, newHold(seat, alice), confirmation)
