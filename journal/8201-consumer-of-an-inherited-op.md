@@ -8,7 +8,7 @@
 
 **Fix.** A subscription keeps the checksums of its last 8,192 blocks, which cover the op's timestamp and each change. At a fork it reads the same ops there.
 If all are equal it follows, and delivers an empty batch with the new offset. Otherwise its error names the first op that differs. That covers
-`tail --follow`, the sink and the HTTP streams, whose node runs the subscription. The offsets and the stream are unchanged.
+`tail --follow` and the sink, but not the HTTP streams ([8802](8802-outage-ended-the-comparing-subscription.md)). The offsets and the stream are unchanged.
 
 The sink gives the rows of those ops the fork's history in the transaction that passes the fork. With the parent's, the next fork would have moved them to `abandoned_changes`.
 The consumer of `test/promises` relabels them too, so the later reads of the fork must have exactly those changes.

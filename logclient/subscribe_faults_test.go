@@ -319,3 +319,18 @@ func TestIdleStreamThatEndsRestartsTheTimeout(t *testing.T) {
 	config := SubscribeConfig{AdminAddresses: startMockReplicas(t, replica), Timeout: minServedStreamDuration}
 	requireOpCount(t, config, feedOpCount)
 }
+
+func TestRecoveringReplicaIsReadOnlyWhileNoOtherServes(t *testing.T) {
+	t.Parallel()
+	recovering := mockReplica{status: changestream.Status{IsRecovering: true}, serveStream: serveWholeFeed}
+	for _, isIsolated := range []bool{false, true} {
+		gone := mockReplica{status: changestream.Status{IsIsolated: isIsolated}, serveStream: serveGone}
+		count, err := countChanges(t, SubscribeConfig{
+			AdminAddresses: startMockReplicas(t, gone, gone, recovering), StopsAtEnd: true, AllowsStaleEnd: true,
+			From: Offset{Cluster: [4]byte(feedHistoryID[:]), Op: 1}, Timeout: time.Second,
+		})
+		if count > 0 != isIsolated || errors.Is(err, ErrOffsetNotRetained) {
+			t.Errorf("received %d changes and error %v beside replicas with IsIsolated %t", count, err, isIsolated)
+		}
+	}
+}

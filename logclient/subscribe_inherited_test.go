@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -129,4 +130,13 @@ func TestErrorAfterAForkNamesTheFirstOpThatMayDiffer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugSubscriptionAfterTheFirstInheritedOpFailsAtAFork(t *testing.T) {
+	t.Parallel()
+	_, violation := readAcrossFork(t, forkCommonOp+2, Offset{Op: 5}, math.MaxUint64)
+	if violation != nil {
+		require.ErrorIs(t, violation, ErrOffsetNotRetained, "")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

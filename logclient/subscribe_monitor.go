@@ -37,6 +37,7 @@ var (
 	errReplicaStalled  = errors.New("the replica is unreachable or has stalled")
 	errReplicaPromoted = errors.New("the replica has become the primary")
 	errReplicaCutOff   = errors.New("the replica has no contact with a primary, and no majority answers")
+	errReplicaRejoins  = errors.New("the replica has yet to compare its log with those of the serving replicas")
 	errStreamSilent    = errors.New("the connection does not deliver the changes that the replica has")
 )
 
@@ -51,12 +52,17 @@ type replicaHealth struct {
 	isStalled bool
 	// isCutOff says that a majority may commit without this replica and without answering the subscription.
 	isCutOff bool
+	// isRejoining says that the replica is recovering while another one serves. Its log may have diverged.
+	isRejoining bool
 }
 
 func (h *replicaHealth) isHealthy() bool { return h.err == nil && !h.isStalled && !h.isCutOff }
 
 // canServe reports whether the replica has nextOp or will soon receive it. nextOp is 0 for a snapshot.
 func (h *replicaHealth) canServe(nextOp uint64) bool {
+	if h.isRejoining {
+		return false
+	}
 	if nextOp == 0 {
 		return h.err == nil && !h.isStalled
 	}
@@ -297,7 +303,9 @@ func (m *replicaMonitor) pollReplicas(ctx context.Context) error {
 	m.mutex.Lock()
 	m.excludeOtherHistories(replicas)
 	statuses := collectStatuses(replicas)
+	hasServingReplica := !findServingHistory(replicas).IsZero()
 	for index, status := range statuses {
+		replicas[index].isRejoining = status.IsRecovering && hasServingReplica
 		replicas[index].isLagging = status.Op < previousHighestOp
 		replicas[index].isStalled = replicas[index].isLagging && status.Op == m.replicas[index].status.Op
 		replicas[index].isCutOff = status.IsIsolated && !hasMajority(statuses)
@@ -391,6 +399,8 @@ func (m *replicaMonitor) getFailure() (err error) {
 	for index, replica := range m.replicas {
 		if replica.isCutOff {
 			replica.err = errReplicaCutOff
+		} else if replica.isRejoining {
+			replica.err = errReplicaRejoins
 		}
 		if replica.err != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", m.access.Addresses[index], replica.err))

@@ -199,7 +199,13 @@ func TestLogThatIsTooOldToCompareStaysUntilItsFilesAreKept(t *testing.T) {
 		if headOp := node.core.GetHeadOp(); headOp != expectedOp || !node.hasWaitingReason("too old to compare") {
 			failf("the head of %s is op %d, expected %d and a wait", node.name, headOp, expectedOp)
 		}
+		if node.core.CheckChanges() == nil {
+			failf("%s serves the changes of a log that is too old to compare", node.name)
+		}
 		isFull = false
 		s.requireRejoinWithKeptLog(node)
+		if err := node.core.CheckChanges(); err != nil {
+			failf("%s serves no change after its state transfer: %v", node.name, err)
+		}
 	})
 }

@@ -2,15 +2,18 @@ package operations_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -24,9 +27,9 @@ func hideDirectory(t *testing.T, path string) (restoreDirectory func()) {
 	}
 }
 
-// rejoinWithLostOps returns a serving replica that had diverged, the offset before the changes that only this replica
+// stopWithLostOps returns a stopped replica that has diverged, the offset before the changes that only this replica
 // has committed, and the time after the last of them.
-func (d *deployment) rejoinWithLostOps() (survivor config.NodeID, from client.Offset, lossTime time.Time) {
+func (d *deployment) stopWithLostOps() (survivor config.NodeID, from client.Offset, lossTime time.Time) {
 	_, from = d.receiveToEnd(client.SubscribeConfig{})
 	ids := d.waitForPrimary()
 	survivor, rolledBack, lagging := ids[0], ids[1], ids[2]
@@ -62,14 +65,28 @@ func (d *deployment) rejoinWithLostOps() (survivor config.NodeID, from client.Of
 	d.powerOffMachine(survivor)
 	d.replaceDataDirectory(survivor, divergedDisk)
 	restoreStore()
+	return survivor, from, lossTime
+}
+
+// rejoinWithLostOps is stopWithLostOps, after which that replica serves again.
+func (d *deployment) rejoinWithLostOps() (survivor config.NodeID, from client.Offset, lossTime time.Time) {
+	survivor, from, lossTime = d.stopWithLostOps()
 	d.startAndWaitUntilVerified(survivor)
 	d.waitForLogText(survivor, "too old to compare")
 	d.waitUntilCommitsAreExecuted()
 	return survivor, from, lossTime
 }
 
-// requireNoLostChange reads from the replica id alone, and reports whether that has reached the end of the feed.
 func (d *deployment) requireNoLostChange(id config.NodeID, from client.Offset, lossTime time.Time) (isComplete bool) {
+	isComplete, violation := d.findLostChange(id, from, lossTime)
+	require.NoError(d.t, violation)
+	return isComplete
+}
+
+// findLostChange reads from the replica id alone, and reports whether that has reached the end of the feed.
+func (d *deployment) findLostChange(
+	id config.NodeID, from client.Offset, lossTime time.Time,
+) (isComplete bool, violation error) {
 	subscription := d.subscribe(client.SubscribeConfig{
 		AdminAddresses: []string{d.cluster.Replicas[id.Index].AdminAddress},
 		From:           from, StopsAtEnd: true, AllowsStaleEnd: true,
@@ -78,12 +95,12 @@ func (d *deployment) requireNoLostChange(id config.NodeID, from client.Offset, l
 	for {
 		batch, err := subscription.Receive(d.t.Context())
 		if errors.Is(err, io.EOF) || errors.Is(err, client.ErrOffsetNotRetained) {
-			return errors.Is(err, io.EOF)
+			return errors.Is(err, io.EOF), nil
 		}
 		require.NoError(d.t, err)
 		for _, change := range batch.Changes {
 			if change.Timestamp < lossTime.UnixNano() {
-				d.t.Fatalf("%s serves the lost change at %s", id, change.Offset)
+				return false, fmt.Errorf("%s serves the lost change at %s", id, change.Offset)
 			}
 		}
 	}
@@ -118,4 +135,26 @@ func TestDivergedReplicaThatIsTooOldToCompareReplacesItsArchivedOps(t *testing.T
 		}
 		return nil
 	})
+}
+
+func TestKnownBugDivergedReplicaServesLostChangesUntilItReachesAPeer(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 0, "retention_bytes=1MiB")
+	survivor, from, lossTime := d.stopWithLostOps()
+	for index := range d.cluster.Replicas {
+		if peer := survivor; index != survivor.Index {
+			peer.Index = index
+			d.killNode(peer)
+		}
+	}
+	d.startNode(survivor)
+	waitUntil(t, func() error {
+		if output, _ := runPacklog(t, d.directory, "tail", "--allow-stale", "--from", from.String()); !strings.Contains(
+			output, `"offset"`) {
+			return errors.New(output)
+		}
+		return nil
+	})
+	_, violation := d.findLostChange(survivor, from, lossTime)
+	knownbug.ExpectFailure(t, violation)
 }

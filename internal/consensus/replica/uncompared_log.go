@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/palomar-seats/packlog/internal/storage"
 )
@@ -18,6 +19,8 @@ var errLogNotKept = errors.New("the files of a log that is too old to compare ca
 // uncomparedLogs describes the results of storage.Storage.KeepUncomparedLog.
 type uncomparedLogs struct {
 	directory *storage.Storage
+	// isPending publishes vsr.Replica.IsCommitUnverifiable to other goroutines.
+	isPending atomic.Bool
 	// headOps is Status.UncomparedLogOps.
 	headOps []uint64
 	// lastError is the failure of the last attempt to keep the log.
@@ -51,6 +54,7 @@ func (t *stateTransfer) keepUncomparedLog(done func()) {
 // refreshUncomparedLogs runs at each tick.
 func (t *stateTransfer) refreshUncomparedLogs() {
 	logs := &t.uncompared
+	logs.isPending.Store(t.protocol.IsCommitUnverifiable())
 	if len(logs.headOps) == 0 || logs.isListing || t.tick%uncomparedListingTicks != 0 {
 		return
 	}
@@ -71,4 +75,15 @@ func (t *stateTransfer) describeUncomparedLog() string {
 	}
 	return fmt.Sprintf("%v; provide space, or move its data directory away and keep it, and start it with an empty one",
 		t.uncompared.lastError)
+}
+
+var errLogUncompared = errors.New("the log of this replica is too old to compare with those of its peers")
+
+// CheckChanges is CheckAgreement, and also fails while the log is too old to compare. It may be called from any
+// goroutine.
+func (r *Replica) CheckChanges() error {
+	if r.transfer.uncompared.isPending.Load() {
+		return errLogUncompared
+	}
+	return r.CheckAgreement()
 }

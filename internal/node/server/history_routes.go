@@ -240,7 +240,7 @@ func (h *replicaHost) checkHistoryUnchanged(startID wire.HistoryID) error {
 
 func (h *replicaHost) serveFeedStream(request *http.Request, output io.Writer) error {
 	query := request.URL.Query()
-	if err := cmp.Or(checkStreamStart(query), h.checkHistory(request), h.core.CheckAgreement()); err != nil {
+	if err := cmp.Or(checkStreamStart(query), h.checkHistory(request), h.core.CheckChanges()); err != nil {
 		return err
 	}
 	selectsRecord, err := h.parseChangeFilter(query.Get(changestream.FilterParameter))
@@ -326,14 +326,14 @@ func (w *streamWriter) Write(data []byte) (int, error) {
 	return byteCount, cmp.Or(err, controller.Flush())
 }
 
-// agreedWriter fails while the state of core is known to have diverged.
+// agreedWriter fails while core must not serve its changes.
 type agreedWriter struct {
 	output io.Writer
 	core   *replica.Replica
 }
 
 func (w agreedWriter) Write(data []byte) (int, error) {
-	if err := w.core.CheckAgreement(); err != nil {
+	if err := w.core.CheckChanges(); err != nil {
 		return 0, err
 	}
 	return w.output.Write(data)

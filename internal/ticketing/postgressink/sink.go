@@ -68,9 +68,31 @@ func Run(ctx context.Context, config Config) error {
 		if s.ownerGeneration == 0 || s.Feed.StopsAtEnd || isFinal {
 			return err
 		}
-		s.Metrics.errorCount.Inc()
-		s.Logger.Warn("the sink retries after an error", "error", err)
+		s.reportRetry(err)
 		waitForRetry(ctx)
+	}
+}
+
+func (s *sink) reportRetry(err error) {
+	s.Metrics.errorCount.Inc()
+	s.Logger.Warn("the sink retries after an error", "error", err)
+}
+
+// newTimeoutHandler keeps a subscription to historyID while a new one could not start either, because only the present
+// one can compare its last changes with those of a fork. A fork that has just begun to serve gets one more timeout.
+func (s *sink) newTimeoutHandler(historyID wire.HistoryID) changestream.TimeoutHandler {
+	wasServing := false
+	return func(ctx context.Context, feedErr error) bool {
+		if s.Feed.StopsAtEnd {
+			return false
+		}
+		history, err := logclient.FetchHistory(changestream.WithKnownHistory(ctx, historyID), s.Feed)
+		isNewFork := !wasServing && wire.HistoryID(history.ID).IsRelatedFork(historyID)
+		retries := ctx.Err() == nil && (err != nil || isNewFork)
+		if wasServing = err == nil; retries {
+			s.reportRetry(feedErr)
+		}
+		return retries
 	}
 }
 
@@ -196,7 +218,8 @@ func (s *sink) copyFeed(ctx context.Context) error {
 
 // copySubscription stores a snapshot only if that is in history.
 func (s *sink) copySubscription(ctx context.Context, config client.SubscribeConfig, history logclient.History) error {
-	subscription, err := client.Subscribe(changestream.WithKnownHistory(ctx, history.ID), config)
+	feedContext := changestream.WithTimeoutHandler(ctx, s.newTimeoutHandler(history.ID))
+	subscription, err := client.Subscribe(changestream.WithKnownHistory(feedContext, history.ID), config)
 	if err != nil {
 		return err
 	}
