@@ -52,6 +52,8 @@ type historySurvey struct {
 	// inherited nor on a replica that answers.
 	unaccountedIDs []wire.HistoryID
 	unseenRegions  []unseenRegion
+	// excludesOldDisks is that of surveyOptions.
+	excludesOldDisks bool
 }
 
 // surveyOptions has what no replica knows.
@@ -123,6 +125,7 @@ func surveyHistories(
 	survey.unaccountedIDs = slices.DeleteFunc(ids, func(id wire.HistoryID) bool {
 		return isAccounted(id, statuses, options.excludesOldDisks)
 	})
+	survey.excludesOldDisks = options.excludesOldDisks
 	survey.unseenRegions = findUnseenRegions(cluster, statuses, &current)
 	return survey, nil
 }
@@ -226,7 +229,8 @@ func (s *historySurvey) checkIsSettled() (err error) {
 				"replicas reach the present ones, and repeat the command", h.id))
 		} else if h.hasMajority && h.readableOp < h.headOp {
 			err = errors.Join(err, fmt.Errorf("the list is incomplete: the earlier history %s is readable up to op %d "+
-				"of %d; start all of its voters, and repeat the command", h.id, h.readableOp, h.headOp))
+				"of %d; start all of its voters, and repeat the command; if all run, its last op may be an undecided "+
+				"change of the members, which stays unreadable", h.id, h.readableOp, h.headOp))
 		}
 	}
 	if s.hasSilentRegion || len(s.unaccountedIDs)+len(s.unseenRegions) > 0 && len(s.silentIndexes) > 0 {
@@ -238,10 +242,14 @@ func (s *historySurvey) checkIsSettled() (err error) {
 func (s *historySurvey) checkIsComplete() error {
 	err := s.checkIsSettled()
 	if len(s.unaccountedIDs) > 0 {
+		rebootRule := "a disk that has rebooted counts only with --no-old-disk"
+		if s.excludesOldDisks {
+			rebootRule = "a rebooted founder of a fork counts only after recover --no-old-disk"
+		}
 		err = errors.Join(err, fmt.Errorf("the list may be incomplete: too few voters of the histories %s still have "+
 			"them or have kept a verified log, so it lacks what only a lost, emptied or old disk or a former machine "+
-			"had; a disk that has rebooted counts only with --no-old-disk, and --since-history omits the histories "+
-			"that were listed before", s.unaccountedIDs))
+			"had; %s, a log that ends with an undecided change of the members never counts, and --since-history "+
+			"omits the histories that were listed before", s.unaccountedIDs, rebootRule))
 		if len(s.removedIndexes) > 0 {
 			err = errors.Join(err, fmt.Errorf("the removed replicas %v are not asked", s.removedIndexes))
 		}

@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
@@ -67,4 +69,32 @@ func TestStatusBesideTheRecordDoesNotAdviseTheRolesOfAReplacedRegion(t *testing.
 	if strings.Contains(output, "Use the cluster file") || !strings.Contains(output, "which replaces history") {
 		t.Fatalf("expected the replacement of the history, and no advice to change the roles: %s", output)
 	}
+}
+
+func TestKnownBugGatewayKeepsAWithdrawnForkUntilItsRestart(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, 3, 1)
+	d.waitUntilHealthy()
+	id, parentID := d.cluster.GetNodeIDs()[3], d.getStatus().Replicas[0].Status.Replica.HistoryID
+	d.killNode(id)
+	d.writePendingFork(wire.NewForkHistoryID(1<<20, parentID, time.Now().UnixNano()), parentID)
+	path := filepath.Join(d.machines[id].directory, filepath.Base(d.getRecoveryRecordPath()))
+	require.NoError(t, os.Rename(d.getRecoveryRecordPath(), path))
+	d.startNode(id)
+	waitUntil(t, func() error {
+		if report := d.getStatus().Gateways[0]; report.Status == nil {
+			return errors.New(report.Error)
+		}
+		return nil
+	})
+	require.NoError(t, os.WriteFile(path, []byte("{}"), 0o600))
+	var violation error
+	if output, exitCode := runPacklog(t, d.directory, "status", "--wait", "5s"); exitCode != 0 {
+		requireText(t, output, "it reaches no primary")
+		violation = errors.New("the gateway refuses the cluster, although its record has no fork")
+	}
+	d.killNode(id)
+	d.startNode(id)
+	d.waitUntilHealthy()
+	knownbug.ExpectFailure(t, violation)
 }

@@ -44,6 +44,8 @@ type Status struct {
 	SuccessorID wire.HistoryID `json:"successor_history_id,omitzero"`
 	// LatestHistoryID is the latest related history that the replica or one of its peers has, served or not.
 	LatestHistoryID wire.HistoryID `json:"latest_history_id,omitzero"`
+	// Incarnation differs after each restart of the replica.
+	Incarnation uint64 `json:"incarnation,omitzero,string"`
 	// HasServedFork says that HistoryID is a fork, and that the log has an op of it.
 	HasServedFork bool `json:"has_served_fork,omitzero"`
 	// HistoryID is zero until the data directory has joined a history. NeedsBootstrap says that the
@@ -195,7 +197,7 @@ func (r *Replica) GetPrepare(op uint64) *wire.Prepare { return r.protocol.GetPre
 func (r *Replica) GetStatus() Status {
 	status, role := r.collectCounters(), r.GetRole()
 	status.State, status.View, status.IsPrimary = role.Status.String(), role.View, role.IsPrimary
-	status.IsVerified = r.IsVerified()
+	status.IsVerified, status.Incarnation = r.IsVerified(), r.GetIncarnation()
 	status.IsUnconfirmed = role.Status == wire.StatusRecovering && r.protocol.HasWatermark()
 	fork := r.protocol.GetForkRecord().Forks[0]
 	status.HasLostLog, status.ParentHistoryID, status.ForkOp = r.protocol.HasLostLog(), fork.ParentID, fork.Common.Op

@@ -47,7 +47,13 @@ func (r *Replica) recordOmissions(record *wire.ForkRecord, reportedIDs []wire.Hi
 	knownIDs := append([]wire.HistoryID{r.metadata.SuccessorID}, reportedIDs...)
 	var knownMask wire.MemberSet
 	for index := range r.peers {
-		knownIDs = append(knownIDs, r.peers[index].contact.HistoryID)
+		contact := &r.peers[index].contact
+		knownIDs = append(knownIDs, contact.HistoryID)
+		if contact.hasOpOfFork() { // A fork that has served has replaced its ancestors.
+			for _, fork := range contact.forkRecord.GetForks() {
+				knownIDs = append(knownIDs, fork.ParentID)
+			}
+		}
 	}
 	for index, contact := range r.iterateContacts {
 		if !contact.HasFlag(wire.StateEmpty) && !contact.Durable.IsBefore(contact.Lost) {

@@ -21,6 +21,8 @@ type PendingFork struct {
 	LatestID       wire.HistoryID `json:"latest_history_id"`
 	InitiatorIndex int            `json:"initiator_index"`
 	Voters         []int          `json:"voters"`
+	// InitiatorIncarnation is the replica.Status.Incarnation of the initiator before the request, or 0.
+	InitiatorIncarnation uint64 `json:"initiator_incarnation,omitzero,string"`
 	// EarlierPauseOp, unless 0, is the first op of the earliest fork that this one continues and no run has reported.
 	EarlierPauseOp uint64 `json:"earlier_pause_op,omitzero"`
 }
@@ -88,6 +90,31 @@ func (record *RecoveryRecord) isPending(id wire.HistoryID) bool {
 // hasPendingSuccessor reports whether an unfinished recovery has requested a history that replaces id.
 func (record *RecoveryRecord) hasPendingSuccessor(id wire.HistoryID) bool {
 	return slices.ContainsFunc(record.PendingForks, func(fork PendingFork) bool { return fork.ID.IsSuccessorOf(id) })
+}
+
+// withdrawUnbegunForks removes the pending forks of the serving history whose initiator still has that history in the
+// same incarnation. No incarnation leaves a fork for its parent, and a refilled disk has another one.
+func (r *Recovery) withdrawUnbegunForks() {
+	primary, record := r.survey.getPrimaryStatus(), &r.options.Record
+	if primary == nil {
+		return
+	}
+	forks := slices.DeleteFunc(slices.Clone(record.PendingForks), func(fork PendingFork) bool {
+		for id, status := range r.survey.iterateReplicaStatuses {
+			if id.Index == fork.InitiatorIndex && status.Incarnation == fork.InitiatorIncarnation {
+				return status.Incarnation != 0 && status.HistoryID == primary.HistoryID &&
+					fork.LatestID == primary.HistoryID && !r.mayHaveServedSuccessor(fork.Voters, primary.HistoryID)
+			}
+		}
+		return false
+	})
+	if len(forks) < len(record.PendingForks) {
+		record.PendingForks = forks
+		r.saveRecord()
+		if r.options.ReportWithdrawal != nil {
+			r.options.ReportWithdrawal()
+		}
+	}
 }
 
 // describeAbsentFork names the evidence that a history which no running replica has may have replaced that of status,
@@ -183,9 +210,11 @@ func (r *Recovery) checkRepetition(primary *replica.Status) error {
 		r.requiresFork = true
 		return r.survey.unknownLogError
 	}
+	r.isRepetitionRefused = true
 	return fmt.Errorf("a majority serves history %s, so no history was begun; but most of the replicas %v give no "+
 		"log, and a later packlog recover on another machine may have made them the voters; if there was none, "+
-		"nothing remains to be done; otherwise pass --abandon-inherited-log to replace their history",
+		"nothing remains to be done; otherwise pass --abandon-inherited-log to give up their history, and "+
+		"empty them before they return, since an unknown history stops the cluster",
 		primary.HistoryID, indexes)
 }
 

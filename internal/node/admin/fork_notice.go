@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -39,12 +40,12 @@ func (r *Recovery) StopReplacedReplicas(ctx context.Context, primary *replica.St
 	client := *r.client
 	client.cluster = r.cluster
 	for id, earlier := range r.survey.iterateReplicaStatuses {
-		if !r.isUnawareOfFork(earlier, primary.HistoryID) {
+		if !r.mayBeToldOfFork(earlier, primary) {
 			continue
 		}
 		// A replica that follows the fork restarts, so its silence is no failure.
 		status, statusErr := client.GetStatus(ctx, id)
-		if statusErr != nil || !r.isUnawareOfFork(status.Replica, primary.HistoryID) {
+		if statusErr != nil || !r.mayBeToldOfFork(status.Replica, primary) {
 			continue
 		}
 		if callErr := client.callServedFork(ctx, id, primary.HistoryID); callErr != nil {
@@ -56,9 +57,45 @@ func (r *Recovery) StopReplacedReplicas(ctx context.Context, primary *replica.St
 	return ids, err
 }
 
-// isUnawareOfFork is false for a fork that forkID may not know, because the operator has not given that one up.
-func (r *Recovery) isUnawareOfFork(status *replica.Status, forkID wire.HistoryID) bool {
+// CheckUnknownForks fails if a replica may serve a fork before that of primary which the operator has not given up.
+func (r *Recovery) CheckUnknownForks(primary *replica.Status) (err error) {
+	for id, status := range r.survey.iterateReplicaStatuses {
+		if isUnawareOfFork(status, primary.HistoryID) && status.SuccessorID.IsZero() &&
+			!r.mayBeToldOfFork(status, primary) {
+			err = errors.Join(err, fmt.Errorf("%s has history %s, which the record lacks, and may still acknowledge "+
+				"requests beside history %s; stop the replicas of one of them (runbook 'Different histories')", id,
+				status.HistoryID, primary.HistoryID))
+		}
+	}
+	return err
+}
+
+// completeRefusal returns the error of a selection. A repetition that is refused only because of a silent region still
+// stops the replaced replicas that it reaches.
+func (r *Recovery) completeRefusal(ctx context.Context, refusal error) error {
+	if !r.isRepetitionRefused {
+		return refusal
+	}
+	primary := r.survey.getPrimaryStatus()
+	ids, err := r.StopReplacedReplicas(ctx, primary)
+	if len(ids) > 0 {
+		refusal = fmt.Errorf("%w\nThe replicas %v have an earlier history. They and their peers now stop voting",
+			refusal, ids)
+	}
+	if err != nil {
+		err = fmt.Errorf("stop these replicas, which may still serve an earlier history: %w", err)
+	}
+	return errors.Join(refusal, err, r.CheckUnknownForks(primary))
+}
+
+// mayBeToldOfFork is false for a fork that primary may not know, because the operator has not given that one up.
+func (r *Recovery) mayBeToldOfFork(status, primary *replica.Status) bool {
 	id := status.HistoryID
-	return !id.IsZero() && forkID.IsSuccessorOf(id) && forkID.IsSuccessorOf(cmp.Or(status.LatestHistoryID, id)) &&
-		(id.GetForkNumber() == 0 || slices.Contains(r.options.Record.KnownIDs, id))
+	return isUnawareOfFork(status, primary.HistoryID) &&
+		(id.GetForkNumber() == 0 || id == primary.ParentHistoryID || slices.Contains(r.options.Record.KnownIDs, id))
+}
+
+func isUnawareOfFork(status *replica.Status, forkID wire.HistoryID) bool {
+	id := status.HistoryID
+	return !id.IsZero() && forkID.IsSuccessorOf(id) && forkID.IsSuccessorOf(cmp.Or(status.LatestHistoryID, id))
 }

@@ -30,9 +30,10 @@ func (c *Client) PromoteRegion(ctx context.Context, region string, options Recov
 	if members := r.omitUnaddedReplicas(voters); wire.CheckVoterCount(len(members)) == nil {
 		r.promotedIDs = members
 	}
+	r.withdrawUnbegunForks()
 	isComplete, err := r.selectHistoryToPromote()
 	if err != nil {
-		return nil, fmt.Errorf("refusing to promote the region: %w", err)
+		return nil, fmt.Errorf("refusing to promote the region: %w", r.completeRefusal(ctx, err))
 	} else if isComplete {
 		return r, nil
 	}
@@ -67,6 +68,11 @@ func (r *Recovery) selectHistoryToPromote() (isComplete bool, _ error) {
 	}
 	err := r.selectParent()
 	if primary != nil && (r.parentID == primary.HistoryID || !r.parentID.IsSuccessorOf(primary.HistoryID)) {
+		if r.options.Record.hasPendingSuccessor(primary.HistoryID) {
+			return false, fmt.Errorf("%s is the primary of a majority, but an unfinished packlog recover may have "+
+				"begun a later history; 'packlog recover --trust-disk --abandon-inherited-log' keeps the serving one",
+				r.survey.Primary)
+		}
 		return false, fmt.Errorf("%s is the primary of a majority; 'packlog member promote --demote' switches the "+
 			"regions without a loss", r.survey.Primary)
 	} else if err != nil {

@@ -30,6 +30,8 @@ type RecoveryOptions struct {
 	// Record is that of the operator's earlier recoveries. SaveRecord, if set, stores a new one before a fork.
 	Record     RecoveryRecord
 	SaveRecord func(RecoveryRecord)
+	// ReportWithdrawal, if set, follows the removal of a pending fork that has never begun.
+	ReportWithdrawal func()
 	// AbandonsInheritedLog and ExcludesOldDisks are those of vsr.ForkOptions.
 	AbandonsInheritedLog, ExcludesOldDisks bool
 }
@@ -70,6 +72,8 @@ type Recovery struct {
 	listedVoters []int
 	// requiresFork says that parentID must not resume, because an unknown history may have replaced it.
 	requiresFork bool
+	// isRepetitionRefused says that checkRepetition has failed for the primary of survey.
+	isRepetitionRefused bool
 }
 
 // TrustResult describes the history that serves after a Recovery.
@@ -190,6 +194,7 @@ func (r *Recovery) requestFork(ctx context.Context, initiator *NodeStatus, hasSe
 		ID: options.ID, LatestID: options.LatestID, InitiatorIndex: initiator.Node.Index, Voters: r.promotedIDs,
 		EarlierPauseOp: r.options.Record.findEarlierPauseOp(parent),
 	}
+	fork.InitiatorIncarnation = initiator.Replica.Incarnation
 	if fork.Voters == nil {
 		fork.Voters = parent.Membership.Voters
 	}

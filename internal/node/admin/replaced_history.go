@@ -55,8 +55,9 @@ func (s *ClusterStatus) checkRecordedHistory() (isReplaced bool) {
 	}
 	if !replacedID.IsZero() {
 		s.addProblem("The file recovered-%s has history %s, which replaces history %s of the replicas that answer. "+
-			"Requests that they acknowledge are lost, and processes with that file refuse them. Start or reach the "+
-			"replicas of that history, or run 'packlog recover' again.", s.ClusterID, s.recoveredID, replacedID)
+			"Requests that they acknowledge are lost if it has begun, and processes with that file refuse them. "+
+			"Start or reach the replicas of that history, or run 'packlog recover' again.", s.ClusterID, s.recoveredID,
+			replacedID)
 	}
 	return !replacedID.IsZero()
 }

@@ -23,8 +23,9 @@ func (c *Client) TrustDisk(ctx context.Context, options RecoveryOptions) (*Recov
 		survey: c.surveyReplicas(ctx),
 	}
 	r.nodes = r.survey.ClusterStatus
+	r.withdrawUnbegunForks()
 	if err := r.selectHistoryToTrust(); err != nil {
-		return nil, fmt.Errorf("refusing to trust a disk: %w", err)
+		return nil, fmt.Errorf("refusing to trust a disk: %w", r.completeRefusal(ctx, err))
 	}
 	if r.survey.Primary != nil && !r.requiresFork {
 		return r, nil
@@ -61,7 +62,10 @@ func (r *Recovery) selectHistoryToTrust() error {
 		return cmp.Or(r.survey.unknownLogError,
 			r.abandonAbsentFork("an unfinished packlog recover may have begun a later history"))
 	}
-	return cmp.Or(r.survey.checkIsLatest(r.parentID), r.checkRepetition(primary))
+	if err := r.survey.checkIsLatest(r.parentID); err != nil {
+		return err
+	}
+	return r.checkRepetition(primary)
 }
 
 // selectTrustedHistory returns the history of replicaIndex. If that is AnyReplica or empty, it returns the history

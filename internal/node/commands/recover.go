@@ -88,6 +88,10 @@ func runRecovery(
 	}
 	client.GetCluster().IgnorePendingFork()
 	options.SaveRecord = func(record admin.RecoveryRecord) { saveRecoveryRecord(output, client.GetCluster(), record) }
+	options.ReportWithdrawal = func() {
+		fmt.Fprintln(output, "The fork of an interrupted run has never begun, and is removed from the record. Restart "+
+			"the processes that have started beside the record since.")
+	}
 	var recovery *admin.Recovery
 	if region == "" {
 		recovery, err = client.TrustDisk(ctx, options)
@@ -110,7 +114,9 @@ func finishRecovery(
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if absent := recovery.DescribeAbsentReplicas(); recovery.IsForced && absent != "" {
-		fmt.Fprintf(output, "The new history omits the logs of these replicas:\n%s", absent)
+		fmt.Fprintf(output, "The new history omits the logs of these replicas:\n%sIf one of them has a fork that "+
+			"neither the record nor a running node knows, its return stops the cluster (runbook 'Different "+
+			"histories').\n", absent)
 	}
 	var saveErr error
 	if isPromotion {
@@ -150,7 +156,7 @@ func finishRecovery(
 	if err != nil {
 		fmt.Fprintf(output, "Stop these replicas, which may still serve an earlier history: %v\n", err)
 	}
-	return saveErr
+	return errors.Join(saveErr, recovery.CheckUnknownForks(result.Primary))
 }
 
 func reportNotServing(output io.Writer, recovery *admin.Recovery, cause error) error {

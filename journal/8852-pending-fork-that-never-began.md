@@ -1,0 +1,19 @@
+# 8852: A fork that never began stayed in the record (FORKS2, FORKS7)
+
+**Found by** a model-run test of the fix of [8102](8102-interrupted-recovery-and-its-record.md).
+
+**Symptom.** A promotion ended between its record and its request, and the old region returned. Every command beside the record refused the healthy
+cluster, and so did the repetition.
+
+**Cause.** Nothing withdrew a pending fork. Replicas with the parent history do not refute it, since they may have lost the fork and been refilled.
+
+**Fix.** The record has the incarnation of the initiator. If that incarnation still has the history that serves, it has never entered the fork, and a
+repetition removes the entry. A request that arrives later is refused while the parent serves. Otherwise the error of a promotion names the way out.
+
+**Test.** `TestRepetitionWithdrawsAForkThatItsInitiatorHasNeverEntered`.
+
+**Cost.** The status of a replica and the record each have one more field.
+
+**Remains.** After a restart of the initiator only a fork ends the refusal (`TestKnownBugUnbegunForkStaysPendingAfterARestartOfItsInitiator`).
+A gateway reads the record once, so it keeps a fork that is withdrawn later, also one that was refused (`TestKnownBugGatewayKeepsAWithdrawnForkUntilItsRestart`).
+Reading it again was not tried. It must tell a withdrawal from an older copy of the file, which would readmit a replaced history.
