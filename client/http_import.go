@@ -22,7 +22,7 @@ var ErrBlockConflict = errors.New("some seats contradict the manifest's column b
 
 // ImportManifest loads a CSV manifest into a show. It needs the admin role and is safe to repeat. parameters are
 // those of POST /v1/shows/{show}/manifest, such as "paused". The report is nil in a dry run, and with any error but
-// [ErrBlockConflict]. After an error, the next call of the client uses another node.
+// [ErrBlockConflict]. After an error that another node might not return, the next call of the client uses another node.
 func (c *HTTPClient) ImportManifest(
 	ctx context.Context, show uint32, manifest io.Reader, parameters url.Values,
 ) (*reservation.ImportReport, error) {
@@ -36,6 +36,7 @@ func (c *HTTPClient) ImportManifest(
 	}
 	statusCode, body, err := c.sendRequest(ctx, http.MethodPost, address+path, manifest)
 	decodeError := json.Unmarshal(body, &response)
+	isFinal := false
 	switch {
 	case err != nil:
 	case statusCode == http.StatusOK && decodeError == nil:
@@ -44,9 +45,11 @@ func (c *HTTPClient) ImportManifest(
 	case statusCode == http.StatusConflict && response.Report != nil:
 		return response.Report, &RequestError{IsOutcomeUnknown: true, Cause: ErrBlockConflict}
 	default:
-		_, err = convertHTTPError(address, statusCode, body)
+		isFinal, err = convertHTTPError(address, statusCode, body)
 	}
-	c.addressIndex.Store(int64((index + 1) % len(addresses)))
+	if !isFinal {
+		c.addressIndex.Store(int64((index + 1) % len(addresses)))
+	}
 	if historyheader.IsRefusal(err) { // A read of any route moves to another history if no node serves the current one.
 		_, _ = c.GetShowJSON(ctx, show)
 	}

@@ -32,3 +32,26 @@ func TestPartlyAppliedImportMatchesOnlyOutcomeUnknown(t *testing.T) {
 		}
 	}
 }
+
+func TestImportStaysAtANodeThatRejectsTheManifest(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusBadRequest)
+		_, _ = io.WriteString(writer, `{"error":"invalid_request","outcome":"not_applied"}`)
+	}))
+	t.Cleanup(server.Close)
+	stopped := httptest.NewServer(nil)
+	stopped.Close()
+	httpClient, err := NewHTTPClient(Config{
+		Addresses: []string{server.Listener.Addr().String(), stopped.Listener.Addr().String()},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	httpClient.addressIndex.Store(0)
+	for range 2 {
+		_, err = httpClient.ImportManifest(t.Context(), 1, strings.NewReader("section\n"), nil)
+		if !errors.Is(err, ErrNotApplied) {
+			t.Errorf("error = %v, expected the rejection of the running node", err)
+		}
+	}
+}

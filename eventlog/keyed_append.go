@@ -46,17 +46,27 @@ type addressSet struct {
 	histories historyheader.Tracker
 	gateways  gatewaylist.Directory
 	// failedAddress is the last one whose attempt has failed, or nil. The next call starts after it.
-	failedAddress atomic.Pointer[string]
+	failedAddress atomic.Pointer[indexedAddress]
 	// tokenSources has a *tokenSource for each logclient.Config.Token.
 	tokenSources sync.Map
 }
 
+// indexedAddress tells apart the occurrences of a configured address in a list.
+type indexedAddress struct {
+	address string
+	index   int
+}
+
 // findFirstIndex returns the index in addresses at which a call starts.
 func (s *addressSet) findFirstIndex(addresses []string) int {
-	if failed := s.failedAddress.Load(); failed != nil {
-		return slices.Index(addresses, *failed) + 1
+	switch failed := s.failedAddress.Load(); {
+	case failed == nil:
+		return 0
+	case failed.index < len(addresses) && addresses[failed.index] == failed.address:
+		return failed.index + 1
+	default:
+		return slices.Index(addresses, failed.address) + 1
 	}
-	return 0
 }
 
 // AppendWithKey is Client.Append with an idempotency key of the HTTP API, so it can be repeated after an unknown
@@ -102,7 +112,8 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 	lastFailures := make([]error, len(addresses))
 	failedCount := 0 // Of the last attempts, each of which was refused by its node or had no connection.
 	for attempt, isFinal := 0, false; !isFinal && ctx.Err() == nil; attempt++ {
-		address := addresses[(firstIndex+attempt)%len(addresses)]
+		index := (firstIndex + attempt) % len(addresses)
+		address := addresses[index]
 		positions, isFinal, err = a.callNode(ctx, address)
 		for errors.Is(err, errFenced) && ctx.Err() == nil {
 			positions, isFinal, err = a.callNode(ctx, address)
@@ -114,7 +125,7 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 			return positions, nil
 		}
 		if lastFailures[attempt%len(addresses)] = err; !isFinal {
-			a.failedAddress.Store(&address)
+			a.failedAddress.Store(&indexedAddress{address, index})
 		}
 		switch {
 		case errors.Is(err, errNodeRefusal):

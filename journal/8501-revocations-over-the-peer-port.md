@@ -16,7 +16,7 @@ It renews no lease, since the replicas learn of a joined gateway only at their a
 | A gateway counts only the answers of a majority | A revocation needs no majority, so one informed replica matters, not their number. |
 | Revocations in the log | `revoke` must work without a majority. |
 
-**Open.** A replica that no informed node reaches still serves its status and its stored changes to a revoked token. The lease of 7003 is the failed attempt for that.
+**Open.** A replica that no informed node reaches, or a gateway that reaches only that replica, still serves its status and its stored changes to a revoked token. The lease of 7003 is the failed attempt for that.
 
 **Tests.** `TestRevocationReachesNodesOverThePeerPort` was the expected failure. `TestKnownBugIsolatedReplicaAcceptsARevokedToken` has the rest.
 

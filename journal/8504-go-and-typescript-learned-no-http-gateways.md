@@ -11,4 +11,4 @@ client moves only after a failure. The commands have the cluster file, and learn
 
 **Tests.** `TestKeyedAppendLearnsTheGateways`, `TestHTTPClientLearnsTheGateways`, `http-gateways.test.ts`.
 
-**Cost.** The first call, and one after each change, takes one more round trip, and at most 1 s more.
+**Cost.** The first call, and one after each change, takes one more round trip, and at most 1 s more. 8901 to 8904 repair its regressions.

@@ -14,7 +14,7 @@ A read every 2 s on a kept connection was not built. Each idle worker would coun
 **Open.** No interval covers a replacement that is shorter, or a paused process. The HTTP clients of Go and TypeScript have no such timer, and none was tried:
 `AppendWithKey` has no object whose end could stop one.
 
-**Tests.** `TestIdleClientLearnsAChangedListOfGateways`. `TestKnownBugIdleHTTPClientMissesTheReplacementOfAllGateways` and
-`TestKnownBugIdleGoHTTPClientMissesTheReplacementOfAllGateways` have the rest.
+**Tests.** `TestIdleClientLearnsAChangedListOfGateways`. `TestKnownBugIdleHTTPClientMissesTheReplacementOfAllGateways`,
+`TestKnownBugPausedHTTPClientMissesTheReplacementOfAllGateways`, `TestKnownBugIdleGoHTTPClientMissesTheReplacementOfAllGateways` and `http-gateways.test.ts` have the rest.
 
 **Cost.** One connection and request per idle client and 10 s, and a new connection for the first call after that. Python 3.12 warns at a `fork` after the first call, as with any thread.

@@ -10,4 +10,4 @@ Found by a model-run test of the credentials.
 
 **Test.** `TestNodeWithOnlyTheNewAuthoritySyncsWithOneThatHasBoth`.
 
-**Cost.** None.
+**Cost.** Each poll repeated that work, until 8906.

@@ -10,7 +10,10 @@ Found by a model-run review (833, 6513). 7017 noted that no code had been tried.
 A revocation replaces the authority in `authority.crt` with a copy that has the same subject and key and excludes those. Old and new files accept every valid certificate, so they
 can be copied in any order. The original follows under another PEM type, and packlog's programs read only that: signatures name its fingerprint, and a revoked replica must still hear of a fork.
 
-On real processes, curl, HAProxy, Node.js and Python refused the revoked certificate with the new file and accepted the renewed one. A replica of 0.5 served with that file. No browser was run.
+On real processes, curl, HAProxy, Node.js and Python refused the revoked certificate with the new file and accepted the renewed one. A replica of 0.5 served with that file.
+
+A later model-run test (TR2) showed that Chromium accepts the revoked key while its store has both the earlier import and the new file, and refuses it with only the new one. An import adds
+to a store, so the manual says to delete the earlier one.
 
 | Option that lost | Why |
 | --- | --- |
@@ -25,8 +28,7 @@ On real processes, curl, HAProxy, Node.js and Python refused the revoked certifi
 This covers only a caller whose files precede the revocation, that checks no revocation online, and that dials the thief. Its verdict depends on its files, its clock and the thief's
 handshake. The revocation changes none of them, and the same handshake had to succeed before it. A shorter validity bounds the time, but does not remove it.
 
-**Tests.** `TestAuthorityFileRefusesRevokedCertificates`, `TestExcludedDomainsCoverExactlyTheEarlierCertificates`. `TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers` and
-`TestKnownBugAuthorityFileAcceptsARevokedCertificateOfTheFifthRelease` have the rest.
+**Tests.** `TestAuthorityFileRefusesRevokedCertificates`, `TestExcludedDomainsCoverExactlyTheEarlierCertificates`. `TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers`,
+`TestKnownBugAuthorityFileAcceptsARevokedCertificateOfTheFifthRelease` and `TestKnownBugEarlierAuthorityAcceptsACertificateRevokedDuringItsReplacement` have the rest.
 
-**Cost.** About 100 bytes per certificate, and up to 3 KB of `authority.crt` per revoked node. A command of 0.5 signs with the copy's fingerprint, which nodes refuse until
-`credentials sync` of 0.6 has signed that change again.
+**Cost.** About 100 bytes per certificate, and up to 3 KB of `authority.crt` per revoked node. A command of 0.5 signs with the copy's fingerprint, which nodes of 0.5 may refuse (8900).

@@ -1,12 +1,15 @@
 package clients
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -125,6 +128,43 @@ func TestSubscriptionLearnsAChangedListOfGateways(t *testing.T) {
 	})
 }
 
+func TestSubscriptionKeepsOneConnection(t *testing.T) {
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		g := &replacedGateway{successorAddress: startNodes(t, 1, serveCall)[0]}
+		g.Server = httptest.NewUnstartedServer(g)
+		var connectionCount atomic.Int32
+		g.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+			connectionCount.Add(map[http.ConnState]int32{http.StateNew: 1, http.StateClosed: -1}[state])
+		}
+		g.Start()
+		t.Cleanup(g.stopServer)
+		d := startDriver(t, current, endpoints{httpAddresses: []string{g.Listener.Addr().String()}})
+		var reader errgroup.Group
+		reader.Go(func() error {
+			_, err := d.checkAnswer(t.Context(), "read_changes", writeAndFeedCalls["read_changes"], object{})
+			return err
+		})
+		checkConnectionCount := func() {
+			expected := g.progressCount.Load() + 30
+			waitUntil(t, func() error {
+				if g.progressCount.Load() < expected {
+					return fmt.Errorf("the stream has fewer than %d progress lines", expected)
+				}
+				return nil
+			})
+			if count := connectionCount.Load(); count != 1 {
+				t.Errorf("the client has %d connections, expected 1", count)
+			}
+		}
+		checkConnectionCount()
+		g.listsSuccessor.Store(true)
+		waitUntil(t, func() error { return requireFlag(&g.hasSentItsSuccessor, "hasSentItsSuccessor") })
+		checkConnectionCount()
+		g.stopServer()
+		require.NoError(t, reader.Wait())
+	})
+}
+
 func TestIdleClientLearnsAChangedListOfGateways(t *testing.T) {
 	t.Parallel()
 	runForEachClient(t, true, func(t *testing.T, current implementation) {
@@ -156,6 +196,24 @@ func TestKnownBugIdleHTTPClientMissesTheReplacementOfAllGateways(t *testing.T) {
 			violation = errors.New("the idle client has not read the changed list")
 		}
 		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestKnownBugPausedHTTPClientMissesTheReplacementOfAllGateways(t *testing.T) {
+	t.Parallel()
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		t.Parallel()
+		g, d := startReplacedGateway(t, current)
+		d.expectAnswer(t, "apply", object{"event": newHold()}, object{})
+		require.NoError(t, d.process.Signal(syscall.SIGSTOP))
+		g.listsSuccessor.Store(true)
+		time.Sleep(12 * time.Second) // A running client learns the list within 10 s.
+		g.stopServer()
+		require.NoError(t, d.process.Signal(syscall.SIGCONT))
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := d.checkAnswer(ctx, "apply", object{"event": newHold()}, object{})
+		knownbug.ExpectFailure(t, err)
 	})
 }
 

@@ -29,24 +29,46 @@ func TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers(t *testing.T) {
 
 func TestKnownBugIsolatedReplicaAcceptsARevokedToken(t *testing.T) {
 	t.Parallel()
-	d, isolated := deployCluster(t, 3, 0), config.NewReplicaID(0)
+	d, isolated, gateway := deployCluster(t, 3, 1), config.NewReplicaID(0), config.NewGatewayID(0)
 	header := d.getBearerHeader("sales")
 	d.killNode(isolated)
+	d.killNode(gateway)
 	requireText(t, d.runCommand(0, "credentials", "revoke", "sales"), "replica-0 gets the registry once")
 	d.killNode(config.NewReplicaID(1))
 	d.killNode(config.NewReplicaID(2))
 	d.startNode(isolated)
-	address := d.cluster.Replicas[0].HTTPAddress
-	waitUntil(t, func() error {
-		connection, err := (&net.Dialer{}).DialContext(t.Context(), "tcp", address)
-		if err != nil {
-			return err
+	d.startNode(gateway)
+	for name, node := range map[string]config.Node{"replica": d.cluster.Replicas[0], "gateway": d.cluster.Gateways[0]} {
+		waitUntil(t, func() error {
+			connection, err := (&net.Dialer{}).DialContext(t.Context(), "tcp", node.HTTPAddress)
+			if err != nil {
+				return err
+			}
+			return connection.Close()
+		})
+		var violation error
+		if code, _ := d.callListener(node.HTTPAddress, http.MethodGet, "/v1/gateways", header); code < 400 {
+			violation = errors.New("the node accepts the revoked token")
 		}
-		return connection.Close()
-	})
+		t.Run(name, func(t *testing.T) { knownbug.ExpectFailure(t, violation) })
+	}
+}
+
+func TestKnownBugFifthReleaseCannotRevokeBesideARewrittenAuthorityFile(t *testing.T) {
+	t.Parallel()
+	d := deployReleasedCluster(t, fifthReleaseCommit, 3, 0)
+	header := d.getBearerHeader("sales")
+	uninstallRelease(t, d.directory)
+	d.runCommand(0, "credentials", "renew", "gateway-shared")
+	d.runCommand(0, "credentials", "renew", "gateway-shared", "--revoke-old")
+	installRelease(t, d.directory, fifthReleaseCommit)
+	d.runCommand(1, "credentials", "revoke", "sales")
 	var violation error
-	if code, _ := d.callListener(address, http.MethodGet, "/v1/gateways", header); code < 400 {
+	if d.getStatusCode(config.NewReplicaID(0), header) != http.StatusUnauthorized {
 		violation = errors.New("the replica accepts the revoked token")
 	}
 	knownbug.ExpectFailure(t, violation)
+	uninstallRelease(t, d.directory)
+	d.runCommand(0, "credentials", "sync")
+	d.waitForStatusCode(http.StatusUnauthorized, header, config.NewReplicaID(0))
 }

@@ -8,7 +8,10 @@ export interface GatewayList {
   gateways: { address: string }[];
 }
 
-/** The configured addresses of an HttpClient, followed by the other gateways that its cluster has listed. */
+/**
+ * The configured addresses of an HttpClient, followed by the other gateways that its cluster has listed. A call has time
+ * for three silent addresses, and a firewall may hide the learned ones, so a configured one recurs after every two.
+ */
 export class HttpDirectory {
   addresses: readonly Address[];
   readonly #configured: readonly Address[];
@@ -27,7 +30,12 @@ export class HttpDirectory {
       const list = await fetchList();
       const learned = list.gateways
         .filter(({ address }) => !this.#configured.some(({ text }) => text === address))
-        .map(({ address }) => parseAddress(address));
+        .flatMap(({ address }, index) => {
+          const configured = this.#configured[(index / 2 - 1) % this.#configured.length];
+          return index > 0 && index % 2 === 0 && configured
+            ? [configured, parseAddress(address)]
+            : [parseAddress(address)];
+        });
       // Otherwise a proxy or NAT may hide the listed addresses.
       if (list.own_address === source.text) this.addresses = [...this.#configured, ...learned];
       this.#digest = digest;

@@ -1,4 +1,4 @@
-import { Agent, request as requestHttp, type IncomingMessage } from 'node:http';
+import { Agent, type ClientRequest, request as requestHttp, type IncomingMessage } from 'node:http';
 import { Agent as TlsAgent, request as requestHttps } from 'node:https';
 import { pipeline } from 'node:stream';
 import { json } from 'node:stream/consumers';
@@ -19,6 +19,8 @@ const MAX_SOCKET_COUNT = 32;
 const ADDRESS_TIMEOUT_MS = 1000;
 /** A node that does not answer leaves time for two others. */
 const TIMED_ATTEMPT_COUNT = 3;
+/** A short timeout is not divided below the time that a connection to a distant node needs. */
+const MIN_CONNECT_MS = 1000;
 const REFUSAL_PAUSE_MS = 1000;
 /** Bounds the delay of the call that reads the list of gateways. */
 const GATEWAY_LIST_TIMEOUT_MS = 1000;
@@ -67,6 +69,11 @@ function isUnavailability(error: unknown): boolean {
   return error instanceof PacklogError && error.cause instanceof Unavailability;
 }
 
+/** Returns the failure that says more about the call than a transport error does. */
+function findNodeAnswer(failures: readonly PacklogError[]): PacklogError | undefined {
+  return failures.find(isUnavailability) ?? failures.find(({ code }) => code === 'access_denied');
+}
+
 /** The cause of the failure at a node that serves another history, or names none. */
 class HistoryMismatch extends Error {
   constructor(
@@ -86,6 +93,20 @@ function readJson(response: IncomingMessage): Promise<unknown> {
 function parseSuccessor(response: IncomingMessage): HistoryMismatch | undefined {
   const [clusterId, value] = response.headers['packlog-successor']?.toString().split(' ') ?? [];
   return value === undefined ? undefined : new HistoryMismatch(parseHistoryHeader(value), clusterId);
+}
+
+function limitConnectTime(request: ClientRequest, timeoutMs: number): void {
+  request.once('socket', (socket) => {
+    if (!socket.connecting) return;
+    const timer = setTimeout(() => request.destroy(new Error(`no connection within ${timeoutMs} ms`)), timeoutMs);
+    socket.once('connect', () => clearTimeout(timer)).once('close', () => clearTimeout(timer));
+  });
+}
+
+interface SendOptions {
+  address?: Address;
+  closesConnection?: boolean;
+  connectTimeoutMs?: number | undefined;
 }
 
 /** Sends requests to one node at a time. */
@@ -122,14 +143,22 @@ export class HttpTransport {
     return this.#directory.addresses;
   }
 
-  /** Takes a successful response, and reads the list of gateways from its node if digest has changed. */
-  async refreshGateways(response: IncomingMessage, digest = response.headers['packlog-gateways']): Promise<void> {
+  /**
+   * Takes a successful response, and reads the list of gateways from its node if digest has changed. A subscription sets
+   * closesConnection, because a second connection would count toward the limit of its credential.
+   */
+  async refreshGateways(
+    response: IncomingMessage,
+    digest = response.headers['packlog-gateways'],
+    closesConnection = false,
+  ): Promise<void> {
     const source = this.#sources.get(response);
     const { disableDiscovery, disableStandby } = this.settings;
     if (source === undefined || digest === undefined || disableDiscovery || disableStandby) return;
     await this.#directory.refreshList(source, digest.toString(), async () => {
       const signal = AbortSignal.timeout(GATEWAY_LIST_TIMEOUT_MS);
-      return (await readJson(await this.sendRequest('/v1/gateways', signal, undefined, source))) as GatewayList;
+      const options = { address: source, closesConnection };
+      return (await readJson(await this.sendRequest('/v1/gateways', signal, undefined, options))) as GatewayList;
     });
   }
 
@@ -225,6 +254,7 @@ export class HttpTransport {
     deadline: number,
   ): Promise<unknown> {
     const { addresses } = this;
+    const connectMs = Math.ceil(Math.max(totalMs / Math.min(addresses.length, TIMED_ATTEMPT_COUNT), MIN_CONNECT_MS));
     const failures: PacklogError[] = [];
     const lastFailures = new Map<number, Error>();
     for (let attemptCount = 1; ; attemptCount++) {
@@ -237,18 +267,26 @@ export class HttpTransport {
       const timer = setTimeout(() => controller.abort(), Math.ceil(attemptMs) + 1);
       const unsubscribe = forwardAbort(signal, controller);
       try {
-        const response = await this.openResponse(path, controller.signal);
+        const response = await this.openResponse(
+          path,
+          controller.signal,
+          connectMs < attemptMs ? connectMs : undefined,
+        );
         const body = await readJson(response);
         await this.refreshGateways(response);
         return body;
       } catch (error) {
         const failure = requireNodeFailure(error, signal);
         this.leaveNode(index);
-        if (performance.now() >= deadline) throw new NotAppliedError('timeout', `no answer within ${totalMs} ms`);
+        if (performance.now() >= deadline) {
+          const answer = findNodeAnswer(failures);
+          if (answer?.code === 'access_denied') throw answer;
+          throw new NotAppliedError('timeout', `no answer within ${totalMs} ms`);
+        }
         failures.push(failure);
         lastFailures.set(index, failure);
         const isRoundFinal = attemptCount === addresses.length && !this.followRestore(lastFailures);
-        if (isRoundFinal || attemptCount === 2 * addresses.length) throw failures.find(isUnavailability) ?? failure;
+        if (isRoundFinal || attemptCount === 2 * addresses.length) throw findNodeAnswer(failures) ?? failure;
       } finally {
         clearTimeout(timer);
         unsubscribe();
@@ -257,9 +295,9 @@ export class HttpTransport {
   }
 
   /** Returns a response with the status 200 from the current node. */
-  async openResponse(path: string, signal: AbortSignal): Promise<IncomingMessage> {
+  async openResponse(path: string, signal: AbortSignal, connectTimeoutMs?: number): Promise<IncomingMessage> {
     const address = this.addresses[this.addressIndex];
-    const response = await this.sendRequest(path, signal);
+    const response = await this.sendRequest(path, signal, undefined, { connectTimeoutMs });
     if (response.statusCode === 200) return response;
     const body = await json(response).catch(() => undefined);
     throw convertErrorBody(
@@ -272,19 +310,20 @@ export class HttpTransport {
     path: string,
     signal: AbortSignal,
     body?: string | Uint8Array,
-    address = this.addresses[this.addressIndex],
+    { address = this.addresses[this.addressIndex], closesConnection, connectTimeoutMs }: SendOptions = {},
   ): Promise<IncomingMessage> {
     if (this.#isClosed) throw new NotAppliedError('closed', 'the client is closed');
     const { clusterId = this.#learnedClusterId, secureContext, token } = this.settings;
     const headers: Record<string, string> = { authorization: `Bearer ${token}`, 'accept-encoding': 'gzip' };
+    if (closesConnection) headers.connection = 'close';
     if (clusterId !== undefined) headers['packlog-cluster'] = clusterId;
     if (this.#histories.current) headers['packlog-history'] = this.#histories.current.id;
     const options = { host: address?.host, port: address?.port, path, headers, signal, agent: this.#agent };
     const method = body === undefined ? 'GET' : 'POST';
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
-      (secureContext ? requestHttps : requestHttp)({ ...options, method }, resolve)
-        .on('error', reject)
-        .end(body);
+      const request = (secureContext ? requestHttps : requestHttp)({ ...options, method }, resolve);
+      if (connectTimeoutMs !== undefined) limitConnectTime(request, connectTimeoutMs);
+      request.on('error', reject).end(body);
     });
     this.checkHistory(response);
     if (address !== undefined) this.#sources.set(response, address);

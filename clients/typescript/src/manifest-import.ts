@@ -40,7 +40,7 @@ export interface ImportResult {
 
 type ImportBody = ImportResult & { error?: string; message?: string; outcome?: string };
 
-/** Sends a manifest to the current node. After a failure, transport uses another node. */
+/** Sends a manifest to the current node. After a failure of that node, transport uses another one. */
 export async function postManifest(
   transport: HttpTransport,
   path: string,
@@ -51,6 +51,7 @@ export async function postManifest(
   const controller = new AbortController();
   const timeout = AbortSignal.timeout(timeoutMs);
   const subscriptions = [signal, timeout].map((source) => forwardAbort(source, controller));
+  let isFinal = false;
   try {
     const response = await transport.sendRequest(path, controller.signal, manifest);
     const body = (await json(response)) as ImportBody;
@@ -58,13 +59,14 @@ export async function postManifest(
       await transport.refreshGateways(response);
       return body;
     }
+    isFinal = response.statusCode === 409 || !['unreachable', 'access_denied'].includes(convertErrorBody(body).code);
     if (body.outcome === 'not_applied') throw convertErrorBody(body);
     const message = body.report
       ? `some seats contradict the column blocked: ${JSON.stringify(body.report)}`
       : String(body.message);
     throw new OutcomeUnknownError(response.statusCode === 409 ? 'rejected' : 'unreachable', message);
   } catch (error) {
-    transport.leaveNode(index);
+    if (!isFinal) transport.leaveNode(index);
     if (error instanceof PacklogError) {
       await transport.searchHistory(error, signal);
       throw error;

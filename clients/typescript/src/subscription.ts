@@ -95,7 +95,7 @@ async function* readLines(transport: HttpTransport, path: string, signal?: Abort
       const parsedLines = lines.map((line) => JSON.parse(line) as Line);
       yield parsedLines;
       const digest = parsedLines.findLast((line) => line.gateways !== undefined)?.gateways;
-      if (digest !== undefined) await transport.refreshGateways(response, digest);
+      if (digest !== undefined) await transport.refreshGateways(response, digest, true);
       timer = startTimer();
     }
     throw new Error('the node has closed the stream');

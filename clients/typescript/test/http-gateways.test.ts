@@ -4,7 +4,11 @@ import { createServer, type Server } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { it, type TestContext } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
+import { parseAddress } from '../src/address.js';
+import { HttpDirectory } from '../src/http-directory.js';
 import { type ClientConfig, HttpClient } from '../src/index.js';
+import { expectFailure } from './support/known-bug.js';
 
 function getAddress(server: Server): string {
   return `127.0.0.1:${(server.address() as AddressInfo).port}`;
@@ -12,11 +16,14 @@ function getAddress(server: Server): string {
 
 /** Returns a client that knows only the first of two gateways. Their list is at first that one alone. */
 async function startClient(context: TestContext, config: Partial<ClientConfig> = {}, ownAddress?: string) {
-  const state = { listed: '', sentList: '' };
+  const state = { listed: '', sentList: '', refusal: '' };
   const startServer = async () => {
     const server = createServer((request, response) => {
       response.setHeader('Packlog-Gateways', state.listed);
-      if (request.url === '/v1/gateways') {
+      if (state.refusal !== '') {
+        response.statusCode = state.refusal === 'unauthenticated' ? 401 : 400;
+        response.end(JSON.stringify({ error: state.refusal, outcome: 'not_applied' }));
+      } else if (request.url === '/v1/gateways') {
         state.sentList = state.listed;
         const gateways = [{ address: state.listed }];
         response.end(JSON.stringify({ own_address: ownAddress ?? request.headers.host, gateways }));
@@ -42,7 +49,7 @@ async function startClient(context: TestContext, config: Partial<ClientConfig> =
   const client = await HttpClient.create({ addresses: [state.listed], ...config });
   context.after(() => client.close());
   const stopFirst = () => first.close().closeAllConnections();
-  return { client, state, successor: getAddress(second), stopFirst };
+  return { client, state, successor: getAddress(second), stopFirst, first, second };
 }
 
 it('learns a changed list of gateways during HTTP calls', async (context) => {
@@ -76,4 +83,45 @@ it('learns no HTTP gateways behind a proxy or with disableDiscovery', async (con
     stopFirst();
     await assert.rejects(client.getLayout(1), { code: 'unreachable' });
   }
+});
+
+it('reports the refusals of the configured gateway while a learned one is stopped', async (context) => {
+  const { client, state, successor, second } = await startClient(context);
+  state.listed = successor;
+  await client.getLayout(1);
+  second.close();
+  state.refusal = 'invalid_request';
+  for (let count = 0; count < 2; count++) {
+    await assert.rejects(client.importManifest(1, 'section\n'), { code: 'invalid_request' });
+  }
+  state.refusal = 'unauthenticated';
+  await assert.rejects(client.getLayout(1), { code: 'access_denied' });
+});
+
+it('keeps one connection during a subscription', async (context) => {
+  const { client, state, first } = await startClient(context);
+  const countConnections = promisify(first.getConnections.bind(first));
+  let count = 0;
+  for await (const batch of client.subscribe({})) {
+    if (state.sentList !== '' && (await countConnections()) === 1) break;
+    assert.ok(++count < 60, `the client has a second connection at ${String(batch.nextOffset)}`);
+  }
+});
+
+it('repeats a configured address among the learned ones', async () => {
+  const source = parseAddress('a:1');
+  const directory = new HttpDirectory([source, parseAddress('b:1')]);
+  const gateways = ['c', 'a', 'd', 'e', 'f', 'g'].map((host) => ({ address: `${host}:1` }));
+  await directory.refreshList(source, 'digest', () => Promise.resolve({ own_address: source.text, gateways }));
+  assert.equal(directory.addresses.map(({ host }) => host).join(''), 'abcdaefbg');
+});
+
+it('known bug: an idle HttpClient misses the replacement of all gateways', async (context) => {
+  const { client, state, successor, stopFirst } = await startClient(context);
+  await client.getLayout(1);
+  state.listed = successor;
+  await sleep(12_000); // An idle Python or Java client learns the list within 10 s.
+  stopFirst();
+  const [result] = await Promise.allSettled([client.getLayout(1)]);
+  expectFailure(() => assert.equal(result.status, 'fulfilled'));
 });

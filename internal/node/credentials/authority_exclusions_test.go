@@ -1,9 +1,11 @@
 package credentials
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -94,6 +96,49 @@ func TestKnownBugAuthorityFileAcceptsARevokedCertificateOfTheFifthRelease(t *tes
 	require.NoError(t, err)
 	require.NoError(t, RenewNodeCertificate(cluster, id, DefaultCertificateValidity, true))
 	content, err := os.ReadFile(GetAuthorityCertificatePath(directory))
+	require.NoError(t, err)
+	roots, err := parseAuthorities(content)
+	require.NoError(t, err)
+	var violation error
+	if _, err := revoked.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: ServerName}); err == nil {
+		violation = errors.New("authority.crt accepts the revoked certificate")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// A command of version 0.5 takes the first certificate of authority.crt for the authority.
+func TestRevocationThatNamesTheCopyOfTheAuthorityReachesEveryNode(t *testing.T) {
+	cluster := createCluster(t)
+	directory := cluster.CredentialsDirectory
+	replica := loadStoringNode(t, copyDirectory(t, directory))
+	gateway := loadStoringNode(t, copyDirectory(t, directory))
+	require.NoError(t, RenewNodeCertificate(cluster, config.NewReplicaID(1), DefaultCertificateValidity, true))
+	authority, err := tls.LoadX509KeyPair(GetAuthorityCertificatePath(directory), directory+"/authority.key")
+	require.NoError(t, err)
+	revokedHashes := slices.Collect(maps.Keys(replica.state.Load().principals))
+	revocation, err := signChange(changeContent{Revision: 100, RevokedTokenHashes: revokedHashes}, authority)
+	require.NoError(t, err)
+	_, err = authenticateByName(t, gateway, directory, "sales")
+	require.NoError(t, err)
+	_, err = replica.ServeExchange(ExchangeMessage{Changes: [][]byte{revocation.line}})
+	require.NoError(t, errors.Join(err, gateway.SyncWith(replica.ServeExchange)))
+	if _, err := authenticateByName(t, gateway, directory, "sales"); err == nil {
+		t.Error("the gateway accepts the revoked token")
+	}
+
+	// Nodes of version 0.5 may refuse that signature, so the offer has only a later one of the original.
+	require.NoError(t, errors.Join(syncDirectory(directory, replica), syncDirectory(directory, replica)))
+	if slices.Contains(replica.getOffer().ids, revocation.id) {
+		t.Error("the replica still offers the signature that names the copy")
+	}
+}
+
+func TestKnownBugEarlierAuthorityAcceptsACertificateRevokedDuringItsReplacement(t *testing.T) {
+	cluster, id := createCluster(t), config.NewReplicaID(1)
+	revoked, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
+	require.NoError(t, errors.Join(err, AddAuthority(cluster)))
+	require.NoError(t, RenewNodeCertificate(cluster, id, DefaultCertificateValidity, true))
+	content, err := os.ReadFile(GetAuthorityCertificatePath(cluster.CredentialsDirectory))
 	require.NoError(t, err)
 	roots, err := parseAuthorities(content)
 	require.NoError(t, err)

@@ -14,6 +14,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Credential is a client credential without its token.
@@ -97,8 +98,29 @@ func parseSigners(certificatesPEM []byte) signerSet {
 	return signers
 }
 
+// selectTrustedChanges returns the changes that name one of s as their signer, and those with another content that
+// verifyChange accepts. The result may be changes itself.
+func (s signerSet) selectTrustedChanges(changes []*change) []*change {
+	if !slices.ContainsFunc(changes, func(c *change) bool { return s[c.signer] == nil }) {
+		return changes
+	}
+	isSigned := map[string]bool{}
+	for _, c := range changes {
+		isSigned[c.contentID] = isSigned[c.contentID] || s[c.signer] != nil
+	}
+	return slices.DeleteFunc(slices.Clone(changes), func(c *change) bool {
+		return s[c.signer] == nil && (isSigned[c.contentID] || s.verifyChange(c) != nil)
+	})
+}
+
+// verifyChange tries each key for an unknown signer, because a command of version 0.5 names the authority's copy.
 func (s signerSet) verifyChange(c *change) error {
 	if s[c.signer] == nil {
+		for _, authority := range s {
+			if authority.CheckSignature(x509.ECDSAWithSHA256, c.payload, c.signature) == nil {
+				return nil
+			}
+		}
 		return fmt.Errorf("revision %d of the registry is signed by an authority that %s lacks", c.Revision,
 			authorityCertificateFileName)
 	}

@@ -45,10 +45,8 @@ type changeOffer struct {
 func newChangeOffer(registry *mergedRegistry, signers signerSet) *changeOffer {
 	offer := &changeOffer{registry: registry, signers: signers}
 	// The newest change goes first, so a credential never arrives before its revocation or its restriction.
-	for _, c := range slices.Backward(registry.changes) {
-		if signers[c.signer] != nil {
-			offer.ids = append(offer.ids, c.id)
-		}
+	for _, c := range slices.Backward(signers.selectTrustedChanges(registry.changes)) {
+		offer.ids = append(offer.ids, c.id)
 	}
 	offer.digest = computeFingerprint([]byte(strings.Join(offer.ids, "")))
 	return offer

@@ -150,15 +150,16 @@ func (r *mergedRegistry) withChanges(changes []*change) *mergedRegistry {
 // withoutUntrustedCredentials omits each change with a credential that neither r.file has nor one of signers has
 // signed. No exchange includes such a change, so no operator could revoke that credential.
 func (r *mergedRegistry) withoutUntrustedCredentials(signers signerSet) *mergedRegistry {
-	if !slices.ContainsFunc(r.changes, func(c *change) bool { return signers[c.signer] == nil }) {
+	trusted := signers.selectTrustedChanges(r.changes)
+	if len(trusted) == len(r.changes) {
 		return r
 	}
 	isTrusted := make(map[string]bool, len(r.credentials))
 	for _, entry := range r.file.Clients {
 		isTrusted[entry.TokenHash] = true
 	}
-	for _, c := range r.changes {
-		for index := 0; signers[c.signer] != nil && index < len(c.Credentials); index++ {
+	for _, c := range trusted {
+		for index := range c.Credentials {
 			isTrusted[c.Credentials[index].TokenHash] = true
 		}
 	}

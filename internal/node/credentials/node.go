@@ -41,6 +41,9 @@ type Node struct {
 	// verifiedCertificates maps the *x509.Certificate of a connection to the *nodeState that has recently accepted it.
 	verifiedCertificates sync.Map
 
+	// completedExchanges has a completedExchange for each peer name of PollPeer.
+	completedExchanges sync.Map
+
 	reloadMutex sync.Mutex
 	fileInfos   []os.FileInfo
 

@@ -1,7 +1,6 @@
 package credentials
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 )
@@ -26,12 +25,43 @@ func (n *Node) SyncWith(exchange ExchangeFunc) error {
 	for _, id := range offer.ids {
 		isVerified[offer.registry.changesByID[id].contentID] = true
 	}
+	var remainingLines [][]byte
 	for _, c := range unverifiable {
 		if !isVerified[c.contentID] {
-			return cmp.Or(offer.signers.verifyChange(c), errors.New("the authorities have changed during the exchange"))
+			remainingLines = append(remainingLines, c.line)
 		}
 	}
-	return nil
+	return receiveChanges(n, remainingLines)
+}
+
+// completedExchange is an exchange that has left neither side anything to send.
+type completedExchange struct {
+	offer        *changeOffer
+	remoteDigest string
+}
+
+// PollPeer is SyncWith for repeated calls. While neither side has changed since the last one, it transfers no IDs and
+// no changes, even if their digests differ because they trust different authorities.
+func (n *Node) PollPeer(peerName string, exchange ExchangeFunc) error {
+	current, hasFailed := completedExchange{offer: n.getOffer()}, false
+	if value, isKnown := n.completedExchanges.Load(peerName); isKnown {
+		if last := value.(completedExchange); last.offer == current.offer {
+			response, err := exchange(ExchangeMessage{Digest: last.remoteDigest})
+			if err != nil || response.Digest == last.remoteDigest {
+				return err
+			}
+		}
+	}
+	n.completedExchanges.Delete(peerName)
+	err := n.SyncWith(func(request ExchangeMessage) (ExchangeMessage, error) {
+		response, err := exchange(request)
+		current.remoteDigest, hasFailed = response.Digest, hasFailed || err != nil
+		return response, err
+	})
+	if err == nil && !hasFailed && current.remoteDigest != current.offer.digest {
+		n.completedExchanges.Store(peerName, current)
+	}
+	return err
 }
 
 // omitUnverifiableChanges moves the changes of an unknown authority from the responses to unverifiable. During the

@@ -65,8 +65,20 @@ func TestNodeWithOnlyTheNewAuthoritySyncsWithOneThatHasBoth(t *testing.T) {
 	gateway := loadStoringNode(t, gatewayDirectory)
 	require.NoError(t, gateway.SyncWith(replica.ServeExchange))
 
+	require.NoError(t, gateway.PollPeer("replica-0", replica.ServeExchange))
+	require.NoError(t, gateway.PollPeer("replica-0", func(request ExchangeMessage) (ExchangeMessage, error) {
+		response, err := replica.ServeExchange(request)
+		if count := len(response.IDs) + len(response.Changes); count > 0 {
+			t.Errorf("a repeated poll transfers %d IDs and changes, expected none", count)
+		}
+		return response, err
+	}))
+
 	// The gateway cannot verify this revocation, so it must not count as current.
 	require.NoError(t, RevokeClient(secondOperator, "sales"))
 	require.ErrorText(t, syncDirectory(secondOperator, replica), "signed by an authority that")
 	require.ErrorText(t, gateway.SyncWith(replica.ServeExchange), "signed by an authority that")
+	for range 2 {
+		require.ErrorText(t, gateway.PollPeer("replica-0", replica.ServeExchange), "signed by an authority that")
+	}
 }

@@ -164,7 +164,7 @@ func (p *process) pollRegistries(ctx context.Context) {
 			}
 			isResponsive := peer.hasSucceeded.Load()
 			exchanges.Go(func() {
-				err := p.credentials.SyncWith(p.replicaReader.getClient().NewExchangeFunc(ctx, id))
+				err := p.credentials.PollPeer(id.String(), p.replicaReader.getClient().NewExchangeFunc(ctx, id))
 				if err == nil {
 					p.registryLease.renewLease()
 				} else if isResponsive && p.registryLease != nil && ctx.Err() == nil {

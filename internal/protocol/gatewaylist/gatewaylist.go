@@ -59,14 +59,20 @@ type Directory struct {
 	refreshTime time.Time
 }
 
-// ListAddresses returns configured, followed by the other learned addresses.
+// ListAddresses returns configured, followed by the other learned addresses. A call has time for three silent
+// addresses, and a firewall may hide the learned ones, so a configured address recurs after every two of those.
 func (d *Directory) ListAddresses(configured []string) []string {
 	addresses := slices.Clip(configured)
 	if learned := d.learned.Load(); learned != nil {
+		learnedCount := 0
 		for _, gateway := range *learned {
-			if !slices.Contains(configured, gateway.Address) {
-				addresses = append(addresses, gateway.Address)
+			if slices.Contains(configured, gateway.Address) {
+				continue
 			}
+			if learnedCount > 0 && learnedCount%2 == 0 {
+				addresses = append(addresses, configured[(learnedCount/2-1)%len(configured)])
+			}
+			addresses, learnedCount = append(addresses, gateway.Address), learnedCount+1
 		}
 	}
 	return addresses

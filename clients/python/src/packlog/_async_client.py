@@ -160,7 +160,7 @@ class AsyncClient:
                             yield batch
                         if feed.is_complete:
                             return
-                        await self._run_steps(self._policy.refresh_gateways(math.inf))
+                        await self._run_steps(self._policy.refresh_gateways(math.inf, closes_connection=True))
             except _TRANSPORT_ERRORS as error:
                 failure = describe_exception(attempt, error, may_apply=False)
             await asyncio.sleep(feed.handle_failure(attempt, failure))

@@ -139,7 +139,7 @@ class Client:
             attempt = self._run_steps(feed.begin_stream())
             failure = None
             try:
-                with closing(self._pool.open_connection(attempt)) as connection:
+                with closing(self._pool.acquire_connection(attempt)) as connection:
                     connection.request(attempt.method, attempt.path, headers=attempt.headers)
                     with connection.getresponse() as response:
                         if response.status != 200:
@@ -151,7 +151,7 @@ class Client:
                                 yield batch
                             if feed.is_complete:
                                 return
-                            self._run_steps(self._policy.refresh_gateways(math.inf))
+                            self._run_steps(self._policy.refresh_gateways(math.inf, closes_connection=True))
             except _TRANSPORT_ERRORS as error:
                 failure = describe_exception(attempt, error, may_apply=False)
             time.sleep(feed.handle_failure(attempt, failure))

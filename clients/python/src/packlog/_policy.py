@@ -232,11 +232,11 @@ class Policy:
         if digest and digest != self._gateway_digest:
             self._node_with_other_gateways = node
 
-    def refresh_gateways(self, deadline: float) -> Steps[None]:
+    def refresh_gateways(self, deadline: float, *, closes_connection: bool = False) -> Steps[None]:
         """Reads the list of gateways from a node whose digest has differed, unless it has done so recently."""
         if (node := self._node_with_other_gateways) and time.monotonic() >= self._refresh_time:
             self._refresh_time = time.monotonic() + _REFRESH_INTERVAL
-            yield from self._read_gateways(node, deadline)
+            yield from self._read_gateways(node, deadline, closes_connection=closes_connection)
 
     def compute_idle_delay(self) -> float:
         """Returns the seconds until `refresh_idle_gateways` is due."""
@@ -250,15 +250,15 @@ class Policy:
         # A client without a digest has no discovery, or has not reached a node of release 0.6.
         for _ in range(min(len(self.directory.nodes), _MAX_ROUND_SIZE) if self._gateway_digest else 0):
             node = self.directory.current_node
-            failure = yield from self._read_gateways(node, math.inf, is_idle=True)
+            failure = yield from self._read_gateways(node, math.inf, closes_connection=True)
             if failure is None or failure.retry_after or self.is_closed:
                 return
             self.directory.leave_node(node)
 
-    def _read_gateways(self, node: Node, deadline: float, *, is_idle: bool = False) -> Steps[Failure | None]:
+    def _read_gateways(self, node: Node, deadline: float, *, closes_connection: bool = False) -> Steps[Failure | None]:
         # The call keeps at least half of its time.
         attempt = self.build_attempt(node, _GATEWAYS_REQUEST, (time.monotonic() + deadline) / 2)
-        if is_idle:  # An idle client must not count toward a limit of connections.
+        if closes_connection:  # An idle connection would count toward a limit of connections.
             attempt.headers = attempt.headers | {"Connection": "close"}
         response = yield attempt
         answer = self._decode_answer(node, _GATEWAYS_REQUEST, response)

@@ -61,7 +61,7 @@ public final class Subscription implements AutoCloseable {
         if (stream == null) {
           openStream();
         } else if (streamFailure == null) {
-          transport.refreshGateways(Long.MAX_VALUE);
+          transport.refreshGateways(Long.MAX_VALUE, true);
         }
         ChangeBatch batch = readBatch();
         if (batch != null) {
@@ -91,7 +91,7 @@ public final class Subscription implements AutoCloseable {
     node = transport.directory.getCurrentNode();
     String path = options.formatPath(nextOffset == null ? options.start : nextOffset);
     Request<Change> request = Request.buildRead(Change.class, path, SILENCE_MILLIS);
-    connection = new Connection();
+    connection = node.acquireConnection(); // That of the discovery would count toward a limit of connections.
     connection.prepareSocket(node, transport.credential, transport.computeSilenceMillis(request, Long.MAX_VALUE));
     ClassicHttpResponse response = connection.sendRequest(transport.buildHttpRequest(node, request));
     if (response.getCode() != 200) {

@@ -109,7 +109,7 @@ final class Transport {
     activityMillis = Clock.getMillis();
     long deadlineMillis = Clock.getMillis() + timeout.toMillis();
     discoverGateways(deadlineMillis);
-    refreshGateways(deadlineMillis);
+    refreshGateways(deadlineMillis, false);
     FencingToken token = currentToken.get();
     if (token.needsFence && !request.isCached()) {
       fenceToken(token, deadlineMillis);
@@ -322,7 +322,7 @@ final class Transport {
   }
 
   /** Reads the list of gateways from a node whose digest has differed, unless it has done so recently. */
-  void refreshGateways(long deadlineMillis) {
+  void refreshGateways(long deadlineMillis, boolean closesConnection) {
     Node node = nodeWithOtherGateways;
     if (node == null) {
       return;
@@ -336,6 +336,9 @@ final class Transport {
       readGateways(node, deadlineMillis);
     } catch (AttemptException expected) {
       // The next response with another digest repeats the read.
+    }
+    if (closesConnection) {
+      node.closeIdleConnections();
     }
   }
 
