@@ -18,5 +18,6 @@ The lead's other half, a lost state hash that is logged as confirmed, has had no
 **Test.** `TestReplicasCheckTheDigestInTheirLogsAfterAPowerLoss`. The seeds with lossy forks run with the check.
 
 **Not covered.** No digest covers the results of the last 100 ms before the power loss, nor in ticketing those of the last op ([792](792-replay-with-other-results.md)).
+`TestKnownBugChangedBuildReplaysTheLastResultsBeforeAPowerLoss` shows the former. A fix must sync the digest before each reply, which is a second write per request, and was not tried.
 
 **Cost.** One sync of the directory at the first start, and usually two reads of the log at each. Each executed op costs one more comparison of integers.

@@ -19,4 +19,4 @@ its last op in the same or a later view, or a serving peer has committed that op
 **Tests.** `TestSalvageOfAFullDiskSurvivesACrashAtEachCall`, `TestFullDiskKeepsTheSalvageOfAnEarlierDamage`, `TestFullDiskWithoutHardLinksVoidsNoRecord`,
 `TestFullDiskTakesTheOpsThatReplaceItsSalvageLinks` and `TestDamagedLogsAreMergedOnFullDisksAfterASecondStart`. The simulated disk now has hard links.
 
-**Cost.** The merge of logs on full disks needs about three segments of space, which the spare files normally provide. Without that, or without hard links, the replica waits for space.
+**Cost.** The merge of logs on full disks needs about three segments of space, which the spare files normally provide. Without that, or without hard links, the replica waits for space. See also [8951](8951-salvage-links-after-a-power-loss.md).

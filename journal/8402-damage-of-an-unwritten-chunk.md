@@ -7,7 +7,7 @@ Found by a model-run test of the majority's results ([7413](7413-damaged-memory-
 **Cause.** A checkpoint hashed only the chunks that were written since the previous one.
 
 **Fix.** After those, the checkpoint's worker reads each other chunk that is stored or has a resident page, and compares it with the manifest. One that differs, although no writer has listed it, joins the checkpoint.
-The state hash then differs, so the replica is outvoted and restarts from its confirmed checkpoint. A checkpoint that a reload or a peer waits for stops that comparison.
+The state hash then differs, so the replica is outvoted and restarts from its confirmed checkpoint. Since [8953](8953-awaited-checkpoint-skipped-the-comparison.md), only a cancellation stops that comparison.
 
 | Option | Verdict |
 | --- | --- |

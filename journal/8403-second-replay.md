@@ -10,6 +10,6 @@ so the trial also keeps a hash of them.
 **Tests.** `TestDamagedReplayBeforeAGapDeliversNoWrongChange` and `TestDamagedReplayOfEarlierRulesDeliversNoWrongChange` damage each of the replays in turn.
 
 **What remains.** A fault that changes both replays alike, such as a wrong build, passes. `TestKnownBugReplayBeforeAGapIsUnchecked` and `TestKnownBugNoMajorityChecksTheChangesOfRulesVersion3` inject that.
-Nor does anything check the changes that the first execution records before rules version 4. A comparison with a peer was not tried.
+Nor does anything check the changes that the first execution records before rules version 4 (`TestKnownBugLiveChangesOfRulesVersion3AreUnchecked`). A comparison with a peer was not tried.
 
 **Cost.** Such ops are executed twice, and the state is loaded twice per checkpoint interval, and once more per stream.

@@ -1,6 +1,7 @@
 package packlognode_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -8,9 +9,14 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/server"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/logclient"
 )
 
 func moveCheckpoints(t *testing.T, sourceDirectory, targetDirectory string) {
@@ -19,6 +25,79 @@ func moveCheckpoints(t *testing.T, sourceDirectory, targetDirectory string) {
 	for _, path := range paths {
 		require.NoError(t, os.Rename(path, filepath.Join(targetDirectory, filepath.Base(path))))
 	}
+}
+
+// cutPower stops the replicas, and replaces each data directory with an earlier image that editImage may change.
+func (f *fixture) cutPower(editImage func(index int, image string)) {
+	t := f.t
+	images := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	for index, image := range images { // A graceful stop would write a checkpoint.
+		waitUntil(t, "no file is renamed during the copy", func() bool {
+			err := errors.Join(os.RemoveAll(image), os.CopyFS(image, os.DirFS(f.cluster.GetDataDirectory(index))))
+			if !errors.Is(err, os.ErrNotExist) {
+				require.NoError(t, err)
+			}
+			return err == nil
+		})
+		moveCheckpoints(t, image, t.TempDir()) // A checkpoint after the first event would leave no digest to compare.
+		require.NoError(t, os.Truncate(filepath.Join(image, "results-digest"), 0))
+		editImage(index, image)
+	}
+	for index, process := range f.replicas {
+		directory := f.cluster.GetDataDirectory(index)
+		require.NoError(t, errors.Join(process.stop(), server.DeleteWatermark(f.cluster, index),
+			os.RemoveAll(directory), os.Rename(images[index], directory)))
+	}
+}
+
+// truncateLog removes the ops after lastOp from the image of a data directory.
+func (f *fixture) truncateLog(index int, image string, lastOp uint64) {
+	fileSystem, err := vfs.NewOSFileSystem(image)
+	require.NoError(f.t, err)
+	opened, err := storage.Open(fileSystem, replay.GetIdentity(f.cluster, index), storage.Options{})
+	require.NoError(f.t, err)
+	prepares, err := opened.Log.Read(lastOp, lastOp, 1<<20)
+	require.NoError(f.t, err)
+	require.NoError(f.t, errors.Join(opened.Log.Append(prepares), opened.Close()))
+}
+
+// The power fails before the idle primary logs the digest of the last result.
+func TestKnownBugChangedBuildReplaysTheLastResultsBeforeAPowerLoss(t *testing.T) {
+	t.Parallel()
+	f, changed := newFixture(t, newApplication(sumMachine{})), newApplication(sumMachine{resultError: 1})
+	client := f.bootstrapAndConnect()
+	f.waitUntilAllVote()
+	f.submitAmount(client, 1)
+	change, err := f.receiveFirstChange("oldest", waitTimeout)
+	require.NoError(t, err)
+	f.compareStateHashes() // Every log then has the event on its disk.
+	f.cutPower(func(index int, image string) { f.truncateLog(index, image, change.Offset.Op) })
+	for index := range f.replicas {
+		f.startReplica(index, changed)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, process := range f.replicas {
+		go func() {
+			<-process.done
+			cancel()
+		}()
+	}
+	var violation error
+	if results, err := client.Submit(ctx, logclient.Event{1}); err == nil {
+		requireEqual(t, "the sum", results[0][sumOffset], 2)
+		violation = errors.New("the cluster serves after it has replayed an acknowledged event to another result")
+	} else if ctx.Err() == nil {
+		t.Fatal(err)
+	}
+	for _, process := range f.replicas {
+		select {
+		case <-process.done:
+			requireErrorText(t, process.err, changedResultsText)
+		default:
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 // A power loss discards the unsynced content of results-digest on every replica, and the next build changes a rule.
@@ -34,23 +113,7 @@ func TestReplicasCheckTheDigestInTheirLogsAfterAPowerLoss(t *testing.T) {
 	f.waitForAllReplicas("both events are executed", func(status *replica.Status) bool {
 		return status.AppliedOp > change.Offset.Op
 	})
-	images := []string{t.TempDir(), t.TempDir(), t.TempDir()}
-	for index, image := range images { // A graceful stop would write a checkpoint.
-		waitUntil(t, "no file is renamed during the copy", func() bool {
-			err := errors.Join(os.RemoveAll(image), os.CopyFS(image, os.DirFS(f.cluster.GetDataDirectory(index))))
-			if !errors.Is(err, os.ErrNotExist) {
-				require.NoError(t, err)
-			}
-			return err == nil
-		})
-		moveCheckpoints(t, image, t.TempDir()) // A checkpoint after the first event would leave no digest to compare.
-		require.NoError(t, os.Truncate(filepath.Join(image, "results-digest"), 0))
-	}
-	for index, process := range f.replicas {
-		directory := f.cluster.GetDataDirectory(index)
-		require.NoError(t, errors.Join(process.stop(), server.DeleteWatermark(f.cluster, index),
-			os.RemoveAll(directory), os.Rename(images[index], directory)))
-	}
+	f.cutPower(func(int, string) {})
 	for index := range f.replicas {
 		f.startReplica(index, changed)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/consensus/clock"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 // The time oracle fails if logged time follows the step.
@@ -158,4 +159,50 @@ func (d salvageRefusingDisk) Open(name string, create bool) (vfs.File, error) {
 		return nil, vfs.ErrNoSpace
 	}
 	return d.MemoryFileSystem.Open(name, create)
+}
+
+// checkServiceWithFullDisks damages the logs of damagedCount replicas at different ops, leaves their disks less than a
+// segment, and cuts the power of all. It returns an error if no replica then serves until the disks have space.
+func checkServiceWithFullDisks(t *testing.T, damagedCount int) (violation error) {
+	t.Helper()
+	p := newScriptedParameters(3, 2)
+	p.storage.SegmentSize, p.storage.RetentionBytes = 4<<10, 1<<30
+	p.replica.Protocol.CheckpointIntervalBytes = 1 << 30
+	runScript(t, p, func(s *simulation) {
+		startOp := len(s.oracle.log)
+		for len(s.oracle.log) < startOp+200 {
+			s.waitForProgress()
+		}
+		for _, node := range s.replicas {
+			node.stop(stopPowerLoss)
+		}
+		for _, node := range s.replicas[:damagedCount] {
+			node.disk.damageCount++
+			node.corruptStoredPrepare(s.oracle.log[startOp+1+40*node.index].prepare)
+			node.disk.SetCapacity(node.disk.GetUsedBytes() + p.storage.SegmentSize/2)
+		}
+		s.startServers()
+		s.runFor(10 * time.Second)
+		if s.findPrimary() == nil {
+			violation = errors.New("every op is intact on two disks, and no replica serves:\n" + s.describeNodes())
+		}
+		for _, node := range s.replicas {
+			node.disk.SetCapacity(0)
+		}
+		s.waitForProgress()
+		s.waitForConvergence()
+	})
+	return violation
+}
+
+func TestDamagedLogOnAFullDiskRecoversFromIntactPeersAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	if err := checkServiceWithFullDisks(t, 1); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestKnownBugDamagedLogsOnFullDisksWaitForSpace(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, checkServiceWithFullDisks(t, 3))
 }

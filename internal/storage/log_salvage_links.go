@@ -106,12 +106,12 @@ func (s *Storage) readSalvageLink(link salvageLink) (prepares []*wire.Prepare, e
 }
 
 // ReleaseSalvageLinks frees the space of each linked segment whose ops are in the log again, or end at or before
-// peerCommitOp, up to which a serving peer has committed. Any goroutine may call it.
-func (s *Storage) ReleaseSalvageLinks(peerCommitOp uint64) (remainingCount int, err error) {
+// peerOp, up to which a peer has every op that may be committed. Any goroutine may call it.
+func (s *Storage) ReleaseSalvageLinks(peerOp uint64) (remainingCount int, err error) {
 	names, err := s.fileSystem.List()
 	head := s.Log.GetHead()
 	for _, link := range parseSalvageLinks(names) {
-		if link.lastOp <= peerCommitOp || link.lastOp <= head.Op && link.lastView <= head.View {
+		if link.lastOp <= peerOp || link.lastOp <= head.Op && link.lastView <= head.View {
 			err = errors.Join(err, s.fileSystem.Remove(link.getName()))
 		} else {
 			remainingCount++

@@ -196,6 +196,12 @@ func TestPlannedSwitchOfRegionsLosesNothing(t *testing.T) {
 
 func TestEachAcknowledgedHoldIsKeptOrListedAsLost(t *testing.T) {
 	t.Parallel()
+	t.Run("serial start", func(t *testing.T) { requireEachHoldKeptOrLost(t, true) })
+	t.Run("concurrent start", func(t *testing.T) { requireEachHoldKeptOrLost(t, false) })
+}
+
+func requireEachHoldKeptOrLost(t *testing.T, isStartSerial bool) {
+	t.Parallel()
 	d, east := deployRegions(t)
 	setBlocked := d.installRegionFirewalls()
 	load := d.startLoad()
@@ -210,11 +216,16 @@ func TestEachAcknowledgedHoldIsKeptOrListedAsLost(t *testing.T) {
 	d.runCommand(0, "recover", "--promote-region", "west")
 	d.loadCluster()
 	d.copyFiles(d.cluster.GetNodeIDs()...)
-	for index, id := range east { // Started together, they may verify each other before they hear of the fork.
+	for index, id := range east {
 		d.startNode(id)
-		d.waitUntilFenced(east[:index+1])
+		if isStartSerial {
+			d.waitUntilFenced(east[:index+1])
+		}
 	}
-	requireText(t, d.runCommand(1, "tail", "--lost"), "only with --no-old-disk")
+	d.waitUntilFenced(east)
+	if isStartSerial { // Started together, they may verify each other before they hear of the fork.
+		requireText(t, d.runCommand(1, "tail", "--lost"), "only with --no-old-disk")
+	}
 	changes := d.runCommand(0, "tail") + d.runCommand(0, "tail", "--lost", "--no-old-disk")
 	for section := range loadClientCount {
 		for seat := range load.acknowledgedCount[section].Load() {

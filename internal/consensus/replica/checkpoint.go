@@ -41,10 +41,12 @@ type checkpointManager struct {
 	currentJob, uncommittedJob *checkpointJob
 	// damagedChunkIDs are the chunks of the latest checkpoint that could not be read for a peer.
 	damagedChunkIDs []uint64
-	// rewriteTick is the first tick for the next attempt of rewriteDamagedChunks.
+	// rewriteTick is the first tick for the next attempt of rewriteCheckpoint.
 	rewriteTick int
 	isCanceled  atomic.Bool
 	schedule    checkpointSchedule
+	// hasStoredCopyMark is storage.Manifest.IsUnconfirmedCopy of latest.
+	hasStoredCopyMark bool
 	// isAwaited is set by a failed tryReserve, and ends the delay of the checkpoint that is being written.
 	isAwaited atomic.Bool
 	// isAwaitedByPeer also ends its pauses and its rate limit (catch_up_checkpoint.go).
@@ -269,11 +271,13 @@ func (c *checkpointManager) storeSnapshot(job *checkpointJob) error {
 		return nil
 	}
 	if err = snapshot.ForEachDirtyChunk(writeChunk); err == nil && !job.isRewriteOnly {
-		isAwaited := func() bool { return c.isCanceled.Load() || c.isAwaited.Load() || c.isAwaitedByPeer.Load() }
-		err = snapshot.ForEachDamagedChunk(writer, isAwaited, func(id uint64, data []byte) error {
+		err = snapshot.ForEachDamagedChunk(writer, c.isCanceled.Load, func(id uint64, data []byte) error {
 			c.logger.Error("a chunk of the state has changed without a write; check this machine's memory", "chunk", id)
 			return writeChunk(id, data)
 		})
+		if err == nil && c.isCanceled.Load() {
+			err = errCheckpointCanceled // The comparison may be incomplete.
+		}
 	}
 	if err == nil {
 		job.manifest = writer.FinishChunks()
@@ -320,8 +324,13 @@ func (c *checkpointManager) rewriteDamagedChunks(store *arraystore.Store) {
 	if latest == nil {
 		return // The start has found it unreadable, so store lacks its chunks too.
 	}
+	c.rewriteCheckpoint(latest, store, checkpointRetryTicks)
+}
+
+// rewriteCheckpoint stores latest again, with its damaged chunks and the current isUnconfirmedCopy.
+func (c *checkpointManager) rewriteCheckpoint(latest *storage.Manifest, store *arraystore.Store, retryTicks int) {
 	if job := c.tryCreateJob(&latest.Head); job != nil {
-		job.isRewriteOnly, c.rewriteTick = true, c.tick+checkpointRetryTicks
+		job.isRewriteOnly, c.rewriteTick = true, c.tick+retryTicks
 		job.beginSnapshot(store, 0)
 		c.startJob(job)
 	}
@@ -356,7 +365,7 @@ func (c *checkpointManager) setLatest(manifest *storage.Manifest) {
 		return
 	}
 	c.latest, c.retentionTick = summarizeCheckpoint(manifest), c.tick
-	c.isUnconfirmedCopy = manifest.IsUnconfirmedCopy()
+	c.isUnconfirmedCopy, c.hasStoredCopyMark = manifest.IsUnconfirmedCopy(), manifest.IsUnconfirmedCopy()
 	if c.latest.Op > c.computed.Op {
 		c.setComputed(manifest)
 	}

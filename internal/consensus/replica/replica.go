@@ -230,6 +230,7 @@ func (r *Replica) ProcessPendingWork() {
 	r.execution.reloadState()
 	if r.execution.isIdle() && (!r.checkpoints.isBusy || r.publisher.isStalled()) {
 		r.checkpoints.rewriteDamagedChunks(r.Store)
+		r.checkpoints.storeCopyConfirmation(r.Store)
 	}
 }
 

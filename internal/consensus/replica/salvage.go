@@ -53,10 +53,17 @@ func (r *Replica) releaseSalvageLinks() {
 	if salvage.isReleasing || salvage.hasNoLinks {
 		return
 	}
-	var peerCommitOp uint64
+	var peerOp uint64
+	lost := r.Storage.Recovered.Metadata.GetLostPosition()
 	for index := range r.membership.Members.IterateSlots {
-		if state, isLive := r.protocol.GetPeerState(index); isLive && state.Status == wire.StatusNormal {
-			peerCommitOp = max(peerCommitOp, min(state.Commit, state.Head.Op))
+		state, isLive := r.protocol.GetPeerState(index)
+		if isLive && state.Status == wire.StatusNormal {
+			peerOp = max(peerOp, min(state.Commit, state.Head.Op))
+		}
+		// After a power loss everywhere, an intact voter serves only once this replica has recovered.
+		if isLive && r.membership.Voters&(1<<index) != 0 && state.HistoryID == r.Storage.GetHistoryID() &&
+			state.Lost == (wire.Position{}) && !state.Durable.IsBefore(lost) {
+			peerOp = max(peerOp, state.Durable.Op)
 		}
 	}
 	salvage.isReleasing = true
@@ -64,7 +71,7 @@ func (r *Replica) releaseSalvageLinks() {
 	var err error
 	r.submit(func() {
 		salvage.isReleasing, salvage.hasNoLinks = false, err == nil && remainingCount == 0
-	}, JobStage{WorkerRead, func() { remainingCount, err = r.Storage.ReleaseSalvageLinks(peerCommitOp) }})
+	}, JobStage{WorkerRead, func() { remainingCount, err = r.Storage.ReleaseSalvageLinks(peerOp) }})
 }
 
 // readSalvageOverflow reads the stored prepares after the head, once for each head.

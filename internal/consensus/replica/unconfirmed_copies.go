@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/palomar-seats/packlog/internal/protocol/wire"
+import (
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage/arraystore"
+)
 
 // Before wire.RulesVersion4 a replica stores checkpoints that no majority has confirmed. A copy of one is no evidence
 // that its source is correct. See journal/7702-damaged-copy-of-the-fourth-release.md.
@@ -31,5 +34,16 @@ func (c *coreContext) omitContestedCopies(matchingMask, copyMask wire.MemberSet)
 func (r *Replica) confirmCopy() {
 	if r.comparison.agreement == agreementConfirmed && r.comparison.agreementOp >= r.checkpoints.latest.Op {
 		r.checkpoints.isUnconfirmedCopy = false
+	}
+}
+
+// storeCopyConfirmation removes the mark from the stored manifest after confirmCopy, since each start reads it. No
+// execution job may be using store.
+func (c *checkpointManager) storeCopyConfirmation(store *arraystore.Store) {
+	if !c.hasStoredCopyMark || c.isUnconfirmedCopy || c.isBusy || c.tick < c.rewriteTick {
+		return
+	}
+	if latest := c.files.GetLatest(); latest != nil {
+		c.rewriteCheckpoint(latest, store, 2*checkpointRetryTicks) // spaceRetryTick passes between two failures.
 	}
 }

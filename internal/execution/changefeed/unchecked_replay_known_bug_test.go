@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/execution/executor"
+	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -58,4 +60,33 @@ func TestKnownBugNoMajorityChecksTheChangesOfRulesVersion3(t *testing.T) {
 	}
 	require.NoError(t, findWrongChanges(wire.RulesVersion4))
 	knownbug.ExpectFailure(t, findWrongChanges(wire.RulesVersion3))
+}
+
+// A replica publishes the changes of its first execution once a majority has its results digest.
+func TestKnownBugLiveChangesOfRulesVersion3AreUnchecked(t *testing.T) {
+	findUndetectedOmission := func(version wire.RulesVersion) error {
+		f := newFixture(t, 1, 1<<30)
+		f.CompleteHeader = func(header *wire.PrepareHeader) { header.RulesVersion = version }
+		f.damageOneReplay(t, 1, 10)
+		damaged, err := replay.NewState(f.Source.Application, f.Cluster.Limits)
+		require.NoError(t, err)
+		defer damaged.Close()
+		damaged.Executor.SetChangeRecording(true)
+		hasOmittedChanges := false
+		for index := range 30 {
+			f.commitPrepares(1)
+			require.NoError(t, damaged.Apply(f.Prepares[index]))
+			changes := damaged.Executor.SwapChanges(executor.Changes{})
+			hasOmittedChanges = hasOmittedChanges || !bytes.Equal(changes.Records, f.lastChanges.Records)
+		}
+		if !hasOmittedChanges {
+			t.Fatal("the damaged execution has omitted no change")
+		}
+		if damaged.Executor.GetResultsDigest() == f.reference.Executor.GetResultsDigest() {
+			return errors.New("an execution that omits changes has the results digest of an intact one")
+		}
+		return nil
+	}
+	require.NoError(t, findUndetectedOmission(wire.RulesVersion4))
+	knownbug.ExpectFailure(t, findUndetectedOmission(wire.RulesVersion3))
 }

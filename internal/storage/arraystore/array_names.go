@@ -38,19 +38,24 @@ func NameArrays[Machine any](store *Store, machine Machine) error {
 		}
 	}
 	isRegion := func(valueType reflect.Type) bool { return valueType == reflect.TypeFor[region]() }
-	nameReachableArrays(machine, unnamed, isRegion)
+	isRegionOrInterface := func(valueType reflect.Type) bool {
+		return isRegion(valueType) || valueType.Kind() == reflect.Interface
+	}
+	nameReachableArrays(machine, unnamed, isRegion, true)
 	// An interface can also lead to a logger that other goroutines use, so this search is only for a remaining pair.
 	if checkDistinguishable(unnamed) != nil {
-		nameReachableArrays(machine, unnamed, func(valueType reflect.Type) bool {
-			return isRegion(valueType) || valueType.Kind() == reflect.Interface
-		})
+		nameReachableArrays(machine, unnamed, isRegionOrInterface, true)
+	} else if CheckFields(machine) == nil { // Then only a derived field can lead to such a logger.
+		nameReachableArrays(machine, unnamed, isRegionOrInterface, false)
 	}
 	return checkDistinguishable(unnamed)
 }
 
 // nameReachableArrays removes the arrays that it names from unnamed. It enters only values whose type is assignable to
 // Machine, or can hold a type that isTarget accepts.
-func nameReachableArrays[Machine any](machine Machine, unnamed map[uintptr]*region, isTarget func(reflect.Type) bool) {
+func nameReachableArrays[Machine any](
+	machine Machine, unnamed map[uintptr]*region, isTarget func(reflect.Type) bool, entersDerivedFields bool,
+) {
 	isVisited := map[[3]any]bool{}
 	for queue := []namedValue{{"", reflect.ValueOf(machine)}}; len(queue) > 0 && len(unnamed) > 0; queue = queue[1:] {
 		value := queue[0]
@@ -66,8 +71,13 @@ func nameReachableArrays[Machine any](machine Machine, unnamed map[uintptr]*regi
 			!canHoldType(value.Type(), isTarget, map[reflect.Type]bool{}) {
 			continue
 		}
-		if value.markVisited(isVisited) {
-			queue = value.appendParts(queue)
+		if !value.markVisited(isVisited) {
+			continue
+		}
+		for index, part := range value.appendParts(nil) {
+			if entersDerivedFields || kind != reflect.Struct || !needsNoCheckpoint(value.Type().Field(index)) {
+				queue = append(queue, part)
+			}
 		}
 	}
 }
@@ -170,7 +180,7 @@ func (s *Store) addLegacyNames(layouts []savedLayout) error {
 		for _, id := range slices.Sorted(maps.Keys(s.regions)) {
 			if !isDeclared && s.regions[saved.ID] != nil && id != saved.ID && !IsReservedID(id) &&
 				s.regions[id].buildLayout().hasFieldsOf(saved) {
-				return fmt.Errorf("the checkpoint precedes version 0.5 and does not say which field held %s, "+
+				return fmt.Errorf("the checkpoint has no array names and does not say which field held %s, "+
 					"which equals array %d; look that up in the build that wrote it, and add it to "+
 					"Application.LegacyArrayNames", s.DescribeArray(saved.ID), id)
 			}

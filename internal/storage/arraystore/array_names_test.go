@@ -65,3 +65,18 @@ func TestNameArraysFindsArraysBehindInterfacesAndAfterAPrefix(t *testing.T) {
 		}
 	}
 }
+
+// Without a name in the checkpoint, a later build could not add an array with the same layout.
+func TestNameArraysFindsASingleArrayBehindAnInterface(t *testing.T) {
+	store := New(Options{})
+	defer store.Close()
+	require.NoError(t, NameArrays(store, &struct {
+		cache   []any `statestore:",derived"`
+		modules []any
+	}{[]any{NewArray[uint32](store, 0, 1)}, []any{NewArray[uint64](store, 1, 1)}}))
+	for id, expected := range []string{"", ".modules[0]"} {
+		if actual := store.regions[uint32(id)].name; actual != expected {
+			t.Errorf("array %d has the name %q, expected %q", id, actual, expected)
+		}
+	}
+}
