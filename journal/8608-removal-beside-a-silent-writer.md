@@ -6,7 +6,7 @@
 
 **Cause.** Only a replica that had left the store had to answer, because a store that is gone must be removable beside a dead machine.
 
-**Fix.** Once any replica has left that path for another store, all its writers must answer.
+**Fix.** Once a member has left that very store for another, all its writers must answer.
 
 **Test.** `TestArchiveRemoveRefusesBesideASilentReplicaThatHasNotMoved`.
 

@@ -92,7 +92,10 @@ func checkMovedReplicasAnswer(removedStores []catalog.Store, ids []config.NodeID
 	for _, store := range removedStores {
 		id := config.NewReplicaID(store.ReplicaIndex)
 		hasAnswered := func(answer copyAnswer) bool { return answer.node == id && answer.err == nil }
-		isLeft := func(other catalog.Store) bool { return other.URL == store.URL && !other.IsCurrent() }
+		isLeft := func(other catalog.Store) bool {
+			return other.ID == store.ID && !other.IsCurrent() &&
+				slices.Contains(ids, config.NewReplicaID(other.ReplicaIndex))
+		}
 		switch {
 		case !slices.Contains(ids, id) || slices.ContainsFunc(answers, hasAnswered):
 		case store.IsCurrent() && slices.ContainsFunc(removedStores, isLeft):
