@@ -13,6 +13,9 @@ If a peer is silent and no answering log has been cut by its retention, nothing 
 **Failed first version.** It recorded the store only once every peer had answered. A model-run test showed that an unmounted volume was then taken for the unrecorded store, which lost
 archived sales, and that the stale log of a returning replica made recycled ops required for good.
 
-**Tests.** `TestFirstStoreGivesUpNoOpThatAPeerCanArchive`, `TestFirstStoreOfAShortLogGivesUpNoOpBesideASilentPeer`.
+The same stale upload left a hole after a rolling restart under load, also before this fix. The gap now includes it, and a read from `oldest` starts after it instead of failing there.
+
+**Tests.** `TestOldestFollowsAHoleOfOpsThatAreGivenUp`, `TestFirstStoreGivesUpNoOpThatAPeerCanArchive`, `TestFirstStoreOfAShortLogGivesUpNoOpBesideASilentPeer`.
 
 **Cost.** If only short logs answer, `status` reports the earlier ops as missing until the silent replica uploads them or the operator accepts their loss.
+If a replica records the first store and then still needs a state transfer, the skipped ops are truly in no store, and `status` reports them too.

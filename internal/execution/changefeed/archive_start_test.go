@@ -3,9 +3,11 @@ package changefeed
 import (
 	"context"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
+	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
@@ -70,4 +72,17 @@ func TestFirstStoreOfAShortLogGivesUpNoOpBesideASilentPeer(t *testing.T) {
 	f.requireArchiveStart(0)
 	answering.index.HasRecycled = true
 	f.requireArchiveStart(own.FirstOp)
+}
+
+// A returning replica has uploaded its stale log, and the catalog has given up the ops through the hole after it.
+func TestOldestFollowsAHoleOfOpsThatAreGivenUp(t *testing.T) {
+	late, oldestOp := newFixtureWithLateArchive(t)
+	f, stale := &catalogFixture{fixture: late}, late.Prepares[:1]
+	file := storage.NewArchiveFile(f.Source.Storage.GetHistoryID(), stale)
+	require.NoError(t, file.Upload(f.getStore(), storage.ArchiveOrigin{}, stale, nil))
+	f.commitDueEdits()
+	status := f.describeOldest()
+	if status.OldestOp != oldestOp || !slices.Equal(status.EarlierRanges, [][2]uint64{{1, 1}}) {
+		t.Fatalf("the status is %+v, expected op 1 and, without a link to it, the ops from %d", status, oldestOp)
+	}
 }

@@ -119,12 +119,18 @@ func (f *Feed) findEarlierRanges(oldestOp uint64) []catalog.OpRange {
 		ranges = catalog.SubtractOpRanges(ranges, []catalog.OpRange{damage})
 	}
 	stored, recordedCount := f.getLocalCoverage().join(f.archive.getListing().coverage), len(ranges)
+	// A read from the oldest op fails at a hole, unless every op through that is given up.
+	extent, _ := f.getExtent()
+	linkedOp := oldestOp - 1
+	if len(extent.FindMissingRanges(nil, linkedOp)) == 0 && len(extent.FindRestoredGaps()) == 0 {
+		linkedOp = 0
+	}
 	for _, archived := range stored.ranges[:len(stored.ranges)-1] {
 		if f.GetLineage().IsRestoreOp(archived.LastOp) {
 			// The oldest files of the next history were deleted, which moves the start as it does without a restore.
 			ranges = ranges[:recordedCount]
 		} else if bases := stored.findBases(archived.LastOp); len(bases) > 0 {
-			ranges = append(ranges, catalog.OpRange{FirstOp: bases[0].op + 1, LastOp: max(archived.LastOp, oldestOp-1)})
+			ranges = append(ranges, catalog.OpRange{FirstOp: bases[0].op + 1, LastOp: max(archived.LastOp, linkedOp)})
 		}
 	}
 	if firstOp := stored.getOldestOp(); firstOp < oldestOp && len(f.GetLineage()) > 0 {
