@@ -7,12 +7,11 @@ An HTTP stream ended about a second into the outage of a majority, and its resum
 
 **Cause.** Only the subscription has the checksums of its last blocks. The sink replaced it after `--timeout`, and a node ends an HTTP stream that reaches only a minority.
 
-**Fix.** The sink keeps its subscription while no replica serves, and for one more timeout once a fork does. It reports each timeout as a retry.
+**Fix.** The sink compares its stored rows with the fork ([8803](8803-sink-listed-inherited-changes-as-lost.md)). The commit "Read no rejoining replica, and keep the sink's subscription
+through an outage" had kept the subscription instead. That passed the case, but not a restart of the sink, and the comparison replaces it.
 
 **Remains.** An HTTP stream must end, so that its consumer tries a node on the side of the majority. That consumer then has only a saved offset
 (`TestKnownBugOffsetOfAnInheritedOpIsRefused`). A subscription that began after the first inherited op has nothing to compare it with
 (`TestKnownBugSubscriptionAfterTheFirstInheritedOpFailsAtAFork`). A checksum in the progress lines was not built.
 
 **Test.** `TestSinkFollowsAForkAfterAnOutageThatExceedsItsTimeout`.
-
-**Cost.** After an outage, the sink can notice another cluster at its addresses one timeout later.

@@ -121,7 +121,6 @@ type Subscription[C any] struct {
 	endOp         uint64
 	reader        blockReader[C]
 	resolveNames  NameResolver[C]
-	handleTimeout changestream.TimeoutHandler
 }
 
 // Subscribe starts a subscription to the change feed. It fails if no replica answers. ctx has no
@@ -168,7 +167,6 @@ func SubscribeWithResolver[C any](
 	s.monitor.allowsAnyHistory, s.reader.findOffsetPrefix = config.AllowsStaleEnd, s.monitor.findOffsetPrefix
 	s.monitor.credentialName = changestream.GetCredentialName(ctx)
 	s.monitor.knownHistoryID = changestream.GetKnownHistory(ctx)
-	s.handleTimeout = changestream.GetTimeoutHandler(ctx)
 	if err := s.resolveRange(ctx); err != nil {
 		return nil, fmt.Errorf("subscribe: %w", err)
 	}
@@ -375,11 +373,7 @@ func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 			if s.nextOffset.IsInSnapshot() {
 				return fmt.Errorf("%w: %s", ErrSnapshotInterrupted, err.Error())
 			}
-			err = fmt.Errorf("no replica serves the change feed: %w", restrictNotRetained(err, isLost))
-			if isFinal || s.nextOffset.Op == 0 || s.handleTimeout == nil || !s.handleTimeout(ctx, err) {
-				return err
-			}
-			lastServedTime = time.Now()
+			return fmt.Errorf("no replica serves the change feed: %w", restrictNotRetained(err, isLost))
 		}
 		if err := waitForRetry(ctx); err != nil {
 			return err

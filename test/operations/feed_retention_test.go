@@ -16,16 +16,19 @@ const cycleSeatCount = 32
 
 // seatCycler holds and releases seats with random IDs and user data, which do not compress.
 type seatCycler struct {
+	show        uint32
 	deployment  *deployment
 	session     *client.Client
 	changeCount int
 }
 
-func (d *deployment) newSeatCycler() *seatCycler {
+func (d *deployment) newSeatCycler() *seatCycler { return d.newSeatCyclerInShow(1) }
+
+func (d *deployment) newSeatCyclerInShow(show uint32) *seatCycler {
 	_, err := d.connectClient("admin").ApplyAll(d.t.Context(),
-		reservation.NewCreateShow(1, 0), reservation.NewCreateSection(1, 0, cycleSeatCount))
+		reservation.NewCreateShow(show, 0), reservation.NewCreateSection(show, 0, cycleSeatCount))
 	require.NoError(d.t, err)
-	return &seatCycler{deployment: d, session: d.connectClient("sales")}
+	return &seatCycler{deployment: d, show: show, session: d.connectClient("sales")}
 }
 
 // cycleUntil adds changes until isDone.
@@ -38,7 +41,7 @@ func (c *seatCycler) cycleUntil(isDone func() bool) {
 		for range 50 {
 			var events []reservation.Event
 			for seat := range uint32(cycleSeatCount) {
-				seats, id := reservation.Seats{Show: 1, Seat: seat, Quantity: 1}, reservation.NewID()
+				seats, id := reservation.Seats{Show: c.show, Seat: seat, Quantity: 1}, reservation.NewID()
 				hold, userData := reservation.NewHold(seats, id, reservation.NewID(), 3600), reservation.NewID()
 				copy(hold.UserData[:], userData[:])
 				events = append(events, hold, reservation.NewRelease(seats, id))

@@ -1,13 +1,17 @@
 package operations_test
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/pgtest"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
 // forkBesideSink forks a cluster whose sink has stored every change, and returns the offset of the last one. It calls
@@ -65,16 +69,78 @@ func TestSinkFollowsAForkAfterAnOutageThatExceedsItsTimeout(t *testing.T) {
 	})
 }
 
-func TestKnownBugRestartedSinkListsInheritedChangesAsLost(t *testing.T) {
+// forkBesideStoppedSink is forkBesideSink with a sink that is killed in the outage.
+func (d sinkDeployment) forkBesideStoppedSink() (offset string, wasUnconfirmed bool) {
+	offset = d.forkBesideSink(func(sink *exec.Cmd) { require.NoError(d.t, sink.Process.Kill()) })
+	changes := d.runCommand(0, "tail")
+	requireText(d.t, changes, offset[strings.Index(offset, "-"):]+`"`)
+	return offset, !strings.Contains(changes, offset)
+}
+
+func TestRestartedSinkFollowsAForkFromAnInheritedOp(t *testing.T) {
 	t.Parallel()
 	repeatUntilUnconfirmed(t, func(t *testing.T) bool {
 		d := deploySink(t)
-		offset := d.forkBesideSink(func(sink *exec.Cmd) { _ = sink.Process.Kill() })
-		changes := d.runCommand(0, "tail")
-		if strings.Contains(changes, offset) {
+		_, wasUnconfirmed := d.forkBesideStoppedSink()
+		d.runSinkOnce(0)
+		d.compareChanges()
+		d.requireRows("SELECT count(*)::text FROM packlog.abandoned_changes", "0")
+		return wasUnconfirmed
+	})
+}
+
+func TestSinkAbandonsOnlyTheOpsFromTheFirstRowThatDiffers(t *testing.T) {
+	t.Parallel()
+	repeatUntilUnconfirmed(t, func(t *testing.T) bool {
+		d := deploySink(t)
+		offset, wasUnconfirmed := d.forkBesideStoppedSink()
+		if !wasUnconfirmed {
 			return false
 		}
-		requireText(t, changes, offset[strings.Index(offset, "-"):]+`"`)
+		last, err := client.ParseOffset(offset)
+		require.NoError(t, err)
+		// The tables are as if the sink had also stored a lost op.
+		end := client.Offset{Cluster: last.Cluster, Op: last.Op + 1000}
+		d.queryTexts(fmt.Sprintf("UPDATE packlog.sink SET next_offset = '%s'", end))
+		lostRows := d.queryTexts(fmt.Sprintf(`INSERT INTO packlog.changes (op, time, change_index, history, operation)
+			VALUES (%d, now(), 0, '%x', 'hold') RETURNING op::text`, end.Op-1, end.Cluster))
+		d.runSinkOnce(exitCodeNewHistory)
+		d.requireRows("SELECT op::text FROM packlog.lost_changes", lostRows...)
+		// Now also as if a lost view had had another op with the number of the last inherited one.
+		lostRows = append(d.queryTexts(fmt.Sprintf(`UPDATE packlog.changes SET credential = 'lost' WHERE op = %d
+			RETURNING op::text`, last.Op)), lostRows...)
+		output := d.runSinkOnce(exitCodeNewHistory)
+		d.requireRows("SELECT op::text FROM packlog.lost_changes c ORDER BY c.op", lostRows...)
+		d.runSinkOnce(0, findAcceptFlag(output)...)
+		d.requireRows("SELECT op::text FROM packlog.abandoned_changes c ORDER BY c.op", lostRows...)
+		d.compareChanges()
+		return true
+	})
+}
+
+func TestKnownBugSinkListsInheritedChangesAsLostOnceTheyAreRecycled(t *testing.T) {
+	t.Parallel()
+	repeatUntilUnconfirmed(t, func(t *testing.T) bool {
+		database := pgtest.StartServer(t)
+		d := sinkDeployment{deployCluster(t, 3, 0, "retention_bytes=2MiB"), database}
+		offset, wasUnconfirmed := d.forkBesideStoppedSink()
+		if !wasUnconfirmed {
+			return false
+		}
+		for index, report := range d.getStatus().Replicas {
+			if report.Status == nil {
+				d.startAndWaitUntilVerified(d.getReplicaIDs()[index])
+			}
+		}
+		inherited := requireSubmatch(t, d.runCommand(0, "tail"), `"(\w+`+offset[strings.Index(offset, "-"):]+`)"`)
+		from, err := client.ParseOffset(inherited)
+		require.NoError(t, err)
+		d.newSeatCyclerInShow(loadShow + 1).cycleUntil(func() bool {
+			subscription := d.subscribe(client.SubscribeConfig{From: from})
+			defer subscription.Close()
+			_, err := subscription.Receive(t.Context())
+			return errors.Is(err, client.ErrOffsetNotRetained)
+		})
 		var violation error
 		if output, exitCode := runPacklog(t, d.directory, d.listSinkArguments("--once")...); exitCode != 0 {
 			requireText(t, output, "That history lacks")

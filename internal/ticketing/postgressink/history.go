@@ -183,17 +183,17 @@ func (d *database) describeLoss(ctx context.Context, history logclient.History) 
 	})
 }
 
-// acceptHistory moves the lost changes, and the offset into history.
-func (d *database) acceptHistory(ctx context.Context, history logclient.History) error {
+// acceptHistory moves the lost changes, and the offset into history. kept is the result of extendKeptOps.
+func (d *database) acceptHistory(ctx context.Context, history, kept logclient.History) error {
 	return d.runTransaction(ctx, shortTransaction, func(next *position) error {
 		ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 		defer cancel()
-		if err := d.fillKeptHistories(ctx, history); err != nil {
+		if err := d.fillKeptHistories(ctx, kept); err != nil {
 			return err
 		}
 		err := d.execute(ctx, `WITH lost AS (DELETE FROM $schema.lost_changes RETURNING *)
 			INSERT INTO $schema.abandoned_changes SELECT * FROM lost`)
-		earlier, isRelated := findEarlierHistory(history, next.nextOffset)
+		earlier, isRelated := findEarlierHistory(kept, next.nextOffset)
 		if err == nil && !isRelated {
 			err = d.connection.QueryRow(ctx,
 				d.expandSchema("SELECT coalesce(max(op), 0) + 1 FROM $schema.changes")).Scan(&earlier.NextOp)
@@ -206,6 +206,9 @@ func (d *database) acceptHistory(ctx context.Context, history logclient.History)
 			next.nextOffset = client.Offset{Op: earlier.NextOp}
 		}
 		next.nextOffset.Cluster, next.historyID = [4]byte(history.ID[:]), history.ID
+		if err := d.relabelInheritedChanges(ctx, history, next.nextOffset); err != nil {
+			return err
+		}
 		if err := d.execute(ctx, "DELETE FROM $schema.gaps WHERE first_op >= $1", next.nextOffset.Op); err != nil {
 			return err
 		}

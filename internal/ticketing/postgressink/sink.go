@@ -68,31 +68,9 @@ func Run(ctx context.Context, config Config) error {
 		if s.ownerGeneration == 0 || s.Feed.StopsAtEnd || isFinal {
 			return err
 		}
-		s.reportRetry(err)
+		s.Metrics.errorCount.Inc()
+		s.Logger.Warn("the sink retries after an error", "error", err)
 		waitForRetry(ctx)
-	}
-}
-
-func (s *sink) reportRetry(err error) {
-	s.Metrics.errorCount.Inc()
-	s.Logger.Warn("the sink retries after an error", "error", err)
-}
-
-// newTimeoutHandler keeps a subscription to historyID while a new one could not start either, because only the present
-// one can compare its last changes with those of a fork. A fork that has just begun to serve gets one more timeout.
-func (s *sink) newTimeoutHandler(historyID wire.HistoryID) changestream.TimeoutHandler {
-	wasServing := false
-	return func(ctx context.Context, feedErr error) bool {
-		if s.Feed.StopsAtEnd {
-			return false
-		}
-		history, err := logclient.FetchHistory(changestream.WithKnownHistory(ctx, historyID), s.Feed)
-		isNewFork := !wasServing && wire.HistoryID(history.ID).IsRelatedFork(historyID)
-		retries := ctx.Err() == nil && (err != nil || isNewFork)
-		if wasServing = err == nil; retries {
-			s.reportRetry(feedErr)
-		}
-		return retries
 	}
 }
 
@@ -134,6 +112,9 @@ func (s *sink) checkAndClaim(ctx context.Context) error {
 	}
 	if err := checkCluster(history, s.position.nextOffset, s.AcceptedHistory); err != nil {
 		return fmt.Errorf("prepare the schema %q: %w", s.SchemaName, err)
+	}
+	if history, err = s.extendKeptOps(ctx, history); err != nil {
+		return err
 	}
 	if !isInherited(history, s.position.nextOffset) && formatHistory(history.ID) != s.AcceptedHistory {
 		loss, err := s.describeLoss(ctx, history)
@@ -202,24 +183,38 @@ func (s *sink) copyFeed(ctx context.Context) error {
 		}
 		return errors.New("the feed does not continue the snapshot")
 	}
-	loss, err := s.describeLoss(ctx, history)
+	if err := s.enterHistory(ctx, history); err != nil {
+		return err
+	}
+	return s.copyFeed(ctx)
+}
+
+// enterHistory moves the offset into history, which refuses it. That needs AcceptedHistory if changes may be lost.
+func (s *sink) enterHistory(ctx context.Context, history logclient.History) error {
+	kept, err := s.extendKeptOps(ctx, history)
+	if err != nil {
+		return err
+	}
+	if isInherited(kept, s.position.nextOffset) {
+		return s.acceptHistory(ctx, history, kept)
+	}
+	loss, err := s.describeLoss(ctx, kept)
 	switch {
 	case err != nil:
 		return err
 	case loss.History != s.AcceptedHistory:
 		return loss
 	}
-	if err := s.acceptHistory(ctx, history); err != nil {
+	if err := s.acceptHistory(ctx, history, kept); err != nil {
 		return err
 	}
 	s.Logger.Warn("the sink has accepted a new history", "history", loss.History, "abandoned_count", loss.lostCount)
-	return s.copyFeed(ctx)
+	return nil
 }
 
 // copySubscription stores a snapshot only if that is in history.
 func (s *sink) copySubscription(ctx context.Context, config client.SubscribeConfig, history logclient.History) error {
-	feedContext := changestream.WithTimeoutHandler(ctx, s.newTimeoutHandler(history.ID))
-	subscription, err := client.Subscribe(changestream.WithKnownHistory(feedContext, history.ID), config)
+	subscription, err := client.Subscribe(changestream.WithKnownHistory(ctx, history.ID), config)
 	if err != nil {
 		return err
 	}
