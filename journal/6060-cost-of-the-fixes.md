@@ -31,5 +31,18 @@ The later fixes were timed in the same way, with both workloads in each run:
 No run had a violation, and the ratio of the median CPU time is 1.01. In the quiet runs the peak's p99 of the tour is about 127 ms instead of 57, and the p50 of
 `on_sale` 2.7 ms instead of 2.2. Neither is traced. The expiry of a hold has gained a record (7404) and a count (7001), and each log write a `statx` (7300).
 
+After the final rejections, the second record of an operation ID and the hashing of unwritten chunks:
+
+| Figure | 7491e622 | b82c34bc |
+| --- | --- | --- |
+| Seconds that the vCPUs waited for the host | 43, 2.1, 7.6 | 6.6, 5.3, 3.4 |
+| `on_sale`, p50 / p99, ms | 2.98 / 21.2, 2.29 / 7.99, 2.30 / 8.00 | 3.38 / 21.0, 2.75 / 10.4, 2.50 / 13.5 |
+| `on_sale`, replica CPU per request, µs | 14.6, 14.6, 14.8 | 13.5, 14.4, 14.5 |
+| `tour`, opening, p50 / p99, ms | 64.8 / 791, 6.84 / 34.0, 7.32 / 59.9 | 10.1 / 51.5, 8.55 / 54.0, 8.27 / 58.7 |
+| `tour`, peak, p50 / p99, ms | 9.55 / 1199, 5.25 / 59.4, 5.79 / 73.8 | 6.70 / 70.1, 6.44 / 145, 5.82 / 129 |
+| `tour`, replica CPU per request at the peak, µs | 12.1, 12.9, 12.8 | 12.7, 13.0, 13.1 |
+
+No run had a violation, and the ratio of the median CPU time is 1.01. Those fixes have added no cost that three runs can show. Memory was not measured.
+
 **Result of the first comparison.** The ratio of the median CPU time of a whole run is 1.004 for `on_sale` and 0.99 for `tour`. The ranges of the latencies overlap, and are
 too wide to show a small cost. Both scenarios use the Go client, so the fencing token of the Python and Java clients is not measured.

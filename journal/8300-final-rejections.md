@@ -18,7 +18,8 @@ same payment can buy other seats. The first version left no record if a linked l
 
 **Repairs.** A model-run test of the fix found three faults of the key. It had the chain's first event with an operation ID, so a reordered exchange sold for a voided payment, and one with a
 new payment was refused. It now has the confirmations with an ID, in any order (`TestRejectedExchangeIsIdentifiedByItsConfirmationInAnyOrder`). It lacked the sender, so a kiosk that knew both IDs could block
-another channel's sale (`TestRejectedConfirmationOfAnotherScopeBlocksNoSale`). And `invalid_timeout` blocked the corrected purchase; it is now malformed like the other validation errors (`TestPurchaseWithACorrectedTimeoutSucceeds`).
+another channel's sale (`TestRejectedConfirmationOfAnotherScopeBlocksNoSale`). With only the key of the present scope, `credentials set --reservations` then let a
+redelivery sell, so both keys are probed (`TestRejectionOutlastsAChangeOfItsSendersScope`). And `invalid_timeout` blocked the corrected purchase; it is now malformed like the other validation errors (`TestPurchaseWithACorrectedTimeoutSucceeds`).
 
 A confirmation that is rejected beside the label of a removed seat is recorded too, although its caller sees only the request's 404. That caller has had a rejection, so the later refusal is true.
 

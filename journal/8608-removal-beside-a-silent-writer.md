@@ -6,7 +6,7 @@
 
 **Cause.** Only a replica that had left the store had to answer, because a store that is gone must be removable beside a dead machine.
 
-**Fix.** Once a member has left that very store for another, all its writers must answer.
+**Fix.** Once a member has left one of the stores at that path for another, all their writers must answer. The first version missed the directories of an `archive_directory`.
 
 **Test.** `TestArchiveRemoveRefusesBesideASilentReplicaThatHasNotMoved`.
 

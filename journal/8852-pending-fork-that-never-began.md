@@ -17,3 +17,6 @@ repetition removes the entry. A request that arrives later is refused while the 
 **Remains.** After a restart of the initiator only a fork ends the refusal (`TestKnownBugUnbegunForkStaysPendingAfterARestartOfItsInitiator`).
 A gateway reads the record once, so it keeps a fork that is withdrawn later, also one that was refused (`TestKnownBugGatewayKeepsAWithdrawnForkUntilItsRestart`).
 Reading it again was not tried. It must tell a withdrawal from an older copy of the file, which would readmit a replaced history.
+
+**Repair.** A model-run test stalled the initiator's disk while it stored the fork. Its status had only the stored history, so the repetition withdrew a fork that later replaced the serving one.
+The fork now stays if the initiator knows any later history (`TestRepetitionKeepsAForkThatItsInitiatorHasYetToStore`).

@@ -18,6 +18,7 @@ func TestClusterSamples(t *testing.T) {
 	for _, source := range []string{
 		"testdata/v5-cluster", "testdata/v5-cluster-eventlog",
 		"testdata/v5-final-cluster", "testdata/v5-final-cluster-eventlog",
+		"testdata/v6-cluster", "testdata/v6-cluster-eventlog",
 	} {
 		t.Run(filepath.Base(source), func(t *testing.T) {
 			testEveryFileIsIntact(t, source)

@@ -214,13 +214,17 @@ func TestArchiveRemoveRefusesAStoreThatAReplicaStillWrites(t *testing.T) {
 
 func TestArchiveRemoveRefusesBesideASilentReplicaThatHasNotMoved(t *testing.T) {
 	t.Parallel()
-	oldStore := t.TempDir()
-	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(oldStore))
-	d.appendTextEvent("before the move")
-	d.moveArchiveStore(t.TempDir(), config.NewReplicaID(0), config.NewReplicaID(1))
-	d.terminateNode(config.NewReplicaID(2))
-	d.appendTextEvent("after the stop")
-	requireText(t, d.runCommand(1, "archive", "remove", oldStore), "replica-2 may still write the archive")
+	for name, oldStore := range map[string]string{"shared store": t.TempDir(), "store on each machine": machineStore} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(oldStore))
+			d.appendTextEvent("before the move")
+			d.moveArchiveStore(t.TempDir(), config.NewReplicaID(0), config.NewReplicaID(1))
+			d.terminateNode(config.NewReplicaID(2))
+			d.appendTextEvent("after the stop")
+			requireText(t, d.runCommand(1, "archive", "remove", oldStore), "replica-2 may still write the archive")
+		})
+	}
 }
 
 func TestArchiveStatusCountsNoRemovedStore(t *testing.T) {

@@ -103,6 +103,7 @@ func (r *Recovery) withdrawUnbegunForks() {
 		for id, status := range r.survey.iterateReplicaStatuses {
 			if id.Index == fork.InitiatorIndex && status.Incarnation == fork.InitiatorIncarnation {
 				return status.Incarnation != 0 && status.HistoryID == primary.HistoryID &&
+					!status.LatestHistoryID.IsSuccessorOf(primary.HistoryID) && // Its disk may be storing the fork.
 					fork.LatestID == primary.HistoryID && !r.mayHaveServedSuccessor(fork.Voters, primary.HistoryID)
 			}
 		}

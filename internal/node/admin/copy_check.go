@@ -93,8 +93,7 @@ func checkMovedReplicasAnswer(removedStores []catalog.Store, ids []config.NodeID
 		id := config.NewReplicaID(store.ReplicaIndex)
 		hasAnswered := func(answer copyAnswer) bool { return answer.node == id && answer.err == nil }
 		isLeft := func(other catalog.Store) bool {
-			return other.ID == store.ID && !other.IsCurrent() &&
-				slices.Contains(ids, config.NewReplicaID(other.ReplicaIndex))
+			return !other.IsCurrent() && slices.Contains(ids, config.NewReplicaID(other.ReplicaIndex))
 		}
 		switch {
 		case !slices.Contains(ids, id) || slices.ContainsFunc(answers, hasAnswered):

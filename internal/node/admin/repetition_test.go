@@ -52,24 +52,33 @@ func TestRepetitionNamesAnUnknownForkAndDoesNotStopIt(t *testing.T) {
 // repeatUnbegunPromotion records a promotion that no replica enters, and repeats it while east serves. The replicas
 // have incarnation 1 at the request. It returns the remaining pending forks.
 func repeatUnbegunPromotion(t *testing.T, region string, laterIncarnation uint64) []PendingFork {
+	return repeatPromotionOfInitiator(t, region, laterIncarnation, false)
+}
+
+// With hasEntered, the replicas of west have the fork only in memory.
+func repeatPromotionOfInitiator(t *testing.T, region string, laterIncarnation uint64, hasEntered bool) []PendingFork {
+	var options RecoveryOptions
+	var enteredID wire.HistoryID
 	setIncarnation := func(f *recoveryFixture, incarnation uint64) *recoveryFixture {
 		getStatus := f.getStatus
 		f.getStatus = func(index, probeCount int) *replica.Status {
 			status := getStatus(index, probeCount)
-			status.Incarnation, status.ForkOp = incarnation, 0
+			if status.Incarnation, status.ForkOp = incarnation, 0; index >= 3 && hasEntered {
+				status.LatestHistoryID = enteredID
+			}
 			return status
 		}
 		return f
 	}
-	var options RecoveryOptions
 	f := setIncarnation(newParentFixture(t, eastIndexes, eastIndexes), 1)
 	require.NoError(t, f.runRecovery(t, "west", &options))
 	if len(options.Record.PendingForks) != 1 {
 		t.Fatalf("the record is %+v, expected one pending fork", options.Record)
 	}
 	f = setIncarnation(newRefilledFixture(t, eastIndexes), laterIncarnation)
+	enteredID = options.Record.PendingForks[0].ID
 	expectedText := "is the primary of a majority"
-	if laterIncarnation != 1 {
+	if laterIncarnation != 1 || hasEntered {
 		expectedText = "--abandon-inherited-log"
 	}
 	require.ErrorText(t, f.runRecovery(t, region, &options), expectedText)
@@ -83,6 +92,13 @@ func TestRepetitionWithdrawsAForkThatItsInitiatorHasNeverEntered(t *testing.T) {
 		if forks := repeatUnbegunPromotion(t, region, 1); len(forks) > 0 {
 			t.Errorf("the pending forks are %+v, expected none", forks)
 		}
+	}
+}
+
+func TestRepetitionKeepsAForkThatItsInitiatorHasYetToStore(t *testing.T) {
+	t.Parallel()
+	if forks := repeatPromotionOfInitiator(t, "west", 1, true); len(forks) != 1 {
+		t.Errorf("the pending forks are %+v, expected one", forks)
 	}
 }
 

@@ -71,13 +71,17 @@ func voidsPayment(status reservation.Status) bool {
 }
 
 // makeRejectionKey includes the holds of chain, in any order and without their timeouts, so that the payment can buy
-// other seats or those of another attempt. It includes the sender's scope, so that no other one can block a sale.
+// other seats or those of another attempt. It includes the sender's channel and, with hasName, its name, so that no
+// other scope can block a sale.
 func (m *Machine) makeRejectionKey(
-	owner *recordOwner, chain []reservation.Event, rejectedIndex int, identity rejectionIdentity,
+	owner *recordOwner, chain []reservation.Event, rejectedIndex int, identity rejectionIdentity, hasName bool,
 ) uint64 {
 	var hash uint64
-	if m.actorLimits.IsOwnerOnly && m.actorIndex != 0 {
-		hash = xxh3.HashSeed(m.actors.entries.get(m.actorIndex).Name[:], owner.keySeed)
+	if hasName && m.actorIndex != 0 {
+		hash = uint64(m.actorIndex) // As in isCurrentActor, an actor without a name equals no other.
+		if name := &m.actors.entries.get(m.actorIndex).Name; name[0] != 0 {
+			hash = xxh3.HashSeed(name[:], owner.keySeed)
+		}
 	}
 	for index := range chain {
 		if event := &chain[index]; event.Operation.IsHold() {
@@ -98,9 +102,13 @@ func (m *Machine) findRecordedRejection(chain []reservation.Event) int {
 	for index := range chain {
 		if identity := m.findRejectionIdentity(chain, index); identity != identityNone {
 			owner := m.findRecordOwner(&chain[index].ReservationID)
-			if m.endedHolds.mayHaveRecords(&owner) &&
-				m.hasRecord(&owner, m.makeRejectionKey(&owner, chain, index, identity)) {
-				return index
+			if !m.endedHolds.mayHaveRecords(&owner) {
+				continue
+			}
+			for _, hasName := range [...]bool{false, true} { // The sender's scope may have changed since.
+				if m.hasRecord(&owner, m.makeRejectionKey(&owner, chain, index, identity, hasName)) {
+					return index
+				}
 			}
 		}
 	}
@@ -121,7 +129,7 @@ func (m *Machine) recordRejectedConfirmation(chain []reservation.Event, index in
 	if chain[index].Operation.IsHold() {
 		use = useLimit
 	}
-	key := m.makeRejectionKey(&owner, chain, index, identity)
+	key := m.makeRejectionKey(&owner, chain, index, identity, m.actorLimits.IsOwnerOnly)
 	if !m.hasRecord(&owner, key) && !m.hasRecordRoom(&owner, use) {
 		return false
 	}

@@ -188,3 +188,15 @@ func TestRejectedConfirmationOfAnotherScopeBlocksNoSale(t *testing.T) {
 	h.expectChainInChannel(3, reservation.StatusReservationNotFound, confirmation)
 	h.expectOK(newHold(seat, alice), confirmation)
 }
+
+func TestRejectionOutlastsAChangeOfItsSendersScope(t *testing.T) {
+	for _, isOwnerOnly := range []bool{false, true} {
+		h, seat := newVenueWithLimits(t, Limits{}), selectSeats(seatedSection, 0, 1)
+		confirmation := reservation.NewConfirmReservation(alice).WithOperationID(carol)
+		sender := testActor{id: 1, limits: multibatch.ActorLimits{IsOwnerOnly: isOwnerOnly}}
+		h.expectStatusAs(sender, reservation.StatusReservationNotFound, confirmation)
+		sender.limits.IsOwnerOnly = !isOwnerOnly
+		h.expectStatusAs(sender, reservation.StatusOK, newHold(seat, alice))
+		h.expectStatusAs(sender, reservation.StatusReservationEnded, confirmation)
+	}
+}

@@ -1,0 +1,14 @@
+# 8610: The scripts of all earlier bugs, run again
+
+A model ran the 305 scripts that show the bugs of 0.5 and of earlier releases at be8219b4, on an overloaded machine, and another repeated the 47 that did not pass at 965489b1. None showed a new bug.
+
+| Scripts | Verdict |
+| --- | --- |
+| 258 | Passed. Two did so only because a flag was refused, and pass with the right one too. The other outputs were searched for such refusals, not read. |
+| 13 | Passed when repeated: six had shared a port, two fell into a stall of the machine, and five had lacked CPU time. For one of those the evidence is circumstantial. |
+| 24 | Passed after an adaptation to a documented change, mostly `--expect-through`, the pause after `recover` and rules version 5. Nobody has checked the adaptations. |
+| 2 | No longer reach their case, which `TestBurstsDoNotPostponeTheComparison` and `TestHistoryBeginsWithTheRulesThatAllReplicasHadAtTheBootstrap` cover |
+| 6 | Show a known issue of the README |
+| 2 | Failed once in their setup for an unknown reason, and passed twice. In one, `bootstrap` waited for 120 s; about 1,900 further bootstraps did not. |
+
+Seen on the way, and not fixed: after the loss of a replica during the bootstrap, `status` advises a `recover` that refuses. After a failed S3 read, `verify` prints a line about `--expect-through` before the cause.
