@@ -128,8 +128,10 @@ func (n *replicaNode) tryForceQuorum(promotedIDs ...int) (isAccepted bool) {
 func (n *replicaNode) isInheritedLogAbsent() bool {
 	head := n.storage.GetForkRecord().Forks[0].Head
 	hasHead := func(node *replicaNode) bool { return node.core != nil && !node.getHead().IsBefore(head) }
-	return !n.isInjecting && !slices.ContainsFunc(n.replicas, hasHead) &&
-		slices.ContainsFunc(n.replicas, func(node *replicaNode) bool { return node.isKeptStopped })
+	withholdsHead := func(node *replicaNode) bool {
+		return node.isKeptStopped && uint64(len(node.disk.syncedLog)) >= head.Op
+	}
+	return !n.isInjecting && !slices.ContainsFunc(n.replicas, hasHead) && slices.ContainsFunc(n.replicas, withholdsHead)
 }
 
 // recordPendingFork follows an accepted call of ForceQuorum.
