@@ -17,5 +17,7 @@ The same stale upload left a hole after a rolling restart under load, also befor
 
 **Tests.** `TestOldestFollowsAHoleOfOpsThatAreGivenUp`, `TestFirstStoreGivesUpNoOpThatAPeerCanArchive`, `TestFirstStoreOfAShortLogGivesUpNoOpBesideASilentPeer`.
 
+**Open.** A silent peer may have a longer log than one that has recycled, as beside a small disk. Its further ops are given up (`TestKnownBugFirstStoreGivesUpTheOpsOfASilentLongerLog`).
+
 **Cost.** If only short logs answer, `status` reports the earlier ops as missing until the silent replica uploads them or the operator accepts their loss.
 If a replica records the first store and then still needs a state transfer, the skipped ops are truly in no store, and `status` reports them too.

@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -40,8 +42,22 @@ func TestFirstStoreGivesUpNoOpThatAPeerCanArchive(t *testing.T) {
 		peer.index.FirstOp = peerOp
 		f.requireArchiveStart(expectedOp)
 	}
-	peer.err = os.ErrDeadlineExceeded
-	f.requireArchiveStart(oldestOp) // The retention has dropped the earlier ops.
+}
+
+// Waiting for the peer would leave the store unrecorded, and giving nothing up would report recycled ops as missing.
+func TestKnownBugFirstStoreGivesUpTheOpsOfASilentLongerLog(t *testing.T) {
+	f, _ := newFixtureWithLateArchive(t)
+	f.Source.Storage.Log.SetCatalog(&catalog.Catalog{}, true)
+	f.Source.Storage.Log.FlushArchive()
+	peer := &indexPeer{index: changestream.ArchiveIndex{FirstOp: 1}, err: os.ErrDeadlineExceeded}
+	f.feed.options.ConnectPeers = func() ([]ArchivePeer, func()) { return []ArchivePeer{peer}, func() {} }
+	edit, err := f.feed.findExtentEdit()
+	require.NoError(t, err) // The store is recorded at once.
+	var violation error
+	if edit.AddStore.FirstOp > peer.index.FirstOp {
+		violation = fmt.Errorf("the ops before op %d are given up", edit.AddStore.FirstOp)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func (f *fixture) requireArchiveStart(expectedOp uint64) {
