@@ -9,4 +9,4 @@ The oracle demanded the flag of every fork. It now exempts one that never serves
 passed that flag only for the log in its record, which a command for another history had replaced. It now passes it if no disk has the log that any command has selected for the latest history.
 
 **Seed 17410161 of `ticketing-diverging`: a timeout.** The last fork had inherited an uncommitted op that only its initiator had, and the run then kept that replica stopped. The others named
-`--abandon-inherited-log`, which the operator without lossy forks never passed. It now does in that case. Its oracle has one log, and so fails if that loses a committed op.
+`--abandon-inherited-log`, which the operator without lossy forks never passed. It now does in that case, as in seed 7411227 of `eventlog-regions`. Its oracle has one log, and so fails if that loses a committed op.

@@ -85,7 +85,8 @@ func (s *Subscription[C]) followComparedFork(ctx context.Context) (hasMoved bool
 	isEqual := equalEnd.Op > s.nextOffset.Op || equalEnd.Op == s.nextOffset.Op && equalEnd.Index >= s.nextOffset.Index
 	if !isEqual || s.config.StopsAtEnd { // The fork may lack the end.
 		_ = m.pollReplicas(ctx) // It renews the errors of getFailure.
-		return false
+		// A later fork may have begun meanwhile, whose error would name an offset beyond nextOffset.
+		return s.followFork()
 	}
 	m.mutex.Lock()
 	m.enterFork(successor)

@@ -140,3 +140,50 @@ func TestKnownBugSubscriptionAfterTheFirstInheritedOpFailsAtAFork(t *testing.T) 
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// The first fork is lost during the comparison, and the second has every op of the subscription.
+func TestSubscriptionFollowsAForkThatBeginsDuringAComparison(t *testing.T) {
+	t.Parallel()
+	end, laterID := Offset{Op: 5}, wire.NewForkHistoryID(8<<16, inheritingForkID, 0)
+	var stage atomic.Int32
+	statuses := make([]changestream.Status, 3)
+	for index, id := range []*wire.HistoryID{&feedHistoryID, &inheritingForkID, &laterID} {
+		statuses[index] = changestream.Status{ClusterID: feedClusterID, HistoryID: id, ReplicaCount: 1, Op: 9}
+	}
+	statuses[1].Forks = []changestream.EarlierHistory{{ID: feedHistoryID, LastOp: forkCommonOp}}
+	statuses[2].Forks = []changestream.EarlierHistory{{ID: feedHistoryID, LastOp: end.Op + 1}}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		index, historyID := stage.Load(), request.URL.Query().Get(changestream.HistoryParameter)
+		mockReplica{status: statuses[index], serveStream: func(writer http.ResponseWriter, firstOp uint64) {
+			switch data := encodeFeed(firstOp, false); {
+			case index == 0:
+				_, _ = writer.Write(data[:max(len(data)-len(encodeFeed(end.Op, false)), 0)])
+			case historyID == inheritingForkID.String():
+				stage.Store(2)
+				serveBusy(writer, firstOp)
+			case historyID == laterID.String():
+				_, _ = writer.Write(encodeBranch(firstOp, math.MaxUint64))
+			default:
+				serveGone(writer, 0)
+			}
+		}}.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	subscription, err := Subscribe(t.Context(), SubscribeConfig{
+		AdminAddresses: []string{server.Listener.Addr().String()}, Timeout: 10 * time.Second,
+		From: Offset{Cluster: [4]byte(feedHistoryID[:]), Op: 1},
+	})
+	require.NoError(t, err)
+	defer subscription.Close()
+	for {
+		batch, err := subscription.Receive(t.Context())
+		if require.NoError(t, err); stage.Load() == 0 && batch.NextOffset.Op == end.Op {
+			stage.Store(1)
+		} else if stage.Load() == 2 && len(batch.Changes) > 0 {
+			if offset := batch.Changes[0].Offset; offset.Op != end.Op || offset.Index != 0 {
+				t.Fatalf("the subscription continues at %s, expected op %d", offset, end.Op)
+			}
+			return
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package operations_test
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
+)
+
+func TestKnownBugArchiveNamesNoContinuationAfterTheLastOpOfAHistory(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
+	ids, firstOffset := d.getReplicaIDs(), d.appendTextEvent("first")
+	d.waitUntilCommitsAreArchived()
+	for _, id := range ids {
+		d.powerOffMachine(id)
+	}
+	for _, id := range ids[1:] {
+		d.replaceDataDirectory(id, t.TempDir())
+	}
+	d.forceQuorum(ids...)
+	d.waitUntilHealthy()
+	lastOffset := d.appendTextEvent("last")
+	d.waitUntilCommitsAreArchived()
+	d.terminateEveryNode()
+	readFrom := func(offset string) string {
+		return d.runCommand(1, "tail", "--archive", store, "--from", offset, "--expect-through", lastOffset)
+	}
+	lastOp, err := strconv.Atoi(requireSubmatch(t, readFrom(firstOffset), `at op (\d+); the log continues with`))
+	require.NoError(t, err)
+	var violation error
+	output := readFrom(fmt.Sprintf("%s-%d-0", firstOffset[:8], lastOp+1))
+	if !strings.Contains(output, "continues with") {
+		violation = errors.New(output)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
