@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -33,6 +35,13 @@ func TestKnownBugArchiveNamesNoContinuationAfterTheLastOpOfAHistory(t *testing.T
 	}
 	lastOp, err := strconv.Atoi(requireSubmatch(t, readFrom(firstOffset), `at op (\d+); the log continues with`))
 	require.NoError(t, err)
+	files, err := storage.ListArchive(objectstore.Open(store))
+	require.NoError(t, err)
+	for _, file := range files { // The earlier history may have archived ops after the fork's last common one.
+		if strings.HasPrefix(file.GetName(), firstOffset[:8]) {
+			lastOp = max(lastOp, int(file.LastOp))
+		}
+	}
 	var violation error
 	output := readFrom(fmt.Sprintf("%s-%d-0", firstOffset[:8], lastOp+1))
 	if !strings.Contains(output, "continues with") {
