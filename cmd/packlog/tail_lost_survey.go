@@ -24,7 +24,7 @@ type surveyedHistory struct {
 	startOp   uint64
 	indexes   []int
 	addresses []string
-	// hasMajority says that addresses include a majority of its voters, and so every acknowledged op.
+	// hasMajority says that a majority of its voters has complete logs at addresses, and so every acknowledged op.
 	hasMajority, isServing bool
 	voterCount             int
 	// readableOp is the end of its feed, and headOp that of its voters' logs.
@@ -205,7 +205,9 @@ func (h *surveyedHistory) addReplica(index int, address string, status *changest
 		h.forks = status.Forks
 	}
 	if !status.IsLearner {
-		h.voterCount++
+		if !status.HasIncompleteLog {
+			h.voterCount++
+		}
 		h.headOp, h.hasMajority = max(h.headOp, status.HeadOp), h.voterCount > status.GetVoterCount()/2
 	}
 }

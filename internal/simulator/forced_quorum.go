@@ -129,7 +129,8 @@ func (n *replicaNode) isInheritedLogAbsent() bool {
 	head := n.storage.GetForkRecord().Forks[0].Head
 	hasHead := func(node *replicaNode) bool { return node.core != nil && !node.getHead().IsBefore(head) }
 	withholdsHead := func(node *replicaNode) bool {
-		return node.isKeptStopped && uint64(len(node.disk.syncedLog)) >= head.Op
+		log := node.disk.syncedLog
+		return node.isKeptStopped && uint64(len(log)) > head.Op && log[head.Op] == head.Checksum
 	}
 	return !n.isInjecting && !slices.ContainsFunc(n.replicas, hasHead) && slices.ContainsFunc(n.replicas, withholdsHead)
 }

@@ -1,16 +1,19 @@
 package operations_test
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 func TestLostListFailsWithoutTheFormerMachinesOfMovedReplicas(t *testing.T) {
@@ -97,4 +100,46 @@ func TestLostListRepeatsAnInterruptedDownload(t *testing.T) {
 	*address = startTruncatingProxy(t, *address)
 	require.NoError(t, cluster.Save(path))
 	requireSameOutput(t, d.runCommand(0, "tail", "--lost", "--no-old-disk", "--config", path), expected)
+}
+
+// The refilled disks have only copied the last ops of the surviving one, which does not commit them.
+func TestLostListHasTheUnconfirmedOpsOfARefilledMajority(t *testing.T) {
+	t.Parallel()
+	d, east := deployRegions(t)
+	west := d.cluster.GetNodeIDs()[3:]
+	d.createTenSeats()
+	d.waitUntilCommitIsReplicated()
+	voters := slices.DeleteFunc(d.waitForPrimary(), func(id config.NodeID) bool { return !slices.Contains(east, id) })
+	for _, id := range west {
+		d.killNode(id)
+	}
+	d.loseMachine(voters[2])
+	requireHoldStatus(t, d.connectToReplicas(voters[:2]), 1, reservation.StatusOK)
+	d.loseMachine(voters[1])
+	d.powerOffMachine(voters[0])
+	for _, id := range east {
+		d.startNode(id)
+	}
+	waitUntil(t, func() error {
+		reports := d.getStatus().Replicas
+		for _, id := range voters {
+			status, survivor := reports[id.Index].Status, reports[voters[0].Index].Status
+			if status == nil || survivor == nil || status.Replica.HeadOp != survivor.Replica.HeadOp {
+				return fmt.Errorf("%s lacks the log of %s", id, voters[0])
+			}
+		}
+		return nil
+	})
+	d.signalNodes(east, syscall.SIGSTOP)
+	for _, id := range west {
+		d.startNode(id)
+	}
+	d.runCommand(0, "recover", "--promote-region", "west")
+	d.signalNodes(east, syscall.SIGCONT)
+	d.waitUntilFenced(east)
+	output := d.runCommand(1, "tail", "--lost", "--no-old-disk")
+	requireText(t, output, "too few voters")
+	if count := strings.Count(output, `"seat_index":1,"state":"held"`); count != 1 {
+		t.Fatalf("the list has the hold %d times, expected 1: %s", count, output)
+	}
 }

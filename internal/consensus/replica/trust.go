@@ -52,6 +52,9 @@ func (r *Replica) GetVoterLogs() map[wire.HistoryID]wire.VoterLog {
 	return maps.Collect(r.protocol.IterateVoterLogs)
 }
 
+// HasCompleteLog is vsr.Replica.HasCompleteLog.
+func (r *Replica) HasCompleteLog() bool { return r.protocol.HasCompleteLog() }
+
 // GetFirstForkedID is vsr.Replica.GetFirstForkedID.
 func (r *Replica) GetFirstForkedID() wire.HistoryID { return r.protocol.GetFirstForkedID() }
 

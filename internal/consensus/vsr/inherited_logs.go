@@ -35,8 +35,7 @@ func (r *Replica) recordInheritedLog(record *wire.ForkRecord) {
 // lacks ops of the previous voters, and if a later epoch with other voters may have begun.
 func (r *Replica) getVoterLog() wire.VoterLog {
 	head := r.log.getHead().GetPosition()
-	if !r.isVoter(r.Index) || r.HasLostLog() || head.IsBefore(r.metadata.ReplacedHead) || r.IsEpochEnding() ||
-		head.IsBefore(r.membership.Start) {
+	if !r.isVoter(r.Index) || !r.HasCompleteLog() || r.IsEpochEnding() || head.IsBefore(r.membership.Start) {
 		return wire.VoterLog{}
 	}
 	return wire.VoterLog{

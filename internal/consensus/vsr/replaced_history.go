@@ -66,17 +66,38 @@ func (r *Replica) isKnownToBeReplaced(id wire.HistoryID) bool {
 	return false
 }
 
+// HasCompleteLog is false with HasLostLog, and while the log ends before metadata.ReplacedHead. To the storage a
+// corrupt last record looks like a torn write.
+func (r *Replica) HasCompleteLog() bool {
+	return !r.HasLostLog() && !r.log.durable.GetPosition().IsBefore(r.metadata.ReplacedHead)
+}
+
+// getAnnouncedLostPosition is wire.ReplicaState.Lost, from which the peers derive HasCompleteLog.
+func (r *Replica) getAnnouncedLostPosition() wire.Position {
+	lost, replacedHead := r.durableMetadata.GetLostPosition(), r.durableMetadata.ReplacedHead
+	if lost.IsBefore(replacedHead) && r.log.durable.GetPosition().IsBefore(replacedHead) {
+		return replacedHead
+	}
+	return lost
+}
+
 // commitReplacedLog commits the latest log once a majority has synced it and has stopped voting. No view change will do
-// that, and the list of the lost changes needs the last acknowledged ops, whose commit a power loss erases.
+// that, and the list of the lost changes needs the last acknowledged ops, whose commit a power loss erases. A disk
+// that has lost its log does not count, because it may have had a later view that has overwritten these ops.
 func (r *Replica) commitReplacedLog() {
 	head := r.log.getHead().GetPosition()
 	if r.durableMetadata.SuccessorID.IsZero() || !r.isHistoryReplaced() || r.log.durable.GetPosition() != head ||
 		r.findLatestLog() != (wire.Position{}) || r.IsEpochEnding() {
 		return
 	}
-	syncedMask := r.getOwnMask()
+	var syncedMask wire.MemberSet
+	if r.HasCompleteLog() {
+		syncedMask = r.getOwnMask()
+	}
 	for index, peer := range r.iterateLivePeers {
-		if peer.state.Status == wire.StatusRecovering && peer.state.Durable == head {
+		state := &peer.state
+		if state.Status == wire.StatusRecovering && state.Durable == head && !state.HasFlag(wire.StateEmpty) &&
+			!head.IsBefore(state.Lost) {
 			syncedMask |= 1 << index
 		}
 	}

@@ -101,3 +101,62 @@ func TestReplacedLogThatHasLostItsEndProvesNothing(t *testing.T) {
 		t.Fatalf("the shortened log counts as %+v", node.getVoterLog())
 	}
 }
+
+// newClusterWithAnOverwrittenOp has stopped replica 1, which has an op that the others have overwritten with a
+// committed one.
+func newClusterWithAnOverwrittenOp(t *testing.T) (c *testCluster, forkID wire.HistoryID) {
+	c = newTestCluster(t, 3)
+	c.isolate(1)
+	overwritten := c.nodes[1].prepare()
+	c.nodes[1].kill()
+	c.shouldHold = nil
+	if head := c.waitForPrimary().GetHead(); head.Op != overwritten.Op || head.View == overwritten.View {
+		t.Fatalf("op %d of view %d is committed, expected another op %d", head.Op, head.View, overwritten.Op)
+	}
+	return c, wire.NewForkHistoryID(1<<16, c.nodes[0].GetHistoryID(), 0)
+}
+
+// expectUncommittedCopy requires that replica 0 fetches the last op of replica 1, and that neither commits it.
+func (c *testCluster) expectUncommittedCopy(forkID wire.HistoryID) {
+	c.t.Helper()
+	head := c.nodes[1].GetHead()
+	c.waitUntil("replica 0 to sync the last op of replica 1", func() bool { return c.nodes[0].hasSynced(head) })
+	for _, node := range c.nodes[:2] {
+		node.HandleServedFork(forkID)
+	}
+	c.advance(100)
+	for _, node := range c.nodes[:2] {
+		if node.commit >= head.Op {
+			c.t.Fatalf("replica %d has committed op %d, expected an op before %d", node.index, node.commit, head.Op)
+		}
+	}
+}
+
+func TestReplacedHistoryDoesNotCountARefilledDisk(t *testing.T) {
+	c, forkID := newClusterWithAnOverwrittenOp(t)
+	c.nodes[0].reboot(testDisk{})
+	c.nodes[2].reboot(testDisk{})
+	c.nodes[1].start()
+	c.expectUncommittedCopy(forkID)
+}
+
+func TestReplacedHistoryDoesNotCountADiskThatHasLostItsLastOp(t *testing.T) {
+	for name, isDetected := range map[string]bool{"detected corruption": true, "apparent torn write": false} {
+		t.Run(name, func(t *testing.T) {
+			c, forkID := newClusterWithAnOverwrittenOp(t)
+			node := c.nodes[0]
+			node.HandleServedFork(forkID)
+			c.advance(1)
+			c.nodes[2].kill()
+			disk, head := node.disk.clone(), node.GetHead()
+			disk.log, disk.metadata.IdleCommit = disk.log[:head.Op-1], wire.Position{}
+			if isDetected {
+				disk.metadata.LostView, disk.metadata.LostOp = head.View, head.Op
+				disk.metadata.SuccessorID, disk.metadata.ReplacedHead = wire.HistoryID{}, wire.Position{}
+			}
+			node.reboot(disk)
+			c.nodes[1].start()
+			c.expectUncommittedCopy(forkID)
+		})
+	}
+}

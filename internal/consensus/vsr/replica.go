@@ -281,7 +281,7 @@ func (r *Replica) NewMessage(messageType wire.PeerMessageType) *wire.PeerMessage
 		Commit:      r.commit,
 		Head:        r.log.getHead().GetPosition(),
 		Durable:     r.log.durable.GetPosition(),
-		Lost:        r.durableMetadata.GetLostPosition(),
+		Lost:        r.getAnnouncedLostPosition(),
 		Generations: r.durableMetadata.Generations,
 		HistoryID:   r.durableMetadata.HistoryID,
 		IsReplaced:  !r.durableMetadata.SuccessorID.IsZero(),

@@ -132,7 +132,7 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 		status.Generations = new(core.GetGenerations())
 		members := core.GetMembershipStatus()
 		status.IsStandby, status.VoterLogs = core.IsStandby(), core.GetVoterLogs()
-		status.FirstForkedID = core.GetFirstForkedID()
+		status.FirstForkedID, status.HasIncompleteLog = core.GetFirstForkedID(), !core.HasCompleteLog()
 		status.IsReplaying = status.IsRecovering && core.HasUnappliedCommits()
 		status.Epoch, status.IsChangingMembers = members.Epoch, members.IsChanging
 		status.VoterCount, status.ReplicaCount = len(members.Voters), len(members.Voters)

@@ -94,6 +94,8 @@ type Status struct {
 	InheritedOp uint64 `json:"inherited_op,omitzero"`
 	// FirstForkedID is that of wire.ReplicaMetadata.
 	FirstForkedID wire.HistoryID `json:"first_forked_history_id,omitzero"`
+	// HasIncompleteLog says that the disk was empty or has lost ops, and is not verified since. Version 0.5 omits it.
+	HasIncompleteLog bool `json:"has_incomplete_log,omitzero"`
 	// IsReplaying says that a recovering replica has yet to execute committed ops of its log.
 	IsReplaying bool `json:"is_replaying,omitzero"`
 	// Restores holds the histories that the catalog has as restored, the latest first, and at most MaxForkCount.
