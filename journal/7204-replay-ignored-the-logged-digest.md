@@ -17,7 +17,29 @@ The lead's other half, a lost state hash that is logged as confirmed, has had no
 
 **Test.** `TestReplicasCheckTheDigestInTheirLogsAfterAPowerLoss`. The seeds with lossy forks run with the check.
 
-**Not covered.** No digest covers the results of the last 100 ms before the power loss, nor in ticketing those of the last op ([792](792-replay-with-other-results.md)).
-`TestKnownBugChangedBuildReplaysTheLastResultsBeforeAPowerLoss` shows the former. A fix must sync the digest before each reply, which is a second write per request, and was not tried.
-
 **Cost.** One sync of the directory at the first start, and usually two reads of the log at each. Each executed op costs one more comparison of integers.
+
+## The last results
+
+**Effect.** No digest covered the results of the last 100 ms. Three processes of `examples/counter` were killed at a reply, lost their watermarks and the content of `results-digest`,
+and started a build that doubles each amount. The acknowledged 1 was then 2 in two of three runs.
+
+**Fix.** A library's replica releases replies, changes and reads only up to the op that a committed prepare's digest covers. The primary logs an empty prepare at once if a reply waits, and
+stays within the 255 ops that a digest can refer back. Without a waiting reply it keeps the delay of 100 ms, because a machine that records a change in each prepare would never be idle.
+No format changes. All three replicas now exit in each of those runs.
+
+Syncing `results-digest` instead was rejected. The primary's file alone lets the backups serve the new results, and a backup would have to sync a digest before a majority agrees with it.
+After damaged memory it would then refuse its own correct replay.
+
+**Tests.** `TestChangedBuildIsRefusedAfterAPowerLossAtAReply` and `TestAgreedResultsArePublishedOnceALoggedDigestCoversThem`. The former replaces the known-bug test, which cut each log after the event's op.
+A power loss cannot do that any more, so it cuts them after the last op that a replica had executed at the reply.
+
+**Cost.** A second commit, which under load is the next prepare. Three alternating runs of 4 s on a machine with a load average above 200, with the p50 and p99 in ms:
+
+| Requests/s | p50 before | p50 after | p99 before | p99 after |
+| --- | --- | --- | --- | --- |
+| 50 | 2.9, 2.6, 2.9 | 6.3, 3.6, 4.1 | 10, 10, 11 | 103, 10, 14 |
+| 20,000 | 6.9, 5.1, 8.6 | 7.2, 7.9, 9.8 | 36, 24, 38 | 27, 31, 31 |
+
+**Not covered.** Ticketing does not wait, so no digest covers its last op ([792](792-replay-with-other-results.md)). Its rules change only with a release, which must replay the samples of the earlier ones.
+A confirmed checkpoint also releases its ops, because a full log cannot take their digest. They are then uncovered until a majority has stored it.

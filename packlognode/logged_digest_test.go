@@ -6,17 +6,19 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
+	"github.com/palomar-seats/packlog"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/server"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
+	"github.com/palomar-seats/packlog/statestore"
 )
 
 func moveCheckpoints(t *testing.T, sourceDirectory, targetDirectory string) {
@@ -61,32 +63,51 @@ func (f *fixture) truncateLog(index int, image string, lastOp uint64) {
 	require.NoError(f.t, errors.Join(opened.Log.Append(prepares), opened.Close()))
 }
 
-// The power fails before the idle primary logs the digest of the last result.
-func TestKnownBugChangedBuildReplaysTheLastResultsBeforeAPowerLoss(t *testing.T) {
+// opReportingMachine raises lastOp to each op that it executes.
+type opReportingMachine struct {
+	*sumMachine
+	lastOp *atomic.Uint64 `statestore:",derived"`
+}
+
+func (m *opReportingMachine) BeginPrepare(prepare packlog.PrepareInfo) {
+	m.sumMachine.BeginPrepare(prepare)
+	for op := m.lastOp.Load(); op < prepare.Op && !m.lastOp.CompareAndSwap(op, prepare.Op); {
+		op = m.lastOp.Load()
+	}
+}
+
+// The power fails at the reply, so the logs keep only the ops that a replica had executed by then.
+func TestChangedBuildIsRefusedAfterAPowerLossAtAReply(t *testing.T) {
 	t.Parallel()
-	f, changed := newFixture(t, newApplication(sumMachine{})), newApplication(sumMachine{resultError: 1})
+	var lastOp atomic.Uint64
+	newBuild := func(resultError uint8) *packlog.Application {
+		return wrapMachine(func(base *sumMachine, _ *statestore.Store) packlog.StateMachine {
+			base.resultError = resultError
+			return &opReportingMachine{base, &lastOp}
+		})
+	}
+	f, changed := newFixture(t, newBuild(0)), newBuild(1)
 	client := f.bootstrapAndConnect()
 	f.waitUntilAllVote()
 	f.submitAmount(client, 1)
-	change, err := f.receiveFirstChange("oldest", waitTimeout)
-	require.NoError(t, err)
-	f.compareStateHashes() // Every log then has the event on its disk.
-	f.cutPower(func(index int, image string) { f.truncateLog(index, image, change.Offset.Op) })
+	opAtReply := lastOp.Load()
+	f.compareStateHashes() // Every log then has that op on its disk.
+	f.cutPower(func(index int, image string) { f.truncateLog(index, image, opAtReply) })
 	for index := range f.replicas {
 		f.startReplica(index, changed)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	var exitCount atomic.Int32
 	for _, process := range f.replicas {
 		go func() {
-			<-process.done
-			cancel()
+			if <-process.done; exitCount.Add(1) == 2 {
+				cancel()
+			}
 		}()
 	}
-	var violation error
-	if results, err := client.Submit(ctx, logclient.Event{1}); err == nil {
-		requireEqual(t, "the sum", results[0][sumOffset], 2)
-		violation = errors.New("the cluster serves after it has replayed an acknowledged event to another result")
+	if _, err := client.Submit(ctx, logclient.Event{1}); err == nil {
+		t.Fatal("the cluster serves after it has replayed an acknowledged event to another result")
 	} else if ctx.Err() == nil {
 		t.Fatal(err)
 	}
@@ -97,7 +118,6 @@ func TestKnownBugChangedBuildReplaysTheLastResultsBeforeAPowerLoss(t *testing.T)
 		default:
 		}
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 // A power loss discards the unsynced content of results-digest on every replica, and the next build changes a rule.

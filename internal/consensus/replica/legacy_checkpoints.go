@@ -11,7 +11,7 @@ func hasConfirmedCheckpoints(head *wire.PrepareHeader) bool {
 // canCommitLegacyCheckpoint waits for a majority's hash, unless this replica needs the checkpoint. A peer of version
 // 0.4 cannot be asked for its hash.
 func (r *Replica) canCommitLegacyCheckpoint(op uint64, hash wire.Checksum) bool {
-	return r.comparison.hasMajorityAt(op, hash) || r.checkpoints.isNeeded && op <= r.publisher.getAgreedOp() ||
+	return r.comparison.hasMajorityAt(op, hash) || r.checkpoints.isNeeded && op <= r.publisher.getPublishedOp() ||
 		r.isLogOutOfSpace(op)
 }
 

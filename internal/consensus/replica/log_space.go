@@ -85,9 +85,9 @@ func (r *Replica) tryConfirmCheckpoint(job *checkpointJob) (isConfirmed bool) {
 	case r.comparison.hasMajorityAt(op, hash) && r.isLogOutOfSpace(op):
 		job.confirmedHash = hash
 	}
-	if job.isConfirmed() && r.publisher.getAgreedOp() < op {
+	if job.isConfirmed() && r.publisher.getPublishedOp() < op {
 		// The state has the digest, and the commit flushes only the changes that are not withheld.
-		r.publisher.agreement.acceptUpTo(newOpDigest(&job.head, job.resultsDigest))
+		r.publisher.acceptUpTo(newOpDigest(&job.head, job.resultsDigest))
 		r.publisher.publishAgreed()
 	}
 	return job.isConfirmed()

@@ -132,6 +132,7 @@ func (r *Replica) connectComponents() {
 		coreContext: core, protocol: protocol, comparison: &r.comparison,
 		changeRecorder: r.ChangeRecorder, recordResults: r.RecordResults, observeResults: r.ObserveResults,
 		recorded: r.EarlierResults, replayCheckOp: r.execution.minCheckpointOp, minRecordOp: r.getMinRecordOp(),
+		awaitsLoggedDigest: r.builder.logsAllResults,
 		sendResult: func(result executor.ResultPack, readyTime time.Duration) {
 			r.builder.finishPack(result.ID, readyTime)
 			r.forwarder.sendResult(result.ID.Gateway, result.Bytes, 0)

@@ -140,10 +140,12 @@ func (b *prepareBuilder) prepareSystemOps() {
 	}
 }
 
-// isPipelineFull bounds the lead of the log over the execution of a majority.
+// isPipelineFull bounds the lead of the log over the execution of a majority. If the results wait for a logged digest,
+// that lead must also fit wire.LoggedResults.Distance.
 func (b *prepareBuilder) isPipelineFull() bool {
-	return b.protocol.GetHead().Offset-b.publisher.agreement.agreed.header.Offset >= b.limits.PipelineBytes ||
-		b.queue.uncommittedBytes >= b.limits.UncommittedBytes
+	head, agreed := b.protocol.GetHead(), &b.publisher.agreement.agreed.header
+	return head.Offset-agreed.Offset >= b.limits.PipelineBytes ||
+		b.queue.uncommittedBytes >= b.limits.UncommittedBytes || b.logsAllResults && head.Op >= agreed.Op+math.MaxUint8
 }
 
 func (b *prepareBuilder) observeCommitLatency(now time.Duration) {
@@ -202,13 +204,14 @@ func (b *prepareBuilder) getLoggedResults() wire.LoggedResults {
 	return wire.LoggedResults{Digest: uint32(agreed.record.Digest), Distance: uint8(head.Op + 1 - agreed.header.Op)}
 }
 
-// loggedResultsDelay is the idle time after which an empty prepare logs the digest of the last results.
+// loggedResultsDelay is the idle time after which an empty prepare logs the digest of the last results, unless a reply
+// waits for it. A state machine may record a change in each prepare, so no delay would mean no idle time.
 const loggedResultsDelay = 100 * time.Millisecond
 
 func (b *prepareBuilder) isLoggedResultsDue() bool {
 	head, next := b.protocol.GetHead(), b.getLoggedResults()
-	return b.logsAllResults && next.Distance == 1 && next.Digest != head.Results.Digest &&
-		b.protocol.GetLoggedTime() >= head.Timestamp+int64(loggedResultsDelay)
+	return b.logsAllResults && next.Distance == 1 && (b.publisher.withheld.GetLength() > 0 ||
+		next.Digest != head.Results.Digest && b.protocol.GetLoggedTime() >= head.Timestamp+int64(loggedResultsDelay))
 }
 
 // prepareNext prepares as many queued packs as fit.

@@ -23,8 +23,9 @@ type prepareResults struct {
 	readyTime time.Duration
 }
 
-// resultPublisher withholds the results and the changes of committed prepares until resultAgreement covers them.
-// See journal/793-diverged-replicas-answer.md.
+// resultPublisher withholds the results and the changes of committed prepares until resultAgreement covers them
+// and the next start would check their replay.
+// See journal/793-diverged-replicas-answer.md and journal/7204-replay-ignored-the-logged-digest.md.
 type resultPublisher struct {
 	*coreContext
 	protocol   *vsr.Replica
@@ -41,19 +42,28 @@ type resultPublisher struct {
 	replayCheckOp uint64
 	// minRecordOp is the lowest op of the first call of recordResults, unless the log ends earlier.
 	minRecordOp uint64
+	// awaitsLoggedDigest is prepareBuilder.logsAllResults.
+	awaitsLoggedDigest bool
 
 	agreement resultAgreement
+	// coveredOp is the last op whose results need no further digest in the log.
+	coveredOp uint64
+	// published is the last agreed op that has no results after coveredOp.
+	published opDigest
 	withheld  fifo.Queue[prepareResults]
 	// reportedOps holds the last op whose digest was sent to each peer.
 	reportedOps [wire.MaxMemberCount]uint64
 	// limitOp is that of the last call of LimitChanges.
 	limitOp uint64
-	// progressTick is when getAgreedOp last changed or was the head of the log.
+	// progressTick is when limitOp last changed or getAgreedOp was the head of the log.
 	progressTick int
 }
 
-// getAgreedOp returns the last op whose results and state may leave this replica.
+// getAgreedOp returns the last op up to which a majority has computed this replica's results.
 func (p *resultPublisher) getAgreedOp() uint64 { return p.agreement.agreed.header.Op }
+
+// getPublishedOp returns the last op whose results and state may leave this replica.
+func (p *resultPublisher) getPublishedOp() uint64 { return p.published.header.Op }
 
 // isStalled reports whether the next op of the log has lacked a majority's results for Limits.TransferTicks.
 func (p *resultPublisher) isStalled() bool { return p.tick-p.progressTick >= p.limits.TransferTicks }
@@ -70,6 +80,7 @@ func (p *resultPublisher) resetToCheckpoint(head *wire.PrepareHeader, digest uin
 		p.agreement.agreed = opDigest{header: wire.PrepareHeader{Op: p.recorded.Op}, record: p.recorded}
 		p.agreement.addOp(head, digest)
 	}
+	p.coveredOp, p.published = head.Op, p.agreement.agreed
 	p.limitChanges()
 }
 
@@ -78,8 +89,9 @@ func (p *resultPublisher) addOutcome(outcome *executionOutcome) {
 	header := &outcome.prepare.PrepareHeader
 	p.agreement.addOp(header, outcome.statistics.ResultsDigest)
 	if latest := p.agreement.getLatest(); latest.record == p.recorded && header.Op == p.recorded.Op {
-		p.agreement.acceptUpTo(*latest) // A majority had computed these results before the replay.
+		p.acceptUpTo(*latest) // These results were published before the replay.
 	}
+	p.updateCoveredOp(header)
 	// The gateways resend the packs of earlier views, so a long replay need not accumulate their results.
 	if len(outcome.results) > 0 && (header.Op <= p.getAgreedOp() || header.View == p.protocol.GetView()) {
 		p.withheld.Push(
@@ -88,6 +100,34 @@ func (p *resultPublisher) addOutcome(outcome *executionOutcome) {
 		p.buffers.Release(outcome.resultBuffer)
 	}
 	p.publishAgreed()
+}
+
+// acceptUpTo takes an executed op whose results need neither further reports nor a digest in the log.
+func (p *resultPublisher) acceptUpTo(last opDigest) {
+	p.agreement.acceptUpTo(last)
+	p.coveredOp = max(p.coveredOp, last.header.Op)
+}
+
+// updateCoveredOp takes the last executed and committed prepare. A majority has synced its digest, so a replay to
+// other results stops a replica of every majority.
+func (p *resultPublisher) updateCoveredOp(header *wire.PrepareHeader) {
+	if !p.awaitsLoggedDigest || header.RulesVersion.GetLogPart() < wire.RulesVersion3 {
+		p.coveredOp = header.Op
+	} else if op := header.Op - uint64(header.Results.Distance); p.coveredOp < op && op < header.Op {
+		if own := p.agreement.findDigest(op); own != nil && uint32(own.record.Digest) == header.Results.Digest {
+			p.coveredOp = op
+		}
+	}
+}
+
+func (p *resultPublisher) updatePublished() {
+	last := &p.agreement.agreed
+	if last.record.Op > p.coveredOp {
+		last = p.agreement.findDigest(p.coveredOp)
+	}
+	if last != nil && last.header.Op > p.getPublishedOp() {
+		p.published = *last
+	}
 }
 
 // isFull reports whether the primary must accept no more packs. Only gateways that exceed their windows cause that.
@@ -102,9 +142,10 @@ func (p *resultPublisher) publishAgreed() {
 		p.agreement.getLatest().header.Op >= min(p.replayCheckOp, p.protocol.GetHead().Op) {
 		p.agreement.advanceAgreement()
 	}
-	record := p.agreement.agreed.record
+	p.updatePublished()
+	record := p.published.record
 	if p.minRecordOp != 0 { // record.Op is that of the last result, which may precede an op with a logged digest.
-		record = newOpDigest(&p.agreement.agreed.header, record.Digest).record
+		record = newOpDigest(&p.published.header, record.Digest).record
 	}
 	if record.Op > p.recorded.Op && record.Digest != p.recorded.Digest &&
 		record.Op >= min(p.minRecordOp, p.protocol.GetHead().Op) {
@@ -113,12 +154,12 @@ func (p *resultPublisher) publishAgreed() {
 			p.recordResults(record)
 		}
 	}
-	if p.limitOp != p.getAgreedOp() {
+	if p.limitOp != p.getPublishedOp() {
 		p.limitChanges()
-	} else if p.limitOp >= p.protocol.GetHead().Op {
+	} else if p.getAgreedOp() >= p.protocol.GetHead().Op {
 		p.progressTick = p.tick
 	}
-	for p.withheld.GetLength() > 0 && p.withheld.GetItems()[0].op <= p.getAgreedOp() {
+	for p.withheld.GetLength() > 0 && p.withheld.GetItems()[0].op <= p.getPublishedOp() {
 		results := p.withheld.Pop()
 		for _, pack := range results.packs {
 			p.sendResult(pack, results.readyTime)
@@ -131,9 +172,9 @@ func (p *resultPublisher) publishAgreed() {
 }
 
 func (p *resultPublisher) limitChanges() {
-	p.limitOp, p.progressTick = p.getAgreedOp(), p.tick
+	p.limitOp, p.progressTick = p.getPublishedOp(), p.tick
 	if p.changeRecorder != nil {
-		p.changeRecorder.LimitChanges(&p.agreement.agreed.header, p.agreement.agreed.record.Digest)
+		p.changeRecorder.LimitChanges(&p.published.header, p.published.record.Digest)
 	}
 }
 

@@ -131,7 +131,7 @@ func (s *stateReader) advanceReads() {
 		// Only a view change discards an executed prepare.
 		case read.view != s.protocol.GetView() || s.execution.isSuspended || !s.comparison.canAnswer():
 			read.finishRead(ErrStateNotCurrent)
-		case read.phase == readAwaitingCommit && s.execution.publisher.getAgreedOp() >= read.op:
+		case read.phase == readAwaitingCommit && s.execution.publisher.getPublishedOp() >= read.op:
 			read.finishRead(nil)
 		case !isReady && now > read.deadline:
 			read.finishRead(ErrStateNotCurrent)
