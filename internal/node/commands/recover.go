@@ -58,7 +58,12 @@ It exits with 3 if the replicas are still copying the log after 30 s.`,
 			return errors.New("pass --trust-disk to give up the requests that no running replica has (see 'packlog " +
 				"recover --help')")
 		}
-		err := runRecovery(ctx, output, client, region, options)
+		unlock, err := lockRecoveryRecord(client.GetCluster())
+		if err != nil {
+			return err
+		}
+		defer unlock()
+		err = runRecovery(ctx, output, client, region, options)
 		if errors.Is(err, errRepetitionRequired) {
 			err = runRecovery(ctx, output, client, region, options)
 		}
