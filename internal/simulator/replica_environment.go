@@ -70,7 +70,7 @@ func (n *replicaNode) Submit(done func(), stages ...replica.JobStage) {
 			n.handleFailure(vfs.ErrCrashed)
 			return
 		}
-		n.observeSyncedHistory(n.storage.GetHistoryID())
+		n.observeHistory(n.storage.GetHistoryID())
 		if worker.IsLog() || worker == replica.WorkerCheckpoint {
 			n.recordSyncedState()
 		}

@@ -115,14 +115,15 @@ type simulation struct {
 	consumers  []*consumer
 	datagramNetwork
 
-	workload     Workload
-	setupEvents  []byte
-	keyedBatches []multibatch.Batch
-	plan         faultPlan
-	forks        forkState
-	memberships  membershipState
-	regions      wire.Regions
-	isInjecting  bool
+	workload       Workload
+	setupEvents    []byte
+	keyedBatches   []multibatch.Batch
+	plan           faultPlan
+	forks          forkState
+	drawnHistories drawnHistories
+	memberships    membershipState
+	regions        wire.Regions
+	isInjecting    bool
 	// hasCorruptedDisk is set by the first bit flip or misdirected write.
 	hasCorruptedDisk bool
 	// damagesMemory and outvotedCount are the fields of Options and Result.
