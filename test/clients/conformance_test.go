@@ -74,7 +74,6 @@ func TestConformance(t *testing.T) {
 	runForEachClient(t, false, func(t *testing.T, current implementation) {
 		cluster := startCluster(t, 2)
 		target := cluster.getEndpoints("admin", cluster.Config.Gateways...)
-		target.silenceTimeout = maxSilenceTimeout
 		d := startDriver(t, current, target)
 		for index, name := range slices.Sorted(maps.Keys(cases)) {
 			show := uint32(index + 1)
