@@ -14,3 +14,4 @@ Found by a model-run review of [7501](7501-too-old-to-compare.md), by reading th
 
 Once the simulated disk had hard links, `TestInterruptedCatchUpKeepsItsFilesAndRejoins` failed. The log shortens its newest file when it starts another, and the kept
 directory then reported that file as damaged, although it had every op. The newest segment is now always copied.
+That test passes without the copy, because the maintenance also skips a linked file. A close does not: `TestUncomparedLogKeepsTheSizeOfItsNewestSegment`.

@@ -9,7 +9,7 @@ but no checkpoint before it, and then recycled theirs. 73 required ops could no 
 
 **Fix.** A store also gets the ops since the last state before the first op that it or the replica has, and with them that checkpoint.
 
-**Test.** `TestStoreWithoutTheCheckpointOfAPruneGetsTheOpsSinceALocalState`. `TestDeletedArchiveFilesAreWrittenAgainUnlessTheirOpsAreGivenUp` expected a store that nothing could replay,
+**Tests.** `TestStoreWithoutTheCheckpointOfAPruneGetsTheOpsSinceALocalState` and `TestStoreWithoutTheCheckpointOfAPruneGetsTheOpsSinceALocalCheckpoint`. `TestDeletedArchiveFilesAreWrittenAgainUnlessTheirOpsAreGivenUp` expected a store that nothing could replay,
 and now has a checkpoint before its first op.
 
 **Cost.** Such a store holds some pruned ops until the next prune.

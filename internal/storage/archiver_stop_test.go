@@ -140,3 +140,20 @@ func TestStoreWithoutTheCheckpointOfAPruneGetsTheOpsSinceALocalState(t *testing.
 		t.Fatalf("the archive has %v, expected ops 1 to 6", ranges)
 	}
 }
+
+// The log begins after a checkpoint, so only that state precedes the first op.
+func TestStoreWithoutTheCheckpointOfAPruneGetsTheOpsSinceALocalCheckpoint(t *testing.T) {
+	archive, prepares := vfs.NewMemoryFileSystem(testBlockSize, 1), buildChain(newRandom(1), wire.PrepareHeader{}, 1, 8)
+	later := prepares[6:]
+	require.NoError(t, NewArchiveFile(testHistoryID, later).Upload(objectstore.NewDirectory(archive), ArchiveOrigin{},
+		later, nil))
+	storage := openArchivedStorage(t, archive, false)
+	_, err := writeCheckpoint(storage, prepares[1].PrepareHeader, map[uint64][]byte{1: {1}})
+	require.NoError(t, errors.Join(err, storage.Log.Reset(prepares[1].PrepareHeader), storage.Log.Append(prepares[2:])))
+	storage.Log.MarkCommitted(prepares[7].GetPosition())
+	storage.Log.SetCatalog(&catalog.Catalog{FirstOp: 5}, true)
+	storage.Log.FlushArchive()
+	if ranges := listArchivedRanges(t, archive); !slices.Equal(ranges, []catalog.OpRange{{FirstOp: 3, LastOp: 8}}) {
+		t.Fatalf("the archive has %v, expected ops 3 to 8", ranges)
+	}
+}

@@ -79,3 +79,26 @@ func TestUncomparedLogSharesNoSegmentWhileARevertIsPossible(t *testing.T) {
 		}
 	}
 }
+
+// The kept extent has the size of that file, so a shorter one would count as damaged.
+func TestUncomparedLogKeepsTheSizeOfItsNewestSegment(t *testing.T) {
+	fileSystem := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	storage := openStorage(t, fileSystem, Options{RetentionBytes: 1 << 30, SegmentSize: 1 << 20})
+	appendEach(t, storage, buildChain(newRandom(1), wire.PrepareHeader{}, 1, 5))
+	headOp, err := storage.KeepUncomparedLog(wire.RulesVersion5)
+	require.NoError(t, err)
+	name := getSegmentName(slices.Max(storage.Log.getSegmentNumbers()))
+	getSize := func(name string) int64 {
+		size, err := vfs.GetFileSize(fileSystem, name)
+		require.NoError(t, err)
+		return size
+	}
+	expectedSize := getSize(name)
+	require.NoError(t, storage.Close())
+	if getSize(name) >= expectedSize {
+		t.Fatalf("the log has not shortened %s from %d bytes", name, expectedSize)
+	}
+	if size := getSize(GetUncomparedPrefix(headOp) + name); size != expectedSize {
+		t.Errorf("the kept segment has %d bytes, expected %d", size, expectedSize)
+	}
+}
