@@ -324,8 +324,7 @@ func (r *Replica) describeMissingHistory() string {
 	}
 	if silentIndexes := r.findSilentVoters(); len(silentIndexes) > 0 {
 		return fmt.Sprintf("the disk has no history, and joins that of all peers or of %d of them; "+
-			"replicas %v have not replied; if they are gone for good, run packlog recover --trust-disk",
-			r.getVerifiedQuorum(), silentIndexes)
+			"replicas %v have not replied; %s", r.getVerifiedQuorum(), silentIndexes, r.adviseOnSilentVoters())
 	}
 	return "the disk has no history, and the peers do not agree on one; see their reasons; " +
 		"if every replica has lost its metadata files, " +

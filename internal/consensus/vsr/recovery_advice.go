@@ -31,6 +31,18 @@ func (r *Replica) canEmptyDisks(count int, candidateMask wire.MemberSet) bool {
 		r.membership.GetMinority()
 }
 
+// adviseOnSilentVoters advises a forced quorum only beside a log that it could continue.
+func (r *Replica) adviseOnSilentVoters() string {
+	hasLog := r.log.getHead().Op > 0
+	for _, contact := range r.iterateContacts {
+		hasLog = hasLog || contact.Head.Op > 0
+	}
+	if !hasLog {
+		return "no connected replica has a log, so start them, with empty data directories only if their disks are lost"
+	}
+	return "if they are gone for good, run packlog recover --trust-disk"
+}
+
 // describeMissingReplies describes waitReplies.
 func (r *Replica) describeMissingReplies() string {
 	var silentMask, conflictMask, liveMask wire.MemberSet
@@ -49,7 +61,7 @@ func (r *Replica) describeMissingReplies() string {
 			conflictMask |= 1 << index
 		}
 	}
-	advice := "if they are gone for good, run packlog recover --trust-disk"
+	advice := r.adviseOnSilentVoters()
 	switch canEmpty := r.canEmptyDisks(silentMask.GetCount(), silentMask); {
 	case conflictMask != 0 && canEmpty:
 		advice = fmt.Sprintf("the committed logs of replicas %v conflict with this one; move their data directories "+

@@ -75,3 +75,20 @@ func TestRecoveryNamesThePeerThatSyncsNoReservation(t *testing.T) {
 	c.expectWaitReason(0, "replicas [2] have not replied; they are running, so check their disks and links")
 	c.expectNoForkAdvice(0)
 }
+
+func TestReplicaThatIsLostDuringTheBootstrapIsStartedEmpty(t *testing.T) {
+	for _, hasJoined := range []bool{false, true} {
+		c := newEmptyCluster(t, 3)
+		c.waitUntil("the bootstrap", func() bool { return c.nodes[0].Bootstrap() == nil })
+		c.nodes[2].kill()
+		if !hasJoined {
+			c.nodes[1].reboot(testDisk{})
+		}
+		c.advance(200)
+		c.expectNoForkAdvice(0, 1)
+		c.expectWaitReason(0, "with empty data directories")
+		c.expectWaitReason(1, "with empty data directories")
+		c.nodes[2].reboot(testDisk{})
+		c.expectConvergence()
+	}
+}
