@@ -9,7 +9,7 @@
 **Fix.** A replica refuses and ends its streams while its log is too old to compare. A subscription reads no recovering replica while another one serves, which covers the time before the first heartbeat.
 
 **Remains.** A diverged replica that has not heard from a peer cannot know it. It serves a consumer that reaches no serving replica, and any consumer if it is not recovering
-(`TestKnownBugDivergedReplicaServesLostChangesUntilItReachesAPeer`). No fix was attempted: a refusal would also end the reads of a surviving minority.
+(`TestKnownBugDivergedReplicaServesLostChangesUntilItReachesAPeer`, `TestKnownBugDivergedReplicaThatIsCutOffServesLostChangesBesideAMajority`). No fix was attempted: a refusal would also end the reads of a surviving minority.
 
 **Tests.** `TestRecoveringReplicaIsReadOnlyWhileNoOtherServes`, `TestLogThatIsTooOldToCompareStaysUntilItsFilesAreKept`.
 

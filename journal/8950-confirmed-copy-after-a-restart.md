@@ -6,7 +6,8 @@ Found by a model-run test of the fix of [7702](7702-damaged-copy-of-the-fourth-r
 
 **Cause.** The confirmation cleared the mark only in memory, and each start read it from the manifest.
 
-**Fix.** After the confirmation the replica stores the manifest again without the mark, by the job that rewrites damaged chunks. A crash before that write still needs the third voter.
+**Fix.** After the confirmation the replica stores the manifest again without the mark, by the job that rewrites damaged chunks. A crash before that write still needs the third voter
+(`TestKnownBugCrashBeforeTheConfirmationOfACopyIsStoredNeedsTheThirdVoter`). Counting the copy only after that write would close the gap, but make the majority wait for a stalled disk.
 
 **Test.** `TestConfirmedCopyCompletesAMajorityAfterItsRestart`.
 

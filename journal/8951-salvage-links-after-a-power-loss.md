@@ -11,4 +11,5 @@ Found by a model-run test of the fix of [8400](8400-salvage-of-a-full-disk.md), 
 **Test.** `TestDamagedLogOnAFullDiskRecoversFromIntactPeersAfterAPowerLoss`.
 
 **What remains.** If every log is damaged and every disk is full, the links may be the only copies, so the replicas keep them and wait for space (`TestKnownBugDamagedLogsOnFullDisksWaitForSpace`). Nothing is lost.
-No peer releases the links of a log whose end is unknown, either, before that peer serves.
+No peer releases the links of a log whose end is unknown, either, before that peer serves (`TestKnownBugLogWithAnUnknownEndOnAFullDiskWaitsForSpace`).
+No fix was attempted: it would delete the only copies if its argument about that end were wrong.

@@ -162,8 +162,9 @@ func (d salvageRefusingDisk) Open(name string, create bool) (vfs.File, error) {
 }
 
 // checkServiceWithFullDisks damages the logs of damagedCount replicas at different ops, leaves their disks less than a
-// segment, and cuts the power of all. It returns an error if no replica then serves until the disks have space.
-func checkServiceWithFullDisks(t *testing.T, damagedCount int) (violation error) {
+// segment, and cuts the power of all. It returns an error if no replica then serves until the disks have space. The
+// damaged disks also lose the files with removedNames.
+func checkServiceWithFullDisks(t *testing.T, damagedCount int, removedNames ...string) (violation error) {
 	t.Helper()
 	p := newScriptedParameters(3, 2)
 	p.storage.SegmentSize, p.storage.RetentionBytes = 4<<10, 1<<30
@@ -179,6 +180,9 @@ func checkServiceWithFullDisks(t *testing.T, damagedCount int) (violation error)
 		for _, node := range s.replicas[:damagedCount] {
 			node.disk.damageCount++
 			node.corruptStoredPrepare(s.oracle.log[startOp+1+40*node.index].prepare)
+			for _, name := range removedNames {
+				requireNoError(node.disk.Remove(name), "remove "+name)
+			}
 			node.disk.SetCapacity(node.disk.GetUsedBytes() + p.storage.SegmentSize/2)
 		}
 		s.startServers()
@@ -205,4 +209,9 @@ func TestDamagedLogOnAFullDiskRecoversFromIntactPeersAfterAPowerLoss(t *testing.
 func TestKnownBugDamagedLogsOnFullDisksWaitForSpace(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, checkServiceWithFullDisks(t, 3))
+}
+
+func TestKnownBugLogWithAnUnknownEndOnAFullDiskWaitsForSpace(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, checkServiceWithFullDisks(t, 1, "segment-range-0", "segment-range-1"))
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog/client"
+	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
@@ -27,9 +28,11 @@ func hideDirectory(t *testing.T, path string) (restoreDirectory func()) {
 	}
 }
 
-// stopWithLostOps returns a stopped replica that has diverged, the offset before the changes that only this replica
-// has committed, and the time after the last of them.
-func (d *deployment) stopWithLostOps() (survivor config.NodeID, from client.Offset, lossTime time.Time) {
+// loseOps makes a majority serve without the last committed ops of survivor, which disconnect must separate from its
+// peers. from is the offset before those changes, and lossTime the time after the last of them.
+func (d *deployment) loseOps(
+	disconnect func(survivor config.NodeID),
+) (survivor config.NodeID, from client.Offset, lossTime time.Time) {
 	_, from = d.receiveToEnd(client.SubscribeConfig{})
 	ids := d.waitForPrimary()
 	survivor, rolledBack, lagging := ids[0], ids[1], ids[2]
@@ -39,26 +42,39 @@ func (d *deployment) stopWithLostOps() (survivor config.NodeID, from client.Offs
 	d.waitUntilHealthy()
 	d.killNode(lagging)
 	d.startLoad().stopAndVerify()
-	lostOp := d.getStatus().Replicas[survivor.Index].Status.Replica.HeadOp
 	d.killNode(rolledBack)
-	d.terminateNode(survivor) // It stores its recording, and completes its archive.
+	disconnect(survivor)
 	lossTime = time.Now()
 
 	restoreMachine()
 	d.startNode(rolledBack)
 	d.startNode(lagging)
-	// The peers keep the view starts that an absent replica needs, so it runs with another disk meanwhile.
 	d.waitForPrimary()
+	return survivor, from, lossTime
+}
+
+// recyclePeerLogs runs requests until no peer of survivor has the op after lostOp.
+func (d *deployment) recyclePeerLogs(survivor config.NodeID, lostOp uint64) {
+	d.newSeatCycler().cycleUntil(func() bool {
+		return !slices.ContainsFunc(d.getStatus().Replicas, func(report admin.NodeReport) bool {
+			return report.Node != survivor && (report.Status == nil || report.Status.Replica.OldestOp <= lostOp+1)
+		})
+	})
+}
+
+// stopWithLostOps is loseOps with a survivor that is stopped, and whose log is too old to compare.
+func (d *deployment) stopWithLostOps() (survivor config.NodeID, from client.Offset, lossTime time.Time) {
+	var lostOp uint64
+	survivor, from, lossTime = d.loseOps(func(survivor config.NodeID) {
+		lostOp = d.getStatus().Replicas[survivor.Index].Status.Replica.HeadOp
+		d.terminateNode(survivor) // It stores its recording, and completes its archive.
+	})
+	// The peers keep the view starts that an absent replica needs, so it runs with another disk meanwhile.
 	divergedDisk := d.copyDataDirectory(survivor)
 	d.loseMachine(survivor)
 	restoreStore := hideDirectory(d.t, d.getMachineStore(survivor))
 	d.startAndWaitUntilVerified(survivor)
-	d.newSeatCycler().cycleUntil(func() bool {
-		replicas := d.getStatus().Replicas
-		return !slices.ContainsFunc(ids[1:], func(id config.NodeID) bool {
-			return replicas[id.Index].Status == nil || replicas[id.Index].Status.Replica.OldestOp <= lostOp+1
-		})
-	})
+	d.recyclePeerLogs(survivor, lostOp)
 	for range wire.MaxViewStartCount + 5 {
 		d.runCommand(0, "transfer-primary")
 	}
@@ -87,10 +103,17 @@ func (d *deployment) requireNoLostChange(id config.NodeID, from client.Offset, l
 func (d *deployment) findLostChange(
 	id config.NodeID, from client.Offset, lossTime time.Time,
 ) (isComplete bool, violation error) {
-	subscription := d.subscribe(client.SubscribeConfig{
+	return d.findChangeBefore(lossTime, client.SubscribeConfig{
 		AdminAddresses: []string{d.cluster.Replicas[id.Index].AdminAddress},
 		From:           from, StopsAtEnd: true, AllowsStaleEnd: true,
 	})
+}
+
+// findChangeBefore is findLostChange for any subscription that stops at the end.
+func (d *deployment) findChangeBefore(
+	lossTime time.Time, options client.SubscribeConfig,
+) (isComplete bool, violation error) {
+	subscription := d.subscribe(options)
 	defer subscription.Close()
 	for {
 		batch, err := subscription.Receive(d.t.Context())
@@ -100,7 +123,7 @@ func (d *deployment) findLostChange(
 		require.NoError(d.t, err)
 		for _, change := range batch.Changes {
 			if change.Timestamp < lossTime.UnixNano() {
-				return false, fmt.Errorf("%s serves the lost change at %s", id, change.Offset)
+				return false, fmt.Errorf("a replica serves the lost change at %s", change.Offset)
 			}
 		}
 	}
@@ -156,5 +179,23 @@ func TestKnownBugDivergedReplicaServesLostChangesUntilItReachesAPeer(t *testing.
 		return nil
 	})
 	_, violation := d.findLostChange(survivor, from, lossTime)
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The consumer also reaches the serving replicas, which have recycled its offset.
+func TestKnownBugDivergedReplicaThatIsCutOffServesLostChangesBesideAMajority(t *testing.T) {
+	t.Parallel()
+	d := initializeCluster(t, 3, 0, "retention_bytes=1MiB")
+	firewalls := d.installFirewalls(time.Hour)
+	d.startAllNodes()
+	survivor, from, lossTime := d.loseOps(func(survivor config.NodeID) {
+		for id, nodeFirewalls := range firewalls {
+			for index, f := range nodeFirewalls {
+				f.isBlocked.Store(id == survivor || index == survivor.Index)
+			}
+		}
+	})
+	d.recyclePeerLogs(survivor, d.getStatus().Replicas[survivor.Index].Status.Replica.HeadOp)
+	_, violation := d.findChangeBefore(lossTime, client.SubscribeConfig{From: from, StopsAtEnd: true})
 	knownbug.ExpectFailure(t, violation)
 }
