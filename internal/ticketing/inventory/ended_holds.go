@@ -20,7 +20,8 @@ const (
 	recordAbandoned                          // See abandoned_records.go.
 	recordGeneration                         // This and the next are those of hold_identities.go.
 	recordIdentity
-	recordRejection // See rejected_confirmations.go.
+	recordRejection    // See rejected_confirmations.go.
+	recordEarlyRelease // See recordEarlyWholeRelease.
 )
 
 const seatsPerRecord = 32
@@ -150,7 +151,9 @@ func (m *Machine) hasHoldEnded(owner *recordOwner, event *reservation.Event, res
 		return true
 	case m.followsRelease(&event.ReservationID):
 		return false
-	case m.findIdentity(owner, hashAttempt(owner, event)) != 0:
+	case m.hasRecord(owner, owner.makeEarlyReleaseKey(0, 0, event.GetAttempt())),
+		m.hasRecord(owner, owner.makeEarlyReleaseKey(event.Show, 1, event.GetAttempt())),
+		m.findIdentity(owner, hashAttempt(owner, event)) != 0:
 		return true
 	case event.GetAttempt() != 0:
 		return false
