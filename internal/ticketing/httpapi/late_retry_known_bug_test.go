@@ -21,13 +21,16 @@ func TestKnownBugRetryAfterTheKeyWindowAppliesAgain(t *testing.T) {
 }
 
 func TestKnownBugAbandonedWriteWithoutAFenceAppliesAfterALaterOne(t *testing.T) {
-	const body = `{"show":1,"section_id":0,"seat_index":0,"reservation_id":"` + orderID + `"}`
-	cluster := fakecluster.New(t)
-	c := newCaller(t, cluster)
-	delayed := backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
-		c.send("POST /v1/operations/release", "release", body)
-		cluster.Submit(gateway.Sender{}, batch, complete)
-	})
-	newCaller(t, delayed).send(holdPath, "hold", body)
-	knownbug.ExpectFailure(t, c.checkNoSeatIsHeld("the abandoned hold has applied after the caller's release"))
+	for operation, releaseBody := range releaseBodiesByOperation {
+		t.Run(operation, func(t *testing.T) {
+			cluster := fakecluster.New(t)
+			c := newCaller(t, cluster)
+			delayed := backendFunc(func(batch multibatch.Batch, complete func(multibatch.Reply, error)) {
+				c.send(operationsPath+operation, "release", releaseBody)
+				cluster.Submit(gateway.Sender{}, batch, complete)
+			})
+			newCaller(t, delayed).send(holdPath, "hold", firstSeatBody)
+			knownbug.ExpectFailure(t, c.checkNoSeatIsHeld("the abandoned hold has applied after the caller's release"))
+		})
+	}
 }

@@ -13,6 +13,13 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
+const firstSeatBody = `{"show":1,"section_id":0,"seat_index":0,"reservation_id":"` + orderID + `"}`
+
+// releaseBodiesByOperation has the two releases without an operation ID that free the seat of firstSeatBody.
+var releaseBodiesByOperation = map[string]string{
+	"release": firstSeatBody, "release_reservation": `{"show":1,"reservation_id":"` + orderID + `"}`,
+}
+
 func (c caller) checkNoSeatIsHeld(description string) error {
 	if strings.Contains(c.expect(200, "GET /v1/shows/1/sections/Stalls", "", ""), `"held":0`) {
 		return nil
@@ -44,6 +51,18 @@ func TestAbandonedWriteIsConcurrentWithLaterOnes(t *testing.T) {
 	})
 	newCaller(t, delayed).send(holdPath, "hold", body)
 	c.expect(200, "GET /v1/shows/1/sections/Stalls", "", "", `"held":1`)
+}
+
+// Version 0.5 permits this caller. Its last two requests equal a release that overtakes its hold, and that hold.
+func TestReleaseThatFindsNothingEndsNoLaterHold(t *testing.T) {
+	for operation, releaseBody := range releaseBodiesByOperation {
+		t.Run(operation, func(t *testing.T) {
+			c := newCaller(t, fakecluster.New(t))
+			c.expect(404, operationsPath+operation, "", releaseBody, "reservation_not_found")
+			c.expect(200, holdPath, "", firstSeatBody, `"status":"ok"`)
+			c.expect(200, operationsPath+operation, "", releaseBody, `"status":"ok"`)
+		})
+	}
 }
 
 func TestWriteIsNotSentShortlyBeforeItsTimeout(t *testing.T) {

@@ -20,8 +20,7 @@ const (
 	recordAbandoned                          // See abandoned_records.go.
 	recordGeneration                         // This and the next are those of hold_identities.go.
 	recordIdentity
-	recordRejection    // See rejected_confirmations.go.
-	recordEarlyRelease // See recordEarlyWholeRelease.
+	recordRejection // See rejected_confirmations.go.
 )
 
 const seatsPerRecord = 32
@@ -151,9 +150,7 @@ func (m *Machine) hasHoldEnded(owner *recordOwner, event *reservation.Event, res
 		return true
 	case m.followsRelease(&event.ReservationID):
 		return false
-	case m.hasRecord(owner, owner.makeEarlyReleaseKey(0, 0, event.GetAttempt())),
-		m.hasRecord(owner, owner.makeEarlyReleaseKey(event.Show, 1, event.GetAttempt())),
-		m.findIdentity(owner, hashAttempt(owner, event)) != 0:
+	case m.findIdentity(owner, hashAttempt(owner, event)) != 0:
 		return true
 	case event.GetAttempt() != 0:
 		return false

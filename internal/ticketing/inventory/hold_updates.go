@@ -77,7 +77,7 @@ func (m *Machine) executeEmptyOrder(event *reservation.Event, result *reservatio
 	owner, reservationIndex := m.findRecordOwner(id), m.findReservation(id)
 	switch {
 	case !m.endsReservation(event):
-		return m.recordEarlyWholeRelease(&owner, event)
+		return reservation.StatusReservationNotFound
 	case reservationIndex == 0 && m.mayBeForgotten(id):
 		return reservation.StatusReservationIDTooOld
 	case reservationIndex != 0 && m.namesOtherCustomer(event, reservationIndex):
@@ -90,28 +90,6 @@ func (m *Machine) executeEmptyOrder(event *reservation.Event, result *reservatio
 		result.State = reservation.SeatFree
 	}
 	return status
-}
-
-// recordEarlyWholeRelease rejects an event that addresses no ticket. If it is an unlinked release of a reservation
-// without a ticket, it ends the holds with its attempt.
-func (m *Machine) recordEarlyWholeRelease(owner *recordOwner, event *reservation.Event) reservation.Status {
-	id := &event.ReservationID
-	if event.Operation != reservation.OperationReleaseReservation || !m.hasRule(ruleEarlyWholeReleases) ||
-		event.Flags&reservation.FlagExpiredOnly != 0 || m.chain != nil || m.findReservation(id) != 0 ||
-		m.mayBeForgotten(id) || m.hasEqualUpdate(owner, event) {
-		return reservation.StatusReservationNotFound
-	}
-	if !m.hasRecordRoom(owner, useLimit) {
-		return m.rejectAsFull(reservation.TableEndedHolds)
-	}
-	key := owner.makeEarlyReleaseKey(event.Show, event.Quantity, event.GetAttempt())
-	m.addRejectionBits(owner, key, owner.getCheckValue())
-	return reservation.StatusReservationNotFound
-}
-
-// makeEarlyReleaseKey takes the Show and the Quantity of a normalized release.
-func (o *recordOwner) makeEarlyReleaseKey(showID uint32, quantity uint16, attempt uint32) uint64 {
-	return o.makeKey(recordEarlyRelease, makeKey(showID, uint32(quantity)), attempt)
 }
 
 // admitExtension precedes the extension of the held tickets.

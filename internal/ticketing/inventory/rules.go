@@ -72,7 +72,6 @@ const (
 
 const (
 	ruleRejectedConfirmations = rule(wire.RulesVersion5) // A rejected confirmation with an ID never applies.
-	ruleEarlyWholeReleases    = rule(wire.RulesVersion5) // A whole release that overtakes its hold ends it.
 	ruleReleaseAttempts       = rule(wire.RulesVersion5) // A whole release without an ID applies once per attempt.
 	ruleWideUpdateHash        = rule(wire.RulesVersion5) // A release or an extension has 64 bits of its arguments.
 	ruleWideCustomerHash      = rule(wire.RulesVersion5) // A compacted reservation has 64 bits of its customer.
