@@ -106,6 +106,8 @@ type Subscription[C any] struct {
 	startOffset Offset // See GetStartOffset.
 	// filterQuery is empty, or the end of each stream's query.
 	filterQuery string
+	// snapshotOp is the result of changestream.GetSnapshotOp.
+	snapshotOp uint64
 	// receivedOp is the op of the NextOffset that Receive has last returned, or 0.
 	receivedOp uint64
 
@@ -153,6 +155,7 @@ func SubscribeWithResolver[C any](
 		monitor:      newReplicaMonitor(access, config.ClusterID),
 		batches:      make(chan ChangeBatch[C], batchQueueLength),
 		nextOffset:   config.From,
+		snapshotOp:   changestream.GetSnapshotOp(ctx),
 		resolveNames: resolveNames,
 		reader:       blockReader[C]{decodeChange: decode, spareBuffers: make(chan []C, batchQueueLength+2)},
 	}
@@ -403,6 +406,8 @@ func (s *Subscription[C]) getStreamStart() (from string, position Offset) {
 	switch {
 	case s.nextOffset.IsInSnapshot():
 		return changestream.FromSnapshotAtPrefix + strconv.FormatUint(s.snapshotPosition.Op, 10), s.snapshotPosition
+	case s.nextOffset.Op == 0 && s.snapshotOp > 0:
+		return changestream.FromSnapshotAtPrefix + strconv.FormatUint(s.snapshotOp, 10), s.nextOffset
 	case s.nextOffset.Op == 0:
 		return changestream.FromSnapshot, s.nextOffset
 	case s.nextOffset.Op <= s.monitor.getLineage().GetLastRestoreOp():

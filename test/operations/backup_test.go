@@ -37,7 +37,12 @@ func (l *load) getAcknowledgedCounts() (counts [loadClientCount]uint32) {
 
 // restoreCluster follows docs/guide/backup.md: it restores each replica on its own machine and starts it.
 func restoreCluster(t *testing.T, restoreArguments ...string) *deployment {
-	d := initializeCluster(t, 3, 0)
+	return restoreReplicas(initializeCluster(t, 3, 0), restoreArguments...)
+}
+
+// restoreReplicas takes the result of initializeCluster, and returns it once it is healthy.
+func restoreReplicas(d *deployment, restoreArguments ...string) *deployment {
+	t := d.t
 	var stateHashes []string
 	for _, id := range d.cluster.GetNodeIDs() {
 		arguments := append([]string{"restore", "--config", config.FileName, "--index", strconv.Itoa(id.Index)},

@@ -27,18 +27,19 @@ import (
 const detailsColumnIndex = 7
 
 // extendKeptOps returns history with the LastOp up to which it has the changes that are stored from the history of the
-// sink's offset. It changes no table. An op that the cluster no longer retains counts as different.
+// sink's offset. It changes no table. An op that the cluster no longer retains counts as different, as does a row
+// before the stored snapshot.
 func (s *sink) extendKeptOps(ctx context.Context, history logclient.History) (logclient.History, error) {
 	end := s.position.nextOffset
 	earlier, isRelated := findEarlierHistory(history, end)
 	if !isRelated || isInherited(history, end) || !wire.HistoryID(history.ID).IsRelatedFork(earlier.ID) ||
-		s.position.needsSnapshot || s.position.snapshotOp > earlier.LastOp {
+		s.position.needsSnapshot {
 		return history, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
 	config := s.Feed
-	config.From = client.Offset{Cluster: [4]byte(history.ID[:]), Op: earlier.LastOp + 1}
+	config.From = client.Offset{Cluster: [4]byte(history.ID[:]), Op: max(earlier.LastOp, s.position.snapshotOp) + 1}
 	config.StopsAtEnd, config.ConsumerName = true, ""
 	subscription, err := client.Subscribe(changestream.WithKnownHistory(ctx, history.ID), config)
 	if err != nil {
@@ -46,11 +47,14 @@ func (s *sink) extendKeptOps(ctx context.Context, history logclient.History) (lo
 	}
 	defer subscription.Close()
 	query := fmt.Sprintf("SELECT %s FROM $schema.changes WHERE op >= %d AND (op, change_index) < (%d, %d) "+
-		"ORDER BY op, change_index", columnNames, config.From.Op, end.Op, end.Index)
+		"ORDER BY op, change_index", columnNames, earlier.LastOp+1, end.Op, end.Index)
 	rows := s.connection.PgConn().ExecParams(ctx, s.expandSchema(query), nil, nil, nil, []int16{pgx.BinaryFormatCode})
-	nextOp, err := findEqualEnd(ctx, subscription, rows, config.From, end)
+	nextOp, hasEqualRow, err := findEqualEnd(ctx, subscription, rows, config.From, end)
 	if _, queryErr := rows.Close(); err != nil || queryErr != nil {
 		return history, fmt.Errorf("compare the stored changes with the fork: %w", errors.Join(err, queryErr))
+	}
+	if !hasEqualRow && s.position.mayLoseSnapshot(history) {
+		return history, nil // The fork may not even have the op of the snapshot.
 	}
 	history.Earlier = slices.Clone(history.Earlier)
 	history.Earlier[slices.Index(history.Earlier, earlier)] = logclient.EarlierHistory{
@@ -63,7 +67,7 @@ func (s *sink) extendKeptOps(ctx context.Context, history logclient.History) (lo
 // of rows, as far as those precede end.
 func findEqualEnd(
 	ctx context.Context, subscription *client.Subscription, rows *pgconn.ResultReader, from, end client.Offset,
-) (nextOp uint64, _ error) {
+) (nextOp uint64, hasEqualRow bool, _ error) {
 	isBeforeEnd := func(offset client.Offset) bool {
 		return offset.Op < end.Op || offset.Op == end.Op && offset.Index < end.Index
 	}
@@ -79,9 +83,9 @@ func findEqualEnd(
 		batch, err := subscription.Receive(ctx)
 		//nolint:errorlint // A wrapped io.EOF is a failure.
 		if err == io.EOF || errors.Is(err, client.ErrOffsetNotRetained) {
-			return limitToNextRow(from.Op), nil
+			return limitToNextRow(from.Op), hasEqualRow, nil
 		} else if err != nil {
-			return 0, err
+			return 0, false, err
 		}
 		for _, change := range batch.Changes {
 			if !isBeforeEnd(change.Offset) {
@@ -89,13 +93,13 @@ func findEqualEnd(
 			}
 			change.Offset.Cluster = end.Cluster
 			if !hasRow || !isRowEqual(encoder.appendRow(nil, &change), rows.Values()) {
-				return limitToNextRow(change.Offset.Op), nil
+				return limitToNextRow(change.Offset.Op), hasEqualRow, nil
 			}
-			hasRow = rows.NextRow()
+			hasRow, hasEqualRow = rows.NextRow(), true
 		}
 		from = batch.NextOffset
 	}
-	return limitToNextRow(end.Op + uint64(min(end.Index, 1))), nil
+	return limitToNextRow(end.Op + uint64(min(end.Index, 1))), hasEqualRow, nil
 }
 
 // isRowEqual compares a result of rowEncoder.appendRow with the binary values of columnNames.

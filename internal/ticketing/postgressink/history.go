@@ -89,6 +89,32 @@ func isInherited(history logclient.History, offset client.Offset) bool {
 		(offset.Op <= earlier.LastOp || offset.Op == earlier.LastOp+1 && offset.Index == 0)
 }
 
+// mayLoseSnapshot reports whether the stored snapshot follows an op that history may lack.
+func (p position) mayLoseSnapshot(history logclient.History) bool {
+	earlier, _ := findEarlierHistory(history, p.nextOffset)
+	return !isInherited(history, p.nextOffset) && p.snapshotOp > earlier.LastOp
+}
+
+// needsAcceptance reports whether history may lack a stored row. kept is the result of extendKeptOps.
+func (p position) needsAcceptance(history, kept logclient.History) bool {
+	return !isInherited(kept, p.nextOffset) || p.mayLoseSnapshot(history)
+}
+
+// findEarliestSnapshotOp returns the op of the snapshot that skips the fewest changes of history after stored. It
+// returns 0 if only the retention can prevent the sink from continuing without a snapshot.
+func findEarliestSnapshotOp(history logclient.History, stored position) (op uint64) {
+	next := stored.nextOffset
+	if stored.needsSnapshot && next.Op > 0 {
+		op = next.Op - 1 + uint64(min(next.Index, 1))
+	}
+	for _, earlier := range history.Earlier {
+		if restoreOp := earlier.NextOp - 1; restoreOp > earlier.LastOp && restoreOp >= next.Op {
+			op = max(op, restoreOp)
+		}
+	}
+	return op
+}
+
 // relabelInheritedChanges precedes the step of the position to nextOffset. A subscription can follow a fork from beyond
 // its LastOp, if the fork has the same changes. Under their earlier history, those would count as lost at the next one.
 func (d *database) relabelInheritedChanges(
@@ -162,18 +188,18 @@ func (d *database) fillKeptHistories(ctx context.Context, history logclient.Hist
 
 // describeLoss calls fillKeptHistories. It needs no claim of the schema, so that the sink of a trial restore fences
 // no other. The next transaction of that other sink empties the view.
-func (d *database) describeLoss(ctx context.Context, history logclient.History) (*HistoryError, error) {
-	earlier, isRelated := findEarlierHistory(history, d.position.nextOffset)
+func (d *database) describeLoss(ctx context.Context, history, kept logclient.History) (*HistoryError, error) {
+	_, isRelated := findEarlierHistory(history, d.position.nextOffset)
 	loss := &HistoryError{
 		History: formatHistory(history.ID), nextOffset: d.position.nextOffset, isRelated: isRelated,
-		losesSnapshot: d.position.snapshotOp > earlier.LastOp,
-		lastSkippedOp: findLastSkippedOp(history, d.position.nextOffset),
+		losesSnapshot: d.position.mayLoseSnapshot(history),
+		lastSkippedOp: findLastSkippedOp(kept, d.position.nextOffset),
 		query:         d.expandSchema("SELECT * FROM $schema.lost_changes ORDER BY op, change_index"),
 	}
 	return loss, pgx.BeginTxFunc(ctx, d.connection, shortTransaction, func(pgx.Tx) error {
 		ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 		defer cancel()
-		if err := d.fillKeptHistories(ctx, history); err != nil {
+		if err := d.fillKeptHistories(ctx, kept); err != nil {
 			return err
 		}
 		return d.connection.QueryRow(ctx, d.expandSchema(`
@@ -201,7 +227,7 @@ func (d *database) acceptHistory(ctx context.Context, history, kept logclient.Hi
 		if err != nil {
 			return err
 		}
-		next.needsSnapshot = next.needsSnapshot || !isRelated || next.snapshotOp > earlier.LastOp
+		next.needsSnapshot = next.needsSnapshot || !isRelated || next.mayLoseSnapshot(history)
 		if next.nextOffset.Op > earlier.LastOp {
 			next.nextOffset = client.Offset{Op: earlier.NextOp}
 		}

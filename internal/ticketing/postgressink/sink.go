@@ -113,11 +113,12 @@ func (s *sink) checkAndClaim(ctx context.Context) error {
 	if err := checkCluster(history, s.position.nextOffset, s.AcceptedHistory); err != nil {
 		return fmt.Errorf("prepare the schema %q: %w", s.SchemaName, err)
 	}
-	if history, err = s.extendKeptOps(ctx, history); err != nil {
+	kept, err := s.extendKeptOps(ctx, history)
+	if err != nil {
 		return err
 	}
-	if !isInherited(history, s.position.nextOffset) && formatHistory(history.ID) != s.AcceptedHistory {
-		loss, err := s.describeLoss(ctx, history)
+	if s.position.needsAcceptance(history, kept) && formatHistory(history.ID) != s.AcceptedHistory {
+		loss, err := s.describeLoss(ctx, history, kept)
 		return cmp.Or[error](err, loss)
 	}
 	return s.claimSchema(ctx)
@@ -167,17 +168,23 @@ func (s *sink) copyFeed(ctx context.Context) error {
 			return err
 		}
 	}
+	startPosition := s.position
 	if !s.position.needsSnapshot {
-		startPosition := s.position
 		if err := s.copySubscription(ctx, config, history); !errors.Is(err, client.ErrOffsetNotRetained) {
 			return err
 		}
-		if s.position != startPosition {
-			return s.copyFeed(ctx) // The history may have changed meanwhile.
+	}
+	config.From, config.Start = client.Offset{}, client.StartSnapshot
+	if op := findEarliestSnapshotOp(history, s.position); isValid && op > 0 && s.position == startPosition {
+		err := s.copySubscription(changestream.WithSnapshotOp(ctx, op), config, history)
+		if !errors.Is(err, client.ErrOffsetNotRetained) {
+			return err
 		}
 	}
+	if s.position != startPosition {
+		return s.copyFeed(ctx) // The history may have changed meanwhile.
+	}
 	if isValid {
-		config.From, config.Start = client.Offset{}, client.StartSnapshot
 		if err := s.copySubscription(ctx, config, history); !errors.Is(err, client.ErrOffsetNotRetained) {
 			return err
 		}
@@ -195,10 +202,10 @@ func (s *sink) enterHistory(ctx context.Context, history logclient.History) erro
 	if err != nil {
 		return err
 	}
-	if isInherited(kept, s.position.nextOffset) {
+	if !s.position.needsAcceptance(history, kept) {
 		return s.acceptHistory(ctx, history, kept)
 	}
-	loss, err := s.describeLoss(ctx, kept)
+	loss, err := s.describeLoss(ctx, history, kept)
 	switch {
 	case err != nil:
 		return err
@@ -221,7 +228,7 @@ func (s *sink) copySubscription(ctx context.Context, config client.SubscribeConf
 	defer subscription.Close()
 	defer s.Metrics.trackLag(subscription, config.From.Op)()
 	if config.Start == client.StartSnapshot {
-		if err := s.storeSnapshot(ctx, subscription, history.ID); err != nil {
+		if err := s.storeSnapshot(ctx, subscription, history); err != nil {
 			return fmt.Errorf("store a snapshot: %w", err)
 		}
 	}
@@ -229,8 +236,7 @@ func (s *sink) copySubscription(ctx context.Context, config client.SubscribeConf
 }
 
 // storeSnapshot replaces the table snapshot_seats in one transaction, and records the ops that the sink has skipped.
-func (s *sink) storeSnapshot(ctx context.Context, subscription *client.Subscription, historyID wire.HistoryID) error {
-	expectedPrefix := [4]byte(historyID[:])
+func (s *sink) storeSnapshot(ctx context.Context, subscription *client.Subscription, history logclient.History) error {
 	firstMissingOp := max(s.position.nextOffset.Op, 1)
 	err := s.runTransaction(ctx, snapshotTransaction, func(next *position) error {
 		err := s.clearSnapshot(ctx)
@@ -245,11 +251,11 @@ func (s *sink) storeSnapshot(ctx context.Context, subscription *client.Subscript
 		if err != nil {
 			return err
 		}
-		if received.nextOffset.Cluster != expectedPrefix || received.nextOffset.Op < firstMissingOp {
+		if !isInherited(history, received.nextOffset) || received.nextOffset.Op < firstMissingOp {
 			return fmt.Errorf("it ends at %s, expected history %x and at least op %d", received.nextOffset,
-				expectedPrefix, firstMissingOp)
+				history.ID, firstMissingOp)
 		}
-		*next = position{nextOffset: received.nextOffset, snapshotOp: received.nextOffset.Op - 1, historyID: historyID}
+		*next = position{nextOffset: received.nextOffset, snapshotOp: received.nextOffset.Op - 1, historyID: history.ID}
 		return s.execute(ctx, "INSERT INTO $schema.gaps SELECT $1::bigint, $2::bigint WHERE $1::bigint <= $2::bigint",
 			firstMissingOp, next.snapshotOp)
 	})
