@@ -27,3 +27,6 @@ A confirmation that is rejected beside the label of a removed seat is recorded t
 purchase, and one instead of two per rejected confirmation. A hold no longer probes for an epoch.
 
 A confirmation without an operation ID ([7401](7401-rejected-confirmation.md)) and one after an hour ([7406](7406-late-redeliveries.md)) remain.
+
+So does a request without an idempotency key whose label does not resolve (`TestKnownBugPurchaseWithAnUnresolvedLabelAppliesAtItsRedelivery`). The node logs no event for it, and the record's key
+needs the seats. A key of only the operation ID would refuse the caller of 0.5 that corrects a mistyped label, and the redelivery's events carry no labels to compare. No fix was attempted.

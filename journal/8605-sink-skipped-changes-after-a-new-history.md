@@ -9,8 +9,17 @@ skipped two of four sales, although the archive had them and its message had nam
 
 **Fix.** If no row is kept, the sink starts at op 1 like a new one. Before a gap at a restore, its message names the ops and the `tail --archive` that prints them.
 
-**Open.** The sink cannot read an archive, and a snapshot also replaces the changes between the restore and the sink's start. Neither was attempted: the sink would need the replay of the
-commands and the cluster's limits (`TestKnownBugSinkBehindARestoreSkipsArchivedChanges`).
+The snapshot also replaced the changes between the restore and the sink's start; [9100](9100-snapshot-at-the-restore.md) fixes that.
+
+**Open.** The changes before the restore remain a gap (`TestKnownBugSinkBehindARestoreSkipsArchivedChanges`).
+
+**Attempt (not kept).** Ticketing called `UseCatalogLineage` in `replay.State`, so that a restored cluster continues the earlier feed as an event log does. On real processes the sink then copied every
+change, if the restored cluster had the same store or one of its own. Without a store, as in the test, the gap remained. The costs are worse than a gap that the sink announces:
+
+- Every consumer's earlier offset becomes valid, although the guarantees say that a restored ticketing cluster refuses it. The op of the restore has no changes, so `tail` showed the sales as open while the restore had paused them.
+- The backups and archives of all releases restored to other states than their samples have.
+
+Not attempted: serving those ops only to the sink, and an option with which the sink replays an archive itself.
 
 **Tests.** `TestSinkCopiesEveryChangeOfAnAcceptedOtherCluster`, `TestSinkNamesTheRowsThatARestoreLacks`.
 

@@ -11,4 +11,7 @@ after the second fork, and a consumer that resumed there missed about 1,400 ops.
 
 **Test.** `TestSubscriptionFollowsAForkThatBeginsDuringAComparison`.
 
+The sink shares that code, but never resumes at the offset of an error. In 8 runs on real processes, the promoted region was lost 0 to 1.5 s after its promotion. The running sink continued in 6, and in 2
+stopped at the first fork and continued at its restart, each time with every change once (`TestSinkThatHasStoppedAtAForkContinuesInTheNextOne`). One that had accepted the first fork skipped changes ([9100](9100-snapshot-at-the-restore.md)).
+
 **Cost.** Such a subscription still waits for its timeout once.

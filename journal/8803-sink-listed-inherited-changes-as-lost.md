@@ -9,8 +9,11 @@
 **Fix.** The sink reads the fork from there, and compares each column of each stored row. The ops before the first difference are kept, and get the fork's history
 when the offset moves. Without a difference it continues by itself. The comparison writes nothing, so it can precede the claim of the schema.
 
-**Remains.** It cannot compare ops that the cluster has recycled (`TestKnownBugSinkListsInheritedChangesAsLostOnceTheyAreRecycled`), and does not try if its snapshot is after `last_op`.
+**Remains.** It cannot compare ops that the cluster has recycled (`TestKnownBugSinkListsInheritedChangesAsLostOnceTheyAreRecycled`).
 
-**Tests.** `TestRestartedSinkFollowsAForkFromAnInheritedOp`, `TestSinkAbandonsOnlyTheOpsFromTheFirstRowThatDiffers`.
+A sink whose snapshot is after `last_op` compares the rows after that snapshot. It does not compare the snapshot, so it still needs `--accept-history`, and then replaces it. If no row is equal, the fork
+may not have reached the snapshot's op, and the sink continues at `last_op`. The tests of this rewrite the tables of a real fork, since a snapshot rarely falls on such an op.
+
+**Tests.** `TestRestartedSinkFollowsAForkFromAnInheritedOp`, `TestSinkAbandonsOnlyTheOpsFromTheFirstRowThatDiffers`, `TestSinkKeepsTheInheritedChangesAfterItsSnapshot`.
 
 **Cost.** A sink beyond a fork reads those ops and rows once or twice, and needs a majority of the replicas for it.

@@ -1,6 +1,9 @@
 package httpapi
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,4 +36,19 @@ func TestKnownBugAbandonedWriteWithoutAFenceAppliesAfterALaterOne(t *testing.T) 
 			knownbug.ExpectFailure(t, c.checkNoSeatIsHeld("the abandoned hold has applied after the caller's release"))
 		})
 	}
+}
+
+// The node rejects the request before it logs an event, so the cluster records no rejection.
+func TestKnownBugPurchaseWithAnUnresolvedLabelAppliesAtItsRedelivery(t *testing.T) {
+	cluster := fakecluster.New(t)
+	c, seats := newNodeCaller(t, cluster, cluster), strings.Replace(seatsBody, "Stalls", "Box", 1)
+	purchase := fmt.Sprintf(`{"events":[%s,%s]}`, addFields(seats, `"operation":"hold","linked":true`),
+		addFields(addOperationID(seats, 1), `"operation":"confirm"`))
+	c.expect(404, "POST /v1/requests", "", purchase, "label_not_found", `"outcome":"not_applied"`)
+	c.expect(200, "POST /v1/shows/1/manifest", "", "section,row,seat\nBox,B,3\nBox,B,4\n")
+	var violation error
+	if strings.Contains(c.send("POST /v1/requests", "", purchase).Body.String(), `"state":"sold"`) {
+		violation = errors.New("a voided payment buys the seats")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
