@@ -2,7 +2,6 @@ package changefeed
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -38,26 +36,47 @@ func TestFirstStoreGivesUpNoOpThatAPeerCanArchive(t *testing.T) {
 	}
 	peer := &indexPeer{index: own}
 	f.feed.options.ConnectPeers = func() ([]ArchivePeer, func()) { return []ArchivePeer{peer}, func() {} }
-	for peerOp, expectedOp := range map[uint64]uint64{0: oldestOp, 1: 1, 2: 2, oldestOp + 1: oldestOp} {
-		peer.index.FirstOp = peerOp
+	for peerOp, expectedOp := range map[uint64]uint64{0: 0, 1: 1, 2: 2, oldestOp + 1: oldestOp} {
+		peer.index.FirstOp = peerOp // It is 0 until the peer has caught up.
 		f.requireArchiveStart(expectedOp)
 	}
+	peer.index.FirstOp, peer.index.Stores = 0, nil // A peer without an archive.
+	f.requireArchiveStart(oldestOp)
 }
 
-// Waiting for the peer would leave the store unrecorded, and giving nothing up would report recycled ops as missing.
-func TestKnownBugFirstStoreGivesUpTheOpsOfASilentLongerLog(t *testing.T) {
-	f, _ := newFixtureWithLateArchive(t)
-	f.Source.Storage.Log.SetCatalog(&catalog.Catalog{}, true)
-	f.Source.Storage.Log.FlushArchive()
-	peer := &indexPeer{index: changestream.ArchiveIndex{FirstOp: 1}, err: os.ErrDeadlineExceeded}
-	f.feed.options.ConnectPeers = func() ([]ArchivePeer, func()) { return []ArchivePeer{peer}, func() {} }
-	edit, err := f.feed.findExtentEdit()
-	require.NoError(t, err) // The store is recorded at once.
-	var violation error
-	if edit.AddStore.FirstOp > peer.index.FirstOp {
-		violation = fmt.Errorf("the ops before op %d are given up", edit.AddStore.FirstOp)
+func TestFirstStoreGivesUpNoOpUntilASilentPeerAnswers(t *testing.T) {
+	for name, peerOp := range map[string]uint64{"whole log": 1, "longer log": 2, "shorter log": catalog.MaxOp} {
+		t.Run(name, func(t *testing.T) {
+			f, oldestOp := newFixtureWithLateArchive(t)
+			log, committed := f.Source.Storage.Log, &catalog.Catalog{}
+			log.SetCatalog(committed, true)
+			log.FlushArchive()
+			index, err := f.feed.ListArchivedLog()
+			require.NoError(t, err)
+			index.FirstOp = peerOp
+			peer := &indexPeer{index: index, err: os.ErrDeadlineExceeded}
+			f.feed.options.ConnectPeers = func() ([]ArchivePeer, func()) { return []ArchivePeer{peer}, func() {} }
+			requireFirstRequiredOp := func(expectedOp uint64) {
+				t.Helper()
+				for range 3 {
+					edit, err := f.feed.findExtentEdit()
+					if require.NoError(t, err); edit != nil {
+						edited := committed.Clone()
+						require.NoError(t, edited.Apply(*edit, log.GetHead().Op+1))
+						committed = &edited
+						log.SetCatalog(committed, true)
+					}
+					f.feed.RefillStores(f.feed.options.ConnectPeers)
+				}
+				if len(committed.Stores) != 1 || committed.GetRequiredRanges()[0].FirstOp != expectedOp {
+					t.Fatalf("the catalog is %+v, expected one store and the ops from %d", committed, expectedOp)
+				}
+			}
+			requireFirstRequiredOp(1) // The store is recorded at once.
+			peer.err = nil
+			requireFirstRequiredOp(min(peerOp, oldestOp))
+		})
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func (f *fixture) requireArchiveStart(expectedOp uint64) {
@@ -86,8 +105,14 @@ func TestFirstStoreOfAShortLogGivesUpNoOpBesideASilentPeer(t *testing.T) {
 	silent, answering := &indexPeer{err: os.ErrDeadlineExceeded}, &indexPeer{index: own}
 	f.feed.options.ConnectPeers = func() ([]ArchivePeer, func()) { return []ArchivePeer{silent, answering}, func() {} }
 	f.requireArchiveStart(0)
+	if op := f.feed.deferredStart.maxOp.Load(); op != 0 {
+		t.Errorf("the ops before op %d may be given up later, although no retention has dropped them", op)
+	}
 	answering.index.HasRecycled = true
-	f.requireArchiveStart(own.FirstOp)
+	f.requireArchiveStart(0)
+	if op := f.feed.deferredStart.maxOp.Load(); op != own.FirstOp {
+		t.Errorf("the deferred start is op %d, expected %d", op, own.FirstOp)
+	}
 }
 
 // A returning replica has uploaded its stale log, and the catalog has given up the ops through the hole after it.

@@ -1,7 +1,6 @@
 package changefeed
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -84,6 +83,9 @@ func (f *Feed) findExtentEdit() (*catalog.Edit, error) {
 		}
 		f.removeLegacyMarkers()
 	}
+	if edit := f.findStartGapEdit(committed, f.deferredStart.decidedOp.Load()); edit != nil {
+		return edit, nil
+	}
 	restoreOp, prunableOp := f.findRestoreOp(), f.archive.retention.prunableOp.Load()
 	switch _, isBinding := f.getExtent(); {
 	case restoreOp >= committed.GetFirstOp() && isBinding && restoreOp <= f.getCompletedOp():
@@ -139,34 +141,11 @@ func (f *Feed) findStoreEdit(committed *catalog.Catalog) (_ *catalog.Edit, isCom
 	if !log.KeepsUnarchivedOps() && len(committed.Stores) == 0 {
 		added.FirstOp = f.findArchiveStart(committed, listing)
 	}
-	if edit := f.findUpgradedGapEdit(committed, added.FirstOp); edit != nil {
+	isUpgraded := committed.UncataloguedOp >= committed.GetFirstOp() // catalog.AddStore then omits the gap.
+	if edit := f.findStartGapEdit(committed, added.FirstOp); edit != nil && isUpgraded {
 		return edit, false, nil
 	}
 	return &catalog.Edit{AddStore: added}, false, nil
-}
-
-// findArchiveStart returns the first op that any replica with an archive can give the first store. The catalog gives
-// the earlier ones up. It returns 0 if a silent peer may have those, and no retention has dropped them.
-func (f *Feed) findArchiveStart(committed *catalog.Catalog, listing *archiveListing) uint64 {
-	firstOp := f.findFirstArchivableOp(listing)
-	if firstOp <= 1 || f.options.ConnectPeers == nil || len(committed.FindMissingRanges(nil, firstOp-1)) == 0 {
-		return firstOp
-	}
-	peers, disconnect := f.options.ConnectPeers()
-	defer disconnect()
-	hasRecycled, hasSilentPeer := f.options.Source.Storage.Log.GetSpace().HasRecycled, false
-	for _, peer := range peers {
-		index, err := peer.ListArchivedLog(f.ctx)
-		if err != nil || index.HistoryID != listing.historyID || index.Stores != nil && index.FirstOp == 0 {
-			hasSilentPeer = true
-			continue
-		}
-		firstOp, hasRecycled = min(firstOp, cmp.Or(index.FirstOp, firstOp)), hasRecycled || index.HasRecycled
-	}
-	if hasSilentPeer && !hasRecycled {
-		return 0
-	}
-	return firstOp
 }
 
 // mayHaveUnrecordedOps reports whether the first op precedes the catalog, and no replica has recorded that it has
@@ -175,11 +154,10 @@ func mayHaveUnrecordedOps(committed *catalog.Catalog) bool {
 	return committed.UncataloguedOp >= committed.GetFirstOp() && committed.RequiresOp(committed.GetFirstOp())
 }
 
-// findUpgradedGapEdit returns the gap before the first store, which starts at firstOp, if catalog.AddStore omits it
-// because the log was upgraded. That needs a proof that the log has recycled ops without a store.
-func (f *Feed) findUpgradedGapEdit(committed *catalog.Catalog, firstOp uint64) *catalog.Edit {
-	if firstOp <= 1 || committed.UncataloguedOp < committed.GetFirstOp() ||
-		len(committed.FindMissingRanges(nil, firstOp-1)) == 0 {
+// findStartGapEdit returns the gap before the first store, which starts at firstOp, unless committed has it. In an
+// upgraded log that needs a proof that the log has recycled ops without a store.
+func (f *Feed) findStartGapEdit(committed *catalog.Catalog, firstOp uint64) *catalog.Edit {
+	if firstOp <= 1 || len(committed.FindMissingRanges(nil, firstOp-1)) == 0 {
 		return nil
 	}
 	log := f.options.Source.Storage.Log

@@ -123,6 +123,8 @@ type Feed struct {
 	emptyRangeFile *emptyRangeFile
 	// catalogError is the last result of proposeDueEdit.
 	catalogError sharedError
+	// deferredStart is shared by FindDueEdit and RefillStores.
+	deferredStart deferredStart
 	// hasRemovedLegacyMarkers and hasProposedUploads belong to FindDueEdit.
 	hasRemovedLegacyMarkers, hasProposedUploads bool
 

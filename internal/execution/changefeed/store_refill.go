@@ -52,6 +52,7 @@ func (f *Feed) runRefiller(connectPeers PeerConnector) {
 // then from those of its peers. One goroutine calls it.
 func (f *Feed) RefillStores(connectPeers PeerConnector) (hasFailed bool) {
 	f.checkFailedReads()
+	f.decideDeferredStart()
 	for index, store := range f.options.Archives {
 		err := f.refillStore(index, nil, false)
 		if f.needsRefill(index) {

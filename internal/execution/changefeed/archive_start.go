@@ -1,0 +1,83 @@
+package changefeed
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/palomar-seats/packlog/internal/storage/catalog"
+)
+
+// The first store of a log that recycles its ops starts at the first op that any replica with an archive can give it.
+// The catalog gives the earlier ops up, but only once every replica has answered.
+
+// deferredStart is the start of a first store that was recorded while a peer was silent. After a restart the earlier
+// ops stay required until the operator accepts their loss.
+type deferredStart struct {
+	// maxOp is the start according to the replicas that had answered, or 0 if no decision is pending.
+	maxOp atomic.Uint64
+	// decidedOp is 0 until every replica has answered.
+	decidedOp atomic.Uint64
+}
+
+// startSurvey combines the changestream.ArchiveIndex of the replicas that have answered.
+type startSurvey struct {
+	firstOp                    uint64
+	hasRecycled, hasSilentPeer bool
+}
+
+// findArchiveStart returns catalog.AddStore.FirstOp for the first store. That is 0 if a silent peer may have earlier
+// ops than the others. If a retention has dropped those from another log, decideDeferredStart asks again.
+func (f *Feed) findArchiveStart(committed *catalog.Catalog, listing *archiveListing) uint64 {
+	f.deferredStart.maxOp.Store(0)
+	f.deferredStart.decidedOp.Store(0)
+	firstOp := f.findFirstArchivableOp(listing)
+	if firstOp <= 1 || f.options.ConnectPeers == nil || len(committed.FindMissingRanges(nil, firstOp-1)) == 0 {
+		return firstOp
+	}
+	survey := f.surveyStart(listing, firstOp)
+	if !survey.hasSilentPeer {
+		return survey.firstOp
+	}
+	if survey.hasRecycled {
+		f.deferredStart.maxOp.Store(survey.firstOp)
+	}
+	return 0
+}
+
+// surveyStart takes the first op of this replica.
+func (f *Feed) surveyStart(listing *archiveListing, firstOp uint64) startSurvey {
+	peers, disconnect := f.options.ConnectPeers()
+	defer disconnect()
+	survey := startSurvey{firstOp: firstOp, hasRecycled: f.options.Source.Storage.Log.GetSpace().HasRecycled}
+	for _, peer := range peers {
+		index, err := peer.ListArchivedLog(f.ctx)
+		if err != nil || index.HistoryID != listing.historyID || index.Stores != nil && index.FirstOp == 0 {
+			survey.hasSilentPeer = true
+			continue
+		}
+		survey.firstOp = min(survey.firstOp, cmp.Or(index.FirstOp, survey.firstOp))
+		survey.hasRecycled = survey.hasRecycled || index.HasRecycled
+	}
+	return survey
+}
+
+// decideDeferredStart belongs to RefillStores, since a silent peer would delay the other edits of FindDueEdit.
+func (f *Feed) decideDeferredStart() {
+	maxOp := f.deferredStart.maxOp.Load()
+	committed, _ := f.options.Source.Storage.Log.GetCatalog()
+	if len(committed.Stores) == 0 || f.findStartGapEdit(committed, maxOp) == nil {
+		return
+	}
+	listing, err := f.archive.list()
+	if err != nil {
+		return
+	}
+	ownOp := f.findFirstArchivableOp(listing)
+	if ownOp == 0 {
+		return
+	}
+	survey := f.surveyStart(listing, min(ownOp, maxOp))
+	if !survey.hasSilentPeer && f.deferredStart.maxOp.CompareAndSwap(maxOp, 0) {
+		f.deferredStart.decidedOp.Store(survey.firstOp)
+	}
+}
