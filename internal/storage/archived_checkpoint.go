@@ -62,6 +62,18 @@ func IsRestoreHeader(header *wire.PrepareHeader) bool {
 func (s *Storage) ArchiveCheckpoint(
 	ctx context.Context, manifest *Manifest, archive objectstore.Store, bytesPerSecond int64,
 ) error {
+	return s.ArchiveCheckpointAs(ctx, manifest, s.NameCheckpoint(manifest), archive, bytesPerSecond)
+}
+
+// NameCheckpoint returns the object that ArchiveCheckpoint creates.
+func (s *Storage) NameCheckpoint(manifest *Manifest) ArchivedCheckpoint {
+	return ArchivedCheckpoint{s.GetHistoryID(), manifest.Head.Op, manifest.Head.Offset, s.identity.ReplicaIndex}
+}
+
+// ArchiveCheckpointAs is ArchiveCheckpoint for an object that may differ from NameCheckpoint in its ReplicaIndex.
+func (s *Storage) ArchiveCheckpointAs(
+	ctx context.Context, manifest *Manifest, object ArchivedCheckpoint, archive objectstore.Store, bytesPerSecond int64,
+) error {
 	for _, store := range s.Log.GetArchiveStores() {
 		if store.URL == archive.String() && !store.ID.IsZero() {
 			if err := CheckStore(archive, catalog.Store{Location: store.Location, ID: store.ID}); err != nil {
@@ -69,15 +81,13 @@ func (s *Storage) ArchiveCheckpoint(
 			}
 		}
 	}
-	historyID := s.GetHistoryID()
-	name := ArchivedCheckpoint{historyID, manifest.Head.Op, manifest.Head.Offset, s.identity.ReplicaIndex}.GetName()
 	if head := manifest.Head; IsRestoreHeader(&head) {
-		if err := (StartMarker{historyID, head.Op}).CreateFile(archive); err != nil {
+		if err := (StartMarker{object.HistoryID, head.Op}).CreateFile(archive); err != nil {
 			return err
 		}
 	}
 	pacer := Pacer{BytesPerSecond: bytesPerSecond}
-	err := archive.CreateObject(name, func(writer io.Writer) error {
+	err := archive.CreateObject(object.GetName(), func(writer io.Writer) error {
 		_, err := writer.Write(manifest.Encode())
 		for index := 0; index < len(manifest.Chunks) && err == nil && ctx.Err() == nil; index++ {
 			var stored []byte

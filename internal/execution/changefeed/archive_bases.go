@@ -8,13 +8,14 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 )
 
 // findUnarchivedBases returns the checkpoints of the data directory without which some ops of this replica's archive
-// could not be replayed: after a restore, a gap, the addition of the archive, or the deletion of old files. The peers'
-// archives do not count, since they may be lost. It does not block.
+// could not be replayed: after a restore, a gap, the addition of the archive, the deletion of old files, or the
+// corruption of a checkpoint. The peers' archives do not count, since they may be lost. It does not block.
 func (a *feedArchive) findUnarchivedBases() (manifests []*storage.Manifest) {
 	for index := range a.options.Archives {
 		manifests = append(manifests, a.findMissingBases(a.getOwnStore(index))...)
@@ -35,6 +36,9 @@ func (a *feedArchive) findMissingBases(own ownStore) (manifests []*storage.Manif
 	if committed, isCurrent := a.options.Source.Storage.Log.GetCatalog(); isCurrent { // It may be a copy's marker.
 		own.startOp = min(own.startOp, committed.GetMaxPrunedOp())
 	}
+	own.bases = slices.DeleteFunc(slices.Clone(own.bases), func(base replayBase) bool {
+		return base.archived != nil && a.damaged.hasObject(storedObject{base: *base.archived})
+	})
 	if own.ranges == nil { // An unlisted store may hold any op and no base.
 		own.ranges = []catalog.OpRange{newOpenRange(1)}
 	}
@@ -60,11 +64,12 @@ func (a *feedArchive) archiveBases(ctx context.Context, latest *storage.Manifest
 }
 
 // markPrunedStart gives a store that began after a prune, or missed it, the marker of its base. The catalog of an
-// earlier backup lacks that prune, so only the marker explains the absent ops to its readers.
+// earlier backup lacks that prune, so only the marker explains the absent ops to its readers. An earlier history gets
+// none, since its cluster may still run and require those ops.
 func (a *feedArchive) markPrunedStart(storeIndex int) error {
 	listing, store := a.getListing(), a.options.Archives[storeIndex]
 	bases := listing.own[storeIndex].stored.findBases(listing.committed.GetFirstOp())
-	if len(bases) == 0 || bases[0].archived == nil {
+	if len(bases) == 0 || bases[0].archived == nil || bases[0].archived.HistoryID != listing.historyID {
 		return nil
 	}
 	marker := storage.StartMarker{HistoryID: bases[0].archived.HistoryID, Op: bases[0].op}
@@ -103,7 +108,12 @@ func (a *feedArchive) uploadBases(
 		if manifest.Head.Op > a.getLimitOp() || !store.Checkpoints.Pin(manifest) {
 			continue
 		}
-		err := store.ArchiveCheckpoint(ctx, manifest, a.options.Archives[storeIndex], a.options.ArchiveBytesPerSecond)
+		base := archive.Base{ArchivedCheckpoint: store.NameCheckpoint(manifest), Store: a.options.Archives[storeIndex]}
+		for a.damaged.hasObject(storedObject{base: base}) {
+			base.ReplicaIndex++
+		}
+		err := store.ArchiveCheckpointAs(ctx, manifest, base.ArchivedCheckpoint, base.Store,
+			a.options.ArchiveBytesPerSecond)
 		store.Checkpoints.Unpin(manifest)
 		if errors.Is(err, storage.ErrCorrupt) { // The next call takes a later one.
 			err = errors.Join(err, store.Checkpoints.Release(manifest))
