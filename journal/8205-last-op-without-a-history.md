@@ -1,4 +1,4 @@
-# 8205: `--to-op` names no history (open)
+# 8205: `--to-op` named no history
 
 **Found by** a model-run reading of [7106](7106-expected-op-without-a-history.md), and reproduced on real processes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** That of 7106: the copy has no trace of the later history, and the number names none.
 
-**No fix was attempted.** It is that of 7106: accept an offset, and refuse a number without `--history` or an offset to start from. That changes every documented restore to an op.
+**Fix.** That of 7106. The flag takes an offset, whose history is checked like that of `--expect-through`. An op above 1 is refused unless `restore` has `--history`,
+or `tail` an offset to start from. A backup does not count as naming the history, because it may be as old as the copy.
 
-**Test.** `TestKnownBugToOpReachesAnAbandonedOp`.
+**Test.** `TestToOpReachesNoAbandonedOp`. The tests that passed an op now pass its offset.
+
+**Cost.** A script that passes an op alone, as the manual of 0.5 shows, exits with 1 before it reads anything.

@@ -101,7 +101,7 @@ func TestRestoreRefusesArchivedOpsWithOtherResults(t *testing.T) {
 	restored := newFixture(t, newApplication(sumMachine{resultError: 1}))
 	_, err = restored.runCommand(append(arguments, expectedEnd)...)
 	requireErrorText(t, err, changedResultsText)
-	_, err = restored.runCommand(append(arguments, fmt.Sprint("--to-op=", change.Offset.Op))...)
+	_, err = restored.runCommand(append(arguments, fmt.Sprint("--to-op=", change.Offset))...)
 	requireErrorText(t, err, changedResultsText)
 	_, err = restored.runCommand(append(arguments, expectedEnd, "--allow-changed-results")...)
 	require.NoError(t, err)

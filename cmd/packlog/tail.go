@@ -133,7 +133,7 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 		return fmt.Errorf("--from is %s, expected oldest or an offset with --archive", f.from)
 	case len(f.archiveDirectories) > 0:
 		return f.printArchivedChanges(command, config.From)
-	case f.lastOp > 0 || !f.expectedEnd.IsZero() || f.trustsClusterFile:
+	case !f.stop.IsZero() || !f.expectedEnd.IsZero() || f.trustsClusterFile:
 		return errors.New("--to-op, --expect-through and --trust-cluster-file need --archive")
 	}
 	if err := f.setAccess(ctx, &config); err != nil {

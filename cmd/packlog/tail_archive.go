@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -26,20 +25,15 @@ import (
 // archiveFlags are those of tail --archive.
 type archiveFlags struct {
 	archiveDirectories []string
-	lastOp             uint64
-	expectedEnd        backup.ExpectedEnd
+	stop, expectedEnd  backup.ExpectedEnd
 	trustsClusterFile  bool
 }
 
 func (f *archiveFlags) addArchiveFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&f.archiveDirectories, "archive", nil,
 		"read the log from this archive `directory` instead of a running cluster; repeatable")
-	command.Flags().Func("to-op", "last `op` to read from the archive", func(text string) (err error) {
-		if f.lastOp, err = strconv.ParseUint(text, 10, 64); err != nil || f.lastOp == 0 {
-			return errors.New("expected an op of at least 1")
-		}
-		return nil
-	})
+	commands.AddStopFlag(command, &f.stop,
+		"last op to read from the archive: the `offset` of one of its changes, or an op of the history of --from")
 	commands.AddExpectedEndFlag(command, &f.expectedEnd)
 	command.Flags().BoolVar(&f.trustsClusterFile, "trust-cluster-file", false,
 		"confirm that an archive of version 0.3 has the application and the limits of the cluster file")
@@ -52,7 +46,8 @@ func (f *archiveFlags) addArchiveFlags(command *cobra.Command) {
 // printArchivedChanges prints the changes of an archived log, starting at from unless that is zero.
 func (f *tailFlags) printArchivedChanges(command *cobra.Command, from logclient.Offset) error {
 	cluster, err := f.LoadCluster()
-	if err = cmp.Or(f.expectedEnd.CheckIsUnambiguous(wire.HistoryID{}), err); err != nil {
+	stopErr := f.stop.CheckStopIsUnambiguous(from != logclient.Offset{})
+	if err = cmp.Or(f.expectedEnd.CheckIsUnambiguous(wire.HistoryID{}), stopErr, err); err != nil {
 		return err
 	}
 	application, err := server.FindApplication(newApplications(), cluster.Application.String())
@@ -77,15 +72,15 @@ func (f *tailFlags) printArchivedChanges(command *cobra.Command, from logclient.
 	var last backup.ChainLink
 	var points []backup.RestorePoint
 	for index, link := range selected {
-		if index > 0 && f.lastOp > 0 && f.lastOp < cmp.Or(link.FirstOp, link.Files[0].FirstOp-1) {
+		if index > 0 && f.stop.Op > 0 && f.stop.Op < cmp.Or(link.FirstOp, link.Files[0].FirstOp-1) {
 			break
 		}
 		last, from.Op = link, link.FirstOp
 		points, err = backup.FindRestorePoints(command.Context(), link.History)
 		if readErr := link.Listing.GetReadError(); readErr != nil {
 			return readErr
-		} else if err != nil && f.lastOp == 0 {
-			return fmt.Errorf("%w; pass the last op to read as --to-op", err)
+		} else if err != nil && f.stop.Op == 0 {
+			return fmt.Errorf("%w; pass the offset of the last op to read as --to-op", err)
 		}
 		for index, point := range points {
 			if from.Op > point.LastOp { // The offset is among the inherited ops, so they keep its history.
@@ -104,23 +99,26 @@ func (f *tailFlags) printArchivedChanges(command *cobra.Command, from logclient.
 // checkEnd takes the last printed history and its points. Its ops after such a point do not count, because the history
 // that continues the log has other events with those op numbers and times.
 func (f *archiveFlags) checkEnd(command *cobra.Command, last backup.ChainLink, points []backup.RestorePoint) error {
-	expectedEnd := cmp.Or(f.expectedEnd, backup.ExpectedEnd{Op: f.lastOp})
+	expectedEnd := cmp.Or(f.expectedEnd, f.stop)
+	endErr := backup.CheckExpectedEnd(last.History, expectedEnd)
 	for _, point := range points {
-		if point.LastOp < last.FirstOp {
-			continue
-		}
 		message := fmt.Sprintf("a restore or a forced quorum ended history %s at op %d; %s", last.ID, point.LastOp,
 			describeContinuation(command.Context(), point))
-		if backup.CheckEndAt(last.History, point.LastOp, expectedEnd) != nil {
+		if point.LastOp < last.FirstOp { // The read is of the discarded ops, if there are any.
+			if endErr != nil {
+				endErr = fmt.Errorf("%w\nto read the later history instead, discard any change after op %d: %s", endErr,
+					point.LastOp, message)
+			}
+		} else if backup.CheckEndAt(last.History, point.LastOp, expectedEnd) != nil {
 			return errors.New(message)
-		} else if f.lastOp == 0 {
+		} else if f.stop.Op == 0 {
 			command.PrintErrln("warning:", message)
 		}
 	}
 	if expectedEnd.IsZero() {
 		return fmt.Errorf("the log may continue elsewhere, since %w", backup.ErrNoExpectedEnd)
 	}
-	return backup.CheckExpectedEnd(last.History, expectedEnd)
+	return endErr
 }
 
 // checkClusterFile takes a chain of histories, which cannot change the application or the limits.
@@ -172,7 +170,7 @@ func (f *tailFlags) printHistory(
 		_, err := writer.Write(appendOp(writer.AvailableBuffer(), offset, header.GetCalendarTime(), changes))
 		return err
 	}
-	err := backup.ReadChanges(command.Context(), history, newState, from.Op, f.lastOp, printOp)
+	err := backup.ReadChanges(command.Context(), history, newState, from.Op, f.stop.Op, printOp)
 	return errors.Join(err, writer.Flush())
 }
 

@@ -47,7 +47,7 @@ func TestSecondRestoreKeepsTheEventsOfTheRestoredCluster(t *testing.T) {
 	first.runCommand(0, "backup", backupPath)
 	keptOffset, discardedOffset := first.appendTextEvent("kept"), first.appendTextEvent("mistake")
 	first.terminateEveryNode()
-	second := startRestoredEventLog(t, archive, backupPath, "--to-op", strings.Split(keptOffset, "-")[1])
+	second := startRestoredEventLog(t, archive, backupPath, "--to-op", keptOffset)
 	secondOffset := second.appendTextEvent("second")
 	second.terminateEveryNode()
 
@@ -62,7 +62,7 @@ func TestSecondRestoreKeepsTheEventsOfTheRestoredCluster(t *testing.T) {
 	requireSameOutput(t, second.runCommand(1, "tail", "--archive", archive, expectAnyOpFlag), output)
 	keptLine := strings.SplitAfter(output, "\n")[0]
 	requireSameOutput(t,
-		second.runCommand(0, "tail", "--archive", archive, "--to-op", strings.Split(keptOffset, "-")[1]), keptLine)
+		second.runCommand(0, "tail", "--archive", archive, "--to-op", keptOffset), keptLine)
 
 	requireText(t, second.runCommand(1, "verify", expectAnyOpFlag, backupPath, archive), "is followed by")
 	output = initializeCluster(t, 3, 0, eventLogFlag).runCommand(1, "restore", backupPath, "--archive", archive)

@@ -22,7 +22,7 @@ func TestTailOmitsDiscardedEventsAfterAPruneOfTheRestoredHistory(t *testing.T) {
 	keptOffset := first.appendTextEvent("kept")
 	first.appendTextEvent("mistake")
 	first.terminateEveryNode()
-	second := startRestoredEventLog(t, archive, backupPath, "--to-op", strings.Split(keptOffset, "-")[1])
+	second := startRestoredEventLog(t, archive, backupPath, "--to-op", keptOffset)
 	second.terminateEveryNode() // Each start begins a new archive file.
 	for _, id := range second.cluster.GetNodeIDs() {
 		second.startNode(id)

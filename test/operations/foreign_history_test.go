@@ -19,11 +19,11 @@ func startRehearsal(t *testing.T) (original, rehearsal *lifecycle) {
 	store := t.TempDir()
 	settings := []string{eventLogFlag, getArchiveStoresSetting(store)}
 	original = &lifecycle{archiveDirectory: store, deployment: deployCluster(t, 3, 0, settings...)}
-	restoredOp := strings.Split(original.appendTextEvent("common"), "-")[1]
+	restoredOffset := original.appendTextEvent("common")
 	original.waitUntilCommitsAreArchived()
 	rehearsal = &lifecycle{archiveDirectory: store, deployment: initializeCluster(t, 3, 0, settings...)}
 	for _, id := range rehearsal.getReplicaIDs() {
-		output, exitCode := runPacklog(t, rehearsal.machines[id].directory, "restore", "--to-op", restoredOp,
+		output, exitCode := runPacklog(t, rehearsal.machines[id].directory, "restore", "--to-op", restoredOffset,
 			"--config", config.FileName, "--index", strconv.Itoa(id.Index))
 		if exitCode != 0 {
 			t.Fatalf("restore has exit code %d: %s", exitCode, output)
@@ -52,12 +52,12 @@ func TestRestoreRefusesTheClusterIDOfAStoreWithoutACheckpoint(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()
 	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
-	op := strings.Split(d.appendTextEvent("event"), "-")[1]
+	offset := d.appendTextEvent("event")
 	d.terminateEveryNode()
 	if paths, err := filepath.Glob(filepath.Join(store, "*.checkpoint")); len(paths) > 0 || err != nil {
 		t.Fatalf("the store has the checkpoints %q and error %v, expected neither", paths, err)
 	}
-	requireText(t, d.runCommand(1, "restore", "--to-op", op), "has the archive's cluster ID")
+	requireText(t, d.runCommand(1, "restore", "--to-op", offset), "has the archive's cluster ID")
 }
 
 func TestRehearsalDeletesNothingOfTheOriginal(t *testing.T) {
@@ -160,4 +160,33 @@ func TestImportTakesOnlyTheHistoriesThatTheClusterContinues(t *testing.T) {
 	rehearsal.terminateEveryNode()
 	require.NoError(t, os.CopyFS(copied, os.DirFS(original.archiveDirectory)))
 	rehearsal.runCommand(0, "archive", "import", copied)
+}
+
+// A start marker tells the readers of the original that its absent ops were pruned.
+func TestRehearsalMarksNoLostOpOfTheOriginalAsPruned(t *testing.T) {
+	t.Parallel()
+	store, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "original.packlog")
+	settings := []string{eventLogFlag, getArchiveStoresSetting(store)}
+	original := deployCluster(t, 3, 0, settings...)
+	original.appendTextEvent("lost")
+	original.waitUntilCommitsAreArchived()
+	original.compareStateHashes() // It writes a checkpoint.
+	original.runCommand(0, "backup", backupPath)
+	offset := original.appendTextEvent("kept")
+	original.terminateEveryNode()
+	original.runCommand(0, "prune-archive", backupPath, store, "--offline")
+	findMarkers := func() []string {
+		paths, err := filepath.Glob(filepath.Join(store, offset[:8]+"*.start"))
+		require.NoError(t, err)
+		return paths
+	}
+	require.NoError(t, os.Remove(findMarkers()[0])) // The store has now lost its first files.
+
+	rehearsal := &lifecycle{archiveDirectory: store, deployment: initializeCluster(t, 3, 0, settings...)}
+	rehearsal.restoreEachReplica("--to-op", offset, "--allow-missing-events")
+	rehearsal.runCommand(0, "archive", "set-first-op", strings.Split(offset, "-")[1], "--yes")
+	rehearsal.expireCommittedOps()
+	if paths := findMarkers(); len(paths) > 0 {
+		t.Fatalf("the rehearsal has created the markers %q of the original's history", paths)
+	}
 }

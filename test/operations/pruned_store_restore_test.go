@@ -18,15 +18,15 @@ func TestEventLogIsRestoredFromItsStoreToAnOpBeforeAPrune(t *testing.T) {
 	l.waitUntilCommitsAreArchived()
 	l.compareStateHashes() // It writes a checkpoint.
 	l.takeBackup(config.NewReplicaID(0))
-	keptOp := strings.Split(l.appendTextEvent("kept"), "-")[1]
+	keptOffset := l.appendTextEvent("kept")
 	l.runCommand(0, "prune-archive", l.backupPath, l.archiveDirectory)
 	l.terminateEveryNode()
-	requireText(t, l.runCommand(1, "restore", "--to-op", keptOp), "has the archive's cluster ID")
+	requireText(t, l.runCommand(1, "restore", "--to-op", keptOffset), "has the archive's cluster ID")
 
 	d := initializeCluster(t, 3, 0, settings...)
 	var command string
 	for _, id := range d.getReplicaIDs() {
-		output, _ := runPacklog(t, d.machines[id].directory, "restore", "--to-op", keptOp,
+		output, _ := runPacklog(t, d.machines[id].directory, "restore", "--to-op", keptOffset,
 			"--config", config.FileName, "--index", strconv.Itoa(id.Index))
 		command = requireSubmatch(t, output, `packlog (archive set-first-op .*)`)
 		d.startNode(id)

@@ -33,7 +33,7 @@ func TestEventLogKeepsItsEventsAndOffsetsAcrossTwoRestores(t *testing.T) {
 	firstOffset, keptOffset := first.appendTextEvent("first"), first.appendTextEvent("kept")
 	firstLines, discardedOffset := first.runCommand(0, "tail"), first.appendTextEvent("mistake")
 	first.terminateEveryNode()
-	second := startRestoredEventLog(t, archive, backupPath, "--to-op", strings.Split(keptOffset, "-")[1])
+	second := startRestoredEventLog(t, archive, backupPath, "--to-op", keptOffset)
 	laterLines := second.runCommand(0, "tail", "--from", second.appendTextEvent("second"))
 	second.runCommand(0, "backup", backupPath+"2")
 	second.terminateEveryNode()

@@ -91,11 +91,12 @@ func writeClusterSample(t *testing.T, directory string, writeRound func(*deploym
 	d.requireVoters(0, 1, 2, 3)
 	writeRound(d, 3)
 	d.waitUntilCommitsAreArchived()
-	lastOp := d.getStatus().Replicas[0].Status.Replica.CommitOp
+	status := d.getStatus().Replicas[0].Status.Replica
+	lastOp := status.CommitOp
 	d.terminateEveryNode()
 
 	restored := initializeCluster(t, 3, 0, settings...)
-	output := restored.runCommand(0, "restore", backupPath, "--to-op", fmt.Sprint(lastOp))
+	output := restored.runCommand(0, "restore", backupPath, "--to-op", formatOffset(status.HistoryID, lastOp))
 	expected := fmt.Appendf(nil, "{\"PausedStateHashes\": {\"%d\": %q}}\n", lastOp,
 		requireSubmatch(t, output, `State hash: (\S+)`))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "expected.json"), expected, 0o644))

@@ -15,12 +15,11 @@ func TestTailFromAnOffsetChecksNoEndAfterARestore(t *testing.T) {
 	first := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
 	first.runCommand(0, "backup", backupPath)
 	firstOffset := first.appendTextEvent("first")
-	restoredOp := strings.Split(firstOffset, "-")[1]
 	for range 20 { // The restore discards these ops, which have no events.
 		first.compareStateHashes()
 	}
 	first.terminateEveryNode()
-	second := startRestoredEventLog(t, archive, backupPath, "--to-op", restoredOp)
+	second := startRestoredEventLog(t, archive, backupPath, "--to-op", firstOffset)
 	expectedEnd := "--expect-through=" + second.appendTextEvent("second")
 	second.terminateEveryNode()
 
@@ -39,13 +38,13 @@ func TestAbandonedOpSatisfiesNoExpectedEnd(t *testing.T) {
 	archive, earlierCopy, backupPath := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
 	first := deployCluster(t, 3, 0, eventLogFlag, "archive_directory="+archive)
 	first.runCommand(0, "backup", backupPath)
-	restoredOp := strings.Split(first.appendTextEvent("first"), "-")[1]
+	restoredOffset := first.appendTextEvent("first")
 	for range 20 {
 		first.compareStateHashes()
 	}
 	first.terminateEveryNode()
 	require.NoError(t, os.CopyFS(earlierCopy, os.DirFS(archive)))
-	second := startRestoredEventLog(t, archive, backupPath, "--to-op", restoredOp)
+	second := startRestoredEventLog(t, archive, backupPath, "--to-op", restoredOffset)
 	offset := second.appendTextEvent("second")
 	second.terminateEveryNode()
 

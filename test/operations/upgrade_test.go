@@ -279,8 +279,9 @@ func TestKilledClusterOfTheFirstReleaseUpgrades(t *testing.T) {
 			_, err := adminClient.CompareStateHashes(t.Context(), []int{0, 1, 2})
 			require.NoError(t, err)
 			d.waitForReplicaStatuses(isFullyArchived)
+			historyID := d.getStatus().Replicas[0].Status.Replica.HistoryID
 			d.killAllNodes()
-			d.requireRestoredHash(record.RestoredHead, "--to-op", strconv.FormatUint(record.RestoredHead.Op, 10))
+			d.requireRestoredHash(record.RestoredHead, "--to-op", formatOffset(historyID, record.RestoredHead.Op))
 			d.verifyReleaseFiles()
 		})
 	}

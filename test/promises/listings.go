@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -80,7 +79,7 @@ var continuationPattern = regexp.MustCompile(`the log continues with --from ([0-
 // fork as the command says.
 func (f *injector) listArchive(history *record) {
 	listed := listing{From: history.RetainedStart, Next: client.Offset{Op: history.FeedEnd.Op}}
-	flags := []string{"--archive", f.getPath("archive"), "--to-op", strconv.FormatUint(listed.Next.Op-1, 10)}
+	flags := []string{"--archive", f.getPath("archive"), "--to-op", history.getLastCompleteOffset().String()}
 	var startFlags []string
 	if listed.From != (client.Offset{}) {
 		startFlags = []string{"--from", listed.From.String()}

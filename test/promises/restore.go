@@ -107,10 +107,15 @@ func (f *injector) verifyBackups(history *record, flags []string) {
 	}
 }
 
+// getLastCompleteOffset returns the start of the op before r.FeedEnd.
+func (r *record) getLastCompleteOffset() client.Offset {
+	return client.Offset{Cluster: r.FeedEnd.Cluster, Op: r.FeedEnd.Op - 1}
+}
+
 // restoreArchive kills every node once the archive has the last complete op of history. It then reads the archive
 // without a cluster, restores that op into a new one, and sets history.Listings and history.Restored.
 func (f *injector) restoreArchive(history *record) {
-	lastOp, store := strconv.FormatUint(history.FeedEnd.Op-1, 10), f.getPath("archive")
+	lastOffset, store := history.getLastCompleteOffset().String(), f.getPath("archive")
 	var historyFlags, backupPaths []string
 	if len(history.Forks) > 0 {
 		historyFlags = []string{"--history", hex.EncodeToString(history.HistoryID[:])}
@@ -118,10 +123,9 @@ func (f *injector) restoreArchive(history *record) {
 	if !f.hasRetention {
 		backupPaths = []string{history.Backups[0].Path}
 	}
-	verifyFlags := append([]string{store, "--expect-through", fmt.Sprintf("%x-%s-0", history.FeedEnd.Cluster, lastOp)},
-		historyFlags...)
+	verifyFlags := append([]string{store, "--expect-through", lastOffset}, historyFlags...)
 	var output []byte
-	if err := waitUntil(f.ctx, "the archive has op "+lastOp, func() bool {
+	if err := waitUntil(f.ctx, "the archive has offset "+lastOffset, func() bool {
 		var err error
 		output, err = exec.Command(f.binaryPath,
 			slices.Concat([]string{"verify"}, backupPaths, verifyFlags)...).CombinedOutput()
@@ -141,7 +145,7 @@ func (f *injector) restoreArchive(history *record) {
 	f.listArchive(history)
 	settings := f.options
 	settings.usesVolumes, settings.usesStandbys, settings.opensSales, settings.releasePath = false, false, false, ""
-	settings.restoreArguments = slices.Concat(backupPaths, []string{"--archive", store, "--to-op", lastOp},
+	settings.restoreArguments = slices.Concat(backupPaths, []string{"--archive", store, "--to-op", lastOffset},
 		historyFlags)
 	f.setError(os.Mkdir(f.getPath("restored"), 0o700))
 	nodes := startCluster(f.ctx, settings, f.getPath("restored"))

@@ -82,6 +82,7 @@ func (p *Program) checkEventsAreArchived(cluster *config.Cluster) error {
 func (p *Program) newRestoreCommand() *cobra.Command {
 	var flags configFlags
 	var options backup.RestoreOptions
+	var stop backup.ExpectedEnd
 	command := &cobra.Command{
 		Use:   "restore [FILE]",
 		Short: "Create the data of a new cluster from a backup, the archive or both",
@@ -107,9 +108,10 @@ Without --index it creates every replica's directory on this machine.`,
 			if err := options.ExpectedEnd.CheckIsUnambiguous(options.HistoryID); err != nil {
 				return err
 			}
-			if command.Flags().Changed("to-op") && options.LastOp == 0 {
-				return errors.New("--to-op is 0, expected at least 1")
+			if err := stop.CheckStopIsUnambiguous(!options.HistoryID.IsZero()); err != nil {
+				return err
 			}
+			options.LastOp, options.ExpectedEnd = stop.Op, cmp.Or(options.ExpectedEnd, stop)
 			options.Application, err = server.FindApplication(p.Applications, options.Cluster.Application.String())
 			if err != nil {
 				return err
@@ -174,7 +176,7 @@ Without --index it creates every replica's directory on this machine.`,
 	AddExpectedEndFlag(command, &options.ExpectedEnd)
 	command.MarkFlagsMutuallyExclusive("archive", "no-archive")
 	command.MarkFlagsMutuallyExclusive("history", "no-archive")
-	command.Flags().Uint64Var(&options.LastOp, "to-op", 0, "last `op` to restore")
+	AddStopFlag(command, &stop, "last op to restore: the `offset` of one of its changes, or an op of --history")
 	command.Flags().TimeVar(&options.LastTime, "to-time", time.Time{}, []string{time.RFC3339Nano},
 		"last `time` to restore, as tail shows it: 2027-01-06T09:30:00Z")
 	command.MarkFlagsMutuallyExclusive("expect-through", "to-op")
@@ -186,6 +188,18 @@ Without --index it creates every replica's directory on this machine.`,
 func addHistoryFlag(command *cobra.Command, historyID *wire.HistoryID) {
 	command.Flags().Func("history", "`ID` of the archived history (default: that of the backup)",
 		func(text string) error { return historyID.UnmarshalText([]byte(text)) })
+}
+
+// AddStopFlag adds --to-op, which takes an op or an offset.
+func AddStopFlag(command *cobra.Command, stop *backup.ExpectedEnd, usage string) {
+	command.Flags().Func("to-op", usage, func(text string) (err error) {
+		*stop, err = backup.ParseExpectedEnd(text)
+		if err != nil || stop.Op == 0 || stop.HistoryPrefix == [4]byte{} && text[0] == '0' {
+			return errors.New("expected an offset such as 5f3a9c01-1042-7, or an op of at least 1 without leading " +
+				"zeros")
+		}
+		return nil
+	})
 }
 
 // AddExpectedEndFlag adds --expect-through.

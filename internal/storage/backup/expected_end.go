@@ -51,11 +51,24 @@ func ParseExpectedEnd(text string) (ExpectedEnd, error) {
 // CheckIsUnambiguous fails if e is an op, and neither it nor selectedID names its history. A restore or a fork gives
 // the numbers of abandoned ops to new ones, of which an older copy of the archive has no trace. Each log keeps op 1.
 func (e ExpectedEnd) CheckIsUnambiguous(selectedID wire.HistoryID) error {
-	if e.Op <= 1 || e.HistoryPrefix != [4]byte{} || !selectedID.IsZero() {
+	if !e.isAmbiguous() || !selectedID.IsZero() {
 		return nil
 	}
 	return fmt.Errorf("--expect-through %[1]d names no history, so an op that a restore or a fork has abandoned could "+
 		"satisfy it; pass a time, or the offset HISTORY-%[1]d-0 with the first 8 digits of the last history ID", e.Op)
+}
+
+func (e ExpectedEnd) isAmbiguous() bool { return e.Op > 1 && e.HistoryPrefix == [4]byte{} }
+
+// CheckStopIsUnambiguous is CheckIsUnambiguous for the value of --to-op. selectsHistory says that another flag names
+// the history.
+func (e ExpectedEnd) CheckStopIsUnambiguous(selectsHistory bool) error {
+	if !e.isAmbiguous() || selectsHistory {
+		return nil
+	}
+	return fmt.Errorf("--to-op %[1]d names no history, so it could select an op that a restore or a fork has "+
+		"abandoned; pass an offset that 'packlog tail' has shown, or HISTORY-%[1]d-0 with the first 8 digits of the "+
+		"ID of that op's history", e.Op)
 }
 
 // checkHistory fails if e is an offset that is neither of the history id nor among the kept ops of ended.

@@ -1,7 +1,6 @@
 package operations_test
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -9,11 +8,10 @@ import (
 
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func TestKnownBugArchiveNamesNoContinuationAfterTheLastOpOfAHistory(t *testing.T) {
+func TestArchiveNamesTheContinuationAfterTheLastOpOfAHistory(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()
 	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(store))
@@ -42,10 +40,8 @@ func TestKnownBugArchiveNamesNoContinuationAfterTheLastOpOfAHistory(t *testing.T
 			lastOp = max(lastOp, int(file.LastOp))
 		}
 	}
-	var violation error
 	output := readFrom(fmt.Sprintf("%s-%d-0", firstOffset[:8], lastOp+1))
-	if !strings.Contains(output, "continues with") {
-		violation = errors.New(output)
-	}
-	knownbug.ExpectFailure(t, violation)
+	nextOffset := requireSubmatch(t, output, `the log continues with --from (\S+)`)
+	requireText(t, d.runCommand(0, "tail", "--archive", store, "--from", nextOffset, "--expect-through", lastOffset),
+		lastOffset)
 }
