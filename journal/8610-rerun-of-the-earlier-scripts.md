@@ -11,4 +11,4 @@ A model ran the 305 scripts that show the bugs of 0.5 and of earlier releases at
 | 6 | Show a known issue of the README |
 | 2 | Failed once in their setup for an unknown reason, and passed twice. In one, `bootstrap` waited for 120 s; about 1,900 further bootstraps did not. |
 
-Seen on the way, and not fixed: after the loss of a replica during the bootstrap, `status` advises a `recover` that refuses. After a failed S3 read, `verify` prints a line about `--expect-through` before the cause.
+Two misleading messages were seen on the way: [9202](9202-two-misleading-messages.md).

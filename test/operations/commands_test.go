@@ -86,6 +86,20 @@ func TestVerifyContinuesAfterAnInvalidPath(t *testing.T) {
 	requireText(t, output, "second.packlog")
 }
 
+func TestVerifyChecksNoEndWithoutAnUnreadablePath(t *testing.T) {
+	t.Parallel()
+	d := &deployment{t: t, directory: t.TempDir()}
+	backupPath, err := filepath.Abs("../formats/testdata/v5/backup.packlog")
+	require.NoError(t, err)
+	for _, paths := range [][]string{{"unmounted"}, {backupPath, "unmounted"}} {
+		output := d.runCommand(1, append([]string{"verify", "--expect-through=2100-01-01T00:00:00Z"}, paths...)...)
+		requireText(t, output, "unmounted")
+		if strings.Contains(output, "--expect-through") || strings.Contains(output, "CORRUPT") {
+			t.Errorf("verify %v reports more than the unreadable path:\n%s", paths, output)
+		}
+	}
+}
+
 func TestBenchDeletesItsDataWhenItsTerminalOrPipeCloses(t *testing.T) {
 	t.Parallel()
 	for name, interrupt := range map[string]func(process *os.Process, output io.Closer) error{

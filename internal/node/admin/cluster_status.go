@@ -302,8 +302,13 @@ func (s *ClusterStatus) explainUnavailability() string {
 	case len(failed) > 0:
 		return fmt.Sprintf("%s Repair or free the disk of %s.", summary, strings.Join(failed, ", "))
 	case len(unverified) > 0 && len(unreachable) > 0:
-		return fmt.Sprintf("%s %s cannot be verified without %s: start it. If that is impossible, see 'packlog "+
-			"recover --help'.", summary, strings.Join(unverified, ", "), strings.Join(unreachable, ", "))
+		advice := "If that is impossible, see 'packlog recover --help'."
+		hasLog := func(report NodeReport) bool { return report.Status != nil && report.Status.Replica.HeadOp > 0 }
+		if !slices.ContainsFunc(s.Replicas, hasLog) {
+			advice = "No running replica has a log to continue without it."
+		}
+		return fmt.Sprintf("%s %s cannot be verified without %s: start it. %s", summary,
+			strings.Join(unverified, ", "), strings.Join(unreachable, ", "), advice)
 	case len(unverified) > 0:
 		return fmt.Sprintf("%s Unverified: %s. The reasons follow. If replies are missing, check that the replicas "+
 			"reach each other's peer_address.", summary, strings.Join(unverified, ", "))

@@ -44,6 +44,15 @@ func TestEvaluationOfFourReplicas(t *testing.T) {
 			HealthDegraded, "replica-3 is in view 3, not 4"},
 		"blocked recovery": {func(nodes []*NodeStatus) { nodes[3], nodes[2].Replica.IsVerified = nil, false },
 			HealthUnavailable, "replica-2 cannot be verified without replica-3"},
+		"blocked recovery with a log": {func(nodes []*NodeStatus) {
+			nodes[3], nodes[2].Replica.IsVerified, nodes[1].Replica.HeadOp = nil, false, 1
+		}, HealthUnavailable, "see 'packlog recover --help'"},
+		"blocked recovery without a log": {func(nodes []*NodeStatus) {
+			nodes[3], nodes[2].Replica.IsVerified = nil, false
+			for _, node := range nodes[:3] {
+				node.Replica.HeadOp = 0
+			}
+		}, HealthUnavailable, "start it. No running replica has a log"},
 		"full disks": {func(nodes []*NodeStatus) {
 			nodes[1].Replica.StorageError, nodes[2].Replica.StorageError = "full", "full"
 		},

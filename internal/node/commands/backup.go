@@ -244,7 +244,10 @@ The exit status is 0 if all is intact, 2 if something is corrupt or missing, and
 				reports = append(reports, report)
 			}
 			options.Applications = p.Applications
-			continuityErr := backup.CheckContinuity(command.Context(), reports, options)
+			var continuityErr error
+			if len(failures) == 0 { // An unreadable path may have the expected end.
+				continuityErr = backup.CheckContinuity(command.Context(), reports, options)
+			}
 			for _, report := range reports {
 				verdict := "intact"
 				if len(report.Problems) > 0 {
