@@ -8,7 +8,7 @@ cluster, and so did the repetition.
 **Cause.** Nothing withdrew a pending fork. Replicas with the parent history do not refute it, since they may have lost the fork and been refilled.
 
 **Fix.** The record has the incarnation of the initiator. If that incarnation still has the history that serves, it has never entered the fork, and a
-repetition removes the entry. A request that arrives later is refused while the parent serves. Otherwise the error of a promotion names the way out.
+repetition removes the entry. A request that arrives later is refused ([9002](9002-withdrawn-fork-began-late.md)). Otherwise the error of a promotion names the way out.
 
 **Test.** `TestRepetitionWithdrawsAForkThatItsInitiatorHasNeverEntered`.
 

@@ -46,6 +46,8 @@ type Status struct {
 	LatestHistoryID wire.HistoryID `json:"latest_history_id,omitzero"`
 	// Incarnation differs after each restart of the replica.
 	Incarnation uint64 `json:"incarnation,omitzero,string"`
+	// ForkToken is vsr.Replica.GetForkToken.
+	ForkToken uint64 `json:"fork_token,omitzero,string"`
 	// HasServedFork says that HistoryID is a fork, and that the log has an op of it.
 	HasServedFork bool `json:"has_served_fork,omitzero"`
 	// HistoryID is zero until the data directory has joined a history. NeedsBootstrap says that the
@@ -204,6 +206,7 @@ func (r *Replica) GetStatus() Status {
 	status.MayHaveLostRequests, status.HeadView = fork.MayLoseRequests, r.protocol.GetHead().View
 	status.LastHistoryID, status.SuccessorID = r.LastHistoryID, r.protocol.GetSuccessorID()
 	status.HistoryID, status.NeedsBootstrap = r.protocol.GetHistoryID(), r.protocol.NeedsBootstrap()
+	status.ForkToken = r.protocol.GetForkToken()
 	status.LatestHistoryID = r.protocol.FindLatestHistory(wire.HistoryID{})
 	status.HasServedFork = !status.HistoryID.IsZero() && r.protocol.GetServedFork() == status.HistoryID
 	status.WaitingReason = cmp.Or(r.transfer.describeUncomparedLog(), r.protocol.DescribeLogWait(),

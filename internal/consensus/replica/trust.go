@@ -29,6 +29,9 @@ func (r *Replica) PrepareFork(parentID wire.HistoryID, selectedHead wire.Positio
 	return nil
 }
 
+// FenceForkRequests is vsr.Replica.FenceForkRequests.
+func (r *Replica) FenceForkRequests() { r.protocol.FenceForkRequests() }
+
 // IntersectsEveryMajority reports whether every majority of the voters of initiator includes a replica that has
 // answered with its history and a complete disk. statuses is indexed by member ID. The initiator cannot decide that
 // alone, because the last message that it has from a peer may be outdated, or that of a dead process.

@@ -34,12 +34,14 @@ type ForkOptions struct {
 	// ID is that of the fork, which the caller has recorded and passes to no other call. If it is zero, the replica
 	// draws one.
 	ID wire.HistoryID
+	// Token is a result of GetForkToken, or 0 if the call cannot be delayed.
+	Token uint64
 }
 
 // ForceQuorum begins a history with the log of this replica. After an error nothing has changed.
 func (r *Replica) ForceQuorum(options ForkOptions) error {
 	voters, err := r.selectForkVoters(options.PromotedIDs)
-	if err != nil {
+	if err = cmp.Or(r.checkForkToken(options.Token), err); err != nil {
 		return err
 	}
 	membership := r.getForkMembership(voters)

@@ -172,3 +172,26 @@ func TestSelectedLogOfTheParentDoesNotBindAnEmptyDiskThatJoinsTheFork(t *testing
 		t.Fatalf("the selected log ends at %+v, expected %+v", selected, expected)
 	}
 }
+
+func TestForceQuorumRefusesADelayedRequest(t *testing.T) {
+	for name, delayRequest := range map[string]func(*testCluster, *testNode){
+		"fence": func(_ *testCluster, node *testNode) { node.FenceForkRequests() },
+		"pause": func(c *testCluster, _ *testNode) { c.now += suspensionTicks * TickInterval },
+		"restart": func(c *testCluster, node *testNode) {
+			node.start()
+			c.advance(2 * GetDefaultLimits().RepairTicks)
+			node.PrepareFork(node.GetHistoryID(), node.GetHead().GetPosition(), false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, last := newClusterWithOneLatestLog(t)
+			node := c.nodes[1]
+			node.PrepareFork(node.GetHistoryID(), last.GetPosition(), false)
+			delayed := ForkOptions{Token: node.GetForkToken()}
+			delayRequest(c, node)
+			require.ErrorText(t, node.ForceQuorum(delayed), "the request for a fork has expired")
+			node.PrepareFork(node.GetHistoryID(), last.GetPosition(), false)
+			require.NoError(t, node.ForceQuorum(ForkOptions{Token: node.GetForkToken()}))
+		})
+	}
+}

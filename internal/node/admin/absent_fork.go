@@ -1,10 +1,14 @@
 package admin
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"slices"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
+	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
@@ -13,6 +17,9 @@ import (
 
 // maxAbandonedIDCount limits RecoveryRecord.AbandonedIDs and RecoveryRecord.KnownIDs to the latest ones.
 const maxAbandonedIDCount = 64
+
+// fenceTimeout bounds the call of one initiator in fencePendingForks.
+const fenceTimeout = 3 * time.Second
 
 // PendingFork is a forced quorum that a recovery has requested, and has seen neither refused nor serving.
 type PendingFork struct {
@@ -92,9 +99,25 @@ func (record *RecoveryRecord) hasPendingSuccessor(id wire.HistoryID) bool {
 	return slices.ContainsFunc(record.PendingForks, func(fork PendingFork) bool { return fork.ID.IsSuccessorOf(id) })
 }
 
-// withdrawUnbegunForks removes the pending forks of the serving history whose initiator still has that history in the
-// same incarnation. No incarnation leaves a fork for its parent, and a refilled disk has another one.
-func (r *Recovery) withdrawUnbegunForks() {
+// fencePendingForks returns the initiators that now refuse the requests of record, which may still be in transit. It
+// precedes the survey, so that a fork which their statuses lack never begins.
+func (c *Client) fencePendingForks(ctx context.Context, record *RecoveryRecord) (fencedIndexes []int) {
+	for index := range c.cluster.IterateReplicas {
+		if !slices.ContainsFunc(record.PendingForks, func(f PendingFork) bool { return f.InitiatorIndex == index }) {
+			continue
+		}
+		callCtx, cancel := context.WithTimeout(ctx, fenceTimeout)
+		if c.Call(callCtx, config.NewReplicaID(index), http.MethodPost, fenceForksPath, nil) == nil {
+			fencedIndexes = append(fencedIndexes, index)
+		}
+		cancel()
+	}
+	return fencedIndexes
+}
+
+// withdrawUnbegunForks removes the pending forks of the serving history whose initiator is fenced, and still has that
+// history in the same incarnation. No incarnation leaves a fork for its parent, and a refilled disk has another one.
+func (r *Recovery) withdrawUnbegunForks(fencedIndexes []int) {
 	primary, record := r.survey.getPrimaryStatus(), &r.options.Record
 	if primary == nil {
 		return
@@ -102,7 +125,8 @@ func (r *Recovery) withdrawUnbegunForks() {
 	forks := slices.DeleteFunc(slices.Clone(record.PendingForks), func(fork PendingFork) bool {
 		for id, status := range r.survey.iterateReplicaStatuses {
 			if id.Index == fork.InitiatorIndex && status.Incarnation == fork.InitiatorIncarnation {
-				return status.Incarnation != 0 && status.HistoryID == primary.HistoryID &&
+				return status.Incarnation != 0 && slices.Contains(fencedIndexes, id.Index) &&
+					status.HistoryID == primary.HistoryID &&
 					!status.LatestHistoryID.IsSuccessorOf(primary.HistoryID) && // Its disk may be storing the fork.
 					fork.LatestID == primary.HistoryID && !r.mayHaveServedSuccessor(fork.Voters, primary.HistoryID)
 			}

@@ -16,6 +16,7 @@ import (
 const (
 	prepareForkPath = "/v1/prepare-fork"
 	forceQuorumPath = "/v1/force-quorum"
+	fenceForksPath  = "/v1/fence-fork-requests"
 	// parentParameter names the history that the fork ends.
 	parentParameter = "parent"
 
@@ -31,6 +32,7 @@ const (
 	latestParameter    = "latest"
 	knownParameter     = "known"
 	forkIDParameter    = "id"
+	forkTokenParameter = "fork_token"
 )
 
 type forceQuorumResponse struct {
@@ -78,6 +80,10 @@ func (h *Handler) serveForceQuorum(writer http.ResponseWriter, request *http.Req
 	if query.Has(forkIDParameter) {
 		err = cmp.Or(err, options.ID.UnmarshalText([]byte(query.Get(forkIDParameter))))
 	}
+	if query.Has(forkTokenParameter) {
+		token, parseErr := strconv.ParseUint(query.Get(forkTokenParameter), 10, 64)
+		options.Token, err = token, cmp.Or(err, parseErr)
+	}
 	options.KnownIDs = make([]wire.HistoryID, len(query[knownParameter]))
 	for index, text := range query[knownParameter] {
 		err = cmp.Or(err, options.KnownIDs[index].UnmarshalText([]byte(text)))
@@ -107,6 +113,7 @@ func (c *Client) callForceQuorum(
 		noOldDiskParameter: {strconv.FormatBool(options.ExcludesOldDisks)},
 		latestParameter:    {options.LatestID.String()},
 		forkIDParameter:    {options.ID.String()},
+		forkTokenParameter: {strconv.FormatUint(options.Token, 10)},
 	}
 	for _, id := range options.KnownIDs {
 		query.Add(knownParameter, id.String())

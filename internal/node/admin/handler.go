@@ -42,6 +42,7 @@ type ReplicaControl interface {
 	TransferPrimary(ctx context.Context) error
 	ForceQuorum(parentID wire.HistoryID, options vsr.ForkOptions) error
 	PrepareFork(parentID wire.HistoryID, selectedHead wire.Position, suspendsVoting bool) error
+	FenceForkRequests() error
 	HandleServedFork(id wire.HistoryID) error
 	TrustState() error
 	CorrectTime() error
@@ -109,6 +110,7 @@ func NewHandler(options HandlerOptions) *Handler {
 		h.addOperation(transferPrimaryPath, replica.TransferPrimary)
 		h.AddRoute("POST "+forceQuorumPath, isAdmin, h.serveForceQuorum)
 		h.AddRoute("POST "+prepareForkPath, isAdmin, h.servePrepareFork)
+		h.addOperation(fenceForksPath, func(context.Context) error { return replica.FenceForkRequests() })
 		h.AddRoute("POST "+servedForkPath, isAdmin, h.serveServedFork)
 		h.addOperation(trustStatePath, func(context.Context) error { return replica.TrustState() })
 		h.addOperation(correctTimePath, func(context.Context) error { return replica.CorrectTime() })

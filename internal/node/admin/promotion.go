@@ -20,6 +20,7 @@ func (c *Client) PromoteRegion(ctx context.Context, region string, options Recov
 	if err := wire.CheckVoterCount(len(voters)); err != nil {
 		return nil, fmt.Errorf("the cluster file has %d replicas in region %q, so %w", len(voters), region, err)
 	}
+	fencedIndexes := c.fencePendingForks(ctx, &options.Record)
 	r := &Recovery{
 		client: c.restrictToRegion(region), options: options, promotedIDs: voters, listedVoters: c.getListedVoters(),
 		survey: c.surveyReplicas(ctx), cluster: c.cluster,
@@ -30,7 +31,7 @@ func (c *Client) PromoteRegion(ctx context.Context, region string, options Recov
 	if members := r.omitUnaddedReplicas(voters); wire.CheckVoterCount(len(members)) == nil {
 		r.promotedIDs = members
 	}
-	r.withdrawUnbegunForks()
+	r.withdrawUnbegunForks(fencedIndexes)
 	isComplete, err := r.selectHistoryToPromote()
 	if err != nil {
 		return nil, fmt.Errorf("refusing to promote the region: %w", r.completeRefusal(ctx, err))

@@ -178,7 +178,7 @@ func (r *Recovery) requestFork(ctx context.Context, initiator *NodeStatus, hasSe
 	parent, earlierForks := r.getParentStatus(), r.options.Record.PendingForks
 	options := vsr.ForkOptions{
 		PromotedIDs: r.promotedIDs, LatestID: r.findLatestKnownHistory(r.parentID),
-		AbandonsInheritedLog: r.options.AbandonsInheritedLog,
+		AbandonsInheritedLog: r.options.AbandonsInheritedLog, Token: initiator.Replica.ForkToken,
 		ExcludesOldDisks: r.options.ExcludesOldDisks && hasSeenEveryOp && !r.requiresFork &&
 			!r.DiffersFromListedVoters(parent) && r.findSilentRegion(parent) == nil,
 	}

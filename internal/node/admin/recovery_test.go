@@ -35,6 +35,8 @@ type recoveryFixture struct {
 	needsNoFork bool
 	// forkID is that parameter of the last forced quorum.
 	forkID wire.HistoryID
+	// refusesFence makes each call of fenceForksPath fail.
+	refusesFence bool
 }
 
 func newRecoveryFixture(t *testing.T, listedVoters, stoppedIndexes []int) *recoveryFixture {
@@ -73,6 +75,8 @@ func (f *recoveryFixture) serveRequest(index int, writer http.ResponseWriter, re
 	switch {
 	case status == nil:
 		new(StartupHandler).ServeHTTP(writer, request)
+	case request.URL.Path == fenceForksPath && f.refusesFence:
+		http.Error(writer, "the replica is stopped", http.StatusConflict)
 	case request.URL.Path == forceQuorumPath && f.refusesFork:
 		if f.beforeRefusal != nil {
 			f.beforeRefusal()

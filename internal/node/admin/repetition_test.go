@@ -102,6 +102,27 @@ func TestRepetitionKeepsAForkThatItsInitiatorHasYetToStore(t *testing.T) {
 	}
 }
 
+func TestRepetitionKeepsAForkWhoseRequestItCannotFence(t *testing.T) {
+	t.Parallel()
+	for refusesFence, expectedCount := range map[bool]int{false: 0, true: 1} {
+		f := newRefilledFixture(t, eastIndexes)
+		getStatus := f.getStatus
+		f.refusesFence, f.getStatus = refusesFence, func(index, probeCount int) *replica.Status {
+			status := getStatus(index, probeCount)
+			status.Incarnation = 1
+			return status
+		}
+		options := RecoveryOptions{Record: RecoveryRecord{PendingForks: []PendingFork{{
+			ID: westHistoryID, LatestID: recoveryHistoryID, InitiatorIndex: 3, InitiatorIncarnation: 1,
+			Voters: westIndexes,
+		}}}}
+		require.ErrorText(t, f.runRecovery(t, "west", &options), "refusing to promote")
+		if forks := options.Record.PendingForks; len(forks) != expectedCount {
+			t.Errorf("the pending forks are %+v, expected %d", forks, expectedCount)
+		}
+	}
+}
+
 func TestKnownBugUnbegunForkStaysPendingAfterARestartOfItsInitiator(t *testing.T) {
 	t.Parallel()
 	var violation error

@@ -18,12 +18,13 @@ const AnyReplica = -1
 // history of options.ReplicaIndex. It begins none while a majority serves or can resume by itself, unless the operator
 // gives up a fork that has replaced their history.
 func (c *Client) TrustDisk(ctx context.Context, options RecoveryOptions) (*Recovery, error) {
+	fencedIndexes := c.fencePendingForks(ctx, &options.Record)
 	r := &Recovery{
 		client: c, cluster: c.cluster, options: options, listedVoters: c.getListedVoters(),
 		survey: c.surveyReplicas(ctx),
 	}
 	r.nodes = r.survey.ClusterStatus
-	r.withdrawUnbegunForks()
+	r.withdrawUnbegunForks(fencedIndexes)
 	if err := r.selectHistoryToTrust(); err != nil {
 		return nil, fmt.Errorf("refusing to trust a disk: %w", r.completeRefusal(ctx, err))
 	}

@@ -234,6 +234,11 @@ func (n *ReplicaNode) PrepareFork(parentID wire.HistoryID, selectedHead wire.Pos
 	return cmp.Or(err, refusal)
 }
 
+// FenceForkRequests is replica.Replica.FenceForkRequests.
+func (n *ReplicaNode) FenceForkRequests() error {
+	return n.callCore((*replica.Replica).FenceForkRequests)
+}
+
 // HandleServedFork is replica.Replica.HandleServedFork.
 func (n *ReplicaNode) HandleServedFork(id wire.HistoryID) error {
 	return n.callCore(func(core *replica.Replica) { core.HandleServedFork(id) })
