@@ -372,6 +372,7 @@ func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 		}
 		isFinal = isFinal && len(failures) == len(s.config.AdminAddresses) || isLost
 		if isFinal || time.Since(lastServedTime) > s.config.Timeout {
+			s.monitor.finalPosition.Store(new(s.nextOffset))
 			err := cmp.Or(errors.Join(append(failures, s.monitor.getFailure())...), errReplicaStalled)
 			if s.nextOffset.IsInSnapshot() {
 				return fmt.Errorf("%w: %s", ErrSnapshotInterrupted, err.Error())

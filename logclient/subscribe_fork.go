@@ -1,11 +1,39 @@
 package logclient
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
+
+// forkError says that the history forkID has abandoned the ops of replaced after its LastOp.
+type forkError struct {
+	monitor  *replicaMonitor
+	replaced changestream.EarlierHistory
+	forkID   wire.HistoryID
+}
+
+func (e *forkError) Unwrap() error { return ErrOffsetNotRetained }
+
+// Error names the offset to resume at, which never exceeds the position of the subscription. That may have advanced
+// since the poll that created e.
+func (e *forkError) Error() string {
+	cause := fmt.Sprintf("%s: a forced quorum has abandoned the offsets of history %s after op %d",
+		ErrOffsetNotRetained, e.replaced.ID, e.replaced.LastOp)
+	position := *cmp.Or(e.monitor.finalPosition.Load(), &e.monitor.from)
+	position.Cluster = [4]byte(e.forkID[:])
+	switch {
+	case position.Op == 0:
+		return cause + "; subscribe again"
+	case position.Op <= e.replaced.LastOp:
+		return fmt.Sprintf("%s; the unread changes start at offset %s", cause, position)
+	}
+	return fmt.Sprintf("%s; the changes after that op, which may differ, start at offset %s", cause,
+		Offset{Cluster: position.Cluster, Op: e.replaced.LastOp + 1})
+}
 
 // findFork returns the history of forks whose offsets have prefix.
 func findFork(forks []changestream.EarlierHistory, prefix [4]byte) (fork changestream.EarlierHistory, exists bool) {

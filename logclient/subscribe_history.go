@@ -47,9 +47,7 @@ func (m *replicaMonitor) checkHistory(status *changestream.Status) error {
 		if compared := m.comparison.Load(); compared != nil && compared.ownID == ownID && compared.forkID == historyID {
 			fork.LastOp = compared.lastEqualOp
 		}
-		return fmt.Errorf("%w: a forced quorum has abandoned the offsets of history %s after op %d; the changes "+
-			"after that op, which may differ, start at offset %s", ErrOffsetNotRetained, fork.ID, fork.LastOp,
-			Offset{Cluster: [4]byte(historyID[:]), Op: fork.LastOp + 1})
+		return &forkError{monitor: m, replaced: fork, forkID: historyID}
 	case !ownID.IsZero():
 		return fmt.Errorf("%w: the replica has history %s, not %s", ErrOffsetNotRetained, historyID, ownID)
 	// Only the state names the restored histories. Ticketing, whose Application is empty, has none.

@@ -85,7 +85,7 @@ func (s *Subscription[C]) followComparedFork(ctx context.Context) (hasMoved bool
 	isEqual := equalEnd.Op > s.nextOffset.Op || equalEnd.Op == s.nextOffset.Op && equalEnd.Index >= s.nextOffset.Index
 	if !isEqual || s.config.StopsAtEnd { // The fork may lack the end.
 		_ = m.pollReplicas(ctx) // It renews the errors of getFailure.
-		// A later fork may have begun meanwhile, whose error would name an offset beyond nextOffset.
+		// A later fork may have begun meanwhile.
 		return s.followFork()
 	}
 	m.mutex.Lock()

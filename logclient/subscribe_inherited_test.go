@@ -36,6 +36,14 @@ func encodeBranch(firstOp, firstOwnOp uint64) []byte {
 // readAcrossFork reads the feed from firstOp up to end. It then replaces the history by a fork after forkCommonOp,
 // whose first stream is refused, and returns the next batches up to that of the op after feedOpCount.
 func readAcrossFork(t *testing.T, firstOp uint64, end Offset, firstOwnOp uint64) ([]ChangeBatch[Change], error) {
+	config := SubscribeConfig{From: Offset{Cluster: [4]byte(feedHistoryID[:]), Op: firstOp}}
+	return subscribeAcrossFork(t, config, end, firstOwnOp)
+}
+
+// subscribeAcrossFork is readAcrossFork for a subscription with config.
+func subscribeAcrossFork(
+	t *testing.T, config SubscribeConfig, end Offset, firstOwnOp uint64,
+) ([]ChangeBatch[Change], error) {
 	parent := mockReplica{
 		status: changestream.Status{ClusterID: feedClusterID, HistoryID: &feedHistoryID, ReplicaCount: 1, Op: 9},
 		serveStream: func(writer http.ResponseWriter, firstOp uint64) {
@@ -74,10 +82,8 @@ func readAcrossFork(t *testing.T, firstOp uint64, end Offset, firstOwnOp uint64)
 	defer server.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	subscription, err := Subscribe(ctx, SubscribeConfig{
-		AdminAddresses: []string{server.Listener.Addr().String()},
-		From:           Offset{Cluster: [4]byte(feedHistoryID[:]), Op: firstOp},
-	})
+	config.AdminAddresses = []string{server.Listener.Addr().String()}
+	subscription, err := Subscribe(ctx, config)
 	require.NoError(t, err)
 	defer subscription.Close()
 	var batch ChangeBatch[Change]
@@ -130,6 +136,15 @@ func TestErrorAfterAForkNamesTheFirstOpThatMayDiffer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestErrorOfAReadWhoseEndIsLostNamesItsPosition(t *testing.T) {
+	t.Parallel()
+	config := SubscribeConfig{From: Offset{Cluster: [4]byte(feedHistoryID[:]), Op: 1}, StopsAtEnd: true}
+	_, err := subscribeAcrossFork(t, config, Offset{Op: forkCommonOp}, math.MaxUint64)
+	require.ErrorIs(t, err, ErrOffsetNotRetained, "")
+	expected := Offset{Cluster: [4]byte(inheritingForkID[:]), Op: forkCommonOp}
+	require.ErrorText(t, err, "start at offset "+expected.String())
 }
 
 func TestKnownBugSubscriptionAfterTheFirstInheritedOpFailsAtAFork(t *testing.T) {

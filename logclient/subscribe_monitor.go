@@ -83,6 +83,8 @@ type replicaMonitor struct {
 	// clusterID is constant after the first successful poll, which also sets historyID. followFork changes that.
 	clusterID wire.ClusterID
 	historyID atomic.Pointer[wire.HistoryID]
+	// finalPosition is the offset of the first undelivered change of a subscription that has failed.
+	finalPosition atomic.Pointer[Offset]
 	forks     atomic.Pointer[[]changestream.EarlierHistory]
 	// comparison is the last result of followComparedFork, or nil.
 	comparison atomic.Pointer[forkComparison]

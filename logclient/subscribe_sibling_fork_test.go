@@ -37,7 +37,7 @@ func TestRunningSubscriptionLeavesASiblingForkAtTheCommonOp(t *testing.T) {
 
 // The offset that the error names must be one that the present history accepts.
 func TestErrorOfASiblingForkNamesAValidOffset(t *testing.T) {
-	monitor := &replicaMonitor{}
+	monitor := &replicaMonitor{from: Offset{Cluster: [4]byte(lostForkID[:]), Op: 15}}
 	monitor.historyID.Store(&lostForkID)
 	monitor.forks.Store(&[]changestream.EarlierHistory{{ID: siblingRootID, LastOp: 10}})
 	require.ErrorText(t, monitor.checkHistory(&presentStatus), expectedResumption)
