@@ -6,7 +6,7 @@
 A consumer that resumed there skipped 131,582 of 150,966 retained events.
 
 **Cause.** The error always named the first op after the fork, on the assumption that a subscription before that op follows the fork. One with `StopsAtEnd` does not.
-[8611](8611-subscription-skipped-after-two-forks.md) had removed only one other way to that error.
+[8611](8611-subscription-skipped-after-two-forks.md) had removed only one other way to that error. A third, found by the same test, was a second fork without a primary at the end of the comparison.
 
 **Fix.** `forkError` names the earlier of that op and the position of the subscription, and no offset if there is no position yet.
 
