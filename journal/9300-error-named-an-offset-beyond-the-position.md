@@ -9,5 +9,6 @@ A consumer that resumed there skipped 131,582 of 150,966 retained events.
 [8611](8611-subscription-skipped-after-two-forks.md) had removed only one other way to that error. A third, found by the same test, was a second fork without a primary at the end of the comparison.
 
 **Fix.** `forkError` names the earlier of that op and the position of the subscription, and no offset if there is no position yet.
+After a comparison the subscription starts a new round of attempts, instead of failing with the verdict from before it.
 
-**Test.** `TestErrorOfAReadWhoseEndIsLostNamesItsPosition`.
+**Tests.** `TestErrorOfAReadWhoseEndIsLostNamesItsPosition`, `TestSubscriptionWaitsForThePrimaryOfAForkThatBeginsDuringAComparison`.

@@ -364,7 +364,7 @@ func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 			isLost = !s.monitor.hasFork()
 		}
 		isLost = isLost || s.monitor.hasReplacedHistory()
-		if hasMoved := s.followFork() || s.followComparedFork(ctx); hasMoved {
+		if mustRetry := s.followFork() || s.followComparedFork(ctx); mustRetry {
 			lastServedTime, hasAdvanced = time.Now(), true
 		}
 		if hasAdvanced {

@@ -67,8 +67,9 @@ type forkComparison struct {
 }
 
 // followComparedFork moves the subscription to a fork that has every change that it has delivered, although followFork
-// cannot prove that. Otherwise the error of the subscription names the first op that may differ.
-func (s *Subscription[C]) followComparedFork(ctx context.Context) (hasMoved bool) {
+// cannot prove that. Otherwise the error of the subscription names the first op that may differ. It compares each
+// fork once.
+func (s *Subscription[C]) followComparedFork(ctx context.Context) (hasCompared bool) {
 	m := s.monitor
 	ownID, successor := m.getHistoryID(), m.getSuccessor()
 	if successor == nil {
@@ -85,8 +86,7 @@ func (s *Subscription[C]) followComparedFork(ctx context.Context) (hasMoved bool
 	isEqual := equalEnd.Op > s.nextOffset.Op || equalEnd.Op == s.nextOffset.Op && equalEnd.Index >= s.nextOffset.Index
 	if !isEqual || s.config.StopsAtEnd { // The fork may lack the end.
 		_ = m.pollReplicas(ctx) // It renews the errors of getFailure.
-		// A later fork may have begun meanwhile.
-		return s.followFork()
+		return true             // A later fork may have begun meanwhile.
 	}
 	m.mutex.Lock()
 	m.enterFork(successor)

@@ -159,6 +159,17 @@ func TestKnownBugSubscriptionAfterTheFirstInheritedOpFailsAtAFork(t *testing.T) 
 // The first fork is lost during the comparison, and the second has every op of the subscription.
 func TestSubscriptionFollowsAForkThatBeginsDuringAComparison(t *testing.T) {
 	t.Parallel()
+	followSecondFork(t, 0)
+}
+
+func TestSubscriptionWaitsForThePrimaryOfAForkThatBeginsDuringAComparison(t *testing.T) {
+	t.Parallel()
+	followSecondFork(t, 12*time.Second)
+}
+
+// followSecondFork lets the second fork recover for recoveryDuration. The comparison with the first one takes 10 s.
+func followSecondFork(t *testing.T, recoveryDuration time.Duration) {
+	var recoveryEnd atomic.Int64
 	end, laterID := Offset{Op: 5}, wire.NewForkHistoryID(8<<16, inheritingForkID, 0)
 	var stage atomic.Int32
 	statuses := make([]changestream.Status, 3)
@@ -169,11 +180,14 @@ func TestSubscriptionFollowsAForkThatBeginsDuringAComparison(t *testing.T) {
 	statuses[2].Forks = []changestream.EarlierHistory{{ID: feedHistoryID, LastOp: end.Op + 1}}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		index, historyID := stage.Load(), request.URL.Query().Get(changestream.HistoryParameter)
-		mockReplica{status: statuses[index], serveStream: func(writer http.ResponseWriter, firstOp uint64) {
+		status := statuses[index]
+		status.IsRecovering = time.Now().UnixNano() < recoveryEnd.Load()
+		mockReplica{status: status, serveStream: func(writer http.ResponseWriter, firstOp uint64) {
 			switch data := encodeFeed(firstOp, false); {
 			case index == 0:
 				_, _ = writer.Write(data[:max(len(data)-len(encodeFeed(end.Op, false)), 0)])
 			case historyID == inheritingForkID.String():
+				recoveryEnd.CompareAndSwap(0, time.Now().Add(recoveryDuration).UnixNano())
 				stage.Store(2)
 				serveBusy(writer, firstOp)
 			case historyID == laterID.String():

@@ -85,7 +85,7 @@ type replicaMonitor struct {
 	historyID atomic.Pointer[wire.HistoryID]
 	// finalPosition is the offset of the first undelivered change of a subscription that has failed.
 	finalPosition atomic.Pointer[Offset]
-	forks     atomic.Pointer[[]changestream.EarlierHistory]
+	forks         atomic.Pointer[[]changestream.EarlierHistory]
 	// comparison is the last result of followComparedFork, or nil.
 	comparison atomic.Pointer[forkComparison]
 	// lineage is that of historyID. It is nil until a replica has reported one.
