@@ -101,8 +101,11 @@ func importArchives(
 		for _, err := range result.CheckpointErrs {
 			lines = append(lines, fmt.Sprint("CORRUPT: ", err))
 		}
-		fmt.Fprintln(command.OutOrStdout(), strings.Join(lines, "\n  "))
 		isComplete = isComplete && len(lines) == 1
+		for _, pruned := range result.PrunedRanges {
+			lines = append(lines, fmt.Sprintf("%s are pruned", pruned))
+		}
+		fmt.Fprintln(command.OutOrStdout(), strings.Join(lines, "\n  "))
 	}
 	return isComplete, nil
 }

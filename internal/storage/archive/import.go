@@ -21,9 +21,10 @@ const importedFileSize = 8 << 20
 // ImportResult describes one history of an Import.
 type ImportResult struct {
 	HistoryID wire.HistoryID
-	// Ops reaches from the first op that was not pruned to the last. Gaps are those without an intact copy.
-	Ops  catalog.OpRange
-	Gaps []catalog.OpRange
+	// Ops reaches from the first op of any file to the last. PrunedRanges are those that a prune has deleted from every
+	// store, and Gaps the others without an intact copy.
+	Ops                catalog.OpRange
+	PrunedRanges, Gaps []catalog.OpRange
 	// ForkErr is set if the files hold two branches. Then nothing of the history is copied.
 	ForkErr error
 	// CheckpointErrs has an element for each checkpoint without an intact copy.
@@ -36,7 +37,11 @@ type ImportResult struct {
 // include target. It changes no other store, and may be interrupted and repeated.
 func (h *History) Import(ctx context.Context, target objectstore.Store) (*ImportResult, error) {
 	i := &importer{history: h, target: target}
-	i.HistoryID, i.Ops = h.ID, catalog.OpRange{FirstOp: h.GetKeptFiles()[0].FirstOp, LastOp: h.GetLastOp()}
+	i.HistoryID, i.Ops = h.ID, catalog.OpRange{FirstOp: h.Files[0].FirstOp, LastOp: h.GetLastOp()}
+	if keptOp := h.GetKeptFiles()[0].FirstOp; keptOp > i.Ops.FirstOp {
+		pruned := []catalog.OpRange{{FirstOp: i.Ops.FirstOp, LastOp: keptOp - 1}}
+		i.PrunedRanges = catalog.SubtractOpRanges(pruned, GetRanges(h.Files))
+	}
 	if i.ForkErr = h.FindFork(ctx, 1).Err; i.ForkErr != nil {
 		return &i.ImportResult, ctx.Err()
 	}
@@ -59,7 +64,7 @@ type importer struct {
 }
 
 func (i *importer) copyOps(ctx context.Context) error {
-	missing := []catalog.OpRange{i.Ops}
+	missing := catalog.SubtractOpRanges([]catalog.OpRange{i.Ops}, i.PrunedRanges)
 	existing := i.history.SelectStore(i.target.String()).Files
 	for index, file := range slices.Concat(existing, i.history.Files) {
 		if slices.Equal(catalog.SubtractOpRanges(missing, []catalog.OpRange{file.GetOps()}), missing) {

@@ -85,3 +85,25 @@ func TestMarkerOfAPrunedCopyExcusesNoCorruptFile(t *testing.T) {
 	err = logExtent{deriveLineage(histories[0]), &catalog.Catalog{}}.checkEventsAreIntact(t.Context(), histories)
 	require.ErrorText(t, err, "no intact copy")
 }
+
+func TestImportCopiesTheOpsBeforeThePruneOfTheTarget(t *testing.T) {
+	options, source := createPrunableArchive(t), t.TempDir()
+	target, first := filepath.Join(options.ArchiveDirectories[0], "replica-0"), listFiles(t, options)[0]
+	require.NoError(t, os.Link(getPath(first), filepath.Join(source, first.GetName())))
+	pruneArchive(t, options)
+	expectedRanges := []catalog.OpRange{{FirstOp: first.LastOp + 1, LastOp: listFiles(t, options)[0].FirstOp - 1}}
+	for _, expectedCount := range []int{1, 0} {
+		result := importArchive(t, target, source)
+		if result.ObjectCount != expectedCount || len(result.Gaps) > 0 || result.Ops.FirstOp != 1 ||
+			!slices.Equal(result.PrunedRanges, expectedRanges) {
+			t.Fatalf("the result is %+v, expected %d objects, no gap and the pruned %v", result, expectedCount,
+				expectedRanges)
+		}
+	}
+	if ops, err := readChangedOps(t, options, 1); uint64(len(ops)) != first.LastOp {
+		t.Errorf("the target has the ops %v and then error %v, expected %s", ops, err, first.GetOps())
+	}
+	if report, err := VerifyPath(target); err != nil || len(report.Problems) > 0 {
+		t.Fatalf("the report is %+v with error %v, expected no problem", report, err)
+	}
+}
