@@ -278,3 +278,19 @@ func TestChainStartsAfterAPruneWithinTheInheritedOps(t *testing.T) {
 		}
 	}
 }
+
+func TestChainOmitsAReplacedForkWithoutAnOp(t *testing.T) {
+	root := newRootLog()
+	abandoned, present := root.newFork(t, 1, 10, 10).selectOps(1, 10), root.newFork(t, 3, 20, 20)
+	for _, firstOp := range []int{1, 21} {
+		listing := listSyntheticLogs(t, root, abandoned, present.selectOps(firstOp, syntheticOpCount))
+		chain := FindHistoryChain(t.Context(), listing.GetHistories())
+		if len(chain) != 2 || chain[1].ID != present.id || chain[1].FirstOp != 21 {
+			t.Errorf("the chain is %+v, expected the root and history %s from op 21", chain, present.id)
+		}
+		points, err := FindRestorePoints(t.Context(), listing.GetHistory(root.id))
+		if err != nil || len(points) != 1 || points[0].History.ID != present.id {
+			t.Errorf("the points are %+v with error %v, expected only %s", points, err, present.id)
+		}
+	}
+}

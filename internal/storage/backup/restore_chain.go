@@ -85,12 +85,15 @@ func omitAbandonedForks(ctx context.Context, histories []*archive.History) []*ar
 				latest = other
 			}
 		}
-		if _, isAncestor := latest.ReadAncestry(ctx).FindFork(h.ID); isAncestor || latest == h ||
-			h.ID.GetForkNumber() == 0 {
+		ancestry := latest.ReadAncestry(ctx)
+		if _, isAncestor := ancestry.FindFork(h.ID); isAncestor || latest == h || h.ID.GetForkNumber() == 0 {
 			return false
 		}
-		point, _ := findForkPoint(ctx, latest, h)
-		return point.isLogged
+		point, isFound := findForkPoint(ctx, latest, h)
+		// A fork without an op has logged no lineage. That of latest would have it, unless it begins after h or is
+		// inherited from h.
+		isCovered := len(ancestry.Forks) > 0 && h.ID.IsSuccessorOf(ancestry.Forks[len(ancestry.Forks)-1].ID)
+		return point.isLogged || isCovered && (!isFound || point.CommonOp < ancestry.LoggedOp)
 	})
 }
 
