@@ -8,6 +8,9 @@
 
 **Fix.** Once a member has left one of the stores at that path for another, all their writers must answer. The first version missed the directories of an `archive_directory`.
 
-**Test.** `TestArchiveRemoveRefusesBesideASilentReplicaThatHasNotMoved`.
+A model-run test of the operator's tools passed it in two more ways. A prune deletes the entries that were left, so a cluster file that gives the silent member other stores now shows a move too.
+A member that the command's cluster file lacked was not asked, so such a file is refused.
+
+**Tests.** `TestArchiveRemoveRefusesBesideASilentReplicaThatHasNotMoved`, `TestArchiveRemoveRefusesBesideAnUnmovedReplicaAfterAPrune`, `TestArchiveRemoveRefusesAClusterFileThatLacksAMember`.
 
 **Cost.** Such a member must return or be removed first.

@@ -57,7 +57,8 @@ func (c *Client) CheckRemoval(
 	required := c.findProtectedRanges(ctx, committed, removal, query)
 	ids := c.getReplicaIDs(removal.ReplicaIndexes)
 	checkAnswers := func(answers []copyAnswer) error {
-		return cmp.Or(checkMovedReplicasAnswer(removal.Stores, ids, answers), checkRemainingCopies(required, answers))
+		return cmp.Or(checkMovedReplicasAnswer(c.cluster, removal.Stores, ids, answers),
+			checkRemainingCopies(required, answers))
 	}
 	answers := fetchCopyAnswers(ctx, ids, c.bindCopyQuery(query), func(answers []copyAnswer) bool {
 		return checkAnswers(answers) == nil
@@ -87,17 +88,21 @@ func (c *Client) findProtectedRanges(
 
 // checkMovedReplicasAnswer needs the answer of each of ids that has left one of removedStores for another store,
 // because only that replica may know that the other store is damaged. During such a move the other writers must answer
-// too, since they may still have the store.
-func checkMovedReplicasAnswer(removedStores []catalog.Store, ids []config.NodeID, answers []copyAnswer) error {
+// too, since they may still have the store. A prune deletes the entries that were left, so cluster shows a move too.
+func checkMovedReplicasAnswer(
+	cluster *config.Cluster, removedStores []catalog.Store, ids []config.NodeID, answers []copyAnswer,
+) error {
 	for _, store := range removedStores {
 		id := config.NewReplicaID(store.ReplicaIndex)
 		hasAnswered := func(answer copyAnswer) bool { return answer.node == id && answer.err == nil }
 		isLeft := func(other catalog.Store) bool {
 			return !other.IsCurrent() && slices.Contains(ids, config.NewReplicaID(other.ReplicaIndex))
 		}
+		urls := cluster.GetArchiveStores(store.ReplicaIndex)
+		isMoved := slices.ContainsFunc(removedStores, isLeft) || len(urls) > 0 && !slices.Contains(urls, store.URL)
 		switch {
 		case !slices.Contains(ids, id) || slices.ContainsFunc(answers, hasAnswered):
-		case store.IsCurrent() && slices.ContainsFunc(removedStores, isLeft):
+		case store.IsCurrent() && isMoved:
 			return fmt.Errorf("%s may still write the archive %s, and does not answer; restart it with the new store, "+
 				"or remove that member first", id, store.URL)
 		case !store.IsCurrent():

@@ -196,6 +196,9 @@ archive is removed.`,
 // again, which may be an empty one, for the start of the archive.
 func (s *catalogSession) removeStores(ctx context.Context, removal admin.Removal) error {
 	_, membership, err := s.client.WaitForMembership(ctx)
+	if err == nil {
+		err = checkClusterHasMembers(s.client.GetCluster(), slices.Concat(membership.Voters, membership.Learners))
+	}
 	if err != nil {
 		return err
 	}

@@ -43,9 +43,13 @@ func (e *memberEditor) omitRole(indexes []int, role config.MemberRole) []int {
 }
 
 func (e *memberEditor) checkFileListsMembers() error {
-	for _, index := range slices.Concat(e.membership.Voters, e.membership.Learners) {
-		if _, err := e.cluster.GetNode(config.NewReplicaID(index)); err != nil {
-			return fmt.Errorf("%s lacks the member replica-%d; use the latest cluster file", e.cluster.GetPath(), index)
+	return checkClusterHasMembers(e.cluster, slices.Concat(e.membership.Voters, e.membership.Learners))
+}
+
+func checkClusterHasMembers(cluster *config.Cluster, replicaIndexes []int) error {
+	for _, index := range replicaIndexes {
+		if _, err := cluster.GetNode(config.NewReplicaID(index)); err != nil {
+			return fmt.Errorf("%s lacks the member replica-%d; use the latest cluster file", cluster.GetPath(), index)
 		}
 	}
 	return nil
