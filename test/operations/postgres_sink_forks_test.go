@@ -70,3 +70,23 @@ func TestSinkThatHasAcceptedAnAbandonedForkCopiesEveryChangeOfTheNextOne(t *test
 	d.requireSoldShows("packlog", 1, 2, 4)
 	d.compareChanges()
 }
+
+func TestSinkKeepsTheChangesThatBothSiblingForksHaveInherited(t *testing.T) {
+	t.Parallel()
+	d := promoteBothRegions(t, func(d sinkDeployment, sink *exec.Cmd) {
+		d.sellShow(3)
+		require.ErrorText(t, sink.Wait(), fmt.Sprint("exit status ", exitCodeNewHistory))
+		d.acceptHistory("2")
+		// The tables are as if west had inherited the op of show 1 without its commit.
+		d.queryTexts("UPDATE packlog.changes SET history = (SELECT left(next_offset, 8) FROM packlog.sink)")
+	})
+	output := d.runSinkOnce(exitCodeNewHistory)
+	d.requireRows("SELECT DISTINCT show::text FROM packlog.lost_changes WHERE state = 'sold'", "3")
+	output += d.runSinkOnce(0, findAcceptFlag(output)...)
+	if strings.Contains(output, "snapshot") || strings.Contains(output, "does not descend") {
+		t.Errorf("the sink treats the sibling fork as another cluster:\n%s", output)
+	}
+	d.requireSoldShows("packlog", 1, 2, 4)
+	d.compareChanges()
+	d.compareTickets()
+}

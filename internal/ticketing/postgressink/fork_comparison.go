@@ -23,8 +23,8 @@ import (
 // A fork also inherits ops after its EarlierHistory.LastOp, of whose commit it does not know. The sink compares the
 // rows of those ops with the changes of the fork.
 
-// detailsColumnIndex is the index of details in columnNames.
-const detailsColumnIndex = 7
+// These are indexes in columnNames.
+const historyColumnIndex, detailsColumnIndex = 2, 7
 
 // extendKeptOps returns history with the LastOp up to which it has the changes that are stored from the history of the
 // sink's offset. It changes no table. An op that the cluster no longer retains counts as different, as does a row
@@ -32,12 +32,20 @@ const detailsColumnIndex = 7
 func (s *sink) extendKeptOps(ctx context.Context, history logclient.History) (logclient.History, error) {
 	end := s.position.nextOffset
 	earlier, isRelated := findEarlierHistory(history, end)
-	if !isRelated || isInherited(history, end) || !wire.HistoryID(history.ID).IsRelatedFork(earlier.ID) ||
-		s.position.needsSnapshot {
+	isSibling := s.position.isInSiblingFork(history)
+	isAncestor := isRelated && wire.HistoryID(history.ID).IsRelatedFork(earlier.ID)
+	if !isAncestor && !isSibling || isInherited(history, end) || s.position.needsSnapshot {
 		return history, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
+	if isSibling {
+		commonOp, err := s.findCommonOp(ctx, history)
+		if err != nil {
+			return history, fmt.Errorf("find the ops that both forks have inherited: %w", err)
+		}
+		earlier = logclient.EarlierHistory{ID: s.position.historyID, LastOp: commonOp}
+	}
 	config := s.Feed
 	config.From = client.Offset{Cluster: [4]byte(history.ID[:]), Op: max(earlier.LastOp, s.position.snapshotOp) + 1}
 	config.StopsAtEnd, config.ConsumerName = true, ""
@@ -57,8 +65,14 @@ func (s *sink) extendKeptOps(ctx context.Context, history logclient.History) (lo
 		return history, nil // The fork may not even have the op of the snapshot.
 	}
 	history.Earlier = slices.Clone(history.Earlier)
-	history.Earlier[slices.Index(history.Earlier, earlier)] = logclient.EarlierHistory{
-		ID: earlier.ID, LastOp: nextOp - 1, NextOp: nextOp,
+	if isSibling {
+		history.Earlier = append(history.Earlier, earlier)
+	}
+	for index, other := range history.Earlier { // The equal rows may also have the prefixes of its ancestors.
+		if other == earlier || isSibling && other.LastOp >= earlier.LastOp && other.LastOp < nextOp &&
+			wire.HistoryID(history.ID).IsRelatedFork(other.ID) {
+			history.Earlier[index].LastOp, history.Earlier[index].NextOp = nextOp-1, nextOp
+		}
 	}
 	return history, nil
 }
@@ -91,7 +105,6 @@ func findEqualEnd(
 			if !isBeforeEnd(change.Offset) {
 				break
 			}
-			change.Offset.Cluster = end.Cluster
 			if !hasRow || !isRowEqual(encoder.appendRow(nil, &change), rows.Values()) {
 				return limitToNextRow(change.Offset.Op), hasEqualRow, nil
 			}
@@ -102,14 +115,14 @@ func findEqualEnd(
 	return limitToNextRow(end.Op + uint64(min(end.Index, 1))), hasEqualRow, nil
 }
 
-// isRowEqual compares a result of rowEncoder.appendRow with the binary values of columnNames.
+// isRowEqual compares a result of rowEncoder.appendRow with the binary values of columnNames, except for history.
 func isRowEqual(row []byte, storedValues [][]byte) bool {
 	row = row[2:]
 	for index, stored := range storedValues {
 		size := int32(binary.BigEndian.Uint32(row)) // It is -1 for NULL.
 		value := row[4 : 4+max(size, 0)]
 		row = row[4+len(value):]
-		if size < 0 != (stored == nil) ||
+		if size < 0 != (stored == nil) || index != historyColumnIndex &&
 			!bytes.Equal(value, stored) && (index != detailsColumnIndex || !areDetailsEqual(value, stored)) {
 			return false
 		}

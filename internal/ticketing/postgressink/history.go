@@ -19,7 +19,7 @@ type HistoryError struct {
 	// History is the value of Config.AcceptedHistory with which the sink continues.
 	History    string
 	nextOffset client.Offset
-	// isRelated says that the new history descends from that of nextOffset.
+	// isRelated says that the new history descends from that of nextOffset, or is its sibling.
 	isRelated, losesSnapshot bool
 	lostCount, lostSaleCount int64
 	firstLostOp, lastLostOp  uint64
@@ -107,9 +107,17 @@ func findEarliestSnapshotOp(history logclient.History, stored position) (op uint
 	if stored.needsSnapshot && next.Op > 0 {
 		op = next.Op - 1 + uint64(min(next.Index, 1))
 	}
+	if restoreOp := findLastRestoreOp(history); restoreOp >= next.Op {
+		return restoreOp
+	}
+	return op
+}
+
+// findLastRestoreOp returns the op that the last restore has added, or 0.
+func findLastRestoreOp(history logclient.History) (op uint64) {
 	for _, earlier := range history.Earlier {
-		if restoreOp := earlier.NextOp - 1; restoreOp > earlier.LastOp && restoreOp >= next.Op {
-			op = max(op, restoreOp)
+		if earlier.NextOp > earlier.LastOp+1 {
+			op = max(op, earlier.LastOp+1)
 		}
 	}
 	return op
@@ -157,12 +165,18 @@ func findLastSkippedOp(history logclient.History, offset client.Offset) (lastOp 
 	return lastOp
 }
 
-// fillKeptHistories fills the view lost_changes for history. It locks the table sink until the end of the transaction.
-func (d *database) fillKeptHistories(ctx context.Context, history logclient.History) error {
-	names, lastOps := []string{formatHistory(history.ID)}, []int64{math.MaxInt64}
+// listLastOps returns the prefixes of history and of its ancestors, and the last op that it has of each.
+func listLastOps(history logclient.History) (names []string, lastOps []int64) {
+	names, lastOps = []string{formatHistory(history.ID)}, []int64{math.MaxInt64}
 	for _, earlier := range history.Earlier {
 		names, lastOps = append(names, formatHistory(earlier.ID)), append(lastOps, int64(earlier.LastOp))
 	}
+	return names, lastOps
+}
+
+// fillKeptHistories fills the view lost_changes for history. It locks the table sink until the end of the transaction.
+func (d *database) fillKeptHistories(ctx context.Context, history logclient.History) error {
+	names, lastOps := listLastOps(history)
 	stored, _, err := d.readPosition(ctx)
 	if err != nil {
 		return err
@@ -191,7 +205,8 @@ func (d *database) fillKeptHistories(ctx context.Context, history logclient.Hist
 func (d *database) describeLoss(ctx context.Context, history, kept logclient.History) (*HistoryError, error) {
 	_, isRelated := findEarlierHistory(history, d.position.nextOffset)
 	loss := &HistoryError{
-		History: formatHistory(history.ID), nextOffset: d.position.nextOffset, isRelated: isRelated,
+		History: formatHistory(history.ID), nextOffset: d.position.nextOffset,
+		isRelated:     isRelated || d.position.isInSiblingFork(history),
 		losesSnapshot: d.position.mayLoseSnapshot(history),
 		lastSkippedOp: findLastSkippedOp(kept, d.position.nextOffset),
 		query:         d.expandSchema("SELECT * FROM $schema.lost_changes ORDER BY op, change_index"),
@@ -223,6 +238,9 @@ func (d *database) acceptHistory(ctx context.Context, history, kept logclient.Hi
 		if err == nil && !isRelated {
 			err = d.connection.QueryRow(ctx,
 				d.expandSchema("SELECT coalesce(max(op), 0) + 1 FROM $schema.changes")).Scan(&earlier.NextOp)
+		}
+		if err == nil && next.isInSiblingFork(history) {
+			err = d.relabelSiblingChanges(ctx, history)
 		}
 		if err != nil {
 			return err
