@@ -30,7 +30,7 @@ type sumMachine struct {
 	limit   int64 `statestore:",derived"`
 	// stateError and resultError are written to padding and to each result. They are 0 in a correct replica.
 	stateError, resultError uint8 `statestore:",derived"`
-	rulesVersion            uint8 `statestore:",transient"`
+	rulesVersion            uint8 `statestore:",derived"`
 }
 
 const sumOffset, rulesVersionOffset, limitOffset, errorOffset = 0, 1, 2, 3

@@ -38,7 +38,7 @@ type machine struct {
 	leases    *statestore.Map[[32]byte, lease]
 	expiries  *statestore.Map[expiry, struct{}]
 	lastToken *statestore.Array[uint64]
-	now       int64 `statestore:",transient"` // Of the current prepare, so it needs no array.
+	now       int64 `statestore:",derived"` // Of the current prepare, so it needs no array.
 }
 
 var application = &packlog.Application{

@@ -135,8 +135,6 @@ type Config struct {
 	// TryStartWrite, if set, may start one write to the log without a worker. If it returns true, the
 	// result is later passed to Replica.CompleteWrite.
 	TryStartWrite func(write *storage.LogWrite) bool
-	// CheckState, if set, runs on WorkerApply before the snapshot of a checkpoint. Its error stops the replica.
-	CheckState func() error
 	// TimingReporter may be nil.
 	TimingReporter TimingReporter
 	// ChangeRecorder, if set, records the changes that Executor makes.

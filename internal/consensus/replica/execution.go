@@ -56,7 +56,6 @@ type executionPipeline struct {
 	// changeRecorder and observeExecution are from Config, and may be nil.
 	changeRecorder   ChangeRecorder
 	observeExecution func(*wire.Prepare)
-	checkState       func() error
 	// earlierResults is from Config.
 	earlierResults executor.ResultsRecord
 	loggedDigest   loggedDigest
@@ -125,7 +124,6 @@ type executionOutcome struct {
 	systemState *system.State
 	// systemOpError is executor.Task.GetSystemOpError.
 	systemOpError error
-	stateError    error
 }
 
 // executionJob carries one prepare through the workers.
@@ -159,9 +157,6 @@ func (j *executionJob) apply() {
 	}
 	j.deadline, j.statistics = e.executor.GetNextDeadline(), e.executor.GetStatistics()
 	j.systemState, j.systemOpError = e.executor.GetSystemState(), j.task.GetSystemOpError()
-	if j.isCheckpointing && e.checkState != nil {
-		j.stateError = e.checkState()
-	}
 	if j.isCheckpointing {
 		j.checkpoint.beginSnapshot(e.store, j.statistics.ResultsDigest)
 	}
@@ -313,7 +308,7 @@ func (e *executionPipeline) publishCommitted() {
 		outcome := e.outcomes.Pop()
 		header := &outcome.prepare.PrepareHeader
 		digest := outcome.statistics.ResultsDigest
-		if err := cmp.Or(outcome.stateError, e.earlierResults.CheckReplay(header, digest),
+		if err := cmp.Or(e.earlierResults.CheckReplay(header, digest),
 			e.loggedDigest.checkReplay(header, digest)); err != nil {
 			e.fail(err)
 			return

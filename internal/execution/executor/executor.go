@@ -52,9 +52,6 @@ type Statistics struct {
 // Executor applies prepares in log order. Each stage allows one caller at a time. GetNextDeadline and
 // GetStatistics belong to the Apply stage.
 type Executor struct {
-	// ResetTransientFields, if set, precedes each BeginPrepare.
-	ResetTransientFields func()
-
 	sessions *session.Table
 	replies  session.Replies
 	keys     *session.KeyTable
@@ -145,9 +142,6 @@ func (e *Executor) Apply(task *Task) {
 	e.beginChanges(task)
 	if e.machine.checksumReceiver != nil {
 		e.machine.checksumReceiver.SetPrepareChecksum(task.header.Checksum)
-	}
-	if e.ResetTransientFields != nil {
-		e.ResetTransientFields()
 	}
 	e.machine.BeginPrepare(task.info)
 	e.machine.applyCalendarStep(task.header.CalendarStep)

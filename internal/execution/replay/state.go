@@ -97,7 +97,6 @@ func (s *State) addArrays(
 		return nil
 	}
 	s.Executor.AddResultsDigest(s.Store)
-	s.Executor.ResetTransientFields = arraystore.NewTransientFieldReset(s.Machine)
 	s.Store.LimitHugePages()
 	s.Store.SetLegacyNames(application.LegacyArrayNames)
 	if err := cmp.Or(arraystore.NameArrays(s.Store, s.Machine), arraystore.CheckFields(s.Machine)); err != nil {

@@ -176,7 +176,6 @@ func (h *replicaHost) openCore() (err error) {
 		TryStartWrite:     h.tryStartWrite,
 
 		ChecksLoggedResults: !h.resultsFile.wasAbsent,
-		CheckState:          func() error { return state.CheckDerivedFields(options.Application, options.Cluster.Limits) },
 		ObserveSystemState:  h.systemState.Store,
 	}, h)
 	return err

@@ -12,7 +12,7 @@ const derivedOption = "derived"
 // parseFieldTag returns the name that replaces that of field, or "", and whether the field is declared as derived.
 func parseFieldTag(field reflect.StructField) (name string, isDerived bool) {
 	name, option, _ := strings.Cut(field.Tag.Get(nameTagKey), ",")
-	return name, option == derivedOption || option == transientOption
+	return name, option == derivedOption
 }
 
 func needsNoCheckpoint(field reflect.StructField) bool {
