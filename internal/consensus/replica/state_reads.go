@@ -57,9 +57,10 @@ type stateReader struct {
 
 // stateRead is a call of ReadState.
 type stateRead struct {
-	phase    readPhase
-	view     uint64
-	deadline time.Duration
+	isAligned bool
+	phase     readPhase
+	view      uint64
+	deadline  time.Duration
 	// op is the lowest op that the state must include, and from readRunning on the op of the state.
 	op uint64
 	// currentTime is the last known time at which the primary's commit was at most op.
@@ -137,7 +138,7 @@ func (s *stateReader) advanceReads() {
 			read.finishRead(ErrStateNotCurrent)
 		case now > read.deadline+readQueueTimeout:
 			read.finishRead(errReadQueueTimeout)
-		case isReady && !s.isGroupSubmitted:
+		case isReady && !s.isGroupSubmitted && !s.awaitsAlignment(read, now):
 			group = append(group, read)
 		}
 	}

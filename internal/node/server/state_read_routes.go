@@ -31,9 +31,16 @@ var errPrimaryRead = errors.New("this replica is the primary")
 
 // replicaState is a packlog.StateReader.
 type replicaState struct {
-	host          *replicaHost
-	allowsPrimary bool
-	isShort       bool
+	host               *replicaHost
+	allowsPrimary      bool
+	isShort            bool
+	isAligned, isFresh bool
+}
+
+// GetSharedReader returns the reader that identifies a cached view, and whether that view must be replaced.
+func (s replicaState) GetSharedReader() (_ packlog.StateReader, isFresh bool) {
+	isFresh, s.isFresh = s.isFresh, false
+	return s, isFresh
 }
 
 // ReadState implements packlog.StateReader.
@@ -58,7 +65,11 @@ func (s replicaState) ReadDatedState(
 			return
 		}
 		var panicError error
-		core.ReadState(func(head wire.PrepareHeader) { panicError = s.readMachine(read, head) },
+		readState := core.ReadState
+		if s.isAligned {
+			readState = core.ReadAlignedState
+		}
+		readState(func(head wire.PrepareHeader) { panicError = s.readMachine(read, head) },
 			func(stateAge time.Duration, err error) {
 				age = stateAge
 				outcomes <- cmp.Or(panicError, err)
@@ -138,7 +149,8 @@ func (p *process) serveStateRead(writer http.ResponseWriter, request *http.Reque
 	if err == nil {
 		state := replicaState{
 			host: host, allowsPrimary: parameters.Has(allowsPrimaryParameter),
-			isShort: parameters.Has(shortReadParameter),
+			isShort:   parameters.Has(shortReadParameter),
+			isAligned: parameters.Has(alignedReadParameter), isFresh: parameters.Has(freshReadParameter),
 		}
 		answer, err = p.Application.AnswerQuery(request.Context(), state, query)
 	}
