@@ -64,7 +64,6 @@ type executionPipeline struct {
 	minCheckpointOp uint64
 	// requestCheckpoint is called when a replay from the last checkpoint would exceed Limits.ReplayTime.
 	requestCheckpoint func() bool
-	startAlignedReads func(next *wire.Prepare)
 
 	executionProgress
 	// submitted is the last prepare whose execution has started. It may be uncommitted (speculation.go).
@@ -193,7 +192,6 @@ func (e *executionPipeline) executePrepares() {
 			return // The mode changes once the jobs in flight have completed.
 		}
 		e.mode = mode
-		e.startAlignedReads(prepare)
 		job := e.beginJob(prepare)
 		if mode == executionSerial {
 			e.environment.Submit(job.done, job.serialStages...)

@@ -125,7 +125,6 @@ func (r *Replica) connectComponents() {
 		executor: r.Executor, store: r.Store, changeRecorder: r.ChangeRecorder, observeExecution: r.ObserveExecution,
 		earlierResults: r.EarlierResults, publisher: &r.publisher, systemOps: &r.systemOps,
 		loggedDigest:      logged,
-		startAlignedReads: r.stateReader.startAlignedReads,
 		minCheckpointOp:   max(min(r.EarlierResults.Op, protocol.GetHead().Op), logged.op),
 		requestCheckpoint: r.builder.requestCheckpoint,
 	}

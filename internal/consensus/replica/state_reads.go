@@ -57,10 +57,9 @@ type stateReader struct {
 
 // stateRead is a call of ReadState.
 type stateRead struct {
-	isAligned bool
-	phase     readPhase
-	view      uint64
-	deadline  time.Duration
+	phase    readPhase
+	view     uint64
+	deadline time.Duration
 	// op is the lowest op that the state must include, and from readRunning on the op of the state.
 	op uint64
 	// currentTime is the last known time at which the primary's commit was at most op.
@@ -138,7 +137,7 @@ func (s *stateReader) advanceReads() {
 			read.finishRead(ErrStateNotCurrent)
 		case now > read.deadline+readQueueTimeout:
 			read.finishRead(errReadQueueTimeout)
-		case isReady && !s.isGroupSubmitted && !s.awaitsAlignment(read, now):
+		case isReady && !s.isGroupSubmitted:
 			group = append(group, read)
 		}
 	}

@@ -196,9 +196,6 @@ func (r *replicaReader) queryEachReplica(
 	if id := r.getHistoryID(); !id.IsZero() { // Each response names that history.
 		path += stateHistoryParameter + "=" + id.String() + "&"
 	}
-	if r.process.Application.Name == wire.DefaultApplication { // A library's answer may depend on its replica.
-		return r.queryTwoReplicas(ctx, query, path, queryText, timeout, answer)
-	}
 	primaryIndex := -1
 	for _, index := range r.orderReplicas() {
 		var lagTimer *time.Timer

@@ -31,16 +31,9 @@ var errPrimaryRead = errors.New("this replica is the primary")
 
 // replicaState is a packlog.StateReader.
 type replicaState struct {
-	host               *replicaHost
-	allowsPrimary      bool
-	isShort            bool
-	isAligned, isFresh bool
-}
-
-// GetSharedReader returns the reader that identifies a cached view, and whether that view must be replaced.
-func (s replicaState) GetSharedReader() (_ packlog.StateReader, isFresh bool) {
-	isFresh, s.isFresh = s.isFresh, false
-	return s, isFresh
+	host          *replicaHost
+	allowsPrimary bool
+	isShort       bool
 }
 
 // ReadState implements packlog.StateReader.
@@ -65,11 +58,7 @@ func (s replicaState) ReadDatedState(
 			return
 		}
 		var panicError error
-		readState := core.ReadState
-		if s.isAligned {
-			readState = core.ReadAlignedState
-		}
-		readState(func(head wire.PrepareHeader) { panicError = s.readMachine(read, head) },
+		core.ReadState(func(head wire.PrepareHeader) { panicError = s.readMachine(read, head) },
 			func(stateAge time.Duration, err error) {
 				age = stateAge
 				outcomes <- cmp.Or(panicError, err)
@@ -149,8 +138,7 @@ func (p *process) serveStateRead(writer http.ResponseWriter, request *http.Reque
 	if err == nil {
 		state := replicaState{
 			host: host, allowsPrimary: parameters.Has(allowsPrimaryParameter),
-			isShort:   parameters.Has(shortReadParameter),
-			isAligned: parameters.Has(alignedReadParameter), isFresh: parameters.Has(freshReadParameter),
+			isShort: parameters.Has(shortReadParameter),
 		}
 		answer, err = p.Application.AnswerQuery(request.Context(), state, query)
 	}

@@ -1,7 +1,6 @@
 package stateread
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -82,21 +81,19 @@ func (t *snapshotTable) readFirstPage(ctx context.Context, state replicaState, q
 	listCopy, reservedCount := inventory.NewListCopy(query.Scan), 0
 	defer listCopy.Close()
 	defer t.reserveTickets(&reservedCount, 0)
-	var lastOp uint64
 	for isFinished := false; !isFinished; {
 		if count := listCopy.GetTicketCount(); count > inventory.MaxPageTicketCount &&
 			!t.reserveTickets(&reservedCount, count) {
 			return nil, errSnapshotLimit
 		}
 		err := state.readAcceptedState(ctx, &query, func(machine *inventory.Machine, head packlog.PrepareInfo) {
-			lastOp = head.Op
 			isFinished = machine.AdvanceListCopy(listCopy, inventory.GetCalendarOffset(head))
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	id, pages := fmt.Sprint(cmp.Or(query.SnapshotPrefix, rand.Text()), lastOp), listCopy.BuildPages()
+	id, pages := rand.Text(), listCopy.BuildPages()
 	if len(pages) > 1 {
 		if !t.reserveTickets(&reservedCount, listCopy.GetTicketCount()) {
 			return nil, errSnapshotLimit
@@ -153,7 +150,6 @@ func (t *snapshotTable) reserveTickets(reservedCount *int, ticketCount int) bool
 func (t *snapshotTable) addSnapshot(id string, snapshot *listSnapshot) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.deleteSnapshotLocked(id) // An earlier round may have ended at the same op.
 	snapshot.idleTimer = time.AfterFunc(snapshotIdleTimeout, func() { t.deleteSnapshot(id) })
 	snapshot.evictionTime = time.Now().Add(unreadSnapshotTimeout)
 	t.snapshots[id] = snapshot

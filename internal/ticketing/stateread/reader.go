@@ -4,7 +4,6 @@ package stateread
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -53,8 +52,6 @@ type Query struct {
 	Shows []uint32 `json:"shows,omitempty"`
 	// IsForPrimary makes a replica of version 0.4, which copies a list in one step, refuse a long one.
 	IsForPrimary bool `json:"is_for_primary,omitempty"`
-	// SnapshotPrefix begins the ID of a list snapshot, so that two replicas keep it under one cursor.
-	SnapshotPrefix string `json:"snapshot_prefix,omitempty"`
 	// For those kinds, the state includes MinOp and the request whose results have Sequence.
 	MinOp    uint64  `json:"min_op,omitempty"`
 	Sequence *uint32 `json:"sequence,omitempty"`
@@ -87,7 +84,6 @@ func NewRemoteSource(queryState func(context.Context, packlog.StateQuery, any) e
 	return func(ctx context.Context, query Query) (answer Answer, err error) {
 		// A second replica can then answer before the HTTP API's cached map is too old to serve.
 		isShort := query.Kind == KindSeatMap || query.Kind == KindAvailability || query.Kind == KindSectionCounts
-		query.SnapshotPrefix = rand.Text()
 		stateQuery := packlog.StateQuery{Body: query, IsShort: isShort}
 		if query.Kind == KindSnapshotPage {
 			query.IsForPrimary = true

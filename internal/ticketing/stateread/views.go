@@ -174,18 +174,8 @@ func readViews(ctx context.Context, state replicaState, query Query, answer *Ans
 		return fmt.Errorf("the query has %d shows, expected at most %d", len(query.Shows), MaxViewCount)
 	}
 	queryTime, reads := time.Now(), make([]*sharedView, len(query.Shows))
-	var isFresh bool
-	if reader, exists := state.StateReader.(interface {
-		GetSharedReader() (packlog.StateReader, bool)
-	}); exists {
-		state.StateReader, isFresh = reader.GetSharedReader()
-	}
 	for index, show := range query.Shows {
-		key := viewKey{state, query.Kind, show, bootclock.GetJumpCount()}
-		if isFresh {
-			sharedViews.Delete(key)
-		}
-		reads[index] = startSharedRead(ctx, key)
+		reads[index] = startSharedRead(ctx, viewKey{state, query.Kind, show, bootclock.GetJumpCount()})
 	}
 	for _, shared := range reads {
 		select {
