@@ -21,14 +21,14 @@ to a store, so the manual says to delete the earlier one.
 | Excluding serial numbers | The operator's machine does not know each certificate that another has issued. |
 | Short-lived certificates | They need `authority.key` on a running machine, or the cluster stops when the operator misses a renewal. |
 
-**Open.** A certificate of 0.5 has only names that its successor has too, so no constraint selects it. The copy of an earlier authority is not updated during a replacement, since its key is gone.
+**Open.** A certificate of 0.5 has only names that its successor has too, so no constraint selects it. [9301](9301-changes-during-a-replacement-of-the-authority.md) covers the copy of an earlier authority.
 
 ## Why no fix exists
 
 This covers only a caller whose files precede the revocation, that checks no revocation online, and that dials the thief. Its verdict depends on its files, its clock and the thief's
 handshake. The revocation changes none of them, and the same handshake had to succeed before it. A shorter validity bounds the time, but does not remove it.
 
-**Tests.** `TestAuthorityFileRefusesRevokedCertificates`, `TestExcludedDomainsCoverExactlyTheEarlierCertificates`. `TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers`,
-`TestKnownBugAuthorityFileAcceptsARevokedCertificateOfTheFifthRelease` and `TestKnownBugEarlierAuthorityAcceptsACertificateRevokedDuringItsReplacement` have the rest.
+**Tests.** `TestAuthorityFileRefusesRevokedCertificates`, `TestExcludedDomainsCoverExactlyTheEarlierCertificates`. `TestKnownBugRevokedNodeKeyPosesAsAServerToHTTPCallers`
+and `TestKnownBugAuthorityFileAcceptsARevokedCertificateOfTheFifthRelease` have the rest.
 
 **Cost.** About 100 bytes per certificate, and up to 3 KB of `authority.crt` per revoked node. A command of 0.5 signs with the copy's fingerprint, which nodes of 0.5 may refuse (8900).

@@ -102,25 +102,16 @@ func writeAuthority(cluster *config.Cluster, furtherHosts []string, oldCertifica
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	// The file keeps oldKeys until the certificate is replaced, so that it has the matching key after an interruption.
+	// The file keeps oldKeys until RemoveOldAuthorities. They sign for those that lack the new certificate.
 	if err := config.WriteFileAtomically(keyPath, slices.Concat(key, oldKeys), secretFileMode); err != nil {
 		return err
 	}
 	certificates := append(certificate, oldCertificates...)
-	err = config.WriteFileAtomically(GetAuthorityCertificatePath(directory), certificates, publicFileMode)
-	if err != nil || len(oldKeys) == 0 {
-		return err
-	}
-	return config.WriteFileAtomically(keyPath, key, secretFileMode)
+	return config.WriteFileAtomically(GetAuthorityCertificatePath(directory), certificates, publicFileMode)
 }
 
-// loadMatchingKeyPair is tls.LoadX509KeyPair for the authority, but tries each key in its file.
-func loadMatchingKeyPair(directory string) (tls.Certificate, error) {
-	certificates, certificateErr := readAuthorities(directory)
-	keys, keyErr := os.ReadFile(getAuthorityKeyPath(directory))
-	if err := cmp.Or(certificateErr, keyErr); err != nil {
-		return tls.Certificate{}, err
-	}
+// matchKeyPair is tls.X509KeyPair, but tries each of keys.
+func matchKeyPair(certificates, keys []byte) (tls.Certificate, error) {
 	for block, rest := pem.Decode(keys); block != nil; block, rest = pem.Decode(rest) {
 		if pair, err := tls.X509KeyPair(certificates, pem.EncodeToMemory(block)); err == nil {
 			return pair, nil
@@ -131,13 +122,31 @@ func loadMatchingKeyPair(directory string) (tls.Certificate, error) {
 
 // loadAuthority returns the newest authority with its key.
 func loadAuthority(directory string) (tls.Certificate, error) {
-	authority, err := loadMatchingKeyPair(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return authority, fmt.Errorf("load the certificate authority: %w; %s", err, operatorMachineHint)
-	} else if err != nil {
-		return authority, fmt.Errorf("load the certificate authority: %w", err)
+	authorities, err := loadAuthorities(directory)
+	if err != nil {
+		return tls.Certificate{}, err
 	}
-	return authority, nil
+	return authorities[0], nil
+}
+
+// loadAuthorities returns the newest authority, and then each earlier one whose key exists. A replacement by version
+// 0.5 has deleted those keys.
+func loadAuthorities(directory string) ([]tls.Certificate, error) {
+	certificates, certificateErr := readAuthorities(directory)
+	keys, keyErr := os.ReadFile(getAuthorityKeyPath(directory))
+	newest, err := matchKeyPair(certificates, keys)
+	if err = cmp.Or(certificateErr, keyErr, err); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("load the certificate authority: %w; %s", err, operatorMachineHint)
+	} else if err != nil {
+		return nil, fmt.Errorf("load the certificate authority: %w", err)
+	}
+	authorities := []tls.Certificate{newest}
+	for _, der := range newest.Certificate[1:] {
+		if earlier, err := matchKeyPair(encodeCertificate(der), keys); err == nil {
+			authorities = append(authorities, earlier)
+		}
+	}
+	return authorities, nil
 }
 
 func getAuthorityKeyPath(directory string) string {

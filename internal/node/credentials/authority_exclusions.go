@@ -1,7 +1,9 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -95,33 +97,51 @@ func encodeCertificate(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
-// excludeRevokedRanges updates the copy of the newest authority. The key of an earlier one is gone.
+// excludeRevokedRanges updates the copy of each authority whose key exists.
 func excludeRevokedRanges(directory string, revocations []string) error {
 	domains := listRevokedDomains(revocations)
 	if len(domains) == 0 {
 		return nil
 	}
-	authority, err := loadAuthority(directory)
+	authorities, err := loadAuthorities(directory)
 	if err != nil {
 		return err
 	}
-	path, template := GetAuthorityCertificatePath(directory), *authority.Leaf
-	template.SerialNumber, template.ExcludedDNSDomains = nil, slices.Concat(template.ExcludedDNSDomains, domains)
+	path := GetAuthorityCertificatePath(directory)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	if block, _ := pem.Decode(content); block != nil {
-		present, err := x509.ParseCertificate(block.Bytes)
-		if err == nil && slices.Equal(present.ExcludedDNSDomains, template.ExcludedDNSDomains) {
-			return nil
+	var updated []byte
+	rest := content
+	for original, next := cutAuthority(rest); original != nil; original, next = cutAuthority(rest) {
+		blocks := rest[:len(rest)-len(next)]
+		index := slices.IndexFunc(authorities, func(authority tls.Certificate) bool {
+			return bytes.Equal(authority.Leaf.Raw, original.Bytes)
+		})
+		if index >= 0 {
+			if blocks, err = updateAuthorityCopy(blocks, authorities[index], domains); err != nil {
+				return err
+			}
 		}
+		updated, rest = append(updated, blocks...), next
+	}
+	if updated = append(updated, rest...); bytes.Equal(updated, content) {
+		return nil
+	}
+	return config.WriteFileAtomically(path, updated, publicFileMode)
+}
+
+// updateAuthorityCopy takes the PEM blocks of authority, and returns them with a copy that excludes domains.
+func updateAuthorityCopy(blocks []byte, authority tls.Certificate, domains []string) ([]byte, error) {
+	template := *authority.Leaf
+	template.SerialNumber, template.ExcludedDNSDomains = nil, slices.Concat(template.ExcludedDNSDomains, domains)
+	block, _ := pem.Decode(blocks)
+	present, err := x509.ParseCertificate(block.Bytes)
+	if err == nil && slices.Equal(present.ExcludedDNSDomains, template.ExcludedDNSDomains) {
+		return blocks, nil
 	}
 	der, err := x509.CreateCertificate(rand.Reader, &template, &template, template.PublicKey, authority.PrivateKey)
-	if err != nil {
-		return err
-	}
-	_, earlier := cutAuthority(content)
 	original := pem.EncodeToMemory(&pem.Block{Type: originalBlockType, Bytes: authority.Leaf.Raw})
-	return config.WriteFileAtomically(path, slices.Concat(encodeCertificate(der), original, earlier), publicFileMode)
+	return slices.Concat(encodeCertificate(der), original), err
 }

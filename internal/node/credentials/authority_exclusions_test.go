@@ -133,7 +133,7 @@ func TestRevocationThatNamesTheCopyOfTheAuthorityReachesEveryNode(t *testing.T) 
 	}
 }
 
-func TestKnownBugEarlierAuthorityAcceptsACertificateRevokedDuringItsReplacement(t *testing.T) {
+func TestEarlierAuthorityRefusesACertificateRevokedDuringItsReplacement(t *testing.T) {
 	cluster, id := createCluster(t), config.NewReplicaID(1)
 	revoked, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
 	require.NoError(t, errors.Join(err, AddAuthority(cluster)))
@@ -142,9 +142,13 @@ func TestKnownBugEarlierAuthorityAcceptsACertificateRevokedDuringItsReplacement(
 	require.NoError(t, err)
 	roots, err := parseAuthorities(content)
 	require.NoError(t, err)
-	var violation error
-	if _, err := revoked.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: ServerName}); err == nil {
-		violation = errors.New("authority.crt accepts the revoked certificate")
+	options := x509.VerifyOptions{Roots: roots, DNSName: ServerName}
+	_, err = revoked.Leaf.Verify(options)
+	require.ErrorText(t, err, "excluded")
+	for _, id := range cluster.GetNodeIDs() {
+		valid, err := loadNodeCertificate(cluster.CredentialsDirectory, id)
+		require.NoError(t, err)
+		_, err = valid.Leaf.Verify(options)
+		require.NoError(t, err)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -85,6 +85,8 @@ func parseChange(line []byte) (*change, error) {
 	return c, validateRevocations(c.RevokedCertificates)
 }
 
+var errUnknownSigner = errors.New("signed by an authority that " + authorityCertificateFileName + " lacks")
+
 // signerSet has the trusted authorities by fingerprint.
 type signerSet map[string]*x509.Certificate
 
@@ -121,8 +123,7 @@ func (s signerSet) verifyChange(c *change) error {
 				return nil
 			}
 		}
-		return fmt.Errorf("revision %d of the registry is signed by an authority that %s lacks", c.Revision,
-			authorityCertificateFileName)
+		return fmt.Errorf("revision %d of the registry is %w", c.Revision, errUnknownSigner)
 	}
 	if err := s[c.signer].CheckSignature(x509.ECDSAWithSHA256, c.payload, c.signature); err != nil {
 		return fmt.Errorf("the signature of revision %d of the registry is wrong: %w", c.Revision, err)

@@ -23,8 +23,9 @@ const (
 // Editor changes the registry of a credentials directory that has the authority's key. It locks the directory until
 // Close. Only SyncWith may be called concurrently.
 type Editor struct {
-	directory    string
-	authority    tls.Certificate
+	directory string
+	// authorities is the result of loadAuthorities.
+	authorities  []tls.Certificate
 	authorityPEM []byte
 
 	mutex sync.Mutex
@@ -33,6 +34,8 @@ type Editor struct {
 	// remoteRevision is the highest revision of a node in SyncWith, and nodes has those that have answered.
 	remoteRevision uint64
 	nodes          map[string]ExchangeFunc
+	// unverifiedErr is set if a node has offered a change that no authority of this machine has signed.
+	unverifiedErr error
 	// refreshedRevocations has the revoked certificates of the client credentials and of servers.crt.
 	refreshedRevocations []string
 	// serverCertificates has those that nodes have presented, in PEM. Another machine may have issued them.
@@ -54,7 +57,7 @@ func RevokeDeletedCredentials(directory string) error {
 
 func openEditor(directory string, revokesDeleted bool) (_ *Editor, err error) {
 	e := &Editor{directory: directory, nodes: map[string]ExchangeFunc{}}
-	if e.authority, err = loadAuthority(directory); err != nil {
+	if e.authorities, err = loadAuthorities(directory); err != nil {
 		return nil, err
 	}
 	if e.authorityPEM, err = readAuthorities(directory); err != nil {
@@ -135,7 +138,7 @@ func (e *Editor) NewClient() (*Client, error) {
 	certificatePEM, keyPEM, err := createCertificate(&x509.Certificate{
 		Subject: pkix.Name{CommonName: operatorName}, DNSNames: []string{ServerName},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: nodeKeyUsages,
-	}, clockSkewAllowance, &e.authority)
+	}, clockSkewAllowance, &e.authorities[0])
 	if err != nil {
 		return nil, err
 	}
@@ -149,9 +152,16 @@ func (e *Editor) NewClient() (*Client, error) {
 
 // SyncWith exchanges the signed changes with a node. storeError is that of ExchangeMessage.
 func (e *Editor) SyncWith(nodeName string, exchange ExchangeFunc) (storeError string, err error) {
-	response, err := runExchange(e, exchange, false)
+	response, sendErr, err := syncChanges(e, exchange)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if errors.Is(err, errUnknownSigner) {
+		e.unverifiedErr = fmt.Errorf("%s: %w; give this machine and that node the current %s, and this machine %s",
+			nodeName, err, authorityCertificateFileName, authorityKeyFileName)
+	}
+	if err == nil && sendErr != nil && !e.offer.isCoveredBy(response.IDs) {
+		err = sendErr
+	}
 	if err == nil {
 		e.remoteRevision, e.nodes[nodeName] = max(e.remoteRevision, response.Revision), exchange
 	}
@@ -174,15 +184,21 @@ func (e *Editor) addChanges(changes []*change) error {
 	return nil
 }
 
-// commitChanges signs and stores contents. Those without a revision get the next one.
-func (e *Editor) commitChanges(contents []changeContent) (err error) {
-	changes := make([]*change, len(contents))
-	for index, content := range contents {
+// commitChanges signs and stores contents. Those without a revision are new. They get the next revision, and the
+// signatures of the earlier authorities too, since a node or an operator may lack the newest.
+func (e *Editor) commitChanges(contents []changeContent) error {
+	var changes []*change
+	for _, content := range contents {
+		authorities := e.authorities[:1]
 		if content.Revision == 0 {
-			content.Revision = max(e.offer.registry.revision, e.remoteRevision) + 1
+			content.Revision, authorities = max(e.offer.registry.revision, e.remoteRevision)+1, e.authorities
 		}
-		if changes[index], err = signChange(content, e.authority); err != nil {
-			return err
+		for _, authority := range authorities {
+			signed, err := signChange(content, authority)
+			if err != nil {
+				return err
+			}
+			changes = append(changes, signed)
 		}
 	}
 	return e.addChanges(changes)

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -42,7 +43,8 @@ func RevokeClient(directory, name string) error {
 
 // AddCredentials registers a new credential for each name, and writes it to GetClientPath.
 func (e *Editor) AddCredentials(names []string, role Role, channel uint8, policy Policy) error {
-	if err := errors.Join(validateChannel(role, channel), policy.validate(role), e.checkNewNames(names)); err != nil {
+	err := errors.Join(e.unverifiedErr, validateChannel(role, channel), policy.validate(role), e.checkNewNames(names))
+	if err != nil {
 		return err
 	}
 	registry, ids := e.offer.registry, newIDAllocator(e.offer.registry)
@@ -122,7 +124,7 @@ func (e *Editor) findCredentials(names []string) (found []mergedCredential, err 
 // UpdatePolicies calls update with a copy of the policy of each named credential, and stores the results.
 func (e *Editor) UpdatePolicies(names []string, update func(*Policy) error) error {
 	found, err := e.findCredentials(names)
-	if err != nil {
+	if err := cmp.Or(e.unverifiedErr, err); err != nil { // An unverified change may have a higher revision.
 		return err
 	}
 	if err := e.checkNodesAccept(found); err != nil {

@@ -52,6 +52,17 @@ func newChangeOffer(registry *mergedRegistry, signers signerSet) *changeOffer {
 	return offer
 }
 
+// isCoveredBy reports whether each content of o is in one of the changes with these IDs.
+func (o *changeOffer) isCoveredBy(ids []string) bool {
+	isCovered := map[string]bool{}
+	for _, id := range ids {
+		if c := o.registry.changesByID[id]; c != nil {
+			isCovered[c.contentID] = true
+		}
+	}
+	return !slices.ContainsFunc(o.ids, func(id string) bool { return !isCovered[o.registry.changesByID[id].contentID] })
+}
+
 // encodeChanges returns a prefix of the known changes with these IDs.
 func (o *changeOffer) encodeChanges(ids []string) (lines [][]byte) {
 	size := 0
@@ -110,5 +121,55 @@ func runExchange(party exchangeParty, exchange ExchangeFunc, isFetchOnly bool) (
 			return response, errors.New("the exchange of the registry's changes makes no progress")
 		}
 		request = next
+	}
+}
+
+// syncChanges runs an exchange between parties that may trust different authorities. It succeeds if party then has
+// every content that the other one offers. sendErr says that the other one has not taken all changes of party.
+func syncChanges(party exchangeParty, exchange ExchangeFunc) (response ExchangeMessage, sendErr, err error) {
+	unverifiable := map[string]*change{}
+	exchange = omitUnverifiableChanges(party, exchange, unverifiable)
+	hasSentChanges := false
+	response, err = runExchange(party, func(request ExchangeMessage) (ExchangeMessage, error) {
+		hasSentChanges = len(request.Changes) > 0
+		return exchange(request)
+	}, false)
+	if err != nil && hasSentChanges {
+		sendErr = err
+		response, err = runExchange(party, exchange, true)
+	}
+	if err != nil || len(unverifiable) == 0 {
+		return response, sendErr, err
+	}
+	offer, isVerified := party.getOffer(), map[string]bool{}
+	for _, id := range offer.ids {
+		isVerified[offer.registry.changesByID[id].contentID] = true
+	}
+	var remainingLines [][]byte
+	for _, c := range unverifiable {
+		if !isVerified[c.contentID] {
+			remainingLines = append(remainingLines, c.line)
+		}
+	}
+	return response, sendErr, receiveChanges(party, remainingLines)
+}
+
+// omitUnverifiableChanges moves the changes of an unknown authority from the responses to unverifiable. During the
+// replacement of an authority, another node may have the same content with both signatures.
+func omitUnverifiableChanges(party exchangeParty, exchange ExchangeFunc, unverifiable map[string]*change) ExchangeFunc {
+	return func(request ExchangeMessage) (ExchangeMessage, error) {
+		response, err := exchange(request)
+		signers := party.getOffer().signers
+		response.Changes = slices.DeleteFunc(response.Changes, func(line []byte) bool {
+			c, err := parseChange(line)
+			if err != nil || signers[c.signer] != nil {
+				return false
+			}
+			unverifiable[c.id] = c
+			return true
+		})
+		isUnverifiable := func(id string) bool { return unverifiable[id] != nil }
+		response.IDs = slices.DeleteFunc(slices.Clone(response.IDs), isUnverifiable)
+		return response, err
 	}
 }

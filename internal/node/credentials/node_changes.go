@@ -8,30 +8,8 @@ import (
 // SyncWith exchanges the signed changes of the registry with another node. It succeeds if n then has all changes of
 // that node, which refuses those of an authority that it has removed.
 func (n *Node) SyncWith(exchange ExchangeFunc) error {
-	unverifiable := map[string]*change{}
-	exchange = n.omitUnverifiableChanges(exchange, unverifiable)
-	hasSentChanges := false
-	_, err := runExchange(n, func(request ExchangeMessage) (ExchangeMessage, error) {
-		hasSentChanges = len(request.Changes) > 0
-		return exchange(request)
-	}, false)
-	if err != nil && hasSentChanges {
-		_, err = runExchange(n, exchange, true)
-	}
-	if err != nil || len(unverifiable) == 0 {
-		return err
-	}
-	offer, isVerified := n.getOffer(), map[string]bool{}
-	for _, id := range offer.ids {
-		isVerified[offer.registry.changesByID[id].contentID] = true
-	}
-	var remainingLines [][]byte
-	for _, c := range unverifiable {
-		if !isVerified[c.contentID] {
-			remainingLines = append(remainingLines, c.line)
-		}
-	}
-	return receiveChanges(n, remainingLines)
+	_, _, err := syncChanges(n, exchange)
+	return err
 }
 
 // completedExchange is an exchange that has left neither side anything to send.
@@ -62,26 +40,6 @@ func (n *Node) PollPeer(peerName string, exchange ExchangeFunc) error {
 		n.completedExchanges.Store(peerName, current)
 	}
 	return err
-}
-
-// omitUnverifiableChanges moves the changes of an unknown authority from the responses to unverifiable. During the
-// replacement of an authority, another node may have the same content with both signatures.
-func (n *Node) omitUnverifiableChanges(exchange ExchangeFunc, unverifiable map[string]*change) ExchangeFunc {
-	return func(request ExchangeMessage) (ExchangeMessage, error) {
-		response, err := exchange(request)
-		signers := n.getOffer().signers
-		response.Changes = slices.DeleteFunc(response.Changes, func(line []byte) bool {
-			c, err := parseChange(line)
-			if err != nil || signers[c.signer] != nil {
-				return false
-			}
-			unverifiable[c.id] = c
-			return true
-		})
-		isUnverifiable := func(id string) bool { return unverifiable[id] != nil }
-		response.IDs = slices.DeleteFunc(slices.Clone(response.IDs), isUnverifiable)
-		return response, err
-	}
 }
 
 // ServeExchange answers a request of SyncWith, after its changes have taken effect and have been stored.

@@ -57,5 +57,13 @@ func RemoveOldAuthorities(cluster *config.Cluster) error {
 	if err := config.WriteFileAtomically(GetAuthorityCertificatePath(directory), content, publicFileMode); err != nil {
 		return err
 	}
+	key, err := x509.MarshalPKCS8PrivateKey(authority.PrivateKey)
+	if err != nil {
+		return err
+	}
+	key = pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
+	if err := config.WriteFileAtomically(getAuthorityKeyPath(directory), key, secretFileMode); err != nil {
+		return err
+	}
 	return refreshClients(directory)
 }
