@@ -15,12 +15,20 @@ processes `TestLostListFailsAfterAnUnrecordedPromotionHasLostItsDisks`.
 
 **Cost.** Exit code 1 also if such a region was never promoted.
 
-**Remains.** East may refill west *before* its own fork, if it has never heard of the promotion. `TestKnownBugLostListOmitsAnUnrecordedPromotion`
-now shows that case.
+## A refill before the fork
 
-## Why no fix exists
+East may refill west *before* its own fork, if it has never heard of the promotion. Every disk, file and later message is then equal to those of a run in which west was only cut off and lost its disks.
+This entry concluded that no fix exists. [8700](8700-check-of-the-later-arguments.md) refuted that: the command can fail in both runs.
 
-Take a run in which west is promoted while east is cut off, loses all disks, and is refilled by east. Take another in which west is only cut
-off, loses all disks, and is refilled. If no file that the first command wrote and no node that saw its history survives, every disk, file
-and later message is equal in both. The list is complete only in the second. So it can be right in the first only by failing after every
-replacement of a standby region's disks, whenever that was.
+**Fix.** An empty learner stores `RefilledID` if its history has had an earlier disk of it, which a generation or the founders show. The list fails if most replicas of a region have that mark, are unknown to the
+fork, silent or removed. `--no-unrecorded-promotion` is the operator's statement that lifts the rule. The first disk of a standby has no mark, so a plain promotion needs no flag.
+
+**Not built.** 8700 would exempt disks that are replaced one at a time. That needs a witness among the peers and a bit of the link protocol, or later replacements would erase the fact.
+
+**Tests.** `TestOnlyTheSecondDiskOfALearnerRecordsARefill`, `TestSecondDiskOfADemotedFounderRecordsARefill`, `TestLostListFailsIfMostOfARegionMayHaveLostEarlierDisks`,
+`TestLostListFailsForTheRemovedReplicasOfOneOfSeveralRegions`, and on real processes `TestLostListFailsAfterARefillOfAnUnrecordedPromotion`. The promise check replaces standby disks and keeps its record, so it passes the flag.
+
+**Cost.** 16 bytes of metadata, which 0.5 ignores. The flag is needed once most disks or members of a region have been replaced, however far apart.
+
+**Remains.** Disks that are rolled back to copies from before the promotion look like rebooted ones, and 0.5 records no refill. `TestKnownBugLostListOmitsAPromotionWhoseDisksWereRolledBack` shows the first.
+Failing after every reboot of a standby region would cover it, and was not tried.

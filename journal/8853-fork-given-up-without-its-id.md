@@ -13,6 +13,6 @@ Writing the ID into the cluster file would cover the first trigger safely, and w
 
 **Changed.** `recover` warns when it omits replicas, and its refusal and the runbooks say that they must return empty.
 
-**Test.** `TestKnownBugForkThatWasGivenUpWithoutItsIDStopsTheCluster`.
+**Tests.** `TestKnownBugForkThatWasGivenUpWithoutItsIDStopsTheCluster`, and for the edited file, on real processes, `TestKnownBugPromotionThatOnlyTheClusterFileShowsStopsTheCluster`.
 
 Two remainders of 8100 now have tests too: `TestKnownBugForkThatHasRemovedTheMembersOfAnotherReplacesIt` and `TestKnownBugIncompleteForkRecordReplacesAnUnknownFork`.

@@ -24,14 +24,15 @@ type tailFlags struct {
 	nextOffset logclient.Offset
 	feedFlags
 	archiveFlags
-	from, after                 string
-	consumerName, forgottenName string
-	follows, allowsStale        bool
-	listsLost, excludesOldDisks bool
-	firstLostHistory            string
-	encoding                    eventjson.Encoding
-	filterQuery                 url.Values
-	filter                      logclient.ChangeFilter
+	from, after                  string
+	consumerName, forgottenName  string
+	follows, allowsStale         bool
+	listsLost, excludesOldDisks  bool
+	excludesUnrecordedPromotions bool
+	firstLostHistory             string
+	encoding                     eventjson.Encoding
+	filterQuery                  url.Values
+	filter                       logclient.ChangeFilter
 }
 
 func newTailCommand() *cobra.Command {
@@ -103,6 +104,8 @@ sold seat.`,
 		"with --lost, omit the histories before the one whose `ID` starts with this")
 	command.Flags().BoolVar(&flags.excludesOldDisks, "no-old-disk", false,
 		"with --lost, confirm that no rebooted disk is an old copy or has lost a synced write")
+	command.Flags().BoolVar(&flags.excludesUnrecordedPromotions, "no-unrecorded-promotion", false,
+		"with --lost, confirm that every promotion of a region ran beside this cluster file's record")
 	for _, name := range []string{"from", "after", "follow", "consumer", "forget", "archive", "admin-addresses"} {
 		command.MarkFlagsMutuallyExclusive("lost", name)
 	}
@@ -129,6 +132,8 @@ func (f *tailFlags) runTail(command *cobra.Command) (err error) {
 		return errors.New("--since-history needs --lost")
 	case f.excludesOldDisks && !f.listsLost:
 		return errors.New("--no-old-disk needs --lost")
+	case f.excludesUnrecordedPromotions && !f.listsLost:
+		return errors.New("--no-unrecorded-promotion needs --lost")
 	case len(f.archiveDirectories) > 0 && config.Start != logclient.StartOldest:
 		return fmt.Errorf("--from is %s, expected oldest or an offset with --archive", f.from)
 	case len(f.archiveDirectories) > 0:

@@ -113,7 +113,10 @@ func (f *tailFlags) waitForSurvey(ctx, waitCtx context.Context) (survey historyS
 	if err := cluster.ReadRecoveryRecord(&record); err != nil {
 		return survey, err
 	}
-	options := surveyOptions{abandonedIDs: record.AbandonedIDs, excludesOldDisks: f.excludesOldDisks}
+	options := surveyOptions{
+		abandonedIDs: record.AbandonedIDs, excludesOldDisks: f.excludesOldDisks,
+		excludesUnrecordedPromotions: f.excludesUnrecordedPromotions,
+	}
 	client := admin.NewClient(cluster, credential)
 	defer client.Close()
 	_ = admin.RetryUntilSuccess(waitCtx, func() error { // The caller repeats checkIsComplete.

@@ -1,13 +1,11 @@
 package main
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -83,15 +81,34 @@ func TestLostListFailsUnlessASilentRegionReturnsWithItsLogs(t *testing.T) {
 
 // West has served lostSiblingID and has lost its disks. East, which has not heard of that, has refilled them before its
 // own fork. Neither command has the record.
-func TestKnownBugLostListOmitsAnUnrecordedPromotion(t *testing.T) {
+func TestLostListFailsIfMostOfARegionMayHaveLostEarlierDisks(t *testing.T) {
 	east := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true})
-	refilled := newFollowerStatus(wire.VoterLog{})
-	refilled.FirstForkedID = lostRootID
-	var violation error
-	if checkLostList(t, surveyOptions{}, east, east, east, refilled, refilled, refilled) == nil {
-		violation = errors.New("the list counts as complete without the changes of the promotion")
+	east.UnknownMembers = map[wire.HistoryID][]int{lostRootID: {5}}
+	kept, empty := newFollowerStatus(wire.VoterLog{}), newFollowerStatus(wire.VoterLog{})
+	kept.FirstForkedID = lostRootID
+	refilled, refilledAgain := kept, empty
+	refilled.RefilledID, refilledAgain.RefilledID = lostRootID, lostCurrentID
+	require.NoError(t, checkLostList(t, surveyOptions{}, east, east, east, refilled, kept, kept))
+	for _, west := range [][]changestream.Status{
+		{refilled, refilled, refilled}, {refilled, refilledAgain, kept}, {refilled, {}, kept}, {refilled, kept, empty},
+	} {
+		statuses := append([]changestream.Status{east, east, east}, west...)
+		require.ErrorText(t, checkLostList(t, surveyOptions{}, statuses...), `region "west"`)
+		require.NoError(t, checkLostList(t, surveyOptions{excludesUnrecordedPromotions: true}, statuses...))
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestLostListFailsForTheRemovedReplicasOfOneOfSeveralRegions(t *testing.T) {
+	east := newFollowerStatus(wire.VoterLog{VoterCount: 3, IsCurrent: true})
+	checkRemovedRegion := func(name string) error {
+		voter, removed := config.Node{Region: "east"}, config.Node{Region: name, Role: config.RoleRemoved}
+		cluster := &config.Cluster{Replicas: []config.Node{voter, voter, voter, removed, removed}}
+		survey, err := surveyHistories(cluster, []changestream.Status{east, east, east, {}, {}}, surveyOptions{})
+		require.NoError(t, err)
+		return survey.checkIsComplete()
+	}
+	require.ErrorText(t, checkRemovedRegion("west"), `region "west"`)
+	require.NoError(t, checkRemovedRegion("east"))
 }
 
 // West was promoted, and has forced a quorum after the loss of two disks. East was promoted later.

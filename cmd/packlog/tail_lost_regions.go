@@ -9,8 +9,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// unseenRegion may have been promoted before the fork that has ended parentID. That fork has seen no log of most of its
-// replicas, and they have shown none since.
+// unseenRegion may have been promoted before the fork that has ended parentID. Most of its replicas have shown no log
+// from before that fork, or may have lost an earlier disk.
 type unseenRegion struct {
 	name     string
 	parentID wire.HistoryID
@@ -20,13 +20,19 @@ type unseenRegion struct {
 func findUnseenRegions(
 	cluster *config.Cluster, statuses []changestream.Status, current *changestream.Status,
 ) (regions []unseenRegion) {
+	hasSeveralRegions := slices.ContainsFunc(cluster.Replicas, func(node config.Node) bool {
+		return node.Region != cluster.Replicas[0].Region
+	})
 	for _, fork := range current.Forks {
 		unseenCounts := map[string]int{}
-		for _, index := range current.UnknownMembers[fork.ID] {
-			if index >= len(cluster.Replicas) || hasLogFromBeforeFork(&statuses[index], fork.ID, current) {
+		for index, node := range cluster.Replicas {
+			isUnseen := slices.Contains(current.UnknownMembers[fork.ID], index) &&
+				!hasLogFromBeforeFork(&statuses[index], fork.ID, current) ||
+				hasSeveralRegions && mayHaveLostEarlierDisk(&statuses[index], fork.ID)
+			if !isUnseen {
 				continue
 			}
-			name := cluster.Replicas[index].Region
+			name := node.Region
 			unseenCounts[name]++
 			// The majority of a promotion has at least 2 replicas, which may have been removed since.
 			majority := max(len(cluster.FindRegionReplicas(name))/2+1, 2)
@@ -36,6 +42,12 @@ func findUnseenRegions(
 		}
 	}
 	return regions
+}
+
+// mayHaveLostEarlierDisk is true for a silent or removed replica, and for a standby that was refilled in parentID. A
+// later refill counts too, since it has erased that fact.
+func mayHaveLostEarlierDisk(status *changestream.Status, parentID wire.HistoryID) bool {
+	return status.GetHistoryID().IsZero() || !status.RefilledID.IsZero() && !parentID.IsSuccessorOf(status.RefilledID)
 }
 
 // hasLogFromBeforeFork is false for a silent replica, and for a disk that was filled by a descendant of parentID.

@@ -62,6 +62,8 @@ type surveyOptions struct {
 	abandonedIDs []wire.HistoryID
 	// excludesOldDisks is the operator's statement that no disk is an old copy.
 	excludesOldDisks bool
+	// excludesUnrecordedPromotions is the operator's statement that the record or the forks have every promotion.
+	excludesUnrecordedPromotions bool
 }
 
 // surveyHistories takes the statuses by replica index.
@@ -126,7 +128,9 @@ func surveyHistories(
 		return isAccounted(id, statuses, options.excludesOldDisks)
 	})
 	survey.excludesOldDisks = options.excludesOldDisks
-	survey.unseenRegions = findUnseenRegions(cluster, statuses, &current)
+	if !options.excludesUnrecordedPromotions {
+		survey.unseenRegions = findUnseenRegions(cluster, statuses, &current)
+	}
 	return survey, nil
 }
 
@@ -258,8 +262,9 @@ func (s *historySurvey) checkIsComplete() error {
 	}
 	for _, region := range s.unseenRegions {
 		err = errors.Join(err, fmt.Errorf("the list may be incomplete: most replicas of region %q gave no log when "+
-			"packlog recover ended history %s, and have shown none since, so it lacks the changes of any earlier "+
-			"promotion of that region", region.name, region.parentID))
+			"packlog recover ended history %s and have shown none since, or are silent, refilled or removed, so it "+
+			"lacks the changes of any promotion of that region that the record omits; if there was none, pass "+
+			"--no-unrecorded-promotion", region.name, region.parentID))
 	}
 	for _, h := range s.replaced {
 		if !h.hasMajority && !h.hasListedUnconfirmedOps && h.readableOp < h.headOp {

@@ -67,6 +67,7 @@ type metadataExtension struct {
 	HasForkConflict           bool
 	FirstForkedID             wire.HistoryID
 	ReplacedHead              wire.Position
+	RefilledID                wire.HistoryID
 }
 
 func encodeMetadata(stored storedMetadata) []byte {
@@ -81,7 +82,7 @@ func encodeMetadata(stored storedMetadata) []byte {
 			HasForkConflict: m.HasForkConflict, FirstForkedID: m.FirstForkedID, ReplacedHead: m.ReplacedHead,
 			IdleCommit: m.IdleCommit, SealWitnessMask: uint8(m.Seal.WitnessMask >> 8),
 			SuccessorID: m.SuccessorID, Reservations: m.Reservations, InheritedLogs: m.InheritedLogs,
-			HadWatermarkAtReplacement: m.HadWatermarkAtReplacement,
+			HadWatermarkAtReplacement: m.HadWatermarkAtReplacement, RefilledID: m.RefilledID,
 		},
 	}
 	copy(layout.Generations[:], m.Generations[:])
@@ -128,7 +129,7 @@ func parseMetadata(clusterID wire.ClusterID, data []byte) (storedMetadata, error
 		ReplacedHead: extension.ReplacedHead,
 		IdleCommit:   extension.IdleCommit, Membership: extension.Membership,
 		InheritedLogs: extension.InheritedLogs, Reservations: extension.Reservations,
-		HadWatermarkAtReplacement: extension.HadWatermarkAtReplacement,
+		HadWatermarkAtReplacement: extension.HadWatermarkAtReplacement, RefilledID: extension.RefilledID,
 	}
 	return storedMetadata{identity, layout.Secret, metadata, layout.HasExtent}, err
 }

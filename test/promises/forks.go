@@ -133,8 +133,8 @@ func (f *injector) finishFork(started *fork, absentees []int) {
 	}
 	started.End = f.load.getTime()
 	f.load.isForkPending.Store(false)
-	listed, warnings, err := f.listChanges("--lost", "--no-old-disk", "--since-history", replacedPrefix, "--timeout",
-		recoveryTimeout.String())
+	listed, warnings, err := f.listChanges("--lost", "--no-old-disk", "--no-unrecorded-promotion",
+		"--since-history", replacedPrefix, "--timeout", recoveryTimeout.String())
 	// No replica serves the unconfirmed changes, which follow all others, so the record cannot have them.
 	if match := unconfirmedPattern.FindStringSubmatch(warnings); match != nil {
 		first, parseErr := client.ParseOffset(match[1])

@@ -58,6 +58,9 @@ func (r *Replica) GetVoterLogs() map[wire.HistoryID]wire.VoterLog {
 // HasCompleteLog is vsr.Replica.HasCompleteLog.
 func (r *Replica) HasCompleteLog() bool { return r.protocol.HasCompleteLog() }
 
+// GetRefilledID is vsr.Replica.GetRefilledID.
+func (r *Replica) GetRefilledID() wire.HistoryID { return r.protocol.GetRefilledID() }
+
 // GetFirstForkedID is vsr.Replica.GetFirstForkedID.
 func (r *Replica) GetFirstForkedID() wire.HistoryID { return r.protocol.GetFirstForkedID() }
 

@@ -58,3 +58,15 @@ func (r *Replica) IterateVoterLogs(yield func(id wire.HistoryID, log wire.VoterL
 
 // GetFirstForkedID returns wire.ReplicaMetadata.FirstForkedID.
 func (r *Replica) GetFirstForkedID() wire.HistoryID { return r.durableMetadata.FirstForkedID }
+
+// recordRefill precedes the claim of a generation. The earlier disk of a learner may have served a promotion of which
+// the voters have never heard. They know that it existed by its generation, or because it was a founder.
+func (r *Replica) recordRefill() {
+	hadEarlierDisk := r.recovery.supersedingGeneration != 0 || r.metadata.ForkRecord.Founders[r.Index] != 0
+	if hadEarlierDisk && !r.metadata.WasVerified && !r.isVoter(r.Index) {
+		r.metadata.RefilledID = r.metadata.HistoryID
+	}
+}
+
+// GetRefilledID returns wire.ReplicaMetadata.RefilledID.
+func (r *Replica) GetRefilledID() wire.HistoryID { return r.durableMetadata.RefilledID }

@@ -40,6 +40,7 @@ func (r *Replica) continueRecovery() {
 		r.findServedSuccessor() >= 0 || r.isHistoryReplaced() || r.isForkRecordMissing() || r.isVotingSuspended() {
 		return
 	}
+	r.recordRefill()
 	if !r.hasWatermark && !r.recovery.hasClaimed && !r.recovery.isFounder && r.canClaimGeneration() {
 		r.continueClaim()
 	}

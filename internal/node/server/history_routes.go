@@ -133,6 +133,7 @@ func (h *replicaHost) serveFeedStatus(request *http.Request, output io.Writer) e
 		members := core.GetMembershipStatus()
 		status.IsStandby, status.VoterLogs = core.IsStandby(), core.GetVoterLogs()
 		status.FirstForkedID, status.HasIncompleteLog = core.GetFirstForkedID(), !core.HasCompleteLog()
+		status.RefilledID = core.GetRefilledID()
 		status.IsReplaying = status.IsRecovering && core.HasUnappliedCommits()
 		status.Epoch, status.IsChangingMembers = members.Epoch, members.IsChanging
 		status.VoterCount, status.ReplicaCount = len(members.Voters), len(members.Voters)

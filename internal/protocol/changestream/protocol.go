@@ -92,8 +92,9 @@ type Status struct {
 	UnknownMembers map[wire.HistoryID][]int `json:"unknown_members,omitempty"`
 	// InheritedOp is the end of the log with which the last of Forks has begun HistoryID.
 	InheritedOp uint64 `json:"inherited_op,omitzero"`
-	// FirstForkedID is that of wire.ReplicaMetadata.
+	// FirstForkedID and RefilledID are those of wire.ReplicaMetadata.
 	FirstForkedID wire.HistoryID `json:"first_forked_history_id,omitzero"`
+	RefilledID    wire.HistoryID `json:"refilled_history_id,omitzero"`
 	// HasIncompleteLog says that the disk was empty or has lost ops, and is not verified since. Version 0.5 omits it.
 	HasIncompleteLog bool `json:"has_incomplete_log,omitzero"`
 	// IsReplaying says that a recovering replica has yet to execute committed ops of its log.

@@ -31,6 +31,8 @@ type ReplicaMetadata struct {
 	HasForkConflict bool
 	// FirstForkedID is the earliest history whose undamaged log this disk has brought into a fork, or zero.
 	FirstForkedID HistoryID
+	// RefilledID is the history in which this disk has replaced another one of the same learner, or zero.
+	RefilledID HistoryID
 	// HadWatermarkAtReplacement says that the disk was no old copy when it stopped voting for SuccessorID.
 	HadWatermarkAtReplacement bool
 	// ReplacedHead is the end of the synced log when the replica recorded SuccessorID, and deleted its watermark.
