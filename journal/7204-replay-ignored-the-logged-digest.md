@@ -34,12 +34,14 @@ After damaged memory it would then refuse its own correct replay.
 **Tests.** `TestChangedBuildIsRefusedAfterAPowerLossAtAReply` and `TestAgreedResultsArePublishedOnceALoggedDigestCoversThem`. The former replaces the known-bug test, which cut each log after the event's op.
 A power loss cannot do that any more, so it cuts them after the last op that a replica had executed at the reply.
 
-**Cost.** A second commit, which under load is the next prepare. Three alternating runs of 4 s on a machine with a load average above 200, with the p50 and p99 in ms:
+**Cost.** A second commit, which under load is the next prepare. Three alternating runs of 5 s of `examples/counter` on an idle machine with 32 cores, in ms:
 
 | Requests/s | p50 before | p50 after | p99 before | p99 after |
 | --- | --- | --- | --- | --- |
-| 50 | 2.9, 2.6, 2.9 | 6.3, 3.6, 4.1 | 10, 10, 11 | 103, 10, 14 |
-| 20,000 | 6.9, 5.1, 8.6 | 7.2, 7.9, 9.8 | 36, 24, 38 | 27, 31, 31 |
+| 50 | 2.3, 1.8, 1.8 | 2.8, 2.2, 2.1 | 7.2, 3.7, 5.2 | 8.0, 4.6, 3.5 |
+| 20,000 | 2.0, 1.6, 1.5 | 2.9, 2.4, 2.2 | 7.2, 4.4, 3.4 | 6.5, 7.0, 4.0 |
+
+On an overloaded machine, one of three runs at 50 requests/s had a p99 of 103 ms, and the other five runs of both builds 10 to 14 ms.
 
 **Not covered.** Ticketing does not wait, so no digest covers its last op ([792](792-replay-with-other-results.md)). Its rules change only with a release, which must replay the samples of the earlier ones.
 A confirmed checkpoint also releases its ops, because a full log cannot take their digest. They are then uncovered until a majority has stored it.
