@@ -99,6 +99,14 @@ func (record *RecoveryRecord) hasPendingSuccessor(id wire.HistoryID) bool {
 	return slices.ContainsFunc(record.PendingForks, func(fork PendingFork) bool { return fork.ID.IsSuccessorOf(id) })
 }
 
+// hasPendingPromotion is hasPendingSuccessor for the forks with other voters than status. Unlike the others, such a
+// fork can still get its majority while that history serves.
+func (record *RecoveryRecord) hasPendingPromotion(status *replica.Status) bool {
+	return slices.ContainsFunc(record.PendingForks, func(fork PendingFork) bool {
+		return fork.ID.IsSuccessorOf(status.HistoryID) && !slices.Equal(fork.Voters, status.Membership.Voters)
+	})
+}
+
 // fencePendingForks returns the initiators that now refuse the requests of record, which may still be in transit. It
 // precedes the survey, so that a fork which their statuses lack never begins.
 func (c *Client) fencePendingForks(ctx context.Context, record *RecoveryRecord) (fencedIndexes []int) {

@@ -272,7 +272,7 @@ func (r *Recovery) WaitUntilServing(ctx context.Context) (result TrustResult, er
 		}
 		result = TrustResult{Primary: status.Replica, IsNew: status.Replica.HistoryID != r.parentID}
 		result.RequiresRepetition = !result.IsNew && r.survey.Primary == nil &&
-			r.findSilentRegion(status.Replica) != nil
+			(r.findSilentRegion(status.Replica) != nil || r.options.Record.hasPendingPromotion(status.Replica))
 		return nil
 	})
 	if err != nil || !result.IsNew && r.survey.Primary != nil {

@@ -123,6 +123,24 @@ func TestRepetitionKeepsAForkWhoseRequestItCannotFence(t *testing.T) {
 	}
 }
 
+// The silent initiator may have entered its fork, which the other replicas of west would follow.
+func TestHistoryThatResumesBesideAPendingPromotionRequiresARepetition(t *testing.T) {
+	t.Parallel()
+	f := newParentFixture(t, eastIndexes, []int{3})
+	f.needsNoFork = true
+	record := RecoveryRecord{PendingForks: []PendingFork{newWestFork(westHistoryID, 3)}}
+	options := RecoveryOptions{ReplicaIndex: AnyReplica, Record: record}
+	recovery, err := f.client.TrustDisk(t.Context(), options)
+	require.NoError(t, err)
+	f.mutex.Lock()
+	f.getStatus = newRefilledFixture(t, eastIndexes).getStatus
+	f.mutex.Unlock()
+	if result, err := recovery.WaitUntilServing(t.Context()); err != nil || !result.RequiresRepetition {
+		t.Fatalf("the result is %+v with the error %v, expected RequiresRepetition", result, err)
+	}
+	require.ErrorText(t, f.runRecovery(t, "", &options), "--abandon-inherited-log")
+}
+
 func TestKnownBugUnbegunForkStaysPendingAfterARestartOfItsInitiator(t *testing.T) {
 	t.Parallel()
 	var violation error
