@@ -220,7 +220,7 @@ func (m *Machine) answerRepeatedSearch(
 	}
 	if selection.ordering == orderingByGroup && !m.hasBeenInGroup(ticketIndex, selection.groupHash) {
 		// StatusRepeated would be false for a search in another group, and a conflict for a retry.
-		if m.mayPrecedeGroupFilters(ticketIndex) &&
+		if (m.mayPrecedeGroupFilters(ticketIndex) || m.formerGroups.get(m.lastSection).IsIncomplete) &&
 			m.compareRepeatedHold(hold, tickets, selectCounterSeats(code)) == reservation.StatusOK {
 			return reservation.StatusOperationIDRequired
 		}

@@ -37,7 +37,7 @@ type Machine struct {
 	tombstoneSweep        table[tombstoneSweep]
 	importFences          table[importFence]
 	sectionRankings       table[sectionRanking]
-	formerGroups          table[groupFilter]
+	formerGroups          table[formerGroupList]
 	groupUpgradeTime      table[uint32]
 	hasComparedGroup      table[bool]
 	hasRepairedBlocks     table[bool]

@@ -46,6 +46,32 @@ func TestHoldInAnotherGroupOfSectionsIsNoRepetition(t *testing.T) {
 	h.expectStatus(reservation.StatusRepeated, hold.WithSectionGroup(upper))
 }
 
+func TestSectionThatHasLeftManyGroupsRepeatsNoHoldInAnotherGroup(t *testing.T) {
+	h, hold := newPricedShow(t, 0, 1, 4), newShowHold(2, alice)
+	enterGroups := func(names string) {
+		for _, name := range []byte(names) {
+			h.expectOK(reservation.NewSetSectionRanking(0, 0, reservation.SectionRanking{Group: [16]byte{name}}))
+		}
+	}
+	expectStatusInGroups := func(expected reservation.Status, names string) {
+		t.Helper()
+		for _, name := range []byte(names) {
+			h.expectStatus(expected, hold.WithSectionGroup(reservation.ClassName{name}))
+		}
+	}
+	enterGroups("a")
+	h.expectOK(hold.WithSectionGroup(reservation.ClassName{'a'}))
+	enterGroups("bcbcbd")
+	expectStatusInGroups(reservation.StatusRepeated, "abcd")
+	expectStatusInGroups(reservation.StatusReservationConflict, "XYZ")
+	enterGroups("efghijklmnopqrstuvwxyz")
+	h.restartMachine()
+	expectStatusInGroups(reservation.StatusRepeated, "wxyz")
+	expectStatusInGroups(reservation.StatusOperationIDRequired, "ABCDEFGHIJKLMNOPQRSTUVWXYZav")
+	h.expectStatus(reservation.StatusReservationConflict,
+		newShowHold(3, alice).WithSectionGroup(reservation.ClassName{'a'}))
+}
+
 func TestRetryIsNoConflictIfItsSectionLeftItsGroupBeforeTheUpgrade(t *testing.T) {
 	h, upper := newPricedShow(t, wire.RulesVersion4, 1, 8), reservation.ClassName{'u'}
 	held, sold := newShowHold(2, alice).WithSectionGroup(upper), newShowHold(2, bob).WithSectionGroup(upper)

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
@@ -28,19 +29,27 @@ func newSectionRankingTable(store *statestore.Store, undo *undoLog, ceilings *ta
 	return newTable[sectionRanking](factory, int(ceilings[reservation.TableSections])+1)
 }
 
-// groupFilter is a Bloom filter of the groups that a section has left. It has the index of its section.
-type groupFilter uint64
-
-func newFormerGroupTable(store *statestore.Store, undo *undoLog, ceilings *tableLimits) table[groupFilter] {
-	factory := &tableFactory{store: store, undo: undo, lastID: formerGroupArrayID - 1}
-	return newTable[groupFilter](factory, int(ceilings[reservation.TableSections])+1)
+// formerGroupList has the last distinct groups that a section has left. It is part of the checkpoint format, and has
+// the index of its section.
+type formerGroupList struct {
+	Hashes       [3]uint64 // The latest first, and then zeros.
+	IsIncomplete bool
+	Padding      [7]byte
 }
 
-func makeGroupFilter(groupHash uint64) (filter groupFilter) {
-	for byteIndex := range 8 {
-		filter |= 1 << (groupHash >> (8 * byteIndex) % 64)
+func newFormerGroupTable(store *statestore.Store, undo *undoLog, ceilings *tableLimits) table[formerGroupList] {
+	factory := &tableFactory{store: store, undo: undo, lastID: formerGroupArrayID - 1}
+	return newTable[formerGroupList](factory, int(ceilings[reservation.TableSections])+1)
+}
+
+func (l *formerGroupList) addGroup(groupHash uint64) {
+	index := slices.Index(l.Hashes[:], groupHash)
+	if index < 0 {
+		index = len(l.Hashes) - 1
+		l.IsIncomplete = l.Hashes[index] != 0
 	}
-	return filter
+	copy(l.Hashes[1:], l.Hashes[:index])
+	l.Hashes[0] = groupHash
 }
 
 // newGroupUpgradeTable returns one element: the Unix second, rounded up, in which ruleComparedGroups has started in a
@@ -81,7 +90,7 @@ func (m *Machine) mayPrecedeGroupFilters(ticketIndex uint32) bool {
 func (m *Machine) hasBeenInGroup(ticketIndex uint32, groupHash uint64) bool {
 	t := m.tickets.get(ticketIndex)
 	return !m.hasRule(ruleComparedGroups) || m.sectionRankings.get(t.Section).GroupHash == groupHash ||
-		makeGroupFilter(groupHash)&^*m.formerGroups.get(t.Section) == 0
+		slices.Contains(m.formerGroups.get(t.Section).Hashes[:], groupHash)
 }
 
 // hashComposedGroup is reservation.HashSectionGroup without its normalization, which may differ between builds.
@@ -108,7 +117,7 @@ func (m *Machine) setSectionRanking(event *reservation.Event) reservation.Status
 	}
 	current := m.sectionRankings.mutate(m.lastSection)
 	if current.GroupHash != 0 && current.GroupHash != updated.GroupHash && m.hasRule(ruleComparedGroups) {
-		*m.formerGroups.mutate(m.lastSection) |= makeGroupFilter(current.GroupHash)
+		m.formerGroups.mutate(m.lastSection).addGroup(current.GroupHash)
 	}
 	*current = updated
 	m.discardIndexedShow(s.Show)

@@ -23,7 +23,7 @@ type classState struct {
 	isClassified     map[sectionKey]bool
 	limitScopes      map[uint32]reservation.LimitScope
 	rankings         map[sectionKey]reservation.SectionRanking
-	sectionGroups    map[sectionInGroup]bool
+	formerGroups     map[sectionKey][]uint64 // The hashes of the distinct groups that it has left, the latest first.
 	countedTransfers []countedTransfer
 }
 
@@ -32,7 +32,7 @@ func newClassState() classState {
 		map[uint32][]reservation.ClassName{}, map[uint32][]reservation.ClassName{},
 		map[allocationKey]reservation.SaleState{}, map[allocationKey]uint32{}, map[seatKey]reservation.Class{},
 		map[sectionKey]bool{}, map[uint32]reservation.LimitScope{}, map[sectionKey]reservation.SectionRanking{},
-		map[sectionInGroup]bool{}, nil,
+		map[sectionKey][]uint64{}, nil,
 	}
 }
 
@@ -40,7 +40,7 @@ func (s classState) cloneClasses() classState {
 	return classState{
 		maps.Clone(s.allocations), maps.Clone(s.priceLevels), maps.Clone(s.allocationStates),
 		maps.Clone(s.poolCapacities), maps.Clone(s.seatClasses), maps.Clone(s.isClassified),
-		maps.Clone(s.limitScopes), maps.Clone(s.rankings), maps.Clone(s.sectionGroups),
+		maps.Clone(s.limitScopes), maps.Clone(s.rankings), maps.Clone(s.formerGroups),
 		slices.Clone(s.countedTransfers),
 	}
 }

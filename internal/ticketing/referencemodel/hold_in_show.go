@@ -86,15 +86,15 @@ func (m *Model) findBestSeat(hold reservation.Event, avoided []uint32) uint32 {
 	return firstSeat
 }
 
-// sectionInGroup says that a section is or has been in the group with groupHash.
-type sectionInGroup struct {
-	sectionKey
-	groupHash uint64
-}
+// maxFormerGroupCount is the number of groups that a section is known to have left.
+const maxFormerGroupCount = 3
 
 func (m *Model) hasBeenInSectionGroup(event reservation.Event, t *ticket) bool {
 	hash, hasGroup := event.GetSectionGroupHash()
-	return !hasGroup || m.rulesVersion < wire.RulesVersion5 || m.sectionGroups[sectionInGroup{t.sectionKey, hash}]
+	group, former := m.rankings[t.sectionKey].Group, m.formerGroups[t.sectionKey]
+	return !hasGroup || m.rulesVersion < wire.RulesVersion5 ||
+		!group.IsZero() && reservation.HashSectionGroup(group) == hash ||
+		slices.Contains(former[:min(len(former), maxFormerGroupCount)], hash)
 }
 
 func isInSectionRange(event reservation.Event, section uint32) bool {
@@ -209,9 +209,18 @@ func (m *Model) repeatShowSearch(event reservation.Event, oldest *ticket) reserv
 	}
 	for _, priceLevel := range m.listSearchedLevels(event) {
 		hold := newSectionHold(event, oldest.section, priceLevel)
-		if isSelected(hold, oldest.class) && isInSectionRange(event, oldest.section) &&
-			m.hasBeenInSectionGroup(event, oldest) {
+		if !isSelected(hold, oldest.class) || !isInSectionRange(event, oldest.section) {
+			continue
+		} else if m.hasBeenInSectionGroup(event, oldest) {
 			return m.executeSectionHold(hold)
+		}
+		owned := m.findTickets(func(t *ticket) bool {
+			return t.isInLine(hold, int(event.Seat)) && t.isLive() && t.sectionKey == oldest.sectionKey
+		})
+		slices.SortFunc(owned, compareSeats)
+		if len(m.formerGroups[oldest.sectionKey]) > maxFormerGroupCount &&
+			m.answerRepeatedHold(hold, owned).Status == reservation.StatusRepeated {
+			return newResult(reservation.StatusOperationIDRequired)
 		}
 	}
 	if !m.hasBeenInSectionGroup(event, oldest) && m.isTakenForEarlierSearch(oldest) {
@@ -230,8 +239,12 @@ func (m *Model) setSectionRanking(event reservation.Event) reservation.Status {
 	}
 	eventview.ComposeName(ranking.Group[:])
 	isChanged := m.rankings[key] != ranking
+	if left := m.rankings[key].Group; !left.IsZero() && left != ranking.Group && m.rulesVersion >= wire.RulesVersion5 {
+		hash := reservation.HashSectionGroup(left)
+		others := slices.DeleteFunc(slices.Clone(m.formerGroups[key]), func(other uint64) bool { return other == hash })
+		m.formerGroups[key] = slices.Insert(others, 0, hash)
+	}
 	m.rankings[key] = ranking
-	m.sectionGroups[sectionInGroup{key, reservation.HashSectionGroup(ranking.Group)}] = !ranking.Group.IsZero()
 	return getChangeStatus(isChanged)
 }
 
