@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -117,7 +118,8 @@ func fetchFromAnyNode[T any](ctx context.Context, c *HTTPClient, path string) (*
 		}
 		index, value := (firstIndex+offset)%len(addresses), new(T)
 		isFinal, err := c.callNode(ctx, addresses[index], path, value)
-		for errors.Is(err, ErrLimitExceeded) && waitAfterRefusal(ctx) {
+		for errors.Is(err, ErrLimitExceeded) && waitAfterRefusal(ctx) ||
+			c.histories.ProbeAddresses(ctx, isClusterPinned, err, addresses, c.probeAddress) {
 			isFinal, err = c.callNode(ctx, addresses[index], path, value)
 		}
 		if err == nil {
@@ -134,6 +136,11 @@ func fetchFromAnyNode[T any](ctx context.Context, c *HTTPClient, path string) (*
 		c.addressIndex.CompareAndSwap(int64(index), int64((index+1)%len(addresses)))
 	}
 	return nil, &RequestError{Cause: cmp.Or(errors.Join(failures...), ctx.Err())}
+}
+
+func (c *HTTPClient) probeAddress(ctx context.Context, address string) error {
+	_, _, err := c.sendRequest(ctx, http.MethodGet, address+gatewaylist.Path, nil)
+	return err
 }
 
 // waitAfterRefusal waits for 1 to 1.5 s, and returns false if ctx ends first.
@@ -191,6 +198,11 @@ func (c *HTTPClient) sendRequest(
 	return response.StatusCode, body, err
 }
 
+// finalStatusCodes reject the request itself, so every node would return them.
+var finalStatusCodes = []int{
+	http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity,
+}
+
 func convertHTTPError(address string, statusCode int, body []byte) (isFinal bool, err error) {
 	var failure struct {
 		Error, Message string
@@ -213,6 +225,6 @@ func convertHTTPError(address string, statusCode int, body []byte) (isFinal bool
 	case failure.Error == "unavailable":
 		return false, fmt.Errorf("%w: %w", errUnavailable, err)
 	default:
-		return statusCode == http.StatusBadRequest, err
+		return slices.Contains(finalStatusCodes, statusCode), err
 	}
 }

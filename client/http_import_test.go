@@ -34,8 +34,14 @@ func TestPartlyAppliedImportMatchesOnlyOutcomeUnknown(t *testing.T) {
 }
 
 func TestImportStaysAtANodeThatRejectsTheManifest(t *testing.T) {
+	for _, statusCode := range []int{400, 409, 413, 422} {
+		t.Run(http.StatusText(statusCode), func(t *testing.T) { checkImportStaysAfterStatus(t, statusCode) })
+	}
+}
+
+func checkImportStaysAfterStatus(t *testing.T, statusCode int) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		writer.WriteHeader(http.StatusBadRequest)
+		writer.WriteHeader(statusCode)
 		_, _ = io.WriteString(writer, `{"error":"invalid_request","outcome":"not_applied"}`)
 	}))
 	t.Cleanup(server.Close)

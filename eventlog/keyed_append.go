@@ -108,6 +108,7 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 	}
 	firstIndex := a.findFirstIndex(addresses)
 	ctx = httptransport.ShareConnectTime(ctx, len(addresses))
+	isClusterPinned := a.config.TLSConfig != nil || a.config.ClusterID != [16]byte{}
 	var refusal error
 	lastFailures := make([]error, len(addresses))
 	failedCount := 0 // Of the last attempts, each of which was refused by its node or had no connection.
@@ -115,7 +116,8 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 		index := (firstIndex + attempt) % len(addresses)
 		address := addresses[index]
 		positions, isFinal, err = a.callNode(ctx, address)
-		for errors.Is(err, errFenced) && ctx.Err() == nil {
+		for errors.Is(err, errFenced) && ctx.Err() == nil ||
+			a.histories.ProbeAddresses(ctx, isClusterPinned, err, addresses, a.probeAddress) {
 			positions, isFinal, err = a.callNode(ctx, address)
 		}
 		if err == nil {
@@ -139,7 +141,7 @@ func (a *keyedAppend) sendAttempts(ctx context.Context) (positions []Position, e
 		if errors.Is(err, wire.ErrLimitExceeded) { // A later attempt that times out must not hide the limit.
 			refusal, err = err, nil
 		}
-		a.histories.AdoptHistory(a.config.TLSConfig != nil || a.config.ClusterID != [16]byte{}, lastFailures...)
+		a.histories.AdoptHistory(isClusterPinned, lastFailures...)
 		if !isFinal && (attempt+1)%len(addresses) == 0 {
 			select {
 			case <-time.After(keyedRetryDelay):
@@ -160,6 +162,14 @@ func (a *keyedAppend) refreshGateways(ctx context.Context, address string) {
 		return err
 	}
 	a.gateways.RefreshList(ctx, address, a.gatewayDigest, fetchList)
+}
+
+func (a *keyedAppend) probeAddress(ctx context.Context, address string) error {
+	read := keyedAppend{addressSet: a.addressSet, config: a.config, path: gatewaylist.Path}
+	if statusCode, err := read.sendRequest(ctx, address, nil, &struct{}{}); statusCode == 0 {
+		return err
+	}
+	return nil
 }
 
 type keyedAppend struct {

@@ -10,4 +10,4 @@ Found by a model-run test of 8504, whose regression it is.
 
 **Test.** `http-gateways.test.ts`.
 
-**Cost.** The read still needs a free connection for a moment. A subscription without one repeats it every 2 s.
+**Cost.** The read still needs a free connection for a moment. A subscription without one repeats it every 2 s; 9404 adds a read before the stream.

@@ -10,4 +10,4 @@ Found by a model-run test of the clients.
 
 **Test.** `TestSubscriptionKeepsOneConnection`.
 
-**Cost.** A pooled connection that the node has closed costs the subscription one attempt.
+**Cost.** A pooled connection that the node has closed costs the subscription one attempt (9401).

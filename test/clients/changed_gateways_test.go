@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -196,6 +197,43 @@ func TestKnownBugIdleHTTPClientMissesTheReplacementOfAllGateways(t *testing.T) {
 			violation = errors.New("the idle client has not read the changed list")
 		}
 		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestKnownBugSubscriptionWithOneConnectionMissesAChangedList(t *testing.T) {
+	t.Parallel()
+	runForEachClient(t, true, func(t *testing.T, current implementation) {
+		t.Parallel()
+		g := &replacedGateway{successorAddress: startNodes(t, 1, serveCall)[0]}
+		var streamCount atomic.Int32
+		g.Server = httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if streamCount.Load() > 0 {
+				respondWithError(429, "limit_exceeded", "not_applied")(writer, request)
+				return
+			}
+			if request.URL.Path == "/v1/changes" {
+				streamCount.Add(1)
+				defer streamCount.Add(-1)
+			}
+			g.ServeHTTP(writer, request)
+		}))
+		t.Cleanup(g.stopServer)
+		d := startDriver(t, current, endpoints{httpAddresses: []string{g.Listener.Addr().String()}})
+		ctx, cancel := context.WithCancel(t.Context())
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		defer cancel()
+		reader.Go(func() { _, _ = d.runCommand(ctx, "read_changes", writeAndFeedCalls["read_changes"]) })
+		for _, expectedCount := range []int32{1, 60} { // 60 lines take 6 s, and a read of the list is due every 2 s.
+			waitUntil(t, func() error {
+				if g.progressCount.Load() < expectedCount {
+					return fmt.Errorf("the stream has fewer than %d progress lines", expectedCount)
+				}
+				return nil
+			})
+			g.listsSuccessor.Store(true)
+		}
+		knownbug.ExpectFailure(t, requireFlag(&g.hasSentItsSuccessor, "hasSentItsSuccessor"))
 	})
 }
 

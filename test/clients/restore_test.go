@@ -42,6 +42,9 @@ func (c *mockCluster) serveRequest(writer http.ResponseWriter, request *http.Req
 			"earlier_histories":    []string{historyheader.FormatValue(c.source)},
 			"replaced_cluster_ids": []string{c.replacedID},
 		})
+	case "/v1/events":
+		c.writeCount.Add(1)
+		respondWithText(200, `{"results":[{}]}`)(writer, request)
 	default:
 		c.writeCount.Add(1)
 		serveCall(writer, request)

@@ -103,6 +103,17 @@ def test_leaves_the_zone_of_a_failed_node() -> None:
     assert directory.current_node.address == "a7:1"
 
 
+def test_returns_to_a_configured_node_after_two_learned_ones() -> None:
+    directory = Directory(["a:1"])
+    directory.set_gateways([Gateway(address=f"b{index}:1") for index in range(6)])
+    addresses = []
+    for _ in range(9):
+        directory.leave_node(directory.current_node)
+        addresses.append(directory.current_node.address)
+    assert addresses[2::3] == ["a:1"] * 3
+    assert set(addresses) == set(directory.nodes)
+
+
 def test_forked_process_opens_its_own_connection(silent_address: str) -> None:
     pool, attempt = ConnectionPool(None), Attempt(Node(silent_address), "GET", "/", {}, None, 30)
     connection = pool.acquire_connection(attempt)

@@ -18,12 +18,16 @@ export class HistoryTracker {
   /** The IDs of those that the client has left for a fork of the same root. */
   readonly #abandonedIds = new Set<string>();
 
+  /** Returns whether a fork has replaced history. */
+  isReplaced(history: History): boolean {
+    return (this.current !== undefined && isSuccessor(this.current, history)) || this.#abandonedIds.has(history.id);
+  }
+
   /** Makes history the current one, or returns why the client must not move to it. */
   adoptHistory(history: History, hasService: boolean): Error | undefined {
     const { current } = this;
     if (current !== undefined && history.id !== current.id) {
-      const isEarlier = isSuccessor(current, history) || this.#abandonedIds.has(history.id);
-      if (isEarlier || (hasService && !isSuccessor(history, current))) {
+      if (this.isReplaced(history) || (hasService && !isSuccessor(history, current))) {
         return new Error(`the gateway serves history ${history.id}; expected ${current.id}`);
       }
       if (history.forkNumber > 0 && history.root === current.root) this.#abandonedIds.add(current.id);

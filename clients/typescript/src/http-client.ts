@@ -47,7 +47,13 @@ export class HttpClient {
   static async create(
     config: Pick<
       ClientConfig,
-      'addresses' | 'clusterId' | 'credential' | 'credentialFile' | 'requestTimeoutMs' | 'onHistoryChange'
+      | 'addresses'
+      | 'clusterId'
+      | 'credential'
+      | 'credentialFile'
+      | 'requestTimeoutMs'
+      | 'onHistoryChange'
+      | 'disableDiscovery'
     >,
   ): Promise<HttpClient> {
     return new HttpClient(new HttpTransport(await loadSettings(config)));

@@ -22,8 +22,19 @@ export class HttpDirectory {
     this.addresses = this.#configured = configured;
   }
 
-  /** Takes the digest of the list at source. If that has changed, it reads the list, at most every 2 s. */
-  async refreshList(source: Address, digest: string, fetchList: () => Promise<GatewayList>): Promise<void> {
+  get hasList(): boolean {
+    return this.#digest !== undefined;
+  }
+
+  /**
+   * Takes the digest of the list at source. If that has changed, it reads the list, at most every 2 s. fetchList may add
+   * the digest of its response.
+   */
+  async refreshList(
+    source: Address,
+    digest: string,
+    fetchList: () => Promise<GatewayList & { digest?: string | undefined }>,
+  ): Promise<void> {
     if (digest === this.#digest || performance.now() < this.#refreshTime) return;
     this.#refreshTime = performance.now() + REFRESH_INTERVAL_MS;
     try {
@@ -38,7 +49,7 @@ export class HttpDirectory {
         });
       // Otherwise a proxy or NAT may hide the listed addresses.
       if (list.own_address === source.text) this.addresses = [...this.#configured, ...learned];
-      this.#digest = digest;
+      this.#digest = list.digest ?? digest;
     } catch {
       // The next response with this digest repeats the read.
     }

@@ -24,6 +24,8 @@ const MIN_CONNECT_MS = 1000;
 const REFUSAL_PAUSE_MS = 1000;
 /** Bounds the delay of the call that reads the list of gateways. */
 const GATEWAY_LIST_TIMEOUT_MS = 1000;
+/** Exceeds the second that a node waits for its history. A slower address counts as silent. */
+const PROBE_TIMEOUT_MS = 4000;
 
 const ERROR_CODES: Partial<Record<string, ErrorCode>> = {
   invalid_request: 'invalid_request',
@@ -118,6 +120,8 @@ export class HttpTransport {
   #addressIndex: number;
   /** The cluster of the current history, once a node has named it. */
   #learnedClusterId: string | undefined;
+  /** The running round of probeAddresses. */
+  #probeRound: Promise<void> | undefined;
   #isClosed = false;
 
   constructor(readonly settings: Settings) {
@@ -153,12 +157,26 @@ export class HttpTransport {
     closesConnection = false,
   ): Promise<void> {
     const source = this.#sources.get(response);
-    const { disableDiscovery, disableStandby } = this.settings;
-    if (source === undefined || digest === undefined || disableDiscovery || disableStandby) return;
-    await this.#directory.refreshList(source, digest.toString(), async () => {
+    if (source !== undefined && digest !== undefined)
+      await this.#readGateways(source, digest.toString(), closesConnection);
+  }
+
+  /** Reads the list of gateways from the current node, unless the client has one. It keeps no connection. */
+  async discoverGateways(): Promise<void> {
+    const source = this.addresses[this.addressIndex];
+    if (source !== undefined && !this.#directory.hasList) await this.#readGateways(source, '', true);
+  }
+
+  async #readGateways(source: Address, digest: string, closesConnection: boolean): Promise<void> {
+    if (this.settings.disableDiscovery || this.settings.disableStandby) return;
+    await this.#directory.refreshList(source, digest, async () => {
       const signal = AbortSignal.timeout(GATEWAY_LIST_TIMEOUT_MS);
       const options = { address: source, closesConnection };
-      return (await readJson(await this.sendRequest('/v1/gateways', signal, undefined, options))) as GatewayList;
+      const response = await this.sendRequest('/v1/gateways', signal, undefined, options);
+      return {
+        ...((await readJson(response)) as GatewayList),
+        digest: response.headers['packlog-gateways']?.toString(),
+      };
     });
   }
 
@@ -174,17 +192,67 @@ export class HttpTransport {
    */
   followRestore(failures: ReadonlyMap<number, Error>): boolean {
     const { addresses } = this;
-    const { clusterId, secureContext } = this.settings;
     const mismatches = addresses.map((_, index) => {
       const cause = failures.get(index)?.cause;
       return cause instanceof HistoryMismatch ? cause : undefined;
     });
-    // No rehearsal names its history to a caller that has TLS or a pinned cluster.
-    if ((secureContext ?? clusterId ?? this.#learnedClusterId) !== undefined && failures.size >= addresses.length) {
+    if (this.#isClusterPinned && failures.size >= addresses.length) {
       return mismatches.some((each) => this.#followMismatch(each));
     }
     const [first] = mismatches;
     return mismatches.every((each) => each?.history?.id === first?.history?.id) && this.#followMismatch(first);
+  }
+
+  /** No rehearsal names its history to a caller that has TLS or a pinned cluster. */
+  get #isClusterPinned(): boolean {
+    return (this.settings.secureContext ?? this.settings.clusterId ?? this.#learnedClusterId) !== undefined;
+  }
+
+  /**
+   * Takes the failure at failedIndex. If that names a history that followRestore could take although other addresses are
+   * silent, it probes all concurrently, since a call has time for only three silent ones. It returns whether the client
+   * has moved to that history and node. Concurrent calls share one round, which signal and deadline do not shorten.
+   */
+  async probeAddresses(
+    { cause }: Error,
+    failedIndex: number,
+    signal: AbortSignal | undefined,
+    deadline: number,
+  ): Promise<boolean> {
+    const history = cause instanceof HistoryMismatch ? cause.history : undefined;
+    if (history === undefined || !this.#isClusterPinned || this.#histories.isReplaced(history)) return false;
+    const previousId = this.#histories.current?.id;
+    if (this.addresses.length === 1 || history.id === previousId) return false;
+    const controller = new AbortController();
+    const unsubscribe = forwardAbort(signal, controller);
+    this.#probeRound ??= this.#runProbes().finally(() => (this.#probeRound = undefined));
+    const timeout = sleep(Math.max(deadline - performance.now(), 0), undefined, { signal: controller.signal });
+    await Promise.race([this.#probeRound, timeout.catch(() => undefined)]);
+    controller.abort();
+    unsubscribe();
+    if (this.#histories.current?.id !== history.id) return false;
+    this.#addressIndex = failedIndex;
+    return true;
+  }
+
+  async #runProbes(): Promise<void> {
+    const probes = [...new Set(this.addresses)].map((address) => ({ address, controller: new AbortController() }));
+    const abortProbes = () => probes.forEach(({ controller }) => controller.abort());
+    const timer = setTimeout(abortProbes, PROBE_TIMEOUT_MS);
+    try {
+      await Promise.any(
+        probes.map(async ({ address, controller }) => {
+          const options = { address, closesConnection: true };
+          (await this.sendRequest('/v1/gateways', controller.signal, undefined, options)).destroy();
+        }),
+      );
+    } catch (error) {
+      const causes = ((error as AggregateError).errors as Error[]).map((failure) => failure.cause ?? failure);
+      if (!this.#isClosed) causes.some((cause) => cause instanceof HistoryMismatch && this.#followMismatch(cause));
+    } finally {
+      clearTimeout(timer);
+      abortProbes();
+    }
   }
 
   #followMismatch(mismatch: HistoryMismatch | undefined): boolean {
@@ -278,6 +346,9 @@ export class HttpTransport {
       } catch (error) {
         const failure = requireNodeFailure(error, signal);
         this.leaveNode(index);
+        if (await this.probeAddresses(failure, index, signal, deadline)) {
+          return await this.#fetchFromAnyNode(path, signal, totalMs, deadline);
+        }
         if (performance.now() >= deadline) {
           const answer = findNodeAnswer(failures);
           if (answer?.code === 'access_denied') throw answer;

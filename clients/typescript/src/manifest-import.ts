@@ -6,6 +6,8 @@ import type { RequestOptions } from './types.js';
 
 /** It exceeds the 5 minutes after which a node ends an import. */
 const IMPORT_TIMEOUT_MS = 360_000;
+/** They reject the request itself, so every node would return them. */
+const FINAL_STATUS_CODES = [400, 409, 413, 422];
 
 /** The query parameters of POST /v1/shows/{show}/manifest, such as paused. */
 export type ImportParameters = Record<string, string | number | boolean | undefined>;
@@ -54,12 +56,13 @@ export async function postManifest(
   let isFinal = false;
   try {
     const response = await transport.sendRequest(path, controller.signal, manifest);
+    isFinal = FINAL_STATUS_CODES.includes(response.statusCode ?? 0);
     const body = (await json(response)) as ImportBody;
     if (response.statusCode === 200) {
       await transport.refreshGateways(response);
       return body;
     }
-    isFinal = response.statusCode === 409 || !['unreachable', 'access_denied'].includes(convertErrorBody(body).code);
+    isFinal ||= !['unreachable', 'access_denied'].includes(convertErrorBody(body).code);
     if (body.outcome === 'not_applied') throw convertErrorBody(body);
     const message = body.report
       ? `some seats contradict the column blocked: ${JSON.stringify(body.report)}`

@@ -121,6 +121,7 @@ export async function* readChanges(
   let denialCount = 0;
   const lastFailures = new Map<number, Error>();
   for (;;) {
+    if (!signal?.aborted) await transport.discoverGateways(); // The stream may take the only permitted connection.
     const addressIndex = transport.addressIndex;
     query.set('from', nextOffset ?? from);
     try {
@@ -163,6 +164,7 @@ export async function* readChanges(
       const { addresses } = transport;
       const { requestTimeoutMs } = transport.settings;
       transport.followRestore(lastFailures.set(addressIndex, failure));
+      await transport.probeAddresses(failure, addressIndex, signal, firstFailureTime + requestTimeoutMs);
       if (denialCount >= addresses.length || performance.now() - firstFailureTime > requestTimeoutMs) throw failure;
       await sleep(RETRY_DELAY_MS * (1 + Math.random()));
     }

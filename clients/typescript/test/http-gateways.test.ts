@@ -16,13 +16,16 @@ function getAddress(server: Server): string {
 
 /** Returns a client that knows only the first of two gateways. Their list is at first that one alone. */
 async function startClient(context: TestContext, config: Partial<ClientConfig> = {}, ownAddress?: string) {
-  const state = { listed: '', sentList: '', refusal: '' };
+  const state = { listed: '', sentList: '', refusal: '', hasConnectionLimit: false };
   const startServer = async () => {
+    let streamCount = 0;
     const server = createServer((request, response) => {
       response.setHeader('Packlog-Gateways', state.listed);
       if (state.refusal !== '') {
-        response.statusCode = state.refusal === 'unauthenticated' ? 401 : 400;
+        response.statusCode = { unauthenticated: 401, too_large: 413 }[state.refusal] ?? 400;
         response.end(JSON.stringify({ error: state.refusal, outcome: 'not_applied' }));
+      } else if (state.hasConnectionLimit && streamCount > 0) {
+        response.writeHead(429).end('{"error":"limit_exceeded"}');
       } else if (request.url === '/v1/gateways') {
         state.sentList = state.listed;
         const gateways = [{ address: state.listed }];
@@ -33,6 +36,8 @@ async function startClient(context: TestContext, config: Partial<ClientConfig> =
         response.end('{"progress":true,"end":true}\n');
       } else {
         let op = 0;
+        streamCount++;
+        response.on('close', () => streamCount--);
         const sendProgress = () =>
           response.write(`${JSON.stringify({ next_offset: `a-${++op}-0`, gateways: state.listed })}\n`);
         const timer = setInterval(sendProgress, 50);
@@ -94,6 +99,10 @@ it('reports the refusals of the configured gateway while a learned one is stoppe
   for (let count = 0; count < 2; count++) {
     await assert.rejects(client.importManifest(1, 'section\n'), { code: 'invalid_request' });
   }
+  state.refusal = 'too_large';
+  for (let count = 0; count < 2; count++) {
+    await assert.rejects(client.importManifest(1, 'section\n'), { name: 'NotAppliedError' });
+  }
   state.refusal = 'unauthenticated';
   await assert.rejects(client.getLayout(1), { code: 'access_denied' });
 });
@@ -106,6 +115,26 @@ it('keeps one connection during a subscription', async (context) => {
     if (state.sentList !== '' && (await countConnections()) === 1) break;
     assert.ok(++count < 60, `the client has a second connection at ${String(batch.nextOffset)}`);
   }
+});
+
+it('learns the gateways before a stream takes the only permitted connection', async (context) => {
+  const { client, state, successor, stopFirst } = await startClient(context);
+  Object.assign(state, { listed: successor, hasConnectionLimit: true });
+  for await (const batch of client.subscribe({})) {
+    assert.equal(state.sentList, successor, `the client has no list at ${String(batch.nextOffset)}`);
+    stopFirst();
+  }
+});
+
+it('known bug: a subscription with one permitted connection misses a changed list', async (context) => {
+  const { client, state, successor } = await startClient(context);
+  state.hasConnectionLimit = true;
+  let count = 0;
+  for await (const batch of client.subscribe({})) {
+    state.listed = successor;
+    if (batch.nextOffset === undefined || ++count === 100) break; // 100 lines take 5 s, and a read is due every 2 s.
+  }
+  expectFailure(() => assert.equal(state.sentList, successor));
 });
 
 it('repeats a configured address among the learned ones', async () => {

@@ -1,9 +1,11 @@
 import assert from 'node:assert/strict';
 import { describe, it, type TestContext } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { ERROR_CODES } from '../src/codes.js';
 import { createFrame, FRAME_TYPES } from '../src/frames.js';
 import { Client, type ClientConfig, OutcomeUnknownError } from '../src/index.js';
 import { assertFailure } from './support/helpers.js';
+import { expectFailure } from './support/known-bug.js';
 import { MockGateways } from './support/mock-gateway.js';
 
 const ORIGINAL_ID = 'c1'.repeat(16);
@@ -12,11 +14,11 @@ const RESTORED_ID = 'c2'.repeat(16);
 const ORIGINAL_ROOT = 0;
 
 /** Returns a client that has learned two gateways, and has lost its connection. */
-async function startClient(context: TestContext, config: Partial<ClientConfig> = {}) {
+async function startClient(context: TestContext, config: Partial<ClientConfig> = {}, furtherAddresses: string[] = []) {
   const gateways = await MockGateways.start(context);
   const connecting = Client.connect({ addresses: gateways.addresses, onHistoryChange: () => undefined, ...config });
   const connection = await gateways.acceptConnection();
-  const list = gateways.addresses.map((address) => `${address}\n`).join('');
+  const list = [...gateways.addresses, ...furtherAddresses].map((address) => `${address}\n`).join('');
   connection.socket.write(createFrame(FRAME_TYPES.gateways, 8 + list.length).fill(list, 8));
   connection.sendHistory(0);
   await connection.acceptHello();
@@ -68,6 +70,19 @@ describe('a client after a restore', { concurrency: true }, () => {
     const request = client.submit([{ operation: 'lookup_show', show: 1 }]);
     registration.sendReply(await registration.readRequest(1, 1));
     await request;
+  });
+
+  it('known bug: each silent gateway delays a binary client after a restore', async (context) => {
+    const silentAddresses: string[] = [];
+    while (silentAddresses.length < 12) silentAddresses.push(...(await MockGateways.start(context)).addresses);
+    const { gateways } = await startClient(context, {}, silentAddresses);
+    const waitForRestoredHello = async () => {
+      while ((await refuseHello(gateways, [restoredRoots, restoredRoots])) !== RESTORED_ID);
+      return true;
+    };
+    // The HTTP clients of Go and TypeScript follow after 4 s.
+    const hasFollowed = await Promise.race([waitForRestoredHello(), sleep(10_000, false)]);
+    expectFailure(() => assert.ok(hasFollowed));
   });
 
   for (const [name, config, roots] of [

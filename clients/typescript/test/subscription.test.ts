@@ -23,7 +23,9 @@ it('fails a subscription whose node only waits for a replica', { timeout: 30_000
 it('resumes a subscription after a limit, and names the expected cluster', { timeout: 30_000 }, async (context) => {
   const clusterIds: unknown[] = [];
   const server = createServer((request, response) => {
-    if (clusterIds.push(request.headers['packlog-cluster']) === 1) {
+    if (request.url === '/v1/gateways') {
+      response.writeHead(404).end('{"error":"unknown_path"}');
+    } else if (clusterIds.push(request.headers['packlog-cluster']) === 1) {
       response.writeHead(429).end('{"error":"limit_exceeded","message":"max-streams"}');
     } else {
       response.end('{"progress":true,"end":true,"next_offset":"a-1-0"}\n');

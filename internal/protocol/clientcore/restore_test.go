@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -135,4 +137,27 @@ func TestSessionFollowsASuccessorButNoRehearsal(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownBugSilentGatewaysDelayABinaryClientAfterARestore(t *testing.T) {
+	const requestTimeout = 30 * time.Second
+	h := newDisconnectedHarness(t, Config{Addresses: []string{"g0:1"}, LearnsGateways: true}, 6, 1)
+	startTime := h.now
+	for h.session.group.directory.clusterID != restoredLineage.ClusterID {
+		if h.session.isFinished || h.now-startTime > time.Hour {
+			t.Fatalf("the session has not followed the restore: %v", h.reason)
+		}
+		if h.waitForDial(); h.session.candidate.GetAddress() != "g0:1" {
+			h.runNextTimer() // The dial gets no answer.
+			continue
+		}
+		h.session.candidate.OnConnected(h.now)
+		h.receive(append(wire.AppendClientLineage(nil, *restoredLineage),
+			newErrorFrame(wire.ClientErrorWrongCluster)...))
+	}
+	var violation error
+	if duration := h.now - startTime; duration > requestTimeout {
+		violation = fmt.Errorf("the session has followed after %s, expected at most %s", duration, requestTimeout)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -45,6 +45,8 @@ type Tracker struct {
 	isPreset bool
 	// abandoned holds those that the caller has left for a fork of the same root.
 	abandoned []wire.HistoryID
+	// probeEnd is closed after the running round of ProbeAddresses, and is nil without one.
+	probeEnd chan struct{}
 }
 
 // RequireHistory refuses the histories that id replaces. id may be zero.

@@ -163,6 +163,8 @@ class AsyncClient:
                         await self._run_steps(self._policy.refresh_gateways(math.inf, closes_connection=True))
             except _TRANSPORT_ERRORS as error:
                 failure = describe_exception(attempt, error, may_apply=False)
+            if self._connector is not None:
+                self._connector.expire_connections(attempt.node.address)
             await asyncio.sleep(feed.handle_failure(attempt, failure))
 
     async def _call(self, request: Request[T], timeout: float | None) -> T:

@@ -154,6 +154,7 @@ class Client:
                             self._run_steps(self._policy.refresh_gateways(math.inf, closes_connection=True))
             except _TRANSPORT_ERRORS as error:
                 failure = describe_exception(attempt, error, may_apply=False)
+            self._pool.close_node_connections(attempt)
             time.sleep(feed.handle_failure(attempt, failure))
 
     def _call(self, request: Request[T], timeout: float | None) -> T:

@@ -12,6 +12,7 @@ _MIN_SILENCE_TIMEOUT = 0.1
 _MAX_SILENCE_TIMEOUT = 12.0  # A node answers with 504 after 10 s.
 _RAISED_TIMEOUT_DURATION = 10.0
 _FAILURE_RETENTION = 60.0
+_MAX_LEARNED_FAILURE_COUNT = 2
 _ADDRESS_PATTERN = re.compile(r"(?:(?:[\w-]{1,63}\.)*[\w-]{1,63}\.?|\[[0-9a-fA-F:.]+\]):(\d{1,5})", re.ASCII)
 
 
@@ -42,6 +43,7 @@ class Directory:
         self._configured_nodes = {address: Node(address) for address in addresses}
         self._silence_timeout = silence_timeout
         self._raised_timeout = (silence_timeout, -math.inf)
+        self._learned_failure_count = 0
         self.nodes = self._configured_nodes
         self.current_node = self.get_preferred_node()
 
@@ -59,12 +61,17 @@ class Directory:
         self.nodes = nodes
 
     def leave_node(self, failed_node: Node) -> None:
-        """Moves to the node with the oldest failure, and among those without a recent one to another zone."""
+        """Moves to the node with the oldest failure, and among those without a recent one to another zone.
+
+        A firewall may hide the learned nodes, so a configured one follows every two of those.
+        """
         failed_node.failure_time = time.monotonic()
         oldest_time = failed_node.failure_time - _FAILURE_RETENTION
         if self.current_node is failed_node:
+            is_learned = failed_node.address not in self._configured_nodes
+            self._learned_failure_count = count = self._learned_failure_count + 1 if is_learned else 0
             self.current_node = min(
-                self.nodes.values(),
+                (self.nodes if count < _MAX_LEARNED_FAILURE_COUNT else self._configured_nodes).values(),
                 key=lambda node: (max(node.failure_time, oldest_time), node.zone == failed_node.zone, node.priority),
             )
 

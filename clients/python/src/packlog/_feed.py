@@ -77,6 +77,8 @@ class Feed:
         policy, options = self._policy, self._options
         policy.check_open()
         yield from policy.discover_gateways(math.inf)
+        if (yield from policy.follow_restored_cluster(math.inf)):
+            self._refusals = RefusalTracker()
         self._partial_line, self._stream_failure = b"", None
         path = format_path(
             "changes",

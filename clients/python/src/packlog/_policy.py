@@ -130,6 +130,7 @@ class Policy:
         self._gateway_digest = ""
         self._activity_time = time.monotonic()
         self._node_with_other_gateways: Node | None = None
+        self._node_with_other_cluster: Node | None = None
 
     def compute_deadline(self, timeout: float | None) -> float:
         if timeout is not None and not 0 < timeout <= _MAX_TIMEOUT:
@@ -177,7 +178,8 @@ class Policy:
             message = f"{node.address} answered with status {response.status_code} and {response.body[:200]!r}"
             return Failure("unreachable", message, may_apply=True)
         self._has_reached_cluster = True
-        if body.error == "wrong_cluster" and _CLUSTER_HEADER in self._headers:  # A discovery checks for a restore.
+        if body.error == "wrong_cluster" and _CLUSTER_HEADER in self._headers:
+            self._node_with_other_cluster = node
             self._discovery_time = min(self._discovery_time, time.monotonic() + _DISCOVERY_RETRY_INTERVAL)
         is_transient = response.status_code >= 500 or response.status_code in (401, 421, 429)
         failure = Failure(body.error, body.message, body.outcome != "not_applied", is_transient)
@@ -218,8 +220,6 @@ class Policy:
         node = self.directory.get_preferred_node() if self._has_discovered else self.directory.current_node
         failure = yield from self._read_gateways(node, deadline)
         if failure and failure.is_transient:
-            if failure.code == "wrong_cluster":
-                yield from self._follow_restored_cluster((time.monotonic() + deadline) / 2)
             self.directory.leave_node(node)
             self._has_discovered = False
             self._discovery_time = time.monotonic() + _DISCOVERY_RETRY_INTERVAL
@@ -272,10 +272,18 @@ class Policy:
             self.directory.set_gateways(answer.gateways)
         return None
 
-    def _follow_restored_cluster(self, deadline: float) -> Steps[None]:
-        """Pins a cluster that has replaced the pinned one and continues its history, unless an address has another."""
-        nodes = list(self.directory.nodes.values())
-        lineages: list[Lineage] = []
+    def follow_restored_cluster(self, deadline: float) -> Steps[bool]:
+        """After `wrong_cluster`, pins that node's cluster and moves there. Returns whether it did.
+
+        The cluster must have replaced the pinned one and continue its history, and no address may have another.
+        """
+        refusing_node, self._node_with_other_cluster = self._node_with_other_cluster, None
+        if refusing_node is None:
+            return False
+        deadline = (time.monotonic() + deadline) / 2  # The call keeps at least half of its time.
+        pinned_id = self._headers[_CLUSTER_HEADER]
+        nodes = sorted(self.directory.nodes.values(), key=lambda node: node is not refusing_node)
+        successor: Lineage | None = None
         for index, node in enumerate(nodes):
             now = time.monotonic()  # A silent node leaves time for the others.
             attempt = self.build_attempt(node, LINEAGE_REQUEST, now + (deadline - now) / (len(nodes) - index))
@@ -285,22 +293,31 @@ class Policy:
             answer = yield attempt
             if isinstance(answer, Response):
                 try:
-                    lineages.append(LINEAGE_REQUEST.decode(answer.body))
+                    lineage = LINEAGE_REQUEST.decode(answer.body)
                 except (msgspec.DecodeError, UnicodeDecodeError):
-                    return
-        if (
-            len({lineage.cluster_id for lineage in lineages}) == 1
-            and self._headers.get(_CLUSTER_HEADER) in lineages[0].replaced_cluster_ids
-            and self._histories.is_continued_by([lineages[0].history, *lineages[0].earlier_histories])
-            and self._histories.adopt_history(lineages[0].history, has_service=False)
+                    return False
+                successor = successor or lineage
+                if lineage.cluster_id != successor.cluster_id or pinned_id not in lineage.replaced_cluster_ids:
+                    return False
+            elif successor is None or self.is_closed:
+                return False
+        if not (
+            successor
+            and self._headers[_CLUSTER_HEADER] in (pinned_id, successor.cluster_id)
+            and self._histories.is_continued_by([successor.history, *successor.earlier_histories])
+            and self._histories.adopt_history(successor.history, has_service=False)
         ):
-            self._headers = self._headers | {_CLUSTER_HEADER: lineages[0].cluster_id}
+            return False
+        self._headers = self._headers | {_CLUSTER_HEADER: successor.cluster_id}
+        self.directory.current_node = nodes[0]
+        return True
 
     def run_call(self, request: Request[T], deadline: float) -> Steps[T]:
         """The caller must close the generator if it stops early."""
         self.check_open()
         self._activity_time = time.monotonic()
         yield from self.discover_gateways(deadline)
+        yield from self.follow_restored_cluster(deadline)
         yield from self.refresh_gateways(deadline)
         if not request.is_cached and (token := self._tokens.current).needs_fence:
             yield from self._fence_token(token, deadline)
@@ -325,6 +342,7 @@ class Policy:
         refusals = RefusalTracker()
         code, message = "timeout", "the timeout passed before the first attempt"
         delay = 0.0
+        probe_deadline = (time.monotonic() + deadline) / 2  # A later probe could take a slow node for a silent one.
         while not self.is_closed and time.monotonic() + delay < deadline:
             if delay:
                 yield delay
@@ -363,6 +381,9 @@ class Policy:
             if delay:
                 continue
             self.directory.leave_node(node)
+            if time.monotonic() < probe_deadline and (yield from self.follow_restored_cluster(deadline)):
+                code, refusals = "timeout", RefusalTracker()
+                continue
             round_size = min(len(self.directory.nodes), _MAX_ROUND_SIZE)
             if answer.is_silence:
                 silence_count += 1

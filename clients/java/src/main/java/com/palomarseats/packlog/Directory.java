@@ -15,6 +15,7 @@ final class Directory {
   static final int MAX_SILENCE_TIMEOUT_MILLIS = 12_000;
   private static final long RAISED_TIMEOUT_DURATION_MILLIS = 10_000;
   private static final long FAILURE_RETENTION_MILLIS = 60_000;
+  private static final int MAX_LEARNED_FAILURE_COUNT = 2;
 
   private record RaisedTimeout(int millis, long endMillis) {}
 
@@ -22,6 +23,7 @@ final class Directory {
   private final int silenceTimeoutMillis;
   private volatile Map<String, Node> nodes = configuredNodes;
   private volatile Node currentNode;
+  private int learnedFailureCount;
   private volatile RaisedTimeout raisedTimeout = new RaisedTimeout(0, 0);
 
   Directory(List<String> addresses, int silenceTimeoutMillis) {
@@ -60,12 +62,17 @@ final class Directory {
     nodes = updated;
   }
 
-  /** Moves to the node with the oldest failure, and among those without a recent one to another zone. */
+  /**
+   * Moves to the node with the oldest failure, and among those without a recent one to another zone. A firewall may
+   * hide the learned nodes, so a configured one follows every two of those.
+   */
   synchronized void leaveNode(Node failedNode) {
     failedNode.failureMillis = Clock.getMillis();
     long oldestMillis = failedNode.failureMillis - FAILURE_RETENTION_MILLIS;
     if (currentNode == failedNode) {
-      currentNode = Collections.min(nodes.values(), Comparator.<Node, Boolean>comparing(node -> node == failedNode)
+      learnedFailureCount = configuredNodes.containsKey(failedNode.address) ? 0 : learnedFailureCount + 1;
+      var candidates = (learnedFailureCount < MAX_LEARNED_FAILURE_COUNT ? nodes : configuredNodes).values();
+      currentNode = Collections.min(candidates, Comparator.<Node, Boolean>comparing(node -> node == failedNode)
           .thenComparingLong(node -> Math.max(node.failureMillis, oldestMillis))
           .thenComparing(node -> Objects.equals(node.zone, failedNode.zone))
           .thenComparingDouble(node -> node.priority));

@@ -2,7 +2,6 @@ package com.palomarseats.packlog;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 
@@ -14,10 +13,9 @@ record Lineage(
     @JsonProperty(value = "replaced_cluster_ids", required = true) List<String> replacedClusterIds) {
   private static final Request<Lineage> REQUEST = Request.buildRead(Lineage.class, "/v1/lineage", 4000);
 
-  /** Returns the lineage of the only cluster that answers at a known address, or null. */
-  static Lineage fetchCommonLineage(Transport transport, long deadlineMillis) {
-    List<Node> nodes = transport.directory.listNodes();
-    List<Lineage> lineages = new ArrayList<>();
+  /** Returns the lineage of the first node if it has replaced pinnedId and no node has another cluster, or null. */
+  static Lineage fetchSuccessor(Transport transport, List<Node> nodes, String pinnedId, long deadlineMillis) {
+    Lineage successor = null;
     for (Node node : nodes) {
       ClassicHttpRequest message = transport.buildHttpRequest(node, REQUEST);
       message.removeHeaders(Transport.CLUSTER_HEADER);
@@ -28,13 +26,17 @@ record Lineage(
       try (var connection = new Connection()) {
         connection.prepareSocket(node, transport.credential, transport.computeSilenceMillis(REQUEST, endMillis));
         body = Connection.readBody(connection.sendRequest(message));
-        lineages.add(REQUEST.decoder().decodeBody(body));
+        Lineage lineage = REQUEST.decoder().decodeBody(body);
+        successor = successor == null ? lineage : successor;
+        if (!lineage.clusterId.equals(successor.clusterId) || !lineage.replacedClusterIds.contains(pinnedId)) {
+          return null;
+        }
       } catch (IOException error) {
-        if (body != null) {
+        if (body != null || successor == null) {
           return null;
         }
       }
     }
-    return lineages.stream().map(Lineage::clusterId).distinct().count() == 1 ? lineages.get(0) : null;
+    return successor;
   }
 }

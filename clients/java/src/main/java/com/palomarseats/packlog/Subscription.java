@@ -88,6 +88,9 @@ public final class Subscription implements AutoCloseable {
       throw new NotAppliedException("snapshot_interrupted", "the stream from " + node.address + " has failed");
     }
     transport.discoverGateways(Long.MAX_VALUE);
+    if (transport.followRestoredCluster(Long.MAX_VALUE)) {
+      refusals = new RefusalTracker();
+    }
     node = transport.directory.getCurrentNode();
     String path = options.formatPath(nextOffset == null ? options.start : nextOffset);
     Request<Change> request = Request.buildRead(Change.class, path, SILENCE_MILLIS);
@@ -172,6 +175,7 @@ public final class Subscription implements AutoCloseable {
     if (hasEnded) {
       return;
     }
+    node.closeIdleConnections(); // Each would cost an attempt.
     if (failure.kind == AttemptException.Kind.FINAL) {
       throw NotAppliedException.convertError(failure.code, failure.getMessage());
     }

@@ -4,6 +4,8 @@ import com.palomarseats.packlog.Models.GatewayList;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -36,6 +38,7 @@ final class Transport {
   private volatile long activityMillis = Clock.getMillis();
   private volatile String gatewayDigest = "";
   private volatile Node nodeWithOtherGateways;
+  private volatile Node nodeWithOtherCluster;
   private volatile String clusterId;
   private volatile boolean hasDiscovered;
   private volatile boolean hasReachedCluster;
@@ -109,6 +112,7 @@ final class Transport {
     activityMillis = Clock.getMillis();
     long deadlineMillis = Clock.getMillis() + timeout.toMillis();
     discoverGateways(deadlineMillis);
+    followRestoredCluster(deadlineMillis);
     refreshGateways(deadlineMillis, false);
     FencingToken token = currentToken.get();
     if (token.needsFence && !request.isCached()) {
@@ -172,7 +176,9 @@ final class Transport {
   private final class CallFailures {
     private final boolean isWrite;
     private final long deadlineMillis;
-    private final RefusalTracker refusals = new RefusalTracker();
+    /** A later probe could take a slow node for a silent one. */
+    private final long probeDeadlineMillis;
+    private RefusalTracker refusals = new RefusalTracker();
     private boolean mayApply;
     private int silenceCount;
     private int failureCount;
@@ -180,6 +186,7 @@ final class Transport {
     CallFailures(boolean isWrite, long deadlineMillis) {
       this.isWrite = isWrite;
       this.deadlineMillis = deadlineMillis;
+      probeDeadlineMillis = Clock.getMillis() / 2 + deadlineMillis / 2;
     }
 
     /** Without a key, a rejection says nothing about an earlier copy. */
@@ -201,6 +208,9 @@ final class Transport {
       };
       refusals.recordFailure(node, failure);
       followRestore(refusals);
+      if (Clock.getMillis() < probeDeadlineMillis && followRestoredCluster(deadlineMillis)) {
+        refusals = new RefusalTracker();
+      }
       AttemptException cause = refusals.refusal == null ? failure : refusals.refusal;
       if ((refusals.refusal != null || !hasReachedCluster) && refusals.haveAllFailed(directory.listNodes())) {
         throw createException(cause.code, cause);
@@ -259,7 +269,8 @@ final class Transport {
   /** Takes a response that has no result. It throws instead if the node names another history. */
   AttemptException describeResponse(Node node, ClassicHttpResponse response, byte[] body) throws AttemptException {
     AttemptException failure = AttemptException.describeResponse(node, response, body);
-    if ("wrong_cluster".equals(failure.code) && clusterId != null) { // A discovery checks for a restore.
+    if ("wrong_cluster".equals(failure.code) && clusterId != null) {
+      nodeWithOtherCluster = node;
       discoveryMillis.accumulateAndGet(Clock.getMillis() + DISCOVERY_RETRY_INTERVAL_MILLIS, Math::min);
     }
     String history = HistoryTracker.getValue(response);
@@ -299,9 +310,6 @@ final class Transport {
     try {
       readGateways(node, deadlineMillis);
     } catch (AttemptException failure) {
-      if ("wrong_cluster".equals(failure.code)) {
-        followRestoredCluster(Clock.getMillis() / 2 + deadlineMillis / 2);
-      }
       if (failure.kind != AttemptException.Kind.FINAL) {
         directory.leaveNode(node);
         hasDiscovered = false;
@@ -356,13 +364,28 @@ final class Transport {
     }
   }
 
-  /** Pins a cluster that continues a history of this client, and has replaced the pinned one. */
-  private void followRestoredCluster(long deadlineMillis) {
-    Lineage lineage = Lineage.fetchCommonLineage(this, deadlineMillis);
-    if (lineage != null && lineage.replacedClusterIds().contains(clusterId) && histories.isContinuedBy(lineage)
-        && histories.adoptHistory(lineage.history(), false)) {
-      clusterId = lineage.clusterId();
+  /**
+   * After wrong_cluster, pins that node's cluster and moves there, if it continues a history of this client and has
+   * replaced the pinned one. Returns whether it did.
+   */
+  boolean followRestoredCluster(long deadlineMillis) {
+    Node refusingNode = nodeWithOtherCluster;
+    if (refusingNode == null) {
+      return false;
     }
+    nodeWithOtherCluster = null;
+    String pinnedId = clusterId;
+    List<Node> nodes =
+        directory.listNodes().stream().sorted(Comparator.comparing(node -> node != refusingNode)).toList();
+    // The call keeps at least half of its time.
+    Lineage successor = Lineage.fetchSuccessor(this, nodes, pinnedId, Clock.getMillis() / 2 + deadlineMillis / 2);
+    if (successor == null || !List.of(pinnedId, successor.clusterId()).contains(clusterId)
+        || !histories.isContinuedBy(successor) || !histories.adoptHistory(successor.history(), false)) {
+      return false;
+    }
+    clusterId = successor.clusterId();
+    directory.setCurrentNode(nodes.get(0));
+    return true;
   }
 
   int computeSilenceMillis(Request<?> request, long deadlineMillis) {

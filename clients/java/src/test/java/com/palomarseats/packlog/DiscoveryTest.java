@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,20 @@ class DiscoveryTest {
   @AfterEach
   void stopGateways() {
     gateways.values().forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void returnsToAConfiguredNodeAfterTwoLearnedOnes() {
+    var directory = new Directory(List.of("a:1"), 500);
+    directory.setGateways(
+        IntStream.range(0, 6).mapToObj(index -> new Models.Gateway("b:" + (index + 1), null)).toList());
+    Set<Node> selectedNodes = new HashSet<>();
+    for (int count = 1; count <= 9; count++) {
+      directory.leaveNode(directory.getCurrentNode());
+      selectedNodes.add(directory.getCurrentNode());
+      assertEquals(count % 3 == 0, "a:1".equals(directory.getCurrentNode().address));
+    }
+    assertEquals(7, selectedNodes.size());
   }
 
   @Test
