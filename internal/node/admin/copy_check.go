@@ -92,6 +92,12 @@ func (c *Client) findProtectedRanges(
 func checkMovedReplicasAnswer(
 	cluster *config.Cluster, removedStores []catalog.Store, ids []config.NodeID, answers []copyAnswer,
 ) error {
+	// The command refuses a store that is known to be in use and that cluster lacks, and names its writers.
+	isInUse := slices.ContainsFunc(answers, func(answer copyAnswer) bool {
+		return slices.ContainsFunc(answer.UsedStores, func(used catalog.Store) bool {
+			return slices.Contains(removedStores, used)
+		})
+	})
 	for _, store := range removedStores {
 		id := config.NewReplicaID(store.ReplicaIndex)
 		hasAnswered := func(answer copyAnswer) bool { return answer.node == id && answer.err == nil }
@@ -99,7 +105,8 @@ func checkMovedReplicasAnswer(
 			return !other.IsCurrent() && slices.Contains(ids, config.NewReplicaID(other.ReplicaIndex))
 		}
 		urls := cluster.GetArchiveStores(store.ReplicaIndex)
-		isMoved := slices.ContainsFunc(removedStores, isLeft) || len(urls) > 0 && !slices.Contains(urls, store.URL)
+		isMoved := slices.ContainsFunc(removedStores, isLeft) ||
+			!isInUse && len(urls) > 0 && !slices.Contains(urls, store.URL)
 		switch {
 		case !slices.Contains(ids, id) || slices.ContainsFunc(answers, hasAnswered):
 		case store.IsCurrent() && isMoved:
