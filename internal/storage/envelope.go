@@ -13,6 +13,9 @@ const (
 	formatVersion = 2
 	// minFormatVersion is that of release 0.1, whose files stay readable.
 	minFormatVersion = 1
+	// refillFormatVersion marks only the records of a refilled segment that may share its sequence. Release 0.5 refuses
+	// it before any write, and would otherwise erase such a segment before it checks the rules of the log.
+	refillFormatVersion = 3
 )
 
 // envelopeKind is the magic number of an envelope: eight ASCII characters.
@@ -66,16 +69,16 @@ func parseEnvelope(kind envelopeKind, data []byte) (envelope, error) {
 	if wire.ComputeChecksum(data[checksumSize:envelopeHeaderSize+int(header.PayloadSize)]) != header.Checksum {
 		return envelope{}, fmt.Errorf("%w: %s checksum mismatch", ErrCorrupt, kind)
 	}
-	if err := checkFormatVersion(header.Version); err != nil {
+	if err := checkFormatVersion(header.Version, formatVersion); err != nil {
 		return envelope{}, err
 	}
 	return envelope{clusterID: header.ClusterID, payload: rest[:header.PayloadSize]}, nil
 }
 
-func checkFormatVersion(version uint32) error {
-	if version < minFormatVersion || version > formatVersion {
+func checkFormatVersion(version, maxVersion uint32) error {
+	if version < minFormatVersion || version > maxVersion {
 		return fmt.Errorf("%w: it has format version %d, and this program reads versions %d to %d",
-			ErrIncompatible, version, minFormatVersion, formatVersion)
+			ErrIncompatible, version, minFormatVersion, maxVersion)
 	}
 	return nil
 }

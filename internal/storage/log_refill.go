@@ -234,6 +234,9 @@ func (r *segmentRefill) addPrepares(prepares []*wire.Prepare) error {
 			return r.restartAsPart(r.limit.opCount)
 		}
 		record := newRecordHeader(r.descriptor, len(r.data), r.head)
+		if r.canShareSequence {
+			record.version = refillFormatVersion
+		}
 		record.prepareSize, record.position, r.head = prepare.Size, prepare.GetPosition(), prepare.GetPosition()
 		r.data = append(append(r.data, make([]byte, recordHeaderSize)...), prepare.Bytes...)
 		record.encode(r.data[record.offset:])

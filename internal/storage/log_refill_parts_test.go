@@ -64,6 +64,23 @@ func requireIntactDirectory(t *testing.T, storage *Storage, fileSystem *vfs.Memo
 	}
 }
 
+// Release 0.5 checks the first record of each file, and erases a segment that shares its sequence.
+func requireFifthReleaseRefusesSharedSequences(t *testing.T, log *Log, fileSystem vfs.FileSystem) {
+	t.Helper()
+	const maxReleasedVersion = 2
+	hasReleasedSegment := map[uint64]bool{}
+	for _, segment := range log.segments {
+		data, err := readSegmentFile(fileSystem, segment.fileNumber, nil)
+		require.NoError(t, err)
+		if record, _ := parseRecordHeader(data, segment.fileNumber, 0); record.version > maxReleasedVersion {
+			continue
+		} else if hasReleasedSegment[segment.sequence] {
+			t.Fatalf("two segments with sequence %d have a format that 0.5 accepts", segment.sequence)
+		}
+		hasReleasedSegment[segment.sequence] = true
+	}
+}
+
 func TestLogRefillsTheGapsOfStateTransfers(t *testing.T) {
 	for seed := range uint64(150) {
 		random, fileSystem := newRandom(seed), vfs.NewMemoryFileSystem(testBlockSize, seed)
@@ -78,6 +95,7 @@ func TestLogRefillsTheGapsOfStateTransfers(t *testing.T) {
 		}
 		appendEach(t, storage, prepares[headOp:])
 		storage = refillWithRestarts(t, random, fileSystem, prepares, []int{0, 2000}[seed%2])
+		requireFifthReleaseRefusesSharedSequences(t, storage.Log, fileSystem)
 		requireIntactDirectory(t, storage, fileSystem)
 	}
 }

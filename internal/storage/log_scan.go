@@ -168,7 +168,8 @@ func (s *logScan) readFirstRecord(fileNumber uint32, clusterID wire.ClusterID) (
 	if !ok {
 		return nil, nil
 	}
-	if err := cmp.Or(checkFormatVersion(record.version), checkClusterID(record.clusterID, clusterID)); err != nil {
+	err = cmp.Or(checkFormatVersion(record.version, refillFormatVersion), checkClusterID(record.clusterID, clusterID))
+	if err != nil {
 		return nil, err
 	}
 	s.secret = cmp.Or(s.secret, record.secret)
