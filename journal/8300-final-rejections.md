@@ -28,5 +28,9 @@ purchase, and one instead of two per rejected confirmation. A hold no longer pro
 
 A confirmation without an operation ID ([7401](7401-rejected-confirmation.md)) and one after an hour ([7406](7406-late-redeliveries.md)) remain.
 
-So does a request without an idempotency key whose label does not resolve (`TestKnownBugPurchaseWithAnUnresolvedLabelAppliesAtItsRedelivery`). The node logs no event for it, and the record's key
+A purchase by the label of a removed seat sold once the seat returned, because the node logged nothing (found by a model-run test of the clients). The node now logs that chain with the seat's index before an
+invalid event, which costs one op (`TestPurchaseOfARemovedSeatByLabelStaysRejected`). Other chains of the request are not tried: one could fail only because an earlier one is missing. No record results if the chain
+has 64 events, if `ended_holds` is full, or if the seat returns between the lookup and that op.
+
+A redelivery also still applies after a request without an idempotency key whose label is unknown (`TestKnownBugPurchaseWithAnUnresolvedLabelAppliesAtItsRedelivery`). The node logs no event for it, and the record's key
 needs the seats. A key of only the operation ID would refuse the caller of 0.5 that corrects a mistyped label, and the redelivery's events carry no labels to compare. No fix was attempted.

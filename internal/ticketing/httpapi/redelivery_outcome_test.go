@@ -78,6 +78,28 @@ func TestRetryByLabelIsNeverReportedAsNotApplied(t *testing.T) {
 	}
 }
 
+func TestPurchaseOfARemovedSeatByLabelStaysRejected(t *testing.T) {
+	const requestsPath = "POST /v1/requests"
+	cluster, c := newRowZCluster(t)
+	c.expect(200, operationsPath+"release", "", rowZBody)
+	applyAsAdmin(t, cluster, reservation.NewSetCapacity(1, 0, 200))
+	buildPurchase := func(seats string) string {
+		seats = strings.Replace(seats, orderID, nextOrderID, 1)
+		return addFields(seats, `"operation":"hold","linked":true`) + "," +
+			addFields(addOperationID(seats, 1), `"operation":"confirm"`)
+	}
+	purchase := `{"events":[{"operation":"lookup_availability","show":1,"section_id":0},` +
+		buildPurchase(rowZBody) + "]}"
+	for range 2 {
+		newNodeCaller(t, cluster, cluster).expect(404, requestsPath, "", purchase, "seat_not_found",
+			`"outcome":"not_applied"`)
+	}
+	applyAsAdmin(t, cluster, reservation.NewSetCapacity(1, 0, 202))
+	c = newNodeCaller(t, cluster, cluster)
+	c.expect(200, requestsPath, "", purchase, "reservation_ended")
+	c.expect(200, requestsPath, "", `{"events":[`+buildPurchase(seatsBody)+"]}", `"state":"sold"`)
+}
+
 func TestRejectionByLabelIsNotAppliedOnlyWithProof(t *testing.T) {
 	const notApplied, unknown = `"outcome":"not_applied"`, `"outcome":"unknown"`
 	cluster, c := newRowZCluster(t)

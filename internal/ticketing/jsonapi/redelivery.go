@@ -26,6 +26,11 @@ func (s *Service) EncodeWrites(
 		return nil, err
 	}
 	if !slices.Contains(isUsed, true) {
+		if client.GetRejectionStatus(rejection) == reservation.StatusSeatNotFound {
+			if err := s.recordRemovedSeats(ctx, readSubmitter{writer}, events); err != nil {
+				return nil, err
+			}
+		}
 		if hasOperationIDInEachWriteChain(events) {
 			rejection = neverAppliedError{rejection}
 		}
@@ -168,19 +173,13 @@ func (s *Service) isInPlace(ctx context.Context, event *reservation.Event) (bool
 }
 
 // FindEndedChainResults answers one chain whose labels were rejected with an error of MayFollowAppliedDelivery. It
-// executes the chain before an invalid linked event, so that nothing applies. It returns the results only if the
-// cluster rejects the chain because of its reservation's history, as it did before the seats changed.
+// returns the results of submitDryRun only if the cluster rejects the chain because of its reservation's history, as it
+// did before the seats changed.
 func (s *Service) FindEndedChainResults(ctx context.Context, writer client.Submitter, chain []Event) []Result {
-	isUnlinked := func(event Event) bool { return !event.IsLinked }
-	if len(chain) == client.MaxEventCount || slices.IndexFunc(chain, isUnlinked) != len(chain)-1 {
+	if slices.IndexFunc(chain, isUnlinked) != len(chain)-1 {
 		return nil
 	}
-	encoded, err := s.BeginKeyLookup().EncodeEvents(ctx, chain)
-	if err != nil {
-		return nil
-	}
-	probe := []reservation.Event{NewProbe(&chain[0])}
-	results, err := writer.Submit(ctx, reservation.LinkEvents(slices.Concat(encoded, probe))...)
+	encoded, results, err := s.submitDryRun(ctx, writer, chain)
 	if err != nil || !slices.ContainsFunc(results, func(result reservation.Result) bool {
 		return result.Status == reservation.StatusReservationEnded ||
 			result.Status == reservation.StatusOperationIDRequired
@@ -189,4 +188,42 @@ func (s *Service) FindEndedChainResults(ctx context.Context, writer client.Submi
 	}
 	s.IncludeRemovedLabels()
 	return DecodeResults(encoded, results[:len(encoded)])
+}
+
+func isUnlinked(event Event) bool { return !event.IsLinked }
+
+// submitDryRun executes chain, with the indexes of removed seats, before an invalid linked event, so that nothing
+// applies. It returns no result if chain has no room for that event.
+func (s *Service) submitDryRun(
+	ctx context.Context, writer client.Submitter, chain []Event,
+) (encoded []reservation.Event, results []reservation.Result, err error) {
+	if len(chain) == client.MaxEventCount {
+		return nil, nil, nil
+	}
+	if encoded, err = s.BeginKeyLookup().EncodeEvents(ctx, chain); err != nil {
+		return nil, nil, err
+	}
+	probe := []reservation.Event{NewProbe(&chain[0])}
+	results, err = writer.Submit(ctx, reservation.LinkEvents(slices.Concat(encoded, probe))...)
+	return encoded, results, err
+}
+
+// recordRemovedSeats has the cluster reject each chain with an operation ID whose own labels get StatusSeatNotFound.
+// The cluster records that as it does for seat indexes, so a purchase stays rejected once its seats return.
+func (s *Service) recordRemovedSeats(ctx context.Context, writer client.Submitter, events []Event) error {
+	for end := slices.IndexFunc(events, isUnlinked); end >= 0; end = slices.IndexFunc(events, isUnlinked) {
+		chain := events[:end+1]
+		events = events[end+1:]
+		if !slices.ContainsFunc(chain, func(event Event) bool { return hasOperationID(event.encode()) }) {
+			continue
+		}
+		_, err := s.EncodeEvents(ctx, chain)
+		if client.GetRejectionStatus(err) == reservation.StatusSeatNotFound {
+			_, _, err = s.submitDryRun(ctx, writer, chain)
+		}
+		if err != nil && client.GetRejectionStatus(err) == 0 {
+			return err
+		}
+	}
+	return nil
 }
