@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/ticketing/jsonapi"
@@ -54,19 +55,43 @@ func substituteVariables(value any, variables object) any {
 	return value
 }
 
-func runStep(t *testing.T, d *driver, step conformanceStep, variables object) {
-	arguments := substituteVariables(step.Arguments, variables).(object)
-	expected := substituteVariables(step.Expected, variables).(object)
-	if step.IsPolled {
-		waitUntil(t, func() error {
-			_, err := d.checkAnswer(t.Context(), step.Call, arguments, expected)
-			return err
-		})
-	} else if result := d.expectAnswer(t, step.Call, arguments, expected); step.Save != "" {
-		variables[step.Save] = result[step.Save]
+// defaultSilenceTimeout is the time after which an HTTP client with its default settings repeats an attempt.
+const defaultSilenceTimeout = 500 * time.Millisecond
+
+// runCase stops at the first unexpected answer. mayBeRepeated says that it is that of a write that has lasted for
+// defaultSilenceTimeout.
+func runCase(
+	t *testing.T, current implementation, d *driver, steps []conformanceStep, show uint32,
+) (mayBeRepeated bool, _ error) {
+	variables := object{"show": show}
+	for _, step := range steps {
+		if step.ExpectedBinary != nil && !current.isHTTP {
+			step.Expected = step.ExpectedBinary
+		}
+		arguments := substituteVariables(step.Arguments, variables).(object)
+		expected := substituteVariables(step.Expected, variables).(object)
+		if step.IsPolled {
+			waitUntil(t, func() error {
+				_, err := d.checkAnswer(t.Context(), step.Call, arguments, expected)
+				return err
+			})
+			continue
+		}
+		startTime := time.Now()
+		answer, err := d.checkAnswer(t.Context(), step.Call, arguments, expected)
+		if err != nil {
+			isWrite := strings.HasPrefix(step.Call, "apply")
+			return current.isHTTP && isWrite && time.Since(startTime) >= defaultSilenceTimeout, err
+		}
+		if result, _ := answer["result"].(object); step.Save != "" {
+			variables[step.Save] = result[step.Save]
+		}
 	}
+	return false, nil
 }
 
+// The clients have their default settings. A write that they repeat rightly gets another answer, such as repeated, so
+// its case must then pass with a client that repeats nothing.
 func TestConformance(t *testing.T) {
 	t.Parallel()
 	var cases map[string][]conformanceStep
@@ -75,17 +100,19 @@ func TestConformance(t *testing.T) {
 		cluster := startCluster(t, 2)
 		target := cluster.getEndpoints("admin", cluster.Config.Gateways...)
 		d := startDriver(t, current, target)
+		target.silenceTimeout = maxSilenceTimeout
 		for index, name := range slices.Sorted(maps.Keys(cases)) {
 			show := uint32(index + 1)
 			cluster.importShow(show, conformanceManifest)
 			t.Run(name, func(t *testing.T) {
-				variables := object{"show": show}
-				for _, step := range cases[name] {
-					if step.ExpectedBinary != nil && !current.isHTTP {
-						step.Expected = step.ExpectedBinary
-					}
-					runStep(t, d, step, variables)
+				mayBeRepeated, err := runCase(t, current, d, cases[name], show)
+				if mayBeRepeated {
+					t.Logf("the write has exceeded the silence timeout: %v", err)
+					show += uint32(len(cases))
+					cluster.importShow(show, conformanceManifest)
+					_, err = runCase(t, current, startDriver(t, current, target), cases[name], show)
 				}
+				require.NoError(t, err)
 			})
 		}
 	})
