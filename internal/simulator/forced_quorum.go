@@ -29,6 +29,8 @@ type forkState struct {
 	// parentID is the history that this fork continues. It and record need Options.LosesOps.
 	parentID wire.HistoryID
 	record   recoveryRecord
+	// parentOpCount is recoverCommand.parentOpCount of this fork.
+	parentOpCount uint64
 }
 
 func (n *replicaNode) getHead() wire.Position {

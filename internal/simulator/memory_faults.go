@@ -7,7 +7,8 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 )
 
-// scheduleMemoryFaults damages the states of a minority of the replicas at a time, besides the other faults.
+// scheduleMemoryFaults damages the states of a minority of the replicas at a time and at an op, besides the other
+// faults. The reports of a process outlive it, and two damages can give the same state.
 func (s *simulation) scheduleMemoryFaults() {
 	s.scheduleWhileInjecting(s.drawDelay(s.parameters.injectionDuration/8), func() {
 		node := drawOneOf(s.random, s.replicas...)
@@ -16,7 +17,8 @@ func (s *simulation) scheduleMemoryFaults() {
 		}
 		damaged := slices.DeleteFunc(slices.Clone(s.replicas), func(other *replicaNode) bool {
 			old := other.oldProcess.node
-			return other != node && !other.hasDamagedState && (old == nil || !old.hasDamagedState)
+			return other != node && !other.hasDamagedState && (old == nil || !old.hasDamagedState) &&
+				(node.core == nil || s.lastDamagedOps[other.index] <= node.core.GetStatus().AppliedOp)
 		})
 		if len(damaged) <= s.getMinority() && node.core != nil && node.hasOnlyConfirmedCheckpoints() {
 			node.damageState(drawOneOf(s.random, 1, 1, 10))

@@ -59,6 +59,9 @@ func (o *oracle) checkMessage(sender *replicaNode, message *wire.PeerMessage) {
 	if report := &message.CheckpointReport; report.Op != 0 && !sender.hasDamagedState {
 		sender.getOwnOracle().checkStateHash(sender, report.Op, report.StateHash)
 	}
+	if sender.hasDamagedState {
+		sender.lastDamagedOps[sender.index] = max(sender.lastDamagedOps[sender.index], message.Head.Op)
+	}
 	durable := message.Durable
 	if durable.Op > 0 && !sender.disk.isFaulty() && !sender.disk.hasSynced(o.prepares[durable.Checksum]) {
 		failf("P1: %s reports op %d of view %d as durable before it is synced", sender.name, durable.Op, durable.View)

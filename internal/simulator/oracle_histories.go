@@ -18,7 +18,7 @@ type oracleOrigin struct {
 	// parent is nil for the history of the bootstrap.
 	parent *oracle
 	fork   wire.Fork
-	// parentOpCount is the length of the parent's log at the fork.
+	// parentOpCount is the length of the parent's log at the survey of the command that has begun the fork.
 	parentOpCount uint64
 	// selectedHead ends the latest log with which a command has begun to continue this history. Its replicas remember
 	// that, also once the operator's record describes another history.
@@ -100,7 +100,6 @@ func (o *oracle) findLastCommonOp(other *oracle) uint64 {
 // beginOracle adds the oracle of a fork. A new reference execution and a new model execute the inherited log.
 func (s *simulation) beginOracle(origin oracleOrigin) {
 	previous, next := s.oracle, newOracle(s)
-	origin.parentOpCount = uint64(len(origin.parent.log))
 	workload := s.parameters.redrawWorkload()
 	workload.Start(rand.New(rand.NewPCG(0, 0)), new(Counters))
 	next.oracleOrigin, next.history = origin, origin.parent.history.cloneRequests(workload)
@@ -166,7 +165,7 @@ func (s *simulation) checkForkRecords() {
 		if commonOp < uint64(len(o.parent.log)) {
 			s.counters[CounterLossyFork]++
 		}
-		// A majority of the parent may resume after the fork, which then cannot serve without a further one.
+		// A majority of the parent may resume after the survey. The fork then cannot serve without a further one.
 		isDue := o.hasOwnOp() || commonOp < o.parentOpCount
 		if lossy := o.findUnflaggedLoss(); lossy != nil && isDue {
 			failf("history %s has lost the ops %d to %d of history %s, but MayLoseRequests is false", o.historyID,

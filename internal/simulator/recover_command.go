@@ -19,6 +19,8 @@ type recoverCommand struct {
 	// selectedHead is the end of the latest log with which this or an earlier run has begun to continue parentID.
 	selectedHead wire.Position
 	initiator    *replicaNode
+	// parentOpCount is the number of committed ops of parentID at the survey.
+	parentOpCount uint64
 	// endsWithFaults keeps a delayed call from beginning a fork after completeLossyForks.
 	endsWithFaults bool
 }
@@ -76,7 +78,7 @@ func (s *simulation) startRecoverCommand(options vsr.ForkOptions) {
 	if record := &s.forks.record; record.parentID != c.parentID || record.selectedHead.IsBefore(initiator.getHead()) {
 		*record = recoveryRecord{c.parentID, initiator.getHead()}
 	}
-	c.selectedHead = s.forks.record.selectedHead
+	c.selectedHead, c.parentOpCount = s.forks.record.selectedHead, uint64(len(s.getOracle(c.parentID).log))
 	if parent := s.getOracle(c.parentID); parent.selectedHead.IsBefore(c.selectedHead) {
 		parent.selectedHead = c.selectedHead
 	}
@@ -149,7 +151,7 @@ func (c *recoverCommand) callInitiator() {
 		failf("%s forks at op %d of view %d without AbandonsInheritedLog, but an earlier command has selected op %d",
 			n.name, head.Op, head.View, max(inheritedHead.Op, c.selectedHead.Op))
 	}
-	c.forks.parentID = c.parentID
+	c.forks.parentID, c.forks.parentOpCount = c.parentID, c.parentOpCount
 	n.recordPendingFork()
 	if c.options.PromotedIDs != nil {
 		c.counters[CounterPromotion]++
@@ -169,7 +171,9 @@ func (n *replicaNode) mayBeOldCopy() bool {
 func (n *replicaNode) beginForkOracle(id wire.HistoryID) {
 	n.oracle.historyID = n.forks.historyID
 	fork := n.storage.GetForkRecord().Forks[0]
-	n.beginOracle(oracleOrigin{historyID: id, parent: n.getOracle(n.forks.parentID), fork: fork})
+	n.beginOracle(oracleOrigin{
+		historyID: id, parent: n.getOracle(n.forks.parentID), fork: fork, parentOpCount: n.forks.parentOpCount,
+	})
 }
 
 // completeLossyForks follows the runbooks on a healed cluster, until every member has the latest history.

@@ -113,6 +113,8 @@ type simulation struct {
 	gateways   []*gatewayNode
 	clients    []*clientNode
 	consumers  []*consumer
+	// lastDamagedOps has, for each slot, the last op whose digest or hash a damaged process may have reported.
+	lastDamagedOps [wire.MaxMemberCount]uint64
 	datagramNetwork
 
 	workload       Workload
