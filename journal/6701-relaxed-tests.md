@@ -7,7 +7,7 @@ A model-run audit listed them.
 | B2: after 15 s of any wait, the simulated operator erased a disk that was too old to compare | Removed. A seed that meets this outage fails, and the outage has `TestKnownBugIntactMajorityWaitsForTheRecoveryOfAThirdVoter`. |
 | B3: the simulator stopped an old process that a new epoch made verify again | It runs on. Its claim rightly supersedes the replacement, so only that replica is excused for losing its watermark. An old process that hears of a later generation is still stopped, as in 0.4. |
 | B5: the promise check accepted either result of `verify` for a backup that ends after a fork | The backup must be valid if the fork is lossless. It must be refused if the replaced history serves a change up to its end that the feed lacks, whatever `tail --lost` lists. Either result remains only for a lossy fork without such a change. |
-| B7: the conformance suite gave the Python and Java clients a silence timeout of 12 s | They have the default, 0.5 s. Ten runs passed at a load average of up to 240. One later run failed at 260. If the cluster pauses for 0.5 s during a write, the client repeats it, and rightly reports `repeated`, `already_applied` or an unknown outcome. Only a key on every write would hide that, which entry 3151 rejected. So after another answer to a write that took that long, the case must pass on a new show with 12 s. Every other answer fails at once. |
+| B7: the conformance suite gave the Python and Java clients a silence timeout of 12 s | They have the default, 0.5 s. Ten runs passed at a load average of up to 240. One later run failed at 260. If the cluster pauses for 0.5 s during a write, the client repeats it, and rightly reports `repeated`, `already_applied` or an unknown outcome. Only a key on every write would hide that, which entry 3151 rejected. So after one of those three answers to a write that took that long, the case must pass on a new show with 12 s. Every other answer fails at once. |
 | B8: the test read the address space from the manual | The size is a constant again, 218 GiB, and the manual must state it. The 169 GiB of 0.2 are not restored: `TestKnownBugReplicaNeedsMoreThan64GiBOfAddressSpace` has that bug. |
 | B10: an unsynced promotion counted as a pending change until the next epoch | It counts only while the process that accepted it runs. |
 | B12: the benchmark accepted gaps with HTTP clients, `state_full` and `work_limit_exceeded` | Unchanged. The archive's lookups must already cover every gap, or check 2 is `not_tested`, which `requireEveryCheck` fails. Those two statuses lower `acknowledged_fraction`, which the tests and every workload but `overload` bound. |

@@ -43,5 +43,7 @@ A power loss cannot do that any more, so it cuts them after the last op that a r
 
 On an overloaded machine, one of three runs at 50 requests/s had a p99 of 103 ms, and the other five runs of both builds 10 to 14 ms.
 
+A model-run test found one more cost. If an idle machine records a change in each prepare, the median `QueryState` takes 101 ms instead of 10. The primary does not know of a backup's waiting read.
+
 **Not covered.** Ticketing does not wait, so no digest covers its last op ([792](792-replay-with-other-results.md)). Its rules change only with a release, which must replay the samples of the earlier ones.
 A confirmed checkpoint also releases its ops, because a full log cannot take their digest. They are then uncovered until a majority has stored it.

@@ -58,8 +58,20 @@ func substituteVariables(value any, variables object) any {
 // defaultSilenceTimeout is the time after which an HTTP client with its default settings repeats an attempt.
 const defaultSilenceTimeout = 500 * time.Millisecond
 
-// runCase stops at the first unexpected answer. mayBeRepeated says that it is that of a write that has lasted for
-// defaultSilenceTimeout.
+// isAnswerOfRepetition reports whether value has an unknown outcome, or a status that only a repeated write gets.
+func isAnswerOfRepetition(value any) bool {
+	switch value := value.(type) {
+	case object:
+		return value["error"] == "unknown" || value["status"] == "repeated" || value["status"] == "already_applied" ||
+			slices.ContainsFunc(slices.Collect(maps.Values(value)), isAnswerOfRepetition)
+	case []any:
+		return slices.ContainsFunc(value, isAnswerOfRepetition)
+	}
+	return false
+}
+
+// runCase stops at the first unexpected answer. mayBeRepeated says that it is the answer of a repeated write, and has
+// taken at least defaultSilenceTimeout.
 func runCase(
 	t *testing.T, current implementation, d *driver, steps []conformanceStep, show uint32,
 ) (mayBeRepeated bool, _ error) {
@@ -80,8 +92,7 @@ func runCase(
 		startTime := time.Now()
 		answer, err := d.checkAnswer(t.Context(), step.Call, arguments, expected)
 		if err != nil {
-			isWrite := strings.HasPrefix(step.Call, "apply")
-			return current.isHTTP && isWrite && time.Since(startTime) >= defaultSilenceTimeout, err
+			return current.isHTTP && time.Since(startTime) >= defaultSilenceTimeout && isAnswerOfRepetition(answer), err
 		}
 		if result, _ := answer["result"].(object); step.Save != "" {
 			variables[step.Save] = result[step.Save]

@@ -103,7 +103,7 @@ func (d *driver) checkAnswer(ctx context.Context, call string, arguments, expect
 		return nil, err
 	}
 	if answer["error"] != expected["error"] || !containsValue(answer, expected) {
-		return nil, fmt.Errorf("%s %v returned\n%v, expected\n%v", call, arguments, answer, expected)
+		return answer, fmt.Errorf("%s %v returned\n%v, expected\n%v", call, arguments, answer, expected)
 	}
 	return answer, nil
 }
