@@ -13,16 +13,15 @@ import (
 func (r *Replica) GetDivergence() error { return r.divergence }
 
 // detectDivergence compares the committed log with that of the sender. It halts this replica if they conflict and
-// the sender's view is the latest, works, and has committed an op. That sender's log holds every op that was
-// committed in an earlier view. Otherwise it excludes the sender, so that the majority can start such a view.
+// the sender has the log of the serving majority. Otherwise it excludes the sender, so that the majority can start a
+// view that decides.
 func (r *Replica) detectDivergence(message *wire.PeerMessage) {
 	if !r.hasCommitConflict(message) && !r.isExcluded(message) {
 		return
 	}
 	r.peers[message.Sender].conflictingCommit = message.GetCommitPosition()
 	r.detector.MarkDisconnected(int(message.Sender))
-	if message.Status != wire.StatusNormal || message.View < r.view || message.CommitView != message.View ||
-		message.HasFlag(wire.StateViewFailed) {
+	if !r.isFromServingMajority(message) {
 		if r.IsPrimary() && message.CommitView == r.view && r.isExcluded(message) {
 			r.StepDown() // Both logs have used this view, so the sender may see the conflict only in the next.
 		}
@@ -32,6 +31,26 @@ func (r *Replica) detectDivergence(message *wire.PeerMessage) {
 		"that replica %d and a majority have committed up to op %d of view %d",
 		r.commit, r.GetCommittedHeader().View, r.membership.GetID(int(message.Sender)), message.Commit, message.View)
 	r.halt()
+}
+
+// isFromServingMajority reports whether the sender's view is the latest, works, and has committed an op. That sender's
+// log holds every op that was committed in an earlier view. A diverged sender can still report that of its lost view.
+func (r *Replica) isFromServingMajority(message *wire.PeerMessage) bool {
+	if message.Status != wire.StatusNormal || message.View < r.view || message.CommitView != message.View ||
+		message.HasFlag(wire.StateViewFailed) {
+		return false
+	}
+	if message.View == r.GetCommittedHeader().View {
+		// Both logs have used this view, with one primary. It has lost the earlier log, which a backup may still have.
+		return int(message.Sender) == r.GetPrimaryIndex()
+	}
+	earlierViewMask := r.getOwnMask()
+	for index, peer := range r.iterateLivePeers {
+		if peer.state.CommitView < message.View {
+			earlierViewMask |= 1 << index
+		}
+	}
+	return !r.membership.HasMajority(earlierViewMask) // A majority learns of each commit in a view that works.
 }
 
 // isExcluded reports whether message still carries the sender's conflictingCommit, and that is after the local commit

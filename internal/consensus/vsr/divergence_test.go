@@ -88,3 +88,47 @@ func TestDivergedReplicaHaltsWithACheckpointAfterTheCommitOfItsPeers(t *testing.
 		}
 	}
 }
+
+// The diverged replica has been paused, so its first heartbeats say that its view works. The cases make it a backup
+// or the primary, in a view before, equal to or after that of the majority.
+func TestDivergedReplicaInNormalStatusHaltsNoReplicaOfTheMajority(t *testing.T) {
+	for lostViewCount := range 5 {
+		for newViewCount := range 4 {
+			for _, counts := range [][2]int{{30, 1}, {2, 30}} {
+				testCase := divergenceCase{counts[0], lostViewCount, counts[1], newViewCount, false}
+				t.Run(fmt.Sprintf("%+v", testCase), testCase.runWithPausedReplica)
+			}
+		}
+	}
+}
+
+func (d divergenceCase) runWithPausedReplica(t *testing.T) {
+	c := newTestCluster(t, 3)
+	diverged, oldDisk := c.nodes[1], c.nodes[0].disk.clone()
+	c.nodes[2].kill()
+	c.changeViews(d.lostViewCount)
+	for range d.lostCount {
+		c.waitForPrimary().prepare()
+	}
+	c.advance(diverged.Limits.HeartbeatTicks)
+	c.nodes[1], c.committed = &testNode{cluster: c, index: 1}, map[uint64]wire.Checksum{}
+	c.nodes[0].returnToMachine(oldDisk) // The machine is restored with its memory.
+	c.nodes[2].start()
+	c.changeViews(d.newViewCount)
+	for range d.newCount {
+		c.waitForPrimary().prepare()
+	}
+	c.expectConvergence()
+
+	c.nodes[1], diverged.isDiverged = diverged, true
+	diverged.sendHeartbeat(0)
+	diverged.sendHeartbeat(2)
+	c.advance(100)
+	for _, node := range c.nodes {
+		if err := node.GetDivergence(); (err != nil) != (node == diverged) {
+			t.Fatalf("the divergence of replica %d is %v, expected one only at replica 1", node.index, err)
+		}
+	}
+	diverged.kill()
+	c.expectConvergence()
+}
