@@ -35,6 +35,8 @@ type archiver struct {
 	listingDueTime time.Time
 	// confirmedOp is the last result of Log.ConfirmCommit.
 	confirmedOp uint64
+	// confirmationCount is the number of calls of ConfirmCommit.
+	confirmationCount uint64
 	// finalPrepares are committed, and follow the committed ops of the log.
 	finalPrepares []*wire.Prepare
 	isAbandoned   bool

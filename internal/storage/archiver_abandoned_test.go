@@ -76,3 +76,41 @@ func TestUnconfirmedLogChangesNoStoreThatContradictsIt(t *testing.T) {
 		t.Fatalf("archive is %+v, expected %+v", files, expected)
 	}
 }
+
+func TestIsolatedLogUploadsNoLostOpToASharedStore(t *testing.T) {
+	f := newSharedStoreFixture(t)
+	majority, diverged, commonHead := f.replicas[:2], f.replicas[2], f.head
+	f.replicas = []*Storage{diverged}
+	f.runPasses(3, false, 0)
+	diverged.Log.ConfirmCommit()
+	completeCompaction(diverged)
+
+	f.replicas, f.head = majority, commonHead
+	f.head.View++
+	for range 5 {
+		f.commitOp(0)
+	}
+	for range 3 * defaultListingPassCount { // Only the uploads add ops to this log.
+		for _, replica := range majority {
+			replica.Log.ConfirmCommit()
+		}
+		f.runPass(true, 0, 1)
+	}
+	expected := listArchive(t, f.volume)
+	if ranges := listArchivedRanges(t, f.volume); len(ranges) != 1 || ranges[0].LastOp < commonHead.Op+5 {
+		t.Fatalf("the store has %v, expected ops 1 to %d", ranges, commonHead.Op+5)
+	}
+	names, err := f.volume.List()
+	require.NoError(t, err)
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".abandoned") }) {
+		t.Fatalf("the store has %v, expected an abandoned file", names)
+	}
+
+	completeCompaction(diverged)
+	if files := listArchive(t, f.volume); !slices.Equal(files, expected) {
+		t.Fatalf("the store has %d files, expected the %d of the majority", len(files), len(expected))
+	}
+	if diverged.Log.GetStatus().ArchiveError == "" {
+		t.Fatal("the diverged replica reports no ArchiveError")
+	}
+}

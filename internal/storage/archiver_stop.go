@@ -83,6 +83,9 @@ func (u *uploader) fillFinalGaps() error {
 	if err := u.listFiles(); err != nil {
 		return fmt.Errorf("list %s: %w", u.store, err)
 	}
+	if err := u.resolveContradiction(); err != nil {
+		return err
+	}
 	for previous := []catalog.OpRange(nil); !slices.Equal(previous, u.ranges); {
 		previous = u.ranges
 		if err := u.fillGaps(); err != nil {

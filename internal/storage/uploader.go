@@ -56,6 +56,8 @@ type uploader struct {
 	passCount uint64
 	// listedStoreID is the last storeID that was not zero, until the catalog has removed that store.
 	listedStoreID catalog.StoreID
+	// requiredConfirmationCount is the archiver.confirmationCount from which a contradicting store gets uploads, or 0.
+	requiredConfirmationCount uint64
 	storeListing
 	recyclingListing
 	takeover
@@ -170,10 +172,7 @@ func (u *uploader) updateListedFiles() error {
 	if err := u.refreshListing(); err != nil {
 		return fmt.Errorf("list %s: %w", u.store, err)
 	}
-	if u.hasTwoBranches {
-		return u.excludeAbandonedFiles()
-	}
-	return nil
+	return u.resolveContradiction()
 }
 
 // sampleCommit requires Log.mutex.

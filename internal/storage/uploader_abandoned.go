@@ -16,6 +16,7 @@ func (l *Log) ConfirmCommit() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.archiver.confirmedOp = l.committedOp
+	l.archiver.confirmationCount++
 }
 
 func (l *Log) getConfirmedOp() uint64 {
@@ -24,17 +25,41 @@ func (l *Log) getConfirmedOp() uint64 {
 	return min(l.archiver.confirmedOp, l.committedOp)
 }
 
+// resolveContradiction follows a listing. Its error keeps the ops of this log out of the store.
+func (u *uploader) resolveContradiction() error {
+	if !u.hasTwoBranches {
+		u.requiredConfirmationCount = 0
+		return nil
+	}
+	return u.excludeAbandonedFiles()
+}
+
+// checkConfirmationAfterContradiction fails until a ConfirmCommit after its first call for the contradiction. An
+// earlier one may be that of a lost log. It needs no further op, since only an upload adds one to an idle log.
+func (u *uploader) checkConfirmationAfterContradiction() error {
+	u.log.mutex.Lock()
+	defer u.log.mutex.Unlock()
+	count := u.log.archiver.confirmationCount
+	if u.requiredConfirmationCount == 0 {
+		u.requiredConfirmationCount = count + 1
+	}
+	if count < u.requiredConfirmationCount {
+		return fmt.Errorf("%s contradicts the log, which no serving primary has confirmed since that listing", u.store)
+	}
+	return nil
+}
+
 // excludeAbandonedFiles renames the objects from the first op on that contradicts the log, after a majority of the
 // disks was rolled back. That op must be confirmed. In a shared store it also waits for a confirmed commit after the
 // listing, which shows that this log is still the cluster's.
 func (u *uploader) excludeAbandonedFiles() error {
 	committed, _ := u.log.GetCatalog()
 	confirmedOp, branch := u.log.getConfirmedOp(), u.log.GetCommittedBranch()
-	if confirmedOp == 0 { // The error also keeps the ops of this log out of the store.
+	if confirmedOp == 0 {
 		return fmt.Errorf("%s contradicts the log, which no serving primary has confirmed since the start", u.store)
 	}
 	if committed.IsStoreShared(u.storeID, u.log.identity.ReplicaIndex) && confirmedOp <= u.comparedOp {
-		return nil
+		return u.checkConfirmationAfterContradiction()
 	}
 	selection := BranchSelector{}.SelectFiles(branch, u.files, branch.committedOp)
 	if selection.ConflictOp == 0 {
