@@ -6,24 +6,20 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 )
 
-const (
-	// operatorName is the subject of the certificate that an Editor presents to nodes.
-	operatorName = "operator"
-	lockTimeout  = 10 * time.Second
-)
+// operatorName is the subject of the certificate that an Editor presents to nodes.
+const operatorName = "operator"
 
 // Editor changes the registry of a credentials directory that has the authority's key. It locks the directory until
 // Close. Only SyncWith may be called concurrently.
 type Editor struct {
 	directory string
+	lock      *os.File
 	// authorities is the result of loadAuthorities.
 	authorities  []tls.Certificate
 	authorityPEM []byte
@@ -80,7 +76,7 @@ func openEditor(directory string, revokesDeleted bool) (_ *Editor, err error) {
 		err = errors.Join(e.revokeTokens(registry.deletedTokenHashes), e.renewSignatures(e.offer.signers))
 	}
 	if err != nil {
-		return nil, errors.Join(err, os.Remove(e.getLockPath()))
+		return nil, errors.Join(err, e.unlockDirectory())
 	}
 	return e, nil
 }
@@ -103,20 +99,6 @@ func editRegistry(directory string, edit func(*Editor) error) error {
 	return errors.Join(edit(editor), editor.Close())
 }
 
-func (e *Editor) getLockPath() string { return GetRegistryPath(e.directory) + ".lock" }
-
-func (e *Editor) lockDirectory() error {
-	for deadline := time.Now().Add(lockTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		lock, err := os.OpenFile(e.getLockPath(), os.O_CREATE|os.O_EXCL, secretFileMode)
-		if err == nil {
-			return lock.Close()
-		} else if !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
-	return fmt.Errorf("another command is changing the registry; if none is running, delete %s", e.getLockPath())
-}
-
 // Close updates the files that are derived from the registry, and unlocks the directory.
 func (e *Editor) Close() (err error) {
 	if e.HasOutdatedTrustFiles() {
@@ -124,13 +106,13 @@ func (e *Editor) Close() (err error) {
 	}
 	registry := e.getOffer().registry
 	if deletionErr := e.checkDeletions(registry); deletionErr != nil { // A new file would undo them.
-		return errors.Join(err, deletionErr, os.Remove(e.getLockPath()))
+		return errors.Join(err, deletionErr, e.unlockDirectory())
 	}
 	if file, old := registry.exportFile(), registry.file; file.Revision != old.Revision ||
 		!slices.Equal(file.Clients, old.Clients) || !slices.Equal(file.RevokedCertificates, old.RevokedCertificates) {
 		err = errors.Join(err, file.save(e.directory))
 	}
-	return errors.Join(err, os.Remove(e.getLockPath()))
+	return errors.Join(err, e.unlockDirectory())
 }
 
 // NewClient returns a credential for SyncWith. It is a new certificate, so an operator needs no valid token.

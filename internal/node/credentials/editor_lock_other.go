@@ -1,0 +1,10 @@
+//go:build !linux
+
+package credentials
+
+import (
+	"errors"
+	"os"
+)
+
+func lockFile(*os.File, bool) error { return errors.ErrUnsupported }
