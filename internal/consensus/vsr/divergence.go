@@ -42,7 +42,8 @@ func (r *Replica) isFromServingMajority(message *wire.PeerMessage) bool {
 	}
 	if message.View == r.GetCommittedHeader().View {
 		// Both logs have used this view, with one primary. It has lost the earlier log, which a backup may still have.
-		return int(message.Sender) == r.GetPrimaryIndex()
+		// A state transfer cannot wait for that primary, because it would replace the conflicting log.
+		return int(message.Sender) == r.GetPrimaryIndex() || r.host.IsTransferringState()
 	}
 	earlierViewMask := r.getOwnMask()
 	for index, peer := range r.iterateLivePeers {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 // divergenceCase describes two committed logs, after the operator has vouched for an old disk.
@@ -102,8 +103,9 @@ func TestDivergedReplicaInNormalStatusHaltsNoReplicaOfTheMajority(t *testing.T) 
 	}
 }
 
-func (d divergenceCase) runWithPausedReplica(t *testing.T) {
-	c := newTestCluster(t, 3)
+// resumeDivergedReplica returns the cluster before the first message of that replica, which has index 1.
+func (d divergenceCase) resumeDivergedReplica(t *testing.T) (c *testCluster, diverged *testNode) {
+	c = newTestCluster(t, 3)
 	diverged, oldDisk := c.nodes[1], c.nodes[0].disk.clone()
 	c.nodes[2].kill()
 	c.changeViews(d.lostViewCount)
@@ -121,6 +123,11 @@ func (d divergenceCase) runWithPausedReplica(t *testing.T) {
 	c.expectConvergence()
 
 	c.nodes[1], diverged.isDiverged = diverged, true
+	return c, diverged
+}
+
+func (d divergenceCase) runWithPausedReplica(t *testing.T) {
+	c, diverged := d.resumeDivergedReplica(t)
 	diverged.sendHeartbeat(0)
 	diverged.sendHeartbeat(2)
 	c.advance(100)
@@ -131,4 +138,32 @@ func (d divergenceCase) runWithPausedReplica(t *testing.T) {
 	}
 	diverged.kill()
 	c.expectConvergence()
+}
+
+type transferringHost struct{ *testNode }
+
+func (transferringHost) IsTransferringState() bool { return true }
+
+func TestDivergedReplicaHaltsBeforeItCopiesTheStateOfABackupInItsView(t *testing.T) {
+	c, diverged := divergenceCase{30, 1, 1, 1, false}.resumeDivergedReplica(t)
+	source := c.nodes[2]
+	if source.view != diverged.view || source.IsPrimary() {
+		t.Fatalf("replica 2 is in view %d, expected a backup in view %d", source.view, diverged.view)
+	}
+	diverged.host = transferringHost{diverged}
+	if diverged.HandleMessage(source.NewMessage(wire.PeerHeartbeat)); diverged.GetDivergence() == nil {
+		t.Fatal("the replica has no divergence after the heartbeat of its source")
+	}
+}
+
+func TestKnownBugIsolatedReplicaOfTheMajorityHaltsForAStaleLaterView(t *testing.T) {
+	c, diverged := divergenceCase{30, 3, 1, 0, false}.resumeDivergedReplica(t)
+	c.nodes[1] = &testNode{cluster: c, index: 1}
+	c.isolate(0)
+	c.advance(200)
+	c.nodes[1], c.held = diverged, nil
+	c.isolate(2)
+	diverged.sendHeartbeat(0)
+	c.runUntilIdle()
+	knownbug.ExpectFailure(t, c.nodes[0].GetDivergence())
 }
