@@ -47,3 +47,5 @@ A model-run test found one more cost. If an idle machine records a change in eac
 
 **Not covered.** Ticketing does not wait, so no digest covers its last op ([792](792-replay-with-other-results.md)). Its rules change only with a release, which must replay the samples of the earlier ones.
 A confirmed checkpoint also releases its ops, because a full log cannot take their digest. They are then uncovered until a majority has stored it.
+
+**Still open.** See `TestKnownBugChangedTicketingBuildReplaysTheLastOpBeforeAPowerLoss` and `TestKnownBugCheckpointReleasesResultsBeforeTheirDigestIsStored`. The latter shows the release, without a power loss.

@@ -24,3 +24,5 @@ The same stale upload left a hole after a rolling restart under load, also befor
 **Cost.** A read from `oldest` fails until the silent replica answers, and up to a minute longer, or the operator accepts the loss. The pending decision is only in memory,
 which needs no new format: after a restart of the replicas that have it, the operator must accept the loss.
 If a replica records the first store and then still needs a state transfer, the skipped ops are truly in no store, and `status` reports them too.
+
+**Still open.** See `TestKnownBugRestartForgetsTheDeferredStartOfAFirstStore`.

@@ -16,3 +16,5 @@ executes the last ops itself and lists them as unconfirmed.
 **Cost.** A field in the feed's status. In this case the command needs the admin role.
 
 **Limit.** A rebooted disk still counts, since a power loss erases the last commit, and an old copy looks the same. `tail --lost` exits with 1 if its proof needs such a disk, unless `--no-old-disk` excludes that.
+
+**Still open.** See `TestKnownBugReplacedHistoryCountsAnOldCopyOfADisk`.

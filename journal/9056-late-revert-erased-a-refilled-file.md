@@ -11,3 +11,5 @@
 **Test.** `TestLogRefillsTheGapsOfStateTransfers` checks the versions of the segments that share a sequence.
 
 **Cost.** A format version, and another message from 0.5. It reads only the first record of a file, so one whose first record is corrupt, or was repaired since, does not stop it by itself.
+
+**Still open.** See `TestKnownBugFifthReleaseAcceptsARefilledFileAfterARepair`. It models the check of 0.5. The storage code of 0.5 opened the resulting directory, and erased files of it.

@@ -15,3 +15,5 @@ A row that the first fork moved to `abandoned_changes` stays there when the seco
 **Test.** `TestSinkKeepsTheChangesThatBothSiblingForksHaveInherited`.
 
 **Cost.** Two further scans of `changes`. A sink of 0.5 has not stored the ID of its fork, so one that is upgraded only after the second fork compares nothing.
+
+**Still open.** See `TestKnownBugSinkOfTheFifthReleaseListsTheChangesOfASiblingForkAsLost`.

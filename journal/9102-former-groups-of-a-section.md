@@ -11,3 +11,5 @@
 **Test.** `TestSectionThatHasLeftManyGroupsRepeatsNoHoldInAnotherGroup`.
 
 **Cost.** Array 272 has 32 bytes per section instead of 8. A true retry needs a lookup if its section has left 4 groups since the hold.
+
+**Still open.** See `TestKnownBugRetryIsRefusedOnceItsSectionHasLeftFourGroups`.

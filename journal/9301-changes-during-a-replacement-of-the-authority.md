@@ -18,3 +18,5 @@ A node counts as current if it has each content. `add` and `set` refuse beside a
 Two older tests expected the false failure of the second operator, and now expect success. Another counts the keys after `--finish` instead of after the first step.
 
 **Cost.** A change during a replacement is stored twice. The earlier key is already trusted until `--finish`, so keeping it exposes nothing. A replacement that 0.5 has begun lacks that key.
+
+**Still open.** See `TestKnownBugNodeMissesARevocationInAReplacementOfTheFifthRelease` and `TestKnownBugCertificateRevokedInAReplacementOfTheFifthReleaseIsAccepted`.

@@ -13,3 +13,5 @@ Keeping failures across calls lost: they become outdated, and each silent gatewa
 **Tests.** `TestGoCallFollowsARestoreOnlyIfAllOtherGatewaysAreSilent`, `http-restore.test.ts`.
 
 **Cost.** One request per address in each round. An earlier gateway that needs more than 4 s counts as gone. One that answers without its replicas ends the round, which leaves the earlier rule.
+
+**Still open.** See `TestKnownBugGatewayWithoutReplicasBesideSilentOnesHidesARestore`. It covers only Go.

@@ -14,8 +14,10 @@ import (
 	"github.com/palomar-seats/packlog/internal/execution/replay"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/server"
+	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/statestore"
@@ -71,28 +73,39 @@ type opReportingMachine struct {
 
 func (m *opReportingMachine) BeginPrepare(prepare packlog.PrepareInfo) {
 	m.sumMachine.BeginPrepare(prepare)
-	for op := m.lastOp.Load(); op < prepare.Op && !m.lastOp.CompareAndSwap(op, prepare.Op); {
-		op = m.lastOp.Load()
+	raiseOp(m.lastOp, prepare.Op)
+}
+
+func raiseOp(target *atomic.Uint64, minOp uint64) {
+	for op := target.Load(); op < minOp && !target.CompareAndSwap(op, minOp); {
+		op = target.Load()
 	}
+}
+
+func newOpReportingBuild(lastOp *atomic.Uint64, resultError uint8) *packlog.Application {
+	return wrapMachine(func(base *sumMachine, _ *statestore.Store) packlog.StateMachine {
+		base.resultError = resultError
+		return &opReportingMachine{base, lastOp}
+	})
 }
 
 // The power fails at the reply, so the logs keep only the ops that a replica had executed by then.
 func TestChangedBuildIsRefusedAfterAPowerLossAtAReply(t *testing.T) {
 	t.Parallel()
 	var lastOp atomic.Uint64
-	newBuild := func(resultError uint8) *packlog.Application {
-		return wrapMachine(func(base *sumMachine, _ *statestore.Store) packlog.StateMachine {
-			base.resultError = resultError
-			return &opReportingMachine{base, &lastOp}
-		})
-	}
-	f, changed := newFixture(t, newBuild(0)), newBuild(1)
+	f := newFixture(t, newOpReportingBuild(&lastOp, 0))
 	client := f.bootstrapAndConnect()
 	f.waitUntilAllVote()
 	f.submitAmount(client, 1)
 	opAtReply := lastOp.Load()
 	f.compareStateHashes() // Every log then has that op on its disk.
 	f.cutPower(func(index int, image string) { f.truncateLog(index, image, opAtReply) })
+	require.NoError(t, f.checkChangedBuildIsRefused(client, newOpReportingBuild(&lastOp, 1), 1))
+}
+
+// checkChangedBuildIsRefused starts the stopped replicas with changed, and returns an error if they serve.
+func (f *fixture) checkChangedBuildIsRefused(client *logclient.Client, changed *packlog.Application, sum uint8) error {
+	t := f.t
 	for index := range f.replicas {
 		f.startReplica(index, changed)
 	}
@@ -106,8 +119,9 @@ func TestChangedBuildIsRefusedAfterAPowerLossAtAReply(t *testing.T) {
 			}
 		}()
 	}
-	if _, err := client.Submit(ctx, logclient.Event{1}); err == nil {
-		t.Fatal("the cluster serves after it has replayed an acknowledged event to another result")
+	if results, err := client.Submit(ctx, logclient.Event{1}); err == nil {
+		requireEqual(t, "the sum", results[0][sumOffset], sum+1)
+		return errors.New("the cluster serves after it has replayed an acknowledged event to another result")
 	} else if ctx.Err() == nil {
 		t.Fatal(err)
 	}
@@ -118,6 +132,7 @@ func TestChangedBuildIsRefusedAfterAPowerLossAtAReply(t *testing.T) {
 		default:
 		}
 	}
+	return nil
 }
 
 // A power loss discards the unsynced content of results-digest on every replica, and the next build changes a rule.
@@ -198,4 +213,53 @@ func TestDeletedResultsFileStaysAbsentUntilTheReplayEnds(t *testing.T) {
 		info, err := os.Stat(path)
 		return err == nil && info.Size() > 0
 	})
+}
+
+// lastEventMachine raises eventOp to each op with an event. If isChanged, it gives other results from that op on.
+type lastEventMachine struct {
+	*opReportingMachine
+	eventOp   *atomic.Uint64 `statestore:",derived"`
+	op        uint64         `statestore:",derived"`
+	isChanged bool           `statestore:",derived"`
+}
+
+func (m *lastEventMachine) BeginPrepare(prepare packlog.PrepareInfo) {
+	m.opReportingMachine.BeginPrepare(prepare)
+	if m.op = prepare.Op; m.isChanged && m.op >= m.eventOp.Load() {
+		m.resultError = 1
+	}
+}
+
+func (m *lastEventMachine) ApplyBatch(batch packlog.Batch, results []byte) {
+	if !m.isChanged {
+		raiseOp(m.eventOp, m.op)
+	}
+	m.sumMachine.ApplyBatch(batch, results)
+}
+
+// The name selects the digest of ticketing, which replies before the log has it.
+func TestKnownBugChangedTicketingBuildReplaysTheLastOpBeforeAPowerLoss(t *testing.T) {
+	t.Parallel()
+	var lastOp, eventOp atomic.Uint64
+	newBuild := func(isChanged bool) *packlog.Application {
+		application := wrapMachine(func(base *sumMachine, _ *statestore.Store) packlog.StateMachine {
+			return &lastEventMachine{&opReportingMachine{base, &lastOp}, &eventOp, 0, isChanged}
+		})
+		application.Name, application.DefaultLimits = wire.DefaultApplication, packlog.Limits{"max_seat_count": 1000}
+		return application
+	}
+	f := newFixture(t, newBuild(false))
+	client := f.bootstrapAndConnect()
+	f.waitUntilStatusMatches(`(?s)(replica-\d +\S+ +\S+ +\S+ +5 +5\s+){3}`)
+	var sum uint8
+	var opAtReply uint64
+	for range 10 { // An unrelated op can follow the event before its reply.
+		sum = f.submitAmount(client, 1)[sumOffset]
+		if opAtReply = lastOp.Load(); opAtReply == eventOp.Load() {
+			break
+		}
+	}
+	f.compareStateHashes() // Every log then has that op on its disk.
+	f.cutPower(func(index int, image string) { f.truncateLog(index, image, opAtReply) })
+	knownbug.ExpectFailure(t, f.checkChangedBuildIsRefused(client, newBuild(true), sum))
 }

@@ -2,12 +2,15 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -67,6 +70,11 @@ func requireIntactDirectory(t *testing.T, storage *Storage, fileSystem *vfs.Memo
 // Release 0.5 checks the first record of each file, and erases a segment that shares its sequence.
 func requireFifthReleaseRefusesSharedSequences(t *testing.T, log *Log, fileSystem vfs.FileSystem) {
 	t.Helper()
+	require.NoError(t, checkFifthReleaseRefusesSharedSequences(t, log, fileSystem))
+}
+
+func checkFifthReleaseRefusesSharedSequences(t *testing.T, log *Log, fileSystem vfs.FileSystem) error {
+	t.Helper()
 	const maxReleasedVersion = 2
 	hasReleasedSegment := map[uint64]bool{}
 	for _, segment := range log.segments {
@@ -75,10 +83,11 @@ func requireFifthReleaseRefusesSharedSequences(t *testing.T, log *Log, fileSyste
 		if record, _ := parseRecordHeader(data, segment.fileNumber, 0); record.version > maxReleasedVersion {
 			continue
 		} else if hasReleasedSegment[segment.sequence] {
-			t.Fatalf("two segments with sequence %d have a format that 0.5 accepts", segment.sequence)
+			return fmt.Errorf("two segments with sequence %d have a format that 0.5 accepts", segment.sequence)
 		}
 		hasReleasedSegment[segment.sequence] = true
 	}
+	return nil
 }
 
 func TestLogRefillsTheGapsOfStateTransfers(t *testing.T) {
@@ -195,4 +204,32 @@ func TestRefillInPartsWaitsWhileARevertIsPossible(t *testing.T) {
 	if log.GetOldestOp() != 1 {
 		t.Fatalf("the log starts at op %d with rules version 5, expected op 1", log.GetOldestOp())
 	}
+}
+
+// A repair gives the record the format version of an ordinary segment.
+func TestKnownBugFifthReleaseAcceptsARefilledFileAfterARepair(t *testing.T) {
+	random, fileSystem := newRandom(1), vfs.NewMemoryFileSystem(testBlockSize, 1)
+	storage := openStorage(t, fileSystem, keptLogOptions)
+	require.NoError(t, storage.WriteMetadata(Metadata{HistoryID: wire.HistoryID{1}}))
+	prepares := buildChainWithRules(random, wire.RulesVersion5, 60)
+	appendEach(t, storage, prepares[:5])
+	installCheckpoint(t, storage, prepares[8].PrepareHeader)
+	appendEach(t, storage, prepares[9:])
+	storage = refillWithRestarts(t, random, fileSystem, prepares, 2000)
+	requireFifthReleaseRefusesSharedSequences(t, storage.Log, fileSystem)
+	for _, segment := range slices.Clone(storage.Log.segments) {
+		data, err := readSegmentFile(fileSystem, segment.fileNumber, nil)
+		require.NoError(t, err)
+		if record, _ := parseRecordHeader(data, segment.fileNumber, 0); record.version != refillFormatVersion {
+			continue
+		}
+		data[0] ^= 1
+		require.NoError(t, writeFileAtomically(fileSystem, repairFileName, getSegmentName(segment.fileNumber), data))
+		_, err = storage.Log.Read(segment.firstOp, segment.firstOp, 1<<20)
+		require.ErrorIs(t, err, ErrCorrupt, "")
+		require.NoError(t, storage.Log.RepairRecords(prepares[segment.firstOp-1:segment.firstOp]))
+		storage.Log.runMaintenance()
+	}
+	requireReadable(t, storage.Log, prepares)
+	knownbug.ExpectFailure(t, checkFifthReleaseRefusesSharedSequences(t, storage.Log, fileSystem))
 }

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/gatewaylist"
 	"github.com/palomar-seats/packlog/internal/protocol/historyheader"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 )
@@ -155,4 +157,19 @@ func TestSubscriptionAbandonsTheIdleConnectionsOfAFailedGateway(t *testing.T) {
 			t.Errorf("the subscription has tried %d earlier connections, expected at most 1", count)
 		}
 	})
+}
+
+// The answer ends the round of probes, and a call has no time to fail at every address.
+func TestKnownBugGatewayWithoutReplicasBesideSilentOnesHidesARestore(t *testing.T) {
+	t.Parallel()
+	answeringAddresses := startNodes(t, 1, respondWithError(503, "unavailable", "not_applied"))
+	g := startRestoredGateway(t, append(answeringAddresses, startNodes(t, 3, serveNothing)...))
+	runCall := newGoCaller(t, false, g.address)
+	require.NoError(t, runCall())
+	g.current.Store(g.restored)
+	violation := runCall()
+	if violation != nil {
+		require.ErrorIs(t, violation, context.DeadlineExceeded, "")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/pgtest"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
@@ -71,15 +73,20 @@ func TestSinkThatHasAcceptedAnAbandonedForkCopiesEveryChangeOfTheNextOne(t *test
 	d.compareChanges()
 }
 
-func TestSinkKeepsTheChangesThatBothSiblingForksHaveInherited(t *testing.T) {
-	t.Parallel()
-	d := promoteBothRegions(t, func(d sinkDeployment, sink *exec.Cmd) {
+// deploySinkInSiblingFork has stopped the sink in the fork of west, with the sales of shows 1 and 3.
+func deploySinkInSiblingFork(t *testing.T) sinkDeployment {
+	return promoteBothRegions(t, func(d sinkDeployment, sink *exec.Cmd) {
 		d.sellShow(3)
 		require.ErrorText(t, sink.Wait(), fmt.Sprint("exit status ", exitCodeNewHistory))
 		d.acceptHistory("2")
 		// The tables are as if west had inherited the op of show 1 without its commit.
 		d.queryTexts("UPDATE packlog.changes SET history = (SELECT left(next_offset, 8) FROM packlog.sink)")
 	})
+}
+
+func TestSinkKeepsTheChangesThatBothSiblingForksHaveInherited(t *testing.T) {
+	t.Parallel()
+	d := deploySinkInSiblingFork(t)
 	output := d.runSinkOnce(exitCodeNewHistory)
 	d.requireRows("SELECT DISTINCT show::text FROM packlog.lost_changes WHERE state = 'sold'", "3")
 	output += d.runSinkOnce(0, findAcceptFlag(output)...)
@@ -89,4 +96,18 @@ func TestSinkKeepsTheChangesThatBothSiblingForksHaveInherited(t *testing.T) {
 	d.requireSoldShows("packlog", 1, 2, 4)
 	d.compareChanges()
 	d.compareTickets()
+}
+
+func TestKnownBugSinkOfTheFifthReleaseListsTheChangesOfASiblingForkAsLost(t *testing.T) {
+	t.Parallel()
+	d := deploySinkInSiblingFork(t)
+	d.queryTexts("UPDATE packlog.sink SET history_id = DEFAULT") // The upgrade from 0.5 adds that column.
+	d.runSinkOnce(exitCodeNewHistory)
+	const query = "SELECT DISTINCT show::text FROM packlog.lost_changes WHERE state = 'sold' ORDER BY 1"
+	var violation error
+	if shows := d.queryTexts(query); !slices.Equal(shows, []string{"3"}) {
+		d.requireRows(query, "1", "3")
+		violation = fmt.Errorf("lost_changes has sales of the shows %q, expected only show 3", shows)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -1,9 +1,14 @@
 package replica
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 
+	"github.com/palomar-seats/packlog/internal/consensus/vsr"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/storage"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func TestAgreedResultsArePublishedOnceALoggedDigestCoversThem(t *testing.T) {
@@ -32,4 +37,34 @@ func TestAgreedResultsArePublishedOnceALoggedDigestCoversThem(t *testing.T) {
 				step.description, p.getPublishedOp(), step.expectedOp)
 		}
 	}
+}
+
+// A full log cannot take the digest. Until a majority has stored the checkpoint, no replay is checked.
+func TestKnownBugCheckpointReleasesResultsBeforeTheirDigestIsStored(t *testing.T) {
+	r := &Replica{comparison: *newStateComparison(0, 3)}
+	r.publisher = resultPublisher{
+		coreContext: r.comparison.coreContext, protocol: &vsr.Replica{}, comparison: &r.comparison,
+		agreement: *newResultAgreement(3), awaitsLoggedDigest: true,
+	}
+	job := &checkpointJob{
+		head: wire.PrepareHeader{Op: 1, RulesVersion: wire.RulesVersion5}, resultsDigest: 1,
+		manifest: &storage.Manifest{StateHash: wire.Checksum{'a'}},
+	}
+	r.publisher.agreement.addOp(&job.head, job.resultsDigest)
+	r.publisher.updateCoveredOp(&job.head)
+	r.publisher.agreement.addReport(1, wire.ResultsReport{Op: job.head.Op, Digest: job.resultsDigest})
+	if r.publisher.publishAgreed(); r.publisher.getAgreedOp() != 1 || r.publisher.getPublishedOp() != 0 {
+		t.Fatalf("the agreed op is %d and the published op is %d, expected 1 and 0",
+			r.publisher.getAgreedOp(), r.publisher.getPublishedOp())
+	}
+	r.comparison.reportHashes(job.head.Op, "aa-")
+	r.writer.spaceError = syscall.ENOSPC
+	if !r.tryConfirmCheckpoint(job) {
+		t.Fatal("the checkpoint is not confirmed, although a majority has reported its hash")
+	}
+	var violation error
+	if r.publisher.getPublishedOp() == job.head.Op {
+		violation = errors.New("the results are published, and neither a log nor a stored checkpoint has their digest")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

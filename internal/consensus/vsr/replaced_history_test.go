@@ -1,9 +1,11 @@
 package vsr
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -106,18 +108,27 @@ func TestReplacedLogThatHasLostItsEndProvesNothing(t *testing.T) {
 // committed one.
 func newClusterWithAnOverwrittenOp(t *testing.T) (c *testCluster, forkID wire.HistoryID) {
 	c = newTestCluster(t, 3)
+	return c, c.overwriteLastOp()
+}
+
+func (c *testCluster) overwriteLastOp() (forkID wire.HistoryID) {
 	c.isolate(1)
 	overwritten := c.nodes[1].prepare()
 	c.nodes[1].kill()
 	c.shouldHold = nil
 	if head := c.waitForPrimary().GetHead(); head.Op != overwritten.Op || head.View == overwritten.View {
-		t.Fatalf("op %d of view %d is committed, expected another op %d", head.Op, head.View, overwritten.Op)
+		c.t.Fatalf("op %d of view %d is committed, expected another op %d", head.Op, head.View, overwritten.Op)
 	}
-	return c, wire.NewForkHistoryID(1<<16, c.nodes[0].GetHistoryID(), 0)
+	return wire.NewForkHistoryID(1<<16, c.nodes[0].GetHistoryID(), 0)
 }
 
 // expectUncommittedCopy requires that replica 0 fetches the last op of replica 1, and that neither commits it.
 func (c *testCluster) expectUncommittedCopy(forkID wire.HistoryID) {
+	c.t.Helper()
+	require.NoError(c.t, c.checkUncommittedCopy(forkID))
+}
+
+func (c *testCluster) checkUncommittedCopy(forkID wire.HistoryID) error {
 	c.t.Helper()
 	head := c.nodes[1].GetHead()
 	c.waitUntil("replica 0 to sync the last op of replica 1", func() bool { return c.nodes[0].hasSynced(head) })
@@ -127,9 +138,11 @@ func (c *testCluster) expectUncommittedCopy(forkID wire.HistoryID) {
 	c.advance(100)
 	for _, node := range c.nodes[:2] {
 		if node.commit >= head.Op {
-			c.t.Fatalf("replica %d has committed op %d, expected an op before %d", node.index, node.commit, head.Op)
+			return fmt.Errorf("replica %d has committed op %d, expected an op before %d",
+				node.index, node.commit, head.Op)
 		}
 	}
+	return nil
 }
 
 func TestReplacedHistoryDoesNotCountARefilledDisk(t *testing.T) {
@@ -159,4 +172,16 @@ func TestReplacedHistoryDoesNotCountADiskThatHasLostItsLastOp(t *testing.T) {
 			c.expectUncommittedCopy(forkID)
 		})
 	}
+}
+
+// The copy precedes the view that has overwritten the op, and its start is like one after a power loss.
+func TestKnownBugReplacedHistoryCountsAnOldCopyOfADisk(t *testing.T) {
+	c := newTestCluster(t, 3)
+	oldCopy := c.nodes[0].disk.clone()
+	forkID := c.overwriteLastOp()
+	c.nodes[2].kill()
+	c.nodes[0].isDiverged, c.nodes[1].isDiverged = true, true // Otherwise the harness fails at the commit.
+	c.nodes[0].reboot(oldCopy)
+	c.nodes[1].start()
+	knownbug.ExpectFailure(t, c.checkUncommittedCopy(forkID))
 }

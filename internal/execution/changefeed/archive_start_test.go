@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -125,5 +127,42 @@ func TestOldestFollowsAHoleOfOpsThatAreGivenUp(t *testing.T) {
 	status := f.describeOldest()
 	if status.OldestOp != oldestOp || !slices.Equal(status.EarlierRanges, [][2]uint64{{1, 1}}) {
 		t.Fatalf("the status is %+v, expected op 1 and, without a link to it, the ops from %d", status, oldestOp)
+	}
+}
+
+func TestKnownBugRestartForgetsTheDeferredStartOfAFirstStore(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"control": false, "restart": true} {
+		t.Run(name, func(t *testing.T) {
+			late, oldestOp := newFixtureWithLateArchive(t)
+			f := &catalogFixture{fixture: late}
+			f.Source.Storage.Log.SetCatalog(&catalog.Catalog{}, true)
+			f.Source.Storage.Log.FlushArchive()
+			index, err := f.feed.ListArchivedLog()
+			require.NoError(t, err)
+			peer := &indexPeer{index: index, err: os.ErrDeadlineExceeded}
+			connectPeers := func() ([]ArchivePeer, func()) { return []ArchivePeer{peer}, func() {} }
+			commitEdits := func() {
+				f.feed.options.ConnectPeers = connectPeers
+				for range 3 {
+					f.commitDueEdits()
+					f.feed.RefillStores(connectPeers)
+				}
+			}
+			commitEdits()
+			if isRestarted {
+				f.restartAfterPowerLoss()
+			}
+			peer.err = nil
+			commitEdits()
+			var violation error
+			if op := f.catalog.GetRequiredRanges()[0].FirstOp; op != oldestOp {
+				violation = fmt.Errorf("the catalog requires the ops from %d, expected from %d", op, oldestOp)
+			}
+			if isRestarted {
+				knownbug.ExpectFailure(t, violation)
+			} else {
+				require.NoError(t, violation)
+			}
+		})
 	}
 }

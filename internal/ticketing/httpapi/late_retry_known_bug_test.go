@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/gateway"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/reservation"
 )
 
 func TestKnownBugRetryAfterTheKeyWindowAppliesAgain(t *testing.T) {
@@ -51,4 +53,32 @@ func TestKnownBugPurchaseWithAnUnresolvedLabelAppliesAtItsRedelivery(t *testing.
 		violation = errors.New("a voided payment buys the seats")
 	}
 	knownbug.ExpectFailure(t, violation)
+}
+
+func TestKnownBugUnrecordedPurchaseBesideARemovedSeatAppliesAtItsRedelivery(t *testing.T) {
+	const requestsPath = "POST /v1/requests"
+	buildPurchase := func(seats string, holdCount int) string {
+		seats = strings.Replace(seats, orderID, nextOrderID, 1)
+		return strings.Repeat(addFields(seats, `"operation":"hold","linked":true`)+",", holdCount) +
+			addFields(addOperationID(seats, 1), `"operation":"confirm"`)
+	}
+	for name, events := range map[string]string{
+		"chain of the maximum length": buildPurchase(rowZBody, client.MaxEventCount-1),
+		"another chain":               addFields(rowZBody, `"operation":"hold"`) + "," + buildPurchase(seatsBody, 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, c := newRowZCluster(t)
+			c.expect(200, operationsPath+"release", "", rowZBody)
+			applyAsAdmin(t, cluster, reservation.NewSetCapacity(1, 0, 200))
+			body := `{"events":[` + strings.Replace(events, orderID, nextOrderID, 1) + "]}"
+			newNodeCaller(t, cluster, cluster).expect(404, requestsPath, "", body, "seat_not_found")
+			applyAsAdmin(t, cluster, reservation.NewSetCapacity(1, 0, 202))
+			var violation error
+			response := newNodeCaller(t, cluster, cluster).send(requestsPath, "", body)
+			if strings.Contains(response.Body.String(), `"state":"sold"`) {
+				violation = errors.New("a voided payment buys the seats")
+			}
+			knownbug.ExpectFailure(t, violation)
+		})
+	}
 }

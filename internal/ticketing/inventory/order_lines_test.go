@@ -1,10 +1,12 @@
 package inventory
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -105,4 +107,23 @@ func TestSetOfPriceLevelsIsComparedAgainWithoutAvoidedSeats(t *testing.T) {
 		h.expectSectionSeat(reservation.StatusOK, seatedSection, expectedSeat,
 			newShowHold(quantity, alice).WithPriceLevels(silverLevel, goldLevel))
 	}
+}
+
+func TestKnownBugRetryIsRefusedOnceItsSectionHasLeftFourGroups(t *testing.T) {
+	h, hold := newPricedShow(t, 0, 1, 4), newShowHold(2, alice).WithSectionGroup(reservation.ClassName{'a'})
+	enterGroup := func(name byte) {
+		h.expectOK(reservation.NewSetSectionRanking(0, 0, reservation.SectionRanking{Group: [16]byte{name}}))
+	}
+	enterGroup('a')
+	h.expectOK(hold)
+	for _, name := range []byte("bcde") {
+		h.expectStatus(reservation.StatusRepeated, hold)
+		enterGroup(name)
+	}
+	var violation error
+	if status := h.executeRequest([]reservation.Event{hold}, true)[0].Status; status != reservation.StatusRepeated {
+		h.expectStatus(reservation.StatusOperationIDRequired, hold)
+		violation = fmt.Errorf("the retry has status %s, expected %s", status, reservation.StatusRepeated)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
