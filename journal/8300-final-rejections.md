@@ -35,4 +35,5 @@ has 64 events, if `ended_holds` is full, or if the seat returns between the look
 A redelivery also still applies after a request without an idempotency key whose label is unknown (`TestKnownBugPurchaseWithAnUnresolvedLabelAppliesAtItsRedelivery`). The node logs no event for it, and the record's key
 needs the seats. A key of only the operation ID would refuse the caller of 0.5 that corrects a mistyped label, and the redelivery's events carry no labels to compare. No fix was attempted.
 
-**Still open.** See `TestKnownBugUnrecordedPurchaseBesideARemovedSeatAppliesAtItsRedelivery`. It covers a chain of 64 events and another chain, but neither a full `ended_holds` nor a seat that returns meanwhile.
+**Still open.** See `TestKnownBugUnrecordedPurchaseBesideARemovedSeatAppliesAtItsRedelivery`. It covers a chain of 64 events, another chain, and a request with a used operation ID, in which no chain is recorded. It covers neither a full `ended_holds` nor a seat that returns meanwhile.
+Rejected purchases can also fill `ended_holds`, which they did not under rules version 4 (`TestKnownBugRejectedPurchasesFillTheTableOfEndedHolds`, found by a model-run unit test with a lowered limit).

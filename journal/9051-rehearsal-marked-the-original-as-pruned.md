@@ -12,3 +12,5 @@ original's history. The same command then omitted the lost events and exited wit
 **Test.** `TestRehearsalMarksNoLostOpOfTheOriginalAsPruned`.
 
 **Cost.** If a store lacks the ops that `set-first-op` has given up within an earlier history, no marker explains that to a reader with an older backup, which reports them as missing.
+
+**Still open.** See `TestKnownBugGivenUpOpsOfAnEarlierHistoryAreMissingForAnOlderBackup`.

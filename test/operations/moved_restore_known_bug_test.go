@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
@@ -62,4 +63,47 @@ func TestKnownBugPartlyRefilledEarlierHistoryIsCorruptAfterAPrune(t *testing.T) 
 		require.NoError(t, os.Remove(path))
 	}
 	d.expectFailedVerification(backupPath, store, lastOffset, "has no checkpoint")
+}
+
+// The catalog of the backup precedes set-first-op, and a cluster creates no start marker of an earlier history.
+func TestKnownBugGivenUpOpsOfAnEarlierHistoryAreMissingForAnOlderBackup(t *testing.T) {
+	t.Parallel()
+	store, backupPath := t.TempDir(), filepath.Join(t.TempDir(), "restored.packlog")
+	settings := []string{eventLogFlag, getArchiveStoresSetting(store)}
+	original := deployCluster(t, 3, 0, settings...)
+	original.appendTextEvent("lost")
+	original.waitUntilCommitsAreArchived()
+	original.compareStateHashes() // It writes a checkpoint.
+	original.runCommand(0, "backup", backupPath)
+	offset := original.appendTextEvent("kept")
+	original.terminateEveryNode()
+	prunedStore := t.TempDir()
+	require.NoError(t, os.CopyFS(prunedStore, os.DirFS(store)))
+	original.runCommand(0, "prune-archive", backupPath, prunedStore, "--offline")
+
+	d := initializeCluster(t, 3, 0, settings...)
+	d.restoreEachReplica("--to-op", offset)
+	require.NoError(t, os.Remove(backupPath))
+	d.runCommand(0, "backup", backupPath)
+	// The store loses the files before the checkpoint, and has that checkpoint but no marker.
+	paths, err := filepath.Glob(filepath.Join(store, offset[:8]+"*.archive"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		if _, err := os.Stat(filepath.Join(prunedStore, filepath.Base(path))); errors.Is(err, os.ErrNotExist) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	paths, err = filepath.Glob(filepath.Join(prunedStore, "*.checkpoint"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Rename(path, filepath.Join(store, filepath.Base(path))))
+	}
+	d.runCommand(0, "archive", "set-first-op", strings.Split(offset, "-")[1], "--yes")
+	lastOffset := d.appendTextEvent("later")
+	d.compareStateHashes() // Each replica lists the store after a checkpoint.
+	laterPath := filepath.Join(t.TempDir(), "later.packlog")
+	d.runCommand(0, "backup", laterPath)
+	d.terminateEveryNode()
+	d.runCommand(0, "verify", laterPath, store, "--expect-through", lastOffset)
+	d.expectFailedVerification(backupPath, store, lastOffset, "were not pruned")
 }

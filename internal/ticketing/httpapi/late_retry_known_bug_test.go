@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/testsupport/fakecluster"
 	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
+	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -57,26 +59,33 @@ func TestKnownBugPurchaseWithAnUnresolvedLabelAppliesAtItsRedelivery(t *testing.
 
 func TestKnownBugUnrecordedPurchaseBesideARemovedSeatAppliesAtItsRedelivery(t *testing.T) {
 	const requestsPath = "POST /v1/requests"
-	buildPurchase := func(seats string, holdCount int) string {
-		seats = strings.Replace(seats, orderID, nextOrderID, 1)
+	buildPurchase := func(seats, reservationID string, operationNumber, holdCount int) string {
+		seats = strings.Replace(seats, orderID, reservationID, 1)
 		return strings.Repeat(addFields(seats, `"operation":"hold","linked":true`)+",", holdCount) +
-			addFields(addOperationID(seats, 1), `"operation":"confirm"`)
+			addFields(addOperationID(seats, operationNumber), `"operation":"confirm"`)
 	}
-	for name, events := range map[string]string{
-		"chain of the maximum length": buildPurchase(rowZBody, client.MaxEventCount-1),
-		"another chain":               addFields(rowZBody, `"operation":"hold"`) + "," + buildPurchase(seatsBody, 1),
+	valid, removed := buildPurchase(seatsBody, orderID, 1, 1), buildPurchase(rowZBody, nextOrderID, 2, 1)
+	for name, test := range map[string]struct{ appliedEvents, events string }{
+		"chain of the maximum length": {"", buildPurchase(rowZBody, nextOrderID, 2, client.MaxEventCount-1)},
+		"another chain":               {"", removed + "," + valid},
+		"beside a used operation ID":  {valid, valid + "," + removed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, c := newRowZCluster(t)
 			c.expect(200, operationsPath+"release", "", rowZBody)
+			if test.appliedEvents != "" {
+				c.expect(200, requestsPath, "", `{"events":[`+test.appliedEvents+"]}", `"state":"sold"`)
+			}
 			applyAsAdmin(t, cluster, reservation.NewSetCapacity(1, 0, 200))
-			body := `{"events":[` + strings.Replace(events, orderID, nextOrderID, 1) + "]}"
+			body := `{"events":[` + test.events + "]}"
 			newNodeCaller(t, cluster, cluster).expect(404, requestsPath, "", body, "seat_not_found")
 			applyAsAdmin(t, cluster, reservation.NewSetCapacity(1, 0, 202))
+			var response struct{ Results []struct{ Status string } }
+			content := newNodeCaller(t, cluster, cluster).send(requestsPath, "", body).Body.Bytes()
+			require.NoError(t, json.Unmarshal(content, &response))
 			var violation error
-			response := newNodeCaller(t, cluster, cluster).send(requestsPath, "", body)
-			if strings.Contains(response.Body.String(), `"state":"sold"`) {
-				violation = errors.New("a voided payment buys the seats")
+			if count := len(response.Results); count > 0 && response.Results[count-1].Status == "ok" {
+				violation = errors.New("the voided payment of the last chain buys its seats")
 			}
 			knownbug.ExpectFailure(t, violation)
 		})
