@@ -11,7 +11,7 @@ unless that has replaced the pinned cluster. The conditions for following are un
 
 **Test.** `TestOneCallFollowsARestoreBesideSilentGateways`.
 
-**Cost.** One more request per `wrong_cluster`. The check is sequential: 15 s with five silent gateways.
+**Cost.** One more request per `wrong_cluster`. 9590 has replaced the sequential check.
 
 **Open.** The binary clients of Go and TypeScript have one dial at a time, and its timeout doubles with the failed rounds (`TestKnownBugSilentGatewaysDelayABinaryClientAfterARestore`).
 Concurrent dials would change the connection policy of both, and were not attempted.

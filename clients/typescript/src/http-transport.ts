@@ -24,6 +24,8 @@ const MIN_CONNECT_MS = 1000;
 const REFUSAL_PAUSE_MS = 1000;
 /** Bounds the delay of the call that reads the list of gateways. */
 const GATEWAY_LIST_TIMEOUT_MS = 1000;
+/** A node of the client's cluster rejects a read with these. */
+const REJECTION_STATUS_CODES = new Set([400, 404, 409, 410]);
 /** Exceeds the second that a node waits for its history. A slower address counts as silent. */
 const PROBE_TIMEOUT_MS = 4000;
 
@@ -148,8 +150,8 @@ export class HttpTransport {
   }
 
   /**
-   * Takes a successful response, and reads the list of gateways from its node if digest has changed. A subscription sets
-   * closesConnection, because a second connection would count toward the limit of its credential.
+   * Takes a result or a rejection, and reads the list of gateways from its node if digest has changed. A subscription
+   * sets closesConnection, because a second connection would count toward the limit of its credential.
    */
   async refreshGateways(
     response: IncomingMessage,
@@ -371,6 +373,7 @@ export class HttpTransport {
     const response = await this.sendRequest(path, signal, undefined, { connectTimeoutMs });
     if (response.statusCode === 200) return response;
     const body = await json(response).catch(() => undefined);
+    if (REJECTION_STATUS_CODES.has(response.statusCode ?? 0)) await this.refreshGateways(response);
     throw convertErrorBody(
       body ?? { message: `${String(address?.text)} answered with status ${String(response.statusCode)}` },
     );

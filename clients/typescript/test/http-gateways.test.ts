@@ -30,6 +30,8 @@ async function startClient(context: TestContext, config: Partial<ClientConfig> =
         state.sentList = state.listed;
         const gateways = [{ address: state.listed }];
         response.end(JSON.stringify({ own_address: ownAddress ?? request.headers.host, gateways }));
+      } else if (request.url === '/v1/shows/404/layout') {
+        response.writeHead(404).end('{"error":"show_not_found","outcome":"not_applied"}');
       } else if (!request.url?.startsWith('/v1/changes')) {
         response.end('{"sections":[]}');
       } else if (server === second) {
@@ -66,6 +68,14 @@ it('learns a changed list of gateways during HTTP calls', async (context) => {
     await sleep(50);
     await client.getLayout(1);
   }
+  stopFirst();
+  await client.getLayout(1);
+});
+
+it('learns the gateways from a rejected read', async (context) => {
+  const { client, state, successor, stopFirst } = await startClient(context);
+  state.listed = successor;
+  await assert.rejects(client.getLayout(404));
   stopFirst();
   await client.getLayout(1);
 });

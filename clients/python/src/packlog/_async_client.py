@@ -17,7 +17,17 @@ from ._directory import DEFAULT_SILENCE_TIMEOUT
 from ._errors import NotAppliedError
 from ._feed import ChangeBatch, Feed, FeedOptions
 from ._history import HISTORY_HEADER
-from ._policy import DEFAULT_TIMEOUT, GATEWAYS_HEADER, Attempt, Failure, Policy, Response, Steps, describe_exception
+from ._policy import (
+    DEFAULT_TIMEOUT,
+    GATEWAYS_HEADER,
+    Attempt,
+    BackgroundTask,
+    Failure,
+    Policy,
+    Response,
+    Steps,
+    describe_exception,
+)
 from ._requests import Request, build_chain, build_list, build_operation, build_read, build_seat_read
 from ._seat_maps import merge_seat_maps
 from .events import Event
@@ -65,6 +75,7 @@ class AsyncClient:
         self._io_timeouts: set[asyncio.Timeout] = set()
         self._idle_timer: asyncio.TimerHandle | None = None
         self._idle_task: asyncio.Task[None] | None = None
+        self._background_tasks: set[asyncio.Task[None]] = set()
 
     async def __aenter__(self) -> Self:
         return self
@@ -80,6 +91,8 @@ class AsyncClient:
         await asyncio.sleep(0)  # The timeouts expire.
         if self._idle_task is not None and not self._idle_task.done():
             await asyncio.wait([self._idle_task])
+        if self._background_tasks:
+            await asyncio.wait(self._background_tasks)
         if self._session is not None:
             await self._session.close()
 
@@ -200,6 +213,11 @@ class AsyncClient:
             while True:
                 if isinstance(step, Attempt):
                     step = steps.send(await self._send_attempt(step))
+                elif isinstance(step, BackgroundTask):
+                    task = asyncio.create_task(self._run_steps(step.steps))
+                    self._background_tasks.add(task)
+                    task.add_done_callback(self._background_tasks.discard)
+                    step = next(steps)
                 else:
                     await asyncio.sleep(step)
                     step = next(steps)

@@ -18,7 +18,7 @@ from ._directory import DEFAULT_SILENCE_TIMEOUT
 from ._exchange import exchange_messages
 from ._feed import ChangeBatch, Feed, FeedOptions
 from ._history import HISTORY_HEADER
-from ._policy import DEFAULT_TIMEOUT, Attempt, Failure, Policy, Response, Steps, describe_exception
+from ._policy import DEFAULT_TIMEOUT, Attempt, BackgroundTask, Failure, Policy, Response, Steps, describe_exception
 from ._requests import Request, build_chain, build_list, build_operation, build_read, build_seat_read
 from ._seat_maps import merge_seat_maps
 from .events import Event
@@ -178,6 +178,10 @@ class Client:
             while True:
                 if isinstance(step, Attempt):
                     step = steps.send(self._send_attempt(step))
+                elif isinstance(step, BackgroundTask):
+                    with suppress(RuntimeError):  # Without a thread, the check of the lineage expires.
+                        threading.Thread(target=self._run_steps, args=(step.steps,), daemon=True).start()
+                    step = next(steps)
                 else:
                     time.sleep(step)
                     step = next(steps)

@@ -34,6 +34,9 @@ _CLUSTER_HEADER = "Packlog-Cluster"
 _MAX_ROUND_SIZE = 3
 _MIN_BACKOFF = 0.05
 _MAX_BACKOFF = 1.0
+_POLL_INTERVAL = 0.01
+_MAX_POLL_DELAY = 1.0
+_LINEAGE_CHECK_TIMEOUT = 60.0
 
 
 @dataclass(slots=True)
@@ -72,8 +75,21 @@ class Failure:
     """Whether the idempotency key records this rejection."""
 
 
-Steps = Generator[Attempt | float, Response | Failure | None, T]
-"""A call. It yields each attempt to send, or the seconds to sleep."""
+@dataclass(slots=True)
+class BackgroundTask:
+    """Runs on its own thread or asyncio task, and may outlast the call."""
+
+    steps: "Steps[None]"
+
+
+Steps = Generator[Attempt | BackgroundTask | float, Response | Failure | None, T]
+"""A call. It yields each attempt to send, a task to start, or the seconds to sleep."""
+
+
+@dataclass(slots=True)
+class _LineageCheck:
+    end_time: float
+    """The deadline while the check runs, and a past time afterwards."""
 
 
 @dataclass(slots=True)
@@ -131,6 +147,7 @@ class Policy:
         self._activity_time = time.monotonic()
         self._node_with_other_gateways: Node | None = None
         self._node_with_other_cluster: Node | None = None
+        self._lineage_check = _LineageCheck(-math.inf)
 
     def compute_deadline(self, timeout: float | None) -> float:
         if timeout is not None and not 0 < timeout <= _MAX_TIMEOUT:
@@ -272,45 +289,80 @@ class Policy:
             self.directory.set_gateways(answer.gateways)
         return None
 
-    def follow_restored_cluster(self, deadline: float) -> Steps[bool]:
-        """After `wrong_cluster`, pins that node's cluster and moves there. Returns whether it did.
+    def follow_restored_cluster(self, deadline: float, *, is_refused: bool = False) -> Steps[bool]:
+        """After `wrong_cluster`, waits for the shared check of the lineage. Returns whether the pinned ID has changed.
+
+        `deadline` limits only the wait, because a shortened probe would take a slow node for a silent one.
+        """
+        refusing_node = self._node_with_other_cluster
+        if refusing_node is None and not is_refused:
+            return False
+        pinned_id = self._headers.get(_CLUSTER_HEADER)
+        check = self._lineage_check
+        if refusing_node and time.monotonic() >= check.end_time:
+            check = self._lineage_check = _LineageCheck(time.monotonic() + _LINEAGE_CHECK_TIMEOUT)
+            yield BackgroundTask(self._run_lineage_check(check, refusing_node))
+        self._node_with_other_cluster = None
+        deadline = (time.monotonic() + deadline) / 2  # The call keeps at least half of its time.
+        while not self.is_closed and (remaining_time := min(deadline, check.end_time) - time.monotonic()) > 0:
+            yield min(remaining_time, _POLL_INTERVAL)
+        return self._headers.get(_CLUSTER_HEADER) != pinned_id
+
+    def _run_lineage_check(self, check: _LineageCheck, refusing_node: Node) -> Steps[None]:
+        """Pins the cluster of `refusing_node` and moves there.
 
         The cluster must have replaced the pinned one and continue its history, and no address may have another.
         """
-        refusing_node, self._node_with_other_cluster = self._node_with_other_cluster, None
-        if refusing_node is None:
-            return False
-        deadline = (time.monotonic() + deadline) / 2  # The call keeps at least half of its time.
-        pinned_id = self._headers[_CLUSTER_HEADER]
-        nodes = sorted(self.directory.nodes.values(), key=lambda node: node is not refusing_node)
-        successor: Lineage | None = None
-        for index, node in enumerate(nodes):
-            now = time.monotonic()  # A silent node leaves time for the others.
-            attempt = self.build_attempt(node, LINEAGE_REQUEST, now + (deadline - now) / (len(nodes) - index))
-            attempt.headers = {
-                name: value for name, value in attempt.headers.items() if name not in (_CLUSTER_HEADER, HISTORY_HEADER)
-            }
-            answer = yield attempt
-            if isinstance(answer, Response):
-                try:
-                    lineage = LINEAGE_REQUEST.decode(answer.body)
-                except (msgspec.DecodeError, UnicodeDecodeError):
-                    return False
-                successor = successor or lineage
-                if lineage.cluster_id != successor.cluster_id or pinned_id not in lineage.replaced_cluster_ids:
-                    return False
-            elif successor is None or self.is_closed:
-                return False
-        if not (
-            successor
-            and self._headers[_CLUSTER_HEADER] in (pinned_id, successor.cluster_id)
-            and self._histories.is_continued_by([successor.history, *successor.earlier_histories])
-            and self._histories.adopt_history(successor.history, has_service=False)
-        ):
-            return False
-        self._headers = self._headers | {_CLUSTER_HEADER: successor.cluster_id}
-        self.directory.current_node = nodes[0]
-        return True
+        try:
+            pinned_id = self._headers[_CLUSTER_HEADER]
+            successor = yield from self._fetch_successor(refusing_node, pinned_id, check.end_time)
+            if (
+                successor
+                and not self.is_closed
+                and self._headers[_CLUSTER_HEADER] == pinned_id
+                and self._histories.is_continued_by([successor.history, *successor.earlier_histories])
+                and self._histories.adopt_history(successor.history, has_service=False)
+            ):
+                self._headers = self._headers | {_CLUSTER_HEADER: successor.cluster_id}
+                self.directory.current_node = refusing_node
+        finally:
+            check.end_time = -math.inf
+
+    def _fetch_successor(self, refusing_node: Node, pinned_id: str, deadline: float) -> Steps[Lineage | None]:
+        """Returns the lineage of `refusing_node` if it has replaced `pinned_id` and no node has another cluster."""
+        answers: list[Lineage | Failure | None] = []
+        yield from self._probe_lineage(refusing_node, answers)
+        successor = answers.pop()
+        if not isinstance(successor, Lineage) or pinned_id not in successor.replaced_cluster_ids:
+            return None
+        nodes = [node for node in self.directory.nodes.values() if node is not refusing_node]
+        poll_time = time.monotonic()
+        for node in nodes:
+            yield BackgroundTask(self._probe_lineage(node, answers))
+        for index in range(len(nodes)):
+            while len(answers) <= index:
+                yield _POLL_INTERVAL
+                previous_time, poll_time = poll_time, time.monotonic()
+                # While the event loop or the process is paused, the probe of a running node can time out.
+                if self.is_closed or poll_time > min(deadline, previous_time + _MAX_POLL_DELAY):
+                    return None
+            if not isinstance(answer := answers[index], Failure) and not (
+                answer and answer.cluster_id == successor.cluster_id and pinned_id in answer.replaced_cluster_ids
+            ):
+                return None
+        return successor
+
+    def _probe_lineage(self, node: Node, answers: list[Lineage | Failure | None]) -> Steps[None]:
+        """Appends one element to `answers`, which is None for a response without a lineage."""
+        attempt = self.build_attempt(node, LINEAGE_REQUEST, math.inf)
+        attempt.headers = {
+            name: value for name, value in attempt.headers.items() if name not in (_CLUSTER_HEADER, HISTORY_HEADER)
+        }
+        answer = yield attempt
+        try:
+            answers.append(LINEAGE_REQUEST.decode(answer.body) if isinstance(answer, Response) else answer)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            answers.append(None)
 
     def run_call(self, request: Request[T], deadline: float) -> Steps[T]:
         """The caller must close the generator if it stops early."""
@@ -342,7 +394,7 @@ class Policy:
         refusals = RefusalTracker()
         code, message = "timeout", "the timeout passed before the first attempt"
         delay = 0.0
-        probe_deadline = (time.monotonic() + deadline) / 2  # A later probe could take a slow node for a silent one.
+        pinned_id = self._headers.get(_CLUSTER_HEADER)
         while not self.is_closed and time.monotonic() + delay < deadline:
             if delay:
                 yield delay
@@ -381,7 +433,9 @@ class Policy:
             if delay:
                 continue
             self.directory.leave_node(node)
-            if time.monotonic() < probe_deadline and (yield from self.follow_restored_cluster(deadline)):
+            yield from self.follow_restored_cluster(deadline, is_refused=code == "wrong_cluster")
+            if (current_id := self._headers.get(_CLUSTER_HEADER)) != pinned_id:  # The refusals are outdated.
+                pinned_id = current_id
                 code, refusals = "timeout", RefusalTracker()
                 continue
             round_size = min(len(self.directory.nodes), _MAX_ROUND_SIZE)

@@ -4,9 +4,10 @@ import com.palomarseats.packlog.Models.GatewayList;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hc.core5.http.ClassicHttpRequest;
@@ -39,6 +40,8 @@ final class Transport {
   private volatile String gatewayDigest = "";
   private volatile Node nodeWithOtherGateways;
   private volatile Node nodeWithOtherCluster;
+  /** Has the count 1 while a check of the lineage runs. */
+  private CountDownLatch lineageCheck = new CountDownLatch(0);
   private volatile String clusterId;
   private volatile boolean hasDiscovered;
   private volatile boolean hasReachedCluster;
@@ -176,8 +179,8 @@ final class Transport {
   private final class CallFailures {
     private final boolean isWrite;
     private final long deadlineMillis;
-    /** A later probe could take a slow node for a silent one. */
-    private final long probeDeadlineMillis;
+    /** The pinned cluster that refusals refers to. */
+    private String pinnedId = clusterId;
     private RefusalTracker refusals = new RefusalTracker();
     private boolean mayApply;
     private int silenceCount;
@@ -186,7 +189,6 @@ final class Transport {
     CallFailures(boolean isWrite, long deadlineMillis) {
       this.isWrite = isWrite;
       this.deadlineMillis = deadlineMillis;
-      probeDeadlineMillis = Clock.getMillis() / 2 + deadlineMillis / 2;
     }
 
     /** Without a key, a rejection says nothing about an earlier copy. */
@@ -208,7 +210,12 @@ final class Transport {
       };
       refusals.recordFailure(node, failure);
       followRestore(refusals);
-      if (Clock.getMillis() < probeDeadlineMillis && followRestoredCluster(deadlineMillis)) {
+      if (nodeWithOtherCluster != null || "wrong_cluster".equals(failure.code)) {
+        awaitLineageCheck(deadlineMillis);
+      }
+      String currentId = clusterId;
+      if (!Objects.equals(currentId, pinnedId)) {
+        pinnedId = currentId;
         refusals = new RefusalTracker();
       }
       AttemptException cause = refusals.refusal == null ? failure : refusals.refusal;
@@ -364,28 +371,56 @@ final class Transport {
     }
   }
 
-  /**
-   * After wrong_cluster, pins that node's cluster and moves there, if it continues a history of this client and has
-   * replaced the pinned one. Returns whether it did.
-   */
+  /** After wrong_cluster, waits for the check of the lineage. Returns whether the pinned cluster has changed. */
   boolean followRestoredCluster(long deadlineMillis) {
-    Node refusingNode = nodeWithOtherCluster;
-    if (refusingNode == null) {
+    if (nodeWithOtherCluster == null) {
       return false;
     }
-    nodeWithOtherCluster = null;
     String pinnedId = clusterId;
-    List<Node> nodes =
-        directory.listNodes().stream().sorted(Comparator.comparing(node -> node != refusingNode)).toList();
-    // The call keeps at least half of its time.
-    Lineage successor = Lineage.fetchSuccessor(this, nodes, pinnedId, Clock.getMillis() / 2 + deadlineMillis / 2);
-    if (successor == null || !List.of(pinnedId, successor.clusterId()).contains(clusterId)
-        || !histories.isContinuedBy(successor) || !histories.adoptHistory(successor.history(), false)) {
-      return false;
+    awaitLineageCheck(deadlineMillis);
+    return !pinnedId.equals(clusterId);
+  }
+
+  /** deadlineMillis limits only the wait, because a shortened probe would take a slow node for a silent one. */
+  private void awaitLineageCheck(long deadlineMillis) {
+    try {
+      // The call keeps at least half of its time.
+      startLineageCheck().await((deadlineMillis - Clock.getMillis()) / 2, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
     }
-    clusterId = successor.clusterId();
-    directory.setCurrentNode(nodes.get(0));
-    return true;
+  }
+
+  /** Starts a check if a node has answered with wrong_cluster and none runs. Returns the latest check. */
+  private synchronized CountDownLatch startLineageCheck() {
+    Node refusingNode = nodeWithOtherCluster;
+    nodeWithOtherCluster = null;
+    if (refusingNode != null && lineageCheck.getCount() == 0) {
+      var check = new CountDownLatch(1);
+      Lineage.startThread(() -> {
+        try {
+          runLineageCheck(refusingNode);
+        } finally {
+          check.countDown();
+        }
+      });
+      lineageCheck = check;
+    }
+    return lineageCheck;
+  }
+
+  /**
+   * Pins the cluster of refusingNode and moves there, if it continues a history of this client and has replaced the
+   * pinned one.
+   */
+  private void runLineageCheck(Node refusingNode) {
+    String pinnedId = clusterId;
+    Lineage successor = Lineage.fetchSuccessor(this, refusingNode, pinnedId);
+    if (successor != null && !isClosed && pinnedId.equals(clusterId) && histories.isContinuedBy(successor)
+        && histories.adoptHistory(successor.history(), false)) {
+      clusterId = successor.clusterId();
+      directory.setCurrentNode(refusingNode);
+    }
   }
 
   int computeSilenceMillis(Request<?> request, long deadlineMillis) {
