@@ -266,14 +266,18 @@ func (r *storeRefill) copyDamagedBases() (err error) {
 	return err
 }
 
-// copyBase also copies the start marker of a committed prune or of a restore.
+// copyBase also copies the start marker of a committed prune or of a restore. The source may have missed the prune, and
+// markPrunedStart skips an earlier history. So a target that begins its copy of that history gets the marker in any
+// case. In one that has files of it, a marker could hide their loss from the readers of that history's cluster.
 func (r *storeRefill) copyBase(base archive.Base, historyID wire.HistoryID) error {
 	marker, copied := storage.StartMarker{HistoryID: historyID, Op: base.Op}, base.ArchivedCheckpoint
 	copied.HistoryID = historyID
 	isMarked := slices.ContainsFunc(r.source.StartMarkers, func(other archive.StartMarker) bool {
 		return other.Op == base.Op
 	})
-	if isMarked && (base.Op < r.extent.FirstOp || r.listing.lineage.IsRestoreOp(base.Op)) {
+	isNewCopy := historyID != r.source.ID && base.Op < r.extent.FirstOp &&
+		len(r.listing.objects.GetHistory(historyID).SelectStore(r.target.String()).Files) == 0
+	if isNewCopy || isMarked && (base.Op < r.extent.FirstOp || r.listing.lineage.IsRestoreOp(base.Op)) {
 		if err := marker.CreateFile(r.target); err != nil {
 			return err
 		}
