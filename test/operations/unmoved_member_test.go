@@ -36,3 +36,16 @@ func TestArchiveRemoveRefusesAClusterFileThatLacksAMember(t *testing.T) {
 	require.NoError(t, os.WriteFile(d.getConfigPath(), earlierContent, 0o600))
 	requireText(t, d.runCommand(1, "archive", "remove", store), "lacks the member replica-3")
 }
+
+// The command resolves archive_directory against its own copy of the cluster file, which is on no replica's machine.
+func TestArchiveRemoveTakesNoRelativePathForAMove(t *testing.T) {
+	t.Parallel()
+	d, lostID := deployCluster(t, 3, 0, eventLogFlag, "archive_directory=archive"), config.NewReplicaID(2)
+	d.appendTextEvent("before the loss")
+	d.waitUntilCommitsAreArchived()
+	store := requireSubmatch(t, d.waitForArchiveStatusText("Archive of replica-2"), `Archive of replica-2: ([^\s,]+)`)
+	d.terminateNode(lostID)
+	require.NoError(t, os.RemoveAll(filepath.Join(d.machines[lostID].directory, "archive")))
+	d.appendTextEvent("after the loss")
+	requireText(t, d.runCommand(0, "archive", "remove", store), "Removed the archive")
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -57,7 +58,7 @@ func (c *Client) CheckRemoval(
 	required := c.findProtectedRanges(ctx, committed, removal, query)
 	ids := c.getReplicaIDs(removal.ReplicaIndexes)
 	checkAnswers := func(answers []copyAnswer) error {
-		return cmp.Or(checkMovedReplicasAnswer(c.cluster, removal.Stores, ids, answers),
+		return cmp.Or(checkMovedReplicasAnswer(c.cluster, committed, removal.Stores, ids, answers),
 			checkRemainingCopies(required, answers))
 	}
 	answers := fetchCopyAnswers(ctx, ids, c.bindCopyQuery(query), func(answers []copyAnswer) bool {
@@ -90,7 +91,8 @@ func (c *Client) findProtectedRanges(
 // because only that replica may know that the other store is damaged. During such a move the other writers must answer
 // too, since they may still have the store. A prune deletes the entries that were left, so cluster shows a move too.
 func checkMovedReplicasAnswer(
-	cluster *config.Cluster, removedStores []catalog.Store, ids []config.NodeID, answers []copyAnswer,
+	cluster *config.Cluster, committed *catalog.Catalog, removedStores []catalog.Store, ids []config.NodeID,
+	answers []copyAnswer,
 ) error {
 	// The command refuses a store that is known to be in use and that cluster lacks, and names its writers.
 	isInUse := slices.ContainsFunc(answers, func(answer copyAnswer) bool {
@@ -104,9 +106,7 @@ func checkMovedReplicasAnswer(
 		isLeft := func(other catalog.Store) bool {
 			return !other.IsCurrent() && slices.Contains(ids, config.NewReplicaID(other.ReplicaIndex))
 		}
-		urls := cluster.GetArchiveStores(store.ReplicaIndex)
-		isMoved := slices.ContainsFunc(removedStores, isLeft) ||
-			!isInUse && len(urls) > 0 && !slices.Contains(urls, store.URL)
+		isMoved := slices.ContainsFunc(removedStores, isLeft) || !isInUse && isReplacedInFile(cluster, committed, store)
 		switch {
 		case !slices.Contains(ids, id) || slices.ContainsFunc(answers, hasAnswered):
 		case store.IsCurrent() && isMoved:
@@ -118,6 +118,21 @@ func checkMovedReplicasAnswer(
 		}
 	}
 	return nil
+}
+
+// isReplacedInFile reports whether cluster gives the replica of store only other stores. A copy of the file in another
+// directory resolves a relative path to a URL that has the same last element, and that committed has for no replica.
+func isReplacedInFile(cluster *config.Cluster, committed *catalog.Catalog, store catalog.Store) bool {
+	urls := cluster.GetArchiveStores(store.ReplicaIndex)
+	for index, url := range urls {
+		isRecorded := slices.ContainsFunc(committed.Stores, func(other catalog.Store) bool {
+			return other.URL == cluster.GetArchiveStores(other.ReplicaIndex)[index]
+		})
+		if url == store.URL || !isRecorded && filepath.Base(url) == filepath.Base(store.URL) {
+			return false
+		}
+	}
+	return len(urls) > 0
 }
 
 func checkRemainingCopies(required []catalog.OpRange, answers []copyAnswer) error {
