@@ -359,6 +359,8 @@ class Policy:
             name: value for name, value in attempt.headers.items() if name not in (_CLUSTER_HEADER, HISTORY_HEADER)
         }
         answer = yield attempt
+        if isinstance(answer, Failure) and answer.may_apply and not answer.is_silence:
+            answer = yield attempt  # A running node may have closed the pooled connection. This one is new.
         try:
             answers.append(LINEAGE_REQUEST.decode(answer.body) if isinstance(answer, Response) else answer)
         except (msgspec.DecodeError, UnicodeDecodeError):
