@@ -1,17 +1,19 @@
 package operations_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/node/config"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-// The prune deletes the catalog's entries of the replicas that have left the old store.
-func TestArchiveRemoveRefusesBesideAnUnmovedReplicaAfterAPrune(t *testing.T) {
-	t.Parallel()
+// deployPrunedMove moves two replicas from oldStore, prunes their new store, and stops the third. The prune deletes the
+// catalog's entries of the replicas that have left oldStore.
+func deployPrunedMove(t *testing.T) (_ *deployment, oldStore string) {
 	oldStore, newStore, backupPath := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "events.packlog")
 	d := deployCluster(t, 3, 0, eventLogFlag, getArchiveStoresSetting(oldStore))
 	d.moveArchiveStore(newStore, config.NewReplicaID(0), config.NewReplicaID(1))
@@ -22,7 +24,24 @@ func TestArchiveRemoveRefusesBesideAnUnmovedReplicaAfterAPrune(t *testing.T) {
 	d.runCommand(0, "prune-archive", backupPath, newStore)
 	d.terminateNode(config.NewReplicaID(2))
 	d.appendTextEvent("after the stop")
+	return d, oldStore
+}
+
+func TestArchiveRemoveRefusesBesideAnUnmovedReplicaAfterAPrune(t *testing.T) {
+	t.Parallel()
+	d, oldStore := deployPrunedMove(t)
 	requireText(t, d.runCommand(1, "archive", "remove", oldStore), "replica-2 may still write the archive")
+}
+
+func TestKnownBugArchiveRemovePassesWithTheClusterFileFromBeforeAMove(t *testing.T) {
+	t.Parallel()
+	d, oldStore := deployPrunedMove(t)
+	d.setArchiveStore(oldStore)
+	var violation error
+	if output, exitCode := runPacklog(t, d.directory, "archive", "remove", oldStore); exitCode == 0 {
+		violation = fmt.Errorf("archive remove exits with 0, although replica-2 has not moved: %s", output)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestArchiveRemoveRefusesAClusterFileThatLacksAMember(t *testing.T) {
