@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -45,13 +46,31 @@ func (n *replicaNode) getOwnOracle() *oracle {
 			return earlier
 		}
 	}
-	id, checkpoint := n.storage.GetHistoryID(), n.storage.Checkpoints.GetLatest()
-	for _, o := range slices.Backward(n.listOracles()) {
-		if id.IsZero() && checkpoint != nil && o.isCommitted(checkpoint.Head.Op, checkpoint.Head.Checksum) {
-			return o // The disk has lost its metadata.
+	id := n.storage.GetHistoryID()
+	if !id.IsZero() {
+		return n.getOracle(id)
+	}
+	// The disk has lost its metadata. If it has lost its checkpoint too, only its log shows the history.
+	if checkpoint := n.storage.Checkpoints.GetLatest(); checkpoint != nil {
+		return cmp.Or(n.findLatestOracle(checkpoint.Head.Op, checkpoint.Head.Checksum), n.oracle)
+	}
+	prepare := n.oracle.prepares[n.storage.Log.GetHead().Checksum]
+	for ; prepare != nil; prepare = n.oracle.prepares[prepare.Parent] {
+		if o := n.findLatestOracle(prepare.Op, prepare.Checksum); o != nil {
+			return o
 		}
 	}
-	return n.getOracle(id)
+	return n.oracle
+}
+
+// findLatestOracle returns that of the latest history that has committed the prepare with checksum at op, or nil.
+func (s *simulation) findLatestOracle(op uint64, checksum wire.Checksum) *oracle {
+	for _, o := range slices.Backward(s.listOracles()) {
+		if o.isCommitted(op, checksum) {
+			return o
+		}
+	}
+	return nil
 }
 
 func (s *simulation) listOracles() []*oracle { return append(slices.Clip(s.earlierOracles), s.oracle) }
