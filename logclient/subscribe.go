@@ -377,7 +377,12 @@ func (s *Subscription[C]) readUntilFailure(ctx context.Context) error {
 			if s.nextOffset.IsInSnapshot() {
 				return fmt.Errorf("%w: %s", ErrSnapshotInterrupted, err.Error())
 			}
-			return fmt.Errorf("no replica serves the change feed: %w", restrictNotRetained(err, isLost))
+			err = restrictNotRetained(err, isLost)
+			if !isLost && len(notRetaining) == len(failures) && s.monitor.includesAllVoters(notRetaining) &&
+				!s.monitor.hasFork() {
+				err = fmt.Errorf("%w; %w", changestream.ErrNotRetainedByVoters, err)
+			}
+			return fmt.Errorf("no replica serves the change feed: %w", err)
 		}
 		if err := waitForRetry(ctx); err != nil {
 			return err

@@ -58,6 +58,18 @@ func getMajority(statuses map[int]*changestream.Status) (majority int) {
 	return majority
 }
 
+// includesAllVoters reports whether the replicas at indexes include every voter of the latest epoch.
+func (m *replicaMonitor) includesAllVoters(indexes []int) bool {
+	statuses := m.getStatuses()
+	included, voterCount := map[int]bool{}, 0 // Two addresses may lead to the same replica.
+	for _, index := range indexes {
+		if status := statuses[index]; status != nil && isCurrentVoter(status, statuses) {
+			included[status.ReplicaIndex], voterCount = true, max(voterCount, status.GetVoterCount())
+		}
+	}
+	return len(included) > 0 && len(included) >= voterCount
+}
+
 func findLatestEpoch(statuses map[int]*changestream.Status) (epoch uint64) {
 	for _, status := range statuses {
 		epoch = max(epoch, status.Epoch)

@@ -57,7 +57,7 @@ func (s *sink) extendKeptOps(ctx context.Context, history logclient.History) (lo
 	query := fmt.Sprintf("SELECT %s FROM $schema.changes WHERE op >= %d AND (op, change_index) < (%d, %d) "+
 		"ORDER BY op, change_index", columnNames, earlier.LastOp+1, end.Op, end.Index)
 	rows := s.connection.PgConn().ExecParams(ctx, s.expandSchema(query), nil, nil, nil, []int16{pgx.BinaryFormatCode})
-	nextOp, hasEqualRow, err := findEqualEnd(ctx, subscription, rows, config.From, end)
+	nextOp, hasEqualRow, err := s.findEqualEnd(ctx, subscription, rows, config.From, end)
 	if _, queryErr := rows.Close(); err != nil || queryErr != nil {
 		return history, fmt.Errorf("compare the stored changes with the fork: %w", errors.Join(err, queryErr))
 	}
@@ -79,7 +79,7 @@ func (s *sink) extendKeptOps(ctx context.Context, history logclient.History) (lo
 
 // findEqualEnd returns the op after the last one in which subscription, which starts at from, has exactly the changes
 // of rows, as far as those precede end.
-func findEqualEnd(
+func (s *sink) findEqualEnd(
 	ctx context.Context, subscription *client.Subscription, rows *pgconn.ResultReader, from, end client.Offset,
 ) (nextOp uint64, hasEqualRow bool, _ error) {
 	isBeforeEnd := func(offset client.Offset) bool {
@@ -96,7 +96,7 @@ func findEqualEnd(
 	for isBeforeEnd(from) {
 		batch, err := subscription.Receive(ctx)
 		//nolint:errorlint // A wrapped io.EOF is a failure.
-		if err == io.EOF || errors.Is(err, client.ErrOffsetNotRetained) {
+		if err == io.EOF || errors.Is(err, client.ErrOffsetNotRetained) || s.acceptVoterRefusal(err) {
 			return limitToNextRow(from.Op), hasEqualRow, nil
 		} else if err != nil {
 			return 0, false, err

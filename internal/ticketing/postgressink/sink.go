@@ -170,14 +170,17 @@ func (s *sink) copyFeed(ctx context.Context) error {
 	}
 	startPosition := s.position
 	if !s.position.needsSnapshot {
-		if err := s.copySubscription(ctx, config, history); !errors.Is(err, client.ErrOffsetNotRetained) {
+		// A sink that continues its rows waits for every replica, unless the operator has accepted this history.
+		isStarting := s.position.nextOffset == (client.Offset{}) || formatHistory(history.ID) == s.AcceptedHistory
+		err := s.copySubscription(ctx, config, history)
+		if !errors.Is(err, client.ErrOffsetNotRetained) && (!isStarting || !s.acceptVoterRefusal(err)) {
 			return err
 		}
 	}
 	config.From, config.Start = client.Offset{}, client.StartSnapshot
 	if op := findEarliestSnapshotOp(history, s.position); isValid && op > 0 && s.position == startPosition {
 		err := s.copySubscription(changestream.WithSnapshotOp(ctx, op), config, history)
-		if !errors.Is(err, client.ErrOffsetNotRetained) {
+		if !errors.Is(err, client.ErrOffsetNotRetained) && !s.acceptVoterRefusal(err) {
 			return err
 		}
 	}
@@ -194,6 +197,17 @@ func (s *sink) copyFeed(ctx context.Context) error {
 		return err
 	}
 	return s.copyFeed(ctx)
+}
+
+// acceptVoterRefusal reports whether err is changestream.ErrNotRetainedByVoters, and then logs the absent replicas.
+// A lost region stays in the cluster file, and may never answer.
+func (s *sink) acceptVoterRefusal(err error) bool {
+	isRefused := errors.Is(err, changestream.ErrNotRetainedByVoters)
+	if isRefused {
+		s.Logger.Warn("the sink stops waiting for changes that only an unavailable standby or learner may have",
+			"error", err)
+	}
+	return isRefused
 }
 
 // enterHistory moves the offset into history, which refuses it. That needs AcceptedHistory if changes may be lost.
