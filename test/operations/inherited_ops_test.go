@@ -1,7 +1,6 @@
 package operations_test
 
 import (
-	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
@@ -135,12 +134,8 @@ func TestKnownBugSinkListsInheritedChangesAsLostOnceTheyAreRecycled(t *testing.T
 		inherited := requireSubmatch(t, d.runCommand(0, "tail"), `"(\w+`+offset[strings.Index(offset, "-"):]+`)"`)
 		from, err := client.ParseOffset(inherited)
 		require.NoError(t, err)
-		d.newSeatCyclerInShow(loadShow + 1).cycleUntil(func() bool {
-			subscription := d.subscribe(client.SubscribeConfig{From: from})
-			defer subscription.Close()
-			_, err := subscription.Receive(t.Context())
-			return errors.Is(err, client.ErrOffsetNotRetained)
-		})
+		config := client.SubscribeConfig{From: from}
+		d.newSeatCyclerInShow(loadShow + 1).cycleUntil(func() bool { return d.hasRecycledStart(config) })
 		var violation error
 		if output, exitCode := runPacklog(t, d.directory, d.listSinkArguments("--once")...); exitCode != 0 {
 			requireText(t, output, "That history lacks")

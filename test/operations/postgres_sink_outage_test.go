@@ -18,6 +18,20 @@ const (
 	absentStandbyWarning = "only an unavailable standby or learner may have"
 )
 
+// hasRecycledStart reports whether the running replicas lack the change at config.From.
+func (d sinkDeployment) hasRecycledStart(config client.SubscribeConfig) bool {
+	// A read would keep the replayed changes retained.
+	for _, report := range d.getStatus().Replicas {
+		if report.Status != nil && report.Status.Replica.Feed.OldestOp <= config.From.Op {
+			return false
+		}
+	}
+	subscription := d.subscribe(config)
+	defer subscription.Close()
+	_, err := subscription.Receive(d.t.Context())
+	return errors.Is(err, client.ErrOffsetNotRetained)
+}
+
 // recycleChanges returns once the three replicas from firstIndex on lack every earlier change, with their addresses.
 func (d sinkDeployment) recycleChanges(firstIndex int) (adminAddresses []string) {
 	for _, replica := range d.cluster.Replicas[firstIndex : firstIndex+3] {
@@ -34,18 +48,8 @@ func (d sinkDeployment) recycleChanges(firstIndex int) (adminAddresses []string)
 		}
 	}
 	latest.Close()
-	cycler.cycleUntil(func() bool {
-		// A read would keep the replayed changes retained.
-		for _, report := range d.getStatus().Replicas {
-			if report.Status != nil && report.Status.Replica.Feed.OldestOp <= from.Op {
-				return false
-			}
-		}
-		subscription := d.subscribe(client.SubscribeConfig{AdminAddresses: adminAddresses, From: from})
-		defer subscription.Close()
-		_, err := subscription.Receive(d.t.Context())
-		return errors.Is(err, client.ErrOffsetNotRetained)
-	})
+	config := client.SubscribeConfig{AdminAddresses: adminAddresses, From: from}
+	cycler.cycleUntil(func() bool { return d.hasRecycledStart(config) })
 	return adminAddresses
 }
 
