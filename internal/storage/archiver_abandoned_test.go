@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
@@ -113,4 +115,72 @@ func TestIsolatedLogUploadsNoLostOpToASharedStore(t *testing.T) {
 	if diverged.Log.GetStatus().ArchiveError == "" {
 		t.Fatal("the diverged replica reports no ArchiveError")
 	}
+}
+
+func TestKnownBugOverlappingLostObjectsAreNotRenamed(t *testing.T) {
+	require.NoError(t, findLostObjectAfterRollback(t, false))
+	knownbug.ExpectFailure(t, findLostObjectAfterRollback(t, true))
+}
+
+// findLostObjectAfterRollback returns an error if a shared store keeps an object of a lost log that is longer than the
+// confirmed one. With hasOverlap, a second object has the last lost op.
+func findLostObjectAfterRollback(t *testing.T, hasOverlap bool) error {
+	f := newSharedStoreFixture(t)
+	for range 10 {
+		f.runPass(true, 0, 1, 2)
+	}
+	lost := buildChain(newRandom(1), f.head, f.head.View, 40)
+	objects := [][]*wire.Prepare{lost}
+	if hasOverlap {
+		objects = append(objects, lost[len(lost)-1:])
+	}
+	var lostFiles []ArchiveFile
+	for _, prepares := range objects {
+		file := NewArchiveFile(testHistoryID, prepares)
+		require.NoError(t, file.Upload(objectstore.NewDirectory(f.volume), ArchiveOrigin{}, prepares, nil))
+		lostFiles = append(lostFiles, file)
+	}
+
+	f.replicas = f.replicas[:2]
+	f.head.View++
+	for range 3 {
+		f.commitOp(0)
+		for range 2 * defaultListingPassCount {
+			for _, replica := range f.replicas {
+				replica.Log.ConfirmCommit()
+			}
+			f.runPass(true, 0, 1)
+		}
+	}
+	for _, file := range listArchive(t, f.volume) {
+		if slices.Contains(lostFiles, file) {
+			return fmt.Errorf("the store has the lost object %s after op %d is confirmed", file.GetName(), f.head.Op)
+		}
+	}
+	return nil
+}
+
+// The majority's log is shorter than the part of the lost log that the diverged replica has compared with the store.
+func TestKnownBugCachedComparisonHidesAContradiction(t *testing.T) {
+	archive := vfs.NewMemoryFileSystem(testBlockSize, 1)
+	lost, diverged := buildChain(newRandom(1), wire.PrepareHeader{}, 1, 15), openArchivedStorage(t, archive, false)
+	present := buildChain(newRandom(2), lost[4].PrepareHeader, 2, 3)
+	uploadFile := func(prepares []*wire.Prepare) ArchiveFile {
+		file := NewArchiveFile(testHistoryID, prepares)
+		require.NoError(t, file.Upload(objectstore.NewDirectory(archive), ArchiveOrigin{}, prepares, nil))
+		return file
+	}
+	commonFile, lostFile := uploadFile(lost[:5]), uploadFile(lost[5:])
+	appendEach(t, diverged, lost)
+	diverged.Log.MarkCommitted(lost[len(lost)-1].GetPosition())
+	diverged.Log.FlushArchive()
+
+	require.NoError(t, archive.Remove(lostFile.GetName()))
+	expected := []ArchiveFile{commonFile, uploadFile(present)}
+	completeCompaction(diverged)
+	var violation error
+	if files := listArchive(t, archive); !slices.Equal(files, expected) {
+		violation = fmt.Errorf("archive is %+v, expected %+v", files, expected)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -72,3 +72,27 @@ func TestKnownBugFifthReleaseCannotRevokeBesideARewrittenAuthorityFile(t *testin
 	d.runCommand(0, "credentials", "sync")
 	d.waitForStatusCode(http.StatusUnauthorized, header, config.NewReplicaID(0))
 }
+
+func TestKnownBugFifthReleaseReportsAnAppliedRevocationAsFailed(t *testing.T) {
+	t.Parallel()
+	requireReleaseBuild(t, fifthReleaseCommit)
+	d := deployCluster(t, 3, 0)
+	header := d.getBearerHeader("sales")
+	d.runCommand(0, "credentials", "renew", "gateway-shared")
+	d.runCommand(0, "credentials", "renew", "gateway-shared", "--revoke-old")
+	installRelease(t, d.directory, fifthReleaseCommit)
+	d.runCommand(0, "credentials", "add", "first")
+	uninstallRelease(t, d.directory)
+	d.runCommand(0, "credentials", "add", "second", "--reservations", "any")
+	installRelease(t, d.directory, fifthReleaseCommit)
+	output, exitCode := runPacklog(t, d.directory, "credentials", "revoke", "sales")
+	d.waitForStatusCode(http.StatusUnauthorized, header, config.NewReplicaID(0))
+	var violation error
+	if exitCode != 0 {
+		requireText(t, output, "makes no progress")
+		violation = errors.New(output)
+	}
+	knownbug.ExpectFailure(t, violation)
+	uninstallRelease(t, d.directory)
+	d.runCommand(0, "credentials", "sync")
+}

@@ -2,9 +2,11 @@ package changefeed
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
@@ -13,6 +15,7 @@ import (
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/internal/testsupport/storetest"
 )
@@ -192,4 +195,41 @@ func TestMarkerOfAPrunedCopyHidesNoOpOfAPredecessor(t *testing.T) {
 	f.Source.Storage.Log.SetCatalog(&catalog.Catalog{}, true)
 	f.feed.MaintainArchive()
 	f.requireStream(1)
+}
+
+// The store has the majority's log, and the fixture is the diverged replica.
+func TestKnownBugDivergedReplicaUploadsACheckpointToAContradictingStore(t *testing.T) {
+	const commonOp = 2
+	f := newArchivingFixture(t, 1, 1<<30, vfs.NewArchiveFileSystem(t.TempDir()))
+	f.commitPrepares(400)
+	f.writeCheckpoint()
+	log := f.Source.Storage.Log
+	log.MarkCommitted(f.State.Head.GetPosition())
+	log.FlushArchive()
+
+	lostFiles, err := storage.ListArchive(f.getStore())
+	require.NoError(t, err)
+	for _, file := range lostFiles {
+		require.NoError(t, f.archive.Remove(file.GetName()))
+	}
+	majorityPaths, err := filepath.Glob(archiveAbandonedBranch(t, commonOp).String() + "/*-0*")
+	require.NoError(t, err)
+	for _, path := range majorityPaths {
+		require.NoError(t, os.Rename(path, filepath.Join(f.archive.String(), filepath.Base(path))))
+	}
+	expected, err := storage.ListArchivedCheckpoints(f.getStore())
+	require.NoError(t, err)
+	log.FlushArchive()
+	if archiveError := log.GetStatus().ArchiveError; !strings.Contains(archiveError, "contradicts the log") {
+		t.Fatalf("ArchiveError is %q, expected a contradiction", archiveError)
+	}
+
+	f.feed.MaintainArchive()
+	actual, err := storage.ListArchivedCheckpoints(f.getStore())
+	require.NoError(t, err)
+	var violation error
+	if !slices.Equal(actual, expected) {
+		violation = fmt.Errorf("the store has the checkpoints %v, expected %v", actual, expected)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
