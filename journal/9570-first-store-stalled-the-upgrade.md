@@ -8,4 +8,4 @@
 
 **Fix.** If the status of such a peer shows a recycling log and no sign of a store, it counts like a peer of 0.6 without a store. One that has a store may have a longer log, so it counts as silent until its upgrade.
 
-**Test.** `TestFirstStoreDoesNotBlockTheRollingUpgradeFromTheFifthRelease`. **Cost.** None.
+**Test.** `TestFirstStoreDoesNotBlockTheRollingUpgradeFromTheFifthRelease`. **Cost.** See [9303](9303-first-store-gave-up-unrecycled-ops.md).

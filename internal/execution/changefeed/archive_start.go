@@ -51,7 +51,9 @@ func (f *Feed) surveyStart(listing *archiveListing, firstOp uint64) startSurvey 
 	survey := startSurvey{firstOp: firstOp, hasRecycled: f.options.Source.Storage.Log.GetSpace().HasRecycled}
 	for _, peer := range peers {
 		index, err := peer.ListArchivedLog(f.ctx)
-		if err != nil || index.HistoryID != listing.historyID || index.Stores != nil && index.FirstOp == 0 {
+		// A peer without a store may get one next. Unless it has recycled, it may then archive every op.
+		isUndecided := index.FirstOp == 0 && (index.Stores != nil || !index.HasRecycled)
+		if err != nil || index.HistoryID != listing.historyID || isUndecided {
 			survey.hasSilentPeer = true
 			continue
 		}

@@ -44,6 +44,8 @@ func TestFirstStoreGivesUpNoOpThatAPeerCanArchive(t *testing.T) {
 	}
 	peer.index.FirstOp, peer.index.Stores = 0, nil // A peer without an archive.
 	f.requireArchiveStart(oldestOp)
+	peer.index.HasRecycled = false // It may have every op, and get its store next.
+	f.requireArchiveStart(0)
 }
 
 func TestFirstStoreGivesUpNoOpUntilASilentPeerAnswers(t *testing.T) {
