@@ -87,12 +87,23 @@ func TestShortTimeoutFollowsASlowRestoredCluster(t *testing.T) {
 
 func TestCallDiscardsItsRefusalAfterAnotherHasFollowedARestore(t *testing.T) {
 	t.Parallel()
+	checkOutdatedRefusal(t, "apply", func(request *http.Request) bool { return request.Method == http.MethodPost })
+}
+
+func TestSubscriptionDiscardsItsRefusalAfterACallHasFollowedARestore(t *testing.T) {
+	t.Parallel()
+	isFeedRequest := func(request *http.Request) bool { return request.URL.Path == "/v1/changes" }
+	checkOutdatedRefusal(t, "read_changes", isFeedRequest)
+}
+
+// checkOutdatedRefusal blocks call after its wrong_cluster, until a second call has followed the restore.
+func checkOutdatedRefusal(t *testing.T, call string, isRequestOfCall func(*http.Request) bool) {
 	runForEachClient(t, true, func(t *testing.T, current implementation) {
 		t.Parallel()
 		var hasBlockedCall atomic.Bool
 		followed := make(chan struct{})
 		learnedAddresses := startNodes(t, 1, func(writer http.ResponseWriter, request *http.Request) {
-			if request.Method == http.MethodPost && !hasBlockedCall.Swap(true) {
+			if isRequestOfCall(request) && !hasBlockedCall.Swap(true) {
 				select {
 				case <-followed:
 				case <-t.Context().Done():
@@ -104,7 +115,7 @@ func TestCallDiscardsItsRefusalAfterAnotherHasFollowedARestore(t *testing.T) {
 		d := restoreAfterFirstCall(t, current, g, startLineageFilter(t, g, learnedAddresses, hasBlockedCall.Load))
 		var firstCall errgroup.Group
 		firstCall.Go(func() error {
-			_, err := d.checkAnswer(t.Context(), "apply", object{"event": newHold()}, object{})
+			_, err := d.checkAnswer(t.Context(), call, writeAndFeedCalls[call], object{})
 			return err
 		})
 		waitUntil(t, func() error {

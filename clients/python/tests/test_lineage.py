@@ -1,7 +1,8 @@
-"""Tests the failures of a probe that do not show that its node has stopped."""
+"""Tests the check of the lineage beside pauses, closed connections and `fork()`."""
 
 import json
 import math
+import os
 import time
 
 import pytest
@@ -45,3 +46,18 @@ def test_probe_is_repeated_after_a_closed_connection(monkeypatch: pytest.MonkeyP
     closed = Failure("unreachable", "", may_apply=True)
     assert has_successor(monkeypatch, [closed, closed])
     assert not has_successor(monkeypatch, [closed, build_lineage("original")])
+
+
+def test_forked_child_starts_its_own_check(monkeypatch: pytest.MonkeyPatch) -> None:
+    policy = Policy(["a:1"], None, 30, 0.5, disable_discovery=False)
+
+    def has_started_check() -> bool:
+        policy._node_with_other_cluster = policy.directory.current_node
+        return isinstance(next(policy.follow_restored_cluster(math.inf)), BackgroundTask)
+
+    assert has_started_check()
+    assert not has_started_check()
+    child_process_id = os.getpid() + 1
+    monkeypatch.setattr(os, "getpid", lambda: child_process_id)
+    assert has_started_check()
+    assert not has_started_check()

@@ -69,6 +69,7 @@ class Feed:
         self._partial_line = b""
         self._failure_count = 0
         self._refusals = RefusalTracker()
+        self._pinned_id = policy.get_pinned_id()
         self._deadline = math.inf
         self._stream_failure: Failure | None = None
         self.is_complete = False
@@ -77,8 +78,8 @@ class Feed:
         policy, options = self._policy, self._options
         policy.check_open()
         yield from policy.discover_gateways(math.inf)
-        if (yield from policy.follow_restored_cluster(math.inf)):
-            self._refusals = RefusalTracker()
+        yield from policy.follow_restored_cluster(math.inf)
+        self._discard_outdated_refusals()
         self._partial_line, self._stream_failure = b"", None
         path = format_path(
             "changes",
@@ -92,6 +93,11 @@ class Feed:
         )
         request = Request(path, bytes, min_silence_timeout=_SILENCE_TIMEOUT)
         return policy.build_attempt(policy.directory.current_node, request, math.inf)
+
+    def _discard_outdated_refusals(self) -> None:
+        """Any call or subscription of the client may have changed the pinned cluster."""
+        if (pinned_id := self._policy.get_pinned_id()) != self._pinned_id:
+            self._pinned_id, self._refusals = pinned_id, RefusalTracker()
 
     def parse_chunk(self, attempt: Attempt, chunk: bytes) -> ChangeBatch | None:
         self._policy.check_open()
@@ -134,8 +140,9 @@ class Feed:
             self._deadline = self._policy.compute_deadline(None)
             self._refusals = RefusalTracker()
         self._failure_count += 1
+        self._refusals.record_failure(attempt.node.address, failure.code, failure.message, failure.history)
+        self._discard_outdated_refusals()  # This includes `failure` if its attempt had the earlier ID.
         refusals = self._refusals
-        refusals.record_failure(attempt.node.address, failure.code, failure.message, failure.history)
         self._policy.follow_restore(refusals)
         delay = failure.retry_after or compute_backoff(self._failure_count)
         is_overdue = time.monotonic() + delay >= self._deadline

@@ -90,6 +90,8 @@ Steps = Generator[Attempt | BackgroundTask | float, Response | Failure | None, T
 class _LineageCheck:
     end_time: float
     """The deadline while the check runs, and a past time afterwards."""
+    process_id: int
+    """The process that runs the check. A forked child does not inherit its thread."""
 
 
 @dataclass(slots=True)
@@ -147,7 +149,7 @@ class Policy:
         self._activity_time = time.monotonic()
         self._node_with_other_gateways: Node | None = None
         self._node_with_other_cluster: Node | None = None
-        self._lineage_check = _LineageCheck(-math.inf)
+        self._lineage_check = _LineageCheck(-math.inf, os.getpid())
 
     def compute_deadline(self, timeout: float | None) -> float:
         if timeout is not None and not 0 < timeout <= _MAX_TIMEOUT:
@@ -157,6 +159,9 @@ class Policy:
     def check_open(self) -> None:
         if self.is_closed:
             raise NotAppliedError("closed", "the client is closed")
+
+    def get_pinned_id(self) -> str | None:
+        return self._headers.get(_CLUSTER_HEADER)
 
     def build_attempt(self, node: Node, request: Request[T], deadline: float) -> Attempt:
         headers = self._headers
@@ -289,24 +294,24 @@ class Policy:
             self.directory.set_gateways(answer.gateways)
         return None
 
-    def follow_restored_cluster(self, deadline: float, *, is_refused: bool = False) -> Steps[bool]:
-        """After `wrong_cluster`, waits for the shared check of the lineage. Returns whether the pinned ID has changed.
+    def follow_restored_cluster(self, deadline: float, *, is_refused: bool = False) -> Steps[None]:
+        """After `wrong_cluster`, waits for the shared check of the lineage.
 
         `deadline` limits only the wait, because a shortened probe would take a slow node for a silent one.
         """
         refusing_node = self._node_with_other_cluster
         if refusing_node is None and not is_refused:
-            return False
-        pinned_id = self._headers.get(_CLUSTER_HEADER)
+            return
         check = self._lineage_check
+        if check.process_id != os.getpid():
+            check = _LineageCheck(-math.inf, os.getpid())
         if refusing_node and time.monotonic() >= check.end_time:
-            check = self._lineage_check = _LineageCheck(time.monotonic() + _LINEAGE_CHECK_TIMEOUT)
+            check = self._lineage_check = _LineageCheck(time.monotonic() + _LINEAGE_CHECK_TIMEOUT, os.getpid())
             yield BackgroundTask(self._run_lineage_check(check, refusing_node))
         self._node_with_other_cluster = None
         deadline = (time.monotonic() + deadline) / 2  # The call keeps at least half of its time.
         while not self.is_closed and (remaining_time := min(deadline, check.end_time) - time.monotonic()) > 0:
             yield min(remaining_time, _POLL_INTERVAL)
-        return self._headers.get(_CLUSTER_HEADER) != pinned_id
 
     def _run_lineage_check(self, check: _LineageCheck, refusing_node: Node) -> Steps[None]:
         """Pins the cluster of `refusing_node` and moves there.

@@ -42,6 +42,8 @@ public final class Subscription implements AutoCloseable {
   private boolean hasDelivered;
   private int failureCount;
   private RefusalTracker refusals;
+  /** The pinned cluster that refusals refers to. */
+  private String pinnedId;
   private long deadlineMillis;
 
   Subscription(Transport transport, FeedOptions options, Duration timeout) {
@@ -88,9 +90,8 @@ public final class Subscription implements AutoCloseable {
       throw new NotAppliedException("snapshot_interrupted", "the stream from " + node.address + " has failed");
     }
     transport.discoverGateways(Long.MAX_VALUE);
-    if (transport.followRestoredCluster(Long.MAX_VALUE)) {
-      refusals = new RefusalTracker();
-    }
+    transport.followRestoredCluster(Long.MAX_VALUE);
+    discardOutdatedRefusals();
     node = transport.directory.getCurrentNode();
     String path = options.formatPath(nextOffset == null ? options.start : nextOffset);
     Request<Change> request = Request.buildRead(Change.class, path, SILENCE_MILLIS);
@@ -104,6 +105,15 @@ public final class Subscription implements AutoCloseable {
     streamHistory = HistoryTracker.getValue(response);
     streamFailure = null;
     bufferedSize = 0;
+  }
+
+  /** Any call or subscription of the client may have changed the pinned cluster. */
+  private void discardOutdatedRefusals() {
+    String currentId = transport.getPinnedId();
+    if (!Objects.equals(currentId, pinnedId)) {
+      pinnedId = currentId;
+      refusals = new RefusalTracker();
+    }
   }
 
   /** Returns the lines that one read completes. */
@@ -189,6 +199,7 @@ public final class Subscription implements AutoCloseable {
       delayMillis = Transport.computeBackoffMillis(failureCount);
     }
     refusals.recordFailure(node, failure);
+    discardOutdatedRefusals(); // This includes failure if its attempt had the earlier ID.
     transport.followRestore(refusals);
     boolean isOverdue = Clock.getMillis() + delayMillis >= deadlineMillis;
     if (refusals.refusal != null && (isOverdue || refusals.haveAllFailed(transport.directory.listNodes()))) {

@@ -371,14 +371,15 @@ final class Transport {
     }
   }
 
-  /** After wrong_cluster, waits for the check of the lineage. Returns whether the pinned cluster has changed. */
-  boolean followRestoredCluster(long deadlineMillis) {
-    if (nodeWithOtherCluster == null) {
-      return false;
+  String getPinnedId() {
+    return clusterId;
+  }
+
+  /** After wrong_cluster, waits for the check of the lineage. */
+  void followRestoredCluster(long deadlineMillis) {
+    if (nodeWithOtherCluster != null) {
+      awaitLineageCheck(deadlineMillis);
     }
-    String pinnedId = clusterId;
-    awaitLineageCheck(deadlineMillis);
-    return !pinnedId.equals(clusterId);
   }
 
   /** deadlineMillis limits only the wait, because a shortened probe would take a slow node for a silent one. */
