@@ -147,18 +147,16 @@ func (h *checkpointHashes) findHash(hash wire.Checksum) (mask wire.MemberSet) {
 	return mask
 }
 
-// isDisagreementOutdated reports whether canAnswer is false because of the hash of a live peer that has executed
-// headOffset and lacks the latest checkpoint. A rebuilt peer skips checkpoints while it writes an earlier one, so only
-// a new one can replace its hash.
+// isDisagreementOutdated reports whether canAnswer is false while a live peer that has executed headOffset lacks the
+// latest checkpoint. A peer skips checkpoints while it writes an earlier one, so only a new one can replace or add its
+// hash.
 func (c *stateComparison) isDisagreementOutdated(headOffset uint64) bool {
-	position := c.findDisagreement()
-	if position < 0 {
+	if c.findDisagreement() < 0 {
 		return false
 	}
 	for index := range c.membership.Voters.IterateSlots {
 		state, isLive := c.getPeerState(index)
-		if isLive && index != c.index && c.checkpoints[position].hashes[index] != (wire.Checksum{}) &&
-			getComputedOp(state) < c.getLatestOp() && state.ExecutedOffset >= headOffset {
+		if isLive && index != c.index && getComputedOp(state) < c.getLatestOp() && state.ExecutedOffset >= headOffset {
 			return true
 		}
 	}

@@ -138,6 +138,16 @@ func TestComparisonIsRepeatedIfRebuiltPeersSkipDifferentCheckpoints(t *testing.T
 	}
 }
 
+// Replica 4 has been rebuilt, and replica 1 has skipped both checkpoints. Only with its hash do they make a majority.
+func TestComparisonIsRepeatedForAPeerWithoutAHash(t *testing.T) {
+	c := newStateComparison(0, 5)
+	c.reportHashes(45, "a?b-c")
+	c.reportHashes(50, "d?e-d")
+	if c.canAnswer() || !c.isDisagreementOutdated(0) {
+		t.Fatalf("agreement is %d, expected a disagreement and a request for another checkpoint", c.agreement)
+	}
+}
+
 // No replica writes the logged checkpoints, as on full disks.
 func TestIntervalOfTheRepeatedComparisonDoubles(t *testing.T) {
 	c := newStateComparison(0, 3)
