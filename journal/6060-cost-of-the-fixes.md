@@ -44,5 +44,7 @@ After the final rejections, the second record of an operation ID and the hashing
 
 No run had a violation, and the ratio of the median CPU time is 1.01. Those fixes have added no cost that three runs can show. Memory was not measured.
 
+At 44d5b85f, three runs of both workloads took 1,893, 1,924 and 1,961 s of CPU time, and 1,906, 1,908 and 1,977 s with 7491e622. The ratio of the medians is 1.01.
+
 **Result of the first comparison.** The ratio of the median CPU time of a whole run is 1.004 for `on_sale` and 0.99 for `tour`. The ranges of the latencies overlap, and are
 too wide to show a small cost. Both scenarios use the Go client, so the fencing token of the Python and Java clients is not measured.

@@ -7,9 +7,10 @@ then archived them. A later move of the archive dropped them, and `tail` exited 
 
 **Cause.** A peer without a store counted as having nothing to give.
 
-**Fix.** Until such a peer has recycled its log, it counts like a silent one. The operator accepts no loss that no retention has caused.
+**Fix.** Until such a peer has recycled its log, it counts like a silent one. The decision follows once every replica has its store. A first version lacked that, and a model-run test found a cluster
+whose disks had all been replaced degraded for good.
 
-**Test.** `TestFirstStoreGivesUpNoOpThatAPeerCanArchive`.
+**Tests.** `TestFirstStoreGivesUpNoOpThatAPeerCanArchive`, `TestFirstStoreOfAShortLogGivesUpNoOpBesideASilentPeer`.
 
 **Cost.** If the log of the first replica starts after op 1 and a peer has not recycled, `status` is degraded until that peer has its store. So the rolling restart must continue
 without a healthy `status`, or begin with that peer.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
+	"github.com/palomar-seats/packlog/internal/testsupport/knownbug"
 )
 
 func newStateComparison(index, replicaCount int) *stateComparison {
@@ -146,6 +147,18 @@ func TestComparisonIsRepeatedForAPeerWithoutAHash(t *testing.T) {
 	if c.canAnswer() || !c.isDisagreementOutdated(0) {
 		t.Fatalf("agreement is %d, expected a disagreement and a request for another checkpoint", c.agreement)
 	}
+}
+
+// Replicas 0 and 1 are damaged, and the disk of the intact one has stalled.
+func TestKnownBugUndecidedMismatchStopsNoUnloggedRead(t *testing.T) {
+	c := newStateComparison(0, 3)
+	c.reportHashes(13, "ab?")
+	c.reportHashes(30, "cd?")
+	var violation error
+	if c.canAnswer() {
+		violation = errors.New("the replica serves a state that has differed from its only peer's at two checkpoints")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 // No replica writes the logged checkpoints, as on full disks.

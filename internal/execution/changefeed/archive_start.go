@@ -23,6 +23,8 @@ type deferredStart struct {
 type startSurvey struct {
 	firstOp                    uint64
 	hasRecycled, hasSilentPeer bool
+	// hasPeerWithoutStore says that a peer counts as silent only until it has its store.
+	hasPeerWithoutStore bool
 }
 
 // findArchiveStart returns catalog.AddStore.FirstOp for the first store. That is 0 if a silent peer may have earlier
@@ -38,7 +40,7 @@ func (f *Feed) findArchiveStart(committed *catalog.Catalog, listing *archiveList
 	if !survey.hasSilentPeer {
 		return survey.firstOp
 	}
-	if survey.hasRecycled {
+	if survey.hasRecycled || survey.hasPeerWithoutStore {
 		f.deferredStart.maxOp.Store(survey.firstOp)
 	}
 	return 0
@@ -55,6 +57,7 @@ func (f *Feed) surveyStart(listing *archiveListing, firstOp uint64) startSurvey 
 		isUndecided := index.FirstOp == 0 && (index.Stores != nil || !index.HasRecycled)
 		if err != nil || index.HistoryID != listing.historyID || isUndecided {
 			survey.hasSilentPeer = true
+			survey.hasPeerWithoutStore = survey.hasPeerWithoutStore || err == nil && index.Stores == nil
 			continue
 		}
 		survey.firstOp = min(survey.firstOp, cmp.Or(index.FirstOp, survey.firstOp))

@@ -112,11 +112,19 @@ func TestFirstStoreOfAShortLogGivesUpNoOpBesideASilentPeer(t *testing.T) {
 	if op := f.feed.deferredStart.maxOp.Load(); op != 0 {
 		t.Errorf("the ops before op %d may be given up later, although no retention has dropped them", op)
 	}
-	answering.index.HasRecycled = true
-	f.requireArchiveStart(0)
-	if op := f.feed.deferredStart.maxOp.Load(); op != own.FirstOp {
-		t.Errorf("the deferred start is op %d, expected %d", op, own.FirstOp)
+	requireDeferredStart := func() {
+		t.Helper()
+		f.requireArchiveStart(0)
+		if op := f.feed.deferredStart.maxOp.Load(); op != own.FirstOp {
+			t.Errorf("the deferred start is op %d, expected %d", op, own.FirstOp)
+		}
 	}
+	answering.index.HasRecycled = true
+	requireDeferredStart()
+	// Every disk has been replaced since the last recycling, and one replica has yet to get its store.
+	answering.index.HasRecycled = false
+	silent.index, silent.err = changestream.ArchiveIndex{HistoryID: own.HistoryID}, nil
+	requireDeferredStart()
 }
 
 // A returning replica has uploaded its stale log, and the catalog has given up the ops through the hole after it.
