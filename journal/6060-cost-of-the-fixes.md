@@ -44,7 +44,18 @@ After the final rejections, the second record of an operation ID and the hashing
 
 No run had a violation, and the ratio of the median CPU time is 1.01. Those fixes have added no cost that three runs can show. Memory was not measured.
 
-At 44d5b85f, three runs of both workloads took 1,893, 1,924 and 1,961 s of CPU time, and 1,906, 1,908 and 1,977 s with 7491e622. The ratio of the medians is 1.01.
+With the last fix:
+
+| Figure | 7491e622 | a35831b0 |
+| --- | --- | --- |
+| Seconds that the vCPUs waited for the host | 13, 3.4, 3.5 | 12, 2.8, 29 |
+| `on_sale`, p50 / p99, ms | 2.40 / 10.3, 2.36 / 11.5, 2.30 / 8.51 | 4.37 / 63.6, 3.06 / 63.8, 2.92 / 15.7 |
+| `on_sale`, p99 of the load generator's lag, ms | 0.35, 0.34, 0.33 | 29.1, 22.9, 0.39 |
+| `on_sale`, replica CPU per request, µs | 14.6, 14.4, 14.6 | 13.9, 14.3, 14.5 |
+| `tour`, p99 of the opening / the peak, ms | 191 / 2300, 47.3 / 73.5, 38.9 / 50.8 | 88.7 / 113, 51.9 / 137, 184 / 57.2 |
+| `tour`, replica CPU per request at the peak, µs | 12.3, 12.9, 13.1 | 12.9, 12.4, 12.7 |
+
+No run had a violation, and the ratio of the median CPU time is 1.02. The p99 of `on_sale` was higher in every run, and six times as high in the two whose load generator lagged. That is not traced.
 
 **Result of the first comparison.** The ratio of the median CPU time of a whole run is 1.004 for `on_sale` and 0.99 for `tour`. The ranges of the latencies overlap, and are
 too wide to show a small cost. Both scenarios use the Go client, so the fencing token of the Python and Java clients is not measured.

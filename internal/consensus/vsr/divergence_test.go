@@ -1,6 +1,7 @@
 package vsr
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -154,6 +155,25 @@ func TestDivergedReplicaHaltsBeforeItCopiesTheStateOfABackupInItsView(t *testing
 	if diverged.HandleMessage(source.NewMessage(wire.PeerHeartbeat)); diverged.GetDivergence() == nil {
 		t.Fatal("the replica has no divergence after the heartbeat of its source")
 	}
+}
+
+// Both logs have committed ops in one view, whose primary the diverged replica does not reach. Until it halts, it
+// serves its changes.
+func TestKnownBugDivergedReplicaKeepsRunningBesideABackupOfItsView(t *testing.T) {
+	c, diverged := divergenceCase{30, 1, 1, 1, false}.resumeDivergedReplica(t)
+	backup := c.nodes[2]
+	if backup.view != diverged.view || backup.IsPrimary() {
+		t.Fatalf("replica 2 is in view %d, expected a backup in view %d", backup.view, diverged.view)
+	}
+	heartbeat := backup.NewMessage(wire.PeerHeartbeat)
+	if !diverged.hasCommitConflict(heartbeat) {
+		t.Fatal("the heartbeat of replica 2 shows no conflict")
+	}
+	var violation error
+	if diverged.HandleMessage(heartbeat); diverged.GetDivergence() == nil {
+		violation = errors.New("the replica has no divergence after the heartbeat of a backup of the majority")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestKnownBugIsolatedReplicaOfTheMajorityHaltsForAStaleLaterView(t *testing.T) {
