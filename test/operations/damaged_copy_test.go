@@ -87,6 +87,8 @@ func TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease(t *testing.T)
 	d.holdSeat(1) // It adds the damaged chunk to the next checkpoint, whose mismatch ends the import.
 	runPacklog(t, d.directory, "import", manifestPath, "--show", "10", "--config", d.getConfigPath(), "--timeout", "3s")
 	d.waitForStatusText(exitCodeUnavailable, "No majority of the replicas agrees")
+	// Version 0.4 would log the rest of the import without replica 1, and recycle the ops that this replica needs.
+	d.killNode(d.cluster.GetNodeIDs()[3])
 	d.killNode(ids[1])
 	d.startNode(ids[2])
 	d.waitForLogText(ids[2], "fetching a checkpoint")
@@ -97,7 +99,6 @@ func TestCopyOfADamagedStateOutvotesNoReplicaAfterTheFourthRelease(t *testing.T)
 		return nil
 	})
 	d.killNode(ids[0])
-	d.killNode(d.cluster.GetNodeIDs()[3])
 	d.killNode(ids[2])
 	d.upgradeStoppedCluster()
 	d.waitForStatusText(exitCodeUnavailable, "No majority of the replicas agrees")
