@@ -19,6 +19,7 @@ func TestClusterSamples(t *testing.T) {
 		"testdata/v5-cluster", "testdata/v5-cluster-eventlog",
 		"testdata/v5-final-cluster", "testdata/v5-final-cluster-eventlog",
 		"testdata/v6-cluster", "testdata/v6-cluster-eventlog",
+		"testdata/v6-final-cluster", "testdata/v6-final-cluster-eventlog",
 	} {
 		t.Run(filepath.Base(source), func(t *testing.T) {
 			testEveryFileIsIntact(t, source)

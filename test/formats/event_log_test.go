@@ -17,7 +17,7 @@ import (
 func runWithEachEventLogFixture(t *testing.T, test func(t *testing.T, source string)) {
 	for _, source := range []string{
 		"testdata/v3-eventlog", "testdata/v4-eventlog", "testdata/v4-final-eventlog", "testdata/v5-eventlog",
-		"testdata/v5-final-eventlog", "testdata/v6-eventlog",
+		"testdata/v5-final-eventlog", "testdata/v6-eventlog", "testdata/v6-final-eventlog",
 	} {
 		t.Run(filepath.Base(source), func(t *testing.T) { test(t, source) })
 	}

@@ -36,13 +36,14 @@ const (
 	fourthFinalDirectory   = "testdata/v4-final" // Version 0.4.
 	fifthFixtureDirectory  = "testdata/v5"       // A build shortly before version 0.5.
 	fifthFinalDirectory    = "testdata/v5-final" // Version 0.5.
-	sixthFixtureDirectory  = "testdata/v6"       // Version 0.6.
+	sixthFixtureDirectory  = "testdata/v6"
+	sixthFinalDirectory    = "testdata/v6-final" // Version 0.6.
 )
 
 func runWithEachFixture(t *testing.T, test func(t *testing.T, source string)) {
 	for _, source := range []string{
 		fixtureDirectory, secondFixtureDirectory, thirdFixtureDirectory, fourthFixtureDirectory, fourthFinalDirectory,
-		fifthFixtureDirectory, fifthFinalDirectory, sixthFixtureDirectory,
+		fifthFixtureDirectory, fifthFinalDirectory, sixthFixtureDirectory, sixthFinalDirectory,
 	} {
 		t.Run(filepath.Base(source), func(t *testing.T) { test(t, source) })
 	}

@@ -52,7 +52,7 @@ func describeReply(batch multibatch.Batch, reply multibatch.Reply) string {
 func TestLogReplaysToTheResultsThatItGave(t *testing.T) {
 	for _, source := range []string{
 		secondFixtureDirectory, thirdFixtureDirectory, fourthFixtureDirectory, fourthFinalDirectory,
-		fifthFixtureDirectory, fifthFinalDirectory, sixthFixtureDirectory,
+		fifthFixtureDirectory, fifthFinalDirectory, sixthFixtureDirectory, sixthFinalDirectory,
 	} {
 		t.Run(filepath.Base(source), func(t *testing.T) { testLogReplaysToItsResults(t, source) })
 	}
