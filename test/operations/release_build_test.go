@@ -14,12 +14,13 @@ import (
 )
 
 const (
-	// These are versions 0.1 to 0.5. Only the last two upgrade by rolling.
+	// These are versions 0.1 to 0.6.
 	firstReleaseCommit  = "2d8a5a7"
 	secondReleaseCommit = "2924e55"
 	thirdReleaseCommit  = "2c04144"
 	fourthReleaseCommit = "c11c07fd"
 	fifthReleaseCommit  = "7491e622"
+	sixthReleaseCommit  = "ad0ee9df"
 	// releaseLinkName is a link to a release's binary. Commands in a directory with this link run it.
 	releaseLinkName = "packlog-release"
 )
@@ -41,6 +42,7 @@ var releaseBuilders = map[string]func() error{
 	thirdReleaseCommit:  sync.OnceValue(func() error { return buildRelease(thirdReleaseCommit) }),
 	fourthReleaseCommit: sync.OnceValue(func() error { return buildRelease(fourthReleaseCommit) }),
 	fifthReleaseCommit:  sync.OnceValue(func() error { return buildRelease(fifthReleaseCommit) }),
+	sixthReleaseCommit:  sync.OnceValue(func() error { return buildRelease(sixthReleaseCommit) }),
 }
 
 func requireReleaseBuild(t *testing.T, commit string) {

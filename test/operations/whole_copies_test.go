@@ -150,7 +150,7 @@ func TestRollingUpgradeFillsTheStoreThatTheReleaseLeftIncomplete(t *testing.T) {
 		d.startNode(id)
 		d.waitUntilHealthy()
 	}
-	d.waitForRulesVersion(wire.RulesVersion5)
+	d.waitForRulesVersion(wire.LatestRulesVersion)
 	d.waitUntilHealthy()
 	d.requireStoreHasEvents(d.getMachineStore(replaced), load.getEventCount())
 }
