@@ -12,18 +12,22 @@ import (
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 
-func TestReadmeListsExactlyTheTestsOfKnownBugs(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+// listKnownIssues returns the body rows of the tables in markdown.
+func listKnownIssues(markdown string) []string {
+	return slices.DeleteFunc(strings.Split(markdown, "\n"), func(line string) bool {
+		return !strings.HasPrefix(line, "|") || strings.HasPrefix(line, "| ---") || strings.HasSuffix(line, "| Test |")
+	})
+}
+
+func TestKnownIssuesListExactlyTheTestsOfKnownBugs(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	_, table, _ := strings.Cut(section, " --- |\n")
-	for row := range strings.Lines(table) {
-		if strings.HasPrefix(row, "|") && !strings.Contains(row, "TestKnownBug") {
+	for _, row := range listKnownIssues(string(page)) {
+		if !strings.Contains(row, "TestKnownBug") {
 			t.Errorf("a known issue names no test: %s", row)
 		}
 	}
-	listedNames := regexp.MustCompile(`TestKnownBug\w+`).FindAllString(section, -1)
+	listedNames := regexp.MustCompile(`TestKnownBug\w+`).FindAllString(string(page), -1)
 	declarationPattern := regexp.MustCompile(`(?m)^func (TestKnownBug\w+)`)
 	var declaredNames []string
 	require.NoError(t, filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
@@ -38,12 +42,12 @@ func TestReadmeListsExactlyTheTestsOfKnownBugs(t *testing.T) {
 	}))
 	for _, name := range declaredNames {
 		if !slices.Contains(listedNames, name) {
-			t.Errorf("the known issues of README.md lack %s", name)
+			t.Errorf("docs/known-issues.md lacks %s", name)
 		}
 	}
 	for _, name := range listedNames {
 		if !slices.Contains(declaredNames, name) {
-			t.Errorf("the known issues of README.md list %s, which does not exist", name)
+			t.Errorf("docs/known-issues.md lists %s, which does not exist", name)
 		}
 	}
 }
