@@ -25,7 +25,7 @@ requested a copy. At 1,000,000 one backup logged 441 ops in 4 s against the prim
 | A copy that was 3 ms late was requested from the primary. When a backup's ingress is the bottleneck, all copies are late. | A link is ordered, so a copy is *expected* while its gateway still delivers earlier ones. Requests for expected copies are limited to 1/16 of the copies received. A copy from a link that is closed, silent for 30 ms or past that sequence is requested without limit. |
 | An outline expired after 60 ms, which wasted its copies and started repair. | It expires after 90 ms only if a missing copy is not expected, and otherwise after 900 ms. |
 
-The three went in together and were not measured apart. Afterwards, at 400,000 requests/s, backups usually repaired nothing (up to about 300 prepares in a short run; [entry 008](008-faults-on-separate-machines.md) has a starved backup), and 0.1 to 4% of the prepares
+The three went in together and were not measured apart. Afterwards, at 400,000 requests/s, backups usually repaired nothing (up to about 300 prepares in a short run; [entry 008](checks/008-faults-on-separate-machines.md) has a starved backup), and 0.1 to 4% of the prepares
 requested a copy. A ramp held 1,000,000 requests/s for its 4 s step, and 978,000 were acknowledged when 1,200,000 were offered.
 
 The credit keeps one slow gateway from delaying everybody: its late copies are fetched from the primary as long as they are under 1/16 of all copies.

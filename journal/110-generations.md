@@ -41,7 +41,7 @@ m-1 peers, so they share one.
 Two cases stay undetected: a second process of a replica that runs, or resumes from a pause, on another machine; and a return
 to the former machine after the operator has vouched for the copy, if the confirming peers never heard from the copy.
 
-The argument was not model-checked then; [entry 114](114-generations-review.md) does that. `TestSupersededGenerationIsNeverVerified` overlaps moves, reboots and partitions at
+The argument was not model-checked then; [entry 114](checks/114-generations-review.md) does that. `TestSupersededGenerationIsNeverVerified` overlaps moves, reboots and partitions at
 random, and passed 10,000 seeds. Each weakening below fails a scripted test, but random search finds only three, so it
 says little about the narrow races.
 

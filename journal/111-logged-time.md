@@ -34,4 +34,4 @@ One clock is an hour slow, and a bare majority runs for 10 s (`clock_test.go`, 3
 The second row stays. The restarted replica has only its slow clock and the last timestamp in its log. It could adopt its
 peer's estimate, but then one machine would decide the time, and an early expiry is the worse error.
 
-[Entry 114](114-generations-review.md) corrects three cases in which this rule lagged or ran ahead.
+[Entry 114](checks/114-generations-review.md) corrects three cases in which this rule lagged or ran ahead.

@@ -15,4 +15,4 @@ Two cases stay. A primary that still receives packs, if only from an embedded ga
 move to such a gateway. An idle cluster in which every possible primary is cut off from some gateway changes its view every
 2 to 3 s until a pack arrives.
 
-One gateway sufficed for that, so [entry 114](114-generations-review.md) bounds it.
+One gateway sufficed for that, so [entry 114](checks/114-generations-review.md) bounds it.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Entry 143](143-final-promise-check.md) saw throughput return 31 s after a power loss on all replicas. On one machine, with
+[Entry 143](checks/143-final-promise-check.md) saw throughput return 31 s after a power loss on all replicas. On one machine, with
 60,000 TLS clients and all replicas stopped for 5 s (`workloads/total_outage.json`), it did not return at all in the remaining 32 s.
 The cluster was healthy. The gateways accepted 10,000 connections per second each, and received about three hellos.
 

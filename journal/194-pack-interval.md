@@ -5,4 +5,4 @@ links are fast, and the stage histograms showed that this cost each request 0.67
 
 The interval now follows the measured time on the links, so it is long only where the links are slow. The mean wait is 0.24 ms.
 A fixed interval of 450 µs with four prepares in flight gained nothing that the runs could resolve (p50 3.6 to 4.4 against 3.9 to 4.4 ms).
-[192](192-latency-as-deployed.md) has the effect together with the log reserve; this change was not timed alone, nor on separate machines.
+[192](checks/192-latency-as-deployed.md) has the effect together with the log reserve; this change was not timed alone, nor on separate machines.

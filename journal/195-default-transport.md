@@ -14,7 +14,7 @@ the record layer of [210](210-record-layer.md).
 ## Loss
 
 A probe after 100 ms put every loss into the tail. Clients now probe early while their gateway measures loss. In a model with 1% loss the p99 is
-three times the loss-free one; it was not measured on a real network. [197](197-promise-check.md) has the congestion that early probes caused.
+three times the loss-free one; it was not measured on a real network. [197](checks/197-promise-check.md) has the congestion that early probes caused.
 
 ## A saturated gateway
 

@@ -2,7 +2,7 @@
 
 **Problem.** `packlog transfer` read the reservation and sent one `transfer` per range. Its repetition read another state, and so sent
 other events under the same operation ID: `operation_id_conflict` for a transfer that had succeeded
-([1742](1742-repeated-whole-transfer-conflicts.md)). No client library had the operation.
+([1742](bugs/1742-repeated-whole-transfer-conflicts.md)). No client library had the operation.
 
 **Decision.** Rules version 4 defines `transfer_reservation`. It runs the existing `transfer` for each range of sold seats.
 

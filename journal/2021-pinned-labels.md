@@ -1,7 +1,7 @@
 # 2021: A deleted show's labels stay until its last key expires
 
 **Problem.** A keyed retry needs its labels to be compared with its first attempt. The state kept the last 262,144 deleted labels, so
-later deletions turned a retry within the key window into 410 ([651](651-keyed-retry-with-labels.md)). Nothing recorded which labels a
+later deletions turned a retry within the key window into 410 ([651](bugs/651-keyed-retry-with-labels.md)). Nothing recorded which labels a
 key could still need.
 
 | Option | Result |

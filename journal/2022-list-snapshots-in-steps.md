@@ -1,6 +1,6 @@
 # 2022: A list is a snapshot by default, copied in steps
 
-**Problem.** A list without a cursor omitted or repeated a seat that moved between two pages ([1120](1120-list-pages-mix-states.md)).
+**Problem.** A list without a cursor omitted or repeated a seat that moved between two pages ([1120](bugs/1120-list-pages-mix-states.md)).
 `cursor=snapshot` was right, but its copy stopped the replica's execution, and with it the answers of a bare majority. The primary
 refused more than 32,768 tickets, so a single replica could not have served it as the default.
 

@@ -17,7 +17,7 @@ second layout now. The first stays, because nodes of 0.4 read it during the upgr
 **Wings.** Odd and even sides meet once per row. A turn such as 9, 7, 8, 10 is a gap even if the file lacks seats 1 to 6, since they may be
 in another section. `aisle_before=no` overrides it.
 
-**Retries by label** ([1482](1482-redelivery-by-label-without-an-id.md)). That entry's probe exempted a chain from its check, and then lost a race.
+**Retries by label** ([1482](bugs/1482-redelivery-by-label-without-an-id.md)). That entry's probe exempted a chain from its check, and then lost a race.
 The node now returns the probe's own result if it is `reservation_ended` or `operation_id_required`, and never sends the unchecked chain.
 An unblock leaves no record, so its retry equals a mistaken range. It keeps 404 with the outcome `unknown`, as do requests of several chains
 or of 64 events.

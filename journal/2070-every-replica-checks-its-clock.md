@@ -1,6 +1,6 @@
 # 2070: Every replica checks its clock against a majority
 
-**Problem.** The clock faults of a minority could end holds early. [Entry 510](510-clock-faults-that-shorten-timeouts.md) knew the first two cases. The others
+**Problem.** The clock faults of a minority could end holds early. [Entry 510](bugs/510-clock-faults-that-shorten-timeouts.md) knew the first two cases. The others
 were found by reading, and then by a test that puts jumps between any two messages.
 
 | Fault | Gain of logged time before |

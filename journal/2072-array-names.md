@@ -1,6 +1,6 @@
 # 2072: A checkpoint records which field holds each array
 
-**Problem.** A build that exchanged the IDs of two arrays with the same length and fields read each as the other ([entry 1060](1060-shifted-array-ids.md)).
+**Problem.** A build that exchanged the IDs of two arrays with the same length and fields read each as the other ([entry 1060](bugs/1060-shifted-array-ids.md)).
 The calls of `NewArray` cannot show that. The state machine that they return can.
 
 | Option | Verdict |

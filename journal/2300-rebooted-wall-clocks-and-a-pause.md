@@ -1,6 +1,6 @@
 # 2300: When rebooted wall clocks may refute a pause
 
-**Problem.** [Entry 2120](2120-a-corrected-jump-is-no-lead.md) says that a pause, with slow wall clocks on a rebooted majority, always reads like a jump. An independent
+**Problem.** [Entry 2120](bugs/2120-a-corrected-jump-is-no-lead.md) says that a pause, with slow wall clocks on a rebooted majority, always reads like a jump. An independent
 check found that true for only a part of the case, and false for the known bug's own test: no jump of 0.9 s explains wall clocks that lack 60 s. A jump
 beside wrong wall clocks would, but then no clock is right, which the guarantees exclude anyway.
 

@@ -5,7 +5,7 @@ its names in the prefetcher and again in the event, and looked up its reservatio
 
 ## Changes
 
-None changes the format. The fourth [delays some expiries](4040-check-of-the-speed-work.md) under the rules of 0.5. All but the last were timed together with the prefetcher (journal 3000), so the table has the
+None changes the format. The fourth [delays some expiries](checks/4040-check-of-the-speed-work.md) under the rules of 0.5. All but the last were timed together with the prefetcher (journal 3000), so the table has the
 share of apply that each addressed, in the first 4 s of an opening.
 
 | Change | Share before |

@@ -1,7 +1,7 @@
 # 302: What remains between machines
 
 Machines and notation are those of [300](300-one-uplink.md). **The target is missed:** a p50 and a p99 within 8 and 10 ms of the null
-server's. 1,000,000 requests/s failed on the machines of this entry, and held on the last set. [304](304-runs-on-separate-machines.md) has the final runs.
+server's. 1,000,000 requests/s failed on the machines of this entry, and held on the last set. [304](checks/304-runs-on-separate-machines.md) has the final runs.
 
 ## Profile
 

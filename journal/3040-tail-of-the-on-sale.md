@@ -1,6 +1,6 @@
 # 3040: The tail of the on-sale
 
-**Problem.** `on_sale` had a p99 of 30 to 1,530 ms, against 5 to 7 in version 0.3 ([2420](2420-measurements-of-the-tour.md)).
+**Problem.** `on_sale` had a p99 of 30 to 1,530 ms, against 5 to 7 in version 0.3 ([2420](checks/2420-measurements-of-the-tour.md)).
 
 ## Method
 

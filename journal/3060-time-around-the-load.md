@@ -17,7 +17,7 @@ but the public client has none.
 
 ## Gaps with HTTP clients
 
-[Entry 2291](2291-check-of-the-benchmark.md) accepted every gap in the positions, because a lookup without a session executes each time that it is logged.
+[Entry 2291](checks/2291-check-of-the-benchmark.md) accepted every gap in the positions, because a lookup without a session executes each time that it is logged.
 That hid a second execution without an effect.
 
 | Option | Verdict |

@@ -1,6 +1,6 @@
 # 3061: The gateways' and the generator's CPU time in a tour
 
-**Problem.** At the peak of `tour` a request takes 23 µs in the gateways and 22 in the generator ([entry 2420](2420-measurements-of-the-tour.md)), which leaves one machine no spare CPU.
+**Problem.** At the peak of `tour` a request takes 23 µs in the gateways and 22 in the generator ([entry 2420](checks/2420-measurements-of-the-tour.md)), which leaves one machine no spare CPU.
 
 ## Profile
 

@@ -1,7 +1,7 @@
 # 402: The latency of `deployed`
 
 **The targets of 2 ms at p50 and 4 ms at p99 are missed.** Figures are in ms, on 32 virtual CPUs of which two also ran
-compilers. The machine was slower than in [350](350-workload-measurements.md): release 2924e55 answered a lone request in 1.8 instead of 1.3.
+compilers. The machine was slower than in [350](checks/350-workload-measurements.md): release 2924e55 answered a lone request in 1.8 instead of 1.3.
 
 The one full run after the changes had 19 CPU-seconds of steal: p50 3.6, p99 22, p99.9 56, and a feed lag of 5.7 at p99.
 Two quiet runs also miss their bounds, and were not traced. `stadium` had a p50 of 2.1 and a p99 of 25, with a worst second of 234.
@@ -25,7 +25,7 @@ the longest stage of 43% of the requests above 4 ms in the first column, and of 
 
 ## Checkpoints were written twice
 
-The soak wrote 70 checkpoints where its log size gives about 43. The rule of [274](274-execution-time.md) was also evaluated at the op
+The soak wrote 70 checkpoints where its log size gives about 43. The rule of [274](bugs/274-execution-time.md) was also evaluated at the op
 of a regular checkpoint. There the next one is a whole interval away, so the rule often requested another, which is not staggered.
 `TestFrequentCheckpointsByLogSizeGetNoAdditionalOnes` found one a single prepare after the regular one. With the fix the soak wrote 45.
 Its p99 fell from 26 to 22 and its p99.9 from 78 to 54, but the steal fell too, from 76 to 49 CPU-seconds.

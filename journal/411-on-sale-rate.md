@@ -1,7 +1,7 @@
 # 411: The on-sale's highest rate
 
 **Neither 650,000 nor 750,000 requests/s hold a p99 of 20 ms on one machine.** Saturated, the cluster acknowledges 590,000 to 660,000.
-Entries [293](293-gateway-rate.md) and [295](295-generator-cache-misses.md) have the earlier attempts, and [413](413-aeron-rounds.md) the searches.
+Entries [293](293-gateway-rate.md) and [295](295-generator-cache-misses.md) have the earlier attempts, and [413](checks/413-aeron-rounds.md) the searches.
 Compilers took one to two of the 32 CPUs in every profile of this entry, so the latencies are higher than on an idle machine.
 
 ## Profile and roofline

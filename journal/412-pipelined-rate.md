@@ -1,6 +1,6 @@
 # 412: The pipelined rate after the background writes
 
-**The target of 2.5 million requests/s is missed.** Saturated, `pipelined` gets 1.6 million, and [413](413-aeron-rounds.md) has the searches. Entries
+**The target of 2.5 million requests/s is missed.** Saturated, `pipelined` gets 1.6 million, and [413](checks/413-aeron-rounds.md) has the searches. Entries
 [125](125-pipelined-limits.md), [212](212-pipelined-rate.md) and [315](315-pipelined-rate.md) have the earlier attempts.
 
 ## Profile and roofline

@@ -15,4 +15,4 @@ restore of the same backup has the same origin. After more than 8 forks the reco
 
 With the fix, seeds 0 to 3,999 had two failures, 3132 and 3387. In both, replica 0 synced the ID of the restored history, lost its disk before a peer had joined,
 and drew another. That is safe, but the oracle accepted only one ID. In 3387 replica 0 then returned with the first ID, which the gateway refused,
-and which needed the runbook "Different histories". [9200](9200-second-id-of-a-restored-history.md) settles both.
+and which needed the runbook "Different histories". [9200](bugs/9200-second-id-of-a-restored-history.md) settles both.

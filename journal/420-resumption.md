@@ -27,7 +27,7 @@ Single runs, in ms. Steal is in CPU-seconds, and misses are bold.
 
 | | Steal | Longest wait (1,500) | p99 in the churn (10) | p99 afterwards (10) | p99 before any reconnection |
 | --- | --- | --- | --- | --- | --- |
-| Handshakes ([350](350-workload-measurements.md)) | 3.8 | **3,396** | **59** | **794** | |
+| Handshakes ([350](checks/350-workload-measurements.md)) | 3.8 | **3,396** | **59** | **794** | |
 | Resumption | 37 | 1,086 | **17** | **35** | 29 |
 | Resumption, 12 instead of 14 generator threads | 1.5 | 1,154 | **14** | **19** | 31 |
 

@@ -11,7 +11,7 @@ gaps.
 
 The range of ops starts after the last checkpoint at which this process saw the two replicas agree, or else at op 1.
 
-If no two replicas agreed, all kept serving. [480](480-no-agreeing-majority.md) stops them.
+If no two replicas agreed, all kept serving. [480](bugs/480-no-agreeing-majority.md) stops them.
 
 The tests give one replica another array value, and all three different results. Under the race detector on a
 busy machine, an outvoted replica once stopped without naming the array. It had waited 1 s for each peer, and could compare

@@ -3,7 +3,7 @@
 ## Problem
 
 Fresh clusters on separate machines changed their view while the benchmark created its venue, after a pause of the primary's event
-loop of 44 to 66 ms ([304](304-runs-on-separate-machines.md)). The loop executes nothing, so [278](278-reasons-for-view-changes.md) had
+loop of 44 to 66 ms ([304](checks/304-runs-on-separate-machines.md)). The loop executes nothing, so [278](bugs/278-reasons-for-view-changes.md) had
 expected that to be over.
 
 ## Cause
@@ -35,7 +35,7 @@ otherwise idle machine, and the runs alternated.
 | `MADV_POPULATE_WRITE` | 6 | 57, and a view change | 95 | 74 |
 | Writes in user mode | 5 | 4 | 4 | 5 |
 
-Before Linux 6.4 every fault takes the mmap lock, so the state has no huge pages there ([1681](1681-huge-page-faults-before-linux-6-4.md)).
+Before Linux 6.4 every fault takes the mmap lock, so the state has no huge pages there ([1681](bugs/1681-huge-page-faults-before-linux-6-4.md)).
 
 ## After a restart
 

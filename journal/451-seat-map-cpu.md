@@ -2,7 +2,7 @@
 
 ## Problem
 
-20,000 maps/s moved the sale's p99 ([304](304-runs-on-separate-machines.md)). Here one gateway carries a whole sale from 9,000 clients, and
+20,000 maps/s moved the sale's p99 ([304](checks/304-runs-on-separate-machines.md)). Here one gateway carries a whole sale from 9,000 clients, and
 `tools/seatmaps` asks it for whole maps of 50,000 seats (9 KB compressed, TLS, 200 connections). Each run has 4 s without maps and then 7 s with them.
 
 | Profile of a gateway with 2 cores, µs per map | Through net/http | Without it | Roofline, estimated |

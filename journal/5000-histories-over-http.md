@@ -1,6 +1,6 @@
 # 5000: Histories over HTTP
 
-[4150](4150-check-of-the-standby-region.md) found that an HTTP caller can return to the old region after a promotion, and lose its writes.
+[4150](checks/4150-check-of-the-standby-region.md) found that an HTTP caller can return to the old region after a promotion, and lose its writes.
 
 | Question | Decision | What lost |
 | --- | --- | --- |

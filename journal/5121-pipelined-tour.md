@@ -7,7 +7,7 @@
 The target is `tour_pipelined` at 3,000,000 requests/s with a p99 of 20 ms, and 6,000,000 with `--packs`.
 
 **Figure.** With `--packs` on an idle machine the replicas carried 1,379,000 to 1,535,000 requests/s ([3001](3001-class-commands.md)). The last idle run through gateways is older, and
-had 694,000 ([2420](2420-measurements-of-the-tour.md)). Neither was repeated for this entry.
+had 694,000 ([2420](checks/2420-measurements-of-the-tour.md)). Neither was repeated for this entry.
 
 **Profile.** The apply thread is the limit, and its profile is flat. These shares are of a replay at 500,000 requests/s, after the first holds have expired.
 
@@ -27,13 +27,13 @@ The two targets leave 333 and 166 ns. Replays of the peak take 315 ns at best, a
 | Descend the trees of 64 requests together | 17 to 25% of the opening | [2231](2231-apply-on-the-tour.md) |
 | Prefetch between the requests, and direct paths for searches and counts | 702 to 477 ns | [3000](3000-prefetch-pipeline.md), [3001](3001-class-commands.md) |
 | No digest and no reply cache, as the bound for a further stage | 14%; not built | [3000](3000-prefetch-pipeline.md) |
-| Profile-guided optimization | 2 to 4%; not kept | [3000](3000-prefetch-pipeline.md), [4071](4071-cost-of-named-seats.md) |
-| Prefetch for writing, and cheaper change records | 3% | [4071](4071-cost-of-named-seats.md) |
+| Profile-guided optimization | 2 to 4%; not kept | [3000](3000-prefetch-pipeline.md), [4071](checks/4071-cost-of-named-seats.md) |
+| Prefetch for writing, and cheaper change records | 3% | [4071](checks/4071-cost-of-named-seats.md) |
 | A paced sweep | A fifth of the backlog in a mass expiry, for 4% more time | [5120](5120-mass-expiry.md) |
 | Prefetch the chains of the key pool, and the buckets to be split less far ahead, in a replay of `tour` | 625 to 617 ns, within the noise; not kept | This one |
 
 The last attempt addressed the three loads with the most samples, 6% in all. So a load's samples overstate what its removal gains.
-A replay of `on_sale` has no instruction above 1.5% except the prefetch loop, and got no further attempt after [4071](4071-cost-of-named-seats.md).
+A replay of `on_sale` has no instruction above 1.5% except the prefetch loop, and got no further attempt after [4071](checks/4071-cost-of-named-seats.md).
 What remains is to execute shows in parallel, which the one table of reservations and the one digest prevent.
 
 ## The memory

@@ -52,7 +52,7 @@ The log then gets 285 of its 304 MB/s, so a backlog grows. The archive's lag rea
 | 4. After a write of over 2 ms, checkpoints and uploads wait for four times the excess, 2.3 | 9 | 13 / 224 | Rejected. Checkpoints fell from 63 to 41 MB/s, but on a disk that is always slow they would take several times as long. |
 | 5. As a bound, no file of recorded changes is written, 65 | 14 | 14 / 2,180 | That host sustained only 405 MB/s. A lagging consumer would need a replay. |
 
-**6. Checkpoints are spaced by their size. Kept.** In `tour` the primary [added](274-execution-time.md) so many that there was one every 4 s.
+**6. Checkpoints are spaced by their size. Kept.** In `tour` the primary [added](bugs/274-execution-time.md) so many that there was one every 4 s.
 Each wrote up to 470 MB per replica, twice the log that it replaced, and all replicas wrote an added one at once. Half of it is the segments of cached replies.
 Now an added one waits for 1 s per 48 MiB of the last, between 4 and 12 s. At the peak they are now 10 s or more apart, **so a restart there replays up to three times as much.**
 `deployed` had no added checkpoints, and nothing changes below 192 MiB.

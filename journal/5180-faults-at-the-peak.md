@@ -60,7 +60,7 @@ There the three serving replicas write the added checkpoint at over 1 GB/s each.
 | A direct read of 32 KiB or more goes through a resident huge page. Reads had the defect that [124](124-huge-page-writes.md) fixed for writes. | Log writes of 32 KiB beside a reader of 1 MiB; the variants alternated every 100 ms. Two runs on a busy machine. | Median write: 0.69 and 0.46 alone, 1.35 and 0.87 before, 0.98 and 0.63 now, at the same read rate |
 | The source of a state transfer allocates each response once. | | Not timed |
 | The placement of T17's last row, wherever gateways fail and the replicas would have fewer than 3 CPUs each | Above | Above |
-| An expired request gets `gap` instead of `busy` ([5040](5040-check-of-the-late-changes.md)). | All replicas paused for 9.5 s, with 64 pipelined clients beside HTTP. Three simultaneous pairs on an overloaded machine. | Longest wait of the requests of the pause's last 0.5 s: 1,763, 2,024 and 1,145 before, and 978, 1,331 and 694 now |
+| An expired request gets `gap` instead of `busy` ([5040](checks/5040-check-of-the-late-changes.md)). | All replicas paused for 9.5 s, with 64 pipelined clients beside HTTP. Three simultaneous pairs on an overloaded machine. | Longest wait of the requests of the pause's last 0.5 s: 1,763, 2,024 and 1,145 before, and 978, 1,331 and 694 now |
 
 ## The other fault workloads
 

@@ -1,6 +1,6 @@
 # 5220: Reads waited for the commits of an overload
 
-**Problem.** In the [tour on separate machines](4200-tour-on-separate-machines.md), reads of maps and counts had a p99 of 450 ms to infinity, against 100.
+**Problem.** In the [tour on separate machines](checks/4200-tour-on-separate-machines-again.md), reads of maps and counts had a p99 of 450 ms to infinity, against 100.
 Neither the gateways nor the backups lacked CPU time for them.
 
 ## Causes

@@ -1,6 +1,6 @@
 # 8109: A lease from the standbys (K14, failed)
 
-The bug is that of [7103](7103-new-process-in-a-replaced-region.md): a new process without the record writes to a replaced region.
+The bug is that of [7103](bugs/7103-new-process-in-a-replaced-region.md): a new process without the record writes to a replaced region.
 
 **Attempt.** Commit f53563e9 has it, and 1906abc1 reverts it. A voter prepared and answered reads only
 while enough standbys to intersect every majority of their region had echoed one of its messages within 2 s. A fork waited 3 s before its first request.
@@ -14,5 +14,5 @@ role, and a promotion would then need that site.
 
 **Kept.** Once its history serves, `recover` tells each replica of a replaced history that it reaches and the fork does not (`POST /v1/served-fork`). That
 replica stops voting, and its notices stop its peers. So a repetition ends the old region as soon as the operator reaches it
-(`TestPromotionStopsARegionThatOnlyTheOperatorReaches`). It tells no fork that the record does not know. Since [8102](8102-interrupted-recovery-and-its-record.md) the
+(`TestPromotionStopsARegionThatOnlyTheOperatorReaches`). It tells no fork that the record does not know. Since [8102](bugs/8102-interrupted-recovery-and-its-record.md) the
 record of an interrupted run protects too.

@@ -1,6 +1,6 @@
 # 8300: A rejected purchase or confirmation applied at its redelivery
 
-Found by model-run tests of [7401](7401-rejected-confirmation.md). [7017](7017-check-of-the-arguments.md) named the fix.
+Found by model-run tests of [7401](bugs/7401-rejected-confirmation.md). [7017](checks/7017-check-of-the-arguments.md) named the fix.
 
 **Effect.** A chain of a hold and a confirmation got `seat_held`, the caller voided the payment, and a redelivery bought the seats once they were free. So did a
 confirmation after `release --expired`, or after a cancelled show was opened again.
@@ -26,7 +26,7 @@ A confirmation that is rejected beside the label of a removed seat is recorded t
 **Cost.** A buyer who waits for a seat by repeating a purchase needs a new `attempt`, and the rest of an order a new operation ID. One record per rejected
 purchase, and one instead of two per rejected confirmation. A hold no longer probes for an epoch.
 
-A confirmation without an operation ID ([7401](7401-rejected-confirmation.md)) and one after an hour ([7406](7406-late-redeliveries.md)) remain.
+A confirmation without an operation ID ([7401](bugs/7401-rejected-confirmation.md)) and one after an hour ([7406](bugs/7406-late-redeliveries.md)) remain.
 
 A purchase by the label of a removed seat sold once the seat returned, because the node logged nothing (found by a model-run test of the clients). The node now logs that chain with the seat's index before an
 invalid event, which costs one op (`TestPurchaseOfARemovedSeatByLabelStaysRejected`). Other chains of the request are not tried: one could fail only because an earlier one is missing. No record results if the chain

@@ -1,7 +1,7 @@
 # 8306: Dated requests refuse correct callers (open)
 
-The bugs are those of [7406](7406-late-redeliveries.md): a redelivery applies once its key has expired, or an hour after its hold has ended or was rejected.
-[7017](7017-check-of-the-arguments.md) proposed that the cluster refuse a request that is older than its records.
+The bugs are those of [7406](bugs/7406-late-redeliveries.md): a redelivery applies once its key has expired, or an hour after its hold has ended or was rejected.
+[7017](checks/7017-check-of-the-arguments.md) proposed that the cluster refuse a request that is older than its records.
 
 **Tests.** `TestKnownBugRetryAfterTheKeyWindowAppliesAgain`, `TestKnownBugHoldAppliesAgainAnHourAfterItsRelease` and the last case of `TestKnownBugRejectedCallAppliesAtItsRedelivery`.
 

@@ -14,10 +14,10 @@ reports, measurements and checks.
 [bootstrap](165-bootstrap-and-history.md),
 [forced quorums](2060-forced-quorums.md),
 [membership](3120-membership-epochs.md),
-[member changes in a tour](5050-member-changes-in-a-tour.md),
+[member changes in a tour](checks/5050-member-changes-in-a-tour.md),
 [recovery with one voter absent](4140-recovery-with-one-absent.md),
 [two steps of a recovery](5200-recovered-before-verified.md),
-[the last seeds](5250-seeds-of-the-release.md),
+[the last seeds](checks/5250-seeds-of-the-release.md),
 [a standby region](4000-standby-region.md),
 [system ops](2000-system-ops.md),
 [fan-out](006-pack-fan-out.md),
@@ -51,7 +51,7 @@ reports, measurements and checks.
 [the mass expiry](5120-mass-expiry.md),
 [the rate and the memory of the pipelined tour](5121-pipelined-tour.md),
 [prepares paced by execution](4070-prepares-paced-by-execution.md),
-[the cost of named seats](4071-cost-of-named-seats.md),
+[the cost of named seats](checks/4071-cost-of-named-seats.md),
 [the admission stage](123-admission-stage.md),
 [snapshots](032-snapshots.md),
 [work budget](231-request-work-budget.md)
@@ -73,7 +73,7 @@ reports, measurements and checks.
 [checkpoint store](042-checkpoint-store.md),
 [pacing](310-checkpoint-pacing.md),
 [the tail of the on-sale](3040-tail-of-the-on-sale.md),
-[the on-sale against version 0.3](5160-on-sale-against-the-earlier-release.md),
+[the on-sale against version 0.3](checks/5160-on-sale-against-the-earlier-release.md),
 [the tail of the tour](4050-tail-of-the-tour.md),
 [large checkpoints](3021-large-checkpoints-in-turn.md),
 [returning replicas](4090-returning-replicas.md),
@@ -94,7 +94,7 @@ reports, measurements and checks.
 [deletion of other histories](4130-a-cluster-deletes-only-its-history.md),
 [faults in restored clusters](4131-faults-in-restored-clusters.md),
 [a restore to before a fork](5100-restore-before-a-fork.md),
-[a review of discards and restores](5240-review-of-discards-and-restores.md),
+[a review of discards and restores](checks/5240-review-of-discards-and-restores.md),
 [lost log files](3101-lost-log-files.md),
 [restore rate](3102-restore-rate.md),
 [S3](2400-s3-stores.md)
@@ -111,7 +111,7 @@ reports, measurements and checks.
 [fair scheduler](2340-fair-scheduler.md),
 [its target](3080-shorter-queue-in-a-flood.md),
 [the HTTP pacer](3081-http-pacer.md),
-[whole runs of the floods](5080-acceptance-of-the-floods.md)
+[whole runs of the floods](checks/5080-acceptance-of-the-floods.md)
 
 ## Clients and transports
 
@@ -201,24 +201,24 @@ reports, measurements and checks.
 [time around the load, and gaps](3060-time-around-the-load.md),
 [allocations of an HTTP call](4111-http-allocations.md),
 [histories over HTTP](5000-histories-over-http.md),
-[a check of recoveries and histories](5110-check-of-recoveries-and-histories.md),
-[calls on three venues](4112-calls-on-three-venues.md),
-[the promises of 0.5](4170-check-of-the-promises.md),
-[issues without a fix](2081-issues-without-a-fix.md)
+[a check of recoveries and histories](checks/5110-check-of-recoveries-and-histories.md),
+[calls on three venues](checks/4112-calls-on-three-venues.md),
+[the promises of 0.5](checks/4170-check-of-the-promises.md),
+[issues without a fix](checks/2081-issues-without-a-fix.md)
 
 ## Measurements and checks of 0.5
 
-[The figures of the release](5300-figures-of-the-release.md),
-[the tour on separate machines](4200-tour-on-separate-machines-again.md),
-[Aeron Cluster](3041-aeron-on-a-fast-host.md),
-[calls on three venues](4112-calls-on-three-venues.md),
-[the promises](4170-check-of-the-promises.md),
-[forks, prunes and the upgrade](5070-check-of-forks-prunes-and-the-upgrade.md),
-[the release](5310-check-of-the-release.md),
-[membership](4020-independent-check-of-membership.md),
-[the standby region](4150-check-of-the-standby-region.md),
-[the archive's retention](4030-check-of-the-archive-retention.md),
-[the HTTP parser and other late changes](5040-check-of-the-late-changes.md),
-[the sink and the clients](3180-check-of-the-sink-and-the-clients.md),
-[the manual](4180-check-of-the-manual.md),
-[the speed work](4040-check-of-the-speed-work.md)
+[The figures of the release](checks/5300-figures-of-the-release.md),
+[the tour on separate machines](checks/4200-tour-on-separate-machines-again.md),
+[Aeron Cluster](checks/3041-aeron-on-a-fast-host.md),
+[calls on three venues](checks/4112-calls-on-three-venues.md),
+[the promises](checks/4170-check-of-the-promises.md),
+[forks, prunes and the upgrade](checks/5070-check-of-forks-prunes-and-the-upgrade.md),
+[the release](checks/5310-check-of-the-release.md),
+[membership](checks/4020-independent-check-of-membership.md),
+[the standby region](checks/4150-check-of-the-standby-region.md),
+[the archive's retention](checks/4030-check-of-the-archive-retention.md),
+[the HTTP parser and other late changes](checks/5040-check-of-the-late-changes.md),
+[the sink and the clients](checks/3180-check-of-the-sink-and-the-clients.md),
+[the manual](checks/4180-check-of-the-manual.md),
+[the speed work](checks/4040-check-of-the-speed-work.md)

@@ -12,7 +12,7 @@ import (
 
 // resolveOldest starts the subscription at the oldest op in statuses, or after the last one if no
 // replica has a change. A stream from a fixed op fails where one from changestream.FromOldest would
-// omit changes (journal/146-start-of-a-subscription.md).
+// omit changes (journal/bugs/146-start-of-a-subscription.md).
 func (s *Subscription[C]) resolveOldest(statuses map[int]*changestream.Status) {
 	s.nextOffset.Op, s.startSources, s.startStatuses = s.endOp+1, nil, statuses
 	for _, status := range statuses {

@@ -2,7 +2,7 @@ package simulator
 
 import "testing"
 
-// regressionSeeds have failed at some commit (journal/096-simulator-findings.md). A change of the
+// regressionSeeds have failed at some commit (journal/checks/096-simulator-findings.md). A change of the
 // code changes what a seed does, so each bug also has a scripted test.
 var regressionSeeds = []uint64{
 	4, 9, 17, 23, 24, 25, 26, 33, 38, 39, 42, 45, 49, 50, 52, 56, 58, 60, 62, 65, 69, 74, 81, 82, 83, 129,

@@ -8,7 +8,7 @@ import (
 )
 
 // Releases before 0.4 did not record the newest segment and its size before they acknowledged its ops. So only a
-// clean close or a watermark proves that such a log still has its end. See journal/2071-unproven-log-end.md.
+// clean close or a watermark proves that such a log still has its end. See journal/bugs/2071-unproven-log-end.md.
 
 const unprovenLogEndReason = "a release before 0.4 did not close the log, and no watermark proves where it ends"
 

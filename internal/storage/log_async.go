@@ -77,7 +77,7 @@ func NewAsyncAppender(eventFD int) (*AsyncAppender, error) {
 }
 
 // AllowLargeWrites requires that no execution thread uses the CPU of the disk's interrupts. It then saves an on-sale
-// 0.2 ms (journal/5160-on-sale-against-the-earlier-release.md).
+// 0.2 ms (journal/checks/5160-on-sale-against-the-earlier-release.md).
 func (a *AsyncAppender) AllowLargeWrites() { a.maxWriteSize = maxLargeAsyncWriteSize }
 
 // TryStart starts write. If it returns false, the caller runs write itself.

@@ -13,7 +13,7 @@ import (
 // segmentRefill rebuilds the ops before successor as one segment, from committed prepares. It takes the sequence of the
 // last lost file, or in the gap of a Reset that of successor, and joins the log only once it is complete. A gap that
 // exceeds one segment is filled in parts with that sequence, from its end. It belongs to the maintenance.
-// See journal/3101-lost-log-files.md and journal/7309-refill-of-any-gap.md.
+// See journal/3101-lost-log-files.md and journal/bugs/7309-refill-of-any-gap.md.
 type segmentRefill struct {
 	successor *segment
 	// end is the parent of the first op of successor.

@@ -11,7 +11,7 @@ import (
 )
 
 // A disk without space for a copy of the salvaged prepares keeps hard links to the segment files that the start voids.
-// See journal/8400-salvage-of-a-full-disk.md.
+// See journal/bugs/8400-salvage-of-a-full-disk.md.
 
 const salvageLinkFormat = salvageFileName + "-log-%d-%d-%d-%d-%d"
 

@@ -29,7 +29,9 @@ func readAnchors(t *testing.T, path string) (anchors []string) {
 }
 
 func TestDocumentationLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "*/README.md", "*/*/README.md"} {
+	for _, pattern := range []string{
+		"*.md", "docs/*.md", "docs/*/*.md", "*/README.md", "*/*/README.md", "journal/*.md", "journal/*/*.md",
+	} {
 		paths, err := filepath.Glob("../../" + pattern)
 		require.NoError(t, err)
 		for _, path := range paths {

@@ -151,7 +151,7 @@ const (
 	gatewayFillFraction = 0.8
 	// httpClientsPerGateway leaves room for the readers within the default max_http_connection_count.
 	httpClientsPerGateway = 6000
-	// httpLoopFactor adds the CPUs of the HTTP handlers (journal/2290-tour-on-one-machine.md).
+	// httpLoopFactor adds the CPUs of the HTTP handlers (journal/checks/2290-tour-on-one-machine.md).
 	httpLoopFactor = 1.25
 )
 

@@ -22,7 +22,7 @@ var aeronReplicaSource []byte
 func init() {
 	knownPeers[aeronName] = peer{
 		name: aeronName,
-		// See journal/330-aeron-comparison.md and journal/413-aeron-rounds.md.
+		// See journal/checks/330-aeron-comparison.md and journal/checks/413-aeron-rounds.md.
 		defaultSettings: settings{
 			"gateway_loops": 10,
 			"mtu":           61440,

@@ -7,7 +7,8 @@ import (
 )
 
 // announcementInterval spaces the heartbeats to the backups of a busy cluster. Only their reads and changes wait for
-// those, and each prepare carries the primary's progress too (journal/5160-on-sale-against-the-earlier-release.md).
+// those, and each prepare carries the primary's progress too
+// (journal/checks/5160-on-sale-against-the-earlier-release.md).
 const announcementInterval = 2 * time.Millisecond
 
 // announceProgress sends a heartbeat to each peer that waits for this replica's commit or for its digest.

@@ -3,7 +3,7 @@ package replica
 import "time"
 
 // A restart executes the log after the checkpoint again, which takes about as long as the first time. So the primary
-// adds checkpoints by execution time to those by log size. See journal/274-execution-time.md.
+// adds checkpoints by execution time to those by log size. See journal/bugs/274-execution-time.md.
 
 // maxIntervalFactor times Limits.MinCheckpointInterval bounds the replay, whatever the size of a checkpoint.
 const maxIntervalFactor = 3

@@ -25,7 +25,7 @@ type prepareResults struct {
 
 // resultPublisher withholds the results and the changes of committed prepares until resultAgreement covers them
 // and the next start would check their replay.
-// See journal/793-diverged-replicas-answer.md and journal/7204-replay-ignored-the-logged-digest.md.
+// See journal/bugs/793-diverged-replicas-answer.md and journal/bugs/7204-replay-ignored-the-logged-digest.md.
 type resultPublisher struct {
 	*coreContext
 	protocol   *vsr.Replica

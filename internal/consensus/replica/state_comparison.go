@@ -13,7 +13,7 @@ import (
 // maxComparedCheckpointCount bounds stateComparison.checkpoints.
 const maxComparedCheckpointCount = 16
 
-// stateAgreement is the result of comparing the replicas' state hashes. See journal/480-no-agreeing-majority.md.
+// stateAgreement is the result of comparing the replicas' state hashes. See journal/bugs/480-no-agreeing-majority.md.
 type stateAgreement int
 
 const (

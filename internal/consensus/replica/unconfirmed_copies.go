@@ -6,7 +6,7 @@ import (
 )
 
 // Before wire.RulesVersion4 a replica stores checkpoints that no majority has confirmed. A copy of one is no evidence
-// that its source is correct. See journal/7702-damaged-copy-of-the-fourth-release.md.
+// that its source is correct. See journal/bugs/7702-damaged-copy-of-the-fourth-release.md.
 
 // findUnconfirmedCopies returns the voters with wire.CheckpointSummary.IsUnconfirmedCopy.
 func (c *coreContext) findUnconfirmedCopies(

@@ -8,7 +8,7 @@ import (
 
 // Two forks conflict if the one with the higher fork number did not know the other. Only wall clocks order them, so
 // either may be the one that the operator has kept. A replica of each stops voting once it hears that the other has
-// served, and records that as its SuccessorID. See journal/8100-forks-that-did-not-know-each-other.md.
+// served, and records that as its SuccessorID. See journal/bugs/8100-forks-that-did-not-know-each-other.md.
 
 // isUnknownEarlierFork reports whether id conflicts with the history of this replica, and does not replace it.
 func (r *Replica) isUnknownEarlierFork(id wire.HistoryID) bool {

@@ -30,7 +30,7 @@ func (r emptyRange) advance(op uint64, changeCount int) emptyRange {
 }
 
 // emptyRangeTable outlives the recycled ops, so that a consumer whose offset is in one of them can continue if
-// it has missed no change. See journal/262-resuming-after-recycled-ops.md.
+// it has missed no change. See journal/bugs/262-resuming-after-recycled-ops.md.
 type emptyRangeTable struct {
 	mutex sync.Mutex
 	// ranges is ordered by EndOp. The last one grows until the next change.

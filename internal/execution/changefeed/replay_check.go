@@ -15,7 +15,7 @@ import (
 // Ticketing withholds the changes until a later prepare has that digest. Where none has, and in other applications, a
 // trial replay precedes the delivery, which must then repeat the trial's digest after each op.
 // That also covers the last ops before a gap, and the changes before wire.RulesVersion4, which are in no digest.
-// See journal/792-replay-with-other-results.md and journal/2115-checked-replays.md.
+// See journal/bugs/792-replay-with-other-results.md and journal/2115-checked-replays.md.
 
 // maxUncheckedPageCount bounds the changes that a replay withholds. A prepare's digest is up to 32 MiB of log old.
 const maxUncheckedPageCount = 256

@@ -4,7 +4,7 @@ import "time"
 
 // Nagle's algorithm still sends one partial packet per round trip, and a server's full socket ends the growth of that
 // round trip. So the client of a saturated server also spaces its partial packets by a multiple of the queueing delay
-// (journal/708-datagram-latency-bounds.md).
+// (journal/bugs/708-datagram-latency-bounds.md).
 const (
 	coalescingDelayFactor = 8
 	maxCoalescingDelay    = saturationDuration

@@ -13,7 +13,7 @@ import (
 const minRuntimeTimeout = time.Millisecond
 
 // runtimePoller parks a loop's goroutine until its epoll descriptor is readable. A goroutine that repeats short
-// blocking system calls would keep its processor instead (journal/719-too-many-nodes-in-one-test-process.md).
+// blocking system calls would keep its processor instead (journal/bugs/719-too-many-nodes-in-one-test-process.md).
 type runtimePoller struct {
 	// file owns the epoll descriptor.
 	file    *os.File

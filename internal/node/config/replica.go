@@ -50,7 +50,7 @@ type ReplicaTuning struct {
 	PipelineDepth           int      `toml:"pipeline_depth" comment:"Uncommitted prepares from which the primary accumulates packs."`
 	// BusyPoll saves a lone request the wake-ups of the replica's loop. It is off because that loop then occupies a
 	// CPU. Turn it on if nothing else uses the CPUs. It saves an on-sale 0.2 ms too (journal/314-lone-request.md,
-	// journal/5160-on-sale-against-the-earlier-release.md).
+	// journal/checks/5160-on-sale-against-the-earlier-release.md).
 	BusyPoll bool `toml:"busy_poll" comment:"Let the replica's event loop poll instead of sleep."`
 	// PinExecution cuts the executions above 2 ms to a third. It is off because the thread cannot leave a CPU
 	// that something else occupies. Turn it on if the process has CPUs of its own (journal/004-thread-placement.md).
@@ -59,7 +59,7 @@ type ReplicaTuning struct {
 	Replication          Replication `toml:"replication" comment:"auto, star or fan_out."`
 	// KeepWatermarkAtStop lets a replica that stops in a bare majority restart with any other replica. It is off
 	// because a reboot or a new container then needs all peers. Turn it on if replicas are stopped far more often
-	// than their machines (journal/273-divergence-and-seals.md).
+	// than their machines (journal/bugs/273-divergence-and-seals.md).
 	KeepWatermarkAtStop bool `toml:"keep_watermark_at_stop,omitempty" comment:"Write no seal at a stop."`
 }
 

@@ -19,7 +19,7 @@ const (
 	replicaHeadroom = 256 << 20
 	gatewayHeadroom = 128 << 20
 	// replicaGCPercent is below the default because a replica's live heap is mostly caches without pointers. They
-	// cost a collection nothing, and the default would double their resident size (journal/401-soak-memory.md).
+	// cost a collection nothing, and the default would double their resident size (journal/checks/401-soak-memory.md).
 	replicaGCPercent = 50
 )
 

@@ -30,7 +30,7 @@ type resultsFile struct {
 	directory *os.Root
 	logger    *slog.Logger
 	// worker does the writes. A goroutine that sleeps so often would wake the threads of the Go runtime 4,000 times per
-	// second (journal/5160-on-sale-against-the-earlier-release.md).
+	// second (journal/checks/5160-on-sale-against-the-earlier-release.md).
 	worker    *eventloop.Loop
 	hasFailed bool
 	// wasAbsent says that the directory is new, or that the operator has deleted the file to accept other results.

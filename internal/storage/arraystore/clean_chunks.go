@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// Damaged memory can change a chunk that no request writes. See journal/8402-damage-of-an-unwritten-chunk.md.
+// Damaged memory can change a chunk that no request writes. See journal/bugs/8402-damage-of-an-unwritten-chunk.md.
 
 // StoredChunks describes the last committed snapshot.
 type StoredChunks interface {

@@ -21,7 +21,7 @@ func needsNoCheckpoint(field reflect.StructField) bool {
 }
 
 // CheckFields returns an error that names each field of machine which a checkpoint omits, unless a tag declares it as
-// derived. See journal/7410-state-outside-the-store.md.
+// derived. See journal/bugs/7410-state-outside-the-store.md.
 func CheckFields[Machine any](machine Machine) error {
 	if kind := reflect.ValueOf(machine).Kind(); kind <= reflect.Complex128 || kind == reflect.String {
 		return nil // No method can change it.

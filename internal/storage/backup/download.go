@@ -28,7 +28,7 @@ type DownloadOptions struct {
 	BytesPerSecond int64
 	// AllowsStale permits a backup while no primary has a majority. It is off by default because such
 	// a backup may lack acknowledged requests; turn it on to save what a failed cluster still has
-	// (journal/103-release-review.md).
+	// (journal/checks/103-release-review.md).
 	AllowsStale bool
 }
 

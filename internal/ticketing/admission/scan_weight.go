@@ -52,7 +52,8 @@ type sectionScan struct {
 }
 
 // scanWeigher weighs the scans of large sections. The first one in a second takes milliseconds, so a connection
-// has one such request in flight. See journal/231-request-work-budget.md and journal/452-filtered-search-weight.md.
+// has one such request in flight. See journal/231-request-work-budget.md
+// and journal/bugs/452-filtered-search-weight.md.
 type scanWeigher struct {
 	recentScans map[sectionScan]bool // Those of the current second.
 	second      time.Duration

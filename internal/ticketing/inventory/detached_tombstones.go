@@ -10,7 +10,7 @@ import (
 // A redelivered operation on a whole reservation can reach seats in any show. So a deleted show leaves each
 // operation tombstone that is within reservation.OperationRetentionDays as a detached tombstone, whose show index
 // is 0. One sweep per day frees the overdue ones, which exclude keyPermanentOperation.
-// See journal/321-identities-outlast-their-show.md.
+// See journal/bugs/321-identities-outlast-their-show.md.
 
 const (
 	tombstoneSweepArrayID = 171

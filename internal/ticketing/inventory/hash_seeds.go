@@ -9,7 +9,7 @@ import (
 
 // header.HashSeed follows from the first timestamp, so a client can choose keys that collide under it. Once a bucket
 // is too long, the tables whose keys come from sales events hash their new entries with state.secretSeed. Their older
-// entries stay, so a lookup then tries both seeds. See journal/624-chosen-hash-collisions.md.
+// entries stay, so a lookup then tries both seeds. See journal/bugs/624-chosen-hash-collisions.md.
 
 // maxBucketLength is twice the number of tombstones that one chain usually can give one operation ID.
 const maxBucketLength = 128

@@ -4,7 +4,7 @@ import "github.com/palomar-seats/packlog/reservation"
 
 // Under wire.RulesVersion1, the commands that confirm or refund a whole reservation named its seats, and so recorded no
 // identity. indexVersion1Losses marks only the reservations that probably have such a command. This file adds those
-// that may have one. See journal/2011-orders-of-version-0-2.md.
+// that may have one. See journal/bugs/2011-orders-of-version-0-2.md.
 
 // legacyOrders is part of the checkpoint format.
 type legacyOrders struct {

@@ -3,7 +3,7 @@ package inventory
 import "github.com/palomar-seats/packlog/reservation"
 
 // The limit of seats bounds the tickets of seated sections, but a pool may exceed the whole table of tickets.
-// See journal/275-shares-of-tickets-and-streams.md.
+// See journal/bugs/275-shares-of-tickets-and-streams.md.
 
 // In the last part of the table, the pools of a show leave reservedTicketFactor times as many free as they have.
 const (

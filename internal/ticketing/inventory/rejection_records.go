@@ -7,7 +7,7 @@ import (
 )
 
 // Some rejections leave a record in Machine.endedHolds. The table of keys may report a request without a success as
-// not applied, so the machine can revert those records. See journal/8301-unapplied-rejection.md.
+// not applied, so the machine can revert those records. See journal/bugs/8301-unapplied-rejection.md.
 
 // previousRecord is the value of a record before a rejection changed it.
 type previousRecord struct {

@@ -8,7 +8,7 @@ import (
 
 // This file finds adjacent free seats. A block is a maximal range of them. A search tests the 64
 // seats of a group at once, and skips each span in which an equal search has failed since the span
-// last changed (journal/103-release-review.md).
+// last changed (journal/checks/103-release-review.md).
 
 const (
 	spanGroupCount = 16

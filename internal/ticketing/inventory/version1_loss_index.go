@@ -9,7 +9,7 @@ import (
 
 // A loss under wire.RulesVersion1 leaves the same tombstone as an exchange and a refund of one seat under
 // wire.RulesVersion2. This file distinguishes them by the rest of the state.
-// See journal/1280-first-whole-order-refused-after-the-upgrade.md.
+// See journal/bugs/1280-first-whole-order-refused-after-the-upgrade.md.
 
 // indexVersion1Losses runs in the first prepare with ruleVersion1Orders.
 func (m *Machine) indexVersion1Losses() {

@@ -19,7 +19,7 @@ import (
 
 // A replica copies a whole list from one state, and keeps that snapshot until its last page is read. The cursor of a
 // later page is reservation.SnapshotCursor, the snapshot's random ID and the page index, separated by periods. Only one
-// replica knows the ID, and a node asks each in turn. See journal/1251-list-fails-during-steady-transfers.md.
+// replica knows the ID, and a node asks each in turn. See journal/bugs/1251-list-fails-during-steady-transfers.md.
 
 const (
 	// snapshotIdleTimeout is the time after its latest page at which a snapshot is deleted.
