@@ -250,7 +250,7 @@ func TestKnownBugChangedTicketingBuildReplaysTheLastOpBeforeAPowerLoss(t *testin
 	}
 	f := newFixture(t, newBuild(false))
 	client := f.bootstrapAndConnect()
-	f.waitUntilStatusMatches(`(?s)(replica-\d +\S+ +\S+ +\S+ +5 +5\s+){3}`)
+	f.waitUntilStatusMatches(`(?s)(replica-\d +\S+ +\S+ +\S+ +6 +6\s+){3}`)
 	var sum uint8
 	var opAtReply uint64
 	for range 10 { // An unrelated op can follow the event before its reply.

@@ -160,7 +160,7 @@ func TestRulesVersionStartsWithTheLastUpgradedReplica(t *testing.T) {
 	}
 	waitUntil(t, "rules version 1 applies", func() bool { return f.submitAmount(client, 0)[rulesVersionOffset] == 1 })
 	require.NoError(t, f.replicas[0].stop())
-	requireErrorText(t, packlognode.RunReplica(t.Context(), f.application, f.getOptions(0)), "rules version 5.1")
+	requireErrorText(t, packlognode.RunReplica(t.Context(), f.application, f.getOptions(0)), "rules version 6.1")
 }
 
 // startDisagreeingCluster returns once three replicas with different results have a sum of 1 and answer no request.
