@@ -87,6 +87,8 @@ func newBenchCommand() *cobra.Command {
 		"replace the workload's faults and criteria with a fault schedule drawn from the seed")
 	flags.StringArrayVar(&options.Overrides, "set", nil,
 		"override a value of the local cluster's file, as `key=value`; repeatable")
+	flags.StringVar(&options.NodeExecutable, "node-executable", "",
+		"run the local cluster's nodes from this `file`, another build of packlog, to compare it under the same load")
 	flags.IntVar(&f.gatewayCount, "gateways", 0,
 		"number of local gateway processes; 0 uses the replicas' own (default: as needed)")
 	flags.IntVar(&options.WorkerCount, "workers", 0, "number of load generator processes (default: as needed)")

@@ -66,7 +66,7 @@ func startLocalCluster(ctx context.Context, options *Options, p plan) (*targetCl
 		overrides = append(overrides, `archive_stores=["archive"]`)
 	}
 	local, err := localcluster.Start(ctx, localcluster.Options{
-		Application:  application,
+		Application: application, Executable: options.NodeExecutable,
 		ReplicaCount: w.ReplicaCount, GatewayCount: p.gatewayCount, Overrides: append(overrides, options.Overrides...),
 		SpareReplicaCount: w.GetTotalReplicaCount() - w.ReplicaCount, SpareGatewayCount: w.CountJoiningGateways(),
 		HasTLS: options.HasTLS, IsNullServer: options.IsNullServer, CPUs: p.nodeCPUs,

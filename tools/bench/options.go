@@ -53,6 +53,8 @@ type Options struct {
 	HasTLS       bool
 	GatewayCount *int
 	Overrides    []string
+	// NodeExecutable, if set, is another build of packlog, which runs the nodes of the local cluster.
+	NodeExecutable string
 
 	// Addresses or RunningCluster selects a running cluster instead of a local one. Without
 	// RunningCluster there is no access to the nodes' status, and so no check 5.
@@ -111,6 +113,8 @@ func (options *Options) validate() error {
 		(options.GatewayCount != nil || len(options.Overrides) > 0 || options.HasRandomFaults):
 		return errors.New("a gateway count, configuration overrides and random faults apply only to a local cluster, " +
 			"not to a running one")
+	case options.hasRunningCluster() && options.NodeExecutable != "":
+		return errors.New("a node executable applies only to a local cluster, not to a running one")
 	case options.ConfirmationDuration < 0 || options.ConfirmationDuration > maxConfirmationDuration:
 		return fmt.Errorf("confirmation duration is %v, expected 0s to %v",
 			options.ConfirmationDuration, maxConfirmationDuration)

@@ -57,6 +57,8 @@ type Options struct {
 	HasDiskFaults bool
 	// HasSlowDisks routes it through the file system that DelaySyncs needs.
 	HasSlowDisks bool
+	// Executable, if set, is another build of packlog, which runs the nodes.
+	Executable string
 	// CPUs confines the process of each node that it lists. The spare gateways follow the others in its indexes.
 	CPUs map[config.NodeID][]int
 }

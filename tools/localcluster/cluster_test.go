@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -227,6 +228,23 @@ func TestCloseLeavesNothingBehind(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A null server has no replica to which it could announce itself, which must not make it refuse clients.
+func TestNullServerWithTLSAcceptsLateClients(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, Options{IsNullServer: true, HasTLS: true})
+	time.Sleep(admin.RegistrationTimeout + 2*admin.AnnouncementInterval)
+	session, err := client.Connect(f.ctx, f.GetClientConfig())
+	require.NoError(t, err)
+	require.NoError(t, session.Shutdown(f.ctx))
+}
+
+func TestNodesRunFromAnotherExecutable(t *testing.T) {
+	t.Parallel()
+	missingPath := filepath.Join(t.TempDir(), "packlog")
+	_, err := Start(t.Context(), Options{Executable: missingPath})
+	require.ErrorText(t, err, missingPath)
 }
 
 func TestStartReportsWhyANodeExited(t *testing.T) {

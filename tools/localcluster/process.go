@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -92,7 +93,7 @@ func (c *Cluster) startProcess(n *node) error {
 	}
 	defer logFile.Close()
 	// /proc/self/exe stays valid when the executable is rebuilt or deleted.
-	command := exec.Command("/proc/self/exe", childArgument, string(specification))
+	command := exec.Command(cmp.Or(c.options.Executable, "/proc/self/exe"), childArgument, string(specification))
 	command.Args[0] = os.Args[0]
 	command.Stdout, command.Stderr = logFile, logFile
 	// Its own process group keeps the terminal's SIGINT away from the node.
