@@ -80,6 +80,17 @@ linters:
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/pgtest
             - pkg: github.com/palomar-seats/packlog/internal/testsupport/seccomptest
             - pkg: github.com/palomar-seats/packlog/internal/simulator
+        storage-imports-nothing-above-it:
+          list-mode: lax
+          files:
+            - "${config-path}/internal/storage/**"
+            - "!$test"
+          allow:
+            - github.com/palomar-seats/packlog/internal/platform
+            - github.com/palomar-seats/packlog/internal/protocol/wire
+            - github.com/palomar-seats/packlog/internal/storage
+          deny:
+            - pkg: github.com/palomar-seats/packlog
         cores-do-no-io:
           list-mode: lax
           files:

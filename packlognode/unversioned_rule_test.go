@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/consensus/replica"
-	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 	"github.com/palomar-seats/packlog/logclient"
 	"github.com/palomar-seats/packlog/statestore"

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/storage/archive"
-	"github.com/palomar-seats/packlog/internal/storage/backup"
+	"github.com/palomar-seats/packlog/internal/archive"
+	"github.com/palomar-seats/packlog/internal/archive/backup"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/storage/vfs"
 )

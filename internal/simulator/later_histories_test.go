@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/archive/backup"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )
 

@@ -3,7 +3,7 @@ package formats_test
 import (
 	"testing"
 
-	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/storage/objectstore"
 	"github.com/palomar-seats/packlog/internal/testsupport/require"
 )

@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-seats/packlog/eventlog/eventlogapp"
+	"github.com/palomar-seats/packlog/internal/archive/backup"
 	"github.com/palomar-seats/packlog/internal/node/admin"
 	"github.com/palomar-seats/packlog/internal/node/config"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage/backup"
 	"github.com/palomar-seats/packlog/ticketing"
 	"github.com/palomar-seats/packlog/tools/checker"
 )

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/protocol/multibatch"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
-	"github.com/palomar-seats/packlog/internal/storage/archive"
 	"github.com/palomar-seats/packlog/tools/bench/workload"
 	"github.com/palomar-seats/packlog/tools/checker"
 	"github.com/palomar-seats/packlog/tools/checker/history"

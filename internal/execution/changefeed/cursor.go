@@ -8,10 +8,10 @@ import (
 	"strings"
 
 	"github.com/palomar-seats/packlog"
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/execution/executor"
 	"github.com/palomar-seats/packlog/internal/protocol/changestream"
 	"github.com/palomar-seats/packlog/internal/storage"
-	"github.com/palomar-seats/packlog/internal/storage/archive"
 )
 
 const (

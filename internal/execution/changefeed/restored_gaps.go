@@ -3,7 +3,7 @@ package changefeed
 import (
 	"slices"
 
-	"github.com/palomar-seats/packlog/internal/storage/archive"
+	"github.com/palomar-seats/packlog/internal/archive"
 	"github.com/palomar-seats/packlog/internal/storage/catalog"
 )
 

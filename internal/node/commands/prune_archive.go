@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-seats/packlog/internal/archive/backup"
 	"github.com/palomar-seats/packlog/internal/node/admin"
-	"github.com/palomar-seats/packlog/internal/storage/backup"
 )
 
 func newPruneArchiveCommand() *cobra.Command {
