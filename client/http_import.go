@@ -20,9 +20,14 @@ const importTimeout = 6 * time.Minute
 // ErrBlockConflict means that an import is complete, except that some seats contradict the column blocked.
 var ErrBlockConflict = errors.New("some seats contradict the manifest's column blocked; the report counts them")
 
+// ErrValueConflict means that an import is complete, except that the show keeps capacities, classes or rankings that
+// differ from the manifest. The error names them. The parameter "overwrite" replaces them.
+var ErrValueConflict = errors.New("the show keeps values that differ from the manifest")
+
 // ImportManifest loads a CSV manifest into a show. It needs the admin role and is safe to repeat. parameters are
 // those of POST /v1/shows/{show}/manifest, such as "paused". The report is nil in a dry run, and with any error but
-// [ErrBlockConflict]. After an error that another node might not return, the next call of the client uses another node.
+// [ErrBlockConflict] and [ErrValueConflict]. A dry run returns the latter if the import would have a conflict.
+// After an error that another node might not return, the next call of the client uses another node.
 func (c *HTTPClient) ImportManifest(
 	ctx context.Context, show uint32, manifest io.Reader, parameters url.Values,
 ) (*reservation.ImportReport, error) {
@@ -31,8 +36,9 @@ func (c *HTTPClient) ImportManifest(
 	addresses, index := c.selectAddress()
 	address, path := addresses[index], fmt.Sprintf("/v1/shows/%d/manifest?%s", show, parameters.Encode())
 	var response struct {
-		Report  *reservation.ImportReport
-		Outcome string
+		Report    *reservation.ImportReport
+		Conflicts json.RawMessage
+		Outcome   string
 	}
 	statusCode, body, err := c.sendRequest(ctx, http.MethodPost, address+path, manifest)
 	decodeError := json.Unmarshal(body, &response)
@@ -41,9 +47,18 @@ func (c *HTTPClient) ImportManifest(
 	case err != nil:
 	case statusCode == http.StatusOK && decodeError == nil:
 		c.refreshGateways(ctx, address)
+		if response.Conflicts != nil {
+			return nil, &RequestError{Cause: fmt.Errorf("%w: %s", ErrValueConflict, response.Conflicts)}
+		}
 		return response.Report, nil
 	case statusCode == http.StatusConflict && response.Report != nil:
-		return response.Report, &RequestError{IsOutcomeUnknown: true, Cause: ErrBlockConflict}
+		if response.Report.BlockConflictCount+response.Report.TakenBlockedSeatCount > 0 {
+			err = ErrBlockConflict
+		}
+		if response.Report.ValueConflictCount > 0 {
+			err = errors.Join(err, fmt.Errorf("%w: %s", ErrValueConflict, response.Conflicts))
+		}
+		return response.Report, &RequestError{IsOutcomeUnknown: true, Cause: err}
 	default:
 		isFinal, err = convertHTTPError(address, statusCode, body)
 	}

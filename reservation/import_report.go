@@ -17,6 +17,9 @@ type ImportReport struct {
 	UnblockedSeatCount     int `json:"unblocked_seat_count"`
 	BlockConflictCount     int `json:"block_conflict_count"`
 	FirstBlockConflictLine int `json:"first_block_conflict_line,omitempty"`
+	// ValueConflictCount counts the capacities, classes and rankings that the show keeps although the manifest has
+	// other values. The option overwrite replaces them.
+	ValueConflictCount int `json:"value_conflict_count,omitempty"`
 	// KeptBlockedSeatCount counts the blocked seats whose line has no value for blocked.
 	KeptBlockedSeatCount int `json:"kept_blocked_seat_count"`
 	// SeparatedNeighborCount counts the pairs of seats that are adjacent in the manifest, but not for best

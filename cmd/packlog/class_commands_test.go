@@ -12,11 +12,12 @@ import (
 
 func TestPresaleFromAManifest(t *testing.T) {
 	s, path := newUserShell(t, fakecluster.GatewayOptions{}), filepath.Join(t.TempDir(), "venue.csv")
+	flags := ""
 	importLines := func(expectedCode commands.ExitCodeError, lines string, parts ...string) {
 		t.Helper()
 		const header = "section,row,first_seat,last_seat,capacity,allocation,price_level,accessible\n"
 		require.NoError(t, os.WriteFile(path, []byte(header+lines), 0o600))
-		s.expect(expectedCode, "import --show 2 --customer-limit 8 "+path, parts...)
+		s.expect(expectedCode, "import --show 2 --customer-limit 8 "+flags+path, parts...)
 	}
 	importLines(0, "Stalls,A,1,2,,presale,Gold,yes\nStalls,B,1,4,,,Gold,\nCircle,A,1,4,,presale,Silver,\n"+
 		"Pit,,,,70,Public,Standing,\nPit,,,,30,presale,Standing,\n")
@@ -36,6 +37,12 @@ func TestPresaleFromAManifest(t *testing.T) {
 	s.expect(0, "inventory set-capacity --show 2 --section Pit --allocation presale --capacity 90")
 	s.expect(0, "lookup --show 2 --section Pit --allocation public", "pool 10 10 0")
 
+	for _, flags = range []string{"--dry-run ", ""} {
+		importLines(exitCodeRejected, "Pit,,,,40,artist,,\nPit,,,,20,presale,,\n", "--overwrite",
+			`line 2: section "Pit": capacity of allocation "presale" is "90" in the show and "20" in the manifest`)
+		s.expect(0, "lookup --show 2 --section Pit --allocation presale", "pool 90 85 5")
+	}
+	flags = "--overwrite "
 	importLines(0, "Pit,,,,40,artist,,\nPit,,,,20,presale,,\n")
 	s.expect(0, "lookup --show 2 --section Pit --allocation presale", "pool 20 15 5")
 	importLines(1, "Pit,,,,100,public,,\nPit,,,,4,presale,,\n", "5 tickets are held or sold")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ type importFlags struct {
 	isDryRun     bool
 	isPaused     bool
 	unblocks     bool
+	overwrites   bool
 }
 
 func newImportCommand() *cobra.Command {
@@ -39,6 +41,8 @@ FILE (- for standard input) has the columns section,row,seat or
 section,row,first_seat,last_seat or section,capacity.
 
 Repeating an import is safe: it adds what is missing, and keeps held and sold seats.
+Where a pool's capacity, a class or a ranking differs from the file, it keeps the
+show's value, names the conflict and exits with 2, unless --overwrite is set.
 The limits and --paused apply to an existing show too. A new show opens once it is
 complete; after an interrupted import it stays paused.` + exitCodeHelp,
 		Example: "  packlog import venue.csv --dry-run\n  packlog import venue.csv --show 2 --customer-limit 8 " +
@@ -51,14 +55,18 @@ complete; after an interrupted import it stays paused.` + exitCodeHelp,
 	command.Flags().SortFlags = false
 	flags.show.addShowFlag(command)
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false,
-		"check the file and print its sections, without a cluster")
+		"check the file and print its sections; with --show, also its conflicts with that show")
 	command.Flags().BoolVar(&flags.isPaused, "paused", false, "reject holds until 'packlog sale open'")
 	command.Flags().BoolVar(&flags.unblocks, "unblock", false, "put blocked seats on sale if their line has blocked=no")
+	command.Flags().BoolVar(&flags.overwrites, "overwrite", false,
+		"replace the capacities of pools, the classes and the rankings that differ from the file")
 	addLimitFlags(command, &flags.show.event)
 	command.Flags().Func("column", "read a column from another header, as `column=header`; repeatable",
 		flags.addColumns)
 	command.Flags().BoolVar(&flags.parseOptions.HasLiteralLabels, "literal-labels", false,
 		"accept labels that look like ranges, dates, sums or other spellings, such as the seat 1-10")
+	command.Flags().Uint32Var(&flags.parseOptions.MaxOddEvenNumber, "odd-even-up-to", 0,
+		"seats up to this `number` have odd numbers on one side of their row, and even ones on the other")
 	command.Flags().StringVar(&flags.parseOptions.Encoding, "encoding", "",
 		"`name` of the file's encoding, such as windows-1252 (default: UTF-8)")
 	flags.addFlags(command)
@@ -100,22 +108,46 @@ func (f *importFlags) runImport(command *cobra.Command, path string) error {
 	}
 	output := userSession{command: command, isJSON: f.isJSON}
 	if f.isDryRun {
-		summaries := parsed.SummarizeSections()
-		return output.printValue(map[string]any{"sections": summaries}, func(table *userTable) {
-			table.addManifestSections(summaries)
-		})
+		return f.printDryRun(output, parsed)
 	}
-	report, err := f.importManifest(command.Context(), command, parsed)
+	report, err := runOnCluster(f, command, parsed, seatimport.Import)
 	if err != nil {
 		return output.reportError(convertImportError(err))
 	}
 	err = output.printValue(report, func(table *userTable) {
-		table.title = formatImportReport(*f.show.event.Show, report)
+		table.title = formatImportReport(*f.show.event.Show, report.ImportReport)
 	})
 	if err != nil {
 		return reportRequestError(command, convertOutputError(err))
 	}
-	return reportBlockConflicts(command, report)
+	return cmp.Or(reportBlockConflicts(command, report.ImportReport), reportConflicts(command, report.Conflicts))
+}
+
+func (f *importFlags) printDryRun(output userSession, parsed *seatimport.Manifest) (err error) {
+	result := struct {
+		Sections  []seatimport.SectionSummary `json:"sections"`
+		Conflicts []seatimport.Conflict       `json:"conflicts,omitempty"`
+	}{Sections: parsed.SummarizeSections()}
+	if f.show.event.Show != nil {
+		if result.Conflicts, err = runOnCluster(f, output.command, parsed, seatimport.FindConflicts); err != nil {
+			return output.reportError(convertImportError(err))
+		}
+	}
+	err = output.printValue(result, func(table *userTable) { table.addManifestSections(result.Sections) })
+	return cmp.Or(err, reportConflicts(output.command, result.Conflicts))
+}
+
+// reportConflicts returns exitCodeRejected if there are conflicts.
+func reportConflicts(command *cobra.Command, conflicts []seatimport.Conflict) error {
+	if len(conflicts) == 0 {
+		return nil
+	}
+	for _, conflict := range conflicts {
+		command.PrintErrf("packlog: %v\n", conflict)
+	}
+	command.PrintErrln("packlog: the show keeps its values, because an operator may have set them; correct the file, " +
+		"or pass --overwrite to replace them (--unblock for the column blocked)")
+	return exitCodeRejected
 }
 
 // convertImportError gives a failure that is no rejection the outcome of the whole import.
@@ -161,17 +193,18 @@ func (f *importFlags) readManifest(command *cobra.Command, path string) (*seatim
 	return parsed, nil
 }
 
-func (f *importFlags) importManifest(
-	ctx context.Context, command *cobra.Command, parsed *seatimport.Manifest,
-) (reservation.ImportReport, error) {
-	connection, err := f.connect(ctx)
+// runOnCluster connects, and calls seatimport.Import or seatimport.FindConflicts.
+func runOnCluster[T any](f *importFlags, command *cobra.Command, parsed *seatimport.Manifest,
+	run func(context.Context, client.Submitter, *seatimport.Manifest, seatimport.ImportOptions) (T, error),
+) (result T, err error) {
+	connection, err := f.connect(command.Context())
 	if err != nil {
-		return reservation.ImportReport{}, err
+		return result, err
 	}
 	defer connection.Close()
 	lastReportTime := time.Now()
-	return seatimport.Import(ctx, connection, parsed, seatimport.ImportOptions{
-		Show: *f.show.event.Show, IsPaused: f.isPaused, Unblocks: f.unblocks,
+	return run(command.Context(), connection, parsed, seatimport.ImportOptions{
+		Show: *f.show.event.Show, IsPaused: f.isPaused, Unblocks: f.unblocks, Overwrites: f.overwrites,
 		CustomerLimit: f.show.event.CustomerLimit, HoldLimitSeconds: f.show.event.HoldLimitSeconds,
 		ReportProgress: func(step string, doneCount, totalCount int) {
 			if time.Since(lastReportTime) >= importProgressInterval {

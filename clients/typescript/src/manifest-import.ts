@@ -16,6 +16,8 @@ const PARAMETER_NAMES = [
   'dry_run',
   'paused',
   'unblock',
+  'overwrite',
+  'odd_even_up_to',
   'literal_labels',
   'customer_limit',
   'hold_limit_seconds',
@@ -37,6 +39,8 @@ export function encodeImportQuery(parameters: ImportParameters): string {
 export interface ImportResult {
   sections: { section: string; is_pool: boolean; capacity: number }[];
   ignored_columns?: string[];
+  /** The values that the show would keep. Only a dry run returns them: an import with a conflict throws. */
+  conflicts?: Record<string, string | number>[];
   report?: Record<string, number | boolean>;
 }
 
@@ -65,7 +69,7 @@ export async function postManifest(
     isFinal ||= !['unreachable', 'access_denied'].includes(convertErrorBody(body).code);
     if (body.outcome === 'not_applied') throw convertErrorBody(body);
     const message = body.report
-      ? `some seats contradict the column blocked: ${JSON.stringify(body.report)}`
+      ? `the show contradicts the manifest: ${JSON.stringify({ ...body.report, conflicts: body.conflicts })}`
       : String(body.message);
     throw new OutcomeUnknownError(response.statusCode === 409 ? 'rejected' : 'unreachable', message);
   } catch (error) {

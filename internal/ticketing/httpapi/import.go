@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,6 +32,7 @@ const (
 
 var importParameters = []string{
 	"dry_run", "paused", "unblock", "literal_labels", "customer_limit", "hold_limit_seconds", "encoding", "columns",
+	"overwrite", "odd_even_up_to",
 }
 
 // apiImport is the response to an import.
@@ -39,6 +41,8 @@ type apiImport struct {
 	IgnoredColumns []string                    `json:"ignored_columns,omitempty"`
 	// InferredAisleCount counts the jumps in seat names that are read as aisles.
 	InferredAisleCount int `json:"inferred_aisle_count"`
+	// Conflicts has the values that the show keeps, or in a dry run would keep.
+	Conflicts []seatimport.Conflict `json:"conflicts,omitempty"`
 	// Report is absent in a dry run.
 	Report *reservation.ImportReport `json:"report,omitempty"`
 }
@@ -60,16 +64,21 @@ func parseImportQuery(request *http.Request) (parsed importQuery, err error) {
 	parsed.parseOptions.MaxSeatCount = maxManifestSeatCount
 	for name, target := range map[string]*bool{
 		"dry_run": &parsed.isDryRun, "paused": &options.IsPaused, "unblock": &options.Unblocks,
-		"literal_labels": &parsed.parseOptions.HasLiteralLabels,
+		"literal_labels": &parsed.parseOptions.HasLiteralLabels, "overwrite": &options.Overwrites,
 	} {
 		*target, err = httpjson.ParseBool(query, name, false)
 		failures = append(failures, err)
 	}
+	var maxOddEvenNumber *uint32
 	for name, target := range map[string]**uint32{
 		"customer_limit": &options.CustomerLimit, "hold_limit_seconds": &options.HoldLimitSeconds,
+		"odd_even_up_to": &maxOddEvenNumber,
 	} {
 		*target, err = parseNumber(name, query.Get(name), nil)
 		failures = append(failures, err)
+	}
+	if maxOddEvenNumber != nil {
+		parsed.parseOptions.MaxOddEvenNumber = *maxOddEvenNumber
 	}
 	parsed.parseOptions.Headers, err = parseColumns(query)
 	return parsed, errors.Join(append(failures, err)...)
@@ -138,7 +147,15 @@ func (h *handler) importManifest(ctx context.Context, request *http.Request, que
 		Sections: parsed.SummarizeSections(), IgnoredColumns: parsed.IgnoredColumns,
 		InferredAisleCount: len(parsed.InferredAisleLines),
 	}
+	findConflicts := func() ([]seatimport.Conflict, error) {
+		return seatimport.FindConflicts(ctx, importSubmitter{&h.options}, parsed, query.importOptions)
+	}
 	if query.isDryRun {
+		if body.Conflicts, err = findConflicts(); err != nil {
+			failure := convertImportError(err)
+			failure.Outcome = httpjson.OutcomeNotApplied
+			return nil, failure
+		}
 		return body, nil
 	}
 	query.key.digest = [sha256.Size]byte(hash.Sum(nil))
@@ -153,14 +170,21 @@ func (h *handler) importManifest(ctx context.Context, request *http.Request, que
 		if err != nil {
 			return nil, err
 		}
+		if body.Report.ValueConflictCount > 0 { // The record has no room for the conflicts, so these are today's.
+			if body.Conflicts, err = findConflicts(); err != nil {
+				return nil, convertImportError(err)
+			}
+			body.Conflicts = slices.DeleteFunc(body.Conflicts, seatimport.Conflict.IsAboutBlock)
+			body.Report.ValueConflictCount = max(1, len(body.Conflicts))
+		}
 		return body.addStatusCode(), nil
 	}
 	report, err := seatimport.Import(ctx, importSubmitter{&h.options}, parsed, query.importOptions)
 	if err != nil {
 		return nil, convertImportError(err)
 	}
-	body.Report = &report
-	if err := query.key.recordCompletion(ctx, &report); err != nil {
+	body.Report, body.Conflicts = &report.ImportReport, report.Conflicts
+	if err := query.key.recordCompletion(ctx, body.Report); err != nil {
 		return nil, convertImportError(err)
 	}
 	return body.addStatusCode(), nil
@@ -168,7 +192,7 @@ func (h *handler) importManifest(ctx context.Context, request *http.Request, que
 
 // addStatusCode returns the response to a complete import.
 func (body apiImport) addStatusCode() httpjson.StatusBody {
-	if hasBlockConflict(body.Report) {
+	if hasBlockConflict(body.Report) || body.Report.ValueConflictCount > 0 {
 		return httpjson.StatusBody{StatusCode: http.StatusConflict, Body: body}
 	}
 	return httpjson.StatusBody{StatusCode: http.StatusOK, Body: body}
@@ -190,7 +214,7 @@ func (h *handler) buildRetryReport(
 }
 
 // convertImportError reports an unknown outcome, because the earlier requests of the import stay applied.
-func convertImportError(err error) error {
+func convertImportError(err error) *httpjson.Error {
 	converted := httpjson.NewError(http.StatusConflict, "manifest_conflict", "%v", err)
 	if errors.Is(err, client.ErrNotApplied) || errors.Is(err, client.ErrOutcomeUnknown) ||
 		errors.Is(err, context.DeadlineExceeded) {

@@ -26,9 +26,12 @@ func hasBlockConflict(report *reservation.ImportReport) bool {
 	return report.TakenBlockedSeatCount+report.BlockConflictCount > 0
 }
 
-// getReportLayout returns one of two layouts. Version 0.4 reads and writes the one without a conflict.
+// getReportLayout returns one of two layouts. Its tag also says whether the report has a value conflict.
 func (k *importKey) getReportLayout(report *reservation.ImportReport, hasConflict bool) reportLayout {
 	hash := sha256.Sum256([]byte(string(k.digest[:]) + k.principal.Name + "\x00" + k.key))
+	if report.ValueConflictCount > 0 {
+		hash = sha256.Sum256(hash[:])
+	}
 	layout, size := reportLayout{tag: hash[:14], flags: []*bool{&report.IsShowCreated, &report.IsSalePaused}}, 4
 	if hasConflict {
 		layout.tag, size = hash[14:25], 3
@@ -63,10 +66,12 @@ func (k *importKey) encodeReport(report *reservation.ImportReport) (label reserv
 }
 
 // decodeReport returns nil if the results lack the report, as they do before rules version 3.
+// ValueConflictCount is at most 1.
 func (k *importKey) decodeReport(results []reservation.Result) *reservation.ImportReport {
 	label, report := reservation.JoinLabel(results), &reservation.ImportReport{}
-	for _, hasConflict := range []bool{false, true} {
-		layout := k.getReportLayout(report, hasConflict)
+	for variant := range 4 {
+		report.ValueConflictCount = variant / 2
+		layout := k.getReportLayout(report, variant%2 == 1)
 		remaining, hasTag := bytes.CutPrefix(label[:], layout.tag)
 		if !hasTag {
 			continue

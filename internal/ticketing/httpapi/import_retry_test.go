@@ -48,12 +48,24 @@ func TestKeyedImportWithABlockConflictAppliesOnce(t *testing.T) {
 	c.expect(200, "GET /v1/shows/5", "", "", `"capacity":300`)
 }
 
+func TestImportKeepsAndNamesAChangedCapacity(t *testing.T) {
+	const conflict = `"conflicts":[{"line":2,"section":"Lawn","column":"capacity","show_value":"300"`
+	c := newCaller(t, fakecluster.New(t))
+	c.expect(200, importPath, "", lawnManifest)
+	c.expect(200, "POST /v1/operations/set_capacity", "", `{"show":5,"section":"Lawn","capacity":300}`)
+	c.expect(200, importPath+"?dry_run=true", "", lawnManifest, conflict)
+	response := c.expect(409, importPath, "key", lawnManifest+"Pit,1\n", conflict, `"created_section_count":1`)
+	c.expect(409, importPath, "key", lawnManifest+"Pit,1\n", response)
+	c.expect(200, "GET /v1/shows/5", "", "", `"capacity":300`)
+	c.expect(200, importPath+"?overwrite=true", "", lawnManifest, `"resized_pool_count":1`)
+}
+
 func TestKeyedImportRetryRepeatsTheFirstReport(t *testing.T) {
 	cluster, responses := fakecluster.New(t), map[string]string{}
 	const header = "section,first_seat,last_seat,capacity,blocked\n"
 	for range 2 {
 		for index, lines := range []string{"S,1,3,,yes\nLawn,,,5,", "S,2,7,,\nLawn,,,6,", "T,1,70000,,"} {
-			path, key := fmt.Sprint(importPath, "?paused=", index == 1), fmt.Sprint("key", index)
+			path, key := fmt.Sprint(importPath, "?overwrite=true&paused=", index == 1), fmt.Sprint("key", index)
 			response := newCaller(t, cluster).expect(200, path, key, header+lines)
 			if first, isRetry := responses[key]; isRetry && response != first {
 				t.Errorf("second response = %s, expected %s", response, first)

@@ -24,6 +24,7 @@ var parameterValues = map[string]any{
 	"show": uint32(0), "section_id": uint32(0), "seat_index": uint32(0), "first_seat_index": uint32(0),
 	"limit": uint32(0), "reservation_id": reservation.ID{}, "customer_id": reservation.ID{},
 	"follow": false, "labels": false, "dry_run": false, "paused": false, "unblock": false, "literal_labels": false,
+	"overwrite": false, "odd_even_up_to": uint32(0),
 	"customer_limit": uint32(0), "hold_limit_seconds": uint32(0), "accessible": false,
 }
 

@@ -16,6 +16,7 @@ type rowSeat struct {
 	// isGapStated says that aisle_before or a range has decided HasGapBefore.
 	isGapStated bool
 	isInRange   bool // The seat's line has several seats.
+	startsSide  bool // See isSideBoundary.
 	// A name such as "A12L" has a number between Label[:prefixEnd], which includes the row, and
 	// Label[suffixStart:]. The suffix of a name without a number is the whole name.
 	isNumbered             bool
@@ -43,15 +44,19 @@ func (s *rowSeat) getPrefix() []byte { return s.Label[:s.prefixEnd] }
 func (s *rowSeat) getSuffix() []byte { return bytes.TrimRight(s.Label[s.suffixStart:], "\x00") }
 
 // arrangeRow returns the seats of a row with the gaps that their names imply, and the line of each such gap.
-func arrangeRow(row []rowSeat) (seats []Seat, inferredGapLines []int) {
+func arrangeRow(row []rowSeat, maxOddEvenNumber uint32) (seats []Seat, inferredGapLines []int) {
 	if isSortedAsText(row) {
 		for group := range groupByPrefix(row) {
 			slices.SortStableFunc(group, func(a, b rowSeat) int { return cmp.Compare(a.number, b.number) })
 		}
 	}
+	separateDeclaredSides(row, maxOddEvenNumber)
+	for index := range row {
+		row[index].startsSide = isSideBoundary(row, index)
+	}
 	seats = make([]Seat, 0, len(row))
 	blocks := summarizeNumberBlocks(row)
-	for run := range splitWhere(row, areDistant) {
+	for run := range splitWhere(row, func(a, b *rowSeat) bool { return b.startsSide || areDistant(a, b) }) {
 		for index, isAdjacent := range findAdjacentSeats(run) {
 			seat := run[index].Seat
 			switch {

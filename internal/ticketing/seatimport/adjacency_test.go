@@ -14,6 +14,8 @@ func TestDoubtfulNeighborsAreNotAdjacent(t *testing.T) {
 			"|G H|J", "|1|3|2|4", "|5 3 1 2 4", "|1 2 3|9|11", "|1 2|4 5",
 			"|5 3 1 2 4 6|11 9 7|8 10 12", "|11 9 7|8 10 12|5 3 1 2 4 6", "|11 9 7|8 10 12", "|6 4 2 1 3 5|8|7",
 			"|1 3 5|6 4 2|7 9 11 12 10 8", "|5 3 1|105 103 101 102 104|2 4 6", "|5 3 1 2 4|101 102 103",
+			"|1 3 5 7 9|2 4 6 8 10|11 13 15|12 14 16", "|15 13 11|10 8 6", "|5 3 1 2 4 6|7 9 11", "|2 4 6|7",
+			"|9 7 5|6", "|8|10|11|13", "|1 2|4 5|7 8", "|1|3 4", "|1 2|4|6",
 		},
 	} {
 		for _, expected := range expectedRows {
@@ -27,6 +29,26 @@ func TestDoubtfulNeighborsAreNotAdjacent(t *testing.T) {
 				t.Errorf("row = %s with inferred gaps on lines %v, expected %s", actual, manifest.InferredAisleLines,
 					expected)
 			}
+		}
+	}
+}
+
+func TestDeclaredSidesSeparateOddAndEvenSeats(t *testing.T) {
+	for lines, expected := range map[string]string{
+		"1,, 2,, 3,, 4,, 5,, 6,,":            "[S 6]|1 3 5|2 4 6",
+		"1,6,":                               "[S 6]|1 3 5|2 4 6",
+		"1,4, 5,8,":                          "[S 8]|1 3|5 7|2 4|6 8",
+		"4,, 3,, 2,, 1,,":                    "[S 4]|4 2|3 1",
+		"1,, 10,, 11,, 12,, 2,, 3,, 9,,":     "[S 7]|1 3|9 11|2|10 12",
+		"1,, 2,, 3,,yes 4,, 5,, 6,,no":       "[S 6]|1|3 5|2 4 6",
+		"1,, 2,,no 3,,no 4,,no":              "[S 4]|1 3|2 4",
+		"1,, 2,, 3,, 101,, 102,, 103,, WC,,": "[S 7]|1 3|2|101 102 103|WC",
+		"97,, 98,, 99,, 100,, 101,,":         "[S 5]|97 99|98|100 101",
+		"5,, 3,, 1,, 2,, 4,, A1,, A2,, A3,,": "[S 8]|5 3 1|2 4|A1 A3|A2",
+	} {
+		text := "section,seat,last_seat,aisle_before\nS," + strings.ReplaceAll(lines, " ", "\nS,")
+		if actual := formatManifest(mustParse(t, text, ParseOptions{MaxOddEvenNumber: 99})); actual != expected {
+			t.Errorf("%s: manifest = %s, expected %s", lines, actual, expected)
 		}
 	}
 }

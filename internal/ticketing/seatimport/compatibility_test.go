@@ -13,16 +13,16 @@ func TestOmittedAllocationNeverGrowsAPool(t *testing.T) {
 		"Pit,60,public\nPit,10,press\nPit,30,fans",
 	} {
 		local := newLocalInventory(t)
-		requireValue(local.importText(poolHeader + "Pit,70,public\nPit,30,presale"))
+		requireValue(local.overwriteWithText(poolHeader + "Pit,70,public\nPit,30,presale"))
 		press := requireValue(reservation.NewClassName("press"))
 		local.execute(reservation.NewSetAllocationCapacity(testShow, 0, press, 10))
-		_, err := local.importText(poolHeader + "Lawn,5\n" + lines)
+		_, err := local.overwriteWithText(poolHeader + "Lawn,5\n" + lines)
 		if err == nil || !strings.Contains(err.Error(), `of the omitted allocations ["pres`) {
 			t.Errorf("%q: error = %v, expected one that names the omitted allocations", lines, err)
 		}
 		local.expectSeats("[Pit 100]")
-		requireValue(local.importText(poolHeader + "Pit,80,public\nPit,30,presale\nPit,0,press\nPit,0,fans"))
-		requireValue(local.importText(poolHeader + "Pit,90,public\nPit,30,presale"))
+		requireValue(local.overwriteWithText(poolHeader + "Pit,80,public\nPit,30,presale\nPit,0,press\nPit,0,fans"))
+		requireValue(local.overwriteWithText(poolHeader + "Pit,90,public\nPit,30,presale"))
 		local.expectSeats("[Pit 120]")
 	}
 }

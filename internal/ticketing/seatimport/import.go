@@ -27,6 +27,9 @@ type ImportOptions struct {
 	// Unblocks puts existing blocked seats on sale if their line has blocked=no. It is off by default, because
 	// a repeated import would then undo the blocks that operators have set since.
 	Unblocks bool
+	// Overwrites replaces the capacities of pools, and the classes and rankings, in which the show differs from the
+	// manifest. It is off by default for the same reason.
+	Overwrites bool
 	// ReportProgress, if not nil, is called after each request of a step, one call at a time.
 	ReportProgress func(step string, doneCount, totalCount int)
 }
@@ -46,6 +49,9 @@ type sectionPlan struct {
 	// unlistedIndexes has the labeled seats that the manifest omits.
 	unlistedIndexes []uint32
 	poolParts       []*poolPartPlan
+	poolClassChange ClassChange
+	// newRanking is nil if the import does not write the ranking of an existing section.
+	newRanking *reservation.SectionRanking
 	// omittedAllocations has the nonempty allocations of a pool that keep their tickets without a line.
 	omittedAllocations []reservation.ClassName
 }
@@ -58,6 +64,14 @@ type seatReference struct {
 	index int
 }
 
+// Report is the outcome of an import. ValueConflictCount is the length of Conflicts.
+type Report struct {
+	reservation.ImportReport
+	Conflicts []Conflict `json:"conflicts,omitempty"`
+}
+
+type importStep func(context.Context) error
+
 type importer struct {
 	ImportOptions
 	submitter        *fencedSubmitter
@@ -68,43 +82,79 @@ type importer struct {
 	plans            []*sectionPlan
 	hasLiteralLabels bool
 	sectionIDEnd     uint32 // Before the import.
+	classUpdates     []classUpdate
+	conflicts        conflictSet
 	report           reservation.ImportReport
 }
 
 // Import makes the show contain the manifest. It needs the administrator role. It reads what exists
 // before it writes, keeps the index and the state of every seat that it finds by label, and removes
-// nothing. So a failed import is completed by calling Import again. A new show is paused until
-// it is complete, and stays paused if the call that created it fails. A new seat is blocked until
-// it has its label, its aisle and its class. An import fails once a later one of the same show has begun.
+// nothing, and by default replaces no conflicting value. So a failed import is completed by calling Import again.
+// A new show is paused until it is complete, and stays paused if the call that created it fails. A new seat is blocked
+// until it has its label, its aisle and its class. An import fails once a later one of the same show has begun.
 // A failure after the first change is an *IncompleteError.
 func Import(
 	ctx context.Context, submitter client.Submitter, manifest *Manifest, options ImportOptions,
-) (reservation.ImportReport, error) {
+) (Report, error) {
+	im := newImporter(submitter, manifest, options)
+	return im.runSteps(ctx, slices.Concat([]importStep{im.beginImport}, im.listReadSteps(), []importStep{
+		im.findRowLengths, im.configureShow, im.writeSections, im.rankSections, im.skipRemovedSeats, im.blockSeats,
+		im.classifyExistingSeats, im.separateReplacedNeighbors, im.updateExistingGaps, im.writeNewSeats,
+		im.unblockSeats, im.openSale,
+	}))
+}
+
+// FindConflicts returns the conflicts that Import would report, those of blocked=no included, or the error that it
+// would return before its first change. It writes nothing.
+func FindConflicts(
+	ctx context.Context, submitter client.Submitter, manifest *Manifest, options ImportOptions,
+) ([]Conflict, error) {
+	im := newImporter(submitter, manifest, options)
+	_, err := im.operations.GetShow(ctx, im.Show)
+	if client.GetRejectionStatus(err) == reservation.StatusShowNotFound {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	im.submitter.generation = eventview.FirstImportGeneration // A lookup accepts any generation.
+	report, err := im.runSteps(ctx, append(im.listReadSteps(), im.addBlockConflicts))
+	return report.Conflicts, err
+}
+
+func newImporter(submitter client.Submitter, manifest *Manifest, options ImportOptions) *importer {
 	fenced := &fencedSubmitter{target: submitter}
-	im := importer{
+	im := &importer{
 		ImportOptions: options, submitter: fenced, operations: client.NewOperations(fenced),
-		hasLiteralLabels: manifest.hasLiteralLabels, classUses: manifest.classUses,
+		hasLiteralLabels: manifest.hasLiteralLabels, classUses: manifest.classUses, conflicts: conflictSet{},
 	}
 	for _, section := range manifest.Sections {
-		im.plans = append(im.plans, &sectionPlan{Section: section, newCapacity: uint32(section.Capacity)})
+		im.plans = append(im.plans, &sectionPlan{
+			Section: section, newCapacity: uint32(section.Capacity), poolClassChange: section.PoolClass,
+		})
 	}
-	for _, runStep := range []func(context.Context) error{
-		im.checkRankingSupport,
-		im.beginImport, im.findSections, im.checkSectionSpellings, im.readClassNames, im.checkClassNames,
-		im.readCapacities, im.readPoolParts, im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings,
-		im.assignSeatIndexes, im.findBlockedSeats, im.findRowLengths,
-		im.configureShow, im.writeSections, im.rankSections, im.skipRemovedSeats, im.blockSeats,
-		im.classifyExistingSeats,
-		im.separateReplacedNeighbors, im.updateExistingGaps, im.writeNewSeats, im.unblockSeats, im.openSale,
-	} {
+	return im
+}
+
+// listReadSteps returns the steps that compare the manifest with an existing show.
+func (im *importer) listReadSteps() []importStep {
+	return []importStep{
+		im.findSections, im.checkSectionSpellings, im.readClassNames, im.checkClassNames, im.readCapacities,
+		im.readPoolParts, im.findSeats, im.findUnlistedSeats, im.checkSeatSpellings, im.assignSeatIndexes,
+		im.findBlockedSeats, im.planExistingClasses, im.planExistingRankings,
+	}
+}
+
+func (im *importer) runSteps(ctx context.Context, steps []importStep) (Report, error) {
+	for _, runStep := range steps {
 		if err := runStep(ctx); err != nil {
-			if fenced.mayHaveApplied.Load() {
+			if im.submitter.mayHaveApplied.Load() {
 				err = &IncompleteError{err}
 			}
-			return im.report, err
+			return Report{ImportReport: im.report}, err
 		}
 	}
-	return im.report, nil
+	im.report.ValueConflictCount = len(im.conflicts)
+	return Report{im.report, im.conflicts.listConflicts()}, nil
 }
 
 // submitAll is submitChains with one event per item.
@@ -245,7 +295,7 @@ func (im *importer) readCapacities(ctx context.Context) error {
 			case availability.IsPool != plan.IsPool:
 				return &LineError{plan.Line,
 					fmt.Errorf("section %q cannot change between a pool and a seated section", plan.Label)}
-			case plan.IsPool && len(plan.PoolParts) == 0 && plan.Capacity < takenCount:
+			case im.Overwrites && plan.IsPool && len(plan.PoolParts) == 0 && plan.Capacity < takenCount:
 				return &LineError{plan.Line, fmt.Errorf("pool %q has capacity %d, but %d tickets are held or sold",
 					plan.Label, plan.Capacity, takenCount)}
 			case !plan.IsPool:

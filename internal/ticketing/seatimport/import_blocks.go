@@ -68,6 +68,19 @@ func (im *importer) unblockSeats(ctx context.Context) error {
 		})
 }
 
+// addBlockConflicts records the seats that unblockSeats would count in BlockConflictCount.
+func (im *importer) addBlockConflicts(context.Context) error {
+	for _, r := range im.filterSeats(func(r seatReference) bool {
+		return !im.Unblocks && r.getSeat().IsForSale && !r.isNew() && r.isBlockedOnlyInCluster()
+	}) {
+		im.conflicts.addConflict(Conflict{
+			Line: int(r.getSeat().Line), Section: r.plan.Label.String(), Column: columnBlocked.String(),
+			ShowValue: formatCell(true), ManifestValue: formatCell(false), SeatCount: 1,
+		})
+	}
+	return nil
+}
+
 func (r seatReference) isBlockedOnlyInCluster() bool {
 	return r.plan.wasBlocked[r.plan.seatIndexes[r.index]] && !r.getSeat().IsBlocked
 }

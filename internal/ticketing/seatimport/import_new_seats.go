@@ -59,7 +59,7 @@ func (im *importer) buildRunChain(run seatRun) (events []reservation.Event) {
 		events = append(events, im.buildLabelEvent(r, r.getSeat().HasGapBefore || !r.followsPreviousIndex()))
 	}
 	if run.getSeat().Class != nil {
-		events = append(events, im.buildClassEvent(run))
+		events = append(events, run.getSeat().Class.buildEvent(im.locateRun(run)))
 	}
 	if run.needsUnblocking() {
 		events = append(events, reservation.NewUnblock(im.locateRun(run)))

@@ -5,12 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/ticketing/eventview"
 	"github.com/palomar-seats/packlog/reservation"
 )
-
-var errUpgradeRequired = errors.New("an import needs rules version 3: upgrade all replicas to version 0.4 or later")
 
 // beginImport raises the show's import generation, so that no write of an earlier import applies after the reads of
 // this one. It creates a missing show, paused until it is complete.
@@ -25,15 +22,9 @@ func (im *importer) beginImport(ctx context.Context) error {
 func (im *importer) raiseGeneration(ctx context.Context) error {
 	lookup := reservation.NewLookupSaleSettings(im.Show)
 	eventview.SetImportGeneration(&lookup, eventview.FirstImportGeneration) // Seat then reports the show's generation.
-	// This event is always invalid, but only rules with import generations accept its flag and check its zero ID.
-	rulesProbe := reservation.NewReleaseReservation(reservation.ID{})
-	rulesProbe.Flags = reservation.FlagExpiredOnly
-	results, err := im.submitter.Submit(ctx, reservation.NewLookupShow(im.Show), lookup, rulesProbe)
+	results, err := im.submitter.Submit(ctx, reservation.NewLookupShow(im.Show), lookup)
 	if err != nil {
 		return err
-	}
-	if results[2].Status != reservation.StatusInvalidReservationID {
-		return &client.RequestError{Cause: errUpgradeRequired}
 	}
 	im.saleState, im.submitter.generation = results[0].GetShow().SaleState, results[1].Seat+1
 	events := []reservation.Event{reservation.NewCreateShow(im.Show, 0)}

@@ -69,7 +69,14 @@ func (l *localInventory) execute(events ...reservation.Event) []reservation.Resu
 }
 
 func (l *localInventory) importText(text string) (reservation.ImportReport, error) {
-	return Import(l.t.Context(), l, mustParse(l.t, text, ParseOptions{}), ImportOptions{Show: testShow})
+	report, err := Import(l.t.Context(), l, mustParse(l.t, text, ParseOptions{}), ImportOptions{Show: testShow})
+	return report.ImportReport, err
+}
+
+func (l *localInventory) overwriteWithText(text string) (reservation.ImportReport, error) {
+	options := ImportOptions{Show: testShow, Overwrites: true}
+	report, err := Import(l.t.Context(), l, mustParse(l.t, text, ParseOptions{}), options)
+	return report.ImportReport, err
 }
 
 func requireValue[T any](value T, err error) T {
@@ -127,7 +134,7 @@ func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 
 func TestReimportKeepsHeldAndSoldSeats(t *testing.T) {
 	local, ctx, id := newLocalInventory(t), t.Context(), reservation.ID{1}
-	requireValue(local.importText(header + "Stalls,A,1,3\nStalls,B,1,2\nLawn,,,,50\n"))
+	requireValue(local.overwriteWithText(header + "Stalls,A,1,3\nStalls,B,1,2\nLawn,,,,50\n"))
 	requireValue(local.Hold(ctx, reservation.Seats{Show: testShow, Seat: 2, Quantity: 2}, id, id, 0))
 	requireValue(local.Confirm(ctx, reservation.Seats{Show: testShow, Seat: 3, Quantity: 1}, id))
 	requireValue(local.Hold(ctx, reservation.Seats{Show: testShow, Section: 1, Quantity: 10}, id, id, 0))
@@ -137,13 +144,13 @@ func TestReimportKeepsHeldAndSoldSeats(t *testing.T) {
 		"Box,A,1,1\nLawn,,,,9\n":   `line 3: pool "Lawn" has capacity 9, but 10 tickets are held or sold`,
 		"Box,A,1,1\nStalls,,,,9\n": `line 3: section "Stalls" cannot change`,
 	} {
-		_, err := local.importText(header + text)
+		_, err := local.overwriteWithText(header + text)
 		if err == nil || !strings.Contains(err.Error(), expected) || !slices.Equal(local.listSeats(), before) {
 			t.Fatalf("error = %v, expected %q and no change", err, expected)
 		}
 	}
 
-	report := requireValue(local.importText(header +
+	report := requireValue(local.overwriteWithText(header +
 		"Box,A,1,1\nLawn,,,,10\nStalls,Z,1,2\nStalls,A,1,2\nStalls,B,1,2,,yes\n"))
 	expectedReport := reservation.ImportReport{CreatedSectionCount: 1, ResizedPoolCount: 1, CreatedSeatCount: 3,
 		ExistingSeatCount: 4, UnlistedSeatCount: 1, TakenBlockedSeatCount: 1}

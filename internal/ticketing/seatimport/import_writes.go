@@ -10,8 +10,9 @@ import (
 	"github.com/palomar-seats/packlog/reservation"
 )
 
-// maxStagedSeatCount is the number of seats that one chain can block besides creating and resizing a section.
-const maxStagedSeatCount = (client.MaxEventCount - 4) * reservation.MaxQuantity
+// maxStagedSeatCount is the number of seats that one chain can block besides creating, ranking and resizing a
+// section.
+const maxStagedSeatCount = (client.MaxEventCount - 5) * reservation.MaxQuantity
 
 // maxBatchedCapacity is the capacity up to which a full request of resizes fits the cluster's work
 // budget. A larger section is resized in a request of its own.
@@ -140,6 +141,9 @@ func (im *importer) buildSectionChains(plan *sectionPlan) (chains [][]reservatio
 		chain := []reservation.Event{im.buildSectionGuard(plan, capacity)}
 		if capacity == 0 {
 			chain = append(chain, reservation.NewSetSectionLabel(im.Show, plan.id, plan.Label))
+			if !plan.exists && plan.hasRanking() {
+				chain = append(chain, reservation.NewSetSectionRanking(im.Show, plan.id, plan.Ranking))
+			}
 			if nextCapacity != plan.newCapacity { // Allocates the slots once. Growth in steps would double them.
 				chain = append(chain, reservation.NewSetCapacity(im.Show, plan.id, plan.newCapacity))
 			}

@@ -1,24 +1,12 @@
 package seatimport
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
-
-func TestImportIsRefusedBelowRulesVersion3(t *testing.T) {
-	for version := range wire.RulesVersion3 {
-		local := newLocalInventoryWithRules(t, version)
-		_, err := local.importText(header + "S,A,1,2\n")
-		if !errors.Is(err, errUpgradeRequired) || !errors.Is(err, client.ErrNotApplied) ||
-			local.machine.GetStatistics().ShowCount != 0 {
-			t.Errorf("rules version %d: error = %v, expected errUpgradeRequired and no show", version, err)
-		}
-	}
-}
 
 func TestRunningImportKeepsAnOperatorBlock(t *testing.T) {
 	blockCount := 0

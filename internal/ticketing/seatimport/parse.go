@@ -21,6 +21,9 @@ type ParseOptions struct {
 	Headers map[string]string
 	// HasLiteralLabels accepts labels that look like a mistake: a seat "1-10", or the rows "a" and "A".
 	HasLiteralLabels bool
+	// MaxOddEvenNumber, if positive, declares that the seats with a number up to it have odd numbers on one side of
+	// their row and even numbers on the other. A file that is sorted by number cannot show that.
+	MaxOddEvenNumber uint32
 	// MaxSeatCount limits the seats after ranges are expanded. The default is the constant MaxSeatCount.
 	MaxSeatCount int
 }
@@ -79,7 +82,7 @@ func Parse(input io.Reader, options ParseOptions) (*Manifest, error) {
 	for _, section := range b.sections {
 		section.Seats = make([]Seat, 0, len(section.linesBySeat))
 		for _, row := range section.rows {
-			seats, inferredGapLines := arrangeRow(row)
+			seats, inferredGapLines := arrangeRow(row, options.MaxOddEvenNumber)
 			section.Seats = append(section.Seats, seats...)
 			manifest.InferredAisleLines = append(manifest.InferredAisleLines, inferredGapLines...)
 		}

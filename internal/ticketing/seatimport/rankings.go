@@ -3,12 +3,9 @@ package seatimport
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"slices"
 
-	"github.com/palomar-seats/packlog/client"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -45,36 +42,29 @@ func mergeRankings(change, current reservation.SectionRanking) reservation.Secti
 
 func (plan *sectionPlan) hasRanking() bool { return plan.Ranking != reservation.SectionRanking{} }
 
-// checkRankingSupport precedes the first write, so that an import during an upgrade leaves no staged seats.
-func (im *importer) checkRankingSupport(ctx context.Context) error {
-	if !slices.ContainsFunc(im.plans, (*sectionPlan).hasRanking) {
-		return nil
-	}
-	results, err := im.submitter.Submit(ctx, reservation.NewLookupSectionRanking(im.Show, 0))
-	if err == nil && results[0].Status == reservation.StatusInvalidOperation {
-		return &client.RequestError{Cause: errors.New(
-			"section_rank and section_group need rules version 4: upgrade all replicas to version 0.5 or later")}
-	}
-	return err
-}
-
-func (im *importer) rankSections(ctx context.Context) error {
-	plans := im.filterPlans((*sectionPlan).hasRanking)
-	rankings := map[*sectionPlan]reservation.SectionRanking{}
-	err := submitAll(ctx, im, "reading rankings", plans,
+// planExistingRankings sets newRanking of each plan. A new section gets its ranking in the chain that creates it.
+func (im *importer) planExistingRankings(ctx context.Context) error {
+	plans := im.filterPlans(func(plan *sectionPlan) bool { return plan.exists && plan.hasRanking() })
+	return submitAll(ctx, im, "reading rankings", plans,
 		func(plan *sectionPlan) reservation.Event {
 			return reservation.NewLookupSectionRanking(im.Show, plan.id)
 		},
 		func(plan *sectionPlan, result *reservation.Result) error {
-			rankings[plan] = mergeRankings(plan.Ranking, result.GetSectionRanking())
+			current, location := result.GetSectionRanking(), plan.locateConflict()
+			merged := mergeRankings(plan.Ranking, current)
+			replacesRank := shouldReplaceValue(im, location, columnSectionRank, current.Rank, merged.Rank)
+			if shouldReplaceValue(im, location, columnSectionGroup, current.Group, merged.Group) || replacesRank {
+				plan.newRanking = &merged
+			}
 			return plan.checkStatus(reservation.OperationLookupSectionRanking, result)
 		})
-	if err != nil {
-		return err
-	}
+}
+
+func (im *importer) rankSections(ctx context.Context) error {
+	plans := im.filterPlans(func(plan *sectionPlan) bool { return plan.newRanking != nil })
 	return submitAll(ctx, im, "writing rankings", plans,
 		func(plan *sectionPlan) reservation.Event {
-			return reservation.NewSetSectionRanking(im.Show, plan.id, rankings[plan])
+			return reservation.NewSetSectionRanking(im.Show, plan.id, *plan.newRanking)
 		},
 		func(plan *sectionPlan, result *reservation.Result) error {
 			return plan.checkStatus(reservation.OperationSetSectionRanking, result)

@@ -1,12 +1,10 @@
 package seatimport
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/palomar-seats/packlog/client"
-	"github.com/palomar-seats/packlog/internal/protocol/wire"
 	"github.com/palomar-seats/packlog/reservation"
 )
 
@@ -15,7 +13,7 @@ const rankingHeader = "section,seat,price_level,section_rank,section_group\n"
 func TestHoldInShowFollowsTheImportedRankings(t *testing.T) {
 	local := newLocalInventory(t)
 	requireValue(local.importText(rankingHeader + "A,1,Gold,,upper\nB,1,Gold,3,lower\nB,2,Silver,,\nC,1,Gold,2,\n"))
-	requireValue(local.importText(rankingHeader + "B,1,,1.0,\nC,1,,,upper\n")) // Empty cells keep their parts.
+	requireValue(local.overwriteWithText(rankingHeader + "B,1,,1.0,\nC,1,,,upper\n")) // Empty cells keep their parts.
 	for number, test := range []struct {
 		search        client.ShowSearch
 		section, seat uint32
@@ -53,13 +51,4 @@ func TestInvalidRankingsAreRejected(t *testing.T) {
 			t.Errorf("%q: error = %v, expected %q", lines, err, expected)
 		}
 	}
-}
-
-func TestRankingsAreRefusedBelowRulesVersion4(t *testing.T) {
-	local := newLocalInventoryWithRules(t, wire.RulesVersion3)
-	_, err := local.importText(rankingHeader + "A,1,,1,\n")
-	if !errors.Is(err, client.ErrNotApplied) || local.machine.GetStatistics().ShowCount != 0 {
-		t.Errorf("error = %v, expected client.ErrNotApplied and no show", err)
-	}
-	requireValue(local.importText(rankingHeader + "A,1,,,\n"))
 }

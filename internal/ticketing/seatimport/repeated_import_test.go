@@ -79,8 +79,8 @@ func TestOmittedAllocationsKeepTheirTickets(t *testing.T) {
 		"Pit,20,presale": {0, 20}, "Pit,90": {60, 30},
 	} {
 		local := newLocalInventory(t)
-		requireValue(local.importText(poolHeader + "Pit,70,public\nPit,30,presale\n"))
-		_, err := local.importText(poolHeader + lines)
+		requireValue(local.overwriteWithText(poolHeader + "Pit,70,public\nPit,30,presale\n"))
+		_, err := local.overwriteWithText(poolHeader + lines)
 		actual := [2]uint32{local.countClass("public", "").Capacity, local.countClass("presale", "").Capacity}
 		if err != nil || actual != expected {
 			t.Errorf("%q: error = %v, public and presale = %v, expected %v", lines, err, actual, expected)
@@ -90,10 +90,10 @@ func TestOmittedAllocationsKeepTheirTickets(t *testing.T) {
 
 func TestTooSmallAPoolFailsBeforeAnyChange(t *testing.T) {
 	local, id := newLocalInventory(t), reservation.ID{1}
-	requireValue(local.importText(poolHeader + "Pit,70,public\nPit,30,presale\n"))
+	requireValue(local.overwriteWithText(poolHeader + "Pit,70,public\nPit,30,presale\n"))
 	requireValue(local.Hold(t.Context(), reservation.Seats{Show: testShow, Quantity: 10}, id, id, 0))
 	for _, lines := range []string{"Pit,9,public\nPit,30,presale", "Pit,39", "Pit,100,presale"} {
-		if _, err := local.importText(poolHeader + "Lawn,5\n" + lines); err == nil {
+		if _, err := local.overwriteWithText(poolHeader + "Lawn,5\n" + lines); err == nil {
 			t.Errorf("%q: no error", lines)
 		}
 		local.expectSeats("[Pit 100]")

@@ -33,19 +33,49 @@ func (im *importer) readPoolParts(ctx context.Context) error {
 			}
 			return lookups
 		},
-		(*sectionPlan).planPoolCapacity)
+		im.planExistingPool)
 }
 
-// planPoolCapacity takes the availability of a whole pool, then that of each allocation but the public one. Each of
-// those that the manifest omits keeps its tickets. A line without an allocation states the pool's total.
-func (plan *sectionPlan) planPoolCapacity(lookups []reservation.Event, results []reservation.Result) error {
+// planExistingPool takes the availability of a whole pool, then that of each allocation but the public one.
+func (im *importer) planExistingPool(
+	plan *sectionPlan, lookups []reservation.Event, results []reservation.Result,
+) error {
 	for index := range results {
 		if err := plan.checkStatus(reservation.OperationLookupAvailability, &results[index]); err != nil {
 			return err
 		}
 	}
+	plan.oldCapacity = results[0].GetAvailability().Capacity
+	if im.Overwrites {
+		return plan.planPoolCapacity(lookups, results)
+	}
+	plan.newCapacity, plan.poolParts = plan.oldCapacity, nil
+	location := plan.locateConflict()
+	if len(plan.PoolParts) == 0 {
+		shouldReplaceValue(im, location, columnCapacity, int(plan.oldCapacity), plan.Capacity)
+		return nil
+	}
+	showCapacities := map[reservation.ClassName]int{reservation.PublicAllocation: int(plan.oldCapacity)}
+	for index := 1; index < len(results); index++ {
+		capacity := int(results[index].GetAvailability().Capacity)
+		showCapacities[im.getComposedClassName(columnAllocation, uint32(index))] = capacity
+		showCapacities[reservation.PublicAllocation] -= capacity
+	}
+	manifestCapacities := map[reservation.ClassName]int{reservation.PublicAllocation: 0}
+	for _, part := range plan.PoolParts {
+		manifestCapacities[part.Allocation] = part.Capacity
+	}
+	for allocation, capacity := range manifestCapacities {
+		location.Allocation = allocation.String()
+		shouldReplaceValue(im, location, columnCapacity, showCapacities[allocation], capacity)
+	}
+	return nil
+}
+
+// planPoolCapacity has the arguments of planExistingPool. Each allocation that the manifest omits keeps its tickets,
+// except the public one. A line without an allocation states the pool's total.
+func (plan *sectionPlan) planPoolCapacity(lookups []reservation.Event, results []reservation.Result) error {
 	public := results[0].GetAvailability()
-	plan.oldCapacity = public.Capacity
 	for index := 1; index < len(results); index++ {
 		part := results[index].GetAvailability()
 		public.Capacity -= part.Capacity
@@ -100,9 +130,8 @@ func (im *importer) buildPoolChain(plan *sectionPlan) (events []reservation.Even
 		events = append(events, reservation.NewSetAllocationCapacity(im.Show, plan.id, part.Allocation,
 			uint32(part.Capacity)))
 	}
-	if class := plan.PoolClass; class != (ClassChange{}) {
-		seats := reservation.Seats{Show: im.Show, Section: plan.id, Quantity: 1}
-		events = append(events, reservation.NewSetSeatClass(seats, class.Class, class.SetsAccessible))
+	if plan.poolClassChange != (ClassChange{}) {
+		events = append(events, plan.poolClassChange.buildEvent(im.locatePool(plan)))
 	}
 	resize := []reservation.Event{reservation.NewSetCapacity(im.Show, plan.id, plan.newCapacity)}
 	if !plan.exists {
@@ -119,16 +148,6 @@ func (im *importer) buildPoolChain(plan *sectionPlan) (events []reservation.Even
 	return reservation.LinkEvents(events)
 }
 
-// classifyExistingSeats sends one event per run of seats with the same class cells.
-func (im *importer) classifyExistingSeats(ctx context.Context) error {
-	seats := im.filterSeats(func(r seatReference) bool { return r.getSeat().Class != nil && !r.isNew() })
-	return submitAll(ctx, im, "writing classes", groupIntoRuns(seats), im.buildClassEvent,
-		func(run seatRun, result *reservation.Result) error {
-			return run.checkStatus(reservation.OperationSetSeatClass, result)
-		})
-}
-
-func (im *importer) buildClassEvent(run seatRun) reservation.Event {
-	change := run.getSeat().Class
-	return reservation.NewSetSeatClass(im.locateRun(run), change.Class, change.SetsAccessible)
+func (im *importer) locatePool(plan *sectionPlan) reservation.Seats {
+	return reservation.Seats{Show: im.Show, Section: plan.id, Quantity: 1}
 }
