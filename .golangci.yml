@@ -42,7 +42,7 @@ linters:
             - "$all"
             - "!$test"
             - "!${config-path}/{client,reservation,ticketing,eventlog,internal/ticketing,internal/eventlog}/**"
-            - "!${config-path}/{cmd,examples/checkout,test,tools/bench,tools/checker,tools/clientgen,tools/peers,tools/seatmaps}/**"
+            - "!${config-path}/{cmd,examples/checkout,test,tools/bench,tools/checker,tools/clientgen,tools/peers,tools/replaybench,tools/seatmaps}/**"
             - "!${config-path}/internal/{testsupport,execution/replay/replaytest}/**"
           deny:
             - pkg: github.com/palomar-seats/packlog/client
