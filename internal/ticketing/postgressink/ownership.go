@@ -75,6 +75,17 @@ func (d *database) addToSchema(ctx context.Context) error {
 	return d.execute(ctx, schemaAdditions)
 }
 
+// describeLockHolders names the other server processes that have a lock in the schema.
+func (d *database) describeLockHolders(ctx context.Context) (description string, err error) {
+	err = d.connection.QueryRow(ctx, `SELECT coalesce(string_agg(
+			concat_ws(' ', pid, backend_type, usename, nullif(application_name, '')), ', ' ORDER BY pid), '')
+		FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND datname = current_database()
+		AND pid IN (SELECT pid FROM pg_locks JOIN pg_class ON pg_class.oid = relation
+			JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE granted AND nspname = $1)`,
+		d.schemaName).Scan(&description)
+	return description, err
+}
+
 func isLockTimeout(err error) bool {
 	const lockNotAvailableCode = "55P03"
 	failure, isServerError := errors.AsType[*pgconn.PgError](err)

@@ -2,6 +2,7 @@ package postgressink
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -79,8 +80,37 @@ func TestUpgradeOfTheTablesDoesNotQueueBehindAReader(t *testing.T) {
 	if err := upgrading.prepareSchema(t.Context()); !isLockTimeout(err) {
 		t.Fatalf("the upgrade ends with %v, expected a lock timeout", err)
 	}
+	lockHolders, err := upgrading.describeLockHolders(t.Context())
+	require.NoError(t, err)
+	if expected := fmt.Sprint(reader.connection.PgConn().PID(), " client backend test"); lockHolders != expected {
+		t.Errorf("the lock holders are %q, expected %q", lockHolders, expected)
+	}
 	require.NoError(t, reader.execute(t.Context(), "COMMIT"))
 	require.NoError(t, upgrading.prepareSchema(t.Context()))
+}
+
+func TestUpgradeOfTheTablesCancelsAnAutovacuum(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	upgrading := openDatabase(t, pgtest.StartServer(t).URL, "")
+	upgrading.schemaName = "released"
+	for _, statement := range []string{
+		"CREATE SCHEMA released; " + schemaDefinition,
+		// These costs make the autovacuum of a small table last for many minutes.
+		`ALTER TABLE $schema.sink SET (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1)`,
+		`DO 'BEGIN FOR number IN 1..5000 LOOP
+			UPDATE $schema.sink SET owner_token = repeat(number::text, 300); END LOOP; END'`,
+		"ALTER SYSTEM SET autovacuum_naptime = 1", "SELECT pg_reload_conf()",
+	} {
+		require.NoError(t, upgrading.execute(ctx, statement))
+	}
+	for isVacuuming := false; !isVacuuming; time.Sleep(20 * time.Millisecond) {
+		require.NoError(t, upgrading.connection.QueryRow(ctx,
+			"SELECT EXISTS (SELECT FROM pg_stat_progress_vacuum WHERE relid = 'released.sink'::regclass)",
+		).Scan(&isVacuuming))
+	}
+	require.NoError(t, upgrading.prepareSchema(ctx))
 }
 
 func TestUpgradeOfTheTablesEndsTheCopyOfAFrozenSink(t *testing.T) {

@@ -80,7 +80,12 @@ func (s *sink) connectAndCopy(ctx context.Context) (err error) {
 	}
 	defer func() { _ = s.connection.Close(ctx) }() // The server rolls back what is uncommitted.
 	for err = s.prepareSchema(ctx); isLockTimeout(err); err = s.prepareSchema(ctx) {
-		s.Logger.Warn("the sink waits for the end of the transactions that use its tables, to upgrade them")
+		lockHolders, err := s.describeLockHolders(ctx)
+		if err != nil {
+			return fmt.Errorf("list the locks in the schema %q: %w", s.SchemaName, err)
+		}
+		s.Logger.Warn("the sink waits for the end of the transactions that use its tables, to upgrade them",
+			"processes", lockHolders)
 		waitForRetry(ctx)
 	}
 	if err != nil {
